@@ -1,0 +1,3 @@
+module github.com/civet-labs/cutlog
+
+go 1.26
