@@ -1,0 +1,109 @@
+// Package apierror defines the errors that users see, in Go and over HTTP.
+package apierror
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+)
+
+// Code classifies an error. It is itself an error, so that
+// errors.Is(err, apierror.Fenced) matches any Error with that code.
+type Code string
+
+// The error codes of the HTTP API.
+const (
+	InvalidArgument      Code = "invalid_argument"
+	Unauthenticated      Code = "unauthenticated"
+	PermissionDenied     Code = "permission_denied"
+	NotFound             Code = "not_found"
+	PositionNotPublished Code = "position_not_published"
+	Fenced               Code = "fenced"
+	SequenceGap          Code = "sequence_gap"
+	SequenceReused       Code = "sequence_reused"
+	LimitExceeded        Code = "limit_exceeded"
+	Overloaded           Code = "overloaded"
+	Unavailable          Code = "unavailable"
+)
+
+const maxErrorBodyBytes = 64 << 10
+
+func (code Code) Error() string { return string(code) }
+
+// HTTPStatus returns the status that carries code.
+func (code Code) HTTPStatus() int {
+	switch code {
+	case InvalidArgument:
+		return http.StatusBadRequest
+	case Unauthenticated:
+		return http.StatusUnauthorized
+	case PermissionDenied:
+		return http.StatusForbidden
+	case NotFound, PositionNotPublished:
+		return http.StatusNotFound
+	case Fenced, SequenceGap, SequenceReused:
+		return http.StatusConflict
+	case LimitExceeded:
+		return http.StatusRequestEntityTooLarge
+	case Overloaded:
+		return http.StatusTooManyRequests
+	default:
+		return http.StatusServiceUnavailable
+	}
+}
+
+// Error is a failure with a code and a message that names the cause.
+type Error struct {
+	Code    Code   `json:"code"`
+	Message string `json:"message"`
+	// NextSequence is set for SequenceGap.
+	NextSequence uint64 `json:"next_sequence,omitempty"`
+}
+
+// New returns an Error with a formatted message.
+func New(code Code, format string, arguments ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
+
+func (e *Error) Unwrap() error { return e.Code }
+
+// From returns the Error in err's chain. Any other error becomes Unavailable,
+// the only code that makes no claim about whether the request took effect.
+func From(err error) *Error {
+	if coded, ok := errors.AsType[*Error](err); ok {
+		return coded
+	}
+	return &Error{Code: Unavailable, Message: err.Error()}
+}
+
+type envelope struct {
+	Error *Error `json:"error"`
+}
+
+// WriteResponse answers an HTTP request with err.
+func WriteResponse(writer http.ResponseWriter, err error) {
+	coded := From(err)
+	writer.Header().Set("Content-Type", "application/json")
+	switch coded.Code {
+	case Overloaded:
+		writer.Header().Set("Retry-After", "1")
+	case Unauthenticated:
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	writer.WriteHeader(coded.Code.HTTPStatus())
+	_ = json.NewEncoder(writer).Encode(envelope{coded}) // fails only if the client is gone
+}
+
+// ReadResponse returns the error in a failed HTTP response. The caller closes the body.
+func ReadResponse(response *http.Response) *Error {
+	var body envelope
+	err := json.NewDecoder(io.LimitReader(response.Body, maxErrorBodyBytes)).Decode(&body)
+	if err != nil || body.Error == nil {
+		return New(Unavailable, "unexpected HTTP response with status %s", response.Status)
+	}
+	return body.Error
+}

@@ -1,0 +1,203 @@
+// Package codec is the binary encoding of frames, headers and stored rows.
+//
+// A type describes its layout once, in a Code method that both encodes and
+// decodes, so the two directions cannot diverge. Integers are unsigned varints;
+// byte strings and slices carry a varint length.
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+)
+
+// ErrMalformed is wrapped by every decoding error.
+var ErrMalformed = errors.New("malformed encoding")
+
+// maxInitialCapacity bounds what a declared element count can allocate before
+// the elements themselves have been decoded.
+const maxInitialCapacity = 1024
+
+// Value is a type with a binary layout. While encoding, Code must not write to
+// the value: several goroutines may encode one value at once.
+type Value interface {
+	Code(c *Coder)
+}
+
+// Coder encodes or decodes fields. After the first error it does nothing.
+type Coder struct {
+	buffer   []byte // the output so far, or the remaining input
+	decoding bool
+	err      error
+}
+
+// A Coder escapes through the Value interface; the pool avoids that allocation.
+var coderPool = sync.Pool{New: func() any { return new(Coder) }}
+
+func runCoder(initial Coder, value Value) ([]byte, error) {
+	c := coderPool.Get().(*Coder)
+	*c = initial
+	value.Code(c)
+	buffer, err := c.buffer, c.err
+	c.buffer = nil
+	coderPool.Put(c)
+	return buffer, err
+}
+
+// Append appends the encoding of value to buffer.
+func Append(buffer []byte, value Value) []byte {
+	buffer, _ = runCoder(Coder{buffer: buffer}, value) // only decoding fails
+	return buffer
+}
+
+// Decode decodes all of data into value. Byte slices in value alias data.
+func Decode(data []byte, value Value) error {
+	remainder, err := DecodePrefix(data, value)
+	if err == nil && len(remainder) > 0 {
+		return fmt.Errorf("%w: %d trailing bytes", ErrMalformed, len(remainder))
+	}
+	return err
+}
+
+// DecodePrefix decodes value from the start of data and returns the remainder.
+func DecodePrefix(data []byte, value Value) ([]byte, error) {
+	return runCoder(Coder{buffer: data, decoding: true}, value)
+}
+
+// IsDecoding reports whether c writes to the fields.
+func (c *Coder) IsDecoding() bool { return c.decoding }
+
+// Fail stops decoding with an error that wraps ErrMalformed.
+func (c *Coder) Fail(format string, arguments ...any) {
+	if c.decoding && c.err == nil {
+		c.err = fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, arguments...))
+		c.buffer = nil
+	}
+}
+
+// Uint codes an unsigned integer as a varint.
+func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Coder, field *T) {
+	if !c.decoding {
+		c.buffer = binary.AppendUvarint(c.buffer, uint64(*field))
+		return
+	}
+	value, byteCount := binary.Uvarint(c.buffer)
+	if byteCount <= 0 || uint64(T(value)) != value {
+		c.Fail("truncated or out-of-range integer")
+		return
+	}
+	*field, c.buffer = T(value), c.buffer[byteCount:]
+}
+
+// Bool codes one byte, 0 or 1.
+func (c *Coder) Bool(field *bool) {
+	var value uint8
+	if *field {
+		value = 1
+	}
+	Uint(c, &value)
+	if c.decoding {
+		if value > 1 {
+			c.Fail("boolean has value %d", value)
+		}
+		*field = value == 1
+	}
+}
+
+func (c *Coder) consumeBytes(length uint64) []byte {
+	if length > uint64(len(c.buffer)) {
+		c.Fail("field needs %d bytes, %d remain", length, len(c.buffer))
+		return nil
+	}
+	if length == 0 {
+		return nil
+	}
+	field := c.buffer[:length:length]
+	c.buffer = c.buffer[length:]
+	return field
+}
+
+// Fixed codes exactly len(field) bytes, without a length.
+func (c *Coder) Fixed(field []byte) {
+	if c.decoding {
+		copy(field, c.consumeBytes(uint64(len(field))))
+	} else {
+		c.buffer = append(c.buffer, field...)
+	}
+}
+
+// Bytes codes a byte string. The decoded slice aliases the input.
+func (c *Coder) Bytes(field *[]byte) {
+	length := uint64(len(*field))
+	Uint(c, &length)
+	if c.decoding {
+		*field = c.consumeBytes(length)
+	} else {
+		c.buffer = append(c.buffer, *field...)
+	}
+}
+
+// String codes a string. The decoded string is a copy.
+func (c *Coder) String(field *string) {
+	length := uint64(len(*field))
+	Uint(c, &length)
+	if c.decoding {
+		*field = string(c.consumeBytes(length))
+	} else {
+		c.buffer = append(c.buffer, *field...)
+	}
+}
+
+// Slice codes a count and each element. An element must take at least one byte.
+// Decoding reuses the capacity of *field.
+func Slice[T any](c *Coder, field *[]T, codeElement func(*Coder, *T)) {
+	count := uint64(len(*field))
+	Uint(c, &count)
+	if !c.decoding {
+		for index := range *field {
+			codeElement(c, &(*field)[index])
+		}
+		return
+	}
+	if count > uint64(len(c.buffer)) {
+		c.Fail("slice declares %d elements, %d bytes remain", count, len(c.buffer))
+		return
+	}
+	elements := (*field)[:0]
+	if initialCapacity := int(min(count, maxInitialCapacity)); cap(elements) < initialCapacity {
+		elements = make([]T, 0, initialCapacity)
+	}
+	for index := uint64(0); index < count && c.err == nil; index++ {
+		var element T
+		elements = append(elements, element)
+		codeElement(c, &elements[index])
+	}
+	*field = elements
+}
+
+// Values codes a slice whose elements implement Value.
+func Values[T any, P interface {
+	*T
+	Value
+}](c *Coder, field *[]T) {
+	Slice(c, field, func(c *Coder, element *T) { P(element).Code(c) })
+}
+
+// Optional codes a pointer that may be nil.
+func Optional[T any, P interface {
+	*T
+	Value
+}](c *Coder, field **T) {
+	present := *field != nil
+	c.Bool(&present)
+	if c.decoding {
+		*field = nil
+		if present {
+			*field = new(T)
+		}
+	}
+	if present {
+		P(*field).Code(c)
+	}
+}

@@ -1,0 +1,70 @@
+package protocol
+
+import (
+	"github.com/civet-labs/cutlog/internal/codec"
+)
+
+// Messages between a writer and the replicas of its segment.
+
+func init() {
+	register[Append](1)
+	register[Acknowledge](2)
+	register[RefuseAppend](3)
+}
+
+// Append carries one record to one replica. The replica answers with
+// Acknowledge after its flush, also for a record that it already holds.
+type Append struct {
+	Segment SegmentID
+	Grant   Grant
+	Record  Record
+}
+
+// Code implements codec.Value.
+func (m *Append) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Segment)
+	c.Bytes((*[]byte)(&m.Grant))
+	m.Record.Code(c)
+}
+
+// Acknowledge reports flushed, gap-free prefixes to a writer. A replica sends
+// it only for segments that name its boot ID and that it has not sealed.
+type Acknowledge struct {
+	Tails []SegmentTail
+}
+
+// Code implements codec.Value.
+func (m *Acknowledge) Code(c *codec.Coder) {
+	codec.Values(c, &m.Tails)
+}
+
+// RefuseAppend says that a replica will not acknowledge a record.
+type RefuseAppend struct {
+	Segment SegmentID
+	Reason  RefusalReason
+	Detail  string
+}
+
+// Code implements codec.Value.
+func (m *RefuseAppend) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Segment)
+	codec.Uint(c, &m.Reason)
+	c.String(&m.Detail)
+}
+
+// GetPayloadSize implements Sized.
+func (m *Append) GetPayloadSize() int { return m.Record.GetPayloadSize() }
+
+// RefusalReason says why a replica refused a record.
+type RefusalReason uint8
+
+// The refusal reasons. Only RefusedOverloaded is temporary: after any other,
+// the replica acknowledges nothing more in that segment.
+const (
+	RefusedSealed RefusalReason = iota + 1
+	RefusedRestarted
+	RefusedDiskFull
+	RefusedStopping
+	RefusedInvalid
+	RefusedOverloaded
+)

@@ -1,0 +1,249 @@
+package protocol
+
+import (
+	"github.com/civet-labs/cutlog/internal/cluster"
+	"github.com/civet-labs/cutlog/internal/codec"
+)
+
+// Messages that carry tails and headers from log servers through aggregators and
+// indexers to the sequencer leader, and cuts back to the indexers.
+
+func init() {
+	register[ReportTails](30)
+	register[ReportDurable](31)
+	register[RequestCut](32)
+	register[WatchCuts](33)
+	register[Cuts](34)
+	register[QueryHead](35)
+	register[AnswerHead](36)
+	register[FetchHeaders](37)
+	register[Headers](38)
+}
+
+// SegmentReport is the progress of one segment.
+type SegmentReport struct {
+	Segment SegmentID
+	Log     LogID
+	Shard   cluster.ShardID
+	// First is the segment's first sequence.
+	First uint64
+	// Tail is the sender's flushed tail, clamped to a known end. It is 0 unless
+	// the sender is one of the segment's own replicas.
+	Tail uint64
+	// Durable is a sequence known to be durable, or 0. A log server sets it to
+	// min(flushed tail, end) for a closed segment.
+	Durable uint64
+	// Headers are those of the sequences from HeadersFirst on. They are best
+	// effort: an indexer fetches the ones that it misses.
+	HeadersFirst uint64
+	Headers      [][]byte
+}
+
+// Code implements codec.Value.
+func (m *SegmentReport) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Segment)
+	codec.Uint(c, &m.Log)
+	codec.Uint(c, &m.Shard)
+	codec.Uint(c, &m.First)
+	codec.Uint(c, &m.Tail)
+	codec.Uint(c, &m.Durable)
+	codec.Uint(c, &m.HeadersFirst)
+	codec.Slice(c, &m.Headers, (*codec.Coder).Bytes)
+}
+
+// ReportTails goes from a log server to its aggregators after each flush. The
+// server also repeats, with Repeated set, every tail that it does not know to be cut.
+type ReportTails struct {
+	Segments []SegmentReport
+	Repeated bool
+}
+
+// Code implements codec.Value.
+func (m *ReportTails) Code(c *codec.Coder) {
+	codec.Values(c, &m.Segments)
+	c.Bool(&m.Repeated)
+}
+
+// ReportDurable goes from an aggregator to every indexer. Tail is unused.
+type ReportDurable struct {
+	Segments []SegmentReport
+}
+
+// Code implements codec.Value.
+func (m *ReportDurable) Code(c *codec.Coder) {
+	codec.Values(c, &m.Segments)
+}
+
+// RequestCut goes from an indexer to the leader. It lists durable tails whose
+// headers the indexer holds, and is repeated until they are cut.
+type RequestCut struct {
+	Tails []SegmentTail
+}
+
+// Code implements codec.Value.
+func (m *RequestCut) Code(c *codec.Coder) {
+	codec.Values(c, &m.Tails)
+}
+
+// CutEntry is a run of one log's records in a cut.
+type CutEntry struct {
+	Log     LogID
+	Segment SegmentID
+	Shard   cluster.ShardID
+	First   uint64
+	Count   uint64
+	// Agent is set only if First is 1.
+	Agent string
+}
+
+// Code implements codec.Value.
+func (m *CutEntry) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Log)
+	codec.Uint(c, &m.Segment)
+	codec.Uint(c, &m.Shard)
+	codec.Uint(c, &m.First)
+	codec.Uint(c, &m.Count)
+	c.String(&m.Agent)
+}
+
+// Cut assigns the positions from FirstPosition on to its entries, in the listed
+// order. Numbers are dense from 1, and no cut is empty.
+type Cut struct {
+	Number        uint64
+	FirstPosition uint64
+	Entries       []CutEntry
+}
+
+// Code implements codec.Value.
+func (m *Cut) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Number)
+	codec.Uint(c, &m.FirstPosition)
+	codec.Values(c, &m.Entries)
+}
+
+// WatchCuts subscribes to any sequencer's applied cuts for one second; the
+// indexer renews it. The sequencer always answers with Cuts, possibly empty.
+type WatchCuts struct {
+	// Next is the first cut that the indexer lacks.
+	Next uint64
+	// Through is the last cut that the sequencer may send. It is the flow control.
+	Through uint64
+	// Rewind makes the sequencer send from Next even if it has sent further.
+	Rewind bool
+}
+
+// Code implements codec.Value.
+func (m *WatchCuts) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Next)
+	codec.Uint(c, &m.Through)
+	c.Bool(&m.Rewind)
+}
+
+// Cuts carries consecutive cuts, bounded by bytes. A sequencer also sends it
+// when its leader changes.
+type Cuts struct {
+	Cuts   []Cut
+	Leader cluster.NodeID
+	Term   uint64
+	// LastNumber and LastPosition describe the sender's last applied cut.
+	LastNumber   uint64
+	LastPosition uint64
+}
+
+// Code implements codec.Value.
+func (m *Cuts) Code(c *codec.Coder) {
+	codec.Values(c, &m.Cuts)
+	codec.Uint(c, &m.Leader)
+	codec.Uint(c, &m.Term)
+	codec.Uint(c, &m.LastNumber)
+	codec.Uint(c, &m.LastPosition)
+}
+
+// QueryHead asks the leader for a linearizable head position.
+type QueryHead struct {
+	Nonce uint64
+}
+
+// Code implements codec.Value.
+func (m *QueryHead) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Nonce)
+}
+
+// AnswerHead gives a position no older than any published before the query was sent.
+type AnswerHead struct {
+	Nonce    uint64
+	Position uint64
+}
+
+// Code implements codec.Value.
+func (m *AnswerHead) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Nonce)
+	codec.Uint(c, &m.Position)
+}
+
+// FetchHeaders asks a log server for headers. The answer is Headers.
+type FetchHeaders struct {
+	Nonce  uint64
+	Ranges []SegmentRange
+}
+
+// Code implements codec.Value.
+func (m *FetchHeaders) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Nonce)
+	codec.Values(c, &m.Ranges)
+}
+
+// HeaderRun is the headers of consecutive records.
+type HeaderRun struct {
+	Segment SegmentID
+	First   uint64
+	Headers [][]byte
+}
+
+// Code implements codec.Value.
+func (m *HeaderRun) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Segment)
+	codec.Uint(c, &m.First)
+	codec.Slice(c, &m.Headers, (*codec.Coder).Bytes)
+}
+
+// Headers answers FetchHeaders with a prefix of each range that the server
+// holds undamaged, up to a byte limit that always admits one header.
+type Headers struct {
+	Nonce uint64
+	Runs  []HeaderRun
+}
+
+// Code implements codec.Value.
+func (m *Headers) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Nonce)
+	codec.Values(c, &m.Runs)
+}
+
+func sumLengths(headers [][]byte) (size int) {
+	for _, header := range headers {
+		size += len(header)
+	}
+	return size
+}
+
+func sumHeaderSizes(reports []SegmentReport) (size int) {
+	for index := range reports {
+		size += sumLengths(reports[index].Headers)
+	}
+	return size
+}
+
+// GetPayloadSize implements Sized.
+func (m *ReportTails) GetPayloadSize() int { return sumHeaderSizes(m.Segments) }
+
+// GetPayloadSize implements Sized.
+func (m *ReportDurable) GetPayloadSize() int { return sumHeaderSizes(m.Segments) }
+
+// GetPayloadSize implements Sized.
+func (m *Headers) GetPayloadSize() (size int) {
+	for index := range m.Runs {
+		size += sumLengths(m.Runs[index].Headers)
+	}
+	return size
+}

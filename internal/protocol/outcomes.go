@@ -1,0 +1,62 @@
+package protocol
+
+import (
+	"github.com/civet-labs/cutlog/internal/change"
+	"github.com/civet-labs/cutlog/internal/codec"
+)
+
+// Messages between a client and an indexer.
+
+func init() {
+	register[WatchOutcomes](40)
+	register[Outcomes](41)
+}
+
+// LogCursor names the first sequence of a log whose outcome a client lacks.
+type LogCursor struct {
+	Log  LogID
+	Next uint64
+}
+
+// Code implements codec.Value.
+func (m *LogCursor) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Log)
+	codec.Uint(c, &m.Next)
+}
+
+// WatchOutcomes subscribes a connection to the outcomes of logs, each from its
+// cursor on, or moves existing subscriptions there. They end with the connection.
+type WatchOutcomes struct {
+	Start []LogCursor
+	Stop  []LogID
+}
+
+// Code implements codec.Value.
+func (m *WatchOutcomes) Code(c *codec.Coder) {
+	codec.Values(c, &m.Start)
+	codec.Slice(c, &m.Stop, codec.Uint)
+}
+
+// LogOutcome is the outcome of one change.
+type LogOutcome struct {
+	Log      LogID
+	Sequence uint64
+	Outcome  change.Outcome
+}
+
+// Code implements codec.Value.
+func (m *LogOutcome) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Log)
+	codec.Uint(c, &m.Sequence)
+	m.Outcome.Code(c)
+}
+
+// Outcomes carries outcomes, in sequence order within each log.
+type Outcomes struct {
+	Outcomes []LogOutcome
+}
+
+// Code implements codec.Value.
+func (m *Outcomes) Code(c *codec.Coder) {
+	codec.Values(c, &m.Outcomes)
+}

@@ -1,0 +1,157 @@
+package protocol
+
+import (
+	"github.com/civet-labs/cutlog/internal/cluster"
+	"github.com/civet-labs/cutlog/internal/codec"
+)
+
+// Messages between a writer and the sequencer leader. Any other sequencer answers Redirect.
+
+func init() {
+	register[AcquireLog](10)
+	register[OpenSegment](11)
+	register[ReleaseSegment](12)
+	register[LogState](13)
+	register[ProbeRoll](14)
+	register[AdviseRoll](15)
+	register[Redirect](16)
+}
+
+// AcquireLog makes Writer the owner of an agent's log, by compare-and-swap on
+// the generation, so that a delayed duplicate changes nothing. It has no effect
+// if Writer is the owner already. The answer is LogState: at once if the leader
+// has applied a later generation and an epoch of at least Epoch, and otherwise
+// after the command is applied.
+type AcquireLog struct {
+	Agent  string
+	Writer WriterID
+	// Gateway is the node that runs the writer, or 0 for a Go client.
+	Gateway cluster.NodeID
+	// Epoch is 0 to open a new epoch. Otherwise this is a takeover, which
+	// succeeds only in that epoch and keeps it.
+	Epoch uint64
+	// Generation is the expected current generation; 0 for a new agent.
+	Generation uint64
+}
+
+// Code implements codec.Value.
+func (m *AcquireLog) Code(c *codec.Coder) {
+	c.String(&m.Agent)
+	codec.Uint(c, &m.Writer)
+	codec.Uint(c, &m.Gateway)
+	codec.Uint(c, &m.Epoch)
+	codec.Uint(c, &m.Generation)
+}
+
+// OpenSegment asks for a new segment for the log's owner. If the log's last
+// segment is Writer's and is newer than Previous, the request is a duplicate. If
+// it is Previous and open, it is closed at max(End, cut, first-1). If it is another
+// writer's and open, the leader recovers it first. The answer is LogState.
+type OpenSegment struct {
+	Agent  string
+	Writer WriterID
+	// Previous is the segment that Writer has stopped counting, or 0.
+	Previous SegmentID
+	// End is the highest sequence that Writer has acknowledged.
+	End uint64
+	// Avoid lists log servers that Writer suspects. It is a preference.
+	Avoid []cluster.NodeID
+}
+
+// Code implements codec.Value.
+func (m *OpenSegment) Code(c *codec.Coder) {
+	c.String(&m.Agent)
+	codec.Uint(c, &m.Writer)
+	codec.Uint(c, &m.Previous)
+	codec.Uint(c, &m.End)
+	codec.Slice(c, &m.Avoid, codec.Uint)
+}
+
+// ReleaseSegment closes Writer's own segment as OpenSegment does, without a
+// successor, so that the next writer needs no recovery. The answer is LogState.
+type ReleaseSegment struct {
+	Agent   string
+	Writer  WriterID
+	Segment SegmentID
+	End     uint64
+}
+
+// Code implements codec.Value.
+func (m *ReleaseSegment) Code(c *codec.Coder) {
+	c.String(&m.Agent)
+	codec.Uint(c, &m.Writer)
+	codec.Uint(c, &m.Segment)
+	codec.Uint(c, &m.End)
+}
+
+// LogState is the applied state of a log. It may be stale, but never uncommitted.
+type LogState struct {
+	// Writer echoes the request.
+	Writer     WriterID
+	Log        LogID
+	Epoch      uint64
+	Generation uint64
+	// Owned reports whether Writer is the owner.
+	Owned bool
+	// Grant describes the log's last segment if that is Writer's, even if it is closed.
+	Grant Grant
+	// Closed reports whether the log's last segment is closed.
+	Closed bool
+	// Waiting says why an OpenSegment cannot be served yet, naming the servers.
+	Waiting string
+}
+
+// Code implements codec.Value.
+func (m *LogState) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Writer)
+	codec.Uint(c, &m.Log)
+	codec.Uint(c, &m.Epoch)
+	codec.Uint(c, &m.Generation)
+	c.Bool(&m.Owned)
+	c.Bytes((*[]byte)(&m.Grant))
+	c.Bool(&m.Closed)
+	c.String(&m.Waiting)
+}
+
+// ProbeRoll asks whether a roll would help a segment that still has a quorum.
+// The answer, AdviseRoll, also shows that a leader is there to serve the roll.
+type ProbeRoll struct {
+	Agent   string
+	Writer  WriterID
+	Segment SegmentID
+	Avoid   []cluster.NodeID
+}
+
+// Code implements codec.Value.
+func (m *ProbeRoll) Code(c *codec.Coder) {
+	c.String(&m.Agent)
+	codec.Uint(c, &m.Writer)
+	codec.Uint(c, &m.Segment)
+	codec.Slice(c, &m.Avoid, codec.Uint)
+}
+
+// AdviseRoll answers ProbeRoll. Roll is set if a new segment would have more
+// usable replicas than Segment has.
+type AdviseRoll struct {
+	Writer  WriterID
+	Segment SegmentID
+	Roll    bool
+}
+
+// Code implements codec.Value.
+func (m *AdviseRoll) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Writer)
+	codec.Uint(c, &m.Segment)
+	c.Bool(&m.Roll)
+}
+
+// Redirect answers a request that only the leader serves.
+type Redirect struct {
+	// Leader is 0 if the sender knows none.
+	Leader cluster.NodeID
+}
+
+// Code implements codec.Value.
+func (m *Redirect) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Leader)
+}

@@ -1,0 +1,86 @@
+package protocol
+
+import (
+	"github.com/civet-labs/cutlog/internal/cluster"
+	"github.com/civet-labs/cutlog/internal/codec"
+)
+
+// Messages between log servers and sequencers.
+
+func init() {
+	register[Seal](20)
+	register[Sealed](21)
+	register[QuerySegments](22)
+	register[SegmentStates](23)
+}
+
+// Seal stops a replica from acknowledging a segment, even one that it has not
+// seen. The replica answers Sealed at once, and again when it reaches FillThrough.
+type Seal struct {
+	Segment Segment
+	// Attempt is echoed, so that the leader ignores answers to earlier attempts.
+	Attempt uint64
+	// FillThrough, if not 0, makes the replica copy records up to it from its peers.
+	FillThrough uint64
+}
+
+// Code implements codec.Value.
+func (m *Seal) Code(c *codec.Coder) {
+	m.Segment.Code(c)
+	codec.Uint(c, &m.Attempt)
+	codec.Uint(c, &m.FillThrough)
+}
+
+// Sealed gives a replica's flushed tail, or First-1. The replica has
+// acknowledged nothing past it in this boot, and never will.
+type Sealed struct {
+	Segment SegmentID
+	Attempt uint64
+	Boot    BootID
+	Tail    uint64
+}
+
+// Code implements codec.Value.
+func (m *Sealed) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Segment)
+	codec.Uint(c, &m.Attempt)
+	codec.Uint(c, &m.Boot)
+	codec.Uint(c, &m.Tail)
+}
+
+// QuerySegments asks any sequencer for the states of the segments in IDs, and
+// for up to Limit segments of Shard with an ID above After. The answer is SegmentStates.
+type QuerySegments struct {
+	Shard cluster.ShardID
+	IDs   []SegmentID
+	After SegmentID
+	Limit uint32
+}
+
+// Code implements codec.Value.
+func (m *QuerySegments) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Shard)
+	codec.Slice(c, &m.IDs, codec.Uint)
+	codec.Uint(c, &m.After)
+	codec.Uint(c, &m.Limit)
+}
+
+// SegmentStates answers QuerySegments. The leader also sends it unasked, with
+// only Known set, for closed segments that are not yet fully cut.
+type SegmentStates struct {
+	Known []SegmentState
+	// After echoes the query.
+	After SegmentID
+	// Page lists, in ID order and with no omission, the shard's next segments above After.
+	Page []SegmentState
+	// LastPage is set if a sequencer that is current had no segment beyond Page.
+	LastPage bool
+}
+
+// Code implements codec.Value.
+func (m *SegmentStates) Code(c *codec.Coder) {
+	codec.Values(c, &m.Known)
+	codec.Uint(c, &m.After)
+	codec.Values(c, &m.Page)
+	c.Bool(&m.LastPage)
+}

@@ -1,0 +1,166 @@
+package protocol
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"errors"
+	"hash/crc32"
+
+	"github.com/civet-labs/cutlog/internal/cluster"
+	"github.com/civet-labs/cutlog/internal/codec"
+)
+
+// The sequencers assign LogID and SegmentID densely from 1. WriterID and BootID
+// are random and not 0: one per writer object, one per process start.
+type (
+	LogID     = uint32
+	SegmentID = uint64
+	WriterID  = uint64
+	BootID    = uint64
+)
+
+// Replica is a log server as it was when a segment was opened.
+type Replica struct {
+	Node cluster.NodeID
+	// Boot is 0 if the server was down; it then never acknowledges the segment.
+	Boot BootID
+}
+
+// Segment is the immutable description of a run of one agent's log.
+type Segment struct {
+	Agent    string
+	ID       SegmentID
+	Log      LogID
+	Shard    cluster.ShardID
+	First    uint64
+	Replicas [cluster.ReplicaCount]Replica
+}
+
+// Code implements codec.Value.
+func (s *Segment) Code(c *codec.Coder) {
+	c.String(&s.Agent)
+	codec.Uint(c, &s.ID)
+	codec.Uint(c, &s.Log)
+	codec.Uint(c, &s.Shard)
+	codec.Uint(c, &s.First)
+	for index := range s.Replicas {
+		codec.Uint(c, &s.Replicas[index].Node)
+		codec.Uint(c, &s.Replicas[index].Boot)
+	}
+}
+
+// FindReplica returns the index of node in s.Replicas, or -1.
+func (s *Segment) FindReplica(node cluster.NodeID) int {
+	for index, replica := range s.Replicas {
+		if replica.Node == node {
+			return index
+		}
+	}
+	return -1
+}
+
+// SegmentState is what the sequencers have committed about a segment. Every
+// field is monotonic, so the state from any sequencer is safe to merge.
+type SegmentState struct {
+	Segment
+	// Cut is the last sequence of this segment that has a position, or First-1.
+	Cut    uint64
+	Closed bool
+	// End is the last sequence of a closed segment. Cut <= End.
+	End uint64
+}
+
+// Code implements codec.Value.
+func (s *SegmentState) Code(c *codec.Coder) {
+	s.Segment.Code(c)
+	codec.Uint(c, &s.Cut)
+	c.Bool(&s.Closed)
+	codec.Uint(c, &s.End)
+}
+
+// SegmentTail says that a segment is held through sequence Tail.
+type SegmentTail struct {
+	Segment SegmentID
+	Tail    uint64
+}
+
+// Code implements codec.Value.
+func (t *SegmentTail) Code(c *codec.Coder) {
+	codec.Uint(c, &t.Segment)
+	codec.Uint(c, &t.Tail)
+}
+
+// SegmentRange names the records First through Last of a segment.
+type SegmentRange struct {
+	Segment     SegmentID
+	First, Last uint64
+}
+
+// Code implements codec.Value.
+func (r *SegmentRange) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Segment)
+	codec.Uint(c, &r.First)
+	codec.Uint(c, &r.Last)
+}
+
+// Grant is an encoded Segment followed by a MAC under the cluster key. With it,
+// a log server trusts a writer's description of a segment without a sequencer.
+type Grant []byte
+
+const grantMACSize = 16
+
+func computeGrantMAC(key, encodedSegment []byte) []byte {
+	mac := hmac.New(sha256.New, key)
+	mac.Write([]byte("cutlog grant\x00"))
+	mac.Write(encodedSegment)
+	return mac.Sum(nil)[:grantMACSize]
+}
+
+// SignGrant returns the grant for segment.
+func SignGrant(key []byte, segment *Segment) Grant {
+	encoded := codec.Append(nil, segment)
+	return append(encoded, computeGrantMAC(key, encoded)...)
+}
+
+// Decode returns the segment without checking the MAC.
+func (g Grant) Decode() (segment Segment, err error) {
+	err = codec.Decode(g[:max(len(g)-grantMACSize, 0)], &segment)
+	return segment, err
+}
+
+// Verify checks the MAC and returns the segment.
+func (g Grant) Verify(key []byte) (Segment, error) {
+	split := max(len(g)-grantMACSize, 0)
+	if !hmac.Equal(g[split:], computeGrantMAC(key, g[:split])) {
+		return Segment{}, errors.New("the segment grant was not signed by this cluster")
+	}
+	return g.Decode()
+}
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// Record is one change as the log servers store it.
+type Record struct {
+	Sequence uint64
+	// Header is an encoded change.Header; Body is the encoded content.
+	Header []byte
+	Body   []byte
+	// Checksum is ComputeChecksum's result at the writer.
+	Checksum uint32
+}
+
+// Code implements codec.Value.
+func (r *Record) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Sequence)
+	codec.Uint(c, &r.Checksum)
+	c.Bytes(&r.Header)
+	c.Bytes(&r.Body)
+}
+
+// ComputeChecksum returns the CRC-32C of the header followed by the body.
+func (r *Record) ComputeChecksum() uint32 {
+	return crc32.Update(crc32.Checksum(r.Header, castagnoliTable), castagnoliTable, r.Body)
+}
+
+// GetPayloadSize implements Sized.
+func (r *Record) GetPayloadSize() int { return len(r.Header) + len(r.Body) }
