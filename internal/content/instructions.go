@@ -1,0 +1,119 @@
+package content
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"math/bits"
+	"slices"
+	"sync"
+)
+
+// Instructions rebuild a target from a base. They are a sequence of
+//
+//	uvarint literal length | literal | uvarint copy length | uvarint offset in the base
+const (
+	// blockBytes is the stride at which the base is indexed, and the shortest copy.
+	blockBytes = 16
+	// compareBytes is the step at which long matches are extended with bytes.Equal.
+	compareBytes = 256
+)
+
+var errMalformedInstructions = errors.New("delta instruction is truncated or out of range")
+
+// blockTable maps the hash of a block to an offset in the base. Candidates are
+// compared with the target, so collisions only cost size.
+type blockTable struct {
+	offsets []uint32
+	shift   int
+}
+
+var blockTablePool = sync.Pool{New: func() any { return new(blockTable) }}
+
+func (t *blockTable) findSlot(block []byte) *uint32 {
+	hash := binary.LittleEndian.Uint64(block)*0x9e3779b97f4a7c15 + binary.LittleEndian.Uint64(block[8:])
+	return &t.offsets[hash*0xff51afd7ed558ccd>>t.shift]
+}
+
+func (t *blockTable) indexBase(base []byte) {
+	slotBits := bits.Len(uint(len(base)/blockBytes)) + 1
+	t.offsets, t.shift = slices.Grow(t.offsets[:0], 1<<slotBits)[:1<<slotBits], 64-slotBits
+	clear(t.offsets)
+	for offset := 0; offset+blockBytes <= len(base); offset += blockBytes {
+		*t.findSlot(base[offset:]) = uint32(offset)
+	}
+}
+
+func countCommonPrefix(left, right []byte) int {
+	length, limit := 0, min(len(left), len(right))
+	for length+compareBytes <= limit && bytes.Equal(left[length:length+compareBytes], right[length:length+compareBytes]) {
+		length += compareBytes
+	}
+	for length < limit && left[length] == right[length] {
+		length++
+	}
+	return length
+}
+
+func appendInstruction(output, literal []byte, copyLength, copyOffset int) []byte {
+	output = append(binary.AppendUvarint(output, uint64(len(literal))), literal...)
+	return binary.AppendUvarint(binary.AppendUvarint(output, uint64(copyLength)), uint64(copyOffset))
+}
+
+// appendInstructions appends the instructions that turn base into target.
+func appendInstructions(output, base, target []byte) []byte {
+	table := blockTablePool.Get().(*blockTable)
+	defer blockTablePool.Put(table)
+	table.indexBase(base)
+	// target[:covered] has instructions.
+	covered := countCommonPrefix(base, target)
+	output = appendInstruction(output, nil, covered, 0)
+	for cursor := covered; cursor+blockBytes <= len(target) && len(base) >= blockBytes; {
+		offset := int(*table.findSlot(target[cursor:]))
+		if [blockBytes]byte(base[offset:]) != [blockBytes]byte(target[cursor:]) {
+			cursor++
+			continue
+		}
+		for cursor > covered && offset > 0 && base[offset-1] == target[cursor-1] {
+			cursor, offset = cursor-1, offset-1
+		}
+		length := countCommonPrefix(base[offset:], target[cursor:])
+		output = appendInstruction(output, target[covered:cursor], length, offset)
+		cursor += length
+		covered = cursor
+	}
+	if covered < len(target) {
+		output = appendInstruction(output, target[covered:], 0, 0)
+	}
+	return output
+}
+
+// applyInstructions returns the target, which must have size bytes. It reuses
+// the capacity of buffer, which must not overlap base.
+func applyInstructions(buffer, base, instructions []byte, size int) ([]byte, error) {
+	target := slices.Grow(buffer[:0], size)
+	isMalformed := false
+	readLength := func(limit int) int {
+		value, byteCount := binary.Uvarint(instructions)
+		if byteCount <= 0 || value > uint64(limit) {
+			isMalformed = true
+			return 0
+		}
+		instructions = instructions[byteCount:]
+		return int(value)
+	}
+	for len(instructions) > 0 && !isMalformed {
+		literalLength := readLength(size - len(target))
+		if literalLength > len(instructions) {
+			return nil, errMalformedInstructions
+		}
+		target, instructions = append(target, instructions[:literalLength]...), instructions[literalLength:]
+		copyLength := readLength(min(size-len(target), len(base)))
+		offset := readLength(len(base) - copyLength)
+		target = append(target, base[offset:offset+copyLength]...)
+	}
+	if isMalformed || len(target) != size {
+		return nil, errMalformedInstructions
+	}
+	return target, nil
+}

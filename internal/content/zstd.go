@@ -1,0 +1,49 @@
+package content
+
+import (
+	"fmt"
+	"runtime"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// decoderSlackBytes of spare capacity let the zstd decoder use its faster copy loops.
+const decoderSlackBytes = 16
+
+// Frames are single-segment, so that each declares its size. They carry no
+// checksum, because readers verify SHA-256.
+var encoderPool = sync.Pool{New: func() any {
+	return mustConstruct(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+		zstd.WithSingleSegment(true), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<20)))
+}}
+
+var getDecoder = sync.OnceValue(func() *zstd.Decoder {
+	return mustConstruct(zstd.NewReader(nil, zstd.WithDecoderConcurrency(runtime.GOMAXPROCS(0)), zstd.WithDecodeAllCapLimit(true)))
+})
+
+// mustConstruct unwraps a constructor that fails only on invalid constant arguments.
+func mustConstruct[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func appendZstd(output, data []byte) []byte {
+	encoder := encoderPool.Get().(*zstd.Encoder)
+	defer encoderPool.Put(encoder)
+	return encoder.EncodeAll(data, output)
+}
+
+// decodeZstd allocates about the size that the frame declares, at most maxSize.
+func decodeZstd(frame []byte, maxSize uint64) ([]byte, error) {
+	var header zstd.Header
+	if err := header.Decode(frame); err != nil {
+		return nil, fmt.Errorf("zstd frame header: %w", err)
+	}
+	if !header.HasFCS || header.FrameContentSize > maxSize {
+		return nil, fmt.Errorf("zstd frame must declare a size of at most %d bytes", maxSize)
+	}
+	return getDecoder().DecodeAll(frame, make([]byte, 0, header.FrameContentSize+decoderSlackBytes))
+}
