@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/civet-labs/cutlog/internal/reader"
+	"github.com/civet-labs/cutlog/internal/saver"
 )
 
 // DefaultServer is the gateway of `cutlog dev`.
@@ -39,6 +40,7 @@ func (c Config) applyDefaults() Config {
 // Client is a connection to a cluster. It is safe for concurrent use.
 type Client struct {
 	reader *reader.Reader
+	saver  *saver.Saver
 }
 
 // Dial gets the cluster's membership from a gateway. ctx bounds only the call.

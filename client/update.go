@@ -1,0 +1,49 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/apierror"
+)
+
+// The bounds of the random delay between two attempts of Update. Without it,
+// every contender for a file would append a losing change for each winning one.
+const (
+	minUpdateBackoff = 2 * time.Millisecond
+	maxUpdateBackoff = 500 * time.Millisecond
+)
+
+// Update reads path at the head, saves what edit returns, and starts again after
+// a conflict, until ctx ends. edit may run several times and may modify content,
+// which is nil if the file does not exist. An error from edit ends the update
+// and is returned as it is.
+func (a *Agent) Update(ctx context.Context, path, message string, edit func(content []byte, exists bool) ([]byte, error)) (Receipt, error) {
+	for backoff := minUpdateBackoff; ; backoff = min(2*backoff, maxUpdateBackoff) {
+		snapshot, err := a.client.OpenSnapshot(ctx, "")
+		if err != nil {
+			return Receipt{}, err
+		}
+		file, err := snapshot.ReadFile(ctx, path)
+		if err != nil && !errors.Is(err, apierror.NotFound) {
+			return Receipt{}, err
+		}
+		// The content may be shared with the client's cache.
+		edited, err := edit(bytes.Clone(file.Content), err == nil)
+		if err != nil {
+			return Receipt{}, err
+		}
+		receipt, err := a.Save(ctx, Change{Message: message, Files: []Operation{Put(path, edited, BaseVersion(file.Version))}})
+		if err != nil || receipt.Status != StatusConflict {
+			return receipt, err
+		}
+		select {
+		case <-time.After(rand.N(backoff)):
+		case <-ctx.Done():
+			return receipt, apierror.New(apierror.Unavailable, "update of %q: every attempt conflicted: %v", path, ctx.Err())
+		}
+	}
+}
