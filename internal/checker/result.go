@@ -1,0 +1,80 @@
+package checker
+
+import (
+	"fmt"
+	"strings"
+)
+
+// ViolationKind names a broken guarantee.
+type ViolationKind string
+
+// The violation kinds.
+const (
+	LostChange       ViolationKind = "lost_change"
+	DuplicateChange  ViolationKind = "duplicate_change"
+	UnexpectedChange ViolationKind = "unexpected_change"
+	AgentOrder       ViolationKind = "agent_order"
+	RealTimeOrder    ViolationKind = "real_time_order"
+	PositionGap      ViolationKind = "position_gap"
+	WrongContent     ViolationKind = "wrong_content"
+	WrongReceipt     ViolationKind = "wrong_receipt"
+	WrongOutcome     ViolationKind = "wrong_outcome"
+	WrongWinner      ViolationKind = "wrong_winner"
+	WrongHistoryHash ViolationKind = "wrong_history_hash"
+	WrongTreeDigest  ViolationKind = "wrong_tree_digest"
+	WrongHead        ViolationKind = "wrong_head"
+	WrongRead        ViolationKind = "wrong_read"
+	WrongListing     ViolationKind = "wrong_listing"
+)
+
+// maxViolationsPerKind keeps a repeated violation from hiding the other kinds.
+const maxViolationsPerKind = 5
+
+// Violation is one difference between the cluster's answers and the model.
+type Violation struct {
+	Kind     ViolationKind `json:"kind"`
+	Position uint64        `json:"position"`
+	Detail   string        `json:"detail"`
+}
+
+// Result is the outcome of a verification.
+type Result struct {
+	Verified bool `json:"verified"`
+	// ChangeCount is also the last replayed position.
+	ChangeCount uint64 `json:"changes"`
+	FileCount   uint64 `json:"files"`
+	// The numbers of client observations that were compared with the history.
+	SaveCount    uint64  `json:"saves"`
+	ReadCount    uint64  `json:"reads"`
+	ListingCount uint64  `json:"listings"`
+	HeadCount    uint64  `json:"heads"`
+	Seconds      float64 `json:"seconds"`
+
+	ViolationCounts map[ViolationKind]uint64 `json:"violation_counts,omitempty"`
+	// Violations holds the first few of each kind.
+	Violations []Violation `json:"violations,omitempty"`
+}
+
+func (r *Result) addViolation(kind ViolationKind, position uint64, format string, arguments ...any) {
+	if r.ViolationCounts == nil {
+		r.ViolationCounts = map[ViolationKind]uint64{}
+	}
+	if r.ViolationCounts[kind]++; r.ViolationCounts[kind] <= maxViolationsPerKind {
+		r.Violations = append(r.Violations, Violation{kind, position, fmt.Sprintf(format, arguments...)})
+	}
+}
+
+// String returns a summary line, then a line for each kept violation.
+func (r *Result) String() string {
+	var text strings.Builder
+	verdict := "verified"
+	if !r.Verified {
+		verdict = fmt.Sprintf("FAILED %v", r.ViolationCounts)
+	}
+	fmt.Fprintf(&text, "%s: %d changes and %d files against %d saves, %d reads, %d listings and %d heads in %.1f s",
+		verdict, r.ChangeCount, r.FileCount, r.SaveCount, r.ReadCount, r.ListingCount, r.HeadCount, r.Seconds)
+	for _, violation := range r.Violations {
+		fmt.Fprintf(&text, "\n  %s at position %d: %s", violation.Kind, violation.Position, violation.Detail)
+	}
+	return text.String()
+}
