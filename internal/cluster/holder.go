@@ -10,6 +10,16 @@ type ViewHolder struct {
 	view    atomic.Pointer[View]
 	mutex   sync.Mutex
 	changed chan struct{}
+	// clusterFile, if not nil, overrides the addresses in later views.
+	clusterFile *View
+}
+
+// NewNodeViewHolder returns a holder whose views keep the addresses of the
+// cluster file, so that an operator can change one by editing that file.
+func NewNodeViewHolder(clusterFile *View) *ViewHolder {
+	holder := NewViewHolder(clusterFile)
+	holder.clusterFile = clusterFile
+	return holder
 }
 
 // NewViewHolder returns a holder with an initial view.
@@ -34,8 +44,22 @@ func (h *ViewHolder) Update(view *View) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if current := h.view.Load(); view.ClusterID == current.ClusterID && view.Version > current.Version {
-		h.view.Store(view)
+		h.view.Store(h.overrideAddresses(view))
 		close(h.changed)
 		h.changed = make(chan struct{})
 	}
+}
+
+func (h *ViewHolder) overrideAddresses(view *View) *View {
+	if h.clusterFile == nil {
+		return view
+	}
+	view = view.Clone()
+	for index := range view.Nodes {
+		node := &view.Nodes[index]
+		if listed, found := h.clusterFile.FindNode(node.ID); found && listed.Name == node.Name {
+			node.Address = listed.Address
+		}
+	}
+	return view
 }

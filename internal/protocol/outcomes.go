@@ -60,3 +60,15 @@ type Outcomes struct {
 func (m *Outcomes) Code(c *codec.Coder) {
 	codec.Values(c, &m.Outcomes)
 }
+
+// GetPayloadSize implements Sized, with an estimate of the memory that m holds.
+func (m *Outcomes) GetPayloadSize() int {
+	const entrySize = 64
+	size := entrySize * len(m.Outcomes)
+	for index := range m.Outcomes {
+		for _, conflict := range m.Outcomes[index].Outcome.Conflicts {
+			size += entrySize + len(conflict.Path)
+		}
+	}
+	return size
+}

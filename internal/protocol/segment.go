@@ -128,6 +128,17 @@ func (g Grant) Decode() (segment Segment, err error) {
 	return segment, err
 }
 
+type agentField string
+
+func (a *agentField) Code(c *codec.Coder) { c.String((*string)(a)) }
+
+// GetAgent returns the agent that the grant names, or "" if it is malformed.
+func (g Grant) GetAgent() string {
+	var agent agentField
+	_, _ = codec.DecodePrefix(g, &agent) // an error leaves agent empty
+	return string(agent)
+}
+
 // Verify checks the MAC and returns the segment.
 func (g Grant) Verify(key []byte) (Segment, error) {
 	split := max(len(g)-grantMACSize, 0)

@@ -1,0 +1,107 @@
+package auth
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+const (
+	certificateLifetime = 10 * 365 * 24 * time.Hour
+	// Certificates are backdated so that hosts with slow clocks accept them.
+	certificateBackdating = 24 * time.Hour
+)
+
+// Authority is a cluster's certificate authority and its cluster key.
+type Authority struct {
+	Key         []byte
+	certificate tls.Certificate
+}
+
+// CreateAuthority writes a new authority into directory.
+func CreateAuthority(directory, clusterID string) (*Authority, error) {
+	template := &x509.Certificate{
+		Subject: pkix.Name{CommonName: "cutlog cluster " + clusterID},
+		IsCA:    true, BasicConstraintsValid: true, MaxPathLenZero: true,
+		KeyUsage: x509.KeyUsageCertSign,
+	}
+	if err := writeCertificate(directory, CAFile, CAKeyFile, template, nil); err != nil {
+		return nil, err
+	}
+	if err := writePEM(directory, ClusterKeyFile, clusterKeyBlock, generateRandomBytes(clusterKeyBytes)); err != nil {
+		return nil, err
+	}
+	return LoadAuthority(directory)
+}
+
+// LoadAuthority reads the authority that CreateAuthority wrote.
+func LoadAuthority(directory string) (*Authority, error) {
+	key, err := LoadClusterKey(directory)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, CAFile), filepath.Join(directory, CAKeyFile))
+	if err != nil {
+		return nil, fmt.Errorf("load the certificate authority in %s: %w", directory, err)
+	}
+	return &Authority{Key: key, certificate: certificate}, nil
+}
+
+// IssueCredentials writes the credentials of a host, which is a DNS name or an IP address.
+func (a *Authority) IssueCredentials(directory, host string) error {
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: host},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	if address := net.ParseIP(host); address != nil {
+		template.IPAddresses = []net.IP{address}
+	} else {
+		template.DNSNames = []string{host}
+	}
+	return errors.Join(
+		writeCertificate(directory, HostFile, HostKeyFile, template, &a.certificate),
+		writePEM(directory, CAFile, "CERTIFICATE", a.certificate.Leaf.Raw),
+		writePEM(directory, ClusterKeyFile, clusterKeyBlock, a.Key))
+}
+
+// writeCertificate signs a new key with issuer, or with itself if issuer is nil.
+func writeCertificate(directory, certificateFile, keyFile string, template *x509.Certificate, issuer *tls.Certificate) error {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return err
+	}
+	if issuer == nil {
+		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	template.NotBefore = time.Now().Add(-certificateBackdating)
+	template.NotAfter = time.Now().Add(certificateLifetime)
+	certificate, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, &key.PublicKey, issuer.PrivateKey)
+	if err != nil {
+		return err
+	}
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		writePEM(directory, keyFile, "PRIVATE KEY", encodedKey),
+		writePEM(directory, certificateFile, "CERTIFICATE", certificate))
+}
+
+func writePEM(directory, name, blockType string, data []byte) error {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(directory, name), pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: data}), 0o600)
+}

@@ -1,0 +1,93 @@
+package auth
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+// The files of a credentials directory. Only the operator's has CAKeyFile.
+const (
+	CAFile         = "ca.pem"
+	CAKeyFile      = "ca-key.pem"
+	HostFile       = "host.pem"
+	HostKeyFile    = "host-key.pem"
+	ClusterKeyFile = "cluster-key.pem"
+)
+
+const (
+	clusterKeyBlock = "CUTLOG CLUSTER KEY V1"
+	clusterKeyBytes = 32
+)
+
+// Credentials are the secrets of one host.
+type Credentials struct {
+	// Key signs tokens and segment grants.
+	Key         []byte
+	certificate tls.Certificate
+	roots       *x509.CertPool
+}
+
+// LoadCredentials reads a host's credentials directory.
+func LoadCredentials(directory string) (*Credentials, error) {
+	key, err := LoadClusterKey(directory)
+	if err != nil {
+		return nil, err
+	}
+	roots, err := LoadRoots(filepath.Join(directory, CAFile))
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, HostFile), filepath.Join(directory, HostKeyFile))
+	if err != nil {
+		return nil, fmt.Errorf("load the host certificate in %s: %w", directory, err)
+	}
+	return &Credentials{Key: key, certificate: certificate, roots: roots}, nil
+}
+
+// LoadClusterKey reads the cluster key in a credentials directory.
+func LoadClusterKey(directory string) ([]byte, error) {
+	path := filepath.Join(directory, ClusterKeyFile)
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	block, _ := pem.Decode(data)
+	if block == nil || block.Type != clusterKeyBlock || len(block.Bytes) != clusterKeyBytes {
+		return nil, fmt.Errorf("%s does not hold a PEM block of type %q with %d bytes", path, clusterKeyBlock, clusterKeyBytes)
+	}
+	return block.Bytes, nil
+}
+
+// LoadRoots reads PEM certificates to trust.
+func LoadRoots(path string) (*x509.CertPool, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(data) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", path)
+	}
+	return roots, nil
+}
+
+// NewClientTLS returns the configuration of a client that has no certificate.
+// Nil roots mean the system's.
+func NewClientTLS(roots *x509.CertPool) *tls.Config {
+	// Small initial records would split each batch into several system calls.
+	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots, DynamicRecordSizingDisabled: true}
+}
+
+// NewNodeTLS returns the configuration with which a node listens and dials.
+// A peer without a certificate is a client, and needs a token.
+func (c *Credentials) NewNodeTLS() *tls.Config {
+	config := NewClientTLS(c.roots)
+	config.Certificates = []tls.Certificate{c.certificate}
+	config.ClientCAs = c.roots
+	config.ClientAuth = tls.VerifyClientCertIfGiven
+	return config
+}

@@ -1,0 +1,178 @@
+package transport
+
+import (
+	"context"
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/apierror"
+	"github.com/civet-labs/cutlog/internal/auth"
+	"github.com/civet-labs/cutlog/internal/cluster"
+)
+
+// ViewPath is the route at which every node serves its view.
+const ViewPath = "/v1/cluster"
+
+const (
+	viewHedgeDelay     = 150 * time.Millisecond
+	viewTimeout        = 30 * time.Second
+	minRefreshInterval = time.Second
+	maxRefreshInterval = 30 * time.Second
+)
+
+// ClientConfig says how a client reaches a cluster.
+type ClientConfig struct {
+	// Servers are gateway URLs.
+	Servers []string
+	Token   string
+	// CAFile holds the certificates to trust. Without it, the system's are used.
+	CAFile string
+	// Tunnel sends everything through the gateways, without trying the nodes directly.
+	Tunnel bool
+}
+
+// ParseServers validates gateway URLs.
+func ParseServers(servers []string) ([]*url.URL, error) {
+	var gateways []*url.URL
+	for _, server := range servers {
+		gateway, err := url.Parse(strings.TrimSuffix(strings.TrimSpace(server), "/"))
+		if err != nil || gateway.Host == "" || gateway.Scheme != "http" && gateway.Scheme != "https" {
+			return nil, apierror.New(apierror.InvalidArgument, "server %q is not a URL such as http://127.0.0.1:7420", server)
+		}
+		if len(gateways) > 0 && gateway.Scheme != gateways[0].Scheme {
+			return nil, apierror.New(apierror.InvalidArgument, "servers %s and %s have different schemes", gateways[0], gateway)
+		}
+		gateways = append(gateways, gateway)
+	}
+	if len(gateways) == 0 {
+		return nil, apierror.New(apierror.InvalidArgument, "no server URL was given")
+	}
+	return gateways, nil
+}
+
+func newClientDialer(config ClientConfig) (*Dialer, error) {
+	gateways, err := ParseServers(config.Servers)
+	if err != nil {
+		return nil, err
+	}
+	if gateways[0].Scheme == "http" {
+		// A cluster without TLS takes no token, and one must not travel in clear text.
+		dialer := NewDialer(nil, 0, nil)
+		dialer.gateways = gateways
+		return dialer, nil
+	}
+	var roots *x509.CertPool
+	if config.CAFile != "" {
+		if roots, err = auth.LoadRoots(config.CAFile); err != nil {
+			return nil, err
+		}
+	}
+	dialer := NewDialer(nil, 0, auth.NewClientTLS(roots))
+	dialer.gateways, dialer.token = gateways, strings.TrimSpace(config.Token)
+	if dialer.token != "" {
+		dialer.principal, err = auth.ParseToken(dialer.token)
+	}
+	return dialer, err
+}
+
+// Connect returns a client's dialer. It fetches the view from a gateway, and
+// keeps it fresh until Close.
+func Connect(ctx context.Context, config ClientConfig) (*Dialer, error) {
+	dialer, err := newClientDialer(config)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
+	defer cancel()
+	result := hedge(ctx, len(dialer.gateways), viewHedgeDelay, false, func(ctx context.Context, index int) (*http.Response, error) {
+		request, err := dialer.newHTTPRequest(ctx, dialer.gateways[index].String(), Request{Method: http.MethodGet, Path: ViewPath})
+		if err != nil {
+			return nil, err
+		}
+		return dialer.roundTrip(request)
+	})
+	view, err := decodeView(result.response, result.err)
+	if err != nil {
+		dialer.Close()
+		return nil, apierror.New(apierror.From(err).Code, "connect to %s: %s", strings.Join(config.Servers, ","), apierror.From(err).Message)
+	}
+	dialer.Views = cluster.NewViewHolder(view)
+	dialer.gatewayIndex.Store(uint32(result.index))
+	dialer.tunnelling.Store(config.Tunnel || !dialer.canReachNodes(ctx))
+	dialer.refreshRequest = make(chan struct{}, 1)
+	var refreshContext context.Context
+	refreshContext, dialer.stopRefreshing = context.WithCancel(context.Background())
+	go dialer.refreshViews(refreshContext, config.Tunnel)
+	return dialer, nil
+}
+
+func decodeView(response *http.Response, err error) (*cluster.View, error) {
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	var view cluster.View
+	if err := json.NewDecoder(response.Body).Decode(&view); err != nil {
+		return nil, fmt.Errorf("decode the cluster view: %w", err)
+	}
+	return &view, nil
+}
+
+// FetchView asks the indexers and sequencers for their view, and keeps it if it is newer.
+func (d *Dialer) FetchView(ctx context.Context) error {
+	current := d.Views.Get()
+	nodes := append(current.ListNodes(cluster.Indexer), current.ListNodes(cluster.Sequencer)...)
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
+	defer cancel()
+	view, err := decodeView(d.DoHedged(ctx, nodes, viewHedgeDelay, Request{Method: http.MethodGet, Path: ViewPath}))
+	if err == nil {
+		d.Views.Update(view)
+	}
+	return err
+}
+
+func (d *Dialer) refreshViews(ctx context.Context, alwaysTunnel bool) {
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+			return
+		case <-d.refreshRequest:
+		case <-time.After(maxRefreshInterval/2 + rand.N(maxRefreshInterval)):
+		}
+		_ = d.FetchView(ctx) // the old view stays usable, and the next round retries
+		if !alwaysTunnel && d.tunnelling.Load() && d.canReachNodes(ctx) {
+			d.tunnelling.Store(false)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(minRefreshInterval):
+		}
+	}
+}
+
+// canReachNodes reports whether any of a few log servers accepts a TCP connection.
+func (d *Dialer) canReachNodes(ctx context.Context) bool {
+	const probeCount = 2 * cluster.ReplicaCount
+	view := d.Views.Get()
+	nodes := view.ListNodes(cluster.LogServer)
+	order := rand.Perm(len(nodes))
+	result := hedge(ctx, min(len(nodes), probeCount), minBackoff, false, func(ctx context.Context, index int) (*http.Response, error) {
+		node, _ := view.FindNode(nodes[order[index]])
+		connection, err := tcpDialer.DialContext(ctx, "tcp", node.Address)
+		if err != nil {
+			return nil, err
+		}
+		return &http.Response{Body: http.NoBody}, connection.Close()
+	})
+	if result.response != nil {
+		result.response.Body.Close()
+	}
+	return result.err == nil
+}
