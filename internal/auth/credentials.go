@@ -82,9 +82,16 @@ func NewClientTLS(roots *x509.CertPool) *tls.Config {
 	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots, DynamicRecordSizingDisabled: true}
 }
 
+// GetHost returns the host for which the credentials were issued.
+func (c *Credentials) GetHost() string { return c.certificate.Leaf.Subject.CommonName }
+
 // NewNodeTLS returns the configuration with which a node listens and dials.
-// A peer without a certificate is a client, and needs a token.
+// A peer without a certificate is a client, and needs a token. Nil credentials
+// give nil: no TLS.
 func (c *Credentials) NewNodeTLS() *tls.Config {
+	if c == nil {
+		return nil
+	}
 	config := NewClientTLS(c.roots)
 	config.Certificates = []tls.Certificate{c.certificate}
 	config.ClientCAs = c.roots

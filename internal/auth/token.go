@@ -20,8 +20,7 @@ const (
 	tokenIDBytes = 8
 )
 
-// ParseRole returns the access of a token role.
-func ParseRole(name string) (Access, error) {
+func parseRole(name string) (Access, error) {
 	index := slices.Index(accessNames[:], name)
 	if index < int(Reader) || index > int(Admin) {
 		return Public, apierror.New(apierror.InvalidArgument, "role is %.64q, expected reader, writer or admin", name)
@@ -35,19 +34,42 @@ func computeTokenMAC(key []byte, claims string) string {
 	return base64.RawURLEncoding.EncodeToString(mac.Sum(nil))
 }
 
-// CreateToken returns a new token and its ID. A Writer needs an agent pattern.
-func CreateToken(key []byte, access Access, agent string) (token, id string, err error) {
-	if (access == Writer) != (agent != "") {
-		return "", "", apierror.New(apierror.InvalidArgument, "a writer token needs an agent name or a prefix ending in *, and other roles take none; got role %s and agent %q", access, agent)
+// TokenRequest describes a token to create.
+type TokenRequest struct {
+	Role string
+	// Agent is a writer's agent name, or a prefix followed by *.
+	Agent string
+}
+
+// Validate checks the role, and that exactly a writer has an agent pattern.
+func (r TokenRequest) Validate() error {
+	access, err := parseRole(r.Role)
+	if err != nil {
+		return err
 	}
-	if name := strings.TrimSuffix(agent, "*"); name != "" {
-		if err := change.ValidateAgentName(name); err != nil {
-			return "", "", err
-		}
+	if (access == Writer) != (r.Agent != "") {
+		return apierror.New(apierror.InvalidArgument, "a writer token needs an agent name or a prefix ending in *, and other roles take none; got role %s and agent %.130q", access, r.Agent)
 	}
-	id = hex.EncodeToString(generateRandomBytes(tokenIDBytes))
-	claims := strings.Join([]string{tokenVersion, id, access.String(), agent}, ":")
-	return claims + ":" + computeTokenMAC(key, claims), id, nil
+	if name := strings.TrimSuffix(r.Agent, "*"); name != "" {
+		return change.ValidateAgentName(name)
+	}
+	return nil
+}
+
+// Token is a new token, and the ID by which it is revoked.
+type Token struct {
+	ID    string `json:"id"`
+	Token string `json:"token"`
+}
+
+// CreateToken signs a new token with key.
+func CreateToken(key []byte, request TokenRequest) (Token, error) {
+	if err := request.Validate(); err != nil {
+		return Token{}, err
+	}
+	id := hex.EncodeToString(generateRandomBytes(tokenIDBytes))
+	claims := strings.Join([]string{tokenVersion, id, request.Role, request.Agent}, ":")
+	return Token{ID: id, Token: claims + ":" + computeTokenMAC(key, claims)}, nil
 }
 
 // ValidateTokenID checks the form of a token ID. Its error does not repeat id,
@@ -62,7 +84,7 @@ func ValidateTokenID(id string) error {
 // ParseToken returns what a token claims, without verifying it.
 func ParseToken(token string) (Principal, error) {
 	if fields := strings.SplitN(token, ":", 6); len(fields) == 5 && fields[0] == tokenVersion {
-		if access, err := ParseRole(fields[2]); err == nil {
+		if access, err := parseRole(fields[2]); err == nil {
 			return Principal{Access: access, TokenID: fields[1], Agent: fields[3]}, nil
 		}
 	}

@@ -61,6 +61,16 @@ func loadState(directory string) (*savedState, error) {
 	return &state, codec.Decode(data[1:end], &state)
 }
 
+// RestoreViews updates views with the view that each node under parentDirectory
+// last saved. A missing or unreadable state is skipped; its node reports it.
+func RestoreViews(parentDirectory string, views *cluster.ViewHolder) {
+	for _, member := range views.Get().Nodes {
+		if state, err := loadState(filepath.Join(parentDirectory, member.Name)); err == nil && state != nil {
+			views.Update(&state.View)
+		}
+	}
+}
+
 // LockDirectory creates directory and locks it until the returned file is closed.
 func LockDirectory(directory string) (*os.File, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {

@@ -26,6 +26,9 @@ const (
 	maxHeaderBytes    = 64 << 10
 )
 
+// TokensPath is the route at which a gateway creates tokens.
+const TokensPath = "/v1/tokens"
+
 type connectionKey struct{}
 
 // WriteJSON answers a request with value.
@@ -51,11 +54,7 @@ func (p *process) registerRoutes() {
 		return apierror.New(apierror.NotFound, "%s has no route for %.16s %.256q", p.Self.Name, request.Method, request.URL.Path)
 	})
 	p.Handle("GET "+transport.StreamPath, auth.Reader, p.endpoint.ServeStream)
-	p.Handle("GET "+transport.ViewPath, auth.Reader, func(writer http.ResponseWriter, _ *http.Request) error {
-		view := *p.Views.Get()
-		view.RevokedTokens = nil
-		return WriteJSON(writer, &view)
-	})
+	p.Handle("GET "+transport.ViewPath, auth.Reader, p.serveView)
 	p.Handle("GET /metrics", auth.Reader, ignoreError(promhttp.HandlerFor(p.registry, promhttp.HandlerOpts{})))
 	p.Handle("GET /healthz", auth.Public, func(writer http.ResponseWriter, _ *http.Request) error {
 		return WriteJSON(writer, map[string]bool{"alive": true})
@@ -63,6 +62,7 @@ func (p *process) registerRoutes() {
 	p.Handle("GET /readyz", auth.Public, p.serveReadiness)
 	if p.Self.Role == cluster.Gateway {
 		p.Handle(transport.TunnelPattern, auth.Reader, p.Dialer.NewTunnel(p.Logger))
+		p.Handle("POST "+TokensPath, auth.Admin, p.serveNewToken)
 	}
 	if p.options.Debug {
 		p.Handle("GET /debug/pprof/", auth.Admin, ignoreError(http.HandlerFunc(pprof.Index)))
@@ -70,6 +70,16 @@ func (p *process) registerRoutes() {
 		p.Handle("GET /debug/pprof/trace", auth.Admin, ignoreError(http.HandlerFunc(pprof.Trace)))
 		p.Handle("PUT /debug/flush-latency", auth.Admin, p.serveFlushLatency)
 	}
+}
+
+func (p *process) serveView(writer http.ResponseWriter, request *http.Request) error {
+	view := *p.Views.Get()
+	if known, err := strconv.ParseUint(request.URL.Query().Get("newer_than"), 10, 64); err == nil && view.Version <= known {
+		writer.WriteHeader(http.StatusNoContent)
+		return nil
+	}
+	view.RevokedTokens = nil
+	return WriteJSON(writer, &view)
 }
 
 // serveReadiness gives the details only to a reader. When the node is not
@@ -89,6 +99,19 @@ func (p *process) serveReadiness(writer http.ResponseWriter, request *http.Reque
 		writer.WriteHeader(http.StatusServiceUnavailable)
 	}
 	return WriteJSON(writer, body)
+}
+
+func (p *process) serveNewToken(writer http.ResponseWriter, request *http.Request) error {
+	if p.options.Credentials == nil {
+		return apierror.New(apierror.InvalidArgument, "this cluster has no credentials, so it takes no tokens")
+	}
+	query := request.URL.Query()
+	token, err := auth.CreateToken(p.options.Credentials.Key, auth.TokenRequest{Role: query.Get("role"), Agent: query.Get("agent")})
+	if err != nil {
+		return err
+	}
+	p.Logger.Info("token created", "token_id", token.ID, "role", query.Get("role"), "agent", query.Get("agent"))
+	return WriteJSON(writer, token)
 }
 
 func (p *process) serveFlushLatency(_ http.ResponseWriter, request *http.Request) error {

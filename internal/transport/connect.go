@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"encoding/json"
@@ -8,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"os"
 	"strings"
 	"time"
 
@@ -16,7 +18,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/cluster"
 )
 
-// ViewPath is the route at which every node serves its view.
+// ViewPath is the route at which every node serves its view. With
+// ?newer_than=VERSION the answer is 204 unless the view is newer.
 const ViewPath = "/v1/cluster"
 
 const (
@@ -35,6 +38,20 @@ type ClientConfig struct {
 	CAFile string
 	// Tunnel sends everything through the gateways, without trying the nodes directly.
 	Tunnel bool
+}
+
+// DefaultServer is the gateway of `cutlog dev`.
+const DefaultServer = "http://127.0.0.1:7420"
+
+// ApplyDefaults fills each empty field from the environment. Connect calls it.
+func (c ClientConfig) ApplyDefaults() ClientConfig {
+	if len(c.Servers) == 0 {
+		c.Servers = strings.Split(cmp.Or(os.Getenv("CUTLOG_SERVER"), DefaultServer), ",")
+	}
+	c.Token = strings.TrimSpace(cmp.Or(c.Token, os.Getenv("CUTLOG_TOKEN")))
+	c.CAFile = cmp.Or(c.CAFile, os.Getenv("CUTLOG_CA_FILE"))
+	c.Tunnel = c.Tunnel || os.Getenv("CUTLOG_TUNNEL") == "1"
+	return c
 }
 
 // ParseServers validates gateway URLs.
@@ -74,7 +91,7 @@ func newClientDialer(config ClientConfig) (*Dialer, error) {
 		}
 	}
 	dialer := NewDialer(nil, 0, auth.NewClientTLS(roots))
-	dialer.gateways, dialer.token = gateways, strings.TrimSpace(config.Token)
+	dialer.gateways, dialer.token = gateways, config.Token
 	if dialer.token != "" {
 		dialer.principal, err = auth.ParseToken(dialer.token)
 	}
@@ -84,6 +101,7 @@ func newClientDialer(config ClientConfig) (*Dialer, error) {
 // Connect returns a client's dialer. It fetches the view from a gateway, and
 // keeps it fresh until Close.
 func Connect(ctx context.Context, config ClientConfig) (*Dialer, error) {
+	config = config.ApplyDefaults()
 	dialer, err := newClientDialer(config)
 	if err != nil {
 		return nil, err
@@ -131,7 +149,12 @@ func (d *Dialer) FetchView(ctx context.Context) error {
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
 	defer cancel()
-	view, err := decodeView(d.DoHedged(ctx, nodes, viewHedgeDelay, Request{Method: http.MethodGet, Path: ViewPath}))
+	path := fmt.Sprintf("%s?newer_than=%d", ViewPath, current.Version)
+	response, err := d.DoHedged(ctx, nodes, viewHedgeDelay, Request{Method: http.MethodGet, Path: path})
+	if err == nil && response.StatusCode == http.StatusNoContent {
+		return response.Body.Close()
+	}
+	view, err := decodeView(response, err)
 	if err == nil {
 		d.Views.Update(view)
 	}

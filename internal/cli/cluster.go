@@ -1,0 +1,156 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/civet-labs/cutlog/internal/auth"
+	"github.com/civet-labs/cutlog/internal/cluster"
+	"github.com/civet-labs/cutlog/internal/clusterfile"
+	"github.com/civet-labs/cutlog/internal/launcher"
+)
+
+func init() {
+	registerCommand(groupRun, func() *cobra.Command {
+		return newParentCommand("cluster", "Set up a cluster on many machines",
+			newClusterInitCommand(), newClusterBootstrapCommand(), newClusterAddHostCommand())
+	})
+}
+
+const hostsDirectoryName = "hosts"
+
+func newClusterInitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "init DIRECTORY", Short: "Write a cluster file, a certificate authority and each host's credentials", Args: cobra.ExactArgs(1),
+		Example: "  cutlog cluster init prod --host 'a.example zone=1' --host 'b.example zone=2' --host 'c.example zone=3'",
+	}
+	counts := devCounts
+	counts.Gateways = 2
+	addCountFlags(command, &counts)
+	hostLines := command.Flags().StringArray("host", nil, "a `host`, as \"NAME [zone=ZONE] [roles=ROLE,ROLE]\"; repeatable")
+	hostsFile := command.Flags().String("hosts-file", "", "a `file` with one such host on each line")
+	basePort := command.Flags().Uint16("base-port", 7420, "the first port on each host")
+	command.MarkFlagsOneRequired("host", "hosts-file")
+	command.MarkFlagsMutuallyExclusive("host", "hosts-file")
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		source, text := "--host", []byte(strings.Join(*hostLines, "\n"))
+		if *hostsFile != "" {
+			source = *hostsFile
+			if text, err = os.ReadFile(source); err != nil {
+				return err
+			}
+		}
+		hosts, err := clusterfile.ParseHosts(source, text)
+		if err != nil {
+			return err
+		}
+		file, err := clusterfile.Plan(counts)
+		if err != nil {
+			return err
+		}
+		file.TLS = true
+		if err := file.Place(hosts, int(*basePort)); err != nil {
+			return err
+		}
+		directory := arguments[0]
+		if err := writeClusterDirectory(directory, file, hosts); err != nil {
+			return err
+		}
+		return printText(command, `Planned %d nodes on %d hosts. Keep %[3]s private: it holds the CA key.
+
+On each host, copy %[4]s to /etc/cutlog, then run:
+  cutlog cluster bootstrap   # once, before the first start
+  cutlog serve
+
+Clients use:
+  export CUTLOG_SERVER=%[5]s
+  export CUTLOG_CA_FILE=%[6]s
+  export CUTLOG_TOKEN=$(cat %[7]s)
+`, len(file.Nodes), len(hosts), directory, filepath.Join(directory, hostsDirectoryName, "HOST"), strings.Join(file.ListGatewayURLs(), ","),
+			filepath.Join(directory, auth.CAFile), filepath.Join(directory, launcher.AdminTokenFile))
+	}
+	return command
+}
+
+func writeClusterDirectory(directory string, file *clusterfile.File, hosts []clusterfile.Host) error {
+	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
+		return fmt.Errorf("%s is not empty; init would replace the keys of the cluster in it", directory)
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	if err := file.Save(filepath.Join(directory, clusterfile.Name)); err != nil {
+		return err
+	}
+	authority, err := launcher.CreateAuthority(directory, file.ClusterID)
+	if err != nil {
+		return err
+	}
+	for _, host := range hosts {
+		if _, err := writeHostDirectory(directory, file, authority, host.Name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func writeHostDirectory(directory string, file *clusterfile.File, authority *auth.Authority, host string) (string, error) {
+	hostDirectory := filepath.Join(directory, hostsDirectoryName, host)
+	if err := authority.IssueCredentials(hostDirectory, host); err != nil {
+		return "", err
+	}
+	return hostDirectory, file.Save(filepath.Join(hostDirectory, clusterfile.Name))
+}
+
+func newClusterAddHostCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "add-host DIRECTORY HOST", Short: "Write the credentials of one more host", Args: cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			directory, host := arguments[0], arguments[1]
+			if err := cluster.ValidateHost(host); err != nil {
+				return newUsageError("%v", err)
+			}
+			file, err := clusterfile.Load(filepath.Join(directory, clusterfile.Name))
+			if err != nil {
+				return err
+			}
+			authority, err := auth.LoadAuthority(directory)
+			if err != nil {
+				return err
+			}
+			hostDirectory, err := writeHostDirectory(directory, file, authority, host)
+			if err != nil {
+				return err
+			}
+			return printText(command, "Copy %s to /etc/cutlog on %s and run `cutlog serve` there. It starts the nodes that `cutlog node add` places on it.\n", hostDirectory, host)
+		},
+	}
+}
+
+func newClusterBootstrapCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "bootstrap", Short: "Write the initial state of this host's sequencers", Args: cobra.NoArgs,
+		Long: "Run it once on each host of a new cluster, before the first `cutlog serve`.\n" +
+			"Never run it on a replacement machine: an empty sequencer copies its state from the others.",
+	}
+	host := addHostFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		file, _, err := host.load()
+		if err != nil {
+			return err
+		}
+		if host.host == "" {
+			return newUsageError("a cluster without credentials needs --host")
+		}
+		names, err := launcher.BootstrapSequencers(file, host.dataDirectory, func(member cluster.Node) bool { return member.Host == host.host })
+		if err != nil {
+			return err
+		}
+		return printText(command, "bootstrapped %d sequencers on %s %v\n", len(names), host.host, names)
+	}
+	return command
+}

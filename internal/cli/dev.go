@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"log/slog"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/civet-labs/cutlog/internal/auth"
+	"github.com/civet-labs/cutlog/internal/clusterfile"
+	"github.com/civet-labs/cutlog/internal/launcher"
+)
+
+func init() { registerCommand(groupRun, newDevCommand) }
+
+// devCounts is the default size of a loopback cluster.
+var devCounts = clusterfile.Counts{LogServers: 3, Sequencers: 3, Aggregators: 2, Indexers: 2, Gateways: 1}
+
+func addCountFlags(command *cobra.Command, counts *clusterfile.Counts) {
+	flags := command.Flags()
+	flags.IntVar(&counts.LogServers, "log-servers", counts.LogServers, "log servers, in shards of three; a remainder becomes spares")
+	flags.IntVar(&counts.SpareLogServers, "spare-log-servers", counts.SpareLogServers, "further log servers that replace dead ones")
+	flags.IntVar(&counts.Sequencers, "sequencers", counts.Sequencers, "voting sequencers")
+	flags.IntVar(&counts.SpareSequencers, "spare-sequencers", counts.SpareSequencers, "further sequencers that replace dead ones")
+	flags.IntVar(&counts.Aggregators, "aggregators", counts.Aggregators, "aggregators; with fewer than two, the indexers aggregate")
+	flags.IntVar(&counts.Indexers, "indexers", counts.Indexers, "indexers")
+	flags.IntVar(&counts.Gateways, "gateways", counts.Gateways, "gateways")
+}
+
+func newDevCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "dev --data-dir DIRECTORY", Short: "Run a whole cluster on this machine", Args: cobra.NoArgs,
+		Long: "Starts one process for each node on loopback ports, and stops them all when it is stopped.\n" +
+			"On an existing directory it resumes that cluster, and ignores the node counts and --tls.\n" +
+			"It lists the processes in nodes.json, and does not restart a node that dies.",
+	}
+	options := launcher.DevOptions{Counts: devCounts}
+	command.Flags().StringVar(&options.DataDirectory, "data-dir", "", "the cluster's `directory`")
+	command.Flags().StringVar(&options.Listen, "listen", "127.0.0.1:7420", "the first gateway's `address`; port 0 picks a free one")
+	command.Flags().BoolVar(&options.TLS, "tls", false, "require TLS and tokens, as on separate machines")
+	addCountFlags(command, &options.Counts)
+	settings := addNodeFlags(command)
+	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		options.NodeArguments = settings.listArguments()
+		options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+		dev, err := launcher.StartDev(command.Context(), options)
+		if err != nil {
+			return err
+		}
+		defer dev.Stop()
+		if dev.Resumed {
+			options.Logger.Info("resumed the existing cluster", "node_count", len(dev.Nodes))
+		}
+		if dev.File.TLS {
+			options.Logger.Info("clients need TLS and a token", "ca_file", filepath.Join(options.DataDirectory, auth.CAFile),
+				"token_file", filepath.Join(options.DataDirectory, launcher.AdminTokenFile))
+		}
+		if err := printText(command, "ready %s\n", strings.Join(dev.File.ListGatewayURLs(), ",")); err != nil {
+			return err
+		}
+		<-command.Context().Done()
+		return nil
+	}
+	return command
+}

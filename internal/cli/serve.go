@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/civet-labs/cutlog/internal/auth"
+	"github.com/civet-labs/cutlog/internal/cluster"
+	"github.com/civet-labs/cutlog/internal/clusterfile"
+	"github.com/civet-labs/cutlog/internal/launcher"
+	"github.com/civet-labs/cutlog/internal/node"
+	"github.com/civet-labs/cutlog/internal/transport"
+)
+
+func init() { registerCommand(groupRun, newServeCommand) }
+
+// nodeFlags are the settings that a launcher passes on to each of its nodes.
+type nodeFlags struct {
+	set          *pflag.FlagSet
+	flushLatency time.Duration
+	replaceAfter time.Duration
+	debug        bool
+}
+
+func addNodeFlags(command *cobra.Command) *nodeFlags {
+	flags := &nodeFlags{set: pflag.NewFlagSet("node", pflag.ContinueOnError)}
+	flags.set.DurationVar(&flags.flushLatency, "flush-latency", 0, "emulate a slow disk: every flush takes at least this long, one at a time per node")
+	flags.set.DurationVar(&flags.replaceAfter, "replace-after", 30*time.Second, "how long a log server or sequencer may be dead before a spare replaces it")
+	flags.set.BoolVar(&flags.debug, "debug", false, "serve /debug/pprof/ and PUT /debug/flush-latency to admins")
+	command.Flags().AddFlagSet(flags.set)
+	return flags
+}
+
+func (f *nodeFlags) listArguments() (arguments []string) {
+	f.set.VisitAll(func(flag *pflag.Flag) {
+		if flag.Changed {
+			arguments = append(arguments, "--"+flag.Name+"="+flag.Value.String())
+		}
+	})
+	return arguments
+}
+
+// hostFlags locate one host's configuration and data.
+type hostFlags struct {
+	clusterFile, dataDirectory, host string
+}
+
+func addHostFlags(command *cobra.Command) *hostFlags {
+	flags := new(hostFlags)
+	command.Flags().StringVar(&flags.clusterFile, "cluster", "/etc/cutlog/"+clusterfile.Name, "the cluster `file`; the host's credentials are in its directory")
+	command.Flags().StringVar(&flags.dataDirectory, "data-dir", "/var/lib/cutlog", "the `directory` that holds one data directory for each node")
+	command.Flags().StringVar(&flags.host, "host", "", "this `host`, as the cluster file names it (default: the name in its certificate)")
+	return flags
+}
+
+// load also fills in the default host, if there are credentials.
+func (f *hostFlags) load() (*clusterfile.File, *auth.Credentials, error) {
+	file, err := clusterfile.Load(f.clusterFile)
+	if err != nil {
+		return nil, nil, err
+	}
+	credentials, err := file.LoadCredentials(f.clusterFile)
+	if credentials != nil {
+		f.host = cmp.Or(f.host, credentials.GetHost())
+	}
+	return file, credentials, err
+}
+
+func newServeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "serve", Short: "Run this host's nodes, or one node", Args: cobra.NoArgs,
+		Long: "Runs each of this host's nodes as its own process, and restarts those that die.\n" +
+			"With --node it runs that one node, and --data-dir is the node's own directory.",
+	}
+	host, settings := addHostFlags(command), addNodeFlags(command)
+	name := command.Flags().String("node", "", "run only the node with this `name`, in this process")
+	command.MarkFlagsMutuallyExclusive("host", "node")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		file, credentials, err := host.load()
+		if err != nil {
+			return err
+		}
+		logger := slog.New(slog.NewJSONHandler(os.Stderr, nil))
+		if *name != "" {
+			ctx, cancel := launcher.WatchLauncher(command.Context())
+			defer cancel()
+			return node.Run(ctx, node.Options{
+				ClusterFile: file.GetView(), Name: *name, DataDirectory: host.dataDirectory, Credentials: credentials,
+				FlushLatency: settings.flushLatency, ReplaceAfter: settings.replaceAfter, Debug: settings.debug,
+				Logger: logger, Roles: roleStartFuncs,
+			})
+		}
+		dialer := transport.NewDialer(cluster.NewNodeViewHolder(file.GetView()), 0, credentials.NewNodeTLS())
+		defer dialer.Close()
+		return superviseHost(command.Context(), host, settings, dialer, logger)
+	}
+	return command
+}
+
+func superviseHost(ctx context.Context, host *hostFlags, settings *nodeFlags, dialer *transport.Dialer, logger *slog.Logger) error {
+	if host.host == "" {
+		return newUsageError("a cluster without credentials needs --host or --node")
+	}
+	lock, err := node.LockDirectory(host.dataDirectory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	options := launcher.NodeOptions{ClusterFile: host.clusterFile, DataDirectory: host.dataDirectory, Arguments: settings.listArguments()}
+	launcher.Supervise(ctx, host.host, options, dialer, logger)
+	return nil
+}
