@@ -1,0 +1,82 @@
+package transport
+
+import (
+	"bytes"
+	"io"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// fragmentingReader returns reads of random lengths.
+type fragmentingReader struct {
+	source io.Reader
+	random *rand.Rand
+}
+
+func (r fragmentingReader) Read(buffer []byte) (int, error) {
+	return r.source.Read(buffer[:min(len(buffer), 1+r.random.IntN(1<<r.random.IntN(20)))])
+}
+
+func readAllMessages(source io.Reader, reserve func(int) error) (messages []protocol.Message, err error) {
+	reader := frameReader{source: source, reserve: reserve}
+	for {
+		batch, err := reader.readBatch()
+		if err != nil {
+			return messages, err
+		}
+		messages = append(messages, batch...)
+	}
+}
+
+func TestFramesSurviveAnyFragmentation(t *testing.T) {
+	for seed := range uint64(30) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var expected []protocol.Message
+		for sequence := range uint64(50) {
+			body := bytes.Repeat([]byte{byte(sequence)}, 1+random.IntN(1<<random.IntN(21)))
+			expected = append(expected, &protocol.Append{Record: protocol.Record{Sequence: sequence, Body: body}})
+		}
+		var wire bytes.Buffer
+		require.NoError(t, writeMessages(&wire, expected))
+		actual, err := readAllMessages(fragmentingReader{&wire, random}, func(int) error { return nil })
+		require.ErrorIs(t, err, io.EOF)
+		require.Equal(t, expected, actual, "seed %d", seed)
+	}
+}
+
+func TestOversizedFrameIsRefusedFromItsLength(t *testing.T) {
+	_, err := readAllMessages(bytes.NewReader([]byte{0xff, 0xff, 0xff, 0xff}), nil)
+	require.ErrorContains(t, err, "frame length is 4294967295 bytes")
+}
+
+func TestSendQueueIsBounded(t *testing.T) {
+	queue := newSendQueue(10 * messageOverhead)
+	for range 10 {
+		require.True(t, queue.push(&protocol.QueryHead{}, 0))
+	}
+	require.False(t, queue.push(&protocol.QueryHead{}, 0))
+	require.Len(t, queue.takeAll(nil), 10)
+	require.True(t, queue.push(&protocol.QueryHead{}, 1<<30), "a message above the limit must still be sendable")
+}
+
+// FuzzFrames covers the decoder of every registered message, records included.
+func FuzzFrames(f *testing.F) {
+	for tag := range 256 {
+		if message := protocol.NewMessage(byte(tag)); message != nil {
+			f.Add(appendFrame(nil, message))
+		}
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		messages, err := readAllMessages(bytes.NewReader(data), func(int) error { return io.ErrShortBuffer })
+		require.Error(t, err)
+		for _, message := range messages {
+			decoded, err := protocol.DecodeMessage(protocol.AppendMessage(nil, message))
+			require.NoError(t, err)
+			require.Equal(t, message, decoded)
+		}
+	})
+}
