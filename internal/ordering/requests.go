@@ -1,0 +1,109 @@
+package ordering
+
+import (
+	"slices"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+const (
+	repeatInterval     = 40 * time.Millisecond
+	maxTailsPerRequest = 8192
+)
+
+// requestState is a segment's part of cutRequests.
+type requestState struct {
+	// requested is the highest tail that was queued for a request.
+	requested uint64
+	// uncutSince is when the segment last began to wait for a cut.
+	uncutSince   time.Duration
+	isUncut      bool
+	isNewRequest bool
+}
+
+// cutRequests tracks the tails that this indexer has asked the leader to cut.
+type cutRequests struct {
+	// uncut lists the segments whose requested tail may not be cut yet.
+	uncut []*segment
+	// fresh lists those whose requested tail has not been sent.
+	fresh []*segment
+	// hasUnblocked means that a segment whose predecessor was not fully cut may be cuttable now.
+	hasUnblocked bool
+	nextRepeat   time.Duration
+	oldestAge    time.Duration
+}
+
+// add queues a request if the segment has a new durable tail whose headers are held.
+func (r *cutRequests) add(now time.Duration, state *segment) {
+	tail := min(state.held, state.durable)
+	if tail <= max(state.cut, state.requested) {
+		return
+	}
+	if state.requested <= state.cut {
+		state.uncutSince = now
+	}
+	state.requested = tail
+	if !state.isUncut {
+		state.isUncut, r.uncut = true, append(r.uncut, state)
+	}
+	r.markFresh(state)
+}
+
+func (r *cutRequests) markFresh(state *segment) {
+	if !state.isNewRequest {
+		state.isNewRequest, r.fresh = true, append(r.fresh, state)
+	}
+}
+
+func (m *Machine) sendNewRequests() {
+	requests := &m.requests
+	for batch := range slices.Chunk(requests.fresh, maxTailsPerRequest) {
+		tails := make([]protocol.SegmentTail, len(batch))
+		for index, state := range batch {
+			tails[index], state.isNewRequest = protocol.SegmentTail{Segment: state.id, Tail: state.requested}, false
+			if !m.segments.isCuttable(state) {
+				m.segments.logs[state.log].hasWaitingSegment = true
+			}
+		}
+		m.sendToLeader(&protocol.RequestCut{Tails: tails})
+	}
+	clear(requests.fresh)
+	requests.fresh = requests.fresh[:0]
+}
+
+// repeatRequests repeats, at intervals, the requests that have waited for one.
+func (m *Machine) repeatRequests(now time.Duration) {
+	if now >= m.requests.nextRepeat || m.requests.hasUnblocked {
+		m.resendRequests(now, repeatInterval)
+	}
+}
+
+// resendRequests sends the requests that are at least minAge old, or that were just unblocked.
+func (m *Machine) resendRequests(now, minAge time.Duration) {
+	requests := &m.requests
+	isDue := now >= requests.nextRepeat || minAge == 0
+	requests.oldestAge = 0
+	requests.uncut = slices.DeleteFunc(requests.uncut, func(state *segment) bool {
+		if state.requested <= state.cut || state.isForgotten || m.segments.isSuperseded(state) {
+			state.isUncut = false
+			return true
+		}
+		age := now - state.uncutSince
+		requests.oldestAge = max(requests.oldestAge, age)
+		if isDue && age >= minAge || requests.hasUnblocked && state.id != m.segments.logs[state.log].segment {
+			requests.markFresh(state)
+		}
+		return false
+	})
+	if requests.hasUnblocked = false; isDue {
+		requests.nextRepeat = now + repeatInterval
+	}
+	m.sendNewRequests()
+}
+
+func (m *Machine) sendToLeader(message protocol.Message) {
+	if leader := m.watcher.leader; leader != 0 {
+		m.config.Sender.Send(protocol.AddressOf(leader), message)
+	}
+}
