@@ -24,10 +24,11 @@ const (
 	OverrideGatePath = "/internal/gate/override"
 )
 
-// Limits of tags.
+// Limits of the replicated state.
 const (
-	MaxTagNameBytes = 255
-	MaxTagCount     = 100_000
+	MaxRevokedTokenCount = 10_000
+	MaxTagNameBytes      = 255
+	MaxTagCount          = 100_000
 )
 
 // Tag is a name for a published position.
@@ -65,6 +66,9 @@ type LogInfo struct {
 	Generation uint64         `json:"generation"`
 	// Gateway runs the owner; it is 0 if the owner is a Go client.
 	Gateway cluster.NodeID `json:"gateway"`
+	// Recovering is set while the last segment is open although its writer is no
+	// longer the owner. Until it clears, that writer's records may still appear.
+	Recovering bool `json:"recovering"`
 	// Cut is the last sequence that has a position.
 	Cut uint64 `json:"cut"`
 	// Segments lists, oldest first, the segments that are open or not fully cut.
@@ -80,6 +84,8 @@ type Request struct {
 	// Name is a tag name, a node name or a token ID.
 	Name     string `json:"name,omitempty"`
 	Position uint64 `json:"position,omitempty"`
+	// Force removes a log server that is down even if acknowledged saves may be lost with it.
+	Force bool `json:"force,omitempty"`
 	// Nodes are the nodes to add, with ID 0.
 	Nodes []cluster.Node `json:"nodes,omitempty"`
 	// ShardMembers names three log servers, spares or entries of Nodes, that form a new shard.

@@ -2,35 +2,73 @@ package control
 
 import (
 	"context"
-	"errors"
+	"encoding/json"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/civet-labs/cutlog/internal/cluster"
+	"github.com/civet-labs/cutlog/internal/transport"
 )
+
+// hedgeDelay is how long a sequencer may be silent before the next is asked too.
+const hedgeDelay = 100 * time.Millisecond
 
 // Client calls the sequencers. It finds the leader and retries until the
 // context ends. It is safe for concurrent use.
 type Client struct {
-	dialer any
+	dialer *transport.Dialer
+	// leader is the sequencer that answered last.
+	leader atomic.Uint32
 }
 
-// NewClient returns a client that uses dialer, a *transport.Dialer.
-func NewClient(dialer any) *Client { return &Client{dialer: dialer} }
+// NewClient returns a client that uses dialer.
+func NewClient(dialer *transport.Dialer) *Client { return &Client{dialer: dialer} }
 
-func (c *Client) callLeader(ctx context.Context, method, path string, request *Request, response any) error {
-	return errors.New("not implemented")
+// listSequencers returns the sequencers, with the probable leader first.
+func (c *Client) listSequencers() []cluster.NodeID {
+	sequencers := c.dialer.Views.Get().ListNodes(cluster.Sequencer)
+	if index := slices.Index(sequencers, cluster.NodeID(c.leader.Load())); index > 0 {
+		sequencers[0], sequencers[index] = sequencers[index], sequencers[0]
+	}
+	return sequencers
+}
+
+func (c *Client) callLeader(ctx context.Context, method, path string, request *Request, result any) error {
+	var body []byte
+	if request != nil {
+		var err error
+		if body, err = json.Marshal(request); err != nil {
+			return err
+		}
+	}
+	response, leader, err := c.dialer.DoHedgedWithNode(ctx, c.listSequencers(), hedgeDelay, transport.Request{Method: method, Path: path, Body: body})
+	if err != nil {
+		return err
+	}
+	c.leader.Store(uint32(leader))
+	return decodeResponse(response, result)
+}
+
+// decodeResponse closes the body. It ignores the body if result is nil.
+func decodeResponse(response *http.Response, result any) error {
+	defer response.Body.Close()
+	if result == nil {
+		return nil
+	}
+	if err := json.NewDecoder(response.Body).Decode(result); err != nil {
+		return fmt.Errorf("decode the answer of %s: %w", response.Request.URL.Host, err)
+	}
+	return nil
 }
 
 func (c *Client) submit(ctx context.Context, path string, request Request, response any) error {
 	request.ID = rand.Uint64() | 1
 	return c.callLeader(ctx, http.MethodPost, path, &request, response)
-}
-
-// GetStatus returns the cluster's status, also when no sequencer answers.
-func (c *Client) GetStatus(ctx context.Context) (*cluster.Status, error) {
-	return nil, errors.New("not implemented")
 }
 
 // ListTags returns all tags, sorted by name. The read is linearizable.
@@ -82,6 +120,21 @@ func (c *Client) RemoveNode(ctx context.Context, name string) (*cluster.View, er
 	return c.changeView(ctx, RemoveNodePath, Request{Name: name})
 }
 
+// ForceRemoveNode is RemoveNode, but gives up the acknowledged saves that only
+// a log server that is down may hold.
+func (c *Client) ForceRemoveNode(ctx context.Context, name string) (*cluster.View, error) {
+	return c.changeView(ctx, RemoveNodePath, Request{Name: name, Force: true})
+}
+
+// OverrideGate makes one sequencer pass its start gate without the voters that do not answer.
+func (c *Client) OverrideGate(ctx context.Context, sequencer cluster.NodeID) error {
+	response, err := c.dialer.Do(ctx, sequencer, transport.Request{Method: http.MethodPost, Path: OverrideGatePath})
+	if err != nil {
+		return err
+	}
+	return decodeResponse(response, nil)
+}
+
 // RevokeToken adds a token ID to the view's revoked tokens.
 func (c *Client) RevokeToken(ctx context.Context, tokenID string) error {
 	_, err := c.changeView(ctx, RevokeTokenPath, Request{Name: tokenID})
@@ -93,5 +146,6 @@ func (c *Client) changeView(ctx context.Context, path string, request Request) (
 	if err := c.submit(ctx, path, request, &view); err != nil {
 		return nil, err
 	}
+	c.dialer.Views.Update(&view)
 	return &view, nil
 }

@@ -1,0 +1,145 @@
+package sequencer
+
+import (
+	"net"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"github.com/civet-labs/cutlog/internal/apierror"
+	"github.com/civet-labs/cutlog/internal/auth"
+	"github.com/civet-labs/cutlog/internal/cluster"
+	"github.com/civet-labs/cutlog/internal/control"
+)
+
+const (
+	// maxNodeCount includes removed nodes. It keeps a view within one message.
+	maxNodeCount = 10_000
+	// maxNodeFieldBytes limits a node's address, host and zone.
+	maxNodeFieldBytes = 255
+)
+
+var nodeNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
+
+func newRefusal(format string, arguments ...any) error {
+	return apierror.New(apierror.InvalidArgument, format, arguments...)
+}
+
+// findNodeIndex returns the index of a node that is in view.
+func findNodeIndex(view *cluster.View, id cluster.NodeID) int {
+	return slices.IndexFunc(view.Nodes, func(node cluster.Node) bool { return node.ID == id })
+}
+
+// addNodes adds nodes to view, and forms a shard of shardMembers unless that is empty.
+func addNodes(view *cluster.View, nodes []cluster.Node, shardMembers []string) error {
+	if len(nodes) == 0 && len(shardMembers) == 0 {
+		return newRefusal("the request names no node to add")
+	}
+	if count := len(view.Nodes) + len(nodes); count > maxNodeCount {
+		return apierror.New(apierror.LimitExceeded, "the cluster would have %d nodes, removed ones included; the limit is %d", count, maxNodeCount)
+	}
+	for _, node := range nodes {
+		if err := checkNewNode(view, node); err != nil {
+			return err
+		}
+		node.ID, node.Removed = view.Nodes[len(view.Nodes)-1].ID+1, false
+		node.Spare = node.Spare || node.Role == cluster.LogServer
+		view.Nodes = append(view.Nodes, node)
+		if node.Role == cluster.Sequencer && !node.Spare && hasHostMajority(view, node.Host) {
+			return newRefusal("cannot add %s: host %s would run a majority of the sequencers", node.Name, node.Host)
+		}
+	}
+	if len(shardMembers) == 0 {
+		return nil
+	}
+	return addShard(view, shardMembers)
+}
+
+func checkNewNode(view *cluster.View, node cluster.Node) error {
+	host, portText, _ := net.SplitHostPort(node.Address)
+	port, portErr := strconv.ParseUint(portText, 10, 16)
+	switch {
+	case !nodeNamePattern.MatchString(node.Name):
+		return newRefusal("node name %.130q must be 1 to 128 bytes of A-Z a-z 0-9 . _ -, and start with a letter or digit", node.Name)
+	case !slices.Contains(cluster.Roles, node.Role):
+		return newRefusal("role is %.32q, expected one of %v", node.Role, cluster.Roles)
+	case max(len(node.Address), len(node.Host), len(node.Zone)) > maxNodeFieldBytes:
+		return newRefusal("the address, host and zone of %s may have at most %d bytes each", node.Name, maxNodeFieldBytes)
+	case host == "" || portErr != nil || port == 0:
+		return newRefusal("the address of %s is %q, expected host:port", node.Name, node.Address)
+	case node.Spare && node.Role != cluster.LogServer && node.Role != cluster.Sequencer:
+		return newRefusal("%s has the role %s; only a log server or a sequencer can be a spare", node.Name, node.Role)
+	}
+	for _, other := range view.Nodes {
+		switch {
+		case other.Name == node.Name && other.Removed:
+			return newRefusal("the name %s belonged to a removed node, and names are not reused", node.Name)
+		case other.Name == node.Name:
+			return newRefusal("the cluster already has a node named %s", node.Name)
+		case other.Address == node.Address && !other.Removed:
+			return newRefusal("the address %s belongs to %s", node.Address, other.Name)
+		}
+	}
+	return nil
+}
+
+func addShard(view *cluster.View, names []string) error {
+	if len(names) != cluster.ReplicaCount {
+		return newRefusal("a shard needs %d log servers, and the request names %d", cluster.ReplicaCount, len(names))
+	}
+	shard := cluster.Shard{ID: view.Shards[len(view.Shards)-1].ID + 1}
+	for index, name := range names {
+		node, found := view.FindNodeByName(name)
+		if !found || node.Removed || node.Role != cluster.LogServer || !node.Spare {
+			return newRefusal("%.130q is not a spare log server, or is named twice", name)
+		}
+		if neighbor, found := findNodeOnHost(view, shard.Members[:index], node.Host); found {
+			return newRefusal("%s and %s are both on host %s; the members of a shard need distinct hosts", neighbor.Name, name, node.Host)
+		}
+		view.Nodes[findNodeIndex(view, node.ID)].Spare = false
+		shard.Members[index] = node.ID
+	}
+	view.Shards = append(view.Shards, shard)
+	return nil
+}
+
+// isFailureDomain reports whether the placement rules apply to host. They do
+// not in a development cluster, whose nodes have no host or all the same one.
+func isFailureDomain(view *cluster.View, host string) bool {
+	return host != "" && slices.ContainsFunc(view.Nodes, func(node cluster.Node) bool { return !node.Removed && node.Host != host })
+}
+
+// findNodeOnHost returns one of ids that shares the failure domain host and is not removed.
+func findNodeOnHost(view *cluster.View, ids []cluster.NodeID, host string) (cluster.Node, bool) {
+	for _, id := range ids {
+		if node, _ := view.FindNode(id); node.Host == host && !node.Removed && isFailureDomain(view, host) {
+			return node, true
+		}
+	}
+	return cluster.Node{}, false
+}
+
+// hasHostMajority reports whether several voters share host, and its loss would stop ordering.
+func hasHostMajority(view *cluster.View, host string) bool {
+	voters := listVoters(view)
+	hostedCount := 0
+	for _, id := range voters {
+		if node, _ := view.FindNode(id); node.Host == host {
+			hostedCount++
+		}
+	}
+	return hostedCount > 1 && len(voters)-hostedCount < getMajority(len(voters)) && isFailureDomain(view, host)
+}
+
+func getMajority(voterCount int) int { return voterCount/2 + 1 }
+
+func revokeToken(view *cluster.View, tokenID string) error {
+	if err := auth.ValidateTokenID(tokenID); err != nil || slices.Contains(view.RevokedTokens, tokenID) {
+		return err
+	}
+	if len(view.RevokedTokens) >= control.MaxRevokedTokenCount {
+		return apierror.New(apierror.LimitExceeded, "%d tokens are revoked, which is the limit", len(view.RevokedTokens))
+	}
+	view.RevokedTokens = append(view.RevokedTokens, tokenID)
+	return nil
+}
