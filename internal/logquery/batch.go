@@ -1,0 +1,208 @@
+package logquery
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/apierror"
+	"github.com/civet-labs/cutlog/internal/change"
+	"github.com/civet-labs/cutlog/internal/cluster"
+	"github.com/civet-labs/cutlog/internal/codec"
+	"github.com/civet-labs/cutlog/internal/transport"
+)
+
+const (
+	// The hedge delay is well above a healthy replica's time for the batch, so
+	// that hedges add little load.
+	baseHedgeDelay    = 20 * time.Millisecond
+	hedgeDelayPerItem = 100 * time.Microsecond
+	hedgeDelayPerByte = 20 * time.Nanosecond
+	// slowPeriod is how long a replica that failed or was overtaken is tried last.
+	slowPeriod = 2 * time.Second
+	retryDelay = 50 * time.Millisecond
+	// A batch fails after baseTimeout plus timeoutPerByte for each of its bytes.
+	baseTimeout    = 30 * time.Second
+	timeoutPerByte = time.Microsecond
+)
+
+var readerPool = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 64<<10) }}
+
+// batchRead is the read of one shard's items from any of its members.
+type batchRead struct {
+	client   *Client
+	path     string
+	locators []change.Locator
+	answers  []answer
+	// pending lists the indexes that have no definite answer. Attempts share it, so it is replaced, never edited.
+	pending []int
+	// unstarted lists the members that may be tried next; running, those in flight, oldest first.
+	unstarted, running []cluster.NodeID
+	// lacking lists the members that answered without every pending item.
+	lacking   []cluster.NodeID
+	results   chan attemptResult
+	lastError error
+}
+
+// attemptResult has the answers for a prefix of indexes; err says why it is not all of them.
+type attemptResult struct {
+	node    cluster.NodeID
+	indexes []int
+	answers []answer
+	err     error
+}
+
+// readBatch returns a definite answer for each of one shard's locators.
+func (c *Client) readBatch(ctx context.Context, path string, locators []change.Locator) ([]answer, error) {
+	read := &batchRead{
+		client: c, path: path, locators: locators, answers: make([]answer, len(locators)),
+		pending: make([]int, len(locators)), results: make(chan attemptResult),
+	}
+	var byteCount time.Duration
+	for index := range locators {
+		read.pending[index] = index
+		byteCount += time.Duration(locators[index].Length)
+	}
+	ctx, cancel := context.WithTimeout(ctx, baseTimeout+byteCount*timeoutPerByte)
+	defer cancel()
+	hedgeDelay := baseHedgeDelay + time.Duration(len(locators))*hedgeDelayPerItem + byteCount*hedgeDelayPerByte
+	return read.answers, read.run(ctx, hedgeDelay)
+}
+
+func (b *batchRead) run(ctx context.Context, hedgeDelay time.Duration) error {
+	b.listMembers()
+	timer := time.NewTimer(retryDelay)
+	defer timer.Stop()
+	for {
+		if len(b.unstarted) > 0 {
+			b.startAttempt(ctx)
+			timer.Reset(hedgeDelay)
+		} else {
+			timer.Reset(retryDelay)
+		}
+		select {
+		case result := <-b.results:
+			if err := b.mergeResult(result); err != nil || len(b.pending) == 0 {
+				return err
+			}
+		case <-timer.C:
+			if len(b.unstarted) == 0 {
+				b.client.dialer.RefreshView()
+				b.listMembers()
+			}
+		case <-ctx.Done():
+			return errors.Join(b.newUnavailableError(), ctx.Err())
+		}
+	}
+}
+
+// listMembers fills unstarted with the members that are not in flight, slow ones last.
+func (b *batchRead) listMembers() {
+	shard, found := b.client.dialer.Views.Get().FindShard(b.locators[0].Shard)
+	if !found {
+		b.lastError = errors.New("the shard is not in the cluster view")
+		return
+	}
+	var slowMembers []cluster.NodeID
+	first := b.client.rotation.Add(1) % cluster.ReplicaCount
+	for _, member := range slices.Concat(shard.Members[first:], shard.Members[:first]) {
+		if slices.Contains(b.running, member) {
+			continue
+		}
+		if until, found := b.client.slowUntil.Load(member); found && time.Now().Before(until.(time.Time)) {
+			slowMembers = append(slowMembers, member)
+		} else {
+			b.unstarted = append(b.unstarted, member)
+		}
+	}
+	b.unstarted = append(b.unstarted, slowMembers...)
+}
+
+func (b *batchRead) startAttempt(ctx context.Context) {
+	result := attemptResult{node: b.unstarted[0], indexes: b.pending}
+	b.unstarted, b.running = b.unstarted[1:], append(b.running, result.node)
+	go func() {
+		result.answers, result.err = b.client.requestItems(ctx, result.node, b.path, selectLocators(b.locators, result.indexes))
+		select {
+		case b.results <- result:
+		case <-ctx.Done():
+		}
+	}()
+}
+
+// mergeResult takes an attempt's definite answers. It returns an error if no retry can succeed.
+func (b *batchRead) mergeResult(result attemptResult) error {
+	for offset, answer := range result.answers {
+		if answer.status != StatusUnknown {
+			b.answers[result.indexes[offset]] = answer
+		}
+	}
+	b.pending = slices.DeleteFunc(slices.Clone(b.pending), func(index int) bool { return b.answers[index].status != 0 })
+	runningIndex := slices.Index(b.running, result.node)
+	if len(b.pending) == 0 {
+		b.client.markSlow(b.running[:runningIndex]...)
+		return nil
+	}
+	b.running = slices.Delete(b.running, runningIndex, runningIndex+1)
+	if result.err != nil {
+		b.client.markSlow(result.node)
+		if code := apierror.From(result.err).Code; code != apierror.Unavailable && code != apierror.Overloaded {
+			return result.err
+		}
+		b.lastError = result.err
+	} else if !slices.Contains(b.lacking, result.node) {
+		b.lacking = append(b.lacking, result.node)
+	}
+	if len(b.lacking) == cluster.ReplicaCount {
+		b.lastError = errors.New("every replica lacks the record or holds it damaged")
+		return b.newUnavailableError()
+	}
+	return nil
+}
+
+func (b *batchRead) newUnavailableError() error {
+	cause := "no answer"
+	if b.lastError != nil {
+		cause = b.lastError.Error()
+	}
+	locator := &b.locators[b.pending[0]]
+	return apierror.New(apierror.Unavailable, "no log server of shard %d returned record %d of segment %d: %s",
+		locator.Shard, locator.Sequence, locator.Segment, cause)
+}
+
+func (c *Client) markSlow(nodes ...cluster.NodeID) {
+	for _, node := range nodes {
+		c.slowUntil.Store(node, time.Now().Add(slowPeriod))
+	}
+}
+
+// requestItems asks one node. On an error it also returns the answers that preceded it.
+func (c *Client) requestItems(ctx context.Context, node cluster.NodeID, path string, locators []change.Locator) ([]answer, error) {
+	body := codec.Append(nil, &Request{Locators: locators})
+	response, err := c.dialer.Do(ctx, node, transport.Request{Method: http.MethodPost, Path: path, Body: body})
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	reader := readerPool.Get().(*bufio.Reader)
+	defer readerPool.Put(reader)
+	reader.Reset(response.Body)
+	answers := make([]answer, 0, len(locators))
+	for index := range locators {
+		minLength, maxLength := locators[index].Length, locators[index].Length
+		if path == HeaderPath {
+			minLength, maxLength = 0, change.MaxHeaderBytes
+		}
+		answer, err := readAnswer(reader, minLength, maxLength)
+		if err != nil {
+			return answers, err
+		}
+		answers = append(answers, answer)
+	}
+	_, _ = reader.ReadByte() // only a body that was read to its end frees the connection for reuse
+	return answers, nil
+}
