@@ -14,6 +14,7 @@ import (
 	"errors"
 
 	"github.com/civet-labs/cutlog/internal/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 // Errors of Propose, ReadIndex and ChangeMembership.
@@ -87,13 +88,11 @@ const (
 	RemoveMember
 )
 
-// Membership lists the members in ascending order. It is immutable once shared.
-type Membership struct {
-	// Index is that of the entry that produced this membership; 0 on an empty node.
-	Index    uint64
-	Voters   []cluster.NodeID
-	Learners []cluster.NodeID
-}
+// Membership lists the voters and the learners.
+type Membership = protocol.Membership
+
+// Row is a key and value of the application's store.
+type Row = protocol.Row
 
 // Status describes a node.
 type Status struct {

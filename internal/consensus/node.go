@@ -1,20 +1,31 @@
 package consensus
 
 import (
-	"context"
+	"cmp"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/prometheus/client_golang/prometheus"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/civet-labs/cutlog/internal/cluster"
+	"github.com/civet-labs/cutlog/internal/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 // TickInterval is how often the owner calls Tick.
 const TickInterval = 10 * time.Millisecond
+
+const (
+	defaultRetainedEntries = 1 << 16
+	maxMessageBytes        = 32 << 10
+	maxInflightMessages    = 1024
+	maxInflightBytes       = 4 << 20
+	maxApplyBytes          = 1 << 20
+)
 
 // Config is the environment of a Node.
 type Config struct {
@@ -33,107 +44,299 @@ type Config struct {
 	// RetainedEntries is how many applied entries stay in the log for lagging
 	// members; 0 selects the default. Simulations lower it to force snapshots.
 	RetainedEntries uint64
+
+	// chunkBytes lets tests split small snapshots.
+	chunkBytes int
+	// omittedRule lets the simulation show that each rule of the gate is needed.
+	omittedRule gateRule
 }
 
 // Node is one member of a Raft group.
-type Node struct{}
+type Node struct {
+	config Config
+	raw    *raft.RawNode
+	err    error
+
+	// role and leader are Raft's as of its last Ready.
+	role   raft.StateType
+	leader cluster.NodeID
+	// leadership is what the application was last told.
+	leadership Leadership
+	applied    appliedState
+	isRestored bool
+
+	log       logWriter
+	timers    electionTimers
+	gate      gate
+	proposals proposalQueue
+	reads     readQueue
+	snapshots snapshotTransfers
+}
 
 // NewNode returns a node at the start gate.
-func NewNode(config Config) *Node { return &Node{} }
+func NewNode(config Config) *Node {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.RetainedEntries = cmp.Or(config.RetainedEntries, defaultRetainedEntries)
+	config.chunkBytes = cmp.Or(config.chunkBytes, defaultChunkBytes)
+	if config.GetNodeName == nil {
+		config.GetNodeName = func(id cluster.NodeID) string { return fmt.Sprintf("sequencer %d", id) }
+	}
+	n := &Node{config: config}
+	n.err = n.startRaft()
+	return n
+}
+
+func (n *Node) startRaft() (err error) {
+	if n.applied, err = readAppliedState(n.config.Storage); err != nil {
+		return err
+	}
+	if err := n.loadLog(); err != nil {
+		return err
+	}
+	n.raw, err = raft.NewRawNode(&raft.Config{
+		ID:                        uint64(n.config.Self),
+		ElectionTick:              checkQuorumTicks,
+		HeartbeatTick:             heartbeatTicks,
+		Storage:                   raftStorage{n.log.cache, n},
+		Applied:                   n.applied.entry.Index,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxMessageBytes,
+		MaxCommittedSizePerReady:  maxApplyBytes,
+		MaxInflightMsgs:           maxInflightMessages,
+		MaxInflightBytes:          maxInflightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    &raft.DefaultLogger{Logger: slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug)},
+	})
+	return err
+}
 
 // Step handles a message, and returns false if it is not a consensus message.
 func (n *Node) Step(now time.Duration, from protocol.Address, message protocol.Message) bool {
-	return false
+	peer := from.GetNode()
+	var handle func()
+	switch message := message.(type) {
+	case *protocol.RaftMessage:
+		handle = func() { n.handleRaftMessage(peer, message) }
+	case *protocol.QueryGate:
+		handle = func() { n.handleGateQuery(peer, message) }
+	case *protocol.AnswerGate:
+		handle = func() { n.handleGateAnswer(peer, message) }
+	case *protocol.SnapshotChunk:
+		handle = func() { n.handleChunk(peer, message) }
+	case *protocol.AcknowledgeChunk:
+		handle = func() { n.handleChunkAcknowledgement(peer, message) }
+	default:
+		return false
+	}
+	if n.err == nil && peer != 0 && peer != n.config.Self {
+		n.timers.advanceClock(now)
+		handle()
+	}
+	return true
 }
 
-// HandleDisconnect reports that a connection to peer broke. It speeds up failover.
-func (n *Node) HandleDisconnect(now time.Duration, peer protocol.Address) {}
+func (n *Node) handleRaftMessage(peer cluster.NodeID, encoded *protocol.RaftMessage) {
+	message := new(raftpb.Message)
+	if proto.Unmarshal(encoded.Data, message) != nil || message.GetFrom() != uint64(peer) ||
+		message.GetTo() != uint64(n.config.Self) || message.GetTerm() == 0 || !n.admitMessage(message) {
+		return
+	}
+	switch message.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		n.observeLeaderContact(peer, message.GetTerm())
+		if message.GetType() == raftpb.MsgApp && n.log.isBacklogged() {
+			return
+		}
+	case raftpb.MsgAppResp:
+		n.raiseTerm(message.GetTerm())
+	case raftpb.MsgPreVote:
+		// A majority then knows a term within 1 of any election's, so the first
+		// round of the gate bounds every term in which a node may have voted.
+		n.raiseTerm(message.GetTerm() - 1)
+	case raftpb.MsgTimeoutNow:
+		if n.timers.hasResigned {
+			return
+		}
+	case raftpb.MsgHeartbeatResp:
+		n.timers.observeFollowerContact(peer)
+	case raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
+	default:
+		return // members send each other no other type
+	}
+	n.stepRaft(message)
+}
+
+// stepRaft ignores the only possible error, a response from a node that is not a member.
+func (n *Node) stepRaft(message *raftpb.Message) { _ = n.raw.Step(message) }
+
+func (n *Node) send(to cluster.NodeID, message protocol.Message) bool {
+	return n.config.Sender.Send(protocol.AddressOf(to), message)
+}
+
+// deliverMessage sends a message that Raft has produced, possibly to this node.
+func (n *Node) deliverMessage(message *raftpb.Message) {
+	to := cluster.NodeID(message.GetTo())
+	if to == n.config.Self {
+		n.stepRaft(message)
+		return
+	}
+	data, err := proto.Marshal(message)
+	n.recordError(err)
+	if !n.send(to, &protocol.RaftMessage{Data: data}) {
+		n.raw.ReportUnreachable(message.GetTo())
+	}
+}
+
+func (n *Node) recordError(err error) {
+	if n.err == nil {
+		n.err = err
+	}
+}
 
 // Tick advances the timers.
-func (n *Node) Tick(now time.Duration) {}
+func (n *Node) Tick(now time.Duration) {
+	if n.err != nil {
+		return
+	}
+	n.timers.advanceClock(now)
+	if n.role == raft.StateLeader {
+		n.tickLeader()
+		n.tickSnapshots()
+	} else if n.gate.hasPassed {
+		n.tickElection()
+	}
+}
 
 // Process performs all queued work. An error is permanent: the process must exit.
-func (n *Node) Process(now time.Duration) error { return nil }
-
-// Propose queues a non-empty command, which the caller must not modify afterwards.
-// Accepted commands are applied in order unless the Leadership changes.
-func (n *Node) Propose(command []byte, token any) error { return ErrNotLeader }
-
-// ReadIndex calls done from Process: with nil once the application reflects every
-// command committed before this call, or with ErrNotLeader. Calls are batched.
-func (n *Node) ReadIndex(done func(error)) {}
-
-// ChangeMembership proposes a change, and a command that is applied atomically with it.
-func (n *Node) ChangeMembership(kind ChangeKind, member cluster.NodeID, command []byte, token any) error {
-	return ErrNotLeader
+func (n *Node) Process(now time.Duration) error {
+	if n.err != nil {
+		return n.err
+	}
+	n.timers.advanceClock(now)
+	if !n.isRestored {
+		n.isRestored = true
+		n.recordError(n.config.Application.Restore(n.config.Storage))
+	}
+	completions, err := n.config.Storage.takeCompletions()
+	n.recordError(err)
+	for _, done := range completions {
+		if n.err == nil {
+			done()
+		}
+	}
+	for n.err == nil {
+		n.handleAllReadies()
+		n.advanceGate()
+		n.completeReads()
+		n.submitProposals()
+		n.submitReads()
+		if !n.raw.HasReady() {
+			break
+		}
+	}
+	n.startCheckpoint()
+	return n.err
 }
 
-// Resign hands leadership over and stops campaigning, for a graceful stop.
-// Wait, with a timeout, until GetLeadership().Leader is not this node.
-func (n *Node) Resign() {}
+func (n *Node) handleAllReadies() {
+	for n.err == nil && n.raw.HasReady() {
+		n.handleReady(n.raw.Ready())
+	}
+}
 
-// OverrideGate makes the node pass the start gate with the voters that answer.
-// Committed entries that only the others hold may be lost.
-func (n *Node) OverrideGate() {}
+func (n *Node) handleReady(ready raft.Ready) {
+	if ready.SoftState != nil {
+		n.role, n.leader = ready.RaftState, cluster.NodeID(ready.Lead)
+	}
+	if ready.HardState != nil {
+		n.log.state.term, n.log.state.vote, n.log.state.commit = ready.GetTerm(), ready.GetVote(), ready.GetCommit()
+	}
+	n.updateLeadership()
+	n.reads.confirmBatch(ready.ReadStates)
+	for _, message := range ready.Messages {
+		switch message.GetType() {
+		case raftpb.MsgStorageAppend:
+			n.writeLog(message, ready.MustSync)
+		case raftpb.MsgStorageApply:
+			n.applyEntries(message)
+		case raftpb.MsgSnap:
+			n.startTransfer(message)
+		default:
+			n.deliverMessage(message)
+		}
+	}
+	n.updateLeadership()
+}
+
+func (n *Node) updateLeadership() {
+	term := n.log.state.term
+	current := Leadership{Leader: n.leader, Term: term, IsLeading: n.role == raft.StateLeader && n.applied.entry.Term == term}
+	if current == n.leadership || n.err != nil {
+		return
+	}
+	previous := n.leadership
+	n.leadership = current
+	if current.Term != previous.Term || current.Leader != previous.Leader {
+		n.config.Logger.Info("Raft leadership changed", "leader", current.Leader, "term", term)
+		n.proposals = proposalQueue{}
+		n.reads.failAll()
+		n.cancelTransfers()
+	}
+	n.config.Application.ObserveLeadership(current)
+}
+
+// applyEntries applies one batch of committed entries in one transaction.
+func (n *Node) applyEntries(message *raftpb.Message) {
+	n.recordError(n.config.Storage.getStore().update(func(transaction Transaction) error {
+		for _, entry := range message.GetEntries() {
+			if err := n.applyEntry(entry, transaction); err != nil {
+				return fmt.Errorf("apply Raft entry %d: %w", entry.GetIndex(), err)
+			}
+		}
+		transaction.Set(appliedStateKey, codec.Append(nil, &n.applied))
+		return nil
+	}))
+	for _, response := range message.GetResponses() {
+		n.stepRaft(response)
+	}
+}
+
+func (n *Node) applyEntry(entry *raftpb.Entry, transaction Transaction) (err error) {
+	n.applied.entry = getEntryID(entry)
+	n.log.uncheckpointedBytes += len(entry.GetData())
+	command := entry.GetData()
+	if len(command) == 0 {
+		return nil // the first entry of a term
+	}
+	if entry.GetType() == raftpb.EntryConfChange {
+		if command, err = n.applyMembershipChange(entry); err != nil {
+			return err
+		}
+	}
+	var token any
+	if n.leadership.IsLeading {
+		token = n.proposals.removeApplied()
+	}
+	if len(command) == 0 {
+		return nil
+	}
+	return n.config.Application.Apply(Entry{Index: entry.GetIndex(), Command: command, Token: token}, transaction)
+}
 
 // GetLeadership returns the last Leadership reported to the application.
-func (n *Node) GetLeadership() Leadership { return Leadership{} }
+func (n *Node) GetLeadership() Leadership { return n.leadership }
 
 // GetStatus describes the node.
-func (n *Node) GetStatus() Status { return Status{} }
-
-// Storage is a MemoryStorage or a *DiskStorage. Its Reader sees applied entries.
-type Storage interface{ Reader }
-
-// Row is a key and value of the application's store.
-type Row struct{ Key, Value []byte }
-
-// MemoryStorage is a Storage for simulations.
-type MemoryStorage struct{ Reader }
-
-// NewMemoryStorage returns an empty storage.
-func NewMemoryStorage() *MemoryStorage { return nil }
-
-// Bootstrap initializes an empty storage. Every voter needs the same arguments.
-func (s *MemoryStorage) Bootstrap(voters []cluster.NodeID, rows []Row) {}
-
-// HasPendingWork reports whether CompleteFlush has anything to do.
-func (s *MemoryStorage) HasPendingWork() bool { return false }
-
-// CompleteFlush completes every pending operation. Call Node.Process afterwards.
-func (s *MemoryStorage) CompleteFlush() {}
-
-// Crash keeps a random prefix of the unflushed writes. A new Node may then use s.
-func (s *MemoryStorage) Crash(random *rand.Rand) {}
-
-// Clone returns an independent copy of the durable state.
-func (s *MemoryStorage) Clone() *MemoryStorage { return nil }
-
-// DiskConfig locates a DiskStorage.
-type DiskConfig struct {
-	// FS is Environment.FS.
-	FS vfs.FS
-	// Directory belongs to the storage alone, such as DataDirectory/raft.
-	Directory string
-	// Logger and Metrics are optional.
-	Logger  *slog.Logger
-	Metrics prometheus.Registerer
+func (n *Node) GetStatus() Status {
+	return Status{
+		Leadership: n.leadership,
+		Applied:    n.applied.entry.Index,
+		Membership: n.applied.membership,
+		IsMember:   n.applied.membership.Contains(n.config.Self) && !n.gate.isIdle,
+		IsCurrent:  n.gate.isCurrent,
+		Waiting:    n.describeWaiting(),
+	}
 }
-
-// DiskStorage is the production Storage. Get and Scan are safe for concurrent
-// use, without the mutex of the Node's owner.
-type DiskStorage struct{ Reader }
-
-// Bootstrap initializes directory, which must hold no state, as one of the first
-// voters of a new group. Every voter needs the same voters and rows.
-func Bootstrap(directory string, voters []cluster.NodeID, rows []Row) error { return nil }
-
-// OpenDiskStorage opens or creates the storage. It sets a damaged directory aside and starts empty.
-func OpenDiskStorage(config DiskConfig) (*DiskStorage, error) { return nil, nil }
-
-// Run performs the disk operations until ctx ends or one fails. After each it
-// calls notify, which must take the owner's mutex and call Node.Process.
-func (s *DiskStorage) Run(ctx context.Context, notify func()) error { return nil }
-
-// Close releases the files, after Run has returned and the Node is no longer used.
-func (s *DiskStorage) Close() error { return nil }

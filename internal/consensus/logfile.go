@@ -1,0 +1,221 @@
+package consensus
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/civet-labs/cutlog/internal/codec"
+)
+
+// The log is a sequence of files, each filled with zeros before use so that a
+// flush changes no metadata. Each flush writes one frame:
+//
+//	magic (4) | CRC-32C of the rest (4) | payload length (4) | version (1) | sequence (8) | records
+//
+// Sequences are dense across files. A frame is written only after the one before
+// is flushed, so only the last can be torn: an invalid frame that is followed by
+// a valid one is damage.
+const (
+	logFormatVersion = 1
+	frameHeaderBytes = 21
+	logFileBytes     = 4 << 20
+	logFilePrefix    = "log-"
+)
+
+var (
+	frameMagic      = []byte("cRft")
+	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+)
+
+type frame struct {
+	version  byte
+	sequence uint64
+	payload  []byte
+}
+
+// encodeFrame encodes records into the capacity of buffer.
+func encodeFrame(buffer []byte, sequence uint64, records []queuedRecord) []byte {
+	buffer = append(append(buffer[:0], frameMagic...), 0, 0, 0, 0, 0, 0, 0, 0, logFormatVersion)
+	buffer = binary.LittleEndian.AppendUint64(buffer, sequence)
+	for _, queued := range records {
+		buffer = codec.Append(buffer, queued.record)
+	}
+	binary.LittleEndian.PutUint32(buffer[8:], uint32(len(buffer)-frameHeaderBytes))
+	binary.LittleEndian.PutUint32(buffer[4:], crc32.Checksum(buffer[8:], castagnoliTable))
+	return buffer
+}
+
+// decodeFrame decodes the frame at the start of data, if a valid one is there.
+func decodeFrame(data []byte) (decoded frame, isValid bool) {
+	if len(data) < frameHeaderBytes || !bytes.HasPrefix(data, frameMagic) {
+		return frame{}, false
+	}
+	end := frameHeaderBytes + int(binary.LittleEndian.Uint32(data[8:]))
+	if end > len(data) || crc32.Checksum(data[8:end], castagnoliTable) != binary.LittleEndian.Uint32(data[4:]) {
+		return frame{}, false
+	}
+	return frame{version: data[12], sequence: binary.LittleEndian.Uint64(data[13:]), payload: data[frameHeaderBytes:end]}, true
+}
+
+func containsFrame(data []byte) bool {
+	for {
+		offset := bytes.Index(data, frameMagic)
+		if offset < 0 {
+			return false
+		}
+		if _, isValid := decodeFrame(data[offset:]); isValid {
+			return true
+		}
+		data = data[offset+1:]
+	}
+}
+
+// logFile describes one file of the log.
+type logFile struct {
+	number uint64
+	// highestIndex is the highest entry that a record in the file has written.
+	highestIndex uint64
+}
+
+// recoveredLog is what the log files contain.
+type recoveredLog struct {
+	image        logImage
+	files        []logFile
+	lastSequence uint64
+	// usedFileCount is the number of files up to the last that has a frame.
+	usedFileCount int
+}
+
+func (r *recoveredLog) replayFile(number uint64, data []byte) error {
+	file := logFile{number: number}
+	for {
+		decoded, isValid := decodeFrame(data)
+		if !isValid {
+			break
+		}
+		if err := r.replayFrame(decoded, &file); err != nil {
+			return err
+		}
+		data = data[frameHeaderBytes+len(decoded.payload):]
+		r.usedFileCount = len(r.files) + 1
+	}
+	if containsFrame(data) {
+		return fmt.Errorf("%w: the frame after sequence %d has a wrong checksum", errDamaged, r.lastSequence)
+	}
+	r.files = append(r.files, file)
+	return nil
+}
+
+func (r *recoveredLog) replayFrame(decoded frame, file *logFile) (err error) {
+	if decoded.version != logFormatVersion {
+		return fmt.Errorf("the Raft log has format version %d, and this release reads version %d", decoded.version, logFormatVersion)
+	}
+	if r.lastSequence != 0 && decoded.sequence != r.lastSequence+1 {
+		return fmt.Errorf("%w: frame %d follows frame %d", errDamaged, decoded.sequence, r.lastSequence)
+	}
+	r.lastSequence = decoded.sequence
+	for payload := decoded.payload; len(payload) > 0; {
+		var record logRecord
+		if payload, err = codec.DecodePrefix(payload, &record); err != nil {
+			return fmt.Errorf("%w: frame %d: %w", errDamaged, decoded.sequence, err)
+		}
+		if err := r.image.replayRecord(&record); err != nil {
+			return err
+		}
+		file.highestIndex = max(file.highestIndex, record.getLastEntry().Index)
+	}
+	return nil
+}
+
+// directory is the directory of a DiskStorage.
+type directory struct {
+	fs   vfs.FS
+	path string
+}
+
+func (d directory) getPath(prefix string, number uint64) string {
+	return d.fs.PathJoin(d.path, fmt.Sprintf("%s%08d", prefix, number))
+}
+
+// listNumbers returns, in ascending order, the numbers of the names that start with prefix.
+func (d directory) listNumbers(prefix string) (numbers []uint64, err error) {
+	names, err := d.fs.List(d.path)
+	for _, name := range names {
+		digits, hasPrefix := strings.CutPrefix(name, prefix)
+		if number, err := strconv.ParseUint(digits, 10, 64); hasPrefix && err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, err
+}
+
+func (d directory) getParent() directory { return directory{d.fs, d.fs.PathDir(d.path)} }
+
+func (d directory) sync() error {
+	handle, err := d.fs.OpenDir(d.path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(handle.Sync(), handle.Close())
+}
+
+func (d directory) readLog() (*recoveredLog, error) {
+	numbers, err := d.listNumbers(logFilePrefix)
+	if err != nil {
+		return nil, err
+	}
+	recovered := new(recoveredLog)
+	for _, number := range numbers {
+		path := d.getPath(logFilePrefix, number)
+		data, err := d.readFile(path)
+		if err == nil {
+			err = recovered.replayFile(number, data)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return recovered, nil
+}
+
+func (d directory) readFile(path string) ([]byte, error) {
+	file, err := d.fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, info.Size())
+	_, err = io.ReadFull(file, data)
+	return data, err
+}
+
+// createLogFile returns a flushed file of size zeros.
+func (d directory) createLogFile(number uint64, size int) (vfs.File, error) {
+	file, err := d.fs.Create(d.getPath(logFilePrefix, number), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	// Small writes keep the page cache's folios small, and a flush writes whole folios.
+	zeros := make([]byte, 4096)
+	for offset := 0; offset < size && err == nil; offset += len(zeros) {
+		_, err = file.WriteAt(zeros, int64(offset))
+	}
+	if err = errors.Join(err, file.Sync(), d.sync()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
