@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/civet-labs/cutlog/internal/cluster"
+	"github.com/civet-labs/cutlog/internal/disk"
 )
 
 // damageMarker names the file that tells the next start about damage found while running.
@@ -174,9 +175,5 @@ func (s *DiskStorage) setAside(cause error) error {
 }
 
 func (s *DiskStorage) markDamaged() error {
-	file, err := s.directory.fs.Create(s.directory.fs.PathJoin(s.directory.path, damageMarker), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Close(), s.directory.sync())
+	return disk.ReplaceFile(s.directory.fs, s.directory.fs.PathJoin(s.directory.path, damageMarker), nil)
 }

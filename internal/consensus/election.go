@@ -96,9 +96,19 @@ func (n *Node) resetElectionTimer() {
 	n.timers.electionDeadline = n.timers.clock + timeout + n.computeStagger()
 }
 
+// postponeElection starts the timeout once a new term or vote is flushed. A term
+// alone does not restart the backoff, or repeated gates would prevent every campaign.
+func (n *Node) postponeElection(hasVoted bool) {
+	if hasVoted {
+		n.resetElectionTimer()
+	} else {
+		n.timers.electionDeadline = max(n.timers.electionDeadline, n.timers.clock+electionTimeout+n.computeStagger())
+	}
+}
+
 func (n *Node) tickElection() {
 	if n.leader != 0 && n.timers.clock >= n.timers.leaseDeadline {
-		n.forgetLeader()
+		n.recordError(n.raw.ForgetLeader())
 	}
 	// A campaign needs this node's disk, and a new one would void the votes that wait for it.
 	if n.timers.clock < n.timers.electionDeadline || len(n.log.writes) > 0 {
@@ -111,12 +121,10 @@ func (n *Node) tickElection() {
 	n.startCampaign()
 }
 
-func (n *Node) forgetLeader() { n.stepRaft(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()}) }
-
 func (n *Node) startCampaign() {
 	n.resetElectionTimer()
 	if n.mayCampaign() && !n.timers.hasResigned && slices.Contains(n.applied.membership.Voters, n.config.Self) {
-		n.stepRaft(&raftpb.Message{Type: raftpb.MsgHup.Enum()})
+		n.recordError(n.raw.Campaign())
 	}
 }
 
@@ -147,7 +155,7 @@ func (n *Node) HandleDisconnect(now time.Duration, peer protocol.Address) {
 	if n.role == raft.StateLeader {
 		n.raw.ReportUnreachable(uint64(peer))
 	} else if peer.GetNode() == n.leader {
-		n.forgetLeader()
+		n.recordError(n.raw.ForgetLeader())
 		n.timers.electionDeadline = n.timers.clock + TickInterval/2 + n.computeStagger()
 	}
 }

@@ -29,8 +29,10 @@ const (
 	maxAttemptTimeout = 16 * minAttemptTimeout
 	idlePollInterval  = time.Second
 	// A node that stays below its floor with no leader for floorTimeout repeats
-	// the gate: the voter that supplied the floor may be gone.
-	floorTimeout = 10 * electionTimeout
+	// the gate: the voter that supplied the floor may be gone. Each repetition
+	// voids a running election, so the timeout doubles, up to maxFloorBackoff times.
+	floorTimeout    = 10 * electionTimeout
+	maxFloorBackoff = 3
 	// stragglerTimeout is how long a round that needs no particular answer waits for any.
 	stragglerTimeout = 4 * gateRetryInterval
 )
@@ -48,9 +50,10 @@ const (
 )
 
 type gate struct {
-	hasPassed bool
-	floor     protocol.EntryID
-	isCurrent bool
+	hasPassed    bool
+	floorBackoff int
+	floor        protocol.EntryID
+	isCurrent    bool
 	// leaderContact is when the node passed or last heard from a leader.
 	leaderContact time.Duration
 
@@ -223,7 +226,7 @@ func (n *Node) advanceGate() {
 	if g.isCurrent {
 		return
 	}
-	if g.query.Nonce == 0 && g.hasPassed && now-g.leaderContact < floorTimeout {
+	if g.query.Nonce == 0 && g.hasPassed && now-g.leaderContact < floorTimeout<<g.floorBackoff {
 		return
 	}
 	if g.query.Nonce == 0 || now >= g.attemptDeadline {
@@ -302,7 +305,11 @@ func (n *Node) completeRound() bool {
 
 func (n *Node) passGate(floor protocol.EntryID) {
 	g := &n.gate
-	*g = gate{hasPassed: true, floor: floor, leaderContact: n.timers.now, committed: g.committed, unanswered: g.unanswered}
+	passed := gate{hasPassed: true, floor: floor, leaderContact: n.timers.now, committed: g.committed, unanswered: g.unanswered}
+	if g.hasPassed {
+		passed.floorBackoff = min(g.floorBackoff+1, maxFloorBackoff)
+	}
+	*g = passed
 	n.config.Logger.Info("passed the start gate", "term", n.log.state.term, "floor", floor.Index, "last", n.log.flushedLast.Index)
 	n.checkFloor()
 	n.resetElectionTimer()

@@ -80,7 +80,7 @@ func (n *Node) joinNames(nodes []cluster.NodeID) string {
 func (n *Node) describeWaiting() string {
 	g := &n.gate
 	switch {
-	case g.isIdle:
+	case g.isIdle, g.isCurrent && !n.applied.membership.Contains(n.config.Self):
 		return ""
 	case !g.isCurrent && g.obstacle != "":
 		return "at the start gate: " + g.obstacle

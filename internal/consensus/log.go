@@ -110,6 +110,7 @@ func (n *Node) writeLog(message *raftpb.Message, mustFlush bool) {
 	n.log.waitingResponses += len(message.GetResponses())
 }
 
+// appendRecord writes the hard state, with the snapshot and entries of message, which may be nil.
 func (n *Node) appendRecord(message *raftpb.Message) {
 	write := &logWrite{startTime: n.timers.clock}
 	if snapshot := message.GetSnapshot(); snapshot != nil {
@@ -133,7 +134,7 @@ func (n *Node) completeOldestWrite() {
 	if last := write.record.getLastEntry(); last.Index != 0 {
 		n.log.flushedLast = last
 	} else {
-		n.resetElectionTimer() // an election's timeout starts once its term and vote are flushed
+		n.postponeElection(write.record.vote != raft.None)
 	}
 	if write.store != nil {
 		n.completeInstall(write.store, write.record.snapshot.Index)

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/civet-labs/cutlog/internal/codec"
+	"github.com/civet-labs/cutlog/internal/disk"
 )
 
 // The log is a sequence of files, each filled with zeros before use so that a
@@ -161,13 +162,7 @@ func (d directory) listNumbers(prefix string) (numbers []uint64, err error) {
 
 func (d directory) getParent() directory { return directory{d.fs, d.fs.PathDir(d.path)} }
 
-func (d directory) sync() error {
-	handle, err := d.fs.OpenDir(d.path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(handle.Sync(), handle.Close())
-}
+func (d directory) sync() error { return disk.SyncDirectory(d.fs, d.path) }
 
 func (d directory) readLog() (*recoveredLog, error) {
 	numbers, err := d.listNumbers(logFilePrefix)

@@ -115,6 +115,8 @@ func (n *Node) applyMembershipChange(entry *raftpb.Entry) (command []byte, err e
 	}
 	n.raw.ApplyConfChange(confChange)
 	n.applied.membership = change.result
+	// Flush the commit index, or a restart of the whole group would wait for a removed voter.
+	n.appendRecord(nil)
 	// Raft does not reconsider a read when its quorum shrinks.
 	n.reads.requeueBatch()
 	n.config.Logger.Info("Raft membership changed", "voters", change.result.Voters, "learners", change.result.Learners)

@@ -21,7 +21,7 @@ const TickInterval = 10 * time.Millisecond
 
 const (
 	defaultRetainedEntries = 1 << 16
-	maxMessageBytes        = 32 << 10
+	maxMessageBytes        = 128 << 10
 	maxInflightMessages    = 1024
 	maxInflightBytes       = 4 << 20
 	maxApplyBytes          = 1 << 20
