@@ -1,0 +1,185 @@
+// Package contentcache is an on-disk cache of file content by SHA-256, shared between processes.
+//
+// It is a fixed number of shard files. Each holds a hash table and a ring
+// buffer, so the cache is bounded without any eviction work, and an insertion
+// creates no inode (journal/content-cache.md):
+//
+//	| head: 8 bytes, padded to 4 KiB | buckets of 4 slots | ring |
+//	slot: | bytes 8 to 15 of the SHA-256 | logical ring offset plus 1 |
+//
+// Every hit is verified against its hash and is a private copy. Races between
+// processes, crashes, I/O errors and damage therefore cause only misses, and the
+// cache needs no file lock and no flush.
+package contentcache
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+)
+
+const (
+	// DefaultCapacityBytes is the default bound on the cache's disk use.
+	DefaultCapacityBytes = 1 << 30
+	// MinCapacityBytes is the smallest bound.
+	MinCapacityBytes = 1 << 20
+
+	formatVersion = 1
+	shardCount    = 16
+	headerBytes   = 4096
+	slotBytes     = 16
+	bucketBytes   = 4 * slotBytes
+	// tableFraction gives one slot to each KiB of capacity.
+	tableFraction = 64
+	// maxItemFraction keeps one item from evicting much of a ring.
+	maxItemFraction = 4
+)
+
+// Item is content and its hash.
+type Item struct {
+	SHA256  [sha256.Size]byte
+	Content []byte
+}
+
+// Cache is safe for concurrent use. The nil Cache holds nothing.
+type Cache struct {
+	shards                 [shardCount]shard
+	bucketCount, ringBytes uint64
+}
+
+type shard struct {
+	file      *os.File
+	headMutex sync.Mutex
+}
+
+// Open opens or creates the cache in directory. Users of one directory should
+// agree on capacityBytes: with another value, most existing items are misses.
+func Open(directory string, capacityBytes uint64) (*Cache, error) {
+	if capacityBytes < MinCapacityBytes {
+		return nil, fmt.Errorf("cache capacity is %d bytes, the minimum is %d", capacityBytes, MinCapacityBytes)
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	shardBytes := capacityBytes / shardCount
+	cache := &Cache{bucketCount: shardBytes / tableFraction / bucketBytes}
+	cache.ringBytes = shardBytes - cache.getRingStart()
+	for index := range cache.shards {
+		file, err := os.OpenFile(filepath.Join(directory, fmt.Sprintf("content-v%d-%02d", formatVersion, index)), os.O_RDWR|os.O_CREATE, 0o600)
+		if err == nil {
+			cache.shards[index].file = file
+			err = file.Truncate(int64(shardBytes)) // sparse
+		}
+		if err != nil {
+			return nil, errors.Join(err, cache.Close())
+		}
+	}
+	return cache, nil
+}
+
+// Close closes the shard files.
+func (c *Cache) Close() (err error) {
+	for index := 0; c != nil && index < shardCount && c.shards[index].file != nil; index++ {
+		err = errors.Join(err, c.shards[index].file.Close())
+	}
+	return err
+}
+
+func (c *Cache) getRingStart() uint64 { return headerBytes + c.bucketCount*bucketBytes }
+
+func (c *Cache) isCacheable(size uint64) bool {
+	return c != nil && size > 0 && size <= c.ringBytes/maxItemFraction
+}
+
+// findSlot returns the file offset of the slot for hash: the one that holds it,
+// with its logical ring offset, or else the oldest of its bucket.
+func (c *Cache) findSlot(file *os.File, hash *[sha256.Size]byte) (slotOffset int64, logicalOffset uint64, isFound bool) {
+	var bucket [bucketBytes]byte
+	bucketOffset := int64(headerBytes + binary.BigEndian.Uint64(hash[16:])%c.bucketCount*bucketBytes)
+	_, _ = file.ReadAt(bucket[:], bucketOffset) // an unreadable bucket is empty
+	oldest := ^uint64(0)
+	slotOffset = bucketOffset
+	for start := int64(0); start < bucketBytes; start += slotBytes {
+		stored := binary.BigEndian.Uint64(bucket[start+8:])
+		if stored != 0 && [8]byte(bucket[start:]) == [8]byte(hash[8:]) {
+			return bucketOffset + start, stored - 1, true
+		}
+		if stored < oldest {
+			oldest, slotOffset = stored, bucketOffset+start
+		}
+	}
+	return slotOffset, 0, false
+}
+
+// ReadContent returns the content with the given hash and size, if the cache holds it intact.
+func (c *Cache) ReadContent(hash [sha256.Size]byte, size uint64) (content []byte, isFound bool) {
+	if !c.isCacheable(size) {
+		return nil, false
+	}
+	file := c.shards[hash[0]%shardCount].file
+	_, logicalOffset, isFound := c.findSlot(file, &hash)
+	if !isFound {
+		return nil, false
+	}
+	content = make([]byte, size)
+	if _, err := file.ReadAt(content, int64(c.getRingStart()+logicalOffset%c.ringBytes)); err != nil || sha256.Sum256(content) != hash {
+		return nil, false
+	}
+	return content, true
+}
+
+// AddItems inserts items, with one reservation for each shard.
+func (c *Cache) AddItems(items []Item) {
+	var itemsByShard [shardCount][]Item
+	for _, item := range items {
+		if c.isCacheable(uint64(len(item.Content))) {
+			itemsByShard[item.SHA256[0]%shardCount] = append(itemsByShard[item.SHA256[0]%shardCount], item)
+		}
+	}
+	var buffer []byte
+	for index, pending := range itemsByShard {
+		for len(pending) > 0 {
+			count := 0
+			for buffer = buffer[:0]; count < len(pending) && c.isCacheable(uint64(len(buffer)+len(pending[count].Content))); count++ {
+				buffer = append(buffer, pending[count].Content...)
+			}
+			c.appendToRing(&c.shards[index], pending[:count], buffer)
+			pending = pending[count:]
+		}
+	}
+}
+
+// appendToRing writes contents, the concatenated content of items, and then their slots.
+func (c *Cache) appendToRing(target *shard, items []Item, contents []byte) {
+	logicalOffset := c.reserveRange(target, uint64(len(contents)))
+	if _, err := target.file.WriteAt(contents, int64(c.getRingStart()+logicalOffset%c.ringBytes)); err != nil {
+		return
+	}
+	for _, item := range items {
+		var slot [slotBytes]byte
+		copy(slot[:8], item.SHA256[8:])
+		binary.BigEndian.PutUint64(slot[8:], logicalOffset+1)
+		slotOffset, _, _ := c.findSlot(target.file, &item.SHA256)
+		_, _ = target.file.WriteAt(slot[:], slotOffset) // a lost slot is a miss
+		logicalOffset += uint64(len(item.Content))
+	}
+}
+
+// reserveRange advances the head over length bytes that do not wrap around the ring.
+func (c *Cache) reserveRange(target *shard, length uint64) (logicalOffset uint64) {
+	target.headMutex.Lock()
+	defer target.headMutex.Unlock()
+	var head [8]byte
+	_, _ = target.file.ReadAt(head[:], 0)                        // any head is valid
+	logicalOffset = binary.BigEndian.Uint64(head[:]) % (1 << 62) // a damaged head must not overflow
+	if remaining := c.ringBytes - logicalOffset%c.ringBytes; remaining < length {
+		logicalOffset += remaining
+	}
+	binary.BigEndian.PutUint64(head[:], logicalOffset+length)
+	_, _ = target.file.WriteAt(head[:], 0)
+	return logicalOffset
+}

@@ -1,0 +1,131 @@
+package gitbridge
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/civet-labs/cutlog/client"
+)
+
+// ExportOptions are the parameters of Export.
+type ExportOptions struct {
+	Repository, Branch string
+	Position           uint64
+	// PerTag and PositionsPerCommit add commits before the one at Position: at each
+	// tagged position, and at each multiple of PositionsPerCommit.
+	PerTag             bool
+	PositionsPerCommit uint64
+	// Message replaces the generated subject of the commit at Position.
+	Message string
+	// AsRoot starts a new branch without the imported commit as its parent.
+	AsRoot bool
+}
+
+// ExportResult describes the branch after an export.
+type ExportResult struct {
+	Branch   string `json:"branch"`
+	Position uint64 `json:"position"`
+	Commit   string `json:"commit"`
+	// NewCommitCount is 0 if the branch, or the imported commit, had the tree already.
+	NewCommitCount int `json:"new_commits"`
+}
+
+// checkpoint is a commit and the position whose tree it has. In a checkpoint that
+// the export starts from, position 0 means that the commit's tree is to be discarded.
+type checkpoint struct {
+	commit string
+	head   client.Head
+}
+
+type plannedCommit struct {
+	head    client.Head
+	subject string
+}
+
+type exportRun struct {
+	*repository
+	store   *client.Client
+	options ExportOptions
+	tags    []client.Tag
+	// emptyTree is the id of the empty tree in the repository's hash algorithm.
+	emptyTree string
+}
+
+// Export advances a branch to the tree at a position. The branch moves only after the
+// new commits are verified, and only if it holds nothing but an import and earlier exports.
+func Export(ctx context.Context, store *client.Client, options ExportOptions) (*ExportResult, error) {
+	opened, err := openRepository(options.Repository)
+	if err != nil {
+		return nil, err
+	}
+	run := &exportRun{repository: opened, store: store, options: options}
+	if run.emptyTree, err = opened.runGit(ctx, "hash-object", "-t", "tree", "--stdin"); err != nil {
+		return nil, err
+	}
+	if run.tags, err = store.ListTags(ctx); err != nil {
+		return nil, err
+	}
+	branch, err := run.inspectBranch(ctx)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := run.planCommits(ctx, branch)
+	if err != nil {
+		return nil, err
+	}
+	written, err := run.writeCommits(ctx, branch.parent, plan)
+	if err != nil {
+		return nil, err
+	}
+	tip := branch.parent
+	if len(written) > 0 {
+		tip = written[len(written)-1]
+	} else if tip != branch.trusted {
+		written = append(written, tip) // an unchanged branch is verified too
+	}
+	if err := run.verifyCommits(ctx, branch.trusted, written); err != nil {
+		return nil, err
+	}
+	return &ExportResult{options.Branch, options.Position, tip.commit, len(plan)}, run.moveBranch(ctx, branch.tip, tip.commit)
+}
+
+// planCommits leaves out the commits that would not change the tree.
+func (r *exportRun) planCommits(ctx context.Context, branch *branchState) (plan []plannedCommit, err error) {
+	tagNames := map[uint64][]string{r.options.Position: nil}
+	for _, tag := range r.tags {
+		if r.options.PerTag && branch.position < tag.Position && tag.Position <= r.options.Position {
+			tagNames[tag.Position] = append(tagNames[tag.Position], tag.Name)
+		}
+	}
+	positions := slices.Collect(maps.Keys(tagNames))
+	if step := r.options.PositionsPerCommit; step > 0 {
+		for multiple := branch.position/step + 1; multiple <= r.options.Position/step; multiple++ {
+			positions = append(positions, multiple*step)
+		}
+	}
+	slices.Sort(positions)
+	previous := branch.parent.head
+	for _, position := range slices.Compact(positions) {
+		head, err := r.store.NewSnapshot(position).GetHead(ctx)
+		if err != nil {
+			return nil, err
+		}
+		// A root commit, or one that discards its parent's tree, is needed even for an empty tree.
+		if head.TreeDigest == previous.TreeDigest && (len(plan) > 0 || !branch.needsCommit || position < r.options.Position) {
+			continue
+		}
+		subject := fmt.Sprintf("Export positions %d to %d", min(previous.Position+1, position), position)
+		if names := tagNames[position]; len(names) > 0 {
+			subject = fmt.Sprintf("Export tag %s at position %d", strings.Join(names, ", "), position)
+		}
+		if position == r.options.Position {
+			subject = cmp.Or(strings.TrimSpace(r.options.Message), subject)
+		}
+		plan, previous = append(plan, plannedCommit{head, subject}), head
+	}
+	return plan, nil
+}

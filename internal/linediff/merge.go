@@ -1,0 +1,129 @@
+package linediff
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+)
+
+const (
+	oursMarker      = "<<<<<<< "
+	separatorMarker = "======="
+	theirsMarker    = ">>>>>>> "
+)
+
+// mergeSide is one descendant of the base, consumed edit by edit.
+type mergeSide struct {
+	lines []string
+	edits []Edit
+	// lineOffset converts a base index to an index in lines, after the consumed edits.
+	lineOffset int
+}
+
+func newMergeSide(baseLines []string, content []byte) *mergeSide {
+	lines := SplitLines(content)
+	return &mergeSide{lines: lines, edits: ComputeEdits(baseLines, lines)}
+}
+
+func (s *mergeSide) getNextStart(baseLength int) int {
+	if len(s.edits) == 0 {
+		return baseLength
+	}
+	return s.edits[0].OldStart
+}
+
+// consumeEdit consumes the next edit if it starts at or before *end, and extends *end over it.
+func (s *mergeSide) consumeEdit(end *int) bool {
+	if len(s.edits) == 0 || s.edits[0].OldStart > *end {
+		return false
+	}
+	edit := s.edits[0]
+	*end, s.lineOffset, s.edits = max(*end, edit.OldEnd), edit.NewEnd-edit.OldEnd, s.edits[1:]
+	return true
+}
+
+// MergeTexts combines the edits from base to ours and from base to theirs. As in git,
+// different edits that overlap or touch conflict, and appear between markers with the two labels.
+func MergeTexts(base, ours, theirs []byte, oursLabel, theirsLabel string) (merged []byte, conflictCount int) {
+	baseLines := SplitLines(base)
+	oursSide, theirsSide := newMergeSide(baseLines, ours), newMergeSide(baseLines, theirs)
+	output := mergeOutput{oursLabel: oursLabel, theirsLabel: theirsLabel, newline: detectNewline(ours)}
+	end := 0
+	for len(oursSide.edits)+len(theirsSide.edits) > 0 {
+		start := min(oursSide.getNextStart(len(baseLines)), theirsSide.getNextStart(len(baseLines)))
+		output.writeLines(baseLines[end:start])
+		oursStart, theirsStart := start+oursSide.lineOffset, start+theirsSide.lineOffset
+		end = start
+		for isGrowing := true; isGrowing; {
+			isGrowing = oursSide.consumeEdit(&end) || theirsSide.consumeEdit(&end)
+		}
+		output.writeRegion(baseLines[start:end], oursSide.lines[oursStart:end+oursSide.lineOffset], theirsSide.lines[theirsStart:end+theirsSide.lineOffset])
+	}
+	output.writeLines(baseLines[end:])
+	return output.content, output.conflictCount
+}
+
+// HasConflictMarkers reports whether a line of content opens or closes a conflict.
+func HasConflictMarkers(content []byte) bool {
+	for line := range bytes.Lines(content) {
+		if bytes.HasPrefix(line, []byte(oursMarker)) || bytes.HasPrefix(line, []byte(theirsMarker)) {
+			return true
+		}
+	}
+	return false
+}
+
+func detectNewline(content []byte) string {
+	if firstLine, _, _ := bytes.Cut(content, []byte("\n")); bytes.HasSuffix(firstLine, []byte("\r")) {
+		return "\r\n"
+	}
+	return "\n"
+}
+
+type mergeOutput struct {
+	oursLabel, theirsLabel, newline string
+	content                         []byte
+	conflictCount                   int
+}
+
+func (o *mergeOutput) writeLines(lines []string) {
+	for _, line := range lines {
+		o.content = append(o.content, line...)
+	}
+}
+
+func (o *mergeOutput) writeRegion(base, ours, theirs []string) {
+	switch {
+	case slices.Equal(ours, base):
+		o.writeLines(theirs)
+	case slices.Equal(theirs, base), slices.Equal(ours, theirs):
+		o.writeLines(ours)
+	default:
+		o.writeConflict(ours, theirs)
+	}
+}
+
+// writeConflict keeps the lines that both sides start or end with outside the markers.
+func (o *mergeOutput) writeConflict(ours, theirs []string) {
+	for len(ours) > 0 && len(theirs) > 0 && ours[0] == theirs[0] {
+		o.writeLines(ours[:1])
+		ours, theirs = ours[1:], theirs[1:]
+	}
+	oursEnd, theirsEnd := len(ours), len(theirs)
+	for oursEnd > 0 && theirsEnd > 0 && ours[oursEnd-1] == theirs[theirsEnd-1] {
+		oursEnd, theirsEnd = oursEnd-1, theirsEnd-1
+	}
+	o.writeConflictSide(oursMarker+o.oursLabel, ours[:oursEnd])
+	o.writeConflictSide(separatorMarker, theirs[:theirsEnd])
+	o.writeConflictSide(theirsMarker+o.theirsLabel, nil)
+	o.writeLines(ours[oursEnd:])
+	o.conflictCount++
+}
+
+func (o *mergeOutput) writeConflictSide(marker string, lines []string) {
+	o.content = append(o.content, marker+o.newline...)
+	o.writeLines(lines)
+	if len(lines) > 0 && !strings.HasSuffix(lines[len(lines)-1], "\n") {
+		o.content = append(o.content, o.newline...)
+	}
+}

@@ -1,0 +1,189 @@
+package worktree
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/change"
+	"github.com/civet-labs/cutlog/internal/linediff"
+	"github.com/civet-labs/cutlog/internal/localfs"
+)
+
+const (
+	// maxSymlinkBytes is Linux's limit on a link's target.
+	maxSymlinkBytes = 4095
+
+	obstacleConcurrentEdit = "it was edited during the sync"
+	obstacleLocalFiles     = "a local directory or special file has its path"
+)
+
+// deleteFile applies an update whose target is absent.
+func (r *syncRun) deleteFile(cursor *localfs.Cursor, u *update) error {
+	directory, name, err := cursor.OpenParent(u.target.Path)
+	if localfs.IsAbsent(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	local, err := inspectFile(directory, name, &u.base)
+	switch {
+	case err != nil || local.isAbsent():
+		return err
+	case local.fileState != u.base.fileState:
+		u.conflict = ConflictDeletedInStore
+	case local.isDirectory():
+		removeEmptyDirectory(directory, name) // files that the user put in a submodule's directory stay
+		u.action = actionDelete
+	case !isUnchangedSince(directory, name, computeSignature(local.info)):
+		u.obstacle = obstacleConcurrentEdit
+	default:
+		u.action = actionDelete
+		return directory.Remove(name)
+	}
+	return nil
+}
+
+// pruneDirectories removes the directories that deletions left empty.
+func (r *syncRun) pruneDirectories(deletions []*update) error {
+	cursor := localfs.NewCursor(r.root)
+	defer cursor.Close()
+	return r.viewState(func(state *transaction) error {
+		for index, deleted := range deletions {
+			for path := getParentPath(deleted.target.Path); path != ""; path = getParentPath(path) {
+				// A directory waits for the last deletion inside it. A tracked one is a submodule.
+				if index+1 < len(deletions) && change.HasPrefix(deletions[index+1].target.Path, path) || state.records.Get([]byte(path)) != nil {
+					break
+				}
+				if parent, name, err := cursor.OpenParent(path); err == nil && !removeEmptyDirectory(parent, name) {
+					break
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// writeFile applies an update whose target exists and has the given content.
+func (r *syncRun) writeFile(ctx context.Context, cursor *localfs.Cursor, u *update, content []byte) error {
+	if u.target.Mode == client.ModeSymlink && (len(content) == 0 || len(content) > maxSymlinkBytes || bytes.IndexByte(content, 0) >= 0) {
+		u.action, u.obstacle = actionSkip, fmt.Sprintf("a symlink's target must be 1 to %d bytes without NUL", maxSymlinkBytes)
+		return nil
+	}
+	// Removing a submodule's empty directory loses nothing, so its absence is not an edit to protect.
+	mayCreate := u.base.isAbsent() || u.base.mode == client.ModeSubmodule || u.target.Mode == client.ModeSubmodule
+	openParent := cursor.OpenParent
+	if mayCreate {
+		openParent = cursor.CreateParent
+	}
+	directory, name, err := openParent(u.target.Path)
+	switch {
+	case localfs.IsAbsent(err) && mayCreate:
+		u.obstacle = err.Error()
+		return nil
+	case localfs.IsAbsent(err):
+		u.conflict = ConflictDeletedLocally
+		return nil
+	case err != nil:
+		return err
+	}
+	if mayCreate {
+		if err := createFile(directory, name, u, content); !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	return r.updateExistingFile(ctx, directory, name, u, content)
+}
+
+func createFile(directory *os.Root, name string, u *update, content []byte) error {
+	if err := localfs.CreateFile(directory, name, u.target.Mode, content); err != nil {
+		return err
+	}
+	u.action = actionWrite
+	if info, err := directory.Lstat(name); err == nil && uint64(info.Size()) == u.target.Size {
+		u.signature = computeSignature(info)
+	}
+	return nil
+}
+
+func (r *syncRun) updateExistingFile(ctx context.Context, directory *os.Root, name string, u *update, content []byte) error {
+	local, err := inspectFile(directory, name, &u.base)
+	if err != nil {
+		return err
+	}
+	isUnedited := local.fileState == u.base.fileState
+	// A kill during createFile leaves a prefix of the content, and replacing that loses nothing.
+	isPartial := r.isResumed && (u.base.isAbsent() || u.base.mode == client.ModeSubmodule) &&
+		local.isRegular() && local.content != nil && bytes.HasPrefix(content, local.content)
+	switch {
+	case local.info == nil:
+		u.conflict = ConflictDeletedLocally
+	case local.isDirectory() && u.target.Mode == client.ModeSubmodule:
+		// The directory is all that a checkout has of a submodule.
+	case local.isDirectory() && isUnedited && removeEmptyTree(directory, name):
+		return createFile(directory, name, u, content)
+	case local.isDirectory() || local.isAbsent():
+		u.obstacle = obstacleLocalFiles
+	case local.fileState == getEntryState(&u.target):
+		u.signature = computeSignature(local.info).discardIfRacy(r.startTime)
+	case isUnedited && u.target.Mode == client.ModeSubmodule:
+		if err := directory.Remove(name); err != nil {
+			return err
+		}
+		return createFile(directory, name, u, content)
+	case isUnedited || isPartial:
+		u.action = actionWrite
+		return r.stageFile(u, &local, u.target.Mode, content)
+	default:
+		return r.mergeFile(ctx, u, &local, content)
+	}
+	return nil
+}
+
+// mergeFile combines a local edit with the target, by mode and by content separately.
+func (r *syncRun) mergeFile(ctx context.Context, u *update, local *localFile, targetContent []byte) error {
+	if !local.isRegular() || local.content == nil || !getEntryState(&u.target).isRegular() || !u.base.isRegular() && !u.base.isAbsent() {
+		u.conflict = ConflictUnmergeable
+		return nil
+	}
+	mode, content := local.mode, local.content
+	if mode == u.base.mode {
+		mode = u.target.Mode
+	}
+	if local.sha256 == u.base.sha256 {
+		content = targetContent
+	} else if u.target.SHA256 != u.base.sha256 && u.target.SHA256 != local.sha256 {
+		var err error
+		if content, err = r.mergeContents(ctx, u, local.content, targetContent); err != nil || u.conflict == ConflictUnmergeable {
+			return err
+		}
+	}
+	u.action = actionMerge
+	if mode == local.mode && bytes.Equal(content, local.content) {
+		return nil
+	}
+	return r.stageFile(u, local, mode, content)
+}
+
+func (r *syncRun) mergeContents(ctx context.Context, u *update, localContent, targetContent []byte) ([]byte, error) {
+	var base client.File
+	if !u.base.isAbsent() {
+		var err error
+		if base, err = r.store.NewSnapshot(u.base.version).ReadFile(ctx, u.target.Path); err != nil {
+			return nil, err
+		}
+	}
+	if linediff.IsBinary(base.Content) || linediff.IsBinary(localContent) || linediff.IsBinary(targetContent) {
+		u.conflict = ConflictUnmergeable
+		return nil, nil
+	}
+	merged, conflictCount := linediff.MergeTexts(base.Content, localContent, targetContent, "local", fmt.Sprintf("position %d", u.target.Version))
+	if conflictCount > 0 {
+		u.conflict = ConflictMarkers
+	}
+	return merged, nil
+}
