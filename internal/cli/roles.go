@@ -4,8 +4,10 @@ import (
 	"github.com/civet-labs/cutlog/internal/aggregator"
 	"github.com/civet-labs/cutlog/internal/cluster"
 	"github.com/civet-labs/cutlog/internal/node"
+	"github.com/civet-labs/cutlog/internal/sequencer"
 )
 
 var roleStartFuncs = map[cluster.Role]node.StartFunc{
+	cluster.Sequencer:  sequencer.Start,
 	cluster.Aggregator: aggregator.Start,
 }

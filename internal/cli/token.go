@@ -22,10 +22,10 @@ func init() {
 	})
 }
 
-const tokenRequestTimeout = 30 * time.Second
+const adminRequestTimeout = 30 * time.Second
 
-func runTokenRequest(command *cobra.Command, flags *clientFlags, request func(context.Context, *transport.Dialer) error) error {
-	ctx, cancel := context.WithTimeout(command.Context(), tokenRequestTimeout)
+func runAdminRequest(command *cobra.Command, flags *clientFlags, request func(context.Context, *transport.Dialer) error) error {
+	ctx, cancel := context.WithTimeout(command.Context(), adminRequestTimeout)
 	defer cancel()
 	dialer, err := flags.connect(ctx)
 	if err != nil {
@@ -56,7 +56,7 @@ func newTokenCreateCommand() *cobra.Command {
 		if *directory != "" {
 			token, err = signTokenOffline(*directory, request)
 		} else {
-			err = runTokenRequest(command, flags, func(ctx context.Context, dialer *transport.Dialer) (err error) {
+			err = runAdminRequest(command, flags, func(ctx context.Context, dialer *transport.Dialer) (err error) {
 				token, err = requestToken(ctx, dialer, request)
 				return err
 			})
@@ -100,7 +100,7 @@ func newTokenRevokeCommand() *cobra.Command {
 		if err := auth.ValidateTokenID(id); err != nil {
 			return newUsageError("%v", err)
 		}
-		return runTokenRequest(command, flags, func(ctx context.Context, dialer *transport.Dialer) error {
+		return runAdminRequest(command, flags, func(ctx context.Context, dialer *transport.Dialer) error {
 			if err := control.NewClient(dialer).RevokeToken(ctx, id); err != nil {
 				return err
 			}

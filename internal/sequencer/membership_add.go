@@ -1,10 +1,7 @@
 package sequencer
 
 import (
-	"net"
-	"regexp"
 	"slices"
-	"strconv"
 
 	"github.com/civet-labs/cutlog/internal/apierror"
 	"github.com/civet-labs/cutlog/internal/auth"
@@ -15,11 +12,8 @@ import (
 const (
 	// maxNodeCount includes removed nodes. It keeps a view within one message.
 	maxNodeCount = 10_000
-	// maxNodeFieldBytes limits a node's address, host and zone.
-	maxNodeFieldBytes = 255
+	maxZoneBytes = 255
 )
-
-var nodeNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
 
 func newRefusal(format string, arguments ...any) error {
 	return apierror.New(apierror.InvalidArgument, format, arguments...)
@@ -56,19 +50,14 @@ func addNodes(view *cluster.View, nodes []cluster.Node, shardMembers []string) e
 }
 
 func checkNewNode(view *cluster.View, node cluster.Node) error {
-	host, portText, _ := net.SplitHostPort(node.Address)
-	port, portErr := strconv.ParseUint(portText, 10, 16)
-	switch {
-	case !nodeNamePattern.MatchString(node.Name):
-		return newRefusal("node name %.130q must be 1 to 128 bytes of A-Z a-z 0-9 . _ -, and start with a letter or digit", node.Name)
-	case !slices.Contains(cluster.Roles, node.Role):
-		return newRefusal("role is %.32q, expected one of %v", node.Role, cluster.Roles)
-	case max(len(node.Address), len(node.Host), len(node.Zone)) > maxNodeFieldBytes:
-		return newRefusal("the address, host and zone of %s may have at most %d bytes each", node.Name, maxNodeFieldBytes)
-	case host == "" || portErr != nil || port == 0:
-		return newRefusal("the address of %s is %q, expected host:port", node.Name, node.Address)
-	case node.Spare && node.Role != cluster.LogServer && node.Role != cluster.Sequencer:
-		return newRefusal("%s has the role %s; only a log server or a sequencer can be a spare", node.Name, node.Role)
+	if err := node.Validate(); err != nil {
+		return newRefusal("%v", err)
+	}
+	if len(node.Zone) > maxZoneBytes {
+		return newRefusal("zone has %d bytes; the limit is %d", len(node.Zone), maxZoneBytes)
+	}
+	if first := view.Nodes[0]; auth.IsLoopbackAddress(first.Address) != auth.IsLoopbackAddress(node.Address) {
+		return newRefusal("%s at %s and %s at %s could not reach each other: only one is on loopback", node.Name, node.Address, first.Name, first.Address)
 	}
 	for _, other := range view.Nodes {
 		switch {
@@ -103,16 +92,10 @@ func addShard(view *cluster.View, names []string) error {
 	return nil
 }
 
-// isFailureDomain reports whether the placement rules apply to host. They do
-// not in a development cluster, whose nodes have no host or all the same one.
-func isFailureDomain(view *cluster.View, host string) bool {
-	return host != "" && slices.ContainsFunc(view.Nodes, func(node cluster.Node) bool { return !node.Removed && node.Host != host })
-}
-
-// findNodeOnHost returns one of ids that shares the failure domain host and is not removed.
+// findNodeOnHost returns one of ids that is on host and is not removed.
 func findNodeOnHost(view *cluster.View, ids []cluster.NodeID, host string) (cluster.Node, bool) {
 	for _, id := range ids {
-		if node, _ := view.FindNode(id); node.Host == host && !node.Removed && isFailureDomain(view, host) {
+		if node, _ := view.FindNode(id); node.Host == host && !node.Removed {
 			return node, true
 		}
 	}
@@ -128,7 +111,7 @@ func hasHostMajority(view *cluster.View, host string) bool {
 			hostedCount++
 		}
 	}
-	return hostedCount > 1 && len(voters)-hostedCount < getMajority(len(voters)) && isFailureDomain(view, host)
+	return hostedCount > 1 && len(voters)-hostedCount < getMajority(len(voters))
 }
 
 func getMajority(voterCount int) int { return voterCount/2 + 1 }

@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/civet-labs/cutlog/internal/cluster"
+	"github.com/civet-labs/cutlog/internal/control"
+	"github.com/civet-labs/cutlog/internal/transport"
+)
+
+func init() { registerCommand(groupRun, newStatusCommand) }
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "status", Short: "Show the nodes, and what is degraded or waiting", Args: cobra.NoArgs,
+		Long: "Lists every node, then the problems. docs/status.md gives the remedy for each.",
+	}
+	flags, asJSON := addClientFlags(command), addJSONFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return runAdminRequest(command, flags, func(ctx context.Context, dialer *transport.Dialer) error {
+			status, err := control.NewClient(dialer).GetStatus(ctx)
+			if err != nil {
+				return err
+			}
+			if *asJSON {
+				return printJSON(command, status)
+			}
+			return printText(command, "%s", formatStatus(status))
+		})
+	}
+	return command
+}
+
+func formatStatus(status *cluster.Status) string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NAME\tROLE\tADDRESS\tHEALTHY\tDISK FREE\tDUTY")
+	for _, node := range status.Nodes {
+		healthy, diskFree := "no", "-"
+		if node.Healthy {
+			healthy = "yes"
+		}
+		if node.DiskFreeBytes > 0 {
+			diskFree = fmt.Sprintf("%.1f GiB", float64(node.DiskFreeBytes)/(1<<30))
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, node.Role, node.Address, healthy, diskFree, describeDuty(node))
+	}
+	_ = table.Flush() // a strings.Builder never fails
+	fmt.Fprintf(&text, "\ncluster %s is at position %d, ", status.ClusterID, status.Position)
+	if len(status.Problems) == 0 {
+		return text.String() + "with no problems\n"
+	}
+	return text.String() + "with these problems:\n- " + strings.Join(status.Problems, "\n- ") + "\n"
+}
+
+func describeDuty(node cluster.NodeStatus) string {
+	switch {
+	case node.Leader:
+		return "leader"
+	case node.Spare:
+		return "spare"
+	case node.Shard != 0:
+		return fmt.Sprintf("shard %d", node.Shard)
+	}
+	return "-"
+}
