@@ -37,6 +37,11 @@ type Options struct {
 	PublishTimeout time.Duration
 }
 
+// NewOptions returns the default options for the given record files.
+func NewOptions(recordPaths ...string) Options {
+	return Options{RecordPaths: recordPaths, SampleCount: 300, PublishTimeout: 30 * time.Second}
+}
+
 // verifier is the state of one Verify call.
 type verifier struct {
 	comparer

@@ -1,0 +1,200 @@
+// Package loadgen offers an open-loop load of saves and reads to a cluster,
+// measures it, and records every answer for package checker.
+package loadgen
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/checker"
+	"github.com/civet-labs/cutlog/internal/cluster"
+)
+
+// The extensions of the files in an output directory.
+const (
+	RecordExtension = ".records"
+	ReportExtension = ".json"
+)
+
+const closeTimeout = 2 * time.Second
+
+// Benchmark is one worker's part of one run. Call Prepare, Run once, Verify and Close.
+type Benchmark struct {
+	config Config
+	tree   *tree
+	// source serves the preload, all reads and the verification.
+	source      checker.ClientSource
+	connections connections
+	streams     []*saveStream
+	reads       map[string]*readMeter
+
+	recorder       *checker.Recorder
+	closeRecorder  func() error
+	outputPathStem string
+
+	initialNodes []cluster.NodeStatus
+	start        time.Time
+	// treePosition is a position at which the preload was complete.
+	treePosition uint64
+	// seenPosition is the highest position in any answer to this process.
+	seenPosition atomic.Uint64
+}
+
+// Prepare connects, creates the files that are missing, opens the agents, and
+// waits for the other workers.
+func Prepare(ctx context.Context, config Config) (*Benchmark, error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	config.RunID = cmp.Or(config.RunID, strings.ToLower(rand.Text()[:8]))
+	b := &Benchmark{config: config, tree: newTree(&config), reads: map[string]*readMeter{}}
+	b.connections.config = &b.config
+	if err := b.createRecorder(); err != nil {
+		return nil, err
+	}
+	if err := b.prepareCluster(ctx); err != nil {
+		b.Close()
+		return nil, err
+	}
+	return b, nil
+}
+
+func (b *Benchmark) createRecorder() (err error) {
+	directory := cmp.Or(b.config.OutputDirectory, os.TempDir())
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return err
+	}
+	b.outputPathStem = filepath.Join(directory, fmt.Sprintf("bench-%s-%d", b.config.RunID, b.config.WorkerIndex))
+	if b.recorder, err = checker.CreateRecorder(b.GetOutputPath(RecordExtension)); err != nil {
+		return err
+	}
+	b.closeRecorder = sync.OnceValue(b.recorder.Close)
+	return nil
+}
+
+// GetOutputPath returns the path of this worker's file with the given extension.
+func (b *Benchmark) GetOutputPath(extension string) string { return b.outputPathStem + extension }
+
+func (b *Benchmark) prepareCluster(ctx context.Context) (err error) {
+	getCorpus()
+	if b.source.Client, err = client.Dial(ctx, b.config.Client); err != nil {
+		return err
+	}
+	if err := b.loadVersions(ctx); err != nil {
+		return fmt.Errorf("list the tree: %w", err)
+	}
+	if err := b.preloadFiles(ctx); err != nil {
+		return fmt.Errorf("preload the tree: %w", err)
+	}
+	if err := b.connections.connect(ctx); err != nil {
+		return err
+	}
+	if err := b.openStreams(ctx); err != nil {
+		return err
+	}
+	if b.config.WorkerCount > 1 {
+		if err := b.waitForWorkers(ctx); err != nil {
+			return fmt.Errorf("wait for the other workers: %w", err)
+		}
+	}
+	b.treePosition, b.initialNodes = b.seenPosition.Load(), b.sampleNodes(ctx)
+	return nil
+}
+
+func (b *Benchmark) getElapsed() time.Duration { return time.Since(b.start) }
+
+// GetCounts returns the current counts of the main load. It may be called during Run.
+func (b *Benchmark) GetCounts() SaveCounts { return b.streams[0].meter.getCounts() }
+
+// Run offers the load from now until its duration or ctx ends, then waits up to
+// the drain timeout for the remaining answers.
+func (b *Benchmark) Run(ctx context.Context) (*Report, error) {
+	drainContext, stopDraining := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopDraining()
+	for _, stream := range b.streams {
+		stream.startAgents(drainContext)
+	}
+	initialCPUTime := getProcessCPUTime()
+	b.start = time.Now()
+	var offers, reads errgroup.Group
+	b.startReads(ctx, drainContext, &reads)
+	for _, stream := range b.streams {
+		offers.Go(func() error { return stream.offerSaves(ctx) })
+	}
+	err := offers.Wait()
+	select {
+	case <-ctx.Done():
+	case <-time.After(b.config.Duration - b.getElapsed()):
+	}
+	deadline := time.Now().Add(b.config.DrainTimeout)
+	defer time.AfterFunc(b.config.DrainTimeout, stopDraining).Stop()
+	b.streams[0].waitForAnswers(deadline)
+	report := &Report{StartTime: b.start, Seconds: b.getElapsed().Seconds(), WorkerCount: 1}
+	for _, stream := range b.streams[1:] {
+		stream.waitForAnswers(deadline)
+	}
+	err = errors.Join(err, reads.Wait())
+	stopDraining()
+	for _, stream := range b.streams {
+		stream.stopAgents()
+	}
+	report.ClientCPUSeconds = (getProcessCPUTime() - initialCPUTime).Seconds()
+	b.fillReport(report)
+	report.ServerCPUSeconds = computeServerCPU(b.initialNodes, b.sampleNodes(context.WithoutCancel(ctx)))
+	report.computeCPUPerSave()
+	return report, errors.Join(err, b.closeRecorder())
+}
+
+func (b *Benchmark) fillReport(report *Report) {
+	elapsed, main := b.getElapsed(), b.streams[0].meter
+	report.SaveReport, report.Timeline = *main.getReport(report.Seconds), main.getTimeline(elapsed)
+	report.SideSaves, report.Reads = map[string]*SaveReport{}, map[string]*ReadReport{}
+	for _, stream := range b.streams[1:] {
+		report.SideSaves[stream.name] = stream.meter.getReport(elapsed.Seconds())
+	}
+	for name, meter := range b.reads {
+		report.Reads[name] = meter.getReport(elapsed)
+	}
+}
+
+// Verify checks the whole history against this worker's records, and stores the result in report.
+func (b *Benchmark) Verify(ctx context.Context, report *Report) (err error) {
+	options := checker.NewOptions(b.GetOutputPath(RecordExtension))
+	if report.Verification, err = checker.Verify(ctx, b.source, options); err != nil {
+		return fmt.Errorf("verify: %w", err)
+	}
+	report.Verified = report.Verification.Verified
+	return nil
+}
+
+// DisconnectAgents closes the agents' connections without releasing their logs, as a crash would.
+func (b *Benchmark) DisconnectAgents() { b.connections.close() }
+
+// Close releases the agents and the connections, and deletes temporary records.
+func (b *Benchmark) Close() {
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	for _, stream := range b.streams {
+		stream.closeAgents(ctx)
+	}
+	b.connections.close()
+	if b.source.Client != nil {
+		b.source.Client.Close()
+	}
+	_ = b.closeRecorder() // Run has returned this error if the records matter
+	if b.config.OutputDirectory == "" {
+		os.Remove(b.GetOutputPath(RecordExtension))
+	}
+}

@@ -1,0 +1,116 @@
+package loadgen
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/auth"
+	"github.com/civet-labs/cutlog/internal/transport"
+)
+
+// A paused gateway keeps its connections open, so only a timeout reveals it. A
+// timeout on each save would also fire when the cluster is merely slow, and add
+// retries to an overload; one health probe for each gateway does not.
+const (
+	probeInterval = 25 * time.Millisecond
+	probeTimeout  = 125 * time.Millisecond
+)
+
+// gateway is one URL and its health.
+type gateway struct {
+	url string
+	// healthContext ends when a probe fails, and is replaced when one succeeds again.
+	healthContext atomic.Pointer[context.Context]
+}
+
+// gatewayPool is the gateways that HTTP agents know.
+type gatewayPool struct {
+	gateways  []*gateway
+	tlsConfig *tls.Config // nil over plain HTTP
+	token     string
+	close     context.CancelFunc
+}
+
+func newGatewayPool(config client.Config) (*gatewayPool, error) {
+	urls, err := transport.ParseServers(config.Servers)
+	if err != nil {
+		return nil, err
+	}
+	pool := &gatewayPool{}
+	if urls[0].Scheme == "https" {
+		var roots *x509.CertPool
+		if config.CAFile != "" {
+			if roots, err = auth.LoadRoots(config.CAFile); err != nil {
+				return nil, err
+			}
+		}
+		pool.tlsConfig, pool.token = auth.NewClientTLS(roots), strings.TrimSpace(config.Token)
+	}
+	var ctx context.Context
+	ctx, pool.close = context.WithCancel(context.Background())
+	for _, url := range urls {
+		target := &gateway{url: url.String()}
+		pool.gateways = append(pool.gateways, target)
+		if markUnhealthy := target.markHealthy(); len(urls) > 1 {
+			go target.runProbes(ctx, pool.newTransport(), markUnhealthy)
+		}
+	}
+	return pool, nil
+}
+
+func (p *gatewayPool) newTransport() *http.Transport {
+	return &http.Transport{TLSClientConfig: p.tlsConfig, MaxIdleConnsPerHost: 1 << 16, DisableCompression: true}
+}
+
+// selectGateway returns the first healthy gateway from index on, and a context
+// that ends when it fails. If none is healthy, that context is nil.
+func (p *gatewayPool) selectGateway(index int) (int, context.Context) {
+	for offset := range p.gateways {
+		candidate := (index + offset) % len(p.gateways)
+		if healthContext := *p.gateways[candidate].healthContext.Load(); healthContext.Err() == nil {
+			return candidate, healthContext
+		}
+	}
+	return index % len(p.gateways), nil
+}
+
+func (g *gateway) markHealthy() (markUnhealthy context.CancelFunc) {
+	healthContext, cancel := context.WithCancel(context.Background())
+	g.healthContext.Store(&healthContext)
+	return cancel
+}
+
+func (g *gateway) runProbes(ctx context.Context, probeTransport *http.Transport, markUnhealthy context.CancelFunc) {
+	defer probeTransport.CloseIdleConnections()
+	for isHealthy := true; ctx.Err() == nil; time.Sleep(probeInterval) {
+		wasHealthy := isHealthy
+		if isHealthy = g.sendProbe(ctx, probeTransport) == nil; !isHealthy {
+			markUnhealthy()
+		} else if !wasHealthy {
+			markUnhealthy = g.markHealthy()
+		}
+	}
+}
+
+func (g *gateway) sendProbe(ctx context.Context, probeTransport *http.Transport) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, g.url+"/healthz", nil)
+	if err != nil {
+		return err
+	}
+	response, err := probeTransport.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	_, err = io.Copy(io.Discard, response.Body)
+	return err
+}

@@ -1,0 +1,137 @@
+package loadgen
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/civet-labs/cutlog/internal/apierror"
+	"github.com/civet-labs/cutlog/internal/change"
+)
+
+const (
+	// maxQueuedSaves bounds the saves that are due but not yet sent, over all agents of a stream.
+	maxQueuedSaves    = 4 << 20
+	openConcurrency   = 256
+	hotFileAgentCount = 64
+	drainPollInterval = time.Millisecond
+)
+
+var errQueueFull = apierror.New(apierror.Overloaded, "the load generator's queue for an agent is full")
+
+// saveStream is an arrival process whose saves go to random agents of its own.
+type saveStream struct {
+	benchmark *Benchmark
+	name      string
+	generate  func(context.Context, *agent, *request) error
+	meter     *saveMeter
+	agents    []*agent
+	senders   sync.WaitGroup
+}
+
+// openStreams opens the main stream, which comes first, and the side streams.
+func (b *Benchmark) openStreams(ctx context.Context) error {
+	config := &b.config
+	first, end := config.getWorkerShare(config.AgentCount)
+	err := b.openStream(ctx, "agent", end-first, config.getSchedule(), b.generateRequest)
+	putFile := func(file, size int) func(context.Context, *agent, *request) error {
+		return func(_ context.Context, _ *agent, request *request) error {
+			request.addOperation(b.tree, change.Put, file, generateContent(drawFileSize(size)))
+			return nil
+		}
+	}
+	if err == nil && config.HotFileRate > 0 {
+		arrivals := schedule{rate: config.HotFileRate, duration: config.Duration}
+		err = b.openStream(ctx, "hot_file", hotFileAgentCount, arrivals, putFile(b.tree.getHotFile(), config.FileSize))
+	}
+	if err == nil && config.LargeSaveSize > 0 {
+		arrivals := schedule{rate: 1 / config.LargeSaveInterval.Seconds(), duration: config.Duration, isPeriodic: true}
+		err = b.openStream(ctx, "large_save", 1, arrivals, putFile(b.tree.getLargeFile(), config.LargeSaveSize))
+	}
+	return err
+}
+
+func (b *Benchmark) openStream(ctx context.Context, name string, agentCount int, arrivals schedule, generate func(context.Context, *agent, *request) error) error {
+	stream := &saveStream{
+		benchmark: b, name: name, generate: generate,
+		meter: newSaveMeter(arrivals, b.config.WindowDuration), agents: make([]*agent, agentCount),
+	}
+	isSideLoad := len(b.streams) > 0
+	b.streams = append(b.streams, stream)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(openConcurrency)
+	for index := range stream.agents {
+		group.Go(func() error {
+			agentName := b.formatAgentName(name, index)
+			writer, err := b.connections.openWriter(ctx, agentName, index, isSideLoad)
+			if err != nil {
+				return fmt.Errorf("open agent %s: %w", agentName, err)
+			}
+			stream.agents[index] = &agent{
+				stream: stream, writer: writer, index: b.recorder.AddAgent(agentName),
+				arrivals: make(chan time.Duration, maxQueuedSaves/agentCount+1), inFlight: map[*save]struct{}{},
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (b *Benchmark) formatAgentName(kind string, index int) string {
+	return fmt.Sprintf("%s-%s-%d-%s%d", b.config.AgentPrefix, b.config.RunID, b.config.WorkerIndex, kind, index)
+}
+
+// startAgents starts the goroutines that send saves until ctx ends.
+func (s *saveStream) startAgents(ctx context.Context) {
+	for _, agent := range s.agents {
+		s.senders.Go(func() { agent.sendSaves(ctx) })
+	}
+}
+
+// offerSaves runs the arrival process until it or ctx ends.
+func (s *saveStream) offerSaves(ctx context.Context) error {
+	return s.meter.schedule.runArrivals(ctx, s.benchmark.start, func(intendedTime time.Duration) {
+		s.meter.countOffer(intendedTime)
+		select {
+		case s.agents[rand.IntN(len(s.agents))].arrivals <- intendedTime:
+		default:
+			s.meter.countRefusal(intendedTime, errQueueFull)
+		}
+	})
+}
+
+// waitForAnswers returns when every offered save has an answer, or at deadline.
+func (s *saveStream) waitForAnswers(deadline time.Time) {
+	for time.Now().Before(deadline) {
+		if counts := s.meter.getCounts(); counts.GetOutcomeCount()+counts.Refused == counts.Offered {
+			return
+		}
+		time.Sleep(drainPollInterval)
+	}
+}
+
+// stopAgents accounts for every remaining save. The context of startAgents must have ended.
+func (s *saveStream) stopAgents() {
+	for _, agent := range s.agents {
+		close(agent.arrivals)
+	}
+	s.senders.Wait()
+	for _, agent := range s.agents {
+		agent.abandonSaves()
+	}
+}
+
+// closeAgents releases the logs, so that the cluster keeps no open segments for them.
+func (s *saveStream) closeAgents(ctx context.Context) {
+	var closers sync.WaitGroup
+	for _, agent := range s.agents {
+		if agent != nil {
+			closers.Go(func() { agent.writer.close(ctx) })
+		}
+	}
+	closers.Wait()
+}
