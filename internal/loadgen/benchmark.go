@@ -22,12 +22,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/cluster"
 )
 
-// The extensions of the files in an output directory.
-const (
-	RecordExtension = ".records"
-	ReportExtension = ".json"
-)
-
 const closeTimeout = 2 * time.Second
 
 // Benchmark is one worker's part of one run. Call Prepare, Run once, Verify and Close.
@@ -76,7 +70,7 @@ func (b *Benchmark) createRecorder() (err error) {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return err
 	}
-	b.outputPathStem = filepath.Join(directory, fmt.Sprintf("bench-%s-%d", b.config.RunID, b.config.WorkerIndex))
+	b.outputPathStem = filepath.Join(directory, fmt.Sprintf("%s%s-%d", outputNamePrefix, b.config.RunID, b.config.WorkerIndex))
 	if b.recorder, err = checker.CreateRecorder(b.GetOutputPath(RecordExtension)); err != nil {
 		return err
 	}
@@ -141,7 +135,7 @@ func (b *Benchmark) Run(ctx context.Context) (*Report, error) {
 	deadline := time.Now().Add(b.config.DrainTimeout)
 	defer time.AfterFunc(b.config.DrainTimeout, stopDraining).Stop()
 	b.streams[0].waitForAnswers(deadline)
-	report := &Report{StartTime: b.start, Seconds: b.getElapsed().Seconds(), WorkerCount: 1}
+	report := &Report{RunID: b.config.RunID, WorkerCount: b.config.WorkerCount, StartTime: b.start, Seconds: b.getElapsed().Seconds()}
 	for _, stream := range b.streams[1:] {
 		stream.waitForAnswers(deadline)
 	}

@@ -21,9 +21,12 @@ func getProcessCPUTime() time.Duration {
 }
 
 // sampleNodes returns nil if the status is unavailable, as in a run that ends
-// during a fault. The report then has no server CPU.
+// during a fault. The report then has no server CPU. Only worker 0 samples.
 func (b *Benchmark) sampleNodes(ctx context.Context) []cluster.NodeStatus {
 	time.Sleep(heartbeatDelay)
+	if b.config.WorkerIndex != 0 {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	if status, err := b.source.Client.GetStatus(ctx); err == nil {

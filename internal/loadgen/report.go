@@ -2,6 +2,7 @@ package loadgen
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/apierror"
@@ -73,10 +74,11 @@ type Report struct {
 	SideSaves map[string]*SaveReport `json:"side_saves,omitempty"`
 	Reads     map[string]*ReadReport `json:"reads,omitempty"`
 
-	StartTime time.Time `json:"start_time"`
+	RunID       string    `json:"run_id"`
+	WorkerCount int       `json:"workers"`
+	StartTime   time.Time `json:"start_time"`
 	// Seconds lasts until the last answer, so that a backlog lowers the rates.
-	Seconds     float64 `json:"seconds"`
-	WorkerCount int     `json:"workers"`
+	Seconds float64 `json:"seconds"`
 
 	ServerCPUSeconds map[cluster.Role]float64 `json:"server_cpu_seconds,omitempty"`
 	// ServerCPUPerSave has microseconds by role, and their sum as "total".
@@ -131,11 +133,15 @@ func (r *SaveReport) removeBuckets() {
 	}
 }
 
-// Merge combines the reports of the workers of one run. The result is verified
-// only if each of them is.
-func Merge(reports []*Report) *Report {
-	merged := &Report{Verified: len(reports) > 0}
+// Merge combines the reports of the workers of one run, of which there is at
+// least one. The result is verified only if each of them is.
+func Merge(reports []*Report) (*Report, error) {
+	first := reports[0]
+	merged := &Report{RunID: first.RunID, WorkerCount: first.WorkerCount, StartTime: first.StartTime, Verified: true}
 	for _, report := range reports {
+		if report.RunID != first.RunID {
+			return nil, fmt.Errorf("the reports are of runs %q and %q, expected one run", first.RunID, report.RunID)
+		}
 		merged.merge(&report.SaveReport)
 		merged.SideSaves = mergeMaps(merged.SideSaves, report.SideSaves, func(target, other *SaveReport) *SaveReport {
 			return cmp.Or(target, &SaveReport{}).merge(other)
@@ -143,11 +149,9 @@ func Merge(reports []*Report) *Report {
 		merged.Reads = mergeMaps(merged.Reads, report.Reads, func(target, other *ReadReport) *ReadReport {
 			return cmp.Or(target, &ReadReport{}).merge(other)
 		})
-		// Every worker measured the same servers over the same time.
-		merged.ServerCPUSeconds = mergeMaps(merged.ServerCPUSeconds, report.ServerCPUSeconds, func(left, right float64) float64 { return max(left, right) })
+		merged.ServerCPUSeconds = mergeMaps(merged.ServerCPUSeconds, report.ServerCPUSeconds, addValues)
 		merged.ClientCPUSeconds += report.ClientCPUSeconds
-		merged.StartTime, merged.Seconds = cmp.Or(merged.StartTime, report.StartTime), max(merged.Seconds, report.Seconds)
-		merged.WorkerCount += report.WorkerCount
+		merged.Seconds = max(merged.Seconds, report.Seconds)
 		merged.Verified = merged.Verified && report.Verified
 		for index, window := range report.Timeline {
 			if index == len(merged.Timeline) {
@@ -156,12 +160,15 @@ func Merge(reports []*Report) *Report {
 			merged.Timeline[index].merge(window)
 		}
 	}
+	if len(reports) != merged.WorkerCount {
+		return nil, fmt.Errorf("run %q has %d reports, expected %d", merged.RunID, len(reports), merged.WorkerCount)
+	}
 	merged.computeRates(merged.Seconds)
 	for _, saves := range merged.SideSaves {
 		saves.computeRates(merged.Seconds)
 	}
 	merged.computeCPUPerSave()
-	return merged
+	return merged, nil
 }
 
 func (r *SaveReport) merge(other *SaveReport) *SaveReport {

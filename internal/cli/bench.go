@@ -1,0 +1,141 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/loadgen"
+)
+
+func init() { registerCommand(groupMeasure, newBenchCommand) }
+
+func addLoadFlags(flags *pflag.FlagSet, config *loadgen.Config) {
+	flags.IntVar(&config.AgentCount, "agents", config.AgentCount, "number of agents")
+	flags.Float64Var(&config.Rate, "rate", config.Rate, "saves per second")
+	flags.DurationVar(&config.Duration, "duration", config.Duration, "length of the load; 0 only loads the tree")
+	flags.Float64Var(&config.BurstRate, "burst-rate", 0, "saves per second during a burst (default: no burst)")
+	flags.DurationVar(&config.BurstDuration, "burst-duration", config.BurstDuration, "length of a burst")
+	flags.DurationVar(&config.BurstStart, "burst-start", -time.Second, "start of the first burst; a negative value centres it")
+	flags.DurationVar(&config.BurstPeriod, "burst-period", 0, "time between the starts of bursts (default: one burst)")
+	flags.DurationVar(&config.DrainTimeout, "drain-timeout", config.DrainTimeout, "wait for answers after the load; later saves count as unanswered")
+	flags.StringVar(&config.Interface, "interface", config.Interface, "how agents save: go or http")
+	flags.StringVar(&config.Connections, "connections", config.Connections, "shared or per-agent")
+	flags.IntVar(&config.ClientCount, "clients", 0, "Go clients that the agents share (default: one for each 100,000 saves/s)")
+	flags.StringVar(&config.AgentPrefix, "agent-prefix", config.AgentPrefix, "start of every agent's name, for a token that is bound to a prefix")
+}
+
+func addContentFlags(flags *pflag.FlagSet, config *loadgen.Config) {
+	flags.StringVar(&config.TreePrefix, "prefix", config.TreePrefix, "`directory` of the generated tree; existing files are reused")
+	flags.IntVar(&config.FileCount, "files", config.FileCount, "number of files")
+	flags.IntVar(&config.FileSize, "file-size", 0, "`bytes` in a file (default: the sizes of real source files)")
+	flags.IntVar(&config.PreloadFileSize, "preload-file-size", 0, "`bytes` in a file that the preload creates (default: --file-size)")
+	flags.IntVar(&config.EditSize, "edit-size", 0, "read the file and replace this many `bytes` (default: all content is new)")
+	flags.IntVar(&config.FilesPerChange, "files-per-change", config.FilesPerChange, "files that one change writes")
+	flags.Float64Var(&config.PipelineFraction, "pipeline-fraction", 0, "fraction of saves that put the agent's previous file again, by base_sequence")
+	flags.Float64Var(&config.DeleteFraction, "delete-fraction", 0, "fraction of writes that are deletes")
+	flags.Float64Var(&config.AssertFraction, "assert-fraction", 0, "fraction of saves that also assert another file")
+}
+
+func addSideLoadFlags(flags *pflag.FlagSet, config *loadgen.Config) {
+	flags.IntVar(&config.BuildCount, "builds", 0, "concurrent builds, each listing and reading files at a past position")
+	flags.IntVar(&config.BuildFileCount, "build-files", config.BuildFileCount, "files that one build reads")
+	flags.Float64Var(&config.PointReadRate, "point-read-rate", 0, "reads of single files per second")
+	flags.Float64Var(&config.HotFileRate, "hot-file-rate", 0, "further saves per second, all to one file")
+	flags.IntVar(&config.LargeSaveSize, "large-save-size", 0, "`bytes` in a further, periodic save")
+	flags.DurationVar(&config.LargeSaveInterval, "large-save-interval", config.LargeSaveInterval, "time between large saves")
+	flags.Uint64Var(&config.FollowerLag, "follower-lag", 0, "keep a follower this many `positions` behind")
+}
+
+func newBenchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "bench", Short: "Offer an open-loop load, measure it, and verify the history", Args: cobra.NoArgs,
+		Long: "Creates the files that are missing, offers Poisson load, and verifies the history against every answer.\n" +
+			"Latencies run from the intended send time. With --workers, each machine runs the same command\n" +
+			"with its own --worker-index; --agents, --files, --rate and --burst-rate are totals.",
+		Example: "  cutlog bench --files 2000000 --file-size 4096 --burst-rate 60000",
+	}
+	config, flags := loadgen.NewConfig(), command.Flags()
+	flags.SortFlags = false
+	addLoadFlags(flags, &config)
+	addContentFlags(flags, &config)
+	addSideLoadFlags(flags, &config)
+	flags.IntVar(&config.WorkerCount, "workers", config.WorkerCount, "number of bench processes in this run")
+	flags.IntVar(&config.WorkerIndex, "worker-index", 0, "this process's index, from 0")
+	flags.StringVar(&config.RunID, "run-id", "", "a new name for the run, the same on every worker (default: random)")
+	flags.StringVar(&config.OutputDirectory, "output-dir", "", "`directory` that keeps the full report and the records")
+	flags.DurationVar(&config.WindowDuration, "window", config.WindowDuration, "length of a window of the timeline")
+	shouldVerify := flags.Bool("verify", true, "verify the history after the load")
+	output, connection := addReportFlags(command), addClientFlags(command)
+	command.AddCommand(newBenchMergeCommand())
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := config.Validate(); err != nil {
+			return newUsageError("%v", err)
+		}
+		resolved, err := connection.getConfig()
+		if err != nil {
+			return err
+		}
+		config.Client = client.Config{Servers: resolved.Servers, Token: resolved.Token, CAFile: resolved.CAFile}
+		return runBench(command, config, *shouldVerify, output)
+	}
+	return command
+}
+
+// runBench prints the report even if the verification cannot finish.
+func runBench(command *cobra.Command, config loadgen.Config, shouldVerify bool, output *reportFlags) error {
+	ctx, start := command.Context(), time.Now()
+	command.PrintErrf("loading %d files and opening %d agents\n", config.FileCount, config.AgentCount)
+	benchmark, err := loadgen.Prepare(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer benchmark.Close()
+	command.PrintErrf("ready after %.1f s; offering load for %s\n", time.Since(start).Seconds(), config.Duration)
+	report, err := benchmark.Run(ctx)
+	if err != nil {
+		return err
+	}
+	if shouldVerify {
+		command.PrintErrln("verifying the history")
+		if err = benchmark.Verify(ctx, report); err == nil && !report.Verified {
+			err = errVerificationFailed
+		}
+	}
+	if config.OutputDirectory != "" {
+		err = errors.Join(err, writeReport(benchmark.GetOutputPath(loadgen.ReportExtension), report))
+	}
+	return errors.Join(err, output.printReport(command, report))
+}
+
+func writeReport(path string, report *loadgen.Report) error {
+	data, err := json.Marshal(report)
+	if err != nil {
+		return fmt.Errorf("encode the report: %w", err)
+	}
+	return os.WriteFile(path, data, 0o644)
+}
+
+// reportFlags say how a report is printed.
+type reportFlags struct{ isJSON, includeTimeline *bool }
+
+func addReportFlags(command *cobra.Command) *reportFlags {
+	return &reportFlags{addJSONFlag(command), command.Flags().Bool("timeline", false, "also print the longest waits in each window")}
+}
+
+func (f *reportFlags) printReport(command *cobra.Command, report *loadgen.Report) error {
+	report.RemoveBuckets()
+	if !*f.includeTimeline {
+		report.Timeline = nil
+	}
+	if *f.isJSON {
+		return printJSON(command, report)
+	}
+	return printText(command, "%s", report.Format())
+}

@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/civet-labs/cutlog/internal/checker"
+	"github.com/civet-labs/cutlog/internal/loadgen"
+)
+
+func init() { registerCommand(groupMeasure, newVerifyCommand) }
+
+var errVerificationFailed = errors.New("the history failed verification")
+
+func newVerifyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "verify [RECORDS...]", Short: "Replay the history and check it with an independent model",
+		Long: "Checks order, outcomes, winners and hashes at every position, and reads and lists at random positions.\n" +
+			"RECORDS are record files of `cutlog bench --output-dir`, or directories that are searched for them.\n" +
+			"With them, it also checks the history against everything that those clients sent and got back.",
+	}
+	options := checker.NewOptions()
+	command.Flags().IntVar(&options.SampleCount, "samples", options.SampleCount, "number of reads at random positions")
+	command.Flags().DurationVar(&options.PublishTimeout, "publish-timeout", options.PublishTimeout, "wait for acknowledged saves to be published")
+	isJSON, connection := addJSONFlag(command), addClientFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if options.SampleCount < 0 {
+			return newUsageError("--samples is %d, expected 0 or more", options.SampleCount)
+		}
+		if options.RecordPaths, err = loadgen.FindOutputFiles(arguments, loadgen.RecordExtension); err != nil {
+			return err
+		}
+		connected, err := connection.dial(command.Context())
+		if err != nil {
+			return err
+		}
+		defer connected.Close()
+		result, err := checker.Verify(command.Context(), checker.ClientSource{Client: connected}, options)
+		if err != nil {
+			return err
+		}
+		if *isJSON {
+			err = printJSON(command, result)
+		} else {
+			err = printText(command, "%s\n", result)
+		}
+		if !result.Verified {
+			return errVerificationFailed
+		}
+		return err
+	}
+	return command
+}
