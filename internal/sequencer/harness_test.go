@@ -291,8 +291,9 @@ func (h *harness) answerSeal(server cluster.NodeID, tail uint64) *protocol.Seal 
 	return seal
 }
 
-func (h *harness) getLastSegment(agent string) protocol.SegmentState {
-	return h.waitForLeader().state.logs[agent].last.SegmentState
+// getLastSegment returns the last segment of agent "a".
+func (h *harness) getLastSegment() protocol.SegmentState {
+	return h.waitForLeader().state.logs["a"].last.SegmentState
 }
 
 // submit runs a method such as (*Machine).PutTag on the leader.

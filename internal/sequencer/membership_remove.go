@@ -103,16 +103,16 @@ func (l *leader) checkShardRedundancy(shard *cluster.Shard, leaving cluster.Node
 			return fmt.Errorf("%s is still copying the shard's records", l.getNodeName(member))
 		}
 	}
-	// A server cannot tell which records of an open segment it acknowledged in
+	// A server cannot tell which uncut records it acknowledged in
 	// an earlier boot, so its report of completeness does not cover them.
 	for _, live := range l.state.liveSegments {
 		index := live.FindReplica(leaving)
-		if live.Closed || index < 0 || live.Replicas[index].Boot == 0 {
+		if index < 0 || live.Replicas[index].Boot == 0 {
 			continue
 		}
 		for _, other := range live.Replicas {
 			if other.Node != leaving && (l.getPeer(other.Node).hasRestarted(other) || other.Boot != 0 && l.isRemoved(other.Node)) {
-				return fmt.Errorf("%s restarted or was removed, and segment %d is not yet recovered", l.getNodeName(other.Node), live.ID)
+				return fmt.Errorf("%s restarted or was removed, and segment %d is not yet recovered and cut", l.getNodeName(other.Node), live.ID)
 			}
 		}
 	}

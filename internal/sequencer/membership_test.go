@@ -119,7 +119,7 @@ func TestUnreachableServerStaysWhileItMayHoldTheOnlyCopy(t *testing.T) {
 	h.advance(time.Second)
 	h.answerSeal(serverB, 0)
 	h.answerSeal(serverC, 0)
-	require.True(t, h.getLastSegment("a").Closed)
+	require.True(t, h.getLastSegment().Closed)
 }
 
 func TestDeadSequencerIsReplacedOnSuitableHost(t *testing.T) {

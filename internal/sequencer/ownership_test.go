@@ -50,7 +50,7 @@ func TestInvalidRequestsChangeNothing(t *testing.T) {
 		require.Contains(t, h.requestLogState(request).Waiting, "invalid")
 	}
 	require.Len(t, h.waitForLeader().state.logs, 1)
-	require.False(t, h.getLastSegment("a").Closed)
+	require.False(t, h.getLastSegment().Closed)
 }
 
 func TestFollowerRedirects(t *testing.T) {

@@ -28,7 +28,7 @@ func TestRecoveryCopiesTheLongestTailToMajorityBeforeClosing(t *testing.T) {
 	h, _ := fenceWriter(t)
 	h.answerSeal(serverA, 7)
 	h.answerSeal(serverB, 5)
-	require.False(t, h.getLastSegment("a").Closed)
+	require.False(t, h.getLastSegment().Closed)
 	require.EqualValues(t, 7, h.answerSeal(serverB, 7).FillThrough)
 	requireGrantFrom(h, 8)
 }
@@ -49,7 +49,7 @@ func TestAnswerOfWipedReplicaNeverShortensLog(t *testing.T) {
 	h.answerSeal(serverA, 0)
 	h.answerSeal(serverB, 0)
 	h.advance(5 * time.Second)
-	require.False(t, h.getLastSegment("a").Closed)
+	require.False(t, h.getLastSegment().Closed)
 	require.Contains(t, h.requestLogState(&protocol.OpenSegment{Agent: "a", Writer: 2}).Waiting, "logserver-3")
 	require.Contains(t, h.listProblems(), "agent a, cannot be recovered, so their agents cannot be reopened: they wait for logserver-3")
 
@@ -75,7 +75,7 @@ func TestNewLeaderRecoversFencedSegmentUnasked(t *testing.T) {
 	h.advance(2 * time.Second)
 	h.answerSeal(serverA, 3)
 	h.answerSeal(serverB, 3)
-	last := h.getLastSegment("a")
+	last := h.getLastSegment()
 	require.True(t, last.Closed)
 	require.EqualValues(t, 3, last.End)
 }

@@ -27,7 +27,11 @@ type state struct {
 	// staleLogs lists, oldest first, the logs whose rows lack the progress of a cut.
 	staleLogs []staleLog
 	results   requestResults
-	rowBuffer []byte
+
+	// The buffers hold nothing between commands.
+	rowBuffer   []byte
+	entryBuffer []protocol.CutEntry
+	keyBuffer   []uint64
 }
 
 // counters is the row that numbers cuts, positions, logs and segments.

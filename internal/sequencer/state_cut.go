@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/civet-labs/cutlog/internal/consensus"
@@ -26,7 +25,8 @@ type staleLog struct {
 // applyCut gives positions to the records through tails. It returns nil if no log advanced.
 // A segment's predecessor must precede it in tails to be cut with it.
 func (s *state) applyCut(store consensus.Transaction, tails []protocol.SegmentTail) *protocol.Cut {
-	cut := &protocol.Cut{Number: s.lastCut + 1, FirstPosition: s.lastPosition + 1, Entries: make([]protocol.CutEntry, 0, len(tails))}
+	cut := &protocol.Cut{Number: s.lastCut + 1, FirstPosition: s.lastPosition + 1}
+	entries := s.entryBuffer[:0]
 	for _, requested := range tails {
 		advanced := s.segments[requested.Segment]
 		if advanced == nil || advanced.log.live[0] != advanced {
@@ -42,22 +42,18 @@ func (s *state) applyCut(store consensus.Transaction, tails []protocol.SegmentTa
 		if entry.First == 1 {
 			entry.Agent = advanced.Agent
 		}
-		cut.Entries = append(cut.Entries, entry)
+		entries = append(entries, entry)
 		s.lastPosition += entry.Count
 		s.advanceSegment(advanced, tail, cut)
 		if !advanced.isLive() {
 			s.storeClosedSegment(store, advanced)
 		}
 	}
-	if len(cut.Entries) == 0 {
+	s.entryBuffer = entries
+	if len(entries) == 0 {
 		return nil
 	}
-	slices.SortFunc(cut.Entries, func(a, b protocol.CutEntry) int {
-		if a.Log == b.Log {
-			return cmp.Compare(a.First, b.First)
-		}
-		return cmp.Compare(computeRank(cut.Number, a.Log), computeRank(cut.Number, b.Log))
-	})
+	cut.Entries = s.permuteEntries(cut.Number, entries)
 	s.lastCut = cut.Number
 	s.writeRow(store, makeKey(prefixCut, cut.Number), cut)
 	s.writeStaleLogs(store)
@@ -65,8 +61,24 @@ func (s *state) applyCut(store consensus.Transaction, tails []protocol.SegmentTa
 	return cut
 }
 
-// computeRank orders the logs of one cut. For a fixed cutNumber it is injective,
-// being the SplitMix64 finalizer, a bijection, of an injective sum.
+// permuteEntries returns entries ordered by the ranks of their logs. Entries of
+// equal rank, among them those of one log, keep their order.
+func (s *state) permuteEntries(cutNumber uint64, entries []protocol.CutEntry) []protocol.CutEntry {
+	const indexMask = 1<<32 - 1
+	keys := s.keyBuffer[:0]
+	for index := range entries {
+		keys = append(keys, computeRank(cutNumber, entries[index].Log)&^indexMask|uint64(index))
+	}
+	slices.Sort(keys)
+	s.keyBuffer = keys
+	permuted := make([]protocol.CutEntry, len(entries))
+	for index, key := range keys {
+		permuted[index] = entries[key&indexMask]
+	}
+	return permuted
+}
+
+// computeRank hashes its arguments with the SplitMix64 finalizer.
 func computeRank(cutNumber uint64, log protocol.LogID) uint64 {
 	rank := cutNumber*0x9e3779b97f4a7c15 + uint64(log)
 	rank = (rank ^ rank>>30) * 0xbf58476d1ce4e5b9
