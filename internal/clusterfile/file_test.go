@@ -64,7 +64,7 @@ func TestPlacementRefusesTooFewHosts(t *testing.T) {
 func TestMistakesAreReportedWithLineAndCause(t *testing.T) {
 	text := planText(t)
 	for _, mistake := range []struct{ old, replacement, lineContent, cause string }{
-		{"name = 'indexer-1'", "nmae = 'indexer-1'", "nmae", `unknown key "nmae"`},
+		{"name = 'indexer-1'", "label = 'indexer-1'", "label", `unknown key "label"`},
 		{"id = 5", "id = 'five'", "five", "cannot decode"},
 		{"id = 5", "id = 4", "[[node]]\nid = 4\nname = 'indexer-1'", `id 4 is already used by node "sequencer-3"`},
 		{"'indexer'", "'index'", "[[node]]\nid = 5", `role is "index"`},
