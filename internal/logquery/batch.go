@@ -22,9 +22,7 @@ const (
 	baseHedgeDelay    = 20 * time.Millisecond
 	hedgeDelayPerItem = 100 * time.Microsecond
 	hedgeDelayPerByte = 20 * time.Nanosecond
-	// slowPeriod is how long a replica that failed or was overtaken is tried last.
-	slowPeriod = 2 * time.Second
-	retryDelay = 50 * time.Millisecond
+	retryDelay        = 50 * time.Millisecond
 	// A batch fails after baseTimeout plus timeoutPerByte for each of its bytes.
 	baseTimeout    = 30 * time.Second
 	timeoutPerByte = time.Microsecond
@@ -34,10 +32,12 @@ var readerPool = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 64<
 
 // batchRead is the read of one shard's items from any of its members.
 type batchRead struct {
-	client   *Client
-	path     string
-	locators []change.Locator
-	answers  []answer
+	client *Client
+	path   string
+	// firstMember is an index in the shard, or anyMember.
+	firstMember int
+	locators    []change.Locator
+	answers     []answer
 	// pending lists the indexes that have no definite answer. Attempts share it, so it is replaced, never edited.
 	pending []int
 	// unstarted lists the members that may be tried next; running, those in flight, oldest first.
@@ -57,9 +57,9 @@ type attemptResult struct {
 }
 
 // readBatch returns a definite answer for each of one shard's locators.
-func (c *Client) readBatch(ctx context.Context, path string, locators []change.Locator) ([]answer, error) {
+func (c *Client) readBatch(ctx context.Context, path string, firstMember int, locators []change.Locator) ([]answer, error) {
 	read := &batchRead{
-		client: c, path: path, locators: locators, answers: make([]answer, len(locators)),
+		client: c, path: path, firstMember: firstMember, locators: locators, answers: make([]answer, len(locators)),
 		pending: make([]int, len(locators)), results: make(chan attemptResult),
 	}
 	var byteCount time.Duration
@@ -107,19 +107,16 @@ func (b *batchRead) listMembers() {
 		b.lastError = errors.New("the shard is not in the cluster view")
 		return
 	}
-	var slowMembers []cluster.NodeID
-	first := b.client.rotation.Add(1) % cluster.ReplicaCount
-	for _, member := range slices.Concat(shard.Members[first:], shard.Members[:first]) {
-		if slices.Contains(b.running, member) {
-			continue
-		}
-		if until, found := b.client.slowUntil.Load(member); found && time.Now().Before(until.(time.Time)) {
-			slowMembers = append(slowMembers, member)
-		} else {
-			b.unstarted = append(b.unstarted, member)
-		}
+	rotateMembers := func(first uint32) []cluster.NodeID {
+		first %= cluster.ReplicaCount
+		return slices.Concat(shard.Members[first:], shard.Members[:first])
 	}
-	b.unstarted = append(b.unstarted, slowMembers...)
+	if b.firstMember == anyMember {
+		b.unstarted = b.client.dialer.OrderBySpeed(rotateMembers(b.client.rotation.Add(1)))
+	} else {
+		b.unstarted = rotateMembers(uint32(b.firstMember))
+	}
+	b.unstarted = slices.DeleteFunc(b.unstarted, func(member cluster.NodeID) bool { return slices.Contains(b.running, member) })
 }
 
 func (b *batchRead) startAttempt(ctx context.Context) {
@@ -144,13 +141,15 @@ func (b *batchRead) mergeResult(result attemptResult) error {
 	b.pending = slices.DeleteFunc(slices.Clone(b.pending), func(index int) bool { return b.answers[index].status != 0 })
 	runningIndex := slices.Index(b.running, result.node)
 	if len(b.pending) == 0 {
-		b.client.markSlow(b.running[:runningIndex]...)
+		for _, overtaken := range b.running[:runningIndex] {
+			b.client.dialer.MarkSlow(overtaken)
+		}
 		return nil
 	}
 	b.running = slices.Delete(b.running, runningIndex, runningIndex+1)
 	if result.err != nil {
-		b.client.markSlow(result.node)
-		if code := apierror.From(result.err).Code; code != apierror.Unavailable && code != apierror.Overloaded {
+		b.client.dialer.MarkSlow(result.node)
+		if !transport.IsRetryable(result.err) {
 			return result.err
 		}
 		b.lastError = result.err
@@ -172,12 +171,6 @@ func (b *batchRead) newUnavailableError() error {
 	locator := &b.locators[b.pending[0]]
 	return apierror.New(apierror.Unavailable, "no log server of shard %d returned record %d of segment %d: %s",
 		locator.Shard, locator.Sequence, locator.Segment, cause)
-}
-
-func (c *Client) markSlow(nodes ...cluster.NodeID) {
-	for _, node := range nodes {
-		c.slowUntil.Store(node, time.Now().Add(slowPeriod))
-	}
 }
 
 // requestItems asks one node. On an error it also returns the answers that preceded it.

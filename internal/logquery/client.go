@@ -3,8 +3,10 @@ package logquery
 import (
 	"cmp"
 	"context"
+	"encoding/json"
+	"net/http"
 	"slices"
-	"sync"
+	"strconv"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -23,14 +25,15 @@ const (
 	// One call has this many batches in flight for each shard, up to maxParallelBatches.
 	parallelBatchesPerShard = 6
 	maxParallelBatches      = 32
+
+	anyMember = -1
 )
 
 // Client reads from the log servers. It is safe for concurrent use.
 type Client struct {
 	dialer *transport.Dialer
 	// rotation spreads batches over a shard's members.
-	rotation  atomic.Uint32
-	slowUntil sync.Map // cluster.NodeID to time.Time
+	rotation atomic.Uint32
 }
 
 // NewClient returns a client that uses dialer.
@@ -42,12 +45,17 @@ func NewClient(dialer *transport.Dialer) *Client { return &Client{dialer: dialer
 // The error is apierror.NotFound for a locator outside its record, and
 // apierror.Unavailable if no replica returned an item in time.
 func (c *Client) ReadContent(ctx context.Context, locators []change.Locator) ([][]byte, error) {
+	return c.ReadContentFrom(ctx, anyMember, locators)
+}
+
+// ReadContentFrom is ReadContent, but it first asks the member of each shard at memberIndex.
+func (c *Client) ReadContentFrom(ctx context.Context, memberIndex int, locators []change.Locator) ([][]byte, error) {
 	contents := make([][]byte, len(locators))
 	batches, shardCount := splitBatches(locators)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(shardCount*parallelBatchesPerShard, maxParallelBatches))
 	for _, indexes := range batches {
-		group.Go(func() error { return c.readContentBatch(ctx, locators, indexes, contents) })
+		group.Go(func() error { return c.readContentBatch(ctx, memberIndex, locators, indexes, contents) })
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
@@ -55,8 +63,8 @@ func (c *Client) ReadContent(ctx context.Context, locators []change.Locator) ([]
 	return contents, nil
 }
 
-func (c *Client) readContentBatch(ctx context.Context, locators []change.Locator, indexes []int, contents [][]byte) error {
-	answers, err := c.readBatch(ctx, ContentPath, selectLocators(locators, indexes))
+func (c *Client) readContentBatch(ctx context.Context, memberIndex int, locators []change.Locator, indexes []int, contents [][]byte) error {
+	answers, err := c.readBatch(ctx, ContentPath, memberIndex, selectLocators(locators, indexes))
 	if err != nil {
 		return err
 	}
@@ -74,7 +82,7 @@ func (c *Client) readContentBatch(ctx context.Context, locators []change.Locator
 // the record is durable. The error is apierror.NotFound if a replica knows that
 // sequence is outside the segment, and apierror.Unavailable if none can tell.
 func (c *Client) ReadHeader(ctx context.Context, shard cluster.ShardID, segment protocol.SegmentID, sequence uint64) ([]byte, error) {
-	answers, err := c.readBatch(ctx, HeaderPath, []change.Locator{{Shard: shard, Segment: segment, Sequence: sequence}})
+	answers, err := c.readBatch(ctx, HeaderPath, anyMember, []change.Locator{{Shard: shard, Segment: segment, Sequence: sequence}})
 	if err != nil {
 		return nil, err
 	}
@@ -82,6 +90,20 @@ func (c *Client) ReadHeader(ctx context.Context, shard cluster.ShardID, segment 
 		return nil, apierror.New(apierror.NotFound, "segment %d has no record %d", segment, sequence)
 	}
 	return answers[0].data, nil
+}
+
+// ReadTail asks one log server, once, for its boot ID and its flushed tail of a
+// segment. The tail is 0 if that boot has not seen the segment. It fails for a
+// closed segment that has left the server's memory.
+func (c *Client) ReadTail(ctx context.Context, node cluster.NodeID, segment protocol.SegmentID) (boot protocol.BootID, tail uint64, err error) {
+	response, err := c.dialer.Do(ctx, node, transport.Request{Method: http.MethodGet, Path: TailPath + "?segment=" + strconv.FormatUint(segment, 10)})
+	if err != nil {
+		return 0, 0, err
+	}
+	defer response.Body.Close()
+	var answer Tail
+	err = json.NewDecoder(response.Body).Decode(&answer)
+	return answer.Boot, answer.Tail, err
 }
 
 func selectLocators(locators []change.Locator, indexes []int) []change.Locator {

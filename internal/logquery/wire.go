@@ -21,6 +21,15 @@ const (
 	HeaderPath = "/internal/header"
 )
 
+// TailPath takes a GET with the parameter segment, and answers with a Tail in JSON.
+const TailPath = "/internal/tail"
+
+// Tail is a log server's flushed tail of one segment.
+type Tail struct {
+	Boot uint64 `json:"boot"`
+	Tail uint64 `json:"tail"`
+}
+
 // The limits on one request.
 const (
 	MaxRequestItems = 4096

@@ -1,0 +1,65 @@
+package logserver
+
+import (
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// An answer from the storage ends at the first record past this size, counting recordOverhead.
+const maxAnswerBytes = 4 << 20
+
+// answerFromStorage drops the request if the storage is busy; its sender retransmits.
+func (r *Replica) answerFromStorage(to protocol.Address, read func(RecordReader) protocol.Message) {
+	r.Storage.StartRead(func(reader RecordReader) func(time.Duration) {
+		answer := read(reader)
+		return func(time.Duration) { r.Sender.Send(to, answer) }
+	})
+}
+
+// readPrefix calls read for the sequences of a range until one fails or the budget is spent.
+func readPrefix(requested protocol.SegmentRange, budget *int, read func(sequence uint64) (size int, err error)) {
+	for sequence := requested.First; sequence <= requested.Last && *budget > 0; sequence++ {
+		size, err := read(sequence)
+		if err != nil {
+			return
+		}
+		*budget -= size + recordOverhead
+	}
+}
+
+func readRecords(reader RecordReader, request *protocol.PullRecords) *protocol.PulledRecords {
+	answer, budget := &protocol.PulledRecords{Nonce: request.Nonce}, maxAnswerBytes
+	for _, requested := range request.Ranges {
+		run := protocol.RecordRun{Segment: requested.Segment}
+		readPrefix(requested, &budget, func(sequence uint64) (int, error) {
+			record, err := reader.ReadRecord(run.Segment, sequence)
+			if err == nil {
+				run.Records = append(run.Records, record)
+			}
+			return record.GetPayloadSize(), err
+		})
+		if answer.Runs = append(answer.Runs, run); budget <= 0 {
+			break
+		}
+	}
+	return answer
+}
+
+func readHeaders(reader RecordReader, request *protocol.FetchHeaders) *protocol.Headers {
+	answer, budget := &protocol.Headers{Nonce: request.Nonce}, maxAnswerBytes
+	for _, requested := range request.Ranges {
+		run := protocol.HeaderRun{Segment: requested.Segment, First: requested.First}
+		readPrefix(requested, &budget, func(sequence uint64) (int, error) {
+			header, err := reader.ReadHeader(run.Segment, sequence)
+			if err == nil {
+				run.Headers = append(run.Headers, header)
+			}
+			return len(header), err
+		})
+		if len(run.Headers) > 0 {
+			answer.Runs = append(answer.Runs, run)
+		}
+	}
+	return answer
+}

@@ -1,0 +1,155 @@
+package logserver
+
+import (
+	"slices"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+const (
+	maxPullRanges = 1024
+	// The timeout doubles with each failure, because one record can take seconds to arrive.
+	minPullTimeout = 3 * roundLength
+	maxPullTimeout = 10 * time.Second
+	// Pulls use at most 1/pullShareDivisor of the admission limits.
+	pullShareDivisor = 8
+)
+
+// pull is the one outstanding PullRecords to a peer.
+type pull struct {
+	nonce  uint64
+	sentAt time.Duration
+	parts  []pullPart
+}
+
+// pullPart is one fill's share of a pull: rangeCount consecutive ranges, of which
+// the first damageCount are damage.
+type pullPart struct {
+	fill                    *fill
+	rangeCount, damageCount int
+}
+
+func (r *Replica) startPulls(now time.Duration) {
+	if len(r.fillQueues[0])+len(r.fillQueues[1]) == 0 || r.diskFull || r.stopping {
+		return
+	}
+	for class, limit := range maxUnflushedBytes {
+		if r.unflushedBytes[class] >= limit/pullShareDivisor {
+			return
+		}
+	}
+	for offset := range r.peers {
+		p := &r.peers[(r.pullCount+uint64(offset))%uint64(len(r.peers))]
+		if p.pull == nil && !p.stalled && r.idlePeers&p.getBit() == 0 {
+			r.startPull(now, p)
+			r.startPulls(now) // the other peer; pullCount has moved
+			return
+		}
+	}
+}
+
+// startPull sends p a pull, or else adds p to idlePeers.
+func (r *Replica) startPull(now time.Duration, p *peer) {
+	var ranges []protocol.SegmentRange
+	var parts []pullPart
+	// A peer takes half of the fills, so that the other one works in parallel.
+	partLimit := (len(r.fillQueues[0])+len(r.fillQueues[1]))/2 + 1
+	for index := range r.fillQueues {
+		r.fillQueues[index] = slices.DeleteFunc(r.fillQueues[index], func(f *fill) bool {
+			if len(ranges) >= maxPullRanges || len(parts) == partLimit || f.exhausted&p.getBit() != 0 {
+				return false
+			}
+			start := len(ranges)
+			ranges = r.appendMissingRanges(ranges, f)
+			if f.scheduled = len(ranges) > start; f.scheduled {
+				parts = append(parts, pullPart{f, len(ranges) - start, min(len(f.unfetched), maxDamageRanges)})
+			}
+			return true
+		})
+	}
+	if len(ranges) == 0 {
+		r.idlePeers |= p.getBit()
+		return
+	}
+	r.pullCount++
+	// The boot ID keeps an answer to an earlier boot from matching.
+	p.pull = &pull{r.Boot + r.pullCount, now, parts}
+	r.Sender.Send(p.address, &protocol.PullRecords{Nonce: p.pull.nonce, Ranges: ranges})
+}
+
+// abortPull gives the fills of p's pull to the other peer.
+func (r *Replica) abortPull(p *peer) {
+	if p.pull == nil {
+		return
+	}
+	for _, part := range p.pull.parts {
+		part.fill.scheduled = false
+		r.scheduleFill(part.fill)
+	}
+	p.pull, p.stalled, p.silent = nil, true, true
+}
+
+// handlePulledRecords also takes the records of a late answer.
+func (r *Replica) handlePulledRecords(now time.Duration, from protocol.Address, message *protocol.PulledRecords) {
+	p := r.findPeer(from)
+	if p == nil {
+		return
+	}
+	for _, run := range message.Runs {
+		for index := range run.Records {
+			r.acceptPulledRecord(now, run.Segment, &run.Records[index])
+		}
+	}
+	if p.pull != nil && p.pull.nonce == message.Nonce {
+		parts := p.pull.parts
+		p.pull, p.pullTimeout = nil, max(minPullTimeout, min(4*(now-p.pull.sentAt), maxPullTimeout))
+		r.finishPull(p, parts, message.Runs)
+	}
+}
+
+func (r *Replica) acceptPulledRecord(now time.Duration, id protocol.SegmentID, record *protocol.Record) {
+	if r.diskFull || r.stopping {
+		return
+	}
+	sequence := record.Sequence
+	if f := r.fills[id]; f != nil && f.unfetched.Contains(sequence) {
+		f.unfetched.Remove(sequence, sequence)
+		r.storeRecord(id, record)
+	} else if s := r.segments[id]; s != nil && s.loaded && sequence > s.submitted && sequence == s.clampToEnd(sequence) {
+		if r.acceptRecord(now, s, record) {
+			r.pulledCount++
+		}
+	}
+}
+
+func hasRecords(run protocol.RecordRun) bool { return len(run.Records) > 0 }
+
+// finishPull schedules the fills again: those that the answer did not reach come first.
+func (r *Replica) finishPull(p *peer, parts []pullPart, runs []protocol.RecordRun) {
+	answeredCount := 0
+	for ; answeredCount < len(parts) && len(runs) > 0; answeredCount++ {
+		part := parts[answeredCount]
+		partRuns := runs[:min(part.rangeCount, len(runs))]
+		runs = runs[len(partRuns):]
+		if !slices.ContainsFunc(partRuns, hasRecords) {
+			part.fill.exhausted |= p.getBit()
+		}
+		if part.damageCount > 0 {
+			r.noteRepairAnswer(p, part.fill, slices.ContainsFunc(partRuns[:min(part.damageCount, len(partRuns))], hasRecords))
+		}
+	}
+	for _, part := range slices.Concat(parts[answeredCount:], parts[:answeredCount]) {
+		part.fill.scheduled = false
+		r.scheduleFill(part.fill)
+	}
+}
+
+func (r *Replica) noteRepairAnswer(p *peer, f *fill, supplied bool) {
+	if supplied {
+		f.unrepairableBy = 0
+	} else if f.unrepairableBy&p.getBit() == 0 {
+		f.unrepairableBy |= p.getBit()
+		r.answerSeal(r.segments[f.segment])
+	}
+}

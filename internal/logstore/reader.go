@@ -1,0 +1,223 @@
+package logstore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+const maxOpenFiles = 16
+
+// Reader reads at least the records that were flushed before it was made. Every
+// read checks checksums, and reports damage to the Listener. A Reader is for one
+// goroutine and a short time; reads in key order are fastest.
+type Reader struct {
+	store    *Store
+	files    []*logFile
+	tables   []*fileTable
+	iterator *pebble.Iterator // nil if the index is unavailable
+	// indexIncomplete means that a record that is not found may still be held.
+	indexIncomplete bool
+	openFiles       map[uint32]vfs.File
+
+	// The current entry. payload is its verified bytes from payloadStart on.
+	prefix       entryPrefix
+	input        vfs.File
+	offset       int64
+	payload      []byte
+	payloadStart int64
+	buffer       []byte
+}
+
+// NewReader returns a Reader, which the caller must close.
+func (s *Store) NewReader() *Reader {
+	r := &Reader{store: s, openFiles: map[uint32]vfs.File{}}
+	s.indexMutex.RLock()
+	r.indexIncomplete = s.indexIncomplete.Load()
+	// The tables come first, so a concurrent checkpoint leaves a record in one or in both.
+	_, r.tables = s.listFiles()
+	if s.index != nil {
+		r.iterator, _ = s.index.db.NewIter(nil) // nil on an error
+	}
+	r.files, _ = s.listFiles()
+	return r
+}
+
+// Close releases r.
+func (r *Reader) Close() {
+	r.closeFiles()
+	if r.iterator != nil {
+		r.iterator.Close()
+	}
+	r.store.indexMutex.RUnlock()
+}
+
+func (r *Reader) closeFiles() {
+	for _, file := range r.openFiles {
+		file.Close()
+	}
+	clear(r.openFiles)
+}
+
+// ListSequences returns the sequences that the store holds of segment, some of which may be damaged.
+func (r *Reader) ListSequences(segment protocol.SegmentID) (SequenceSet, error) {
+	if r.iterator == nil || r.indexIncomplete {
+		return nil, ErrIndexUnavailable
+	}
+	held, err := readSequences(r.iterator, segment)
+	for _, table := range r.tables {
+		table.addSequences(segment, &held)
+	}
+	return held, err
+}
+
+// ReadRecord returns a record in new memory.
+func (r *Reader) ReadRecord(segment protocol.SegmentID, sequence uint64) (protocol.Record, error) {
+	if err := r.seekRecord(segment, sequence); err != nil {
+		return protocol.Record{}, err
+	}
+	payload, err := r.readPayload(0, r.prefix.getPayloadLength())
+	if err != nil {
+		return protocol.Record{}, err
+	}
+	split := r.prefix.headerLength
+	record := protocol.Record{Sequence: sequence, Header: payload[:split:split], Body: payload[split:], Checksum: r.prefix.checksum}
+	r.input, r.buffer = nil, nil // the caller owns the buffer now
+	return record, nil
+}
+
+// ReadHeader returns a record's change header in new memory.
+func (r *Reader) ReadHeader(segment protocol.SegmentID, sequence uint64) ([]byte, error) {
+	if err := r.seekRecord(segment, sequence); err != nil {
+		return nil, err
+	}
+	header, err := r.readPayload(0, int64(r.prefix.headerLength))
+	return slices.Clone(header), err
+}
+
+// ReadBody returns length bytes at offset in a record's body. They are valid until the next call.
+func (r *Reader) ReadBody(segment protocol.SegmentID, sequence uint64, offset, length uint32) ([]byte, error) {
+	if err := r.seekRecord(segment, sequence); err != nil {
+		return nil, err
+	}
+	if uint64(offset)+uint64(length) > uint64(r.prefix.bodyLength) {
+		return nil, ErrOutOfRange
+	}
+	return r.readPayload(int64(r.prefix.headerLength)+int64(offset), int64(length))
+}
+
+func (r *Reader) locateRecord(segment protocol.SegmentID, sequence uint64) (*logFile, extent, error) {
+	for _, table := range slices.Backward(r.tables) {
+		if found, held := table.findRecord(segment, sequence); held {
+			return table.file, found, nil
+		}
+	}
+	if r.iterator == nil {
+		return nil, extent{}, ErrIndexUnavailable
+	}
+	number, found, err := findRecord(r.iterator, segment, sequence)
+	if file := findFile(r.files, number); file != nil || err != nil {
+		return file, found, err
+	}
+	if r.indexIncomplete {
+		return nil, extent{}, ErrIndexUnavailable
+	}
+	return nil, extent{}, ErrNotHeld
+}
+
+func (r *Reader) openFile(file *logFile) (vfs.File, error) {
+	if input, open := r.openFiles[file.number]; open {
+		return input, nil
+	}
+	if len(r.openFiles) == maxOpenFiles {
+		r.closeFiles()
+	}
+	input, err := r.store.options.FS.Open(r.store.getFilePath(file.fileID))
+	if err == nil {
+		r.openFiles[file.number] = input
+	}
+	return input, err
+}
+
+// seekRecord makes a record the current entry. An entry without a block table is read whole.
+func (r *Reader) seekRecord(segment protocol.SegmentID, sequence uint64) error {
+	if r.input != nil && r.prefix.segment == segment && r.prefix.sequence == sequence {
+		return nil
+	}
+	r.input, r.payload, r.payloadStart = nil, nil, 0
+	file, found, err := r.locateRecord(segment, sequence)
+	if err != nil {
+		return err
+	}
+	r.prefix, r.offset = entryPrefix{segment: segment, sequence: sequence}, int64(found.offset)
+	if r.input, err = r.openFile(file); err != nil {
+		return r.failRead(err)
+	}
+	readLength := int64(found.length)
+	if readLength > prefixBytes+maxUnblockedBytes {
+		readLength = prefixBytes
+	}
+	data := r.resizeBuffer(readLength)
+	if _, err := r.input.ReadAt(data, r.offset); err != nil {
+		return r.failRead(err)
+	}
+	prefix, intact := parseEntryPrefix(data, file.salt, r.offset)
+	if !intact || prefix.segment != segment || prefix.sequence != sequence || prefix.getEntryLength() != int64(found.length) ||
+		prefix.getTableLength() == 0 && updateChecksum(0, data[prefixBytes:]) != prefix.checksum {
+		return r.failRead(ErrDamaged)
+	}
+	r.prefix, r.payload = prefix, data[prefixBytes:]
+	return nil
+}
+
+func (r *Reader) resizeBuffer(length int64) []byte {
+	r.buffer = slices.Grow(r.buffer[:0], int(length))[:length]
+	return r.buffer
+}
+
+// readPayload returns verified bytes of the current entry, reading only the blocks that hold them.
+func (r *Reader) readPayload(start, length int64) ([]byte, error) {
+	if length == 0 {
+		return nil, nil
+	}
+	if start < r.payloadStart || start+length > r.payloadStart+int64(len(r.payload)) {
+		firstBlock, endBlock := start/blockBytes, (start+length+blockBytes-1)/blockBytes
+		tableLength := (endBlock - firstBlock) * checksumBytes
+		r.payloadStart = firstBlock * blockBytes
+		buffer := r.resizeBuffer(tableLength + min(endBlock*blockBytes, r.prefix.getPayloadLength()) - r.payloadStart)
+		table, tableOffset := buffer[:tableLength], r.offset+prefixBytes
+		r.payload = buffer[tableLength:]
+		_, err := r.input.ReadAt(table, tableOffset+firstBlock*checksumBytes)
+		if err == nil {
+			_, err = r.input.ReadAt(r.payload, tableOffset+r.prefix.getTableLength()+r.payloadStart)
+		}
+		if err == nil && !verifyBlocks(r.payload, table) {
+			err = ErrDamaged
+		}
+		if err != nil {
+			return nil, r.failRead(err)
+		}
+	}
+	return r.payload[start-r.payloadStart:][:length], nil
+}
+
+// failRead abandons the current entry, and reports it if err shows that its stored copy is lost.
+func (r *Reader) failRead(err error) error {
+	r.input = nil
+	segment, sequence := r.prefix.segment, r.prefix.sequence
+	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+		err = errors.Join(ErrDamaged, err)
+	}
+	if errors.Is(err, ErrDamaged) {
+		r.store.options.Listener.HandleDamage(protocol.SegmentRange{Segment: segment, First: sequence, Last: sequence})
+	}
+	return fmt.Errorf("read record %d of segment %d: %w", sequence, segment, err)
+}

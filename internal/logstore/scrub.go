@@ -1,0 +1,109 @@
+package logstore
+
+import (
+	"context"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	defaultScrubBytesPerSecond = 8 << 20
+	defaultScrubPause          = 20 * time.Second
+)
+
+// limitedReader reads at a bounded rate.
+type limitedReader struct {
+	ctx     context.Context
+	source  io.Reader
+	limiter *rate.Limiter
+}
+
+func (r limitedReader) Read(buffer []byte) (int, error) {
+	buffer = buffer[:min(len(buffer), r.limiter.Burst())]
+	if err := r.limiter.WaitN(r.ctx, len(buffer)); err != nil {
+		return 0, err
+	}
+	return r.source.Read(buffer)
+}
+
+// runScrub checks every file again and again, to find damage that nobody reads.
+func (s *Store) runScrub(ctx context.Context) error {
+	limiter := rate.NewLimiter(rate.Limit(s.options.ScrubBytesPerSecond), scanBufferBytes)
+	for {
+		select {
+		case <-time.After(s.options.ScrubPause):
+		case <-ctx.Done():
+			return nil
+		}
+		files, _ := s.listFiles()
+		// In a random order, a server that restarts often still reaches every file.
+		for _, index := range rand.Perm(len(files)) {
+			gaps := s.findGaps(ctx, files[index], limiter)
+			if ctx.Err() != nil {
+				return nil //nolint:nilerr // the end of ctx is a graceful stop
+			}
+			if len(gaps) > 0 {
+				s.verifyRecords(files[index], gaps)
+			}
+		}
+	}
+}
+
+// findGaps returns the ranges of a file's flushed part that hold no intact entry.
+func (s *Store) findGaps(ctx context.Context, file *logFile, limiter *rate.Limiter) []extent {
+	length := file.length.Load()
+	if length == 0 {
+		return nil
+	}
+	wholeFile := []extent{{0, uint32(length)}}
+	input, err := s.options.FS.Open(s.getFilePath(file.fileID))
+	if err != nil {
+		return wholeFile
+	}
+	defer input.Close()
+	result, err := scanFile(limitedReader{ctx, input, limiter}, file.salt, length)
+	if err != nil {
+		return wholeFile
+	}
+	return result.gaps
+}
+
+// verifyRecords reads the records that were stored in gaps, which reports those
+// that have no repaired copy. Damage can hide an entry's identity, so it
+// searches the index.
+func (s *Store) verifyRecords(file *logFile, gaps []extent) {
+	var suspects []segmentLocation
+	collectSuspect := func(entry segmentLocation) {
+		index := sort.Search(len(gaps), func(index int) bool { return gaps[index].getEnd() > int64(entry.offset) })
+		if index < len(gaps) && int64(gaps[index].offset) < entry.getEnd() {
+			suspects = append(suspects, entry)
+		}
+	}
+	reader := s.NewReader()
+	defer reader.Close()
+	if index := slices.IndexFunc(reader.tables, func(table *fileTable) bool { return table.file == file }); index >= 0 {
+		reader.tables[index].visitLocations(collectSuspect)
+	} else if s.index != nil {
+		err := s.index.visitRows(recordRowTag, func(key, row []byte) error {
+			return visitBucketRow(key, row, func(fileNumber uint32, entry segmentLocation) bool {
+				if fileNumber == file.number {
+					collectSuspect(entry)
+				}
+				return fileNumber == file.number
+			})
+		})
+		if err != nil {
+			s.options.Logger.Warn("the scrub cannot read the record index", "error", err)
+		}
+	}
+	for _, suspect := range suspects {
+		if _, err := reader.ReadRecord(suspect.segment, suspect.sequence); err != nil {
+			s.options.Logger.Debug("the scrub found a damaged record", "file", file.getName(), "error", err)
+		}
+	}
+}
