@@ -23,11 +23,14 @@ const (
 
 var errQueueFull = apierror.New(apierror.Overloaded, "the load generator's queue for an agent is full")
 
+// requestGenerator fills a request with an agent's next change.
+type requestGenerator func(context.Context, *agent, *request) error
+
 // saveStream is an arrival process whose saves go to random agents of its own.
 type saveStream struct {
 	benchmark *Benchmark
 	name      string
-	generate  func(context.Context, *agent, *request) error
+	generate  requestGenerator
 	meter     *saveMeter
 	agents    []*agent
 	senders   sync.WaitGroup
@@ -37,44 +40,57 @@ type saveStream struct {
 func (b *Benchmark) openStreams(ctx context.Context) error {
 	config := &b.config
 	first, end := config.getWorkerShare(config.AgentCount)
-	err := b.openStream(ctx, "agent", end-first, config.getSchedule(), b.generateRequest)
-	putFile := func(file, size int) func(context.Context, *agent, *request) error {
+	b.addStream("agent", end-first, config.getSchedule(), b.generateRequest)
+	putFile := func(file, size int) requestGenerator {
 		return func(_ context.Context, _ *agent, request *request) error {
 			request.addOperation(b.tree, change.Put, file, generateContent(drawFileSize(size)))
 			return nil
 		}
 	}
-	if err == nil && config.HotFileRate > 0 {
+	if config.HotFileRate > 0 {
 		arrivals := schedule{rate: config.HotFileRate, duration: config.Duration}
-		err = b.openStream(ctx, "hot_file", hotFileAgentCount, arrivals, putFile(b.tree.getHotFile(), config.FileSize))
+		b.addStream("hot_file", hotFileAgentCount, arrivals, putFile(b.tree.getHotFile(), config.FileSize))
 	}
-	if err == nil && config.LargeSaveSize > 0 {
+	if config.LargeSaveSize > 0 {
 		arrivals := schedule{rate: 1 / config.LargeSaveInterval.Seconds(), duration: config.Duration, isPeriodic: true}
-		err = b.openStream(ctx, "large_save", 1, arrivals, putFile(b.tree.getLargeFile(), config.LargeSaveSize))
+		b.addStream("large_save", 1, arrivals, putFile(b.tree.getLargeFile(), config.LargeSaveSize))
 	}
-	return err
+	for _, stream := range b.streams {
+		if err := stream.openAgents(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func (b *Benchmark) openStream(ctx context.Context, name string, agentCount int, arrivals schedule, generate func(context.Context, *agent, *request) error) error {
+func (b *Benchmark) addStream(name string, agentCount int, arrivals schedule, generate requestGenerator) *saveStream {
 	stream := &saveStream{
 		benchmark: b, name: name, generate: generate,
 		meter: newSaveMeter(arrivals, b.config.WindowDuration), agents: make([]*agent, agentCount),
 	}
-	isSideLoad := len(b.streams) > 0
 	b.streams = append(b.streams, stream)
+	return stream
+}
+
+func (s *saveStream) addAgent(index int, name string, writer agentWriter) {
+	s.agents[index] = &agent{
+		stream: s, writer: writer, index: s.benchmark.recorder.AddAgent(name),
+		arrivals: make(chan time.Duration, maxQueuedSaves/len(s.agents)+1), inFlight: map[*save]struct{}{},
+	}
+}
+
+func (s *saveStream) openAgents(ctx context.Context) error {
+	b := s.benchmark
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(openConcurrency)
-	for index := range stream.agents {
+	for index := range s.agents {
 		group.Go(func() error {
-			agentName := b.formatAgentName(name, index)
-			writer, err := b.connections.openWriter(ctx, agentName, index, isSideLoad)
+			agentName := b.formatAgentName(s.name, index)
+			writer, err := b.connections.openWriter(ctx, agentName, index, s != b.streams[0])
 			if err != nil {
 				return fmt.Errorf("open agent %s: %w", agentName, err)
 			}
-			stream.agents[index] = &agent{
-				stream: stream, writer: writer, index: b.recorder.AddAgent(agentName),
-				arrivals: make(chan time.Duration, maxQueuedSaves/agentCount+1), inFlight: map[*save]struct{}{},
-			}
+			s.addAgent(index, agentName, writer)
 			return nil
 		})
 	}
