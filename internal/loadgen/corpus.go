@@ -15,9 +15,9 @@ const (
 	logSizeMean      = 7.92
 	logSizeDeviation = 1.63
 	maxSourceBytes   = 1 << 20
-	// renameProbability is the chance, at each statement, that one identifier in
-	// scope is replaced. It sets the compression ratio; journal/load-generator.md has the fit.
-	renameProbability = 0.2
+	// renameProbability is the chance, at each use of an identifier, that it is a
+	// new one. It sets the compression ratio; journal/load-generator.md has the fit.
+	renameProbability = 0.35
 )
 
 var corpusWords = strings.Fields(`account address batch block buffer cache channel client column config context count cursor
@@ -42,19 +42,24 @@ var corpusStatements = []string{
 var getCorpus = sync.OnceValue(func() []byte {
 	random := rand.New(rand.NewPCG(1, 1))
 	drawIdentifier := func() string {
-		second := corpusWords[random.IntN(len(corpusWords))]
-		return corpusWords[random.IntN(len(corpusWords))] + strings.ToUpper(second[:1]) + second[1:]
+		// The random letters stand for a large vocabulary. Without them, large files compress far too well.
+		identifier := append([]byte(corpusWords[random.IntN(len(corpusWords))]), byte('A'+random.IntN(26)))
+		for range 3 + random.IntN(8) {
+			identifier = append(identifier, byte('a'+random.IntN(26)))
+		}
+		return string(identifier)
 	}
 	scope := []string{drawIdentifier(), drawIdentifier(), drawIdentifier(), drawIdentifier()}
 	corpus := make([]byte, 0, corpusBytes+1<<10)
 	for len(corpus) < corpusBytes {
-		if random.Float64() < renameProbability {
-			scope[random.IntN(len(scope))] = drawIdentifier()
-		}
 		for _, character := range []byte(corpusStatements[random.IntN(len(corpusStatements))]) {
 			switch character {
 			case '$':
-				corpus = append(corpus, scope[random.IntN(len(scope))]...)
+				index := random.IntN(len(scope))
+				if random.Float64() < renameProbability {
+					scope[index] = drawIdentifier()
+				}
+				corpus = append(corpus, scope[index]...)
 			case '#':
 				corpus = strconv.AppendUint(corpus, random.Uint64N(256), 10)
 			default:

@@ -8,7 +8,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/klauspost/compress/zstd"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/change"
@@ -17,15 +16,15 @@ import (
 func TestContentCompressesAsSourceDoes(t *testing.T) {
 	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest))
 	require.NoError(t, err)
-	for _, fixedSize := range []int{4096, 0, 55_000} {
+	// The expected ratios are those of random slices of the Go standard library.
+	for fixedSize, expectedRatio := range map[int]float64{1024: 2.3, 4096: 3.15, 0: 3.85, 55_000: 4.15} {
 		var inputBytes, outputBytes int
 		for range 1000 {
 			content := *generateContent(drawFileSize(fixedSize))
 			require.True(t, utf8.Valid(content))
 			inputBytes, outputBytes = inputBytes+len(content), outputBytes+len(encoder.EncodeAll(content, nil))
 		}
-		t.Logf("size %d: mean %d bytes, ratio %.2f", fixedSize, inputBytes/1000, float64(inputBytes)/float64(outputBytes))
-		assert.InDelta(t, 3.8, float64(inputBytes)/float64(outputBytes), 0.5, "size %d", fixedSize)
+		require.InEpsilon(t, expectedRatio, float64(inputBytes)/float64(outputBytes), 0.1, "size %d", fixedSize)
 	}
 }
 

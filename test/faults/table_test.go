@@ -1,0 +1,71 @@
+package faults
+
+import (
+	"flag"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/loadgen"
+)
+
+var (
+	rateFlag         = flag.Float64("rate", 20_000, "saves per second in BenchmarkFaultTable")
+	fileSizeFlag     = flag.Int("file-size", 4096, "bytes in a file in BenchmarkFaultTable")
+	flushLatencyFlag = flag.Duration("flush-latency", 0, "every node's flush latency in BenchmarkFaultTable")
+)
+
+const (
+	warmUpDuration  = time.Second
+	healthyDuration = 2 * time.Second
+	faultDuration   = 2 * time.Second
+	// recoveryDuration covers the node's return, which can be a fault of its own.
+	recoveryDuration = 3 * time.Second
+	// faultMargin counts the saves that were already in flight toward the fault.
+	faultMargin = 100 * time.Millisecond
+)
+
+// BenchmarkFaultTable reports, for each fault on a new cluster, the longest wait
+// of any save that was due before the fault, during it, and after its end.
+func BenchmarkFaultTable(b *testing.B) {
+	for _, target := range targets {
+		for _, fault := range target.listFaults() {
+			b.Run(target.name+"/"+fault.name, func(b *testing.B) { measureFault(b, target, fault) })
+		}
+	}
+}
+
+func measureFault(b *testing.B, target target, fault fault) {
+	bed := startTestBed(b, "--gateways", "2", "--flush-latency", flushLatencyFlag.String())
+	config := loadgen.NewConfig()
+	config.Client, config.OutputDirectory = bed.GetConfig(), bed.recordDirectory
+	config.Rate, config.FileSize, config.PreloadFileSize, config.Duration = *rateFlag, *fileSizeFlag, 64, time.Hour
+	target.configureLoad(&config)
+	load := startBenchmark(b, config)
+	time.Sleep(warmUpDuration + healthyDuration)
+	node := target.selectNode(bed)
+	injectTime := time.Now()
+	fault.inject(node)
+	time.Sleep(time.Until(injectTime.Add(faultDuration)))
+	undoTime := time.Now()
+	if fault.undo(node); fault.name == slowFlushFault.name {
+		node.SetFlushLatency(*flushLatencyFlag)
+	}
+	time.Sleep(recoveryDuration)
+	report := load.stop()
+	load.Close()
+	require.Equal(b, report.Offered, report.GetOutcomeCount(), report.Format())
+	bed.verify()
+
+	faultStart, faultEnd := injectTime.Sub(report.StartTime)-faultMargin, undoTime.Sub(report.StartTime)-faultMargin
+	for name, window := range map[string]loadgen.Window{
+		"before": report.SummarizeWindows(warmUpDuration, faultStart-config.WindowDuration),
+		"during": report.SummarizeWindows(faultStart-config.WindowDuration, faultEnd),
+		"return": report.SummarizeWindows(faultEnd, config.Duration),
+	} {
+		b.ReportMetric(window.MaxAck, name+"-ack-ms")
+		b.ReportMetric(window.MaxOutcome, name+"-outcome-ms")
+	}
+	b.ReportMetric(0, "ns/op")
+}
