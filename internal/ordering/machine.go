@@ -27,7 +27,7 @@ const (
 type Cursor struct {
 	// Position is the last position that the indexer has resolved.
 	Position uint64
-	// CutNumber is the cut that holds Position, or 0 at position 0.
+	// CutNumber is the cut that holds Position, or any earlier one, or 0.
 	CutNumber uint64
 	// Sequences, indexed by LogID, holds each log's last sequence at Position.
 	Sequences []uint64

@@ -1,0 +1,124 @@
+package index
+
+import (
+	"github.com/civet-labs/cutlog/internal/change"
+	"github.com/civet-labs/cutlog/internal/codec"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/resolver"
+)
+
+// targetBlockBytes holds about 50 typical changes. A reader of one change
+// recomputes the history hash from the start of its block.
+const targetBlockBytes = 8 << 10
+
+// block is a run of consecutive changes in one epoch: a blockHeader, then records.
+type block struct {
+	lastPosition uint64
+	data         []byte
+}
+
+type blockHeader struct {
+	// before is the state before the block's first change.
+	before change.Head
+	// cutNumber is the cut of the block's first change.
+	cutNumber uint64
+}
+
+// Code implements codec.Value.
+func (h *blockHeader) Code(c *codec.Coder) {
+	h.before.Code(c)
+	codec.Uint(c, &h.cutNumber)
+}
+
+// record is one change in a block. Its position and its history hash follow
+// from those before it. Its tree digest is stored, because recomputing that
+// would take a random read for each operation.
+type record struct {
+	log        protocol.LogID
+	sequence   uint64
+	segment    protocol.SegmentID
+	shard      uint32
+	status     change.Status
+	header     []byte // as the writer encoded it; empty for an invalid change
+	modes      []change.Mode
+	treeDigest change.Hash
+	conflicts  []resolver.Conflict
+}
+
+// Code implements codec.Value.
+func (r *record) Code(c *codec.Coder) {
+	codec.Uint(c, &r.log)
+	codec.Uint(c, &r.sequence)
+	codec.Uint(c, &r.segment)
+	codec.Uint(c, &r.shard)
+	codec.Uint(c, &r.status)
+	c.Bytes(&r.header)
+	if r.status == change.StatusApplied {
+		codec.Slice(c, &r.modes, codec.Uint)
+		c.Fixed(r.treeDigest[:])
+	} else {
+		codec.Slice(c, &r.conflicts, codeConflict)
+	}
+}
+
+func codeConflict(c *codec.Coder, conflict *resolver.Conflict) {
+	codec.Uint(c, &conflict.Operation)
+	codec.Uint(c, &conflict.Reason)
+	codec.Uint(c, &conflict.Position)
+	codec.Uint(c, &conflict.Log)
+	c.Bool(&conflict.Deferred)
+}
+
+// blockDecoder steps through the records of a block. Its fields describe the current record.
+type blockDecoder struct {
+	record
+	// head has a valid HistoryHash only if extendHash was called for every record.
+	head      change.Head
+	cutNumber uint64
+	parsed    change.Header
+	remainder []byte
+	err       error
+}
+
+func (d *blockDecoder) start(data []byte) {
+	var header blockHeader
+	d.remainder, d.err = codec.DecodePrefix(data, &header)
+	d.head, d.cutNumber = header.before, header.cutNumber
+}
+
+func (d *blockDecoder) next() bool {
+	if len(d.remainder) == 0 || d.err != nil {
+		return false
+	}
+	d.conflicts = d.conflicts[:0]
+	d.remainder, d.err = codec.DecodePrefix(d.remainder, &d.record)
+	d.head.Position++
+	if d.status == change.StatusApplied {
+		d.head.TreeDigest = d.treeDigest
+	}
+	return d.err == nil
+}
+
+// parseHeader decodes the current record's header into d.parsed. The resolver has validated it.
+func (d *blockDecoder) parseHeader() {
+	if d.status == change.StatusInvalid {
+		d.parsed = change.Header{}
+	} else if err := codec.Decode(d.header, &d.parsed); err != nil {
+		d.parsed, d.err = change.Header{}, err
+	}
+}
+
+// extendHash parses the current record's header and adds the change to the history hash.
+func (d *blockDecoder) extendHash(agent string) {
+	var requestDigest change.Hash
+	if d.parseHeader(); d.status != change.StatusInvalid {
+		requestDigest = d.parsed.ComputeRequestDigest()
+	}
+	d.head.HistoryHash = change.ExtendHistoryHash(d.head.HistoryHash, agent, d.sequence, d.status, requestDigest)
+}
+
+// writesFile reports whether an operation of the current record put or deleted a file.
+func (d *blockDecoder) writesFile(operation *change.Operation) bool {
+	hadFile := operation.BaseVersion != 0 || operation.BaseSequence != 0
+	return d.status == change.StatusApplied && (operation.Kind == change.Put || operation.Kind == change.Delete && hadFile)
+}

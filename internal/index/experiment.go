@@ -1,0 +1,5 @@
+package index
+
+import "github.com/cockroachdb/pebble/v2"
+
+var tuneForExperiment = func(*pebble.Options) {}

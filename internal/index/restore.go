@@ -1,0 +1,145 @@
+package index
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/civet-labs/cutlog/internal/change"
+	"github.com/civet-labs/cutlog/internal/codec"
+	"github.com/civet-labs/cutlog/internal/ordering"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/resolver"
+)
+
+// restoreBatchSize files go from the goroutine that reads them to the one that hashes them at a time.
+const restoreBatchSize = 1024
+
+// Restored is the state from which an indexer continues.
+type Restored struct {
+	Resolver *resolver.Resolver
+	Cursor   ordering.Cursor
+}
+
+// Restore loads the state at the index's last position, and verifies the live
+// files against the tree digest. It reads one snapshot, the epochs since, and one
+// row for each log, so its cost does not grow with the history.
+func (x *Index) Restore(ctx context.Context) (Restored, error) {
+	restored, err := runQuery(ctx, x, 0, func(r *reader) Restored {
+		position := r.findLastPosition()
+		x.committed.Advance(position)
+		r.loadSnapshots()
+		logs, cutNumber := r.loadLogs(position)
+		if r.err != nil {
+			return Restored{}
+		}
+		x.head = r.computeState(position)
+		x.published.Advance(position)
+		state := resolver.Restore(x.head, logs)
+		r.loadFiles(state)
+		return Restored{state, ordering.Cursor{Position: position, CutNumber: cutNumber, Sequences: slices.Clone(x.logs.sequences)}}
+	})
+	if x.lifetime.Err() != nil {
+		err = context.Cause(x.lifetime)
+	}
+	return restored, err
+}
+
+// findLastPosition returns the last block's position. It is the only record of
+// the applied position, so it cannot disagree with the rows.
+func (r *reader) findLastPosition() uint64 {
+	iterator := r.openRange([]byte{epochSpace})
+	if iterator == nil || !iterator.Last() {
+		return 0
+	}
+	// The last epoch may hold only a snapshot.
+	for key := iterator.Key(); key[epochPrefixBytes-1] != blockKind; key = iterator.Key() {
+		if !iterator.SeekLT(bytes.Clone(key[:epochPrefixBytes])) {
+			r.fail(iterator.Error())
+			r.checkIntact(errors.New("rows exist, but no block does"))
+			return 0
+		}
+	}
+	return parsePosition(iterator.Key())
+}
+
+// scanGlobalRows calls visit for each row of a kind whose key is one 32-bit ID.
+func (r *reader) scanGlobalRows(kind byte, visit func(id uint32, value []byte)) {
+	defer r.closeIterators(0)
+	iterator := r.openRange([]byte{globalSpace, kind})
+	for isValid := iterator != nil && iterator.First(); isValid; isValid = iterator.Next() {
+		visit(binary.BigEndian.Uint32(iterator.Key()[2:]), iterator.Value())
+	}
+}
+
+func (r *reader) loadSnapshots() {
+	r.scanGlobalRows(snapshotKind, func(epoch uint32, value []byte) {
+		var row numberRow
+		if r.checkIntact(codec.Decode(value, &row)); len(row) == 1 {
+			r.snapshots = append(r.snapshots, snapshot{epoch, row[0]})
+		}
+	})
+}
+
+// loadLogs restores the log table, and returns the logs' states and a cut at or before position.
+func (r *reader) loadLogs(position uint64) (logs []resolver.Log, cutNumber uint64) {
+	r.scanGlobalRows(nameKind, func(log protocol.LogID, name []byte) { r.logs.setAgent(log, string(name)) })
+	logs = make([]resolver.Log, len(r.logs.agents))
+	setLast := func(log protocol.LogID, sequence uint64, last mark) {
+		logs[log] = resolver.Log{Agent: r.logs.agents[log], Sequence: sequence, Position: last.getPosition(), Applied: last.isApplied()}
+		r.logs.sequences[log] = sequence
+	}
+	iterator := r.openRange([]byte{globalSpace, logRunKind})
+	for log := protocol.LogID(0); int(log) < len(logs) && r.err == nil; log++ {
+		if iterator.SeekLT(makeGlobalKey(logRunKind, log+1)) && bytes.HasPrefix(iterator.Key(), makeGlobalKey(logRunKind, log)) {
+			run, err := decodeLogRun(iterator.Key(), iterator.Value())
+			if r.checkIntact(err); err == nil {
+				setLast(log, run.first+uint64(len(run.marks))-1, run.marks[len(run.marks)-1])
+			}
+		}
+		r.fail(iterator.Error())
+	}
+	epoch := r.getEpoch(position + 1)
+	var d blockDecoder
+	for done := r.getEpochBase(epoch); done < position && r.err == nil; {
+		done = r.decodeBlock(done+1, &d, func() bool {
+			setLast(d.log, d.sequence, r.logs.addPosition(epoch, d.log, d.sequence, d.head.Position, d.status))
+			return true
+		})
+	}
+	if position > 0 {
+		d.start(r.loadBlock(position).data)
+	}
+	return logs, d.cutNumber
+}
+
+func (r *reader) loadFiles(state *resolver.Resolver) {
+	batches := make(chan []*fileRow, 4)
+	go func() {
+		defer close(batches)
+		var batch []*fileRow
+		for cursor := r.openTree(r.head.Position, "", ""); cursor.next(); {
+			if cursor.exists() {
+				batch = append(batch, cursor.decodeFile())
+			}
+			if len(batch) == restoreBatchSize {
+				batches <- batch
+				batch = make([]*fileRow, 0, restoreBatchSize)
+				r.fail(r.ctx.Err())
+			}
+		}
+		batches <- batch
+	}()
+	var digest change.Hash
+	for batch := range batches {
+		for _, row := range batch {
+			digest = digest.Add(state.RestoreFile(&row.entry, row.log))
+		}
+	}
+	if r.closeIterators(0); digest != r.head.TreeDigest {
+		r.checkIntact(fmt.Errorf("the files at position %d have tree digest %s, expected %s", r.head.Position, digest, r.head.TreeDigest))
+	}
+}

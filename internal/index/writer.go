@@ -1,0 +1,177 @@
+package index
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/civet-labs/cutlog/internal/change"
+	"github.com/civet-labs/cutlog/internal/codec"
+)
+
+const (
+	// batchDelay collects full blocks and batches worth sorting. A reader that needs the rows ends it.
+	batchDelay    = 20 * time.Millisecond
+	maxBatchBytes = 1 << 20
+)
+
+// rowBuffer collects rows so that they enter the memtable in key order, where
+// each insertion starts from the previous one instead of the skip list's top.
+type rowBuffer struct {
+	arena []byte
+	rows  []rowBounds
+}
+
+type rowBounds struct{ start, keyEnd, end uint32 }
+
+// addRow completes a row whose key the caller has appended to the arena. A nil value is empty.
+func (b *rowBuffer) addRow(arenaWithKey []byte, value codec.Value) {
+	row := rowBounds{start: uint32(len(b.arena)), keyEnd: uint32(len(arenaWithKey))}
+	if b.arena = arenaWithKey; value != nil {
+		b.arena = codec.Append(b.arena, value)
+	}
+	row.end = uint32(len(b.arena))
+	b.rows = append(b.rows, row)
+}
+
+func (b *rowBuffer) moveTo(batch *pebble.Batch) {
+	slices.SortFunc(b.rows, func(left, right rowBounds) int {
+		return bytes.Compare(b.arena[left.start:left.keyEnd], b.arena[right.start:right.keyEnd])
+	})
+	for _, row := range b.rows {
+		setRow(batch, b.arena[row.start:row.keyEnd], b.arena[row.keyEnd:row.end])
+	}
+	b.arena, b.rows = b.arena[:0], b.rows[:0]
+}
+
+func setRow(batch *pebble.Batch, key, value []byte) {
+	_ = batch.Set(key, value, nil) // only an indexed batch can fail
+}
+
+// writer turns queued blocks into rows.
+type writer struct {
+	*Index
+	batch   *pebble.Batch
+	rows    rowBuffer
+	decoder blockDecoder
+	file    fileRow
+}
+
+func (x *Index) runWriter(ctx context.Context) error {
+	w := writer{Index: x, batch: x.database.NewBatch(pebble.WithMaxRetainedSizeBytes(4 * maxBatchBytes))}
+	defer w.batch.Close()
+	delay := time.NewTimer(0)
+	for {
+		select {
+		case <-x.hasWork:
+			delay.Reset(batchDelay)
+			select {
+			case <-delay.C:
+			case <-x.isAwaited:
+			}
+		case <-ctx.Done():
+		}
+		// After ctx ends, this last pass spares the next start a replay.
+		isLastPass := ctx.Err() != nil
+		for target := x.GetHead().Position; x.committed.Get() < target && x.lifetime.Err() == nil; {
+			if err := w.commitBlocks(w.peekBlocks()); err != nil {
+				return err
+			}
+		}
+		if isLastPass {
+			return nil
+		}
+	}
+}
+
+// peekBlocks seals and returns the blocks of the next batch.
+func (w *writer) peekBlocks() []block {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	count := 0
+	for byteCount := 0; count < len(w.queue) && byteCount < maxBatchBytes; count++ {
+		byteCount += len(w.queue[count].data)
+	}
+	w.isLastOpen = w.isLastOpen && count < len(w.queue)
+	return w.queue[:count:count]
+}
+
+func (w *writer) commitBlocks(blocks []block) error {
+	w.batch.Reset()
+	byteCount := 0
+	for _, source := range blocks {
+		if err := w.addBlock(source); err != nil {
+			return err
+		}
+		byteCount += len(source.data)
+	}
+	w.rows.moveTo(w.batch)
+	if err := w.batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	position := blocks[len(blocks)-1].lastPosition
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	clear(w.queue[:len(blocks)])
+	w.queue, w.queueBytes = w.queue[len(blocks):], w.queueBytes-byteCount
+	w.logs.dropEpochsBefore(w.getEpoch(position + 1))
+	w.committed.Advance(position)
+	return nil
+}
+
+func (w *writer) addBlock(source block) error {
+	epoch := w.getEpoch(source.lastPosition)
+	setRow(w.batch, appendPosition(appendEpochPrefix(nil, epoch, blockKind), source.lastPosition), source.data)
+	for w.decoder.start(source.data); w.decoder.next(); {
+		if log := w.decoder.log; w.decoder.sequence == 1 {
+			setRow(w.batch, makeGlobalKey(nameKind, log), []byte(w.getAgents()[log]))
+		}
+		w.addOperationRows(epoch)
+	}
+	if source.lastPosition%w.epochLength == 0 {
+		w.addLogRuns(epoch)
+	}
+	return w.decoder.err
+}
+
+func (w *writer) addOperationRows(epoch uint32) {
+	d, rows := &w.decoder, &w.rows
+	d.parseHeader()
+	position := d.head.Position
+	published := change.Published{Header: d.parsed, Shard: d.shard, Segment: d.segment}
+	published.Sequence, published.Position = d.sequence, position
+	if d.status == change.StatusApplied {
+		for index, entry := range published.ListPuts() {
+			entry.Mode = d.modes[index]
+			w.file = fileRow{entry, d.log}
+			rows.addRow(appendPathVersion(appendEpochPrefix(rows.arena, epoch, versionKind), entry.Path, position), &w.file)
+		}
+	}
+	for index := range d.parsed.Operations {
+		switch operation := &d.parsed.Operations[index]; {
+		case !d.writesFile(operation):
+			rows.addRow(appendPathVersion(appendEpochPrefix(rows.arena, epoch, touchKind), operation.Path, position), nil)
+		case operation.Kind == change.Delete:
+			rows.addRow(appendPathVersion(appendEpochPrefix(rows.arena, epoch, versionKind), operation.Path, position), nil)
+			rows.addRow(appendPathVersion(append(rows.arena, globalSpace, deletionKind), operation.Path, position), &numberRow{uint64(d.log)})
+		}
+	}
+}
+
+// addLogRuns writes the positions of each log in an epoch that has ended.
+func (w *writer) addLogRuns(epoch uint32) {
+	w.mutex.Lock()
+	runs := w.logs.epochs[epoch-w.logs.epochs[0].number].runs // immutable from here on
+	w.mutex.Unlock()
+	for _, log := range slices.Sorted(maps.Keys(runs)) {
+		sequence := runs[log].first - 1
+		for marks := range slices.Chunk(runs[log].marks, maxRunRowLength) {
+			sequence += uint64(len(marks))
+			setRow(w.batch, makeLogRunKey(log, sequence), encodeMarks(marks))
+		}
+	}
+}
