@@ -78,11 +78,11 @@ func (m *Machine) TakeChanges(now time.Duration, buffer []Change, maxBytes int) 
 	for byteCount := 0; byteCount < maxBytes && m.HasChanges(); {
 		next := &queue.runs[0]
 		state := next.segment
-		header := m.segments.takeHeader(state)
+		header, prepared := m.segments.takeHeader(state)
 		byteCount += len(header) + headerOverheadBytes
 		queue.takenPosition++
 		queue.lastProgress = now
-		buffer = append(buffer, Change{queue.takenPosition, next.cutNumber, state.log, state.id, state.shard, state.taken, next.agent, header})
+		buffer = append(buffer, Change{queue.takenPosition, next.cutNumber, state.log, state.id, state.shard, state.taken, next.agent, header, prepared})
 		if state.taken == next.last {
 			*next = run{}
 			queue.runs = queue.runs[1:]

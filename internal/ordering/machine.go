@@ -5,6 +5,7 @@ package ordering
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/aggregator"
@@ -44,6 +45,10 @@ type Config struct {
 	HeaderBudgetBytes int
 	// WindowPositions bounds the cuts in memory; 0 means 131,072.
 	WindowPositions uint64
+	// Prepare, if set, starts work on a large header elsewhere, and returns a handle
+	// for Change.Prepared. The header's cut is requested only after MarkPrepared,
+	// so that other agents' changes do not queue behind that work. It must not block.
+	Prepare func(segment protocol.SegmentID, sequence uint64, header []byte) any
 }
 
 // Change is one change with its position.
@@ -58,6 +63,8 @@ type Change struct {
 	Agent string
 	// Header is the encoded change.Header, as the writer sent it.
 	Header []byte
+	// Prepared is the result of Config.Prepare, or nil.
+	Prepared any
 }
 
 // Machine is the state machine. It is not safe for concurrent use.
@@ -83,7 +90,7 @@ func New(config Config) *Machine {
 	}
 	return &Machine{
 		config: config, aggregator: aggregator.New(),
-		segments: newSegmentTable(config.Cursor.Sequences),
+		segments: newSegmentTable(config.Cursor.Sequences, config.Prepare),
 		cuts:     newCutQueue(config.Cursor),
 		// Random nonces keep answers to an earlier process from matching.
 		fetcher: fetcher{nonce: config.Random.Uint64()},
@@ -130,6 +137,15 @@ func (m *Machine) Tick(now time.Duration) {
 	if now >= m.nextSweep {
 		m.nextSweep = now + sweepInterval
 		m.segments.forgetIdle(now)
+	}
+}
+
+// MarkPrepared says that the work that Config.Prepare started has ended.
+func (m *Machine) MarkPrepared(now time.Duration, segment protocol.SegmentID, sequence uint64) {
+	if state := m.segments.byID[segment]; state != nil {
+		state.unprepared = slices.DeleteFunc(state.unprepared, func(other uint64) bool { return other == sequence })
+		m.noteProgress(now, state)
+		m.sendNewRequests()
 	}
 }
 

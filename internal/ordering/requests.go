@@ -37,6 +37,9 @@ type cutRequests struct {
 // add queues a request if the segment has a new durable tail whose headers are held.
 func (r *cutRequests) add(now time.Duration, state *segment) {
 	tail := min(state.held, state.durable)
+	if len(state.unprepared) > 0 {
+		tail = min(tail, state.unprepared[0]-1)
+	}
 	if tail <= max(state.cut, state.requested) {
 		return
 	}

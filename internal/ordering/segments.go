@@ -1,7 +1,6 @@
 package ordering
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -16,6 +15,8 @@ const (
 	segmentExpiry = 10 * time.Second
 	// headerOverheadBytes is charged for each header, so that small ones are bounded too.
 	headerOverheadBytes = 48
+	// largeHeaderBytes is about 300 operations, or 200 microseconds of parsing.
+	largeHeaderBytes = 32 << 10
 )
 
 // segment is what the machine knows about one segment.
@@ -31,6 +32,9 @@ type segment struct {
 	held    uint64
 	headers [][]byte
 	early   map[uint64][]byte
+	// prepared has the handles of large headers; unprepared lists those still in work, ascending.
+	prepared   map[uint64]any
+	unprepared []uint64
 
 	lastUsed    time.Duration
 	isForgotten bool
@@ -57,14 +61,15 @@ type segmentTable struct {
 	list        []*segment
 	logs        []logState // indexed by LogID
 	headerBytes int
+	prepare     func(protocol.SegmentID, uint64, []byte) any
 }
 
-func newSegmentTable(sequences []uint64) segmentTable {
+func newSegmentTable(sequences []uint64, prepare func(protocol.SegmentID, uint64, []byte) any) segmentTable {
 	logs := make([]logState, len(sequences))
 	for log, sequence := range sequences {
 		logs[log].cut = sequence
 	}
-	return segmentTable{byID: map[protocol.SegmentID]*segment{}, logs: logs}
+	return segmentTable{byID: map[protocol.SegmentID]*segment{}, logs: logs, prepare: prepare}
 }
 
 func (t *segmentTable) getLog(log protocol.LogID) *logState {
@@ -113,10 +118,9 @@ func (t *segmentTable) addHeader(state *segment, sequence uint64, header []byte)
 		return
 	}
 	t.headerBytes += len(header) + headerOverheadBytes
-	// The copy is never nil, and does not pin the connection's read buffer.
-	header = bytes.Clone(header)
-	if header == nil {
-		header = []byte{}
+	if len(header) < largeHeaderBytes {
+		// The copy is never nil, and does not pin the connection's read buffer.
+		header = append([]byte{}, header...)
 	}
 	if sequence > state.held+1 {
 		if state.early == nil {
@@ -129,12 +133,20 @@ func (t *segmentTable) addHeader(state *segment, sequence uint64, header []byte)
 		state.headers = append(state.headers, header)
 		state.held++
 		delete(state.early, state.held)
+		if len(header) >= largeHeaderBytes && t.prepare != nil {
+			if state.prepared == nil {
+				state.prepared = map[uint64]any{}
+			}
+			state.prepared[state.held] = t.prepare(state.id, state.held, header)
+			state.unprepared = append(state.unprepared, state.held)
+		}
 	}
 }
 
 // takeHeader removes and returns the header of sequence taken+1, which is held.
-func (t *segmentTable) takeHeader(state *segment) []byte {
-	header := state.headers[0]
+func (t *segmentTable) takeHeader(state *segment) (header []byte, prepared any) {
+	header, prepared = state.headers[0], state.prepared[state.taken+1]
+	delete(state.prepared, state.taken+1)
 	state.headers[0] = nil
 	if len(state.headers) == 1 {
 		state.headers = state.headers[:0] // keeps the capacity for the next header
@@ -143,7 +155,7 @@ func (t *segmentTable) takeHeader(state *segment) []byte {
 	}
 	state.taken++
 	t.headerBytes -= len(header) + headerOverheadBytes
-	return header
+	return header, prepared
 }
 
 // forgetIdle drops the segments that no received cut needs and that nobody reports.
@@ -158,7 +170,7 @@ func (t *segmentTable) forgetIdle(now time.Duration) {
 		for _, header := range state.early {
 			t.headerBytes -= len(header) + headerOverheadBytes
 		}
-		state.headers, state.early, state.isForgotten = nil, nil, true
+		state.headers, state.early, state.prepared, state.isForgotten = nil, nil, nil, true
 		delete(t.byID, state.id)
 		return true
 	})

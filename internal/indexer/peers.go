@@ -1,0 +1,202 @@
+package indexer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/apierror"
+	"github.com/civet-labs/cutlog/internal/change"
+	"github.com/civet-labs/cutlog/internal/cluster"
+	"github.com/civet-labs/cutlog/internal/index"
+	"github.com/civet-labs/cutlog/internal/indexquery"
+	"github.com/civet-labs/cutlog/internal/transport"
+)
+
+const (
+	checkpointPath = "/internal/index/checkpoint"
+	peerTimeout    = 2 * time.Second
+	// copySpeedup is about how many positions a copy brings in the time that a replay needs for one.
+	copySpeedup = 5
+	// blockedIntervals peer intervals without a header make a peer that is ahead the only way on.
+	blockedIntervals = 10
+	// checkpointStallTimeout ends a transfer in which no byte moves.
+	checkpointStallTimeout = 20 * time.Second
+)
+
+// peer is another indexer that answers.
+type peer struct {
+	cluster.Node
+	client   *indexquery.Client
+	position uint64
+	// head is its state at the position of the comparison.
+	head change.Head
+}
+
+// queryPeers runs query on all peers at once, and returns those for which it succeeded.
+func queryPeers(ctx context.Context, peers []*peer, query func(context.Context, *peer) error) []*peer {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	answered := make([]*peer, len(peers))
+	for peerIndex, queried := range peers {
+		group.Go(func() {
+			if query(ctx, queried) == nil {
+				answered[peerIndex] = queried
+			}
+		})
+	}
+	group.Wait()
+	return slices.DeleteFunc(answered, func(queried *peer) bool { return queried == nil })
+}
+
+// monitorPeers ends with errDiverged or errCheckpointReady, or with nil when ctx does.
+func (r *replica) monitorPeers(ctx context.Context) error {
+	for {
+		view := r.environment.Views.Get()
+		var peers []*peer
+		for _, id := range view.ListNodes(cluster.Indexer) {
+			if member, _ := view.FindNode(id); id != r.environment.Self.ID {
+				peers = append(peers, &peer{Node: member, client: indexquery.NewNodeClient(r.environment.Dialer, id)})
+			}
+		}
+		indexerCount := len(peers) + 1
+		peers = queryPeers(ctx, peers, func(ctx context.Context, queried *peer) error {
+			statistics, err := queried.client.GetStatistics(ctx)
+			queried.position = statistics.Position
+			return err
+		})
+		if err := r.compareHistories(ctx, peers, indexerCount); err != nil {
+			return err
+		}
+		if r.copyCheckpointIfFaster(ctx, peers) {
+			return errCheckpointReady
+		}
+		select {
+		case <-time.After(r.settings.peerInterval):
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// compareHistories compares the hashes at a position that all current peers have.
+func (r *replica) compareHistories(ctx context.Context, peers []*peer, indexerCount int) error {
+	ownPosition := r.index.GetHead().Position
+	peers = slices.DeleteFunc(slices.Clone(peers), func(other *peer) bool { return other.position+r.settings.minCopyLag < ownPosition })
+	position := ownPosition
+	for _, other := range peers {
+		position = min(position, other.position)
+	}
+	own, err := r.index.GetState(ctx, position)
+	if err != nil {
+		return nil //nolint:nilerr // the index is closing, and reports damage itself
+	}
+	peers = queryPeers(ctx, peers, func(ctx context.Context, queried *peer) (err error) {
+		queried.head, err = queried.client.GetState(ctx, indexquery.At{Position: position})
+		return err
+	})
+	var names []string
+	voteCounts := map[change.Head]int{}
+	for _, other := range peers {
+		if other.head == own {
+			continue
+		}
+		names = append(names, other.Name)
+		if voteCounts[other.head]++; voteCounts[other.head] > indexerCount/2 {
+			return fmt.Errorf("%w at position %d", errDiverged, position)
+		}
+	}
+	if len(names) == 0 {
+		r.disagreement.Store(nil)
+	} else {
+		r.disagreement.Store(new(fmt.Sprintf("its history differs from that of %s, and no majority of the indexers outvotes it; "+
+			"`cutlog verify` against each shows which is wrong, and emptying that one's data directory rebuilds it", strings.Join(names, ", "))))
+	}
+	return nil
+}
+
+// copyCheckpointIfFaster reports whether incomingDirectory now holds a peer's
+// checkpoint. The replay continues meanwhile, so a failed copy loses nothing.
+func (r *replica) copyCheckpointIfFaster(ctx context.Context, peers []*peer) bool {
+	for _, source := range peers {
+		status := r.getStatus()
+		lag := source.position - min(source.position, status.Position)
+		isBlocked := lag > 0 && status.BlockedFor > blockedIntervals*r.settings.peerInterval
+		if !isBlocked && (lag < r.settings.minCopyLag || lag < source.position/copySpeedup) {
+			continue
+		}
+		r.environment.Logger.Info("copying a peer's checkpoint", "peer", source.Name, "position", status.Position, "peer_position", source.position)
+		r.copySource.Store(&source.Name)
+		err := r.fetchCheckpoint(ctx, source.ID)
+		r.copySource.Store(nil)
+		if err == nil && r.index.GetHead().Position < source.position {
+			return true
+		}
+		if err = errors.Join(err, r.environment.FS.RemoveAll(r.getPath(incomingDirectory))); err != nil {
+			r.environment.Logger.Warn("cannot copy a peer's checkpoint", "peer", source.Name, "error", err)
+		}
+	}
+	return false
+}
+
+// readerFunc adapts a function to io.Reader, and writerFunc to io.Writer.
+type (
+	readerFunc func([]byte) (int, error)
+	writerFunc func([]byte) (int, error)
+)
+
+func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }
+
+func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
+
+func (r *replica) fetchCheckpoint(ctx context.Context, source cluster.NodeID) error {
+	if err := r.environment.FS.RemoveAll(r.getPath(incomingDirectory)); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(checkpointStallTimeout, cancel)
+	defer watchdog.Stop()
+	response, err := r.environment.Dialer.Do(ctx, source, transport.Request{Method: http.MethodGet, Path: checkpointPath})
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	return index.ReceiveCheckpoint(r.environment.FS, r.getPath(incomingDirectory), readerFunc(func(buffer []byte) (int, error) {
+		watchdog.Reset(checkpointStallTimeout)
+		return response.Body.Read(buffer)
+	}))
+}
+
+func (s *service) serveCheckpoint(writer http.ResponseWriter, request *http.Request) error {
+	current, err := s.getReplica()
+	if err != nil {
+		return err
+	}
+	if !s.checkpointMutex.TryLock() {
+		return apierror.New(apierror.Overloaded, "%s is already sending a checkpoint", s.environment.Self.Name)
+	}
+	defer s.checkpointMutex.Unlock()
+	files, directory := s.environment.FS, s.getPath(outgoingDirectory)
+	if err := current.index.CreateCheckpoint(request.Context(), directory); err != nil {
+		return errors.Join(err, files.RemoveAll(directory))
+	}
+	controller := http.NewResponseController(writer)
+	err = index.SendCheckpoint(files, directory, writerFunc(func(data []byte) (int, error) {
+		if err := controller.SetWriteDeadline(time.Now().Add(checkpointStallTimeout)); err != nil {
+			return 0, err
+		}
+		return writer.Write(data)
+	}))
+	// The receiver notices an archive without its end marker.
+	if err = errors.Join(err, files.RemoveAll(directory)); err != nil {
+		s.environment.Logger.Warn("cannot send a checkpoint", "error", err)
+	}
+	return nil
+}

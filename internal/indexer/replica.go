@@ -1,0 +1,209 @@
+package indexer
+
+import (
+	"context"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/civet-labs/cutlog/internal/apierror"
+	"github.com/civet-labs/cutlog/internal/index"
+	"github.com/civet-labs/cutlog/internal/ordering"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/resolver"
+)
+
+const (
+	// resolveBatchBytes of headers, about a millisecond of work, are resolved before their outcomes are sent.
+	resolveBatchBytes = 64 << 10
+	headTimeout       = time.Second
+)
+
+// replica is one open index with the ordering machine and the resolver that
+// feed it. A rebuild or a copied checkpoint replaces it as a whole.
+type replica struct {
+	*service
+	// lifetime ends when the replica stops.
+	lifetime context.Context
+	index    *index.Index
+	// state belongs to runResolver.
+	state      *resolver.Resolver
+	statistics statistics
+	// copySource and disagreement describe the work of monitorPeers for GetHealth; nil if there is none.
+	copySource, disagreement atomic.Pointer[string]
+	// prepareSlots leaves processors for the save path while large headers are parsed.
+	prepareSlots chan struct{}
+
+	machineMutex sync.Mutex
+	machine      *ordering.Machine
+	// isTickingSlowly means that runTicker must be woken when the machine becomes busy.
+	isTickingSlowly        bool
+	hasChanges, becameBusy chan struct{}
+	headRound              index.Watermark
+}
+
+func newReplica(ctx context.Context, s *service, opened *index.Index, restored index.Restored) *replica {
+	r := &replica{
+		service: s, lifetime: ctx, index: opened, state: restored.Resolver,
+		hasChanges: make(chan struct{}, 1), becameBusy: make(chan struct{}, 1),
+		prepareSlots: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
+	}
+	r.statistics.addBatch(s.environment.Now(), &batchCounts{}, r.state.GetFileCount())
+	r.machine = ordering.New(ordering.Config{
+		Sender: s.environment.Sender, Views: s.environment.Views, Cursor: restored.Cursor,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Prepare: r.prepareHeader,
+	})
+	return r
+}
+
+// run works until the lifetime ends, or until an error says why the replica must be replaced.
+func (r *replica) run() error {
+	group, ctx := errgroup.WithContext(r.lifetime)
+	group.Go(func() error { return r.index.Run(ctx) })
+	group.Go(func() error { return r.monitorPeers(ctx) })
+	group.Go(func() error { r.runResolver(ctx); return nil })
+	group.Go(func() error { r.runTicker(ctx); return nil })
+	return group.Wait()
+}
+
+func signal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+// stepMachine calls step under the machine's mutex, and wakes whoever waits for its effects.
+func (r *replica) stepMachine(step func(now time.Duration)) {
+	r.machineMutex.Lock()
+	defer r.machineMutex.Unlock()
+	step(r.environment.Now())
+	if r.machine.HasChanges() {
+		signal(r.hasChanges)
+	}
+	if r.isTickingSlowly && r.machine.IsBusy() {
+		r.isTickingSlowly = false
+		signal(r.becameBusy)
+	}
+	round, _ := r.machine.GetHeadAnswer()
+	r.headRound.Advance(round)
+}
+
+func (r *replica) getStatus() ordering.Status {
+	r.machineMutex.Lock()
+	defer r.machineMutex.Unlock()
+	return r.machine.GetStatus(r.environment.Now())
+}
+
+func (r *replica) runTicker(ctx context.Context) {
+	timer := time.NewTimer(0)
+	for {
+		select {
+		case <-timer.C:
+			r.stepMachine(func(now time.Duration) {
+				r.machine.Tick(now)
+				if r.isTickingSlowly = !r.machine.IsBusy(); r.isTickingSlowly {
+					timer.Reset(ordering.IdleTickInterval)
+				} else {
+					timer.Reset(ordering.BusyTickInterval)
+				}
+			})
+		case <-r.becameBusy:
+			timer.Reset(ordering.BusyTickInterval)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// prepareHeader implements ordering.Config.Prepare.
+func (r *replica) prepareHeader(segment protocol.SegmentID, sequence uint64, header []byte) any {
+	parse := sync.OnceValue(func() *resolver.Parsed {
+		parsed := new(resolver.Parsed)
+		parsed.Parse(header, sequence)
+		return parsed
+	})
+	go func() {
+		r.prepareSlots <- struct{}{}
+		parse()
+		<-r.prepareSlots
+		r.stepMachine(func(now time.Duration) { r.machine.MarkPrepared(now, segment, sequence) })
+	}()
+	return parse
+}
+
+// resolveBuffers is the memory that runResolver reuses.
+type resolveBuffers struct {
+	changes  []ordering.Change
+	parsed   resolver.Parsed
+	outcomes []protocol.LogOutcome
+	counts   batchCounts
+}
+
+func (r *replica) runResolver(ctx context.Context) {
+	var buffers resolveBuffers
+	for r.index.WaitForCapacity(ctx) == nil {
+		select {
+		case <-r.hasChanges:
+		case <-ctx.Done():
+			return
+		}
+		r.stepMachine(func(now time.Duration) {
+			buffers.changes = r.machine.TakeChanges(now, buffers.changes[:0], resolveBatchBytes)
+		})
+		if len(buffers.changes) > 0 {
+			r.resolveBatch(&buffers)
+		}
+	}
+}
+
+func (r *replica) resolveBatch(buffers *resolveBuffers) {
+	for changeIndex := range buffers.changes {
+		next, parsed := &buffers.changes[changeIndex], &buffers.parsed
+		if getParsed, isPrepared := next.Prepared.(func() *resolver.Parsed); isPrepared {
+			// The outcomes so far need not wait for a large change.
+			r.sendOutcomes(buffers)
+			parsed = getParsed()
+		} else {
+			parsed.Parse(next.Header, next.Sequence)
+		}
+		result := r.state.Resolve(next.Log, next.Agent, next.Sequence, parsed)
+		r.index.Append(next, result)
+		outcome := makeOutcome(r.state, &parsed.Header, result)
+		buffers.outcomes = append(buffers.outcomes, protocol.LogOutcome{Log: next.Log, Sequence: next.Sequence, Outcome: outcome})
+		buffers.counts.addChange(&parsed.Header, result)
+	}
+	r.sendOutcomes(buffers)
+	r.index.Publish()
+	r.metrics.addBatch(&buffers.counts)
+	r.statistics.addBatch(r.environment.Now(), &buffers.counts, r.state.GetFileCount())
+	buffers.counts = batchCounts{}
+	clear(buffers.changes)
+}
+
+func (r *replica) sendOutcomes(buffers *resolveBuffers) {
+	r.subscriptionMutex.Lock()
+	defer r.subscriptionMutex.Unlock()
+	r.subscriptions.sendNew(buffers.outcomes)
+	clear(buffers.outcomes)
+	buffers.outcomes = buffers.outcomes[:0]
+}
+
+// queryHead returns the linearizable head position, which the index may not have reached yet.
+func (r *replica) queryHead(ctx context.Context) (position uint64, err error) {
+	var round uint64
+	r.stepMachine(func(now time.Duration) { round = r.machine.RequestHead(now) })
+	ctx, cancel := context.WithTimeout(ctx, headTimeout)
+	defer cancel()
+	if r.headRound.Wait(ctx, round) != nil {
+		return 0, apierror.New(apierror.Unavailable, "%s got no head position from a sequencer leader within %s", r.environment.Self.Name, headTimeout)
+	}
+	r.machineMutex.Lock()
+	defer r.machineMutex.Unlock()
+	_, position = r.machine.GetHeadAnswer()
+	return position, nil
+}
