@@ -92,6 +92,8 @@ func (p Principal) CheckMessage(message protocol.Message) error {
 		return p.CheckWrite(message.Agent)
 	case *protocol.ProbeRoll:
 		return p.CheckWrite(message.Agent)
+	case *protocol.AnnounceDurable:
+		return p.CheckWrite(message.Agent)
 	case *protocol.WatchOutcomes:
 		return p.Check(Reader)
 	default:

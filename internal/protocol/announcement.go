@@ -1,0 +1,23 @@
+package protocol
+
+import "github.com/civet-labs/cutlog/internal/codec"
+
+// The message from a Go client's writer to gateways.
+
+func init() {
+	register[AnnounceDurable](110)
+}
+
+// AnnounceDurable says that an agent's changes through Sequence are
+// acknowledged. A writer repeats it while their outcomes are overdue, so that
+// gateways can answer queries about them. It has no answer.
+type AnnounceDurable struct {
+	Agent    string
+	Sequence uint64
+}
+
+// Code implements codec.Value.
+func (m *AnnounceDurable) Code(c *codec.Coder) {
+	c.String(&m.Agent)
+	codec.Uint(c, &m.Sequence)
+}

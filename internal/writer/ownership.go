@@ -1,0 +1,195 @@
+package writer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+const (
+	// requestTimeout repairs a lost request or answer. A lost leader is found
+	// sooner, by the leaderTracker.
+	requestTimeout = 500 * time.Millisecond
+	// The bounds of the interval between requests that the leader cannot serve yet.
+	minPollInterval = 20 * time.Millisecond
+	maxPollInterval = time.Second
+)
+
+// requestState tracks a log's one request to the leader, which follows from its phase.
+type requestState struct {
+	requestedAt time.Duration
+	// requestAt is the time of the next retry, or of a probe's expiry.
+	requestAt time.Duration
+	// requestIndex is the log's index in leaderTracker.unanswered, or -1.
+	requestIndex int
+	waitingFor   string
+}
+
+// DescribeDelay says what the log is waiting for, for error messages.
+func (l *Log) DescribeDelay() string {
+	switch {
+	case l.phase == appending && l.lastRefusal != "":
+		return "waiting for two log servers to acknowledge; the last refusal was: " + l.lastRefusal
+	case l.phase == appending:
+		return "waiting for two log servers to acknowledge"
+	case l.waitingFor != "":
+		return l.waitingFor
+	case l.fruitlessRolls > 1 && l.lastRefusal != "":
+		return "the log servers refuse the change: " + l.lastRefusal
+	default:
+		return "waiting for the sequencer leader"
+	}
+}
+
+func (l *Log) buildRequest() protocol.Message {
+	switch l.phase {
+	case acquiring:
+		return &protocol.AcquireLog{Agent: l.agent, Writer: l.writer, Gateway: l.client.config.Gateway, Epoch: l.epoch, Generation: l.generation}
+	case opening:
+		return &protocol.OpenSegment{Agent: l.agent, Writer: l.writer, Previous: l.segment.ID, End: l.durable, Avoid: l.avoid}
+	case releasing:
+		return &protocol.ReleaseSegment{Agent: l.agent, Writer: l.writer, Segment: l.segment.ID, End: l.durable}
+	default:
+		return &protocol.ProbeRoll{Agent: l.agent, Writer: l.writer, Segment: l.segment.ID, Avoid: l.avoid}
+	}
+}
+
+func (l *Log) startRequest(now time.Duration) {
+	l.requestedAt, l.waitingFor = now, ""
+	l.sendRequest(now)
+}
+
+func (l *Log) sendRequest(now time.Duration) {
+	timeout := computeBackoff(now-l.requestedAt, requestTimeout, 4*requestTimeout)
+	l.setTimer(&l.requestAt, now+l.client.addJitter(timeout))
+	l.client.leader.submit(now, l)
+}
+
+func (l *Log) cancelRequest() {
+	l.requestAt = Never
+	l.client.leader.remove(l)
+}
+
+func (l *Log) retryRequest(now time.Duration) {
+	if l.phase == appending {
+		l.probing = false
+		l.cancelRequest()
+	} else {
+		l.sendRequest(now)
+	}
+}
+
+// handleState acts on committed, but possibly stale or duplicated, state.
+func (l *Log) handleState(now time.Duration, state *protocol.LogState) {
+	if l.applyState(now, state) || l.phase == appending {
+		return
+	}
+	if state.Waiting != "" {
+		l.waitingFor = state.Waiting
+	}
+	interval := computeBackoff(now-l.requestedAt, minPollInterval, maxPollInterval)
+	l.setTimer(&l.requestAt, min(l.requestAt, max(now, l.requestedAt)+l.client.addJitter(interval)))
+}
+
+// applyState reports whether state changed the log's request.
+func (l *Log) applyState(now time.Duration, state *protocol.LogState) bool {
+	if l.phase == acquiring {
+		return l.applyAcquisition(now, state)
+	}
+	if !state.Owned {
+		l.ObserveOwner(state.Epoch, state.Generation)
+		return l.phase == ended
+	}
+	segment, err := state.Grant.Decode()
+	switch {
+	case err != nil:
+		return false
+	case l.phase == opening && segment.ID > l.segment.ID:
+		return l.adoptSegment(now, segment, state)
+	case segment.ID != l.segment.ID || !state.Closed || l.phase == opening:
+		return false
+	case l.phase == releasing:
+		l.end(Released)
+	default: // the leader recovered the segment
+		l.roll(now)
+	}
+	return true
+}
+
+func (l *Log) applyAcquisition(now time.Duration, state *protocol.LogState) bool {
+	switch {
+	case state.Owned && state.Generation > l.generation:
+		l.id, l.epoch, l.generation, l.phase = state.Log, state.Epoch, state.Generation, opening
+		l.client.addToWatch(l)
+		for _, other := range l.watch.logs {
+			other.ObserveOwner(l.epoch, l.generation)
+		}
+	case !state.Owned && l.epoch != 0:
+		l.endForEpoch(state.Epoch)
+		return true
+	case !state.Owned && state.Generation > l.generation:
+		l.generation = state.Generation
+	default:
+		return false
+	}
+	l.startRequest(now)
+	return true
+}
+
+// ObserveOwner ends an acquired log if the committed epoch and generation, which
+// the caller may have learned in any way, belong to a later writer.
+func (l *Log) ObserveOwner(epoch, generation uint64) {
+	if l.phase != acquiring && l.phase != ended && generation > l.generation {
+		l.endForEpoch(epoch)
+	}
+}
+
+// endForEpoch ends a log that another writer owns in currentEpoch.
+func (l *Log) endForEpoch(currentEpoch uint64) {
+	if currentEpoch == l.epoch {
+		l.end(Superseded)
+	} else {
+		l.end(Fenced)
+	}
+}
+
+// adoptSegment continues the log in a new segment. The writer has owned the log
+// without interruption, so the records below segment.First are its own, and are
+// durable even if it never saw their acknowledgements.
+func (l *Log) adoptSegment(now time.Duration, segment protocol.Segment, state *protocol.LogState) bool {
+	isFirst := l.segment.ID == 0
+	if isFirst {
+		l.published, l.durable = segment.First-1, segment.First-1
+	} else if segment.First <= l.durable || segment.First > l.GetNextSequence() {
+		// Continuing would overwrite or skip a record.
+		l.waitingFor = "the sequencer granted a segment that does not continue the log"
+		return false
+	}
+	l.cancelRequest()
+	l.markDurable(now, segment.First-1)
+	l.segment, l.grant = segment, slices.Clone(state.Grant)
+	if isFirst {
+		l.watch.ensureSubscribed()
+		l.emit(Event{Kind: Opened})
+	}
+	l.enterSegment(now)
+	if state.Closed {
+		l.roll(now)
+	} else {
+		l.rollIfQuorumIsLost(now)
+	}
+	if l.phase == appending {
+		l.sendToReplicas(now)
+		l.releaseIfDrained(now)
+	}
+	return true
+}
+
+func (l *Log) releaseIfDrained(now time.Duration) {
+	if l.releaseRequested && l.phase == appending && l.durable == l.getLast() {
+		l.leaveSegment()
+		l.phase = releasing
+		l.startRequest(now)
+	}
+}
