@@ -198,7 +198,7 @@ func TestListingDependsOnOrder(t *testing.T) {
 func TestOverlappingBlocksAndFilesAreMerged(t *testing.T) {
 	s := newScenario(1)
 	store := newMemoryStore(s.changes)
-	heads := make([]Observation, 3*observationsPerBlock)
+	heads := make([]Observation, 2*bufferCount*observationsPerBlock)
 	for index := range heads {
 		heads[index] = ObserveHead(store.getHeadAt(rand.IntN(len(s.changes))), 0)
 	}

@@ -134,12 +134,13 @@ func drawHeader(random *rand.Rand, files map[string]change.Entry, sequence uint6
 // findDeferredWinner looks in the history for a winner that the resolver does not keep.
 func (s *memoryStore) findDeferredWinner(conflict change.Conflict, header *change.Header) uint64 {
 	if conflict.Reason == change.PathCollision {
-		for entry := range s.ListFiles(context.Background(), uint64(len(s.history)), conflict.Path) {
+		files := s.trees[len(s.history)]
+		for _, path := range slices.Sorted(maps.Keys(files)) {
 			isDeleted := func(operation change.Operation) bool {
-				return operation.Kind == change.Delete && operation.Path == entry.Path
+				return operation.Kind == change.Delete && operation.Path == path
 			}
-			if !slices.ContainsFunc(header.Operations, isDeleted) {
-				return entry.Version
+			if change.HasPrefix(path, conflict.Path) && !slices.ContainsFunc(header.Operations, isDeleted) {
+				return files[path].Version
 			}
 		}
 		return 0

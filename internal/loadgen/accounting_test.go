@@ -37,7 +37,7 @@ func answerApplied(ordinal uint64, observer client.Observer) error {
 func runScripted(t testing.TB, config Config, answer func(uint64, client.Observer) error) *SaveReport {
 	getCorpus()
 	config.OutputDirectory = t.TempDir()
-	b := &Benchmark{config: config, tree: newTree(&config)}
+	b := newBenchmark(config)
 	require.NoError(t, b.createRecorder())
 	defer b.Close()
 	stream, writer := b.addStream("agent", config.AgentCount, config.getSchedule(), b.generateRequest), scriptedWriter{new(atomic.Uint64), answer}

@@ -22,7 +22,13 @@ import (
 	"github.com/civet-labs/cutlog/internal/cluster"
 )
 
-const closeTimeout = 2 * time.Second
+const (
+	closeTimeout = 2 * time.Second
+	// A collection scans the stack of every agent and delays saves by several
+	// milliseconds. With a small heap it runs often enough to set the p99.
+	ballastBytesPerRate = 24 << 10
+	maxBallastBytes     = 1 << 30
+)
 
 // Benchmark is one worker's part of one run. Call Prepare, Run once, Verify and Close.
 type Benchmark struct {
@@ -37,6 +43,9 @@ type Benchmark struct {
 	recorder       *checker.Recorder
 	closeRecorder  func() error
 	outputPathStem string
+
+	// ballast is never touched. It only makes garbage collections rarer.
+	ballast []byte
 
 	initialNodes []cluster.NodeStatus
 	start        time.Time
@@ -53,8 +62,7 @@ func Prepare(ctx context.Context, config Config) (*Benchmark, error) {
 		return nil, err
 	}
 	config.RunID = cmp.Or(config.RunID, strings.ToLower(rand.Text()[:8]))
-	b := &Benchmark{config: config, tree: newTree(&config), reads: map[string]*readMeter{}}
-	b.connections.config = &b.config
+	b := newBenchmark(config)
 	if err := b.createRecorder(); err != nil {
 		return nil, err
 	}
@@ -63,6 +71,14 @@ func Prepare(ctx context.Context, config Config) (*Benchmark, error) {
 		return nil, err
 	}
 	return b, nil
+}
+
+func newBenchmark(config Config) *Benchmark {
+	b := &Benchmark{config: config, tree: newTree(&config), reads: map[string]*readMeter{}}
+	b.connections.config = &b.config
+	arrivals := config.getSchedule()
+	b.ballast = make([]byte, int(min(arrivals.getPeakRate()*ballastBytesPerRate, maxBallastBytes)))
+	return b
 }
 
 func (b *Benchmark) createRecorder() (err error) {

@@ -79,7 +79,7 @@ func (w *httpWriter) submit(ctx context.Context, request *request, observer clie
 		}
 		observer(receipt, err)
 		if err != nil || receipt.Status != change.StatusDurable {
-			return sequence, nil
+			return sequence, nil //nolint:nilerr // the observer has received err
 		}
 		method, body = http.MethodGet, nil
 	}
