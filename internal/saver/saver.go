@@ -1,51 +1,204 @@
-// Package saver runs agents' writers on real connections.
+// Package saver runs the writer state machine on real connections, and adds what
+// needs I/O or waiting: saves at an explicit sequence, and queries about changes.
+// It serves both the Go client and the gateway.
 package saver
 
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
 
-	"github.com/civet-labs/cutlog/internal/change"
+	"github.com/civet-labs/cutlog/internal/apierror"
+	"github.com/civet-labs/cutlog/internal/cluster"
+	"github.com/civet-labs/cutlog/internal/content"
+	"github.com/civet-labs/cutlog/internal/control"
+	"github.com/civet-labs/cutlog/internal/indexquery"
+	"github.com/civet-labs/cutlog/internal/logquery"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/transport"
+	"github.com/civet-labs/cutlog/internal/writer"
 )
 
-var errPending = errors.New("saving is not implemented yet")
-
-// Saver, Agent and Pending are implemented in the next commit.
-type (
-	Saver   struct{}
-	Agent   struct{}
-	Pending struct{}
+const (
+	// minTickInterval lets one tick serve the timers of many logs.
+	minTickInterval = 2 * time.Millisecond
+	// closeTimeout bounds Close. A log that is not released only costs its next writer a recovery.
+	closeTimeout = 2 * time.Second
 )
 
-// File is one file operation with its content.
-type File struct {
-	Kind                      change.Kind
-	Path                      string
-	BaseVersion, BaseSequence uint64
-	Mode                      change.Mode
-	Content                   []byte
+var errClosed = apierror.New(apierror.Unavailable, "the client is closed")
+
+// Config connects a Saver to a cluster.
+type Config struct {
+	Dialer *transport.Dialer
+	// Encoder may be nil, which stores whole files.
+	Encoder *content.Encoder
+	// Gateway is the node that runs the saver, or 0.
+	Gateway cluster.NodeID
 }
 
-// Request is a change as an agent states it.
-type Request struct {
-	Message          string
-	RequiresPrevious bool
-	Files            []File
+// Saver writes any number of agents' logs over shared connections. It is safe
+// for concurrent use. An idle Saver has no timer and no goroutine of its own.
+type Saver struct {
+	config    Config
+	endpoint  *transport.Endpoint
+	control   *control.Client
+	index     *indexquery.Client
+	logs      *logquery.Client
+	startTime time.Time
+	// lifetime ends with Close.
+	lifetime context.Context
+	cancel   context.CancelFunc
+
+	mutex   sync.Mutex
+	machine *writer.Client
+	timer   *time.Timer
+	tickAt  time.Duration
+	// agents holds each name's newest opened writer, until it retires.
+	agents map[string]*Agent
+	// failure is set once no agent can be opened any more.
+	failure error
 }
 
-func (*Saver) Open(context.Context, string) (*Agent, error) { return nil, errPending }
-func (*Saver) GetReceipt(context.Context, string, uint64) (r change.Receipt, _ error) {
-	return r, errPending
+// New returns a Saver, which dials on first use.
+func New(config Config) *Saver {
+	s := &Saver{
+		config: config, startTime: time.Now(), tickAt: writer.Never, agents: map[string]*Agent{},
+		control: control.NewClient(config.Dialer), index: indexquery.NewClient(config.Dialer), logs: logquery.NewClient(config.Dialer),
+	}
+	s.lifetime, s.cancel = context.WithCancel(context.Background())
+	s.endpoint = transport.NewEndpoint(config.Dialer, s)
+	s.machine = writer.NewClient(writer.Config{
+		Sender: s.endpoint, Views: config.Dialer.Views, Gateway: config.Gateway,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	})
+	s.timer = time.AfterFunc(writer.Never, s.tick)
+	return s
 }
-func (*Saver) WaitForOutcome(context.Context, string, uint64) (r change.Receipt, _ error) {
-	return r, errPending
+
+// Close gives the submitted changes a short time to become durable, releases
+// the logs, and closes the connections. Calls in progress fail.
+func (s *Saver) Close() {
+	var agents []*Agent
+	s.step(func(now time.Duration) {
+		s.failure = errClosed
+		for _, log := range s.machine.ListLogs() {
+			agents = append(agents, log.Token.(*Agent))
+			log.Release(now)
+		}
+	})
+	ctx, cancel := context.WithTimeout(s.lifetime, closeTimeout)
+	defer cancel()
+	for _, agent := range agents {
+		select {
+		case <-agent.ended:
+		case <-ctx.Done():
+		}
+	}
+	s.abandonLogs(errClosed)
+	s.cancel()
+	s.timer.Stop()
+	s.endpoint.Close()
 }
-func (*Agent) Name() string                                                   { return "" }
-func (*Agent) Epoch() uint64                                                  { return 0 }
-func (*Agent) NextSequence() uint64                                           { return 0 }
-func (*Agent) Close(context.Context) error                                    { return nil }
-func (*Agent) Submit(*Request, func(change.Receipt, error)) (*Pending, error) { return nil, errPending }
-func (*Agent) SubmitAt(context.Context, uint64, *Request) (*Pending, error)   { return nil, errPending }
-func (*Pending) Sequence() uint64                                             { return 0 }
-func (*Pending) WaitUntilDurable(context.Context) (r change.Receipt, _ error) { return r, errPending }
-func (*Pending) WaitForOutcome(context.Context) (r change.Receipt, _ error)   { return r, errPending }
+
+func (s *Saver) abandonLogs(cause error) {
+	s.step(func(time.Duration) {
+		s.failure = cause
+		for _, log := range s.machine.ListLogs() {
+			log.Abandon()
+		}
+	})
+}
+
+// GetUsage returns the number of writers, and the changes that they track.
+func (s *Saver) GetUsage() (writerCount int, usage writer.Window) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.agents), s.machine.GetUsage()
+}
+
+// HandleMessages implements transport.Handler.
+func (s *Saver) HandleMessages(from protocol.Address, messages []protocol.Message) {
+	s.step(func(now time.Duration) {
+		for _, message := range messages {
+			s.machine.Step(now, from, message)
+		}
+	})
+}
+
+// HandleDisconnect implements transport.Handler.
+func (s *Saver) HandleDisconnect(peer protocol.Address) {
+	if err := s.config.Dialer.CheckWrite(""); errors.Is(err, apierror.Unauthenticated) {
+		s.abandonLogs(err)
+	}
+	s.step(func(now time.Duration) { s.machine.Disconnect(now, peer) })
+}
+
+func (s *Saver) tick() {
+	s.step(func(now time.Duration) {
+		s.tickAt = writer.Never
+		s.machine.Tick(now)
+	})
+}
+
+var eventBufferPool = sync.Pool{New: func() any { return new([]writer.Event) }}
+
+// step runs action under the mutex, and then delivers the resulting receipts outside it.
+func (s *Saver) step(action func(now time.Duration)) {
+	buffer := eventBufferPool.Get().(*[]writer.Event)
+	s.mutex.Lock()
+	now := time.Since(s.startTime)
+	action(now)
+	events := s.machine.TakeEvents((*buffer)[:0])
+	for index := range events {
+		s.updateAgent(&events[index])
+	}
+	if deadline := max(s.machine.GetDeadline(), now+minTickInterval); deadline < s.tickAt {
+		s.tickAt = deadline
+		s.timer.Reset(deadline - now)
+	}
+	s.mutex.Unlock()
+
+	s.deliverReceipts(events)
+	clear(events)
+	*buffer = events
+	eventBufferPool.Put(buffer)
+}
+
+func (s *Saver) updateAgent(event *writer.Event) {
+	agent := event.Log.Token.(*Agent)
+	switch event.Kind {
+	case writer.Opened:
+		agent.epoch, agent.generation = event.Log.GetEpoch(), event.Log.GetGeneration()
+		if current := s.agents[agent.name]; current == nil || current.generation < agent.generation {
+			s.agents[agent.name] = agent
+		}
+		close(agent.opened)
+	case writer.Ended:
+		agent.endError = agent.newEndError()
+		close(agent.ended)
+	case writer.Retired:
+		if s.agents[agent.name] == agent {
+			delete(s.agents, agent.name)
+		}
+	}
+}
+
+func (s *Saver) deliverReceipts(events []writer.Event) {
+	var unresolved []*Pending
+	for index := range events {
+		switch event := &events[index]; event.Kind {
+		case writer.Durable:
+			event.Token.(*Pending).markDurable(event.Shard, event.Segment)
+		case writer.Published:
+			event.Token.(*Pending).deliver(event.Outcome)
+		case writer.Unresolved:
+			unresolved = append(unresolved, event.Token.(*Pending))
+		}
+	}
+	if len(unresolved) > 0 {
+		go s.resolvePending(unresolved)
+	}
+}
