@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"hash/crc32"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+const (
+	minMessageDelay = 100 * time.Microsecond
+	maxMessageDelay = 2 * time.Millisecond
+	maxLateDelay    = 3 * time.Second
+)
+
+type route struct{ from, to protocol.Address }
+
+type network struct {
+	lossRate, duplicationRate, lateRate float64
+	// blockCounts counts the partitions that cut each direction.
+	blockCounts map[route]int
+	// checksum covers every message sent; equal seeds must give equal values.
+	checksum uint32
+}
+
+// Send implements protocol.Sender. Messages pass through the real codec, and
+// each has its own delay, so they overtake each other.
+func (p *process) Send(to protocol.Address, message protocol.Message) bool {
+	w, network := p.world, &p.world.network
+	encoded := protocol.AppendMessage(nil, message)
+	network.checksum = crc32.Update(network.checksum, crc32.IEEETable, encoded)
+	w.observer.observeMessage(p, message)
+	target := w.processes[to]
+	if target == nil || target.machine == nil {
+		p.reportDisconnect(to)
+		return true
+	}
+	if network.blockCounts[route{p.address, to}] > 0 || w.drawChance(network.lossRate) {
+		return true
+	}
+	for isCopied := true; isCopied; isCopied = w.drawChance(network.duplicationRate) {
+		delay := w.drawDuration(minMessageDelay, maxMessageDelay)
+		if w.drawChance(network.lateRate) {
+			delay = w.drawDuration(maxMessageDelay, maxLateDelay)
+		}
+		// A late message may reach a later boot of its target.
+		w.schedule(delay, func() { target.execute(func() { target.receive(p, encoded) }) })
+	}
+	return true
+}
+
+func (p *process) receive(from *process, encoded []byte) {
+	message, err := protocol.DecodeMessage(encoded)
+	if err != nil {
+		p.world.fail("%s sent a message that does not decode: %v", from.name, err)
+		return
+	}
+	if p.world.trace != nil {
+		p.world.log("%s -> %s %T%+v", from.name, p.name, message, message)
+	}
+	if update, ok := message.(*protocol.UpdateView); ok {
+		p.views.Update(&update.View)
+	} else {
+		p.machine.Step(p.getClock(), from.address, message)
+	}
+}
+
+// reportDisconnect models a refused dial, at about the transport's retry rate.
+// It is often omitted: a machine that lost power refuses nothing.
+func (p *process) reportDisconnect(peer protocol.Address) {
+	if p.world.drawChance(p.world.scenario.disconnectRate) {
+		p.scheduleLocal(p.world.drawDuration(maxMessageDelay, 200*time.Millisecond), func() { p.machine.HandleDisconnect(p.getClock(), peer) })
+	}
+}

@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"flag"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	firstSeed       = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
+	seedCount       = flag.Uint64("seeds", 300, "the number of seeds of TestSeeds")
+	maxFailureCount = flag.Uint64("max-failures", 1, "TestSeeds stops after this many failures")
+	tracedSeed      = flag.Uint64("trace-seed", 0, "print every event of this seed, in place of TestSeeds")
+)
+
+func TestSeeds(t *testing.T) {
+	if *tracedSeed != 0 {
+		_, err := Run(*tracedSeed, os.Stdout)
+		require.NoError(t, err)
+		return
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(800))
+	var startedCount, failureCount, acknowledgedCount atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for index := startedCount.Add(1) - 1; index < *seedCount && failureCount.Load() < *maxFailureCount; index = startedCount.Add(1) - 1 {
+				summary, err := Run(*firstSeed+index, nil)
+				acknowledgedCount.Add(uint64(summary.AcknowledgedCount))
+				if err != nil {
+					failureCount.Add(1)
+					t.Errorf("%v (replay it with -trace-seed)", err)
+				}
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("%d saves were acknowledged", acknowledgedCount.Load())
+	if !t.Failed() {
+		require.Greater(t, acknowledgedCount.Load(), *seedCount, "the workload made too little progress to test anything")
+	}
+}
+
+func TestASeedRepeatsExactly(t *testing.T) {
+	for seed := range uint64(20) {
+		first, _ := Run(seed, nil)
+		second, _ := Run(seed, nil)
+		require.Equal(t, first, second, "seed %d", seed)
+	}
+}
