@@ -25,7 +25,7 @@ func (c *Client) GetChange(ctx context.Context, position uint64) (*PublishedChan
 }
 
 // ReadChangeFile returns the content that the change at position put at path,
-// even if the change lost. Mode is as the agent sent it, so it may be ModeKeep.
+// even if the change lost.
 func (c *Client) ReadChangeFile(ctx context.Context, position uint64, path string) (File, error) {
 	return c.reader.ReadChangeFile(ctx, position, path)
 }

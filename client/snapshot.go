@@ -34,6 +34,12 @@ func (c *Client) OpenSnapshot(ctx context.Context, at string) (Snapshot, error) 
 	return c.NewSnapshot(position), err
 }
 
+// ReadFile returns the entry and the content of path at the head, or ErrNotFound.
+// To read several files consistently, use a Snapshot.
+func (c *Client) ReadFile(ctx context.Context, path string) (File, error) {
+	return c.reader.ReadHeadFile(ctx, path)
+}
+
 // Position returns the position of s.
 func (s Snapshot) Position() uint64 { return s.position }
 

@@ -43,7 +43,8 @@ type (
 	// BaseVersion or BaseSequence and, for a put, its Mode, Size and SHA256.
 	PublishedOperation = change.Operation
 	// HistoryFilter selects changes by From and To (inclusive positions), Agent,
-	// Path and Prefix. The zero value selects every change.
+	// Path and Prefix, in NewestFirst order if set, up to a nonzero Limit. The
+	// zero value selects every change.
 	HistoryFilter = reader.HistoryFilter
 	// HistoryEvent is a Change or, if that is nil, only progress. Every selected
 	// change through Position has been delivered.

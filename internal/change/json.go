@@ -67,20 +67,33 @@ func (e *Entry) UnmarshalJSON(data []byte) error {
 	return err
 }
 
-type jsonDifference struct {
+// JSONDifference is the JSON form of a Difference.
+type JSONDifference struct {
 	JSONPath
-	Old *Entry `json:"old"`
-	New *Entry `json:"new"`
+	Old *JSONEntry `json:"old"`
+	New *JSONEntry `json:"new"`
+}
+
+// NewJSONDifference returns the JSON form of difference.
+func NewJSONDifference(difference Difference) JSONDifference {
+	convertSide := func(entry *Entry) *JSONEntry {
+		if entry == nil {
+			return nil
+		}
+		return new(NewJSONEntry(*entry))
+	}
+	return JSONDifference{NewJSONPath(difference.Path), convertSide(difference.Old), convertSide(difference.New)}
 }
 
 // MarshalJSON implements json.Marshaler.
-func (d Difference) MarshalJSON() ([]byte, error) {
-	return json.Marshal(jsonDifference{NewJSONPath(d.Path), d.Old, d.New})
-}
+func (d Difference) MarshalJSON() ([]byte, error) { return json.Marshal(NewJSONDifference(d)) }
 
 // UnmarshalJSON implements json.Unmarshaler.
 func (d *Difference) UnmarshalJSON(data []byte) error {
-	var form jsonDifference
+	var form struct {
+		JSONPath
+		Old, New *Entry
+	}
 	if err := json.Unmarshal(data, &form); err != nil {
 		return err
 	}

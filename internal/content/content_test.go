@@ -45,7 +45,7 @@ func (s *recordStore) saveFile(path string, data []byte) change.Entry {
 
 func (s *recordStore) fetchParts(t testing.TB, entry change.Entry) (chain []change.Locator, parts [][]byte) {
 	fetchPart := func(l change.Locator) []byte { return s.bodies[l.Sequence-1][l.Offset : l.Offset+l.Length] }
-	chain, err := ListChain(entry.Locator, fetchPart(entry.Locator))
+	chain, err := ListChain(&entry, fetchPart(entry.Locator))
 	require.NoError(t, err)
 	chain = append(chain, entry.Locator)
 	for _, locator := range chain {
@@ -159,7 +159,7 @@ func TestDecodeRefusesWrongContent(t *testing.T) {
 		{chain: make([]change.Locator, maxChainLength+1), size: 100},
 		{chain: make([]change.Locator, 1), size: MaxDeltaFileBytes + 1},
 	} {
-		_, err := ListChain(change.Locator{Encoding: change.EncodingDelta}, codec.Append(nil, oversized))
+		_, err := ListChain(&change.Entry{Size: oversized.size, Locator: change.Locator{Encoding: change.EncodingDelta}}, codec.Append(nil, oversized))
 		require.Error(t, err)
 	}
 }

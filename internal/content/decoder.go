@@ -9,14 +9,17 @@ import (
 )
 
 // ListChain returns the locators whose stored bytes Decode needs besides stored,
-// which locator addresses. It returns none for a whole file.
-func ListChain(locator change.Locator, stored []byte) ([]change.Locator, error) {
-	if locator.Encoding != change.EncodingDelta {
+// which entry.Locator addresses. It returns none for a whole file.
+func ListChain(entry *change.Entry, stored []byte) ([]change.Locator, error) {
+	if entry.Locator.Encoding != change.EncodingDelta {
 		return nil, nil
 	}
 	parsed, err := parseDelta(stored)
 	if err != nil {
 		return nil, err
+	}
+	if parsed.size != entry.Size {
+		return nil, fmt.Errorf("delta target has %d bytes, expected %d", parsed.size, entry.Size)
 	}
 	return parsed.chain, nil
 }

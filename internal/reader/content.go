@@ -1,0 +1,199 @@
+package reader
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"time"
+	"unicode/utf8"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/civet-labs/cutlog/internal/apierror"
+	"github.com/civet-labs/cutlog/internal/change"
+	"github.com/civet-labs/cutlog/internal/cluster"
+	"github.com/civet-labs/cutlog/internal/content"
+	"github.com/civet-labs/cutlog/internal/indexquery"
+)
+
+// contentSource returns the stored bytes of locators. *logquery.Client implements it.
+type contentSource interface {
+	ReadContent(ctx context.Context, locators []change.Locator) ([][]byte, error)
+	ReadContentFrom(ctx context.Context, memberIndex int, locators []change.Locator) ([][]byte, error)
+}
+
+type fetchFunc func(locators []change.Locator) ([][]byte, error)
+
+// File is an entry and its content, which belongs to the caller.
+type File struct {
+	change.Entry
+	Content []byte
+}
+
+// MarshalJSON returns the entry's JSON form with "content", or "content_base64"
+// if the content is not valid UTF-8.
+func (f File) MarshalJSON() ([]byte, error) {
+	form := struct {
+		change.JSONEntry
+		Content       *string `json:"content,omitempty"`
+		ContentBase64 []byte  `json:"content_base64,omitempty"`
+	}{JSONEntry: change.NewJSONEntry(f.Entry)}
+	if utf8.Valid(f.Content) {
+		form.Content = new(string(f.Content))
+	} else {
+		form.ContentBase64 = f.Content
+	}
+	return json.Marshal(form)
+}
+
+// storedFile is a file on its way from the log servers.
+type storedFile struct {
+	*File
+	chain []change.Locator
+	parts [][]byte
+	// err says why the stored bytes are not the file's content.
+	err error
+}
+
+// ReadContent returns the verified content of entry.
+func (r *Reader) ReadContent(ctx context.Context, entry change.Entry) ([]byte, error) {
+	files := []File{{Entry: entry}}
+	err := r.fillContent(ctx, files)
+	return files[0].Content, err
+}
+
+// fillContent sets the Content of each file, in at most two round trips when
+// the replicas are healthy.
+func (r *Reader) fillContent(ctx context.Context, files []File) error {
+	var missing []storedFile
+	for index := range files {
+		file := &files[index]
+		if file.Size == 0 {
+			continue
+		}
+		var found bool
+		if file.Content, found = r.cache.Get(&file.Entry); !found {
+			missing = append(missing, storedFile{File: file})
+		}
+	}
+	if len(missing) == 0 {
+		return nil
+	}
+	err := r.fetchAndDecode(missing, func(locators []change.Locator) ([][]byte, error) { return r.logServers.ReadContent(ctx, locators) })
+	for index := 0; index < len(missing) && err == nil; index++ {
+		if missing[index].err != nil {
+			err = r.readFromEachReplica(ctx, missing[index].File)
+		}
+	}
+	return err
+}
+
+// readFromEachReplica looks for a replica whose bytes decode to the file's content.
+func (r *Reader) readFromEachReplica(ctx context.Context, file *File) error {
+	var decodeError error
+	for memberIndex := range cluster.ReplicaCount {
+		attempt := []storedFile{{File: file}}
+		err := r.fetchAndDecode(attempt, func(locators []change.Locator) ([][]byte, error) {
+			return r.logServers.ReadContentFrom(ctx, memberIndex, locators)
+		})
+		if decodeError = attempt[0].err; err != nil || decodeError == nil {
+			return err
+		}
+	}
+	return apierror.New(apierror.Unavailable, "no replica has valid content for %q at version %d: %v", file.Path, file.Version, decodeError)
+}
+
+// fetchAndDecode sets the Content or the err of each file. It returns only errors of fetch.
+func (r *Reader) fetchAndDecode(files []storedFile, fetch fetchFunc) error {
+	if err := fetchParts(files, fetch); err != nil {
+		return err
+	}
+	for index := range files {
+		file := &files[index]
+		if file.err == nil {
+			file.Content, file.err = content.Decode(&file.Entry, file.chain, file.parts)
+		}
+		if file.err == nil {
+			r.cache.Add(&file.Entry, file.chain, file.Content)
+		}
+	}
+	return nil
+}
+
+// fetchParts gets the stored bytes of the files, and then those of their delta chains.
+func fetchParts(files []storedFile, fetch fetchFunc) error {
+	locators := make([]change.Locator, len(files))
+	for index := range files {
+		locators[index] = files[index].Locator
+	}
+	stored, err := fetch(locators)
+	if err != nil {
+		return hideNotFound(err)
+	}
+	var baseLocators []change.Locator
+	for index := range files {
+		file := &files[index]
+		file.chain, file.err = content.ListChain(&file.Entry, stored[index])
+		baseLocators = append(baseLocators, file.chain...)
+	}
+	var bases [][]byte
+	if len(baseLocators) > 0 {
+		if bases, err = fetch(baseLocators); err != nil {
+			return hideNotFound(err)
+		}
+	}
+	for index := range files {
+		file := &files[index]
+		baseCount := len(file.chain)
+		file.parts, bases = append(bases[:baseCount:baseCount], stored[index]), bases[baseCount:]
+		file.chain = append(file.chain, file.Locator)
+	}
+	return nil
+}
+
+// hideNotFound keeps a bad locator from looking like an absent file.
+func hideNotFound(err error) error {
+	if errors.Is(err, apierror.NotFound) {
+		return apierror.New(apierror.Unavailable, "stored content is unreadable: %s", apierror.From(err).Message)
+	}
+	return err
+}
+
+// journal/content-encoding.md has the measurements behind these values.
+const (
+	// minBaseFetchBytes is the size below which a delta saves too little to pay for three requests.
+	minBaseFetchBytes = 16 << 10
+	// A save waits for its base up to baseWait plus baseWaitPerByte for each byte.
+	baseWait        = 5 * time.Millisecond
+	baseWaitPerByte = 20 * time.Nanosecond
+	// A late fetch runs on until baseFetchTimeout, because cancelling a request closes its connection.
+	baseFetchTimeout = 2 * time.Second
+	// maxBaseFetchBytes bounds the fetches of a process. Beyond it, saves store whole files.
+	maxBaseFetchBytes = 2 * content.MaxDeltaFileBytes
+)
+
+var baseFetchBudget = semaphore.NewWeighted(maxBaseFetchBytes)
+
+// LoadDeltaBase reads the given version of path into the encoder's cache, if a put of
+// size bytes gains from it. It returns within a few milliseconds and never fails.
+func (r *Reader) LoadDeltaBase(ctx context.Context, path string, version uint64, size int) {
+	if version == 0 || size < minBaseFetchBytes || !content.IsDeltaSize(size) || r.cache.HasBase(path) || !baseFetchBudget.TryAcquire(int64(size)) {
+		return
+	}
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		defer baseFetchBudget.Release(int64(size))
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), baseFetchTimeout)
+		defer cancel()
+		entry, err := r.statFile(ctx, indexquery.At{Position: version}, path)
+		if err == nil && content.IsDeltaSize(int(entry.Size)) && entry.Size <= 2*uint64(size) {
+			_, _ = r.ReadContent(ctx, entry) // without a base, the file is stored whole
+		}
+	}()
+	select {
+	case <-finished:
+	case <-ctx.Done():
+	case <-time.After(baseWait + time.Duration(size)*baseWaitPerByte):
+	}
+}
