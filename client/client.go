@@ -8,17 +8,17 @@ package client
 import (
 	"cmp"
 	"context"
-	"os"
-	"strings"
+	"time"
 
 	"github.com/civet-labs/cutlog/internal/reader"
 	"github.com/civet-labs/cutlog/internal/saver"
+	"github.com/civet-labs/cutlog/internal/transport"
 )
 
 // DefaultServer is the gateway of `cutlog dev`.
-const DefaultServer = "http://127.0.0.1:7420"
+const DefaultServer = transport.DefaultServer
 
-// Config says how to reach a cluster. An empty field takes its value from the environment.
+// Config says how to reach a cluster. Every field has a default.
 type Config struct {
 	// Servers are gateway URLs. The default is CUTLOG_SERVER (comma-separated), or DefaultServer.
 	Servers []string
@@ -26,28 +26,36 @@ type Config struct {
 	Token string
 	// CAFile is the PEM file of the cluster's certificate authority. The default is CUTLOG_CA_FILE.
 	CAFile string
-}
-
-func (c Config) applyDefaults() Config {
-	if len(c.Servers) == 0 {
-		c.Servers = strings.Split(cmp.Or(os.Getenv("CUTLOG_SERVER"), DefaultServer), ",")
-	}
-	c.Token = cmp.Or(c.Token, os.Getenv("CUTLOG_TOKEN"))
-	c.CAFile = cmp.Or(c.CAFile, os.Getenv("CUTLOG_CA_FILE"))
-	return c
+	// Tunnel sends all traffic through the gateways. Without it, the client does
+	// so only when it cannot reach the other nodes.
+	Tunnel bool
+	// PublishTimeout is how long a read waits for a position that is not
+	// published yet. The default is 10 seconds.
+	PublishTimeout time.Duration
 }
 
 // Client is a connection to a cluster. It is safe for concurrent use.
 type Client struct {
+	dialer *transport.Dialer
 	reader *reader.Reader
 	saver  *saver.Saver
 }
 
 // Dial gets the cluster's membership from a gateway. ctx bounds only the call.
 func Dial(ctx context.Context, config Config) (*Client, error) {
-	_ = config.applyDefaults()
-	return &Client{reader: &reader.Reader{}}, nil
+	dialer, err := transport.Connect(ctx, transport.ClientConfig{
+		Servers: config.Servers, Token: config.Token, CAFile: config.CAFile, Tunnel: config.Tunnel,
+	}.ApplyDefaults())
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{dialer: dialer}
+	c.reader = reader.New(dialer).WithPublishTimeout(cmp.Or(max(config.PublishTimeout, 0), reader.DefaultPublishTimeout))
+	return c, nil
 }
 
-// Close closes the connections of c. Calls in progress fail.
-func (c *Client) Close() error { return nil }
+// Close closes the connections of c. A read in progress ends with its context.
+func (c *Client) Close() error {
+	c.dialer.Close()
+	return nil
+}

@@ -3,6 +3,7 @@ package cli
 import (
 	"github.com/civet-labs/cutlog/internal/aggregator"
 	"github.com/civet-labs/cutlog/internal/cluster"
+	"github.com/civet-labs/cutlog/internal/gateway"
 	"github.com/civet-labs/cutlog/internal/indexer"
 	"github.com/civet-labs/cutlog/internal/logserver"
 	"github.com/civet-labs/cutlog/internal/node"
@@ -14,4 +15,5 @@ var roleStartFuncs = map[cluster.Role]node.StartFunc{
 	cluster.LogServer:  logserver.Start,
 	cluster.Aggregator: aggregator.Start,
 	cluster.Indexer:    indexer.Start,
+	cluster.Gateway:    gateway.Start,
 }

@@ -73,7 +73,7 @@ func (c *call) sendFile(entry change.Entry) error {
 		}
 		defer c.service.largeFileBudget.Release(int64(entry.Size))
 	}
-	ctx, cancel := context.WithTimeout(c.request.Context(), c.timeout+queryGrace+time.Duration(entry.Size)*contentTimeoutPerByte)
+	ctx, cancel := context.WithTimeout(c.request.Context(), c.timeout+reader.QueryGrace+time.Duration(entry.Size)*contentTimeoutPerByte)
 	defer cancel()
 	data, err := c.reader.ReadContent(ctx, entry)
 	if err != nil {

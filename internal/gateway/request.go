@@ -20,9 +20,6 @@ import (
 const (
 	defaultTimeout = reader.DefaultPublishTimeout
 	maxTimeout     = time.Hour
-	// queryGrace is the time that the nodes get to answer after the request's
-	// timeout, so that timeout=0s means "do not wait for the position".
-	queryGrace = 2 * time.Second
 	// bodyTimeout bounds the time that a client takes to send a JSON body.
 	bodyTimeout = 5 * time.Minute
 )
@@ -49,7 +46,7 @@ func (s *service) serveRoute(route route, writer http.ResponseWriter, request *h
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), timeout+queryGrace)
+	ctx, cancel := context.WithTimeout(request.Context(), timeout+reader.QueryGrace)
 	defer cancel()
 	return route.serve(&call{s, writer, request, query, s.reader.WithPublishTimeout(timeout), timeout, ctx})
 }

@@ -20,8 +20,13 @@ import (
 	"github.com/civet-labs/cutlog/internal/transport"
 )
 
-// DefaultPublishTimeout is how long a read waits for its position to be published.
-const DefaultPublishTimeout = 10 * time.Second
+const (
+	// DefaultPublishTimeout is how long a read waits for its position to be published.
+	DefaultPublishTimeout = 10 * time.Second
+	// QueryGrace is the time to allow for an answer beyond the publish timeout, so
+	// that a timeout of 0 means "do not wait for the position".
+	QueryGrace = 2 * time.Second
+)
 
 // Tag is a name for a position.
 type Tag = control.Tag

@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"cmp"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/civet-labs/cutlog/internal/reader"
+)
+
+func init() { registerCommand(groupRead, newArchiveCommand) }
+
+func newArchiveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "archive [PREFIX]", Short: "Write files as a tar archive", Args: cobra.MaximumNArgs(1),
+		Long:    "Write the files inside the directory PREFIX, or the whole tree, as a tar archive with full paths.",
+		Example: "  cutlog archive src --at 9001 | tar -x -C build\n  cutlog archive -o tree.tar",
+	}
+	at := addAtFlag(command)
+	prefix := command.Flags().String("prefix", "", "the same as the PREFIX argument")
+	outputPath := command.Flags().StringP("output", "o", "", "write to this `file` instead of standard output")
+	setReadAction(command, func(session *readSession, arguments []string) error {
+		if *prefix != "" && len(arguments) > 0 {
+			return newUsageError("give either PREFIX or --prefix")
+		}
+		state, err := session.ResolveState(session.queryContext, *at)
+		if err != nil {
+			return err
+		}
+		files := session.ReadTree(command.Context(), state.Position, cmp.Or(*prefix, getOptionalArgument(arguments, 0)))
+		if *outputPath == "" {
+			return reader.WriteArchive(session.output, files)
+		}
+		file, err := os.Create(*outputPath)
+		if err != nil {
+			return err
+		}
+		session.output.Reset(file)
+		return cmp.Or(reader.WriteArchive(session.output, files), session.output.Flush(), file.Close())
+	})
+	return command
+}

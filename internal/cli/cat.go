@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/civet-labs/cutlog/internal/change"
+	"github.com/civet-labs/cutlog/internal/reader"
+)
+
+func init() { registerCommand(groupRead, newCatCommand) }
+
+func newCatCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "cat PATH", Short: "Print a file", Args: cobra.ExactArgs(1),
+		Long:    "Print a file's bytes. With --json, also print its version, mode, size and hash.",
+		Example: "  cutlog cat src/main.go --at 9001\n  cutlog cat src/main.go --change 9002",
+	}
+	at, asJSON := addAtFlag(command), addJSONFlag(command)
+	changeAt := command.Flags().String("change", "", "print what the change at this `position` put, even if it lost")
+	command.MarkFlagsMutuallyExclusive("at", "change")
+	setReadAction(command, func(session *readSession, arguments []string) error {
+		entry, err := session.findEntry(arguments[0], *at, *changeAt)
+		if err != nil {
+			return err
+		}
+		data, err := session.ReadContent(command.Context(), entry)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(command, reader.File{Entry: entry, Content: data})
+		}
+		_, err = session.output.Write(data)
+		return err
+	})
+	return command
+}
+
+func (s *readSession) findEntry(path, at, changeAt string) (change.Entry, error) {
+	if changeAt != "" {
+		position, err := s.ResolvePosition(s.queryContext, changeAt)
+		if err != nil {
+			return change.Entry{}, err
+		}
+		return s.StatChangeFile(s.queryContext, position, path)
+	}
+	position, entries, err := s.StatFilesAt(s.queryContext, at, []string{path})
+	if err != nil {
+		return change.Entry{}, err
+	}
+	return entries[0], reader.RequirePresent(entries[0], position)
+}

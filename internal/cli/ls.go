@@ -1,0 +1,45 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/civet-labs/cutlog/internal/change"
+)
+
+func init() { registerCommand(groupRead, newListCommand) }
+
+func newListCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "ls [PREFIX]", Short: "List files", Args: cobra.MaximumNArgs(1),
+		Long:    "List every file inside the directory PREFIX, or in the whole tree, in byte order.",
+		Example: "  cutlog ls src --at nightly --long",
+	}
+	at, asJSON := addAtFlag(command), addJSONFlag(command)
+	isLong := command.Flags().BoolP("long", "l", false, "also print each file's mode, version and size")
+	printEntry := func(entry change.Entry) error {
+		switch {
+		case *asJSON:
+			return printJSON(command, change.NewJSONEntry(entry))
+		case *isLong:
+			return printText(command, "%-10s %10d %10d %s\n", entry.Mode, entry.Version, entry.Size, quoteText(entry.Path))
+		default:
+			return printText(command, "%s\n", quoteText(entry.Path))
+		}
+	}
+	setReadAction(command, func(session *readSession, arguments []string) error {
+		state, err := session.ResolveState(session.queryContext, *at)
+		if err != nil {
+			return err
+		}
+		for entry, err := range session.ListFiles(command.Context(), state.Position, getOptionalArgument(arguments, 0)) {
+			if err == nil {
+				err = printEntry(entry)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return command
+}
