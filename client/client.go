@@ -32,6 +32,10 @@ type Config struct {
 	// PublishTimeout is how long a read waits for a position that is not
 	// published yet. The default is 10 seconds.
 	PublishTimeout time.Duration
+	// DisableCache makes reads skip the content cache that the clients of a
+	// process share. It saves memory in a program that reads each file once and
+	// edits none: the cache also holds the bases of deltas (journal/read-path.md).
+	DisableCache bool
 }
 
 // Client is a connection to a cluster. It is safe for concurrent use.
@@ -51,6 +55,9 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	}
 	c := &Client{dialer: dialer}
 	c.reader = reader.New(dialer).WithPublishTimeout(cmp.Or(max(config.PublishTimeout, 0), reader.DefaultPublishTimeout))
+	if config.DisableCache {
+		c.reader = c.reader.WithoutCache()
+	}
 	return c, nil
 }
 

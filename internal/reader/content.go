@@ -68,11 +68,11 @@ func (r *Reader) fillContent(ctx context.Context, files []File) error {
 	var missing []storedFile
 	for index := range files {
 		file := &files[index]
-		if file.Size == 0 {
-			continue
+		isFilled := file.Size == 0
+		if !isFilled && !r.skipsCache {
+			file.Content, isFilled = r.cache.Get(&file.Entry)
 		}
-		var found bool
-		if file.Content, found = r.cache.Get(&file.Entry); !found {
+		if !isFilled {
 			missing = append(missing, storedFile{File: file})
 		}
 	}
@@ -113,7 +113,7 @@ func (r *Reader) fetchAndDecode(files []storedFile, fetch fetchFunc) error {
 		if file.err == nil {
 			file.Content, file.err = content.Decode(&file.Entry, file.chain, file.parts)
 		}
-		if file.err == nil {
+		if file.err == nil && !r.skipsCache {
 			r.cache.Add(&file.Entry, file.chain, file.Content)
 		}
 	}
@@ -177,7 +177,10 @@ var baseFetchBudget = semaphore.NewWeighted(maxBaseFetchBytes)
 // LoadDeltaBase reads the given version of path into the encoder's cache, if a put of
 // size bytes gains from it. It returns within a few milliseconds and never fails.
 func (r *Reader) LoadDeltaBase(ctx context.Context, path string, version uint64, size int) {
-	if version == 0 || size < minBaseFetchBytes || !content.IsDeltaSize(size) || r.cache.HasBase(path) || !baseFetchBudget.TryAcquire(int64(size)) {
+	if version == 0 || size < minBaseFetchBytes || !content.IsDeltaSize(size) || r.skipsCache || r.cache.HasBase(path) {
+		return
+	}
+	if !baseFetchBudget.TryAcquire(int64(size)) {
 		return
 	}
 	finished := make(chan struct{})

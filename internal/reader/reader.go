@@ -41,6 +41,7 @@ type Reader struct {
 	// knownPosition is a position that is known to be published.
 	knownPosition  *atomic.Uint64
 	publishTimeout time.Duration
+	skipsCache     bool
 }
 
 // New returns a Reader that reaches the nodes through dialer.
@@ -56,6 +57,13 @@ func New(dialer *transport.Dialer) *Reader {
 func (r *Reader) WithPublishTimeout(timeout time.Duration) *Reader {
 	copied := *r
 	copied.publishTimeout = timeout
+	return &copied
+}
+
+// WithoutCache returns a copy of r whose reads neither use nor fill the content cache.
+func (r *Reader) WithoutCache() *Reader {
+	copied := *r
+	copied.skipsCache = true
 	return &copied
 }
 
