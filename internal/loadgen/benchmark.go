@@ -34,8 +34,11 @@ const (
 type Benchmark struct {
 	config Config
 	tree   *tree
-	// source serves the preload, all reads and the verification.
-	source      checker.ClientSource
+	// source serves the preload, the read loads and the verification. It has no
+	// cache, which would hold what this very process has saved.
+	source checker.ClientSource
+	// editSource has the cache, from which the agents' saves take their delta bases.
+	editSource  checker.ClientSource
 	connections connections
 	streams     []*saveStream
 	reads       map[string]*readMeter
@@ -99,8 +102,15 @@ func (b *Benchmark) GetOutputPath(extension string) string { return b.outputPath
 
 func (b *Benchmark) prepareCluster(ctx context.Context) (err error) {
 	getCorpus()
-	if b.source.Client, err = client.Dial(ctx, b.config.Client); err != nil {
+	uncached := b.config.Client
+	uncached.DisableCache = true
+	if b.source.Client, err = client.Dial(ctx, uncached); err != nil {
 		return err
+	}
+	if b.config.EditSize > 0 {
+		if b.editSource.Client, err = b.connections.dialClient(ctx); err != nil {
+			return err
+		}
 	}
 	if err := b.loadVersions(ctx); err != nil {
 		return fmt.Errorf("list the tree: %w", err)

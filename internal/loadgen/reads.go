@@ -108,9 +108,9 @@ func (b *Benchmark) readHead(ctx context.Context) (int, error) {
 	return 1, nil
 }
 
-func (b *Benchmark) readFile(ctx context.Context, position uint64, file int) (change.Entry, []byte, error) {
+func (b *Benchmark) readFile(ctx context.Context, source checker.Source, position uint64, file int) (change.Entry, []byte, error) {
 	path := b.tree.formatPath(file)
-	entry, content, err := b.source.ReadFile(ctx, position, path)
+	entry, content, err := source.ReadFile(ctx, position, path)
 	if err == nil {
 		b.recorder.Record(checker.ObserveRead(position, path, entry, content))
 	}
@@ -123,7 +123,7 @@ func (b *Benchmark) readRandomFile(ctx context.Context) (int, error) {
 	if rand.IntN(2) == 0 {
 		position = rand.Uint64N(position + 1)
 	}
-	_, _, err := b.readFile(ctx, position, b.tree.drawFile())
+	_, _, err := b.readFile(ctx, b.source, position, b.tree.drawFile())
 	return 1, err
 }
 

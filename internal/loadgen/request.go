@@ -83,7 +83,7 @@ func (b *Benchmark) generateRequest(ctx context.Context, agent *agent, request *
 // addEdit reads file and puts it back with one range replaced, as an agent does.
 func (b *Benchmark) addEdit(ctx context.Context, request *request, file int) error {
 	start := time.Now()
-	entry, content, err := b.readFile(ctx, b.seenPosition.Load(), file)
+	entry, content, err := b.readFile(ctx, b.editSource, b.seenPosition.Load(), file)
 	readDuration := time.Since(start)
 	request.readDuration += readDuration
 	b.reads[editReadName].countRead(readDuration, 1, err)

@@ -209,7 +209,7 @@ func (b *testBed) requireAllContentOn(survivor *testcluster.Node) {
 			node.Kill()
 		}
 	}
-	ctx, connected := testcluster.NewContext(b.t), b.Dial()
+	ctx, connected := testcluster.NewContext(b.t), b.dialUncached()
 	var entries []client.Entry
 	for published, err := range connected.ListHistory(ctx, client.HistoryFilter{}) {
 		require.NoError(b.t, err)

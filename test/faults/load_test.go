@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/checker"
 	"github.com/civet-labs/cutlog/internal/cluster"
 	"github.com/civet-labs/cutlog/internal/loadgen"
@@ -139,10 +140,20 @@ func (b *testBed) verify() *checker.Result {
 	require.NoError(b.t, err)
 	options := checker.NewOptions(paths...)
 	options.SampleCount, options.PublishTimeout = 100, testcluster.Timeout/2
-	result, err := checker.Verify(testcluster.NewContext(b.t), checker.ClientSource{Client: b.Dial()}, options)
+	result, err := checker.Verify(testcluster.NewContext(b.t), checker.ClientSource{Client: b.dialUncached()}, options)
 	require.NoError(b.t, err)
 	require.True(b.t, result.Verified, result)
 	return result
+}
+
+// dialUncached returns a client whose every read reaches the servers.
+func (b *testBed) dialUncached() *client.Client {
+	config := b.GetConfig()
+	config.DisableCache = true
+	connected, err := client.Dial(testcluster.NewContext(b.t), config)
+	require.NoError(b.t, err)
+	b.t.Cleanup(func() { connected.Close() })
+	return connected
 }
 
 // applyToRoles calls action on every node of the given roles.
