@@ -76,12 +76,12 @@ func (a *appender) takeQueue(spare []Entry) ([]Entry, time.Time) {
 
 // run commits batches until ctx ends or the disk fails.
 func (a *appender) run(ctx context.Context) error {
-	defer a.finishFile()
 	var batch Batch
 	for {
 		select {
 		case <-a.ready:
 		case <-ctx.Done():
+			a.finishFile()
 			return nil
 		}
 		var queuedAt time.Time
