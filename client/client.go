@@ -58,11 +58,14 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if config.DisableCache {
 		c.reader = c.reader.WithoutCache()
 	}
+	c.saver = saver.New(saver.Config{Dialer: dialer, Encoder: c.reader.Encoder()})
 	return c, nil
 }
 
-// Close closes the connections of c. A read in progress ends with its context.
+// Close gives submitted changes up to two seconds to become durable, releases the
+// open agents and closes the connections. A read in progress ends with its context.
 func (c *Client) Close() error {
+	c.saver.Close()
 	c.dialer.Close()
 	return nil
 }

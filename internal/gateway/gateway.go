@@ -20,6 +20,7 @@ import (
 // service is the gateway role. It holds nothing durable.
 type service struct {
 	reader *reader.Reader
+	saves  *saveService
 	// largeFileBudget bounds the bytes of the large files that are being sent.
 	largeFileBudget *semaphore.Weighted
 }
@@ -52,6 +53,7 @@ var routes = []route{
 // Start implements node.StartFunc.
 func Start(environment *node.Environment) (node.Service, error) {
 	s := &service{reader: reader.New(environment.Dialer), largeFileBudget: semaphore.NewWeighted(largeFileBudgetBytes)}
+	s.saves = newSaveService(environment, s.reader)
 	for _, route := range routes {
 		handler := func(writer http.ResponseWriter, request *http.Request) error {
 			return s.serveRoute(route, writer, request)
@@ -76,6 +78,7 @@ func refuseUnknownRoute(_ http.ResponseWriter, request *http.Request) error {
 // Run implements node.Service.
 func (s *service) Run(ctx context.Context) error {
 	<-ctx.Done()
+	s.saves.saver.Close()
 	return nil
 }
 
@@ -83,7 +86,9 @@ func (s *service) Run(ctx context.Context) error {
 func (s *service) GetHealth() cluster.Health { return cluster.Health{Ready: true} }
 
 // HandleMessages implements node.Service. A gateway's writers have their own streams.
-func (s *service) HandleMessages(protocol.Address, []protocol.Message) {}
+func (s *service) HandleMessages(_ protocol.Address, messages []protocol.Message) {
+	s.saves.handleMessages(messages)
+}
 
 // HandleDisconnect implements node.Service.
 func (s *service) HandleDisconnect(protocol.Address) {}

@@ -103,6 +103,9 @@ func (s *Saver) Close() {
 	s.endpoint.Close()
 }
 
+// Done returns a channel that closes at the end of Close.
+func (s *Saver) Done() <-chan struct{} { return s.lifetime.Done() }
+
 func (s *Saver) abandonLogs(cause error) {
 	s.step(func(time.Duration) {
 		s.failure = cause
