@@ -25,8 +25,6 @@ func (w scriptedWriter) submit(_ context.Context, _ *request, observer client.Ob
 	return ordinal, w.answer(ordinal, observer)
 }
 
-func (scriptedWriter) close(context.Context) {}
-
 func answerApplied(ordinal uint64, observer client.Observer) error {
 	observer(client.Receipt{Outcome: change.Outcome{Status: change.StatusDurable}}, nil)
 	observer(client.Receipt{Outcome: change.Outcome{Status: change.StatusApplied, Position: ordinal}}, nil)

@@ -15,7 +15,6 @@ import (
 type agentWriter interface {
 	// submit has the contract of client.Agent.SubmitObserved, but it may block.
 	submit(ctx context.Context, request *request, observer client.Observer) (sequence uint64, err error)
-	close(ctx context.Context)
 }
 
 // save is a request in flight.

@@ -23,7 +23,6 @@ import (
 )
 
 const (
-	closeTimeout = 2 * time.Second
 	// A collection scans the stack of every agent and delays saves by several
 	// milliseconds. With a small heap it runs often enough to set the p99.
 	ballastBytesPerRate = 24 << 10
@@ -199,16 +198,8 @@ func (b *Benchmark) Verify(ctx context.Context, report *Report) (err error) {
 	return nil
 }
 
-// DisconnectAgents closes the agents' connections without releasing their logs, as a crash would.
-func (b *Benchmark) DisconnectAgents() { b.connections.close() }
-
 // Close releases the agents and the connections, and deletes temporary records.
 func (b *Benchmark) Close() {
-	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
-	defer cancel()
-	for _, stream := range b.streams {
-		stream.closeAgents(ctx)
-	}
 	b.connections.close()
 	if b.source.Client != nil {
 		b.source.Client.Close()

@@ -54,10 +54,11 @@ func (c *connections) addCloser(closer func()) {
 }
 
 func (c *connections) close() {
+	var group sync.WaitGroup
 	for _, closer := range c.closers {
-		closer()
+		group.Go(closer)
 	}
-	c.closers = nil
+	group.Wait()
 }
 
 func (c *connections) dialClient(ctx context.Context) (*client.Client, error) {
@@ -116,10 +117,6 @@ func openGoWriter(ctx context.Context, connection *client.Client, name string) (
 
 func (w goWriter) submit(_ context.Context, request *request, observer client.Observer) (uint64, error) {
 	return w.agent.SubmitObserved(request.convertToChange(), observer)
-}
-
-func (w goWriter) close(ctx context.Context) {
-	_ = w.agent.Close(ctx) // the cluster recovers a log that was not released
 }
 
 func (r *request) convertToChange() client.Change {

@@ -85,8 +85,6 @@ func (w *httpWriter) submit(ctx context.Context, request *request, observer clie
 	}
 }
 
-func (w *httpWriter) close(context.Context) {}
-
 // sendWithRetries repeats a request until it has a definite answer or ctx ends.
 func (w *httpWriter) sendWithRetries(ctx context.Context, method, path string, body []byte, answer any) error {
 	for isFirstAttempt := true; ; isFirstAttempt = false {

@@ -75,7 +75,6 @@ func (b *Benchmark) runPreloadAgent(ctx context.Context, name string, claimFiles
 	if err != nil {
 		return fmt.Errorf("open agent %s: %w", name, err)
 	}
-	defer writer.close(ctx)
 	agentIndex := b.recorder.AddAgent(name)
 	for files := claimFiles(); len(files) > 0; {
 		current := &save{seenPosition: b.seenPosition.Load()}
@@ -120,7 +119,6 @@ func (b *Benchmark) waitForWorkers(ctx context.Context) error {
 	if _, err := saveUntilAccepted(ctx, writer.agent, client.Change{Files: []client.Operation{marker}}); err != nil {
 		return err
 	}
-	writer.close(ctx)
 	readyCount := 0
 	for event, err := range b.source.Client.FollowHistory(ctx, client.HistoryFilter{Prefix: directory}) {
 		if err != nil {

@@ -140,14 +140,3 @@ func (s *saveStream) stopAgents() {
 		agent.abandonSaves()
 	}
 }
-
-// closeAgents releases the logs, so that the cluster keeps no open segments for them.
-func (s *saveStream) closeAgents(ctx context.Context) {
-	var closers sync.WaitGroup
-	for _, agent := range s.agents {
-		if agent != nil {
-			closers.Go(func() { agent.writer.close(ctx) })
-		}
-	}
-	closers.Wait()
-}

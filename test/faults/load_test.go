@@ -124,11 +124,11 @@ func (l *load) finish() {
 	require.Equal(l.t, report.Offered, report.GetOutcomeCount(), report.Format())
 }
 
-// crash ends a load that has skipDraining as if its process had died.
+// crash ends a load that has skipDraining. While the sequencers are down, its
+// agents cannot release their logs, so they leave what a dead process would.
 func (l *load) crash() *loadgen.Report {
 	l.t.Helper()
 	report := l.stop()
-	l.DisconnectAgents()
 	l.Close()
 	return report
 }
