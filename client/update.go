@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -23,16 +22,11 @@ const (
 // and is returned as it is.
 func (a *Agent) Update(ctx context.Context, path, message string, edit func(content []byte, exists bool) ([]byte, error)) (Receipt, error) {
 	for backoff := minUpdateBackoff; ; backoff = min(2*backoff, maxUpdateBackoff) {
-		snapshot, err := a.client.OpenSnapshot(ctx, "")
-		if err != nil {
-			return Receipt{}, err
-		}
-		file, err := snapshot.ReadFile(ctx, path)
+		file, err := a.client.ReadFile(ctx, path)
 		if err != nil && !errors.Is(err, apierror.NotFound) {
 			return Receipt{}, err
 		}
-		// The content may be shared with the client's cache.
-		edited, err := edit(bytes.Clone(file.Content), err == nil)
+		edited, err := edit(file.Content, err == nil)
 		if err != nil {
 			return Receipt{}, err
 		}

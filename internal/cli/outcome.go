@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"context"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/civet-labs/cutlog/client"
+)
+
+func init() { registerCommand(groupWrite, newOutcomeCommand) }
+
+func newOutcomeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "outcome AGENT SEQUENCE", Short: "Print the receipt of a change", Args: cobra.ExactArgs(2),
+		Long: "Print the receipt of a change. If it is durable but not published within --timeout, the\n" +
+			"status is durable. The exit code is 3 for a change that lost, and 1 for one that is not durable.",
+		Example: "  cutlog outcome a17 42 --json",
+	}
+	flags, asJSON := addClientFlags(command), addJSONFlag(command)
+	timeout := command.Flags().Duration("timeout", 10*time.Second, "how long to wait for the outcome")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		sequence, err := strconv.ParseUint(arguments[1], 10, 64)
+		if err != nil || sequence == 0 {
+			return newUsageError("SEQUENCE is %q, expected an integer from 1", arguments[1])
+		}
+		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
+		defer cancel()
+		store, err := flags.dial(ctx)
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		receipt, err := store.WaitForOutcome(ctx, arguments[0], sequence)
+		if err != nil && receipt.Status != client.StatusDurable {
+			return err
+		}
+		return printReceipt(command, receipt, *asJSON)
+	}
+	return command
+}

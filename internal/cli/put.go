@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/change"
+	"github.com/civet-labs/cutlog/internal/content"
+)
+
+func init() { registerCommand(groupWrite, newPutCommand) }
+
+func newPutCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "put PATH [FILE]", Short: "Save one file", Args: cobra.RangeArgs(1, 2),
+		Long: "Save FILE, or standard input, as PATH. Without a base flag, the base is PATH's current\n" +
+			"version, so the save replaces whatever is there. The exit code is 3 on a conflict.",
+		Example: "  echo hello | cutlog put notes/a.txt\n  cutlog put build.sh ./build.sh --mode executable --base-version 41 -m 'Fix the build'",
+	}
+	flags, baseFlags := addWriteFlags(command), addBaseFlags(command)
+	var mode client.Mode
+	command.Flags().TextVar(&mode, "mode", client.ModeKeep, "`mode`: file, executable, symlink or submodule (default: the current mode, or file)")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		path := arguments[0]
+		if err := change.ValidatePath(path); err != nil {
+			return err
+		}
+		data, err := readInput(command, getOptionalArgument(arguments, 1))
+		if err != nil {
+			return err
+		}
+		return flags.saveChange(command, func(ctx context.Context, store *client.Client) ([]client.Operation, error) {
+			base, err := baseFlags.selectBase(func() (uint64, error) {
+				entry, err := findHeadEntry(ctx, store, path)
+				if err == nil && content.IsDeltaSize(len(data)) && content.IsDeltaSize(int(entry.Size)) {
+					_, _ = store.ReadContent(ctx, entry) // caches a delta base; without it the file is stored whole
+				}
+				return entry.Version, err
+			})
+			return []client.Operation{client.Put(path, data, base).WithMode(mode)}, err
+		})
+	}
+	return command
+}
+
+// readInput reads a file, or standard input for "" and "-", and stops at the size limit.
+func readInput(command *cobra.Command, name string) ([]byte, error) {
+	const limitName = "file size in bytes"
+	input := command.InOrStdin()
+	if name != "" && name != "-" {
+		file, err := os.Open(name)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		if info, err := file.Stat(); err == nil && info.Size() > change.MaxFileBytes {
+			return nil, change.CheckLimit(limitName, info.Size(), change.MaxFileBytes)
+		}
+		input = file
+	}
+	data, err := io.ReadAll(io.LimitReader(input, change.MaxFileBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	return data, change.CheckLimit(limitName, len(data), change.MaxFileBytes)
+}

@@ -1,0 +1,30 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/civet-labs/cutlog/client"
+)
+
+func init() { registerCommand(groupWrite, newRemoveCommand) }
+
+func newRemoveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "rm PATH", Short: "Delete one file", Args: cobra.ExactArgs(1),
+		Long:    "Delete PATH. Without a base flag, the file must exist, and the base is its current\nversion. The exit code is 3 on a conflict.",
+		Example: "  cutlog rm notes/a.txt --base-version 41",
+	}
+	flags, baseFlags := addWriteFlags(command), addBaseFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return flags.saveChange(command, func(ctx context.Context, store *client.Client) ([]client.Operation, error) {
+			base, err := baseFlags.selectBase(func() (uint64, error) {
+				entry, err := statHeadFile(ctx, store, arguments[0])
+				return entry.Version, err
+			})
+			return []client.Operation{client.Delete(arguments[0], base)}, err
+		})
+	}
+	return command
+}
