@@ -33,7 +33,7 @@ const (
 	// voids a running election, so the timeout doubles, up to maxFloorBackoff times.
 	floorTimeout    = 10 * electionTimeout
 	maxFloorBackoff = 3
-	// stragglerTimeout is how long a round that needs no particular answer waits for any.
+	// stragglerTimeout is how long a round waits for answers that it does not require.
 	stragglerTimeout = 4 * gateRetryInterval
 )
 

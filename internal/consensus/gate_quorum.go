@@ -14,8 +14,7 @@ func (n *Node) findObstacle() string {
 	if g.committed.membership.Index == 0 {
 		return "it has no data, and no sequencer that has data answers; an empty directory never starts a new cluster"
 	}
-	isEarly := n.timers.now-g.roundStart < stragglerTimeout
-	if g.isOverridden && !isEarly {
+	if g.isOverridden && !n.isRoundYoung() {
 		return ""
 	}
 	for _, membership := range g.listMemberships() {
@@ -23,14 +22,10 @@ func (n *Node) findObstacle() string {
 			return obstacle
 		}
 	}
-	// A sole voter needs nobody's answer, but its disk may predate the other voters.
-	if isEarly && g.query.FenceTerm == 0 && slices.Equal(g.committed.membership.Voters, []cluster.NodeID{n.config.Self}) {
-		if silent := n.listSilent(n.config.ListSequencers()); len(silent) > 0 {
-			return "it waits briefly for " + n.joinNames(silent)
-		}
-	}
 	return ""
 }
+
+func (n *Node) isRoundYoung() bool { return n.timers.now-n.gate.roundStart < stragglerTimeout }
 
 // checkVoters requires answers from a majority of voters that are current, which
 // excludes this node, or else from every other voter, with fewer than a majority empty.
@@ -58,6 +53,10 @@ func (n *Node) checkVoters(voters []cluster.NodeID) (obstacle string) {
 	}
 	if len(empty) >= majority {
 		return fmt.Sprintf("%s, a majority of the voters, have no data, so history may be lost; restore a disk or override the gate", n.joinNames(empty))
+	}
+	// These voters may all be stale, and only their successors know the newer membership.
+	if silent := n.listSilent(n.config.ListSequencers()); len(silent) > 0 && n.gate.query.FenceTerm == 0 && n.isRoundYoung() {
+		return "it waits briefly for " + n.joinNames(silent)
 	}
 	return ""
 }

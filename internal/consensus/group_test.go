@@ -30,13 +30,14 @@ type group struct {
 	blocked   map[[2]cluster.NodeID]bool
 
 	// history holds the hash chain of the commands that any member has applied.
-	history      []uint32
-	leaders      map[uint64]cluster.NodeID
-	membership   Membership
-	commandCount uint64
-	restoreCount int
-	readCount    int
-	recordCount  int
+	history         []uint32
+	leaders         map[uint64]cluster.NodeID
+	membership      Membership
+	pastMemberships []Membership
+	commandCount    uint64
+	restoreCount    int
+	readCount       int
+	recordCount     int
 }
 
 type event struct {
@@ -219,7 +220,7 @@ func (m *member) process() {
 	}
 	m.hasLostData = m.hasLostData && !m.node.gate.isCurrent
 	if m.node.applied.membership.Index > g.membership.Index {
-		g.membership = m.node.applied.membership
+		g.pastMemberships, g.membership = append(g.pastMemberships, g.membership), m.node.applied.membership
 	}
 	if m.storage.HasPendingWork() && !m.isFlushing {
 		m.isFlushing = true

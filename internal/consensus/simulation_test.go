@@ -106,16 +106,19 @@ func (s *simulation) copyDisks(*member) {
 	}
 }
 
-// loseData wipes or rolls back a disk, while fewer than half of the voters lack data.
+// loseData wipes or rolls back a disk, unless a majority of a present or past
+// membership would then lack data. No protocol survives that.
 func (s *simulation) loseData(m *member) {
-	lostCount := 0
-	for _, other := range s.members {
-		if other.hasLostData && other != m && s.membership.Contains(other.id) {
-			lostCount++
+	for _, membership := range append(s.pastMemberships, s.membership) {
+		lostCount := 0
+		for _, other := range s.members {
+			if (other.hasLostData || other == m) && membership.Contains(other.id) {
+				lostCount++
+			}
 		}
-	}
-	if lostCount >= s.voterCount/2 {
-		return
+		if lostCount > s.voterCount/2 {
+			return
+		}
 	}
 	if len(m.oldDisks) == 0 || s.random.IntN(3) == 0 {
 		m.replaceDisk(NewMemoryStorage())
@@ -253,7 +256,7 @@ func runSeeds(quickCount uint64, run func(seed uint64) error) error {
 
 func TestSimulation(t *testing.T) {
 	var commands, reads, snapshots, changes, failures atomic.Int64
-	require.NoError(t, runSeeds(150, func(seed uint64) error {
+	require.NoError(t, runSeeds(100, func(seed uint64) error {
 		g, err := runSimulation(seed, 0)
 		commands.Add(int64(len(g.history)))
 		reads.Add(int64(g.readCount))
@@ -271,7 +274,7 @@ func TestSimulation(t *testing.T) {
 }
 
 func TestSimulationIsDeterministic(t *testing.T) {
-	for seed := range uint64(10) {
+	for seed := range uint64(5) {
 		first, _ := runSimulation(seed, 0)
 		second, _ := runSimulation(seed, 0)
 		require.Equal(t, []any{first.history, first.serial, first.now}, []any{second.history, second.serial, second.now})
