@@ -288,9 +288,12 @@ func (n *Node) completeRound() bool {
 		return false
 	}
 	highestTerm, floor := n.log.state.term, g.committed.entry
-	for _, answer := range g.answers { // maxima do not depend on the order
+	for peer, answer := range g.answers { // maxima do not depend on the order
 		highestTerm = max(highestTerm, answer.Term)
-		if floor.IsBefore(answer.Last) {
+		// A node that does not know of its promotion cannot campaign, so a floor from
+		// it might never be reached. No commit has counted it: an entry that the new
+		// voters commit arrives with the commit index of the promotion.
+		if floor.IsBefore(answer.Last) && slices.Contains(answer.Membership.Voters, peer) {
 			floor = answer.Last
 		}
 	}

@@ -135,6 +135,27 @@ func TestEachGateRuleIsNeeded(t *testing.T) {
 	}
 }
 
+func TestUncommittedPromotionOnTheLearnerAloneSetsNoFloor(t *testing.T) {
+	g := newGroup(1, 3)
+	startLoadedGroup(t, g)
+	learner := g.addMember()
+	learner.start()
+	changeMembership(t, g, AddLearner, learner)
+	g.runFor(time.Second)
+	leader := g.findLeader()
+	oldDisk := leader.storage.Clone()
+	g.partition([]*member{leader, learner})
+	require.NoError(t, leader.node.ChangeMembership(PromoteLearner, learner.id, nil, nil))
+	g.runFor(50 * time.Millisecond)
+	for _, m := range g.members {
+		m.crash()
+	}
+	leader.replaceDisk(oldDisk)
+	clear(g.blocked)
+	g.startAll()
+	require.True(t, g.waitForConvergence(time.Minute), g.describeMembers())
+}
+
 func TestGateNamesTheMissingVoterUntilOverridden(t *testing.T) {
 	g := newGroup(1, 3)
 	startLoadedGroup(t, g)

@@ -13,6 +13,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
+const maxEventCount = 1_000_000
+
 // group simulates a Raft group in virtual time. A violated invariant panics.
 type group struct {
 	random  *rand.Rand
@@ -117,7 +119,9 @@ func (g *group) startAll() {
 }
 
 func (g *group) schedule(delay time.Duration, run func()) {
-	g.serial++
+	if g.serial++; g.serial > maxEventCount {
+		panic("no convergence: the nodes exchange messages without end")
+	}
 	heap.Push(&g.events, event{g.now + delay, g.serial, run})
 }
 

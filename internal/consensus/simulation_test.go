@@ -208,7 +208,7 @@ func (s *simulation) proposeMembershipChange(leader *member) {
 func (s *simulation) stopFaults() {
 	s.runFor(20 * time.Millisecond) // a scheduled isolation may be due
 	s.healNetwork(nil)
-	s.lossRate, s.delayRate = 0, 0
+	s.lossRate, s.delayRate, s.duplicationRate = 0, 0, 0
 	for _, m := range s.members {
 		m.flushTime, m.isDead = time.Millisecond, false
 	}
