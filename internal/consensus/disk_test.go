@@ -147,11 +147,9 @@ func (m *diskMember) Apply(entry Entry, store Transaction) error {
 
 func (m *diskMember) ObserveLeadership(Leadership) {}
 
-func (g *diskGroup) propose(command []byte, done func()) (isAccepted bool) {
-	for _, m := range g.members {
-		m.process(func(time.Duration) { isAccepted = isAccepted || m.node.Propose(command, done) == nil })
-	}
-	return isAccepted
+// propose ignores a refusal.
+func (m *diskMember) propose(command []byte) {
+	m.process(func(time.Duration) { _ = m.node.Propose(command, nil) })
 }
 
 // commitRows proposes incompressible commands until every running member has at least rowCount rows.
@@ -188,7 +186,7 @@ func TestPowerLossKeepsAppliedCommands(t *testing.T) {
 		rowCount := (round + 1) * 30
 		g.commitRows(rowCount, 64<<10)
 		expected := m.hashRows(rowCount)
-		g.propose([]byte("in flight"), func() {})
+		m.propose([]byte("in flight"))
 		crashed := m.config.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: round % 3 * 40, RNG: rand.New(rand.NewPCG(uint64(round), 0))})
 		m.stop()
 		m.config.FS = crashed
@@ -205,7 +203,7 @@ func TestLogFilesAreDeleted(t *testing.T) {
 		g.commitRows(rowCount, 64<<10)
 	}
 	require.Eventually(t, func() bool {
-		g.propose([]byte{1}, func() {})
+		g.members[0].propose([]byte{1})
 		numbers, err := g.members[0].storage.directory.listNumbers(logFilePrefix)
 		return err == nil && len(numbers) <= 3 && numbers[0] > 5
 	}, time.Minute, time.Millisecond)
