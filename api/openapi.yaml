@@ -1,0 +1,474 @@
+openapi: 3.1.0
+info:
+  title: cutlog
+  version: "1"
+  description: |
+    The HTTP API of any gateway. docs/http.md gives the conventions and examples.
+    URLs carry percent-encoded bytes. Streams are JSON Lines; their schemas describe one line.
+servers:
+  - url: http://127.0.0.1:7420
+security:
+  - {}
+  - token: []
+paths:
+  /v1/agents/{agent}/open:
+    post:
+      operationId: openAgent
+      summary: Start a new epoch of an agent, and fence the previous one
+      parameters: [{$ref: "#/components/parameters/agentName"}, {$ref: "#/components/parameters/timeout"}]
+      responses:
+        "200":
+          description: The new epoch. Every sequence below next_sequence is durable.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [epoch, next_sequence]
+                properties:
+                  epoch: {type: integer, minimum: 1}
+                  next_sequence: {type: integer, minimum: 1}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/agents/{agent}/changes/{sequence}:
+    parameters:
+      - $ref: "#/components/parameters/agentName"
+      - {name: sequence, in: path, required: true, schema: {type: integer, minimum: 1}}
+      - $ref: "#/components/parameters/timeout"
+    put:
+      operationId: saveChange
+      summary: Save a change; a repeat returns the same change's receipt
+      description: After a 4xx answer the change will never appear. After a timeout or a 5xx answer, retry the same sequence.
+      parameters:
+        - {name: wait, in: query, schema: {enum: [outcome, durable], default: outcome}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Change"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Receipt"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: getReceipt
+      summary: Get the receipt of a durable change
+      description: A 404 is final only after a later open returns a next_sequence at or below the sequence.
+      parameters:
+        - {name: wait, in: query, schema: {enum: [outcome, durable], default: durable}}
+      responses:
+        "200": {$ref: "#/components/responses/Receipt"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/head:
+    get:
+      operationId: getHead
+      summary: Get the newest position, or the hashes at another one
+      parameters: [{$ref: "#/components/parameters/at"}, {$ref: "#/components/parameters/timeout"}]
+      responses:
+        "200":
+          description: The head is never older than a position that any client has seen.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [position, history_hash, tree_digest]
+                properties:
+                  position: {$ref: "#/components/schemas/Position"}
+                  history_hash: {$ref: "#/components/schemas/Hash"}
+                  tree_digest: {$ref: "#/components/schemas/Hash"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/files/{path}:
+    get:
+      operationId: readFile
+      summary: Read a file
+      parameters:
+        - $ref: "#/components/parameters/filePath"
+        - $ref: "#/components/parameters/at"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200": {$ref: "#/components/responses/File"}
+        "206": {$ref: "#/components/responses/File"}
+        "304": {description: If-None-Match names the content.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tree:
+    get:
+      operationId: listFiles
+      summary: List files in byte order
+      parameters:
+        - $ref: "#/components/parameters/at"
+        - $ref: "#/components/parameters/prefix"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: One line for each file.
+          headers: {Cutlog-Position: {$ref: "#/components/headers/Position"}}
+          content:
+            application/x-ndjson:
+              schema: {oneOf: [{$ref: "#/components/schemas/Entry"}, {$ref: "#/components/schemas/LastLine"}]}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/archive:
+    get:
+      operationId: archiveTree
+      summary: Read a directory as a tar archive
+      parameters:
+        - $ref: "#/components/parameters/at"
+        - $ref: "#/components/parameters/prefix"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200": {$ref: "#/components/responses/Archive"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: archiveFiles
+      summary: Read the named files, which must all exist, as a tar archive
+      parameters: [{$ref: "#/components/parameters/at"}, {$ref: "#/components/parameters/timeout"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              minProperties: 1
+              properties:
+                paths: {type: array, items: {type: string}}
+                paths_base64: {type: array, items: {$ref: "#/components/schemas/Base64"}}
+      responses:
+        "200": {$ref: "#/components/responses/Archive"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/diff:
+    get:
+      operationId: listDifferences
+      summary: List the net differences between two positions, in byte order
+      parameters:
+        - {name: from, in: query, required: true, description: A position or a tag. It may be later than to., schema: {type: string}}
+        - {name: to, in: query, description: A position or a tag; the default is the head., schema: {type: string}}
+        - $ref: "#/components/parameters/prefix"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: One line for each path whose entry differs, if only in its version.
+          headers: {Cutlog-Position: {$ref: "#/components/headers/Position"}}
+          content:
+            application/x-ndjson:
+              schema: {oneOf: [{$ref: "#/components/schemas/Difference"}, {$ref: "#/components/schemas/LastLine"}]}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/history:
+    get:
+      operationId: listHistory
+      summary: List or follow changes, losing ones included
+      parameters:
+        - {name: from, in: query, description: The first position or tag; the default is 1., schema: {type: string}}
+        - {name: to, in: query, description: "The last position or tag; the default is the head or, with follow, none.", schema: {type: string}}
+        - {name: agent, in: query, schema: {$ref: "#/components/schemas/AgentName"}}
+        - {name: path, in: query, description: Selects changes with an operation on this file., schema: {type: string}}
+        - $ref: "#/components/parameters/prefix"
+        - {name: follow, in: query, description: Wait for new changes., schema: {type: boolean, default: false}}
+        - {name: reverse, in: query, description: Newest first. Not with follow., schema: {type: boolean, default: false}}
+        - {name: limit, in: query, description: The highest number of changes; 0 means no limit., schema: {type: integer, minimum: 0}}
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: One line for each change.
+          content:
+            application/x-ndjson:
+              schema:
+                oneOf:
+                  - $ref: "#/components/schemas/PublishedChange"
+                  - type: object
+                    description: With follow. Every selected change through this position has been delivered.
+                    required: [progress]
+                    properties: {progress: {$ref: "#/components/schemas/Position"}}
+                  - $ref: "#/components/schemas/LastLine"
+        default: {$ref: "#/components/responses/Error"}
+  /v1/history/{position}:
+    get:
+      operationId: getChange
+      summary: Get one change
+      parameters: [{$ref: "#/components/parameters/position"}, {$ref: "#/components/parameters/timeout"}]
+      responses:
+        "200":
+          description: The change.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PublishedChange"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/history/{position}/files/{path}:
+    get:
+      operationId: readChangeFile
+      summary: Read the content that a change put, even if it lost
+      parameters:
+        - $ref: "#/components/parameters/position"
+        - $ref: "#/components/parameters/filePath"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200": {$ref: "#/components/responses/File"}
+        "206": {$ref: "#/components/responses/File"}
+        "304": {description: If-None-Match names the content.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tags:
+    get:
+      operationId: listTags
+      summary: List the tags
+      parameters: [{$ref: "#/components/parameters/timeout"}]
+      responses:
+        "200":
+          description: The tags, sorted by name.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tags]
+                properties: {tags: {type: array, items: {$ref: "#/components/schemas/Tag"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tags/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string, maxLength: 255, pattern: "^[A-Za-z][A-Za-z0-9._/-]*$"}}
+      - $ref: "#/components/parameters/timeout"
+    put:
+      operationId: setTag
+      summary: Create or move a tag (writer or admin)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [position]
+              properties: {position: {$ref: "#/components/schemas/Position"}}
+      responses:
+        "200":
+          description: The tag.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Tag"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteTag
+      summary: Delete a tag (writer or admin)
+      responses:
+        "200": {description: An empty object., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Get the health of every node
+      parameters: [{$ref: "#/components/parameters/timeout"}]
+      responses:
+        "200":
+          description: The cluster's status.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cluster_id, position, nodes, problems]
+                properties:
+                  cluster_id: {type: string}
+                  position: {$ref: "#/components/schemas/Position"}
+                  problems: {type: array, description: What is degraded or waits; empty when healthy., items: {type: string}}
+                  nodes:
+                    type: array
+                    items:
+                      allOf: [{$ref: "#/components/schemas/Node"}]
+                      required: [healthy, leader]
+                      properties:
+                        healthy: {type: boolean}
+                        leader: {type: boolean}
+                        detail: {type: string}
+                        shard: {type: integer}
+                        disk_free_bytes: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cluster:
+    get:
+      operationId: getView
+      summary: Get the membership, with which the Go client reaches the nodes directly
+      responses:
+        "200":
+          description: The newest view that this node knows.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  cluster_id: {type: string}
+                  version: {type: integer}
+                  nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+                  shards:
+                    type: array
+                    items: {type: object, properties: {id: {type: integer}, members: {type: array, items: {type: integer}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tokens:
+    post:
+      operationId: createToken
+      summary: Create a token (admin; only in a cluster with credentials)
+      parameters:
+        - {name: role, in: query, required: true, schema: {enum: [reader, writer, admin]}}
+        - {name: agent, in: query, description: "A writer's agent name, or a name prefix followed by *.", schema: {type: string}}
+      responses:
+        "200":
+          description: The token, and the ID that revokes it.
+          content: {application/json: {schema: {type: object, properties: {token: {type: string}, id: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /healthz:
+    get:
+      operationId: checkLiveness
+      summary: Check that the process runs
+      security: []
+      responses:
+        "200": {description: It runs.}
+  /readyz:
+    get:
+      operationId: checkReadiness
+      summary: Check that the node can do its work
+      security: []
+      responses:
+        "200": {description: It is ready.}
+        "503": {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Get this node's Prometheus metrics
+      responses:
+        "200": {description: The Prometheus text format., content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: Required by a cluster with credentials.}
+  parameters:
+    agentName: {name: agent, in: path, required: true, schema: {$ref: "#/components/schemas/AgentName"}}
+    filePath: {name: path, in: path, required: true, description: Percent-encoded bytes. A slash may be sent as it is or as %2F., schema: {type: string}}
+    position: {name: position, in: path, required: true, description: A position or a tag., schema: {type: string}}
+    at: {name: at, in: query, description: A position or a tag; the default is the head., schema: {type: string}}
+    prefix: {name: prefix, in: query, description: "A directory: src/a matches src/a/x, not src/ab.", schema: {type: string}}
+    timeout: {name: timeout, in: query, description: "How long to wait, such as 500ms; at most 1h.", schema: {type: string, default: 10s}}
+  headers:
+    Position: {description: The position that was read., schema: {$ref: "#/components/schemas/Position"}}
+  responses:
+    Error:
+      description: |
+        400 invalid_argument; 401 unauthenticated; 403 permission_denied; 404 not_found, position_not_published;
+        409 fenced, sequence_gap, sequence_reused; 413 limit_exceeded; 429 overloaded, with Retry-After; 503 unavailable.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Receipt:
+      description: The receipt, also for a conflict. Its status is still durable if the wait for the outcome timed out.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
+    File:
+      description: The file's bytes, or the range that the Range header selects.
+      headers:
+        Cutlog-Position: {$ref: "#/components/headers/Position"}
+        Cutlog-Version: {schema: {$ref: "#/components/schemas/Position"}}
+        Cutlog-Mode: {schema: {$ref: "#/components/schemas/Mode"}}
+        ETag: {description: The SHA-256 of the content in quotes., schema: {type: string}}
+      content: {application/octet-stream: {}}
+    Archive:
+      description: A tar archive with full paths, in byte order. After a failure the connection is aborted.
+      headers: {Cutlog-Position: {$ref: "#/components/headers/Position"}}
+      content: {application/x-tar: {}}
+  schemas:
+    Position: {type: integer, minimum: 0}
+    Hash: {type: string, pattern: "^[0-9a-f]{64}$"}
+    Base64: {type: string, contentEncoding: base64}
+    AgentName: {type: string, pattern: "^[A-Za-z0-9._-]{1,128}$"}
+    Mode: {enum: [file, executable, symlink, submodule]}
+    Path:
+      type: object
+      description: A path is in path if it is valid UTF-8, and otherwise in path_base64.
+      properties:
+        path: {type: string}
+        path_base64: {$ref: "#/components/schemas/Base64"}
+    Entry:
+      allOf: [{$ref: "#/components/schemas/Path"}]
+      required: [version, mode, size, sha256]
+      properties:
+        version: {$ref: "#/components/schemas/Position"}
+        mode: {$ref: "#/components/schemas/Mode"}
+        size: {type: integer}
+        sha256: {$ref: "#/components/schemas/Hash"}
+    Difference:
+      allOf: [{$ref: "#/components/schemas/Path"}]
+      required: [old, new]
+      properties:
+        old: {oneOf: [{$ref: "#/components/schemas/Entry"}, {type: "null"}]}
+        new: {oneOf: [{$ref: "#/components/schemas/Entry"}, {type: "null"}]}
+    Operation:
+      allOf: [{$ref: "#/components/schemas/Path"}]
+      required: [op]
+      oneOf: [{required: [base_version]}, {required: [base_sequence]}]
+      properties:
+        op: {enum: [put, delete, assert]}
+        base_version: {type: integer, minimum: 0, description: The version that the agent read; 0 means that the file must be absent.}
+        base_sequence: {type: integer, minimum: 1, description: The agent's own earlier change that put this file.}
+        mode: {$ref: "#/components/schemas/Mode", description: A put without a mode keeps the current one.}
+    Change:
+      type: object
+      required: [epoch, files]
+      properties:
+        epoch: {type: integer, minimum: 1}
+        message: {type: string}
+        requires_previous: {type: boolean, default: false}
+        files:
+          type: array
+          minItems: 1
+          maxItems: 100000
+          items:
+            allOf: [{$ref: "#/components/schemas/Operation"}]
+            properties:
+              content: {type: string}
+              content_base64: {$ref: "#/components/schemas/Base64"}
+    Receipt:
+      type: object
+      required: [agent, sequence, status]
+      properties:
+        agent: {$ref: "#/components/schemas/AgentName"}
+        sequence: {type: integer, minimum: 1}
+        status: {enum: [durable, applied, conflict, invalid]}
+        position: {$ref: "#/components/schemas/Position", description: Absent while the status is durable.}
+        conflicts:
+          type: array
+          items:
+            allOf: [{$ref: "#/components/schemas/Path"}]
+            required: [reason, position]
+            properties:
+              reason: {enum: [version_mismatch, path_collision, previous_not_applied]}
+              position: {$ref: "#/components/schemas/Position", description: The winning change; 0 if there is none.}
+              agent: {$ref: "#/components/schemas/AgentName"}
+    PublishedChange:
+      allOf: [{$ref: "#/components/schemas/Receipt"}]
+      required: [position, message, time, history_hash, tree_digest, files]
+      properties:
+        message: {type: string}
+        message_base64: {$ref: "#/components/schemas/Base64", description: The message if it is not valid UTF-8.}
+        requires_previous: {type: boolean}
+        time: {type: string, format: date-time, description: The writer's clock. It is informational.}
+        history_hash: {$ref: "#/components/schemas/Hash"}
+        tree_digest: {$ref: "#/components/schemas/Hash"}
+        files:
+          type: array
+          items:
+            allOf: [{$ref: "#/components/schemas/Operation"}]
+            properties:
+              size: {type: integer}
+              sha256: {$ref: "#/components/schemas/Hash"}
+    Tag:
+      type: object
+      required: [name, position]
+      properties:
+        name: {type: string}
+        position: {$ref: "#/components/schemas/Position"}
+    Node:
+      type: object
+      required: [id, name, role, address]
+      properties:
+        id: {type: integer}
+        name: {type: string}
+        role: {enum: [logserver, aggregator, sequencer, indexer, gateway]}
+        address: {type: string}
+    LastLine:
+      description: A stream that ends without one of these was truncated.
+      oneOf:
+        - {type: object, required: [end], properties: {end: {const: true}}}
+        - $ref: "#/components/schemas/Error"
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error:
+          type: object
+          required: [code, message]
+          properties:
+            code:
+              enum: [invalid_argument, unauthenticated, permission_denied, not_found, position_not_published,
+                fenced, sequence_gap, sequence_reused, limit_exceeded, overloaded, unavailable]
+            message: {type: string}
+            next_sequence: {type: integer, description: With sequence_gap.}
