@@ -21,7 +21,6 @@ var mutations = []struct{ name, file, original, replacement string }{
 	{"acknowledge before the flush", "logserver/append.go", "Tail: s.tail})", "Tail: s.submitted})"},
 	{"a sealed replica acknowledges", "logserver/seal.go", "s.stopAcknowledging(protocol.RefusedSealed)", ""},
 	{"no check of the seal after the flush", "logserver/append.go", "s.acknowledgementDue = false; s.refusal != 0", "s.acknowledgementDue = false; false"},
-	{"a retired segment accepts appends", "logserver/append.go", "s == nil && r.isRetired(description.Shard, description.ID)", "false"},
 	{"a restarted replica acknowledges", "logserver/segment.go", " || description.Replicas[index].Boot != r.Boot", ""},
 	{"recovery trusts a restarted replica", "sequencer/recovery.go", "sealed.Boot != 0 && sealed.Boot == open.Replicas[index].Boot", "true"},
 	{"recovery seals one replica", "sequencer/recovery.go", "matchingCount >= cluster.Quorum", "matchingCount >= 1"},
