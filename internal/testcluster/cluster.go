@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -180,15 +181,40 @@ func (c *Cluster) WaitForStatus(check func(*cluster.Status) error) {
 	})
 }
 
-// WaitUntilHealthy waits until the status lists no problem.
+// WaitUntilHealthy waits until the status lists no problem, and each node confirms it.
 func (c *Cluster) WaitUntilHealthy() {
 	c.t.Helper()
 	c.WaitForStatus(func(status *cluster.Status) error {
 		if len(status.Problems) > 0 {
 			return fmt.Errorf("status lists problems: %q", status.Problems)
 		}
+		// For a moment after a restart, the status still holds the old process's heartbeat.
+		for _, node := range status.Nodes {
+			if err := c.checkReadiness(node.Node); err != nil {
+				return fmt.Errorf("%s: %w", node.Name, err)
+			}
+		}
 		return nil
 	})
+}
+
+func (c *Cluster) checkReadiness(node cluster.Node) error {
+	ctx, cancel := context.WithTimeout(c.t.Context(), 10*time.Second)
+	defer cancel()
+	c.dialer.RefreshView() // the node may be new
+	response, err := c.dialer.Do(ctx, node.ID, transport.Request{Method: http.MethodGet, Path: "/readyz"})
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	var health cluster.Health
+	if err := json.NewDecoder(response.Body).Decode(&health); err != nil {
+		return err
+	}
+	if health.Backfilling || health.UnderReplicatedSegments > 0 {
+		return fmt.Errorf("health is %+v, expected a complete replica", health)
+	}
+	return nil
 }
 
 // WaitForLeader returns the sequencer leader.
