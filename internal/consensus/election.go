@@ -44,7 +44,9 @@ type electionTimers struct {
 	leaseDeadline    time.Duration
 	electionDeadline time.Duration
 	backoff          int
-	hasResigned      bool
+	// wasCandidate is set from a campaign's vote request until the next timeout or leader.
+	wasCandidate bool
+	hasResigned  bool
 	// followerContacts holds the clock at each follower's last heartbeat response.
 	followerContacts map[cluster.NodeID]time.Duration
 }
@@ -70,7 +72,7 @@ func (t *electionTimers) isResponsive(peer cluster.NodeID) bool {
 
 func (n *Node) observeLeaderContact(peer cluster.NodeID, term uint64) {
 	if term >= n.log.state.term {
-		n.timers.lastLeader, n.timers.backoff = peer, 0
+		n.timers.lastLeader, n.timers.backoff, n.timers.wasCandidate = peer, 0, false
 		n.timers.leaseDeadline = n.timers.clock + leaseTimeout
 		n.resetElectionTimer()
 		n.gate.leaderContact = n.timers.now
@@ -114,7 +116,8 @@ func (n *Node) tickElection() {
 	if n.timers.clock < n.timers.electionDeadline || len(n.log.writes) > 0 {
 		return
 	}
-	if n.role == raft.StateCandidate {
+	if n.timers.wasCandidate {
+		n.timers.wasCandidate = false
 		// The votes split, or the voters' flushes take longer than the timeout.
 		n.timers.backoff = min(n.timers.backoff+1, maxElectionBackoff)
 	}

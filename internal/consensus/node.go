@@ -250,6 +250,7 @@ func (n *Node) handleAllReadies() {
 func (n *Node) handleReady(ready raft.Ready) {
 	if ready.SoftState != nil {
 		n.role, n.leader = ready.RaftState, cluster.NodeID(ready.Lead)
+		n.timers.wasCandidate = n.timers.wasCandidate || n.role == raft.StateCandidate
 	}
 	if ready.HardState != nil {
 		n.log.state.term, n.log.state.vote, n.log.state.commit = ready.GetTerm(), ready.GetVote(), ready.GetCommit()

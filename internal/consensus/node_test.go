@@ -84,6 +84,18 @@ func TestSlowDisksKeepOneLeader(t *testing.T) {
 	}
 }
 
+func TestVotersWithEqualTimersElectALeader(t *testing.T) {
+	for seed := range uint64(20) {
+		g := newGroup(seed, 2)
+		for _, m := range g.members {
+			m.flushTime = 15 * time.Millisecond // longer than any difference of their ticks
+			m.start()
+			m.node.timers.lastLeader = m.id
+		}
+		require.True(t, g.runUntil(5*time.Second, func() bool { return g.findLeader() != nil }))
+	}
+}
+
 func TestPauseOfTheWholeMachineCausesNoElection(t *testing.T) {
 	g := newGroup(1, 3)
 	startLoadedGroup(t, g)

@@ -61,7 +61,7 @@ func runSimulation(seed uint64, omittedRule gateRule) (result *group, err error)
 func (s *simulation) injectFaults() {
 	var faults []func(*member)
 	for _, fault := range []func(*member){
-		s.restartMember, s.restartAll, s.pauseMember, s.slowDisk, s.loseData, s.loseDataAndLeader,
+		s.restartMember, s.restartAll, s.pauseMember, s.slowDisk, s.loseData, s.loseDataAndLeader, s.rollBackAfterLag,
 		s.isolateMember, s.blockLinks, s.splitGroup, s.replaceVoter, s.transferLeadership,
 	} {
 		for range pickElement(s, 0, 1, 1, 4) {
@@ -135,6 +135,17 @@ func (s *simulation) loseDataAndLeader(m *member) {
 		s.schedule(s.drawDuration(pickElement(s, time.Millisecond, 20*time.Millisecond)), func() { s.isolate(leader.id) })
 	}
 	s.loseData(m)
+}
+
+// rollBackAfterLag leaves m with an old disk that is still ahead of an isolated voter.
+func (s *simulation) rollBackAfterLag(m *member) {
+	s.isolateMember(s.getMember(pickElement(s, s.membership.Voters...)))
+	s.runFor(s.drawDuration(100 * time.Millisecond))
+	olderDisks := m.oldDisks
+	m.oldDisks = []*MemoryStorage{m.storage.Clone()}
+	s.runFor(s.drawDuration(200 * time.Millisecond))
+	s.loseDataAndLeader(m)
+	m.oldDisks = olderDisks
 }
 
 func (s *simulation) healNetwork(*member) { clear(s.blocked) }
