@@ -138,10 +138,6 @@ func describeNode(observation Observation) string {
 		problem = "is not ready"
 	case observation.Detail != "":
 		problem = "is degraded"
-	case observation.Backfilling:
-		return "is checking its records against its shard"
-	case observation.UnderReplicatedSegments > 0:
-		return fmt.Sprintf("lacks records of %d segments and is copying them from its shard", observation.UnderReplicatedSegments)
 	}
 	if observation.Detail != "" {
 		problem += ": " + observation.Detail

@@ -19,7 +19,7 @@ const (
 	longDownTimeout = 10 * time.Second
 	// completeTimeout is how long a log server counts as complete after it last
 	// reported so. Under load it is often a few records behind its peers.
-	completeTimeout = 5 * time.Second
+	completeTimeout = time.Second
 	// indexerLagTimeout is how far an indexer may lag before the status says so.
 	indexerLagTimeout = 3 * time.Second
 )
