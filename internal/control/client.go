@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -15,8 +16,14 @@ import (
 	"github.com/civet-labs/cutlog/internal/transport"
 )
 
-// hedgeDelay is how long a sequencer may be silent before the next is asked too.
-const hedgeDelay = 100 * time.Millisecond
+const (
+	// hedgeDelay is how long a sequencer may be silent before the next is asked too.
+	hedgeDelay = 100 * time.Millisecond
+	// refreshDelay is how long a call may take before the client fetches the view.
+	refreshDelay = 400 * time.Millisecond
+)
+
+var errViewChanged = errors.New("the cluster view changed")
 
 // Client calls the sequencers. It finds the leader and retries until the
 // context ends. It is safe for concurrent use.
@@ -30,8 +37,8 @@ type Client struct {
 func NewClient(dialer *transport.Dialer) *Client { return &Client{dialer: dialer} }
 
 // listSequencers returns the sequencers, with the probable leader first.
-func (c *Client) listSequencers() []cluster.NodeID {
-	sequencers := c.dialer.Views.Get().ListNodes(cluster.Sequencer)
+func (c *Client) listSequencers(view *cluster.View) []cluster.NodeID {
+	sequencers := view.ListNodes(cluster.Sequencer)
 	if index := slices.Index(sequencers, cluster.NodeID(c.leader.Load())); index > 0 {
 		sequencers[0], sequencers[index] = sequencers[index], sequencers[0]
 	}
@@ -46,7 +53,29 @@ func (c *Client) callLeader(ctx context.Context, method, path string, request *R
 			return err
 		}
 	}
-	response, leader, err := c.dialer.DoHedgedWithNode(ctx, c.listSequencers(), hedgeDelay, transport.Request{Method: method, Path: path, Body: body})
+	// Sequencers that do not answer may have been replaced.
+	defer time.AfterFunc(refreshDelay, c.dialer.RefreshView).Stop()
+	for {
+		err := c.callInCurrentView(ctx, transport.Request{Method: method, Path: path, Body: body}, result)
+		if !errors.Is(err, errViewChanged) || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+// callInCurrentView returns errViewChanged if the view changes before a sequencer has answered.
+func (c *Client) callInCurrentView(ctx context.Context, request transport.Request, result any) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	view, changed := c.dialer.Views.Watch()
+	go func() {
+		select {
+		case <-changed:
+			cancel(errViewChanged)
+		case <-ctx.Done():
+		}
+	}()
+	response, leader, err := c.dialer.DoHedgedWithNode(ctx, c.listSequencers(view), hedgeDelay, request)
 	if err != nil {
 		return err
 	}

@@ -142,11 +142,16 @@ func decodeView(response *http.Response, err error) (*cluster.View, error) {
 	return &view, nil
 }
 
-// FetchView asks the indexers and sequencers for their view, and keeps it if it is newer.
+// FetchView asks the indexers, the sequencers and a few log servers for their view, and keeps it if it is newer.
 func (d *Dialer) FetchView(ctx context.Context) error {
 	current := d.Views.Get()
 	nodes := append(current.ListNodes(cluster.Indexer), current.ListNodes(cluster.Sequencer)...)
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	// All of those may have been replaced since the cluster file was written.
+	logServers := current.ListNodes(cluster.LogServer)
+	for _, index := range rand.Perm(len(logServers))[:min(len(logServers), 2*cluster.ReplicaCount)] {
+		nodes = append(nodes, logServers[index])
+	}
 	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
 	defer cancel()
 	path := fmt.Sprintf("%s?newer_than=%d", ViewPath, current.Version)
