@@ -46,7 +46,9 @@ type Config struct {
 	ObserveCut func(lag time.Duration)
 	// CutInterval, if not 0, makes the leader propose cuts at this fixed interval.
 	CutInterval time.Duration
-	Logger      *slog.Logger
+	// OverlapInterval, if not 0, also allows a cut this long after one that is still in flight.
+	OverlapInterval time.Duration
+	Logger          *slog.Logger
 }
 
 // Machine is one sequencer. Its owner serializes all calls, and calls Process

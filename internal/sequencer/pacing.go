@@ -53,7 +53,7 @@ func (l *leader) isCutDue() bool {
 	if l.config.CutInterval != 0 {
 		return l.now-l.cuts.lastProposal >= l.config.CutInterval
 	}
-	return l.cuts.inFlightCount == 0
+	return l.cuts.inFlightCount == 0 || l.config.OverlapInterval != 0 && l.now-l.cuts.lastProposal >= l.config.OverlapInterval
 }
 
 // proposeCut proposes the queued tails if a cut is due, and reports whether it did.

@@ -51,11 +51,12 @@ func Start(environment *node.Environment) (node.Service, error) {
 	}
 	s := &service{environment: environment, storage: storage, reads: make(chan func(), maxQueuedReads), failed: make(chan error, 1)}
 	cutInterval, _ := time.ParseDuration(os.Getenv("CUTLOG_CUT_INTERVAL"))
+	overlapInterval, _ := time.ParseDuration(os.Getenv("CUTLOG_OVERLAP_INTERVAL"))
 	s.machine = NewMachine(Config{
 		Self: environment.Self.ID, Storage: storage, Sender: environment.Sender, Views: environment.Views,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), GrantKey: environment.GrantKey,
 		ReplaceAfter: environment.ReplaceAfter, Logger: environment.Logger,
-		ReadInBackground: s.readInBackground, ObserveCut: s.registerMetrics(), CutInterval: cutInterval,
+		ReadInBackground: s.readInBackground, ObserveCut: s.registerMetrics(), CutInterval: cutInterval, OverlapInterval: overlapInterval,
 	})
 	if err := s.machine.Process(environment.Now()); err != nil {
 		return nil, errors.Join(err, storage.Close())
