@@ -1,0 +1,160 @@
+package index
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/change"
+	"github.com/civet-labs/cutlog/internal/codec"
+	"github.com/civet-labs/cutlog/internal/indexquery"
+	"github.com/civet-labs/cutlog/internal/ordering"
+	"github.com/civet-labs/cutlog/internal/resolver"
+)
+
+var (
+	benchmarkFileCount   = flag.Int("files", 2_000_000, "the number of files in BenchmarkHistory")
+	benchmarkEpochLength = flag.Uint64("epoch-length", 0, "the epoch length in BenchmarkHistory")
+)
+
+const (
+	benchmarkAgentCount = 4000
+	filesPerProject     = 50_000
+)
+
+func formatBenchmarkPath(file int) string {
+	return fmt.Sprintf("project%02d/package%03d/internal/source_file_%02d.go", file/filesPerProject, file%filesPerProject/50, file%50)
+}
+
+func getCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// appendWorkload creates every file, and then edits single files: half of the
+// edits are uniform, half are skewed, and 2% have a stale base.
+func appendWorkload(b *testing.B, x *Index, state *resolver.Resolver) (maxQueueBytes int) {
+	random := rand.New(rand.NewPCG(1, 2))
+	paths, versions := make([]string, *benchmarkFileCount), make([]uint64, *benchmarkFileCount)
+	var parsed resolver.Parsed
+	var encoded []byte
+	header := change.Header{Message: "Apply the automated edit", Operations: make([]change.Operation, 1)}
+	for position := range b.N {
+		file := position * 7919 % len(paths)
+		if position < len(paths) {
+			paths[file] = formatBenchmarkPath(file)
+		} else if file = random.IntN(len(paths)); position%2 == 0 {
+			file = (file >> random.IntN(20)) * 7919 % len(paths)
+		}
+		operation := change.Operation{Kind: change.Put, Path: paths[file], BaseVersion: versions[file], Size: 4000 + random.Uint64N(90_000), Encoding: change.EncodingZstd, StoredSize: random.Uint32N(4000)}
+		for offset := range operation.SHA256 {
+			operation.SHA256[offset] = byte(random.Uint32())
+		}
+		if position >= len(paths) && position%50 == 0 {
+			operation.BaseVersion--
+		}
+		header.Operations[0], header.UnixMilliseconds = operation, 1_800_000_000_000+uint64(position/20)
+		encoded = codec.Append(encoded[:0], &header)
+		next := ordering.Change{Log: 1 + random.Uint32N(benchmarkAgentCount), Header: encoded}
+		next.Segment, next.Shard, next.Sequence = uint64(next.Log), next.Log%100, state.GetLog(next.Log).Sequence+1
+		if next.Sequence == 1 {
+			next.Agent = fmt.Sprint("agent-", next.Log)
+		}
+		parsed.Parse(encoded, next.Sequence)
+		result := state.Resolve(next.Log, next.Agent, next.Sequence, &parsed)
+		if x.Append(&next, result); result.Status == change.StatusApplied {
+			versions[file] = result.Position
+		}
+		if position%256 == 0 {
+			x.Publish()
+			maxQueueBytes = max(maxQueueBytes, x.GetQueueBytes())
+			require.NoError(b, x.WaitForCapacity(b.Context()))
+		}
+	}
+	x.Publish()
+	require.NoError(b, x.committed.Wait(b.Context(), uint64(b.N)))
+	return maxQueueBytes
+}
+
+// BenchmarkHistory resolves and indexes b.N changes, and then times the queries
+// and a restart. Run it with -benchtime=12000000x. The CPU time includes the generator's.
+func BenchmarkHistory(b *testing.B) {
+	if b.N < *benchmarkFileCount {
+		return
+	}
+	options := Options{FS: vfs.Default, Directory: b.TempDir(), Logger: slog.Default(), EpochLength: *benchmarkEpochLength}
+	x, restored, stop := startIndex(b, options)
+	cpuStart := getCPUTime(b)
+	maxQueueBytes := appendWorkload(b, x, restored.Resolver)
+	b.StopTimer()
+	require.NoError(b, x.database.Flush())
+	time.Sleep(3 * time.Second) // for the compactions and the snapshot in progress
+	metrics := x.database.Metrics()
+	total := metrics.Total()
+	b.ReportMetric(float64(getCPUTime(b)-cpuStart)/float64(b.N), "cpu-ns/op")
+	b.ReportMetric(float64(total.TablesSize+int64(metrics.BlobFiles.LiveSize))/float64(b.N), "disk-B/op")
+	b.ReportMetric(total.WriteAmp(), "write-amplification")
+	b.ReportMetric(float64(maxQueueBytes>>20), "queue-MiB")
+	measureQueries(b, x, uint64(b.N))
+	stop()
+	start := time.Now()
+	_, restored, _ = startIndex(b, options)
+	b.ReportMetric(time.Since(start).Seconds(), "restart-s")
+	runtime.KeepAlive(restored)
+}
+
+func measureQueries(b *testing.B, x *Index, last uint64) {
+	ctx, random := context.Background(), rand.New(rand.NewPCG(3, 4))
+	choosePosition := func() uint64 { return last - random.Uint64N(last-uint64(*benchmarkFileCount)+1) }
+	reportPercentile := func(name string, runCount, percentile int, run func()) {
+		durations := make([]time.Duration, runCount)
+		for index := range durations {
+			start := time.Now()
+			run()
+			durations[index] = time.Since(start)
+		}
+		slices.Sort(durations)
+		b.ReportMetric(durations[(runCount-1)*percentile/100].Seconds()*1000, name)
+	}
+	readHistory := func(query indexquery.HistoryQuery) {
+		for query.From <= query.To {
+			page, err := x.ListHistory(ctx, query)
+			require.NoError(b, err)
+			query.From = page.Next
+		}
+	}
+	reportPercentile("point-p99-ms", 2000, 99, func() {
+		entries, err := x.GetEntries(ctx, choosePosition(), []string{formatBenchmarkPath(random.IntN(*benchmarkFileCount))})
+		require.NoError(b, err)
+		require.NotNil(b, entries[0])
+	})
+	reportPercentile("list-max-ms", 10, 100, func() {
+		request := indexquery.ListRequest{Position: choosePosition(), Prefix: "project00"}
+		require.Len(b, collectEntries(b, x, request), filesPerProject)
+	})
+	reportPercentile("diff100-max-ms", 10, 100, func() {
+		to := choosePosition()
+		require.NotEmpty(b, collectDifferences(b, x, indexquery.DiffRequest{From: to - 100, To: to}))
+	})
+	reportPercentile("path-history-ms", 5, 50, func() {
+		readHistory(indexquery.HistoryQuery{From: 1, To: last, Filter: indexquery.Filter{Path: formatBenchmarkPath(random.IntN(*benchmarkFileCount))}})
+	})
+	reportPercentile("agent-history-ms", 3, 50, func() {
+		readHistory(indexquery.HistoryQuery{From: 1, To: last, Filter: indexquery.Filter{Agent: fmt.Sprint("agent-", 1+random.IntN(benchmarkAgentCount))}})
+	})
+	reportPercentile("scan100k-ms", 3, 50, func() {
+		to := choosePosition()
+		readHistory(indexquery.HistoryQuery{From: to - min(to, 100_000) + 1, To: to})
+	})
+}
