@@ -2,12 +2,14 @@ package index
 
 import (
 	"context"
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -33,7 +35,7 @@ const (
 )
 
 func formatBenchmarkPath(file int) string {
-	return fmt.Sprintf("project%02d/package%03d/internal/source_file_%02d.go", file/filesPerProject, file%filesPerProject/50, file%50)
+	return "project" + strconv.Itoa(file/filesPerProject) + "/package" + strconv.Itoa(file%filesPerProject/50) + "/internal/source_file_" + strconv.Itoa(file%50) + ".go"
 }
 
 func getCPUTime(b *testing.B) time.Duration {
@@ -42,41 +44,61 @@ func getCPUTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// appendWorkload creates every file, and then edits single files: half of the
-// edits are uniform, half are skewed, and 2% have a stale base.
+// workload creates every file, and then edits single files: half of the edits
+// are uniform, half are skewed, and 2% have a stale base.
+type workload struct {
+	random    *rand.Rand
+	position  int
+	versions  []uint64
+	sequences [benchmarkAgentCount + 1]uint64
+	header    change.Header
+}
+
+func (w *workload) generateChange(next *ordering.Change) {
+	fileCount := len(w.versions)
+	file := w.position
+	if w.position >= fileCount {
+		file = w.random.IntN(fileCount) >> (w.position % 2 * w.random.IntN(20))
+	}
+	file = file * 7919 % fileCount
+	operation := change.Operation{
+		Kind: change.Put, Path: formatBenchmarkPath(file), BaseVersion: w.versions[file],
+		Size: 4000 + w.random.Uint64N(90_000), Encoding: change.EncodingZstd, StoredSize: w.random.Uint32N(4000),
+	}
+	for offset := 0; offset < len(operation.SHA256); offset += 8 {
+		binary.LittleEndian.PutUint64(operation.SHA256[offset:], w.random.Uint64())
+	}
+	if w.position++; w.position > fileCount && w.position%50 == 0 {
+		operation.BaseVersion++
+	} else {
+		w.versions[file] = uint64(w.position)
+	}
+	w.header.Operations, w.header.UnixMilliseconds = append(w.header.Operations[:0], operation), 1_800_000_000_000+uint64(w.position/20)
+	log := 1 + w.random.Uint32N(benchmarkAgentCount)
+	w.sequences[log]++
+	*next = ordering.Change{Log: log, Segment: uint64(log), Shard: log % 100, Sequence: w.sequences[log], Header: codec.Append(next.Header[:0], &w.header)}
+	if next.Sequence == 1 {
+		next.Agent = fmt.Sprint("agent-", log)
+	}
+}
+
 func appendWorkload(b *testing.B, x *Index, state *resolver.Resolver) (maxQueueBytes int) {
-	random := rand.New(rand.NewPCG(1, 2))
-	paths, versions := make([]string, *benchmarkFileCount), make([]uint64, *benchmarkFileCount)
-	var parsed resolver.Parsed
-	var encoded []byte
-	header := change.Header{Message: "Apply the automated edit", Operations: make([]change.Operation, 1)}
-	for position := range b.N {
-		file := position * 7919 % len(paths)
-		if position < len(paths) {
-			paths[file] = formatBenchmarkPath(file)
-		} else if file = random.IntN(len(paths)); position%2 == 0 {
-			file = (file >> random.IntN(20)) * 7919 % len(paths)
+	source := workload{random: rand.New(rand.NewPCG(1, 2)), versions: make([]uint64, *benchmarkFileCount), header: change.Header{Message: "Apply the automated edit"}}
+	var changes [16]ordering.Change
+	var parsed [len(changes)]resolver.Parsed
+	for source.position < b.N {
+		for offset := range changes {
+			source.generateChange(&changes[offset])
+			parsed[offset].Parse(changes[offset].Header, changes[offset].Sequence)
 		}
-		operation := change.Operation{Kind: change.Put, Path: paths[file], BaseVersion: versions[file], Size: 4000 + random.Uint64N(90_000), Encoding: change.EncodingZstd, StoredSize: random.Uint32N(4000)}
-		for offset := range operation.SHA256 {
-			operation.SHA256[offset] = byte(random.Uint32())
+		for offset := range changes {
+			state.Prefetch(&parsed[offset])
 		}
-		if position >= len(paths) && position%50 == 0 {
-			operation.BaseVersion--
+		for offset := range changes {
+			next := &changes[offset]
+			x.Append(next, state.Resolve(next.Log, next.Agent, next.Sequence, &parsed[offset]))
 		}
-		header.Operations[0], header.UnixMilliseconds = operation, 1_800_000_000_000+uint64(position/20)
-		encoded = codec.Append(encoded[:0], &header)
-		next := ordering.Change{Log: 1 + random.Uint32N(benchmarkAgentCount), Header: encoded}
-		next.Segment, next.Shard, next.Sequence = uint64(next.Log), next.Log%100, state.GetLog(next.Log).Sequence+1
-		if next.Sequence == 1 {
-			next.Agent = fmt.Sprint("agent-", next.Log)
-		}
-		parsed.Parse(encoded, next.Sequence)
-		result := state.Resolve(next.Log, next.Agent, next.Sequence, &parsed)
-		if x.Append(&next, result); result.Status == change.StatusApplied {
-			versions[file] = result.Position
-		}
-		if position%256 == 0 {
+		if source.position%256 == 0 {
 			x.Publish()
 			maxQueueBytes = max(maxQueueBytes, x.GetQueueBytes())
 			require.NoError(b, x.WaitForCapacity(b.Context()))
@@ -140,7 +162,7 @@ func measureQueries(b *testing.B, x *Index, last uint64) {
 		require.NotNil(b, entries[0])
 	})
 	reportPercentile("list-max-ms", 10, 100, func() {
-		request := indexquery.ListRequest{Position: choosePosition(), Prefix: "project00"}
+		request := indexquery.ListRequest{Position: choosePosition(), Prefix: "project0"}
 		require.Len(b, collectEntries(b, x, request), filesPerProject)
 	})
 	reportPercentile("diff100-max-ms", 10, 100, func() {

@@ -50,7 +50,7 @@ func decodeLogRun(key, value []byte) (logRun, error) {
 
 type epochRuns struct {
 	number uint32
-	runs   map[protocol.LogID]*logRun
+	runs   []logRun // indexed by LogID
 }
 
 // logTable holds the agents' names, and the positions of their changes in the
@@ -73,13 +73,13 @@ func (t *logTable) setAgent(log protocol.LogID, agent string) {
 
 func (t *logTable) addPosition(epoch uint32, log protocol.LogID, sequence, position uint64, status change.Status) mark {
 	if len(t.epochs) == 0 || t.epochs[len(t.epochs)-1].number != epoch {
-		t.epochs = append(t.epochs, epochRuns{epoch, map[protocol.LogID]*logRun{}})
+		t.epochs = append(t.epochs, epochRuns{number: epoch})
 	}
-	runs := t.epochs[len(t.epochs)-1].runs
-	run := runs[log]
-	if run == nil {
-		run = &logRun{first: sequence}
-		runs[log] = run
+	last := &t.epochs[len(t.epochs)-1]
+	last.runs = append(last.runs, make([]logRun, len(t.agents)-len(last.runs))...)
+	run := &last.runs[log]
+	if run.marks == nil {
+		run.first = sequence
 	}
 	next := mark(position << 1)
 	if status == change.StatusApplied {
@@ -167,8 +167,8 @@ func (x *Index) WaitForChange(ctx context.Context, agent string, sequence uint64
 func (r *reader) findRun(log protocol.LogID, sequence uint64) (marks []mark, run logRun) {
 	r.mutex.Lock()
 	for _, epoch := range r.logs.epochs {
-		if recent := epoch.runs[log]; recent != nil && recent.first <= sequence {
-			run = *recent
+		if int(log) < len(epoch.runs) && epoch.runs[log].marks != nil && epoch.runs[log].first <= sequence {
+			run = epoch.runs[log]
 		}
 	}
 	committed := r.committed.Get()

@@ -38,7 +38,7 @@ func (x *Index) Restore(ctx context.Context) (Restored, error) {
 		}
 		x.head = r.computeState(position)
 		x.published.Advance(position)
-		state := resolver.Restore(x.head, logs)
+		state := resolver.Restore(x.head, logs, int(findSnapshot(x.snapshots, lastEpoch).fileCount))
 		r.loadFiles(state)
 		return Restored{state, ordering.Cursor{Position: position, CutNumber: cutNumber, Sequences: slices.Clone(x.logs.sequences)}}
 	})

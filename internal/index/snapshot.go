@@ -14,6 +14,9 @@ import (
 // read at any position visits a few rows for each file, however long the history is.
 const snapshotSpacing = 4
 
+// lastEpoch is above every epoch.
+const lastEpoch = ^uint32(0)
+
 // snapshot is a complete copy of the tree at the start of an epoch.
 type snapshot struct {
 	epoch     uint32
@@ -38,7 +41,7 @@ func findSnapshot(snapshots []snapshot, epoch uint32) (found snapshot) {
 
 func (x *Index) runSnapshots(ctx context.Context) error {
 	for ctx.Err() == nil {
-		last := findSnapshot(x.getSnapshots(), ^uint32(0))
+		last := findSnapshot(x.getSnapshots(), lastEpoch)
 		epochCount := max((last.fileCount*snapshotSpacing+x.epochLength-1)/x.epochLength, 1)
 		if x.committed.Wait(ctx, x.getEpochBase(last.epoch+uint32(epochCount))) != nil {
 			break

@@ -3,7 +3,6 @@ package index
 import (
 	"bytes"
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -167,11 +166,11 @@ func (w *writer) addLogRuns(epoch uint32) {
 	w.mutex.Lock()
 	runs := w.logs.epochs[epoch-w.logs.epochs[0].number].runs // immutable from here on
 	w.mutex.Unlock()
-	for _, log := range slices.Sorted(maps.Keys(runs)) {
-		sequence := runs[log].first - 1
-		for marks := range slices.Chunk(runs[log].marks, maxRunRowLength) {
+	for log, run := range runs {
+		sequence := run.first - 1
+		for marks := range slices.Chunk(run.marks, maxRunRowLength) {
 			sequence += uint64(len(marks))
-			setRow(w.batch, makeLogRunKey(log, sequence), encodeMarks(marks))
+			setRow(w.batch, makeLogRunKey(uint32(log), sequence), encodeMarks(marks))
 		}
 	}
 }

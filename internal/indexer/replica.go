@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,7 +21,9 @@ import (
 const (
 	// resolveBatchBytes of headers, about a millisecond of work, are resolved before their outcomes are sent.
 	resolveBatchBytes = 64 << 10
-	headTimeout       = time.Second
+	// prefetchedChangeCount changes are parsed before any of them is resolved, so that their cache misses overlap.
+	prefetchedChangeCount = 16
+	headTimeout           = time.Second
 )
 
 // replica is one open index with the ordering machine and the resolver that
@@ -139,7 +142,7 @@ func (r *replica) prepareHeader(segment protocol.SegmentID, sequence uint64, hea
 // resolveBuffers is the memory that runResolver reuses.
 type resolveBuffers struct {
 	changes  []ordering.Change
-	parsed   resolver.Parsed
+	parsed   [prefetchedChangeCount]resolver.Parsed
 	outcomes []protocol.LogOutcome
 	counts   batchCounts
 }
@@ -162,20 +165,8 @@ func (r *replica) runResolver(ctx context.Context) {
 }
 
 func (r *replica) resolveBatch(buffers *resolveBuffers) {
-	for changeIndex := range buffers.changes {
-		next, parsed := &buffers.changes[changeIndex], &buffers.parsed
-		if getParsed, isPrepared := next.Prepared.(func() *resolver.Parsed); isPrepared {
-			// The outcomes so far need not wait for a large change.
-			r.sendOutcomes(buffers)
-			parsed = getParsed()
-		} else {
-			parsed.Parse(next.Header, next.Sequence)
-		}
-		result := r.state.Resolve(next.Log, next.Agent, next.Sequence, parsed)
-		r.index.Append(next, result)
-		outcome := makeOutcome(r.state, &parsed.Header, result)
-		buffers.outcomes = append(buffers.outcomes, protocol.LogOutcome{Log: next.Log, Sequence: next.Sequence, Outcome: outcome})
-		buffers.counts.addChange(&parsed.Header, result)
+	for group := range slices.Chunk(buffers.changes, prefetchedChangeCount) {
+		r.resolveGroup(buffers, group)
 	}
 	r.sendOutcomes(buffers)
 	r.index.Publish()
@@ -183,6 +174,30 @@ func (r *replica) resolveBatch(buffers *resolveBuffers) {
 	r.statistics.addBatch(r.environment.Now(), &buffers.counts, r.state.GetFileCount())
 	buffers.counts = batchCounts{}
 	clear(buffers.changes)
+}
+
+func (r *replica) resolveGroup(buffers *resolveBuffers, group []ordering.Change) {
+	for offset := range group {
+		if group[offset].Prepared == nil {
+			buffers.parsed[offset].Parse(group[offset].Header, group[offset].Sequence)
+		}
+	}
+	for offset := range group {
+		r.state.Prefetch(&buffers.parsed[offset])
+	}
+	for offset := range group {
+		next, parsed := &group[offset], &buffers.parsed[offset]
+		if next.Prepared != nil {
+			// The outcomes so far need not wait for a large change.
+			r.sendOutcomes(buffers)
+			parsed = next.Prepared.(func() *resolver.Parsed)()
+		}
+		result := r.state.Resolve(next.Log, next.Agent, next.Sequence, parsed)
+		r.index.Append(next, result)
+		outcome := makeOutcome(r.state, &parsed.Header, result)
+		buffers.outcomes = append(buffers.outcomes, protocol.LogOutcome{Log: next.Log, Sequence: next.Sequence, Outcome: outcome})
+		buffers.counts.addChange(&parsed.Header, result)
+	}
 }
 
 func (r *replica) sendOutcomes(buffers *resolveBuffers) {

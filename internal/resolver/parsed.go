@@ -2,8 +2,15 @@ package resolver
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/civet-labs/cutlog/internal/change"
+)
+
+const (
+	// A change with more operations lists its directories in Parse; a smaller one only if it needs them.
+	eagerDirectoriesOperationCount = 64
+	noIndex                        = -1
 )
 
 // Parsed is the work on a change that does not depend on the state: decoding,
@@ -15,31 +22,73 @@ type Parsed struct {
 	// RequestDigest is zero if the change is invalid.
 	RequestDigest change.Hash
 
-	keys []pathKey
-	// terms are the puts' terms of the tree digest, with a kept mode guessed as ModeFile.
-	terms []change.Hash
+	operations []parsedOperation
+	// directories lists the distinct ancestors of the paths, each after its parent.
+	directories    []directory
+	hasDirectories bool
+}
+
+type parsedOperation struct {
+	key pathKey
+	// term is a put's term of the tree digest, with a kept mode guessed as ModeFile.
+	term change.Hash
+	// parent and self index the path's directory, and the path itself, in Parsed.directories.
+	parent, self int32
+}
+
+type directory struct {
+	key    pathKey
+	parent int32
+	// operation indexes the operation on the directory's own path.
+	operation int32
 }
 
 // Parse replaces p with the change in data. It accepts any bytes.
 func (p *Parsed) Parse(data []byte, sequence uint64) {
-	p.RequestDigest = ParseHeader(data, sequence, &p.Header)
-	p.keys, p.terms = p.keys[:0], p.terms[:0]
+	p.operations, p.directories, p.hasDirectories = p.operations[:0], p.directories[:0], false
+	if change.ParseHeader(data, sequence, &p.Header) != nil {
+		p.Header, p.RequestDigest = change.Header{}, change.Hash{}
+		return
+	}
+	p.RequestDigest = p.Header.ComputeRequestDigest()
 	for index := range p.Header.Operations {
 		operation := &p.Header.Operations[index]
-		var term change.Hash
+		parsed := parsedOperation{key: computeKey(operation.Path), parent: noIndex, self: noIndex}
 		if operation.Kind == change.Put {
-			term = change.HashEntry(operation.Path, cmp.Or(operation.Mode, change.ModeFile), operation.SHA256)
+			parsed.term = change.HashEntry(operation.Path, cmp.Or(operation.Mode, change.ModeFile), operation.SHA256)
 		}
-		p.keys, p.terms = append(p.keys, computeKey(operation.Path)), append(p.terms, term)
+		p.operations = append(p.operations, parsed)
+	}
+	if len(p.operations) > eagerDirectoriesOperationCount {
+		p.listDirectories()
 	}
 }
 
-// ParseHeader decodes data into header and returns the request digest. For a
-// malformed change, it leaves header empty and returns zero.
-func ParseHeader(data []byte, sequence uint64, header *change.Header) change.Hash {
-	if change.ParseHeader(data, sequence, header) != nil {
-		*header = change.Header{}
-		return change.Hash{}
+func (p *Parsed) listDirectories() {
+	if p.hasDirectories {
+		return
 	}
-	return header.ComputeRequestDigest()
+	p.hasDirectories = true
+	indexes := map[pathKey]int32{}
+	parent, parentPath := int32(noIndex), ""
+	for index := range p.operations {
+		path := p.Header.Operations[index].Path
+		if directoryPath := path[:strings.LastIndexByte(path, '/')+1]; directoryPath != parentPath {
+			parent, parentPath = noIndex, directoryPath
+			for key := range listAncestors(path) {
+				known, found := indexes[key]
+				if !found {
+					known, p.directories = int32(len(p.directories)), append(p.directories, directory{key, parent, noIndex})
+					indexes[key] = known
+				}
+				parent = known
+			}
+		}
+		p.operations[index].parent = parent
+	}
+	for index := range p.operations {
+		if self, found := indexes[p.operations[index].key]; found {
+			p.operations[index].self, p.directories[self].operation = self, int32(index)
+		}
+	}
 }

@@ -9,6 +9,9 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
+// prefetchCount files of a large change are loaded at a time.
+const prefetchCount = 32
+
 // Log is the state of one agent's log after its last published change.
 type Log struct {
 	Agent    string
@@ -52,28 +55,39 @@ type Result struct {
 
 // Resolver holds the live state. It is not safe for concurrent use.
 type Resolver struct {
-	tree
-	logs   []Log // indexed by LogID
-	result Result
-	// current holds the state of each operation's file before the change.
-	current []file
+	files fileTable
+	// directories counts the files anywhere below each non-empty directory.
+	directories map[pathKey]int32
+	deletions   deletionCache
+	logs        []Log // indexed by LogID
+	result      Result
+
+	// current points to each operation's file until the change is applied, and plans follows Parsed.directories.
+	current []*slot
+	plans   []directoryPlan
+	// prefetched keeps the compiler from removing the loads of Prefetch.
+	prefetched uint64
 }
 
 // New returns a resolver at position 0.
-func New() *Resolver { return Restore(change.Head{}, nil) }
+func New() *Resolver { return Restore(change.Head{}, nil, 0) }
 
 // Restore returns a resolver at head, with logs indexed by LogID. The caller
-// then passes every file at that position to RestoreFile.
-func Restore(head change.Head, logs []Log) *Resolver {
-	return &Resolver{tree: newTree(), logs: logs, result: Result{Head: head}}
+// then passes every file at that position to RestoreFile. fileCountHint sizes the table.
+func Restore(head change.Head, logs []Log, fileCountHint int) *Resolver {
+	r := &Resolver{directories: map[pathKey]int32{}, logs: logs, result: Result{Head: head}}
+	r.files.reserve(fileCountHint)
+	return r
 }
 
 // RestoreFile adds a live file that the given log wrote, and returns its term
 // of the tree digest, so that the caller can verify the restored state.
 func (r *Resolver) RestoreFile(entry *change.Entry, log protocol.LogID) change.Hash {
 	term := change.HashEntry(entry.Path, entry.Mode, entry.SHA256)
-	r.files[computeKey(entry.Path)] = file{term, entry.Version, entry.Locator.Sequence, log, entry.Mode}
-	r.countInAncestors(entry.Path, 1)
+	r.files.put(makeSlot(computeKey(entry.Path), term, entry.Version, entry.Locator.Sequence, log, entry.Mode))
+	for key := range listAncestors(entry.Path) {
+		r.directories[key]++
+	}
 	return term
 }
 
@@ -81,7 +95,7 @@ func (r *Resolver) RestoreFile(entry *change.Entry, log protocol.LogID) change.H
 func (r *Resolver) GetHead() change.Head { return r.result.Head }
 
 // GetFileCount returns the number of live files.
-func (r *Resolver) GetFileCount() int { return len(r.files) }
+func (r *Resolver) GetFileCount() int { return r.files.count }
 
 // GetLog returns the state of a log; the zero value if it has no change yet.
 func (r *Resolver) GetLog(log protocol.LogID) Log {
@@ -89,6 +103,16 @@ func (r *Resolver) GetLog(log protocol.LogID) Log {
 		return Log{}
 	}
 	return r.logs[log]
+}
+
+// Prefetch starts to load the state of a change's files. Calling it for a few
+// dozen changes before resolving them lets their cache misses overlap.
+func (r *Resolver) Prefetch(parsed *Parsed) { r.prefetchFiles(parsed, 0) }
+
+func (r *Resolver) prefetchFiles(parsed *Parsed, first int) {
+	for index := first; index < min(first+prefetchCount, len(parsed.operations)); index++ {
+		r.prefetched += r.files.touch(parsed.operations[index].key)
+	}
 }
 
 // Resolve gives the next position to a change. agent is needed only with
@@ -116,61 +140,68 @@ func (r *Resolver) Resolve(log protocol.LogID, agent string, sequence uint64, pa
 
 func (r *Resolver) resolveOperations(log protocol.LogID, sequence uint64, parsed *Parsed) change.Status {
 	r.current = r.current[:0]
-	for _, key := range parsed.keys {
-		r.current = append(r.current, r.files[key])
+	for index := range parsed.operations {
+		if index%prefetchCount == 0 {
+			r.prefetchFiles(parsed, index)
+		}
+		r.current = append(r.current, r.files.find(parsed.operations[index].key))
 	}
-	// Collisions are judged on the resulting tree, so the directory counts move
-	// first, and move back if the change loses.
-	edits := r.moveDirectoryCounts(parsed, r.current, 1)
-	for index := range parsed.Header.Operations {
-		if conflict, found := r.findConflict(log, parsed, index, edits); found {
+	r.planDirectories(parsed)
+	for index := range parsed.operations {
+		if conflict, found := r.findConflict(log, parsed, index); found {
 			conflict.Operation = uint32(index)
 			r.result.Conflicts = append(r.result.Conflicts, conflict)
 		}
 	}
+	clear(r.current)
 	if len(r.result.Conflicts) > 0 {
-		r.moveDirectoryCounts(parsed, r.current, -1)
 		return change.StatusConflict
 	}
-	for index := range parsed.Header.Operations {
+	for index := range r.plans {
+		r.addToDirectory(parsed.directories[index].key, r.plans[index].fileDelta)
+	}
+	for index := range parsed.operations {
+		if index%prefetchCount == 0 {
+			r.prefetchFiles(parsed, index)
+		}
 		r.result.Modes = append(r.result.Modes, r.applyOperation(log, sequence, parsed, index))
 	}
 	return change.StatusApplied
 }
 
-func (r *Resolver) findConflict(log protocol.LogID, parsed *Parsed, index int, edits existenceEdits) (Conflict, bool) {
-	operation, current := &parsed.Header.Operations[index], &r.current[index]
-	hasBase := current.version == operation.BaseVersion
+func (r *Resolver) findConflict(log protocol.LogID, parsed *Parsed, index int) (Conflict, bool) {
+	operation, current := &parsed.Header.Operations[index], r.current[index]
+	hasBase := current.getVersion() == operation.BaseVersion
 	if operation.BaseSequence != 0 {
-		hasBase = current.log == log && current.sequence == operation.BaseSequence
+		hasBase = current.getLog() == log && current.getSequence() == operation.BaseSequence
 	}
 	switch {
 	case !hasBase && current.exists():
-		return Conflict{Reason: change.VersionMismatch, Position: current.version, Log: current.log}, true
+		return Conflict{Reason: change.VersionMismatch, Position: current.getVersion(), Log: current.getLog()}, true
 	case !hasBase:
-		deleter, found := r.deletions.find(parsed.keys[index])
+		deleter, found := r.deletions.find(parsed.operations[index].key)
 		return Conflict{Reason: change.VersionMismatch, Position: deleter.position, Log: deleter.log, Deferred: !found}, true
 	case operation.Kind == change.Put && !current.exists():
-		return r.findCollision(operation.Path, parsed.keys[index], edits)
+		return r.findCollision(&parsed.operations[index])
 	}
 	return Conflict{}, false
 }
 
 func (r *Resolver) applyOperation(log protocol.LogID, sequence uint64, parsed *Parsed, index int) (mode change.Mode) {
-	operation, current, key, result := &parsed.Header.Operations[index], &r.current[index], parsed.keys[index], &r.result
-	switch {
+	operation, key, result := &parsed.Header.Operations[index], parsed.operations[index].key, &r.result
+	switch current := r.files.find(key); {
 	case operation.Kind == change.Put:
-		mode = cmp.Or(operation.Mode, current.mode, change.ModeFile)
-		term := parsed.terms[index]
+		mode = cmp.Or(operation.Mode, current.getMode(), change.ModeFile)
+		term := parsed.operations[index].term
 		if operation.Mode == change.ModeKeep && mode != change.ModeFile {
 			term = change.HashEntry(operation.Path, mode, operation.SHA256)
 		}
-		r.files[key] = file{term, result.Position, sequence, log, mode}
 		result.TreeDigest = result.TreeDigest.Subtract(current.term).Add(term)
+		r.files.put(makeSlot(key, term, result.Position, sequence, log, mode))
 	case operation.Kind == change.Delete && current.exists():
-		delete(r.files, key)
-		r.deletions.add(key, deletion{result.Position, log})
 		result.TreeDigest = result.TreeDigest.Subtract(current.term)
+		r.files.remove(key)
+		r.deletions.add(key, deletion{result.Position, log})
 	}
 	return mode
 }

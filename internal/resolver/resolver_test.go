@@ -136,3 +136,27 @@ func BenchmarkLargestChange(b *testing.B) {
 		require.Equal(b, change.StatusApplied, state.Resolve(1, "agent", uint64(round+1), parsed).Status)
 	}
 }
+
+// BenchmarkUniformEdits times parsing and resolving single edits among 2 million files, in groups as the indexer does.
+func BenchmarkUniformEdits(b *testing.B) {
+	const fileCount, groupSize = 2_000_000, 16
+	state, headers := resolver.New(), make([][]byte, fileCount)
+	for file := range headers {
+		path := fmt.Sprintf("project%d/package%d/internal/source_file_%d.go", file/50_000, file/50, file%50)
+		resolveOperations(state, makePut(path, 0, 0))
+		headers[file] = codec.Append(nil, &change.Header{Operations: []change.Operation{makePut(path, uint64(file+1), 0)}})
+	}
+	var group [groupSize]resolver.Parsed
+	b.ResetTimer()
+	for first := 0; first < b.N; first += groupSize {
+		for offset := range group {
+			group[offset].Parse(headers[(first+offset)%fileCount], 1)
+		}
+		for offset := range group {
+			state.Prefetch(&group[offset])
+		}
+		for offset := range group {
+			state.Resolve(1, "", 2, &group[offset])
+		}
+	}
+}
