@@ -55,7 +55,7 @@ func (x *Index) makePebbleOptions() *pebble.Options {
 	options := &pebble.Options{
 		FS: x.options.FS, Logger: pebbleLogger{logger}, FormatMajorVersion: pebble.FormatValueSeparation,
 		CacheSize: 384 << 20, MemTableSize: 32 << 20, MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold: 4, L0StopWritesThreshold: 64, LBaseMaxBytes: 256 << 20,
+		L0CompactionThreshold: 12, L0StopWritesThreshold: 64, LBaseMaxBytes: 256 << 20,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
 		MaxOpenFiles:               4000,
 		EventListener: &pebble.EventListener{
@@ -66,15 +66,25 @@ func (x *Index) makePebbleOptions() *pebble.Options {
 	}
 	// Scans by readers must not start compactions of old epochs.
 	options.Experimental.ReadSamplingMultiplier = -1
+	options.Experimental.SpanPolicyFunc = splitAtKind
 	for level := range options.Levels {
 		options.TargetFileSizes[level] = 16 << 20
 		options.Levels[level] = pebble.LevelOptions{
 			BlockSize: 8 << 10, IndexBlockSize: 64 << 10,
-			Compression: func() *sstable.CompressionProfile { return sstable.SnappyCompression },
+			Compression: func() *sstable.CompressionProfile { return sstable.MinLZCompression },
 		}
 	}
 	tuneForExperiment(options)
 	return options
+}
+
+// splitAtKind ends each file where the kind of row changes. Files of blocks and of
+// snapshots then overlap no other file, and compactions move them without a rewrite.
+func splitAtKind(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, err error) {
+	if len(startKey) >= epochPrefixBytes && startKey[0] == epochSpace {
+		endKey = makeUpperBound(startKey[:epochPrefixBytes])
+	}
+	return policy, endKey, nil
 }
 
 func (x *Index) checkFormat() error {
