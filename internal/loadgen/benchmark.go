@@ -17,7 +17,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/checker"
 	"github.com/civet-labs/cutlog/internal/cluster"
 )
@@ -103,11 +102,11 @@ func (b *Benchmark) prepareCluster(ctx context.Context) (err error) {
 	getCorpus()
 	uncached := b.config.Client
 	uncached.DisableCache = true
-	if b.source.Client, err = client.Dial(ctx, uncached); err != nil {
+	if b.source.Client, err = b.connections.dialClient(ctx, uncached); err != nil {
 		return err
 	}
 	if b.config.EditSize > 0 {
-		if b.editSource.Client, err = b.connections.dialClient(ctx); err != nil {
+		if b.editSource.Client, err = b.connections.dialClient(ctx, b.config.Client); err != nil {
 			return err
 		}
 	}
@@ -201,9 +200,6 @@ func (b *Benchmark) Verify(ctx context.Context, report *Report) (err error) {
 // Close releases the agents and the connections, and deletes temporary records.
 func (b *Benchmark) Close() {
 	b.connections.close()
-	if b.source.Client != nil {
-		b.source.Client.Close()
-	}
 	_ = b.closeRecorder() // Run has returned this error if the records matter
 	if b.config.OutputDirectory == "" {
 		os.Remove(b.GetOutputPath(RecordExtension))

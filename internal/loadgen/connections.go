@@ -40,7 +40,7 @@ func (c *connections) connect(ctx context.Context) (err error) {
 	}
 	c.sharedClients = make([]*client.Client, clientCount)
 	for index := range c.sharedClients {
-		if c.sharedClients[index], err = c.dialClient(ctx); err != nil {
+		if c.sharedClients[index], err = c.dialClient(ctx, c.config.Client); err != nil {
 			return err
 		}
 	}
@@ -61,8 +61,8 @@ func (c *connections) close() {
 	group.Wait()
 }
 
-func (c *connections) dialClient(ctx context.Context) (*client.Client, error) {
-	connection, err := client.Dial(ctx, c.config.Client)
+func (c *connections) dialClient(ctx context.Context, config client.Config) (*client.Client, error) {
+	connection, err := client.Dial(ctx, config)
 	if err == nil {
 		c.addCloser(func() { connection.Close() })
 	}
@@ -89,7 +89,7 @@ func (c *connections) openWriter(ctx context.Context, name string, index int, is
 	connection := c.sharedClients[index%len(c.sharedClients)]
 	if !isShared {
 		var err error
-		if connection, err = c.dialClient(ctx); err != nil {
+		if connection, err = c.dialClient(ctx, c.config.Client); err != nil {
 			return nil, err
 		}
 	}

@@ -13,8 +13,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/change"
 	"github.com/civet-labs/cutlog/internal/cluster"
+	"github.com/civet-labs/cutlog/internal/logquery"
 	"github.com/civet-labs/cutlog/internal/testcluster"
+	"github.com/civet-labs/cutlog/internal/transport"
 )
 
 // prepareDiskLoss is called on a running node. Its result is called later, when the node is down.
@@ -201,23 +204,33 @@ func TestFlippedBitsAreRepaired(t *testing.T) {
 	}
 }
 
-// requireAllContentOn kills the other log servers, and reads what every change put, losing ones included.
+// requireAllContentOn waits until survivor holds what every change put, losing
+// ones included. It then kills the other log servers and reads all of it.
 func (b *testBed) requireAllContentOn(survivor *testcluster.Node) {
 	b.t.Helper()
+	ctx, connected := testcluster.NewContext(b.t), b.dialUncached()
+	var entries []client.Entry
+	var locators []change.Locator
+	for published, err := range connected.ListHistory(ctx, client.HistoryFilter{}) {
+		require.NoError(b.t, err)
+		for _, entry := range published.ListPuts() {
+			entries, locators = append(entries, entry), append(locators, entry.Locator)
+		}
+	}
+	require.NotEmpty(b.t, entries)
+	// A replica learns of a cut some rounds late, so its health cannot show that it has the newest records.
+	view, id := b.Connect(b.Token).Views.Get().Clone(), survivor.GetID()
+	view.Shards[0].Members = [cluster.ReplicaCount]cluster.NodeID{id, id, id}
+	dialer := transport.NewDialer(cluster.NewViewHolder(view), 0, nil)
+	defer dialer.Close()
+	_, err := logquery.NewClient(dialer).ReadContent(ctx, locators)
+	require.NoError(b.t, err)
+
 	for _, node := range b.ListNodes(cluster.LogServer) {
 		if node != survivor {
 			node.Kill()
 		}
 	}
-	ctx, connected := testcluster.NewContext(b.t), b.dialUncached()
-	var entries []client.Entry
-	for published, err := range connected.ListHistory(ctx, client.HistoryFilter{}) {
-		require.NoError(b.t, err)
-		for _, entry := range published.ListPuts() {
-			entries = append(entries, entry)
-		}
-	}
-	require.NotEmpty(b.t, entries)
 	for _, err := range connected.ReadEntries(ctx, slices.Values(entries)) {
 		require.NoError(b.t, err)
 	}
