@@ -120,6 +120,8 @@ type ProbeRoll struct {
 	Writer  WriterID
 	Segment SegmentID
 	Avoid   []cluster.NodeID
+	// Refused lists the replicas that acknowledge nothing more in Segment, but may serve a new one.
+	Refused []cluster.NodeID
 }
 
 // Code implements codec.Value.
@@ -128,6 +130,7 @@ func (m *ProbeRoll) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Writer)
 	codec.Uint(c, &m.Segment)
 	codec.Slice(c, &m.Avoid, codec.Uint)
+	codec.Slice(c, &m.Refused, codec.Uint)
 }
 
 // AdviseRoll answers ProbeRoll. Roll is set if a new segment would have more

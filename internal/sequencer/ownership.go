@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/civet-labs/cutlog/internal/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -142,7 +143,7 @@ func (l *leader) handleProbeRoll(from protocol.Address, probe *protocol.ProbeRol
 	if probed := l.state.segments[probe.Segment]; probed != nil && !probed.Closed && probed.leader.recovery == nil {
 		avoided := l.filterAvoidList(probe.Avoid, probed)
 		best, _ := l.choosePlacement(avoided)
-		advice.Roll = best.trustedCount > l.countTrustedReplicas(&probed.Replicas, avoided)
+		advice.Roll = best.trustedCount > l.countTrustedReplicas(&probed.Replicas, slices.Concat(avoided, probe.Refused))
 	}
 	l.config.Sender.Send(from, advice)
 }

@@ -51,7 +51,7 @@ func (l *Log) buildRequest() protocol.Message {
 	case releasing:
 		return &protocol.ReleaseSegment{Agent: l.agent, Writer: l.writer, Segment: l.segment.ID, End: l.durable}
 	default:
-		return &protocol.ProbeRoll{Agent: l.agent, Writer: l.writer, Segment: l.segment.ID, Avoid: l.avoid}
+		return &protocol.ProbeRoll{Agent: l.agent, Writer: l.writer, Segment: l.segment.ID, Avoid: l.avoid, Refused: l.listRefusers()}
 	}
 }
 

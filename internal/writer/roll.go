@@ -57,6 +57,15 @@ func (l *Log) countRefusals() (count int) {
 	return count
 }
 
+func (l *Log) listRefusers() (nodes []cluster.NodeID) {
+	for index := range l.replicas {
+		if l.replicas[index].refusal != 0 {
+			nodes = append(nodes, l.replicas[index].peer.node)
+		}
+	}
+	return nodes
+}
+
 // isSilent reports whether the oldest unacknowledged record has waited too long for r.
 func (l *Log) isSilent(now time.Duration, r *replica) bool {
 	if l.durable == l.getLast() || r.acknowledged > l.durable {
