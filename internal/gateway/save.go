@@ -172,6 +172,8 @@ type saveCall struct {
 	epoch   uint64
 	request saver.Request
 	body    *requestBody
+	// mayBeInFlight is set once a forwarded copy has had no definite answer.
+	mayBeInFlight bool
 }
 
 // releaseContent frees the memory of a save that needs no further attempt.

@@ -49,6 +49,7 @@ func (s *saveService) forwardSave(ctx context.Context, gateway cluster.NodeID, c
 	defer time.AfterFunc(livenessInterval, watchOwner).Stop()
 
 	err = s.sendSave(forwardContext, gateway, call, time.Until(deadline), &receipt)
+	call.mayBeInFlight = call.mayBeInFlight || err != nil && apierror.From(err).Code == apierror.Unavailable
 	// Unavailable is also the error for a removed node, and from one that took its address.
 	_, isCoded := errors.AsType[*apierror.Error](err)
 	if err == nil || isCoded && (!errors.Is(err, apierror.Unavailable) || peer.checkLiveness()) {

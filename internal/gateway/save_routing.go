@@ -36,9 +36,18 @@ type takeover struct {
 	err  error
 }
 
-// routeSave finds or becomes the log's writer. Every attempt names the same
-// sequence, so repeating one, on whichever gateway, is safe.
 func (s *saveService) routeSave(ctx context.Context, call *saveCall) (change.Receipt, error) {
+	receipt, err := s.attemptSave(ctx, call)
+	// These refusals hold only for the moment, and a delayed copy may still be accepted.
+	if call.mayBeInFlight && (errors.Is(err, apierror.SequenceGap) || errors.Is(err, apierror.Overloaded)) {
+		err = apierror.New(apierror.Unavailable, "%s; an earlier attempt has no answer", apierror.From(err).Message)
+	}
+	return receipt, err
+}
+
+// attemptSave finds or becomes the log's writer. Every attempt names the same
+// sequence, so repeating one, on whichever gateway, is safe.
+func (s *saveService) attemptSave(ctx context.Context, call *saveCall) (change.Receipt, error) {
 	for round := 0; ; round++ {
 		receipt, err := s.saveLocally(ctx, call)
 		if !errors.Is(err, apierror.NotFound) {
