@@ -39,11 +39,18 @@ func (a *Agent) NextSequence() uint64 { return a.agent.NextSequence() }
 // Save appends a change and waits for its outcome. If the change got a
 // sequence, the receipt holds it even when there is an error.
 func (a *Agent) Save(ctx context.Context, c Change) (Receipt, error) {
-	pending, err := a.Submit(c)
+	pending, err := a.agent.Submit(a.buildRequestWithBases(ctx, c), nil)
 	if err != nil {
 		return Receipt{}, err
 	}
 	return pending.WaitForOutcome(ctx)
+}
+
+// buildRequestWithBases is for the calls that may wait for the network.
+func (a *Agent) buildRequestWithBases(ctx context.Context, c Change) *saver.Request {
+	request := c.buildRequest()
+	a.client.reader.LoadDeltaBases(ctx, request.Files, a.client.deltaBaseTimeout)
+	return request
 }
 
 // Submit appends a change without waiting for the network. The client sends and
@@ -76,7 +83,7 @@ func (a *Agent) SubmitObserved(c Change, observer Observer) (sequence uint64, er
 // SequenceReused. A sequence beyond NextSequence waits briefly for its
 // predecessors, and then fails with SequenceGap.
 func (a *Agent) SubmitAt(ctx context.Context, sequence uint64, c Change) (*Pending, error) {
-	pending, err := a.agent.SubmitAt(ctx, sequence, c.buildRequest())
+	pending, err := a.agent.SubmitAt(ctx, sequence, a.buildRequestWithBases(ctx, c))
 	return (*Pending)(pending), err
 }
 

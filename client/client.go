@@ -36,6 +36,10 @@ type Config struct {
 	// process share. It saves memory in a program that reads each file once and
 	// edits none: the cache also holds the bases of deltas (journal/read-path.md).
 	DisableCache bool
+	// DeltaBaseTimeout is how long Save, SaveAt and SubmitAt wait for the previous
+	// content of large files that are not in the cache, to store only the edits.
+	// The default is 5 milliseconds.
+	DeltaBaseTimeout time.Duration
 }
 
 // Client is a connection to a cluster. It is safe for concurrent use.
@@ -43,6 +47,8 @@ type Client struct {
 	dialer *transport.Dialer
 	reader *reader.Reader
 	saver  *saver.Saver
+
+	deltaBaseTimeout time.Duration
 }
 
 // Dial gets the cluster's membership from a gateway. ctx bounds only the call.
@@ -53,7 +59,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{dialer: dialer}
+	c := &Client{dialer: dialer, deltaBaseTimeout: cmp.Or(config.DeltaBaseTimeout, reader.DefaultBaseTimeout)}
 	c.reader = reader.New(dialer).WithPublishTimeout(cmp.Or(max(config.PublishTimeout, 0), reader.DefaultPublishTimeout))
 	if config.DisableCache {
 		c.reader = c.reader.WithoutCache()

@@ -3,12 +3,16 @@ package cli
 import (
 	"context"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/transport"
 )
+
+// deltaBaseTimeout allows for a new process, which has neither a cache nor open connections.
+const deltaBaseTimeout = 250 * time.Millisecond
 
 // clientFlags say how a command reaches the cluster. No flag takes the token
 // itself, because other users can read command lines.
@@ -45,7 +49,7 @@ func (f *clientFlags) dial(ctx context.Context) (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return client.Dial(ctx, client.Config{Servers: config.Servers, Token: config.Token, CAFile: config.CAFile})
+	return client.Dial(ctx, client.Config{Servers: config.Servers, Token: config.Token, CAFile: config.CAFile, DeltaBaseTimeout: deltaBaseTimeout})
 }
 
 // connect returns a dialer, for commands that use internal routes. The caller closes it.

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/change"
 	"github.com/civet-labs/cutlog/internal/cluster"
 	"github.com/civet-labs/cutlog/internal/testcluster"
 )
@@ -125,6 +126,7 @@ func TestReadRoutes(t *testing.T) {
 	t.Run("tags", f.testTags)
 	t.Run("errors", f.testErrors)
 	t.Run("waiting for a position", f.testWaitingForPosition)
+	t.Run("edits are stored as deltas", f.testDeltas)
 	t.Run("stalled readers", f.testStalledReaders)
 	t.Run("no indexer", f.testNoIndexer)
 }
@@ -259,6 +261,28 @@ func (f readFixture) testWaitingForPosition(t *testing.T) {
 	require.Contains(t, lines.Text(), `"position":4`)
 	require.True(t, lines.Scan())
 	require.JSONEq(t, `{"progress":4}`, lines.Text())
+}
+
+// testDeltas edits, over HTTP, files that the gateway has never seen. A base that
+// arrives late is not used, so it repeats until one is on time.
+func (f readFixture) testDeltas(t *testing.T) {
+	ctx, connected, text := testcluster.NewContext(t), f.Dial(), strings.Repeat("0123456789", 200_000)
+	require.Equal(t, http.StatusOK, f.sendRequest(t, "POST", "/v1/agents/carol/open", "").status)
+	sequence := 0
+	testcluster.WaitUntil(t, func() error {
+		sequence++
+		path := fmt.Sprint("edited/", sequence)
+		version := saveOperations(t, f.alice, client.Put(path, []byte(path+text), client.Base{}))
+		body := fmt.Sprintf(`{"epoch":1,"files":[{"op":"put","path":%q,"base_version":%d,"content":%q}]}`, path, version, text+"edit")
+		require.Contains(t, f.sendRequest(t, "PUT", fmt.Sprint("/v1/agents/carol/changes/", sequence), body).body, "applied")
+		file, err := connected.ReadFile(ctx, path)
+		require.NoError(t, err)
+		require.True(t, string(file.Content) == text+"edit")
+		if file.Locator.Encoding != change.EncodingDelta {
+			return fmt.Errorf("encoding is %d, expected a delta", file.Locator.Encoding)
+		}
+		return nil
+	})
 }
 
 func (f readFixture) testStalledReaders(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/apierror"
 	"github.com/civet-labs/cutlog/internal/change"
 	"github.com/civet-labs/cutlog/internal/cluster"
+	"github.com/civet-labs/cutlog/internal/reader"
 	"github.com/civet-labs/cutlog/internal/saver"
 	"github.com/civet-labs/cutlog/internal/transport"
 )
@@ -95,7 +96,7 @@ func (s *saveService) saveLocally(ctx context.Context, call *saveCall) (receipt 
 		return s.answerOtherEpoch(ctx, call, agent.Epoch())
 	}
 	s.writers.Get(call.agent)
-	s.loadDeltaBases(ctx, call)
+	s.reader.LoadDeltaBases(ctx, call.request.Files, reader.DefaultBaseTimeout)
 	pending, err := agent.SubmitAt(ctx, call.sequence, &call.request)
 	if err == nil {
 		receipt, err = pending.WaitUntilDurable(ctx)
@@ -112,14 +113,6 @@ func (s *saveService) saveLocally(ctx context.Context, call *saveCall) (receipt 
 		return published, nil
 	}
 	return receipt, nil
-}
-
-// loadDeltaBases spends a bounded time on fetching the contents that the save replaces.
-func (s *saveService) loadDeltaBases(ctx context.Context, call *saveCall) {
-	const maxFileCount = 8
-	for _, file := range call.request.Files[:min(len(call.request.Files), maxFileCount)] {
-		s.reader.LoadDeltaBase(ctx, file.Path, file.BaseVersion, len(file.Content))
-	}
 }
 
 // answerOtherEpoch serves a save whose epoch is not current: it can only be a retry.

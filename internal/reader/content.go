@@ -4,16 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"time"
 	"unicode/utf8"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/civet-labs/cutlog/internal/apierror"
 	"github.com/civet-labs/cutlog/internal/change"
 	"github.com/civet-labs/cutlog/internal/cluster"
 	"github.com/civet-labs/cutlog/internal/content"
-	"github.com/civet-labs/cutlog/internal/indexquery"
 )
 
 // contentSource returns the stored bytes of locators. *logquery.Client implements it.
@@ -157,46 +153,4 @@ func hideNotFound(err error) error {
 		return apierror.New(apierror.Unavailable, "stored content is unreadable: %s", apierror.From(err).Message)
 	}
 	return err
-}
-
-// journal/content-encoding.md has the measurements behind these values.
-const (
-	// minBaseFetchBytes is the size below which a delta saves too little to pay for three requests.
-	minBaseFetchBytes = 16 << 10
-	// A save waits for its base up to baseWait plus baseWaitPerByte for each byte.
-	baseWait        = 5 * time.Millisecond
-	baseWaitPerByte = 20 * time.Nanosecond
-	// A late fetch runs on until baseFetchTimeout, because cancelling a request closes its connection.
-	baseFetchTimeout = 2 * time.Second
-	// maxBaseFetchBytes bounds the fetches of a process. Beyond it, saves store whole files.
-	maxBaseFetchBytes = 2 * content.MaxDeltaFileBytes
-)
-
-var baseFetchBudget = semaphore.NewWeighted(maxBaseFetchBytes)
-
-// LoadDeltaBase reads the given version of path into the encoder's cache, if a put of
-// size bytes gains from it. It returns within a few milliseconds and never fails.
-func (r *Reader) LoadDeltaBase(ctx context.Context, path string, version uint64, size int) {
-	if version == 0 || size < minBaseFetchBytes || !content.IsDeltaSize(size) || r.skipsCache || r.cache.HasBase(path) {
-		return
-	}
-	if !baseFetchBudget.TryAcquire(int64(size)) {
-		return
-	}
-	finished := make(chan struct{})
-	go func() {
-		defer close(finished)
-		defer baseFetchBudget.Release(int64(size))
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), baseFetchTimeout)
-		defer cancel()
-		entry, err := r.statFile(ctx, indexquery.At{Position: version}, path)
-		if err == nil && content.IsDeltaSize(int(entry.Size)) && entry.Size <= 2*uint64(size) {
-			_, _ = r.ReadContent(ctx, entry) // without a base, the file is stored whole
-		}
-	}()
-	select {
-	case <-finished:
-	case <-ctx.Done():
-	case <-time.After(baseWait + time.Duration(size)*baseWaitPerByte):
-	}
 }
