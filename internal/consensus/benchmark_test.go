@@ -2,6 +2,9 @@ package consensus
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"os"
+	"runtime"
 	"slices"
 	"syscall"
 	"testing"
@@ -89,4 +92,36 @@ func BenchmarkCommit(b *testing.B) {
 			})
 		}
 	}
+}
+
+// BenchmarkSnapshot restores a wiped member from a store of 512 MiB, and reports the peak of the heap.
+func BenchmarkSnapshot(b *testing.B) {
+	const rowBytes, batchRows, batchCount = 1024, 1024, 512
+	g := startDiskGroup(b, 2, 0, getDefaultFS)
+	source, target := g.members[0], g.members[1]
+	random, rows := rand.NewChaCha8([32]byte{}), make([]Row, batchRows)
+	for batch := range batchCount {
+		for index := range rows {
+			rows[index] = Row{Key: fmt.Appendf(nil, "s%09d", batch*batchRows+index), Value: make([]byte, rowBytes)}
+			_, _ = random.Read(rows[index].Value) // cannot fail
+		}
+		require.NoError(b, writeRows(source.storage.getStore(), rows))
+	}
+	b.SetBytes(rowBytes * batchRows * batchCount)
+	var peakBytes uint64
+	for b.Loop() {
+		target.stop()
+		require.NoError(b, os.RemoveAll(target.config.Directory))
+		target.start()
+		require.Eventually(b, func() (isRestored bool) {
+			var statistics runtime.MemStats
+			runtime.ReadMemStats(&statistics)
+			peakBytes = max(peakBytes, statistics.HeapAlloc)
+			target.process(func(time.Duration) {
+				isRestored = target.rowCount == batchRows*batchCount && target.node.gate.isCurrent
+			})
+			return isRestored
+		}, time.Minute, 20*time.Millisecond)
+	}
+	b.ReportMetric(float64(peakBytes>>20), "heap-MiB")
 }
