@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// batchDelay collects full blocks and batches worth sorting. A reader that needs the rows ends it.
-	batchDelay    = 20 * time.Millisecond
+	// batchDelay collects full blocks and batches worth sorting. A reader that needs
+	// the rows ends it, but then waits for the whole batch, so it must be short.
+	batchDelay    = 5 * time.Millisecond
 	maxBatchBytes = 1 << 20
 )
 

@@ -82,6 +82,9 @@ func (m *MemoryIndexer) HandleDisconnect(peer protocol.Address) {
 }
 
 func (m *MemoryIndexer) makeProgress(now time.Duration) {
+	if err := m.Machine.GetError(); err != nil {
+		panic(err) // a simulated disk is never damaged, so a committed cut has changed
+	}
 	if m.Machine.HasChanges() {
 		var outcomes []protocol.LogOutcome
 		m.store.Changes = m.Machine.TakeChanges(now, m.store.Changes, math.MaxInt)

@@ -20,11 +20,16 @@ import (
 
 const (
 	checkpointPath = "/internal/index/checkpoint"
+	peerInterval   = time.Second
 	peerTimeout    = 2 * time.Second
 	// copySpeedup is about how many positions a copy brings in the time that a replay needs for one.
 	copySpeedup = 5
-	// blockedIntervals peer intervals without a header make a peer that is ahead the only way on.
-	blockedIntervals = 10
+	// minCopyLag is the least lag behind a peer at which a copy is worth its restart of the index.
+	minCopyLag = 500_000
+	// After blockedTimeout without a header, a peer that is ahead is the only way on.
+	blockedTimeout = 5 * time.Second
+	// blockedCopyInterval keeps an indexer that is cut off from the log servers from copying without pause.
+	blockedCopyInterval = time.Minute
 	// checkpointStallTimeout ends a transfer in which no byte moves.
 	checkpointStallTimeout = 20 * time.Second
 )
@@ -78,7 +83,7 @@ func (r *replica) monitorPeers(ctx context.Context) error {
 			return errCheckpointReady
 		}
 		select {
-		case <-time.After(r.settings.peerInterval):
+		case <-time.After(peerInterval):
 		case <-ctx.Done():
 			return nil
 		}
@@ -88,7 +93,7 @@ func (r *replica) monitorPeers(ctx context.Context) error {
 // compareHistories compares the hashes at a position that all current peers have.
 func (r *replica) compareHistories(ctx context.Context, peers []*peer, indexerCount int) error {
 	ownPosition := r.index.GetHead().Position
-	peers = slices.DeleteFunc(slices.Clone(peers), func(other *peer) bool { return other.position+r.settings.minCopyLag < ownPosition })
+	peers = slices.DeleteFunc(slices.Clone(peers), func(other *peer) bool { return other.position+minCopyLag < ownPosition })
 	position := ownPosition
 	for _, other := range peers {
 		position = min(position, other.position)
@@ -116,7 +121,7 @@ func (r *replica) compareHistories(ctx context.Context, peers []*peer, indexerCo
 		r.disagreement.Store(nil)
 	} else {
 		r.disagreement.Store(new(fmt.Sprintf("its history differs from that of %s, and no majority of the indexers outvotes it; "+
-			"`cutlog verify` against each shows which is wrong, and emptying that one's data directory rebuilds it", strings.Join(names, ", "))))
+			"add or start another indexer, which decides by rebuilding from the logs", strings.Join(names, ", "))))
 	}
 	return nil
 }
@@ -127,8 +132,8 @@ func (r *replica) copyCheckpointIfFaster(ctx context.Context, peers []*peer) boo
 	for _, source := range peers {
 		status := r.getStatus()
 		lag := source.position - min(source.position, status.Position)
-		isBlocked := lag > 0 && status.BlockedFor > blockedIntervals*r.settings.peerInterval
-		if !isBlocked && (lag < r.settings.minCopyLag || lag < source.position/copySpeedup) {
+		isBlocked := lag > 0 && status.BlockedFor > blockedTimeout && r.environment.Now() >= r.nextBlockedCopy
+		if !isBlocked && (lag < minCopyLag || lag < source.position/copySpeedup) {
 			continue
 		}
 		r.environment.Logger.Info("copying a peer's checkpoint", "peer", source.Name, "position", status.Position, "peer_position", source.position)
@@ -136,6 +141,7 @@ func (r *replica) copyCheckpointIfFaster(ctx context.Context, peers []*peer) boo
 		err := r.fetchCheckpoint(ctx, source.ID)
 		r.copySource.Store(nil)
 		if err == nil && r.index.GetHead().Position < source.position {
+			r.nextBlockedCopy = r.environment.Now() + blockedCopyInterval
 			return true
 		}
 		if err = errors.Join(err, r.environment.FS.RemoveAll(r.getPath(incomingDirectory))); err != nil {
@@ -178,6 +184,10 @@ func (s *service) serveCheckpoint(writer http.ResponseWriter, request *http.Requ
 	current, err := s.getReplica()
 	if err != nil {
 		return err
+	}
+	if current.disagreement.Load() != nil {
+		// A copy would give this history a second vote that proves nothing.
+		return apierror.New(apierror.Unavailable, "the history of %s differs from a peer's", s.environment.Self.Name)
 	}
 	if !s.checkpointMutex.TryLock() {
 		return apierror.New(apierror.Overloaded, "%s is already sending a checkpoint", s.environment.Self.Name)

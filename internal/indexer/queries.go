@@ -199,7 +199,7 @@ func (r *replica) findChange(ctx context.Context, query *indexquery.ChangeQuery)
 	}
 	waitContext, cancel := context.WithTimeout(ctx, query.Wait)
 	defer cancel()
-	if r.index.WaitForChange(waitContext, query.Agent, query.Sequence) != nil && !query.AllowStale {
+	if r.index.WaitForChange(waitContext, query.Agent, query.Sequence) != nil && (!query.AllowStale || isLagging(r.getStatus())) {
 		if _, err := r.resolvePosition(ctx, indexquery.At{Head: true}); err != nil {
 			return nil, err
 		}

@@ -2,6 +2,7 @@ package indexer
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -69,7 +70,7 @@ func (r *replica) run() error {
 	group.Go(func() error { return r.index.Run(ctx) })
 	group.Go(func() error { return r.monitorPeers(ctx) })
 	group.Go(func() error { r.runResolver(ctx); return nil })
-	group.Go(func() error { r.runTicker(ctx); return nil })
+	group.Go(func() error { return r.runTicker(ctx) })
 	return group.Wait()
 }
 
@@ -102,14 +103,13 @@ func (r *replica) getStatus() ordering.Status {
 	return r.machine.GetStatus(r.environment.Now())
 }
 
-func (r *replica) runTicker(ctx context.Context) {
-	timer := time.NewTimer(0)
-	for {
+func (r *replica) runTicker(ctx context.Context) (err error) {
+	for timer := time.NewTimer(0); err == nil; {
 		select {
 		case <-timer.C:
 			r.stepMachine(func(now time.Duration) {
 				r.machine.Tick(now)
-				if r.isTickingSlowly = !r.machine.IsBusy(); r.isTickingSlowly {
+				if r.isTickingSlowly, err = !r.machine.IsBusy(), r.machine.GetError(); r.isTickingSlowly {
 					timer.Reset(ordering.IdleTickInterval)
 				} else {
 					timer.Reset(ordering.BusyTickInterval)
@@ -118,9 +118,10 @@ func (r *replica) runTicker(ctx context.Context) {
 		case <-r.becameBusy:
 			timer.Reset(ordering.BusyTickInterval)
 		case <-ctx.Done():
-			return
+			return nil
 		}
 	}
+	return fmt.Errorf("%w: %w", index.ErrDamaged, err)
 }
 
 // prepareHeader implements ordering.Config.Prepare.

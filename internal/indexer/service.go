@@ -41,7 +41,6 @@ var (
 
 type service struct {
 	environment *node.Environment
-	settings    settings
 	metrics     metrics
 	// lifetime ends when Run returns.
 	lifetime context.Context
@@ -52,27 +51,17 @@ type service struct {
 	pageSlots *semaphore.Weighted
 	// checkpointMutex admits one outgoing checkpoint at a time.
 	checkpointMutex sync.Mutex
+	// nextBlockedCopy belongs to monitorPeers of the current replica.
+	nextBlockedCopy time.Duration
 
 	// Subscriptions outlive replicas, as their connections do.
 	subscriptionMutex sync.Mutex
 	subscriptions     *subscriptions
 }
 
-// settings holds what tests shrink.
-type settings struct {
-	epochLength uint64
-	// minCopyLag is the least lag behind a peer at which copying its checkpoint beats replaying.
-	minCopyLag   uint64
-	peerInterval time.Duration
-}
-
 // Start starts an indexer node.
 func Start(environment *node.Environment) (node.Service, error) {
-	return startService(environment, settings{minCopyLag: 500_000, peerInterval: time.Second})
-}
-
-func startService(environment *node.Environment, settings settings) (*service, error) {
-	s := &service{environment: environment, settings: settings, pageSlots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 2)))}
+	s := &service{environment: environment, pageSlots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 2)))}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.subscriptions = newSubscriptions(environment.Sender, func(client *subscriber) { go s.serveBacklog(client) })
 	s.registerMetrics()
@@ -165,7 +154,7 @@ func (s *service) runReplica(ctx context.Context) (err error) {
 func (s *service) openIndex() (*index.Index, error) {
 	directory := s.getPath(indexDirectory)
 	_, statError := s.environment.FS.Stat(directory)
-	opened, err := index.Open(index.Options{FS: s.environment.FS, Directory: directory, Logger: s.environment.Logger, EpochLength: s.settings.epochLength})
+	opened, err := index.Open(index.Options{FS: s.environment.FS, Directory: directory, Logger: s.environment.Logger})
 	if err == nil || statError != nil {
 		return opened, err
 	}

@@ -139,8 +139,8 @@ type ChangeQuery struct {
 	Sequence uint64
 	// Wait is how long to wait for the change to be published.
 	Wait time.Duration
-	// AllowStale lets an indexer answer NotFound from its own state, which may
-	// lag. Otherwise NotFound is linearizable, and so needs a sequencer leader.
+	// AllowStale lets an indexer answer NotFound from its own state, which may lag
+	// a little. Otherwise NotFound is linearizable, and so needs a sequencer leader.
 	AllowStale bool
 }
 

@@ -25,6 +25,7 @@ type cutQueue struct {
 	// recentCutSize is a decaying maximum of the positions in a cut.
 	recentCutSize uint64
 	lastProgress  time.Duration
+	err           error
 }
 
 func newCutQueue(cursor Cursor) cutQueue {
@@ -52,7 +53,8 @@ func (m *Machine) acceptCut(now time.Duration, cut *protocol.Cut) {
 		last := entry.First + entry.Count - 1
 		first, log := last+1-(position-queue.receivedPosition), m.segments.getLog(entry.Log)
 		if first != log.cut+1 || first < entry.First {
-			panic(fmt.Sprintf("cut %d continues log %d at sequence %d, expected %d", cut.Number, entry.Log, entry.First, log.cut+1))
+			queue.err = fmt.Errorf("cut %d continues log %d at sequence %d, expected %d", cut.Number, entry.Log, entry.First, log.cut+1)
+			return
 		}
 		state := m.segments.findOrAdd(entry.Segment, entry.Log, entry.Shard, first)
 		state.cut, state.lastUsed, state.uncutSince = last, now, now
@@ -67,6 +69,9 @@ func (m *Machine) acceptCut(now time.Duration, cut *protocol.Cut) {
 	queue.nextNumber++
 	queue.recentCutSize = max(position+1-cut.FirstPosition, queue.recentCutSize-queue.recentCutSize/16)
 }
+
+// GetError returns why the committed cuts contradict Config.Cursor, or nil. The machine then makes no more progress.
+func (m *Machine) GetError() error { return m.cuts.err }
 
 // HasChanges reports whether TakeChanges would return something.
 func (m *Machine) HasChanges() bool { return len(m.cuts.runs) > 0 && !m.cuts.isBlocked() }

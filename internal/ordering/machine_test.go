@@ -129,3 +129,12 @@ func TestLargeHeaderIsRequestedOnlyAfterItIsPrepared(t *testing.T) {
 	w.advance()
 	require.Equal(t, "handle", w.taken[0].Prepared)
 }
+
+func TestCursorThatContradictsTheCutsIsAnError(t *testing.T) {
+	w := newWorld(t, 1, Config{Cursor: Cursor{Sequences: []uint64{1: 7}}})
+	w.durable[1]++
+	w.commitCut([]protocol.SegmentTail{{Segment: getSegment(1, 1), Tail: 1}})
+	w.advanceBy(time.Second)
+	require.ErrorContains(t, w.machine.GetError(), "expected 8")
+	require.Empty(t, w.taken)
+}

@@ -50,7 +50,7 @@ func (m *Machine) handleCuts(now time.Duration, from cluster.NodeID, message *pr
 			w.hasDropped = true
 			break
 		}
-		if cut.Number == m.cuts.nextNumber {
+		if cut.Number == m.cuts.nextNumber && m.cuts.err == nil {
 			m.acceptCut(now, cut)
 		}
 	}

@@ -214,6 +214,7 @@ func (w *world) requireDrained(timeout time.Duration) {
 	for end := w.now + timeout; w.cut != w.durable || len(w.taken) < len(w.expected); w.advance() {
 		require.Less(w, w.now, end, "cut %v, durable %v, status %+v", w.cut, w.durable, w.machine.GetStatus(w.now))
 	}
+	require.NoError(w, w.machine.GetError())
 	require.Equal(w, w.expected, w.taken)
 }
 
