@@ -22,7 +22,12 @@ const (
 	baseHedgeDelay    = 20 * time.Millisecond
 	hedgeDelayPerItem = 100 * time.Microsecond
 	hedgeDelayPerByte = 20 * time.Nanosecond
-	retryDelay        = 50 * time.Millisecond
+	// It is also at least hedgeLatencyFactor times the moving average latency of about
+	// latencySampleCount batches: when every replica is busy, hedges would triple their load.
+	hedgeLatencyFactor = 3
+	latencySampleCount = 4
+
+	retryDelay = 50 * time.Millisecond
 	// A batch fails after baseTimeout plus timeoutPerByte for each of its bytes.
 	baseTimeout    = 30 * time.Second
 	timeoutPerByte = time.Microsecond
@@ -46,6 +51,8 @@ type batchRead struct {
 	lacking   []cluster.NodeID
 	results   chan attemptResult
 	lastError error
+	// lastLatency is that of the last attempt to finish.
+	lastLatency time.Duration
 }
 
 // attemptResult has the answers for a prefix of indexes; err says why it is not all of them.
@@ -54,6 +61,7 @@ type attemptResult struct {
 	indexes []int
 	answers []answer
 	err     error
+	latency time.Duration
 }
 
 // readBatch returns a definite answer for each of one shard's locators.
@@ -70,7 +78,16 @@ func (c *Client) readBatch(ctx context.Context, path string, firstMember int, lo
 	ctx, cancel := context.WithTimeout(ctx, baseTimeout+byteCount*timeoutPerByte)
 	defer cancel()
 	hedgeDelay := baseHedgeDelay + time.Duration(len(locators))*hedgeDelayPerItem + byteCount*hedgeDelayPerByte
-	return read.answers, read.run(ctx, hedgeDelay)
+	recent := &c.recentBatchLatency
+	if IsPointRead(locators) {
+		recent = &c.recentPointLatency
+	}
+	err := read.run(ctx, max(hedgeDelay, hedgeLatencyFactor*time.Duration(recent.Load())))
+	if err == nil {
+		average := recent.Load() // a lost update only drops a sample
+		recent.Store(average + (int64(read.lastLatency)-average)/latencySampleCount)
+	}
+	return read.answers, err
 }
 
 func (b *batchRead) run(ctx context.Context, hedgeDelay time.Duration) error {
@@ -123,7 +140,9 @@ func (b *batchRead) startAttempt(ctx context.Context) {
 	result := attemptResult{node: b.unstarted[0], indexes: b.pending}
 	b.unstarted, b.running = b.unstarted[1:], append(b.running, result.node)
 	go func() {
+		start := time.Now()
 		result.answers, result.err = b.client.requestItems(ctx, result.node, b.path, selectLocators(b.locators, result.indexes))
+		result.latency = time.Since(start)
 		select {
 		case b.results <- result:
 		case <-ctx.Done():
@@ -133,6 +152,7 @@ func (b *batchRead) startAttempt(ctx context.Context) {
 
 // mergeResult takes an attempt's definite answers. It returns an error if no retry can succeed.
 func (b *batchRead) mergeResult(result attemptResult) error {
+	b.lastLatency = result.latency
 	for offset, answer := range result.answers {
 		if answer.status != StatusUnknown {
 			b.answers[result.indexes[offset]] = answer

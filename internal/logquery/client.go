@@ -34,6 +34,8 @@ type Client struct {
 	dialer *transport.Dialer
 	// rotation spreads batches over a shard's members.
 	rotation atomic.Uint32
+	// The moving averages, in nanoseconds, that the hedge delay follows.
+	recentPointLatency, recentBatchLatency atomic.Int64
 }
 
 // NewClient returns a client that uses dialer.

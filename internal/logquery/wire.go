@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/civet-labs/cutlog/internal/change"
 	"github.com/civet-labs/cutlog/internal/codec"
@@ -44,6 +45,13 @@ type Request struct {
 // Code implements codec.Value.
 func (r *Request) Code(c *codec.Coder) {
 	codec.Values(c, &r.Locators)
+}
+
+// IsPointRead reports whether a request is small enough to be served ahead of batches.
+func IsPointRead(locators []change.Locator) bool {
+	const maxItems, maxItemBytes = 8, 256 << 10
+	return len(locators) <= maxItems &&
+		!slices.ContainsFunc(locators, func(locator change.Locator) bool { return locator.Length > maxItemBytes })
 }
 
 // Status is a replica's answer about one item.

@@ -201,7 +201,8 @@ func (r *Replica) HandleBatch(now time.Duration, batch logstore.Batch) {
 func (r *Replica) advanceTail(now time.Duration, s *segment, headers *headerArena, header []byte) {
 	s.tail++
 	s.submitted, s.advancedAt = max(s.submitted, s.tail), now
-	if s.tail > s.Cut {
+	// A run of headers has no gap, even if the cut has overtaken it.
+	if s.tail > s.Cut || len(s.unreportedHeaders) > 0 {
 		s.unreportedHeaders = headers.appendHeader(s.unreportedHeaders, header)
 		r.queueReport(s)
 	}

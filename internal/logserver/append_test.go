@@ -231,3 +231,21 @@ func TestFetchHeadersReturnsUndamagedPrefixes(t *testing.T) {
 	expected := protocol.Headers{Nonce: 9, Runs: []protocol.HeaderRun{{Segment: 1, First: 2, Headers: [][]byte{makeRecord(2, 10).Header}}}}
 	require.Equal(t, []protocol.Headers{expected}, takeMessages[protocol.Headers](shard))
 }
+
+func TestReportedHeadersStayConsecutiveWhenTheCutOvertakesTheTail(t *testing.T) {
+	shard, a, _, _ := newTestShard(t, 1)
+	a.nextReportAt = time.Millisecond
+	segment := shard.openSegment()
+	a.sendRecords(segment, 1, 1)
+	a.flush()
+	segment.Cut = 3
+	a.Step(shard.now, sequencerAddress, &protocol.SegmentStates{Known: []protocol.SegmentState{*segment}})
+	a.sendRecords(segment, 2, 4)
+	a.flush()
+	a.Tick(a.nextReportAt)
+	report := takeMessages[protocol.ReportTails](shard)[0].Segments[0]
+	require.NotEmpty(t, report.Headers)
+	for index, header := range report.Headers {
+		require.Equal(t, makeRecord(report.HeadersFirst+uint64(index), 10).Header, header)
+	}
+}

@@ -202,3 +202,24 @@ func TestShardConvergesAfterRandomFaults(t *testing.T) {
 		}
 	}
 }
+
+func TestHealthCountsRecordsThatOnlyAPeerHasAnnounced(t *testing.T) {
+	shard, a, b, c := newTestShard(t, 1)
+	shard.sequencerDown, b.down, c.storage.DiskFull = true, true, true
+	a.sendRecords(shard.openSegment(), 1, 3)
+	shard.runFor(time.Second)
+	require.EqualValues(t, 1, c.GetHealth().UnderReplicatedSegments)
+	require.Zero(t, a.GetHealth().UnderReplicatedSegments)
+}
+
+// BenchmarkRound measures how long a round holds the Replica, with every segment open and cut.
+func BenchmarkRound(b *testing.B) {
+	shard, a, _, _ := newTestShard(b, 1)
+	for range 40_000 {
+		a.ensureSegment(&shard.openSegment().Segment)
+	}
+	for b.Loop() {
+		a.Tick(a.GetDeadline())
+		shard.inFlight = nil
+	}
+}

@@ -80,7 +80,7 @@ func (s *testServer) requireRecords(segment *protocol.SegmentState, last uint64)
 
 // testShard runs log servers against a model of the sequencers' segment table.
 type testShard struct {
-	t             *testing.T
+	t             testing.TB
 	random        *rand.Rand
 	now           time.Duration
 	views         *cluster.ViewHolder
@@ -92,7 +92,7 @@ type testShard struct {
 	inFlight, outbox []envelope
 }
 
-func newTestShard(t *testing.T, seed uint64) (shard *testShard, a, b, c *testServer) {
+func newTestShard(t testing.TB, seed uint64) (shard *testShard, a, b, c *testServer) {
 	view := &cluster.View{Version: 1, Shards: []cluster.Shard{{ID: 1, Members: [3]cluster.NodeID{1, 2, 3}}}}
 	for index, role := range append(slices.Repeat([]cluster.Role{cluster.LogServer}, 4), cluster.Sequencer, cluster.Indexer) {
 		view.Nodes = append(view.Nodes, cluster.Node{ID: cluster.NodeID(index + 1), Role: role, Spare: index == 3})

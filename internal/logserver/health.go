@@ -11,7 +11,7 @@ import (
 // census is what the last round counted. Each round starts from the zero value.
 type census struct {
 	closedCount, unloadedCount int
-	// behindCount counts segments that lack durable records; damagedCount, those with damaged ones.
+	// behindCount counts segments that lack durable or overdue records; damagedCount, those with damaged ones.
 	behindCount, damagedCount uint64
 	// loadFailed defers further loads to the next round.
 	loadFailed bool
@@ -23,7 +23,7 @@ func (c *census) addSegment(s *segment) {
 	}
 	if !s.loaded {
 		c.unloadedCount++
-	} else if s.tail < s.getDurable() {
+	} else if s.tail < s.getDurable() || s.submitted < s.overdueTarget {
 		c.behindCount++
 	}
 }

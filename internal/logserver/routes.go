@@ -28,8 +28,14 @@ const (
 
 var chunkPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// getReadSlotCount leaves processors for the save path under any read load.
-func getReadSlotCount() int { return min(max(runtime.GOMAXPROCS(0)/2, 2), 8) }
+// readSlots bounds the HTTP reads that use the disk at once, which leaves
+// processors for the save path. Point reads do not queue behind batches.
+type readSlots struct{ point, batch chan struct{} }
+
+func newReadSlots() readSlots {
+	count := min(max(runtime.GOMAXPROCS(0)/4, 2), 4)
+	return readSlots{make(chan struct{}, 2*count), make(chan struct{}, count)}
+}
 
 // itemReader returns the bytes of an item from offset on, or a prefix of them, and the item's length.
 type itemReader func(reader *logstore.Reader, locator *change.Locator, offset uint32) (data []byte, length uint32, err error)
@@ -121,16 +127,20 @@ func (s *service) writeItems(writer http.ResponseWriter, request *http.Request, 
 	chunk := chunkPool.Get().(*[]byte)
 	defer chunkPool.Put(chunk)
 	controller := http.NewResponseController(writer)
+	slots := s.readSlots.batch
+	if logquery.IsPointRead(stream.locators) {
+		slots = s.readSlots.point
+	}
 	for len(stream.locators) > 0 {
 		select {
-		case s.readSlots <- struct{}{}:
+		case slots <- struct{}{}:
 		case <-request.Context().Done():
 			return
 		}
 		reader := s.store.NewReader()
 		data, readError := stream.appendChunk((*chunk)[:0], reader)
 		reader.Close()
-		<-s.readSlots
+		<-slots
 		*chunk = data
 		_ = controller.SetWriteDeadline(time.Now().Add(chunkWriteTimeout)) // fails only without a socket
 		if _, err := writer.Write(data); err != nil || readError != nil {

@@ -28,9 +28,8 @@ type service struct {
 	environment *node.Environment
 	store       *logstore.Store
 	readJobs    chan ReadJob
-	// readSlots bounds the HTTP reads that use the disk at once.
-	readSlots chan struct{}
-	metrics   *metrics
+	readSlots   readSlots
+	metrics     *metrics
 
 	mutex   sync.Mutex
 	replica *Replica
@@ -43,7 +42,7 @@ type service struct {
 func Start(environment *node.Environment) (node.Service, error) {
 	s := &service{
 		environment: environment, timer: time.NewTimer(0),
-		readJobs: make(chan ReadJob, maxQueuedReads), readSlots: make(chan struct{}, getReadSlotCount()),
+		readJobs: make(chan ReadJob, maxQueuedReads), readSlots: newReadSlots(),
 	}
 	var err error
 	s.store, err = logstore.Open(logstore.Options{

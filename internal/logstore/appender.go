@@ -101,6 +101,10 @@ func (a *appender) run(ctx context.Context) error {
 	}
 }
 
+func isDiskFullError(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
 // commitBatch writes and flushes batch.Entries, and fills the other fields.
 func (a *appender) commitBatch(batch *Batch) error {
 	*batch = Batch{Entries: batch.Entries, DiskFull: true}
@@ -108,7 +112,7 @@ func (a *appender) commitBatch(batch *Batch) error {
 		return nil
 	}
 	err := a.writeEntries(batch.Entries)
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	if isDiskFullError(err) {
 		a.store.diskFull.Store(true)
 		if a.table != nil && a.offset > max(a.table.file.length.Load(), int64(fileHeaderBytes)) {
 			a.finishFile() // its end is unknown

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"github.com/civet-labs/cutlog/internal/disk"
 )
@@ -14,7 +15,8 @@ func (s *Store) recoverFiles() error {
 		return err
 	}
 	indexedLengths, err := s.loadIndex()
-	if errors.Is(err, ErrUnknownFormat) {
+	// Only damage justifies a rebuild, which reads the whole log.
+	if errors.Is(err, ErrUnknownFormat) || isDiskFullError(err) || errors.Is(err, syscall.EMFILE) {
 		return err
 	} else if err != nil {
 		s.options.Logger.Warn("rebuilding the record index from the log files", "error", err)

@@ -14,6 +14,9 @@ import (
 const (
 	defaultScrubBytesPerSecond = 8 << 20
 	defaultScrubPause          = 20 * time.Second
+	// The pause also grows with the last pass, so that a small store is not read all the time.
+	scrubPauseFactor = 30
+	maxScrubPause    = time.Hour
 )
 
 // limitedReader reads at a bounded rate.
@@ -34,12 +37,14 @@ func (r limitedReader) Read(buffer []byte) (int, error) {
 // runScrub checks every file again and again, to find damage that nobody reads.
 func (s *Store) runScrub(ctx context.Context) error {
 	limiter := rate.NewLimiter(rate.Limit(s.options.ScrubBytesPerSecond), scanBufferBytes)
+	var passDuration time.Duration
 	for {
 		select {
-		case <-time.After(s.options.ScrubPause):
+		case <-time.After(max(s.options.ScrubPause, min(scrubPauseFactor*passDuration, maxScrubPause))):
 		case <-ctx.Done():
 			return nil
 		}
+		start := time.Now()
 		files, _ := s.listFiles()
 		// In a random order, a server that restarts often still reaches every file.
 		for _, index := range rand.Perm(len(files)) {
@@ -51,6 +56,7 @@ func (s *Store) runScrub(ctx context.Context) error {
 				s.verifyRecords(files[index], gaps)
 			}
 		}
+		passDuration = time.Since(start)
 	}
 }
 

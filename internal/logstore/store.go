@@ -85,7 +85,7 @@ type Options struct {
 	// FileBytes is the size at which a file is finished and indexed.
 	FileBytes           int64
 	ScrubBytesPerSecond int
-	// ScrubPause precedes each pass of the scrub.
+	// ScrubPause is the least pause before each pass of the scrub.
 	ScrubPause time.Duration
 }
 

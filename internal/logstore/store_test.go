@@ -195,3 +195,23 @@ func TestSequenceSetMatchesModel(t *testing.T) {
 		}
 	})
 }
+
+// Every flush of a node delays its next group commit on a disk that flushes one at a time.
+func TestBackgroundFlushesAreFewForEachFile(t *testing.T) {
+	const fileCount = 40
+	var flushCount atomic.Int64
+	store := startStore(t, Options{FileBytes: 1, FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
+			flushCount.Add(1)
+		}
+		return nil
+	}))})
+	flushCount.Store(0)
+	for _, entry := range makeEntries(1, fileCount, 10) {
+		store.appendAndWait(entry)
+		store.waitUntil(func() bool { _, tables := store.listFiles(); return len(tables) == 0 })
+	}
+	require.NoError(t, store.stop())
+	t.Logf("%.1f background flushes for each file", float64(flushCount.Load()-fileCount)/fileCount)
+	require.LessOrEqual(t, flushCount.Load()-fileCount, int64(6*fileCount))
+}
