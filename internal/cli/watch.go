@@ -18,7 +18,7 @@ func newWatchCommand() *cobra.Command {
 	setReadAction(command, func(session *readSession, _ []string) error {
 		err := session.watchHistory(flags)
 		if command.Context().Err() != nil {
-			return nil // a signal is the normal way to stop
+			err = nil // a signal is the normal way to stop
 		}
 		return err
 	})

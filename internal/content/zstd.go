@@ -2,7 +2,6 @@ package content
 
 import (
 	"fmt"
-	"runtime"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -18,9 +17,9 @@ var encoderPool = sync.Pool{New: func() any {
 		zstd.WithSingleSegment(true), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<20)))
 }}
 
-var getDecoder = sync.OnceValue(func() *zstd.Decoder {
-	return mustConstruct(zstd.NewReader(nil, zstd.WithDecoderConcurrency(runtime.GOMAXPROCS(0)), zstd.WithDecodeAllCapLimit(true)))
-})
+var decoderPool = sync.Pool{New: func() any {
+	return mustConstruct(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true)))
+}}
 
 // mustConstruct unwraps a constructor that fails only on invalid constant arguments.
 func mustConstruct[T any](value T, err error) T {
@@ -45,5 +44,7 @@ func decodeZstd(frame []byte, maxSize uint64) ([]byte, error) {
 	if !header.HasFCS || header.FrameContentSize > maxSize {
 		return nil, fmt.Errorf("zstd frame must declare a size of at most %d bytes", maxSize)
 	}
-	return getDecoder().DecodeAll(frame, make([]byte, 0, header.FrameContentSize+decoderSlackBytes))
+	decoder := decoderPool.Get().(*zstd.Decoder)
+	defer decoderPool.Put(decoder)
+	return decoder.DecodeAll(frame, make([]byte, 0, header.FrameContentSize+decoderSlackBytes))
 }

@@ -294,7 +294,7 @@ func (f readFixture) testStalledReaders(t *testing.T) {
 	saveOperations(t, f.alice, operations...)
 	// Together these exhaust the gateway's read-ahead budget.
 	for range 20 {
-		defer f.openResponse(t, "GET", "/v1/archive?prefix=large", "").Body.Close() //nolint:bodyclose // closed by this defer
+		defer f.openResponse(t, "GET", "/v1/archive?prefix=large", "").Body.Close()
 	}
 	saveOperations(t, f.alice, client.Put("large/new", nil, client.Base{}))
 	require.Len(t, describeArchive(t, f.getOK(t, "/v1/archive?prefix=large")), fileCount+1)

@@ -29,7 +29,8 @@ func newFakeShard() (*fakeShard, *Reader) {
 	return shard, &Reader{logServers: shard, cache: content.NewCache(64 << 20)}
 }
 
-func (s *fakeShard) saveFile(path string, data []byte) change.Entry {
+func (s *fakeShard) saveFile(data []byte) change.Entry {
+	const path = "a"
 	operation := change.Operation{Path: path}
 	body, candidate := s.encoder.AppendEncoded(nil, &operation, data)
 	s.bodies = append(s.bodies, body)
@@ -66,7 +67,7 @@ func TestDeltaChainTakesTwoRequestsAndThenNone(t *testing.T) {
 	var entry change.Entry
 	for index := range 10 {
 		data = fmt.Appendln(data, "edit", index)
-		entry = shard.saveFile("a", data)
+		entry = shard.saveFile(data)
 	}
 	for range 2 {
 		read, err := reader.ReadContent(t.Context(), entry)
@@ -79,7 +80,7 @@ func TestDeltaChainTakesTwoRequestsAndThenNone(t *testing.T) {
 
 func TestWrongContentIsReadFromAnotherReplicaOrRefused(t *testing.T) {
 	shard, reader := newFakeShard()
-	entry := shard.saveFile("a", []byte("content"))
+	entry := shard.saveFile([]byte("content"))
 	shard.damagedCount = 3
 	_, err := reader.ReadContent(t.Context(), entry)
 	require.ErrorIs(t, err, apierror.Unavailable)
@@ -101,7 +102,7 @@ func TestMissingRecordIsNotReportedAsAnAbsentFile(t *testing.T) {
 func requireStreamInOrder(t *testing.T, shard *fakeShard, reader *Reader) {
 	entries := make([]change.Entry, 20*maxBatchFiles)
 	for index := range entries {
-		entries[index] = shard.saveFile("a", fmt.Append(nil, index))
+		entries[index] = shard.saveFile(fmt.Append(nil, index))
 	}
 	index := 0
 	for file, err := range reader.ReadEntries(t.Context(), slices.Values(entries)) {
@@ -135,7 +136,7 @@ func repeatForever(entry change.Entry, count *int) iter.Seq[change.Entry] {
 func TestAbandonedStreamReadsAheadBoundedlyAndReleasesItsBudget(t *testing.T) {
 	shard, reader := newFakeShard()
 	listedCount := 0
-	for _, err := range reader.ReadEntries(t.Context(), repeatForever(shard.saveFile("a", make([]byte, maxBatchBytes)), &listedCount)) {
+	for _, err := range reader.ReadEntries(t.Context(), repeatForever(shard.saveFile(make([]byte, maxBatchBytes)), &listedCount)) {
 		require.NoError(t, err)
 		break
 	}
@@ -149,7 +150,7 @@ func TestCancelledStreamEndsWithAnError(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	var lastError error
-	for _, lastError = range reader.ReadEntries(ctx, repeatForever(shard.saveFile("a", []byte("a")), new(int))) {
+	for _, lastError = range reader.ReadEntries(ctx, repeatForever(shard.saveFile([]byte("a")), new(int))) {
 		cancel()
 	}
 	require.ErrorIs(t, lastError, context.Canceled)
