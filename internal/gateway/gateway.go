@@ -7,6 +7,8 @@ import (
 	"path"
 	"strings"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/civet-labs/cutlog/internal/apierror"
@@ -54,9 +56,17 @@ var routes = []route{
 func Start(environment *node.Environment) (node.Service, error) {
 	s := &service{reader: reader.New(environment.Dialer), largeFileBudget: semaphore.NewWeighted(largeFileBudgetBytes)}
 	s.saves = newSaveService(environment, s.reader)
+	requestCounts := promauto.With(environment.Metrics).NewCounterVec(prometheus.CounterOpts{
+		Name: "cutlog_gateway_requests_total", Help: "Requests other than those of agents, by route and by error code or ok.",
+	}, []string{"route", "result"})
 	for _, route := range routes {
 		handler := func(writer http.ResponseWriter, request *http.Request) error {
-			return s.serveRoute(route, writer, request)
+			result, err := "ok", s.serveRoute(route, writer, request)
+			if err != nil {
+				result = string(apierror.From(err).Code)
+			}
+			requestCounts.WithLabelValues(route.pattern, result).Inc()
+			return err
 		}
 		environment.Handle(route.pattern, route.access, handler)
 		if strings.HasSuffix(route.pattern, "...}") {

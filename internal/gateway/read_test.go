@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/auth"
 	"github.com/civet-labs/cutlog/internal/change"
 	"github.com/civet-labs/cutlog/internal/cluster"
 	"github.com/civet-labs/cutlog/internal/testcluster"
@@ -139,6 +140,7 @@ func (f readFixture) testHeadAndStatus(t *testing.T) {
 	var status client.ClusterStatus
 	require.NoError(t, json.Unmarshal([]byte(f.getOK(t, "/v1/status").body), &status))
 	require.Len(t, status.Nodes, len(f.Nodes))
+	require.Contains(t, f.getOK(t, "/metrics").body, `cutlog_gateway_requests_total{result="ok",route="GET /v1/head"}`)
 }
 
 func (f readFixture) testFiles(t *testing.T) {
@@ -305,4 +307,40 @@ func (f readFixture) testNoIndexer(t *testing.T) {
 		indexer.Kill()
 	}
 	require.Equal(t, http.StatusServiceUnavailable, f.sendRequest(t, "GET", "/v1/tree?at=1&timeout=0s", "").status)
+}
+
+func TestOnlyWritersAndAdminsChangeTags(t *testing.T) {
+	secured := testcluster.Start(t, "--tls")
+	ctx := testcluster.NewContext(t)
+	roots, err := auth.LoadRoots(secured.CAFile)
+	require.NoError(t, err)
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: auth.NewClientTLS(roots)}}
+	sendRequest := func(token, method, target string) (int, []byte) {
+		request, err := http.NewRequestWithContext(ctx, method, secured.Servers[0]+target, strings.NewReader(`{"position":0}`))
+		require.NoError(t, err)
+		if token != "" {
+			request.Header.Set("Authorization", "Bearer "+token)
+		}
+		response, err := httpClient.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		return response.StatusCode, body
+	}
+	createToken := func(query string) string {
+		var created struct{ Token string }
+		_, body := sendRequest(secured.Token, "POST", "/v1/tokens?"+query)
+		require.NoError(t, json.Unmarshal(body, &created))
+		return created.Token
+	}
+	for token, expected := range map[string][3]int{
+		"": {401, 401, 401}, createToken("role=reader"): {200, 403, 403}, createToken("role=writer&agent=a"): {200, 200, 200}, secured.Token: {200, 200, 200},
+	} {
+		var statuses [3]int
+		statuses[0], _ = sendRequest(token, "GET", "/v1/tags")
+		statuses[1], _ = sendRequest(token, "PUT", "/v1/tags/a")
+		statuses[2], _ = sendRequest(token, "DELETE", "/v1/tags/a")
+		require.Equal(t, expected, statuses)
+	}
 }
