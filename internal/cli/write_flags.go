@@ -59,6 +59,8 @@ func selectAgentName(flags *clientFlags, flagValue string) (name string, isShare
 	return prefix + defaultAgentName, true, nil
 }
 
+func appendRandomSuffix(name string) string { return fmt.Sprintf("%s-%012x", name, rand.Uint64()>>16) }
+
 func (f *writeFlags) saveChange(command *cobra.Command, build buildOperations) error {
 	if f.wait != "outcome" && f.wait != "durable" {
 		return newUsageError("--wait is %q, expected outcome or durable", f.wait)
@@ -83,7 +85,7 @@ func (f *writeFlags) saveChange(command *cobra.Command, build buildOperations) e
 		// Another command opened the default agent meanwhile. A fenced change never
 		// appears, so it can be saved again. A new name each time would grow the
 		// sequencers' state with every command.
-		receipt, err = f.saveAsAgent(ctx, store, fmt.Sprintf("%s-%012x", name, rand.Uint64()>>16), change)
+		receipt, err = f.saveAsAgent(ctx, store, appendRandomSuffix(name), change)
 	}
 	if err != nil && receipt.Sequence != 0 && errors.Is(err, client.ErrUnavailable) {
 		return fmt.Errorf("%w; check it with: cutlog outcome %s %d", err, receipt.Agent, receipt.Sequence)

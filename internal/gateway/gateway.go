@@ -17,6 +17,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/node"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/reader"
+	"github.com/civet-labs/cutlog/internal/statuspage"
 )
 
 // service is the gateway role. It holds nothing durable.
@@ -74,7 +75,8 @@ func Start(environment *node.Environment) (node.Service, error) {
 			environment.Handle(route.pattern[:strings.LastIndexByte(route.pattern, '/')], route.access, handler)
 		}
 	}
-	environment.HandleOthers(auth.Public, refuseUnknownRoute)
+	statuspage.Register(environment, s.reader)
+	environment.HandleOthers(auth.Reader, refuseUnknownRoute)
 	return s, nil
 }
 

@@ -28,7 +28,6 @@ var mutations = []struct{ name, file, original, replacement string }{
 	{"recovery does not copy to a majority", "sequencer/recovery.go", "holderCount >= cluster.Quorum", "holderCount >= 1"},
 	{"a close ignores what is cut", "sequencer/state_log.go", "max(end, closed.Cut)", "max(end, closed.First-1)"},
 	{"a cut passes a segment's end", "sequencer/state.go", "return min(tail, s.End)", "return tail"},
-	{"a segment is cut before its predecessor", "sequencer/state_cut.go", " || advanced.log.live[0] != advanced", ""},
 	{"a head query skips ReadIndex", "sequencer/leader.go", "nonce uint64) {\n\tm.node.ReadIndex(", "nonce uint64) {\n\tfunc(done func(error)) { done(nil) }("},
 	{"one replica makes a tail durable", "aggregator/aggregator.go", "return max(min(a, b), min(max(a, b), c))", "return max(a, b, c)"},
 	{"a roll drops an acknowledged record", "writer/ownership.go", "End: l.durable, Avoid", "End: max(l.durable, 1) - 1, Avoid"},

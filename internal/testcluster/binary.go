@@ -61,7 +61,7 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 // statSources makes go test's cache depend on the binary's sources, which the
 // test package itself may not import.
 func statSources(root string) error {
-	for _, directory := range []string{"client", "cmd", "internal"} {
+	for _, directory := range []string{"client", "cmd", "internal", "python"} {
 		err := filepath.Walk(filepath.Join(root, directory), func(_ string, _ os.FileInfo, err error) error { return err })
 		if err != nil {
 			return err
@@ -74,6 +74,18 @@ func statSources(root string) error {
 func GetBinary(t testing.TB) string {
 	t.Helper()
 	path, err := buildBinary()
+	require.NoError(t, err)
+	return path
+}
+
+// FindProgram returns the path of an optional program. If it is missing, the
+// test is skipped, except in CI, where it fails.
+func FindProgram(t testing.TB, name string) string {
+	t.Helper()
+	path, err := exec.LookPath(name)
+	if err != nil && os.Getenv("CI") == "" {
+		t.Skip(err)
+	}
 	require.NoError(t, err)
 	return path
 }

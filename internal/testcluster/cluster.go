@@ -108,6 +108,9 @@ func (c *Cluster) Stop() {
 
 // KillAll kills every node at once, and then `cutlog dev`.
 func (c *Cluster) KillAll() {
+	if c.dev != nil && c.dev.Process != nil {
+		_ = c.dev.Process.Signal(syscall.SIGSTOP) // so that it does not log each exit
+	}
 	for _, node := range c.Nodes {
 		node.sendSignal(syscall.SIGKILL)
 	}

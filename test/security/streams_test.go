@@ -88,6 +88,7 @@ func TestDirectAppendNeedsTheAgentsTokenAndAGenuineGrant(t *testing.T) {
 	leader := c.WaitForLeader()
 	for _, message := range []protocol.Message{
 		&protocol.AcquireLog{Agent: "owner"}, &protocol.OpenSegment{Agent: "owner"}, &protocol.ReleaseSegment{Agent: "owner"}, &protocol.ProbeRoll{Agent: "owner"},
+		&protocol.AnnounceDurable{Agent: "owner"},
 	} {
 		require.Nil(t, exchange(t, other, leader, message), "%T", message)
 		require.Nil(t, exchange(t, reader, leader, message), "%T", message)
@@ -98,7 +99,7 @@ func TestNoTokenMaySendTheMessagesOfNodes(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, "--tls")
 	admin := c.Connect(c.Token)
-	clientTags := []int{1, 10, 11, 12, 14, 40}
+	clientTags := []int{1, 10, 11, 12, 14, 40, 110}
 	for _, role := range cluster.Roles {
 		for tag := range 256 {
 			if message := protocol.NewMessage(byte(tag)); message != nil && !slices.Contains(clientTags, tag) {

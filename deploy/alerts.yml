@@ -1,0 +1,57 @@
+# Prometheus alert rules. They expect the nodes in a scrape job named "cutlog".
+# `cutlog status` gives the cause of each, and docs/status.md the remedy.
+groups:
+  - name: cutlog
+    rules:
+      - alert: CutlogNodeDown
+        expr: up{job="cutlog"} == 0 or cutlog_node_ready == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is down or not ready"}
+      - alert: CutlogNoLeader
+        expr: absent(cutlog_sequencer_is_leader == 1)
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "No sequencer leads, so outcomes and opens wait"}
+      - alert: CutlogFrequentElections
+        expr: max(increase(cutlog_sequencer_leader_changes_total[10m])) > 10
+        labels: {severity: warning}
+        annotations: {summary: "The sequencers had {{ $value }} elections in 10 minutes"}
+      - alert: CutlogSlowOrdering
+        expr: histogram_quantile(0.99, sum by (le) (rate(cutlog_ordering_lag_seconds_bucket[2m]))) > 0.25
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "A cut takes {{ $value }} s at p99"}
+      - alert: CutlogSlowAcknowledgements
+        expr: histogram_quantile(0.99, rate(cutlog_logserver_acknowledgement_seconds_bucket[2m])) > 0.1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} takes {{ $value }} s to acknowledge at p99"}
+      - alert: CutlogIndexerLags
+        expr: cutlog_indexer_lag_positions > 100000
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is {{ $value }} positions behind"}
+      - alert: CutlogIndexersDiverge
+        expr: cutlog_indexer_diverged == 1
+        labels: {severity: critical}
+        annotations: {summary: "The history on {{ $labels.instance }} differs from another indexer's"}
+      - alert: CutlogUnderReplicated
+        expr: cutlog_logserver_under_replicated_segments > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} lacks records of {{ $value }} segments"}
+      - alert: CutlogDamagedRecords
+        expr: increase(cutlog_logserver_damaged_records_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} found damaged records; check its disk"}
+      - alert: CutlogDiskFills
+        expr: predict_linear(cutlog_disk_free_bytes[30m], 4 * 3600) < 0 or cutlog_disk_free_bytes < 1e9
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "The disk of {{ $labels.instance }} is nearly full, or fills within four hours"}
+      - alert: CutlogManyConflicts
+        expr: max(rate(cutlog_indexer_changes_total{status="conflict"}[5m]) / ignoring(status) sum without (status) (rate(cutlog_indexer_changes_total[5m]))) > 0.5
+        for: 10m
+        labels: {severity: info}
+        annotations: {summary: "More than half of the changes lose; the status page lists the contended files"}

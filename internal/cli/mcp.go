@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"github.com/modelcontextprotocol/go-sdk/mcp"
+	"github.com/spf13/cobra"
+
+	"github.com/civet-labs/cutlog/internal/change"
+	"github.com/civet-labs/cutlog/internal/mcpserver"
+)
+
+func init() { registerCommand(groupWrite, newMCPCommand) }
+
+func newMCPCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "mcp", Short: "Serve read, list, save and history tools to a coding agent, over standard input and output", Args: cobra.NoArgs,
+	}
+	flags := addClientFlags(command)
+	agent := command.Flags().String("agent", "", "the agent's `name` (default $CUTLOG_AGENT, or a new name)")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		name, isShared, err := selectAgentName(flags, *agent)
+		if err != nil {
+			return err
+		}
+		if isShared {
+			name = appendRandomSuffix(name)
+		}
+		if err := change.ValidateAgentName(name); err != nil {
+			return err
+		}
+		store, err := flags.dial(command.Context())
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		if err := mcpserver.New(store, name).Run(command.Context(), &mcp.StdioTransport{}); command.Context().Err() == nil {
+			return err
+		}
+		return nil
+	}
+	return command
+}

@@ -1,0 +1,176 @@
+// Text from the cluster reaches the page only through text nodes, never as markup.
+
+const SAMPLE_INTERVAL_MILLISECONDS = 1000;
+const PLOT_POINT_COUNT = 60;
+const ROLES = ["gateway", "sequencer", "indexer", "aggregator", "logserver"];
+
+const getElement = (id) => document.getElementById(id);
+const formatCount = (count) => Math.round(count).toLocaleString("en");
+const formatMilliseconds = (seconds) => `${Number((seconds * 1000).toPrecision(3))} ms`;
+
+function createElement(tag, properties, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children);
+  return element;
+}
+
+function createShape(tag, attributes, text = "") {
+  const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  Object.entries(attributes).forEach(([name, value]) => shape.setAttribute(name, value));
+  shape.textContent = text;
+  return shape;
+}
+
+const createRow = (...cells) => createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)));
+
+async function fetchJSON(route, query = {}) {
+  const token = sessionStorage.getItem("token");
+  const headers = token ? { Authorization: `Bearer ${token}` } : {};
+  const response = await fetch(`page/${route}?${new URLSearchParams(query)}`, { headers, signal: AbortSignal.timeout(10000) });
+  getElement("sign-in").hidden = response.status !== 401;
+  const body = await response.json();
+  if (!response.ok) throw new Error(body.error.message);
+  return body;
+}
+
+const series = new Map();
+
+// A null value leaves a gap.
+function addPoint(id, value, format) {
+  const values = [...(series.get(id) ?? []), value].slice(-PLOT_POINT_COUNT);
+  series.set(id, values);
+  const plot = getElement(id);
+  const { clientWidth: width, clientHeight: height } = plot;
+  const maximum = Math.max(...values);
+  const [top, bottom] = [20, height - 16];
+  const path = values.map((point, index) => {
+    if (point === null) return "";
+    const x = width - ((values.length - 1 - index) * width) / (PLOT_POINT_COUNT - 1);
+    return `${(values[index - 1] ?? null) === null ? "M" : "L"}${x},${bottom - ((bottom - top) * point) / (maximum || 1)}`;
+  });
+  plot.replaceChildren(
+    ...[top, bottom].map((y) => createShape("line", { x2: width, y1: y, y2: y })),
+    createShape("text", { y: top - 4 }, format(maximum)),
+    createShape("text", { y: height - 3 }, "last minute"),
+    createShape("path", { d: path.join("") }),
+  );
+  plot.parentElement.querySelector("b").textContent = value === null ? "–" : format(value);
+}
+
+// Returns the upper bound of the bucket that holds the 99th percentile between two samples.
+function computeP99(role, current, previous) {
+  let bounds = [], counts = [], total = 0;
+  for (const [node, histogram] of Object.entries(current.histograms)) {
+    const before = previous.histograms[node];
+    if (histogram.role !== role || !before || histogram.total < before.total) continue;
+    bounds = histogram.bounds;
+    counts = histogram.counts.map((count, index) => (counts[index] ?? 0) + count - before.counts[index]);
+    total += histogram.total - before.total;
+  }
+  return total === 0 ? null : bounds.at(counts.findIndex((count) => count >= 0.99 * total));
+}
+
+function createNode(node) {
+  const title = [node.name, node.address, node.healthy ? "healthy" : "unhealthy", node.detail].filter(Boolean).join("\n");
+  const label = node.name.replace(`${node.role}-`, "") + (node.leader ? " leader" : node.spare ? " spare" : "");
+  return createElement("span", { className: node.healthy ? "node" : "node unhealthy", title }, label);
+}
+
+function renderNodes(nodes) {
+  getElement("nodes").replaceChildren(...ROLES.flatMap((role) => {
+    const shards = Map.groupBy(nodes.filter((node) => node.role === role), (node) => node.shard);
+    const groups = [...shards.values()].map((members) => createElement("span", { className: "shard" }, ...members.map(createNode)));
+    return groups.length ? [createElement("span", {}, role), createElement("div", {}, ...groups)] : [];
+  }));
+}
+
+function renderDiskLeft(nodes) {
+  const getHours = (node) => node.disk_free_bytes / node.disk_bytes_per_second / 3600;
+  const [first] = nodes.filter((node) => node.disk_bytes_per_second > 0).sort((a, b) => getHours(a) - getHours(b));
+  getElement("disk-left").textContent = !first || getHours(first) > 1000 ? "over 1,000 h" : `${getHours(first).toFixed(1)} h`;
+  getElement("disk-node").textContent = first ? `of disk left, on ${first.name}` : "of disk left";
+}
+
+function renderStatistics({ file_count, applied_count, conflict_count, contended_files }) {
+  getElement("file-count").textContent = formatCount(file_count);
+  getElement("conflict-rate").textContent = `${((100 * conflict_count) / (applied_count + conflict_count || 1)).toFixed(1)}%`;
+  const rows = (contended_files ?? []).slice(0, 6).map(({ path, conflict_count }) =>
+    createRow(formatCount(conflict_count), createElement("button", { onclick: () => setFilter("path", path) }, path)));
+  getElement("contended").replaceChildren(...(rows.length ? rows : [createRow("none")]));
+}
+
+function renderState(problems) {
+  Object.assign(getElement("state"), problems.length ? { className: "degraded", textContent: "needs attention" } : { className: "healthy", textContent: "healthy" });
+  getElement("problems").replaceChildren(...problems.map((problem) => createElement("li", {}, problem)));
+}
+
+function renderSample(current, previous) {
+  const { position, nodes, problems } = current.status;
+  renderState(problems ?? []);
+  getElement("position").textContent = formatCount(position);
+  renderNodes(nodes);
+  renderDiskLeft(nodes);
+  if (current.statistics) renderStatistics(current.statistics);
+  if (!previous) return;
+  const rate = (1000 * (position - previous.status.position)) / (current.time - previous.time);
+  addPoint("rate-plot", previous.status.position > 0 && rate >= 0 ? rate : null, formatCount);
+  for (const role of ["logserver", "sequencer"]) addPoint(`${role}-plot`, computeP99(role, current, previous), formatMilliseconds);
+}
+
+async function pollSamples(previous) {
+  const time = performance.now();
+  let current;
+  try {
+    current = { ...(await fetchJSON("sample")), time };
+    renderSample(current, previous);
+  } catch (error) {
+    renderState([error.message]);
+  }
+  setTimeout(pollSamples, time + SAMPLE_INTERVAL_MILLISECONDS - performance.now(), current);
+}
+
+async function showChange(position) {
+  getElement("change-title").textContent = `Change ${position}`;
+  try {
+    const { receipt, message, patch = "" } = await fetchJSON("change", { position });
+    const causes = (receipt.conflicts ?? []).map((cause) =>
+      `${cause.reason} ${cause.path ?? ""}${cause.position ? `: lost to ${cause.agent} at position ${cause.position}` : ""}\n`);
+    const lines = patch.split("\n").map((line) => createElement("span", { className: { "+": "added", "-": "deleted" }[line[0]] ?? "" }, `${line}\n`));
+    getElement("change").replaceChildren(`${receipt.agent}, sequence ${receipt.sequence}: ${receipt.status}\n`, ...causes, message ? `${message}\n\n` : "\n");
+    lines.forEach((line) => getElement("change").append(line));
+  } catch (error) {
+    getElement("change").textContent = error.message;
+  }
+}
+
+async function showHistory() {
+  try {
+    const changes = (await fetchJSON("history", new FormData(getElement("filter")))) ?? [];
+    const rows = changes.map(({ receipt, message, first_path, file_count }) => createRow(
+      createElement("button", { onclick: () => showChange(receipt.position) }, `${receipt.position}`),
+      createElement("span", { className: receipt.status }, receipt.status),
+      receipt.agent, first_path + (file_count > 1 ? ` +${file_count - 1}` : ""), message));
+    getElement("history").replaceChildren(...(rows.length ? rows : [createRow("none")]));
+    const oldest = changes.at(-1)?.receipt.position ?? 1;
+    Object.assign(getElement("older"), { disabled: oldest === 1, onclick: () => setFilter("to", oldest - 1) });
+  } catch (error) {
+    getElement("history").replaceChildren(createElement("tr", {}, createElement("td", { colSpan: 5, className: "degraded" }, error.message)));
+  }
+}
+
+function setFilter(name, value) {
+  getElement("filter").elements[name].value = value;
+  showHistory();
+}
+
+getElement("filter").onsubmit = (event) => {
+  event.preventDefault();
+  showHistory();
+};
+getElement("sign-in").onsubmit = (event) => {
+  event.preventDefault();
+  sessionStorage.setItem("token", getElement("token").value.trim());
+  showHistory();
+};
+pollSamples();
+showHistory();

@@ -1,0 +1,22 @@
+"""Client of cutlog, a replicated version store. docs/python.md is the manual."""
+
+from .agent import Agent
+from .client import Client
+from .errors import CutlogError, UnknownOutcomeError
+from .model import Change, Conflict, Difference, Entry, File, Head, Mode, Operation, Receipt
+
+__all__ = [
+    "Agent",
+    "Change",
+    "Client",
+    "Conflict",
+    "CutlogError",
+    "Difference",
+    "Entry",
+    "File",
+    "Head",
+    "Mode",
+    "Operation",
+    "Receipt",
+    "UnknownOutcomeError",
+]

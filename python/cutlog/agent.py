@@ -1,0 +1,107 @@
+"""Saves to one agent's log."""
+
+from __future__ import annotations
+
+import json
+import threading
+import time
+from collections.abc import Callable, Iterable
+from typing import TYPE_CHECKING, Literal
+
+from .errors import CutlogError, UnknownOutcomeError
+from .model import JSON, Operation, Receipt, encode_text, format_bytes_field
+from .transport import Request, Transport, sleep_backoff
+
+if TYPE_CHECKING:
+    from .client import Client
+
+
+class Agent:
+    """The writer of one log in one epoch. Threads may share it; their saves run one at a time."""
+
+    def __init__(self, client: Client, transport: Transport, route: str, name: str, epoch: int, sequence: int) -> None:
+        self.name = name
+        self.epoch = epoch
+        self.next_sequence = sequence
+        self._client = client
+        self._transport = transport
+        self._route = route
+        self._lock = threading.Lock()
+        # The request for next_sequence while its fate is unknown. No other change may take that sequence.
+        self._unsettled: Request | None = None
+
+    def save(
+        self,
+        files: Iterable[Operation],
+        message: str = "",
+        *,
+        requires_previous: bool = False,
+        wait: Literal["outcome", "durable"] = "outcome",
+    ) -> Receipt:
+        """Save one atomic change, exactly once. A conflict is a receipt, not an error.
+
+        UnknownOutcomeError means that the change with its `sequence` may still appear.
+        After any other CutlogError this change never will.
+        """
+        change: JSON = {"epoch": self.epoch, "requires_previous": requires_previous}
+        change |= format_bytes_field("message", encode_text(message))
+        change["files"] = [operation.to_json() for operation in files]
+        body = json.dumps(change, ensure_ascii=False).encode()
+        with self._lock:
+            if self._unsettled:
+                try:
+                    self._send_change(self._unsettled)
+                except CutlogError as error:
+                    cause = f"this change was not sent, because the retry of the previous one failed: {error.message}"
+                    raise CutlogError(error.code, cause) from error
+            route = f"{self._route}/changes/{self.next_sequence}"
+            receipt = self._send_change(Request("PUT", route, {"wait": wait}, body))
+        deadline = time.monotonic() + self._transport.timeout
+        while wait == "outcome" and receipt.status == "durable":
+            try:
+                if time.monotonic() >= deadline:
+                    raise CutlogError("unavailable", "ordering is down")
+                receipt = self._client.get_receipt(self.name, receipt.sequence, wait=True)
+            except CutlogError as error:
+                cause = f"sequence {receipt.sequence} is durable, but its outcome is unknown: {error.message}"
+                raise UnknownOutcomeError(receipt.sequence, cause) from error
+        return receipt
+
+    def _send_change(self, request: Request) -> Receipt:
+        self._unsettled = request
+        try:
+            receipt = Receipt.from_json(self._transport.fetch_json(request))
+        except CutlogError as error:
+            # Only these answers also rule out that an earlier attempt took effect.
+            is_final = error.code in ("fenced", "sequence_reused", "invalid_argument", "limit_exceeded")
+            if request.is_ambiguous and not is_final:
+                raise UnknownOutcomeError(self.next_sequence, f"sequence {self.next_sequence}: {error}") from error
+            self._unsettled = None
+            raise
+        except BaseException:  # such as KeyboardInterrupt
+            request.is_ambiguous = True
+            raise
+        self._unsettled, self.next_sequence = None, receipt.sequence + 1
+        return receipt
+
+    def update(self, path: str, edit: Callable[[bytes | None], bytes | str], message: str = "") -> Receipt:
+        """Read path, save what edit returns, and start again after a conflict.
+
+        edit gets None for an absent file, and may run several times. The result is
+        a conflict only for a path collision, or if every attempt within the timeout lost.
+        """
+        deadline, conflict_count = time.monotonic() + self._transport.timeout, 0
+        while True:
+            try:
+                file = self._client.read_file(path)
+            except CutlogError as error:
+                if error.code != "not_found":
+                    raise
+                file = None
+            content = edit(file.content if file else None)
+            receipt = self.save([Operation("put", path, content, base_version=file.version if file else 0)], message)
+            was_overtaken = any(conflict.reason == "version_mismatch" for conflict in receipt.conflicts)
+            if not was_overtaken or time.monotonic() >= deadline:
+                return receipt
+            sleep_backoff(conflict_count)
+            conflict_count += 1

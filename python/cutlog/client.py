@@ -1,0 +1,179 @@
+"""Reads, tags, and the way to open an agent."""
+
+from __future__ import annotations
+
+import hashlib
+import json
+import os
+import tarfile
+from collections.abc import Callable, Iterator, Sequence
+from http.client import HTTPResponse, IncompleteRead
+from itertools import islice
+from typing import TypeVar, cast
+from urllib.parse import quote
+
+from .agent import Agent
+from .errors import CutlogError
+from .model import JSON, Change, Difference, Entry, File, Head, Mode, Receipt, encode_text
+from .transport import Query, Request, Transport, read_json_lines
+
+DEFAULT_SERVER = "http://127.0.0.1:7420"
+# A delayed open or tag write could undo its own retry, so these fail over later than other requests.
+WRITE_ATTEMPT_SECONDS = 10.0
+
+# A position, a tag, or None for the head.
+At = int | str | None
+T = TypeVar("T")
+
+
+def quote_path(path: str) -> str:
+    return quote(encode_text(path))
+
+
+def format_agent_route(name: str) -> str:
+    return "/v1/agents/" + quote(name, safe="").replace(".", "%2E")
+
+
+class Client:
+    """A connection to a cluster, safe for use from several threads.
+
+    The defaults come from CUTLOG_SERVER, CUTLOG_TOKEN and CUTLOG_CA_FILE. Each call
+    retries and fails over until it has made no progress for `timeout` seconds.
+    """
+
+    def __init__(
+        self,
+        servers: str | Sequence[str] | None = None,
+        *,
+        token: str | None = None,
+        ca_file: str | None = None,
+        timeout: float = 60.0,
+    ) -> None:
+        servers = servers or os.environ.get("CUTLOG_SERVER") or DEFAULT_SERVER
+        self._transport = Transport(
+            servers.split(",") if isinstance(servers, str) else servers,
+            token or os.environ.get("CUTLOG_TOKEN"),
+            ca_file or os.environ.get("CUTLOG_CA_FILE") or None,
+            timeout,
+        )
+
+    def close(self) -> None:
+        self._transport.close()
+
+    def __enter__(self) -> Client:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _get_json(self, path: str, query: Query | None = None) -> JSON:
+        return self._transport.fetch_json(Request("GET", path, query))
+
+    def open_agent(self, name: str) -> Agent:
+        """Start a new epoch of the agent's log, which fences its earlier writers."""
+        route = format_agent_route(name)
+        opened = self._transport.fetch_json(Request("POST", route + "/open", attempt_seconds=WRITE_ATTEMPT_SECONDS))
+        return Agent(self, self._transport, route, name, opened["epoch"], opened["next_sequence"])
+
+    def get_receipt(self, agent: str, sequence: int, *, wait: bool = False) -> Receipt:
+        """Return a change's state. With wait, it is "durable" only if no outcome came within 10 seconds."""
+        query = {"wait": "outcome" if wait else None}
+        return Receipt.from_json(self._get_json(f"{format_agent_route(agent)}/changes/{sequence}", query))
+
+    def get_head(self, at: At = None) -> Head:
+        return Head.from_json(self._get_json("/v1/head", {"at": at}))
+
+    def _resolve_position(self, at: At) -> int:
+        return at if isinstance(at, int) else self.get_head(at).position
+
+    def _fetch_file(self, path: str, request: Request) -> File:
+        headers, content = self._transport.fetch(request)
+        sha256 = hashlib.sha256(content).hexdigest()
+        if headers["ETag"] != f'"{sha256}"':
+            raise CutlogError("unavailable", f"{path!r} arrived with SHA-256 {sha256}, expected {headers['ETag']}")
+        version, mode = int(headers["Cutlog-Version"]), cast(Mode, headers["Cutlog-Mode"])
+        return File(path, version, mode, len(content), sha256, content)
+
+    def read_file(self, path: str, at: At = None) -> File:
+        """Return a file, or raise CutlogError with the code "not_found"."""
+        return self._fetch_file(path, Request("GET", "/v1/files/" + quote_path(path), {"at": at}))
+
+    def read_change_file(self, position: int, path: str) -> File:
+        """Return the content that a change put, even if it lost."""
+        return self._fetch_file(path, Request("GET", f"/v1/history/{position}/files/{quote_path(path)}"))
+
+    def _stream_fixed(self, path: str, query: Query, read: Callable[[HTTPResponse], Iterator[T]]) -> Iterator[T]:
+        """Resume an answer that cannot change by skipping what was delivered."""
+        delivered_count = 0
+
+        def read_remainder(response: HTTPResponse) -> Iterator[T]:
+            nonlocal delivered_count
+            for item in islice(read(response), delivered_count, None):
+                delivered_count += 1
+                yield item
+
+        return self._transport.stream(Request("GET", path, query), read_remainder)
+
+    def list_files(self, prefix: str = "", at: At = None) -> Iterator[Entry]:
+        """Yield the files under a directory, in byte order."""
+        query: Query = {"prefix": prefix, "at": self._resolve_position(at)}
+        return map(Entry.from_json, self._stream_fixed("/v1/tree", query, read_json_lines))
+
+    def read_tree(self, prefix: str = "", at: At = None) -> Iterator[tuple[str, bytes]]:
+        """Yield the path and content of each regular file under a directory, from one archive."""
+        return self._stream_fixed("/v1/archive", {"prefix": prefix, "at": self._resolve_position(at)}, read_archive)
+
+    def list_differences(self, old: At, new: At = None, prefix: str = "") -> Iterator[Difference]:
+        query: Query = {"from": self._resolve_position(old), "to": self._resolve_position(new), "prefix": prefix}
+        return map(Difference.from_json, self._stream_fixed("/v1/diff", query, read_json_lines))
+
+    def get_change(self, position: int) -> Change:
+        return Change.from_json(self._get_json(f"/v1/history/{position}"))
+
+    def list_history(
+        self,
+        first: int = 1,
+        last: At = None,
+        *,
+        agent: str | None = None,
+        path: str | None = None,
+        prefix: str | None = None,
+        follow: bool = False,
+    ) -> Iterator[Change]:
+        """Yield changes from first through last, each exactly once. With follow, wait for new ones."""
+        end = None if follow and last is None else self._resolve_position(last)
+        query: dict[str, str | int | None] = {"from": first, "to": end, "agent": agent, "path": path, "prefix": prefix}
+        query["follow"] = "true" if follow else None
+        if end is not None and first > end:
+            return
+        for line in self._transport.stream(Request("GET", "/v1/history", query), read_json_lines):
+            position = line["progress"] if "progress" in line else line["position"]
+            query["from"] = max(first, position + 1)  # where a retry resumes
+            if "progress" not in line:
+                yield Change.from_json(line)
+            if position == end:
+                return
+
+    def list_tags(self) -> dict[str, int]:
+        return {tag["name"]: tag["position"] for tag in self._get_json("/v1/tags")["tags"]}
+
+    def set_tag(self, name: str, position: int) -> None:
+        body = json.dumps({"position": position}).encode()
+        self._transport.fetch(Request("PUT", "/v1/tags/" + quote_path(name), None, body, WRITE_ATTEMPT_SECONDS))
+
+    def delete_tag(self, name: str) -> None:
+        self._transport.fetch(Request("DELETE", "/v1/tags/" + quote_path(name), None, None, WRITE_ATTEMPT_SECONDS))
+
+    def get_status(self) -> JSON:
+        return self._get_json("/v1/status")
+
+
+def read_archive(response: HTTPResponse) -> Iterator[tuple[str, bytes]]:
+    try:
+        with tarfile.open(fileobj=response, mode="r|", bufsize=1 << 16, encoding="utf-8") as archive:
+            for member in archive:
+                if member.isreg() and (content := archive.extractfile(member)):
+                    yield member.name, content.read()
+    except tarfile.TarError as error:
+        raise IncompleteRead(b"") from error
+    response.read()  # raises if the gateway aborted between two members

@@ -1,0 +1,153 @@
+"""The API's values and their JSON forms.
+
+Paths are bytes on the server. Here they are str, and bytes that are not UTF-8
+appear as surrogate escapes, as in os.fsdecode.
+"""
+
+from __future__ import annotations
+
+import base64
+from dataclasses import dataclass
+from typing import Any, Literal
+
+JSON = dict[str, Any]
+Mode = Literal["file", "executable", "symlink", "submodule"]
+
+
+def encode_text(text: str) -> bytes:
+    return text.encode("utf-8", "surrogateescape")
+
+
+def format_bytes_field(name: str, value: bytes) -> JSON:
+    try:
+        return {name: value.decode()}
+    except UnicodeDecodeError:
+        return {f"{name}_base64": base64.b64encode(value).decode()}
+
+
+def parse_text_field(name: str, fields: JSON) -> str:
+    if f"{name}_base64" in fields:
+        return base64.b64decode(fields[f"{name}_base64"]).decode("utf-8", "surrogateescape")
+    return str(fields.get(name, ""))
+
+
+@dataclass(frozen=True)
+class Operation:
+    """One file operation. It needs exactly one of base_version (0: must be absent) and base_sequence.
+
+    In the history, a put has size and sha256 in place of content.
+    """
+
+    op: Literal["put", "delete", "assert"]
+    path: str
+    content: bytes | str | None = None
+    base_version: int | None = None
+    base_sequence: int | None = None
+    mode: Mode | None = None
+    size: int | None = None
+    sha256: str | None = None
+
+    def to_json(self) -> JSON:
+        fields = {"op": self.op, "base_version": self.base_version, "base_sequence": self.base_sequence}
+        encoded: JSON = {name: value for name, value in (fields | {"mode": self.mode}).items() if value is not None}
+        if self.content is not None:
+            content = encode_text(self.content) if isinstance(self.content, str) else self.content
+            encoded |= format_bytes_field("content", content)
+        return encoded | format_bytes_field("path", encode_text(self.path))
+
+    @staticmethod
+    def from_json(fields: JSON) -> Operation:
+        optional = {name: fields.get(name) for name in ("base_version", "base_sequence", "mode", "size", "sha256")}
+        return Operation(fields["op"], parse_text_field("path", fields), **optional)
+
+
+@dataclass(frozen=True)
+class Conflict:
+    """Why a change lost. position and agent name the winner, if there is one."""
+
+    path: str
+    reason: Literal["version_mismatch", "path_collision", "previous_not_applied"]
+    position: int | None
+    agent: str | None
+
+
+@dataclass(frozen=True)
+class Receipt:
+    """The state of a change. A durable one has no position yet."""
+
+    agent: str
+    sequence: int
+    status: Literal["durable", "applied", "conflict", "invalid"]
+    position: int | None
+    conflicts: tuple[Conflict, ...]
+
+    @staticmethod
+    def from_json(fields: JSON) -> Receipt:
+        conflicts = tuple(
+            Conflict(parse_text_field("path", cause), cause["reason"], cause.get("position"), cause.get("agent"))
+            for cause in fields.get("conflicts", ())
+        )
+        return Receipt(fields["agent"], fields["sequence"], fields["status"], fields.get("position"), conflicts)
+
+
+@dataclass(frozen=True)
+class Head:
+    position: int
+    history_hash: str
+    tree_digest: str
+
+    @staticmethod
+    def from_json(fields: JSON) -> Head:
+        return Head(fields["position"], fields["history_hash"], fields["tree_digest"])
+
+
+@dataclass(frozen=True)
+class Change:
+    """A published change. head holds its position and the hashes after it."""
+
+    receipt: Receipt
+    head: Head
+    message: str
+    time: str
+    files: tuple[Operation, ...]
+
+    @staticmethod
+    def from_json(fields: JSON) -> Change:
+        files = tuple(map(Operation.from_json, fields.get("files") or ()))
+        message = parse_text_field("message", fields)
+        return Change(Receipt.from_json(fields), Head.from_json(fields), message, fields.get("time", ""), files)
+
+
+@dataclass(frozen=True)
+class Entry:
+    """One version of a file. version is the base of the next edit."""
+
+    path: str
+    version: int
+    mode: Mode
+    size: int
+    sha256: str
+
+    @staticmethod
+    def from_json(fields: JSON) -> Entry:
+        path = parse_text_field("path", fields)
+        return Entry(path, fields["version"], fields["mode"], fields["size"], fields["sha256"])
+
+
+@dataclass(frozen=True)
+class File(Entry):
+    content: bytes
+
+
+@dataclass(frozen=True)
+class Difference:
+    """A path that differs between two positions. None means absent."""
+
+    path: str
+    old: Entry | None
+    new: Entry | None
+
+    @staticmethod
+    def from_json(fields: JSON) -> Difference:
+        old, new = (Entry.from_json(fields[side]) if fields[side] else None for side in ("old", "new"))
+        return Difference(parse_text_field("path", fields), old, new)

@@ -1,0 +1,25 @@
+// Package python runs the Python client's tests against a real cluster.
+package python
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/launcher"
+	"github.com/civet-labs/cutlog/internal/testcluster"
+)
+
+func TestPythonClient(t *testing.T) {
+	python := testcluster.FindProgram(t, "python3")
+	c := testcluster.Start(t, "--tls", "--gateways", "2")
+	command := exec.CommandContext(testcluster.NewContext(t), python, "-B", "-m", "unittest", "discover", "--start-directory", "tests")
+	command.Dir = filepath.Join(testcluster.GetModuleRoot(), "python")
+	command.Env = append(append(os.Environ(), c.GetEnvironment()...), "CUTLOG_TEST_NODES_FILE="+filepath.Join(c.Directory, launcher.NodesFile))
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.NotContains(t, string(output), "Ran 0 tests")
+}
