@@ -23,6 +23,14 @@ failures, and each has a test in `internal/sequencer`, except the new leader's 5
 - **A sequencer does not count its own pause, or its time in a minority, as other nodes' silence.** It shifts its timestamps after a pause, and a new leader
   listens for 5 s before it replaces anyone.
 
+## A wrong guess: the view first, then Raft
+
+The first version committed a sequencer's removal in the view, and let a reconciler remove it from the Raft group up to 100 ms later. The whole-cluster simulator failed in 1 of
+100,800 seeds: the removed voter exited, the other two restarted inside that window, and their start gate waited for it for ever. Both changes are now one Raft entry.
+
+The real-process test that replaces every node found two more gaps. A client kept asking sequencers that had all been removed, until its periodic view refresh; and a new node could
+not fetch the view once the cluster file's sequencers and indexers were gone. Slow calls now refresh the view, and log servers are asked too.
+
 ## The sweep
 
 A scan of all 40,000 segments on a timer would hold the mutex that cuts need, and lists per server need upkeep on every open and close. A cursor that visits

@@ -23,6 +23,9 @@ type leader struct {
 	// operatorCallbacks belong to the tag and view commands that are not applied, oldest first.
 	operatorCallbacks []func(error)
 
+	// isViewProposed is set while a view is in the Raft log but not applied.
+	isViewProposed bool
+
 	recoveries []*recovery
 	sweep      sweep
 

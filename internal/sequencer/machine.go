@@ -44,11 +44,7 @@ type Config struct {
 	ReadInBackground func(read func() error, finish func()) bool
 	// ObserveCut receives, on the leader, the time from a request to its applied cut.
 	ObserveCut func(lag time.Duration)
-	// CutInterval, if not 0, makes the leader propose cuts at this fixed interval.
-	CutInterval time.Duration
-	// OverlapInterval, if not 0, also allows a cut this long after one that is still in flight.
-	OverlapInterval time.Duration
-	Logger          *slog.Logger
+	Logger     *slog.Logger
 }
 
 // Machine is one sequencer. Its owner serializes all calls, and calls Process
@@ -274,7 +270,4 @@ func (m *Machine) observeView(previous *cluster.View) {
 	}
 	m.config.Views.Update(view)
 	m.trackShardMembers(previous)
-	if self, _ := view.FindNode(m.config.Self); self.Removed {
-		m.node.Resign()
-	}
 }

@@ -31,16 +31,16 @@ func (l *leader) tickMembership() {
 	}
 }
 
-// reconcileVoters moves the Raft membership one step toward the view. Removal
-// comes first, because a dead voter raises the quorum of the start gate.
-// A refused step, such as the promotion of a learner that is behind, is repeated later.
+// reconcileVoters moves the Raft membership one step toward the view. A refused
+// step, such as the promotion of a learner that is behind, is repeated later.
 func (l *leader) reconcileVoters() {
 	membership, voters := l.node.GetStatus().Membership, listVoters(l.state.view)
 	changeMembership := func(kind consensus.ChangeKind, id cluster.NodeID) {
 		_ = l.node.ChangeMembership(kind, id, codec.Append(nil, &command{kind: commandNothing}), nil)
 	}
-	for _, id := range slices.Concat(membership.Voters, membership.Learners) {
-		if !slices.Contains(voters, id) && id != l.config.Self {
+	// A node can be removed from the view while its addition as a learner is being committed.
+	for _, id := range membership.Learners {
+		if !slices.Contains(voters, id) {
 			changeMembership(consensus.RemoveMember, id)
 			return
 		}
@@ -88,7 +88,7 @@ func (l *leader) replaceDeadNode() {
 		if err != nil {
 			continue
 		}
-		_ = l.propose(&command{kind: commandSetView, view: view}, func(err error) { // the next check repeats a refused proposal
+		_ = l.proposeView(&command{kind: commandSetView, view: view}, func(err error) { // the next check repeats a refused proposal
 			if err == nil {
 				l.totals.Replacements++
 				l.config.Logger.Warn("replaced a dead node with a spare", "dead", dead.Name, "spare", l.getNodeName(spare))
@@ -96,6 +96,29 @@ func (l *leader) replaceDeadNode() {
 		})
 		return
 	}
+}
+
+// proposeView proposes a commandSetView. A sequencer exits when the view says
+// that it is removed, so that view is committed in the same entry as its removal
+// from the Raft group: the start gate would otherwise wait for it for ever.
+// One view at a time is proposed, so the entry cannot apply only in part.
+func (l *leader) proposeView(proposed *command, done func(error)) (err error) {
+	if l.isViewProposed {
+		return errViewChanged
+	}
+	finish := func(result error) {
+		l.isViewProposed = false
+		done(result)
+	}
+	membership, encoded := l.node.GetStatus().Membership, codec.Append(nil, proposed)
+	removedIndex := slices.IndexFunc(proposed.view.Nodes, func(node cluster.Node) bool { return node.Removed && membership.Contains(node.ID) })
+	if removedIndex >= 0 {
+		err = l.node.ChangeMembership(consensus.RemoveMember, proposed.view.Nodes[removedIndex].ID, encoded, finish)
+	} else {
+		err = l.node.Propose(encoded, finish)
+	}
+	l.isViewProposed = err == nil
+	return err
 }
 
 // cloneNextView returns a view to edit. It applies only directly after the current one.

@@ -130,7 +130,7 @@ func (l *leader) replaceVoter(view *cluster.View, node cluster.Node) (cluster.No
 			healthyCount++
 		}
 	}
-	// The node stops as soon as the view says so, and Raft still has to commit its removal.
+	// The change has to commit even if the node stops, and must leave a working group.
 	if required := getMajority(len(voters)); healthyCount < required {
 		return 0, fmt.Errorf("%d of the other voting sequencers are ready, and the change needs %d", healthyCount, required)
 	}

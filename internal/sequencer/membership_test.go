@@ -9,6 +9,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/apierror"
 	"github.com/civet-labs/cutlog/internal/cluster"
+	"github.com/civet-labs/cutlog/internal/consensus"
 	"github.com/civet-labs/cutlog/internal/control"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
@@ -141,9 +142,24 @@ func TestLeaderCanBeRemoved(t *testing.T) {
 	h.waitForVoters(1, 2, 3, added)
 	h.advance(time.Second)
 	removed := h.waitForLeader().config.Self
-	require.NoError(t, h.removeNode(h.waitForLeader().getNodeName(removed)))
+	name := h.waitForLeader().getNodeName(removed)
+	require.ErrorIs(t, h.removeNode(name), consensus.ErrNotLeader, "the leader hands over first")
+	h.advance(time.Second)
+	require.NoError(t, h.removeNode(name))
 	h.waitForVoters(slices.DeleteFunc([]cluster.NodeID{1, 2, 3, added}, func(id cluster.NodeID) bool { return id == removed })...)
 	require.EqualValues(t, 1, h.openAgent("a").First)
+}
+
+func TestGroupRestartsDirectlyAfterVoterIsRemoved(t *testing.T) {
+	h := newHarness(t, 1)
+	spare, removed := h.addNode("sequencer-4", markSpare), h.findFollower().config.Self
+	require.NoError(t, h.removeNode(h.waitForLeader().getNodeName(removed)))
+	h.stopNode(removed)
+	remaining := slices.DeleteFunc([]cluster.NodeID{1, 2, 3, spare}, func(id cluster.NodeID) bool { return id == removed })
+	for _, id := range remaining {
+		h.startNode(id)
+	}
+	h.waitForVoters(remaining...)
 }
 
 func TestVoterStaysWhileAnotherIsDown(t *testing.T) {

@@ -7,20 +7,15 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// Cuts are self-clocking: the tails that arrive while one cut commits go into
-// the next. See journal/cut-pacing.md.
-const (
-	// maxCutEntryCount keeps a cut below about 256 KiB.
-	maxCutEntryCount = 16384
-)
+// maxCutEntryCount keeps a cut below about 256 KiB.
+const maxCutEntryCount = 16384
 
 // cutQueue holds the segments with a requested tail that is not yet proposed.
 type cutQueue struct {
 	segments []*segment
 	// since is the time at which segments last became non-empty.
-	since         time.Duration
-	inFlightCount int
-	lastProposal  time.Duration
+	since      time.Duration
+	isInFlight bool
 }
 
 func (l *leader) handleRequestCut(request *protocol.RequestCut) {
@@ -46,19 +41,11 @@ func (l *leader) enqueueSegment(live *segment) {
 	l.cuts.segments = append(l.cuts.segments, live)
 }
 
-func (l *leader) isCutDue() bool {
-	if len(l.cuts.segments) == 0 {
-		return false
-	}
-	if l.config.CutInterval != 0 {
-		return l.now-l.cuts.lastProposal >= l.config.CutInterval
-	}
-	return l.cuts.inFlightCount == 0 || l.config.OverlapInterval != 0 && l.now-l.cuts.lastProposal >= l.config.OverlapInterval
-}
-
-// proposeCut proposes the queued tails if a cut is due, and reports whether it did.
+// proposeCut proposes the queued tails, and reports whether it did. Cuts are
+// self-clocking: the tails that arrive while one commits go into the next.
+// journal/cut-pacing.md compares that with a fixed interval.
 func (l *leader) proposeCut() bool {
-	if !l.isCutDue() {
+	if l.cuts.isInFlight || len(l.cuts.segments) == 0 {
 		return false
 	}
 	since := l.cuts.since
@@ -67,7 +54,7 @@ func (l *leader) proposeCut() bool {
 		return false
 	}
 	err := l.propose(&command{kind: commandCut, tails: tails}, func(error) {
-		l.cuts.inFlightCount--
+		l.cuts.isInFlight = false
 		if l.config.ObserveCut != nil {
 			l.config.ObserveCut(l.now - since)
 		}
@@ -80,8 +67,7 @@ func (l *leader) proposeCut() bool {
 		}
 		return false
 	}
-	l.cuts.inFlightCount++
-	l.cuts.lastProposal = l.now
+	l.cuts.isInFlight = true
 	return true
 }
 

@@ -62,7 +62,11 @@ func (m *Machine) submitRequest(request *control.Request, done func(error), plan
 	planned, err := plan(l)
 	if err == nil {
 		planned.requestID = request.ID
-		err = l.propose(planned, func(result error) {
+		propose := l.propose
+		if planned.kind == commandSetView {
+			propose = l.proposeView
+		}
+		err = propose(planned, func(result error) {
 			l.operatorCallbacks = l.operatorCallbacks[1:]
 			done(result)
 		})

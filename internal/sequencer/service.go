@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,9 +34,10 @@ type service struct {
 	// failed receives the error that ends the process.
 	failed chan error
 
-	mutex     sync.Mutex
-	machine   *Machine
-	isStopped bool
+	mutex             sync.Mutex
+	machine           *Machine
+	isStopped         bool
+	nextHealthRefresh time.Duration
 }
 
 // Start implements node.StartFunc.
@@ -50,18 +50,16 @@ func Start(environment *node.Environment) (node.Service, error) {
 		return nil, err
 	}
 	s := &service{environment: environment, storage: storage, reads: make(chan func(), maxQueuedReads), failed: make(chan error, 1)}
-	cutInterval, _ := time.ParseDuration(os.Getenv("CUTLOG_CUT_INTERVAL"))
-	overlapInterval, _ := time.ParseDuration(os.Getenv("CUTLOG_OVERLAP_INTERVAL"))
 	s.machine = NewMachine(Config{
 		Self: environment.Self.ID, Storage: storage, Sender: environment.Sender, Views: environment.Views,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), GrantKey: environment.GrantKey,
 		ReplaceAfter: environment.ReplaceAfter, Logger: environment.Logger,
-		ReadInBackground: s.readInBackground, ObserveCut: s.registerMetrics(), CutInterval: cutInterval, OverlapInterval: overlapInterval,
+		ReadInBackground: s.readInBackground, ObserveCut: s.registerMetrics(),
 	})
 	if err := s.machine.Process(environment.Now()); err != nil {
 		return nil, errors.Join(err, storage.Close())
 	}
-	s.refreshHealth()
+	s.health.Store(new(s.machine.GetHealth()))
 	s.registerRoutes()
 	return s, nil
 }
@@ -108,8 +106,12 @@ func (s *service) HandleDisconnect(peer protocol.Address) {
 // GetHealth implements node.Service.
 func (s *service) GetHealth() cluster.Health { return *s.health.Load() }
 
-func (s *service) refreshHealth() {
-	s.update(func(time.Duration) { s.health.Store(new(s.machine.GetHealth())) })
+func (s *service) tick(now time.Duration) {
+	s.machine.Tick(now)
+	if now >= s.nextHealthRefresh {
+		s.nextHealthRefresh = now + healthInterval
+		s.health.Store(new(s.machine.GetHealth()))
+	}
 }
 
 func (s *service) readInBackground(read func() error, finish func()) bool {
@@ -145,11 +147,7 @@ func (s *service) Run(ctx context.Context) error {
 	workerContext, stopWorkers := context.WithCancel(context.WithoutCancel(ctx))
 	var workers sync.WaitGroup
 	workers.Go(func() { s.fail(s.storage.Run(workerContext, func() { s.update(func(time.Duration) {}) })) })
-	workers.Go(func() { node.RunPeriodically(workerContext, TickInterval, func() { s.update(s.machine.Tick) }) })
-	workers.Go(func() { node.RunPeriodically(workerContext, healthInterval, s.refreshHealth) })
-	if interval := s.machine.config.CutInterval; interval != 0 {
-		workers.Go(func() { node.RunPeriodically(workerContext, interval, func() { s.update(func(time.Duration) {}) }) })
-	}
+	workers.Go(func() { node.RunPeriodically(workerContext, TickInterval, func() { s.update(s.tick) }) })
 	for range maxConcurrentReads {
 		workers.Go(func() { s.runReads(workerContext) })
 	}

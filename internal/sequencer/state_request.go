@@ -12,7 +12,7 @@ import (
 const retainedResultCount = 4096
 
 // errViewChanged is not recorded as a result: the retry plans against the new view.
-var errViewChanged = apierror.New(apierror.Unavailable, "the membership changed while the request was being committed")
+var errViewChanged = apierror.New(apierror.Unavailable, "another change of the membership is being committed")
 
 type requestResult struct {
 	// ordinal counts results from 1.
