@@ -92,7 +92,12 @@ func (x *Index) getEpochBase(epoch uint32) uint64 { return uint64(epoch) * x.epo
 func (x *Index) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return x.runWriter(ctx) })
-	group.Go(func() error { return x.runSnapshots(ctx) })
+	group.Go(func() error {
+		if err := x.runSnapshots(ctx); ctx.Err() == nil {
+			return err
+		}
+		return nil // an interrupted snapshot is written again at the next start
+	})
 	group.Go(func() error {
 		select {
 		case <-ctx.Done():

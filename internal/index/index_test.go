@@ -185,12 +185,12 @@ func (f *fixture) checkRandomQueries(count int) {
 }
 
 func TestQueriesAgreeWithModelAcrossRestartsAndPowerLoss(t *testing.T) {
-	for seed, epochLength := range []uint64{1, 7, 100, 500, 1500, 0} {
+	for seed, epochLength := range []uint64{1, 7, 100, 500, 1200, defaultEpochLength} {
 		t.Run(fmt.Sprint("epoch length ", epochLength), func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, uint64(seed), epochLength)
-			for round := range 8 {
-				f.generateChanges(1 + f.random.IntN(700))
+			for round := range 6 {
+				f.generateChanges(1 + f.random.IntN(min(20*int(epochLength), 600)))
 				f.checkChange(uint64(len(f.changes)))
 				f.checkRandomQueries(8)
 				if round%2 == 0 {

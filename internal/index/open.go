@@ -74,7 +74,6 @@ func (x *Index) makePebbleOptions() *pebble.Options {
 			Compression: func() *sstable.CompressionProfile { return sstable.MinLZCompression },
 		}
 	}
-	tuneForExperiment(options)
 	return options
 }
 

@@ -39,25 +39,23 @@ func findSnapshot(snapshots []snapshot, epoch uint32) (found snapshot) {
 	return found
 }
 
+// runSnapshots ends only with an error, which may be that of ctx.
 func (x *Index) runSnapshots(ctx context.Context) error {
-	for ctx.Err() == nil {
+	for {
 		last := findSnapshot(x.getSnapshots(), lastEpoch)
 		epochCount := max((last.fileCount*snapshotSpacing+x.epochLength-1)/x.epochLength, 1)
-		if x.committed.Wait(ctx, x.getEpochBase(last.epoch+uint32(epochCount))) != nil {
-			break
+		if err := x.committed.Wait(ctx, x.getEpochBase(last.epoch+uint32(epochCount))); err != nil {
+			return err
 		}
 		epoch := x.getEpoch(x.committed.Get() + 1)
 		written, err := runQuery(ctx, x, x.getEpochBase(epoch), func(r *reader) snapshot { return r.writeSnapshot(epoch) })
-		if err != nil && !errors.Is(err, ctx.Err()) {
+		if err != nil {
 			return err
 		}
-		if err == nil {
-			x.mutex.Lock()
-			x.snapshots = append(x.snapshots, written)
-			x.mutex.Unlock()
-		}
+		x.mutex.Lock()
+		x.snapshots = append(x.snapshots, written)
+		x.mutex.Unlock()
 	}
-	return nil
 }
 
 // writeSnapshot copies the tree at the start of an epoch. Readers ignore the

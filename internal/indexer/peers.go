@@ -151,13 +151,8 @@ func (r *replica) copyCheckpointIfFaster(ctx context.Context, peers []*peer) boo
 	return false
 }
 
-// readerFunc adapts a function to io.Reader, and writerFunc to io.Writer.
-type (
-	readerFunc func([]byte) (int, error)
-	writerFunc func([]byte) (int, error)
-)
-
-func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }
+// writerFunc adapts a function to io.Writer.
+type writerFunc func([]byte) (int, error)
 
 func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
 
@@ -174,10 +169,8 @@ func (r *replica) fetchCheckpoint(ctx context.Context, source cluster.NodeID) er
 		return err
 	}
 	defer response.Body.Close()
-	return index.ReceiveCheckpoint(r.environment.FS, r.getPath(incomingDirectory), readerFunc(func(buffer []byte) (int, error) {
-		watchdog.Reset(checkpointStallTimeout)
-		return response.Body.Read(buffer)
-	}))
+	body := transport.ProgressReader{Reader: response.Body, OnRead: func() { watchdog.Reset(checkpointStallTimeout) }}
+	return index.ReceiveCheckpoint(r.environment.FS, r.getPath(incomingDirectory), body)
 }
 
 func (s *service) serveCheckpoint(writer http.ResponseWriter, request *http.Request) error {

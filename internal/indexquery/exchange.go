@@ -76,17 +76,6 @@ func readAnswer(response *http.Response, stallTimeout time.Duration) ([]byte, er
 	watchdog := time.AfterFunc(stallTimeout, func() { response.Body.Close() })
 	defer watchdog.Stop()
 	answer := make([]byte, response.ContentLength)
-	_, err := io.ReadFull(progressReader{response.Body, func() { watchdog.Reset(stallTimeout) }}, answer)
+	_, err := io.ReadFull(transport.ProgressReader{Reader: response.Body, OnRead: func() { watchdog.Reset(stallTimeout) }}, answer)
 	return answer, err
-}
-
-// progressReader calls onRead before each read.
-type progressReader struct {
-	io.Reader
-	onRead func()
-}
-
-func (r progressReader) Read(buffer []byte) (int, error) {
-	r.onRead()
-	return r.Reader.Read(buffer)
 }

@@ -50,7 +50,7 @@ type tableShard struct {
 	count int
 }
 
-// absentFile is what find returns for a path that has no file. It is never written.
+// absentFile is what find returns for a path that has no file. It is never written, and unlike a free slot it stays in the cache.
 var absentFile slot
 
 func (t *fileTable) getShard(key pathKey) *tableShard { return &t.shards[key[0]%shardCount] }
@@ -79,7 +79,9 @@ func (s *tableShard) probe(key pathKey) int {
 // find returns a path's file, which is valid until the next put or remove.
 func (t *fileTable) find(key pathKey) *slot {
 	if shard := t.getShard(key); shard.count > 0 {
-		return &shard.slots[shard.probe(key)]
+		if file := &shard.slots[shard.probe(key)]; file.exists() {
+			return file
+		}
 	}
 	return &absentFile
 }

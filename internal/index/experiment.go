@@ -1,5 +1,0 @@
-package index
-
-import "github.com/cockroachdb/pebble/v2"
-
-var tuneForExperiment = func(*pebble.Options) {}
