@@ -19,6 +19,8 @@ const (
 	routingTimeout = 300 * time.Millisecond
 	// takeoverTimeout covers the recovery of a segment that holds a large change.
 	takeoverTimeout = 30 * time.Second
+	// Only one in recencyInterval saves marks its writer as used, because that takes a lock that all saves share.
+	recencyInterval = 16
 )
 
 // errNotOwner says that a gateway has no writer for a save, or does not answer.
@@ -95,24 +97,34 @@ func (s *saveService) saveLocally(ctx context.Context, call *saveCall) (receipt 
 	case agent.Epoch() > call.epoch:
 		return s.answerOtherEpoch(ctx, call, agent.Epoch())
 	}
-	s.writers.Get(call.agent)
+	if call.sequence%recencyInterval == 0 {
+		s.writers.Get(call.agent)
+	}
 	s.reader.LoadDeltaBases(ctx, call.request.Files, reader.DefaultBaseTimeout)
 	pending, err := agent.SubmitAt(ctx, call.sequence, &call.request)
 	if err == nil {
-		receipt, err = pending.WaitUntilDurable(ctx)
+		receipt, err = call.waitForReceipt(ctx, pending)
 	}
-	switch {
-	case errors.Is(err, apierror.Fenced):
+	if errors.Is(err, apierror.Fenced) {
 		// The writer ended, but the epoch may continue on another gateway.
 		return change.Receipt{}, errNotOwner
-	case err != nil || !call.waitsForOutcome:
-		return receipt, err
 	}
-	call.releaseContent()
-	if published, err := pending.WaitForOutcome(ctx); err == nil {
-		return published, nil
+	return receipt, err
+}
+
+// waitForReceipt returns the durable receipt if the outcome does not arrive in time.
+func (c *saveCall) waitForReceipt(ctx context.Context, pending *saver.Pending) (change.Receipt, error) {
+	if !c.waitsForOutcome || c.body.budget != nil {
+		if receipt, err := pending.WaitUntilDurable(ctx); err != nil || !c.waitsForOutcome {
+			return receipt, err
+		}
+		c.releaseContent()
 	}
-	return receipt, nil
+	receipt, err := pending.WaitForOutcome(ctx)
+	if receipt.Status != 0 {
+		err = nil
+	}
+	return receipt, err
 }
 
 // answerOtherEpoch serves a save whose epoch is not current: it can only be a retry.
@@ -149,7 +161,7 @@ func (s *saveService) saveThroughOwner(ctx context.Context, call *saveCall) (cha
 
 // findOwner returns a cached owner only if it has the save's epoch, so a mismatch is never stale.
 func (s *saveService) findOwner(ctx context.Context, call *saveCall) (logOwner, error) {
-	if owner, cached := s.owners.Get(call.agent); cached && owner.epoch == call.epoch {
+	if owner, cached := s.owners.Peek(call.agent); cached && owner.epoch == call.epoch {
 		return owner, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, routingTimeout)

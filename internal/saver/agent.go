@@ -3,6 +3,7 @@ package saver
 import (
 	"context"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/apierror"
@@ -18,6 +19,8 @@ type Agent struct {
 	epoch, generation uint64
 	endError          error
 	opened, ended     chan struct{}
+	// isClosed lets FindAgent skip the mutex.
+	isClosed atomic.Bool
 
 	// The saver's mutex guards the remaining fields.
 	log *writer.Log
@@ -62,19 +65,23 @@ func (s *Saver) startAgent(ctx context.Context, name string, startLog func(now t
 		return nil, agent.endError
 	case <-ctx.Done():
 		err := newTimeoutError(ctx, "open agent %s: %s", name, agent.describeDelay())
-		s.step(agent.log.Release)
+		agent.Release()
 		return nil, err
 	}
 }
 
 // FindAgent returns the newest writer of an agent if it accepts changes, or nil.
 func (s *Saver) FindAgent(name string) *Agent {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if agent := s.agents[name]; agent != nil && agent.log.IsWritable() {
+	if agent := s.findNewestAgent(name); agent != nil && !agent.isClosed.Load() {
 		return agent
 	}
 	return nil
+}
+
+func (s *Saver) findNewestAgent(name string) *Agent {
+	value, _ := s.agents.Load(name)
+	agent, _ := value.(*Agent)
+	return agent
 }
 
 // Name returns the agent's name.
@@ -84,16 +91,14 @@ func (a *Agent) Name() string { return a.name }
 func (a *Agent) Epoch() uint64 { return a.epoch }
 
 // NextSequence returns the sequence of the next new change.
-func (a *Agent) NextSequence() uint64 {
-	a.saver.mutex.Lock()
-	defer a.saver.mutex.Unlock()
-	return a.log.GetNextSequence()
+func (a *Agent) NextSequence() (sequence uint64) {
+	a.saver.step(func(time.Duration) { sequence = a.log.GetNextSequence() })
+	return sequence
 }
 
-func (a *Agent) describeDelay() string {
-	a.saver.mutex.Lock()
-	defer a.saver.mutex.Unlock()
-	return a.log.DescribeDelay()
+func (a *Agent) describeDelay() (description string) {
+	a.saver.step(func(time.Duration) { description = a.log.DescribeDelay() })
+	return description
 }
 
 // newEndError returns the error of a new change after the log stopped accepting
@@ -144,7 +149,13 @@ func (a *Agent) appendRecord(now time.Duration, encoded *encodedChange, pending 
 
 // Release refuses new changes and, once the submitted ones are durable, closes
 // the segment. It does not wait.
-func (a *Agent) Release() { a.saver.step(a.log.Release) }
+func (a *Agent) Release() { a.saver.step(a.releaseLog) }
+
+// releaseLog needs the mutex.
+func (a *Agent) releaseLog(now time.Duration) {
+	a.isClosed.Store(true)
+	a.log.Release(now)
+}
 
 // Close is Release, and waits for it.
 func (a *Agent) Close(ctx context.Context) error {

@@ -104,11 +104,11 @@ func (s *Saver) WaitUntilPublished(ctx context.Context, receipt change.Receipt) 
 // findPending returns a change that a local writer tracks, or nil, and whether
 // that writer knows the sequence to be durable.
 func (s *Saver) findPending(agent string, sequence uint64) (pending *Pending, isDurable bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if local := s.agents[agent]; local != nil {
-		pending, _ = local.log.FindToken(sequence).(*Pending)
-		isDurable = sequence <= local.log.GetDurableSequence()
+	if local := s.findNewestAgent(agent); local != nil {
+		s.step(func(time.Duration) {
+			pending, _ = local.log.FindToken(sequence).(*Pending)
+			isDurable = sequence <= local.log.GetDurableSequence()
+		})
 	}
 	return pending, isDurable
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/apierror"
@@ -52,12 +53,14 @@ type Saver struct {
 	lifetime context.Context
 	cancel   context.CancelFunc
 
+	lastStep atomic.Pointer[queuedStep]
+	// agents maps each name to its newest opened *Agent, until that retires. It changes only under the mutex.
+	agents sync.Map
+
 	mutex   sync.Mutex
 	machine *writer.Client
 	timer   *time.Timer
 	tickAt  time.Duration
-	// agents holds each name's newest opened writer, until it retires.
-	agents map[string]*Agent
 	// failure is set once no agent can be opened any more.
 	failure error
 }
@@ -65,7 +68,7 @@ type Saver struct {
 // New returns a Saver, which dials on first use.
 func New(config Config) *Saver {
 	s := &Saver{
-		config: config, startTime: time.Now(), tickAt: writer.Never, agents: map[string]*Agent{},
+		config: config, startTime: time.Now(), tickAt: writer.Never,
 		control: control.NewClient(config.Dialer), index: indexquery.NewClient(config.Dialer), logs: logquery.NewClient(config.Dialer),
 	}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
@@ -86,7 +89,7 @@ func (s *Saver) Close() {
 		s.failure = errClosed
 		for _, log := range s.machine.ListLogs() {
 			agents = append(agents, log.Token.(*Agent))
-			log.Release(now)
+			log.Token.(*Agent).releaseLog(now)
 		}
 	})
 	ctx, cancel := context.WithTimeout(s.lifetime, closeTimeout)
@@ -119,7 +122,7 @@ func (s *Saver) abandonLogs(cause error) {
 func (s *Saver) GetUsage() (writerCount int, usage writer.Window) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return len(s.agents), s.machine.GetUsage()
+	return s.machine.CountLogs(), s.machine.GetUsage()
 }
 
 // HandleMessages implements transport.Handler.
@@ -146,46 +149,21 @@ func (s *Saver) tick() {
 	})
 }
 
-var eventBufferPool = sync.Pool{New: func() any { return new([]writer.Event) }}
-
-// step runs action under the mutex, and then delivers the resulting receipts outside it.
-func (s *Saver) step(action func(now time.Duration)) {
-	buffer := eventBufferPool.Get().(*[]writer.Event)
-	s.mutex.Lock()
-	now := time.Since(s.startTime)
-	action(now)
-	events := s.machine.TakeEvents((*buffer)[:0])
-	for index := range events {
-		s.updateAgent(&events[index])
-	}
-	if deadline := max(s.machine.GetDeadline(), now+minTickInterval); deadline < s.tickAt {
-		s.tickAt = deadline
-		s.timer.Reset(deadline - now)
-	}
-	s.mutex.Unlock()
-
-	s.deliverReceipts(events)
-	clear(events)
-	*buffer = events
-	eventBufferPool.Put(buffer)
-}
-
 func (s *Saver) updateAgent(event *writer.Event) {
 	agent := event.Log.Token.(*Agent)
 	switch event.Kind {
 	case writer.Opened:
 		agent.epoch, agent.generation = event.Log.GetEpoch(), event.Log.GetGeneration()
-		if current := s.agents[agent.name]; current == nil || current.generation < agent.generation {
-			s.agents[agent.name] = agent
+		if current := s.findNewestAgent(agent.name); current == nil || current.generation < agent.generation {
+			s.agents.Store(agent.name, agent)
 		}
 		close(agent.opened)
 	case writer.Ended:
+		agent.isClosed.Store(true)
 		agent.endError = agent.newEndError()
 		close(agent.ended)
 	case writer.Retired:
-		if s.agents[agent.name] == agent {
-			delete(s.agents, agent.name)
-		}
+		s.agents.CompareAndDelete(agent.name, agent)
 	}
 }
 

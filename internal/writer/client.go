@@ -101,6 +101,9 @@ func (c *Client) ListLogs() []*Log {
 	return logs
 }
 
+// CountLogs returns the number of logs that are not retired.
+func (c *Client) CountLogs() int { return len(c.logsByWriter) }
+
 // GetUsage returns how much of the client's window is in use.
 func (c *Client) GetUsage() Window { return c.usage }
 
