@@ -40,7 +40,7 @@ The library draws its timeout from `crypto/rand`, between one and two times the 
 So only a leader's `RawNode` is ticked. A follower calls `ForgetLeader` and `Campaign` from its own timers, which are staggered by rank instead of random. Jitter starts only after a lost election.
 
 Wrong guess: I first backed off only if the node was still a candidate at its timeout. With two voters, one rejection ends the candidacy, so two nodes with equal ranks split the vote
-every 160 ms for ever. Seed 13,582 of the simulation found it.
+every 160 ms for ever. The simulation found it in 4 of 30,000 seeds.
 
 Slow disks need two more rules. A node does not campaign while its own flush is pending, and its timeout starts when its vote is flushed. A leader hands over only if its write is four times
 slower than its quorum's, because "longer than the election timeout" alone holds for every leader of a uniformly slow group. A test holds one leader with flushes of up to 1 s.
