@@ -21,12 +21,14 @@ import (
 	"github.com/civet-labs/cutlog/internal/codec"
 	"github.com/civet-labs/cutlog/internal/indexquery"
 	"github.com/civet-labs/cutlog/internal/ordering"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/resolver"
 )
 
 var (
-	benchmarkFileCount   = flag.Int("files", 2_000_000, "the number of files in BenchmarkHistory")
-	benchmarkEpochLength = flag.Uint64("epoch-length", 0, "the epoch length in BenchmarkHistory")
+	benchmarkFileCount      = flag.Int("files", 2_000_000, "the number of files in BenchmarkHistory")
+	benchmarkConflictPeriod = flag.Int("conflict-period", 50, "one in this many edits of BenchmarkHistory loses")
+	benchmarkEpochLength    = flag.Uint64("epoch-length", 0, "the epoch length in BenchmarkHistory")
 )
 
 const (
@@ -45,7 +47,7 @@ func getCPUTime(b *testing.B) time.Duration {
 }
 
 // workload creates every file, and then edits single files: half of the edits
-// are uniform, half are skewed, and 2% have a stale base.
+// are uniform, half are skewed, and some have a stale base.
 type workload struct {
 	random    *rand.Rand
 	position  int
@@ -68,7 +70,7 @@ func (w *workload) generateChange(next *ordering.Change) {
 	for offset := 0; offset < len(operation.SHA256); offset += 8 {
 		binary.LittleEndian.PutUint64(operation.SHA256[offset:], w.random.Uint64())
 	}
-	if w.position++; w.position > fileCount && w.position%50 == 0 {
+	if w.position++; w.position > fileCount && w.position%*benchmarkConflictPeriod == 0 {
 		operation.BaseVersion++
 	} else {
 		w.versions[file] = uint64(w.position)
@@ -174,6 +176,17 @@ func measureQueries(b *testing.B, x *Index, last uint64) {
 	})
 	reportPercentile("agent-history-ms", 3, 50, func() {
 		readHistory(indexquery.HistoryQuery{From: 1, To: last, Filter: indexquery.Filter{Agent: fmt.Sprint("agent-", 1+random.IntN(benchmarkAgentCount))}})
+	})
+	reportPercentile("old-outcomes-ms", 5, 50, func() {
+		var cursors []protocol.LogCursor
+		for log := uint32(1); log <= benchmarkAgentCount; log++ {
+			cursors = append(cursors, protocol.LogCursor{Log: log, Next: x.GetLastSequence(log) - 24})
+		}
+		for len(cursors) > 0 {
+			var err error
+			_, cursors, err = x.ListOutcomes(ctx, cursors)
+			require.NoError(b, err)
+		}
 	})
 	reportPercentile("scan100k-ms", 3, 50, func() {
 		to := choosePosition()

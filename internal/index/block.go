@@ -1,6 +1,9 @@
 package index
 
 import (
+	"encoding/binary"
+	"fmt"
+
 	"github.com/civet-labs/cutlog/internal/change"
 	"github.com/civet-labs/cutlog/internal/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -11,7 +14,8 @@ import (
 // recomputes the history hash from the start of its block.
 const targetBlockBytes = 8 << 10
 
-// block is a run of consecutive changes in one epoch: a blockHeader, then records.
+// block is a run of consecutive changes in one epoch: a blockHeader, then
+// records, each after its length, so that a reader can skip it.
 type block struct {
 	lastPosition uint64
 	data         []byte
@@ -86,13 +90,41 @@ func (d *blockDecoder) start(data []byte) {
 	d.head, d.cutNumber = header.before, header.cutNumber
 }
 
+// appendRecord appends a record's length and its encoding, which it builds in scratch.
+func appendRecord(data []byte, source *record, scratch *[]byte) []byte {
+	*scratch = codec.Append((*scratch)[:0], source)
+	return append(binary.AppendUvarint(data, uint64(len(*scratch))), *scratch...)
+}
+
+func (d *blockDecoder) takeRecord() (encoded []byte) {
+	length, start := binary.Uvarint(d.remainder)
+	if start <= 0 || length > uint64(len(d.remainder)-start) {
+		d.err = fmt.Errorf("%w: the length of the record after position %d", codec.ErrMalformed, d.head.Position)
+		return nil
+	}
+	encoded, d.remainder = d.remainder[start:][:length], d.remainder[start:][length:]
+	d.head.Position++
+	return encoded
+}
+
+// seek decodes the record at position, and not those before it, so neither hash in d.head is valid.
+func (d *blockDecoder) seek(position uint64) {
+	for d.head.Position+1 < position && d.err == nil {
+		d.takeRecord()
+	}
+	if d.next(); d.err == nil && d.head.Position != position {
+		d.err = fmt.Errorf("%w: a block lacks position %d", codec.ErrMalformed, position)
+	}
+}
+
 func (d *blockDecoder) next() bool {
 	if len(d.remainder) == 0 || d.err != nil {
 		return false
 	}
 	d.conflicts = d.conflicts[:0]
-	d.remainder, d.err = codec.DecodePrefix(d.remainder, &d.record)
-	d.head.Position++
+	if encoded := d.takeRecord(); d.err == nil {
+		d.err = codec.Decode(encoded, &d.record)
+	}
 	if d.status == change.StatusApplied {
 		d.head.TreeDigest = d.treeDigest
 	}

@@ -9,8 +9,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// maxOutcomesPerPage bounds the result of ListOutcomes.
-const maxOutcomesPerPage = 1024
+// maxOutcomesPerLog keeps one log from filling a page of outcomes.
+const maxOutcomesPerLog = 1024
 
 // FindChange returns an appended change by its identity, or NotFound.
 func (x *Index) FindChange(ctx context.Context, agent string, sequence uint64) (*change.Published, error) {
@@ -27,30 +27,62 @@ func (x *Index) FindChange(ctx context.Context, agent string, sequence uint64) (
 	})
 }
 
-// ListOutcomes returns the outcomes of a log's consecutive changes from sequence
-// next on. It returns at least one if that change is appended.
-func (x *Index) ListOutcomes(ctx context.Context, log protocol.LogID, next uint64) ([]protocol.LogOutcome, error) {
-	if next == 0 || next > x.GetLastSequence(log) {
-		return nil, nil
-	}
-	return runQuery(ctx, x, 0, func(r *reader) (outcomes []protocol.LogOutcome) {
-		marks, _ := r.findRun(log, next)
-		var decoder blockDecoder
-		byteCount := 0
-		for offset, nextMark := range marks[:min(len(marks), maxOutcomesPerPage)] {
-			if byteCount >= pageBytes || r.work >= pageWork || r.err != nil {
-				break
-			}
-			outcome := change.Outcome{Status: change.StatusApplied, Position: nextMark.getPosition()}
-			if !nextMark.isApplied() {
-				r.decodeBlock(outcome.Position, &decoder, func() bool { return decoder.head.Position < outcome.Position })
-				if decoder.parseHeader(); r.err == nil {
-					outcome = r.expandOutcome(&decoder)
-				}
-				byteCount += len(decoder.header)
-			}
-			outcomes = append(outcomes, protocol.LogOutcome{Log: log, Sequence: next + uint64(offset), Outcome: outcome})
+// ListOutcomes returns one page of outcomes, and the cursors that it did not get
+// to. For each other cursor whose change is appended, the page has at least that
+// outcome, and then those of the next sequences.
+func (x *Index) ListOutcomes(ctx context.Context, cursors []protocol.LogCursor) (outcomes []protocol.LogOutcome, unread []protocol.LogCursor, err error) {
+	outcomes, err = runQuery(ctx, x, 0, func(r *reader) []protocol.LogOutcome {
+		pager := outcomePager{reader: r}
+		for unread = cursors; len(unread) > 0 && !pager.isFull(); unread = unread[1:] {
+			pager.readLog(unread[0])
 		}
-		return outcomes
+		return pager.outcomes
 	})
+	if err != nil {
+		return nil, cursors, err
+	}
+	return outcomes, unread, nil
+}
+
+type outcomePager struct {
+	*reader
+	outcomes  []protocol.LogOutcome
+	byteCount int
+	decoder   blockDecoder
+}
+
+func (p *outcomePager) isFull() bool {
+	return p.byteCount >= pageBytes || p.work >= pageWork || p.err != nil
+}
+
+func (p *outcomePager) readLog(cursor protocol.LogCursor) {
+	if cursor.Next == 0 || cursor.Next > p.GetLastSequence(cursor.Log) {
+		return
+	}
+	marks, _ := p.findRun(cursor.Log, cursor.Next)
+	for offset, next := range marks[:min(len(marks), maxOutcomesPerLog)] {
+		outcome := change.Outcome{Status: change.StatusApplied, Position: next.getPosition()}
+		if p.byteCount += entryOverheadBytes; !next.isApplied() {
+			outcome = p.readLoss(outcome.Position)
+		}
+		p.outcomes = append(p.outcomes, protocol.LogOutcome{Log: cursor.Log, Sequence: cursor.Next + uint64(offset), Outcome: outcome})
+		if p.isFull() {
+			return
+		}
+	}
+}
+
+// readLoss must be quick: late outcomes cause more conflicts, so a slow catch-up
+// would feed itself (journal/outcome-delivery.md).
+func (p *outcomePager) readLoss(position uint64) change.Outcome {
+	d := &p.decoder
+	d.start(p.loadBlock(position).data)
+	if d.seek(position); d.err == nil {
+		d.parseHeader()
+	}
+	if p.checkIntact(d.err); p.err != nil {
+		return change.Outcome{}
+	}
+	p.byteCount += len(d.header)
+	return p.expandOutcome(d)
 }

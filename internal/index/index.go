@@ -54,10 +54,12 @@ type Index struct {
 	queue       []block
 	queueBytes  int
 	isLastOpen  bool
-	scratch     record
 	logs        logTable
 	snapshots   []snapshot
 	changeWaits map[changeID]*changeWait
+	// scratch and encodedScratch spare Append its allocations.
+	scratch        record
+	encodedScratch []byte
 }
 
 func newIndex(options Options) *Index {
@@ -124,7 +126,7 @@ func (x *Index) Append(source *ordering.Change, result *resolver.Result) {
 	}
 	last := &x.queue[len(x.queue)-1]
 	x.queueBytes -= len(last.data)
-	last.data, last.lastPosition = codec.Append(last.data, &x.scratch), result.Position
+	last.data, last.lastPosition = appendRecord(last.data, &x.scratch, &x.encodedScratch), result.Position
 	x.queueBytes += len(last.data)
 	x.head, x.isLastOpen, x.scratch = result.Head, result.Position%x.epochLength != 0, record{}
 	if source.Sequence == 1 {

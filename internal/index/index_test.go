@@ -19,6 +19,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/codec"
 	"github.com/civet-labs/cutlog/internal/indexquery"
 	"github.com/civet-labs/cutlog/internal/ordering"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/resolver"
 	"github.com/civet-labs/cutlog/internal/resolver/resolvertest"
 )
@@ -161,7 +162,7 @@ func (f *fixture) checkChange(position uint64) {
 	published, err := f.index.FindChange(f.Context(), expected.Agent, expected.Sequence)
 	require.NoError(f, err)
 	require.Equal(f, expected, *published)
-	outcomes, err := f.index.ListOutcomes(f.Context(), f.changes[position-1].Log, expected.Sequence)
+	outcomes, _, err := f.index.ListOutcomes(f.Context(), []protocol.LogCursor{{Log: 99, Next: 1}, {Log: f.changes[position-1].Log, Next: expected.Sequence}})
 	require.NoError(f, err)
 	require.Equal(f, expected.Outcome, outcomes[0].Outcome)
 	last := outcomes[len(outcomes)-1]
@@ -190,7 +191,7 @@ func TestQueriesAgreeWithModelAcrossRestartsAndPowerLoss(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, uint64(seed), epochLength)
 			for round := range 6 {
-				f.generateChanges(1 + f.random.IntN(min(20*int(epochLength), 600)))
+				f.generateChanges(1 + f.random.IntN(min(20*int(epochLength), 1000)))
 				f.checkChange(uint64(len(f.changes)))
 				f.checkRandomQueries(8)
 				if round%2 == 0 {
@@ -305,7 +306,7 @@ func TestUnknownFormatIsRefused(t *testing.T) {
 }
 
 func FuzzBlockDecoder(f *testing.F) {
-	f.Add(codec.Append(codec.Append(nil, &blockHeader{}), &record{status: change.StatusApplied, header: codec.Append(nil, &change.Header{})}))
+	f.Add(appendRecord(codec.Append(nil, &blockHeader{}), &record{status: change.StatusApplied, header: codec.Append(nil, &change.Header{})}, new([]byte)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var decoder blockDecoder
 		for decoder.start(data); decoder.next(); {

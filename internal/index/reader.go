@@ -36,7 +36,7 @@ type reader struct {
 	iteratorPosition  uint64
 	iteratorSnapshots []snapshot
 	openIterators     []*pebble.Iterator
-	key               []byte
+	key, blockBuffer  []byte
 }
 
 // runQuery runs a query that reads the positions through position, which must be appended.
@@ -144,7 +144,8 @@ func (r *reader) seekRow(position uint64, key []byte) (foundKey, value []byte) {
 	return r.iterator.Key(), value
 }
 
-// loadBlock returns the block that holds an appended position. Its data is empty after an error.
+// loadBlock returns the block that holds an appended position. Its data is
+// valid until the next call, and empty after an error.
 func (r *reader) loadBlock(position uint64) block {
 	r.mutex.Lock()
 	if position > r.committed.Get() {
@@ -159,7 +160,8 @@ func (r *reader) loadBlock(position uint64) block {
 		r.checkIntact(fmt.Errorf("no block holds position %d", position))
 		return block{lastPosition: position}
 	}
-	return block{parsePosition(key), bytes.Clone(value)}
+	r.blockBuffer = append(r.blockBuffer[:0], value...)
+	return block{parsePosition(key), r.blockBuffer}
 }
 
 // decodeBlock calls visit for each record of the block that holds position,

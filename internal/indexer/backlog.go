@@ -8,7 +8,6 @@ import (
 
 const (
 	maxBacklogCursors = 256
-	maxBacklogBytes   = 256 << 10
 	// backlogRetryDelay passes after a full connection or an index that is not open.
 	backlogRetryDelay = 20 * time.Millisecond
 )
@@ -34,13 +33,10 @@ func (s *service) serveBacklog(client *subscriber) {
 
 func (s *service) readBacklog(cursors []protocol.LogCursor) (outcomes []protocol.LogOutcome, unread []protocol.LogCursor) {
 	current := s.replica.Load()
-	for byteCount := 0; current != nil && len(cursors) > 0 && byteCount < maxBacklogBytes; cursors = cursors[1:] {
-		page, err := current.index.ListOutcomes(current.lifetime, cursors[0].Log, cursors[0].Next)
-		if err != nil {
-			break // the index is closing; its successor serves the cursor
-		}
-		outcomes = append(outcomes, page...)
-		byteCount += (&protocol.Outcomes{Outcomes: page}).GetPayloadSize()
+	if current == nil {
+		return nil, cursors
 	}
-	return outcomes, cursors
+	// After an error every cursor is unread: the index is closing, and its successor serves them.
+	outcomes, unread, _ = current.index.ListOutcomes(current.lifetime, cursors)
+	return outcomes, unread
 }

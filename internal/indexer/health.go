@@ -92,7 +92,7 @@ func (s *service) registerMetrics() {
 		func(_ *replica, status ordering.Status) float64 {
 			return float64(status.LatestPosition - status.Position)
 		})
-	addGauge("cutlog_ordering_lag_seconds", "How long the oldest durable tail has waited for its cut.",
+	addGauge("cutlog_indexer_uncut_seconds", "How long the oldest durable tail has waited for its cut.",
 		func(_ *replica, status ordering.Status) float64 { return status.OldestUncutAge.Seconds() })
 	addGauge("cutlog_indexer_header_bytes", "Headers in memory that wait for their position.",
 		func(_ *replica, status ordering.Status) float64 { return float64(status.HeaderBytes) })
