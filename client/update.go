@@ -17,7 +17,8 @@ const (
 )
 
 // Update reads path at the head, saves what edit returns, and starts again after
-// a conflict, until ctx ends. edit may run several times and may modify content,
+// a VersionMismatch, until ctx ends. Reading again cannot resolve a PathCollision,
+// so that receipt is returned. edit may run several times and may modify content,
 // which is nil if the file does not exist. An error from edit ends the update
 // and is returned as it is.
 func (a *Agent) Update(ctx context.Context, path, message string, edit func(content []byte, exists bool) ([]byte, error)) (Receipt, error) {
@@ -31,7 +32,7 @@ func (a *Agent) Update(ctx context.Context, path, message string, edit func(cont
 			return Receipt{}, err
 		}
 		receipt, err := a.Save(ctx, Change{Message: message, Files: []Operation{Put(path, edited, BaseVersion(file.Version))}})
-		if err != nil || receipt.Status != StatusConflict {
+		if err != nil || len(receipt.Conflicts) == 0 || receipt.Conflicts[0].Reason != VersionMismatch {
 			return receipt, err
 		}
 		select {

@@ -189,6 +189,11 @@ func TestClient(t *testing.T) {
 		file, err := store.ReadFile(ctx, "counter")
 		require.NoError(t, err)
 		require.Equal(t, strconv.Itoa(agentCount), string(file.Content))
+
+		receipt, err := openAgent(t, store, "collision").Update(ctx, "counter/child", "", func([]byte, bool) ([]byte, error) { return nil, nil })
+		require.NoError(t, err)
+		require.Equal(t, client.PathCollision, receipt.Conflicts[0].Reason)
+		require.EqualValues(t, 1, receipt.Sequence)
 	})
 }
 
