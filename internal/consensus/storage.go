@@ -182,6 +182,11 @@ func (l *logImage) replayRecord(record *logRecord) error {
 		return nil
 	}
 	first := record.entries[0].GetIndex()
+	for offset, entry := range record.entries {
+		if index := entry.GetIndex(); index < first || index != first+uint64(offset) {
+			return fmt.Errorf("%w: entry %d is at offset %d of a record that starts at entry %d", errDamaged, index, offset, first)
+		}
+	}
 	switch {
 	case l.base.Index == 0 || first <= l.base.Index:
 		l.base, l.entries = getEntryID(record.entries[0]), slices.Clone(record.entries[1:])
