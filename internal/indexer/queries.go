@@ -63,7 +63,13 @@ func handleQuery[T any, Request interface {
 		if err != nil {
 			return err
 		}
-		answer, err := query(current, httpRequest.Context(), request)
+		ctx, cancel := context.WithCancel(httpRequest.Context())
+		defer cancel()
+		defer context.AfterFunc(current.lifetime, cancel)()
+		answer, err := query(current, ctx, request)
+		if current.lifetime.Err() != nil {
+			return apierror.New(apierror.Unavailable, "%s closed its index during the query", s.environment.Self.Name)
+		}
 		if err != nil {
 			return err
 		}

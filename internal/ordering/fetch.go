@@ -16,7 +16,9 @@ const (
 	fetchTimeout          = 15 * time.Millisecond
 	fetchTimeoutPerHeader = 50 * time.Microsecond
 	maxFetchDoublings     = 5
-	suspicionPeriod       = time.Second
+	// timeoutMemory is how long a shard without fetches keeps its doubled timeout.
+	timeoutMemory   = 5 * time.Second
+	suspicionPeriod = time.Second
 
 	maxRangesPerFetch  = 512
 	maxHeadersPerFetch = 2048
@@ -35,11 +37,11 @@ type fetchState struct {
 }
 
 type fetch struct {
-	nonce    uint64
-	shard    *shardFetcher
-	node     cluster.NodeID
-	deadline time.Duration
-	segments []*segment
+	nonce           uint64
+	shard           *shardFetcher
+	node            cluster.NodeID
+	sentAt, timeout time.Duration
+	segments        []*segment
 }
 
 type shardFetcher struct {
@@ -48,6 +50,10 @@ type shardFetcher struct {
 	queue         []*segment
 	inFlightCount int
 	nextMember    int
+	// timeoutDoublings rises with answers that come after their timeout, and falls
+	// with early ones, so that hedging does not multiply the load on slow disks.
+	timeoutDoublings int
+	lastFetchAt      time.Duration
 	// suspectedUntil is indexed like the shard's members.
 	suspectedUntil [cluster.ReplicaCount]time.Duration
 }
@@ -190,11 +196,15 @@ func (m *Machine) sendFetch(now time.Duration, shard *shardFetcher, builder *fet
 	// A shard that the view lacks yields node 0, and the fetch times out.
 	members, _ := m.config.Views.Get().FindShard(shard.id)
 	node := members.Members[shard.chooseMember(now)]
+	if now-shard.lastFetchAt > timeoutMemory {
+		shard.timeoutDoublings = 0
+	}
+	shard.lastFetchAt = now
 	// The first two retries go to the other members at full speed.
-	doublings := min(builder.segments[0].failureCount/cluster.ReplicaCount, maxFetchDoublings)
+	doublings := max(min(builder.segments[0].failureCount/cluster.ReplicaCount, maxFetchDoublings), shard.timeoutDoublings)
 	timeout := (fetchTimeout + fetchTimeoutPerHeader*time.Duration(builder.headerCount)) << doublings
 	f.nonce++
-	f.inFlight = append(f.inFlight, fetch{f.nonce, shard, node, now + timeout, builder.segments})
+	f.inFlight = append(f.inFlight, fetch{f.nonce, shard, node, now, timeout, builder.segments})
 	shard.inFlightCount++
 	if node != 0 {
 		m.config.Sender.Send(protocol.AddressOf(node), &protocol.FetchHeaders{Nonce: f.nonce, Ranges: builder.ranges})
@@ -227,10 +237,20 @@ func (m *Machine) handleHeaders(now time.Duration, from cluster.NodeID, message 
 		m.noteProgress(now, state)
 	}
 	f := &m.fetcher
-	if index := slices.IndexFunc(f.inFlight, func(sent fetch) bool { return sent.nonce == message.Nonce && sent.node == from }); index >= 0 {
-		m.finishFetch(now, f.inFlight[index], message.GetPayloadSize() > 0)
-		f.inFlight = slices.Delete(f.inFlight, index, index+1)
+	index := slices.IndexFunc(f.inFlight, func(sent fetch) bool { return sent.nonce == message.Nonce && sent.node == from })
+	if index < 0 {
+		if shard, found := m.config.Views.Get().FindShardOf(from); found {
+			late := f.getShard(shard.ID)
+			late.timeoutDoublings = min(late.timeoutDoublings+1, maxFetchDoublings)
+		}
+		return
 	}
+	sent := f.inFlight[index]
+	if now-sent.sentAt < sent.timeout/4 {
+		sent.shard.timeoutDoublings = max(sent.shard.timeoutDoublings-1, 0)
+	}
+	m.finishFetch(now, sent, message.GetPayloadSize() > 0)
+	f.inFlight = slices.Delete(f.inFlight, index, index+1)
 }
 
 // finishFetch queues again what a fetch did not bring. An answer may be cut
@@ -259,10 +279,11 @@ func (m *Machine) finishFetch(now time.Duration, sent fetch, hasSucceeded bool) 
 
 func (m *Machine) tickFetches(now time.Duration) {
 	m.fetcher.inFlight = slices.DeleteFunc(m.fetcher.inFlight, func(sent fetch) bool {
-		if now >= sent.deadline {
+		hasExpired := now-sent.sentAt >= sent.timeout
+		if hasExpired {
 			m.finishFetch(now, sent, false)
 		}
-		return now >= sent.deadline
+		return hasExpired
 	})
 	m.sendFetches(now)
 }

@@ -138,3 +138,18 @@ func TestCursorThatContradictsTheCutsIsAnError(t *testing.T) {
 	require.ErrorContains(t, w.machine.GetError(), "expected 8")
 	require.Empty(t, w.taken)
 }
+
+func TestSlowLogServersAreNotFloodedWithHedges(t *testing.T) {
+	w := newWorld(t, 1, Config{})
+	w.fetchDelay = 400 * time.Millisecond
+	for range 2000 {
+		w.save(1)
+		w.advance()
+	}
+	w.requireDrained(time.Second)
+	w.restart(0)
+	w.sent = nil
+	w.requireDrained(time.Minute)
+	const neededFetchCount = 2000 / headersPerAnswer
+	require.Less(t, countSent[*protocol.FetchHeaders](w), neededFetchCount*3/2)
+}

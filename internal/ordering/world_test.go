@@ -19,7 +19,8 @@ const (
 	sequencerCount = 5
 	logCount       = 6
 	// segmentLength sequences make a segment, so backlogs span many segments.
-	segmentLength = 40
+	segmentLength    = 40
+	headersPerAnswer = 20
 )
 
 type envelope struct {
@@ -40,6 +41,7 @@ type world struct {
 	// lossPercent and maxDelay apply to each message; isSilent nodes neither hear nor speak.
 	lossPercent int
 	maxDelay    time.Duration
+	fetchDelay  time.Duration
 	isSilent    map[cluster.NodeID]bool
 	inbound     []envelope
 	sent        []envelope
@@ -85,8 +87,12 @@ func (w *world) isLost(peer cluster.NodeID) bool {
 }
 
 func (w *world) deliver(from cluster.NodeID, message protocol.Message) {
+	w.deliverAt(w.now, from, message)
+}
+
+func (w *world) deliverAt(earliest time.Duration, from cluster.NodeID, message protocol.Message) {
 	if !w.isLost(from) {
-		w.inbound = append(w.inbound, envelope{w.now + time.Duration(w.random.Int64N(int64(w.maxDelay)+1)), from, message})
+		w.inbound = append(w.inbound, envelope{earliest + time.Duration(w.random.Int64N(int64(w.maxDelay)+1)), from, message})
 	}
 }
 
@@ -118,7 +124,7 @@ func (w *world) Send(to protocol.Address, message protocol.Message) bool {
 }
 
 func (w *world) answerFetch(node cluster.NodeID, request *protocol.FetchHeaders) {
-	answer, budget := &protocol.Headers{Nonce: request.Nonce}, 20
+	answer, budget := &protocol.Headers{Nonce: request.Nonce}, headersPerAnswer
 	for _, requested := range request.Ranges {
 		require.Equal(w, getShard(requested.Segment), uint32(node-11)/3+1)
 		headerRun := protocol.HeaderRun{Segment: requested.Segment, First: requested.First}
@@ -127,7 +133,7 @@ func (w *world) answerFetch(node cluster.NodeID, request *protocol.FetchHeaders)
 		}
 		answer.Runs = append(answer.Runs, headerRun)
 	}
-	w.deliver(node, answer)
+	w.deliverAt(w.now+w.fetchDelay, node, answer)
 }
 
 func (w *world) sendCuts(node cluster.NodeID) {
