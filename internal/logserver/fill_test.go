@@ -212,6 +212,23 @@ func TestHealthCountsRecordsThatOnlyAPeerHasAnnounced(t *testing.T) {
 	require.Zero(t, a.GetHealth().UnderReplicatedSegments)
 }
 
+func TestIdleReplicaSleepsAndStillLearnsOfAClose(t *testing.T) {
+	shard, a, _, _ := newTestShard(t, 1)
+	segment := shard.openSegment()
+	a.sendRecords(segment, 1, 3)
+	segment.Cut = 3
+	shard.runFor(2 * time.Second)
+	deadlines := map[time.Duration]bool{}
+	for range 1000 {
+		shard.runFor(tickLength)
+		deadlines[a.GetDeadline()] = true
+	}
+	require.LessOrEqual(t, len(deadlines), 35, "10 s have 100 rounds")
+	closeAndCut(segment, 3)
+	shard.runFor((idleQueryStride + 1) * idleRounds * roundLength)
+	require.Empty(t, a.segments)
+}
+
 // BenchmarkRound measures how long a round holds the Replica, with every segment open and cut.
 func BenchmarkRound(b *testing.B) {
 	shard, a, _, _ := newTestShard(b, 1)

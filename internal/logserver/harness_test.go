@@ -165,7 +165,9 @@ func (h *testShard) runFor(duration time.Duration) {
 	for end := h.now + duration; h.now < end; h.now += tickLength {
 		for _, server := range h.servers {
 			if !server.down {
-				server.Tick(h.now)
+				if h.now >= server.GetDeadline() {
+					server.Tick(h.now)
+				}
 				server.storage.CompleteReads(h.now, server.Replica)
 				server.flush()
 			}

@@ -10,7 +10,7 @@ import (
 
 // census is what the last round counted. Each round starts from the zero value.
 type census struct {
-	closedCount, unloadedCount int
+	closedCount, unloadedCount, unsettledCount int
 	// behindCount counts segments that lack durable or overdue records; damagedCount, those with damaged ones.
 	behindCount, damagedCount uint64
 	// loadFailed defers further loads to the next round.
@@ -18,6 +18,9 @@ type census struct {
 }
 
 func (c *census) addSegment(s *segment) {
+	if !s.isSettled() {
+		c.unsettledCount++
+	}
 	if s.Closed {
 		c.closedCount++
 	}

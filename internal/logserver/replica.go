@@ -66,6 +66,8 @@ type Replica struct {
 	roundNumber uint64
 	nextRoundAt time.Duration
 	census      census
+	// skippableRounds is how many rounds would find no work, unless a step comes first.
+	skippableRounds uint64
 
 	admission
 	acknowledger
@@ -115,6 +117,7 @@ func (r *Replica) handleMessage(now time.Duration, from protocol.Address, messag
 
 // finishStep starts the work that the preceding steps made possible, in batches.
 func (r *Replica) finishStep(now time.Duration) {
+	r.skippableRounds = 0
 	r.sendAcknowledgements()
 	r.sendReports(now)
 	r.startLoad()
@@ -124,12 +127,29 @@ func (r *Replica) finishStep(now time.Duration) {
 // Tick does the work that is due. The runner calls it no later than GetDeadline.
 func (r *Replica) Tick(now time.Duration) {
 	r.applyView()
-	if now >= r.nextRoundAt {
-		r.nextRoundAt = now + roundLength
-		r.runRound(now)
-		r.roundNumber++
+	if now < r.nextRoundAt {
+		r.finishStep(now)
+		return
 	}
+	// No round that is a multiple of idleRounds is skipped.
+	r.roundNumber += min(uint64((now-r.nextRoundAt)/roundLength), r.countRoundsBeforeIdleWork())
+	r.nextRoundAt = now + roundLength
+	r.runRound(now)
+	r.roundNumber++
 	r.finishStep(now)
+	if r.isIdle() {
+		r.skippableRounds = r.countRoundsBeforeIdleWork()
+	}
+}
+
+func (r *Replica) countRoundsBeforeIdleWork() uint64 {
+	return (idleRounds - r.roundNumber%idleRounds) % idleRounds
+}
+
+// isIdle reports whether the round that has just run left nothing to retransmit or to wait for.
+func (r *Replica) isIdle() bool {
+	return r.census.unsettledCount == 0 && len(r.fills) == 0 && (r.checkedAll || r.shard == 0) &&
+		!slices.ContainsFunc(r.peers, func(p peer) bool { return p.silent })
 }
 
 // GetDeadline returns when Tick next has work.
@@ -137,7 +157,7 @@ func (r *Replica) GetDeadline() time.Duration {
 	if len(r.unreported) > 0 {
 		return min(r.nextRoundAt, r.nextReportAt)
 	}
-	return r.nextRoundAt
+	return r.nextRoundAt + time.Duration(r.skippableRounds)*roundLength
 }
 
 func (r *Replica) runRound(now time.Duration) {
@@ -167,7 +187,7 @@ func (r *Replica) applyView() {
 	if view == r.view {
 		return
 	}
-	r.view = view
+	r.view, r.skippableRounds = view, 0
 	self, _ := view.FindNode(r.Self)
 	r.removed = self.Removed
 	shard, _ := view.FindShardOf(r.Self)

@@ -74,6 +74,12 @@ func (s *segment) isUncut() bool { return s.loaded && s.clampToEnd(s.tail) > s.C
 
 func (s *segment) isFullyCut() bool { return s.Closed && s.Cut >= s.End }
 
+// isSettled reports whether an open segment is cut and equal on every member.
+func (s *segment) isSettled() bool {
+	return s.loaded && !s.Closed && s.submitted == s.Cut && s.getTarget() == s.Cut &&
+		max(min(s.peerTails[0].tail, s.peerTails[1].tail), s.First-1) == s.Cut
+}
+
 func (s *segment) stopAcknowledging(reason protocol.RefusalReason) {
 	if s.refusal == 0 {
 		s.refusal = reason

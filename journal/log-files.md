@@ -1,0 +1,50 @@
+# Log files: buffered writes into unwritten preallocation
+
+## Problem
+
+Every save waits for one flush of a log file, and the target of 250,000 saves/s of 1.3 KB is 325 MB/s for each replica:
+975 MB/s when a shard's three servers share one disk. A flush into blocks that were never written must also update metadata,
+which the usual remedy avoids by writing zeros first. That writes everything twice.
+
+## Measurement
+
+A throwaway program: three writers, each looping over one write and one `fdatasync` on a file of its own. A virtio disk in a
+Firecracker VM, ext4 **without a journal**, other jobs on the machine. Three alternating runs; each cell is their range.
+The low-load batch is 13 KB (700 flushes a writer), the high-load batch 650 KB (200). CPU is user and system time for one batch.
+
+| Method | 13 KB p50, ms | p99, ms | CPU, µs | 650 KB, MB/s in all | p99, ms | CPU, µs |
+| --- | --- | --- | --- | --- | --- | --- |
+| buffered, plain append | 0.57–0.67 | 0.9–2.4 | 235–292 | 825–1,384 | 2.1–5.5 | 658–918 |
+| **buffered, `fallocate` with `KEEP_SIZE`** | 0.46–0.61 | 0.7–1.2 | 198–264 | 959–1,415 | 2.0–4.4 | 559–866 |
+| buffered, `fallocate` | 0.50–0.80 | 0.8–3.5 | 207–348 | 1,266–1,348 | 1.9–2.7 | 620–656 |
+| buffered, zeros written 1 MiB ahead | 0.29–0.48 | 1.7–2.9 | 132–236 | 653–716 | 7.5–8.7 | 1,781–2,012 |
+| `O_DIRECT`, `fallocate` | 0.42–0.69 | 0.7–3.1 | 174–251 | 1,334–1,716 | 1.8–2.6 | 316–412 |
+| `O_DIRECT`, zeros written 1 MiB ahead | 0.25–0.42 | 1.4–2.1 | 90–119 | 855–1,100 | 3.5–4.5 | 503–560 |
+
+## Decision
+
+Buffered writes with `KEEP_SIZE` preallocation, in steps that double from 64 KiB to 8 MiB.
+
+- Zeros gain about 0.2 ms at the median, but the flush that carries them sets the p99, and buffered they miss 975 MB/s.
+  I had expected to need them at low load and to switch by rate; the p99 column removed the reason.
+- `O_DIRECT` saves about 0.3 ms of CPU for 500 records: 0.6 µs a record and replica, of about 7 µs that a log server spent on each
+  in a saturated `cutlog bench` run. It gains at most 0.2 ms of latency. In exchange every read of recent content would go to the
+  disk, or need a cache of our own, and builds and gap fill read mostly recent content. It was not built into the store.
+- The three unwritten variants are within each other's noise. Preallocation stays because it reports a full disk before the write.
+  An idle server's directory takes 24 KiB.
+
+The store itself (`BenchmarkStore/append`, one writer, 1,000 records of 1.3 KB in flight) gave 256 and 537 MB/s in two runs alone.
+With three at once it gave 242 to 250 MB/s each in one run and 433 to 465 in the next. The slow runs came first both times; I suspect
+the VM's first touch of new page-cache memory, and did not confirm it. So 325 MB/s a replica is reached, but not in every run.
+
+Not measured: ext4 with a journal, and XFS, where converting unwritten extents costs a journal commit and zeros may gain more.
+
+## Telling damage from a torn tail
+
+Stopping at the first bad checksum would turn one flipped bit into the loss of the rest of the file. Each entry therefore carries the
+offset at which its batch began. A batch is written only after the previous flush returned, so a valid entry proves that everything
+before its batch was once durable. Damage inside the very last batch still looks torn. That is safe for one fault, because a restarted
+replica's answer to a seal never shortens a log by itself.
+
+A wrong turn: after a failed flush, the first version still handed the file to the checkpoint. The test of a process kill found the
+index claiming a shorter file than the one on the disk, in 23 of 30 runs. It lost nothing acknowledged, but a failed store now writes nothing more for that file.
