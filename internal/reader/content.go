@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"runtime"
 	"unicode/utf8"
 
 	"github.com/civet-labs/cutlog/internal/apierror"
@@ -17,6 +18,11 @@ type contentSource interface {
 	ReadContent(ctx context.Context, locators []change.Locator) ([][]byte, error)
 	ReadContentFrom(ctx context.Context, memberIndex int, locators []change.Locator) ([][]byte, error)
 }
+
+// decodeSlots bounds the batches that a process decodes at once. Without it, many
+// builds make thousands of goroutines runnable, and the saves and point reads of
+// the same process queue behind them (journal/read-path.md). A slot covers no I/O.
+var decodeSlots = make(chan struct{}, runtime.GOMAXPROCS(0)/2+1)
 
 type fetchFunc func(locators []change.Locator) ([][]byte, error)
 
@@ -103,6 +109,10 @@ func (r *Reader) readFromEachReplica(ctx context.Context, file *File) error {
 func (r *Reader) fetchAndDecode(files []storedFile, fetch fetchFunc) error {
 	if err := fetchParts(files, fetch); err != nil {
 		return err
+	}
+	if len(files) > 1 {
+		decodeSlots <- struct{}{}
+		defer func() { <-decodeSlots }()
 	}
 	for index := range files {
 		file := &files[index]
