@@ -10,6 +10,8 @@ import (
 
 const (
 	corpusBytes = 8 << 20
+	// A copy cannot be preempted, so a long one stalls every agent when a garbage collection starts.
+	maxCopyBytes = 256 << 10
 	// The log-normal fit of the sizes of the Go standard library's source files:
 	// median 2.7 KB, mean 10 KB.
 	logSizeMean      = 7.92
@@ -76,8 +78,10 @@ func fillSource(content []byte) {
 	var buffer [16]byte
 	stamp := append(strconv.AppendUint(buffer[:0], rand.Uint64(), 36), '\n')
 	content = content[copy(content, stamp):]
-	for corpus := getCorpus(); len(content) > 0; {
-		content = content[copy(content, corpus[rand.IntN(len(corpus)):]):]
+	corpus := getCorpus()
+	for offset := rand.IntN(len(corpus)); len(content) > 0; {
+		byteCount := copy(content, corpus[offset:min(offset+maxCopyBytes, len(corpus))])
+		content, offset = content[byteCount:], (offset+byteCount)%len(corpus)
 	}
 }
 

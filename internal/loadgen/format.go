@@ -64,7 +64,7 @@ func (r *Report) Format() string {
 	if r.Verification != nil {
 		rows.addRow("history", "%s", r.Verification)
 	} else {
-		rows.addRow("history", "verified: %t", r.Verified)
+		rows.addRow("history", "%s", map[bool]string{true: "verified by each worker", false: "not verified"}[r.Verified])
 	}
 	_ = rows.Flush() // a strings.Builder cannot fail
 	return text.String()

@@ -17,16 +17,21 @@ import (
 
 // A paused gateway keeps its connections open, so only a timeout reveals it. A
 // timeout on each save would also fire when the cluster is merely slow, and add
-// retries to an overload; one health probe for each gateway does not.
+// retries to an overload. A gateway fails only if it answers nothing, neither
+// probes nor saves, during maxSilentProbes probes. A stall of this process
+// costs just one of them.
 const (
-	probeInterval = 25 * time.Millisecond
-	probeTimeout  = 125 * time.Millisecond
+	probeInterval   = 20 * time.Millisecond
+	probeTimeout    = 40 * time.Millisecond
+	maxSilentProbes = 3
 )
 
 // gateway is one URL and its health.
 type gateway struct {
 	url string
-	// healthContext ends when a probe fails, and is replaced when one succeeds again.
+	// hasAnswered is set by every response, and cleared after each probe.
+	hasAnswered atomic.Bool
+	// healthContext ends when the gateway fails, and is replaced when it answers again.
 	healthContext atomic.Pointer[context.Context]
 }
 
@@ -89,13 +94,18 @@ func (g *gateway) markHealthy() (markUnhealthy context.CancelFunc) {
 
 func (g *gateway) runProbes(ctx context.Context, probeTransport *http.Transport, markUnhealthy context.CancelFunc) {
 	defer probeTransport.CloseIdleConnections()
-	for isHealthy := true; ctx.Err() == nil; time.Sleep(probeInterval) {
-		wasHealthy := isHealthy
-		if isHealthy = g.sendProbe(ctx, probeTransport) == nil; !isHealthy {
-			markUnhealthy()
-		} else if !wasHealthy {
+	for silentCount := 0; ctx.Err() == nil; time.Sleep(probeInterval) {
+		err := g.sendProbe(ctx, probeTransport)
+		if hasAnswered := g.hasAnswered.Swap(false); !hasAnswered && err != nil {
+			if silentCount++; silentCount == maxSilentProbes {
+				markUnhealthy()
+			}
+			continue
+		}
+		if silentCount >= maxSilentProbes {
 			markUnhealthy = g.markHealthy()
 		}
+		silentCount = 0
 	}
 }
 

@@ -90,7 +90,7 @@ func (w *httpWriter) sendWithRetries(ctx context.Context, method, path string, b
 	for isFirstAttempt := true; ; isFirstAttempt = false {
 		var healthContext context.Context
 		w.gatewayIndex, healthContext = w.pool.selectGateway(w.gatewayIndex)
-		err := w.sendRequest(ctx, healthContext, method, w.pool.gateways[w.gatewayIndex].url+path, body, answer)
+		err := w.sendRequest(ctx, healthContext, method, path, body, answer)
 		if err == nil {
 			return nil
 		}
@@ -106,13 +106,14 @@ func (w *httpWriter) sendWithRetries(ctx context.Context, method, path string, b
 	}
 }
 
-func (w *httpWriter) sendRequest(ctx, healthContext context.Context, method, url string, body []byte, answer any) error {
+func (w *httpWriter) sendRequest(ctx, healthContext context.Context, method, path string, body []byte, answer any) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if healthContext != nil {
 		defer context.AfterFunc(healthContext, cancel)()
 	}
-	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	target := w.pool.gateways[w.gatewayIndex]
+	request, err := http.NewRequestWithContext(ctx, method, target.url+path, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
@@ -126,6 +127,7 @@ func (w *httpWriter) sendRequest(ctx, healthContext context.Context, method, url
 		return err
 	}
 	defer response.Body.Close()
+	target.hasAnswered.Store(true)
 	if response.StatusCode != http.StatusOK {
 		return apierror.ReadResponse(response)
 	}

@@ -28,7 +28,10 @@ var contentPool = sync.Pool{New: func() any { return new([]byte) }}
 
 func generateContent(size int) *[]byte {
 	content := contentPool.Get().(*[]byte)
-	*content = slices.Grow((*content)[:0], size)[:size]
+	if cap(*content) < size {
+		*content = make([]byte, size) // unlike append, make can be preempted while it clears
+	}
+	*content = (*content)[:size]
 	fillSource(*content)
 	return content
 }
