@@ -73,5 +73,13 @@ Rejected:
 - No write-ahead log (not measured): a killed indexer would need up to a memtable of headers from the log servers again,
   so it could not restart while one shard is down.
 
-Pebble still stalls at 370,000 changes/s ("memtable count limit reached"). The queue reached 22 MiB of its 96, and
-resolving did not wait.
+The two runs of the zstd comparison, at about 350,000 changes/s, logged write stalls ("memtable count limit reached"). The
+queue reached 22 MiB with MinLZ and 50 MiB with zstd, of its 96, so resolving did not wait.
+
+## In a cluster
+
+The target of 10 µs holds for the index alone and for a rebuild, but not for live traffic. With `cutlog bench --rate 120000
+--files 1000000 --file-size 64` for 12 s, each indexer used 17 µs a save. In a 4 s profile, resolving and sending outcomes
+took 18%, the writer 15%, flushes and compactions 27%, a snapshot 12% (it scans the whole tree, and this short run
+included one), and receiving messages 10%. Batches are smaller than in the benchmark, and the caches are shared with ten
+other processes.
