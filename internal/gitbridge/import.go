@@ -12,6 +12,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/change"
+	"github.com/civet-labs/cutlog/internal/control"
 	"github.com/civet-labs/cutlog/internal/gitformat"
 )
 
@@ -72,6 +73,9 @@ type ImportResult struct {
 func Import(ctx context.Context, store *client.Client, options ImportOptions) (*ImportResult, error) {
 	options.Agent, options.Tag = cmp.Or(options.Agent, DefaultImportAgent), cmp.Or(options.Tag, DefaultImportTag)
 	options.JobCount = cmp.Or(options.JobCount, DefaultJobCount)
+	if err := control.ValidateTagName(options.Tag); err != nil {
+		return nil, err
+	}
 	root, err := os.OpenRoot(options.Source)
 	if err != nil {
 		return nil, fmt.Errorf("the source must be a local repository or directory: %w", err)

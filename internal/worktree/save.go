@@ -11,13 +11,9 @@ import (
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/change"
 	"github.com/civet-labs/cutlog/internal/codec"
-	"github.com/civet-labs/cutlog/internal/content"
 	"github.com/civet-labs/cutlog/internal/localfs"
 	"github.com/civet-labs/cutlog/internal/saveretry"
 )
-
-// maxDeltaBases keeps a large save from reading more than the client's cache holds.
-const maxDeltaBases = 256
 
 // SaveOptions are the parameters of Save.
 type SaveOptions struct {
@@ -87,9 +83,6 @@ func (c *Checkout) Save(ctx context.Context, store *client.Client, options SaveO
 	if err != nil {
 		return nil, err
 	}
-	if err := loadDeltaBases(ctx, store, edits); err != nil {
-		return nil, err
-	}
 	result.Receipt, err = c.sendChange(ctx, store, cmp.Or(options.Agent, c.metadata.Agent), prepared)
 	return result, err
 }
@@ -129,44 +122,18 @@ func (c *Checkout) prepareSave(edits []LocalChange, message string) (*preparedSa
 		operation, kind := client.Delete(edit.Path, client.BaseVersion(edit.baseVersion)), change.Delete
 		var saved record
 		if edit.Kind != Deleted {
-			info, data, err := cursor.ReadFile(edit.Path)
+			info, content, err := cursor.ReadFile(edit.Path)
 			if err != nil {
 				return nil, fmt.Errorf("read %q: %w", edit.Path, err)
 			}
-			saved = record{fileState{localfs.GetMode(info), sha256.Sum256(data)}, 0, computeSignature(info).discardIfRacy(startTime)}
-			operation, kind = client.Put(edit.Path, data, client.BaseVersion(edit.baseVersion)).WithMode(saved.mode), change.Put
+			saved = record{fileState{localfs.GetMode(info), sha256.Sum256(content)}, 0, computeSignature(info).discardIfRacy(startTime)}
+			operation, kind = client.Put(edit.Path, content, client.BaseVersion(edit.baseVersion)).WithMode(saved.mode), change.Put
 		}
 		prepared.change.Files, prepared.records = append(prepared.change.Files, operation), append(prepared.records, saved)
 		prepared.header.Operations = append(prepared.header.Operations,
 			change.Operation{Kind: kind, Path: edit.Path, BaseVersion: edit.baseVersion, Mode: saved.mode, SHA256: saved.sha256})
 	}
 	return prepared, nil
-}
-
-// loadDeltaBases reads stored versions of the modified files, because the client
-// encodes a put as a delta from what it last read at that path.
-func loadDeltaBases(ctx context.Context, store *client.Client, edits []LocalChange) error {
-	var paths []string
-	var position uint64
-	for _, edit := range edits {
-		if edit.Kind == Modified && content.IsDeltaSize(int(edit.size)) && len(paths) < maxDeltaBases {
-			paths, position = append(paths, edit.Path), max(position, edit.baseVersion)
-		}
-	}
-	if len(paths) == 0 {
-		return nil
-	}
-	entries, err := store.NewSnapshot(position).StatFiles(ctx, paths)
-	if err != nil {
-		return err
-	}
-	entries = slices.DeleteFunc(entries, func(entry client.Entry) bool { return !content.IsDeltaSize(int(entry.Size)) })
-	for _, err := range store.ReadEntries(ctx, slices.Values(entries)) {
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (c *Checkout) sendChange(ctx context.Context, store *client.Client, agentName string, prepared *preparedSave) (*client.Receipt, error) {

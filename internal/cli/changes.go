@@ -1,0 +1,51 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/civet-labs/cutlog/internal/change"
+	"github.com/civet-labs/cutlog/internal/worktree"
+)
+
+func init() { registerCommand(groupDirectory, newChangesCommand) }
+
+func newChangesCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "changes", Short: "List the checkout's local edits", Args: cobra.NoArgs,
+		Long: "List what save would send. It needs the cluster only after an interrupted save.",
+	}
+	flags := addStoreFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		checkout, err := flags.openCheckout()
+		if err != nil {
+			return err
+		}
+		defer checkout.Close()
+		if err := flags.resolvePendingSave(checkout); err != nil {
+			return err
+		}
+		changes, err := checkout.ListChanges(command.Context())
+		if err != nil {
+			return err
+		}
+		warnAboutSkipped(command, changes.Skipped)
+		for _, edit := range changes.Files {
+			if err := printLocalChange(command, edit, *flags.asJSON); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	return command
+}
+
+func printLocalChange(command *cobra.Command, edit worktree.LocalChange, asJSON bool) error {
+	switch {
+	case asJSON:
+		return printJSON(command, jsonPathNote{JSONPath: change.NewJSONPath(edit.Path), Kind: edit.Kind, Mode: edit.Mode, Conflict: edit.Conflict})
+	case edit.Conflict != "":
+		return printText(command, "conflict %s (%s)\n", quoteText(edit.Path), conflictDescriptions[edit.Conflict])
+	default:
+		return printText(command, "%-8s %s\n", edit.Kind, quoteText(edit.Path))
+	}
+}

@@ -1,0 +1,34 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/civet-labs/cutlog/internal/patch"
+)
+
+func init() { registerCommand(groupRead, newDiffCommand) }
+
+func newDiffCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "diff FROM [TO]", Short: "Print the net difference between two positions", Args: cobra.RangeArgs(1, 2),
+		Long:    "Print a patch that git apply accepts. FROM and TO are positions or tags; TO defaults to the head.",
+		Example: "  cutlog diff import --prefix src\n  cutlog diff 100 200 | git apply",
+	}
+	flags := addStoreFlags(command)
+	prefix := command.Flags().String("prefix", "", "only the files inside this `directory`")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		store, positions, err := flags.openStore(arguments[0], getOptionalArgument(arguments, 1))
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		differences := store.NewSnapshot(positions[0]).ListDifferences(command.Context(), positions[1], *prefix)
+		return patch.VisitPatches(command.Context(), store, differences, func(file patch.FilePatch) error {
+			if *flags.asJSON {
+				return printJSON(command, file)
+			}
+			return printText(command, "%s", file.Text)
+		})
+	}
+	return command
+}

@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/civet-labs/cutlog/internal/gitbridge"
+)
+
+func init() { registerCommand(groupGit, newExportCommand) }
+
+func newExportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "export REPOSITORY --branch NAME", Short: "Commit the tree to a git branch", Args: cobra.ExactArgs(1),
+		Long:    "Commit the tree on top of the imported commit, or of the branch's earlier exports.\nA branch with any other commit is never moved.",
+		Example: "  cutlog export ~/src/project --branch night\n  cutlog export ~/src/project --branch night --per-tag --at 9001",
+	}
+	flags, at := addStoreFlags(command), addAtFlag(command)
+	var options gitbridge.ExportOptions
+	command.Flags().StringVar(&options.Branch, "branch", "", "the branch's `name`")
+	command.Flags().StringVarP(&options.Message, "message", "m", "", "the last commit's message")
+	command.Flags().BoolVar(&options.PerTag, "per-tag", false, "also commit at each tagged position")
+	command.Flags().Uint64Var(&options.PositionsPerCommit, "every", 0, "also commit at each multiple of `count` positions")
+	command.Flags().BoolVar(&options.AsRoot, "root", false, "start a new branch without the imported commit as its parent")
+	cobra.CheckErr(command.MarkFlagRequired("branch"))
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		store, positions, err := flags.openStore(*at)
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		options.Repository, options.Position = arguments[0], positions[0]
+		result, err := gitbridge.Export(command.Context(), store, options)
+		if err != nil {
+			return err
+		}
+		if *flags.asJSON {
+			return printJSON(command, result)
+		}
+		return printText(command, "branch %s has position %d as commit %s (new commits: %d)\n", result.Branch, result.Position, result.Commit, result.NewCommitCount)
+	}
+	return command
+}

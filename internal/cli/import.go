@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/civet-labs/cutlog/internal/gitbridge"
+)
+
+const (
+	maxImportJobs       = 256
+	progressBarWidth    = 24
+	progressBarInterval = 100 * time.Millisecond
+)
+
+func init() { registerCommand(groupGit, newImportCommand) }
+
+func newImportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "import REPOSITORY_OR_DIRECTORY", Short: "Save a git commit's tree, or a directory", Args: cobra.ExactArgs(1),
+		Long:    "Save a tree, and tag the position at which it is complete. After an interruption, run the same command again.",
+		Example: "  cutlog import ~/src/project --ref main\n  cutlog import ./generated --gitignore",
+	}
+	flags, agent := addStoreFlags(command), addAgentFlag(command, gitbridge.DefaultImportAgent+"; several jobs append -1, -2 and so on")
+	var options gitbridge.ImportOptions
+	command.Flags().StringVar(&options.Ref, "ref", "", "the `commit` to import (default HEAD)")
+	command.Flags().BoolVar(&options.AsDirectory, "directory", false, "import the files on disk, even from a repository")
+	command.Flags().BoolVar(&options.HonorGitignore, "gitignore", false, "leave out a directory's ignored files")
+	command.Flags().BoolVar(&options.Replace, "replace", false, "overwrite stored files that differ, and delete those that the source lacks")
+	command.Flags().IntVar(&options.JobCount, "jobs", gitbridge.DefaultJobCount, "`count` of logs to write in parallel")
+	command.Flags().StringVar(&options.Tag, "tag", gitbridge.DefaultImportTag, "tag `name` for the complete position")
+	command.MarkFlagsMutuallyExclusive("ref", "directory")
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if options.JobCount < 1 || options.JobCount > maxImportJobs {
+			return newUsageError("--jobs is %d, expected 1 to %d", options.JobCount, maxImportJobs)
+		}
+		options.Source = arguments[0]
+		if options.Agent, err = flags.selectAgentOr(*agent, gitbridge.DefaultImportAgent); err != nil {
+			return err
+		}
+		store, _, err := flags.openStore()
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		var bar progressBar
+		if term.IsTerminal(int(os.Stderr.Fd())) {
+			options.ReportProgress = bar.drawProgress
+		}
+		result, err := gitbridge.Import(command.Context(), store, options)
+		bar.endLine()
+		if err != nil {
+			return err
+		}
+		if *flags.asJSON {
+			return printJSON(command, result)
+		}
+		return printText(command, "imported %d files (%d saved, %d deleted), complete at position %d, tag %s\n",
+			result.FileCount, result.SavedCount, result.DeletedCount, result.Position, result.Tag)
+	}
+	return command
+}
+
+// progressBar redraws one line of the terminal.
+type progressBar struct {
+	lastDrawTime time.Time
+}
+
+func (b *progressBar) drawProgress(progress gitbridge.ImportProgress) {
+	if time.Since(b.lastDrawTime) < progressBarInterval && progress.DoneFileCount < progress.FileCount {
+		return
+	}
+	b.lastDrawTime = time.Now()
+	filledWidth := int(min(progressBarWidth*progress.DoneFileCount/max(progress.FileCount, 1), progressBarWidth))
+	fmt.Fprintf(os.Stderr, "\r[%-*s] %d/%d files, %d/%d MiB", progressBarWidth, strings.Repeat("=", filledWidth),
+		progress.DoneFileCount, progress.FileCount, progress.DoneByteCount>>20, progress.ByteCount>>20)
+}
+
+func (b *progressBar) endLine() {
+	if !b.lastDrawTime.IsZero() {
+		fmt.Fprintln(os.Stderr)
+	}
+}

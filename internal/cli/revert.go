@@ -1,0 +1,140 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/change"
+	"github.com/civet-labs/cutlog/internal/revert"
+)
+
+func init() { registerCommand(groupWrite, newRevertCommand) }
+
+type revertFlags struct {
+	*storeFlags
+	agent, since, author, message string
+	isDryRun, isForced            bool
+}
+
+func newRevertCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "revert {POSITION | --agent NAME --since POSITION}", Short: "Undo a change, or an agent's changes", Args: cobra.MaximumNArgs(1),
+		Long: "Append changes that restore files to what they were before. Files that others have\n" +
+			"edited since are listed and left as they are, and the exit code is then 3.",
+		Example: "  cutlog revert 9002\n  cutlog revert --agent a17 --since import --dry-run",
+	}
+	flags := &revertFlags{storeFlags: addStoreFlags(command)}
+	command.Flags().StringVar(&flags.agent, "agent", "", "revert the changes of this `agent`")
+	command.Flags().StringVar(&flags.since, "since", "", "revert the agent's changes after this `position` or tag")
+	command.Flags().StringVar(&flags.author, "as", "", "the `agent` that saves the revert (default $CUTLOG_AGENT, or revert)")
+	command.Flags().StringVarP(&flags.message, "message", "m", "", "the message of the new changes")
+	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "list the files, and save nothing")
+	command.Flags().BoolVar(&flags.isForced, "force", false, "also restore the files that others have edited since")
+	command.MarkFlagsRequiredTogether("agent", "since")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if (len(arguments) == 1) == (flags.agent != "") {
+			return newUsageError("give either POSITION, or --agent and --since")
+		}
+		store, positions, err := flags.openStore(cmp.Or(flags.since, getOptionalArgument(arguments, 0)))
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		return flags.revertChanges(command.Context(), store, positions[0])
+	}
+	return command
+}
+
+func (f *revertFlags) revertChanges(ctx context.Context, store *client.Client, position uint64) (err error) {
+	var plan *revert.Plan
+	message := fmt.Sprintf("Revert position %d", position)
+	if f.agent == "" {
+		plan, err = revert.PlanPosition(ctx, store, position)
+	} else {
+		message = fmt.Sprintf("Revert agent %s since position %d", f.agent, position)
+		plan, err = revert.PlanAgent(ctx, store, f.agent, position)
+	}
+	if err != nil {
+		return err
+	}
+	if f.isForced {
+		plan.IncludeLaterEdits()
+	}
+	if f.isDryRun || len(plan.Restorations) == 0 {
+		return f.printPlan(plan, nil)
+	}
+	name, err := f.selectAgentOr(f.author, "revert")
+	if err != nil {
+		return err
+	}
+	agent, err := store.OpenAgent(ctx, name)
+	if err != nil {
+		return err
+	}
+	positions, err := plan.Apply(ctx, store, agent, cmp.Or(f.message, message))
+	if err != nil {
+		return err
+	}
+	return f.printPlan(plan, positions)
+}
+
+func getRestorationKind(restoration revert.Restoration) client.Kind {
+	if restoration.Previous.Version == 0 {
+		return client.KindDelete
+	}
+	return client.KindPut
+}
+
+func (f *revertFlags) printPlan(plan *revert.Plan, positions []uint64) (err error) {
+	if *f.asJSON {
+		err = printJSON(f.command, newJSONRevert(plan, positions, f.isDryRun))
+	} else {
+		err = printText(f.command, "%s", formatRevert(plan, positions, f.isDryRun))
+	}
+	if err != nil || len(plan.LaterEdits) == 0 {
+		return err
+	}
+	return fmt.Errorf("%w: others have edited %d of the files since; --force restores those too", errConflict, len(plan.LaterEdits))
+}
+
+func formatRevert(plan *revert.Plan, positions []uint64, isDryRun bool) string {
+	var text strings.Builder
+	for _, restoration := range plan.Restorations {
+		fmt.Fprintf(&text, "%-6s %s\n", getRestorationKind(restoration), quoteText(restoration.Current.Path))
+	}
+	for _, edit := range plan.LaterEdits {
+		fmt.Fprintf(&text, "keep   %s: edited by agent %s at position %d\n", quoteText(edit.Current.Path), edit.Agent, edit.Position)
+	}
+	for _, position := range positions {
+		fmt.Fprintf(&text, "applied at position %d\n", position)
+	}
+	if isDryRun {
+		text.WriteString("dry run: nothing was saved\n")
+	} else if len(positions) == 0 {
+		text.WriteString("nothing was reverted\n")
+	}
+	return text.String()
+}
+
+func newJSONRevert(plan *revert.Plan, positions []uint64, isDryRun bool) map[string]any {
+	type jsonFile struct {
+		change.JSONPath
+		Kind     client.Kind `json:"op,omitempty"`
+		Position uint64      `json:"position,omitempty"`
+		Agent    string      `json:"agent,omitempty"`
+	}
+	return map[string]any{
+		"dry_run": isDryRun, "positions": append([]uint64{}, positions...),
+		"files": mapSlice(plan.Restorations, func(restoration revert.Restoration) jsonFile {
+			return jsonFile{JSONPath: change.NewJSONPath(restoration.Current.Path), Kind: getRestorationKind(restoration)}
+		}),
+		"edited_since": mapSlice(plan.LaterEdits, func(edit revert.LaterEdit) jsonFile {
+			return jsonFile{JSONPath: change.NewJSONPath(edit.Current.Path), Position: edit.Position, Agent: edit.Agent}
+		}),
+	}
+}

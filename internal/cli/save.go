@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/worktree"
+)
+
+func init() { registerCommand(groupDirectory, newSaveCommand) }
+
+func newSaveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "save [PATH...]", Short: "Save the checkout's local edits as one change",
+		Long: "Save all local edits, or those at or below each PATH, as one atomic change. After a crash,\n" +
+			"run it again: the change appears once. On a conflict the exit code is 3 and the edits stay.",
+		Example: "  cutlog save -m 'Rename Foo to Bar'\n  cutlog save --resolved logo.png",
+	}
+	flags, agent := addStoreFlags(command), addAgentFlag(command, "a name that is unique to the checkout")
+	flags.usesDeltas = true
+	var options worktree.SaveOptions
+	command.Flags().StringVarP(&options.Message, "message", "m", "", "the change's message")
+	command.Flags().StringArrayVar(&options.ResolvedPaths, "resolved", nil, "resolve the conflicts at or below `path` with what is there now; may be repeated")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		checkout, err := flags.openCheckout()
+		if err != nil {
+			return err
+		}
+		defer checkout.Close()
+		options.Paths = arguments
+		if options.Agent, err = flags.selectAgentOr(*agent, checkout.GetSettings().Agent); err != nil {
+			return err
+		}
+		for _, paths := range [][]string{options.Paths, options.ResolvedPaths} {
+			for index, path := range paths {
+				if paths[index], err = checkout.ConvertToStorePath(path); err != nil {
+					return err
+				}
+			}
+		}
+		store, _, err := flags.openStore()
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		ctx, cancel := context.WithTimeout(command.Context(), max(flags.timeout, defaultWriteTimeout))
+		defer cancel()
+		result, err := checkout.Save(ctx, store, options)
+		if err != nil {
+			return err
+		}
+		return printSaveResult(command, result, *flags.asJSON)
+	}
+	return command
+}
+
+func reportRecoveredSave(command *cobra.Command, receipt *client.Receipt) {
+	if receipt != nil {
+		fmt.Fprintf(command.ErrOrStderr(), "cutlog: the interrupted save has status %s at position %d\n", receipt.Status, receipt.Position)
+	}
+}
+
+func printSaveResult(command *cobra.Command, result *worktree.SaveResult, asJSON bool) error {
+	warnAboutSkipped(command, result.Skipped)
+	reportRecoveredSave(command, result.Recovered)
+	if len(result.Unresolved) > 0 {
+		return newCheckoutConflictError("nothing was saved, because conflicts are unresolved", result.Unresolved, nil)
+	}
+	receipt := cmp.Or(result.Receipt, result.Recovered)
+	switch {
+	case receipt == nil && asJSON:
+		return printJSON(command, map[string]string{"status": "unchanged"})
+	case receipt == nil:
+		return printText(command, "nothing to save\n")
+	}
+	err := printReceipt(command, *receipt, asJSON)
+	if errors.Is(err, errConflict) {
+		return fmt.Errorf("%w\nyour edits are kept; run `cutlog sync` to merge, and save again", err)
+	}
+	return err
+}

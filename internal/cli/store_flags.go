@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/civet-labs/cutlog/client"
+)
+
+const defaultStoreTimeout = 10 * time.Second
+
+// storeFlags are shared by the commands that work on whole trees through the public client.
+type storeFlags struct {
+	*clientFlags
+	command *cobra.Command
+	timeout time.Duration
+	asJSON  *bool
+	// usesDeltas keeps the in-memory content cache, which only a command that saves edits needs.
+	usesDeltas bool
+}
+
+func addStoreFlags(command *cobra.Command) *storeFlags {
+	flags := &storeFlags{clientFlags: addClientFlags(command), command: command, asJSON: addJSONFlag(command)}
+	command.Flags().DurationVar(&flags.timeout, "timeout", defaultStoreTimeout, "how long to wait for the cluster, or for a position to be published")
+	return flags
+}
+
+// openStore connects, and resolves each of positionNames: a position, a tag, or "" for the head.
+// The timeout bounds only this, because the transfer that follows has no bounded duration.
+func (f *storeFlags) openStore(positionNames ...string) (store *client.Client, positions []uint64, err error) {
+	if f.timeout <= 0 {
+		return nil, nil, newUsageError("--timeout is %s, expected a positive duration", f.timeout)
+	}
+	config, err := f.getConfig()
+	if err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithTimeout(f.command.Context(), f.timeout)
+	defer cancel()
+	store, err = client.Dial(ctx, client.Config{
+		Servers: config.Servers, Token: config.Token, CAFile: config.CAFile,
+		PublishTimeout: f.timeout, DisableCache: !f.usesDeltas, DeltaBaseTimeout: deltaBaseTimeout,
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	positions = make([]uint64, len(positionNames))
+	for index, name := range positionNames {
+		if positions[index], err = store.ResolvePosition(ctx, name); err != nil {
+			store.Close()
+			return nil, nil, err
+		}
+	}
+	return store, positions, nil
+}
+
+// selectAgentOr is selectAgentName with another default name.
+func (f *storeFlags) selectAgentOr(flagValue, defaultName string) (string, error) {
+	name, isShared, err := selectAgentName(f.clientFlags, flagValue)
+	if isShared {
+		name = strings.TrimSuffix(name, defaultAgentName) + defaultName
+	}
+	return name, err
+}
+
+func addAgentFlag(command *cobra.Command, defaultName string) *string {
+	return command.Flags().String("agent", "", "the agent's `name`; this fences its other writers (default $CUTLOG_AGENT, or "+defaultName+")")
+}

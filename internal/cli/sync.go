@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/change"
+	"github.com/civet-labs/cutlog/internal/contentcache"
+	"github.com/civet-labs/cutlog/internal/worktree"
+)
+
+func init() { registerCommand(groupDirectory, newSyncCommand) }
+
+func newSyncCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "sync", Short: "Move the checkout to another position", Args: cobra.NoArgs,
+		Long:    "Move the checkout forwards or backwards, and merge local edits into the new files.\nThe exit code is 3 if an edit conflicts.",
+		Example: "  cutlog sync\n  cutlog sync --at import",
+	}
+	flags, at := addStoreFlags(command), addAtFlag(command)
+	command.RunE = func(*cobra.Command, []string) error {
+		checkout, err := flags.openCheckout()
+		if err != nil {
+			return err
+		}
+		defer checkout.Close()
+		// The head is read afterwards, so that it includes an interrupted save.
+		if err := flags.resolvePendingSave(checkout); err != nil {
+			return err
+		}
+		store, positions, err := flags.openStore(*at)
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		return flags.syncCheckout(checkout, store, positions[0])
+	}
+	return command
+}
+
+// resolvePendingSave connects only if a save was interrupted.
+func (f *storeFlags) resolvePendingSave(checkout *worktree.Checkout) error {
+	if !checkout.HasPendingSave() {
+		return nil
+	}
+	store, _, err := f.openStore()
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	receipt, err := checkout.ResolvePendingSave(f.command.Context(), store)
+	reportRecoveredSave(f.command, receipt)
+	return err
+}
+
+// openContentCache returns nil if CUTLOG_CACHE_BYTES is 0.
+func openContentCache() (*contentcache.Cache, error) {
+	capacityBytes, err := strconv.ParseUint(cmp.Or(os.Getenv("CUTLOG_CACHE_BYTES"), strconv.Itoa(contentcache.DefaultCapacityBytes)), 10, 63)
+	if err != nil {
+		return nil, fmt.Errorf("CUTLOG_CACHE_BYTES: %w", err)
+	}
+	if capacityBytes == 0 {
+		return nil, nil
+	}
+	directory := os.Getenv("CUTLOG_CACHE_DIR")
+	if directory == "" {
+		userDirectory, err := os.UserCacheDir()
+		if err != nil {
+			return nil, err
+		}
+		directory = filepath.Join(userDirectory, "cutlog")
+	}
+	return contentcache.Open(directory, capacityBytes)
+}
+
+func (f *storeFlags) syncCheckout(checkout *worktree.Checkout, store *client.Client, position uint64) error {
+	cache, err := openContentCache()
+	if err != nil {
+		fmt.Fprintf(f.command.ErrOrStderr(), "cutlog: continuing without the content cache: %v\n", err)
+	}
+	defer cache.Close()
+	result, err := checkout.Sync(f.command.Context(), store, cache, position)
+	if err != nil {
+		return err
+	}
+	warnAboutSkipped(f.command, result.Skipped)
+	if *f.asJSON {
+		err = printJSON(f.command, map[string]any{
+			"from": result.From, "position": result.To, "written": result.WrittenCount, "deleted": result.DeletedCount,
+			"merged": mapSlice(result.MergedPaths, change.NewJSONPath), "conflicts": mapSlice(result.Conflicts, newConflictNote),
+			"blocked": mapSlice(result.Blocked, newOmissionNote), "skipped": mapSlice(result.Skipped, newOmissionNote),
+		})
+	} else {
+		err = printText(f.command, "at position %d: %d written, %d deleted, %d merged\n", result.To, result.WrittenCount, result.DeletedCount, len(result.MergedPaths))
+	}
+	return cmp.Or(err, newCheckoutConflictError("every other file is up to date", result.Conflicts, result.Blocked))
+}
