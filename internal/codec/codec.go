@@ -9,6 +9,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"runtime"
+	"slices"
 	"sync"
 )
 
@@ -134,8 +136,20 @@ func (c *Coder) Bytes(field *[]byte) {
 	if c.decoding {
 		*field = c.consumeBytes(length)
 	} else {
-		c.buffer = append(c.buffer, *field...)
+		c.buffer = AppendInChunks(c.buffer, *field)
 	}
+}
+
+// AppendInChunks appends data to buffer. One large copy cannot be preempted, so
+// a garbage collection would stop every other goroutine until it ends.
+func AppendInChunks(buffer, data []byte) []byte {
+	const chunkBytes = 256 << 10
+	buffer = slices.Grow(buffer, len(data))
+	for ; len(data) > chunkBytes; data = data[chunkBytes:] {
+		buffer = append(buffer, data[:chunkBytes]...)
+		runtime.Gosched()
+	}
+	return append(buffer, data...)
 }
 
 // String codes a string. The decoded string is a copy.

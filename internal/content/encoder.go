@@ -98,7 +98,7 @@ func appendWholeFile(body, data []byte) ([]byte, change.Encoding) {
 		}
 		body = compressed[:len(body)]
 	}
-	return append(body, data...), change.EncodingRaw
+	return codec.AppendInChunks(body, data), change.EncodingRaw
 }
 
 // encodeDelta returns the stored form of data as a delta from base, or nil if

@@ -20,7 +20,7 @@ import (
 // A forwarded save may rightly take long, as it does while ordering is down. So
 // its duration never causes a takeover; an owner that fails a liveness check does.
 const (
-	livenessInterval = 40 * time.Millisecond
+	livenessInterval = 20 * time.Millisecond
 	livenessTimeout  = 100 * time.Millisecond
 	// A failed check counts for this long, so that a paused gateway's other agents do not wait for one.
 	failedLivenessPeriod = 500 * time.Millisecond

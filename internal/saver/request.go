@@ -2,6 +2,7 @@ package saver
 
 import (
 	"crypto/sha256"
+	"slices"
 	"sync"
 	"time"
 
@@ -72,6 +73,16 @@ type encodedChange struct {
 
 var recordBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
+// estimateRecordSize exceeds the record's size, also while incompressible content is tried as a zstd frame.
+func (r *Request) estimateRecordSize() int {
+	const fieldBytes = 128
+	size := len(r.Message) + fieldBytes
+	for index := range r.Files {
+		size += len(r.Files[index].Path) + len(r.Files[index].Content) + fieldBytes
+	}
+	return size + size/1024
+}
+
 // encode hashes and compresses r. It holds no lock.
 func (r *Request) encode(encoder *content.Encoder, sequence uint64) (encoded encodedChange, err error) {
 	header, err := r.buildHeader(sequence)
@@ -81,7 +92,8 @@ func (r *Request) encode(encoder *content.Encoder, sequence uint64) (encoded enc
 	header.UnixMilliseconds = uint64(max(time.Now().UnixMilli(), 0))
 	pooled := recordBufferPool.Get().(*[]byte)
 	defer recordBufferPool.Put(pooled)
-	buffer := (*pooled)[:0]
+	// Growing the buffer of a large change would be one long copy, which cannot be preempted.
+	buffer := slices.Grow((*pooled)[:0], r.estimateRecordSize())
 	for index := range r.Files {
 		operation := &header.Operations[index]
 		encoded.lastBaseSequence = max(encoded.lastBaseSequence, operation.BaseSequence)

@@ -73,10 +73,15 @@ func New(config Config) *Saver {
 	}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	s.endpoint = transport.NewEndpoint(config.Dialer, s)
-	s.machine = writer.NewClient(writer.Config{
+	machineConfig := writer.Config{
 		Sender: s.endpoint, Views: config.Dialer.Views, Gateway: config.Gateway,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-	})
+	}
+	// Gateways are few, and a takeover should not wait for a handshake.
+	if config.Gateway == 0 {
+		machineConfig.CloseConnection = s.endpoint.CloseConnection
+	}
+	s.machine = writer.NewClient(machineConfig)
 	s.timer = time.AfterFunc(writer.Never, s.tick)
 	return s
 }
@@ -156,6 +161,9 @@ func (s *Saver) updateAgent(event *writer.Event) {
 		agent.epoch, agent.generation = event.Log.GetEpoch(), event.Log.GetGeneration()
 		if current := s.findNewestAgent(agent.name); current == nil || current.generation < agent.generation {
 			s.agents.Store(agent.name, agent)
+		}
+		for _, replica := range event.Log.GetSegment().Replicas {
+			s.endpoint.Preconnect(protocol.AddressOf(replica.Node))
 		}
 		close(agent.opened)
 	case writer.Ended:

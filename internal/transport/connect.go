@@ -109,7 +109,7 @@ func Connect(ctx context.Context, config ClientConfig) (*Dialer, error) {
 	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
 	defer cancel()
 	result := hedge(ctx, len(dialer.gateways), viewHedgeDelay, false, func(ctx context.Context, index int) (*http.Response, error) {
-		request, err := dialer.newHTTPRequest(ctx, dialer.gateways[index].String(), Request{Method: http.MethodGet, Path: ViewPath})
+		request, err := dialer.newHTTPRequest(ctx, dialer.gateways[index].String(), newViewRequest(ViewPath))
 		if err != nil {
 			return nil, err
 		}
@@ -128,6 +128,11 @@ func Connect(ctx context.Context, config ClientConfig) (*Dialer, error) {
 	refreshContext, dialer.stopRefreshing = context.WithCancel(context.Background())
 	go dialer.refreshViews(refreshContext, config.Tunnel)
 	return dialer, nil
+}
+
+// newViewRequest leaves no idle connection, because a process may hold thousands of clients.
+func newViewRequest(path string) Request {
+	return Request{Method: http.MethodGet, Path: path, Header: http.Header{"Connection": {"close"}}}
 }
 
 func decodeView(response *http.Response, err error) (*cluster.View, error) {
@@ -155,7 +160,7 @@ func (d *Dialer) FetchView(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
 	defer cancel()
 	path := fmt.Sprintf("%s?newer_than=%d", ViewPath, current.Version)
-	response, err := d.DoHedged(ctx, nodes, viewHedgeDelay, Request{Method: http.MethodGet, Path: path})
+	response, err := d.DoHedged(ctx, nodes, viewHedgeDelay, newViewRequest(path))
 	if err == nil && response.StatusCode == http.StatusNoContent {
 		return response.Body.Close()
 	}

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/civet-labs/cutlog/internal/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -58,6 +59,8 @@ type link struct {
 	queue *sendQueue
 	// peerSeen ends a dial backoff: the peer has just connected to this node.
 	peerSeen chan struct{}
+	// cancel closes a link to a node.
+	cancel context.CancelFunc
 }
 
 // NewEndpoint returns an endpoint that dials nodes on first use.
@@ -97,6 +100,18 @@ func (e *Endpoint) Preconnect(to protocol.Address) {
 	}
 }
 
+// CloseConnection closes the connection that carries small messages to a node,
+// and drops its queue. The handler is not told. The next Send dials again.
+func (e *Endpoint) CloseConnection(node cluster.NodeID) {
+	key := linkKey{address: protocol.AddressOf(node)}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if peer := e.links[key]; peer != nil {
+		peer.cancel()
+		delete(e.links, key)
+	}
+}
+
 func (e *Endpoint) findLink(key linkKey) *link {
 	e.mutex.RLock()
 	defer e.mutex.RUnlock()
@@ -111,8 +126,9 @@ func (e *Endpoint) startLink(key linkKey) *link {
 		if key.bulk {
 			limit = bulkQueueLimit
 		}
-		e.links[key] = &link{queue: newSendQueue(limit), peerSeen: make(chan struct{}, 1)}
-		go e.maintainLink(key.address, e.links[key])
+		ctx, cancel := context.WithCancel(e.ctx)
+		e.links[key] = &link{queue: newSendQueue(limit), peerSeen: make(chan struct{}, 1), cancel: cancel}
+		go e.maintainLink(ctx, key.address, e.links[key])
 	}
 	return e.links[key]
 }

@@ -104,24 +104,24 @@ func (d *Dialer) upgradeConnection(connection net.Conn, request *http.Request) (
 }
 
 // maintainLink connects to a node whenever messages wait for it.
-func (e *Endpoint) maintainLink(address protocol.Address, peer *link) {
+func (e *Endpoint) maintainLink(ctx context.Context, address protocol.Address, peer *link) {
 	for failureCount := 0; ; failureCount++ {
 		select {
 		case <-peer.queue.ready:
-		case <-e.ctx.Done():
+		case <-ctx.Done():
 			return
 		}
-		connection, err := e.dialer.dialStream(e.ctx, address.GetNode())
+		connection, err := e.dialer.dialStream(ctx, address.GetNode())
 		if err == nil {
 			connectedAt := time.Now()
-			err = e.runStream(connection, address, auth.Principal{Access: auth.Node}, peer.queue)
+			err = e.runStream(ctx, connection, address, auth.Principal{Access: auth.Node}, peer.queue)
 			if time.Since(connectedAt) > stableConnectionAge {
 				failureCount = 0
 			}
 		} else {
 			e.dialer.RefreshView()
 		}
-		if e.ctx.Err() != nil {
+		if ctx.Err() != nil {
 			return
 		}
 		// Logging at powers of two shows a lasting cause without flooding the log.
@@ -133,7 +133,7 @@ func (e *Endpoint) maintainLink(address protocol.Address, peer *link) {
 		select {
 		case <-time.After(GetBackoff(failureCount)):
 		case <-peer.peerSeen:
-		case <-e.ctx.Done():
+		case <-ctx.Done():
 		}
 	}
 }
@@ -190,7 +190,7 @@ func (e *Endpoint) serveClient(connection stream, principal auth.Principal) erro
 	e.links[key] = client
 	e.mutex.Unlock()
 
-	err := e.runStream(connection, key.address, principal, client.queue)
+	err := e.runStream(e.ctx, connection, key.address, principal, client.queue)
 
 	e.mutex.Lock()
 	delete(e.links, key)
@@ -200,8 +200,8 @@ func (e *Endpoint) serveClient(connection stream, principal auth.Principal) erro
 }
 
 // runStream sends and receives until either direction fails.
-func (e *Endpoint) runStream(connection stream, peer protocol.Address, principal auth.Principal, queue *sendQueue) error {
-	ctx, cancel := context.WithCancelCause(e.ctx)
+func (e *Endpoint) runStream(ctx context.Context, connection stream, peer protocol.Address, principal auth.Principal, queue *sendQueue) error {
+	ctx, cancel := context.WithCancelCause(ctx)
 	context.AfterFunc(ctx, connection.abort)
 	drained := make(chan struct{})
 	go func() {

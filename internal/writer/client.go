@@ -21,6 +21,9 @@ type Config struct {
 	Sender protocol.Sender
 	Views  *cluster.ViewHolder
 	Random *rand.Rand
+	// CloseConnection, if set, closes an idle connection without a call to
+	// Disconnect. With it a client keeps four: three replicas and an indexer.
+	CloseConnection func(cluster.NodeID)
 	// Gateway is the node that runs the client, or 0.
 	Gateway cluster.NodeID
 	// LogWindow and ClientWindow default to DefaultLogWindow and DefaultClientWindow.
@@ -72,7 +75,7 @@ func NewClient(config Config) *Client {
 		watches:       map[protocol.LogID]*watch{},
 		peers:         map[cluster.NodeID]*peer{},
 	}
-	c.leader = leaderTracker{client: c, searchAt: Never, resendAt: Never}
+	c.leader = leaderTracker{client: c, searchAt: Never, resendAt: Never, closeAt: Never}
 	return c
 }
 
@@ -171,7 +174,7 @@ func (c *Client) Tick(now time.Duration) {
 
 // GetDeadline returns the time of the next useful Tick, or Never.
 func (c *Client) GetDeadline() time.Duration {
-	return min(c.timers.getDeadline(), c.leader.searchAt, c.leader.resendAt)
+	return min(c.timers.getDeadline(), c.leader.searchAt, c.leader.resendAt, c.leader.closeAt)
 }
 
 func (c *Client) getPeer(node cluster.NodeID) *peer {
@@ -185,6 +188,11 @@ func (c *Client) getPeer(node cluster.NodeID) *peer {
 
 func (c *Client) send(node cluster.NodeID, message protocol.Message) bool {
 	return node != 0 && c.config.Sender.Send(protocol.AddressOf(node), message)
+}
+
+func (c *Client) closeConnection(node cluster.NodeID) {
+	c.getPeer(node).connection++
+	c.config.CloseConnection(node)
 }
 
 func (c *Client) refreshView() {

@@ -12,6 +12,8 @@ const (
 	maxSearchInterval = time.Second
 	// minResendInterval stops sequencers that name each other from multiplying the requests.
 	minResendInterval = 20 * time.Millisecond
+	// idleTimeout closes the connections to the sequencers, which a healthy log never needs.
+	idleTimeout = 200 * time.Millisecond
 )
 
 // leaderTracker sends a client's requests to the sequencer leader. While the
@@ -31,12 +33,23 @@ type leaderTracker struct {
 	searchCount int
 
 	resendAt, resendAllowedAt time.Duration
+
+	// requestCount includes the requests that were answered, but not yet served.
+	requestCount int
+	closeAt      time.Duration
 }
 
 func (t *leaderTracker) submit(now time.Duration, log *Log) {
 	if t.presumed == 0 {
 		t.client.refreshView()
 		t.presumed = t.client.selectNext(t.client.sequencers, 0)
+	}
+	if !log.hasRequest {
+		log.hasRequest = true
+		t.requestCount++
+	}
+	if t.client.config.CloseConnection != nil {
+		t.closeAt = now + idleTimeout
 	}
 	if log.requestIndex < 0 {
 		log.requestIndex = len(t.unanswered)
@@ -58,6 +71,25 @@ func (t *leaderTracker) remove(log *Log) {
 	t.unanswered[last], t.unanswered, log.requestIndex = nil, t.unanswered[:last], -1
 	if last == 0 {
 		t.searchAt, t.resendAt = Never, Never
+	}
+}
+
+func (t *leaderTracker) cancel(log *Log) {
+	t.remove(log)
+	if log.hasRequest {
+		log.hasRequest = false
+		t.requestCount--
+	}
+}
+
+func (t *leaderTracker) closeIfIdle(now time.Duration) {
+	if t.requestCount > 0 {
+		t.closeAt = now + idleTimeout
+		return
+	}
+	t.closeAt = Never
+	for _, node := range t.client.sequencers {
+		t.client.closeConnection(node)
 	}
 }
 
@@ -115,6 +147,9 @@ func (t *leaderTracker) resendIfDue(now time.Duration) {
 
 func (t *leaderTracker) tick(now time.Duration) {
 	t.resendIfDue(now)
+	if t.closeAt <= now {
+		t.closeIfIdle(now)
+	}
 	if t.searchAt > now {
 		return
 	}

@@ -80,6 +80,9 @@ func (l *Log) GetNextSequence() uint64 { return l.getLast() + 1 }
 // GetDurableSequence returns the highest sequence known to be durable.
 func (l *Log) GetDurableSequence() uint64 { return l.durable }
 
+// GetSegment returns the newest segment of an opened log.
+func (l *Log) GetSegment() protocol.Segment { return l.segment }
+
 // GetEndReason returns why the log ended, or 0.
 func (l *Log) GetEndReason() EndReason { return l.endReason }
 

@@ -18,6 +18,7 @@ const (
 
 // requestState tracks a log's one request to the leader, which follows from its phase.
 type requestState struct {
+	hasRequest  bool
 	requestedAt time.Duration
 	// requestAt is the time of the next retry, or of a probe's expiry.
 	requestAt time.Duration
@@ -68,7 +69,7 @@ func (l *Log) sendRequest(now time.Duration) {
 
 func (l *Log) cancelRequest() {
 	l.requestAt = Never
-	l.client.leader.remove(l)
+	l.client.leader.cancel(l)
 }
 
 func (l *Log) retryRequest(now time.Duration) {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/apierror"
+	"github.com/civet-labs/cutlog/internal/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -126,4 +127,19 @@ func TestRequestsBackOffDuringAnOutage(t *testing.T) {
 	h.advance(time.Minute)
 	t.Logf("%d requests in the next 60 s", len(h.sent))
 	require.InDelta(t, 90, len(h.sent), 15)
+}
+
+func TestConnectionsToSequencersCloseOnlyWhenNoRequestWaits(t *testing.T) {
+	var closed []cluster.NodeID
+	h := newHarness(t, Config{CloseConnection: func(node cluster.NodeID) { closed = append(closed, node) }})
+	log := h.client.Open(h.now, "agent")
+	for range 10 {
+		h.deliver(leaderNode, newOwnedState(log))
+		h.advance(time.Second)
+	}
+	require.Empty(t, closed)
+	h.deliver(leaderNode, newGrantState(log, 1, 1, firstShard))
+	h.advance(maxPollInterval)
+	require.Equal(t, []cluster.NodeID{1, 2, 3}, closed)
+	require.Equal(t, Never, h.client.GetDeadline())
 }
