@@ -7,7 +7,7 @@ It must verify 100 million changes against what clients sent and got back, and m
 The model has its own conflict rule and its own hashes, built differently on purpose: it keeps deleted files where the resolver looks winners up in the
 index, and sums the tree digest in 32-bit limbs with late carries. It shares only the data types, and the client through which it reads.
 A test runs 30,000 random changes on eight colliding paths through the production resolver and requires agreement. Another damages a history or its
-records in 24 ways, with consistent hashes where a real bug would have them, and requires the right kind of violation for each.
+records in 25 ways, with consistent hashes where a real bug would have them, and requires the right kind of violation for each.
 
 For collisions it accepts any colliding file as the winner, because the contract leaves the choice open. Checking one scans all files, so a history
 with many collisions in a large tree verifies slowly.
