@@ -1,0 +1,156 @@
+package campaign
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/change"
+	"github.com/civet-labs/cutlog/internal/gitformat"
+	"github.com/civet-labs/cutlog/internal/gittest"
+)
+
+// writeGitTree makes files the repository's index, and returns the tree's id.
+func writeGitTree(t *testing.T, repository string, files tree) string {
+	var indexInfo strings.Builder
+	for path, description := range files {
+		mode, objectID := parseDescription(description)
+		if mode != change.ModeSubmodule {
+			objectID = gittest.RunGitWithInput(t, repository, objectID, "hash-object", "-w", "--stdin")
+		}
+		fmt.Fprintf(&indexInfo, "%s %s\t%s\x00", gitformat.FormatMode(mode), objectID, path)
+	}
+	gittest.RunGit(t, repository, "read-tree", "--empty")
+	gittest.RunGitWithInput(t, repository, indexInfo.String(), "update-index", "-z", "--index-info")
+	return gittest.RunGit(t, repository, "write-tree")
+}
+
+func commitFiles(t *testing.T, repository string, files tree) {
+	writeGitTree(t, repository, files)
+	gittest.RunGit(t, repository, "commit", "--quiet", "-m", "Start")
+}
+
+func getTreeID(t *testing.T, repository, revision string) string {
+	return gittest.RunGit(t, repository, "rev-parse", revision+"^{tree}")
+}
+
+// requireRoundTrip exports into an empty repository, so that every object comes from the store.
+func (f *fixture) requireRoundTrip(repository string) {
+	destination := gittest.InitRepository(f.t)
+	f.Run("export", destination, "--branch", "copy")
+	require.Equal(f.t, getTreeID(f.t, repository, "HEAD"), getTreeID(f.t, destination, "copy"))
+	gittest.RunGit(f.t, destination, "fsck", "--strict")
+}
+
+func TestAwkwardEntriesSurviveImportAndExport(t *testing.T) {
+	f, repository := startFixture(t), gittest.InitRepository(t)
+	commitFiles(t, repository, tree{
+		"script": "executable:#!/bin/sh\n", "dangling": "symlink:nowhere", "module": submodule, "latin\xe9": "1", "empty": "", "-dash": "1",
+		"\"quoted\"": "1", "new\nline": "1", " spaces ": "1", "back\\slash": "1", "Case": "1", "case": "2", "a.b": "1", "a/b": "crlf\r\n",
+		".gitattributes": "* text=auto ident\n", "binary": "\x00\xff", strings.Repeat("n", 255): "1", "é": "1", "e\u0301": "2", ".cutlog/x": "1",
+	})
+	imported := decodeJSON(t, f.Run("import", repository, "--json"))
+	require.Equal(t, true, imported["exact"])
+	f.requireRoundTrip(repository)
+	require.Equal(t, imported["commit"], decodeJSON(t, f.Run("export", repository, "--branch", "same", "--json"))["commit"])
+
+	f.saveFiles("agent", tree{"empty": "filled", "surplus/file": "1", "a/b": absent, "a": "file"})
+	require.EqualValues(t, 0, decodeJSON(t, f.Run("import", repository, "--json"))["saved"])
+	f.Run("import", repository, "--replace")
+	f.requireRoundTrip(repository)
+	require.Contains(t, f.runIn(repository, 1, "import", ".", "--ref=--all").Stderr, "names no commit")
+}
+
+func TestPatchesAndExportsReproduceEveryTree(t *testing.T) {
+	f, random := startFixture(t), rand.New(rand.NewPCG(3, 3))
+	repository, scratch := gittest.InitRepository(t), gittest.InitRepository(t)
+	previous := generateTree(random)
+	commitFiles(t, repository, previous)
+	f.Run("import", repository)
+	other := filepath.Join(t.TempDir(), "other")
+	gittest.RunGit(t, repository, "clone", "--quiet", "--bare", ".", other)
+	firstTreeID := writeGitTree(t, scratch, previous)
+	for range 15 {
+		next := generateTree(random)
+		position := f.replaceTree(previous, next)
+		gittest.RunGitWithInput(t, scratch, f.Run("show", position), "apply", "--cached")
+		patchedTreeID := gittest.RunGit(t, scratch, "write-tree")
+		expectedTreeID := writeGitTree(t, scratch, next)
+		require.Equal(t, expectedTreeID, patchedTreeID)
+		f.Run("export", repository, "--branch", "night")
+		require.Equal(t, expectedTreeID, getTreeID(t, repository, "night"))
+		previous = next
+	}
+	gittest.RunGitWithInput(t, scratch, f.Run("diff", "import"), "apply", "--cached", "--reverse")
+	require.Equal(t, firstTreeID, gittest.RunGit(t, scratch, "write-tree"))
+	require.Contains(t, decodeJSON(t, f.Run("show", "2", "--json")), "differences")
+
+	f.Run("export", other, "--branch", "night", "--every", "1")
+	require.Equal(t, gittest.RunGit(t, repository, "rev-parse", "night"), gittest.RunGit(t, other, "rev-parse", "night"), "exports are deterministic")
+	f.Run("tag", "halfway", "8")
+	f.Run("export", other, "--branch", "tags", "--per-tag")
+	require.Equal(t, []string{"16", "8"}, strings.Fields(gittest.RunGit(t, other, "log", "--format=%(trailers:key=Cutlog-Position,valueonly)", "tags")))
+	require.Equal(t, "refs/heads/main\nrefs/heads/night\nrefs/heads/tags", gittest.RunGit(t, other, "for-each-ref", "--format=%(refname)"))
+	gittest.RunGit(t, other, "fsck", "--strict")
+}
+
+func TestExportRefusesUnsafeBranches(t *testing.T) {
+	f, repository := startFixture(t), gittest.InitRepository(t)
+	f.saveFiles("earlier", tree{"existing": "1"})
+	commitFiles(t, repository, tree{"file": "1"})
+	require.Equal(t, false, decodeJSON(t, f.Run("import", repository, "--json"))["exact"])
+	f.saveFiles("agent", tree{"file": "2"})
+	f.Run("export", repository, "--branch", "night")
+	require.Equal(t, "existing\nfile", gittest.RunGit(t, repository, "diff", "--name-only", "main", "night"))
+	gittest.RunGit(t, repository, "branch", "foreign", gittest.RunGit(t, repository, "commit-tree", "-p", "night", "-m", "Review", "night^{tree}"))
+	refs := gittest.RunGit(t, repository, "for-each-ref")
+	for expected, arguments := range map[string][]string{
+		"neither an export": {"--branch=foreign"}, "checked out": {"--branch=main"}, "not a valid branch": {"--branch=--force"}, "after position 2": {"--branch=night", "--at=2"},
+	} {
+		require.Contains(t, f.runIn(repository, 1, append([]string{"export", "."}, arguments...)...).Stderr, expected)
+	}
+	f.saveFiles("agent", tree{"GIT~1/config": "1"})
+	require.Contains(t, f.runIn(repository, 1, "export", ".", "--branch=night").Stderr, "GIT~1/config")
+	require.Equal(t, refs, gittest.RunGit(t, repository, "for-each-ref"))
+}
+
+func TestImportOfADirectoryNamesRefusedFiles(t *testing.T) {
+	f, directory := startFixture(t), t.TempDir()
+	editFiles(t, directory, tree{".GIT/x": "1", ".gitmodules": "symlink:x", "huge": "", "a.o": "1", ".gitignore": "*.o", "link": "symlink:/"})
+	require.NoError(t, os.Truncate(filepath.Join(directory, "huge"), change.MaxFileBytes+1))
+	refusal := f.runIn(directory, 1, "import", ".").Stderr
+	for _, path := range []string{".GIT/x", ".gitmodules", "huge"} {
+		require.Contains(t, refusal, "  "+path+": ")
+	}
+	require.Zero(t, f.getHead())
+	editFiles(t, directory, tree{".GIT": absent, ".gitmodules": absent, "huge": absent})
+	f.runIn(directory, 0, "import", ".", "--gitignore")
+	require.Equal(t, tree{".gitignore": "*.o", "link": "symlink:/"}, gittest.ReadTree(t, f.createCheckout()))
+	editFiles(t, directory, tree{"link": "changed"})
+	require.Contains(t, f.runIn(directory, 1, "import", ".").Stderr, "--replace")
+}
+
+func TestRevert(t *testing.T) {
+	f := startFixture(t)
+	original := tree{"edited": "executable:1", "deleted": "1", "shared": "1", "interleaved": "1", "replaced": "1"}
+	f.saveFiles("setup", original)
+	f.saveFiles("rogue", tree{"edited": "2", "deleted": absent, "created": "2", "shared": "2", "interleaved": "2", "replaced": absent})
+	f.saveFiles("other", tree{"shared": "3", "interleaved": "3", "replaced/below": "3"})
+	f.saveFiles("rogue", tree{"edited": "4", "interleaved": "4"})
+
+	require.Contains(t, f.runIn("", exitConflict, "revert", "--agent", "rogue", "--since", "1", "--dry-run").Stdout, "shared: edited by agent other at position 3")
+	require.EqualValues(t, 4, f.getHead())
+	require.Len(t, decodeJSON(t, f.runIn("", exitConflict, "revert", "--agent", "rogue", "--since", "1", "--json").Stdout)["edited_since"], 3)
+	require.Equal(t, tree{"edited": "executable:1", "deleted": "1", "shared": "3", "interleaved": "4", "replaced/below": "3"}, gittest.ReadTree(t, f.createCheckout()))
+
+	f.Run("revert", "4", "--force")
+	f.Run("revert", "3")
+	f.Run("revert", "2")
+	require.Equal(t, original, gittest.ReadTree(t, f.createCheckout()))
+	require.Equal(t, "nothing was reverted\n", f.Run("revert", "2"))
+}
