@@ -34,7 +34,13 @@ type fixture struct {
 	store *client.Client
 }
 
+// startFixture also makes the test parallel.
 func startFixture(t *testing.T) *fixture {
+	t.Parallel()
+	return startCluster(t)
+}
+
+func startCluster(t *testing.T) *fixture {
 	cluster := testcluster.Start(t, "--sequencers", "1", "--indexers", "1")
 	return &fixture{cluster, t, cluster.Dial()}
 }

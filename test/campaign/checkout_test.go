@@ -111,7 +111,7 @@ func TestSyncNeverWritesThroughASymlinkOrOverItsState(t *testing.T) {
 	require.Contains(t, f.runIn(outside, 1, "checkout", ".").Stderr, "not empty")
 	require.Contains(t, f.runIn(outside, 1, "sync").Stderr, "not inside a checkout")
 
-	other := startFixture(t)
+	other := startCluster(t)
 	other.saveFiles("other", tree{"a": "1"})
 	other.saveFiles("other", tree{"a": "2"})
 	require.Contains(t, other.runIn(directory, 1, "save").Stderr, "another cluster")

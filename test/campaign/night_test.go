@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -20,6 +21,7 @@ import (
 const (
 	agentCount    = 3
 	editsPerAgent = 3
+	pollInterval  = 10 * time.Millisecond
 	sharedFile    = "internal/linediff/diff.go"
 )
 
@@ -89,6 +91,7 @@ func TestAgentsEditAGoModuleWhileABuildFollows(t *testing.T) {
 	go func() { finished <- agents.Wait() }()
 	for len(finished) == 0 || position < f.getHead() {
 		if position == f.getHead() {
+			time.Sleep(pollInterval)
 			continue
 		}
 		position++
