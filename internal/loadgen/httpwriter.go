@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -23,6 +24,10 @@ type httpWriter struct {
 	transport    *http.Transport
 	gatewayIndex int
 	agentPath    string
+	// abandonedOpenCount counts the opens without an answer. A paused gateway may
+	// still execute each of them, which fences this writer. No other fence is legitimate.
+	abandonedOpenCount int
+
 	Epoch        uint64 `json:"epoch"`
 	NextSequence uint64 `json:"next_sequence"`
 }
@@ -43,7 +48,7 @@ type httpChange struct {
 
 func openHTTPWriter(ctx context.Context, pool *gatewayPool, transport *http.Transport, name string, index int) (*httpWriter, error) {
 	writer := &httpWriter{pool: pool, transport: transport, gatewayIndex: index, agentPath: "/v1/agents/" + name}
-	if err := writer.sendWithRetries(ctx, http.MethodPost, writer.agentPath+"/open", nil, writer); err != nil {
+	if err := writer.openAgent(ctx); err != nil {
 		return nil, err
 	}
 	return writer, checkUnusedAgent(writer.NextSequence)
@@ -65,42 +70,62 @@ func (w *httpWriter) encodeRequest(request *request) ([]byte, error) {
 }
 
 func (w *httpWriter) submit(ctx context.Context, request *request, observer client.Observer) (uint64, error) {
-	body, err := w.encodeRequest(request)
-	if err != nil {
+	sequence := w.NextSequence
+	path := fmt.Sprintf("%s/changes/%d?wait=outcome", w.agentPath, sequence)
+	receipt, err := w.sendChange(ctx, path, request)
+	if err != nil && apierror.From(err).Code != apierror.Unavailable {
 		return 0, err
 	}
-	sequence := w.NextSequence
-	method, path := http.MethodPut, fmt.Sprintf("%s/changes/%d?wait=outcome", w.agentPath, sequence)
-	for {
-		var receipt client.Receipt
-		err := w.sendWithRetries(ctx, method, path, body, &receipt)
-		if err == nil {
-			w.NextSequence = sequence + 1
+	if err == nil {
+		w.NextSequence = sequence + 1
+	}
+	for observer(receipt, err); err == nil && receipt.Status == change.StatusDurable; observer(receipt, err) {
+		_, err = w.sendWithRetries(ctx, http.MethodGet, path, nil, &receipt)
+	}
+	return sequence, nil
+}
+
+func (w *httpWriter) openAgent(ctx context.Context) error {
+	retryCount, err := w.sendWithRetries(ctx, http.MethodPost, w.agentPath+"/open", nil, w)
+	w.abandonedOpenCount += retryCount
+	return err
+}
+
+// sendChange returns Unavailable unless the change is durable or can never appear.
+func (w *httpWriter) sendChange(ctx context.Context, path string, request *request) (receipt client.Receipt, err error) {
+	for isFirstRound := true; ; isFirstRound = false {
+		body, err := w.encodeRequest(request)
+		if err != nil {
+			return receipt, err
 		}
-		observer(receipt, err)
-		if err != nil || receipt.Status != change.StatusDurable {
-			return sequence, nil //nolint:nilerr // the observer has received err
+		retryCount, err := w.sendWithRetries(ctx, http.MethodPut, path, body, &receipt)
+		if errors.Is(err, apierror.Fenced) && w.abandonedOpenCount > 0 {
+			w.abandonedOpenCount--
+			if err = w.openAgent(ctx); err == nil {
+				continue
+			}
+		} else if err == nil || isFirstRound && retryCount == 0 {
+			return receipt, err
 		}
-		method, body = http.MethodGet, nil
+		// An earlier attempt may have stored the change, so this is not a refusal.
+		return receipt, apierror.New(apierror.Unavailable, "PUT %s: %v", path, err)
 	}
 }
 
 // sendWithRetries repeats a request until it has a definite answer or ctx ends.
-func (w *httpWriter) sendWithRetries(ctx context.Context, method, path string, body []byte, answer any) error {
-	for isFirstAttempt := true; ; isFirstAttempt = false {
+// Overloaded is definite only for the first attempt of a PUT.
+func (w *httpWriter) sendWithRetries(ctx context.Context, method, path string, body []byte, answer any) (retryCount int, err error) {
+	for ; ; retryCount++ {
 		var healthContext context.Context
 		w.gatewayIndex, healthContext = w.pool.selectGateway(w.gatewayIndex)
-		err := w.sendRequest(ctx, healthContext, method, path, body, answer)
-		if err == nil {
-			return nil
+		if err = w.sendRequest(ctx, healthContext, method, path, body, answer); err == nil || ctx.Err() != nil {
+			return retryCount, err
 		}
-		switch code := apierror.From(err).Code; {
-		case code != apierror.Unavailable && isFirstAttempt && method == http.MethodPut:
-			return err
-		case code != apierror.Unavailable && code != apierror.Overloaded, ctx.Err() != nil:
-			// An earlier attempt may have stored the change, so this is not a refusal.
-			return apierror.New(apierror.Unavailable, "%s %s: %v", method, path, err)
-		case !isFirstAttempt:
+		code, isFirstPut := apierror.From(err).Code, method == http.MethodPut && retryCount == 0
+		if code != apierror.Unavailable && (code != apierror.Overloaded || isFirstPut) {
+			return retryCount, err
+		}
+		if retryCount > 0 {
 			time.Sleep(retryDelay)
 		}
 	}
