@@ -49,7 +49,8 @@ func addSideLoadFlags(flags *pflag.FlagSet, config *loadgen.Config) {
 	flags.Float64Var(&config.PointReadRate, "point-read-rate", 0, "reads of single files per second")
 	flags.Float64Var(&config.HotFileRate, "hot-file-rate", 0, "further saves per second, all to one file")
 	flags.IntVar(&config.LargeSaveSize, "large-save-size", 0, "`bytes` in a further, periodic save")
-	flags.DurationVar(&config.LargeSaveInterval, "large-save-interval", config.LargeSaveInterval, "time between large saves")
+	flags.IntVar(&config.LargeChangeFiles, "large-change-files", 0, "files in a further, periodic change")
+	flags.DurationVar(&config.LargeSaveInterval, "large-save-interval", config.LargeSaveInterval, "time between large saves, and between large changes")
 	flags.Uint64Var(&config.FollowerLag, "follower-lag", 0, "keep a follower this many `positions` behind")
 }
 

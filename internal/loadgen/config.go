@@ -57,6 +57,7 @@ type Config struct {
 	PointReadRate     float64
 	HotFileRate       float64
 	LargeSaveSize     int
+	LargeChangeFiles  int
 	LargeSaveInterval time.Duration
 	FollowerLag       uint64
 
@@ -122,6 +123,7 @@ func (c *Config) Validate() error {
 		checkRange("preload-file-size", c.PreloadFileSize, 0, change.MaxFileBytes),
 		checkRange("edit-size", c.EditSize, 0, change.MaxFileBytes),
 		checkRange("large-save-size", c.LargeSaveSize, 0, change.MaxFileBytes),
+		checkRange("large-change-files", c.LargeChangeFiles, 0, min(c.FileCount, change.MaxOperations)),
 		checkRange("pipeline-fraction", c.PipelineFraction, 0, 1),
 		checkRange("delete-fraction", c.DeleteFraction, 0, 1),
 		checkRange("assert-fraction", c.AssertFraction, 0, 1),

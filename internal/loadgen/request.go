@@ -83,6 +83,14 @@ func (b *Benchmark) generateRequest(ctx context.Context, agent *agent, request *
 	return nil
 }
 
+// generateLargeChange puts the first LargeChangeFiles files of the tree.
+func (b *Benchmark) generateLargeChange(_ context.Context, _ *agent, request *request) error {
+	for file := range b.config.LargeChangeFiles {
+		request.addOperation(b.tree, change.Put, file, generateContent(drawFileSize(b.config.FileSize)))
+	}
+	return nil
+}
+
 // addEdit reads file and puts it back with one range replaced, as an agent does.
 func (b *Benchmark) addEdit(ctx context.Context, request *request, file int) error {
 	start := time.Now()

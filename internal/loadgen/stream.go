@@ -51,9 +51,12 @@ func (b *Benchmark) openStreams(ctx context.Context) error {
 		arrivals := schedule{rate: config.HotFileRate, duration: config.Duration}
 		b.addStream("hot_file", hotFileAgentCount, arrivals, putFile(b.tree.getHotFile(), config.FileSize))
 	}
+	largeArrivals := schedule{rate: 1 / config.LargeSaveInterval.Seconds(), duration: config.Duration, isPeriodic: true}
 	if config.LargeSaveSize > 0 {
-		arrivals := schedule{rate: 1 / config.LargeSaveInterval.Seconds(), duration: config.Duration, isPeriodic: true}
-		b.addStream("large_save", 1, arrivals, putFile(b.tree.getLargeFile(), config.LargeSaveSize))
+		b.addStream("large_save", 1, largeArrivals, putFile(b.tree.getLargeFile(), config.LargeSaveSize))
+	}
+	if config.LargeChangeFiles > 0 {
+		b.addStream("large_change", 1, largeArrivals, b.generateLargeChange)
 	}
 	for _, stream := range b.streams {
 		if err := stream.openAgents(ctx); err != nil {
