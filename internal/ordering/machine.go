@@ -114,6 +114,7 @@ func (m *Machine) StepBatch(now time.Duration, from protocol.Address, messages [
 		case *protocol.Headers:
 			m.handleHeaders(now, from.GetNode(), message)
 		case *protocol.Cuts:
+			m.requests.nextRequest = 0
 			m.handleCuts(now, from.GetNode(), message)
 		case *protocol.AnswerHead:
 			m.handleHeadAnswer(now, message)
@@ -122,7 +123,7 @@ func (m *Machine) StepBatch(now time.Duration, from protocol.Address, messages [
 	if report := m.aggregator.TakeReport(); report != nil {
 		m.handleReport(now, report)
 	}
-	m.sendNewRequests()
+	m.sendRequestsIfDue(now)
 	m.sendFetches(now)
 	m.renewWatchesIfConsumed(now)
 }

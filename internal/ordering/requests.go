@@ -10,6 +10,9 @@ import (
 const (
 	repeatInterval     = 40 * time.Millisecond
 	maxTailsPerRequest = 8192
+	// minRequestInterval bounds the leader's fan-in, which would otherwise be the
+	// aggregators' reports times the number of indexers.
+	minRequestInterval = time.Millisecond
 )
 
 // requestState is a segment's part of cutRequests.
@@ -32,6 +35,7 @@ type cutRequests struct {
 	hasUnblocked bool
 	nextRepeat   time.Duration
 	oldestAge    time.Duration
+	nextRequest  time.Duration
 }
 
 // add queues a request if the segment has a new durable tail whose headers are held.
@@ -56,6 +60,15 @@ func (r *cutRequests) add(now time.Duration, state *segment) {
 func (r *cutRequests) markFresh(state *segment) {
 	if !state.isNewRequest {
 		state.isNewRequest, r.fresh = true, append(r.fresh, state)
+	}
+}
+
+// sendRequestsIfDue needs no timer: what it holds back goes with a later report,
+// or when the cut for the previous request arrives, or with the next repeat.
+func (m *Machine) sendRequestsIfDue(now time.Duration) {
+	if len(m.requests.fresh) > 0 && now >= m.requests.nextRequest {
+		m.requests.nextRequest = now + minRequestInterval
+		m.sendNewRequests()
 	}
 }
 

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"net"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -14,4 +15,14 @@ func configureSocket(_, _ string, socket syscall.RawConn) error {
 		optionError = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()))
 	})
 	return errors.Join(err, optionError)
+}
+
+// delayAcknowledgements stops Linux from answering each small message on a
+// one-way stream with a packet of its own. The kernel resets it when the stream
+// has been idle. journal/packets.md has the measurements.
+func delayAcknowledgements(connection net.Conn) {
+	if socket, err := connection.(syscall.Conn).SyscallConn(); err == nil {
+		// Errors mean that the socket is closed, which the next read reports.
+		_ = socket.Control(func(descriptor uintptr) { _ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) })
+	}
 }

@@ -27,6 +27,8 @@ const (
 	largeFrameTimeout = 2 * time.Minute
 	// A connection that lasted this long resets the dial backoff.
 	stableConnectionAge = time.Second
+	// delayAcknowledgements is renewed after this many reads.
+	delayRenewalReads = 16
 )
 
 // stream is an upgraded connection.
@@ -44,14 +46,15 @@ func newStream(connection net.Conn, reader *bufio.Reader) (stream, error) {
 	return stream{connection, received}, connection.SetDeadline(time.Time{})
 }
 
-// abort closes the socket without a TLS alert, whose write could block.
-func (s stream) abort() {
+func (s stream) getSocket() net.Conn {
 	if secured, ok := s.Conn.(*tls.Conn); ok {
-		secured.NetConn().Close()
-	} else {
-		s.Close()
+		return secured.NetConn()
 	}
+	return s.Conn
 }
+
+// abort closes the socket without a TLS alert, whose write could block.
+func (s stream) abort() { s.getSocket().Close() }
 
 func (d *Dialer) dialStream(ctx context.Context, node cluster.NodeID) (stream, error) {
 	header := http.Header{"Connection": {"Upgrade"}, "Upgrade": {streamProtocol}}
@@ -226,7 +229,10 @@ func (e *Endpoint) receiveMessages(ctx context.Context, connection stream, from 
 		reservedSize = int64(frameSize)
 		return connection.SetReadDeadline(time.Now().Add(largeFrameTimeout))
 	}}
-	for {
+	for readCount := 0; ; readCount++ {
+		if readCount%delayRenewalReads == 0 {
+			delayAcknowledgements(connection.getSocket())
+		}
 		messages, err := reader.readBatch()
 		if err != nil {
 			return err
