@@ -2,12 +2,15 @@ package saver
 
 import (
 	"context"
+	"errors"
 	"math"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/apierror"
 	"github.com/civet-labs/cutlog/internal/change"
+	"github.com/civet-labs/cutlog/internal/transport"
 	"github.com/civet-labs/cutlog/internal/writer"
 )
 
@@ -31,7 +34,19 @@ type Agent struct {
 // Open starts a new epoch of an agent. It returns once the previous writer's
 // changes are final: durable below NextSequence, and impossible from it on.
 func (s *Saver) Open(ctx context.Context, name string) (*Agent, error) {
-	return s.startAgent(ctx, name, func(now time.Duration) *writer.Log { return s.machine.Open(now, name) })
+	for round := 0; ; round++ {
+		agent, err := s.startAgent(ctx, name, func(now time.Duration) *writer.Log { return s.machine.Open(now, name) })
+		if !errors.Is(err, apierror.Fenced) {
+			return agent, err
+		}
+		// A concurrent open acquired the log before this one had a segment. The
+		// random delay lets that one finish, so that the two cannot livelock.
+		select {
+		case <-time.After(rand.N(2 * transport.GetBackoff(round))):
+		case <-ctx.Done():
+			return nil, newTimeoutError(ctx, "open agent %s: concurrent opens contend for the log", name)
+		}
+	}
 }
 
 // TakeOver replaces the writer of the given generation and keeps its epoch. The

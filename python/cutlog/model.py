@@ -110,12 +110,14 @@ class Change:
     message: str
     time: str
     files: tuple[Operation, ...]
+    requires_previous: bool
 
     @staticmethod
     def from_json(fields: JSON) -> Change:
         files = tuple(map(Operation.from_json, fields.get("files") or ()))
         message = parse_text_field("message", fields)
-        return Change(Receipt.from_json(fields), Head.from_json(fields), message, fields.get("time", ""), files)
+        receipt, head = Receipt.from_json(fields), Head.from_json(fields)
+        return Change(receipt, head, message, fields.get("time", ""), files, fields["requires_previous"])
 
 
 @dataclass(frozen=True)
