@@ -1,0 +1,143 @@
+package promises
+
+import (
+	"bytes"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/cluster"
+	"github.com/civet-labs/cutlog/internal/testcluster"
+)
+
+type nodeAction = func(*testcluster.Node)
+
+type fault struct {
+	name   string
+	inject func()
+}
+
+func applyToNodes(nodes []*testcluster.Node, actions ...nodeAction) {
+	for _, action := range actions {
+		for _, node := range nodes {
+			action(node)
+		}
+	}
+}
+
+// selectNodes favours the leader among the sequencers.
+func (g *generator) selectNodes(role cluster.Role, count int) []*testcluster.Node {
+	if role == cluster.Sequencer && count == 1 && !g.isOneIn(3) {
+		return []*testcluster.Node{g.run.cluster.WaitForLeader()}
+	}
+	nodes := g.run.cluster.ListNodes(role)
+	g.Shuffle(len(nodes), func(left, right int) { nodes[left], nodes[right] = nodes[right], nodes[left] })
+	return nodes[:min(count, len(nodes))]
+}
+
+func (g *generator) interruptNodes(nodes []*testcluster.Node, interrupt, restore nodeAction) {
+	applyToNodes(nodes, interrupt)
+	g.sleepUpTo(*maxOutage)
+	applyToNodes(nodes, restore)
+}
+
+// killAtOnce pauses first, so that no node sees another one die.
+func (g *generator) killAtOnce(nodes []*testcluster.Node) {
+	applyToNodes(nodes, (*testcluster.Node).Pause)
+	g.interruptNodes(nodes, (*testcluster.Node).Kill, (*testcluster.Node).Start)
+}
+
+// damageDisk stays within the guarantee: one disk at a time, in a healthy cluster.
+// Another node of the role is paused while the damaged one returns.
+func (g *generator) damageDisk(role cluster.Role, prepare func(*testcluster.Node) (damage func())) {
+	g.run.cluster.WaitUntilHealthy()
+	nodes := g.selectNodes(role, 2)
+	damage := prepare(nodes[0])
+	nodes[0].Kill()
+	damage()
+	nodes[1].Pause()
+	nodes[0].Start()
+	g.sleepUpTo(*maxOutage)
+	nodes[1].Resume()
+	g.run.cluster.WaitUntilHealthy()
+}
+
+func (g *generator) prepareRollback(node *testcluster.Node) func() {
+	node.Kill()
+	oldDisk := node.CopyDisk()
+	node.Start()
+	g.run.cluster.WaitUntilHealthy()
+	g.run.waitForSaves()
+	return func() {
+		node.RestoreDisk(oldDisk)
+		require.NoError(g.run.t, os.RemoveAll(oldDisk))
+	}
+}
+
+// editFiles lets edit damage the written part of about half of a node's files.
+func (g *generator) editFiles(edit func(data []byte, offset int) []byte) func(*testcluster.Node) func() {
+	return func(node *testcluster.Node) func() {
+		return func() {
+			require.NoError(g.run.t, filepath.WalkDir(node.DataDirectory, func(path string, entry fs.DirEntry, err error) error {
+				if err != nil || entry.IsDir() || g.isOneIn(2) {
+					return err
+				}
+				data, err := os.ReadFile(path)
+				writtenBytes := len(bytes.TrimRight(data, "\x00"))
+				if err != nil || writtenBytes == 0 {
+					return err
+				}
+				offset := g.IntN(writtenBytes)
+				g.run.t.Logf("damaging %s at offset %d of %d", path[len(g.run.cluster.Directory):], offset, writtenBytes)
+				return os.WriteFile(path, edit(data, offset), 0o600)
+			}))
+		}
+	}
+}
+
+func (g *generator) listFaults() []fault {
+	pause, resume, start := (*testcluster.Node).Pause, (*testcluster.Node).Resume, (*testcluster.Node).Start
+	nodes := g.run.cluster.Nodes
+	selectAnyNodes := func() (selected []*testcluster.Node) {
+		for _, index := range g.Perm(len(nodes))[:2+g.IntN(4)] {
+			selected = append(selected, nodes[index])
+		}
+		return selected
+	}
+	faults := []fault{
+		{"kill all nodes", func() { g.killAtOnce(nodes) }},
+		{"kill several nodes", func() { g.killAtOnce(selectAnyNodes()) }},
+		{"pause several nodes", func() { g.interruptNodes(selectAnyNodes(), pause, resume) }},
+	}
+	for _, role := range []cluster.Role{cluster.LogServer, cluster.Sequencer, cluster.Indexer, cluster.Gateway} {
+		faults = append(faults,
+			fault{"kill one " + string(role), func() { g.killAtOnce(g.selectNodes(role, 1)) }},
+			fault{"pause one " + string(role), func() { g.interruptNodes(g.selectNodes(role, 1), pause, resume) }},
+			fault{"stop one " + string(role), func() { g.interruptNodes(g.selectNodes(role, 1), (*testcluster.Node).Stop, start) }},
+			fault{"kill two " + string(role), func() { g.killAtOnce(g.selectNodes(role, 2)) }},
+			fault{"pause two " + string(role), func() { g.interruptNodes(g.selectNodes(role, 2), pause, resume) }},
+		)
+	}
+	for _, role := range []cluster.Role{cluster.LogServer, cluster.Sequencer, cluster.Indexer} {
+		flipBit := g.editFiles(func(data []byte, offset int) []byte { data[offset] ^= 1 << g.IntN(8); return data })
+		truncate := g.editFiles(func(data []byte, offset int) []byte { return data[:offset] })
+		faults = append(faults,
+			fault{"wipe " + string(role), func() { g.damageDisk(role, func(node *testcluster.Node) func() { return node.Wipe }) }},
+			fault{"roll back " + string(role), func() { g.damageDisk(role, g.prepareRollback) }},
+			fault{"flip bits of " + string(role), func() { g.damageDisk(role, flipBit) }},
+			fault{"truncate files of " + string(role), func() { g.damageDisk(role, truncate) }},
+		)
+	}
+	g.Shuffle(len(faults), func(left, right int) { faults[left], faults[right] = faults[right], faults[left] })
+	return faults
+}
+
+// injectFault then waits for saves to resume, so every fault hits a loaded cluster.
+func (r *run) injectFault(injected fault) {
+	r.t.Logf("%s %s, at position %d", time.Now().Format("15:04:05.000"), injected.name, r.recorder.getPosition())
+	injected.inject()
+	r.waitForSaves()
+}

@@ -1,0 +1,76 @@
+package promises
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/cluster"
+	"github.com/civet-labs/cutlog/internal/testcluster"
+)
+
+func (r *run) openAgent(driver recordedDriver, agent string) session {
+	r.agents = append(r.agents, agent)
+	return retryUnknown(r, func() (session, error) { return driver.openAgent(agent) })
+}
+
+func (r *run) joinEpoch(gatewayIndex int, epoch uint64) session {
+	return r.recordHTTP(r.gateways[gatewayIndex]).wrapSession(r.gateways[gatewayIndex].joinEpoch(epoch))
+}
+
+func TestConcurrentOpensAllSucceed(t *testing.T) {
+	r := startRun(t, "--gateways", "2")
+	drivers := []recordedDriver{r.recordHTTP(r.gateways[0]), r.recordHTTP(r.gateways[1]), r.recordDriver("go", r.dialGo(t.Context(), client.Config{}, testcluster.Timeout))}
+	r.agents = []string{"contended"}
+	var group sync.WaitGroup
+	for index := range 12 {
+		group.Go(func() {
+			for range 5 {
+				_, err := drivers[index%len(drivers)].openAgent("contended")
+				assert.NoError(t, err)
+			}
+		})
+	}
+	group.Wait()
+	r.verifyRun()
+}
+
+// Saves are acknowledged and can be queried without the role, and are published later although their writers have died.
+func TestDurableReceiptsWhileOrderingIsDown(t *testing.T) {
+	for _, role := range []cluster.Role{cluster.Sequencer, cluster.Indexer} {
+		t.Run(string(role), func(t *testing.T) {
+			r := startRun(t, "--gateways", "2")
+			g := r.newGenerator()
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			goClient := r.recordDriver("go", r.dialGo(ctx, client.Config{}, testcluster.Timeout))
+			goSession, epoch := r.openAgent(goClient, "go"), r.openAgent(r.recordHTTP(r.gateways[0]), "http").Epoch
+			applyToNodes(r.cluster.ListNodes(role), (*testcluster.Node).Kill)
+			for sequence := uint64(1); sequence <= 3; sequence++ {
+				saves := map[string][]session{"go": {goSession, goSession}, "http": {r.joinEpoch(1, epoch), r.joinEpoch(0, epoch)}}
+				for agent, sessions := range saves {
+					proposed := g.generateProposal(agent, sequence)
+					for _, target := range sessions {
+						require.Equal(t, "durable", retryUnknown(r, func() (receipt, error) { return target.save(sequence, proposed, "durable") }).Status)
+					}
+					_, err := sessions[0].save(sequence, g.generateProposal(agent, sequence), "durable")
+					require.Equal(t, "sequence_reused", getCode(err), "%v", err)
+				}
+			}
+			for _, agent := range r.agents {
+				for _, reader := range []recordedDriver{goClient, r.recordHTTP(r.gateways[0]), r.recordHTTP(r.gateways[1])} {
+					require.Equal(t, "durable", retryUnknown(r, func() (receipt, error) { return reader.getReceipt(agent, 3) }).Status, fmt.Sprint(reader.name, " query of ", agent))
+				}
+			}
+			applyToNodes(r.cluster.ListNodes(cluster.Gateway), (*testcluster.Node).Kill, (*testcluster.Node).Start)
+			applyToNodes(r.cluster.ListNodes(role), (*testcluster.Node).Start)
+			retryUnknown(r, func() (answer, error) { return goClient.runQuery(query{Kind: "head", At: new(uint64(6))}) })
+			require.EqualValues(t, 6, r.verifyRun().getHeadPosition())
+		})
+	}
+}
