@@ -34,6 +34,14 @@ edit_files() {
 	git -C git-writer commit --quiet --all -m "Edit $1" && git -C git-writer push --quiet
 }
 
+# retire_directories frees the directories' blocks but keeps their inodes: ext4 without a journal
+# scans past recently freed inodes on every creation, which would slow the next command severalfold.
+retire_directories() {
+	local retired
+	retired=$(mktemp -d retired.XXXXXX)
+	mv "$@" "$retired" && find "$retired" -type f -print0 | xargs -0 -P 16 -n 2000 truncate --size 0
+}
+
 git clone --quiet --bare "$repository" source.git
 git clone --quiet source.git git-writer
 file_count=$(git -C git-writer ls-files | wc -l)
@@ -45,13 +53,14 @@ export CUTLOG_SERVER
 
 measure_command "cutlog import, $file_count files" . cutlog import source.git
 for run in $(seq "$run_count"); do
-	rm -rf cache git-reader reader writer uncached
-	sync && measure_command "git clone --depth 1" . git clone --quiet --depth 1 "git://127.0.0.1:$git_port/source.git" git-reader
-	sync && measure_command "cutlog checkout, empty cache" . cutlog checkout reader
-	sync && measure_command "cutlog checkout, full cache" . cutlog checkout writer
-	sync && measure_command "cutlog checkout, no cache" . env CUTLOG_CACHE_BYTES=0 cutlog checkout uncached
+	((run == 1)) || retire_directories cache git-reader git-parallel reader writer uncached
+	sync --file-system . && measure_command "git clone --depth 1" . git clone --quiet --depth 1 "git://127.0.0.1:$git_port/source.git" git-reader
+	sync --file-system . && measure_command "cutlog checkout, empty cache" . cutlog checkout reader
+	sync --file-system . && measure_command "git clone --depth 1, 16 workers" . git -c checkout.workers=16 clone --quiet --depth 1 "git://127.0.0.1:$git_port/source.git" git-parallel
+	sync --file-system . && measure_command "cutlog checkout, full cache" . cutlog checkout writer
+	sync --file-system . && measure_command "cutlog checkout, no cache" . env CUTLOG_CACHE_BYTES=0 cutlog checkout uncached
 done
-rm -rf uncached && sync
+retire_directories git-parallel uncached && sync --file-system .
 for run in $(seq "$run_count"); do
 	edit_files "$run"
 	measure_command "git pull, 100 files" git-reader git pull --quiet --ff-only
@@ -73,9 +82,9 @@ directories=$(seq $((large_file_count / 1000)) | sed "s/.*/040000 tree $subtree\
 commit=$(git -C large.git commit-tree -m Large "$(printf '040000 tree %s\tlarge\n' "$directories" | git -C large.git mktree)")
 git -C large.git update-ref HEAD "$commit" && git -C large.git repack -adq
 mapfile -t prefixes < <(git -C source.git ls-tree -d --format='--prefix=%(path)' HEAD)
-rm -rf reader writer
+retire_directories reader writer git-reader
 measure_command "cutlog import, $large_file_count files" . cutlog import large.git --tag large
-cutlog checkout reader "${prefixes[@]}" >/dev/null && cutlog checkout writer "${prefixes[@]}" >/dev/null && sync
+cutlog checkout reader "${prefixes[@]}" >/dev/null && cutlog checkout writer "${prefixes[@]}" >/dev/null && sync --file-system .
 for run in $(seq "$run_count"); do
 	edit_files $((run_count + run))
 	measure_command "cutlog sync, 100 files, large store" reader cutlog sync
