@@ -68,7 +68,13 @@ func (r *Reader) WithoutCache() *Reader {
 }
 
 // Encoder returns the encoder for saves, which uses what r has read as delta bases.
-func (r *Reader) Encoder() *content.Encoder { return r.encoder }
+// Without the cache it is nil, so that saved content does not fill the cache either.
+func (r *Reader) Encoder() *content.Encoder {
+	if r.skipsCache {
+		return nil
+	}
+	return r.encoder
+}
 
 // selectPosition leaves time for the answer before the deadline of ctx, so that
 // the caller gets PositionNotPublished rather than a timeout.
