@@ -1,11 +1,17 @@
 package cli
 
 import (
+	"runtime/debug"
+
 	"github.com/spf13/cobra"
 
 	"github.com/civet-labs/cutlog/internal/change"
 	"github.com/civet-labs/cutlog/internal/worktree"
 )
+
+// scanGCPercent suits a scan, whose live heap is so small that the default makes
+// it collect continuously. It halves the time of a scan (journal/checkout-state.md).
+const scanGCPercent = 800
 
 func init() { registerCommand(groupDirectory, newChangesCommand) }
 
@@ -16,6 +22,7 @@ func newChangesCommand() *cobra.Command {
 	}
 	flags := addStoreFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		debug.SetGCPercent(scanGCPercent)
 		checkout, err := flags.openCheckout()
 		if err != nil {
 			return err

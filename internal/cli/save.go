@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -27,6 +28,7 @@ func newSaveCommand() *cobra.Command {
 	command.Flags().StringVarP(&options.Message, "message", "m", "", "the change's message")
 	command.Flags().StringArrayVar(&options.ResolvedPaths, "resolved", nil, "resolve the conflicts at or below `path` with what is there now; may be repeated")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		debug.SetGCPercent(scanGCPercent)
 		checkout, err := flags.openCheckout()
 		if err != nil {
 			return err
