@@ -7,6 +7,7 @@ import (
 	"iter"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -17,7 +18,7 @@ import (
 )
 
 // Another agent's change waits behind at most one change of each job, so changes
-// are small. journal/import.md has the measurements.
+// are small. journal/import.md has the effect on latency.
 const (
 	maxChangeFiles = 256
 	maxChangeBytes = 1 << 20
@@ -30,6 +31,7 @@ type importRun struct {
 	agents  []*client.Agent
 	// existing is the store before this run. It includes every change of an interrupted run.
 	existing client.Snapshot
+	pacer    *pacer
 
 	mutex  sync.Mutex
 	result ImportResult
@@ -53,6 +55,7 @@ func (r *importRun) saveTree(ctx context.Context) error {
 		return err
 	}
 	r.existing, r.result.Position = r.store.NewSnapshot(head.Position), head.Position
+	r.pacer = &pacer{jobCount: len(r.agents), startPosition: head.Position}
 	if r.options.Replace {
 		if err := r.runJobs(ctx, r.listSurplusFiles(ctx), r.deleteBatch); err != nil {
 			return err
@@ -212,12 +215,14 @@ func (r *importRun) putBatch(ctx context.Context, agent *client.Agent, reader co
 func (r *importRun) saveOperations(ctx context.Context, agent *client.Agent, operations []client.Operation, countResult func()) (err error) {
 	var receipt client.Receipt
 	if len(operations) > 0 {
+		start := time.Now()
 		if receipt, err = saveretry.SaveChange(ctx, agent, client.Change{Message: r.formatMessage(), Files: operations}); err != nil {
 			return err
 		}
 		if receipt.Status != client.StatusApplied {
 			return describeLoss(receipt)
 		}
+		time.Sleep(r.pacer.computePause(time.Now(), receipt.Position, time.Since(start)))
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
