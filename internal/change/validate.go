@@ -1,6 +1,7 @@
 package change
 
 import (
+	"bytes"
 	"strings"
 
 	"github.com/civet-labs/cutlog/internal/apierror"
@@ -82,6 +83,15 @@ func NormalizePrefix(prefix string) (string, error) {
 // HasPrefix reports whether path is inside the directory prefix, which is normalized.
 func HasPrefix(path, prefix string) bool {
 	return prefix == "" || len(path) > len(prefix) && path[len(prefix)] == '/' && path[:len(prefix)] == prefix
+}
+
+// MaxSymlinkBytes is Linux's limit on a link's target.
+const MaxSymlinkBytes = 4095
+
+// IsSymlinkTarget reports whether a file system can hold a link to content. A
+// put that keeps the mode can give a symlink any content, so saves do not check it.
+func IsSymlinkTarget(content []byte) bool {
+	return 0 < len(content) && len(content) <= MaxSymlinkBytes && bytes.IndexByte(content, 0) < 0
 }
 
 // Validate checks h as the change with the given sequence number.

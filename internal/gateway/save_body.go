@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -146,6 +147,9 @@ func (r bodyReader) fillBody(body *requestBody, controller *http.ResponseControl
 		if errors.Is(err, io.EOF) {
 			_ = controller.SetReadDeadline(time.Time{})
 			return change.CheckLimit(bodyLimitName, len(body.data), maxSaveBodyBytes)
+		} else if errors.Is(err, os.ErrDeadlineExceeded) {
+			// A pause of a gateway causes this too, and the body may be a retry of a change that exists.
+			return apierror.New(apierror.Unavailable, "the request body timed out after %d bytes", len(body.data))
 		} else if err != nil {
 			return apierror.New(apierror.InvalidArgument, "the request body ended after %d bytes: %v", len(body.data), err)
 		}

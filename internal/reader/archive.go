@@ -15,7 +15,8 @@ import (
 var archiveTime = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // WriteArchive writes files as a tar archive. A submodule is an empty directory,
-// as in git archive. After an error the archive has no end marker.
+// as in git archive, and a symlink with an impossible target is a regular file.
+// After an error the archive has no end marker.
 func WriteArchive(output io.Writer, files iter.Seq2[File, error]) error {
 	archive := tar.NewWriter(output)
 	for file, err := range files {
@@ -34,6 +35,9 @@ func writeArchiveFile(archive *tar.Writer, file File) error {
 	header := tar.Header{Name: file.Path, Typeflag: tar.TypeReg, Mode: 0o644, ModTime: archiveTime, Format: tar.FormatGNU}
 	switch file.Mode {
 	case change.ModeSymlink:
+		if !change.IsSymlinkTarget(file.Content) {
+			break
+		}
 		header.Typeflag, header.Mode, header.Linkname = tar.TypeSymlink, 0o777, string(file.Content)
 		return archive.WriteHeader(&header)
 	case change.ModeSubmodule:

@@ -39,6 +39,9 @@ type DurableChange struct {
 	change.Receipt
 	// Digest is the request digest, or zero if the source does not have it.
 	Digest change.Hash
+	// segment holds the record. It is 0 if the source is a writer, which has the
+	// digest only of a record that it appended and still tracks.
+	segment protocol.SegmentID
 }
 
 // Code implements codec.Value.
@@ -178,7 +181,7 @@ func (l *lookup) askIndexers(ctx context.Context, wait time.Duration) (DurableCh
 	if err != nil {
 		return DurableChange{}, err
 	}
-	return DurableChange{published.Receipt, published.ComputeRequestDigest()}, nil
+	return DurableChange{published.Receipt, published.ComputeRequestDigest(), published.Segment}, nil
 }
 
 func (l *lookup) searchLog(ctx context.Context, info *control.LogInfo) (DurableChange, error) {
@@ -227,7 +230,7 @@ func (l *lookup) readClosedSegment(ctx context.Context, segment *protocol.Segmen
 	if err != nil {
 		return found, fmt.Errorf("it is durable, but its header is unreadable: %s", apierror.From(err).Message)
 	}
-	found.Digest = header.ComputeRequestDigest()
+	found.Digest, found.segment = header.ComputeRequestDigest(), segment.ID
 	return found, nil
 }
 

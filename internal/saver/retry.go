@@ -61,6 +61,14 @@ func (a *Agent) SubmitAt(ctx context.Context, sequence uint64, request *Request)
 			}
 		case endError != nil || sequence < next:
 			return a.findExisting(ctx, sequence, encoded.digest, endError)
+		case sequence == next && errors.Is(err, apierror.Overloaded) && !gap.confirmed:
+			// The attempt is bounded because the window may drain while the sequencers are down.
+			attemptContext, cancel := context.WithTimeout(ctx, gapTimeout)
+			err = a.confirmOwnership(attemptContext, sequence, &gap)
+			cancel()
+			if err != nil && ctx.Err() != nil {
+				return nil, err
+			}
 		case sequence == next && err != nil:
 			return nil, err
 		case sequence == next:
@@ -75,7 +83,7 @@ func (a *Agent) SubmitAt(ctx context.Context, sequence uint64, request *Request)
 	}
 }
 
-// gapState is the progress of one save that is ahead of the next sequence.
+// gapState is the progress of one save that is ahead of the next sequence, or of the window.
 type gapState struct {
 	deadline  time.Time
 	confirmed bool
@@ -115,11 +123,15 @@ func (a *Agent) waitForPredecessors(ctx context.Context, sequence uint64, succes
 	case <-time.After(time.Until(gap.deadline)):
 	}
 	a.saver.step(func(time.Duration) { a.wakeSuccessor(sequence) })
-	// A writer that was replaced without knowing it sees a gap where its
-	// successor has changes, so only the log's owner may report one.
+	return a.confirmOwnership(ctx, sequence, gap)
+}
+
+// confirmOwnership precedes SequenceGap and Overloaded. A writer that was replaced
+// without knowing it would give them for sequences that its successor has saved.
+func (a *Agent) confirmOwnership(ctx context.Context, sequence uint64, gap *gapState) error {
 	info, err := a.saver.control.GetLog(ctx, a.name)
 	if err != nil {
-		return apierror.New(apierror.Unavailable, "agent %s: sequence %d is ahead of this writer, whose ownership is unconfirmed: %s",
+		return apierror.New(apierror.Unavailable, "agent %s: this writer cannot append sequence %d yet, and its ownership is unconfirmed: %s",
 			a.name, sequence, apierror.From(err).Message)
 	}
 	a.saver.step(func(time.Duration) { a.log.ObserveOwner(info.Epoch, info.Generation) })
@@ -133,14 +145,14 @@ func (a *Agent) findExisting(ctx context.Context, sequence uint64, digest change
 	if endError != nil && !errors.Is(endError, apierror.Fenced) {
 		return nil, endError
 	}
-	receipt, err := a.saver.findDuplicate(ctx, a.name, sequence, digest)
+	found, err := a.saver.findDuplicate(ctx, a.name, sequence, digest)
 	if errors.Is(err, apierror.NotFound) && endError != nil {
 		return nil, endError
 	}
 	if err != nil {
 		return nil, err
 	}
-	return &Pending{agent: a, sequence: sequence, untracked: true, outcome: receipt.Outcome}, nil
+	return &Pending{agent: a, sequence: sequence, untracked: true, outcome: found.Outcome}, nil
 }
 
 // FindDuplicate returns the current receipt of sequence if that holds request,
@@ -151,15 +163,16 @@ func (s *Saver) FindDuplicate(ctx context.Context, agent string, sequence uint64
 	if err != nil {
 		return change.Receipt{}, err
 	}
-	return s.findDuplicate(ctx, agent, sequence, digest)
+	found, err := s.findDuplicate(ctx, agent, sequence, digest)
+	return found.Receipt, err
 }
 
-func (s *Saver) findDuplicate(ctx context.Context, agent string, sequence uint64, digest change.Hash) (change.Receipt, error) {
+func (s *Saver) findDuplicate(ctx context.Context, agent string, sequence uint64, digest change.Hash) (DurableChange, error) {
 	found, err := s.findChange(ctx, lookup{agent: agent, sequence: sequence, forRetry: true})
 	if err == nil && found.Digest != digest {
-		return change.Receipt{}, newReusedError(agent, sequence)
+		return DurableChange{}, newReusedError(agent, sequence)
 	}
-	return found.Receipt, err
+	return found, err
 }
 
 // resolvePending finds out what became of changes that their writer stopped tracking.
@@ -187,15 +200,17 @@ func (s *Saver) resolvePending(unresolved []*Pending) {
 func (s *Saver) resolveOutcome(ctx context.Context, pending *Pending) (change.Outcome, error) {
 	agent := pending.agent
 	s.mutex.Lock()
-	reason, cause := agent.log.GetEndReason(), s.failure
+	reason, lastSegment, cause := agent.log.GetEndReason(), agent.log.GetSegmentID(), s.failure
 	s.mutex.Unlock()
 	if reason == writer.Fenced || reason == writer.Superseded {
-		receipt, err := s.findDuplicate(ctx, agent.name, pending.sequence, pending.digest)
+		found, err := s.findDuplicate(ctx, agent.name, pending.sequence, pending.digest)
+		// Only an explicit sequence makes a later writer's equal change the same change.
+		isOfLaterWriter := errors.Is(err, apierror.SequenceReused) || err == nil && (found.segment == 0 || found.segment > lastSegment)
 		switch {
-		case errors.Is(err, apierror.NotFound), errors.Is(err, apierror.SequenceReused) && !pending.explicit:
+		case errors.Is(err, apierror.NotFound), isOfLaterWriter && !pending.explicit:
 			return change.Outcome{}, agent.endError
 		case err == nil, errors.Is(err, apierror.SequenceReused):
-			return receipt.Outcome, err
+			return found.Outcome, err
 		}
 		cause = err
 	}

@@ -15,9 +15,6 @@ import (
 )
 
 const (
-	// maxSymlinkBytes is Linux's limit on a link's target.
-	maxSymlinkBytes = 4095
-
 	obstacleConcurrentEdit = "it was edited during the sync"
 	obstacleLocalFiles     = "a local directory or special file has its path"
 )
@@ -70,8 +67,8 @@ func (r *syncRun) pruneDirectories(deletions []*update) error {
 
 // writeFile applies an update whose target exists and has the given content.
 func (r *syncRun) writeFile(ctx context.Context, cursor *localfs.Cursor, u *update, content []byte) error {
-	if u.target.Mode == client.ModeSymlink && (len(content) == 0 || len(content) > maxSymlinkBytes || bytes.IndexByte(content, 0) >= 0) {
-		u.action, u.obstacle = actionSkip, fmt.Sprintf("a symlink's target must be 1 to %d bytes without NUL", maxSymlinkBytes)
+	if u.target.Mode == client.ModeSymlink && !change.IsSymlinkTarget(content) {
+		u.action, u.obstacle = actionSkip, fmt.Sprintf("a symlink's target must be 1 to %d bytes without NUL", change.MaxSymlinkBytes)
 		return nil
 	}
 	// Removing a submodule's empty directory loses nothing, so its absence is not an edit to protect.

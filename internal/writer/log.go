@@ -74,6 +74,9 @@ func (l *Log) GetEpoch() uint64 { return l.epoch }
 // GetGeneration returns the writer generation of an opened log.
 func (l *Log) GetGeneration() uint64 { return l.generation }
 
+// GetSegmentID returns the writer's newest segment. Later writers have higher IDs.
+func (l *Log) GetSegmentID() protocol.SegmentID { return l.segment.ID }
+
 // GetNextSequence returns the sequence of the next Append to an opened log.
 func (l *Log) GetNextSequence() uint64 { return l.getLast() + 1 }
 

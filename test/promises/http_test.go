@@ -46,7 +46,7 @@ func (r *run) newHTTPClient() *http.Client {
 }
 
 // sendRequest calls read with every answer but an error. It returns the header of an error too.
-func (d httpDriver) sendRequest(method, path string, parameters url.Values, body []byte, read func(*http.Response) error) (http.Header, error) {
+func (d httpDriver) sendRequest(method, path string, parameters url.Values, body []byte, read responseReader) (http.Header, error) {
 	ctx, cancel := context.WithTimeout(d.ctx, d.clientTimeout)
 	defer cancel()
 	target := fmt.Sprintf("%s%s?timeout=%s&%s", d.server, (&url.URL{Path: path}).EscapedPath(), d.serverTimeout, parameters.Encode())
@@ -63,7 +63,7 @@ func (d httpDriver) sendRequest(method, path string, parameters url.Values, body
 	}
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusOK {
-		return response.Header, read(response)
+		return response.Header, read(response.Header, response.Body)
 	}
 	encoded, err := io.ReadAll(response.Body)
 	if err != nil {
@@ -78,8 +78,8 @@ func (d httpDriver) sendRequest(method, path string, parameters url.Values, body
 }
 
 func (d httpDriver) callJSON(method, path string, parameters url.Values, body []byte, result any) error {
-	_, err := d.sendRequest(method, path, parameters, body, func(response *http.Response) error {
-		encoded, err := io.ReadAll(response.Body)
+	_, err := d.sendRequest(method, path, parameters, body, func(_ http.Header, body io.Reader) error {
+		encoded, err := io.ReadAll(body)
 		if err != nil {
 			return err
 		}
@@ -139,9 +139,12 @@ func readLines[T any](body io.Reader, handle func(line T, progress *uint64)) err
 	}
 }
 
-func collectLines[T any](lines *[]T) func(*http.Response) error {
-	return func(response *http.Response) error {
-		return readLines(response.Body, func(line T, _ *uint64) { *lines = append(*lines, line) })
+// responseReader consumes a body, which its caller closes.
+type responseReader func(header http.Header, body io.Reader) error
+
+func collectLines[T any](lines *[]T) responseReader {
+	return func(_ http.Header, body io.Reader) error {
+		return readLines(body, func(line T, _ *uint64) { *lines = append(*lines, line) })
 	}
 }
 
@@ -169,7 +172,7 @@ func (q query) buildParameters(positionName string) url.Values {
 
 func (d httpDriver) runQuery(q query) (received answer, err error) {
 	path, parameters := "/v1/"+q.Kind, q.buildParameters("at")
-	read := func(response *http.Response) error { return readFile(response, q, &received) }
+	var read responseReader = func(header http.Header, body io.Reader) error { return readFile(header, body, q, &received) }
 	switch q.Kind {
 	case "head":
 		if err = d.callJSON(http.MethodGet, path, parameters, nil, &received.Head); err == nil {
@@ -183,7 +186,7 @@ func (d httpDriver) runQuery(q query) (received answer, err error) {
 	case "tree":
 		read = collectLines(&received.Entries)
 	case "archive":
-		read = func(response *http.Response) error { return readArchive(response.Body, &received) }
+		read = func(_ http.Header, body io.Reader) error { return readArchive(body, &received) }
 	case "diff":
 		parameters, read = q.buildParameters("to"), collectLines(&received.Differences)
 	case "history":
@@ -211,16 +214,16 @@ func (q query) newFileAnswer(version uint64, mode string, content []byte) []entr
 	return []entry{{newPathField(string(q.Path)), version, mode, len(content), hashContent(content)}}
 }
 
-func readFile(response *http.Response, q query, received *answer) error {
-	content, err := io.ReadAll(response.Body)
+func readFile(header http.Header, body io.Reader, q query, received *answer) error {
+	content, err := io.ReadAll(body)
 	if err != nil {
 		return err
 	}
-	if tag := response.Header.Get("ETag"); tag != strconv.Quote(hashContent(content)) {
+	if tag := header.Get("ETag"); tag != strconv.Quote(hashContent(content)) {
 		return &failure{Code: "wrong_etag", Message: tag}
 	}
-	version, _ := strconv.ParseUint(response.Header.Get("Cutlog-Version"), 10, 64) // 0 fails the comparison
-	received.Entries = q.newFileAnswer(version, response.Header.Get("Cutlog-Mode"), content)
+	version, _ := strconv.ParseUint(header.Get("Cutlog-Version"), 10, 64) // 0 fails the comparison
+	received.Entries = q.newFileAnswer(version, header.Get("Cutlog-Mode"), content)
 	return nil
 }
 

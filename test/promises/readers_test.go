@@ -3,6 +3,7 @@ package promises
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"time"
 
@@ -40,7 +41,7 @@ type followFunction func(q query, handle func(line historyLine, progress *uint64
 func (d httpDriver) followHistory(q query, handle func(historyLine, *uint64)) error {
 	parameters := q.buildParameters("to")
 	parameters.Set("follow", "true")
-	_, err := d.sendRequest(http.MethodGet, "/v1/history", parameters, nil, func(response *http.Response) error { return readLines(response.Body, handle) })
+	_, err := d.sendRequest(http.MethodGet, "/v1/history", parameters, nil, func(_ http.Header, body io.Reader) error { return readLines(body, handle) })
 	return err
 }
 

@@ -1,0 +1,79 @@
+package promises
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/cluster"
+	"github.com/civet-labs/cutlog/internal/testcluster"
+)
+
+func newCreation(path string) client.Change {
+	return client.Change{Files: []client.Operation{client.Put(path, []byte("locked"), client.BaseVersion(0))}}
+}
+
+func openGoAgent(t *testing.T, store *client.Client, name string) *client.Agent {
+	agent, err := store.OpenAgent(testcluster.NewContext(t), name)
+	require.NoError(t, err)
+	return agent
+}
+
+// Two writers of one agent create a lock file with equal changes. Only one may be told that it did.
+func TestFencedWriterDoesNotClaimEqualChangeOfSuccessor(t *testing.T) {
+	c := testcluster.Start(t)
+	ctx := testcluster.NewContext(t)
+	fenced := openGoAgent(t, c.Dial(), "agent")
+	expected, err := openGoAgent(t, c.Dial(), "agent").Save(ctx, newCreation("lock"))
+	require.NoError(t, err)
+	received, err := fenced.Save(ctx, newCreation("lock"))
+	require.ErrorIs(t, err, client.ErrFenced, "the receipt is %v", received)
+
+	received, err = fenced.SaveAt(ctx, 1, newCreation("lock"))
+	require.NoError(t, err, "an explicit sequence makes it a retry")
+	require.Equal(t, expected, received)
+}
+
+// The replaced writer's own next sequence exists already, so overloaded would deny a published change.
+func TestReplacedWriterWithFullWindowFindsExistingChange(t *testing.T) {
+	const windowCount, windowSize = 32, 8192
+	c := testcluster.Start(t)
+	ctx, store := testcluster.NewContext(t), c.Dial()
+	replaced := openGoAgent(t, store, "agent")
+	expected, err := openGoAgent(t, c.Dial(), "agent").SaveAt(ctx, 1, newCreation("lock"))
+	require.NoError(t, err)
+	var fillers []*client.Agent
+	for index := range windowCount + 1 {
+		fillers = append(fillers, openGoAgent(t, store, fmt.Sprint("filler-", index)))
+	}
+	applyToNodes(c.ListNodes(cluster.LogServer), (*testcluster.Node).Kill)
+	for index := range windowCount * windowSize {
+		_, err := fillers[index/windowSize].Submit(newCreation("filler"))
+		require.NoError(t, err)
+	}
+	_, err = fillers[windowCount].SubmitAt(ctx, 1, newCreation("filler"))
+	require.ErrorIs(t, err, client.ErrOverloaded)
+
+	received, err := replaced.SaveAt(ctx, 1, newCreation("lock"))
+	require.NoError(t, err)
+	require.Equal(t, expected, received)
+}
+
+// A put that keeps the mode can give a symlink any content, so no save can refuse these.
+func TestArchiveHoldsSymlinksWithImpossibleTargets(t *testing.T) {
+	r := startRun(t)
+	opened, proposed := r.openAgent(r.recordHTTP(r.gateways[0]), "agent"), r.recorder.newProposal("agent")
+	var expected []archivedFile
+	for index, target := range []string{"", "a\x00b", strings.Repeat("t", 2<<20), strings.Repeat("t", 4095)} {
+		proposed.addOperation(operation{Kind: "put", Mode: "symlink"}, fmt.Sprint(index), []byte(target))
+		expected = append(expected, archivedFile{fmt.Sprint(index), "file", hashContent([]byte(target))})
+	}
+	expected[3].Mode = "symlink"
+	retryUnknown(r, func() (receipt, error) { return opened.save(1, proposed, "outcome") })
+	received, err := r.gateways[0].runQuery(query{Kind: "archive", At: new(uint64(1))})
+	require.NoError(t, err)
+	require.Equal(t, expected, received.Archive)
+}
