@@ -18,6 +18,7 @@ import (
 //	0x02 'd' path 0x00 ^position(6)          the log that deleted a path
 //	0x02 'f'                                 the format
 //	0x02 'l' log(4) last sequence(8)         a run of one log's positions
+//	0x02 'm' position(6)                     the end of the last batch
 //	0x02 'n' log(4)                          the agent's name
 //	0x02 's' epoch(4)                        the file count of a complete snapshot
 //
@@ -33,6 +34,7 @@ const (
 	deletionKind = 'd'
 	formatKind   = 'f'
 	logRunKind   = 'l'
+	markerKind   = 'm'
 	nameKind     = 'n'
 
 	epochPrefixBytes = 6

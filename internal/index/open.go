@@ -91,7 +91,11 @@ func (x *Index) checkFormat() error {
 	value, closer, err := x.database.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		x.epochLength = cmp.Or(x.options.EpochLength, defaultEpochLength)
-		return x.database.Set(key, codec.Append(nil, &numberRow{formatVersion, x.epochLength}), pebble.Sync)
+		batch := x.database.NewBatch()
+		defer batch.Close()
+		setRow(batch, key, codec.Append(nil, &numberRow{formatVersion, x.epochLength}))
+		setRow(batch, makeMarkerKey(0), nil)
+		return batch.Commit(pebble.Sync)
 	}
 	if err != nil {
 		return err

@@ -29,6 +29,9 @@ type Restored struct {
 // row for each log, so its cost does not grow with the history.
 func (x *Index) Restore(ctx context.Context) (Restored, error) {
 	restored, err := runQuery(ctx, x, 0, func(r *reader) Restored {
+		if r.checkContinuity(); r.err != nil {
+			return Restored{}
+		}
 		position := r.findLastPosition()
 		x.committed.Advance(position)
 		r.loadSnapshots()

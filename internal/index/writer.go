@@ -110,10 +110,11 @@ func (w *writer) commitBlocks(blocks []block) error {
 		byteCount += len(source.data)
 	}
 	w.rows.moveTo(w.batch)
+	position := blocks[len(blocks)-1].lastPosition
+	moveMarker(w.batch, w.committed.Get(), position)
 	if err := w.batch.Commit(pebble.NoSync); err != nil {
 		return err
 	}
-	position := blocks[len(blocks)-1].lastPosition
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	clear(w.queue[:len(blocks)])

@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -131,8 +133,22 @@ func (g *generator) listFaults() []fault {
 			fault{"truncate files of " + string(role), func() { g.damageDisk(role, truncate) }},
 		)
 	}
+	faults = slices.DeleteFunc(faults, func(listed fault) bool { return !regexp.MustCompile(*faultPattern).MatchString(listed.name) })
 	g.Shuffle(len(faults), func(left, right int) { faults[left], faults[right] = faults[right], faults[left] })
 	return faults
+}
+
+var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)|panic serving`)
+
+// reportCrashes finds the crashes that a later restart would hide.
+func (r *run) reportCrashes() {
+	for _, node := range r.cluster.Nodes {
+		log, err := os.ReadFile(node.LogFile)
+		require.NoError(r.t, err)
+		if match := crashPattern.FindIndex(log); match != nil {
+			r.recorder.reportViolation("%s crashed: %.4000s", node.Name, log[match[0]:])
+		}
+	}
 }
 
 // injectFault then waits for saves to resume, so every fault hits a loaded cluster.

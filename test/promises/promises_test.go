@@ -21,7 +21,8 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 				faults = append(faults, g.listFaults()...)
 			}
 			if *roundCount == 0 {
-				faults = g.listFaults()[:shortFaultCount]
+				faults = g.listFaults()
+				faults = faults[:min(len(faults), shortFaultCount)]
 			}
 			for _, injected := range faults {
 				r.injectFault(injected)

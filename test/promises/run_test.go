@@ -21,10 +21,11 @@ import (
 )
 
 var (
-	seed       = flag.Uint64("seed", 1, "seed of the workload and of the faults")
-	roundCount = flag.Int("rounds", 0, "how many times to inject every kind of fault; 0 injects a few")
-	maxOutage  = flag.Duration("outage", time.Second, "the longest time that a fault lasts")
-	testsLarge = flag.Bool("large", false, "also save changes at the size limits, which needs about 6 GiB of memory")
+	seed         = flag.Uint64("seed", 1, "seed of the workload and of the faults")
+	roundCount   = flag.Int("rounds", 0, "how many times to inject every kind of fault; 0 injects a few")
+	faultPattern = flag.String("faults", "", "inject only the faults whose names match this regular expression")
+	maxOutage    = flag.Duration("outage", time.Second, "the longest time that a fault lasts")
+	testsLarge   = flag.Bool("large", false, "also save changes at the size limits, which needs about 6 GiB of memory")
 )
 
 const maxReportedViolations = 15
@@ -234,6 +235,7 @@ func (r *run) verifyRun() *model {
 		}
 	}
 	retryUnknown(r, func() (answer, error) { return uncached.runQuery(query{Kind: "archive"}) })
+	r.reportCrashes()
 	m, violations := r.recorder.verifyRecord(history)
 	counts := r.recorder.counts
 	for _, line := range history {
