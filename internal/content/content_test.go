@@ -12,6 +12,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/change"
 	"github.com/civet-labs/cutlog/internal/codec"
+	"github.com/civet-labs/cutlog/internal/content/contenttest"
 )
 
 // recordStore stands in for the log servers: record bodies by sequence.
@@ -72,7 +73,7 @@ func generateRandomBytes(size int) []byte {
 func TestSmallEditsOfSourceFilesAverageUnder3KB(t *testing.T) {
 	store := newRecordStore()
 	var storedBytes, saveCount uint32
-	for index, versions := range generateVersions(loadSourceFiles(t, 10), 51) {
+	for index, versions := range contenttest.GenerateVersions(contenttest.LoadSourceFiles(t, 10), 51) {
 		for _, data := range versions {
 			entry := store.saveFile(fmt.Sprint(index), data)
 			store.requireContent(t, entry, data)
@@ -192,7 +193,7 @@ func FuzzInstructionsRoundTrip(f *testing.F) {
 }
 
 func BenchmarkEncode4KiB(b *testing.B) {
-	data, encoder := loadSourceFiles(b, 1)[0][8192:12288], newRecordStore().encoder
+	data, encoder := contenttest.LoadSourceFiles(b, 1)[0][8192:12288], newRecordStore().encoder
 	var body []byte
 	for b.Loop() {
 		body, _ = encoder.AppendEncoded(body[:0], &change.Operation{Path: "a"}, data)
@@ -201,7 +202,7 @@ func BenchmarkEncode4KiB(b *testing.B) {
 }
 
 func BenchmarkEncodeSourceEdit(b *testing.B) {
-	histories, store := generateVersions(loadSourceFiles(b, 10), 129), newRecordStore()
+	histories, store := contenttest.GenerateVersions(contenttest.LoadSourceFiles(b, 10), 129), newRecordStore()
 	saveCount, storedBytes := 0, 0
 	for ; b.Loop(); saveCount++ {
 		file := saveCount % len(histories)

@@ -1,4 +1,5 @@
-package content
+// Package contenttest generates edits of real source files.
+package contenttest
 
 import (
 	"bytes"
@@ -14,9 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// loadSourceFiles returns up to count hand-written Go files of 40 to 70 KB from
+// LoadSourceFiles returns up to count hand-written Go files of 40 to 70 KB from
 // the standard library's source.
-func loadSourceFiles(t testing.TB, count int) (files [][]byte) {
+func LoadSourceFiles(t testing.TB, count int) (files [][]byte) {
 	err := filepath.WalkDir(filepath.Join(build.Default.GOROOT, "src")+"/", func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(path, ".go") || strings.Contains(path, "testdata") {
 			return err
@@ -46,9 +47,9 @@ func selectLines(random *rand.Rand, data []byte, length int) (start, end int) {
 	return start, end + bytes.IndexByte(data[end:], '\n') + 1
 }
 
-// generateVersions returns, for each file, editCount+1 successive versions. An
+// GenerateVersions returns, for each file, editCount+1 successive versions. An
 // edit replaces one to four ranges with about 1 KB, in all, of lines of the next file.
-func generateVersions(files [][]byte, editCount int) [][][]byte {
+func GenerateVersions(files [][]byte, editCount int) [][][]byte {
 	random := rand.New(rand.NewPCG(1, 2))
 	histories := make([][][]byte, len(files))
 	for index, data := range files {
