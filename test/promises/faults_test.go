@@ -62,6 +62,10 @@ func (g *generator) damageDisk(role cluster.Role, prepare func(*testcluster.Node
 	damage()
 	nodes[1].Pause()
 	nodes[0].Start()
+	if g.isOneIn(2) { // interrupts the repair
+		g.sleepUpTo(200 * time.Millisecond)
+		applyToNodes(nodes[:1], (*testcluster.Node).Kill, (*testcluster.Node).Start)
+	}
 	g.sleepUpTo(*maxOutage)
 	nodes[1].Resume()
 	g.run.cluster.WaitUntilHealthy()
@@ -113,8 +117,19 @@ func (g *generator) listFaults() []fault {
 		{"kill all nodes", func() { g.killAtOnce(nodes) }},
 		{"kill several nodes", func() { g.killAtOnce(selectAnyNodes()) }},
 		{"pause several nodes", func() { g.interruptNodes(selectAnyNodes(), pause, resume) }},
+		{"stop all nodes", func() { g.interruptNodes(nodes, (*testcluster.Node).Stop, start) }},
+		{"slow flushes", func() {
+			g.run.cluster.WaitUntilHealthy()
+			slowDown := func(node *testcluster.Node) { node.SetFlushLatency(400 * time.Millisecond) }
+			slowed := append(g.selectNodes(cluster.LogServer, 2), g.selectNodes(cluster.Sequencer, 1)...)
+			g.interruptNodes(slowed, slowDown, func(node *testcluster.Node) { node.SetFlushLatency(2 * time.Millisecond) })
+		}},
+		{"wipe all indexers, aggregators and gateways", func() {
+			wiped := slices.Concat(g.run.cluster.ListNodes(cluster.Indexer), g.run.cluster.ListNodes(cluster.Aggregator), g.run.cluster.ListNodes(cluster.Gateway))
+			applyToNodes(wiped, (*testcluster.Node).Kill, (*testcluster.Node).Wipe, start)
+		}},
 	}
-	for _, role := range []cluster.Role{cluster.LogServer, cluster.Sequencer, cluster.Indexer, cluster.Gateway} {
+	for _, role := range []cluster.Role{cluster.LogServer, cluster.Sequencer, cluster.Indexer, cluster.Aggregator, cluster.Gateway} {
 		faults = append(faults,
 			fault{"kill one " + string(role), func() { g.killAtOnce(g.selectNodes(role, 1)) }},
 			fault{"pause one " + string(role), func() { g.interruptNodes(g.selectNodes(role, 1), pause, resume) }},
