@@ -8,8 +8,8 @@ import (
 )
 
 // registerMetrics returns the function for Config.ObserveCut.
-func (s *service) registerMetrics() func(lag time.Duration) {
-	factory := promauto.With(s.environment.Metrics)
+func (s *service) registerMetrics(registry prometheus.Registerer) func(lag time.Duration) {
+	factory := promauto.With(registry)
 	lockReader := func(read func(*Machine) uint64) func() float64 {
 		return func() float64 {
 			s.mutex.Lock()

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/civet-labs/cutlog/internal/cluster"
 	"github.com/civet-labs/cutlog/internal/consensus"
 	"github.com/civet-labs/cutlog/internal/node"
@@ -42,9 +44,24 @@ type service struct {
 
 // Start implements node.StartFunc.
 func Start(environment *node.Environment) (node.Service, error) {
+	s, err := loadService(environment)
+	if err != nil {
+		// Loading the state may have found damage, for which the next open sets the directory aside.
+		environment.Logger.Warn("loading the sequencer's state failed; trying once more", "error", err)
+		if s, err = loadService(environment); err != nil {
+			return nil, err
+		}
+	}
+	s.registerRoutes()
+	return s, nil
+}
+
+// loadService registers no metric unless it succeeds.
+func loadService(environment *node.Environment) (*service, error) {
+	registry := prometheus.NewRegistry()
 	storage, err := consensus.OpenDiskStorage(consensus.DiskConfig{
 		FS: environment.FS, Directory: getStorageDirectory(environment.DataDirectory),
-		Logger: environment.Logger, Metrics: environment.Metrics,
+		Logger: environment.Logger, Metrics: registry,
 	})
 	if err != nil {
 		return nil, err
@@ -54,13 +71,13 @@ func Start(environment *node.Environment) (node.Service, error) {
 		Self: environment.Self.ID, Storage: storage, Sender: environment.Sender, Views: environment.Views,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), GrantKey: environment.GrantKey,
 		ReplaceAfter: environment.ReplaceAfter, Logger: environment.Logger,
-		ReadInBackground: s.readInBackground, ObserveCut: s.registerMetrics(),
+		ReadInBackground: s.readInBackground, ObserveCut: s.registerMetrics(registry),
 	})
 	if err := s.machine.Process(environment.Now()); err != nil {
 		return nil, errors.Join(err, storage.Close())
 	}
 	s.health.Store(new(s.machine.GetHealth()))
-	s.registerRoutes()
+	environment.Metrics.MustRegister(registry)
 	return s, nil
 }
 

@@ -2,6 +2,9 @@ package promises
 
 import (
 	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -76,4 +79,30 @@ func TestArchiveHoldsSymlinksWithImpossibleTargets(t *testing.T) {
 	received, err := r.gateways[0].runQuery(query{Kind: "archive", At: new(uint64(1))})
 	require.NoError(t, err)
 	require.Equal(t, expected, received.Archive)
+}
+
+// The damage is in a block that opening the store does not read, but loading the state does.
+func TestSequencerRejoinsAfterDamageToItsState(t *testing.T) {
+	r := startRun(t)
+	g := r.newGenerator()
+	for range 200 {
+		name := fmt.Sprintf("/v1/tags/t%x", g.generateText(120))
+		retryUnknown(r, func() (any, error) {
+			return nil, r.gateways[0].callJSON(http.MethodPut, name, nil, []byte(`{"position":0}`), &struct{}{})
+		})
+	}
+	damaged := r.cluster.ListNodes(cluster.Sequencer)[0]
+	applyToNodes([]*testcluster.Node{damaged}, (*testcluster.Node).Kill, (*testcluster.Node).Wipe, (*testcluster.Node).Start)
+	r.cluster.WaitUntilHealthy() // it has flushed a snapshot
+	damaged.Kill()
+	tables, err := filepath.Glob(filepath.Join(damaged.DataDirectory, "raft", "store-*", "*.sst"))
+	require.NoError(t, err)
+	require.NotEmpty(t, tables)
+	data, err := os.ReadFile(tables[0])
+	require.NoError(t, err)
+	data[len(data)/2] ^= 1
+	require.NoError(t, os.WriteFile(tables[0], data, 0o600))
+	damaged.Start()
+	r.cluster.WaitUntilHealthy()
+	require.DirExists(t, filepath.Join(damaged.DataDirectory, "raft.damaged-00000001"))
 }
