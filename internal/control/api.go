@@ -18,6 +18,7 @@ const (
 	PutTagPath       = "/internal/tags/put"
 	DeleteTagPath    = "/internal/tags/delete"
 	LogPath          = "/internal/log"
+	OwnersPath       = "/internal/owners"
 	AddNodesPath     = "/internal/nodes/add"
 	RemoveNodePath   = "/internal/nodes/remove"
 	RevokeTokenPath  = "/internal/tokens/revoke"
@@ -76,7 +77,18 @@ type LogInfo struct {
 	Segments []protocol.SegmentState `json:"segments"`
 }
 
-// Request is the body of every route that changes state. Each route reads only
+// MaxOwnerQueryAgents bounds Request.Agents.
+const MaxOwnerQueryAgents = 1024
+
+// LogOwner says who writes a log. Its Epoch is 0 if the agent was never opened.
+type LogOwner struct {
+	// Gateway is 0 if the owner is a Go client.
+	Gateway    cluster.NodeID `json:"gateway"`
+	Epoch      uint64         `json:"epoch"`
+	Generation uint64         `json:"generation"`
+}
+
+// Request is the body of every POST route. Each route reads only
 // the fields that it needs.
 type Request struct {
 	// ID is random, and equal in all retries, so that a request takes effect once.
@@ -86,6 +98,8 @@ type Request struct {
 	Position uint64 `json:"position,omitempty"`
 	// Force removes a log server that is down even if acknowledged saves may be lost with it.
 	Force bool `json:"force,omitempty"`
+	// Agents names the logs whose owners are queried.
+	Agents []string `json:"agents,omitempty"`
 	// Nodes are the nodes to add, with ID 0.
 	Nodes []cluster.Node `json:"nodes,omitempty"`
 	// ShardMembers names three log servers, spares or entries of Nodes, that form a new shard.

@@ -53,6 +53,8 @@ func (c *Client) callLeader(ctx context.Context, method, path string, request *R
 			return err
 		}
 	}
+	ctx, cancel := c.dialer.BindContext(ctx)
+	defer cancel()
 	// Sequencers that do not answer may have been replaced.
 	defer time.AfterFunc(refreshDelay, c.dialer.RefreshView).Stop()
 	for {
@@ -135,6 +137,15 @@ func (c *Client) GetLog(ctx context.Context, agent string) (*LogInfo, error) {
 		return nil, err
 	}
 	return &info, nil
+}
+
+// ListOwners returns the owner of each agent's log. The read is linearizable.
+func (c *Client) ListOwners(ctx context.Context, agents []string) (owners []LogOwner, err error) {
+	err = c.callLeader(ctx, http.MethodPost, OwnersPath, &Request{Agents: agents}, &owners)
+	if err == nil && len(owners) != len(agents) {
+		err = fmt.Errorf("the leader returned %d owners for %d agents", len(owners), len(agents))
+	}
+	return owners, err
 }
 
 // AddNodes adds nodes, forms a shard if shardMembers names three log servers,

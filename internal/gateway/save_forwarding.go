@@ -31,7 +31,8 @@ const (
 // forwardSave returns an error with the code of errNotOwner if the gateway has no writer or is not alive.
 func (s *saveService) forwardSave(ctx context.Context, gateway cluster.NodeID, call *saveCall) (receipt change.Receipt, err error) {
 	peer := s.liveness.getPeer(gateway)
-	if peer.hasFailedRecently() {
+	// One shared check spares a failed owner a connection for each of its agents.
+	if !peer.checkLiveness() {
 		return receipt, errNotOwner
 	}
 	s.metrics.forwarded.Inc()
@@ -49,6 +50,9 @@ func (s *saveService) forwardSave(ctx context.Context, gateway cluster.NodeID, c
 	defer time.AfterFunc(livenessInterval, watchOwner).Stop()
 
 	err = s.sendSave(forwardContext, gateway, call, time.Until(deadline), &receipt)
+	if err == nil {
+		peer.setResult(true)
+	}
 	call.mayBeInFlight = call.mayBeInFlight || err != nil && apierror.From(err).Code == apierror.Unavailable
 	// Unavailable is also the error for a removed node, and from one that took its address.
 	_, isCoded := errors.AsType[*apierror.Error](err)
@@ -112,12 +116,20 @@ func (p *peerLiveness) getResult() (isAlive, isValid bool) {
 	return p.isAlive, time.Now().Before(p.validUntil)
 }
 
-func (p *peerLiveness) hasFailedRecently() bool {
-	isAlive, isValid := p.getResult()
-	return isValid && !isAlive
+func (p *peerLiveness) setResult(isAlive bool) {
+	period := failedLivenessPeriod
+	if isAlive {
+		period = livenessInterval
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isAlive, p.validUntil = isAlive, time.Now().Add(period)
 }
 
 func (p *peerLiveness) checkLiveness() bool {
+	if isAlive, isValid := p.getResult(); isValid {
+		return isAlive
+	}
 	p.checking.Lock()
 	defer p.checking.Unlock()
 	if isAlive, isValid := p.getResult(); isValid {
@@ -125,14 +137,10 @@ func (p *peerLiveness) checkLiveness() bool {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), livenessTimeout)
 	defer cancel()
-	period := failedLivenessPeriod
 	response, err := p.dialer.Do(ctx, p.node, transport.Request{Method: http.MethodHead, Path: "/healthz"})
 	if err == nil {
 		response.Body.Close()
-		period = livenessInterval
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.isAlive, p.validUntil = err == nil, time.Now().Add(period)
-	return p.isAlive
+	p.setResult(err == nil)
+	return err == nil
 }

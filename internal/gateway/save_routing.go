@@ -8,6 +8,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/apierror"
 	"github.com/civet-labs/cutlog/internal/change"
 	"github.com/civet-labs/cutlog/internal/cluster"
+	"github.com/civet-labs/cutlog/internal/control"
 	"github.com/civet-labs/cutlog/internal/reader"
 	"github.com/civet-labs/cutlog/internal/saver"
 	"github.com/civet-labs/cutlog/internal/transport"
@@ -26,12 +27,6 @@ const (
 // errNotOwner says that a gateway has no writer for a save, or does not answer.
 // No other answer to a save has its code.
 var errNotOwner = apierror.New(apierror.NotFound, "this gateway has no writer for the agent's epoch")
-
-// logOwner is a possibly stale record of who writes a log.
-type logOwner struct {
-	gateway           cluster.NodeID
-	epoch, generation uint64
-}
 
 // takeover is one attempt, shared by all the requests of an agent.
 type takeover struct {
@@ -144,14 +139,14 @@ func (s *saveService) answerOtherEpoch(ctx context.Context, call *saveCall, curr
 func (s *saveService) saveThroughOwner(ctx context.Context, call *saveCall) (change.Receipt, error) {
 	owner, err := s.findOwner(ctx, call)
 	switch {
-	case errors.Is(err, apierror.NotFound):
-		return change.Receipt{}, apierror.New(apierror.Fenced, "agent %s has no epoch %d: it was never opened", call.agent, call.epoch)
 	case err != nil:
 		return s.saveWithoutSequencers(ctx, call, err)
-	case owner.epoch != call.epoch:
-		return s.answerOtherEpoch(ctx, call, owner.epoch)
-	case owner.gateway != 0 && owner.gateway != s.self:
-		if receipt, err := s.forwardSave(ctx, owner.gateway, call); !errors.Is(err, apierror.NotFound) {
+	case owner.Epoch == 0:
+		return change.Receipt{}, apierror.New(apierror.Fenced, "agent %s has no epoch %d: it was never opened", call.agent, call.epoch)
+	case owner.Epoch != call.epoch:
+		return s.answerOtherEpoch(ctx, call, owner.Epoch)
+	case owner.Gateway != 0 && owner.Gateway != s.self:
+		if receipt, err := s.forwardSave(ctx, owner.Gateway, call); !errors.Is(err, apierror.NotFound) {
 			return receipt, err
 		}
 	}
@@ -160,19 +155,17 @@ func (s *saveService) saveThroughOwner(ctx context.Context, call *saveCall) (cha
 }
 
 // findOwner returns a cached owner only if it has the save's epoch, so a mismatch is never stale.
-func (s *saveService) findOwner(ctx context.Context, call *saveCall) (logOwner, error) {
-	if owner, cached := s.owners.Peek(call.agent); cached && owner.epoch == call.epoch {
+func (s *saveService) findOwner(ctx context.Context, call *saveCall) (control.LogOwner, error) {
+	if owner, cached := s.owners.Peek(call.agent); cached && owner.Epoch == call.epoch {
 		return owner, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, routingTimeout)
 	defer cancel()
-	info, err := s.control.GetLog(ctx, call.agent)
-	if err != nil {
-		return logOwner{}, err
+	owner, err := s.ownerFinder.findOwner(ctx, call.agent)
+	if err == nil && owner.Epoch != 0 {
+		s.owners.Add(call.agent, owner)
 	}
-	owner := logOwner{info.Gateway, info.Epoch, info.Generation}
-	s.owners.Add(call.agent, owner)
-	return owner, nil
+	return owner, err
 }
 
 // saveWithoutSequencers offers the save to every other gateway, and then looks
@@ -185,7 +178,7 @@ func (s *saveService) saveWithoutSequencers(ctx context.Context, call *saveCall,
 		receipt, err := s.forwardSave(ctx, gateway, call)
 		if err == nil {
 			// No owner has generation 0, so this entry cannot cause a takeover.
-			s.owners.Add(call.agent, logOwner{gateway: gateway, epoch: call.epoch})
+			s.owners.Add(call.agent, control.LogOwner{Gateway: gateway, Epoch: call.epoch})
 		}
 		if !errors.Is(err, apierror.NotFound) {
 			return receipt, err
@@ -205,14 +198,14 @@ func (s *saveService) saveWithoutSequencers(ctx context.Context, call *saveCall,
 
 // startTakeover returns the agent's running takeover, or starts one. It outlives
 // the request, because abandoning it could leave the log without a writer.
-func (s *saveService) startTakeover(name string, owner logOwner) *takeover {
+func (s *saveService) startTakeover(name string, owner control.LogOwner) *takeover {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.takeovers[name] != nil {
 		return s.takeovers[name]
 	}
 	attempt := &takeover{done: make(chan struct{})}
-	if agent := s.saver.FindAgent(name); agent != nil && agent.Epoch() >= owner.epoch {
+	if agent := s.saver.FindAgent(name); agent != nil && agent.Epoch() >= owner.Epoch {
 		close(attempt.done)
 		return attempt
 	}
@@ -221,7 +214,7 @@ func (s *saveService) startTakeover(name string, owner logOwner) *takeover {
 		ctx, cancel := context.WithTimeout(context.Background(), takeoverTimeout)
 		defer cancel()
 		// Fenced only means that owner was stale.
-		if _, err := s.saver.TakeOver(ctx, name, owner.epoch, owner.generation); err == nil {
+		if _, err := s.saver.TakeOver(ctx, name, owner.Epoch, owner.Generation); err == nil {
 			s.writers.Add(name, struct{}{})
 			s.metrics.takeovers.Inc()
 		} else if !errors.Is(err, apierror.Fenced) {

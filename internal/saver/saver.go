@@ -29,7 +29,7 @@ const (
 	closeTimeout = 2 * time.Second
 )
 
-var errClosed = apierror.New(apierror.Unavailable, "the client is closed")
+var errClosed = transport.ErrClosed
 
 // Config connects a Saver to a cluster.
 type Config struct {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/apierror"
 	"github.com/civet-labs/cutlog/internal/auth"
+	"github.com/civet-labs/cutlog/internal/change"
 	"github.com/civet-labs/cutlog/internal/cluster"
 	"github.com/civet-labs/cutlog/internal/consensus"
 	"github.com/civet-labs/cutlog/internal/control"
@@ -31,6 +32,7 @@ func (s *service) registerRoutes() {
 	handle("GET "+control.StatusPath, auth.Reader, s.serveStatus)
 	handle("GET "+control.TagsPath, auth.Reader, s.serveTags)
 	handle("GET "+control.LogPath, auth.Reader, s.serveLog)
+	handle("POST "+control.OwnersPath, auth.Reader, s.serveOwners)
 	handle("POST "+control.PutTagPath, auth.Writer, s.newRequestHandler(s.machine.PutTag))
 	handle("POST "+control.DeleteTagPath, auth.Writer, s.newRequestHandler(s.machine.DeleteTag))
 	handle("POST "+control.AddNodesPath, auth.Admin, s.newViewHandler(s.machine.AddNodes))
@@ -118,13 +120,40 @@ func (s *service) serveLog(writer http.ResponseWriter, request *http.Request) er
 	return node.WriteJSON(writer, info)
 }
 
+func (s *service) serveOwners(writer http.ResponseWriter, request *http.Request) error {
+	body, err := decodeRequest(writer, request)
+	if err = cmp.Or(err, change.CheckLimit("agent count", len(body.Agents), control.MaxOwnerQueryAgents)); err != nil {
+		return err
+	}
+	owners := make([]control.LogOwner, len(body.Agents))
+	err = s.readLinearizably(request.Context(), func(current *state) error {
+		for index, agent := range body.Agents {
+			if log := current.logs[agent]; log != nil {
+				owners[index] = control.LogOwner{Gateway: log.gateway, Epoch: log.epoch, Generation: log.generation}
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return node.WriteJSON(writer, owners)
+}
+
+func decodeRequest(writer http.ResponseWriter, request *http.Request) (body control.Request, err error) {
+	if err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxRequestBytes)).Decode(&body); err != nil {
+		return body, apierror.New(apierror.InvalidArgument, "the request body is not valid JSON of at most %d bytes: %v", maxRequestBytes, err)
+	}
+	return body, nil
+}
+
 type submitFunc func(request *control.Request, done func(error))
 
 func (s *service) newRequestHandler(submit submitFunc) node.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) error {
-		var body control.Request
-		if err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxRequestBytes)).Decode(&body); err != nil {
-			return apierror.New(apierror.InvalidArgument, "the request body is not valid JSON of at most %d bytes: %v", maxRequestBytes, err)
+		body, err := decodeRequest(writer, request)
+		if err != nil {
+			return err
 		}
 		return s.await(request.Context(), func(done func(error)) { submit(&body, done) })
 	}

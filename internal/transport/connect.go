@@ -124,9 +124,7 @@ func Connect(ctx context.Context, config ClientConfig) (*Dialer, error) {
 	dialer.gatewayIndex.Store(uint32(result.index))
 	dialer.tunnelling.Store(config.Tunnel || !dialer.canReachNodes(ctx))
 	dialer.refreshRequest = make(chan struct{}, 1)
-	var refreshContext context.Context
-	refreshContext, dialer.stopRefreshing = context.WithCancel(context.Background())
-	go dialer.refreshViews(refreshContext, config.Tunnel)
+	go dialer.refreshViews(dialer.lifetime, config.Tunnel)
 	return dialer, nil
 }
 

@@ -58,6 +58,9 @@ type Dialer struct {
 	token     string
 	principal auth.Principal
 	http      *http.Transport
+	// lifetime ends with Close.
+	lifetime context.Context
+	stop     context.CancelFunc
 
 	// The remaining fields are for clients that Connect made.
 	gateways       []*url.URL
@@ -65,7 +68,6 @@ type Dialer struct {
 	tunnelling     atomic.Bool
 	denial         atomic.Pointer[apierror.Error]
 	refreshRequest chan struct{}
-	stopRefreshing context.CancelFunc
 
 	slowUntil sync.Map // cluster.NodeID to time.Time
 }
@@ -73,8 +75,9 @@ type Dialer struct {
 // NewDialer returns the dialer of a node. With self 0, the receivers treat its
 // streams as a client's, and answer on the same connection.
 func NewDialer(views *cluster.ViewHolder, self cluster.NodeID, tlsConfig *tls.Config) *Dialer {
+	lifetime, stop := context.WithCancel(context.Background())
 	return &Dialer{
-		Views: views, self: self, tlsConfig: tlsConfig,
+		Views: views, self: self, tlsConfig: tlsConfig, lifetime: lifetime, stop: stop,
 		principal: auth.Principal{Access: auth.Node},
 		http:      newHTTPTransport(tlsConfig),
 	}
@@ -87,12 +90,26 @@ func newHTTPTransport(tlsConfig *tls.Config) *http.Transport {
 	}
 }
 
-// Close releases idle connections and stops refreshing the view.
+// ErrClosed is the cause with which Close ends the contexts of BindContext.
+var ErrClosed = apierror.New(apierror.Unavailable, "the client is closed")
+
+// Close ends the bound contexts, releases idle connections and stops refreshing the view.
 func (d *Dialer) Close() {
-	if d.stopRefreshing != nil {
-		d.stopRefreshing()
-	}
+	d.stop()
 	d.http.CloseIdleConnections()
+}
+
+// BindContext returns a context that also ends when d is closed.
+func (d *Dialer) BindContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	if d.lifetime.Err() != nil {
+		cancel(ErrClosed) // AfterFunc would let a request begin first
+	}
+	unbind := context.AfterFunc(d.lifetime, func() { cancel(ErrClosed) })
+	return ctx, func() {
+		unbind()
+		cancel(nil)
+	}
 }
 
 // RefreshView makes a client fetch the view soon. A node needs no such call.

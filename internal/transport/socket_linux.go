@@ -23,6 +23,8 @@ func configureSocket(_, _ string, socket syscall.RawConn) error {
 func delayAcknowledgements(connection net.Conn) {
 	if socket, err := connection.(syscall.Conn).SyscallConn(); err == nil {
 		// Errors mean that the socket is closed, which the next read reports.
-		_ = socket.Control(func(descriptor uintptr) { _ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) })
+		_ = socket.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
+		})
 	}
 }
