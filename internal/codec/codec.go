@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"slices"
 	"sync"
 )
 
@@ -140,11 +139,22 @@ func (c *Coder) Bytes(field *[]byte) {
 	}
 }
 
+// Grow is slices.Grow for large sizes. That clears and copies without preemption, and make does not.
+func Grow(buffer []byte, byteCount int) []byte {
+	const slackBytes = 1 << 10 // for the fields after a large one
+	if cap(buffer)-len(buffer) >= byteCount {
+		return buffer
+	}
+	return AppendInChunks(make([]byte, 0, max(len(buffer)+byteCount+slackBytes, cap(buffer)+cap(buffer)/4)), buffer)
+}
+
 // AppendInChunks appends data to buffer. One large copy cannot be preempted, so
 // a garbage collection would stop every other goroutine until it ends.
 func AppendInChunks(buffer, data []byte) []byte {
 	const chunkBytes = 256 << 10
-	buffer = slices.Grow(buffer, len(data))
+	if len(data) > chunkBytes {
+		buffer = Grow(buffer, len(data))
+	}
 	for ; len(data) > chunkBytes; data = data[chunkBytes:] {
 		buffer = append(buffer, data[:chunkBytes]...)
 		runtime.Gosched()

@@ -202,7 +202,10 @@ func (r *Replica) advanceTail(now time.Duration, s *segment, headers *headerAren
 	s.tail++
 	s.submitted, s.advancedAt = max(s.submitted, s.tail), now
 	// A run of headers has no gap, even if the cut has overtaken it.
-	if s.tail > s.Cut || len(s.unreportedHeaders) > 0 {
+	if len(header) > maxReportedHeaderBytes {
+		s.unreportedHeaders = nil
+		r.queueReport(s)
+	} else if s.tail > s.Cut || len(s.unreportedHeaders) > 0 {
 		s.unreportedHeaders = headers.appendHeader(s.unreportedHeaders, header)
 		r.queueReport(s)
 	}

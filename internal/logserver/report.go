@@ -18,6 +18,9 @@ const (
 	// maxReportBytes keeps a report off the transport's bulk connection, unless one segment exceeds it.
 	maxReportBytes     = 128 << 10
 	segmentReportBytes = 24
+	// Indexers fetch a larger header. In a report it would be sent ten times, and the
+	// aggregator's message would hold up the other agents' tails (journal/isolation.md).
+	maxReportedHeaderBytes = maxReportBytes
 
 	// A tail that has not moved is queried after one round and, if it is still
 	// not cut, repeated after two. Most are cut by then and are never repeated.
@@ -129,7 +132,7 @@ type headerArena struct {
 func newHeaderArena(entries []logstore.Entry) headerArena {
 	size := 0
 	for index := range entries {
-		if length := len(entries[index].Record.Header); length <= maxReportBytes {
+		if length := len(entries[index].Record.Header); length <= maxReportedHeaderBytes {
 			size += length
 		}
 	}
@@ -137,12 +140,10 @@ func newHeaderArena(entries []logstore.Entry) headerArena {
 }
 
 func (a *headerArena) appendHeader(headers [][]byte, header []byte) [][]byte {
-	if start := len(a.data); len(header) <= maxReportBytes { // a larger copy would hold up the Replica
-		a.data = append(a.data, header...)
-		header = slices.Clip(a.data[start:])
-	}
+	start := len(a.data)
+	a.data = append(a.data, header...)
 	if len(headers) == 0 {
 		headers, a.slots = a.slots[:0:1], a.slots[1:]
 	}
-	return append(headers, header)
+	return append(headers, slices.Clip(a.data[start:]))
 }

@@ -2,7 +2,6 @@ package saver
 
 import (
 	"crypto/sha256"
-	"slices"
 	"sync"
 	"time"
 
@@ -93,7 +92,7 @@ func (r *Request) encode(encoder *content.Encoder, sequence uint64) (encoded enc
 	pooled := recordBufferPool.Get().(*[]byte)
 	defer recordBufferPool.Put(pooled)
 	// Growing the buffer of a large change would be one long copy, which cannot be preempted.
-	buffer := slices.Grow((*pooled)[:0], r.estimateRecordSize())
+	buffer := codec.Grow((*pooled)[:0], r.estimateRecordSize())
 	for index := range r.Files {
 		operation := &header.Operations[index]
 		encoded.lastBaseSequence = max(encoded.lastBaseSequence, operation.BaseSequence)
