@@ -32,6 +32,9 @@ type Config struct {
 	// PublishTimeout is how long a read waits for a position that is not
 	// published yet. The default is 10 seconds.
 	PublishTimeout time.Duration
+	// StreamTimeout makes a listing or a follow fail with ErrUnavailable once no indexer
+	// has answered for that long, plus 2 seconds. By default it retries until its context ends.
+	StreamTimeout time.Duration
 	// DisableCache makes reads skip the content cache that the clients of a
 	// process share. It saves memory in a program that reads each file once and
 	// edits none: the cache also holds the bases of deltas (journal/read-path.md).
@@ -61,6 +64,9 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	}
 	c := &Client{dialer: dialer, deltaBaseTimeout: cmp.Or(config.DeltaBaseTimeout, reader.DefaultBaseTimeout)}
 	c.reader = reader.New(dialer).WithPublishTimeout(cmp.Or(max(config.PublishTimeout, 0), reader.DefaultPublishTimeout))
+	if config.StreamTimeout > 0 {
+		c.reader = c.reader.WithStreamTimeout(config.StreamTimeout)
+	}
 	if config.DisableCache {
 		c.reader = c.reader.WithoutCache()
 	}
@@ -69,7 +75,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 }
 
 // Close gives submitted changes up to two seconds to become durable, releases the
-// open agents and closes the connections. A read in progress ends with its context.
+// open agents and closes the connections. Reads in progress fail with ErrUnavailable.
 func (c *Client) Close() error {
 	c.saver.Close()
 	c.dialer.Close()

@@ -60,6 +60,7 @@ func TestReads(t *testing.T) {
 	t.Run("every version of an edited file", f.testEditedFile)
 	t.Run("large changes are delivered whole", f.testLargeChanges)
 	t.Run("node failures", f.testNodeFailures)
+	t.Run("no indexer", f.testIndexerOutage)
 }
 
 func (f readFixture) testAbsence(t *testing.T) {
@@ -153,4 +154,32 @@ func (f readFixture) testNodeFailures(t *testing.T) {
 	}
 	resumeNode()
 	require.Equal(t, 60_000, fileCount)
+}
+
+// testIndexerOutage ends one follow by its stream timeout, and another by closing its client.
+func (f readFixture) testIndexerOutage(t *testing.T) {
+	ctx, config := testcluster.NewContext(t), f.GetConfig()
+	config.StreamTimeout = time.Millisecond
+	bounded, err := client.Dial(ctx, config)
+	require.NoError(t, err)
+	defer bounded.Close()
+	closed, results := f.dialUncached(t, false), make(chan error)
+	for _, indexer := range f.ListNodes(cluster.Indexer) {
+		indexer.Pause()
+		defer indexer.Resume()
+	}
+	for _, source := range []*client.Client{bounded, closed} {
+		go func() {
+			for _, err := range source.FollowHistory(ctx, client.HistoryFilter{}) {
+				if err != nil {
+					results <- err
+				}
+			}
+		}()
+	}
+	require.ErrorContains(t, <-results, "no indexer continued the stream")
+	require.NoError(t, closed.Close())
+	err = <-results
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	require.ErrorContains(t, err, "the client is closed")
 }

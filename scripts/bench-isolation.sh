@@ -7,8 +7,8 @@ set -euo pipefail
 cutlog=$(realpath "$1")
 shift
 cases=${*:-alone point-reads one-build many-builds follower hot-file large-save large-save-shared large-change import}
-server_cores=${SERVER_CORES:-0-15} agent_cores=${AGENT_CORES:-16-19} side_cores=${SIDE_CORES:-20-31}
-duration_seconds=${DURATION_SECONDS:-10}
+server_cores=${SERVER_CORES:-0-15} agent_cores=${AGENT_CORES:-16-21} side_cores=${SIDE_CORES:-22-31}
+rate=${RATE:-20000} duration_seconds=${DURATION_SECONDS:-10}
 work_directory=$(mktemp -d)
 
 stop_cluster() {
@@ -29,7 +29,7 @@ run_bench() { # CORES FLAG...
 }
 
 run_side_bench() {
-	run_bench "$side_cores" --rate 0 --agents 1 --duration $((duration_seconds + 2))s --large-save-interval 2s "$@"
+	run_bench "$side_cores" --rate 0 --agents 1 --duration $((duration_seconds + 3))s --large-save-interval 2s "$@"
 }
 
 # Imports the Go standard library again and again, each time under a new name.
@@ -39,7 +39,7 @@ run_imports() {
 	cp -rL "$(go env GOROOT)/src" "$source_directory/copy0"
 	sync
 	echo ready >&2
-	for ((end = SECONDS + duration_seconds + 2; SECONDS < end; import_count++)); do
+	for ((end = SECONDS + duration_seconds + 3; SECONDS < end; import_count++)); do
 		taskset -c "$side_cores" "$cutlog" import "$source_directory" >&2
 		mv "$source_directory/copy$import_count" "$source_directory/copy$((import_count + 1))"
 	done
@@ -64,7 +64,7 @@ run_side_load() {
 print_result() {
 	jq -rs --arg name "$1" '
 		def format: "\(.p50 * 10 | round / 10)/\(.p99 * 10 | round / 10)/\(.max | round)";
-		[$name, "ack \(.[0].ack_ms | format)", "outcome \(.[0].outcome_ms | format)",
+		[$name, "ack \(.[0].burst.ack_ms | format)", "outcome \(.[0].burst.outcome_ms | format)",
 			(.[0] | select(.refused + .unanswered > 0) | "FAILED \(.refused + .unanswered)"),
 			(.[].reads // {} | del(.head)[] | "read \(.latency_ms | format) \(.items_per_second | round)/s"),
 			(.[].side_saves // {} | .[] | "side \(.outcome_ms | format) applied \(.applied)"),
@@ -78,7 +78,9 @@ measure_case() {
 	run_side_load "$1" >"$work_directory/side.json" 2>"$work_directory/side.log" &
 	side_pid=$!
 	wait_for_output $side_pid "$work_directory/side.log" ready || grep -q ready "$work_directory/side.log"
-	run_bench "$agent_cores" --rate "${RATE:-20000}" --duration "${duration_seconds}s" "${agent_flags[@]}" >"$work_directory/agents.json" 2>/dev/null
+	# A burst at the same rate separates the measured window from the first second, in which the generator warms up.
+	run_bench "$agent_cores" --rate "$rate" --burst-rate "$rate" --burst-start 1s --burst-duration "${duration_seconds}s" \
+		--duration $((duration_seconds + 1))s "${agent_flags[@]}" >"$work_directory/agents.json" 2>/dev/null
 	wait $side_pid || { cat "$work_directory/side.log" >&2 && return 1; }
 	print_result "$1"
 }

@@ -41,7 +41,7 @@ func setReadAction(command *cobra.Command, action func(session *readSession, arg
 		defer dialer.Close()
 		output := bufio.NewWriterSize(command.OutOrStdout(), outputBufferBytes)
 		command.SetOut(output)
-		err = action(&readSession{reader.New(dialer).WithoutCache().WithPublishTimeout(*timeout), command, output, ctx}, arguments)
+		err = action(&readSession{reader.New(dialer).WithoutCache().WithPublishTimeout(*timeout).WithStreamTimeout(*timeout), command, output, ctx}, arguments)
 		return cmp.Or(err, output.Flush())
 	}
 }

@@ -29,7 +29,7 @@ func addStoreFlags(command *cobra.Command) *storeFlags {
 }
 
 // openStore connects, and resolves each of positionNames: a position, a tag, or "" for the head.
-// The timeout bounds only this, because the transfer that follows has no bounded duration.
+// The timeout bounds this, and then each page of a listing, but not the whole transfer.
 func (f *storeFlags) openStore(positionNames ...string) (store *client.Client, positions []uint64, err error) {
 	if f.timeout <= 0 {
 		return nil, nil, newUsageError("--timeout is %s, expected a positive duration", f.timeout)
@@ -42,7 +42,7 @@ func (f *storeFlags) openStore(positionNames ...string) (store *client.Client, p
 	defer cancel()
 	store, err = client.Dial(ctx, client.Config{
 		Servers: config.Servers, Token: config.Token, CAFile: config.CAFile,
-		PublishTimeout: f.timeout, DisableCache: !f.usesDeltas, DeltaBaseTimeout: deltaBaseTimeout,
+		PublishTimeout: f.timeout, StreamTimeout: f.timeout, DisableCache: !f.usesDeltas, DeltaBaseTimeout: deltaBaseTimeout,
 	})
 	if err != nil {
 		return nil, nil, err

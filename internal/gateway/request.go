@@ -33,7 +33,7 @@ type call struct {
 	reader  *reader.Reader
 	timeout time.Duration
 	// queryContext bounds the work before the response begins. A stream then
-	// lasts as long as its client keeps reading.
+	// lasts as long as its client keeps reading and an indexer answers.
 	queryContext context.Context
 }
 
@@ -48,7 +48,7 @@ func (s *service) serveRoute(route route, writer http.ResponseWriter, request *h
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), timeout+reader.QueryGrace)
 	defer cancel()
-	return route.serve(&call{s, writer, request, query, s.reader.WithPublishTimeout(timeout), timeout, ctx})
+	return route.serve(&call{s, writer, request, query, s.reader.WithPublishTimeout(timeout).WithStreamTimeout(timeout), timeout, ctx})
 }
 
 // parseQuery refuses unknown and repeated parameters: a misspelled "at" must not read the head.

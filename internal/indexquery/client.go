@@ -3,6 +3,7 @@ package indexquery
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/civet-labs/cutlog/internal/apierror"
 	"github.com/civet-labs/cutlog/internal/change"
@@ -16,11 +17,29 @@ type Exchange func(ctx context.Context, path string, request []byte) ([]byte, er
 // hedged and retried until it has a definite answer or its context ends.
 type Client struct {
 	exchange Exchange
+	// pageTimeout, if not 0, bounds the wait for each page of a stream.
+	pageTimeout time.Duration
 }
 
 // NewClientWithExchange returns a client that sends its requests through exchange.
 func NewClientWithExchange(exchange Exchange) *Client {
 	return &Client{exchange: exchange}
+}
+
+// WithPageTimeout returns a copy of c whose streams fail as Unavailable when no indexer returns a page within timeout.
+func (c *Client) WithPageTimeout(timeout time.Duration) *Client { return &Client{c.exchange, timeout} }
+
+func (c *Client) callForPage(ctx context.Context, path string, request, page codec.Value) error {
+	if c.pageTimeout == 0 {
+		return c.call(ctx, path, request, page)
+	}
+	pageContext, cancel := context.WithTimeout(ctx, c.pageTimeout)
+	defer cancel()
+	err := c.call(pageContext, path, request, page)
+	if err != nil && pageContext.Err() != nil && ctx.Err() == nil {
+		return apierror.New(apierror.Unavailable, "no indexer continued the stream within %s: %s", c.pageTimeout, apierror.From(err).Message)
+	}
+	return err
 }
 
 func (c *Client) call(ctx context.Context, path string, request, answer codec.Value) error {

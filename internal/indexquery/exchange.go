@@ -44,6 +44,8 @@ func NewNodeClient(dialer *transport.Dialer, node cluster.NodeID) *Client {
 // exchangeHedged also covers an indexer that stops in the middle of an answer,
 // which the dialer's hedging does not: that ends with the response header.
 func exchangeHedged(ctx context.Context, dialer *transport.Dialer, request transport.Request) ([]byte, error) {
+	ctx, cancel := dialer.BindContext(ctx)
+	defer cancel()
 	for attempt := 0; ; attempt++ {
 		nodes := dialer.Views.Get().ListNodes(cluster.Indexer)
 		if len(nodes) > 1 {

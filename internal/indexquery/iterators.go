@@ -55,7 +55,7 @@ func (c *Client) ListEntries(ctx context.Context, position uint64, prefix string
 		request := ListRequest{Position: position, Prefix: prefix}
 		return func(ctx context.Context) ([]change.Entry, bool, error) {
 			var page ListPage
-			err := c.call(ctx, ListPath, &request, &page)
+			err := c.callForPage(ctx, ListPath, &request, &page)
 			request.After = page.After
 			return page.Entries, page.After != "", err
 		}
@@ -69,7 +69,7 @@ func (c *Client) ListDifferences(ctx context.Context, from, to uint64, prefix st
 		request := DiffRequest{From: from, To: to, Prefix: prefix}
 		return func(ctx context.Context) ([]change.Difference, bool, error) {
 			var page DiffPage
-			err := c.call(ctx, DiffPath, &request, &page)
+			err := c.callForPage(ctx, DiffPath, &request, &page)
 			request.After, request.ScanTree = page.After, page.ScanTree
 			return page.Differences, page.After != "", err
 		}
@@ -83,7 +83,7 @@ func (c *Client) ListHistory(ctx context.Context, query HistoryQuery) iter.Seq2[
 		request := HistoryRequest{HistoryQuery: query}
 		return func(ctx context.Context) ([]*change.Published, bool, error) {
 			var page HistoryPage
-			err := c.call(ctx, HistoryPath, &request, &page)
+			err := c.callForPage(ctx, HistoryPath, &request, &page)
 			changes := make([]*change.Published, len(page.Changes))
 			for index := range changes {
 				changes[index] = &page.Changes[index]
@@ -111,7 +111,7 @@ func (c *Client) Follow(ctx context.Context, from uint64, filter Filter) iter.Se
 		return func(ctx context.Context) ([]Event, bool, error) {
 			var page HistoryPage
 			// An indexer that has not reached From-1 returns a lower Next.
-			if err := c.call(ctx, HistoryPath, &request, &page); err != nil || page.Next < request.From {
+			if err := c.callForPage(ctx, HistoryPath, &request, &page); err != nil || page.Next < request.From {
 				return nil, true, err
 			}
 			events := make([]Event, 0, len(page.Changes)+1)

@@ -75,6 +75,8 @@ func (c *Client) readBatch(ctx context.Context, path string, firstMember int, lo
 		read.pending[index] = index
 		byteCount += time.Duration(locators[index].Length)
 	}
+	ctx, unbind := c.dialer.BindContext(ctx)
+	defer unbind()
 	ctx, cancel := context.WithTimeout(ctx, baseTimeout+byteCount*timeoutPerByte)
 	defer cancel()
 	hedgeDelay := baseHedgeDelay + time.Duration(len(locators))*hedgeDelayPerItem + byteCount*hedgeDelayPerByte
@@ -112,7 +114,7 @@ func (b *batchRead) run(ctx context.Context, hedgeDelay time.Duration) error {
 				b.listMembers()
 			}
 		case <-ctx.Done():
-			return errors.Join(b.newUnavailableError(), ctx.Err())
+			return errors.Join(b.newUnavailableError(), context.Cause(ctx))
 		}
 	}
 }

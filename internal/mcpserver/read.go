@@ -61,7 +61,9 @@ type listFilesInput struct {
 	Limit  uint64 `json:"limit,omitempty" jsonschema:"the most files to return; 200 by default, at most 2000"`
 }
 
-func getItemLimit(requested uint64) uint64 { return min(cmp.Or(requested, defaultItemCount), maxItemCount) }
+func getItemLimit(requested uint64) uint64 {
+	return min(cmp.Or(requested, defaultItemCount), maxItemCount)
+}
 
 func (t *tools) listFiles(ctx context.Context, input listFilesInput) (any, error) {
 	snapshot, err := t.store.OpenSnapshot(ctx, input.At)

@@ -60,6 +60,14 @@ func (r *Reader) WithPublishTimeout(timeout time.Duration) *Reader {
 	return &copied
 }
 
+// WithStreamTimeout returns a copy of r whose streams fail when no indexer has answered
+// for timeout plus QueryGrace. Otherwise they retry until their context ends.
+func (r *Reader) WithStreamTimeout(timeout time.Duration) *Reader {
+	copied := *r
+	copied.indexers = r.indexers.WithPageTimeout(timeout + QueryGrace)
+	return &copied
+}
+
 // WithoutCache returns a copy of r whose reads neither use nor fill the content cache.
 func (r *Reader) WithoutCache() *Reader {
 	copied := *r

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/loadgen"
+	"github.com/civet-labs/cutlog/internal/testcluster"
 )
 
 var (
@@ -26,11 +27,13 @@ const (
 	faultMargin = 100 * time.Millisecond
 )
 
+var stopFault = fault{"stop", (*testcluster.Node).Stop, (*testcluster.Node).Start}
+
 // BenchmarkFaultTable reports, for each fault on a new cluster, the longest wait
 // of any save that was due before the fault, during it, and after its end.
 func BenchmarkFaultTable(b *testing.B) {
 	for _, target := range targets {
-		for _, fault := range target.listFaults() {
+		for _, fault := range append(target.listFaults(), stopFault) {
 			b.Run(target.name+"/"+fault.name, func(b *testing.B) { measureFault(b, target, fault) })
 		}
 	}
