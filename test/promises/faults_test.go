@@ -2,6 +2,7 @@ package promises
 
 import (
 	"bytes"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -54,7 +55,7 @@ func (g *generator) killAtOnce(nodes []*testcluster.Node) {
 
 // damageDisk stays within the guarantee: one disk at a time, in a healthy cluster.
 // Another node of the role is paused while the damaged one returns.
-func (g *generator) damageDisk(role cluster.Role, prepare func(*testcluster.Node) (damage func())) {
+func (g *generator) damageDisk(role cluster.Role, prepare func(*testcluster.Node) (damage func())) *testcluster.Node {
 	g.run.cluster.WaitUntilHealthy()
 	nodes := g.selectNodes(role, 2)
 	damage := prepare(nodes[0])
@@ -68,6 +69,33 @@ func (g *generator) damageDisk(role cluster.Role, prepare func(*testcluster.Node
 	}
 	g.sleepUpTo(*maxOutage)
 	nodes[1].Resume()
+	return nodes[0]
+}
+
+func (g *generator) replaceDisk(role cluster.Role, prepare func(*testcluster.Node) func()) {
+	g.damageDisk(role, prepare)
+	g.run.cluster.WaitUntilHealthy()
+}
+
+// corruptDisk is the supervisor of a sequencer, which exits if its scrub finds
+// damage. Damage that it has not found yet would make the next fault a double one.
+func (g *generator) corruptDisk(role cluster.Role, prepare func(*testcluster.Node) func()) {
+	if damaged := g.damageDisk(role, prepare); role == cluster.Sequencer {
+		// Whatever it has found, the node must rejoin or mark its directory.
+		markerPath := filepath.Join(damaged.DataDirectory, "raft", "DAMAGED")
+		g.sleepUpTo(2 * time.Second)
+		g.run.cluster.WaitForStatus(func(status *cluster.Status) error {
+			if _, err := os.Stat(markerPath); err != nil && len(status.Problems) > 0 {
+				return fmt.Errorf("status lists problems: %q", status.Problems)
+			}
+			return nil
+		})
+		damaged.Kill()
+		if _, err := os.Stat(markerPath); err != nil {
+			damaged.Wipe()
+		}
+		damaged.Start()
+	}
 	g.run.cluster.WaitUntilHealthy()
 }
 
@@ -142,10 +170,10 @@ func (g *generator) listFaults() []fault {
 		flipBit := g.editFiles(func(data []byte, offset int) []byte { data[offset] ^= 1 << g.IntN(8); return data })
 		truncate := g.editFiles(func(data []byte, offset int) []byte { return data[:offset] })
 		faults = append(faults,
-			fault{"wipe " + string(role), func() { g.damageDisk(role, func(node *testcluster.Node) func() { return node.Wipe }) }},
-			fault{"roll back " + string(role), func() { g.damageDisk(role, g.prepareRollback) }},
-			fault{"flip bits of " + string(role), func() { g.damageDisk(role, flipBit) }},
-			fault{"truncate files of " + string(role), func() { g.damageDisk(role, truncate) }},
+			fault{"wipe " + string(role), func() { g.replaceDisk(role, func(node *testcluster.Node) func() { return node.Wipe }) }},
+			fault{"roll back " + string(role), func() { g.replaceDisk(role, g.prepareRollback) }},
+			fault{"flip bits of " + string(role), func() { g.corruptDisk(role, flipBit) }},
+			fault{"truncate files of " + string(role), func() { g.corruptDisk(role, truncate) }},
 		)
 	}
 	faults = slices.DeleteFunc(faults, func(listed fault) bool { return !regexp.MustCompile(*faultPattern).MatchString(listed.name) })

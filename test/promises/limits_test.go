@@ -15,6 +15,7 @@ import (
 )
 
 func TestMalformedSavesAreRefusedAndConsumeNoSequence(t *testing.T) {
+	t.Parallel()
 	r := startRun(t)
 	opened := r.openAgent(r.recordHTTP(r.gateways[0]), strings.Repeat("a", 128))
 	const valid = `{"op":"put","path":"x","base_version":0,"content":""}`
@@ -100,6 +101,7 @@ var limitCases = []limitCase{
 
 // Each change at a limit is saved twice, applying and losing, and is read back after every node was killed.
 func TestLimitsAreExact(t *testing.T) {
+	t.Parallel()
 	r := startRun(t, "--gateways", "2")
 	goClient := r.recordDriver("go", r.dialGo(t.Context(), client.Config{DisableCache: true}, testcluster.Timeout))
 	drivers := []recordedDriver{r.recordHTTP(r.gateways[1]), goClient}

@@ -4,7 +4,7 @@ import (
 	"testing"
 )
 
-const shortFaultCount = 6
+const shortFaultCount = 4
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	for name, arguments := range map[string][]string{

@@ -27,6 +27,7 @@ func openGoAgent(t *testing.T, store *client.Client, name string) *client.Agent 
 
 // Two writers of one agent create a lock file with equal changes. Only one may be told that it did.
 func TestFencedWriterDoesNotClaimEqualChangeOfSuccessor(t *testing.T) {
+	t.Parallel()
 	c := testcluster.Start(t)
 	ctx := testcluster.NewContext(t)
 	fenced := openGoAgent(t, c.Dial(), "agent")
@@ -42,6 +43,7 @@ func TestFencedWriterDoesNotClaimEqualChangeOfSuccessor(t *testing.T) {
 
 // The replaced writer's own next sequence exists already, so overloaded would deny a published change.
 func TestReplacedWriterWithFullWindowFindsExistingChange(t *testing.T) {
+	t.Parallel()
 	const windowCount, windowSize = 32, 8192
 	c := testcluster.Start(t)
 	ctx, store := testcluster.NewContext(t), c.Dial()
@@ -67,6 +69,7 @@ func TestReplacedWriterWithFullWindowFindsExistingChange(t *testing.T) {
 
 // A put that keeps the mode can give a symlink any content, so no save can refuse these.
 func TestArchiveHoldsSymlinksWithImpossibleTargets(t *testing.T) {
+	t.Parallel()
 	r := startRun(t)
 	opened, proposed := r.openAgent(r.recordHTTP(r.gateways[0]), "agent"), r.recorder.newProposal("agent")
 	var expected []archivedFile
@@ -83,6 +86,7 @@ func TestArchiveHoldsSymlinksWithImpossibleTargets(t *testing.T) {
 
 // The damage is in a block that opening the store does not read, but loading the state does.
 func TestSequencerRejoinsAfterDamageToItsState(t *testing.T) {
+	t.Parallel()
 	r := startRun(t)
 	g := r.newGenerator()
 	for range 200 {

@@ -24,6 +24,7 @@ func (r *run) joinEpoch(gatewayIndex int, epoch uint64) session {
 }
 
 func TestConcurrentOpensAllSucceed(t *testing.T) {
+	t.Parallel()
 	r := startRun(t, "--gateways", "2")
 	drivers := []recordedDriver{r.recordHTTP(r.gateways[0]), r.recordHTTP(r.gateways[1]), r.recordDriver("go", r.dialGo(t.Context(), client.Config{}, testcluster.Timeout))}
 	r.agents = []string{"contended"}
@@ -42,6 +43,7 @@ func TestConcurrentOpensAllSucceed(t *testing.T) {
 
 // Saves are acknowledged and can be queried without the role, and are published later although their writers have died.
 func TestDurableReceiptsWhileOrderingIsDown(t *testing.T) {
+	t.Parallel()
 	for _, role := range []cluster.Role{cluster.Sequencer, cluster.Indexer} {
 		t.Run(string(role), func(t *testing.T) {
 			r := startRun(t, "--gateways", "2")
