@@ -55,7 +55,8 @@ type Result struct {
 
 // Resolver holds the live state. It is not safe for concurrent use.
 type Resolver struct {
-	files fileTable
+	files     fileTable
+	fileCount int
 	// directories counts the files anywhere below each non-empty directory.
 	directories map[pathKey]int32
 	deletions   deletionCache
@@ -85,6 +86,7 @@ func Restore(head change.Head, logs []Log, fileCountHint int) *Resolver {
 func (r *Resolver) RestoreFile(entry *change.Entry, log protocol.LogID) change.Hash {
 	term := change.HashEntry(entry.Path, entry.Mode, entry.SHA256)
 	r.files.put(makeSlot(computeKey(entry.Path), term, entry.Version, entry.Locator.Sequence, log, entry.Mode))
+	r.fileCount++
 	for key := range listAncestors(entry.Path) {
 		r.directories[key]++
 	}
@@ -95,7 +97,7 @@ func (r *Resolver) RestoreFile(entry *change.Entry, log protocol.LogID) change.H
 func (r *Resolver) GetHead() change.Head { return r.result.Head }
 
 // GetFileCount returns the number of live files.
-func (r *Resolver) GetFileCount() int { return r.files.count }
+func (r *Resolver) GetFileCount() int { return r.fileCount }
 
 // GetLog returns the state of a log; the zero value if it has no change yet.
 func (r *Resolver) GetLog(log protocol.LogID) Log {
@@ -139,13 +141,8 @@ func (r *Resolver) Resolve(log protocol.LogID, agent string, sequence uint64, pa
 }
 
 func (r *Resolver) resolveOperations(log protocol.LogID, sequence uint64, parsed *Parsed) change.Status {
-	r.current = r.current[:0]
-	for index := range parsed.operations {
-		if index%prefetchCount == 0 {
-			r.prefetchFiles(parsed, index)
-		}
-		r.current = append(r.current, r.files.find(parsed.operations[index].key))
-	}
+	r.findFiles(parsed)
+	defer clear(r.current)
 	r.planDirectories(parsed)
 	for index := range parsed.operations {
 		if conflict, found := r.findConflict(log, parsed, index); found {
@@ -153,20 +150,27 @@ func (r *Resolver) resolveOperations(log protocol.LogID, sequence uint64, parsed
 			r.result.Conflicts = append(r.result.Conflicts, conflict)
 		}
 	}
-	clear(r.current)
 	if len(r.result.Conflicts) > 0 {
 		return change.StatusConflict
 	}
 	for index := range r.plans {
 		r.addToDirectory(parsed.directories[index].key, r.plans[index].fileDelta)
 	}
+	r.applyOperations(log, sequence, parsed)
+	return change.StatusApplied
+}
+
+func (r *Resolver) findFiles(parsed *Parsed) {
+	if r.current = r.current[:0]; len(parsed.operations) >= parallelOperationCount {
+		r.findFilesInParallel(parsed)
+		return
+	}
 	for index := range parsed.operations {
 		if index%prefetchCount == 0 {
 			r.prefetchFiles(parsed, index)
 		}
-		r.result.Modes = append(r.result.Modes, r.applyOperation(log, sequence, parsed, index))
+		r.current = append(r.current, r.files.find(parsed.operations[index].key))
 	}
-	return change.StatusApplied
 }
 
 func (r *Resolver) findConflict(log protocol.LogID, parsed *Parsed, index int) (Conflict, bool) {
@@ -187,21 +191,40 @@ func (r *Resolver) findConflict(log protocol.LogID, parsed *Parsed, index int) (
 	return Conflict{}, false
 }
 
-func (r *Resolver) applyOperation(log protocol.LogID, sequence uint64, parsed *Parsed, index int) (mode change.Mode) {
-	operation, key, result := &parsed.Header.Operations[index], parsed.operations[index].key, &r.result
+func (r *Resolver) applyOperations(log protocol.LogID, sequence uint64, parsed *Parsed) {
+	for index, current := range r.current {
+		switch kind := parsed.Header.Operations[index].Kind; {
+		case kind == change.Put && !current.exists():
+			r.fileCount++
+		case kind == change.Delete && current.exists():
+			r.fileCount--
+			r.deletions.add(parsed.operations[index].key, deletion{r.result.Position, log})
+		}
+	}
+	r.result.Modes = append(r.result.Modes, make([]change.Mode, len(parsed.operations))...)
+	if len(parsed.operations) >= parallelOperationCount {
+		r.applyInParallel(log, sequence, parsed)
+		return
+	}
+	for index := range parsed.operations {
+		r.applyOperation(log, sequence, parsed, index, &r.result.TreeDigest)
+	}
+}
+
+// applyOperation writes only its file's shard, its own element of the result's Modes, and digest.
+func (r *Resolver) applyOperation(log protocol.LogID, sequence uint64, parsed *Parsed, index int, digest *change.Hash) {
+	operation, key := &parsed.Header.Operations[index], parsed.operations[index].key
 	switch current := r.files.find(key); {
 	case operation.Kind == change.Put:
-		mode = cmp.Or(operation.Mode, current.getMode(), change.ModeFile)
+		mode := cmp.Or(operation.Mode, current.getMode(), change.ModeFile)
 		term := parsed.operations[index].term
 		if operation.Mode == change.ModeKeep && mode != change.ModeFile {
 			term = change.HashEntry(operation.Path, mode, operation.SHA256)
 		}
-		result.TreeDigest = result.TreeDigest.Subtract(current.term).Add(term)
-		r.files.put(makeSlot(key, term, result.Position, sequence, log, mode))
+		*digest, r.result.Modes[index] = digest.Subtract(current.term).Add(term), mode
+		r.files.put(makeSlot(key, term, r.result.Position, sequence, log, mode))
 	case operation.Kind == change.Delete && current.exists():
-		result.TreeDigest = result.TreeDigest.Subtract(current.term)
+		*digest = digest.Subtract(current.term)
 		r.files.remove(key)
-		r.deletions.add(key, deletion{result.Position, log})
 	}
-	return mode
 }

@@ -160,3 +160,25 @@ func BenchmarkUniformEdits(b *testing.B) {
 		}
 	}
 }
+
+func TestLargeChangeGivesTheStateOfItsOperationsOneByOne(t *testing.T) {
+	const fileCount = 10_000
+	together, apart := resolver.New(), resolver.New()
+	var creations, edits []change.Operation
+	for file := range fileCount {
+		path := fmt.Sprintf("d%d/f%d", file%100, file)
+		creations = append(creations, makePut(path, 0, change.ModeFile+change.Mode(file%2)))
+		edits = append(edits, []change.Operation{makePut(path, 1, change.ModeKeep), makeDelete(path, 1), makePut(path+"new", 0, 0)}[file%3])
+		edits[file].SHA256[0] = 1
+	}
+	resolveOperations(together, creations...)
+	resolveOperations(apart, creations...)
+	var expectedModes []change.Mode
+	for _, edit := range edits {
+		expectedModes = append(expectedModes, resolveOperations(apart, edit).Modes...)
+	}
+	result := resolveOperations(together, edits...)
+	require.Equal(t, expectedModes, result.Modes)
+	require.Equal(t, apart.GetHead().TreeDigest, result.TreeDigest)
+	require.Equal(t, apart.GetFileCount(), together.GetFileCount())
+}

@@ -42,7 +42,6 @@ func (s *slot) getMode() change.Mode { return change.Mode(s.sequenceWord & 7) }
 // garbage collector to scan, and grows one shard at a time, without a long pause.
 type fileTable struct {
 	shards [shardCount]tableShard
-	count  int
 }
 
 type tableShard struct {
@@ -53,7 +52,9 @@ type tableShard struct {
 // absentFile is what find returns for a path that has no file. It is never written, and unlike a free slot it stays in the cache.
 var absentFile slot
 
-func (t *fileTable) getShard(key pathKey) *tableShard { return &t.shards[key[0]%shardCount] }
+func getShardIndex(key pathKey) int { return int(key[0] % shardCount) }
+
+func (t *fileTable) getShard(key pathKey) *tableShard { return &t.shards[getShardIndex(key)] }
 
 func (s *tableShard) getHome(key pathKey) int {
 	home, _ := bits.Mul64(key[1], uint64(len(s.slots)))
@@ -103,7 +104,6 @@ func (t *fileTable) put(file slot) {
 	target := &shard.slots[shard.probe(file.key)]
 	if !target.exists() {
 		shard.count++
-		t.count++
 	}
 	*target = file
 }
@@ -137,5 +137,4 @@ func (t *fileTable) remove(key pathKey) {
 	}
 	shard.slots[hole] = slot{}
 	shard.count--
-	t.count--
 }
