@@ -1,4 +1,4 @@
-# Cut pacing: self-clocking
+# Cut pacing: self-clocking, with overlap of slow commits
 
 ## Problem
 
@@ -40,3 +40,18 @@ The cost is per cut, not per change: in a profile of the leader, system calls an
 therefore spends more CPU the more idle the machine is.
 
 In one further run with 4 ms flushes, 40,000 agents opened, and 1,000 files loaded, in 3.8 s with no election. The leader's resident memory was 147 MB, against 57 MB with 4,000.
+
+## Overlap across machines
+
+That second look reversed the decision on overlap. With 300 log servers on machines 2 to 3 ms apart and 4 ms flushes, a cut took 8.7 ms, of which the
+flush was 4.4 ms, and a tail waited for up to two of them.
+
+Five sequencers on their own machines, 4 ms flushes, 10,000 saves/s, alternating:
+
+| Pacing | Ordering, ms | Outcome p99, ms |
+| --- | --- | --- |
+| self-clocking | 17.8, 19.8, 16.3 | 46.1, 47.6, 35.3 |
+| a further cut when the last is 2 ms old | 17.5, 15.1, 14.3 | 44.5, 33.3, 42.0 |
+
+Overlap gains about 2 ms at the median; the p99 is within the noise. One run with 300 log servers showed no gain, but its acknowledgements, which overlap
+cannot affect, were also twice as slow as before. It is on. A commit on a fast disk and network takes under 2 ms, so there it changes nothing.

@@ -7,15 +7,20 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// maxCutEntryCount keeps a cut below about 256 KiB.
-const maxCutEntryCount = 16384
+const (
+	// maxCutEntryCount keeps a cut below about 256 KiB.
+	maxCutEntryCount = 16384
+	overlapInterval  = 2 * time.Millisecond
+	maxCutsInFlight  = 6
+)
 
 // cutQueue holds the segments with a requested tail that is not yet proposed.
 type cutQueue struct {
 	segments []*segment
 	// since is the time at which segments last became non-empty.
-	since      time.Duration
-	isInFlight bool
+	since         time.Duration
+	inFlightCount int
+	proposedAt    time.Duration
 }
 
 func (l *leader) handleRequestCut(request *protocol.RequestCut) {
@@ -41,11 +46,16 @@ func (l *leader) enqueueSegment(live *segment) {
 	l.cuts.segments = append(l.cuts.segments, live)
 }
 
-// proposeCut proposes the queued tails, and reports whether it did. Cuts are
-// self-clocking: the tails that arrive while one commits go into the next.
-// journal/cut-pacing.md compares that with a fixed interval.
+// isDue makes cuts self-clocking: the tails that arrive while one commits go
+// into the next. A slow commit is overlapped, so that they wait for a flush but
+// not also for a round trip. journal/cut-pacing.md has the measurements.
+func (q *cutQueue) isDue(now time.Duration) bool {
+	return len(q.segments) > 0 && (q.inFlightCount == 0 || q.inFlightCount < maxCutsInFlight && now-q.proposedAt >= overlapInterval)
+}
+
+// proposeCut proposes the queued tails if a cut is due, and reports whether it did.
 func (l *leader) proposeCut() bool {
-	if l.cuts.isInFlight || len(l.cuts.segments) == 0 {
+	if !l.cuts.isDue(l.now) {
 		return false
 	}
 	since := l.cuts.since
@@ -54,7 +64,7 @@ func (l *leader) proposeCut() bool {
 		return false
 	}
 	err := l.propose(&command{kind: commandCut, tails: tails}, func(error) {
-		l.cuts.isInFlight = false
+		l.cuts.inFlightCount--
 		if l.config.ObserveCut != nil {
 			l.config.ObserveCut(l.now - since)
 		}
@@ -67,7 +77,8 @@ func (l *leader) proposeCut() bool {
 		}
 		return false
 	}
-	l.cuts.isInFlight = true
+	l.cuts.inFlightCount++
+	l.cuts.proposedAt = l.now
 	return true
 }
 
