@@ -10,7 +10,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/codec"
 	"github.com/civet-labs/cutlog/internal/ordering"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/resolver"
 	"github.com/civet-labs/cutlog/internal/writer"
 )
 
@@ -30,8 +29,8 @@ func (s *save) String() string {
 
 type publishedChange struct {
 	ordering.Change
-	head   change.Head
-	status change.Status
+	historyHash change.Hash
+	status      change.Status
 }
 
 type owner struct{ epoch, generation uint64 }
@@ -123,19 +122,18 @@ func (o *observer) observeOutcome(resolved *save, outcome change.Outcome) {
 }
 
 // observeChange takes each change that any indexer resolves.
-func (o *observer) observeChange(indexer *process, agent string, next ordering.Change, result *resolver.Result) {
+func (o *observer) observeChange(indexer *process, next ordering.Change, result *change.Published) {
+	agent := result.Agent
 	if next.Position <= uint64(len(o.history)) {
-		if first := o.history[next.Position-1]; first.head != result.Head {
+		if first := o.history[next.Position-1]; first.historyHash != result.HistoryHash {
 			o.world.fail("%s has %+v at position %d, but another indexer had %+v", indexer.name, next, next.Position, first.Change)
 		}
 		return
 	}
-	var header change.Header
-	err := codec.Decode(next.Header, &header)
-	published := o.saves[header.Message]
+	published := o.saves[result.Message]
 	switch {
-	case err != nil || published == nil || published.agent != agent || published.sequence != next.Sequence:
-		o.world.fail("position %d holds %q as %s, sequence %d, which nobody submitted", next.Position, header.Message, agent, next.Sequence)
+	case published == nil || published.agent != agent || published.sequence != next.Sequence:
+		o.world.fail("position %d holds %q as %s, sequence %d, which nobody submitted", next.Position, result.Message, agent, next.Sequence)
 	case next.Position != uint64(len(o.history))+1 || result.Position != next.Position:
 		o.world.fail("%s resolved position %d after position %d", indexer.name, next.Position, len(o.history))
 	case next.Sequence != o.lastPublished[agent]+1:
@@ -144,13 +142,13 @@ func (o *observer) observeChange(indexer *process, agent string, next ordering.C
 		o.world.fail("%s has position %d, but was submitted after position %d", published, next.Position, published.seenPosition)
 	default:
 		published.position, o.lastPublished[agent] = next.Position, next.Sequence
-		o.history = append(o.history, publishedChange{next, result.Head, result.Status})
+		o.history = append(o.history, publishedChange{next, result.HistoryHash, result.Status})
 		o.applyToModel(published, result)
 	}
 }
 
 // applyToModel checks the winner, and the tree at the new position.
-func (o *observer) applyToModel(published *save, result *resolver.Result) {
+func (o *observer) applyToModel(published *save, result *change.Published) {
 	operations, expectedStatus := published.header.Operations, change.StatusConflict
 	if !slices.ContainsFunc(operations, func(operation change.Operation) bool { return o.files[operation.Path].version != operation.BaseVersion }) {
 		expectedStatus = change.StatusApplied
