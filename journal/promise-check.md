@@ -1,0 +1,84 @@
+# The independent check of the promises
+
+`test/promises` was written by someone who wrote none of the product. It has its own HTTP client, workload and model, and uses
+neither `internal/checker` nor `internal/loadgen`. The model takes only the order of the changes from the cluster. It computes
+every outcome, conflict, winner, history hash and tree digest from the documents and from what the clients sent.
+
+```sh
+go test ./test/promises                                            # four faults on each of two clusters, and the scenarios
+go test ./test/promises -v -timeout 1h -seed 7 -rounds 3 -large    # every fault three times, and the size limits
+go test ./test/promises -v -timeout 1h -rounds 20 -faults 'flip|truncate' -outage 300ms -run UnderFaults
+```
+
+## Method
+
+Two clusters run: one shard with three gateways and 2 ms flushes, and two shards with two gateways and TLS. About 35 clients
+publish some 300 changes a second, through HTTP (a random gateway and timeout for each request, and 5% abandoned within 10 ms),
+Go (direct and tunnelled), Python and the command line. They pipeline out of order, send one sequence to three gateways at once,
+race rival bodies, retry old sequences under old and new epochs, skip ahead and reopen. Three agent names have rival writers, and
+HTTP takes over the epochs of Go writers. Each request is recorded with what any client had been told when it began.
+
+A round has 43 faults: kill, pause or stop one node of each role; kill or pause two; kill or pause a random set; kill or stop all;
+400 ms flushes; wipe all indexers, aggregators and gateways; and wipe, roll back, flip bits in or truncate the files of a log
+server, sequencer or indexer, which returns while a peer is paused and is killed again half of the time.
+
+## Promises
+
+| Promise | Check |
+| --- | --- |
+| An acknowledged change appears exactly once, whatever is retried | each receipt equals the final history; each line is one sent change, once |
+| Positions are permanent and dense, with one order, and each agent's sequences in order | every receipt, head, history page and follow equals the model |
+| A read at N is exactly positions 1 to N | files, lists, archives, diffs both ways and filtered, reversed and limited history at random positions |
+| The earlier position wins; both bases, `assert`, `requires_previous`, collisions, kept modes, empty files, byte paths | the model's status, conflicts and winners for every change |
+| Losers keep their position and content | receipts of random sequences; content by (position, path) |
+| The head is never older than a seen position; a later save lands later | the highest position seen by any client when each request began |
+| A 4xx never appears | every published change has a save that was not refused |
+| A retry gets its receipt, and another body `sequence_reused`, under any epoch | no other 4xx for a sequence known to be durable |
+| `fenced` and `sequence_gap` are true | a later open exists; `next_sequence` exceeds every acknowledged sequence |
+| An open has a new epoch, and its `next_sequence` is final | no older epoch adds a sequence from it on; all below it exist |
+| A 404 means not durable | none for a sequence that was acknowledged, or below an open's `next_sequence` |
+| An epoch survives its gateway; saves and queries need no sequencer or indexer | the faults; `TestDurableReceiptsWhileOrderingIsDown` |
+| Follow delivers whole changes, with exact progress and resumption | each stream equals the filtered history up to its last position |
+| Deltas read back | every version of two edited files of 20 to 120 KB, losers included, without a cache |
+| Tags | each write is read back through any gateway |
+| Status codes, error bodies, `ETag`, end markers, exit codes | checked on every answer |
+| Limits are exact, bad input is a 400 with no sequence, and what is accepted is readable | each limit and limit + 1, through HTTP and Go, read after a restart; 41 malformed bodies |
+| Nodes repair themselves and never crash | saves resume after each fault, health after each disk fault; no panic or data race in any log |
+
+`TestVerifierRejectsCorruptedRecords` shows that the verifier rejects nine kinds of wrong record.
+
+## Findings
+
+| # | Found by | Violation | Cause and fix | Test |
+| --- | --- | --- | --- | --- |
+| 1 | bit flips, in 3 of the first 6 seeds | An indexer panicked at every start. With other damage it started with a gap in its history. | Pebble takes a damaged last manifest edit for a torn write, drops that flush, and replays the later write-ahead log. Each batch now moves a marker row, and two markers cause a rebuild. The other two Pebble stores have no write-ahead log, so they lose only a suffix. | `TestRestoreDetectsALostFlush` |
+| 2 | reading | A fenced Go `Save` returned `applied` for its successor's equal change. Two `cutlog put lock --base-version 0` under the default agent could both succeed. | It compared only the digest. A change without an explicit sequence must now be in the writer's own segment. | `TestFencedWriterDoesNotClaimEqualChangeOfSuccessor` |
+| 3 | reading | A replaced writer with a full window answered `overloaded` to the retry of a published change. | It trusted its own next sequence. It now confirms its ownership first, as for a gap. That costs one leader query for each refusal at an explicit sequence; the cost under overload was not measured. | `TestReplacedWriterWithFullWindowFindsExistingChange` |
+| 4 | reading | A body timeout, which a paused gateway also causes, was a 400, and the Python client takes that as final. | It is now a 503. | `TestBodyTimeoutIsNotARefusal` |
+| 5 | reading | One accepted symlink with a NUL made every archive that held it fail. | A kept mode can give a link any content, so saves cannot refuse it. Such a link is archived as a regular file. | `TestArchiveHoldsSymlinksWithImpossibleTargets` |
+| 6 | the first run | An open answered `fenced` when another open overtook it. | It now retries after a random delay. | `TestConcurrentOpensAllSucceed` |
+| 7 | bit flips | A sequencer exited at its start instead of rejoining empty. | The damage was found while loading the state, after the open. The start now tries twice. | `TestSequencerRejoinsAfterDamageToItsState` |
+| 8 | the first run | Python's history dropped `requires_previous`. | The field was added. | the main test |
+
+No run lost, duplicated or reordered an acknowledged change, or returned a wrong read. Findings 2 to 5 need conditions that the
+workload does not create (unique messages hide finding 2, for example), and each was reproduced by its test before the fix.
+
+Two behaviours are now documented instead of changed. Rival HTTP or Python writers of one agent name can both get the receipt of
+one equal change, because the API defines that as a retry. And a query without a wait may say `durable` just after another
+client has seen the outcome, which the verifier accepts.
+
+**One failure was the test's.** It damaged a second sequencer 2 s after the first, whose scrub then found the earlier damage and
+exited, as documented. With two of three disks damaged, the group rightly elected nobody. The test now restarts a sequencer that
+has marked its directory, and wipes one that has not, before the next fault. Nobody else has reviewed that change.
+
+## Runs
+
+RUNS
+
+## Not checked
+
+- Power loss, partitions, clock skew and full disks. A kill keeps the page cache, so "never acknowledges before the flush" is untested here.
+- Every duration: the 1 s ordering lag, the pause of one of 300 log servers, the fault table and "refused quickly".
+- High load, and histories beyond COUNT positions, so neither a second index epoch nor an indexer's copy of a checkpoint.
+- `node add`, `node remove`, spares, token roles and revocation; checkouts, git, revert, MCP and the status page.
+- `overloaded` over HTTP, submodule entries, `POST /v1/archive`, `Range`, `Update`, and Python's follow and `read_tree`.
