@@ -51,7 +51,7 @@ server, sequencer or indexer, which returns while a peer is paused and is killed
 
 | # | Found by | Violation | Cause and fix | Test |
 | --- | --- | --- | --- | --- |
-| 1 | bit flips, in 3 of the first 6 seeds | An indexer panicked at every start. With other damage it started with a gap in its history. | Pebble takes a damaged last manifest edit for a torn write, drops that flush, and replays the later write-ahead log. Each batch now moves a marker row, and two markers cause a rebuild. The other two Pebble stores have no write-ahead log, so they lose only a suffix. | `TestRestoreDetectsALostFlush` |
+| 1 | bit flips, in 3 of the first 12 long runs | An indexer panicked at every start. With other damage it started with a gap in its history. | Pebble takes a damaged last manifest edit for a torn write, drops that flush, and replays the later write-ahead log. Each batch now moves a marker row, and two markers cause a rebuild. The other two Pebble stores have no write-ahead log, so they lose only a suffix. | `TestRestoreDetectsALostFlush` |
 | 2 | reading | A fenced Go `Save` returned `applied` for its successor's equal change. Two `cutlog put lock --base-version 0` under the default agent could both succeed. | It compared only the digest. A change without an explicit sequence must now be in the writer's own segment. | `TestFencedWriterDoesNotClaimEqualChangeOfSuccessor` |
 | 3 | reading | A replaced writer with a full window answered `overloaded` to the retry of a published change. | It trusted its own next sequence. It now confirms its ownership first, as for a gap. That costs one leader query for each refusal at an explicit sequence; the cost under overload was not measured. | `TestReplacedWriterWithFullWindowFindsExistingChange` |
 | 4 | reading | A body timeout, which a paused gateway also causes, was a 400, and the Python client takes that as final. | It is now a 503. | `TestBodyTimeoutIsNotARefusal` |
@@ -67,18 +67,34 @@ Two behaviours are now documented instead of changed. Rival HTTP or Python write
 one equal change, because the API defines that as a retry. And a query without a wait may say `durable` just after another
 client has seen the outcome, which the verifier accepts.
 
-**One failure was the test's.** It damaged a second sequencer 2 s after the first, whose scrub then found the earlier damage and
+**Two failures were the test's.** It damaged a second sequencer 2 s after the first, whose scrub then found the earlier damage and
 exited, as documented. With two of three disks damaged, the group rightly elected nobody. The test now restarts a sequencer that
 has marked its directory, and wipes one that has not, before the next fault. Nobody else has reviewed that change.
+In another run, a log server that was restarted at once found its port in use. Either the killed process still held it, or another
+cluster on the machine had taken it; the logs do not tell. `testcluster` now waits until the process is reaped, which excludes the first.
 
 ## Runs
 
-RUNS
+18 long runs completed with no violation, on successive commits: seeds 2 to 10, 12, 14 and 16, with faults of up to 0.2 to 8 s. One
+ran under the race detector. The first ten had 35 faults in a round. Two runs of seed 16 and one of seed 10 followed the last fix.
+
+| | Count |
+| --- | --- |
+| faults | 1,227 |
+| published changes | 579,381: 199,250 applied; 207,126 `version_mismatch`, 126,424 `path_collision`, 46,581 `previous_not_applied` |
+| saves | 816,368 receipts; 201,920 `sequence_reused`, 50,235 `fenced`, 4,844 `sequence_gap`, 130,149 unknown |
+| opens; receipt queries | 33,694; 80,881, of which 25,070 were `not_found` |
+| reads; follow streams; tag checks | 224,466; 12,215; 12,572 |
+| requests through HTTP, Go, Python, the command line | 934,630; 588,466; 35,750; 8,498 |
+
+The share of conflicts is high because the workload picks contended paths and wrong bases on purpose. Six more runs stopped at a
+node that stayed down, so their records were not verified: three at finding 1, one at finding 7, and two at the test's failures.
+The size limits (`-large`) passed once, before the fixes of findings 1 to 5 and 7.
 
 ## Not checked
 
 - Power loss, partitions, clock skew and full disks. A kill keeps the page cache, so "never acknowledges before the flush" is untested here.
 - Every duration: the 1 s ordering lag, the pause of one of 300 log servers, the fault table and "refused quickly".
-- High load, and histories beyond COUNT positions, so neither a second index epoch nor an indexer's copy of a checkpoint.
+- High load, and histories beyond 100,000 positions, so neither a second index epoch nor an indexer's copy of a checkpoint.
 - `node add`, `node remove`, spares, token roles and revocation; checkouts, git, revert, MCP and the status page.
 - `overloaded` over HTTP, submodule entries, `POST /v1/archive`, `Range`, `Update`, and Python's follow and `read_tree`.

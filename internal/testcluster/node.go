@@ -56,15 +56,23 @@ func (n *Node) waitForExit() {
 }
 
 // Kill ends the process with SIGKILL and waits for it.
-func (n *Node) Kill() {
-	n.sendSignal(syscall.SIGKILL)
-	n.waitForExit()
-}
+func (n *Node) Kill() { n.endProcess(syscall.SIGKILL) }
 
 // Stop ends the process gracefully and waits for it.
-func (n *Node) Stop() {
-	n.sendSignal(syscall.SIGTERM)
+func (n *Node) Stop() { n.endProcess(syscall.SIGTERM) }
+
+// endProcess waits until the process is reaped, because an exiting process
+// releases its lock before its port.
+func (n *Node) endProcess(signal syscall.Signal) {
+	pid := node.FindLockHolder(n.DataDirectory)
+	n.sendSignal(signal)
 	n.waitForExit()
+	WaitUntil(n.cluster.t, func() error {
+		if pid != 0 && syscall.Kill(pid, 0) == nil {
+			return fmt.Errorf("process %d of %s has not been reaped", pid, n.Name)
+		}
+		return nil
+	})
 }
 
 // Pause freezes the process.
