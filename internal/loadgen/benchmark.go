@@ -144,6 +144,7 @@ func (b *Benchmark) Run(ctx context.Context) (*Report, error) {
 	for _, stream := range b.streams {
 		stream.startAgents(drainContext)
 	}
+	go collectGarbageEarly(drainContext)
 	initialCPUTime := getProcessCPUTime()
 	b.start = time.Now()
 	var offers, reads errgroup.Group

@@ -3,6 +3,7 @@ package loadgen
 import (
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -82,6 +83,9 @@ func fillSource(content []byte) {
 	for offset := rand.IntN(len(corpus)); len(content) > 0; {
 		byteCount := copy(content, corpus[offset:min(offset+maxCopyBytes, len(corpus))])
 		content, offset = content[byteCount:], (offset+byteCount)%len(corpus)
+		if byteCount == maxCopyBytes {
+			runtime.Gosched() // a signal almost never finds this loop outside the copy
+		}
 	}
 }
 

@@ -1,0 +1,25 @@
+package loadgen
+
+import (
+	"context"
+	"runtime"
+	"runtime/metrics"
+	"time"
+)
+
+const heapSampleInterval = 50 * time.Millisecond
+
+// collectGarbageEarly starts each collection well before the heap goal, until ctx ends. The runtime
+// would start it a few megabytes before, and then block every agent that allocates
+// until it ends, which looks like a stall of the store (journal/isolation.md).
+func collectGarbageEarly(ctx context.Context) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
+	for ctx.Err() == nil {
+		metrics.Read(samples)
+		live, goal, used := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
+		if used > live/3+goal/3*2 {
+			runtime.GC()
+		}
+		time.Sleep(heapSampleInterval)
+	}
+}
