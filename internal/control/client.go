@@ -31,10 +31,15 @@ type Client struct {
 	dialer *transport.Dialer
 	// leader is the sequencer that answered last.
 	leader atomic.Uint32
+	owners ownerFinder
 }
 
 // NewClient returns a client that uses dialer.
-func NewClient(dialer *transport.Dialer) *Client { return &Client{dialer: dialer} }
+func NewClient(dialer *transport.Dialer) *Client {
+	c := &Client{dialer: dialer}
+	c.owners.listOwners = c.listOwners
+	return c
+}
 
 // listSequencers returns the sequencers, with the probable leader first.
 func (c *Client) listSequencers(view *cluster.View) []cluster.NodeID {
@@ -139,8 +144,7 @@ func (c *Client) GetLog(ctx context.Context, agent string) (*LogInfo, error) {
 	return &info, nil
 }
 
-// ListOwners returns the owner of each agent's log. The read is linearizable.
-func (c *Client) ListOwners(ctx context.Context, agents []string) (owners []LogOwner, err error) {
+func (c *Client) listOwners(ctx context.Context, agents []string) (owners []LogOwner, err error) {
 	err = c.callLeader(ctx, http.MethodPost, OwnersPath, &Request{Agents: agents}, &owners)
 	if err == nil && len(owners) != len(agents) {
 		err = fmt.Errorf("the leader returned %d owners for %d agents", len(owners), len(agents))

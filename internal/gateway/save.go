@@ -47,8 +47,7 @@ type saveService struct {
 	// writers orders the local writers by use.
 	writers *lru.Cache[string, struct{}]
 	// owners may be stale.
-	owners      *lru.Cache[string, control.LogOwner]
-	ownerFinder ownerFinder
+	owners *lru.Cache[string, control.LogOwner]
 	// announced holds the durable sequences that Go clients have announced.
 	announced *lru.Cache[string, uint64]
 
@@ -65,10 +64,9 @@ func newSaveService(environment *node.Environment, contentReader *reader.Reader)
 	s := &saveService{
 		self: environment.Self.ID, dialer: environment.Dialer, reader: contentReader, control: control.NewClient(environment.Dialer),
 		saver:  saver.New(saver.Config{Dialer: environment.ClientDialer, Encoder: contentReader.Encoder(), Gateway: environment.Self.ID}),
-		bodies: newBodyReader(), liveness: livenessMonitor{dialer: environment.Dialer},
+		bodies: newBodyReader(), liveness: livenessMonitor{dialer: environment.Dialer, self: environment.Self.ID},
 		owners: newAgentCache[control.LogOwner](nil), announced: newAgentCache[uint64](nil), takeovers: map[string]*takeover{},
 	}
-	s.ownerFinder.listOwners = s.control.ListOwners
 	s.writers = newAgentCache(func(name string, _ struct{}) {
 		if agent := s.saver.FindAgent(name); agent != nil {
 			agent.Release()

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/apierror"
@@ -83,64 +82,4 @@ func (s *saveService) sendSave(ctx context.Context, gateway cluster.NodeID, call
 		return err
 	}
 	return codec.Decode(encoded, receipt)
-}
-
-// livenessMonitor checks other gateways on demand, so an idle gateway sends nothing.
-type livenessMonitor struct {
-	dialer *transport.Dialer
-	peers  sync.Map // cluster.NodeID to *peerLiveness
-}
-
-type peerLiveness struct {
-	dialer *transport.Dialer
-	node   cluster.NodeID
-	// checking makes concurrent callers share one check.
-	checking sync.Mutex
-
-	mutex      sync.Mutex
-	isAlive    bool
-	validUntil time.Time
-}
-
-func (m *livenessMonitor) getPeer(node cluster.NodeID) *peerLiveness {
-	peer, found := m.peers.Load(node)
-	if !found {
-		peer, _ = m.peers.LoadOrStore(node, &peerLiveness{dialer: m.dialer, node: node})
-	}
-	return peer.(*peerLiveness)
-}
-
-func (p *peerLiveness) getResult() (isAlive, isValid bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.isAlive, time.Now().Before(p.validUntil)
-}
-
-func (p *peerLiveness) setResult(isAlive bool) {
-	period := failedLivenessPeriod
-	if isAlive {
-		period = livenessInterval
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.isAlive, p.validUntil = isAlive, time.Now().Add(period)
-}
-
-func (p *peerLiveness) checkLiveness() bool {
-	if isAlive, isValid := p.getResult(); isValid {
-		return isAlive
-	}
-	p.checking.Lock()
-	defer p.checking.Unlock()
-	if isAlive, isValid := p.getResult(); isValid {
-		return isAlive
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), livenessTimeout)
-	defer cancel()
-	response, err := p.dialer.Do(ctx, p.node, transport.Request{Method: http.MethodHead, Path: "/healthz"})
-	if err == nil {
-		response.Body.Close()
-	}
-	p.setResult(err == nil)
-	return err == nil
 }

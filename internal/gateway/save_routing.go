@@ -35,6 +35,7 @@ type takeover struct {
 }
 
 func (s *saveService) routeSave(ctx context.Context, call *saveCall) (change.Receipt, error) {
+	s.liveness.monitorPeers()
 	receipt, err := s.attemptSave(ctx, call)
 	// These refusals hold only for the moment, and a delayed copy may still be accepted.
 	if call.mayBeInFlight && (errors.Is(err, apierror.SequenceGap) || errors.Is(err, apierror.Overloaded)) {
@@ -161,7 +162,7 @@ func (s *saveService) findOwner(ctx context.Context, call *saveCall) (control.Lo
 	}
 	ctx, cancel := context.WithTimeout(ctx, routingTimeout)
 	defer cancel()
-	owner, err := s.ownerFinder.findOwner(ctx, call.agent)
+	owner, err := s.control.GetOwner(ctx, call.agent)
 	if err == nil && owner.Epoch != 0 {
 		s.owners.Add(call.agent, owner)
 	}

@@ -17,6 +17,8 @@ import (
 const (
 	// gapTimeout is how long a save waits for its pipelined predecessors.
 	gapTimeout = time.Second
+	// After ownershipCheckDelay, a gap more likely means that another gateway has written the predecessors.
+	ownershipCheckDelay = 10 * time.Millisecond
 	// resolveTimeout bounds the lookup of a fenced writer's unacknowledged changes.
 	resolveTimeout = 5 * time.Minute
 )
@@ -115,6 +117,8 @@ func (a *Agent) waitForPredecessors(ctx context.Context, sequence uint64, succes
 		}
 		gap.deadline = time.Now().Add(timeout)
 	}
+	// If the log has another owner, this ends the writer. An error only leaves the wait to its deadline.
+	defer time.AfterFunc(ownershipCheckDelay, func() { _ = a.observeOwner(ctx) }).Stop()
 	select {
 	case <-successor:
 		return nil
@@ -129,14 +133,20 @@ func (a *Agent) waitForPredecessors(ctx context.Context, sequence uint64, succes
 // confirmOwnership precedes SequenceGap and Overloaded. A writer that was replaced
 // without knowing it would give them for sequences that its successor has saved.
 func (a *Agent) confirmOwnership(ctx context.Context, sequence uint64, gap *gapState) error {
-	info, err := a.saver.control.GetLog(ctx, a.name)
-	if err != nil {
+	if err := a.observeOwner(ctx); err != nil {
 		return apierror.New(apierror.Unavailable, "agent %s: this writer cannot append sequence %d yet, and its ownership is unconfirmed: %s",
 			a.name, sequence, apierror.From(err).Message)
 	}
-	a.saver.step(func(time.Duration) { a.log.ObserveOwner(info.Epoch, info.Generation) })
 	gap.confirmed = true
 	return nil
+}
+
+func (a *Agent) observeOwner(ctx context.Context) error {
+	owner, err := a.saver.control.GetOwner(ctx, a.name)
+	if err == nil {
+		a.saver.step(func(time.Duration) { a.log.ObserveOwner(owner.Epoch, owner.Generation) })
+	}
+	return err
 }
 
 // findExisting looks up a sequence that this writer cannot append. endError is

@@ -1,27 +1,25 @@
-package gateway
+package control
 
 import (
 	"context"
 	"strconv"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/civet-labs/cutlog/internal/control"
-	"github.com/civet-labs/cutlog/internal/testcluster"
 )
 
 func TestLookupsShareTheNextRequestAndNeverTheOneInFlight(t *testing.T) {
-	const lookupCount = control.MaxOwnerQueryAgents + 10
+	const lookupCount = MaxOwnerQueryAgents + 10
 	batchSizes, release := make(chan int, lookupCount), make(chan struct{})
-	finder := ownerFinder{listOwners: func(_ context.Context, agents []string) (owners []control.LogOwner, err error) {
+	finder := ownerFinder{listOwners: func(_ context.Context, agents []string) (owners []LogOwner, err error) {
 		batchSizes <- len(agents)
 		<-release
 		for _, agent := range agents {
 			epoch, _ := strconv.ParseUint(agent, 10, 64)
-			owners = append(owners, control.LogOwner{Epoch: epoch})
+			owners = append(owners, LogOwner{Epoch: epoch})
 		}
 		return owners, nil
 	}}
@@ -40,8 +38,8 @@ func TestLookupsShareTheNextRequestAndNeverTheOneInFlight(t *testing.T) {
 		finder.mutex.Lock()
 		defer finder.mutex.Unlock()
 		return len(finder.queue) == 2 && len(finder.queue[1].agents) == 10
-	}, testcluster.Timeout, livenessInterval)
+	}, time.Minute, time.Millisecond)
 	close(release)
 	lookups.Wait()
-	require.Equal(t, []int{control.MaxOwnerQueryAgents, 10}, []int{<-batchSizes, <-batchSizes})
+	require.Equal(t, []int{MaxOwnerQueryAgents, 10}, []int{<-batchSizes, <-batchSizes})
 }
