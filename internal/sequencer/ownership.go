@@ -34,6 +34,8 @@ func (l *leader) checkRequest(from protocol.Address, request *command) bool {
 		cause = "the writer ID is 0"
 	case request.end > maxSequence:
 		cause = fmt.Sprintf("end %d exceeds the limit %d", request.end, uint64(maxSequence))
+	case request.kind == commandOpen && request.segment > l.state.lastSegment:
+		cause = fmt.Sprintf("previous segment %d was never opened", request.segment)
 	default:
 		return true
 	}

@@ -156,3 +156,13 @@ func TestPausedLeaderDoesNotDeclareNodesDown(t *testing.T) {
 	h.advance(TickInterval)
 	require.NotContains(t, h.listProblems(), "is down")
 }
+
+// Every new segment would be older than such a Previous, so the request would never count as served.
+func TestUnknownPreviousSegmentOpensNothing(t *testing.T) {
+	h := newHarness(t, 1)
+	require.True(t, h.requestLogState(&protocol.AcquireLog{Agent: "a", Writer: 1}).Owned)
+	h.sendToLeader(clientAddress, &protocol.OpenSegment{Agent: "a", Writer: 1, Previous: math.MaxUint64})
+	require.Zero(t, h.waitForLeader().totals.Recoveries)
+	require.Zero(t, h.waitForLeader().state.lastSegment)
+	require.Contains(t, takeOneMessage[*protocol.LogState](h, clientAddress).Waiting, "was never opened")
+}
