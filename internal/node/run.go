@@ -241,6 +241,7 @@ func (p *process) getService() Service { return *p.service.Load() }
 
 // HandleMessages implements transport.Handler.
 func (p *process) HandleMessages(from protocol.Address, messages []protocol.Message) {
+	defer ExitOnPanic()
 	forService := messages[:0]
 	for _, message := range messages {
 		if update, ok := message.(*protocol.UpdateView); ok {
@@ -256,6 +257,7 @@ func (p *process) HandleMessages(from protocol.Address, messages []protocol.Mess
 
 // HandleDisconnect implements transport.Handler.
 func (p *process) HandleDisconnect(peer protocol.Address) {
+	defer ExitOnPanic()
 	if service := p.service.Load(); service != nil {
 		(*service).HandleDisconnect(peer)
 	}

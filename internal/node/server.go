@@ -136,6 +136,7 @@ func (p *process) newHTTPServer() *http.Server {
 
 // ServeHTTP authenticates every request to the node's port, then routes it.
 func (p *process) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	defer p.logRoutePanic(request)
 	writer.Header()["X-Content-Type-Options"] = noSniff
 	session, err := p.authenticator.Authenticate(request)
 	if err == nil {

@@ -86,6 +86,7 @@ func loadService(environment *node.Environment) (*service, error) {
 func (s *service) update(input func(now time.Duration)) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	defer node.ExitOnPanic()
 	if s.isStopped {
 		return false
 	}
