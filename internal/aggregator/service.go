@@ -13,6 +13,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/disk"
 	"github.com/civet-labs/cutlog/internal/node"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/wakeup"
 )
 
 // reportSpacing times the number of aggregators is the least time between one
@@ -50,10 +51,7 @@ func (s *service) HandleMessages(from protocol.Address, messages []protocol.Mess
 	hasProgress := s.aggregator.hasProgress
 	s.mutex.Unlock()
 	if hasProgress {
-		select {
-		case s.progress <- struct{}{}:
-		default:
-		}
+		wakeup.Notify(s.progress)
 	}
 }
 

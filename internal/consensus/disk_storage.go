@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/civet-labs/cutlog/internal/wakeup"
 )
 
 // The scrub reads the whole store, slowly, so that damage in old history is
@@ -74,13 +76,6 @@ func runOnSignal[T any](ctx context.Context, s *DiskStorage, signals <-chan T, w
 		case <-signals:
 			s.recordFailure(work())
 		}
-	}
-}
-
-func sendSignal(signals chan struct{}) {
-	select {
-	case signals <- struct{}{}:
-	default:
 	}
 }
 
@@ -218,7 +213,7 @@ func (s *DiskStorage) appendRecord(record *logRecord, done func()) {
 	s.mutex.Lock()
 	s.records = append(s.records, queuedRecord{record, done})
 	s.mutex.Unlock()
-	sendSignal(s.recordsQueued)
+	wakeup.Notify(s.recordsQueued)
 }
 
 func (s *DiskStorage) truncateLog(index uint64) {
@@ -231,7 +226,7 @@ func (s *DiskStorage) runTask(work func() error, done func()) {
 	s.mutex.Lock()
 	s.tasks = append(s.tasks, task{work, done})
 	s.mutex.Unlock()
-	sendSignal(s.tasksQueued)
+	wakeup.Notify(s.tasksQueued)
 }
 
 func (s *DiskStorage) takeCompletions() ([]func(), error) {

@@ -4,10 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"log/slog"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/civet-labs/cutlog/internal/disk"
 )
 
 const (
@@ -41,7 +42,7 @@ func (s *DiskStorage) openStore(generation uint64) (*diskStore, error) {
 		MemTableSize:                memtableBytes,
 		MemTableStopWritesThreshold: maxMemtables,
 		L0StopWritesThreshold:       maxLevel0Overlap,
-		Logger:                      pebbleLogger{s.logger},
+		Logger:                      disk.PebbleLogger{Logger: s.logger},
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				s.recordFailure(fmt.Errorf("%w: %s: %w", errDamaged, info.Path, info.Details))
@@ -175,15 +176,3 @@ func (v *diskView) close() error {
 	v.store.views.Delete(v)
 	return v.snapshot.Close()
 }
-
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, arguments ...any) {
-	l.logger.Debug(fmt.Sprintf(format, arguments...))
-}
-
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.logger.Error(fmt.Sprintf(format, arguments...))
-}
-
-func (pebbleLogger) Fatalf(format string, arguments ...any) { panic(fmt.Sprintf(format, arguments...)) }

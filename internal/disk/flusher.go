@@ -1,4 +1,5 @@
-// Package disk routes a node's flushes through one point, where a slow disk can be emulated.
+// Package disk holds what the storage packages share. It routes a node's flushes
+// through one point, where a slow disk can be emulated.
 package disk
 
 import (

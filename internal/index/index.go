@@ -23,6 +23,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/ordering"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/resolver"
+	"github.com/civet-labs/cutlog/internal/wakeup"
 )
 
 // ErrDamaged is wrapped by the error of Restore or Run if the index must be rebuilt.
@@ -73,13 +74,6 @@ func newIndex(options Options) *Index {
 	x.lifetime, x.stop = context.WithCancelCause(context.Background())
 	x.diffs, _ = lru.New[diffKey, []pathVersions](diffCacheSize) // fails only for a size below 1
 	return x
-}
-
-func signal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }
 
 func (x *Index) reportDamage(cause error) { x.stop(fmt.Errorf("%w: %w", ErrDamaged, cause)) }
@@ -143,7 +137,7 @@ func (x *Index) Append(source *ordering.Change, result *resolver.Result) {
 // Publish wakes the readers and the writer for everything appended so far.
 func (x *Index) Publish() {
 	x.published.Advance(x.GetHead().Position)
-	signal(x.hasWork)
+	wakeup.Notify(x.hasWork)
 }
 
 // GetHead returns the last appended position and its hashes.
@@ -170,7 +164,7 @@ func (x *Index) WaitForCapacity(ctx context.Context) error {
 		if x.GetQueueBytes() < x.options.QueueBytes {
 			return nil
 		}
-		signal(x.isAwaited)
+		wakeup.Notify(x.isAwaited)
 		if err := x.committed.Wait(ctx, committed+1); err != nil {
 			return err
 		}

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/civet-labs/cutlog/internal/codec"
+	"github.com/civet-labs/cutlog/internal/disk"
 )
 
 const (
@@ -53,7 +53,7 @@ func Open(options Options) (*Index, error) {
 func (x *Index) makePebbleOptions() *pebble.Options {
 	logger := x.options.Logger
 	options := &pebble.Options{
-		FS: x.options.FS, Logger: pebbleLogger{logger}, FormatMajorVersion: pebble.FormatValueSeparation,
+		FS: x.options.FS, Logger: disk.PebbleLogger{Logger: logger}, FormatMajorVersion: pebble.FormatValueSeparation,
 		CacheSize: 384 << 20, MemTableSize: 32 << 20, MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold: 12, L0StopWritesThreshold: 64, LBaseMaxBytes: 256 << 20,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
@@ -116,20 +116,4 @@ func (x *Index) Close() error {
 	x.users.Lock()
 	defer x.users.Unlock()
 	return x.database.Close()
-}
-
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, arguments ...any) {
-	l.logger.Debug(fmt.Sprintf(format, arguments...))
-}
-
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.logger.Error(fmt.Sprintf(format, arguments...))
-}
-
-// Fatalf must not return: Pebble calls it after a failed write.
-func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	l.Errorf(format, arguments...)
-	os.Exit(1)
 }

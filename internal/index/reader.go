@@ -11,6 +11,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/apierror"
 	"github.com/civet-labs/cutlog/internal/change"
+	"github.com/civet-labs/cutlog/internal/wakeup"
 )
 
 // A page ends at pageBytes of results, or after about 10 ms of work, so that
@@ -84,8 +85,8 @@ func (r *reader) waitForRows(position uint64) bool {
 		ctx, cancel := context.WithCancel(r.ctx)
 		defer cancel()
 		defer context.AfterFunc(r.lifetime, cancel)()
-		signal(r.hasWork)
-		signal(r.isAwaited)
+		wakeup.Notify(r.hasWork)
+		wakeup.Notify(r.isAwaited)
 		r.fail(r.committed.Wait(ctx, position))
 	}
 	return r.err == nil

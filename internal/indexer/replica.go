@@ -17,6 +17,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/ordering"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/resolver"
+	"github.com/civet-labs/cutlog/internal/wakeup"
 )
 
 const (
@@ -74,24 +75,17 @@ func (r *replica) run() error {
 	return group.Wait()
 }
 
-func signal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}
-
 // stepMachine calls step under the machine's mutex, and wakes whoever waits for its effects.
 func (r *replica) stepMachine(step func(now time.Duration)) {
 	r.machineMutex.Lock()
 	defer r.machineMutex.Unlock()
 	step(r.environment.Now())
 	if r.machine.HasChanges() {
-		signal(r.hasChanges)
+		wakeup.Notify(r.hasChanges)
 	}
 	if r.isTickingSlowly && r.machine.IsBusy() {
 		r.isTickingSlowly = false
-		signal(r.becameBusy)
+		wakeup.Notify(r.becameBusy)
 	}
 	round, _ := r.machine.GetHeadAnswer()
 	r.headRound.Advance(round)

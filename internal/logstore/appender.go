@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/civet-labs/cutlog/internal/wakeup"
 )
 
 const (
@@ -48,19 +50,12 @@ func newAppender(store *Store, large bool) *appender {
 	return &appender{store: store, large: large, ready: make(chan struct{}, 1)}
 }
 
-func signal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}
-
 func (a *appender) enqueue(entry Entry) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.queue = append(a.queue, entry); len(a.queue) == 1 {
 		a.queuedAt = time.Now()
-		signal(a.ready)
+		wakeup.Notify(a.ready)
 	}
 }
 

@@ -8,13 +8,15 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/civet-labs/cutlog/internal/wakeup"
 )
 
 func (s *Store) queueCheckpoint(table *fileTable) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.finishedTables = append(s.finishedTables, table)
-	signal(s.checkpointReady)
+	wakeup.Notify(s.checkpointReady)
 }
 
 // runCheckpoints is the only writer of the index.
@@ -45,7 +47,7 @@ func (s *Store) writeCheckpoints() error {
 		}
 		table := finished[0]
 		if err := s.indexFile(table); pebble.IsCorruptionError(err) {
-			signal(s.indexDamaged) // the table stays queued
+			wakeup.Notify(s.indexDamaged) // the table stays queued
 			return nil
 		} else if err != nil {
 			return err
@@ -87,7 +89,7 @@ func (s *Store) replaceIndex(replacement *index) (err error) {
 }
 
 func (s *Store) reopenIndex() error {
-	opened, err := openIndex(s.options.FS, s.getIndexDirectory(), s.options.Logger, func() { signal(s.indexDamaged) })
+	opened, err := openIndex(s.options.FS, s.getIndexDirectory(), s.options.Logger, func() { wakeup.Notify(s.indexDamaged) })
 	if err != nil {
 		return err
 	}
@@ -135,7 +137,7 @@ func (s *Store) rebuildIndex(ctx context.Context) error {
 	for _, gap := range gaps {
 		s.options.Listener.HandleDamage(gap)
 	}
-	signal(s.checkpointReady)
+	wakeup.Notify(s.checkpointReady)
 	return errors.Join(err, s.index.db.Flush())
 }
 

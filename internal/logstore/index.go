@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/civet-labs/cutlog/internal/codec"
+	"github.com/civet-labs/cutlog/internal/disk"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -47,21 +48,9 @@ var (
 // file whose rows were lost is scanned again.
 type index struct{ db *pebble.DB }
 
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (l pebbleLogger) Infof(string, ...any) {}
-
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.logger.Error("record index error", "error", fmt.Sprintf(format, arguments...))
-}
-
-func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	panic("record index: " + fmt.Sprintf(format, arguments...))
-}
-
 func openIndex(fs vfs.FS, directory string, logger *slog.Logger, onCorruption func()) (*index, error) {
 	options := &pebble.Options{
-		FS: fs, Logger: pebbleLogger{logger}, DisableWAL: true, DisableTableStats: true,
+		FS: fs, Logger: disk.PebbleLogger{Logger: logger}, DisableWAL: true, DisableTableStats: true,
 		CacheSize: indexCacheBytes, FlushSplitBytes: indexTableBytes, L0CompactionThreshold: 8, L0StopWritesThreshold: 1000,
 		FormatMajorVersion: pebble.FormatMinSupported,
 		EventListener:      &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) { onCorruption() }},

@@ -22,6 +22,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/disk"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/wakeup"
 )
 
 const (
@@ -169,7 +170,7 @@ func (s *Store) CheckDiskFull() bool {
 		}
 	} else if s.pendingCount.Load() == 0 && s.hasSpace(resumeBytes) {
 		s.diskFull.Store(false)
-		signal(s.checkpointReady)
+		wakeup.Notify(s.checkpointReady)
 	}
 	return s.diskFull.Load()
 }

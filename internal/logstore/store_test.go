@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/civet-labs/cutlog/internal/wakeup"
 )
 
 // interceptLogFiles calls intercept before each operation on a log file.
@@ -91,7 +93,7 @@ func TestLargeRecordDoesNotDelaySmallOnes(t *testing.T) {
 	blocked, release := make(chan struct{}, 1), make(chan struct{})
 	store := startStore(t, Options{FS: interceptLogFiles(vfs.NewMem(), func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileSyncTo {
-			signal(blocked)
+			wakeup.Notify(blocked)
 			<-release
 		}
 		return nil

@@ -20,6 +20,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/apierror"
 	"github.com/civet-labs/cutlog/internal/auth"
 	"github.com/civet-labs/cutlog/internal/cluster"
+	"github.com/civet-labs/cutlog/internal/wakeup"
 )
 
 // Headers of requests to nodes.
@@ -113,12 +114,7 @@ func (d *Dialer) BindContext(ctx context.Context) (context.Context, context.Canc
 }
 
 // RefreshView makes a client fetch the view soon. A node needs no such call.
-func (d *Dialer) RefreshView() {
-	select {
-	case d.refreshRequest <- struct{}{}:
-	default:
-	}
-}
+func (d *Dialer) RefreshView() { wakeup.Notify(d.refreshRequest) }
 
 // CheckWrite returns the error that the nodes would give this dialer's token for
 // a write as agent. A node closes a stream without a reason, so a writer calls

@@ -9,6 +9,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/wakeup"
 )
 
 const (
@@ -96,7 +97,7 @@ func (e *Endpoint) Send(to protocol.Address, message protocol.Message) bool {
 // Preconnect dials a node ahead of the first message to it.
 func (e *Endpoint) Preconnect(to protocol.Address) {
 	if key := (linkKey{address: to}); e.findLink(key) == nil {
-		signal(e.startLink(key).queue.ready)
+		wakeup.Notify(e.startLink(key).queue.ready)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/wakeup"
 )
 
 const (
@@ -32,13 +33,6 @@ func newSendQueue(limit int) *sendQueue {
 	return &sendQueue{limit: limit, ready: make(chan struct{}, 1)}
 }
 
-func signal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}
-
 // push admits a message of any size while the queue is below its limit.
 func (q *sendQueue) push(message protocol.Message, payloadSize int) bool {
 	q.mutex.Lock()
@@ -51,7 +45,7 @@ func (q *sendQueue) push(message protocol.Message, payloadSize int) bool {
 	q.size += payloadSize + messageOverhead
 	q.mutex.Unlock()
 	if wasEmpty {
-		signal(q.ready)
+		wakeup.Notify(q.ready)
 	}
 	return true
 }
@@ -69,7 +63,7 @@ func (q *sendQueue) takeAll(spare []protocol.Message) []protocol.Message {
 // drain writes messages until a write fails or ctx ends. Whatever is queued
 // during one write goes into the next.
 func (q *sendQueue) drain(ctx context.Context, destination io.Writer) error {
-	defer context.AfterFunc(ctx, func() { signal(q.ready) })()
+	defer context.AfterFunc(ctx, func() { wakeup.Notify(q.ready) })()
 	var messages []protocol.Message
 	for ctx.Err() == nil {
 		if messages = q.takeAll(messages); len(messages) == 0 {

@@ -15,6 +15,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/auth"
 	"github.com/civet-labs/cutlog/internal/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/wakeup"
 )
 
 // StreamPath is the route of Endpoint.ServeStream.
@@ -179,7 +180,7 @@ func (e *Endpoint) ServeStream(writer http.ResponseWriter, request *http.Request
 // serveNode only receives: each node sends on the connections that it dialed.
 func (e *Endpoint) serveNode(connection stream, source protocol.Address, principal auth.Principal) error {
 	if peer := e.findLink(linkKey{address: source}); peer != nil {
-		signal(peer.peerSeen)
+		wakeup.Notify(peer.peerSeen)
 	}
 	defer context.AfterFunc(e.ctx, connection.abort)()
 	return e.receiveMessages(e.ctx, connection, source, principal)
