@@ -65,6 +65,9 @@ func (f *revertFlags) revertChanges(ctx context.Context, store *client.Client, p
 	if f.isForced {
 		plan.IncludeLaterEdits()
 	}
+	if err := plan.ExcludeCollisions(ctx, store); err != nil {
+		return err
+	}
 	if f.isDryRun || len(plan.Restorations) == 0 {
 		return f.printPlan(plan, nil)
 	}
@@ -99,7 +102,10 @@ func (f *revertFlags) printPlan(plan *revert.Plan, positions []uint64) (err erro
 	if err != nil || len(plan.LaterEdits) == 0 {
 		return err
 	}
-	return fmt.Errorf("%w: others have edited %d of the files since; --force restores those too", errConflict, len(plan.LaterEdits))
+	if f.isForced {
+		return fmt.Errorf("%w: %d of the files collide with a file or a directory, or changed during the revert", errConflict, len(plan.LaterEdits))
+	}
+	return fmt.Errorf("%w: others have edited %d of the files since; --force restores those too, unless a file and a directory would collide", errConflict, len(plan.LaterEdits))
 }
 
 func formatRevert(plan *revert.Plan, positions []uint64, isDryRun bool) string {

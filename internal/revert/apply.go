@@ -14,7 +14,7 @@ import (
 // Apply saves the plan's restorations, as one change if the limits allow, and returns the
 // positions of the applied changes. A file that loses a conflict moves to LaterEdits.
 func (p *Plan) Apply(ctx context.Context, store *client.Client, agent *client.Agent, message string) (positions []uint64, err error) {
-	// Deletions come first: they make room where a file becomes a directory, or the reverse.
+	// Deletions come first: a file may become a directory, or the reverse.
 	pending := slices.Clone(p.Restorations)
 	slices.SortStableFunc(pending, func(left, right Restoration) int {
 		return cmp.Compare(min(left.Previous.Version, 1), min(right.Previous.Version, 1))

@@ -28,6 +28,8 @@ type LaterEdit struct {
 
 // Plan lists the files that differ from their state before the reverted changes, sorted by path.
 type Plan struct {
+	// head is the position of every Current entry.
+	head         uint64
 	Restorations []Restoration
 	// LaterEdits are left as they are, because restoring them would also undo other work.
 	LaterEdits []LaterEdit
@@ -113,8 +115,8 @@ func isSameFile(left, right client.Entry) bool {
 	return left.Mode == right.Mode && left.SHA256 == right.SHA256
 }
 
-// statFiles passes to store the entry of each path at the position that getPosition gives for it.
-func (p *planner) statFiles(ctx context.Context, paths []string, getPosition func(*fileHistory) uint64, store func(*fileHistory, client.Entry)) error {
+// statFiles passes to setEntry the entry of each path at the position that getPosition gives for it.
+func (p *planner) statFiles(ctx context.Context, paths []string, getPosition func(*fileHistory) uint64, setEntry func(*fileHistory, client.Entry)) error {
 	pathsByPosition := map[uint64][]string{}
 	for _, path := range paths {
 		position := getPosition(p.files[path])
@@ -126,7 +128,7 @@ func (p *planner) statFiles(ctx context.Context, paths []string, getPosition fun
 		group.Go(func() error {
 			entries, err := p.store.NewSnapshot(position).StatFiles(ctx, paths)
 			for _, entry := range entries {
-				store(p.files[entry.Path], entry)
+				setEntry(p.files[entry.Path], entry)
 			}
 			return err
 		})
@@ -158,7 +160,7 @@ func (p *planner) buildPlan(ctx context.Context) (*Plan, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	plan := &Plan{}
+	plan := &Plan{head: p.head}
 	for index, path := range paths {
 		if laterEdits[index] != nil {
 			plan.LaterEdits = append(plan.LaterEdits, *laterEdits[index])

@@ -135,6 +135,25 @@ func TestImportOfADirectoryNamesRefusedFiles(t *testing.T) {
 	require.Contains(t, f.runIn(directory, 1, "import", ".").Stderr, "--replace")
 }
 
+func TestRevertDryRunReportsTheCollisionsOfTheRealRun(t *testing.T) {
+	f := startFixture(t)
+	f.saveFiles("setup", tree{"now-directory": "1", "now-file/a/b": "1", "own-directory": "1", "own-file/a": "1", "twice": "1"})
+	f.saveFiles("rogue", tree{
+		"now-directory": absent, "now-file/a/b": absent, "twice": absent,
+		"own-directory": absent, "own-directory/a": "2", "own-file/a": absent, "own-file": "2",
+	})
+	f.saveFiles("other", tree{"now-directory/a": "3", "now-file": "3", "twice/a": "3"})
+	f.saveFiles("rogue", tree{"twice/a": absent})
+
+	arguments := []string{"revert", "--agent", "rogue", "--since", "1", "--force"}
+	expected := "put    own-directory\ndelete own-directory/a\ndelete own-file\nput    own-file/a\nput    twice\n"
+	for _, path := range []string{"now-directory", "now-file/a/b", "twice/a"} {
+		expected += "keep   " + path + ": edited by agent other at position 3\n"
+	}
+	require.Equal(t, expected+"dry run: nothing was saved\n", f.runIn("", exitConflict, append(arguments, "--dry-run")...).Stdout)
+	require.Equal(t, expected+"applied at position 5\n", f.runIn("", exitConflict, arguments...).Stdout)
+}
+
 func TestRevert(t *testing.T) {
 	f := startFixture(t)
 	original := tree{"edited": "executable:1", "deleted": "1", "shared": "1", "interleaved": "1", "replaced": "1"}
