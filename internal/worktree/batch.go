@@ -43,9 +43,9 @@ type update struct {
 	conflict  ConflictKind
 	// obstacle, if set, says why the base has to stay as it is.
 	obstacle string
-	// stagedName names the staged file that is to replace the local file, whose signature is replaced.
-	stagedName string
-	replaced   signature
+	// replacement is set if a staged file is to replace the local file, which had replacedSignature.
+	replacement       *replacement
+	replacedSignature signature
 }
 
 func (u *update) buildRecord() record {
@@ -69,7 +69,12 @@ func (r *syncRun) applyBatch(ctx context.Context, updates []update) error {
 	if err := r.resetStagingDirectory(); err != nil {
 		return err
 	}
-	// Deletions come first: they make room where a file becomes a directory, or the reverse.
+	if r.isResumed {
+		if err := r.recoverRemovedFiles(updates); err != nil {
+			return err
+		}
+	}
+	// Deletions come first: a file may become a directory, or the reverse.
 	if err := r.processUpdates(ctx, deletions, r.deleteFile); err != nil {
 		return err
 	}

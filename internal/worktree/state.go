@@ -23,7 +23,7 @@ var (
 	// metadata.Head: those saved since, and those that a sync could not write.
 	unalignedBucket = []byte("unaligned")
 	conflictsBucket = []byte("conflicts")
-	// stagedBucket holds the replacements that a sync is about to rename into the directory.
+	// stagedBucket holds the replacements that a sync is about to move into the directory.
 	stagedBucket = []byte("staged")
 	// savingBucket holds the records that result if metadata.PendingSave applies.
 	savingBucket = []byte("saving")
@@ -57,6 +57,12 @@ type fileState struct {
 	sha256 client.Hash
 }
 
+// Code implements codec.Value.
+func (s *fileState) Code(c *codec.Coder) {
+	codec.Uint(c, &s.mode)
+	c.Fixed(s.sha256[:])
+}
+
 func getEntryState(entry *client.Entry) fileState { return fileState{entry.Mode, entry.SHA256} }
 
 func (s fileState) isAbsent() bool { return s.mode == 0 }
@@ -82,8 +88,7 @@ type record struct {
 
 // Code implements codec.Value.
 func (r *record) Code(c *codec.Coder) {
-	codec.Uint(c, &r.mode)
-	c.Fixed(r.sha256[:])
+	r.fileState.Code(c)
 	codec.Uint(c, &r.version)
 	codec.Uint(c, &r.signature.inode)
 	codec.Uint(c, &r.signature.size)

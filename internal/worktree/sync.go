@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -51,6 +52,8 @@ type SyncResult struct {
 	Blocked []Omission
 	// Skipped paths cannot exist in any checkout.
 	Skipped []Omission
+	// Preserved paths have a second local version in the state directory.
+	Preserved []Omission
 }
 
 // syncRun moves a checkout to one target.
@@ -64,6 +67,8 @@ type syncRun struct {
 	// startTime is the file system's clock before the run read any file.
 	startTime uint64
 	result    *SyncResult
+	// preservedMutex guards result.Preserved.
+	preservedMutex sync.Mutex
 }
 
 // Sync moves the checkout to position, forwards or backwards, and keeps local
@@ -81,7 +86,7 @@ func (c *Checkout) Sync(ctx context.Context, store *client.Client, cache *conten
 	}
 	run := syncRun{Checkout: c, store: store, cache: cache, result: &SyncResult{From: c.GetPosition(), To: position}}
 	if interrupted := c.metadata.SyncTarget; interrupted != nil {
-		if err := c.recoverStagedFiles(); err != nil {
+		if err := run.recoverStagedFiles(); err != nil {
 			return nil, err
 		}
 		run.target, run.isResumed = *interrupted, true

@@ -36,11 +36,9 @@ func (r *syncRun) deleteFile(cursor *localfs.Cursor, u *update) error {
 	case local.isDirectory():
 		removeEmptyDirectory(directory, name) // files that the user put in a submodule's directory stay
 		u.action = actionDelete
-	case !isUnchangedSince(directory, name, computeSignature(local.info)):
-		u.obstacle = obstacleConcurrentEdit
 	default:
 		u.action = actionDelete
-		return directory.Remove(name)
+		return r.removeUneditedFile(u)
 	}
 	return nil
 }
@@ -128,7 +126,7 @@ func (r *syncRun) updateExistingFile(ctx context.Context, directory *os.Root, na
 	case local.fileState == getEntryState(&u.target):
 		u.signature = computeSignature(local.info).discardIfRacy(r.startTime)
 	case isUnedited && u.target.Mode == client.ModeSubmodule:
-		if err := directory.Remove(name); err != nil {
+		if err := r.removeUneditedFile(u); err != nil || u.obstacle != "" {
 			return err
 		}
 		return createFile(directory, name, u, content)
