@@ -1,0 +1,2 @@
+// Package interfaces times each feature through Go, HTTP, Python and the command line.
+package interfaces
