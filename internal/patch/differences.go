@@ -5,14 +5,20 @@ import (
 	"encoding/json"
 	"errors"
 	"iter"
+	"runtime"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/change"
 )
 
-// maxBatchDifferences is the number of differences whose contents are requested together.
-const maxBatchDifferences = 1024
+const (
+	// maxBatchDifferences is the number of differences whose contents are requested together.
+	maxBatchDifferences = 1024
+	// maxPendingBytes of content are compared at once.
+	maxPendingBytes = 16 << 20
+)
 
 // FilePatch is a difference with its patch. Text is empty if only the version differs.
 type FilePatch struct {
@@ -62,6 +68,8 @@ func visitBatch(ctx context.Context, store *client.Client, batch []client.Differ
 		}
 	}))
 	defer stopReading()
+	var pending []fileVersions
+	byteCount := 0
 	for _, difference := range batch {
 		var versions [2]Version
 		for index, entry := range []*client.Entry{difference.Old, difference.New} {
@@ -73,9 +81,38 @@ func visitBatch(ctx context.Context, store *client.Client, batch []client.Differ
 				return err
 			}
 			versions[index] = Version{entry.Mode, file.Content}
+			byteCount += len(file.Content)
 		}
-		text := FormatFile(difference.Path, versions[0], versions[1])
-		if err := visit(FilePatch{difference.Path, difference.Old, difference.New, text}); err != nil {
+		if pending = append(pending, fileVersions{difference, versions}); byteCount >= maxPendingBytes {
+			if err := visitInOrder(pending, visit); err != nil {
+				return err
+			}
+			pending, byteCount = nil, 0
+		}
+	}
+	return visitInOrder(pending, visit)
+}
+
+type fileVersions struct {
+	client.Difference
+	versions [2]Version
+}
+
+// visitInOrder formats the patches on all processors.
+func visitInOrder(files []fileVersions, visit func(FilePatch) error) error {
+	patches, workerCount := make([]FilePatch, len(files)), min(runtime.GOMAXPROCS(0), len(files))
+	var workers sync.WaitGroup
+	for worker := range workerCount {
+		workers.Go(func() {
+			for index := worker; index < len(files); index += workerCount {
+				file := &files[index]
+				patches[index] = FilePatch{file.Path, file.Old, file.New, FormatFile(file.Path, file.versions[0], file.versions[1])}
+			}
+		})
+	}
+	workers.Wait()
+	for _, patch := range patches {
+		if err := visit(patch); err != nil {
 			return err
 		}
 	}

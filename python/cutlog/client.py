@@ -5,14 +5,14 @@ from __future__ import annotations
 import hashlib
 import json
 import os
-import tarfile
 from collections.abc import Callable, Iterator, Sequence
-from http.client import HTTPResponse, IncompleteRead
+from http.client import HTTPResponse
 from itertools import islice
 from typing import TypeVar, cast
 from urllib.parse import quote
 
 from .agent import Agent
+from .archive import read_archive
 from .errors import CutlogError
 from .model import JSON, Change, Difference, Entry, File, Head, Mode, Receipt, encode_text
 from .transport import Query, Request, Transport, read_json_lines
@@ -166,14 +166,3 @@ class Client:
 
     def get_status(self) -> JSON:
         return self._get_json("/v1/status")
-
-
-def read_archive(response: HTTPResponse) -> Iterator[tuple[str, bytes]]:
-    try:
-        with tarfile.open(fileobj=response, mode="r|", bufsize=1 << 16, encoding="utf-8") as archive:
-            for member in archive:
-                if member.isreg() and (content := archive.extractfile(member)):
-                    yield member.name, content.read()
-    except tarfile.TarError as error:
-        raise IncompleteRead(b"") from error
-    response.read()  # raises if the gateway aborted between two members

@@ -50,6 +50,14 @@ class ClientTest(unittest.TestCase):
         self.assertEqual((change.receipt, change.message), (receipt, "é"))
         self.assertEqual(self.client.get_change(change.head.position), change)
 
+    def test_tree_with_long_names_and_a_long_symlink(self) -> None:
+        short_names = ["e", "f" * (99 - len(self.name)), "z"]  # the second fills the header's name field
+        contents = dict.fromkeys(["d" * 200, *short_names], b"x" * 513) | {"g": b"", "h": b"y" * 512}
+        link = Operation("put", f"{self.name}/{'l' * 200}", "t" * 200, base_version=0, mode="symlink")
+        self.agent.save([link, *(self.create_file(name, content) for name, content in contents.items())])
+        expected = {f"{self.name}/{name}": content for name, content in contents.items()}
+        self.assertEqual(dict(self.client.read_tree(self.name)), expected)
+
     def test_conflict_names_the_winner_and_keeps_the_content(self) -> None:
         winner = self.agent.save([self.create_file("a", "winner")])
         loser = self.agent.save([self.create_file("a", "loser")])

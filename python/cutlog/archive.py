@@ -1,0 +1,31 @@
+"""Reads the gateway's GNU tar archives. The tarfile module takes five times as long for small files."""
+
+from collections.abc import Iterator
+from http.client import HTTPResponse, IncompleteRead
+from io import BufferedReader
+
+BLOCK_BYTES = 512
+BUFFER_BYTES = 1 << 16
+END_BLOCK = bytes(BLOCK_BYTES)
+NAME_FIELD, SIZE_FIELD, TYPE_OFFSET = slice(0, 100), slice(124, 135), 156
+REGULAR_TYPE, LONG_NAME_TYPE = b"0L"
+
+
+def read_exactly(source: BufferedReader, byte_count: int) -> bytes:
+    data = source.read(byte_count)
+    if len(data) < byte_count:
+        raise IncompleteRead(data, byte_count - len(data))
+    return data
+
+
+def read_archive(response: HTTPResponse) -> Iterator[tuple[str, bytes]]:
+    """Yield the path and content of each regular file, and raise if the archive is truncated."""
+    source, long_name = BufferedReader(response, BUFFER_BYTES), b""  # type: ignore[type-var]
+    while (header := read_exactly(source, BLOCK_BYTES)) != END_BLOCK:
+        size = int(header[SIZE_FIELD], 8)
+        content = read_exactly(source, size)
+        read_exactly(source, -size % BLOCK_BYTES)
+        if header[TYPE_OFFSET] == REGULAR_TYPE:
+            yield (long_name or header[NAME_FIELD]).rstrip(b"\0").decode("utf-8", "surrogateescape"), content
+        long_name = content if header[TYPE_OFFSET] == LONG_NAME_TYPE else b""
+    source.detach().read()  # only a response that was read to its end frees the connection for reuse
