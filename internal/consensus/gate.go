@@ -37,18 +37,6 @@ const (
 	stragglerTimeout = 4 * gateRetryInterval
 )
 
-// gateRule names a rule that a test can omit.
-type gateRule uint8
-
-const (
-	ruleGate gateRule = iota + 1
-	ruleCurrentMajority
-	ruleFence
-	ruleNewestMembership
-	ruleFloorVote
-	ruleFloorCampaign
-)
-
 type gate struct {
 	hasPassed    bool
 	floorBackoff int
@@ -81,13 +69,6 @@ type gate struct {
 	unanswered []peerQuery
 }
 
-type peerQuery struct {
-	peer  cluster.NodeID
-	query protocol.QueryGate
-}
-
-func (n *Node) follows(rule gateRule) bool { return n.config.omittedRule != rule }
-
 // OverrideGate makes the node pass the start gate with the voters that answer.
 // Committed entries that only the others hold may be lost. It has no effect on a current node.
 func (n *Node) OverrideGate() {
@@ -111,7 +92,7 @@ func (n *Node) admitMessage(message *raftpb.Message) bool {
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		candidate := protocol.EntryID{Term: message.GetLogTerm(), Index: message.GetIndex()}
-		return g.isCurrent || !candidate.IsBefore(g.floor) || !n.follows(ruleFloorVote)
+		return g.isCurrent || !candidate.IsBefore(g.floor)
 	case raftpb.MsgTimeoutNow:
 		return n.mayCampaign()
 	default:
@@ -119,39 +100,7 @@ func (n *Node) admitMessage(message *raftpb.Message) bool {
 	}
 }
 
-func (n *Node) mayCampaign() bool {
-	return n.gate.isCurrent || n.gate.hasPassed && !n.follows(ruleFloorCampaign)
-}
-
-func (n *Node) handleGateQuery(peer cluster.NodeID, query *protocol.QueryGate) {
-	n.raiseTerm(query.FenceTerm)
-	others := slices.DeleteFunc(n.gate.unanswered, func(other peerQuery) bool { return other.peer == peer })
-	n.gate.unanswered = append(others, peerQuery{peer, *query})
-}
-
-// answerQueries answers the queries whose term is flushed. Every entry that this
-// node accepted in an earlier term is then flushed too.
-func (n *Node) answerQueries() {
-	n.gate.unanswered = slices.DeleteFunc(n.gate.unanswered, func(waiting peerQuery) bool {
-		isFlushed := n.log.flushedTerm >= waiting.query.FenceTerm
-		if isFlushed {
-			n.send(waiting.peer, n.buildAnswer(waiting.query))
-		}
-		return isFlushed
-	})
-}
-
-func (n *Node) buildAnswer(query protocol.QueryGate) *protocol.AnswerGate {
-	return &protocol.AnswerGate{
-		Query:      query,
-		Term:       n.log.state.term,
-		Last:       n.log.flushedLast,
-		Applied:    n.applied.entry,
-		IsCurrent:  n.gate.isCurrent,
-		Membership: n.applied.membership,
-		Pending:    n.listPendingMemberships(),
-	}
-}
+func (n *Node) mayCampaign() bool { return n.gate.isCurrent }
 
 func (n *Node) handleGateAnswer(peer cluster.NodeID, answer *protocol.AnswerGate) {
 	g := &n.gate
@@ -159,9 +108,6 @@ func (n *Node) handleGateAnswer(peer cluster.NodeID, answer *protocol.AnswerGate
 		return
 	}
 	g.answers[peer], g.hasNews = answer, true
-	if !n.follows(ruleNewestMembership) && g.committed.membership.Index != 0 {
-		return
-	}
 	if g.learnMemberships(answer) {
 		if g.query.FenceTerm != 0 {
 			n.startRound(0) // the terms of the new voters are unknown
@@ -217,9 +163,6 @@ func (n *Node) advanceGate() {
 	g, now := &n.gate, n.timers.now
 	if n.err != nil {
 		return
-	}
-	if !g.hasPassed && !n.follows(ruleGate) {
-		n.passGate(protocol.EntryID{})
 	}
 	n.checkFloor()
 	n.answerQueries()
@@ -297,7 +240,7 @@ func (n *Node) completeRound() bool {
 			floor = answer.Last
 		}
 	}
-	if g.query.FenceTerm == 0 && n.follows(ruleFence) {
+	if g.query.FenceTerm == 0 {
 		n.raiseTerm(highestTerm + fenceTermDistance)
 		n.startRound(highestTerm + fenceTermDistance)
 	} else {

@@ -38,7 +38,7 @@ func (n *Node) checkVoters(voters []cluster.NodeID) (obstacle string) {
 		case voter == n.config.Self && n.log.flushedLast.Index == 0:
 			empty = append(empty, voter)
 		case answer == nil:
-		case answer.IsCurrent || !n.follows(ruleCurrentMajority):
+		case answer.IsCurrent:
 			currentCount++
 		case answer.Last.Index == 0:
 			empty = append(empty, voter)

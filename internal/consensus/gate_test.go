@@ -43,7 +43,7 @@ func changeMembership(t *testing.T, g *group, kind ChangeKind, target *member) {
 	require.True(t, g.runUntil(time.Minute, func() bool { return g.membership.Index > previous }))
 }
 
-// Each scenario ends with a partition in which forgetful nodes could form a majority.
+// Each scenario ends with a partition in which nodes that lost data could form a majority.
 
 func wipeFollower(t *testing.T, g *group) {
 	_, followers := startLoadedGroup(t, g)
@@ -107,32 +107,40 @@ func rollBackToOldMembership(t *testing.T, g *group) {
 	g.members[0].start()
 }
 
-func TestEachGateRuleIsNeeded(t *testing.T) {
-	for _, test := range []struct {
-		rule       gateRule
-		voterCount int
-		scenario   func(*testing.T, *group)
-	}{
-		{ruleGate, 3, rollBackWhileLeaderIsUnreachable},
-		{ruleCurrentMajority, 5, wipeTwoOfFive},
-		{ruleFence, 3, wipeFollower},
-		{ruleNewestMembership, 3, rollBackToOldMembership},
-		{ruleFloorVote, 3, loseLeaderAfterGate(false)},
-		{ruleFloorCampaign, 3, loseLeaderAfterGate(true)},
-	} {
-		t.Run(gateRuleNames[test.rule], func(t *testing.T) {
-			run := func(omittedRule gateRule) {
-				g := newGroup(1, test.voterCount)
-				g.omittedRule = omittedRule
-				test.scenario(t, g)
-				g.runFor(5 * time.Second)
-				clear(g.blocked)
-				require.True(t, g.waitForConvergence(time.Minute), g.describeMembers())
-			}
-			run(0)
-			require.Panics(t, func() { run(test.rule) })
-		})
+// gateScenario keeps the group's invariants with rule, and violates one without it.
+type gateScenario struct {
+	rule         gateRule
+	voterCount   int
+	injectFaults func(*testing.T, *group)
+}
+
+var gateScenarios = []gateScenario{
+	{ruleGate, 3, rollBackWhileLeaderIsUnreachable},
+	{ruleCurrentMajority, 5, wipeTwoOfFive},
+	{ruleFence, 3, wipeFollower},
+	{ruleNewestMembership, 3, rollBackToOldMembership},
+	{ruleFloorVote, 3, loseLeaderAfterGate(false)},
+	{ruleFloorCampaign, 3, loseLeaderAfterGate(true)},
+}
+
+func (s gateScenario) requireConvergence(t *testing.T) {
+	g := newGroup(1, s.voterCount)
+	s.injectFaults(t, g)
+	g.runFor(5 * time.Second)
+	clear(g.blocked)
+	require.True(t, g.waitForConvergence(time.Minute), g.describeMembers())
+}
+
+func TestGateKeepsTheInvariantsInEachScenario(t *testing.T) {
+	for _, scenario := range gateScenarios {
+		t.Run(string(scenario.rule), scenario.requireConvergence)
 	}
+}
+
+func TestEachGateRuleIsNeeded(t *testing.T) {
+	runWithEachRuleOmitted(t, func(t *testing.T, scenario gateScenario) {
+		require.Panics(t, func() { scenario.requireConvergence(t) })
+	})
 }
 
 func TestUncommittedPromotionOnTheLearnerAloneSetsNoFloor(t *testing.T) {

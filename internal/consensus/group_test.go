@@ -24,7 +24,6 @@ type group struct {
 	members []*member // the ID of members[i] is i+1
 
 	retainedEntries uint64
-	omittedRule     gateRule
 	lossRate        float64
 	duplicationRate float64
 	// delayRate is the share of messages that take up to 2 s.
@@ -192,7 +191,7 @@ func (m *member) start() {
 	g := m.group
 	m.node, m.resumeTime, m.isFlushing = NewNode(Config{
 		Self: m.id, Storage: m.storage, Application: m, Sender: m, Random: g.random, ListSequencers: g.listIDs,
-		RetainedEntries: g.retainedEntries, chunkBytes: 512, omittedRule: g.omittedRule,
+		RetainedEntries: g.retainedEntries, chunkBytes: 512,
 	}), 0, false
 	var tick func()
 	tick = func() {

@@ -47,8 +47,6 @@ type Config struct {
 
 	// chunkBytes lets tests split small snapshots.
 	chunkBytes int
-	// omittedRule lets the simulation show that each rule of the gate is needed.
-	omittedRule gateRule
 }
 
 // Node is one member of a Raft group.

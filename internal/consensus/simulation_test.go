@@ -36,7 +36,7 @@ func pickElement[T any](s *simulation, elements ...T) T {
 	return elements[s.random.IntN(len(elements))]
 }
 
-func runSimulation(seed uint64, omittedRule gateRule) (result *group, err error) {
+func runSimulation(seed uint64) (result *group, err error) {
 	s := &simulation{voterCount: 3 + 2*int(seed%3/2)}
 	s.group = newGroup(seed, s.voterCount)
 	defer func() {
@@ -44,7 +44,7 @@ func runSimulation(seed uint64, omittedRule gateRule) (result *group, err error)
 			result, err = s.group, fmt.Errorf("seed %d at %v: %v\n%s", seed, s.now, failure, s.describeMembers())
 		}
 	}()
-	s.omittedRule, s.retainedEntries = omittedRule, pickElement[uint64](s, 4, 32, 1000)
+	s.retainedEntries = pickElement[uint64](s, 4, 32, 1000)
 	s.lossRate, s.duplicationRate = pickElement(s, 0, 0, 0.02, 0.2), pickElement(s, 0, 0.1)
 	s.delayRate = pickElement(s, 0, 0.02, 0.3)
 	s.startAll()
@@ -268,7 +268,7 @@ func runSeeds(quickCount uint64, run func(seed uint64) error) error {
 func TestSimulation(t *testing.T) {
 	var commands, reads, snapshots, changes, failures atomic.Int64
 	require.NoError(t, runSeeds(100, func(seed uint64) error {
-		g, err := runSimulation(seed, 0)
+		g, err := runSimulation(seed)
 		commands.Add(int64(len(g.history)))
 		reads.Add(int64(g.readCount))
 		snapshots.Add(int64(g.restoreCount))
@@ -286,15 +286,10 @@ func TestSimulation(t *testing.T) {
 
 func TestSimulationIsDeterministic(t *testing.T) {
 	for seed := range uint64(5) {
-		first, _ := runSimulation(seed, 0)
-		second, _ := runSimulation(seed, 0)
+		first, _ := runSimulation(seed)
+		second, _ := runSimulation(seed)
 		require.Equal(t, []any{first.history, first.serial, first.now}, []any{second.history, second.serial, second.now})
 	}
-}
-
-var gateRuleNames = map[gateRule]string{
-	ruleGate: "gate", ruleCurrentMajority: "current majority", ruleFence: "fence",
-	ruleNewestMembership: "newest membership", ruleFloorVote: "floor vote", ruleFloorCampaign: "floor campaign",
 }
 
 // TestSimulationCountsOmittedRules measures the simulation's sensitivity; gate_test.go has a fixed scenario for each rule.
@@ -302,19 +297,17 @@ func TestSimulationCountsOmittedRules(t *testing.T) {
 	if *seedCount == 0 {
 		t.Skip("needs -seeds, about 5000")
 	}
-	for rule, name := range gateRuleNames {
-		t.Run(name, func(t *testing.T) {
-			var violations, stalls atomic.Int64
-			require.NoError(t, runSeeds(0, func(seed uint64) error {
-				if _, err := runSimulation(seed, rule); err != nil && strings.Contains(err.Error(), "no convergence") {
-					stalls.Add(1)
-				} else if err != nil && violations.Add(1) == 1 {
-					t.Log(strings.SplitN(err.Error(), "\n", 2)[0])
-				}
-				return nil
-			}))
-			t.Logf("%d violations, %d stalls", violations.Load(), stalls.Load())
-			require.Positive(t, violations.Load()+stalls.Load())
-		})
-	}
+	runWithEachRuleOmitted(t, func(t *testing.T, _ gateScenario) {
+		var violations, stalls atomic.Int64
+		require.NoError(t, runSeeds(0, func(seed uint64) error {
+			if _, err := runSimulation(seed); err != nil && strings.Contains(err.Error(), "no convergence") {
+				stalls.Add(1)
+			} else if err != nil && violations.Add(1) == 1 {
+				t.Log(strings.SplitN(err.Error(), "\n", 2)[0])
+			}
+			return nil
+		}))
+		t.Logf("%d violations, %d stalls", violations.Load(), stalls.Load())
+		require.Positive(t, violations.Load()+stalls.Load())
+	})
 }

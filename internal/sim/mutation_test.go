@@ -1,22 +1,19 @@
 package sim
 
 import (
-	"encoding/json"
 	"flag"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/mutationtest"
 )
 
 var shouldRunMutations = flag.Bool("mutations", false, "compile each broken rule and search for a seed that fails")
 
-// mutations break one protocol rule each. They are applied through the go
-// command's overlay, so production code has no switch for them.
+// mutations break one protocol rule each.
 var mutations = []struct{ name, file, original, replacement string }{
 	{"acknowledge before the flush", "logserver/append.go", "Tail: s.tail})", "Tail: s.submitted})"},
 	{"a sealed replica acknowledges", "logserver/seal.go", "s.stopAcknowledging(protocol.RefusedSealed)", ""},
@@ -31,7 +28,7 @@ var mutations = []struct{ name, file, original, replacement string }{
 	{"a head query skips ReadIndex", "sequencer/leader.go", "nonce uint64) {\n\tm.node.ReadIndex(", "nonce uint64) {\n\tfunc(done func(error)) { done(nil) }("},
 	{"one replica makes a tail durable", "aggregator/aggregator.go", "return max(min(a, b), min(max(a, b), c))", "return max(a, b, c)"},
 	{"a roll drops an acknowledged record", "writer/ownership.go", "End: l.durable, Avoid", "End: max(l.durable, 1) - 1, Avoid"},
-	{"the start gate is skipped", "consensus/gate.go", "return n.config.omittedRule != rule", "return rule != ruleGate"},
+	{"the start gate is skipped", "consensus/gate.go", "n.checkFloor()\n\tn.answerQueries()", "if !g.hasPassed { n.passGate(protocol.EntryID{}) }; n.checkFloor(); n.answerQueries()"},
 }
 
 // TestMutations shows that the simulator catches each broken rule. Without
@@ -39,20 +36,12 @@ var mutations = []struct{ name, file, original, replacement string }{
 func TestMutations(t *testing.T) {
 	for _, mutation := range mutations {
 		t.Run(mutation.name, func(t *testing.T) {
-			path, err := filepath.Abs(filepath.Join("..", mutation.file))
-			require.NoError(t, err)
-			source, err := os.ReadFile(path)
-			require.NoError(t, err)
-			require.Equal(t, 1, strings.Count(string(source), mutation.original), "occurrences of %q in %s", mutation.original, path)
+			edit := mutationtest.Mutation{Path: filepath.Join("..", mutation.file), Original: mutation.original, Replacement: mutation.replacement}
+			command := mutationtest.NewCommand(t, []mutationtest.Mutation{edit}, "-run", "^TestSeeds$", "-seeds", "3000")
 			if !*shouldRunMutations {
 				return
 			}
-			mutatedPath, overlayPath := filepath.Join(t.TempDir(), "mutated.go"), filepath.Join(t.TempDir(), "overlay.json")
-			require.NoError(t, os.WriteFile(mutatedPath, []byte(strings.Replace(string(source), mutation.original, mutation.replacement, 1)), 0o600))
-			overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: mutatedPath}})
-			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off", "-run", "^TestSeeds$", ".", "-seeds", "3000").CombinedOutput()
+			output, err := command.CombinedOutput()
 			require.Error(t, err, "no seed failed")
 			failure := regexp.MustCompile(`seed \d+: .*`).Find(output)
 			require.NotNil(t, failure, "%s", output)
