@@ -50,7 +50,7 @@ func New() *Aggregator {
 }
 
 // Add takes in one log server's report.
-func (a *Aggregator) Add(_ time.Duration, from cluster.NodeID, report *protocol.ReportTails) {
+func (a *Aggregator) Add(from cluster.NodeID, report *protocol.ReportTails) {
 	for index := range report.Segments {
 		a.addSegment(from, &report.Segments[index], report.Repeated)
 	}

@@ -45,7 +45,7 @@ func (s *service) HandleMessages(from protocol.Address, messages []protocol.Mess
 	s.aggregator.Tick(now)
 	for _, message := range messages {
 		if report, ok := message.(*protocol.ReportTails); ok {
-			s.aggregator.Add(now, from.GetNode(), report)
+			s.aggregator.Add(from.GetNode(), report)
 		}
 	}
 	hasProgress := s.aggregator.hasProgress

@@ -88,8 +88,7 @@ func (a *Authenticator) authenticateToken(token string) (*Session, error) {
 
 // Run ends the sessions of revoked tokens, until ctx ends.
 func (a *Authenticator) Run(ctx context.Context) {
-	for {
-		view, changed := a.views.Watch()
+	a.views.Follow(ctx, func(view *cluster.View) {
 		a.mutex.Lock()
 		for token, session := range a.sessions {
 			if slices.Contains(view.RevokedTokens, session.TokenID) {
@@ -98,12 +97,7 @@ func (a *Authenticator) Run(ctx context.Context) {
 			}
 		}
 		a.mutex.Unlock()
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return
-		}
-	}
+	})
 }
 
 // IsLoopbackAddress reports whether a host or host:port names this machine only.

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 )
@@ -37,6 +38,20 @@ func (h *ViewHolder) Watch() (*View, <-chan struct{}) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return h.view.Load(), h.changed
+}
+
+// Follow calls observe with the current view and after each change, until ctx
+// ends. It skips the views that are replaced while observe runs.
+func (h *ViewHolder) Follow(ctx context.Context, observe func(*View)) {
+	for {
+		view, changed := h.Watch()
+		observe(view)
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // Update installs view if it is a newer version of the same cluster's view.

@@ -1,4 +1,4 @@
-// Package cluster describes a cluster's members, their health and the cluster file.
+// Package cluster describes a cluster's members and their health.
 package cluster
 
 import (
@@ -149,6 +149,14 @@ func (v *View) ListNodes(role Role) []NodeID {
 		}
 	}
 	return ids
+}
+
+// ListVoters returns the sequencers that vote once the Raft membership matches v.
+func (v *View) ListVoters() []NodeID {
+	return slices.DeleteFunc(v.ListNodes(Sequencer), func(id NodeID) bool {
+		node, _ := v.FindNode(id)
+		return node.Spare
+	})
 }
 
 // ListAggregators returns the nodes to which a shard reports: two aggregators,

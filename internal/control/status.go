@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,6 +21,9 @@ const (
 	probeTimeout        = time.Second
 	maxConcurrentProbes = 256
 )
+
+// NoLeaderEffect says what stops and what continues without a sequencer leader.
+const NoLeaderEffect = "outcomes, head reads, tags and opening agents wait; open agents still get acknowledgements"
 
 // Observation is what is known about one node.
 type Observation struct {
@@ -58,9 +62,7 @@ func (c *Client) probeStatus(ctx context.Context) *cluster.Status {
 	}
 	_ = group.Wait() // no probe returns an error
 	status := BuildStatus(view, 0, func(index int) Observation { return observations[index] })
-	status.Problems = append([]string{
-		"no sequencer answers: outcomes, head reads, tags and opening agents wait; open agents still get acknowledgements",
-	}, status.Problems...)
+	status.Problems = slices.Insert(status.Problems, 0, "no sequencer answers: "+NoLeaderEffect)
 	return status
 }
 

@@ -154,9 +154,6 @@ func (x *Index) GetQueueBytes() int {
 	return x.queueBytes
 }
 
-// GetCommittedPosition returns the last position that Pebble holds.
-func (x *Index) GetCommittedPosition() uint64 { return x.committed.Get() }
-
 // WaitForCapacity returns once the queue is below its bound.
 func (x *Index) WaitForCapacity(ctx context.Context) error {
 	for {

@@ -32,8 +32,7 @@ func Supervise(ctx context.Context, host string, options NodeOptions, dialer *tr
 		})
 	})
 	started := map[cluster.NodeID]bool{}
-	for {
-		view, changed := dialer.Views.Watch()
+	dialer.Views.Follow(ctx, func(view *cluster.View) {
 		for _, member := range view.Nodes {
 			if member.Host == host && !member.Removed && !started[member.ID] {
 				started[member.ID] = true
@@ -43,12 +42,7 @@ func Supervise(ctx context.Context, host string, options NodeOptions, dialer *tr
 		if len(started) == 0 {
 			logger.Warn("no node is placed on this host yet", "host", host, "view_version", view.Version)
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return
-		}
-	}
+	})
 }
 
 func superviseNode(ctx context.Context, name string, options NodeOptions, logger *slog.Logger) {

@@ -194,10 +194,7 @@ func (r *Replica) applyView() {
 	if shard.ID != r.shard {
 		r.shard, r.pagedAll, r.checkedAll = shard.ID, false, false
 	}
-	r.sequencers = slices.DeleteFunc(view.ListNodes(cluster.Sequencer), func(id cluster.NodeID) bool {
-		sequencer, _ := view.FindNode(id)
-		return sequencer.Spare
-	})
+	r.sequencers = view.ListVoters()
 	r.setAggregators(view)
 	r.setPeers(slices.DeleteFunc(shard.Members[:], func(id cluster.NodeID) bool { return id == r.Self || id == 0 }))
 }

@@ -219,8 +219,7 @@ func (p *process) drainRequests(server *http.Server) {
 }
 
 func (p *process) watchViews(ctx context.Context, stop context.CancelCauseFunc) {
-	for {
-		view, changed := p.Views.Watch()
+	p.Views.Follow(ctx, func(view *cluster.View) {
 		if view.Version > 0 {
 			if err := p.saveState(view); err != nil {
 				p.Logger.Warn("cannot save the cluster view", "error", err)
@@ -229,12 +228,7 @@ func (p *process) watchViews(ctx context.Context, stop context.CancelCauseFunc) 
 		if self, _ := view.FindNode(p.Self.ID); self.Removed {
 			stop(ErrRemoved)
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return
-		}
-	}
+	})
 }
 
 func (p *process) getService() Service { return *p.service.Load() }

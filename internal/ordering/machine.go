@@ -108,7 +108,7 @@ func (m *Machine) StepBatch(now time.Duration, from protocol.Address, messages [
 	for _, message := range messages {
 		switch message := message.(type) {
 		case *protocol.ReportTails:
-			m.aggregator.Add(now, from.GetNode(), message)
+			m.aggregator.Add(from.GetNode(), message)
 		case *protocol.ReportDurable:
 			m.handleReport(now, message)
 		case *protocol.Headers:

@@ -26,6 +26,12 @@ type Replica struct {
 	Boot BootID
 }
 
+// Code implements codec.Value.
+func (r *Replica) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Node)
+	codec.Uint(c, &r.Boot)
+}
+
 // Segment is the immutable description of a run of one agent's log.
 type Segment struct {
 	Agent    string
@@ -44,8 +50,7 @@ func (s *Segment) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Shard)
 	codec.Uint(c, &s.First)
 	for index := range s.Replicas {
-		codec.Uint(c, &s.Replicas[index].Node)
-		codec.Uint(c, &s.Replicas[index].Boot)
+		s.Replicas[index].Code(c)
 	}
 }
 

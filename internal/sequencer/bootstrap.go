@@ -17,7 +17,7 @@ func Bootstrap(dataDirectory string, view *cluster.View, self cluster.NodeID) er
 	if !slices.Contains(view.ListNodes(cluster.Sequencer), self) {
 		return fmt.Errorf("node %d is not a sequencer of cluster %s", self, view.ClusterID)
 	}
-	voters := listVoters(view)
+	voters := view.ListVoters()
 	if !slices.Contains(voters, self) {
 		return nil
 	}
@@ -26,7 +26,7 @@ func Bootstrap(dataDirectory string, view *cluster.View, self cluster.NodeID) er
 
 // BootstrapMemory is Bootstrap for the empty storage of a simulated voter.
 func BootstrapMemory(storage *consensus.MemoryStorage, view *cluster.View) {
-	storage.Bootstrap(listVoters(view), makeInitialRows(view))
+	storage.Bootstrap(view.ListVoters(), makeInitialRows(view))
 }
 
 func getStorageDirectory(dataDirectory string) string { return filepath.Join(dataDirectory, "raft") }
@@ -39,12 +39,4 @@ func makeInitialRows(view *cluster.View) []consensus.Row {
 		{Key: []byte{prefixFormat}, Value: codec.Append(nil, &version)},
 		{Key: []byte{prefixView}, Value: codec.Append(nil, initial)},
 	}
-}
-
-// listVoters returns the sequencers that vote once the Raft membership matches view.
-func listVoters(view *cluster.View) []cluster.NodeID {
-	return slices.DeleteFunc(view.ListNodes(cluster.Sequencer), func(id cluster.NodeID) bool {
-		node, _ := view.FindNode(id)
-		return node.Spare
-	})
 }

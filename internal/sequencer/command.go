@@ -63,8 +63,7 @@ func (m *command) Code(c *codec.Coder) {
 		m.codeEnd(c)
 		codec.Uint(c, &m.shard)
 		for index := range m.replicas {
-			codec.Uint(c, &m.replicas[index].Node)
-			codec.Uint(c, &m.replicas[index].Boot)
+			m.replicas[index].Code(c)
 		}
 	case commandRelease:
 		m.codeWriter(c)

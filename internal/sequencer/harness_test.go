@@ -92,7 +92,7 @@ func newHarness(t *testing.T, shardCount int) *harness {
 		storages: map[cluster.NodeID]*consensus.MemoryStorage{}, machines: map[cluster.NodeID]*Machine{},
 		heartbeats: map[cluster.NodeID]*protocol.Heartbeat{}, inboxes: map[protocol.Address][]protocol.Message{},
 	}
-	for _, id := range listVoters(view) {
+	for _, id := range view.ListVoters() {
 		h.storages[id] = consensus.NewMemoryStorage()
 		BootstrapMemory(h.storages[id], view)
 	}

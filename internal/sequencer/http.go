@@ -174,7 +174,6 @@ func (s *service) newViewHandler(submit submitFunc) node.HandlerFunc {
 }
 
 func (s *service) serveOverrideGate(http.ResponseWriter, *http.Request) error {
-	s.environment.Logger.Warn("the operator overrides the start gate")
 	if !s.update(func(time.Duration) { s.machine.node.OverrideGate() }) {
 		return errStopped
 	}

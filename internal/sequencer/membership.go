@@ -34,7 +34,7 @@ func (l *leader) tickMembership() {
 // reconcileVoters moves the Raft membership one step toward the view. A refused
 // step, such as the promotion of a learner that is behind, is repeated later.
 func (l *leader) reconcileVoters() {
-	membership, voters := l.node.GetStatus().Membership, listVoters(l.state.view)
+	membership, voters := l.node.GetStatus().Membership, l.state.view.ListVoters()
 	changeMembership := func(kind consensus.ChangeKind, id cluster.NodeID) {
 		_ = l.node.ChangeMembership(kind, id, codec.Append(nil, &command{kind: commandNothing}), nil)
 	}

@@ -104,7 +104,7 @@ func findNodeOnHost(view *cluster.View, ids []cluster.NodeID, host string) (clus
 
 // hasHostMajority reports whether several voters share host, and its loss would stop ordering.
 func hasHostMajority(view *cluster.View, host string) bool {
-	voters := listVoters(view)
+	voters := view.ListVoters()
 	hostedCount := 0
 	for _, id := range voters {
 		if node, _ := view.FindNode(id); node.Host == host {

@@ -125,7 +125,7 @@ func (l *leader) replaceVoter(view *cluster.View, node cluster.Node) (cluster.No
 		return 0, nil
 	}
 	healthyCount := 0
-	for _, id := range listVoters(view) {
+	for _, id := range view.ListVoters() {
 		if slices.Contains(voters, id) && l.isHealthy(id) {
 			healthyCount++
 		}
@@ -134,7 +134,7 @@ func (l *leader) replaceVoter(view *cluster.View, node cluster.Node) (cluster.No
 	if required := getMajority(len(voters)); healthyCount < required {
 		return 0, fmt.Errorf("%d of the other voting sequencers are ready, and the change needs %d", healthyCount, required)
 	}
-	remainingCount := len(listVoters(view))
+	remainingCount := len(view.ListVoters())
 	isDown := !l.getPeer(node.ID).isUp(l.now) && node.ID != l.config.Self
 	// A group of odd size, after the operator has added the successor, is complete.
 	if remainingCount%2 == 0 {
@@ -145,7 +145,7 @@ func (l *leader) replaceVoter(view *cluster.View, node cluster.Node) (cluster.No
 	if remainingCount < minVoterCount && !isDown {
 		return 0, fmt.Errorf("%d voting sequencers would remain, and no spare is ready on a suitable host; add one with `cutlog node add`", remainingCount)
 	}
-	for _, id := range listVoters(view) {
+	for _, id := range view.ListVoters() {
 		if voter, _ := view.FindNode(id); !isDown && hasHostMajority(view, voter.Host) && !hasHostMajority(l.state.view, voter.Host) {
 			return 0, fmt.Errorf("host %s would run a majority of the sequencers", voter.Host)
 		}

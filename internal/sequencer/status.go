@@ -42,8 +42,7 @@ func (m *Machine) GetStatus() *cluster.Status {
 		return m.observeNode(view.Nodes[index].ID)
 	})
 	if m.leadership.Leader == 0 {
-		status.Problems = slices.Insert(status.Problems, 0,
-			"the sequencers have no leader: outcomes, head reads, tags and opening agents wait; open agents still get acknowledgements")
+		status.Problems = slices.Insert(status.Problems, 0, "the sequencers have no leader: "+control.NoLeaderEffect)
 	}
 	for _, node := range status.Nodes {
 		if node.Role == cluster.Indexer && node.Healthy && node.Position < m.liveness.oldPosition {

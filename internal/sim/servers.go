@@ -105,9 +105,9 @@ type aggregatorMachine struct {
 
 func newAggregator(p *process) machine { return aggregatorMachine{aggregator.New(), p} }
 
-func (m aggregatorMachine) Step(now time.Duration, from protocol.Address, message protocol.Message) {
+func (m aggregatorMachine) Step(_ time.Duration, from protocol.Address, message protocol.Message) {
 	if report, ok := message.(*protocol.ReportTails); ok {
-		m.Add(now, from.GetNode(), report)
+		m.Add(from.GetNode(), report)
 	}
 }
 
