@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 )
 
 // Names and hosts become directory names, so they cannot hold a slash or start with a dot.
@@ -16,8 +17,8 @@ var (
 
 // ValidateHost checks a DNS name or an IP address.
 func ValidateHost(host string) error {
-	if !hostPattern.MatchString(host) {
-		return fmt.Errorf("host is %.300q, expected a DNS name or an IP address", host)
+	if !hostPattern.MatchString(host) || strings.Contains(host, ":") && net.ParseIP(host) == nil {
+		return fmt.Errorf("host is %.300q, expected a DNS name or an IP address, without a port", host)
 	}
 	return nil
 }

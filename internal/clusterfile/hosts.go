@@ -36,6 +36,9 @@ func ParseHosts(source string, data []byte) ([]Host, error) {
 		}
 		hosts, firstLines[key] = append(hosts, host), index+1
 	}
+	if len(hosts) == 0 {
+		return nil, fmt.Errorf("%s lists no host", source)
+	}
 	return hosts, nil
 }
 
@@ -43,6 +46,10 @@ func parseHost(fields []string) (Host, error) {
 	host := Host{Name: fields[0]}
 	for _, field := range fields[1:] {
 		switch key, value, _ := strings.Cut(field, "="); {
+		case key == "zone" && host.Zone != "":
+			return host, fmt.Errorf("got a second zone, %.100q, expected one for each host", value)
+		case key == "zone" && strings.ContainsAny(value, `=,;"'`):
+			return host, fmt.Errorf("zone is %.100q, expected a name without quotes or separators; spaces separate the fields", value)
 		case key == "zone" && value != "":
 			host.Zone = value
 		case key == "roles":
