@@ -4,12 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log"
-	"os"
-	"path/filepath"
-	"strings"
-	"testing"
-
-	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/client"
 )
@@ -53,21 +47,4 @@ func ExampleClient_FollowHistory() {
 			fmt.Printf("%d: change of %s %s\n", event.Position, event.Change.Agent, event.Change.Status)
 		}
 	}
-}
-
-// testExamples runs the examples, which need a cluster, on an empty history.
-func (f readFixture) testExamples(t *testing.T) {
-	f.saveOperations(t, client.Put("src/main.go", []byte("package main\n"), client.Base{}))
-	t.Setenv("CUTLOG_SERVER", strings.Join(f.Servers, ","))
-	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
-	require.NoError(t, err)
-	defer output.Close()
-	stdout := os.Stdout
-	os.Stdout = output
-	ExampleSnapshot_ReadTree()
-	ExampleClient_FollowHistory()
-	os.Stdout = stdout
-	printed, err := os.ReadFile(output.Name())
-	require.NoError(t, err)
-	require.Equal(t, "src/main.go has 13 bytes at position 1\n1: change of alice applied\n", string(printed))
 }

@@ -9,8 +9,6 @@ import (
 	"github.com/civet-labs/cutlog/client"
 )
 
-// These examples need a cluster, such as `cutlog dev`.
-
 func ExampleAgent_Save() {
 	ctx := context.Background()
 	store, err := client.Dial(ctx, client.Config{})
@@ -59,7 +57,11 @@ func ExampleAgent_Submit() {
 		}
 		base = client.BaseSequence(pending.Sequence())
 	}
-	fmt.Println(pending.WaitForOutcome(ctx))
+	receipt, err := pending.WaitForOutcome(ctx)
+	if err != nil {
+		log.Fatal(err)
+	}
+	fmt.Println("sequence", receipt.Sequence, receipt.Status)
 }
 
 // A program that numbers its changes can run again after a crash: each is saved once.
@@ -97,7 +99,11 @@ func ExampleAgent_Update() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	fmt.Println(agent.Update(ctx, "CHANGES", "Add an entry", func(content []byte, _ bool) ([]byte, error) {
+	receipt, err := agent.Update(ctx, "CHANGES", "Add an entry", func(content []byte, _ bool) ([]byte, error) {
 		return append(content, "- Rename foo to bar\n"...), nil
-	}))
+	})
+	if err != nil {
+		log.Fatal(err)
+	}
+	fmt.Println(receipt.Status, "at position", receipt.Position)
 }

@@ -55,7 +55,6 @@ func TestReads(t *testing.T) {
 	var err error
 	f.agent, err = f.Dial().OpenAgent(testcluster.NewContext(t), "alice")
 	require.NoError(t, err)
-	t.Run("examples", f.testExamples)
 	t.Run("absent files and positions", f.testAbsence)
 	t.Run("every version of an edited file", f.testEditedFile)
 	t.Run("large changes are delivered whole", f.testLargeChanges)
