@@ -57,6 +57,7 @@ var routes = []route{
 func Start(environment *node.Environment) (node.Service, error) {
 	s := &service{reader: reader.New(environment.Dialer), largeFileBudget: semaphore.NewWeighted(largeFileBudgetBytes)}
 	s.saves = newSaveService(environment, s.reader)
+	s.saves.registerRoutes(environment)
 	requestCounts := promauto.With(environment.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "cutlog_gateway_requests_total", Help: "Requests other than those of agents, by route and by error code or ok.",
 	}, []string{"route", "result"})

@@ -73,12 +73,15 @@ func newSaveService(environment *node.Environment, contentReader *reader.Reader)
 		}
 	})
 	s.metrics = newSaveMetrics(environment.Metrics, s.saver)
+	return s
+}
+
+func (s *saveService) registerRoutes(environment *node.Environment) {
 	environment.Handle("POST /v1/agents/{agent}/open", auth.Writer, s.serveOpen)
 	environment.Handle("PUT /v1/agents/{agent}/changes/{sequence}", auth.Writer, s.serveSave)
 	environment.Handle("GET /v1/agents/{agent}/changes/{sequence}", auth.Reader, s.serveReceipt)
 	environment.Handle("PUT "+forwardPrefix+"/agents/{agent}/changes/{sequence}", auth.Node, s.serveForwardedSave)
 	environment.Handle("GET "+saver.DurablePath, auth.Reader, s.serveDurable)
-	return s
 }
 
 // changeTarget is the URL of a request about one change.
@@ -137,15 +140,22 @@ func (s *saveService) serveOpen(writer http.ResponseWriter, request *http.Reques
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), max(timeout, minSaveTimeout))
 	defer cancel()
-	agent, err := s.saver.Open(ctx, name)
+	agent, err := s.openAgent(ctx, name)
 	if err != nil {
 		return err
 	}
-	s.writers.Add(name, struct{}{})
 	return node.WriteJSON(writer, struct {
 		Epoch        uint64 `json:"epoch"`
 		NextSequence uint64 `json:"next_sequence"`
 	}{agent.Epoch(), agent.NextSequence()})
+}
+
+func (s *saveService) openAgent(ctx context.Context, name string) (*saver.Agent, error) {
+	agent, err := s.saver.Open(ctx, name)
+	if err == nil {
+		s.writers.Add(name, struct{}{})
+	}
+	return agent, err
 }
 
 func (s *saveService) serveSave(writer http.ResponseWriter, request *http.Request) error {
