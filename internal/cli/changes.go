@@ -17,7 +17,7 @@ func init() { registerCommand(groupDirectory, newChangesCommand) }
 
 func newChangesCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "changes", Short: "List the checkout's local edits", Args: cobra.NoArgs,
+		Use: "changes", Short: "List the checkout's local edits", Args: refuseArguments,
 		Long: "List what save would send. It needs the cluster only after an interrupted save.",
 	}
 	flags := addStoreFlags(command)

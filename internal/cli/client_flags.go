@@ -43,17 +43,18 @@ func (f *clientFlags) getConfig() (transport.ClientConfig, error) {
 	return config.ApplyDefaults(), nil
 }
 
-// dial returns a public client. The caller closes it.
-func (f *clientFlags) dial(ctx context.Context) (*client.Client, error) {
+// dialClient returns a public client with options and the flags' connection settings. The caller closes it.
+func (f *clientFlags) dialClient(ctx context.Context, options client.Config) (*client.Client, error) {
 	config, err := f.getConfig()
 	if err != nil {
 		return nil, err
 	}
-	return client.Dial(ctx, client.Config{Servers: config.Servers, Token: config.Token, CAFile: config.CAFile, DeltaBaseTimeout: deltaBaseTimeout})
+	options.Servers, options.Token, options.CAFile, options.DeltaBaseTimeout = config.Servers, config.Token, config.CAFile, deltaBaseTimeout
+	return client.Dial(ctx, options)
 }
 
-// connect returns a dialer, for commands that use internal routes. The caller closes it.
-func (f *clientFlags) connect(ctx context.Context) (*transport.Dialer, error) {
+// openDialer returns a dialer, for commands that use internal routes. The caller closes it.
+func (f *clientFlags) openDialer(ctx context.Context) (*transport.Dialer, error) {
 	config, err := f.getConfig()
 	if err != nil {
 		return nil, err

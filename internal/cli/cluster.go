@@ -133,13 +133,13 @@ func newClusterAddHostCommand() *cobra.Command {
 
 func newClusterBootstrapCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "bootstrap", Short: "Write the initial state of this host's sequencers", Args: cobra.NoArgs,
+		Use: "bootstrap", Short: "Write the initial state of this host's sequencers", Args: refuseArguments,
 		Long: "Run it once on each host of a new cluster, before the first `cutlog serve`.\n" +
 			"Never run it on a replacement machine: an empty sequencer copies its state from the others.",
 	}
 	host := addHostFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		file, _, err := host.load()
+		file, _, err := host.loadClusterFile()
 		if err != nil {
 			return err
 		}

@@ -26,7 +26,7 @@ const (
 
 func newDemoCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "demo", Short: "Start a temporary cluster, run a short campaign, and verify it", Args: cobra.NoArgs,
+		Use: "demo", Short: "Start a temporary cluster, run a short campaign, and verify it", Args: refuseArguments,
 	}
 	config := loadgen.NewConfig()
 	config.FileCount, config.FileSize = 10_000, 2048

@@ -30,7 +30,7 @@ func addCountFlags(command *cobra.Command, counts *clusterfile.Counts) {
 
 func newDevCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "dev --data-dir DIRECTORY", Short: "Run a whole cluster on this machine", Args: cobra.NoArgs,
+		Use: "dev --data-dir DIRECTORY", Short: "Run a whole cluster on this machine", Args: refuseArguments,
 		Long: "Starts one process for each node on loopback ports, and stops them all when it is stopped.\n" +
 			"On an existing directory it resumes that cluster, and ignores the node counts and --tls.\n" +
 			"It lists the processes in nodes.json, and does not restart a node that dies.",

@@ -10,7 +10,7 @@ func init() { registerCommand(groupRead, newDiffCommand) }
 
 func newDiffCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "diff FROM [TO]", Short: "Print the net difference between two positions", Args: cobra.RangeArgs(1, 2),
+		Use: "diff FROM [TO]", Short: "Print the net difference between two positions", Args: cobra.MatchAll(cobra.RangeArgs(1, 2), refuseEmptyArguments),
 		Long:    "Print a patch that git apply accepts. FROM and TO are positions or tags; TO defaults to the head.",
 		Example: "  cutlog diff import --prefix src\n  cutlog diff 100 200 | git apply",
 	}

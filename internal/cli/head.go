@@ -6,7 +6,7 @@ func init() { registerCommand(groupRead, newHeadCommand) }
 
 func newHeadCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "head", Short: "Print the newest position", Args: cobra.NoArgs,
+		Use: "head", Short: "Print the newest position", Args: refuseArguments,
 		Long:    "Print the newest position, or the one that --at names.\nWith --json, also print its history hash and tree digest.",
 		Example: "  cutlog head\n  cutlog head --at nightly --json",
 	}

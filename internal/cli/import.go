@@ -40,7 +40,7 @@ func newImportCommand() *cobra.Command {
 			return newUsageError("--jobs is %d, expected 1 to %d", options.JobCount, maxImportJobs)
 		}
 		options.Source = arguments[0]
-		if options.Agent, err = flags.selectAgentOr(*agent, gitbridge.DefaultImportAgent); err != nil {
+		if options.Agent, _, err = flags.selectAgentName(*agent, gitbridge.DefaultImportAgent); err != nil {
 			return err
 		}
 		store, _, err := flags.openStore()

@@ -36,7 +36,7 @@ func (f *historyFlags) printChange(command *cobra.Command, published *change.Pub
 
 func newLogCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "log", Short: "List changes", Args: cobra.NoArgs,
+		Use: "log", Short: "List changes", Args: refuseArguments,
 		Long:    "List changes, oldest first. Changes that lost a conflict are included.",
 		Example: "  cutlog log --reverse -n 20\n  cutlog log --agent a17 --prefix src --from imported",
 	}

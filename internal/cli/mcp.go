@@ -4,6 +4,7 @@ import (
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 	"github.com/spf13/cobra"
 
+	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/change"
 	"github.com/civet-labs/cutlog/internal/mcpserver"
 )
@@ -12,22 +13,22 @@ func init() { registerCommand(groupWrite, newMCPCommand) }
 
 func newMCPCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "mcp", Short: "Serve read, list, save and history tools to a coding agent, over standard input and output", Args: cobra.NoArgs,
+		Use: "mcp", Short: "Serve read, list, save and history tools to a coding agent, over standard input and output", Args: refuseArguments,
 	}
 	flags := addClientFlags(command)
 	agent := command.Flags().String("agent", "", "the agent's `name` (default $CUTLOG_AGENT, or a new name)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		name, isShared, err := selectAgentName(flags, *agent)
+		name, isDefault, err := flags.selectAgentName(*agent, defaultAgentName)
 		if err != nil {
 			return err
 		}
-		if isShared {
+		if isDefault {
 			name = appendRandomSuffix(name)
 		}
 		if err := change.ValidateAgentName(name); err != nil {
 			return err
 		}
-		store, err := flags.dial(command.Context())
+		store, err := flags.dialClient(command.Context(), client.Config{})
 		if err != nil {
 			return err
 		}

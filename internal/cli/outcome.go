@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"strconv"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,15 +19,18 @@ func newOutcomeCommand() *cobra.Command {
 		Example: "  cutlog outcome a17 42 --json",
 	}
 	flags, asJSON := addClientFlags(command), addJSONFlag(command)
-	timeout := command.Flags().Duration("timeout", 10*time.Second, "how long to wait for the outcome")
+	timeout := command.Flags().Duration("timeout", defaultStoreTimeout, "how long to wait for the outcome")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		sequence, err := strconv.ParseUint(arguments[1], 10, 64)
 		if err != nil || sequence == 0 {
 			return newUsageError("SEQUENCE is %q, expected an integer from 1", arguments[1])
 		}
+		if err := validateTimeout(*timeout); err != nil {
+			return err
+		}
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
-		store, err := flags.dial(ctx)
+		store, err := flags.dialClient(ctx, client.Config{})
 		if err != nil {
 			return err
 		}

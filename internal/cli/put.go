@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/change"
 	"github.com/civet-labs/cutlog/internal/content"
+	"github.com/civet-labs/cutlog/internal/gitformat"
 )
 
 func init() { registerCommand(groupWrite, newPutCommand) }
@@ -32,6 +34,9 @@ func newPutCommand() *cobra.Command {
 		data, err := readInput(command, getOptionalArgument(arguments, 1))
 		if err != nil {
 			return err
+		}
+		if mode == client.ModeSubmodule && !gitformat.IsObjectID(string(data)) {
+			return fmt.Errorf("a submodule's content is %.80q, expected a commit id in lower-case hex, with no newline", data)
 		}
 		return flags.saveChange(command, func(ctx context.Context, store *client.Client) ([]client.Operation, error) {
 			base, err := baseFlags.selectBase(func() (uint64, error) {

@@ -34,7 +34,7 @@ func setReadAction(command *cobra.Command, action func(session *readSession, arg
 		}
 		ctx, cancel := context.WithDeadline(command.Context(), time.Now().Add(*timeout).Add(reader.QueryGrace))
 		defer cancel()
-		dialer, err := flags.connect(ctx)
+		dialer, err := flags.openDialer(ctx)
 		if err != nil {
 			return err
 		}
@@ -48,12 +48,4 @@ func setReadAction(command *cobra.Command, action func(session *readSession, arg
 
 func addAtFlag(command *cobra.Command) *string {
 	return command.Flags().String("at", "", "`position` or tag (default: the head)")
-}
-
-// getOptionalArgument returns the argument at index, or "" if there is none.
-func getOptionalArgument(arguments []string, index int) string {
-	if index < len(arguments) {
-		return arguments[index]
-	}
-	return ""
 }

@@ -55,10 +55,20 @@ func TestReadCommands(t *testing.T) {
 		for line, expected := range map[string]int{
 			"cat absent": 1, "cat src/a --at 9 --timeout 0s": 1, "ls --at unknown": 1, "ls ../x": 1, "tag -d unknown": 1,
 			"cat": 2, "cat src/a --at 1 --change 1": 2, "tag -d": 2, "head extra": 2, "head --timeout -1s": 2,
+			"put a --timeout 0s": 2, "outcome alice 1 --timeout 0s": 2, "put a --mode submodule": 1, "revert --agent alice --since 9 --timeout 1s": 1,
 		} {
 			result := cluster.Invoke(testcluster.Invocation{Arguments: strings.Fields(line)})
 			require.Equal(t, expected, result.ExitCode, line)
 			require.Empty(t, result.Stdout, line)
+		}
+	})
+
+	t.Run("an empty argument never means the head", func(t *testing.T) {
+		for _, arguments := range [][]string{
+			{"revert", ""}, {"revert", "--agent", "alice", "--since", ""}, {"revert", "--agent", "", "--since", "1"},
+			{"revert", "2", "--agent", "", "--since", "1"}, {"show", ""}, {"diff", ""}, {"tag", "name", ""},
+		} {
+			require.Equal(t, 2, cluster.Invoke(testcluster.Invocation{Arguments: arguments}).ExitCode, "%q", arguments)
 		}
 	})
 

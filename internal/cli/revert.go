@@ -23,7 +23,7 @@ type revertFlags struct {
 
 func newRevertCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "revert {POSITION | --agent NAME --since POSITION}", Short: "Undo a change, or an agent's changes", Args: cobra.MaximumNArgs(1),
+		Use: "revert {POSITION | --agent NAME --since POSITION}", Short: "Undo a change, or an agent's changes", Args: cobra.MatchAll(cobra.MaximumNArgs(1), refuseEmptyArguments),
 		Long: "Append changes that restore files to what they were before. Files that others have\n" +
 			"edited since are listed and left as they are, and the exit code is then 3.",
 		Example: "  cutlog revert 9002\n  cutlog revert --agent a17 --since import --dry-run",
@@ -37,7 +37,7 @@ func newRevertCommand() *cobra.Command {
 	command.Flags().BoolVar(&flags.isForced, "force", false, "also restore the files that others have edited since")
 	command.MarkFlagsRequiredTogether("agent", "since")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if (len(arguments) == 1) == (flags.agent != "") {
+		if (len(arguments) == 1) == command.Flags().Changed("agent") || len(arguments) == 0 && (flags.agent == "" || flags.since == "") {
 			return newUsageError("give either POSITION, or --agent and --since")
 		}
 		store, positions, err := flags.openStore(cmp.Or(flags.since, getOptionalArgument(arguments, 0)))
@@ -71,7 +71,7 @@ func (f *revertFlags) revertChanges(ctx context.Context, store *client.Client, p
 	if f.isDryRun || len(plan.Restorations) == 0 {
 		return f.printPlan(plan, nil)
 	}
-	name, err := f.selectAgentOr(f.author, "revert")
+	name, _, err := f.selectAgentName(f.author, "revert")
 	if err != nil {
 		return err
 	}

@@ -35,7 +35,7 @@ func newSaveCommand() *cobra.Command {
 		}
 		defer checkout.Close()
 		options.Paths = arguments
-		if options.Agent, err = flags.selectAgentOr(*agent, checkout.GetSettings().Agent); err != nil {
+		if options.Agent, _, err = flags.selectAgentName(*agent, checkout.GetSettings().Agent); err != nil {
 			return err
 		}
 		for _, paths := range [][]string{options.Paths, options.ResolvedPaths} {
@@ -69,6 +69,9 @@ func reportRecoveredSave(command *cobra.Command, receipt *client.Receipt) {
 
 func printSaveResult(command *cobra.Command, result *worktree.SaveResult, asJSON bool) error {
 	warnAboutSkipped(command, result.Skipped)
+	for _, path := range result.UnknownPaths {
+		command.PrintErrf("cutlog: %s does not exist in the checkout\n", quoteText(path))
+	}
 	reportRecoveredSave(command, result.Recovered)
 	if len(result.Unresolved) > 0 {
 		return newCheckoutConflictError("nothing was saved, because conflicts are unresolved", result.Unresolved, nil)

@@ -59,8 +59,8 @@ func addHostFlags(command *cobra.Command) *hostFlags {
 	return flags
 }
 
-// load also fills in the default host, if there are credentials.
-func (f *hostFlags) load() (*clusterfile.File, *auth.Credentials, error) {
+// loadClusterFile also fills in the default host, if there are credentials.
+func (f *hostFlags) loadClusterFile() (*clusterfile.File, *auth.Credentials, error) {
 	file, err := clusterfile.Load(f.clusterFile)
 	if err != nil {
 		return nil, nil, err
@@ -74,7 +74,7 @@ func (f *hostFlags) load() (*clusterfile.File, *auth.Credentials, error) {
 
 func newServeCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "serve", Short: "Run this host's nodes, or one node", Args: cobra.NoArgs,
+		Use: "serve", Short: "Run this host's nodes, or one node", Args: refuseArguments,
 		Long: "Runs each of this host's nodes as its own process, and restarts those that die.\n" +
 			"With --node it runs that one node, and --data-dir is the node's own directory.",
 	}
@@ -82,7 +82,7 @@ func newServeCommand() *cobra.Command {
 	name := command.Flags().String("node", "", "run only the node with this `name`, in this process")
 	command.MarkFlagsMutuallyExclusive("host", "node")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		file, credentials, err := host.load()
+		file, credentials, err := host.loadClusterFile()
 		if err != nil {
 			return err
 		}

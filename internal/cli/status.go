@@ -17,7 +17,7 @@ func init() { registerCommand(groupRun, newStatusCommand) }
 
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "status", Short: "Show the nodes, and what is degraded or waiting", Args: cobra.NoArgs,
+		Use: "status", Short: "Show the nodes, and what is degraded or waiting", Args: refuseArguments,
 		Long: "Lists every node, then the problems. docs/status.md gives the remedy for each.",
 	}
 	flags, asJSON := addClientFlags(command), addJSONFlag(command)

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -31,19 +30,12 @@ func addStoreFlags(command *cobra.Command) *storeFlags {
 // openStore connects, and resolves each of positionNames: a position, a tag, or "" for the head.
 // The timeout bounds this, and then each page of a listing, but not the whole transfer.
 func (f *storeFlags) openStore(positionNames ...string) (store *client.Client, positions []uint64, err error) {
-	if f.timeout <= 0 {
-		return nil, nil, newUsageError("--timeout is %s, expected a positive duration", f.timeout)
-	}
-	config, err := f.getConfig()
-	if err != nil {
+	if err := validateTimeout(f.timeout); err != nil {
 		return nil, nil, err
 	}
 	ctx, cancel := context.WithTimeout(f.command.Context(), f.timeout)
 	defer cancel()
-	store, err = client.Dial(ctx, client.Config{
-		Servers: config.Servers, Token: config.Token, CAFile: config.CAFile,
-		PublishTimeout: f.timeout, StreamTimeout: f.timeout, DisableCache: !f.usesDeltas, DeltaBaseTimeout: deltaBaseTimeout,
-	})
+	store, err = f.dialClient(ctx, client.Config{PublishTimeout: f.timeout, StreamTimeout: f.timeout, DisableCache: !f.usesDeltas})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -55,17 +47,4 @@ func (f *storeFlags) openStore(positionNames ...string) (store *client.Client, p
 		}
 	}
 	return store, positions, nil
-}
-
-// selectAgentOr is selectAgentName with another default name.
-func (f *storeFlags) selectAgentOr(flagValue, defaultName string) (string, error) {
-	name, isShared, err := selectAgentName(f.clientFlags, flagValue)
-	if isShared {
-		name = strings.TrimSuffix(name, defaultAgentName) + defaultName
-	}
-	return name, err
-}
-
-func addAgentFlag(command *cobra.Command, defaultName string) *string {
-	return command.Flags().String("agent", "", "the agent's `name`; this fences its other writers (default $CUTLOG_AGENT, or "+defaultName+")")
 }

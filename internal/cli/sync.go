@@ -19,7 +19,7 @@ func init() { registerCommand(groupDirectory, newSyncCommand) }
 
 func newSyncCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "sync", Short: "Move the checkout to another position", Args: cobra.NoArgs,
+		Use: "sync", Short: "Move the checkout to another position", Args: refuseArguments,
 		Long:    "Move the checkout forwards or backwards, and merge local edits into the new files.\nThe exit code is 3 if an edit conflicts.",
 		Example: "  cutlog sync\n  cutlog sync --at import",
 	}
@@ -63,7 +63,7 @@ func (f *storeFlags) resolvePendingSave(checkout *worktree.Checkout) error {
 func openContentCache() (*contentcache.Cache, error) {
 	capacityBytes, err := strconv.ParseUint(cmp.Or(os.Getenv("CUTLOG_CACHE_BYTES"), strconv.Itoa(contentcache.DefaultCapacityBytes)), 10, 63)
 	if err != nil {
-		return nil, fmt.Errorf("CUTLOG_CACHE_BYTES: %w", err)
+		return nil, fmt.Errorf("CUTLOG_CACHE_BYTES is %q, expected a number of bytes without a unit", os.Getenv("CUTLOG_CACHE_BYTES"))
 	}
 	if capacityBytes == 0 {
 		return nil, nil

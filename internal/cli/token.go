@@ -22,22 +22,9 @@ func init() {
 	})
 }
 
-const adminRequestTimeout = 30 * time.Second
-
-func runAdminRequest(command *cobra.Command, flags *clientFlags, request func(context.Context, *transport.Dialer) error) error {
-	ctx, cancel := context.WithTimeout(command.Context(), adminRequestTimeout)
-	defer cancel()
-	dialer, err := flags.connect(ctx)
-	if err != nil {
-		return err
-	}
-	defer dialer.Close()
-	return request(ctx, dialer)
-}
-
 func newTokenCreateCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "create --role ROLE [--agent NAME]", Short: "Print a new token", Args: cobra.NoArgs,
+		Use: "create --role ROLE [--agent NAME]", Short: "Print a new token", Args: refuseArguments,
 		Long: "Asks the cluster for a token, which needs an admin token, or signs one offline with --cluster-dir.\n" +
 			"The token's ID, which `token revoke` takes, goes to standard error; it is also the token's second field.",
 		Example: "  cutlog token create --role writer --agent 'night-*'",

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/checker"
 	"github.com/civet-labs/cutlog/internal/loadgen"
 )
@@ -31,7 +32,7 @@ func newVerifyCommand() *cobra.Command {
 		if options.RecordPaths, err = loadgen.FindOutputFiles(arguments, loadgen.RecordExtension); err != nil {
 			return err
 		}
-		connected, err := connection.dial(command.Context())
+		connected, err := connection.dialClient(command.Context(), client.Config{})
 		if err != nil {
 			return err
 		}

@@ -9,7 +9,7 @@ import (
 )
 
 func newVersionCommand() *cobra.Command {
-	command := &cobra.Command{Use: "version", Short: "Print the release", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "version", Short: "Print the release", Args: refuseArguments}
 	asJSON := addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		platform := runtime.GOOS + "/" + runtime.GOARCH

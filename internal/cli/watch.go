@@ -10,7 +10,7 @@ func init() { registerCommand(groupRead, newWatchCommand) }
 
 func newWatchCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "watch", Short: "Print changes as they are published", Args: cobra.NoArgs,
+		Use: "watch", Short: "Print changes as they are published", Args: refuseArguments,
 		Long:    "Print changes as they are published, until interrupted.\nTo resume, pass the last position printed plus 1 as --from.",
 		Example: "  cutlog watch --prefix src\n  cutlog watch --from 9002 --json",
 	}

@@ -73,6 +73,9 @@ func PlanPosition(ctx context.Context, store *client.Client, position uint64) (*
 
 // PlanAgent plans the revert of every change of agent after position since.
 func PlanAgent(ctx context.Context, store *client.Client, agent string, since uint64) (*Plan, error) {
+	if _, err := store.NewSnapshot(since).GetHead(ctx); err != nil {
+		return nil, err
+	}
 	head, err := store.GetHead(ctx)
 	if err != nil || since >= head.Position {
 		return &Plan{}, err

@@ -36,9 +36,11 @@ type SaveResult struct {
 	// Unresolved conflicts prevent the save.
 	Unresolved []Conflict
 	Skipped    []Omission
+	// UnknownPaths are those of SaveOptions.Paths that neither exist nor select a deletion.
+	UnknownPaths []string
 }
 
-// pendingSave is committed before a change is sent, so that its fate can be found after a crash.
+// pendingSave is committed before a change is sent, so that its outcome can be found after a crash.
 type pendingSave struct {
 	Agent    string `json:"agent"`
 	Sequence uint64 `json:"sequence"`
@@ -67,6 +69,7 @@ func (c *Checkout) Save(ctx context.Context, store *client.Client, options SaveO
 	if err != nil {
 		return nil, err
 	}
+	result.UnknownPaths = c.listUnknownPaths(options.Paths, changes.Files)
 	edits := slices.DeleteFunc(changes.Files, func(edit LocalChange) bool {
 		return len(options.Paths) > 0 && !isSelected(edit.Path, options.Paths)
 	})
@@ -85,6 +88,13 @@ func (c *Checkout) Save(ctx context.Context, store *client.Client, options SaveO
 	}
 	result.Receipt, err = c.sendChange(ctx, store, cmp.Or(options.Agent, c.metadata.Agent), prepared)
 	return result, err
+}
+
+func (c *Checkout) listUnknownPaths(paths []string, edits []LocalChange) []string {
+	return slices.DeleteFunc(slices.Clone(paths), func(path string) bool {
+		_, err := c.root.Lstat(cmp.Or(path, "."))
+		return err == nil || slices.ContainsFunc(edits, func(edit LocalChange) bool { return isAtOrBelow(edit.Path, path) })
+	})
 }
 
 func isSelected(path string, selection []string) bool {
@@ -184,7 +194,7 @@ func (c *Checkout) finishPendingSave(outcome client.Outcome) error {
 // HasPendingSave reports whether a save was interrupted before its outcome was recorded.
 func (c *Checkout) HasPendingSave() bool { return c.metadata.PendingSave != nil }
 
-// ResolvePendingSave finds the fate of an interrupted save and records it. It
+// ResolvePendingSave finds the outcome of an interrupted save and records it. It
 // returns nil if there was none, or if that change can never appear.
 func (c *Checkout) ResolvePendingSave(ctx context.Context, store *client.Client) (*client.Receipt, error) {
 	pending := c.metadata.PendingSave

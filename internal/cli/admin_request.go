@@ -1,0 +1,23 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/civet-labs/cutlog/internal/transport"
+)
+
+const adminRequestTimeout = 30 * time.Second
+
+func runAdminRequest(command *cobra.Command, flags *clientFlags, request func(context.Context, *transport.Dialer) error) error {
+	ctx, cancel := context.WithTimeout(command.Context(), adminRequestTimeout)
+	defer cancel()
+	dialer, err := flags.openDialer(ctx)
+	if err != nil {
+		return err
+	}
+	defer dialer.Close()
+	return request(ctx, dialer)
+}
