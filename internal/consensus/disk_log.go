@@ -115,16 +115,6 @@ func (l *diskLog) detachFiles(index uint64) []logFile {
 	return detached
 }
 
-// deleteLogFiles flushes each deletion before the next, so that a crash leaves no gap in the sequences.
-func (d directory) deleteLogFiles(files []logFile) error {
-	for _, file := range files {
-		if err := errors.Join(d.fs.Remove(d.getPath(logFilePrefix, file.number)), d.sync()); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func (l *diskLog) close() error {
 	err := l.file.Close()
 	if l.next != nil {

@@ -24,16 +24,6 @@ type MemoryStorage struct {
 	err            error
 }
 
-type queuedRecord struct {
-	record *logRecord
-	done   func()
-}
-
-type task struct {
-	work func() error
-	done func()
-}
-
 // NewMemoryStorage returns an empty storage.
 func NewMemoryStorage() *MemoryStorage {
 	return newMemoryStorage(logImage{}, newRowTree())

@@ -212,3 +212,13 @@ func (l *logImage) checkContains(applied protocol.EntryID) error {
 	return fmt.Errorf("%w: the log of entries %d to %d, committed through %d, lacks the store's entry %d of term %d",
 		errDamaged, l.base.Index, last, l.commit, applied.Index, applied.Term)
 }
+
+type queuedRecord struct {
+	record *logRecord
+	done   func()
+}
+
+type task struct {
+	work func() error
+	done func()
+}

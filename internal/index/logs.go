@@ -2,7 +2,6 @@ package index
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
 	"fmt"
 	"sort"
@@ -121,46 +120,6 @@ func (x *Index) GetLastSequence(log protocol.LogID) uint64 {
 		return 0
 	}
 	return x.logs.sequences[log]
-}
-
-type changeID struct {
-	agent    string
-	sequence uint64
-}
-
-type changeWait struct {
-	appended    chan struct{}
-	waiterCount int
-}
-
-// WaitForChange returns once a change is appended, or the cause when ctx ends.
-func (x *Index) WaitForChange(ctx context.Context, agent string, sequence uint64) error {
-	id := changeID{agent, sequence}
-	x.mutex.Lock()
-	if log, found := x.logs.ids[agent]; found && x.logs.sequences[log] >= sequence {
-		x.mutex.Unlock()
-		return nil
-	}
-	wait := x.changeWaits[id]
-	if wait == nil {
-		wait = &changeWait{appended: make(chan struct{})}
-		x.changeWaits[id] = wait
-	}
-	wait.waiterCount++
-	x.mutex.Unlock()
-	defer func() {
-		x.mutex.Lock()
-		defer x.mutex.Unlock()
-		if wait.waiterCount--; wait.waiterCount == 0 {
-			delete(x.changeWaits, id)
-		}
-	}()
-	select {
-	case <-wait.appended:
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }
 
 // findRun returns the marks from an appended sequence on, as far as one run holds them, and that run.

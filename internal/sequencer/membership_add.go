@@ -6,7 +6,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/apierror"
 	"github.com/civet-labs/cutlog/internal/auth"
 	"github.com/civet-labs/cutlog/internal/cluster"
-	"github.com/civet-labs/cutlog/internal/control"
 )
 
 const (
@@ -115,14 +114,3 @@ func hasHostMajority(view *cluster.View, host string) bool {
 }
 
 func getMajority(voterCount int) int { return voterCount/2 + 1 }
-
-func revokeToken(view *cluster.View, tokenID string) error {
-	if err := auth.ValidateTokenID(tokenID); err != nil || slices.Contains(view.RevokedTokens, tokenID) {
-		return err
-	}
-	if len(view.RevokedTokens) >= control.MaxRevokedTokenCount {
-		return apierror.New(apierror.LimitExceeded, "%d tokens are revoked, which is the limit", len(view.RevokedTokens))
-	}
-	view.RevokedTokens = append(view.RevokedTokens, tokenID)
-	return nil
-}

@@ -1,7 +1,10 @@
 package sequencer
 
 import (
+	"slices"
+
 	"github.com/civet-labs/cutlog/internal/apierror"
+	"github.com/civet-labs/cutlog/internal/auth"
 	"github.com/civet-labs/cutlog/internal/cluster"
 	"github.com/civet-labs/cutlog/internal/consensus"
 	"github.com/civet-labs/cutlog/internal/control"
@@ -92,4 +95,15 @@ func (s *state) getLogInfo(agent string) (*control.LogInfo, error) {
 		info.Segments = append(info.Segments, live.SegmentState)
 	}
 	return info, nil
+}
+
+func revokeToken(view *cluster.View, tokenID string) error {
+	if err := auth.ValidateTokenID(tokenID); err != nil || slices.Contains(view.RevokedTokens, tokenID) {
+		return err
+	}
+	if len(view.RevokedTokens) >= control.MaxRevokedTokenCount {
+		return apierror.New(apierror.LimitExceeded, "%d tokens are revoked, which is the limit", len(view.RevokedTokens))
+	}
+	view.RevokedTokens = append(view.RevokedTokens, tokenID)
+	return nil
 }
