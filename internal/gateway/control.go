@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"github.com/civet-labs/cutlog/internal/apierror"
+	"github.com/civet-labs/cutlog/internal/node"
 	"github.com/civet-labs/cutlog/internal/reader"
 )
 
@@ -12,7 +13,7 @@ func (c *call) serveTags() error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(c.writer, map[string][]reader.Tag{"tags": append([]reader.Tag{}, tags...)})
+	return node.WriteJSON(c.writer, map[string][]reader.Tag{"tags": append([]reader.Tag{}, tags...)})
 }
 
 func (c *call) serveTagPut() error {
@@ -29,14 +30,14 @@ func (c *call) serveTagPut() error {
 	if err := c.reader.SetTag(c.queryContext, tag.Name, tag.Position); err != nil {
 		return err
 	}
-	return writeJSON(c.writer, tag)
+	return node.WriteJSON(c.writer, tag)
 }
 
 func (c *call) serveTagDelete() error {
 	if err := c.reader.DeleteTag(c.queryContext, c.request.PathValue("name")); err != nil {
 		return err
 	}
-	return writeJSON(c.writer, struct{}{})
+	return node.WriteJSON(c.writer, struct{}{})
 }
 
 func (c *call) serveStatus() error {
@@ -44,5 +45,5 @@ func (c *call) serveStatus() error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(c.writer, status)
+	return node.WriteJSON(c.writer, status)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/apierror"
 	"github.com/civet-labs/cutlog/internal/change"
+	"github.com/civet-labs/cutlog/internal/node"
 	"github.com/civet-labs/cutlog/internal/reader"
 )
 
@@ -18,7 +19,7 @@ func (c *call) serveChange() error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(c.writer, change.NewJSONPublished(published))
+	return node.WriteJSON(c.writer, change.NewJSONPublished(published))
 }
 
 // parseHistoryFilter reads every parameter of a history request but to.

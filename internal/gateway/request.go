@@ -13,7 +13,6 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/apierror"
 	"github.com/civet-labs/cutlog/internal/change"
-	"github.com/civet-labs/cutlog/internal/node"
 	"github.com/civet-labs/cutlog/internal/reader"
 )
 
@@ -113,8 +112,6 @@ func readJSON(writer http.ResponseWriter, request *http.Request, maxBytes int64,
 	}
 	return apierror.New(apierror.InvalidArgument, "malformed JSON body: %.256s", err)
 }
-
-func writeJSON(writer http.ResponseWriter, value any) error { return node.WriteJSON(writer, value) }
 
 // resolveAt waits for the position that at names, and puts it in the response's headers.
 func (c *call) resolveAt(at string) (uint64, error) {

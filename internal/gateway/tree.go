@@ -3,6 +3,7 @@ package gateway
 import (
 	"github.com/civet-labs/cutlog/internal/apierror"
 	"github.com/civet-labs/cutlog/internal/change"
+	"github.com/civet-labs/cutlog/internal/node"
 )
 
 func (c *call) serveHead() error {
@@ -10,7 +11,7 @@ func (c *call) serveHead() error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(c.writer, state)
+	return node.WriteJSON(c.writer, state)
 }
 
 func (c *call) serveTree() error {

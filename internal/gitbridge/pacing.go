@@ -24,7 +24,7 @@ type pacer struct {
 	lastActivityTime time.Time
 }
 
-// computePause returns how long a job rests after a save that got position and took latency.
+// computePause returns how long a job pauses after a save that got position and took latency.
 func (p *pacer) computePause(now time.Time, position uint64, latency time.Duration) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

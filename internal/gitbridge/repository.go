@@ -31,14 +31,14 @@ type repository struct {
 	directory string
 }
 
-func pathExists(elements ...string) bool {
+func isExistingPath(elements ...string) bool {
 	_, err := os.Stat(filepath.Join(elements...))
 	return err == nil
 }
 
 // isRepository reports whether directory is the top of a working tree, or a bare repository.
 func isRepository(directory string) bool {
-	return pathExists(directory, ".git") || pathExists(directory, "HEAD") && pathExists(directory, "objects") && pathExists(directory, "refs")
+	return isExistingPath(directory, ".git") || isExistingPath(directory, "HEAD") && isExistingPath(directory, "objects") && isExistingPath(directory, "refs")
 }
 
 func openRepository(directory string) (*repository, error) {

@@ -100,7 +100,7 @@ func (r *importRun) closeAgents(ctx context.Context) {
 	group.Wait()
 }
 
-// runJobs hands batches of files to one job for each agent.
+// runJobs distributes batches of files to one job for each agent.
 func (r *importRun) runJobs(ctx context.Context, files iter.Seq2[sourceFile, error], process func(context.Context, *client.Agent, contentReader, fileBatch) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	batches := make(chan fileBatch)

@@ -174,12 +174,12 @@ func (c *Cursor) closeBelow(depth int) {
 
 // OpenParent returns the directory that holds path, valid until the next call, and the last component of path.
 func (c *Cursor) OpenParent(path string) (*os.Root, string, error) {
-	return c.descend(path, OpenDirectory)
+	return c.walkToParent(path, OpenDirectory)
 }
 
 // CreateParent is OpenParent, but creates missing directories.
 func (c *Cursor) CreateParent(path string) (*os.Root, string, error) {
-	return c.descend(path, func(parent *os.Root, name string) (*os.Root, error) {
+	return c.walkToParent(path, func(parent *os.Root, name string) (*os.Root, error) {
 		directory, err := OpenDirectory(parent, name)
 		if !errors.Is(err, fs.ErrNotExist) {
 			return directory, err
@@ -191,7 +191,7 @@ func (c *Cursor) CreateParent(path string) (*os.Root, string, error) {
 	})
 }
 
-func (c *Cursor) descend(path string, openDirectory func(*os.Root, string) (*os.Root, error)) (*os.Root, string, error) {
+func (c *Cursor) walkToParent(path string, openDirectory func(*os.Root, string) (*os.Root, error)) (*os.Root, string, error) {
 	for depth := 0; ; depth++ {
 		name, rest, hasRest := strings.Cut(path, "/")
 		if !hasRest {

@@ -134,7 +134,7 @@ func fetchParts(files []storedFile, fetch fetchFunc) error {
 	}
 	stored, err := fetch(locators)
 	if err != nil {
-		return hideNotFound(err)
+		return convertNotFound(err)
 	}
 	var baseLocators []change.Locator
 	for index := range files {
@@ -145,7 +145,7 @@ func fetchParts(files []storedFile, fetch fetchFunc) error {
 	var bases [][]byte
 	if len(baseLocators) > 0 {
 		if bases, err = fetch(baseLocators); err != nil {
-			return hideNotFound(err)
+			return convertNotFound(err)
 		}
 	}
 	for index := range files {
@@ -157,8 +157,8 @@ func fetchParts(files []storedFile, fetch fetchFunc) error {
 	return nil
 }
 
-// hideNotFound keeps a bad locator from looking like an absent file.
-func hideNotFound(err error) error {
+// convertNotFound keeps a bad locator from looking like an absent file.
+func convertNotFound(err error) error {
 	if errors.Is(err, apierror.NotFound) {
 		return apierror.New(apierror.Unavailable, "stored content is unreadable: %s", apierror.From(err).Message)
 	}

@@ -136,7 +136,7 @@ func (s *Saver) findChange(ctx context.Context, l lookup) (DurableChange, error)
 		if deadline, bounded := ctx.Deadline(); bounded {
 			l.sourceTimeout = min(l.sourceTimeout, time.Until(deadline)/3)
 		}
-		found, err := l.askSources(ctx)
+		found, err := l.querySources(ctx)
 		if err == nil || !transport.IsRetryable(err) {
 			return found, err
 		}
@@ -149,14 +149,14 @@ func (s *Saver) findChange(ctx context.Context, l lookup) (DurableChange, error)
 	return DurableChange{}, errClosed
 }
 
-// askSources makes one round. Each source can prove that the change is durable;
+// querySources makes one round. Each source can prove that the change is durable;
 // only the sequencers, with the replicas, can prove that it is not.
-func (l *lookup) askSources(ctx context.Context) (DurableChange, error) {
+func (l *lookup) querySources(ctx context.Context) (DurableChange, error) {
 	local, isDurable := l.saver.FindLocalChange(l.agent, l.sequence)
 	if isDurable && local.Digest != (change.Hash{}) {
 		return local, nil
 	}
-	found, err := l.askIndexers(ctx, 0)
+	found, err := l.queryIndexers(ctx, 0)
 	if err == nil || !errors.Is(err, apierror.NotFound) && !transport.IsRetryable(err) {
 		return found, err
 	}
@@ -171,10 +171,10 @@ func (l *lookup) askSources(ctx context.Context) (DurableChange, error) {
 	case isDurable && !l.forRetry:
 		return local, nil
 	}
-	return l.askGateways(ctx, err)
+	return l.queryGateways(ctx, err)
 }
 
-func (l *lookup) askIndexers(ctx context.Context, wait time.Duration) (DurableChange, error) {
+func (l *lookup) queryIndexers(ctx context.Context, wait time.Duration) (DurableChange, error) {
 	ctx, cancel := context.WithTimeout(ctx, l.sourceTimeout)
 	defer cancel()
 	published, err := l.saver.index.FindChange(ctx, indexquery.ChangeQuery{Agent: l.agent, Sequence: l.sequence, Wait: wait, AllowStale: true})
@@ -186,7 +186,7 @@ func (l *lookup) askIndexers(ctx context.Context, wait time.Duration) (DurableCh
 
 func (l *lookup) searchLog(ctx context.Context, info *control.LogInfo) (DurableChange, error) {
 	if l.sequence <= info.Cut {
-		found, err := l.askIndexers(ctx, l.sourceTimeout/2)
+		found, err := l.queryIndexers(ctx, l.sourceTimeout/2)
 		if err == nil {
 			return found, nil
 		}
@@ -208,11 +208,11 @@ func (l *lookup) searchLog(ctx context.Context, info *control.LogInfo) (DurableC
 		return DurableChange{}, apierror.New(apierror.NotFound, "agent %s has no durable change %d", l.agent, l.sequence)
 	}
 	// Replicas hold the record, but a roll can still drop it: only its writer knows.
-	found, err := l.askIndexers(ctx, l.sourceTimeout/2)
+	found, err := l.queryIndexers(ctx, l.sourceTimeout/2)
 	if err == nil {
 		return found, nil
 	}
-	return l.askGateways(ctx, errors.New("it is neither published nor known to be absent"))
+	return l.queryGateways(ctx, errors.New("it is neither published nor known to be absent"))
 }
 
 func (l *lookup) readClosedSegment(ctx context.Context, segment *protocol.Segment) (DurableChange, error) {
@@ -257,8 +257,8 @@ func (l *lookup) proveUnflushed(ctx context.Context, segment *protocol.Segment) 
 	return proofCount == cluster.Quorum
 }
 
-// askGateways returns cause unless a gateway knows the change to be durable.
-func (l *lookup) askGateways(ctx context.Context, cause error) (found DurableChange, _ error) {
+// queryGateways returns cause unless a gateway knows the change to be durable.
+func (l *lookup) queryGateways(ctx context.Context, cause error) (found DurableChange, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, l.sourceTimeout)
 	defer cancel()
 	dialer := l.saver.config.Dialer

@@ -12,7 +12,7 @@ import (
 
 // This file holds the rules for a sequence that may exist already. An error
 // other than Unavailable says that the change will never appear, so each one
-// rests on a fact that cannot change, never on the writer's memory alone.
+// depends on a fact that cannot change, never on the writer's memory alone.
 
 const (
 	// gapTimeout is how long a save waits for its pipelined predecessors.

@@ -41,8 +41,8 @@ type update struct {
 	// signature is set if the local file now equals the target.
 	signature signature
 	conflict  ConflictKind
-	// obstacle, if set, says why the base has to stay as it is.
-	obstacle string
+	// blockReason, if set, says why the base has to stay as it is.
+	blockReason string
 	// replacement is set if a staged file is to replace the local file, which had replacedSignature.
 	replacement       *replacement
 	replacedSignature signature
@@ -105,7 +105,7 @@ func (r *syncRun) classifyUpdates(updates []update) (deletions, writes []*update
 			case target == current.base.fileState:
 				current.signature = current.base.signature
 			case isReservedPath(current.target.Path):
-				current.action, current.obstacle = actionSkip, "the name "+localfs.StateDirectory+" is reserved for a checkout's state"
+				current.action, current.blockReason = actionSkip, "the name "+localfs.StateDirectory+" is reserved for a checkout's state"
 			case target.isAbsent():
 				deletions = append(deletions, current)
 			default:
@@ -197,7 +197,7 @@ func (r *syncRun) commitBatch(updates []update) error {
 		unaligned := state.Bucket(unalignedBucket)
 		for index := range updates {
 			current := &updates[index]
-			if current.obstacle != "" {
+			if current.blockReason != "" {
 				if err := state.markUnaligned(current.target.Path); err != nil {
 					return err
 				}

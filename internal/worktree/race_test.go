@@ -79,7 +79,7 @@ func TestEditAfterTheLastCheckSurvives(t *testing.T) {
 			f := newRaceFixture(t)
 			editFile(f)
 			require.NoError(t, f.removeUneditedFile(f.update))
-			require.Equal(t, obstacleConcurrentEdit, f.update.obstacle)
+			require.Equal(t, reasonConcurrentEdit, f.update.blockReason)
 			f.requireContents("own")
 		})
 	}

@@ -20,7 +20,7 @@ func getRemovalPath(path string) string {
 	return fmt.Sprintf("%s/%x", removalDirectory, sha256.Sum256([]byte(path)))
 }
 
-// removeUneditedFile deletes the file of u if it equals its base, and otherwise sets u.obstacle.
+// removeUneditedFile deletes the file of u if it equals its base, and otherwise sets u.blockReason.
 func (r *syncRun) removeUneditedFile(u *update) error {
 	removalPath := getRemovalPath(u.target.Path)
 	if err := r.root.Rename(u.target.Path, removalPath); localfs.IsAbsent(err) {
@@ -32,7 +32,7 @@ func (r *syncRun) removeUneditedFile(u *update) error {
 	if err == nil && removed.fileState == u.base.fileState {
 		return r.root.Remove(removalPath)
 	}
-	u.obstacle = obstacleConcurrentEdit
+	u.blockReason = reasonConcurrentEdit
 	return r.restoreRemovedFile(u.target.Path)
 }
 

@@ -104,7 +104,7 @@ func (r *syncRun) installStagedFile(cursor *localfs.Cursor, u *update) error {
 		}
 	}
 	if !isInstalled {
-		u.obstacle = obstacleConcurrentEdit
+		u.blockReason = reasonConcurrentEdit
 		return nil
 	}
 	// A rename changes the change time; a changed modification time would be somebody's edit.

@@ -48,7 +48,7 @@ type SyncResult struct {
 	// MergedPaths had local edits that merged cleanly.
 	MergedPaths []string
 	Conflicts   []Conflict
-	// Blocked paths have a local obstacle. Every later sync tries them again.
+	// Blocked paths collide with a local file. Every later sync tries them again.
 	Blocked []Omission
 	// Skipped paths cannot exist in any checkout.
 	Skipped []Omission
@@ -105,7 +105,7 @@ func (r *syncRun) moveToTarget(ctx context.Context) (err error) {
 	if err := r.applyDifferences(ctx); err != nil {
 		return err
 	}
-	// Unaligned paths come last, because a deletion may have removed their obstacle.
+	// Unaligned paths come last, because a deletion may have unblocked them.
 	unwritten, err := r.applyUnalignedPaths(ctx)
 	if err != nil || r.target == r.metadata.Head && r.metadata.SyncTarget == nil {
 		return err
@@ -194,14 +194,14 @@ func (r *syncRun) applyUnalignedPaths(ctx context.Context) ([]update, error) {
 	if err := r.applyBatch(ctx, updates); err != nil {
 		return nil, err
 	}
-	updates = slices.DeleteFunc(updates, func(applied update) bool { return applied.obstacle == "" })
+	updates = slices.DeleteFunc(updates, func(applied update) bool { return applied.blockReason == "" })
 	r.result.Blocked, r.result.Skipped = nil, nil
 	for _, unwritten := range updates {
 		omissions := &r.result.Blocked
 		if unwritten.action == actionSkip {
 			omissions = &r.result.Skipped
 		}
-		*omissions = append(*omissions, Omission{unwritten.target.Path, unwritten.obstacle})
+		*omissions = append(*omissions, Omission{unwritten.target.Path, unwritten.blockReason})
 	}
 	return updates, nil
 }

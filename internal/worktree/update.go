@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	obstacleConcurrentEdit = "it was edited during the sync"
-	obstacleLocalFiles     = "a local directory or special file has its path"
+	reasonConcurrentEdit = "it was edited during the sync"
+	reasonLocalFiles     = "a local directory or special file has its path"
 )
 
 // deleteFile applies an update whose target is absent.
@@ -66,7 +66,7 @@ func (r *syncRun) pruneDirectories(deletions []*update) error {
 // writeFile applies an update whose target exists and has the given content.
 func (r *syncRun) writeFile(ctx context.Context, cursor *localfs.Cursor, u *update, content []byte) error {
 	if u.target.Mode == client.ModeSymlink && !change.IsSymlinkTarget(content) {
-		u.action, u.obstacle = actionSkip, fmt.Sprintf("a symlink's target must be 1 to %d bytes without NUL", change.MaxSymlinkBytes)
+		u.action, u.blockReason = actionSkip, fmt.Sprintf("a symlink's target must be 1 to %d bytes without NUL", change.MaxSymlinkBytes)
 		return nil
 	}
 	// Removing a submodule's empty directory loses nothing, so its absence is not an edit to protect.
@@ -78,7 +78,7 @@ func (r *syncRun) writeFile(ctx context.Context, cursor *localfs.Cursor, u *upda
 	directory, name, err := openParent(u.target.Path)
 	switch {
 	case localfs.IsAbsent(err) && mayCreate:
-		u.obstacle = err.Error()
+		u.blockReason = err.Error()
 		return nil
 	case localfs.IsAbsent(err):
 		u.conflict = ConflictDeletedLocally
@@ -122,11 +122,11 @@ func (r *syncRun) updateExistingFile(ctx context.Context, directory *os.Root, na
 	case local.isDirectory() && isUnedited && removeEmptyTree(directory, name):
 		return createFile(directory, name, u, content)
 	case local.isDirectory() || local.isAbsent():
-		u.obstacle = obstacleLocalFiles
+		u.blockReason = reasonLocalFiles
 	case local.fileState == getEntryState(&u.target):
 		u.signature = computeSignature(local.info).discardIfRacy(r.startTime)
 	case isUnedited && u.target.Mode == client.ModeSubmodule:
-		if err := r.removeUneditedFile(u); err != nil || u.obstacle != "" {
+		if err := r.removeUneditedFile(u); err != nil || u.blockReason != "" {
 			return err
 		}
 		return createFile(directory, name, u, content)

@@ -63,7 +63,7 @@ func (c *Client) TakeEvents(buffer []Event) []Event {
 	return buffer
 }
 
-func (l *Log) emit(event Event) {
+func (l *Log) emitEvent(event Event) {
 	event.Log = l
 	l.client.events = append(l.client.events, event)
 }

@@ -140,7 +140,7 @@ func (l *Log) markDurable(now time.Duration, sequence uint64) {
 		record := l.getEntry(l.durable)
 		l.addUsage(Window{-1, -record.message.GetPayloadSize(), 0})
 		record.message = nil
-		l.emit(Event{Kind: Durable, Sequence: l.durable, Token: record.token, Shard: l.segment.Shard, Segment: l.segment.ID})
+		l.emitEvent(Event{Kind: Durable, Sequence: l.durable, Token: record.token, Shard: l.segment.Shard, Segment: l.segment.ID})
 	}
 	l.publishOutcomes(now)
 }
@@ -170,7 +170,7 @@ func (l *Log) end(reason EndReason) {
 		l.leaveSegment()
 		l.cancelRequest()
 		l.phase, l.endReason = ended, reason
-		l.emit(Event{Kind: Ended})
+		l.emitEvent(Event{Kind: Ended})
 		l.discardEntriesAfter(l.durable)
 	}
 	l.retireIfFinished()
@@ -183,7 +183,7 @@ func (l *Log) discardEntriesAfter(sequence uint64) {
 		if record.message != nil {
 			l.addUsage(Window{-1, -record.message.GetPayloadSize(), 0})
 		}
-		l.emit(Event{Kind: Unresolved, Sequence: sequence + uint64(index) + 1, Token: record.token})
+		l.emitEvent(Event{Kind: Unresolved, Sequence: sequence + uint64(index) + 1, Token: record.token})
 	}
 	clear(discarded)
 	l.entries = l.entries[:len(l.entries)-len(discarded)]
@@ -198,5 +198,5 @@ func (l *Log) retireIfFinished() {
 		l.watch.remove(l)
 	}
 	delete(l.client.logsByWriter, l.writer)
-	l.emit(Event{Kind: Retired})
+	l.emitEvent(Event{Kind: Retired})
 }

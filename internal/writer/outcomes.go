@@ -107,9 +107,9 @@ func (w *watch) ensureSubscribed() {
 	w.primary, w.secondary = w.subscribe(c.getPeer(c.preferredIndexer)), subscription{}
 }
 
-// hedge repeats the primary subscription, which repairs lost messages, and
+// hedgeSubscription repeats the primary subscription, which repairs lost messages, and
 // moves the secondary one to the next indexer.
-func (w *watch) hedge() {
+func (w *watch) hedgeSubscription() {
 	c := w.client
 	c.refreshView()
 	w.primary = w.subscribe(w.primary.indexer)
@@ -162,7 +162,7 @@ func (l *Log) publishOutcomes(now time.Duration) {
 	for l.published < l.durable && l.entries[0].outcome.Status != 0 {
 		l.published++
 		l.addUsage(Window{UnpublishedRecords: -1})
-		l.emit(Event{Kind: Published, Sequence: l.published, Token: l.entries[0].token, Outcome: l.entries[0].outcome})
+		l.emitEvent(Event{Kind: Published, Sequence: l.published, Token: l.entries[0].token, Outcome: l.entries[0].outcome})
 		l.entries[0] = entry{}
 		if len(l.entries) == 1 {
 			l.entries = l.entries[:0] // keeps the capacity for the next record
@@ -188,7 +188,7 @@ func (l *Log) restartOutcomeTimer(now time.Duration) {
 func (l *Log) handleLateOutcome(now time.Duration) {
 	waited := now - l.outcomeWaitingSince
 	if waited >= 2*outcomeTimeout || !l.watch.primary.isActive() || !l.watch.secondary.isActive() {
-		l.watch.hedge()
+		l.watch.hedgeSubscription()
 	}
 	if waited >= announceTimeout && l.client.config.Gateway == 0 {
 		l.announceDurable()

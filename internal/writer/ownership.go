@@ -36,7 +36,7 @@ func (l *Log) DescribeDelay() string {
 		return "waiting for two log servers to acknowledge"
 	case l.waitingFor != "":
 		return l.waitingFor
-	case l.fruitlessRolls > 1 && l.lastRefusal != "":
+	case l.unacknowledgedRollCount > 1 && l.lastRefusal != "":
 		return "the log servers refuse the change: " + l.lastRefusal
 	default:
 		return "waiting for the sequencer leader"
@@ -172,7 +172,7 @@ func (l *Log) adoptSegment(now time.Duration, segment protocol.Segment, state *p
 	l.segment, l.grant = segment, slices.Clone(state.Grant)
 	if isFirst {
 		l.watch.ensureSubscribed()
-		l.emit(Event{Kind: Opened})
+		l.emitEvent(Event{Kind: Opened})
 	}
 	l.enterSegment(now)
 	if state.Closed {

@@ -115,7 +115,7 @@ func (l *Log) handleAcknowledgement(now time.Duration, node cluster.NodeID, tail
 	l.sendToReplica(now, source)
 	if quorumTail := l.computeQuorumTail(); quorumTail > l.durable {
 		l.markDurable(now, quorumTail)
-		l.fruitlessRolls = 0
+		l.unacknowledgedRollCount = 0
 		l.restartReplicationTimers(now)
 		l.scheduleProbeIfDegraded(now)
 		l.releaseIfDrained(now)

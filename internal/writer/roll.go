@@ -39,9 +39,9 @@ type rollState struct {
 	probeInterval time.Duration
 	// avoid is the list sent with the current probe or roll.
 	avoid []cluster.NodeID
-	// fruitlessRolls counts the rolls since the last acknowledgement.
-	fruitlessRolls int
-	lastRefusal    string
+	// unacknowledgedRollCount counts the rolls since the last acknowledgement.
+	unacknowledgedRollCount int
+	lastRefusal             string
 }
 
 func (r *replica) isSlow(now time.Duration) bool {
@@ -161,14 +161,14 @@ func (l *Log) roll(now time.Duration) {
 	l.leaveSegment()
 	l.cancelRequest()
 	l.phase, l.probeInterval = opening, 0
-	l.fruitlessRolls++
-	if l.fruitlessRolls == 1 {
+	l.unacknowledgedRollCount++
+	if l.unacknowledgedRollCount == 1 {
 		l.startRequest(now)
 		return
 	}
 	// Each roll adds a segment to the sequencers' state, so a cluster that
 	// refuses every record must not cause a tight loop.
-	backoff := min(minRollBackoff<<min(l.fruitlessRolls-2, 16), maxRollBackoff)
+	backoff := min(minRollBackoff<<min(l.unacknowledgedRollCount-2, 16), maxRollBackoff)
 	l.requestedAt = now + backoff
 	l.setTimer(&l.requestAt, now+l.client.addJitter(backoff))
 }

@@ -51,10 +51,10 @@ func (h *timerHeap) popDue(now time.Duration) *Log {
 // setTimer sets one of the log's deadlines.
 func (l *Log) setTimer(timer *time.Duration, deadline time.Duration) {
 	*timer = deadline
-	l.wakeBy(deadline)
+	l.scheduleTimerBy(deadline)
 }
 
-func (l *Log) wakeBy(deadline time.Duration) {
+func (l *Log) scheduleTimerBy(deadline time.Duration) {
 	switch {
 	case deadline == Never:
 	case l.timerIndex < 0:
@@ -80,7 +80,7 @@ func (l *Log) tick(now time.Duration) {
 	if l.outcomeAt <= now {
 		l.handleLateOutcome(now)
 	}
-	l.wakeBy(min(l.requestAt, l.checkAt, l.probeAt, l.outcomeAt))
+	l.scheduleTimerBy(min(l.requestAt, l.checkAt, l.probeAt, l.outcomeAt))
 }
 
 // computeBackoff returns a quarter of the time already waited, within bounds.

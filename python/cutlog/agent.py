@@ -27,8 +27,8 @@ class Agent:
         self._transport = transport
         self._route = route
         self._lock = threading.Lock()
-        # The request for next_sequence while its fate is unknown. No other change may take that sequence.
-        self._unsettled: Request | None = None
+        # The request for next_sequence while its result is unknown. No other change may take that sequence.
+        self._unresolved_request: Request | None = None
 
     def save(
         self,
@@ -48,9 +48,9 @@ class Agent:
         change["files"] = [operation.to_json() for operation in files]
         body = json.dumps(change, ensure_ascii=False).encode()
         with self._lock:
-            if self._unsettled:
+            if self._unresolved_request:
                 try:
-                    self._send_change(self._unsettled)
+                    self._send_change(self._unresolved_request)
                 except CutlogError as error:
                     cause = f"this change was not sent, because the retry of the previous one failed: {error.message}"
                     raise CutlogError(error.code, cause) from error
@@ -68,7 +68,7 @@ class Agent:
         return receipt
 
     def _send_change(self, request: Request) -> Receipt:
-        self._unsettled = request
+        self._unresolved_request = request
         try:
             receipt = Receipt.from_json(self._transport.fetch_json(request))
         except CutlogError as error:
@@ -76,12 +76,12 @@ class Agent:
             is_final = error.code in ("fenced", "sequence_reused", "invalid_argument", "limit_exceeded")
             if request.is_ambiguous and not is_final:
                 raise UnknownOutcomeError(self.next_sequence, f"sequence {self.next_sequence}: {error}") from error
-            self._unsettled = None
+            self._unresolved_request = None
             raise
         except BaseException:  # such as KeyboardInterrupt
             request.is_ambiguous = True
             raise
-        self._unsettled, self.next_sequence = None, receipt.sequence + 1
+        self._unresolved_request, self.next_sequence = None, receipt.sequence + 1
         return receipt
 
     def update(self, path: str, edit: Callable[[bytes | None], bytes | str], message: str = "") -> Receipt:
@@ -100,8 +100,8 @@ class Agent:
                 file = None
             content = edit(file.content if file else None)
             receipt = self.save([Operation("put", path, content, base_version=file.version if file else 0)], message)
-            was_overtaken = any(conflict.reason == "version_mismatch" for conflict in receipt.conflicts)
-            if not was_overtaken or time.monotonic() >= deadline:
+            has_version_mismatch = any(conflict.reason == "version_mismatch" for conflict in receipt.conflicts)
+            if not has_version_mismatch or time.monotonic() >= deadline:
                 return receipt
             sleep_backoff(conflict_count)
             conflict_count += 1

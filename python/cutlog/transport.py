@@ -15,7 +15,7 @@ from urllib.parse import urlencode, urlsplit
 from .errors import CutlogError
 from .model import JSON
 
-# A gateway that is silent for an attempt's timeout is left for the next. The timeout doubles with each attempt.
+# A gateway that does not answer within an attempt's timeout is skipped. The timeout doubles with each attempt.
 FIRST_ATTEMPT_SECONDS = 0.3
 SLOWEST_BYTES_PER_SECOND = 10e6
 MAX_BACKOFF_SECONDS = 0.5

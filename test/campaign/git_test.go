@@ -138,14 +138,14 @@ func TestImportOfADirectoryNamesRefusedFiles(t *testing.T) {
 func TestRevertDryRunReportsTheCollisionsOfTheRealRun(t *testing.T) {
 	f := startFixture(t)
 	f.saveFiles("setup", tree{"now-directory": "1", "now-file/a/b": "1", "own-directory": "1", "own-file/a": "1", "twice": "1"})
-	f.saveFiles("rogue", tree{
+	f.saveFiles("reverted", tree{
 		"now-directory": absent, "now-file/a/b": absent, "twice": absent,
 		"own-directory": absent, "own-directory/a": "2", "own-file/a": absent, "own-file": "2",
 	})
 	f.saveFiles("other", tree{"now-directory/a": "3", "now-file": "3", "twice/a": "3"})
-	f.saveFiles("rogue", tree{"twice/a": absent})
+	f.saveFiles("reverted", tree{"twice/a": absent})
 
-	arguments := []string{"revert", "--agent", "rogue", "--since", "1", "--force"}
+	arguments := []string{"revert", "--agent", "reverted", "--since", "1", "--force"}
 	expected := "put    own-directory\ndelete own-directory/a\ndelete own-file\nput    own-file/a\nput    twice\n"
 	for _, path := range []string{"now-directory", "now-file/a/b", "twice/a"} {
 		expected += "keep   " + path + ": edited by agent other at position 3\n"
@@ -158,13 +158,13 @@ func TestRevert(t *testing.T) {
 	f := startFixture(t)
 	original := tree{"edited": "executable:1", "deleted": "1", "shared": "1", "interleaved": "1", "replaced": "1"}
 	f.saveFiles("setup", original)
-	f.saveFiles("rogue", tree{"edited": "2", "deleted": absent, "created": "2", "shared": "2", "interleaved": "2", "replaced": absent})
+	f.saveFiles("reverted", tree{"edited": "2", "deleted": absent, "created": "2", "shared": "2", "interleaved": "2", "replaced": absent})
 	f.saveFiles("other", tree{"shared": "3", "interleaved": "3", "replaced/below": "3"})
-	f.saveFiles("rogue", tree{"edited": "4", "interleaved": "4"})
+	f.saveFiles("reverted", tree{"edited": "4", "interleaved": "4"})
 
-	require.Contains(t, f.runIn("", exitConflict, "revert", "--agent", "rogue", "--since", "1", "--dry-run").Stdout, "shared: edited by agent other at position 3")
+	require.Contains(t, f.runIn("", exitConflict, "revert", "--agent", "reverted", "--since", "1", "--dry-run").Stdout, "shared: edited by agent other at position 3")
 	require.EqualValues(t, 4, f.getHead())
-	require.Len(t, decodeJSON(t, f.runIn("", exitConflict, "revert", "--agent", "rogue", "--since", "1", "--json").Stdout)["edited_since"], 3)
+	require.Len(t, decodeJSON(t, f.runIn("", exitConflict, "revert", "--agent", "reverted", "--since", "1", "--json").Stdout)["edited_since"], 3)
 	require.Equal(t, tree{"edited": "executable:1", "deleted": "1", "shared": "3", "interleaved": "4", "replaced/below": "3"}, gittest.ReadTree(t, f.createCheckout()))
 
 	f.Run("revert", "4", "--force")

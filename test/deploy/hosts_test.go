@@ -127,14 +127,14 @@ func TestRollingRestartUnderLoadLosesAndRefusesNothing(t *testing.T) {
 func TestSupervisorRestartsDeadNodesAndStartsAddedOnes(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t)
-	victim := d.waitUntilHealthy().Nodes[0]
-	victimDirectory := filepath.Join(d.directory, victim.Host, victim.Name)
-	oldPID := node.FindLockHolder(victimDirectory)
+	faultyNode := d.waitUntilHealthy().Nodes[0]
+	faultyDirectory := filepath.Join(d.directory, faultyNode.Host, faultyNode.Name)
+	oldPID := node.FindLockHolder(faultyDirectory)
 	require.NotZero(t, oldPID)
 	require.NoError(t, syscall.Kill(oldPID, syscall.SIGKILL))
 	testcluster.WaitUntil(t, func() error {
-		if pid := node.FindLockHolder(victimDirectory); pid == 0 || pid == oldPID {
-			return fmt.Errorf("%s has not been restarted", victim.Name)
+		if pid := node.FindLockHolder(faultyDirectory); pid == 0 || pid == oldPID {
+			return fmt.Errorf("%s has not been restarted", faultyNode.Name)
 		}
 		return nil
 	})

@@ -44,18 +44,18 @@ func runWithDiskLosses(t *testing.T, test func(*testBed, prepareDiskLoss)) {
 func TestLogServerLosesDiskWhileOnlyOtherCopyIsUnreachable(t *testing.T) {
 	runWithDiskLosses(t, func(bed *testBed, prepare prepareDiskLoss) {
 		servers := bed.ListNodes(cluster.LogServer)
-		victim, holder, lagging := servers[0], servers[1], servers[2]
+		faultyNode, holder, lagging := servers[0], servers[1], servers[2]
 		bed.startLoad().finish()
-		loseDisk := prepare(bed, victim)
+		loseDisk := prepare(bed, faultyNode)
 		load := bed.startLoad(skipDraining)
 		bed.applyToRoles((*testcluster.Node).Kill, cluster.Sequencer, cluster.Aggregator)
 		lagging.Kill()
 		load.waitForAcks()
 		load.crash()
 		holder.Pause()
-		victim.Kill()
+		faultyNode.Kill()
 		loseDisk()
-		victim.Start()
+		faultyNode.Start()
 		lagging.Start()
 		bed.applyToRoles((*testcluster.Node).Start, cluster.Sequencer, cluster.Aggregator)
 		bed.WaitForStatus(func(status *cluster.Status) error {
@@ -69,29 +69,29 @@ func TestLogServerLosesDiskWhileOnlyOtherCopyIsUnreachable(t *testing.T) {
 		holder.Resume()
 		bed.verify()
 		bed.WaitUntilHealthy()
-		bed.requireAllContentOn(victim)
+		bed.requireAllContentOn(faultyNode)
 	})
 }
 
 func TestLogServerLosesDiskUnderLiveAgents(t *testing.T) {
 	runWithDiskLosses(t, func(bed *testBed, prepare prepareDiskLoss) {
 		servers := bed.ListNodes(cluster.LogServer)
-		victim, holder, lagging := servers[0], servers[1], servers[2]
+		faultyNode, holder, lagging := servers[0], servers[1], servers[2]
 		load := bed.startLoad()
-		loseDisk := prepare(bed, victim)
+		loseDisk := prepare(bed, faultyNode)
 		lagging.Kill()
 		load.waitForOutcomes()
 		holder.Pause()
-		victim.Kill()
+		faultyNode.Kill()
 		loseDisk()
-		victim.Start()
+		faultyNode.Start()
 		lagging.Start()
 		load.waitForOffers()
 		holder.Resume()
 		load.finish()
 		bed.verify()
 		bed.WaitUntilHealthy()
-		bed.requireAllContentOn(victim)
+		bed.requireAllContentOn(faultyNode)
 	})
 }
 
@@ -99,17 +99,17 @@ func TestLogServerLosesDiskUnderLiveAgents(t *testing.T) {
 func TestSequencerLosesDiskWhileLeaderIsUnreachable(t *testing.T) {
 	runWithDiskLosses(t, func(bed *testBed, prepare prepareDiskLoss) {
 		load := bed.startLoad()
-		victim := bed.listFollowers(bed.WaitForLeader())[0]
-		loseDisk := prepare(bed, victim)
-		others := bed.listFollowers(victim)
+		faultyNode := bed.listFollowers(bed.WaitForLeader())[0]
+		loseDisk := prepare(bed, faultyNode)
+		others := bed.listFollowers(faultyNode)
 		holder, lagging := others[0], others[1]
 		lagging.Kill()
 		load.waitForOutcomes()
 		holder.Pause()
-		victim.Kill()
+		faultyNode.Kill()
 		offeredCount := load.GetCounts().Offered
 		loseDisk()
-		victim.Start()
+		faultyNode.Start()
 		lagging.Start()
 		load.waitForAcks()
 		load.waitForOffers()

@@ -30,8 +30,8 @@ func (r eventRecorder) HandleMessages(_ protocol.Address, messages []protocol.Me
 
 func (r eventRecorder) HandleDisconnect(protocol.Address) { r <- nil }
 
-// exchange sends a message on a new stream, and returns the answer, or nil if the node closed the stream.
-func exchange(t *testing.T, dialer *transport.Dialer, node *testcluster.Node, message protocol.Message) protocol.Message {
+// exchangeMessage sends a message on a new stream, and returns the answer, or nil if the node closed the stream.
+func exchangeMessage(t *testing.T, dialer *transport.Dialer, node *testcluster.Node, message protocol.Message) protocol.Message {
 	events := make(eventRecorder, 100)
 	endpoint := transport.NewEndpoint(dialer, events)
 	defer endpoint.Close()
@@ -51,8 +51,8 @@ func openSegment(t *testing.T, c *testcluster.Cluster, dialer *transport.Dialer,
 	for deadline := time.Now().Add(testcluster.Timeout); grant == nil; {
 		require.True(t, time.Now().Before(deadline), "no segment was granted")
 		leader := c.WaitForLeader()
-		exchange(t, dialer, leader, &protocol.AcquireLog{Agent: agent, Writer: 1})
-		if state, ok := exchange(t, dialer, leader, &protocol.OpenSegment{Agent: agent, Writer: 1}).(*protocol.LogState); ok {
+		exchangeMessage(t, dialer, leader, &protocol.AcquireLog{Agent: agent, Writer: 1})
+		if state, ok := exchangeMessage(t, dialer, leader, &protocol.OpenSegment{Agent: agent, Writer: 1}).(*protocol.LogState); ok {
 			grant = state.Grant
 		}
 	}
@@ -75,23 +75,23 @@ func TestDirectAppendNeedsTheAgentsTokenAndAGenuineGrant(t *testing.T) {
 	reader := c.Connect(createToken(t, c, "--role", "reader").Token)
 	grant, logServer := openSegment(t, c, owner, "owner"), c.GetNode("logserver-1")
 
-	require.Nil(t, exchange(t, reader, logServer, newAppend(t, grant)))
-	require.Nil(t, exchange(t, other, logServer, newAppend(t, grant)))
+	require.Nil(t, exchangeMessage(t, reader, logServer, newAppend(t, grant)))
+	require.Nil(t, exchangeMessage(t, other, logServer, newAppend(t, grant)))
 	renamed := slices.Clone(grant)
 	copy(renamed[1:], "other")
-	require.IsType(t, &protocol.RefuseAppend{}, exchange(t, other, logServer, newAppend(t, renamed)))
+	require.IsType(t, &protocol.RefuseAppend{}, exchangeMessage(t, other, logServer, newAppend(t, renamed)))
 	ownGrantForOwnersSegment := newAppend(t, openSegment(t, c, other, "other"))
 	ownGrantForOwnersSegment.Segment = newAppend(t, grant).Segment
-	require.IsType(t, &protocol.RefuseAppend{}, exchange(t, other, logServer, ownGrantForOwnersSegment))
-	require.IsType(t, &protocol.Acknowledge{}, exchange(t, owner, logServer, newAppend(t, grant)))
+	require.IsType(t, &protocol.RefuseAppend{}, exchangeMessage(t, other, logServer, ownGrantForOwnersSegment))
+	require.IsType(t, &protocol.Acknowledge{}, exchangeMessage(t, owner, logServer, newAppend(t, grant)))
 
 	leader := c.WaitForLeader()
 	for _, message := range []protocol.Message{
 		&protocol.AcquireLog{Agent: "owner"}, &protocol.OpenSegment{Agent: "owner"}, &protocol.ReleaseSegment{Agent: "owner"}, &protocol.ProbeRoll{Agent: "owner"},
 		&protocol.AnnounceDurable{Agent: "owner"},
 	} {
-		require.Nil(t, exchange(t, other, leader, message), "%T", message)
-		require.Nil(t, exchange(t, reader, leader, message), "%T", message)
+		require.Nil(t, exchangeMessage(t, other, leader, message), "%T", message)
+		require.Nil(t, exchangeMessage(t, reader, leader, message), "%T", message)
 	}
 }
 
@@ -103,7 +103,7 @@ func TestNoTokenMaySendTheMessagesOfNodes(t *testing.T) {
 	for _, role := range cluster.Roles {
 		for tag := range 256 {
 			if message := protocol.NewMessage(byte(tag)); message != nil && !slices.Contains(clientTags, tag) {
-				require.Nil(t, exchange(t, admin, c.ListNodes(role)[0], message), "%T", message)
+				require.Nil(t, exchangeMessage(t, admin, c.ListNodes(role)[0], message), "%T", message)
 			}
 		}
 	}
