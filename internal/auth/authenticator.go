@@ -64,7 +64,7 @@ func (a *Authenticator) authenticateToken(token string) (*Session, error) {
 	if session != nil {
 		return session, nil
 	}
-	principal, err := VerifyToken(a.credentials.Key, token)
+	principal, err := verifyToken(a.credentials.Key, token)
 	if err != nil {
 		return nil, err
 	}

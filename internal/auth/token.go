@@ -91,8 +91,8 @@ func ParseToken(token string) (Principal, error) {
 	return Principal{}, apierror.New(apierror.Unauthenticated, "the token is malformed: expected the form %s:ID:ROLE:AGENT:MAC", tokenVersion)
 }
 
-// VerifyToken returns the principal of a token that was signed with key.
-func VerifyToken(key []byte, token string) (Principal, error) {
+// verifyToken returns the principal of a token that was signed with key.
+func verifyToken(key []byte, token string) (Principal, error) {
 	principal, err := ParseToken(token)
 	if err != nil {
 		return Principal{}, err

@@ -91,7 +91,7 @@ func OpenDiskStorage(config DiskConfig) (*DiskStorage, error) {
 	s := newDiskStorage(config)
 	err := s.openFiles()
 	if errors.Is(err, errDamaged) {
-		if err = errors.Join(s.Close(), s.setAside(err)); err != nil {
+		if err = errors.Join(s.Close(), s.renameDamagedDirectory(err)); err != nil {
 			return nil, err
 		}
 		s = newDiskStorage(config)
@@ -163,7 +163,7 @@ func isSystemError(err error) bool {
 	return errors.As(err, &errno) && errno != syscall.ENOENT
 }
 
-func (s *DiskStorage) setAside(cause error) error {
+func (s *DiskStorage) renameDamagedDirectory(cause error) error {
 	parent, prefix := s.directory.getParent(), s.directory.fs.PathBase(s.directory.path)+".damaged-"
 	numbers, err := parent.listNumbers(prefix)
 	if err != nil {

@@ -48,8 +48,8 @@ type gate struct {
 	// query is that of the round in progress; its nonce is 0 if there is none.
 	query   protocol.QueryGate
 	answers map[cluster.NodeID]*protocol.AnswerGate
-	// hasNews is set when the round must be evaluated again.
-	hasNews         bool
+	// needsEvaluation is set when the round must be evaluated again.
+	needsEvaluation bool
 	roundStart      time.Duration
 	sendTime        time.Duration
 	attemptDeadline time.Duration
@@ -62,8 +62,8 @@ type gate struct {
 	// isIdle is set while the node is in none of those memberships.
 	isIdle       bool
 	isOverridden bool
-	// obstacle says what the last evaluation after a full retry interval lacked.
-	obstacle string
+	// waitReason says what the last evaluation after a full retry interval lacked.
+	waitReason string
 
 	// unanswered holds each peer's latest query until its term is flushed.
 	unanswered []peerQuery
@@ -107,7 +107,7 @@ func (n *Node) handleGateAnswer(peer cluster.NodeID, answer *protocol.AnswerGate
 	if g.query.Nonce == 0 || answer.Query != g.query {
 		return
 	}
-	g.answers[peer], g.hasNews = answer, true
+	g.answers[peer], g.needsEvaluation = answer, true
 	if g.learnMemberships(answer) {
 		if g.query.FenceTerm != 0 {
 			n.startRound(0) // the terms of the new voters are unknown
@@ -155,7 +155,7 @@ func (n *Node) startRound(fenceTerm uint64) {
 	g := &n.gate
 	g.query = protocol.QueryGate{Nonce: n.config.Random.Uint64() | 1, FenceTerm: fenceTerm}
 	g.answers = map[cluster.NodeID]*protocol.AnswerGate{}
-	g.roundStart, g.sendTime, g.hasNews = n.timers.now, n.timers.now, true
+	g.roundStart, g.sendTime, g.needsEvaluation = n.timers.now, n.timers.now, true
 }
 
 // advanceGate runs when Raft has no Ready, so Node.log is up to date.
@@ -176,8 +176,8 @@ func (n *Node) advanceGate() {
 		n.startAttempt()
 	}
 	// The node's own term comes first: if its disk is stuck, it deposes no leader.
-	for n.log.flushedTerm >= g.query.FenceTerm && g.query.Nonce != 0 && (g.hasNews || now >= g.sendTime) {
-		g.hasNews = false
+	for n.log.flushedTerm >= g.query.FenceTerm && g.query.Nonce != 0 && (g.needsEvaluation || now >= g.sendTime) {
+		g.needsEvaluation = false
 		if !n.completeRound() && now >= g.sendTime {
 			n.sendQueries()
 		}
@@ -224,9 +224,9 @@ func (n *Node) completeRound() bool {
 	if g.isIdle {
 		return false
 	}
-	if obstacle := n.findObstacle(); obstacle != "" {
+	if waitReason := n.findWaitReason(); waitReason != "" {
 		if n.timers.now-g.roundStart >= gateRetryInterval {
-			g.obstacle = obstacle
+			g.waitReason = waitReason
 		}
 		return false
 	}

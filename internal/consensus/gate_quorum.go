@@ -8,28 +8,30 @@ import (
 	"github.com/civet-labs/cutlog/internal/cluster"
 )
 
-// findObstacle says why the answers of this round do not suffice, or returns "".
-func (n *Node) findObstacle() string {
+// findWaitReason says why the answers of this round do not suffice, or returns "".
+func (n *Node) findWaitReason() string {
 	g := &n.gate
 	if g.committed.membership.Index == 0 {
 		return "it has no data, and no sequencer that has data answers; an empty directory never starts a new cluster"
 	}
-	if g.isOverridden && !n.isRoundYoung() {
+	if g.isOverridden && !n.isWithinStragglerTimeout() {
 		return ""
 	}
 	for _, membership := range g.listMemberships() {
-		if obstacle := n.checkVoters(membership.Voters); obstacle != "" {
-			return obstacle
+		if waitReason := n.checkVoters(membership.Voters); waitReason != "" {
+			return waitReason
 		}
 	}
 	return ""
 }
 
-func (n *Node) isRoundYoung() bool { return n.timers.now-n.gate.roundStart < stragglerTimeout }
+func (n *Node) isWithinStragglerTimeout() bool {
+	return n.timers.now-n.gate.roundStart < stragglerTimeout
+}
 
 // checkVoters requires answers from a majority of voters that are current, which
 // excludes this node, or else from every other voter, with fewer than a majority empty.
-func (n *Node) checkVoters(voters []cluster.NodeID) (obstacle string) {
+func (n *Node) checkVoters(voters []cluster.NodeID) (waitReason string) {
 	majority, currentCount := len(voters)/2+1, 0
 	var empty []cluster.NodeID
 	for _, voter := range voters {
@@ -47,7 +49,7 @@ func (n *Node) checkVoters(voters []cluster.NodeID) (obstacle string) {
 	if currentCount >= majority {
 		return ""
 	}
-	if silent := n.listSilent(voters); len(silent) > 0 {
+	if silent := n.listUnresponsive(voters); len(silent) > 0 {
 		return fmt.Sprintf("it waits for %s: after a start it needs %d up-to-date voters of %d (it has %d), or else every other voter",
 			n.joinNames(silent), majority, len(voters), currentCount)
 	}
@@ -55,14 +57,14 @@ func (n *Node) checkVoters(voters []cluster.NodeID) (obstacle string) {
 		return fmt.Sprintf("%s, a majority of the voters, have no data, so history may be lost; restore a disk or override the gate", n.joinNames(empty))
 	}
 	// These voters may all be stale, and only their successors know the newer membership.
-	if silent := n.listSilent(n.config.ListSequencers()); len(silent) > 0 && n.gate.query.FenceTerm == 0 && n.isRoundYoung() {
+	if silent := n.listUnresponsive(n.config.ListSequencers()); len(silent) > 0 && n.gate.query.FenceTerm == 0 && n.isWithinStragglerTimeout() {
 		return "it waits briefly for " + n.joinNames(silent)
 	}
 	return ""
 }
 
-// listSilent returns the other nodes among nodes that have not answered this round.
-func (n *Node) listSilent(nodes []cluster.NodeID) []cluster.NodeID {
+// listUnresponsive returns the other nodes among nodes that have not answered this round.
+func (n *Node) listUnresponsive(nodes []cluster.NodeID) []cluster.NodeID {
 	return slices.DeleteFunc(slices.Clone(nodes), func(id cluster.NodeID) bool {
 		return id == n.config.Self || n.gate.answers[id] != nil
 	})
@@ -81,8 +83,8 @@ func (n *Node) describeWaiting() string {
 	switch {
 	case g.isIdle, g.isCurrent && !n.applied.membership.Contains(n.config.Self):
 		return ""
-	case !g.isCurrent && g.obstacle != "":
-		return "at the start gate: " + g.obstacle
+	case !g.isCurrent && g.waitReason != "":
+		return "at the start gate: " + g.waitReason
 	case !g.hasPassed:
 		return "at the start gate: it is asking the other voters"
 	case n.snapshots.incoming != nil:

@@ -102,7 +102,7 @@ func decodeResponse(response *http.Response, result any) error {
 	return nil
 }
 
-func (c *Client) submit(ctx context.Context, path string, request Request, response any) error {
+func (c *Client) submitRequest(ctx context.Context, path string, request Request, response any) error {
 	request.ID = rand.Uint64() | 1
 	return c.callLeader(ctx, http.MethodPost, path, &request, response)
 }
@@ -126,12 +126,12 @@ func (c *Client) GetTag(ctx context.Context, name string) (uint64, error) {
 // PutTag creates or moves a tag. It returns apierror.PositionNotPublished,
 // without waiting, for a position beyond the head.
 func (c *Client) PutTag(ctx context.Context, name string, position uint64) error {
-	return c.submit(ctx, PutTagPath, Request{Name: name, Position: position}, nil)
+	return c.submitRequest(ctx, PutTagPath, Request{Name: name, Position: position}, nil)
 }
 
 // DeleteTag deletes a tag, or returns apierror.NotFound.
 func (c *Client) DeleteTag(ctx context.Context, name string) error {
-	return c.submit(ctx, DeleteTagPath, Request{Name: name}, nil)
+	return c.submitRequest(ctx, DeleteTagPath, Request{Name: name}, nil)
 }
 
 // GetLog returns the state of an agent's log, or apierror.NotFound if the agent
@@ -187,7 +187,7 @@ func (c *Client) RevokeToken(ctx context.Context, tokenID string) error {
 
 func (c *Client) changeView(ctx context.Context, path string, request Request) (*cluster.View, error) {
 	var view cluster.View
-	if err := c.submit(ctx, path, request, &view); err != nil {
+	if err := c.submitRequest(ctx, path, request, &view); err != nil {
 		return nil, err
 	}
 	c.dialer.Views.Update(&view)

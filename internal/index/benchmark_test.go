@@ -180,7 +180,7 @@ func measureQueries(b *testing.B, x *Index, last uint64) {
 	reportPercentile("old-outcomes-ms", 5, 50, func() {
 		var cursors []protocol.LogCursor
 		for log := uint32(1); log <= benchmarkAgentCount; log++ {
-			cursors = append(cursors, protocol.LogCursor{Log: log, Next: x.GetLastSequence(log) - 24})
+			cursors = append(cursors, protocol.LogCursor{Log: log, Next: x.getLastSequence(log) - 24})
 		}
 		for len(cursors) > 0 {
 			var err error

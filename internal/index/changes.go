@@ -14,7 +14,7 @@ const maxOutcomesPerLog = 1024
 
 // FindChange returns an appended change by its identity, or NotFound.
 func (x *Index) FindChange(ctx context.Context, agent string, sequence uint64) (*change.Published, error) {
-	log, lastSequence := x.FindLog(agent)
+	log, lastSequence := x.findLog(agent)
 	if sequence == 0 || sequence > lastSequence {
 		return nil, apierror.New(apierror.NotFound, "change %d of agent %s is not published", sequence, agent)
 	}
@@ -56,14 +56,14 @@ func (p *outcomePager) isFull() bool {
 }
 
 func (p *outcomePager) readLog(cursor protocol.LogCursor) {
-	if cursor.Next == 0 || cursor.Next > p.GetLastSequence(cursor.Log) {
+	if cursor.Next == 0 || cursor.Next > p.getLastSequence(cursor.Log) {
 		return
 	}
 	marks, _ := p.findRun(cursor.Log, cursor.Next)
 	for offset, next := range marks[:min(len(marks), maxOutcomesPerLog)] {
 		outcome := change.Outcome{Status: change.StatusApplied, Position: next.getPosition()}
 		if p.byteCount += entryOverheadBytes; !next.isApplied() {
-			outcome = p.readLoss(outcome.Position)
+			outcome = p.readUnappliedOutcome(outcome.Position)
 		}
 		p.outcomes = append(p.outcomes, protocol.LogOutcome{Log: cursor.Log, Sequence: cursor.Next + uint64(offset), Outcome: outcome})
 		if p.isFull() {
@@ -72,9 +72,9 @@ func (p *outcomePager) readLog(cursor protocol.LogCursor) {
 	}
 }
 
-// readLoss must be quick: late outcomes cause more conflicts, so a slow catch-up
-// would feed itself (journal/outcome-delivery.md).
-func (p *outcomePager) readLoss(position uint64) change.Outcome {
+// readUnappliedOutcome must be quick: late outcomes cause more conflicts, so a slow catch-up
+// would increase its own work (journal/outcome-delivery.md).
+func (p *outcomePager) readUnappliedOutcome(position uint64) change.Outcome {
 	d := &p.decoder
 	d.start(p.loadBlock(position).data)
 	if d.seek(position); d.err == nil {

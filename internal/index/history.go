@@ -103,9 +103,9 @@ func (p *historyPager) readBlock() {
 	if p.query.NewestFirst {
 		slices.Reverse(matches)
 	}
-	if room := p.query.Limit - uint64(len(p.changes)); p.query.Limit != 0 && uint64(len(matches)) > room {
-		matches = matches[:room]
-		first, last = matches[room-1].Position, matches[room-1].Position
+	if remainingCount := p.query.Limit - uint64(len(p.changes)); p.query.Limit != 0 && uint64(len(matches)) > remainingCount {
+		matches = matches[:remainingCount]
+		first, last = matches[remainingCount-1].Position, matches[remainingCount-1].Position
 	}
 	p.changes = append(p.changes, matches...)
 	p.skipPast(first, last)
@@ -134,7 +134,7 @@ func (p *historyPager) readCandidates(positions []uint64, low, high uint64) {
 
 // readByAgent reads the agent's next run of positions.
 func (p *historyPager) readByAgent() {
-	log, lastSequence := p.FindLog(p.query.Agent)
+	log, lastSequence := p.findLog(p.query.Agent)
 	sequence := p.countChangesThrough(log, lastSequence, p.query.From-1) + 1
 	if p.query.NewestFirst {
 		sequence = p.countChangesThrough(log, lastSequence, p.query.To)

@@ -102,8 +102,8 @@ func (x *Index) getAgents() []string {
 	return x.logs.agents
 }
 
-// FindLog returns an agent's log and its last appended sequence, or zeros.
-func (x *Index) FindLog(agent string) (log protocol.LogID, lastSequence uint64) {
+// findLog returns an agent's log and its last appended sequence, or zeros.
+func (x *Index) findLog(agent string) (log protocol.LogID, lastSequence uint64) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if log, found := x.logs.ids[agent]; found {
@@ -112,8 +112,8 @@ func (x *Index) FindLog(agent string) (log protocol.LogID, lastSequence uint64) 
 	return 0, 0
 }
 
-// GetLastSequence returns a log's last appended sequence.
-func (x *Index) GetLastSequence(log protocol.LogID) uint64 {
+// getLastSequence returns a log's last appended sequence.
+func (x *Index) getLastSequence(log protocol.LogID) uint64 {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if int(log) >= len(x.logs.sequences) {

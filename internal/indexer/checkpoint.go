@@ -18,7 +18,7 @@ const (
 	copySpeedup = 5
 	// minCopyLag is the least lag behind a peer at which a copy is worth its restart of the index.
 	minCopyLag = 500_000
-	// After blockedTimeout without a header, a peer that is ahead is the only way on.
+	// After blockedTimeout without a header, a peer that is ahead is the only source of progress.
 	blockedTimeout = 5 * time.Second
 	// blockedCopyInterval keeps an indexer that is cut off from the log servers from copying without pause.
 	blockedCopyInterval = time.Minute

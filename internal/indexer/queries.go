@@ -24,9 +24,9 @@ const (
 	followTimeout = time.Second
 	// followDelay collects changes for a follower that is nearly current.
 	followDelay = 2 * time.Millisecond
-	// followerDeflectionDelay lets a hedged request move a follower to an indexer that does not lag.
-	followerDeflectionDelay = 200 * time.Millisecond
-	fullFollowPage          = 256
+	// laggingFollowDelay lets a hedged request move a follower to an indexer that does not lag.
+	laggingFollowDelay = 200 * time.Millisecond
+	fullFollowPage     = 256
 )
 
 func (s *service) registerRoutes() {
@@ -191,7 +191,7 @@ func (r *replica) listHistory(ctx context.Context, request *indexquery.HistoryRe
 // waitAsFollower waits a bounded time for position next, and returns the index's last position.
 func (r *replica) waitAsFollower(ctx context.Context, next uint64) uint64 {
 	if isLagging(r.getStatus()) {
-		time.Sleep(followerDeflectionDelay)
+		time.Sleep(laggingFollowDelay)
 	}
 	if r.waitForPosition(ctx, next, followTimeout) && r.index.GetHead().Position-next < fullFollowPage {
 		time.Sleep(followDelay)

@@ -166,8 +166,8 @@ func (s *service) openIndex() (*index.Index, error) {
 	return nil, fmt.Errorf("%w: %w", index.ErrDamaged, err)
 }
 
-// replaceIndex discards the index, and puts the directory replacement, if any,
-// in its stead. A crash leaves the old index, the new one or none.
+// replaceIndex discards the index, and renames the directory replacement, if any,
+// to indexDirectory. A crash leaves the old index, the new one or none.
 func (s *service) replaceIndex(replacement string) error {
 	files := s.environment.FS
 	if err := files.Rename(s.getPath(indexDirectory), s.getPath(discardedDirectory)); err != nil {

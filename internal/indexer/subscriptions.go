@@ -8,7 +8,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/resolver"
 )
 
-// maxLogsPerConnection bounds what one connection can make an indexer remember.
+// maxLogsPerConnection bounds what one connection can make an indexer store.
 const maxLogsPerConnection = 1 << 18
 
 type subscription struct {

@@ -10,19 +10,19 @@ import (
 	"github.com/civet-labs/cutlog/internal/codec"
 )
 
-// Exchange sends one encoded request to some indexer and returns the encoded answer.
-type Exchange func(ctx context.Context, path string, request []byte) ([]byte, error)
+// exchangeFunc sends one encoded request to some indexer and returns the encoded answer.
+type exchangeFunc func(ctx context.Context, path string, request []byte) ([]byte, error)
 
 // Client queries the indexers. It is safe for concurrent use. Each request is
 // hedged and retried until it has a definite answer or its context ends.
 type Client struct {
-	exchange Exchange
+	exchange exchangeFunc
 	// pageTimeout, if not 0, bounds the wait for each page of a stream.
 	pageTimeout time.Duration
 }
 
-// NewClientWithExchange returns a client that sends its requests through exchange.
-func NewClientWithExchange(exchange Exchange) *Client {
+// newClient returns a client that sends its requests through exchange.
+func newClient(exchange exchangeFunc) *Client {
 	return &Client{exchange: exchange}
 }
 

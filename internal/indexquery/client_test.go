@@ -53,7 +53,7 @@ func collectPositions(t *testing.T, client *Client, query HistoryQuery) (positio
 }
 
 func TestHistoryIteratorsFollowTheCursor(t *testing.T) {
-	client := NewClientWithExchange(func(_ context.Context, _ string, body []byte) ([]byte, error) { return answerHistory(body) })
+	client := newClient(func(_ context.Context, _ string, body []byte) ([]byte, error) { return answerHistory(body) })
 	require.Equal(t, []uint64{1, 2, 3, 4}, collectPositions(t, client, HistoryQuery{To: 4}))
 	require.Equal(t, []uint64{4, 3, 2, 1}, collectPositions(t, client, HistoryQuery{To: 4, NewestFirst: true}))
 	require.Equal(t, []uint64{9, 8, 7, 6}, collectPositions(t, client, HistoryQuery{To: 9, NewestFirst: true, Limit: 4}))

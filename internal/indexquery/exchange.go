@@ -25,14 +25,14 @@ const (
 
 // NewClient returns a client of all the indexers in the dialer's view.
 func NewClient(dialer *transport.Dialer) *Client {
-	return NewClientWithExchange(func(ctx context.Context, path string, body []byte) ([]byte, error) {
+	return newClient(func(ctx context.Context, path string, body []byte) ([]byte, error) {
 		return exchangeHedged(ctx, dialer, transport.Request{Method: http.MethodPost, Path: path, Body: body})
 	})
 }
 
 // NewNodeClient returns a client of one indexer. It neither hedges nor retries.
 func NewNodeClient(dialer *transport.Dialer, node cluster.NodeID) *Client {
-	return NewClientWithExchange(func(ctx context.Context, path string, body []byte) ([]byte, error) {
+	return newClient(func(ctx context.Context, path string, body []byte) ([]byte, error) {
 		response, err := dialer.Do(ctx, node, transport.Request{Method: http.MethodPost, Path: path, Body: body})
 		if err != nil {
 			return nil, err

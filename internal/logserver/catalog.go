@@ -44,7 +44,7 @@ func (r *Replica) isQueryDue(now time.Duration, s *segment) bool {
 
 // sendQueries asks a different sequencer each time, so a dead or stale one costs one round.
 func (r *Replica) sendQueries(ids []protocol.SegmentID) {
-	needsPage := r.shard != 0 && (!r.pagedAll || r.roundNumber%idleRounds == 0) && r.census.closedCount < maxClosedSegments
+	needsPage := r.shard != 0 && (!r.pagedAll || r.roundNumber%idleRounds == 0) && r.roundCounts.closedCount < maxClosedSegments
 	for len(r.sequencers) > 0 && (needsPage || len(ids) > 0) {
 		count := min(len(ids), maxQueryIDs)
 		query := &protocol.QuerySegments{Shard: r.shard, IDs: ids[:count], After: noPage}
@@ -71,7 +71,7 @@ func (r *Replica) handleSegmentStates(from protocol.Address, message *protocol.S
 		r.cursors[r.shard] = max(r.cursors[r.shard], state.ID)
 	}
 	r.pagedAll = r.pagedAll || message.LastPage
-	if !message.LastPage && r.cursors[r.shard] > cursor && r.census.closedCount < maxClosedSegments {
+	if !message.LastPage && r.cursors[r.shard] > cursor && r.roundCounts.closedCount < maxClosedSegments {
 		r.Sender.Send(from, &protocol.QuerySegments{Shard: r.shard, After: r.cursors[r.shard], Limit: pageSegments})
 	}
 }
@@ -88,7 +88,7 @@ func (r *Replica) mergeState(state *protocol.SegmentState) {
 	if state.Closed && !s.Closed {
 		s.Closed, s.End = true, state.End
 		s.stopAcknowledging(protocol.RefusedSealed)
-		r.census.closedCount++
+		r.roundCounts.closedCount++
 		r.queueReport(s)
 		r.fillIfRequired(s)
 	}

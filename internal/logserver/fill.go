@@ -86,7 +86,7 @@ func (r *Replica) restartFills(now time.Duration, queried []protocol.SegmentID) 
 		}
 		if f.exhausted = 0; len(f.damaged) > 0 {
 			r.scheduleFill(f)
-			r.census.damagedCount++
+			r.roundCounts.damagedCount++
 			if r.segments[f.segment] == nil && r.roundNumber%idleRounds == 0 {
 				queried = append(queried, f.segment)
 			}

@@ -100,7 +100,7 @@ func TestDamageIsRepairedInARetiredSegment(t *testing.T) {
 	require.Empty(t, a.segments)
 	damageRecord(a, segment, 2)
 	damageRecord(b, segment, 2)
-	damageRecord(a, segment, 5) // garbage that no peer has
+	damageRecord(a, segment, 5) // past the end, and no peer has it
 	shard.runFor(3 * time.Second)
 	for _, server := range []*testServer{a, b, c} {
 		_, err := server.storage.ReadRecord(segment.ID, 2)
@@ -153,7 +153,7 @@ func TestShardConvergesAfterRandomFaults(t *testing.T) {
 	for seed := range uint64(40) {
 		shard, _, _, _ := newTestShard(t, seed)
 		shard.lossPercent = 20
-		random, victim := shard.random, shard.servers[seed%3]
+		random, faultyServer := shard.random, shard.servers[seed%3]
 		tails := map[protocol.SegmentID]uint64{}
 		for range 300 {
 			if len(shard.segments) == 0 || random.IntN(20) == 0 {
@@ -162,7 +162,7 @@ func TestShardConvergesAfterRandomFaults(t *testing.T) {
 			if segment := shard.segments[random.IntN(len(shard.segments))]; !segment.Closed {
 				tails[segment.ID]++
 				for _, server := range shard.servers[:3] {
-					if server != victim || random.IntN(3) > 0 {
+					if server != faultyServer || random.IntN(3) > 0 {
 						server.sendRecords(segment, tails[segment.ID], tails[segment.ID])
 					}
 				}
@@ -172,23 +172,23 @@ func TestShardConvergesAfterRandomFaults(t *testing.T) {
 			}
 			switch random.IntN(60) {
 			case 0:
-				victim.restart()
+				faultyServer.restart()
 			case 1:
-				victim.storage = NewMemoryStorage()
-				victim.restart()
+				faultyServer.storage = NewMemoryStorage()
+				faultyServer.restart()
 			case 2:
 				shard.sequencerDown = !shard.sequencerDown
 			case 3, 4:
-				damageRecord(victim, shard.segments[random.IntN(len(shard.segments))], random.Uint64N(5)+1)
+				damageRecord(faultyServer, shard.segments[random.IntN(len(shard.segments))], random.Uint64N(5)+1)
 			}
-			victim.down = random.IntN(2) == 0
+			faultyServer.down = random.IntN(2) == 0
 			shard.runFor(tickLength)
 		}
-		shard.lossPercent, shard.sequencerDown, victim.down = 0, false, false
+		shard.lossPercent, shard.sequencerDown, faultyServer.down = 0, false, false
 		shard.runFor(maxPullTimeout + 2*time.Second)
 		for _, segment := range shard.segments {
 			for sequence := range tails[segment.ID] { // as the scrub does
-				_, _ = victim.storage.ReadRecord(segment.ID, sequence+1)
+				_, _ = faultyServer.storage.ReadRecord(segment.ID, sequence+1)
 			}
 		}
 		shard.runFor(time.Second)

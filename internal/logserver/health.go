@@ -8,8 +8,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// census is what the last round counted. Each round starts from the zero value.
-type census struct {
+// roundCounts is what the last round counted. Each round starts from the zero value.
+type roundCounts struct {
 	closedCount, unloadedCount, unsettledCount int
 	// behindCount counts segments that lack durable or overdue records; damagedCount, those with damaged ones.
 	behindCount, damagedCount uint64
@@ -17,7 +17,7 @@ type census struct {
 	loadFailed bool
 }
 
-func (c *census) addSegment(s *segment) {
+func (c *roundCounts) addSegment(s *segment) {
 	if !s.isSettled() {
 		c.unsettledCount++
 	}
@@ -36,7 +36,7 @@ func (r *Replica) GetHealth() cluster.Health {
 	r.applyView() // a heartbeat with a new view version must not carry the old view's health
 	health := cluster.Health{
 		Ready: !r.stopping && !r.removed, DiskFull: r.diskFull, Backfilling: r.shard != 0 && !r.checkedAll,
-		UnderReplicatedSegments: r.census.behindCount + r.census.damagedCount,
+		UnderReplicatedSegments: r.roundCounts.behindCount + r.roundCounts.damagedCount,
 	}
 	var details []string
 	addDetail := func(applies bool, format string, arguments ...any) {
@@ -47,8 +47,8 @@ func (r *Replica) GetHealth() cluster.Health {
 	addDetail(r.removed, "it was removed from the cluster")
 	addDetail(r.diskFull, "its disk is full, so it refuses appends")
 	addDetail(health.Backfilling, "it is comparing its disk with the sequencers' list of the segments of shard %d", r.shard)
-	addDetail(r.census.behindCount > 0, "it is copying records of %d segments from its peers", r.census.behindCount)
-	addDetail(r.census.damagedCount > 0, "it is repairing damaged records of %d segments from its peers", r.census.damagedCount)
+	addDetail(r.roundCounts.behindCount > 0, "it is copying records of %d segments from its peers", r.roundCounts.behindCount)
+	addDetail(r.roundCounts.damagedCount > 0, "it is repairing damaged records of %d segments from its peers", r.roundCounts.damagedCount)
 	health.Detail = strings.Join(details, "; ")
 	return health
 }

@@ -23,7 +23,7 @@ type peer struct {
 	address protocol.Address
 	index   int
 	boot    protocol.BootID
-	// silent means that the peer owes an answer to PeerTails. It then gets only empty ones.
+	// silent means that the peer has not answered the last PeerTails. It then gets only empty ones.
 	silent bool
 	// stalled means that a pull failed and no PeerTails has arrived since.
 	stalled     bool
@@ -45,7 +45,7 @@ func (r *Replica) setPeers(members []cluster.NodeID) {
 	}
 	for index := range r.peers {
 		r.abortPull(&r.peers[index])
-		r.forgetPeerState(&r.peers[index])
+		r.resetPeerState(&r.peers[index])
 	}
 	r.peers = nil
 	for index, member := range members {
@@ -62,7 +62,7 @@ func (r *Replica) findPeer(address protocol.Address) *peer {
 	return nil
 }
 
-func (r *Replica) forgetPeerState(p *peer) {
+func (r *Replica) resetPeerState(p *peer) {
 	for _, s := range r.segmentList {
 		s.peerTails[p.index] = peerTail{}
 	}
@@ -113,7 +113,7 @@ func (r *Replica) handlePeerTails(from protocol.Address, message *protocol.PeerT
 	}
 	if p.boot != message.Boot {
 		p.boot = message.Boot
-		r.forgetPeerState(p)
+		r.resetPeerState(p)
 	}
 	p.silent, p.stalled = p.silent && !message.IsAnswer, false
 	for index := range message.Segments {

@@ -136,7 +136,7 @@ func (r *Replica) finishPull(p *peer, parts []pullPart, runs []protocol.RecordRu
 			part.fill.exhausted |= p.getBit()
 		}
 		if part.damageCount > 0 {
-			r.noteRepairAnswer(p, part.fill, slices.ContainsFunc(partRuns[:min(part.damageCount, len(partRuns))], hasRecords))
+			r.recordRepairAnswer(p, part.fill, slices.ContainsFunc(partRuns[:min(part.damageCount, len(partRuns))], hasRecords))
 		}
 	}
 	for _, part := range slices.Concat(parts[answeredCount:], parts[:answeredCount]) {
@@ -145,7 +145,7 @@ func (r *Replica) finishPull(p *peer, parts []pullPart, runs []protocol.RecordRu
 	}
 }
 
-func (r *Replica) noteRepairAnswer(p *peer, f *fill, supplied bool) {
+func (r *Replica) recordRepairAnswer(p *peer, f *fill, supplied bool) {
 	if supplied {
 		f.unrepairableBy = 0
 	} else if f.unrepairableBy&p.getBit() == 0 {

@@ -65,7 +65,7 @@ type Replica struct {
 
 	roundNumber uint64
 	nextRoundAt time.Duration
-	census      census
+	roundCounts roundCounts
 	// skippableRounds is how many rounds would find no work, unless a step comes first.
 	skippableRounds uint64
 
@@ -148,7 +148,7 @@ func (r *Replica) countRoundsBeforeIdleWork() uint64 {
 
 // isIdle reports whether the round that has just run left nothing to retransmit or to wait for.
 func (r *Replica) isIdle() bool {
-	return r.census.unsettledCount == 0 && len(r.fills) == 0 && (r.checkedAll || r.shard == 0) &&
+	return r.roundCounts.unsettledCount == 0 && len(r.fills) == 0 && (r.checkedAll || r.shard == 0) &&
 		!slices.ContainsFunc(r.peers, func(p peer) bool { return p.silent })
 }
 
@@ -162,11 +162,11 @@ func (r *Replica) GetDeadline() time.Duration {
 
 func (r *Replica) runRound(now time.Duration) {
 	r.segmentList = slices.DeleteFunc(r.segmentList, r.retireSegment)
-	r.census = census{}
+	r.roundCounts = roundCounts{}
 	var queried []protocol.SegmentID
 	var repeated []*segment
 	for _, s := range r.segmentList {
-		r.census.addSegment(s)
+		r.roundCounts.addSegment(s)
 		r.checkSegment(now, s)
 		if r.isQueryDue(now, s) {
 			queried = append(queried, s.ID)
@@ -175,7 +175,7 @@ func (r *Replica) runRound(now time.Duration) {
 			repeated = append(repeated, s)
 		}
 	}
-	r.checkedAll = r.checkedAll || r.pagedAll && r.census.unloadedCount == 0
+	r.checkedAll = r.checkedAll || r.pagedAll && r.roundCounts.unloadedCount == 0
 	r.sendTails(repeated, true)
 	r.sendQueries(r.restartFills(now, queried))
 	r.announceTails()

@@ -42,7 +42,7 @@ type segment struct {
 	overdueTarget uint64
 }
 
-// clampToEnd leaves out the records past a known end, which are garbage.
+// clampToEnd leaves out the records past a known end, which are never published.
 func (s *segment) clampToEnd(sequence uint64) uint64 {
 	if s.Closed {
 		return min(sequence, s.End)
@@ -116,7 +116,7 @@ func (r *Replica) ensureSegment(description *protocol.Segment) *segment {
 	return s
 }
 
-// retireSegment forgets a segment that needs no more work, and reports whether it did.
+// retireSegment evicts a segment that needs no more work, and reports whether it did.
 func (r *Replica) retireSegment(s *segment) bool {
 	if !s.isFullyCut() || !s.loaded || s.tail < s.End || s.tail != s.submitted || !r.isRetired(s.Shard, s.ID) {
 		return false
@@ -142,7 +142,7 @@ func (r *Replica) checkSegment(now time.Duration, s *segment) {
 
 // startLoad reads what the disk holds of the segments in r.unloaded.
 func (r *Replica) startLoad() {
-	if len(r.unloaded) == 0 || r.census.loadFailed {
+	if len(r.unloaded) == 0 || r.roundCounts.loadFailed {
 		return
 	}
 	segments := r.unloaded
@@ -160,7 +160,7 @@ func (r *Replica) startLoad() {
 				r.finishLoad(now, segments[index], sequences)
 			}
 			r.unloaded = append(r.unloaded, segments[len(held):]...)
-			r.census.loadFailed = len(held) < len(segments)
+			r.roundCounts.loadFailed = len(held) < len(segments)
 			r.finishStep(now)
 		}
 	})

@@ -14,7 +14,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/apierror"
 	"github.com/civet-labs/cutlog/internal/auth"
 	"github.com/civet-labs/cutlog/internal/cluster"
-	"github.com/civet-labs/cutlog/internal/disk"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/transport"
 )
@@ -43,9 +42,8 @@ type Environment struct {
 	Boot protocol.BootID
 	// DataDirectory exists and is locked. The files named node.* are the runtime's.
 	DataDirectory string
-	// FS flushes through Flusher.
+	// FS applies the emulated flush latency, so every flush must go through it.
 	FS      vfs.FS
-	Flusher *disk.Flusher
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 	Views   *cluster.ViewHolder

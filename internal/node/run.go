@@ -49,6 +49,7 @@ type Options struct {
 type process struct {
 	Environment
 	options       Options
+	flusher       disk.Flusher
 	tlsConfig     *tls.Config
 	registry      *prometheus.Registry
 	authenticator *auth.Authenticator
@@ -90,13 +91,13 @@ func Run(ctx context.Context, options Options) error {
 func newProcess(ctx context.Context, options Options) (*process, error) {
 	p := &process{options: options, registry: prometheus.NewRegistry()}
 	p.Environment = Environment{
-		Boot: 1 + rand.Uint64N(math.MaxUint64), DataDirectory: options.DataDirectory, Flusher: new(disk.Flusher),
+		Boot: 1 + rand.Uint64N(math.MaxUint64), DataDirectory: options.DataDirectory,
 		Logger: options.Logger.With("node", options.Name), Metrics: p.registry,
 		Views: cluster.NewNodeViewHolder(options.ClusterFile), ReplaceAfter: options.ReplaceAfter,
 		GrantKey: []byte(options.ClusterFile.ClusterID), startTime: time.Now(), mux: http.NewServeMux(),
 	}
-	p.Flusher.SetLatency(options.FlushLatency)
-	p.FS = disk.WrapFS(vfs.Default, p.Flusher)
+	p.flusher.SetLatency(options.FlushLatency)
+	p.FS = disk.WrapFS(vfs.Default, &p.flusher)
 	if options.Credentials != nil {
 		p.tlsConfig, p.GrantKey = options.Credentials.NewNodeTLS(), options.Credentials.Key
 	}

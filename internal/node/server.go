@@ -120,7 +120,7 @@ func (p *process) serveFlushLatency(_ http.ResponseWriter, request *http.Request
 	if err != nil || latency < 0 {
 		return apierror.New(apierror.InvalidArgument, "value is %.32q, expected a duration such as 400ms", value)
 	}
-	p.Flusher.SetLatency(latency)
+	p.flusher.SetLatency(latency)
 	return nil
 }
 

@@ -64,7 +64,7 @@ func (m *Machine) acceptCut(now time.Duration, cut *protocol.Cut) {
 		}
 		queue.runs = append(queue.runs, run{state, last, cut.Number, entry.Agent})
 		queue.receivedPosition = position
-		m.noteProgress(now, state)
+		m.observeProgress(now, state)
 	}
 	queue.nextNumber++
 	queue.recentCutSize = max(position+1-cut.FirstPosition, queue.recentCutSize-queue.recentCutSize/16)

@@ -16,9 +16,9 @@ const (
 	fetchTimeout          = 15 * time.Millisecond
 	fetchTimeoutPerHeader = 50 * time.Microsecond
 	maxFetchDoublings     = 5
-	// timeoutMemory is how long a shard without fetches keeps its doubled timeout.
-	timeoutMemory   = 5 * time.Second
-	suspicionPeriod = time.Second
+	// timeoutResetDelay is how long a shard without fetches keeps its doubled timeout.
+	timeoutResetDelay = 5 * time.Second
+	suspicionPeriod   = time.Second
 
 	maxRangesPerFetch  = 512
 	maxHeadersPerFetch = 2048
@@ -196,7 +196,7 @@ func (m *Machine) sendFetch(now time.Duration, shard *shardFetcher, builder *fet
 	// A shard that the view lacks yields node 0, and the fetch times out.
 	members, _ := m.config.Views.Get().FindShard(shard.id)
 	node := members.Members[shard.chooseMember(now)]
-	if now-shard.lastFetchAt > timeoutMemory {
+	if now-shard.lastFetchAt > timeoutResetDelay {
 		shard.timeoutDoublings = 0
 	}
 	shard.lastFetchAt = now
@@ -211,7 +211,7 @@ func (m *Machine) sendFetch(now time.Duration, shard *shardFetcher, builder *fet
 	}
 }
 
-// chooseMember takes turns among the members that are not suspected, or else
+// chooseMember rotates among the members that are not suspected, or else
 // returns the one that was suspected longest ago.
 func (s *shardFetcher) chooseMember(now time.Duration) int {
 	for range cluster.ReplicaCount {
@@ -234,7 +234,7 @@ func (m *Machine) handleHeaders(now time.Duration, from cluster.NodeID, message 
 			m.segments.addHeader(state, headerRun.First+uint64(offset), header)
 		}
 		state.failureCount = 0
-		m.noteProgress(now, state)
+		m.observeProgress(now, state)
 	}
 	f := &m.fetcher
 	index := slices.IndexFunc(f.inFlight, func(sent fetch) bool { return sent.nonce == message.Nonce && sent.node == from })

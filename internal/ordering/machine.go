@@ -128,7 +128,7 @@ func (m *Machine) StepBatch(now time.Duration, from protocol.Address, messages [
 	m.renewWatchesIfConsumed(now)
 }
 
-// Tick retransmits, hedges and forgets.
+// Tick retransmits, hedges and evicts idle segments.
 func (m *Machine) Tick(now time.Duration) {
 	m.aggregator.Tick(now)
 	m.tickWatches(now)
@@ -137,7 +137,7 @@ func (m *Machine) Tick(now time.Duration) {
 	m.repeatHeadQuery(now)
 	if now >= m.nextSweep {
 		m.nextSweep = now + sweepInterval
-		m.segments.forgetIdle(now)
+		m.segments.evictIdleSegments(now)
 	}
 }
 
@@ -145,8 +145,8 @@ func (m *Machine) Tick(now time.Duration) {
 func (m *Machine) MarkPrepared(now time.Duration, segment protocol.SegmentID, sequence uint64) {
 	if state := m.segments.byID[segment]; state != nil {
 		state.unprepared = slices.DeleteFunc(state.unprepared, func(other uint64) bool { return other == sequence })
-		m.noteProgress(now, state)
-		m.sendNewRequests()
+		m.observeProgress(now, state)
+		m.sendUnsentRequests()
 	}
 }
 
@@ -209,12 +209,12 @@ func (m *Machine) handleReport(now time.Duration, message *protocol.ReportDurabl
 				m.segments.addHeader(state, sequence, header)
 			}
 		}
-		m.noteProgress(now, state)
+		m.observeProgress(now, state)
 	}
 }
 
-// noteProgress schedules what a segment needs after its headers or tails have moved.
-func (m *Machine) noteProgress(now time.Duration, state *segment) {
+// observeProgress schedules what a segment needs after its headers or tails have moved.
+func (m *Machine) observeProgress(now time.Duration, state *segment) {
 	m.requests.add(now, state)
 	if state.lacksHeaders() {
 		m.fetcher.enqueue(state, now+fetchDelay)

@@ -42,7 +42,7 @@ func TestRandomFaultsNeverChangeTheOrder(t *testing.T) {
 			case draw < 400:
 				w.save(1 + w.random.Uint32N(logCount))
 			}
-			w.advance()
+			w.advanceTime()
 		}
 		// One sequencer that does not lead and one member of each shard stay silent.
 		w.isSilent, w.isConsuming, w.lossPercent = map[cluster.NodeID]bool{w.leader%sequencerCount + 1: true, 11: true, 16: true}, true, 0
@@ -126,7 +126,7 @@ func TestLargeHeaderIsRequestedOnlyAfterItIsPrepared(t *testing.T) {
 	w.advanceBy(time.Second)
 	require.Empty(t, w.cuts)
 	w.machine.MarkPrepared(w.now, getSegment(1, 1), 1)
-	w.advance()
+	w.advanceTime()
 	require.Equal(t, "handle", w.taken[0].Prepared)
 }
 
@@ -144,7 +144,7 @@ func TestSlowLogServersAreNotFloodedWithHedges(t *testing.T) {
 	w.fetchDelay = 400 * time.Millisecond
 	for range 2000 {
 		w.save(1)
-		w.advance()
+		w.advanceTime()
 	}
 	w.requireDrained(time.Second)
 	w.restart(0)

@@ -20,17 +20,17 @@ type requestState struct {
 	// requested is the highest tail that was queued for a request.
 	requested uint64
 	// uncutSince is when the segment last began to wait for a cut.
-	uncutSince   time.Duration
-	isUncut      bool
-	isNewRequest bool
+	uncutSince time.Duration
+	isUncut    bool
+	isUnsent   bool
 }
 
 // cutRequests tracks the tails that this indexer has asked the leader to cut.
 type cutRequests struct {
 	// uncut lists the segments whose requested tail may not be cut yet.
 	uncut []*segment
-	// fresh lists those whose requested tail has not been sent.
-	fresh []*segment
+	// unsent lists those whose requested tail has not been sent.
+	unsent []*segment
 	// hasUnblocked means that a segment whose predecessor was not fully cut may be cuttable now.
 	hasUnblocked bool
 	nextRepeat   time.Duration
@@ -54,38 +54,38 @@ func (r *cutRequests) add(now time.Duration, state *segment) {
 	if !state.isUncut {
 		state.isUncut, r.uncut = true, append(r.uncut, state)
 	}
-	r.markFresh(state)
+	r.markUnsent(state)
 }
 
-func (r *cutRequests) markFresh(state *segment) {
-	if !state.isNewRequest {
-		state.isNewRequest, r.fresh = true, append(r.fresh, state)
+func (r *cutRequests) markUnsent(state *segment) {
+	if !state.isUnsent {
+		state.isUnsent, r.unsent = true, append(r.unsent, state)
 	}
 }
 
 // sendRequestsIfDue needs no timer: what it holds back goes with a later report,
 // or when the cut for the previous request arrives, or with the next repeat.
 func (m *Machine) sendRequestsIfDue(now time.Duration) {
-	if len(m.requests.fresh) > 0 && now >= m.requests.nextRequest {
+	if len(m.requests.unsent) > 0 && now >= m.requests.nextRequest {
 		m.requests.nextRequest = now + minRequestInterval
-		m.sendNewRequests()
+		m.sendUnsentRequests()
 	}
 }
 
-func (m *Machine) sendNewRequests() {
+func (m *Machine) sendUnsentRequests() {
 	requests := &m.requests
-	for batch := range slices.Chunk(requests.fresh, maxTailsPerRequest) {
+	for batch := range slices.Chunk(requests.unsent, maxTailsPerRequest) {
 		tails := make([]protocol.SegmentTail, len(batch))
 		for index, state := range batch {
-			tails[index], state.isNewRequest = protocol.SegmentTail{Segment: state.id, Tail: state.requested}, false
+			tails[index], state.isUnsent = protocol.SegmentTail{Segment: state.id, Tail: state.requested}, false
 			if !m.segments.isCuttable(state) {
 				m.segments.logs[state.log].hasWaitingSegment = true
 			}
 		}
 		m.sendToLeader(&protocol.RequestCut{Tails: tails})
 	}
-	clear(requests.fresh)
-	requests.fresh = requests.fresh[:0]
+	clear(requests.unsent)
+	requests.unsent = requests.unsent[:0]
 }
 
 // repeatRequests repeats, at intervals, the requests that have waited for one.
@@ -101,21 +101,21 @@ func (m *Machine) resendRequests(now, minAge time.Duration) {
 	isDue := now >= requests.nextRepeat || minAge == 0
 	requests.oldestAge = 0
 	requests.uncut = slices.DeleteFunc(requests.uncut, func(state *segment) bool {
-		if state.requested <= state.cut || state.isForgotten || m.segments.isSuperseded(state) {
+		if state.requested <= state.cut || state.isEvicted || m.segments.isSuperseded(state) {
 			state.isUncut = false
 			return true
 		}
 		age := now - state.uncutSince
 		requests.oldestAge = max(requests.oldestAge, age)
 		if isDue && age >= minAge || requests.hasUnblocked && state.id != m.segments.logs[state.log].segment {
-			requests.markFresh(state)
+			requests.markUnsent(state)
 		}
 		return false
 	})
 	if requests.hasUnblocked = false; isDue {
 		requests.nextRepeat = now + repeatInterval
 	}
-	m.sendNewRequests()
+	m.sendUnsentRequests()
 }
 
 func (m *Machine) sendToLeader(message protocol.Message) {

@@ -36,14 +36,14 @@ type segment struct {
 	prepared   map[uint64]any
 	unprepared []uint64
 
-	lastUsed    time.Duration
-	isForgotten bool
+	lastUsed  time.Duration
+	isEvicted bool
 	requestState
 	fetchState
 }
 
 func (s *segment) lacksHeaders() bool {
-	return s.held < max(s.cut, s.durable) && !s.isForgotten
+	return s.held < max(s.cut, s.durable) && !s.isEvicted
 }
 
 type logState struct {
@@ -158,8 +158,8 @@ func (t *segmentTable) takeHeader(state *segment) (header []byte, prepared any) 
 	return header, prepared
 }
 
-// forgetIdle drops the segments that no received cut needs and that nobody reports.
-func (t *segmentTable) forgetIdle(now time.Duration) {
+// evictIdleSegments drops the segments that no received cut needs and that nobody reports.
+func (t *segmentTable) evictIdleSegments(now time.Duration) {
 	t.list = slices.DeleteFunc(t.list, func(state *segment) bool {
 		if state.taken < state.cut || now-state.lastUsed < segmentExpiry && !t.isSuperseded(state) {
 			return false
@@ -170,7 +170,7 @@ func (t *segmentTable) forgetIdle(now time.Duration) {
 		for _, header := range state.early {
 			t.headerBytes -= len(header) + headerOverheadBytes
 		}
-		state.headers, state.early, state.prepared, state.isForgotten = nil, nil, nil, true
+		state.headers, state.early, state.prepared, state.isEvicted = nil, nil, nil, true
 		delete(t.byID, state.id)
 		return true
 	})

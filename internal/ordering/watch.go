@@ -57,14 +57,14 @@ func (m *Machine) handleCuts(now time.Duration, from cluster.NodeID, message *pr
 	if from == w.other && message.Leader != 0 {
 		w.otherExpiry, w.otherLastNumber = now+silenceTimeout, message.LastNumber
 	}
-	m.noteLeader(now, from, message)
+	m.observeLeader(now, from, message)
 }
 
-func (m *Machine) noteLeader(now time.Duration, from cluster.NodeID, message *protocol.Cuts) {
+func (m *Machine) observeLeader(now time.Duration, from cluster.NodeID, message *protocol.Cuts) {
 	w := &m.watcher
 	// A lower term counts only from a node that claims to lead while the known leader is silent.
-	isNews := message.Term > w.term || from == message.Leader && !w.hasLeader(now) && message.Term < w.term
-	if message.Leader != 0 && isNews {
+	isNewLeader := message.Term > w.term || from == message.Leader && !w.hasLeader(now) && message.Term < w.term
+	if message.Leader != 0 && isNewLeader {
 		w.leader, w.term = message.Leader, message.Term
 		m.resendRequests(now, 0)
 		m.sendHeadQuery(now)

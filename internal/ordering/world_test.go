@@ -38,7 +38,7 @@ type world struct {
 	config  Config
 	machine *Machine
 	now     time.Duration
-	// lossPercent and maxDelay apply to each message; isSilent nodes neither hear nor speak.
+	// lossPercent and maxDelay apply to each message; isSilent nodes neither receive nor send.
 	lossPercent int
 	maxDelay    time.Duration
 	fetchDelay  time.Duration
@@ -183,8 +183,8 @@ func (w *world) save(log protocol.LogID) {
 	w.report(log, w.durable[log], w.makeHeader(log, w.durable[log]))
 }
 
-// advance runs for one millisecond.
-func (w *world) advance() {
+// advanceTime runs for one millisecond.
+func (w *world) advanceTime() {
 	if w.now += time.Millisecond; w.now%(100*time.Millisecond) == 0 {
 		for log := range w.durable {
 			for sequence := w.cut[log] + 1; sequence <= w.durable[log]; sequence = getFirst(getSegment(uint32(log), sequence)) + segmentLength {
@@ -211,13 +211,13 @@ func (w *world) advance() {
 
 func (w *world) advanceBy(duration time.Duration) {
 	for end := w.now + duration; w.now < end; {
-		w.advance()
+		w.advanceTime()
 	}
 }
 
 // requireDrained runs until every durable change is handed out, within timeout of simulated time.
 func (w *world) requireDrained(timeout time.Duration) {
-	for end := w.now + timeout; w.cut != w.durable || len(w.taken) < len(w.expected); w.advance() {
+	for end := w.now + timeout; w.cut != w.durable || len(w.taken) < len(w.expected); w.advanceTime() {
 		require.Less(w, w.now, end, "cut %v, durable %v, status %+v", w.cut, w.durable, w.machine.GetStatus(w.now))
 	}
 	require.NoError(w, w.machine.GetError())

@@ -57,7 +57,7 @@ func TestIdleClusterProposesNothing(t *testing.T) {
 	h := newHarness(t, 1)
 	h.requestCut(h.openAgent("a").ID, 1)
 	applied := h.waitForLeader().node.GetStatus().Applied
-	h.advance(time.Minute)
+	h.advanceTime(time.Minute)
 	require.Equal(t, applied, h.waitForLeader().node.GetStatus().Applied)
 }
 
@@ -72,7 +72,7 @@ func TestWatchObeysFlowControlAndExpires(t *testing.T) {
 	require.Len(t, h.takeCuts(), 2)
 	h.sendTo(follower, indexerAddress, &protocol.WatchCuts{Next: 1, Through: 10})
 	require.Len(t, h.takeCuts(), 1, "without Rewind, nothing is sent twice")
-	h.advance(2 * subscriptionTimeout)
+	h.advanceTime(2 * subscriptionTimeout)
 	h.requestCut(opened.ID, 4)
 	require.Empty(t, h.takeCuts())
 }
@@ -122,7 +122,7 @@ func TestHeadQueryNeedsQuorum(t *testing.T) {
 	h.stopNode(h.findFollower().config.Self)
 	h.stopNode(h.findFollower().config.Self)
 	h.sendTo(leader, indexerAddress, &protocol.QueryHead{Nonce: 8})
-	h.advance(2 * time.Second)
+	h.advanceTime(2 * time.Second)
 	require.Empty(t, takeMessages[*protocol.AnswerHead](h, indexerAddress))
 	require.Contains(t, leader.GetStatus().Problems[0], "the sequencers have no leader")
 }
@@ -158,6 +158,6 @@ func TestSegmentPagesOmitNothing(t *testing.T) {
 	h.stopNode(h.waitForLeader().config.Self)
 	h.startNode(follower.config.Self)
 	follower = h.machines[follower.config.Self]
-	h.advance(time.Second)
+	h.advanceTime(time.Second)
 	require.False(t, query(protocol.QuerySegments{Shard: 1, After: 999, Limit: 3}).LastPage, "a sequencer at the start gate may be behind")
 }

@@ -99,7 +99,7 @@ func newHarness(t *testing.T, shardCount int) *harness {
 	for _, node := range view.Nodes {
 		h.startNode(node.ID)
 	}
-	h.advance(time.Second)
+	h.advanceTime(time.Second)
 	h.waitForLeader()
 	return h
 }
@@ -135,8 +135,8 @@ func (h *harness) listMachines() (machines []*Machine) {
 	return machines
 }
 
-// settle delivers messages and completes flushes until nothing is left to do.
-func (h *harness) settle() {
+// runUntilIdle delivers messages and completes flushes until nothing is left to do.
+func (h *harness) runUntilIdle() {
 	for isBusy := true; isBusy; {
 		packets := h.queue
 		h.queue, isBusy = nil, false
@@ -159,7 +159,7 @@ func (h *harness) settle() {
 	}
 }
 
-func (h *harness) advance(duration time.Duration) {
+func (h *harness) advanceTime(duration time.Duration) {
 	for end := h.now + duration; h.now < end; {
 		h.now += TickInterval
 		for _, machine := range h.listMachines() {
@@ -168,7 +168,7 @@ func (h *harness) advance(duration time.Duration) {
 		if h.now%heartbeatInterval == 0 {
 			h.sendHeartbeats()
 		}
-		h.settle()
+		h.runUntilIdle()
 	}
 }
 
@@ -194,7 +194,7 @@ func (h *harness) sendHeartbeats() {
 
 func (h *harness) waitUntil(description string, condition func() bool) {
 	h.t.Helper()
-	for deadline := h.now + 2*time.Minute; !condition(); h.advance(TickInterval) {
+	for deadline := h.now + 2*time.Minute; !condition(); h.advanceTime(TickInterval) {
 		require.Less(h.t, h.now, deadline, "timeout while waiting until %s", description)
 	}
 }
@@ -222,7 +222,7 @@ func (h *harness) sendTo(machine *Machine, from protocol.Address, messages ...pr
 	for _, message := range messages {
 		h.queue = append(h.queue, packet{from, protocol.AddressOf(machine.config.Self), message})
 	}
-	h.settle()
+	h.runUntilIdle()
 }
 
 func (h *harness) sendToLeader(from protocol.Address, messages ...protocol.Message) {
@@ -304,7 +304,7 @@ func (h *harness) submit(method func(*Machine, *control.Request, func(error)), r
 	}
 	isDone := false
 	method(h.waitForLeader(), &request, func(err error) { result, isDone = err, true })
-	h.settle()
+	h.runUntilIdle()
 	require.True(h.t, isDone)
 	return result
 }
@@ -319,7 +319,7 @@ func (h *harness) addNode(name string, edit func(*cluster.Node)) cluster.NodeID 
 	require.NoError(h.t, h.submit((*Machine).AddNodes, control.Request{Nodes: []cluster.Node{added}}))
 	added, _ = h.views.Get().FindNodeByName(name)
 	h.startNode(added.ID)
-	h.advance(2 * heartbeatInterval)
+	h.advanceTime(2 * heartbeatInterval)
 	return added.ID
 }
 

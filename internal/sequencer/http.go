@@ -41,10 +41,10 @@ func (s *service) registerRoutes() {
 	handle("POST "+control.OverrideGatePath, auth.Admin, s.serveOverrideGate)
 }
 
-// await calls start under the mutex, and waits for it to call done.
-func (s *service) await(ctx context.Context, start func(done func(error))) error {
+// waitForCompletion calls start under the mutex, and waits for it to call done.
+func (s *service) waitForCompletion(ctx context.Context, start func(done func(error))) error {
 	result := make(chan error, 1)
-	if !s.update(func(time.Duration) { start(func(err error) { result <- err }) }) {
+	if !s.stepMachine(func(time.Duration) { start(func(err error) { result <- err }) }) {
 		return errStopped
 	}
 	select {
@@ -60,7 +60,7 @@ func (s *service) await(ctx context.Context, start func(done func(error))) error
 
 // readLinearizably calls read, under the mutex, on a state that reflects every earlier commit.
 func (s *service) readLinearizably(ctx context.Context, read func(*state) error) error {
-	return s.await(ctx, func(done func(error)) {
+	return s.waitForCompletion(ctx, func(done func(error)) {
 		s.machine.node.ReadIndex(func(err error) {
 			if err == nil {
 				err = read(s.machine.state)
@@ -155,7 +155,7 @@ func (s *service) newRequestHandler(submit submitFunc) node.HandlerFunc {
 		if err != nil {
 			return err
 		}
-		return s.await(request.Context(), func(done func(error)) { submit(&body, done) })
+		return s.waitForCompletion(request.Context(), func(done func(error)) { submit(&body, done) })
 	}
 }
 
@@ -174,7 +174,7 @@ func (s *service) newViewHandler(submit submitFunc) node.HandlerFunc {
 }
 
 func (s *service) serveOverrideGate(http.ResponseWriter, *http.Request) error {
-	if !s.update(func(time.Duration) { s.machine.node.OverrideGate() }) {
+	if !s.stepMachine(func(time.Duration) { s.machine.node.OverrideGate() }) {
 		return errStopped
 	}
 	return nil
@@ -187,14 +187,14 @@ func (s *service) serveStatus(writer http.ResponseWriter, request *http.Request)
 		return apierror.New(apierror.Unavailable, "%s is a spare, and does not know the leader", self.Name)
 	}
 	var leader cluster.NodeID
-	s.update(func(time.Duration) { leader = s.machine.leadership.Leader })
+	s.stepMachine(func(time.Duration) { leader = s.machine.leadership.Leader })
 	if leader != 0 && leader != self.ID && !request.URL.Query().Has(forwardedQuery) {
 		if body, err := s.fetchStatus(request.Context(), leader); err == nil {
 			return node.WriteJSON(writer, body)
 		}
 	}
 	var status *cluster.Status
-	if !s.update(func(time.Duration) { status = s.machine.GetStatus() }) {
+	if !s.stepMachine(func(time.Duration) { status = s.machine.GetStatus() }) {
 		return errStopped
 	}
 	return node.WriteJSON(writer, status)

@@ -40,11 +40,11 @@ type segmentProgress struct {
 	isQueued                    bool
 	recovery                    *recovery
 	// hasDeadline is set while the sweep has something to do at deadline: recover
-	// a degraded open segment, or remind the replicas of a closed one.
+	// a degraded open segment, or announce the end of a closed one.
 	hasDeadline bool
 	deadline    time.Duration
-	// reminderCount is the number of reminders since the segment was closed.
-	reminderCount int
+	// announcementCount is the number of announcements since the segment was closed.
+	announcementCount int
 }
 
 func newLeader(m *Machine) *leader {
@@ -106,7 +106,7 @@ func (l *leader) observeClose(closed *segment) {
 	ended := closed.leader.recovery
 	closed.leader.recovery, closed.leader.hasDeadline = nil, false
 	if closed.isLive() {
-		l.remindReplicas(closed)
+		l.announceEnd(closed)
 	}
 	if ended != nil && ended.waiter != nil {
 		l.handleRequest(ended.waiter.from, ended.waiter.message)

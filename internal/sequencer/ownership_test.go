@@ -110,7 +110,7 @@ func TestPlacementPrefersHealthyShards(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, 2)
 			inject(h)
-			h.advance(2 * time.Second)
+			h.advanceTime(2 * time.Second)
 			require.EqualValues(t, 2, h.openAgent("a").Shard)
 			require.EqualValues(t, 2, h.openAgent("b").Shard)
 
@@ -125,7 +125,7 @@ func TestOpenWithoutQuorumNamesTheServers(t *testing.T) {
 	h := newHarness(t, 1)
 	h.stopNode(serverA)
 	h.stopNode(serverC)
-	h.advance(2 * time.Second)
+	h.advanceTime(2 * time.Second)
 	h.requestLogState(&protocol.AcquireLog{Agent: "a", Writer: 1})
 	state := h.requestLogState(&protocol.OpenSegment{Agent: "a", Writer: 1})
 	require.Empty(t, state.Grant)
@@ -142,10 +142,10 @@ func TestProbeAdvisesOnlyRollsThatGainReplicas(t *testing.T) {
 	}
 	require.False(t, probe(), "the only shard has the slow server too")
 	h.stopNode(serverA)
-	h.advance(2 * time.Second)
+	h.advanceTime(2 * time.Second)
 	require.False(t, probe(), "the server is down")
 	h.startNode(serverA)
-	h.advance(heartbeatInterval)
+	h.advanceTime(heartbeatInterval)
 	require.True(t, probe(), "the server is back")
 	require.Equal(t, h.heartbeats[serverA].Boot, h.rollSegment(opened, 0).Replicas[0].Boot)
 }
@@ -153,7 +153,7 @@ func TestProbeAdvisesOnlyRollsThatGainReplicas(t *testing.T) {
 func TestPausedLeaderDoesNotDeclareNodesDown(t *testing.T) {
 	h := newHarness(t, 1)
 	h.now += time.Minute
-	h.advance(TickInterval)
+	h.advanceTime(TickInterval)
 	require.NotContains(t, h.listProblems(), "is down")
 }
 

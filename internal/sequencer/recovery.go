@@ -152,7 +152,7 @@ func (l *leader) tickRecoveries() {
 		if r.phase == phaseClosing || l.now < r.nextRetry {
 			continue
 		}
-		// A removal, a cut or room in the Raft log may have unblocked it.
+		// A removal, a cut or free capacity in the proposal queue may have unblocked it.
 		l.advanceRecovery(r)
 		switch {
 		case r.phase == phaseFilling && l.now >= r.fillDeadline:

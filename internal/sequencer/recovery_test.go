@@ -48,7 +48,7 @@ func TestAnswerOfWipedReplicaNeverShortensLog(t *testing.T) {
 	h.startNode(serverA)
 	h.answerSeal(serverA, 0)
 	h.answerSeal(serverB, 0)
-	h.advance(5 * time.Second)
+	h.advanceTime(5 * time.Second)
 	require.False(t, h.getLastSegment().Closed)
 	require.Contains(t, h.requestLogState(&protocol.OpenSegment{Agent: "a", Writer: 2}).Waiting, "logserver-3")
 	require.Contains(t, h.listProblems(), "agent a, cannot be recovered, so their agents cannot be reopened: they wait for logserver-3")
@@ -62,7 +62,7 @@ func TestRecoveryRestartsWhenTheLongestTailIsGone(t *testing.T) {
 	h, opened := fenceWriter(t)
 	oldAttempt := h.answerSeal(serverA, 9).Attempt
 	h.answerSeal(serverB, 5)
-	h.advance(2 * fillTimeout)
+	h.advanceTime(2 * fillTimeout)
 	h.sendToLeader(protocol.AddressOf(serverA), &protocol.Sealed{Segment: opened.ID, Attempt: oldAttempt, Boot: opened.Replicas[0].Boot, Tail: 9})
 	h.answerSeal(serverB, 5)
 	h.answerSeal(serverC, 5)
@@ -72,7 +72,7 @@ func TestRecoveryRestartsWhenTheLongestTailIsGone(t *testing.T) {
 func TestNewLeaderRecoversFencedSegmentUnasked(t *testing.T) {
 	h, _ := fenceWriter(t)
 	h.stopNode(h.waitForLeader().config.Self)
-	h.advance(2 * time.Second)
+	h.advanceTime(2 * time.Second)
 	h.answerSeal(serverA, 3)
 	h.answerSeal(serverB, 3)
 	last := h.getLastSegment()
@@ -105,7 +105,7 @@ func TestAutomaticRecoveryKeepsTheOwnerAndLosesRaceWithRoll(t *testing.T) {
 	h := newHarness(t, 1)
 	opened := h.openAgent("a")
 	h.startNode(serverA)
-	h.advance(rollGracePeriod + time.Second)
+	h.advanceTime(rollGracePeriod + time.Second)
 	h.answerSeal(serverB, 6)
 	require.EqualValues(t, 5, h.rollSegment(opened, 4).First)
 	h.answerSeal(serverC, 6)
@@ -115,17 +115,17 @@ func TestAutomaticRecoveryKeepsTheOwnerAndLosesRaceWithRoll(t *testing.T) {
 func TestSweepLeavesSegmentsThatItCannotImprove(t *testing.T) {
 	h := newHarness(t, 1)
 	h.stopNode(serverA)
-	h.advance(2 * time.Second)
+	h.advanceTime(2 * time.Second)
 	h.openAgent("a")
-	h.advance(20 * time.Second)
+	h.advanceTime(20 * time.Second)
 	require.Empty(t, h.takeSeals(serverC), "the replica was already down at the open")
 	h.stopNode(serverB)
-	h.advance(20 * time.Second)
+	h.advanceTime(20 * time.Second)
 	require.Empty(t, h.takeSeals(serverC), "no seal condition can be met")
 	require.Contains(t, h.listProblems(), "they wait for logserver-1, logserver-2")
 }
 
-func TestReplicasAreRemindedUntilClosedSegmentIsCut(t *testing.T) {
+func TestEndIsAnnouncedUntilClosedSegmentIsCut(t *testing.T) {
 	h := newHarness(t, 1)
 	opened := h.openAgent("a")
 	h.rollSegment(opened, 2)
@@ -133,11 +133,11 @@ func TestReplicasAreRemindedUntilClosedSegmentIsCut(t *testing.T) {
 		return takeMessages[*protocol.SegmentStates](h, protocol.AddressOf(serverB))
 	}
 	require.Equal(t, []protocol.SegmentState{{Segment: opened, Closed: true, End: 2}}, takeReminders()[0].Known)
-	h.advance(5 * time.Second)
+	h.advanceTime(5 * time.Second)
 	require.NotEmpty(t, takeReminders())
 	require.Contains(t, h.listProblems(), "hold saves that have no position yet")
 	h.requestCut(opened.ID, 2)
-	h.advance(5 * time.Second)
+	h.advanceTime(5 * time.Second)
 	require.Empty(t, takeReminders())
 	require.Empty(t, h.listProblems())
 }
@@ -148,7 +148,7 @@ func TestOpenSegmentsMoveToEmptyShard(t *testing.T) {
 	for index := range agentCount {
 		h.openAgent(fmt.Sprintf("agent-%d", index), 9)
 	}
-	for end := h.now + 2*rebalanceDelay; h.now < end; h.advance(TickInterval) {
+	for end := h.now + 2*rebalanceDelay; h.now < end; h.advanceTime(TickInterval) {
 		for _, seal := range h.takeSeals(serverA) {
 			require.EqualValues(t, 2, h.rollSegment(seal.Segment, 0).Shard)
 		}

@@ -81,9 +81,9 @@ func loadService(environment *node.Environment) (*service, error) {
 	return s, nil
 }
 
-// update calls input and then Process, under the mutex. It returns false, without
+// stepMachine calls input and then Process, under the mutex. It returns false, without
 // calling input, once the service has stopped.
-func (s *service) update(input func(now time.Duration)) bool {
+func (s *service) stepMachine(input func(now time.Duration)) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	defer node.ExitOnPanic()
@@ -109,7 +109,7 @@ func (s *service) fail(err error) {
 
 // HandleMessages implements transport.Handler.
 func (s *service) HandleMessages(from protocol.Address, messages []protocol.Message) {
-	s.update(func(now time.Duration) {
+	s.stepMachine(func(now time.Duration) {
 		for _, message := range messages {
 			s.machine.Step(now, from, message)
 		}
@@ -118,7 +118,7 @@ func (s *service) HandleMessages(from protocol.Address, messages []protocol.Mess
 
 // HandleDisconnect implements transport.Handler.
 func (s *service) HandleDisconnect(peer protocol.Address) {
-	s.update(func(now time.Duration) { s.machine.HandleDisconnect(now, peer) })
+	s.stepMachine(func(now time.Duration) { s.machine.HandleDisconnect(now, peer) })
 }
 
 // GetHealth implements node.Service.
@@ -138,7 +138,7 @@ func (s *service) readInBackground(read func() error, finish func()) bool {
 			s.fail(err)
 			return
 		}
-		s.update(func(time.Duration) { finish() })
+		s.stepMachine(func(time.Duration) { finish() })
 	}
 	select {
 	case s.reads <- job:
@@ -164,8 +164,8 @@ func (s *service) Run(ctx context.Context) error {
 	// The workers outlive ctx, because the transfer of leadership needs them.
 	workerContext, stopWorkers := context.WithCancel(context.WithoutCancel(ctx))
 	var workers sync.WaitGroup
-	workers.Go(func() { s.fail(s.storage.Run(workerContext, func() { s.update(func(time.Duration) {}) })) })
-	workers.Go(func() { node.RunPeriodically(workerContext, TickInterval, func() { s.update(s.tick) }) })
+	workers.Go(func() { s.fail(s.storage.Run(workerContext, func() { s.stepMachine(func(time.Duration) {}) })) })
+	workers.Go(func() { node.RunPeriodically(workerContext, TickInterval, func() { s.stepMachine(s.tick) }) })
 	for range maxConcurrentReads {
 		workers.Go(func() { s.runReads(workerContext) })
 	}
@@ -186,13 +186,13 @@ func (s *service) Run(ctx context.Context) error {
 // resign waits until another sequencer leads, so that a planned stop costs no election timeout.
 func (s *service) resign() {
 	var mustWait bool
-	s.update(func(time.Duration) {
+	s.stepMachine(func(time.Duration) {
 		status := s.machine.node.GetStatus()
 		mustWait = status.Leader == s.environment.Self.ID && len(status.Membership.Voters) > 1
 		s.machine.node.Resign()
 	})
 	for deadline := time.Now().Add(resignTimeout); mustWait && time.Now().Before(deadline); time.Sleep(TickInterval) {
-		s.update(func(time.Duration) {
+		s.stepMachine(func(time.Duration) {
 			leader := s.machine.leadership.Leader
 			mustWait = leader == s.environment.Self.ID || leader == 0
 		})

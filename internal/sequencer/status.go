@@ -14,8 +14,8 @@ import (
 const (
 	// slowRecoveryAge is the age at which the status lists a recovery.
 	slowRecoveryAge = time.Second
-	// slowReminderCount reminders take about three seconds.
-	slowReminderCount = 6
+	// slowAnnouncementCount announcements take about three seconds.
+	slowAnnouncementCount = 6
 )
 
 // Totals counts events since the start of the process.
@@ -83,7 +83,7 @@ func (l *leader) findWait(live *segment) (key waitKey, isWaiting bool) {
 	key.shard = live.Shard
 	switch r := live.leader.recovery; {
 	case live.Closed:
-		return key, live.leader.reminderCount >= slowReminderCount
+		return key, live.leader.announcementCount >= slowAnnouncementCount
 	case r != nil:
 		return key, l.now-r.since >= slowRecoveryAge && copy(key.awaited[:], l.listAwaitedReplicas(r)) > 0
 	case live.leader.hasDeadline && l.now >= live.leader.deadline:

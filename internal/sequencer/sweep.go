@@ -18,8 +18,8 @@ const (
 	// acknowledgements, before the leader seals a degraded segment.
 	rollGracePeriod = 3 * time.Second
 
-	minReminderInterval = 100 * time.Millisecond
-	maxReminderShift    = 4
+	minAnnouncementInterval = 100 * time.Millisecond
+	maxAnnouncementShift    = 4
 
 	// A shard is overloaded if it has half as many open segments again as the
 	// least loaded healthy one, and minImbalance more. After rebalanceDelay of
@@ -53,7 +53,7 @@ func (l *leader) sweepSegments() {
 		switch {
 		case swept.Closed:
 			if !swept.leader.hasDeadline || l.now >= swept.leader.deadline {
-				l.remindReplicas(swept)
+				l.announceEnd(swept)
 			}
 		case swept.leader.recovery != nil:
 		case swept.log.hasFencedSegment():
@@ -67,17 +67,17 @@ func (l *leader) sweepSegments() {
 	}
 }
 
-// remindReplicas sends the end of a closed segment to its shard. The servers then
+// announceEnd sends the end of a closed segment to its shard. The servers then
 // report it as durable, even if its writer is gone and only one of them is up.
-func (l *leader) remindReplicas(closed *segment) {
-	reminder := &protocol.SegmentStates{Known: []protocol.SegmentState{closed.SegmentState}}
+func (l *leader) announceEnd(closed *segment) {
+	announcement := &protocol.SegmentStates{Known: []protocol.SegmentState{closed.SegmentState}}
 	shard, _ := l.state.view.FindShard(closed.Shard)
 	for _, member := range shard.Members {
-		l.config.Sender.Send(protocol.AddressOf(member), reminder)
+		l.config.Sender.Send(protocol.AddressOf(member), announcement)
 	}
 	progress := &closed.leader
-	progress.hasDeadline, progress.deadline = true, l.now+minReminderInterval<<min(progress.reminderCount, maxReminderShift)
-	progress.reminderCount++
+	progress.hasDeadline, progress.deadline = true, l.now+minAnnouncementInterval<<min(progress.announcementCount, maxAnnouncementShift)
+	progress.announcementCount++
 }
 
 // segmentCondition summarizes the replicas of an open segment.

@@ -53,8 +53,8 @@ func (w *world) findLeader() *process {
 	return drawElement(w, sequencers)
 }
 
-// crashAll is a power loss: unflushed writes are lost or torn.
-func crashAll(processes ...*process) func() {
+// crashProcesses is a power loss: unflushed writes are lost or torn.
+func crashProcesses(processes ...*process) func() {
 	for _, p := range processes {
 		p.crash()
 	}
@@ -65,10 +65,10 @@ func crashAll(processes ...*process) func() {
 	}
 }
 
-func crashNode(w *world) func()      { return crashAll(drawElement(w, w.nodes)) }
-func crashLeader(w *world) func()    { return crashAll(w.findLeader()) }
-func crashRole(w *world) func()      { return crashAll(w.listNodes(drawElement(w, w.nodes).role)...) }
-func crashEveryNode(w *world) func() { return crashAll(w.nodes...) }
+func crashNode(w *world) func()      { return crashProcesses(drawElement(w, w.nodes)) }
+func crashLeader(w *world) func()    { return crashProcesses(w.findLeader()) }
+func crashRole(w *world) func()      { return crashProcesses(w.listNodes(drawElement(w, w.nodes).role)...) }
+func crashEveryNode(w *world) func() { return crashProcesses(w.nodes...) }
 
 func pause(p *process) func() {
 	p.world.log("pause %s", p.name)
@@ -138,13 +138,13 @@ func fillDisk(w *world) func() {
 	return func() { storage.DiskFull = false }
 }
 
-func (w *world) drawDiskVictim() *process {
+func (w *world) drawDiskFaultTarget() *process {
 	return drawElement(w, slices.DeleteFunc(slices.Clone(w.nodes), func(p *process) bool { return !p.mayLoseDisk }))
 }
 
 // replaceDisk brings p back with an empty disk, or with an old copy of its disk.
 func replaceDisk(p *process) func() {
-	restart := crashAll(p)
+	restart := crashProcesses(p)
 	p.storage, p.hasLostDisk = nil, true
 	if p.oldStorage != nil && p.world.drawChance(0.5) {
 		p.storage = p.oldStorage.clone()
@@ -154,17 +154,17 @@ func replaceDisk(p *process) func() {
 	return restart
 }
 
-func loseDisk(w *world) func() { return replaceDisk(w.drawDiskVictim()) }
+func loseDisk(w *world) func() { return replaceDisk(w.drawDiskFaultTarget()) }
 
 // loseDiskWhilePeerIsCutOff aims at the case in which trusting the lost disk is
 // fatal: the third member lags, and the only other copy is then unreachable.
 func loseDiskWhilePeerIsCutOff(w *world) func() {
-	victim := w.drawDiskVictim()
-	peers := w.listNodes(victim.role)
-	if shard, isMember := w.initialView.FindShardOf(victim.address.GetNode()); isMember {
+	target := w.drawDiskFaultTarget()
+	peers := w.listNodes(target.role)
+	if shard, isMember := w.initialView.FindShardOf(target.address.GetNode()); isMember {
 		peers = slices.DeleteFunc(peers, func(p *process) bool { return !slices.Contains(shard.Members[:], p.address.GetNode()) })
 	}
-	peers = slices.DeleteFunc(peers, func(p *process) bool { return p == victim })
+	peers = slices.DeleteFunc(peers, func(p *process) bool { return p == target })
 	if len(peers) < 2 {
 		return nil
 	}
@@ -175,7 +175,7 @@ func loseDiskWhilePeerIsCutOff(w *world) func() {
 		reconnect()
 		if !w.isHealed {
 			w.schedule(w.drawDuration(100*time.Millisecond, maxFaultDuration), w.blockRoutes(peers[1:2], w.listProcesses(), true))
-			replaceDisk(victim)()
+			replaceDisk(target)()
 		}
 	})
 	return nil
@@ -183,7 +183,7 @@ func loseDiskWhilePeerIsCutOff(w *world) func() {
 
 // damageRecord flips bits in a published record, on the member whose disk may fail.
 func damageRecord(w *world) func() {
-	if storage, isLogServer := w.drawDiskVictim().storage.(logStorage); isLogServer && len(w.observer.history) > 0 {
+	if storage, isLogServer := w.drawDiskFaultTarget().storage.(logStorage); isLogServer && len(w.observer.history) > 0 {
 		damaged := drawElement(w, w.observer.history)
 		storage.Damage(damaged.Segment, damaged.Sequence)
 	}

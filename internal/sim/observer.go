@@ -40,7 +40,7 @@ type modelFile struct {
 	content change.Hash
 }
 
-// observer holds the one true history, and fails the run at the first
+// observer holds the reference history, and fails the run at the first
 // disagreement with it. It shares no state with the machines.
 type observer struct {
 	world *world

@@ -14,7 +14,7 @@ import (
 const maxAgentCount = 4
 
 // scenario holds the settings that a seed draws once. Each seed uses only some
-// kinds of fault, so that rare combinations are not drowned by common ones.
+// kinds of fault, so that rare combinations are not masked by common ones.
 type scenario struct {
 	counts                  clusterfile.Counts
 	agentCount, clientCount int
@@ -95,14 +95,14 @@ func (w *world) createCluster() error {
 			w.nodes = append(w.nodes, p)
 		}
 	}
-	w.selectDiskVictims()
+	w.selectDiskFaultTargets()
 	return nil
 }
 
-// selectDiskVictims keeps losses within what the cluster tolerates: one member of
+// selectDiskFaultTargets keeps losses within what the cluster tolerates: one member of
 // each shard and a minority of the sequencers. A replacement by a spare is such
 // a loss too, so a scenario has either spares or disk losses.
-func (w *world) selectDiskVictims() {
+func (w *world) selectDiskFaultTargets() {
 	if w.scenario.replaceAfter != 0 {
 		return
 	}

@@ -108,7 +108,7 @@ func Connect(ctx context.Context, config ClientConfig) (*Dialer, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
 	defer cancel()
-	result := hedge(ctx, len(dialer.gateways), viewHedgeDelay, false, func(ctx context.Context, index int) (*http.Response, error) {
+	result := hedgeAttempts(ctx, len(dialer.gateways), viewHedgeDelay, false, func(ctx context.Context, index int) (*http.Response, error) {
 		request, err := dialer.newHTTPRequest(ctx, dialer.gateways[index].String(), newViewRequest(ViewPath))
 		if err != nil {
 			return nil, err
@@ -194,7 +194,7 @@ func (d *Dialer) canReachNodes(ctx context.Context) bool {
 	view := d.Views.Get()
 	nodes := view.ListNodes(cluster.LogServer)
 	order := rand.Perm(len(nodes))
-	result := hedge(ctx, min(len(nodes), probeCount), minBackoff, false, func(ctx context.Context, index int) (*http.Response, error) {
+	result := hedgeAttempts(ctx, min(len(nodes), probeCount), minBackoff, false, func(ctx context.Context, index int) (*http.Response, error) {
 		node, _ := view.FindNode(nodes[order[index]])
 		connection, err := tcpDialer.DialContext(ctx, "tcp", node.Address)
 		if err != nil {

@@ -180,8 +180,8 @@ func (d *Dialer) getGateway() *url.URL {
 	return d.gateways[int(d.gatewayIndex.Load())%len(d.gateways)]
 }
 
-// noteFailure reacts to a connection that failed or a request that was overtaken.
-func (d *Dialer) noteFailure(request *http.Request) {
+// recordFailure reacts to a connection that failed or a request that was overtaken.
+func (d *Dialer) recordFailure(request *http.Request) {
 	if index := d.gatewayIndex.Load(); d.tunnelling.Load() && d.getGateway().Host == request.URL.Host {
 		d.gatewayIndex.CompareAndSwap(index, index+1)
 	}
@@ -200,7 +200,7 @@ func (d *Dialer) readFailure(response *http.Response) error {
 func (d *Dialer) roundTrip(request *http.Request) (*http.Response, error) {
 	response, err := d.http.RoundTrip(request)
 	if err != nil {
-		d.noteFailure(request)
+		d.recordFailure(request)
 		return nil, fmt.Errorf("request to %s: %w", request.URL.Host, err)
 	}
 	if response.StatusCode/100 != 2 {

@@ -55,7 +55,7 @@ type Endpoint struct {
 	nextClientAddress protocol.Address
 }
 
-// link is the way to one peer.
+// link is the outbound queue of one connection.
 type link struct {
 	queue *sendQueue
 	// peerSeen ends a dial backoff: the peer has just connected to this node.

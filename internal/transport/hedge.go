@@ -48,10 +48,10 @@ type attemptResult struct {
 	err      error
 }
 
-// hedge runs attempts 0 to count-1, each hedgeDelay after the previous one or as
+// hedgeAttempts runs attempts 0 to count-1, each hedgeDelay after the previous one or as
 // soon as one fails, and returns the first definite result. With retry set, a
 // failed attempt is repeated after a backoff, even while another one hangs.
-func hedge(ctx context.Context, count int, hedgeDelay time.Duration, retry bool, attempt func(context.Context, int) (*http.Response, error)) attemptResult {
+func hedgeAttempts(ctx context.Context, count int, hedgeDelay time.Duration, retry bool, attempt func(context.Context, int) (*http.Response, error)) attemptResult {
 	results, finished := make(chan attemptResult), make(chan struct{})
 	cancels, failureCounts := make([]context.CancelFunc, 0, count), make([]int, count)
 	attemptContexts := make([]context.Context, 0, count)
@@ -147,7 +147,7 @@ func (d *Dialer) DoHedgedWithNode(ctx context.Context, nodes []cluster.NodeID, h
 		return nil, 0, apierror.New(apierror.Unavailable, "no node in the cluster view serves %s", request.Path)
 	}
 	nodes = d.OrderBySpeed(nodes)
-	result := hedge(ctx, len(nodes), hedgeDelay, true, func(ctx context.Context, index int) (*http.Response, error) {
+	result := hedgeAttempts(ctx, len(nodes), hedgeDelay, true, func(ctx context.Context, index int) (*http.Response, error) {
 		return d.Do(ctx, nodes[index], request)
 	})
 	for _, overtaken := range nodes[:result.index] {

@@ -16,7 +16,7 @@ import (
 func TestHedgeRetriesOneAttemptWhileAnotherHangs(t *testing.T) {
 	var failureCount atomic.Int32
 	cancelled := make(chan struct{})
-	result := hedge(t.Context(), 2, time.Millisecond, true, func(ctx context.Context, index int) (*http.Response, error) {
+	result := hedgeAttempts(t.Context(), 2, time.Millisecond, true, func(ctx context.Context, index int) (*http.Response, error) {
 		if index == 0 {
 			<-ctx.Done()
 			close(cancelled)
@@ -35,7 +35,7 @@ func TestHedgeRetriesOneAttemptWhileAnotherHangs(t *testing.T) {
 
 func TestHedgeReturnsADefiniteErrorAtOnce(t *testing.T) {
 	var attemptCount atomic.Int32
-	result := hedge(t.Context(), 3, time.Hour, true, func(context.Context, int) (*http.Response, error) {
+	result := hedgeAttempts(t.Context(), 3, time.Hour, true, func(context.Context, int) (*http.Response, error) {
 		attemptCount.Add(1)
 		return nil, apierror.New(apierror.NotFound, "absent")
 	})
