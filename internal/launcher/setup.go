@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"strings"
 
 	"github.com/civet-labs/cutlog/internal/auth"
 	"github.com/civet-labs/cutlog/internal/cluster"
@@ -21,7 +20,6 @@ import (
 const AdminTokenFile = "admin.token"
 
 const (
-	loopbackHost = "127.0.0.1"
 	// Ports are picked below the kernel's ephemeral range, so that no outgoing
 	// connection takes the port of a node while that node is down.
 	minPort, maxPort = 10_000, 32_000
@@ -76,11 +74,25 @@ func prepareClusterFile(path string, options DevOptions) (file *clusterfile.File
 	if err != nil {
 		return nil, false, err
 	}
-	if err := assignAddresses(file, options.Listen); err != nil {
+	host, port, err := net.SplitHostPort(options.Listen)
+	if err != nil || !auth.IsLoopbackAddress(options.Listen) {
+		return nil, false, fmt.Errorf("--listen is %q, expected a loopback host:port; other addresses need `cutlog cluster init`", options.Listen)
+	}
+	if err := assignAddresses(file, host, port); err != nil {
 		return nil, false, err
 	}
 	if !resumed {
 		if err := createDevCluster(file, options); err != nil {
+			return nil, false, err
+		}
+	}
+	if file.TLS {
+		// The certificate names the host, which may differ from the last start's.
+		authority, err := auth.LoadAuthority(options.DataDirectory)
+		if err == nil {
+			err = authority.IssueCredentials(options.DataDirectory, host)
+		}
+		if err != nil {
 			return nil, false, err
 		}
 	}
@@ -98,29 +110,25 @@ func createDevCluster(file *clusterfile.File, options DevOptions) error {
 	if file.TLS = options.TLS; !file.TLS {
 		return nil
 	}
-	authority, err := CreateAuthority(options.DataDirectory, file.ClusterID)
-	if err != nil {
-		return err
-	}
-	return authority.IssueCredentials(options.DataDirectory, loopbackHost)
+	_, err := CreateAuthority(options.DataDirectory, file.ClusterID)
+	return err
 }
 
-// assignAddresses keeps each address that is still free. The first gateway
-// gets listenAddress, unless its port is 0.
-func assignAddresses(file *clusterfile.File, listenAddress string) error {
-	if _, _, err := net.SplitHostPort(listenAddress); err != nil || !auth.IsLoopbackAddress(listenAddress) {
-		return fmt.Errorf("--listen is %q, expected a loopback host:port; other addresses need `cutlog cluster init`", listenAddress)
-	}
+// assignAddresses puts every node on host, and keeps each port that is still
+// free. The first gateway gets gatewayPort, unless that is 0.
+func assignAddresses(file *clusterfile.File, host, gatewayPort string) error {
 	for index := range file.Nodes {
 		member := &file.Nodes[index]
-		isFixed := index == 0 && !strings.HasSuffix(listenAddress, ":0")
+		_, port, _ := net.SplitHostPort(member.Address) // empty in a new cluster
+		isFixed := index == 0 && gatewayPort != "0"
 		if isFixed {
-			member.Address = listenAddress
+			port = gatewayPort
 		}
 		for attempt := 0; ; attempt++ {
-			if member.Address == "" || attempt > 0 {
-				member.Address = net.JoinHostPort(loopbackHost, strconv.Itoa(minPort+rand.N(maxPort-minPort)))
+			if port == "" || attempt > 0 {
+				port = strconv.Itoa(minPort + rand.N(maxPort-minPort))
 			}
+			member.Address = net.JoinHostPort(host, port)
 			// The listener stays open until all are assigned, so no port is picked twice.
 			listener, err := net.Listen("tcp", member.Address)
 			if err == nil {

@@ -3,8 +3,6 @@ package sequencer_test
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -93,19 +91,9 @@ func (l *load) stopAndVerify(reader *client.Client) {
 	require.Equal(l.t, expected, actual)
 }
 
-// findFreeAddress avoids ephemeral ports, which a connection could take before the node listens.
-func findFreeAddress() string {
-	for {
-		if listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", 10000+rand.N(10000))); err == nil {
-			listener.Close()
-			return listener.Addr().String()
-		}
-	}
-}
-
 func addNode(t *testing.T, c *testcluster.Cluster, name string) (address string) {
 	role, _, _ := strings.Cut(name, "-")
-	address = findFreeAddress()
+	address = testcluster.PickLoopbackHost() + ":7420"
 	require.Contains(t, c.Run("node", "add", name, "--role", role, "--address", address), "cutlog serve --cluster FILE --node "+name)
 	c.StartAddedNode(name, cluster.Role(role))
 	return address

@@ -6,10 +6,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -31,6 +33,8 @@ const logTailBytes = 3000
 // any error, and must be called from the test's goroutine.
 type Cluster struct {
 	Directory string
+	// Host is the loopback address of every node.
+	Host string
 	// Servers are the gateway URLs.
 	Servers []string
 	// Token (an admin's) and CAFile are set if the cluster was started with --tls.
@@ -43,10 +47,19 @@ type Cluster struct {
 	dialer    *transport.Dialer
 }
 
+// PickLoopbackHost returns an address of its own for one cluster, so that parallel
+// tests never take the port of a node that is down. Only Linux has more than one.
+func PickLoopbackHost() string {
+	if runtime.GOOS != "linux" {
+		return "127.0.0.1"
+	}
+	return fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
+}
+
 // Start runs `cutlog dev --debug` with further flags, until the test ends.
 func Start(t testing.TB, arguments ...string) *Cluster {
 	t.Helper()
-	c := &Cluster{t: t, Directory: t.TempDir(), arguments: arguments}
+	c := &Cluster{t: t, Directory: t.TempDir(), Host: PickLoopbackHost(), arguments: arguments}
 	t.Cleanup(func() {
 		c.KillAll()
 		if t.Failed() {
@@ -60,7 +73,7 @@ func Start(t testing.TB, arguments ...string) *Cluster {
 // Resume starts `cutlog dev` again, after Stop or KillAll.
 func (c *Cluster) Resume() {
 	c.t.Helper()
-	c.dev = exec.Command(GetBinary(c.t), append([]string{"dev", "--data-dir", c.Directory, "--listen", "127.0.0.1:0", "--debug"}, c.arguments...)...)
+	c.dev = exec.Command(GetBinary(c.t), append([]string{"dev", "--data-dir", c.Directory, "--listen", c.Host + ":0", "--debug"}, c.arguments...)...)
 	logFile := c.openLog(filepath.Join(c.Directory, "dev.log"))
 	defer logFile.Close()
 	c.dev.Stderr = logFile

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
@@ -70,8 +69,7 @@ func (d *deployment) waitUntilHealthy() (status cluster.Status) {
 
 func startDeployment(t *testing.T) *deployment {
 	d := &deployment{t: t, directory: t.TempDir(), supervisors: map[string]*exec.Cmd{}}
-	subnet := fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250))
-	d.hosts = []string{subnet + "1", subnet + "2", subnet + "3"}
+	d.hosts = []string{testcluster.PickLoopbackHost(), testcluster.PickLoopbackHost(), testcluster.PickLoopbackHost()}
 	require.NoError(t, os.WriteFile(filepath.Join(d.directory, "hosts.txt"), []byte(strings.Join(d.hosts, "\n")), 0o600))
 	d.run("cluster", "init", "config", "--hosts-file", "hosts.txt", "--log-servers", "6")
 	file, err := clusterfile.Load(filepath.Join(d.directory, "config", clusterfile.Name))
@@ -139,7 +137,7 @@ func TestSupervisorRestartsDeadNodesAndStartsAddedOnes(t *testing.T) {
 		return nil
 	})
 
-	newHost := d.hosts[0] + "0"
+	newHost := testcluster.PickLoopbackHost()
 	d.run("cluster", "add-host", "config", newHost)
 	d.startHost(newHost)
 	d.run("node", "add", "indexer-3", "--role", "indexer", "--address", newHost+":7420", "--host", newHost)

@@ -3,6 +3,7 @@ package security
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -37,29 +38,31 @@ func newHTTPClient(t *testing.T, c *testcluster.Cluster) *http.Client {
 	return httpClient
 }
 
-func sendRequest(t *testing.T, httpClient *http.Client, method, url, token string) *http.Response {
+func sendRequest(t *testing.T, httpClient *http.Client, method, url, token string) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(t.Context(), method, url, nil)
 	require.NoError(t, err)
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
-	response, err := httpClient.Do(request)
-	require.NoError(t, err)
-	return response
+	return httpClient.Do(request)
 }
 
-func getStatusCode(t *testing.T, httpClient *http.Client, method, url, token string) int {
-	response := sendRequest(t, httpClient, method, url, token)
+func getStatusCode(t *testing.T, httpClient *http.Client, method, url, token string) (int, error) {
+	response, err := sendRequest(t, httpClient, method, url, token)
+	if err != nil {
+		return 0, err
+	}
 	defer response.Body.Close()
-	return response.StatusCode
+	return response.StatusCode, nil
 }
 
 func revokeEverywhere(t *testing.T, c *testcluster.Cluster, httpClient *http.Client, token auth.Token) {
 	c.Run("token", "revoke", token.ID)
 	for _, node := range c.Nodes {
 		testcluster.WaitUntil(t, func() error {
-			if code := getStatusCode(t, httpClient, http.MethodGet, "https://"+node.Address+"/metrics", token.Token); code != http.StatusUnauthorized {
-				return fmt.Errorf("%s answers %d", node.Name, code)
+			// The revocation closes the connection of a request that it overtakes.
+			if code, err := getStatusCode(t, httpClient, http.MethodGet, "https://"+node.Address+"/metrics", token.Token); code != http.StatusUnauthorized {
+				return errors.Join(fmt.Errorf("%s answers %d", node.Name, code), err)
 			}
 			return nil
 		})
@@ -122,7 +125,8 @@ func TestEachTokenCanDoOnlyWhatItsRoleAllowsOnEveryPort(t *testing.T) {
 	} {
 		for _, node := range c.Nodes {
 			for _, route := range append(routesByRole[node.Role], commonRoutes...) {
-				code := getStatusCode(t, httpClient, route.method, "https://"+node.Address+route.path, credential.token)
+				code, err := getStatusCode(t, httpClient, route.method, "https://"+node.Address+route.path, credential.token)
+				require.NoError(t, err)
 				description := fmt.Sprint(credential.name, " on ", node.Name, " ", route)
 				switch {
 				case credential.access == auth.Public:
@@ -161,7 +165,8 @@ func TestRevocationEndsOpenConnections(t *testing.T) {
 		return err
 	}
 	require.NoError(t, savePath("before"))
-	follow := sendRequest(t, httpClient, http.MethodGet, c.Servers[0]+"/v1/history?follow=true", token.Token)
+	follow, err := sendRequest(t, httpClient, http.MethodGet, c.Servers[0]+"/v1/history?follow=true", token.Token)
+	require.NoError(t, err)
 	defer follow.Body.Close()
 
 	revokeEverywhere(t, c, httpClient, token)
