@@ -33,8 +33,6 @@ type agent struct {
 	stream *saveStream
 	writer agentWriter
 	index  checker.AgentIndex
-	// arrivals holds the intended times of the saves that are due.
-	arrivals chan time.Duration
 	// The agent's previous change put lastPutFile, if lastPutSequence is not 0.
 	lastPutFile     int
 	lastPutSequence uint64
@@ -43,23 +41,27 @@ type agent struct {
 	inFlight map[*save]struct{}
 }
 
-// sendSaves returns when arrivals is closed. Once ctx has ended, it only counts them.
-func (a *agent) sendSaves(ctx context.Context) {
-	meter, benchmark := a.stream.meter, a.stream.benchmark
-	for intendedTime := range a.arrivals {
-		if ctx.Err() != nil {
-			meter.countUnanswered(intendedTime, benchmark.getElapsed()-intendedTime, false)
-			continue
-		}
-		meter.sendDelay.add(benchmark.getElapsed() - intendedTime)
-		current := &save{intendedTime: intendedTime}
-		if err := a.stream.generate(ctx, a, &current.request); err != nil {
-			meter.countRefusal(intendedTime, err)
-		} else {
-			a.sendSave(ctx, current)
-		}
-		current.releaseContents()
+// arrival is a save that is due.
+type arrival struct {
+	agentIndex   int32
+	intendedTime time.Duration
+}
+
+// startSave generates and sends a save. Once ctx has ended, it only counts it.
+func (a *agent) startSave(ctx context.Context, intendedTime time.Duration) {
+	meter, delay := a.stream.meter, a.stream.benchmark.getElapsed()-intendedTime
+	if ctx.Err() != nil {
+		meter.countUnanswered(intendedTime, delay, false)
+		return
 	}
+	meter.sendDelay.add(delay)
+	current := &save{intendedTime: intendedTime}
+	if err := a.stream.generate(ctx, a, &current.request); err != nil {
+		meter.countRefusal(intendedTime, err)
+	} else {
+		a.sendSave(ctx, current)
+	}
+	current.releaseContents()
 }
 
 func (a *agent) sendSave(ctx context.Context, current *save) {
@@ -112,7 +114,7 @@ func (a *agent) observe(current *save, receipt *client.Receipt, err error) {
 	}
 }
 
-// abandonSaves records the saves in flight as unanswered. sendSaves must have returned.
+// abandonSaves records the saves in flight as unanswered. No startSave may be running.
 func (a *agent) abandonSaves() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

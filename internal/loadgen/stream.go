@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
@@ -15,10 +16,11 @@ import (
 
 const (
 	// maxQueuedSaves bounds the saves that are due but not yet sent, over all agents of a stream.
-	maxQueuedSaves    = 4 << 20
-	openConcurrency   = 256
-	hotFileAgentCount = 64
-	drainPollInterval = time.Millisecond
+	maxQueuedSaves      = 4 << 20
+	sendersPerProcessor = 16
+	openConcurrency     = 256
+	hotFileAgentCount   = 64
+	drainPollInterval   = time.Millisecond
 )
 
 var errQueueFull = apierror.New(apierror.Overloaded, "the load generator's queue for an agent is full")
@@ -33,7 +35,9 @@ type saveStream struct {
 	generate  requestGenerator
 	meter     *saveMeter
 	agents    []*agent
-	senders   sync.WaitGroup
+	// Each queue has one goroutine in senders. Agent i uses queue i modulo their number.
+	queues  []chan arrival
+	senders sync.WaitGroup
 }
 
 // openStreams opens the main stream, which comes first, and the side streams.
@@ -78,7 +82,7 @@ func (b *Benchmark) addStream(name string, agentCount int, arrivals schedule, ge
 func (s *saveStream) addAgent(index int, name string, writer agentWriter) {
 	s.agents[index] = &agent{
 		stream: s, writer: writer, index: s.benchmark.recorder.AddAgent(name),
-		arrivals: make(chan time.Duration, maxQueuedSaves/len(s.agents)+1), inFlight: map[*save]struct{}{},
+		inFlight: map[*save]struct{}{},
 	}
 }
 
@@ -106,17 +110,34 @@ func (b *Benchmark) formatAgentName(kind string, index int) string {
 
 // startAgents starts the goroutines that send saves until ctx ends.
 func (s *saveStream) startAgents(ctx context.Context) {
-	for _, agent := range s.agents {
-		s.senders.Go(func() { agent.sendSaves(ctx) })
+	s.queues = make([]chan arrival, s.countSenders())
+	for index := range s.queues {
+		queue := make(chan arrival, maxQueuedSaves/len(s.queues)+1)
+		s.queues[index] = queue
+		s.senders.Go(func() {
+			for due := range queue {
+				s.agents[due.agentIndex].startSave(ctx, due.intendedTime)
+			}
+		})
 	}
+}
+
+// countSenders gives each agent its own goroutine if sending a save waits for the network. Otherwise
+// a few suffice, and thousands of stacks would slow every garbage collection (journal/save-path.md).
+func (s *saveStream) countSenders() int {
+	if config := &s.benchmark.config; config.Interface == InterfaceHTTP || config.EditSize > 0 {
+		return len(s.agents)
+	}
+	return min(len(s.agents), sendersPerProcessor*runtime.GOMAXPROCS(0))
 }
 
 // offerSaves runs the arrival process until it or ctx ends.
 func (s *saveStream) offerSaves(ctx context.Context) error {
 	return s.meter.schedule.runArrivals(ctx, s.benchmark.start, func(intendedTime time.Duration) {
 		s.meter.countOffer(intendedTime)
+		index := rand.IntN(len(s.agents))
 		select {
-		case s.agents[rand.IntN(len(s.agents))].arrivals <- intendedTime:
+		case s.queues[index%len(s.queues)] <- arrival{int32(index), intendedTime}:
 		default:
 			s.meter.countRefusal(intendedTime, errQueueFull)
 		}
@@ -135,8 +156,8 @@ func (s *saveStream) waitForAnswers(deadline time.Time) {
 
 // stopAgents accounts for every remaining save. The context of startAgents must have ended.
 func (s *saveStream) stopAgents() {
-	for _, agent := range s.agents {
-		close(agent.arrivals)
+	for _, queue := range s.queues {
+		close(queue)
 	}
 	s.senders.Wait()
 	for _, agent := range s.agents {
