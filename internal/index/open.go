@@ -58,6 +58,8 @@ func (x *Index) makePebbleOptions() *pebble.Options {
 		L0CompactionThreshold: 12, L0StopWritesThreshold: 64, LBaseMaxBytes: 256 << 20,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
 		MaxOpenFiles:               4000,
+		// Otherwise each new memtable starts with one flush of the whole log, which stalls the disk's other users.
+		WALBytesPerSync: 256 << 10,
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { x.reportDamage(info.Details) },
 			BackgroundError: func(err error) { logger.Error("background work on the index failed", "error", err) },

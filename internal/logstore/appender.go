@@ -123,10 +123,17 @@ func (a *appender) commitBatch(batch *Batch) error {
 	}
 	batch.DiskFull, batch.FlushDuration, batch.ByteCount = false, time.Since(start), a.offset-int64(a.locations[0].offset)
 	a.table.addLocations(a.locations)
-	if a.offset >= a.store.options.FileBytes {
+	if a.offset >= a.getFileLimit() {
 		a.finishFile()
 	}
 	return nil
+}
+
+// getFileLimit returns the size at which the current file is finished. It is random, because a
+// shard's replicas receive the same bytes, and a quorum hides only a pause that they do not share.
+func (a *appender) getFileLimit() int64 {
+	fileBytes := a.store.options.FileBytes
+	return fileBytes - int64(a.table.file.salt)%(fileBytes/4+1)
 }
 
 func (a *appender) writeEntries(entries []Entry) error {
@@ -187,7 +194,7 @@ func (a *appender) preallocate(end int64) error {
 	if end <= a.allocated {
 		return nil
 	}
-	end += min(max(end, minPreallocationBytes), maxPreallocationBytes, max(a.store.options.FileBytes-end, 0))
+	end += min(max(end, minPreallocationBytes), maxPreallocationBytes, max(a.getFileLimit()-end, 0))
 	if !a.store.hasSpace(end - a.allocated) {
 		return syscall.ENOSPC
 	}

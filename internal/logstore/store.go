@@ -83,7 +83,7 @@ type Options struct {
 	Directory string
 	Logger    *slog.Logger
 	Listener  Listener
-	// FileBytes is the size at which a file is finished and indexed.
+	// A file is finished and indexed at a random size from three quarters of FileBytes to FileBytes.
 	FileBytes           int64
 	ScrubBytesPerSecond int
 	// ScrubPause is the least pause before each pass of the scrub.

@@ -143,6 +143,7 @@ func (p *process) serve(ctx context.Context, listener net.Listener) error {
 	go func() { stop(server.Serve(listener)) }()
 	go p.authenticator.Run(background)
 	go p.sampleDisk(background)
+	go tuneCollector(background)
 	go RunPeriodically(background, HeartbeatInterval, p.sendHeartbeat)
 	go p.watchViews(background, stop)
 	serviceContext, stopService := context.WithCancel(background)

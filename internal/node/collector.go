@@ -1,0 +1,56 @@
+package node
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	heapSampleInterval = 500 * time.Millisecond
+	// The heap may grow by the allocations of collectionInterval, up to maxHeadroomBytes, between collections.
+	collectionInterval = time.Second
+	maxHeadroomBytes   = 256 << 20
+	defaultGCPercent   = 100
+	// The runtime scales this least heap goal by the percentage too.
+	minHeapBytes = 4 << 20
+)
+
+// tuneCollector keeps the garbage collector from running many times a second in a node that allocates
+// quickly but keeps little (journal/save-path.md). An idle node keeps the default, and GOGC overrides it.
+func tuneCollector(ctx context.Context) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	defer debug.SetGCPercent(defaultGCPercent)
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
+	ticker := time.NewTicker(heapSampleInterval)
+	defer ticker.Stop()
+	var previousAllocated uint64
+	for percent := defaultGCPercent; ; {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		metrics.Read(samples)
+		allocated, live := samples[0].Value.Uint64(), samples[1].Value.Uint64()+samples[2].Value.Uint64()
+		if next := selectGCPercent(percent, allocated-previousAllocated, live); next != percent {
+			percent = next
+			debug.SetGCPercent(percent)
+		}
+		previousAllocated = allocated
+	}
+}
+
+// selectGCPercent keeps the current percentage while it is near the ideal one, because each change stops the world.
+func selectGCPercent(current int, sampledBytes, liveBytes uint64) int {
+	headroom := min(sampledBytes*uint64(collectionInterval/heapSampleInterval), maxHeadroomBytes)
+	ideal := max(int(100*headroom/max(liveBytes, minHeapBytes)), defaultGCPercent)
+	if 2*ideal > current && 2*ideal < 3*current && (ideal > defaultGCPercent || current == defaultGCPercent) {
+		return current
+	}
+	return ideal
+}

@@ -1,0 +1,16 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestGCPercentFollowsTheAllocationRate(t *testing.T) {
+	const mebibyte = 1 << 20
+	require.Equal(t, 100, selectGCPercent(120, 0, 8*mebibyte), "an idle node returns to the default")
+	require.Equal(t, 1000, selectGCPercent(100, 40*mebibyte, 8*mebibyte))
+	require.Equal(t, 900, selectGCPercent(900, 40*mebibyte, 8*mebibyte), "a near value is kept")
+	require.Equal(t, 3200, selectGCPercent(100, 4000*mebibyte, 8*mebibyte), "the headroom is bounded")
+	require.Equal(t, 100, selectGCPercent(3200, 4000*mebibyte, 1000*mebibyte), "a large heap needs no more headroom")
+}
