@@ -1,4 +1,4 @@
-// Package demo is the guided tour of `cutlog demo`.
+// Package demo implements `cutlog demo`.
 package demo
 
 import (

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxRatePerPacer leaves one goroutine ample time to hand over its arrivals.
+	// maxRatePerPacer leaves one goroutine enough time to dispatch its arrivals.
 	maxRatePerPacer = 100_000
 	// minSleep bounds the system calls of a pacer, and is the most that it adds to a latency by design.
 	minSleep = 50 * time.Microsecond

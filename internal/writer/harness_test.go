@@ -28,7 +28,7 @@ type sentMessage[T any] struct {
 	message T
 }
 
-// harness plays every node by hand.
+// harness replaces every node with scripted messages.
 type harness struct {
 	t      testing.TB
 	client *Client

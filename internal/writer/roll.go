@@ -12,8 +12,8 @@ import (
 // writer keeps its segment until a leader has advised a roll. journal/roll-policy.md
 // has the reasons for these values.
 const (
-	// slowReplicaTimeout is the lag at which a replica is worth leaving. It
-	// exceeds the pauses that the cluster is expected to ride out.
+	// slowReplicaTimeout is the lag at which a replica justifies a roll. It
+	// exceeds the pauses that the cluster is expected to tolerate.
 	slowReplicaTimeout = 3 * time.Second
 	// silenceTimeout is how long the replicas that a record waits for may send nothing.
 	silenceTimeout = 400 * time.Millisecond
