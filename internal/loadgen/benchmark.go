@@ -122,6 +122,9 @@ func (b *Benchmark) prepareCluster(ctx context.Context) (err error) {
 	if err := b.openStreams(ctx); err != nil {
 		return err
 	}
+	if b.config.Duration > 0 {
+		warmUpHeap(len(b.ballast) * 3 / 4)
+	}
 	if b.config.WorkerCount > 1 {
 		if err := b.waitForWorkers(ctx); err != nil {
 			return fmt.Errorf("wait for the other workers: %w", err)

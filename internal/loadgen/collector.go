@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"runtime/metrics"
+	"sync"
 	"time"
 )
 
@@ -22,4 +23,23 @@ func collectGarbageEarly(ctx context.Context) {
 		}
 		time.Sleep(heapSampleInterval)
 	}
+}
+
+// warmUpHeap allocates and frees byteCount bytes. Otherwise the load takes the page faults
+// of the heap and of the collector's first cycle, which are slow in a virtual machine.
+func warmUpHeap(byteCount int) {
+	const objectBytes = 2 << 10
+	workerCount := runtime.GOMAXPROCS(0)
+	var workers sync.WaitGroup
+	for range workerCount {
+		workers.Go(func() {
+			objects := make([][]byte, byteCount/workerCount/objectBytes)
+			for index := range objects {
+				objects[index] = make([]byte, objectBytes)
+				objects[index][0] = 1
+			}
+		})
+	}
+	workers.Wait()
+	runtime.GC()
 }
