@@ -31,7 +31,8 @@ func (c *connections) connect(ctx context.Context) (err error) {
 			return err
 		}
 		c.addCloser(c.gateways.close)
-		c.sharedHTTP = c.newTransport()
+		c.sharedHTTP = c.gateways.newTransport()
+		c.addCloser(c.sharedHTTP.CloseIdleConnections)
 		return nil
 	}
 	clientCount := c.config.ClientCount
@@ -69,21 +70,16 @@ func (c *connections) dialClient(ctx context.Context, config client.Config) (*cl
 	return connection, err
 }
 
-func (c *connections) newTransport() *http.Transport {
-	transport := c.gateways.newTransport()
-	c.addCloser(transport.CloseIdleConnections)
-	return transport
-}
-
 // openWriter opens an agent. An agent of a side load stands for another
 // process, so it never shares the connections of the main load.
 func (c *connections) openWriter(ctx context.Context, name string, index int, isSideLoad bool) (agentWriter, error) {
 	isShared := c.config.Connections == ConnectionsShared && !isSideLoad
 	if c.gateways != nil {
-		transport := c.sharedHTTP
-		if !isShared {
-			transport = c.newTransport()
+		if isShared {
+			return openHTTPWriter(ctx, c.gateways, c.sharedHTTP, name, index)
 		}
+		transport := &serialTransport{tlsConfig: c.gateways.tlsConfig}
+		c.addCloser(transport.close)
 		return openHTTPWriter(ctx, c.gateways, transport, name, index)
 	}
 	connection := c.sharedClients[index%len(c.sharedClients)]

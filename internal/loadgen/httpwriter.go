@@ -21,7 +21,7 @@ const retryDelay = 20 * time.Millisecond
 // which waits for the outcome, and one save at a time.
 type httpWriter struct {
 	pool         *gatewayPool
-	transport    *http.Transport
+	transport    http.RoundTripper
 	gatewayIndex int
 	agentPath    string
 	// abandonedOpenCount counts the opens without an answer. A paused gateway may
@@ -46,7 +46,7 @@ type httpChange struct {
 	Files            []httpOperation `json:"files"`
 }
 
-func openHTTPWriter(ctx context.Context, pool *gatewayPool, transport *http.Transport, name string, index int) (*httpWriter, error) {
+func openHTTPWriter(ctx context.Context, pool *gatewayPool, transport http.RoundTripper, name string, index int) (*httpWriter, error) {
 	writer := &httpWriter{pool: pool, transport: transport, gatewayIndex: index, agentPath: "/v1/agents/" + name}
 	if err := writer.openAgent(ctx); err != nil {
 		return nil, err
