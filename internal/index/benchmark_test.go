@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"flag"
@@ -29,6 +30,7 @@ var (
 	benchmarkFileCount      = flag.Int("files", 2_000_000, "the number of files in BenchmarkHistory")
 	benchmarkConflictPeriod = flag.Int("conflict-period", 50, "one in this many edits of BenchmarkHistory loses")
 	benchmarkEpochLength    = flag.Uint64("epoch-length", 0, "the epoch length in BenchmarkHistory")
+	benchmarkDirectory      = flag.String("directory", "", "where BenchmarkHistory keeps its index, for BenchmarkSnapshotCycle")
 )
 
 const (
@@ -117,7 +119,7 @@ func BenchmarkHistory(b *testing.B) {
 	if b.N < *benchmarkFileCount {
 		return
 	}
-	options := Options{FS: vfs.Default, Directory: b.TempDir(), Logger: slog.Default(), EpochLength: *benchmarkEpochLength}
+	options := Options{FS: vfs.Default, Directory: cmp.Or(*benchmarkDirectory, b.TempDir()), Logger: slog.Default(), EpochLength: *benchmarkEpochLength}
 	x, restored, stop := startIndex(b, options)
 	cpuStart := getCPUTime(b)
 	maxQueueBytes := appendWorkload(b, x, restored.Resolver)
@@ -138,19 +140,20 @@ func BenchmarkHistory(b *testing.B) {
 	runtime.KeepAlive(restored)
 }
 
+func reportPercentile(b *testing.B, name string, runCount, percentile int, run func()) {
+	durations := make([]time.Duration, runCount)
+	for index := range durations {
+		start := time.Now()
+		run()
+		durations[index] = time.Since(start)
+	}
+	slices.Sort(durations)
+	b.ReportMetric(durations[(runCount-1)*percentile/100].Seconds()*1000, name)
+}
+
 func measureQueries(b *testing.B, x *Index, last uint64) {
 	ctx, random := context.Background(), rand.New(rand.NewPCG(3, 4))
 	choosePosition := func() uint64 { return last - random.Uint64N(last-uint64(*benchmarkFileCount)+1) }
-	reportPercentile := func(name string, runCount, percentile int, run func()) {
-		durations := make([]time.Duration, runCount)
-		for index := range durations {
-			start := time.Now()
-			run()
-			durations[index] = time.Since(start)
-		}
-		slices.Sort(durations)
-		b.ReportMetric(durations[(runCount-1)*percentile/100].Seconds()*1000, name)
-	}
 	readHistory := func(query indexquery.HistoryQuery) {
 		for query.From <= query.To {
 			page, err := x.ListHistory(ctx, query)
@@ -158,26 +161,26 @@ func measureQueries(b *testing.B, x *Index, last uint64) {
 			query.From = page.Next
 		}
 	}
-	reportPercentile("point-p99-ms", 2000, 99, func() {
+	reportPercentile(b, "point-p99-ms", 2000, 99, func() {
 		entries, err := x.GetEntries(ctx, choosePosition(), []string{formatBenchmarkPath(random.IntN(*benchmarkFileCount))})
 		require.NoError(b, err)
 		require.NotNil(b, entries[0])
 	})
-	reportPercentile("list-max-ms", 10, 100, func() {
+	reportPercentile(b, "list-max-ms", 10, 100, func() {
 		request := indexquery.ListRequest{Position: choosePosition(), Prefix: "project0"}
 		require.Len(b, collectEntries(b, x, request), filesPerProject)
 	})
-	reportPercentile("diff100-max-ms", 10, 100, func() {
+	reportPercentile(b, "diff100-max-ms", 10, 100, func() {
 		to := choosePosition()
 		require.NotEmpty(b, collectDifferences(b, x, indexquery.DiffRequest{From: to - 100, To: to}))
 	})
-	reportPercentile("path-history-ms", 5, 50, func() {
+	reportPercentile(b, "path-history-ms", 5, 50, func() {
 		readHistory(indexquery.HistoryQuery{From: 1, To: last, Filter: indexquery.Filter{Path: formatBenchmarkPath(random.IntN(*benchmarkFileCount))}})
 	})
-	reportPercentile("agent-history-ms", 3, 50, func() {
+	reportPercentile(b, "agent-history-ms", 3, 50, func() {
 		readHistory(indexquery.HistoryQuery{From: 1, To: last, Filter: indexquery.Filter{Agent: fmt.Sprint("agent-", 1+random.IntN(benchmarkAgentCount))}})
 	})
-	reportPercentile("old-outcomes-ms", 5, 50, func() {
+	reportPercentile(b, "old-outcomes-ms", 5, 50, func() {
 		var cursors []protocol.LogCursor
 		for log := uint32(1); log <= benchmarkAgentCount; log++ {
 			cursors = append(cursors, protocol.LogCursor{Log: log, Next: x.getLastSequence(log) - 24})
@@ -188,8 +191,39 @@ func measureQueries(b *testing.B, x *Index, last uint64) {
 			require.NoError(b, err)
 		}
 	})
-	reportPercentile("scan100k-ms", 3, 50, func() {
+	reportPercentile(b, "scan100k-ms", 3, 50, func() {
 		to := choosePosition()
 		readHistory(indexquery.HistoryQuery{From: to - min(to, 100_000) + 1, To: to})
 	})
+}
+
+// BenchmarkSnapshotCycle restarts the index that BenchmarkHistory left in -directory, and
+// reads it just after its last snapshot and at its head. Run it with -benchtime=1x.
+func BenchmarkSnapshotCycle(b *testing.B) {
+	if *benchmarkDirectory == "" {
+		b.Skip("-directory is not set")
+	}
+	options := Options{FS: vfs.Default, Directory: *benchmarkDirectory, Logger: slog.Default()}
+	reportPercentile(b, "restart-ms", 3, 50, func() {
+		_, _, stop := startIndex(b, options)
+		stop()
+	})
+	x, _, _ := startIndex(b, options)
+	b.Logf("snapshots %v, %d level-0 sublevels", x.getSnapshots(), x.database.Metrics().Levels[0].Sublevels)
+	random := rand.New(rand.NewPCG(3, 4))
+	measureReads := func(name string, position uint64) {
+		const listCount = 15
+		cpuStart := getCPUTime(b)
+		reportPercentile(b, name+"-list-ms", listCount, 50, func() {
+			prefix := fmt.Sprint("project", random.IntN(*benchmarkFileCount/filesPerProject))
+			require.Len(b, collectEntries(b, x, indexquery.ListRequest{Position: position, Prefix: prefix}), filesPerProject)
+		})
+		b.ReportMetric((getCPUTime(b)-cpuStart).Seconds()*1000/listCount, name+"-list-cpu-ms")
+		reportPercentile(b, name+"-point-p99-ms", 2000, 99, func() {
+			_, err := x.GetEntries(b.Context(), position, []string{formatBenchmarkPath(random.IntN(*benchmarkFileCount))})
+			require.NoError(b, err)
+		})
+	}
+	measureReads("snapshot", x.getEpochBase(findSnapshot(x.getSnapshots(), lastEpoch).epoch)+1)
+	measureReads("head", x.GetHead().Position)
 }
