@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -41,7 +42,9 @@ type Index struct {
 	stop     context.CancelCauseFunc
 	// users is read-locked by each query, so that Close can wait for them.
 	users sync.RWMutex
-	diffs *lru.Cache[diffKey, []pathVersions]
+	// listingCount is the number of calls of ListEntries in progress.
+	listingCount atomic.Int32
+	diffs        *lru.Cache[diffKey, []pathVersions]
 
 	// published is the last readable position; committed the last in Pebble.
 	published, committed Watermark

@@ -88,19 +88,23 @@ func findEntry(tree resolvertest.Tree, path string) *change.Entry {
 	return nil
 }
 
+func (f *fixture) listExpectedEntries(position uint64, prefix string) (expected []change.Entry) {
+	tree := f.model.Trees[position]
+	for _, path := range slices.Sorted(maps.Keys(tree)) {
+		if change.HasPrefix(path, prefix) {
+			expected = append(expected, tree[path])
+		}
+	}
+	return expected
+}
+
 func (f *fixture) checkTree(position uint64, prefix string) {
 	head, err := f.index.GetState(f.Context(), position)
 	require.NoError(f, err)
 	require.Equal(f, f.model.GetHead(position), head)
 
 	tree := f.model.Trees[position]
-	var expected []change.Entry
-	for _, path := range slices.Sorted(maps.Keys(tree)) {
-		if change.HasPrefix(path, prefix) {
-			expected = append(expected, tree[path])
-		}
-	}
-	require.Equal(f, expected, collectEntries(f, f.index, indexquery.ListRequest{Position: position, Prefix: prefix}))
+	require.Equal(f, f.listExpectedEntries(position, prefix), collectEntries(f, f.index, indexquery.ListRequest{Position: position, Prefix: prefix}))
 
 	paths := []string{resolvertest.GeneratePath(f.random), resolvertest.GeneratePath(f.random)}
 	entries, err := f.index.GetEntries(f.Context(), position, paths)

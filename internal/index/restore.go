@@ -6,7 +6,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/civet-labs/cutlog/internal/change"
 	"github.com/civet-labs/cutlog/internal/codec"
@@ -15,8 +19,12 @@ import (
 	"github.com/civet-labs/cutlog/internal/resolver"
 )
 
-// restoreBatchSize files go from the goroutine that reads them to the one that hashes them at a time.
-const restoreBatchSize = 1024
+const (
+	// restoreRangeBytes of entries are scanned by one goroutine.
+	restoreRangeBytes = 2 << 20
+	// restoreBatchSize files enter the resolver at a time.
+	restoreBatchSize = 1024
+)
 
 // Restored is the state from which an indexer continues.
 type Restored struct {
@@ -35,14 +43,13 @@ func (x *Index) Restore(ctx context.Context) (Restored, error) {
 		position := r.findLastPosition()
 		x.committed.Advance(position)
 		r.loadSnapshots()
-		logs, cutNumber := r.loadLogs(position)
+		r.scanGlobalRows(nameKind, func(log protocol.LogID, name []byte) { r.logs.setAgent(log, string(name)) })
 		if r.err != nil {
 			return Restored{}
 		}
 		x.head = r.computeState(position)
 		x.published.Advance(position)
-		state := resolver.Restore(x.head, logs, int(findSnapshot(x.snapshots, lastEpoch).fileCount))
-		r.loadFiles(state)
+		state, cutNumber := r.loadState()
 		return Restored{state, ordering.Cursor{Position: position, CutNumber: cutNumber, Sequences: slices.Clone(x.logs.sequences)}}
 	})
 	if x.lifetime.Err() != nil {
@@ -87,10 +94,23 @@ func (r *reader) loadSnapshots() {
 	})
 }
 
-// loadLogs restores the log table, and returns the logs' states and a cut at or before position.
-func (r *reader) loadLogs(position uint64) (logs []resolver.Log, cutNumber uint64) {
-	r.scanGlobalRows(nameKind, func(log protocol.LogID, name []byte) { r.logs.setAgent(log, string(name)) })
-	logs = make([]resolver.Log, len(r.logs.agents))
+// loadState returns the resolver at the head, and a cut at or before it. The logs take a
+// replay of up to an epoch of blocks, so they are loaded at the same time as the files.
+func (r *reader) loadState() (state *resolver.Resolver, cutNumber uint64) {
+	logs := make([]resolver.Log, len(r.logs.agents))
+	var group errgroup.Group
+	group.Go(func() (err error) {
+		cutNumber, err = runQuery(r.ctx, r.Index, 0, func(logReader *reader) uint64 { return logReader.loadLogs(r.head.Position, logs) })
+		return err
+	})
+	state = resolver.Restore(r.head, logs, int(findSnapshot(r.snapshots, lastEpoch).fileCount))
+	r.loadFiles(state)
+	r.fail(group.Wait())
+	return state, cutNumber
+}
+
+// loadLogs fills logs and the log table's positions, and returns a cut at or before position.
+func (r *reader) loadLogs(position uint64, logs []resolver.Log) (cutNumber uint64) {
 	setLast := func(log protocol.LogID, sequence uint64, last mark) {
 		logs[log] = resolver.Log{Agent: r.logs.agents[log], Sequence: sequence, Position: last.getPosition(), Applied: last.isApplied()}
 		r.logs.sequences[log] = sequence
@@ -116,33 +136,56 @@ func (r *reader) loadLogs(position uint64) (logs []resolver.Log, cutNumber uint6
 	if position > 0 {
 		d.start(r.loadBlock(position).data)
 	}
-	return logs, d.cutNumber
+	return d.cutNumber
 }
 
+// loadFiles scans ranges of the tree on all processors, since no save is resolved yet.
 func (r *reader) loadFiles(state *resolver.Resolver) {
-	batches := make(chan []*fileRow, 4)
-	go func() {
-		defer close(batches)
-		var batch []*fileRow
-		for cursor := r.openTree(r.head.Position, "", ""); cursor.next(); {
-			if cursor.exists() {
-				batch = append(batch, cursor.decodeFile())
-			}
-			if len(batch) == restoreBatchSize {
-				batches <- batch
-				batch = make([]*fileRow, 0, restoreBatchSize)
-				r.fail(r.ctx.Err())
-			}
+	loader := fileLoader{state: state}
+	group, ctx := errgroup.WithContext(r.ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for paths := range r.splitTree(r.head.Position, "", "", restoreRangeBytes) {
+		group.Go(func() error {
+			_, err := runQuery(ctx, r.Index, r.head.Position, func(rangeReader *reader) struct{} {
+				loader.loadRange(rangeReader, paths)
+				return struct{}{}
+			})
+			return err
+		})
+	}
+	if r.fail(group.Wait()); loader.digest != r.head.TreeDigest {
+		r.checkIntact(fmt.Errorf("the files at position %d have tree digest %s, expected %s", r.head.Position, loader.digest, r.head.TreeDigest))
+	}
+}
+
+// fileLoader collects the live files from several goroutines.
+type fileLoader struct {
+	mutex  sync.Mutex
+	state  *resolver.Resolver
+	digest change.Hash
+}
+
+func (l *fileLoader) loadRange(r *reader, paths pathRange) {
+	var batch resolver.FileBatch
+	r.fail(r.ctx.Err())
+	for cursor := range r.scanRange(r.head.Position, "", paths) {
+		if cursor.exists() {
+			row := cursor.decodeFile()
+			batch.AddFile(&row.entry, row.log)
 		}
-		batches <- batch
-	}()
-	var digest change.Hash
-	for batch := range batches {
-		for _, row := range batch {
-			digest = digest.Add(state.RestoreFile(&row.entry, row.log))
+		if batch.GetFileCount() == restoreBatchSize {
+			l.addBatch(&batch)
+			r.fail(r.ctx.Err())
 		}
 	}
-	if r.closeIterators(0); digest != r.head.TreeDigest {
-		r.checkIntact(fmt.Errorf("the files at position %d have tree digest %s, expected %s", r.head.Position, digest, r.head.TreeDigest))
-	}
+	l.addBatch(&batch)
+}
+
+// addBatch moves the files of batch to the resolver.
+func (l *fileLoader) addBatch(batch *resolver.FileBatch) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.state.RestoreFiles(batch)
+	l.digest = l.digest.Add(batch.Digest)
+	batch.Reset()
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/change"
 	"github.com/civet-labs/cutlog/internal/codec"
-	"github.com/civet-labs/cutlog/internal/indexquery"
 )
 
 const (
@@ -151,24 +150,6 @@ func (c *treeCursor) next() bool {
 
 func (c *treeCursor) decodeFile() *fileRow {
 	return c.reader.decodeFile(string(c.path), c.version, c.value)
-}
-
-// ListEntries returns one page of the files under a normalized prefix at an appended position.
-func (x *Index) ListEntries(ctx context.Context, request indexquery.ListRequest) (indexquery.ListPage, error) {
-	return runQuery(ctx, x, request.Position, func(r *reader) (page indexquery.ListPage) {
-		byteCount := 0
-		for cursor := r.openTree(request.Position, request.Prefix, request.After); cursor.next(); {
-			if cursor.exists() {
-				page.Entries = append(page.Entries, cursor.decodeFile().entry)
-				byteCount += len(cursor.path) + entryOverheadBytes
-			}
-			if byteCount >= pageBytes || r.work >= pageWork {
-				page.After = string(cursor.path)
-				break
-			}
-		}
-		return page
-	})
 }
 
 // seekEntry looks for a path's newest row at or before position in one source.

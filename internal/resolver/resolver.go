@@ -73,26 +73,6 @@ type Resolver struct {
 // New returns a resolver at position 0.
 func New() *Resolver { return Restore(change.Head{}, nil, 0) }
 
-// Restore returns a resolver at head, with logs indexed by LogID. The caller
-// then passes every file at that position to RestoreFile. fileCountHint sizes the table.
-func Restore(head change.Head, logs []Log, fileCountHint int) *Resolver {
-	r := &Resolver{directories: map[pathKey]int32{}, logs: logs, result: Result{Head: head}}
-	r.files.reserve(fileCountHint)
-	return r
-}
-
-// RestoreFile adds a live file that the given log wrote, and returns its term
-// of the tree digest, so that the caller can verify the restored state.
-func (r *Resolver) RestoreFile(entry *change.Entry, log protocol.LogID) change.Hash {
-	term := change.HashEntry(entry.Path, entry.Mode, entry.SHA256)
-	r.files.put(makeSlot(computeKey(entry.Path), term, entry.Version, entry.Locator.Sequence, log, entry.Mode))
-	r.fileCount++
-	for key := range listAncestors(entry.Path) {
-		r.directories[key]++
-	}
-	return term
-}
-
 // GetHead returns the last resolved position and its hashes.
 func (r *Resolver) GetHead() change.Head { return r.result.Head }
 

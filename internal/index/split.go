@@ -1,0 +1,43 @@
+package index
+
+import (
+	"bytes"
+	"iter"
+)
+
+// pathRange holds the paths above after, up to and including through. An empty through means no upper bound.
+type pathRange struct{ after, through string }
+
+// splitTree divides the paths under prefix that are greater than after into consecutive
+// ranges, for several goroutines to scan. Each has about targetBytes of entries in the
+// snapshot on which position builds. With no snapshot, there is one range.
+func (r *reader) splitTree(position uint64, prefix, after string, targetBytes int) iter.Seq[pathRange] {
+	return func(yield func(pathRange) bool) {
+		defer r.closeIterators(len(r.openIterators))
+		keyPrefix := appendEpochPrefix(nil, findSnapshot(r.getSnapshots(), r.getEpoch(max(position, 1))).epoch, snapshotKind)
+		iterator := r.openRange(append(bytes.Clone(keyPrefix), formatDirectory(prefix)...))
+		byteCount := 0
+		for isValid := iterator != nil && iterator.SeekGE(append(append(keyPrefix, after...), 1)); isValid; isValid = iterator.Next() {
+			path, _ := parsePathVersion(iterator.Key())
+			if byteCount += len(path) + entryOverheadBytes; byteCount >= targetBytes {
+				next := pathRange{after, string(path)}
+				if !yield(next) {
+					return
+				}
+				after, byteCount = next.through, 0
+			}
+		}
+		yield(pathRange{after: after})
+	}
+}
+
+// scanRange yields a cursor at each path of a range, including those that are absent at position.
+func (r *reader) scanRange(position uint64, prefix string, paths pathRange) iter.Seq[*treeCursor] {
+	return func(yield func(*treeCursor) bool) {
+		for cursor := r.openTree(position, prefix, paths.after); cursor.next(); {
+			if paths.through != "" && string(cursor.path) > paths.through || !yield(cursor) {
+				return
+			}
+		}
+	}
+}
