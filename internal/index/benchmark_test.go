@@ -208,7 +208,8 @@ func BenchmarkSnapshotCycle(b *testing.B) {
 		_, _, stop := startIndex(b, options)
 		stop()
 	})
-	x, _, _ := startIndex(b, options)
+	x, restored, _ := startIndex(b, options)
+	defer runtime.KeepAlive(restored) // as in an indexer, the live files set the interval between garbage collections
 	b.Logf("snapshots %v, %d level-0 sublevels", x.getSnapshots(), x.database.Metrics().Levels[0].Sublevels)
 	random := rand.New(rand.NewPCG(3, 4))
 	measureReads := func(name string, position uint64) {

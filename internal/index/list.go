@@ -3,6 +3,7 @@ package index
 import (
 	"context"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -33,6 +34,7 @@ func (x *Index) ListEntries(ctx context.Context, request indexquery.ListRequest)
 // listRange returns the first page of a range. Its After is paths.through if it covers the whole range.
 func (r *reader) listRange(request indexquery.ListRequest, paths pathRange) indexquery.ListPage {
 	page, byteCount := indexquery.ListPage{After: paths.through}, 0
+	page.Entries = slices.Grow(page.Entries, paths.fileCountHint)
 	for cursor := range r.scanRange(request.Position, request.Prefix, paths) {
 		if cursor.exists() {
 			page.Entries = append(page.Entries, cursor.decodeFile().entry)
@@ -73,7 +75,11 @@ func (r *reader) listInParallel(request indexquery.ListRequest, partCount int) i
 
 // joinParts concatenates consecutive parts, up to pageBytes and through the first that ends before its range does.
 func joinParts(parts []*pagePart) (page indexquery.ListPage) {
-	byteCount := 0
+	entryCount, byteCount := 0, 0
+	for _, part := range parts {
+		entryCount += len(part.Entries)
+	}
+	page.Entries = slices.Grow(page.Entries, entryCount)
 	for _, part := range parts {
 		for index := range part.Entries {
 			path := part.Entries[index].Path

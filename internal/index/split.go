@@ -6,7 +6,11 @@ import (
 )
 
 // pathRange holds the paths above after, up to and including through. An empty through means no upper bound.
-type pathRange struct{ after, through string }
+type pathRange struct {
+	after, through string
+	// fileCountHint is the number of files that the range has in a snapshot.
+	fileCountHint int
+}
 
 // splitTree divides the paths under prefix that are greater than after into consecutive
 // ranges, for several goroutines to scan. Each has about targetBytes of entries in the
@@ -16,18 +20,18 @@ func (r *reader) splitTree(position uint64, prefix, after string, targetBytes in
 		defer r.closeIterators(len(r.openIterators))
 		keyPrefix := appendEpochPrefix(nil, findSnapshot(r.getSnapshots(), r.getEpoch(max(position, 1))).epoch, snapshotKind)
 		iterator := r.openRange(append(bytes.Clone(keyPrefix), formatDirectory(prefix)...))
-		byteCount := 0
+		paths, byteCount := pathRange{after: after}, 0
 		for isValid := iterator != nil && iterator.SeekGE(append(append(keyPrefix, after...), 1)); isValid; isValid = iterator.Next() {
 			path, _ := parsePathVersion(iterator.Key())
+			paths.fileCountHint++
 			if byteCount += len(path) + entryOverheadBytes; byteCount >= targetBytes {
-				next := pathRange{after, string(path)}
-				if !yield(next) {
+				if paths.through = string(path); !yield(paths) {
 					return
 				}
-				after, byteCount = next.through, 0
+				paths, byteCount = pathRange{after: paths.through}, 0
 			}
 		}
-		yield(pathRange{after: after})
+		yield(paths)
 	}
 }
 
