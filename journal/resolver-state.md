@@ -48,4 +48,4 @@ took the largest change from 82 ms (one run) to 62, 50 and 49 ms, at the same lo
 
 Those 50 ms still delay every other outcome. Parsing and hashing are already off the serial path: a large header is
 prepared before its cut is requested. The rest is two passes of misses over 100,000 random slots. Huge pages, or one
-goroutine for each group of shards, might shrink it; neither was tried.
+goroutine for each group of shards, might shrink it. The second halved it later: see `isolation.md`.

@@ -1,0 +1,38 @@
+# Gateway failover
+
+## Problem
+
+With 4,000 HTTP agents at 20,000 saves/s on two gateways, a pause of one delayed saves by 530 to 831 ms and a kill by 280 to 748 ms, against a target of 500.
+In a rolling restart, saves waited 1.2 s.
+
+## The 1.2 s was not the drain
+
+The suspect was the graceful stop's timeout of 1 s. A graceful stop under load never showed it. The other 1 s constant did: the time that a save waits for its pipelined predecessors.
+When another gateway takes over an idle log, the former writer is not told. If the agent later returns, its sequence looks like a gap there.
+
+Three `curl` saves reproduce it: one at gateway 1, one at gateway 2 while 1 is paused, and one at 1 again. The third took 1,017, 1,014 and 1,015 ms. Now a save that has waited
+10 ms for a predecessor asks the leader who owns the log, and the third takes 27, 29 and 27 ms. I did not rerun the original rolling restart.
+
+## Where a pause goes
+
+Timestamps in the surviving gateway, after the first change below, on a busy machine:
+
+| Phase | ms |
+| --- | --- |
+| The client notices the silence (three probes) | 240 |
+| Look up the owner | 1 to 8 |
+| Find that the owner is silent | 115 to 140 |
+| Take over 2,000 logs: three Raft commits and a seal each | 45 to 85 |
+| Save, in the burst of all those agents | 25 to 60 |
+| The agent's own queue, one save at a time | up to 130 |
+
+| Change, each run once on an idle machine | Pause, ms | Kill, ms |
+| --- | --- | --- |
+| Before | 749 | 340 |
+| Owner lookups share one request, and the owner is checked before a forward. Each agent had opened a connection to the leader and one to the paused gateway. | 634 | 1,645 |
+| A gateway that is saving probes the others, one every 20 ms; the ownership check at a gap; the generator collects early | 570 | 107 |
+
+The 1,645 ms fits the gap timeout after a false failover, but I did not confirm that. The probes overlap the third phase with the first. They cost 50 requests a second for each
+busy gateway, whatever their number, so with many gateways the check on demand still decides. A probe that took twice its timeout is ignored, because the prober itself was paused.
+
+[docs/performance-faults.md](../docs/performance-faults.md) has the current three runs.
