@@ -35,7 +35,7 @@ The median was good from the start, and the p99 was set by periodic stalls. A ti
 - **The indexer's log.** All three log servers had a 20 ms flush every 1.9 s. I first blamed their file switch, which they all made at the same byte, and randomized it. But the period
   was that of a 32 MiB memtable: Pebble flushed the whole unsynced log at each switch, on the shared disk. The random sizes stay, because they cost nothing.
 - **The collector.** Receive buffers are never reused, so a node with a few live megabytes allocates hundreds each second. The heap may now grow by a second's allocation, up to 256 MiB. An idle node keeps the default.
-- **The encoder.** Compression was half of a writer's CPU. The library's match finder took 45 µs in the cluster and 10 µs in a loop, which I put down to its 256 KiB table being cold. The new encoder has an 8 KiB table
+- **The encoder.** Compression was half of a writer's CPU. The library's match finder took 45 µs in the cluster and 12 µs in a loop, which I put down to its 256 KiB table being cold. The new encoder has an 8 KiB table
   and predefined entropy tables. In a hot loop it is no faster (23.9 against 23.5 µs), and I nearly dropped it for that. On real source it stores 1%, 2.4% and 5.6% more at 512 bytes, 4 KiB and 8 KiB.
   The library still decodes, and the reference `zstd` 1.5.4 decoded 20,000 of its frames correctly.
 
@@ -63,8 +63,8 @@ cache gave a p99 of 60 ms instead of 746. The store does not do so itself, becau
 **A tenth of the peer's CPU** would be 43 µs, and we take 69 to 103 at high rates. No function has more than 9% of a log server or an indexer. The top ones are the first touch of a
 segment's or a log's state (`mapaccess`, `authorizeAppend`, `handleReport`) and Pebble's skip list, which suggests cache misses; hardware counters were not read. Two indexes alone take 18 µs at best.
 
-**Own connections.** In the burst, Go agents cost the servers 300 µs a save and themselves 190 µs: 29 of 32 cores. System calls were 41% of a log server, and the `write` of acknowledgements alone 23%.
-Once outcomes are 100 ms late, every client also watches the second indexer, which nearly doubles the indexers' cost. Over HTTP the sum is 550 µs, or 33 cores. The gateway takes half: `net/http` and its
+**Own connections.** The best bursts, with nothing stolen, had a p99 of 172 ms (Go) and 119 ms (HTTP). In the runs with 3 cores stolen, Go agents cost the servers 300 µs a save and themselves 190 µs: 29 of 32 cores. System calls were 41% of a log server, and the `write` of acknowledgements alone 23%.
+Once outcomes are 100 ms late, every client also watches the second indexer, which I take to be why the indexers then cost 87 to 90 µs, against 55 in a faster run. Over HTTP the sum is 550 µs, or 33 cores. The gateway takes half: `net/http` and its
 system calls 29% of it, compression 12%, JSON 10%. Both rows need the agents on other machines, and HTTP a second gateway; neither was tried here.
 
 ## Two aggregators against failover, and the hop through the indexers
@@ -80,5 +80,5 @@ system calls 29% of it, compression 12%, JSON 10%. Both rows need the agents on 
 The second aggregator costs 7% of the CPU and about 1 ms at the median. Failover would save that, and stall every outcome of its shards for a detection timeout at each pause. Two stay.
 `--aggregators 0` is as cheap and no slower, so it suits a cluster of a few shards; with hundreds of log servers each indexer would receive all their reports.
 
-The last row also prices one hop through a process: 0.5 to 0.7 ms of the median, after subtracting the difference in acknowledgements. That, and up to 1 ms of request pacing, is what waiting for an indexer to hold the headers costs against sending them to the
+The last row also prices one hop through a process: 0.4 to 0.7 ms of the median, after subtracting the difference in acknowledgements. That, and up to 1 ms of request pacing, is what waiting for an indexer to hold the headers costs against sending them to the
 leader as soft state. The alternative was not built. It would pass every header through the leader, and an outcome needs the headers at an indexer in any case. The hop stays.
