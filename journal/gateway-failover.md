@@ -36,3 +36,5 @@ The 1,645 ms fits the gap timeout after a false failover, but I did not confirm 
 busy gateway, whatever their number, so with many gateways the check on demand still decides. A probe that took twice its timeout is ignored, because the prober itself was paused.
 
 [docs/performance-faults.md](../docs/performance-faults.md) has the current three runs.
+With the later changes of `save-path.md`, a pause costs 428 to 453 ms there. At 60,000 saves/s the same benchmark is seconds behind before any fault;
+I did not profile that, so the limit that stops it is not identified here.
