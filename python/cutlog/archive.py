@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 from http.client import HTTPResponse, IncompleteRead
-from io import BufferedReader
+from io import BufferedIOBase, BufferedReader
 
 BLOCK_BYTES = 512
 BUFFER_BYTES = 1 << 16
@@ -11,7 +11,7 @@ NAME_FIELD, SIZE_FIELD, TYPE_OFFSET = slice(0, 100), slice(124, 135), 156
 REGULAR_TYPE, LONG_NAME_TYPE = b"0L"
 
 
-def read_exactly(source: BufferedReader, byte_count: int) -> bytes:
+def read_exactly(source: BufferedIOBase, byte_count: int) -> bytes:
     data = source.read(byte_count)
     if len(data) < byte_count:
         raise IncompleteRead(data, byte_count - len(data))
@@ -20,7 +20,7 @@ def read_exactly(source: BufferedReader, byte_count: int) -> bytes:
 
 def read_archive(response: HTTPResponse) -> Iterator[tuple[str, bytes]]:
     """Yield the path and content of each regular file, and raise if the archive is truncated."""
-    source, long_name = BufferedReader(response, BUFFER_BYTES), b""  # type: ignore[type-var]
+    source, long_name = BufferedReader(response, BUFFER_BYTES), b""
     while (header := read_exactly(source, BLOCK_BYTES)) != END_BLOCK:
         size = int(header[SIZE_FIELD], 8)
         content = read_exactly(source, size)
