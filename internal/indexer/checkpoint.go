@@ -3,6 +3,7 @@ package indexer
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"time"
 
@@ -27,7 +28,7 @@ const (
 )
 
 // copyCheckpointIfFaster reports whether incomingDirectory now holds a peer's
-// checkpoint. The replay continues meanwhile, so a failed copy loses nothing.
+// checkpoint. The index stays open meanwhile, so the replay continues after a failed copy.
 func (r *replica) copyCheckpointIfFaster(ctx context.Context, peers []*peer) bool {
 	for _, source := range peers {
 		status := r.getStatus()
@@ -39,6 +40,9 @@ func (r *replica) copyCheckpointIfFaster(ctx context.Context, peers []*peer) boo
 		r.environment.Logger.Info("copying a peer's checkpoint", "peer", source.Name, "position", status.Position, "peer_position", source.position)
 		r.copySource.Store(&source.Name)
 		err := r.fetchCheckpoint(ctx, source.ID)
+		if err != nil {
+			r.replayPause.recordFailure(r.environment.Now())
+		}
 		r.copySource.Store(nil)
 		if err == nil && r.index.GetHead().Position < source.position {
 			r.nextBlockedCopy = r.environment.Now() + blockedCopyInterval
@@ -69,7 +73,11 @@ func (r *replica) fetchCheckpoint(ctx context.Context, source cluster.NodeID) er
 		return err
 	}
 	defer response.Body.Close()
-	body := transport.ProgressReader{Reader: response.Body, OnRead: func() { watchdog.Reset(checkpointStallTimeout) }}
+	body := io.TeeReader(response.Body, writerFunc(func(data []byte) (int, error) {
+		watchdog.Reset(checkpointStallTimeout)
+		r.replayPause.recordProgress(r.environment.Now(), len(data))
+		return len(data), nil
+	}))
 	return index.ReceiveCheckpoint(r.environment.FS, r.getPath(incomingDirectory), body)
 }
 

@@ -40,6 +40,7 @@ type replica struct {
 	statistics statistics
 	// copySource and disagreement describe the work of monitorPeers for GetHealth; nil if there is none.
 	copySource, disagreement atomic.Pointer[string]
+	replayPause              replayPause
 	// prepareSlots leaves processors for the save path while large headers are parsed.
 	prepareSlots chan struct{}
 
@@ -150,6 +151,7 @@ func (r *replica) runResolver(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		r.waitWhileCopying(ctx)
 		r.stepMachine(func(now time.Duration) {
 			buffers.changes = r.machine.TakeChanges(now, buffers.changes[:0], resolveBatchBytes)
 		})
