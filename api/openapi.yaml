@@ -11,11 +11,36 @@ security:
   - {}
   - token: []
 paths:
+  /v1/agents/{agent}:
+    get:
+      operationId: getAgent
+      summary: Get the current epoch of an agent, for the previous_epoch of an open
+      parameters: [{$ref: "#/components/parameters/agentName"}, {$ref: "#/components/parameters/timeout"}]
+      responses:
+        "200":
+          description: The epoch is 0 if the agent was never opened.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [epoch]
+                properties:
+                  epoch: {type: integer, minimum: 0}
+        default: {$ref: "#/components/responses/Error"}
   /v1/agents/{agent}/open:
     post:
       operationId: openAgent
       summary: Start a new epoch of an agent, and fence the previous one
-      parameters: [{$ref: "#/components/parameters/agentName"}, {$ref: "#/components/parameters/timeout"}]
+      description: >-
+        A client that retries must send previous_epoch, and get the epoch again before each attempt.
+        Without it, an attempt that has no answer may be executed later, and fence the epoch of the retry.
+      parameters:
+        - $ref: "#/components/parameters/agentName"
+        - name: previous_epoch
+          in: query
+          description: The open is refused as fenced if the agent has a higher epoch.
+          schema: {type: integer, minimum: 0}
+        - $ref: "#/components/parameters/timeout"
       responses:
         "200":
           description: The new epoch. Every sequence below next_sequence is durable.

@@ -44,10 +44,9 @@ No lost, duplicated or reordered change so far. Two failures were about what "he
 - A log server with an old disk reported no under-replicated segment while it lacked cut records, because it learns of cuts some rounds late. The test killed both
   peers in that interval. It now waits until that replica itself returns every record, and then kills them; 24 runs passed.
 
-A third failure is a limit of the HTTP API. A client gave up on an `open` at a paused gateway and opened at another one. The first gateway resumed, executed the
-abandoned request, and fenced the live client; 222 saves were refused and none was lost. The contract allows this, because `open` has no idempotency key.
-The generator now opens again and resends the same sequence, at most once for each `open` that it abandoned, so any other fence still fails the tests.
-A condition on `open` (the previous epoch) would remove the problem for every HTTP client; it is not built.
+A third failure was a limit of the HTTP API. A client gave up on an `open` at a paused gateway and opened at another one. The first gateway resumed, executed the
+abandoned request, and fenced the live client; 222 saves were refused and none was lost. The contract allowed this, because `open` was unconditional.
+At first the generator worked around it by opening again. [gateway-failover.md](gateway-failover.md#a-late-open) has the fix; now any fence fails the tests.
 
 ## First fault table
 

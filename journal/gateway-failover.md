@@ -38,3 +38,20 @@ busy gateway, whatever their number, so with many gateways the check on demand s
 [docs/performance-faults.md](../docs/performance-faults.md) has the current three runs.
 With the later changes of `save-path.md`, a pause costs 428 to 453 ms there. At 60,000 saves/s the same benchmark is seconds behind before any fault;
 I did not profile that, so the limit that stops it is not identified here.
+
+## A late open
+
+A paused gateway executed an abandoned `open` when it resumed, and fenced the client, which had since opened elsewhere: 222 saves were refused in one fault test.
+The load generator hid that by opening again, and the Python client made it rarer by waiting 10 s before it failed over. A test that leaves the
+request in the paused gateway's socket reproduces it every time.
+
+| Option | Verdict |
+| --- | --- |
+| The gateway drops a request whose connection has closed | It did already. That is a race, and a proxy or a partition hides the close. |
+| A deadline in the request | It would make fencing depend on clocks. |
+| An idempotency key, stored with the log | One key protects only the last open: after a second open, the first one's delayed copy fences again. It also changes the sequencers' format. |
+| **`previous_epoch`: refuse the open if the agent has a later epoch** | Any success raises the epoch above that of every earlier attempt. |
+
+The sequencers did not change. They already swap a log's owner only at an expected generation, and the writer now stops when it learns a generation with a later epoch.
+The cost is one read before the open, and one more epoch if an attempt succeeded without an answer. Python now fails over an open after 0.3 s, as it does other requests.
+An `open` without the parameter stays unconditional, for `curl`. The Go client never had the problem: no process retries for it.

@@ -77,6 +77,7 @@ func newSaveService(environment *node.Environment, contentReader *reader.Reader)
 }
 
 func (s *saveService) registerRoutes(environment *node.Environment) {
+	environment.Handle("GET /v1/agents/{agent}", auth.Reader, s.serveEpoch)
 	environment.Handle("POST /v1/agents/{agent}/open", auth.Writer, s.serveOpen)
 	environment.Handle("PUT /v1/agents/{agent}/changes/{sequence}", auth.Writer, s.serveSave)
 	environment.Handle("GET /v1/agents/{agent}/changes/{sequence}", auth.Reader, s.serveReceipt)
@@ -124,38 +125,6 @@ func parseChangeTarget(request *http.Request) (target changeTarget, err error) {
 	target.timeout, err = parseTimeout(request)
 	target.timeout = max(target.timeout, minSaveTimeout)
 	return target, err
-}
-
-func (s *saveService) serveOpen(writer http.ResponseWriter, request *http.Request) error {
-	name := request.PathValue("agent")
-	if err := auth.GetPrincipal(request.Context()).CheckWrite(name); err != nil {
-		return err
-	}
-	if _, err := parseQuery(request, nil); err != nil {
-		return err
-	}
-	timeout, err := parseTimeout(request)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(request.Context(), max(timeout, minSaveTimeout))
-	defer cancel()
-	agent, err := s.openAgent(ctx, name)
-	if err != nil {
-		return err
-	}
-	return node.WriteJSON(writer, struct {
-		Epoch        uint64 `json:"epoch"`
-		NextSequence uint64 `json:"next_sequence"`
-	}{agent.Epoch(), agent.NextSequence()})
-}
-
-func (s *saveService) openAgent(ctx context.Context, name string) (*saver.Agent, error) {
-	agent, err := s.saver.Open(ctx, name)
-	if err == nil {
-		s.writers.Add(name, struct{}{})
-	}
-	return agent, err
 }
 
 func (s *saveService) serveSave(writer http.ResponseWriter, request *http.Request) error {

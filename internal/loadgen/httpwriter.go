@@ -24,9 +24,6 @@ type httpWriter struct {
 	transport    http.RoundTripper
 	gatewayIndex int
 	agentPath    string
-	// abandonedOpenCount counts the opens without an answer. A paused gateway may
-	// still execute each of them, which fences this writer. No other fence is legitimate.
-	abandonedOpenCount int
 
 	Epoch        uint64 `json:"epoch"`
 	NextSequence uint64 `json:"next_sequence"`
@@ -85,31 +82,31 @@ func (w *httpWriter) submit(ctx context.Context, request *request, observer clie
 	return sequence, nil
 }
 
+// openAgent opens conditionally, so that an attempt without an answer cannot fence a later one.
 func (w *httpWriter) openAgent(ctx context.Context) error {
-	retryCount, err := w.sendWithRetries(ctx, http.MethodPost, w.agentPath+"/open", nil, w)
-	w.abandonedOpenCount += retryCount
-	return err
+	for {
+		_, err := w.sendWithRetries(ctx, http.MethodPost, fmt.Sprintf("%s/open?previous_epoch=%d", w.agentPath, w.Epoch), nil, w)
+		if !errors.Is(err, apierror.Fenced) {
+			return err
+		}
+		if _, err = w.sendWithRetries(ctx, http.MethodGet, w.agentPath, nil, w); err != nil {
+			return err
+		}
+	}
 }
 
 // sendChange returns Unavailable unless the change is durable or can never appear.
 func (w *httpWriter) sendChange(ctx context.Context, path string, request *request) (receipt client.Receipt, err error) {
-	for isFirstRound := true; ; isFirstRound = false {
-		body, err := w.encodeRequest(request)
-		if err != nil {
-			return receipt, err
-		}
-		retryCount, err := w.sendWithRetries(ctx, http.MethodPut, path, body, &receipt)
-		if errors.Is(err, apierror.Fenced) && w.abandonedOpenCount > 0 {
-			w.abandonedOpenCount--
-			if err = w.openAgent(ctx); err == nil {
-				continue
-			}
-		} else if err == nil || isFirstRound && retryCount == 0 {
-			return receipt, err
-		}
-		// An earlier attempt may have stored the change, so this is not a refusal.
-		return receipt, apierror.New(apierror.Unavailable, "PUT %s: %v", path, err)
+	body, err := w.encodeRequest(request)
+	if err != nil {
+		return receipt, err
 	}
+	retryCount, err := w.sendWithRetries(ctx, http.MethodPut, path, body, &receipt)
+	if err != nil && retryCount > 0 {
+		// An earlier attempt may have stored the change, so this is not a refusal.
+		err = apierror.New(apierror.Unavailable, "PUT %s: %v", path, err)
+	}
+	return receipt, err
 }
 
 // sendWithRetries repeats a request until it has a definite answer or ctx ends.

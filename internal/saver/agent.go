@@ -49,6 +49,16 @@ func (s *Saver) Open(ctx context.Context, name string) (*Agent, error) {
 	}
 }
 
+// OpenAfter is Open, but the error is Fenced if the agent has an epoch above previousEpoch,
+// or gets another before the open completes. So a delayed call cannot fence its own retry.
+func (s *Saver) OpenAfter(ctx context.Context, name string, previousEpoch uint64) (*Agent, error) {
+	agent, err := s.startAgent(ctx, name, func(now time.Duration) *writer.Log { return s.machine.OpenAfter(now, name, previousEpoch) })
+	if errors.Is(err, apierror.Fenced) {
+		err = apierror.New(apierror.Fenced, "agent %s has an epoch above previous_epoch %d", name, previousEpoch)
+	}
+	return agent, err
+}
+
 // TakeOver replaces the writer of the given generation and keeps its epoch. The
 // error is Fenced if either is not current.
 func (s *Saver) TakeOver(ctx context.Context, name string, epoch, generation uint64) (*Agent, error) {

@@ -84,10 +84,17 @@ func (c *Client) Open(now time.Duration, agent string) *Log {
 	return c.TakeOver(now, agent, 0, 0)
 }
 
+// OpenAfter is Open, but the log ends as Fenced if the agent has an epoch above previousEpoch.
+func (c *Client) OpenAfter(now time.Duration, agent string, previousEpoch uint64) *Log {
+	log := c.Open(now, agent)
+	log.maxPreviousEpoch = previousEpoch
+	return log
+}
+
 // TakeOver starts a writer that replaces the one of the given generation and
 // keeps its epoch. It ends unopened if either value is not current.
 func (c *Client) TakeOver(now time.Duration, agent string, epoch, generation uint64) *Log {
-	log := &Log{client: c, agent: agent, writer: c.config.Random.Uint64() | 1, epoch: epoch, generation: generation}
+	log := &Log{client: c, agent: agent, writer: c.config.Random.Uint64() | 1, epoch: epoch, generation: generation, maxPreviousEpoch: AnyEpoch}
 	log.timerIndex, log.requestIndex = -1, -1
 	log.checkAt, log.probeAt, log.outcomeAt = Never, Never, Never
 	c.logsByWriter[log.writer] = log

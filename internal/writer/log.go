@@ -21,6 +21,9 @@ const (
 	ended
 )
 
+// AnyEpoch, as the previous epoch, makes an open unconditional.
+const AnyEpoch = ^uint64(0)
+
 // Log is one writer of one agent's log.
 type Log struct {
 	// Token belongs to the caller.
@@ -32,9 +35,12 @@ type Log struct {
 	id     protocol.LogID
 	// While acquiring, epoch and generation are the expected values.
 	epoch, generation uint64
-	phase             phase
-	releaseRequested  bool
-	endReason         EndReason
+	// maxPreviousEpoch is the highest epoch that an open may fence. The sequencers enforce it through
+	// the generation: each request expects one that was committed together with such an epoch.
+	maxPreviousEpoch uint64
+	phase            phase
+	releaseRequested bool
+	endReason        EndReason
 
 	// entries holds the sequences from published+1 to getLast, and
 	// published <= durable <= getLast.

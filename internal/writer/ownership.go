@@ -126,7 +126,7 @@ func (l *Log) applyAcquisition(now time.Duration, state *protocol.LogState) bool
 		for _, other := range l.watch.logs {
 			other.ObserveOwner(l.epoch, l.generation)
 		}
-	case !state.Owned && l.epoch != 0:
+	case !state.Owned && (l.epoch != 0 || state.Epoch > l.maxPreviousEpoch):
 		l.endForEpoch(state.Epoch)
 		return true
 	case !state.Owned && state.Generation > l.generation:

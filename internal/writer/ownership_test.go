@@ -30,6 +30,19 @@ func TestOpenRetriesWithTheCurrentGeneration(t *testing.T) {
 	require.EqualValues(t, 42, log.GetNextSequence())
 }
 
+func TestConditionalOpenNeverRequestsTheGenerationOfALaterEpoch(t *testing.T) {
+	h := newHarness(t, Config{})
+	log := h.client.OpenAfter(h.now, "agent", 4)
+	h.deliver(leaderNode, &protocol.LogState{Writer: log.writer, Log: 1, Epoch: 4, Generation: 7})
+	h.deliver(leaderNode, &protocol.LogState{Writer: log.writer, Log: 1, Epoch: 4, Generation: 8}) // a takeover
+	require.EqualValues(t, 8, takeSent[*protocol.AcquireLog](h)[2].message.Generation)
+
+	h.deliver(leaderNode, &protocol.LogState{Writer: log.writer, Log: 1, Epoch: 5, Generation: 9})
+	require.Empty(t, takeSent[*protocol.AcquireLog](h))
+	require.Equal(t, Fenced, log.GetEndReason())
+	require.Empty(t, h.client.ListLogs())
+}
+
 func TestTakeoverIsAttemptedOnce(t *testing.T) {
 	for epoch, expected := range map[uint64]EndReason{3: Superseded, 4: Fenced} {
 		h := newHarness(t, Config{})

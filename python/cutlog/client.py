@@ -18,7 +18,7 @@ from .model import JSON, Change, Difference, Entry, File, Head, Mode, Receipt, e
 from .transport import Query, Request, Transport, read_json_lines
 
 DEFAULT_SERVER = "http://127.0.0.1:7420"
-# A delayed open or tag write could undo its own retry, so these fail over later than other requests.
+# A delayed tag write could undo a later one, so it fails over later than other requests.
 WRITE_ATTEMPT_SECONDS = 10.0
 
 # A position, a tag, or None for the head.
@@ -72,7 +72,12 @@ class Client:
     def open_agent(self, name: str) -> Agent:
         """Start a new epoch of the agent's log, which fences its earlier writers."""
         route = format_agent_route(name)
-        opened = self._transport.fetch_json(Request("POST", route + "/open", attempt_seconds=WRITE_ATTEMPT_SECONDS))
+
+        # With this condition, an attempt that a paused gateway executes late cannot fence the one that succeeded.
+        def fetch_condition() -> Query:
+            return {"previous_epoch": self._transport.fetch_json(Request("GET", route))["epoch"]}
+
+        opened = self._transport.fetch_json(Request("POST", route + "/open", fetch_condition=fetch_condition))
         return Agent(self, self._transport, route, name, opened["epoch"], opened["next_sequence"])
 
     def get_receipt(self, agent: str, sequence: int, *, wait: bool = False) -> Receipt:

@@ -34,6 +34,8 @@ class Request:
     query: Query | None = None
     body: bytes | None = None
     attempt_seconds: float = FIRST_ATTEMPT_SECONDS
+    # Replaces query before each attempt of a conditional request. Such a request is also retried when it is fenced.
+    fetch_condition: Callable[[], Query] | None = None
     # Set once an attempt may have taken effect without an answer.
     is_ambiguous: bool = False
 
@@ -117,6 +119,8 @@ class Transport:
         """
         deadline, failure_count = time.monotonic() + self.timeout, 0
         while True:
+            if request.fetch_condition:
+                request.query = request.fetch_condition()
             remaining = max(deadline - time.monotonic(), 0.001)
             wait_seconds = min(remaining, MAX_SERVER_WAIT_SECONDS)
             seconds = wait_seconds + 3
@@ -132,6 +136,7 @@ class Transport:
             except CutlogError as error:
                 request.is_ambiguous |= error.code == "unavailable"
                 is_retryable = error.code in ("unavailable", "overloaded", "position_not_published")
+                is_retryable |= error.code == "fenced" and request.fetch_condition is not None
                 if not is_retryable or time.monotonic() >= deadline:
                     raise
             sleep_backoff(failure_count)

@@ -6,10 +6,14 @@ import signal
 import unittest
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager
+from http.client import HTTPResponse
 from itertools import islice
 from pathlib import Path
+from unittest import mock
 
 from cutlog import Client, CutlogError, Operation, UnknownOutcomeError
+from cutlog.transport import Request
 
 
 def list_process_ids(role: str) -> list[int]:
@@ -103,6 +107,27 @@ class ClientTest(unittest.TestCase):
             finally:
                 send_signal([process_id], signal.SIGCONT)
         self.assertEqual([change.receipt.sequence for change in islice(changes, 2)], [1, 2])
+
+    def test_open_attempt_that_is_executed_late_does_not_fence_its_retry(self) -> None:
+        transport, delayed_requests = self.client._transport, list[Request]()
+        start_attempt = transport._attempt
+
+        def delay_first_open(request: Request, seconds: float, wait: float) -> AbstractContextManager[HTTPResponse]:
+            if request.method == "POST" and not delayed_requests:
+                delayed_requests.append(Request(request.method, request.path, request.query))
+                raise CutlogError("unavailable", "the attempt timed out")
+            return start_attempt(request, seconds, wait)
+
+        with mock.patch.object(transport, "_attempt", delay_first_open):
+            agent = self.client.open_agent(self.name)
+        with self.assertRaisesRegex(CutlogError, "fenced"):
+            transport.fetch(delayed_requests[0])
+        self.assertEqual(agent.save([self.create_file("a")]).status, "applied")
+
+    def test_concurrent_opens_get_distinct_epochs(self) -> None:
+        with ThreadPoolExecutor(4) as pool:
+            epochs = {agent.epoch for agent in pool.map(self.client.open_agent, [self.name] * 8)}
+        self.assertEqual(len(epochs), 8)
 
     def test_save_with_unknown_outcome_is_settled_before_the_next(self) -> None:
         self.agent._transport.timeout = 0.5
