@@ -13,6 +13,8 @@ import (
 const (
 	// A segment is forgotten after one to two generations without a report.
 	generationLength = 10 * time.Second
+	// minRepeatInterval is a little under the log servers' interval. It merges the repeats of a shard's three members.
+	minRepeatInterval = 80 * time.Millisecond
 	// maxPendingHeaderBytes bounds one report. Indexers fetch what it omits.
 	maxPendingHeaderBytes = 32 << 20
 )
@@ -25,6 +27,8 @@ type replicaTail struct {
 type segment struct {
 	tails   [cluster.ReplicaCount]replicaTail
 	durable uint64
+	// nextRepeat is the earliest time to forward a repeated tail again.
+	nextRepeat time.Duration
 	// headersThrough is the highest sequence whose header was forwarded.
 	headersThrough uint64
 	// pendingIndex locates the segment in the report numbered pendingNumber.
@@ -36,6 +40,7 @@ type segment struct {
 type Aggregator struct {
 	current, previous map[protocol.SegmentID]*segment
 	generationStart   time.Duration
+	now               time.Duration
 
 	pending            []protocol.SegmentReport
 	pendingNumber      uint64
@@ -66,6 +71,9 @@ func (a *Aggregator) addSegment(from cluster.NodeID, report *protocol.SegmentRep
 	}
 	state.setTail(from, report.Tail)
 	durable := max(state.durable, report.Durable, state.getQuorumTail())
+	if repeated = repeated && a.now >= state.nextRepeat; repeated {
+		state.nextRepeat = a.now + minRepeatInterval
+	}
 	if durable >= report.First && (durable > state.durable || repeated) {
 		a.getPendingReport(state, report).Durable = durable
 		a.hasProgress = true
@@ -133,8 +141,9 @@ func (a *Aggregator) TakeReport() *protocol.ReportDurable {
 	return report
 }
 
-// Tick forgets idle segments.
+// Tick advances the clock, and forgets idle segments.
 func (a *Aggregator) Tick(now time.Duration) {
+	a.now = now
 	if now-a.generationStart >= generationLength {
 		a.previous, a.current = a.current, make(map[protocol.SegmentID]*segment, len(a.current))
 		a.generationStart, a.hasProgress = now, len(a.pending) > 0

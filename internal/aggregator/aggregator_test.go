@@ -43,6 +43,12 @@ func TestForwardsRepeatsOfAnUnchangedTail(t *testing.T) {
 	report.Repeated = true
 	aggregator.Add(3, report)
 	require.EqualValues(t, 1, aggregator.TakeReport().Segments[0].Durable)
+
+	aggregator.Add(2, report)
+	require.Nil(t, aggregator.TakeReport(), "the members' repeats are merged")
+	aggregator.Tick(minRepeatInterval)
+	aggregator.Add(2, report)
+	require.NotNil(t, aggregator.TakeReport())
 }
 
 func TestOneReplicaSufficesWithinAClosedEnd(t *testing.T) {

@@ -21,8 +21,11 @@ import (
 )
 
 const (
+	// takeBatchBytes of headers are taken under one lock. Overload makes the other
+	// holders slow, and a small batch would starve the resolver (journal/overload.md).
+	takeBatchBytes = 4 << 20
 	// resolveBatchBytes of headers, about a millisecond of work, are resolved before their outcomes are sent.
-	resolveBatchBytes = 64 << 10
+	resolveBatchBytes = 48 << 10
 	// prefetchedChangeCount changes are parsed before any of them is resolved, so that their cache misses overlap.
 	prefetchedChangeCount = 16
 	headTimeout           = time.Second
@@ -153,16 +156,26 @@ func (r *replica) runResolver(ctx context.Context) {
 		}
 		r.waitWhileCopying(ctx)
 		r.stepMachine(func(now time.Duration) {
-			buffers.changes = r.machine.TakeChanges(now, buffers.changes[:0], resolveBatchBytes)
+			buffers.changes = r.machine.TakeChanges(now, buffers.changes[:0], takeBatchBytes)
 		})
-		if len(buffers.changes) > 0 {
-			r.resolveBatch(&buffers)
+		for rest := buffers.changes; len(rest) > 0; {
+			count := getBatchLength(rest)
+			r.resolveBatch(&buffers, rest[:count])
+			rest = rest[count:]
 		}
 	}
 }
 
-func (r *replica) resolveBatch(buffers *resolveBuffers) {
-	for group := range slices.Chunk(buffers.changes, prefetchedChangeCount) {
+// getBatchLength returns how many of changes it takes to reach resolveBatchBytes.
+func getBatchLength(changes []ordering.Change) (count int) {
+	for byteCount := 0; count < len(changes) && byteCount < resolveBatchBytes; count++ {
+		byteCount += len(changes[count].Header)
+	}
+	return count
+}
+
+func (r *replica) resolveBatch(buffers *resolveBuffers, batch []ordering.Change) {
+	for group := range slices.Chunk(batch, prefetchedChangeCount) {
 		r.resolveGroup(buffers, group)
 	}
 	r.sendOutcomes(buffers)
@@ -170,7 +183,7 @@ func (r *replica) resolveBatch(buffers *resolveBuffers) {
 	r.metrics.addBatch(&buffers.counts)
 	r.statistics.addBatch(r.environment.Now(), &buffers.counts, r.state.GetFileCount())
 	buffers.counts = batchCounts{}
-	clear(buffers.changes)
+	clear(batch)
 }
 
 func (r *replica) resolveGroup(buffers *resolveBuffers, group []ordering.Change) {

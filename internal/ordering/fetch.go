@@ -142,15 +142,18 @@ func (b *fetchBuilder) add(state *segment, last uint64) {
 // fetchFromQueue sends one fetch for the first due segments of a shard, and reports whether there were any.
 func (m *Machine) fetchFromQueue(now time.Duration, shard *shardFetcher) bool {
 	var builder fetchBuilder
+	fetchesUncut := !m.isFarBehind() && m.segments.headerBytes < m.getUncutBudget()
 	shard.queue = slices.DeleteFunc(shard.queue, func(state *segment) bool {
 		if builder.isFull() {
 			return false
 		}
 		last := state.cut
-		if m.segments.isCuttable(state) && !m.isFarBehind() {
+		if fetchesUncut && m.segments.isCuttable(state) {
 			last = max(last, state.durable)
 		}
-		if state.lacksHeaders() && !state.isFetching {
+		// A segment that only lacks uncut headers which are not to be fetched leaves the
+		// queue, or each scan would visit them all. A cut or a repeated tail returns it.
+		if state.lacksHeaders() && !state.isFetching && (fetchesUncut || last > state.held) {
 			if now < state.fetchAt || last <= state.held {
 				return false
 			}

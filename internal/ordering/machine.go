@@ -184,8 +184,16 @@ func (m *Machine) GetStatus(now time.Duration) Status {
 // isFarBehind reports whether present reports are useless to this indexer. It
 // then leaves the cut requests to the others, or, if all are behind, to later.
 func (m *Machine) isFarBehind() bool {
-	return m.watcher.latestPosition > m.cuts.takenPosition+4*m.config.WindowPositions
+	return m.getLag() > 4*m.config.WindowPositions
 }
+
+// getLag returns the number of published positions that have not been handed out.
+func (m *Machine) getLag() uint64 {
+	return max(m.watcher.latestPosition, m.cuts.takenPosition) - m.cuts.takenPosition
+}
+
+// getUncutBudget leaves a quarter of the header budget to the headers of committed cuts.
+func (m *Machine) getUncutBudget() int { return m.config.HeaderBudgetBytes / 4 * 3 }
 
 func (m *Machine) handleReport(now time.Duration, message *protocol.ReportDurable) {
 	if m.isFarBehind() {
@@ -199,11 +207,11 @@ func (m *Machine) handleReport(now time.Duration, message *protocol.ReportDurabl
 		}
 		state.lastUsed, state.durable = now, max(state.durable, report.Durable)
 		for offset, header := range report.Headers {
-			// Half of the budget is reserved for headers that can be cut now, or
+			// Part of the budget is reserved for headers that can be cut now, or
 			// later ones could fill it while their predecessors cannot be fetched.
-			sequence, budget := report.HeadersFirst+uint64(offset), m.config.HeaderBudgetBytes
+			sequence, budget := report.HeadersFirst+uint64(offset), m.getUncutBudget()
 			if sequence != state.held+1 || !m.segments.isCuttable(state) {
-				budget /= 2
+				budget = m.config.HeaderBudgetBytes / 2
 			}
 			if m.segments.headerBytes < budget {
 				m.segments.addHeader(state, sequence, header)

@@ -153,3 +153,18 @@ func TestSlowLogServersAreNotFloodedWithHedges(t *testing.T) {
 	const neededFetchCount = 2000 / headersPerAnswer
 	require.Less(t, countSent[*protocol.FetchHeaders](w), neededFetchCount*3/2)
 }
+
+func TestSlowResolverLimitsTheCuts(t *testing.T) {
+	const window = 8
+	w := newWorld(t, 1, Config{WindowPositions: window})
+	w.advanceBy(time.Second)
+	w.isConsuming = false
+	for range 100 {
+		w.save(1)
+		w.advanceBy(5 * time.Millisecond)
+	}
+	require.Len(t, w.expected, window+1)
+	w.isConsuming = true
+	w.requireDrained(time.Second)
+	require.Zero(t, countSent[*protocol.FetchHeaders](w), "an indexer that sets the pace keeps every reported header")
+}

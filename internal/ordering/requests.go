@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	repeatInterval     = 40 * time.Millisecond
-	maxTailsPerRequest = 8192
+	repeatInterval = 40 * time.Millisecond
+	// repeatIntervalPerTail bounds the repeats at 200,000 tails a second.
+	repeatIntervalPerTail = 5 * time.Microsecond
+	maxTailsPerRequest    = 8192
 	// minRequestInterval bounds the leader's fan-in, which would otherwise be the
 	// aggregators' reports times the number of indexers.
 	minRequestInterval = time.Millisecond
@@ -72,7 +74,12 @@ func (m *Machine) sendRequestsIfDue(now time.Duration) {
 	}
 }
 
+// sendUnsentRequests holds the requests while the resolver is a window behind.
+// The leader then cuts no faster than the fastest indexer resolves.
 func (m *Machine) sendUnsentRequests() {
+	if m.getLag() > m.config.WindowPositions {
+		return
+	}
 	requests := &m.requests
 	for batch := range slices.Chunk(requests.unsent, maxTailsPerRequest) {
 		tails := make([]protocol.SegmentTail, len(batch))
@@ -113,7 +120,7 @@ func (m *Machine) resendRequests(now, minAge time.Duration) {
 		return false
 	})
 	if requests.hasUnblocked = false; isDue {
-		requests.nextRepeat = now + repeatInterval
+		requests.nextRepeat = now + repeatInterval + repeatIntervalPerTail*time.Duration(len(requests.uncut))
 	}
 	m.sendUnsentRequests()
 }
