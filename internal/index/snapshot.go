@@ -10,9 +10,9 @@ import (
 )
 
 // snapshotSpacing times the file count is the least number of positions between
-// snapshots. So snapshots add at most a quarter of a row for each change, and a
+// snapshots. So snapshots add at most half a row for each change, and a
 // read at any position visits a few rows for each file, however long the history is.
-const snapshotSpacing = 4
+const snapshotSpacing = 2
 
 // lastEpoch is above every epoch.
 const lastEpoch = ^uint32(0)

@@ -85,6 +85,8 @@ type itemStream struct {
 	// locators are the items that remain; offset bytes of the first have been sent.
 	locators []change.Locator
 	offset   uint32
+	// prefetchedCount of them have been requested from the disk.
+	prefetchedCount int
 }
 
 // appendChunk appends the next answers. It fails if an item turns out damaged after its answer has begun.
@@ -104,6 +106,9 @@ func (i *itemStream) appendChunk(chunk []byte, reader *logstore.Reader) ([]byte,
 		chunk = append(chunk, data...)
 		if i.offset += uint32(len(data)); err != nil || i.offset == length {
 			i.locators, i.offset = i.locators[1:], 0
+			if i.prefetchedCount--; i.prefetchedCount < 0 {
+				i.prefetchedCount = reader.PrefetchIfCold(i.locators)
+			}
 		}
 	}
 	return chunk, nil

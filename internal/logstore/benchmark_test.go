@@ -36,10 +36,10 @@ func startBenchmarkStore(b *testing.B, directory string) benchmarkStore {
 	return benchmarkStore{startStore(b, Options{FS: vfs.Default, Directory: directory, Listener: signals}), signals}
 }
 
-// appendRecords appends recordCount records of 1,300 bytes, round robin over segmentCount segments.
-func (s benchmarkStore) appendRecords(recordCount, segmentCount int) {
+// appendRecords appends recordCount records, round robin over segmentCount segments.
+func (s benchmarkStore) appendRecords(recordCount, segmentCount, bodyLength int) {
 	const maxInFlight = 1000
-	entry, inFlight := makeEntry(1, 1, 1230), 0
+	entry, inFlight := makeEntry(1, 1, bodyLength), 0
 	for index := range recordCount {
 		entry.Segment, entry.Record.Sequence = uint64(index%segmentCount+1), uint64(index/segmentCount+1)
 		s.Append(entry)
@@ -58,7 +58,7 @@ func BenchmarkStore(b *testing.B) {
 			directory, recordCount = fmt.Sprintf("%s/%d", root, b.N), b.N
 			store := startBenchmarkStore(b, directory)
 			b.SetBytes(1300)
-			store.appendRecords(b.N, segmentCount)
+			store.appendRecords(b.N, segmentCount, 1230)
 			b.StopTimer()
 			require.NoError(b, store.stop())
 		})

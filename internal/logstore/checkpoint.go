@@ -85,6 +85,7 @@ func (s *Store) replaceIndex(replacement *index) (err error) {
 		err = s.index.db.Close()
 	}
 	s.index = replacement
+	s.descriptors.dropAllFiles()
 	return err
 }
 

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/civet-labs/cutlog/internal/codec"
@@ -34,7 +35,8 @@ const (
 	bucketSize     = 64
 	bucketKeyBytes = 17
 
-	indexCacheBytes = 32 << 20
+	indexCacheBytes  = 32 << 20
+	filterBitsPerKey = 10
 	// Each table costs a flush that appends wait behind, so tables are few and large.
 	indexTableBytes = 64 << 20
 )
@@ -48,14 +50,28 @@ var (
 // file whose rows were lost is scanned again.
 type index struct{ db *pebble.DB }
 
+// makeComparer returns the default order, in which the filters cover a record row's key without its file.
+func makeComparer() *pebble.Comparer {
+	comparer := *pebble.DefaultComparer
+	comparer.Split = func(key []byte) int {
+		if len(key) > bucketKeyBytes && key[0] == recordRowTag {
+			return bucketKeyBytes
+		}
+		return len(key)
+	}
+	return &comparer
+}
+
 func openIndex(fs vfs.FS, directory string, logger *slog.Logger, onCorruption func()) (*index, error) {
 	options := &pebble.Options{
 		FS: fs, Logger: disk.PebbleLogger{Logger: logger}, DisableWAL: true, DisableTableStats: true,
 		CacheSize: indexCacheBytes, FlushSplitBytes: indexTableBytes, L0CompactionThreshold: 8, L0StopWritesThreshold: 1000,
-		FormatMajorVersion: pebble.FormatMinSupported,
-		EventListener:      &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) { onCorruption() }},
+		FormatMajorVersion: pebble.FormatMinSupported, Comparer: makeComparer(),
+		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) { onCorruption() }},
 	}
 	options.TargetFileSizes[0] = indexTableBytes
+	// Every level spans all segments, so without filters a lookup reads a block of each. Other levels inherit this.
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(filterBitsPerKey)
 	db, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, err
@@ -167,7 +183,7 @@ func visitBucketRow(key, row []byte, visit func(fileNumber uint32, entry segment
 // findRecord returns the file number and extent of a record's newest copy; file number 0 if there is none.
 func findRecord(iterator *pebble.Iterator, segment protocol.SegmentID, sequence uint64) (fileNumber uint32, found extent, err error) {
 	bucketKey := appendBucketKey(make([]byte, 0, bucketKeyBytes), segment, sequence)
-	for iterator.SeekGE(bucketKey); iterator.Valid() && bytes.HasPrefix(iterator.Key(), bucketKey); iterator.Next() {
+	for iterator.SeekPrefixGE(bucketKey); iterator.Valid(); iterator.Next() {
 		err := visitBucketRow(iterator.Key(), iterator.Value(), func(number uint32, entry segmentLocation) bool {
 			if entry.sequence == sequence {
 				fileNumber, found = number, entry.extent

@@ -7,14 +7,23 @@ import (
 	"io/fs"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/civet-labs/cutlog/internal/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-const maxOpenFiles = 16
+const (
+	// minColdReadCount reads in a row that take coldReadDuration have missed the page cache. One may have been preempted.
+	minColdReadCount = 2
+	coldReadDuration = 40 * time.Microsecond
+	// maxPrefetchCount bodies are requested from the disk at a time, each up to maxPrefetchBytes.
+	maxPrefetchCount = 256
+	maxPrefetchBytes = 256 << 10
+)
 
 // Reader reads at least the records that were flushed before it was made. Every
 // read checks checksums, and reports damage to the Listener. A Reader is for one
@@ -26,11 +35,12 @@ type Reader struct {
 	iterator *pebble.Iterator // nil if the index is unavailable
 	// indexIncomplete means that a record that is not found may still be held.
 	indexIncomplete bool
-	openFiles       map[uint32]vfs.File
+	// slowReadCount counts the consecutive records whose read took coldReadDuration.
+	slowReadCount int
 
 	// The current entry. payload is its verified bytes from payloadStart on.
 	prefix       entryPrefix
-	input        vfs.File
+	input        *sharedFile
 	offset       int64
 	payload      []byte
 	payloadStart int64
@@ -39,7 +49,7 @@ type Reader struct {
 
 // NewReader returns a Reader, which the caller must close.
 func (s *Store) NewReader() *Reader {
-	r := &Reader{store: s, openFiles: map[uint32]vfs.File{}}
+	r := &Reader{store: s}
 	s.indexMutex.RLock()
 	r.indexIncomplete = s.indexIncomplete.Load()
 	// The tables come first, so a concurrent checkpoint leaves a record in one or in both.
@@ -53,18 +63,18 @@ func (s *Store) NewReader() *Reader {
 
 // Close releases r.
 func (r *Reader) Close() {
-	r.closeFiles()
+	r.releaseEntry()
 	if r.iterator != nil {
 		r.iterator.Close()
 	}
 	r.store.indexMutex.RUnlock()
 }
 
-func (r *Reader) closeFiles() {
-	for _, file := range r.openFiles {
-		file.Close()
+func (r *Reader) releaseEntry() {
+	if r.input != nil {
+		r.input.release()
 	}
-	clear(r.openFiles)
+	r.input, r.payload, r.payloadStart = nil, nil, 0
 }
 
 // ListSequences returns the sequences that the store holds of segment, some of which may be damaged.
@@ -90,7 +100,8 @@ func (r *Reader) ReadRecord(segment protocol.SegmentID, sequence uint64) (protoc
 	}
 	split := r.prefix.headerLength
 	record := protocol.Record{Sequence: sequence, Header: payload[:split:split], Body: payload[split:], Checksum: r.prefix.checksum}
-	r.input, r.buffer = nil, nil // the caller owns the buffer now
+	r.releaseEntry()
+	r.buffer = nil // the caller owns the buffer now
 	return record, nil
 }
 
@@ -133,18 +144,35 @@ func (r *Reader) locateRecord(segment protocol.SegmentID, sequence uint64) (*log
 	return nil, extent{}, ErrNotHeld
 }
 
-func (r *Reader) openFile(file *logFile) (vfs.File, error) {
-	if input, open := r.openFiles[file.number]; open {
-		return input, nil
+func (r *Reader) openFile(file *logFile) (*sharedFile, error) {
+	return r.store.descriptors.acquireFile(file.fileID, func() (vfs.File, error) {
+		return r.store.options.FS.Open(r.store.getFilePath(file.fileID))
+	})
+}
+
+// PrefetchIfCold starts the disk reads for the first locators, if the last records were not in the
+// page cache, so that they run in parallel. It returns how many locators it has covered.
+func (r *Reader) PrefetchIfCold(locators []change.Locator) int {
+	if r.slowReadCount < minColdReadCount {
+		return 0
 	}
-	if len(r.openFiles) == maxOpenFiles {
-		r.closeFiles()
+	r.slowReadCount, locators = 0, locators[:min(len(locators), maxPrefetchCount)]
+	for index := range locators {
+		r.prefetchBody(&locators[index])
 	}
-	input, err := r.store.options.FS.Open(r.store.getFilePath(file.fileID))
-	if err == nil {
-		r.openFiles[file.number] = input
+	return len(locators)
+}
+
+// prefetchBody leaves errors to the read that follows.
+func (r *Reader) prefetchBody(locator *change.Locator) {
+	file, found, err := r.locateRecord(locator.Segment, locator.Sequence)
+	if err != nil || found.length > maxPrefetchBytes {
+		return
 	}
-	return input, err
+	if input, err := r.openFile(file); err == nil {
+		_ = input.Prefetch(int64(found.offset), int64(found.length))
+		input.release()
+	}
 }
 
 // seekRecord makes a record the current entry. An entry without a block table is read whole.
@@ -152,7 +180,7 @@ func (r *Reader) seekRecord(segment protocol.SegmentID, sequence uint64) error {
 	if r.input != nil && r.prefix.segment == segment && r.prefix.sequence == sequence {
 		return nil
 	}
-	r.input, r.payload, r.payloadStart = nil, nil, 0
+	r.releaseEntry()
 	file, found, err := r.locateRecord(segment, sequence)
 	if err != nil {
 		return err
@@ -165,9 +193,12 @@ func (r *Reader) seekRecord(segment protocol.SegmentID, sequence uint64) error {
 	if readLength > prefixBytes+maxUnblockedBytes {
 		readLength = prefixBytes
 	}
-	data := r.resizeBuffer(readLength)
+	data, startTime := r.resizeBuffer(readLength), time.Now()
 	if _, err := r.input.ReadAt(data, r.offset); err != nil {
 		return r.failRead(err)
+	}
+	if r.slowReadCount++; time.Since(startTime) < coldReadDuration {
+		r.slowReadCount = 0
 	}
 	prefix, intact := parseEntryPrefix(data, file.salt, r.offset)
 	if !intact || prefix.segment != segment || prefix.sequence != sequence || prefix.getEntryLength() != int64(found.length) ||
@@ -211,7 +242,7 @@ func (r *Reader) readPayload(start, length int64) ([]byte, error) {
 
 // failRead abandons the current entry, and reports it if err shows that its stored copy is lost.
 func (r *Reader) failRead(err error) error {
-	r.input = nil
+	r.releaseEntry()
 	segment, sequence := r.prefix.segment, r.prefix.sequence
 	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
 		err = errors.Join(ErrDamaged, err)

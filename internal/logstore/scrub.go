@@ -53,6 +53,8 @@ func (s *Store) runScrub(ctx context.Context) error {
 				return nil //nolint:nilerr // the end of ctx is a graceful stop
 			}
 			if len(gaps) > 0 {
+				// An open descriptor would still read a file that was deleted or replaced.
+				s.descriptors.dropFile(files[index].fileID)
 				s.verifyRecords(files[index], gaps)
 			}
 		}

@@ -94,6 +94,7 @@ type Options struct {
 type Store struct {
 	options      Options
 	small, large *appender
+	descriptors  *descriptorCache
 	// pendingCount is the number of appended entries whose HandleBatch has not returned.
 	pendingCount atomic.Int64
 	// While diskFull is set every batch fails, so that a segment gets no gap.
@@ -124,7 +125,7 @@ func Open(options Options) (*Store, error) {
 	options.FileBytes = cmp.Or(options.FileBytes, defaultFileBytes)
 	options.ScrubBytesPerSecond = cmp.Or(options.ScrubBytesPerSecond, defaultScrubBytesPerSecond)
 	options.ScrubPause = cmp.Or(options.ScrubPause, defaultScrubPause)
-	s := &Store{options: options, checkpointReady: make(chan struct{}, 1), indexDamaged: make(chan struct{}, 1)}
+	s := &Store{options: options, descriptors: newDescriptorCache(maxOpenFiles), checkpointReady: make(chan struct{}, 1), indexDamaged: make(chan struct{}, 1)}
 	s.small, s.large = newAppender(s, false), newAppender(s, true)
 	if err := s.recoverFiles(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the log store in %s: %w", options.Directory, err), s.replaceIndex(nil))

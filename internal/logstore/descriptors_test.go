@@ -1,0 +1,58 @@
+package logstore
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/change"
+)
+
+// countedFile decrements a count of open files when it is closed.
+type countedFile struct {
+	vfs.File
+	openCount *int
+}
+
+func (f countedFile) Close() error {
+	*f.openCount--
+	return nil
+}
+
+func TestEvictedDescriptorStaysOpenUntilItsReaderReleasesIt(t *testing.T) {
+	cache, openCount := newDescriptorCache(1), 0
+	acquireFile := func(number uint32) *sharedFile {
+		file, err := cache.acquireFile(fileID{number: number}, func() (vfs.File, error) {
+			openCount++
+			return countedFile{openCount: &openCount}, nil
+		})
+		require.NoError(t, err)
+		return file
+	}
+	first := acquireFile(1)
+	require.Same(t, first, acquireFile(1))
+	first.release()
+	acquireFile(2).release()
+	require.Equal(t, 2, openCount)
+	first.release()
+	require.Equal(t, 1, openCount)
+	cache.dropAllFiles()
+	require.Zero(t, openCount)
+}
+
+func TestPrefetchSkipsMissingRecordsAndKeepsTheCurrentEntry(t *testing.T) {
+	store, entries := startStore(t, Options{FS: vfs.Default, Directory: t.TempDir()}), makeEntries(2, 1, 100)
+	store.appendAndWait(entries...)
+	reader := store.NewReader()
+	defer reader.Close()
+	locators := []change.Locator{{Segment: 2, Sequence: 1}, {Segment: 3, Sequence: 1}}
+	require.Zero(t, reader.PrefetchIfCold(locators))
+	body, err := reader.ReadBody(1, 1, 0, 100)
+	require.NoError(t, err)
+	reader.slowReadCount = minColdReadCount
+	require.Equal(t, len(locators), reader.PrefetchIfCold(locators))
+	require.Equal(t, entries[0].Record.Body, body)
+	_, _, damage := store.listEvents()
+	require.Empty(t, damage)
+}
