@@ -16,7 +16,8 @@ import (
 const (
 	// writeChunkBytes bounds one write. A longer batch is written back chunk by
 	// chunk, so that the disk's queue stays short for the other appender's flushes.
-	writeChunkBytes = 1 << 20
+	writeChunkBytes      = 1 << 20
+	largeWriteChunkBytes = 256 << 10
 	// Preallocation doubles with the file between these steps, so an idle server takes little disk.
 	minPreallocationBytes = 64 << 10
 	maxPreallocationBytes = 8 << 20
@@ -167,9 +168,13 @@ func (a *appender) writeEntry(entry *Entry, batchOffset int64) error {
 	if prefix.getTableLength() > 0 {
 		a.buffer = appendBlockTable(a.buffer, entry.Record.Header, entry.Record.Body)
 	}
+	chunkBytes := writeChunkBytes
+	if a.large {
+		chunkBytes = largeWriteChunkBytes
+	}
 	for _, data := range [...][]byte{entry.Record.Header, entry.Record.Body} {
-		for len(a.buffer)+len(data) > writeChunkBytes {
-			count := max(writeChunkBytes-len(a.buffer), 0)
+		for len(a.buffer)+len(data) > chunkBytes {
+			count := max(chunkBytes-len(a.buffer), 0)
 			a.buffer, data = append(a.buffer, data[:count]...), data[count:]
 			if err := a.writeBuffer(); err != nil {
 				return err
