@@ -3,6 +3,8 @@ package index
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/civet-labs/cutlog/internal/change"
 	"github.com/civet-labs/cutlog/internal/codec"
@@ -19,7 +21,32 @@ const targetBlockBytes = 8 << 10
 type block struct {
 	lastPosition uint64
 	data         []byte
+	// A queued block of one large change has encode instead of data, because
+	// every later outcome would wait for the copy. It counts as headerBytes.
+	encode      func() []byte
+	headerBytes int
 }
+
+// minDeferredHeaderBytes take about 100 µs to copy into new memory.
+const minDeferredHeaderBytes = 128 << 10
+
+// makeDeferredBlock keeps source's header, which must stay unchanged.
+func makeDeferredBlock(header blockHeader, source record) block {
+	source.modes, source.conflicts = slices.Clone(source.modes), slices.Clone(source.conflicts)
+	return block{lastPosition: header.before.Position + 1, headerBytes: len(source.header), encode: sync.OnceValue(func() []byte {
+		var scratch []byte
+		return appendRecord(codec.Append(nil, &header), &source, &scratch)
+	})}
+}
+
+func (b block) getData() []byte {
+	if b.encode != nil {
+		return b.encode()
+	}
+	return b.data
+}
+
+func (b block) getQueueBytes() int { return len(b.data) + b.headerBytes }
 
 type blockHeader struct {
 	// before is the state before the block's first change.

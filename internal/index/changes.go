@@ -76,7 +76,7 @@ func (p *outcomePager) readLog(cursor protocol.LogCursor) {
 // would increase its own work (journal/outcome-delivery.md).
 func (p *outcomePager) readUnappliedOutcome(position uint64) change.Outcome {
 	d := &p.decoder
-	d.start(p.loadBlock(position).data)
+	d.start(p.loadBlock(position).getData())
 	if d.seek(position); d.err == nil {
 		d.parseHeader()
 	}

@@ -109,7 +109,7 @@ func (x *Index) Run(ctx context.Context) error {
 	return errors.Join(err, context.Cause(x.lifetime))
 }
 
-// Append queues the next change. Publish makes it visible.
+// Append queues the next change, and may keep its header. Publish makes it visible.
 func (x *Index) Append(source *ordering.Change, result *resolver.Result) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
@@ -117,15 +117,12 @@ func (x *Index) Append(source *ordering.Change, result *resolver.Result) {
 	if result.Status == change.StatusInvalid {
 		x.scratch.header = nil
 	}
-	if !x.isLastOpen || len(x.queue[len(x.queue)-1].data)+len(x.scratch.header) > targetBlockBytes {
-		data := codec.Append(make([]byte, 0, targetBlockBytes+256), &blockHeader{x.head, source.CutNumber})
-		x.queue, x.queueBytes = append(x.queue, block{data: data}), x.queueBytes+len(data)
+	if header := (blockHeader{x.head, source.CutNumber}); len(x.scratch.header) >= minDeferredHeaderBytes {
+		x.queue, x.queueBytes, x.isLastOpen = append(x.queue, makeDeferredBlock(header, x.scratch)), x.queueBytes+len(x.scratch.header), false
+	} else {
+		x.appendToOpenBlock(header, result.Position)
 	}
-	last := &x.queue[len(x.queue)-1]
-	x.queueBytes -= len(last.data)
-	last.data, last.lastPosition = appendRecord(last.data, &x.scratch, &x.encodedScratch), result.Position
-	x.queueBytes += len(last.data)
-	x.head, x.isLastOpen, x.scratch = result.Head, result.Position%x.epochLength != 0, record{}
+	x.head, x.scratch = result.Head, record{}
 	if source.Sequence == 1 {
 		x.logs.setAgent(source.Log, source.Agent)
 	}
@@ -135,6 +132,19 @@ func (x *Index) Append(source *ordering.Change, result *resolver.Result) {
 			close(wait.appended)
 		}
 	}
+}
+
+// appendToOpenBlock encodes x.scratch. A new block starts with a copy of header.
+func (x *Index) appendToOpenBlock(header blockHeader, position uint64) {
+	if !x.isLastOpen || len(x.queue[len(x.queue)-1].data)+len(x.scratch.header) > targetBlockBytes {
+		data := codec.Append(make([]byte, 0, targetBlockBytes+256), new(header))
+		x.queue, x.queueBytes = append(x.queue, block{data: data}), x.queueBytes+len(data)
+	}
+	last := &x.queue[len(x.queue)-1]
+	x.queueBytes -= len(last.data)
+	last.data, last.lastPosition = appendRecord(last.data, &x.scratch, &x.encodedScratch), position
+	x.queueBytes += len(last.data)
+	x.isLastOpen = position%x.epochLength != 0
 }
 
 // Publish wakes the readers and the writer for everything appended so far.

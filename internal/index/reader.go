@@ -162,17 +162,17 @@ func (r *reader) loadBlock(position uint64) block {
 		return block{lastPosition: position}
 	}
 	r.blockBuffer = append(r.blockBuffer[:0], value...)
-	return block{parsePosition(key), r.blockBuffer}
+	return block{lastPosition: parsePosition(key), data: r.blockBuffer}
 }
 
 // decodeBlock calls visit for each record of the block that holds position,
 // until it returns false. It returns the block's last position.
 func (r *reader) decodeBlock(position uint64, decoder *blockDecoder, visit func() bool) uint64 {
 	source := r.loadBlock(position)
-	for decoder.start(source.data); decoder.next() && visit(); {
+	for decoder.start(source.getData()); decoder.next() && visit(); {
 		r.work += recordWork
 	}
-	r.work += len(source.data) / 64
+	r.work += len(source.getData()) / 64
 	r.checkIntact(decoder.err)
 	return source.lastPosition
 }

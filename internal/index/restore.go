@@ -134,7 +134,7 @@ func (r *reader) loadLogs(position uint64, logs []resolver.Log) (cutNumber uint6
 		})
 	}
 	if position > 0 {
-		d.start(r.loadBlock(position).data)
+		d.start(r.loadBlock(position).getData())
 	}
 	return d.cutNumber
 }

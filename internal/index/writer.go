@@ -94,7 +94,7 @@ func (w *writer) peekBlocks() []block {
 	defer w.mutex.Unlock()
 	count := 0
 	for byteCount := 0; count < len(w.queue) && byteCount < maxBatchBytes; count++ {
-		byteCount += len(w.queue[count].data)
+		byteCount += w.queue[count].getQueueBytes()
 	}
 	w.isLastOpen = w.isLastOpen && count < len(w.queue)
 	return w.queue[:count:count]
@@ -107,7 +107,7 @@ func (w *writer) commitBlocks(blocks []block) error {
 		if err := w.addBlock(source); err != nil {
 			return err
 		}
-		byteCount += len(source.data)
+		byteCount += source.getQueueBytes()
 	}
 	w.rows.moveTo(w.batch)
 	position := blocks[len(blocks)-1].lastPosition
@@ -126,8 +126,8 @@ func (w *writer) commitBlocks(blocks []block) error {
 
 func (w *writer) addBlock(source block) error {
 	epoch := w.getEpoch(source.lastPosition)
-	setRow(w.batch, appendPosition(appendEpochPrefix(nil, epoch, blockKind), source.lastPosition), source.data)
-	for w.decoder.start(source.data); w.decoder.next(); {
+	setRow(w.batch, appendPosition(appendEpochPrefix(nil, epoch, blockKind), source.lastPosition), source.getData())
+	for w.decoder.start(source.getData()); w.decoder.next(); {
 		if log := w.decoder.log; w.decoder.sequence == 1 {
 			setRow(w.batch, makeGlobalKey(nameKind, log), []byte(w.getAgents()[log]))
 		}

@@ -28,7 +28,10 @@ const (
 	resolveBatchBytes = 48 << 10
 	// prefetchedChangeCount changes are parsed before any of them is resolved, so that their cache misses overlap.
 	prefetchedChangeCount = 16
-	headTimeout           = time.Second
+	// The first indexer to request a cut makes the others resolve it. So after a long parse it
+	// waits as long again, within these bounds, for theirs to end (journal/isolation.md).
+	minPeerDelay, maxPeerDelay = 5 * time.Millisecond, 200 * time.Millisecond
+	headTimeout                = time.Second
 )
 
 // replica is one open index with the ordering machine and the resolver that
@@ -131,8 +134,12 @@ func (r *replica) prepareHeader(segment protocol.SegmentID, sequence uint64, hea
 	})
 	go func() {
 		r.prepareSlots <- struct{}{}
+		startTime := time.Now()
 		parse()
 		<-r.prepareSlots
+		if duration := time.Since(startTime); duration >= minPeerDelay {
+			time.Sleep(min(duration, maxPeerDelay))
+		}
 		r.stepMachine(func(now time.Duration) { r.machine.MarkPrepared(now, segment, sequence) })
 	}()
 	return parse

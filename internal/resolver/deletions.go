@@ -5,6 +5,9 @@ import "github.com/civet-labs/cutlog/internal/protocol"
 // deletionGenerationSize bounds the cache of recent deletions to a few megabytes.
 const deletionGenerationSize = 1 << 16
 
+// Adding more than maxCachedDeletionsPerChange deletions of one change would delay every later outcome.
+const maxCachedDeletionsPerChange = 1 << 13
+
 type deletion struct {
 	position uint64
 	log      protocol.LogID

@@ -16,17 +16,11 @@ type directoryPlan struct {
 	blocker *slot
 }
 
-// planDirectories fills r.plans, if the change creates or deletes a file. r.current holds its files.
+// planDirectories fills r.plans, if the change creates or deletes a file.
 func (r *Resolver) planDirectories(parsed *Parsed) {
 	r.plans = r.plans[:0]
-	for index := range parsed.operations {
-		var delta int32
-		switch kind, exists := parsed.Header.Operations[index].Kind, r.current[index].exists(); {
-		case kind == change.Put && !exists:
-			delta = 1
-		case kind == change.Delete && exists:
-			delta = -1
-		default:
+	for index, delta := range r.fileDeltas {
+		if delta == 0 {
 			continue
 		}
 		if len(r.plans) == 0 {
@@ -34,7 +28,7 @@ func (r *Resolver) planDirectories(parsed *Parsed) {
 			r.plans = append(r.plans, make([]directoryPlan, len(parsed.directories))...)
 		}
 		if parent := parsed.operations[index].parent; parent != noIndex {
-			r.plans[parent].fileDelta += delta
+			r.plans[parent].fileDelta += int32(delta)
 		}
 	}
 	for index := range slices.Backward(r.plans) {

@@ -15,38 +15,55 @@ const (
 	workerCount            = 8
 )
 
-// findFilesInParallel fills r.current.
-func (r *Resolver) findFilesInParallel(parsed *Parsed) {
-	count := len(parsed.operations)
-	r.current = slices.Grow(r.current, count)[:count]
+// indexRange holds the operations from first up to, but not including, end.
+type indexRange struct{ first, end int }
+
+func getWorkerRange(worker, count int) indexRange {
+	return indexRange{count * worker / workerCount, count * (worker + 1) / workerCount}
+}
+
+func (p *Parsed) isLarge() bool { return len(p.operations) >= parallelOperationCount }
+
+// partitionOperations gives each worker the operations on its own shards.
+func (p *Parsed) partitionOperations() {
+	p.partitions = make([][]int32, workerCount)
+	for index := range p.operations {
+		worker := getShardIndex(p.operations[index].key) * workerCount / shardCount
+		p.partitions[worker] = append(p.partitions[worker], int32(index))
+	}
+}
+
+func runInParallel(work func(worker int)) {
 	var workers sync.WaitGroup
 	for worker := range workerCount {
-		workers.Go(func() {
-			for index := count * worker / workerCount; index < count*(worker+1)/workerCount; index++ {
-				r.current[index] = r.files.find(parsed.operations[index].key)
-			}
-		})
+		workers.Go(func() { work(worker) })
 	}
 	workers.Wait()
 }
 
-// applyInParallel gives each goroutine its own shards. The result does not depend
-// on their order, because the paths are distinct and the digest is a sum.
+func (r *Resolver) findConflictsInParallel(log protocol.LogID, parsed *Parsed) []Conflict {
+	var conflicts [workerCount][]Conflict
+	runInParallel(func(worker int) {
+		conflicts[worker] = r.appendConflicts(nil, log, parsed, getWorkerRange(worker, len(parsed.operations)))
+	})
+	return slices.Concat(conflicts[:]...)
+}
+
+// applyInParallel does not depend on the workers' order, because the paths are distinct and the digest is a sum.
 func (r *Resolver) applyInParallel(log protocol.LogID, sequence uint64, parsed *Parsed) {
-	var workers sync.WaitGroup
 	var digestDeltas [workerCount]change.Hash
-	for worker := range workerCount {
-		workers.Go(func() {
-			var delta change.Hash
-			for index := range parsed.operations {
-				if getShardIndex(parsed.operations[index].key)*workerCount/shardCount == worker {
-					r.applyOperation(log, sequence, parsed, index, &delta)
-				}
+	runInParallel(func(worker int) {
+		var delta change.Hash
+		for indexes := range slices.Chunk(parsed.partitions[worker], prefetchCount) {
+			for _, index := range indexes {
+				r.files.prefetch(parsed.operations[index].key)
 			}
-			digestDeltas[worker] = delta
-		})
-	}
-	workers.Wait()
+			for _, index := range indexes {
+				r.applyOperation(log, sequence, parsed, int(index), &delta)
+			}
+		}
+		digestDeltas[worker] = delta
+	})
 	for _, delta := range digestDeltas {
 		r.result.TreeDigest = r.result.TreeDigest.Add(delta)
 	}

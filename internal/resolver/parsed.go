@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/civet-labs/cutlog/internal/change"
@@ -26,6 +27,8 @@ type Parsed struct {
 	// directories lists the distinct ancestors of the paths, each after its parent.
 	directories    []directory
 	hasDirectories bool
+	// partitions lists, for a large change, the indexes of each worker's operations.
+	partitions [][]int32
 }
 
 type parsedOperation struct {
@@ -34,6 +37,9 @@ type parsedOperation struct {
 	term change.Hash
 	// parent and self index the path's directory, and the path itself, in Parsed.directories.
 	parent, self int32
+	// These copies spare most passes over a large change the reads of its Header.
+	kind change.Kind
+	mode change.Mode
 }
 
 type directory struct {
@@ -51,9 +57,10 @@ func (p *Parsed) Parse(data []byte, sequence uint64) {
 		return
 	}
 	p.RequestDigest = p.Header.ComputeRequestDigest()
+	p.operations = slices.Grow(p.operations, len(p.Header.Operations))
 	for index := range p.Header.Operations {
 		operation := &p.Header.Operations[index]
-		parsed := parsedOperation{key: computeKey(operation.Path), parent: noIndex, self: noIndex}
+		parsed := parsedOperation{key: computeKey(operation.Path), parent: noIndex, self: noIndex, kind: operation.Kind, mode: operation.Mode}
 		if operation.Kind == change.Put {
 			parsed.term = change.HashEntry(operation.Path, cmp.Or(operation.Mode, change.ModeFile), operation.SHA256)
 		}
@@ -61,6 +68,9 @@ func (p *Parsed) Parse(data []byte, sequence uint64) {
 	}
 	if len(p.operations) > eagerDirectoriesOperationCount {
 		p.listDirectories()
+	}
+	if p.isLarge() {
+		p.partitionOperations()
 	}
 }
 

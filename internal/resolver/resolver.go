@@ -4,6 +4,7 @@ package resolver
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/civet-labs/cutlog/internal/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -66,8 +67,8 @@ type Resolver struct {
 	// current points to each operation's file until the change is applied, and plans follows Parsed.directories.
 	current []*slot
 	plans   []directoryPlan
-	// prefetched keeps the compiler from removing the loads of Prefetch.
-	prefetched uint64
+	// fileDeltas is 1 for each operation that creates a file, -1 for one that deletes a file, and otherwise 0.
+	fileDeltas []int8
 }
 
 // New returns a resolver at position 0.
@@ -89,11 +90,11 @@ func (r *Resolver) GetLog(log protocol.LogID) Log {
 
 // Prefetch starts to load the state of a change's files. Calling it for a few
 // dozen changes before resolving them lets their cache misses overlap.
-func (r *Resolver) Prefetch(parsed *Parsed) { r.prefetchFiles(parsed, 0) }
+func (r *Resolver) Prefetch(parsed *Parsed) { r.prefetchFiles(parsed.operations) }
 
-func (r *Resolver) prefetchFiles(parsed *Parsed, first int) {
-	for index := first; index < min(first+prefetchCount, len(parsed.operations)); index++ {
-		r.prefetched += r.files.touch(parsed.operations[index].key)
+func (r *Resolver) prefetchFiles(operations []parsedOperation) {
+	for index := range min(prefetchCount, len(operations)) {
+		r.files.prefetch(operations[index].key)
 	}
 }
 
@@ -121,16 +122,20 @@ func (r *Resolver) Resolve(log protocol.LogID, agent string, sequence uint64, pa
 }
 
 func (r *Resolver) resolveOperations(log protocol.LogID, sequence uint64, parsed *Parsed) change.Status {
-	r.findFiles(parsed)
+	count, result := len(parsed.operations), &r.result
+	r.current, r.fileDeltas, result.Modes = resize(r.current, count), resize(r.fileDeltas, count), resize(result.Modes, count)
 	defer clear(r.current)
-	r.planDirectories(parsed)
-	for index := range parsed.operations {
-		if conflict, found := r.findConflict(log, parsed, index); found {
-			conflict.Operation = uint32(index)
-			r.result.Conflicts = append(r.result.Conflicts, conflict)
-		}
+	if parsed.isLarge() {
+		runInParallel(func(worker int) { r.findFiles(parsed, getWorkerRange(worker, count)) })
+		r.planDirectories(parsed)
+		result.Conflicts = r.findConflictsInParallel(log, parsed)
+	} else {
+		r.findFiles(parsed, indexRange{0, count})
+		r.planDirectories(parsed)
+		result.Conflicts = r.appendConflicts(result.Conflicts, log, parsed, indexRange{0, count})
 	}
-	if len(r.result.Conflicts) > 0 {
+	if len(result.Conflicts) > 0 {
+		result.Modes = result.Modes[:0]
 		return change.StatusConflict
 	}
 	for index := range r.plans {
@@ -140,17 +145,38 @@ func (r *Resolver) resolveOperations(log protocol.LogID, sequence uint64, parsed
 	return change.StatusApplied
 }
 
-func (r *Resolver) findFiles(parsed *Parsed) {
-	if r.current = r.current[:0]; len(parsed.operations) >= parallelOperationCount {
-		r.findFilesInParallel(parsed)
-		return
-	}
-	for index := range parsed.operations {
-		if index%prefetchCount == 0 {
-			r.prefetchFiles(parsed, index)
+// resize returns a slice of the given length with undefined elements.
+func resize[T any](elements []T, length int) []T { return slices.Grow(elements[:0], length)[:length] }
+
+// findFiles fills a range of r.current, r.fileDeltas and the result's Modes.
+func (r *Resolver) findFiles(parsed *Parsed, indexes indexRange) {
+	for index := indexes.first; index < indexes.end; index++ {
+		if (index-indexes.first)%prefetchCount == 0 {
+			r.prefetchFiles(parsed.operations[index:indexes.end])
 		}
-		r.current = append(r.current, r.files.find(parsed.operations[index].key))
+		operation := &parsed.operations[index]
+		current := r.files.find(operation.key)
+		r.current[index], r.fileDeltas[index], r.result.Modes[index] = current, 0, 0
+		switch {
+		case operation.kind == change.Put:
+			if r.result.Modes[index] = cmp.Or(operation.mode, current.getMode(), change.ModeFile); !current.exists() {
+				r.fileDeltas[index] = 1
+			}
+		case operation.kind == change.Delete && current.exists():
+			r.fileDeltas[index] = -1
+		}
 	}
+}
+
+// appendConflicts only reads the state.
+func (r *Resolver) appendConflicts(conflicts []Conflict, log protocol.LogID, parsed *Parsed, indexes indexRange) []Conflict {
+	for index := indexes.first; index < indexes.end; index++ {
+		if conflict, found := r.findConflict(log, parsed, index); found {
+			conflict.Operation = uint32(index)
+			conflicts = append(conflicts, conflict)
+		}
+	}
+	return conflicts
 }
 
 func (r *Resolver) findConflict(log protocol.LogID, parsed *Parsed, index int) (Conflict, bool) {
@@ -172,17 +198,18 @@ func (r *Resolver) findConflict(log protocol.LogID, parsed *Parsed, index int) (
 }
 
 func (r *Resolver) applyOperations(log protocol.LogID, sequence uint64, parsed *Parsed) {
-	for index, current := range r.current {
-		switch kind := parsed.Header.Operations[index].Kind; {
-		case kind == change.Put && !current.exists():
-			r.fileCount++
-		case kind == change.Delete && current.exists():
-			r.fileCount--
-			r.deletions.add(parsed.operations[index].key, deletion{r.result.Position, log})
+	deletionCount := 0
+	for index, delta := range r.fileDeltas {
+		if r.fileCount += int(delta); delta < 0 {
+			if deletionCount++; deletionCount <= maxCachedDeletionsPerChange {
+				r.deletions.add(parsed.operations[index].key, deletion{r.result.Position, log})
+			}
 		}
 	}
-	r.result.Modes = append(r.result.Modes, make([]change.Mode, len(parsed.operations))...)
-	if len(parsed.operations) >= parallelOperationCount {
+	if deletionCount > maxCachedDeletionsPerChange {
+		r.deletions = deletionCache{} // it may hold an earlier deletion of a path that was not added
+	}
+	if parsed.isLarge() {
 		r.applyInParallel(log, sequence, parsed)
 		return
 	}
@@ -191,20 +218,19 @@ func (r *Resolver) applyOperations(log protocol.LogID, sequence uint64, parsed *
 	}
 }
 
-// applyOperation writes only its file's shard, its own element of the result's Modes, and digest.
+// applyOperation writes only its file's shard, and digest.
 func (r *Resolver) applyOperation(log protocol.LogID, sequence uint64, parsed *Parsed, index int, digest *change.Hash) {
-	operation, key := &parsed.Header.Operations[index], parsed.operations[index].key
-	switch current := r.files.find(key); {
-	case operation.Kind == change.Put:
-		mode := cmp.Or(operation.Mode, current.getMode(), change.ModeFile)
-		term := parsed.operations[index].term
-		if operation.Mode == change.ModeKeep && mode != change.ModeFile {
-			term = change.HashEntry(operation.Path, mode, operation.SHA256)
+	operation := &parsed.operations[index]
+	switch current := r.files.find(operation.key); {
+	case operation.kind == change.Put:
+		mode, term := r.result.Modes[index], operation.term
+		if operation.mode == change.ModeKeep && mode != change.ModeFile {
+			term = change.HashEntry(parsed.Header.Operations[index].Path, mode, parsed.Header.Operations[index].SHA256)
 		}
-		*digest, r.result.Modes[index] = digest.Subtract(current.term).Add(term), mode
-		r.files.put(makeSlot(key, term, r.result.Position, sequence, log, mode))
-	case operation.Kind == change.Delete && current.exists():
+		*digest = digest.Subtract(current.term).Add(term)
+		r.files.put(makeSlot(operation.key, term, r.result.Position, sequence, log, mode))
+	case operation.kind == change.Delete && current.exists():
 		*digest = digest.Subtract(current.term)
-		r.files.remove(key)
+		r.files.remove(operation.key)
 	}
 }

@@ -182,3 +182,25 @@ func TestLargeChangeGivesTheStateOfItsOperationsOneByOne(t *testing.T) {
 	require.Equal(t, apart.GetHead().TreeDigest, result.TreeDigest)
 	require.Equal(t, apart.GetFileCount(), together.GetFileCount())
 }
+
+func TestLargeChangeListsItsConflictsInOrderAndNeverNamesAnOldDeletion(t *testing.T) {
+	const fileCount = 10_000
+	state := resolver.New()
+	var creations, deletions []change.Operation
+	for file := range fileCount {
+		creations, deletions = append(creations, makePut(fmt.Sprint("f", file), 0, 0)), append(deletions, makeDelete(fmt.Sprint("f", file), 3))
+	}
+	lastPath := creations[fileCount-1].Path
+	resolveOperations(state, makePut(lastPath, 0, 0))
+	resolveOperations(state, makeDelete(lastPath, 1))
+	resolveOperations(state, creations...)
+	require.Equal(t, change.StatusApplied, resolveOperations(state, deletions...).Status)
+	require.Zero(t, state.GetFileCount())
+
+	result := resolveOperations(state, deletions...)
+	require.Empty(t, result.Modes)
+	require.Len(t, result.Conflicts, fileCount)
+	for index, conflict := range result.Conflicts {
+		require.Equal(t, resolver.Conflict{Operation: uint32(index), Reason: change.VersionMismatch, Deferred: true}, conflict)
+	}
+}

@@ -62,7 +62,7 @@ func Restore(head change.Head, logs []Log, fileCountHint int) *Resolver {
 func (r *Resolver) RestoreFiles(batch *FileBatch) {
 	for files := range slices.Chunk(batch.files, prefetchCount) {
 		for index := range files {
-			r.prefetched += r.files.touch(files[index].key)
+			r.files.prefetch(files[index].key)
 		}
 		for _, file := range files {
 			r.files.put(file)

@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"math/bits"
+	"runtime"
 
 	"github.com/civet-labs/cutlog/internal/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -87,12 +88,11 @@ func (t *fileTable) find(key pathKey) *slot {
 	return &absentFile
 }
 
-// touch loads key's home slot, with no branch on the result, so that the cache misses of successive calls overlap.
-func (t *fileTable) touch(key pathKey) uint64 {
+// prefetch loads key's home slot, with no branch on the result, so that the cache misses of successive calls overlap.
+func (t *fileTable) prefetch(key pathKey) {
 	if shard := t.getShard(key); shard.count > 0 {
-		return shard.slots[shard.getHome(key)].versionWord
+		runtime.KeepAlive(shard.slots[shard.getHome(key)].versionWord) // or the compiler would remove the load
 	}
-	return 0
 }
 
 func (t *fileTable) put(file slot) {
