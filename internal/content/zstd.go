@@ -30,13 +30,6 @@ func mustConstruct[T any](value T, err error) T {
 }
 
 func appendZstd(output, data []byte) []byte {
-	if minSmallFrameBytes <= len(data) && len(data) <= maxSmallFrameBytes {
-		return appendSmallFrame(output, data)
-	}
-	return appendLibraryFrame(output, data)
-}
-
-func appendLibraryFrame(output, data []byte) []byte {
 	encoder := encoderPool.Get().(*zstd.Encoder)
 	defer encoderPool.Put(encoder)
 	return encoder.EncodeAll(data, output)
