@@ -63,7 +63,9 @@ func newAgentCache[V any](onEviction func(string, V)) *lru.Cache[string, V] {
 func newSaveService(environment *node.Environment, contentReader *reader.Reader) *saveService {
 	s := &saveService{
 		self: environment.Self.ID, dialer: environment.Dialer, reader: contentReader, control: control.NewClient(environment.Dialer),
-		saver:  saver.New(saver.Config{Dialer: environment.ClientDialer, Encoder: contentReader.Encoder(), Gateway: environment.Self.ID}),
+		saver: saver.New(saver.Config{
+			Dialer: environment.ClientDialer, Encoder: contentReader.Encoder(), Gateway: environment.Self.ID, HandlePanic: node.ExitOnPanic,
+		}),
 		bodies: newBodyReader(), liveness: livenessMonitor{dialer: environment.Dialer, self: environment.Self.ID},
 		owners: newAgentCache[control.LogOwner](nil), announced: newAgentCache[uint64](nil), takeovers: map[string]*takeover{},
 	}

@@ -38,6 +38,9 @@ type Config struct {
 	Encoder *content.Encoder
 	// Gateway is the node that runs the saver, or 0.
 	Gateway cluster.NodeID
+	// HandlePanic, if set, is deferred around each step. A panic leaves the machine half stepped and
+	// its mutex locked, so a process whose goroutines recover panics must exit instead.
+	HandlePanic func()
 }
 
 // Saver writes any number of agents' logs over shared connections. It is safe

@@ -27,6 +27,9 @@ var stepPool = sync.Pool{New: func() any { return &queuedStep{done: make(chan st
 // step runs action under the mutex, possibly on another goroutine, and then
 // delivers the resulting receipts outside it.
 func (s *Saver) step(action func(now time.Duration)) {
+	if s.config.HandlePanic != nil {
+		defer s.config.HandlePanic()
+	}
 	queued := stepPool.Get().(*queuedStep)
 	queued.action = action
 	if s.pushStep(queued) {
