@@ -28,6 +28,8 @@ import (
 const (
 	// defaultFileBytes bounds the scan at a restart and the memory for unindexed records.
 	defaultFileBytes = 128 << 20
+	// Without a bound, fast appends fill all memory with pages that nobody reads (journal/log-files.md).
+	defaultCachedBytes = 2 << 30
 	// A record above largeRecordBytes is written apart from the other agents' group commit.
 	largeRecordBytes = 1 << 20
 	// Appends leave a reserve for the index and for other nodes on the disk:
@@ -84,7 +86,9 @@ type Options struct {
 	Logger    *slog.Logger
 	Listener  Listener
 	// A file is finished and indexed at a random size from three quarters of FileBytes to FileBytes.
-	FileBytes           int64
+	FileBytes int64
+	// CachedBytes bounds what appends leave of finished files in the page cache.
+	CachedBytes         int64
 	ScrubBytesPerSecond int
 	// ScrubPause is the least pause before each pass of the scrub.
 	ScrubPause time.Duration
@@ -99,6 +103,10 @@ type Store struct {
 	pendingCount atomic.Int64
 	// While diskFull is set every batch fails, so that a segment gets no gap.
 	diskFull atomic.Bool
+
+	// cachedFiles are the newest finished files, of cachedBytes in all. Only the writer of checkpoints uses them.
+	cachedFiles []*logFile
+	cachedBytes int64
 
 	checkpointReady chan struct{}
 	indexDamaged    chan struct{}
@@ -123,6 +131,7 @@ type Store struct {
 // that it finds is durable when it returns. The caller must call Run.
 func Open(options Options) (*Store, error) {
 	options.FileBytes = cmp.Or(options.FileBytes, defaultFileBytes)
+	options.CachedBytes = cmp.Or(options.CachedBytes, defaultCachedBytes)
 	options.ScrubBytesPerSecond = cmp.Or(options.ScrubBytesPerSecond, defaultScrubBytesPerSecond)
 	options.ScrubPause = cmp.Or(options.ScrubPause, defaultScrubPause)
 	s := &Store{options: options, descriptors: newDescriptorCache(maxOpenFiles), checkpointReady: make(chan struct{}, 1), indexDamaged: make(chan struct{}, 1)}
