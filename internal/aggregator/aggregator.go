@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/cluster"
+	"github.com/civet-labs/cutlog/internal/prefetch"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -56,6 +57,9 @@ func New() *Aggregator {
 
 // Add takes in one log server's report.
 func (a *Aggregator) Add(from cluster.NodeID, report *protocol.ReportTails) {
+	for index := range report.Segments {
+		prefetch.Object(a.current[report.Segments[index].Segment])
+	}
 	for index := range report.Segments {
 		a.addSegment(from, &report.Segments[index], report.Repeated)
 	}

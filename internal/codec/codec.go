@@ -80,7 +80,16 @@ func (c *Coder) Fail(format string, arguments ...any) {
 // Uint codes an unsigned integer as a varint.
 func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Coder, field *T) {
 	if !c.decoding {
-		c.buffer = binary.AppendUvarint(c.buffer, uint64(*field))
+		value := uint64(*field)
+		// Unlike binary.AppendUvarint, appending in place stores only the length of c.buffer.
+		for ; value >= 0x80; value >>= 7 {
+			c.buffer = append(c.buffer, byte(value)|0x80)
+		}
+		c.buffer = append(c.buffer, byte(value))
+		return
+	}
+	if len(c.buffer) > 0 && c.buffer[0] < 0x80 {
+		*field, c.buffer = T(c.buffer[0]), c.buffer[1:]
 		return
 	}
 	value, byteCount := binary.Uvarint(c.buffer)

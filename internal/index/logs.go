@@ -8,6 +8,8 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/change"
 	"github.com/civet-labs/cutlog/internal/codec"
+	"github.com/civet-labs/cutlog/internal/ordering"
+	"github.com/civet-labs/cutlog/internal/prefetch"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -86,6 +88,22 @@ func (t *logTable) addPosition(epoch uint32, log protocol.LogID, sequence, posit
 	}
 	run.marks, t.sequences[log] = append(run.marks, next), sequence
 	return next
+}
+
+// Prefetch loads what Append needs for changes.
+func (x *Index) Prefetch(changes []ordering.Change) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if len(x.logs.epochs) == 0 {
+		return
+	}
+	runs := x.logs.epochs[len(x.logs.epochs)-1].runs
+	for index := range changes {
+		if log := int(changes[index].Log); log < len(runs) {
+			prefetch.Element(runs[log].marks, len(runs[log].marks))
+			prefetch.Element(x.logs.sequences, log)
+		}
+	}
 }
 
 func (t *logTable) dropEpochsBefore(epoch uint32) {

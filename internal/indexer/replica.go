@@ -194,13 +194,13 @@ func (r *replica) resolveBatch(buffers *resolveBuffers, batch []ordering.Change)
 }
 
 func (r *replica) resolveGroup(buffers *resolveBuffers, group []ordering.Change) {
+	r.index.Prefetch(group)
 	for offset := range group {
+		r.state.PrefetchLog(group[offset].Log)
 		if group[offset].Prepared == nil {
 			buffers.parsed[offset].Parse(group[offset].Header, group[offset].Sequence)
+			r.state.Prefetch(&buffers.parsed[offset])
 		}
-	}
-	for offset := range group {
-		r.state.Prefetch(&buffers.parsed[offset])
 	}
 	for offset := range group {
 		next, parsed := &group[offset], &buffers.parsed[offset]

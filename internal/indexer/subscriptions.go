@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/civet-labs/cutlog/internal/change"
+	"github.com/civet-labs/cutlog/internal/prefetch"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/resolver"
 )
@@ -133,6 +134,11 @@ func makeOutcome(state *resolver.Resolver, header *change.Header, result *resolv
 
 // sendNew sends the results of makeOutcome, which the history already holds, in one message for each connection.
 func (s *subscriptions) sendNew(outcomes []protocol.LogOutcome) {
+	for index := range outcomes {
+		for _, receiver := range s.byLog[outcomes[index].Log] {
+			prefetch.Object(receiver)
+		}
+	}
 	for index := range outcomes {
 		outcome := &outcomes[index]
 		for _, receiver := range s.byLog[outcome.Log] {

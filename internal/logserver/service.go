@@ -85,6 +85,7 @@ func (s *service) HandleMessages(from protocol.Address, messages []protocol.Mess
 		}
 	}
 	s.stepReplica(func(now time.Duration) {
+		s.replica.prefetchAppends(messages)
 		for index, message := range messages {
 			s.replica.handleMessage(now, from, message, validationErrors[index])
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/civet-labs/cutlog/internal/prefetch"
 	"github.com/civet-labs/cutlog/internal/wakeup"
 )
 
@@ -25,6 +26,7 @@ const (
 	// times its duration, up to maxLargePause, to leave the disk to small records.
 	largePauseFactor = 4
 	maxLargePause    = 20 * time.Millisecond
+	prefetchDistance = 2
 )
 
 // appender is a self-clocking group commit into its own sequence of files:
@@ -153,6 +155,10 @@ func (a *appender) writeEntries(entries []Entry) error {
 	}
 	a.locations = a.locations[:0]
 	for index := range entries {
+		if next := index + prefetchDistance; next < len(entries) {
+			prefetch.Slice(entries[next].Record.Header)
+			prefetch.Slice(entries[next].Record.Body)
+		}
 		if err := a.writeEntry(&entries[index], batchOffset); err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/prefetch"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -39,11 +40,25 @@ func (q *cutQueue) isBlocked() bool {
 	return len(q.runs) > 0 && q.runs[0].segment.held == q.runs[0].segment.taken
 }
 
+// prefetchRuns loads the segment of a later run, and the header list of a nearer one.
+func (q *cutQueue) prefetchRuns() {
+	const distance = 6
+	if len(q.runs) > 2*distance {
+		prefetch.Object(q.runs[2*distance].segment)
+	}
+	if len(q.runs) > distance {
+		prefetch.Element(q.runs[distance].segment.headers, 0)
+	}
+}
+
 // acceptCut queues the positions of cut number nextNumber.
 func (m *Machine) acceptCut(now time.Duration, cut *protocol.Cut) {
 	queue, position := &m.cuts, cut.FirstPosition-1
 	if len(queue.runs) == 0 {
 		queue.lastProgress = now
+	}
+	for index := range cut.Entries {
+		m.segments.prefetchSegment(cut.Entries[index].Segment, cut.Entries[index].Log)
 	}
 	for index := range cut.Entries {
 		entry := &cut.Entries[index]
@@ -81,12 +96,14 @@ func (m *Machine) HasChanges() bool { return len(m.cuts.runs) > 0 && !m.cuts.isB
 func (m *Machine) TakeChanges(now time.Duration, buffer []Change, maxBytes int) []Change {
 	queue := &m.cuts
 	for byteCount := 0; byteCount < maxBytes && m.HasChanges(); {
+		queue.prefetchRuns()
 		next := &queue.runs[0]
 		state := next.segment
 		header, prepared := m.segments.takeHeader(state)
 		byteCount += len(header) + headerOverheadBytes
 		queue.takenPosition++
 		queue.lastProgress = now
+		prefetch.Slice(header)
 		buffer = append(buffer, Change{queue.takenPosition, next.cutNumber, state.log, state.id, state.shard, state.taken, next.agent, header, prepared})
 		if state.taken == next.last {
 			*next = run{}

@@ -200,6 +200,9 @@ func (m *Machine) handleReport(now time.Duration, message *protocol.ReportDurabl
 		return
 	}
 	for index := range message.Segments {
+		m.segments.prefetchSegment(message.Segments[index].Segment, message.Segments[index].Log)
+	}
+	for index := range message.Segments {
 		report := &message.Segments[index]
 		state := m.segments.findReported(report)
 		if state == nil {

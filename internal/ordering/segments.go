@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/cluster"
+	"github.com/civet-labs/cutlog/internal/prefetch"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -77,6 +78,11 @@ func (t *segmentTable) getLog(log protocol.LogID) *logState {
 		t.logs = append(t.logs, make([]logState, missingCount)...)
 	}
 	return &t.logs[log]
+}
+
+func (t *segmentTable) prefetchSegment(id protocol.SegmentID, log protocol.LogID) {
+	prefetch.Object(t.byID[id])
+	prefetch.Element(t.logs, int(log))
 }
 
 // findOrAdd returns a segment. A new one expects sequence next.

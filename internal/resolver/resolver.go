@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/civet-labs/cutlog/internal/change"
+	"github.com/civet-labs/cutlog/internal/prefetch"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -91,6 +92,9 @@ func (r *Resolver) GetLog(log protocol.LogID) Log {
 // Prefetch starts to load the state of a change's files. Calling it for a few
 // dozen changes before resolving them lets their cache misses overlap.
 func (r *Resolver) Prefetch(parsed *Parsed) { r.prefetchFiles(parsed.operations) }
+
+// PrefetchLog starts to load the state of a log.
+func (r *Resolver) PrefetchLog(log protocol.LogID) { prefetch.Element(r.logs, int(log)) }
 
 func (r *Resolver) prefetchFiles(operations []parsedOperation) {
 	for index := range min(prefetchCount, len(operations)) {

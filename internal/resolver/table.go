@@ -2,9 +2,9 @@ package resolver
 
 import (
 	"math/bits"
-	"runtime"
 
 	"github.com/civet-labs/cutlog/internal/change"
+	"github.com/civet-labs/cutlog/internal/prefetch"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -88,11 +88,10 @@ func (t *fileTable) find(key pathKey) *slot {
 	return &absentFile
 }
 
-// prefetch loads key's home slot, with no branch on the result, so that the cache misses of successive calls overlap.
+// prefetch loads key's home slot, so that the cache misses of successive calls overlap.
 func (t *fileTable) prefetch(key pathKey) {
-	if shard := t.getShard(key); shard.count > 0 {
-		runtime.KeepAlive(shard.slots[shard.getHome(key)].versionWord) // or the compiler would remove the load
-	}
+	shard := t.getShard(key)
+	prefetch.Element(shard.slots, shard.getHome(key))
 }
 
 func (t *fileTable) put(file slot) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/prefetch"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -24,6 +25,7 @@ type cutQueue struct {
 }
 
 func (l *leader) handleRequestCut(request *protocol.RequestCut) {
+	l.state.prefetchSegments(request.Tails)
 	for _, requested := range request.Tails {
 		if live := l.state.segments[requested.Segment]; live != nil {
 			live.leader.requestedTail = max(live.leader.requestedTail, requested.Tail)
@@ -88,6 +90,12 @@ func (l *leader) proposeCut() bool {
 func (l *leader) takeTails() []protocol.SegmentTail {
 	tails := make([]protocol.SegmentTail, 0, min(len(l.cuts.segments), maxCutEntryCount))
 	takenCount := 0
+	for _, queued := range l.cuts.segments[:cap(tails)] {
+		prefetch.Object(queued)
+	}
+	for _, queued := range l.cuts.segments[:cap(tails)] {
+		prefetch.Object(queued.log)
+	}
 	for _, queued := range l.cuts.segments {
 		if len(tails) >= maxCutEntryCount {
 			break

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/civet-labs/cutlog/internal/consensus"
+	"github.com/civet-labs/cutlog/internal/prefetch"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -27,6 +28,8 @@ type staleLog struct {
 func (s *state) applyCut(store consensus.Transaction, tails []protocol.SegmentTail) *protocol.Cut {
 	cut := &protocol.Cut{Number: s.lastCut + 1, FirstPosition: s.lastPosition + 1}
 	entries := s.entryBuffer[:0]
+	s.prefetchSegments(tails)
+	s.prefetchLogs(tails)
 	for _, requested := range tails {
 		advanced := s.segments[requested.Segment]
 		if advanced == nil || advanced.log.live[0] != advanced {
@@ -59,6 +62,25 @@ func (s *state) applyCut(store consensus.Transaction, tails []protocol.SegmentTa
 	s.writeStaleLogs(store)
 	s.writeCounters(store)
 	return cut
+}
+
+func (s *state) prefetchSegments(tails []protocol.SegmentTail) {
+	for _, tail := range tails {
+		prefetch.Object(s.segments[tail.Segment])
+	}
+}
+
+func (s *state) prefetchLogs(tails []protocol.SegmentTail) {
+	for _, tail := range tails {
+		if live := s.segments[tail.Segment]; live != nil {
+			prefetch.Object(live.log)
+		}
+	}
+	for _, tail := range tails {
+		if live := s.segments[tail.Segment]; live != nil {
+			prefetch.Slice(live.log.live)
+		}
+	}
 }
 
 // permuteEntries returns entries ordered by the ranks of their logs. Entries of

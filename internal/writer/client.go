@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/cluster"
+	"github.com/civet-labs/cutlog/internal/prefetch"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -123,6 +124,9 @@ func (c *Client) Step(now time.Duration, from protocol.Address, message protocol
 	source.disconnected, source.heardAt = false, now
 	switch message := message.(type) {
 	case *protocol.Acknowledge:
+		for _, tail := range message.Tails {
+			prefetch.Object(c.logsBySegment[tail.Segment])
+		}
 		for _, tail := range message.Tails {
 			if log := c.logsBySegment[tail.Segment]; log != nil {
 				log.handleAcknowledgement(now, source.node, tail.Tail)
