@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"context"
 	"io"
 	"sync"
 
@@ -22,11 +21,18 @@ var writeBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 // encoded by the writing goroutine, so a sender holds no lock while that runs.
 type sendQueue struct {
 	limit int
-	ready chan struct{}
+	// ready says that messages wait for a destination.
+	ready   chan struct{}
+	writers sync.WaitGroup
 
 	mutex    sync.Mutex
 	messages []protocol.Message
 	size     int
+	// spare is the emptied slice of the last write.
+	spare         []protocol.Message
+	destination   io.Writer
+	handleFailure func(error)
+	isWriting     bool
 }
 
 func newSendQueue(limit int) *sendQueue {
@@ -36,15 +42,15 @@ func newSendQueue(limit int) *sendQueue {
 // push admits a message of any size while the queue is below its limit.
 func (q *sendQueue) push(message protocol.Message, payloadSize int) bool {
 	q.mutex.Lock()
+	defer q.mutex.Unlock()
 	if q.size >= q.limit {
-		q.mutex.Unlock()
 		return false
 	}
-	wasEmpty := len(q.messages) == 0
 	q.messages = append(q.messages, message)
 	q.size += payloadSize + messageOverhead
-	q.mutex.Unlock()
-	if wasEmpty {
+	if q.destination != nil {
+		q.startWriter()
+	} else if len(q.messages) == 1 {
 		wakeup.Notify(q.ready)
 	}
 	return true
@@ -60,19 +66,54 @@ func (q *sendQueue) takeAll(spare []protocol.Message) []protocol.Message {
 	return messages
 }
 
-// drain writes messages until a write fails or ctx ends. Whatever is queued
-// during one write goes into the next.
-func (q *sendQueue) drain(ctx context.Context, destination io.Writer) error {
-	defer context.AfterFunc(ctx, func() { wakeup.Notify(q.ready) })()
-	var messages []protocol.Message
-	for ctx.Err() == nil {
-		if messages = q.takeAll(messages); len(messages) == 0 {
-			<-q.ready
-		} else if err := writeMessages(destination, messages); err != nil {
-			return err
+// attach starts to write the queue to destination. A failed write ends that, and goes to handleFailure.
+func (q *sendQueue) attach(destination io.Writer, handleFailure func(error)) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.destination, q.handleFailure = destination, handleFailure
+	select {
+	case <-q.ready:
+	default:
+	}
+	q.startWriter()
+}
+
+// detach ends the writing. The caller has closed the destination, so a write in progress returns.
+func (q *sendQueue) detach() {
+	q.mutex.Lock()
+	q.destination = nil
+	q.mutex.Unlock()
+	q.writers.Wait()
+}
+
+// startWriter needs the mutex. A goroutine exists only while there is something to write: with thousands of
+// connections, a parked one has a cold stack, and every garbage collection scans it (journal/save-path.md).
+func (q *sendQueue) startWriter() {
+	if !q.isWriting {
+		q.isWriting = true
+		q.writers.Add(1)
+		go q.runWriter()
+	}
+}
+
+// runWriter writes until the queue is empty. Whatever is queued during one write goes into the next.
+func (q *sendQueue) runWriter() {
+	defer q.writers.Done()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for len(q.messages) > 0 && q.destination != nil {
+		messages, destination := q.messages, q.destination
+		q.messages, q.size = q.spare, 0
+		q.mutex.Unlock()
+		err := writeMessages(destination, messages)
+		clear(messages)
+		q.mutex.Lock()
+		if q.spare = messages[:0]; err != nil {
+			q.destination = nil
+			q.handleFailure(err)
 		}
 	}
-	return context.Cause(ctx)
+	q.isWriting = false
 }
 
 func writeMessages(destination io.Writer, messages []protocol.Message) error {

@@ -207,13 +207,9 @@ func (e *Endpoint) serveClient(connection stream, principal auth.Principal) erro
 func (e *Endpoint) runStream(ctx context.Context, connection stream, peer protocol.Address, principal auth.Principal, queue *sendQueue) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	context.AfterFunc(ctx, connection.abort)
-	drained := make(chan struct{})
-	go func() {
-		defer close(drained)
-		cancel(queue.drain(ctx, connection))
-	}()
+	queue.attach(connection, cancel)
 	cancel(e.receiveMessages(ctx, connection, peer, principal))
-	<-drained
+	queue.detach()
 	return context.Cause(ctx)
 }
 
