@@ -59,7 +59,7 @@ func TestSendQueueIsBounded(t *testing.T) {
 		require.True(t, queue.push(&protocol.QueryHead{}, 0))
 	}
 	require.False(t, queue.push(&protocol.QueryHead{}, 0))
-	require.Len(t, queue.takeAll(nil), 10)
+	require.Len(t, queue.takeAll(), 10)
 	require.True(t, queue.push(&protocol.QueryHead{}, 1<<30), "a message above the limit must still be sendable")
 }
 

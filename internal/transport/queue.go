@@ -56,13 +56,12 @@ func (q *sendQueue) push(message protocol.Message, payloadSize int) bool {
 	return true
 }
 
-// takeAll empties the queue, which continues in the capacity of spare.
-func (q *sendQueue) takeAll(spare []protocol.Message) []protocol.Message {
-	clear(spare)
+// takeAll empties the queue.
+func (q *sendQueue) takeAll() []protocol.Message {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	messages := q.messages
-	q.messages, q.size = spare[:0], 0
+	q.messages, q.size = nil, 0
 	return messages
 }
 

@@ -132,7 +132,7 @@ func (e *Endpoint) maintainLink(ctx context.Context, address protocol.Address, p
 		if failureCount&(failureCount-1) == 0 && (failureCount == 0 || failureCount >= 16) {
 			e.Logger.Info("no connection to a node", "peer_id", uint64(address), "attempts", failureCount+1, "error", err)
 		}
-		peer.queue.takeAll(nil)
+		peer.queue.takeAll()
 		e.handler.HandleDisconnect(address)
 		select {
 		case <-time.After(GetBackoff(failureCount)):
