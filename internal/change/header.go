@@ -42,6 +42,7 @@ const (
 	EncodingRaw Encoding = iota
 	EncodingZstd
 	EncodingDelta
+	EncodingS2
 )
 
 // Operation is one file operation, without its content.

@@ -99,6 +99,8 @@ func TestEncodingFollowsContent(t *testing.T) {
 		{"unchanged", text, change.EncodingDelta},
 		{"emptied", nil, change.EncodingRaw},
 		{"tiny", []byte("x"), change.EncodingRaw},
+		{"small", text[:maxS2FileBytes], change.EncodingS2},
+		{"small and incompressible", random[:maxS2FileBytes], change.EncodingRaw},
 		{"beyond the delta limit", make([]byte, MaxDeltaFileBytes+1), change.EncodingZstd},
 	} {
 		entry := store.saveFile("a", step.data)
@@ -178,6 +180,28 @@ func FuzzDecode(f *testing.F) {
 		}
 		if target, err := applyInstructions(nil, whole, stored, 64); err == nil {
 			require.Len(t, target, 64)
+		}
+	})
+}
+
+func FuzzS2(f *testing.F) {
+	text := bytes.Repeat(fmt.Appendf(nil, "%d", generateRandomBytes(700)), 2)
+	for _, seed := range [][]byte{text, text[:300], make([]byte, maxS2FileBytes), generateRandomBytes(maxS2FileBytes)} {
+		f.Add(seed)
+		f.Add(appendS2(nil, seed))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if decoded, err := decodeS2(data, 6000); err == nil {
+			require.LessOrEqual(t, len(decoded), 6000)
+		}
+		data = data[:min(len(data), maxS2FileBytes)]
+		stored := appendS2(nil, data)
+		decoded, err := decodeS2(stored, uint64(len(data)))
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(data, decoded))
+		if len(data) > 0 {
+			_, err = decodeS2(stored, uint64(len(data)-1))
+			require.ErrorContains(t, err, "must declare a size")
 		}
 	})
 }

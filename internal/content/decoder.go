@@ -59,6 +59,8 @@ func decodeWholeFile(encoding change.Encoding, stored []byte, maxSize uint64) ([
 		return bytes.Clone(stored), nil
 	case change.EncodingZstd:
 		return decodeZstd(stored, maxSize)
+	case change.EncodingS2:
+		return decodeS2(stored, maxSize)
 	default:
 		return nil, fmt.Errorf("encoding %d is not that of a whole file", encoding)
 	}

@@ -13,7 +13,7 @@ import (
 
 // journal/content-encoding.md has the measurements behind these values.
 const (
-	// minCompressedBytes is the size below which a zstd frame saves too little to pay for its CPU.
+	// minCompressedBytes is the size below which compression saves too little to pay for its CPU.
 	minCompressedBytes = 256
 	// minDeltaFileBytes is the size below which a compressed file is small enough as it is.
 	minDeltaFileBytes = 8 << 10
@@ -91,14 +91,27 @@ func (c *Candidate) MarkDurable(shard uint32, segment, sequence uint64) {
 }
 
 func appendWholeFile(body, data []byte) ([]byte, change.Encoding) {
+	compress, encoding := appendZstd, change.EncodingZstd
+	if len(data) <= maxS2FileBytes {
+		compress, encoding = appendS2, change.EncodingS2
+	}
+	body, isCompressed := appendSmallerForm(body, data, compress)
+	if !isCompressed {
+		encoding = change.EncodingRaw
+	}
+	return body, encoding
+}
+
+// appendSmallerForm appends the result of compress if that is smaller than data, and data otherwise.
+func appendSmallerForm(body, data []byte, compress func(output, data []byte) []byte) (_ []byte, isCompressed bool) {
 	if len(data) >= minCompressedBytes {
-		compressed := appendZstd(body, data)
+		compressed := compress(body, data)
 		if len(compressed)-len(body) < len(data) {
-			return compressed, change.EncodingZstd
+			return compressed, true
 		}
 		body = compressed[:len(body)]
 	}
-	return codec.AppendInChunks(body, data), change.EncodingRaw
+	return codec.AppendInChunks(body, data), false
 }
 
 // encodeDelta returns the stored form of data as a delta from base, or nil if
@@ -114,6 +127,6 @@ func (e *Encoder) encodeDelta(base *cachedFile, data []byte) []byte {
 	if len(instructions) > len(data)/3 {
 		return nil
 	}
-	payload, encoding := appendWholeFile(nil, instructions)
-	return codec.Append(nil, &delta{base.chain, size, encoding == change.EncodingZstd, payload})
+	payload, isCompressed := appendSmallerForm(nil, instructions, appendZstd)
+	return codec.Append(nil, &delta{base.chain, size, isCompressed, payload})
 }

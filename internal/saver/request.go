@@ -72,7 +72,7 @@ type encodedChange struct {
 
 var recordBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// estimateRecordSize exceeds the record's size, also while incompressible content is tried as a zstd frame.
+// estimateRecordSize exceeds the record's size, also while incompressible content is tried in compressed form.
 func (r *Request) estimateRecordSize() int {
 	const fieldBytes = 128
 	size := len(r.Message) + fieldBytes
