@@ -20,13 +20,16 @@ const (
 	diskSampleCount = 120
 )
 
+func getCPUTime() time.Duration {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // fails only for invalid arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
 func (p *process) getHealth() cluster.Health {
 	health := p.getService().GetHealth()
 	health.DiskFreeBytes, health.DiskBytesPerSecond = p.diskFreeBytes.Load(), p.diskBytesPerSecond.Load()
-	var usage unix.Rusage
-	if unix.Getrusage(unix.RUSAGE_SELF, &usage) == nil {
-		health.CPUMicroseconds = uint64(usage.Utime.Nano()+usage.Stime.Nano()) / 1000
-	}
+	health.CPUMicroseconds = uint64(getCPUTime().Microseconds())
 	if p.stopping.Load() {
 		health.Ready, health.Stopping, health.Detail = false, true, "stopping"
 	}

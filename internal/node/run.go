@@ -144,6 +144,7 @@ func (p *process) serve(ctx context.Context, listener net.Listener) error {
 	go p.authenticator.Run(background)
 	go p.sampleDisk(background)
 	go tuneCollector(background)
+	go tuneProcessors(background, p.Self.Role)
 	go RunPeriodically(background, HeartbeatInterval, p.sendHeartbeat)
 	go p.watchViews(background, stop)
 	serviceContext, stopService := context.WithCancel(background)

@@ -1,0 +1,51 @@
+package node
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/cluster"
+)
+
+const processorSampleInterval = 200 * time.Millisecond
+
+// baseProcessorCounts has the roles whose work is short steps of one state machine. With a processor for
+// each core, every step wakes another thread, whose caches are cold (journal/save-path.md).
+var baseProcessorCounts = map[cluster.Role]int{cluster.Aggregator: 1, cluster.Sequencer: 2, cluster.LogServer: 4}
+
+// tuneProcessors keeps GOMAXPROCS at the role's base count, except while the node uses more. The variable overrides it.
+func tuneProcessors(ctx context.Context, role cluster.Role) {
+	base, limit := baseProcessorCounts[role], runtime.GOMAXPROCS(0)
+	if base == 0 || base >= limit || os.Getenv("GOMAXPROCS") != "" {
+		return
+	}
+	defer runtime.SetDefaultGOMAXPROCS()
+	count, previousTime, previousUsage := base, time.Now(), getCPUTime()
+	runtime.GOMAXPROCS(count)
+	ticker := time.NewTicker(processorSampleInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		now, usage := time.Now(), getCPUTime()
+		count = min(max(selectProcessorCount(count, float64(usage-previousUsage)/float64(now.Sub(previousTime))), base), limit)
+		runtime.GOMAXPROCS(count) // stops the world only if the count differs
+		previousTime, previousUsage = now, usage
+	}
+}
+
+// selectProcessorCount doubles a count that is nearly used up, and halves one that is mostly idle.
+func selectProcessorCount(current int, usedCores float64) int {
+	switch utilization := usedCores / float64(current); {
+	case utilization > 0.85:
+		return 2 * current
+	case utilization < 0.35:
+		return current / 2
+	}
+	return current
+}
