@@ -15,8 +15,12 @@ import (
 const (
 	// batchDelay collects full blocks and batches worth sorting. A reader that needs
 	// the rows ends it, but then waits for the whole batch, so it must be short.
-	batchDelay    = 5 * time.Millisecond
-	maxBatchBytes = 1 << 20
+	batchDelay = 5 * time.Millisecond
+	// Once no reader has waited for unreadTimeout, batches are longer. Their rows lie closer
+	// together in the memtable, so each takes fewer cache misses (journal/save-path.md).
+	unreadBatchDelay = 40 * time.Millisecond
+	unreadTimeout    = 10 * time.Second
+	maxBatchBytes    = 2 << 20
 )
 
 // rowBuffer collects rows so that they enter the memtable in key order, where
@@ -65,13 +69,19 @@ func (x *Index) runWriter(ctx context.Context) error {
 	w := writer{Index: x, batch: x.database.NewBatch(pebble.WithMaxRetainedSizeBytes(4 * maxBatchBytes))}
 	defer w.batch.Close()
 	delay := time.NewTimer(0)
+	var awaitedAt time.Time
 	for {
 		select {
 		case <-x.hasWork:
-			delay.Reset(batchDelay)
+			if time.Since(awaitedAt) < unreadTimeout {
+				delay.Reset(batchDelay)
+			} else {
+				delay.Reset(unreadBatchDelay)
+			}
 			select {
 			case <-delay.C:
 			case <-x.isAwaited:
+				awaitedAt = time.Now()
 			}
 		case <-ctx.Done():
 		}
