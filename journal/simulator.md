@@ -24,7 +24,7 @@ the cut window and the header budget, so that snapshots, fetches and flow contro
 
 The first run of 100,800 seeds, with about 49 million acknowledged saves, had one failure. In seed 36736 a replaced sequencer exited as soon as the view
 dropped it, which was before Raft had. The other voters then restarted, and their start gate waited for it for ever. The view and Raft now drop a voter
-in one entry (commit 6376254). The safety checks never failed; it was the check of convergence that found this.
+in one entry (commit 6376254). No safety check failed in that run; the check of convergence found this.
 
 ## Deliberately broken rules
 
