@@ -38,6 +38,9 @@ type Config struct {
 	BurstPeriod   time.Duration
 	// DrainTimeout bounds the wait for answers after the last save was offered.
 	DrainTimeout time.Duration
+	// MaxAgentBacklog, if not 0, skips an arrival while that many wait for its agent, so that a
+	// test passes on a slow machine. It voids the latencies (journal/slow-test-machines.md).
+	MaxAgentBacklog int
 
 	TreePrefix string
 	FileCount  int

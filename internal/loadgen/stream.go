@@ -134,10 +134,14 @@ func (s *saveStream) countSenders() int {
 // offerSaves runs the arrival process until it or ctx ends.
 func (s *saveStream) offerSaves(ctx context.Context) error {
 	return s.meter.schedule.runArrivals(ctx, s.benchmark.start, func(intendedTime time.Duration) {
-		s.meter.countOffer(intendedTime)
 		index := rand.IntN(len(s.agents))
+		queue := s.queues[index%len(s.queues)]
+		if limit := s.benchmark.config.MaxAgentBacklog; limit > 0 && len(queue) >= limit {
+			return
+		}
+		s.meter.countOffer(intendedTime)
 		select {
-		case s.queues[index%len(s.queues)] <- arrival{int32(index), intendedTime}:
+		case queue <- arrival{int32(index), intendedTime}:
 		default:
 			s.meter.countRefusal(intendedTime, errQueueFull)
 		}

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +14,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/testcluster"
 )
 
+var shouldBuildRelease = flag.Bool("release", false, "build a release archive, which compiles every dependency again")
+
 func runProgram(t *testing.T, directory string, arguments ...string) string {
 	command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
 	command.Dir = directory
@@ -22,6 +25,9 @@ func runProgram(t *testing.T, directory string, arguments ...string) string {
 }
 
 func TestReleaseArchiveRunsOutsideTheCheckout(t *testing.T) {
+	if !*shouldBuildRelease {
+		t.Skip("needs -release")
+	}
 	t.Parallel()
 	directory := t.TempDir()
 	script := filepath.Join(testcluster.GetModuleRoot(), "scripts", "release.sh")

@@ -62,6 +62,10 @@ func (b *testBed) startLoad(options ...loadOption) *load {
 	for _, option := range options {
 		option(&config)
 	}
+	if config.Interface == loadgen.InterfaceHTTP {
+		// Such an agent sends one save at a time. Without a bound, waiting for its backlog would assert a latency.
+		config.MaxAgentBacklog = 8
+	}
 	started := startBenchmark(b.t, config)
 	started.waitForOutcomes()
 	return started

@@ -1,0 +1,26 @@
+# Fault tests on two cores
+
+## Problem
+
+`go test ./...` passed on 32 cores and failed on both of two virtual machines with 2 cores. `TestWholeClusterIsKilled` and
+`TestPausedNodeResumesUnderTheSameLoad` waited three minutes for outcomes, and the package ran into its timeout.
+
+## Cause
+
+The first fear was a hang after the kill. Counts printed every 4 s showed none: with two tests at once, 23 node processes and five loads, the machine was
+saturated, and the HTTP load got 20 to 400 outcomes a second of the 400 offered. The Go load, which pipelines, kept up.
+
+An HTTP agent sends one save at a time, so 30 agents reach 400 saves/s only if a save takes under 75 ms. The tests wait until the saves offered so far
+have outcomes. With an open-loop backlog, that wait asserted the 75 ms. The release test made it worse: its flags differ from the test build's, so it
+compiled every dependency again, which kept that package busy for almost 8 minutes.
+
+## Decision
+
+The tests were wrong, so they were replaced rather than tuned.
+
+| Option | Verdict |
+| --- | --- |
+| A lower rate, or a longer timeout | Rejected: the same assertion with another threshold, and less load on fast machines. |
+| At most 8 queued saves for each HTTP agent; further arrivals are skipped | Chosen. Every agent still has a save in flight during a fault, every offered save must still get an outcome, and the checker is unchanged. |
+
+The benchmarks stay open loop. The release test runs with `-release`, which `.ci/run` passes.
