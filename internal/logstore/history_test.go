@@ -18,6 +18,7 @@ import (
 var (
 	historyDirectory   = flag.String("directory", "", "where BenchmarkScatteredReads keeps its store; it is filled if it does not exist")
 	historyIsCold      = flag.Bool("cold", false, "BenchmarkScatteredReads first evicts the log files from the page cache")
+	historyTreeSize    = flag.Uint64("tree", 0, "if not 0, BenchmarkScatteredReads repeats reads of this many records")
 	historyRecordCount = flag.Int("records", 3_000_000, "the number of records in BenchmarkScatteredReads")
 )
 
@@ -31,6 +32,9 @@ func (s benchmarkStore) readScatteredBatch(b *testing.B, count int) {
 	locators := make([]change.Locator, count)
 	for index := range locators {
 		record := uint64(rand.IntN(*historyRecordCount))
+		if *historyTreeSize > 0 {
+			record = record % *historyTreeSize * (uint64(*historyRecordCount) / *historyTreeSize)
+		}
 		locators[index] = change.Locator{Segment: record%historySegmentCount + 1, Sequence: record/historySegmentCount + 1}
 	}
 	slices.SortFunc(locators, func(left, right change.Locator) int {

@@ -25,6 +25,8 @@ const (
 	maxPrefetchBytes = 256 << 10
 )
 
+var errStaleLocation = errors.New("the record is unreadable at its cached location")
+
 // Reader reads at least the records that were flushed before it was made. Every
 // read checks checksums, and reports damage to the Listener. A Reader is for one
 // goroutine and a short time; reads in key order are fastest.
@@ -44,6 +46,7 @@ type Reader struct {
 	offset       int64
 	payload      []byte
 	payloadStart int64
+	isCached     bool // its location came from the cache
 	buffer       []byte
 }
 
@@ -91,7 +94,7 @@ func (r *Reader) ListSequences(segment protocol.SegmentID) (SequenceSet, error) 
 
 // ReadRecord returns a record in new memory.
 func (r *Reader) ReadRecord(segment protocol.SegmentID, sequence uint64) (protocol.Record, error) {
-	if err := r.seekRecord(segment, sequence); err != nil {
+	if err := r.seekRecord(recordID{segment, sequence}, r.locateRecord); err != nil {
 		return protocol.Record{}, err
 	}
 	payload, err := r.readPayload(0, r.prefix.getPayloadLength())
@@ -107,7 +110,7 @@ func (r *Reader) ReadRecord(segment protocol.SegmentID, sequence uint64) (protoc
 
 // ReadHeader returns a record's change header in new memory.
 func (r *Reader) ReadHeader(segment protocol.SegmentID, sequence uint64) ([]byte, error) {
-	if err := r.seekRecord(segment, sequence); err != nil {
+	if err := r.seekRecord(recordID{segment, sequence}, r.locateRecord); err != nil {
 		return nil, err
 	}
 	header, err := r.readPayload(0, int64(r.prefix.headerLength))
@@ -116,7 +119,17 @@ func (r *Reader) ReadHeader(segment protocol.SegmentID, sequence uint64) ([]byte
 
 // ReadBody returns length bytes at offset in a record's body. They are valid until the next call.
 func (r *Reader) ReadBody(segment protocol.SegmentID, sequence uint64, offset, length uint32) ([]byte, error) {
-	if err := r.seekRecord(segment, sequence); err != nil {
+	id := recordID{segment, sequence}
+	data, err := r.readBodyRange(id, offset, length)
+	if errors.Is(err, errStaleLocation) {
+		r.store.locations.setLocation(cachedLocation{id: id})
+		return r.readBodyRange(id, offset, length)
+	}
+	return data, err
+}
+
+func (r *Reader) readBodyRange(id recordID, offset, length uint32) ([]byte, error) {
+	if err := r.seekRecord(id, r.locateThroughCache); err != nil {
 		return nil, err
 	}
 	if uint64(offset)+uint64(length) > uint64(r.prefix.bodyLength) {
@@ -125,23 +138,44 @@ func (r *Reader) ReadBody(segment protocol.SegmentID, sequence uint64, offset, l
 	return r.readPayload(int64(r.prefix.headerLength)+int64(offset), int64(length))
 }
 
-func (r *Reader) locateRecord(segment protocol.SegmentID, sequence uint64) (*logFile, extent, error) {
+// recordLocation is where a record's entry is stored.
+type recordLocation struct {
+	file *logFile
+	extent
+	isCached bool
+}
+
+// locateThroughCache may return a copy that a repair has replaced.
+func (r *Reader) locateThroughCache(id recordID) (recordLocation, error) {
+	if cached, isCached := r.store.locations.findLocation(id); isCached {
+		if file := findFile(r.files, cached.fileNumber); file != nil {
+			return recordLocation{file, cached.extent, true}, nil
+		}
+	}
+	found, err := r.locateRecord(id)
+	if err == nil {
+		r.store.locations.setLocation(cachedLocation{id, found.file.number, found.extent})
+	}
+	return found, err
+}
+
+func (r *Reader) locateRecord(id recordID) (recordLocation, error) {
 	for _, table := range slices.Backward(r.tables) {
-		if found, held := table.findRecord(segment, sequence); held {
-			return table.file, found, nil
+		if found, held := table.findRecord(id.segment, id.sequence); held {
+			return recordLocation{file: table.file, extent: found}, nil
 		}
 	}
 	if r.iterator == nil {
-		return nil, extent{}, ErrIndexUnavailable
+		return recordLocation{}, ErrIndexUnavailable
 	}
-	number, found, err := findRecord(r.iterator, segment, sequence)
+	number, found, err := findRecord(r.iterator, id.segment, id.sequence)
 	if file := findFile(r.files, number); file != nil || err != nil {
-		return file, found, err
+		return recordLocation{file: file, extent: found}, err
 	}
 	if r.indexIncomplete {
-		return nil, extent{}, ErrIndexUnavailable
+		return recordLocation{}, ErrIndexUnavailable
 	}
-	return nil, extent{}, ErrNotHeld
+	return recordLocation{}, ErrNotHeld
 }
 
 func (r *Reader) openFile(file *logFile) (*sharedFile, error) {
@@ -165,28 +199,29 @@ func (r *Reader) PrefetchIfCold(locators []change.Locator) int {
 
 // prefetchBody leaves errors to the read that follows.
 func (r *Reader) prefetchBody(locator *change.Locator) {
-	file, found, err := r.locateRecord(locator.Segment, locator.Sequence)
+	found, err := r.locateThroughCache(recordID{locator.Segment, locator.Sequence})
 	if err != nil || found.length > maxPrefetchBytes {
 		return
 	}
-	if input, err := r.openFile(file); err == nil {
+	if input, err := r.openFile(found.file); err == nil {
 		_ = input.Prefetch(int64(found.offset), int64(found.length))
 		input.release()
 	}
 }
 
 // seekRecord makes a record the current entry. An entry without a block table is read whole.
-func (r *Reader) seekRecord(segment protocol.SegmentID, sequence uint64) error {
+func (r *Reader) seekRecord(id recordID, locate func(recordID) (recordLocation, error)) error {
+	segment, sequence := id.segment, id.sequence
 	if r.input != nil && r.prefix.segment == segment && r.prefix.sequence == sequence {
 		return nil
 	}
 	r.releaseEntry()
-	file, found, err := r.locateRecord(segment, sequence)
+	found, err := locate(id)
 	if err != nil {
 		return err
 	}
-	r.prefix, r.offset = entryPrefix{segment: segment, sequence: sequence}, int64(found.offset)
-	if r.input, err = r.openFile(file); err != nil {
+	r.prefix, r.offset, r.isCached = entryPrefix{segment: segment, sequence: sequence}, int64(found.offset), found.isCached
+	if r.input, err = r.openFile(found.file); err != nil {
 		return r.failRead(err)
 	}
 	readLength := int64(found.length)
@@ -200,7 +235,7 @@ func (r *Reader) seekRecord(segment protocol.SegmentID, sequence uint64) error {
 	if r.slowReadCount++; time.Since(startTime) < coldReadDuration {
 		r.slowReadCount = 0
 	}
-	prefix, intact := parseEntryPrefix(data, file.salt, r.offset)
+	prefix, intact := parseEntryPrefix(data, found.file.salt, r.offset)
 	if !intact || prefix.segment != segment || prefix.sequence != sequence || prefix.getEntryLength() != int64(found.length) ||
 		prefix.getTableLength() == 0 && updateChecksum(0, data[prefixBytes:]) != prefix.checksum {
 		return r.failRead(ErrDamaged)
@@ -242,7 +277,9 @@ func (r *Reader) readPayload(start, length int64) ([]byte, error) {
 
 // failRead abandons the current entry, and reports it if err shows that its stored copy is lost.
 func (r *Reader) failRead(err error) error {
-	r.releaseEntry()
+	if r.releaseEntry(); r.isCached {
+		return errStaleLocation
+	}
 	segment, sequence := r.prefix.segment, r.prefix.sequence
 	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
 		err = errors.Join(ErrDamaged, err)

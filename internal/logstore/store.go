@@ -99,6 +99,7 @@ type Store struct {
 	options      Options
 	small, large *appender
 	descriptors  *descriptorCache
+	locations    locationCache
 	// pendingCount is the number of appended entries whose HandleBatch has not returned.
 	pendingCount atomic.Int64
 	// While diskFull is set every batch fails, so that a segment gets no gap.
