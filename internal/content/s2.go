@@ -31,7 +31,7 @@ var s2EncoderPool, s2DecoderPool = sync.Pool{New: newS2Scratch}, sync.Pool{New: 
 func appendS2(output, data []byte) []byte {
 	scratch := s2EncoderPool.Get().(*s2Scratch)
 	defer s2EncoderPool.Put(scratch)
-	block := s2.EncodeBetter(scratch.block[:], data)
+	block := s2.Encode(scratch.block[:], data)
 	if len(block) >= minHuffmanBlockBytes {
 		// An error means that the code would save nothing.
 		if coded, _, err := huff0.Compress4X(block, &scratch.huffman); err == nil {
