@@ -176,7 +176,7 @@ func (s *saveService) runSave(writer http.ResponseWriter, request *http.Request,
 		return receipt, err
 	}
 	defer call.releaseContent()
-	if call.epoch, call.request, err = decodeChange(call.body.data); err != nil {
+	if call.epoch, call.request, err = decodeChange(call.body.data, call.body.getSpareCapacity()); err != nil {
 		return receipt, err
 	}
 	if err = call.request.Validate(call.sequence); err != nil {

@@ -69,6 +69,9 @@ func (b *requestBody) share() []byte {
 	return b.data
 }
 
+// getSpareCapacity returns memory for decoded content, which is valid until release.
+func (b *requestBody) getSpareCapacity() []byte { return b.data[len(b.data):] }
+
 // release may be called more than once.
 func (b *requestBody) release() {
 	if b.pooled != nil && cap(b.data) <= 2*smallBodyBytes {
@@ -140,7 +143,11 @@ func (r bodyReader) fillBody(body *requestBody, controller *http.ResponseControl
 				return err
 			}
 		}
-		body.data = slices.Grow(body.data, int(request.ContentLength+1))
+		capacity := int(request.ContentLength + 1)
+		if class.budget == nil {
+			capacity *= 2 // the decoded content would be half of what a small save allocates
+		}
+		body.data = slices.Grow(body.data, capacity)
 		// These calls fail only on a closed connection, which the read reports.
 		_ = controller.SetReadDeadline(time.Now().Add(bodyBaseTimeout + time.Duration(limit)*bodyTimeoutPerByte))
 		err := body.readUpTo(request.Body, limit)

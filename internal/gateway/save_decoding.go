@@ -38,7 +38,7 @@ type jsonFile struct {
 	BaseVersion   *uint64     `json:"base_version"`
 	BaseSequence  *uint64     `json:"base_sequence"`
 	Mode          change.Mode `json:"mode"`
-	Content       jsonBytes   `json:"content"`
+	Content       jsonContent `json:"content"`
 	ContentBase64 jsonBytes   `json:"content_base64"`
 }
 
@@ -47,6 +47,11 @@ type jsonBytes []byte
 
 // UnmarshalJSONFrom implements json.UnmarshalerFrom.
 func (b *jsonBytes) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	return b.readString(decoder, nil)
+}
+
+// readString uses buffer if that is large enough.
+func (b *jsonBytes) readString(decoder *jsontext.Decoder, buffer []byte) error {
 	value, err := decoder.ReadValue()
 	switch {
 	case err != nil || value.Kind() == 'n':
@@ -54,12 +59,30 @@ func (b *jsonBytes) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	case value.Kind() != '"':
 		return errors.New("expected a string")
 	}
-	*b, err = jsontext.AppendUnquote(make([]byte, 0, len(value)), value)
+	if cap(buffer) < len(value) {
+		buffer = make([]byte, 0, len(value))
+	}
+	*b, err = jsontext.AppendUnquote(buffer[:0], value)
 	return err
 }
 
+// jsonContent is a jsonBytes that may use buffer.
+type jsonContent struct {
+	text   jsonBytes
+	buffer []byte
+}
+
+// UnmarshalJSONFrom implements json.UnmarshalerFrom.
+func (c *jsonContent) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	return c.text.readString(decoder, c.buffer)
+}
+
 // jsonFiles converts each element as it is read, so that an excessive count is refused early.
-type jsonFiles []saver.File
+type jsonFiles struct {
+	files []saver.File
+	// buffer is for the content of the first file.
+	buffer []byte
+}
 
 // UnmarshalJSONFrom implements json.UnmarshalerFrom.
 func (f *jsonFiles) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
@@ -69,18 +92,18 @@ func (f *jsonFiles) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 		return errors.New("expected an array")
 	}
 	for decoder.PeekKind() != ']' {
-		var form jsonFile
+		form := jsonFile{Content: jsonContent{buffer: f.buffer}}
 		if err := json.UnmarshalDecode(decoder, &form); err != nil {
 			return err
 		}
-		if err := change.CheckLimit("operation count", len(*f)+1, change.MaxOperations); err != nil {
+		if err := change.CheckLimit("operation count", len(f.files)+1, change.MaxOperations); err != nil {
 			return err
 		}
 		file, err := form.decodeFile()
 		if err != nil {
-			return apierror.New(apierror.InvalidArgument, "files[%d]: %v", len(*f), err)
+			return apierror.New(apierror.InvalidArgument, "files[%d]: %v", len(f.files), err)
 		}
-		*f = append(*f, file)
+		f.files, f.buffer = append(f.files, file), nil
 	}
 	_, err := decoder.ReadToken()
 	return err
@@ -112,7 +135,7 @@ func (f *jsonFile) decodeFile() (file saver.File, err error) {
 		return file, err
 	}
 	file = saver.File{Kind: f.Kind, Path: string(path), Mode: f.Mode}
-	if file.Content, err = selectBytes("content", f.Content, f.ContentBase64); err != nil {
+	if file.Content, err = selectBytes("content", f.Content.text, f.ContentBase64); err != nil {
 		return file, err
 	}
 	switch {
@@ -136,9 +159,9 @@ func (f *jsonFile) decodeFile() (file saver.File, err error) {
 	return file, err
 }
 
-// decodeChange parses the body of a save. The result does not alias body.
-func decodeChange(body []byte) (epoch uint64, request saver.Request, err error) {
-	var form jsonChange
+// decodeChange parses the body of a save. The result does not alias body, but may use the capacity of buffer.
+func decodeChange(body, buffer []byte) (epoch uint64, request saver.Request, err error) {
+	form := jsonChange{Files: jsonFiles{buffer: buffer}}
 	if err := json.Unmarshal(bytes.TrimPrefix(body, byteOrderMark), &form, strictOptions); err != nil {
 		if coded, ok := errors.AsType[*apierror.Error](err); ok {
 			return 0, request, coded
@@ -152,5 +175,5 @@ func decodeChange(body []byte) (epoch uint64, request saver.Request, err error) 
 	if form.Epoch == 0 {
 		return 0, request, apierror.New(apierror.InvalidArgument, "epoch is missing or 0, expected the epoch that open returned")
 	}
-	return form.Epoch, saver.Request{Message: string(message), RequiresPrevious: form.RequiresPrevious, Files: form.Files}, nil
+	return form.Epoch, saver.Request{Message: string(message), RequiresPrevious: form.RequiresPrevious, Files: form.Files.files}, nil
 }

@@ -60,7 +60,7 @@ var malformedSaveBodies = map[string]string{
 }
 
 func TestDecodeChange(t *testing.T) {
-	epoch, request, err := decodeChange([]byte(validSaveBody))
+	epoch, request, err := decodeChange([]byte(validSaveBody), make([]byte, 256))
 	require.NoError(t, err)
 	require.EqualValues(t, 3, epoch)
 	require.Equal(t, saver.Request{Message: "mé", RequiresPrevious: true, Files: []saver.File{
@@ -73,7 +73,7 @@ func TestDecodeChange(t *testing.T) {
 
 func TestDecodeChangeNamesTheDefect(t *testing.T) {
 	for body, expected := range malformedSaveBodies {
-		_, _, err := decodeChange([]byte(body))
+		_, _, err := decodeChange([]byte(body), nil)
 		require.ErrorIs(t, err, apierror.InvalidArgument, body)
 		require.ErrorContains(t, err, expected, body)
 	}
@@ -81,7 +81,7 @@ func TestDecodeChangeNamesTheDefect(t *testing.T) {
 
 func TestDecodeChangeStopsAtTheOperationLimit(t *testing.T) {
 	body := `{"epoch":1,"files":[` + strings.Repeat(`{"op":"assert","path":"a","base_version":0},`, change.MaxOperations+1) + "never read"
-	_, _, err := decodeChange([]byte(body))
+	_, _, err := decodeChange([]byte(body), nil)
 	require.ErrorIs(t, err, apierror.LimitExceeded)
 }
 
@@ -91,7 +91,7 @@ func FuzzDecodeChange(f *testing.F) {
 		f.Add([]byte(body))
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
-		_, request, err := decodeChange(body)
+		_, request, err := decodeChange(body, make([]byte, 16))
 		if err != nil {
 			require.Contains(t, []apierror.Code{apierror.InvalidArgument, apierror.LimitExceeded}, apierror.From(err).Code)
 			return
@@ -154,7 +154,7 @@ func BenchmarkDecodeChange(b *testing.B) {
 	body := []byte(wrapFile(fmt.Sprintf(`"op":"put","path":"src/a.go","base_version":8123,"content":%s`, content)))
 	b.Run("decodeChange", func(b *testing.B) {
 		for b.Loop() {
-			_, _, err = decodeChange(body)
+			_, _, err = decodeChange(body, nil)
 		}
 		require.NoError(b, err)
 	})
