@@ -47,7 +47,10 @@ git clone --quiet source.git git-writer
 file_count=$(git -C git-writer ls-files | wc -l)
 git daemon --listen=127.0.0.1 --port="$git_port" --reuseaddr --export-all --base-path="$scratch" &
 cutlog dev --data-dir cluster --listen 127.0.0.1:0 >dev.log 2>&1 &
-until grep -q '^ready' dev.log; do kill -0 $! && sleep 0.1; done
+until grep -q '^ready' dev.log; do
+	kill -0 $!
+	sleep 0.1
+done
 CUTLOG_SERVER=$(grep '^ready' dev.log | grep -o 'http://[0-9.:]*' | head -1)
 export CUTLOG_SERVER
 
