@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"runtime"
 	"strconv"
 	"sync"
 	"time"
@@ -24,6 +23,9 @@ const (
 	responseChunkBytes = 256 << 10
 	// chunkWriteTimeout frees the memory of a client that has stopped reading.
 	chunkWriteTimeout = time.Minute
+	// batchSlotCount is half of the processors on which a log server usually runs.
+	batchSlotCount = 2
+	pointSlotCount = 8
 )
 
 var chunkPool = sync.Pool{New: func() any { return new([]byte) }}
@@ -33,8 +35,7 @@ var chunkPool = sync.Pool{New: func() any { return new([]byte) }}
 type readSlots struct{ point, batch chan struct{} }
 
 func newReadSlots() readSlots {
-	count := min(max(runtime.GOMAXPROCS(0)/4, 2), 4)
-	return readSlots{make(chan struct{}, 2*count), make(chan struct{}, count)}
+	return readSlots{make(chan struct{}, pointSlotCount), make(chan struct{}, batchSlotCount)}
 }
 
 // itemReader returns the bytes of an item from offset on, or a prefix of them, and the item's length.
