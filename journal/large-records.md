@@ -21,6 +21,8 @@ for each MiB, and waiting for the previous one, keeps the device queue short. Th
 Chunks interleaved in the shared file were rejected on paper: a record would have many extents in the index, and would take
 256 flushes, or a second on a 4 ms disk.
 
+The chunks are now 256 KiB; [isolation.md](isolation.md) has that measurement.
+
 ## Consequences
 
 - Two appenders could store a segment's records out of order. The replica submits a record of the other size class only once the

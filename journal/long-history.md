@@ -95,7 +95,14 @@ The other two causes make each such record dearer: a reader kept only 16 log fil
 
 Every level of that index spans all segments, so a lookup read one block of each; with filters it reads one in all. That one miss in Pebble's cache is still
 two thirds of a log server's CPU in an archive, so **a scattered record in a long history costs about twice as much as in a short one**. It should not grow further. A larger cache would only
-move the limit, and make memory grow with the history instead. A cache of single locations would help repeated builds, but not the first; it was not built.
+move the limit, and make memory grow with the history instead.
+
+Builds mostly read what the last build read, so a direct-mapped cache of 16 MiB keeps single locations. Alternating, in µs for each record; `-tree 17000` reads each record about six times, the first included:
+
+| Build | 3 million, random | 33 million, random | 3 million, repeated | 33 million, repeated |
+| --- | --- | --- | --- | --- |
+| with the filters | 9.0, 8.3, 8.1 | 18.1, 16.3, 16.2 | 7.5, 7.0, 6.4 | 16.0, 17.7, 17.5 |
+| **and the location cache** | 9.9, 7.7, 9.6 | 16.4, 14.8, 14.7 | 4.0, 4.7, 4.9 | 6.3, 7.2, 5.8 |
 
 A history that exceeds the page cache adds a disk read for each file, and a batch made them one after another. Now two slow reads in a row start the reads of the next 256 records.
 With the log files evicted, two runs each:
@@ -116,7 +123,7 @@ one, and that at 101 million over seven epochs after: the two ends of the cycle.
 the epochs that a point read searches, which matters when they are not cached.
 
 `cutlog dev` on 20 cores, 2 million files of 16 bytes, `cutlog bench`'s uneven traffic, one history for each build. The positions are the two ends of both cycles. Listings and archives are the
-median of nine directories of 50,000 files, through the command line; point reads are 1,000 a second beside 5,000 saves/s. "After" includes the log servers' changes.
+median of nine directories of 50,000 files, through the command line; point reads are 1,000 a second beside 5,000 saves/s. "After" includes the log servers' changes, except the location cache.
 
 | At the head | Before, 9.6 million | Before, 17.7 million | After, 9.6 million | After, 17.7 million |
 | --- | --- | --- | --- | --- |
