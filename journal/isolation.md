@@ -76,7 +76,8 @@ The last two changes alone left the p99 at 65 ms, against 58 before: the slower 
 | 100 MiB saves (below) | 10.8, 13.3, 12.7 | 10.0, 9.7, 13.4 |
 | 200 builds (below) | 12.5, 14.5, 13.7 | 13.1, 12.3, 12.2 |
 
-**It is still missed in about one run in four.** Twelve further runs gave 11.3 to 12.5 ms eight times, and 18, 18, 47 and 101; four of them had 16 workers, which gained nothing clear.
+**It is still missed in about one run in three.** Twelve further runs gave 11.3 to 12.5 ms eight times, and 18, 18, 47 and 101; four of them had 16 workers, which gained nothing clear.
+Five more, while the host took 1 to 5 cores and with no run alone to compare, gave 69, 20, 14, 22 and 24 ms.
 
 - Resolving is now finding the files (2 to 5 ms), checking them (1 to 2) and applying them (5 to 10): two passes over 100,000 random cache lines, on cores that the other roles share.
 - The bad runs have another cause, which I did not identify. A probe caught three stalls of the resolver, of 47, 63 and 118 ms; the two that I placed came about 200 ms after the change, when the index's writer builds its
