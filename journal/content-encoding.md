@@ -48,7 +48,7 @@ file, and 3.2 ms and 5.0 ms at the end of a full chain.
 
 The complete encoder, with SHA-256 and the cache, takes 149 µs and stores 1,980 bytes per save
 (`BenchmarkEncodeSourceEdit`). A 4 KiB file takes 19 µs with no allocation and stores 1,303 bytes, which is already
-under the target, so files below 8 KiB are never deltas and their saves skip the cache.
+under the target, so files below 8 KiB are never deltas and their saves skip the cache. (They have since moved from zstd to S2: see save-path.md.)
 
 ## Where the base comes from
 

@@ -48,3 +48,21 @@ replica's answer to a seal never shortens a log by itself.
 
 A wrong turn: after a failed flush, the first version still handed the file to the checkpoint. The test of a process kill found the
 index claiming a shorter file than the one on the disk, in 23 of 30 runs. It lost nothing acknowledged, but a failed store now writes nothing more for that file.
+
+## Bounding the page cache
+
+Two runs of 30 s at 120,000 saves/s had a p99 of 1,016 and 746 ms. After 21 s the kernel's page initialization was 30% of a log server: the cache had grown into memory that the virtual machine had never touched,
+at 11 to 16 µs a page. Dropping old files from outside gave 60 ms. So the store now drops each finished file once (`FADV_DONTNEED`), when 2 GiB of newer ones follow it. Pages that readers load again stay.
+
+| Machine, 30 s at 120,000/s | p99 without a bound, ms | With 2 GiB | With 512 MiB |
+| --- | --- | --- | --- |
+| Just after other jobs had written 52 GB, alternating | 22, 25, 32 | 152, 30, 35 | |
+| The same machine, earlier | 1,016, 746 | 69 | 113 |
+| A second, with 32 GiB touched | | 20, 2,130, 1,917 | |
+| A third, fresh, with up to 5 cores stolen | 1,737 | 3,146, 4,391, 3,572 | 721, 573 |
+
+**The bound did not make the load sustainable everywhere.** Where memory is already backed it gains nothing. On the third machine it kept the kernel's CPU level, at 2 to 3 cores where the unbounded run rose to 4.7 (the very first run
+still paid for filling the 2 GiB). But a second cause appeared: the disk's mean write time rose from 0.4 ms to 4 to 8 ms, and its rate fell from 760 to about 500 MB/s. That began after 21 s with 2 GiB and after 27 s with 512 MiB, in every run.
+My guess is that the host buffers the disk in memory that it shares with the guest; I could not see the host. A smaller bound only postpones it, and sends builds to the disk sooner, so 2 GiB stays.
+
+A build of 50,000 files beside 20,000 saves/s, one run each, with the bound at 1 MiB so that every finished file is dropped: the slowest, which I take to be the first, took 414 ms against 203, and the median 195 against 182. The target is 1 s.
