@@ -40,14 +40,12 @@ func (r *replica) copyCheckpointIfFaster(ctx context.Context, peers []*peer) boo
 		r.environment.Logger.Info("copying a peer's checkpoint", "peer", source.Name, "position", status.Position, "peer_position", source.position)
 		r.copySource.Store(&source.Name)
 		err := r.fetchCheckpoint(ctx, source.ID)
-		if err != nil {
-			r.replayPause.recordFailure(r.environment.Now())
-		}
 		r.copySource.Store(nil)
 		if err == nil && r.index.GetHead().Position < source.position {
 			r.nextBlockedCopy = r.environment.Now() + blockedCopyInterval
 			return true
 		}
+		r.replayPause.recordFailure(r.environment.Now())
 		if err = errors.Join(err, r.environment.FS.RemoveAll(r.getPath(incomingDirectory))); err != nil {
 			r.environment.Logger.Warn("cannot copy a peer's checkpoint", "peer", source.Name, "error", err)
 		}

@@ -35,7 +35,7 @@ func (p *replayPause) recordProgress(now time.Duration, byteCount int) {
 	}
 }
 
-// recordFailure lets the replay run for twice as long as the failed copy did.
+// recordFailure lets the replay run for twice as long as a copy did that failed or was discarded.
 func (p *replayPause) recordFailure(now time.Duration) {
 	if p.firstProgressAt != 0 {
 		p.disabledUntil, p.firstProgressAt = max(p.disabledUntil, now+2*(now-p.firstProgressAt)), 0
