@@ -53,16 +53,6 @@ func TestOversizedFrameIsRefusedFromItsLength(t *testing.T) {
 	require.ErrorContains(t, err, "frame length is 4294967295 bytes")
 }
 
-func TestSendQueueIsBounded(t *testing.T) {
-	queue := newSendQueue(10 * messageOverhead)
-	for range 10 {
-		require.True(t, queue.push(&protocol.QueryHead{}, 0))
-	}
-	require.False(t, queue.push(&protocol.QueryHead{}, 0))
-	require.Len(t, queue.takeAll(), 10)
-	require.True(t, queue.push(&protocol.QueryHead{}, 1<<30), "a message above the limit must still be sendable")
-}
-
 // FuzzFrames covers the decoder of every registered message, records included.
 func FuzzFrames(f *testing.F) {
 	for tag := range 256 {

@@ -21,7 +21,7 @@ var writeBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 // encoded by the writing goroutine, so a sender holds no lock while that runs.
 type sendQueue struct {
 	limit int
-	// ready says that messages wait for a destination.
+	// ready is notified when the first message is queued while there is no destination.
 	ready   chan struct{}
 	writers sync.WaitGroup
 
