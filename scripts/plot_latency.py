@@ -5,26 +5,28 @@ import csv
 import math
 import statistics
 from collections import defaultdict
+from collections.abc import Iterator
 
+SIZE = 'width="730" height="380"'
 LEFT, RIGHT, TOP, BOTTOM = 60, 690, 40, 330
 RATE_RANGE, LATENCY_RANGE = (3_000, 250_000), (5, 500)
 COLORS = ["#0072b2", "#777777", "#d55e00", "#009e73"]
 
 
-def scale_value(value, value_range, start, end):
+def scale_value(value: float, value_range: tuple[int, int], start: int, end: int) -> float:
     low, high = value_range
     return round(start + (end - start) * math.log(value / low) / math.log(high / low), 1)
 
 
-def get_x(rate):
+def get_x(rate: float) -> float:
     return scale_value(rate, RATE_RANGE, LEFT, RIGHT)
 
 
-def get_y(latency):
+def get_y(latency: float) -> float:
     return scale_value(latency, LATENCY_RANGE, BOTTOM, TOP)
 
 
-def draw_axes():
+def draw_axes() -> Iterator[str]:
     for rate in (5_000, 10_000, 20_000, 50_000, 100_000, 200_000):
         yield f'<path d="M{get_x(rate)} {TOP}V{BOTTOM}" stroke="#e5e5e5"/>'
         yield f'<text x="{get_x(rate)}" y="{BOTTOM + 18}" text-anchor="middle">{rate:,}</text>'
@@ -36,7 +38,7 @@ def draw_axes():
     yield f'<text transform="translate(16 {(TOP + BOTTOM) / 2}) rotate(-90)" text-anchor="middle">p99, ms</text>'
 
 
-def draw_system(index, name, latencies_by_rate):
+def draw_system(index: int, name: str, latencies_by_rate: dict[int, list[float]]) -> Iterator[str]:
     """Draws each run as a point, and a line through the medians."""
     color, points = COLORS[index], []
     for rate, latencies in sorted(latencies_by_rate.items()):
@@ -47,14 +49,14 @@ def draw_system(index, name, latencies_by_rate):
     yield f'<text x="{LEFT + 160 * index}" y="24" fill="{color}" font-weight="bold">{name}</text>'
 
 
-def main():
-    systems = defaultdict(lambda: defaultdict(list))
+def main() -> None:
+    systems: dict[str, dict[int, list[float]]] = defaultdict(lambda: defaultdict(list))
     with open("docs/latency.csv", newline="") as source:
         for row in csv.DictReader(source):
             systems[row["system"]][int(row["offered_per_second"])].append(float(row["p99_ms"]))
     with open("docs/latency.svg", "w") as output:
-        print('<svg xmlns="http://www.w3.org/2000/svg" width="730" height="380" font-family="sans-serif" font-size="13">', file=output)
-        print('<rect width="730" height="380" fill="white"/>', *draw_axes(), sep="\n", file=output)
+        print(f'<svg xmlns="http://www.w3.org/2000/svg" {SIZE} font-family="sans-serif" font-size="13">', file=output)
+        print(f'<rect {SIZE} fill="white"/>', *draw_axes(), sep="\n", file=output)
         for index, (name, latencies_by_rate) in enumerate(systems.items()):
             print(*draw_system(index, name, latencies_by_rate), sep="\n", file=output)
         print("</svg>", file=output)
