@@ -14,7 +14,7 @@ import (
 const (
 	// A segment is forgotten after one to two generations without a report.
 	generationLength = 10 * time.Second
-	// minRepeatInterval is a little under the log servers' interval. It merges the repeats of a shard's three members.
+	// minRepeatInterval is a little under the 100 ms between a log server's repeats. It merges the repeats of a shard's three members.
 	minRepeatInterval = 80 * time.Millisecond
 	// maxPendingHeaderBytes bounds one report. Indexers fetch what it omits.
 	maxPendingHeaderBytes = 32 << 20

@@ -6,7 +6,6 @@ import (
 	"os"
 	"runtime"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/cputime"
 	"github.com/civet-labs/cutlog/internal/disk"
 )
 
@@ -22,16 +22,14 @@ const benchmarkCommandBytes = 200
 // measureLatencies reports the percentiles and the process's CPU time of each call of run.
 func measureLatencies(b *testing.B, run func()) {
 	var latencies []time.Duration
-	var before, after syscall.Rusage
-	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &before))
+	cpuStart := cputime.GetProcessTime()
 	for b.Loop() {
 		start := time.Now()
 		run()
 		latencies = append(latencies, time.Since(start))
 	}
-	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &after))
+	cpuNanoseconds := (cputime.GetProcessTime() - cpuStart).Nanoseconds()
 	slices.Sort(latencies)
-	cpuNanoseconds := after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano()
 	b.ReportMetric(float64(cpuNanoseconds)/1000/float64(len(latencies)), "cpu-µs/op")
 	b.ReportMetric(float64(latencies[len(latencies)/2].Microseconds()), "p50-µs")
 	b.ReportMetric(float64(latencies[len(latencies)*99/100].Microseconds()), "p99-µs")

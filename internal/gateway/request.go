@@ -37,11 +37,7 @@ type call struct {
 }
 
 func (s *service) serveRoute(route route, writer http.ResponseWriter, request *http.Request) error {
-	query, err := parseQuery(request, route.parameters)
-	if err != nil {
-		return err
-	}
-	timeout, err := parseTimeout(request)
+	query, timeout, err := parseQuery(request, route.parameters)
 	if err != nil {
 		return err
 	}
@@ -50,25 +46,26 @@ func (s *service) serveRoute(route route, writer http.ResponseWriter, request *h
 	return route.serve(&call{s, writer, request, query, s.reader.WithPublishTimeout(timeout).WithStreamTimeout(timeout), timeout, ctx})
 }
 
-// parseQuery refuses unknown and repeated parameters: a misspelled "at" must not read the head.
-func parseQuery(request *http.Request, parameters []string) (url.Values, error) {
+// parseQuery also returns the timeout, which every route takes. It refuses unknown and
+// repeated parameters: a misspelled "at" must not read the head.
+func parseQuery(request *http.Request, parameters []string) (url.Values, time.Duration, error) {
 	query, err := url.ParseQuery(request.URL.RawQuery)
 	if err != nil {
-		return nil, apierror.New(apierror.InvalidArgument, "malformed query: %v", err)
+		return nil, 0, apierror.New(apierror.InvalidArgument, "malformed query: %v", err)
 	}
 	for name, values := range query {
 		if name != "timeout" && !slices.Contains(parameters, name) {
-			return nil, apierror.New(apierror.InvalidArgument, "unknown query parameter %.64q, expected one of %q", name, slices.Concat(parameters, []string{"timeout"}))
+			return nil, 0, apierror.New(apierror.InvalidArgument, "unknown query parameter %.64q, expected one of %q", name, slices.Concat(parameters, []string{"timeout"}))
 		}
 		if len(values) > 1 {
-			return nil, apierror.New(apierror.InvalidArgument, "query parameter %s is given %d times", name, len(values))
+			return nil, 0, apierror.New(apierror.InvalidArgument, "query parameter %s is given %d times", name, len(values))
 		}
 	}
-	return query, nil
+	timeout, err := parseTimeout(query.Get("timeout"))
+	return query, timeout, err
 }
 
-func parseTimeout(request *http.Request) (time.Duration, error) {
-	value := request.URL.Query().Get("timeout")
+func parseTimeout(value string) (time.Duration, error) {
 	if value == "" {
 		return defaultTimeout, nil
 	}

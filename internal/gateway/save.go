@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"net/http"
+	"net/url"
 	"strconv"
 	"sync"
 	"time"
@@ -105,6 +106,12 @@ func parseSequence(text string) (uint64, error) {
 	return sequence, nil
 }
 
+// parseSaveQuery is parseQuery with a timeout of at least minSaveTimeout.
+func parseSaveQuery(request *http.Request, parameters []string) (url.Values, time.Duration, error) {
+	query, timeout, err := parseQuery(request, parameters)
+	return query, max(timeout, minSaveTimeout), err
+}
+
 func parseChangeTarget(request *http.Request) (target changeTarget, err error) {
 	target = changeTarget{agent: request.PathValue("agent"), waitsForOutcome: request.Method == http.MethodPut, timeout: defaultTimeout}
 	if err = change.ValidateAgentName(target.agent); err != nil {
@@ -113,10 +120,11 @@ func parseChangeTarget(request *http.Request) (target changeTarget, err error) {
 	if target.sequence, err = parseSequence(request.PathValue("sequence")); err != nil || request.URL.RawQuery == "" {
 		return target, err
 	}
-	query, err := parseQuery(request, waitParameter)
+	query, timeout, err := parseSaveQuery(request, waitParameter)
 	if err != nil {
 		return target, err
 	}
+	target.timeout = timeout
 	switch wait := query.Get("wait"); wait {
 	case "":
 	case "outcome", "durable":
@@ -124,9 +132,7 @@ func parseChangeTarget(request *http.Request) (target changeTarget, err error) {
 	default:
 		return target, apierror.New(apierror.InvalidArgument, "wait is %.32q, expected outcome or durable", wait)
 	}
-	target.timeout, err = parseTimeout(request)
-	target.timeout = max(target.timeout, minSaveTimeout)
-	return target, err
+	return target, nil
 }
 
 func (s *saveService) serveSave(writer http.ResponseWriter, request *http.Request) error {

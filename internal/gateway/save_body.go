@@ -145,7 +145,7 @@ func (r bodyReader) fillBody(body *requestBody, controller *http.ResponseControl
 		}
 		capacity := int(request.ContentLength + 1)
 		if class.budget == nil {
-			capacity *= 2 // the decoded content would be half of what a small save allocates
+			capacity *= 2 // the second half is for getSpareCapacity
 		}
 		body.data = slices.Grow(body.data, capacity)
 		// These calls fail only on a closed connection, which the read reports.

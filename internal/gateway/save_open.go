@@ -19,14 +19,11 @@ func (s *saveService) serveEpoch(writer http.ResponseWriter, request *http.Reque
 	if err := change.ValidateAgentName(name); err != nil {
 		return err
 	}
-	if _, err := parseQuery(request, nil); err != nil {
-		return err
-	}
-	timeout, err := parseTimeout(request)
+	_, timeout, err := parseSaveQuery(request, nil)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), max(timeout, minSaveTimeout))
+	ctx, cancel := context.WithTimeout(request.Context(), timeout)
 	defer cancel()
 	owner, err := s.control.GetOwner(ctx, name)
 	if err != nil {
@@ -42,15 +39,11 @@ func (s *saveService) serveOpen(writer http.ResponseWriter, request *http.Reques
 	if err := auth.GetPrincipal(request.Context()).CheckWrite(name); err != nil {
 		return err
 	}
-	query, err := parseQuery(request, []string{previousEpochParameter})
+	query, timeout, err := parseSaveQuery(request, []string{previousEpochParameter})
 	if err != nil {
 		return err
 	}
-	timeout, err := parseTimeout(request)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(request.Context(), max(timeout, minSaveTimeout))
+	ctx, cancel := context.WithTimeout(request.Context(), timeout)
 	defer cancel()
 	var agent *saver.Agent
 	if query.Has(previousEpochParameter) {
@@ -79,7 +72,7 @@ func (s *saveService) openAgentAfter(ctx context.Context, name, previousEpochTex
 	return s.trackWriter(s.saver.OpenAfter(ctx, name, previousEpoch))
 }
 
-// trackWriter passes on the result of an open, and makes its writer subject to eviction.
+// trackWriter passes on the result of an open or a takeover, and makes its writer subject to eviction.
 func (s *saveService) trackWriter(agent *saver.Agent, err error) (*saver.Agent, error) {
 	if err == nil {
 		s.writers.Add(agent.Name(), struct{}{})

@@ -215,8 +215,7 @@ func (s *saveService) startTakeover(name string, owner control.LogOwner) *takeov
 		ctx, cancel := context.WithTimeout(context.Background(), takeoverTimeout)
 		defer cancel()
 		// Fenced only means that owner was stale.
-		if _, err := s.saver.TakeOver(ctx, name, owner.Epoch, owner.Generation); err == nil {
-			s.writers.Add(name, struct{}{})
+		if _, err := s.trackWriter(s.saver.TakeOver(ctx, name, owner.Epoch, owner.Generation)); err == nil {
 			s.metrics.takeovers.Inc()
 		} else if !errors.Is(err, apierror.Fenced) {
 			attempt.err = err

@@ -11,7 +11,6 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
-	"syscall"
 	"testing"
 	"time"
 
@@ -20,6 +19,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/change"
 	"github.com/civet-labs/cutlog/internal/codec"
+	"github.com/civet-labs/cutlog/internal/cputime"
 	"github.com/civet-labs/cutlog/internal/indexquery"
 	"github.com/civet-labs/cutlog/internal/ordering"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -40,12 +40,6 @@ const (
 
 func formatBenchmarkPath(file int) string {
 	return "project" + strconv.Itoa(file/filesPerProject) + "/package" + strconv.Itoa(file%filesPerProject/50) + "/internal/source_file_" + strconv.Itoa(file%50) + ".go"
-}
-
-func getCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // workload creates every file, and then edits single files: half of the edits
@@ -121,14 +115,14 @@ func BenchmarkHistory(b *testing.B) {
 	}
 	options := Options{FS: vfs.Default, Directory: cmp.Or(*benchmarkDirectory, b.TempDir()), Logger: slog.Default(), EpochLength: *benchmarkEpochLength}
 	x, restored, stop := startIndex(b, options)
-	cpuStart := getCPUTime(b)
+	cpuStart := cputime.GetProcessTime()
 	maxQueueBytes := appendWorkload(b, x, restored.Resolver)
 	b.StopTimer()
 	require.NoError(b, x.database.Flush())
 	time.Sleep(3 * time.Second) // for the compactions and the snapshot in progress
 	metrics := x.database.Metrics()
 	total := metrics.Total()
-	b.ReportMetric(float64(getCPUTime(b)-cpuStart)/float64(b.N), "cpu-ns/op")
+	b.ReportMetric(float64(cputime.GetProcessTime()-cpuStart)/float64(b.N), "cpu-ns/op")
 	b.ReportMetric(float64(total.TablesSize+int64(metrics.BlobFiles.LiveSize))/float64(b.N), "disk-B/op")
 	b.ReportMetric(total.WriteAmp(), "write-amplification")
 	b.ReportMetric(float64(maxQueueBytes>>20), "queue-MiB")
@@ -214,12 +208,12 @@ func BenchmarkSnapshotCycle(b *testing.B) {
 	random := rand.New(rand.NewPCG(3, 4))
 	measureReads := func(name string, position uint64) {
 		const listCount = 15
-		cpuStart := getCPUTime(b)
+		cpuStart := cputime.GetProcessTime()
 		reportPercentile(b, name+"-list-ms", listCount, 50, func() {
 			prefix := fmt.Sprint("project", random.IntN(*benchmarkFileCount/filesPerProject))
 			require.Len(b, collectEntries(b, x, indexquery.ListRequest{Position: position, Prefix: prefix}), filesPerProject)
 		})
-		b.ReportMetric((getCPUTime(b)-cpuStart).Seconds()*1000/listCount, name+"-list-cpu-ms")
+		b.ReportMetric((cputime.GetProcessTime()-cpuStart).Seconds()*1000/listCount, name+"-list-cpu-ms")
 		reportPercentile(b, name+"-point-p99-ms", 2000, 99, func() {
 			_, err := x.GetEntries(b.Context(), position, []string{formatBenchmarkPath(random.IntN(*benchmarkFileCount))})
 			require.NoError(b, err)

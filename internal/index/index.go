@@ -118,7 +118,8 @@ func (x *Index) Append(source *ordering.Change, result *resolver.Result) {
 		x.scratch.header = nil
 	}
 	if header := (blockHeader{x.head, source.CutNumber}); len(x.scratch.header) >= minDeferredHeaderBytes {
-		x.queue, x.queueBytes, x.isLastOpen = append(x.queue, makeDeferredBlock(header, x.scratch)), x.queueBytes+len(x.scratch.header), false
+		deferred := makeDeferredBlock(header, x.scratch)
+		x.queue, x.queueBytes, x.isLastOpen = append(x.queue, deferred), x.queueBytes+deferred.getQueueBytes(), false
 	} else {
 		x.appendToOpenBlock(header, result.Position)
 	}

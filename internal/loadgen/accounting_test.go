@@ -12,6 +12,7 @@ import (
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/apierror"
 	"github.com/civet-labs/cutlog/internal/change"
+	"github.com/civet-labs/cutlog/internal/cputime"
 )
 
 // scriptedWriter answers each save through a function of its ordinal number.
@@ -125,12 +126,12 @@ func BenchmarkGenerator(b *testing.B) {
 			config := NewConfig()
 			config.Rate, config.FileSize, config.Duration = load.rate, load.fileSize, 3*time.Second
 			for b.Loop() {
-				initialCPUTime := getProcessCPUTime()
+				initialCPUTime := cputime.GetProcessTime()
 				report := runScripted(b, config, answerApplied)
 				b.ReportMetric(report.SavesPerSecond, "saves/s")
 				b.ReportMetric(report.Outcome.P50, "p50-ms")
 				b.ReportMetric(report.Outcome.P99, "p99-ms")
-				b.ReportMetric(float64((getProcessCPUTime()-initialCPUTime).Microseconds())/float64(report.Offered), "cpu-µs/save")
+				b.ReportMetric(float64((cputime.GetProcessTime()-initialCPUTime).Microseconds())/float64(report.Offered), "cpu-µs/save")
 			}
 		})
 	}

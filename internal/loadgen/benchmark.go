@@ -19,6 +19,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/checker"
 	"github.com/civet-labs/cutlog/internal/cluster"
+	"github.com/civet-labs/cutlog/internal/cputime"
 )
 
 const (
@@ -148,7 +149,7 @@ func (b *Benchmark) Run(ctx context.Context) (*Report, error) {
 		stream.startAgents(drainContext)
 	}
 	go collectGarbageEarly(drainContext)
-	initialCPUTime := getProcessCPUTime()
+	initialCPUTime := cputime.GetProcessTime()
 	b.start = time.Now()
 	var offers, reads errgroup.Group
 	b.startReads(ctx, drainContext, &reads)
@@ -172,7 +173,7 @@ func (b *Benchmark) Run(ctx context.Context) (*Report, error) {
 	for _, stream := range b.streams {
 		stream.stopAgents()
 	}
-	report.ClientCPUSeconds = (getProcessCPUTime() - initialCPUTime).Seconds()
+	report.ClientCPUSeconds = (cputime.GetProcessTime() - initialCPUTime).Seconds()
 	b.fillReport(report)
 	report.ServerCPUSeconds = computeServerCPU(b.initialNodes, b.sampleNodes(context.WithoutCancel(ctx)))
 	report.computeCPUPerSave()

@@ -2,7 +2,6 @@ package loadgen
 
 import (
 	"context"
-	"syscall"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/cluster"
@@ -13,12 +12,6 @@ const (
 	// heartbeatDelay is long enough for the status to include each node's latest CPU time.
 	heartbeatDelay = 300 * time.Millisecond
 )
-
-func getProcessCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for invalid arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
 
 // sampleNodes returns nil if the status is unavailable, as in a run that ends
 // during a fault. The report then has no server CPU. Only worker 0 samples.

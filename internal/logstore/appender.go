@@ -17,7 +17,8 @@ import (
 const (
 	// writeChunkBytes bounds one write. A longer batch is written back chunk by
 	// chunk, so that the disk's queue stays short for the other appender's flushes.
-	writeChunkBytes      = 1 << 20
+	writeChunkBytes = 1 << 20
+	// largeWriteChunkBytes replaces it for large records, which can wait (journal/large-records.md).
 	largeWriteChunkBytes = 256 << 10
 	// Preallocation doubles with the file between these steps, so an idle server takes little disk.
 	minPreallocationBytes = 64 << 10
@@ -26,6 +27,7 @@ const (
 	// times its duration, up to maxLargePause, to leave the disk to small records.
 	largePauseFactor = 4
 	maxLargePause    = 20 * time.Millisecond
+	// prefetchDistance is how many entries ahead of the copy their payloads are loaded into the CPU cache.
 	prefetchDistance = 2
 )
 

@@ -12,17 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/civet-labs/cutlog/internal/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
-)
-
-const (
-	// minColdReadCount reads in a row that take coldReadDuration have missed the page cache. One may have been preempted.
-	minColdReadCount = 2
-	coldReadDuration = 40 * time.Microsecond
-	// maxPrefetchCount bodies are requested from the disk at a time, each up to maxPrefetchBytes.
-	maxPrefetchCount = 256
-	maxPrefetchBytes = 256 << 10
 )
 
 var errStaleLocation = errors.New("the record is unreadable at its cached location")
@@ -182,31 +172,6 @@ func (r *Reader) openFile(file *logFile) (*sharedFile, error) {
 	return r.store.descriptors.acquireFile(file.fileID, func() (vfs.File, error) {
 		return r.store.options.FS.Open(r.store.getFilePath(file.fileID))
 	})
-}
-
-// PrefetchIfCold starts the disk reads for the first locators, if the last records were not in the
-// page cache, so that they run in parallel. It returns how many locators it has covered.
-func (r *Reader) PrefetchIfCold(locators []change.Locator) int {
-	if r.slowReadCount < minColdReadCount {
-		return 0
-	}
-	r.slowReadCount, locators = 0, locators[:min(len(locators), maxPrefetchCount)]
-	for index := range locators {
-		r.prefetchBody(&locators[index])
-	}
-	return len(locators)
-}
-
-// prefetchBody leaves errors to the read that follows.
-func (r *Reader) prefetchBody(locator *change.Locator) {
-	found, err := r.locateThroughCache(recordID{locator.Segment, locator.Sequence})
-	if err != nil || found.length > maxPrefetchBytes {
-		return
-	}
-	if input, err := r.openFile(found.file); err == nil {
-		_ = input.Prefetch(int64(found.offset), int64(found.length))
-		input.release()
-	}
 }
 
 // seekRecord makes a record the current entry. An entry without a block table is read whole.

@@ -4,9 +4,8 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/civet-labs/cutlog/internal/cluster"
+	"github.com/civet-labs/cutlog/internal/cputime"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -20,16 +19,10 @@ const (
 	diskSampleCount = 120
 )
 
-func getCPUTime() time.Duration {
-	var usage unix.Rusage
-	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // fails only for invalid arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
 func (p *process) getHealth() cluster.Health {
 	health := p.getService().GetHealth()
 	health.DiskFreeBytes, health.DiskBytesPerSecond = p.diskFreeBytes.Load(), p.diskBytesPerSecond.Load()
-	health.CPUMicroseconds = uint64(getCPUTime().Microseconds())
+	health.CPUMicroseconds = uint64(cputime.GetProcessTime().Microseconds())
 	if p.stopping.Load() {
 		health.Ready, health.Stopping, health.Detail = false, true, "stopping"
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/cluster"
+	"github.com/civet-labs/cutlog/internal/cputime"
 )
 
 const processorSampleInterval = 200 * time.Millisecond
@@ -15,14 +16,15 @@ const processorSampleInterval = 200 * time.Millisecond
 // each core, every step wakes another thread, whose caches are cold (journal/save-path.md).
 var baseProcessorCounts = map[cluster.Role]int{cluster.Aggregator: 1, cluster.Sequencer: 2, cluster.LogServer: 4}
 
-// tuneProcessors keeps GOMAXPROCS at the role's base count, except while the node uses more. The variable overrides it.
+// tuneProcessors keeps GOMAXPROCS at the role's base count, except while the node uses more.
+// It does nothing if the environment variable GOMAXPROCS is set.
 func tuneProcessors(ctx context.Context, role cluster.Role) {
 	base, limit := baseProcessorCounts[role], runtime.GOMAXPROCS(0)
 	if base == 0 || base >= limit || os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
 	defer runtime.SetDefaultGOMAXPROCS()
-	count, previousTime, previousUsage := base, time.Now(), getCPUTime()
+	count, previousTime, previousUsage := base, time.Now(), cputime.GetProcessTime()
 	runtime.GOMAXPROCS(count)
 	ticker := time.NewTicker(processorSampleInterval)
 	defer ticker.Stop()
@@ -32,7 +34,7 @@ func tuneProcessors(ctx context.Context, role cluster.Role) {
 		case <-ctx.Done():
 			return
 		}
-		now, usage := time.Now(), getCPUTime()
+		now, usage := time.Now(), cputime.GetProcessTime()
 		count = min(max(selectProcessorCount(count, float64(usage-previousUsage)/float64(now.Sub(previousTime))), base), limit)
 		runtime.GOMAXPROCS(count) // stops the world only if the count differs
 		previousTime, previousUsage = now, usage

@@ -3,6 +3,7 @@ package resolver
 import (
 	"hash/maphash"
 	"iter"
+	"strings"
 )
 
 // pathKey stands for a path in memory. It is a 128-bit hash under seeds that
@@ -44,6 +45,9 @@ func computeKey(path string) pathKey {
 	var hasher keyHasher
 	return hasher.hashPrefix(path)
 }
+
+// getParentPath returns the directory of path with its trailing slash, or "" at the root.
+func getParentPath(path string) string { return path[:strings.LastIndexByte(path, '/')+1] }
 
 // listAncestors yields the keys of the directories above path, outermost first.
 func listAncestors(path string) iter.Seq[pathKey] {

@@ -3,7 +3,6 @@ package resolver
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/civet-labs/cutlog/internal/change"
 )
@@ -83,7 +82,7 @@ func (p *Parsed) listDirectories() {
 	parent, parentPath := int32(noIndex), ""
 	for index := range p.operations {
 		path := p.Header.Operations[index].Path
-		if directoryPath := path[:strings.LastIndexByte(path, '/')+1]; directoryPath != parentPath {
+		if directoryPath := getParentPath(path); directoryPath != parentPath {
 			parent, parentPath = noIndex, directoryPath
 			for key := range listAncestors(path) {
 				known, found := indexes[key]

@@ -2,7 +2,6 @@ package resolver
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/civet-labs/cutlog/internal/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -38,7 +37,7 @@ func (b *FileBatch) AddFile(entry *change.Entry, log protocol.LogID) {
 	term := change.HashEntry(entry.Path, entry.Mode, entry.SHA256)
 	b.Digest = b.Digest.Add(term)
 	b.files = append(b.files, makeSlot(computeKey(entry.Path), term, entry.Version, entry.Locator.Sequence, log, entry.Mode))
-	if parentPath := entry.Path[:strings.LastIndexByte(entry.Path, '/')+1]; parentPath != b.parentPath {
+	if parentPath := getParentPath(entry.Path); parentPath != b.parentPath {
 		b.parentPath, b.runStart = parentPath, len(b.ancestors)
 		for key := range listAncestors(entry.Path) {
 			b.ancestors = append(b.ancestors, ancestorCount{key: key})

@@ -95,7 +95,7 @@ func (c *Client) OpenAfter(now time.Duration, agent string, previousEpoch uint64
 // TakeOver starts a writer that replaces the one of the given generation and
 // keeps its epoch. It ends unopened if either value is not current.
 func (c *Client) TakeOver(now time.Duration, agent string, epoch, generation uint64) *Log {
-	log := &Log{client: c, agent: agent, writer: c.config.Random.Uint64() | 1, epoch: epoch, generation: generation, maxPreviousEpoch: AnyEpoch}
+	log := &Log{client: c, agent: agent, writer: c.config.Random.Uint64() | 1, epoch: epoch, generation: generation, maxPreviousEpoch: anyEpoch}
 	log.timerIndex, log.requestIndex = -1, -1
 	log.checkAt, log.probeAt, log.outcomeAt = Never, Never, Never
 	c.logsByWriter[log.writer] = log

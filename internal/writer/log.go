@@ -21,8 +21,8 @@ const (
 	ended
 )
 
-// AnyEpoch, as the previous epoch, makes an open unconditional.
-const AnyEpoch = ^uint64(0)
+// anyEpoch, as maxPreviousEpoch, makes an open unconditional.
+const anyEpoch = ^uint64(0)
 
 // Log is one writer of one agent's log.
 type Log struct {
