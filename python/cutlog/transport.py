@@ -136,8 +136,10 @@ class Transport:
             except CutlogError as error:
                 request.is_ambiguous |= error.code == "unavailable"
                 is_retryable = error.code in ("unavailable", "overloaded", "position_not_published")
-                is_retryable |= error.code == "fenced" and request.fetch_condition is not None
-                if not is_retryable or time.monotonic() >= deadline:
+                if error.code == "fenced" and request.fetch_condition:
+                    if time.monotonic() >= deadline:
+                        raise CutlogError("unavailable", f"concurrent opens contend for the log: {error.message}") from error
+                elif not is_retryable or time.monotonic() >= deadline:
                     raise
             sleep_backoff(failure_count)
             failure_count += 1

@@ -124,6 +124,21 @@ class ClientTest(unittest.TestCase):
             transport.fetch(delayed_requests[0])
         self.assertEqual(agent.save([self.create_file("a")]).status, "applied")
 
+    def test_open_that_is_overtaken_until_its_timeout_is_unavailable(self) -> None:
+        transport, rival = self.client._transport, Client(timeout=120)
+        self.addCleanup(rival.close)
+        start_attempt = transport._attempt
+
+        def overtake_open(request: Request, seconds: float, wait: float) -> AbstractContextManager[HTTPResponse]:
+            if request.method == "POST":
+                rival.open_agent(self.name)
+            return start_attempt(request, 120, 120)
+
+        transport.timeout = 0
+        with mock.patch.object(transport, "_attempt", overtake_open), self.assertRaises(CutlogError) as raised:
+            self.client.open_agent(self.name)
+        self.assertEqual(raised.exception.code, "unavailable")
+
     def test_concurrent_opens_get_distinct_epochs(self) -> None:
         with ThreadPoolExecutor(4) as pool:
             epochs = {agent.epoch for agent in pool.map(self.client.open_agent, [self.name] * 8)}
