@@ -47,7 +47,7 @@ func TestLogServerLosesDiskWhileOnlyOtherCopyIsUnreachable(t *testing.T) {
 		faultyNode, holder, lagging := servers[0], servers[1], servers[2]
 		bed.startLoad().finish()
 		loseDisk := prepare(bed, faultyNode)
-		load := bed.startLoad(skipDraining)
+		load, oldPosition := bed.startLoad(skipDraining), bed.getHeadPosition()
 		bed.applyToRoles((*testcluster.Node).Kill, cluster.Sequencer, cluster.Aggregator)
 		lagging.Kill()
 		load.waitForAcks()
@@ -69,7 +69,7 @@ func TestLogServerLosesDiskWhileOnlyOtherCopyIsUnreachable(t *testing.T) {
 		holder.Resume()
 		bed.verify()
 		bed.WaitUntilHealthy()
-		bed.requireAllContentOn(faultyNode)
+		bed.requireAllContentOn(faultyNode, oldPosition)
 	})
 }
 
@@ -81,6 +81,7 @@ func TestLogServerLosesDiskUnderLiveAgents(t *testing.T) {
 		loseDisk := prepare(bed, faultyNode)
 		lagging.Kill()
 		load.waitForOutcomes()
+		oldPosition := bed.getHeadPosition()
 		holder.Pause()
 		faultyNode.Kill()
 		loseDisk()
@@ -91,7 +92,7 @@ func TestLogServerLosesDiskUnderLiveAgents(t *testing.T) {
 		load.finish()
 		bed.verify()
 		bed.WaitUntilHealthy()
-		bed.requireAllContentOn(faultyNode)
+		bed.requireAllContentOn(faultyNode, oldPosition)
 	})
 }
 
@@ -188,6 +189,7 @@ func TestFlippedBitsAreRepaired(t *testing.T) {
 			bed := startTestBed(t)
 			load, nodes := bed.startLoad(), bed.ListNodes(role)
 			load.waitForOffers()
+			oldPosition := bed.getHeadPosition()
 			nodes[0].Stop()
 			flipBits(t, nodes[0])
 			nodes[0].Start()
@@ -198,26 +200,52 @@ func TestFlippedBitsAreRepaired(t *testing.T) {
 			load.finish()
 			bed.verify()
 			if role == cluster.LogServer {
-				bed.requireAllContentOn(nodes[0])
+				bed.requireAllContentOn(nodes[0], oldPosition)
 			}
 		})
 	}
 }
 
-// requireAllContentOn waits until survivor holds what every change put, losing
-// ones included. It then kills the other log servers and reads all of it.
-func (b *testBed) requireAllContentOn(survivor *testcluster.Node) {
+func (b *testBed) getHeadPosition() uint64 {
+	position, err := b.dialUncached().ResolvePosition(testcluster.NewContext(b.t), "")
+	require.NoError(b.t, err)
+	return position
+}
+
+// requireAllContentOn reads from a healthy survivor alone what every change put, losing ones included.
+// It must hold the changes through oldPosition already, so no read can trigger their repair.
+func (b *testBed) requireAllContentOn(survivor *testcluster.Node, oldPosition uint64) {
 	b.t.Helper()
 	ctx, connected := testcluster.NewContext(b.t), b.dialUncached()
 	var entries []client.Entry
 	var locators []change.Locator
+	oldEntryCount := 0
 	for published, err := range connected.ListHistory(ctx, client.HistoryFilter{}) {
 		require.NoError(b.t, err)
 		for _, entry := range published.ListPuts() {
 			entries, locators = append(entries, entry), append(locators, entry.Locator)
 		}
+		if published.Position <= oldPosition {
+			oldEntryCount = len(entries)
+		}
 	}
-	require.NotEmpty(b.t, entries)
+	require.NotZero(b.t, oldEntryCount)
+	applyToPeers := func(action func(*testcluster.Node)) {
+		for _, node := range b.ListNodes(cluster.LogServer) {
+			if node != survivor {
+				action(node)
+			}
+		}
+	}
+	readEntries := func(entries []client.Entry) {
+		for _, err := range connected.ReadEntries(ctx, slices.Values(entries)) {
+			require.NoError(b.t, err)
+		}
+	}
+	applyToPeers((*testcluster.Node).Pause)
+	readEntries(entries[:oldEntryCount])
+	applyToPeers((*testcluster.Node).Resume)
+
 	// A replica learns of a cut some rounds late, so its health cannot show that it has the newest records.
 	view, id := b.Connect(b.Token).Views.Get().Clone(), survivor.GetID()
 	view.Shards[0].Members = [cluster.ReplicaCount]cluster.NodeID{id, id, id}
@@ -226,12 +254,6 @@ func (b *testBed) requireAllContentOn(survivor *testcluster.Node) {
 	_, err := logquery.NewClient(dialer).ReadContent(ctx, locators)
 	require.NoError(b.t, err)
 
-	for _, node := range b.ListNodes(cluster.LogServer) {
-		if node != survivor {
-			node.Kill()
-		}
-	}
-	for _, err := range connected.ReadEntries(ctx, slices.Values(entries)) {
-		require.NoError(b.t, err)
-	}
+	applyToPeers((*testcluster.Node).Kill)
+	readEntries(entries)
 }
