@@ -186,21 +186,28 @@ func (c *Cluster) Run(arguments ...string) string {
 // WaitForStatus polls the status until check accepts it.
 func (c *Cluster) WaitForStatus(check func(*cluster.Status) error) {
 	c.t.Helper()
-	WaitUntil(c.t, func() error {
-		ctx, cancel := context.WithTimeout(c.t.Context(), 10*time.Second)
-		defer cancel()
-		status, err := control.NewClient(c.dialer).GetStatus(ctx)
-		if err != nil {
-			return err
-		}
-		return check(status)
-	})
+	WaitUntil(c.t, func() error { return c.checkStatus(check) })
 }
 
-// WaitUntilHealthy waits until the status lists no problem, and each node confirms it.
+func (c *Cluster) checkStatus(check func(*cluster.Status) error) error {
+	ctx, cancel := context.WithTimeout(c.t.Context(), 10*time.Second)
+	defer cancel()
+	status, err := control.NewClient(c.dialer).GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	return check(status)
+}
+
+// WaitUntilHealthy waits until CheckHealth succeeds.
 func (c *Cluster) WaitUntilHealthy() {
 	c.t.Helper()
-	c.WaitForStatus(func(status *cluster.Status) error {
+	WaitUntil(c.t, c.CheckHealth)
+}
+
+// CheckHealth returns nil if the status lists no problem, and each node confirms it.
+func (c *Cluster) CheckHealth() error {
+	return c.checkStatus(func(status *cluster.Status) error {
 		if len(status.Problems) > 0 {
 			return fmt.Errorf("status lists problems: %q", status.Problems)
 		}

@@ -6,8 +6,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"strings"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/testcluster"
 )
 
 // cliDriver runs one command for each call. It has no open: each save has an epoch of its own.
@@ -16,12 +20,17 @@ type cliDriver struct {
 	ctx         context.Context
 	binary      string
 	environment []string
+	timeout     time.Duration
+}
+
+func (r *run) newCLIDriver(timeout time.Duration) cliDriver {
+	return cliDriver{ctx: r.ctx, binary: testcluster.GetBinary(r.t), environment: append(os.Environ(), r.cluster.GetEnvironment()...), timeout: timeout}
 }
 
 const conflictExitCode = 3
 
 func (d cliDriver) runCommand(stdin []byte, arguments ...string) (output []byte, exitCode int, err error) {
-	command := exec.CommandContext(d.ctx, d.binary, append(arguments, "--json", "--timeout", "2s")...)
+	command := exec.CommandContext(d.ctx, d.binary, append(arguments, "--json", "--timeout", d.timeout.String())...)
 	command.Env, command.Stdin = d.environment, bytes.NewReader(stdin)
 	output, err = command.Output()
 	exit, hasExited := errors.AsType[*exec.ExitError](err)

@@ -2,7 +2,6 @@ package promises
 
 import (
 	"bytes"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -77,26 +76,45 @@ func (g *generator) replaceDisk(role cluster.Role, prepare func(*testcluster.Nod
 	g.run.cluster.WaitUntilHealthy()
 }
 
-// corruptDisk is the supervisor of a sequencer, which exits if its scrub finds
-// damage. Damage that it has not found yet would make the next fault a double one.
 func (g *generator) corruptDisk(role cluster.Role, prepare func(*testcluster.Node) func()) {
 	if damaged := g.damageDisk(role, prepare); role == cluster.Sequencer {
-		// Whatever it has found, the node must rejoin or mark its directory.
-		markerPath := filepath.Join(damaged.DataDirectory, "raft", "DAMAGED")
 		g.sleepUpTo(2 * time.Second)
-		g.run.cluster.WaitForStatus(func(status *cluster.Status) error {
-			if _, err := os.Stat(markerPath); err != nil && len(status.Problems) > 0 {
-				return fmt.Errorf("status lists problems: %q", status.Problems)
-			}
-			return nil
-		})
-		damaged.Kill()
-		if _, err := os.Stat(markerPath); err != nil {
-			damaged.Wipe()
-		}
-		damaged.Start()
+		g.run.superviseSequencer(damaged)
 	}
 	g.run.cluster.WaitUntilHealthy()
+}
+
+// superviseSequencer restarts a sequencer that has found damage, marked its directory and exited.
+// Otherwise the node must serve, and is then wiped: damage that it has not found would make the next fault a double one.
+func (r *run) superviseSequencer(damaged *testcluster.Node) {
+	isMarked := func() bool {
+		_, err := os.Stat(filepath.Join(damaged.DataDirectory, "raft", "DAMAGED"))
+		return err == nil
+	}
+	waitUnlessMarked := func(check func() error) {
+		testcluster.WaitUntil(r.t, func() error {
+			if isMarked() {
+				return nil
+			}
+			return check()
+		})
+	}
+	if waitUnlessMarked(r.cluster.CheckHealth); !isMarked() {
+		// Every quorum now needs the damaged node, and the indexers read the whole cut history again.
+		peer := slices.DeleteFunc(r.cluster.ListNodes(cluster.Sequencer), func(node *testcluster.Node) bool { return node == damaged })[0]
+		peer.Kill()
+		r.rebuildIndexers()
+		waitUnlessMarked(r.newProgressCheck())
+		peer.Start()
+	}
+	if damaged.Kill(); !isMarked() {
+		damaged.Wipe()
+	}
+	damaged.Start()
+}
+
+func (r *run) rebuildIndexers() {
+	applyToNodes(r.cluster.ListNodes(cluster.Indexer), (*testcluster.Node).Kill, (*testcluster.Node).Wipe, (*testcluster.Node).Start)
 }
 
 func (g *generator) prepareRollback(node *testcluster.Node) func() {

@@ -88,9 +88,11 @@ func (d httpDriver) callJSON(method, path string, parameters url.Values, body []
 	return err
 }
 
-func (d httpDriver) openAgent(agent string) (session, error) {
+func (d httpDriver) openAgent(agent string) (session, error) { return d.sendOpen(agent, nil) }
+
+func (d httpDriver) sendOpen(agent string, parameters url.Values) (session, error) {
 	var opened session
-	err := d.callJSON(http.MethodPost, "/v1/agents/"+agent+"/open", nil, nil, &opened)
+	err := d.callJSON(http.MethodPost, "/v1/agents/"+agent+"/open", parameters, nil, &opened)
 	opened.save = d.joinEpoch(opened.Epoch).save
 	return opened, err
 }

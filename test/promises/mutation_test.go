@@ -31,6 +31,10 @@ func TestVerifierRejectsCorruptedRecords(t *testing.T) {
 		"moved position":   func(r *record) { r.saves[0].receipt.Position = 2 },
 		"order of seen":    func(r *record) { r.saves[1].before.position = 2 },
 		"save after fence": func(r *record) { r.agents["agent"].opens = []openRecord{{epoch: 2, nextSequence: 2}} },
+		"fence by a delayed open": func(r *record) {
+			r.agents["agent"].opens = []openRecord{{err: &failure{Code: codeUnknown}}, {before: knowledge{time: time.Now()}, epoch: 1, nextSequence: 1}}
+			r.saves = append(r.saves, saveRecord{endTime: time.Now(), proposed: r.newProposal("agent"), epoch: 1, sequence: 3, err: &failure{Code: "fenced"}})
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, reference := &record{recorder: newRecorder()}, newModel()

@@ -3,9 +3,11 @@ package promises
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,10 +20,10 @@ type pythonDriver struct {
 	decoder *json.Decoder
 }
 
-func (r *run) startPython(python string) pythonDriver {
+func (r *run) startPython(python string, timeout time.Duration) pythonDriver {
 	command := exec.CommandContext(r.t.Context(), python, "-B", filepath.Join("testdata", "driver.py"))
 	command.Env = append(os.Environ(), r.cluster.GetEnvironment()...)
-	command.Env = append(command.Env, "PYTHONPATH="+filepath.Join(testcluster.GetModuleRoot(), "python"), "DRIVER_TIMEOUT_SECONDS=1")
+	command.Env = append(command.Env, "PYTHONPATH="+filepath.Join(testcluster.GetModuleRoot(), "python"), fmt.Sprint("DRIVER_TIMEOUT_SECONDS=", timeout.Seconds()))
 	command.Stderr = os.Stderr
 	stdin, stdinError := command.StdinPipe()
 	stdout, stdoutError := command.StdoutPipe()

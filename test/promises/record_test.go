@@ -28,8 +28,11 @@ type saveRecord struct {
 
 type openRecord struct {
 	before              knowledge
+	endTime             time.Time
 	epoch, nextSequence uint64
 	err                 error
+	// isUnconditional allows an open without an answer to fence those that begin after endTime.
+	isUnconditional bool
 }
 
 type agentRecord struct {
@@ -110,7 +113,7 @@ func (d recordedDriver) openAgent(agent string) (session, error) {
 	opened, err := d.driver.openAgent(agent)
 	r.runLocked(func() {
 		state := r.agents[agent]
-		state.opens = append(state.opens, openRecord{before, opened.Epoch, opened.NextSequence, err})
+		state.opens = append(state.opens, openRecord{before, time.Now(), opened.Epoch, opened.NextSequence, err, d.name == "http"})
 		r.counts[d.name+" open "+getCode(err)]++
 		if err == nil {
 			state.epoch, state.durableSequence = max(state.epoch, opened.Epoch), max(state.durableSequence, opened.NextSequence-1)

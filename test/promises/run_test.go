@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -61,7 +60,11 @@ func startRun(t *testing.T, arguments ...string) *run {
 
 func (r *run) newGenerator() *generator {
 	r.generatorCount++
-	return &generator{rand.New(rand.NewPCG(*seed+uint64(len(r.t.Name()))<<32, r.generatorCount)), r, map[string]uint64{}}
+	return r.newGeneratorForStream(r.generatorCount)
+}
+
+func (r *run) newGeneratorForStream(stream uint64) *generator {
+	return &generator{rand.New(rand.NewPCG(*seed+uint64(len(r.t.Name()))<<32, stream)), r, map[string]uint64{}}
 }
 
 func (g *generator) selectGateway() httpDriver {
@@ -121,7 +124,7 @@ func (r *run) startWorkload() {
 	tunneled := r.dialGo(r.ctx, client.Config{DisableCache: true, Tunnel: true}, time.Second)
 	cached := r.dialGo(r.ctx, client.Config{}, 3*time.Second)
 	goDrivers := []recordedDriver{r.recordDriver("go", direct), r.recordDriver("go", tunneled)}
-	cli := cliDriver{ctx: r.ctx, binary: testcluster.GetBinary(r.t), environment: append(os.Environ(), r.cluster.GetEnvironment()...)}
+	cli := r.newCLIDriver(2 * time.Second)
 	allKinds := []string{"head", "head", "file", "file", "file", "tree", "diff", "history", "archive"}
 
 	for _, agent := range []string{"http-1", "http-2", "http-3", "http-4", "http-5", "shared-1", "shared-1", "shared-2", "shared-3"} {
@@ -157,7 +160,7 @@ func (r *run) startWorkload() {
 	})
 	if python, err := exec.LookPath("python3"); err == nil {
 		addWorker("python", func(g *generator, agent string) func() {
-			driver := r.recordDriver("python", r.startPython(python))
+			driver := r.recordDriver("python", r.startPython(python, time.Second))
 			save := g.newImplicitWriter(agent, driver)
 			return func() { save(); g.readOnce(driver, "head", "file", "tree", "diff", "history") }
 		})
@@ -169,6 +172,22 @@ func (r *run) startWorkload() {
 		})
 		steps = append(steps, r.newFollower("go", filter, func() followFunction { return cached.followHistory }))
 	}
+	// These have generators of their own, so that a seed selects the same faults with and without them.
+	for index, build := range []func(*generator) func(){
+		func(g *generator) func() { return g.newConditionalWriter("conditional-1").runRound },
+		func(g *generator) func() { return g.newConditionalWriter("conditional-2").runRound },
+		func(g *generator) func() { return g.newConditionalWriter("conditional-2").runRound },
+		func(g *generator) func() { return g.sendStaleOpen },
+		func(g *generator) func() {
+			return g.newSmallFileWriter("small-http", goDrivers[0], func() recordedDriver { return r.recordHTTP(g.selectGateway()) })
+		},
+		func(g *generator) func() {
+			return g.newSmallFileWriter("small-go", goDrivers[1], func() recordedDriver { return goDrivers[0] })
+		},
+	} {
+		steps = append(steps, build(r.newGeneratorForStream(^uint64(index))))
+	}
+	r.agents = append(r.agents, "conditional-1", "conditional-2", "small-http", "small-go")
 	for _, step := range steps {
 		r.workers.Go(func() {
 			for r.ctx.Err() == nil {
@@ -179,15 +198,18 @@ func (r *run) startWorkload() {
 }
 
 // waitForSaves waits until changes are acknowledged and published.
-func (r *run) waitForSaves() {
+func (r *run) waitForSaves() { testcluster.WaitUntil(r.t, r.newProgressCheck()) }
+
+// newProgressCheck returns a check that succeeds once further changes are acknowledged and published.
+func (r *run) newProgressCheck() func() error {
 	const changeCount = 100
 	position, saveCount := r.recorder.getPosition()+changeCount, r.recorder.getCount("http save ok")+changeCount
-	testcluster.WaitUntil(r.t, func() error {
+	return func() error {
 		if r.recorder.getPosition() < position || r.recorder.getCount("http save ok") < saveCount {
 			return fmt.Errorf("saves did not reach position %d", position)
 		}
 		return nil
-	})
+	}
 }
 
 // retryUnknown repeats call until its answer is definite, and requires success.

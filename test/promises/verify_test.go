@@ -105,9 +105,12 @@ func (r *recorder) checkSave(m *model, save saveRecord, position uint64) error {
 
 // mayBeFenced reports whether an open that began before the answer may have a later epoch.
 func (r *recorder) mayBeFenced(save saveRecord) bool {
-	return save.epoch == 0 || slices.ContainsFunc(r.agents[save.proposed.agent].opens, func(open openRecord) bool {
+	opens := r.agents[save.proposed.agent].opens
+	ownIndex := slices.IndexFunc(opens, func(open openRecord) bool { return open.err == nil && open.epoch == save.epoch })
+	return ownIndex < 0 || slices.ContainsFunc(opens, func(open openRecord) bool {
 		// The Python client retries an open, so one call may start several epochs.
-		return open.before.time.Before(save.endTime) && (open.err != nil || open.epoch > save.epoch)
+		mayBeLater := open.err != nil && (open.isUnconditional || !open.endTime.Before(opens[ownIndex].before.time))
+		return open.before.time.Before(save.endTime) && (mayBeLater || open.epoch > save.epoch)
 	})
 }
 
