@@ -138,7 +138,7 @@ class Transport:
                 is_retryable = error.code in ("unavailable", "overloaded", "position_not_published")
                 if error.code == "fenced" and request.fetch_condition:
                     if time.monotonic() >= deadline:
-                        raise CutlogError("unavailable", f"concurrent opens contend for the log: {error.message}") from error
+                        raise CutlogError("unavailable", "concurrent opens contend for the log") from error
                 elif not is_retryable or time.monotonic() >= deadline:
                     raise
             sleep_backoff(failure_count)
