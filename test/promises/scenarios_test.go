@@ -1,8 +1,11 @@
 package promises
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"os"
+	"slices"
 	"sync"
 	"testing"
 
@@ -75,4 +78,38 @@ func TestDurableReceiptsWhileOrderingIsDown(t *testing.T) {
 			require.EqualValues(t, 6, r.verifyRun().getHeadPosition())
 		})
 	}
+}
+
+// Without the log servers, an empty indexer can only copy its peer's checkpoint. It then answers alone.
+func TestIndexerServesFromACopiedCheckpoint(t *testing.T) {
+	r := startRun(t, "--gateways", "2")
+	r.startWorkload()
+	r.waitForSaves()
+	logServers, indexers := r.cluster.ListNodes(cluster.LogServer), r.cluster.ListNodes(cluster.Indexer)
+	position := r.recorder.getPosition()
+	waitForPosition := func(indexer *testcluster.Node) {
+		r.cluster.WaitForStatus(func(status *cluster.Status) error {
+			if !slices.ContainsFunc(status.Nodes, func(node cluster.NodeStatus) bool { return node.Name == indexer.Name && node.Position >= position }) {
+				return fmt.Errorf("%s has not reached position %d", indexer.Name, position)
+			}
+			return nil
+		})
+	}
+	waitForPosition(indexers[1])
+	applyToNodes(logServers, (*testcluster.Node).Kill)
+	applyToNodes(indexers[:1], (*testcluster.Node).Kill, (*testcluster.Node).Wipe, (*testcluster.Node).Start)
+	testcluster.WaitUntil(t, func() error {
+		log, err := os.ReadFile(indexers[0].LogFile)
+		if err == nil && !bytes.Contains(log, []byte("copying a peer's checkpoint")) {
+			err = fmt.Errorf("%s has not started a copy", indexers[0].Name)
+		}
+		return err
+	})
+	waitForPosition(indexers[0])
+	indexers[1].Kill()
+	applyToNodes(logServers, (*testcluster.Node).Start)
+	for range 5 {
+		r.waitForSaves()
+	}
+	r.verifyRun()
 }
