@@ -1,10 +1,7 @@
 package cli
 
 import (
-	"encoding/json"
 	"errors"
-	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -110,17 +107,9 @@ func runBench(command *cobra.Command, config loadgen.Config, shouldVerify bool, 
 		}
 	}
 	if config.OutputDirectory != "" {
-		err = errors.Join(err, writeReport(benchmark.GetOutputPath(loadgen.ReportExtension), report))
+		err = errors.Join(err, loadgen.WriteReportFile(benchmark.GetOutputPath(loadgen.ReportExtension), report))
 	}
 	return errors.Join(err, output.printReport(command, report))
-}
-
-func writeReport(path string, report *loadgen.Report) error {
-	data, err := json.Marshal(report)
-	if err != nil {
-		return fmt.Errorf("encode the report: %w", err)
-	}
-	return os.WriteFile(path, data, 0o644)
 }
 
 // reportFlags say how a report is printed.

@@ -1,10 +1,6 @@
 package cli
 
 import (
-	"encoding/json"
-	"fmt"
-	"os"
-
 	"github.com/spf13/cobra"
 
 	"github.com/civet-labs/cutlog/internal/loadgen"
@@ -24,13 +20,8 @@ func newBenchMergeCommand() *cobra.Command {
 		}
 		reports := make([]*loadgen.Report, len(paths))
 		for index, path := range paths {
-			data, err := os.ReadFile(path)
-			if err != nil {
+			if reports[index], err = loadgen.ReadReportFile(path); err != nil {
 				return err
-			}
-			reports[index] = new(loadgen.Report)
-			if err := json.Unmarshal(data, reports[index]); err != nil {
-				return fmt.Errorf("report %s: %w", path, err)
 			}
 		}
 		merged, err := loadgen.Merge(reports)

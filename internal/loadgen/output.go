@@ -1,8 +1,10 @@
 package loadgen
 
 import (
+	"encoding/json"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"strings"
 )
@@ -13,6 +15,39 @@ const (
 	ReportExtension  = ".json"
 	outputNamePrefix = "bench-"
 )
+
+const reportFormatVersion = 1
+
+// reportFile is a report with its histograms. A printed report lacks them and has no version, so it cannot be merged by mistake.
+type reportFile struct {
+	FormatVersion int `json:"format_version"`
+	Report
+}
+
+// WriteReportFile stores a report for ReadReportFile.
+func WriteReportFile(path string, report *Report) error {
+	data, err := json.Marshal(reportFile{reportFormatVersion, *report})
+	if err != nil {
+		return fmt.Errorf("encode the report: %w", err)
+	}
+	return os.WriteFile(path, data, 0o644)
+}
+
+// ReadReportFile returns a report that Merge can use.
+func ReadReportFile(path string) (*Report, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var file reportFile
+	if err := json.Unmarshal(data, &file); err != nil {
+		return nil, fmt.Errorf("report %s: %w", path, err)
+	}
+	if file.FormatVersion != reportFormatVersion {
+		return nil, fmt.Errorf("report %s has format_version %d, expected %d, as in a file that --output-dir kept", path, file.FormatVersion, reportFormatVersion)
+	}
+	return &file.Report, nil
+}
 
 // FindOutputFiles returns the roots that are files, and the workers' files with
 // the given extension below the roots that are directories.
