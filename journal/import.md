@@ -7,7 +7,7 @@ A progress file would have to agree with the log after every crash. The store al
 ## Memory
 
 The first version peaked at 628 MB for 458 MB of content and 826 MB for 1,374 MB, although at most 8 MiB was in flight. A GC trace showed the live heap rising to 370 MB and staying there: the client kept every saved file as a delta base, even with its cache disabled.
-Without that, the peaks are 189 and 202 MB, and the larger import went from 7.4 to 5.6 s (one run each).
+Without that, the peaks are 189 and 202 MB, and the larger import went from 7.4 to 5.6 s (one run each). The smaller then took 2.1 s.
 
 ## Other agents' latency
 

@@ -1,6 +1,6 @@
 # Review of the client side
 
-A reader who wrote none of it went through the CLI, checkouts, revert, the clients, the gateway and most of the saver, reader and git bridge. Of the load generator, the checker, the writer, the scripts
+A model that wrote none of it reviewed the CLI, checkouts, revert, the clients, the gateway and most of the saver, reader and git bridge. Of the load generator, the checker, the writer, the scripts
 and the fault tests, only names and comments were read.
 
 ## `sync` lost concurrent writes

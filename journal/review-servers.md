@@ -1,7 +1,7 @@
 # Review of the server side
 
-One reader who had written none of the code read every production file of the server packages, their internals and format pages, and
-part of their tests, with a duplicate finder and `deadcode` (with and without `-test`). Nothing was timed.
+This review was made by a model that had written none of the code. It covered every production file of the server packages, their internals and format pages, and
+part of their tests, and searched for duplicates and, with `deadcode` (with and without `-test`), for dead code. Nothing was timed.
 
 ## Bugs
 

@@ -59,6 +59,11 @@ It began at 5.7 to 6.8 times the best peer, 77 to 103 µs a save, and 172 and 11
 which is the peers' default. The quiet helped everybody: PostgreSQL rose from 18,600 to 23,700 commits/s, and the old code met both own-connection rows in one run each (66 and 85 ms).
 Runs in which the host stole more than 3 cores are left out of the comparisons. That was most of two rounds of one experiment, so several rows have one run.
 
+### Stolen cores
+
+In runs of variants shortly before the final one, 160,000 saves/s had a p99 of 70 to 320 ms with 3 to 6 cores stolen, and was not reached with 8 to 19 stolen.
+HTTP agents with their own connections had 205 ms in the burst with 2 cores stolen.
+
 ### A cache miss costs 200 to 350 ns
 
 The machine has no hardware counters, so I chased pointers, one cache line in each page of 64 and 256 MiB: 235 to 368 ns a step, and 200 to 246 ns with huge pages. The first write to a page took 2.2 to 2.5 µs,

@@ -24,3 +24,4 @@ The tests were wrong, so they were replaced rather than tuned.
 | At most 8 queued saves for each HTTP agent; further arrivals are skipped | Chosen. Every agent still has a save in flight during a fault, every offered save must still get an outcome, and the checker is unchanged. |
 
 The benchmarks stay open loop. The release test runs with `-release`, which `.ci/run` passes.
+[The final review](review-final.md#the-replaced-fault-tests) checked this change.
