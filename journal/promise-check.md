@@ -45,7 +45,7 @@ server, sequencer or indexer, which returns while a peer is paused and is killed
 | Limits are exact, bad input is a 400 with no sequence, and what is accepted is readable | each limit and limit + 1, through HTTP and Go, read after a restart; 41 malformed bodies |
 | Nodes repair themselves and never crash | saves resume after each fault, health after each disk fault; no panic or data race in any log |
 
-`TestVerifierRejectsCorruptedRecords` shows that the verifier rejects nine kinds of wrong record.
+`TestVerifierRejectsCorruptedRecords` shows that the verifier rejects ten kinds of wrong record.
 
 ## Findings
 
@@ -69,7 +69,7 @@ client has seen the outcome, which the verifier accepts.
 
 **Two failures were the test's.** It damaged a second sequencer 2 s after the first, whose scrub then found the earlier damage and
 exited, as documented. With two of three disks damaged, the group rightly elected nobody. The test now restarts a sequencer that
-has marked its directory, and wipes one that has not, before the next fault. Nobody else has reviewed that change.
+has marked its directory, and wipes one that has not, before the next fault. [The repeat](#replaced-fault-tests) reviewed and strengthened that change.
 In another run, a log server that was restarted at once found its port in use. Either the killed process still held it, or another
 cluster on the machine had taken it; the logs do not tell. `testcluster` now waits until the process is reaped, which excludes the first.
 
@@ -91,10 +91,77 @@ The share of conflicts is high because the workload picks contended paths and wr
 node that stayed down, so their records were not verified: three at finding 1, one at finding 7, and two at the test's failures.
 The size limits (`-large`) passed once, before the fixes of findings 1 to 5 and 7.
 
-## Not checked
+## Not checked by the first check
 
 - Power loss, partitions, clock skew and full disks. A kill keeps the page cache, so "never acknowledges before the flush" is untested here.
 - Every duration: the 1 s ordering lag, the pause of one of 300 log servers, the fault table and "refused quickly".
 - High load, and histories beyond 100,000 positions, so neither a second index epoch nor an indexer's copy of a checkpoint.
 - `node add`, `node remove`, spares, token roles and revocation; checkouts, git, revert, MCP and the status page.
 - `overloaded` over HTTP, submodule entries, `POST /v1/archive`, `Range`, `Update`, and Python's follow and `read_tree`.
+
+## The repeat, at commit 0464a1e
+
+A model that wrote none of the product or of the tests above repeated the check after the second round of speed work. It read that
+round's changes (from 424dcfa) for reused buffers, stale caches and lost wake-ups, and added what the check did not reach.
+
+| Promise or path | Added check | Mutation that the check caught |
+| --- | --- | --- |
+| `previous_epoch` is enforced, and the epoch that `GET` returns is never older than a seen one | three conditional writers, two of them rivals, and a client that sends stale opens for every agent, under all faults | the condition is ignored |
+| A delayed Go, Python or conditional open never fences a later one | an open without an answer no longer justifies `fenced` in an epoch that was opened after it ended | one corrupted record |
+| Small files of any compressibility read back; pooled bodies | two writers under all faults; `TestSmallFilesReadBackThroughEveryInterface` | all files of a body share one buffer |
+| Cached locations after damage and repair of a running log server | `TestReadsAfterRepairOfRunningLogServer` | a stale location is not looked up again |
+| Changes of 9,000 operations: parallel resolution, deferred blocks, uncached deletions | `TestChangesWithManyOperations` | the deletion cache is not emptied |
+| An indexer that has copied a checkpoint answers alone | `TestIndexerServesFromACopiedCheckpoint` | none tried |
+
+### Finding
+
+| # | Found by | Violation | Cause and fix | Test |
+| --- | --- | --- | --- | --- |
+| 9 | reading | Python's `open_agent` raised `fenced` if another open overtook its last attempt before the timeout. This was finding 6 again. | The refusal of the conditional attempt reached the caller. It is now `unavailable`, as in Go. | `test_open_that_is_overtaken_until_its_timeout_is_unavailable`, which failed before the fix |
+
+One cost was seen and left. While all replicas are down, a writer sends its whole window again at each retransmission, under the
+saver's mutex. With 262,144 pending changes, `TestReplacedWriterWithFullWindowFindsExistingChange` takes about 5 s, but 128 to 174 s under the race detector,
+which is close to its timeout of 180 s.
+
+### Runs
+
+No run had a violation, and none was repeated. Each run covers both clusters.
+
+| Commit | Seeds | Faults | Published changes |
+| --- | --- | --- | --- |
+| 45f22bf, before the additions | 101 to 103 with `-rounds 2 -large`; 104 with `-rounds 1` under the race detector | 602 | 240,230 |
+| 45f22bf with the fix and all additions but the last | 111 and 112 with `-rounds 2 -large`; 113 with `-rounds 12 -faults 'flip\|truncate' -outage 300ms` | 488 | 255,393 |
+| 0464a1e | 121 and 122 with `-rounds 2 -large`; 123 with `-rounds 1` under the race detector | 430 | 200,529 |
+
+| In all ten runs | Count |
+| --- | --- |
+| published changes | 696,152: 253,239 applied; 241,096 `version_mismatch`, 147,501 `path_collision`, 54,316 `previous_not_applied` |
+| saves | 977,192 receipts; 258,688 `sequence_reused`, 61,206 `fenced`, 7,840 `sequence_gap`, 373,443 unknown |
+| opens | 53,295, of which 6,068 were conditional HTTP opens |
+| stale conditional opens | 25,094: 21,239 `fenced`, and the rest unknown |
+| answered reads; follow streams; tag checks | 262,067; 29,341; 13,714 |
+
+`test/promises`, `test/faults` and `test/python` also passed at 0464a1e when confined to two cores.
+
+The workload is too light for the overload pacing, so one more run used `cutlog bench`, and therefore the product's own checker: 70,000 saves/s of
+600 bytes for 45 s, and a change of 10,000 files every 5 s. Both indexers were paused for 9 s. Then one indexer was wiped and copied a checkpoint at
+position 1,751,816, and a log server, the other indexer, a sequencer and an aggregator were killed and restarted. All 3,148,457 saves got an outcome, and the history was verified.
+
+### Replaced fault tests
+
+| Change | Verdict |
+| --- | --- |
+| 0418251: at most 8 queued saves for each HTTP agent ([why](slow-test-machines.md)) | As strict, apart from the latency that it meant to drop. With a gateway mutated to fail one agent's saves, the test still failed, with 422 outcomes for 431 offers. `.ci/run` still runs the release test. |
+| d9325b2: wipe a damaged sequencer that has not marked its directory | **Weaker, and strengthened.** The node was wiped before anything depended on it, so undetected damage could cause no wrong answer. Before the wipe, a peer is now killed and the indexers are rebuilt, and saves must progress unless the node marks its directory. 84 such faults passed. Unlike the original, the damage does not stay for later faults, which would exceed the guarantee. |
+| `testcluster` waits until a process is reaped | As strict. It changes no assertion. |
+| a2e0502: `revokeEverywhere` retries after a connection error | As strict. Every node must still answer 401, and each later request with that token must get 401 without an error. |
+| e9407b3: wait for a replica's records before killing its peers | **Weaker, and strengthened.** The wait covered old records too, and its reads could trigger their repair. So a server could report health without them. What was published before the fault must now be readable from it while its peers are paused. |
+| e774890: `crash` closes the clients | As strict. The sequencers are down at all three calls, so no log is released. |
+| 0debc6d, c1acabb | Stricter: reads bypass the cache, and an HTTP agent no longer opens again after a fence. |
+| 09e53ae, 8ed08a0 | An added fault and renames. |
+
+### Not checked by the repeat
+
+- The first list, apart from the checkpoint copy and the one run at high load.
+- The bound on the page cache (2 GiB of finished files), eviction from the descriptor cache (1,024 files), and whether read-ahead and changes of `GOMAXPROCS` occurred in the runs. That code was only read.
+- A log file that is deleted or truncated under a running server, and a checkpoint copy that fails midway.
