@@ -25,3 +25,5 @@ The tests were wrong, so they were replaced rather than tuned.
 
 The benchmarks stay open loop. The release test runs with `-release`, which `.ci/run` passes.
 [The final review](review-final.md#the-replaced-fault-tests) checked this change.
+
+Afterwards `go test ./...` passed on both machines, in 5.8 and 6.5 minutes with a warm build cache. [The promise check](promise-check.md) reviewed the change.
