@@ -1,6 +1,6 @@
 # The independent check of the promises
 
-`test/promises` was written by someone who wrote none of the product. It has its own HTTP client, workload and model, and uses
+`test/promises` was written by a model that wrote none of the product. It has its own HTTP client, workload and model, and uses
 neither `internal/checker` nor `internal/loadgen`. The model takes only the order of the changes from the cluster. It computes
 every outcome, conflict, winner, history hash and tree digest from the documents and from what the clients sent.
 
