@@ -36,7 +36,7 @@ The 1,645 ms fits the gap timeout after a false failover, but I did not confirm 
 busy gateway, whatever their number, so with many gateways the check on demand still decides. A probe that took twice its timeout is ignored, because the prober itself was paused.
 
 [docs/performance-faults.md](../docs/performance-faults.md) has the current three runs.
-With the later changes of `save-path.md`, a pause costs 428 to 453 ms there. At 60,000 saves/s the same benchmark is seconds behind before any fault;
+With the later changes of `save-path.md`, a pause cost 428 to 453 ms. At 60,000 saves/s the same benchmark is seconds behind before any fault;
 I did not profile that, so the limit that stops it is not identified here.
 
 ## A late open
@@ -55,3 +55,24 @@ request in the paused gateway's socket reproduces it every time.
 The sequencers did not change. They already swap a log's owner only at an expected generation, and the writer now stops when it learns a generation with a later epoch.
 The cost is one read before the open, and one more epoch if an attempt succeeded without an answer. Python now fails over an open after 0.3 s, as it does other requests.
 An `open` without the parameter stays unconditional, for `curl`. The Go client never had the problem: no process retries for it.
+
+## The sequencers' processors
+
+The second round of CPU work put sequencers on 2 processors, doubling on demand, and measured only healthy runs. The fault table then had 447, 509 and 561 ms for a paused gateway.
+A takeover of 2,000 logs is over before the 200 ms sample that would add processors.
+
+| Sequencers start on | Longest wait in a gateway's pause, ms |
+| --- | --- |
+| 2 | 565, 576, 478, 573 |
+| all 32, as every other role (alternating with the first row) | 419, 458, 442, 379 |
+| all 32, the other roles unchanged | 425, 405, 403, 422 |
+| **8** | 454, 380, 459, 460 |
+
+The price of 8 against 2, in three alternating rounds on a machine whose host was busy:
+
+| Load | Outcome p99 with 2, ms | With 8 | Server CPU with 2, µs | With 8 |
+| --- | --- | --- | --- | --- |
+| 20,000/s | 7.5, 11.0, 8.1 | 9.5, 9.7, 7.5 | 398, 376, 394 | 398, 395, 405 |
+| 160,000/s | 30.7, 39.4, 39.9 | 51.7, 37.4, 55.8 | 65, 63, 63 | 64, 65, 66 |
+
+The failover at the user's load matters more than the tail at eight times that load.
