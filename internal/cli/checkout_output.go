@@ -69,7 +69,7 @@ func newCheckoutConflictError(summary string, conflicts []worktree.Conflict, blo
 		fmt.Fprintf(&details, "\n  %s: %s", quoteText(conflict.Path), conflictDescriptions[conflict.Kind])
 	}
 	for _, omission := range blocked {
-		fmt.Fprintf(&details, "\n  %s: not written, because %s; move any local file that blocks it, and sync again", quoteText(omission.Path), omission.Reason)
+		fmt.Fprintf(&details, "\n  %s: not written, because %s; close or move any local file that blocks it, and sync again", quoteText(omission.Path), omission.Reason)
 	}
 	if len(conflicts) > 0 {
 		details.WriteString("\n`cutlog save --resolved PATH` saves a path as it is here; `cutlog cat PATH` prints the stored file")

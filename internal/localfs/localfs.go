@@ -143,7 +143,8 @@ func CreateFile(directory *os.Root, name string, mode change.Mode, content []byt
 		permissions = 0o777
 	}
 	// O_NONBLOCK has no effect on a regular file, and saves the runtime four fcntl calls.
-	file, err := directory.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL|syscall.O_NONBLOCK, permissions)
+	// O_APPEND keeps the bytes of a process that writes the new file first.
+	file, err := directory.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL|os.O_APPEND|syscall.O_NONBLOCK, permissions)
 	if err != nil {
 		return err
 	}

@@ -67,14 +67,17 @@ func TestEditAfterTheLastCheckSurvives(t *testing.T) {
 			f.writeContent("own")
 		},
 	} {
-		t.Run(name+" before a replacement", func(t *testing.T) {
-			f := newRaceFixture(t)
-			editFile(f)
-			isInstalled, err := f.replaceFile(f.cursor, racedPath, f.update.replacement)
-			require.NoError(t, err)
-			require.False(t, isInstalled)
-			f.requireContents("own")
-		})
+		for method, lacksAtomicExchange := range map[string]bool{"an atomic exchange": false, "an exchange in steps": true} {
+			t.Run(name+" before "+method, func(t *testing.T) {
+				f := newRaceFixture(t)
+				f.lacksAtomicExchange.Store(lacksAtomicExchange)
+				editFile(f)
+				blockReason, err := f.replaceFile(f.cursor, racedPath, f.update.replacement)
+				require.NoError(t, err)
+				require.Equal(t, reasonConcurrentEdit, blockReason)
+				f.requireContents("own")
+			})
+		}
 		t.Run(name+" before a deletion", func(t *testing.T) {
 			f := newRaceFixture(t)
 			editFile(f)
@@ -96,17 +99,29 @@ func TestKillDuringAReplacementLosesNoEdit(t *testing.T) {
 		"edit of the old file":    {[]string{"one", "exchange"}, []string{"one"}, false},
 		"edits of both files":     {[]string{"one", "exchange", "two"}, []string{"one", "two"}, false},
 		"after a second exchange": {[]string{"one", "exchange", "two", "exchange"}, []string{"one", "two"}, false},
+		"after the move":          {[]string{"one", "move"}, []string{"one"}, false},
+		"file created in the gap": {[]string{"one", "move", "two"}, []string{"two", "one"}, false},
+		"after the link":          {[]string{"move", "link", "two"}, []string{"two"}, true},
+		"edit before the link":    {[]string{"one", "move", "link"}, []string{"one"}, false},
+		"after the undoing move":  {[]string{"one", "exchange", "two", "move"}, []string{"one", "two"}, false},
+		"after the undoing link":  {[]string{"one", "exchange", "two", "move", "link"}, []string{"one", "two"}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newRaceFixture(t)
 			for _, step := range test.steps {
-				if step == "exchange" {
+				switch step {
+				case "exchange":
 					require.NoError(t, f.exchangeStagedFile(f.cursor, racedPath, f.update.replacement.stagedPath))
-				} else {
+				case "move":
+					require.NoError(t, f.root.Rename(racedPath, getRemovalPath(racedPath)))
+				case "link":
+					require.NoError(t, f.root.Link(f.update.replacement.stagedPath, racedPath))
+				default:
 					f.writeContent(step)
 				}
 			}
 			// The first pass stands for a recovery that is killed before its commit.
+			require.NoError(t, f.recoverExchange(racedPath, f.update.replacement.stagedPath))
 			_, err := f.finishReplacement(f.cursor, racedPath, f.update.replacement)
 			require.NoError(t, err)
 			require.NoError(t, f.recoverStagedFiles())

@@ -3,6 +3,7 @@ package worktree
 import (
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 
 	"github.com/civet-labs/cutlog/internal/localfs"
@@ -28,21 +29,20 @@ func (r *syncRun) removeUneditedFile(u *update) error {
 	} else if err != nil {
 		return err
 	}
-	removed, err := inspectFile(r.root, removalPath, &record{})
-	if err == nil && removed.fileState == u.base.fileState {
-		return r.root.Remove(removalPath)
+	var err error
+	if _, u.blockReason, err = r.inspectDisplacedFile(removalPath, u.base.fileState); err != nil || u.blockReason != "" {
+		return errors.Join(err, r.restoreRemovedFile(u.target.Path))
 	}
-	u.blockReason = reasonConcurrentEdit
-	return r.restoreRemovedFile(u.target.Path)
+	return r.retireFile(u.target.Path, removalPath, u.base.fileState)
 }
 
 // restoreRemovedFile links instead of renaming, so that it never replaces a newer file at path.
 func (r *syncRun) restoreRemovedFile(path string) error {
 	removalPath := getRemovalPath(path)
-	if r.root.Link(removalPath, path) == nil {
+	if r.root.Link(removalPath, path) == nil || r.isSameFile(removalPath, path) {
 		return r.root.Remove(removalPath)
 	}
-	return r.preserveFile(path, removalPath, preservedDirectory+"/"+rand.Text())
+	return r.preserveFile(path, removalPath, preservedDirectory+"/"+rand.Text(), reasonWrittenTwice)
 }
 
 // recoverRemovedFiles undoes the removals that an interrupted sync had not checked.
@@ -60,12 +60,12 @@ func (r *syncRun) recoverRemovedFiles(updates []update) error {
 }
 
 // preserveFile moves a local version of path from currentPath to preservedPath, and reports it.
-func (r *syncRun) preserveFile(path, currentPath, preservedPath string) error {
+func (r *syncRun) preserveFile(path, currentPath, preservedPath, reason string) error {
 	if err := r.root.MkdirAll(preservedDirectory, 0o777); err != nil {
 		return err
 	}
 	r.preservedMutex.Lock()
 	defer r.preservedMutex.Unlock()
-	r.result.Preserved = append(r.result.Preserved, Omission{path, "it was written twice during the sync; the other version is in " + preservedPath})
+	r.result.Preserved = append(r.result.Preserved, Omission{path, reason + "; that version is in " + preservedPath})
 	return r.root.Rename(currentPath, preservedPath)
 }

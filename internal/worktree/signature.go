@@ -17,7 +17,7 @@ type signature struct {
 
 func computeSignature(info fs.FileInfo) signature {
 	status := info.Sys().(*syscall.Stat_t)
-	return signature{status.Ino, uint64(info.Size()), uint64(info.ModTime().UnixNano()), uint64(getChangeTime(status).Nano())}
+	return signature{localfs.GetInode(info), uint64(info.Size()), uint64(info.ModTime().UnixNano()), uint64(getChangeTime(status).Nano())}
 }
 
 // discardIfRacy returns the zero signature unless the file system's clock, read

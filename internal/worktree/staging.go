@@ -15,7 +15,7 @@ import (
 
 // An existing file is replaced in four steps: write the new file in the staging
 // directory, commit the intent, exchange the two files, and check the displaced one.
-// It is deleted only if it is what the sync had read; otherwise the exchange is undone.
+// The exchange is undone unless that is what the sync had read, and has no writer.
 // After a kill, the staging directory shows how far each intent got. That is exact
 // even if the user has edited the file since, so no merge is ever applied twice.
 const stagingDirectory = localfs.StateDirectory + "/staging"
@@ -25,6 +25,10 @@ type replacement struct {
 	stagedPath       string
 	stagedInode      uint64
 	staged, replaced fileState
+}
+
+func (p *replacement) getPreservedPath() string {
+	return preservedDirectory + strings.TrimPrefix(p.stagedPath, stagingDirectory)
 }
 
 type intent struct {
@@ -45,10 +49,9 @@ func (i *intent) Code(c *codec.Coder) {
 
 // resetStagingDirectory must not run while intents are committed.
 func (c *Checkout) resetStagingDirectory() error {
-	if err := c.root.RemoveAll(stagingDirectory); err != nil {
-		return err
-	}
-	return errors.Join(c.root.Mkdir(stagingDirectory, 0o777), c.root.MkdirAll(removalDirectory, 0o777))
+	// NFS and FUSE keep a hidden name for a deleted file while it is open. That does no harm here.
+	_ = c.root.RemoveAll(stagingDirectory)
+	return errors.Join(c.root.MkdirAll(stagingDirectory, 0o777), c.root.MkdirAll(removalDirectory, 0o777))
 }
 
 func (r *syncRun) stageFile(u *update, local *localFile, mode client.Mode, content []byte) error {
@@ -60,7 +63,7 @@ func (r *syncRun) stageFile(u *update, local *localFile, mode client.Mode, conte
 	if err != nil {
 		return err
 	}
-	u.replacement = &replacement{stagedPath, computeSignature(info).inode, fileState{mode, sha256.Sum256(content)}, local.fileState}
+	u.replacement = &replacement{stagedPath, localfs.GetInode(info), fileState{mode, sha256.Sum256(content)}, local.fileState}
 	u.replacedSignature = computeSignature(local.info)
 	return nil
 }
@@ -97,14 +100,13 @@ func (r *syncRun) installStagedFile(cursor *localfs.Cursor, u *update) error {
 	if err != nil && !localfs.IsAbsent(err) {
 		return err
 	}
-	isInstalled := false
+	u.blockReason = reasonConcurrentEdit
 	if err == nil && isUnchangedSince(directory, name, u.replacedSignature) {
-		if isInstalled, err = r.replaceFile(cursor, u.target.Path, u.replacement); err != nil {
+		if u.blockReason, err = r.replaceFile(cursor, u.target.Path, u.replacement); err != nil {
 			return err
 		}
 	}
-	if !isInstalled {
-		u.blockReason = reasonConcurrentEdit
+	if u.blockReason != "" {
 		return nil
 	}
 	// A rename changes the change time; a changed modification time would be somebody's edit.
@@ -114,51 +116,49 @@ func (r *syncRun) installStagedFile(cursor *localfs.Cursor, u *update) error {
 	return nil
 }
 
-func (r *syncRun) exchangeStagedFile(cursor *localfs.Cursor, path, stagedPath string) error {
-	directory, name, err := cursor.OpenParent(path)
-	if err != nil {
-		return err
-	}
-	return localfs.ExchangeFiles(r.root, stagedPath, directory, name)
-}
-
-func (r *syncRun) replaceFile(cursor *localfs.Cursor, path string, pending *replacement) (isInstalled bool, err error) {
-	err = r.exchangeStagedFile(cursor, path, pending.stagedPath)
-	if errors.Is(err, errors.ErrUnsupported) {
-		// NFS, for one, has no exchange. Only the caller's check protects an edit there.
-		err = r.root.Rename(pending.stagedPath, path)
-	}
-	if err != nil && !localfs.IsAbsent(err) {
-		return false, err
+// replaceFile returns why it left the file at path as it was, or "" if it replaced it.
+func (r *syncRun) replaceFile(cursor *localfs.Cursor, path string, pending *replacement) (blockReason string, err error) {
+	if err := r.exchangeStagedFile(cursor, path, pending.stagedPath); err != nil && !localfs.IsAbsent(err) {
+		return "", err
 	}
 	return r.finishReplacement(cursor, path, pending)
 }
 
-// finishReplacement completes or undoes a replacement that stopped at any step.
-func (r *syncRun) finishReplacement(cursor *localfs.Cursor, path string, pending *replacement) (isInstalled bool, err error) {
-	preservedPath := preservedDirectory + strings.TrimPrefix(pending.stagedPath, stagingDirectory)
-	found, err := inspectFile(r.root, pending.stagedPath, &record{})
+// finishReplacement completes or undoes a replacement that stopped before or after any exchange.
+func (r *syncRun) finishReplacement(cursor *localfs.Cursor, path string, pending *replacement) (blockReason string, err error) {
+	found, blockReason, err := r.inspectDisplacedFile(pending.stagedPath, pending.replaced)
 	switch {
 	case err != nil:
-		return false, err
+		return "", err
 	case found.info == nil:
-		_, err := r.root.Lstat(preservedPath)
-		return localfs.IsAbsent(err), nil
-	case found.fileState == pending.staged:
-		return false, nil
-	case computeSignature(found.info).inode == pending.stagedInode:
-		// A write reached the new file before the exchange was undone.
-		return false, r.preserveFile(path, pending.stagedPath, preservedPath)
-	case found.fileState == pending.replaced:
-		return true, r.root.Remove(pending.stagedPath)
+		if _, err := r.root.Lstat(pending.getPreservedPath()); localfs.IsAbsent(err) {
+			return "", nil
+		}
+		return reasonConcurrentEdit, nil
+	case localfs.GetInode(found.info) == pending.stagedInode || found.fileState == pending.staged:
+		return reasonConcurrentEdit, r.abandonStagedFile(path, pending)
+	case blockReason == "":
+		return "", r.retireFile(path, pending.stagedPath, pending.replaced)
 	}
 	if err := r.exchangeStagedFile(cursor, path, pending.stagedPath); err != nil && !localfs.IsAbsent(err) {
-		return false, err
+		return "", err
 	}
-	if found, err = inspectFile(r.root, pending.stagedPath, &record{}); err != nil || found.fileState == pending.staged {
-		return false, err
+	return blockReason, r.abandonStagedFile(path, pending)
+}
+
+// abandonStagedFile disposes of a file that may have been in the tree for a moment. Either it
+// stays at stagedPath or it is preserved, which tells a recovery that it is not installed.
+func (r *syncRun) abandonStagedFile(path string, pending *replacement) error {
+	found, err := inspectFile(r.root, pending.stagedPath, &record{})
+	if err != nil || found.fileState == pending.staged && !found.isRegular() {
+		return err
 	}
-	return false, r.preserveFile(path, pending.stagedPath, preservedPath)
+	if found.fileState == pending.staged {
+		if displacedPath, err := r.createDisplacedPath(path, pending.staged); err != nil || r.root.Link(pending.stagedPath, displacedPath) == nil {
+			return err
+		}
+	}
+	return r.preserveFile(path, pending.stagedPath, pending.getPreservedPath(), reasonWrittenTwice)
 }
 
 // recoverStagedFiles records the replacements that an interrupted sync made, and forgets the others.
@@ -171,7 +171,10 @@ func (r *syncRun) recoverStagedFiles() error {
 			if err := codec.Decode(encoded, &committed); err != nil {
 				return err
 			}
-			if isInstalled, err := r.finishReplacement(cursor, path, &committed.replacement); err != nil || !isInstalled {
+			if err := r.recoverExchange(path, committed.stagedPath); err != nil {
+				return err
+			}
+			if blockReason, err := r.finishReplacement(cursor, path, &committed.replacement); err != nil || blockReason != "" {
 				return err
 			}
 			if committed.conflict != "" {

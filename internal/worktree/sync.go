@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -68,7 +70,9 @@ type syncRun struct {
 	startTime uint64
 	result    *SyncResult
 	// preservedMutex guards result.Preserved.
-	preservedMutex sync.Mutex
+	preservedMutex      sync.Mutex
+	displacedCount      atomic.Int64
+	lacksAtomicExchange atomic.Bool
 }
 
 // Sync moves the checkout to position, forwards or backwards, and keeps local
@@ -95,7 +99,10 @@ func (c *Checkout) Sync(ctx context.Context, store *client.Client, cache *conten
 		}
 	}
 	run.target, run.isResumed = target, false
-	return run.result, run.moveToTarget(ctx)
+	if err := run.moveToTarget(ctx); err != nil {
+		return nil, err
+	}
+	return run.result, run.sweepDisplacedFiles(ctx, time.Now())
 }
 
 func (r *syncRun) moveToTarget(ctx context.Context) (err error) {

@@ -16,6 +16,9 @@ import (
 
 const (
 	reasonConcurrentEdit = "it was edited during the sync"
+	reasonOpenForWriting = "a process has it open for writing"
+	reasonWrittenTwice   = "it was written twice during the sync"
+	reasonLateWrite      = "a process wrote to the old file after a sync had replaced or deleted it"
 	reasonLocalFiles     = "a local directory or special file has its path"
 )
 

@@ -1,0 +1,24 @@
+package localfs
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"syscall"
+)
+
+// IsOpenForWriting reports whether any process has the regular file at path open or mapped
+// for writing. The error matches errors.ErrUnsupported if the system cannot tell.
+func IsOpenForWriting(root *os.Root, path string) (bool, error) {
+	file, err := root.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		return true, nil // another process holds a write lease
+	} else if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	return hasWriter(int(file.Fd()))
+}
+
+// GetInode returns the inode number in info.
+func GetInode(info fs.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }

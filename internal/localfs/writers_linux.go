@@ -1,0 +1,47 @@
+package localfs
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// hasWriter takes a read lease, which the kernel refuses while the file has a writer. Closing descriptor releases it.
+func hasWriter(descriptor int) (bool, error) {
+	var status unix.Statfs_t
+	if err := unix.Fstatfs(descriptor, &status); err != nil {
+		return false, err
+	}
+	switch uint32(status.Type) {
+	case unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC, unix.FUSE_SUPER_MAGIC:
+		// NFS and SMB refuse a lease that the server has not delegated, and FUSE misses a writer of another hard link.
+		return false, errors.ErrUnsupported
+	}
+	_, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, unix.F_RDLCK)
+	if err != nil && !errors.Is(err, unix.EAGAIN) {
+		return false, errors.ErrUnsupported
+	}
+	return err != nil, nil
+}
+
+// ListOpenInodes returns the inodes in state directories that the user's processes have open, in any mode.
+func ListOpenInodes() (map[uint64]bool, error) {
+	descriptors, err := filepath.Glob("/proc/[0-9]*/fd/*")
+	if len(descriptors) == 0 {
+		return nil, errors.Join(errors.New("/proc lists no file descriptor"), err)
+	}
+	inodes := map[uint64]bool{}
+	for _, descriptor := range descriptors {
+		// The link is read first, because the status of an unrelated file can block on a dead mount.
+		if target, err := os.Readlink(descriptor); err != nil || !strings.Contains(target, "/"+StateDirectory+"/") {
+			continue
+		}
+		if info, err := os.Stat(descriptor); err == nil {
+			inodes[GetInode(info)] = true
+		}
+	}
+	return inodes, nil
+}

@@ -1,0 +1,91 @@
+package worktree
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/localfs"
+)
+
+func (f *raceFixture) listDisplacedFiles() []string {
+	paths, err := filepath.Glob(filepath.Join(f.root.Name(), displacedDirectory, "*", "*"))
+	require.NoError(f.t, err)
+	return paths
+}
+
+func (f *raceFixture) sweepAfter(delay time.Duration) {
+	require.NoError(f.t, f.sweepDisplacedFiles(f.t.Context(), time.Now().Add(delay)))
+}
+
+// displaceAndOpenFile stands for an open(2) that resolved racedPath before the replacement, and returned after it.
+func (f *raceFixture) displaceAndOpenFile() *os.File {
+	blockReason, err := f.replaceFile(f.cursor, racedPath, f.update.replacement)
+	require.NoError(f.t, err)
+	require.Empty(f.t, blockReason)
+	require.Len(f.t, f.listDisplacedFiles(), 1)
+	file, err := os.OpenFile(f.listDisplacedFiles()[0], os.O_WRONLY|os.O_APPEND, 0)
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { file.Close() })
+	return file
+}
+
+func TestLateWriteToADisplacedFileIsPreserved(t *testing.T) {
+	f := newRaceFixture(t)
+	file := f.displaceAndOpenFile()
+	f.sweepAfter(24 * time.Hour)
+	f.requireContents("new")
+
+	_, err := file.WriteString(" late")
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	f.sweepAfter(24 * time.Hour)
+	f.requireContents("new", "old late")
+	require.Equal(t, racedPath, f.result.Preserved[0].Path)
+}
+
+func TestClosedDisplacedFileIsDeletedAfterTheGracePeriod(t *testing.T) {
+	f := newRaceFixture(t)
+	startTime := time.Now()
+	require.NoError(t, f.displaceAndOpenFile().Close())
+	require.NoError(t, f.sweepDisplacedFiles(t.Context(), startTime))
+	require.Len(t, f.listDisplacedFiles(), 1)
+
+	f.sweepAfter(2 * displacedGracePeriod)
+	directories, err := f.listDirectory(displacedDirectory, -1)
+	require.NoError(t, err)
+	require.Empty(t, directories)
+	f.requireContents("new")
+}
+
+func TestOpenInodesIncludeADisplacedFileUntilItIsClosed(t *testing.T) {
+	file := newRaceFixture(t).displaceAndOpenFile()
+	info, err := file.Stat()
+	require.NoError(t, err)
+	inodes, err := localfs.ListOpenInodes()
+	require.NoError(t, err)
+	require.Contains(t, inodes, localfs.GetInode(info))
+
+	require.NoError(t, file.Close())
+	inodes, err = localfs.ListOpenInodes()
+	require.NoError(t, err)
+	require.NotContains(t, inodes, localfs.GetInode(info))
+}
+
+func TestSweepIsBoundedByTheSizeOfTheSync(t *testing.T) {
+	f, longPath := newRaceFixture(t), strings.Repeat("directory \xff/", 200)+"file"
+	for range minSweptFiles + 10 {
+		f.writeContent("old")
+		require.NoError(t, f.retireFile(longPath, racedPath, f.update.base.fileState))
+	}
+	f.displacedCount.Store(3)
+	f.sweepAfter(time.Hour)
+	require.Len(t, f.listDisplacedFiles(), 4)
+	f.sweepAfter(time.Hour)
+	require.Empty(t, f.listDisplacedFiles())
+	require.Empty(t, f.result.Preserved)
+}

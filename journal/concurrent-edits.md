@@ -1,0 +1,40 @@
+# Edits that race with a sync
+
+## Problem
+
+A sync exchanged the new file with the old one, checked the old one's content, and deleted it. A process that had the old file open wrote to a deleted inode afterwards. Without an atomic exchange the sync
+renamed over the file, and lost any write since its last `lstat`. We knew both from reading the code, took them for windows of microseconds, and first only documented them.
+
+The first is as long as the descriptor is open. `TestAppendsThatRaceWithSyncsAreNeverLost` has eight appenders, which hold their descriptors for 0 to 49 ms, beside 40 syncs:
+
+| File system | Lines lost before | After |
+| --- | --- | --- |
+| ext4 | 105 of 1,110, 102 of 1,012, 117 of 1,018 | none in 3 runs |
+| FUSE (bindfs 1.14.7), which has no exchange | 111 of 1,592 | none in 16 runs |
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Write the new content into the old inode | A build would read half-written files, and it overwrites a concurrent write. Not built. |
+| `flock` | Editors and shells take no locks. Not built. |
+| Take a read lease before the exchange | An opener with `O_NONBLOCK`, such as `touch`, would fail while we hold it, and a process can open the file just after. Not built. |
+| **Take it after the exchange, and undo the exchange if it is refused** | Kept. The edit stays at its path, and the next sync merges it. |
+| The lease alone, then delete | An `open` that has resolved the path but not yet counted itself as a writer is invisible, and many systems have no leases. |
+| Keep displaced files for an hour, and ask nothing | Only postpones the loss, and a build that follows the head would keep an hour of versions. |
+| **Keep them for 10 s, then delete those that are closed and unchanged** | Kept. Without leases, `/proc` or `lsof` tells what is open. |
+
+A displaced file's name holds its expected hash, so moving it is one atomic step and needs no state. Each sync inspects 256 of them and two for each that it adds, so a small sync after a large one stays small.
+
+Without an exchange, the old file is moved out, and the new one is linked to the path. The link fails if somebody created the path in between. Linking the old file to a backup and renaming over it
+would leave no gap, but loses an editor's rename in that instant.
+
+New files had a third window: a process could write between the sync's `O_EXCL` create and its write at offset 0. The sync now appends.
+
+## What the FUSE runs found
+
+- A deleted file that is open keeps a hidden name, as on NFS, so emptying the staging directory failed. Leftovers are now ignored.
+- A path-based FUSE server gives each hard link its own kernel inode. After an undo had linked a file back, the lease was granted although the file had a writer. Leases are now not trusted on FUSE.
+- With leases, 6 of 11 runs missed one line. It was in its file in the backing directory in all three runs that we inspected, so we take it that the test had read a cached size through the other link.
+
+NFS, SMB and macOS were not run: the test machine's kernel has neither client.
