@@ -38,3 +38,32 @@ New files had a third window: a process could write between the sync's `O_EXCL` 
 - With leases, 6 of 11 runs missed one line. It was in its file in the backing directory in all three runs that we inspected, so we take it that the test had read a cached size through the other link.
 
 NFS, SMB and macOS were not run: the test machine's kernel has neither client.
+
+## An independent check
+
+A harness ran the CLI against `cutlog dev` on ext4, tmpfs and bindfs, as root and as another user. Each write carried a unique token: appends, saves by rename, truncations, rewrites of the same size, `mmap`,
+and descriptors and mappings held for 12 to 15 s. The store deleted files and changed their type, some files were read-only, `save` ran beside the writers, and syncs were killed at random or as soon as a path changed.
+Three runs used checkouts that the first release had made, and in which it was killed in mid-sync.
+
+| | Runs | Syncs (killed) | Writes | Lost | Preserved | Of those, without a warning | Missed by `changes` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before the fixes below | 3 | 504 (52) | 15,274 | 0 | 49 | 3 | 1 rename; 111 `mmap` on tmpfs |
+| After the main ones | 14 | 3,540 (598) | 79,268 | 0 | 694 | 0 | 17 `mmap` on tmpfs |
+
+No path stayed blocked after its writers had closed, `displaced/` always drained, and two runs with kills but no writers preserved nothing. The last two runs had every fix.
+
+| Bug | Found by | Fix |
+| --- | --- | --- |
+| Without leases, the sweep deleted a file that was mapped but had no descriptor, and a later write was lost. | Review. It first failed to reproduce: root saw the FUSE server's own descriptor. It did as another user. | Read `/proc/*/maps` too. |
+| A kill or an error dropped the warning about a preserved file. | Harness | Queue it in `unreported/`. |
+| An edit between a sync's write and its `lstat` became part of the signature, so `changes` never saw it. | Harness | Only the first sync stores signatures of written files. After a sync of 100 files, `changes` took 13.5 to 14.1 ms instead of 11.1 to 12.5; the sync took 32 to 36 ms either way (three alternating medians). |
+| A save by rename during a read made the sync exit with 1. | 1 of 150 syncs beside an editor in a loop | Block that path. None in 600 since. |
+| An unedited file or symlink was preserved if its path was created while it was out of the tree. | Harness, on bindfs | Compare it with its base first. |
+| Without an exchange, a file that had just become a directory made the sync and its recovery fail with `ENOTDIR`. | Review | Rename the directory back. |
+| Pruning called `Remove`, which deletes a file that has just replaced the directory. | Review | `rmdir`. |
+| The grace period could be 9 s. | Review | Round up. |
+
+Two limits remain, and are documented:
+
+- A root process held a root-owned file open while another user synced, and wrote after 12 s. The write was lost: that user gets no lease and cannot inspect the process. Never deleting other users' files would grow without bound in a shared checkout.
+- A second write to a dirty mapped page changes no timestamp, nor does any write on tmpfs to a page that was read first, so `changes` misses it. A lease during the scan would catch only the first case, and fail other processes' `O_NONBLOCK` opens.

@@ -103,5 +103,8 @@ func (f *storeFlags) syncCheckout(checkout *worktree.Checkout, store *client.Cli
 	} else {
 		err = printText(f.command, "at position %d: %d written, %d deleted, %d merged\n", result.To, result.WrittenCount, result.DeletedCount, len(result.MergedPaths))
 	}
+	if err == nil {
+		err = checkout.MarkPreservedFilesReported()
+	}
 	return cmp.Or(err, newCheckoutConflictError("every other file is up to date", result.Conflicts, result.Blocked))
 }

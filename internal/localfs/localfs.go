@@ -11,8 +11,11 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path"
 	"strings"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/civet-labs/cutlog/internal/change"
 )
@@ -150,6 +153,16 @@ func CreateFile(directory *os.Root, name string, mode change.Mode, content []byt
 	}
 	_, err = file.Write(content)
 	return errors.Join(err, file.Close())
+}
+
+// RemoveDirectory removes an empty directory below root. Unlike root.Remove, it never removes a file.
+func RemoveDirectory(root *os.Root, directoryPath string) error {
+	parent, err := root.Open(path.Dir(directoryPath))
+	if err != nil {
+		return err
+	}
+	defer parent.Close()
+	return os.NewSyscallError("rmdir", unix.Unlinkat(int(parent.Fd()), path.Base(directoryPath), unix.AT_REMOVEDIR))
 }
 
 // Cursor keeps the parents of the last path open, so that sorted paths cost few

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -27,7 +28,7 @@ func hasWriter(descriptor int) (bool, error) {
 	return err != nil, nil
 }
 
-// ListOpenInodes returns the inodes in state directories that the user's processes have open, in any mode.
+// ListOpenInodes returns the inodes in state directories that the user's processes have open or mapped, in any mode.
 func ListOpenInodes() (map[uint64]bool, error) {
 	descriptors, err := filepath.Glob("/proc/[0-9]*/fd/*")
 	if len(descriptors) == 0 {
@@ -43,5 +44,23 @@ func ListOpenInodes() (map[uint64]bool, error) {
 			inodes[GetInode(info)] = true
 		}
 	}
-	return inodes, nil
+	// Mappings come second, because a process maps a file before it closes the descriptor.
+	return inodes, addMappedInodes(inodes)
+}
+
+func addMappedInodes(inodes map[uint64]bool) error {
+	mapFiles, err := filepath.Glob("/proc/[0-9]*/maps")
+	for _, mapFile := range mapFiles {
+		mappings, _ := os.ReadFile(mapFile) // this fails if the process has exited or is another user's
+		for line := range strings.Lines(string(mappings)) {
+			if !strings.Contains(line, "/"+StateDirectory+"/") {
+				continue
+			}
+			// The fields are the address, permissions, offset, device, inode and path.
+			if inode, err := strconv.ParseUint(strings.Fields(line)[4], 10, 64); err == nil {
+				inodes[inode] = true
+			}
+		}
+	}
+	return err
 }

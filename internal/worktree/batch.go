@@ -38,7 +38,7 @@ type update struct {
 	base   record
 
 	action action
-	// signature is set if the local file now equals the target.
+	// signature is set only if the local file now equals the target.
 	signature signature
 	conflict  ConflictKind
 	// blockReason, if set, says why the base has to stay as it is.

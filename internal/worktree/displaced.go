@@ -79,8 +79,8 @@ func (r *syncRun) sweepDisplacedFiles(ctx context.Context, now time.Time) error 
 	remainingCount := minSweptFiles + 2*int(r.displacedCount.Load())
 	for _, directory := range directories {
 		seconds, parseErr := strconv.ParseInt(directory, 10, 64)
-		// The distance is absolute, so that a clock that was set back keeps nothing for ever.
-		if parseErr != nil || now.Sub(time.Unix(seconds, 0)).Abs() <= displacedGracePeriod {
+		// seconds is rounded down. The distance is absolute, so that a clock that was set back keeps nothing for ever.
+		if parseErr != nil || now.Sub(time.Unix(seconds+1, 0)).Abs() <= displacedGracePeriod {
 			continue
 		}
 		directory = displacedDirectory + "/" + directory

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -45,14 +46,14 @@ func TestLateWriteToADisplacedFileIsPreserved(t *testing.T) {
 	require.NoError(t, file.Close())
 	f.sweepAfter(24 * time.Hour)
 	f.requireContents("new", "old late")
-	require.Equal(t, racedPath, f.result.Preserved[0].Path)
+	require.Equal(t, racedPath, f.listWarnings()[0].Path)
 }
 
 func TestClosedDisplacedFileIsDeletedAfterTheGracePeriod(t *testing.T) {
 	f := newRaceFixture(t)
 	startTime := time.Now()
 	require.NoError(t, f.displaceAndOpenFile().Close())
-	require.NoError(t, f.sweepDisplacedFiles(t.Context(), startTime))
+	require.NoError(t, f.sweepDisplacedFiles(t.Context(), startTime.Add(displacedGracePeriod)))
 	require.Len(t, f.listDisplacedFiles(), 1)
 
 	f.sweepAfter(2 * displacedGracePeriod)
@@ -76,6 +77,23 @@ func TestOpenInodesIncludeADisplacedFileUntilItIsClosed(t *testing.T) {
 	require.NotContains(t, inodes, localfs.GetInode(info))
 }
 
+func TestOpenInodesIncludeAMappingWhoseDescriptorIsClosed(t *testing.T) {
+	f := newRaceFixture(t)
+	require.NoError(t, f.displaceAndOpenFile().Close())
+	file, err := os.OpenFile(f.listDisplacedFiles()[0], os.O_RDWR, 0)
+	require.NoError(t, err)
+	info, err := file.Stat()
+	require.NoError(t, err)
+	mapping, err := syscall.Mmap(int(file.Fd()), 0, len("old"), syscall.PROT_WRITE, syscall.MAP_SHARED)
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+
+	inodes, err := localfs.ListOpenInodes()
+	require.NoError(t, syscall.Munmap(mapping))
+	require.NoError(t, err)
+	require.Contains(t, inodes, localfs.GetInode(info))
+}
+
 func TestSweepIsBoundedByTheSizeOfTheSync(t *testing.T) {
 	f, longPath := newRaceFixture(t), strings.Repeat("directory \xff/", 200)+"file"
 	for range minSweptFiles + 10 {
@@ -87,5 +105,5 @@ func TestSweepIsBoundedByTheSizeOfTheSync(t *testing.T) {
 	require.Len(t, f.listDisplacedFiles(), 4)
 	f.sweepAfter(time.Hour)
 	require.Empty(t, f.listDisplacedFiles())
-	require.Empty(t, f.result.Preserved)
+	require.Empty(t, f.listWarnings())
 }

@@ -33,6 +33,10 @@ func (r *syncRun) exchangeInSteps(path, stagedPath string) error {
 	if err := r.root.Rename(path, getRemovalPath(path)); err != nil {
 		return err
 	}
+	// A directory could not be renamed over stagedPath.
+	if r.isDirectory(getRemovalPath(path)) {
+		return r.restoreRemovedFile(path)
+	}
 	err := r.root.Link(stagedPath, path)
 	if err == nil {
 		return r.root.Rename(getRemovalPath(path), stagedPath)
@@ -53,6 +57,11 @@ func (r *syncRun) recoverExchange(path, stagedPath string) error {
 		return r.root.Rename(getRemovalPath(path), stagedPath)
 	}
 	return r.restoreRemovedFile(path)
+}
+
+func (r *syncRun) isDirectory(path string) bool {
+	info, err := r.root.Lstat(path)
+	return err == nil && info.IsDir()
 }
 
 func (r *syncRun) isSameFile(leftPath, rightPath string) bool {

@@ -2,6 +2,7 @@ package worktree
 
 import (
 	"crypto/sha256"
+	"errors"
 	"io/fs"
 	"os"
 
@@ -9,6 +10,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/change"
 	"github.com/civet-labs/cutlog/internal/localfs"
 )
+
+var errChangedDuringRead = errors.New("it was replaced or deleted while it was being read; run the command again")
 
 // localFile is what the directory holds at a path. Its fileState is absent
 // unless that is a regular file, a symlink, or a tracked submodule's directory.
@@ -37,6 +40,9 @@ func inspectFile(directory *os.Root, name string, base *record) (localFile, erro
 	case !local.isAbsent() && info.Size() <= change.MaxFileBytes:
 		local.content, err = localfs.ReadContent(directory, name, info)
 		local.sha256 = sha256.Sum256(local.content)
+		if localfs.IsAbsent(err) || err != nil && !isUnchangedSince(directory, name, computeSignature(info)) {
+			err = errChangedDuringRead
+		}
 	}
 	return local, err
 }
@@ -60,11 +66,11 @@ func removeEmptyTree(parent *os.Root, name string) bool {
 			return false
 		}
 	}
-	return err == nil && parent.Remove(name) == nil
+	return err == nil && removeEmptyDirectory(parent, name)
 }
 
 // removeEmptyDirectory reports whether name is gone afterwards.
 func removeEmptyDirectory(parent *os.Root, name string) bool {
-	info, err := parent.Lstat(name)
-	return localfs.IsAbsent(err) || err == nil && info.IsDir() && parent.Remove(name) == nil
+	err := localfs.RemoveDirectory(parent, name)
+	return err == nil || localfs.IsAbsent(err)
 }

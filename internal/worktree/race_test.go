@@ -2,11 +2,14 @@ package worktree
 
 import (
 	"crypto/sha256"
+	"errors"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/localfs"
@@ -44,12 +47,18 @@ func (f *raceFixture) writeContent(content string) {
 	require.NoError(f.t, f.root.WriteFile(racedPath, []byte(content), 0o666))
 }
 
+func (f *raceFixture) listWarnings() []Omission {
+	warnings, err := f.listUnreportedFiles()
+	require.NoError(f.t, err)
+	return warnings
+}
+
 // requireContents compares the file at racedPath, followed by the preserved files.
 func (f *raceFixture) requireContents(expected ...string) {
 	f.t.Helper()
 	preserved, err := filepath.Glob(filepath.Join(f.root.Name(), preservedDirectory, "*"))
 	require.NoError(f.t, err)
-	require.Len(f.t, f.result.Preserved, len(preserved))
+	require.Len(f.t, f.listWarnings(), len(preserved))
 	var actual []string
 	for _, path := range append([]string{filepath.Join(f.root.Name(), racedPath)}, preserved...) {
 		content, err := os.ReadFile(path)
@@ -146,4 +155,97 @@ func TestKillDuringADeletionLosesNoEdit(t *testing.T) {
 	f.writeContent("two")
 	require.NoError(t, f.recoverRemovedFiles([]update{*f.update}))
 	f.requireContents("two", "one")
+}
+
+func TestUneditedFileIsNotPreserved(t *testing.T) {
+	f := newRaceFixture(t)
+	require.NoError(t, f.updateState(func(state *transaction) error { return state.replaceRecord(racedPath, &f.update.base) }))
+	require.NoError(t, f.root.Rename(racedPath, getRemovalPath(racedPath)))
+	f.writeContent("own")
+	require.NoError(t, f.recoverStagedFiles())
+	f.requireContents("own")
+	require.Len(t, f.listDisplacedFiles(), 2, "the old file and the staged file")
+}
+
+func TestUneditedSymlinkIsNotPreserved(t *testing.T) {
+	f := newRaceFixture(t)
+	f.update.base.mode = client.ModeSymlink
+	require.NoError(t, f.updateState(func(state *transaction) error { return state.replaceRecord(racedPath, &f.update.base) }))
+	require.NoError(t, f.root.Symlink("old", getRemovalPath(racedPath)))
+	f.writeContent("own")
+	require.NoError(t, f.recoverStagedFiles())
+	f.requireContents("own")
+}
+
+func TestDirectoryThatReplacesAFileDuringASyncStays(t *testing.T) {
+	for name, applyUpdate := range map[string]func(*raceFixture) error{
+		"deletion": func(f *raceFixture) error { return f.removeUneditedFile(f.update) },
+		"exchange in steps": func(f *raceFixture) (err error) {
+			f.lacksAtomicExchange.Store(true)
+			f.update.blockReason, err = f.replaceFile(f.cursor, racedPath, f.update.replacement)
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newRaceFixture(t)
+			require.NoError(t, f.root.Remove(racedPath))
+			require.NoError(t, f.root.MkdirAll(racedPath+"/own", 0o777))
+			require.NoError(t, applyUpdate(f))
+			require.Equal(t, reasonConcurrentEdit, f.update.blockReason)
+			require.NoError(t, f.recoverStagedFiles())
+			require.True(t, f.isDirectory(racedPath+"/own"))
+		})
+	}
+}
+
+// An edit between the write and an lstat would be part of the signature, and no scan would see it.
+func TestFileWrittenByASyncHasNoSignature(t *testing.T) {
+	f := newRaceFixture(t)
+	f.metadata.Head.Position, f.update.action = 1, actionWrite
+	require.NoError(t, f.installStagedFile(f.cursor, f.update))
+	f.requireContents("new")
+	require.Zero(t, f.update.signature)
+
+	created := &update{target: client.Entry{Path: "created", Mode: client.ModeFile, Size: 3}}
+	require.NoError(t, f.writeFile(t.Context(), f.cursor, created, []byte("new")))
+	require.Equal(t, actionWrite, created.action)
+	require.Zero(t, created.signature)
+}
+
+// runConcurrently calls check a fixed number of times while another goroutine repeats edit.
+func runConcurrently(t *testing.T, edit func() error, check func()) {
+	var editor errgroup.Group
+	var isDone atomic.Bool
+	editor.Go(func() (err error) {
+		for err == nil && !isDone.Load() {
+			err = edit()
+		}
+		return err
+	})
+	defer func() { isDone.Store(true); require.NoError(t, editor.Wait()) }()
+	for range 5000 {
+		check()
+	}
+}
+
+func TestSaveByRenameDuringAReadIsNoError(t *testing.T) {
+	f := newRaceFixture(t)
+	f.writeContent("new")
+	saveByRename := func() error {
+		return errors.Join(f.root.WriteFile("temporary", []byte("new"), 0o666), f.root.Rename("temporary", racedPath))
+	}
+	runConcurrently(t, saveByRename, func() {
+		require.NoError(t, f.writeFile(t.Context(), f.cursor, f.update, []byte("new")))
+		require.NoError(t, f.deleteFile(f.cursor, f.update))
+	})
+}
+
+func TestPruningNeverRemovesAFile(t *testing.T) {
+	f := newRaceFixture(t)
+	require.NoError(t, f.root.WriteFile("file", nil, 0o666))
+	exchangeFiles := func() error { return localfs.ExchangeFiles(f.root, "file", f.root, "directory") }
+	if errors.Is(exchangeFiles(), errors.ErrUnsupported) {
+		t.Skip("the file system has no atomic exchange")
+	}
+	runConcurrently(t, exchangeFiles, func() { require.False(t, removeEmptyDirectory(f.root, "directory")) })
 }

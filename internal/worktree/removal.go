@@ -9,13 +9,9 @@ import (
 	"github.com/civet-labs/cutlog/internal/localfs"
 )
 
-const (
-	// removalDirectory holds a file between its removal from the tree and the check
-	// of its content. Its name there derives from its path, so a resumed sync finds it.
-	removalDirectory = localfs.StateDirectory + "/removing"
-	// preservedDirectory holds the edits that cannot return to their path. Nothing empties it.
-	preservedDirectory = localfs.StateDirectory + "/preserved"
-)
+// removalDirectory holds a file between its removal from the tree and the check
+// of its content. Its name there derives from its path, so a resumed sync finds it.
+const removalDirectory = localfs.StateDirectory + "/removing"
 
 func getRemovalPath(path string) string {
 	return fmt.Sprintf("%s/%x", removalDirectory, sha256.Sum256([]byte(path)))
@@ -42,6 +38,18 @@ func (r *syncRun) restoreRemovedFile(path string) error {
 	if r.root.Link(removalPath, path) == nil || r.isSameFile(removalPath, path) {
 		return r.root.Remove(removalPath)
 	}
+	// A directory cannot be linked, and its rename replaces no file.
+	if r.isDirectory(removalPath) && r.root.Rename(removalPath, path) == nil {
+		return nil
+	}
+	var base record
+	if err := r.viewState(func(state *transaction) (err error) { base, err = state.getRecord(path); return err }); err != nil {
+		return err
+	}
+	// A file that equals its base holds no edit to preserve.
+	if removed, err := inspectFile(r.root, removalPath, &record{}); err == nil && !removed.isAbsent() && removed.fileState == base.fileState {
+		return r.retireFile(path, removalPath, base.fileState)
+	}
 	return r.preserveFile(path, removalPath, preservedDirectory+"/"+rand.Text(), reasonWrittenTwice)
 }
 
@@ -57,15 +65,4 @@ func (r *syncRun) recoverRemovedFiles(updates []update) error {
 		}
 	}
 	return nil
-}
-
-// preserveFile moves a local version of path from currentPath to preservedPath, and reports it.
-func (r *syncRun) preserveFile(path, currentPath, preservedPath, reason string) error {
-	if err := r.root.MkdirAll(preservedDirectory, 0o777); err != nil {
-		return err
-	}
-	r.preservedMutex.Lock()
-	defer r.preservedMutex.Unlock()
-	r.result.Preserved = append(r.result.Preserved, Omission{path, reason + "; that version is in " + preservedPath})
-	return r.root.Rename(currentPath, preservedPath)
 }

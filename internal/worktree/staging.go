@@ -92,28 +92,16 @@ func (r *syncRun) commitIntents(staged []*update) error {
 }
 
 func (r *syncRun) installStagedFile(cursor *localfs.Cursor, u *update) error {
-	stagedInfo, err := r.root.Lstat(u.replacement.stagedPath)
-	if err != nil {
-		return err
-	}
 	directory, name, err := cursor.OpenParent(u.target.Path)
 	if err != nil && !localfs.IsAbsent(err) {
 		return err
 	}
 	u.blockReason = reasonConcurrentEdit
-	if err == nil && isUnchangedSince(directory, name, u.replacedSignature) {
-		if u.blockReason, err = r.replaceFile(cursor, u.target.Path, u.replacement); err != nil {
-			return err
-		}
-	}
-	if u.blockReason != "" {
+	if localfs.IsAbsent(err) || !isUnchangedSince(directory, name, u.replacedSignature) {
 		return nil
 	}
-	// A rename changes the change time; a changed modification time would be somebody's edit.
-	if info, err := directory.Lstat(name); err == nil && u.action == actionWrite && info.ModTime().Equal(stagedInfo.ModTime()) && info.Size() == stagedInfo.Size() {
-		u.signature = computeSignature(info)
-	}
-	return nil
+	u.blockReason, err = r.replaceFile(cursor, u.target.Path, u.replacement)
+	return err
 }
 
 // replaceFile returns why it left the file at path as it was, or "" if it replaced it.

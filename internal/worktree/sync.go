@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -54,7 +53,8 @@ type SyncResult struct {
 	Blocked []Omission
 	// Skipped paths cannot exist in any checkout.
 	Skipped []Omission
-	// Preserved paths have a second local version in the state directory.
+	// Preserved paths have a second local version in the state directory. Every
+	// sync lists them until MarkPreservedFilesReported is called.
 	Preserved []Omission
 }
 
@@ -69,8 +69,7 @@ type syncRun struct {
 	// startTime is the file system's clock before the run read any file.
 	startTime uint64
 	result    *SyncResult
-	// preservedMutex guards result.Preserved.
-	preservedMutex      sync.Mutex
+
 	displacedCount      atomic.Int64
 	lacksAtomicExchange atomic.Bool
 }
@@ -102,7 +101,11 @@ func (c *Checkout) Sync(ctx context.Context, store *client.Client, cache *conten
 	if err := run.moveToTarget(ctx); err != nil {
 		return nil, err
 	}
-	return run.result, run.sweepDisplacedFiles(ctx, time.Now())
+	if err := run.sweepDisplacedFiles(ctx, time.Now()); err != nil {
+		return nil, err
+	}
+	run.result.Preserved, err = run.listUnreportedFiles()
+	return run.result, err
 }
 
 func (r *syncRun) moveToTarget(ctx context.Context) (err error) {

@@ -32,6 +32,8 @@ func (r *syncRun) deleteFile(cursor *localfs.Cursor, u *update) error {
 	}
 	local, err := inspectFile(directory, name, &u.base)
 	switch {
+	case errors.Is(err, errChangedDuringRead):
+		u.blockReason = reasonConcurrentEdit
 	case err != nil || local.isAbsent():
 		return err
 	case local.fileState != u.base.fileState:
@@ -90,18 +92,23 @@ func (r *syncRun) writeFile(ctx context.Context, cursor *localfs.Cursor, u *upda
 		return err
 	}
 	if mayCreate {
-		if err := createFile(directory, name, u, content); !errors.Is(err, fs.ErrExist) {
+		if err := r.createFile(directory, name, u, content); !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 	}
 	return r.updateExistingFile(ctx, directory, name, u, content)
 }
 
-func createFile(directory *os.Root, name string, u *update, content []byte) error {
+func (r *syncRun) createFile(directory *os.Root, name string, u *update, content []byte) error {
 	if err := localfs.CreateFile(directory, name, u.target.Mode, content); err != nil {
 		return err
 	}
 	u.action = actionWrite
+	// A signature taken now would hide an edit of the same size made since the write. Only the
+	// first sync accepts that, because the next scan would otherwise read the whole tree.
+	if r.GetPosition() != 0 {
+		return nil
+	}
 	if info, err := directory.Lstat(name); err == nil && uint64(info.Size()) == u.target.Size {
 		u.signature = computeSignature(info)
 	}
@@ -110,7 +117,10 @@ func createFile(directory *os.Root, name string, u *update, content []byte) erro
 
 func (r *syncRun) updateExistingFile(ctx context.Context, directory *os.Root, name string, u *update, content []byte) error {
 	local, err := inspectFile(directory, name, &u.base)
-	if err != nil {
+	if errors.Is(err, errChangedDuringRead) {
+		u.blockReason = reasonConcurrentEdit
+		return nil
+	} else if err != nil {
 		return err
 	}
 	isUnedited := local.fileState == u.base.fileState
@@ -123,7 +133,7 @@ func (r *syncRun) updateExistingFile(ctx context.Context, directory *os.Root, na
 	case local.isDirectory() && u.target.Mode == client.ModeSubmodule:
 		// The directory is all that a checkout has of a submodule.
 	case local.isDirectory() && isUnedited && removeEmptyTree(directory, name):
-		return createFile(directory, name, u, content)
+		return r.createFile(directory, name, u, content)
 	case local.isDirectory() || local.isAbsent():
 		u.blockReason = reasonLocalFiles
 	case local.fileState == getEntryState(&u.target):
@@ -132,7 +142,7 @@ func (r *syncRun) updateExistingFile(ctx context.Context, directory *os.Root, na
 		if err := r.removeUneditedFile(u); err != nil || u.blockReason != "" {
 			return err
 		}
-		return createFile(directory, name, u, content)
+		return r.createFile(directory, name, u, content)
 	case isUnedited || isPartial:
 		u.action = actionWrite
 		return r.stageFile(u, &local, u.target.Mode, content)

@@ -48,6 +48,21 @@ func TestSyncLeavesAFileThatIsOpenForWriting(t *testing.T) {
 	require.Equal(t, tree{"replaced": "A\nb\nc\nown\n", "deleted": "a\nown\n", "read": "A\n"}, gittest.ReadTree(t, directory))
 }
 
+func TestWarningAboutAPreservedFileSurvivesAFailedSync(t *testing.T) {
+	f := startFixture(t)
+	f.saveFiles("setup", tree{"file": "old\n"})
+	directory := f.createCheckout()
+	// The sweep preserves the edited file of second 1, and then fails to list second 2.
+	displaced := filepath.Join(directory, localfs.StateDirectory, "displaced")
+	editFiles(t, displaced, tree{"1/" + strings.Repeat("0", 64) + "-NAME-file": "late\n", "2": ""})
+	f.runIn(directory, 1, "sync")
+	editFiles(t, displaced, tree{"2": absent})
+
+	require.Contains(t, f.runIn(directory, 0, "sync").Stderr, "file: a process wrote to the old file")
+	require.FileExists(t, filepath.Join(directory, localfs.StateDirectory, "preserved", "NAME"))
+	require.Empty(t, f.runIn(directory, 0, "sync").Stderr)
+}
+
 // appendLine keeps the file open for delay before it writes.
 func appendLine(path, line string, delay time.Duration) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o666)
