@@ -44,11 +44,8 @@ func (s *service) HandleMessages(from protocol.Address, messages []protocol.Mess
 	s.mutex.Lock()
 	s.aggregator.Tick(now)
 	for _, message := range messages {
-		switch message := message.(type) {
-		case *protocol.ReportTails:
-			s.aggregator.Add(from.GetNode(), message)
-		case *protocol.ProbeAggregator:
-			s.environment.Sender.Send(from, message)
+		if report, ok := message.(*protocol.ReportTails); ok {
+			s.aggregator.Add(from.GetNode(), report)
 		}
 	}
 	hasProgress := s.aggregator.hasProgress

@@ -74,7 +74,6 @@ func (s *service) registerReplicaMetrics(factory promauto.Factory) {
 	addGauge("segments", "Segments in memory.", func() uint64 { return uint64(len(r.segments)) })
 	addGauge("unflushed_bytes", "Bytes of admitted records that wait for a flush.",
 		func() uint64 { return uint64(r.unflushedBytes[smallClass] + r.unflushedBytes[largeClass]) })
-	addCounter("aggregator_failovers_total", "Moves of the shard to its other aggregator.", nil, &r.epoch)
 	addCounter("pulled_records_total", "Missing records copied from peers.", nil, &r.pulledCount)
 	addCounter("damaged_records_total", "Records found damaged.", nil, &r.damagedCount)
 	addCounter("repaired_records_total", "Damaged records rewritten from a peer.", nil, &r.repairedCount)

@@ -72,7 +72,6 @@ type Replica struct {
 	admission
 	acknowledger
 	reporter
-	failover
 	catalog
 	filler
 	peers []peer
@@ -105,12 +104,6 @@ func (r *Replica) handleMessage(now time.Duration, from protocol.Address, messag
 		r.handleSegmentStates(from, message)
 	case *protocol.PeerTails:
 		r.handlePeerTails(from, message)
-	case *protocol.ProbeAggregator:
-		r.handleProbeAnswer(from)
-	case *protocol.SelectAggregator:
-		if r.findPeer(from) != nil {
-			r.adoptEpoch(now, message.Epoch)
-		}
 	case *protocol.PulledRecords:
 		if validationError == nil {
 			r.handlePulledRecords(now, from, message)
@@ -134,9 +127,6 @@ func (r *Replica) finishStep(now time.Duration) {
 // Tick does the work that is due. The runner calls it no later than GetDeadline.
 func (r *Replica) Tick(now time.Duration) {
 	r.applyView()
-	if r.isProbePending && now >= r.getProbeDeadline() {
-		r.startFailover(now)
-	}
 	if now < r.nextRoundAt {
 		r.finishStep(now)
 		return
@@ -164,14 +154,10 @@ func (r *Replica) isIdle() bool {
 
 // GetDeadline returns when Tick next has work.
 func (r *Replica) GetDeadline() time.Duration {
-	deadline := r.nextRoundAt + time.Duration(r.skippableRounds)*roundLength
 	if len(r.unreported) > 0 {
-		deadline = min(r.nextRoundAt, r.nextReportAt)
+		return min(r.nextRoundAt, r.nextReportAt)
 	}
-	if r.isProbePending {
-		deadline = min(deadline, r.getProbeDeadline())
-	}
-	return deadline
+	return r.nextRoundAt + time.Duration(r.skippableRounds)*roundLength
 }
 
 func (r *Replica) runRound(now time.Duration) {
@@ -190,8 +176,7 @@ func (r *Replica) runRound(now time.Duration) {
 		}
 	}
 	r.checkedAll = r.checkedAll || r.pagedAll && r.roundCounts.unloadedCount == 0
-	r.sendTails(now, repeated, true)
-	r.checkAggregator(now, repeated)
+	r.sendTails(repeated, true)
 	r.sendQueries(r.restartFills(now, queried))
 	r.announceTails()
 }
@@ -216,11 +201,6 @@ func (r *Replica) applyView() {
 
 // HandleDisconnect notes that messages to or from peer may have been lost.
 func (r *Replica) HandleDisconnect(now time.Duration, from protocol.Address) {
-	// After an unanswered failover only the timeout starts another, or two dead aggregators would cause a busy loop.
-	if r.hasStandby && r.failureCount == 0 && from == r.getAggregator(r.epoch) {
-		r.startFailover(now)
-		r.finishStep(now)
-	}
 	if peer := r.findPeer(from); peer != nil && peer.pull != nil {
 		r.abortPull(peer)
 		r.finishStep(now)

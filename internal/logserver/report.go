@@ -41,11 +41,8 @@ type reporter struct {
 func (r *Replica) setAggregators(view *cluster.View) {
 	r.aggregators = view.ListAggregators(r.shard)
 	senderCount := len(view.Shards) * cluster.ReplicaCount
-	aggregatorCount := len(view.ListNodes(cluster.Aggregator))
-	if r.hasStandby = aggregatorCount >= 2; r.hasStandby {
-		senderCount = senderCount * len(r.aggregators) / aggregatorCount // an aggregator may take over its partner's shards
-	} else {
-		r.isProbePending, r.retained = false, nil
+	if aggregatorCount := len(view.ListNodes(cluster.Aggregator)); aggregatorCount > len(r.aggregators) {
+		senderCount = senderCount * len(r.aggregators) / aggregatorCount
 	}
 	r.reportInterval = min(time.Duration(senderCount)*time.Second/aggregatorReportsPerSecond, maxReportInterval)
 	if r.reportInterval < minReportInterval {
@@ -64,7 +61,7 @@ func (r *Replica) sendReports(now time.Duration) {
 		return
 	}
 	r.nextReportAt = now + r.reportInterval
-	r.sendTails(now, r.unreported, false)
+	r.sendTails(r.unreported, false)
 	for _, s := range r.unreported {
 		s.reportDue, s.unreportedHeaders = false, nil
 	}
@@ -82,12 +79,15 @@ func (r *Replica) isRepeatDue(now time.Duration, s *segment) bool {
 	return r.isStalled(now, s, repeatDelay)
 }
 
-func (r *Replica) sendTails(now time.Duration, segments []*segment, repeated bool) {
+func (r *Replica) sendTails(segments []*segment, repeated bool) {
 	reports := make([]protocol.SegmentReport, 0, len(segments))
 	byteCount := 0
 	sendPending := func() {
 		if len(reports) > 0 {
-			r.sendReport(now, &protocol.ReportTails{Segments: slices.Clip(reports), Repeated: repeated})
+			message := &protocol.ReportTails{Segments: slices.Clip(reports), Repeated: repeated}
+			for _, aggregator := range r.aggregators {
+				r.Sender.Send(protocol.AddressOf(aggregator), message)
+			}
 		}
 		reports, byteCount = reports[len(reports):], 0
 	}

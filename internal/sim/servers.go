@@ -106,11 +106,8 @@ type aggregatorMachine struct {
 func newAggregator(p *process) machine { return aggregatorMachine{aggregator.New(), p} }
 
 func (m aggregatorMachine) Step(_ time.Duration, from protocol.Address, message protocol.Message) {
-	switch message := message.(type) {
-	case *protocol.ReportTails:
-		m.Add(from.GetNode(), message)
-	case *protocol.ProbeAggregator:
-		m.process.Send(from, message)
+	if report, ok := message.(*protocol.ReportTails); ok {
+		m.Add(from.GetNode(), report)
 	}
 }
 

@@ -190,7 +190,7 @@ func newRoleTarget(role cluster.Role) target {
 }
 
 var targets = []target{
-	newRoleTarget(cluster.LogServer), {string(cluster.Aggregator), (*testBed).findActiveAggregator}, newRoleTarget(cluster.Indexer),
+	newRoleTarget(cluster.LogServer), newRoleTarget(cluster.Aggregator), newRoleTarget(cluster.Indexer),
 	{"leader", func(bed *testBed) *testcluster.Node { return bed.WaitForLeader() }},
 	{"follower", func(bed *testBed) *testcluster.Node { return bed.listFollowers(bed.WaitForLeader())[0] }},
 	newRoleTarget(cluster.Gateway),

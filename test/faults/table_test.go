@@ -72,6 +72,5 @@ func measureFault(b *testing.B, target target, fault fault) {
 		b.ReportMetric(window.MaxAck, name+"-ack-ms")
 		b.ReportMetric(window.MaxOutcome, name+"-outcome-ms")
 	}
-	b.ReportMetric(report.Outcome.P99, "run-outcome-p99-ms")
 	b.ReportMetric(0, "ns/op")
 }
