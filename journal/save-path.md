@@ -141,18 +141,15 @@ No single function has more than 8% of a log server or an indexer. The measured 
 
 **A panic in a gateway's writer** was found on the way. The writer machine is stepped on goroutines of `net/http`, which recovered the panic and left the machine's mutex locked. The process now exits, and a test shows it.
 
-## Two aggregators against failover, and the hop through the indexers
+## The hop through the indexers
 
-20,000/s, two alternating rounds. With one aggregator stopped, the cluster does the healthy-path work of a failover design, which was not built.
+20,000/s, two alternating rounds. [aggregator-failover.md](aggregator-failover.md) discusses the first two rows.
 
 | Aggregators | Outcome p50, ms | p99, ms | Server CPU, µs |
 | --- | --- | --- | --- |
 | two | 7.6, 7.2 | 17.7, 15.0 | 424, 409 |
 | one | 6.7, 6.0 | 18.4, 14.0 | 397, 379 |
 | none: the indexers aggregate | 6.7, 5.6 | 15.1, 10.2 | 394, 398 |
-
-The second aggregator costs 7% of the CPU and about 1 ms at the median. Failover would save that, and stall every outcome of its shards for a detection timeout at each pause. Two stay.
-`--aggregators 0` is as cheap and no slower, so it suits a cluster of a few shards; with hundreds of log servers each indexer would receive all their reports.
 
 The last row also prices one hop through a process: 0.4 to 0.7 ms of the median, after subtracting the difference in acknowledgements. That, and up to 1 ms of request pacing, is what waiting for an indexer to hold the headers costs against sending them to the
 leader as soft state. The alternative was not built. It would pass every header through the leader, and an outcome needs the headers at an indexer in any case. The hop stays.
