@@ -83,7 +83,8 @@ Medians over the three faults:
 
 ## Decision
 
-Two stay. The healthy p99 is the same, and during a fault failover about doubles the longest outcome, although it stays within the target of 250 ms. Its gain is 7% of the CPU, which is the second measure.
+Two stay. The healthy p99 is the same, and during a fault failover about doubles the longest outcome. With reports only, it adds about 10 ms at 20,000/s and 7 ms at 60,000/s.
+Every design stays within the target of 250 ms. Failover's gain is 7% of the CPU, which is the second measure.
 It also needs a timeout that fits the network and the load, and two aggregators need none.
 
 A small cluster has a simpler way to save that CPU. In the emulation's runs `--aggregators 0` was as cheap as one aggregator and no slower, so it suits a cluster of a few shards;
