@@ -63,7 +63,10 @@ No path stayed blocked after its writers had closed, `displaced/` always drained
 | Pruning called `Remove`, which deletes a file that has just replaced the directory. | Review | `rmdir`. |
 | The grace period could be 9 s. | Review | Round up. |
 
+A root process also held a root-owned file open while another user synced, and wrote after 12 s. The write was lost: that user gets no lease and cannot inspect the process.
+Such a file is now preserved with a warning. That costs a shared checkout one file for each that another user wrote, until somebody deletes them; keeping them silently would grow unseen.
+
 Two limits remain, and are documented:
 
-- A root process held a root-owned file open while another user synced, and wrote after 12 s. The write was lost: that user gets no lease and cannot inspect the process. Never deleting other users' files would grow without bound in a shared checkout.
+- Without leases, nothing shows another user's processes. Ownership is no guide there, because network file systems map it.
 - A second write to a dirty mapped page changes no timestamp, nor does any write on tmpfs to a page that was read first, so `changes` misses it. A lease during the scan would catch only the first case, and fail other processes' `O_NONBLOCK` opens.

@@ -22,10 +22,13 @@ func hasWriter(descriptor int) (bool, error) {
 		return false, errors.ErrUnsupported
 	}
 	_, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, unix.F_RDLCK)
-	if err != nil && !errors.Is(err, unix.EAGAIN) {
-		return false, errors.ErrUnsupported
+	switch {
+	case err == nil, errors.Is(err, unix.EAGAIN):
+		return err != nil, nil
+	case errors.Is(err, unix.EACCES):
+		return false, ErrOtherOwner
 	}
-	return err != nil, nil
+	return false, errors.ErrUnsupported
 }
 
 // ListOpenInodes returns the inodes in state directories that the user's processes have open or mapped, in any mode.

@@ -126,10 +126,14 @@ func (r *syncRun) sweepDisplacedFile(directory, name string, listOpenInodes func
 	if len(fields) != 3 || len(fields[0]) != hex.EncodedLen(sha256.Size) {
 		return nil
 	}
+	path, _ := url.PathUnescape(fields[2])
+	preservedPath := preservedDirectory + "/" + fields[1]
 	// Writers are checked before the content: one that closes in between has then left its edit.
 	mayHaveWriter, err := localfs.IsOpenForWriting(r.root, displacedPath)
 	var openInodes map[uint64]bool
-	if errors.Is(err, errors.ErrUnsupported) {
+	if errors.Is(err, localfs.ErrOtherOwner) {
+		return r.preserveFile(path, displacedPath, preservedPath, reasonOtherOwner)
+	} else if errors.Is(err, errors.ErrUnsupported) {
 		openInodes, err = listOpenInodes()
 	}
 	if err != nil {
@@ -140,8 +144,7 @@ func (r *syncRun) sweepDisplacedFile(directory, name string, listOpenInodes func
 	case err != nil:
 		return err
 	case hex.EncodeToString(found.sha256[:]) != fields[0]:
-		path, _ := url.PathUnescape(fields[2])
-		return r.preserveFile(path, displacedPath, preservedDirectory+"/"+fields[1], reasonLateWrite)
+		return r.preserveFile(path, displacedPath, preservedPath, reasonLateWrite)
 	case mayHaveWriter || openInodes[localfs.GetInode(found.info)]:
 		return nil
 	}

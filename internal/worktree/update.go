@@ -19,6 +19,7 @@ const (
 	reasonOpenForWriting = "a process has it open for writing"
 	reasonWrittenTwice   = "it was written twice during the sync"
 	reasonLateWrite      = "a process wrote to the old file after a sync had replaced or deleted it"
+	reasonOtherOwner     = "the old file belongs to another user, who may still have it open"
 	reasonLocalFiles     = "a local directory or special file has its path"
 )
 
