@@ -18,24 +18,24 @@ const (
 	maxHuffmanBlockBytes = 2 * maxS2FileBytes
 )
 
-type s2Scratch struct {
-	huffman huff0.Scratch
+type s2Scratch[Coder any] struct {
+	huffman Coder
 	block   [maxHuffmanBlockBytes]byte
 }
 
-func newS2Scratch() any { return &s2Scratch{huffman: huff0.Scratch{Reuse: huff0.ReusePolicyNone}} }
-
-var s2EncoderPool, s2DecoderPool = sync.Pool{New: newS2Scratch}, sync.Pool{New: newS2Scratch}
+var (
+	s2EncoderPool = sync.Pool{New: func() any { return &s2Scratch[huffmanEncoder]{huffman: newHuffmanEncoder()} }}
+	s2DecoderPool = sync.Pool{New: func() any { return new(s2Scratch[huff0.Scratch]) }}
+)
 
 // appendS2 takes at most maxS2FileBytes.
 func appendS2(output, data []byte) []byte {
-	scratch := s2EncoderPool.Get().(*s2Scratch)
+	scratch := s2EncoderPool.Get().(*s2Scratch[huffmanEncoder])
 	defer s2EncoderPool.Put(scratch)
 	block := s2.Encode(scratch.block[:], data)
 	if len(block) >= minHuffmanBlockBytes {
-		// An error means that the code would save nothing.
-		if coded, _, err := huff0.Compress4X(block, &scratch.huffman); err == nil {
-			return append(binary.AppendUvarint(output, uint64(len(block))), coded...)
+		if coded, isShorter := scratch.huffman.appendBlock(binary.AppendUvarint(output, uint64(len(block))), block); isShorter {
+			return coded
 		}
 	}
 	return append(append(output, 0), block...)
@@ -49,7 +49,7 @@ func decodeS2(stored []byte, maxSize uint64) (data []byte, err error) {
 	}
 	block := stored[byteCount:]
 	if blockSize > 0 {
-		scratch := s2DecoderPool.Get().(*s2Scratch)
+		scratch := s2DecoderPool.Get().(*s2Scratch[huff0.Scratch])
 		defer s2DecoderPool.Put(scratch)
 		if _, block, err = huff0.ReadTable(block, &scratch.huffman); err == nil {
 			block, err = scratch.huffman.Decoder().Decompress4X(scratch.block[:0:blockSize], block)
