@@ -34,8 +34,14 @@ type httpOperation struct {
 	Path         string      `json:"path"`
 	BaseVersion  *uint64     `json:"base_version,omitempty"`
 	BaseSequence uint64      `json:"base_sequence,omitempty"`
-	Content      *string     `json:"content,omitempty"`
+	Content      rawText     `json:"content,omitzero"`
 }
+
+// rawText is encoded as a JSON string without a copy.
+type rawText struct{ text *[]byte }
+
+// MarshalText implements encoding.TextMarshaler. Generated content is ASCII.
+func (t rawText) MarshalText() ([]byte, error) { return *t.text, nil }
 
 type httpChange struct {
 	Epoch            uint64          `json:"epoch"`
@@ -51,19 +57,16 @@ func openHTTPWriter(ctx context.Context, pool *gatewayPool, transport http.Round
 	return writer, checkUnusedAgent(writer.NextSequence)
 }
 
-func (w *httpWriter) encodeRequest(request *request) ([]byte, error) {
+func (w *httpWriter) encodeRequest(output io.Writer, request *request) error {
 	body := httpChange{w.Epoch, request.RequiresPrevious, make([]httpOperation, len(request.Operations))}
 	for index := range request.Operations {
 		operation, file := &request.Operations[index], &body.Files[index]
-		*file = httpOperation{Kind: operation.Kind, Path: operation.Path, BaseSequence: operation.BaseSequence}
+		*file = httpOperation{Kind: operation.Kind, Path: operation.Path, BaseSequence: operation.BaseSequence, Content: rawText{request.contents[index]}}
 		if operation.BaseSequence == 0 {
 			file.BaseVersion = &operation.BaseVersion
 		}
-		if content := request.contents[index]; content != nil {
-			file.Content = new(string(*content)) // generated content is ASCII
-		}
 	}
-	return json.Marshal(body)
+	return json.NewEncoder(output).Encode(body)
 }
 
 func (w *httpWriter) submit(ctx context.Context, request *request, observer client.Observer) (uint64, error) {
@@ -97,11 +100,15 @@ func (w *httpWriter) openAgent(ctx context.Context) error {
 
 // sendChange returns Unavailable unless the change is durable or can never appear.
 func (w *httpWriter) sendChange(ctx context.Context, path string, request *request) (receipt client.Receipt, err error) {
-	body, err := w.encodeRequest(request)
-	if err != nil {
+	body := requestBufferPool.Get().(*bytes.Buffer)
+	body.Reset()
+	if err := w.encodeRequest(body, request); err != nil {
 		return receipt, err
 	}
-	retryCount, err := w.sendWithRetries(ctx, http.MethodPut, path, body, &receipt)
+	retryCount, err := w.sendWithRetries(ctx, http.MethodPut, path, body.Bytes(), &receipt)
+	if err == nil && retryCount == 0 {
+		requestBufferPool.Put(body) // http.Transport may still read the body of a failed attempt
+	}
 	if err != nil && retryCount > 0 {
 		// An earlier attempt may have stored the change, so this is not a refusal.
 		err = apierror.New(apierror.Unavailable, "PUT %s: %v", path, err)
