@@ -12,10 +12,10 @@ import (
 
 const processorSampleInterval = 200 * time.Millisecond
 
-// baseProcessorCounts has the roles whose work is short steps of one state machine. With a processor for
-// each core, every step wakes another thread, whose caches are cold (journal/save-path.md). A sequencer
-// needs its 8 for the burst of a gateway's failover, which ends before a sample (journal/gateway-failover.md).
-var baseProcessorCounts = map[cluster.Role]int{cluster.Aggregator: 1, cluster.Sequencer: 8, cluster.LogServer: 4}
+// baseProcessorCounts has the roles whose work is short steps. With a processor for each core, every step
+// wakes another thread, whose caches are cold (journal/save-path.md). Sequencers and gateways need
+// theirs for the burst of a gateway's failover, which ends before a sample (journal/gateway-failover.md).
+var baseProcessorCounts = map[cluster.Role]int{cluster.Aggregator: 1, cluster.Sequencer: 8, cluster.LogServer: 4, cluster.Gateway: 16}
 
 // tuneProcessors keeps GOMAXPROCS at the role's base count, except while the node uses more.
 // It does nothing if the environment variable GOMAXPROCS is set.
