@@ -61,28 +61,39 @@ run_side_load() {
 	esac
 }
 
-print_result() {
-	jq -rs --arg name "$1" '
+# Prints the clock ticks of all cores since boot, and those that the host has stolen.
+read_cpu_ticks() {
+	awk '/^cpu / {print $2 + $3 + $4 + $5 + $6 + $7 + $8 + $9, $9}' /proc/stat
+}
+
+compute_stolen_cores() { # "START_TICKS START_STOLEN_TICKS"
+	echo "$1 $(read_cpu_ticks) $(nproc --all)" | awk '{printf "%.1f", $5 * ($4 - $2) / ($3 - $1)}'
+}
+
+print_result() { # CASE STOLEN_CORES
+	jq -rs --arg name "$1" --arg stolen_cores "$2" '
 		def format: "\(.p50 * 10 | round / 10)/\(.p99 * 10 | round / 10)/\(.max | round)";
 		[$name, "ack \(.[0].burst.ack_ms | format)", "outcome \(.[0].burst.outcome_ms | format)",
 			(.[0] | select(.refused + .unanswered > 0) | "FAILED \(.refused + .unanswered)"),
 			(.[].reads // {} | del(.head)[] | "read \(.latency_ms | format) \(.items_per_second | round)/s"),
 			(.[].side_saves // {} | .[] | "side \(.outcome_ms | format) applied \(.applied)"),
-			(.[1].imports // empty | "imports \(.)")] | join(" ")' "$work_directory/agents.json" "$work_directory/side.json"
+			(.[1].imports // empty | "imports \(.)"), "steal \($stolen_cores)"] | join(" ")' "$work_directory/agents.json" "$work_directory/side.json"
 }
 
 measure_case() {
-	local agent_flags=() side_pid
+	local agent_flags=() side_pid start_ticks stolen_cores
 	[[ $1 == large-save-shared ]] && agent_flags=(--large-save-size 104857600 --large-save-interval 2s)
 	rm -f "$work_directory/side.log"
 	run_side_load "$1" >"$work_directory/side.json" 2>"$work_directory/side.log" &
 	side_pid=$!
 	wait_for_output $side_pid "$work_directory/side.log" ready || grep -q ready "$work_directory/side.log"
+	start_ticks=$(read_cpu_ticks)
 	# A burst at the same rate separates the measured window from the first second, in which the generator warms up.
 	run_bench "$agent_cores" --rate "$rate" --burst-rate "$rate" --burst-start 1s --burst-duration "${duration_seconds}s" \
 		--duration $((duration_seconds + 1))s "${agent_flags[@]}" >"$work_directory/agents.json" 2>/dev/null
+	stolen_cores=$(compute_stolen_cores "$start_ticks")
 	wait $side_pid || { cat "$work_directory/side.log" >&2 && return 1; }
-	print_result "$1"
+	print_result "$1" "$stolen_cores"
 }
 
 taskset -c "$server_cores" "$cutlog" dev --data-dir "$work_directory/cluster" --listen "${LISTEN:-127.0.0.1:0}" --debug >"$work_directory/dev.log" 2>&1 &
@@ -93,7 +104,7 @@ CUTLOG_SERVER=$(awk '/^ready/ {print $2}' "$work_directory/dev.log")
 export CUTLOG_SERVER
 # The warm-up scatters the files' versions over the logs, as a history does.
 run_bench "$agent_cores,$side_cores" --rate 50000 --duration 4s >/dev/null 2>&1
-echo "milliseconds, as p50/p99/max"
+echo "milliseconds, as p50/p99/max; steal in cores"
 for name in $cases; do
 	measure_case "$name"
 done
