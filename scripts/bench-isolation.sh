@@ -19,7 +19,7 @@ stop_cluster() {
 
 wait_for_output() { # PID FILE PATTERN
 	until grep -q "$3" "$2" 2>/dev/null; do
-		kill -0 "$1"
+		kill -0 "$1" || return
 		sleep 0.05
 	done
 }
@@ -35,13 +35,15 @@ run_side_bench() {
 # Imports the Go standard library again and again, each time under a new name.
 run_imports() {
 	local source_directory=$work_directory/source import_count=0
-	mkdir "$source_directory"
-	cp -rL "$(go env GOROOT)/src" "$source_directory/copy0"
-	sync
+	if [[ ! -d $source_directory ]]; then
+		mkdir "$source_directory"
+		cp -rL "$(go env GOROOT)/src" "$source_directory/copy"
+		sync
+	fi
 	echo ready >&2
 	for ((end = SECONDS + duration_seconds + 3; SECONDS < end; import_count++)); do
+		mv "$source_directory"/copy* "$source_directory/copy$BASHPID-$import_count"
 		taskset -c "$side_cores" "$cutlog" import "$source_directory" >&2
-		mv "$source_directory/copy$import_count" "$source_directory/copy$((import_count + 1))"
 	done
 	echo "{\"imports\": $import_count}"
 }
