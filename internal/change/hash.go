@@ -35,6 +35,7 @@ func appendString(input []byte, text string) []byte {
 // ComputeRequestDigest hashes what the agent asked for. It omits the time and
 // the content encodings, which differ between retries of one change.
 func (h *Header) ComputeRequestDigest() Hash {
+	hasher := sha256.New()
 	input := append(make([]byte, 0, hashInputCapacity), 0)
 	if h.RequiresPrevious {
 		input[0] = 1
@@ -48,8 +49,12 @@ func (h *Header) ComputeRequestDigest() Hash {
 		if operation.Kind == Put {
 			input = append(append(input, byte(operation.Mode)), operation.SHA256[:]...)
 		}
+		// Growing one input for all operations would copy megabytes without preemption (journal/isolation.md).
+		hasher.Write(input)
+		input = input[:0]
 	}
-	return sha256.Sum256(input)
+	hasher.Write(input)
+	return Hash(hasher.Sum(input[:0]))
 }
 
 // ExtendHistoryHash returns the history hash after one more change. The hash at

@@ -20,6 +20,9 @@ var ErrMalformed = errors.New("malformed encoding")
 // the elements themselves have been decoded.
 const maxInitialCapacity = 1024
 
+// maxTypicalElementBytes are reserved before each element of a long slice, so that Grow enlarges the buffer, and not append.
+const maxTypicalElementBytes = 8 << 10
+
 // Value is a type with a binary layout. While encoding, Code must not write to
 // the value: several goroutines may encode one value at once.
 type Value interface {
@@ -189,6 +192,9 @@ func Slice[T any](c *Coder, field *[]T, codeElement func(*Coder, *T)) {
 	Uint(c, &count)
 	if !c.decoding {
 		for index := range *field {
+			if count > maxInitialCapacity {
+				c.buffer = Grow(c.buffer, maxTypicalElementBytes)
+			}
 			codeElement(c, &(*field)[index])
 		}
 		return
@@ -201,7 +207,13 @@ func Slice[T any](c *Coder, field *[]T, codeElement func(*Coder, *T)) {
 	if initialCapacity := int(min(count, maxInitialCapacity)); cap(elements) < initialCapacity {
 		elements = make([]T, 0, initialCapacity)
 	}
-	for index := uint64(0); index < count && c.err == nil; index++ {
+	for index, inputBytes := uint64(0), len(c.buffer); index < count && c.err == nil; index++ {
+		if len(elements) == cap(elements) {
+			// One step usually suffices. With append, the last of many steps would copy megabytes without
+			// preemption. The capacity is twice what the input holds of elements like those so far.
+			capacity := min(count, 2*index*uint64(inputBytes)/uint64(max(inputBytes-len(c.buffer), 1)))
+			elements = append(make([]T, 0, capacity), elements...)
+		}
 		var element T
 		elements = append(elements, element)
 		codeElement(c, &elements[index])

@@ -1,6 +1,8 @@
 package codec
 
 import (
+	"encoding/binary"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,4 +45,26 @@ func TestDecodeRefusesMalformedInput(t *testing.T) {
 	} {
 		require.ErrorContains(t, Decode(data, new(sample)), expectedError)
 	}
+}
+
+func TestLongSliceOfUnevenElementsRoundTrips(t *testing.T) {
+	// The first elements are the largest, so the first estimate of the capacity is too low.
+	expected := sample{Children: make([]sample, 20*maxInitialCapacity)}
+	for index := range maxInitialCapacity {
+		expected.Children[index].Name = strings.Repeat("x", 1000)
+	}
+	var actual sample
+	require.NoError(t, Decode(Append(nil, &expected), &actual))
+	require.Equal(t, expected, actual)
+}
+
+func TestDeclaredCountDoesNotDecideTheAllocation(t *testing.T) {
+	const declaredCount, elementCount = 200_000, 2 * maxInitialCapacity
+	data := binary.AppendUvarint([]byte{0, 0, 0}, declaredCount)
+	for range elementCount {
+		data = Append(data, &sample{Name: strings.Repeat("x", 100)})
+	}
+	var actual sample
+	require.ErrorIs(t, Decode(data, &actual), ErrMalformed)
+	require.LessOrEqual(t, cap(actual.Children), 2*elementCount)
 }

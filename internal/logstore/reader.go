@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/civet-labs/cutlog/internal/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -104,7 +105,7 @@ func (r *Reader) ReadHeader(segment protocol.SegmentID, sequence uint64) ([]byte
 		return nil, err
 	}
 	header, err := r.readPayload(0, int64(r.prefix.headerLength))
-	return slices.Clone(header), err
+	return codec.AppendInChunks(nil, header), err
 }
 
 // ReadBody returns length bytes at offset in a record's body. They are valid until the next call.
@@ -210,7 +211,7 @@ func (r *Reader) seekRecord(id recordID, locate func(recordID) (recordLocation, 
 }
 
 func (r *Reader) resizeBuffer(length int64) []byte {
-	r.buffer = slices.Grow(r.buffer[:0], int(length))[:length]
+	r.buffer = codec.Grow(r.buffer[:0], int(length))[:length]
 	return r.buffer
 }
 
