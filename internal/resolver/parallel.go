@@ -1,68 +1,93 @@
 package resolver
 
 import (
+	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/civet-labs/cutlog/internal/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// Every other agent's outcome waits for a large change, whose cost is cache misses
-// in the file table. So several goroutines share them (journal/isolation.md).
+// Every other agent's outcome waits for a large change, whose cost is cache misses in the file table.
+// So it visits the table in address order, and several goroutines share the work (journal/isolation.md).
 const (
 	parallelOperationCount = 4096
 	workerCount            = 8
+	partitionCount         = 64
 )
 
 // indexRange holds the operations from first up to, but not including, end.
 type indexRange struct{ first, end int }
 
-func getWorkerRange(worker, count int) indexRange {
-	return indexRange{count * worker / workerCount, count * (worker + 1) / workerCount}
-}
-
 func (p *Parsed) isLarge() bool { return len(p.operations) >= parallelOperationCount }
 
-// partitionOperations gives each worker the operations on its own shards.
+// partitionOperations sorts the operations by their home slots, whose order does not
+// depend on the table's size, and gives each partition the operations on its own shards.
 func (p *Parsed) partitionOperations() {
-	p.partitions = make([][]int32, workerCount)
-	for index := range p.operations {
-		worker := getShardIndex(p.operations[index].key) * workerCount / shardCount
-		p.partitions[worker] = append(p.partitions[worker], int32(index))
-	}
-}
-
-func runInParallel(work func(worker int)) {
-	var workers sync.WaitGroup
-	for worker := range workerCount {
-		workers.Go(func() { work(worker) })
-	}
-	workers.Wait()
-}
-
-func (r *Resolver) findConflictsInParallel(log protocol.LogID, parsed *Parsed) []Conflict {
-	var conflicts [workerCount][]Conflict
-	runInParallel(func(worker int) {
-		conflicts[worker] = r.appendConflicts(nil, log, parsed, getWorkerRange(worker, len(parsed.operations)))
+	slices.SortFunc(p.operations, func(left, right parsedOperation) int {
+		return cmp.Or(getShardIndex(left.key)-getShardIndex(right.key), cmp.Compare(left.key[1], right.key[1]))
 	})
-	return slices.Concat(conflicts[:]...)
+	p.partitions = make([]indexRange, partitionCount)
+	end := 0
+	for partition := range p.partitions {
+		first := end
+		for end < len(p.operations) && getShardIndex(p.operations[end].key)*partitionCount/shardCount == partition {
+			end++
+		}
+		p.partitions[partition] = indexRange{first, end}
+	}
+}
+
+// runPartitions calls work once for each partition. The caller takes part, and waits
+// for no goroutine that has not started: one may take milliseconds to get a core.
+func runPartitions(work func(partition int)) {
+	var startedCount atomic.Int32
+	var unfinished sync.WaitGroup
+	unfinished.Add(partitionCount)
+	runWorker := func() {
+		for next := startedCount.Add(1); next <= partitionCount; next = startedCount.Add(1) {
+			work(int(next - 1))
+			unfinished.Done()
+		}
+	}
+	for range workerCount - 1 {
+		go runWorker()
+	}
+	runWorker()
+	unfinished.Wait()
+}
+
+// findConflictsInParallel returns the conflicts in the order of the header.
+func (r *Resolver) findConflictsInParallel(parsed *Parsed) []Conflict {
+	var byPartition [partitionCount][]Conflict
+	runPartitions(func(partition int) {
+		byPartition[partition] = r.appendConflicts(nil, parsed, parsed.partitions[partition])
+	})
+	var byOperation []Conflict
+	for _, conflicts := range byPartition {
+		for _, conflict := range conflicts {
+			if byOperation == nil {
+				byOperation = make([]Conflict, len(parsed.operations))
+			}
+			byOperation[conflict.Operation] = conflict
+		}
+	}
+	return slices.DeleteFunc(byOperation, func(conflict Conflict) bool { return conflict.Reason == 0 })
 }
 
 // applyInParallel does not depend on the workers' order, because the paths are distinct and the digest is a sum.
 func (r *Resolver) applyInParallel(log protocol.LogID, sequence uint64, parsed *Parsed) {
-	var digestDeltas [workerCount]change.Hash
-	runInParallel(func(worker int) {
+	var digestDeltas [partitionCount]change.Hash
+	runPartitions(func(partition int) {
 		var delta change.Hash
-		for indexes := range slices.Chunk(parsed.partitions[worker], prefetchCount) {
-			for _, index := range indexes {
-				r.files.prefetch(parsed.operations[index].key)
-			}
-			for _, index := range indexes {
-				r.applyOperation(log, sequence, parsed, int(index), &delta)
-			}
+		indexes := parsed.partitions[partition]
+		for index := indexes.first; index < indexes.end; index++ {
+			r.prefetchAhead(parsed.operations[index:indexes.end])
+			r.applyOperation(log, sequence, parsed, &parsed.operations[index], &delta)
 		}
-		digestDeltas[worker] = delta
+		digestDeltas[partition] = delta
 	})
 	for _, delta := range digestDeltas {
 		r.result.TreeDigest = r.result.TreeDigest.Add(delta)

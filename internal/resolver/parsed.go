@@ -2,9 +2,9 @@ package resolver
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/civet-labs/cutlog/internal/change"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 const (
@@ -22,12 +22,15 @@ type Parsed struct {
 	// RequestDigest is zero if the change is invalid.
 	RequestDigest change.Hash
 
+	// operations is in the order of Header.Operations, unless the change is large.
 	operations []parsedOperation
+	// modes is Result.Modes, with a kept mode guessed as ModeFile.
+	modes []change.Mode
 	// directories lists the distinct ancestors of the paths, each after its parent.
 	directories    []directory
 	hasDirectories bool
-	// partitions lists, for a large change, the indexes of each worker's operations.
-	partitions [][]int32
+	// partitions divides the operations of a large change.
+	partitions []indexRange
 }
 
 type parsedOperation struct {
@@ -36,34 +39,53 @@ type parsedOperation struct {
 	term change.Hash
 	// parent and self index the path's directory, and the path itself, in Parsed.directories.
 	parent, self int32
-	// These copies spare most passes over a large change the reads of its Header.
-	kind change.Kind
-	mode change.Mode
+	// headerIndex indexes Header.Operations. The copies after it spare a large change random reads there.
+	headerIndex int32
+	kind        change.Kind
+	mode        change.Mode
+	// base is the base sequence if hasBaseSequence, and otherwise the base version.
+	hasBaseSequence bool
+	base            uint64
+}
+
+// isBasedOn reports whether current is the base of an operation of log.
+func (o *parsedOperation) isBasedOn(current *slot, log protocol.LogID) bool {
+	if o.hasBaseSequence {
+		return current.getLog() == log && current.getSequence() == o.base
+	}
+	return current.getVersion() == o.base
 }
 
 type directory struct {
 	key    pathKey
 	parent int32
-	// operation indexes the operation on the directory's own path.
+	// operation is the index in Header.Operations of the operation on the directory's own path.
 	operation int32
 }
 
 // Parse replaces p with the change in data. It accepts any bytes.
 func (p *Parsed) Parse(data []byte, sequence uint64) {
-	p.operations, p.directories, p.hasDirectories = p.operations[:0], p.directories[:0], false
+	p.operations, p.modes, p.directories, p.hasDirectories = p.operations[:0], p.modes[:0], p.directories[:0], false
 	if change.ParseHeader(data, sequence, &p.Header) != nil {
 		p.Header, p.RequestDigest = change.Header{}, change.Hash{}
 		return
 	}
 	p.RequestDigest = p.Header.ComputeRequestDigest()
-	p.operations = slices.Grow(p.operations, len(p.Header.Operations))
+	if cap(p.operations) < len(p.Header.Operations) {
+		p.operations = make([]parsedOperation, 0, len(p.Header.Operations)) // unlike slices.Grow, this can be preempted
+	}
 	for index := range p.Header.Operations {
 		operation := &p.Header.Operations[index]
-		parsed := parsedOperation{key: computeKey(operation.Path), parent: noIndex, self: noIndex, kind: operation.Kind, mode: operation.Mode}
-		if operation.Kind == change.Put {
-			parsed.term = change.HashEntry(operation.Path, cmp.Or(operation.Mode, change.ModeFile), operation.SHA256)
+		parsed := parsedOperation{
+			key: computeKey(operation.Path), parent: noIndex, self: noIndex, headerIndex: int32(index), kind: operation.Kind, mode: operation.Mode,
+			hasBaseSequence: operation.BaseSequence != 0, base: cmp.Or(operation.BaseSequence, operation.BaseVersion),
 		}
-		p.operations = append(p.operations, parsed)
+		var mode change.Mode
+		if operation.Kind == change.Put {
+			mode = cmp.Or(operation.Mode, change.ModeFile)
+			parsed.term = change.HashEntry(operation.Path, mode, operation.SHA256)
+		}
+		p.operations, p.modes = append(p.operations, parsed), append(p.modes, mode)
 	}
 	if len(p.operations) > eagerDirectoriesOperationCount {
 		p.listDirectories()

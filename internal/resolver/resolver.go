@@ -65,8 +65,8 @@ type Resolver struct {
 	logs        []Log // indexed by LogID
 	result      Result
 
-	// current points to each operation's file until the change is applied, and plans follows Parsed.directories.
-	current []*slot
+	// hasBase and fileDeltas follow Parsed.operations, and plans follows Parsed.directories.
+	hasBase []bool
 	plans   []directoryPlan
 	// fileDeltas is 1 for each operation that creates a file, -1 for one that deletes a file, and otherwise 0.
 	fileDeltas []int8
@@ -91,14 +91,19 @@ func (r *Resolver) GetLog(log protocol.LogID) Log {
 
 // Prefetch starts to load the state of a change's files. Calling it for a few
 // dozen changes before resolving them lets their cache misses overlap.
-func (r *Resolver) Prefetch(parsed *Parsed) { r.prefetchFiles(parsed.operations) }
+func (r *Resolver) Prefetch(parsed *Parsed) {
+	for index := range min(prefetchCount, len(parsed.operations)) {
+		r.files.prefetch(parsed.operations[index].key)
+	}
+}
 
 // PrefetchLog starts to load the state of a log.
 func (r *Resolver) PrefetchLog(log protocol.LogID) { prefetch.Element(r.logs, int(log)) }
 
-func (r *Resolver) prefetchFiles(operations []parsedOperation) {
-	for index := range min(prefetchCount, len(operations)) {
-		r.files.prefetch(operations[index].key)
+// prefetchAhead starts to load the file of a later one of the remaining operations.
+func (r *Resolver) prefetchAhead(remaining []parsedOperation) {
+	if len(remaining) > prefetchCount {
+		r.files.prefetch(remaining[prefetchCount].key)
 	}
 }
 
@@ -127,24 +132,23 @@ func (r *Resolver) Resolve(log protocol.LogID, agent string, sequence uint64, pa
 
 func (r *Resolver) resolveOperations(log protocol.LogID, sequence uint64, parsed *Parsed) change.Status {
 	count, result := len(parsed.operations), &r.result
-	r.current, r.fileDeltas, result.Modes = resize(r.current, count), resize(r.fileDeltas, count), resize(result.Modes, count)
-	defer clear(r.current)
+	r.hasBase, r.fileDeltas = resize(r.hasBase, count), resize(r.fileDeltas, count)
 	if parsed.isLarge() {
-		runInParallel(func(worker int) { r.findFiles(parsed, getWorkerRange(worker, count)) })
+		runPartitions(func(partition int) { r.checkBases(log, parsed, parsed.partitions[partition]) })
 		r.planDirectories(parsed)
-		result.Conflicts = r.findConflictsInParallel(log, parsed)
+		result.Conflicts = r.findConflictsInParallel(parsed)
 	} else {
-		r.findFiles(parsed, indexRange{0, count})
+		r.checkBases(log, parsed, indexRange{0, count})
 		r.planDirectories(parsed)
-		result.Conflicts = r.appendConflicts(result.Conflicts, log, parsed, indexRange{0, count})
+		result.Conflicts = r.appendConflicts(result.Conflicts, parsed, indexRange{0, count})
 	}
 	if len(result.Conflicts) > 0 {
-		result.Modes = result.Modes[:0]
 		return change.StatusConflict
 	}
 	for index := range r.plans {
 		r.addToDirectory(parsed.directories[index].key, r.plans[index].fileDelta)
 	}
+	result.Modes = append(result.Modes, parsed.modes...)
 	r.applyOperations(log, sequence, parsed)
 	return change.StatusApplied
 }
@@ -152,20 +156,16 @@ func (r *Resolver) resolveOperations(log protocol.LogID, sequence uint64, parsed
 // resize returns a slice of the given length with undefined elements.
 func resize[T any](elements []T, length int) []T { return slices.Grow(elements[:0], length)[:length] }
 
-// findFiles fills a range of r.current, r.fileDeltas and the result's Modes.
-func (r *Resolver) findFiles(parsed *Parsed, indexes indexRange) {
+// checkBases fills a range of r.hasBase and r.fileDeltas.
+func (r *Resolver) checkBases(log protocol.LogID, parsed *Parsed, indexes indexRange) {
 	for index := indexes.first; index < indexes.end; index++ {
-		if (index-indexes.first)%prefetchCount == 0 {
-			r.prefetchFiles(parsed.operations[index:indexes.end])
-		}
+		r.prefetchAhead(parsed.operations[index:indexes.end])
 		operation := &parsed.operations[index]
 		current := r.files.find(operation.key)
-		r.current[index], r.fileDeltas[index], r.result.Modes[index] = current, 0, 0
+		r.hasBase[index], r.fileDeltas[index] = operation.isBasedOn(current, log), 0
 		switch {
-		case operation.kind == change.Put:
-			if r.result.Modes[index] = cmp.Or(operation.mode, current.getMode(), change.ModeFile); !current.exists() {
-				r.fileDeltas[index] = 1
-			}
+		case operation.kind == change.Put && !current.exists():
+			r.fileDeltas[index] = 1
 		case operation.kind == change.Delete && current.exists():
 			r.fileDeltas[index] = -1
 		}
@@ -173,32 +173,30 @@ func (r *Resolver) findFiles(parsed *Parsed, indexes indexRange) {
 }
 
 // appendConflicts only reads the state.
-func (r *Resolver) appendConflicts(conflicts []Conflict, log protocol.LogID, parsed *Parsed, indexes indexRange) []Conflict {
+func (r *Resolver) appendConflicts(conflicts []Conflict, parsed *Parsed, indexes indexRange) []Conflict {
 	for index := indexes.first; index < indexes.end; index++ {
-		if conflict, found := r.findConflict(log, parsed, index); found {
-			conflict.Operation = uint32(index)
+		var conflict Conflict
+		var found bool
+		operation := &parsed.operations[index]
+		if !r.hasBase[index] {
+			conflict, found = r.describeMismatch(operation.key), true
+		} else if r.fileDeltas[index] > 0 {
+			conflict, found = r.findCollision(operation)
+		}
+		if found {
+			conflict.Operation = uint32(operation.headerIndex)
 			conflicts = append(conflicts, conflict)
 		}
 	}
 	return conflicts
 }
 
-func (r *Resolver) findConflict(log protocol.LogID, parsed *Parsed, index int) (Conflict, bool) {
-	operation, current := &parsed.Header.Operations[index], r.current[index]
-	hasBase := current.getVersion() == operation.BaseVersion
-	if operation.BaseSequence != 0 {
-		hasBase = current.getLog() == log && current.getSequence() == operation.BaseSequence
+func (r *Resolver) describeMismatch(key pathKey) Conflict {
+	if current := r.files.find(key); current.exists() {
+		return Conflict{Reason: change.VersionMismatch, Position: current.getVersion(), Log: current.getLog()}
 	}
-	switch {
-	case !hasBase && current.exists():
-		return Conflict{Reason: change.VersionMismatch, Position: current.getVersion(), Log: current.getLog()}, true
-	case !hasBase:
-		deleter, found := r.deletions.find(parsed.operations[index].key)
-		return Conflict{Reason: change.VersionMismatch, Position: deleter.position, Log: deleter.log, Deferred: !found}, true
-	case operation.Kind == change.Put && !current.exists():
-		return r.findCollision(&parsed.operations[index])
-	}
-	return Conflict{}, false
+	deleter, found := r.deletions.find(key)
+	return Conflict{Reason: change.VersionMismatch, Position: deleter.position, Log: deleter.log, Deferred: !found}
 }
 
 func (r *Resolver) applyOperations(log protocol.LogID, sequence uint64, parsed *Parsed) {
@@ -218,18 +216,18 @@ func (r *Resolver) applyOperations(log protocol.LogID, sequence uint64, parsed *
 		return
 	}
 	for index := range parsed.operations {
-		r.applyOperation(log, sequence, parsed, index, &r.result.TreeDigest)
+		r.applyOperation(log, sequence, parsed, &parsed.operations[index], &r.result.TreeDigest)
 	}
 }
 
-// applyOperation writes only its file's shard, and digest.
-func (r *Resolver) applyOperation(log protocol.LogID, sequence uint64, parsed *Parsed, index int, digest *change.Hash) {
-	operation := &parsed.operations[index]
+// applyOperation writes only its file's shard, its element of the result's Modes, and digest.
+func (r *Resolver) applyOperation(log protocol.LogID, sequence uint64, parsed *Parsed, operation *parsedOperation, digest *change.Hash) {
 	switch current := r.files.find(operation.key); {
 	case operation.kind == change.Put:
-		mode, term := r.result.Modes[index], operation.term
+		mode, term := cmp.Or(operation.mode, current.getMode(), change.ModeFile), operation.term
 		if operation.mode == change.ModeKeep && mode != change.ModeFile {
-			term = change.HashEntry(parsed.Header.Operations[index].Path, mode, parsed.Header.Operations[index].SHA256)
+			source := &parsed.Header.Operations[operation.headerIndex]
+			term, r.result.Modes[operation.headerIndex] = change.HashEntry(source.Path, mode, source.SHA256), mode
 		}
 		*digest = digest.Subtract(current.term).Add(term)
 		r.files.put(makeSlot(operation.key, term, r.result.Position, sequence, log, mode))

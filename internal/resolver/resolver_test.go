@@ -204,3 +204,51 @@ func TestLargeChangeListsItsConflictsInOrderAndNeverNamesAnOldDeletion(t *testin
 		require.Equal(t, resolver.Conflict{Operation: uint32(index), Reason: change.VersionMismatch, Deferred: true}, conflict)
 	}
 }
+
+// BenchmarkLargestEdit is BenchmarkLargestChange for existing files, among three times as many.
+func BenchmarkLargestEdit(b *testing.B) {
+	state, operations := resolver.New(), make([]change.Operation, change.MaxOperations)
+	for project := range 3 {
+		for index := range operations {
+			operations[index] = makePut(fmt.Sprintf("project%d/package%d/internal/source_file_%d.go", project, index/50, index%50), 0, 0)
+		}
+		resolveOperations(state, operations...)
+	}
+	b.ResetTimer()
+	for range b.N {
+		b.StopTimer()
+		for index := range operations {
+			operations[index].BaseVersion = state.GetHead().Position
+		}
+		parsed := parseOperations(operations...)
+		b.StartTimer()
+		require.Equal(b, change.StatusApplied, state.Resolve(1, "agent", state.GetLog(1).Sequence+1, parsed).Status)
+	}
+}
+
+func TestLargeChangeAgreesWithNaiveModel(t *testing.T) {
+	const fileCount = 4200
+	state, model := resolver.New(), resolvertest.NewModel()
+	resolveAll := func(expectedConflictCount int, makeOperation func(file int, path string) change.Operation) {
+		var header change.Header
+		for file := range fileCount {
+			header.Operations = append(header.Operations, makeOperation(file, fmt.Sprintf("d%d/f%d", file%10, file)))
+		}
+		data, parsed := codec.Append(nil, &header), new(resolver.Parsed)
+		expected := model.Apply("agent", 1, 1, data)
+		parsed.Parse(data, expected.Sequence)
+		result := state.Resolve(1, "agent", expected.Sequence, parsed)
+		require.Equal(t, model.GetHead(expected.Position), result.Head)
+		require.Len(t, result.Conflicts, expectedConflictCount)
+		for index, conflict := range result.Conflicts {
+			require.Equal(t, expected.Conflicts[index], conflict.Expand(&header, state.GetLog(conflict.Log).Agent))
+		}
+	}
+	resolveAll(0, func(_ int, path string) change.Operation { return makePut(path, 0, 0) })
+	resolveAll(fileCount/2, func(file int, path string) change.Operation {
+		return []change.Operation{makePut(path, 1, 0), makePut(path, 0, 0), makeDelete(path, 1), makePut(path+"/below", 0, 0)}[file%4]
+	})
+	resolveAll(0, func(file int, path string) change.Operation {
+		return change.Operation{Kind: change.Put + change.Kind(file%3), Path: path, BaseSequence: 1}
+	})
+}
