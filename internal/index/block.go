@@ -34,9 +34,22 @@ const minDeferredHeaderBytes = 128 << 10
 func makeDeferredBlock(header blockHeader, source record) block {
 	source.modes, source.conflicts = slices.Clone(source.modes), slices.Clone(source.conflicts)
 	return block{lastPosition: header.before.Position + 1, headerBytes: len(source.header), encode: sync.OnceValue(func() []byte {
-		var scratch []byte
-		return appendRecord(codec.Append(nil, &header), &source, &scratch)
+		return encodeLargeBlock(&header, &source)
 	})}
+}
+
+// encodeLargeBlock gives the bytes of header and appendRecord in one allocation. The
+// record is encoded first, after a gap for the block's header and the record's length.
+func encodeLargeBlock(header *blockHeader, source *record) []byte {
+	const slackBytes, maxConflictBytes = 16 << 10, 32
+	prefix := codec.Append(nil, header)
+	gapBytes := len(prefix) + binary.MaxVarintLen64
+	capacity := gapBytes + slackBytes + len(source.header) + len(source.modes) + maxConflictBytes*len(source.conflicts)
+	data := codec.Append(make([]byte, gapBytes, capacity), source)
+	prefix = binary.AppendUvarint(prefix, uint64(len(data)-gapBytes))
+	data = data[gapBytes-len(prefix):]
+	copy(data, prefix)
+	return data
 }
 
 func (b block) getData() []byte {

@@ -17,6 +17,7 @@ func (r *reader) expandOutcome(decoder *blockDecoder) change.Outcome {
 	if len(decoder.conflicts) == 0 {
 		return outcome
 	}
+	outcome.Conflicts = make([]change.Conflict, 0, len(decoder.conflicts))
 	agents := r.getAgents()
 	var deletedPaths map[string]bool
 	for _, conflict := range decoder.conflicts {

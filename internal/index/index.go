@@ -37,6 +37,8 @@ type Index struct {
 	options     Options
 	database    *pebble.DB
 	epochLength uint64
+	// formatVersion rises before the batch that needs it is committed.
+	formatVersion atomic.Uint64
 	// lifetime ends when the index is closed or found damaged.
 	lifetime context.Context
 	stop     context.CancelCauseFunc

@@ -303,7 +303,7 @@ func TestRestoreDetectsAMissingFile(t *testing.T) {
 
 func TestUnknownFormatIsRefused(t *testing.T) {
 	f := newFixture(t, 0, 0)
-	require.NoError(t, f.index.database.Set([]byte{globalSpace, formatKind}, codec.Append(nil, &numberRow{formatVersion + 1, 8}), pebble.Sync))
+	require.NoError(t, f.index.database.Set([]byte{globalSpace, formatKind}, codec.Append(nil, &numberRow{MaxFormatVersion + 1, 8}), pebble.Sync))
 	f.stop()
 	_, err := Open(f.options)
 	require.ErrorIs(t, err, ErrUnknownFormat)

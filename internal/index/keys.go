@@ -12,6 +12,7 @@ import (
 // big-endian, and ^position sorts the versions of a path newest first.
 //
 //	0x01 epoch(4) 'b' last position(6)       a block of changes
+//	0x01 epoch(4) 'p' last position(6) part(2) a part of a large block
 //	0x01 epoch(4) 's' path 0x00 ^position(6) a live file at the start of the epoch
 //	0x01 epoch(4) 't' path 0x00 ^position(6) an operation that wrote nothing
 //	0x01 epoch(4) 'v' path 0x00 ^position(6) a put or a deletion
@@ -28,6 +29,7 @@ const (
 	globalSpace = 2
 
 	blockKind    = 'b'
+	partKind     = 'p'
 	snapshotKind = 's'
 	touchKind    = 't'
 	versionKind  = 'v'

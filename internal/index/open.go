@@ -15,7 +15,12 @@ import (
 )
 
 const (
-	formatVersion      = 1
+	// An index keeps the first version, which every release reads, until it stores a block in parts.
+	firstFormatVersion = 1
+	partsFormatVersion = 2
+	// MaxFormatVersion is the last format version that Open accepts.
+	MaxFormatVersion = partsFormatVersion
+
 	defaultEpochLength = 1 << 20
 	// defaultQueueBytes holds about ten seconds of 60,000 typical changes a second.
 	defaultQueueBytes = 96 << 20
@@ -95,7 +100,7 @@ func (x *Index) checkFormat() error {
 		x.epochLength = cmp.Or(x.options.EpochLength, defaultEpochLength)
 		batch := x.database.NewBatch()
 		defer batch.Close()
-		setRow(batch, key, codec.Append(nil, &numberRow{formatVersion, x.epochLength}))
+		x.setFormat(batch, firstFormatVersion)
 		setRow(batch, makeMarkerKey(0), nil)
 		return batch.Commit(pebble.Sync)
 	}
@@ -104,13 +109,22 @@ func (x *Index) checkFormat() error {
 	}
 	defer closer.Close()
 	var format numberRow
-	if codec.Decode(value, &format) != nil || len(format) != 2 || format[0] != formatVersion || format[1] == 0 {
-		return fmt.Errorf("%w: %s has format %v, expected version %d; delete that directory to rebuild the index",
-			ErrUnknownFormat, x.options.Directory, format, formatVersion)
+	if codec.Decode(value, &format) != nil || len(format) != 2 || format[0] < firstFormatVersion || format[0] > MaxFormatVersion || format[1] == 0 {
+		return fmt.Errorf("%w: %s has format %v, expected a version from %d to %d; delete that directory to rebuild the index",
+			ErrUnknownFormat, x.options.Directory, format, firstFormatVersion, MaxFormatVersion)
 	}
+	x.formatVersion.Store(format[0])
 	x.epochLength = format[1]
 	return nil
 }
+
+func (x *Index) setFormat(batch *pebble.Batch, version uint64) {
+	x.formatVersion.Store(version)
+	setRow(batch, []byte{globalSpace, formatKind}, codec.Append(nil, &numberRow{version, x.epochLength}))
+}
+
+// GetFormatVersion returns at least the format version of every checkpoint so far.
+func (x *Index) GetFormatVersion() uint64 { return x.formatVersion.Load() }
 
 // Close ends the queries in progress and closes the database. Run must have returned.
 func (x *Index) Close() error {

@@ -161,8 +161,13 @@ func (r *reader) loadBlock(position uint64) block {
 		r.checkIntact(fmt.Errorf("no block holds position %d", position))
 		return block{lastPosition: position}
 	}
-	r.blockBuffer = append(r.blockBuffer[:0], value...)
-	return block{lastPosition: parsePosition(key), data: r.blockBuffer}
+	lastPosition := parsePosition(key)
+	if r.blockBuffer = append(r.blockBuffer[:0], value...); len(value) == 0 {
+		if r.blockBuffer = r.appendParts(r.blockBuffer, lastPosition); r.err != nil {
+			return block{lastPosition: lastPosition}
+		}
+	}
+	return block{lastPosition: lastPosition, data: r.blockBuffer}
 }
 
 // decodeBlock calls visit for each record of the block that holds position,

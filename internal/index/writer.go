@@ -21,10 +21,17 @@ const (
 	unreadBatchDelay = 40 * time.Millisecond
 	unreadTimeout    = 10 * time.Second
 	maxBatchBytes    = 2 << 20
+	// maxRowBytes exceeds the key and the value of an operation's row.
+	maxRowBytes = change.MaxPathBytes + 256
+	// rowOverheadBytes exceeds what a batch adds to a row, and the key of a block.
+	rowOverheadBytes = 32
 )
 
 // rowBuffer collects rows so that they enter the memtable in key order, where
 // each insertion starts from the previous one instead of the skip list's top.
+//
+// Neither its arena nor a batch may grow by append or by one large copy. Those cannot be preempted, so
+// a garbage collection could not end, and the resolver's next allocation would wait (journal/isolation.md).
 type rowBuffer struct {
 	arena []byte
 	rows  []rowBounds
@@ -40,6 +47,7 @@ func (b *rowBuffer) addRow(arenaWithKey []byte, value codec.Value) {
 	}
 	row.end = uint32(len(b.arena))
 	b.rows = append(b.rows, row)
+	b.arena = codec.Grow(b.arena, maxRowBytes)
 }
 
 func (b *rowBuffer) moveTo(batch *pebble.Batch) {
@@ -114,12 +122,14 @@ func (w *writer) commitBlocks(blocks []block) error {
 	w.batch.Reset()
 	byteCount := 0
 	for _, source := range blocks {
-		if err := w.addBlock(source); err != nil {
+		if err := w.addDerivedRows(source); err != nil {
 			return err
 		}
 		byteCount += source.getQueueBytes()
 	}
-	w.rows.moveTo(w.batch)
+	if err := w.moveRowsToBatch(blocks); err != nil {
+		return err
+	}
 	position := blocks[len(blocks)-1].lastPosition
 	moveMarker(w.batch, w.committed.Get(), position)
 	if err := w.batch.Commit(pebble.NoSync); err != nil {
@@ -134,9 +144,26 @@ func (w *writer) commitBlocks(blocks []block) error {
 	return nil
 }
 
-func (w *writer) addBlock(source block) error {
+// moveRowsToBatch adds the blocks themselves and w.rows, and grows the batch at most once.
+func (w *writer) moveRowsToBatch(blocks []block) error {
+	const markerRowCount = 2
+	byteCount := len(w.rows.arena) + rowOverheadBytes*(len(w.rows.rows)+markerRowCount)
+	for _, source := range blocks {
+		byteCount += len(source.getData()) + rowOverheadBytes*source.countRows()
+	}
+	if err := w.batch.SetRepr(codec.Grow(w.batch.Repr(), byteCount)); err != nil {
+		return err
+	}
+	for _, source := range blocks {
+		w.setBlockRows(source)
+	}
+	w.rows.moveTo(w.batch)
+	return nil
+}
+
+// addDerivedRows adds the rows that follow from a block.
+func (w *writer) addDerivedRows(source block) error {
 	epoch := w.getEpoch(source.lastPosition)
-	setRow(w.batch, appendPosition(appendEpochPrefix(nil, epoch, blockKind), source.lastPosition), source.getData())
 	for w.decoder.start(source.getData()); w.decoder.next(); {
 		if log := w.decoder.log; w.decoder.sequence == 1 {
 			setRow(w.batch, makeGlobalKey(nameKind, log), []byte(w.getAgents()[log]))

@@ -1,10 +1,13 @@
 package indexer
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/apierror"
@@ -15,6 +18,8 @@ import (
 
 const (
 	checkpointPath = "/internal/index/checkpoint"
+	// maxFormatParameter names the last index format that the requester reads. The first release omits it.
+	maxFormatParameter = "max_format"
 	// copySpeedup is about how many positions a copy brings in the time that a replay needs for one.
 	copySpeedup = 5
 	// minCopyLag is the least lag behind a peer at which a copy is worth its restart of the index.
@@ -66,7 +71,8 @@ func (r *replica) fetchCheckpoint(ctx context.Context, source cluster.NodeID) er
 	defer cancel()
 	watchdog := time.AfterFunc(checkpointStallTimeout, cancel)
 	defer watchdog.Stop()
-	response, err := r.environment.Dialer.Do(ctx, source, transport.Request{Method: http.MethodGet, Path: checkpointPath})
+	path := fmt.Sprintf("%s?%s=%d", checkpointPath, maxFormatParameter, index.MaxFormatVersion)
+	response, err := r.environment.Dialer.Do(ctx, source, transport.Request{Method: http.MethodGet, Path: path})
 	if err != nil {
 		return err
 	}
@@ -77,6 +83,14 @@ func (r *replica) fetchCheckpoint(ctx context.Context, source cluster.NodeID) er
 		return len(data), nil
 	}))
 	return index.ReceiveCheckpoint(r.environment.FS, r.getPath(incomingDirectory), body)
+}
+
+// checkFormatIsReadable protects an indexer of an earlier release, which would exit on a checkpoint that it cannot open.
+func checkFormatIsReadable(version uint64, maxFormat string) error {
+	if maxVersion, err := strconv.ParseUint(cmp.Or(maxFormat, "1"), 10, 64); err != nil || version > maxVersion {
+		return apierror.New(apierror.InvalidArgument, "the index has format version %d, and %s is %.16q; upgrade the requester", version, maxFormatParameter, maxFormat)
+	}
+	return nil
 }
 
 func (s *service) serveCheckpoint(writer http.ResponseWriter, request *http.Request) error {
@@ -93,7 +107,10 @@ func (s *service) serveCheckpoint(writer http.ResponseWriter, request *http.Requ
 	}
 	defer s.checkpointMutex.Unlock()
 	files, directory := s.environment.FS, s.getPath(outgoingDirectory)
-	if err := current.index.CreateCheckpoint(request.Context(), directory); err != nil {
+	if err = current.index.CreateCheckpoint(request.Context(), directory); err == nil {
+		err = checkFormatIsReadable(current.index.GetFormatVersion(), request.URL.Query().Get(maxFormatParameter))
+	}
+	if err != nil {
 		return errors.Join(err, files.RemoveAll(directory))
 	}
 	controller := http.NewResponseController(writer)

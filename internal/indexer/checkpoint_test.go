@@ -39,3 +39,10 @@ func TestDiscardedCopyDoesNotCountTowardALaterFailure(t *testing.T) {
 	require.NotZero(t, r.replayPause.disabledUntil, "the copy received data and was discarded")
 	require.Zero(t, r.replayPause.firstProgressAt)
 }
+
+func TestCheckpointGoesOnlyToARequesterThatReadsItsFormat(t *testing.T) {
+	require.NoError(t, checkFormatIsReadable(1, ""))
+	require.NoError(t, checkFormatIsReadable(2, "2"))
+	require.ErrorContains(t, checkFormatIsReadable(2, ""), "format version 2")
+	require.Error(t, checkFormatIsReadable(1, "x"))
+}

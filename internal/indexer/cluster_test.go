@@ -184,3 +184,18 @@ func TestBadQueriesAreRefusedWithTheirCause(t *testing.T) {
 	require.NoError(t, err)
 	require.LessOrEqual(t, statistics.Position, uint64(1))
 }
+
+func TestOutcomeWithManyConflictsIsComplete(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	var creations []client.Operation
+	var expected []change.Conflict
+	for file := range 5000 {
+		path := fmt.Sprint("bulk/file", file)
+		creations = append(creations, makeCreation(path))
+		expected = append(expected, change.Conflict{Path: path, Reason: change.VersionMismatch, Position: 1, Agent: "agent"})
+	}
+	require.Equal(t, change.StatusApplied, f.save(creations...).Status)
+	require.Equal(t, expected, f.save(creations...).Conflicts)
+	require.Equal(t, change.StatusApplied, f.save(makeCreation("file")).Status)
+}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/change"
 	"github.com/civet-labs/cutlog/internal/ordering"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/resolver"
@@ -19,6 +20,8 @@ const (
 	resolveBatchBytes = 48 << 10
 	// prefetchedChangeCount changes are parsed before any of them is resolved, so that their cache misses overlap.
 	prefetchedChangeCount = 16
+	// An outcome with more than maxImmediateConflictCount conflicts is read from the index, off the save path.
+	maxImmediateConflictCount = 4096
 	// The first indexer to request a cut makes the others resolve it. So after a long parse it
 	// waits as long again, within these bounds, for theirs to end (journal/isolation.md).
 	minPeerDelay, maxPeerDelay = 5 * time.Millisecond, 200 * time.Millisecond
@@ -110,7 +113,10 @@ func (r *replica) resolveGroup(buffers *resolveBuffers, group []ordering.Change)
 		}
 		result := r.state.Resolve(next.Log, next.Agent, next.Sequence, parsed)
 		r.index.Append(next, result)
-		outcome := makeOutcome(r.state, &parsed.Header, result)
+		var outcome change.Outcome
+		if len(result.Conflicts) <= maxImmediateConflictCount {
+			outcome = makeOutcome(r.state, &parsed.Header, result)
+		}
 		buffers.outcomes = append(buffers.outcomes, protocol.LogOutcome{Log: next.Log, Sequence: next.Sequence, Outcome: outcome})
 		buffers.counts.addChange(&parsed.Header, result)
 	}
