@@ -58,7 +58,8 @@ func Open(options Options) (*Index, error) {
 func (x *Index) makePebbleOptions() *pebble.Options {
 	logger := x.options.Logger
 	options := &pebble.Options{
-		FS: x.options.FS, Logger: disk.PebbleLogger{Logger: logger}, FormatMajorVersion: pebble.FormatValueSeparation,
+		FS:     &pacedRemovalFS{FS: x.options.FS, lifetime: x.lifetime},
+		Logger: disk.PebbleLogger{Logger: logger}, FormatMajorVersion: pebble.FormatValueSeparation,
 		CacheSize: 384 << 20, MemTableSize: 32 << 20, MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold: 12, L0StopWritesThreshold: 64, LBaseMaxBytes: 256 << 20,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
