@@ -8,6 +8,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 )
 
@@ -69,7 +70,8 @@ func (s *Store) findGaps(ctx context.Context, file *logFile, limiter *rate.Limit
 		return nil
 	}
 	wholeFile := []extent{{0, uint32(length)}}
-	input, err := s.options.FS.Open(s.getFilePath(file.fileID))
+	// The kernel's read-ahead may read megabytes at a time, and every flush would wait for them (journal/isolation.md).
+	input, err := s.options.FS.Open(s.getFilePath(file.fileID), vfs.RandomReadsOption)
 	if err != nil {
 		return wholeFile
 	}
