@@ -47,7 +47,7 @@ type appender struct {
 	table  *fileTable
 	// offset is the end of the file, counting buffer; allocated is the end of its preallocation.
 	offset, allocated int64
-	buffer, aligned   []byte
+	buffer            []byte
 	locations         []segmentLocation
 }
 
@@ -196,12 +196,8 @@ func (a *appender) writeEntry(entry *Entry, batchOffset int64) error {
 	return nil
 }
 
-func (a *appender) writeBuffer() (err error) {
-	if minDirectBytes > 0 && len(a.buffer) >= max(minDirectBytes, 2*pageBytes) {
-		err = a.writeDirectly(a.buffer)
-	} else {
-		_, err = a.output.Write(a.buffer)
-	}
+func (a *appender) writeBuffer() error {
+	_, err := a.output.Write(a.buffer)
 	a.buffer = a.buffer[:0]
 	return err
 }
