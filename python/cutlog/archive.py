@@ -1,7 +1,7 @@
 """Reads the gateway's GNU tar archives. The tarfile module takes five times as long for small files."""
 
 from collections.abc import Iterator
-from http.client import HTTPResponse, IncompleteRead
+from http.client import HTTPException, HTTPResponse, IncompleteRead
 from io import BufferedIOBase, BufferedReader
 
 BLOCK_BYTES = 512
@@ -22,6 +22,8 @@ def read_archive(response: HTTPResponse) -> Iterator[tuple[str, bytes]]:
     """Yield the path and content of each regular file, and raise if the archive is truncated."""
     source, long_name = BufferedReader(response, BUFFER_BYTES), b""
     while (header := read_exactly(source, BLOCK_BYTES)) != END_BLOCK:
+        if header[SIZE_FIELD].strip(b"01234567"):
+            raise HTTPException(f"an archive member's size is {header[SIZE_FIELD]!r}, expected octal digits")
         size = int(header[SIZE_FIELD], 8)
         content = read_exactly(source, size)
         read_exactly(source, -size % BLOCK_BYTES)
