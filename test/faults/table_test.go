@@ -14,6 +14,7 @@ import (
 var (
 	rateFlag         = flag.Float64("rate", 20_000, "saves per second in BenchmarkFaultTable")
 	fileSizeFlag     = flag.Int("file-size", 4096, "bytes in a file in BenchmarkFaultTable")
+	gatewayCountFlag = flag.String("gateways", "2", "the number of gateways in BenchmarkFaultTable")
 	connectionsFlag  = flag.String("connections", loadgen.ConnectionsShared, "the agents' connections in BenchmarkFaultTable: shared or per-agent")
 	flushLatencyFlag = flag.Duration("flush-latency", 0, "every node's flush latency in BenchmarkFaultTable")
 )
@@ -41,7 +42,7 @@ func BenchmarkFaultTable(b *testing.B) {
 }
 
 func measureFault(b *testing.B, target target, fault fault) {
-	bed := startTestBed(b, "--gateways", "2", "--flush-latency", flushLatencyFlag.String())
+	bed := startTestBed(b, "--gateways", *gatewayCountFlag, "--flush-latency", flushLatencyFlag.String())
 	config := loadgen.NewConfig()
 	config.Client, config.OutputDirectory = bed.GetConfig(), bed.recordDirectory
 	config.Rate, config.FileSize, config.PreloadFileSize, config.Duration = *rateFlag, *fileSizeFlag, 64, time.Hour
