@@ -18,7 +18,9 @@ const monitoringPeriod = time.Second
 type livenessMonitor struct {
 	dialer *transport.Dialer
 	self   cluster.NodeID
-	peers  sync.Map // cluster.NodeID to *peerLiveness
+	// handleFailure runs on its own goroutine when a gateway that was alive fails a probe.
+	handleFailure func(cluster.NodeID)
+	peers         sync.Map // cluster.NodeID to *peerLiveness
 
 	isMonitoring atomic.Bool
 	// probeCount belongs to the monitoring goroutine.
@@ -26,8 +28,8 @@ type livenessMonitor struct {
 }
 
 type peerLiveness struct {
-	dialer *transport.Dialer
-	node   cluster.NodeID
+	monitor *livenessMonitor
+	node    cluster.NodeID
 	// checking makes concurrent callers share one check.
 	checking sync.Mutex
 
@@ -39,7 +41,7 @@ type peerLiveness struct {
 func (m *livenessMonitor) getPeer(node cluster.NodeID) *peerLiveness {
 	peer, found := m.peers.Load(node)
 	if !found {
-		peer, _ = m.peers.LoadOrStore(node, &peerLiveness{dialer: m.dialer, node: node})
+		peer, _ = m.peers.LoadOrStore(node, &peerLiveness{monitor: m, node: node})
 	}
 	return peer.(*peerLiveness)
 }
@@ -57,6 +59,9 @@ func (p *peerLiveness) setResult(isAlive bool) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.isAlive && !isAlive {
+		go p.monitor.handleFailure(p.node)
+	}
 	p.isAlive, p.validUntil = isAlive, time.Now().Add(period)
 }
 
@@ -77,7 +82,7 @@ func (p *peerLiveness) probe() (isAlive bool) {
 	start := time.Now()
 	ctx, cancel := context.WithTimeout(context.Background(), livenessTimeout)
 	defer cancel()
-	response, err := p.dialer.Do(ctx, p.node, transport.Request{Method: http.MethodHead, Path: "/healthz"})
+	response, err := p.monitor.dialer.Do(ctx, p.node, transport.Request{Method: http.MethodHead, Path: "/healthz"})
 	if err == nil {
 		response.Body.Close()
 	} else if time.Since(start) > 2*livenessTimeout {
