@@ -19,7 +19,6 @@ const (
 	DeleteTagPath    = "/internal/tags/delete"
 	LogPath          = "/internal/log"
 	OwnersPath       = "/internal/owners"
-	GatewayLogsPath  = "/internal/owners/gateway"
 	AddNodesPath     = "/internal/nodes/add"
 	RemoveNodePath   = "/internal/nodes/remove"
 	RevokeTokenPath  = "/internal/tokens/revoke"
@@ -101,8 +100,6 @@ type Request struct {
 	Force bool `json:"force,omitempty"`
 	// Agents names the logs whose owners are queried.
 	Agents []string `json:"agents,omitempty"`
-	// Gateway is the node whose logs are listed.
-	Gateway cluster.NodeID `json:"gateway,omitempty"`
 	// Nodes are the nodes to add, with ID 0.
 	Nodes []cluster.Node `json:"nodes,omitempty"`
 	// ShardMembers names three log servers, spares or entries of Nodes, that form a new shard.

@@ -152,12 +152,6 @@ func (c *Client) listOwners(ctx context.Context, agents []string) (owners []LogO
 	return owners, err
 }
 
-// ListGatewayLogs returns, by agent, the owners of the logs in which gateway has a live segment.
-func (c *Client) ListGatewayLogs(ctx context.Context, gateway cluster.NodeID) (owners map[string]LogOwner, err error) {
-	err = c.callLeader(ctx, http.MethodPost, GatewayLogsPath, &Request{Gateway: gateway}, &owners)
-	return owners, err
-}
-
 // AddNodes adds nodes, forms a shard if shardMembers names three log servers,
 // and returns the new view. A log server outside the shard becomes a spare.
 func (c *Client) AddNodes(ctx context.Context, nodes []cluster.Node, shardMembers []string) (*cluster.View, error) {

@@ -70,7 +70,6 @@ func newSaveService(environment *node.Environment, contentReader *reader.Reader)
 		bodies: newBodyReader(), liveness: livenessMonitor{dialer: environment.Dialer, self: environment.Self.ID},
 		owners: newAgentCache[control.LogOwner](nil), announced: newAgentCache[uint64](nil), takeovers: map[string]*takeover{},
 	}
-	s.liveness.handleFailure = s.prefetchOwners
 	s.writers = newAgentCache(func(name string, _ struct{}) {
 		if agent := s.saver.FindAgent(name); agent != nil {
 			agent.Release()

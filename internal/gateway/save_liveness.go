@@ -18,9 +18,7 @@ const monitoringPeriod = time.Second
 type livenessMonitor struct {
 	dialer *transport.Dialer
 	self   cluster.NodeID
-	// handleFailure runs on its own goroutine when a gateway that was alive fails a probe.
-	handleFailure func(cluster.NodeID)
-	peers         sync.Map // cluster.NodeID to *peerLiveness
+	peers  sync.Map // cluster.NodeID to *peerLiveness
 
 	isMonitoring atomic.Bool
 	// probeCount belongs to the monitoring goroutine.
@@ -28,8 +26,8 @@ type livenessMonitor struct {
 }
 
 type peerLiveness struct {
-	monitor *livenessMonitor
-	node    cluster.NodeID
+	dialer *transport.Dialer
+	node   cluster.NodeID
 	// checking makes concurrent callers share one check.
 	checking sync.Mutex
 
@@ -41,7 +39,7 @@ type peerLiveness struct {
 func (m *livenessMonitor) getPeer(node cluster.NodeID) *peerLiveness {
 	peer, found := m.peers.Load(node)
 	if !found {
-		peer, _ = m.peers.LoadOrStore(node, &peerLiveness{monitor: m, node: node})
+		peer, _ = m.peers.LoadOrStore(node, &peerLiveness{dialer: m.dialer, node: node})
 	}
 	return peer.(*peerLiveness)
 }
@@ -59,9 +57,6 @@ func (p *peerLiveness) setResult(isAlive bool) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.isAlive && !isAlive {
-		go p.monitor.handleFailure(p.node)
-	}
 	p.isAlive, p.validUntil = isAlive, time.Now().Add(period)
 }
 
@@ -82,7 +77,7 @@ func (p *peerLiveness) probe() (isAlive bool) {
 	start := time.Now()
 	ctx, cancel := context.WithTimeout(context.Background(), livenessTimeout)
 	defer cancel()
-	response, err := p.monitor.dialer.Do(ctx, p.node, transport.Request{Method: http.MethodHead, Path: "/healthz"})
+	response, err := p.dialer.Do(ctx, p.node, transport.Request{Method: http.MethodHead, Path: "/healthz"})
 	if err == nil {
 		response.Body.Close()
 	} else if time.Since(start) > 2*livenessTimeout {

@@ -169,17 +169,6 @@ func (s *saveService) findOwner(ctx context.Context, call *saveCall) (control.Lo
 	return owner, err
 }
 
-// prefetchOwners spares the agents of a failed gateway a lookup, which would queue behind
-// their own reconnections (journal/gateway-failover.md). A stale entry only fails a takeover.
-func (s *saveService) prefetchOwners(gateway cluster.NodeID) {
-	ctx, cancel := context.WithTimeout(context.Background(), routingTimeout)
-	defer cancel()
-	owners, _ := s.control.ListGatewayLogs(ctx, gateway) // after a failure, each save looks up its owner
-	for agent, owner := range owners {
-		s.owners.Add(agent, owner)
-	}
-}
-
 // saveWithoutSequencers offers the save to every other gateway, and then looks
 // for it among the published changes. It returns cause if neither decides it.
 func (s *saveService) saveWithoutSequencers(ctx context.Context, call *saveCall, cause error) (change.Receipt, error) {

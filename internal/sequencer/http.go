@@ -33,7 +33,6 @@ func (s *service) registerRoutes() {
 	handle("GET "+control.TagsPath, auth.Reader, s.serveTags)
 	handle("GET "+control.LogPath, auth.Reader, s.serveLog)
 	handle("POST "+control.OwnersPath, auth.Reader, s.serveOwners)
-	handle("POST "+control.GatewayLogsPath, auth.Node, s.serveGatewayLogs)
 	handle("POST "+control.PutTagPath, auth.Writer, s.newRequestHandler(s.machine.PutTag))
 	handle("POST "+control.DeleteTagPath, auth.Writer, s.newRequestHandler(s.machine.DeleteTag))
 	handle("POST "+control.AddNodesPath, auth.Admin, s.newViewHandler(s.machine.AddNodes))
@@ -130,28 +129,7 @@ func (s *service) serveOwners(writer http.ResponseWriter, request *http.Request)
 	err = s.readLinearizably(request.Context(), func(current *state) error {
 		for index, agent := range body.Agents {
 			if log := current.logs[agent]; log != nil {
-				owners[index] = log.getOwner()
-			}
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return node.WriteJSON(writer, owners)
-}
-
-// serveGatewayLogs visits only live segments, so its cost does not grow with the agents that have ever existed.
-func (s *service) serveGatewayLogs(writer http.ResponseWriter, request *http.Request) error {
-	body, err := decodeRequest(writer, request)
-	if err != nil {
-		return err
-	}
-	owners := map[string]control.LogOwner{}
-	err = s.readLinearizably(request.Context(), func(current *state) error {
-		for _, live := range current.liveSegments {
-			if live.log.gateway == body.Gateway {
-				owners[live.log.agent] = live.log.getOwner()
+				owners[index] = control.LogOwner{Gateway: log.gateway, Epoch: log.epoch, Generation: log.generation}
 			}
 		}
 		return nil

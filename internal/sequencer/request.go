@@ -81,10 +81,6 @@ func (m *Machine) submitRequest(request *control.Request, done func(error), plan
 	l.operatorCallbacks = append(l.operatorCallbacks, done)
 }
 
-func (l *agentLog) getOwner() control.LogOwner {
-	return control.LogOwner{Gateway: l.gateway, Epoch: l.epoch, Generation: l.generation}
-}
-
 // getLogInfo describes an agent's log in the applied state.
 func (s *state) getLogInfo(agent string) (*control.LogInfo, error) {
 	log := s.logs[agent]
