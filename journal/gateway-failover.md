@@ -36,8 +36,7 @@ The 1,645 ms fits the gap timeout after a false failover, but I did not confirm 
 busy gateway, whatever their number, so with many gateways the check on demand still decides. A probe that took twice its timeout is ignored, because the prober itself was paused.
 
 [docs/performance-faults.md](../docs/performance-faults.md) has the current three runs.
-With the later changes of `save-path.md`, a pause cost 428 to 453 ms. At 60,000 saves/s the same benchmark is seconds behind before any fault;
-I did not profile that, so the limit that stops it is not identified here.
+With the later changes of `save-path.md`, a pause cost 428 to 453 ms. [The burst](#in-the-burst) has its own section.
 
 ## A late open
 
@@ -76,3 +75,78 @@ The price of 8 against 2, in three alternating rounds on a machine whose host wa
 | 160,000/s | 30.7, 39.4, 39.9 | 51.7, 37.4, 55.8 | 65, 63, 63 | 64, 65, 66 |
 
 The failover at the user's load matters more than the tail at eight times that load.
+
+## In the burst
+
+At 60,000 saves/s the benchmark was 3.3 to 4.9 s behind before any fault. Its agents shared one `http.Transport`, which costs the generator 217 µs a save against 125 ([save-path.md](save-path.md)), and the machine had no
+cores for that. With `-connections per-agent`, which is how separate agents connect, it keeps up. All runs below have that, two gateways and 4,000 agents.
+
+### The profile
+
+A save costs about 400 µs of CPU on the one machine: the gateway 215, the other roles 95, the generator 90. At 60,000/s that is 24 of the 32 virtual cores before the fault. The gateway's profile is flat:
+
+| Part | Share |
+| --- | --- |
+| System calls, with loopback's TCP processing | 20% |
+| Compression, of which the Huffman code is 9% | 16% |
+| The scheduler | 12% |
+| JSON | 10% |
+| `net/http`: the request's head, the response's head, deadlines and the background read | 12% |
+| Allocation, across all of these | 6% |
+
+### Each change by itself
+
+Three rounds of a healthy burst of 5 s. The host stole 0.1 to 2 cores, which moves the p99 several-fold, so only the CPU column is reliable.
+
+| Variant | Gateway CPU, µs | p99, ms |
+| --- | --- | --- |
+| Before | 233, 235, 235 | 126, 492, 762 |
+| The generator encodes into a pooled buffer | 230, 236, 234 | 248, 336, 369 |
+| and [a shared Huffman table](save-path.md#a-shared-huffman-table); the base of the rows below | 226, 222, 224 | 190, 442, 201 |
+| Gateways start on 8 processors, not 32 | 185, 185, 188 | 62, 122, 64 |
+| On 12, and indexers on 4 | 197, 196, 200 | 287, 139, 63 |
+| 300 µs between two writes to a log server (not kept) | 223, 222, 226; log servers 39 to 43 against 42 to 45 | 406, 295, 124 |
+| A heap that may grow by 1 GiB (not kept) | 222, 226, 225 | 266, 713, 83 |
+
+The pooled buffer left the generator's CPU at 107 µs, but its collections in a fault run fell from eight to three or four.
+
+Few processors are cheapest while healthy, but the survivor of a failover needs twice as many at once:
+
+| Gateways start on | Longest wait in a pause, ms |
+| --- | --- |
+| 32 | 1,386 (3 cores stolen), 613, 654 |
+| 8 | 843, 720, 790 |
+| 8, sampled every 40 ms instead of 200 | 693, 761, 628 |
+| the same, and at most 16 | 683, 586, 581 |
+| 12, and at most 13 | 580, 651, 507 |
+| **16** | 539, 647, 575 |
+
+### Where the pause goes
+
+Timestamps of the 2,000 agents that move, in ms after the pause: medians in two runs, with 12 processors and 1 to 2 cores stolen.
+
+| The client gives up | Connected | Request decoded | Owner known | Log acquired | Segment open | First save answered |
+| --- | --- | --- | --- | --- | --- | --- |
+| 233, 233 | 265, 268 | 286, 289 | 311, 347 | 340, 365 | 367, 415 | 387, 452 |
+
+By then about 12,000 saves are due. An HTTP agent sends one at a time, and the backlog drains only with the spare cores: 24 to 28 are busy in that period. The longest wait is that of an agent with several saves queued.
+So it follows the load, here with gateways on 16 processors:
+
+| Saves/s | Longest wait in a pause, ms |
+| --- | --- |
+| 20,000 | 406, 424, 399 |
+| 40,000 | 469, 438, 469 |
+| 50,000 | 502, 686 (1.4 cores stolen), 511 |
+| 60,000 | 610 (1.4 stolen), 514, 523 |
+| 60,000, on four gateways | 636, 484, 578 |
+
+**The row is missed, and the limit is this machine's CPU**, which the agents, the gateways and every other role share. Four gateways halve the agents that move and gain nothing, because they add no core.
+Gateways on machines of their own were not measured at this rate.
+
+### Tried and not kept
+
+Commit 46fb344 fetches the owners of a gateway's logs when a probe finds it silent, about 110 ms before its agents arrive. In six alternating runs the median fell from 407 to 382 ms at 20,000/s, and from 655 to 581 at 60,000/s.
+The ranges overlap (364 to 443 against 357 to 414; 511 to 955 against 540 to 642), the row is still missed, and every gateway would make the leader scan all live segments.
+
+Not built: taking the logs over at that moment. It would save about 130 ms, but one late probe would move thousands of logs, and a save that arrives at another gateway is then forwarded for ever.
+A shorter timeout in the generator would meet the row too, but it would change the test, not the store.

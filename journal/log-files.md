@@ -66,3 +66,19 @@ still paid for filling the 2 GiB). But a second cause appeared: the disk's mean 
 My guess is that the host buffers the disk in memory that it shares with the guest; I could not see the host. A smaller bound only postpones it, and sends builds to the disk sooner, so 2 GiB stays.
 
 A build of 50,000 files beside 20,000 saves/s, one run each, with the bound at 1 MiB so that every finished file is dropped: the slowest, which I take to be the first, took 414 ms against 203, and the median 195 against 182. The target is 1 s.
+
+## O_DIRECT in the store
+
+Once the disk was the limit, the first table's 1,334 to 1,716 MB/s made `O_DIRECT` worth building. Commit b1d0ccc writes a batch's whole pages directly, and the partial pages at both ends through the cache, so the format is the same.
+Three alternating rounds of 5 s, all verified:
+
+| Offered | Writes | Applied/s | p99, ms | Log servers' CPU, µs |
+| --- | --- | --- | --- | --- |
+| 200,000/s | buffered | 169,000, 159,000, 152,000 | 70, 104, 105 | 26, 25, 25 |
+| | direct from 64 KiB | 159,000, 149,000, 138,000 | 80, 133, 156 | 26, 26, 26 |
+| 230,000/s | buffered | 156,000, 135,000, 162,000 | 233, 258, 145 | 22, 21, 22 |
+| | direct from 64 KiB | 117,000, 148,000, 137,000 | 479, 197, 252 | 26, 22, 24 |
+| 20,000/s | buffered | p50 4.7, 4.8, 4.5 ms | 7, 7, 7 | 119, 120, 121 |
+| | direct from 8 KiB | p50 4.9, 5.1, 4.7 ms | 7, 8, 7 | 115, 116, 115 |
+
+It lost or tied everywhere but in 4% of the log servers' CPU at 20,000/s, and was removed. This variant pays a second round trip to the disk for the partial pages; one that pads the last page would not, and was not built.

@@ -107,6 +107,18 @@ Commit c4e05d4 was 277 lines of a compression format, and this project takes suc
 No option of zstd helped. S2 alone is the cheapest, but at 200,000/s it filled the disk's 1,280 MB/s. S2 with `huff0` is two library calls and recovers the whole gain: 103 to 105 µs in the burst, against 104 with our encoder and 144 with zstd.
 It costs a new encoding number, and 9% more bytes than zstd for real files below 8 KiB. Larger files and deltas, which are most bytes, keep zstd. MinLZ and DEFLATE were no better in a loop.
 
+### A shared Huffman table
+
+This came after the second round. Building and writing a file's table took 10 of the Huffman code's 14 µs. An encoder now derives one table from a decaying sample, rebuilds it every 32 files, and still stores it with each, so the format is the same.
+
+| Table | Bytes: generated, real files below 8 KiB | Hash and encode in a loop, µs | Generator at 200,000/s, µs | Gateway, µs |
+| --- | --- | --- | --- | --- |
+| Each file's own | 1,430, 1,130 | 21 to 26 | 77, 74, 74 | 230, 236, 234 |
+| **Shared** | 1,459, 1,180 | 14 to 15 | 66, 67, 68 | 226, 222, 224 |
+
+The real files are 13,000 of Go, Python and C in random order. They grow by 4.4%, and the disk's bytes at 200,000/s by 2%. We took that for CPU, which limits a gateway's failover; most bytes of a night are deltas of larger files.
+A predefined table would not be stored, and would save 83 bytes of those 1,180 as well. It needs a new encoding, which released clients cannot read, so it was not built.
+
 ### Tried and not kept
 
 | Attempt (one run each, unless it says otherwise) | Result |
