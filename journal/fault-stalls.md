@@ -27,7 +27,7 @@ in which 28 assists parked. The generator stands for 4,000 processes, but has on
 
 ## Decision
 
-The store did not change. The documented command limits the generator to 10 processors, which HTTP agents need. The collector stays on: without it the heap grows into memory that the virtual machine
-has never touched, and an HTTP load was 0.5 to 2 s behind before any fault in three of six runs.
+The store did not change. The documented command limits the generator to 10 processors, which HTTP agents need. The collector stays on: without it, probably because the heap grows into memory that the virtual machine
+has never touched, an HTTP load was 0.5 to 2 s behind before any fault in three of six runs.
 
 The gateway's rows had other causes: see [gateway-failover.md](gateway-failover.md#in-the-burst).
