@@ -23,15 +23,17 @@ func hasWriter(descriptor int) (bool, error) {
 	}
 	_, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, unix.F_RDLCK)
 	switch {
-	case err == nil, errors.Is(err, unix.EAGAIN):
-		return err != nil, nil
+	case errors.Is(err, unix.EAGAIN):
+		return true, nil
+	case err == nil && status.Type != unix.OVERLAYFS_SUPER_MAGIC: // overlayfs misses a mapping whose descriptor is closed
+		return false, nil
 	case errors.Is(err, unix.EACCES):
 		return false, ErrOtherOwner
 	}
 	return false, errors.ErrUnsupported
 }
 
-// ListOpenInodes returns the inodes in state directories that the user's processes have open or mapped, in any mode.
+// ListOpenInodes returns the inodes in state directories that the user's processes have open for writing, or mapped in any mode.
 func ListOpenInodes() (map[uint64]bool, error) {
 	descriptors, err := filepath.Glob("/proc/[0-9]*/fd/*")
 	if len(descriptors) == 0 {
@@ -41,6 +43,10 @@ func ListOpenInodes() (map[uint64]bool, error) {
 	for _, descriptor := range descriptors {
 		// The link is read first, because the status of an unrelated file can block on a dead mount.
 		if target, err := os.Readlink(descriptor); err != nil || !strings.Contains(target, "/"+StateDirectory+"/") {
+			continue
+		}
+		// The link's permissions are the descriptor's access mode.
+		if link, err := os.Lstat(descriptor); err != nil || link.Mode()&0o200 == 0 {
 			continue
 		}
 		if info, err := os.Stat(descriptor); err == nil {

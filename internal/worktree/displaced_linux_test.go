@@ -1,10 +1,13 @@
 package worktree
 
 import (
+	"fmt"
 	"os"
 	"path"
 	"runtime"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -32,4 +35,36 @@ func TestAnotherUsersDisplacedFileIsPreserved(t *testing.T) {
 	_, err := file.WriteString(" late")
 	require.NoError(t, err)
 	f.requireContents("new", "old late")
+}
+
+func TestMappedFileOnOverlayFSIsKeptUntilItIsUnmapped(t *testing.T) {
+	mountPoint, options := t.TempDir(), fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s", t.TempDir(), t.TempDir(), t.TempDir())
+	if err := unix.Mount("overlay", mountPoint, "overlay", 0, options); err != nil {
+		t.Skipf("cannot mount overlayfs: %v", err)
+	}
+	defer func() { require.NoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH)) }()
+	t.Setenv("GOTMPDIR", mountPoint) // the parent of the subtest's TempDir
+	t.Run("sweep", func(t *testing.T) {
+		f := newRaceFixture(t)
+		mapping := f.displaceAndMapFile()
+		f.sweepAfter(time.Hour)
+		copy(mapping, "own")
+		require.NoError(t, syscall.Munmap(mapping))
+		f.sweepAfter(time.Hour)
+		f.requireContents("new", "own")
+	})
+}
+
+// The sweep's own workers have displaced files open for reading.
+func TestOpenInodesOmitAReadOnlyDescriptor(t *testing.T) {
+	f := newRaceFixture(t)
+	require.NoError(t, f.displaceAndOpenFile().Close())
+	file, err := os.Open(f.listDisplacedFiles()[0])
+	require.NoError(t, err)
+	defer file.Close()
+	info, err := file.Stat()
+	require.NoError(t, err)
+	inodes, err := localfs.ListOpenInodes()
+	require.NoError(t, err)
+	require.NotContains(t, inodes, localfs.GetInode(info))
 }

@@ -77,16 +77,22 @@ func TestOpenInodesIncludeADisplacedFileUntilItIsClosed(t *testing.T) {
 	require.NotContains(t, inodes, localfs.GetInode(info))
 }
 
+// displaceAndMapFile returns a writable mapping of the displaced file, which has no open descriptor.
+func (f *raceFixture) displaceAndMapFile() []byte {
+	require.NoError(f.t, f.displaceAndOpenFile().Close())
+	file, err := os.OpenFile(f.listDisplacedFiles()[0], os.O_RDWR, 0)
+	require.NoError(f.t, err)
+	defer file.Close()
+	mapping, err := syscall.Mmap(int(file.Fd()), 0, len("old"), syscall.PROT_WRITE, syscall.MAP_SHARED)
+	require.NoError(f.t, err)
+	return mapping
+}
+
 func TestOpenInodesIncludeAMappingWhoseDescriptorIsClosed(t *testing.T) {
 	f := newRaceFixture(t)
-	require.NoError(t, f.displaceAndOpenFile().Close())
-	file, err := os.OpenFile(f.listDisplacedFiles()[0], os.O_RDWR, 0)
+	mapping := f.displaceAndMapFile()
+	info, err := os.Stat(f.listDisplacedFiles()[0])
 	require.NoError(t, err)
-	info, err := file.Stat()
-	require.NoError(t, err)
-	mapping, err := syscall.Mmap(int(file.Fd()), 0, len("old"), syscall.PROT_WRITE, syscall.MAP_SHARED)
-	require.NoError(t, err)
-	require.NoError(t, file.Close())
 
 	inodes, err := localfs.ListOpenInodes()
 	require.NoError(t, syscall.Munmap(mapping))

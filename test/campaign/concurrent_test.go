@@ -34,7 +34,7 @@ func TestSyncLeavesAFileThatIsOpenForWriting(t *testing.T) {
 	root, err := os.OpenRoot(directory)
 	require.NoError(t, err)
 	defer root.Close()
-	if _, err := localfs.IsOpenForWriting(root, "read"); errors.Is(err, errors.ErrUnsupported) {
+	if _, err := localfs.IsOpenForWriting(root, "replaced"); errors.Is(err, errors.ErrUnsupported) {
 		t.Skip("the file system has no leases")
 	}
 
