@@ -18,7 +18,7 @@ import (
 
 const (
 	checkpointPath = "/internal/index/checkpoint"
-	// maxFormatParameter names the last index format that the requester reads. The first release omits it.
+	// maxFormatParameter names the latest index format that the requester reads. The first release omits it.
 	maxFormatParameter = "max_format"
 	// copySpeedup is about how many positions a copy brings in the time that a replay needs for one.
 	copySpeedup = 5
@@ -107,8 +107,14 @@ func (s *service) serveCheckpoint(writer http.ResponseWriter, request *http.Requ
 	}
 	defer s.checkpointMutex.Unlock()
 	files, directory := s.environment.FS, s.getPath(outgoingDirectory)
+	// A refused requester asks again every peerInterval, so the check precedes the work.
+	// It is repeated, because the version can rise meanwhile.
+	maxFormat := request.URL.Query().Get(maxFormatParameter)
+	if err := checkFormatIsReadable(current.index.GetFormatVersion(), maxFormat); err != nil {
+		return err
+	}
 	if err = current.index.CreateCheckpoint(request.Context(), directory); err == nil {
-		err = checkFormatIsReadable(current.index.GetFormatVersion(), request.URL.Query().Get(maxFormatParameter))
+		err = checkFormatIsReadable(current.index.GetFormatVersion(), maxFormat)
 	}
 	if err != nil {
 		return errors.Join(err, files.RemoveAll(directory))

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/cluster"
@@ -45,4 +46,24 @@ func TestCheckpointGoesOnlyToARequesterThatReadsItsFormat(t *testing.T) {
 	require.NoError(t, checkFormatIsReadable(2, "2"))
 	require.ErrorContains(t, checkFormatIsReadable(2, ""), "format version 2")
 	require.Error(t, checkFormatIsReadable(1, "x"))
+}
+
+func TestRefusedRequestCreatesNoCheckpoint(t *testing.T) {
+	var mkdirFailure errorfs.Toggle
+	mkdirFailure.Injector = errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpMkdirAll {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})
+	files := errorfs.Wrap(vfs.NewMem(), &mkdirFailure)
+	opened, err := index.Open(index.Options{FS: files, Directory: indexDirectory, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	defer opened.Close()
+	s := &service{environment: &node.Environment{FS: files}}
+	s.replica.Store(&replica{index: opened})
+
+	mkdirFailure.On()
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, checkpointPath+"?max_format=0", nil)
+	require.ErrorContains(t, s.serveCheckpoint(httptest.NewRecorder(), request), "format version 1")
 }
