@@ -18,7 +18,7 @@ const (
 	// An index keeps the first version, which every release reads, until it stores a block in parts.
 	firstFormatVersion = 1
 	partsFormatVersion = 2
-	// MaxFormatVersion is the last format version that Open accepts.
+	// MaxFormatVersion is the latest format version that Open accepts.
 	MaxFormatVersion = partsFormatVersion
 
 	defaultEpochLength = 1 << 20

@@ -2,9 +2,12 @@ package index
 
 import (
 	"bytes"
+	"compress/gzip"
+	"os"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/change"
@@ -51,19 +54,36 @@ func TestLargeBlockIsStoredInBoundedRows(t *testing.T) {
 	require.Equal(t, maxPartBytes, largestBytes)
 }
 
-func TestLargeBlockOfTheFirstFormatIsReadable(t *testing.T) {
-	f := newFixtureWithParts(t)
-	data, err := runQuery(t.Context(), f.index, 2, func(r *reader) []byte { return r.loadBlock(2).data })
-	require.NoError(t, err)
-	batch := f.index.database.NewBatch()
-	setRow(batch, appendPosition(appendEpochPrefix(nil, 0, blockKind), 2), data)
-	require.NoError(t, batch.DeleteRange(makePartKey(0, 2, 0), makePartKey(0, 3, 0), nil))
-	f.index.setFormat(batch, firstFormatVersion)
-	require.NoError(t, batch.Commit(pebble.Sync))
+// The first release wrote testdata/format1.tar.gz, a checkpoint after the same three
+// changes, of which the second is one row of over maxPartBytes. Never regenerate it.
+func TestIndexOfTheFirstReleaseOpensAndMovesToTheSecondFormat(t *testing.T) {
+	f := newFixture(t, 0, 2)
+	f.appendPuts(0, 5)
+	f.appendPuts(0, 2500)
+	f.appendPuts(3, 5)
 	f.stop()
-	f.start()
-	f.checkHistory(indexquery.HistoryQuery{To: 3})
-	require.EqualValues(t, firstFormatVersion, f.index.GetFormatVersion())
+	compressed, err := os.ReadFile("testdata/format1.tar.gz")
+	require.NoError(t, err)
+	archive, err := gzip.NewReader(bytes.NewReader(compressed))
+	require.NoError(t, err)
+	f.options.FS = vfs.NewMem()
+	require.NoError(t, ReceiveCheckpoint(f.options.FS, f.options.Directory, archive))
+
+	checkReopenedIndex := func(expectedVersion, lastPosition uint64) {
+		var restored Restored
+		f.index, restored, f.stop = startIndex(t, f.options)
+		f.state = restored.Resolver
+		require.Equal(t, f.model.GetHead(lastPosition), f.state.GetHead())
+		require.Equal(t, expectedVersion, f.index.GetFormatVersion())
+		f.checkHistory(indexquery.HistoryQuery{To: lastPosition})
+		for position := range lastPosition + 1 {
+			f.checkTree(position, "")
+		}
+	}
+	checkReopenedIndex(firstFormatVersion, 3)
+	f.appendPuts(1000, 2500)
+	f.stop()
+	checkReopenedIndex(partsFormatVersion, 4)
 }
 
 func TestMissingPartIsDamage(t *testing.T) {
