@@ -24,7 +24,10 @@ All of the following held twice: with SIGTERM, and with SIGKILL of every node, b
 | The first release opens format 2. | It exits, and names the directory to delete. |
 | Each indexer's `index/` is deleted. | The first release replays, reads every position identically, saves and verifies. |
 
-Log servers have an `index/` too, so the changelog now says which one to delete. A cluster with nodes of both releases at once was not run.
+Log servers have an `index/` too, so the changelog now says which one to delete.
+
+One cluster mixed both releases in every role but the gateway, and stored 6,000 files in one change. The new indexer refused a checkpoint without `max_format`. The old one, after its index
+was deleted, replayed the logs and then served the same archive alone.
 
 ## Checked without a finding
 
