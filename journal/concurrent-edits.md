@@ -24,7 +24,9 @@ The first is as long as the descriptor is open. `TestAppendsThatRaceWithSyncsAre
 | Keep displaced files for an hour, and ask nothing | Only postpones the loss, and a build that follows the head would keep an hour of versions. |
 | **Keep them for 10 s, then delete those that are closed and unchanged** | Kept. Without leases, `/proc` or `lsof` tells what is open. |
 
-A displaced file's name holds its expected hash, so moving it is one atomic step and needs no state. Each sync inspects 256 of them and two for each that it adds, so a small sync after a large one stays small.
+A displaced file's name holds its expected hash, so moving it is one atomic step and needs no state. Each sync deletes as many as it adds and 16 more, so a small sync after a large one stays small.
+The first version swept up to 256 and twice its own files, at its end. On a file system that discards freed blocks, sweeping 100 files took a sync of 100 from 82 to 106 ms up to 151 to 199 ms, against a target of 200.
+The sweep now runs beside the sync.
 
 Without an exchange, the old file is moved out, and the new one is linked to the path. The link fails if somebody created the path in between. Linking the old file to a backup and renaming over it
 would leave no gap, but loses an editor's rename in that instant.

@@ -66,6 +66,7 @@ done
 retire_directories git-parallel uncached && sync --file-system .
 for run in $(seq "$run_count"); do
 	edit_files "$run"
+	sleep 11 # the sync then also deletes the files that the previous one displaced
 	measure_command "git pull, 100 files" git-reader git pull --quiet --ff-only
 	measure_command "cutlog sync, 100 files" reader cutlog sync
 	measure_command "git status" git-reader git status --short
@@ -90,5 +91,6 @@ measure_command "cutlog import, $large_file_count files" . cutlog import large.g
 cutlog checkout reader "${prefixes[@]}" >/dev/null && cutlog checkout writer "${prefixes[@]}" >/dev/null && sync --file-system .
 for run in $(seq "$run_count"); do
 	edit_files $((run_count + run))
+	sleep 11
 	measure_command "cutlog sync, 100 files, large store" reader cutlog sync
 done

@@ -20,7 +20,7 @@ func (f *raceFixture) listDisplacedFiles() []string {
 }
 
 func (f *raceFixture) sweepAfter(delay time.Duration) {
-	require.NoError(f.t, f.sweepDisplacedFiles(f.t.Context(), time.Now().Add(delay)))
+	require.NoError(f.t, f.sweepDisplacedFiles(time.Now().Add(delay), func() bool { return true }))
 }
 
 // displaceAndOpenFile stands for an open(2) that resolved racedPath before the replacement, and returned after it.
@@ -53,11 +53,11 @@ func TestClosedDisplacedFileIsDeletedAfterTheGracePeriod(t *testing.T) {
 	f := newRaceFixture(t)
 	startTime := time.Now()
 	require.NoError(t, f.displaceAndOpenFile().Close())
-	require.NoError(t, f.sweepDisplacedFiles(t.Context(), startTime.Add(displacedGracePeriod)))
+	require.NoError(t, f.sweepDisplacedFiles(startTime.Add(displacedGracePeriod), func() bool { return true }))
 	require.Len(t, f.listDisplacedFiles(), 1)
 
 	f.sweepAfter(2 * displacedGracePeriod)
-	directories, err := f.listDirectory(displacedDirectory, -1)
+	directories, err := f.listDirectory(displacedDirectory)
 	require.NoError(t, err)
 	require.Empty(t, directories)
 	f.requireContents("new")
@@ -100,16 +100,33 @@ func TestOpenInodesIncludeAMappingWhoseDescriptorIsClosed(t *testing.T) {
 	require.Contains(t, inodes, localfs.GetInode(info))
 }
 
-func TestSweepIsBoundedByTheSizeOfTheSync(t *testing.T) {
-	f, longPath := newRaceFixture(t), strings.Repeat("directory \xff/", 200)+"file"
-	for range minSweptFiles + 10 {
+func (f *raceFixture) displaceFiles(count int) {
+	longPath := strings.Repeat("directory \xff/", 200) + "file"
+	for range count {
 		f.writeContent("old")
-		require.NoError(t, f.retireFile(longPath, racedPath, f.update.base.fileState))
+		require.NoError(f.t, f.retireFile(longPath, racedPath, f.update.base.fileState))
 	}
-	f.displacedCount.Store(3)
-	f.sweepAfter(time.Hour)
-	require.Len(t, f.listDisplacedFiles(), 4)
-	f.sweepAfter(time.Hour)
-	require.Empty(t, f.listDisplacedFiles())
+}
+
+func TestSweepStopsWhenItHasDoneItsShare(t *testing.T) {
+	f := newRaceFixture(t)
+	f.displaceFiles(10 * workerCount)
+	require.NoError(t, f.sweepDisplacedFiles(time.Now().Add(time.Hour), func() bool { return f.sweptCount.Load() < workerCount }))
+	require.GreaterOrEqual(t, len(f.listDisplacedFiles()), 8*workerCount)
+	require.LessOrEqual(t, len(f.listDisplacedFiles()), 9*workerCount)
+}
+
+func TestSyncSweepsAsManyFilesAsItDisplacesDespiteOpenOnes(t *testing.T) {
+	const openCount, closedCount = 3 * minSweptFiles, 5 * minSweptFiles
+	f := newRaceFixture(t)
+	f.displaceFiles(openCount + closedCount)
+	for _, path := range f.listDisplacedFiles()[:openCount] {
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		require.NoError(t, err)
+		defer file.Close()
+	}
+	f.displacedCount.Store(closedCount - minSweptFiles)
+	require.NoError(t, f.sweepDuring(time.Now().Add(time.Hour), func() error { return nil }))
+	require.Len(t, f.listDisplacedFiles(), openCount)
 	require.Empty(t, f.listWarnings())
 }

@@ -29,8 +29,9 @@ func (r *syncRun) preserveFile(path, currentPath, preservedPath, reason string) 
 
 // listUnreportedFiles returns the queued warnings whose preserved file exists.
 func (r *syncRun) listUnreportedFiles() (preserved []Omission, err error) {
-	names, err := r.listDirectory(unreportedDirectory, -1)
-	for _, name := range names {
+	entries, err := r.listDirectory(unreportedDirectory)
+	for _, entry := range entries {
+		name := entry.Name()
 		preservedPath := preservedDirectory + "/" + name
 		if _, err := r.root.Lstat(preservedPath); localfs.IsAbsent(err) {
 			continue

@@ -70,8 +70,8 @@ type syncRun struct {
 	startTime uint64
 	result    *SyncResult
 
-	displacedCount      atomic.Int64
-	lacksAtomicExchange atomic.Bool
+	displacedCount, sweptCount atomic.Int64
+	lacksAtomicExchange        atomic.Bool
 }
 
 // Sync moves the checkout to position, forwards or backwards, and keeps local
@@ -88,24 +88,25 @@ func (c *Checkout) Sync(ctx context.Context, store *client.Client, cache *conten
 		return nil, err
 	}
 	run := syncRun{Checkout: c, store: store, cache: cache, result: &SyncResult{From: c.GetPosition(), To: position}}
-	if interrupted := c.metadata.SyncTarget; interrupted != nil {
-		if err := run.recoverStagedFiles(); err != nil {
-			return nil, err
-		}
-		run.target, run.isResumed = *interrupted, true
-		if err := run.moveToTarget(ctx); err != nil {
-			return nil, err
-		}
-	}
-	run.target, run.isResumed = target, false
-	if err := run.moveToTarget(ctx); err != nil {
-		return nil, err
-	}
-	if err := run.sweepDisplacedFiles(ctx, time.Now()); err != nil {
+	if err := run.sweepDuring(time.Now(), func() error { return run.resumeAndMove(ctx, target) }); err != nil {
 		return nil, err
 	}
 	run.result.Preserved, err = run.listUnreportedFiles()
 	return run.result, err
+}
+
+func (r *syncRun) resumeAndMove(ctx context.Context, target client.Head) error {
+	if interrupted := r.metadata.SyncTarget; interrupted != nil {
+		if err := r.recoverStagedFiles(); err != nil {
+			return err
+		}
+		r.target, r.isResumed = *interrupted, true
+		if err := r.moveToTarget(ctx); err != nil {
+			return err
+		}
+	}
+	r.target, r.isResumed = target, false
+	return r.moveToTarget(ctx)
 }
 
 func (r *syncRun) moveToTarget(ctx context.Context) (err error) {
