@@ -21,6 +21,7 @@ Save-to-outcome p99 of 2,000 saves/s beside an import of 300,000 empty files, on
 
 Fewer jobs by default would slow the usual case, an import into an idle cluster. Positions are dense, so the import can see from its own receipts that others are saving. While they are, each job rests for seven times its last save's latency.
 The machine's load was higher during the paced runs. The median rose by 31 to 70% without pacing, and by 5 to 35% with it.
+One change at a time, and smaller changes, gained nothing clear; [isolation.md](isolation.md#an-import) has those runs.
 
 ## Verifying an export
 

@@ -83,3 +83,7 @@ The target of 10 µs holds for the index alone and for a rebuild, but not for li
 took 18%, the writer 15%, flushes and compactions 27%, a snapshot 12% (it scans the whole tree, and this short run
 included one), and receiving messages 10%. Batches are smaller than in the benchmark, and the caches are shared with ten
 other processes.
+
+At 160,000 saves/s an indexer takes 12 µs a save. A 5 s profile there had no simple gain left: resolving 31% (parsing and hashing 10%), the writer 19% (the skip list 9%), flushes and compactions 19%,
+and receiving 17%. No function had more than 7%, except system calls with 10%. Storing large blocks in parts, and the other changes of [isolation.md](isolation.md), cost an ordinary save nothing:
+two indexers took 24.3, 24.3, 24.4 µs before and 24.2, 24.3, 24.6 after, alternately, with 0.5 to 1.8 cores stolen.

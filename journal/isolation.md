@@ -76,13 +76,119 @@ The last two changes alone left the p99 at 65 ms, against 58 before: the slower 
 | 100 MiB saves (below) | 10.8, 13.3, 12.7 | 10.0, 9.7, 13.4 |
 | 200 builds (below) | 12.5, 14.5, 13.7 | 13.1, 12.3, 12.2 |
 
-**It is still missed in about one run in three.** Twelve further runs gave 11.3 to 12.5 ms eight times, and 18, 18, 47 and 101; four of them had 16 workers, which gained nothing clear.
+**That still missed in about one run in three.** Twelve further runs gave 11.3 to 12.5 ms eight times, and 18, 18, 47 and 101; four of them had 16 workers, which gained nothing clear.
 Five more, while the host took 1 to 5 cores and with no run alone to compare, gave 69, 20, 14, 22 and 24 ms.
 
 - Resolving is now finding the files (2 to 5 ms), checking them (1 to 2) and applying them (5 to 10): two passes over 100,000 random cache lines, on cores that the other roles share.
 - The bad runs have another cause, which I did not identify. A probe caught three stalls of the resolver, of 47, 63 and 118 ms; the two that I placed came about 200 ms after the change, when the index's writer builds its
   batch of over 16 MB. Two of the three were in a cluster's first run, so I suspect first touches of memory that the host has not backed. It is not the collector's pauses (at most 6 ms in the indexers) nor `SetGCPercent` (under 3 ms).
   Ingesting a large change's rows as a table, without the batch, is the next thing to try.
+
+### The long stalls were copies that cannot be preempted
+
+The figures of this section and of [the import's](#an-import) are from a machine that other jobs shared. Timed runs took turns, but builds did not, and the host took up to 4.9 cores.
+
+I took `/debug/pprof/trace` from the nodes, listed every goroutine state that lasted over 4 ms, and laid them beside `cutlog bench --timeline --window 10ms`.
+The long stalls of the outcomes alone that I opened had one mechanism:
+
+1. A goroutine allocates megabytes, which starts a collection, and then fills them in one `memmove`, which cannot be preempted. I take its 30 to 70 ms to be page faults (`save-path.md` has their cost); I did not count them.
+2. The collector cannot scan that stack, so the mark phase cannot end.
+3. The heap is at its goal, so every goroutine that allocates must assist, finds no work, and parks in `GC mark assist wait for work`. That includes the resolver and the connections' readers.
+
+This is no pause, so the pause statistics that I had checked could not show it. In one case the copy held up a stop of the world instead. The suspect, the writer's batch, was one source of five:
+
+| Copy | Others waited, ms | Change |
+| --- | --- | --- |
+| `append` in `ComputeRequestDigest` | 34 | it hashes one operation at a time; `codec.Slice` also grows in one step |
+| `slices.Clone` of the header in a log server | 43 | `codec.AppendInChunks` |
+| the growth of the writer's batch | 10 | one allocation of the right size; the block is encoded once, and the arena grows in chunks |
+| **Pebble's compaction of the block, one value of megabytes** | 38, 72 | a block above 128 KiB is stored in parts, which is format 2 |
+| encoding an outcome of 100,000 conflicts, after 8 to 12 ms of the resolver to build it | 32 | it comes from the index; long slices reserve their space with `codec.Grow` |
+
+The last two showed only after the first three were gone. Ingesting the rows as a table was not built: it would have kept the one large value, and an ingestion is durable before the batches that precede it.
+Nor was committing the parts in batches of their own, because the one batch is no longer a source, and it keeps the atomicity as it was.
+
+### The steady 10 to 25 ms
+
+The parse now sorts the operations by their home slots, an order that does not depend on the table's size, and copies their bases. The first pass checks the bases, so the second reads no slot unless there is a conflict.
+The trace also showed workers that were runnable for 5 to 8 ms. So there are 64 partitions, and the resolver takes them too, and waits for no worker that has not started.
+
+| Alternating, ms | `BenchmarkLargestEdit` | On one core | `BenchmarkLargestChange` |
+| --- | --- | --- | --- |
+| before | 10.8, 7.5, 8.7 and 8.5, 9.2, 9.5 | 41, 31, 34 and 34, 29, 30 | 18, 15, 17 and 17, 16, 17 |
+| sorted, in 64 partitions | 5.4, 6.1, 5.0 | 25, 30, 23 | 11, 14, 13 |
+| and the bases checked in the first pass, with a rolling prefetch | 4.4, 4.4, 4.4 | 17, 19, 22 | 10, 13, 13 |
+
+I had expected address order to make one core enough. It is not: an operation still takes about 190 ns, in two passes over a cold line.
+
+### Each change by itself
+
+Three alternating runs of 14 s, with eight large changes each, and a trace of both indexers. The collector's stall is the longest wait of the resolver or of a connection. The stalls are rare, so three runs show that they exist, not their rate.
+
+| Version | Collector's stall, ms | Resolving the change: median, longest | Outcome p99, ms | Longest outcome | Cores stolen |
+| --- | --- | --- | --- | --- | --- |
+| before | 24, 55, 15 | 16, 24 | 11.4, 18.7, 18.2 | 26, 66, 32 | 0.1, 0.4, 0.1 |
+| **after** | under 5, under 5, 6 | 6, 8 | 11.8, 13.1, 13.4 | 18, 19, 20 | 0.4, 0.9, 0.9 |
+| after, without the changes to the digest, the codec and the log server | under 5, 9, 34 | 6, 11 | 9.2, 11.1, 9.9 | 52, 22, 42 | 0.1, 0.5, 0.1 |
+| after, without parts | 7, 6, 63 | 7, 12 | 9.6, 13.4, 12.9 | 18, 21, 74 | 0.0, 0.9, 0.1 |
+| after, with the old resolver | 5, under 5, under 5 | 17, 24 | 9.7, 15.7, 13.1 | 25, 30, 31 | 0.1, 1.5, 0.3 |
+| after, without pauses between removals (below) | | | 9.6, 16.0, 11.9 | 30, 24, 21 | 0.1, 1.8, 0.5 |
+
+The writer's batch and the outcome of many conflicts were not measured alone. The p99 follows the stolen cores more than any one change.
+
+### Result
+
+Nine alternating pairs of `scripts/bench-isolation.sh CUTLOG alone large-change alone import`, with 5 s for each case. A ratio is against the **lower** of its run's two p99s alone.
+
+| Run | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before: alone, ms | 13.4 | 9.3 | 9.3 | 10.0 | 7.8 | 7.2 | 7.5 | 12.0 | 8.8 |
+| large change | 1.8 | 1.3 | 1.8 | 1.8 | **3.1** | **3.4** | **2.3** | **3.2** | **3.0** |
+| import | 1.3 | 1.2 | 1.6 | 1.4 | 1.7 | 1.3 | 1.8 | 1.0 | 1.2 |
+| most cores stolen | 2.3 | 0.6 | 2.4 | 2.2 | 1.2 | 1.1 | 1.2 | 1.8 | 0.6 |
+| after: alone, ms | 25.6 | 7.7 | 12.2 | 18.2 | 7.2 | 7.7 | 8.6 | 11.1 | 9.0 |
+| large change | 1.1 | 1.9 | 1.2 | 1.4 | 1.6 | 1.6 | 1.7 | 1.3 | 1.4 |
+| import | 0.8 | 1.6 | 1.4 | 1.3 | 1.3 | 1.3 | 1.0 | 0.9 | 1.1 |
+| most cores stolen | 4.9 | 0.8 | 2.5 | 4.3 | 0.4 | 0.3 | 0.8 | 1.8 | 0.6 |
+
+Stolen cores flatten the ratios, so runs 1, 3 and 4 after say little.
+
+## An import
+
+It had missed in two of six runs, at 2.1 and 2.4. I expected bursts of its eight jobs. But the traces of bad runs had every `fdatasync` on the disk waiting at once, for 7 to 12 ms, and in the
+table above, on a young cluster, the old code does not miss. The import is the script's last case, and the p99 **alone** rose with the cluster's age too: 7.9, 17.4, 14.2 and 8.3, 10.2, 13.6 ms at about 10, 45 and 80 s.
+
+- **The scrub.** It starts after 20 s, and reads 256 KiB at a time. For files that are no longer cached, the kernel made that one read of 8 MiB a second (`read_ahead_kb` is 8192 here). Flushes of 8 to 10 ms followed each such read, in
+  three log servers: nearly 3% of the time. Without read-ahead, the same three figures were 7.3, 7.9, 9.7 ms (one run).
+- **Removing tables.** This file system discards freed blocks at once, and a compaction removes a dozen tables in a row. The index now pauses between them. That has no clear gain end to end (the table above), so the evidence is a probe
+  of four writers that flush 30 KB each millisecond, beside two processes (two runs):
+
+| Beside | Flush p50, ms | p99, ms |
+| --- | --- | --- |
+| nothing | 0.6, 0.7 | 1.0, 3.1 |
+| 800 MB/s of tables, written back as Pebble does | 0.9, 1.2 | 1.9, 3.9 |
+| 150 MB/s of them | 0.7, 0.8 | 1.5, 2.7 |
+| removals of 16 MiB in a row | 6.0, 5.9 | 14.3, 19.3 |
+| **the same, 100 ms apart** | 0.6, 0.7 | 6.1, 5.8 |
+| truncations by 2 MiB, 10 ms apart | 0.7, 0.7 | 2.9, 2.2 |
+
+So I did not limit the rate of compactions. Truncation is gentler still, but would destroy a table that a checkpoint has linked. Pebble's `TargetByteDeletionRate` makes `Close` wait for the whole paced backlog.
+
+**Pacing the import harder failed.** Nine runs each, in rotating order, on three clusters; neither variant was committed:
+
+| While others save | Outcome p99: mean, range, ms | Imports in 8 s |
+| --- | --- | --- |
+| **each job pauses for seven times its latency, as before** | 12.8, 8.8 to 16.9 | 4 to 6 |
+| one change at a time, from the first one on | 11.9, 6.9 to 16.4 | 5 to 6 |
+| the same, in changes of 256 KiB | 11.5, 7.6 to 17.2 | 3 to 4 |
+
+The import's code is unchanged. On an idle cluster it took 511, 533, 532 ms before the servers' changes, and 559, 529, 540 after.
+
+**On an older cluster**, after seven cases alone, three alternating runs gave 16.1, 19.5, 19.7 ms before and 15.9, 14.5, 16.4 after. Against the lowest of the seven, that is 1.9, **2.8, 2.2** and 1.8, 1.7, 1.95.
+That is met, but narrowly, and the acknowledgement p99 of 10 to 11 ms more than doubles. In that window the index passes 2^20 positions and writes a snapshot, but I did not establish what the agents wait for:
+in the one run that I traced, the host took 2 to 8 cores (38.9 ms, against 29.7 just before and 15.7 at best). It had a log server's `write` taking 5 to 8 ms, which is where I would look next.
+
+Also seen, and left: `truncateLog` walks the retained Raft entries under the sequencer's mutex, which stalled all three for 6 to 16 ms at a time. A log server's index removes its tables without pauses.
 
 ## A 100 MiB save in another process
 
