@@ -1,6 +1,6 @@
 # Review of the changes since the first release
 
-This review was made by a model that had written none of the code. It covered the net change to code, tests and docs since e4d9ce4. Nothing was timed.
+This review was made by a model that had written none of the code. It covered the net change to code, tests and docs from e4d9ce4 to ab586f8. Nothing was timed.
 
 ## Bugs
 
@@ -33,11 +33,12 @@ was deleted, replayed the logs and then served the same archive alone.
 
 - The shared Huffman table: 260,016 coded blocks of uniform and skewed symbols, 140,478 of them with the shared table, all decoded to their input.
 - By reading: a block's parts, its row and the format row are in one batch; the version in memory rises before that batch commits; the resolver's sorted operations map back to the header's order.
+- By reading: the sweep that runs beside a sync lists its directories once, at the start, and shares no name with the sync's recovery.
 - The search for duplicates lists only import blocks.
 
 ## Left as it is
 
 | Finding | Reason |
 | --- | --- |
-| If the oldest 256 or more displaced files stay open, small syncs never reach the later ones. | It ends when the files are closed, and a sync that displaces files inspects more. |
+| An interrupt that comes after a sync's last write waits for the rest of its sweep. | That is bounded by the size of the sync, and a kill is safe. |
 | `lsof` on macOS, NFS and SMB were not run. | No such machine. |
