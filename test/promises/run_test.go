@@ -24,7 +24,7 @@ var (
 	roundCount   = flag.Int("rounds", 0, "how many times to inject every kind of fault; 0 injects a few")
 	faultPattern = flag.String("faults", "", "inject only the faults whose names match this regular expression")
 	maxOutage    = flag.Duration("outage", time.Second, "the longest time that a fault lasts")
-	testsLarge   = flag.Bool("large", false, "also save changes at the size limits, which needs about 6 GiB of memory")
+	testsLarge   = flag.Bool("large", false, "also run the long tests: the size limits, which need about 6 GiB of memory, large changes under faults, and killed syncs")
 )
 
 const maxReportedViolations = 15

@@ -1,0 +1,163 @@
+package promises
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testcluster"
+)
+
+const (
+	syncedFileCount = 200
+	// syncDuration spans several of the 10 s grace periods, so that sweeps run beside the writers.
+	syncDuration = 45 * time.Second
+)
+
+// editedCheckout has local writers, each of whose writes is one unique line.
+type editedCheckout struct {
+	directory, linkDirectory string
+	lineCount                atomic.Int64
+}
+
+func (c *editedCheckout) appendLine(path string, delay time.Duration) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o666)
+	if err != nil {
+		return err
+	}
+	time.Sleep(delay)
+	_, err = fmt.Fprintf(file, "local %d\n", c.lineCount.Add(1))
+	return errors.Join(err, file.Close())
+}
+
+// appendLineThroughLink imitates an open(2) that stalls for delay after it has resolved path.
+func (c *editedCheckout) appendLineThroughLink(path, linkName string, delay time.Duration) error {
+	link := filepath.Join(c.linkDirectory, linkName)
+	if err := os.Link(path, link); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	time.Sleep(delay)
+	return errors.Join(c.appendLine(link, 0), os.Remove(link))
+}
+
+// writeOnce edits one of the first half of the files. The syncs replace the others unedited.
+func (c *editedCheckout) writeOnce(g *generator, writerIndex int) error {
+	g.sleepUpTo(20 * time.Millisecond)
+	path := filepath.Join(c.directory, fmt.Sprint(g.IntN(syncedFileCount/2)))
+	switch writerIndex {
+	case 0:
+		return c.appendLine(path, 12*time.Second)
+	case 1, 2, 3:
+		return c.appendLineThroughLink(path, fmt.Sprint(writerIndex), time.Duration(g.IntN(1000))*time.Millisecond)
+	}
+	return c.appendLine(path, time.Duration(selectElement(g, 0, 0, 1, 30))*time.Millisecond)
+}
+
+// listFiles returns the files that match pattern, relative to the checkout.
+func (c *editedCheckout) listFiles(t *testing.T, pattern string) []string {
+	paths, err := filepath.Glob(filepath.Join(c.directory, pattern))
+	require.NoError(t, err)
+	return paths
+}
+
+// saveSyncedVersions publishes three trees. The third lacks every tenth file.
+func (r *run) saveSyncedVersions() {
+	opened := r.openAgent(r.recordHTTP(r.gateways[0]), "store")
+	for position := uint64(1); position <= 3; position++ {
+		proposed := r.recorder.newProposal("store")
+		for index := range syncedFileCount {
+			added := operation{Kind: "put", BaseVersion: position - 1}
+			if position == 3 && index%10 == 0 {
+				added.Kind = "delete"
+			}
+			proposed.addOperation(added, fmt.Sprint(index), fmt.Appendf(nil, "version %d\na\nb\nc\nd\n", position))
+		}
+		require.Equal(r.t, "applied", retryUnknown(r, func() (receipt, error) { return opened.save(position, proposed, "outcome") }).Status)
+	}
+}
+
+// runSync kills the sync after killDelay, and returns its exit code, which is -1 after a kill.
+func (r *run) runSync(directory string, position int, killDelay time.Duration) (exitCode int, stderr string) {
+	command := testcluster.NewCommand(r.t, testcluster.Invocation{
+		Arguments: []string{"sync", "--at", fmt.Sprint(position)}, Directory: directory, Environment: r.cluster.GetEnvironment(),
+	})
+	var output bytes.Buffer
+	command.Stderr = &output
+	require.NoError(r.t, command.Start())
+	defer time.AfterFunc(killDelay, func() { _ = command.Process.Kill() }).Stop()
+	_ = command.Wait() // the exit code is checked
+	require.Contains(r.t, []int{-1, 0, 3}, command.ProcessState.ExitCode(), output.String())
+	return command.ProcessState.ExitCode(), output.String()
+}
+
+func TestKilledSyncsLoseNoWriteAndDrainDisplacedFiles(t *testing.T) {
+	if !*testsLarge {
+		t.Skip("needs -large")
+	}
+	r := startRun(t)
+	r.saveSyncedVersions()
+	checkout := &editedCheckout{directory: filepath.Join(t.TempDir(), "checkout"), linkDirectory: t.TempDir()}
+	r.cluster.Run("checkout", checkout.directory)
+	for index := range 10 {
+		g := r.newGenerator()
+		r.workers.Go(func() {
+			for r.ctx.Err() == nil && assert.NoError(t, checkout.writeOnce(g, index)) {
+			}
+		})
+	}
+	var warnings strings.Builder
+	g, exitCounts, syncTime, maxDisplacedCount := r.newGenerator(), map[int]int{}, time.Second, 0
+	for start := time.Now(); time.Since(start) < syncDuration; {
+		killDelay, syncStart := selectElement(g, testcluster.Timeout, time.Duration(g.Int64N(int64(syncTime)))), time.Now()
+		exitCode, stderr := r.runSync(checkout.directory, 1+g.IntN(3), killDelay)
+		if exitCounts[exitCode]++; exitCode != -1 {
+			syncTime = time.Since(syncStart)
+		}
+		warnings.WriteString(stderr)
+		maxDisplacedCount = max(maxDisplacedCount, len(checkout.listFiles(t, ".cutlog/displaced/*/*")))
+	}
+	r.stopWorkers()
+	drainingSyncCount := 0
+	testcluster.WaitUntil(t, func() error {
+		_, stderr := r.runSync(checkout.directory, 1, testcluster.Timeout)
+		warnings.WriteString(stderr)
+		if drainingSyncCount++; len(checkout.listFiles(t, ".cutlog/displaced/*/*")) > 0 {
+			return errors.New(".cutlog/displaced is not empty")
+		}
+		return nil
+	})
+
+	lines, preserved := map[string]bool{}, checkout.listFiles(t, ".cutlog/preserved/*")
+	for _, path := range append(checkout.listFiles(t, "[0-9]*"), preserved...) {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for line := range strings.Lines(string(content)) {
+			if strings.HasPrefix(line, "local ") {
+				lines[line] = true
+			}
+		}
+	}
+	t.Logf("syncs by exit code: %v; lines: %d; preserved files: %d; most displaced files: %d; syncs to drain them: %d",
+		exitCounts, checkout.lineCount.Load(), len(preserved), maxDisplacedCount, drainingSyncCount)
+	require.EqualValues(t, checkout.lineCount.Load(), len(lines), "lines in the tree and in .cutlog/preserved")
+	for _, path := range preserved {
+		require.True(t, strings.Contains(warnings.String(), filepath.Base(path)), "no warning names %s", path)
+	}
+	for index := syncedFileCount / 2; index < syncedFileCount; index++ {
+		content, err := os.ReadFile(filepath.Join(checkout.directory, fmt.Sprint(index)))
+		require.NoError(t, err)
+		require.Equal(t, "version 1\na\nb\nc\nd\n", string(content), "unedited file %d", index)
+	}
+}
