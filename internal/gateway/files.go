@@ -80,7 +80,7 @@ func (c *call) sendFile(entry change.Entry) error {
 		return err
 	}
 	c.setFileHeaders(entry, entityTag)
-	http.ServeContent(&bodyWriter{ResponseWriter: c.writer}, c.request, "", time.Time{}, bytes.NewReader(data))
+	http.ServeContent(c.newBodyWriter(), c.request, "", time.Time{}, bytes.NewReader(data))
 	return nil
 }
 

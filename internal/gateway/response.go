@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/apierror"
+	"github.com/civet-labs/cutlog/internal/node"
 )
 
 const (
@@ -23,6 +24,11 @@ const (
 type bodyWriter struct {
 	http.ResponseWriter
 	hasStarted bool
+}
+
+func (c *call) newBodyWriter() *bodyWriter {
+	node.SetSendTimeout(c.request, writeTimeout)
+	return &bodyWriter{ResponseWriter: c.writer}
 }
 
 func (w *bodyWriter) Write(data []byte) (writtenCount int, err error) {
@@ -45,7 +51,7 @@ type streamWriter struct {
 
 func (c *call) newStreamWriter(contentType string) streamWriter {
 	c.writer.Header().Set("Content-Type", contentType)
-	body := &bodyWriter{ResponseWriter: c.writer}
+	body := c.newBodyWriter()
 	return streamWriter{bufio.NewWriterSize(body, streamBufferBytes), body}
 }
 

@@ -134,6 +134,13 @@ func (p *process) newHTTPServer() *http.Server {
 	}
 }
 
+// SetSendTimeout lets the client of request stop reading for timeout, for the rest of its connection.
+func SetSendTimeout(request *http.Request, timeout time.Duration) {
+	if connection, found := request.Context().Value(connectionKey{}).(net.Conn); found {
+		transport.SetSendTimeout(connection, timeout)
+	}
+}
+
 // ServeHTTP authenticates every request to the node's port, then routes it.
 func (p *process) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	defer p.logRoutePanic(request)

@@ -1,18 +1,35 @@
 package transport
 
 import (
+	"crypto/tls"
 	"errors"
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 // configureSocket sets unacknowledgedTimeout. Accepted sockets inherit it.
 func configureSocket(_, _ string, socket syscall.RawConn) error {
+	return setUserTimeout(socket, unacknowledgedTimeout)
+}
+
+// SetSendTimeout replaces unacknowledgedTimeout on a TCP or TLS connection. The kernel also applies
+// that timeout to a peer that is reachable but does not read. Errors mean that the socket is closed.
+func SetSendTimeout(connection net.Conn, timeout time.Duration) {
+	if secured, isTLS := connection.(*tls.Conn); isTLS {
+		connection = secured.NetConn()
+	}
+	if socket, err := connection.(syscall.Conn).SyscallConn(); err == nil {
+		_ = setUserTimeout(socket, timeout)
+	}
+}
+
+func setUserTimeout(socket syscall.RawConn, timeout time.Duration) error {
 	var optionError error
 	err := socket.Control(func(descriptor uintptr) {
-		optionError = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()))
+		optionError = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 	})
 	return errors.Join(err, optionError)
 }

@@ -2,12 +2,16 @@ package promises
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/client"
@@ -109,4 +113,27 @@ func TestSequencerRejoinsAfterDamageToItsState(t *testing.T) {
 	damaged.Start()
 	r.cluster.WaitUntilHealthy()
 	require.DirExists(t, filepath.Join(damaged.DataDirectory, "raft.damaged-00000001"))
+}
+
+// A reader that pauses closes its TCP window, which the kernel counts against a node's 4 s TCP_USER_TIMEOUT.
+func TestResponsesSurviveAPausedReader(t *testing.T) {
+	t.Parallel()
+	const contentBytes, pauseDuration = 24 << 20, 8 * time.Second
+	r := startRun(t, "--tls")
+	put := client.Put("large", make([]byte, contentBytes), client.BaseVersion(0))
+	_, err := openGoAgent(t, r.cluster.Dial(), "agent").Save(testcluster.NewContext(t), client.Change{Files: []client.Operation{put}})
+	require.NoError(t, err)
+	var readers sync.WaitGroup
+	for _, path := range []string{"/v1/files/large", "/v1/archive"} {
+		readers.Go(func() {
+			_, err := r.gateways[0].sendRequest(http.MethodGet, path, nil, nil, func(_ http.Header, body io.Reader) error {
+				time.Sleep(pauseDuration)
+				byteCount, err := io.Copy(io.Discard, body)
+				assert.GreaterOrEqual(t, byteCount, int64(contentBytes), path)
+				return err
+			})
+			assert.NoError(t, err, path)
+		})
+	}
+	readers.Wait()
 }
