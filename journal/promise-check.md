@@ -165,3 +165,47 @@ position 1,751,816, and a log server, the other indexer, a sequencer and an aggr
 - The first list, apart from the checkpoint copy and the one run at high load.
 - The bound on the page cache (2 GiB of finished files), eviction from the descriptor cache (1,024 files), and whether read-ahead and changes of `GOMAXPROCS` occurred in the runs. That code was only read.
 - A log file that is deleted or truncated under a running server, and a checkpoint copy that fails midway.
+
+## The third check, at commit 70b407b
+
+A model that wrote none of the product checked what changed since the first release (e4d9ce4).
+
+| Change | Promise | Check |
+| --- | --- | --- |
+| Index format 2, blocks in parts, the resolver's order for large changes | exactly once, one order, exact reads, every outcome; checkpoints and rebuilds give the same answers | New: `TestLargeChangesUnderIndexerFaults`, with 1,500 to 100,000 operations. It caught one bit flipped in a part. Also two runs of `cutlog bench`. |
+| The sweep beside a sync | no write is destroyed, each preserved file is reported, `.cutlog/displaced` drains | New: `TestKilledSyncsLoseNoWriteAndDrainDisplacedFiles`, 45 s with ten writers. It caught a sweep that ignores late writes. |
+| The shared Huffman table, the scrub, the gateways' processors | content reads back, damage is repaired, saves survive a gateway | the existing workload and faults |
+
+No limit, timing, workload or seed was weakened. `internal/sim` and `test/promises` were unchanged, and `test/faults` gained two flags of a benchmark.
+
+### Finding
+
+| # | Found by | Violation | Cause and fix | Test |
+| --- | --- | --- | --- | --- |
+| 10 | seed 148 under the race detector | A gateway reset a client that stopped reading for 4 s, not the documented 2 minutes. A client that needed that long for one line of history never got past it. | Accepted sockets inherit the nodes' `TCP_USER_TIMEOUT`, which Linux also applies to a closed receive window. The first release has it too. Files and streams now raise it to the write timeout. | `TestResponsesSurviveAPausedReader` and that seed, which both failed before the fix and pass after it |
+
+**One failure came from outside.** With seed 151, a paused indexer died without a log line, so that cluster's record was not verified. The shell
+that had started the test in the background exited in the same second. A separate experiment showed that a stopped process then dies of `SIGHUP`, and a running one does not.
+
+### Runs
+
+No verified record had a lost, duplicated or reordered change, or a wrong read.
+
+| Commit | Seeds | Faults | Published changes |
+| --- | --- | --- | --- |
+| ab586f8 | 140 to 142 with `-rounds 2 -large`; 143 and 144 for the new tests | 529 | 237,608 |
+| 95b87dd | 145 to 147 with `-rounds 2 -large`; 149 for the sync under the race detector | 555 | 268,196 |
+| 70b407b | 150 and 151 with `-rounds 2 -large`; 148 for large changes under the race detector | 338 | 139,093 |
+
+They hold 1,501,408 save requests, 254,605 answered reads and 197 large changes, of which 121 applied. Of 2,294 syncs, 920 were killed, and all 103,324 local
+writes survived. Up to 11,414 displaced files drained in at most 551 further syncs.
+
+At ab586f8, `cutlog bench` ran twice at 20,000 saves/s for 100 s. Each run had eight faults: indexers were killed, paused and wiped, one was killed while it copied
+a checkpoint, and a log server was killed. There were 4,006,398 changes, and 176 had 2,000 to 100,000 files. All 14 of the first run lost, so the second gave most of its
+own a separate tree, and 126 applied. `cutlog verify` passed with each indexer alone, and both returned identical heads, histories, listings and diffs.
+
+### Not checked by the third check
+
+- Power loss, partitions, durations, and a cluster with both releases. Whether a gateway changed its processor count.
+- `sync` on NFS, overlayfs or macOS, with another user's files, or beside writers that rename or map files.
+- The 2 minutes themselves: the test pauses for 8 s. Other responses, such as a receipt with 100,000 conflicts, keep the 4 s.
