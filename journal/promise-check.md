@@ -186,6 +186,7 @@ No limit, timing, workload or seed was weakened. `internal/sim` and `test/promis
 
 **One failure came from outside.** With seed 151, a paused indexer died without a log line, so that cluster's record was not verified. The shell
 that had started the test in the background exited in the same second. A separate experiment showed that a stopped process then dies of `SIGHUP`, and a running one does not.
+That cluster then ran again with the same seed and passed; the counts below omit that run.
 
 ### Runs
 
