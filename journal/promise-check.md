@@ -196,9 +196,9 @@ No verified record had a lost, duplicated or reordered change, or a wrong read.
 | --- | --- | --- | --- |
 | ab586f8 | 140 to 142 with `-rounds 2 -large`; 143 and 144 for the new tests | 529 | 237,608 |
 | 95b87dd | 145 to 147 with `-rounds 2 -large`; 149 for the sync under the race detector | 555 | 268,196 |
-| 70b407b | 150 and 151 with `-rounds 2 -large`; 148 for large changes under the race detector | 338 | 139,093 |
+| 70b407b | 150 and 151 with `-rounds 2 -large`; 148 for large changes under the race detector | 338 | 139,107 |
 
-They hold 1,501,408 save requests, 254,605 answered reads and 197 large changes, of which 121 applied. Of 2,294 syncs, 920 were killed, and all 103,324 local
+They hold 1,501,436 save requests, 254,614 answered reads and 197 large changes, of which 121 applied. Of 2,294 syncs, 920 were killed, and all 103,324 local
 writes survived. Up to 11,414 displaced files drained in at most 551 further syncs.
 
 At ab586f8, `cutlog bench` ran twice at 20,000 saves/s for 100 s. Each run had eight faults: indexers were killed, paused and wiped, one was killed while it copied
