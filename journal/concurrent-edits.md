@@ -26,7 +26,7 @@ The first is as long as the descriptor is open. `TestAppendsThatRaceWithSyncsAre
 
 A displaced file's name holds its expected hash, so moving it is one atomic step and needs no state. Each sync deletes as many as it adds and 16 more, so a small sync after a large one stays small.
 The first version swept up to 256 and twice its own files, at its end. On a file system that discards freed blocks, sweeping 100 files took a sync of 100 from 82 to 106 ms up to 151 to 199 ms, against a target of 200.
-The sweep now runs beside the sync.
+The sweep now runs beside the sync, which takes 108 to 138 ms on a larger tree.
 
 Without an exchange, the old file is moved out, and the new one is linked to the path. The link fails if somebody created the path in between. Linking the old file to a backup and renaming over it
 would leave no gap, but loses an editor's rename in that instant.

@@ -31,3 +31,11 @@ The store did not change. The documented command limits the generator to 10 proc
 has never touched, an HTTP load was 0.5 to 2 s behind before any fault in three of six runs.
 
 The gateway's rows had other causes: see [gateway-failover.md](gateway-failover.md#in-the-burst).
+
+## The final runs
+
+Of 33 runs at fc854cd, 30 met the table, with acknowledgements of 13 to 43 ms. Three in the second round did not: a log server's kill (106 ms), its slow flush (56) and an aggregator's kill (3,224).
+They fell among four consecutive runs, of which the last two were 172 and 2,621 ms behind **before** their faults. At most 0.6 cores were stolen, so this is another cause than the one above.
+
+That round began after other benchmarks had written about 40 GB. PostgreSQL, which ran about 100 s later, had a p99 of 134 ms at 4,000 commits/s, against 9 and 13 in the other rounds.
+That fits the disk's known fall to 500 MB/s ([log-files.md](log-files.md#bounding-the-page-cache)), which all replicas share here. These runs had no probe, so it is an inference; the third round followed as many writes and was clean.

@@ -1,6 +1,6 @@
 # The save path on one machine
 
-docs/performance.md has the machine, the commands and the final figures (commit 82915f0). The first round ended at commit 46c2531; [the second](#the-second-round) follows it. Runs here have 4,000 agents and 4 KiB saves, last 3 to 8 s, and all verified.
+docs/performance.md has the machine, the commands and the current figures. The first round ended at commit 46c2531; [the second](#the-second-round) follows it. Runs here have 4,000 agents and 4 KiB saves, last 3 to 8 s, and all verified.
 For the first half of this work other jobs kept the load average at 30 to 90, and about half of the experiments measured only that. Later the host stole 0 to 4.5 cores. Few
 figures below have three runs; where there is one, it says so.
 
@@ -63,6 +63,9 @@ Runs in which the host stole more than 3 cores are left out of the comparisons. 
 
 In runs of variants shortly before the final one, 160,000 saves/s had a p99 of 70 to 320 ms with 3 to 6 cores stolen, and was not reached with 8 to 19 stolen.
 HTTP agents with their own connections had 205 ms in the burst with 2 cores stolen.
+
+A later set of three rounds, at ab586f8, lost 8 to 13 cores for minutes at a time, so we repeated it for docs/performance.md. In its one quiet round, 220,000 saves/s gave 179,900 applied with a p99 of 55 ms, although 120,000/s had a stall (p99 164).
+With 4 cores stolen, 20,000/s had a p99 of 40 and 45 ms. With 8 to 13, cutlog answered 77,000 to 97,000 saves/s, the baseline 45,000 and etcd 6,000, all seconds late.
 
 ### A cache miss costs 200 to 350 ns
 
@@ -132,6 +135,8 @@ A predefined table would not be stored, and would save 83 bytes of those 1,180 a
 | One processor for a log server and two for an indexer | 75 against 94 µs at 120,000/s, but a p99 of 190 ms |
 
 ### The missed rows
+
+This analysis is of commit 82915f0. With the shared Huffman table the generator has cores to spare, and the disk alone limits: 1,320 MB/s at 220,000 saves/s, of which 157,500 to 184,100 apply. [O_DIRECT](log-files.md#o_direct-in-the-store) did not raise that.
 
 **Ten times the best peer** is 237,000 applied saves/s, and we reach 165,000 to 172,000. The limit is the disk. A save writes 6.0 KB, of which three copies of the record are 4.7, and the disk never gave more than 1,293 MB/s, at 218,000 saves/s.
 That run lent the generator six of the servers' cores, and applied 171,900/s. With zstd and no index log a save would write about 4.9 KB, which allows 265,000/s, but the generator's 16 cores then stop below 200,000. Its profile, with S2's better level:

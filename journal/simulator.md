@@ -53,4 +53,4 @@ the product refuses the same thing, so the edit changed no behaviour. The start 
 
 ## The last full run
 
-Seeds 1 to 100,000 passed at commit 5791b46, with 48.7 million acknowledged saves, in under three minutes on 64 cores.
+Seeds 1 to 100,000 passed at commit 5791b46, with 48.7 million acknowledged saves, in under three minutes on 64 cores. They passed again at ab586f8.

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 
 SIZE = 'width="730" height="380"'
 LEFT, RIGHT, TOP, BOTTOM = 60, 690, 40, 330
-RATE_RANGE, LATENCY_RANGE = (3_000, 250_000), (5, 500)
+RATE_RANGE, LATENCY_RANGE = (3_000, 250_000), (5, 2000)
 COLORS = ["#0072b2", "#777777", "#d55e00", "#009e73"]
 
 
@@ -30,7 +30,7 @@ def draw_axes() -> Iterator[str]:
     for rate in (5_000, 10_000, 20_000, 50_000, 100_000, 200_000):
         yield f'<path d="M{get_x(rate)} {TOP}V{BOTTOM}" stroke="#e5e5e5"/>'
         yield f'<text x="{get_x(rate)}" y="{BOTTOM + 18}" text-anchor="middle">{rate:,}</text>'
-    for latency in (10, 30, 100, 300):
+    for latency in (10, 30, 100, 300, 1000):
         color = "#555555" if latency == 100 else "#e5e5e5"
         yield f'<path d="M{LEFT} {get_y(latency)}H{RIGHT}" stroke="{color}"/>'
         yield f'<text x="{LEFT - 6}" y="{get_y(latency) + 4}" text-anchor="end">{latency:,}</text>'
