@@ -27,3 +27,8 @@ The benchmarks stay open loop. The release test runs with `-release`, which `.ci
 [The final review](review-final.md#the-replaced-fault-tests) checked this change.
 
 Afterwards `go test ./...` passed on both machines, in 5.8 and 6.5 minutes with a warm build cache. [The promise check](promise-check.md) reviewed the change.
+
+## One dial timeout failed a connection
+
+With five test suites running at once, `TestIndexersAreRebuiltFromLogsAlone` failed because a dial on loopback exceeded its 2 s. `Connect` made one attempt for each gateway, although it allows 30 s.
+Two lost SYN packets would do the same to a user. It now repeats an attempt that timed out; the test did not change. An earlier run of the suite under such load also failed, but its log was lost, so its cause is not known.

@@ -109,11 +109,7 @@ func Connect(ctx context.Context, config ClientConfig) (*Dialer, error) {
 	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
 	defer cancel()
 	result := hedgeAttempts(ctx, len(dialer.gateways), viewHedgeDelay, false, func(ctx context.Context, index int) (*http.Response, error) {
-		request, err := dialer.newHTTPRequest(ctx, dialer.gateways[index].String(), newViewRequest(ViewPath))
-		if err != nil {
-			return nil, err
-		}
-		return dialer.roundTrip(request)
+		return dialer.requestFirstView(ctx, dialer.gateways[index])
 	})
 	view, err := decodeView(result.response, result.err)
 	if err != nil {
@@ -126,6 +122,22 @@ func Connect(ctx context.Context, config ClientConfig) (*Dialer, error) {
 	dialer.refreshRequest = make(chan struct{}, 1)
 	go dialer.refreshViews(dialer.lifetime, config.Tunnel)
 	return dialer, nil
+}
+
+// requestFirstView repeats an attempt that timed out, as one does after lost packets or a stall of
+// this process. A quick failure, such as a refused connection, is final, so a wrong URL fails at once.
+func (d *Dialer) requestFirstView(ctx context.Context, gateway *url.URL) (*http.Response, error) {
+	for {
+		request, err := d.newHTTPRequest(ctx, gateway.String(), newViewRequest(ViewPath))
+		if err != nil {
+			return nil, err
+		}
+		start := time.Now()
+		response, err := d.roundTrip(request)
+		if err == nil || ctx.Err() != nil || time.Since(start) < connectTimeout || apierror.From(err).Code != apierror.Unavailable {
+			return response, err
+		}
+	}
 }
 
 // newViewRequest leaves no idle connection, because a process may hold thousands of clients.
