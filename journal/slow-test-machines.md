@@ -31,4 +31,14 @@ Afterwards `go test ./...` passed on both machines, in 5.8 and 6.5 minutes with 
 ## One dial timeout failed a connection
 
 With five test suites running at once, `TestIndexersAreRebuiltFromLogsAlone` failed because a dial on loopback exceeded its 2 s. `Connect` made one attempt for each gateway, although it allows 30 s.
-Two lost SYN packets would do the same to a user. It now repeats an attempt that timed out; the test did not change. An earlier run of the suite under such load also failed, but its log was lost, so its cause is not known.
+Two lost SYN packets would do the same to a user. It now repeats an attempt that timed out; the test did not change.
+
+## A request with no end
+
+With three copies of `test/faults` at once, `TestNoSaveDependsOnOneNode/gateway` hung: 12 HTTP agents waited for minutes on the paused gateway. The generator sends a request without cancellation when it judges every gateway unhealthy,
+which a starved machine makes possible. Such a request now ends when another gateway is healthy. The test did not change.
+
+## An unexplained failure
+
+One more run of the suite failed under such load, and its output was lost. Two of its tests had left a node running after `Kill`, with its lock held. `FindLockHolder` reports no holder if it cannot open the lock file,
+so we suspect that the test process ran out of descriptors. It peaked at 1,731, 2,361 and 7,507 of 20,000 in the three copies above, the last in the run that hung. That was not confirmed.

@@ -86,6 +86,15 @@ func (p *gatewayPool) selectGateway(index int) (int, context.Context) {
 	return index % len(p.gateways), nil
 }
 
+// cancelWhenAnotherIsHealthy ends a request that went to the gateway at index while none was healthy. That gateway may be paused.
+func (p *gatewayPool) cancelWhenAnotherIsHealthy(ctx context.Context, index int, cancel context.CancelFunc) {
+	for ; ctx.Err() == nil; time.Sleep(probeInterval) {
+		if selected, _ := p.selectGateway(index); selected != index {
+			cancel()
+		}
+	}
+}
+
 func (g *gateway) markHealthy() (markUnhealthy context.CancelFunc) {
 	healthContext, cancel := context.WithCancel(context.Background())
 	g.healthContext.Store(&healthContext)

@@ -140,6 +140,8 @@ func (w *httpWriter) sendRequest(ctx, healthContext context.Context, method, pat
 	defer cancel()
 	if healthContext != nil {
 		defer context.AfterFunc(healthContext, cancel)()
+	} else {
+		go w.pool.cancelWhenAnotherIsHealthy(ctx, w.gatewayIndex, cancel)
 	}
 	target := w.pool.gateways[w.gatewayIndex]
 	request, err := http.NewRequestWithContext(ctx, method, target.url+path, bytes.NewReader(body))
