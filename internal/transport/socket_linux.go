@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"crypto/tls"
 	"errors"
 	"net"
 	"syscall"
@@ -18,10 +17,7 @@ func configureSocket(_, _ string, socket syscall.RawConn) error {
 // SetSendTimeout replaces unacknowledgedTimeout on a TCP or TLS connection. The kernel also applies
 // that timeout to a peer that is reachable but does not read. Errors mean that the socket is closed.
 func SetSendTimeout(connection net.Conn, timeout time.Duration) {
-	if secured, isTLS := connection.(*tls.Conn); isTLS {
-		connection = secured.NetConn()
-	}
-	if socket, err := connection.(syscall.Conn).SyscallConn(); err == nil {
+	if socket, err := getSocket(connection).(syscall.Conn).SyscallConn(); err == nil {
 		_ = setUserTimeout(socket, timeout)
 	}
 }

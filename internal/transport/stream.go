@@ -47,15 +47,16 @@ func newStream(connection net.Conn, reader *bufio.Reader) (stream, error) {
 	return stream{connection, received}, connection.SetDeadline(time.Time{})
 }
 
-func (s stream) getSocket() net.Conn {
-	if secured, ok := s.Conn.(*tls.Conn); ok {
+// getSocket returns the TCP connection below connection, which may use TLS.
+func getSocket(connection net.Conn) net.Conn {
+	if secured, ok := connection.(*tls.Conn); ok {
 		return secured.NetConn()
 	}
-	return s.Conn
+	return connection
 }
 
 // abort closes the socket without a TLS alert, whose write could block.
-func (s stream) abort() { s.getSocket().Close() }
+func (s stream) abort() { getSocket(s.Conn).Close() }
 
 func (d *Dialer) dialStream(ctx context.Context, node cluster.NodeID) (stream, error) {
 	header := http.Header{"Connection": {"Upgrade"}, "Upgrade": {streamProtocol}}
@@ -228,7 +229,7 @@ func (e *Endpoint) receiveMessages(ctx context.Context, connection stream, from 
 	}}
 	for readCount := 0; ; readCount++ {
 		if readCount%delayRenewalReads == 0 {
-			delayAcknowledgements(connection.getSocket())
+			delayAcknowledgements(getSocket(connection.Conn))
 		}
 		messages, err := reader.readBatch()
 		if err != nil {
