@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"github.com/civet-labs/cutlog/internal/saver"
+	"github.com/civet-labs/cutlog/internal/access/saver"
 )
 
 // Agent appends changes to one agent's log. It is safe for concurrent use;

@@ -1,8 +1,8 @@
 package client
 
 import (
-	"github.com/civet-labs/cutlog/internal/change"
-	"github.com/civet-labs/cutlog/internal/saver"
+	"github.com/civet-labs/cutlog/internal/access/saver"
+	"github.com/civet-labs/cutlog/internal/model/change"
 )
 
 // Change is one atomic set of file operations. It applies only if the base of

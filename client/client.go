@@ -10,9 +10,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/civet-labs/cutlog/internal/reader"
-	"github.com/civet-labs/cutlog/internal/saver"
-	"github.com/civet-labs/cutlog/internal/transport"
+	"github.com/civet-labs/cutlog/internal/access/reader"
+	"github.com/civet-labs/cutlog/internal/access/saver"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
 // DefaultServer is the gateway of `cutlog dev`.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"iter"
 
-	"github.com/civet-labs/cutlog/internal/reader"
+	"github.com/civet-labs/cutlog/internal/access/reader"
 )
 
 // Snapshot is the tree at one position. It never changes, holds no resources,

@@ -1,10 +1,10 @@
 package client
 
 import (
-	"github.com/civet-labs/cutlog/internal/apierror"
-	"github.com/civet-labs/cutlog/internal/change"
-	"github.com/civet-labs/cutlog/internal/cluster"
-	"github.com/civet-labs/cutlog/internal/reader"
+	"github.com/civet-labs/cutlog/internal/access/reader"
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 )
 
 // The data model. These types marshal to the JSON forms of the HTTP API.

@@ -15,7 +15,7 @@ for platform in "${platforms[@]}"; do
 	name=cutlog-$version-${platform/\//-}
 	mkdir "$staging_directory/$name"
 	CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build \
-		-ldflags "-s -X github.com/civet-labs/cutlog/internal/version.release=$version" -trimpath \
+		-ldflags "-s -X github.com/civet-labs/cutlog/internal/platform/version.release=$version" -trimpath \
 		-o "$staging_directory/$name/cutlog" ./cmd/cutlog
 	cp -r LICENSE README.md deploy docs "$staging_directory/$name"
 	tar -C "$staging_directory" -czf "$output_directory/$name.tar.gz" "$name"

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/civet-labs/cutlog/internal/transport"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
 const adminRequestTimeout = 30 * time.Second

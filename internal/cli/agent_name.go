@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/civet-labs/cutlog/internal/auth"
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
 )
 
 func addAgentFlag(command *cobra.Command, defaultName string) *string {

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/civet-labs/cutlog/client"
-	"github.com/civet-labs/cutlog/internal/loadgen"
+	"github.com/civet-labs/cutlog/internal/bench/loadgen"
 )
 
 func init() { registerCommand(groupMeasure, newBenchCommand) }

@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/civet-labs/cutlog/internal/loadgen"
+	"github.com/civet-labs/cutlog/internal/bench/loadgen"
 )
 
 func newBenchMergeCommand() *cobra.Command {

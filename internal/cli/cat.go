@@ -3,8 +3,8 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/civet-labs/cutlog/internal/change"
-	"github.com/civet-labs/cutlog/internal/reader"
+	"github.com/civet-labs/cutlog/internal/access/reader"
+	"github.com/civet-labs/cutlog/internal/model/change"
 )
 
 func init() { registerCommand(groupRead, newCatCommand) }

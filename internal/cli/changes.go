@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/civet-labs/cutlog/internal/change"
-	"github.com/civet-labs/cutlog/internal/worktree"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/tools/checkout"
 )
 
 // scanGCPercent suits a scan, whose live heap is so small that the default makes
@@ -23,15 +23,15 @@ func newChangesCommand() *cobra.Command {
 	flags := addStoreFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		debug.SetGCPercent(scanGCPercent)
-		checkout, err := flags.openCheckout()
+		local, err := flags.openCheckout()
 		if err != nil {
 			return err
 		}
-		defer checkout.Close()
-		if err := flags.resolvePendingSave(checkout); err != nil {
+		defer local.Close()
+		if err := flags.resolvePendingSave(local); err != nil {
 			return err
 		}
-		changes, err := checkout.ListChanges(command.Context())
+		changes, err := local.ListChanges(command.Context())
 		if err != nil {
 			return err
 		}
@@ -46,7 +46,7 @@ func newChangesCommand() *cobra.Command {
 	return command
 }
 
-func printLocalChange(command *cobra.Command, edit worktree.LocalChange, asJSON bool) error {
+func printLocalChange(command *cobra.Command, edit checkout.LocalChange, asJSON bool) error {
 	switch {
 	case asJSON:
 		return printJSON(command, jsonPathNote{JSONPath: change.NewJSONPath(edit.Path), Kind: edit.Kind, Mode: edit.Mode, Conflict: edit.Conflict})

@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/civet-labs/cutlog/internal/worktree"
+	"github.com/civet-labs/cutlog/internal/tools/checkout"
 )
 
 func init() { registerCommand(groupDirectory, newCheckoutCommand) }
@@ -26,12 +26,12 @@ func newCheckoutCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		checkout, err := worktree.Create(arguments[0], worktree.Settings{Servers: config.Servers, Prefixes: *prefixes})
+		local, err := checkout.Create(arguments[0], checkout.Settings{Servers: config.Servers, Prefixes: *prefixes})
 		if err != nil {
 			return err
 		}
-		defer checkout.Close()
-		return flags.syncCheckout(checkout, store, positions[0])
+		defer local.Close()
+		return flags.syncCheckout(local, store, positions[0])
 	}
 	return command
 }

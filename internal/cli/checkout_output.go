@@ -7,23 +7,23 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/civet-labs/cutlog/internal/change"
-	"github.com/civet-labs/cutlog/internal/worktree"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/tools/checkout"
 )
 
-var conflictDescriptions = map[worktree.ConflictKind]string{
-	worktree.ConflictMarkers:        "edit it to remove the conflict markers",
-	worktree.ConflictUnmergeable:    "changed on both sides and not mergeable; your file is kept",
-	worktree.ConflictDeletedLocally: "deleted here but changed in the store; it stays deleted",
-	worktree.ConflictDeletedInStore: "changed here but deleted in the store; your file is kept",
+var conflictDescriptions = map[checkout.ConflictKind]string{
+	checkout.ConflictMarkers:        "edit it to remove the conflict markers",
+	checkout.ConflictUnmergeable:    "changed on both sides and not mergeable; your file is kept",
+	checkout.ConflictDeletedLocally: "deleted here but changed in the store; it stays deleted",
+	checkout.ConflictDeletedInStore: "changed here but deleted in the store; your file is kept",
 }
 
 // jsonPathNote is a path in a checkout command's JSON output.
 type jsonPathNote struct {
 	change.JSONPath
-	Kind     worktree.EditKind     `json:"kind,omitempty"`
+	Kind     checkout.EditKind     `json:"kind,omitempty"`
 	Mode     change.Mode           `json:"mode,omitempty"`
-	Conflict worktree.ConflictKind `json:"conflict,omitempty"`
+	Conflict checkout.ConflictKind `json:"conflict,omitempty"`
 	Reason   string                `json:"reason,omitempty"`
 }
 
@@ -36,31 +36,31 @@ func mapSlice[From, To any](values []From, convert func(From) To) []To {
 	return converted
 }
 
-func newConflictNote(conflict worktree.Conflict) jsonPathNote {
+func newConflictNote(conflict checkout.Conflict) jsonPathNote {
 	return jsonPathNote{JSONPath: change.NewJSONPath(conflict.Path), Conflict: conflict.Kind}
 }
 
-func newOmissionNote(omission worktree.Omission) jsonPathNote {
+func newOmissionNote(omission checkout.Omission) jsonPathNote {
 	return jsonPathNote{JSONPath: change.NewJSONPath(omission.Path), Reason: omission.Reason}
 }
 
 // openCheckout opens the checkout around the working directory. Its recorded servers are the default.
-func (f *storeFlags) openCheckout() (*worktree.Checkout, error) {
-	checkout, err := worktree.Open(".")
+func (f *storeFlags) openCheckout() (*checkout.Checkout, error) {
+	local, err := checkout.Open(".")
 	if err == nil && len(f.servers) == 0 && os.Getenv("CUTLOG_SERVER") == "" {
-		f.servers = checkout.GetSettings().Servers
+		f.servers = local.GetSettings().Servers
 	}
-	return checkout, err
+	return local, err
 }
 
-func warnAboutSkipped(command *cobra.Command, skipped []worktree.Omission) {
+func warnAboutSkipped(command *cobra.Command, skipped []checkout.Omission) {
 	for _, omission := range skipped {
 		fmt.Fprintf(command.ErrOrStderr(), "cutlog: skipped %s: %s\n", quoteText(omission.Path), omission.Reason)
 	}
 }
 
 // newCheckoutConflictError returns nil if there is nothing to resolve.
-func newCheckoutConflictError(summary string, conflicts []worktree.Conflict, blocked []worktree.Omission) error {
+func newCheckoutConflictError(summary string, conflicts []checkout.Conflict, blocked []checkout.Omission) error {
 	if len(conflicts)+len(blocked) == 0 {
 		return nil
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/civet-labs/cutlog/client"
-	"github.com/civet-labs/cutlog/internal/transport"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
 // deltaBaseTimeout allows for a new process, which has neither a cache nor open connections.

@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/civet-labs/cutlog/client"
-	"github.com/civet-labs/cutlog/internal/demo"
-	"github.com/civet-labs/cutlog/internal/launcher"
-	"github.com/civet-labs/cutlog/internal/loadgen"
+	"github.com/civet-labs/cutlog/internal/bench/demo"
+	"github.com/civet-labs/cutlog/internal/bench/loadgen"
+	"github.com/civet-labs/cutlog/internal/deploy/launcher"
 )
 
 func init() { registerCommand(groupRun, newDemoCommand) }

@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/civet-labs/cutlog/internal/patch"
+	"github.com/civet-labs/cutlog/internal/tools/diff/patch"
 )
 
 func init() { registerCommand(groupRead, newDiffCommand) }

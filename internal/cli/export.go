@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/civet-labs/cutlog/internal/gitbridge"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitbridge"
 )
 
 func init() { registerCommand(groupGit, newExportCommand) }

@@ -7,7 +7,7 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/civet-labs/cutlog/internal/change"
+	"github.com/civet-labs/cutlog/internal/model/change"
 )
 
 // quoteText returns a path or a line of a message as it is, or as a Go string

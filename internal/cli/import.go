@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/civet-labs/cutlog/internal/gitbridge"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitbridge"
 )
 
 const (

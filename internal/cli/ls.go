@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/civet-labs/cutlog/internal/change"
+	"github.com/civet-labs/cutlog/internal/model/change"
 )
 
 func init() { registerCommand(groupRead, newListCommand) }

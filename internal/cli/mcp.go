@@ -5,8 +5,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/civet-labs/cutlog/client"
-	"github.com/civet-labs/cutlog/internal/change"
-	"github.com/civet-labs/cutlog/internal/mcpserver"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/tools/mcpserver"
 )
 
 func init() { registerCommand(groupWrite, newMCPCommand) }

@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/civet-labs/cutlog/client"
-	"github.com/civet-labs/cutlog/internal/change"
-	"github.com/civet-labs/cutlog/internal/content"
-	"github.com/civet-labs/cutlog/internal/gitformat"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/content"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 )
 
 func init() { registerCommand(groupWrite, newPutCommand) }

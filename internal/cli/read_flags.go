@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/civet-labs/cutlog/internal/reader"
+	"github.com/civet-labs/cutlog/internal/access/reader"
 )
 
 const outputBufferBytes = 64 << 10

@@ -1,13 +1,13 @@
 package cli
 
 import (
-	"github.com/civet-labs/cutlog/internal/aggregator"
-	"github.com/civet-labs/cutlog/internal/cluster"
-	"github.com/civet-labs/cutlog/internal/gateway"
-	"github.com/civet-labs/cutlog/internal/indexer"
-	"github.com/civet-labs/cutlog/internal/logserver"
-	"github.com/civet-labs/cutlog/internal/node"
-	"github.com/civet-labs/cutlog/internal/sequencer"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/server/aggregator"
+	"github.com/civet-labs/cutlog/internal/server/gateway"
+	"github.com/civet-labs/cutlog/internal/server/indexer"
+	"github.com/civet-labs/cutlog/internal/server/logserver"
+	"github.com/civet-labs/cutlog/internal/server/node"
+	"github.com/civet-labs/cutlog/internal/server/sequencer"
 )
 
 var roleStartFuncs = map[cluster.Role]node.StartFunc{

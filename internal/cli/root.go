@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/civet-labs/cutlog/internal/launcher"
-	"github.com/civet-labs/cutlog/internal/node"
-	"github.com/civet-labs/cutlog/internal/version"
+	"github.com/civet-labs/cutlog/internal/deploy/launcher"
+	"github.com/civet-labs/cutlog/internal/platform/version"
+	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
 const (

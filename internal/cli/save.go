@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/civet-labs/cutlog/client"
-	"github.com/civet-labs/cutlog/internal/worktree"
+	"github.com/civet-labs/cutlog/internal/tools/checkout"
 )
 
 func init() { registerCommand(groupDirectory, newSaveCommand) }
@@ -24,23 +24,23 @@ func newSaveCommand() *cobra.Command {
 	}
 	flags, agent := addStoreFlags(command), addAgentFlag(command, "a name that is unique to the checkout")
 	flags.usesDeltas = true
-	var options worktree.SaveOptions
+	var options checkout.SaveOptions
 	command.Flags().StringVarP(&options.Message, "message", "m", "", "the change's message")
 	command.Flags().StringArrayVar(&options.ResolvedPaths, "resolved", nil, "resolve the conflicts at or below `path` with what is there now; may be repeated")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		debug.SetGCPercent(scanGCPercent)
-		checkout, err := flags.openCheckout()
+		local, err := flags.openCheckout()
 		if err != nil {
 			return err
 		}
-		defer checkout.Close()
+		defer local.Close()
 		options.Paths = arguments
-		if options.Agent, _, err = flags.selectAgentName(*agent, checkout.GetSettings().Agent); err != nil {
+		if options.Agent, _, err = flags.selectAgentName(*agent, local.GetSettings().Agent); err != nil {
 			return err
 		}
 		for _, paths := range [][]string{options.Paths, options.ResolvedPaths} {
 			for index, path := range paths {
-				if paths[index], err = checkout.ConvertToStorePath(path); err != nil {
+				if paths[index], err = local.ConvertToStorePath(path); err != nil {
 					return err
 				}
 			}
@@ -52,7 +52,7 @@ func newSaveCommand() *cobra.Command {
 		defer store.Close()
 		ctx, cancel := context.WithTimeout(command.Context(), max(flags.timeout, defaultWriteTimeout))
 		defer cancel()
-		result, err := checkout.Save(ctx, store, options)
+		result, err := local.Save(ctx, store, options)
 		if err != nil {
 			return err
 		}
@@ -67,7 +67,7 @@ func reportRecoveredSave(command *cobra.Command, receipt *client.Receipt) {
 	}
 }
 
-func printSaveResult(command *cobra.Command, result *worktree.SaveResult, asJSON bool) error {
+func printSaveResult(command *cobra.Command, result *checkout.SaveResult, asJSON bool) error {
 	warnAboutSkipped(command, result.Skipped)
 	for _, path := range result.UnknownPaths {
 		command.PrintErrf("cutlog: %s does not exist in the checkout\n", quoteText(path))

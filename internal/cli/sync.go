@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/civet-labs/cutlog/client"
-	"github.com/civet-labs/cutlog/internal/change"
-	"github.com/civet-labs/cutlog/internal/contentcache"
-	"github.com/civet-labs/cutlog/internal/worktree"
+	"github.com/civet-labs/cutlog/internal/access/contentcache"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/tools/checkout"
 )
 
 func init() { registerCommand(groupDirectory, newSyncCommand) }
@@ -25,13 +25,13 @@ func newSyncCommand() *cobra.Command {
 	}
 	flags, at := addStoreFlags(command), addAtFlag(command)
 	command.RunE = func(*cobra.Command, []string) error {
-		checkout, err := flags.openCheckout()
+		local, err := flags.openCheckout()
 		if err != nil {
 			return err
 		}
-		defer checkout.Close()
+		defer local.Close()
 		// The head is read afterwards, so that it includes an interrupted save.
-		if err := flags.resolvePendingSave(checkout); err != nil {
+		if err := flags.resolvePendingSave(local); err != nil {
 			return err
 		}
 		store, positions, err := flags.openStore(*at)
@@ -39,14 +39,14 @@ func newSyncCommand() *cobra.Command {
 			return err
 		}
 		defer store.Close()
-		return flags.syncCheckout(checkout, store, positions[0])
+		return flags.syncCheckout(local, store, positions[0])
 	}
 	return command
 }
 
 // resolvePendingSave connects only if a save was interrupted.
-func (f *storeFlags) resolvePendingSave(checkout *worktree.Checkout) error {
-	if !checkout.HasPendingSave() {
+func (f *storeFlags) resolvePendingSave(local *checkout.Checkout) error {
+	if !local.HasPendingSave() {
 		return nil
 	}
 	store, _, err := f.openStore()
@@ -54,7 +54,7 @@ func (f *storeFlags) resolvePendingSave(checkout *worktree.Checkout) error {
 		return err
 	}
 	defer store.Close()
-	receipt, err := checkout.ResolvePendingSave(f.command.Context(), store)
+	receipt, err := local.ResolvePendingSave(f.command.Context(), store)
 	reportRecoveredSave(f.command, receipt)
 	return err
 }
@@ -79,13 +79,13 @@ func openContentCache() (*contentcache.Cache, error) {
 	return contentcache.Open(directory, capacityBytes)
 }
 
-func (f *storeFlags) syncCheckout(checkout *worktree.Checkout, store *client.Client, position uint64) error {
+func (f *storeFlags) syncCheckout(local *checkout.Checkout, store *client.Client, position uint64) error {
 	cache, err := openContentCache()
 	if err != nil {
 		fmt.Fprintf(f.command.ErrOrStderr(), "cutlog: continuing without the content cache: %v\n", err)
 	}
 	defer cache.Close()
-	result, err := checkout.Sync(f.command.Context(), store, cache, position)
+	result, err := local.Sync(f.command.Context(), store, cache, position)
 	if err != nil {
 		return err
 	}
@@ -104,7 +104,7 @@ func (f *storeFlags) syncCheckout(checkout *worktree.Checkout, store *client.Cli
 		err = printText(f.command, "at position %d: %d written, %d deleted, %d merged\n", result.To, result.WrittenCount, result.DeletedCount, len(result.MergedPaths))
 	}
 	if err == nil {
-		err = checkout.MarkPreservedFilesReported()
+		err = local.MarkPreservedFilesReported()
 	}
 	return cmp.Or(err, newCheckoutConflictError("every other file is up to date", result.Conflicts, result.Blocked))
 }

@@ -6,8 +6,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/civet-labs/cutlog/client"
-	"github.com/civet-labs/cutlog/internal/checker"
-	"github.com/civet-labs/cutlog/internal/loadgen"
+	"github.com/civet-labs/cutlog/internal/bench/checker"
+	"github.com/civet-labs/cutlog/internal/bench/loadgen"
 )
 
 func init() { registerCommand(groupMeasure, newVerifyCommand) }

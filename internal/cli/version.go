@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/civet-labs/cutlog/internal/version"
+	"github.com/civet-labs/cutlog/internal/platform/version"
 )
 
 func newVersionCommand() *cobra.Command {

@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/civet-labs/cutlog/internal/reader"
+	"github.com/civet-labs/cutlog/internal/access/reader"
 )
 
 func init() { registerCommand(groupRead, newWatchCommand) }

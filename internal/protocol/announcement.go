@@ -1,6 +1,6 @@
 package protocol
 
-import "github.com/civet-labs/cutlog/internal/codec"
+import "github.com/civet-labs/cutlog/internal/platform/codec"
 
 // The message from a Go client's writer to gateways.
 

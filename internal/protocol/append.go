@@ -1,7 +1,7 @@
 package protocol
 
 import (
-	"github.com/civet-labs/cutlog/internal/codec"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
 // Messages between a writer and the replicas of its segment.

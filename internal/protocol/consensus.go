@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/civet-labs/cutlog/internal/cluster"
-	"github.com/civet-labs/cutlog/internal/codec"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
 // Messages among sequencers.

@@ -1,8 +1,8 @@
 package protocol
 
 import (
-	"github.com/civet-labs/cutlog/internal/cluster"
-	"github.com/civet-labs/cutlog/internal/codec"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
 // Messages that carry tails and headers from log servers through aggregators and

@@ -1,8 +1,8 @@
 package protocol
 
 import (
-	"github.com/civet-labs/cutlog/internal/change"
-	"github.com/civet-labs/cutlog/internal/codec"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
 // Messages between a client and an indexer.

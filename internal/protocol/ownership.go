@@ -1,8 +1,8 @@
 package protocol
 
 import (
-	"github.com/civet-labs/cutlog/internal/cluster"
-	"github.com/civet-labs/cutlog/internal/codec"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
 // Messages between a writer and the sequencer leader. Any other sequencer answers Redirect.

@@ -1,6 +1,6 @@
 package protocol
 
-import "github.com/civet-labs/cutlog/internal/codec"
+import "github.com/civet-labs/cutlog/internal/platform/codec"
 
 // Messages between the members of a shard.
 

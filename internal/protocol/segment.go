@@ -6,8 +6,8 @@ import (
 	"errors"
 	"hash/crc32"
 
-	"github.com/civet-labs/cutlog/internal/cluster"
-	"github.com/civet-labs/cutlog/internal/codec"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
 // The sequencers assign LogID and SegmentID densely from 1. WriterID and BootID

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/civet-labs/cutlog/internal/gittest"
+	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 )
 
 func TestSyncHandlesEveryChangeOfTypeInBothDirections(t *testing.T) {

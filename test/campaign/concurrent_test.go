@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/civet-labs/cutlog/internal/gittest"
-	"github.com/civet-labs/cutlog/internal/localfs"
-	"github.com/civet-labs/cutlog/internal/testcluster"
+	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
 func TestSyncLeavesAFileThatIsOpenForWriting(t *testing.T) {

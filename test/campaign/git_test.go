@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/civet-labs/cutlog/internal/change"
-	"github.com/civet-labs/cutlog/internal/gitformat"
-	"github.com/civet-labs/cutlog/internal/gittest"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 )
 
 // writeGitTree makes files the repository's index, and returns the tree's id.

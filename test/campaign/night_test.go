@@ -14,15 +14,15 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/civet-labs/cutlog/internal/gittest"
-	"github.com/civet-labs/cutlog/internal/testcluster"
+	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
 const (
 	agentCount    = 3
 	editsPerAgent = 3
 	pollInterval  = 10 * time.Millisecond
-	sharedFile    = "internal/linediff/diff.go"
+	sharedFile    = "internal/tools/diff/linediff/diff.go"
 )
 
 // copyModule commits this module's internal packages to a new repository.
@@ -56,7 +56,7 @@ func rewriteFile(path string, edit func(string) string) error {
 func runAgent(ctx context.Context, environment []string, binary, directory string, agent int) error {
 	for edit := range editsPerAgent {
 		source := fmt.Sprintf("package linediff\n\nfunc getValue%dx%d() int { return getValue%[1]dx%d() }\n", agent, edit, max(edit-1, 0))
-		if err := os.WriteFile(filepath.Join(directory, fmt.Sprintf("internal/linediff/agent%dx%d.go", agent, edit)), []byte(source), 0o666); err != nil {
+		if err := os.WriteFile(filepath.Join(directory, fmt.Sprintf("internal/tools/diff/linediff/agent%dx%d.go", agent, edit)), []byte(source), 0o666); err != nil {
 			return err
 		}
 		err := rewriteFile(filepath.Join(directory, sharedFile), func(content string) string {
@@ -97,7 +97,7 @@ func TestAgentsEditAGoModuleWhileABuildFollows(t *testing.T) {
 		position++
 		f.runIn(build, 0, "sync", "--at", fmt.Sprint(position))
 		require.Equal(t, gittest.ReadTree(t, f.createCheckout("--at", fmt.Sprint(position))), gittest.ReadTree(t, build))
-		compile := exec.Command("go", "build", "-trimpath", "./internal/linediff")
+		compile := exec.Command("go", "build", "-trimpath", "./internal/tools/diff/linediff")
 		compile.Dir = build
 		output, err := compile.CombinedOutput()
 		require.NoError(t, err, "%s", output)

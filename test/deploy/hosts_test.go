@@ -16,12 +16,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/civet-labs/cutlog/internal/cluster"
-	"github.com/civet-labs/cutlog/internal/clusterfile"
-	"github.com/civet-labs/cutlog/internal/loadgen"
-	"github.com/civet-labs/cutlog/internal/node"
-	"github.com/civet-labs/cutlog/internal/testcluster"
-	"github.com/civet-labs/cutlog/internal/transport"
+	"github.com/civet-labs/cutlog/internal/bench/loadgen"
+	"github.com/civet-labs/cutlog/internal/deploy/clusterfile"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/server/node"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
 // deployment is a cluster whose hosts are loopback addresses.

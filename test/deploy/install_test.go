@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/civet-labs/cutlog/internal/testcluster"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
 var shouldBuildRelease = flag.Bool("release", false, "build a release archive, which compiles every dependency again")

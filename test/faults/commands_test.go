@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/civet-labs/cutlog/internal/checker"
-	"github.com/civet-labs/cutlog/internal/loadgen"
-	"github.com/civet-labs/cutlog/internal/testcluster"
+	"github.com/civet-labs/cutlog/internal/bench/checker"
+	"github.com/civet-labs/cutlog/internal/bench/loadgen"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
 func runJSON[T any](bed *testBed, arguments ...string) (value T) {

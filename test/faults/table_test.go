@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/civet-labs/cutlog/internal/loadgen"
-	"github.com/civet-labs/cutlog/internal/testcluster"
+	"github.com/civet-labs/cutlog/internal/bench/loadgen"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
 var (

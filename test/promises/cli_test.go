@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/civet-labs/cutlog/internal/testcluster"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
 // cliDriver runs one command for each call. It has no open: each save has an epoch of its own.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/civet-labs/cutlog/internal/testcluster"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
 // pythonDriver uses the Python client in a child process, from one goroutine.

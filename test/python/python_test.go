@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/civet-labs/cutlog/internal/launcher"
-	"github.com/civet-labs/cutlog/internal/testcluster"
+	"github.com/civet-labs/cutlog/internal/deploy/launcher"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
 func TestPythonClient(t *testing.T) {

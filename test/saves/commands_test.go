@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/civet-labs/cutlog/client"
-	"github.com/civet-labs/cutlog/internal/testcluster"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
 func TestWriteCommands(t *testing.T) {

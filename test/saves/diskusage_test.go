@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/client"
-	"github.com/civet-labs/cutlog/internal/content/contenttest"
-	"github.com/civet-labs/cutlog/internal/testcluster"
+	"github.com/civet-labs/cutlog/internal/testutil/contenttest"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
 // saveFunc saves data at path, over the version at base, and returns the new version.

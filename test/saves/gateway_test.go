@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/civet-labs/cutlog/internal/apierror"
-	"github.com/civet-labs/cutlog/internal/testcluster"
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
 func newRandomBytes(seed uint64, size int) []byte {

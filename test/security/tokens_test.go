@@ -15,14 +15,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/client"
-	"github.com/civet-labs/cutlog/internal/apierror"
-	"github.com/civet-labs/cutlog/internal/auth"
-	"github.com/civet-labs/cutlog/internal/cluster"
-	"github.com/civet-labs/cutlog/internal/control"
-	"github.com/civet-labs/cutlog/internal/indexquery"
-	"github.com/civet-labs/cutlog/internal/logquery"
-	"github.com/civet-labs/cutlog/internal/testcluster"
-	"github.com/civet-labs/cutlog/internal/transport"
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/rpc/control"
+	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
+	"github.com/civet-labs/cutlog/internal/rpc/logquery"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
 func createToken(t *testing.T, c *testcluster.Cluster, arguments ...string) (token auth.Token) {

@@ -1,0 +1,141 @@
+package reader
+
+import (
+	"context"
+	"iter"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
+)
+
+// HistoryFilter selects changes. The zero value selects all of them.
+type HistoryFilter struct {
+	// From and To are inclusive positions; 0 means no bound.
+	From, To uint64
+	Agent    string
+	// Path and Prefix, a directory, select the changes that have an operation there.
+	Path, Prefix string
+	// NewestFirst reverses the order. It does not apply to a follow.
+	NewestFirst bool
+	// Limit, if not 0, is the highest number of changes to return.
+	Limit uint64
+}
+
+// HistoryEvent is a change or, if Change is nil, only progress. Every selected
+// change through Position has been delivered.
+type HistoryEvent struct {
+	Change   *change.Published
+	Position uint64
+}
+
+// Validate checks the agent name and the paths of f.
+func (f HistoryFilter) Validate() error {
+	_, err := f.buildIndexFilter()
+	return err
+}
+
+func (f HistoryFilter) buildIndexFilter() (indexquery.Filter, error) {
+	prefix, err := change.NormalizePrefix(f.Prefix)
+	if err == nil && f.Agent != "" {
+		err = change.ValidateAgentName(f.Agent)
+	}
+	if err == nil && f.Path != "" {
+		err = change.ValidatePath(f.Path)
+	}
+	return indexquery.Filter{Agent: f.Agent, Path: f.Path, Prefix: prefix}, err
+}
+
+// ListHistory yields the selected changes. Without filter.To it ends at the head.
+func (r *Reader) ListHistory(ctx context.Context, filter HistoryFilter) iter.Seq2[*change.Published, error] {
+	return openLazily(func() (iter.Seq2[*change.Published, error], error) {
+		indexFilter, err := filter.buildIndexFilter()
+		if err != nil {
+			return nil, err
+		}
+		query := indexquery.HistoryQuery{Filter: indexFilter, From: filter.From, To: filter.To, NewestFirst: filter.NewestFirst, Limit: filter.Limit}
+		if query.To == 0 {
+			query.To, err = r.ResolvePosition(ctx, "")
+		} else {
+			err = r.waitForPosition(ctx, query.To)
+		}
+		return r.indexers.ListHistory(ctx, query), err
+	})
+}
+
+// FollowHistory yields the selected changes as they are published, and progress.
+// It ends without an error only at filter.To or filter.Limit.
+func (r *Reader) FollowHistory(ctx context.Context, filter HistoryFilter) iter.Seq2[HistoryEvent, error] {
+	return func(yield func(HistoryEvent, error) bool) {
+		indexFilter, err := filter.buildIndexFilter()
+		if err == nil && filter.NewestFirst {
+			err = apierror.New(apierror.InvalidArgument, "a follow cannot be in newest-first order")
+		}
+		if err != nil {
+			yield(HistoryEvent{}, err)
+			return
+		}
+		if filter.To != 0 && filter.From > filter.To {
+			return
+		}
+		var changeCount uint64
+		for indexEvent, err := range r.indexers.Follow(ctx, filter.From, indexFilter) {
+			event := HistoryEvent{indexEvent.Change, indexEvent.Progress}
+			if event.Change != nil {
+				event.Position = event.Change.Position
+				changeCount++
+			}
+			if filter.To != 0 && event.Position > filter.To {
+				event = HistoryEvent{Position: filter.To}
+			}
+			isLast := filter.To != 0 && event.Position == filter.To || filter.Limit != 0 && changeCount == filter.Limit
+			if !yield(event, err) || isLast {
+				return
+			}
+		}
+	}
+}
+
+// GetChange waits for position, and returns the change there.
+func (r *Reader) GetChange(ctx context.Context, position uint64) (*change.Published, error) {
+	if err := r.waitForPosition(ctx, position); err != nil {
+		return nil, err
+	}
+	return r.indexers.GetChange(ctx, position)
+}
+
+// StatChangeFile returns the entry that the change at position put at path, even if it lost.
+func (r *Reader) StatChangeFile(ctx context.Context, position uint64, path string) (change.Entry, error) {
+	if err := change.ValidatePath(path); err != nil {
+		return change.Entry{}, err
+	}
+	published, err := r.GetChange(ctx, position)
+	if err != nil {
+		return change.Entry{}, err
+	}
+	for _, entry := range published.ListPuts() {
+		if entry.Path != path {
+			continue
+		}
+		if entry.Mode == change.ModeKeep {
+			// If the change applied, this is the mode that it kept; if not, the one that it would have kept.
+			current, err := r.StatFiles(ctx, position, []string{path})
+			if err != nil {
+				return change.Entry{}, err
+			}
+			entry.Mode = max(current[0].Mode, change.ModeFile)
+		}
+		return entry, nil
+	}
+	return change.Entry{}, apierror.New(apierror.NotFound, "the change at position %d does not put %q", position, path)
+}
+
+// ReadChangeFile is StatChangeFile with content.
+func (r *Reader) ReadChangeFile(ctx context.Context, position uint64, path string) (File, error) {
+	entry, err := r.StatChangeFile(ctx, position, path)
+	if err != nil {
+		return File{}, err
+	}
+	data, err := r.ReadContent(ctx, entry)
+	return File{entry, data}, err
+}

@@ -1,0 +1,117 @@
+package saver
+
+import (
+	"crypto/sha256"
+	"sync"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/content"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// maxPooledRecordBytes keeps the buffer of a rare large change out of the pool.
+const maxPooledRecordBytes = 1 << 20
+
+// File is one file operation with its content.
+type File struct {
+	Kind                      change.Kind
+	Path                      string
+	BaseVersion, BaseSequence uint64
+	Mode                      change.Mode
+	Content                   []byte
+}
+
+// Request is a change as an agent states it. No call keeps a reference to it.
+type Request struct {
+	Message          string
+	RequiresPrevious bool
+	Files            []File
+}
+
+// buildHeader returns the validated header, without hashes and encodings, so
+// that a change over a limit is refused before its content is processed.
+func (r *Request) buildHeader(sequence uint64) (*change.Header, error) {
+	header := &change.Header{Message: r.Message, RequiresPrevious: r.RequiresPrevious, Operations: make([]change.Operation, len(r.Files))}
+	for index := range r.Files {
+		file, operation := &r.Files[index], &header.Operations[index]
+		*operation = change.Operation{Kind: file.Kind, Path: file.Path, BaseVersion: file.BaseVersion, BaseSequence: file.BaseSequence}
+		if file.Kind == change.Put {
+			operation.Mode, operation.Size = file.Mode, uint64(len(file.Content))
+		}
+	}
+	return header, header.Validate(sequence)
+}
+
+// Validate checks r as the change with the given sequence.
+func (r *Request) Validate(sequence uint64) error {
+	_, err := r.buildHeader(sequence)
+	return err
+}
+
+func (r *Request) computeDigest(sequence uint64) (change.Hash, error) {
+	header, err := r.buildHeader(sequence)
+	if err != nil {
+		return change.Hash{}, err
+	}
+	for index := range r.Files {
+		header.Operations[index].SHA256 = sha256.Sum256(r.Files[index].Content)
+	}
+	return header.ComputeRequestDigest(), nil
+}
+
+// encodedChange is a record that lacks only its sequence.
+type encodedChange struct {
+	record     protocol.Record
+	digest     change.Hash
+	candidates []*content.Candidate
+	// lastBaseSequence is the highest base_sequence, which the sequence must exceed.
+	lastBaseSequence uint64
+}
+
+var recordBufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// estimateRecordSize exceeds the record's size, also while incompressible content is tried in compressed form.
+func (r *Request) estimateRecordSize() int {
+	const fieldBytes = 128
+	size := len(r.Message) + fieldBytes
+	for index := range r.Files {
+		size += len(r.Files[index].Path) + len(r.Files[index].Content) + fieldBytes
+	}
+	return size + size/1024
+}
+
+// encode hashes and compresses r. It holds no lock.
+func (r *Request) encode(encoder *content.Encoder, sequence uint64) (encoded encodedChange, err error) {
+	header, err := r.buildHeader(sequence)
+	if err != nil {
+		return encoded, err
+	}
+	header.UnixMilliseconds = uint64(max(time.Now().UnixMilli(), 0))
+	pooled := recordBufferPool.Get().(*[]byte)
+	defer recordBufferPool.Put(pooled)
+	// Growing the buffer of a large change would be one long copy, which cannot be preempted.
+	buffer := codec.Grow((*pooled)[:0], r.estimateRecordSize())
+	for index := range r.Files {
+		operation := &header.Operations[index]
+		encoded.lastBaseSequence = max(encoded.lastBaseSequence, operation.BaseSequence)
+		if operation.Kind != change.Put {
+			continue
+		}
+		var candidate *content.Candidate
+		if buffer, candidate = encoder.AppendEncoded(buffer, operation, r.Files[index].Content); candidate != nil {
+			encoded.candidates = append(encoded.candidates, candidate)
+		}
+	}
+	bodySize := len(buffer)
+	buffer = codec.Append(buffer, header)
+	if cap(buffer) <= maxPooledRecordBytes {
+		*pooled, buffer = buffer, append([]byte(nil), buffer...)
+	} else {
+		*pooled = nil
+	}
+	encoded.record = protocol.Record{Body: buffer[:bodySize:bodySize], Header: buffer[bodySize:]}
+	encoded.record.Checksum, encoded.digest = encoded.record.ComputeChecksum(), header.ComputeRequestDigest()
+	return encoded, nil
+}

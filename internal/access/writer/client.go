@@ -1,0 +1,231 @@
+// Package writer appends records to agents' logs and watches their outcomes.
+//
+// A Client is the state machine for all the logs of one process or connection
+// set. It has no I/O, clock or goroutine: the caller passes in messages and the
+// time, calls Tick by GetDeadline, and takes events after every call.
+// docs/internals/writer.md describes the protocol.
+package writer
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/prefetch"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// Config connects a Client to its environment.
+type Config struct {
+	Sender protocol.Sender
+	Views  *cluster.ViewHolder
+	Random *rand.Rand
+	// CloseConnection, if set, closes an idle connection without a call to
+	// Disconnect. With it a client keeps four: three replicas and an indexer.
+	CloseConnection func(cluster.NodeID)
+	// Gateway is the node that runs the client, or 0.
+	Gateway cluster.NodeID
+	// LogWindow and ClientWindow default to DefaultLogWindow and DefaultClientWindow.
+	LogWindow, ClientWindow Window
+}
+
+// Client is the writer of any number of logs. It is not safe for concurrent use.
+type Client struct {
+	config        Config
+	logsByWriter  map[protocol.WriterID]*Log
+	logsBySegment map[protocol.SegmentID]*Log
+	watches       map[protocol.LogID]*watch
+	peers         map[cluster.NodeID]*peer
+	leader        leaderTracker
+	timers        timerHeap
+	usage         Window
+	events        []Event
+
+	// preferredIndexer is the indexer that new subscriptions use.
+	preferredIndexer cluster.NodeID
+
+	// The node lists are those of view.
+	view                           *cluster.View
+	sequencers, indexers, gateways []cluster.NodeID
+}
+
+// peer is the state of the connection to one node, shared by all logs.
+type peer struct {
+	node cluster.NodeID
+	// connection counts disconnections. Whoever sent under an older value assumes
+	// that its messages were lost, so a disconnection costs no work per log.
+	connection   uint64
+	disconnected bool
+	heardAt      time.Duration
+}
+
+// NewClient returns a client with no logs.
+func NewClient(config Config) *Client {
+	if config.LogWindow == (Window{}) {
+		config.LogWindow = DefaultLogWindow
+	}
+	if config.ClientWindow == (Window{}) {
+		config.ClientWindow = DefaultClientWindow
+	}
+	c := &Client{
+		config:        config,
+		logsByWriter:  map[protocol.WriterID]*Log{},
+		logsBySegment: map[protocol.SegmentID]*Log{},
+		watches:       map[protocol.LogID]*watch{},
+		peers:         map[cluster.NodeID]*peer{},
+	}
+	c.leader = leaderTracker{client: c, searchAt: Never, resendAt: Never, closeAt: Never}
+	return c
+}
+
+// Open starts a writer in a new epoch. The log reports Opened or Ended.
+func (c *Client) Open(now time.Duration, agent string) *Log {
+	return c.TakeOver(now, agent, 0, 0)
+}
+
+// OpenAfter is Open, but the log ends as Fenced if the agent has an epoch above previousEpoch.
+func (c *Client) OpenAfter(now time.Duration, agent string, previousEpoch uint64) *Log {
+	log := c.Open(now, agent)
+	log.maxPreviousEpoch = previousEpoch
+	return log
+}
+
+// TakeOver starts a writer that replaces the one of the given generation and
+// keeps its epoch. It ends unopened if either value is not current.
+func (c *Client) TakeOver(now time.Duration, agent string, epoch, generation uint64) *Log {
+	log := &Log{client: c, agent: agent, writer: c.config.Random.Uint64() | 1, epoch: epoch, generation: generation, maxPreviousEpoch: anyEpoch}
+	log.timerIndex, log.requestIndex = -1, -1
+	log.checkAt, log.probeAt, log.outcomeAt = Never, Never, Never
+	c.logsByWriter[log.writer] = log
+	log.startRequest(now)
+	return log
+}
+
+// ListLogs returns the logs that are not retired, in a deterministic order.
+func (c *Client) ListLogs() []*Log {
+	logs := make([]*Log, 0, len(c.logsByWriter))
+	for _, writer := range slices.Sorted(maps.Keys(c.logsByWriter)) {
+		logs = append(logs, c.logsByWriter[writer])
+	}
+	return logs
+}
+
+// CountLogs returns the number of logs that are not retired.
+func (c *Client) CountLogs() int { return len(c.logsByWriter) }
+
+// GetUsage returns how much of the client's window is in use.
+func (c *Client) GetUsage() Window { return c.usage }
+
+// Step handles one message from a node.
+func (c *Client) Step(now time.Duration, from protocol.Address, message protocol.Message) {
+	source := c.getPeer(from.GetNode())
+	source.disconnected, source.heardAt = false, now
+	switch message := message.(type) {
+	case *protocol.Acknowledge:
+		for _, tail := range message.Tails {
+			prefetch.Object(c.logsBySegment[tail.Segment])
+		}
+		for _, tail := range message.Tails {
+			if log := c.logsBySegment[tail.Segment]; log != nil {
+				log.handleAcknowledgement(now, source.node, tail.Tail)
+			}
+		}
+	case *protocol.RefuseAppend:
+		if log := c.logsBySegment[message.Segment]; log != nil {
+			log.handleRefusal(now, source.node, message)
+		}
+	case *protocol.Outcomes:
+		for index := range message.Outcomes {
+			if w := c.watches[message.Outcomes[index].Log]; w != nil {
+				w.handleOutcome(now, source, &message.Outcomes[index])
+			}
+		}
+	case *protocol.LogState:
+		if log := c.recordAnswer(now, source.node, message.Writer); log != nil {
+			log.handleState(now, message)
+		}
+	case *protocol.AdviseRoll:
+		if log := c.recordAnswer(now, source.node, message.Writer); log != nil {
+			log.handleAdvice(now, message)
+		}
+	case *protocol.Redirect:
+		c.leader.handleRedirect(now, source.node, message.Leader)
+	}
+}
+
+// recordAnswer notes that the leader answered a writer, and returns that
+// writer's log unless it has ended.
+func (c *Client) recordAnswer(now time.Duration, leader cluster.NodeID, writer protocol.WriterID) *Log {
+	log := c.logsByWriter[writer]
+	if log == nil || log.phase == ended {
+		return nil
+	}
+	c.leader.handleAnswer(now, leader, log)
+	return log
+}
+
+// Disconnect reports that messages to or from a node may have been lost. It is
+// an optimization: timeouts detect the same losses later.
+func (c *Client) Disconnect(now time.Duration, address protocol.Address) {
+	target := c.getPeer(address.GetNode())
+	target.connection++
+	target.disconnected = true
+	c.leader.handleDisconnect(now, target.node)
+}
+
+// Tick runs the timers that are due. Its cost is proportional to their number.
+func (c *Client) Tick(now time.Duration) {
+	c.leader.tick(now)
+	for log := c.timers.popDue(now); log != nil; log = c.timers.popDue(now) {
+		log.tick(now)
+	}
+}
+
+// GetDeadline returns the time of the next useful Tick, or Never.
+func (c *Client) GetDeadline() time.Duration {
+	return min(c.timers.getDeadline(), c.leader.searchAt, c.leader.resendAt, c.leader.closeAt)
+}
+
+func (c *Client) getPeer(node cluster.NodeID) *peer {
+	found := c.peers[node]
+	if found == nil {
+		found = &peer{node: node}
+		c.peers[node] = found
+	}
+	return found
+}
+
+func (c *Client) send(node cluster.NodeID, message protocol.Message) bool {
+	return node != 0 && c.config.Sender.Send(protocol.AddressOf(node), message)
+}
+
+func (c *Client) closeConnection(node cluster.NodeID) {
+	c.getPeer(node).connection++
+	c.config.CloseConnection(node)
+}
+
+func (c *Client) refreshView() {
+	if view := c.config.Views.Get(); view != c.view {
+		c.view, c.sequencers = view, view.ListNodes(cluster.Sequencer)
+		c.indexers, c.gateways = view.ListNodes(cluster.Indexer), view.ListNodes(cluster.Gateway)
+	}
+}
+
+// selectNext returns the node after current in rotation, a random one if current
+// is not listed, or 0 if there is none.
+func (c *Client) selectNext(nodes []cluster.NodeID, current cluster.NodeID) cluster.NodeID {
+	if len(nodes) == 0 {
+		return 0
+	}
+	if index := slices.Index(nodes, current); index >= 0 {
+		return nodes[(index+1)%len(nodes)]
+	}
+	return nodes[c.config.Random.IntN(len(nodes))]
+}
+
+// addJitter returns a random duration between 0.75 and 1.25 times interval.
+func (c *Client) addJitter(interval time.Duration) time.Duration {
+	return interval*3/4 + time.Duration(c.config.Random.Int64N(int64(interval/2)+1))
+}

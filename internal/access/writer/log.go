@@ -1,0 +1,208 @@
+package writer
+
+import (
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// phase is a log's state. It goes from acquiring to opening, alternates between
+// opening and appending, and may end at any time. Acknowledgements count only in appending.
+type phase uint8
+
+const (
+	acquiring phase = iota
+	opening
+	appending
+	releasing
+	ended
+)
+
+// anyEpoch, as maxPreviousEpoch, makes an open unconditional.
+const anyEpoch = ^uint64(0)
+
+// Log is one writer of one agent's log.
+type Log struct {
+	// Token belongs to the caller.
+	Token any
+
+	client *Client
+	agent  string
+	writer protocol.WriterID
+	id     protocol.LogID
+	// While acquiring, epoch and generation are the expected values.
+	epoch, generation uint64
+	// maxPreviousEpoch is the highest epoch that an open may fence. The sequencers enforce it through
+	// the generation: each request expects one that was committed together with such an epoch.
+	maxPreviousEpoch uint64
+	phase            phase
+	releaseRequested bool
+	endReason        EndReason
+
+	// entries holds the sequences from published+1 to getLast, and
+	// published <= durable <= getLast.
+	entries            []entry
+	published, durable uint64
+	usage              Window
+
+	// segment is the newest one granted; its ID is 0 before the log is opened.
+	segment  protocol.Segment
+	grant    protocol.Grant
+	replicas [cluster.ReplicaCount]replica
+
+	replicationState
+	rollState
+	requestState
+	outcomeState
+
+	wakeAt     time.Duration
+	timerIndex int
+}
+
+type entry struct {
+	// message is shared by the three replicas, and is nil once the record is durable.
+	message *protocol.Append
+	token   any
+	// outcome may arrive before the acknowledgement. It is reported only after
+	// it, because until then the sequence may hold a later writer's record.
+	outcome change.Outcome
+}
+
+// GetAgent returns the agent's name.
+func (l *Log) GetAgent() string { return l.agent }
+
+// GetEpoch returns the epoch of an opened log.
+func (l *Log) GetEpoch() uint64 { return l.epoch }
+
+// GetGeneration returns the writer generation of an opened log.
+func (l *Log) GetGeneration() uint64 { return l.generation }
+
+// GetSegmentID returns the writer's newest segment. Later writers have higher IDs.
+func (l *Log) GetSegmentID() protocol.SegmentID { return l.segment.ID }
+
+// GetNextSequence returns the sequence of the next Append to an opened log.
+func (l *Log) GetNextSequence() uint64 { return l.getLast() + 1 }
+
+// GetDurableSequence returns the highest sequence known to be durable.
+func (l *Log) GetDurableSequence() uint64 { return l.durable }
+
+// GetSegment returns the newest segment of an opened log.
+func (l *Log) GetSegment() protocol.Segment { return l.segment }
+
+// GetEndReason returns why the log ended, or 0.
+func (l *Log) GetEndReason() EndReason { return l.endReason }
+
+// IsWritable reports whether the log is opened, and neither released nor ended.
+func (l *Log) IsWritable() bool { return l.segment.ID != 0 && !l.releaseRequested && l.phase != ended }
+
+// FindToken returns the token of a record that has no outcome yet, or nil.
+func (l *Log) FindToken(sequence uint64) any {
+	if sequence <= l.published || sequence > l.getLast() {
+		return nil
+	}
+	return l.getEntry(sequence).token
+}
+
+func (l *Log) getLast() uint64 { return l.published + uint64(len(l.entries)) }
+
+func (l *Log) getEntry(sequence uint64) *entry { return &l.entries[sequence-l.published-1] }
+
+// Append gives record the next sequence and sends it. The caller has validated
+// the header and set the checksum. An error consumes no sequence.
+func (l *Log) Append(now time.Duration, record protocol.Record, token any) (uint64, error) {
+	if !l.IsWritable() {
+		return 0, apierror.New(apierror.Fenced, "agent %s: this writer is not open", l.agent)
+	}
+	if err := l.usage.checkCapacity(l.client.config.LogWindow, l.agent, "agent"); err != nil {
+		return 0, err
+	}
+	if err := l.client.usage.checkCapacity(l.client.config.ClientWindow, l.agent, "client"); err != nil {
+		return 0, err
+	}
+	record.Sequence = l.GetNextSequence()
+	message := &protocol.Append{Segment: l.segment.ID, Grant: l.grant, Record: record}
+	l.entries = append(l.entries, entry{message: message, token: token})
+	l.addUsage(Window{1, record.GetPayloadSize(), 1})
+	l.watch.ensureSubscribed()
+	if l.phase == appending {
+		if record.Sequence == l.durable+1 {
+			l.restartReplicationTimers(now)
+		}
+		l.sendToReplicas(now)
+	}
+	return record.Sequence, nil
+}
+
+// markDurable reports the records through sequence, which l.segment holds.
+func (l *Log) markDurable(now time.Duration, sequence uint64) {
+	if sequence > l.durable && l.published == l.durable {
+		l.restartOutcomeTimer(now)
+	}
+	for l.durable < sequence {
+		l.durable++
+		record := l.getEntry(l.durable)
+		l.addUsage(Window{-1, -record.message.GetPayloadSize(), 0})
+		record.message = nil
+		l.emitEvent(Event{Kind: Durable, Sequence: l.durable, Token: record.token, Shard: l.segment.Shard, Segment: l.segment.ID})
+	}
+	l.publishOutcomes(now)
+}
+
+// Release refuses further appends and, once every record is durable, closes the
+// segment, so that the next writer needs no recovery.
+func (l *Log) Release(now time.Duration) {
+	if l.segment.ID == 0 {
+		l.Abandon()
+		return
+	}
+	l.releaseRequested = true
+	l.releaseIfDrained(now)
+}
+
+// Abandon ends and retires the log at once. Every record without an outcome is Unresolved.
+func (l *Log) Abandon() {
+	if l.client.logsByWriter[l.writer] == nil {
+		return
+	}
+	l.discardEntriesAfter(l.published)
+	l.end(Abandoned)
+}
+
+func (l *Log) end(reason EndReason) {
+	if l.phase != ended {
+		l.leaveSegment()
+		l.cancelRequest()
+		l.phase, l.endReason = ended, reason
+		l.emitEvent(Event{Kind: Ended})
+		l.discardEntriesAfter(l.durable)
+	}
+	l.retireIfFinished()
+}
+
+func (l *Log) discardEntriesAfter(sequence uint64) {
+	discarded := l.entries[min(sequence, l.getLast())-l.published:]
+	for index, record := range discarded {
+		l.addUsage(Window{UnpublishedRecords: -1})
+		if record.message != nil {
+			l.addUsage(Window{-1, -record.message.GetPayloadSize(), 0})
+		}
+		l.emitEvent(Event{Kind: Unresolved, Sequence: sequence + uint64(index) + 1, Token: record.token})
+	}
+	clear(discarded)
+	l.entries = l.entries[:len(l.entries)-len(discarded)]
+}
+
+func (l *Log) retireIfFinished() {
+	if l.phase != ended || len(l.entries) > 0 {
+		return
+	}
+	l.outcomeAt = Never
+	if l.watch != nil {
+		l.watch.remove(l)
+	}
+	delete(l.client.logsByWriter, l.writer)
+	l.emitEvent(Event{Kind: Retired})
+}

@@ -1,0 +1,170 @@
+package writer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+const (
+	// Losses that the writer knows of (a disconnection, a full queue, an overloaded
+	// replica) are repaired at these intervals.
+	minCheckInterval = 20 * time.Millisecond
+	maxCheckInterval = 250 * time.Millisecond
+	// A stream loses nothing silently, so resending on a timeout mostly adds load
+	// to a replica that is slow. It is rare, and backs off.
+	minRetransmitTimeout = 500 * time.Millisecond
+	maxRetransmitTimeout = 4 * time.Second
+	// transferTimePerByte, 10 MB/s, extends timeouts while large records are in flight.
+	transferTimePerByte = 100 * time.Nanosecond
+)
+
+// replica is the writer's view of one member of its segment.
+type replica struct {
+	peer *peer
+	// sent is the last sequence queued under this value of peer.connection.
+	sent, connection uint64
+	acknowledged     uint64
+	// refusal is set once the replica will acknowledge nothing more.
+	refusal protocol.RefusalReason
+	// pausedUntil suspends sending after RefusedOverloaded.
+	pausedUntil time.Duration
+	// If acknowledged < lagSequence, the replica has lacked that durable sequence since lagSince.
+	lagSequence uint64
+	lagSince    time.Duration
+}
+
+type replicationState struct {
+	// waitingSince is when sequence durable+1 became the oldest unacknowledged one.
+	waitingSince time.Duration
+	// checkAt is set while the log is appending and has unacknowledged records.
+	checkAt           time.Duration
+	retransmittedAt   time.Duration
+	retransmitTimeout time.Duration
+}
+
+// enterSegment starts counting acknowledgements in l.segment, and sends the unacknowledged records.
+func (l *Log) enterSegment(now time.Duration) {
+	l.phase = appending
+	l.client.logsBySegment[l.segment.ID] = l
+	for index, member := range l.segment.Replicas {
+		l.replicas[index] = replica{peer: l.client.getPeer(member.Node), acknowledged: l.durable}
+		if member.Boot == 0 {
+			l.replicas[index].refusal = protocol.RefusedRestarted
+		}
+	}
+	for sequence := l.durable + 1; sequence <= l.getLast(); sequence++ {
+		record := l.getEntry(sequence)
+		record.message = &protocol.Append{Segment: l.segment.ID, Grant: l.grant, Record: record.message.Record}
+	}
+	l.restartReplicationTimers(now)
+}
+
+// leaveSegment stops counting acknowledgements. It is irreversible: the segment
+// may now be closed at l.durable.
+func (l *Log) leaveSegment() {
+	delete(l.client.logsBySegment, l.segment.ID)
+	l.checkAt, l.probeAt, l.probing = Never, Never, false
+}
+
+func (l *Log) restartReplicationTimers(now time.Duration) {
+	l.waitingSince, l.retransmittedAt, l.retransmitTimeout = now, now, minRetransmitTimeout
+	if l.durable < l.getLast() {
+		l.setTimer(&l.checkAt, now+minCheckInterval)
+	} else {
+		l.checkAt = Never
+	}
+}
+
+func (l *Log) sendToReplicas(now time.Duration) {
+	for index := range l.replicas {
+		l.sendToReplica(now, &l.replicas[index])
+	}
+}
+
+// sendToReplica queues the unacknowledged records that target lacks. Durable
+// records are gone from the writer: a replica gets those from its peers.
+func (l *Log) sendToReplica(now time.Duration, target *replica) {
+	if target.refusal != 0 || now < target.pausedUntil {
+		return
+	}
+	if target.connection != target.peer.connection {
+		target.connection, target.sent = target.peer.connection, 0
+	}
+	target.sent = max(target.sent, target.acknowledged, l.durable)
+	for target.sent < l.getLast() && l.client.send(target.peer.node, l.getEntry(target.sent+1).message) {
+		target.sent++
+	}
+}
+
+func (l *Log) findReplica(node cluster.NodeID) *replica {
+	if index := l.segment.FindReplica(node); index >= 0 {
+		return &l.replicas[index]
+	}
+	return nil
+}
+
+func (l *Log) handleAcknowledgement(now time.Duration, node cluster.NodeID, tail uint64) {
+	source := l.findReplica(node)
+	if source == nil || tail <= source.acknowledged || tail > l.getLast() {
+		return
+	}
+	source.acknowledged = tail
+	l.sendToReplica(now, source)
+	if quorumTail := l.computeQuorumTail(); quorumTail > l.durable {
+		l.markDurable(now, quorumTail)
+		l.unacknowledgedRollCount = 0
+		l.restartReplicationTimers(now)
+		l.scheduleProbeIfDegraded(now)
+		l.releaseIfDrained(now)
+	}
+}
+
+func (l *Log) computeQuorumTail() uint64 {
+	var tails [cluster.ReplicaCount]uint64
+	for index := range l.replicas {
+		tails[index] = l.replicas[index].acknowledged
+	}
+	slices.Sort(tails[:])
+	return tails[cluster.ReplicaCount-cluster.Quorum]
+}
+
+func (l *Log) handleRefusal(now time.Duration, node cluster.NodeID, message *protocol.RefuseAppend) {
+	source := l.findReplica(node)
+	if source == nil || source.refusal != 0 || message.Reason == 0 {
+		return
+	}
+	l.lastRefusal = message.Detail
+	if message.Reason == protocol.RefusedOverloaded {
+		source.sent = 0
+		source.pausedUntil = now + l.client.addJitter(l.computeCheckInterval(now))
+		return
+	}
+	source.refusal = message.Reason
+	l.rollIfQuorumIsLost(now)
+}
+
+func (l *Log) computeCheckInterval(now time.Duration) time.Duration {
+	return computeBackoff(now-l.waitingSince, minCheckInterval, maxCheckInterval)
+}
+
+func (l *Log) computeTransferTime() time.Duration {
+	return time.Duration(l.usage.UnacknowledgedBytes) * transferTimePerByte
+}
+
+// checkReplicas runs while the oldest unacknowledged record is late.
+func (l *Log) checkReplicas(now time.Duration) {
+	if now-l.retransmittedAt >= l.retransmitTimeout+l.computeTransferTime() {
+		l.retransmittedAt, l.retransmitTimeout = now, min(2*l.retransmitTimeout, maxRetransmitTimeout)
+		for index := range l.replicas {
+			if l.replicas[index].acknowledged <= l.durable {
+				l.replicas[index].sent = 0
+			}
+		}
+	}
+	l.sendToReplicas(now)
+	l.checkAt = now + l.computeCheckInterval(now)
+	l.probeIfStalled(now)
+}

@@ -1,0 +1,143 @@
+// Package checker verifies a cluster's history. It replays the history through
+// its own model of the conflict rule and the hashes, and compares it with what
+// clients sent and got back. Its memory grows with the number of paths and
+// agents, not with the history.
+package checker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+)
+
+const headPollInterval = 100 * time.Millisecond
+
+// Source is the store under test.
+type Source interface {
+	GetHead(ctx context.Context) (change.Head, error)
+	// ReadHistory yields positions from through to. A change is valid until the next one is yielded.
+	ReadHistory(ctx context.Context, from, to uint64) iter.Seq2[*change.Published, error]
+	// ReadFile returns an entry with version 0 if path is absent at position.
+	ReadFile(ctx context.Context, position uint64, path string) (change.Entry, []byte, error)
+	ListFiles(ctx context.Context, position uint64, prefix string) iter.Seq2[change.Entry, error]
+}
+
+// Options configures Verify.
+type Options struct {
+	// RecordPaths names record files. Without any, only the cluster's own answers are checked.
+	RecordPaths []string
+	// SampleCount is the number of fresh reads at random positions. Every tenth also lists a directory.
+	SampleCount int
+	// PublishTimeout is how long an acknowledged save may stay unpublished before it counts as lost.
+	PublishTimeout time.Duration
+}
+
+// NewOptions returns the default options for the given record files.
+func NewOptions(recordPaths ...string) Options {
+	return Options{RecordPaths: recordPaths, SampleCount: 300, PublishTimeout: 30 * time.Second}
+}
+
+// verifier is the state of one Verify call.
+type verifier struct {
+	comparer
+	source  Source
+	records recordMerger
+	// samples holds the fresh observations that are not yet checked, by position.
+	samples []Observation
+}
+
+var errPositionGap = errors.New("the history is not dense")
+
+// Verify checks the whole history of source. An error means that the check
+// could not be completed; violations are in the Result.
+func Verify(ctx context.Context, source Source, options Options) (*Result, error) {
+	start, result := time.Now(), &Result{}
+	v := &verifier{source: source, comparer: comparer{model: newModel(result), pendingSaves: map[saveKey]Observation{}}}
+	defer v.records.close()
+	for _, path := range options.RecordPaths {
+		if err := v.records.addFile(path, v.model); err != nil {
+			return nil, err
+		}
+	}
+	if err := v.checkHistory(ctx, options); err != nil && !errors.Is(err, errPositionGap) {
+		return nil, err
+	}
+	result.ChangeCount, result.FileCount = v.head.Position, v.directories[""].fileCount
+	result.Verified, result.Seconds = len(result.Violations) == 0, time.Since(start).Seconds()
+	return result, nil
+}
+
+func (v *verifier) checkHistory(ctx context.Context, options Options) error {
+	head, err := v.source.GetHead(ctx)
+	if err != nil {
+		return fmt.Errorf("get the head: %w", err)
+	}
+	if v.samples, err = collectSamples(ctx, v.source, head.Position, options.SampleCount); err != nil {
+		return err
+	}
+	if err := v.checkObservations(); err != nil {
+		return err
+	}
+	if err := v.replayThrough(ctx, head); err != nil {
+		return err
+	}
+	// The records were complete before the head query, so no client can have seen a later position.
+	if err := v.records.visitThrough(math.MaxUint64, v.checkUnreached); err != nil {
+		return err
+	}
+	return v.waitForPublication(ctx, time.Now().Add(options.PublishTimeout))
+}
+
+// waitForPublication follows the history until it holds every acknowledged save.
+func (v *verifier) waitForPublication(ctx context.Context, deadline time.Time) error {
+	for len(v.listUnpublishedSaves()) > 0 && time.Now().Before(deadline) {
+		time.Sleep(headPollInterval)
+		head, err := v.source.GetHead(ctx)
+		if err != nil {
+			return fmt.Errorf("get the head: %w", err)
+		}
+		if err := v.replayThrough(ctx, head); err != nil {
+			return err
+		}
+	}
+	for _, key := range v.listUnpublishedSaves() {
+		v.result.addViolation(LostChange, v.head.Position, "agent %s sequence %d was acknowledged, but is not in the history", key.agent.name, key.sequence)
+	}
+	return nil
+}
+
+func (v *verifier) replayThrough(ctx context.Context, head change.Head) error {
+	if head.Position > v.head.Position {
+		for published, err := range v.source.ReadHistory(ctx, v.head.Position+1, head.Position) {
+			if err != nil {
+				return fmt.Errorf("read the history after position %d: %w", v.head.Position, err)
+			}
+			if published.Position != v.head.Position+1 {
+				v.result.addViolation(PositionGap, published.Position, "it follows position %d", v.head.Position)
+				return errPositionGap
+			}
+			v.beginChange(published)
+			if err := v.checkObservations(); err != nil {
+				return err
+			}
+			v.endChange()
+		}
+	}
+	if head != v.head {
+		v.result.addViolation(WrongHead, head.Position, "the head is %v, the history ends at %v", head, v.head)
+	}
+	return nil
+}
+
+// checkObservations checks everything that was observed at the model's position.
+func (v *verifier) checkObservations() error {
+	for ; len(v.samples) > 0 && v.samples[0].position <= v.head.Position; v.samples = v.samples[1:] {
+		v.checkObservation(&v.samples[0], nil)
+	}
+	return v.records.visitThrough(v.head.Position, v.checkObservation)
+}

@@ -1,0 +1,98 @@
+package checker
+
+import (
+	"context"
+	"errors"
+	"iter"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/change"
+)
+
+// ClientSource is a cluster as a Source, through the public client.
+type ClientSource struct{ Client *client.Client }
+
+// GetHead implements Source.
+func (s ClientSource) GetHead(ctx context.Context) (change.Head, error) { return s.Client.GetHead(ctx) }
+
+// One stream of history is slower than the replay, so several ranges are read ahead.
+// A range is delivered in batches, which bounds the memory of large changes.
+const (
+	rangePositionCount  = 4096
+	readAheadRangeCount = 8
+	batchOperationCount = 16384
+)
+
+type historyBatch struct {
+	changes []*change.Published
+	err     error
+}
+
+// ReadHistory implements Source.
+func (s ClientSource) ReadHistory(ctx context.Context, from, to uint64) iter.Seq2[*change.Published, error] {
+	return func(yield func(*change.Published, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var ranges []chan historyBatch
+		for next := from; next <= to || len(ranges) > 0; ranges = ranges[1:] {
+			for ; next <= to && len(ranges) < readAheadRangeCount; next += rangePositionCount {
+				batches := make(chan historyBatch)
+				ranges = append(ranges, batches)
+				go s.readRange(ctx, client.HistoryFilter{From: next, To: min(next+rangePositionCount-1, to)}, batches)
+			}
+			for batch := range ranges[0] {
+				for _, published := range batch.changes {
+					if !yield(published, nil) {
+						return
+					}
+				}
+				if batch.err != nil {
+					yield(nil, batch.err)
+					return
+				}
+			}
+			if ctx.Err() != nil { // readRange may have stopped early
+				yield(nil, ctx.Err())
+				return
+			}
+		}
+	}
+}
+
+func (s ClientSource) readRange(ctx context.Context, filter client.HistoryFilter, batches chan<- historyBatch) {
+	defer close(batches)
+	var batch historyBatch
+	sendBatch := func() {
+		select {
+		case batches <- batch:
+		case <-ctx.Done():
+		}
+		batch = historyBatch{}
+	}
+	operationCount := 0
+	for published, err := range s.Client.ListHistory(ctx, filter) {
+		if batch.err = err; err != nil {
+			break
+		}
+		batch.changes = append(batch.changes, published)
+		if operationCount += len(published.Operations); operationCount >= batchOperationCount {
+			sendBatch()
+			operationCount = 0
+		}
+	}
+	sendBatch()
+}
+
+// ReadFile implements Source.
+func (s ClientSource) ReadFile(ctx context.Context, position uint64, path string) (change.Entry, []byte, error) {
+	file, err := s.Client.NewSnapshot(position).ReadFile(ctx, path)
+	if errors.Is(err, client.ErrNotFound) {
+		return change.Entry{}, nil, nil
+	}
+	return file.Entry, file.Content, err
+}
+
+// ListFiles implements Source.
+func (s ClientSource) ListFiles(ctx context.Context, position uint64, prefix string) iter.Seq2[change.Entry, error] {
+	return s.Client.NewSnapshot(position).ListFiles(ctx, prefix)
+}

@@ -1,0 +1,156 @@
+package loadgen
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/change"
+)
+
+// The values of Config.Interface and Config.Connections.
+const (
+	InterfaceGo         = "go"
+	InterfaceHTTP       = "http"
+	ConnectionsShared   = "shared"
+	ConnectionsPerAgent = "per-agent"
+)
+
+// Config describes a run. docs/benchmarking.md explains each field as a flag of
+// `cutlog bench`. AgentCount, FileCount and the rates of saves are totals over all workers.
+type Config struct {
+	Client      client.Config
+	Interface   string
+	Connections string
+	// ClientCount is the number of clients that the agents share; 0 derives it from the rate.
+	ClientCount int
+	AgentPrefix string
+	AgentCount  int
+
+	Rate     float64
+	Duration time.Duration
+	// A burst raises the rate to BurstRate. A negative BurstStart centres it in
+	// the run. It repeats if BurstPeriod is not 0.
+	BurstRate     float64
+	BurstStart    time.Duration
+	BurstDuration time.Duration
+	BurstPeriod   time.Duration
+	// DrainTimeout bounds the wait for answers after the last save was offered.
+	DrainTimeout time.Duration
+	// MaxAgentBacklog, if not 0, skips an arrival while that many wait for its agent, so that a
+	// test passes on a slow machine. It voids the latencies (journal/slow-test-machines.md).
+	MaxAgentBacklog int
+
+	TreePrefix string
+	FileCount  int
+	// FileSize 0 selects the size distribution of source trees. PreloadFileSize 0 means FileSize.
+	FileSize        int
+	PreloadFileSize int
+	// EditSize, if not 0, makes a save read the file and replace that many bytes.
+	EditSize         int
+	FilesPerChange   int
+	PipelineFraction float64
+	DeleteFraction   float64
+	AssertFraction   float64
+
+	// The side loads run on each worker.
+	BuildCount        int
+	BuildFileCount    int
+	PointReadRate     float64
+	HotFileRate       float64
+	LargeSaveSize     int
+	LargeChangeFiles  int
+	LargeSaveInterval time.Duration
+	FollowerLag       uint64
+
+	WorkerIndex int
+	WorkerCount int
+	// RunID makes agent names unique. It is random if empty; workers must share one.
+	RunID string
+	// OutputDirectory keeps the record file. If it is empty, Close deletes the records.
+	OutputDirectory string
+	WindowDuration  time.Duration
+}
+
+// NewConfig returns the defaults.
+func NewConfig() Config {
+	return Config{
+		Interface: InterfaceGo, Connections: ConnectionsShared, AgentPrefix: "bench", AgentCount: 4000,
+		Rate: 20_000, Duration: time.Minute, BurstStart: -1, BurstDuration: 10 * time.Second, DrainTimeout: 30 * time.Second,
+		TreePrefix: "bench", FileCount: 200_000, FilesPerChange: 1,
+		BuildFileCount: filesPerModule, LargeSaveInterval: 5 * time.Second,
+		WorkerCount: 1, WindowDuration: 100 * time.Millisecond,
+	}
+}
+
+func checkRange[T ~int | ~int64 | ~float64](flag string, value, lowest, highest T) error {
+	if value >= lowest && value <= highest {
+		return nil
+	}
+	return fmt.Errorf("--%s is %v, expected %v to %v", flag, value, lowest, highest)
+}
+
+func checkChoice(flag, value, first, second string) error {
+	if value == first || value == second {
+		return nil
+	}
+	return fmt.Errorf("--%s is %q, expected %q or %q", flag, value, first, second)
+}
+
+// Validate returns an error that names the first invalid flag.
+func (c *Config) Validate() error {
+	const maxRate, maxCount, maxDuration, maxWindowCount = 1e8, 100_000_000, 48 * time.Hour, 2_000_000
+	if c.WorkerCount > 1 && c.RunID == "" {
+		return fmt.Errorf("--workers is %d, so all workers need the same new --run-id", c.WorkerCount)
+	}
+	return cmp.Or(
+		checkChoice("interface", c.Interface, InterfaceGo, InterfaceHTTP),
+		checkChoice("connections", c.Connections, ConnectionsShared, ConnectionsPerAgent),
+		checkRange("workers", c.WorkerCount, 1, maxCount),
+		checkRange("worker-index", c.WorkerIndex, 0, c.WorkerCount-1),
+		checkRange("agents", c.AgentCount, c.WorkerCount, maxCount),
+		checkRange("clients", c.ClientCount, 0, c.AgentCount),
+		checkRange("files", c.FileCount, c.WorkerCount, maxCount),
+		checkRange("files-per-change", c.FilesPerChange, 1, min(c.FileCount/max(c.WorkerCount, 1), maxFilesPerChange)),
+		checkRange("rate", c.Rate, 0, maxRate),
+		checkRange("burst-rate", c.BurstRate, 0, maxRate),
+		checkRange("point-read-rate", c.PointReadRate, 0, maxRate),
+		checkRange("hot-file-rate", c.HotFileRate, 0, maxRate),
+		checkRange("duration", c.Duration, 0, maxDuration),
+		checkRange("burst-duration", c.BurstDuration, 0, cmp.Or(c.BurstPeriod, maxDuration)),
+		checkRange("drain-timeout", c.DrainTimeout, 0, maxDuration),
+		checkRange("window", c.WindowDuration, max(c.Duration/maxWindowCount, time.Millisecond), maxDuration),
+		checkRange("large-save-interval", c.LargeSaveInterval, time.Millisecond, maxDuration),
+		checkRange("file-size", c.FileSize, 0, change.MaxFileBytes),
+		checkRange("preload-file-size", c.PreloadFileSize, 0, change.MaxFileBytes),
+		checkRange("edit-size", c.EditSize, 0, change.MaxFileBytes),
+		checkRange("large-save-size", c.LargeSaveSize, 0, change.MaxFileBytes),
+		checkRange("large-change-files", c.LargeChangeFiles, 0, min(c.FileCount, change.MaxOperations)),
+		checkRange("pipeline-fraction", c.PipelineFraction, 0, 1),
+		checkRange("delete-fraction", c.DeleteFraction, 0, 1),
+		checkRange("assert-fraction", c.AssertFraction, 0, 1),
+		checkRange("builds", c.BuildCount, 0, maxCount),
+		checkRange("build-files", c.BuildFileCount, 1, maxCount),
+		change.ValidatePath(c.TreePrefix),
+		change.ValidateAgentName(c.AgentPrefix+c.RunID),
+	)
+}
+
+// getWorkerShare returns this worker's half-open range of total items.
+func (c *Config) getWorkerShare(total int) (first, end int) {
+	return total * c.WorkerIndex / c.WorkerCount, total * (c.WorkerIndex + 1) / c.WorkerCount
+}
+
+// getSchedule returns this worker's share of the main load.
+func (c *Config) getSchedule() schedule {
+	result := schedule{rate: c.Rate / float64(c.WorkerCount), duration: c.Duration}
+	if c.BurstRate > 0 {
+		result.burstRate, result.burstStart = c.BurstRate/float64(c.WorkerCount), c.BurstStart
+		result.burstDuration, result.burstPeriod = c.BurstDuration, c.BurstPeriod
+		if c.BurstStart < 0 {
+			result.burstStart = max(cmp.Or(c.BurstPeriod, c.Duration)-c.BurstDuration, 0) / 2
+		}
+	}
+	return result
+}

@@ -1,0 +1,135 @@
+package loadgen
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+)
+
+// A paused gateway keeps its connections open, so only a timeout reveals it. A
+// timeout on each save would also fire when the cluster is merely slow, and add
+// retries to an overload. A gateway fails only if it answers nothing, neither
+// probes nor saves, during maxSilentProbes probes. A stall of this process
+// costs just one of them.
+const (
+	probeInterval   = 20 * time.Millisecond
+	probeTimeout    = 40 * time.Millisecond
+	maxSilentProbes = 3
+)
+
+// gateway is one URL and its health.
+type gateway struct {
+	url string
+	// hasAnswered is set by every response, and cleared after each probe.
+	hasAnswered atomic.Bool
+	// healthContext ends when the gateway fails, and is replaced when it answers again.
+	healthContext atomic.Pointer[context.Context]
+}
+
+// gatewayPool is the gateways that HTTP agents know.
+type gatewayPool struct {
+	gateways  []*gateway
+	tlsConfig *tls.Config // nil over plain HTTP
+	token     string
+	close     context.CancelFunc
+}
+
+func newGatewayPool(config client.Config) (*gatewayPool, error) {
+	urls, err := transport.ParseServers(config.Servers)
+	if err != nil {
+		return nil, err
+	}
+	pool := &gatewayPool{}
+	if urls[0].Scheme == "https" {
+		var roots *x509.CertPool
+		if config.CAFile != "" {
+			if roots, err = auth.LoadRoots(config.CAFile); err != nil {
+				return nil, err
+			}
+		}
+		pool.tlsConfig, pool.token = auth.NewClientTLS(roots), strings.TrimSpace(config.Token)
+	}
+	var ctx context.Context
+	ctx, pool.close = context.WithCancel(context.Background())
+	for _, url := range urls {
+		target := &gateway{url: url.String()}
+		pool.gateways = append(pool.gateways, target)
+		if markUnhealthy := target.markHealthy(); len(urls) > 1 {
+			go target.runProbes(ctx, pool.newTransport(), markUnhealthy)
+		}
+	}
+	return pool, nil
+}
+
+func (p *gatewayPool) newTransport() *http.Transport {
+	return &http.Transport{TLSClientConfig: p.tlsConfig, MaxIdleConnsPerHost: 1 << 16, DisableCompression: true}
+}
+
+// selectGateway returns the first healthy gateway from index on, and a context
+// that ends when it fails. If none is healthy, that context is nil.
+func (p *gatewayPool) selectGateway(index int) (int, context.Context) {
+	for offset := range p.gateways {
+		candidate := (index + offset) % len(p.gateways)
+		if healthContext := *p.gateways[candidate].healthContext.Load(); healthContext.Err() == nil {
+			return candidate, healthContext
+		}
+	}
+	return index % len(p.gateways), nil
+}
+
+// cancelWhenAnotherIsHealthy ends a request that went to the gateway at index while none was healthy. That gateway may be paused.
+func (p *gatewayPool) cancelWhenAnotherIsHealthy(ctx context.Context, index int, cancel context.CancelFunc) {
+	for ; ctx.Err() == nil; time.Sleep(probeInterval) {
+		if selected, _ := p.selectGateway(index); selected != index {
+			cancel()
+		}
+	}
+}
+
+func (g *gateway) markHealthy() (markUnhealthy context.CancelFunc) {
+	healthContext, cancel := context.WithCancel(context.Background())
+	g.healthContext.Store(&healthContext)
+	return cancel
+}
+
+func (g *gateway) runProbes(ctx context.Context, probeTransport *http.Transport, markUnhealthy context.CancelFunc) {
+	defer probeTransport.CloseIdleConnections()
+	for silentCount := 0; ctx.Err() == nil; time.Sleep(probeInterval) {
+		err := g.sendProbe(ctx, probeTransport)
+		if hasAnswered := g.hasAnswered.Swap(false); !hasAnswered && err != nil {
+			if silentCount++; silentCount == maxSilentProbes {
+				markUnhealthy()
+			}
+			continue
+		}
+		if silentCount >= maxSilentProbes {
+			markUnhealthy = g.markHealthy()
+		}
+		silentCount = 0
+	}
+}
+
+func (g *gateway) sendProbe(ctx context.Context, probeTransport *http.Transport) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, g.url+"/healthz", nil)
+	if err != nil {
+		return err
+	}
+	response, err := probeTransport.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	_, err = io.Copy(io.Discard, response.Body)
+	return err
+}

@@ -1,0 +1,86 @@
+package clusterfile
+
+import (
+	"crypto/rand"
+	"fmt"
+	"math"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+)
+
+const maxNodesPerRole = 10_000
+
+// Counts are the numbers of nodes in a new cluster.
+type Counts struct {
+	// LogServers form shards of three; the remainder become spares.
+	LogServers, SpareLogServers     int
+	Sequencers, SpareSequencers     int
+	Aggregators, Indexers, Gateways int
+}
+
+// Plan returns a new cluster whose nodes have no host or address yet.
+func Plan(counts Counts) (*File, error) {
+	file := &File{FormatVersion: formatVersion, ClusterID: strings.ToLower(rand.Text()[:16])}
+	for _, plan := range []struct {
+		role                        cluster.Role
+		count, spareCount, minCount int
+	}{
+		{cluster.Gateway, counts.Gateways, 0, 1},
+		{cluster.Sequencer, counts.Sequencers, counts.SpareSequencers, 1},
+		{cluster.Indexer, counts.Indexers, 0, 1},
+		{cluster.Aggregator, counts.Aggregators, 0, 0},
+		{cluster.LogServer, counts.LogServers, counts.SpareLogServers, cluster.ReplicaCount},
+	} {
+		if plan.count < plan.minCount || plan.count > maxNodesPerRole || plan.spareCount < 0 || plan.spareCount > maxNodesPerRole {
+			return nil, fmt.Errorf("role %s has %d nodes and %d spares, expected %d to %d nodes", plan.role, plan.count, plan.spareCount, plan.minCount, maxNodesPerRole)
+		}
+		for index := range plan.count + plan.spareCount {
+			node := Node{ID: cluster.NodeID(len(file.Nodes) + 1), Name: fmt.Sprintf("%s-%d", plan.role, index+1), Role: plan.role, Spare: index >= plan.count}
+			if plan.role == cluster.LogServer {
+				if node.Spare = index >= plan.count-plan.count%cluster.ReplicaCount; !node.Spare {
+					node.Shard = cluster.ShardID(index/cluster.ReplicaCount + 1)
+				}
+			}
+			file.Nodes = append(file.Nodes, node)
+		}
+	}
+	return file, nil
+}
+
+// Place gives each node a host and the next port on it. It spreads each group
+// over zones, then hosts, and otherwise picks the host with the fewest nodes.
+func (f *File) Place(hosts []Host, basePort int) error {
+	groupSizes, hostCounts, zoneCounts := map[group]int{}, map[groupInDomain]int{}, map[groupInDomain]int{}
+	for _, node := range f.Nodes {
+		groupSizes[node.getGroup()]++
+	}
+	nodeCounts := make([]int, len(hosts))
+	for nodeIndex := range f.Nodes {
+		node := &f.Nodes[nodeIndex]
+		group := node.getGroup()
+		bestIndex, bestCost := -1, []int{math.MaxInt}
+		for index, host := range hosts {
+			onHost := hostCounts[groupInDomain{group, host.Name}]
+			if onHost >= group.getHostLimit(groupSizes[group]) || host.Roles != nil && !slices.Contains(host.Roles, node.Role) {
+				continue
+			}
+			if cost := []int{zoneCounts[groupInDomain{group, host.Zone}], onHost, nodeCounts[index]}; slices.Compare(cost, bestCost) < 0 {
+				bestIndex, bestCost = index, cost
+			}
+		}
+		if bestIndex < 0 {
+			return fmt.Errorf("no host can take %s: too few hosts accept the role %s to spread %s", node.Name, node.Role, group)
+		}
+		host := hosts[bestIndex]
+		node.Host, node.Zone = host.Name, host.Zone
+		node.Address = net.JoinHostPort(host.Name, strconv.Itoa(basePort+nodeCounts[bestIndex]))
+		nodeCounts[bestIndex]++
+		hostCounts[groupInDomain{group, host.Name}]++
+		zoneCounts[groupInDomain{group, host.Zone}]++
+	}
+	return nil
+}

@@ -1,0 +1,144 @@
+package launcher
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/civet-labs/cutlog/internal/deploy/clusterfile"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/server/sequencer"
+)
+
+// AdminTokenFile holds the first admin token of a cluster with TLS.
+const AdminTokenFile = "admin.token"
+
+const (
+	// Ports are picked below the kernel's ephemeral range, so that no outgoing
+	// connection takes the port of a node while that node is down.
+	minPort, maxPort = 10_000, 32_000
+	maxPortAttempts  = 1000
+)
+
+// CreateAuthority writes a certificate authority and an admin token into directory.
+func CreateAuthority(directory, clusterID string) (*auth.Authority, error) {
+	authority, err := auth.CreateAuthority(directory, clusterID)
+	if err != nil {
+		return nil, err
+	}
+	token, err := auth.CreateToken(authority.Key, auth.TokenRequest{Role: auth.Admin.String()})
+	if err != nil {
+		return nil, err
+	}
+	return authority, os.WriteFile(filepath.Join(directory, AdminTokenFile), []byte(token.Token+"\n"), 0o600)
+}
+
+// BootstrapSequencers writes the initial state of the voting sequencers that
+// isSelected accepts, and returns their names.
+func BootstrapSequencers(file *clusterfile.File, dataDirectory string, isSelected func(cluster.Node) bool) ([]string, error) {
+	view := file.GetView()
+	view.Version = 1
+	var names []string
+	for _, member := range view.Nodes {
+		if member.Role != cluster.Sequencer || member.Spare || !isSelected(member) {
+			continue
+		}
+		directory := filepath.Join(dataDirectory, member.Name)
+		if entries, _ := os.ReadDir(directory); len(entries) > 0 {
+			return nil, fmt.Errorf("%s is not empty: a cluster is bootstrapped once, before its first start", directory)
+		}
+		if err := os.MkdirAll(directory, 0o700); err != nil {
+			return nil, err
+		}
+		if err := sequencer.Bootstrap(directory, view, member.ID); err != nil {
+			return nil, fmt.Errorf("bootstrap %s: %w", member.Name, err)
+		}
+		names = append(names, member.Name)
+	}
+	return names, nil
+}
+
+// prepareClusterFile loads the cluster file at path, or creates a new cluster,
+// and gives every node a free address.
+func prepareClusterFile(path string, options DevOptions) (file *clusterfile.File, resumed bool, err error) {
+	file, err = clusterfile.Load(path)
+	if resumed = !errors.Is(err, fs.ErrNotExist); !resumed {
+		file, err = clusterfile.Plan(options.Counts)
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	host, port, err := net.SplitHostPort(options.Listen)
+	if err != nil || !auth.IsLoopbackAddress(options.Listen) {
+		return nil, false, fmt.Errorf("--listen is %q, expected a loopback host:port; other addresses need `cutlog cluster init`", options.Listen)
+	}
+	if err := assignAddresses(file, host, port); err != nil {
+		return nil, false, err
+	}
+	if !resumed {
+		if err := createDevCluster(file, options); err != nil {
+			return nil, false, err
+		}
+	}
+	if file.TLS {
+		// The certificate names the host, which may differ from the last start's.
+		authority, err := auth.LoadAuthority(options.DataDirectory)
+		if err == nil {
+			err = authority.IssueCredentials(options.DataDirectory, host)
+		}
+		if err != nil {
+			return nil, false, err
+		}
+	}
+	return file, resumed, file.Save(path)
+}
+
+func createDevCluster(file *clusterfile.File, options DevOptions) error {
+	for index := range file.Nodes {
+		// Each process counts as a failure domain of its own.
+		file.Nodes[index].Host = file.Nodes[index].Name
+	}
+	if _, err := BootstrapSequencers(file, options.DataDirectory, func(cluster.Node) bool { return true }); err != nil {
+		return err
+	}
+	if file.TLS = options.TLS; !file.TLS {
+		return nil
+	}
+	_, err := CreateAuthority(options.DataDirectory, file.ClusterID)
+	return err
+}
+
+// assignAddresses puts every node on host, and keeps each port that is still
+// free. The first gateway gets gatewayPort, unless that is 0.
+func assignAddresses(file *clusterfile.File, host, gatewayPort string) error {
+	for index := range file.Nodes {
+		member := &file.Nodes[index]
+		_, port, _ := net.SplitHostPort(member.Address) // empty in a new cluster
+		isFixed := index == 0 && gatewayPort != "0"
+		if isFixed {
+			port = gatewayPort
+		}
+		for attempt := 0; ; attempt++ {
+			if port == "" || attempt > 0 {
+				port = strconv.Itoa(minPort + rand.N(maxPort-minPort))
+			}
+			member.Address = net.JoinHostPort(host, port)
+			// The listener stays open until all are assigned, so no port is picked twice.
+			listener, err := net.Listen("tcp", member.Address)
+			if err == nil {
+				defer listener.Close()
+				break
+			}
+			if isFixed || attempt == maxPortAttempts {
+				return fmt.Errorf("no address for %s: %w", member.Name, err)
+			}
+		}
+	}
+	return nil
+}

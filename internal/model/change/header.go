@@ -1,0 +1,147 @@
+// Package change is cutlog's data model: operations, headers, outcomes, tree
+// entries, their validation and their hashes.
+package change
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+)
+
+// RuleVersion is the version of the header layout and of the conflict rule.
+const RuleVersion = 1
+
+// Kind is the type of an operation.
+type Kind uint8
+
+// The operation kinds.
+const (
+	Put Kind = iota + 1
+	Delete
+	Assert
+)
+
+// Mode is the type of a file.
+type Mode uint8
+
+// The modes. ModeKeep, in a put, keeps the current mode, or means ModeFile.
+const (
+	ModeKeep Mode = iota
+	ModeFile
+	ModeExecutable
+	ModeSymlink
+	ModeSubmodule
+)
+
+// Encoding says how a file's content is stored in a record's body.
+type Encoding uint8
+
+// The content encodings; package content implements them.
+const (
+	EncodingRaw Encoding = iota
+	EncodingZstd
+	EncodingDelta
+	EncodingS2
+)
+
+// Operation is one file operation, without its content.
+type Operation struct {
+	Kind Kind
+	Path string
+	// The base is BaseSequence if that is not 0, and BaseVersion otherwise.
+	BaseVersion  uint64
+	BaseSequence uint64
+
+	// The remaining fields are set only for Put.
+	Mode     Mode
+	Size     uint64
+	SHA256   Hash
+	Encoding Encoding
+	// StoredSize is the length of the encoded content. A record's body is the
+	// concatenation of the encoded contents, in operation order.
+	StoredSize uint32
+}
+
+// Code implements codec.Value.
+func (o *Operation) Code(c *codec.Coder) {
+	codec.Uint(c, &o.Kind)
+	c.String(&o.Path)
+	codec.Uint(c, &o.BaseVersion)
+	codec.Uint(c, &o.BaseSequence)
+	if o.Kind == Put {
+		codec.Uint(c, &o.Mode)
+		codec.Uint(c, &o.Size)
+		c.Fixed(o.SHA256[:])
+		codec.Uint(c, &o.Encoding)
+		codec.Uint(c, &o.StoredSize)
+	}
+}
+
+// Header is everything about a change except its identity and its content.
+type Header struct {
+	// UnixMilliseconds is the writer's clock. It is informational.
+	UnixMilliseconds uint64
+	RequiresPrevious bool
+	Message          string
+	Operations       []Operation
+}
+
+// Code implements codec.Value.
+func (h *Header) Code(c *codec.Coder) {
+	version := uint8(RuleVersion)
+	codec.Uint(c, &version)
+	if version != RuleVersion {
+		c.Fail("header has rule version %d, expected %d", version, RuleVersion)
+	}
+	codec.Uint(c, &h.UnixMilliseconds)
+	c.Bool(&h.RequiresPrevious)
+	c.String(&h.Message)
+	codec.Values(c, &h.Operations)
+}
+
+// GetBodySize returns the length of the body that belongs to h.
+func (h *Header) GetBodySize() uint64 {
+	var size uint64
+	for index := range h.Operations {
+		size += uint64(h.Operations[index].StoredSize)
+	}
+	return size
+}
+
+var (
+	kindNames = []string{Put: "put", Delete: "delete", Assert: "assert"}
+	modeNames = []string{ModeFile: "file", ModeExecutable: "executable", ModeSymlink: "symlink", ModeSubmodule: "submodule"}
+)
+
+func formatEnum[T ~uint8](names []string, value T) string {
+	if int(value) < len(names) {
+		return names[value]
+	}
+	return fmt.Sprintf("unknown(%d)", uint8(value))
+}
+
+func parseEnum[T ~uint8](names []string, field string, text []byte, value *T) error {
+	index := slices.Index(names, string(text))
+	if index < 0 {
+		return fmt.Errorf("%s is %.64q, expected one of %q", field, text, names[1:])
+	}
+	*value = T(index)
+	return nil
+}
+
+func (k Kind) String() string { return formatEnum(kindNames, k) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (k Kind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (k *Kind) UnmarshalText(text []byte) error { return parseEnum(kindNames, "op", text, k) }
+
+func (m Mode) String() string { return formatEnum(modeNames, m) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (m Mode) MarshalText() ([]byte, error) { return []byte(m.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (m *Mode) UnmarshalText(text []byte) error { return parseEnum(modeNames, "mode", text, m) }

@@ -1,0 +1,62 @@
+package cluster
+
+import "github.com/civet-labs/cutlog/internal/platform/codec"
+
+// Health is what a node says about itself in heartbeats and on /readyz.
+type Health struct {
+	// Ready means that the node can do its role's work.
+	Ready bool `json:"ready"`
+	// Detail says in plain terms what is degraded or waiting, and for whom.
+	Detail string `json:"detail,omitempty"`
+	// Position is the last position that a sequencer or an indexer has applied.
+	Position uint64 `json:"position,omitempty"`
+	// UnderReplicatedSegments counts segments with durable records that this log server lacks.
+	UnderReplicatedSegments uint64 `json:"under_replicated_segments,omitempty"`
+	// Backfilling is set until a log server has checked, since its start, every segment of its shard.
+	Backfilling bool `json:"backfilling,omitempty"`
+	// DiskFull means that a log server refuses appends.
+	DiskFull bool `json:"disk_full,omitempty"`
+
+	// The node runtime fills the remaining fields.
+	DiskFreeBytes uint64 `json:"disk_free_bytes"`
+	// DiskBytesPerSecond is the recent rate at which free space falls.
+	DiskBytesPerSecond uint64 `json:"disk_bytes_per_second"`
+	// CPUMicroseconds is the user and system time of the process since its start.
+	CPUMicroseconds uint64 `json:"cpu_microseconds"`
+	// Stopping is set during a graceful shutdown.
+	Stopping bool `json:"stopping,omitempty"`
+}
+
+// Code implements codec.Value.
+func (h *Health) Code(c *codec.Coder) {
+	c.Bool(&h.Ready)
+	c.String(&h.Detail)
+	codec.Uint(c, &h.Position)
+	codec.Uint(c, &h.UnderReplicatedSegments)
+	c.Bool(&h.Backfilling)
+	c.Bool(&h.DiskFull)
+	codec.Uint(c, &h.DiskFreeBytes)
+	codec.Uint(c, &h.DiskBytesPerSecond)
+	codec.Uint(c, &h.CPUMicroseconds)
+	c.Bool(&h.Stopping)
+}
+
+// NodeStatus is one node in Status.
+type NodeStatus struct {
+	Node
+	Health
+	// Healthy means that the node sent a recent heartbeat and is ready.
+	Healthy bool    `json:"healthy"`
+	Leader  bool    `json:"leader"`
+	Shard   ShardID `json:"shard,omitempty"`
+}
+
+// Status is the answer of GET /v1/status. It omits removed nodes.
+type Status struct {
+	ClusterID string       `json:"cluster_id"`
+	Position  uint64       `json:"position"`
+	Nodes     []NodeStatus `json:"nodes"`
+	// Problems says in plain terms what is degraded, what waits, and for whom.
+	// It is empty in a healthy cluster.
+	Problems []string `json:"problems"`
+}

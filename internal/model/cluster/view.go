@@ -1,0 +1,172 @@
+// Package cluster describes a cluster's members and their health.
+package cluster
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+)
+
+// NodeID identifies a node. IDs start at 1 and are never reused.
+type NodeID uint32
+
+// ShardID identifies a shard. IDs start at 1.
+type ShardID = uint32
+
+// Role is the job of a node.
+type Role string
+
+// The roles.
+const (
+	LogServer  Role = "logserver"
+	Aggregator Role = "aggregator"
+	Sequencer  Role = "sequencer"
+	Indexer    Role = "indexer"
+	Gateway    Role = "gateway"
+)
+
+// Roles lists every role.
+var Roles = []Role{Sequencer, LogServer, Aggregator, Indexer, Gateway}
+
+// A shard has ReplicaCount members; Quorum of them make a record durable.
+const (
+	ReplicaCount = 3
+	Quorum       = 2
+)
+
+// Node is one member of the cluster.
+type Node struct {
+	ID   NodeID `json:"id"`
+	Name string `json:"name"`
+	Role Role   `json:"role"`
+	// Address is the node's only host:port.
+	Address string `json:"address"`
+	// Host and Zone are failure domains.
+	Host string `json:"host,omitempty"`
+	Zone string `json:"zone,omitempty"`
+	// Spare marks a log server outside every shard, or a sequencer that does not vote.
+	Spare bool `json:"spare,omitempty"`
+	// Removed is permanent. The node stays listed so that its ID is not reused.
+	Removed bool `json:"removed,omitempty"`
+}
+
+// Code implements codec.Value.
+func (n *Node) Code(c *codec.Coder) {
+	codec.Uint(c, &n.ID)
+	c.String(&n.Name)
+	c.String((*string)(&n.Role))
+	c.String(&n.Address)
+	c.String(&n.Host)
+	c.String(&n.Zone)
+	c.Bool(&n.Spare)
+	c.Bool(&n.Removed)
+}
+
+// Shard is a triple of log servers. Each member holds all of the shard's records.
+type Shard struct {
+	ID      ShardID              `json:"id"`
+	Members [ReplicaCount]NodeID `json:"members"`
+}
+
+// Code implements codec.Value.
+func (s *Shard) Code(c *codec.Coder) {
+	codec.Uint(c, &s.ID)
+	for index := range s.Members {
+		codec.Uint(c, &s.Members[index])
+	}
+}
+
+// View is one version of the membership, as committed by the sequencers. It is
+// immutable once shared. Nodes and Shards are sorted by ID.
+type View struct {
+	ClusterID string `json:"cluster_id"`
+	// Version is 0 in a view made from the cluster file, and 1 at bootstrap.
+	Version       uint64   `json:"version"`
+	Nodes         []Node   `json:"nodes"`
+	Shards        []Shard  `json:"shards"`
+	RevokedTokens []string `json:"revoked_tokens,omitempty"`
+}
+
+// Code implements codec.Value.
+func (v *View) Code(c *codec.Coder) {
+	c.String(&v.ClusterID)
+	codec.Uint(c, &v.Version)
+	codec.Values(c, &v.Nodes)
+	codec.Values(c, &v.Shards)
+	codec.Slice(c, &v.RevokedTokens, (*codec.Coder).String)
+}
+
+// Clone returns a copy that the caller may modify.
+func (v *View) Clone() *View {
+	return &View{v.ClusterID, v.Version, slices.Clone(v.Nodes), slices.Clone(v.Shards), slices.Clone(v.RevokedTokens)}
+}
+
+// FindNode returns the node with the given ID, even if it was removed.
+func (v *View) FindNode(id NodeID) (Node, bool) {
+	index, found := slices.BinarySearchFunc(v.Nodes, id, func(node Node, id NodeID) int { return cmp.Compare(node.ID, id) })
+	if !found {
+		return Node{}, false
+	}
+	return v.Nodes[index], true
+}
+
+// FindNodeByName returns the newest node with the given name, even if it was removed.
+func (v *View) FindNodeByName(name string) (Node, bool) {
+	for _, node := range slices.Backward(v.Nodes) {
+		if node.Name == name {
+			return node, true
+		}
+	}
+	return Node{}, false
+}
+
+// FindShard returns the shard with the given ID.
+func (v *View) FindShard(id ShardID) (Shard, bool) {
+	index, found := slices.BinarySearchFunc(v.Shards, id, func(shard Shard, id ShardID) int { return cmp.Compare(shard.ID, id) })
+	if !found {
+		return Shard{}, false
+	}
+	return v.Shards[index], true
+}
+
+// FindShardOf returns the shard that has the log server as a member.
+func (v *View) FindShardOf(member NodeID) (Shard, bool) {
+	for _, shard := range v.Shards {
+		if slices.Contains(shard.Members[:], member) {
+			return shard, true
+		}
+	}
+	return Shard{}, false
+}
+
+// ListNodes returns the nodes of a role that are not removed, spares included.
+func (v *View) ListNodes(role Role) []NodeID {
+	var ids []NodeID
+	for index := range v.Nodes {
+		if node := &v.Nodes[index]; node.Role == role && !node.Removed {
+			ids = append(ids, node.ID)
+		}
+	}
+	return ids
+}
+
+// ListVoters returns the sequencers that vote once the Raft membership matches v.
+func (v *View) ListVoters() []NodeID {
+	return slices.DeleteFunc(v.ListNodes(Sequencer), func(id NodeID) bool {
+		node, _ := v.FindNode(id)
+		return node.Spare
+	})
+}
+
+// ListAggregators returns the nodes to which a shard reports: two aggregators,
+// or, in a cluster with fewer than two, every indexer, which then aggregates
+// in its own process.
+func (v *View) ListAggregators(shard ShardID) []NodeID {
+	aggregators := v.ListNodes(Aggregator)
+	if len(aggregators) < 2 {
+		return v.ListNodes(Indexer)
+	}
+	first := int(shard) % len(aggregators)
+	return []NodeID{aggregators[first], aggregators[(first+len(aggregators)/2)%len(aggregators)]}
+}

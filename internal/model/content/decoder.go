@@ -1,0 +1,67 @@
+package content
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+)
+
+// ListChain returns the locators whose stored bytes Decode needs besides stored,
+// which entry.Locator addresses. It returns none for a whole file.
+func ListChain(entry *change.Entry, stored []byte) ([]change.Locator, error) {
+	if entry.Locator.Encoding != change.EncodingDelta {
+		return nil, nil
+	}
+	parsed, err := parseDelta(stored)
+	if err != nil {
+		return nil, err
+	}
+	if parsed.size != entry.Size {
+		return nil, fmt.Errorf("delta target has %d bytes, expected %d", parsed.size, entry.Size)
+	}
+	return parsed.chain, nil
+}
+
+// Decode returns the content of entry, verified against its size and SHA-256.
+// chain is the result of ListChain followed by entry.Locator, and parts holds
+// the stored bytes of each. The result shares no memory with parts.
+func Decode(entry *change.Entry, chain []change.Locator, parts [][]byte) ([]byte, error) {
+	maxSize := min(entry.Size, change.MaxFileBytes)
+	if len(chain) > 1 {
+		maxSize = MaxDeltaFileBytes
+	}
+	data, err := decodeWholeFile(chain[0].Encoding, parts[0], maxSize)
+	if err != nil {
+		return nil, err
+	}
+	var spare []byte
+	for _, stored := range parts[1:] {
+		target, err := applyDelta(spare, data, stored)
+		if err != nil {
+			return nil, err
+		}
+		data, spare = target, data
+	}
+	if uint64(len(data)) != entry.Size {
+		return nil, fmt.Errorf("content has %d bytes, expected %d", len(data), entry.Size)
+	}
+	if hash := change.Hash(sha256.Sum256(data)); hash != entry.SHA256 {
+		return nil, fmt.Errorf("content has SHA-256 %s, expected %s", hash, entry.SHA256)
+	}
+	return data, nil
+}
+
+func decodeWholeFile(encoding change.Encoding, stored []byte, maxSize uint64) ([]byte, error) {
+	switch encoding {
+	case change.EncodingRaw:
+		return bytes.Clone(stored), nil
+	case change.EncodingZstd:
+		return decodeZstd(stored, maxSize)
+	case change.EncodingS2:
+		return decodeS2(stored, maxSize)
+	default:
+		return nil, fmt.Errorf("encoding %d is not that of a whole file", encoding)
+	}
+}

@@ -1,0 +1,78 @@
+package content
+
+import (
+	"fmt"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+)
+
+// The bounds of the delta format. Readers enforce them, so that one file costs a
+// bounded amount of memory and I/O whatever its writer stored.
+const (
+	// MaxDeltaFileBytes bounds every version in a chain.
+	MaxDeltaFileBytes = 16 << 20
+	// MaxChainFactor bounds the stored bytes of a chain, as a multiple of the file's size.
+	MaxChainFactor = 2
+	maxChainLength = 32
+)
+
+// delta is the stored form of change.EncodingDelta.
+type delta struct {
+	// chain locates the base: a whole file, then each delta on top of it. Listing
+	// all of it lets a reader fetch the base in one round trip.
+	chain []change.Locator
+	// size is the length of the target.
+	size       uint64
+	compressed bool
+	// instructions is a zstd frame if compressed is set.
+	instructions []byte
+}
+
+// Code implements codec.Value.
+func (d *delta) Code(c *codec.Coder) {
+	codec.Values(c, &d.chain)
+	codec.Uint(c, &d.size)
+	c.Bool(&d.compressed)
+	c.Bytes(&d.instructions)
+}
+
+func sumLengths(chain []change.Locator) (total uint64) {
+	for _, locator := range chain {
+		total += uint64(locator.Length)
+	}
+	return total
+}
+
+func parseDelta(stored []byte) (*delta, error) {
+	// The count is checked first, because a decoded locator is larger than its encoding.
+	if len(stored) == 0 || stored[0] == 0 || stored[0] > maxChainLength {
+		return nil, fmt.Errorf("delta chain must have 1 to %d locators", maxChainLength)
+	}
+	var parsed delta
+	if err := codec.Decode(stored, &parsed); err != nil {
+		return nil, fmt.Errorf("delta: %w", err)
+	}
+	if parsed.size > MaxDeltaFileBytes {
+		return nil, fmt.Errorf("delta target has %d bytes, the limit is %d", parsed.size, MaxDeltaFileBytes)
+	}
+	if total := sumLengths(parsed.chain); total > MaxChainFactor*parsed.size {
+		return nil, fmt.Errorf("delta chain has %d stored bytes, the limit is %d", total, MaxChainFactor*parsed.size)
+	}
+	return &parsed, nil
+}
+
+// applyDelta returns the target of the stored delta, reusing the capacity of buffer.
+func applyDelta(buffer, base, stored []byte) ([]byte, error) {
+	parsed, err := parseDelta(stored)
+	if err != nil {
+		return nil, err
+	}
+	instructions := parsed.instructions
+	if parsed.compressed {
+		if instructions, err = decodeZstd(instructions, parsed.size); err != nil {
+			return nil, err
+		}
+	}
+	return applyInstructions(buffer, base, instructions, int(parsed.size))
+}

@@ -1,0 +1,119 @@
+package auth
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+)
+
+// Session is an authenticated principal.
+type Session struct {
+	Principal
+	// Revoked ends when the token is revoked. It is nil without a token.
+	Revoked context.Context
+	revoke  context.CancelFunc
+}
+
+// Authenticator identifies the senders of HTTP requests.
+type Authenticator struct {
+	credentials *Credentials // nil in a loopback cluster
+	views       *cluster.ViewHolder
+
+	mutex sync.RWMutex
+	// sessions holds verified tokens only, so the tokens issued bound its size.
+	sessions map[string]*Session
+}
+
+// NewAuthenticator returns an Authenticator. Run must be running for revocation to work.
+func NewAuthenticator(credentials *Credentials, views *cluster.ViewHolder) *Authenticator {
+	return &Authenticator{credentials: credentials, views: views, sessions: map[string]*Session{}}
+}
+
+var nodeSession, publicSession = &Session{Principal: Principal{Access: Node}}, &Session{}
+
+// Authenticate returns the session of a request. A token takes precedence over
+// a certificate, so that a gateway can forward a request with its sender's rights.
+func (a *Authenticator) Authenticate(request *http.Request) (*Session, error) {
+	if a.credentials == nil {
+		return nodeSession, checkNotForged(request)
+	}
+	if header := request.Header.Get("Authorization"); header != "" {
+		scheme, token, _ := strings.Cut(header, " ")
+		if !strings.EqualFold(scheme, "Bearer") {
+			return nil, apierror.New(apierror.Unauthenticated, "the Authorization header must use the Bearer scheme")
+		}
+		return a.authenticateToken(token)
+	}
+	if request.TLS != nil && len(request.TLS.VerifiedChains) > 0 {
+		return nodeSession, nil
+	}
+	return publicSession, nil
+}
+
+func (a *Authenticator) authenticateToken(token string) (*Session, error) {
+	a.mutex.RLock()
+	session := a.sessions[token]
+	a.mutex.RUnlock()
+	if session != nil {
+		return session, nil
+	}
+	principal, err := verifyToken(a.credentials.Key, token)
+	if err != nil {
+		return nil, err
+	}
+	// The view is read under the mutex: either it lists the revocation, or Run
+	// has yet to take the mutex for it and will find this session.
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	view := a.views.Get()
+	switch {
+	case view.Version == 0:
+		return nil, apierror.New(apierror.Unavailable, "this node has not yet received the list of revoked tokens from a sequencer")
+	case slices.Contains(view.RevokedTokens, principal.TokenID):
+		return nil, apierror.New(apierror.Unauthenticated, "token %s is revoked", principal.TokenID)
+	case a.sessions[token] == nil:
+		session = &Session{Principal: principal}
+		session.Revoked, session.revoke = context.WithCancel(context.Background())
+		a.sessions[token] = session
+	}
+	return a.sessions[token], nil
+}
+
+// Run ends the sessions of revoked tokens, until ctx ends.
+func (a *Authenticator) Run(ctx context.Context) {
+	a.views.Follow(ctx, func(view *cluster.View) {
+		a.mutex.Lock()
+		for token, session := range a.sessions {
+			if slices.Contains(view.RevokedTokens, session.TokenID) {
+				session.revoke()
+				delete(a.sessions, token)
+			}
+		}
+		a.mutex.Unlock()
+	})
+}
+
+// IsLoopbackAddress reports whether a host or host:port names this machine only.
+func IsLoopbackAddress(address string) bool {
+	host := (&url.URL{Host: address}).Hostname()
+	return strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
+}
+
+// checkNotForged refuses what a web page can make a browser send to loopback:
+// a foreign Host (DNS rebinding) or a foreign Origin.
+func checkNotForged(request *http.Request) error {
+	if !IsLoopbackAddress(request.Host) {
+		return apierror.New(apierror.PermissionDenied, "Host is %.256q; a cluster without credentials serves only localhost and loopback addresses", request.Host)
+	}
+	if origin := request.Header.Get("Origin"); origin != "" && origin != "http://"+request.Host {
+		return apierror.New(apierror.PermissionDenied, "Origin is %.256q; requests from other sites are refused", origin)
+	}
+	return nil
+}

@@ -1,0 +1,195 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+)
+
+const (
+	// hedgeDelay is how long a sequencer may be silent before the next is asked too.
+	hedgeDelay = 100 * time.Millisecond
+	// refreshDelay is how long a call may take before the client fetches the view.
+	refreshDelay = 400 * time.Millisecond
+)
+
+var errViewChanged = errors.New("the cluster view changed")
+
+// Client calls the sequencers. It finds the leader and retries until the
+// context ends. It is safe for concurrent use.
+type Client struct {
+	dialer *transport.Dialer
+	// leader is the sequencer that answered last.
+	leader atomic.Uint32
+	owners ownerFinder
+}
+
+// NewClient returns a client that uses dialer.
+func NewClient(dialer *transport.Dialer) *Client {
+	c := &Client{dialer: dialer}
+	c.owners.listOwners = c.listOwners
+	return c
+}
+
+// listSequencers returns the sequencers, with the probable leader first.
+func (c *Client) listSequencers(view *cluster.View) []cluster.NodeID {
+	sequencers := view.ListNodes(cluster.Sequencer)
+	if index := slices.Index(sequencers, cluster.NodeID(c.leader.Load())); index > 0 {
+		sequencers[0], sequencers[index] = sequencers[index], sequencers[0]
+	}
+	return sequencers
+}
+
+func (c *Client) callLeader(ctx context.Context, method, path string, request *Request, result any) error {
+	var body []byte
+	if request != nil {
+		var err error
+		if body, err = json.Marshal(request); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := c.dialer.BindContext(ctx)
+	defer cancel()
+	// Sequencers that do not answer may have been replaced.
+	defer time.AfterFunc(refreshDelay, c.dialer.RefreshView).Stop()
+	for {
+		err := c.callInCurrentView(ctx, transport.Request{Method: method, Path: path, Body: body}, result)
+		if !errors.Is(err, errViewChanged) || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+// callInCurrentView returns errViewChanged if the view changes before a sequencer has answered.
+func (c *Client) callInCurrentView(ctx context.Context, request transport.Request, result any) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	view, changed := c.dialer.Views.Watch()
+	go func() {
+		select {
+		case <-changed:
+			cancel(errViewChanged)
+		case <-ctx.Done():
+		}
+	}()
+	response, leader, err := c.dialer.DoHedgedWithNode(ctx, c.listSequencers(view), hedgeDelay, request)
+	if err != nil {
+		return err
+	}
+	c.leader.Store(uint32(leader))
+	return decodeResponse(response, result)
+}
+
+// decodeResponse closes the body. It ignores the body if result is nil.
+func decodeResponse(response *http.Response, result any) error {
+	defer response.Body.Close()
+	if result == nil {
+		return nil
+	}
+	if err := json.NewDecoder(response.Body).Decode(result); err != nil {
+		return fmt.Errorf("decode the answer of %s: %w", response.Request.URL.Host, err)
+	}
+	return nil
+}
+
+func (c *Client) submitRequest(ctx context.Context, path string, request Request, response any) error {
+	request.ID = rand.Uint64() | 1
+	return c.callLeader(ctx, http.MethodPost, path, &request, response)
+}
+
+// ListTags returns all tags, sorted by name. The read is linearizable.
+func (c *Client) ListTags(ctx context.Context) (tags []Tag, err error) {
+	err = c.callLeader(ctx, http.MethodGet, TagsPath, nil, &tags)
+	return tags, err
+}
+
+// GetTag returns a tag's position, or apierror.NotFound. The read is linearizable.
+func (c *Client) GetTag(ctx context.Context, name string) (uint64, error) {
+	if err := ValidateTagName(name); err != nil {
+		return 0, err
+	}
+	var tag Tag
+	err := c.callLeader(ctx, http.MethodGet, TagsPath+"?name="+url.QueryEscape(name), nil, &tag)
+	return tag.Position, err
+}
+
+// PutTag creates or moves a tag. It returns apierror.PositionNotPublished,
+// without waiting, for a position beyond the head.
+func (c *Client) PutTag(ctx context.Context, name string, position uint64) error {
+	return c.submitRequest(ctx, PutTagPath, Request{Name: name, Position: position}, nil)
+}
+
+// DeleteTag deletes a tag, or returns apierror.NotFound.
+func (c *Client) DeleteTag(ctx context.Context, name string) error {
+	return c.submitRequest(ctx, DeleteTagPath, Request{Name: name}, nil)
+}
+
+// GetLog returns the state of an agent's log, or apierror.NotFound if the agent
+// was never opened. The read is linearizable.
+func (c *Client) GetLog(ctx context.Context, agent string) (*LogInfo, error) {
+	var info LogInfo
+	if err := c.callLeader(ctx, http.MethodGet, LogPath+"?agent="+url.QueryEscape(agent), nil, &info); err != nil {
+		return nil, err
+	}
+	return &info, nil
+}
+
+func (c *Client) listOwners(ctx context.Context, agents []string) (owners []LogOwner, err error) {
+	err = c.callLeader(ctx, http.MethodPost, OwnersPath, &Request{Agents: agents}, &owners)
+	if err == nil && len(owners) != len(agents) {
+		err = fmt.Errorf("the leader returned %d owners for %d agents", len(owners), len(agents))
+	}
+	return owners, err
+}
+
+// AddNodes adds nodes, forms a shard if shardMembers names three log servers,
+// and returns the new view. A log server outside the shard becomes a spare.
+func (c *Client) AddNodes(ctx context.Context, nodes []cluster.Node, shardMembers []string) (*cluster.View, error) {
+	return c.changeView(ctx, AddNodesPath, Request{Nodes: nodes, ShardMembers: shardMembers})
+}
+
+// RemoveNode removes a node permanently, and returns the new view. A spare
+// replaces a shard member. An unsafe step is refused with apierror.InvalidArgument.
+func (c *Client) RemoveNode(ctx context.Context, name string) (*cluster.View, error) {
+	return c.changeView(ctx, RemoveNodePath, Request{Name: name})
+}
+
+// ForceRemoveNode is RemoveNode, but gives up the acknowledged saves that only
+// a log server that is down may hold.
+func (c *Client) ForceRemoveNode(ctx context.Context, name string) (*cluster.View, error) {
+	return c.changeView(ctx, RemoveNodePath, Request{Name: name, Force: true})
+}
+
+// OverrideGate makes one sequencer pass its start gate without the voters that do not answer.
+func (c *Client) OverrideGate(ctx context.Context, sequencer cluster.NodeID) error {
+	response, err := c.dialer.Do(ctx, sequencer, transport.Request{Method: http.MethodPost, Path: OverrideGatePath})
+	if err != nil {
+		return err
+	}
+	return decodeResponse(response, nil)
+}
+
+// RevokeToken adds a token ID to the view's revoked tokens.
+func (c *Client) RevokeToken(ctx context.Context, tokenID string) error {
+	_, err := c.changeView(ctx, RevokeTokenPath, Request{Name: tokenID})
+	return err
+}
+
+func (c *Client) changeView(ctx context.Context, path string, request Request) (*cluster.View, error) {
+	var view cluster.View
+	if err := c.submitRequest(ctx, path, request, &view); err != nil {
+		return nil, err
+	}
+	c.dialer.Views.Update(&view)
+	return &view, nil
+}

@@ -1,0 +1,95 @@
+package indexquery
+
+import (
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+)
+
+// Entries answers EntriesRequest.
+type Entries struct {
+	// Position is the position that was read.
+	Position uint64
+	// Entries has one element for each requested path; nil if the file is absent.
+	Entries []*change.Entry
+}
+
+// Code implements codec.Value.
+func (a *Entries) Code(c *codec.Coder) {
+	codec.Uint(c, &a.Position)
+	codec.Slice(c, &a.Entries, codec.Optional[change.Entry])
+}
+
+// ListPage answers ListRequest. It may be empty without being the last.
+type ListPage struct {
+	Entries []change.Entry
+	// After is the cursor of the next page, or empty on the last page.
+	After string
+}
+
+// Code implements codec.Value.
+func (p *ListPage) Code(c *codec.Coder) {
+	codec.Values(c, &p.Entries)
+	c.String(&p.After)
+}
+
+// DiffPage answers DiffRequest. It may be empty without being the last.
+type DiffPage struct {
+	Differences []change.Difference
+	// After is the cursor of the next page, or empty on the last page.
+	After    string
+	ScanTree bool
+}
+
+// Code implements codec.Value.
+func (p *DiffPage) Code(c *codec.Coder) {
+	codec.Values(c, &p.Differences)
+	c.String(&p.After)
+	c.Bool(&p.ScanTree)
+}
+
+// HistoryPage answers HistoryRequest. It holds whole changes only.
+type HistoryPage struct {
+	Changes []change.Published
+	// Next is the first position, in the direction of the query, that the page does not cover.
+	Next uint64
+}
+
+// Code implements codec.Value.
+func (p *HistoryPage) Code(c *codec.Coder) {
+	codec.Values(c, &p.Changes)
+	codec.Uint(c, &p.Next)
+}
+
+// ContendedFile counts the recent conflicts on one path.
+type ContendedFile struct {
+	Path          string `json:"path"`
+	ConflictCount uint64 `json:"conflict_count"`
+}
+
+// Code implements codec.Value.
+func (f *ContendedFile) Code(c *codec.Coder) {
+	c.String(&f.Path)
+	codec.Uint(c, &f.ConflictCount)
+}
+
+// Statistics is one indexer's summary of recent activity. It is informational.
+type Statistics struct {
+	Position  uint64 `json:"position"`
+	FileCount uint64 `json:"file_count"`
+	// The remaining fields cover the last WindowMilliseconds, at most a minute.
+	WindowMilliseconds uint64 `json:"window_milliseconds"`
+	AppliedCount       uint64 `json:"applied_count"`
+	ConflictCount      uint64 `json:"conflict_count"`
+	// ContendedFiles lists the files with the most conflicts, in descending order.
+	ContendedFiles []ContendedFile `json:"contended_files"`
+}
+
+// Code implements codec.Value.
+func (s *Statistics) Code(c *codec.Coder) {
+	codec.Uint(c, &s.Position)
+	codec.Uint(c, &s.FileCount)
+	codec.Uint(c, &s.WindowMilliseconds)
+	codec.Uint(c, &s.AppliedCount)
+	codec.Uint(c, &s.ConflictCount)
+	codec.Values(c, &s.ContendedFiles)
+}

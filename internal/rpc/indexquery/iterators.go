@@ -1,0 +1,125 @@
+package indexquery
+
+import (
+	"context"
+	"iter"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+)
+
+// Event is one element of a follow: a change, or, if Change is nil, a marker
+// that every matching change through position Progress has been delivered.
+type Event struct {
+	Change   *change.Published
+	Progress uint64
+}
+
+// fetchPage returns the elements of the next page, and whether another page follows.
+type fetchPage[T any] func(ctx context.Context) (elements []T, hasMore bool, err error)
+
+// iteratePages yields the elements of successive pages, and fetches one page
+// ahead of the consumer. An error is the last element. Each iteration calls
+// startFetching for a fresh cursor.
+func iteratePages[T any](ctx context.Context, startFetching func() fetchPage[T]) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		fetch := startFetching()
+		elements, hasMore, err := fetch(ctx)
+		for err == nil {
+			current, isLast, fetched := elements, !hasMore, make(chan struct{})
+			if !isLast {
+				go func() {
+					defer close(fetched)
+					elements, hasMore, err = fetch(ctx)
+				}()
+			}
+			for _, element := range current {
+				if !yield(element, nil) {
+					return
+				}
+			}
+			if isLast {
+				return
+			}
+			<-fetched
+		}
+		var zero T
+		yield(zero, err)
+	}
+}
+
+// ListEntries yields the files under the directory prefix at a published position, in byte order.
+func (c *Client) ListEntries(ctx context.Context, position uint64, prefix string) iter.Seq2[change.Entry, error] {
+	return iteratePages(ctx, func() fetchPage[change.Entry] {
+		request := ListRequest{Position: position, Prefix: prefix}
+		return func(ctx context.Context) ([]change.Entry, bool, error) {
+			var page ListPage
+			err := c.callForPage(ctx, ListPath, &request, &page)
+			request.After = page.After
+			return page.Entries, page.After != "", err
+		}
+	})
+}
+
+// ListDifferences yields the net differences under the directory prefix between
+// two published positions, in byte order. from may exceed to; Old is always the side at from.
+func (c *Client) ListDifferences(ctx context.Context, from, to uint64, prefix string) iter.Seq2[change.Difference, error] {
+	return iteratePages(ctx, func() fetchPage[change.Difference] {
+		request := DiffRequest{From: from, To: to, Prefix: prefix}
+		return func(ctx context.Context) ([]change.Difference, bool, error) {
+			var page DiffPage
+			err := c.callForPage(ctx, DiffPath, &request, &page)
+			request.After, request.ScanTree = page.After, page.ScanTree
+			return page.Differences, page.After != "", err
+		}
+	})
+}
+
+// ListHistory yields the changes that query selects.
+func (c *Client) ListHistory(ctx context.Context, query HistoryQuery) iter.Seq2[*change.Published, error] {
+	query.From = max(query.From, 1)
+	return iteratePages(ctx, func() fetchPage[*change.Published] {
+		request := HistoryRequest{HistoryQuery: query}
+		return func(ctx context.Context) ([]*change.Published, bool, error) {
+			var page HistoryPage
+			err := c.callForPage(ctx, HistoryPath, &request, &page)
+			changes := make([]*change.Published, len(page.Changes))
+			for index := range changes {
+				changes[index] = &page.Changes[index]
+			}
+			if query.NewestFirst {
+				request.To = page.Next
+			} else {
+				request.From = page.Next
+			}
+			if query.Limit != 0 {
+				request.Limit -= min(request.Limit, uint64(len(changes)))
+			}
+			return changes, request.From <= request.To && (query.Limit == 0 || request.Limit > 0), err
+		}
+	})
+}
+
+// Follow yields the matching changes from position from on (0 means 1), as they
+// are published, until ctx ends. A progress marker follows each page, and comes
+// about once a second when nothing is published. While from-1 itself is not
+// known to be published, there is no marker.
+func (c *Client) Follow(ctx context.Context, from uint64, filter Filter) iter.Seq2[Event, error] {
+	return iteratePages(ctx, func() fetchPage[Event] {
+		request := HistoryRequest{HistoryQuery: HistoryQuery{Filter: filter, From: max(from, 1)}, Follow: true}
+		return func(ctx context.Context) ([]Event, bool, error) {
+			var page HistoryPage
+			// An indexer that has not reached From-1 returns a lower Next.
+			if err := c.callForPage(ctx, HistoryPath, &request, &page); err != nil || page.Next < request.From {
+				return nil, true, err
+			}
+			events := make([]Event, 0, len(page.Changes)+1)
+			for index := range page.Changes {
+				events = append(events, Event{Change: &page.Changes[index]})
+			}
+			request.From = page.Next
+			return append(events, Event{Progress: page.Next - 1}), true, nil
+		}
+	})
+}

@@ -1,0 +1,220 @@
+// Package transport connects nodes and clients. Every node has one HTTP port.
+// Reads and administration are ordinary requests; the save path upgrades one
+// request to a stream of framed messages.
+package transport
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/wakeup"
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
+)
+
+// Headers of requests to nodes.
+const (
+	// ClusterHeader and TargetHeader let a node refuse a request that was meant
+	// for another node that once had its address.
+	ClusterHeader = "Cutlog-Cluster"
+	TargetHeader  = "Cutlog-Target"
+	sourceHeader  = "Cutlog-Source"
+)
+
+const (
+	connectTimeout   = 2 * time.Second
+	handshakeTimeout = 10 * time.Second
+	// unacknowledgedTimeout closes a connection across a silent partition. TCP's
+	// own backoff would keep it stalled long after the partition heals.
+	unacknowledgedTimeout = 4 * time.Second
+	maxIdleConnections    = 256
+)
+
+var tcpDialer = net.Dialer{Timeout: connectTimeout, Control: configureSocket}
+
+// Listen opens a node's port.
+func Listen(ctx context.Context, address string) (net.Listener, error) {
+	config := net.ListenConfig{Control: configureSocket}
+	config.SetMultipathTCP(false)
+	return config.Listen(ctx, "tcp", address)
+}
+
+// Dialer reaches nodes by ID. It is safe for concurrent use.
+type Dialer struct {
+	Views *cluster.ViewHolder
+
+	self      cluster.NodeID // 0 for a client
+	tlsConfig *tls.Config    // nil in a cluster without credentials
+	token     string
+	principal auth.Principal
+	http      *http.Transport
+	// lifetime ends with Close.
+	lifetime context.Context
+	stop     context.CancelFunc
+
+	// The remaining fields are for clients that Connect made.
+	gateways       []*url.URL
+	gatewayIndex   atomic.Uint32
+	tunnelling     atomic.Bool
+	denial         atomic.Pointer[apierror.Error]
+	refreshRequest chan struct{}
+
+	slowUntil sync.Map // cluster.NodeID to time.Time
+}
+
+// NewDialer returns the dialer of a node. With self 0, the receivers treat its
+// streams as a client's, and answer on the same connection.
+func NewDialer(views *cluster.ViewHolder, self cluster.NodeID, tlsConfig *tls.Config) *Dialer {
+	lifetime, stop := context.WithCancel(context.Background())
+	return &Dialer{
+		Views: views, self: self, tlsConfig: tlsConfig, lifetime: lifetime, stop: stop,
+		principal: auth.Principal{Access: auth.Node},
+		http:      newHTTPTransport(tlsConfig),
+	}
+}
+
+func newHTTPTransport(tlsConfig *tls.Config) *http.Transport {
+	return &http.Transport{
+		DialContext: tcpDialer.DialContext, TLSClientConfig: tlsConfig, TLSHandshakeTimeout: handshakeTimeout,
+		MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: time.Minute, DisableCompression: true,
+	}
+}
+
+// ErrClosed is the cause with which Close ends the contexts of BindContext.
+var ErrClosed = apierror.New(apierror.Unavailable, "the client is closed")
+
+// Close ends the bound contexts, releases idle connections and stops refreshing the view.
+func (d *Dialer) Close() {
+	d.stop()
+	d.http.CloseIdleConnections()
+}
+
+// BindContext returns a context that also ends when d is closed.
+func (d *Dialer) BindContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	if d.lifetime.Err() != nil {
+		cancel(ErrClosed) // AfterFunc would let a request begin first
+	}
+	unbind := context.AfterFunc(d.lifetime, func() { cancel(ErrClosed) })
+	return ctx, func() {
+		unbind()
+		cancel(nil)
+	}
+}
+
+// RefreshView makes a client fetch the view soon. A node needs no such call.
+func (d *Dialer) RefreshView() { wakeup.Notify(d.refreshRequest) }
+
+// CheckWrite returns the error that the nodes would give this dialer's token for
+// a write as agent. A node closes a stream without a reason, so a writer calls
+// this before it opens a log, and after a disconnect, to see a revocation.
+func (d *Dialer) CheckWrite(agent string) error {
+	if denial := d.denial.Load(); denial != nil {
+		return denial
+	}
+	return d.principal.CheckWrite(agent)
+}
+
+// Request is an HTTP request to a node. Path is escaped, and may have a query.
+type Request struct {
+	Method string
+	Path   string
+	Body   []byte
+	Header http.Header
+}
+
+func (d *Dialer) getNodeURL(node cluster.Node) *url.URL {
+	if d.tlsConfig != nil {
+		return &url.URL{Scheme: "https", Host: node.Address}
+	}
+	return &url.URL{Scheme: "http", Host: node.Address}
+}
+
+func (d *Dialer) newHTTPRequest(ctx context.Context, baseURL string, request Request) (*http.Request, error) {
+	httpRequest, err := http.NewRequestWithContext(ctx, request.Method, baseURL+request.Path, bytes.NewReader(request.Body))
+	if err != nil {
+		return nil, err
+	}
+	if request.Header != nil {
+		httpRequest.Header = request.Header.Clone()
+	}
+	if d.token != "" {
+		httpRequest.Header.Set("Authorization", "Bearer "+d.token)
+	}
+	return httpRequest, nil
+}
+
+func (d *Dialer) newNodeRequest(ctx context.Context, id cluster.NodeID, request Request) (*http.Request, error) {
+	view := d.Views.Get()
+	node, found := view.FindNode(id)
+	if !found || node.Removed {
+		d.RefreshView()
+		return nil, apierror.New(apierror.Unavailable, "node %d is not a member in version %d of the cluster view", id, view.Version)
+	}
+	target := strconv.FormatUint(uint64(id), 10)
+	baseURL := d.getNodeURL(node).String()
+	if d.tunnelling.Load() {
+		baseURL = d.getGateway().String() + tunnelPrefix + target
+	}
+	httpRequest, err := d.newHTTPRequest(ctx, baseURL, request)
+	if err != nil {
+		return nil, err
+	}
+	httpRequest.Header.Set(ClusterHeader, view.ClusterID)
+	httpRequest.Header.Set(TargetHeader, target)
+	return httpRequest, nil
+}
+
+func (d *Dialer) getGateway() *url.URL {
+	return d.gateways[int(d.gatewayIndex.Load())%len(d.gateways)]
+}
+
+// recordFailure reacts to a connection that failed or a request that was overtaken.
+func (d *Dialer) recordFailure(request *http.Request) {
+	if index := d.gatewayIndex.Load(); d.tunnelling.Load() && d.getGateway().Host == request.URL.Host {
+		d.gatewayIndex.CompareAndSwap(index, index+1)
+	}
+}
+
+// readFailure closes a failed response and returns its error.
+func (d *Dialer) readFailure(response *http.Response) error {
+	defer response.Body.Close()
+	err := apierror.ReadResponse(response)
+	if errors.Is(err, apierror.Unauthenticated) {
+		d.denial.Store(err)
+	}
+	return err
+}
+
+func (d *Dialer) roundTrip(request *http.Request) (*http.Response, error) {
+	response, err := d.http.RoundTrip(request)
+	if err != nil {
+		d.recordFailure(request)
+		return nil, fmt.Errorf("request to %s: %w", request.URL.Host, err)
+	}
+	if response.StatusCode/100 != 2 {
+		return nil, d.readFailure(response)
+	}
+	return response, nil
+}
+
+// Do sends one request to one node. An answer that is not 2xx becomes an
+// *apierror.Error. The caller closes the body.
+func (d *Dialer) Do(ctx context.Context, node cluster.NodeID, request Request) (*http.Response, error) {
+	httpRequest, err := d.newNodeRequest(ctx, node, request)
+	if err != nil {
+		return nil, err
+	}
+	return d.roundTrip(httpRequest)
+}

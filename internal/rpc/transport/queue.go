@@ -1,0 +1,136 @@
+package transport
+
+import (
+	"io"
+	"sync"
+
+	"github.com/civet-labs/cutlog/internal/platform/wakeup"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+const (
+	// messageOverhead is charged for each queued message, on top of its payload.
+	messageOverhead = 256
+	// writeThreshold bounds the bytes that are encoded before they are written.
+	writeThreshold = 256 << 10
+)
+
+var writeBufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// sendQueue is a bounded queue of messages to one connection. Messages are
+// encoded by the writing goroutine, so a sender holds no lock while that runs.
+type sendQueue struct {
+	limit int
+	// ready is notified when the first message is queued while there is no destination.
+	ready   chan struct{}
+	writers sync.WaitGroup
+
+	mutex    sync.Mutex
+	messages []protocol.Message
+	size     int
+	// spare is the emptied slice of the last write.
+	spare         []protocol.Message
+	destination   io.Writer
+	handleFailure func(error)
+	isWriting     bool
+}
+
+func newSendQueue(limit int) *sendQueue {
+	return &sendQueue{limit: limit, ready: make(chan struct{}, 1)}
+}
+
+// push admits a message of any size while the queue is below its limit.
+func (q *sendQueue) push(message protocol.Message, payloadSize int) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.size >= q.limit {
+		return false
+	}
+	q.messages = append(q.messages, message)
+	q.size += payloadSize + messageOverhead
+	if q.destination != nil {
+		q.startWriter()
+	} else if len(q.messages) == 1 {
+		wakeup.Notify(q.ready)
+	}
+	return true
+}
+
+// takeAll empties the queue.
+func (q *sendQueue) takeAll() []protocol.Message {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	messages := q.messages
+	q.messages, q.size = nil, 0
+	return messages
+}
+
+// attach starts to write the queue to destination. A failed write ends that, and goes to handleFailure.
+func (q *sendQueue) attach(destination io.Writer, handleFailure func(error)) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.destination, q.handleFailure = destination, handleFailure
+	select {
+	case <-q.ready:
+	default:
+	}
+	q.startWriter()
+}
+
+// detach ends the writing. The caller has closed the destination, so a write in progress returns.
+func (q *sendQueue) detach() {
+	q.mutex.Lock()
+	q.destination = nil
+	q.mutex.Unlock()
+	q.writers.Wait()
+}
+
+// startWriter needs the mutex. A goroutine exists only while there is something to write: with thousands of
+// connections, a parked one has a cold stack, and every garbage collection scans it (journal/save-path.md).
+func (q *sendQueue) startWriter() {
+	if !q.isWriting {
+		q.isWriting = true
+		q.writers.Add(1)
+		go q.runWriter()
+	}
+}
+
+// runWriter writes until the queue is empty. Whatever is queued during one write goes into the next.
+func (q *sendQueue) runWriter() {
+	defer q.writers.Done()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for len(q.messages) > 0 && q.destination != nil {
+		messages, destination := q.messages, q.destination
+		q.messages, q.size = q.spare, 0
+		q.mutex.Unlock()
+		err := writeMessages(destination, messages)
+		clear(messages)
+		q.mutex.Lock()
+		if q.spare = messages[:0]; err != nil {
+			q.destination = nil
+			q.handleFailure(err)
+		}
+	}
+	q.isWriting = false
+}
+
+func writeMessages(destination io.Writer, messages []protocol.Message) error {
+	pooled := writeBufferPool.Get().(*[]byte)
+	defer writeBufferPool.Put(pooled)
+	buffer := (*pooled)[:0]
+	for index, message := range messages {
+		buffer = appendFrame(buffer, message)
+		if len(buffer) < writeThreshold && index < len(messages)-1 {
+			continue
+		}
+		if _, err := destination.Write(buffer); err != nil {
+			return err
+		}
+		if cap(buffer) <= 4*writeThreshold {
+			*pooled = buffer
+		}
+		buffer = (*pooled)[:0]
+	}
+	return nil
+}

@@ -1,0 +1,49 @@
+package gateway
+
+import (
+	"github.com/civet-labs/cutlog/internal/access/reader"
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/server/node"
+)
+
+const maxTagBodyBytes = 4 << 10
+
+func (c *call) serveTags() error {
+	tags, err := c.reader.ListTags(c.queryContext)
+	if err != nil {
+		return err
+	}
+	return node.WriteJSON(c.writer, map[string][]reader.Tag{"tags": append([]reader.Tag{}, tags...)})
+}
+
+func (c *call) serveTagPut() error {
+	var body struct {
+		Position *uint64 `json:"position"`
+	}
+	if err := readJSON(c.writer, c.request, maxTagBodyBytes, &body); err != nil {
+		return err
+	}
+	if body.Position == nil {
+		return apierror.New(apierror.InvalidArgument, "the body needs position")
+	}
+	tag := reader.Tag{Name: c.request.PathValue("name"), Position: *body.Position}
+	if err := c.reader.SetTag(c.queryContext, tag.Name, tag.Position); err != nil {
+		return err
+	}
+	return node.WriteJSON(c.writer, tag)
+}
+
+func (c *call) serveTagDelete() error {
+	if err := c.reader.DeleteTag(c.queryContext, c.request.PathValue("name")); err != nil {
+		return err
+	}
+	return node.WriteJSON(c.writer, struct{}{})
+}
+
+func (c *call) serveStatus() error {
+	status, err := c.reader.GetStatus(c.queryContext)
+	if err != nil {
+		return err
+	}
+	return node.WriteJSON(c.writer, status)
+}

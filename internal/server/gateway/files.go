@@ -1,0 +1,145 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"iter"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/access/reader"
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/change"
+)
+
+const (
+	// A file is verified before its first byte is sent, so it is whole in memory.
+	// Files above largeFileBytes share largeFileBudgetBytes.
+	largeFileBytes       = 4 << 20
+	largeFileBudgetBytes = 1 << 30
+	// contentTimeoutPerByte extends the request's timeout for the transfer from a log server.
+	contentTimeoutPerByte = 200 * time.Nanosecond
+	maxArchiveBodyBytes   = 16 << 20
+)
+
+// forbidActiveContent keeps a browser from running what an agent stored.
+func forbidActiveContent(header http.Header) {
+	header.Set("Content-Security-Policy", "sandbox; default-src 'none'")
+	header.Set("Cross-Origin-Resource-Policy", "same-origin")
+}
+
+func (c *call) serveFile() error {
+	position, entries, err := c.reader.StatFilesAt(c.queryContext, c.query.Get("at"), []string{c.request.PathValue("path")})
+	if err != nil {
+		return err
+	}
+	c.setPositionHeader(position)
+	if err := reader.RequirePresent(entries[0], position); err != nil {
+		return err
+	}
+	return c.sendFile(entries[0])
+}
+
+func (c *call) serveChangeFile() error {
+	position, err := c.resolveAt(c.request.PathValue("position"))
+	if err != nil {
+		return err
+	}
+	entry, err := c.reader.StatChangeFile(c.queryContext, position, c.request.PathValue("path"))
+	if err != nil {
+		return err
+	}
+	return c.sendFile(entry)
+}
+
+func (c *call) sendFile(entry change.Entry) error {
+	entityTag := `"` + entry.SHA256.String() + `"`
+	if strings.Contains(c.request.Header.Get("If-None-Match"), entityTag) {
+		c.setFileHeaders(entry, entityTag)
+		c.writer.WriteHeader(http.StatusNotModified)
+		return nil
+	}
+	if c.request.Method == http.MethodHead {
+		c.setFileHeaders(entry, entityTag)
+		c.writer.Header().Set("Content-Length", strconv.FormatUint(entry.Size, 10))
+		return nil
+	}
+	if entry.Size > largeFileBytes {
+		if c.service.largeFileBudget.Acquire(c.queryContext, int64(entry.Size)) != nil {
+			return apierror.New(apierror.Overloaded, "this gateway is already sending its limit of %d bytes of large files", largeFileBudgetBytes)
+		}
+		defer c.service.largeFileBudget.Release(int64(entry.Size))
+	}
+	ctx, cancel := context.WithTimeout(c.request.Context(), c.timeout+reader.QueryGrace+time.Duration(entry.Size)*contentTimeoutPerByte)
+	defer cancel()
+	data, err := c.reader.ReadContent(ctx, entry)
+	if err != nil {
+		return err
+	}
+	c.setFileHeaders(entry, entityTag)
+	http.ServeContent(c.newBodyWriter(), c.request, "", time.Time{}, bytes.NewReader(data))
+	return nil
+}
+
+func (c *call) setFileHeaders(entry change.Entry, entityTag string) {
+	header := c.writer.Header()
+	header.Set("Content-Type", "application/octet-stream")
+	header.Set("Cutlog-Version", strconv.FormatUint(entry.Version, 10))
+	header.Set("Cutlog-Mode", entry.Mode.String())
+	header.Set("ETag", entityTag)
+	header.Set("Cache-Control", "private, no-cache")
+	forbidActiveContent(header)
+}
+
+func (c *call) serveTreeArchive() error {
+	position, err := c.resolveAt(c.query.Get("at"))
+	if err != nil {
+		return err
+	}
+	return c.sendArchive(c.reader.ReadTree(c.request.Context(), position, c.query.Get("prefix")))
+}
+
+func (c *call) servePathArchive() error {
+	var body struct {
+		Paths       []string `json:"paths"`
+		PathsBase64 [][]byte `json:"paths_base64"`
+	}
+	if err := readJSON(c.writer, c.request, maxArchiveBodyBytes, &body); err != nil {
+		return err
+	}
+	if body.Paths == nil && body.PathsBase64 == nil {
+		return apierror.New(apierror.InvalidArgument, "the body needs paths or paths_base64")
+	}
+	for _, path := range body.PathsBase64 {
+		body.Paths = append(body.Paths, string(path))
+	}
+	slices.Sort(body.Paths)
+	position, entries, err := c.reader.StatFilesAt(c.queryContext, c.query.Get("at"), slices.Compact(body.Paths))
+	if err != nil {
+		return err
+	}
+	c.setPositionHeader(position)
+	for _, entry := range entries {
+		if err := reader.RequirePresent(entry, position); err != nil {
+			return err
+		}
+	}
+	return c.sendArchive(c.reader.ReadEntries(c.request.Context(), slices.Values(entries)))
+}
+
+func (c *call) sendArchive(files iter.Seq2[reader.File, error]) error {
+	forbidActiveContent(c.writer.Header())
+	stream := c.newStreamWriter("application/x-tar")
+	err := reader.WriteArchive(stream, files)
+	if err == nil {
+		err = stream.Flush()
+	}
+	if err != nil && stream.body.hasStarted {
+		// tar cannot carry an error, and a truncated archive must not look complete.
+		panic(http.ErrAbortHandler)
+	}
+	return err
+}

@@ -1,0 +1,124 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/access/reader"
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/change"
+)
+
+const (
+	defaultTimeout = reader.DefaultPublishTimeout
+	maxTimeout     = time.Hour
+	// bodyTimeout bounds the time that a client takes to send a JSON body.
+	bodyTimeout = 5 * time.Minute
+)
+
+// call is one request to a route of the read API.
+type call struct {
+	service *service
+	writer  http.ResponseWriter
+	request *http.Request
+	query   url.Values
+	reader  *reader.Reader
+	timeout time.Duration
+	// queryContext bounds the work before the response begins. A stream then
+	// lasts as long as its client keeps reading and an indexer answers.
+	queryContext context.Context
+}
+
+func (s *service) serveRoute(route route, writer http.ResponseWriter, request *http.Request) error {
+	query, timeout, err := parseQuery(request, route.parameters)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), timeout+reader.QueryGrace)
+	defer cancel()
+	return route.serve(&call{s, writer, request, query, s.reader.WithPublishTimeout(timeout).WithStreamTimeout(timeout), timeout, ctx})
+}
+
+// parseQuery also returns the timeout, which every route takes. It refuses unknown and
+// repeated parameters: a misspelled "at" must not read the head.
+func parseQuery(request *http.Request, parameters []string) (url.Values, time.Duration, error) {
+	query, err := url.ParseQuery(request.URL.RawQuery)
+	if err != nil {
+		return nil, 0, apierror.New(apierror.InvalidArgument, "malformed query: %v", err)
+	}
+	for name, values := range query {
+		if name != "timeout" && !slices.Contains(parameters, name) {
+			return nil, 0, apierror.New(apierror.InvalidArgument, "unknown query parameter %.64q, expected one of %q", name, slices.Concat(parameters, []string{"timeout"}))
+		}
+		if len(values) > 1 {
+			return nil, 0, apierror.New(apierror.InvalidArgument, "query parameter %s is given %d times", name, len(values))
+		}
+	}
+	timeout, err := parseTimeout(query.Get("timeout"))
+	return query, timeout, err
+}
+
+func parseTimeout(value string) (time.Duration, error) {
+	if value == "" {
+		return defaultTimeout, nil
+	}
+	timeout, err := time.ParseDuration(value)
+	if err != nil || timeout < 0 || timeout > maxTimeout {
+		return 0, apierror.New(apierror.InvalidArgument, "timeout is %.32q, expected a duration such as 500ms, of at most %s", value, maxTimeout)
+	}
+	return timeout, nil
+}
+
+// parseParameter returns the zero value for a parameter that is absent or empty.
+func parseParameter[T any](query url.Values, name, expected string, parse func(string) (T, error)) (value T, err error) {
+	if text := query.Get(name); text != "" {
+		if value, err = parse(text); err != nil {
+			return value, apierror.New(apierror.InvalidArgument, "%s is %.32q, expected %s", name, text, expected)
+		}
+	}
+	return value, nil
+}
+
+// readJSON decodes a body of at most maxBytes that holds one JSON value without unknown fields.
+func readJSON(writer http.ResponseWriter, request *http.Request, maxBytes int64, value any) error {
+	if err := change.CheckLimit("request body length in bytes", request.ContentLength, maxBytes); err != nil {
+		return err
+	}
+	controller := http.NewResponseController(writer)
+	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout)) // fails only on a closed connection
+	defer func() { _ = controller.SetReadDeadline(time.Time{}) }()
+	decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxBytes))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(value)
+	if err == nil {
+		if _, err = decoder.Token(); errors.Is(err, io.EOF) {
+			return nil
+		} else if err == nil {
+			err = errors.New("data follows the value")
+		}
+	}
+	if _, isTooLong := errors.AsType[*http.MaxBytesError](err); isTooLong {
+		return apierror.New(apierror.LimitExceeded, "request body length in bytes is above the limit of %d", maxBytes)
+	}
+	return apierror.New(apierror.InvalidArgument, "malformed JSON body: %.256s", err)
+}
+
+// resolveAt waits for the position that at names, and puts it in the response's headers.
+func (c *call) resolveAt(at string) (uint64, error) {
+	state, err := c.reader.ResolveState(c.queryContext, at)
+	if err == nil {
+		c.setPositionHeader(state.Position)
+	}
+	return state.Position, err
+}
+
+func (c *call) setPositionHeader(position uint64) {
+	c.writer.Header().Set("Cutlog-Position", strconv.FormatUint(position, 10))
+}

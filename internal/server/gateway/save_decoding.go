@@ -1,0 +1,179 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/base64"
+	"errors"
+	"fmt"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/civet-labs/cutlog/internal/access/saver"
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/change"
+)
+
+// Saves do not use encoding/json. It replaces invalid UTF-8 and lone surrogates,
+// which would store other bytes than the agent sent; it accepts repeated fields
+// and names in any letter case; and it is slower (journal/gateway-saves.md).
+
+var (
+	byteOrderMark = []byte("\xef\xbb\xbf")
+	strictOptions = json.RejectUnknownMembers(true)
+)
+
+type jsonChange struct {
+	Epoch            uint64    `json:"epoch"`
+	Message          jsonBytes `json:"message"`
+	MessageBase64    jsonBytes `json:"message_base64"`
+	RequiresPrevious bool      `json:"requires_previous"`
+	Files            jsonFiles `json:"files"`
+}
+
+type jsonFile struct {
+	Kind          change.Kind `json:"op"`
+	Path          jsonBytes   `json:"path"`
+	PathBase64    jsonBytes   `json:"path_base64"`
+	BaseVersion   *uint64     `json:"base_version"`
+	BaseSequence  *uint64     `json:"base_sequence"`
+	Mode          change.Mode `json:"mode"`
+	Content       jsonContent `json:"content"`
+	ContentBase64 jsonBytes   `json:"content_base64"`
+}
+
+// jsonBytes is a JSON string. It is nil if the field is absent or null, and never aliases the input.
+type jsonBytes []byte
+
+// UnmarshalJSONFrom implements json.UnmarshalerFrom.
+func (b *jsonBytes) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	return b.readString(decoder, nil)
+}
+
+// readString uses buffer if that is large enough.
+func (b *jsonBytes) readString(decoder *jsontext.Decoder, buffer []byte) error {
+	value, err := decoder.ReadValue()
+	switch {
+	case err != nil || value.Kind() == 'n':
+		return err
+	case value.Kind() != '"':
+		return errors.New("expected a string")
+	}
+	if cap(buffer) < len(value) {
+		buffer = make([]byte, 0, len(value))
+	}
+	*b, err = jsontext.AppendUnquote(buffer[:0], value)
+	return err
+}
+
+// jsonContent is a jsonBytes that may use buffer.
+type jsonContent struct {
+	text   jsonBytes
+	buffer []byte
+}
+
+// UnmarshalJSONFrom implements json.UnmarshalerFrom.
+func (c *jsonContent) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	return c.text.readString(decoder, c.buffer)
+}
+
+// jsonFiles converts each element as it is read, so that an excessive count is refused early.
+type jsonFiles struct {
+	files []saver.File
+	// buffer is for the content of the first file.
+	buffer []byte
+}
+
+// UnmarshalJSONFrom implements json.UnmarshalerFrom.
+func (f *jsonFiles) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	if token, err := decoder.ReadToken(); err != nil {
+		return err
+	} else if token.Kind() != '[' {
+		return errors.New("expected an array")
+	}
+	for decoder.PeekKind() != ']' {
+		form := jsonFile{Content: jsonContent{buffer: f.buffer}}
+		if err := json.UnmarshalDecode(decoder, &form); err != nil {
+			return err
+		}
+		if err := change.CheckLimit("operation count", len(f.files)+1, change.MaxOperations); err != nil {
+			return err
+		}
+		file, err := form.decodeFile()
+		if err != nil {
+			return apierror.New(apierror.InvalidArgument, "files[%d]: %v", len(f.files), err)
+		}
+		f.files, f.buffer = append(f.files, file), nil
+	}
+	_, err := decoder.ReadToken()
+	return err
+}
+
+// selectBytes returns the value of a field that has a text form and a base64
+// form. It accepts both base64 alphabets, with or without padding.
+func selectBytes(name string, text, encoded jsonBytes) ([]byte, error) {
+	if encoded == nil {
+		return text, nil
+	}
+	if text != nil {
+		return nil, fmt.Errorf("%s and %s_base64 are both set", name, name)
+	}
+	encoding := base64.RawStdEncoding
+	if bytes.IndexByte(encoded, '-') >= 0 || bytes.IndexByte(encoded, '_') >= 0 {
+		encoding = base64.RawURLEncoding
+	}
+	decoded, err := encoding.AppendDecode([]byte{}, bytes.TrimRight(encoded, "=\r\n"))
+	if err != nil {
+		return nil, fmt.Errorf("%s_base64: %w", name, err)
+	}
+	return decoded, nil
+}
+
+func (f *jsonFile) decodeFile() (file saver.File, err error) {
+	path, err := selectBytes("path", f.Path, f.PathBase64)
+	if err != nil {
+		return file, err
+	}
+	file = saver.File{Kind: f.Kind, Path: string(path), Mode: f.Mode}
+	if file.Content, err = selectBytes("content", f.Content.text, f.ContentBase64); err != nil {
+		return file, err
+	}
+	switch {
+	case f.Kind == 0:
+		err = errors.New("op is missing, expected put, delete or assert")
+	case path == nil:
+		err = errors.New("path is missing")
+	case f.Kind == change.Put && file.Content == nil:
+		err = errors.New("a put needs content or content_base64")
+	case f.Kind != change.Put && (file.Content != nil || f.Mode != change.ModeKeep):
+		err = fmt.Errorf("op %s takes neither content nor mode", f.Kind)
+	case (f.BaseVersion == nil) == (f.BaseSequence == nil):
+		err = errors.New("exactly one of base_version and base_sequence must be set")
+	case f.BaseVersion != nil:
+		file.BaseVersion = *f.BaseVersion
+	case *f.BaseSequence == 0:
+		err = errors.New("base_sequence is 0, but sequences start at 1")
+	default:
+		file.BaseSequence = *f.BaseSequence
+	}
+	return file, err
+}
+
+// decodeChange parses the body of a save. The result does not alias body, but may use the capacity of buffer.
+func decodeChange(body, buffer []byte) (epoch uint64, request saver.Request, err error) {
+	form := jsonChange{Files: jsonFiles{buffer: buffer}}
+	if err := json.Unmarshal(bytes.TrimPrefix(body, byteOrderMark), &form, strictOptions); err != nil {
+		if coded, ok := errors.AsType[*apierror.Error](err); ok {
+			return 0, request, coded
+		}
+		return 0, request, apierror.New(apierror.InvalidArgument, "malformed change: %.300s", err)
+	}
+	message, err := selectBytes("message", form.Message, form.MessageBase64)
+	if err != nil {
+		return 0, request, apierror.New(apierror.InvalidArgument, "%v", err)
+	}
+	if form.Epoch == 0 {
+		return 0, request, apierror.New(apierror.InvalidArgument, "epoch is missing or 0, expected the epoch that open returned")
+	}
+	return form.Epoch, saver.Request{Message: string(message), RequiresPrevious: form.RequiresPrevious, Files: form.Files.files}, nil
+}

@@ -1,0 +1,58 @@
+// Package statuspage is the web page that a gateway serves at its root. Its
+// routes under /page/ belong to the page and are not a stable API.
+package statuspage
+
+import (
+	"context"
+	"embed"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/access/reader"
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/server/node"
+)
+
+//go:embed assets
+var assets embed.FS
+
+// contentPolicy allows no inline script and no other origin, so text from users cannot run.
+const contentPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+
+const requestTimeout = 5 * time.Second
+
+type page struct {
+	dialer   *transport.Dialer
+	reader   *reader.Reader
+	indexers *indexquery.Client
+}
+
+// Register adds the page's routes. The assets are public; the data needs a reader's token.
+func Register(environment *node.Environment, store *reader.Reader) {
+	p := &page{dialer: environment.Dialer, reader: store, indexers: indexquery.NewClient(environment.Dialer)}
+	for pattern, name := range map[string]string{"/{$}": "index.html", "/page/page.js": "page.js", "/page/page.css": "page.css"} {
+		environment.Handle("GET "+pattern, auth.Public, func(writer http.ResponseWriter, request *http.Request) error {
+			writer.Header().Set("Content-Security-Policy", contentPolicy)
+			http.ServeFileFS(writer, request, assets, "assets/"+name)
+			return nil
+		})
+	}
+	environment.Handle("GET /page/sample", auth.Reader, serveJSON(p.takeSample))
+	environment.Handle("GET /page/history", auth.Reader, serveJSON(p.listChanges))
+	environment.Handle("GET /page/change", auth.Reader, serveJSON(p.describeChange))
+}
+
+func serveJSON[T any](compute func(context.Context, url.Values) (T, error)) node.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
+		defer cancel()
+		value, err := compute(ctx, request.URL.Query())
+		if err != nil {
+			return err
+		}
+		return node.WriteJSON(writer, value)
+	}
+}

@@ -1,0 +1,38 @@
+package gateway
+
+import (
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/server/node"
+)
+
+func (c *call) serveHead() error {
+	state, err := c.reader.ResolveState(c.queryContext, c.query.Get("at"))
+	if err != nil {
+		return err
+	}
+	return node.WriteJSON(c.writer, state)
+}
+
+func (c *call) serveTree() error {
+	position, err := c.resolveAt(c.query.Get("at"))
+	if err != nil {
+		return err
+	}
+	return streamLines(c, c.reader.ListFiles(c.request.Context(), position, c.query.Get("prefix")), change.NewJSONEntry)
+}
+
+func (c *call) serveDiff() error {
+	if c.query.Get("from") == "" {
+		return apierror.New(apierror.InvalidArgument, "query parameter from is required; 0 is the empty tree")
+	}
+	from, err := c.reader.ResolveState(c.queryContext, c.query.Get("from"))
+	if err != nil {
+		return err
+	}
+	to, err := c.resolveAt(c.query.Get("to"))
+	if err != nil {
+		return err
+	}
+	return streamLines(c, c.reader.ListDifferences(c.request.Context(), from.Position, to, c.query.Get("prefix")), change.NewJSONDifference)
+}

@@ -1,0 +1,286 @@
+package logserver
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/platform/prefetch"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/logserver/logstore"
+)
+
+// sizeClass separates large records from small ones, in the storage and in the
+// memory limits, so that one agent's large record takes nothing from the others.
+type sizeClass int
+
+const (
+	smallClass sizeClass = iota
+	largeClass
+	sizeClassCount
+)
+
+const (
+	// recordOverhead is charged for each record, on top of its payload.
+	recordOverhead = 256
+	// bufferTimeout frees the records behind a gap that nobody fills.
+	bufferTimeout = 5 * time.Second
+)
+
+// A record of any size is admitted while its class is below the limit.
+var (
+	maxUnflushedBytes = [sizeClassCount]int{64 << 20, 256 << 20}
+	maxBufferedBytes  = [sizeClassCount]int{32 << 20, 128 << 20}
+)
+
+// admission accounts for the records in memory.
+type admission struct {
+	unflushedBytes, bufferedBytes [sizeClassCount]int
+	// refusalCounts counts RefuseAppend messages by reason.
+	refusalCounts [protocol.RefusedOverloaded + 1]uint64
+}
+
+func measureRecord(record *protocol.Record) (sizeClass, int) {
+	if logstore.IsLarge(record) {
+		return largeClass, record.GetPayloadSize()
+	}
+	return smallClass, record.GetPayloadSize() + recordOverhead
+}
+
+// prefetchAppends loads the segments that messages append to, and then their grants.
+func (r *Replica) prefetchAppends(messages []protocol.Message) {
+	findSegment := func(message protocol.Message) *segment {
+		if message, isAppend := message.(*protocol.Append); isAppend {
+			return r.segments[message.Segment]
+		}
+		return nil
+	}
+	for _, message := range messages {
+		prefetch.Object(findSegment(message))
+	}
+	for _, message := range messages {
+		if s := findSegment(message); s != nil {
+			prefetch.Slice(s.grant)
+		}
+	}
+}
+
+func (r *Replica) handleAppend(now time.Duration, from protocol.Address, message *protocol.Append, validationError error) {
+	s, reason, detail := r.authorizeAppend(message)
+	if s == nil {
+		r.sendRefusal(from, message.Segment, reason, detail)
+		return
+	}
+	s.writer = from
+	record := &message.Record
+	if validationError == nil && record.Sequence < s.First {
+		validationError = fmt.Errorf("sequence %d is below the segment's first sequence %d", record.Sequence, s.First)
+	}
+	switch {
+	case validationError != nil:
+		s.stopAcknowledging(protocol.RefusedInvalid)
+		detail = validationError.Error()
+	case r.stopping || r.removed:
+		s.stopAcknowledging(protocol.RefusedStopping)
+	case r.diskFull:
+		s.stopAcknowledging(protocol.RefusedDiskFull)
+	}
+	class, _ := measureRecord(record)
+	switch {
+	case s.refusal != 0:
+		r.sendRefusal(from, s.ID, s.refusal, detail)
+	case record.Sequence <= s.tail:
+		r.queueAcknowledgement(s)
+	case record.Sequence <= s.submitted:
+	case r.unflushedBytes[class] >= maxUnflushedBytes[class] || !r.acceptRecord(now, s, record):
+		r.sendRefusal(from, s.ID, protocol.RefusedOverloaded, "")
+	}
+}
+
+// authorizeAppend returns the segment that the grant names, or else why the record is refused.
+func (r *Replica) authorizeAppend(message *protocol.Append) (*segment, protocol.RefusalReason, string) {
+	s := r.segments[message.Segment]
+	if s != nil && s.grant != nil && bytes.Equal(s.grant, message.Grant) {
+		return s, 0, ""
+	}
+	description, err := message.Grant.Verify(r.GrantKey)
+	switch {
+	case err != nil:
+		return nil, protocol.RefusedInvalid, err.Error()
+	case description.ID != message.Segment:
+		return nil, protocol.RefusedInvalid, fmt.Sprintf("the grant is for segment %d", description.ID)
+	case description.FindReplica(r.Self) < 0:
+		return nil, protocol.RefusedInvalid, fmt.Sprintf("node %d is not a replica of the segment", r.Self)
+	case s == nil && r.isRetired(description.Shard, description.ID):
+		return nil, protocol.RefusedSealed, ""
+	}
+	s = r.ensureSegment(&description)
+	s.grant = slices.Clone(message.Grant)
+	return s, 0, ""
+}
+
+func (r *Replica) sendRefusal(to protocol.Address, id protocol.SegmentID, reason protocol.RefusalReason, detail string) {
+	r.refusalCounts[reason]++
+	r.Sender.Send(to, &protocol.RefuseAppend{Segment: id, Reason: reason, Detail: detail})
+}
+
+// canSubmit keeps a segment's records in order on the disk: the storage orders
+// only records of one size class.
+func (s *segment) canSubmit(record *protocol.Record) bool {
+	class, _ := measureRecord(record)
+	return record.Sequence == s.submitted+1 && (s.submitted == s.tail || class == s.submittedClass)
+}
+
+// acceptRecord submits or buffers a record above s.submitted. It returns false if the buffer is full.
+func (r *Replica) acceptRecord(now time.Duration, s *segment, record *protocol.Record) bool {
+	if s.canSubmit(record) {
+		r.submitRecord(s, record)
+		r.submitBuffered(s)
+		return true
+	}
+	index, found := slices.BinarySearchFunc(s.buffered, record.Sequence, func(other protocol.Record, sequence uint64) int {
+		return cmp.Compare(other.Sequence, sequence)
+	})
+	class, size := measureRecord(record)
+	if found || r.bufferedBytes[class] >= maxBufferedBytes[class] {
+		return found
+	}
+	if len(s.buffered) == 0 {
+		s.bufferedAt = now
+	}
+	kept := *record
+	if class == smallClass {
+		kept.Header, kept.Body = slices.Clone(record.Header), slices.Clone(record.Body) // they would pin a read buffer
+	}
+	s.buffered = slices.Insert(s.buffered, index, kept)
+	r.bufferedBytes[class] += size
+	return true
+}
+
+func (r *Replica) submitRecord(s *segment, record *protocol.Record) {
+	s.submitted, s.submittedClass = record.Sequence, r.storeRecord(s.ID, record)
+}
+
+func (r *Replica) storeRecord(id protocol.SegmentID, record *protocol.Record) sizeClass {
+	class, size := measureRecord(record)
+	r.unflushedBytes[class] += size
+	r.Storage.Append(logstore.Entry{Segment: id, Record: *record})
+	return class
+}
+
+func (r *Replica) submitBuffered(s *segment) {
+	for len(s.buffered) > 0 && !r.diskFull {
+		if record := &s.buffered[0]; s.canSubmit(record) {
+			r.submitRecord(s, record)
+		} else if record.Sequence > s.submitted {
+			return
+		}
+		r.popBuffered(s)
+	}
+}
+
+func (r *Replica) popBuffered(s *segment) {
+	class, size := measureRecord(&s.buffered[0])
+	r.bufferedBytes[class] -= size
+	s.buffered[0] = protocol.Record{}
+	if s.buffered = s.buffered[1:]; len(s.buffered) == 0 {
+		s.buffered = nil
+	}
+}
+
+func (r *Replica) dropBuffered(s *segment) {
+	for len(s.buffered) > 0 {
+		r.popBuffered(s)
+	}
+}
+
+// HandleBatch takes the result of appended entries: flushed, or refused by a full disk.
+func (r *Replica) HandleBatch(now time.Duration, batch logstore.Batch) {
+	r.diskFull = r.diskFull || batch.DiskFull
+	for index := range batch.Entries {
+		prefetch.Object(r.segments[batch.Entries[index].Segment])
+		prefetch.Slice(batch.Entries[index].Record.Header)
+	}
+	headers := newHeaderArena(batch.Entries)
+	for index := range batch.Entries {
+		entry := &batch.Entries[index]
+		class, size := measureRecord(&entry.Record)
+		r.unflushedBytes[class] -= size
+		s := r.segments[entry.Segment]
+		switch {
+		case s == nil || !s.loaded || entry.Record.Sequence <= s.tail:
+			r.finishRepair(entry.Segment, entry.Record.Sequence, batch.DiskFull)
+		case batch.DiskFull:
+			r.failSubmitted(s)
+		case entry.Record.Sequence == s.tail+1:
+			r.advanceTail(now, s, &headers, entry.Record.Header)
+		}
+	}
+	r.finishStep(now)
+}
+
+func (r *Replica) advanceTail(now time.Duration, s *segment, headers *headerArena, header []byte) {
+	s.tail++
+	s.submitted, s.advancedAt = max(s.submitted, s.tail), now
+	// A run of headers has no gap, even if the cut has overtaken it.
+	if len(header) > maxReportedHeaderBytes {
+		s.unreportedHeaders = nil
+		r.queueReport(s)
+	} else if s.tail > s.Cut || len(s.unreportedHeaders) > 0 {
+		s.unreportedHeaders = headers.appendHeader(s.unreportedHeaders, header)
+		r.queueReport(s)
+	}
+	r.queueAcknowledgement(s)
+	r.submitBuffered(s)
+	if s.seal != nil && s.tail == s.seal.fillThrough {
+		r.answerSeal(s)
+	}
+}
+
+func (r *Replica) failSubmitted(s *segment) {
+	s.submitted = s.tail
+	r.dropBuffered(s)
+	if s.refusal == 0 {
+		s.stopAcknowledging(protocol.RefusedDiskFull)
+		if s.writer != 0 {
+			r.sendRefusal(s.writer, s.ID, s.refusal, "")
+		}
+	}
+}
+
+// acknowledger joins the acknowledgements of one step into one message for each connection.
+type acknowledger struct {
+	unacknowledged   []*segment
+	acknowledgements map[protocol.Address]*protocol.Acknowledge
+}
+
+func (a *acknowledger) queueAcknowledgement(s *segment) {
+	if !s.acknowledgementDue && s.writer != 0 {
+		s.acknowledgementDue, a.unacknowledged = true, append(a.unacknowledged, s)
+	}
+}
+
+func (r *Replica) sendAcknowledgements() {
+	for _, s := range r.unacknowledged {
+		// The refusal is checked here, after the flush: a seal may have arrived during it.
+		if s.acknowledgementDue = false; s.refusal != 0 {
+			continue
+		}
+		message := r.acknowledgements[s.writer]
+		if message == nil {
+			message = new(protocol.Acknowledge)
+			r.acknowledgements[s.writer] = message
+		}
+		message.Tails = append(message.Tails, protocol.SegmentTail{Segment: s.ID, Tail: s.tail})
+	}
+	for _, s := range r.unacknowledged {
+		if message := r.acknowledgements[s.writer]; message != nil {
+			delete(r.acknowledgements, s.writer)
+			r.Sender.Send(s.writer, message)
+		}
+	}
+	clear(r.unacknowledged)
+	r.unacknowledged = r.unacknowledged[:0]
+}

@@ -1,0 +1,236 @@
+package logstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/civet-labs/cutlog/internal/platform/prefetch"
+	"github.com/civet-labs/cutlog/internal/platform/wakeup"
+)
+
+const (
+	// writeChunkBytes bounds one write. A longer batch is written back chunk by
+	// chunk, so that the disk's queue stays short for the other appender's flushes.
+	writeChunkBytes = 1 << 20
+	// largeWriteChunkBytes replaces it for large records, which can wait (journal/large-records.md).
+	largeWriteChunkBytes = 256 << 10
+	// Preallocation doubles with the file between these steps, so an idle server takes little disk.
+	minPreallocationBytes = 64 << 10
+	maxPreallocationBytes = 8 << 20
+	// After a flush, the appender of large records pauses for largePauseFactor
+	// times its duration, up to maxLargePause, to leave the disk to small records.
+	largePauseFactor = 4
+	maxLargePause    = 20 * time.Millisecond
+	// prefetchDistance is how many entries ahead of the copy their payloads are loaded into the CPU cache.
+	prefetchDistance = 2
+)
+
+// appender is a self-clocking group commit into its own sequence of files:
+// whatever is queued during one flush goes into the next.
+type appender struct {
+	store *Store
+	large bool
+	ready chan struct{}
+
+	mutex    sync.Mutex
+	queue    []Entry
+	queuedAt time.Time
+
+	// The remaining fields belong to the goroutine of run.
+	output vfs.File
+	table  *fileTable
+	// offset is the end of the file, counting buffer; allocated is the end of its preallocation.
+	offset, allocated int64
+	buffer            []byte
+	locations         []segmentLocation
+}
+
+func newAppender(store *Store, large bool) *appender {
+	return &appender{store: store, large: large, ready: make(chan struct{}, 1)}
+}
+
+func (a *appender) enqueue(entry Entry) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.queue = append(a.queue, entry); len(a.queue) == 1 {
+		a.queuedAt = time.Now()
+		wakeup.Notify(a.ready)
+	}
+}
+
+// takeQueue empties the queue, which continues in the capacity of spare.
+func (a *appender) takeQueue(spare []Entry) ([]Entry, time.Time) {
+	clear(spare)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	entries := a.queue
+	a.queue = spare[:0]
+	return entries, a.queuedAt
+}
+
+// run commits batches until ctx ends or the disk fails.
+func (a *appender) run(ctx context.Context) error {
+	var batch Batch
+	for {
+		select {
+		case <-a.ready:
+		case <-ctx.Done():
+			a.finishFile()
+			return nil
+		}
+		var queuedAt time.Time
+		if batch.Entries, queuedAt = a.takeQueue(batch.Entries); len(batch.Entries) == 0 {
+			continue
+		}
+		if err := a.commitBatch(&batch); err != nil {
+			return err
+		}
+		batch.Latency = time.Since(queuedAt)
+		a.store.options.Listener.HandleBatch(batch)
+		a.store.pendingCount.Add(-int64(len(batch.Entries)))
+		clear(batch.Entries)
+		if a.large {
+			time.Sleep(min(largePauseFactor*batch.FlushDuration, maxLargePause))
+		}
+	}
+}
+
+func isDiskFullError(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// commitBatch writes and flushes batch.Entries, and fills the other fields.
+func (a *appender) commitBatch(batch *Batch) error {
+	*batch = Batch{Entries: batch.Entries, DiskFull: true}
+	if a.store.diskFull.Load() {
+		return nil
+	}
+	err := a.writeEntries(batch.Entries)
+	if isDiskFullError(err) {
+		a.store.diskFull.Store(true)
+		if a.table != nil && a.offset > max(a.table.file.length.Load(), int64(fileHeaderBytes)) {
+			a.finishFile() // its end is unknown
+		}
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("write the log: %w", err)
+	}
+	start := time.Now()
+	// After a failed flush the kernel may have dropped the pages, so a retry would prove nothing.
+	if err := a.output.SyncData(); err != nil {
+		return fmt.Errorf("flush log file %s: %w", a.table.file.getName(), err)
+	}
+	batch.DiskFull, batch.FlushDuration, batch.ByteCount = false, time.Since(start), a.offset-int64(a.locations[0].offset)
+	a.table.addLocations(a.locations)
+	if a.offset >= a.getFileLimit() {
+		a.finishFile()
+	}
+	return nil
+}
+
+// getFileLimit returns the size at which the current file is finished. It is random, because a
+// shard's replicas receive the same bytes, and a quorum hides only a pause that they do not share.
+func (a *appender) getFileLimit() int64 {
+	fileBytes := a.store.options.FileBytes
+	return fileBytes - int64(a.table.file.salt)%(fileBytes/4+1)
+}
+
+func (a *appender) writeEntries(entries []Entry) error {
+	if a.output == nil {
+		if err := a.startFile(); err != nil {
+			return err
+		}
+	}
+	batchOffset, end := a.offset, a.offset
+	for index := range entries {
+		prefix := newEntryPrefix(&entries[index], batchOffset)
+		end += prefix.getEntryLength()
+	}
+	if err := a.preallocate(end); err != nil {
+		return err
+	}
+	a.locations = a.locations[:0]
+	for index := range entries {
+		if next := index + prefetchDistance; next < len(entries) {
+			prefetch.Slice(entries[next].Record.Header)
+			prefetch.Slice(entries[next].Record.Body)
+		}
+		if err := a.writeEntry(&entries[index], batchOffset); err != nil {
+			return err
+		}
+	}
+	return a.writeBuffer()
+}
+
+func (a *appender) writeEntry(entry *Entry, batchOffset int64) error {
+	prefix, start := newEntryPrefix(entry, batchOffset), a.offset
+	a.offset += prefix.getEntryLength()
+	a.locations = append(a.locations, segmentLocation{entry.Segment, location{prefix.sequence, extent{uint32(start), uint32(a.offset - start)}}})
+	a.buffer = prefix.appendTo(a.buffer, a.table.file.salt, start)
+	if prefix.getTableLength() > 0 {
+		a.buffer = appendBlockTable(a.buffer, entry.Record.Header, entry.Record.Body)
+	}
+	chunkBytes := writeChunkBytes
+	if a.large {
+		chunkBytes = largeWriteChunkBytes
+	}
+	for _, data := range [...][]byte{entry.Record.Header, entry.Record.Body} {
+		for len(a.buffer)+len(data) > chunkBytes {
+			count := max(chunkBytes-len(a.buffer), 0)
+			a.buffer, data = append(a.buffer, data[:count]...), data[count:]
+			if err := a.writeBuffer(); err != nil {
+				return err
+			}
+			if _, err := a.output.SyncTo(a.offset); err != nil {
+				return fmt.Errorf("write back log file %s: %v", a.table.file.getName(), err) //nolint:errorlint // ENOSPC is fatal here, as in a flush
+			}
+		}
+		a.buffer = append(a.buffer, data...)
+	}
+	return nil
+}
+
+func (a *appender) writeBuffer() error {
+	_, err := a.output.Write(a.buffer)
+	a.buffer = a.buffer[:0]
+	return err
+}
+
+// preallocate reserves the file through end without writing to it; see journal/log-files.md.
+func (a *appender) preallocate(end int64) error {
+	if end <= a.allocated {
+		return nil
+	}
+	end += min(max(end, minPreallocationBytes), maxPreallocationBytes, max(a.getFileLimit()-end, 0))
+	if !a.store.hasSpace(end - a.allocated) {
+		return syscall.ENOSPC
+	}
+	if err := a.output.Preallocate(a.allocated, end-a.allocated); err != nil && !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	a.allocated = end
+	return nil
+}
+
+func (a *appender) startFile() (err error) {
+	if a.output, a.table, err = a.store.createFile(); err == nil {
+		a.buffer = appendFileHeader(a.buffer[:0], formatVersion)
+		a.offset, a.allocated = int64(len(a.buffer)), 0
+	}
+	return err
+}
+
+// finishFile hands the current file to the next checkpoint. It is never appended to again.
+func (a *appender) finishFile() {
+	if a.output != nil {
+		a.output.Close()
+		a.store.queueCheckpoint(a.table)
+		a.output, a.table = nil, nil
+	}
+}

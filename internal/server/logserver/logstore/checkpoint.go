@@ -1,0 +1,147 @@
+package logstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/civet-labs/cutlog/internal/platform/wakeup"
+)
+
+func (s *Store) queueCheckpoint(table *fileTable) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.finishedTables = append(s.finishedTables, table)
+	wakeup.Notify(s.checkpointReady)
+}
+
+// runCheckpoints is the only writer of the index.
+func (s *Store) runCheckpoints(ctx context.Context) (err error) {
+	for err == nil {
+		select {
+		case <-s.checkpointReady:
+			if !s.diskFull.Load() {
+				err = s.writeCheckpoints()
+			}
+		case <-s.indexDamaged:
+			err = s.rebuildIndex(ctx)
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return fmt.Errorf("write the record index: %w", err)
+}
+
+// writeCheckpoints moves the tables of finished files into the index.
+func (s *Store) writeCheckpoints() error {
+	for {
+		s.mutex.Lock()
+		finished := s.finishedTables
+		s.mutex.Unlock()
+		if len(finished) == 0 {
+			return nil
+		}
+		table := finished[0]
+		if err := s.indexFile(table); pebble.IsCorruptionError(err) {
+			wakeup.Notify(s.indexDamaged) // the table stays queued
+			return nil
+		} else if err != nil {
+			return err
+		}
+		s.mutex.Lock()
+		s.finishedTables = slices.Delete(s.finishedTables, 0, 1)
+		s.tables = slices.DeleteFunc(slices.Clone(s.tables), func(other *fileTable) bool { return other == table })
+		s.mutex.Unlock()
+		s.limitPageCache(table.file)
+	}
+}
+
+// indexFile adds a finished file to the index, or deletes it if nothing was ever written to it.
+func (s *Store) indexFile(table *fileTable) error {
+	if len(table.segments) == 0 {
+		path := s.getFilePath(table.file.fileID)
+		info, err := s.options.FS.Stat(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		} else if err == nil && info.Size() == 0 {
+			return s.options.FS.Remove(path)
+		}
+	}
+	if err := s.index.addFile(table); err != nil {
+		return err
+	}
+	_, err := s.index.db.AsyncFlush()
+	return err
+}
+
+// replaceIndex closes the current index, if any, once its readers have finished.
+func (s *Store) replaceIndex(replacement *index) (err error) {
+	s.indexMutex.Lock()
+	defer s.indexMutex.Unlock()
+	if s.index != nil {
+		err = s.index.db.Close()
+	}
+	s.index = replacement
+	s.descriptors.dropAllFiles()
+	return err
+}
+
+func (s *Store) reopenIndex() error {
+	opened, err := openIndex(s.options.FS, s.getIndexDirectory(), s.options.Logger, func() { wakeup.Notify(s.indexDamaged) })
+	if err != nil {
+		return err
+	}
+	return s.replaceIndex(opened)
+}
+
+// resetIndex replaces the index with an empty one.
+func (s *Store) resetIndex() error {
+	_ = s.replaceIndex(nil) // a damaged index may fail to close cleanly
+	select {
+	case <-s.indexDamaged:
+	default:
+	}
+	if err := s.options.FS.RemoveAll(s.getIndexDirectory()); err != nil {
+		return err
+	}
+	return s.reopenIndex()
+}
+
+// rebuildIndex recomputes a damaged index while appends continue.
+func (s *Store) rebuildIndex(ctx context.Context) error {
+	s.options.Logger.Warn("the record index is damaged; rebuilding it from the log files")
+	s.indexIncomplete.Store(true)
+	if err := s.resetIndex(); err != nil {
+		return err
+	}
+	files, tables := s.listFiles()
+	for _, file := range files {
+		if ctx.Err() != nil {
+			return nil //nolint:nilerr // the next start indexes the remaining files
+		}
+		if file.length.Load() == 0 || slices.ContainsFunc(tables, func(table *fileTable) bool { return table.file == file }) {
+			continue
+		}
+		table, err := s.recoverFile(file)
+		if err == nil {
+			err = s.index.addFile(table)
+		}
+		if err = errors.Join(err, s.writeCheckpoints()); err != nil {
+			return err
+		}
+	}
+	s.indexIncomplete.Store(false)
+	gaps, err := s.index.listGaps()
+	for _, gap := range gaps {
+		s.options.Listener.HandleDamage(gap)
+	}
+	wakeup.Notify(s.checkpointReady)
+	return errors.Join(err, s.index.db.Flush())
+}
+
+// IsRebuildingIndex reports whether older records are unreadable for now.
+func (s *Store) IsRebuildingIndex() bool { return s.indexIncomplete.Load() }

@@ -1,0 +1,241 @@
+// Package logstore keeps a log server's records in append-only files.
+//
+// All segments share the files. A record is readable, and reported to the
+// Listener, only after its flush. The files are the only irreplaceable state:
+// the index is recomputed from them. docs/formats/logstore.md has the layout.
+package logstore
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/civet-labs/cutlog/internal/platform/disk"
+	"github.com/civet-labs/cutlog/internal/platform/wakeup"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+const (
+	// defaultFileBytes bounds the scan at a restart and the memory for unindexed records.
+	defaultFileBytes = 128 << 20
+	// Without a bound, fast appends fill all memory with pages that nobody reads (journal/log-files.md).
+	defaultCachedBytes = 2 << 30
+	// A record above largeRecordBytes is written apart from the other agents' group commit.
+	largeRecordBytes = 1 << 20
+	// Appends leave a reserve for the index and for other nodes on the disk:
+	// 1/reserveDivisor of its size, up to maxReserveBytes.
+	reserveDivisor  = 20
+	maxReserveBytes = 256 << 20
+	// resumeBytes is the space above the reserve at which appends resume.
+	resumeBytes = maxPreallocationBytes
+)
+
+// The errors of a Store and its Readers.
+var (
+	ErrUnknownFormat = errors.New("unknown log store format")
+	// ErrNotHeld says nothing about other replicas.
+	ErrNotHeld = errors.New("this replica does not hold the record")
+	ErrDamaged = errors.New("the record is damaged")
+	// ErrOutOfRange means that the requested bytes are outside the record's body.
+	ErrOutOfRange = errors.New("the range is outside the record")
+	// ErrIndexUnavailable means that the index is being rebuilt or is closed.
+	ErrIndexUnavailable = errors.New("the record index is unavailable")
+)
+
+// Entry is a record of a segment.
+type Entry struct {
+	Segment protocol.SegmentID
+	Record  protocol.Record
+}
+
+// IsLarge reports whether record is written apart from small records.
+func IsLarge(record *protocol.Record) bool { return record.GetPayloadSize() > largeRecordBytes }
+
+// Batch is the result of one group commit.
+type Batch struct {
+	// Entries are in the order of Append. The slice is reused after HandleBatch.
+	Entries []Entry
+	// DiskFull means that the entries were not stored.
+	DiskFull  bool
+	ByteCount int64
+	// Latency runs from the Append of the first entry to the end of the flush.
+	Latency, FlushDuration time.Duration
+}
+
+// Listener receives a Store's events, from several goroutines.
+type Listener interface {
+	HandleBatch(batch Batch)
+	// HandleDamage names records that should be fetched elsewhere and appended again.
+	HandleDamage(records protocol.SegmentRange)
+}
+
+// Options configure a Store. The zero value of a number selects its default.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	Logger    *slog.Logger
+	Listener  Listener
+	// A file is finished and indexed at a random size from three quarters of FileBytes to FileBytes.
+	FileBytes int64
+	// CachedBytes bounds what appends leave of finished files in the page cache.
+	CachedBytes         int64
+	ScrubBytesPerSecond int
+	// ScrubPause is the least pause before each pass of the scrub.
+	ScrubPause time.Duration
+}
+
+// Store is a log server's storage. It is safe for concurrent use.
+type Store struct {
+	options      Options
+	small, large *appender
+	descriptors  *descriptorCache
+	locations    locationCache
+	// pendingCount is the number of appended entries whose HandleBatch has not returned.
+	pendingCount atomic.Int64
+	// While diskFull is set every batch fails, so that a segment gets no gap.
+	diskFull atomic.Bool
+
+	// cachedFiles are the newest finished files, of cachedBytes in all. Only the writer of checkpoints uses them.
+	cachedFiles []*logFile
+	cachedBytes int64
+
+	checkpointReady chan struct{}
+	indexDamaged    chan struct{}
+
+	// A Reader holds indexMutex shared; replacing or closing index holds it
+	// exclusively. Appends never take it.
+	indexMutex sync.RWMutex
+	index      *index
+	// indexIncomplete is set while index lacks some file that is not in tables.
+	indexIncomplete atomic.Bool
+
+	mutex sync.Mutex
+	// files has every file, and tables the unindexed ones, both by rising number.
+	// Readers share them, so their elements are never overwritten.
+	files  []*logFile
+	tables []*fileTable
+	// finishedTables are the tables that wait for a checkpoint.
+	finishedTables []*fileTable
+}
+
+// Open recovers the store in options.Directory, which must exist. Everything
+// that it finds is durable when it returns. The caller must call Run.
+func Open(options Options) (*Store, error) {
+	options.FileBytes = cmp.Or(options.FileBytes, defaultFileBytes)
+	options.CachedBytes = cmp.Or(options.CachedBytes, defaultCachedBytes)
+	options.ScrubBytesPerSecond = cmp.Or(options.ScrubBytesPerSecond, defaultScrubBytesPerSecond)
+	options.ScrubPause = cmp.Or(options.ScrubPause, defaultScrubPause)
+	s := &Store{options: options, descriptors: newDescriptorCache(maxOpenFiles), checkpointReady: make(chan struct{}, 1), indexDamaged: make(chan struct{}, 1)}
+	s.small, s.large = newAppender(s, false), newAppender(s, true)
+	if err := s.recoverFiles(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open the log store in %s: %w", options.Directory, err), s.replaceIndex(nil))
+	}
+	return s, nil
+}
+
+// Run writes, indexes and scrubs until ctx ends or the disk fails, and then
+// closes the store. Entries that are still queued are dropped.
+func (s *Store) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, run := range []func(context.Context) error{s.small.run, s.large.run, s.runCheckpoints, s.runScrub} {
+		group.Go(func() error { return run(ctx) })
+	}
+	err := group.Wait()
+	if err == nil && !s.diskFull.Load() {
+		// With every file indexed, the next start scans nothing.
+		if err = s.writeCheckpoints(); err == nil {
+			err = s.index.db.Flush()
+		}
+	}
+	return errors.Join(err, s.replaceIndex(nil))
+}
+
+// Append queues entry, whose bytes must stay unchanged. It does not block, so the
+// caller bounds the queue. Entries are stored in order, but only among the large
+// and among the small ones. Appending a record again replaces its earlier copy.
+func (s *Store) Append(entry Entry) {
+	s.pendingCount.Add(1)
+	if IsLarge(&entry.Record) {
+		s.large.enqueue(entry)
+	} else {
+		s.small.enqueue(entry)
+	}
+}
+
+// CheckDiskFull measures the free space and reports whether appends fail. After
+// a failure they resume only here, once the Listener has seen every failed entry.
+func (s *Store) CheckDiskFull() bool {
+	if !s.diskFull.Load() {
+		if !s.hasSpace(0) {
+			s.diskFull.Store(true)
+		}
+	} else if s.pendingCount.Load() == 0 && s.hasSpace(resumeBytes) {
+		s.diskFull.Store(false)
+		wakeup.Notify(s.checkpointReady)
+	}
+	return s.diskFull.Load()
+}
+
+// hasSpace is true on a file system that cannot tell: a write then reports ENOSPC.
+func (s *Store) hasSpace(byteCount int64) bool {
+	usage, err := s.options.FS.GetDiskUsage(s.options.Directory)
+	return err != nil || usage.AvailBytes >= uint64(byteCount)+min(usage.TotalBytes/reserveDivisor, maxReserveBytes)
+}
+
+func (s *Store) getLogDirectory() string { return s.options.FS.PathJoin(s.options.Directory, "log") }
+
+func (s *Store) getIndexDirectory() string {
+	return s.options.FS.PathJoin(s.options.Directory, "index")
+}
+
+func (s *Store) getFilePath(id fileID) string {
+	return s.options.FS.PathJoin(s.getLogDirectory(), id.getName())
+}
+
+// createFile creates the next log file and makes its name durable.
+func (s *Store) createFile() (vfs.File, *fileTable, error) {
+	var salt [4]byte
+	rand.Read(salt[:])
+	// A salt of 0 would match every position of a block that was never written.
+	table := newFileTable(&logFile{fileID: fileID{number: 1, salt: littleEndian.Uint32(salt[:]) | 1}})
+	s.mutex.Lock()
+	if len(s.files) > 0 {
+		table.file.number = s.files[len(s.files)-1].number + 1
+	}
+	s.files, s.tables = append(s.files, table.file), append(s.tables, table)
+	s.mutex.Unlock()
+
+	output, err := s.options.FS.Create(s.getFilePath(table.file.fileID), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		if err = disk.SyncDirectory(s.options.FS, s.getLogDirectory()); err == nil {
+			return output, table, nil
+		}
+		output.Close()
+	}
+	s.queueCheckpoint(table)
+	return nil, nil, err
+}
+
+func (s *Store) listFiles() ([]*logFile, []*fileTable) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.files, s.tables
+}
+
+func findFile(files []*logFile, number uint32) *logFile {
+	index, found := slices.BinarySearchFunc(files, number, func(file *logFile, number uint32) int { return cmp.Compare(file.number, number) })
+	if !found {
+		return nil
+	}
+	return files[index]
+}

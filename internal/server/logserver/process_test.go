@@ -1,0 +1,182 @@
+package logserver_test
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/rpc/logquery"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+)
+
+// fixture is a real cluster with saved files. Their content is random, so it is stored raw.
+type fixture struct {
+	*testcluster.Cluster
+	t        *testing.T
+	dialer   *transport.Dialer
+	client   *client.Client
+	agent    *client.Agent
+	locators []change.Locator
+	contents [][]byte
+}
+
+func startFixture(t *testing.T) *fixture {
+	f := &fixture{Cluster: testcluster.Start(t), t: t}
+	f.dialer, f.client = f.Connect(""), f.Dial()
+	var err error
+	f.agent, err = f.client.OpenAgent(testcluster.NewContext(t), "writer")
+	require.NoError(t, err)
+	return f
+}
+
+// saveFiles saves one change with a new file of each length.
+func (f *fixture) saveFiles(lengths ...int) {
+	var saved client.Change
+	for _, length := range lengths {
+		content := make([]byte, length)
+		_, _ = rand.NewChaCha8([32]byte{byte(len(f.contents))}).Read(content)
+		saved.Files = append(saved.Files, client.Put(fmt.Sprint("file", len(f.contents)), content, client.BaseVersion(0)))
+		f.contents = append(f.contents, content)
+	}
+	ctx := testcluster.NewContext(f.t)
+	receipt, err := f.agent.Save(ctx, saved)
+	require.NoError(f.t, err)
+	published, err := f.client.GetChange(ctx, receipt.Position)
+	require.NoError(f.t, err)
+	for _, entry := range published.ListPuts() {
+		f.locators = append(f.locators, entry.Locator)
+	}
+}
+
+func (f *fixture) postContent(node *testcluster.Node, body []byte) (*http.Response, error) {
+	return f.dialer.Do(testcluster.NewContext(f.t), node.GetID(), transport.Request{Method: http.MethodPost, Path: logquery.ContentPath, Body: body})
+}
+
+// waitUntilHeld waits until node itself serves every file. Whatever it serves meanwhile must be right.
+func (f *fixture) waitUntilHeld(node *testcluster.Node) {
+	testcluster.WaitUntil(f.t, func() error {
+		response, err := f.postContent(node, codec.Append(nil, &logquery.Request{Locators: f.locators}))
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		reader := bufio.NewReader(response.Body)
+		for index, content := range f.contents {
+			if status, err := reader.Peek(1); err != nil || logquery.Status(status[0]) == logquery.StatusUnknown {
+				return fmt.Errorf("%s lacks file %d", node.Name, index)
+			}
+			expected := append(logquery.AppendAnswerPrefix(nil, logquery.StatusFound, len(content)), content...)
+			actual := make([]byte, len(expected))
+			count, err := io.ReadFull(reader, actual)
+			require.True(f.t, bytes.HasPrefix(expected, actual[:count]), "%s served wrong bytes of file %d", node.Name, index)
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// damageFile flips a bit in the stored copy of a file's last bytes.
+func (f *fixture) damageFile(node *testcluster.Node, index int) {
+	paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "log", "*.log"))
+	require.NoError(f.t, err)
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		require.NoError(f.t, err)
+		if offset := bytes.Index(data, f.contents[index][len(f.contents[index])-32:]); offset >= 0 {
+			file, err := os.OpenFile(path, os.O_WRONLY, 0)
+			require.NoError(f.t, err)
+			defer file.Close()
+			_, err = file.WriteAt([]byte{data[offset] ^ 1}, int64(offset))
+			require.NoError(f.t, err)
+			return
+		}
+	}
+	f.t.Fatalf("%s does not store file %d", node.Name, index)
+}
+
+func TestReplicaHealsOnRealProcesses(t *testing.T) {
+	f := startFixture(t)
+	f.saveFiles(100)
+	f.saveFiles(5000, 50_000, 200, 3<<20)
+	node := f.ListNodes(cluster.LogServer)[0]
+	f.waitUntilHeld(node)
+
+	t.Log("flipped bits in a small record and deep in a large one")
+	f.damageFile(node, 0)
+	f.damageFile(node, 4)
+	contents, err := logquery.NewClient(f.dialer).ReadContentFrom(testcluster.NewContext(t), 0, f.locators)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(bytes.Join(f.contents, nil), bytes.Join(contents, nil)))
+	f.waitUntilHeld(node)
+
+	t.Log("a kill, with saves while the server is down")
+	node.Kill()
+	oldDisk := node.CopyDisk()
+	f.saveFiles(300, 2<<20)
+	node.Start()
+	f.waitUntilHeld(node)
+
+	t.Log("an old disk")
+	node.Stop()
+	node.RestoreDisk(oldDisk)
+	f.saveFiles(400)
+	node.Start()
+	f.waitUntilHeld(node)
+
+	t.Log("an empty disk, with another member paused")
+	node.Kill()
+	node.Wipe()
+	f.waitUntilHeld(f.ListNodes(cluster.LogServer)[2])
+	f.ListNodes(cluster.LogServer)[1].Pause()
+	node.Start()
+	f.waitUntilHeld(node)
+	f.ListNodes(cluster.LogServer)[1].Resume()
+	f.WaitUntilHealthy()
+}
+
+func TestBadReadRequestsAreRefused(t *testing.T) {
+	f := startFixture(t)
+	f.saveFiles(100)
+	node, ctx := f.ListNodes(cluster.LogServer)[0], testcluster.NewContext(t)
+	for code, body := range map[apierror.Code][]byte{
+		apierror.InvalidArgument: {9, 1},
+		apierror.LimitExceeded:   codec.Append(nil, &logquery.Request{Locators: make([]change.Locator, logquery.MaxRequestItems+1)}),
+	} {
+		_, err := f.postContent(node, body) //nolint:bodyclose // there is no body with an error
+		require.ErrorIs(t, err, code)
+	}
+
+	queries, locator := logquery.NewClient(f.dialer), f.locators[0]
+	for _, offset := range []uint32{1, 1<<32 - 1} {
+		outside := locator
+		outside.Offset = offset
+		_, err := queries.ReadContent(ctx, []change.Locator{outside})
+		require.ErrorIs(t, err, apierror.NotFound)
+	}
+	header, err := queries.ReadHeader(ctx, locator.Shard, locator.Segment, locator.Sequence)
+	require.NoError(t, err)
+	require.NoError(t, change.ParseHeader(header, locator.Sequence, new(change.Header)))
+	_, err = queries.ReadHeader(ctx, locator.Shard, locator.Segment, locator.Sequence+1)
+	require.ErrorIs(t, err, apierror.Unavailable, "a later record of an open segment is unknown, not absent")
+
+	f.waitUntilHeld(node)
+	_, tail, err := queries.ReadTail(ctx, node.GetID(), locator.Segment)
+	require.NoError(t, err)
+	require.Equal(t, locator.Sequence, tail)
+}

@@ -1,0 +1,220 @@
+// Package logserver is the log server role: a replica of its shard's segments.
+//
+// Replica is the protocol, free of I/O; Start attaches it to a logstore.Store
+// and the network. docs/internals/logserver.md describes the mechanism.
+package logserver
+
+import (
+	"slices"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/logserver/logstore"
+)
+
+// roundLength is the period of all retransmission and background work.
+const roundLength = 100 * time.Millisecond
+
+// RecordReader reads flushed records. A read that finds damage fails, and the
+// storage then calls Replica.HandleDamage.
+type RecordReader interface {
+	// ListSequences returns the held sequences of a segment, damaged ones included.
+	ListSequences(segment protocol.SegmentID) (logstore.SequenceSet, error)
+	ReadRecord(segment protocol.SegmentID, sequence uint64) (protocol.Record, error)
+	ReadHeader(segment protocol.SegmentID, sequence uint64) ([]byte, error)
+}
+
+// ReadJob runs outside the Replica and must not touch it. The completion that it
+// returns runs as a step of the Replica.
+type ReadJob func(reader RecordReader) (complete func(now time.Duration))
+
+// Storage is a Replica's disk. No method blocks or calls back.
+type Storage interface {
+	// Append queues entry, as logstore.Store.Append does. Replica.HandleBatch gets the result.
+	Append(entry logstore.Entry)
+	// StartRead queues job, or returns false if too many are queued.
+	StartRead(job ReadJob) bool
+}
+
+// Config is what a Replica needs.
+type Config struct {
+	Self     cluster.NodeID
+	Boot     protocol.BootID
+	Views    *cluster.ViewHolder
+	GrantKey []byte
+	Sender   protocol.Sender
+	Storage  Storage
+}
+
+// Replica is the state machine of one boot of a log server. It is not safe for concurrent use.
+type Replica struct {
+	Config
+
+	view *cluster.View
+	// shard is 0 for a spare.
+	shard    cluster.ShardID
+	removed  bool
+	stopping bool
+	diskFull bool
+
+	// segments has every segment that is not retired; segmentList has them in order of arrival.
+	segments    map[protocol.SegmentID]*segment
+	segmentList []*segment
+	unloaded    []*segment
+
+	roundNumber uint64
+	nextRoundAt time.Duration
+	roundCounts roundCounts
+	// skippableRounds is how many rounds would find no work, unless a step comes first.
+	skippableRounds uint64
+
+	admission
+	acknowledger
+	reporter
+	catalog
+	filler
+	peers []peer
+}
+
+// NewReplica returns a Replica that knows no segment yet.
+func NewReplica(config Config) *Replica {
+	r := &Replica{Config: config, segments: map[protocol.SegmentID]*segment{}}
+	r.cursors = map[cluster.ShardID]protocol.SegmentID{}
+	r.acknowledgements = map[protocol.Address]*protocol.Acknowledge{}
+	r.fills = map[protocol.SegmentID]*fill{}
+	r.applyView()
+	return r
+}
+
+// Step handles one message.
+func (r *Replica) Step(now time.Duration, from protocol.Address, message protocol.Message) {
+	r.handleMessage(now, from, message, validateMessage(message))
+	r.finishStep(now)
+}
+
+// handleMessage takes the result of validateMessage, which is too slow to run under a mutex.
+func (r *Replica) handleMessage(now time.Duration, from protocol.Address, message protocol.Message, validationError error) {
+	switch message := message.(type) {
+	case *protocol.Append:
+		r.handleAppend(now, from, message, validationError)
+	case *protocol.Seal:
+		r.handleSeal(from, message)
+	case *protocol.SegmentStates:
+		r.handleSegmentStates(from, message)
+	case *protocol.PeerTails:
+		r.handlePeerTails(from, message)
+	case *protocol.PulledRecords:
+		if validationError == nil {
+			r.handlePulledRecords(now, from, message)
+		}
+	case *protocol.PullRecords:
+		r.answerFromStorage(from, func(reader RecordReader) protocol.Message { return readRecords(reader, message) })
+	case *protocol.FetchHeaders:
+		r.answerFromStorage(from, func(reader RecordReader) protocol.Message { return readHeaders(reader, message) })
+	}
+}
+
+// finishStep starts the work that the preceding steps made possible, in batches.
+func (r *Replica) finishStep(now time.Duration) {
+	r.skippableRounds = 0
+	r.sendAcknowledgements()
+	r.sendReports(now)
+	r.startLoad()
+	r.startPulls(now)
+}
+
+// Tick does the work that is due. The runner calls it no later than GetDeadline.
+func (r *Replica) Tick(now time.Duration) {
+	r.applyView()
+	if now < r.nextRoundAt {
+		r.finishStep(now)
+		return
+	}
+	// No round that is a multiple of idleRounds is skipped.
+	r.roundNumber += min(uint64((now-r.nextRoundAt)/roundLength), r.countRoundsBeforeIdleWork())
+	r.nextRoundAt = now + roundLength
+	r.runRound(now)
+	r.roundNumber++
+	r.finishStep(now)
+	if r.isIdle() {
+		r.skippableRounds = r.countRoundsBeforeIdleWork()
+	}
+}
+
+func (r *Replica) countRoundsBeforeIdleWork() uint64 {
+	return (idleRounds - r.roundNumber%idleRounds) % idleRounds
+}
+
+// isIdle reports whether the round that has just run left nothing to retransmit or to wait for.
+func (r *Replica) isIdle() bool {
+	return r.roundCounts.unsettledCount == 0 && len(r.fills) == 0 && (r.checkedAll || r.shard == 0) &&
+		!slices.ContainsFunc(r.peers, func(p peer) bool { return p.silent })
+}
+
+// GetDeadline returns when Tick next has work.
+func (r *Replica) GetDeadline() time.Duration {
+	if len(r.unreported) > 0 {
+		return min(r.nextRoundAt, r.nextReportAt)
+	}
+	return r.nextRoundAt + time.Duration(r.skippableRounds)*roundLength
+}
+
+func (r *Replica) runRound(now time.Duration) {
+	r.segmentList = slices.DeleteFunc(r.segmentList, r.retireSegment)
+	r.roundCounts = roundCounts{}
+	var queried []protocol.SegmentID
+	var repeated []*segment
+	for _, s := range r.segmentList {
+		r.roundCounts.addSegment(s)
+		r.checkSegment(now, s)
+		if r.isQueryDue(now, s) {
+			queried = append(queried, s.ID)
+		}
+		if r.isRepeatDue(now, s) {
+			repeated = append(repeated, s)
+		}
+	}
+	r.checkedAll = r.checkedAll || r.pagedAll && r.roundCounts.unloadedCount == 0
+	r.sendTails(repeated, true)
+	r.sendQueries(r.restartFills(now, queried))
+	r.announceTails()
+}
+
+// applyView follows a change of the membership, such as this spare joining a shard.
+func (r *Replica) applyView() {
+	view := r.Views.Get()
+	if view == r.view {
+		return
+	}
+	r.view, r.skippableRounds = view, 0
+	self, _ := view.FindNode(r.Self)
+	r.removed = self.Removed
+	shard, _ := view.FindShardOf(r.Self)
+	if shard.ID != r.shard {
+		r.shard, r.pagedAll, r.checkedAll = shard.ID, false, false
+	}
+	r.sequencers = view.ListVoters()
+	r.setAggregators(view)
+	r.setPeers(slices.DeleteFunc(shard.Members[:], func(id cluster.NodeID) bool { return id == r.Self || id == 0 }))
+}
+
+// HandleDisconnect notes that messages to or from peer may have been lost.
+func (r *Replica) HandleDisconnect(now time.Duration, from protocol.Address) {
+	if peer := r.findPeer(from); peer != nil && peer.pull != nil {
+		r.abortPull(peer)
+		r.finishStep(now)
+	}
+}
+
+// SetDiskFull says whether the storage refuses appends.
+func (r *Replica) SetDiskFull(full bool) { r.diskFull = full }
+
+// BeginStop makes the Replica refuse new records. Those that it has accepted are
+// still acknowledged, unless their segment gets a refusal first.
+func (r *Replica) BeginStop() { r.stopping = true }
+
+// IsDrained reports whether every accepted record has been flushed and reported.
+func (r *Replica) IsDrained() bool {
+	return r.unflushedBytes == [sizeClassCount]int{} && len(r.unreported) == 0
+}

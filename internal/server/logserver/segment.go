@@ -1,0 +1,184 @@
+package logserver
+
+import (
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/logserver/logstore"
+)
+
+// segment is a Replica's state of one segment. Once loaded,
+// First-1 <= tail <= submitted.
+type segment struct {
+	protocol.SegmentState
+	// isReplica is false on a server that joined the shard after the segment was opened.
+	isReplica bool
+	// loaded means that tail accounts for what earlier boots stored.
+	loaded bool
+	// tail is the last flushed record, and submitted the last one given to the storage.
+	tail, submitted uint64
+	submittedClass  sizeClass
+	// buffered holds, by sequence, records that cannot be submitted yet.
+	buffered []protocol.Record
+	// advancedAt is when tail last moved, and bufferedAt when buffered last became non-empty.
+	advancedAt, bufferedAt time.Duration
+
+	// refusal is 0 while this boot may acknowledge the segment. It never returns to 0.
+	refusal protocol.RefusalReason
+	// grant is the verified grant, and writer the connection that last presented it.
+	grant              protocol.Grant
+	writer             protocol.Address
+	acknowledgementDue bool
+	seal               *sealRequest
+
+	// unreportedHeaders are those of the records up to tail that no report has carried.
+	unreportedHeaders [][]byte
+	reportDue         bool
+
+	peerTails [cluster.ReplicaCount - 1]peerTail
+	// overdueTarget is getTarget of the last round. The writer's own copy of a
+	// newer record is probably on its way, so that one is not pulled yet.
+	overdueTarget uint64
+}
+
+// clampToEnd leaves out the records past a known end, which are never published.
+func (s *segment) clampToEnd(sequence uint64) uint64 {
+	if s.Closed {
+		return min(sequence, s.End)
+	}
+	return sequence
+}
+
+// getDurable returns the last record that the sequencers know to be durable.
+func (s *segment) getDurable() uint64 {
+	if s.Closed {
+		return s.End
+	}
+	return s.Cut
+}
+
+// getTarget returns the last record that this replica knows it should hold.
+func (s *segment) getTarget() uint64 {
+	target := max(s.getDurable(), s.peerTails[0].tail, s.peerTails[1].tail)
+	if s.seal != nil {
+		target = max(target, s.seal.fillThrough)
+	}
+	if len(s.buffered) > 0 {
+		target = max(target, s.buffered[len(s.buffered)-1].Sequence)
+	}
+	return s.clampToEnd(target)
+}
+
+func (s *segment) isUncut() bool { return s.loaded && s.clampToEnd(s.tail) > s.Cut }
+
+func (s *segment) isFullyCut() bool { return s.Closed && s.Cut >= s.End }
+
+// isSettled reports whether an open segment is cut and equal on every member.
+func (s *segment) isSettled() bool {
+	return s.loaded && !s.Closed && s.submitted == s.Cut && s.getTarget() == s.Cut &&
+		max(min(s.peerTails[0].tail, s.peerTails[1].tail), s.First-1) == s.Cut
+}
+
+func (s *segment) stopAcknowledging(reason protocol.RefusalReason) {
+	if s.refusal == 0 {
+		s.refusal = reason
+	}
+}
+
+// isRetired reports whether a segment that is not in memory is known to be closed.
+// The pages up to the cursor listed every segment, and only closed ones leave memory.
+func (r *Replica) isRetired(shard cluster.ShardID, id protocol.SegmentID) bool {
+	return id <= r.cursors[shard]
+}
+
+// ensureSegment returns the state of a segment, which it creates if necessary.
+func (r *Replica) ensureSegment(description *protocol.Segment) *segment {
+	if s := r.segments[description.ID]; s != nil {
+		return s
+	}
+	s := &segment{SegmentState: protocol.SegmentState{Segment: *description, Cut: description.First - 1}}
+	s.tail, s.submitted = s.Cut, s.Cut
+	index := description.FindReplica(r.Self)
+	s.isReplica = index >= 0
+	switch {
+	case r.isRetired(s.Shard, s.ID):
+		s.refusal = protocol.RefusedSealed
+	case !s.isReplica || description.Replicas[index].Boot != r.Boot:
+		s.refusal = protocol.RefusedRestarted
+	default:
+		s.loaded = true // it was opened during this boot, so the disk has nothing of it
+	}
+	if !s.loaded {
+		r.unloaded = append(r.unloaded, s)
+	}
+	r.segments[s.ID], r.segmentList = s, append(r.segmentList, s)
+	return s
+}
+
+// retireSegment evicts a segment that needs no more work, and reports whether it did.
+func (r *Replica) retireSegment(s *segment) bool {
+	if !s.isFullyCut() || !s.loaded || s.tail < s.End || s.tail != s.submitted || !r.isRetired(s.Shard, s.ID) {
+		return false
+	}
+	r.dropBuffered(s)
+	delete(r.segments, s.ID)
+	return true
+}
+
+// checkSegment is one segment's share of a round.
+func (r *Replica) checkSegment(now time.Duration, s *segment) {
+	if !s.loaded {
+		return
+	}
+	if len(s.buffered) > 0 && now-max(s.bufferedAt, s.advancedAt) > bufferTimeout {
+		r.dropBuffered(s)
+	}
+	if s.submitted < s.overdueTarget {
+		r.requestFill(s.ID)
+	}
+	s.overdueTarget = s.getTarget()
+}
+
+// startLoad reads what the disk holds of the segments in r.unloaded.
+func (r *Replica) startLoad() {
+	if len(r.unloaded) == 0 || r.roundCounts.loadFailed {
+		return
+	}
+	segments := r.unloaded
+	started := r.Storage.StartRead(func(reader RecordReader) func(time.Duration) {
+		held := make([]logstore.SequenceSet, 0, len(segments))
+		for _, s := range segments {
+			sequences, err := reader.ListSequences(s.ID) // ID is immutable
+			if err != nil {
+				break
+			}
+			held = append(held, sequences)
+		}
+		return func(now time.Duration) {
+			for index, sequences := range held {
+				r.finishLoad(now, segments[index], sequences)
+			}
+			r.unloaded = append(r.unloaded, segments[len(held):]...)
+			r.roundCounts.loadFailed = len(held) < len(segments)
+			r.finishStep(now)
+		}
+	})
+	if started {
+		r.unloaded = nil
+	}
+}
+
+// finishLoad treats a missing record below the last one as damage, because a
+// replica stores each segment in order.
+func (r *Replica) finishLoad(now time.Duration, s *segment, held logstore.SequenceSet) {
+	s.loaded, s.advancedAt = true, now
+	s.tail = max(s.tail, held.GetLast())
+	s.submitted = s.tail
+	for _, gap := range held.ListGaps(s.First) {
+		r.addDamage(protocol.SegmentRange{Segment: s.ID, First: gap.First, Last: gap.Last})
+	}
+	r.queueReport(s)
+	r.answerSeal(s)
+	r.fillIfRequired(s)
+}

@@ -1,0 +1,88 @@
+// Package node runs one role in a process: its port, identity, heartbeats,
+// metrics and shutdown.
+package node
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+)
+
+// Service is a running role.
+type Service interface {
+	transport.Handler
+	// Run works until ctx ends, and returns after a graceful stop. Messages and
+	// requests keep arriving until it returns. An error ends the process.
+	Run(ctx context.Context) error
+	// GetHealth must not block.
+	GetHealth() cluster.Health
+}
+
+// StartFunc opens a role's storage and registers its routes and metrics.
+// Nothing is delivered to the Service before it returns.
+type StartFunc func(*Environment) (Service, error)
+
+// HandlerFunc serves an HTTP route. A returned error becomes the response, so
+// a handler that has begun to write must not return one.
+type HandlerFunc = func(http.ResponseWriter, *http.Request) error
+
+// Environment is what a role gets from the process.
+type Environment struct {
+	Self cluster.Node
+	Boot protocol.BootID
+	// DataDirectory exists and is locked. The files named node.* are the runtime's.
+	DataDirectory string
+	// FS applies the emulated flush latency, so every flush must go through it.
+	FS      vfs.FS
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+	Views   *cluster.ViewHolder
+	Sender  protocol.Sender
+	Dialer  *transport.Dialer
+	// ClientDialer has a node's rights, but its streams are answered as a client's.
+	ClientDialer *transport.Dialer
+	// GrantKey signs and verifies segment grants.
+	GrantKey []byte
+	// ReplaceAfter is how long a member may be dead before a spare replaces it.
+	ReplaceAfter time.Duration
+
+	startTime time.Time
+	mux       *http.ServeMux
+	fallback  http.Handler
+}
+
+// Now returns the monotonic time since the start of the process.
+func (e *Environment) Now() time.Duration { return time.Since(e.startTime) }
+
+func adaptHandler(access auth.Access, handler HandlerFunc) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		err := auth.GetPrincipal(request.Context()).Check(access)
+		if err == nil {
+			err = handler(writer, request)
+		}
+		if err != nil {
+			apierror.WriteResponse(writer, err)
+		}
+	})
+}
+
+// Handle registers a route, with an http.ServeMux pattern, that needs the given access.
+func (e *Environment) Handle(pattern string, access auth.Access, handler HandlerFunc) {
+	e.mux.Handle(pattern, adaptHandler(access, handler))
+}
+
+// HandleOthers serves every request that no route matches, with its path as
+// sent: unlike http.ServeMux, it does not redirect paths such as /a/../b.
+func (e *Environment) HandleOthers(access auth.Access, handler HandlerFunc) {
+	e.fallback = adaptHandler(access, handler)
+}

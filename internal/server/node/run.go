@@ -1,0 +1,206 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/disk"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+)
+
+// ErrRemoved is Run's error for a node that is no longer a member.
+var ErrRemoved = errors.New("the node was removed from the cluster")
+
+// drainTimeout bounds the wait for requests in flight at a graceful stop.
+const drainTimeout = time.Second
+
+// Options configure one node.
+type Options struct {
+	// ClusterFile is the view that the cluster file describes.
+	ClusterFile *cluster.View
+	// Name selects the node, in the cluster file or else in the committed view.
+	Name          string
+	DataDirectory string
+	// Credentials is nil for a loopback cluster without TLS.
+	Credentials  *auth.Credentials
+	FlushLatency time.Duration
+	ReplaceAfter time.Duration
+	// Debug serves profiles and fault injection under /debug/.
+	Debug  bool
+	Logger *slog.Logger
+	Roles  map[cluster.Role]StartFunc
+}
+
+type process struct {
+	Environment
+	options       Options
+	flusher       disk.Flusher
+	tlsConfig     *tls.Config
+	registry      *prometheus.Registry
+	authenticator *auth.Authenticator
+	endpoint      *transport.Endpoint
+	service       atomic.Pointer[Service]
+
+	stopping                          atomic.Bool
+	diskFreeBytes, diskBytesPerSecond atomic.Uint64
+}
+
+// Run runs a node until ctx ends or the node fails.
+func Run(ctx context.Context, options Options) error {
+	lock, err := LockDirectory(options.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	p, err := newProcess(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer p.endpoint.Close()
+	listener, err := p.listen(ctx)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	p.registerMetrics()
+	p.registerRoutes()
+	service, err := options.Roles[p.Self.Role](&p.Environment)
+	if err != nil {
+		return fmt.Errorf("start %s: %w", p.Self.Name, err)
+	}
+	p.service.Store(&service)
+	p.mux.Handle("/", p.fallback)
+	return p.serve(ctx, listener)
+}
+
+func newProcess(ctx context.Context, options Options) (*process, error) {
+	p := &process{options: options, registry: prometheus.NewRegistry()}
+	p.Environment = Environment{
+		Boot: 1 + rand.Uint64N(math.MaxUint64), DataDirectory: options.DataDirectory,
+		Logger: options.Logger.With("node", options.Name), Metrics: p.registry,
+		Views: cluster.NewNodeViewHolder(options.ClusterFile), ReplaceAfter: options.ReplaceAfter,
+		GrantKey: []byte(options.ClusterFile.ClusterID), startTime: time.Now(), mux: http.NewServeMux(),
+	}
+	p.flusher.SetLatency(options.FlushLatency)
+	p.FS = disk.WrapFS(vfs.Default, &p.flusher)
+	if options.Credentials != nil {
+		p.tlsConfig, p.GrantKey = options.Credentials.NewNodeTLS(), options.Credentials.Key
+	}
+	p.ClientDialer = transport.NewDialer(p.Views, 0, p.tlsConfig)
+	if err := p.establishIdentity(ctx); err != nil {
+		return nil, err
+	}
+	p.Dialer = transport.NewDialer(p.Views, p.Self.ID, p.tlsConfig)
+	p.authenticator = auth.NewAuthenticator(options.Credentials, p.Views)
+	p.endpoint = transport.NewEndpoint(p.Dialer, p)
+	p.endpoint.Logger, p.Sender = p.Logger, p.endpoint
+	return p, nil
+}
+
+func (p *process) listen(ctx context.Context) (net.Listener, error) {
+	address := p.Self.Address
+	if !auth.IsLoopbackAddress(address) {
+		if p.tlsConfig == nil {
+			return nil, fmt.Errorf("%s has the address %s; without credentials a node listens on loopback only (see `cutlog cluster init`)", p.Self.Name, address)
+		}
+		// The host's own name may resolve to loopback here, or to a NAT address.
+		_, port, err := net.SplitHostPort(address)
+		if err != nil {
+			return nil, err
+		}
+		address = ":" + port
+	}
+	listener, err := transport.Listen(ctx, address)
+	if err != nil || p.tlsConfig == nil {
+		return listener, err
+	}
+	return tls.NewListener(listener, p.tlsConfig), nil
+}
+
+func (p *process) serve(ctx context.Context, listener net.Listener) error {
+	stopContext, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	// Background work outlives stopContext: a stopping node still says that it is.
+	background, cancelBackground := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelBackground()
+	server := p.newHTTPServer()
+	defer server.Close()
+	go func() { stop(server.Serve(listener)) }()
+	go p.authenticator.Run(background)
+	go p.sampleDisk(background)
+	go tuneCollector(background)
+	go tuneProcessors(background, p.Self.Role)
+	go RunPeriodically(background, HeartbeatInterval, p.sendHeartbeat)
+	go p.watchViews(background, stop)
+	serviceContext, stopService := context.WithCancel(background)
+	defer stopService()
+	context.AfterFunc(stopContext, func() {
+		p.stopping.Store(true)
+		p.sendHeartbeat()
+		if p.Self.Role == cluster.Gateway {
+			p.drainRequests(server)
+		}
+		stopService()
+	})
+	p.Logger.Info("node started", "role", p.Self.Role, "address", p.Self.Address, "tls", p.tlsConfig != nil)
+
+	if err := p.getService().Run(serviceContext); err != nil && !errors.Is(err, context.Canceled) {
+		return err
+	}
+	p.Logger.Info("node stopped")
+	if ctx.Err() != nil {
+		return nil
+	}
+	return context.Cause(stopContext)
+}
+
+// drainRequests lets a gateway answer the requests that it has accepted. Other
+// roles need their port while they stop, and their clients fail over by themselves.
+func (p *process) drainRequests(server *http.Server) {
+	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancel()
+	if err := server.Shutdown(ctx); err != nil {
+		p.Logger.Info("ending the requests that are still open", "timeout", drainTimeout)
+	}
+}
+
+func (p *process) getService() Service { return *p.service.Load() }
+
+// HandleMessages implements transport.Handler.
+func (p *process) HandleMessages(from protocol.Address, messages []protocol.Message) {
+	defer ExitOnPanic()
+	forService := messages[:0]
+	for _, message := range messages {
+		if update, ok := message.(*protocol.UpdateView); ok {
+			p.Views.Update(&update.View)
+		} else {
+			forService = append(forService, message)
+		}
+	}
+	if service := p.service.Load(); service != nil && len(forService) > 0 {
+		(*service).HandleMessages(from, forService)
+	}
+}
+
+// HandleDisconnect implements transport.Handler.
+func (p *process) HandleDisconnect(peer protocol.Address) {
+	defer ExitOnPanic()
+	if service := p.service.Load(); service != nil {
+		(*service).HandleDisconnect(peer)
+	}
+}

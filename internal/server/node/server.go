@@ -1,0 +1,179 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"path"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+)
+
+const (
+	readHeaderTimeout = 20 * time.Second
+	idleTimeout       = 10 * time.Minute
+	maxHeaderBytes    = 64 << 10
+)
+
+// TokensPath is the route at which a gateway creates tokens.
+const TokensPath = "/v1/tokens"
+
+type connectionKey struct{}
+
+// WriteJSON answers a request with value.
+func WriteJSON(writer http.ResponseWriter, value any) error {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	_, _ = writer.Write(append(encoded, '\n')) // fails only if the client is gone
+	return nil
+}
+
+func ignoreError(handler http.Handler) HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		handler.ServeHTTP(writer, request)
+		return nil
+	}
+}
+
+func (p *process) registerRoutes() {
+	p.HandleOthers(auth.Public, func(_ http.ResponseWriter, request *http.Request) error {
+		return apierror.New(apierror.NotFound, "%s has no route for %.16s %.256q", p.Self.Name, request.Method, request.URL.Path)
+	})
+	p.Handle("GET "+transport.StreamPath, auth.Reader, p.endpoint.ServeStream)
+	p.Handle("GET "+transport.ViewPath, auth.Reader, p.serveView)
+	p.Handle("GET /metrics", auth.Reader, ignoreError(promhttp.HandlerFor(p.registry, promhttp.HandlerOpts{})))
+	p.Handle("GET /healthz", auth.Public, func(writer http.ResponseWriter, _ *http.Request) error {
+		return WriteJSON(writer, map[string]bool{"alive": true})
+	})
+	p.Handle("GET /readyz", auth.Public, p.serveReadiness)
+	if p.Self.Role == cluster.Gateway {
+		p.Handle(transport.TunnelPattern, auth.Reader, p.Dialer.NewTunnel(p.Logger))
+		p.Handle("POST "+TokensPath, auth.Admin, p.serveNewToken)
+	}
+	if p.options.Debug {
+		p.Handle("GET /debug/pprof/", auth.Admin, ignoreError(http.HandlerFunc(pprof.Index)))
+		p.Handle("GET /debug/pprof/profile", auth.Admin, ignoreError(http.HandlerFunc(pprof.Profile)))
+		p.Handle("GET /debug/pprof/trace", auth.Admin, ignoreError(http.HandlerFunc(pprof.Trace)))
+		p.Handle("PUT /debug/flush-latency", auth.Admin, p.serveFlushLatency)
+	}
+}
+
+func (p *process) serveView(writer http.ResponseWriter, request *http.Request) error {
+	view := *p.Views.Get()
+	if known, err := strconv.ParseUint(request.URL.Query().Get("newer_than"), 10, 64); err == nil && view.Version <= known {
+		writer.WriteHeader(http.StatusNoContent)
+		return nil
+	}
+	view.RevokedTokens = nil
+	return WriteJSON(writer, &view)
+}
+
+// serveReadiness gives the details only to a reader. When the node is not
+// ready, the body also has the form of an error, so that Dialer.Do reports them.
+func (p *process) serveReadiness(writer http.ResponseWriter, request *http.Request) error {
+	var body struct {
+		cluster.Health
+		Error *apierror.Error `json:"error,omitempty"`
+	}
+	body.Health = p.getHealth()
+	if auth.GetPrincipal(request.Context()).Check(auth.Reader) != nil {
+		body.Health = cluster.Health{Ready: body.Ready}
+	}
+	if !body.Ready {
+		body.Error = apierror.New(apierror.Unavailable, "%s", strings.TrimSuffix("not ready: "+body.Detail, ": "))
+		writer.Header().Set("Content-Type", "application/json")
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	}
+	return WriteJSON(writer, body)
+}
+
+func (p *process) serveNewToken(writer http.ResponseWriter, request *http.Request) error {
+	if p.options.Credentials == nil {
+		return apierror.New(apierror.InvalidArgument, "this cluster has no credentials, so it takes no tokens")
+	}
+	query := request.URL.Query()
+	token, err := auth.CreateToken(p.options.Credentials.Key, auth.TokenRequest{Role: query.Get("role"), Agent: query.Get("agent")})
+	if err != nil {
+		return err
+	}
+	p.Logger.Info("token created", "token_id", token.ID, "role", query.Get("role"), "agent", query.Get("agent"))
+	return WriteJSON(writer, token)
+}
+
+func (p *process) serveFlushLatency(_ http.ResponseWriter, request *http.Request) error {
+	value := request.URL.Query().Get("value")
+	latency, err := time.ParseDuration(value)
+	if err != nil || latency < 0 {
+		return apierror.New(apierror.InvalidArgument, "value is %.32q, expected a duration such as 400ms", value)
+	}
+	p.flusher.SetLatency(latency)
+	return nil
+}
+
+func (p *process) newHTTPServer() *http.Server {
+	return &http.Server{
+		Handler: p, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog: slog.NewLogLogger(p.Logger.Handler(), slog.LevelDebug),
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			return context.WithValue(ctx, connectionKey{}, connection)
+		},
+	}
+}
+
+// SetSendTimeout lets the client of request stop reading for timeout, for the rest of its connection.
+func SetSendTimeout(request *http.Request, timeout time.Duration) {
+	if connection, found := request.Context().Value(connectionKey{}).(net.Conn); found {
+		transport.SetSendTimeout(connection, timeout)
+	}
+}
+
+// ServeHTTP authenticates every request to the node's port, then routes it.
+func (p *process) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	defer p.logRoutePanic(request)
+	writer.Header()["X-Content-Type-Options"] = noSniff
+	session, err := p.authenticator.Authenticate(request)
+	if err == nil {
+		err = p.checkDestination(request)
+	}
+	if err != nil {
+		apierror.WriteResponse(writer, err)
+		return
+	}
+	if session.Revoked != nil {
+		connection := request.Context().Value(connectionKey{}).(net.Conn)
+		defer context.AfterFunc(session.Revoked, func() { connection.Close() })()
+	}
+	request = request.WithContext(auth.WithPrincipal(request.Context(), session.Principal))
+	if escapedPath := request.URL.EscapedPath(); escapedPath == "/" || path.Clean(escapedPath) == strings.TrimSuffix(escapedPath, "/") {
+		p.mux.ServeHTTP(writer, request)
+	} else {
+		p.fallback.ServeHTTP(writer, request)
+	}
+}
+
+var noSniff = []string{"nosniff"}
+
+func (p *process) checkDestination(request *http.Request) error {
+	clusterID, target := request.Header.Get(transport.ClusterHeader), request.Header.Get(transport.TargetHeader)
+	if ownID := p.Views.Get().ClusterID; clusterID != "" && clusterID != ownID {
+		return apierror.New(apierror.Unavailable, "the request is for cluster %.64q, but %s belongs to another cluster", clusterID, p.Self.Address)
+	}
+	if target != "" && target != strconv.FormatUint(uint64(p.Self.ID), 10) && !transport.IsTunnelRequest(request) {
+		return apierror.New(apierror.Unavailable, "the request is for node %.32q, but %s is node %d", target, p.Self.Address, p.Self.ID)
+	}
+	return nil
+}

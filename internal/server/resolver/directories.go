@@ -1,0 +1,82 @@
+package resolver
+
+import (
+	"slices"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+)
+
+// directoryPlan is what the current change would make of one of its directories.
+type directoryPlan struct {
+	// fileDelta is the change in the number of files anywhere below it.
+	fileDelta int32
+	// isBlocked means that, in the resulting tree, a file has its path or an ancestor's.
+	isBlocked bool
+	// blocker is that file if it exists already: one that the change itself creates is no winner.
+	blocker *slot
+}
+
+// planDirectories fills r.plans, if the change creates or deletes a file.
+func (r *Resolver) planDirectories(parsed *Parsed) {
+	r.plans = r.plans[:0]
+	for index, delta := range r.fileDeltas {
+		if delta == 0 {
+			continue
+		}
+		if len(r.plans) == 0 {
+			parsed.listDirectories()
+			r.plans = append(r.plans, make([]directoryPlan, len(parsed.directories))...)
+		}
+		if parent := parsed.operations[index].parent; parent != noIndex {
+			r.plans[parent].fileDelta += int32(delta)
+		}
+	}
+	for index := range slices.Backward(r.plans) {
+		if parent := parsed.directories[index].parent; parent != noIndex {
+			r.plans[parent].fileDelta += r.plans[index].fileDelta
+		}
+	}
+	for index := range r.plans {
+		r.findBlocker(parsed, &parsed.directories[index], &r.plans[index])
+	}
+}
+
+func (r *Resolver) findBlocker(parsed *Parsed, planned *directory, plan *directoryPlan) {
+	if planned.parent != noIndex {
+		plan.isBlocked, plan.blocker = r.plans[planned.parent].isBlocked, r.plans[planned.parent].blocker
+	}
+	var kind change.Kind
+	if planned.operation != noIndex {
+		kind = parsed.Header.Operations[planned.operation].Kind
+	}
+	plan.isBlocked = plan.isBlocked || kind == change.Put
+	if kind != change.Delete && r.directories[planned.key] == 0 {
+		if file := r.files.find(planned.key); file.exists() {
+			plan.isBlocked, plan.blocker = true, file
+		}
+	}
+}
+
+// findCollision checks a new file against the resulting tree.
+func (r *Resolver) findCollision(operation *parsedOperation) (Conflict, bool) {
+	var parent directoryPlan
+	if operation.parent != noIndex {
+		parent = r.plans[operation.parent]
+	}
+	if parent.blocker != nil {
+		return Conflict{Reason: change.PathCollision, Position: parent.blocker.getVersion(), Log: parent.blocker.getLog()}, true
+	}
+	fileCount := r.directories[operation.key]
+	if operation.self != noIndex {
+		fileCount += r.plans[operation.self].fileDelta
+	}
+	return Conflict{Reason: change.PathCollision, Deferred: fileCount > 0}, fileCount > 0 || parent.isBlocked
+}
+
+func (r *Resolver) addToDirectory(key pathKey, delta int32) {
+	if count := r.directories[key] + delta; count == 0 {
+		delete(r.directories, key)
+	} else {
+		r.directories[key] = count
+	}
+}

@@ -1,0 +1,116 @@
+package ordering
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/platform/prefetch"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// run is the part of a cut entry that has not been handed out.
+type run struct {
+	segment   *segment
+	last      uint64
+	cutNumber uint64
+	agent     string
+}
+
+// cutQueue holds the received positions that have not been handed out.
+type cutQueue struct {
+	runs []run
+	// nextNumber is the first cut that has not been received.
+	nextNumber       uint64
+	takenPosition    uint64
+	receivedPosition uint64
+	// recentCutSize is a decaying maximum of the positions in a cut.
+	recentCutSize uint64
+	lastProgress  time.Duration
+	err           error
+}
+
+func newCutQueue(cursor Cursor) cutQueue {
+	// The cursor may lie in the middle of its cut, so that cut is read again.
+	return cutQueue{nextNumber: max(cursor.CutNumber, 1), takenPosition: cursor.Position, receivedPosition: cursor.Position, recentCutSize: 64}
+}
+
+func (q *cutQueue) getBacklog() uint64 { return q.receivedPosition - q.takenPosition }
+
+func (q *cutQueue) isBlocked() bool {
+	return len(q.runs) > 0 && q.runs[0].segment.held == q.runs[0].segment.taken
+}
+
+// prefetchRuns loads the segment of a later run, and the header list of a nearer one.
+func (q *cutQueue) prefetchRuns() {
+	const distance = 6
+	if len(q.runs) > 2*distance {
+		prefetch.Object(q.runs[2*distance].segment)
+	}
+	if len(q.runs) > distance {
+		prefetch.Element(q.runs[distance].segment.headers, 0)
+	}
+}
+
+// acceptCut queues the positions of cut number nextNumber.
+func (m *Machine) acceptCut(now time.Duration, cut *protocol.Cut) {
+	queue, position := &m.cuts, cut.FirstPosition-1
+	if len(queue.runs) == 0 {
+		queue.lastProgress = now
+	}
+	for index := range cut.Entries {
+		m.segments.prefetchSegment(cut.Entries[index].Segment, cut.Entries[index].Log)
+	}
+	for index := range cut.Entries {
+		entry := &cut.Entries[index]
+		if position += entry.Count; position <= queue.receivedPosition {
+			continue
+		}
+		last := entry.First + entry.Count - 1
+		first, log := last+1-(position-queue.receivedPosition), m.segments.getLog(entry.Log)
+		if first != log.cut+1 || first < entry.First {
+			queue.err = fmt.Errorf("cut %d continues log %d at sequence %d, expected %d", cut.Number, entry.Log, entry.First, log.cut+1)
+			return
+		}
+		state := m.segments.findOrAdd(entry.Segment, entry.Log, entry.Shard, first)
+		state.cut, state.lastUsed, state.uncutSince = last, now, now
+		log.cut, log.segment = last, entry.Segment
+		if log.hasWaitingSegment {
+			log.hasWaitingSegment, m.requests.hasUnblocked = false, true
+		}
+		queue.runs = append(queue.runs, run{state, last, cut.Number, entry.Agent})
+		queue.receivedPosition = position
+		m.observeProgress(now, state)
+	}
+	queue.nextNumber++
+	queue.recentCutSize = max(position+1-cut.FirstPosition, queue.recentCutSize-queue.recentCutSize/16)
+}
+
+// GetError returns why the committed cuts contradict Config.Cursor, or nil. The machine then makes no more progress.
+func (m *Machine) GetError() error { return m.cuts.err }
+
+// HasChanges reports whether TakeChanges would return something.
+func (m *Machine) HasChanges() bool { return len(m.cuts.runs) > 0 && !m.cuts.isBlocked() }
+
+// TakeChanges appends the next changes to buffer, in position order, until their
+// headers reach maxBytes. A caller that does not take them slows the ordering down.
+func (m *Machine) TakeChanges(now time.Duration, buffer []Change, maxBytes int) []Change {
+	queue := &m.cuts
+	for byteCount := 0; byteCount < maxBytes && m.HasChanges(); {
+		queue.prefetchRuns()
+		next := &queue.runs[0]
+		state := next.segment
+		header, prepared := m.segments.takeHeader(state)
+		byteCount += len(header) + headerOverheadBytes
+		queue.takenPosition++
+		queue.lastProgress = now
+		prefetch.Slice(header)
+		buffer = append(buffer, Change{queue.takenPosition, next.cutNumber, state.log, state.id, state.shard, state.taken, next.agent, header, prepared})
+		if state.taken == next.last {
+			*next = run{}
+			queue.runs = queue.runs[1:]
+		}
+	}
+	m.sendFetches(now)
+	m.renewWatchesIfConsumed(now)
+	return buffer
+}

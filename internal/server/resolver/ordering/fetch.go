@@ -1,0 +1,292 @@
+package ordering
+
+import (
+	"slices"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+const (
+	// fetchDelay lets a header that is merely late arrive by itself: a cut that
+	// another indexer requested often overtakes it.
+	fetchDelay = 3 * time.Millisecond
+	// A fetch is hedged after fetchTimeout plus fetchTimeoutPerHeader for each header.
+	fetchTimeout          = 15 * time.Millisecond
+	fetchTimeoutPerHeader = 50 * time.Microsecond
+	maxFetchDoublings     = 5
+	// timeoutResetDelay is how long a shard without fetches keeps its doubled timeout.
+	timeoutResetDelay = 5 * time.Second
+	suspicionPeriod   = time.Second
+
+	maxRangesPerFetch  = 512
+	maxHeadersPerFetch = 2048
+	maxFetchesPerShard = 3
+	maxFetches         = 48
+	// urgentRunCount is how many runs are fetched ahead once the header budget is used up.
+	urgentRunCount = 256
+)
+
+// fetchState is a segment's part of the fetcher.
+type fetchState struct {
+	isQueued, isFetching bool
+	fetchAt              time.Duration
+	// failureCount counts consecutive fetches that brought nothing.
+	failureCount int
+}
+
+type fetch struct {
+	nonce           uint64
+	shard           *shardFetcher
+	node            cluster.NodeID
+	sentAt, timeout time.Duration
+	segments        []*segment
+}
+
+type shardFetcher struct {
+	id cluster.ShardID
+	// queue lists the segments that may lack headers, in the order of first need.
+	queue         []*segment
+	inFlightCount int
+	nextMember    int
+	// timeoutDoublings rises with answers that come after their timeout, and falls
+	// with early ones, so that hedging does not multiply the load on slow disks.
+	timeoutDoublings int
+	lastFetchAt      time.Duration
+	// suspectedUntil is indexed like the shard's members.
+	suspectedUntil [cluster.ReplicaCount]time.Duration
+}
+
+// fetcher requests missing headers from the log servers. A segment is in at
+// most one fetch at a time, which asks for the start of all that it lacks.
+type fetcher struct {
+	nonce    uint64
+	inFlight []fetch
+	shards   map[cluster.ShardID]*shardFetcher
+	// waiting lists the shards with a non-empty queue.
+	waiting []*shardFetcher
+	// nextScan is the earliest time at which a scan of the queues can find work.
+	nextScan time.Duration
+}
+
+func (f *fetcher) isBusy() bool { return len(f.inFlight) > 0 || len(f.waiting) > 0 }
+
+func (f *fetcher) getShard(id cluster.ShardID) *shardFetcher {
+	if f.shards == nil {
+		f.shards = map[cluster.ShardID]*shardFetcher{}
+	}
+	if f.shards[id] == nil {
+		f.shards[id] = &shardFetcher{id: id}
+	}
+	return f.shards[id]
+}
+
+func (f *fetcher) enqueue(state *segment, fetchAt time.Duration) {
+	if state.isQueued || state.isFetching {
+		return
+	}
+	shard := f.getShard(state.shard)
+	if len(shard.queue) == 0 {
+		f.waiting = append(f.waiting, shard)
+	}
+	shard.queue = append(shard.queue, state)
+	state.isQueued, state.fetchAt = true, fetchAt
+	f.nextScan = min(f.nextScan, fetchAt)
+}
+
+// sendFetches starts the fetches that are due, as far as the limits allow.
+func (m *Machine) sendFetches(now time.Duration) {
+	f := &m.fetcher
+	if now < f.nextScan || len(f.waiting) == 0 {
+		return
+	}
+	f.nextScan = now + fetchDelay
+	if m.segments.headerBytes >= m.config.HeaderBudgetBytes {
+		m.fetchUrgentRuns(now)
+		return
+	}
+	for _, shard := range f.waiting {
+		for shard.inFlightCount < maxFetchesPerShard && len(f.inFlight) < maxFetches {
+			if !m.fetchFromQueue(now, shard) {
+				break
+			}
+		}
+	}
+	f.waiting = slices.DeleteFunc(f.waiting, func(shard *shardFetcher) bool { return len(shard.queue) == 0 })
+	if len(f.inFlight) >= maxFetches && len(f.waiting) > 1 {
+		// The global limit must not always favour the same shards.
+		first := m.config.Random.IntN(len(f.waiting))
+		f.waiting = slices.Concat(f.waiting[first:], f.waiting[:first])
+	}
+}
+
+// fetchBuilder collects the ranges of one fetch.
+type fetchBuilder struct {
+	ranges      []protocol.SegmentRange
+	segments    []*segment
+	headerCount uint64
+}
+
+func (b *fetchBuilder) isFull() bool {
+	return len(b.ranges) >= maxRangesPerFetch || b.headerCount >= maxHeadersPerFetch
+}
+
+func (b *fetchBuilder) add(state *segment, last uint64) {
+	last = min(last, state.held+maxHeadersPerFetch-b.headerCount)
+	b.ranges = append(b.ranges, protocol.SegmentRange{Segment: state.id, First: state.held + 1, Last: last})
+	b.segments, b.headerCount = append(b.segments, state), b.headerCount+last-state.held
+	state.isFetching = true
+}
+
+// fetchFromQueue sends one fetch for the first due segments of a shard, and reports whether there were any.
+func (m *Machine) fetchFromQueue(now time.Duration, shard *shardFetcher) bool {
+	var builder fetchBuilder
+	fetchesUncut := !m.isFarBehind() && m.segments.headerBytes < m.getUncutBudget()
+	shard.queue = slices.DeleteFunc(shard.queue, func(state *segment) bool {
+		if builder.isFull() {
+			return false
+		}
+		last := state.cut
+		if fetchesUncut && m.segments.isCuttable(state) {
+			last = max(last, state.durable)
+		}
+		// A segment that only lacks uncut headers which are not to be fetched leaves the
+		// queue, or each scan would visit them all. A cut or a repeated tail returns it.
+		if state.lacksHeaders() && !state.isFetching && (fetchesUncut || last > state.held) {
+			if now < state.fetchAt || last <= state.held {
+				return false
+			}
+			builder.add(state, last)
+		}
+		state.isQueued = false
+		return true
+	})
+	m.sendFetch(now, shard, &builder)
+	return len(builder.ranges) > 0
+}
+
+// fetchUrgentRuns fetches, beyond the budget, only what the next positions need.
+// At twice the budget that is the next run alone, so memory stays bounded.
+func (m *Machine) fetchUrgentRuns(now time.Duration) {
+	if !m.cuts.isBlocked() {
+		return
+	}
+	runs := m.cuts.runs[:min(len(m.cuts.runs), urgentRunCount)]
+	if m.segments.headerBytes >= 2*m.config.HeaderBudgetBytes {
+		runs = runs[:1]
+	}
+	for index := range runs {
+		shard := m.fetcher.getShard(runs[index].segment.shard)
+		if shard.inFlightCount > 0 {
+			continue
+		}
+		var builder fetchBuilder
+		for _, next := range runs[index:] {
+			if state := next.segment; state.shard == shard.id && state.held < next.last && !state.isFetching && now >= state.fetchAt && !builder.isFull() {
+				builder.add(state, next.last)
+			}
+		}
+		m.sendFetch(now, shard, &builder)
+	}
+}
+
+func (m *Machine) sendFetch(now time.Duration, shard *shardFetcher, builder *fetchBuilder) {
+	if len(builder.ranges) == 0 {
+		return
+	}
+	f := &m.fetcher
+	// A shard that the view lacks yields node 0, and the fetch times out.
+	members, _ := m.config.Views.Get().FindShard(shard.id)
+	node := members.Members[shard.chooseMember(now)]
+	if now-shard.lastFetchAt > timeoutResetDelay {
+		shard.timeoutDoublings = 0
+	}
+	shard.lastFetchAt = now
+	// The first two retries go to the other members at full speed.
+	doublings := max(min(builder.segments[0].failureCount/cluster.ReplicaCount, maxFetchDoublings), shard.timeoutDoublings)
+	timeout := (fetchTimeout + fetchTimeoutPerHeader*time.Duration(builder.headerCount)) << doublings
+	f.nonce++
+	f.inFlight = append(f.inFlight, fetch{f.nonce, shard, node, now, timeout, builder.segments})
+	shard.inFlightCount++
+	if node != 0 {
+		m.config.Sender.Send(protocol.AddressOf(node), &protocol.FetchHeaders{Nonce: f.nonce, Ranges: builder.ranges})
+	}
+}
+
+// chooseMember rotates among the members that are not suspected, or else
+// returns the one that was suspected longest ago.
+func (s *shardFetcher) chooseMember(now time.Duration) int {
+	for range cluster.ReplicaCount {
+		if s.nextMember = (s.nextMember + 1) % cluster.ReplicaCount; s.suspectedUntil[s.nextMember] <= now {
+			return s.nextMember
+		}
+	}
+	return slices.Index(s.suspectedUntil[:], slices.Min(s.suspectedUntil[:]))
+}
+
+// handleHeaders also accepts the answer to a fetch that has timed out.
+func (m *Machine) handleHeaders(now time.Duration, from cluster.NodeID, message *protocol.Headers) {
+	for index := range message.Runs {
+		headerRun := &message.Runs[index]
+		state := m.segments.byID[headerRun.Segment]
+		if state == nil || headerRun.First > state.held+1 || len(headerRun.Headers) == 0 {
+			continue
+		}
+		for offset, header := range headerRun.Headers {
+			m.segments.addHeader(state, headerRun.First+uint64(offset), header)
+		}
+		state.failureCount = 0
+		m.observeProgress(now, state)
+	}
+	f := &m.fetcher
+	index := slices.IndexFunc(f.inFlight, func(sent fetch) bool { return sent.nonce == message.Nonce && sent.node == from })
+	if index < 0 {
+		if shard, found := m.config.Views.Get().FindShardOf(from); found {
+			late := f.getShard(shard.ID)
+			late.timeoutDoublings = min(late.timeoutDoublings+1, maxFetchDoublings)
+		}
+		return
+	}
+	sent := f.inFlight[index]
+	if now-sent.sentAt < sent.timeout/4 {
+		sent.shard.timeoutDoublings = max(sent.shard.timeoutDoublings-1, 0)
+	}
+	m.finishFetch(now, sent, message.GetPayloadSize() > 0)
+	f.inFlight = slices.Delete(f.inFlight, index, index+1)
+}
+
+// finishFetch queues again what a fetch did not bring. An answer may be cut
+// short by its byte limit, so only an empty or missing one counts as a failure.
+func (m *Machine) finishFetch(now time.Duration, sent fetch, hasSucceeded bool) {
+	sent.shard.inFlightCount--
+	members, _ := m.config.Views.Get().FindShard(sent.shard.id)
+	if index := slices.Index(members.Members[:], sent.node); !hasSucceeded && index >= 0 {
+		sent.shard.suspectedUntil[index] = now + suspicionPeriod
+	}
+	for _, state := range sent.segments {
+		state.isFetching, state.fetchAt = false, now
+		if !state.lacksHeaders() {
+			state.failureCount = 0
+			continue
+		}
+		if !hasSucceeded {
+			if state.failureCount++; state.failureCount%cluster.ReplicaCount == 0 {
+				state.fetchAt += fetchDelay << min(state.failureCount/cluster.ReplicaCount, maxFetchDoublings)
+			}
+		}
+		m.fetcher.enqueue(state, state.fetchAt)
+	}
+	m.fetcher.nextScan = now
+}
+
+func (m *Machine) tickFetches(now time.Duration) {
+	m.fetcher.inFlight = slices.DeleteFunc(m.fetcher.inFlight, func(sent fetch) bool {
+		hasExpired := now-sent.sentAt >= sent.timeout
+		if hasExpired {
+			m.finishFetch(now, sent, false)
+		}
+		return hasExpired
+	})
+	m.sendFetches(now)
+}

@@ -1,0 +1,233 @@
+// Package ordering is the I/O-free state machine at the front of an indexer. It
+// collects headers, asks the sequencer leader to cut the tails whose headers it
+// holds, follows the committed cuts, and hands out the changes in position order.
+package ordering
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/aggregator"
+)
+
+// The caller ticks every BusyTickInterval while IsBusy, and every IdleTickInterval otherwise.
+const (
+	BusyTickInterval = 5 * time.Millisecond
+	IdleTickInterval = 50 * time.Millisecond
+)
+
+const (
+	defaultHeaderBudgetBytes = 128 << 20
+	defaultWindowPositions   = 1 << 17
+)
+
+// Cursor is where a machine resumes.
+type Cursor struct {
+	// Position is the last position that the indexer has resolved.
+	Position uint64
+	// CutNumber is the cut that holds Position, or any earlier one, or 0.
+	CutNumber uint64
+	// Sequences, indexed by LogID, holds each log's last sequence at Position.
+	Sequences []uint64
+}
+
+// Config holds the dependencies of a Machine.
+type Config struct {
+	Sender protocol.Sender
+	Views  *cluster.ViewHolder
+	Random *rand.Rand
+	Cursor Cursor
+	// HeaderBudgetBytes bounds the headers in memory; 0 means 128 MiB. Answers to
+	// fetches for cuts that are already committed may exceed it by a bounded amount.
+	HeaderBudgetBytes int
+	// WindowPositions bounds the cuts in memory; 0 means 131,072.
+	WindowPositions uint64
+	// Prepare, if set, starts work on a large header elsewhere, and returns a handle
+	// for Change.Prepared. The header's cut is requested only after MarkPrepared,
+	// so that other agents' changes do not queue behind that work. It must not block.
+	Prepare func(segment protocol.SegmentID, sequence uint64, header []byte) any
+}
+
+// Change is one change with its position.
+type Change struct {
+	Position  uint64
+	CutNumber uint64
+	Log       protocol.LogID
+	Segment   protocol.SegmentID
+	Shard     cluster.ShardID
+	Sequence  uint64
+	// Agent is set at least if Sequence is 1.
+	Agent string
+	// Header is the encoded change.Header, as the writer sent it.
+	Header []byte
+	// Prepared is the result of Config.Prepare, or nil.
+	Prepared any
+}
+
+// Machine is the state machine. It is not safe for concurrent use.
+type Machine struct {
+	config     Config
+	aggregator *aggregator.Aggregator
+	segments   segmentTable
+	cuts       cutQueue
+	watcher    watcher
+	requests   cutRequests
+	fetcher    fetcher
+	head       headQuery
+	nextSweep  time.Duration
+}
+
+// New returns a machine that resumes at config.Cursor, and takes over its slice.
+func New(config Config) *Machine {
+	if config.HeaderBudgetBytes == 0 {
+		config.HeaderBudgetBytes = defaultHeaderBudgetBytes
+	}
+	if config.WindowPositions == 0 {
+		config.WindowPositions = defaultWindowPositions
+	}
+	return &Machine{
+		config: config, aggregator: aggregator.New(),
+		segments: newSegmentTable(config.Cursor.Sequences, config.Prepare),
+		cuts:     newCutQueue(config.Cursor),
+		// Random nonces keep answers to an earlier process from matching.
+		fetcher: fetcher{nonce: config.Random.Uint64()},
+		head:    headQuery{nonceBase: config.Random.Uint64()},
+	}
+}
+
+// Step handles one message and sends what results from it.
+func (m *Machine) Step(now time.Duration, from protocol.Address, message protocol.Message) {
+	m.StepBatch(now, from, []protocol.Message{message})
+}
+
+// StepBatch handles messages from one sender, and sends at most one RequestCut for them all.
+func (m *Machine) StepBatch(now time.Duration, from protocol.Address, messages []protocol.Message) {
+	for _, message := range messages {
+		switch message := message.(type) {
+		case *protocol.ReportTails:
+			m.aggregator.Add(from.GetNode(), message)
+		case *protocol.ReportDurable:
+			m.handleReport(now, message)
+		case *protocol.Headers:
+			m.handleHeaders(now, from.GetNode(), message)
+		case *protocol.Cuts:
+			m.requests.nextRequest = 0
+			m.handleCuts(now, from.GetNode(), message)
+		case *protocol.AnswerHead:
+			m.handleHeadAnswer(now, message)
+		}
+	}
+	if report := m.aggregator.TakeReport(); report != nil {
+		m.handleReport(now, report)
+	}
+	m.sendRequestsIfDue(now)
+	m.sendFetches(now)
+	m.renewWatchesIfConsumed(now)
+}
+
+// Tick retransmits, hedges and evicts idle segments.
+func (m *Machine) Tick(now time.Duration) {
+	m.aggregator.Tick(now)
+	m.tickWatches(now)
+	m.repeatRequests(now)
+	m.tickFetches(now)
+	m.repeatHeadQuery(now)
+	if now >= m.nextSweep {
+		m.nextSweep = now + sweepInterval
+		m.segments.evictIdleSegments(now)
+	}
+}
+
+// MarkPrepared says that the work that Config.Prepare started has ended.
+func (m *Machine) MarkPrepared(now time.Duration, segment protocol.SegmentID, sequence uint64) {
+	if state := m.segments.byID[segment]; state != nil {
+		state.unprepared = slices.DeleteFunc(state.unprepared, func(other uint64) bool { return other == sequence })
+		m.observeProgress(now, state)
+		m.sendUnsentRequests()
+	}
+}
+
+// IsBusy reports whether something may have to be retransmitted soon.
+func (m *Machine) IsBusy() bool {
+	return len(m.requests.uncut) > 0 || m.fetcher.isBusy() || m.head.isPending()
+}
+
+// Status describes a machine's progress.
+type Status struct {
+	// Position is the last position handed out; LatestPosition the highest that a sequencer has reported.
+	Position, LatestPosition uint64
+	// HasLeader means that a sequencer leader answers.
+	HasLeader bool
+	// BlockedShard, if not 0, is the shard whose header the next position has needed for BlockedFor.
+	BlockedShard cluster.ShardID
+	BlockedFor   time.Duration
+	// OldestUncutAge is how long the oldest tail has waited for its cut.
+	OldestUncutAge time.Duration
+	HeaderBytes    int
+}
+
+// GetStatus returns the machine's progress.
+func (m *Machine) GetStatus(now time.Duration) Status {
+	status := Status{
+		Position: m.cuts.takenPosition, LatestPosition: max(m.watcher.latestPosition, m.cuts.receivedPosition),
+		HasLeader: m.watcher.hasLeader(now), HeaderBytes: m.segments.headerBytes, OldestUncutAge: m.requests.oldestAge,
+	}
+	if m.cuts.isBlocked() {
+		status.BlockedShard, status.BlockedFor = m.cuts.runs[0].segment.shard, now-m.cuts.lastProgress
+	}
+	return status
+}
+
+// isFarBehind reports whether present reports are useless to this indexer. It
+// then leaves the cut requests to the others, or, if all are behind, to later.
+func (m *Machine) isFarBehind() bool {
+	return m.getLag() > 4*m.config.WindowPositions
+}
+
+// getLag returns the number of published positions that have not been handed out.
+func (m *Machine) getLag() uint64 {
+	return max(m.watcher.latestPosition, m.cuts.takenPosition) - m.cuts.takenPosition
+}
+
+// getUncutBudget leaves a quarter of the header budget to the headers of committed cuts.
+func (m *Machine) getUncutBudget() int { return m.config.HeaderBudgetBytes / 4 * 3 }
+
+func (m *Machine) handleReport(now time.Duration, message *protocol.ReportDurable) {
+	if m.isFarBehind() {
+		return
+	}
+	for index := range message.Segments {
+		m.segments.prefetchSegment(message.Segments[index].Segment, message.Segments[index].Log)
+	}
+	for index := range message.Segments {
+		report := &message.Segments[index]
+		state := m.segments.findReported(report)
+		if state == nil {
+			continue
+		}
+		state.lastUsed, state.durable = now, max(state.durable, report.Durable)
+		for offset, header := range report.Headers {
+			// Part of the budget is reserved for headers that can be cut now, or
+			// later ones could fill it while their predecessors cannot be fetched.
+			sequence, budget := report.HeadersFirst+uint64(offset), m.getUncutBudget()
+			if sequence != state.held+1 || !m.segments.isCuttable(state) {
+				budget = m.config.HeaderBudgetBytes / 2
+			}
+			if m.segments.headerBytes < budget {
+				m.segments.addHeader(state, sequence, header)
+			}
+		}
+		m.observeProgress(now, state)
+	}
+}
+
+// observeProgress schedules what a segment needs after its headers or tails have moved.
+func (m *Machine) observeProgress(now time.Duration, state *segment) {
+	m.requests.add(now, state)
+	if state.lacksHeaders() {
+		m.fetcher.enqueue(state, now+fetchDelay)
+	}
+}

@@ -1,0 +1,238 @@
+// Package resolver is the conflict rule: a pure, total function from the live
+// state and the next change to the new state and the change's outcome.
+package resolver
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/platform/prefetch"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// prefetchCount files of a large change are loaded at a time.
+const prefetchCount = 32
+
+// Log is the state of one agent's log after its last published change.
+type Log struct {
+	Agent    string
+	Sequence uint64
+	Position uint64
+	Applied  bool
+}
+
+// Conflict is a change.Conflict in compact form.
+type Conflict struct {
+	// Operation indexes the losing operation. It is unused for PreviousNotApplied.
+	Operation uint32
+	Reason    change.Reason
+	// Position and Log name the winner, or are zero.
+	Position uint64
+	Log      protocol.LogID
+	// Deferred means that the live state cannot name the winner; the history
+	// before the change can. For VersionMismatch it is the last deletion of the
+	// path. For PathCollision it wrote the first file in byte order under the
+	// path that this change does not delete. There may be none.
+	Deferred bool
+}
+
+// Expand returns the public form of a conflict of the change with the given header.
+func (c *Conflict) Expand(header *change.Header, winner string) change.Conflict {
+	conflict := change.Conflict{Reason: c.Reason, Position: c.Position, Agent: winner}
+	if c.Reason != change.PreviousNotApplied {
+		conflict.Path = header.Operations[c.Operation].Path
+	}
+	return conflict
+}
+
+// Result is the outcome of one change, and the hashes after it.
+type Result struct {
+	change.Head
+	Status    change.Status
+	Conflicts []Conflict
+	// Modes has, for an applied change, one element for each operation: the mode that a put stored.
+	Modes []change.Mode
+}
+
+// Resolver holds the live state. It is not safe for concurrent use.
+type Resolver struct {
+	files     fileTable
+	fileCount int
+	// directories counts the files anywhere below each non-empty directory.
+	directories map[pathKey]int32
+	deletions   deletionCache
+	logs        []Log // indexed by LogID
+	result      Result
+
+	// hasBase and fileDeltas follow Parsed.operations, and plans follows Parsed.directories.
+	hasBase []bool
+	plans   []directoryPlan
+	// fileDeltas is 1 for each operation that creates a file, -1 for one that deletes a file, and otherwise 0.
+	fileDeltas []int8
+}
+
+// New returns a resolver at position 0.
+func New() *Resolver { return Restore(change.Head{}, nil, 0) }
+
+// GetHead returns the last resolved position and its hashes.
+func (r *Resolver) GetHead() change.Head { return r.result.Head }
+
+// GetFileCount returns the number of live files.
+func (r *Resolver) GetFileCount() int { return r.fileCount }
+
+// GetLog returns the state of a log; the zero value if it has no change yet.
+func (r *Resolver) GetLog(log protocol.LogID) Log {
+	if int(log) >= len(r.logs) {
+		return Log{}
+	}
+	return r.logs[log]
+}
+
+// Prefetch starts to load the state of a change's files. Calling it for a few
+// dozen changes before resolving them lets their cache misses overlap.
+func (r *Resolver) Prefetch(parsed *Parsed) {
+	for index := range min(prefetchCount, len(parsed.operations)) {
+		r.files.prefetch(parsed.operations[index].key)
+	}
+}
+
+// PrefetchLog starts to load the state of a log.
+func (r *Resolver) PrefetchLog(log protocol.LogID) { prefetch.Element(r.logs, int(log)) }
+
+// prefetchAhead starts to load the file of a later one of the remaining operations.
+func (r *Resolver) prefetchAhead(remaining []parsedOperation) {
+	if len(remaining) > prefetchCount {
+		r.files.prefetch(remaining[prefetchCount].key)
+	}
+}
+
+// Resolve gives the next position to a change. agent is needed only with
+// sequence 1. The result is valid until the next call.
+func (r *Resolver) Resolve(log protocol.LogID, agent string, sequence uint64, parsed *Parsed) *Result {
+	if missingCount := int(log) + 1 - len(r.logs); missingCount > 0 {
+		r.logs = append(r.logs, make([]Log, missingCount)...)
+	}
+	state, result := &r.logs[log], &r.result
+	result.Position++
+	result.Conflicts, result.Modes = result.Conflicts[:0], result.Modes[:0]
+	switch {
+	case len(parsed.Header.Operations) == 0:
+		result.Status = change.StatusInvalid
+	case parsed.Header.RequiresPrevious && sequence > 1 && !state.Applied:
+		result.Status = change.StatusConflict
+		result.Conflicts = append(result.Conflicts, Conflict{Reason: change.PreviousNotApplied, Position: state.Position, Log: log})
+	default:
+		result.Status = r.resolveOperations(log, sequence, parsed)
+	}
+	*state = Log{cmp.Or(state.Agent, agent), sequence, result.Position, result.Status == change.StatusApplied}
+	result.HistoryHash = change.ExtendHistoryHash(result.HistoryHash, state.Agent, sequence, result.Status, parsed.RequestDigest)
+	return result
+}
+
+func (r *Resolver) resolveOperations(log protocol.LogID, sequence uint64, parsed *Parsed) change.Status {
+	count, result := len(parsed.operations), &r.result
+	r.hasBase, r.fileDeltas = resize(r.hasBase, count), resize(r.fileDeltas, count)
+	if parsed.isLarge() {
+		runPartitions(func(partition int) { r.checkBases(log, parsed, parsed.partitions[partition]) })
+		r.planDirectories(parsed)
+		result.Conflicts = r.findConflictsInParallel(parsed)
+	} else {
+		r.checkBases(log, parsed, indexRange{0, count})
+		r.planDirectories(parsed)
+		result.Conflicts = r.appendConflicts(result.Conflicts, parsed, indexRange{0, count})
+	}
+	if len(result.Conflicts) > 0 {
+		return change.StatusConflict
+	}
+	for index := range r.plans {
+		r.addToDirectory(parsed.directories[index].key, r.plans[index].fileDelta)
+	}
+	result.Modes = append(result.Modes, parsed.modes...)
+	r.applyOperations(log, sequence, parsed)
+	return change.StatusApplied
+}
+
+// resize returns a slice of the given length with undefined elements.
+func resize[T any](elements []T, length int) []T { return slices.Grow(elements[:0], length)[:length] }
+
+// checkBases fills a range of r.hasBase and r.fileDeltas.
+func (r *Resolver) checkBases(log protocol.LogID, parsed *Parsed, indexes indexRange) {
+	for index := indexes.first; index < indexes.end; index++ {
+		r.prefetchAhead(parsed.operations[index:indexes.end])
+		operation := &parsed.operations[index]
+		current := r.files.find(operation.key)
+		r.hasBase[index], r.fileDeltas[index] = operation.isBasedOn(current, log), 0
+		switch {
+		case operation.kind == change.Put && !current.exists():
+			r.fileDeltas[index] = 1
+		case operation.kind == change.Delete && current.exists():
+			r.fileDeltas[index] = -1
+		}
+	}
+}
+
+// appendConflicts only reads the state.
+func (r *Resolver) appendConflicts(conflicts []Conflict, parsed *Parsed, indexes indexRange) []Conflict {
+	for index := indexes.first; index < indexes.end; index++ {
+		var conflict Conflict
+		var found bool
+		operation := &parsed.operations[index]
+		if !r.hasBase[index] {
+			conflict, found = r.describeMismatch(operation.key), true
+		} else if r.fileDeltas[index] > 0 {
+			conflict, found = r.findCollision(operation)
+		}
+		if found {
+			conflict.Operation = uint32(operation.headerIndex)
+			conflicts = append(conflicts, conflict)
+		}
+	}
+	return conflicts
+}
+
+func (r *Resolver) describeMismatch(key pathKey) Conflict {
+	if current := r.files.find(key); current.exists() {
+		return Conflict{Reason: change.VersionMismatch, Position: current.getVersion(), Log: current.getLog()}
+	}
+	deleter, found := r.deletions.find(key)
+	return Conflict{Reason: change.VersionMismatch, Position: deleter.position, Log: deleter.log, Deferred: !found}
+}
+
+func (r *Resolver) applyOperations(log protocol.LogID, sequence uint64, parsed *Parsed) {
+	deletionCount := 0
+	for index, delta := range r.fileDeltas {
+		if r.fileCount += int(delta); delta < 0 {
+			if deletionCount++; deletionCount <= maxCachedDeletionsPerChange {
+				r.deletions.add(parsed.operations[index].key, deletion{r.result.Position, log})
+			}
+		}
+	}
+	if deletionCount > maxCachedDeletionsPerChange {
+		r.deletions = deletionCache{} // it may hold an earlier deletion of a path that was not added
+	}
+	if parsed.isLarge() {
+		r.applyInParallel(log, sequence, parsed)
+		return
+	}
+	for index := range parsed.operations {
+		r.applyOperation(log, sequence, parsed, &parsed.operations[index], &r.result.TreeDigest)
+	}
+}
+
+// applyOperation writes only its file's shard, its element of the result's Modes, and digest.
+func (r *Resolver) applyOperation(log protocol.LogID, sequence uint64, parsed *Parsed, operation *parsedOperation, digest *change.Hash) {
+	switch current := r.files.find(operation.key); {
+	case operation.kind == change.Put:
+		mode, term := cmp.Or(operation.mode, current.getMode(), change.ModeFile), operation.term
+		if operation.mode == change.ModeKeep && mode != change.ModeFile {
+			source := &parsed.Header.Operations[operation.headerIndex]
+			term, r.result.Modes[operation.headerIndex] = change.HashEntry(source.Path, mode, source.SHA256), mode
+		}
+		*digest = digest.Subtract(current.term).Add(term)
+		r.files.put(makeSlot(operation.key, term, r.result.Position, sequence, log, mode))
+	case operation.kind == change.Delete && current.exists():
+		*digest = digest.Subtract(current.term)
+		r.files.remove(operation.key)
+	}
+}

@@ -1,0 +1,109 @@
+// Package consensus replicates a deterministic application with Raft.
+//
+// A Node is a state machine without I/O, clock or goroutine. Its owner
+// serializes all calls. Step, Tick, Propose and the other inputs only queue
+// work; Process performs it and is the only method that calls the Application,
+// so the owner calls Process after each batch of inputs and whenever the
+// Storage completes an operation. Callbacks may call any method except Process.
+//
+// Every start passes the start gate (gate.go), because a node cannot know
+// whether its disk is current.
+package consensus
+
+import (
+	"errors"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// Errors of Propose, ReadIndex and ChangeMembership.
+var (
+	ErrNotLeader         = errors.New("this sequencer is not the leader")
+	ErrOverloaded        = errors.New("too many Raft proposals are uncommitted")
+	ErrChangeInProgress  = errors.New("another change of the sequencer membership is in progress")
+	ErrInvalidMembership = errors.New("invalid change of the sequencer membership")
+	ErrLearnerBehind     = errors.New("the new sequencer has not caught up yet")
+)
+
+// Reader reads the application's ordered key-value store. An error means
+// damage or an I/O failure; the storage has recorded it and the node stops.
+type Reader interface {
+	// Get returns the value of key, which the caller may keep but not modify.
+	Get(key []byte) (value []byte, found bool, err error)
+	// Scan visits the keys in [start, end) in ascending order until visit returns
+	// false. A nil end is unbounded. The arguments of visit are valid only during
+	// the call, and visit must not write to the store.
+	Scan(start, end []byte, visit func(key, value []byte) bool) error
+}
+
+// Transaction is the store during Apply. Its reads see its writes, which become
+// visible to other readers, and later durable, atomically with the applied index.
+// Set and Delete copy their arguments. Keys must be non-empty and must not start
+// with byte 0, which is reserved.
+type Transaction interface {
+	Reader
+	Set(key, value []byte)
+	Delete(key []byte)
+}
+
+// Entry is a committed command.
+type Entry struct {
+	Index   uint64
+	Command []byte
+	// Token is the argument of Propose on the node that proposed the command and
+	// has led since. It is nil everywhere else.
+	Token any
+}
+
+// Leadership is what a node knows about the leader.
+type Leadership struct {
+	// Leader is 0 if none is known.
+	Leader cluster.NodeID
+	Term   uint64
+	// IsLeading is set once this node is the leader and has applied every entry
+	// of earlier terms. When it is cleared or Term changes, the fate of
+	// unapplied proposals is unknown.
+	IsLeading bool
+}
+
+// Application is the replicated state machine. An error from it stops the node.
+type Application interface {
+	// Restore replaces all in-memory state with that in store, which is empty on
+	// a new or wiped node. The first Process calls it, as does each snapshot.
+	Restore(store Reader) error
+	// Apply executes a committed command. It must be deterministic.
+	Apply(entry Entry, store Transaction) error
+	// ObserveLeadership reports each change of Leadership.
+	ObserveLeadership(leadership Leadership)
+}
+
+// ChangeKind is the type of a membership change.
+type ChangeKind uint8
+
+// A node joins as a learner and is promoted once it has caught up.
+const (
+	AddLearner ChangeKind = iota + 1
+	PromoteLearner
+	RemoveMember
+)
+
+// Membership lists the voters and the learners.
+type Membership = protocol.Membership
+
+// Row is a key and value of the application's store.
+type Row = protocol.Row
+
+// Status describes a node.
+type Status struct {
+	Leadership
+	Applied    uint64
+	Membership Membership
+	// IsMember is false on a spare and on a removed node.
+	IsMember bool
+	// IsCurrent is set once the node has passed the start gate and reached its floor.
+	IsCurrent bool
+	// Waiting says in plain terms what the node waits for, and for whom. It is
+	// empty on a current member that knows a leader, and on a spare.
+	Waiting string
+}

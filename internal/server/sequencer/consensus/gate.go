@@ -1,0 +1,265 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// Raft assumes that a node remembers its votes and acknowledgements. One that
+// starts cannot know that, so it handles no Raft message until it has:
+//
+//  1. learned the highest term from enough other voters;
+//  2. moved itself and enough voters to a far higher term, which voids whatever
+//     it may have forgotten, and taken the highest of their logs as its floor;
+//  3. done both in every membership that an answer names.
+//  4. Until its own log reaches the floor it votes for no candidate below the
+//     floor, and does not campaign.
+//
+// journal/start-gate.md gives the argument and the simulation's results.
+const (
+	fenceTermDistance = 1024
+	gateRetryInterval = 30 * time.Millisecond
+	// An attempt that has not passed in its time starts again with twice the time.
+	minAttemptTimeout = 300 * time.Millisecond
+	maxAttemptTimeout = 16 * minAttemptTimeout
+	idlePollInterval  = time.Second
+	// A node that stays below its floor with no leader for floorTimeout repeats
+	// the gate: the voter that supplied the floor may be gone. Each repetition
+	// voids a running election, so the timeout doubles, up to maxFloorBackoff times.
+	floorTimeout    = 10 * electionTimeout
+	maxFloorBackoff = 3
+	// stragglerTimeout is how long a round waits for answers that it does not require.
+	stragglerTimeout = 4 * gateRetryInterval
+)
+
+type gate struct {
+	hasPassed    bool
+	floorBackoff int
+	floor        protocol.EntryID
+	isCurrent    bool
+	// leaderContact is when the node passed or last heard from a leader.
+	leaderContact time.Duration
+
+	// query is that of the round in progress; its nonce is 0 if there is none.
+	query   protocol.QueryGate
+	answers map[cluster.NodeID]*protocol.AnswerGate
+	// needsEvaluation is set when the round must be evaluated again.
+	needsEvaluation bool
+	roundStart      time.Duration
+	sendTime        time.Duration
+	attemptDeadline time.Duration
+	attemptTimeout  time.Duration
+
+	// committed is the newest committed membership and entry that any answer has
+	// named, and pending the later memberships in this attempt's answers.
+	committed appliedState
+	pending   []Membership
+	// isIdle is set while the node is in none of those memberships.
+	isIdle       bool
+	isOverridden bool
+	// waitReason says what the last evaluation after a full retry interval lacked.
+	waitReason string
+
+	// unanswered holds each peer's latest query until its term is flushed.
+	unanswered []peerQuery
+}
+
+// OverrideGate makes the node pass the start gate with the voters that answer.
+// Committed entries that only the others hold may be lost. It has no effect on a current node.
+func (n *Node) OverrideGate() {
+	if !n.gate.isCurrent {
+		n.config.Logger.Warn("the operator overrides the start gate")
+		n.gate.isOverridden = true
+		n.gate.attemptTimeout = 0
+		n.startAttempt()
+	}
+}
+
+// admitMessage applies the gate to an incoming Raft message.
+func (n *Node) admitMessage(message *raftpb.Message) bool {
+	g := &n.gate
+	if !g.hasPassed {
+		if g.isIdle { // a leader has added this spare
+			g.attemptDeadline = min(g.attemptDeadline, g.roundStart+gateRetryInterval)
+		}
+		return false
+	}
+	switch message.GetType() {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		candidate := protocol.EntryID{Term: message.GetLogTerm(), Index: message.GetIndex()}
+		return g.isCurrent || !candidate.IsBefore(g.floor)
+	case raftpb.MsgTimeoutNow:
+		return n.mayCampaign()
+	default:
+		return true
+	}
+}
+
+func (n *Node) mayCampaign() bool { return n.gate.isCurrent }
+
+func (n *Node) handleGateAnswer(peer cluster.NodeID, answer *protocol.AnswerGate) {
+	g := &n.gate
+	if g.query.Nonce == 0 || answer.Query != g.query {
+		return
+	}
+	g.answers[peer], g.needsEvaluation = answer, true
+	if g.learnMemberships(answer) {
+		if g.query.FenceTerm != 0 {
+			n.startRound(0) // the terms of the new voters are unknown
+		}
+		g.sendTime = n.timers.now
+	}
+}
+
+// learnMemberships merges the memberships in answer, and reports whether one was new.
+func (g *gate) learnMemberships(answer *protocol.AnswerGate) (isNew bool) {
+	if g.committed.entry.IsBefore(answer.Applied) {
+		isNew = answer.Membership.Index > g.committed.membership.Index
+		g.committed = appliedState{answer.Applied, answer.Membership}
+	}
+	// A change at or before a committed entry is part of its membership, or has been overwritten.
+	isObsolete := func(m Membership) bool { return m.Index <= g.committed.entry.Index }
+	g.pending = slices.DeleteFunc(g.pending, isObsolete)
+	for _, membership := range answer.Pending {
+		isKnown := slices.ContainsFunc(g.pending, func(m Membership) bool {
+			return slices.Equal(m.Voters, membership.Voters) && slices.Equal(m.Learners, membership.Learners)
+		})
+		if !isKnown && !isObsolete(membership) {
+			g.pending, isNew = append(g.pending, membership), true
+		}
+	}
+	return isNew
+}
+
+func (g *gate) listMemberships() []Membership {
+	return append([]Membership{g.committed.membership}, g.pending...)
+}
+
+func (n *Node) startAttempt() {
+	g := &n.gate
+	g.attemptTimeout = min(max(2*g.attemptTimeout, minAttemptTimeout), maxAttemptTimeout)
+	if g.isIdle {
+		g.attemptTimeout = idlePollInterval
+	}
+	g.attemptDeadline = n.timers.now + g.attemptTimeout
+	g.pending = nil
+	n.startRound(0)
+}
+
+func (n *Node) startRound(fenceTerm uint64) {
+	g := &n.gate
+	g.query = protocol.QueryGate{Nonce: n.config.Random.Uint64() | 1, FenceTerm: fenceTerm}
+	g.answers = map[cluster.NodeID]*protocol.AnswerGate{}
+	g.roundStart, g.sendTime, g.needsEvaluation = n.timers.now, n.timers.now, true
+}
+
+// advanceGate runs when Raft has no Ready, so Node.log is up to date.
+func (n *Node) advanceGate() {
+	g, now := &n.gate, n.timers.now
+	if n.err != nil {
+		return
+	}
+	n.checkFloor()
+	n.answerQueries()
+	if g.isCurrent {
+		return
+	}
+	if g.query.Nonce == 0 && g.hasPassed && now-g.leaderContact < floorTimeout<<g.floorBackoff {
+		return
+	}
+	if g.query.Nonce == 0 || now >= g.attemptDeadline {
+		n.startAttempt()
+	}
+	// The node's own term comes first: if its disk is stuck, it deposes no leader.
+	for n.log.flushedTerm >= g.query.FenceTerm && g.query.Nonce != 0 && (g.needsEvaluation || now >= g.sendTime) {
+		g.needsEvaluation = false
+		if !n.completeRound() && now >= g.sendTime {
+			n.sendQueries()
+		}
+	}
+}
+
+func (n *Node) checkFloor() {
+	if g := &n.gate; g.hasPassed && !g.isCurrent && !n.log.flushedLast.IsBefore(g.floor) {
+		g.isCurrent, g.query = true, protocol.QueryGate{}
+		n.config.Logger.Info("the Raft log is current", "index", n.log.flushedLast.Index)
+	}
+}
+
+func (n *Node) sendQueries() {
+	g := &n.gate
+	g.sendTime = n.timers.now + gateRetryInterval
+	if g.isIdle {
+		g.sendTime = g.attemptDeadline
+	}
+	var peers []cluster.NodeID
+	if g.query.FenceTerm == 0 {
+		peers = slices.Clone(n.config.ListSequencers())
+	}
+	for _, membership := range g.listMemberships() {
+		peers = append(peers, membership.Voters...)
+	}
+	slices.Sort(peers)
+	query := g.query
+	for _, peer := range slices.Compact(peers) {
+		if answer := g.answers[peer]; peer != n.config.Self && (answer == nil || !answer.IsCurrent) {
+			n.send(peer, &query)
+		}
+	}
+}
+
+// completeRound starts the next round, or passes the gate, if the answers suffice.
+func (n *Node) completeRound() bool {
+	g := &n.gate
+	g.learnMemberships(n.buildAnswer(g.query))
+	isMember := slices.ContainsFunc(g.listMemberships(), func(m Membership) bool { return m.Contains(n.config.Self) })
+	if isIdle := !isMember && g.committed.membership.Index != 0; isIdle != g.isIdle {
+		g.isIdle, g.sendTime = isIdle, n.timers.now
+	}
+	if g.isIdle {
+		return false
+	}
+	if waitReason := n.findWaitReason(); waitReason != "" {
+		if n.timers.now-g.roundStart >= gateRetryInterval {
+			g.waitReason = waitReason
+		}
+		return false
+	}
+	highestTerm, floor := n.log.state.term, g.committed.entry
+	for peer, answer := range g.answers { // maxima do not depend on the order
+		highestTerm = max(highestTerm, answer.Term)
+		// A node that does not know of its promotion cannot campaign, so a floor from
+		// it might never be reached. No commit has counted it: an entry that the new
+		// voters commit arrives with the commit index of the promotion.
+		if floor.IsBefore(answer.Last) && slices.Contains(answer.Membership.Voters, peer) {
+			floor = answer.Last
+		}
+	}
+	if g.query.FenceTerm == 0 {
+		n.raiseTerm(highestTerm + fenceTermDistance)
+		n.startRound(highestTerm + fenceTermDistance)
+	} else {
+		n.passGate(floor)
+	}
+	return true
+}
+
+func (n *Node) passGate(floor protocol.EntryID) {
+	g := &n.gate
+	passed := gate{hasPassed: true, floor: floor, leaderContact: n.timers.now, committed: g.committed, unanswered: g.unanswered}
+	if g.hasPassed {
+		passed.floorBackoff = min(g.floorBackoff+1, maxFloorBackoff)
+	}
+	*g = passed
+	n.config.Logger.Info("passed the start gate", "term", n.log.state.term, "floor", floor.Index, "last", n.log.flushedLast.Index)
+	n.checkFloor()
+	n.resetElectionTimer()
+	if len(n.applied.membership.Voters) == 1 {
+		n.startCampaign()
+	}
+}

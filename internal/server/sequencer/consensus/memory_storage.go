@@ -1,0 +1,194 @@
+package consensus
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/RaduBerinde/btreemap"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+)
+
+// MemoryStorage is a Storage for simulations. Nothing completes until CompleteFlush.
+type MemoryStorage struct {
+	log logImage // flushed records only
+	// stores holds every store that is not destroyed, by generation.
+	stores         map[uint64]*memoryStore
+	current        *memoryStore
+	lastGeneration uint64
+	records        []queuedRecord
+	tasks          []task
+	completions    []func()
+	err            error
+}
+
+// NewMemoryStorage returns an empty storage.
+func NewMemoryStorage() *MemoryStorage {
+	return newMemoryStorage(logImage{}, newRowTree())
+}
+
+func newMemoryStorage(log logImage, rows *rowTree) *MemoryStorage {
+	log.entries = slices.Clone(log.entries)
+	s := &MemoryStorage{log: log, stores: map[uint64]*memoryStore{}, lastGeneration: log.generation}
+	s.current = s.addStore(rows)
+	return s
+}
+
+func (s *MemoryStorage) addStore(rows *rowTree) *memoryStore {
+	added := &memoryStore{memoryView: memoryView{rows.Clone()}, flushed: rows.Clone(), generation: s.lastGeneration, stores: s.stores}
+	s.stores[added.generation] = added
+	return added
+}
+
+// Bootstrap initializes an empty storage. Every voter needs the same arguments.
+func (s *MemoryStorage) Bootstrap(voters []cluster.NodeID, rows []Row) {
+	record, _ := writeInitialState(s.current, voters, rows) // a memoryStore cannot fail
+	s.persistRecords([]queuedRecord{{record: record}})
+}
+
+// HasPendingWork reports whether CompleteFlush has anything to do.
+func (s *MemoryStorage) HasPendingWork() bool { return len(s.records)+len(s.tasks) > 0 }
+
+// CompleteFlush completes every pending operation. Call Node.Process afterwards.
+func (s *MemoryStorage) CompleteFlush() {
+	s.persistRecords(s.records)
+	for _, queued := range s.records {
+		s.completions = append(s.completions, queued.done)
+	}
+	for _, queued := range s.tasks {
+		s.recordError(queued.work())
+		if queued.done != nil {
+			s.completions = append(s.completions, queued.done)
+		}
+	}
+	s.records, s.tasks = nil, nil
+}
+
+func (s *MemoryStorage) persistRecords(records []queuedRecord) {
+	for _, queued := range records {
+		s.recordError(s.log.replayRecord(queued.record))
+	}
+}
+
+func (s *MemoryStorage) recordError(err error) {
+	if s.err == nil {
+		s.err = err
+	}
+}
+
+// Crash keeps a random prefix of the unflushed writes. A new Node may then use s.
+func (s *MemoryStorage) Crash(random *rand.Rand) {
+	s.persistRecords(s.records[:random.IntN(len(s.records)+1)])
+	if random.IntN(4) == 0 {
+		s.recordError(s.current.flush())
+	}
+	err := s.err
+	*s = *s.Clone()
+	s.err = err
+}
+
+// Clone returns an independent copy of the durable state.
+func (s *MemoryStorage) Clone() *MemoryStorage {
+	return newMemoryStorage(s.log, s.stores[s.log.generation].flushed)
+}
+
+// Get implements Reader.
+func (s *MemoryStorage) Get(key []byte) ([]byte, bool, error) { return s.current.Get(key) }
+
+// Scan implements Reader.
+func (s *MemoryStorage) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	return s.current.Scan(start, end, visit)
+}
+
+func (s *MemoryStorage) loadLog() logImage { return s.log }
+
+func (s *MemoryStorage) appendRecord(record *logRecord, done func()) {
+	s.records = append(s.records, queuedRecord{record, done})
+}
+
+func (s *MemoryStorage) truncateLog(index uint64) {
+	if index > s.log.base.Index {
+		count := index - s.log.base.Index
+		s.log.base, s.log.entries = getEntryID(s.log.entries[count-1]), s.log.entries[count:]
+	}
+}
+
+func (s *MemoryStorage) runTask(work func() error, done func()) {
+	s.tasks = append(s.tasks, task{work, done})
+}
+
+func (s *MemoryStorage) takeCompletions() ([]func(), error) {
+	completions := s.completions
+	s.completions = nil
+	return completions, s.err
+}
+
+func (s *MemoryStorage) getStore() store { return s.current }
+
+func (s *MemoryStorage) createStore() (store, error) {
+	s.lastGeneration++
+	return s.addStore(newRowTree()), nil
+}
+
+func (s *MemoryStorage) switchStore(next store) { s.current = next.(*memoryStore) }
+
+// A rowTree is copy-on-write, so views and flushes cost nothing.
+type rowTree = btreemap.BTreeMap[string, []byte]
+
+func newRowTree() *rowTree { return btreemap.New[string, []byte](8, strings.Compare) }
+
+type memoryView struct{ rows *rowTree }
+
+func (v memoryView) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	stop := btreemap.Max[string]()
+	if end != nil {
+		stop = btreemap.LT(string(end))
+	}
+	v.rows.AscendFunc(btreemap.GE(string(start)), stop, func(key string, value []byte) bool {
+		return visit([]byte(key), value)
+	})
+	return nil
+}
+
+func (memoryView) close() error { return nil }
+
+// A memoryStore is its own Transaction: nothing can observe it during an update.
+type memoryStore struct {
+	memoryView
+	flushed    *rowTree
+	generation uint64
+	stores     map[uint64]*memoryStore
+}
+
+func (s *memoryStore) Get(key []byte) ([]byte, bool, error) {
+	_, value, found := s.rows.Get(string(key))
+	return value, found, nil
+}
+
+func (s *memoryStore) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	return s.memoryView.Scan(skipReservedKeys(start), end, visit)
+}
+
+func (s *memoryStore) Set(key, value []byte) {
+	s.rows.ReplaceOrInsert(string(key), bytes.Clone(value))
+}
+
+func (s *memoryStore) Delete(key []byte) { s.rows.Delete(string(key)) }
+
+func (s *memoryStore) getGeneration() uint64 { return s.generation }
+
+func (s *memoryStore) update(write func(Transaction) error) error { return write(s) }
+
+func (s *memoryStore) openView() storeView { return memoryView{s.rows.Clone()} }
+
+func (s *memoryStore) flush() error {
+	s.flushed = s.rows.Clone()
+	return nil
+}
+
+func (s *memoryStore) destroy() error {
+	delete(s.stores, s.generation)
+	return nil
+}

@@ -1,0 +1,64 @@
+package consensus
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/mutationtest"
+)
+
+// gateRule names a rule of the start gate.
+type gateRule string
+
+const (
+	ruleGate             gateRule = "gate"
+	ruleCurrentMajority  gateRule = "current majority"
+	ruleFence            gateRule = "fence"
+	ruleNewestMembership gateRule = "newest membership"
+	ruleFloorVote        gateRule = "floor vote"
+	ruleFloorCampaign    gateRule = "floor campaign"
+)
+
+const mutatedBuildVariable = "CUTLOG_TEST_MUTATED_GATE"
+
+// omittedRule has an effect only in a build with gateMutations, so one build serves all rules.
+var omittedRule gateRule
+
+var gateMutations = []mutationtest.Mutation{
+	{
+		Path: "gate.go", Original: "n.checkFloor()\n\tn.answerQueries()",
+		Replacement: "if !g.hasPassed && omittedRule == ruleGate { n.passGate(protocol.EntryID{}) }; n.checkFloor(); n.answerQueries()",
+	},
+	{Path: "gate_quorum.go", Original: "case answer.IsCurrent:", Replacement: "case answer.IsCurrent || omittedRule == ruleCurrentMajority:"},
+	{
+		Path: "gate.go", Original: "FenceTerm == 0 {\n\t\tn.raiseTerm(",
+		Replacement: "FenceTerm == 0 && omittedRule != ruleFence { n.raiseTerm(",
+	},
+	{
+		Path: "gate.go", Original: "if g.learnMemberships(answer) {",
+		Replacement: "if (omittedRule != ruleNewestMembership || g.committed.membership.Index == 0) && g.learnMemberships(answer) {",
+	},
+	{Path: "gate.go", Original: "!candidate.IsBefore(g.floor)", Replacement: "!candidate.IsBefore(g.floor) || omittedRule == ruleFloorVote"},
+	{Path: "gate.go", Original: "return n.gate.isCurrent", Replacement: "return n.gate.isCurrent || n.gate.hasPassed && omittedRule == ruleFloorCampaign"},
+}
+
+// runWithEachRuleOmitted runs test once for each rule, in a child process that is built with gateMutations.
+func runWithEachRuleOmitted(t *testing.T, test func(*testing.T, gateScenario)) {
+	if os.Getenv(mutatedBuildVariable) != "" {
+		for _, scenario := range gateScenarios {
+			omittedRule = scenario.rule
+			t.Run(string(scenario.rule), func(t *testing.T) { test(t, scenario) })
+		}
+		return
+	}
+	child := mutationtest.NewCommand(t, gateMutations, "-v", "-timeout", "0", "-run", "^"+t.Name()+"$",
+		"-seeds", fmt.Sprint(*seedCount), "-first-seed", fmt.Sprint(*firstSeed))
+	child.Env = append(os.Environ(), mutatedBuildVariable+"=1")
+	output, err := child.CombinedOutput()
+	t.Logf("%s", output)
+	require.NoError(t, err)
+	require.Contains(t, string(output), "--- PASS: "+t.Name()+"/")
+}

@@ -1,0 +1,341 @@
+package consensus
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// TickInterval is how often the owner calls Tick.
+const TickInterval = 10 * time.Millisecond
+
+const (
+	defaultRetainedEntries = 1 << 16
+	maxMessageBytes        = 128 << 10
+	maxInflightMessages    = 1024
+	maxInflightBytes       = 4 << 20
+	maxApplyBytes          = 1 << 20
+)
+
+// Config is the environment of a Node.
+type Config struct {
+	Self        cluster.NodeID
+	Storage     Storage
+	Application Application
+	Sender      protocol.Sender
+	Random      *rand.Rand
+	// ListSequencers returns the sequencers in the process's newest view, spares
+	// included. An empty node asks them for the membership.
+	ListSequencers func() []cluster.NodeID
+	// GetNodeName names a node in Status.Waiting. It is optional.
+	GetNodeName func(cluster.NodeID) string
+	// Logger is optional.
+	Logger *slog.Logger
+	// RetainedEntries is how many applied entries stay in the log for lagging
+	// members; 0 selects the default. Simulations lower it to force snapshots.
+	RetainedEntries uint64
+
+	// chunkBytes lets tests split small snapshots.
+	chunkBytes int
+}
+
+// Node is one member of a Raft group.
+type Node struct {
+	config Config
+	raw    *raft.RawNode
+	err    error
+
+	// role and leader are Raft's as of its last Ready.
+	role   raft.StateType
+	leader cluster.NodeID
+	// leadership is what the application was last told.
+	leadership Leadership
+	applied    appliedState
+	isRestored bool
+
+	log       logWriter
+	timers    electionTimers
+	gate      gate
+	proposals proposalQueue
+	reads     readQueue
+	snapshots snapshotTransfers
+}
+
+// NewNode returns a node at the start gate.
+func NewNode(config Config) *Node {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.RetainedEntries = cmp.Or(config.RetainedEntries, defaultRetainedEntries)
+	config.chunkBytes = cmp.Or(config.chunkBytes, defaultChunkBytes)
+	if config.GetNodeName == nil {
+		config.GetNodeName = func(id cluster.NodeID) string { return fmt.Sprintf("sequencer %d", id) }
+	}
+	n := &Node{config: config}
+	n.err = n.startRaft()
+	return n
+}
+
+func (n *Node) startRaft() (err error) {
+	if n.applied, err = readAppliedState(n.config.Storage); err != nil {
+		return err
+	}
+	if err := n.loadLog(); err != nil {
+		return err
+	}
+	n.raw, err = raft.NewRawNode(&raft.Config{
+		ID:                        uint64(n.config.Self),
+		ElectionTick:              checkQuorumTicks,
+		HeartbeatTick:             heartbeatTicks,
+		Storage:                   raftStorage{n.log.cache, n},
+		Applied:                   n.applied.entry.Index,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxMessageBytes,
+		MaxCommittedSizePerReady:  maxApplyBytes,
+		MaxInflightMsgs:           maxInflightMessages,
+		MaxInflightBytes:          maxInflightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    &raft.DefaultLogger{Logger: slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug)},
+	})
+	return err
+}
+
+// Step handles a message, and returns false if it is not a consensus message.
+func (n *Node) Step(now time.Duration, from protocol.Address, message protocol.Message) bool {
+	peer := from.GetNode()
+	var handle func()
+	switch message := message.(type) {
+	case *protocol.RaftMessage:
+		handle = func() { n.handleRaftMessage(peer, message) }
+	case *protocol.QueryGate:
+		handle = func() { n.handleGateQuery(peer, message) }
+	case *protocol.AnswerGate:
+		handle = func() { n.handleGateAnswer(peer, message) }
+	case *protocol.SnapshotChunk:
+		handle = func() { n.handleChunk(peer, message) }
+	case *protocol.AcknowledgeChunk:
+		handle = func() { n.handleChunkAcknowledgement(peer, message) }
+	default:
+		return false
+	}
+	if n.err == nil && peer != 0 && peer != n.config.Self {
+		n.timers.advanceClock(now)
+		handle()
+	}
+	return true
+}
+
+func (n *Node) handleRaftMessage(peer cluster.NodeID, encoded *protocol.RaftMessage) {
+	message := new(raftpb.Message)
+	if proto.Unmarshal(encoded.Data, message) != nil || message.GetFrom() != uint64(peer) ||
+		message.GetTo() != uint64(n.config.Self) || message.GetTerm() == 0 || !n.admitMessage(message) {
+		return
+	}
+	switch message.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		n.observeLeaderContact(peer, message.GetTerm())
+		if message.GetType() == raftpb.MsgApp && n.log.isBacklogged() {
+			return
+		}
+	case raftpb.MsgAppResp:
+		n.raiseTerm(message.GetTerm())
+	case raftpb.MsgPreVote:
+		// A majority then knows a term within 1 of any election's, so the first
+		// round of the gate bounds every term in which a node may have voted.
+		n.raiseTerm(message.GetTerm() - 1)
+	case raftpb.MsgTimeoutNow:
+		if n.timers.hasResigned {
+			return
+		}
+	case raftpb.MsgHeartbeatResp:
+		n.timers.observeFollowerContact(peer)
+	case raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
+	default:
+		return // members send each other no other type
+	}
+	n.stepRaft(message)
+}
+
+// stepRaft ignores the only possible error, a response from a node that is not a member.
+func (n *Node) stepRaft(message *raftpb.Message) { _ = n.raw.Step(message) }
+
+func (n *Node) send(to cluster.NodeID, message protocol.Message) bool {
+	return n.config.Sender.Send(protocol.AddressOf(to), message)
+}
+
+// deliverMessage sends a message that Raft has produced, possibly to this node.
+func (n *Node) deliverMessage(message *raftpb.Message) {
+	to := cluster.NodeID(message.GetTo())
+	if to == n.config.Self {
+		n.stepRaft(message)
+		return
+	}
+	data, err := proto.Marshal(message)
+	n.recordError(err)
+	if !n.send(to, &protocol.RaftMessage{Data: data}) {
+		n.raw.ReportUnreachable(message.GetTo())
+	}
+}
+
+func (n *Node) recordError(err error) {
+	if n.err == nil {
+		n.err = err
+	}
+}
+
+// Tick advances the timers.
+func (n *Node) Tick(now time.Duration) {
+	if n.err != nil {
+		return
+	}
+	n.timers.advanceClock(now)
+	if n.role == raft.StateLeader {
+		n.tickLeader()
+		n.tickSnapshots()
+	} else if n.gate.hasPassed {
+		n.tickElection()
+	}
+}
+
+// Process performs all queued work. An error is permanent: the process must exit.
+func (n *Node) Process(now time.Duration) error {
+	if n.err != nil {
+		return n.err
+	}
+	n.timers.advanceClock(now)
+	if !n.isRestored {
+		n.isRestored = true
+		n.recordError(n.config.Application.Restore(n.config.Storage))
+	}
+	completions, err := n.config.Storage.takeCompletions()
+	n.recordError(err)
+	for _, done := range completions {
+		if n.err == nil {
+			done()
+		}
+	}
+	for n.err == nil {
+		n.handleAllReadies()
+		n.advanceGate()
+		n.completeReads()
+		n.submitProposals()
+		n.submitReads()
+		if !n.raw.HasReady() {
+			break
+		}
+	}
+	n.startCheckpoint()
+	return n.err
+}
+
+func (n *Node) handleAllReadies() {
+	for n.err == nil && n.raw.HasReady() {
+		n.handleReady(n.raw.Ready())
+	}
+}
+
+func (n *Node) handleReady(ready raft.Ready) {
+	if ready.SoftState != nil {
+		n.role, n.leader = ready.RaftState, cluster.NodeID(ready.Lead)
+		n.timers.wasCandidate = n.timers.wasCandidate || n.role == raft.StateCandidate
+	}
+	if ready.HardState != nil {
+		n.log.state.term, n.log.state.vote, n.log.state.commit = ready.GetTerm(), ready.GetVote(), ready.GetCommit()
+	}
+	n.updateLeadership()
+	n.reads.confirmBatch(ready.ReadStates)
+	for _, message := range ready.Messages {
+		switch message.GetType() {
+		case raftpb.MsgStorageAppend:
+			n.writeLog(message, ready.MustSync)
+		case raftpb.MsgStorageApply:
+			n.applyEntries(message)
+		case raftpb.MsgSnap:
+			n.startTransfer(message)
+		default:
+			n.deliverMessage(message)
+		}
+	}
+	n.updateLeadership()
+}
+
+func (n *Node) updateLeadership() {
+	term := n.log.state.term
+	current := Leadership{Leader: n.leader, Term: term, IsLeading: n.role == raft.StateLeader && n.applied.entry.Term == term}
+	if current == n.leadership || n.err != nil {
+		return
+	}
+	previous := n.leadership
+	n.leadership = current
+	if current.Term != previous.Term || current.Leader != previous.Leader {
+		n.config.Logger.Info("Raft leadership changed", "leader", current.Leader, "term", term)
+		n.proposals = proposalQueue{}
+		n.reads.failAll()
+		n.cancelTransfers()
+	}
+	n.config.Application.ObserveLeadership(current)
+}
+
+// applyEntries applies one batch of committed entries in one transaction.
+func (n *Node) applyEntries(message *raftpb.Message) {
+	n.recordError(n.config.Storage.getStore().update(func(transaction Transaction) error {
+		for _, entry := range message.GetEntries() {
+			if err := n.applyEntry(entry, transaction); err != nil {
+				return fmt.Errorf("apply Raft entry %d: %w", entry.GetIndex(), err)
+			}
+		}
+		transaction.Set(appliedStateKey, codec.Append(nil, &n.applied))
+		return nil
+	}))
+	for _, response := range message.GetResponses() {
+		n.stepRaft(response)
+	}
+}
+
+func (n *Node) applyEntry(entry *raftpb.Entry, transaction Transaction) (err error) {
+	n.applied.entry = getEntryID(entry)
+	n.log.uncheckpointedBytes += len(entry.GetData())
+	command := entry.GetData()
+	if len(command) == 0 {
+		return nil // the first entry of a term
+	}
+	if entry.GetType() == raftpb.EntryConfChange {
+		if command, err = n.applyMembershipChange(entry); err != nil {
+			return err
+		}
+	}
+	var token any
+	if n.leadership.IsLeading {
+		token = n.proposals.removeApplied()
+	}
+	if len(command) == 0 {
+		return nil
+	}
+	return n.config.Application.Apply(Entry{Index: entry.GetIndex(), Command: command, Token: token}, transaction)
+}
+
+// GetLeadership returns the last Leadership reported to the application.
+func (n *Node) GetLeadership() Leadership { return n.leadership }
+
+// GetStatus describes the node.
+func (n *Node) GetStatus() Status {
+	return Status{
+		Leadership: n.leadership,
+		Applied:    n.applied.entry.Index,
+		Membership: n.applied.membership,
+		IsMember:   n.applied.membership.Contains(n.config.Self) && !n.gate.isIdle,
+		IsCurrent:  n.gate.isCurrent,
+		Waiting:    n.describeWaiting(),
+	}
+}

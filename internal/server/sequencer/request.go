@@ -1,0 +1,109 @@
+package sequencer
+
+import (
+	"slices"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/rpc/control"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/consensus"
+)
+
+// Requests that change tags or the view. Each method calls done exactly once,
+// at once or from Process. consensus.ErrNotLeader leaves the outcome unknown;
+// a retry with the same request.ID takes effect at most once.
+
+// PutTag points the tag request.Name at request.Position.
+func (m *Machine) PutTag(request *control.Request, done func(error)) {
+	m.submitRequest(request, done, func(*leader) (*command, error) {
+		return &command{kind: commandPutTag, tagName: request.Name, position: request.Position}, control.ValidateTagName(request.Name)
+	})
+}
+
+// DeleteTag deletes the tag request.Name.
+func (m *Machine) DeleteTag(request *control.Request, done func(error)) {
+	m.submitRequest(request, done, func(*leader) (*command, error) {
+		return &command{kind: commandDeleteTag, tagName: request.Name}, control.ValidateTagName(request.Name)
+	})
+}
+
+// AddNodes adds request.Nodes, and forms a shard of request.ShardMembers.
+func (m *Machine) AddNodes(request *control.Request, done func(error)) {
+	m.submitViewChange(request, done, func(_ *leader, view *cluster.View) error {
+		return addNodes(view, request.Nodes, request.ShardMembers)
+	})
+}
+
+// RemoveNode removes the node request.Name, unless that is unsafe.
+func (m *Machine) RemoveNode(request *control.Request, done func(error)) {
+	m.submitViewChange(request, done, func(l *leader, view *cluster.View) error { return l.removeNode(view, request) })
+}
+
+// RevokeToken revokes the token whose ID is request.Name.
+func (m *Machine) RevokeToken(request *control.Request, done func(error)) {
+	m.submitViewChange(request, done, func(_ *leader, view *cluster.View) error { return revokeToken(view, request.Name) })
+}
+
+func (m *Machine) submitViewChange(request *control.Request, done func(error), edit func(*leader, *cluster.View) error) {
+	m.submitRequest(request, done, func(l *leader) (*command, error) {
+		view := l.cloneNextView()
+		return &command{kind: commandSetView, view: view}, edit(l, view)
+	})
+}
+
+func (m *Machine) submitRequest(request *control.Request, done func(error), plan func(*leader) (*command, error)) {
+	l := m.leader
+	if l == nil {
+		done(consensus.ErrNotLeader)
+		return
+	}
+	if result, found := m.state.results.byID[request.ID]; found {
+		done(result.getError())
+		return
+	}
+	planned, err := plan(l)
+	if err == nil {
+		planned.requestID = request.ID
+		propose := l.propose
+		if planned.kind == commandSetView {
+			propose = l.proposeView
+		}
+		err = propose(planned, func(result error) {
+			l.operatorCallbacks = l.operatorCallbacks[1:]
+			done(result)
+		})
+	}
+	if err != nil {
+		done(err)
+		return
+	}
+	l.operatorCallbacks = append(l.operatorCallbacks, done)
+}
+
+// getLogInfo describes an agent's log in the applied state.
+func (s *state) getLogInfo(agent string) (*control.LogInfo, error) {
+	log := s.logs[agent]
+	if log == nil {
+		return nil, apierror.New(apierror.NotFound, "agent %.130q was never opened", agent)
+	}
+	info := &control.LogInfo{
+		Log: log.id, Epoch: log.epoch, Generation: log.generation, Gateway: log.gateway,
+		Recovering: log.hasFencedSegment(), Cut: log.getCut(),
+	}
+	for _, live := range log.live {
+		info.Segments = append(info.Segments, live.SegmentState)
+	}
+	return info, nil
+}
+
+func revokeToken(view *cluster.View, tokenID string) error {
+	if err := auth.ValidateTokenID(tokenID); err != nil || slices.Contains(view.RevokedTokens, tokenID) {
+		return err
+	}
+	if len(view.RevokedTokens) >= control.MaxRevokedTokenCount {
+		return apierror.New(apierror.LimitExceeded, "%d tokens are revoked, which is the limit", len(view.RevokedTokens))
+	}
+	view.RevokedTokens = append(view.RevokedTokens, tokenID)
+	return nil
+}

@@ -1,0 +1,200 @@
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/node"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/consensus"
+)
+
+const (
+	// maxConcurrentReads of the disk run at once, and maxQueuedReads wait.
+	maxConcurrentReads = 4
+	maxQueuedReads     = 1024
+	// resignTimeout bounds the transfer of leadership at a graceful stop.
+	resignTimeout  = time.Second
+	healthInterval = 50 * time.Millisecond
+)
+
+var errStopped = errors.New("the sequencer has stopped")
+
+// service runs a Machine on real sockets and a real disk.
+type service struct {
+	environment *node.Environment
+	storage     *consensus.DiskStorage
+	reads       chan func()
+	health      atomic.Pointer[cluster.Health]
+	// failed receives the error that ends the process.
+	failed chan error
+
+	mutex             sync.Mutex
+	machine           *Machine
+	isStopped         bool
+	nextHealthRefresh time.Duration
+}
+
+// Start implements node.StartFunc.
+func Start(environment *node.Environment) (node.Service, error) {
+	s, err := loadService(environment)
+	if err != nil {
+		// Loading the state may have found damage, for which the next open sets the directory aside.
+		environment.Logger.Warn("loading the sequencer's state failed; trying once more", "error", err)
+		if s, err = loadService(environment); err != nil {
+			return nil, err
+		}
+	}
+	s.registerRoutes()
+	return s, nil
+}
+
+// loadService registers no metric unless it succeeds.
+func loadService(environment *node.Environment) (*service, error) {
+	registry := prometheus.NewRegistry()
+	storage, err := consensus.OpenDiskStorage(consensus.DiskConfig{
+		FS: environment.FS, Directory: getStorageDirectory(environment.DataDirectory),
+		Logger: environment.Logger, Metrics: registry,
+	})
+	if err != nil {
+		return nil, err
+	}
+	s := &service{environment: environment, storage: storage, reads: make(chan func(), maxQueuedReads), failed: make(chan error, 1)}
+	s.machine = NewMachine(Config{
+		Self: environment.Self.ID, Storage: storage, Sender: environment.Sender, Views: environment.Views,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), GrantKey: environment.GrantKey,
+		ReplaceAfter: environment.ReplaceAfter, Logger: environment.Logger,
+		ReadInBackground: s.readInBackground, ObserveCut: s.registerMetrics(registry),
+	})
+	if err := s.machine.Process(environment.Now()); err != nil {
+		return nil, errors.Join(err, storage.Close())
+	}
+	s.health.Store(new(s.machine.GetHealth()))
+	environment.Metrics.MustRegister(registry)
+	return s, nil
+}
+
+// stepMachine calls input and then Process, under the mutex. It returns false, without
+// calling input, once the service has stopped.
+func (s *service) stepMachine(input func(now time.Duration)) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	defer node.ExitOnPanic()
+	if s.isStopped {
+		return false
+	}
+	now := s.environment.Now()
+	s.machine.now = now
+	input(now)
+	if err := s.machine.Process(now); err != nil {
+		s.isStopped = true
+		s.fail(err)
+	}
+	return true
+}
+
+func (s *service) fail(err error) {
+	select {
+	case s.failed <- err:
+	default:
+	}
+}
+
+// HandleMessages implements transport.Handler.
+func (s *service) HandleMessages(from protocol.Address, messages []protocol.Message) {
+	s.stepMachine(func(now time.Duration) {
+		for _, message := range messages {
+			s.machine.Step(now, from, message)
+		}
+	})
+}
+
+// HandleDisconnect implements transport.Handler.
+func (s *service) HandleDisconnect(peer protocol.Address) {
+	s.stepMachine(func(now time.Duration) { s.machine.HandleDisconnect(now, peer) })
+}
+
+// GetHealth implements node.Service.
+func (s *service) GetHealth() cluster.Health { return *s.health.Load() }
+
+func (s *service) tick(now time.Duration) {
+	s.machine.Tick(now)
+	if now >= s.nextHealthRefresh {
+		s.nextHealthRefresh = now + healthInterval
+		s.health.Store(new(s.machine.GetHealth()))
+	}
+}
+
+func (s *service) readInBackground(read func() error, finish func()) bool {
+	job := func() {
+		if err := read(); err != nil {
+			s.fail(err)
+			return
+		}
+		s.stepMachine(func(time.Duration) { finish() })
+	}
+	select {
+	case s.reads <- job:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *service) runReads(ctx context.Context) {
+	for {
+		select {
+		case job := <-s.reads:
+			job()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// Run implements node.Service.
+func (s *service) Run(ctx context.Context) error {
+	// The workers outlive ctx, because the transfer of leadership needs them.
+	workerContext, stopWorkers := context.WithCancel(context.WithoutCancel(ctx))
+	var workers sync.WaitGroup
+	workers.Go(func() { s.fail(s.storage.Run(workerContext, func() { s.stepMachine(func(time.Duration) {}) })) })
+	workers.Go(func() { node.RunPeriodically(workerContext, TickInterval, func() { s.stepMachine(s.tick) }) })
+	for range maxConcurrentReads {
+		workers.Go(func() { s.runReads(workerContext) })
+	}
+	var err error
+	select {
+	case err = <-s.failed:
+	case <-ctx.Done():
+		s.resign()
+	}
+	s.mutex.Lock()
+	s.isStopped = true
+	s.mutex.Unlock()
+	stopWorkers()
+	workers.Wait()
+	return errors.Join(err, s.storage.Close())
+}
+
+// resign waits until another sequencer leads, so that a planned stop costs no election timeout.
+func (s *service) resign() {
+	var mustWait bool
+	s.stepMachine(func(time.Duration) {
+		status := s.machine.node.GetStatus()
+		mustWait = status.Leader == s.environment.Self.ID && len(status.Membership.Voters) > 1
+		s.machine.node.Resign()
+	})
+	for deadline := time.Now().Add(resignTimeout); mustWait && time.Now().Before(deadline); time.Sleep(TickInterval) {
+		s.stepMachine(func(time.Duration) {
+			leader := s.machine.leadership.Leader
+			mustWait = leader == s.environment.Self.ID || leader == 0
+		})
+	}
+}

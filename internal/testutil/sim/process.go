@@ -1,0 +1,173 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/node"
+)
+
+// machine is one boot of a node or a client: production state machines, with
+// the few lines that their real runner adds.
+type machine interface {
+	Step(now time.Duration, from protocol.Address, message protocol.Message)
+	Tick(now time.Duration)
+	HandleDisconnect(now time.Duration, peer protocol.Address)
+	// finishEvent follows every event. It returns the latest time for the next Tick.
+	finishEvent(now time.Duration) (deadline time.Duration)
+	GetHealth() cluster.Health
+}
+
+// storage is what outlives a boot.
+type storage interface {
+	// crash loses or tears the unflushed writes.
+	crash()
+	clone() storage
+}
+
+// process is a node or a client across its boots.
+type process struct {
+	world   *world
+	name    string
+	address protocol.Address
+	role    cluster.Role // empty for a client
+	// newMachine boots from p.storage; a nil storage is an empty disk.
+	newMachine func(*process) machine
+
+	storage, oldStorage storage
+	// mayLoseDisk is set for the one member of a group whose loss the group tolerates.
+	mayLoseDisk bool
+	hasLostDisk bool
+	isDiskSlow  bool
+	views       *cluster.ViewHolder
+
+	// machine is nil while the process is down.
+	machine  machine
+	boot     protocol.BootID
+	bootTime time.Duration
+	// clockRate is the speed of this boot's clock.
+	clockRate float64
+	tickTime  time.Duration
+	// backlog holds the events that arrive while pauseCount is above 0.
+	pauseCount int
+	backlog    []func()
+}
+
+func (p *process) getClock() time.Duration {
+	return time.Duration(float64(p.world.now-p.bootTime) * p.clockRate)
+}
+
+// execute runs an event of a running process, and queues it for a paused one.
+func (p *process) execute(run func()) {
+	switch {
+	case p.machine == nil:
+	case p.pauseCount > 0:
+		p.backlog = append(p.backlog, run)
+	default:
+		run()
+		if p.machine != nil {
+			p.scheduleTick(p.machine.finishEvent(p.getClock()))
+		}
+	}
+}
+
+// scheduleLocal schedules an event that a crash cancels.
+func (p *process) scheduleLocal(delay time.Duration, run func()) {
+	boot := p.boot
+	p.world.schedule(delay, func() {
+		if p.boot == boot {
+			p.execute(run)
+		}
+	})
+}
+
+// scheduleTick keeps the earliest deadline.
+func (p *process) scheduleTick(deadline time.Duration) {
+	const minDelay, maxDelay = 200 * time.Microsecond, time.Hour
+	delay := max(time.Duration(float64(min(deadline-p.getClock(), maxDelay))/p.clockRate)+time.Microsecond, minDelay)
+	tickTime := p.world.now + delay
+	if p.tickTime != 0 && p.tickTime <= tickTime {
+		return
+	}
+	p.tickTime = tickTime
+	p.scheduleLocal(delay, func() {
+		if p.tickTime == tickTime {
+			p.tickTime = 0
+			p.machine.Tick(p.getClock())
+		}
+	})
+}
+
+// scheduleDiskWork runs complete after a disk latency, unless *isScheduled.
+func (p *process) scheduleDiskWork(isScheduled *bool, complete func()) {
+	if *isScheduled {
+		return
+	}
+	latency := p.world.drawDuration(100*time.Microsecond, p.world.scenario.maxFlushLatency)
+	if p.isDiskSlow {
+		latency = p.world.drawDuration(50*time.Millisecond, 500*time.Millisecond)
+	}
+	*isScheduled = true
+	p.scheduleLocal(latency, func() {
+		*isScheduled = false
+		complete()
+	})
+}
+
+func (p *process) start() {
+	if p.machine != nil {
+		return
+	}
+	w := p.world
+	w.log("start %s", p.name)
+	p.boot, p.bootTime, p.tickTime = w.random.Uint64()|1, w.now, 0
+	p.clockRate = 1 + (w.random.Float64()-0.5)*w.scenario.clockSpread
+	p.machine = p.newMachine(p)
+	p.execute(p.sendHeartbeat)
+}
+
+func (p *process) crash() {
+	if p.machine == nil {
+		return
+	}
+	p.world.log("crash %s", p.name)
+	p.machine, p.boot, p.backlog = nil, 0, nil
+	if p.storage != nil {
+		p.storage.crash()
+	}
+}
+
+func (p *process) resume() {
+	if p.pauseCount--; p.pauseCount > 0 {
+		return
+	}
+	p.world.log("resume %s", p.name)
+	backlog := p.backlog
+	p.backlog = nil
+	for _, run := range backlog {
+		p.execute(run)
+	}
+}
+
+// sendHeartbeat is the node runtime's loop. A client refreshes its view instead.
+func (p *process) sendHeartbeat() {
+	w, view := p.world, p.views.Get()
+	if view.Version > w.newestView.Version {
+		w.newestView = view
+	}
+	if self, _ := view.FindNode(p.address.GetNode()); self.Removed && w.drawChance(0.2) {
+		p.crash()
+		return
+	}
+	if p.role == "" {
+		p.views.Update(w.newestView)
+		p.scheduleLocal(time.Second, p.sendHeartbeat)
+		return
+	}
+	heartbeat := &protocol.Heartbeat{Boot: p.boot, ViewVersion: view.Version, Health: p.machine.GetHealth()}
+	for _, sequencer := range view.ListNodes(cluster.Sequencer) {
+		p.Send(protocol.AddressOf(sequencer), heartbeat)
+	}
+	p.scheduleLocal(node.HeartbeatInterval, p.sendHeartbeat)
+}

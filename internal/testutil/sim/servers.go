@@ -1,0 +1,125 @@
+package sim
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/aggregator"
+	"github.com/civet-labs/cutlog/internal/server/logserver"
+	"github.com/civet-labs/cutlog/internal/server/logserver/logstore"
+	"github.com/civet-labs/cutlog/internal/server/sequencer"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/consensus"
+)
+
+var grantKey = []byte("simulation")
+
+type logStorage struct {
+	*logserver.MemoryStorage
+	random *rand.Rand
+}
+
+func (s logStorage) crash()         { s.Crash(s.random) }
+func (s logStorage) clone() storage { return logStorage{s.Clone(), s.random} }
+
+func (s logStorage) holdsRecord(segment protocol.SegmentID, sequence uint64) bool {
+	_, err := s.ReadRecord(segment, sequence)
+	return !errors.Is(err, logstore.ErrNotHeld)
+}
+
+type logServerMachine struct {
+	*logserver.Replica
+	process                           *process
+	storage                           logStorage
+	isFlushScheduled, isReadScheduled bool
+}
+
+func newLogServer(p *process) machine {
+	if p.storage == nil {
+		p.storage = logStorage{logserver.NewMemoryStorage(), p.world.random}
+	}
+	storage := p.storage.(logStorage)
+	replica := logserver.NewReplica(logserver.Config{Self: p.address.GetNode(), Boot: p.boot, Views: p.views, GrantKey: grantKey, Sender: p, Storage: storage})
+	return &logServerMachine{Replica: replica, process: p, storage: storage}
+}
+
+func (m *logServerMachine) finishEvent(time.Duration) time.Duration {
+	p := m.process
+	if !m.storage.DiskFull {
+		m.SetDiskFull(false)
+	}
+	if m.storage.HasUnflushed() {
+		p.scheduleDiskWork(&m.isFlushScheduled, func() { m.storage.Flush(p.getClock(), m.Replica) })
+	}
+	if m.storage.HasPendingReads() {
+		p.scheduleDiskWork(&m.isReadScheduled, func() { m.storage.CompleteReads(p.getClock(), m.Replica) })
+	}
+	return m.GetDeadline()
+}
+
+type raftStorage struct {
+	*consensus.MemoryStorage
+	random *rand.Rand
+}
+
+func (s raftStorage) crash()         { s.Crash(s.random) }
+func (s raftStorage) clone() storage { return raftStorage{s.Clone(), s.random} }
+
+type sequencerMachine struct {
+	*sequencer.Machine
+	process          *process
+	storage          raftStorage
+	isFlushScheduled bool
+}
+
+func newSequencer(p *process) machine {
+	w := p.world
+	if p.storage == nil {
+		p.storage = raftStorage{consensus.NewMemoryStorage(), w.random}
+	}
+	storage := p.storage.(raftStorage)
+	m := &sequencerMachine{process: p, storage: storage, Machine: sequencer.NewMachine(sequencer.Config{
+		Self: p.address.GetNode(), Storage: storage.MemoryStorage, Sender: p, Random: w.newRandom(), Views: p.views, GrantKey: grantKey,
+		ReplaceAfter: w.scenario.replaceAfter, RetainedEntries: w.scenario.retainedEntries,
+	})}
+	m.finishEvent(0)
+	return m
+}
+
+func (m *sequencerMachine) finishEvent(now time.Duration) time.Duration {
+	if err := m.Process(now); err != nil {
+		m.process.world.fail("%s stopped: %v", m.process.name, err)
+	}
+	if m.storage.HasPendingWork() {
+		m.process.scheduleDiskWork(&m.isFlushScheduled, m.storage.CompleteFlush)
+	}
+	return now + sequencer.TickInterval
+}
+
+type aggregatorMachine struct {
+	*aggregator.Aggregator
+	process *process
+}
+
+func newAggregator(p *process) machine { return aggregatorMachine{aggregator.New(), p} }
+
+func (m aggregatorMachine) Step(_ time.Duration, from protocol.Address, message protocol.Message) {
+	if report, ok := message.(*protocol.ReportTails); ok {
+		m.Add(from.GetNode(), report)
+	}
+}
+
+func (aggregatorMachine) HandleDisconnect(time.Duration, protocol.Address) {}
+
+func (aggregatorMachine) GetHealth() cluster.Health { return cluster.Health{Ready: true} }
+
+func (m aggregatorMachine) finishEvent(now time.Duration) time.Duration {
+	if report := m.TakeReport(); report != nil {
+		for _, indexer := range m.process.views.Get().ListNodes(cluster.Indexer) {
+			m.process.Send(protocol.AddressOf(indexer), report)
+		}
+	}
+	return now + time.Second
+}

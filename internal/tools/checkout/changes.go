@@ -1,0 +1,90 @@
+package checkout
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/civet-labs/cutlog/client"
+)
+
+// EditKind says how a local file differs from its base.
+type EditKind string
+
+// The edit kinds.
+const (
+	Added    EditKind = "added"
+	Modified EditKind = "modified"
+	Deleted  EditKind = "deleted"
+)
+
+// LocalChange is one local edit.
+type LocalChange struct {
+	Path string
+	Kind EditKind
+	// Mode is 0 for a deleted file.
+	Mode client.Mode
+	// Conflict is set while a conflict from a sync is unresolved.
+	Conflict ConflictKind
+
+	baseVersion uint64
+	size        int64
+	hasMarkers  bool
+}
+
+// LocalChanges are a checkout's edits, and the untracked paths that are neither ignored nor savable. Both are sorted.
+type LocalChanges struct {
+	Files   []LocalChange
+	Skipped []Omission
+}
+
+// ListChanges finds the local edits, without the network. It reads only files whose signature has changed.
+func (c *Checkout) ListChanges(ctx context.Context) (*LocalChanges, error) {
+	if target := c.metadata.SyncTarget; target != nil {
+		return nil, fmt.Errorf("the sync to position %d was interrupted; finish it with `cutlog sync --at %[1]d`", target.Position)
+	}
+	startTime, err := c.readFileSystemClock()
+	if err != nil {
+		return nil, err
+	}
+	scan := &scanner{Checkout: c, prefixes: c.GetSettings().Prefixes, startTime: startTime, refreshed: map[string]record{}}
+	err = c.viewState(func(state *transaction) error {
+		scan.conflicts, scan.ancestorIgnoreFiles = state.readBucket(conflictsBucket), state.readBucket(ignoresBucket)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := scan.scanCheckout(ctx); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(scan.changes.Files, func(left, right LocalChange) int { return strings.Compare(left.Path, right.Path) })
+	slices.SortFunc(scan.changes.Skipped, func(left, right Omission) int { return strings.Compare(left.Path, right.Path) })
+	return &scan.changes, scan.storeFindings()
+}
+
+// storeFindings records the new signatures, and forgets the conflicts at paths that no longer have an edit.
+func (s *scanner) storeFindings() error {
+	for _, edit := range s.changes.Files {
+		delete(s.conflicts, edit.Path)
+	}
+	if len(s.refreshed)+len(s.conflicts) == 0 {
+		return nil
+	}
+	return s.updateState(func(state *transaction) error {
+		for _, path := range slices.Sorted(maps.Keys(s.refreshed)) {
+			refreshed := s.refreshed[path]
+			if err := state.setRecord(path, refreshed.fileState, &refreshed); err != nil {
+				return err
+			}
+		}
+		for path := range s.conflicts {
+			if err := state.setConflict(path, ""); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

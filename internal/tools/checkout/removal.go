@@ -1,0 +1,68 @@
+package checkout
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
+)
+
+// removalDirectory holds a file between its removal from the tree and the check
+// of its content. Its name there derives from its path, so a resumed sync finds it.
+const removalDirectory = localfs.StateDirectory + "/removing"
+
+func getRemovalPath(path string) string {
+	return fmt.Sprintf("%s/%x", removalDirectory, sha256.Sum256([]byte(path)))
+}
+
+// removeUneditedFile deletes the file of u if it equals its base, and otherwise sets u.blockReason.
+func (r *syncRun) removeUneditedFile(u *update) error {
+	removalPath := getRemovalPath(u.target.Path)
+	if err := r.root.Rename(u.target.Path, removalPath); localfs.IsAbsent(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var err error
+	if _, u.blockReason, err = r.inspectDisplacedFile(removalPath, u.base.fileState); err != nil || u.blockReason != "" {
+		return errors.Join(err, r.restoreRemovedFile(u.target.Path))
+	}
+	return r.retireFile(u.target.Path, removalPath, u.base.fileState)
+}
+
+// restoreRemovedFile links instead of renaming, so that it never replaces a newer file at path.
+func (r *syncRun) restoreRemovedFile(path string) error {
+	removalPath := getRemovalPath(path)
+	if r.root.Link(removalPath, path) == nil || r.isSameFile(removalPath, path) {
+		return r.root.Remove(removalPath)
+	}
+	// A directory cannot be linked, and its rename replaces no file.
+	if r.isDirectory(removalPath) && r.root.Rename(removalPath, path) == nil {
+		return nil
+	}
+	var base record
+	if err := r.viewState(func(state *transaction) (err error) { base, err = state.getRecord(path); return err }); err != nil {
+		return err
+	}
+	// A file that equals its base holds no edit to preserve.
+	if removed, err := inspectFile(r.root, removalPath, &record{}); err == nil && !removed.isAbsent() && removed.fileState == base.fileState {
+		return r.retireFile(path, removalPath, base.fileState)
+	}
+	return r.preserveFile(path, removalPath, preservedDirectory+"/"+rand.Text(), reasonWrittenTwice)
+}
+
+// recoverRemovedFiles undoes the removals that an interrupted sync had not checked.
+func (r *syncRun) recoverRemovedFiles(updates []update) error {
+	for index := range updates {
+		path := updates[index].target.Path
+		if _, err := r.root.Lstat(getRemovalPath(path)); err != nil {
+			continue
+		}
+		if err := r.restoreRemovedFile(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}

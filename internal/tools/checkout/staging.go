@@ -1,0 +1,176 @@
+package checkout
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
+)
+
+// An existing file is replaced in four steps: write the new file in the staging
+// directory, commit the intent, exchange the two files, and check the displaced one.
+// The exchange is undone unless that is what the sync had read, and has no writer.
+// After a kill, the staging directory shows how far each intent got. That is exact
+// even if the user has edited the file since, so no merge is ever applied twice.
+const stagingDirectory = localfs.StateDirectory + "/staging"
+
+// replacement is a staged file, and the local file that it is to replace.
+type replacement struct {
+	stagedPath       string
+	stagedInode      uint64
+	staged, replaced fileState
+}
+
+func (p *replacement) getPreservedPath() string {
+	return preservedDirectory + strings.TrimPrefix(p.stagedPath, stagingDirectory)
+}
+
+type intent struct {
+	replacement
+	record   record
+	conflict string
+}
+
+// Code implements codec.Value.
+func (i *intent) Code(c *codec.Coder) {
+	c.String(&i.stagedPath)
+	codec.Uint(c, &i.stagedInode)
+	i.staged.Code(c)
+	i.replaced.Code(c)
+	i.record.Code(c)
+	c.String(&i.conflict)
+}
+
+// resetStagingDirectory must not run while intents are committed.
+func (c *Checkout) resetStagingDirectory() error {
+	// NFS and FUSE keep a hidden name for a deleted file while it is open. That does no harm here.
+	_ = c.root.RemoveAll(stagingDirectory)
+	return errors.Join(c.root.MkdirAll(stagingDirectory, 0o777), c.root.MkdirAll(removalDirectory, 0o777))
+}
+
+func (r *syncRun) stageFile(u *update, local *localFile, mode client.Mode, content []byte) error {
+	stagedPath := stagingDirectory + "/" + rand.Text()
+	if err := localfs.CreateFile(r.root, stagedPath, mode, content); err != nil {
+		return err
+	}
+	info, err := r.root.Lstat(stagedPath)
+	if err != nil {
+		return err
+	}
+	u.replacement = &replacement{stagedPath, localfs.GetInode(info), fileState{mode, sha256.Sum256(content)}, local.fileState}
+	u.replacedSignature = computeSignature(local.info)
+	return nil
+}
+
+func (r *syncRun) installStagedFiles(ctx context.Context, writes []*update) error {
+	staged := slices.DeleteFunc(writes, func(u *update) bool { return u.replacement == nil })
+	if len(staged) == 0 {
+		return nil
+	}
+	if err := r.commitIntents(staged); err != nil {
+		return err
+	}
+	return r.processUpdates(ctx, staged, r.installStagedFile)
+}
+
+func (r *syncRun) commitIntents(staged []*update) error {
+	return r.updateState(func(state *transaction) error {
+		for _, u := range staged {
+			encoded := codec.Append(nil, &intent{*u.replacement, u.buildRecord(), string(u.conflict)})
+			if err := state.Bucket(stagedBucket).Put([]byte(u.target.Path), encoded); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (r *syncRun) installStagedFile(cursor *localfs.Cursor, u *update) error {
+	directory, name, err := cursor.OpenParent(u.target.Path)
+	if err != nil && !localfs.IsAbsent(err) {
+		return err
+	}
+	u.blockReason = reasonConcurrentEdit
+	if localfs.IsAbsent(err) || !isUnchangedSince(directory, name, u.replacedSignature) {
+		return nil
+	}
+	u.blockReason, err = r.replaceFile(cursor, u.target.Path, u.replacement)
+	return err
+}
+
+// replaceFile returns why it left the file at path as it was, or "" if it replaced it.
+func (r *syncRun) replaceFile(cursor *localfs.Cursor, path string, pending *replacement) (blockReason string, err error) {
+	if err := r.exchangeStagedFile(cursor, path, pending.stagedPath); err != nil && !localfs.IsAbsent(err) {
+		return "", err
+	}
+	return r.finishReplacement(cursor, path, pending)
+}
+
+// finishReplacement completes or undoes a replacement that stopped before or after any exchange.
+func (r *syncRun) finishReplacement(cursor *localfs.Cursor, path string, pending *replacement) (blockReason string, err error) {
+	found, blockReason, err := r.inspectDisplacedFile(pending.stagedPath, pending.replaced)
+	switch {
+	case err != nil:
+		return "", err
+	case found.info == nil:
+		if _, err := r.root.Lstat(pending.getPreservedPath()); localfs.IsAbsent(err) {
+			return "", nil
+		}
+		return reasonConcurrentEdit, nil
+	case localfs.GetInode(found.info) == pending.stagedInode || found.fileState == pending.staged:
+		return reasonConcurrentEdit, r.abandonStagedFile(path, pending)
+	case blockReason == "":
+		return "", r.retireFile(path, pending.stagedPath, pending.replaced)
+	}
+	if err := r.exchangeStagedFile(cursor, path, pending.stagedPath); err != nil && !localfs.IsAbsent(err) {
+		return "", err
+	}
+	return blockReason, r.abandonStagedFile(path, pending)
+}
+
+// abandonStagedFile disposes of a file that may have been in the tree for a moment. Either it
+// stays at stagedPath or it is preserved, which tells a recovery that it is not installed.
+func (r *syncRun) abandonStagedFile(path string, pending *replacement) error {
+	found, err := inspectFile(r.root, pending.stagedPath, &record{})
+	if err != nil || found.fileState == pending.staged && !found.isRegular() {
+		return err
+	}
+	if found.fileState == pending.staged {
+		if displacedPath, err := r.createDisplacedPath(path, pending.staged); err != nil || r.root.Link(pending.stagedPath, displacedPath) == nil {
+			return err
+		}
+	}
+	return r.preserveFile(path, pending.stagedPath, pending.getPreservedPath(), reasonWrittenTwice)
+}
+
+// recoverStagedFiles records the replacements that an interrupted sync made, and forgets the others.
+func (r *syncRun) recoverStagedFiles() error {
+	cursor := localfs.NewCursor(r.root)
+	defer cursor.Close()
+	return r.updateState(func(state *transaction) error {
+		return state.drainBucket(stagedBucket, func(path string, encoded []byte) error {
+			var committed intent
+			if err := codec.Decode(encoded, &committed); err != nil {
+				return err
+			}
+			if err := r.recoverExchange(path, committed.stagedPath); err != nil {
+				return err
+			}
+			if blockReason, err := r.finishReplacement(cursor, path, &committed.replacement); err != nil || blockReason != "" {
+				return err
+			}
+			if committed.conflict != "" {
+				if err := state.setConflict(path, ConflictKind(committed.conflict)); err != nil {
+					return err
+				}
+			}
+			return state.replaceRecord(path, &committed.record)
+		})
+	})
+}

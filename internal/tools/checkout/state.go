@@ -1,0 +1,222 @@
+package checkout
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/bbolt"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+)
+
+const stateFormatVersion = 1
+
+// The buckets of the state database. All but the first are keyed by path; docs/formats/checkout.md has the layouts.
+var (
+	metadataBucket = []byte("metadata")
+	// recordsBucket holds the base of every tracked file.
+	recordsBucket = []byte("records")
+	// unalignedBucket holds the paths whose base may differ from the tree at
+	// metadata.Head: those saved since, and those that a sync could not write.
+	unalignedBucket = []byte("unaligned")
+	conflictsBucket = []byte("conflicts")
+	// stagedBucket holds the replacements that a sync is about to move into the directory.
+	stagedBucket = []byte("staged")
+	// savingBucket holds the records that result if metadata.PendingSave applies.
+	savingBucket = []byte("saving")
+	// ignoresBucket holds the .gitignore files of the directories above a sparse checkout's prefixes.
+	ignoresBucket = []byte("ignores")
+
+	allBuckets  = [][]byte{metadataBucket, recordsBucket, unalignedBucket, conflictsBucket, stagedBucket, savingBucket, ignoresBucket}
+	metadataKey = []byte("metadata")
+)
+
+var errNoMetadata = errors.New("the checkout was interrupted before it started; run `cutlog checkout` again")
+
+type metadata struct {
+	FormatVersion int      `json:"format_version"`
+	Servers       []string `json:"servers"`
+	Agent         string   `json:"agent"`
+	// Prefixes are bytes, because JSON strings must be UTF-8.
+	Prefixes [][]byte `json:"prefixes"`
+	// Head is the position of the last complete sync.
+	Head client.Head `json:"head"`
+	// SyncTarget is set while a sync is unfinished. Each record is then at Head or at SyncTarget.
+	SyncTarget *client.Head `json:"sync_target,omitempty"`
+	// RecordsDigest is the tree digest of recordsBucket.
+	RecordsDigest client.Hash  `json:"records_digest"`
+	PendingSave   *pendingSave `json:"pending_save,omitempty"`
+}
+
+// fileState is a file's mode and content hash. The zero fileState is an absent file.
+type fileState struct {
+	mode   client.Mode
+	sha256 client.Hash
+}
+
+// Code implements codec.Value.
+func (s *fileState) Code(c *codec.Coder) {
+	codec.Uint(c, &s.mode)
+	c.Fixed(s.sha256[:])
+}
+
+func getEntryState(entry *client.Entry) fileState { return fileState{entry.Mode, entry.SHA256} }
+
+func (s fileState) isAbsent() bool { return s.mode == 0 }
+
+func (s fileState) isRegular() bool {
+	return s.mode == client.ModeFile || s.mode == client.ModeExecutable
+}
+
+func (s fileState) computeDigestTerm(path string) client.Hash {
+	if s.isAbsent() {
+		return client.Hash{}
+	}
+	return change.HashEntry(path, s.mode, s.sha256)
+}
+
+// record is a file's base: the stored version that the local file derives from.
+// A local file that has the signature equals its base.
+type record struct {
+	fileState
+	version   uint64
+	signature signature
+}
+
+// Code implements codec.Value.
+func (r *record) Code(c *codec.Coder) {
+	r.fileState.Code(c)
+	codec.Uint(c, &r.version)
+	codec.Uint(c, &r.signature.inode)
+	codec.Uint(c, &r.signature.size)
+	codec.Uint(c, &r.signature.modifiedNanoseconds)
+	codec.Uint(c, &r.signature.changedNanoseconds)
+}
+
+// transaction is a view of the state. In Checkout.updateState, its metadata is written back.
+type transaction struct {
+	*bbolt.Tx
+	metadata
+	records *bbolt.Bucket
+}
+
+func (c *Checkout) newTransaction(tx *bbolt.Tx) *transaction {
+	return &transaction{tx, c.metadata, tx.Bucket(recordsBucket)}
+}
+
+func (c *Checkout) viewState(read func(*transaction) error) error {
+	return c.database.View(func(tx *bbolt.Tx) error { return read(c.newTransaction(tx)) })
+}
+
+// updateState runs write as one atomic, flushed transaction.
+func (c *Checkout) updateState(write func(*transaction) error) error {
+	var state *transaction
+	err := c.database.Update(func(tx *bbolt.Tx) error {
+		for _, name := range allBuckets {
+			if _, err := tx.CreateBucketIfNotExists(name); err != nil {
+				return err
+			}
+		}
+		state = c.newTransaction(tx)
+		state.records.FillPercent = 0.9 // most insertions are in key order
+		if err := write(state); err != nil {
+			return err
+		}
+		encoded, err := json.Marshal(state.metadata)
+		if err != nil {
+			return err
+		}
+		return tx.Bucket(metadataBucket).Put(metadataKey, encoded)
+	})
+	if err == nil {
+		c.metadata = state.metadata
+	}
+	return err
+}
+
+func (c *Checkout) loadMetadata() error {
+	return c.database.View(func(tx *bbolt.Tx) error {
+		bucket := tx.Bucket(metadataBucket)
+		if bucket == nil {
+			return errNoMetadata
+		}
+		err := json.Unmarshal(bucket.Get(metadataKey), &c.metadata)
+		if c.metadata.FormatVersion != stateFormatVersion {
+			return fmt.Errorf("the checkout's state has format version %d, expected %d", c.metadata.FormatVersion, stateFormatVersion)
+		}
+		return err
+	})
+}
+
+// decodeRecord returns the zero record for nil.
+func decodeRecord(encoded []byte) (decoded record, err error) {
+	if encoded != nil {
+		err = codec.Decode(encoded, &decoded)
+	}
+	return decoded, err
+}
+
+func (t *transaction) getRecord(path string) (record, error) {
+	return decodeRecord(t.records.Get([]byte(path)))
+}
+
+// setRecord makes next the base of path, in place of previous.
+func (t *transaction) setRecord(path string, previous fileState, next *record) error {
+	if previous != next.fileState {
+		t.RecordsDigest = t.RecordsDigest.Subtract(previous.computeDigestTerm(path)).Add(next.computeDigestTerm(path))
+	}
+	if next.isAbsent() {
+		return t.records.Delete([]byte(path))
+	}
+	return t.records.Put([]byte(path), codec.Append(make([]byte, 0, 80), next))
+}
+
+// replaceRecord is setRecord for a caller that does not know the previous base.
+func (t *transaction) replaceRecord(path string, next *record) error {
+	previous, err := t.getRecord(path)
+	if err != nil {
+		return err
+	}
+	return t.setRecord(path, previous.fileState, next)
+}
+
+func (t *transaction) markUnaligned(path string) error {
+	return t.Bucket(unalignedBucket).Put([]byte(path), []byte{})
+}
+
+// setConflict records kind for path, or clears its conflict if kind is empty.
+func (t *transaction) setConflict(path string, kind ConflictKind) error {
+	if kind == "" {
+		return t.Bucket(conflictsBucket).Delete([]byte(path))
+	}
+	return t.Bucket(conflictsBucket).Put([]byte(path), []byte(kind))
+}
+
+// drainBucket visits each entry of a bucket, and then empties it.
+func (t *transaction) drainBucket(name []byte, visit func(path string, value []byte) error) error {
+	err := t.Bucket(name).ForEach(func(key, value []byte) error { return visit(string(key), value) })
+	if err != nil {
+		return err
+	}
+	return t.clearBucket(name)
+}
+
+func (t *transaction) clearBucket(name []byte) error {
+	if err := t.DeleteBucket(name); err != nil {
+		return err
+	}
+	_, err := t.CreateBucket(name)
+	return err
+}
+
+func (t *transaction) readBucket(name []byte) map[string]string {
+	values := map[string]string{}
+	cursor := t.Bucket(name).Cursor()
+	for key, value := cursor.First(); key != nil; key, value = cursor.Next() {
+		values[string(key)] = string(value)
+	}
+	return values
+}

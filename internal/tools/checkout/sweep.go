@@ -1,0 +1,130 @@
+package checkout
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
+)
+
+// minSweptFiles is what a sync sweeps beyond the number of files that it displaces.
+// Its cost thus follows its own size, and a backlog shrinks.
+const minSweptFiles = workerCount
+
+// errFileKept says that a displaced file stays for a later sweep.
+var errFileKept = errors.New("the file is still open")
+
+type inodeLister = func() (map[uint64]bool, error)
+
+// sweepDuring sweeps while action runs, because a deletion can take a millisecond, and then until the sync has done its share.
+func (r *syncRun) sweepDuring(now time.Time, action func() error) error {
+	var isDone atomic.Bool
+	var sweeper errgroup.Group
+	sweeper.Go(func() error {
+		return r.sweepDisplacedFiles(now, func() bool {
+			return !isDone.Load() || r.sweptCount.Load() < r.displacedCount.Load()+minSweptFiles
+		})
+	})
+	err := action()
+	if isDone.Store(true); err != nil {
+		r.displacedCount.Store(-minSweptFiles) // a failed or interrupted sync owes nothing
+	}
+	return errors.Join(err, sweeper.Wait())
+}
+
+// sweepDisplacedFiles inspects the files whose grace period had ended at now, oldest first, while shouldContinue.
+func (r *syncRun) sweepDisplacedFiles(now time.Time, shouldContinue func() bool) error {
+	directories, err := r.listDirectory(displacedDirectory)
+	listOpenInodes := sync.OnceValues(localfs.ListOpenInodes)
+	for _, directory := range directories {
+		seconds, parseErr := strconv.ParseInt(directory.Name(), 10, 64)
+		// seconds is rounded down. The distance is absolute, so that a clock that was set back keeps nothing for ever.
+		isExpired := parseErr == nil && now.Sub(time.Unix(seconds+1, 0)).Abs() > displacedGracePeriod
+		if err == nil && isExpired && shouldContinue() {
+			err = r.sweepDirectory(displacedDirectory+"/"+directory.Name(), shouldContinue, listOpenInodes)
+		}
+	}
+	return err
+}
+
+// listDirectory returns the sorted entries of path, which may be absent.
+func (r *syncRun) listDirectory(path string) ([]fs.DirEntry, error) {
+	entries, err := fs.ReadDir(r.root.FS(), path)
+	if localfs.IsAbsent(err) {
+		return nil, nil
+	}
+	return entries, err
+}
+
+func (r *syncRun) sweepDirectory(path string, shouldContinue func() bool, listOpenInodes inodeLister) error {
+	defer removeEmptyDirectory(r.root, path)
+	directory, err := r.root.Open(path)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	for err == nil && shouldContinue() {
+		var names []string
+		names, err = directory.Readdirnames(workerCount)
+		var group errgroup.Group
+		for _, name := range names {
+			group.Go(func() error {
+				// Open files do not count, or a few old ones would use up every sync's share.
+				if err := r.sweepDisplacedFile(path, name, listOpenInodes); !errors.Is(err, errFileKept) {
+					r.sweptCount.Add(1)
+					return err
+				}
+				return nil
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+func (r *syncRun) sweepDisplacedFile(directory, name string, listOpenInodes inodeLister) error {
+	fields, displacedPath := strings.SplitN(name, "-", 3), directory+"/"+name
+	if len(fields) != 3 || len(fields[0]) != hex.EncodedLen(sha256.Size) {
+		return errFileKept
+	}
+	path, _ := url.PathUnescape(fields[2])
+	preservedPath := preservedDirectory + "/" + fields[1]
+	// Writers are checked before the content: one that closes in between has then left its edit.
+	mayHaveWriter, err := localfs.IsOpenForWriting(r.root, displacedPath)
+	var openInodes map[uint64]bool
+	if errors.Is(err, localfs.ErrOtherOwner) {
+		return r.preserveFile(path, displacedPath, preservedPath, reasonOtherOwner)
+	} else if errors.Is(err, errors.ErrUnsupported) {
+		openInodes, err = listOpenInodes()
+	}
+	if err != nil {
+		return fmt.Errorf("check whether %s is open: %w", displacedPath, err)
+	}
+	found, err := inspectFile(r.root, displacedPath, &record{})
+	switch {
+	case err != nil:
+		return err
+	case hex.EncodeToString(found.sha256[:]) != fields[0]:
+		return r.preserveFile(path, displacedPath, preservedPath, reasonLateWrite)
+	case mayHaveWriter || openInodes[localfs.GetInode(found.info)]:
+		return errFileKept
+	}
+	return r.root.Remove(displacedPath)
+}

@@ -1,0 +1,257 @@
+package checkout
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/access/contentcache"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitignore"
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
+)
+
+// maxBatchPaths bounds the memory of a sync, and the work that a kill makes it repeat.
+const maxBatchPaths = 1 << 16
+
+// ConflictKind says why a sync could not combine a local edit with the store's change.
+type ConflictKind string
+
+// The conflict kinds. Only ConflictMarkers changes the local file.
+const (
+	ConflictMarkers        ConflictKind = "markers"
+	ConflictUnmergeable    ConflictKind = "unmergeable"
+	ConflictDeletedLocally ConflictKind = "deleted_locally"
+	ConflictDeletedInStore ConflictKind = "deleted_in_store"
+)
+
+// Conflict is a path at which a sync met an incompatible local edit.
+type Conflict struct {
+	Path string
+	Kind ConflictKind
+}
+
+// Omission is a path that a command left out, and the reason.
+type Omission struct {
+	Path, Reason string
+}
+
+// SyncResult describes a finished sync.
+type SyncResult struct {
+	From, To                   uint64
+	WrittenCount, DeletedCount int
+	// MergedPaths had local edits that merged cleanly.
+	MergedPaths []string
+	Conflicts   []Conflict
+	// Blocked paths collide with a local file. Every later sync tries them again.
+	Blocked []Omission
+	// Skipped paths cannot exist in any checkout.
+	Skipped []Omission
+	// Preserved paths have a second local version in the state directory. Every
+	// sync lists them until MarkPreservedFilesReported is called.
+	Preserved []Omission
+}
+
+// syncRun moves a checkout to one target.
+type syncRun struct {
+	*Checkout
+	store  *client.Client
+	cache  *contentcache.Cache
+	target client.Head
+	// isResumed means that the directory may hold partly written files.
+	isResumed bool
+	// startTime is the file system's clock before the run read any file.
+	startTime uint64
+	result    *SyncResult
+
+	displacedCount, sweptCount atomic.Int64
+	lacksAtomicExchange        atomic.Bool
+}
+
+// Sync moves the checkout to position, forwards or backwards, and keeps local
+// edits. It first finishes an interrupted sync or save. cache may be nil.
+func (c *Checkout) Sync(ctx context.Context, store *client.Client, cache *contentcache.Cache, position uint64) (*SyncResult, error) {
+	if err := c.verifyCluster(ctx, store); err != nil {
+		return nil, err
+	}
+	if _, err := c.ResolvePendingSave(ctx, store); err != nil {
+		return nil, err
+	}
+	target, err := store.NewSnapshot(position).GetHead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	run := syncRun{Checkout: c, store: store, cache: cache, result: &SyncResult{From: c.GetPosition(), To: position}}
+	if err := run.sweepDuring(time.Now(), func() error { return run.resumeAndMove(ctx, target) }); err != nil {
+		return nil, err
+	}
+	run.result.Preserved, err = run.listUnreportedFiles()
+	return run.result, err
+}
+
+func (r *syncRun) resumeAndMove(ctx context.Context, target client.Head) error {
+	if interrupted := r.metadata.SyncTarget; interrupted != nil {
+		if err := r.recoverStagedFiles(); err != nil {
+			return err
+		}
+		r.target, r.isResumed = *interrupted, true
+		if err := r.moveToTarget(ctx); err != nil {
+			return err
+		}
+	}
+	r.target, r.isResumed = target, false
+	return r.moveToTarget(ctx)
+}
+
+func (r *syncRun) moveToTarget(ctx context.Context) (err error) {
+	if r.startTime, err = r.readFileSystemClock(); err != nil {
+		return err
+	}
+	if err := r.applyDifferences(ctx); err != nil {
+		return err
+	}
+	// Unaligned paths come last, because a deletion may have unblocked them.
+	unwritten, err := r.applyUnalignedPaths(ctx)
+	if err != nil || r.target == r.metadata.Head && r.metadata.SyncTarget == nil {
+		return err
+	}
+	ignoreFiles, err := r.readAncestorIgnoreFiles(ctx)
+	if err != nil {
+		return err
+	}
+	return r.updateState(func(state *transaction) error {
+		state.Head, state.SyncTarget = r.target, nil
+		for _, file := range ignoreFiles {
+			if err := state.Bucket(ignoresBucket).Put([]byte(file.Path), file.Content); err != nil {
+				return err
+			}
+		}
+		return r.verifyDigest(state, unwritten)
+	})
+}
+
+// applyDifferences lists the next batch while it applies the current one.
+func (r *syncRun) applyDifferences(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	applying := make(chan []update)
+	source, prefixes := r.store.NewSnapshot(r.GetPosition()), r.GetSettings().Prefixes
+	group.Go(func() error {
+		defer close(applying)
+		return listUpdates(ctx, source, r.target.Position, prefixes, applying)
+	})
+	group.Go(func() error {
+		for batch := range applying {
+			if err := r.applyBatch(ctx, batch); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+func listUpdates(ctx context.Context, source client.Snapshot, target uint64, prefixes []string, batches chan<- []update) error {
+	var batch []update
+	sendBatch := func() error {
+		select {
+		case batches <- batch:
+			batch = nil
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	for _, prefix := range prefixes {
+		for difference, err := range source.ListDifferences(ctx, target, prefix) {
+			if err == nil && len(batch) == maxBatchPaths {
+				err = sendBatch()
+			}
+			if err != nil {
+				return err
+			}
+			batch = append(batch, update{target: client.Entry{Path: difference.Path}})
+			if difference.New != nil {
+				batch[len(batch)-1].target = *difference.New
+			}
+		}
+	}
+	return sendBatch()
+}
+
+// applyUnalignedPaths returns the updates that it could not apply.
+func (r *syncRun) applyUnalignedPaths(ctx context.Context) ([]update, error) {
+	var paths []string
+	err := r.viewState(func(state *transaction) error {
+		paths = slices.Sorted(maps.Keys(state.readBucket(unalignedBucket)))
+		return nil
+	})
+	if err != nil || len(paths) == 0 {
+		return nil, err
+	}
+	entries, err := r.store.NewSnapshot(r.target.Position).StatFiles(ctx, paths)
+	if err != nil {
+		return nil, err
+	}
+	updates := make([]update, len(entries))
+	for index, entry := range entries {
+		updates[index].target = entry
+	}
+	if err := r.applyBatch(ctx, updates); err != nil {
+		return nil, err
+	}
+	updates = slices.DeleteFunc(updates, func(applied update) bool { return applied.blockReason == "" })
+	r.result.Blocked, r.result.Skipped = nil, nil
+	for _, unwritten := range updates {
+		omissions := &r.result.Blocked
+		if unwritten.action == actionSkip {
+			omissions = &r.result.Skipped
+		}
+		*omissions = append(*omissions, Omission{unwritten.target.Path, unwritten.blockReason})
+	}
+	return updates, nil
+}
+
+// readAncestorIgnoreFiles reads the .gitignore files that apply to a sparse checkout but are not part of it.
+func (r *syncRun) readAncestorIgnoreFiles(ctx context.Context) ([]client.File, error) {
+	paths := map[string]bool{}
+	for _, prefix := range r.GetSettings().Prefixes {
+		for prefix != "" {
+			prefix = getParentPath(prefix)
+			paths[localfs.JoinPath(prefix, gitignore.FileName)] = true
+		}
+	}
+	if len(paths) == 0 {
+		return nil, nil
+	}
+	files, err := r.store.NewSnapshot(r.target.Position).ReadFiles(ctx, slices.Collect(maps.Keys(paths)))
+	for index := range files {
+		if !getEntryState(&files[index].Entry).isRegular() {
+			files[index].Content = nil
+		}
+	}
+	return files, err
+}
+
+func getParentPath(path string) string { return path[:max(strings.LastIndexByte(path, '/'), 0)] }
+
+// verifyDigest proves that a whole-tree checkout tracks exactly the target's files, without reading its records.
+func (r *syncRun) verifyDigest(state *transaction, unwritten []update) error {
+	if r.GetSettings().Prefixes[0] != "" {
+		return nil
+	}
+	digest := state.RecordsDigest
+	for _, pending := range unwritten {
+		path := pending.target.Path
+		digest = digest.Subtract(pending.base.computeDigestTerm(path)).Add(getEntryState(&pending.target).computeDigestTerm(path))
+	}
+	if digest != r.target.TreeDigest {
+		return fmt.Errorf("the checkout has tree digest %s, expected %s at position %d; make a new checkout", digest, r.target.TreeDigest, r.target.Position)
+	}
+	return nil
+}

@@ -1,0 +1,173 @@
+package patch
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"iter"
+	"runtime"
+	"sync"
+	"unicode/utf8"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/change"
+)
+
+const (
+	// maxBatchDifferences is the number of differences whose contents are requested together.
+	maxBatchDifferences = 1024
+	// maxPendingBytes of content are compared at once.
+	maxPendingBytes = 16 << 20
+)
+
+// FilePatch is a difference with its patch. Text is empty if only the version differs.
+type FilePatch struct {
+	Path     string
+	Old, New *client.Entry
+	Text     []byte
+}
+
+// MarshalJSON returns the HTTP API's form of a difference, plus "patch" or "patch_base64".
+func (p FilePatch) MarshalJSON() ([]byte, error) {
+	form := struct {
+		change.JSONPath
+		Old         *client.Entry `json:"old"`
+		New         *client.Entry `json:"new"`
+		Patch       string        `json:"patch,omitempty"`
+		PatchBase64 []byte        `json:"patch_base64,omitempty"`
+	}{JSONPath: change.NewJSONPath(p.Path), Old: p.Old, New: p.New, PatchBase64: p.Text}
+	if utf8.Valid(p.Text) {
+		form.Patch, form.PatchBase64 = string(p.Text), nil
+	}
+	return json.Marshal(form)
+}
+
+// VisitPatches reads the contents of differences, and calls visit with each patch, in order.
+func VisitPatches(ctx context.Context, store *client.Client, differences iter.Seq2[client.Difference, error], visit func(FilePatch) error) error {
+	var batch []client.Difference
+	for difference, err := range differences {
+		if err != nil {
+			return err
+		}
+		if batch = append(batch, difference); len(batch) == maxBatchDifferences {
+			if err := visitBatch(ctx, store, batch, visit); err != nil {
+				return err
+			}
+			batch = batch[:0]
+		}
+	}
+	return visitBatch(ctx, store, batch, visit)
+}
+
+func visitBatch(ctx context.Context, store *client.Client, batch []client.Difference, visit func(FilePatch) error) error {
+	readNextFile, stopReading := iter.Pull2(store.ReadEntries(ctx, func(yield func(client.Entry) bool) {
+		for _, difference := range batch {
+			if difference.Old != nil && !yield(*difference.Old) || difference.New != nil && !yield(*difference.New) {
+				return
+			}
+		}
+	}))
+	defer stopReading()
+	var pending []fileVersions
+	byteCount := 0
+	for _, difference := range batch {
+		var versions [2]Version
+		for index, entry := range []*client.Entry{difference.Old, difference.New} {
+			if entry == nil {
+				continue
+			}
+			file, err, _ := readNextFile()
+			if err != nil {
+				return err
+			}
+			versions[index] = Version{entry.Mode, file.Content}
+			byteCount += len(file.Content)
+		}
+		if pending = append(pending, fileVersions{difference, versions}); byteCount >= maxPendingBytes {
+			if err := visitInOrder(pending, visit); err != nil {
+				return err
+			}
+			pending, byteCount = nil, 0
+		}
+	}
+	return visitInOrder(pending, visit)
+}
+
+type fileVersions struct {
+	client.Difference
+	versions [2]Version
+}
+
+// visitInOrder formats the patches on all processors.
+func visitInOrder(files []fileVersions, visit func(FilePatch) error) error {
+	patches, workerCount := make([]FilePatch, len(files)), min(runtime.GOMAXPROCS(0), len(files))
+	var workers sync.WaitGroup
+	for worker := range workerCount {
+		workers.Go(func() {
+			for index := worker; index < len(files); index += workerCount {
+				file := &files[index]
+				patches[index] = FilePatch{file.Path, file.Old, file.New, FormatFile(file.Path, file.versions[0], file.versions[1])}
+			}
+		})
+	}
+	workers.Wait()
+	for _, patch := range patches {
+		if err := visit(patch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ListChangeDifferences yields what a change did to each file or, if it lost,
+// what it would have done to the bases that it named.
+func ListChangeDifferences(ctx context.Context, store *client.Client, published *client.PublishedChange) iter.Seq2[client.Difference, error] {
+	if published.Status == client.StatusApplied {
+		return store.NewSnapshot(published.Position-1).ListDifferences(ctx, published.Position, "")
+	}
+	return func(yield func(client.Difference, error) bool) {
+		puts := map[int]*client.Entry{}
+		for index, entry := range published.ListPuts() {
+			puts[index] = &entry
+		}
+		for index, operation := range published.Operations {
+			if operation.Kind == client.KindAssert {
+				continue
+			}
+			base, err := findBase(ctx, store, published, operation)
+			if put := puts[index]; put != nil && put.Mode == client.ModeKeep {
+				put.Mode = getKeptMode(base)
+			}
+			if !yield(client.Difference{Path: operation.Path, Old: base, New: puts[index]}, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+func getKeptMode(base *client.Entry) client.Mode {
+	if base == nil {
+		return client.ModeFile
+	}
+	return base.Mode
+}
+
+// findBase returns the entry that a losing operation named as its base, or nil if there is none.
+func findBase(ctx context.Context, store *client.Client, loser *client.PublishedChange, operation client.PublishedOperation) (*client.Entry, error) {
+	position := min(operation.BaseVersion, loser.Position-1)
+	if operation.BaseSequence != 0 {
+		receipt, err := store.WaitForOutcome(ctx, loser.Agent, operation.BaseSequence)
+		if err != nil {
+			return nil, err
+		}
+		position = receipt.Position
+	}
+	if position == 0 {
+		return nil, nil
+	}
+	entry, err := store.NewSnapshot(position).StatFile(ctx, operation.Path)
+	if errors.Is(err, client.ErrNotFound) {
+		return nil, nil
+	}
+	return &entry, err
+}

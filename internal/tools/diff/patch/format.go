@@ -1,0 +1,140 @@
+// Package patch prints differences in git's patch format, which `git apply` accepts.
+package patch
+
+import (
+	"bytes"
+	"crypto/sha1"
+	"fmt"
+	"strings"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/tools/diff/linediff"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
+)
+
+const contextLineCount = 3
+
+// Version is one side of a file's patch. The zero Version is an absent file.
+type Version struct {
+	Mode    client.Mode
+	Content []byte
+}
+
+func (v Version) isRegular() bool {
+	return v.Mode == client.ModeFile || v.Mode == client.ModeExecutable
+}
+
+// computeObjectID returns the side's id in a SHA-1 repository. A binary patch does not apply without it.
+func (v Version) computeObjectID() string {
+	switch {
+	case v.Mode == 0:
+		return strings.Repeat("0", 2*sha1.Size)
+	case v.Mode == client.ModeSubmodule && gitformat.IsObjectID(string(v.Content)):
+		return string(v.Content)
+	}
+	hasher := sha1.New()
+	fmt.Fprintf(hasher, "blob %d\x00", len(v.Content))
+	hasher.Write(v.Content)
+	return fmt.Sprintf("%x", hasher.Sum(nil))
+}
+
+func (v Version) splitLines() []string {
+	if v.Mode == client.ModeSubmodule {
+		return linediff.SplitLines(fmt.Appendf(nil, "Subproject commit %s\n", v.Content))
+	}
+	return linediff.SplitLines(v.Content)
+}
+
+// FormatFile returns the patch of one file, which is empty if the versions are equal.
+func FormatFile(path string, oldVersion, newVersion Version) []byte {
+	isSameContent := bytes.Equal(oldVersion.Content, newVersion.Content)
+	if oldVersion.Mode == newVersion.Mode && isSameContent {
+		return nil
+	}
+	existsOnBothSides := oldVersion.Mode != 0 && newVersion.Mode != 0
+	if existsOnBothSides && oldVersion.Mode != newVersion.Mode && (!oldVersion.isRegular() || !newVersion.isRegular()) {
+		// Git expresses a change of type as a deletion and a creation.
+		return append(FormatFile(path, oldVersion, Version{}), FormatFile(path, Version{}, newVersion)...)
+	}
+
+	var output bytes.Buffer
+	oldName, newName := gitformat.QuotePath("a/"+path), gitformat.QuotePath("b/"+path)
+	oldMode, newMode := gitformat.FormatMode(oldVersion.Mode), gitformat.FormatMode(newVersion.Mode)
+	fmt.Fprintf(&output, "diff --git %s %s\n", oldName, newName)
+	indexSuffix := ""
+	switch {
+	case oldVersion.Mode == 0:
+		oldName = "/dev/null"
+		fmt.Fprintf(&output, "new file mode %s\n", newMode)
+	case newVersion.Mode == 0:
+		newName = "/dev/null"
+		fmt.Fprintf(&output, "deleted file mode %s\n", oldMode)
+	case oldMode != newMode:
+		fmt.Fprintf(&output, "old mode %s\nnew mode %s\n", oldMode, newMode)
+	default:
+		indexSuffix = " " + newMode
+	}
+	if !existsOnBothSides || !isSameContent {
+		fmt.Fprintf(&output, "index %s..%s%s\n", oldVersion.computeObjectID(), newVersion.computeObjectID(), indexSuffix)
+	}
+	switch {
+	case isSameContent:
+	case linediff.IsBinary(oldVersion.Content) || linediff.IsBinary(newVersion.Content):
+		writeBinaryPatch(&output, oldVersion.Content, newVersion.Content)
+	default:
+		fmt.Fprintf(&output, "--- %s\n+++ %s\n", terminateName(oldName), terminateName(newName))
+		writeHunks(&output, oldVersion.splitLines(), newVersion.splitLines())
+	}
+	return output.Bytes()
+}
+
+// terminateName adds the tab that tells patch programs where a name with spaces ends.
+func terminateName(name string) string {
+	if strings.Contains(name, " ") {
+		return name + "\t"
+	}
+	return name
+}
+
+func writeHunks(output *bytes.Buffer, oldLines, newLines []string) {
+	for edits := linediff.ComputeEdits(oldLines, newLines); len(edits) > 0; {
+		count := 1
+		for count < len(edits) && edits[count].OldStart-edits[count-1].OldEnd <= 2*contextLineCount {
+			count++
+		}
+		first, last := edits[0], edits[count-1]
+		leading, trailing := min(contextLineCount, first.OldStart), min(contextLineCount, len(oldLines)-last.OldEnd)
+		fmt.Fprintf(output, "@@ -%s +%s @@\n",
+			formatRange(first.OldStart-leading, last.OldEnd+trailing), formatRange(first.NewStart-leading, last.NewEnd+trailing))
+		oldIndex := first.OldStart - leading
+		for _, edit := range edits[:count] {
+			writeLines(output, ' ', oldLines[oldIndex:edit.OldStart])
+			writeLines(output, '-', oldLines[edit.OldStart:edit.OldEnd])
+			writeLines(output, '+', newLines[edit.NewStart:edit.NewEnd])
+			oldIndex = edit.OldEnd
+		}
+		writeLines(output, ' ', oldLines[oldIndex:oldIndex+trailing])
+		edits = edits[count:]
+	}
+}
+
+func formatRange(start, end int) string {
+	switch end - start {
+	case 0:
+		return fmt.Sprintf("%d,0", start)
+	case 1:
+		return fmt.Sprint(start + 1)
+	default:
+		return fmt.Sprintf("%d,%d", start+1, end-start)
+	}
+}
+
+func writeLines(output *bytes.Buffer, marker byte, lines []string) {
+	for _, line := range lines {
+		output.WriteByte(marker)
+		output.WriteString(line)
+		if !strings.HasSuffix(line, "\n") {
+			output.WriteString("\n\\ No newline at end of file\n")
+		}
+	}
+}

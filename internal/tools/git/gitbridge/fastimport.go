@@ -1,0 +1,125 @@
+package gitbridge
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
+)
+
+// scratchRef exists only inside fast-import: the stream resets it before it ends.
+const scratchRef = "refs/cutlog/export"
+
+// writeCommits creates the planned commits on top of parent, without moving any ref.
+func (r *exportRun) writeCommits(ctx context.Context, parent checkpoint, plan []plannedCommit) (written []checkpoint, err error) {
+	if len(plan) == 0 {
+		return nil, nil
+	}
+	importer, err := r.startGit(ctx, "fast-import", "--quiet", "--done")
+	if err != nil {
+		return nil, err
+	}
+	defer importer.Close()
+	stream := bufio.NewWriterSize(importer.stdin, pipeBufferBytes)
+	for _, planned := range plan {
+		if err := r.writeCommit(ctx, stream, parent, planned); err != nil {
+			return nil, err
+		}
+		fmt.Fprint(stream, "\nget-mark :1\n")
+		_ = stream.Flush() // if git has died, the read fails too
+		commit, err := importer.stdout.ReadString('\n')
+		if err != nil {
+			_, exitErr := importer.waitForExit()
+			return nil, cmp.Or(exitErr, err)
+		}
+		written = append(written, checkpoint{strings.TrimSpace(commit), planned.head})
+		parent = checkpoint{head: planned.head} // a commit without "from" continues scratchRef
+	}
+	fmt.Fprintf(stream, "reset %s\n\ndone\n", scratchRef)
+	flushErr := stream.Flush()
+	_, err = importer.waitForExit()
+	return written, cmp.Or(err, flushErr)
+}
+
+// writeCommit depends only on the history, so that an export is deterministic.
+func (r *exportRun) writeCommit(ctx context.Context, stream *bufio.Writer, parent checkpoint, planned plannedCommit) error {
+	var unixSeconds int64
+	if planned.head.Position > 0 {
+		last, err := r.store.GetChange(ctx, planned.head.Position)
+		if err != nil {
+			return err
+		}
+		unixSeconds = last.GetTime().Unix()
+	}
+	message := planned.subject + "\n\n" + fmt.Sprintf(trailersFormat, planned.head.Position, planned.head.HistoryHash)
+	fmt.Fprintf(stream, "commit %s\nmark :1\ncommitter %s %d +0000\ndata %d\n%s\n", scratchRef, identity, unixSeconds, len(message), message)
+	if parent.commit != "" {
+		fmt.Fprintf(stream, "from %s\n", parent.commit)
+	}
+	source := r.store.NewSnapshot(parent.head.Position)
+	if source.Position() == 0 {
+		fmt.Fprint(stream, "deleteall\n")
+	} else if err := writeDeletions(ctx, stream, source, planned.head.Position); err != nil {
+		return err
+	}
+	return r.writeFiles(ctx, stream, source, planned.head.Position)
+}
+
+// writeDeletions runs before writeFiles: deleting the file a after adding a/b would silently drop a/b.
+func writeDeletions(ctx context.Context, stream *bufio.Writer, source client.Snapshot, position uint64) error {
+	for difference, err := range source.ListDifferences(ctx, position, "") {
+		if err != nil {
+			return err
+		}
+		if difference.New == nil {
+			fmt.Fprintf(stream, "D %s\n", gitformat.QuotePath(difference.Path))
+		}
+	}
+	return nil
+}
+
+func (r *exportRun) writeFiles(ctx context.Context, stream *bufio.Writer, source client.Snapshot, position uint64) error {
+	var listErr error
+	entries := func(yield func(client.Entry) bool) {
+		for difference, err := range source.ListDifferences(ctx, position, "") {
+			if listErr = err; err != nil || difference.New != nil && !yield(*difference.New) {
+				return
+			}
+		}
+	}
+	for file, err := range r.store.ReadEntries(ctx, entries) {
+		if err != nil {
+			return err
+		}
+		if err := r.checkExportable(file); err != nil {
+			return fmt.Errorf("cannot export %q, saved at position %d: %w", file.Path, file.Version, err)
+		}
+		mode, path := gitformat.FormatMode(file.Mode), gitformat.QuotePath(file.Path)
+		if file.Mode == client.ModeSubmodule {
+			fmt.Fprintf(stream, "M %s %s %s\n", mode, file.Content, path)
+			continue
+		}
+		fmt.Fprintf(stream, "M %s inline %s\ndata %d\n", mode, path, len(file.Content))
+		if _, err := stream.Write(file.Content); err != nil {
+			break // writeCommits reports git's own error
+		}
+		fmt.Fprintln(stream)
+	}
+	return listErr
+}
+
+// checkExportable refuses what cutlog can store but a valid git tree cannot hold.
+func (r *exportRun) checkExportable(file client.File) error {
+	if file.Mode == client.ModeSubmodule && (len(file.Content) != len(r.emptyTree) || !gitformat.IsObjectID(string(file.Content))) {
+		return fmt.Errorf("a submodule's content must be a commit id of %d lower-case hex digits, not %.80q", len(r.emptyTree), file.Content)
+	}
+	if gitformat.HasGitDirectoryAlias(file.Path) {
+		return errors.New("git refuses the path, because NTFS or HFS+ reads a component of it as .git")
+	}
+	return nil
+}

@@ -1,0 +1,251 @@
+package gitbridge
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"iter"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/tools/saveretry"
+)
+
+// Another agent's change waits behind at most one change of each job, so changes
+// are small. journal/import.md has the effect on latency.
+const (
+	maxChangeFiles = 256
+	maxChangeBytes = 1 << 20
+)
+
+type importRun struct {
+	store   *client.Client
+	options ImportOptions
+	source  source
+	agents  []*client.Agent
+	// existing is the store before this run. It includes every change of an interrupted run.
+	existing client.Snapshot
+	pacer    *pacer
+
+	mutex  sync.Mutex
+	result ImportResult
+	// sourceDigest is the tree digest of the files done so far.
+	sourceDigest client.Hash
+}
+
+// fileBatch becomes one change. A file with mode 0 is deleted.
+type fileBatch struct {
+	files     []sourceFile
+	byteCount uint64
+}
+
+func (r *importRun) saveTree(ctx context.Context) error {
+	defer r.closeAgents(ctx)
+	if err := r.openAgents(ctx); err != nil {
+		return err
+	}
+	head, err := r.store.GetHead(ctx)
+	if err != nil {
+		return err
+	}
+	r.existing, r.result.Position = r.store.NewSnapshot(head.Position), head.Position
+	r.pacer = &pacer{jobCount: len(r.agents), startPosition: head.Position}
+	if r.options.Replace {
+		if err := r.runJobs(ctx, r.listSurplusFiles(ctx), r.deleteBatch); err != nil {
+			return err
+		}
+	}
+	if err := r.runJobs(ctx, r.source.listFiles(ctx), r.putBatch); err != nil {
+		return err
+	}
+	complete, err := r.store.NewSnapshot(r.result.Position).GetHead(ctx)
+	if r.result.IsExact = complete.TreeDigest == r.sourceDigest; err != nil || r.result.Commit == "" {
+		return err
+	}
+	return r.store.SetTag(ctx, importRecord{r.result.Commit, r.result.Position, r.result.IsExact}.formatTagName(), r.result.Position)
+}
+
+// openAgents fences an interrupted run, and waits until its last changes are published.
+func (r *importRun) openAgents(ctx context.Context) error {
+	r.agents = make([]*client.Agent, r.options.JobCount)
+	group, ctx := errgroup.WithContext(ctx)
+	for index := range r.agents {
+		name := r.options.Agent
+		if len(r.agents) > 1 {
+			name = fmt.Sprintf("%s-%d", name, index+1)
+		}
+		group.Go(func() (err error) {
+			if r.agents[index], err = r.store.OpenAgent(ctx, name); err == nil && r.agents[index].NextSequence() > 1 {
+				_, err = r.store.WaitForOutcome(ctx, name, r.agents[index].NextSequence()-1)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (r *importRun) closeAgents(ctx context.Context) {
+	var group sync.WaitGroup
+	for _, agent := range r.agents {
+		if agent != nil {
+			group.Go(func() { agent.Close(ctx) })
+		}
+	}
+	group.Wait()
+}
+
+// runJobs distributes batches of files to one job for each agent.
+func (r *importRun) runJobs(ctx context.Context, files iter.Seq2[sourceFile, error], process func(context.Context, *client.Agent, contentReader, fileBatch) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	batches := make(chan fileBatch)
+	// Memory is bounded by one file of the largest size, however many jobs meet large files.
+	byteBudget := semaphore.NewWeighted(change.MaxFileBytes)
+	for _, agent := range r.agents {
+		group.Go(func() error {
+			reader, err := r.source.openContentReader(ctx)
+			if err != nil {
+				return err
+			}
+			defer reader.Close()
+			for batch := range batches {
+				weight := int64(min(batch.byteCount, change.MaxFileBytes))
+				if err := byteBudget.Acquire(ctx, weight); err != nil {
+					return err
+				}
+				if err := process(ctx, agent, reader, batch); err != nil {
+					return err
+				}
+				byteBudget.Release(weight)
+			}
+			return nil
+		})
+	}
+	group.Go(func() error { return sendBatches(ctx, files, batches) })
+	return group.Wait()
+}
+
+// sendBatches groups files into batches, and closes the channel afterwards.
+func sendBatches(ctx context.Context, files iter.Seq2[sourceFile, error], batches chan<- fileBatch) error {
+	defer close(batches)
+	var batch fileBatch
+	sendBatch := func() error {
+		if len(batch.files) == 0 {
+			return nil
+		}
+		select {
+		case batches <- batch:
+			batch = fileBatch{}
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	for file, err := range files {
+		if err == nil && (len(batch.files) == maxChangeFiles || batch.byteCount+file.size > maxChangeBytes) {
+			err = sendBatch()
+		}
+		if err != nil {
+			return err
+		}
+		batch.files, batch.byteCount = append(batch.files, file), batch.byteCount+file.size
+	}
+	return sendBatch()
+}
+
+func (r *importRun) statExistingFiles(ctx context.Context, files []sourceFile) ([]client.Entry, error) {
+	if r.existing.Position() == 0 {
+		return make([]client.Entry, len(files)), nil
+	}
+	paths := make([]string, len(files))
+	for index, file := range files {
+		paths[index] = file.path
+	}
+	return r.existing.StatFiles(ctx, paths)
+}
+
+func (r *importRun) deleteBatch(ctx context.Context, agent *client.Agent, _ contentReader, batch fileBatch) error {
+	entries, err := r.statExistingFiles(ctx, batch.files)
+	if err != nil {
+		return err
+	}
+	operations := make([]client.Operation, len(entries))
+	for index, entry := range entries {
+		operations[index] = client.Delete(entry.Path, client.BaseVersion(entry.Version))
+	}
+	return r.saveOperations(ctx, agent, operations, func() { r.result.DeletedCount += uint64(len(operations)) })
+}
+
+func (r *importRun) putBatch(ctx context.Context, agent *client.Agent, reader contentReader, batch fileBatch) error {
+	entries, err := r.statExistingFiles(ctx, batch.files)
+	if err != nil {
+		return err
+	}
+	contents := make([][]byte, len(batch.files))
+	if err := reader.readContents(batch.files, func(index int, content []byte) { contents[index] = content }); err != nil {
+		return err
+	}
+	var operations []client.Operation
+	var digest client.Hash
+	for index, file := range batch.files {
+		hash, existing := sha256.Sum256(contents[index]), entries[index]
+		digest = digest.Add(change.HashEntry(file.path, file.mode, hash))
+		if existing.Mode == file.mode && existing.SHA256 == hash {
+			continue
+		}
+		if existing.Version != 0 && !r.options.Replace {
+			return fmt.Errorf("%q differs from the file that the store has had since position %d; --replace makes the store's tree equal to the source", file.path, existing.Version)
+		}
+		operations = append(operations, client.Put(file.path, contents[index], client.BaseVersion(existing.Version)).WithMode(file.mode))
+	}
+	return r.saveOperations(ctx, agent, operations, func() {
+		r.sourceDigest = r.sourceDigest.Add(digest)
+		r.result.SavedCount += uint64(len(operations))
+		r.result.DoneFileCount += uint64(len(batch.files))
+		r.result.DoneByteCount += batch.byteCount
+	})
+}
+
+// saveOperations saves one change unless it is empty, and then calls countResult under the mutex.
+func (r *importRun) saveOperations(ctx context.Context, agent *client.Agent, operations []client.Operation, countResult func()) (err error) {
+	var receipt client.Receipt
+	if len(operations) > 0 {
+		start := time.Now()
+		if receipt, err = saveretry.SaveChange(ctx, agent, client.Change{Message: r.formatMessage(), Files: operations}); err != nil {
+			return err
+		}
+		if receipt.Status != client.StatusApplied {
+			return describeLoss(receipt)
+		}
+		time.Sleep(r.pacer.computePause(time.Now(), receipt.Position, time.Since(start)))
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.result.Position = max(r.result.Position, receipt.Position)
+	countResult()
+	if r.options.ReportProgress != nil {
+		r.options.ReportProgress(r.result.ImportProgress)
+	}
+	return nil
+}
+
+func (r *importRun) formatMessage() string {
+	if r.result.Commit != "" {
+		return "Import git commit " + r.result.Commit
+	}
+	return "Import directory " + filepath.Base(r.options.Source)
+}
+
+func describeLoss(receipt client.Receipt) error {
+	if len(receipt.Conflicts) == 0 {
+		return fmt.Errorf("the change at position %d has status %s", receipt.Position, receipt.Status)
+	}
+	conflict := receipt.Conflicts[0]
+	return fmt.Errorf("%q conflicts (%s) with the change of agent %s at position %d; run the import again, with --replace to overwrite that change",
+		conflict.Path, conflict.Reason, conflict.Agent, conflict.Position)
+}

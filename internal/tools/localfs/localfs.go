@@ -1,0 +1,241 @@
+// Package localfs accesses the files below a directory without following symlinks.
+//
+// os.Root confines access to the directory, but follows the symlinks that stay
+// inside it. This package therefore passes it one verified component at a time.
+package localfs
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+)
+
+// StateDirectory holds a checkout's own state.
+const StateDirectory = ".cutlog"
+
+// NotDirectoryError reports a file or a symlink where a directory is needed.
+type NotDirectoryError struct {
+	Name string
+}
+
+func (e *NotDirectoryError) Error() string {
+	return fmt.Sprintf("its parent %q is not a directory", e.Name)
+}
+
+// IsAbsent reports whether err means that no file exists at the path.
+func IsAbsent(err error) bool {
+	_, isObstructed := errors.AsType[*NotDirectoryError](err)
+	return isObstructed || errors.Is(err, fs.ErrNotExist)
+}
+
+// JoinPath returns the path of name in directory, which is "" for the root.
+func JoinPath(directory, name string) string {
+	if directory == "" {
+		return name
+	}
+	return directory + "/" + name
+}
+
+// GetMode returns the mode of a regular file or a symlink, and 0 for anything else.
+func GetMode(info fs.FileInfo) change.Mode {
+	switch mode := info.Mode(); {
+	case mode&fs.ModeSymlink != 0:
+		return change.ModeSymlink
+	case !mode.IsRegular():
+		return 0
+	case mode&0o100 != 0:
+		return change.ModeExecutable
+	default:
+		return change.ModeFile
+	}
+}
+
+func checkSameFile(name string, expected fs.FileInfo, opened fs.FileInfo, err error) error {
+	if err == nil && !os.SameFile(expected, opened) {
+		return fmt.Errorf("%q was replaced while it was being opened; run the command again", name)
+	}
+	return err
+}
+
+// OpenDirectory opens the direct child name of parent.
+func OpenDirectory(parent *os.Root, name string) (*os.Root, error) {
+	info, err := parent.Lstat(name)
+	if err != nil {
+		return nil, err
+	}
+	if !info.IsDir() {
+		return nil, &NotDirectoryError{name}
+	}
+	directory, err := parent.OpenRoot(name)
+	if err != nil {
+		return nil, err
+	}
+	opened, err := directory.Lstat(".")
+	if err := checkSameFile(name, info, opened, err); err != nil {
+		directory.Close()
+		return nil, err
+	}
+	return directory, nil
+}
+
+// ListNames returns the names in directory, in no particular order.
+func ListNames(directory *os.Root) ([]string, error) {
+	file, err := directory.Open(".")
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return file.Readdirnames(-1)
+}
+
+// ReadContent returns the content of the regular file, or the target of the
+// symlink, that directory.Lstat(name) described as info.
+func ReadContent(directory *os.Root, name string, info fs.FileInfo) ([]byte, error) {
+	if GetMode(info) == change.ModeSymlink {
+		target, err := directory.Readlink(name)
+		return []byte(target), err
+	}
+	if err := change.CheckLimit("file size in bytes", info.Size(), change.MaxFileBytes); err != nil {
+		return nil, err
+	}
+	file, err := directory.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	opened, err := file.Stat()
+	if err := checkSameFile(name, info, opened, err); err != nil {
+		return nil, err
+	}
+	content := bytes.NewBuffer(make([]byte, 0, info.Size()+bytes.MinRead))
+	_, err = content.ReadFrom(io.LimitReader(file, change.MaxFileBytes+1))
+	return content.Bytes(), err
+}
+
+// ReadRegularFile returns nil if the child name of directory is absent or is not a regular file.
+func ReadRegularFile(directory *os.Root, name string) ([]byte, error) {
+	info, err := directory.Lstat(name)
+	if IsAbsent(err) || err == nil && !info.Mode().IsRegular() {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return ReadContent(directory, name, info)
+}
+
+// CreateFile creates a regular file, a symlink, or a submodule's empty directory.
+// It fails with fs.ErrExist if name exists, even as a dangling symlink.
+func CreateFile(directory *os.Root, name string, mode change.Mode, content []byte) error {
+	permissions := fs.FileMode(0o666)
+	switch mode {
+	case change.ModeSymlink:
+		return directory.Symlink(string(content), name)
+	case change.ModeSubmodule:
+		return directory.Mkdir(name, 0o777)
+	case change.ModeExecutable:
+		permissions = 0o777
+	}
+	// O_NONBLOCK has no effect on a regular file, and saves the runtime four fcntl calls.
+	// O_APPEND keeps the bytes of a process that writes the new file first.
+	file, err := directory.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL|os.O_APPEND|syscall.O_NONBLOCK, permissions)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	return errors.Join(err, file.Close())
+}
+
+// RemoveDirectory removes an empty directory below root. Unlike root.Remove, it never removes a file.
+func RemoveDirectory(root *os.Root, directoryPath string) error {
+	parent, err := root.Open(path.Dir(directoryPath))
+	if err != nil {
+		return err
+	}
+	defer parent.Close()
+	return os.NewSyscallError("rmdir", unix.Unlinkat(int(parent.Fd()), path.Base(directoryPath), unix.AT_REMOVEDIR))
+}
+
+// Cursor keeps the parents of the last path open, so that sorted paths cost few
+// system calls. It is not safe for concurrent use.
+type Cursor struct {
+	// directories[0] is the root, and directories[index+1] is its descendant names[:index+1].
+	directories []*os.Root
+	names       []string
+}
+
+// NewCursor returns a Cursor below root, which it does not close.
+func NewCursor(root *os.Root) *Cursor { return &Cursor{directories: []*os.Root{root}} }
+
+// Close closes the directories that c opened.
+func (c *Cursor) Close() { c.closeBelow(0) }
+
+func (c *Cursor) closeBelow(depth int) {
+	for _, directory := range c.directories[depth+1:] {
+		directory.Close()
+	}
+	c.directories, c.names = c.directories[:depth+1], c.names[:depth]
+}
+
+// OpenParent returns the directory that holds path, valid until the next call, and the last component of path.
+func (c *Cursor) OpenParent(path string) (*os.Root, string, error) {
+	return c.walkToParent(path, OpenDirectory)
+}
+
+// CreateParent is OpenParent, but creates missing directories.
+func (c *Cursor) CreateParent(path string) (*os.Root, string, error) {
+	return c.walkToParent(path, func(parent *os.Root, name string) (*os.Root, error) {
+		directory, err := OpenDirectory(parent, name)
+		if !errors.Is(err, fs.ErrNotExist) {
+			return directory, err
+		}
+		if err := parent.Mkdir(name, 0o777); err != nil && !errors.Is(err, fs.ErrExist) {
+			return nil, err
+		}
+		return OpenDirectory(parent, name)
+	})
+}
+
+func (c *Cursor) walkToParent(path string, openDirectory func(*os.Root, string) (*os.Root, error)) (*os.Root, string, error) {
+	for depth := 0; ; depth++ {
+		name, rest, hasRest := strings.Cut(path, "/")
+		if !hasRest {
+			return c.directories[depth], name, nil
+		}
+		if depth == len(c.names) || c.names[depth] != name {
+			c.closeBelow(depth)
+			directory, err := openDirectory(c.directories[depth], name)
+			if err != nil {
+				return nil, "", err
+			}
+			c.directories, c.names = append(c.directories, directory), append(c.names, name)
+		}
+		path = rest
+	}
+}
+
+// ReadFile returns the metadata and the content of the regular file or symlink at path.
+func (c *Cursor) ReadFile(path string) (fs.FileInfo, []byte, error) {
+	directory, name, err := c.OpenParent(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	info, err := directory.Lstat(name)
+	if err != nil {
+		return nil, nil, err
+	}
+	if GetMode(info) == 0 {
+		return nil, nil, fmt.Errorf("%q is not a regular file or a symlink", name)
+	}
+	content, err := ReadContent(directory, name, info)
+	return info, content, err
+}

@@ -1,0 +1,151 @@
+package mcpserver
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"unicode/utf8"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/tools/diff/patch"
+)
+
+type readFileInput struct {
+	Path   string `json:"path"`
+	At     string `json:"at,omitempty" jsonschema:"a position or a tag; the default is the newest position"`
+	Offset uint64 `json:"offset,omitempty" jsonschema:"the next_offset of the previous call, to continue a large file; also pass its position as at"`
+}
+
+// getPage returns up to maxTextBytes of content from offset, as text if it is UTF-8.
+func getPage(content []byte, offset uint64) (map[string]any, error) {
+	if offset > uint64(len(content)) {
+		return nil, apierror.New(apierror.InvalidArgument, "offset is %d, but there are %d bytes", offset, len(content))
+	}
+	page, result := content[offset:], map[string]any{}
+	if end := maxTextBytes; len(page) > end {
+		for end > maxTextBytes-utf8.UTFMax && !utf8.RuneStart(page[end]) {
+			end--
+		}
+		page, result["next_offset"] = page[:end], offset+uint64(end)
+	}
+	if utf8.Valid(page) {
+		result["content"] = string(page)
+	} else {
+		result["content_base64"] = base64.StdEncoding.EncodeToString(page)
+	}
+	return result, nil
+}
+
+func (t *tools) readFile(ctx context.Context, input readFileInput) (any, error) {
+	snapshot, err := t.store.OpenSnapshot(ctx, input.At)
+	if err != nil {
+		return nil, err
+	}
+	file, err := snapshot.ReadFile(ctx, input.Path)
+	if err != nil {
+		return nil, err
+	}
+	result, err := getPage(file.Content, input.Offset)
+	if err != nil {
+		return nil, err
+	}
+	result["position"], result["version"], result["mode"], result["size"] = snapshot.Position(), file.Version, file.Mode, file.Size
+	return result, nil
+}
+
+type listFilesInput struct {
+	Prefix string `json:"prefix,omitempty" jsonschema:"a directory; the default is the whole tree"`
+	At     string `json:"at,omitempty" jsonschema:"a position or a tag; the default is the newest position"`
+	Offset uint64 `json:"offset,omitempty" jsonschema:"the next_offset of the previous call; also pass its position as at"`
+	Limit  uint64 `json:"limit,omitempty" jsonschema:"the most files to return; 200 by default, at most 2000"`
+}
+
+func getItemLimit(requested uint64) uint64 {
+	return min(cmp.Or(requested, defaultItemCount), maxItemCount)
+}
+
+func (t *tools) listFiles(ctx context.Context, input listFilesInput) (any, error) {
+	snapshot, err := t.store.OpenSnapshot(ctx, input.At)
+	if err != nil {
+		return nil, err
+	}
+	result, files, index := map[string]any{"position": snapshot.Position()}, []client.Entry{}, uint64(0)
+	for entry, err := range snapshot.ListFiles(ctx, input.Prefix) {
+		if err != nil {
+			return nil, err
+		}
+		if uint64(len(files)) == getItemLimit(input.Limit) {
+			result["next_offset"] = index
+			break
+		}
+		if index++; index > input.Offset {
+			files = append(files, entry)
+		}
+	}
+	result["files"] = files
+	return result, nil
+}
+
+type readHistoryInput struct {
+	Agent  string `json:"agent,omitempty"`
+	Path   string `json:"path,omitempty" jsonschema:"only changes to this file"`
+	Prefix string `json:"prefix,omitempty" jsonschema:"only changes under this directory"`
+	From   uint64 `json:"from,omitempty" jsonschema:"the lowest position"`
+	To     uint64 `json:"to,omitempty" jsonschema:"the highest position; the next_to of the previous call continues it"`
+	Limit  uint64 `json:"limit,omitempty" jsonschema:"the most changes to return; 200 by default, at most 2000"`
+}
+
+// maxListedOperations keeps an import's changes from filling the answer.
+const maxListedOperations = 20
+
+func (t *tools) readHistory(ctx context.Context, input readHistoryInput) (any, error) {
+	limit := getItemLimit(input.Limit)
+	filter := client.HistoryFilter{From: input.From, To: input.To, Agent: input.Agent, Path: input.Path, Prefix: input.Prefix, NewestFirst: true, Limit: limit + 1}
+	result, changes, messageBytes := map[string]any{}, []map[string]any{}, 0
+	for published, err := range t.store.ListHistory(ctx, filter) {
+		if err != nil {
+			return nil, err
+		}
+		if messageBytes += len(published.Message); uint64(len(changes)) == limit || messageBytes > maxTextBytes {
+			result["next_to"] = published.Position
+			break
+		}
+		var paths []string
+		for _, operation := range published.Operations[:min(len(published.Operations), maxListedOperations)] {
+			paths = append(paths, operation.Path)
+		}
+		changes = append(changes, map[string]any{
+			"position": published.Position, "agent": published.Agent, "sequence": published.Sequence, "status": published.Status,
+			"message": published.Message, "file_count": len(published.Operations), "first_paths": paths,
+		})
+	}
+	result["changes"] = changes
+	return result, nil
+}
+
+type showChangeInput struct {
+	Position uint64 `json:"position"`
+	Offset   uint64 `json:"offset,omitempty" jsonschema:"the next_offset of the previous call, to continue a large patch"`
+}
+
+func (t *tools) showChange(ctx context.Context, input showChangeInput) (any, error) {
+	published, err := t.store.GetChange(ctx, input.Position)
+	if err != nil {
+		return nil, err
+	}
+	var text []byte
+	err = patch.VisitPatches(ctx, t.store, patch.ListChangeDifferences(ctx, t.store, published), func(file patch.FilePatch) error {
+		text = append(text, file.Text...)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	result, err := getPage(text, input.Offset)
+	if err != nil {
+		return nil, err
+	}
+	result["receipt"], result["message"] = published.Receipt, published.Message
+	return result, nil
+}

@@ -1,0 +1,62 @@
+// Package mcpserver offers cutlog to coding agents as Model Context Protocol tools.
+package mcpserver
+
+import (
+	"context"
+	"encoding/json"
+	"sync"
+	"time"
+
+	"github.com/modelcontextprotocol/go-sdk/mcp"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/platform/version"
+)
+
+const (
+	callTimeout = 30 * time.Second
+	// Answers are paged, because they go into a model's context.
+	maxTextBytes     = 256 << 10
+	defaultItemCount = 200
+	maxItemCount     = 2000
+)
+
+const instructions = `cutlog is a version store that many agents edit at once. Read a file, then pass its version as base_version to save_change ` +
+	`(0 for a new file). If the status is "conflict", nothing was changed: read the file again, redo the edit and save again.`
+
+type tools struct {
+	store     *client.Client
+	agentName string
+
+	mutex sync.Mutex
+	// agent is opened by the first save, so that a reader's token suffices for the other tools.
+	agent *client.Agent
+}
+
+// New returns a server that saves as agentName.
+func New(store *client.Client, agentName string) *mcp.Server {
+	server := mcp.NewServer(&mcp.Implementation{Name: "cutlog", Version: version.Get()}, &mcp.ServerOptions{Instructions: instructions})
+	t := &tools{store: store, agentName: agentName}
+	readOnly := &mcp.ToolAnnotations{ReadOnlyHint: true}
+	addTool(server, &mcp.Tool{Name: "read_file", Annotations: readOnly, Description: "Read a file and its version."}, t.readFile)
+	addTool(server, &mcp.Tool{Name: "list_files", Annotations: readOnly, Description: "List the files under a directory, recursively, with their versions."}, t.listFiles)
+	addTool(server, &mcp.Tool{Name: "save_change", Description: "Save one atomic change to one or more files, and return its outcome."}, t.saveChange)
+	addTool(server, &mcp.Tool{Name: "get_outcome", Annotations: readOnly, Description: "Get the outcome of a saved change."}, t.getOutcome)
+	addTool(server, &mcp.Tool{Name: "read_history", Annotations: readOnly, Description: "List changes, newest first, including those that lost a conflict."}, t.readHistory)
+	addTool(server, &mcp.Tool{Name: "show_change", Annotations: readOnly, Description: "Show one change as a patch."}, t.showChange)
+	return server
+}
+
+// addTool bounds each call, and sends the result in the HTTP API's JSON form.
+func addTool[Input any](server *mcp.Server, tool *mcp.Tool, handle func(context.Context, Input) (any, error)) {
+	mcp.AddTool(server, tool, func(ctx context.Context, _ *mcp.CallToolRequest, input Input) (*mcp.CallToolResult, any, error) {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		result, err := handle(ctx, input)
+		if err != nil {
+			return nil, nil, err
+		}
+		encoded, err := json.Marshal(result)
+		return nil, json.RawMessage(encoded), err
+	})
+}
