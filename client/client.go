@@ -12,6 +12,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/access/reader"
 	"github.com/civet-labs/cutlog/internal/access/saver"
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
@@ -29,6 +30,9 @@ type Config struct {
 	// Tunnel sends all traffic through the gateways. Without it, the client does
 	// so only when it cannot reach the other nodes.
 	Tunnel bool
+	// HistoryID, from an earlier GetHistoryID, makes Dial fail with ErrHistoryMismatch on any other history.
+	// Set it when positions or versions outlive the client that read them. The default is CUTLOG_HISTORY.
+	HistoryID string
 	// PublishTimeout is how long a read waits for a position that is not
 	// published yet. The default is 10 seconds.
 	PublishTimeout time.Duration
@@ -57,10 +61,14 @@ type Client struct {
 // Dial gets the cluster's membership from a gateway. ctx bounds only the call.
 func Dial(ctx context.Context, config Config) (*Client, error) {
 	dialer, err := transport.Connect(ctx, transport.ClientConfig{
-		Servers: config.Servers, Token: config.Token, CAFile: config.CAFile, Tunnel: config.Tunnel,
+		Servers: config.Servers, Token: config.Token, CAFile: config.CAFile, Tunnel: config.Tunnel, HistoryID: config.HistoryID,
 	}.ApplyDefaults())
 	if err != nil {
 		return nil, err
+	}
+	if dialer.Views.Get().HistoryID == "" {
+		dialer.Close()
+		return nil, apierror.New(apierror.Unavailable, "the gateway has not received the history ID from the sequencers; see `cutlog status`")
 	}
 	c := &Client{dialer: dialer, deltaBaseTimeout: cmp.Or(config.DeltaBaseTimeout, reader.DefaultBaseTimeout)}
 	c.reader = reader.New(dialer).WithPublishTimeout(cmp.Or(max(config.PublishTimeout, 0), reader.DefaultPublishTimeout))
@@ -73,6 +81,10 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	c.saver = saver.New(saver.Config{Dialer: dialer, Encoder: c.reader.Encoder()})
 	return c, nil
 }
+
+// GetHistoryID identifies the history that c reads and writes. If the cluster is
+// re-created, every later call on c fails with ErrHistoryMismatch.
+func (c *Client) GetHistoryID() string { return c.dialer.Views.Get().HistoryID }
 
 // Close gives submitted changes up to two seconds to become durable, releases the
 // open agents and closes the connections. Reads in progress fail with ErrUnavailable.

@@ -104,6 +104,7 @@ const (
 	ErrFenced               = apierror.Fenced
 	ErrSequenceGap          = apierror.SequenceGap
 	ErrSequenceReused       = apierror.SequenceReused
+	ErrHistoryMismatch      = apierror.HistoryMismatch
 	ErrLimitExceeded        = apierror.LimitExceeded
 	ErrOverloaded           = apierror.Overloaded
 	ErrUnavailable          = apierror.Unavailable

@@ -46,7 +46,7 @@ type Reader struct {
 
 // New returns a Reader that reaches the nodes through dialer.
 func New(dialer *transport.Dialer) *Reader {
-	cache := content.GetProcessCache(dialer.Views.Get().ClusterID)
+	cache := content.GetProcessCache(dialer.Views.Get().HistoryID)
 	return &Reader{
 		indexers: indexquery.NewClient(dialer), logServers: logquery.NewClient(dialer), sequencers: control.NewClient(dialer),
 		cache: cache, encoder: content.NewEncoder(cache), knownPosition: new(atomic.Uint64), publishTimeout: DefaultPublishTimeout,

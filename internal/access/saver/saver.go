@@ -5,14 +5,12 @@ package saver
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/access/writer"
-	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -144,7 +142,7 @@ func (s *Saver) HandleMessages(from protocol.Address, messages []protocol.Messag
 
 // HandleDisconnect implements transport.Handler.
 func (s *Saver) HandleDisconnect(peer protocol.Address) {
-	if err := s.config.Dialer.CheckWrite(""); errors.Is(err, apierror.Unauthenticated) {
+	if err := s.config.Dialer.CheckWrite(""); transport.IsDenial(err) {
 		s.abandonLogs(err)
 	}
 	s.step(func(now time.Duration) { s.machine.Disconnect(now, peer) })

@@ -23,6 +23,7 @@ const (
 	Fenced               Code = "fenced"
 	SequenceGap          Code = "sequence_gap"
 	SequenceReused       Code = "sequence_reused"
+	HistoryMismatch      Code = "history_mismatch"
 	LimitExceeded        Code = "limit_exceeded"
 	Overloaded           Code = "overloaded"
 	Unavailable          Code = "unavailable"
@@ -43,7 +44,7 @@ func (code Code) HTTPStatus() int {
 		return http.StatusForbidden
 	case NotFound, PositionNotPublished:
 		return http.StatusNotFound
-	case Fenced, SequenceGap, SequenceReused:
+	case Fenced, SequenceGap, SequenceReused, HistoryMismatch:
 		return http.StatusConflict
 	case LimitExceeded:
 		return http.StatusRequestEntityTooLarge

@@ -54,11 +54,28 @@ func (h *ViewHolder) Follow(ctx context.Context, observe func(*View)) {
 	}
 }
 
-// Update installs view if it is a newer version of the same cluster's view.
+// WaitForHistoryID returns the history ID, or "" if ctx ends before a view has one.
+func (h *ViewHolder) WaitForHistoryID(ctx context.Context) string {
+	for {
+		view, changed := h.Watch()
+		if view.HistoryID != "" {
+			return view.HistoryID
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ""
+		}
+	}
+}
+
+// Update installs view if it is a newer version, of the same cluster and history.
 func (h *ViewHolder) Update(view *View) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if current := h.view.Load(); view.ClusterID == current.ClusterID && view.Version > current.Version {
+	current := h.view.Load()
+	isSameHistory := current.HistoryID == "" || view.HistoryID == current.HistoryID
+	if view.ClusterID == current.ClusterID && isSameHistory && view.Version > current.Version {
 		h.view.Store(h.overrideAddresses(view))
 		close(h.changed)
 		h.changed = make(chan struct{})

@@ -81,6 +81,8 @@ func (s *Shard) Code(c *codec.Coder) {
 // immutable once shared. Nodes and Shards are sorted by ID.
 type View struct {
 	ClusterID string `json:"cluster_id"`
+	// HistoryID is drawn anew after each bootstrap. It is empty until the first leader commits it.
+	HistoryID string `json:"history_id,omitempty"`
 	// Version is 0 in a view made from the cluster file, and 1 at bootstrap.
 	Version       uint64   `json:"version"`
 	Nodes         []Node   `json:"nodes"`
@@ -88,18 +90,42 @@ type View struct {
 	RevokedTokens []string `json:"revoked_tokens,omitempty"`
 }
 
+// viewFormatVersion is the layout that Code writes; see docs/formats/sequencer.md.
+const viewFormatVersion = 2
+
+// codeFormat codes the format version and the cluster ID. Version 1 begins with the
+// cluster ID, which is never empty, so an empty string marks the later versions.
+func (v *View) codeFormat(c *codec.Coder) uint8 {
+	marker, formatVersion := "", uint8(viewFormatVersion)
+	if c.String(&marker); marker != "" {
+		v.ClusterID = marker
+		return 1
+	}
+	if codec.Uint(c, &formatVersion); formatVersion != viewFormatVersion {
+		c.Fail("the view has format version %d; this release reads versions up to %d", formatVersion, viewFormatVersion)
+	}
+	c.String(&v.ClusterID)
+	return formatVersion
+}
+
 // Code implements codec.Value.
 func (v *View) Code(c *codec.Coder) {
-	c.String(&v.ClusterID)
+	formatVersion := v.codeFormat(c)
 	codec.Uint(c, &v.Version)
 	codec.Values(c, &v.Nodes)
 	codec.Values(c, &v.Shards)
 	codec.Slice(c, &v.RevokedTokens, (*codec.Coder).String)
+	if formatVersion == 1 {
+		return
+	}
+	c.String(&v.HistoryID)
 }
 
 // Clone returns a copy that the caller may modify.
 func (v *View) Clone() *View {
-	return &View{v.ClusterID, v.Version, slices.Clone(v.Nodes), slices.Clone(v.Shards), slices.Clone(v.RevokedTokens)}
+	clone := *v
+	clone.Nodes, clone.Shards, clone.RevokedTokens = slices.Clone(v.Nodes), slices.Clone(v.Shards), slices.Clone(v.RevokedTokens)
+	return &clone
 }
 
 // FindNode returns the node with the given ID, even if it was removed.

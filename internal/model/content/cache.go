@@ -37,10 +37,10 @@ func (f *cachedFile) computeCost() int {
 // Locators are valid in one cluster only, so keys include its ID.
 type (
 	fileKey struct {
-		clusterID string
+		historyID string
 		hash      change.Hash
 	}
-	pathKey struct{ clusterID, path string }
+	pathKey struct{ historyID, path string }
 )
 
 type cacheShard struct {
@@ -59,7 +59,7 @@ type cacheStorage struct {
 // Cache holds verified content by hash, evicting the least recently used. It is
 // safe for concurrent use.
 type Cache struct {
-	clusterID string
+	historyID string
 	storage   *cacheStorage
 }
 
@@ -78,7 +78,7 @@ var getProcessStorage = sync.OnceValue(func() *cacheStorage { return newCacheSto
 
 // GetProcessCache returns a cluster's part of the one cache that every client in
 // this process shares, so that memory does not grow with the number of clients.
-func GetProcessCache(clusterID string) Cache { return Cache{clusterID, getProcessStorage()} }
+func GetProcessCache(historyID string) Cache { return Cache{historyID, getProcessStorage()} }
 
 // NewCache returns a cache of its own, for the content of one cluster.
 func NewCache(byteLimit int) Cache { return Cache{storage: newCacheStorage(byteLimit)} }
@@ -87,13 +87,13 @@ func (c Cache) findFile(hash change.Hash) *cachedFile {
 	shard := &c.storage.shards[hash[0]%cacheShardCount]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	file, _ := shard.files.Get(fileKey{c.clusterID, hash})
+	file, _ := shard.files.Get(fileKey{c.historyID, hash})
 	return file
 }
 
 func (c Cache) insertFile(path string, hash change.Hash, file *cachedFile) {
 	c.setBase(path, hash, file)
-	key, shard := fileKey{c.clusterID, hash}, &c.storage.shards[hash[0]%cacheShardCount]
+	key, shard := fileKey{c.historyID, hash}, &c.storage.shards[hash[0]%cacheShardCount]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if replaced, found := shard.files.Peek(key); found {
@@ -109,12 +109,12 @@ func (c Cache) insertFile(path string, hash change.Hash, file *cachedFile) {
 
 func (c Cache) setBase(path string, hash change.Hash, file *cachedFile) {
 	if IsDeltaSize(len(file.data)) {
-		c.storage.baseHashes.Add(pathKey{c.clusterID, strings.Clone(path)}, hash)
+		c.storage.baseHashes.Add(pathKey{c.historyID, strings.Clone(path)}, hash)
 	}
 }
 
 func (c Cache) findBase(path string) *cachedFile {
-	hash, found := c.storage.baseHashes.Get(pathKey{c.clusterID, path})
+	hash, found := c.storage.baseHashes.Get(pathKey{c.historyID, path})
 	if !found {
 		return nil
 	}

@@ -38,6 +38,8 @@ type ClientConfig struct {
 	CAFile string
 	// Tunnel sends everything through the gateways, without trying the nodes directly.
 	Tunnel bool
+	// HistoryID, if set, is the only history that Connect accepts.
+	HistoryID string
 }
 
 // DefaultServer is the gateway of `cutlog dev`.
@@ -50,6 +52,7 @@ func (c ClientConfig) ApplyDefaults() ClientConfig {
 	}
 	c.Token = strings.TrimSpace(cmp.Or(c.Token, os.Getenv("CUTLOG_TOKEN")))
 	c.CAFile = cmp.Or(c.CAFile, os.Getenv("CUTLOG_CA_FILE"))
+	c.HistoryID = cmp.Or(c.HistoryID, os.Getenv("CUTLOG_HISTORY"))
 	c.Tunnel = c.Tunnel || os.Getenv("CUTLOG_TUNNEL") == "1"
 	return c
 }
@@ -109,7 +112,7 @@ func Connect(ctx context.Context, config ClientConfig) (*Dialer, error) {
 	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
 	defer cancel()
 	result := hedgeAttempts(ctx, len(dialer.gateways), viewHedgeDelay, false, func(ctx context.Context, index int) (*http.Response, error) {
-		return dialer.requestFirstView(ctx, dialer.gateways[index])
+		return dialer.requestFirstView(ctx, dialer.gateways[index], config.HistoryID)
 	})
 	view, err := decodeView(result.response, result.err)
 	if err != nil {
@@ -126,12 +129,13 @@ func Connect(ctx context.Context, config ClientConfig) (*Dialer, error) {
 
 // requestFirstView repeats an attempt that timed out, as one does after lost packets or a stall of
 // this process. A quick failure, such as a refused connection, is final, so a wrong URL fails at once.
-func (d *Dialer) requestFirstView(ctx context.Context, gateway *url.URL) (*http.Response, error) {
+func (d *Dialer) requestFirstView(ctx context.Context, gateway *url.URL, historyID string) (*http.Response, error) {
 	for {
 		request, err := d.newHTTPRequest(ctx, gateway.String(), newViewRequest(ViewPath))
 		if err != nil {
 			return nil, err
 		}
+		request.Header.Set(HistoryHeader, historyID)
 		start := time.Now()
 		response, err := d.roundTrip(request)
 		if err == nil || ctx.Err() != nil || time.Since(start) < connectTimeout || apierror.From(err).Code != apierror.Unavailable {

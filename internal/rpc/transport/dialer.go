@@ -30,6 +30,8 @@ const (
 	ClusterHeader = "Cutlog-Cluster"
 	TargetHeader  = "Cutlog-Target"
 	sourceHeader  = "Cutlog-Source"
+	// HistoryHeader names the history that a request expects, or that a response is from.
+	HistoryHeader = "Cutlog-History"
 )
 
 const (
@@ -126,6 +128,11 @@ func (d *Dialer) CheckWrite(agent string) error {
 	return d.principal.CheckWrite(agent)
 }
 
+// IsDenial reports whether the cluster refuses every request of this client from now on.
+func IsDenial(err error) bool {
+	return errors.Is(err, apierror.Unauthenticated) || errors.Is(err, apierror.HistoryMismatch)
+}
+
 // Request is an HTTP request to a node. Path is escaped, and may have a query.
 type Request struct {
 	Method string
@@ -172,6 +179,7 @@ func (d *Dialer) newNodeRequest(ctx context.Context, id cluster.NodeID, request 
 		return nil, err
 	}
 	httpRequest.Header.Set(ClusterHeader, view.ClusterID)
+	httpRequest.Header.Set(HistoryHeader, view.HistoryID)
 	httpRequest.Header.Set(TargetHeader, target)
 	return httpRequest, nil
 }
@@ -191,7 +199,7 @@ func (d *Dialer) recordFailure(request *http.Request) {
 func (d *Dialer) readFailure(response *http.Response) error {
 	defer response.Body.Close()
 	err := apierror.ReadResponse(response)
-	if errors.Is(err, apierror.Unauthenticated) {
+	if IsDenial(err) {
 		d.denial.Store(err)
 	}
 	return err

@@ -178,6 +178,11 @@ func (e *Endpoint) ServeStream(writer http.ResponseWriter, request *http.Request
 	return nil
 }
 
+// IsNodeStream reports whether request opens a stream from another node.
+func IsNodeStream(request *http.Request) bool {
+	return request.URL.Path == StreamPath && request.Header.Get(sourceHeader) != ""
+}
+
 // serveNode only receives: each node sends on the connections that it dialed.
 func (e *Endpoint) serveNode(connection stream, source protocol.Address, principal auth.Principal) error {
 	if peer := e.findLink(linkKey{address: source}); peer != nil {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"log/slog"
@@ -28,6 +29,9 @@ const (
 
 // TokensPath is the route at which a gateway creates tokens.
 const TokensPath = "/v1/tokens"
+
+// requestIDHeader is echoed, so that a client can verify that a response belongs to its request.
+const requestIDHeader = "Cutlog-Request-Id"
 
 type connectionKey struct{}
 
@@ -145,11 +149,12 @@ func SetSendTimeout(request *http.Request, timeout time.Duration) {
 func (p *process) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	defer p.logRoutePanic(request)
 	writer.Header()["X-Content-Type-Options"] = noSniff
-	session, err := p.authenticator.Authenticate(request)
-	if err == nil {
-		err = p.checkDestination(request)
+	if requestID := request.Header[requestIDHeader]; requestID != nil {
+		writer.Header()[requestIDHeader] = requestID
 	}
-	if err != nil {
+	historyErr := p.checkHistory(writer, request)
+	session, err := p.authenticator.Authenticate(request)
+	if err = cmp.Or(historyErr, err, p.checkDestination(request)); err != nil {
 		apierror.WriteResponse(writer, err)
 		return
 	}

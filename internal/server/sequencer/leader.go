@@ -81,6 +81,7 @@ func (l *leader) handleRequest(from protocol.Address, message protocol.Message) 
 }
 
 func (l *leader) tick() {
+	l.proposeHistoryID()
 	l.tickRecoveries()
 	l.sweepSegments()
 	l.tickMembership()

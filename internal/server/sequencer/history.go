@@ -1,0 +1,14 @@
+package sequencer
+
+import "fmt"
+
+// proposeHistoryID names a history that has no ID yet. The sequencers are bootstrapped
+// separately, so only a leader can draw a value on which all of them agree.
+func (l *leader) proposeHistoryID() {
+	if l.state.view.HistoryID != "" || l.isViewProposed {
+		return
+	}
+	view := l.cloneNextView()
+	view.HistoryID = fmt.Sprintf("%016x%016x", l.config.Random.Uint64(), l.config.Random.Uint64())
+	_ = l.proposeView(&command{kind: commandSetView, view: view}, func(error) {}) // the next tick repeats a refused proposal
+}
