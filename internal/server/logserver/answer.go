@@ -6,9 +6,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// An answer from the storage ends at the first record past this size, counting recordOverhead.
-const maxAnswerBytes = 4 << 20
-
 // answerFromStorage drops the request if the storage is busy; its sender retransmits.
 func (r *Replica) answerFromStorage(to protocol.Address, read func(RecordReader) protocol.Message) {
 	r.Storage.StartRead(func(reader RecordReader) func(time.Duration) {
@@ -28,8 +25,8 @@ func readPrefix(requested protocol.SegmentRange, budget *int, read func(sequence
 	}
 }
 
-func readRecords(reader RecordReader, request *protocol.PullRecords) *protocol.PulledRecords {
-	answer, budget := &protocol.PulledRecords{Nonce: request.Nonce}, maxAnswerBytes
+func readRecords(reader RecordReader, request *protocol.PullRecords, budget int) *protocol.PulledRecords {
+	answer := &protocol.PulledRecords{Nonce: request.Nonce}
 	for _, requested := range request.Ranges {
 		run := protocol.RecordRun{Segment: requested.Segment}
 		readPrefix(requested, &budget, func(sequence uint64) (int, error) {
@@ -46,8 +43,8 @@ func readRecords(reader RecordReader, request *protocol.PullRecords) *protocol.P
 	return answer
 }
 
-func readHeaders(reader RecordReader, request *protocol.FetchHeaders) *protocol.Headers {
-	answer, budget := &protocol.Headers{Nonce: request.Nonce}, maxAnswerBytes
+func readHeaders(reader RecordReader, request *protocol.FetchHeaders, budget int) *protocol.Headers {
+	answer := &protocol.Headers{Nonce: request.Nonce}
 	for _, requested := range request.Ranges {
 		run := protocol.HeaderRun{Segment: requested.Segment, First: requested.First}
 		readPrefix(requested, &budget, func(sequence uint64) (int, error) {

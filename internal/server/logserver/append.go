@@ -29,12 +29,6 @@ const (
 	bufferTimeout = 5 * time.Second
 )
 
-// A record of any size is admitted while its class is below the limit.
-var (
-	maxUnflushedBytes = [sizeClassCount]int{64 << 20, 256 << 20}
-	maxBufferedBytes  = [sizeClassCount]int{32 << 20, 128 << 20}
-)
-
 // admission accounts for the records in memory.
 type admission struct {
 	unflushedBytes, bufferedBytes [sizeClassCount]int
@@ -94,7 +88,7 @@ func (r *Replica) handleAppend(now time.Duration, from protocol.Address, message
 	case record.Sequence <= s.tail:
 		r.queueAcknowledgement(s)
 	case record.Sequence <= s.submitted:
-	case r.unflushedBytes[class] >= maxUnflushedBytes[class] || !r.acceptRecord(now, s, record):
+	case r.unflushedBytes[class] >= r.Limits.UnflushedBytes[class] || !r.acceptRecord(now, s, record):
 		r.sendRefusal(from, s.ID, protocol.RefusedOverloaded, "")
 	}
 }
@@ -144,7 +138,7 @@ func (r *Replica) acceptRecord(now time.Duration, s *segment, record *protocol.R
 		return cmp.Compare(other.Sequence, sequence)
 	})
 	class, size := measureRecord(record)
-	if found || r.bufferedBytes[class] >= maxBufferedBytes[class] {
+	if found || r.bufferedBytes[class] >= r.Limits.BufferedBytes[class] {
 		return found
 	}
 	if len(s.buffered) == 0 {
@@ -203,7 +197,7 @@ func (r *Replica) HandleBatch(now time.Duration, batch logstore.Batch) {
 		prefetch.Object(r.segments[batch.Entries[index].Segment])
 		prefetch.Slice(batch.Entries[index].Record.Header)
 	}
-	headers := newHeaderArena(batch.Entries)
+	headers := newHeaderArena(batch.Entries, r.Limits.ReportedHeaderBytes)
 	for index := range batch.Entries {
 		entry := &batch.Entries[index]
 		class, size := measureRecord(&entry.Record)
@@ -223,9 +217,9 @@ func (r *Replica) HandleBatch(now time.Duration, batch logstore.Batch) {
 
 func (r *Replica) advanceTail(now time.Duration, s *segment, headers *headerArena, header []byte) {
 	s.tail++
-	s.submitted, s.advancedAt = max(s.submitted, s.tail), now
+	s.submitted, s.advancedAt, s.lackedBy = max(s.submitted, s.tail), now, 0
 	// A run of headers has no gap, even if the cut has overtaken it.
-	if len(header) > maxReportedHeaderBytes {
+	if len(header) > r.Limits.ReportedHeaderBytes {
 		s.unreportedHeaders = nil
 		r.queueReport(s)
 	} else if s.tail > s.Cut || len(s.unreportedHeaders) > 0 {

@@ -9,10 +9,6 @@ import (
 )
 
 const (
-	pageSegments = 1024
-	maxQueryIDs  = 4096
-	// Paging pauses at this many closed segments in memory, which bounds a backfill.
-	maxClosedSegments = 8192
 	// After the last page, paging repeats every idleRounds, together with the
 	// queries about one in idleQueryStride of the other open segments.
 	idleRounds      = 10
@@ -42,14 +38,20 @@ func (r *Replica) isQueryDue(now time.Duration, s *segment) bool {
 	return r.roundNumber%idleRounds == 0 && (s.refusal != 0 || (s.ID+r.roundNumber/idleRounds)%idleQueryStride == 0)
 }
 
+// isPagingPaused bounds the memory of a backfill. It depends only on segments that
+// can retire without another page; otherwise the pause would never end.
+func (r *Replica) isPagingPaused() bool {
+	return r.roundCounts.backlogCount >= r.Limits.ClosedSegments
+}
+
 // sendQueries asks a different sequencer each time, so a dead or stale one costs one round.
 func (r *Replica) sendQueries(ids []protocol.SegmentID) {
-	needsPage := r.shard != 0 && (!r.pagedAll || r.roundNumber%idleRounds == 0) && r.roundCounts.closedCount < maxClosedSegments
+	needsPage := r.shard != 0 && (!r.pagedAll || r.roundNumber%idleRounds == 0) && !r.isPagingPaused()
 	for len(r.sequencers) > 0 && (needsPage || len(ids) > 0) {
-		count := min(len(ids), maxQueryIDs)
+		count := min(len(ids), r.Limits.QueryIDs)
 		query := &protocol.QuerySegments{Shard: r.shard, IDs: ids[:count], After: noPage}
 		if needsPage {
-			query.After, query.Limit = r.cursors[r.shard], pageSegments
+			query.After, query.Limit = r.cursors[r.shard], uint32(r.Limits.PageSegments)
 		}
 		ids, needsPage = ids[count:], false
 		r.queryCount++
@@ -68,11 +70,16 @@ func (r *Replica) handleSegmentStates(from protocol.Address, message *protocol.S
 	for index := range message.Page {
 		state := &message.Page[index]
 		r.mergeState(state)
-		r.cursors[r.shard] = max(r.cursors[r.shard], state.ID)
+		if state.ID > r.cursors[r.shard] {
+			r.cursors[r.shard], r.stalls.pagingRounds = state.ID, 0
+			if state.Closed {
+				r.roundCounts.backlogCount++
+			}
+		}
 	}
 	r.pagedAll = r.pagedAll || message.LastPage
-	if !message.LastPage && r.cursors[r.shard] > cursor && r.roundCounts.closedCount < maxClosedSegments {
-		r.Sender.Send(from, &protocol.QuerySegments{Shard: r.shard, After: r.cursors[r.shard], Limit: pageSegments})
+	if !message.LastPage && r.cursors[r.shard] > cursor && !r.isPagingPaused() {
+		r.Sender.Send(from, &protocol.QuerySegments{Shard: r.shard, After: r.cursors[r.shard], Limit: uint32(r.Limits.PageSegments)})
 	}
 }
 
@@ -88,7 +95,6 @@ func (r *Replica) mergeState(state *protocol.SegmentState) {
 	if state.Closed && !s.Closed {
 		s.Closed, s.End = true, state.End
 		s.stopAcknowledging(protocol.RefusedSealed)
-		r.roundCounts.closedCount++
 		r.queueReport(s)
 		r.fillIfRequired(s)
 	}

@@ -9,9 +9,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/logserver/logstore"
 )
 
-// maxDamageRanges bounds the ranges that one segment's damage adds to a pull.
-const maxDamageRanges = 64
-
 // fill is the work of fetching one segment's missing and damaged records from
 // the peers. It also exists for a retired segment, to repair it.
 type fill struct {
@@ -98,7 +95,7 @@ func (r *Replica) restartFills(now time.Duration, queried []protocol.SegmentID) 
 
 // appendMissingRanges appends the damaged ranges of a fill, then the gap after the submitted records.
 func (r *Replica) appendMissingRanges(ranges []protocol.SegmentRange, f *fill) []protocol.SegmentRange {
-	for _, interval := range f.unfetched[:min(len(f.unfetched), maxDamageRanges)] {
+	for _, interval := range f.unfetched[:min(len(f.unfetched), r.Limits.DamageRanges)] {
 		ranges = append(ranges, protocol.SegmentRange{Segment: f.segment, First: interval.First, Last: interval.Last})
 	}
 	s := r.segments[f.segment]

@@ -61,7 +61,7 @@ func TestSealFillsFromThePeerThatIsUp(t *testing.T) {
 
 func TestSpareBackfillsInBoundedMemory(t *testing.T) {
 	shard, a, _, _ := newTestShard(t, 1)
-	for range 2*maxClosedSegments + 100 {
+	for range 2*a.Limits.ClosedSegments + 100 {
 		segment := shard.openSegment()
 		a.sendRecords(segment, 1, 1)
 		closeAndCut(segment, 1)
@@ -73,7 +73,7 @@ func TestSpareBackfillsInBoundedMemory(t *testing.T) {
 	shard.views.Update(view)
 	for health := spare.GetHealth(); health.Backfilling || health.UnderReplicatedSegments > 0; health = spare.GetHealth() {
 		shard.runFor(tickLength)
-		require.LessOrEqual(t, len(spare.segments), maxClosedSegments+2*pageSegments)
+		require.LessOrEqual(t, len(spare.segments), a.Limits.ClosedSegments+2*a.Limits.PageSegments)
 		require.Less(t, shard.now, time.Minute)
 	}
 	for _, segment := range shard.segments {
@@ -150,8 +150,18 @@ func TestGapsFoundAtRestartAreRepairedFromEachOther(t *testing.T) {
 }
 
 func TestShardConvergesAfterRandomFaults(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range uint64(80) {
 		shard, _, _, _ := newTestShard(t, seed)
+		if seed >= 40 {
+			count := int(seed%2) + 1
+			shard.limits = Limits{
+				PageSegments: count, ClosedSegments: count, QueryIDs: count, AnnouncedTails: count, PullRanges: count,
+				DamageRanges: count, ResponseBytes: 4096, ReportBytes: 1, ReportedHeaderBytes: 1,
+			}
+			for _, server := range shard.servers {
+				server.restart()
+			}
+		}
 		shard.lossPercent = 20
 		random, faultyServer := shard.random, shard.servers[seed%3]
 		tails := map[protocol.SegmentID]uint64{}

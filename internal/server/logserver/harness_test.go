@@ -48,7 +48,10 @@ func (s *testServer) Send(to protocol.Address, message protocol.Message) bool {
 
 func (s *testServer) restart() {
 	s.storage.Crash(s.shard.random)
-	s.Replica = NewReplica(Config{s.id, s.shard.random.Uint64() | 1, s.shard.views, grantKey, s, s.storage})
+	s.Replica = NewReplica(Config{
+		Self: s.id, Boot: s.shard.random.Uint64() | 1, Views: s.shard.views, GrantKey: grantKey, Sender: s, Storage: s.storage,
+		Limits: s.shard.limits,
+	})
 }
 
 func (s *testServer) flush() { s.storage.Flush(s.shard.now, s.Replica) }
@@ -88,6 +91,8 @@ type testShard struct {
 	segments      []*protocol.SegmentState
 	sequencerDown bool
 	lossPercent   int
+	// limits applies to the servers that restart afterwards.
+	limits Limits
 	// outbox has the messages to the writer, the indexer and the sequencer, except queries.
 	inFlight, outbox []envelope
 }

@@ -3,6 +3,7 @@ package logserver
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -10,25 +11,52 @@ import (
 
 // roundCounts is what the last round counted. Each round starts from the zero value.
 type roundCounts struct {
-	closedCount, unloadedCount, unsettledCount int
+	unloadedCount, unsettledCount int
+	// Of the closed segments, unlistedCount counts those ahead of the paging cursor,
+	// and backlogCount the others, unless no peer has their missing records.
+	unlistedCount, backlogCount int
 	// behindCount counts segments that lack durable or overdue records; damagedCount, those with damaged ones.
 	behindCount, damagedCount uint64
 	// loadFailed defers further loads to the next round.
 	loadFailed bool
 }
 
-func (c *roundCounts) addSegment(s *segment) {
+func (c *roundCounts) addSegment(s *segment, isListed bool) {
 	if !s.isSettled() {
 		c.unsettledCount++
 	}
-	if s.Closed {
-		c.closedCount++
+	if s.Closed && !isListed {
+		c.unlistedCount++
+	} else if s.Closed && s.lackedBy != allPeers {
+		c.backlogCount++
 	}
 	if !s.loaded {
 		c.unloadedCount++
 	} else if s.tail < s.getDurable() || s.submitted < s.overdueTarget {
 		c.behindCount++
 	}
+}
+
+// stalls counts the rounds for which background work has been pending without progress.
+type stalls struct{ pagingRounds, copyingRounds int }
+
+// reportedStallRounds is the length from which a stall is part of the health.
+const reportedStallRounds = int(10 * time.Second / roundLength)
+
+// countStalls ends a round. Progress resets a count where it happens.
+func (r *Replica) countStalls() {
+	r.stalls.pagingRounds++
+	if r.shard == 0 || r.pagedAll && r.roundCounts.unlistedCount == 0 && !r.isPagingPaused() {
+		r.stalls.pagingRounds = 0
+	}
+	r.stalls.copyingRounds++
+	if r.roundCounts.behindCount+r.roundCounts.damagedCount == 0 {
+		r.stalls.copyingRounds = 0
+	}
+}
+
+func convertRounds(roundCount int) time.Duration {
+	return (time.Duration(roundCount) * roundLength).Round(time.Second)
 }
 
 // GetHealth returns the state as of the last round.
@@ -49,6 +77,10 @@ func (r *Replica) GetHealth() cluster.Health {
 	addDetail(health.Backfilling, "it is comparing its disk with the sequencers' list of the segments of shard %d", r.shard)
 	addDetail(r.roundCounts.behindCount > 0, "it is copying records of %d segments from its peers", r.roundCounts.behindCount)
 	addDetail(r.roundCounts.damagedCount > 0, "it is repairing damaged records of %d segments from its peers", r.roundCounts.damagedCount)
+	addDetail(r.stalls.copyingRounds >= reportedStallRounds, "no peer has supplied a record for %s", convertRounds(r.stalls.copyingRounds))
+	addDetail(r.stalls.pagingRounds >= reportedStallRounds,
+		"its backfill and retirement are stalled: no page of the segment list for %s, with %d closed segments in memory",
+		convertRounds(r.stalls.pagingRounds), r.roundCounts.unlistedCount+r.roundCounts.backlogCount)
 	health.Detail = strings.Join(details, "; ")
 	return health
 }

@@ -8,10 +8,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-const (
-	announceRounds    = 3
-	maxAnnouncedTails = 4096
-)
+const announceRounds = 3
 
 // peerSet has one bit for each index in Replica.peers.
 type peerSet uint8
@@ -93,7 +90,7 @@ func (r *Replica) announceToPeer(p *peer) {
 			behind = append(behind, s)
 		}
 	}
-	for segments := range slices.Chunk(behind, maxAnnouncedTails) {
+	for segments := range slices.Chunk(behind, r.Limits.AnnouncedTails) {
 		message := &protocol.PeerTails{Boot: r.Boot, Tails: make([]protocol.SegmentTail, len(segments))}
 		for index, s := range segments {
 			message.Tails[index] = protocol.SegmentTail{Segment: s.ID, Tail: s.clampToEnd(s.tail)}

@@ -8,7 +8,6 @@ import (
 )
 
 const (
-	maxPullRanges = 1024
 	// The timeout doubles with each failure, because one record can take seconds to arrive.
 	minPullTimeout = 3 * roundLength
 	maxPullTimeout = 10 * time.Second
@@ -34,8 +33,8 @@ func (r *Replica) startPulls(now time.Duration) {
 	if len(r.fillQueues[0])+len(r.fillQueues[1]) == 0 || r.diskFull || r.stopping {
 		return
 	}
-	for class, limit := range maxUnflushedBytes {
-		if r.unflushedBytes[class] >= limit/pullShareDivisor {
+	for class, limit := range r.Limits.UnflushedBytes {
+		if r.unflushedBytes[class]*pullShareDivisor >= limit {
 			return
 		}
 	}
@@ -57,13 +56,13 @@ func (r *Replica) startPull(now time.Duration, p *peer) {
 	partLimit := (len(r.fillQueues[0])+len(r.fillQueues[1]))/2 + 1
 	for index := range r.fillQueues {
 		r.fillQueues[index] = slices.DeleteFunc(r.fillQueues[index], func(f *fill) bool {
-			if len(ranges) >= maxPullRanges || len(parts) == partLimit || f.exhausted&p.getBit() != 0 {
+			if len(ranges) >= r.Limits.PullRanges || len(parts) == partLimit || f.exhausted&p.getBit() != 0 {
 				return false
 			}
 			start := len(ranges)
 			ranges = r.appendMissingRanges(ranges, f)
 			if f.scheduled = len(ranges) > start; f.scheduled {
-				parts = append(parts, pullPart{f, len(ranges) - start, min(len(f.unfetched), maxDamageRanges)})
+				parts = append(parts, pullPart{f, len(ranges) - start, min(len(f.unfetched), r.Limits.DamageRanges)})
 			}
 			return true
 		})
@@ -116,9 +115,14 @@ func (r *Replica) acceptPulledRecord(now time.Duration, id protocol.SegmentID, r
 	if f := r.fills[id]; f != nil && f.unfetched.Contains(sequence) {
 		f.unfetched.Remove(sequence, sequence)
 		r.storeRecord(id, record)
+		r.stalls.copyingRounds = 0
 	} else if s := r.segments[id]; s != nil && s.loaded && sequence > s.submitted && sequence == s.clampToEnd(sequence) {
 		if r.acceptRecord(now, s, record) {
 			r.pulledCount++
+			r.stalls.copyingRounds = 0
+			if r.isPagingPaused() {
+				r.stalls.pagingRounds = 0 // paging waits for these records
+			}
 		}
 	}
 }
@@ -134,6 +138,9 @@ func (r *Replica) finishPull(p *peer, parts []pullPart, runs []protocol.RecordRu
 		runs = runs[len(partRuns):]
 		if !slices.ContainsFunc(partRuns, hasRecords) {
 			part.fill.exhausted |= p.getBit()
+			if s := r.segments[part.fill.segment]; s != nil {
+				s.lackedBy |= p.getBit()
+			}
 		}
 		if part.damageCount > 0 {
 			r.recordRepairAnswer(p, part.fill, slices.ContainsFunc(partRuns[:min(part.damageCount, len(partRuns))], hasRecords))

@@ -45,6 +45,7 @@ type Config struct {
 	GrantKey []byte
 	Sender   protocol.Sender
 	Storage  Storage
+	Limits   Limits
 }
 
 // Replica is the state machine of one boot of a log server. It is not safe for concurrent use.
@@ -66,6 +67,7 @@ type Replica struct {
 	roundNumber uint64
 	nextRoundAt time.Duration
 	roundCounts roundCounts
+	stalls      stalls
 	// skippableRounds is how many rounds would find no work, unless a step comes first.
 	skippableRounds uint64
 
@@ -79,6 +81,7 @@ type Replica struct {
 
 // NewReplica returns a Replica that knows no segment yet.
 func NewReplica(config Config) *Replica {
+	config.Limits.applyDefaults()
 	r := &Replica{Config: config, segments: map[protocol.SegmentID]*segment{}}
 	r.cursors = map[cluster.ShardID]protocol.SegmentID{}
 	r.acknowledgements = map[protocol.Address]*protocol.Acknowledge{}
@@ -109,9 +112,13 @@ func (r *Replica) handleMessage(now time.Duration, from protocol.Address, messag
 			r.handlePulledRecords(now, from, message)
 		}
 	case *protocol.PullRecords:
-		r.answerFromStorage(from, func(reader RecordReader) protocol.Message { return readRecords(reader, message) })
+		r.answerFromStorage(from, func(reader RecordReader) protocol.Message {
+			return readRecords(reader, message, r.Limits.ResponseBytes)
+		})
 	case *protocol.FetchHeaders:
-		r.answerFromStorage(from, func(reader RecordReader) protocol.Message { return readHeaders(reader, message) })
+		r.answerFromStorage(from, func(reader RecordReader) protocol.Message {
+			return readHeaders(reader, message, r.Limits.ResponseBytes)
+		})
 	}
 }
 
@@ -166,7 +173,7 @@ func (r *Replica) runRound(now time.Duration) {
 	var queried []protocol.SegmentID
 	var repeated []*segment
 	for _, s := range r.segmentList {
-		r.roundCounts.addSegment(s)
+		r.roundCounts.addSegment(s, r.isRetired(s.Shard, s.ID))
 		r.checkSegment(now, s)
 		if r.isQueryDue(now, s) {
 			queried = append(queried, s.ID)
@@ -179,6 +186,7 @@ func (r *Replica) runRound(now time.Duration) {
 	r.sendTails(repeated, true)
 	r.sendQueries(r.restartFills(now, queried))
 	r.announceTails()
+	r.countStalls()
 }
 
 // applyView follows a change of the membership, such as this spare joining a shard.

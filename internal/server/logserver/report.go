@@ -15,12 +15,8 @@ const (
 	// A shorter interval than minReportInterval is not kept: timers are coarser, and flushes pace the reports.
 	minReportInterval = time.Millisecond
 	maxReportInterval = 20 * time.Millisecond
-	// maxReportBytes keeps a report off the transport's bulk connection, unless one segment exceeds it.
-	maxReportBytes     = 128 << 10
+	// segmentReportBytes is charged for each segment of a report, on top of its headers.
 	segmentReportBytes = 24
-	// Indexers fetch a larger header. In a report it would be sent ten times, and the
-	// aggregator's message would hold up the other agents' tails (journal/isolation.md).
-	maxReportedHeaderBytes = maxReportBytes
 
 	// A tail that has not moved is queried after one round and, if it is still
 	// not cut, repeated after two. Most are cut by then and are never repeated.
@@ -96,7 +92,7 @@ func (r *Replica) sendTails(segments []*segment, repeated bool) {
 			continue
 		}
 		report, size := r.buildReport(s, repeated)
-		if byteCount+size > maxReportBytes {
+		if byteCount+size > r.Limits.ReportBytes {
 			sendPending()
 		}
 		reports, byteCount = append(reports, report), byteCount+size
@@ -129,10 +125,10 @@ type headerArena struct {
 	slots [][]byte
 }
 
-func newHeaderArena(entries []logstore.Entry) headerArena {
+func newHeaderArena(entries []logstore.Entry, maxHeaderBytes int) headerArena {
 	size := 0
 	for index := range entries {
-		if length := len(entries[index].Record.Header); length <= maxReportedHeaderBytes {
+		if length := len(entries[index].Record.Header); length <= maxHeaderBytes {
 			size += length
 		}
 	}

@@ -37,6 +37,8 @@ type segment struct {
 	reportDue         bool
 
 	peerTails [cluster.ReplicaCount - 1]peerTail
+	// lackedBy has the peers that have responded to a pull without the record after tail.
+	lackedBy peerSet
 	// overdueTarget is getTarget of the last round. The writer's own copy of a
 	// newer record is probably on its way, so that one is not pulled yet.
 	overdueTarget uint64
