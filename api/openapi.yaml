@@ -5,6 +5,8 @@ info:
   description: |
     The HTTP API of any gateway. docs/http.md gives the conventions and examples.
     URLs carry percent-encoded bytes. Streams are JSON Lines; their schemas describe one line.
+    Every response has the header Cutlog-History. A request that sends another value is refused with history_mismatch.
+    A request's header Cutlog-Request-Id is echoed in its response.
 servers:
   - url: http://127.0.0.1:7420
 security:
@@ -307,6 +309,7 @@ paths:
                 type: object
                 properties:
                   cluster_id: {type: string}
+                  history_id: {type: string, description: Absent until a new cluster has elected its first leader.}
                   version: {type: integer}
                   nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
                   shards:
@@ -363,7 +366,7 @@ components:
     Error:
       description: |
         400 invalid_argument; 401 unauthenticated; 403 permission_denied; 404 not_found, position_not_published;
-        409 fenced, sequence_gap, sequence_reused; 413 limit_exceeded; 429 overloaded, with Retry-After; 503 unavailable.
+        409 fenced, sequence_gap, sequence_reused, history_mismatch; 413 limit_exceeded; 429 overloaded, with Retry-After; 503 unavailable.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     Receipt:
       description: The receipt, also for a conflict. Its status is still durable if the wait for the outcome timed out.
@@ -494,6 +497,6 @@ components:
           properties:
             code:
               enum: [invalid_argument, unauthenticated, permission_denied, not_found, position_not_published,
-                fenced, sequence_gap, sequence_reused, limit_exceeded, overloaded, unavailable]
+                fenced, sequence_gap, sequence_reused, history_mismatch, limit_exceeded, overloaded, unavailable]
             message: {type: string}
             next_sequence: {type: integer, description: With sequence_gap.}

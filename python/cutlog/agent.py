@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import os
 import threading
 import time
 from collections.abc import Callable, Iterable
@@ -10,7 +11,7 @@ from typing import TYPE_CHECKING, Literal
 
 from .errors import CutlogError, UnknownOutcomeError
 from .model import JSON, Operation, Receipt, encode_text, format_bytes_field
-from .transport import Request, Transport, sleep_backoff
+from .transport import Request, Transport, check_process, sleep_backoff
 
 if TYPE_CHECKING:
     from .client import Client
@@ -26,6 +27,7 @@ class Agent:
         self._client = client
         self._transport = transport
         self._route = route
+        self._process_id = os.getpid()
         self._lock = threading.Lock()
         # The request for next_sequence while its result is unknown. No other change may take that sequence.
         self._unresolved_request: Request | None = None
@@ -43,6 +45,7 @@ class Agent:
         UnknownOutcomeError means that the change with its `sequence` may still appear.
         After any other CutlogError this change never will.
         """
+        check_process(self._process_id, f"agent {self.name}")
         change: JSON = {"epoch": self.epoch, "requires_previous": requires_previous}
         change |= format_bytes_field("message", encode_text(message))
         change["files"] = [operation.to_json() for operation in files]

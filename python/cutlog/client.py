@@ -35,9 +35,9 @@ def format_agent_route(name: str) -> str:
 
 
 class Client:
-    """A connection to a cluster, safe for use from several threads.
+    """A connection to a cluster, safe for use from several threads and after a fork.
 
-    The defaults come from CUTLOG_SERVER, CUTLOG_TOKEN and CUTLOG_CA_FILE. Each call
+    The defaults come from CUTLOG_SERVER, CUTLOG_TOKEN, CUTLOG_CA_FILE and CUTLOG_HISTORY. Each call
     retries and fails over until it has made no progress for `timeout` seconds.
     """
 
@@ -48,6 +48,7 @@ class Client:
         token: str | None = None,
         ca_file: str | None = None,
         timeout: float = 60.0,
+        history_id: str | None = None,
     ) -> None:
         servers = servers or os.environ.get("CUTLOG_SERVER") or DEFAULT_SERVER
         self._transport = Transport(
@@ -55,6 +56,7 @@ class Client:
             token or os.environ.get("CUTLOG_TOKEN"),
             ca_file or os.environ.get("CUTLOG_CA_FILE") or None,
             timeout,
+            history_id or os.environ.get("CUTLOG_HISTORY"),
         )
 
     def close(self) -> None:
@@ -84,6 +86,10 @@ class Client:
         """Return a change's state. With wait, it is "durable" only if no outcome came within 10 seconds."""
         query = {"wait": "outcome" if wait else None}
         return Receipt.from_json(self._get_json(f"{format_agent_route(agent)}/changes/{sequence}", query))
+
+    def get_history_id(self) -> str:
+        """Identify the history that this client uses. Any other fails its calls with "history_mismatch"."""
+        return self._transport.history_id or str(self._get_json("/v1/cluster")["history_id"])
 
     def get_head(self, at: At = None) -> Head:
         return Head.from_json(self._get_json("/v1/head", {"at": at}))

@@ -3,9 +3,12 @@
 import contextlib
 import http.client
 import json
+import os
 import random
 import ssl
+import sys
 import time
+import weakref
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
@@ -48,10 +51,31 @@ def sleep_backoff(failure_count: int) -> None:
     time.sleep(random.uniform(0, min(0.002 * 2 ** min(failure_count, 10), MAX_BACKOFF_SECONDS)))
 
 
-class Transport:
-    """Safe for use from several threads."""
+def check_process(owner_id: int, description: str) -> None:
+    if owner_id != os.getpid():
+        raise RuntimeError(f"{description} belongs to process {owner_id}; after a fork, open another in the child")
 
-    def __init__(self, servers: Sequence[str], token: str | None, ca_file: str | None, timeout: float) -> None:
+
+_transports: "weakref.WeakSet[Transport]" = weakref.WeakSet()
+
+
+def _drop_inherited_connections() -> None:
+    """Close the child's descriptors, which sends nothing. A shared socket would mix two processes' responses."""
+    for transport in _transports:
+        transport.close()
+
+
+if sys.platform != "win32":
+    os.register_at_fork(after_in_child=_drop_inherited_connections)
+
+
+class Transport:
+    """Safe for use from several threads, and after a fork."""
+
+    def __init__(
+        self, servers: Sequence[str], token: str | None, ca_file: str | None, timeout: float, history_id: str | None
+    ) -> None:
+        self.history_id = history_id
         self.timeout = timeout
         self._urls = [urlsplit(server.strip().rstrip("/")) for server in servers]
         if not self._urls or any(url.scheme not in ("http", "https") or not url.hostname for url in self._urls):
@@ -61,6 +85,7 @@ class Transport:
         self._tls_headers = {"Authorization": f"Bearer {token.strip()}"} if token else {}
         self._idle: list[deque[http.client.HTTPConnection]] = [deque() for _ in self._urls]
         self._server_index = random.randrange(len(self._urls))
+        _transports.add(self)
 
     def close(self) -> None:
         for connections in self._idle:
@@ -76,6 +101,16 @@ class Transport:
             return http.client.HTTPSConnection(url.netloc, context=self._tls)
         return http.client.HTTPConnection(url.netloc)
 
+    def _check_identity(self, response: http.client.HTTPResponse, request_id: str) -> None:
+        """An error page of a proxy has neither header."""
+        if (echoed_id := response.getheader("Cutlog-Request-Id", request_id)) != request_id:
+            raise http.client.HTTPException(f"the response is for request {echoed_id}, expected {request_id}")
+        if history_id := response.getheader("Cutlog-History"):
+            self.history_id = self.history_id or history_id
+            if history_id != self.history_id:
+                cause = f"the cluster holds history {history_id}, expected {self.history_id}; it was re-created"
+                raise CutlogError("history_mismatch", cause)
+
     @contextlib.contextmanager
     def _attempt(self, request: Request, seconds: float, wait_seconds: float) -> Iterator[http.client.HTTPResponse]:
         index = self._server_index
@@ -83,14 +118,18 @@ class Transport:
         query = {name: value for name, value in (request.query or {}).items() if value is not None}
         query["timeout"] = f"{wait_seconds:.3f}s"
         target = f"{url.path}{request.path}?{urlencode(query, errors='surrogateescape')}"
+        request_id = os.urandom(8).hex()
+        headers = {"Cutlog-Request-Id": request_id, "Cutlog-History": self.history_id or ""}
+        if url.scheme == "https":  # a token never travels without TLS
+            headers |= self._tls_headers
         is_reusable = False
         try:
             connection.timeout = seconds
             if connection.sock:
                 connection.sock.settimeout(seconds)
-            # A token never travels without TLS.
-            connection.request(request.method, target, request.body, self._tls_headers if url.scheme == "https" else {})
+            connection.request(request.method, target, request.body, headers)
             socket, response = connection.sock, connection.getresponse()
+            self._check_identity(response, request_id)
             if response.status >= 400:
                 body = response.read()
                 is_reusable = True
@@ -118,6 +157,7 @@ class Transport:
         The timeout runs from the last progress.
         """
         deadline, failure_count = time.monotonic() + self.timeout, 0
+        process_id = os.getpid()
         while True:
             if request.fetch_condition:
                 request.query = request.fetch_condition()
@@ -131,6 +171,7 @@ class Transport:
                 with self._attempt(request, seconds, wait_seconds) as response:
                     for item in read(response):
                         yield item
+                        check_process(process_id, "this iterator")
                         deadline, failure_count = time.monotonic() + self.timeout, 0
                 return
             except CutlogError as error:

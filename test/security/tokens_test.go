@@ -33,7 +33,7 @@ func createToken(t *testing.T, c *testcluster.Cluster, arguments ...string) (tok
 func newHTTPClient(t *testing.T, c *testcluster.Cluster) *http.Client {
 	roots, err := auth.LoadRoots(c.CAFile)
 	require.NoError(t, err)
-	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: auth.NewClientTLS(roots)}, Timeout: testcluster.Timeout}
+	httpClient := &http.Client{Transport: testcluster.CheckResponses(&http.Transport{TLSClientConfig: auth.NewClientTLS(roots)}), Timeout: testcluster.Timeout}
 	t.Cleanup(httpClient.CloseIdleConnections)
 	return httpClient
 }

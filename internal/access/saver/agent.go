@@ -143,6 +143,9 @@ func (a *Agent) newEndError() error {
 
 // Submit appends a change at the next sequence. observer may be nil.
 func (a *Agent) Submit(request *Request, observer Observer) (*Pending, error) {
+	if err := a.saver.config.Dialer.CheckWrite(a.name); err != nil {
+		return nil, err
+	}
 	encoded, err := request.encode(a.saver.config.Encoder, math.MaxUint64)
 	if err != nil {
 		return nil, err

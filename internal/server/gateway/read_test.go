@@ -314,7 +314,7 @@ func TestOnlyWritersAndAdminsChangeTags(t *testing.T) {
 	ctx := testcluster.NewContext(t)
 	roots, err := auth.LoadRoots(secured.CAFile)
 	require.NoError(t, err)
-	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: auth.NewClientTLS(roots)}}
+	httpClient := &http.Client{Transport: testcluster.CheckResponses(&http.Transport{TLSClientConfig: auth.NewClientTLS(roots)})}
 	sendRequest := func(token, method, target string) (int, []byte) {
 		request, err := http.NewRequestWithContext(ctx, method, secured.Servers[0]+target, strings.NewReader(`{"position":0}`))
 		require.NoError(t, err)
