@@ -1,10 +1,8 @@
 package transport
 
 import (
-	"crypto/tls"
 	"log/slog"
 	"net/http"
-	"net/http/httputil"
 	"strconv"
 	"strings"
 
@@ -18,15 +16,9 @@ const tunnelPrefix = "/v1/tunnel/"
 const TunnelPattern = tunnelPrefix + "{node}/"
 
 // NewTunnel returns the handler with which a gateway relays requests and streams
-// to the nodes, for clients that cannot reach them. It dials without the
-// gateway's certificate, so the node judges the client's own token.
+// to the nodes, for clients that cannot reach them.
 func (d *Dialer) NewTunnel(logger *slog.Logger) func(http.ResponseWriter, *http.Request) error {
-	var anonymousTLS *tls.Config
-	if d.tlsConfig != nil {
-		anonymousTLS = d.tlsConfig.Clone()
-		anonymousTLS.Certificates = nil
-	}
-	httpTransport, errorLog := newHTTPTransport(anonymousTLS), slog.NewLogLogger(logger.Handler(), slog.LevelDebug)
+	relay := d.NewRelay(logger)
 	return func(writer http.ResponseWriter, request *http.Request) error {
 		nodeText := request.PathValue("node")
 		id, err := strconv.ParseUint(nodeText, 10, 32)
@@ -37,14 +29,8 @@ func (d *Dialer) NewTunnel(logger *slog.Logger) func(http.ResponseWriter, *http.
 		if strings.HasPrefix(request.URL.Path, tunnelPrefix+nodeText+tunnelPrefix) {
 			return apierror.New(apierror.InvalidArgument, "a tunnel cannot lead to another tunnel")
 		}
-		proxy := &httputil.ReverseProxy{
-			Rewrite:   func(proxied *httputil.ProxyRequest) { proxied.SetURL(d.getNodeURL(node)) },
-			Transport: httpTransport, FlushInterval: -1, ErrorLog: errorLog,
-			ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, err error) {
-				apierror.WriteResponse(writer, apierror.New(apierror.Unavailable, "tunnel to %s: %v", node.Name, err))
-			},
-		}
-		http.StripPrefix(tunnelPrefix+nodeText, proxy).ServeHTTP(writer, request)
+		forward := func(writer http.ResponseWriter, request *http.Request) { relay.ForwardRequest(writer, request, node) }
+		http.StripPrefix(tunnelPrefix+nodeText, http.HandlerFunc(forward)).ServeHTTP(writer, request)
 		return nil
 	}
 }

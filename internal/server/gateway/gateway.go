@@ -16,14 +16,16 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/server/gateway/connectivity"
 	"github.com/civet-labs/cutlog/internal/server/gateway/statuspage"
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
 // service is the gateway role. It holds nothing durable.
 type service struct {
-	reader *reader.Reader
-	saves  *saveService
+	reader       *reader.Reader
+	saves        *saveService
+	connectivity *connectivity.Monitor
 	// largeFileBudget bounds the bytes of the large files that are being sent.
 	largeFileBudget *semaphore.Weighted
 }
@@ -58,6 +60,8 @@ func Start(environment *node.Environment) (node.Service, error) {
 	s := &service{reader: reader.New(environment.Dialer), largeFileBudget: semaphore.NewWeighted(largeFileBudgetBytes)}
 	s.saves = newSaveService(environment, s.reader)
 	s.saves.registerRoutes(environment)
+	s.connectivity = s.saves.liveness.connectivity
+	s.connectivity.RegisterRoutes()
 	requestCounts := promauto.With(environment.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "cutlog_gateway_requests_total", Help: "Requests other than those of agents, by route and by error code or ok.",
 	}, []string{"route", "result"})
@@ -90,13 +94,13 @@ func refuseUnknownRoute(_ http.ResponseWriter, request *http.Request) error {
 
 // Run implements node.Service.
 func (s *service) Run(ctx context.Context) error {
-	<-ctx.Done()
+	s.connectivity.Run(ctx)
 	s.saves.saver.Close()
 	return nil
 }
 
-// GetHealth implements node.Service. A gateway needs nothing of its own to be ready.
-func (s *service) GetHealth() cluster.Health { return cluster.Health{Ready: true} }
+// GetHealth implements node.Service.
+func (s *service) GetHealth() cluster.Health { return s.connectivity.GetHealth() }
 
 // HandleMessages implements node.Service. A gateway's writers have their own streams.
 func (s *service) HandleMessages(_ protocol.Address, messages []protocol.Message) {

@@ -20,6 +20,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/server/gateway/connectivity"
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
@@ -67,8 +68,9 @@ func newSaveService(environment *node.Environment, contentReader *reader.Reader)
 		saver: saver.New(saver.Config{
 			Dialer: environment.ClientDialer, Encoder: contentReader.Encoder(), Gateway: environment.Self.ID, HandlePanic: node.ExitOnPanic,
 		}),
-		bodies: newBodyReader(), liveness: livenessMonitor{dialer: environment.Dialer, self: environment.Self.ID},
-		owners: newAgentCache[control.LogOwner](nil), announced: newAgentCache[uint64](nil), takeovers: map[string]*takeover{},
+		bodies:   newBodyReader(),
+		liveness: livenessMonitor{dialer: environment.Dialer, connectivity: connectivity.NewMonitor(environment), self: environment.Self.ID},
+		owners:   newAgentCache[control.LogOwner](nil), announced: newAgentCache[uint64](nil), takeovers: map[string]*takeover{},
 	}
 	s.writers = newAgentCache(func(name string, _ struct{}) {
 		if agent := s.saver.FindAgent(name); agent != nil {

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,15 +9,18 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/server/gateway/connectivity"
 )
 
 const monitoringPeriod = time.Second
 
-// livenessMonitor checks other gateways on demand and while this one saves, so an idle gateway sends nothing.
+// livenessMonitor checks other gateways on demand and while this one saves.
+// A gateway that is cut off from a role that this one reaches does not count as alive.
 type livenessMonitor struct {
-	dialer *transport.Dialer
-	self   cluster.NodeID
-	peers  sync.Map // cluster.NodeID to *peerLiveness
+	dialer       *transport.Dialer
+	connectivity *connectivity.Monitor
+	self         cluster.NodeID
+	peers        sync.Map // cluster.NodeID to *peerLiveness
 
 	isMonitoring atomic.Bool
 	// probeCount belongs to the monitoring goroutine.
@@ -26,8 +28,8 @@ type livenessMonitor struct {
 }
 
 type peerLiveness struct {
-	dialer *transport.Dialer
-	node   cluster.NodeID
+	connectivity *connectivity.Monitor
+	node         cluster.NodeID
 	// checking makes concurrent callers share one check.
 	checking sync.Mutex
 
@@ -39,7 +41,7 @@ type peerLiveness struct {
 func (m *livenessMonitor) getPeer(node cluster.NodeID) *peerLiveness {
 	peer, found := m.peers.Load(node)
 	if !found {
-		peer, _ = m.peers.LoadOrStore(node, &peerLiveness{dialer: m.dialer, node: node})
+		peer, _ = m.peers.LoadOrStore(node, &peerLiveness{connectivity: m.connectivity, node: node})
 	}
 	return peer.(*peerLiveness)
 }
@@ -77,14 +79,12 @@ func (p *peerLiveness) probe() (isAlive bool) {
 	start := time.Now()
 	ctx, cancel := context.WithTimeout(context.Background(), livenessTimeout)
 	defer cancel()
-	response, err := p.dialer.Do(ctx, p.node, transport.Request{Method: http.MethodHead, Path: "/healthz"})
-	if err == nil {
-		response.Body.Close()
-	} else if time.Since(start) > 2*livenessTimeout {
+	isAlive = p.connectivity.CanPeerSave(ctx, p.node)
+	if !isAlive && time.Since(start) > 2*livenessTimeout {
 		return true // this process was paused, so the timeout says nothing about the peer
 	}
-	p.setResult(err == nil)
-	return err == nil
+	p.setResult(isAlive)
+	return isAlive
 }
 
 // monitorPeers probes the other gateways in turn for monitoringPeriod, unless it does so already.

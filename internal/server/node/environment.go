@@ -55,6 +55,8 @@ type Environment struct {
 	GrantKey []byte
 	// ReplaceAfter is how long a member may be dead before a spare replaces it.
 	ReplaceAfter time.Duration
+	// Intercept, if the role sets it, gets each authenticated request, and the handler of its route.
+	Intercept func(http.ResponseWriter, *http.Request, http.Handler)
 
 	startTime time.Time
 	mux       *http.ServeMux

@@ -38,9 +38,7 @@ func (p *process) checkHistory(writer http.ResponseWriter, request *http.Request
 		}
 		return apierror.New(apierror.Unavailable, "%s has not received the history ID from the sequencers yet", p.Self.Name)
 	}
-	if !transport.IsTunnelRequest(request) { // the tunnel's target sets it
-		writer.Header()[transport.HistoryHeader] = []string{actual}
-	}
+	writer.Header()[transport.HistoryHeader] = []string{actual}
 	if expected != "" && expected != actual {
 		return apierror.New(apierror.HistoryMismatch,
 			"the request is for history %.64q, but %s holds history %s; the cluster was re-created, so earlier positions and versions do not apply",

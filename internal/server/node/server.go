@@ -163,10 +163,14 @@ func (p *process) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		defer context.AfterFunc(session.Revoked, func() { connection.Close() })()
 	}
 	request = request.WithContext(auth.WithPrincipal(request.Context(), session.Principal))
+	handler := p.fallback
 	if escapedPath := request.URL.EscapedPath(); escapedPath == "/" || path.Clean(escapedPath) == strings.TrimSuffix(escapedPath, "/") {
-		p.mux.ServeHTTP(writer, request)
+		handler = p.mux
+	}
+	if p.Intercept != nil {
+		p.Intercept(writer, request, handler)
 	} else {
-		p.fallback.ServeHTTP(writer, request)
+		handler.ServeHTTP(writer, request)
 	}
 }
 

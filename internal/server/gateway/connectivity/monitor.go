@@ -1,0 +1,177 @@
+package connectivity
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/rpc/control"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/server/node"
+)
+
+const (
+	reportPath    = "/internal/connectivity"
+	probeInterval = 200 * time.Millisecond
+	probeTimeout  = 500 * time.Millisecond
+	// maxProbedGroups bounds the shards or indexers that one probe tries after a failure.
+	maxProbedGroups = 8
+)
+
+// Monitor probes the dependencies of one gateway. It is safe for concurrent use.
+type Monitor struct {
+	environment *node.Environment
+	relay       *transport.Relay
+	route       atomic.Pointer[route]
+
+	mutex   sync.Mutex
+	streaks [dependencyCount]probeStreak
+}
+
+// NewMonitor returns a Monitor whose dependencies are all unsettled until Run has probed them.
+func NewMonitor(environment *node.Environment) *Monitor {
+	m := &Monitor{environment: environment}
+	m.route.Store(newRoute(0))
+	return m
+}
+
+// RegisterRoutes serves the report to the other gateways, and intercepts the requests that may be relayed.
+func (m *Monitor) RegisterRoutes() {
+	m.relay = m.environment.Dialer.NewRelay(m.environment.Logger)
+	m.environment.Intercept = m.routeRequest
+	m.environment.Handle("GET "+reportPath, auth.Node, func(writer http.ResponseWriter, _ *http.Request) error {
+		return node.WriteJSON(writer, m.getReport())
+	})
+}
+
+// Run probes until ctx ends.
+func (m *Monitor) Run(ctx context.Context) {
+	sequencers := control.NewClient(m.environment.Dialer)
+	probes := [dependencyCount]func(context.Context) bool{
+		logServers: m.newGroupProbe(cluster.Quorum, func(view *cluster.View) (groups [][]cluster.NodeID) {
+			for _, shard := range view.Shards {
+				groups = append(groups, shard.Members[:])
+			}
+			return groups
+		}),
+		indexers: m.newGroupProbe(1, func(view *cluster.View) [][]cluster.NodeID {
+			return slices.Collect(slices.Chunk(view.ListNodes(cluster.Indexer), 1))
+		}),
+		sequencerLeader: func(ctx context.Context) bool {
+			_, err := sequencers.GetOwner(ctx, "")
+			return err == nil
+		},
+	}
+	var group sync.WaitGroup
+	defer group.Wait()
+	for dependency, probe := range probes {
+		group.Go(func() { node.RunPeriodically(ctx, probeInterval, func() { m.runProbe(ctx, dependency, probe) }) })
+	}
+	node.RunPeriodically(ctx, probeInterval, func() { m.updateRoute(ctx) })
+}
+
+func (m *Monitor) runProbe(ctx context.Context, dependency int, probe func(context.Context) bool) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	// Cancelling at once would close the connection of a request that the result did not wait for.
+	time.AfterFunc(probeTimeout, cancel)
+	hasSucceeded := probe(ctx)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.streaks[dependency].addResult(time.Now(), hasSucceeded)
+}
+
+// newGroupProbe returns a probe that succeeds if quorum nodes of any group respond. It keeps to one group while that succeeds.
+func (m *Monitor) newGroupProbe(quorum int, listGroups func(*cluster.View) [][]cluster.NodeID) func(context.Context) bool {
+	var lastReached []cluster.NodeID
+	return func(ctx context.Context) bool {
+		groups := [][]cluster.NodeID{lastReached}
+		if lastReached == nil {
+			groups = listGroups(m.environment.Views.Get())
+			rand.Shuffle(len(groups), func(i, j int) { groups[i], groups[j] = groups[j], groups[i] })
+		}
+		lastReached = m.findReachableGroup(ctx, groups[:min(len(groups), maxProbedGroups)], quorum)
+		return lastReached != nil
+	}
+}
+
+func (m *Monitor) findReachableGroup(ctx context.Context, groups [][]cluster.NodeID, quorum int) []cluster.NodeID {
+	groupIndexes := make(chan int, len(groups)*cluster.ReplicaCount)
+	var requests sync.WaitGroup
+	for groupIndex, members := range groups {
+		for _, member := range members {
+			requests.Go(func() {
+				if response, err := m.environment.Dialer.Do(ctx, member, transport.Request{Method: http.MethodHead, Path: "/healthz"}); err == nil {
+					response.Body.Close()
+					groupIndexes <- groupIndex
+				}
+			})
+		}
+	}
+	go func() {
+		requests.Wait()
+		close(groupIndexes)
+	}()
+	responseCounts := make([]int, len(groups))
+	for groupIndex := range groupIndexes {
+		if responseCounts[groupIndex]++; responseCounts[groupIndex] == quorum {
+			return groups[groupIndex]
+		}
+	}
+	return nil
+}
+
+func (m *Monitor) getReport() (current report) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for dependency := range current {
+		current[dependency] = m.streaks[dependency].getReachability()
+	}
+	return current
+}
+
+func (m *Monitor) fetchReport(ctx context.Context, gateway cluster.NodeID) (fetched report, err error) {
+	response, err := m.environment.Dialer.Do(ctx, gateway, transport.Request{Method: http.MethodGet, Path: reportPath})
+	if err != nil {
+		return fetched, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err == nil {
+		err = json.Unmarshal(body, &fetched)
+	}
+	return fetched, err
+}
+
+// CanPeerSave reports whether gateway responds, and reaches no less than this one. If not, its logs should be taken over.
+func (m *Monitor) CanPeerSave(ctx context.Context, gateway cluster.NodeID) bool {
+	peerReport, err := m.fetchReport(ctx, gateway)
+	return err == nil && !m.getReport().isBetterThan(peerReport)
+}
+
+// GetHealth names the unreachable dependencies. Without log servers a gateway can neither save nor read content, so it is not ready.
+func (m *Monitor) GetHealth() cluster.Health {
+	current := m.getReport()
+	var names []string
+	for dependency, state := range current {
+		if state == unreachable {
+			names = append(names, dependencyNames[dependency])
+		}
+	}
+	if len(names) == 0 {
+		return cluster.Health{Ready: true}
+	}
+	health := cluster.Health{Ready: current[logServers] != unreachable, Detail: "it cannot reach " + strings.Join(names, " or ")}
+	if target, found := m.environment.Views.Get().FindNode(m.route.Load().gateway); found {
+		health.Detail += "; it relays its requests to " + target.Name
+	}
+	return health
+}
