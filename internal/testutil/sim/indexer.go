@@ -26,23 +26,23 @@ type indexerMachine struct {
 }
 
 func newIndexer(p *process) machine {
-	w := p.world
+	s := p.simulation
 	if p.storage == nil {
 		p.storage = indexStorage{new(indexer.MemoryStore)}
 	}
 	storage := p.storage.(indexStorage)
 	config := ordering.Config{
-		Sender: p, Views: p.views, Random: w.newRandom(), HeaderBudgetBytes: w.scenario.headerBudgetBytes, WindowPositions: w.scenario.windowPositions,
+		Sender: p, Views: p.views, Random: s.newRandom(), HeaderBudgetBytes: s.scenario.headerBudgetBytes, WindowPositions: s.scenario.windowPositions,
 	}
 	return &indexerMachine{MemoryIndexer: indexer.NewMemoryIndexer(config, storage.MemoryStore), process: p, storage: storage}
 }
 
 func (m *indexerMachine) Tick(now time.Duration) {
-	w := m.process.world
-	if len(m.headQueries) < 3 && w.drawChance(0.05) {
-		m.headQueries = append(m.headQueries, headQuery{m.Machine.RequestHead(now), uint64(len(w.observer.history))})
+	s := m.process.simulation
+	if len(m.headQueries) < 3 && s.drawChance(0.05) {
+		m.headQueries = append(m.headQueries, headQuery{m.Machine.RequestHead(now), uint64(len(s.observer.history))})
 	}
-	if w.drawChance(0.02) {
+	if s.drawChance(0.02) {
 		m.storage.Flush()
 	}
 	m.MemoryIndexer.Tick(now)
@@ -57,14 +57,14 @@ func (m *indexerMachine) GetHealth() cluster.Health {
 }
 
 func (m *indexerMachine) finishEvent(now time.Duration) time.Duration {
-	w := m.process.world
+	s := m.process.simulation
 	for ; m.observedCount < len(m.History); m.observedCount++ {
-		w.observer.observeChange(m.process, m.storage.Changes[m.observedCount], &m.History[m.observedCount])
+		s.observer.observeChange(m.process, m.storage.Changes[m.observedCount], &m.History[m.observedCount])
 	}
 	round, position := m.Machine.GetHeadAnswer()
 	for ; len(m.headQueries) > 0 && m.headQueries[0].round <= round; m.headQueries = m.headQueries[1:] {
 		if minPosition := m.headQueries[0].minPosition; position < minPosition {
-			w.fail("%s got head %d, but position %d was published before it asked", m.process.name, position, minPosition)
+			s.fail("%s got head %d, but position %d was published before it asked", m.process.name, position, minPosition)
 		}
 	}
 	if m.Machine.IsBusy() {

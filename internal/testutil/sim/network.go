@@ -26,25 +26,25 @@ type network struct {
 // Send implements protocol.Sender. Messages pass through the real codec, and
 // each has its own delay, so they overtake each other.
 func (p *process) Send(to protocol.Address, message protocol.Message) bool {
-	w, network := p.world, &p.world.network
+	s, network := p.simulation, &p.simulation.network
 	encoded := protocol.AppendMessage(nil, message)
 	network.checksum = crc32.Update(network.checksum, crc32.IEEETable, encoded)
-	w.observer.observeMessage(p, message)
-	target := w.processes[to]
+	s.observer.observeMessage(p, message)
+	target := s.processes[to]
 	if target == nil || target.machine == nil {
 		p.reportDisconnect(to)
 		return true
 	}
-	if network.blockCounts[route{p.address, to}] > 0 || w.drawChance(network.lossRate) {
+	if network.blockCounts[route{p.address, to}] > 0 || s.drawChance(network.lossRate) {
 		return true
 	}
-	for isCopied := true; isCopied; isCopied = w.drawChance(network.duplicationRate) {
-		delay := w.drawDuration(minMessageDelay, maxMessageDelay)
-		if w.drawChance(network.lateRate) {
-			delay = w.drawDuration(maxMessageDelay, maxLateDelay)
+	for isCopied := true; isCopied; isCopied = s.drawChance(network.duplicationRate) {
+		delay := s.drawDuration(minMessageDelay, maxMessageDelay)
+		if s.drawChance(network.lateRate) {
+			delay = s.drawDuration(maxMessageDelay, maxLateDelay)
 		}
 		// A late message may reach a later boot of its target.
-		w.schedule(delay, func() { target.execute(func() { target.receive(p, encoded) }) })
+		s.schedule(delay, func() { target.execute(func() { target.receive(p, encoded) }) })
 	}
 	return true
 }
@@ -52,11 +52,11 @@ func (p *process) Send(to protocol.Address, message protocol.Message) bool {
 func (p *process) receive(from *process, encoded []byte) {
 	message, err := protocol.DecodeMessage(encoded)
 	if err != nil {
-		p.world.fail("%s sent a message that does not decode: %v", from.name, err)
+		p.simulation.fail("%s sent a message that does not decode: %v", from.name, err)
 		return
 	}
-	if p.world.trace != nil {
-		p.world.log("%s -> %s %T%+v", from.name, p.name, message, message)
+	if p.simulation.trace != nil {
+		p.simulation.log("%s -> %s %T%+v", from.name, p.name, message, message)
 	}
 	if update, ok := message.(*protocol.UpdateView); ok {
 		p.views.Update(&update.View)
@@ -68,7 +68,7 @@ func (p *process) receive(from *process, encoded []byte) {
 // reportDisconnect models a refused dial, at about the transport's retry rate.
 // It is often omitted: a machine that lost power refuses nothing.
 func (p *process) reportDisconnect(peer protocol.Address) {
-	if p.world.drawChance(p.world.scenario.disconnectRate) {
-		p.scheduleLocal(p.world.drawDuration(maxMessageDelay, 200*time.Millisecond), func() { p.machine.HandleDisconnect(p.getClock(), peer) })
+	if p.simulation.drawChance(p.simulation.scenario.disconnectRate) {
+		p.scheduleLocal(p.simulation.drawDuration(maxMessageDelay, 200*time.Millisecond), func() { p.machine.HandleDisconnect(p.getClock(), peer) })
 	}
 }

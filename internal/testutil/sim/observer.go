@@ -18,6 +18,7 @@ type save struct {
 	agent    string
 	sequence uint64
 	header   change.Header
+	record   protocol.Record
 	// seenPosition is the highest position that was published when it was submitted.
 	seenPosition uint64
 	position     uint64 // 0 until published
@@ -43,7 +44,7 @@ type modelFile struct {
 // observer holds the reference history, and fails the run at the first
 // disagreement with it. It shares no state with the machines.
 type observer struct {
-	world *world
+	simulation *simulation
 	// saves is keyed by message, which is unique.
 	saves        map[string]*save
 	acknowledged []*save
@@ -56,9 +57,9 @@ type observer struct {
 	files                          map[string]modelFile
 }
 
-func newObserver(w *world) observer {
+func newObserver(s *simulation) observer {
 	return observer{
-		world: w, saves: map[string]*save{}, maxAcknowledged: map[string]uint64{}, lastPublished: map[string]uint64{},
+		simulation: s, saves: map[string]*save{}, maxAcknowledged: map[string]uint64{}, lastPublished: map[string]uint64{},
 		owners: map[string]owner{}, openedEpochs: map[string]bool{}, cuts: map[uint64][]byte{}, files: map[string]modelFile{},
 	}
 }
@@ -70,7 +71,7 @@ func (o *observer) observeMessage(from *process, message protocol.Message) {
 			cut := &cuts.Cuts[index]
 			encoded := codec.Append(nil, cut)
 			if first, seen := o.cuts[cut.Number]; seen && !bytes.Equal(first, encoded) {
-				o.world.fail("%s changed cut %d to %+v", from.name, cut.Number, *cut)
+				o.simulation.fail("%s changed cut %d to %+v", from.name, cut.Number, *cut)
 			}
 			o.cuts[cut.Number] = encoded
 		}
@@ -85,11 +86,11 @@ func (o *observer) observeSubmission(submitted *save) {
 func (o *observer) observeOpen(log *writer.Log, request *openRequest) {
 	agent, opened := log.GetAgent(), owner{log.GetEpoch(), log.GetGeneration()}
 	if log.GetNextSequence() < request.minNextSequence {
-		o.world.fail("%s opened at sequence %d, but sequence %d was acknowledged", agent, log.GetNextSequence(), request.minNextSequence-1)
+		o.simulation.fail("%s opened at sequence %d, but sequence %d was acknowledged", agent, log.GetNextSequence(), request.minNextSequence-1)
 	}
 	if key := fmt.Sprint(agent, " epoch ", opened.epoch); !request.isTakeover {
 		if o.openedEpochs[key] {
-			o.world.fail("two opens returned %s", key)
+			o.simulation.fail("two opens returned %s", key)
 		}
 		o.openedEpochs[key] = true
 	}
@@ -101,7 +102,7 @@ func (o *observer) observeOpen(log *writer.Log, request *openRequest) {
 // observeAcknowledgement checks that a majority has flushed the record, or did before a disk was lost.
 func (o *observer) observeAcknowledgement(acknowledged *save, segment protocol.SegmentID) {
 	copyCount, lostCount := 0, 0
-	for _, p := range o.world.listNodes(cluster.LogServer) {
+	for _, p := range o.simulation.listNodes(cluster.LogServer) {
 		if storage, hasDisk := p.storage.(logStorage); hasDisk && storage.holdsRecord(segment, acknowledged.sequence) {
 			copyCount++
 		} else if p.hasLostDisk {
@@ -109,7 +110,7 @@ func (o *observer) observeAcknowledgement(acknowledged *save, segment protocol.S
 		}
 	}
 	if copyCount+lostCount < cluster.Quorum {
-		o.world.fail("%s was acknowledged with %d flushed copies", acknowledged, copyCount)
+		o.simulation.fail("%s was acknowledged with %d flushed copies", acknowledged, copyCount)
 	}
 	o.acknowledged = append(o.acknowledged, acknowledged)
 	o.maxAcknowledged[acknowledged.agent] = max(o.maxAcknowledged[acknowledged.agent], acknowledged.sequence)
@@ -117,7 +118,7 @@ func (o *observer) observeAcknowledgement(acknowledged *save, segment protocol.S
 
 func (o *observer) observeOutcome(resolved *save, outcome change.Outcome) {
 	if resolved.position == 0 || outcome.Position != resolved.position || outcome.Status != o.history[resolved.position-1].status {
-		o.world.fail("%s got the outcome %+v, but its position is %d", resolved, outcome, resolved.position)
+		o.simulation.fail("%s got the outcome %+v, but its position is %d", resolved, outcome, resolved.position)
 	}
 }
 
@@ -126,20 +127,20 @@ func (o *observer) observeChange(indexer *process, next ordering.Change, result 
 	agent := result.Agent
 	if next.Position <= uint64(len(o.history)) {
 		if first := o.history[next.Position-1]; first.historyHash != result.HistoryHash {
-			o.world.fail("%s has %+v at position %d, but another indexer had %+v", indexer.name, next, next.Position, first.Change)
+			o.simulation.fail("%s has %+v at position %d, but another indexer had %+v", indexer.name, next, next.Position, first.Change)
 		}
 		return
 	}
 	published := o.saves[result.Message]
 	switch {
 	case published == nil || published.agent != agent || published.sequence != next.Sequence:
-		o.world.fail("position %d holds %q as %s, sequence %d, which nobody submitted", next.Position, result.Message, agent, next.Sequence)
+		o.simulation.fail("position %d holds %q as %s, sequence %d, which nobody submitted", next.Position, result.Message, agent, next.Sequence)
 	case next.Position != uint64(len(o.history))+1 || result.Position != next.Position:
-		o.world.fail("%s resolved position %d after position %d", indexer.name, next.Position, len(o.history))
+		o.simulation.fail("%s resolved position %d after position %d", indexer.name, next.Position, len(o.history))
 	case next.Sequence != o.lastPublished[agent]+1:
-		o.world.fail("%s is published after sequence %d", published, o.lastPublished[agent])
+		o.simulation.fail("%s is published after sequence %d", published, o.lastPublished[agent])
 	case next.Position <= published.seenPosition:
-		o.world.fail("%s has position %d, but was submitted after position %d", published, next.Position, published.seenPosition)
+		o.simulation.fail("%s has position %d, but was submitted after position %d", published, next.Position, published.seenPosition)
 	default:
 		published.position, o.lastPublished[agent] = next.Position, next.Sequence
 		o.history = append(o.history, publishedChange{next, result.HistoryHash, result.Status})
@@ -161,6 +162,6 @@ func (o *observer) applyToModel(published *save, result *change.Published) {
 		expectedDigest = expectedDigest.Add(change.HashEntry(path, change.ModeFile, file.content))
 	}
 	if result.Status != expectedStatus || result.TreeDigest != expectedDigest {
-		o.world.fail("%s has status %s and tree %s, expected %s and %s", published, result.Status, result.TreeDigest, expectedStatus, expectedDigest)
+		o.simulation.fail("%s has status %s and tree %s, expected %s and %s", published, result.Status, result.TreeDigest, expectedStatus, expectedDigest)
 	}
 }

@@ -28,10 +28,10 @@ type storage interface {
 
 // process is a node or a client across its boots.
 type process struct {
-	world   *world
-	name    string
-	address protocol.Address
-	role    cluster.Role // empty for a client
+	simulation *simulation
+	name       string
+	address    protocol.Address
+	role       cluster.Role // empty for a client
 	// newMachine boots from p.storage; a nil storage is an empty disk.
 	newMachine func(*process) machine
 
@@ -55,7 +55,7 @@ type process struct {
 }
 
 func (p *process) getClock() time.Duration {
-	return time.Duration(float64(p.world.now-p.bootTime) * p.clockRate)
+	return time.Duration(float64(p.simulation.now-p.bootTime) * p.clockRate)
 }
 
 // execute runs an event of a running process, and queues it for a paused one.
@@ -75,7 +75,7 @@ func (p *process) execute(run func()) {
 // scheduleLocal schedules an event that a crash cancels.
 func (p *process) scheduleLocal(delay time.Duration, run func()) {
 	boot := p.boot
-	p.world.schedule(delay, func() {
+	p.simulation.schedule(delay, func() {
 		if p.boot == boot {
 			p.execute(run)
 		}
@@ -86,7 +86,7 @@ func (p *process) scheduleLocal(delay time.Duration, run func()) {
 func (p *process) scheduleTick(deadline time.Duration) {
 	const minDelay, maxDelay = 200 * time.Microsecond, time.Hour
 	delay := max(time.Duration(float64(min(deadline-p.getClock(), maxDelay))/p.clockRate)+time.Microsecond, minDelay)
-	tickTime := p.world.now + delay
+	tickTime := p.simulation.now + delay
 	if p.tickTime != 0 && p.tickTime <= tickTime {
 		return
 	}
@@ -104,9 +104,9 @@ func (p *process) scheduleDiskWork(isScheduled *bool, complete func()) {
 	if *isScheduled {
 		return
 	}
-	latency := p.world.drawDuration(100*time.Microsecond, p.world.scenario.maxFlushLatency)
+	latency := p.simulation.drawDuration(100*time.Microsecond, p.simulation.scenario.maxFlushLatency)
 	if p.isDiskSlow {
-		latency = p.world.drawDuration(50*time.Millisecond, 500*time.Millisecond)
+		latency = p.simulation.drawDuration(50*time.Millisecond, 500*time.Millisecond)
 	}
 	*isScheduled = true
 	p.scheduleLocal(latency, func() {
@@ -119,10 +119,10 @@ func (p *process) start() {
 	if p.machine != nil {
 		return
 	}
-	w := p.world
-	w.log("start %s", p.name)
-	p.boot, p.bootTime, p.tickTime = w.random.Uint64()|1, w.now, 0
-	p.clockRate = 1 + (w.random.Float64()-0.5)*w.scenario.clockSpread
+	s := p.simulation
+	s.log("start %s", p.name)
+	p.boot, p.bootTime, p.tickTime = s.random.Uint64()|1, s.now, 0
+	p.clockRate = 1 + (s.random.Float64()-0.5)*s.scenario.clockSpread
 	p.machine = p.newMachine(p)
 	p.execute(p.sendHeartbeat)
 }
@@ -131,7 +131,7 @@ func (p *process) crash() {
 	if p.machine == nil {
 		return
 	}
-	p.world.log("crash %s", p.name)
+	p.simulation.log("crash %s", p.name)
 	p.machine, p.boot, p.backlog = nil, 0, nil
 	if p.storage != nil {
 		p.storage.crash()
@@ -142,7 +142,7 @@ func (p *process) resume() {
 	if p.pauseCount--; p.pauseCount > 0 {
 		return
 	}
-	p.world.log("resume %s", p.name)
+	p.simulation.log("resume %s", p.name)
 	backlog := p.backlog
 	p.backlog = nil
 	for _, run := range backlog {
@@ -152,16 +152,16 @@ func (p *process) resume() {
 
 // sendHeartbeat is the node runtime's loop. A client refreshes its view instead.
 func (p *process) sendHeartbeat() {
-	w, view := p.world, p.views.Get()
-	if view.Version > w.newestView.Version {
-		w.newestView = view
+	s, view := p.simulation, p.views.Get()
+	if view.Version > s.newestView.Version {
+		s.newestView = view
 	}
-	if self, _ := view.FindNode(p.address.GetNode()); self.Removed && w.drawChance(0.2) {
+	if self, _ := view.FindNode(p.address.GetNode()); self.Removed && s.drawChance(0.2) {
 		p.crash()
 		return
 	}
 	if p.role == "" {
-		p.views.Update(w.newestView)
+		p.views.Update(s.newestView)
 		p.scheduleLocal(time.Second, p.sendHeartbeat)
 		return
 	}

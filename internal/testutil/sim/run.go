@@ -28,70 +28,70 @@ type Summary struct {
 // Run simulates one seed: a period of load and faults, and then convergence.
 // An error names the seed and the broken promise. trace may be nil.
 func Run(seed uint64, trace io.Writer) (summary Summary, err error) {
-	w := &world{
+	s := &simulation{
 		random: rand.New(rand.NewPCG(seed, 0)), trace: trace,
 		network: network{blockCounts: map[route]int{}}, processes: map[protocol.Address]*process{},
 	}
 	defer func() {
 		if cause := recover(); cause != nil {
-			w.fail("panic: %v\n%s", cause, debug.Stack())
+			s.fail("panic: %v\n%s", cause, debug.Stack())
 		}
-		summary = Summary{len(w.observer.acknowledged), len(w.observer.history), w.network.checksum}
-		if w.failure != nil {
-			err = fmt.Errorf("seed %d: %w", seed, w.failure)
+		summary = Summary{len(s.observer.acknowledged), len(s.observer.history), s.network.checksum}
+		if s.failure != nil {
+			err = fmt.Errorf("seed %d: %w", seed, s.failure)
 		}
 	}()
-	w.scenario, w.observer = drawScenario(w), newObserver(w)
-	w.log("%+v", w.scenario)
-	if w.failure = w.createCluster(); w.failure != nil {
+	s.scenario, s.observer = drawScenario(s), newObserver(s)
+	s.log("%+v", s.scenario)
+	if s.failure = s.createCluster(); s.failure != nil {
 		return
 	}
-	for _, p := range w.nodes {
+	for _, p := range s.nodes {
 		p.start()
 	}
-	for range w.scenario.clientCount {
-		w.startClient()
+	for range s.scenario.clientCount {
+		s.startClient()
 	}
-	w.schedule(w.drawDuration(10*time.Millisecond, time.Second), w.injectFaults)
-	w.runUntil(w.scenario.faultPeriod)
-	w.log("faults stop")
-	w.isHealed = true
+	s.schedule(s.drawDuration(10*time.Millisecond, time.Second), s.injectFaults)
+	s.runUntil(s.scenario.faultPeriod)
+	s.log("faults stop")
+	s.isHealed = true
 	// First with no further client action: saves of vanished agents must be published unaided.
-	w.waitUntilConverged()
-	w.reopenEveryAgent()
-	w.waitUntilConverged()
+	s.waitUntilConverged()
+	s.reopenEveryAgent()
+	s.waitUntilConverged()
 	return
 }
 
-func (w *world) waitUntilConverged() {
-	for deadline := w.now + convergenceTimeout; w.failure == nil; {
-		w.runUntil(w.now + convergenceInterval)
-		err := w.checkConvergence()
+func (s *simulation) waitUntilConverged() {
+	for deadline := s.now + convergenceTimeout; s.failure == nil; {
+		s.runUntil(s.now + convergenceInterval)
+		err := s.checkConvergence()
 		if err == nil {
 			return
 		}
-		if w.now > deadline {
-			w.fail("no convergence within %s: %v", convergenceTimeout, err)
+		if s.now > deadline {
+			s.fail("no convergence within %s: %v", convergenceTimeout, err)
 		}
 	}
 }
 
-func (w *world) checkConvergence() error {
-	for _, acknowledged := range w.observer.acknowledged {
+func (s *simulation) checkConvergence() error {
+	for _, acknowledged := range s.observer.acknowledged {
 		if acknowledged.position == 0 {
 			return fmt.Errorf("%s was acknowledged but is not published", acknowledged)
 		}
 	}
-	for _, p := range w.clients {
-		if m, isRunning := p.machine.(*clientMachine); isRunning {
+	for _, p := range s.clients {
+		if m, isRunning := p.machine.(interface{ checkIdle() error }); isRunning {
 			if err := m.checkIdle(); err != nil {
 				return err
 			}
 		}
 	}
-	for _, p := range w.nodes {
-		if member, _ := w.newestView.FindNode(p.address.GetNode()); !member.Removed {
-			if err := w.checkNode(p); err != nil {
+	for _, p := range s.nodes {
+		if member, _ := s.newestView.FindNode(p.address.GetNode()); !member.Removed {
+			if err := s.checkNode(p); err != nil {
 				return fmt.Errorf("%s: %w", p.name, err)
 			}
 		}
@@ -99,7 +99,7 @@ func (w *world) checkConvergence() error {
 	return nil
 }
 
-func (w *world) checkNode(p *process) error {
+func (s *simulation) checkNode(p *process) error {
 	if p.machine == nil {
 		return errors.New("not running")
 	}
@@ -107,12 +107,12 @@ func (w *world) checkNode(p *process) error {
 	if !health.Ready {
 		return fmt.Errorf("not ready: %s", health.Detail)
 	}
-	if expected := uint64(len(w.observer.history)); p.role == cluster.Indexer && health.Position != expected {
+	if expected := uint64(len(s.observer.history)); p.role == cluster.Indexer && health.Position != expected {
 		return fmt.Errorf("at position %d of %d", health.Position, expected)
 	}
-	shard, _ := w.newestView.FindShardOf(p.address.GetNode())
+	shard, _ := s.newestView.FindShardOf(p.address.GetNode())
 	var lastError error
-	for _, published := range w.observer.history {
+	for _, published := range s.observer.history {
 		if published.Shard != shard.ID {
 			continue
 		}
@@ -121,7 +121,7 @@ func (w *world) checkNode(p *process) error {
 		if err != nil {
 			lastError = fmt.Errorf("the record of position %d (segment %d, sequence %d): %w", published.Position, published.Segment, published.Sequence, err)
 		} else if !bytes.Equal(header, published.Header) {
-			w.fail("%s holds another record than the one published at position %d", p.name, published.Position)
+			s.fail("%s holds another record than the one published at position %d", p.name, published.Position)
 		}
 	}
 	return lastError

@@ -38,7 +38,7 @@ type logServerMachine struct {
 
 func newLogServer(p *process) machine {
 	if p.storage == nil {
-		p.storage = logStorage{logserver.NewMemoryStorage(), p.world.random}
+		p.storage = logStorage{logserver.NewMemoryStorage(), p.simulation.random}
 	}
 	storage := p.storage.(logStorage)
 	replica := logserver.NewReplica(logserver.Config{Self: p.address.GetNode(), Boot: p.boot, Views: p.views, GrantKey: grantKey, Sender: p, Storage: storage})
@@ -75,14 +75,14 @@ type sequencerMachine struct {
 }
 
 func newSequencer(p *process) machine {
-	w := p.world
+	s := p.simulation
 	if p.storage == nil {
-		p.storage = raftStorage{consensus.NewMemoryStorage(), w.random}
+		p.storage = raftStorage{consensus.NewMemoryStorage(), s.random}
 	}
 	storage := p.storage.(raftStorage)
 	m := &sequencerMachine{process: p, storage: storage, Machine: sequencer.NewMachine(sequencer.Config{
-		Self: p.address.GetNode(), Storage: storage.MemoryStorage, Sender: p, Random: w.newRandom(), Views: p.views, GrantKey: grantKey,
-		ReplaceAfter: w.scenario.replaceAfter, RetainedEntries: w.scenario.retainedEntries,
+		Self: p.address.GetNode(), Storage: storage.MemoryStorage, Sender: p, Random: s.newRandom(), Views: p.views, GrantKey: grantKey,
+		ReplaceAfter: s.scenario.replaceAfter, RetainedEntries: s.scenario.retainedEntries,
 	})}
 	m.finishEvent(0)
 	return m
@@ -90,7 +90,7 @@ func newSequencer(p *process) machine {
 
 func (m *sequencerMachine) finishEvent(now time.Duration) time.Duration {
 	if err := m.Process(now); err != nil {
-		m.process.world.fail("%s stopped: %v", m.process.name, err)
+		m.process.simulation.fail("%s stopped: %v", m.process.name, err)
 	}
 	if m.storage.HasPendingWork() {
 		m.process.scheduleDiskWork(&m.isFlushScheduled, m.storage.CompleteFlush)

@@ -34,8 +34,8 @@ func (h *eventHeap) Pop() any {
 	return last
 }
 
-// world is one simulated run.
-type world struct {
+// simulation is one simulated run.
+type simulation struct {
 	random *rand.Rand
 	trace  io.Writer // nil unless the run is traced
 	now    time.Duration
@@ -50,46 +50,47 @@ type world struct {
 	initialView, newestView *cluster.View
 	processes               map[protocol.Address]*process
 	nodes, clients          []*process
+	drawnSaveCount          int
 	isHealed                bool
 	observer                observer
 }
 
-func (w *world) schedule(delay time.Duration, run func()) {
-	w.eventCount++
-	heap.Push(&w.events, event{w.now + delay, w.eventCount, run})
+func (s *simulation) schedule(delay time.Duration, run func()) {
+	s.eventCount++
+	heap.Push(&s.events, event{s.now + delay, s.eventCount, run})
 }
 
 // runUntil runs events until the deadline or the first failure.
-func (w *world) runUntil(deadline time.Duration) {
-	for w.failure == nil && len(w.events) > 0 && w.events[0].time <= deadline {
-		next := heap.Pop(&w.events).(event)
-		w.now = next.time
+func (s *simulation) runUntil(deadline time.Duration) {
+	for s.failure == nil && len(s.events) > 0 && s.events[0].time <= deadline {
+		next := heap.Pop(&s.events).(event)
+		s.now = next.time
 		next.run()
 	}
-	if w.failure == nil {
-		w.now = deadline
+	if s.failure == nil {
+		s.now = deadline
 	}
 }
 
-func (w *world) fail(format string, arguments ...any) {
-	if w.failure == nil {
-		w.failure = fmt.Errorf("at %s: %s", w.now, fmt.Sprintf(format, arguments...))
+func (s *simulation) fail(format string, arguments ...any) {
+	if s.failure == nil {
+		s.failure = fmt.Errorf("at %s: %s", s.now, fmt.Sprintf(format, arguments...))
 	}
 }
 
-func (w *world) log(format string, arguments ...any) {
-	if w.trace != nil {
-		fmt.Fprintf(w.trace, "%12.6f %s\n", w.now.Seconds(), fmt.Sprintf(format, arguments...))
+func (s *simulation) log(format string, arguments ...any) {
+	if s.trace != nil {
+		fmt.Fprintf(s.trace, "%12.6f %s\n", s.now.Seconds(), fmt.Sprintf(format, arguments...))
 	}
 }
 
-func (w *world) drawChance(probability float64) bool { return w.random.Float64() < probability }
+func (s *simulation) drawChance(probability float64) bool { return s.random.Float64() < probability }
 
 // drawDuration is log-uniform, so that every order of magnitude is tried equally often.
-func (w *world) drawDuration(low, high time.Duration) time.Duration {
-	return time.Duration(float64(low) * math.Pow(float64(high)/float64(low), w.random.Float64()))
+func (s *simulation) drawDuration(low, high time.Duration) time.Duration {
+	return time.Duration(float64(low) * math.Pow(float64(high)/float64(low), s.random.Float64()))
 }
 
-func (w *world) newRandom() *rand.Rand { return rand.New(rand.NewPCG(w.random.Uint64(), 0)) }
+func (s *simulation) newRandom() *rand.Rand { return rand.New(rand.NewPCG(s.random.Uint64(), 0)) }
 
-func drawElement[T any](w *world, elements []T) T { return elements[w.random.IntN(len(elements))] }
+func drawElement[T any](s *simulation, elements []T) T { return elements[s.random.IntN(len(elements))] }
