@@ -13,6 +13,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/access/reader"
 	"github.com/civet-labs/cutlog/internal/access/saver"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
@@ -43,6 +44,9 @@ type Config struct {
 	// process share. It saves memory in a program that reads each file once and
 	// edits none: the cache also holds the bases of deltas (journal/read-path.md).
 	DisableCache bool
+	// CacheBytes, if positive, gives the client a content cache of its own, of that
+	// size, instead of the one that the clients of a process share.
+	CacheBytes int
 	// DeltaBaseTimeout is how long Save, SaveAt and SubmitAt wait for the previous
 	// content of large files that are not in the cache, to store only the edits.
 	// The default is 5 milliseconds.
@@ -75,11 +79,21 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if config.StreamTimeout > 0 {
 		c.reader = c.reader.WithStreamTimeout(config.StreamTimeout)
 	}
+	if config.CacheBytes > 0 {
+		c.reader = c.reader.WithCache(content.NewCache(config.CacheBytes))
+	}
 	if config.DisableCache {
 		c.reader = c.reader.WithoutCache()
 	}
 	c.saver = saver.New(saver.Config{Dialer: dialer, Encoder: c.reader.Encoder()})
 	return c, nil
+}
+
+// Abort closes the connections at once and releases no agent, as the death of the
+// process would. A change in flight may or may not appear.
+func (c *Client) Abort() {
+	c.saver.Abandon()
+	_ = c.Close() // the caller has chosen to abandon the changes in flight
 }
 
 // GetHistoryID identifies the history that c reads and writes. If the cluster is

@@ -68,6 +68,13 @@ func (r *Reader) WithStreamTimeout(timeout time.Duration) *Reader {
 	return &copied
 }
 
+// WithCache returns a copy of r that uses cache instead of the process's.
+func (r *Reader) WithCache(cache content.Cache) *Reader {
+	copied := *r
+	copied.cache, copied.encoder = cache, content.NewEncoder(cache)
+	return &copied
+}
+
 // WithoutCache returns a copy of r whose reads neither use nor fill the content cache.
 func (r *Reader) WithoutCache() *Reader {
 	copied := *r

@@ -112,6 +112,9 @@ func (s *Saver) Close() {
 	s.endpoint.Close()
 }
 
+// Abandon stops every writer without releasing its log. Close must follow.
+func (s *Saver) Abandon() { s.abandonLogs(errClosed) }
+
 // Done returns a channel that closes at the end of Close.
 func (s *Saver) Done() <-chan struct{} { return s.lifetime.Done() }
 

@@ -15,11 +15,10 @@ import (
 
 const (
 	processCacheBytes = 256 << 20
-	// cacheShardCount spreads lock contention. A shard holds two of the largest files.
-	cacheShardCount = processCacheBytes / (2 * MaxDeltaFileBytes)
+	// Shards spread lock contention. Each holds two of the largest files, unless the whole cache is smaller.
+	minShardBytes = 2 * MaxDeltaFileBytes
 	// itemOverheadBytes estimates the map entry, list element and struct of an item.
 	itemOverheadBytes = 320
-	maxBasePathCount  = processCacheBytes / minDeltaFileBytes
 )
 
 // cachedFile is immutable, and no caller ever holds data: a modified base would
@@ -50,7 +49,7 @@ type cacheShard struct {
 }
 
 type cacheStorage struct {
-	shards         [cacheShardCount]cacheShard
+	shards         []cacheShard
 	shardByteLimit int
 	// baseHashes holds the content that was last read or saved at each path.
 	baseHashes *lru.Cache[pathKey, change.Hash]
@@ -64,14 +63,20 @@ type Cache struct {
 }
 
 func newCacheStorage(byteLimit int) *cacheStorage {
+	shardCount := max(min(byteLimit, processCacheBytes)/minShardBytes, 1)
 	storage := &cacheStorage{
-		shardByteLimit: byteLimit / cacheShardCount,
-		baseHashes:     mustConstruct(lru.New[pathKey, change.Hash](maxBasePathCount)),
+		shards:         make([]cacheShard, shardCount),
+		shardByteLimit: byteLimit / shardCount,
+		baseHashes:     mustConstruct(lru.New[pathKey, change.Hash](1 + byteLimit/minDeltaFileBytes)),
 	}
 	for index := range storage.shards {
 		storage.shards[index].files = mustConstruct(simplelru.NewLRU[fileKey, *cachedFile](math.MaxInt, nil))
 	}
 	return storage
+}
+
+func (s *cacheStorage) findShard(hash change.Hash) *cacheShard {
+	return &s.shards[int(hash[0])%len(s.shards)]
 }
 
 var getProcessStorage = sync.OnceValue(func() *cacheStorage { return newCacheStorage(processCacheBytes) })
@@ -84,7 +89,7 @@ func GetProcessCache(historyID string) Cache { return Cache{historyID, getProces
 func NewCache(byteLimit int) Cache { return Cache{storage: newCacheStorage(byteLimit)} }
 
 func (c Cache) findFile(hash change.Hash) *cachedFile {
-	shard := &c.storage.shards[hash[0]%cacheShardCount]
+	shard := c.storage.findShard(hash)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	file, _ := shard.files.Get(fileKey{c.historyID, hash})
@@ -93,7 +98,7 @@ func (c Cache) findFile(hash change.Hash) *cachedFile {
 
 func (c Cache) insertFile(path string, hash change.Hash, file *cachedFile) {
 	c.setBase(path, hash, file)
-	key, shard := fileKey{c.historyID, hash}, &c.storage.shards[hash[0]%cacheShardCount]
+	key, shard := fileKey{c.historyID, hash}, c.storage.findShard(hash)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if replaced, found := shard.files.Peek(key); found {

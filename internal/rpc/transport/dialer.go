@@ -19,6 +19,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/tcpstats"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 )
@@ -43,13 +44,17 @@ const (
 	maxIdleConnections    = 256
 )
 
-var tcpDialer = net.Dialer{Timeout: connectTimeout, Control: configureSocket}
+var tcpDialer = tcpstats.Dialer{Timeout: connectTimeout, Control: configureSocket}
 
 // Listen opens a node's port.
 func Listen(ctx context.Context, address string) (net.Listener, error) {
 	config := net.ListenConfig{Control: configureSocket}
 	config.SetMultipathTCP(false)
-	return config.Listen(ctx, "tcp", address)
+	listener, err := config.Listen(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return tcpstats.Listener{Listener: listener}, nil
 }
 
 // Dialer reaches nodes by ID. It is safe for concurrent use.

@@ -11,6 +11,7 @@ import (
 func (p *process) registerMetrics() {
 	p.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	factory := promauto.With(p.registry)
+	registerUsageMetrics(factory, p.DataDirectory)
 	factory.NewGauge(prometheus.GaugeOpts{
 		Name: "cutlog_node_info", Help: "The node's name, role and release.",
 		ConstLabels: prometheus.Labels{"name": p.Self.Name, "role": string(p.Self.Role), "version": version.Get()},

@@ -28,6 +28,7 @@ func (s *service) registerMetrics(registry prometheus.Registerer) func(lag time.
 	addCounter("leader_changes_total", "Elections whose result this sequencer has seen.", func(m *Machine) uint64 { return m.totals.LeaderChanges })
 	addCounter("recoveries_total", "Segment recoveries that this sequencer has started.", func(m *Machine) uint64 { return m.totals.Recoveries })
 	addCounter("replacements_total", "Dead nodes that this sequencer has replaced with spares.", func(m *Machine) uint64 { return m.totals.Replacements })
+	addGauge("term", "The Raft term, which each election raises.", func(m *Machine) uint64 { return m.leadership.Term })
 	addGauge("position", "The last position that this sequencer has applied.", func(m *Machine) uint64 { return m.state.lastPosition })
 	addGauge("logs", "Agents that were ever opened.", func(m *Machine) uint64 { return uint64(len(m.state.logs)) })
 	addGauge("live_segments", "Segments that are open or not fully cut.", func(m *Machine) uint64 { return uint64(len(m.state.segments)) })
