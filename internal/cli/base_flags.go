@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -13,13 +14,15 @@ import (
 type baseFlags struct {
 	command           *cobra.Command
 	version, sequence uint64
+	isForced          bool
 }
 
 func addBaseFlags(command *cobra.Command) *baseFlags {
 	flags := &baseFlags{command: command}
-	command.Flags().Uint64Var(&flags.version, "base-version", 0, "the `version` that was read, or 0 for \"must be absent\" (default: the current version)")
+	command.Flags().Uint64Var(&flags.version, "base-version", 0, "the `version` that was read, or 0 for \"must be absent\"")
 	command.Flags().Uint64Var(&flags.sequence, "base-sequence", 0, "the agent's earlier change, by `sequence`, that put the file")
-	command.MarkFlagsMutuallyExclusive("base-version", "base-sequence")
+	command.Flags().BoolVarP(&flags.isForced, "force", "f", false, "use the current version as the base, whoever saved it")
+	command.MarkFlagsMutuallyExclusive("base-version", "base-sequence", "force")
 	return flags
 }
 
@@ -45,11 +48,14 @@ func statHeadFile(ctx context.Context, store *client.Client, path string) (clien
 	return snapshot.StatFile(ctx, path)
 }
 
-// findHeadEntry is statHeadFile, but an absent file has version 0.
-func findHeadEntry(ctx context.Context, store *client.Client, path string) (client.Entry, error) {
+// findReplacedEntry returns the file that a put without a base replaces, which has version 0 if path is absent.
+// An existing file may hold an edit that the user has not read, so replacing it needs isForced.
+func findReplacedEntry(ctx context.Context, store *client.Client, path string, isForced bool) (client.Entry, error) {
 	entry, err := statHeadFile(ctx, store, path)
 	if errors.Is(err, client.ErrNotFound) {
 		return client.Entry{}, nil
+	} else if err == nil && !isForced {
+		err = fmt.Errorf("%w: %s exists, so nothing was saved; --force replaces it", errConflict, quoteText(path))
 	}
 	return entry, err
 }

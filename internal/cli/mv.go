@@ -30,8 +30,8 @@ func newMoveCommand() *cobra.Command {
 				source, err = store.ReadFile(ctx, from)
 			}
 			var target client.Entry
-			if err == nil && *overwrite {
-				target, err = findHeadEntry(ctx, store, to)
+			if err == nil {
+				target, err = findReplacedEntry(ctx, store, to, *overwrite)
 			}
 			return []client.Operation{
 				client.Delete(from, client.BaseVersion(source.Version)),

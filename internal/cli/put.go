@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -19,8 +20,8 @@ func init() { registerCommand(groupWrite, newPutCommand) }
 func newPutCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "put PATH [FILE]", Short: "Save one file", Args: cobra.RangeArgs(1, 2),
-		Long: "Save FILE, or standard input, as PATH. Without a base flag, the base is PATH's current\n" +
-			"version, so the save replaces whatever is there. The exit code is 3 on a conflict.",
+		Long: "Save FILE, or standard input, as PATH. Replacing a file needs the version that was read as\n" +
+			"the base, or --force. The exit code is 3 on a conflict.",
 		Example: "  echo hello | cutlog put notes/a.txt\n  cutlog put build.sh ./build.sh --mode executable --base-version 41 -m 'Fix the build'",
 	}
 	flags, baseFlags := addWriteFlags(command), addBaseFlags(command)
@@ -40,7 +41,10 @@ func newPutCommand() *cobra.Command {
 		}
 		return flags.saveChange(command, func(ctx context.Context, store *client.Client) ([]client.Operation, error) {
 			base, err := baseFlags.selectBase(func() (uint64, error) {
-				entry, err := findHeadEntry(ctx, store, path)
+				entry, err := findReplacedEntry(ctx, store, path, baseFlags.isForced)
+				if errors.Is(err, errConflict) {
+					return 0, fmt.Errorf("%w, and --base-version replaces only the version that you read (see `cutlog cat --json`)", err)
+				}
 				if err == nil && content.IsDeltaSize(len(data)) && content.IsDeltaSize(int(entry.Size)) {
 					_, _ = store.ReadContent(ctx, entry) // caches a delta base; without it the file is stored whole
 				}

@@ -13,7 +13,7 @@ func init() { registerCommand(groupWrite, newRemoveCommand) }
 func newRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "rm PATH", Short: "Delete one file", Args: cobra.ExactArgs(1),
-		Long:    "Delete PATH. Without a base flag, the file must exist, and the base is its current\nversion. The exit code is 3 on a conflict.",
+		Long:    "Delete PATH. That needs the version that was read as the base, or --force.\nThe exit code is 3 on a conflict.",
 		Example: "  cutlog rm notes/a.txt --base-version 41",
 	}
 	flags, baseFlags := addWriteFlags(command), addBaseFlags(command)
@@ -21,6 +21,9 @@ func newRemoveCommand() *cobra.Command {
 		return flags.saveChange(command, func(ctx context.Context, store *client.Client) ([]client.Operation, error) {
 			base, err := baseFlags.selectBase(func() (uint64, error) {
 				entry, err := statHeadFile(ctx, store, arguments[0])
+				if err == nil && !baseFlags.isForced {
+					err = newUsageError("deleting %s needs the version that you read as --base-version, or --force", quoteText(entry.Path))
+				}
 				return entry.Version, err
 			})
 			return []client.Operation{client.Delete(arguments[0], base)}, err
