@@ -88,6 +88,8 @@ type View struct {
 	Nodes         []Node   `json:"nodes"`
 	Shards        []Shard  `json:"shards"`
 	RevokedTokens []string `json:"revoked_tokens,omitempty"`
+	// Drains lists the nodes that are leaving, oldest first.
+	Drains []Drain `json:"drains,omitempty"`
 }
 
 // viewFormatVersion is the layout that Code writes; see docs/formats/sequencer.md.
@@ -119,12 +121,14 @@ func (v *View) Code(c *codec.Coder) {
 		return
 	}
 	c.String(&v.HistoryID)
+	codec.Values(c, &v.Drains)
 }
 
 // Clone returns a copy that the caller may modify.
 func (v *View) Clone() *View {
 	clone := *v
 	clone.Nodes, clone.Shards, clone.RevokedTokens = slices.Clone(v.Nodes), slices.Clone(v.Shards), slices.Clone(v.RevokedTokens)
+	clone.Drains = slices.Clone(v.Drains)
 	return &clone
 }
 
@@ -156,8 +160,11 @@ func (v *View) FindShard(id ShardID) (Shard, bool) {
 	return v.Shards[index], true
 }
 
-// FindShardOf returns the shard that has the log server as a member.
+// FindShardOf returns the shard that has the log server as a member, or from which it is draining.
 func (v *View) FindShardOf(member NodeID) (Shard, bool) {
+	if drain, found := v.FindDrain(member); found {
+		return v.FindShard(drain.Shard)
+	}
 	for _, shard := range v.Shards {
 		if slices.Contains(shard.Members[:], member) {
 			return shard, true
@@ -177,7 +184,7 @@ func (v *View) ListNodes(role Role) []NodeID {
 	return ids
 }
 
-// ListVoters returns the sequencers that vote once the Raft membership matches v.
+// ListVoters returns the sequencers that vote once the Raft membership matches v, draining ones included.
 func (v *View) ListVoters() []NodeID {
 	return slices.DeleteFunc(v.ListNodes(Sequencer), func(id NodeID) bool {
 		node, _ := v.FindNode(id)
