@@ -38,6 +38,7 @@ type Config struct {
 	ReplaceAfter time.Duration
 	// RetainedEntries is passed to consensus.Config.
 	RetainedEntries uint64
+	Limits          Limits
 	// ReadInBackground runs read, which only reads Storage, outside the owner's
 	// mutex, and then finish as it would Step. It returns false if it is too busy.
 	// By default both run at once.
@@ -77,6 +78,7 @@ const maxDeferredCount = 4096
 
 // NewMachine returns a sequencer that has yet to pass the start gate.
 func NewMachine(config Config) *Machine {
+	config.Limits.applyDefaults()
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -128,7 +130,7 @@ func (m *Machine) routeToLeader(from protocol.Address, message protocol.Message)
 		m.leader.handleRequest(from, message)
 	case m.leadership.Leader != m.config.Self:
 		m.config.Sender.Send(from, &protocol.Redirect{Leader: m.leadership.Leader})
-	case len(m.deferred) < maxDeferredCount:
+	case len(m.deferred) < m.config.Limits.DeferredCount:
 		m.deferred = append(m.deferred, envelope{from, message})
 	}
 }
@@ -191,7 +193,7 @@ func (a *application) Restore(store consensus.Reader) error {
 		return err
 	}
 	previous := m.state.view
-	m.state = loaded
+	m.state, loaded.replayedCutLimit = loaded, uint64(m.config.Limits.ReplayedCuts)
 	m.feed.clearRecentCuts()
 	m.observeView(previous)
 	return nil
@@ -209,7 +211,7 @@ func (a *application) Apply(entry consensus.Entry, store consensus.Transaction) 
 	switch applied.kind {
 	case commandCut:
 		if cut := m.state.applyCut(store, applied.tails); cut != nil {
-			m.feed.addRecentCut(cut)
+			m.feed.addRecentCut(cut, m.config.Limits.RecentEntryCount)
 		}
 	case commandAcquire:
 		m.state.acquireLog(store, &applied)

@@ -88,7 +88,7 @@ func (l *leader) proposeCut() bool {
 // follows its predecessors. A segment whose predecessor is not fully proposed
 // keeps its requested tail, and is taken together with the predecessor's end.
 func (l *leader) takeTails() []protocol.SegmentTail {
-	tails := make([]protocol.SegmentTail, 0, min(len(l.cuts.segments), maxCutEntryCount))
+	tails := make([]protocol.SegmentTail, 0, min(len(l.cuts.segments), l.config.Limits.CutEntryCount))
 	takenCount := 0
 	for _, queued := range l.cuts.segments[:cap(tails)] {
 		prefetch.Object(queued)
@@ -97,7 +97,7 @@ func (l *leader) takeTails() []protocol.SegmentTail {
 		prefetch.Object(queued.log)
 	}
 	for _, queued := range l.cuts.segments {
-		if len(tails) >= maxCutEntryCount {
+		if len(tails) >= l.config.Limits.CutEntryCount {
 			break
 		}
 		takenCount++

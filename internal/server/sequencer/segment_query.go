@@ -24,7 +24,7 @@ func (m *Machine) handleQuerySegments(from protocol.Address, query *protocol.Que
 			storedIDs = append(storedIDs, id)
 		}
 	}
-	pageLimit := int(min(query.Limit, maxPageSegmentCount))
+	pageLimit := int(min(query.Limit, uint32(m.config.Limits.PageSegmentCount)))
 	if query.After >= m.state.newestSegments[query.Shard] {
 		pageLimit = 0
 	}

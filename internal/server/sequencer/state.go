@@ -26,7 +26,9 @@ type state struct {
 
 	// staleLogs lists, oldest first, the logs whose rows lack the progress of a cut.
 	staleLogs []staleLog
-	results   requestResults
+	// replayedCutLimit bounds the cuts that a log's row may lack.
+	replayedCutLimit uint64
+	results          requestResults
 
 	// The buffers hold nothing between commands.
 	rowBuffer   []byte
@@ -142,13 +144,14 @@ func (s *segment) clampTail(tail uint64) uint64 {
 
 func newState() *state {
 	return &state{
-		view:           &cluster.View{},
-		logs:           map[string]*agentLog{},
-		tags:           map[string]uint64{},
-		segments:       map[protocol.SegmentID]*segment{},
-		openCounts:     map[cluster.ShardID]int{},
-		newestSegments: map[cluster.ShardID]protocol.SegmentID{},
-		results:        requestResults{byID: map[uint64]requestResult{}, ring: map[uint64]uint64{}},
+		replayedCutLimit: maxReplayedCuts,
+		view:             &cluster.View{},
+		logs:             map[string]*agentLog{},
+		tags:             map[string]uint64{},
+		segments:         map[protocol.SegmentID]*segment{},
+		openCounts:       map[cluster.ShardID]int{},
+		newestSegments:   map[cluster.ShardID]protocol.SegmentID{},
+		results:          requestResults{byID: map[uint64]requestResult{}, ring: map[uint64]uint64{}},
 	}
 }
 

@@ -119,7 +119,7 @@ func (s *state) advanceSegment(advanced *segment, tail uint64, cut *protocol.Cut
 func (s *state) writeStaleLogs(store consensus.Transaction) {
 	for len(s.staleLogs) > 0 {
 		oldest := s.staleLogs[0]
-		if s.lastCut-oldest.cut < maxReplayedCuts && s.lastPosition-oldest.position < maxReplayedPositions {
+		if s.lastCut-oldest.cut < s.replayedCutLimit && s.lastPosition-oldest.position < maxReplayedPositions {
 			s.storedCut = oldest.cut - 1
 			return
 		}

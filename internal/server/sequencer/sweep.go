@@ -47,7 +47,7 @@ func (l *leader) sweepSegments() {
 			l.sweep.runningCount++
 		}
 	}
-	for range min((len(live)+sweepTickCount-1)/sweepTickCount, maxSweptPerTick) {
+	for range min((len(live)+sweepTickCount-1)/sweepTickCount, l.config.Limits.SweptPerTick) {
 		l.sweep.nextIndex = (l.sweep.nextIndex + 1) % len(live)
 		swept := live[l.sweep.nextIndex]
 		switch {
@@ -133,7 +133,7 @@ func (l *leader) checkOpenSegment(open *segment) {
 		progress.hasDeadline, progress.deadline = true, l.now+rollGracePeriod
 	}
 	isDue := !condition.hasQuorum || l.now >= progress.deadline
-	if isDue && condition.isRecoverable && l.sweep.runningCount < maxAutomaticRecoveries {
+	if isDue && condition.isRecoverable && l.sweep.runningCount < l.config.Limits.AutomaticRecoveries {
 		l.sweep.runningCount++
 		l.startRecovery(open)
 	}

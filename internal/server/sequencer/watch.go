@@ -36,10 +36,10 @@ type watcher struct {
 
 func countEntries(cut *protocol.Cut) int { return len(cut.Entries) + cutOverheadCount }
 
-func (f *cutFeed) addRecentCut(cut *protocol.Cut) {
+func (f *cutFeed) addRecentCut(cut *protocol.Cut, entryLimit int) {
 	f.recent = append(f.recent, *cut)
 	f.recentEntryCount += countEntries(cut)
-	for f.recentEntryCount > maxRecentEntryCount && len(f.recent) > 1 {
+	for f.recentEntryCount > entryLimit && len(f.recent) > 1 {
 		// Queued messages alias recent, so the dropped element is not cleared.
 		f.recentEntryCount -= countEntries(&f.recent[0])
 		f.recent = f.recent[1:]
@@ -87,7 +87,7 @@ func (m *Machine) feedWatcher(w *watcher) bool {
 	if recent := m.feed.recent; len(recent) > 0 && first >= recent[0].Number {
 		cuts := recent[first-recent[0].Number : last-recent[0].Number+1]
 		cutCount, entryCount := 0, 0
-		for cutCount < len(cuts) && entryCount < maxMessageEntryCount {
+		for cutCount < len(cuts) && entryCount < m.config.Limits.MessageEntryCount {
 			entryCount += countEntries(&cuts[cutCount])
 			cutCount++
 		}
@@ -106,7 +106,7 @@ func (m *Machine) readCuts(w *watcher, first, last uint64) {
 		return scanCuts(m.config.Storage, first, func(cut *protocol.Cut) bool {
 			cuts = append(cuts, *cut)
 			entryCount += countEntries(cut)
-			return cut.Number < last && entryCount < maxMessageEntryCount
+			return cut.Number < last && entryCount < m.config.Limits.MessageEntryCount
 		})
 	}
 	finish := func() {

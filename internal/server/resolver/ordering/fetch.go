@@ -20,10 +20,10 @@ const (
 	timeoutResetDelay = 5 * time.Second
 	suspicionPeriod   = time.Second
 
-	maxRangesPerFetch  = 512
-	maxHeadersPerFetch = 2048
-	maxFetchesPerShard = 3
-	maxFetches         = 48
+	maxRangesPerFetch      = 512
+	defaultHeadersPerFetch = 2048
+	maxFetchesPerShard     = 3
+	maxFetches             = 48
 	// urgentRunCount is how many runs are fetched ahead once the header budget is used up.
 	urgentRunCount = 256
 )
@@ -123,17 +123,17 @@ func (m *Machine) sendFetches(now time.Duration) {
 
 // fetchBuilder collects the ranges of one fetch.
 type fetchBuilder struct {
-	ranges      []protocol.SegmentRange
-	segments    []*segment
-	headerCount uint64
+	ranges                   []protocol.SegmentRange
+	segments                 []*segment
+	headerCount, headerLimit uint64
 }
 
 func (b *fetchBuilder) isFull() bool {
-	return len(b.ranges) >= maxRangesPerFetch || b.headerCount >= maxHeadersPerFetch
+	return len(b.ranges) >= maxRangesPerFetch || b.headerCount >= b.headerLimit
 }
 
 func (b *fetchBuilder) add(state *segment, last uint64) {
-	last = min(last, state.held+maxHeadersPerFetch-b.headerCount)
+	last = min(last, state.held+b.headerLimit-b.headerCount)
 	b.ranges = append(b.ranges, protocol.SegmentRange{Segment: state.id, First: state.held + 1, Last: last})
 	b.segments, b.headerCount = append(b.segments, state), b.headerCount+last-state.held
 	state.isFetching = true
@@ -141,7 +141,7 @@ func (b *fetchBuilder) add(state *segment, last uint64) {
 
 // fetchFromQueue sends one fetch for the first due segments of a shard, and reports whether there were any.
 func (m *Machine) fetchFromQueue(now time.Duration, shard *shardFetcher) bool {
-	var builder fetchBuilder
+	builder := fetchBuilder{headerLimit: m.config.HeadersPerFetch}
 	fetchesUncut := !m.isFarBehind() && m.segments.headerBytes < m.getUncutBudget()
 	shard.queue = slices.DeleteFunc(shard.queue, func(state *segment) bool {
 		if builder.isFull() {
@@ -181,7 +181,7 @@ func (m *Machine) fetchUrgentRuns(now time.Duration) {
 		if shard.inFlightCount > 0 {
 			continue
 		}
-		var builder fetchBuilder
+		builder := fetchBuilder{headerLimit: m.config.HeadersPerFetch}
 		for _, next := range runs[index:] {
 			if state := next.segment; state.shard == shard.id && state.held < next.last && !state.isFetching && now >= state.fetchAt && !builder.isFull() {
 				builder.add(state, next.last)

@@ -4,6 +4,7 @@
 package ordering
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -45,6 +46,9 @@ type Config struct {
 	HeaderBudgetBytes int
 	// WindowPositions bounds the cuts in memory; 0 means 131,072.
 	WindowPositions uint64
+	// HeadersPerFetch and TailsPerRequest bound one message; 0 means 2,048 and 8,192.
+	HeadersPerFetch uint64
+	TailsPerRequest int
 	// Prepare, if set, starts work on a large header elsewhere, and returns a handle
 	// for Change.Prepared. The header's cut is requested only after MarkPrepared,
 	// so that other agents' changes do not queue behind that work. It must not block.
@@ -82,12 +86,10 @@ type Machine struct {
 
 // New returns a machine that resumes at config.Cursor, and takes over its slice.
 func New(config Config) *Machine {
-	if config.HeaderBudgetBytes == 0 {
-		config.HeaderBudgetBytes = defaultHeaderBudgetBytes
-	}
-	if config.WindowPositions == 0 {
-		config.WindowPositions = defaultWindowPositions
-	}
+	config.HeaderBudgetBytes = cmp.Or(config.HeaderBudgetBytes, defaultHeaderBudgetBytes)
+	config.WindowPositions = cmp.Or(config.WindowPositions, defaultWindowPositions)
+	config.HeadersPerFetch = cmp.Or(config.HeadersPerFetch, defaultHeadersPerFetch)
+	config.TailsPerRequest = cmp.Or(config.TailsPerRequest, defaultTailsPerRequest)
 	return &Machine{
 		config: config, aggregator: aggregator.New(),
 		segments: newSegmentTable(config.Cursor.Sequences, config.Prepare),

@@ -10,8 +10,8 @@ import (
 const (
 	repeatInterval = 40 * time.Millisecond
 	// repeatIntervalPerTail bounds the repeats at 200,000 tails a second.
-	repeatIntervalPerTail = 5 * time.Microsecond
-	maxTailsPerRequest    = 8192
+	repeatIntervalPerTail  = 5 * time.Microsecond
+	defaultTailsPerRequest = 8192
 	// minRequestInterval bounds the leader's fan-in, which would otherwise be the
 	// aggregators' reports times the number of indexers.
 	minRequestInterval = time.Millisecond
@@ -81,7 +81,7 @@ func (m *Machine) sendUnsentRequests() {
 		return
 	}
 	requests := &m.requests
-	for batch := range slices.Chunk(requests.unsent, maxTailsPerRequest) {
+	for batch := range slices.Chunk(requests.unsent, m.config.TailsPerRequest) {
 		tails := make([]protocol.SegmentTail, len(batch))
 		for index, state := range batch {
 			tails[index], state.isUnsent = protocol.SegmentTail{Segment: state.id, Tail: state.requested}, false
