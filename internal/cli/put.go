@@ -12,7 +12,7 @@ import (
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/content"
-	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
+	"github.com/civet-labs/cutlog/internal/model/gitrules"
 )
 
 func init() { registerCommand(groupWrite, newPutCommand) }
@@ -36,14 +36,14 @@ func newPutCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if mode == client.ModeSubmodule && !gitformat.IsObjectID(string(data)) {
-			return fmt.Errorf("a submodule's content is %.80q, expected a commit id in lower-case hex, with no newline", data)
-		}
 		return flags.saveChange(command, func(ctx context.Context, store *client.Client) ([]client.Operation, error) {
 			base, err := baseFlags.selectBase(func() (uint64, error) {
 				entry, err := findReplacedEntry(ctx, store, path, baseFlags.isForced)
 				if errors.Is(err, errConflict) {
 					return 0, fmt.Errorf("%w, and --base-version replaces only the version that you read (see `cutlog cat --json`)", err)
+				}
+				if err == nil && mode == client.ModeKeep {
+					err = gitrules.ValidateFile(path, entry.Mode, data)
 				}
 				if err == nil && content.IsDeltaSize(len(data)) && content.IsDeltaSize(int(entry.Size)) {
 					_, _ = store.ReadContent(ctx, entry) // caches a delta base; without it the file is stored whole

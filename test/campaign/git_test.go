@@ -114,8 +114,6 @@ func TestExportRefusesUnsafeBranches(t *testing.T) {
 	} {
 		require.Contains(t, f.runIn(repository, 1, append([]string{"export", "."}, arguments...)...).Stderr, expected)
 	}
-	f.saveFiles("agent", tree{"GIT~1/config": "1"})
-	require.Contains(t, f.runIn(repository, 1, "export", ".", "--branch=night").Stderr, "GIT~1/config")
 	require.Equal(t, refs, gittest.RunGit(t, repository, "for-each-ref"))
 }
 

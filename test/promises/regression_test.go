@@ -76,14 +76,17 @@ func TestArchiveHoldsSymlinksWithImpossibleTargets(t *testing.T) {
 	t.Parallel()
 	r := startRun(t)
 	opened, proposed := r.openAgent(r.recordHTTP(r.gateways[0]), "agent"), r.recorder.newProposal("agent")
+	retargeted := r.recorder.newProposal("agent")
 	var expected []archivedFile
 	for index, target := range []string{"", "a\x00b", strings.Repeat("t", 2<<20), strings.Repeat("t", 4095)} {
-		proposed.addOperation(operation{Kind: "put", Mode: "symlink"}, fmt.Sprint(index), []byte(target))
+		proposed.addOperation(operation{Kind: "put", Mode: "symlink"}, fmt.Sprint(index), []byte("target"))
+		retargeted.addOperation(operation{Kind: "put", BaseSequence: 1}, fmt.Sprint(index), []byte(target))
 		expected = append(expected, archivedFile{fmt.Sprint(index), "file", hashContent([]byte(target))})
 	}
 	expected[3].Mode = "symlink"
 	retryUnknown(r, func() (receipt, error) { return opened.save(1, proposed, "outcome") })
-	received, err := r.gateways[0].runQuery(query{Kind: "archive", At: new(uint64(1))})
+	retryUnknown(r, func() (receipt, error) { return opened.save(2, retargeted, "outcome") })
+	received, err := r.gateways[0].runQuery(query{Kind: "archive", At: new(uint64(2))})
 	require.NoError(t, err)
 	require.Equal(t, expected, received.Archive)
 }

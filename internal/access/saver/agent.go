@@ -150,6 +150,9 @@ func (a *Agent) Submit(request *Request, observer Observer) (*Pending, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := request.validateForGit(); err != nil {
+		return nil, err
+	}
 	pending := &Pending{agent: a, digest: encoded.digest, candidates: encoded.candidates, observer: observer}
 	a.saver.step(func(now time.Duration) {
 		if next := a.log.GetNextSequence(); encoded.lastBaseSequence >= next && a.log.IsWritable() {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/content"
+	"github.com/civet-labs/cutlog/internal/model/gitrules"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
@@ -48,6 +49,18 @@ func (r *Request) buildHeader(sequence uint64) (*change.Header, error) {
 func (r *Request) Validate(sequence uint64) error {
 	_, err := r.buildHeader(sequence)
 	return err
+}
+
+// validateForGit applies only to a new change: earlier releases stored changes that it refuses.
+func (r *Request) validateForGit() error {
+	for index := range r.Files {
+		if file := &r.Files[index]; file.Kind == change.Put {
+			if err := gitrules.ValidateFile(file.Path, file.Mode, file.Content); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (r *Request) computeDigest(sequence uint64) (change.Hash, error) {

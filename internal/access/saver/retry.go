@@ -32,6 +32,10 @@ func (a *Agent) SubmitAt(ctx context.Context, sequence uint64, request *Request)
 	if err != nil {
 		return nil, err
 	}
+	// A change that an earlier release stored is below the next sequence, and its retry gets its receipt.
+	if err := request.validateForGit(); err != nil && sequence >= a.NextSequence() {
+		return nil, err
+	}
 	pending := &Pending{agent: a, digest: encoded.digest, candidates: encoded.candidates, explicit: true}
 	var gap gapState
 	for {

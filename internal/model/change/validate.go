@@ -89,12 +89,13 @@ func HasPrefix(path, prefix string) bool {
 const MaxSymlinkBytes = 4095
 
 // IsSymlinkTarget reports whether a file system can hold a link to content. A
-// put that keeps the mode can give a symlink any content, so saves do not check it.
+// put that keeps the mode can give a symlink any content, so readers must check it too.
 func IsSymlinkTarget(content []byte) bool {
 	return 0 < len(content) && len(content) <= MaxSymlinkBytes && bytes.IndexByte(content, 0) < 0
 }
 
-// Validate checks h as the change with the given sequence number.
+// Validate checks h as the change with the given sequence number. It decides which stored
+// changes are invalid, so it changes only with RuleVersion. Package gitrules has the rules for new saves.
 func (h *Header) Validate(sequence uint64) error {
 	if len(h.Operations) == 0 {
 		return newInvalidError("a change needs at least one file operation")

@@ -18,6 +18,13 @@ var Environment = []string{
 	"GIT_AUTHOR_NAME=Test", "GIT_AUTHOR_EMAIL=test@example.com", "GIT_COMMITTER_NAME=Test", "GIT_COMMITTER_EMAIL=test@example.com",
 }
 
+// NewGitCommand prepares git to run in directory, with Environment.
+func NewGitCommand(directory string, arguments ...string) *exec.Cmd {
+	command := exec.Command("git", arguments...)
+	command.Dir, command.Env = directory, append(os.Environ(), Environment...)
+	return command
+}
+
 // RunGit runs git in directory and returns its output without the final newline.
 func RunGit(t testing.TB, directory string, arguments ...string) string {
 	t.Helper()
@@ -28,8 +35,7 @@ func RunGit(t testing.TB, directory string, arguments ...string) string {
 func RunGitWithInput(t testing.TB, directory, input string, arguments ...string) string {
 	t.Helper()
 	var stderr strings.Builder
-	command := exec.Command("git", arguments...)
-	command.Dir, command.Env = directory, append(os.Environ(), Environment...)
+	command := NewGitCommand(directory, arguments...)
 	command.Stdin, command.Stderr = strings.NewReader(input), &stderr
 	output, err := command.Output()
 	require.NoError(t, err, "git %q: %s", arguments, stderr.String())

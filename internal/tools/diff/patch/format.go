@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/gitrules"
 	"github.com/civet-labs/cutlog/internal/tools/diff/linediff"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 )
@@ -29,7 +30,7 @@ func (v Version) computeObjectID() string {
 	switch {
 	case v.Mode == 0:
 		return strings.Repeat("0", 2*sha1.Size)
-	case v.Mode == client.ModeSubmodule && gitformat.IsObjectID(string(v.Content)):
+	case v.Mode == client.ModeSubmodule && gitrules.IsObjectID(string(v.Content)):
 		return string(v.Content)
 	}
 	hasher := sha1.New()

@@ -4,11 +4,11 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/gitrules"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 )
 
@@ -115,11 +115,8 @@ func (r *exportRun) writeFiles(ctx context.Context, stream *bufio.Writer, source
 
 // checkExportable refuses what cutlog can store but a valid git tree cannot hold.
 func (r *exportRun) checkExportable(file client.File) error {
-	if file.Mode == client.ModeSubmodule && (len(file.Content) != len(r.emptyTree) || !gitformat.IsObjectID(string(file.Content))) {
+	if file.Mode == client.ModeSubmodule && (len(file.Content) != len(r.emptyTree) || !gitrules.IsObjectID(string(file.Content))) {
 		return fmt.Errorf("a submodule's content must be a commit id of %d lower-case hex digits, not %.80q", len(r.emptyTree), file.Content)
 	}
-	if gitformat.HasGitDirectoryAlias(file.Path) {
-		return errors.New("git refuses the path, because NTFS or HFS+ reads a component of it as .git")
-	}
-	return nil
+	return gitrules.ValidateFile(file.Path, file.Mode, file.Content)
 }

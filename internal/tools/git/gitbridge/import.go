@@ -12,6 +12,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/gitrules"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 )
@@ -199,7 +200,7 @@ func (i importRecord) formatTagName() string {
 func parseImportTags(tags []client.Tag) (imports []importRecord) {
 	for _, tag := range tags {
 		name, hasPrefix := strings.CutPrefix(tag.Name, importTagPrefix)
-		if commit, isMixed := strings.CutSuffix(name, mixedTagSuffix); hasPrefix && gitformat.IsObjectID(commit) {
+		if commit, isMixed := strings.CutSuffix(name, mixedTagSuffix); hasPrefix && gitrules.IsObjectID(commit) {
 			imports = append(imports, importRecord{commit, tag.Position, !isMixed})
 		}
 	}

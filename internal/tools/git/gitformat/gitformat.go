@@ -1,4 +1,4 @@
-// Package gitformat writes and parses modes, paths and object ids as git does.
+// Package gitformat writes and parses modes and paths as git does.
 package gitformat
 
 import (
@@ -27,11 +27,6 @@ func ParseMode(octal string) (change.Mode, error) {
 	return change.Mode(index), nil
 }
 
-// IsObjectID reports whether text is a full, nonzero SHA-1 or SHA-256 id in lower case.
-func IsObjectID(text string) bool {
-	return (len(text) == 40 || len(text) == 64) && strings.Trim(text, "0123456789abcdef") == "" && strings.Trim(text, "0") != ""
-}
-
 // QuotePath returns path as it is if it is printable UTF-8 without quotes or
 // backslashes, and otherwise in git's C-style quoting.
 func QuotePath(path string) string {
@@ -49,23 +44,4 @@ func QuotePath(path string) string {
 		}
 	}
 	return string(append(quoted, '"'))
-}
-
-// HasGitDirectoryAlias reports whether a component of path means .git on NTFS
-// (short names, trailing dots and spaces, streams) or on HFS+ (ignored code points).
-func HasGitDirectoryAlias(path string) bool {
-	dropIgnored := func(r rune) rune {
-		if 0x200c <= r && r <= 0x200f || 0x202a <= r && r <= 0x202e || 0x206a <= r && r <= 0x206f || r == 0xfeff {
-			return -1
-		}
-		return r
-	}
-	for component := range strings.FieldsFuncSeq(path, func(r rune) bool { return r == '/' || r == '\\' }) {
-		name, _, _ := strings.Cut(component, ":")
-		name = strings.TrimRight(name, ". ")
-		if strings.EqualFold(name, ".git") || strings.EqualFold(name, "git~1") || strings.EqualFold(strings.Map(dropIgnored, component), ".git") {
-			return true
-		}
-	}
-	return false
 }
