@@ -14,6 +14,7 @@ import (
 func init() { registerCommand(groupMeasure, newBenchCommand) }
 
 func addLoadFlags(flags *pflag.FlagSet, config *loadgen.Config) {
+	flags.StringVar(&config.Profile, "profile", config.Profile, "basic, or campaign: agents that read and edit, with builds and followers")
 	flags.IntVar(&config.AgentCount, "agents", config.AgentCount, "number of agents")
 	flags.Float64Var(&config.Rate, "rate", config.Rate, "saves per second")
 	flags.DurationVar(&config.Duration, "duration", config.Duration, "length of the load; 0 only loads the tree")
@@ -51,19 +52,30 @@ func addSideLoadFlags(flags *pflag.FlagSet, config *loadgen.Config) {
 	flags.Uint64Var(&config.FollowerLag, "follower-lag", 0, "keep a follower this many `positions` behind")
 }
 
+func addCampaignFlags(flags *pflag.FlagSet, config *loadgen.CampaignConfig) {
+	flags.StringVar(&config.CorpusDirectory, "corpus", "", "campaign: `directory` of source code for the content (default: $GOROOT/src)")
+	flags.IntVar(&config.FollowerCount, "followers", 0, "campaign: followers of the whole history (default 20)")
+	flags.Float64Var(&config.ChurnPerMinute, "churn", 0, "campaign: fraction of the agents that die and return each minute (default 0.01)")
+	flags.BoolVar(&config.IsColdStart, "cold-start", false, "campaign: all agents connect, open and save in the first second of the load")
+	flags.IntVar(&config.ReaderWorkerCount, "reader-workers", 0, "campaign: the last `N` workers run only builds and followers")
+}
+
 func newBenchCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "bench", Short: "Offer an open-loop load, measure it, and verify the history", Args: cobra.NoArgs,
 		Long: "Creates the files that are missing, offers Poisson load, and verifies the history against every answer.\n" +
 			"Latencies run from the intended send time. With --workers, each machine runs the same command\n" +
-			"with its own --worker-index; --agents, --files, --rate and --burst-rate are totals.",
-		Example: "  cutlog bench --files 2000000 --file-size 4096 --burst-rate 60000",
+			"with its own --worker-index; --agents, --files, --rate and --burst-rate are totals.\n" +
+			"--profile campaign changes the defaults of other flags; docs/benchmarking.md lists them.",
+		Example: "  cutlog bench --files 2000000 --file-size 4096 --burst-rate 60000\n" +
+			"  cutlog bench --profile campaign --agents 100 --rate 500 --files 50000 --build-files 1250 --duration 30s",
 	}
 	config, flags := loadgen.NewConfig(), command.Flags()
 	flags.SortFlags = false
 	addLoadFlags(flags, &config)
 	addContentFlags(flags, &config)
 	addSideLoadFlags(flags, &config)
+	addCampaignFlags(flags, &config.CampaignConfig)
 	flags.IntVar(&config.WorkerCount, "workers", config.WorkerCount, "number of bench processes in this run")
 	flags.IntVar(&config.WorkerIndex, "worker-index", 0, "this process's index, from 0")
 	flags.StringVar(&config.RunID, "run-id", "", "a new name for the run, the same on every worker (default: random)")
@@ -73,6 +85,7 @@ func newBenchCommand() *cobra.Command {
 	output, connection := addReportFlags(command), addClientFlags(command)
 	command.AddCommand(newBenchMergeCommand())
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		config.ApplyProfile(flags.Changed)
 		if err := config.Validate(); err != nil {
 			return newUsageError("%v", err)
 		}
@@ -116,7 +129,7 @@ func runBench(command *cobra.Command, config loadgen.Config, shouldVerify bool, 
 type reportFlags struct{ isJSON, includeTimeline *bool }
 
 func addReportFlags(command *cobra.Command) *reportFlags {
-	return &reportFlags{addJSONFlag(command), command.Flags().Bool("timeline", false, "also print the longest waits in each window")}
+	return &reportFlags{addJSONFlag(command), command.Flags().Bool("timeline", false, "also print each window and second")}
 }
 
 func (f *reportFlags) printReport(command *cobra.Command, report *loadgen.Report) error {
@@ -126,6 +139,9 @@ func (f *reportFlags) printReport(command *cobra.Command, report *loadgen.Report
 	}
 	if *f.isJSON {
 		return printJSON(command, report)
+	}
+	if !*f.includeTimeline {
+		report.PerSecond = nil
 	}
 	return printText(command, "%s", report.Format())
 }

@@ -57,7 +57,7 @@ var errPositionGap = errors.New("the history is not dense")
 // could not be completed; violations are in the Result.
 func Verify(ctx context.Context, source Source, options Options) (*Result, error) {
 	start, result := time.Now(), &Result{}
-	v := &verifier{source: source, comparer: comparer{model: newModel(result), pendingSaves: map[saveKey]Observation{}}}
+	v := &verifier{source: source, comparer: newComparer(result)}
 	defer v.records.close()
 	for _, path := range options.RecordPaths {
 		if err := v.records.addFile(path, v.model); err != nil {
@@ -89,6 +89,9 @@ func (v *verifier) checkHistory(ctx context.Context, options Options) error {
 	// The records were complete before the head query, so no client can have seen a later position.
 	if err := v.records.visitThrough(math.MaxUint64, v.checkUnreached); err != nil {
 		return err
+	}
+	for path := range v.pendingAbsences {
+		v.resolveAbsences(path, 0)
 	}
 	return v.waitForPublication(ctx, time.Now().Add(options.PublishTimeout))
 }

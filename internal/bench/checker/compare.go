@@ -22,12 +22,33 @@ type comparer struct {
 	isMatched   bool
 	// pendingSaves holds the saves without an outcome that the replay has not met yet.
 	pendingSaves map[saveKey]Observation
+	// pendingAbsences holds, by path, the absences that only a later delete can explain.
+	pendingAbsences map[string][]Observation
+	// deliverySum is the fingerprint sum of a follower from position 0. Each
+	// follower's own sum differs from it by a constant, its entry in followerOffsets.
+	deliverySum     uint64
+	followerOffsets map[uint64]followerOffset
+}
+
+type followerOffset struct{ position, sumDifference uint64 }
+
+func newComparer(result *Result) comparer {
+	return comparer{
+		model: newModel(result), pendingSaves: map[saveKey]Observation{},
+		pendingAbsences: map[string][]Observation{}, followerOffsets: map[uint64]followerOffset{},
+	}
 }
 
 // beginChange replays published. The observations at its position follow, then endChange.
 func (c *comparer) beginChange(published *change.Published) {
 	c.published, c.isMatched = published, false
 	c.agent, c.fingerprint = c.replayChange(published)
+	c.deliverySum += fingerprintDelivery(published.Position-1, published, c.fingerprint)
+	for index := range published.Operations {
+		if operation := &published.Operations[index]; operation.Kind == change.Delete && published.Status == change.StatusApplied {
+			c.resolveAbsences(operation.Path, published.Position)
+		}
+	}
 }
 
 func (c *comparer) endChange() {
@@ -55,9 +76,16 @@ func (c *comparer) checkObservation(observation *Observation, agent *agentState)
 	case readObservation:
 		c.result.ReadCount++
 		c.checkRead(observation)
-	case listingObservation:
+	case listingObservation, archiveObservation:
 		c.result.ListingCount++
 		c.checkListing(observation)
+	case absenceObservation:
+		c.result.ReadCount++
+		if c.findLiveFile(observation.path) != nil {
+			c.pendingAbsences[observation.path] = append(c.pendingAbsences[observation.path], *observation)
+		}
+	case followObservation:
+		c.checkFollower(observation)
 	}
 }
 
@@ -113,10 +141,33 @@ func (c *comparer) checkListing(listing *Observation) {
 	if directory := c.directories[listing.path]; directory != nil {
 		expected = *directory
 	}
+	if listing.kind == archiveObservation {
+		expected.fingerprintSum = expected.termSum
+	}
 	if listing.detail != expected.fileCount || listing.fingerprint != expected.fingerprintSum {
 		c.result.addViolation(WrongListing, listing.position, "a listing of %q has %d entries with fingerprint %016x, expected %d with %016x",
 			listing.path, listing.detail, listing.fingerprint, expected.fileCount, expected.fingerprintSum)
 	}
+}
+
+// resolveAbsences checks the pending absences of path. deletePosition is 0 if the history ends without a delete.
+func (c *comparer) resolveAbsences(path string, deletePosition uint64) {
+	for _, absence := range c.pendingAbsences[path] {
+		if deletePosition == 0 || deletePosition > absence.detail {
+			c.result.addViolation(WrongRead, absence.position, "a read at the head did not find %q, which existed throughout the read", path)
+		}
+	}
+	delete(c.pendingAbsences, path)
+}
+
+func (c *comparer) checkFollower(follower *Observation) {
+	offset := followerOffset{follower.position, c.deliverySum - follower.fingerprint}
+	if previous, found := c.followerOffsets[follower.detail]; found {
+		if c.result.FollowedCount += offset.position - previous.position; offset.sumDifference != previous.sumDifference {
+			c.result.addViolation(WrongFollow, offset.position, "a follower got other changes after position %d", previous.position)
+		}
+	}
+	c.followerOffsets[follower.detail] = offset
 }
 
 // checkUnreached reports an observation whose position is beyond the head.

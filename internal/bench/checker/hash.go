@@ -91,6 +91,20 @@ func fingerprintConflicts(conflicts []change.Conflict) uint64 {
 	return truncateHash(input.computeHash())
 }
 
+// fingerprintDelivery covers a change that a follower received after previousPosition.
+func fingerprintDelivery(previousPosition uint64, published *change.Published, requestFingerprint uint64) uint64 {
+	input := make(hashInput, 0, hashInputCapacity).addNumber(previousPosition).addNumber(published.Position)
+	input = input.addText(published.Agent).addNumber(published.Sequence).addByte(byte(published.Status))
+	input = input.addNumber(fingerprintConflicts(published.Conflicts)).addHash(&published.HistoryHash).addHash(&published.TreeDigest)
+	if published.Status != change.StatusInvalid {
+		input = input.addNumber(requestFingerprint)
+		for index := range published.Operations {
+			input = input.addNumber(published.Operations[index].Size)
+		}
+	}
+	return truncateHash(input.computeHash())
+}
+
 // fingerprintVersion covers a whole tree entry, given its tree digest term.
 func fingerprintVersion(term *change.Hash, version, size uint64) uint64 {
 	return truncateHash(make(hashInput, 0, hashInputCapacity).addHash(term).addNumber(version).addNumber(size).computeHash())

@@ -92,7 +92,7 @@ func (m *recordMerger) addFile(path string, model *model) error {
 	file := &recordFile{File: opened}
 	m.files = append(m.files, file)
 	magic := make([]byte, len(recordFileMagic))
-	if _, err := io.ReadFull(file, magic); err != nil || string(magic) != recordFileMagic {
+	if _, err := io.ReadFull(file, magic); err != nil || string(magic) != recordFileMagic && string(magic) != firstRecordFileMagic {
 		return fmt.Errorf("record file %s starts with %q, expected %q", path, magic, recordFileMagic)
 	}
 	for offset := int64(len(magic)); ; {

@@ -18,7 +18,9 @@ import (
 // with the agent names. Each block of observations is sorted by position, so
 // the replay merges the blocks as it goes and loads only those that overlap.
 const (
-	recordFileMagic      = "cutlog records 1\n"
+	recordFileMagic = "cutlog records 2\n"
+	// Version 1 differs only in having no archives, absences or followers.
+	firstRecordFileMagic = "cutlog records 1\n"
 	observationsPerBlock = 1 << 13
 	// With one buffer, goroutines queue on its mutex for over 50 ms at 300,000 saves/s.
 	bufferCount = 32

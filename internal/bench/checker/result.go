@@ -25,6 +25,7 @@ const (
 	WrongHead        ViolationKind = "wrong_head"
 	WrongRead        ViolationKind = "wrong_read"
 	WrongListing     ViolationKind = "wrong_listing"
+	WrongFollow      ViolationKind = "wrong_follow"
 )
 
 // maxViolationsPerKind keeps a repeated violation from hiding the other kinds.
@@ -44,11 +45,12 @@ type Result struct {
 	ChangeCount uint64 `json:"changes"`
 	FileCount   uint64 `json:"files"`
 	// The numbers of client observations that were compared with the history.
-	SaveCount    uint64  `json:"saves"`
-	ReadCount    uint64  `json:"reads"`
-	ListingCount uint64  `json:"listings"`
-	HeadCount    uint64  `json:"heads"`
-	Seconds      float64 `json:"seconds"`
+	SaveCount     uint64  `json:"saves"`
+	ReadCount     uint64  `json:"reads"`
+	ListingCount  uint64  `json:"listings"`
+	HeadCount     uint64  `json:"heads"`
+	FollowedCount uint64  `json:"followed_changes"`
+	Seconds       float64 `json:"seconds"`
 
 	ViolationCounts map[ViolationKind]uint64 `json:"violation_counts,omitempty"`
 	// Violations holds the first few of each kind.
@@ -71,8 +73,8 @@ func (r *Result) String() string {
 	if !r.Verified {
 		verdict = fmt.Sprintf("FAILED %v", r.ViolationCounts)
 	}
-	fmt.Fprintf(&text, "%s: %d changes and %d files against %d saves, %d reads, %d listings and %d heads in %.1f s",
-		verdict, r.ChangeCount, r.FileCount, r.SaveCount, r.ReadCount, r.ListingCount, r.HeadCount, r.Seconds)
+	fmt.Fprintf(&text, "%s: %d changes and %d files against %d saves, %d reads, %d listings, %d heads and %d followed changes in %.1f s",
+		verdict, r.ChangeCount, r.FileCount, r.SaveCount, r.ReadCount, r.ListingCount, r.HeadCount, r.FollowedCount, r.Seconds)
 	for _, violation := range r.Violations {
 		fmt.Fprintf(&text, "\n  %s at position %d: %s", violation.Kind, violation.Position, violation.Detail)
 	}

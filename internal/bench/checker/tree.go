@@ -26,6 +26,8 @@ type directoryState struct {
 	path           string
 	fileCount      uint64
 	fingerprintSum uint64
+	// termSum leaves out the versions, as an archive does.
+	termSum uint64
 }
 
 // tree is the file state at the last replayed position.
@@ -64,6 +66,7 @@ func (t *tree) countFile(file *fileState, sign int64) {
 	for directory := file.parent; directory != nil; directory = directory.parent {
 		directory.fileCount += uint64(sign)
 		directory.fingerprintSum += uint64(sign) * file.fingerprint
+		directory.termSum += uint64(sign) * truncateHash(file.term)
 	}
 }
 

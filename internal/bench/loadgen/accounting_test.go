@@ -34,7 +34,6 @@ func answerApplied(ordinal uint64, observer client.Observer) error {
 
 // runScripted runs the main stream of config without a cluster.
 func runScripted(t testing.TB, config Config, answer func(uint64, client.Observer) error) *SaveReport {
-	getCorpus()
 	config.OutputDirectory = t.TempDir()
 	b := newBenchmark(config)
 	require.NoError(t, b.createRecorder())

@@ -3,6 +3,7 @@ package loadgen
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/civet-labs/cutlog/client"
@@ -17,9 +18,21 @@ type agentWriter interface {
 	submit(ctx context.Context, request *request, observer client.Observer) (sequence uint64, err error)
 }
 
+// session is an agent from one open on.
+type session struct {
+	name   string
+	index  checker.AgentIndex
+	writer agentWriter
+	// isKilled means that the session's errors come from the generator, not from the cluster.
+	isKilled atomic.Bool
+}
+
 // save is a request in flight.
 type save struct {
 	request
+	session *session
+	// finished, if set, gets the final status, which is 0 for a refusal.
+	finished     chan change.Status
 	intendedTime time.Duration
 	fingerprint  uint64
 	seenPosition uint64
@@ -30,9 +43,10 @@ type save struct {
 
 // agent sends the saves of one stream in order, and accounts for each exactly once.
 type agent struct {
-	stream *saveStream
-	writer agentWriter
-	index  checker.AgentIndex
+	stream  *saveStream
+	service agentMeter
+	// session is nil in a campaign, where an agent has many.
+	session *session
 	// The agent's previous change put lastPutFile, if lastPutSequence is not 0.
 	lastPutFile     int
 	lastPutSequence uint64
@@ -45,61 +59,86 @@ type agent struct {
 type arrival struct {
 	agentIndex   int32
 	intendedTime time.Duration
+	// The read before the save is due thinkTime before intendedTime.
+	thinkTime time.Duration
 }
 
 // startSave generates and sends a save. Once ctx has ended, it only counts it.
 func (a *agent) startSave(ctx context.Context, intendedTime time.Duration) {
-	meter, delay := a.stream.meter, a.stream.benchmark.getElapsed()-intendedTime
-	if ctx.Err() != nil {
-		meter.countUnanswered(intendedTime, delay, false)
-		return
+	current := &save{session: a.session, intendedTime: intendedTime}
+	defer current.releaseContents()
+	err := ctx.Err()
+	if err == nil {
+		a.stream.meter.sendDelay.add(a.getWait(intendedTime))
+		err = a.stream.generate(ctx, a, &current.request)
 	}
-	meter.sendDelay.add(delay)
-	current := &save{intendedTime: intendedTime}
-	if err := a.stream.generate(ctx, a, &current.request); err != nil {
-		meter.countRefusal(intendedTime, err)
-	} else {
-		a.sendSave(ctx, current)
+	if err != nil {
+		a.countUnsent(ctx, intendedTime, err)
+	} else if sequence := a.sendSave(ctx, current); sequence != 0 {
+		if a.lastPutSequence = 0; current.Operations[0].Kind == change.Put {
+			a.lastPutFile, a.lastPutSequence = current.files[0], sequence
+		}
 	}
-	current.releaseContents()
 }
 
-func (a *agent) sendSave(ctx context.Context, current *save) {
+// countUnsent counts a save that failed before it was sent. If the run has ended, its wait so far is part of the latencies.
+func (a *agent) countUnsent(ctx context.Context, intendedTime time.Duration, err error) {
+	if ctx.Err() != nil {
+		a.stream.meter.countUnanswered(intendedTime, a.getWait(intendedTime), false)
+	} else {
+		a.countRefusal(intendedTime, err)
+	}
+}
+
+func (a *agent) countRefusal(intendedTime time.Duration, err error) {
+	a.service.countRefusal()
+	a.stream.meter.countRefusal(intendedTime, err)
+}
+
+// sendSave returns the sequence, or 0 if the save was refused at once.
+func (a *agent) sendSave(ctx context.Context, current *save) uint64 {
 	current.fingerprint, current.seenPosition = checker.FingerprintRequest(&current.Header), a.stream.benchmark.seenPosition.Load()
 	a.mutex.Lock()
 	a.inFlight[current] = struct{}{}
 	a.mutex.Unlock()
-	sequence, err := a.writer.submit(ctx, &current.request, func(receipt client.Receipt, err error) { a.observe(current, &receipt, err) })
+	observer := func(receipt client.Receipt, err error) { a.observe(current, &receipt, err) }
+	sequence, err := current.session.writer.submit(ctx, &current.request, observer)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if err != nil {
-		delete(a.inFlight, current)
-		a.stream.meter.countRefusal(current.intendedTime, err)
-		return
+		a.finishSave(current, 0)
+		a.countRefusal(current.intendedTime, err)
+		return 0
 	}
-	current.sequence, a.lastPutSequence = sequence, 0
-	if current.Operations[0].Kind == change.Put {
-		a.lastPutFile, a.lastPutSequence = current.files[0], sequence
+	current.sequence = sequence
+	return sequence
+}
+
+// finishSave needs the mutex.
+func (a *agent) finishSave(current *save, status change.Status) {
+	delete(a.inFlight, current)
+	if current.finished != nil {
+		current.finished <- status
 	}
 }
 
-func (a *agent) getWait(current *save) time.Duration {
-	return a.stream.benchmark.getElapsed() - current.intendedTime - current.readDuration
+func (a *agent) getWait(intendedTime time.Duration) time.Duration {
+	return a.stream.benchmark.getElapsed() - intendedTime
 }
 
 func (a *agent) observe(current *save, receipt *client.Receipt, err error) {
-	meter, benchmark, wait := a.stream.meter, a.stream.benchmark, a.getWait(current)
+	meter, benchmark, wait := a.stream.meter, a.stream.benchmark, a.getWait(current.intendedTime)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if _, isInFlight := a.inFlight[current]; !isInFlight {
+	if _, isInFlight := a.inFlight[current]; !isInFlight || err != nil && current.session.isKilled.Load() {
 		return
 	}
 	if err != nil {
 		if current.isAcknowledged || apierror.From(err).Code == apierror.Unavailable {
 			meter.errors.add(err) // the change may still appear, so it ends as unanswered
 		} else {
-			delete(a.inFlight, current)
-			meter.countRefusal(current.intendedTime, err)
+			a.finishSave(current, 0)
+			a.countRefusal(current.intendedTime, err)
 		}
 		return
 	}
@@ -108,10 +147,34 @@ func (a *agent) observe(current *save, receipt *client.Receipt, err error) {
 		meter.countAck(current.intendedTime, wait)
 	}
 	if receipt.Status != change.StatusDurable {
-		delete(a.inFlight, current)
-		benchmark.recordOutcome(a.index, current, receipt)
+		benchmark.recordOutcome(current.session.index, current, receipt)
+		a.finishSave(current, receipt.Status)
+		a.service.countOutcome(current.intendedTime+wait, meter)
 		meter.countOutcome(current.intendedTime, wait, receipt.Status)
 	}
+}
+
+// recordWithoutOutcome needs the mutex.
+func (a *agent) recordWithoutOutcome(current *save) {
+	var outcome change.Outcome
+	if current.isAcknowledged {
+		outcome.Status = change.StatusDurable
+	}
+	observation := checker.ObserveSave(current.session.index, current.sequence, current.fingerprint, current.seenPosition, outcome)
+	a.stream.benchmark.recorder.Record(observation)
+	delete(a.inFlight, current)
+}
+
+// withdrawSave stops tracking a save without counting it, so that the caller can send another in its stead.
+// It returns false for a save that was acknowledged or refused.
+func (a *agent) withdrawSave(current *save) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if _, isInFlight := a.inFlight[current]; !isInFlight || current.isAcknowledged {
+		return false
+	}
+	a.recordWithoutOutcome(current)
+	return true
 }
 
 // abandonSaves records the saves in flight as unanswered. No startSave may be running.
@@ -119,14 +182,9 @@ func (a *agent) abandonSaves() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for current := range a.inFlight {
-		var outcome change.Outcome
-		if current.isAcknowledged {
-			outcome.Status = change.StatusDurable
-		}
-		a.stream.benchmark.recorder.Record(checker.ObserveSave(a.index, current.sequence, current.fingerprint, current.seenPosition, outcome))
-		a.stream.meter.countUnanswered(current.intendedTime, a.getWait(current), current.isAcknowledged)
+		a.recordWithoutOutcome(current)
+		a.stream.meter.countUnanswered(current.intendedTime, a.getWait(current.intendedTime), current.isAcknowledged)
 	}
-	clear(a.inFlight)
 }
 
 func (b *Benchmark) recordOutcome(agent checker.AgentIndex, current *save, receipt *client.Receipt) {

@@ -8,6 +8,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -18,8 +19,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/civet-labs/cutlog/internal/bench/checker"
-	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/platform/cputime"
 )
 
 const (
@@ -27,12 +26,15 @@ const (
 	// milliseconds. With a small heap it runs often enough to set the p99.
 	ballastBytesPerRate = 24 << 10
 	maxBallastBytes     = 1 << 30
+	// startDelay lets worker 0 sample the nodes and still start with the others.
+	startDelay = 300 * time.Millisecond
 )
 
 // Benchmark is one worker's part of one run. Call Prepare, Run once, Verify and Close.
 type Benchmark struct {
 	config Config
 	tree   *tree
+	corpus corpus
 	// source serves the preload, the read loads and the verification. It has no
 	// cache, which would hold what this very process has saved.
 	source checker.ClientSource
@@ -41,6 +43,9 @@ type Benchmark struct {
 	connections connections
 	streams     []*saveStream
 	reads       map[string]*readMeter
+	// campaign is nil with another profile.
+	campaign *campaign
+	absences absenceQueue
 
 	recorder       *checker.Recorder
 	closeRecorder  func() error
@@ -49,8 +54,8 @@ type Benchmark struct {
 	// ballast is never touched. It only makes garbage collections rarer.
 	ballast []byte
 
-	initialNodes []cluster.NodeStatus
-	start        time.Time
+	usage usageMeter
+	start time.Time
 	// treePosition is a position at which the preload was complete.
 	treePosition uint64
 	// seenPosition is the highest position in any answer to this process.
@@ -76,7 +81,7 @@ func Prepare(ctx context.Context, config Config) (*Benchmark, error) {
 }
 
 func newBenchmark(config Config) *Benchmark {
-	b := &Benchmark{config: config, tree: newTree(&config), reads: map[string]*readMeter{}}
+	b := &Benchmark{config: config, tree: newTree(&config), corpus: getCorpus(), reads: map[string]*readMeter{}}
 	b.connections.config = &b.config
 	arrivals := config.getSchedule()
 	b.ballast = make([]byte, int(min(arrivals.getPeakRate()*ballastBytesPerRate, maxBallastBytes)))
@@ -100,7 +105,11 @@ func (b *Benchmark) createRecorder() (err error) {
 func (b *Benchmark) GetOutputPath(extension string) string { return b.outputPathStem + extension }
 
 func (b *Benchmark) prepareCluster(ctx context.Context) (err error) {
-	getCorpus()
+	if b.config.Profile == ProfileCampaign {
+		if b.corpus, err = loadCorpus(b.config.CorpusDirectory); err != nil {
+			return err
+		}
+	}
 	uncached := b.config.Client
 	uncached.DisableCache = true
 	if b.source.Client, err = b.connections.dialClient(ctx, uncached); err != nil {
@@ -123,6 +132,12 @@ func (b *Benchmark) prepareCluster(ctx context.Context) (err error) {
 	if err := b.openStreams(ctx); err != nil {
 		return err
 	}
+	if b.config.WorkerIndex == 0 {
+		if err := b.usage.connect(ctx, b.config.Client); err != nil {
+			return err
+		}
+		b.connections.addCloser(b.usage.dialer.Close)
+	}
 	if b.config.Duration > 0 {
 		warmUpHeap(len(b.ballast) * 3 / 4)
 	}
@@ -131,7 +146,9 @@ func (b *Benchmark) prepareCluster(ctx context.Context) (err error) {
 			return fmt.Errorf("wait for the other workers: %w", err)
 		}
 	}
-	b.treePosition, b.initialNodes = b.seenPosition.Load(), b.sampleNodes(ctx)
+	startTimer := time.After(startDelay)
+	b.treePosition, b.usage.initialNodes = b.seenPosition.Load(), b.usage.sampleNodes(ctx)
+	<-startTimer
 	return nil
 }
 
@@ -149,10 +166,14 @@ func (b *Benchmark) Run(ctx context.Context) (*Report, error) {
 		stream.startAgents(drainContext)
 	}
 	go collectGarbageEarly(drainContext)
-	initialCPUTime := cputime.GetProcessTime()
+	b.usage.initialClient = sampleProcess()
 	b.start = time.Now()
 	var offers, reads errgroup.Group
-	b.startReads(ctx, drainContext, &reads)
+	readers := &readLoads{Benchmark: b, offerContext: ctx, drainContext: drainContext, group: &reads}
+	readers.startReads()
+	if b.campaign != nil {
+		b.campaign.start(ctx, drainContext, &offers)
+	}
 	for _, stream := range b.streams {
 		offers.Go(func() error { return stream.offerSaves(ctx) })
 	}
@@ -168,21 +189,28 @@ func (b *Benchmark) Run(ctx context.Context) (*Report, error) {
 	for _, stream := range b.streams[1:] {
 		stream.waitForAnswers(deadline)
 	}
+	readers.finalPosition.Store(b.seenPosition.Load())
 	err = errors.Join(err, reads.Wait())
 	stopDraining()
 	for _, stream := range b.streams {
 		stream.stopAgents()
 	}
-	report.ClientCPUSeconds = (cputime.GetProcessTime() - initialCPUTime).Seconds()
+	b.recordAbsences(b.absences.takeAll(), math.MaxUint64)
 	b.fillReport(report)
-	report.ServerCPUSeconds = computeServerCPU(b.initialNodes, b.sampleNodes(context.WithoutCancel(ctx)))
-	report.computeCPUPerSave()
+	b.usage.fillReport(context.WithoutCancel(ctx), report)
 	return report, errors.Join(err, b.closeRecorder())
 }
 
 func (b *Benchmark) fillReport(report *Report) {
 	elapsed, main := b.getElapsed(), b.streams[0].meter
 	report.SaveReport, report.Timeline = *main.getReport(report.Seconds), main.getTimeline(elapsed)
+	for _, agent := range b.streams[0].agents {
+		report.Agents.merge(agent.service.finishReport(elapsed, main))
+	}
+	if b.campaign != nil {
+		report.Agents.merge(b.campaign.getReport())
+	}
+	report.PerSecond = main.getSeconds(elapsed)
 	report.SideSaves, report.Reads = map[string]*SaveReport{}, map[string]*ReadReport{}
 	for _, stream := range b.streams[1:] {
 		report.SideSaves[stream.name] = stream.meter.getReport(elapsed.Seconds())

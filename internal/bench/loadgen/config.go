@@ -9,18 +9,23 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 )
 
-// The values of Config.Interface and Config.Connections.
+// The values of Config.Profile, Config.Interface and Config.Connections.
 const (
+	ProfileBasic        = "basic"
+	ProfileCampaign     = "campaign"
 	InterfaceGo         = "go"
 	InterfaceHTTP       = "http"
 	ConnectionsShared   = "shared"
 	ConnectionsPerAgent = "per-agent"
 )
 
+const maxRate, maxCount, maxDuration, maxWindowCount = 1e8, 100_000_000, 48 * time.Hour, 2_000_000
+
 // Config describes a run. docs/benchmarking.md explains each field as a flag of
 // `cutlog bench`. AgentCount, FileCount and the rates of saves are totals over all workers.
 type Config struct {
 	Client      client.Config
+	Profile     string
 	Interface   string
 	Connections string
 	// ClientCount is the number of clients that the agents share; 0 derives it from the rate.
@@ -54,7 +59,7 @@ type Config struct {
 	DeleteFraction   float64
 	AssertFraction   float64
 
-	// The side loads run on each worker.
+	// The side loads run on each worker. In a campaign, BuildCount is the builds per second over all workers.
 	BuildCount        int
 	BuildFileCount    int
 	PointReadRate     float64
@@ -63,6 +68,8 @@ type Config struct {
 	LargeChangeFiles  int
 	LargeSaveInterval time.Duration
 	FollowerLag       uint64
+
+	CampaignConfig
 
 	WorkerIndex int
 	WorkerCount int
@@ -76,7 +83,7 @@ type Config struct {
 // NewConfig returns the defaults.
 func NewConfig() Config {
 	return Config{
-		Interface: InterfaceGo, Connections: ConnectionsShared, AgentPrefix: "bench", AgentCount: 4000,
+		Profile: ProfileBasic, Interface: InterfaceGo, Connections: ConnectionsShared, AgentPrefix: "bench", AgentCount: 4000,
 		Rate: 20_000, Duration: time.Minute, BurstStart: -1, BurstDuration: 10 * time.Second, DrainTimeout: 30 * time.Second,
 		TreePrefix: "bench", FileCount: 200_000, FilesPerChange: 1,
 		BuildFileCount: filesPerModule, LargeSaveInterval: 5 * time.Second,
@@ -100,16 +107,17 @@ func checkChoice(flag, value, first, second string) error {
 
 // Validate returns an error that names the first invalid flag.
 func (c *Config) Validate() error {
-	const maxRate, maxCount, maxDuration, maxWindowCount = 1e8, 100_000_000, 48 * time.Hour, 2_000_000
 	if c.WorkerCount > 1 && c.RunID == "" {
 		return fmt.Errorf("--workers is %d, so all workers need the same new --run-id", c.WorkerCount)
 	}
 	return cmp.Or(
+		checkChoice("profile", c.Profile, ProfileBasic, ProfileCampaign),
 		checkChoice("interface", c.Interface, InterfaceGo, InterfaceHTTP),
 		checkChoice("connections", c.Connections, ConnectionsShared, ConnectionsPerAgent),
 		checkRange("workers", c.WorkerCount, 1, maxCount),
 		checkRange("worker-index", c.WorkerIndex, 0, c.WorkerCount-1),
-		checkRange("agents", c.AgentCount, c.WorkerCount, maxCount),
+		c.validateCampaign(),
+		checkRange("agents", c.AgentCount, c.countAgentWorkers(), maxCount),
 		checkRange("clients", c.ClientCount, 0, c.AgentCount),
 		checkRange("files", c.FileCount, c.WorkerCount, maxCount),
 		checkRange("files-per-change", c.FilesPerChange, 1, min(c.FileCount/max(c.WorkerCount, 1), maxFilesPerChange)),
@@ -137,16 +145,24 @@ func (c *Config) Validate() error {
 	)
 }
 
-// getWorkerShare returns this worker's half-open range of total items.
-func (c *Config) getWorkerShare(total int) (first, end int) {
-	return total * c.WorkerIndex / c.WorkerCount, total * (c.WorkerIndex + 1) / c.WorkerCount
+// computeShare returns the half-open range of total items that falls to one of workerCount workers.
+// It is empty if workerIndex is not one of them.
+func computeShare(total, workerIndex, workerCount int) (first, end int) {
+	if workerIndex < 0 || workerIndex >= workerCount {
+		return 0, 0
+	}
+	return total * workerIndex / workerCount, total * (workerIndex + 1) / workerCount
 }
+
+func (c *Config) countAgentWorkers() int { return c.WorkerCount - c.ReaderWorkerCount }
 
 // getSchedule returns this worker's share of the main load.
 func (c *Config) getSchedule() schedule {
-	result := schedule{rate: c.Rate / float64(c.WorkerCount), duration: c.Duration}
+	first, end := computeShare(c.AgentCount, c.WorkerIndex, c.countAgentWorkers())
+	share := float64(end-first) / float64(c.AgentCount)
+	result := schedule{rate: c.Rate * share, duration: c.Duration}
 	if c.BurstRate > 0 {
-		result.burstRate, result.burstStart = c.BurstRate/float64(c.WorkerCount), c.BurstStart
+		result.burstRate, result.burstStart = c.BurstRate*share, c.BurstStart
 		result.burstDuration, result.burstPeriod = c.BurstDuration, c.BurstPeriod
 		if c.BurstStart < 0 {
 			result.burstStart = max(cmp.Or(c.BurstPeriod, c.Duration)-c.BurstDuration, 0) / 2

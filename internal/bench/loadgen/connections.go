@@ -7,13 +7,41 @@ import (
 	"sync"
 
 	"github.com/civet-labs/cutlog/client"
-	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/bench/checker"
 )
 
 // maxRatePerClient keeps the shared clients' locks and sockets from limiting a run.
 const maxRatePerClient = 100_000
 
-// connections opens agents over the configured interface, and owns their clients.
+// eventVisitor returns false to end a follow.
+type eventVisitor func(client.HistoryEvent) bool
+
+// connection is one process's access to the cluster, over either interface.
+type connection interface {
+	openAgent(ctx context.Context, name string) (writer agentWriter, nextSequence uint64, err error)
+	// readHeadFile returns NotFound for an absent file.
+	readHeadFile(ctx context.Context, path string) (client.File, error)
+	// waitForOutcome returns NotFound for a change that is not durable.
+	waitForOutcome(ctx context.Context, agent string, sequence uint64) (client.Receipt, error)
+	readTree(ctx context.Context, position uint64, directory string) (checker.Listing, error)
+	followHistory(ctx context.Context, from uint64, visit eventVisitor) error
+	close()
+	// abort is close without releasing any agent.
+	abort()
+}
+
+type connectionOptions struct {
+	// index spreads the connections over the gateways and the shared clients.
+	index    int
+	isShared bool
+	// isSerial means that an HTTP connection has one request, and so one save, in flight at a time.
+	isSerial bool
+	// cacheBytes and disableCache configure a Go client that is not shared.
+	cacheBytes   int
+	disableCache bool
+}
+
+// connections opens connections over the configured interface, and owns the shared ones.
 type connections struct {
 	config *Config
 	// gateways is nil with the Go interface, and sharedClients is empty with HTTP.
@@ -70,26 +98,34 @@ func (c *connections) dialClient(ctx context.Context, config client.Config) (*cl
 	return connection, err
 }
 
-// openWriter opens an agent. An agent of a side load stands for another
-// process, so it never shares the connections of the main load.
-func (c *connections) openWriter(ctx context.Context, name string, index int, isSideLoad bool) (agentWriter, error) {
-	isShared := c.config.Connections == ConnectionsShared && !isSideLoad
+// openConnection returns a connection that the caller closes.
+func (c *connections) openConnection(ctx context.Context, options connectionOptions) (connection, error) {
 	if c.gateways != nil {
-		if isShared {
-			return openHTTPWriter(ctx, c.gateways, c.sharedHTTP, name, index)
-		}
+		return c.openHTTPConnection(options), nil
+	}
+	if options.isShared {
+		return goConnection{client: c.sharedClients[options.index%len(c.sharedClients)], isShared: true}, nil
+	}
+	config := c.config.Client
+	config.CacheBytes, config.DisableCache = options.cacheBytes, options.disableCache
+	opened, err := client.Dial(ctx, config)
+	return goConnection{client: opened}, err
+}
+
+func (c *connections) openHTTPConnection(options connectionOptions) *httpConnection {
+	opened := &httpConnection{pool: c.gateways, isSerial: options.isSerial}
+	opened.gatewayIndex.Store(int64(options.index))
+	switch {
+	case options.isShared:
+		opened.transport, opened.closeTransport = c.sharedHTTP, func() {}
+	case options.isSerial:
 		transport := &serialTransport{tlsConfig: c.gateways.tlsConfig}
-		c.addCloser(transport.close)
-		return openHTTPWriter(ctx, c.gateways, transport, name, index)
+		opened.transport, opened.closeTransport = transport, transport.close
+	default:
+		transport := c.gateways.newTransport()
+		opened.transport, opened.closeTransport = transport, transport.CloseIdleConnections
 	}
-	connection := c.sharedClients[index%len(c.sharedClients)]
-	if !isShared {
-		var err error
-		if connection, err = c.dialClient(ctx, c.config.Client); err != nil {
-			return nil, err
-		}
-	}
-	return openGoWriter(ctx, connection, name)
+	return opened
 }
 
 // checkUnusedAgent guards the checker's assumption that it has all of an agent's saves.
@@ -98,39 +134,4 @@ func checkUnusedAgent(nextSequence uint64) error {
 		return fmt.Errorf("next sequence is %d, expected 1: each run needs a new --run-id", nextSequence)
 	}
 	return nil
-}
-
-// goWriter saves through the Go client.
-type goWriter struct{ agent *client.Agent }
-
-func openGoWriter(ctx context.Context, connection *client.Client, name string) (goWriter, error) {
-	agent, err := connection.OpenAgent(ctx, name)
-	if err != nil {
-		return goWriter{}, err
-	}
-	return goWriter{agent}, checkUnusedAgent(agent.NextSequence())
-}
-
-func (w goWriter) submit(_ context.Context, request *request, observer client.Observer) (uint64, error) {
-	return w.agent.SubmitObserved(request.convertToChange(), observer)
-}
-
-func (r *request) convertToChange() client.Change {
-	files := make([]client.Operation, len(r.Operations))
-	for index := range r.Operations {
-		operation := &r.Operations[index]
-		base := client.BaseVersion(operation.BaseVersion)
-		if operation.BaseSequence != 0 {
-			base = client.BaseSequence(operation.BaseSequence)
-		}
-		switch operation.Kind {
-		case change.Put:
-			files[index] = client.Put(operation.Path, *r.contents[index], base)
-		case change.Delete:
-			files[index] = client.Delete(operation.Path, base)
-		case change.Assert:
-			files[index] = client.Assert(operation.Path, base)
-		}
-	}
-	return client.Change{RequiresPrevious: r.RequiresPrevious, Files: files}
 }

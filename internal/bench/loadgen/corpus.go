@@ -1,16 +1,26 @@
 package loadgen
 
 import (
+	"bytes"
+	"fmt"
+	"io/fs"
 	"math"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"unicode/utf8"
 )
 
 const (
 	corpusBytes = 8 << 20
+	// A file that is larger than the corpus would repeat itself, and compress too well.
+	minLoadedCorpusBytes = maxCampaignFileBytes
+	maxLoadedCorpusBytes = 64 << 20
 	// A copy cannot be preempted, so a long one stalls every agent when a garbage collection starts.
 	maxCopyBytes = 256 << 10
 	// The log-normal fit of the sizes of the Go standard library's source files:
@@ -40,9 +50,12 @@ var corpusStatements = []string{
 	"\t$ := make([]string, 0, len(s.$))\n",
 }
 
+// corpus is ASCII text, from which all content is sliced.
+type corpus []byte
+
 // getCorpus returns generated text that resembles Go source: a few statement
 // shapes, and identifiers that recur nearby and then go out of scope.
-var getCorpus = sync.OnceValue(func() []byte {
+var getCorpus = sync.OnceValue(func() corpus {
 	random := rand.New(rand.NewPCG(1, 1))
 	drawIdentifier := func() string {
 		// The random letters stand for a large vocabulary. Without them, large files compress far too well.
@@ -53,8 +66,8 @@ var getCorpus = sync.OnceValue(func() []byte {
 		return string(identifier)
 	}
 	scope := []string{drawIdentifier(), drawIdentifier(), drawIdentifier(), drawIdentifier()}
-	corpus := make([]byte, 0, corpusBytes+1<<10)
-	for len(corpus) < corpusBytes {
+	text := make([]byte, 0, corpusBytes+1<<10)
+	for len(text) < corpusBytes {
 		for _, character := range []byte(corpusStatements[random.IntN(len(corpusStatements))]) {
 			switch character {
 			case '$':
@@ -62,27 +75,26 @@ var getCorpus = sync.OnceValue(func() []byte {
 				if random.Float64() < renameProbability {
 					scope[index] = drawIdentifier()
 				}
-				corpus = append(corpus, scope[index]...)
+				text = append(text, scope[index]...)
 			case '#':
-				corpus = strconv.AppendUint(corpus, random.Uint64N(256), 10)
+				text = strconv.AppendUint(text, random.Uint64N(256), 10)
 			default:
-				corpus = append(corpus, character)
+				text = append(text, character)
 			}
 		}
 	}
-	return corpus
+	return text
 })
 
-// fillSource overwrites content with a random slice of the corpus. Its first
+// fillContent overwrites content with a random slice of c. Its first
 // bytes are random, so that no cache or deduplication has seen it before.
-func fillSource(content []byte) {
+func (c corpus) fillContent(content []byte) {
 	var buffer [16]byte
 	stamp := append(strconv.AppendUint(buffer[:0], rand.Uint64(), 36), '\n')
 	content = content[copy(content, stamp):]
-	corpus := getCorpus()
-	for offset := rand.IntN(len(corpus)); len(content) > 0; {
-		byteCount := copy(content, corpus[offset:min(offset+maxCopyBytes, len(corpus))])
-		content, offset = content[byteCount:], (offset+byteCount)%len(corpus)
+	for offset := rand.IntN(len(c)); len(content) > 0; {
+		byteCount := copy(content, c[offset:min(offset+maxCopyBytes, len(c))])
+		content, offset = content[byteCount:], (offset+byteCount)%len(c)
 		if byteCount == maxCopyBytes {
 			runtime.Gosched() // a signal almost never finds this loop outside the copy
 		}
@@ -95,4 +107,39 @@ func drawFileSize(fixedSize int) int {
 		return fixedSize
 	}
 	return int(min(math.Exp(logSizeMean+logSizeDeviation*rand.NormFloat64()), maxSourceBytes))
+}
+
+var (
+	sourceExtensions = strings.Fields(".c .cc .cpp .cs .go .h .java .js .kt .py .rb .rs .swift .ts .tsx")
+	generatedMarker  = []byte("DO NOT EDIT")
+)
+
+// loadCorpus concatenates the source files below directory, without their non-ASCII bytes.
+// It skips generated files and test data, which compress unlike the code that agents edit.
+func loadCorpus(directory string) (text corpus, err error) {
+	files := os.DirFS(directory)
+	err = fs.WalkDir(files, ".", func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case len(text) >= maxLoadedCorpusBytes:
+			return fs.SkipAll
+		case entry.IsDir() && entry.Name() == "testdata":
+			return fs.SkipDir
+		case !entry.Type().IsRegular() || !slices.Contains(sourceExtensions, filepath.Ext(path)):
+			return nil
+		}
+		content, err := fs.ReadFile(files, path)
+		if !bytes.Contains(content[:min(len(content), 1<<10)], generatedMarker) {
+			text = append(text, slices.DeleteFunc(content, func(character byte) bool { return character >= utf8.RuneSelf })...)
+		}
+		return err
+	})
+	if err == nil && len(text) < minLoadedCorpusBytes {
+		err = fmt.Errorf("it has %d bytes in %v files, expected at least %d", len(text), sourceExtensions, minLoadedCorpusBytes)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("--corpus is %q, expected a directory of source code: %w", directory, err)
+	}
+	return text, nil
 }

@@ -23,9 +23,8 @@ func TestRequestSentWhileNoGatewayIsHealthyMovesToOneThatRecovers(t *testing.T) 
 	paused.markHealthy()()
 	recovering.markHealthy()()
 
-	writer := &httpWriter{pool: &gatewayPool{gateways: []*gateway{paused, recovering}}, transport: http.DefaultTransport}
+	opened := &httpConnection{pool: &gatewayPool{gateways: []*gateway{paused, recovering}}, transport: http.DefaultTransport}
 	var answer int
-	_, err := writer.sendWithRetries(t.Context(), http.MethodGet, "/", nil, &answer)
-	require.NoError(t, err)
+	require.NoError(t, opened.getResource(t.Context(), "/", decodeJSONInto(&answer)))
 	require.Equal(t, 7, answer)
 }

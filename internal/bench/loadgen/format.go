@@ -26,8 +26,8 @@ func (t table) addErrors(errors Errors) {
 }
 
 func (t table) addSaves(name string, saves *SaveReport) {
-	t.addRow(name, "%.0f/s: %d offered, %d applied, %d conflicts, %d refused, %d unanswered",
-		saves.SavesPerSecond, saves.Offered, saves.Applied, saves.Conflicts, saves.Refused, saves.Unanswered)
+	t.addRow(name, "%.0f/s: %d offered, %d applied (%.0f/s), %d conflicts, %d refused, %d unanswered",
+		saves.SavesPerSecond, saves.Offered, saves.Applied, saves.AppliedPerSecond, saves.Conflicts, saves.Refused, saves.Unanswered)
 	t.addRow("  acknowledgement", "%s", saves.Ack)
 	t.addRow("  outcome", "%s", saves.Outcome)
 	if saves.Burst != nil {
@@ -38,6 +38,17 @@ func (t table) addSaves(name string, saves *SaveReport) {
 	t.addErrors(saves.Errors)
 }
 
+func (t table) addAgents(agents *AgentReport) {
+	t.addRow("agents", "%d, of which %d had no outcome; the others had one after %.2f s",
+		agents.Count, agents.UnservedCount, agents.AllSavedSeconds)
+	t.addRow("  worst served", "%.1f%% of its saves without an outcome; waited %.0f ms for any outcome",
+		100*agents.MaxFailedFraction, agents.MaxStarvation)
+	if agents.StartCount > 0 {
+		t.addRow("  starts", "%d, with %d deaths; %s", agents.StartCount, agents.DeathCount, agents.Start)
+	}
+	t.addErrors(agents.Errors)
+}
+
 // Format returns the report as text for a terminal.
 func (r *Report) Format() string {
 	var text strings.Builder
@@ -46,7 +57,12 @@ func (r *Report) Format() string {
 		rows.addRow(fmt.Sprintf("%.2f s", window.StartSeconds), "%d offered, %d refused, %d unanswered; longest acknowledgement %.1f ms, outcome %.1f ms",
 			window.Offered, window.Refused, window.Unanswered, window.MaxAck, window.MaxOutcome)
 	}
+	for _, second := range r.PerSecond {
+		rows.addRow(fmt.Sprintf("second %d", second.StartSeconds), "%d offered, %d applied, %d conflicts, %d agents starved; outcome %s",
+			second.Offered, second.Applied, second.Conflicts, second.StarvedAgents, second.Outcome)
+	}
 	rows.addSaves("saves", &r.SaveReport)
+	rows.addAgents(&r.Agents)
 	for _, name := range slices.Sorted(maps.Keys(r.SideSaves)) {
 		rows.addSaves(name, r.SideSaves[name])
 	}
@@ -61,6 +77,15 @@ func (r *Report) Format() string {
 	}
 	rows.addRow("server CPU per save", "%s", strings.Join(costs, ", "))
 	rows.addRow("client CPU per save", "%.1f µs", r.ClientCPUPerSave)
+	for _, role := range slices.Sorted(maps.Keys(r.UsagePerSave)) {
+		usage := r.UsagePerSave[role]
+		rows.addRow(role+" per save", "%.2f packets, %.4f new connections, %.0f bytes written, %.0f bytes stored",
+			usage.Packets, usage.Connections, usage.WrittenBytes, usage.StoredBytes)
+	}
+	if len(r.UnsampledNodes) > 0 {
+		rows.addRow("nodes without metrics", "%s", strings.Join(r.UnsampledNodes, ", "))
+	}
+	rows.addRow("elections", "%d", r.Elections)
 	if r.Verification != nil {
 		rows.addRow("history", "%s", r.Verification)
 	} else {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/platform/tcpstats"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
@@ -71,7 +72,9 @@ func newGatewayPool(config client.Config) (*gatewayPool, error) {
 }
 
 func (p *gatewayPool) newTransport() *http.Transport {
-	return &http.Transport{TLSClientConfig: p.tlsConfig, MaxIdleConnsPerHost: 1 << 16, DisableCompression: true}
+	return &http.Transport{
+		DialContext: new(tcpstats.Dialer).DialContext, TLSClientConfig: p.tlsConfig, MaxIdleConnsPerHost: 1 << 16, DisableCompression: true,
+	}
 }
 
 // selectGateway returns the first healthy gateway from index on, and a context

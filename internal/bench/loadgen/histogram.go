@@ -19,17 +19,42 @@ type histogram struct {
 }
 
 func (h *histogram) add(duration time.Duration) {
-	microseconds := uint64(max(duration.Microseconds(), 0))
-	shift := max(bits.Len64(microseconds)-significantBits, 0)
-	h.counts[shift<<significantBits|int(microseconds>>shift)].Add(1)
-	storeMaximum(&h.maxMicroseconds, microseconds)
+	countDuration(h.counts[:], significantBits, &h.maxMicroseconds, duration)
 }
 
 func (h *histogram) getLatency() Latency {
-	latency := Latency{Max: convertToMilliseconds(h.maxMicroseconds.Load()), Buckets: map[uint64]uint64{}}
-	for index := range h.counts {
-		if count := h.counts[index].Load(); count > 0 {
-			shift, leadingBits := index>>significantBits, uint64(index)%(1<<significantBits)
+	return collectLatency(h.counts[:], significantBits, &h.maxMicroseconds)
+}
+
+// coarseBits gives buckets a relative width under 6.3%.
+const coarseBits = 5
+
+// coarseHistogram is a histogram that is small enough to have one for each second. It covers 12 days.
+type coarseHistogram struct {
+	counts          [(40 - coarseBits + 1) << coarseBits]atomic.Uint64
+	maxMicroseconds atomic.Uint64
+}
+
+func (h *coarseHistogram) add(duration time.Duration) {
+	countDuration(h.counts[:], coarseBits, &h.maxMicroseconds, duration)
+}
+
+func (h *coarseHistogram) getLatency() Latency {
+	return collectLatency(h.counts[:], coarseBits, &h.maxMicroseconds)
+}
+
+func countDuration(counts []atomic.Uint64, bitCount int, maxMicroseconds *atomic.Uint64, duration time.Duration) {
+	microseconds := uint64(max(duration.Microseconds(), 0))
+	shift := max(bits.Len64(microseconds)-bitCount, 0)
+	counts[min(shift<<bitCount|int(microseconds>>shift), len(counts)-1)].Add(1)
+	storeMaximum(maxMicroseconds, microseconds)
+}
+
+func collectLatency(counts []atomic.Uint64, bitCount int, maxMicroseconds *atomic.Uint64) Latency {
+	latency := Latency{Max: convertToMilliseconds(maxMicroseconds.Load()), Buckets: map[uint64]uint64{}}
+	for index := range counts {
+		if count := counts[index].Load(); count > 0 {
+			shift, leadingBits := index>>bitCount, uint64(index)%(1<<bitCount)
 			latency.Buckets[(leadingBits+1)<<shift-1] = count
 		}
 	}

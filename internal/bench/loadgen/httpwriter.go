@@ -8,22 +8,16 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"time"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 )
 
-const retryDelay = 20 * time.Millisecond
-
-// httpWriter saves as a simple HTTP client does: one request for each save,
-// which waits for the outcome, and one save at a time.
+// httpWriter sends one request for each save, which waits for the outcome.
 type httpWriter struct {
-	pool         *gatewayPool
-	transport    http.RoundTripper
-	gatewayIndex int
-	agentPath    string
+	connection *httpConnection
+	name       string
 
 	Epoch        uint64 `json:"epoch"`
 	NextSequence uint64 `json:"next_sequence"`
@@ -49,12 +43,19 @@ type httpChange struct {
 	Files            []httpOperation `json:"files"`
 }
 
-func openHTTPWriter(ctx context.Context, pool *gatewayPool, transport http.RoundTripper, name string, index int) (*httpWriter, error) {
-	writer := &httpWriter{pool: pool, transport: transport, gatewayIndex: index, agentPath: "/v1/agents/" + name}
-	if err := writer.openAgent(ctx); err != nil {
-		return nil, err
+// openAgent opens conditionally, so that an attempt without a response cannot fence a later one.
+func (c *httpConnection) openAgent(ctx context.Context, name string) (agentWriter, uint64, error) {
+	writer, agentPath := &httpWriter{connection: c, name: name}, "/v1/agents/"+name
+	for {
+		openPath := fmt.Sprintf("%s/open?previous_epoch=%d", agentPath, writer.Epoch)
+		_, err := c.sendWithRetries(ctx, httpCall{method: http.MethodPost, path: openPath, readResponse: decodeJSONInto(writer)})
+		if !errors.Is(err, apierror.Fenced) {
+			return writer, writer.NextSequence, err
+		}
+		if err = c.getResource(ctx, agentPath, decodeJSONInto(writer)); err != nil {
+			return nil, 0, err
+		}
 	}
-	return writer, checkUnusedAgent(writer.NextSequence)
 }
 
 func (w *httpWriter) encodeRequest(output io.Writer, request *request) error {
@@ -69,102 +70,44 @@ func (w *httpWriter) encodeRequest(output io.Writer, request *request) error {
 	return json.NewEncoder(output).Encode(body)
 }
 
+// submit returns at once unless the connection is serial.
 func (w *httpWriter) submit(ctx context.Context, request *request, observer client.Observer) (uint64, error) {
-	sequence := w.NextSequence
-	path := fmt.Sprintf("%s/changes/%d?wait=outcome", w.agentPath, sequence)
-	receipt, err := w.sendChange(ctx, path, request)
+	sequence, body := w.NextSequence, requestBufferPool.Get().(*bytes.Buffer)
+	body.Reset()
+	if err := w.encodeRequest(body, request); err != nil {
+		return 0, err
+	}
+	deliverReceipts := func(receipt client.Receipt, err error) {
+		if observer(receipt, err); err == nil && receipt.Status == change.StatusDurable {
+			observer(w.connection.waitForOutcome(ctx, w.name, sequence))
+		}
+	}
+	if !w.connection.isSerial {
+		w.NextSequence++
+		go func() { deliverReceipts(w.sendChange(ctx, sequence, body)) }()
+		return sequence, nil
+	}
+	receipt, err := w.sendChange(ctx, sequence, body)
 	if err != nil && apierror.From(err).Code != apierror.Unavailable {
 		return 0, err
 	}
 	if err == nil {
-		w.NextSequence = sequence + 1
+		w.NextSequence++
 	}
-	for observer(receipt, err); err == nil && receipt.Status == change.StatusDurable; observer(receipt, err) {
-		_, err = w.sendWithRetries(ctx, http.MethodGet, path, nil, &receipt)
-	}
+	deliverReceipts(receipt, err)
 	return sequence, nil
 }
 
-// openAgent opens conditionally, so that an attempt without an answer cannot fence a later one.
-func (w *httpWriter) openAgent(ctx context.Context) error {
-	for {
-		_, err := w.sendWithRetries(ctx, http.MethodPost, fmt.Sprintf("%s/open?previous_epoch=%d", w.agentPath, w.Epoch), nil, w)
-		if !errors.Is(err, apierror.Fenced) {
-			return err
-		}
-		if _, err = w.sendWithRetries(ctx, http.MethodGet, w.agentPath, nil, w); err != nil {
-			return err
-		}
-	}
-}
-
 // sendChange returns Unavailable unless the change is durable or can never appear.
-func (w *httpWriter) sendChange(ctx context.Context, path string, request *request) (receipt client.Receipt, err error) {
-	body := requestBufferPool.Get().(*bytes.Buffer)
-	body.Reset()
-	if err := w.encodeRequest(body, request); err != nil {
-		return receipt, err
-	}
-	retryCount, err := w.sendWithRetries(ctx, http.MethodPut, path, body.Bytes(), &receipt)
+func (w *httpWriter) sendChange(ctx context.Context, sequence uint64, body *bytes.Buffer) (receipt client.Receipt, err error) {
+	call := httpCall{http.MethodPut, formatReceiptPath(w.name, sequence), body.Bytes(), decodeJSONInto(&receipt)}
+	retryCount, err := w.connection.sendWithRetries(ctx, call)
 	if err == nil && retryCount == 0 {
 		requestBufferPool.Put(body) // http.Transport may still read the body of a failed attempt
 	}
 	if err != nil && retryCount > 0 {
 		// An earlier attempt may have stored the change, so this is not a refusal.
-		err = apierror.New(apierror.Unavailable, "PUT %s: %v", path, err)
+		err = apierror.New(apierror.Unavailable, "PUT %s: %v", call.path, err)
 	}
 	return receipt, err
-}
-
-// sendWithRetries repeats a request until it has a definite answer or ctx ends.
-// Overloaded is definite only for the first attempt of a PUT.
-func (w *httpWriter) sendWithRetries(ctx context.Context, method, path string, body []byte, answer any) (retryCount int, err error) {
-	for ; ; retryCount++ {
-		var healthContext context.Context
-		w.gatewayIndex, healthContext = w.pool.selectGateway(w.gatewayIndex)
-		if err = w.sendRequest(ctx, healthContext, method, path, body, answer); err == nil || ctx.Err() != nil {
-			return retryCount, err
-		}
-		code, isFirstPut := apierror.From(err).Code, method == http.MethodPut && retryCount == 0
-		if code != apierror.Unavailable && (code != apierror.Overloaded || isFirstPut) {
-			return retryCount, err
-		}
-		if retryCount > 0 {
-			time.Sleep(retryDelay)
-		}
-	}
-}
-
-func (w *httpWriter) sendRequest(ctx, healthContext context.Context, method, path string, body []byte, answer any) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	if healthContext != nil {
-		defer context.AfterFunc(healthContext, cancel)()
-	} else {
-		go w.pool.cancelWhenAnotherIsHealthy(ctx, w.gatewayIndex, cancel)
-	}
-	target := w.pool.gateways[w.gatewayIndex]
-	request, err := http.NewRequestWithContext(ctx, method, target.url+path, bytes.NewReader(body))
-	if err != nil {
-		return err
-	}
-	request.Header.Set("Content-Type", "application/json")
-	if w.pool.token != "" {
-		request.Header.Set("Authorization", "Bearer "+w.pool.token)
-	}
-	response, err := w.transport.RoundTrip(request)
-	if err != nil {
-		w.gatewayIndex++
-		return err
-	}
-	defer response.Body.Close()
-	target.hasAnswered.Store(true)
-	if response.StatusCode != http.StatusOK {
-		return apierror.ReadResponse(response)
-	}
-	data, err := io.ReadAll(response.Body)
-	if err != nil {
-		return err
-	}
-	return json.Unmarshal(data, answer)
 }

@@ -43,14 +43,23 @@ type saveMeter struct {
 	schedule       schedule
 	windowDuration time.Duration
 	windows        []windowMeter
+	// An element of seconds is allocated at its first use.
+	seconds []atomic.Pointer[secondMeter]
 
 	offered, acknowledged, applied, conflicts, refused, unanswered atomic.Uint64
 	sendDelay, ack, outcome, burstAck, burstOutcome                histogram
 	errors                                                         errorCounter
 }
 
-func newSaveMeter(schedule schedule, windowDuration time.Duration) *saveMeter {
-	return &saveMeter{schedule: schedule, windowDuration: windowDuration, windows: make([]windowMeter, schedule.duration/windowDuration+1)}
+func newSaveMeter(schedule schedule, config *Config) *saveMeter {
+	lastIntendedTime := schedule.duration
+	if config.Profile == ProfileCampaign {
+		lastIntendedTime += maxThinkTime
+	}
+	return &saveMeter{
+		schedule: schedule, windowDuration: config.WindowDuration, windows: make([]windowMeter, lastIntendedTime/config.WindowDuration+1),
+		seconds: make([]atomic.Pointer[secondMeter], (lastIntendedTime+config.DrainTimeout)/time.Second+1),
+	}
 }
 
 func (m *saveMeter) getWindow(intendedTime time.Duration) *windowMeter {
@@ -60,6 +69,7 @@ func (m *saveMeter) getWindow(intendedTime time.Duration) *windowMeter {
 func (m *saveMeter) countOffer(intendedTime time.Duration) {
 	m.offered.Add(1)
 	m.getWindow(intendedTime).offered.Add(1)
+	m.getSecond(intendedTime).offered.Add(1)
 }
 
 func (m *saveMeter) addWait(intendedTime, wait time.Duration, all, burst *histogram, maxMicroseconds *atomic.Uint64) {
@@ -76,6 +86,7 @@ func (m *saveMeter) addAckWait(intendedTime, wait time.Duration) {
 
 func (m *saveMeter) addOutcomeWait(intendedTime, wait time.Duration) {
 	m.addWait(intendedTime, wait, &m.outcome, &m.burstOutcome, &m.getWindow(intendedTime).maxOutcomeMicroseconds)
+	m.getSecond(intendedTime).outcome.add(wait)
 }
 
 func (m *saveMeter) countAck(intendedTime, wait time.Duration) {
@@ -86,8 +97,10 @@ func (m *saveMeter) countAck(intendedTime, wait time.Duration) {
 func (m *saveMeter) countOutcome(intendedTime, wait time.Duration, status change.Status) {
 	if status == change.StatusApplied {
 		m.applied.Add(1)
+		m.getSecond(intendedTime + wait).applied.Add(1)
 	} else {
 		m.conflicts.Add(1)
+		m.getSecond(intendedTime + wait).conflicts.Add(1)
 	}
 	m.addOutcomeWait(intendedTime, wait)
 }

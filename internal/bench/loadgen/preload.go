@@ -71,7 +71,7 @@ func (b *Benchmark) preloadFiles(ctx context.Context) error {
 }
 
 func (b *Benchmark) runPreloadAgent(ctx context.Context, name string, claimFiles func() []int) error {
-	writer, err := openGoWriter(ctx, b.source.Client, name)
+	agent, err := b.openUnusedAgent(ctx, name)
 	if err != nil {
 		return fmt.Errorf("open agent %s: %w", name, err)
 	}
@@ -79,11 +79,11 @@ func (b *Benchmark) runPreloadAgent(ctx context.Context, name string, claimFiles
 	for files := claimFiles(); len(files) > 0; {
 		current := &save{seenPosition: b.seenPosition.Load()}
 		for byteCount := 0; len(files) > 0 && byteCount < preloadChangeBytes; files = files[1:] {
-			size := drawFileSize(cmp.Or(b.config.PreloadFileSize, b.config.FileSize))
-			current.addOperation(b.tree, change.Put, files[0], generateContent(size))
+			size := b.tree.selectFileSize(files[0], cmp.Or(b.config.PreloadFileSize, b.config.FileSize))
+			current.addOperation(b.tree, change.Put, files[0], b.corpus.generateContent(size))
 			byteCount += size
 		}
-		receipt, err := saveUntilAccepted(ctx, writer.agent, current.convertToChange())
+		receipt, err := saveUntilAccepted(ctx, agent, current.convertToChange())
 		if err != nil {
 			return err
 		}
@@ -95,6 +95,14 @@ func (b *Benchmark) runPreloadAgent(ctx context.Context, name string, claimFiles
 		}
 	}
 	return nil
+}
+
+func (b *Benchmark) openUnusedAgent(ctx context.Context, name string) (*client.Agent, error) {
+	agent, err := b.source.Client.OpenAgent(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return agent, checkUnusedAgent(agent.NextSequence())
 }
 
 func saveUntilAccepted(ctx context.Context, agent *client.Agent, unsaved client.Change) (client.Receipt, error) {
@@ -111,16 +119,23 @@ func saveUntilAccepted(ctx context.Context, agent *client.Agent, unsaved client.
 // latency of each other, whatever their clocks say.
 func (b *Benchmark) waitForWorkers(ctx context.Context) error {
 	directory := fmt.Sprintf("%s/runs/%s", b.config.TreePrefix, b.config.RunID)
-	writer, err := openGoWriter(ctx, b.source.Client, b.formatAgentName("barrier", 0))
+	agent, err := b.openUnusedAgent(ctx, b.formatAgentName("barrier", 0))
 	if err != nil {
 		return err
 	}
 	marker := client.Put(fmt.Sprintf("%s/worker%d", directory, b.config.WorkerIndex), nil, client.BaseVersion(0))
-	if _, err := saveUntilAccepted(ctx, writer.agent, client.Change{Files: []client.Operation{marker}}); err != nil {
+	receipt, err := saveUntilAccepted(ctx, agent, client.Change{Files: []client.Operation{marker}})
+	if err != nil {
 		return err
 	}
 	readyCount := 0
-	for event, err := range b.source.Client.FollowHistory(ctx, client.HistoryFilter{Prefix: directory}) {
+	for _, err := range b.source.ListFiles(ctx, receipt.Position-1, directory) {
+		if err != nil {
+			return err
+		}
+		readyCount++
+	}
+	for event, err := range b.source.Client.FollowHistory(ctx, client.HistoryFilter{From: receipt.Position, Prefix: directory}) {
 		if err != nil {
 			return fmt.Errorf("%d of %d workers are ready: %w", readyCount, b.config.WorkerCount, err)
 		}

@@ -2,7 +2,9 @@ package loadgen
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,73 +17,89 @@ import (
 
 // The keys of Report.Reads.
 const (
-	headReadName  = "head"
-	pointReadName = "point_read"
-	editReadName  = "edit_read"
-	buildName     = "build"
-	followerName  = "follower"
+	headReadName     = "head"
+	pointReadName    = "point_read"
+	editReadName     = "edit_read"
+	buildName        = "build"
+	followerName     = "follower"
+	liveFollowerName = "live_follower"
 )
 
 const (
 	// headReadRate is the rate, over all workers, of the head queries that check real-time order.
 	headReadRate       = 20
 	maxConcurrentReads = 4096
-	// One in this many files of a build, and changes of the follower, is recorded by itself.
-	recordInterval = 256
+	// A build that is due while those of buildBacklogSeconds are all running fails, which bounds their memory.
+	buildBacklogSeconds = 30
+	// followerRecordInterval is the number of changes that one record of a follower covers.
+	followerRecordInterval = 1024
 )
 
-var errTooManyReads = apierror.New(apierror.Overloaded, "the load generator has %d reads in flight", maxConcurrentReads)
+var errTooManyReads = apierror.New(apierror.Overloaded, "the load generator has too many reads in flight")
 
 // readFunction performs and records one read, and returns its number of items.
 type readFunction func(ctx context.Context) (itemCount int, err error)
 
-// startReads starts the read loads. They begin no read after offerContext ends;
-// those in progress go on until drainContext ends.
-func (b *Benchmark) startReads(offerContext, drainContext context.Context, group *errgroup.Group) {
-	config := &b.config
-	startOpenLoop := func(name string, rate float64, read readFunction) {
-		meter, slots := b.addReadMeter(name), make(chan struct{}, maxConcurrentReads)
-		arrivals := schedule{rate: rate, duration: config.Duration}
-		dispatch := func(intendedTime time.Duration) {
-			select {
-			case slots <- struct{}{}:
-				group.Go(func() error {
-					itemCount, err := read(drainContext)
-					meter.countRead(b.getElapsed()-intendedTime, itemCount, err)
-					<-slots
-					return nil
-				})
-			default:
-				meter.errors.add(errTooManyReads)
+// readLoads runs the reads of one run. None begins after offerContext ends; those in progress go on until drainContext ends.
+type readLoads struct {
+	*Benchmark
+	offerContext, drainContext context.Context
+	group                      *errgroup.Group
+	// finalPosition is set after the last save. The live followers end there.
+	finalPosition atomic.Uint64
+}
+
+func (r *readLoads) startOpenLoop(name string, arrivals schedule, maxConcurrentCount int, read readFunction) {
+	meter, slots := r.addReadMeter(name), make(chan struct{}, maxConcurrentCount)
+	dispatch := func(intendedTime time.Duration) {
+		select {
+		case slots <- struct{}{}:
+			r.group.Go(func() error {
+				itemCount, err := read(r.drainContext)
+				meter.countRead(r.getElapsed()-intendedTime, itemCount, err)
+				<-slots
+				return nil
+			})
+		default:
+			meter.errors.add(errTooManyReads)
+		}
+	}
+	r.group.Go(func() error { return arrivals.runArrivals(r.offerContext, r.start, dispatch) })
+}
+
+func (r *readLoads) startClosedLoop(name string, read readFunction) {
+	meter := r.addReadMeter(name)
+	r.group.Go(func() error {
+		for r.offerContext.Err() == nil && r.getElapsed() < r.config.Duration {
+			start := time.Now()
+			itemCount, err := read(r.drainContext)
+			if meter.countRead(time.Since(start), itemCount, err); err != nil {
+				time.Sleep(retryDelay)
 			}
 		}
-		group.Go(func() error { return arrivals.runArrivals(offerContext, b.start, dispatch) })
-	}
-	startClosedLoop := func(name string, read readFunction) {
-		meter := b.addReadMeter(name)
-		group.Go(func() error {
-			for offerContext.Err() == nil && b.getElapsed() < config.Duration {
-				start := time.Now()
-				itemCount, err := read(drainContext)
-				if meter.countRead(time.Since(start), itemCount, err); err != nil {
-					time.Sleep(retryDelay)
-				}
-			}
-			return nil
-		})
-	}
-	startOpenLoop(headReadName, headReadRate/float64(config.WorkerCount), b.readHead)
+		return nil
+	})
+}
+
+func (r *readLoads) startReads() {
+	config, uncached := &r.config, goConnection{client: r.source.Client}
+	headArrivals := schedule{rate: headReadRate / float64(config.WorkerCount), duration: config.Duration}
+	r.startOpenLoop(headReadName, headArrivals, maxConcurrentReads, r.readHead)
 	if config.PointReadRate > 0 {
-		startOpenLoop(pointReadName, config.PointReadRate, b.readRandomFile)
-	}
-	for range config.BuildCount {
-		startClosedLoop(buildName, b.runBuild)
+		r.startOpenLoop(pointReadName, schedule{rate: config.PointReadRate, duration: config.Duration}, maxConcurrentReads, r.readRandomFile)
 	}
 	if config.FollowerLag > 0 {
-		startClosedLoop(followerName, b.followFromBehind)
+		r.startClosedLoop(followerName, func(ctx context.Context) (int, error) { return r.followFromBehind(ctx, uncached) })
 	}
 	if config.EditSize > 0 {
-		b.addReadMeter(editReadName)
+		r.addReadMeter(editReadName)
+	}
+	if config.Profile == ProfileCampaign {
+		r.startCampaignReaders()
+		return
+	}
+	for range config.BuildCount {
+		r.startClosedLoop(buildName, func(ctx context.Context) (int, error) { return r.runBuild(ctx, uncached, r.drawPastPosition()) })
 	}
 }
 
@@ -98,11 +116,13 @@ func (b *Benchmark) drawPastPosition() uint64 {
 }
 
 func (b *Benchmark) readHead(ctx context.Context) (int, error) {
-	seenPosition := b.seenPosition.Load()
+	seenPosition, absences := b.seenPosition.Load(), b.absences.takeAll()
 	head, err := b.source.GetHead(ctx)
 	if err != nil {
+		b.recordAbsences(absences, math.MaxUint64)
 		return 0, err
 	}
+	b.recordAbsences(absences, head.Position)
 	storeMaximum(&b.seenPosition, head.Position)
 	b.recorder.Record(checker.ObserveHead(head, seenPosition))
 	return 1, nil
@@ -127,42 +147,43 @@ func (b *Benchmark) readRandomFile(ctx context.Context) (int, error) {
 	return 1, err
 }
 
-// runBuild lists and reads a random range of BuildFileCount files at a past position.
-func (b *Benchmark) runBuild(ctx context.Context) (fileCount int, err error) {
-	snapshot := b.source.Client.NewSnapshot(b.drawPastPosition())
+// runBuild lists and reads a random range of BuildFileCount files.
+func (b *Benchmark) runBuild(ctx context.Context, source connection, position uint64) (fileCount int, err error) {
 	rangeSize := min(b.config.BuildFileCount, b.tree.fileCount)
 	first := rand.IntN(b.tree.fileCount/rangeSize) * rangeSize
 	for _, directory := range b.tree.listDirectories(first, first+rangeSize) {
-		var listing checker.Listing
-		for file, err := range snapshot.ReadTree(ctx, directory) {
-			if err != nil {
-				return fileCount, err
-			}
-			listing.Add(&file.Entry)
-			if fileCount++; rand.IntN(recordInterval) == 0 {
-				b.recorder.Record(checker.ObserveRead(snapshot.Position(), file.Path, file.Entry, file.Content))
-			}
+		listing, err := source.readTree(ctx, position, directory)
+		if fileCount += listing.GetFileCount(); err != nil {
+			return fileCount, err
 		}
-		b.recorder.Record(listing.Observe(snapshot.Position(), directory))
+		b.recorder.Record(listing.Observe(position, directory))
 	}
 	return fileCount, nil
 }
 
+// runFollower records the events after the position of follower, until visit returns false.
+func (b *Benchmark) runFollower(ctx context.Context, source connection, follower *checker.Follower, visit eventVisitor) error {
+	b.recorder.Record(follower.Observe())
+	defer func() { b.recorder.Record(follower.Observe()) }()
+	return source.followHistory(ctx, follower.GetPosition()+1, func(event client.HistoryEvent) bool {
+		if event.Change == nil {
+			follower.AddProgress(event.Position)
+		} else if follower.AddChange(event.Change); event.Position%followerRecordInterval == 0 {
+			b.recorder.Record(follower.Observe())
+		}
+		return visit(event)
+	})
+}
+
 // followFromBehind follows the last FollowerLag positions. Repeating it keeps the follower far behind.
-func (b *Benchmark) followFromBehind(ctx context.Context) (changeCount int, err error) {
-	filter := client.HistoryFilter{To: max(b.seenPosition.Load(), 1)}
-	filter.From = filter.To - min(b.config.FollowerLag, filter.To) + 1
-	for event, err := range b.source.Client.FollowHistory(ctx, filter) {
-		if err != nil {
-			return changeCount, err
+func (b *Benchmark) followFromBehind(ctx context.Context, source connection) (changeCount int, err error) {
+	lastPosition := max(b.seenPosition.Load(), 1)
+	follower := checker.NewFollower(lastPosition - min(b.config.FollowerLag, lastPosition))
+	err = b.runFollower(ctx, source, follower, func(event client.HistoryEvent) bool {
+		if event.Change != nil {
+			changeCount++
 		}
-		if published := event.Change; published != nil {
-			if changeCount++; changeCount%recordInterval == 0 {
-				// The expected position is recorded, so a skipped or repeated change fails the comparison.
-				head := change.Head{Position: filter.From + uint64(changeCount) - 1, HistoryHash: published.HistoryHash, TreeDigest: published.TreeDigest}
-				b.recorder.Record(checker.ObserveHead(head, 0))
-			}
-		}
-	}
-	return changeCount, nil
+		return event.Position < lastPosition
+	})
+	return changeCount, err
 }

@@ -73,6 +73,7 @@ type Report struct {
 	SaveReport
 	SideSaves map[string]*SaveReport `json:"side_saves,omitempty"`
 	Reads     map[string]*ReadReport `json:"reads,omitempty"`
+	Agents    AgentReport            `json:"agents"`
 
 	RunID       string    `json:"run_id"`
 	WorkerCount int       `json:"workers"`
@@ -85,23 +86,21 @@ type Report struct {
 	ServerCPUPerSave map[string]float64 `json:"server_cpu_us_per_save,omitempty"`
 	ClientCPUSeconds float64            `json:"client_cpu_seconds"`
 	ClientCPUPerSave float64            `json:"client_cpu_us_per_save"`
+	// Usage has the totals of each role, and of the bench processes as "client". UsagePerSave adds the roles' sum as "total".
+	Usage        map[string]Usage `json:"usage,omitempty"`
+	UsagePerSave map[string]Usage `json:"usage_per_save,omitempty"`
+	// UnsampledNodes did not serve their metrics before or after the run, so Usage lacks them.
+	UnsampledNodes []string `json:"unsampled_nodes,omitempty"`
+	Elections      uint64   `json:"elections"`
 
 	Timeline     []Window        `json:"timeline,omitempty"`
+	PerSecond    []Second        `json:"per_second,omitempty"`
 	Verification *checker.Result `json:"verification,omitempty"`
 	Verified     bool            `json:"verified"`
 }
 
 func (r *SaveReport) computeRates(seconds float64) {
 	r.SavesPerSecond, r.AppliedPerSecond = computeRatio(float64(r.GetOutcomeCount()), seconds), computeRatio(float64(r.Applied), seconds)
-}
-
-func (r *Report) computeCPUPerSave() {
-	divideBySaves := func(seconds float64) float64 { return computeRatio(seconds*1e6, float64(r.GetOutcomeCount())) }
-	r.ClientCPUPerSave, r.ServerCPUPerSave = divideBySaves(r.ClientCPUSeconds), map[string]float64{}
-	for role, seconds := range r.ServerCPUSeconds {
-		r.ServerCPUPerSave[string(role)] = divideBySaves(seconds)
-		r.ServerCPUPerSave["total"] += divideBySaves(seconds)
-	}
 }
 
 // SummarizeWindows combines the windows that start in [from, to) after the start of the run.
@@ -124,6 +123,10 @@ func (r *Report) RemoveBuckets() {
 	for _, reads := range r.Reads {
 		reads.Latency.Buckets = nil
 	}
+	for index := range r.PerSecond {
+		r.PerSecond[index].Outcome.Buckets = nil
+	}
+	r.Agents.Start.Buckets = nil
 }
 
 func (r *SaveReport) removeBuckets() {
@@ -149,6 +152,11 @@ func Merge(reports []*Report) (*Report, error) {
 		merged.Reads = mergeMaps(merged.Reads, report.Reads, func(target, other *ReadReport) *ReadReport {
 			return cmp.Or(target, &ReadReport{}).merge(other)
 		})
+		merged.Agents.merge(report.Agents)
+		merged.PerSecond = mergeSeconds(merged.PerSecond, report.PerSecond)
+		merged.Usage = mergeMaps(merged.Usage, report.Usage, Usage.add)
+		merged.UnsampledNodes = append(merged.UnsampledNodes, report.UnsampledNodes...)
+		merged.Elections += report.Elections
 		merged.ServerCPUSeconds = mergeMaps(merged.ServerCPUSeconds, report.ServerCPUSeconds, addValues)
 		merged.ClientCPUSeconds += report.ClientCPUSeconds
 		merged.Seconds = max(merged.Seconds, report.Seconds)
@@ -167,7 +175,7 @@ func Merge(reports []*Report) (*Report, error) {
 	for _, saves := range merged.SideSaves {
 		saves.computeRates(merged.Seconds)
 	}
-	merged.computeCPUPerSave()
+	merged.computeCostsPerSave()
 	return merged, nil
 }
 

@@ -17,22 +17,21 @@ const maxFilesPerChange = 1000
 // request is one generated change. Its slices are parallel to Operations.
 type request struct {
 	change.Header
+	// files is empty in a campaign, whose agents learn versions only by reading.
 	files []int
 	// contents are valid until releaseContents.
 	contents []*[]byte
-	// readDuration is the time spent reading files to edit. It is not part of the save's latency.
-	readDuration time.Duration
 }
 
 var contentPool = sync.Pool{New: func() any { return new([]byte) }}
 
-func generateContent(size int) *[]byte {
+func (c corpus) generateContent(size int) *[]byte {
 	content := contentPool.Get().(*[]byte)
 	if cap(*content) < size {
 		*content = make([]byte, size) // unlike append, make can be preempted while it clears
 	}
 	*content = (*content)[:size]
-	fillSource(*content)
+	c.fillContent(*content)
 	return content
 }
 
@@ -47,11 +46,15 @@ func (r *request) releaseContents() {
 
 // addOperation adds an operation on the last known version of file. content is nil except in a put.
 func (r *request) addOperation(tree *tree, kind change.Kind, file int, content *[]byte) *change.Operation {
-	operation := change.Operation{Kind: kind, Path: tree.formatPath(file), BaseVersion: tree.getVersion(file)}
+	r.files = append(r.files, file)
+	return r.appendOperation(change.Operation{Kind: kind, Path: tree.formatPath(file), BaseVersion: tree.getVersion(file)}, content)
+}
+
+func (r *request) appendOperation(operation change.Operation, content *[]byte) *change.Operation {
 	if content != nil {
 		operation.SHA256 = sha256.Sum256(*content)
 	}
-	r.Operations, r.files, r.contents = append(r.Operations, operation), append(r.files, file), append(r.contents, content)
+	r.Operations, r.contents = append(r.Operations, operation), append(r.contents, content)
 	return &r.Operations[len(r.Operations)-1]
 }
 
@@ -59,7 +62,7 @@ func (r *request) addOperation(tree *tree, kind change.Kind, file int, content *
 func (b *Benchmark) generateRequest(ctx context.Context, agent *agent, request *request) error {
 	config := &b.config
 	if agent.lastPutSequence != 0 && rand.Float64() < config.PipelineFraction {
-		operation := request.addOperation(b.tree, change.Put, agent.lastPutFile, generateContent(drawFileSize(config.FileSize)))
+		operation := request.addOperation(b.tree, change.Put, agent.lastPutFile, b.corpus.generateContent(drawFileSize(config.FileSize)))
 		operation.BaseVersion, operation.BaseSequence, request.RequiresPrevious = 0, agent.lastPutSequence, true
 	}
 	for len(request.files) < config.FilesPerChange {
@@ -72,7 +75,7 @@ func (b *Benchmark) generateRequest(ctx context.Context, agent *agent, request *
 				return err
 			}
 		default:
-			request.addOperation(b.tree, change.Put, file, generateContent(drawFileSize(config.FileSize)))
+			request.addOperation(b.tree, change.Put, file, b.corpus.generateContent(drawFileSize(config.FileSize)))
 		}
 	}
 	if rand.Float64() < config.AssertFraction {
@@ -86,7 +89,7 @@ func (b *Benchmark) generateRequest(ctx context.Context, agent *agent, request *
 // generateLargeChange puts the first LargeChangeFiles files of the tree.
 func (b *Benchmark) generateLargeChange(_ context.Context, _ *agent, request *request) error {
 	for file := range b.config.LargeChangeFiles {
-		request.addOperation(b.tree, change.Put, file, generateContent(drawFileSize(b.config.FileSize)))
+		request.addOperation(b.tree, change.Put, file, b.corpus.generateContent(drawFileSize(b.config.FileSize)))
 	}
 	return nil
 }
@@ -95,17 +98,15 @@ func (b *Benchmark) generateLargeChange(_ context.Context, _ *agent, request *re
 func (b *Benchmark) addEdit(ctx context.Context, request *request, file int) error {
 	start := time.Now()
 	entry, content, err := b.readFile(ctx, b.editSource, b.seenPosition.Load(), file)
-	readDuration := time.Since(start)
-	request.readDuration += readDuration
-	b.reads[editReadName].countRead(readDuration, 1, err)
+	b.reads[editReadName].countRead(time.Since(start), 1, err)
 	if err != nil {
 		return err
 	}
 	if entry.Version == 0 {
-		content = *generateContent(drawFileSize(b.config.FileSize))
+		content = *b.corpus.generateContent(drawFileSize(b.config.FileSize))
 	}
 	editSize := min(b.config.EditSize, len(content))
-	fillSource(content[rand.IntN(len(content)-editSize+1):][:editSize])
+	b.corpus.fillContent(content[rand.IntN(len(content)-editSize+1):][:editSize])
 	request.addOperation(b.tree, change.Put, file, &content).BaseVersion = entry.Version
 	return nil
 }

@@ -27,8 +27,9 @@ type schedule struct {
 	burstStart    time.Duration
 	burstDuration time.Duration
 	burstPeriod   time.Duration
-	// isPeriodic replaces Poisson arrivals by evenly spaced ones.
-	isPeriodic bool
+	// isPeriodic replaces Poisson arrivals by evenly spaced ones, from firstArrival on.
+	isPeriodic   bool
+	firstArrival time.Duration
 }
 
 func (s *schedule) getPeakRate() float64 { return max(s.rate, s.burstRate) }
@@ -90,7 +91,11 @@ func (s *schedule) runPacer(ctx context.Context, start time.Time, share float64,
 		return err
 	}
 	defer timer.close()
-	for next := s.drawArrival(0, share); next < s.duration && ctx.Err() == nil; {
+	next := s.firstArrival
+	if !s.isPeriodic {
+		next = s.drawArrival(0, share)
+	}
+	for next < s.duration && ctx.Err() == nil {
 		if remaining := next - time.Since(start); remaining <= 0 {
 			dispatch(next)
 			next = s.drawArrival(next, share)
@@ -99,4 +104,13 @@ func (s *schedule) runPacer(ctx context.Context, start time.Time, share float64,
 		}
 	}
 	return nil
+}
+
+// sleepFor returns false if ctx ends first.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return ctx.Err() == nil
 }

@@ -11,6 +11,8 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+
+	"github.com/civet-labs/cutlog/internal/platform/tcpstats"
 )
 
 var requestBufferPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -43,15 +45,18 @@ func (t *serialTransport) RoundTrip(request *http.Request) (*http.Response, erro
 
 func (t *serialTransport) dial(ctx context.Context, target *url.URL) error {
 	t.close()
-	dial := new(net.Dialer).DialContext
+	address := net.JoinHostPort(target.Hostname(), cmp.Or(target.Port(), target.Scheme))
+	connection, err := new(tcpstats.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
 	if t.tlsConfig != nil {
-		dial = (&tls.Dialer{Config: t.tlsConfig}).DialContext
+		config := t.tlsConfig.Clone()
+		config.ServerName = target.Hostname()
+		connection = tls.Client(connection, config)
 	}
-	connection, err := dial(ctx, "tcp", net.JoinHostPort(target.Hostname(), cmp.Or(target.Port(), target.Scheme)))
-	if err == nil {
-		t.host, t.connection, t.reader = target.Host, connection, bufio.NewReader(connection)
-	}
-	return err
+	t.host, t.connection, t.reader = target.Host, connection, bufio.NewReader(connection)
+	return nil
 }
 
 func (t *serialTransport) exchangeMessages(request *http.Request) (*http.Response, error) {

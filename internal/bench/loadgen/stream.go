@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -35,6 +36,9 @@ type saveStream struct {
 	generate  requestGenerator
 	meter     *saveMeter
 	agents    []*agent
+	// drawArrival chooses the agent of an arrival, and startSave begins the save on that agent's sender.
+	drawArrival func(arrivalTime time.Duration) arrival
+	startSave   func(context.Context, arrival)
 	// Each queue has one goroutine in senders. Agent i uses queue i modulo their number.
 	queues  []chan arrival
 	senders sync.WaitGroup
@@ -43,11 +47,15 @@ type saveStream struct {
 // openStreams opens the main stream, which comes first, and the side streams.
 func (b *Benchmark) openStreams(ctx context.Context) error {
 	config := &b.config
-	first, end := config.getWorkerShare(config.AgentCount)
-	b.addStream("agent", end-first, config.getSchedule(), b.generateRequest)
+	first, end := computeShare(config.AgentCount, config.WorkerIndex, config.countAgentWorkers())
+	openMainAgents := b.addStream("agent", end-first, config.getSchedule(), b.generateRequest).openAgents
+	if config.Profile == ProfileCampaign {
+		b.campaign = newCampaign(b.streams[0], first)
+		openMainAgents = b.campaign.openAgents
+	}
 	putFile := func(file, size int) requestGenerator {
 		return func(_ context.Context, _ *agent, request *request) error {
-			request.addOperation(b.tree, change.Put, file, generateContent(drawFileSize(size)))
+			request.addOperation(b.tree, change.Put, file, b.corpus.generateContent(drawFileSize(size)))
 			return nil
 		}
 	}
@@ -56,52 +64,74 @@ func (b *Benchmark) openStreams(ctx context.Context) error {
 		b.addStream("hot_file", hotFileAgentCount, arrivals, putFile(b.tree.getHotFile(), config.FileSize))
 	}
 	largeArrivals := schedule{rate: 1 / config.LargeSaveInterval.Seconds(), duration: config.Duration, isPeriodic: true}
+	largeArrivals.firstArrival = config.LargeSaveInterval
 	if config.LargeSaveSize > 0 {
 		b.addStream("large_save", 1, largeArrivals, putFile(b.tree.getLargeFile(), config.LargeSaveSize))
 	}
 	if config.LargeChangeFiles > 0 {
 		b.addStream("large_change", 1, largeArrivals, b.generateLargeChange)
 	}
-	for _, stream := range b.streams {
+	for _, stream := range b.streams[1:] {
 		if err := stream.openAgents(ctx); err != nil {
 			return err
 		}
 	}
-	return nil
+	return openMainAgents(ctx)
 }
 
 func (b *Benchmark) addStream(name string, agentCount int, arrivals schedule, generate requestGenerator) *saveStream {
 	stream := &saveStream{
 		benchmark: b, name: name, generate: generate,
-		meter: newSaveMeter(arrivals, b.config.WindowDuration), agents: make([]*agent, agentCount),
+		meter: newSaveMeter(arrivals, &b.config), agents: make([]*agent, agentCount),
 	}
+	for index := range stream.agents {
+		stream.agents[index] = &agent{stream: stream, inFlight: map[*save]struct{}{}}
+	}
+	stream.drawArrival = func(arrivalTime time.Duration) arrival {
+		return arrival{agentIndex: int32(rand.IntN(agentCount)), intendedTime: arrivalTime}
+	}
+	stream.startSave = func(ctx context.Context, due arrival) { stream.agents[due.agentIndex].startSave(ctx, due.intendedTime) }
 	b.streams = append(b.streams, stream)
 	return stream
 }
 
 func (s *saveStream) addAgent(index int, name string, writer agentWriter) {
-	s.agents[index] = &agent{
-		stream: s, writer: writer, index: s.benchmark.recorder.AddAgent(name),
-		inFlight: map[*save]struct{}{},
-	}
+	s.agents[index].session = &session{name: name, writer: writer, index: s.benchmark.recorder.AddAgent(name)}
 }
 
-func (s *saveStream) openAgents(ctx context.Context) error {
-	b := s.benchmark
+// openEachAgent calls open for each agent, concurrently. open returns the agent's next sequence.
+func (s *saveStream) openEachAgent(ctx context.Context, open func(ctx context.Context, index int, name string) (uint64, error)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(openConcurrency)
 	for index := range s.agents {
 		group.Go(func() error {
-			agentName := b.formatAgentName(s.name, index)
-			writer, err := b.connections.openWriter(ctx, agentName, index, s != b.streams[0])
-			if err != nil {
-				return fmt.Errorf("open agent %s: %w", agentName, err)
+			name := s.benchmark.formatAgentName(s.name, index)
+			nextSequence, err := open(ctx, index, name)
+			if err = cmp.Or(err, checkUnusedAgent(nextSequence)); err != nil {
+				return fmt.Errorf("open agent %s: %w", name, err)
 			}
-			s.addAgent(index, agentName, writer)
 			return nil
 		})
 	}
 	return group.Wait()
+}
+
+// An agent of a side load stands for another process, so it never shares the connections of the main load.
+func (s *saveStream) openAgents(ctx context.Context) error {
+	b := s.benchmark
+	isShared := b.config.Connections == ConnectionsShared && s == b.streams[0]
+	return s.openEachAgent(ctx, func(ctx context.Context, index int, name string) (uint64, error) {
+		opened, err := b.connections.openConnection(ctx, connectionOptions{index: index, isShared: isShared, isSerial: true})
+		if err != nil {
+			return 0, err
+		}
+		b.connections.addCloser(opened.close)
+		writer, nextSequence, err := opened.openAgent(ctx, name)
+		if err == nil {
+			s.addAgent(index, name, writer)
+		}
+		return nextSequence, err
+	})
 }
 
 func (b *Benchmark) formatAgentName(kind string, index int) string {
@@ -116,7 +146,7 @@ func (s *saveStream) startAgents(ctx context.Context) {
 		s.queues[index] = queue
 		s.senders.Go(func() {
 			for due := range queue {
-				s.agents[due.agentIndex].startSave(ctx, due.intendedTime)
+				s.startSave(ctx, due)
 			}
 		})
 	}
@@ -125,7 +155,7 @@ func (s *saveStream) startAgents(ctx context.Context) {
 // countSenders gives each agent its own goroutine if sending a save waits for the network. Otherwise
 // a few suffice, and thousands of stacks would slow every garbage collection (journal/save-path.md).
 func (s *saveStream) countSenders() int {
-	if config := &s.benchmark.config; config.Interface == InterfaceHTTP || config.EditSize > 0 {
+	if config := &s.benchmark.config; config.Interface == InterfaceHTTP || config.EditSize > 0 || config.Profile == ProfileCampaign {
 		return len(s.agents)
 	}
 	return min(len(s.agents), sendersPerProcessor*runtime.GOMAXPROCS(0))
@@ -133,19 +163,22 @@ func (s *saveStream) countSenders() int {
 
 // offerSaves runs the arrival process until it or ctx ends.
 func (s *saveStream) offerSaves(ctx context.Context) error {
-	return s.meter.schedule.runArrivals(ctx, s.benchmark.start, func(intendedTime time.Duration) {
-		index := rand.IntN(len(s.agents))
-		queue := s.queues[index%len(s.queues)]
-		if limit := s.benchmark.config.MaxAgentBacklog; limit > 0 && len(queue) >= limit {
-			return
-		}
-		s.meter.countOffer(intendedTime)
-		select {
-		case queue <- arrival{int32(index), intendedTime}:
-		default:
-			s.meter.countRefusal(intendedTime, errQueueFull)
-		}
-	})
+	return s.meter.schedule.runArrivals(ctx, s.benchmark.start, func(arrivalTime time.Duration) { s.offerSave(s.drawArrival(arrivalTime)) })
+}
+
+// offerSave never blocks.
+func (s *saveStream) offerSave(due arrival) {
+	agent, queue := s.agents[due.agentIndex], s.queues[int(due.agentIndex)%len(s.queues)]
+	if limit := s.benchmark.config.MaxAgentBacklog; limit > 0 && len(queue) >= limit {
+		return
+	}
+	agent.service.countOffer(due.intendedTime - due.thinkTime)
+	s.meter.countOffer(due.intendedTime)
+	select {
+	case queue <- due:
+	default:
+		agent.countRefusal(due.intendedTime, errQueueFull)
+	}
 }
 
 // waitForAnswers returns when every offered save has an answer, or at deadline.

@@ -9,7 +9,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 )
 
-// File number n is PREFIX/module<n/50000>/component<n/1000>/package<n/50>/file<n>.go,
+// In basicLayout, file number n is PREFIX/module<n/50000>/component<n/1000>/package<n/50>/file<n>.go,
 // whatever the number of files, so that runs of different sizes share one tree.
 const (
 	filesPerModule    = 50_000
@@ -30,8 +30,22 @@ const (
 	sharedFraction = 0.01
 )
 
+// layout gives the paths and sizes of numbered files.
+type layout interface {
+	formatFilePath(file int) string
+	// listDirectories returns few directories that together hold the files in [first, end).
+	listDirectories(first, end int) []string
+	// selectFileSize returns fixedSize unless that is 0.
+	selectFileSize(file, fixedSize int) int
+}
+
+type basicLayout struct{ prefix string }
+
+func (basicLayout) selectFileSize(_, fixedSize int) int { return drawFileSize(fixedSize) }
+
 // tree is the layout of the files, and what this process knows about their versions.
 type tree struct {
+	layout
 	prefix    string
 	fileCount int
 	// This worker preloads and saves the files in [first, end).
@@ -49,7 +63,10 @@ func (globalSource) Uint64() uint64 { return rand.Uint64() }
 
 func newTree(config *Config) *tree {
 	t := &tree{prefix: config.TreePrefix, fileCount: config.FileCount, states: make([]atomic.Uint64, config.FileCount+2)}
-	t.first, t.end = config.getWorkerShare(config.FileCount)
+	if t.layout = (basicLayout{t.prefix}); config.Profile == ProfileCampaign {
+		t.layout = newCampaignLayout(config)
+	}
+	t.first, t.end = computeShare(config.FileCount, config.WorkerIndex, config.WorkerCount)
 	// Rank k of one of W workers stands for rank k*W of the whole tree.
 	t.zipf = rand.NewZipf(rand.New(globalSource{}), zipfExponent, max(zipfOffset/float64(config.WorkerCount), 1), uint64(t.end-t.first-1))
 	return t
@@ -66,7 +83,7 @@ func (t *tree) drawFile() int {
 }
 
 // appendDirectory appends the path of the directory of directorySize files that holds file.
-func (t *tree) appendDirectory(path []byte, file, directorySize int) []byte {
+func (t basicLayout) appendDirectory(path []byte, file, directorySize int) []byte {
 	path = strconv.AppendInt(append(append(path, t.prefix...), "/module"...), int64(file/filesPerModule), 10)
 	if directorySize <= filesPerComponent {
 		path = strconv.AppendInt(append(path, "/component"...), int64(file/filesPerComponent), 10)
@@ -84,6 +101,10 @@ func (t *tree) formatPath(file int) string {
 	case t.getLargeFile():
 		return t.prefix + "/large.go"
 	}
+	return t.formatFilePath(file)
+}
+
+func (t basicLayout) formatFilePath(file int) string {
 	path := append(t.appendDirectory(make([]byte, 0, 96), file, filesPerPackage), "/file"...)
 	return string(append(strconv.AppendInt(path, int64(file), 10), ".go"...))
 }
@@ -95,8 +116,7 @@ func (t *tree) parsePath(path string) (file int, isOwned bool) {
 	return file, err == nil && file >= t.first && file < t.end
 }
 
-// listDirectories returns few directories that together hold the files in [first, end).
-func (t *tree) listDirectories(first, end int) (directories []string) {
+func (t basicLayout) listDirectories(first, end int) (directories []string) {
 	for file := first; file < end; {
 		size := filesPerPackage
 		for _, larger := range []int{filesPerComponent, filesPerModule} {
@@ -130,8 +150,8 @@ func (t *tree) learnWrite(file int, position uint64, isDelete bool) {
 // learnOutcome updates the known versions from the outcome of request.
 func (t *tree) learnOutcome(request *request, outcome *change.Outcome) {
 	conflicts := outcome.Conflicts
-	for index := range request.Operations {
-		operation, file := &request.Operations[index], request.files[index]
+	for index, file := range request.files {
+		operation := &request.Operations[index]
 		if outcome.Status == change.StatusApplied && operation.Kind != change.Assert {
 			t.learnWrite(file, outcome.Position, operation.Kind == change.Delete)
 		} else if len(conflicts) > 0 && conflicts[0].Path == operation.Path {

@@ -20,7 +20,7 @@ func TestContentCompressesAsSourceDoes(t *testing.T) {
 	for fixedSize, expectedRatio := range map[int]float64{1024: 2.3, 4096: 3.15, 0: 3.85, 55_000: 4.15} {
 		var inputBytes, outputBytes int
 		for range 1000 {
-			content := *generateContent(drawFileSize(fixedSize))
+			content := *getCorpus().generateContent(drawFileSize(fixedSize))
 			require.True(t, utf8.Valid(content))
 			inputBytes, outputBytes = inputBytes+len(content), outputBytes+len(encoder.EncodeAll(content, nil))
 		}
@@ -31,7 +31,7 @@ func TestContentCompressesAsSourceDoes(t *testing.T) {
 func TestSmallContentIsAlwaysNew(t *testing.T) {
 	seen := map[string]bool{}
 	for range 100_000 {
-		seen[string(*generateContent(16))] = true
+		seen[string(*getCorpus().generateContent(16))] = true
 	}
 	require.Len(t, seen, 100_000)
 }

@@ -1,0 +1,178 @@
+package loadgen
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"log"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/civet-labs/cutlog/internal/bench/checker"
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+)
+
+func newSmallCampaign(servers *testcluster.Cluster) Config {
+	config := newCampaignConfig()
+	config.Client, config.CorpusDirectory = servers.GetConfig(), filepath.Join(config.CorpusDirectory, "net")
+	config.AgentCount, config.FileCount, config.BuildFileCount, config.FollowerCount = 12, 600, 200, 2
+	config.Rate, config.BurstRate, config.Duration, config.DrainTimeout = 100, 0, 2*time.Second, testcluster.Timeout
+	return config
+}
+
+func runAndVerify(ctx context.Context, config Config) (*Report, error) {
+	benchmark, err := Prepare(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	defer benchmark.Close()
+	report, err := benchmark.Run(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return report, benchmark.Verify(ctx, report)
+}
+
+func TestCampaignRunsOnWorkersOverEachInterface(t *testing.T) {
+	servers, ctx := testcluster.Start(t, "--tls"), testcluster.NewContext(t)
+	for _, name := range []string{InterfaceGo, InterfaceHTTP} {
+		t.Run(name, func(t *testing.T) {
+			var workers errgroup.Group
+			reports := make([]*Report, 3)
+			for index := range reports {
+				config := newSmallCampaign(servers)
+				config.Interface, config.RunID, config.IsColdStart, config.ChurnPerMinute = name, name, name == InterfaceGo, 120
+				config.WorkerIndex, config.WorkerCount, config.ReaderWorkerCount = index, len(reports), 1
+				workers.Go(func() (err error) {
+					reports[index], err = runAndVerify(ctx, config)
+					return err
+				})
+			}
+			require.NoError(t, workers.Wait())
+			for _, report := range reports {
+				require.True(t, report.Verified, report.Verification)
+				require.GreaterOrEqual(t, report.Verification.SaveCount, report.Offered)
+				require.GreaterOrEqual(t, report.Verification.ReadCount, report.Reads[editReadName].Completed+300, "with 300 samples")
+			}
+			merged, err := Merge(reports)
+			require.NoError(t, err)
+			require.Equal(t, merged.Offered, merged.GetOutcomeCount(), merged.Format())
+			require.Equal(t, merged.Offered, merged.Acknowledged)
+			require.Zero(t, reports[2].Offered)
+			require.EqualValues(t, 2, merged.Reads[buildName].Completed)
+			require.Equal(t, merged.Reads[liveFollowerName].Completed, reports[2].Verification.FollowedCount)
+			require.NotZero(t, reports[2].Verification.FollowedCount)
+			require.NotZero(t, merged.Agents.StartCount)
+			for _, role := range []string{"logserver", "indexer", clientUsageName} {
+				require.Positive(t, merged.UsagePerSave[role].CPUMicroseconds, role)
+				require.Equal(t, runtime.GOOS == "linux", merged.UsagePerSave[role].Packets > 1, role)
+			}
+			require.Positive(t, merged.Usage["gateway"].Connections)
+		})
+	}
+}
+
+type responseModifier func(*http.Response)
+
+// startProxy puts a proxy before the gateway, which passes each response with status 200 to modify.
+func startProxy(t *testing.T, config *Config, pathPrefix string, modify responseModifier) {
+	gatewayURL, err := url.Parse(config.Client.Servers[0])
+	require.NoError(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(gatewayURL)
+	proxy.ErrorLog = log.New(io.Discard, "", 0)
+	proxy.ModifyResponse = func(response *http.Response) error {
+		if strings.HasPrefix(response.Request.URL.Path, pathPrefix) && response.StatusCode == http.StatusOK {
+			modify(response)
+		}
+		return nil
+	}
+	server := httptest.NewServer(proxy)
+	t.Cleanup(server.Close)
+	config.Client.Servers = []string{server.URL}
+}
+
+// replacingReader replaces text by other text of the same length.
+type replacingReader struct {
+	io.ReadCloser
+	oldText, newText string
+}
+
+func (r replacingReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.ReadCloser.Read(buffer)
+	return copy(buffer, bytes.ReplaceAll(buffer[:byteCount], []byte(r.oldText), []byte(r.newText))), err
+}
+
+func TestCampaignFailsVerificationAfterAWrongResponse(t *testing.T) {
+	servers := testcluster.Start(t)
+	replaceText := func(oldText, newText string) responseModifier {
+		return func(response *http.Response) { response.Body = replacingReader{response.Body, oldText, newText} }
+	}
+	denyFile := func(response *http.Response) {
+		recorder := httptest.NewRecorder()
+		apierror.WriteResponse(recorder, apierror.New(apierror.NotFound, "absent"))
+		response.Body.Close()
+		response.StatusCode, response.Header, response.Body = recorder.Code, recorder.Header(), io.NopCloser(recorder.Body)
+	}
+	for name, test := range map[string]struct {
+		expected   checker.ViolationKind
+		pathPrefix string
+		modify     responseModifier
+	}{
+		"read":     {checker.WrongRead, "/v1/files/", replaceText("func", "fund")},
+		"absence":  {checker.WrongRead, "/v1/files/", denyFile},
+		"outcome":  {checker.WrongReceipt, "/v1/agents/", replaceText(`"applied"`, `"invalid"`)},
+		"build":    {checker.WrongListing, "/v1/archive", replaceText("func", "fund")},
+		"follower": {checker.WrongFollow, "/v1/history", replaceText(".go", ".gx")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config := newSmallCampaign(servers)
+			config.Interface, config.TreePrefix, config.FileCount, config.Duration = InterfaceHTTP, name, 200, 400*time.Millisecond
+			startProxy(t, &config, test.pathPrefix, test.modify)
+			report, err := runAndVerify(testcluster.NewContext(t), config)
+			require.NoError(t, err)
+			require.False(t, report.Verified)
+			require.Equal(t, []checker.ViolationKind{test.expected}, slices.Collect(maps.Keys(report.Verification.ViolationCounts)))
+		})
+	}
+}
+
+func TestLateReadMakesItsSaveLate(t *testing.T) {
+	const readDelay = 250 * time.Millisecond
+	servers := testcluster.Start(t)
+	for _, profile := range []string{ProfileBasic, ProfileCampaign} {
+		config := newSmallCampaign(servers)
+		config.Duration, config.Rate, config.PipelineFraction, config.DeleteFraction, config.BuildCount = 300*time.Millisecond, 80, 0, 0, 0
+		if config.Profile, config.FollowerCount, config.Client.Tunnel = profile, 0, true; profile == ProfileBasic {
+			config.CampaignConfig = CampaignConfig{}
+		}
+		var isRunning atomic.Bool
+		// Saves use upgraded streams, so only reads have responses with status 200.
+		startProxy(t, &config, "/", func(*http.Response) {
+			if isRunning.Load() {
+				time.Sleep(readDelay)
+			}
+		})
+		benchmark, err := Prepare(testcluster.NewContext(t), config)
+		require.NoError(t, err)
+		isRunning.Store(true)
+		report, err := benchmark.Run(testcluster.NewContext(t))
+		benchmark.Close()
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, slices.Min(slices.Collect(maps.Keys(report.Outcome.Buckets))), uint64(readDelay.Microseconds()), profile)
+	}
+}
