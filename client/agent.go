@@ -79,9 +79,9 @@ func (a *Agent) SubmitObserved(c Change, observer Observer) (sequence uint64, er
 
 // SubmitAt is Submit at an explicit sequence, for exactly-once saves across a
 // crash of the caller. If the sequence exists with the same files and message,
-// the result is that change, under any epoch; with others the error is
-// SequenceReused. A sequence beyond NextSequence waits briefly for its
-// predecessors, and then fails with SequenceGap.
+// the result is that change, unless a later epoch saved it: then the error is Fenced.
+// With other files the error is SequenceReused. A sequence beyond NextSequence
+// waits briefly for its predecessors, and then fails with SequenceGap.
 func (a *Agent) SubmitAt(ctx context.Context, sequence uint64, c Change) (*Pending, error) {
 	pending, err := a.agent.SubmitAt(ctx, sequence, a.buildRequestWithBases(ctx, c))
 	return (*Pending)(pending), err

@@ -70,6 +70,15 @@ class Agent:
                 raise UnknownOutcomeError(receipt.sequence, cause) from error
         return receipt
 
+    def retry_save(self) -> Receipt | None:
+        """Send the change again whose save raised UnknownOutcomeError before it was durable; None if there is none.
+
+        Unlike Client.get_receipt, this never returns the receipt of another writer's change at that sequence.
+        """
+        check_process(self._process_id, f"agent {self.name}")
+        with self._lock:
+            return self._send_change(self._unresolved_request) if self._unresolved_request else None
+
     def _send_change(self, request: Request) -> Receipt:
         self._unresolved_request = request
         try:

@@ -146,7 +146,7 @@ func (a *Agent) Submit(request *Request, observer Observer) (*Pending, error) {
 	if err := a.saver.config.Dialer.CheckWrite(a.name); err != nil {
 		return nil, err
 	}
-	encoded, err := request.encode(a.saver.config.Encoder, math.MaxUint64)
+	encoded, err := request.encode(a.saver.config.Encoder, a.epoch, math.MaxUint64)
 	if err != nil {
 		return nil, err
 	}

@@ -39,6 +39,7 @@ type DurableChange struct {
 	change.Receipt
 	// Digest is the request digest, or zero if the source does not have it.
 	Digest change.Hash
+	Epoch  uint64
 	// segment holds the record. It is 0 if the source is a writer, which has the
 	// digest only of a record that it appended and still tracks.
 	segment protocol.SegmentID
@@ -48,6 +49,7 @@ type DurableChange struct {
 func (d *DurableChange) Code(c *codec.Coder) {
 	d.Receipt.Code(c)
 	c.Fixed(d.Digest[:])
+	codec.Uint(c, &d.Epoch)
 }
 
 // NewDurableChange returns the state of a change of which nothing more is known.
@@ -121,7 +123,7 @@ func (s *Saver) FindLocalChange(agent string, sequence uint64) (DurableChange, b
 	found := NewDurableChange(agent, sequence)
 	pending, isDurable := s.findPending(agent, sequence)
 	if pending != nil {
-		found.Digest = pending.digest
+		found.Digest, found.Epoch = pending.digest, pending.agent.epoch
 	}
 	return found, isDurable
 }
@@ -181,7 +183,7 @@ func (l *lookup) queryIndexers(ctx context.Context, wait time.Duration) (Durable
 	if err != nil {
 		return DurableChange{}, err
 	}
-	return DurableChange{published.Receipt, published.ComputeRequestDigest(), published.Segment}, nil
+	return DurableChange{published.Receipt, published.ComputeRequestDigest(), published.Epoch, published.Segment}, nil
 }
 
 func (l *lookup) searchLog(ctx context.Context, info *control.LogInfo) (DurableChange, error) {
@@ -230,7 +232,7 @@ func (l *lookup) readClosedSegment(ctx context.Context, segment *protocol.Segmen
 	if err != nil {
 		return found, fmt.Errorf("it is durable, but its header is unreadable: %s", apierror.From(err).Message)
 	}
-	found.Digest, found.segment = header.ComputeRequestDigest(), segment.ID
+	found.Digest, found.Epoch, found.segment = header.ComputeRequestDigest(), header.Epoch, segment.ID
 	return found, nil
 }
 

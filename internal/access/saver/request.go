@@ -96,12 +96,12 @@ func (r *Request) estimateRecordSize() int {
 }
 
 // encode hashes and compresses r. It holds no lock.
-func (r *Request) encode(encoder *content.Encoder, sequence uint64) (encoded encodedChange, err error) {
+func (r *Request) encode(encoder *content.Encoder, epoch, sequence uint64) (encoded encodedChange, err error) {
 	header, err := r.buildHeader(sequence)
 	if err != nil {
 		return encoded, err
 	}
-	header.UnixMilliseconds = uint64(max(time.Now().UnixMilli(), 0))
+	header.Epoch, header.UnixMilliseconds = epoch, uint64(max(time.Now().UnixMilli(), 0))
 	pooled := recordBufferPool.Get().(*[]byte)
 	defer recordBufferPool.Put(pooled)
 	// Growing the buffer of a large change would be one long copy, which cannot be preempted.

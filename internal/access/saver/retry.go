@@ -28,7 +28,7 @@ func (a *Agent) SubmitAt(ctx context.Context, sequence uint64, request *Request)
 	if err := validateSequence(sequence); err != nil {
 		return nil, err
 	}
-	encoded, err := request.encode(a.saver.config.Encoder, sequence)
+	encoded, err := request.encode(a.saver.config.Encoder, a.epoch, sequence)
 	if err != nil {
 		return nil, err
 	}
@@ -159,7 +159,7 @@ func (a *Agent) findExisting(ctx context.Context, sequence uint64, digest change
 	if endError != nil && !errors.Is(endError, apierror.Fenced) {
 		return nil, endError
 	}
-	found, err := a.saver.findDuplicate(ctx, a.name, sequence, digest)
+	found, err := a.saver.findDuplicate(ctx, a.name, a.epoch, sequence, digest)
 	if errors.Is(err, apierror.NotFound) && endError != nil {
 		return nil, endError
 	}
@@ -172,19 +172,23 @@ func (a *Agent) findExisting(ctx context.Context, sequence uint64, digest change
 // FindDuplicate returns the current receipt of sequence if that holds request,
 // and SequenceReused if it holds another change. NotFound means that no writer
 // other than the log's present owner can still make the sequence appear.
-func (s *Saver) FindDuplicate(ctx context.Context, agent string, sequence uint64, request *Request) (change.Receipt, error) {
+func (s *Saver) FindDuplicate(ctx context.Context, agent string, epoch, sequence uint64, request *Request) (change.Receipt, error) {
 	digest, err := request.computeDigest(sequence)
 	if err != nil {
 		return change.Receipt{}, err
 	}
-	found, err := s.findDuplicate(ctx, agent, sequence, digest)
+	found, err := s.findDuplicate(ctx, agent, epoch, sequence, digest)
 	return found.Receipt, err
 }
 
-func (s *Saver) findDuplicate(ctx context.Context, agent string, sequence uint64, digest change.Hash) (DurableChange, error) {
+func (s *Saver) findDuplicate(ctx context.Context, agent string, epoch, sequence uint64, digest change.Hash) (DurableChange, error) {
 	found, err := s.findChange(ctx, lookup{agent: agent, sequence: sequence, forRetry: true})
 	if err == nil && found.Digest != digest {
 		return DurableChange{}, newReusedError(agent, sequence)
+	}
+	if err == nil && found.Epoch > epoch {
+		return DurableChange{}, apierror.New(apierror.Fenced, "agent %s: epoch %d is fenced, and epoch %d saved sequence %d",
+			agent, epoch, found.Epoch, sequence)
 	}
 	return found, err
 }
@@ -217,11 +221,11 @@ func (s *Saver) resolveOutcome(ctx context.Context, pending *Pending) (change.Ou
 	reason, lastSegment, cause := agent.log.GetEndReason(), agent.log.GetSegmentID(), s.failure
 	s.mutex.Unlock()
 	if reason == writer.Fenced || reason == writer.Superseded {
-		found, err := s.findDuplicate(ctx, agent.name, pending.sequence, pending.digest)
+		found, err := s.findDuplicate(ctx, agent.name, agent.epoch, pending.sequence, pending.digest)
 		// Only an explicit sequence makes a later writer's equal change the same change.
 		isOfLaterWriter := errors.Is(err, apierror.SequenceReused) || err == nil && (found.segment == 0 || found.segment > lastSegment)
 		switch {
-		case errors.Is(err, apierror.NotFound), isOfLaterWriter && !pending.explicit:
+		case errors.Is(err, apierror.NotFound), errors.Is(err, apierror.Fenced), isOfLaterWriter && !pending.explicit:
 			return change.Outcome{}, agent.endError
 		case err == nil, errors.Is(err, apierror.SequenceReused):
 			return found.Outcome, err

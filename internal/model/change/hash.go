@@ -32,7 +32,7 @@ func appendString(input []byte, text string) []byte {
 	return append(binary.AppendUvarint(input, uint64(len(text))), text...)
 }
 
-// ComputeRequestDigest hashes what the agent asked for. It omits the time and
+// ComputeRequestDigest hashes what the agent asked for. It omits the time, the epoch and
 // the content encodings, which differ between retries of one change.
 func (h *Header) ComputeRequestDigest() Hash {
 	hasher := sha256.New()

@@ -9,8 +9,11 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
-// RuleVersion is the version of the header layout and of the conflict rule.
-const RuleVersion = 1
+// The versions of the header layout. Both have the same conflict rule.
+const (
+	headerVersionWithoutEpoch = 1
+	headerVersionWithEpoch    = 2
+)
 
 // Kind is the type of an operation.
 type Kind uint8
@@ -82,6 +85,8 @@ func (o *Operation) Code(c *codec.Coder) {
 type Header struct {
 	// UnixMilliseconds is the writer's clock. It is informational.
 	UnixMilliseconds uint64
+	// Epoch is the agent's epoch that saved the change, or 0 if the header does not say.
+	Epoch            uint64
 	RequiresPrevious bool
 	Message          string
 	Operations       []Operation
@@ -89,10 +94,17 @@ type Header struct {
 
 // Code implements codec.Value.
 func (h *Header) Code(c *codec.Coder) {
-	version := uint8(RuleVersion)
-	codec.Uint(c, &version)
-	if version != RuleVersion {
-		c.Fail("header has rule version %d, expected %d", version, RuleVersion)
+	version := uint8(headerVersionWithEpoch)
+	if h.Epoch == 0 {
+		version = headerVersionWithoutEpoch
+	}
+	switch codec.Uint(c, &version); {
+	case version == headerVersionWithEpoch:
+		codec.Uint(c, &h.Epoch)
+	case version != headerVersionWithoutEpoch:
+		c.Fail("header has rule version %d, expected %d or %d", version, headerVersionWithoutEpoch, headerVersionWithEpoch)
+	case c.IsDecoding():
+		h.Epoch = 0
 	}
 	codec.Uint(c, &h.UnixMilliseconds)
 	c.Bool(&h.RequiresPrevious)

@@ -125,7 +125,7 @@ func (c *saveCall) waitForReceipt(ctx context.Context, pending *saver.Pending) (
 
 // answerOtherEpoch serves a save whose epoch is not current: it can only be a retry.
 func (s *saveService) answerOtherEpoch(ctx context.Context, call *saveCall, currentEpoch uint64) (change.Receipt, error) {
-	receipt, err := s.saver.FindDuplicate(ctx, call.agent, call.sequence, &call.request)
+	receipt, err := s.saver.FindDuplicate(ctx, call.agent, call.epoch, call.sequence, &call.request)
 	if errors.Is(err, apierror.NotFound) {
 		return receipt, apierror.New(apierror.Fenced, "agent %s: got epoch %d, but the current epoch is %d", call.agent, call.epoch, currentEpoch)
 	}
@@ -187,7 +187,7 @@ func (s *saveService) saveWithoutSequencers(ctx context.Context, call *saveCall,
 	}
 	lookupContext, cancel := context.WithTimeout(ctx, routingTimeout)
 	defer cancel()
-	receipt, err := s.saver.FindDuplicate(lookupContext, call.agent, call.sequence, &call.request)
+	receipt, err := s.saver.FindDuplicate(lookupContext, call.agent, call.epoch, call.sequence, &call.request)
 	switch {
 	case err == nil:
 		return s.completeReceipt(ctx, call.changeTarget, receipt), nil

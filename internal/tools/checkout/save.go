@@ -44,8 +44,9 @@ type SaveResult struct {
 type pendingSave struct {
 	Agent    string `json:"agent"`
 	Sequence uint64 `json:"sequence"`
-	// RequestDigest tells this change from one that another user of the agent's name put at Sequence.
+	// RequestDigest and Epoch tell this change from one that another user of the agent's name put at Sequence.
 	RequestDigest client.Hash `json:"request_digest"`
+	Epoch         uint64      `json:"epoch"`
 }
 
 // preparedSave is a change, its header, and the records that result if it applies.
@@ -166,7 +167,7 @@ func (c *Checkout) sendChange(ctx context.Context, store *client.Client, agentNa
 
 func (c *Checkout) recordPendingSave(agent *client.Agent, prepared *preparedSave) error {
 	return c.updateState(func(state *transaction) error {
-		state.PendingSave = &pendingSave{agent.Name(), agent.NextSequence(), prepared.header.ComputeRequestDigest()}
+		state.PendingSave = &pendingSave{agent.Name(), agent.NextSequence(), prepared.header.ComputeRequestDigest(), agent.Epoch()}
 		for index, operation := range prepared.header.Operations {
 			if err := state.Bucket(savingBucket).Put([]byte(operation.Path), codec.Append(nil, &prepared.records[index])); err != nil {
 				return err
@@ -229,7 +230,7 @@ func findReceipt(ctx context.Context, store *client.Client, pending *pendingSave
 		return nil, err
 	}
 	published, err := store.GetChange(ctx, receipt.Position)
-	if err != nil || published.ComputeRequestDigest() != pending.RequestDigest {
+	if err != nil || published.ComputeRequestDigest() != pending.RequestDigest || published.Epoch != pending.Epoch {
 		return nil, err
 	}
 	return &receipt, nil

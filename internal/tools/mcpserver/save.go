@@ -91,6 +91,7 @@ func (t *tools) saveChange(ctx context.Context, input saveChangeInput) (any, err
 	}
 	receipt, err := pending.WaitForOutcome(ctx)
 	if err != nil && apierror.From(err).Code == apierror.Unavailable {
+		t.unresolvedSaves.Store(pending.Sequence(), pending)
 		return nil, fmt.Errorf("the change may still apply; do not save it again, but call get_outcome with sequence %d: %w", pending.Sequence(), err)
 	}
 	return receipt, err
@@ -102,5 +103,13 @@ type getOutcomeInput struct {
 }
 
 func (t *tools) getOutcome(ctx context.Context, input getOutcomeInput) (any, error) {
-	return t.store.GetReceipt(ctx, cmp.Or(input.Agent, t.agentName), input.Sequence)
+	agent := cmp.Or(input.Agent, t.agentName)
+	// Another writer of the agent may have taken the sequence, and its receipt would pass for this server's.
+	if pending, isUnresolved := t.unresolvedSaves.Load(input.Sequence); isUnresolved && agent == t.agentName {
+		if _, err := pending.(*client.Pending).WaitUntilDurable(ctx); err != nil {
+			return nil, err
+		}
+		t.unresolvedSaves.Delete(input.Sequence)
+	}
+	return t.store.GetReceipt(ctx, agent, input.Sequence)
 }

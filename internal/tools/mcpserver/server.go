@@ -31,6 +31,8 @@ type tools struct {
 	mutex sync.Mutex
 	// agent is opened by the first save, so that a reader's token suffices for the other tools.
 	agent *client.Agent
+	// unresolvedSaves maps the sequence of each save that timed out to its *client.Pending.
+	unresolvedSaves sync.Map
 }
 
 // New returns a server that saves as agentName.
