@@ -295,6 +295,7 @@ paths:
                         detail: {type: string}
                         shard: {type: integer}
                         disk_free_bytes: {type: integer}
+                        disk_unusable: {type: boolean}
         default: {$ref: "#/components/responses/Error"}
   /v1/cluster:
     get:

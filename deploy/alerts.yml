@@ -45,6 +45,14 @@ groups:
         expr: increase(cutlog_logserver_damaged_records_total[1h]) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} found damaged records; check its disk"}
+      - alert: CutlogDiskHangs
+        expr: cutlog_disk_pending_seconds > 5
+        labels: {severity: critical}
+        annotations: {summary: "The disk of {{ $labels.instance }} has not finished a write or flush for {{ $value }} s"}
+      - alert: CutlogConnectionLimit
+        expr: cutlog_connections > 0.9 * cutlog_connection_limit or increase(cutlog_refused_connections_total[5m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is at or near its limit of connections; raise its limit of open files"}
       - alert: CutlogDiskFills
         expr: predict_linear(cutlog_disk_free_bytes[30m], 4 * 3600) < 0 or cutlog_disk_free_bytes < 1e9
         for: 5m

@@ -10,9 +10,12 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/civet-labs/cutlog/internal/deploy/clusterfile"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/server/node"
 	"github.com/civet-labs/cutlog/internal/server/sequencer"
 )
 
@@ -58,6 +61,9 @@ func BootstrapSequencers(file *clusterfile.File, dataDirectory string, isSelecte
 		}
 		if err := sequencer.Bootstrap(directory, view, member.ID); err != nil {
 			return nil, fmt.Errorf("bootstrap %s: %w", member.Name, err)
+		}
+		if err := node.ClaimDirectory(vfs.Default, directory, view.ClusterID, member.ID); err != nil {
+			return nil, err
 		}
 		names = append(names, member.Name)
 	}

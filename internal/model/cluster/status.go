@@ -1,6 +1,11 @@
 package cluster
 
-import "github.com/civet-labs/cutlog/internal/platform/codec"
+import (
+	"slices"
+	"strings"
+
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+)
 
 // Health is what a node says about itself in heartbeats and on /readyz.
 type Health struct {
@@ -18,7 +23,12 @@ type Health struct {
 	DiskFull bool `json:"disk_full,omitempty"`
 
 	// The node runtime fills the remaining fields.
-	DiskFreeBytes uint64 `json:"disk_free_bytes"`
+
+	// DiskUnusable means that the disk hangs, or is too full for the role to start. The node is then not ready.
+	DiskUnusable bool `json:"disk_unusable,omitempty"`
+	// ResourceDetail is the part of Detail that is about the disk and the connections.
+	ResourceDetail string `json:"-"`
+	DiskFreeBytes  uint64 `json:"disk_free_bytes"`
 	// DiskBytesPerSecond is the recent rate at which free space falls.
 	DiskBytesPerSecond uint64 `json:"disk_bytes_per_second"`
 	// CPUMicroseconds is the user and system time of the process since its start.
@@ -35,10 +45,22 @@ func (h *Health) Code(c *codec.Coder) {
 	codec.Uint(c, &h.UnderReplicatedSegments)
 	c.Bool(&h.Backfilling)
 	c.Bool(&h.DiskFull)
+	c.Bool(&h.DiskUnusable)
+	c.String(&h.ResourceDetail)
 	codec.Uint(c, &h.DiskFreeBytes)
 	codec.Uint(c, &h.DiskBytesPerSecond)
 	codec.Uint(c, &h.CPUMicroseconds)
 	c.Bool(&h.Stopping)
+}
+
+// SetRoleState sets Ready and Detail from the role's own values, DiskUnusable and ResourceDetail.
+func (h *Health) SetRoleState(ready bool, detail string) {
+	h.Ready, h.Detail = ready && !h.DiskUnusable, JoinDetails(h.ResourceDetail, detail)
+}
+
+// JoinDetails joins the parts of a Detail that are not empty.
+func JoinDetails(parts ...string) string {
+	return strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), "; ")
 }
 
 // NodeStatus is one node in Status.

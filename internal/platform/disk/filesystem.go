@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// WrapFS returns a file system whose flushes go through flusher.
+// WrapFS returns a file system whose writes and flushes go through flusher.
 func WrapFS(fs vfs.FS, flusher *Flusher) vfs.FS { return flushingFS{fs, flusher} }
 
 type flushingFS struct {
@@ -23,15 +23,23 @@ func (fs flushingFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
 }
 
 func (fs flushingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	defer fs.flusher.endOperation(fs.flusher.beginOperation())
 	return fs.wrapFile(fs.FS.Create(name, category))
 }
 
 func (fs flushingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	defer fs.flusher.endOperation(fs.flusher.beginOperation())
 	return fs.wrapFile(fs.FS.OpenReadWrite(name, category, options...))
 }
 
 func (fs flushingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	defer fs.flusher.endOperation(fs.flusher.beginOperation())
 	return fs.wrapFile(fs.FS.ReuseForWrite(oldName, newName, category))
+}
+
+func (fs flushingFS) Rename(oldName, newName string) error {
+	defer fs.flusher.endOperation(fs.flusher.beginOperation())
+	return fs.FS.Rename(oldName, newName)
 }
 
 func (fs flushingFS) OpenDir(name string) (vfs.File, error) { return fs.wrapFile(fs.FS.OpenDir(name)) }
@@ -46,6 +54,26 @@ type flushingFile struct {
 func (f flushingFile) Sync() error { return f.flusher.Flush(f.File.Sync) }
 
 func (f flushingFile) SyncData() error { return f.flusher.Flush(f.File.SyncData) }
+
+func (f flushingFile) Write(data []byte) (int, error) {
+	defer f.flusher.endOperation(f.flusher.beginOperation())
+	return f.File.Write(data)
+}
+
+func (f flushingFile) WriteAt(data []byte, offset int64) (int, error) {
+	defer f.flusher.endOperation(f.flusher.beginOperation())
+	return f.File.WriteAt(data, offset)
+}
+
+func (f flushingFile) Preallocate(offset, length int64) error {
+	defer f.flusher.endOperation(f.flusher.beginOperation())
+	return f.File.Preallocate(offset, length)
+}
+
+func (f flushingFile) SyncTo(length int64) (bool, error) {
+	defer f.flusher.endOperation(f.flusher.beginOperation())
+	return f.File.SyncTo(length)
+}
 
 // SyncDirectory makes the creations, renames and deletions in a directory durable.
 func SyncDirectory(fs vfs.FS, path string) error {

@@ -62,6 +62,9 @@ type Listener struct{ net.Listener }
 // Accept implements net.Listener.
 func (l Listener) Accept() (net.Conn, error) { return countConnection(l.Listener.Accept()) }
 
+// GetSocket returns the socket below a connection of a Dialer or a Listener. The caller must still close connection itself.
+func GetSocket(connection net.Conn) *net.TCPConn { return connection.(*countedConnection).TCPConn }
+
 // GetConnectionCount returns the number of connections dialed or accepted so far.
 func GetConnectionCount() uint64 { return connectionCount.Load() }
 

@@ -12,16 +12,13 @@ import (
 // HeartbeatInterval is the period of a node's heartbeats to each sequencer.
 const HeartbeatInterval = 200 * time.Millisecond
 
-const (
-	diskSampleInterval = time.Second
-	// diskSampleCount samples make the window of the fill rate, which must span
-	// several preallocations of a log file.
-	diskSampleCount = 120
-)
-
 func (p *process) getHealth() cluster.Health {
 	health := p.getService().GetHealth()
-	health.DiskFreeBytes, health.DiskBytesPerSecond = p.diskFreeBytes.Load(), p.diskBytesPerSecond.Load()
+	space, pendingTime := p.diskSpace.Load(), p.flusher.GetPendingTime()
+	health.DiskFreeBytes, health.DiskBytesPerSecond = space.freeBytes, space.bytesPerSecond
+	health.DiskUnusable = health.DiskUnusable || p.storesData() && pendingTime >= hungDiskTime
+	health.ResourceDetail = cluster.JoinDetails(describePendingTime(pendingTime), space.describeProblem(), p.listener.describeProblem())
+	health.SetRoleState(health.Ready, health.Detail)
 	health.CPUMicroseconds = uint64(cputime.GetProcessTime().Microseconds())
 	if p.stopping.Load() {
 		health.Ready, health.Stopping, health.Detail = false, true, "stopping"
@@ -49,20 +46,4 @@ func RunPeriodically(ctx context.Context, interval time.Duration, work func()) {
 			return
 		}
 	}
-}
-
-// sampleDisk has its own goroutine, so that a stuck disk cannot stop heartbeats.
-func (p *process) sampleDisk(ctx context.Context) {
-	var samples []uint64
-	RunPeriodically(ctx, diskSampleInterval, func() {
-		usage, err := p.FS.GetDiskUsage(p.DataDirectory)
-		if err != nil {
-			p.Logger.Warn("cannot read the free disk space", "error", err)
-			return
-		}
-		samples = append(samples[max(len(samples)-diskSampleCount, 0):], usage.AvailBytes)
-		consumedBytes := samples[0] - min(samples[0], usage.AvailBytes)
-		p.diskFreeBytes.Store(usage.AvailBytes)
-		p.diskBytesPerSecond.Store(consumedBytes / uint64(max(len(samples)-1, 1)))
-	})
 }

@@ -21,8 +21,9 @@ func (p *process) establishIdentity(ctx context.Context) error {
 		return err
 	}
 	if saved != nil {
-		if clusterID := p.Views.Get().ClusterID; saved.View.ClusterID != clusterID {
-			return fmt.Errorf("data directory %s belongs to cluster %s, but the cluster file is for %s", p.DataDirectory, saved.View.ClusterID, clusterID)
+		claimant := owner{saved.Node, p.Views.Get().ClusterID} // the node's own ID is not known yet
+		if err := claimant.checkMatch(p.DataDirectory, owner{saved.Node, saved.View.ClusterID}); err != nil {
+			return err
 		}
 		p.Views.Update(&saved.View)
 	}
@@ -43,10 +44,14 @@ func (p *process) establishIdentity(ctx context.Context) error {
 		return fmt.Errorf("data directory %s belongs to node ID %d, but %s has ID %d", p.DataDirectory, saved.Node, p.Self.Name, p.Self.ID)
 	case p.Self.Removed:
 		return ErrRemoved
-	case saved == nil:
-		return errors.Join(p.saveState(p.Views.Get()), disk.SyncDirectory(p.FS, filepath.Dir(filepath.Clean(p.DataDirectory))))
 	}
-	return nil
+	if err = ClaimDirectory(p.FS, p.DataDirectory, p.Views.Get().ClusterID, p.Self.ID); err != nil || saved != nil {
+		return err
+	}
+	if err := p.saveState(p.Views.Get()); !disk.IsFullError(err) {
+		return err
+	}
+	return nil // watchViews saves it when there is space
 }
 
 func (p *process) saveState(view *cluster.View) error {
@@ -55,13 +60,20 @@ func (p *process) saveState(view *cluster.View) error {
 
 func (p *process) watchViews(ctx context.Context, stop context.CancelCauseFunc) {
 	p.Views.Follow(ctx, func(view *cluster.View) {
+		var err error
 		if view.Version > 0 {
-			if err := p.saveState(view); err != nil {
+			if err = p.saveState(view); err != nil {
 				p.Logger.Warn("cannot save the cluster view", "error", err)
 			}
 		}
 		if self, _ := view.FindNode(p.Self.ID); self.Removed {
 			stop(ErrRemoved)
+		}
+		for disk.IsFullError(err) && p.Views.Get() == view {
+			if time.Sleep(diskSampleInterval); ctx.Err() != nil {
+				return
+			}
+			err = p.saveState(view)
 		}
 	})
 }

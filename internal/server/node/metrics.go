@@ -1,6 +1,8 @@
 package node
 
 import (
+	"sync/atomic"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -16,9 +18,22 @@ func (p *process) registerMetrics() {
 		Name: "cutlog_node_info", Help: "The node's name, role and release.",
 		ConstLabels: prometheus.Labels{"name": p.Self.Name, "role": string(p.Self.Role), "version": version.Get()},
 	}).Set(1)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "cutlog_disk_free_bytes", Help: "Free space in the data directory's file system."},
-		func() float64 { return float64(p.diskFreeBytes.Load()) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "cutlog_node_ready", Help: "1 if the node can do its role's work."}, func() float64 {
+	addGauge := func(name, help string, read func() float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read)
+	}
+	addCounter := func(name, help string, count *atomic.Uint64) {
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(count.Load()) })
+	}
+	addGauge("cutlog_disk_free_bytes", "Free space in the data directory's file system.",
+		func() float64 { return float64(p.diskSpace.Load().freeBytes) })
+	addGauge("cutlog_disk_pending_seconds", "Age of the oldest write or flush that has not finished.",
+		func() float64 { return p.flusher.GetPendingTime().Seconds() })
+	addGauge("cutlog_connections", "Open inbound connections.", func() float64 { return float64(p.listener.countConnections()) })
+	addGauge("cutlog_connection_limit", "Inbound connections that the limit of open files allows.",
+		func() float64 { return float64(p.listener.getAdmissionLimit()) })
+	addCounter("cutlog_refused_connections_total", "Connections refused at the limit.", &p.listener.refusedCount)
+	addCounter("cutlog_evicted_connections_total", "Idle connections closed at the limit.", &p.listener.evictedCount)
+	addGauge("cutlog_node_ready", "1 if the node can do its role's work.", func() float64 {
 		if p.getHealth().Ready {
 			return 1
 		}

@@ -53,11 +53,12 @@ type process struct {
 	tlsConfig     *tls.Config
 	registry      *prometheus.Registry
 	authenticator *auth.Authenticator
+	listener      *limitedListener
 	endpoint      *transport.Endpoint
 	service       atomic.Pointer[Service]
 
-	stopping                          atomic.Bool
-	diskFreeBytes, diskBytesPerSecond atomic.Uint64
+	stopping  atomic.Bool
+	diskSpace atomic.Pointer[diskSpace]
 }
 
 // Run runs a node until ctx ends or the node fails.
@@ -67,6 +68,15 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	defer lock.Close()
+	for {
+		if err := runBoot(ctx, options); !errors.Is(err, errSpaceAvailable) {
+			return err
+		}
+	}
+}
+
+// runBoot runs the node under a new boot ID.
+func runBoot(ctx context.Context, options Options) error {
 	p, err := newProcess(ctx, options)
 	if err != nil {
 		return err
@@ -79,7 +89,7 @@ func Run(ctx context.Context, options Options) error {
 	defer listener.Close()
 	p.registerMetrics()
 	p.registerRoutes()
-	service, err := options.Roles[p.Self.Role](&p.Environment)
+	service, err := p.selectService()(&p.Environment)
 	if err != nil {
 		return fmt.Errorf("start %s: %w", p.Self.Name, err)
 	}
@@ -96,6 +106,7 @@ func newProcess(ctx context.Context, options Options) (*process, error) {
 		Views: cluster.NewNodeViewHolder(options.ClusterFile), ReplaceAfter: options.ReplaceAfter,
 		GrantKey: []byte(options.ClusterFile.ClusterID), startTime: time.Now(), mux: http.NewServeMux(),
 	}
+	p.diskSpace.Store(new(diskSpace))
 	p.flusher.SetLatency(options.FlushLatency)
 	p.FS = disk.WrapFS(vfs.Default, &p.flusher)
 	if options.Credentials != nil {
@@ -125,11 +136,19 @@ func (p *process) listen(ctx context.Context) (net.Listener, error) {
 		}
 		address = ":" + port
 	}
-	listener, err := transport.Listen(ctx, address)
-	if err != nil || p.tlsConfig == nil {
-		return listener, err
+	limit, err := computeConnectionLimit(p.Self.Role, len(p.Views.Get().Nodes))
+	if err != nil {
+		return nil, err
 	}
-	return tls.NewListener(listener, p.tlsConfig), nil
+	listener, err := transport.Listen(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	p.listener = newLimitedListener(listener, limit, p.Now)
+	if p.tlsConfig == nil {
+		return p.listener, nil
+	}
+	return tls.NewListener(p.listener, p.tlsConfig), nil
 }
 
 func (p *process) serve(ctx context.Context, listener net.Listener) error {
@@ -139,10 +158,12 @@ func (p *process) serve(ctx context.Context, listener net.Listener) error {
 	background, cancelBackground := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelBackground()
 	server := p.newHTTPServer()
+	server.Handler = p.listener.limitRequests(server.Handler)
 	defer server.Close()
 	go func() { stop(server.Serve(listener)) }()
 	go p.authenticator.Run(background)
 	go p.sampleDisk(background)
+	go p.probeDisk(background)
 	go tuneCollector(background)
 	go tuneProcessors(background, p.Self.Role)
 	go RunPeriodically(background, HeartbeatInterval, p.sendHeartbeat)

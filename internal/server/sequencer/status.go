@@ -60,7 +60,8 @@ func (m *Machine) observeNode(id cluster.NodeID) control.Observation {
 	switch {
 	case id == m.config.Self:
 		health, current := observed.health, m.GetHealth()
-		health.Ready, health.Detail, health.Position = current.Ready, current.Detail, current.Position
+		health.SetRoleState(current.Ready, current.Detail)
+		health.Position = current.Position
 		return control.Observation{Health: health}
 	case observed.isUp(m.now):
 		return control.Observation{Health: observed.health}

@@ -63,7 +63,7 @@ func (x *Index) makePebbleOptions() *pebble.Options {
 		CacheSize: 384 << 20, MemTableSize: 32 << 20, MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold: 12, L0StopWritesThreshold: 64, LBaseMaxBytes: 256 << 20,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
-		MaxOpenFiles:               4000,
+		MaxOpenFiles:               disk.GetDescriptorBudget() * 2 / 3,
 		// Otherwise each new memtable starts with one flush of the whole log, which stalls the disk's other users.
 		WALBytesPerSync: 256 << 10,
 		EventListener: &pebble.EventListener{

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/civet-labs/cutlog/internal/platform/disk"
 	"github.com/civet-labs/cutlog/internal/platform/prefetch"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 )
@@ -101,10 +102,6 @@ func (a *appender) run(ctx context.Context) error {
 	}
 }
 
-func isDiskFullError(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
-
 // commitBatch writes and flushes batch.Entries, and fills the other fields.
 func (a *appender) commitBatch(batch *Batch) error {
 	*batch = Batch{Entries: batch.Entries, DiskFull: true}
@@ -112,7 +109,7 @@ func (a *appender) commitBatch(batch *Batch) error {
 		return nil
 	}
 	err := a.writeEntries(batch.Entries)
-	if isDiskFullError(err) {
+	if disk.IsFullError(err) {
 		a.store.diskFull.Store(true)
 		if a.table != nil && a.offset > max(a.table.file.length.Load(), int64(fileHeaderBytes)) {
 			a.finishFile() // its end is unknown

@@ -5,9 +5,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// dropCachedPages makes the next reads of a flushed file come from the disk.
-func dropCachedPages(file vfs.File) {
+// dropCachedRange makes the next reads of flushed bytes come from the disk. A length of 0 reaches to the end.
+func dropCachedRange(file vfs.File, offset, length int64) {
 	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
-		_ = unix.Fadvise(int(descriptor), 0, 0, unix.FADV_DONTNEED) // only advice
+		_ = unix.Fadvise(int(descriptor), offset, length, unix.FADV_DONTNEED) // only advice
 	}
 }

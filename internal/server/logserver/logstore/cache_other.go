@@ -4,5 +4,5 @@ package logstore
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
-// dropCachedPages has an effect only on Linux.
-func dropCachedPages(vfs.File) {}
+// dropCachedRange has an effect only on Linux.
+func dropCachedRange(vfs.File, int64, int64) {}

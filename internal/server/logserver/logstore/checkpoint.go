@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/civet-labs/cutlog/internal/platform/disk"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 )
 
@@ -38,11 +40,16 @@ func (s *Store) runCheckpoints(ctx context.Context) (err error) {
 
 // writeCheckpoints moves the tables of finished files into the index.
 func (s *Store) writeCheckpoints() error {
+	if s.index.isReadOnly && disk.HasWorkingSpace(s.options.FS, s.options.Directory) {
+		if err := errors.Join(s.replaceIndex(nil), s.reopenIndex()); err != nil {
+			return err
+		}
+	}
 	for {
 		s.mutex.Lock()
 		finished := s.finishedTables
 		s.mutex.Unlock()
-		if len(finished) == 0 {
+		if len(finished) == 0 || s.index.isReadOnly {
 			return nil
 		}
 		table := finished[0]
@@ -117,6 +124,9 @@ func (s *Store) rebuildIndex(ctx context.Context) error {
 	s.indexIncomplete.Store(true)
 	if err := s.resetIndex(); err != nil {
 		return err
+	}
+	if s.index.isReadOnly {
+		return syscall.ENOSPC // the next start keeps every table in memory
 	}
 	files, tables := s.listFiles()
 	for _, file := range files {

@@ -48,7 +48,11 @@ var (
 
 // index locates the records of finished files. It has no write-ahead log: a
 // file whose rows were lost is scanned again.
-type index struct{ db *pebble.DB }
+type index struct {
+	db *pebble.DB
+	// isReadOnly is set on a full disk. The tables of unindexed files then stay in memory.
+	isReadOnly bool
+}
 
 // makeComparer returns the default order, in which the filters cover a record row's key without its file.
 func makeComparer() *pebble.Comparer {
@@ -62,21 +66,31 @@ func makeComparer() *pebble.Comparer {
 	return &comparer
 }
 
-func openIndex(fs vfs.FS, directory string, logger *slog.Logger, onCorruption func()) (*index, error) {
+func makeIndexOptions(fs vfs.FS, logger *slog.Logger, onCorruption func()) *pebble.Options {
 	options := &pebble.Options{
 		FS: fs, Logger: disk.PebbleLogger{Logger: logger}, DisableWAL: true, DisableTableStats: true,
 		CacheSize: indexCacheBytes, FlushSplitBytes: indexTableBytes, L0CompactionThreshold: 8, L0StopWritesThreshold: 1000,
-		FormatMajorVersion: pebble.FormatMinSupported, Comparer: makeComparer(),
+		FormatMajorVersion: pebble.FormatMinSupported, Comparer: makeComparer(), MaxOpenFiles: disk.GetDescriptorBudget() / 4,
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) { onCorruption() }},
 	}
 	options.TargetFileSizes[0] = indexTableBytes
 	// Every level spans all segments, so without filters a lookup reads a block of each. Other levels inherit this.
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(filterBitsPerKey)
+	return options
+}
+
+func openIndex(fs vfs.FS, directory string, logger *slog.Logger, onCorruption func()) (*index, error) {
+	options, isReadOnly := makeIndexOptions(fs, logger, onCorruption), !disk.HasWorkingSpace(fs, fs.PathDir(directory))
+	if _, err := fs.Stat(directory); isReadOnly && err != nil {
+		options.FS = vfs.NewMem() // an empty index that needs no space
+	} else {
+		options.ReadOnly = isReadOnly
+	}
 	db, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, err
 	}
-	x := &index{db}
+	x := &index{db, isReadOnly}
 	err = x.visitRows(versionRowTag, func(_, value []byte) error {
 		if !bytes.Equal(value, []byte{formatVersion}) {
 			return fmt.Errorf("%w: the index in %s has version %d, expected %d", ErrUnknownFormat, directory, value, formatVersion)

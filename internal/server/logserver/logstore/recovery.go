@@ -3,6 +3,7 @@ package logstore
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"syscall"
 
@@ -16,7 +17,7 @@ func (s *Store) recoverFiles() error {
 	}
 	indexedLengths, err := s.loadIndex()
 	// Only damage justifies a rebuild, which reads the whole log.
-	if errors.Is(err, ErrUnknownFormat) || isDiskFullError(err) || errors.Is(err, syscall.EMFILE) {
+	if errors.Is(err, ErrUnknownFormat) || disk.IsFullError(err) || errors.Is(err, syscall.EMFILE) {
 		return err
 	} else if err != nil {
 		s.options.Logger.Warn("rebuilding the record index from the log files", "error", err)
@@ -46,16 +47,29 @@ func (s *Store) recoverFiles() error {
 	return nil
 }
 
+func (s *Store) createLogDirectory() error {
+	if s.hasLogDirectory.Load() {
+		return nil
+	}
+	err := s.options.FS.MkdirAll(s.getLogDirectory(), 0o700)
+	if err == nil {
+		err = disk.SyncDirectory(s.options.FS, s.options.Directory)
+	}
+	s.hasLogDirectory.Store(err == nil)
+	return err
+}
+
 func (s *Store) loadFileList() error {
 	fs := s.options.FS
-	if err := fs.MkdirAll(s.getLogDirectory(), 0o700); err != nil {
+	if err := s.createLogDirectory(); err != nil {
+		if _, statError := fs.Stat(s.getLogDirectory()); disk.IsFullError(err) && errors.Is(statError, os.ErrNotExist) {
+			return nil // createFile tries again
+		}
 		return err
 	}
 	// A killed process may have created names that it did not flush.
-	for _, directory := range []string{s.options.Directory, s.getLogDirectory()} {
-		if err := disk.SyncDirectory(fs, directory); err != nil {
-			return err
-		}
+	if err := disk.SyncDirectory(fs, s.getLogDirectory()); err != nil {
+		return err
 	}
 	names, err := fs.List(s.getLogDirectory())
 	slices.Sort(names)

@@ -2,7 +2,6 @@ package logstore
 
 import (
 	"context"
-	"io"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -18,21 +17,31 @@ const (
 	// The pause also grows with the last pass, so that a small store is not read all the time.
 	scrubPauseFactor = 30
 	maxScrubPause    = time.Hour
+	// uncachedWindowBytes is the size of the kernel's largest cached pages, which it drops only whole.
+	uncachedWindowBytes = 2 << 20
 )
 
-// limitedReader reads at a bounded rate.
-type limitedReader struct {
+// scrubReader reads a file from the disk, at a bounded rate. It drops each window from the
+// page cache just before it reads it, so other readers miss at most that window.
+type scrubReader struct {
 	ctx     context.Context
-	source  io.Reader
+	source  vfs.File
 	limiter *rate.Limiter
+	offset  int64
 }
 
-func (r limitedReader) Read(buffer []byte) (int, error) {
-	buffer = buffer[:min(len(buffer), r.limiter.Burst())]
+func (r *scrubReader) Read(buffer []byte) (int, error) {
+	windowOffset := int(r.offset % uncachedWindowBytes)
+	buffer = buffer[:min(len(buffer), r.limiter.Burst(), uncachedWindowBytes-windowOffset)]
 	if err := r.limiter.WaitN(r.ctx, len(buffer)); err != nil {
 		return 0, err
 	}
-	return r.source.Read(buffer)
+	if windowOffset == 0 {
+		dropCachedRange(r.source, r.offset, uncachedWindowBytes)
+	}
+	count, err := r.source.Read(buffer)
+	r.offset += int64(count)
+	return count, err
 }
 
 // runScrub checks every file again and again, to find damage that nobody reads.
@@ -76,7 +85,7 @@ func (s *Store) findGaps(ctx context.Context, file *logFile, limiter *rate.Limit
 		return wholeFile
 	}
 	defer input.Close()
-	result, err := scanFile(limitedReader{ctx, input, limiter}, file.salt, length)
+	result, err := scanFile(&scrubReader{ctx: ctx, source: input, limiter: limiter}, file.salt, length)
 	if err != nil {
 		return wholeFile
 	}

@@ -104,6 +104,8 @@ type Store struct {
 	pendingCount atomic.Int64
 	// While diskFull is set every batch fails, so that a segment gets no gap.
 	diskFull atomic.Bool
+	// hasLogDirectory stays false while a new store waits for space.
+	hasLogDirectory atomic.Bool
 
 	// cachedFiles are the newest finished files, of cachedBytes in all. Only the writer of checkpoints uses them.
 	cachedFiles []*logFile
@@ -135,7 +137,10 @@ func Open(options Options) (*Store, error) {
 	options.CachedBytes = cmp.Or(options.CachedBytes, defaultCachedBytes)
 	options.ScrubBytesPerSecond = cmp.Or(options.ScrubBytesPerSecond, defaultScrubBytesPerSecond)
 	options.ScrubPause = cmp.Or(options.ScrubPause, defaultScrubPause)
-	s := &Store{options: options, descriptors: newDescriptorCache(maxOpenFiles), checkpointReady: make(chan struct{}, 1), indexDamaged: make(chan struct{}, 1)}
+	s := &Store{
+		options: options, descriptors: newDescriptorCache(min(maxOpenFiles, disk.GetDescriptorBudget()/2)),
+		checkpointReady: make(chan struct{}, 1), indexDamaged: make(chan struct{}, 1),
+	}
 	s.small, s.large = newAppender(s, false), newAppender(s, true)
 	if err := s.recoverFiles(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the log store in %s: %w", options.Directory, err), s.replaceIndex(nil))
@@ -153,7 +158,7 @@ func (s *Store) Run(ctx context.Context) error {
 	err := group.Wait()
 	if err == nil && !s.diskFull.Load() {
 		// With every file indexed, the next start scans nothing.
-		if err = s.writeCheckpoints(); err == nil {
+		if err = s.writeCheckpoints(); err == nil && !s.index.isReadOnly {
 			err = s.index.db.Flush()
 		}
 	}
@@ -204,6 +209,9 @@ func (s *Store) getFilePath(id fileID) string {
 
 // createFile creates the next log file and makes its name durable.
 func (s *Store) createFile() (vfs.File, *fileTable, error) {
+	if err := s.createLogDirectory(); err != nil {
+		return nil, nil, err
+	}
 	var salt [4]byte
 	rand.Read(salt[:])
 	// A salt of 0 would match every position of a block that was never written.

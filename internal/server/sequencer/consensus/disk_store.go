@@ -39,6 +39,7 @@ func (s *DiskStorage) openStore(generation uint64) (*diskStore, error) {
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		DisableWAL:                  true,
 		CacheSize:                   blockCacheBytes,
+		MaxOpenFiles:                disk.GetDescriptorBudget() / 4, // a snapshot transfer opens a second store
 		MemTableSize:                memtableBytes,
 		MemTableStopWritesThreshold: maxMemtables,
 		L0StopWritesThreshold:       maxLevel0Overlap,

@@ -1,0 +1,109 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/disk"
+)
+
+const (
+	// A write or flush in progress makes the node degraded after slowDiskTime, and not ready after hungDiskTime.
+	slowDiskTime      = 2 * time.Second
+	hungDiskTime      = 5 * time.Second
+	diskProbeInterval = 3 * time.Second
+	probeFileName     = "node.probe"
+
+	diskSampleInterval = time.Second
+	// diskSampleCount samples make the window of the fill rate, which must span
+	// several preallocations of a log file.
+	diskSampleCount = 120
+	// A disk with less than 1/lowSpaceDivisor free is nearly full below nearlyFullBytes, and is reported
+	// lowSpaceHorizon before it fills. Any other is reported fillHorizon before, from a whole window of samples.
+	lowSpaceDivisor     = 10
+	nearlyFullBytes     = 1 << 30
+	lowSpaceHorizon     = time.Hour
+	lowSpaceSampleCount = 10
+	fillHorizon         = 10 * time.Minute
+)
+
+// diskSpace describes the file system of the data directory.
+type diskSpace struct {
+	freeBytes, totalBytes, bytesPerSecond uint64
+	// sampleCount is the number of samples behind bytesPerSecond.
+	sampleCount int
+}
+
+// describeProblem returns "" unless the disk is nearly full or will be soon.
+func (s *diskSpace) describeProblem() string {
+	isLow := s.freeBytes < s.totalBytes/lowSpaceDivisor
+	var horizon time.Duration
+	switch {
+	case isLow && s.freeBytes < nearlyFullBytes:
+		return fmt.Sprintf("its disk is nearly full, with %d MiB free", s.freeBytes>>20)
+	case isLow && s.sampleCount >= lowSpaceSampleCount:
+		horizon = lowSpaceHorizon
+	case s.sampleCount >= diskSampleCount:
+		horizon = fillHorizon
+	}
+	if s.freeBytes >= s.bytesPerSecond*uint64(horizon.Seconds()) {
+		return ""
+	}
+	remaining := time.Duration(s.freeBytes/s.bytesPerSecond) * time.Second
+	return fmt.Sprintf("its disk will be full in %s at the current rate, with %d MiB free", remaining, s.freeBytes>>20)
+}
+
+func describePendingTime(pendingTime time.Duration) string {
+	if pendingTime < slowDiskTime {
+		return ""
+	}
+	return fmt.Sprintf("its disk has not finished a write or flush for %s", pendingTime.Truncate(time.Second))
+}
+
+// sampleDisk has its own goroutine, so that a stuck disk cannot stop heartbeats.
+func (p *process) sampleDisk(ctx context.Context) {
+	var samples []uint64
+	RunPeriodically(ctx, diskSampleInterval, func() {
+		usage, err := p.FS.GetDiskUsage(p.DataDirectory)
+		if err != nil {
+			p.Logger.Warn("cannot read the free disk space", "error", err)
+			return
+		}
+		samples = append(samples[max(len(samples)-diskSampleCount, 0):], usage.AvailBytes)
+		consumedBytes := samples[0] - min(samples[0], usage.AvailBytes)
+		p.diskSpace.Store(&diskSpace{usage.AvailBytes, usage.TotalBytes, consumedBytes / uint64(max(len(samples)-1, 1)), len(samples)})
+	})
+}
+
+func (p *process) storesData() bool {
+	return p.Self.Role != cluster.Gateway && p.Self.Role != cluster.Aggregator
+}
+
+// probeDisk flushes one byte after each interval in which the role has flushed nothing.
+// Otherwise an idle node's hung disk would show only when a save needs it.
+func (p *process) probeDisk(ctx context.Context) {
+	var flushCount uint64
+	RunPeriodically(ctx, diskProbeInterval, func() {
+		if p.Now() >= diskProbeInterval && p.flusher.GetFlushCount() == flushCount {
+			if err := p.writeProbe(); err != nil && !disk.IsFullError(err) {
+				p.Logger.Warn("cannot write to the data directory", "error", err)
+			}
+		}
+		flushCount = p.flusher.GetFlushCount()
+	})
+}
+
+func (p *process) writeProbe() error {
+	file, err := p.FS.OpenReadWrite(filepath.Join(p.DataDirectory, probeFileName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt([]byte{0}, 0)
+	return errors.Join(err, file.SyncData(), file.Close())
+}
