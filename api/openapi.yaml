@@ -321,6 +321,7 @@ paths:
     post:
       operationId: createToken
       summary: Create a token (admin; only in a cluster with credentials)
+      description: Needs the sequencer leader. The token is valid only in the current history.
       parameters:
         - {name: role, in: query, required: true, schema: {enum: [reader, writer, admin]}}
         - {name: agent, in: query, description: "A writer's agent name, or a name prefix followed by *.", schema: {type: string}}

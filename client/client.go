@@ -26,6 +26,8 @@ type Config struct {
 	Servers []string
 	// Token is a bearer token. The default is CUTLOG_TOKEN.
 	Token string
+	// TokenFile holds the token, and excludes Token. Unlike an empty Token, an empty file is an error.
+	TokenFile string
 	// CAFile is the PEM file of the cluster's certificate authority. The default is CUTLOG_CA_FILE.
 	CAFile string
 	// Tunnel sends all traffic through the gateways. Without it, the client does
@@ -65,8 +67,9 @@ type Client struct {
 // Dial gets the cluster's membership from a gateway. ctx bounds only the call.
 func Dial(ctx context.Context, config Config) (*Client, error) {
 	dialer, err := transport.Connect(ctx, transport.ClientConfig{
-		Servers: config.Servers, Token: config.Token, CAFile: config.CAFile, Tunnel: config.Tunnel, HistoryID: config.HistoryID,
-	}.ApplyDefaults())
+		Servers: config.Servers, Token: config.Token, TokenFile: config.TokenFile, CAFile: config.CAFile,
+		Tunnel: config.Tunnel, HistoryID: config.HistoryID,
+	})
 	if err != nil {
 		return nil, err
 	}

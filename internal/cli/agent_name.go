@@ -13,7 +13,10 @@ import (
 )
 
 func addAgentFlag(command *cobra.Command, defaultName string) *string {
-	return command.Flags().String("agent", "", "the agent's `name`; this fences its other writers (default $CUTLOG_AGENT, or "+defaultName+")")
+	name := new(string)
+	command.Flags().Var((*nonEmptyString)(name), "agent",
+		"the agent's `name`; this fences its other writers (default $CUTLOG_AGENT, or "+defaultName+")")
+	return name
 }
 
 // selectAgentName returns the agent that the user named or that the token is bound to. Otherwise it

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,23 +23,16 @@ type clientFlags struct {
 
 func addClientFlags(command *cobra.Command) *clientFlags {
 	flags := new(clientFlags)
-	command.Flags().StringSliceVar(&flags.servers, "server", nil, "gateway `URLs`, comma-separated (default $CUTLOG_SERVER or "+transport.DefaultServer+")")
-	command.Flags().StringVar(&flags.caFile, "ca-file", "", "the cluster's CA certificate `file` (default $CUTLOG_CA_FILE)")
-	command.Flags().StringVar(&flags.tokenFile, "token-file", "", "`file` that holds the token (default: the token in $CUTLOG_TOKEN)")
+	command.Flags().Var((*nonEmptyList)(&flags.servers), "server",
+		"gateway `URLs`, comma-separated (default $CUTLOG_SERVER or "+transport.DefaultServer+")")
+	command.Flags().Var((*nonEmptyString)(&flags.caFile), "ca-file", "the cluster's CA certificate `file` (default $CUTLOG_CA_FILE)")
+	command.Flags().Var((*nonEmptyString)(&flags.tokenFile), "token-file", "`file` that holds the token (default: the token in $CUTLOG_TOKEN)")
 	return flags
 }
 
 // getConfig returns the flags' values, with the environment's defaults applied.
 func (f *clientFlags) getConfig() (transport.ClientConfig, error) {
-	config := transport.ClientConfig{Servers: f.servers, CAFile: f.caFile}
-	if f.tokenFile != "" {
-		token, err := os.ReadFile(f.tokenFile)
-		if err != nil {
-			return config, err
-		}
-		config.Token = string(token)
-	}
-	return config.ApplyDefaults(), nil
+	return transport.ClientConfig{Servers: f.servers, CAFile: f.caFile, TokenFile: f.tokenFile}.ApplyDefaults()
 }
 
 // dialClient returns a public client with options and the flags' connection settings. The caller closes it.

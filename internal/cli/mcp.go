@@ -16,7 +16,8 @@ func newMCPCommand() *cobra.Command {
 		Use: "mcp", Short: "Serve read, list, save and history tools to a coding agent, over standard input and output", Args: refuseArguments,
 	}
 	flags := addClientFlags(command)
-	agent := command.Flags().String("agent", "", "the agent's `name` (default $CUTLOG_AGENT, or a new name)")
+	agent := new(string)
+	command.Flags().Var((*nonEmptyString)(agent), "agent", "the agent's `name` (default $CUTLOG_AGENT, or a new name)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		name, isDefault, err := flags.selectAgentName(*agent, defaultAgentName)
 		if err != nil {

@@ -1,14 +1,21 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
 	"net/http"
 	"net/url"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
@@ -33,15 +40,16 @@ func newTokenCreateCommand() *cobra.Command {
 	var request auth.TokenRequest
 	command.Flags().StringVar(&request.Role, "role", "", "reader, writer or admin")
 	command.Flags().StringVar(&request.Agent, "agent", "", "a writer's agent `name`, or a prefix followed by *")
-	directory := command.Flags().String("cluster-dir", "", "sign with the cluster key in this `directory`, which cluster init wrote")
+	var directory string
+	command.Flags().Var((*nonEmptyString)(&directory), "cluster-dir", "sign with the cluster key in this `directory`, which cluster init wrote")
 	cobra.CheckErr(command.MarkFlagRequired("role"))
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if err := request.Validate(); err != nil {
 			return newUsageError("%v", err)
 		}
 		var token auth.Token
-		if *directory != "" {
-			token, err = signTokenOffline(*directory, request)
+		if directory != "" {
+			token, err = signTokenOffline(directory, request)
 		} else {
 			err = runAdminRequest(command, flags, func(ctx context.Context, dialer *transport.Dialer) (err error) {
 				token, err = requestToken(ctx, dialer, request)
@@ -70,7 +78,7 @@ func signTokenOffline(directory string, request auth.TokenRequest) (auth.Token, 
 
 func requestToken(ctx context.Context, dialer *transport.Dialer, request auth.TokenRequest) (token auth.Token, err error) {
 	path := node.TokensPath + "?" + url.Values{"role": {request.Role}, "agent": {request.Agent}}.Encode()
-	response, err := dialer.DoHedged(ctx, dialer.Views.Get().ListNodes(cluster.Gateway), time.Second, transport.Request{Method: http.MethodPost, Path: path})
+	response, err := dialer.DoOnRole(ctx, cluster.Gateway, time.Second, transport.Request{Method: http.MethodPost, Path: path})
 	if err != nil {
 		return token, err
 	}
@@ -82,17 +90,61 @@ func requestToken(ctx context.Context, dialer *transport.Dialer, request auth.To
 func newTokenRevokeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "revoke ID", Short: "Revoke a token, on open connections too", Args: cobra.ExactArgs(1)}
 	flags := addClientFlags(command)
+	var directory string
+	command.Flags().Var((*nonEmptyString)(&directory), "cluster-dir",
+		"also record the revocation in this `directory`, which cluster init wrote (default: that of the CA file, if it is one)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		id := arguments[0]
 		if err := auth.ValidateTokenID(id); err != nil {
 			return newUsageError("%v", err)
 		}
-		return runAdminRequest(command, flags, func(ctx context.Context, dialer *transport.Dialer) error {
-			if err := control.NewClient(dialer).RevokeToken(ctx, id); err != nil {
-				return err
+		config, err := flags.getConfig()
+		if err != nil {
+			return err
+		}
+		credentialDirectories, err := listCredentialDirectories(directory, config.CAFile)
+		if err != nil {
+			return err
+		}
+		err = runAdminRequest(command, flags, func(ctx context.Context, dialer *transport.Dialer) error {
+			err := control.NewClient(dialer).RevokeToken(ctx, id)
+			// A token that revokes itself loses its connection before the response.
+			if caller, _ := auth.ParseToken(config.Token); caller.TokenID == id && errors.Is(err, apierror.Unauthenticated) {
+				return nil
 			}
-			return printText(command, "revoked token %s\n", id)
+			return err
 		})
+		if err != nil {
+			return err
+		}
+		for _, credentialDirectory := range credentialDirectories {
+			if err := auth.RecordRevocations(credentialDirectory, []string{id}); err != nil {
+				return fmt.Errorf("the cluster revoked token %s, but recording that with the credentials failed: %w", id, err)
+			}
+		}
+		return printText(command, "revoked token %s\n", id)
 	}
 	return command
+}
+
+// listCredentialDirectories returns the operator's cluster directory and its hosts' directories,
+// from which a later cluster may be installed. Without clusterDirectory, it looks beside caFile.
+func listCredentialDirectories(clusterDirectory, caFile string) ([]string, error) {
+	directory := cmp.Or(clusterDirectory, filepath.Dir(caFile))
+	if _, err := auth.LoadAuthority(directory); clusterDirectory == "" && (caFile == "" || err != nil) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	directories := []string{directory}
+	hosts, err := os.ReadDir(filepath.Join(directory, hostsDirectoryName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, host := range hosts {
+		if host.IsDir() {
+			directories = append(directories, filepath.Join(directory, hostsDirectoryName, host.Name()))
+		}
+	}
+	return directories, nil
 }

@@ -10,13 +10,24 @@ import (
 func init() {
 	register[Heartbeat](50)
 	register[UpdateView](51)
+	register[AcknowledgeHeartbeat](55)
+	register[ReportReach](56)
 }
+
+const (
+	// HeartbeatsPerAcknowledgement is the Heartbeat.UnacknowledgedCount from which a sequencer responds with AcknowledgeHeartbeat.
+	HeartbeatsPerAcknowledgement = 5
+	// At MaxUnacknowledgedCount, the sequencer's messages count as not reaching the node.
+	MaxUnacknowledgedCount = 2 * HeartbeatsPerAcknowledgement
+)
 
 // Heartbeat reports a node's liveness. A sequencer with a newer view answers UpdateView.
 type Heartbeat struct {
 	Boot        BootID
 	ViewVersion uint64
 	Health      cluster.Health
+	// UnacknowledgedCount counts the heartbeats to this sequencer since its last AcknowledgeHeartbeat.
+	UnacknowledgedCount uint32
 }
 
 // Code implements codec.Value.
@@ -24,6 +35,24 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Boot)
 	codec.Uint(c, &m.ViewVersion)
 	m.Health.Code(c)
+	codec.Uint(c, &m.UnacknowledgedCount)
+}
+
+// AcknowledgeHeartbeat shows a node that a sequencer's messages reach it.
+type AcknowledgeHeartbeat struct{}
+
+// Code implements codec.Value.
+func (*AcknowledgeHeartbeat) Code(*codec.Coder) {}
+
+// ReportReach tells the leader how much of the cluster a follower exchanges messages with.
+type ReportReach struct {
+	// Counts are in order of importance, and compare lexicographically.
+	Counts []uint32
+}
+
+// Code implements codec.Value.
+func (m *ReportReach) Code(c *codec.Coder) {
+	codec.Slice(c, &m.Counts, codec.Uint)
 }
 
 // UpdateView carries a committed view.

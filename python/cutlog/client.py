@@ -15,7 +15,7 @@ from .agent import Agent
 from .archive import read_archive
 from .errors import CutlogError
 from .model import JSON, Change, Difference, Entry, File, Head, Mode, Receipt, encode_text
-from .transport import Query, Request, Transport, read_json_lines
+from .transport import Query, Request, Transport, read_json_lines, trim_token
 
 DEFAULT_SERVER = "http://127.0.0.1:7420"
 # A delayed tag write could undo a later one, so it fails over later than other requests.
@@ -50,11 +50,20 @@ class Client:
         timeout: float = 60.0,
         history_id: str | None = None,
     ) -> None:
-        servers = servers or os.environ.get("CUTLOG_SERVER") or DEFAULT_SERVER
+        # Only None selects a default, which may be another cluster or identity.
+        if token is not None and not trim_token(token):
+            raise ValueError("token is empty; pass None to use CUTLOG_TOKEN")
+        for name, value in (("ca_file", ca_file), ("history_id", history_id)):
+            if value == "":
+                raise ValueError(f"{name} is empty; pass None to use its default")
+        if servers is None:
+            servers = os.environ.get("CUTLOG_SERVER", DEFAULT_SERVER)
+            if not servers:
+                raise ValueError(f"CUTLOG_SERVER is empty; unset it to use {DEFAULT_SERVER}")
         self._transport = Transport(
             servers.split(",") if isinstance(servers, str) else servers,
-            token or os.environ.get("CUTLOG_TOKEN"),
-            ca_file or os.environ.get("CUTLOG_CA_FILE") or None,
+            trim_token(token or os.environ.get("CUTLOG_TOKEN", "")),
+            ca_file or os.environ.get("CUTLOG_CA_FILE"),
             timeout,
             history_id or os.environ.get("CUTLOG_HISTORY"),
         )

@@ -47,6 +47,10 @@ def parse_error(fields: JSON) -> CutlogError:
     return CutlogError(fields["error"]["code"], fields["error"]["message"])
 
 
+def trim_token(text: str) -> str:
+    return text.removeprefix("\ufeff").strip()
+
+
 def sleep_backoff(failure_count: int) -> None:
     time.sleep(random.uniform(0, min(0.002 * 2 ** min(failure_count, 10), MAX_BACKOFF_SECONDS)))
 
@@ -81,8 +85,10 @@ class Transport:
         if not self._urls or any(url.scheme not in ("http", "https") or not url.hostname for url in self._urls):
             raise ValueError(f"servers is {servers!r}, expected URLs such as http://127.0.0.1:7420")
         uses_tls = any(url.scheme == "https" for url in self._urls)
+        if uses_tls and ca_file == "":
+            raise ValueError("CUTLOG_CA_FILE is empty; unset it to trust the system's certificates")
         self._tls = ssl.create_default_context(cafile=ca_file) if uses_tls else None
-        self._tls_headers = {"Authorization": f"Bearer {token.strip()}"} if token else {}
+        self._tls_headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._idle: list[deque[http.client.HTTPConnection]] = [deque() for _ in self._urls]
         self._server_index = random.randrange(len(self._urls))
         _transports.add(self)

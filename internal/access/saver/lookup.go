@@ -265,7 +265,7 @@ func (l *lookup) queryGateways(ctx context.Context, cause error) (found DurableC
 	defer cancel()
 	dialer := l.saver.config.Dialer
 	path := fmt.Sprintf("%s?agent=%s&sequence=%d", DurablePath, url.QueryEscape(l.agent), l.sequence)
-	response, err := dialer.DoHedged(ctx, dialer.Views.Get().ListNodes(cluster.Gateway), gatewayHedgeDelay, transport.Request{Method: http.MethodGet, Path: path})
+	response, err := dialer.DoOnRole(ctx, cluster.Gateway, gatewayHedgeDelay, transport.Request{Method: http.MethodGet, Path: path})
 	if err != nil {
 		return found, cause
 	}

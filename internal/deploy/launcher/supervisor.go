@@ -26,8 +26,8 @@ func Supervise(ctx context.Context, host string, options NodeOptions, dialer *tr
 	node.RestoreViews(options.DataDirectory, dialer.Views)
 	group.Go(func() {
 		node.RunPeriodically(ctx, viewPollInterval, func() {
-			if err := dialer.FetchView(ctx); err != nil && ctx.Err() == nil {
-				logger.Warn("cannot fetch the cluster view", "error", err)
+			if poll := dialer.PollViews(ctx); len(poll.Responders) == 0 && ctx.Err() == nil {
+				logger.Warn("cannot fetch the cluster view", "error", poll.Err)
 			}
 		})
 	})

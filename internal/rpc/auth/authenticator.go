@@ -29,6 +29,8 @@ type Authenticator struct {
 	mutex sync.RWMutex
 	// sessions holds verified tokens only, so the tokens issued bound its size.
 	sessions map[string]*Session
+	// checkedView revokes none of sessions.
+	checkedView *cluster.View
 }
 
 // NewAuthenticator returns an Authenticator. Run must be running for revocation to work.
@@ -59,24 +61,20 @@ func (a *Authenticator) Authenticate(request *http.Request) (*Session, error) {
 
 func (a *Authenticator) authenticateToken(token string) (*Session, error) {
 	a.mutex.RLock()
-	session := a.sessions[token]
+	session, checkedView := a.sessions[token], a.checkedView
 	a.mutex.RUnlock()
-	if session != nil {
+	if session != nil && checkedView == a.views.Get() {
 		return session, nil
 	}
-	principal, err := verifyToken(a.credentials.Key, token)
+	principal, err := a.verifySignature(token)
 	if err != nil {
 		return nil, err
 	}
-	// The view is read under the mutex: either it lists the revocation, or Run
-	// has yet to take the mutex for it and will find this session.
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	view := a.views.Get()
+	a.endRevokedSessions()
 	switch {
-	case view.Version == 0:
-		return nil, apierror.New(apierror.Unavailable, "this node has not yet received the list of revoked tokens from a sequencer")
-	case slices.Contains(view.RevokedTokens, principal.TokenID):
+	case slices.Contains(a.checkedView.RevokedTokens, principal.TokenID), slices.Contains(a.credentials.RevokedTokens, principal.TokenID):
 		return nil, apierror.New(apierror.Unauthenticated, "token %s is revoked", principal.TokenID)
 	case a.sessions[token] == nil:
 		session = &Session{Principal: principal}
@@ -86,17 +84,38 @@ func (a *Authenticator) authenticateToken(token string) (*Session, error) {
 	return a.sessions[token], nil
 }
 
+func (a *Authenticator) verifySignature(token string) (Principal, error) {
+	if principal, err := verifyToken(a.credentials.Key, token); err == nil {
+		return principal, nil
+	}
+	historyID := a.views.Get().HistoryID
+	if historyID == "" {
+		return Principal{}, apierror.New(apierror.Unavailable, "this node cannot verify the token until it has received the history ID")
+	}
+	return verifyToken(DeriveHistoryKey(a.credentials.Key, historyID), token)
+}
+
+// endRevokedSessions needs a.mutex.
+func (a *Authenticator) endRevokedSessions() {
+	view := a.views.Get()
+	if view == a.checkedView {
+		return
+	}
+	a.checkedView = view
+	for token, session := range a.sessions {
+		if slices.Contains(view.RevokedTokens, session.TokenID) {
+			session.revoke()
+			delete(a.sessions, token)
+		}
+	}
+}
+
 // Run ends the sessions of revoked tokens, until ctx ends.
 func (a *Authenticator) Run(ctx context.Context) {
-	a.views.Follow(ctx, func(view *cluster.View) {
+	a.views.Follow(ctx, func(*cluster.View) {
 		a.mutex.Lock()
-		for token, session := range a.sessions {
-			if slices.Contains(view.RevokedTokens, session.TokenID) {
-				session.revoke()
-				delete(a.sessions, token)
-			}
-		}
-		a.mutex.Unlock()
+		defer a.mutex.Unlock()
+		a.endRevokedSessions()
 	})
 }
 

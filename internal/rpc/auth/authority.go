@@ -24,8 +24,9 @@ const (
 
 // Authority is a cluster's certificate authority and its cluster key.
 type Authority struct {
-	Key         []byte
-	certificate tls.Certificate
+	Key           []byte
+	certificate   tls.Certificate
+	revokedTokens []string
 }
 
 // CreateAuthority writes a new authority into directory.
@@ -54,7 +55,8 @@ func LoadAuthority(directory string) (*Authority, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the certificate authority in %s: %w", directory, err)
 	}
-	return &Authority{Key: key, certificate: certificate}, nil
+	revokedTokens, err := LoadRevocations(directory)
+	return &Authority{Key: key, certificate: certificate, revokedTokens: revokedTokens}, err
 }
 
 // IssueCredentials writes the credentials of a host, which is a DNS name or an IP address.
@@ -72,7 +74,8 @@ func (a *Authority) IssueCredentials(directory, host string) error {
 	return errors.Join(
 		writeCertificate(directory, HostFile, HostKeyFile, template, &a.certificate),
 		writePEM(directory, CAFile, "CERTIFICATE", a.certificate.Leaf.Raw),
-		writePEM(directory, ClusterKeyFile, clusterKeyBlock, a.Key))
+		writePEM(directory, ClusterKeyFile, clusterKeyBlock, a.Key),
+		RecordRevocations(directory, a.revokedTokens))
 }
 
 // writeCertificate signs a new key with issuer, or with itself if issuer is nil.

@@ -26,7 +26,11 @@ const (
 // Credentials are the secrets of one host.
 type Credentials struct {
 	// Key signs tokens and segment grants.
-	Key         []byte
+	Key []byte
+	// Directory is where the credentials were loaded from, and RevokedTokens what it recorded then.
+	Directory     string
+	RevokedTokens []string
+
 	certificate tls.Certificate
 	roots       *x509.CertPool
 }
@@ -45,7 +49,11 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the host certificate in %s: %w", directory, err)
 	}
-	return &Credentials{Key: key, certificate: certificate, roots: roots}, nil
+	revokedTokens, err := LoadRevocations(directory)
+	if err != nil {
+		return nil, err
+	}
+	return &Credentials{Key: key, Directory: directory, RevokedTokens: revokedTokens, certificate: certificate, roots: roots}, nil
 }
 
 // LoadClusterKey reads the cluster key in a credentials directory.

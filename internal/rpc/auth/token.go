@@ -13,8 +13,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 )
 
-// A token is "cutlog1:ID:ROLE:AGENT:MAC". Any node verifies it with the cluster
-// key alone; only revocation needs the sequencers.
+// A token is "cutlog1:ID:ROLE:AGENT:MAC". A gateway signs it with the history's key. Offline, where
+// there may be no history yet, the cluster key signs it.
 const (
 	tokenVersion = "cutlog1"
 	tokenIDBytes = 8
@@ -32,6 +32,11 @@ func computeTokenMAC(key []byte, claims string) string {
 	mac := hmac.New(sha256.New, key)
 	mac.Write([]byte(claims))
 	return base64.RawURLEncoding.EncodeToString(mac.Sum(nil))
+}
+
+// DeriveHistoryKey returns the key of the tokens that end with one history.
+func DeriveHistoryKey(clusterKey []byte, historyID string) []byte {
+	return []byte(computeTokenMAC(clusterKey, "history:"+historyID))
 }
 
 // TokenRequest describes a token to create.
@@ -99,7 +104,7 @@ func verifyToken(key []byte, token string) (Principal, error) {
 	}
 	split := strings.LastIndexByte(token, ':')
 	if !hmac.Equal([]byte(token[split+1:]), []byte(computeTokenMAC(key, token[:split]))) {
-		return Principal{}, apierror.New(apierror.Unauthenticated, "the token was not issued by this cluster")
+		return Principal{}, apierror.New(apierror.Unauthenticated, "the token was not issued by this cluster, or was issued before the cluster was re-created")
 	}
 	return principal, nil
 }

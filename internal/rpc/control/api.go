@@ -13,16 +13,17 @@ import (
 // The routes of a sequencer. Only the leader serves those other than
 // StatusPath and OverrideGatePath; any other sequencer answers unavailable.
 const (
-	StatusPath       = "/internal/status"
-	TagsPath         = "/internal/tags"
-	PutTagPath       = "/internal/tags/put"
-	DeleteTagPath    = "/internal/tags/delete"
-	LogPath          = "/internal/log"
-	OwnersPath       = "/internal/owners"
-	AddNodesPath     = "/internal/nodes/add"
-	RemoveNodePath   = "/internal/nodes/remove"
-	RevokeTokenPath  = "/internal/tokens/revoke"
-	OverrideGatePath = "/internal/gate/override"
+	StatusPath        = "/internal/status"
+	TagsPath          = "/internal/tags"
+	PutTagPath        = "/internal/tags/put"
+	DeleteTagPath     = "/internal/tags/delete"
+	LogPath           = "/internal/log"
+	OwnersPath        = "/internal/owners"
+	CommittedViewPath = "/internal/view/committed"
+	AddNodesPath      = "/internal/nodes/add"
+	RemoveNodePath    = "/internal/nodes/remove"
+	RevokeTokenPath   = "/internal/tokens/revoke"
+	OverrideGatePath  = "/internal/gate/override"
 )
 
 // Limits of the replicated state.

@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -16,14 +15,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
-const (
-	// hedgeDelay is how long a sequencer may be silent before the next is asked too.
-	hedgeDelay = 100 * time.Millisecond
-	// refreshDelay is how long a call may take before the client fetches the view.
-	refreshDelay = 400 * time.Millisecond
-)
-
-var errViewChanged = errors.New("the cluster view changed")
+// hedgeDelay is how long a sequencer may be silent before the next is asked too.
+const hedgeDelay = 100 * time.Millisecond
 
 // Client calls the sequencers. It finds the leader and retries until the
 // context ends. It is safe for concurrent use.
@@ -60,29 +53,7 @@ func (c *Client) callLeader(ctx context.Context, method, path string, request *R
 	}
 	ctx, cancel := c.dialer.BindContext(ctx)
 	defer cancel()
-	// Sequencers that do not answer may have been replaced.
-	defer time.AfterFunc(refreshDelay, c.dialer.RefreshView).Stop()
-	for {
-		err := c.callInCurrentView(ctx, transport.Request{Method: method, Path: path, Body: body}, result)
-		if !errors.Is(err, errViewChanged) || ctx.Err() != nil {
-			return err
-		}
-	}
-}
-
-// callInCurrentView returns errViewChanged if the view changes before a sequencer has answered.
-func (c *Client) callInCurrentView(ctx context.Context, request transport.Request, result any) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	view, changed := c.dialer.Views.Watch()
-	go func() {
-		select {
-		case <-changed:
-			cancel(errViewChanged)
-		case <-ctx.Done():
-		}
-	}()
-	response, leader, err := c.dialer.DoHedgedWithNode(ctx, c.listSequencers(view), hedgeDelay, request)
+	response, leader, err := c.dialer.DoHedged(ctx, c.listSequencers, hedgeDelay, transport.Request{Method: method, Path: path, Body: body})
 	if err != nil {
 		return err
 	}
@@ -179,7 +150,17 @@ func (c *Client) OverrideGate(ctx context.Context, sequencer cluster.NodeID) err
 	return decodeResponse(response, nil)
 }
 
-// RevokeToken adds a token ID to the view's revoked tokens.
+// FetchCommittedView updates the dialer's view with a linearizable read. It needs a node's rights.
+func (c *Client) FetchCommittedView(ctx context.Context) error {
+	var view cluster.View
+	err := c.callLeader(ctx, http.MethodGet, CommittedViewPath, nil, &view)
+	if err == nil {
+		c.dialer.Views.Update(&view)
+	}
+	return err
+}
+
+// RevokeToken adds a token ID to the view's revoked tokens, and returns once the nodes that are up have that view.
 func (c *Client) RevokeToken(ctx context.Context, tokenID string) error {
 	_, err := c.changeView(ctx, RevokeTokenPath, Request{Name: tokenID})
 	return err

@@ -6,7 +6,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
@@ -41,18 +40,19 @@ func NewNodeClient(dialer *transport.Dialer, node cluster.NodeID) *Client {
 	})
 }
 
+func listIndexersInRandomOrder(view *cluster.View) []cluster.NodeID {
+	nodes := view.ListNodes(cluster.Indexer)
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes
+}
+
 // exchangeHedged also covers an indexer that stops in the middle of an answer,
 // which the dialer's hedging does not: that ends with the response header.
 func exchangeHedged(ctx context.Context, dialer *transport.Dialer, request transport.Request) ([]byte, error) {
 	ctx, cancel := dialer.BindContext(ctx)
 	defer cancel()
 	for attempt := 0; ; attempt++ {
-		nodes := dialer.Views.Get().ListNodes(cluster.Indexer)
-		if len(nodes) > 1 {
-			first := rand.IntN(len(nodes))
-			nodes = slices.Concat(nodes[first:], nodes[:first])
-		}
-		response, node, err := dialer.DoHedgedWithNode(ctx, nodes, hedgeDelay, request)
+		response, node, err := dialer.DoHedged(ctx, listIndexersInRandomOrder, hedgeDelay, request)
 		if err != nil {
 			return nil, err
 		}

@@ -132,26 +132,41 @@ func (d *Dialer) OrderBySpeed(nodes []cluster.NodeID) []cluster.NodeID {
 	return append(fastNodes, slowNodes...)
 }
 
-// DoHedged sends an idempotent request to nodes in order, moving on to the next
-// after hedgeDelay or a retryable failure, and returns the first definite
-// answer. It retries until ctx ends. The caller closes the body.
-func (d *Dialer) DoHedged(ctx context.Context, nodes []cluster.NodeID, hedgeDelay time.Duration, request Request) (*http.Response, error) {
-	response, _, err := d.DoHedgedWithNode(ctx, nodes, hedgeDelay, request)
+// DoOnRole is DoHedged for the nodes of one role.
+func (d *Dialer) DoOnRole(ctx context.Context, role cluster.Role, hedgeDelay time.Duration, request Request) (*http.Response, error) {
+	response, _, err := d.DoHedged(ctx, func(view *cluster.View) []cluster.NodeID { return view.ListNodes(role) }, hedgeDelay, request)
 	return response, err
 }
 
-// DoHedgedWithNode is DoHedged, and also returns the node that answered.
-func (d *Dialer) DoHedgedWithNode(ctx context.Context, nodes []cluster.NodeID, hedgeDelay time.Duration, request Request) (*http.Response, cluster.NodeID, error) {
-	if len(nodes) == 0 {
-		d.RefreshView()
-		return nil, 0, apierror.New(apierror.Unavailable, "no node in the cluster view serves %s", request.Path)
+// NodeSelector returns the nodes of a view that can serve a request, in order of preference.
+type NodeSelector func(*cluster.View) []cluster.NodeID
+
+// DoHedged sends an idempotent request to the selected nodes in order, moving on to the next after hedgeDelay or a retryable
+// failure, and returns the first definite response and its node. It retries until ctx ends, and selects again when a view
+// adds a node. The caller closes the body.
+func (d *Dialer) DoHedged(
+	ctx context.Context, selectNodes NodeSelector, hedgeDelay time.Duration, request Request,
+) (*http.Response, cluster.NodeID, error) {
+	for {
+		nodes := d.OrderBySpeed(selectNodes(d.Views.Get()))
+		if len(nodes) == 0 {
+			d.RefreshView()
+			return nil, 0, apierror.New(apierror.Unavailable, "no node in the cluster view serves %s", request.Path)
+		}
+		round := d.startRound(ctx, nodes, selectNodes)
+		result := hedgeAttempts(round.ctx, len(nodes), hedgeDelay, true, func(ctx context.Context, index int) (*http.Response, error) {
+			response, err := d.Do(ctx, nodes[index], request)
+			if err != nil {
+				round.hasFailure.Store(true)
+			}
+			return response, err
+		})
+		if isOutdated := round.finish(&result); isOutdated && ctx.Err() == nil {
+			continue
+		}
+		for _, overtaken := range nodes[:result.index] {
+			d.MarkSlow(overtaken)
+		}
+		return result.response, nodes[result.index], result.err
 	}
-	nodes = d.OrderBySpeed(nodes)
-	result := hedgeAttempts(ctx, len(nodes), hedgeDelay, true, func(ctx context.Context, index int) (*http.Response, error) {
-		return d.Do(ctx, nodes[index], request)
-	})
-	for _, overtaken := range nodes[:result.index] {
-		d.MarkSlow(overtaken)
-	}
-	return result.response, nodes[result.index], result.err
 }

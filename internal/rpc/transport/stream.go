@@ -73,13 +73,13 @@ func (d *Dialer) dialStream(ctx context.Context, node cluster.NodeID) (stream, e
 	}
 	connection, err := tcpDialer.DialContext(ctx, "tcp", net.JoinHostPort(request.URL.Hostname(), port))
 	if err != nil {
-		d.recordFailure(request)
+		d.recordFailure(request, err)
 		return stream{}, err
 	}
 	defer context.AfterFunc(ctx, func() { connection.Close() })()
 	upgraded, err := d.upgradeConnection(connection, request)
 	if err != nil {
-		d.recordFailure(request)
+		d.recordFailure(request, err)
 		connection.Close()
 	}
 	return upgraded, err

@@ -39,3 +39,12 @@ func (d *Dialer) NewTunnel(logger *slog.Logger) func(http.ResponseWriter, *http.
 func IsTunnelRequest(request *http.Request) bool {
 	return strings.HasPrefix(request.URL.Path, tunnelPrefix)
 }
+
+// GetTargetPath returns the path of request on the node that serves it.
+func GetTargetPath(request *http.Request) string {
+	if tunnelled, isTunnelled := strings.CutPrefix(request.URL.Path, tunnelPrefix); isTunnelled {
+		_, path, _ := strings.Cut(tunnelled, "/")
+		return "/" + path
+	}
+	return request.URL.Path
+}

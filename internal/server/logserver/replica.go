@@ -183,7 +183,7 @@ func (r *Replica) runRound(now time.Duration) {
 		}
 	}
 	r.checkedAll = r.checkedAll || r.pagedAll && r.roundCounts.unloadedCount == 0
-	r.sendTails(repeated, true)
+	r.sendTails(now, repeated, true)
 	r.sendQueries(r.restartFills(now, queried))
 	r.announceTails()
 	r.countStalls()

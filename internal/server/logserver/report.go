@@ -24,6 +24,8 @@ const (
 	// After backoffDelay, both happen only every backoffRounds.
 	backoffDelay  = 2 * time.Second
 	backoffRounds = 3
+	// After bypassDelay, repeats also go to the indexers, because both of the shard's aggregators may be down or cut off.
+	bypassDelay = time.Second
 )
 
 // reporter sends tails and headers to the aggregators.
@@ -57,7 +59,7 @@ func (r *Replica) sendReports(now time.Duration) {
 		return
 	}
 	r.nextReportAt = now + r.reportInterval
-	r.sendTails(r.unreported, false)
+	r.sendTails(now, r.unreported, false)
 	for _, s := range r.unreported {
 		s.reportDue, s.unreportedHeaders = false, nil
 	}
@@ -75,14 +77,24 @@ func (r *Replica) isRepeatDue(now time.Duration, s *segment) bool {
 	return r.isStalled(now, s, repeatDelay)
 }
 
-func (r *Replica) sendTails(segments []*segment, repeated bool) {
+func (r *Replica) listRecipients(now time.Duration, segments []*segment, repeated bool) []cluster.NodeID {
+	if !repeated || !slices.ContainsFunc(segments, func(s *segment) bool { return now-s.advancedAt >= bypassDelay }) {
+		return r.aggregators
+	}
+	recipients := slices.Concat(r.aggregators, r.Views.Get().ListNodes(cluster.Indexer))
+	slices.Sort(recipients)
+	return slices.Compact(recipients)
+}
+
+func (r *Replica) sendTails(now time.Duration, segments []*segment, repeated bool) {
 	reports := make([]protocol.SegmentReport, 0, len(segments))
 	byteCount := 0
+	recipients := r.listRecipients(now, segments, repeated)
 	sendPending := func() {
 		if len(reports) > 0 {
 			message := &protocol.ReportTails{Segments: slices.Clip(reports), Repeated: repeated}
-			for _, aggregator := range r.aggregators {
-				r.Sender.Send(protocol.AddressOf(aggregator), message)
+			for _, recipient := range recipients {
+				r.Sender.Send(protocol.AddressOf(recipient), message)
 			}
 		}
 		reports, byteCount = reports[len(reports):], 0

@@ -64,8 +64,9 @@ func loadState(directory string) (*savedState, error) {
 // RestoreViews updates views with the view that each node under parentDirectory
 // last saved. A missing or unreadable state is skipped; its node reports it.
 func RestoreViews(parentDirectory string, views *cluster.ViewHolder) {
-	for _, member := range views.Get().Nodes {
-		if state, err := loadState(filepath.Join(parentDirectory, member.Name)); err == nil && state != nil {
+	entries, _ := os.ReadDir(parentDirectory)
+	for _, entry := range entries {
+		if state, err := loadState(filepath.Join(parentDirectory, entry.Name())); err == nil && state != nil {
 			views.Update(&state.View)
 		}
 	}

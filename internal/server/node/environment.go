@@ -53,6 +53,8 @@ type Environment struct {
 	ClientDialer *transport.Dialer
 	// GrantKey signs and verifies segment grants.
 	GrantKey []byte
+	// RevokedTokens are those that the host's credentials recorded when the process started.
+	RevokedTokens []string
 	// ReplaceAfter is how long a member may be dead before a spare replaces it.
 	ReplaceAfter time.Duration
 	// Intercept, if the role sets it, gets each authenticated request, and the handler of its route.

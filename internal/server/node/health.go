@@ -20,6 +20,9 @@ func (p *process) getHealth() cluster.Health {
 	health.ResourceDetail = cluster.JoinDetails(describePendingTime(pendingTime), space.describeProblem(), p.listener.describeProblem())
 	health.SetRoleState(health.Ready, health.Detail)
 	health.CPUMicroseconds = uint64(cputime.GetProcessTime().Microseconds())
+	if health.Ready && !p.hasJoined() {
+		health.Ready, health.Detail = false, p.describeUnconfirmedView()
+	}
 	if p.stopping.Load() {
 		health.Ready, health.Stopping, health.Detail = false, true, "stopping"
 	}
@@ -27,10 +30,11 @@ func (p *process) getHealth() cluster.Health {
 }
 
 func (p *process) sendHeartbeat() {
-	view := p.Views.Get()
-	heartbeat := &protocol.Heartbeat{Boot: p.Boot, ViewVersion: view.Version, Health: p.getHealth()}
+	view, health := p.Views.Get(), p.getHealth()
 	for _, sequencer := range view.ListNodes(cluster.Sequencer) {
-		p.Sender.Send(protocol.AddressOf(sequencer), heartbeat)
+		p.Sender.Send(protocol.AddressOf(sequencer), &protocol.Heartbeat{
+			Boot: p.Boot, ViewVersion: view.Version, Health: health, UnacknowledgedCount: p.acknowledgements.countHeartbeat(sequencer),
+		})
 	}
 }
 

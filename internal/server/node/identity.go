@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +10,14 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/disk"
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
+)
+
+const (
+	discoveryTimeout = 30 * time.Second
+	// A node that was just added may be missing from the first views that it fetches.
+	maxDiscoveryResponses = 10
 )
 
 // establishIdentity sets p.Self, and refuses another node's data directory.
@@ -27,19 +35,10 @@ func (p *process) establishIdentity(ctx context.Context) error {
 		}
 		p.Views.Update(&saved.View)
 	}
-	var found bool
-	p.Self, found = p.Views.Get().FindNodeByName(p.options.Name)
-	// A node that was just added may be missing from the first view that is fetched.
-	for attempt := 0; !found && attempt < 10; attempt++ {
-		time.Sleep(transport.GetBackoff(attempt))
-		if err := p.ClientDialer.FetchView(ctx); err != nil {
-			return fmt.Errorf("node %q is not in the cluster file, and the cluster did not answer: %w", p.options.Name, err)
-		}
-		p.Self, found = p.Views.Get().FindNodeByName(p.options.Name)
+	if p.Self, err = p.findSelf(ctx); err != nil {
+		return err
 	}
 	switch {
-	case !found:
-		return fmt.Errorf("node %q is neither in the cluster file nor a member; add it with `cutlog node add`", p.options.Name)
 	case saved != nil && saved.Node != p.Self.ID:
 		return fmt.Errorf("data directory %s belongs to node ID %d, but %s has ID %d", p.DataDirectory, saved.Node, p.Self.Name, p.Self.ID)
 	case p.Self.Removed:
@@ -54,6 +53,52 @@ func (p *process) establishIdentity(ctx context.Context) error {
 	return nil // watchViews saves it when there is space
 }
 
+// findSelf asks the cluster if neither the cluster file nor the saved view has the node.
+func (p *process) findSelf(ctx context.Context) (cluster.Node, error) {
+	name := p.options.Name
+	if self, found := p.Views.Get().FindNodeByName(name); found {
+		return self, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
+	defer cancel()
+	for attempt, responseCount := 0, 0; ; attempt++ {
+		poll := p.pollViews(ctx, p.Views)
+		if !poll.IsConfirmed {
+			p.pollMembersKnownToSiblings(ctx)
+		}
+		if self, found := p.Views.Get().FindNodeByName(name); found {
+			return self, nil
+		}
+		if p.Views.Get().Version > 0 && len(poll.Responders) > 0 {
+			responseCount++
+		}
+		switch {
+		case responseCount == maxDiscoveryResponses:
+			return cluster.Node{}, fmt.Errorf("node %q is neither in the cluster file nor a member; add it with `cutlog node add`", name)
+		case ctx.Err() != nil:
+			return cluster.Node{}, fmt.Errorf("node %q is not in the cluster file, and the cluster did not answer; "+
+				"if every node in the file was replaced, give one of them a current member's address: %w", name, cmp.Or(poll.Err, ctx.Err()))
+		}
+		time.Sleep(transport.GetBackoff(attempt))
+	}
+}
+
+func (p *process) pollViews(ctx context.Context, views *cluster.ViewHolder) transport.ViewPoll {
+	dialer := transport.NewDialer(views, 0, p.tlsConfig)
+	defer dialer.Close()
+	return dialer.PollViews(ctx)
+}
+
+// pollMembersKnownToSiblings takes addresses from the other data directories of this host, because every node of
+// the cluster file may have been replaced. Such a directory may be stale, so a running member has to confirm the view.
+func (p *process) pollMembersKnownToSiblings(ctx context.Context) {
+	views := cluster.NewNodeViewHolder(p.options.ClusterFile)
+	RestoreViews(filepath.Dir(filepath.Clean(p.DataDirectory)), views)
+	if views.Get().Version > p.Views.Get().Version && p.pollViews(ctx, views).IsConfirmed {
+		p.Views.Update(views.Get())
+	}
+}
+
 func (p *process) saveState(view *cluster.View) error {
 	return disk.ReplaceFile(p.FS, filepath.Join(p.DataDirectory, stateFileName), encodeState(&savedState{p.Self.ID, *view}))
 }
@@ -64,6 +109,11 @@ func (p *process) watchViews(ctx context.Context, stop context.CancelCauseFunc) 
 		if view.Version > 0 {
 			if err = p.saveState(view); err != nil {
 				p.Logger.Warn("cannot save the cluster view", "error", err)
+			}
+		}
+		if credentials := p.options.Credentials; credentials != nil {
+			if err := auth.RecordRevocations(credentials.Directory, view.RevokedTokens); err != nil {
+				p.Logger.Warn("cannot record the revoked tokens with the host's credentials", "error", err)
 			}
 		}
 		if self, _ := view.FindNode(p.Self.ID); self.Removed {

@@ -20,6 +20,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/disk"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
@@ -48,6 +49,7 @@ type Options struct {
 
 type process struct {
 	Environment
+	confirmation
 	options       Options
 	flusher       disk.Flusher
 	tlsConfig     *tls.Config
@@ -56,6 +58,9 @@ type process struct {
 	listener      *limitedListener
 	endpoint      *transport.Endpoint
 	service       atomic.Pointer[Service]
+	sequencers    *control.Client
+
+	acknowledgements acknowledgements
 
 	stopping  atomic.Bool
 	diskSpace atomic.Pointer[diskSpace]
@@ -99,7 +104,7 @@ func runBoot(ctx context.Context, options Options) error {
 }
 
 func newProcess(ctx context.Context, options Options) (*process, error) {
-	p := &process{options: options, registry: prometheus.NewRegistry()}
+	p := &process{options: options, confirmation: newConfirmation(), registry: prometheus.NewRegistry()}
 	p.Environment = Environment{
 		Boot: 1 + rand.Uint64N(math.MaxUint64), DataDirectory: options.DataDirectory,
 		Logger: options.Logger.With("node", options.Name), Metrics: p.registry,
@@ -111,12 +116,14 @@ func newProcess(ctx context.Context, options Options) (*process, error) {
 	p.FS = disk.WrapFS(vfs.Default, &p.flusher)
 	if options.Credentials != nil {
 		p.tlsConfig, p.GrantKey = options.Credentials.NewNodeTLS(), options.Credentials.Key
+		p.RevokedTokens = options.Credentials.RevokedTokens
 	}
 	p.ClientDialer = transport.NewDialer(p.Views, 0, p.tlsConfig)
 	if err := p.establishIdentity(ctx); err != nil {
 		return nil, err
 	}
 	p.Dialer = transport.NewDialer(p.Views, p.Self.ID, p.tlsConfig)
+	p.sequencers = control.NewClient(p.Dialer)
 	p.authenticator = auth.NewAuthenticator(options.Credentials, p.Views)
 	p.endpoint = transport.NewEndpoint(p.Dialer, p)
 	p.endpoint.Logger, p.Sender = p.Logger, p.endpoint
@@ -167,6 +174,7 @@ func (p *process) serve(ctx context.Context, listener net.Listener) error {
 	go tuneCollector(background)
 	go tuneProcessors(background, p.Self.Role)
 	go RunPeriodically(background, HeartbeatInterval, p.sendHeartbeat)
+	go p.synchronizeView(background)
 	go p.watchViews(background, stop)
 	serviceContext, stopService := context.WithCancel(background)
 	defer stopService()
@@ -207,9 +215,12 @@ func (p *process) HandleMessages(from protocol.Address, messages []protocol.Mess
 	defer ExitOnPanic()
 	forService := messages[:0]
 	for _, message := range messages {
-		if update, ok := message.(*protocol.UpdateView); ok {
-			p.Views.Update(&update.View)
-		} else {
+		switch message := message.(type) {
+		case *protocol.UpdateView:
+			p.Views.Update(&message.View)
+		case *protocol.AcknowledgeHeartbeat:
+			p.acknowledgements.resetCount(from.GetNode())
+		default:
 			forService = append(forService, message)
 		}
 	}

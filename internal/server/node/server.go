@@ -59,6 +59,7 @@ func (p *process) registerRoutes() {
 	})
 	p.Handle("GET "+transport.StreamPath, auth.Reader, p.endpoint.ServeStream)
 	p.Handle("GET "+transport.ViewPath, auth.Reader, p.serveView)
+	p.Handle("GET "+transport.PeerViewPath, auth.Node, p.servePeerView)
 	p.Handle("GET /metrics", auth.Reader, ignoreError(promhttp.HandlerFor(p.registry, promhttp.HandlerOpts{})))
 	p.Handle("GET /healthz", auth.Public, func(writer http.ResponseWriter, _ *http.Request) error {
 		return WriteJSON(writer, map[string]bool{"alive": true})
@@ -78,12 +79,23 @@ func (p *process) registerRoutes() {
 
 func (p *process) serveView(writer http.ResponseWriter, request *http.Request) error {
 	view := *p.Views.Get()
+	view.RevokedTokens = nil
+	return writeNewerView(writer, request, &view)
+}
+
+func (p *process) servePeerView(writer http.ResponseWriter, request *http.Request) error {
+	if p.confirmed.Err() != nil {
+		writer.Header().Set(transport.ConfirmedHeader, "1")
+	}
+	return writeNewerView(writer, request, p.Views.Get())
+}
+
+func writeNewerView(writer http.ResponseWriter, request *http.Request, view *cluster.View) error {
 	if known, err := strconv.ParseUint(request.URL.Query().Get("newer_than"), 10, 64); err == nil && view.Version <= known {
 		writer.WriteHeader(http.StatusNoContent)
 		return nil
 	}
-	view.RevokedTokens = nil
-	return WriteJSON(writer, &view)
+	return WriteJSON(writer, view)
 }
 
 // serveReadiness gives the details only to a reader. When the node is not
@@ -109,8 +121,17 @@ func (p *process) serveNewToken(writer http.ResponseWriter, request *http.Reques
 	if p.options.Credentials == nil {
 		return apierror.New(apierror.InvalidArgument, "this cluster has no credentials, so it takes no tokens")
 	}
-	query := request.URL.Query()
-	token, err := auth.CreateToken(p.options.Credentials.Key, auth.TokenRequest{Role: query.Get("role"), Agent: query.Get("agent")})
+	// A paused or partitioned gateway may have missed the caller's revocation, and a new token would outlast that.
+	ctx, cancel := context.WithTimeout(request.Context(), confirmationTimeout)
+	defer cancel()
+	if err := p.sequencers.FetchCommittedView(ctx); err != nil {
+		return apierror.New(apierror.Unavailable, "creating a token needs the sequencer leader: %s", apierror.From(err).Message)
+	}
+	if _, err := p.authenticator.Authenticate(request); err != nil {
+		return err
+	}
+	query, key := request.URL.Query(), auth.DeriveHistoryKey(p.options.Credentials.Key, p.Views.Get().HistoryID)
+	token, err := auth.CreateToken(key, auth.TokenRequest{Role: query.Get("role"), Agent: query.Get("agent")})
 	if err != nil {
 		return err
 	}
@@ -153,7 +174,7 @@ func (p *process) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		writer.Header()[requestIDHeader] = requestID
 	}
 	historyErr := p.checkHistory(writer, request)
-	session, err := p.authenticator.Authenticate(request)
+	session, err := p.authenticateRequest(request)
 	if err = cmp.Or(historyErr, err, p.checkDestination(request)); err != nil {
 		apierror.WriteResponse(writer, err)
 		return

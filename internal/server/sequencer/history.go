@@ -10,5 +10,11 @@ func (l *leader) proposeHistoryID() {
 	}
 	view := l.cloneNextView()
 	view.HistoryID = fmt.Sprintf("%016x%016x", l.config.Random.Uint64(), l.config.Random.Uint64())
+	for _, tokenID := range l.config.RevokedTokens {
+		if err := revokeToken(view, tokenID); err != nil {
+			l.config.Logger.Error("only the hosts that recorded the remaining earlier revocations enforce them", "error", err)
+			break
+		}
+	}
 	_ = l.proposeView(&command{kind: commandSetView, view: view}, func(error) {}) // the next tick repeats a refused proposal
 }

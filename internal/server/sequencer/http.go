@@ -32,12 +32,13 @@ func (s *service) registerRoutes() {
 	handle("GET "+control.StatusPath, auth.Reader, s.serveStatus)
 	handle("GET "+control.TagsPath, auth.Reader, s.serveTags)
 	handle("GET "+control.LogPath, auth.Reader, s.serveLog)
+	handle("GET "+control.CommittedViewPath, auth.Node, s.serveCommittedView)
 	handle("POST "+control.OwnersPath, auth.Reader, s.serveOwners)
 	handle("POST "+control.PutTagPath, auth.Writer, s.newRequestHandler(s.machine.PutTag))
 	handle("POST "+control.DeleteTagPath, auth.Writer, s.newRequestHandler(s.machine.DeleteTag))
 	handle("POST "+control.AddNodesPath, auth.Admin, s.newViewHandler(s.machine.AddNodes))
 	handle("POST "+control.RemoveNodePath, auth.Admin, s.newViewHandler(s.machine.RemoveNode))
-	handle("POST "+control.RevokeTokenPath, auth.Admin, s.newViewHandler(s.machine.RevokeToken))
+	handle("POST "+control.RevokeTokenPath, auth.Admin, s.newViewHandler(s.revokeToken))
 	handle("POST "+control.OverrideGatePath, auth.Admin, s.serveOverrideGate)
 }
 

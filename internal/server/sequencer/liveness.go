@@ -40,6 +40,9 @@ type peer struct {
 	// lastSeen is the time of the last heartbeat, or that at which tracking began.
 	lastSeen       time.Duration
 	isDisconnected bool
+	// isUnacknowledged means that the node does not receive this sequencer's messages.
+	isUnacknowledged bool
+	viewVersion      uint64
 	// completeUntil is the time until which a log server counts as holding all of its shard's records.
 	completeUntil time.Duration
 	// joinVersion is the view that made a log server a shard member. What it
@@ -66,9 +69,7 @@ func (m *Machine) handleHeartbeat(from protocol.Address, heartbeat *protocol.Hea
 		sender.completeUntil = m.now + completeTimeout
 	}
 	sender.boot, sender.health, sender.lastSeen, sender.isDisconnected = heartbeat.Boot, heartbeat.Health, m.now, false
-	if view := m.config.Views.Get(); view.Version > heartbeat.ViewVersion {
-		m.config.Sender.Send(from, &protocol.UpdateView{View: *view})
-	}
+	m.respondToHeartbeat(from, heartbeat)
 }
 
 // trackShardMembers resets the completeness of log servers that joined a shard after previous.

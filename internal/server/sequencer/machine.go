@@ -36,6 +36,8 @@ type Config struct {
 	// ReplaceAfter is how long a log server or sequencer is down before a spare
 	// replaces it. 0 disables replacement.
 	ReplaceAfter time.Duration
+	// RevokedTokens were revoked in earlier histories with the same credentials. A new history starts with them.
+	RevokedTokens []string
 	// RetainedEntries is passed to consensus.Config.
 	RetainedEntries uint64
 	Limits          Limits
@@ -67,6 +69,9 @@ type Machine struct {
 	liveness liveness
 	feed     cutFeed
 	totals   Totals
+
+	yield         yieldState
+	nextViewOffer time.Duration
 }
 
 type envelope struct {
@@ -111,6 +116,10 @@ func (m *Machine) Step(now time.Duration, from protocol.Address, message protoco
 		if m.leader != nil {
 			m.leader.handleSealed(from.GetNode(), message)
 		}
+	case *protocol.ReportReach:
+		if m.leader != nil {
+			m.leader.handleReachReport(from.GetNode(), message)
+		}
 	case *protocol.WatchCuts:
 		m.handleWatchCuts(from, message)
 	case *protocol.QuerySegments:
@@ -150,6 +159,8 @@ func (m *Machine) Tick(now time.Duration) {
 	m.tickLiveness()
 	m.node.Tick(now)
 	m.expireWatchers()
+	m.offerViewToSilentNodes()
+	m.reportReach()
 	if m.leader != nil {
 		m.leader.tick()
 	}

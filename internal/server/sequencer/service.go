@@ -70,7 +70,7 @@ func loadService(environment *node.Environment) (*service, error) {
 	s.machine = NewMachine(Config{
 		Self: environment.Self.ID, Storage: storage, Sender: environment.Sender, Views: environment.Views,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), GrantKey: environment.GrantKey,
-		ReplaceAfter: environment.ReplaceAfter, Logger: environment.Logger,
+		ReplaceAfter: environment.ReplaceAfter, RevokedTokens: environment.RevokedTokens, Logger: environment.Logger,
 		ReadInBackground: s.readInBackground, ObserveCut: s.registerMetrics(registry),
 	})
 	if err := s.machine.Process(environment.Now()); err != nil {

@@ -205,6 +205,13 @@ func (n *Node) transferLeadership() {
 	}
 }
 
+// TransferLeadershipTo hands over to a voter. Raft abandons the transfer if that voter does not catch up within an election timeout.
+func (n *Node) TransferLeadershipTo(voter cluster.NodeID) {
+	if n.err == nil && n.raw.BasicStatus().RaftState == raft.StateLeader && n.timers.isResponsive(voter) {
+		n.raw.TransferLeader(uint64(voter))
+	}
+}
+
 // Resign hands leadership over and stops campaigning, for a graceful stop.
 // Wait, with a timeout, until GetLeadership().Leader is not this node.
 func (n *Node) Resign() {

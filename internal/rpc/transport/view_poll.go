@@ -1,0 +1,128 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+)
+
+const (
+	// PeerViewPath is ViewPath for nodes: its view includes the revoked tokens.
+	PeerViewPath = "/internal/view"
+	// ConfirmedHeader is set in a response at PeerViewPath if the node has confirmed its view since it started.
+	ConfirmedHeader = "Cutlog-View-Confirmed"
+
+	pollTimeout = time.Second
+	// Unless the sequencers suffice, a poll also asks a random sample of the other nodes.
+	pollSampleCount = 16
+)
+
+// ViewPoll is the result of PollViews.
+type ViewPoll struct {
+	// Responders lists the nodes whose view is of this history, and no newer than the dialer's now is.
+	Responders []cluster.NodeID
+	// IsConfirmed means that one of them has confirmed its view since it started.
+	IsConfirmed bool
+	// Err is the failure of one node, if any failed.
+	Err error
+}
+
+// PollViews asks other nodes for their views, and keeps the newest. It is for a dialer with a node's rights.
+// Only a sequencer can give the dialer its first history ID, because another node may be left over from an earlier bootstrap.
+func (d *Dialer) PollViews(ctx context.Context) (poll ViewPoll) {
+	known := d.Views.Get()
+	sequencers, others := splitMembers(known)
+	if d.pollNodes(ctx, sequencers, &poll); poll.IsConfirmed && 2*len(poll.Responders) > len(sequencers) {
+		return poll
+	}
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	if newest := d.pollNodes(ctx, others[:min(len(others), pollSampleCount)], &poll); newest != nil && newest.Version > known.Version {
+		sequencers, _ = splitMembers(newest)
+		d.pollNodes(ctx, sequencers, &poll)
+	}
+	return poll
+}
+
+func splitMembers(view *cluster.View) (sequencers, others []cluster.Node) {
+	for _, member := range view.Nodes {
+		switch {
+		case member.Removed:
+		case member.Role == cluster.Sequencer:
+			sequencers = append(sequencers, member)
+		default:
+			others = append(others, member)
+		}
+	}
+	return sequencers, others
+}
+
+// pollNodes returns the newest of the views that it received, or nil.
+func (d *Dialer) pollNodes(ctx context.Context, members []cluster.Node, poll *ViewPoll) (newest *cluster.View) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	known := d.Views.Get()
+	var mutex sync.Mutex
+	var requests sync.WaitGroup
+	for _, member := range members {
+		requests.Go(func() {
+			view, isConfirmed, err := d.requestPeerView(ctx, member, known)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				poll.Err = err
+				return
+			}
+			if newest == nil || view.Version > newest.Version {
+				newest = view
+			}
+			if known.HistoryID != "" || member.Role == cluster.Sequencer {
+				d.Views.Update(view)
+			}
+			if view.HistoryID == d.Views.Get().HistoryID {
+				poll.Responders, poll.IsConfirmed = append(poll.Responders, member.ID), poll.IsConfirmed || isConfirmed
+			}
+		})
+	}
+	requests.Wait()
+	return newest
+}
+
+// requestPeerView names no target, because a member that has taken over the address serves as well.
+func (d *Dialer) requestPeerView(ctx context.Context, member cluster.Node, known *cluster.View) (*cluster.View, bool, error) {
+	response, err := d.requestNewerView(ctx, d.getNodeURL(member).String(), PeerViewPath, known)
+	if err != nil {
+		return nil, false, err
+	}
+	view, err := decodeNewerView(response, known)
+	return view, response.Header.Get(ConfirmedHeader) != "", err
+}
+
+func newNewerViewRequest(path string, known *cluster.View) Request {
+	return newViewRequest(fmt.Sprintf("%s?newer_than=%d", path, known.Version))
+}
+
+func (d *Dialer) requestNewerView(ctx context.Context, baseURL, path string, known *cluster.View) (*http.Response, error) {
+	request, err := d.newHTTPRequest(ctx, baseURL, newNewerViewRequest(path, known))
+	if err != nil {
+		return nil, err
+	}
+	if path == PeerViewPath {
+		request.Header.Del("Connection") // a node's polls repeat, so they reuse the connection
+	}
+	request.Header.Set(ClusterHeader, known.ClusterID)
+	request.Header.Set(HistoryHeader, known.HistoryID)
+	return d.roundTrip(request)
+}
+
+// decodeNewerView returns known if the response has no newer view.
+func decodeNewerView(response *http.Response, known *cluster.View) (*cluster.View, error) {
+	if response.StatusCode == http.StatusNoContent {
+		return known, response.Body.Close()
+	}
+	return decodeView(response, nil)
+}

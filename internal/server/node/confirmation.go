@@ -1,0 +1,117 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/rpc/control"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+)
+
+const (
+	// leaderViewTimeout is how long a node asks for the leader's view before it polls other nodes.
+	leaderViewTimeout = 500 * time.Millisecond
+	viewPollInterval  = 2 * time.Second
+	// confirmationTimeout bounds a request's wait for a starting node to confirm its view.
+	confirmationTimeout = 3 * time.Second
+)
+
+// recoveryPaths are the routes with which an operator diagnoses and repairs a cluster that has no leader. None returns stored content.
+var recoveryPaths = []string{transport.ViewPath, "/v1/status", "/metrics", "/readyz", control.StatusPath, control.OverrideGatePath}
+
+// confirmation tracks the evidence that the view is current. A starting node has none: its disk may
+// be older than a revocation or a change of the membership (journal/revocation.md).
+type confirmation struct {
+	// polled ends once a majority of the voters had no newer view. That is all that can be known when the whole cluster restarts.
+	polled context.Context
+	// confirmed ends once the leader, or a node that was confirmed, had no newer view. It implies polled.
+	confirmed                 context.Context
+	markPolled, markConfirmed context.CancelFunc
+}
+
+func newConfirmation() (c confirmation) {
+	c.confirmed, c.markConfirmed = context.WithCancel(context.Background())
+	c.polled, c.markPolled = context.WithCancel(c.confirmed)
+	return c
+}
+
+// synchronizeView confirms the view, and then polls for it whenever the sequencers' responses to heartbeats stop.
+func (p *process) synchronizeView(ctx context.Context) {
+	for timeout := leaderViewTimeout; ctx.Err() == nil && !p.confirmView(ctx, timeout); timeout = min(2*timeout, viewPollInterval) {
+	}
+	p.sendHeartbeat()
+	RunPeriodically(ctx, viewPollInterval, func() {
+		if !includesVoterMajority(p.Views.Get(), p.acknowledgements.isRecent) {
+			p.Dialer.PollViews(ctx)
+		}
+	})
+}
+
+func (p *process) confirmView(ctx context.Context, timeout time.Duration) bool {
+	leaderContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if p.sequencers.FetchCommittedView(leaderContext) != nil {
+		<-leaderContext.Done() // a refusal returns at once
+		if poll := p.Dialer.PollViews(ctx); !poll.IsConfirmed {
+			hasResponded := func(voter cluster.NodeID) bool { return slices.Contains(poll.Responders, voter) }
+			if view := p.Views.Get(); view.Version > 0 && includesVoterMajority(view, hasResponded) {
+				p.markPolled()
+			}
+			return false
+		}
+	}
+	p.markConfirmed()
+	return true
+}
+
+func includesVoterMajority(view *cluster.View, isIncluded func(cluster.NodeID) bool) bool {
+	voters := view.ListVoters()
+	voterCount := len(voters)
+	return 2*len(slices.DeleteFunc(voters, isIncluded)) < voterCount
+}
+
+// hasJoined reports whether the view suffices for the node's work. Without credentials there is no revocation to miss.
+func (p *process) hasJoined() bool {
+	return p.confirmed.Err() != nil || p.options.Credentials == nil && p.polled.Err() != nil && p.Views.Get().HistoryID != ""
+}
+
+func (p *process) describeUnconfirmedView() string {
+	if p.polled.Err() != nil {
+		return "it has not confirmed its view of the cluster since it started: it waits for a sequencer leader"
+	}
+	view := p.Views.Get()
+	var names []string
+	for _, id := range view.ListVoters() {
+		voter, _ := view.FindNode(id)
+		names = append(names, voter.Name)
+	}
+	return fmt.Sprintf("it has not confirmed its view of the cluster since it started: it waits for a majority of %s", strings.Join(names, ", "))
+}
+
+// authenticateRequest accepts a token only once the view, and so the list of revoked tokens, is known to be current.
+func (p *process) authenticateRequest(request *http.Request) (*auth.Session, error) {
+	if p.options.Credentials == nil || p.confirmed.Err() != nil || request.Header.Get("Authorization") == "" {
+		return p.authenticator.Authenticate(request)
+	}
+	required := p.confirmed
+	if slices.Contains(recoveryPaths, transport.GetTargetPath(request)) {
+		required = p.polled
+	}
+	if path := request.URL.Path; required.Err() == nil && (path == "/healthz" || path == "/readyz") {
+		return new(auth.Session), nil
+	}
+	select {
+	case <-required.Done():
+		return p.authenticator.Authenticate(request)
+	case <-request.Context().Done():
+	case <-time.After(confirmationTimeout):
+	}
+	return nil, apierror.New(apierror.Unavailable, "%s cannot tell which tokens are revoked; %s", p.Self.Name, p.describeUnconfirmedView())
+}
