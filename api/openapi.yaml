@@ -292,6 +292,8 @@ paths:
                       properties:
                         healthy: {type: boolean}
                         leader: {type: boolean}
+                        draining: {type: boolean, description: The node is being removed.}
+                        waits_for: {type: string, description: What the removal of a draining node waits for.}
                         detail: {type: string}
                         shard: {type: integer}
                         disk_free_bytes: {type: integer}
@@ -316,6 +318,10 @@ paths:
                   shards:
                     type: array
                     items: {type: object, properties: {id: {type: integer}, members: {type: array, items: {type: integer}}}}
+                  drains:
+                    type: array
+                    description: The nodes that are being removed.
+                    items: {type: object, properties: {node: {type: integer}, shard: {type: integer}, last_segment: {type: integer}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/tokens:
     post:

@@ -91,28 +91,6 @@ func newNodeAddShardCommand() *cobra.Command {
 	return command
 }
 
-func newNodeRemoveCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use: "remove NAME", Short: "Remove a node permanently", Args: cobra.ExactArgs(1),
-		Long: "The node exits by itself. A spare replaces a shard member or a voting sequencer.\nA removal that would be unsafe is refused, with the cause.",
-	}
-	flags := addClientFlags(command)
-	isForced := command.Flags().Bool("force", false, "remove a log server that is down even if it holds the only copy of acknowledged saves")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return runAdminRequest(command, flags, func(ctx context.Context, dialer *transport.Dialer) error {
-			removeNode := control.NewClient(dialer).RemoveNode
-			if *isForced {
-				removeNode = control.NewClient(dialer).ForceRemoveNode
-			}
-			if _, err := removeNode(ctx, arguments[0]); err != nil {
-				return err
-			}
-			return printText(command, "removed %s; keep its disk until `cutlog status` lists no problems\n", arguments[0])
-		})
-	}
-	return command
-}
-
 func newOverrideGateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "override-gate NAME --force", Short: "Let a starting sequencer proceed without the voters that do not answer", Args: cobra.ExactArgs(1),

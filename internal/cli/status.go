@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"text/tabwriter"
@@ -18,7 +19,8 @@ func init() { registerCommand(groupRun, newStatusCommand) }
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "status", Short: "Show the nodes, and what is degraded or waiting", Args: refuseArguments,
-		Long: "Lists every node, then the problems. docs/status.md gives the remedy for each.",
+		Long: "Lists every node, then the problems. docs/status.md gives the remedy for each.\n" +
+			"The exit code is 0 only if there are none, which means that one more failure is tolerated now.",
 	}
 	flags, asJSON := addClientFlags(command), addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -28,9 +30,14 @@ func newStatusCommand() *cobra.Command {
 				return err
 			}
 			if *asJSON {
-				return printJSON(command, status)
+				err = printJSON(command, status)
+			} else {
+				err = printText(command, "%s", formatStatus(status))
 			}
-			return printText(command, "%s", formatStatus(status))
+			if err == nil && len(status.Problems) > 0 {
+				err = errors.New("the cluster has problems")
+			}
+			return err
 		})
 	}
 	return command
@@ -51,6 +58,9 @@ func formatStatus(status *cluster.Status) string {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, node.Role, node.Address, healthy, diskFree, describeDuty(node))
 	}
 	_ = table.Flush() // a strings.Builder never fails
+	if names := listUnreplicatedNodes(status); len(names) > 0 {
+		fmt.Fprintf(&text, "\nconfigured without redundancy: %s\n", strings.Join(names, ", "))
+	}
 	fmt.Fprintf(&text, "\ncluster %s is at position %d, ", status.ClusterID, status.Position)
 	if len(status.Problems) == 0 {
 		return text.String() + "with no problems\n"
@@ -58,8 +68,27 @@ func formatStatus(status *cluster.Status) string {
 	return text.String() + "with these problems:\n- " + strings.Join(status.Problems, "\n- ") + "\n"
 }
 
+// listUnreplicatedNodes returns the nodes of the roles that have too few nodes to tolerate a failure.
+func listUnreplicatedNodes(status *cluster.Status) (names []string) {
+	minCounts := map[cluster.Role]int{cluster.Sequencer: 3, cluster.Indexer: 2, cluster.Gateway: 2}
+	for _, role := range cluster.Roles {
+		var members []string
+		for _, node := range status.Nodes {
+			if node.Role == role && !node.Spare {
+				members = append(members, node.Name)
+			}
+		}
+		if len(members) < minCounts[role] {
+			names = append(names, members...)
+		}
+	}
+	return names
+}
+
 func describeDuty(node cluster.NodeStatus) string {
 	switch {
+	case node.Draining:
+		return "draining"
 	case node.Leader:
 		return "leader"
 	case node.Spare:

@@ -43,11 +43,13 @@ type replicationState struct {
 	checkAt           time.Duration
 	retransmittedAt   time.Duration
 	retransmitTimeout time.Duration
+	// checkedView is the last view that hasRemovedReplica compared with the segment.
+	checkedView *cluster.View
 }
 
 // enterSegment starts counting acknowledgements in l.segment, and sends the unacknowledged records.
 func (l *Log) enterSegment(now time.Duration) {
-	l.phase = appending
+	l.phase, l.checkedView = appending, nil
 	l.client.logsBySegment[l.segment.ID] = l
 	for index, member := range l.segment.Replicas {
 		l.replicas[index] = replica{peer: l.client.getPeer(member.Node), acknowledged: l.durable}
@@ -112,6 +114,10 @@ func (l *Log) handleAcknowledgement(now time.Duration, node cluster.NodeID, tail
 		return
 	}
 	source.acknowledged = tail
+	if l.hasRemovedReplica() {
+		l.roll(now)
+		return
+	}
 	l.sendToReplica(now, source)
 	if quorumTail := l.computeQuorumTail(); quorumTail > l.durable {
 		l.markDurable(now, quorumTail)
@@ -120,6 +126,20 @@ func (l *Log) handleAcknowledgement(now time.Duration, node cluster.NodeID, tail
 		l.scheduleProbeIfDegraded(now)
 		l.releaseIfDrained(now)
 	}
+}
+
+// hasRemovedReplica reports whether a replica was removed by force. A recovery
+// ignores such a replica, so no further quorum may include it.
+func (l *Log) hasRemovedReplica() bool {
+	view := l.client.config.Views.Get()
+	if view == l.checkedView {
+		return false
+	}
+	l.checkedView = view
+	return slices.ContainsFunc(l.segment.Replicas[:], func(member protocol.Replica) bool {
+		node, _ := view.FindNode(member.Node)
+		return node.Removed
+	})
 }
 
 func (l *Log) computeQuorumTail() uint64 {

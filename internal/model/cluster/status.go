@@ -71,6 +71,9 @@ type NodeStatus struct {
 	Healthy bool    `json:"healthy"`
 	Leader  bool    `json:"leader"`
 	Shard   ShardID `json:"shard,omitempty"`
+	// Draining means that the node is being removed. WaitsFor, which only the leader knows, says what that needs.
+	Draining bool   `json:"draining,omitempty"`
+	WaitsFor string `json:"waits_for,omitempty"`
 }
 
 // Status is the answer of GET /v1/status. It omits removed nodes.
@@ -79,6 +82,6 @@ type Status struct {
 	Position  uint64       `json:"position"`
 	Nodes     []NodeStatus `json:"nodes"`
 	// Problems says in plain terms what is degraded, what waits, and for whom.
-	// It is empty in a healthy cluster.
+	// It is empty, never nil, if the cluster tolerates one more failure now.
 	Problems []string `json:"problems"`
 }

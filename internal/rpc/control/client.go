@@ -129,8 +129,8 @@ func (c *Client) AddNodes(ctx context.Context, nodes []cluster.Node, shardMember
 	return c.changeView(ctx, AddNodesPath, Request{Nodes: nodes, ShardMembers: shardMembers})
 }
 
-// RemoveNode removes a node permanently, and returns the new view. A spare
-// replaces a shard member. An unsafe step is refused with apierror.InvalidArgument.
+// RemoveNode begins a node's permanent removal, and returns a view in which it is draining
+// or removed. A step that could not finish is refused with apierror.InvalidArgument.
 func (c *Client) RemoveNode(ctx context.Context, name string) (*cluster.View, error) {
 	return c.changeView(ctx, RemoveNodePath, Request{Name: name})
 }

@@ -102,7 +102,7 @@ func BuildStatus(view *cluster.View, leader cluster.NodeID, observe func(index i
 		observation := observe(index)
 		listed := cluster.NodeStatus{
 			Node: node, Health: observation.Health, Healthy: observation.Ready && !observation.IsDown,
-			Leader: node.ID == leader, Shard: shardIDs[node.ID],
+			Leader: node.ID == leader, Shard: shardIDs[node.ID], Draining: view.IsDraining(node.ID),
 		}
 		status.Nodes = append(status.Nodes, listed)
 		status.Position = max(status.Position, listed.Position)

@@ -47,10 +47,11 @@ type batchRead struct {
 	pending []int
 	// unstarted lists the members that may be tried next; running, those in flight, oldest first.
 	unstarted, running []cluster.NodeID
-	// lacking lists the members that answered without every pending item.
-	lacking   []cluster.NodeID
-	results   chan attemptResult
-	lastError error
+	// lacking lists the members that answered without every pending item, out of serverCount.
+	lacking     []cluster.NodeID
+	serverCount int
+	results     chan attemptResult
+	lastError   error
 	// lastLatency is that of the last attempt to finish.
 	lastLatency time.Duration
 }
@@ -120,21 +121,23 @@ func (b *batchRead) run(ctx context.Context, hedgeDelay time.Duration) error {
 }
 
 // listMembers fills unstarted with the members that are not in flight, slow ones last.
+// Draining servers follow, because one may hold the only copy of a record.
 func (b *batchRead) listMembers() {
-	shard, found := b.client.dialer.Views.Get().FindShard(b.locators[0].Shard)
-	if !found {
+	servers := b.client.dialer.Views.Get().ListShardServers(b.locators[0].Shard)
+	if b.serverCount = len(servers); b.serverCount == 0 {
 		b.lastError = errors.New("the shard is not in the cluster view")
 		return
 	}
 	rotateMembers := func(first uint32) []cluster.NodeID {
 		first %= cluster.ReplicaCount
-		return slices.Concat(shard.Members[first:], shard.Members[:first])
+		return slices.Concat(servers[first:cluster.ReplicaCount], servers[:first])
 	}
 	if b.firstMember == anyMember {
 		b.unstarted = b.client.dialer.OrderBySpeed(rotateMembers(b.client.rotation.Add(1)))
 	} else {
 		b.unstarted = rotateMembers(uint32(b.firstMember))
 	}
+	b.unstarted = append(b.unstarted, servers[cluster.ReplicaCount:]...)
 	b.unstarted = slices.DeleteFunc(b.unstarted, func(member cluster.NodeID) bool { return slices.Contains(b.running, member) })
 }
 
@@ -178,7 +181,7 @@ func (b *batchRead) mergeResult(result attemptResult) error {
 	} else if !slices.Contains(b.lacking, result.node) {
 		b.lacking = append(b.lacking, result.node)
 	}
-	if len(b.lacking) == cluster.ReplicaCount {
+	if len(b.lacking) >= b.serverCount {
 		b.lastError = errors.New("every replica lacks the record or holds it damaged")
 		return b.newUnavailableError()
 	}

@@ -56,7 +56,7 @@ func (r *Replica) requestFill(id protocol.SegmentID) *fill {
 }
 
 func (r *Replica) scheduleFill(f *fill) {
-	if f.scheduled || f.exhausted == allPeers {
+	if f.scheduled || f.exhausted == r.allPeers {
 		return
 	}
 	queue := &r.fillQueues[0]

@@ -21,8 +21,8 @@ type roundCounts struct {
 	loadFailed bool
 }
 
-func (c *roundCounts) addSegment(s *segment, isListed bool) {
-	if !s.isSettled() {
+func (c *roundCounts) addSegment(s *segment, isListed bool, allPeers peerSet) {
+	if !s.isSettled(allPeers) {
 		c.unsettledCount++
 	}
 	if s.Closed && !isListed {

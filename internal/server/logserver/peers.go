@@ -13,9 +13,9 @@ const announceRounds = 3
 // peerSet has one bit for each index in Replica.peers.
 type peerSet uint8
 
-const allPeers peerSet = 1<<(cluster.ReplicaCount-1) - 1
+const maxPeerCount = cluster.ReplicaCount + cluster.MaxShardDrainCount - 1
 
-// peer is another member of the shard.
+// peer is another member of the shard, or a log server that drains from it.
 type peer struct {
 	address protocol.Address
 	index   int
@@ -44,7 +44,7 @@ func (r *Replica) setPeers(members []cluster.NodeID) {
 		r.abortPull(&r.peers[index])
 		r.resetPeerState(&r.peers[index])
 	}
-	r.peers = nil
+	r.peers, r.allPeers = nil, 1<<len(members)-1
 	for index, member := range members {
 		r.peers = append(r.peers, peer{address: protocol.AddressOf(member), index: index, silent: true, pullTimeout: minPullTimeout})
 	}
@@ -62,6 +62,7 @@ func (r *Replica) findPeer(address protocol.Address) *peer {
 func (r *Replica) resetPeerState(p *peer) {
 	for _, s := range r.segmentList {
 		s.peerTails[p.index] = peerTail{}
+		s.lackedBy &^= p.getBit()
 	}
 	for _, f := range r.fillList {
 		f.unrepairableBy &^= p.getBit()

@@ -5,6 +5,7 @@
 package logserver
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -54,10 +55,12 @@ type Replica struct {
 
 	view *cluster.View
 	// shard is 0 for a spare.
-	shard    cluster.ShardID
-	removed  bool
-	stopping bool
-	diskFull bool
+	shard cluster.ShardID
+	// lastSegment is the highest segment ID that this server stores. Only a drain limits it.
+	lastSegment protocol.SegmentID
+	removed     bool
+	stopping    bool
+	diskFull    bool
 
 	// segments has every segment that is not retired; segmentList has them in order of arrival.
 	segments    map[protocol.SegmentID]*segment
@@ -76,7 +79,8 @@ type Replica struct {
 	reporter
 	catalog
 	filler
-	peers []peer
+	peers    []peer
+	allPeers peerSet
 }
 
 // NewReplica returns a Replica that knows no segment yet.
@@ -103,6 +107,8 @@ func (r *Replica) handleMessage(now time.Duration, from protocol.Address, messag
 		r.handleAppend(now, from, message, validationError)
 	case *protocol.Seal:
 		r.handleSeal(from, message)
+	case *protocol.RequestProof:
+		r.handleRequestProof(from, message)
 	case *protocol.SegmentStates:
 		r.handleSegmentStates(from, message)
 	case *protocol.PeerTails:
@@ -173,7 +179,7 @@ func (r *Replica) runRound(now time.Duration) {
 	var queried []protocol.SegmentID
 	var repeated []*segment
 	for _, s := range r.segmentList {
-		r.roundCounts.addSegment(s, r.isRetired(s.Shard, s.ID))
+		r.roundCounts.addSegment(s, r.isRetired(s.Shard, s.ID), r.allPeers)
 		r.checkSegment(now, s)
 		if r.isQueryDue(now, s) {
 			queried = append(queried, s.ID)
@@ -197,14 +203,17 @@ func (r *Replica) applyView() {
 	}
 	r.view, r.skippableRounds = view, 0
 	self, _ := view.FindNode(r.Self)
-	r.removed = self.Removed
+	r.removed, r.lastSegment = self.Removed, math.MaxUint64
+	if drain, isDraining := view.FindDrain(r.Self); isDraining {
+		r.lastSegment = drain.LastSegment
+	}
 	shard, _ := view.FindShardOf(r.Self)
 	if shard.ID != r.shard {
 		r.shard, r.pagedAll, r.checkedAll = shard.ID, false, false
 	}
 	r.sequencers = view.ListVoters()
 	r.setAggregators(view)
-	r.setPeers(slices.DeleteFunc(shard.Members[:], func(id cluster.NodeID) bool { return id == r.Self || id == 0 }))
+	r.setPeers(slices.DeleteFunc(view.ListShardServers(r.shard), func(id cluster.NodeID) bool { return id == r.Self }))
 }
 
 // HandleDisconnect notes that messages to or from peer may have been lost.

@@ -27,7 +27,7 @@ func (r *Replica) answerSeal(s *segment) {
 	}
 	answer := &protocol.Sealed{Segment: s.ID, Attempt: s.seal.attempt, Boot: r.Boot, Tail: r.getIntactTail(s)}
 	if answer.Tail < s.tail {
-		if r.fills[s.ID].unrepairableBy != allPeers {
+		if r.fills[s.ID].unrepairableBy != r.allPeers {
 			return
 		}
 		answer.Boot = 0

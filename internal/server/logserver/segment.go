@@ -36,7 +36,7 @@ type segment struct {
 	unreportedHeaders [][]byte
 	reportDue         bool
 
-	peerTails [cluster.ReplicaCount - 1]peerTail
+	peerTails [maxPeerCount]peerTail
 	// lackedBy has the peers that have responded to a pull without the record after tail.
 	lackedBy peerSet
 	// overdueTarget is getTarget of the last round. The writer's own copy of a
@@ -62,7 +62,10 @@ func (s *segment) getDurable() uint64 {
 
 // getTarget returns the last record that this replica knows it should hold.
 func (s *segment) getTarget() uint64 {
-	target := max(s.getDurable(), s.peerTails[0].tail, s.peerTails[1].tail)
+	target := s.getDurable()
+	for index := range s.peerTails {
+		target = max(target, s.peerTails[index].tail)
+	}
 	if s.seal != nil {
 		target = max(target, s.seal.fillThrough)
 	}
@@ -76,10 +79,14 @@ func (s *segment) isUncut() bool { return s.loaded && s.clampToEnd(s.tail) > s.C
 
 func (s *segment) isFullyCut() bool { return s.Closed && s.Cut >= s.End }
 
-// isSettled reports whether an open segment is cut and equal on every member.
-func (s *segment) isSettled() bool {
-	return s.loaded && !s.Closed && s.submitted == s.Cut && s.getTarget() == s.Cut &&
-		max(min(s.peerTails[0].tail, s.peerTails[1].tail), s.First-1) == s.Cut
+// isSettled reports whether an open segment is cut and equal on all of peers.
+func (s *segment) isSettled(peers peerSet) bool {
+	for index := range s.peerTails {
+		if peers&(1<<index) != 0 && max(s.peerTails[index].tail, s.First-1) != s.Cut {
+			return false
+		}
+	}
+	return s.loaded && !s.Closed && s.submitted == s.Cut && s.getTarget() == s.Cut
 }
 
 func (s *segment) stopAcknowledging(reason protocol.RefusalReason) {
@@ -90,8 +97,9 @@ func (s *segment) stopAcknowledging(reason protocol.RefusalReason) {
 
 // isRetired reports whether a segment that is not in memory is known to be closed.
 // The pages up to the cursor listed every segment, and only closed ones leave memory.
+// A draining server treats the segments that were opened without it alike, so it copies none.
 func (r *Replica) isRetired(shard cluster.ShardID, id protocol.SegmentID) bool {
-	return id <= r.cursors[shard]
+	return id <= r.cursors[shard] || id > r.lastSegment
 }
 
 // ensureSegment returns the state of a segment, which it creates if necessary.

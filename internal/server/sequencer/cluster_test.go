@@ -183,7 +183,7 @@ func TestStatusAndOverrideWhenOneVoterIsGone(t *testing.T) {
 	for _, sequencer := range sequencers {
 		sequencer.Kill()
 	}
-	require.Contains(t, c.Run("status"), "no sequencer answers")
+	require.Contains(t, c.Invoke(testcluster.Invocation{Arguments: []string{"status"}}).Stdout, "no sequencer answers")
 	sequencers[0].Start()
 	sequencers[1].Start()
 	c.WaitForStatus(func(status *cluster.Status) error {
@@ -197,6 +197,7 @@ func TestStatusAndOverrideWhenOneVoterIsGone(t *testing.T) {
 		c.Run("node", "override-gate", sequencer.Name, "--force")
 	}
 	removeNode(t, c, "sequencer-3")
+	addNode(t, c, "sequencer-4")
 	c.WaitUntilHealthy()
 	running.stopAndVerify(c.Dial())
 }

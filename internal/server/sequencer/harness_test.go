@@ -270,7 +270,19 @@ func (h *harness) openAgent(agent string, avoided ...cluster.NodeID) protocol.Se
 
 func (h *harness) rollSegment(previous protocol.Segment, end uint64) protocol.Segment {
 	h.t.Helper()
-	return h.verifyGrant(h.requestLogState(&protocol.OpenSegment{Agent: previous.Agent, Writer: 1, Previous: previous.ID, End: end}))
+	h.sendToLeader(clientAddress, &protocol.OpenSegment{Agent: previous.Agent, Writer: 1, Previous: previous.ID, End: end})
+	h.confirmEnd(previous, end)
+	return h.verifyGrant(takeOneMessage[*protocol.LogState](h, clientAddress))
+}
+
+// confirmEnd responds as two replicas that hold end, if the writer's request still waits.
+func (h *harness) confirmEnd(closing protocol.Segment, end uint64) {
+	h.t.Helper()
+	for _, replica := range closing.Replicas[:cluster.Quorum] {
+		if len(h.inboxes[clientAddress]) == 0 {
+			h.answerSeal(replica.Node, end)
+		}
+	}
 }
 
 func (h *harness) requestCut(id protocol.SegmentID, tail uint64) {
@@ -325,6 +337,38 @@ func (h *harness) addNode(name string, edit func(*cluster.Node)) cluster.NodeID 
 
 func (h *harness) removeNode(name string) error {
 	return h.submit((*Machine).RemoveNode, control.Request{Name: name})
+}
+
+// drainNode removes a node that needs no proof from a log server, and waits until it is removed.
+func (h *harness) drainNode(name string) {
+	h.t.Helper()
+	require.NoError(h.t, h.removeNode(name))
+	node, _ := h.views.Get().FindNodeByName(name)
+	h.waitUntil("the node is removed", func() bool { return h.isRemoved(node.ID) })
+}
+
+func (h *harness) isRemoved(id cluster.NodeID) bool {
+	node, _ := h.views.Get().FindNode(id)
+	return node.Removed
+}
+
+// buildProof returns a complete response of server, in its current boot, to the last request in its inbox.
+func (h *harness) buildProof(server cluster.NodeID) *protocol.Proof {
+	h.t.Helper()
+	requests := takeMessages[*protocol.RequestProof](h, protocol.AddressOf(server))
+	require.NotEmpty(h.t, requests)
+	request := requests[len(requests)-1]
+	return &protocol.Proof{Nonce: request.Nonce, Boot: h.heartbeats[server].Boot, ListedThrough: request.LastSegment}
+}
+
+// sendProofs responds to the next requests of servers, and lets the leader act.
+func (h *harness) sendProofs(servers ...cluster.NodeID) {
+	h.t.Helper()
+	h.advanceTime(membershipCheckInterval)
+	for _, server := range servers {
+		h.sendToLeader(protocol.AddressOf(server), h.buildProof(server))
+	}
+	h.advanceTime(membershipCheckInterval)
 }
 
 func (h *harness) listProblems() string {

@@ -26,6 +26,9 @@ type leader struct {
 	// isViewProposed is set while a view is in the Raft log but not applied.
 	isViewProposed bool
 
+	// proofRounds is keyed by the draining node.
+	proofRounds map[cluster.NodeID]*proofRound
+
 	recoveries []*recovery
 	sweep      sweep
 
@@ -52,7 +55,7 @@ func newLeader(m *Machine) *leader {
 		live.leader = segmentProgress{}
 	}
 	return &leader{
-		Machine: m, since: m.now,
+		Machine: m, since: m.now, proofRounds: map[cluster.NodeID]*proofRound{},
 		proposedRequests: map[requestKey]*protocol.Address{}, placedCounts: map[cluster.ShardID]int{},
 	}
 }

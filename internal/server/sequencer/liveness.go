@@ -35,8 +35,9 @@ type liveness struct {
 
 type peer struct {
 	// boot is 0 before the first heartbeat.
-	boot   protocol.BootID
-	health cluster.Health
+	boot        protocol.BootID
+	health      cluster.Health
+	viewVersion uint64
 	// lastSeen is the time of the last heartbeat, or that at which tracking began.
 	lastSeen       time.Duration
 	isDisconnected bool
@@ -69,6 +70,7 @@ func (m *Machine) handleHeartbeat(from protocol.Address, heartbeat *protocol.Hea
 		sender.completeUntil = m.now + completeTimeout
 	}
 	sender.boot, sender.health, sender.lastSeen, sender.isDisconnected = heartbeat.Boot, heartbeat.Health, m.now, false
+	sender.viewVersion = heartbeat.ViewVersion
 	m.respondToHeartbeat(from, heartbeat)
 }
 
@@ -124,9 +126,15 @@ func (m *Machine) isRemoved(id cluster.NodeID) bool {
 	return node.Removed
 }
 
-func (m *Machine) isHealthy(id cluster.NodeID) bool {
+// isDown is false for a node that has had too little time to send its first heartbeat.
+func (m *Machine) isDown(id cluster.NodeID) bool {
+	return id != m.config.Self && m.now-m.getPeer(id).lastSeen >= downTimeout
+}
+
+// isResponsive reports whether a node is healthy, with no sign of a failure since its last heartbeat.
+func (m *Machine) isResponsive(id cluster.NodeID) bool {
 	if id == m.config.Self {
 		return m.GetHealth().Ready
 	}
-	return m.getPeer(id).isHealthy(m.now)
+	return m.getPeer(id).isHealthy(m.now) && !m.getPeer(id).isSuspect(m.now)
 }

@@ -120,6 +120,10 @@ func (m *Machine) Step(now time.Duration, from protocol.Address, message protoco
 		if m.leader != nil {
 			m.leader.handleReachReport(from.GetNode(), message)
 		}
+	case *protocol.Proof:
+		if m.leader != nil {
+			m.leader.handleProof(from.GetNode(), message)
+		}
 	case *protocol.WatchCuts:
 		m.handleWatchCuts(from, message)
 	case *protocol.QuerySegments:
@@ -134,7 +138,7 @@ func (m *Machine) Step(now time.Duration, from protocol.Address, message protoco
 }
 
 func (m *Machine) routeToLeader(from protocol.Address, message protocol.Message) {
-	switch {
+	switch message = truncateNodeLists(message); {
 	case m.leader != nil:
 		m.leader.handleRequest(from, message)
 	case m.leadership.Leader != m.config.Self:

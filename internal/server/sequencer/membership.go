@@ -23,6 +23,7 @@ var errNoSpareSequencer = errors.New("no spare sequencer is ready on a suitable 
 func (l *leader) tickMembership() {
 	if l.now >= l.nextMembershipCheck {
 		l.nextMembershipCheck = l.now + membershipCheckInterval
+		l.advanceDrains()
 		l.reconcileVoters()
 	}
 	if l.now >= l.nextReplacement && l.now-l.since >= min(l.config.ReplaceAfter, maxLeaderWarmup) {
@@ -31,27 +32,30 @@ func (l *leader) tickMembership() {
 	}
 }
 
-// reconcileVoters moves the Raft membership one step toward the view. A refused
-// step, such as the promotion of a learner that is behind, is repeated later.
+// changeMembership ignores a refusal, such as that to promote a learner that is behind: the next check repeats the step.
+func (l *leader) changeMembership(kind consensus.ChangeKind, id cluster.NodeID) {
+	_ = l.node.ChangeMembership(kind, id, codec.Append(nil, &command{kind: commandNothing}), nil)
+}
+
+// reconcileVoters moves the Raft membership one step toward the view.
 func (l *leader) reconcileVoters() {
 	membership, voters := l.node.GetStatus().Membership, l.state.view.ListVoters()
-	changeMembership := func(kind consensus.ChangeKind, id cluster.NodeID) {
-		_ = l.node.ChangeMembership(kind, id, codec.Append(nil, &command{kind: commandNothing}), nil)
-	}
+	// A dead voter leaves before its successor is promoted, or the quorum would grow to include the successor.
+	hasDeadVoter := slices.ContainsFunc(membership.Voters, func(id cluster.NodeID) bool { return l.state.view.IsDraining(id) && l.isDown(id) })
 	// A node can be removed from the view while its addition as a learner is being committed.
 	for _, id := range membership.Learners {
 		if !slices.Contains(voters, id) {
-			changeMembership(consensus.RemoveMember, id)
+			l.changeMembership(consensus.RemoveMember, id)
 			return
 		}
 	}
 	for _, id := range voters {
 		switch {
-		case slices.Contains(membership.Voters, id) || !l.getPeer(id).isUp(l.now):
-		case slices.Contains(membership.Learners, id):
-			changeMembership(consensus.PromoteLearner, id)
-		default:
-			changeMembership(consensus.AddLearner, id)
+		case slices.Contains(membership.Voters, id) || !l.getPeer(id).isUp(l.now) || l.state.view.IsDraining(id):
+		case !slices.Contains(membership.Learners, id):
+			l.changeMembership(consensus.AddLearner, id)
+		case !hasDeadVoter:
+			l.changeMembership(consensus.PromoteLearner, id)
 		}
 	}
 }
@@ -63,17 +67,18 @@ func (l *leader) listDeadMembers() (dead []cluster.Node) {
 	}
 	for _, node := range l.state.view.Nodes {
 		isReplaceable := (node.Role == cluster.LogServer || node.Role == cluster.Sequencer) && !node.Spare && !node.Removed
-		if isReplaceable && node.ID != l.config.Self && l.now-l.getPeer(node.ID).lastSeen >= max(l.config.ReplaceAfter, downTimeout) {
+		isDead := l.isDown(node.ID) && l.now-l.getPeer(node.ID).lastSeen >= l.config.ReplaceAfter
+		if isReplaceable && isDead && !l.state.view.IsDraining(node.ID) {
 			dead = append(dead, node)
 		}
 	}
 	return dead
 }
 
-// planReplacement returns the view in which a spare has replaced dead.
+// planReplacement returns the view in which dead is draining, and a spare has its duty.
 func (l *leader) planReplacement(dead cluster.Node) (*cluster.View, cluster.NodeID, error) {
 	view := l.cloneNextView()
-	spare, err := l.planRemoval(view, dead, false)
+	spare, err := l.planDrain(view, dead)
 	if err == nil && spare == 0 {
 		err = errNoSpareSequencer
 	}
@@ -91,7 +96,7 @@ func (l *leader) replaceDeadNode() {
 		_ = l.proposeView(&command{kind: commandSetView, view: view}, func(err error) { // the next check repeats a refused proposal
 			if err == nil {
 				l.totals.Replacements++
-				l.config.Logger.Warn("replaced a dead node with a spare", "dead", dead.Name, "spare", l.getNodeName(spare))
+				l.config.Logger.Warn("replacing a dead node with a spare", "dead", dead.Name, "spare", l.getNodeName(spare))
 			}
 		})
 		return
@@ -99,8 +104,8 @@ func (l *leader) replaceDeadNode() {
 }
 
 // proposeView proposes a commandSetView. A sequencer exits when the view says
-// that it is removed, so that view is committed in the same entry as its removal
-// from the Raft group: the start gate would otherwise wait for it for ever.
+// that it is removed, so one that is still in the Raft group, as a learner is,
+// leaves it in the same entry: the start gate could otherwise wait for it for ever.
 // One view at a time is proposed, so the entry cannot apply only in part.
 func (l *leader) proposeView(proposed *command, done func(error)) (err error) {
 	if l.isViewProposed {

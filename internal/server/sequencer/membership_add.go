@@ -91,10 +91,10 @@ func addShard(view *cluster.View, names []string) error {
 	return nil
 }
 
-// findNodeOnHost returns one of ids that is on host and is not removed.
+// findNodeOnHost returns one of ids that is on host.
 func findNodeOnHost(view *cluster.View, ids []cluster.NodeID, host string) (cluster.Node, bool) {
 	for _, id := range ids {
-		if node, _ := view.FindNode(id); node.Host == host && !node.Removed {
+		if node, _ := view.FindNode(id); node.Host == host {
 			return node, true
 		}
 	}
@@ -103,7 +103,7 @@ func findNodeOnHost(view *cluster.View, ids []cluster.NodeID, host string) (clus
 
 // hasHostMajority reports whether several voters share host, and its loss would stop ordering.
 func hasHostMajority(view *cluster.View, host string) bool {
-	voters := view.ListVoters()
+	voters := listRemainingNodes(view, cluster.Sequencer)
 	hostedCount := 0
 	for _, id := range voters {
 		if node, _ := view.FindNode(id); node.Host == host {

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -12,33 +13,46 @@ import (
 // minVoterCount is the smallest group that tolerates a failure.
 const minVoterCount = 3
 
-// removeNode removes the node that request names from view, a copy of the applied view.
-func (l *leader) removeNode(view *cluster.View, request *control.Request) error {
+// The first step of a removal; drain.go has the second. The checks of health in this
+// file refuse a drain that would stall or cost availability. No record depends on them.
+
+// removeNode edits view, a copy of the applied view, so that the node that request names leaves.
+func (l *leader) removeNode(view *cluster.View, request *control.Request) (err error) {
 	node, found := view.FindNodeByName(request.Name)
-	if !found || node.Removed {
+	switch {
+	case node.Removed:
+		return apierror.New(apierror.NotFound, "%s is already removed", node.Name)
+	case !found:
 		return apierror.New(apierror.NotFound, "the cluster has no node named %.130q", request.Name)
-	}
-	if request.Force && l.getPeer(node.ID).isUp(l.now) {
+	case request.Force && !l.isDown(node.ID):
 		return newRefusal("cannot force the removal of %s: it is running, so its data need not be given up", node.Name)
+	case node.Spare || node.Role == cluster.Aggregator:
+		markRemoved(view, node.ID)
+	case request.Force && node.Role == cluster.LogServer:
+		if !view.IsDraining(node.ID) {
+			_, err = l.replaceShardMember(view, node.ID)
+		}
+		markRemoved(view, node.ID)
+	case !view.IsDraining(node.ID):
+		_, err = l.planDrain(view, node)
 	}
-	if _, err := l.planRemoval(view, node, request.Force); err != nil {
+	if err != nil {
 		return newRefusal("cannot remove %s: %v", node.Name, err)
 	}
 	return nil
 }
 
-// planRemoval marks node as removed in view, and returns the spare that
-// replaces it, if any. An error says why the step is unsafe.
-func (l *leader) planRemoval(view *cluster.View, node cluster.Node, acceptsLoss bool) (spare cluster.NodeID, err error) {
-	view.Nodes[findNodeIndex(view, node.ID)].Removed = true
+// planDrain marks node as draining in view, and returns the spare that takes over, if any.
+func (l *leader) planDrain(view *cluster.View, node cluster.Node) (spare cluster.NodeID, err error) {
+	shard, _ := view.FindShardOf(node.ID)
+	view.Drains = append(view.Drains, cluster.Drain{Node: node.ID, Shard: shard.ID})
 	switch {
-	case node.Spare || node.Role == cluster.Aggregator:
-		return 0, nil
 	case node.Role == cluster.LogServer:
-		return l.replaceShardMember(view, node, acceptsLoss)
+		spare, err = l.replaceShardMember(view, node.ID)
+		return spare, cmp.Or(err, l.checkShardHealth(shard, node.ID))
 	case node.Role == cluster.Sequencer:
-		return l.replaceVoter(view, node)
-	case !slices.ContainsFunc(view.ListNodes(node.Role), l.isHealthy):
+		return l.replaceVoter(view, node.ID)
+	case !slices.ContainsFunc(listRemainingNodes(view, node.Role), l.isResponsive):
 		return 0, fmt.Errorf("no other %s is ready; add and start one first", node.Role)
 	}
 	return 0, nil
@@ -47,39 +61,35 @@ func (l *leader) planRemoval(view *cluster.View, node cluster.Node, acceptsLoss 
 // listReadySpares returns the spares of a role that could take over at once.
 func (l *leader) listReadySpares(view *cluster.View, role cluster.Role) (spares []cluster.Node) {
 	for _, node := range view.Nodes {
-		if node.Role == role && node.Spare && !node.Removed && l.getPeer(node.ID).isUsable(l.now) {
+		if node.Role == role && node.Spare && !node.Removed && l.getPeer(node.ID).isUsable(l.now) && l.isResponsive(node.ID) {
 			spares = append(spares, node)
 		}
 	}
 	return spares
 }
 
-func (l *leader) replaceShardMember(view *cluster.View, node cluster.Node, acceptsLoss bool) (cluster.NodeID, error) {
-	shardIndex := slices.IndexFunc(view.Shards, func(shard cluster.Shard) bool { return slices.Contains(shard.Members[:], node.ID) })
+func (l *leader) replaceShardMember(view *cluster.View, leaving cluster.NodeID) (cluster.NodeID, error) {
+	shardIndex := slices.IndexFunc(view.Shards, func(shard cluster.Shard) bool { return slices.Contains(shard.Members[:], leaving) })
 	shard := &view.Shards[shardIndex]
-	spare, found := l.chooseShardSpare(view, shard)
+	index := slices.Index(shard.Members[:], leaving)
+	spare, found := l.chooseShardSpare(view, slices.Concat(shard.Members[:index], shard.Members[index+1:]))
 	if !found {
 		return 0, fmt.Errorf("no spare log server is ready on a host that shard %d does not use; add one with `cutlog node add`", shard.ID)
 	}
-	if !acceptsLoss {
-		if err := l.checkShardRedundancy(shard, node.ID); err != nil {
-			return 0, fmt.Errorf("shard %d has used up its tolerated loss: %w", shard.ID, err)
-		}
-	}
-	shard.Members[slices.Index(shard.Members[:], node.ID)] = spare.ID
+	shard.Members[index] = spare.ID
 	view.Nodes[findNodeIndex(view, spare.ID)].Spare = false
 	return spare.ID, nil
 }
 
-// chooseShardSpare prefers a zone that the shard's remaining members do not use.
-func (l *leader) chooseShardSpare(view *cluster.View, shard *cluster.Shard) (chosen cluster.Node, found bool) {
+// chooseShardSpare prefers a zone that the remaining members do not use.
+func (l *leader) chooseShardSpare(view *cluster.View, remaining []cluster.NodeID) (chosen cluster.Node, found bool) {
 	for _, spare := range l.listReadySpares(view, cluster.LogServer) {
-		if _, sharesHost := findNodeOnHost(view, shard.Members[:], spare.Host); sharesHost {
+		if _, sharesHost := findNodeOnHost(view, remaining, spare.Host); sharesHost {
 			continue
 		}
-		sharesZone := slices.ContainsFunc(shard.Members[:], func(id cluster.NodeID) bool {
+		sharesZone := slices.ContainsFunc(remaining, func(id cluster.NodeID) bool {
 			member, _ := view.FindNode(id)
-			return !member.Removed && member.Zone == spare.Zone
+			return member.Zone == spare.Zone
 		})
 		if !sharesZone {
 			return spare, true
@@ -91,66 +101,64 @@ func (l *leader) chooseShardSpare(view *cluster.View, shard *cluster.Shard) (cho
 	return chosen, found
 }
 
-// checkShardRedundancy returns an error unless the members other than leaving
-// hold, between them, every record that the shard has acknowledged.
-func (l *leader) checkShardRedundancy(shard *cluster.Shard, leaving cluster.NodeID) error {
-	for _, member := range shard.Members {
-		switch server := l.getPeer(member); {
-		case member == leaving:
-		case !server.isHealthy(l.now):
-			return fmt.Errorf("%s is down or not ready", l.getNodeName(member))
-		case l.now >= server.completeUntil:
-			return fmt.Errorf("%s is still copying the shard's records", l.getNodeName(member))
-		}
+// checkShardHealth returns an error unless the members other than leaving report that they hold the shard's records.
+func (l *leader) checkShardHealth(shard cluster.Shard, leaving cluster.NodeID) error {
+	if draining := l.state.view.ListShardServers(shard.ID)[cluster.ReplicaCount:]; len(draining) >= cluster.MaxShardDrainCount {
+		return fmt.Errorf("%d log servers are draining from shard %d, which is the limit: %s",
+			len(draining), shard.ID, l.formatNodeNames(draining))
 	}
-	// A server cannot tell which uncut records it acknowledged in
-	// an earlier boot, so its report of completeness does not cover them.
-	for _, live := range l.state.liveSegments {
-		index := live.FindReplica(leaving)
-		if index < 0 || live.Replicas[index].Boot == 0 {
-			continue
-		}
-		for _, other := range live.Replicas {
-			if other.Node != leaving && (l.getPeer(other.Node).hasRestarted(other) || other.Boot != 0 && l.isRemoved(other.Node)) {
-				return fmt.Errorf("%s restarted or was removed, and segment %d is not yet recovered and cut", l.getNodeName(other.Node), live.ID)
-			}
+	for _, member := range shard.Members {
+		switch name := l.getNodeName(member); {
+		case member == leaving:
+		case !l.isResponsive(member):
+			return fmt.Errorf("shard %d has used up its tolerated loss: %s is down or not ready", shard.ID, name)
+		case l.now >= l.getPeer(member).completeUntil:
+			return fmt.Errorf("shard %d has used up its tolerated loss: %s is still copying the shard's records", shard.ID, name)
 		}
 	}
 	return nil
 }
 
-func (l *leader) replaceVoter(view *cluster.View, node cluster.Node) (cluster.NodeID, error) {
-	voters := l.node.GetStatus().Membership.Voters
-	if !slices.Contains(voters, node.ID) {
-		return 0, nil
+func (l *leader) replaceVoter(view *cluster.View, leaving cluster.NodeID) (spare cluster.NodeID, err error) {
+	voters, remaining := l.node.GetStatus().Membership.Voters, listRemainingNodes(view, cluster.Sequencer)
+	// A group of odd size, after the operator has added the successor, is complete.
+	hasSpare := false
+	if len(remaining)%2 == 0 {
+		spare, hasSpare = l.promoteSpare(view)
+	}
+	if !slices.Contains(voters, leaving) {
+		markRemoved(view, leaving) // it has counted in no quorum
+		return spare, nil
 	}
 	healthyCount := 0
-	for _, id := range view.ListVoters() {
-		if slices.Contains(voters, id) && l.isHealthy(id) {
+	for _, id := range voters {
+		if id != leaving && l.isResponsive(id) {
 			healthyCount++
 		}
 	}
+	host, hasMajorityHost := findMajorityHost(view)
 	// The change has to commit even if the node stops, and must leave a working group.
-	if required := getMajority(len(voters)); healthyCount < required {
+	switch required := getMajority(len(voters)); {
+	case healthyCount < required:
 		return 0, fmt.Errorf("%d of the other voting sequencers are ready, and the change needs %d", healthyCount, required)
+	case hasSpare || l.isDown(leaving):
+	case len(remaining) < minVoterCount:
+		return 0, fmt.Errorf("%d voting sequencers would remain, and no spare is ready on a suitable host; add one with `cutlog node add`",
+			len(remaining))
+	case hasMajorityHost && !hasHostMajority(l.state.view, host):
+		return 0, fmt.Errorf("host %s would run a majority of the sequencers", host)
 	}
-	remainingCount := len(view.ListVoters())
-	isDown := !l.getPeer(node.ID).isUp(l.now) && node.ID != l.config.Self
-	// A group of odd size, after the operator has added the successor, is complete.
-	if remainingCount%2 == 0 {
-		if spare, found := l.promoteSpare(view); found {
-			return spare, nil
+	return spare, nil
+}
+
+// findMajorityHost returns a host for which hasHostMajority holds.
+func findMajorityHost(view *cluster.View) (string, bool) {
+	for _, id := range listRemainingNodes(view, cluster.Sequencer) {
+		if voter, _ := view.FindNode(id); hasHostMajority(view, voter.Host) {
+			return voter.Host, true
 		}
 	}
-	if remainingCount < minVoterCount && !isDown {
-		return 0, fmt.Errorf("%d voting sequencers would remain, and no spare is ready on a suitable host; add one with `cutlog node add`", remainingCount)
-	}
-	for _, id := range view.ListVoters() {
-		if voter, _ := view.FindNode(id); !isDown && hasHostMajority(view, voter.Host) && !hasHostMajority(l.state.view, voter.Host) {
-			return 0, fmt.Errorf("host %s would run a majority of the sequencers", voter.Host)
-		}
-	}
-	return 0, nil
+	return "", false
 }
 
 func (l *leader) promoteSpare(view *cluster.View) (cluster.NodeID, bool) {

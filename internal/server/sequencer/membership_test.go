@@ -11,7 +11,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
-	"github.com/civet-labs/cutlog/internal/server/sequencer/consensus"
 )
 
 func markSpare(node *cluster.Node) { node.Spare = true }
@@ -70,7 +69,7 @@ func TestLastIndexerAndGatewayStay(t *testing.T) {
 	for _, role := range []string{"indexer", "gateway"} {
 		require.ErrorContains(t, h.removeNode(role+"-1"), "no other "+role+" is ready")
 		h.addNode(role+"-2", nil)
-		require.NoError(t, h.removeNode(role+"-1"))
+		h.drainNode(role + "-1")
 		require.ErrorIs(t, h.removeNode(role+"-1"), apierror.NotFound)
 	}
 }
@@ -85,10 +84,7 @@ func TestShardMembersAreReplacedOneAtATime(t *testing.T) {
 	require.Equal(t, [3]cluster.NodeID{first, serverB, serverC}, h.getFirstShard())
 
 	require.ErrorContains(t, h.removeNode("logserver-2"), "logserver-5 is still copying", "it reported completeness only as a spare")
-	h.advanceTime(rollGracePeriod + time.Second)
-	require.ErrorContains(t, h.removeNode("logserver-2"), "segment 1 is not yet recovered")
-	h.answerSeal(serverB, 0)
-	h.answerSeal(serverC, 0)
+	h.advanceTime(time.Second)
 	require.NoError(t, h.removeNode("logserver-2"))
 	require.Equal(t, [3]cluster.NodeID{first, second, serverC}, h.getFirstShard())
 }
@@ -102,6 +98,9 @@ func TestDeadLogServerIsReplacedAfterTheDelay(t *testing.T) {
 	require.Contains(t, h.listProblems(), "shard 1 tolerates no further failure: it runs without logserver-2")
 	h.advanceTime(3 * time.Second)
 	require.Equal(t, spare, h.getFirstShard()[1])
+	require.False(t, h.isRemoved(serverB))
+	h.sendProofs(serverA, spare, serverC)
+	require.True(t, h.isRemoved(serverB))
 	require.Empty(t, h.listProblems())
 }
 
@@ -113,8 +112,9 @@ func TestUnreachableServerStaysWhileItMayHoldTheOnlyCopy(t *testing.T) {
 	h.stopNode(serverA)
 	h.startNode(serverB)
 	h.advanceTime(2 * h.replaceAfter)
-	require.Contains(t, h.listProblems(), "logserver-1 cannot be replaced: shard 1 has used up its tolerated loss: logserver-2 restarted")
-	require.Error(t, h.removeNode("logserver-1"))
+	require.Contains(t, h.listProblems(), "logserver-1 is draining: its removal waits for 1 open segments to be closed, which needs logserver-1")
+	require.NoError(t, h.removeNode("logserver-1"))
+	require.False(t, h.isRemoved(serverA))
 
 	require.NoError(t, h.submit((*Machine).RemoveNode, control.Request{Name: "logserver-1", Force: true}))
 	h.advanceTime(time.Second)
@@ -142,10 +142,7 @@ func TestLeaderCanBeRemoved(t *testing.T) {
 	h.waitForVoters(1, 2, 3, added)
 	h.advanceTime(time.Second)
 	removed := h.waitForLeader().config.Self
-	name := h.waitForLeader().getNodeName(removed)
-	require.ErrorIs(t, h.removeNode(name), consensus.ErrNotLeader, "the leader hands over first")
-	h.advanceTime(time.Second)
-	require.NoError(t, h.removeNode(name))
+	h.drainNode(h.waitForLeader().getNodeName(removed))
 	h.waitForVoters(slices.DeleteFunc([]cluster.NodeID{1, 2, 3, added}, func(id cluster.NodeID) bool { return id == removed })...)
 	require.EqualValues(t, 1, h.openAgent("a").First)
 }
@@ -153,7 +150,7 @@ func TestLeaderCanBeRemoved(t *testing.T) {
 func TestGroupRestartsDirectlyAfterVoterIsRemoved(t *testing.T) {
 	h := newHarness(t, 1)
 	spare, removed := h.addNode("sequencer-4", markSpare), h.findFollower().config.Self
-	require.NoError(t, h.removeNode(h.waitForLeader().getNodeName(removed)))
+	h.drainNode(h.waitForLeader().getNodeName(removed))
 	h.stopNode(removed)
 	remaining := slices.DeleteFunc([]cluster.NodeID{1, 2, 3, spare}, func(id cluster.NodeID) bool { return id == removed })
 	for _, id := range remaining {

@@ -98,15 +98,15 @@ func (l *leader) handleOpenSegment(from protocol.Address, message *protocol.Open
 	case openNothing:
 		l.sendLogState(from, request, "")
 	case openAfterRecovery:
-		started := l.startRecovery(log.last)
-		if started.waiter != nil {
-			l.sendLogState(from, request, l.describeRecovery(started))
-		}
-		started.waiter = &envelope{from, message}
+		l.waitForRecovery(l.startRecovery(log.last), request, envelope{from, message})
 	case openNow:
 		chosen, found := l.choosePlacement(l.filterAvoidList(message.Avoid, log.last))
 		if !found {
 			l.sendLogState(from, request, l.describeMissingPlacement())
+			return
+		}
+		if confirmation := l.confirmEnd(log.last, request.end); confirmation != nil {
+			l.waitForRecovery(confirmation, request, envelope{from, message})
 			return
 		}
 		request.shard, request.replicas = chosen.shard, chosen.replicas
@@ -122,6 +122,14 @@ func (l *leader) handleOpenSegment(from protocol.Address, message *protocol.Open
 	}
 }
 
+// waitForRecovery serves waiter again after the close. A retry learns what the recovery waits for.
+func (l *leader) waitForRecovery(r *recovery, request *command, waiter envelope) {
+	if r.waiter != nil {
+		l.sendLogState(waiter.from, request, l.describeRecovery(r))
+	}
+	r.waiter = &waiter
+}
+
 func (l *leader) handleReleaseSegment(from protocol.Address, message *protocol.ReleaseSegment) {
 	request := &command{kind: commandRelease, agent: message.Agent, writer: message.Writer, segment: message.Segment, end: message.End}
 	if !l.checkRequest(from, request) || l.mergeRetry(from, request) {
@@ -130,6 +138,10 @@ func (l *leader) handleReleaseSegment(from protocol.Address, message *protocol.R
 	answer := func(to protocol.Address) { l.sendLogState(to, request, "") }
 	if !l.state.logs[request.agent].canRelease(request.writer, request.segment) {
 		answer(from)
+		return
+	}
+	if confirmation := l.confirmEnd(l.state.logs[request.agent].last, request.end); confirmation != nil {
+		l.waitForRecovery(confirmation, request, envelope{from, message})
 		return
 	}
 	l.proposeRequest(from, request, answer)

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxAvoidCount bounds the work that one request can cause.
+	// maxAvoidCount bounds the work and memory that one request can cause.
 	maxAvoidCount = 16
 	// maxListedNameCount bounds the node names in one message.
 	maxListedNameCount = 6
@@ -66,21 +66,36 @@ func (l *leader) countTrustedReplicas(replicas *[cluster.ReplicaCount]protocol.R
 	for _, replica := range replicas {
 		server := l.getPeer(replica.Node)
 		if server.isUsable(l.now) && server.boot == replica.Boot && !server.isSuspect(l.now) &&
-			!slices.Contains(avoided, replica.Node) && !l.isRemoved(replica.Node) {
+			!slices.Contains(avoided, replica.Node) && !l.isRemoved(replica.Node) && !l.state.view.IsDraining(replica.Node) {
 			count++
 		}
 	}
 	return count
 }
 
+// truncateNodeLists returns a writer's request with at most maxAvoidCount nodes in each list.
+func truncateNodeLists(request protocol.Message) protocol.Message {
+	truncateList := func(ids []cluster.NodeID) []cluster.NodeID { return slices.Clone(ids[:min(len(ids), maxAvoidCount)]) }
+	switch request := request.(type) {
+	case *protocol.OpenSegment:
+		truncated := *request
+		truncated.Avoid = truncateList(request.Avoid)
+		return &truncated
+	case *protocol.ProbeRoll:
+		truncated := *request
+		truncated.Avoid, truncated.Refused = truncateList(request.Avoid), truncateList(request.Refused)
+		return &truncated
+	}
+	return request
+}
+
 // filterAvoidList drops the servers that the writer knew in an earlier boot
 // than their current one: what it saw of them in current is out of date.
 func (l *leader) filterAvoidList(avoided []cluster.NodeID, current *segment) []cluster.NodeID {
-	avoided = slices.Clone(avoided[:min(len(avoided), maxAvoidCount)])
 	if current == nil {
 		return avoided
 	}
-	return slices.DeleteFunc(avoided, func(id cluster.NodeID) bool {
+	return slices.DeleteFunc(slices.Clone(avoided), func(id cluster.NodeID) bool {
 		index := current.FindReplica(id)
 		return index >= 0 && current.Replicas[index].Boot != l.getPeer(id).boot
 	})

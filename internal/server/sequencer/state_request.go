@@ -68,6 +68,12 @@ func (s *state) applyRequest(store consensus.Transaction, request *command) erro
 		if request.view.Version != s.view.Version+1 {
 			return errViewChanged
 		}
+		// Segments may have been opened since the view was proposed.
+		for index := range request.view.Drains {
+			if drain := &request.view.Drains[index]; !s.view.IsDraining(drain.Node) {
+				drain.LastSegment = s.newestSegments[drain.Shard]
+			}
+		}
 		s.view = request.view
 		s.writeRow(store, []byte{prefixView}, s.view)
 	}

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -35,7 +36,7 @@ func (m *Machine) GetHealth() cluster.Health {
 }
 
 // GetStatus describes the cluster as this sequencer sees it. Only the leader
-// knows about waiting logs and replacements.
+// knows about segments, drains and replacements.
 func (m *Machine) GetStatus() *cluster.Status {
 	view := m.config.Views.Get()
 	status := control.BuildStatus(view, m.leadership.Leader, func(index int) control.Observation {
@@ -50,7 +51,10 @@ func (m *Machine) GetStatus() *cluster.Status {
 		}
 	}
 	if m.leader != nil {
-		status.Problems = slices.Concat(status.Problems, m.leader.describeWaitingLogs(), m.leader.describeBlockedReplacements())
+		status.Problems = append(status.Problems, slices.Concat(m.leader.describeDegradedSegments(), describeReducedVoters(view),
+			m.leader.describeWaitingLogs(), m.leader.describeDrains(status.Nodes), m.leader.describeBlockedReplacements())...)
+	} else if leader := m.leadership.Leader; leader != 0 {
+		status.Problems = append(status.Problems, fmt.Sprintf("this list is incomplete: the leader, %s, gave no status", m.getNodeName(leader)))
 	}
 	return status
 }
@@ -64,7 +68,11 @@ func (m *Machine) observeNode(id cluster.NodeID) control.Observation {
 		health.Position = current.Position
 		return control.Observation{Health: health}
 	case observed.isUp(m.now):
-		return control.Observation{Health: observed.health}
+		health := observed.health
+		if observed.isSuspect(m.now) {
+			health.Detail = cmp.Or(health.Detail, "its connection broke, or its heartbeats are late")
+		}
+		return control.Observation{Health: health}
 	case observed.boot == 0:
 		return control.Observation{Health: cluster.Health{Detail: "no heartbeat yet"}, IsDown: true}
 	}
@@ -88,15 +96,18 @@ func (l *leader) findWait(live *segment) (key waitKey, isWaiting bool) {
 	case r != nil:
 		return key, l.now-r.since >= slowRecoveryAge && copy(key.awaited[:], l.listAwaitedReplicas(r)) > 0
 	case live.leader.hasDeadline && l.now >= live.leader.deadline:
-		var down []cluster.NodeID
-		for _, replica := range live.Replicas {
-			if !l.isRemoved(replica.Node) && !l.getPeer(replica.Node).isUp(l.now) {
-				down = append(down, replica.Node)
-			}
-		}
-		return key, !l.assessSegment(live).isRecoverable && copy(key.awaited[:], down) > 0
+		return key, !l.assessSegment(live).isRecoverable && copy(key.awaited[:], l.listDownReplicas(live)) > 0
 	}
 	return key, false
+}
+
+func (l *leader) listDownReplicas(live *segment) (down []cluster.NodeID) {
+	for _, replica := range live.Replicas {
+		if !l.isRemoved(replica.Node) && !l.getPeer(replica.Node).isUp(l.now) {
+			down = append(down, replica.Node)
+		}
+	}
+	return down
 }
 
 func (l *leader) describeWaitingLogs() (problems []string) {

@@ -82,13 +82,15 @@ func (l *leader) announceEnd(closed *segment) {
 
 // segmentCondition summarizes the replicas of an open segment.
 type segmentCondition struct {
-	// isDegraded: a replica is removed, restarted or long down, or is back after
+	// isDegraded: a replica is leaving, restarted or long down, or is back after
 	// being down at the open. One more failure could then block recovery.
 	isDegraded bool
 	// hasQuorum: two replicas may still acknowledge, now or after a pause.
 	hasQuorum bool
 	// isRecoverable: the replicas that are up meet a seal condition.
 	isRecoverable bool
+
+	hasDrainingReplica, hasRemovedReplica bool
 }
 
 func (m *Machine) assessSegment(open *segment) (condition segmentCondition) {
@@ -96,8 +98,11 @@ func (m *Machine) assessSegment(open *segment) (condition segmentCondition) {
 	for _, replica := range open.Replicas {
 		server := m.getPeer(replica.Node)
 		if m.isRemoved(replica.Node) {
-			condition.isDegraded = true
+			condition.isDegraded, condition.hasRemovedReplica = true, true
 			continue
+		}
+		if m.state.view.IsDraining(replica.Node) {
+			condition.isDegraded, condition.hasDrainingReplica = true, true
 		}
 		isUp := server.isUp(m.now)
 		if !isUp {
@@ -123,6 +128,7 @@ func (m *Machine) assessSegment(open *segment) (condition segmentCondition) {
 
 // checkOpenSegment recovers a degraded segment. It starts no recovery that
 // cannot finish, which would only stop a writer that reaches more than the leader does.
+// After a forced removal that is the aim: the writer may still count the removed replica.
 func (l *leader) checkOpenSegment(open *segment) {
 	condition, progress := l.assessSegment(open), &open.leader
 	if !condition.isDegraded {
@@ -132,8 +138,8 @@ func (l *leader) checkOpenSegment(open *segment) {
 	if !progress.hasDeadline {
 		progress.hasDeadline, progress.deadline = true, l.now+rollGracePeriod
 	}
-	isDue := !condition.hasQuorum || l.now >= progress.deadline
-	if isDue && condition.isRecoverable && l.sweep.runningCount < l.config.Limits.AutomaticRecoveries {
+	isDue := !condition.hasQuorum || condition.hasDrainingReplica || l.now >= progress.deadline
+	if (isDue && condition.isRecoverable || condition.hasRemovedReplica) && l.sweep.runningCount < l.config.Limits.AutomaticRecoveries {
 		l.sweep.runningCount++
 		l.startRecovery(open)
 	}

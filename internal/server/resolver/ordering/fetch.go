@@ -54,8 +54,8 @@ type shardFetcher struct {
 	// with early ones, so that hedging does not multiply the load on slow disks.
 	timeoutDoublings int
 	lastFetchAt      time.Duration
-	// suspectedUntil is indexed like the shard's members.
-	suspectedUntil [cluster.ReplicaCount]time.Duration
+	// suspectedUntil is indexed like View.ListShardServers.
+	suspectedUntil [cluster.ReplicaCount + cluster.MaxShardDrainCount]time.Duration
 }
 
 // fetcher requests missing headers from the log servers. A segment is in at
@@ -197,8 +197,10 @@ func (m *Machine) sendFetch(now time.Duration, shard *shardFetcher, builder *fet
 	}
 	f := &m.fetcher
 	// A shard that the view lacks yields node 0, and the fetch times out.
-	members, _ := m.config.Views.Get().FindShard(shard.id)
-	node := members.Members[shard.chooseMember(now)]
+	var node cluster.NodeID
+	if servers := m.config.Views.Get().ListShardServers(shard.id); len(servers) > 0 {
+		node = servers[shard.chooseServer(now, len(servers))]
+	}
 	if now-shard.lastFetchAt > timeoutResetDelay {
 		shard.timeoutDoublings = 0
 	}
@@ -214,15 +216,15 @@ func (m *Machine) sendFetch(now time.Duration, shard *shardFetcher, builder *fet
 	}
 }
 
-// chooseMember rotates among the members that are not suspected, or else
-// returns the one that was suspected longest ago.
-func (s *shardFetcher) chooseMember(now time.Duration) int {
+// chooseServer rotates among the members that are not suspected, or else
+// returns the server, draining or not, that was suspected longest ago.
+func (s *shardFetcher) chooseServer(now time.Duration, serverCount int) int {
 	for range cluster.ReplicaCount {
 		if s.nextMember = (s.nextMember + 1) % cluster.ReplicaCount; s.suspectedUntil[s.nextMember] <= now {
 			return s.nextMember
 		}
 	}
-	return slices.Index(s.suspectedUntil[:], slices.Min(s.suspectedUntil[:]))
+	return slices.Index(s.suspectedUntil[:], slices.Min(s.suspectedUntil[:serverCount]))
 }
 
 // handleHeaders also accepts the answer to a fetch that has timed out.
@@ -260,8 +262,8 @@ func (m *Machine) handleHeaders(now time.Duration, from cluster.NodeID, message 
 // short by its byte limit, so only an empty or missing one counts as a failure.
 func (m *Machine) finishFetch(now time.Duration, sent fetch, hasSucceeded bool) {
 	sent.shard.inFlightCount--
-	members, _ := m.config.Views.Get().FindShard(sent.shard.id)
-	if index := slices.Index(members.Members[:], sent.node); !hasSucceeded && index >= 0 {
+	servers := m.config.Views.Get().ListShardServers(sent.shard.id)
+	if index := slices.Index(servers, sent.node); !hasSucceeded && index >= 0 {
 		sent.shard.suspectedUntil[index] = now + suspicionPeriod
 	}
 	for _, state := range sent.segments {

@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/rpc/control"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+)
+
+const (
+	defaultDrainTimeout   = 30 * time.Second
+	drainPollInterval     = 100 * time.Millisecond
+	drainProgressInterval = time.Second
+)
+
+func newNodeRemoveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "remove NAME", Short: "Remove a node permanently", Args: cobra.ExactArgs(1),
+		Long: "The node first drains: a spare takes over from a shard member or a voting sequencer, and copies its data.\n" +
+			"It is removed, and exits by itself, once the other nodes have proved that they hold that data.\n" +
+			"The command waits for that, and prints the progress. If it ends earlier the drain continues: run it again to wait.",
+	}
+	flags := addClientFlags(command)
+	isForced := command.Flags().Bool("force", false, "remove a log server that is down even if it holds the only copy of acknowledged saves")
+	skipsWait := command.Flags().Bool("no-wait", false, "return as soon as the node is draining")
+	timeout := command.Flags().Duration("progress-timeout", defaultDrainTimeout, "fail if the drain makes no progress for this `duration`")
+	command.MarkFlagsMutuallyExclusive("no-wait", "progress-timeout")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if *timeout <= 0 {
+			return newUsageError("--progress-timeout is %s, expected a positive duration", *timeout)
+		}
+		return runAdminRequest(command, flags, func(ctx context.Context, dialer *transport.Dialer) error {
+			name, sequencers := arguments[0], control.NewClient(dialer)
+			removeNode := sequencers.RemoveNode
+			if *isForced {
+				removeNode = sequencers.ForceRemoveNode
+			}
+			view, err := removeNode(ctx, name)
+			if err != nil {
+				return err
+			}
+			dialer.Views.Update(view)
+			if node, _ := view.FindNodeByName(name); !node.Removed {
+				if *skipsWait {
+					return printText(command, "%s is draining; keep it running until `cutlog status` no longer lists it\n", name)
+				}
+				if err := waitForRemoval(command, sequencers, name, *timeout); err != nil {
+					return err
+				}
+			}
+			return printText(command, "removed %s\n", name)
+		})
+	}
+	return command
+}
+
+// waitForRemoval prints what a drain waits for, and fails if that stays the same for timeout.
+func waitForRemoval(command *cobra.Command, sequencers *control.Client, name string, timeout time.Duration) error {
+	waitsFor, printed := "a sequencer leader", ""
+	changedAt, printedAt := time.Now(), time.Now()
+	for ; time.Since(changedAt) < timeout; time.Sleep(drainPollInterval) {
+		status, err := sequencers.GetStatus(command.Context())
+		if err != nil {
+			return fmt.Errorf("%s is still draining: %w", name, err)
+		}
+		index := slices.IndexFunc(status.Nodes, func(node cluster.NodeStatus) bool { return node.Name == name })
+		if index < 0 {
+			return nil
+		}
+		if current := status.Nodes[index].WaitsFor; current != "" && current != waitsFor {
+			waitsFor, changedAt = current, time.Now()
+		}
+		if waitsFor != printed && time.Since(printedAt) >= drainProgressInterval {
+			printed, printedAt = waitsFor, time.Now()
+			command.PrintErrf("%s is draining: its removal waits for %s\n", name, waitsFor)
+		}
+	}
+	return fmt.Errorf("%s is not removed yet: for %s its drain has waited for %s. The drain continues, so keep the node and its disk",
+		name, timeout, waitsFor)
+}

@@ -1,0 +1,53 @@
+package protocol
+
+import (
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+)
+
+// Messages between the sequencer leader and the members of a shard from which a log server drains.
+
+func init() {
+	register[RequestProof](24)
+	register[Proof](25)
+}
+
+// RequestProof asks whether a member of Shard holds each of its segments
+// through LastSegment to the committed end. The response is Proof.
+type RequestProof struct {
+	Nonce       uint64
+	Shard       cluster.ShardID
+	LastSegment SegmentID
+}
+
+// Code implements codec.Value.
+func (m *RequestProof) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Nonce)
+	codec.Uint(c, &m.Shard)
+	codec.Uint(c, &m.LastSegment)
+}
+
+// Proof describes the disk of a log server, as found in the boot Boot.
+type Proof struct {
+	Nonce uint64
+	Boot  BootID
+	// ListedThrough is the last segment that the counts cover.
+	ListedThrough SegmentID
+	// IncompleteSegments counts the requested segments that are not known to be closed and
+	// held intact to their end. MissingRecords counts the records that they are known to lack.
+	IncompleteSegments, MissingRecords uint64
+}
+
+// Code implements codec.Value.
+func (m *Proof) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Nonce)
+	codec.Uint(c, &m.Boot)
+	codec.Uint(c, &m.ListedThrough)
+	codec.Uint(c, &m.IncompleteSegments)
+	codec.Uint(c, &m.MissingRecords)
+}
+
+// IsComplete reports whether the sender holds every segment through lastSegment.
+func (m *Proof) IsComplete(lastSegment SegmentID) bool {
+	return m.ListedThrough >= lastSegment && m.IncompleteSegments == 0
+}

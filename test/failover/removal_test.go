@@ -1,0 +1,132 @@
+package failover
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/rpc/control"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+)
+
+// beginRemoval does not wait for the drain.
+func beginRemoval(t *testing.T, c *testcluster.Cluster, name string) error {
+	_, err := control.NewClient(c.Connect(c.Token)).RemoveNode(testcluster.NewContext(t), name)
+	return err
+}
+
+func restartWithEmptyDisk(node *testcluster.Node) {
+	node.Kill()
+	node.Wipe()
+	node.Start()
+}
+
+func TestSaveThatLeavingServerAcknowledgedSurvivesDiskLoss(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, "--gateways", "1", "--spare-log-servers", "1")
+	network, server, gateway := c.InterposeNetwork(), c.Servers[0], c.GetNode("gateway-1")
+	wiped, lagging, leaving := c.GetNode("logserver-1"), c.GetNode("logserver-2"), c.GetNode("logserver-3")
+	agent := openHTTPAgent(t, server, "a")
+
+	// No seal arrives, and no record is copied or cut. Heartbeats continue.
+	network.BlockDials(slices.Concat(c.ListNodes(cluster.Sequencer), c.ListNodes(cluster.LogServer)), c.ListNodes(cluster.LogServer))
+	network.Partition([]*testcluster.Node{leaving}, slices.DeleteFunc(slices.Clone(c.Nodes), func(node *testcluster.Node) bool {
+		return node == gateway
+	}))
+	testcluster.WaitUntil(t, func() error { return beginRemoval(t, c, leaving.Name) })
+	lagging.Kill()
+	body := fmt.Sprintf(`{"epoch":%d,"files":[{"op":"put","path":"file","base_version":0,"content":"acknowledged"}]}`, agent.Epoch)
+	waitForResponse(t, http.MethodPut, server+"/v1/agents/a/changes/1?wait=durable", body, http.StatusOK, `"durable"`)
+	gateway.Kill()
+	restartWithEmptyDisk(wiped)
+
+	leaving.Pause()
+	network.Heal()
+	lagging.Start()
+	gateway.Start()
+	waitForResponse(t, http.MethodPost, server+"/v1/agents/a/open?timeout=2s", "", http.StatusServiceUnavailable, "log servers: logserver-3")
+	leaving.Resume()
+	require.EqualValues(t, 2, openHTTPAgent(t, server, "a").NextSequence)
+	c.WaitUntilHealthy()
+	waitForResponse(t, http.MethodGet, server+"/v1/files/file", "", http.StatusOK, "acknowledged")
+}
+
+func TestOnlyCopySurvivesRemovalThatOldHealthAdmits(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, "--spare-log-servers", "1")
+	wiped, lagging := c.GetNode("logserver-1"), c.GetNode("logserver-2")
+	openHTTPAgent(t, c.Servers[0], "a").saveAndRead(c.Servers[0])
+	c.WaitUntilHealthy()
+	// A pause breaks no connection, so the sequencers notice nothing at first.
+	spare := c.GetNode("logserver-4")
+	for _, node := range []*testcluster.Node{wiped, lagging, spare} {
+		node.Pause()
+	}
+	err := beginRemoval(t, c, "logserver-3")
+	for _, node := range []*testcluster.Node{wiped, lagging, spare} {
+		restartWithEmptyDisk(node)
+	}
+	if err != nil { // on a slow machine they had noticed
+		testcluster.WaitUntil(t, func() error { return beginRemoval(t, c, "logserver-3") })
+	}
+	c.WaitUntilHealthy()
+	require.Equal(t, "a/1", c.Run("cat", "a/1"))
+}
+
+func TestNoProblemsAfterRestartMeansAnotherFailureIsTolerated(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t)
+	server := c.Servers[0]
+	openHTTPAgent(t, server, "idle").saveAndRead(server)
+	c.GetNode("logserver-1").Stop()
+	c.GetNode("logserver-1").Start()
+	c.WaitUntilHealthy()
+	c.GetNode("logserver-2").Kill()
+	openHTTPAgent(t, server, "idle").saveAndRead(server)
+}
+
+func TestRemoveCommandReportsWhatItWaitsFor(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, "--spare-log-servers", "1")
+	network := c.InterposeNetwork()
+	openHTTPAgent(t, c.Servers[0], "a").saveAndRead(c.Servers[0])
+	network.Partition([]*testcluster.Node{c.GetNode("logserver-4")}, c.ListNodes(cluster.LogServer))
+	testcluster.WaitUntil(t, func() error { return beginRemoval(t, c, "logserver-3") })
+	const expectedWait = "logserver-4 to copy 1 records of 1 segments"
+	waitForProblem(c, "logserver-3 is draining: its removal waits for "+expectedWait)
+
+	require.Contains(t, c.Run("node", "remove", "logserver-3", "--no-wait"), "logserver-3 is draining")
+	result := c.Invoke(testcluster.Invocation{Arguments: []string{"node", "remove", "logserver-3", "--progress-timeout", "2s"}})
+	require.Equal(t, 1, result.ExitCode)
+	require.Empty(t, result.Stdout)
+	require.Contains(t, result.Stderr, expectedWait)
+
+	network.Heal()
+	c.WaitUntilHealthy()
+	require.ErrorContains(t, beginRemoval(t, c, "logserver-3"), "already removed")
+}
+
+func TestStatusExitCodeFollowsProblems(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t)
+	var result testcluster.Result
+	testcluster.WaitUntil(t, func() error {
+		if result = c.Invoke(testcluster.Invocation{Arguments: []string{"status", "--json"}}); result.ExitCode != 0 {
+			return fmt.Errorf("status failed: %+v", result)
+		}
+		return nil
+	})
+	require.Contains(t, result.Stdout, `"problems":[]`)
+
+	c.GetNode("logserver-1").Kill()
+	waitForProblem(c, "logserver-1 is down")
+	for _, arguments := range [][]string{{"status"}, {"status", "--json"}} {
+		result = c.Invoke(testcluster.Invocation{Arguments: arguments})
+		require.Equal(t, 1, result.ExitCode)
+		require.Contains(t, result.Stdout, "logserver-1 is down")
+	}
+}
