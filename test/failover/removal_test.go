@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,20 +60,33 @@ func TestOnlyCopySurvivesRemovalThatOldHealthAdmits(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, "--spare-log-servers", "1")
 	wiped, lagging := c.GetNode("logserver-1"), c.GetNode("logserver-2")
-	openHTTPAgent(t, c.Servers[0], "a").saveAndRead(c.Servers[0])
-	c.WaitUntilHealthy()
+	require.Zero(t, c.Invoke(testcluster.Invocation{Arguments: []string{"put", "a/1"}, Stdin: "a/1"}).ExitCode)
 	// A pause breaks no connection, so the sequencers notice nothing at first.
-	spare := c.GetNode("logserver-4")
-	for _, node := range []*testcluster.Node{wiped, lagging, spare} {
-		node.Pause()
-	}
-	err := beginRemoval(t, c, "logserver-3")
-	for _, node := range []*testcluster.Node{wiped, lagging, spare} {
+	others, leaving := []*testcluster.Node{wiped, lagging, c.GetNode("logserver-4")}, c.GetNode("logserver-3")
+	paused := append(slices.Clone(others), leaving)
+	testcluster.WaitUntil(t, func() error {
+		for _, node := range paused {
+			node.Resume()
+		}
+		c.WaitUntilHealthy()
+		for _, node := range paused {
+			node.Pause()
+		}
+		return beginRemoval(t, c, leaving.Name)
+	})
+	leaving.Kill()
+	for _, node := range others {
 		restartWithEmptyDisk(node)
 	}
-	if err != nil { // on a slow machine they had noticed
-		testcluster.WaitUntil(t, func() error { return beginRemoval(t, c, "logserver-3") })
-	}
+	c.WaitForStatus(func(status *cluster.Status) error {
+		require.True(t, slices.ContainsFunc(status.Nodes, func(node cluster.NodeStatus) bool { return node.Name == leaving.Name }),
+			"the server with the only copy was removed")
+		if !strings.Contains(strings.Join(status.Problems, "\n"), "logserver-4 to copy 1 records") {
+			return fmt.Errorf("problems are %q, expected a drain that waits for the record", status.Problems)
+		}
+		return nil
+	})
+	leaving.Start()
 	c.WaitUntilHealthy()
 	require.Equal(t, "a/1", c.Run("cat", "a/1"))
 }

@@ -35,9 +35,8 @@ type liveness struct {
 
 type peer struct {
 	// boot is 0 before the first heartbeat.
-	boot        protocol.BootID
-	health      cluster.Health
-	viewVersion uint64
+	boot   protocol.BootID
+	health cluster.Health
 	// lastSeen is the time of the last heartbeat, or that at which tracking began.
 	lastSeen       time.Duration
 	isDisconnected bool
@@ -70,7 +69,6 @@ func (m *Machine) handleHeartbeat(from protocol.Address, heartbeat *protocol.Hea
 		sender.completeUntil = m.now + completeTimeout
 	}
 	sender.boot, sender.health, sender.lastSeen, sender.isDisconnected = heartbeat.Boot, heartbeat.Health, m.now, false
-	sender.viewVersion = heartbeat.ViewVersion
 	m.respondToHeartbeat(from, heartbeat)
 }
 

@@ -71,6 +71,8 @@ func (m *Machine) observeNode(id cluster.NodeID) control.Observation {
 		health := observed.health
 		if observed.isSuspect(m.now) {
 			health.Detail = cmp.Or(health.Detail, "its connection broke, or its heartbeats are late")
+		} else if observed.isUnacknowledged {
+			health.Detail = cmp.Or(health.Detail, "it receives nothing from "+m.getNodeName(m.config.Self))
 		}
 		return control.Observation{Health: health}
 	case observed.boot == 0:
