@@ -24,6 +24,12 @@ func (c *Client) GetChange(ctx context.Context, position uint64) (*PublishedChan
 	return c.reader.GetChange(ctx, position)
 }
 
+// ListChangeDifferences yields what a change did to each file or, if it lost,
+// what it would have done to the bases that it named.
+func (c *Client) ListChangeDifferences(ctx context.Context, published *PublishedChange) iter.Seq2[Difference, error] {
+	return c.reader.ListChangeDifferences(ctx, published)
+}
+
 // ReadChangeFile returns the content that the change at position put at path,
 // even if the change lost.
 func (c *Client) ReadChangeFile(ctx context.Context, position uint64, path string) (File, error) {

@@ -27,7 +27,7 @@ func newShowCommand() *cobra.Command {
 			return err
 		}
 		patches := []patch.FilePatch{}
-		differences := patch.ListChangeDifferences(command.Context(), store, published)
+		differences := store.ListChangeDifferences(command.Context(), published)
 		err = patch.VisitPatches(command.Context(), store, differences, func(file patch.FilePatch) error {
 			patches = append(patches, file)
 			return nil

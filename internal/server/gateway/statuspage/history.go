@@ -1,11 +1,11 @@
 package statuspage
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net/url"
 	"strconv"
+	"strings"
 
 	"github.com/civet-labs/cutlog/internal/access/reader"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
@@ -61,7 +61,6 @@ func (p *page) listChanges(ctx context.Context, query url.Values) (summaries []c
 	return summaries, nil
 }
 
-// describeChange compares a change with the tree just before it, also if it lost.
 func (p *page) describeChange(ctx context.Context, query url.Values) (summary changeSummary, err error) {
 	position, err := parsePosition(query.Get("position"))
 	if err != nil {
@@ -72,43 +71,32 @@ func (p *page) describeChange(ctx context.Context, query url.Values) (summary ch
 		return summary, err
 	}
 	summary = summarizeChange(published)
-	for index, operation := range published.Operations {
-		if index == maxPatchedFileCount {
-			summary.Patch += fmt.Sprintf("%d more files: run cutlog show %d\n", summary.FileCount-index, position)
-			break
-		}
-		if operation.Kind != change.Assert {
-			text, err := p.formatPatch(ctx, position, operation)
-			if err != nil {
-				return summary, err
-			}
-			summary.Patch += text
-		}
-	}
-	return summary, nil
+	summary.Patch, err = p.formatPatch(ctx, published)
+	return summary, err
 }
 
-func (p *page) formatPatch(ctx context.Context, position uint64, operation change.Operation) (string, error) {
-	entries, err := p.reader.StatFiles(ctx, position-1, []string{operation.Path})
-	if err != nil {
-		return "", err
-	}
-	if max(entries[0].Size, operation.Size) > maxPatchedFileBytes {
-		return fmt.Sprintf("%q is too large to show here: run cutlog show %d\n", operation.Path, position), nil
-	}
-	var oldVersion, newVersion patch.Version
-	if entries[0].Version != 0 {
-		oldVersion.Mode = entries[0].Mode
-		if oldVersion.Content, err = p.reader.ReadContent(ctx, entries[0]); err != nil {
-			return "", err
+// formatPatch returns the patch of `cutlog show`, without the files beyond the page's limits.
+func (p *page) formatPatch(ctx context.Context, published *change.Published) (string, error) {
+	var text, omissions strings.Builder
+	listShown := func(yield func(change.Difference, error) bool) {
+		fileCount := 0
+		for difference, err := range p.reader.ListChangeDifferences(ctx, published) {
+			switch fileCount++; {
+			case fileCount > maxPatchedFileCount:
+				fmt.Fprintf(&omissions, "The change has more files: run cutlog show %d\n", published.Position)
+				return
+			case err == nil && (isTooLarge(difference.Old) || isTooLarge(difference.New)):
+				fmt.Fprintf(&omissions, "%q is too large to show here: run cutlog show %d\n", difference.Path, published.Position)
+			case !yield(difference, err):
+				return
+			}
 		}
 	}
-	if operation.Kind == change.Put {
-		file, err := p.reader.ReadChangeFile(ctx, position, operation.Path)
-		if err != nil {
-			return "", err
-		}
-		newVersion = patch.Version{Mode: cmp.Or(operation.Mode, oldVersion.Mode, change.ModeFile), Content: file.Content}
-	}
-	return string(patch.FormatFile(operation.Path, oldVersion, newVersion)), nil
+	err := patch.VisitPatches(ctx, p.reader, listShown, func(file patch.FilePatch) error {
+		text.Write(file.Text)
+		return nil
+	})
+	return text.String() + omissions.String(), err
 }
+
+func isTooLarge(entry *change.Entry) bool { return entry != nil && entry.Size > maxPatchedFileBytes }

@@ -3,13 +3,12 @@ package patch
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"iter"
 	"runtime"
 	"sync"
 	"unicode/utf8"
 
-	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/access/reader"
 	"github.com/civet-labs/cutlog/internal/model/change"
 )
 
@@ -23,7 +22,7 @@ const (
 // FilePatch is a difference with its patch. Text is empty if only the version differs.
 type FilePatch struct {
 	Path     string
-	Old, New *client.Entry
+	Old, New *change.Entry
 	Text     []byte
 }
 
@@ -31,8 +30,8 @@ type FilePatch struct {
 func (p FilePatch) MarshalJSON() ([]byte, error) {
 	form := struct {
 		change.JSONPath
-		Old         *client.Entry `json:"old"`
-		New         *client.Entry `json:"new"`
+		Old         *change.Entry `json:"old"`
+		New         *change.Entry `json:"new"`
 		Patch       string        `json:"patch,omitempty"`
 		PatchBase64 []byte        `json:"patch_base64,omitempty"`
 	}{JSONPath: change.NewJSONPath(p.Path), Old: p.Old, New: p.New, PatchBase64: p.Text}
@@ -42,9 +41,16 @@ func (p FilePatch) MarshalJSON() ([]byte, error) {
 	return json.Marshal(form)
 }
 
+// ContentReader is a client.Client or a reader.Reader.
+type ContentReader interface {
+	ReadEntries(ctx context.Context, entries iter.Seq[change.Entry]) iter.Seq2[reader.File, error]
+}
+
 // VisitPatches reads the contents of differences, and calls visit with each patch, in order.
-func VisitPatches(ctx context.Context, store *client.Client, differences iter.Seq2[client.Difference, error], visit func(FilePatch) error) error {
-	var batch []client.Difference
+func VisitPatches(
+	ctx context.Context, store ContentReader, differences iter.Seq2[change.Difference, error], visit func(FilePatch) error,
+) error {
+	var batch []change.Difference
 	for difference, err := range differences {
 		if err != nil {
 			return err
@@ -59,8 +65,8 @@ func VisitPatches(ctx context.Context, store *client.Client, differences iter.Se
 	return visitBatch(ctx, store, batch, visit)
 }
 
-func visitBatch(ctx context.Context, store *client.Client, batch []client.Difference, visit func(FilePatch) error) error {
-	readNextFile, stopReading := iter.Pull2(store.ReadEntries(ctx, func(yield func(client.Entry) bool) {
+func visitBatch(ctx context.Context, store ContentReader, batch []change.Difference, visit func(FilePatch) error) error {
+	readNextFile, stopReading := iter.Pull2(store.ReadEntries(ctx, func(yield func(change.Entry) bool) {
 		for _, difference := range batch {
 			if difference.Old != nil && !yield(*difference.Old) || difference.New != nil && !yield(*difference.New) {
 				return
@@ -72,7 +78,7 @@ func visitBatch(ctx context.Context, store *client.Client, batch []client.Differ
 	byteCount := 0
 	for _, difference := range batch {
 		var versions [2]Version
-		for index, entry := range []*client.Entry{difference.Old, difference.New} {
+		for index, entry := range []*change.Entry{difference.Old, difference.New} {
 			if entry == nil {
 				continue
 			}
@@ -94,7 +100,7 @@ func visitBatch(ctx context.Context, store *client.Client, batch []client.Differ
 }
 
 type fileVersions struct {
-	client.Difference
+	change.Difference
 	versions [2]Version
 }
 
@@ -117,57 +123,4 @@ func visitInOrder(files []fileVersions, visit func(FilePatch) error) error {
 		}
 	}
 	return nil
-}
-
-// ListChangeDifferences yields what a change did to each file or, if it lost,
-// what it would have done to the bases that it named.
-func ListChangeDifferences(ctx context.Context, store *client.Client, published *client.PublishedChange) iter.Seq2[client.Difference, error] {
-	if published.Status == client.StatusApplied {
-		return store.NewSnapshot(published.Position-1).ListDifferences(ctx, published.Position, "")
-	}
-	return func(yield func(client.Difference, error) bool) {
-		puts := map[int]*client.Entry{}
-		for index, entry := range published.ListPuts() {
-			puts[index] = &entry
-		}
-		for index, operation := range published.Operations {
-			if operation.Kind == client.KindAssert {
-				continue
-			}
-			base, err := findBase(ctx, store, published, operation)
-			if put := puts[index]; put != nil && put.Mode == client.ModeKeep {
-				put.Mode = getKeptMode(base)
-			}
-			if !yield(client.Difference{Path: operation.Path, Old: base, New: puts[index]}, err) || err != nil {
-				return
-			}
-		}
-	}
-}
-
-func getKeptMode(base *client.Entry) client.Mode {
-	if base == nil {
-		return client.ModeFile
-	}
-	return base.Mode
-}
-
-// findBase returns the entry that a losing operation named as its base, or nil if there is none.
-func findBase(ctx context.Context, store *client.Client, loser *client.PublishedChange, operation client.PublishedOperation) (*client.Entry, error) {
-	position := min(operation.BaseVersion, loser.Position-1)
-	if operation.BaseSequence != 0 {
-		receipt, err := store.WaitForOutcome(ctx, loser.Agent, operation.BaseSequence)
-		if err != nil {
-			return nil, err
-		}
-		position = receipt.Position
-	}
-	if position == 0 {
-		return nil, nil
-	}
-	entry, err := store.NewSnapshot(position).StatFile(ctx, operation.Path)
-	if errors.Is(err, client.ErrNotFound) {
-		return nil, nil
-	}
-	return &entry, err
 }

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/gitrules"
 	"github.com/civet-labs/cutlog/internal/tools/diff/linediff"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
@@ -17,12 +17,12 @@ const contextLineCount = 3
 
 // Version is one side of a file's patch. The zero Version is an absent file.
 type Version struct {
-	Mode    client.Mode
+	Mode    change.Mode
 	Content []byte
 }
 
 func (v Version) isRegular() bool {
-	return v.Mode == client.ModeFile || v.Mode == client.ModeExecutable
+	return v.Mode == change.ModeFile || v.Mode == change.ModeExecutable
 }
 
 // computeObjectID returns the side's id in a SHA-1 repository. A binary patch does not apply without it.
@@ -30,7 +30,7 @@ func (v Version) computeObjectID() string {
 	switch {
 	case v.Mode == 0:
 		return strings.Repeat("0", 2*sha1.Size)
-	case v.Mode == client.ModeSubmodule && gitrules.IsObjectID(string(v.Content)):
+	case v.Mode == change.ModeSubmodule && gitrules.IsObjectID(string(v.Content)):
 		return string(v.Content)
 	}
 	hasher := sha1.New()
@@ -40,7 +40,7 @@ func (v Version) computeObjectID() string {
 }
 
 func (v Version) splitLines() []string {
-	if v.Mode == client.ModeSubmodule {
+	if v.Mode == change.ModeSubmodule {
 		return linediff.SplitLines(fmt.Appendf(nil, "Subproject commit %s\n", v.Content))
 	}
 	return linediff.SplitLines(v.Content)

@@ -1,0 +1,88 @@
+package reader
+
+import (
+	"cmp"
+	"context"
+	"iter"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
+)
+
+// ListChangeDifferences yields what a change did to each file or, if it lost,
+// what it would have done to the bases that it named.
+func (r *Reader) ListChangeDifferences(ctx context.Context, published *change.Published) iter.Seq2[change.Difference, error] {
+	if published.Status == change.StatusApplied {
+		return r.ListDifferences(ctx, published.Position-1, published.Position, "")
+	}
+	return func(yield func(change.Difference, error) bool) {
+		finder := baseFinder{r, published, map[uint64]map[string]*change.Entry{}}
+		puts := collectPuts(published)
+		for _, operation := range published.Operations {
+			if operation.Kind == change.Assert {
+				continue
+			}
+			base, err := finder.findBase(ctx, operation)
+			difference := change.Difference{Path: operation.Path, New: puts[operation.Path]}
+			if base.Version != 0 {
+				difference.Old = &base
+			}
+			if difference.New != nil {
+				difference.New.Mode = cmp.Or(difference.New.Mode, base.Mode, change.ModeFile)
+			}
+			if !yield(difference, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+func collectPuts(published *change.Published) map[string]*change.Entry {
+	puts := map[string]*change.Entry{}
+	for _, entry := range published.ListPuts() {
+		puts[entry.Path] = &entry
+	}
+	return puts
+}
+
+// baseFinder resolves the bases of one losing change.
+type baseFinder struct {
+	reader *Reader
+	loser  *change.Published
+	// earlierPuts caches the puts of the agent's earlier changes, by sequence and path.
+	earlierPuts map[uint64]map[string]*change.Entry
+}
+
+// findBase returns the entry that operation named as its base. Its Version is 0 if there is none.
+func (f baseFinder) findBase(ctx context.Context, operation change.Operation) (change.Entry, error) {
+	sequence := operation.BaseSequence
+	if sequence == 0 || sequence >= f.loser.Sequence {
+		return f.findEntry(ctx, min(operation.BaseVersion, f.loser.Position-1), operation.Path)
+	}
+	// The earlier change may have lost too, so the tree at its position may hold the winner's file.
+	if f.earlierPuts[sequence] == nil {
+		earlier, err := f.reader.indexers.FindChange(ctx, indexquery.ChangeQuery{Agent: f.loser.Agent, Sequence: sequence})
+		if err != nil {
+			return change.Entry{}, err
+		}
+		f.earlierPuts[sequence] = collectPuts(earlier)
+	}
+	put := f.earlierPuts[sequence][operation.Path]
+	if put == nil {
+		return change.Entry{}, nil
+	}
+	live, err := f.findEntry(ctx, put.Version, operation.Path)
+	put.Mode = cmp.Or(put.Mode, live.Mode, change.ModeFile)
+	return *put, err
+}
+
+func (f baseFinder) findEntry(ctx context.Context, position uint64, path string) (change.Entry, error) {
+	if position == 0 {
+		return change.Entry{}, nil
+	}
+	entries, err := f.reader.StatFiles(ctx, position, []string{path})
+	if err != nil {
+		return change.Entry{}, err
+	}
+	return entries[0], nil
+}
