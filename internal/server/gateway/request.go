@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -94,14 +93,10 @@ func readJSON(writer http.ResponseWriter, request *http.Request, maxBytes int64,
 	controller := http.NewResponseController(writer)
 	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout)) // fails only on a closed connection
 	defer func() { _ = controller.SetReadDeadline(time.Time{}) }()
-	decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxBytes))
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(value)
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxBytes))
 	if err == nil {
-		if _, err = decoder.Token(); errors.Is(err, io.EOF) {
+		if err = decodeStrictJSON(body, value); err == nil {
 			return nil
-		} else if err == nil {
-			err = errors.New("data follows the value")
 		}
 	}
 	if _, isTooLong := errors.AsType[*http.MaxBytesError](err); isTooLong {

@@ -14,7 +14,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 )
 
-// Saves do not use encoding/json. It replaces invalid UTF-8 and lone surrogates,
+// Request bodies do not use encoding/json. It replaces invalid UTF-8 and lone surrogates,
 // which would store other bytes than the agent sent; it accepts repeated fields
 // and names in any letter case; and it is slower (journal/gateway-saves.md).
 
@@ -22,6 +22,10 @@ var (
 	byteOrderMark = []byte("\xef\xbb\xbf")
 	strictOptions = json.RejectUnknownMembers(true)
 )
+
+func decodeStrictJSON(body []byte, value any) error {
+	return json.Unmarshal(bytes.TrimPrefix(body, byteOrderMark), value, strictOptions)
+}
 
 type jsonChange struct {
 	Epoch            uint64    `json:"epoch"`
@@ -162,7 +166,7 @@ func (f *jsonFile) decodeFile() (file saver.File, err error) {
 // decodeChange parses the body of a save. The result does not alias body, but may use the capacity of buffer.
 func decodeChange(body, buffer []byte) (epoch uint64, request saver.Request, err error) {
 	form := jsonChange{Files: jsonFiles{buffer: buffer}}
-	if err := json.Unmarshal(bytes.TrimPrefix(body, byteOrderMark), &form, strictOptions); err != nil {
+	if err := decodeStrictJSON(body, &form); err != nil {
 		if coded, ok := errors.AsType[*apierror.Error](err); ok {
 			return 0, request, coded
 		}

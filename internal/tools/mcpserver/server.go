@@ -2,11 +2,14 @@
 package mcpserver
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"sync"
 	"time"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"github.com/civet-labs/cutlog/client"
@@ -51,7 +54,13 @@ func New(store *client.Client, agentName string) *mcp.Server {
 
 // addTool bounds each call, and sends the result in the HTTP API's JSON form.
 func addTool[Input any](server *mcp.Server, tool *mcp.Tool, handle func(context.Context, Input) (any, error)) {
-	mcp.AddTool(server, tool, func(ctx context.Context, _ *mcp.CallToolRequest, input Input) (*mcp.CallToolResult, any, error) {
+	mcp.AddTool(server, tool, func(ctx context.Context, request *mcp.CallToolRequest, input Input) (*mcp.CallToolResult, any, error) {
+		// The SDK's decoder replaces lone surrogates and invalid UTF-8, and keeps the last of repeated names.
+		if arguments := request.Params.Arguments; len(arguments) > 0 {
+			if _, err := jsontext.NewDecoder(bytes.NewReader(arguments)).ReadValue(); err != nil {
+				return nil, nil, fmt.Errorf("nothing was done, because the arguments are malformed: %w", err)
+			}
+		}
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		result, err := handle(ctx, input)
