@@ -35,8 +35,9 @@ func (l *leader) describeVoterWait(leaving cluster.NodeID) string {
 		return wait
 	}
 	round := l.getProofRound(leaving)
+	isProbed := round.probeIndex != 0 && l.now < round.deadline
 	awaited := slices.DeleteFunc(slices.Clone(membership.Voters), func(id cluster.NodeID) bool {
-		return id == leaving || round.probeIndex != 0 && l.now < round.deadline && l.node.HasFlushed(id, round.probeIndex) && l.isResponsive(id)
+		return id == leaving || isProbed && l.node.HasFlushed(id, round.probeIndex) && l.isResponsive(id)
 	})
 	otherCount := len(membership.Voters) - 1
 	if len(awaited) == 0 || l.isDown(leaving) && otherCount-len(awaited) >= getMajority(otherCount) {

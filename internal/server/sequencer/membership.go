@@ -41,7 +41,9 @@ func (l *leader) changeMembership(kind consensus.ChangeKind, id cluster.NodeID) 
 func (l *leader) reconcileVoters() {
 	membership, voters := l.node.GetStatus().Membership, l.state.view.ListVoters()
 	// A dead voter leaves before its successor is promoted, or the quorum would grow to include the successor.
-	hasDeadVoter := slices.ContainsFunc(membership.Voters, func(id cluster.NodeID) bool { return l.state.view.IsDraining(id) && l.isDown(id) })
+	hasDeadVoter := slices.ContainsFunc(membership.Voters, func(id cluster.NodeID) bool {
+		return l.state.view.IsDraining(id) && l.isDown(id)
+	})
 	// A node can be removed from the view while its addition as a learner is being committed.
 	for _, id := range membership.Learners {
 		if !slices.Contains(voters, id) {

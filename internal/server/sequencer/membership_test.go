@@ -112,7 +112,8 @@ func TestUnreachableServerStaysWhileItMayHoldTheOnlyCopy(t *testing.T) {
 	h.stopNode(serverA)
 	h.startNode(serverB)
 	h.advanceTime(2 * h.replaceAfter)
-	require.Contains(t, h.listProblems(), "logserver-1 is draining: its removal waits for 1 open segments to be closed, which needs logserver-1")
+	require.Contains(t, h.listProblems(),
+		"logserver-1 is draining: its removal waits for 1 open segments to be closed, which needs logserver-1")
 	require.NoError(t, h.removeNode("logserver-1"))
 	require.False(t, h.isRemoved(serverA))
 

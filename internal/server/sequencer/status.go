@@ -54,7 +54,8 @@ func (m *Machine) GetStatus() *cluster.Status {
 		status.Problems = append(status.Problems, slices.Concat(m.leader.describeDegradedSegments(), describeReducedVoters(view),
 			m.leader.describeWaitingLogs(), m.leader.describeDrains(status.Nodes), m.leader.describeBlockedReplacements())...)
 	} else if leader := m.leadership.Leader; leader != 0 {
-		status.Problems = append(status.Problems, fmt.Sprintf("this list is incomplete: the leader, %s, gave no status", m.getNodeName(leader)))
+		status.Problems = append(status.Problems,
+			fmt.Sprintf("this list is incomplete: the leader, %s, gave no status", m.getNodeName(leader)))
 	}
 	return status
 }

@@ -25,9 +25,9 @@ func (l *leader) describeDegradedSegments() (problems []string) {
 			}
 		}
 	}
+	const format = "shard %d tolerates no further failure until %d segments that lost %s as a replica are closed"
 	for lost, count := range counts {
-		problems = append(problems, fmt.Sprintf("shard %d tolerates no further failure until %d segments that lost %s as a replica are closed",
-			lost.shard, count, l.getNodeName(lost.node)))
+		problems = append(problems, fmt.Sprintf(format, lost.shard, count, l.getNodeName(lost.node)))
 	}
 	slices.Sort(problems)
 	return problems
@@ -36,7 +36,8 @@ func (l *leader) describeDegradedSegments() (problems []string) {
 // describeReducedVoters reports a group that removals have left unable to lose a host.
 // The size of a group that was created small is its operator's choice.
 func describeReducedVoters(view *cluster.View) []string {
-	if !slices.ContainsFunc(view.Nodes, func(node cluster.Node) bool { return node.Role == cluster.Sequencer && node.Removed && !node.Spare }) {
+	isRemovedVoter := func(node cluster.Node) bool { return node.Role == cluster.Sequencer && node.Removed && !node.Spare }
+	if !slices.ContainsFunc(view.Nodes, isRemovedVoter) {
 		return nil
 	}
 	const format = "the sequencers tolerate no further failure: %s; add one with `cutlog node add`"

@@ -72,7 +72,8 @@ function computeP99(role, current, previous) {
 
 function createNode(node) {
   const title = [node.name, node.address, node.healthy ? "healthy" : "unhealthy", node.detail].filter(Boolean).join("\n");
-  const label = node.name.replace(`${node.role}-`, "") + (node.leader ? " leader" : node.spare ? " spare" : "");
+  const label = node.name.replace(`${node.role}-`, "") +
+    (node.draining ? " draining" : node.leader ? " leader" : node.spare ? " spare" : "");
   return createElement("span", { className: node.healthy ? "node" : "node unhealthy", title }, label);
 }
 

@@ -1,0 +1,64 @@
+# Removing a member
+
+## Problem
+
+A removal was one committed view, admitted by the last heartbeats. Tests on real processes showed three failures of that at 1a5332c:
+
+| Steps | Result |
+| --- | --- |
+| The removed log server still reaches the writer, and acknowledges with one other, whose disk is then lost. | Recovery ignored the removed replica, and `open` reissued an acknowledged sequence. |
+| The other members lose their copies within the 1.5 s for which their health counted. | The only copy was on a node that refuses to start. |
+| One follower dies, and the other is removed at once (state machines only). | The group had no quorum left, and its newest cuts were on one disk. |
+
+The common cause: two parties used different replica sets for one segment, and a report about the past was taken as a fact about the present.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Fresher health, or a shorter timeout | Narrows the window, and cannot close it. Kept only as a courtesy: an early refusal is better than a drain that stalls. |
+| The writer ignores removed replicas | A partitioned writer has an old view. Kept for `--force`, where nothing can be exact. |
+| Seal and close first, then swap the spare in | Safe, but a segment that cannot be closed would keep the whole shard at two copies. |
+| Drain: swap at once, keep counting the old member, remove on proof | Chosen. |
+
+## Details that mattered
+
+- **The drain's last segment is set when the view is applied.** A segment that is proposed just before the drain names the old member, although the
+  leader has not applied it when it plans the view.
+- **A proof is a summary, not a list.** A shard can have millions of segments. A log server already compares each with its disk in every boot, and keeps in
+  memory exactly those that it does not hold. So its cursor and one count prove the rest. This reads the record index, not the records; the spare
+  has just verified the checksum of everything that it copied.
+- **The draining server stays a peer.** Otherwise the case that the drain exists for, an only copy on that server, could never finish. Reads and header fetches
+  fall back to it for the same reason. The cost is 48 more bytes for each segment in a log server's memory.
+- **One drain for each shard would deadlock.** If the spare dies, the drain needs its proof, and replacing it is a second drain. The limit is three.
+- **A dead voter and a live voter need opposite orders.** Promoting first gives four voters, which tolerate one failure. If the leaving one is dead, that failure is
+  used up, and the quorum of three would depend on the newest node. So a dead voter leaves first, on proof from a majority of the others. Requiring all of them would
+  block the repair of a group of five with two dead.
+- **A voter's proof is Raft's match index** for an entry proposed after the drain began. It needs no message of its own.
+- Indexers and gateways had the same flaw: the last live one could be removed just after its peer died. They hold nothing irreplaceable, so a heartbeat that names the drain's view suffices.
+
+## "No problems"
+
+After a log server restarts, its open segments have two eligible replicas until the sweep closes them, 3 s later. Every node was healthy meanwhile, so the
+rolling upgrade's check passed, and stopping the next server left idle agents unable to open. Recovering at once would only shorten the window, so the status
+now lists such segments. Relatives: two voters after a removal, a node killed less than 1.5 s ago, a node that hears nothing from the leader, and a follower's status, which lacks all that the leader knows.
+
+A cluster that was created with one indexer or one sequencer never tolerates a failure. As a problem, that would make `status` fail for ever, and hide real ones. It is a separate line.
+
+## A writer's end
+
+The end in a roll or release was committed unchecked. An end past the records made a segment that could never be cut or copied.
+
+| Option | Verdict |
+| --- | --- |
+| Replicas sign their acknowledgements | A MAC on every acknowledgement, for a value that is used once in a segment. |
+| Commit the end, and repair it later | The next segment already starts after it, and may hold acknowledged records. |
+| Always recover | Needs two replicas in their original boot, and a writer rolls because it has lost those. |
+| Accept what an indexer has reported; otherwise ask the replicas | Chosen. A writer whose saves have outcomes pays nothing. Others pay a round trip and a second commit. |
+
+One holder must be enough after a short wait, because a roll away from two dead replicas has only one. With all three down, a writer with unreported records now
+waits. Before, it moved to another shard and got acknowledgements, but no outcome, until the first shard returned.
+
+## Not solved
+
+A closed segment whose end no disk holds stays uncut, and blocks its agent's outcomes and its shard's drains. It can remain from 1a5332c, or follow a `--force` that gave up the last copy.
