@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -145,6 +146,9 @@ func newClusterBootstrapCommand() *cobra.Command {
 		}
 		if host.host == "" {
 			return newUsageError("a cluster without credentials needs --host")
+		}
+		if !slices.ContainsFunc(file.Nodes, func(member clusterfile.Node) bool { return member.Host == host.host }) {
+			return fmt.Errorf("%s places no node on host %q; a host that is added later needs no bootstrap", host.clusterFile, host.host)
 		}
 		names, err := launcher.BootstrapSequencers(file, host.dataDirectory, func(member cluster.Node) bool { return member.Host == host.host })
 		if err != nil {

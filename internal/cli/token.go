@@ -43,6 +43,9 @@ func newTokenCreateCommand() *cobra.Command {
 	var directory string
 	command.Flags().Var((*nonEmptyString)(&directory), "cluster-dir", "sign with the cluster key in this `directory`, which cluster init wrote")
 	cobra.CheckErr(command.MarkFlagRequired("role"))
+	for _, connectionFlag := range []string{"server", "ca-file", "token-file"} {
+		command.MarkFlagsMutuallyExclusive("cluster-dir", connectionFlag)
+	}
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if err := request.Validate(); err != nil {
 			return newUsageError("%v", err)

@@ -48,3 +48,14 @@ func TestEmptyOptionNeverFallsBackToEnvironment(t *testing.T) {
 		require.ErrorIs(t, err, client.ErrInvalidArgument, "%+v", config)
 	}
 }
+
+func TestOptionWithoutEffectIsRefused(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	invoke := func(arguments string) testcluster.Result {
+		return testcluster.Invoke(t, testcluster.Invocation{Arguments: strings.Fields(arguments), Directory: directory})
+	}
+	require.Zero(t, invoke("cluster init prod --host a.example --host b.example --host c.example").ExitCode)
+	require.Contains(t, invoke("cluster bootstrap --cluster prod/hosts/a.example/cluster.toml --data-dir data --host typo").Stderr, "no node")
+	require.Contains(t, invoke("token create --role admin --cluster-dir prod --token-file prod/admin.token").Stderr, "were all set")
+}

@@ -16,7 +16,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
@@ -43,7 +42,6 @@ const (
 	// unacknowledgedTimeout closes a connection across a silent partition. TCP's
 	// own backoff would keep it stalled long after the partition heals.
 	unacknowledgedTimeout = 4 * time.Second
-	unreachablePeriod     = 30 * time.Second
 	maxIdleConnections    = 256
 )
 
@@ -74,12 +72,12 @@ type Dialer struct {
 	stop     context.CancelFunc
 
 	// The remaining fields are for clients that Connect made.
-	gateways         []*url.URL
-	gatewayIndex     atomic.Uint32
-	tunnelling       atomic.Bool
-	denial           atomic.Pointer[apierror.Error]
-	refreshRequest   chan struct{}
-	unreachableUntil sync.Map // host:port to time.Time
+	gateways       []*url.URL
+	gatewayIndex   atomic.Uint32
+	tunnelling     atomic.Bool
+	denial         atomic.Pointer[apierror.Error]
+	refreshRequest chan struct{}
+	directFailures directFailures
 
 	slowUntil sync.Map // cluster.NodeID to time.Time
 }
@@ -180,7 +178,7 @@ func (d *Dialer) newNodeRequest(ctx context.Context, id cluster.NodeID, request 
 	}
 	target := strconv.FormatUint(uint64(id), 10)
 	baseURL := d.getNodeURL(node).String()
-	if d.tunnelling.Load() || node.Role == cluster.Sequencer && d.isUnreachable(node.Address) {
+	if d.tunnelling.Load() || node.Role == cluster.Sequencer && d.directFailures.isUnreachable(time.Now(), node.Address) {
 		baseURL = d.getGateway().String() + tunnelPrefix + target
 	}
 	httpRequest, err := d.newHTTPRequest(ctx, baseURL, request)
@@ -197,28 +195,19 @@ func (d *Dialer) getGateway() *url.URL {
 	return d.gateways[int(d.gatewayIndex.Load())%len(d.gateways)]
 }
 
-// isUnreachable reports whether a recent dial found no path to address. A client then
-// tunnels to a sequencer there, because no other node can stand in for the leader.
-func (d *Dialer) isUnreachable(address string) bool {
-	until, found := d.unreachableUntil.Load(address)
-	return found && time.Now().Before(until.(time.Time))
-}
-
 // recordFailure reacts to a connection that failed or a request that was overtaken.
 func (d *Dialer) recordFailure(request *http.Request, err error) {
 	if d.gateways == nil {
 		return
 	}
 	if !strings.Contains(request.URL.Path, tunnelPrefix) {
-		// A refusal comes from the node's host, so a gateway would get it too.
-		failure, isNetworkError := errors.AsType[*net.OpError](err)
-		if isNetworkError && failure.Op == "dial" && !errors.Is(err, syscall.ECONNREFUSED) && request.Context().Err() == nil {
-			d.unreachableUntil.Store(request.URL.Host, time.Now().Add(unreachablePeriod))
+		if request.Context().Err() == nil {
+			d.directFailures.addFailure(time.Now(), request.URL.Host, err)
 		}
 		return
 	}
 	if request.Context().Err() == nil {
-		d.unreachableUntil.Clear()
+		d.directFailures.byAddress.Clear()
 	}
 	if index := d.gatewayIndex.Load(); d.getGateway().Host == request.URL.Host {
 		d.gatewayIndex.CompareAndSwap(index, index+1)

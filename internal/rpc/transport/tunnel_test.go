@@ -20,10 +20,11 @@ func TestClientTunnelsToNodesThatItCannotReach(t *testing.T) {
 	}
 	logServer := httptest.NewServer(http.HandlerFunc(echoPath))
 	defer logServer.Close()
+	sequencer := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	defer sequencer.Close()
 	view := cluster.View{ClusterID: "test", Version: 1, Nodes: []cluster.Node{
 		{ID: 1, Role: cluster.LogServer, Address: logServer.Listener.Addr().String()},
-		// A dial to an invalid port fails without a refusal, as one across a partition does.
-		{ID: 2, Role: cluster.Sequencer, Address: "127.0.0.1:99999"},
+		{ID: 2, Role: cluster.Sequencer, Address: sequencer.Listener.Addr().String()},
 	}}
 	routes := http.NewServeMux()
 	routes.HandleFunc(TunnelPattern, echoPath)
