@@ -25,4 +25,4 @@ message with an admin's token to each role. It failed once, as it should, when `
 
 ## Cost
 
-A token is verified once for each node and then found in a map. A node with an empty disk refuses all tokens until its first view arrives, because it cannot know the revocations.
+A token is verified once for each node and then found in a map. [revocation.md](revocation.md) says when a starting node accepts one.

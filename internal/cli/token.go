@@ -134,9 +134,11 @@ func newTokenRevokeCommand() *cobra.Command {
 // from which a later cluster may be installed. Without clusterDirectory, it looks beside caFile.
 func listCredentialDirectories(clusterDirectory, caFile string) ([]string, error) {
 	directory := cmp.Or(clusterDirectory, filepath.Dir(caFile))
-	if _, err := auth.LoadAuthority(directory); clusterDirectory == "" && (caFile == "" || err != nil) {
+	_, err := os.Stat(filepath.Join(directory, auth.CAKeyFile))
+	if clusterDirectory == "" && (caFile == "" || errors.Is(err, fs.ErrNotExist)) {
 		return nil, nil
-	} else if err != nil {
+	}
+	if err != nil {
 		return nil, err
 	}
 	directories := []string{directory}

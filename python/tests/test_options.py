@@ -10,7 +10,13 @@ from cutlog import Client
 
 class OptionsTest(unittest.TestCase):
     def test_empty_argument_is_refused(self) -> None:
-        cases: list[tuple[str, Any]] = [("servers", ""), ("servers", []), ("token", ""), ("token", "\r\n"), ("ca_file", "")]
+        cases: list[tuple[str, Any]] = [
+            ("servers", ""),
+            ("servers", []),
+            ("token", ""),
+            ("token", "\r\n"),
+            ("ca_file", ""),
+        ]
         for name, value in cases:
             with self.subTest(name=name, value=value), self.assertRaisesRegex(ValueError, name):
                 Client(**{name: value})
