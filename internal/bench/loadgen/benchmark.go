@@ -26,8 +26,6 @@ const (
 	// milliseconds. With a small heap it runs often enough to set the p99.
 	ballastBytesPerRate = 24 << 10
 	maxBallastBytes     = 1 << 30
-	// startDelay lets worker 0 sample the nodes and still start with the others.
-	startDelay = 300 * time.Millisecond
 )
 
 // Benchmark is one worker's part of one run. Call Prepare, Run once, Verify and Close.
@@ -54,8 +52,9 @@ type Benchmark struct {
 	// ballast is never touched. It only makes garbage collections rarer.
 	ballast []byte
 
-	usage usageMeter
-	start time.Time
+	usage   usageMeter
+	barrier barrier
+	start   time.Time
 	// treePosition is a position at which the preload was complete.
 	treePosition uint64
 	// seenPosition is the highest position in any answer to this process.
@@ -141,14 +140,11 @@ func (b *Benchmark) prepareCluster(ctx context.Context) (err error) {
 	if b.config.Duration > 0 {
 		warmUpHeap(len(b.ballast) * 3 / 4)
 	}
-	if b.config.WorkerCount > 1 {
-		if err := b.waitForWorkers(ctx); err != nil {
-			return fmt.Errorf("wait for the other workers: %w", err)
-		}
+	if err := b.waitForWorkers(ctx, readyStage); err != nil {
+		return fmt.Errorf("wait for the other workers: %w", err)
 	}
-	startTimer := time.After(startDelay)
-	b.treePosition, b.usage.initialNodes = b.seenPosition.Load(), b.usage.sampleNodes(ctx)
-	<-startTimer
+	b.treePosition = b.seenPosition.Load()
+	b.runAfterBarrier(func() { b.usage.initialNodes = b.usage.sampleNodes(ctx) })
 	return nil
 }
 
@@ -197,7 +193,10 @@ func (b *Benchmark) Run(ctx context.Context) (*Report, error) {
 	}
 	b.recordAbsences(b.absences.takeAll(), math.MaxUint64)
 	b.fillReport(report)
-	b.usage.fillReport(context.WithoutCancel(ctx), report)
+	barrierContext, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	_ = b.waitForWorkers(barrierContext, finishedStage) // every worker has finished by the deadline
+	b.runAfterBarrier(func() { b.usage.fillReport(context.WithoutCancel(ctx), report) })
 	return report, errors.Join(err, b.closeRecorder())
 }
 

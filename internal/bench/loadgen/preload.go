@@ -113,39 +113,3 @@ func saveUntilAccepted(ctx context.Context, agent *client.Agent, unsaved client.
 		time.Sleep(retryDelay)
 	}
 }
-
-// waitForWorkers is a barrier: each worker saves a marker file and follows the
-// history until it has seen all of them. All start within about one outcome
-// latency of each other, whatever their clocks say.
-func (b *Benchmark) waitForWorkers(ctx context.Context) error {
-	directory := fmt.Sprintf("%s/runs/%s", b.config.TreePrefix, b.config.RunID)
-	agent, err := b.openUnusedAgent(ctx, b.formatAgentName("barrier", 0))
-	if err != nil {
-		return err
-	}
-	marker := client.Put(fmt.Sprintf("%s/worker%d", directory, b.config.WorkerIndex), nil, client.BaseVersion(0))
-	receipt, err := saveUntilAccepted(ctx, agent, client.Change{Files: []client.Operation{marker}})
-	if err != nil {
-		return err
-	}
-	readyCount := 0
-	for _, err := range b.source.ListFiles(ctx, receipt.Position-1, directory) {
-		if err != nil {
-			return err
-		}
-		readyCount++
-	}
-	for event, err := range b.source.Client.FollowHistory(ctx, client.HistoryFilter{From: receipt.Position, Prefix: directory}) {
-		if err != nil {
-			return fmt.Errorf("%d of %d workers are ready: %w", readyCount, b.config.WorkerCount, err)
-		}
-		if event.Change != nil {
-			readyCount++
-		}
-		if readyCount == b.config.WorkerCount {
-			storeMaximum(&b.seenPosition, event.Position)
-			break
-		}
-	}
-	return nil
-}
