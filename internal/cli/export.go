@@ -17,12 +17,19 @@ func newExportCommand() *cobra.Command {
 	flags, at := addStoreFlags(command), addAtFlag(command)
 	var options gitbridge.ExportOptions
 	command.Flags().StringVar(&options.Branch, "branch", "", "the branch's `name`")
-	command.Flags().StringVarP(&options.Message, "message", "m", "", "the last commit's message")
+	command.Flags().VarP((*nonEmptyString)(&options.Message), "message", "m", "the last commit's message")
 	command.Flags().BoolVar(&options.PerTag, "per-tag", false, "also commit at each tagged position")
 	command.Flags().Uint64Var(&options.PositionsPerCommit, "every", 0, "also commit at each multiple of `count` positions")
 	command.Flags().BoolVar(&options.AsRoot, "root", false, "start a new branch without the imported commit as its parent")
+	command.Flags().Var((*nonEmptyString)(&options.Parent), "parent", "the `commit` that the tree is based on, if the recorded import is unusable")
+	for _, name := range []string{"root", "per-tag", "every"} {
+		command.MarkFlagsMutuallyExclusive("parent", name)
+	}
 	cobra.CheckErr(command.MarkFlagRequired("branch"))
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if command.Flags().Changed("every") && options.PositionsPerCommit == 0 {
+			return newUsageError("--every is 0, expected a positive count")
+		}
 		store, positions, err := flags.openStore(*at)
 		if err != nil {
 			return err
@@ -33,10 +40,12 @@ func newExportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		printWarnings(command, result.Warnings)
 		if *flags.asJSON {
 			return printJSON(command, result)
 		}
-		return printText(command, "branch %s has position %d as commit %s (new commits: %d)\n", result.Branch, result.Position, result.Commit, result.NewCommitCount)
+		return printText(command, "branch %s has position %d as commit %s (new commits: %d)\n",
+			result.Branch, result.Position, result.Commit, result.NewCommitCount)
 	}
 	return command
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitbridge"
 )
 
@@ -24,22 +26,29 @@ func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "import REPOSITORY_OR_DIRECTORY", Short: "Save a git commit's tree, or a directory", Args: cobra.ExactArgs(1),
 		Long:    "Save a tree, and tag the position at which it is complete. After an interruption, run the same command again.",
-		Example: "  cutlog import ~/src/project --ref main\n  cutlog import ./generated --gitignore",
+		Example: "  cutlog import ~/src/project --ref main\n  cutlog import ./generated",
 	}
 	flags, agent := addStoreFlags(command), addAgentFlag(command, gitbridge.DefaultImportAgent+"; several jobs append -1, -2 and so on")
-	var options gitbridge.ImportOptions
-	command.Flags().StringVar(&options.Ref, "ref", "", "the `commit` to import (default HEAD)")
+	options := gitbridge.ImportOptions{Tag: gitbridge.DefaultImportTag}
+	command.Flags().Var((*nonEmptyString)(&options.Ref), "ref", "the `commit` to import (default HEAD)")
 	command.Flags().BoolVar(&options.AsDirectory, "directory", false, "import the files on disk, even from a repository")
-	command.Flags().BoolVar(&options.HonorGitignore, "gitignore", false, "leave out a directory's ignored files")
+	honorsGitignore := command.Flags().Bool("gitignore", true, "leave out a directory's ignored files; --gitignore=false imports them")
+	command.Flags().BoolVar(&options.Force, "force", false, "let --replace discard work that was not exported")
 	command.Flags().BoolVar(&options.Replace, "replace", false, "overwrite stored files that differ, and delete those that the source lacks")
 	command.Flags().IntVar(&options.JobCount, "jobs", gitbridge.DefaultJobCount, "`count` of logs to write in parallel")
-	command.Flags().StringVar(&options.Tag, "tag", gitbridge.DefaultImportTag, "tag `name` for the complete position")
+	command.Flags().Var((*nonEmptyString)(&options.Tag), "tag", "tag `name` for the complete position")
 	command.MarkFlagsMutuallyExclusive("ref", "directory")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if options.JobCount < 1 || options.JobCount > maxImportJobs {
 			return newUsageError("--jobs is %d, expected 1 to %d", options.JobCount, maxImportJobs)
 		}
-		options.Source = arguments[0]
+		options.Source, options.IncludeIgnored = arguments[0], !*honorsGitignore
+		if options.Force && !options.Replace {
+			return newUsageError("--force needs --replace")
+		}
+		if command.Flags().Changed("gitignore") && options.SelectsCommit() {
+			return newUsageError("--gitignore does not apply to a commit; --directory imports the files on disk")
+		}
 		if options.Agent, _, err = flags.selectAgentName(*agent, gitbridge.DefaultImportAgent); err != nil {
 			return err
 		}
@@ -48,15 +57,23 @@ func newImportCommand() *cobra.Command {
 			return err
 		}
 		defer store.Close()
+		dialContext, cancel := context.WithTimeout(command.Context(), flags.timeout)
+		defer cancel()
+		dialer, err := flags.openDialer(dialContext)
+		if err != nil {
+			return err
+		}
+		defer dialer.Close()
 		var bar progressBar
 		if term.IsTerminal(int(os.Stderr.Fd())) {
 			options.ReportProgress = bar.drawProgress
 		}
-		result, err := gitbridge.Import(command.Context(), store, options)
+		result, err := gitbridge.Import(command.Context(), store, control.NewClient(dialer), options)
 		bar.endLine()
 		if err != nil {
 			return err
 		}
+		printWarnings(command, result.Warnings)
 		if *flags.asJSON {
 			return printJSON(command, result)
 		}
@@ -64,6 +81,12 @@ func newImportCommand() *cobra.Command {
 			result.FileCount, result.SavedCount, result.DeletedCount, result.Position, result.Tag)
 	}
 	return command
+}
+
+func printWarnings(command *cobra.Command, warnings []string) {
+	for _, warning := range warnings {
+		fmt.Fprintln(command.ErrOrStderr(), "cutlog:", warning)
+	}
 }
 
 // progressBar redraws one line of the terminal.

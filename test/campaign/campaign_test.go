@@ -26,6 +26,9 @@ type tree = map[string]string
 // absent, as a description, deletes the file.
 const absent = "absent:"
 
+// emptySymlink can be stored only by a put that keeps the mode of an existing symlink.
+const emptySymlink = "symlink:"
+
 var submodule = "submodule:" + strings.Repeat("ab", 20)
 
 type fixture struct {
@@ -102,6 +105,9 @@ func (f *fixture) saveFiles(agentName string, files tree) string {
 	var paths []string
 	for path := range files {
 		paths = append(paths, path)
+		if files[path] == emptySymlink {
+			f.saveFiles(agentName, tree{path: "symlink:target"})
+		}
 	}
 	entries, err := f.store.NewSnapshot(f.getHead()).StatFiles(ctx, paths)
 	require.NoError(f.t, err)
@@ -111,6 +117,8 @@ func (f *fixture) saveFiles(agentName string, files tree) string {
 		operation := client.Put(entry.Path, []byte(content), client.BaseVersion(entry.Version)).WithMode(mode)
 		if content == absent {
 			operation = client.Delete(entry.Path, client.BaseVersion(entry.Version))
+		} else if files[entry.Path] == emptySymlink {
+			operation = operation.WithMode(client.ModeKeep)
 		}
 		change.Files = append(change.Files, operation)
 	}

@@ -61,7 +61,7 @@ func TestAwkwardEntriesSurviveImportAndExport(t *testing.T) {
 
 	f.saveFiles("agent", tree{"empty": "filled", "surplus/file": "1", "a/b": absent, "a": "file"})
 	require.EqualValues(t, 0, decodeJSON(t, f.Run("import", repository, "--json"))["saved"])
-	f.Run("import", repository, "--replace")
+	f.Run("import", repository, "--replace", "--force")
 	f.requireRoundTrip(repository)
 	require.Contains(t, f.runIn(repository, 1, "import", ".", "--ref=--all").Stderr, "names no commit")
 }

@@ -88,6 +88,7 @@ var routesByRole = map[cluster.Role][]route{
 	cluster.Sequencer: {
 		{"GET", control.StatusPath, auth.Reader}, {"GET", control.TagsPath, auth.Reader}, {"GET", control.LogPath, auth.Reader},
 		{"POST", control.PutTagPath, auth.Writer}, {"POST", control.DeleteTagPath, auth.Writer},
+		{"POST", control.PutImportTagPath, auth.Writer},
 		{"POST", control.AddNodesPath, auth.Admin}, {"POST", control.RemoveNodePath, auth.Admin},
 		{"POST", control.RevokeTokenPath, auth.Admin}, {"POST", control.OverrideGatePath, auth.Admin},
 	},

@@ -10,12 +10,10 @@ const shortNameBytes = 8
 
 // mayContainAlias spares nearly every save the checks of each component.
 func mayContainAlias(path string) bool {
-	var previous byte
-	for _, character := range []byte(path) {
-		if character >= '~' || previous == '.' && (character == 'g' || character == 'G') {
+	for index, character := range []byte(path) {
+		if character >= '~' || character == '.' && equalsIgnoringCase(path[index:min(index+len(".git"), len(path))], ".git") {
 			return true
 		}
-		previous = character
 	}
 	return false
 }

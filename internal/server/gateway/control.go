@@ -3,6 +3,7 @@ package gateway
 import (
 	"github.com/civet-labs/cutlog/internal/access/reader"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
@@ -17,6 +18,9 @@ func (c *call) serveTags() error {
 }
 
 func (c *call) serveTagPut() error {
+	if err := control.CheckTagChange(c.request.Context(), c.request.PathValue("name")); err != nil {
+		return err
+	}
 	var body struct {
 		Position *uint64 `json:"position"`
 	}
@@ -34,6 +38,9 @@ func (c *call) serveTagPut() error {
 }
 
 func (c *call) serveTagDelete() error {
+	if err := control.CheckTagChange(c.request.Context(), c.request.PathValue("name")); err != nil {
+		return err
+	}
 	if err := c.reader.DeleteTag(c.queryContext, c.request.PathValue("name")); err != nil {
 		return err
 	}

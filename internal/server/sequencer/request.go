@@ -21,6 +21,15 @@ func (m *Machine) PutTag(request *control.Request, done func(error)) {
 	})
 }
 
+// PutImportTag is PutTag, but never moves the record of an imported commit.
+func (m *Machine) PutImportTag(request *control.Request, done func(error)) {
+	if position, exists := m.state.tags[request.Name]; exists && position != request.Position && control.IsImportRecordName(request.Name) {
+		done(apierror.New(apierror.PermissionDenied, "tag %s records an import at position %d, and never changes", request.Name, position))
+		return
+	}
+	m.PutTag(request, done)
+}
+
 // DeleteTag deletes the tag request.Name.
 func (m *Machine) DeleteTag(request *control.Request, done func(error)) {
 	m.submitRequest(request, done, func(*leader) (*command, error) {

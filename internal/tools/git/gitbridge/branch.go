@@ -1,25 +1,15 @@
 package gitbridge
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/rpc/control"
 )
-
-const (
-	// identity is the author and the committer of exported commits. An amend or a
-	// rebase replaces the committer, so the result counts as foreign.
-	identity       = "cutlog <cutlog@localhost>"
-	trailersFormat = "Cutlog-Position: %d\nCutlog-History-Hash: %s\n"
-)
-
-var exportedCommitPattern = regexp.MustCompile(`^tree \w+\n(?:parent (\w+)\n)?author .*\ncommitter ` + identity +
-	` .*\n\n(?s:.*)\nCutlog-Position: (\d+)\nCutlog-History-Hash: (\w+)\n$`)
 
 // branchState is where an export starts.
 type branchState struct {
@@ -28,116 +18,143 @@ type branchState struct {
 	// parent is the parent of the first new commit, and position is the last one that it covers.
 	parent   checkpoint
 	position uint64
-	// needsCommit means that parent is absent, or has no position's tree.
+	// secondParent is tip, if parent does not descend from it.
+	secondParent string
+	// needsCommit means that parent is absent, has no position's tree, or lacks secondParent.
 	needsCommit bool
 	// trusted is an exact import, from which verification starts, or the zero checkpoint.
 	trusted checkpoint
 }
 
-type exportedCommit struct {
-	parent      string
-	position    uint64
-	historyHash string
-}
-
 func (r *exportRun) getBranchRef() string { return "refs/heads/" + r.options.Branch }
 
 func (r *exportRun) inspectBranch(ctx context.Context) (*branchState, error) {
-	if _, err := r.runGit(ctx, "check-ref-format", r.getBranchRef()); err != nil || r.options.Branch == "HEAD" || strings.HasPrefix(r.options.Branch, "-") {
+	_, err := r.runGit(ctx, "check-ref-format", r.getBranchRef())
+	if err != nil || r.options.Branch == "HEAD" || strings.HasPrefix(r.options.Branch, "-") {
 		return nil, fmt.Errorf("%q is not a valid branch name", r.options.Branch)
 	}
 	tip, err := r.resolveCommit(ctx, r.getBranchRef())
 	if err != nil {
 		return nil, err
 	}
-	imports := slices.DeleteFunc(parseImportTags(r.tags), func(record importRecord) bool { return record.position > r.options.Position })
-	var base importRecord
-	var newest *exportedCommit
-	if tip == "" {
-		base, err = r.selectParentImport(ctx, imports)
-	} else {
-		base, newest, err = r.walkBranch(ctx, tip, imports)
-	}
+	branchBase, newest, err := r.walkBranch(ctx, tip)
 	if err != nil {
 		return nil, err
 	}
-	branch := &branchState{tip: tip, parent: checkpoint{commit: base.commit}, position: base.position, needsCommit: !base.isExact}
-	if base.isExact {
-		if branch.parent.head, err = r.store.NewSnapshot(base.position).GetHead(ctx); err != nil {
+	tipHead := client.Head{Position: branchBase.Position}
+	if newest != nil {
+		if tipHead, err = r.verifyPosition(ctx, newest); err != nil {
 			return nil, err
 		}
-		branch.trusted = branch.parent
 	}
-	if newest != nil {
-		branch.parent.commit, branch.position, branch.needsCommit = tip, newest.position, false
-		branch.parent.head, err = r.verifyPosition(ctx, newest)
+	base, err := r.selectBase(ctx, checkpoint{tip, tipHead}, branchBase)
+	if err != nil {
+		return nil, err
+	}
+	branch := &branchState{tip: tip, parent: checkpoint{commit: base.Commit}, position: base.Position, needsCommit: !isExactImport(base)}
+	if isExactImport(base) {
+		if branch.trusted, err = r.verifyImport(ctx, base); err != nil {
+			return nil, err
+		}
+		branch.parent = branch.trusted
+	}
+	switch {
+	case tip != "" && base.Commit != branchBase.Commit:
+		branch.secondParent, err = r.selectSecondParent(ctx, checkpoint{tip, tipHead}, base)
+		branch.needsCommit = branch.needsCommit || branch.secondParent != ""
+	case newest != nil:
+		branch.parent, branch.position, branch.needsCommit = checkpoint{tip, tipHead}, max(tipHead.Position, base.Position), false
 	}
 	return branch, err
 }
 
-// selectParentImport returns the newest import, or the zero record for a root commit.
-func (r *exportRun) selectParentImport(ctx context.Context, imports []importRecord) (importRecord, error) {
-	if len(imports) == 0 || r.options.AsRoot {
-		return importRecord{}, nil
+// selectBase returns the import that the new commits must descend from, or the zero record for a branch without one.
+func (r *exportRun) selectBase(ctx context.Context, tip checkpoint, branchBase control.ImportRecord) (none control.ImportRecord, err error) {
+	if r.options.AsRoot && branchBase.Commit != "" {
+		return none, fmt.Errorf("--root does not apply to branch %s, which descends from commit %s", r.options.Branch, branchBase.Commit)
 	}
-	newest := imports[len(imports)-1]
-	if commit, err := r.resolveCommit(ctx, newest.commit); err != nil || commit != "" {
-		return newest, err
+	if anyCommit, err := r.runGit(ctx, "rev-list", "--all", "--max-count=1"); err != nil || anyCommit == "" || r.options.AsRoot {
+		return none, err
 	}
-	if anyRef, err := r.runGit(ctx, "for-each-ref", "--count=1"); err != nil || anyRef == "" {
-		return importRecord{}, err
+	newest := r.lineage.newest
+	if err := r.checkLineage(ctx); err != nil || newest.Commit == "" {
+		return none, err
 	}
-	return importRecord{}, fmt.Errorf("%s lacks the imported commit %s; fetch it, or use --root for a branch without a parent", r.options.Repository, newest.commit)
+	// A branch that was exported without a parent although the store had one stays a history of its own.
+	if tip.commit != "" && branchBase.Commit == "" && r.options.Parent == "" && r.lineage.imports[0].Position <= tip.head.Position {
+		if mergeBase, err := r.findMergeBase(ctx, tip.commit, newest.Commit); err != nil || mergeBase == "" {
+			return none, err
+		}
+	}
+	commit, err := r.resolveCommit(ctx, newest.Commit)
+	if err == nil && commit == "" {
+		err = fmt.Errorf("%s lacks the imported commit %s; fetch it, or %s", r.options.Repository, newest.Commit, lineageRemedy)
+	}
+	return newest, err
 }
 
-// walkBranch follows exported commits from tip down to an import or to the root, and returns the newest of them.
-func (r *exportRun) walkBranch(ctx context.Context, tip string, imports []importRecord) (base importRecord, newest *exportedCommit, err error) {
+// selectSecondParent continues a branch on a later import. If that commit does not descend from
+// tip, tip becomes a second parent, provided that the import kept all of the branch's changes.
+func (r *exportRun) selectSecondParent(ctx context.Context, tip checkpoint, base control.ImportRecord) (string, error) {
+	mergeBase, err := r.findMergeBase(ctx, tip.commit, base.Commit)
+	if err != nil || mergeBase == tip.commit {
+		return "", err
+	}
+	removed, added, err := r.listTreeDifferences(ctx, cmp.Or(mergeBase, r.emptyTree), tip.commit)
+	if err != nil {
+		return "", err
+	}
+	changedFiles := slices.Concat(removed, added)
+	exported, exportedErr := statFiles(ctx, r.store.NewSnapshot(tip.head.Position), changedFiles)
+	imported, importedErr := statFiles(ctx, r.store.NewSnapshot(base.Position), changedFiles)
+	if err := cmp.Or(exportedErr, importedErr); err != nil {
+		return "", err
+	}
+	for index, file := range changedFiles {
+		if exported[index].Mode != imported[index].Mode || exported[index].SHA256 != imported[index].SHA256 {
+			return "", r.newBranchError("is not merged into commit %s, whose import replaced its change to %q", base.Commit, file.path)
+		}
+	}
+	return tip.commit, nil
+}
+
+// walkBranch follows the first parents of exported commits from tip down to an import or to the root, and returns the newest export.
+func (r *exportRun) walkBranch(ctx context.Context, tip string) (base control.ImportRecord, newest *exportedCommit, err error) {
 	reader, err := r.openObjectReader(ctx)
 	if err != nil {
 		return base, nil, err
 	}
 	defer reader.Close()
 	for commit := tip; commit != ""; {
-		for _, record := range slices.Backward(imports) {
-			if record.commit == commit {
-				return record, newest, nil
-			}
+		if base = r.lineage.findImport(func(record control.ImportRecord) bool { return record.Commit == commit }); base.Commit != "" {
+			break
 		}
 		var exported *exportedCommit
 		if err := reader.readObjects([]string{commit}, func(_ int, content []byte) { exported = parseExportedCommit(content) }); err != nil {
 			return base, nil, err
 		}
 		if exported == nil {
-			return base, nil, fmt.Errorf("branch %s has commit %s, which is neither an export nor imported at or before position %d; export to another branch",
-				r.options.Branch, commit, r.options.Position)
+			return base, nil, r.newBranchError("has commit %s, which is neither an export nor imported at or before position %d",
+				commit, r.options.Position)
 		}
-		if commit = exported.parent; newest == nil {
+		if commit = exported.firstParent; newest == nil {
 			newest = exported
 		}
 		if newest.position > r.options.Position {
-			return base, nil, fmt.Errorf("branch %s is at position %d, after position %d; export to another branch", r.options.Branch, newest.position, r.options.Position)
+			return base, nil, r.newBranchError("is at position %d, after position %d", newest.position, r.options.Position)
 		}
 	}
 	return base, newest, nil
 }
 
-// parseExportedCommit returns nil for any other commit.
-func parseExportedCommit(content []byte) *exportedCommit {
-	match := exportedCommitPattern.FindSubmatch(content)
-	if match == nil {
-		return nil
-	}
-	position, err := strconv.ParseUint(string(match[2]), 10, 64)
-	if err != nil {
-		return nil
-	}
-	return &exportedCommit{string(match[1]), position, string(match[3])}
+func (r *exportRun) newBranchError(format string, arguments ...any) error {
+	return fmt.Errorf("branch %s %s; export to another branch", r.options.Branch, fmt.Sprintf(format, arguments...))
 }
 
 func (r *exportRun) verifyPosition(ctx context.Context, exported *exportedCommit) (client.Head, error) {
 	head, err := r.store.NewSnapshot(exported.position).GetHead(ctx)
 	if err == nil && head.HistoryHash.String() != exported.historyHash {
-		err = fmt.Errorf("branch %s was exported from another cluster: the history differs at position %d; export to another branch", r.options.Branch, exported.position)
+		err = r.newBranchError("was exported from another cluster: the history differs at position %d", exported.position)
 	}
 	return head, err
 }

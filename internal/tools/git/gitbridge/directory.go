@@ -9,14 +9,15 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/civet-labs/cutlog/internal/tools/git/gitignore"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
 // directorySource is the regular files and symlinks below a plain directory.
 type directorySource struct {
-	root           *os.Root
-	honorGitignore bool
+	root            *os.Root
+	includesIgnored bool
+	// ignoredPaths are the files and directories that the last listing left out.
+	ignoredPaths []string
 }
 
 type directoryChild struct {
@@ -25,12 +26,17 @@ type directoryChild struct {
 	info    fs.FileInfo
 }
 
-func (s directorySource) listFiles(context.Context) iter.Seq2[sourceFile, error] {
-	return func(yield func(sourceFile, error) bool) { s.walkDirectory(s.root, "", nil, yield) }
+func (s *directorySource) listFiles(ctx context.Context) iter.Seq2[sourceFile, error] {
+	return func(yield func(sourceFile, error) bool) {
+		s.ignoredPaths = nil
+		s.walkDirectory(ctx, s.root, "", ignoreFilter{}, yield)
+	}
 }
 
 // walkDirectory reports whether the iteration continues.
-func (s directorySource) walkDirectory(directory *os.Root, path string, rules *gitignore.Rules, yield func(sourceFile, error) bool) bool {
+func (s *directorySource) walkDirectory(
+	ctx context.Context, directory *os.Root, path string, filter ignoreFilter, yield func(sourceFile, error) bool,
+) bool {
 	fail := func(path string, err error) bool {
 		yield(sourceFile{}, fmt.Errorf("read %q: %w", path, err))
 		return false
@@ -39,16 +45,15 @@ func (s directorySource) walkDirectory(directory *os.Root, path string, rules *g
 	if err != nil {
 		return fail(path, err)
 	}
-	if s.honorGitignore {
-		content, err := localfs.ReadRegularFile(directory, gitignore.FileName)
-		if err != nil {
-			return fail(localfs.JoinPath(path, gitignore.FileName), err)
+	if !s.includesIgnored {
+		if filter, err = s.extendFilter(ctx, filter, directory, path); err != nil {
+			return fail(path, err)
 		}
-		rules = rules.Extend(path, content)
 	}
 	for _, child := range children {
 		childPath := localfs.JoinPath(path, child.info.Name())
-		if rules.IsIgnored(childPath, child.info.IsDir()) {
+		if filter.isIgnored(childPath, child.info.IsDir()) {
+			s.ignoredPaths = append(s.ignoredPaths, localfs.JoinPath(path, child.sortKey))
 			continue
 		}
 		if !child.info.IsDir() {
@@ -61,7 +66,7 @@ func (s directorySource) walkDirectory(directory *os.Root, path string, rules *g
 		if err != nil {
 			return fail(childPath, err)
 		}
-		continues := s.walkDirectory(subdirectory, childPath, rules, yield)
+		continues := s.walkDirectory(ctx, subdirectory, childPath, filter, yield)
 		subdirectory.Close()
 		if !continues {
 			return false
@@ -96,7 +101,7 @@ type directoryReader struct {
 	*localfs.Cursor
 }
 
-func (s directorySource) openContentReader(context.Context) (contentReader, error) {
+func (s *directorySource) openContentReader(context.Context) (contentReader, error) {
 	return directoryReader{localfs.NewCursor(s.root)}, nil
 }
 

@@ -19,10 +19,12 @@ type ExportOptions struct {
 	// tagged position, and at each multiple of PositionsPerCommit.
 	PerTag             bool
 	PositionsPerCommit uint64
-	// Message replaces the generated subject of the commit at Position.
+	// Message replaces the generated subject of the last commit.
 	Message string
 	// AsRoot starts a new branch without the imported commit as its parent.
 	AsRoot bool
+	// Parent names the commit that the tree is based on, in place of the recorded imports.
+	Parent string
 }
 
 // ExportResult describes the branch after an export.
@@ -32,6 +34,8 @@ type ExportResult struct {
 	Commit   string `json:"commit"`
 	// NewCommitCount is 0 if the branch, or the imported commit, had the tree already.
 	NewCommitCount int `json:"new_commits"`
+	// Warnings name the omitted files, and the options that had no effect.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // checkpoint is a commit and the position whose tree it has. In a checkpoint that
@@ -44,15 +48,23 @@ type checkpoint struct {
 type plannedCommit struct {
 	head    client.Head
 	subject string
+	// secondParent is set only in the first commit.
+	secondParent string
 }
 
 type exportRun struct {
 	*repository
-	store   *client.Client
-	options ExportOptions
-	tags    []client.Tag
+	store    *client.Client
+	options  ExportOptions
+	tags     []client.Tag
+	lineage  lineage
+	warnings []string
 	// emptyTree is the id of the empty tree in the repository's hash algorithm.
 	emptyTree string
+}
+
+func (r *exportRun) addWarning(format string, arguments ...any) {
+	r.warnings = append(r.warnings, fmt.Sprintf(format, arguments...))
 }
 
 // Export advances a branch to the tree at a position. The branch moves only after the
@@ -67,6 +79,9 @@ func Export(ctx context.Context, store *client.Client, options ExportOptions) (*
 		return nil, err
 	}
 	if run.tags, err = store.ListTags(ctx); err != nil {
+		return nil, err
+	}
+	if run.lineage, err = run.loadLineage(ctx); err != nil {
 		return nil, err
 	}
 	branch, err := run.inspectBranch(ctx)
@@ -90,7 +105,7 @@ func Export(ctx context.Context, store *client.Client, options ExportOptions) (*
 	if err := run.verifyCommits(ctx, branch.trusted, written); err != nil {
 		return nil, err
 	}
-	return &ExportResult{options.Branch, options.Position, tip.commit, len(plan)}, run.moveBranch(ctx, branch.tip, tip.commit)
+	return &ExportResult{options.Branch, options.Position, tip.commit, len(plan), run.warnings}, run.moveBranch(ctx, branch.tip, tip.commit)
 }
 
 // planCommits leaves out the commits that would not change the tree.
@@ -100,6 +115,9 @@ func (r *exportRun) planCommits(ctx context.Context, branch *branchState) (plan 
 		if r.options.PerTag && branch.position < tag.Position && tag.Position <= r.options.Position {
 			tagNames[tag.Position] = append(tagNames[tag.Position], tag.Name)
 		}
+	}
+	if r.options.PerTag && len(tagNames) == 1 && tagNames[r.options.Position] == nil {
+		r.addWarning("--per-tag had no effect: no tag is after position %d and at or before %d", branch.position, r.options.Position)
 	}
 	positions := slices.Collect(maps.Keys(tagNames))
 	if step := r.options.PositionsPerCommit; step > 0 {
@@ -122,10 +140,13 @@ func (r *exportRun) planCommits(ctx context.Context, branch *branchState) (plan 
 		if names := tagNames[position]; len(names) > 0 {
 			subject = fmt.Sprintf("Export tag %s at position %d", strings.Join(names, ", "), position)
 		}
-		if position == r.options.Position {
-			subject = cmp.Or(strings.TrimSpace(r.options.Message), subject)
-		}
-		plan, previous = append(plan, plannedCommit{head, subject}), head
+		plan, previous = append(plan, plannedCommit{head: head, subject: subject}), head
+	}
+	if len(plan) > 0 {
+		last := &plan[len(plan)-1]
+		plan[0].secondParent, last.subject = branch.secondParent, cmp.Or(strings.TrimSpace(r.options.Message), last.subject)
+	} else if r.options.Message != "" {
+		r.addWarning("--message had no effect: commit %s has the tree already", branch.parent.commit)
 	}
 	return plan, nil
 }

@@ -5,10 +5,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"strings"
 
 	"github.com/civet-labs/cutlog/client"
-	"github.com/civet-labs/cutlog/internal/model/gitrules"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 )
 
@@ -16,10 +16,23 @@ import (
 const scratchRef = "refs/cutlog/export"
 
 // writeCommits creates the planned commits on top of parent, without moving any ref.
-func (r *exportRun) writeCommits(ctx context.Context, parent checkpoint, plan []plannedCommit) (written []checkpoint, err error) {
+func (r *exportRun) writeCommits(ctx context.Context, parent checkpoint, plan []plannedCommit) ([]checkpoint, error) {
 	if len(plan) == 0 {
 		return nil, nil
 	}
+	// fast-import exits at a submodule whose id is that of a blob or tree in the same
+	// stream. It keeps that object, so the next attempt sees its type and omits the submodule.
+	for previousMessage := ""; ; {
+		written, err := r.runFastImport(ctx, parent, plan)
+		message, _, _ := strings.Cut(fmt.Sprint(err), "\n")
+		if !strings.Contains(message, "a commit (actually a") || message == previousMessage {
+			return written, err
+		}
+		previousMessage = message
+	}
+}
+
+func (r *exportRun) runFastImport(ctx context.Context, parent checkpoint, plan []plannedCommit) (written []checkpoint, err error) {
 	importer, err := r.startGit(ctx, "fast-import", "--quiet", "--done")
 	if err != nil {
 		return nil, err
@@ -54,12 +67,15 @@ func (r *exportRun) writeCommit(ctx context.Context, stream *bufio.Writer, paren
 		if err != nil {
 			return err
 		}
-		unixSeconds = last.GetTime().Unix()
+		unixSeconds = min(max(last.GetTime().Unix(), 0), math.MaxUint32) // git refuses a time from a writer's wrong clock
 	}
 	message := planned.subject + "\n\n" + fmt.Sprintf(trailersFormat, planned.head.Position, planned.head.HistoryHash)
 	fmt.Fprintf(stream, "commit %s\nmark :1\ncommitter %s %d +0000\ndata %d\n%s\n", scratchRef, identity, unixSeconds, len(message), message)
 	if parent.commit != "" {
 		fmt.Fprintf(stream, "from %s\n", parent.commit)
+	}
+	if planned.secondParent != "" {
+		fmt.Fprintf(stream, "merge %s\n", planned.secondParent)
 	}
 	source := r.store.NewSnapshot(parent.head.Position)
 	if source.Position() == 0 {
@@ -96,8 +112,10 @@ func (r *exportRun) writeFiles(ctx context.Context, stream *bufio.Writer, source
 		if err != nil {
 			return err
 		}
-		if err := r.checkExportable(file); err != nil {
-			return fmt.Errorf("cannot export %q, saved at position %d: %w", file.Path, file.Version, err)
+		if reason, err := r.findOmissionReason(ctx, file); err != nil {
+			return err
+		} else if reason != "" {
+			continue
 		}
 		mode, path := gitformat.FormatMode(file.Mode), gitformat.QuotePath(file.Path)
 		if file.Mode == client.ModeSubmodule {
@@ -111,12 +129,4 @@ func (r *exportRun) writeFiles(ctx context.Context, stream *bufio.Writer, source
 		fmt.Fprintln(stream)
 	}
 	return listErr
-}
-
-// checkExportable refuses what cutlog can store but a valid git tree cannot hold.
-func (r *exportRun) checkExportable(file client.File) error {
-	if file.Mode == client.ModeSubmodule && (len(file.Content) != len(r.emptyTree) || !gitrules.IsObjectID(string(file.Content))) {
-		return fmt.Errorf("a submodule's content must be a commit id of %d lower-case hex digits, not %.80q", len(r.emptyTree), file.Content)
-	}
-	return gitrules.ValidateFile(file.Path, file.Mode, file.Content)
 }

@@ -6,9 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"os"
-	"slices"
-	"strings"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
@@ -20,11 +19,9 @@ import (
 // The defaults of ImportOptions.
 const (
 	DefaultImportAgent = "import"
-	DefaultImportTag   = "import"
+	DefaultImportTag   = control.DefaultImportTag
 	DefaultJobCount    = 8
 )
-
-const maxReportedRefusals = 20
 
 // ImportOptions are the parameters of Import.
 type ImportOptions struct {
@@ -34,10 +31,12 @@ type ImportOptions struct {
 	Ref string
 	// AsDirectory imports the files on disk even if Source is a repository.
 	AsDirectory bool
-	// HonorGitignore leaves out a plain directory's ignored files.
-	HonorGitignore bool
+	// IncludeIgnored also imports the files of a directory that git would ignore.
+	IncludeIgnored bool
 	// Replace overwrites files that differ from the source, and deletes those that it lacks.
 	Replace bool
+	// Force lets Replace discard work that was not exported.
+	Force bool
 	// JobCount logs are written in parallel, by the agents Agent-1, Agent-2 and so on, or by Agent if there is one.
 	Agent    string
 	JobCount int
@@ -45,6 +44,11 @@ type ImportOptions struct {
 	Tag string
 	// ReportProgress, if set, is called after each change, by one goroutine at a time.
 	ReportProgress func(ImportProgress)
+}
+
+// SelectsCommit reports whether the source is a commit, and not the files on disk.
+func (o *ImportOptions) SelectsCommit() bool {
+	return o.Ref != "" || !o.AsDirectory && isRepository(o.Source)
 }
 
 // ImportProgress counts the source's files and bytes.
@@ -67,28 +71,37 @@ type ImportResult struct {
 	DeletedCount uint64 `json:"deleted"`
 	// IsExact means that the tree at Position holds the source and nothing else.
 	IsExact bool `json:"exact"`
+	// Warnings say what the import left out.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // Import saves a tree, and tags the position at which it is complete. It keeps no
 // state of its own: running it again skips the files that the store holds already.
-func Import(ctx context.Context, store *client.Client, options ImportOptions) (*ImportResult, error) {
+func Import(ctx context.Context, store *client.Client, sequencers *control.Client, options ImportOptions) (*ImportResult, error) {
 	options.Agent, options.Tag = cmp.Or(options.Agent, DefaultImportAgent), cmp.Or(options.Tag, DefaultImportTag)
 	options.JobCount = cmp.Or(options.JobCount, DefaultJobCount)
 	if err := control.ValidateTagName(options.Tag); err != nil {
 		return nil, err
+	}
+	if control.IsImportRecordName(options.Tag) {
+		return nil, fmt.Errorf("tag name %s is reserved for the records of imported commits", options.Tag)
 	}
 	root, err := os.OpenRoot(options.Source)
 	if err != nil {
 		return nil, fmt.Errorf("the source must be a local repository or directory: %w", err)
 	}
 	defer root.Close()
-	run := &importRun{store: store, options: options, source: directorySource{root, options.HonorGitignore}, result: ImportResult{Tag: options.Tag}}
-	if options.Ref != "" || !options.AsDirectory && isRepository(options.Source) {
+	directory := &directorySource{root: root, includesIgnored: options.IncludeIgnored}
+	run := &importRun{store: store, sequencers: sequencers, options: options, source: directory, result: ImportResult{Tag: options.Tag}}
+	if options.SelectsCommit() {
 		if err := run.selectCommit(ctx); err != nil {
 			return nil, err
 		}
 	}
 	if err := run.validateSource(ctx); err != nil {
+		return nil, err
+	}
+	if err := run.reportIgnoredPaths(directory.ignoredPaths); err != nil {
 		return nil, err
 	}
 	if isImported, err := run.findEarlierImport(ctx); err != nil {
@@ -98,7 +111,7 @@ func Import(ctx context.Context, store *client.Client, options ImportOptions) (*
 			return nil, err
 		}
 	}
-	return &run.result, store.SetTag(ctx, options.Tag, run.result.Position)
+	return &run.result, sequencers.PutImportTag(ctx, options.Tag, run.result.Position)
 }
 
 func (r *importRun) selectCommit(ctx context.Context) error {
@@ -116,42 +129,64 @@ func (r *importRun) selectCommit(ctx context.Context) error {
 
 // validateSource counts the files, and names those that the store would refuse before anything is saved.
 func (r *importRun) validateSource(ctx context.Context) error {
-	var refusals []error
-	var refusalCount int
+	reader, err := r.source.openContentReader(ctx)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	var refusals refusalList
 	var previousPath string
 	for file, err := range r.source.listFiles(ctx) {
 		if err != nil {
 			return err
 		}
 		header := change.Header{Operations: []change.Operation{{Kind: change.Put, Path: file.path, Mode: file.mode, Size: file.size}}}
-		if err = header.Validate(1); err == nil && file.path <= previousPath {
-			err = errors.New("the git tree has duplicate or unsorted entries")
+		refusal := header.Validate(1)
+		if refusal == nil && file.path <= previousPath {
+			refusal = errors.New("the git tree has duplicate or unsorted entries")
 		}
-		if err != nil {
-			if refusalCount++; refusalCount <= maxReportedRefusals {
-				refusals = append(refusals, fmt.Errorf("  %s: %w", gitformat.QuotePath(file.path), err))
+		if refusal == nil && gitrules.NeedsValidation(file.path, file.mode) {
+			validateContent := func(_ int, content []byte) { refusal = gitrules.ValidateFile(file.path, file.mode, content) }
+			if err := reader.readContents([]sourceFile{file}, validateContent); err != nil {
+				return err
 			}
+		}
+		if refusal != nil {
+			refusals.add(file.path, refusal)
 		}
 		previousPath, r.result.FileCount, r.result.ByteCount = file.path, r.result.FileCount+1, r.result.ByteCount+file.size
 	}
-	if refusalCount > 0 {
-		return fmt.Errorf("nothing was imported, because cutlog refuses %d of the files:\n%w", refusalCount, errors.Join(refusals...))
+	return refusals.buildError("cutlog refuses %d of the files")
+}
+
+func (r *importRun) reportIgnoredPaths(paths []string) error {
+	if len(paths) == 0 {
+		return nil
 	}
+	report := fmt.Sprintf("git ignores %d paths, which --gitignore=false would include:", len(paths))
+	for _, path := range paths[:min(len(paths), maxReportedPaths)] {
+		report += "\n  " + gitformat.QuotePath(path)
+	}
+	if r.result.FileCount == 0 {
+		return errors.New("nothing was imported, because " + report)
+	}
+	r.result.Warnings = append(r.result.Warnings, report)
 	return nil
 }
 
-// findEarlierImport makes a second import of a commit do nothing, whatever agents have saved since.
+// findEarlierImport makes a repeated import of a commit do nothing, whatever agents have saved since.
 func (r *importRun) findEarlierImport(ctx context.Context) (isImported bool, err error) {
 	if r.result.Commit == "" || r.options.Replace {
 		return false, nil
 	}
 	tags, err := r.store.ListTags(ctx)
-	for _, earlier := range parseImportTags(tags) {
-		if earlier.commit == r.result.Commit {
-			r.result.Position, r.result.IsExact, isImported = earlier.position, earlier.isExact, true
-		}
+	current := parseLineage(tags, math.MaxUint64)
+	if err != nil || current.newest.Commit != r.result.Commit || current.unfinished.Commit != "" {
+		return false, err
 	}
-	return isImported, err
+	r.result.Position, r.result.IsExact = current.newest.Position, isExactImport(current.newest)
+	r.result.Warnings = append(r.result.Warnings, fmt.Sprintf("commit %s is imported already, so nothing was saved", r.result.Commit))
+	return true, nil
 }
 
 // listSurplusFiles yields the stored files that the source lacks, by merging the two sorted listings.
@@ -173,37 +208,4 @@ func (r *importRun) listSurplusFiles(ctx context.Context) iter.Seq2[sourceFile, 
 			}
 		}
 	}
-}
-
-// The tag git-COMMIT records an import, so that export finds its parent commit.
-const (
-	importTagPrefix = "git-"
-	// mixedTagSuffix marks a position at which the store also held other files or edits.
-	mixedTagSuffix = "-mixed"
-)
-
-// importRecord is a commit that is complete at position.
-type importRecord struct {
-	commit   string
-	position uint64
-	isExact  bool
-}
-
-func (i importRecord) formatTagName() string {
-	if i.isExact {
-		return importTagPrefix + i.commit
-	}
-	return importTagPrefix + i.commit + mixedTagSuffix
-}
-
-// parseImportTags returns the imports in position order.
-func parseImportTags(tags []client.Tag) (imports []importRecord) {
-	for _, tag := range tags {
-		name, hasPrefix := strings.CutPrefix(tag.Name, importTagPrefix)
-		if commit, isMixed := strings.CutSuffix(name, mixedTagSuffix); hasPrefix && gitrules.IsObjectID(commit) {
-			imports = append(imports, importRecord{commit, tag.Position, !isMixed})
-		}
-	}
-	slices.SortStableFunc(imports, func(left, right importRecord) int { return cmp.Compare(left.position, right.position) })
-	return imports
 }

@@ -25,8 +25,15 @@ var locationVariables = []string{
 	"GIT_DIR", "GIT_WORK_TREE", "GIT_COMMON_DIR", "GIT_INDEX_FILE", "GIT_OBJECT_DIRECTORY", "GIT_NAMESPACE", "GIT_CEILING_DIRECTORIES",
 }
 
+// globalOptions keep path bytes as they are, start no monitor program, and
+// make git's memory independent of the size of the repository's packs.
+var globalOptions = []string{
+	"--no-replace-objects", "-c", "core.ignoreCase=false", "-c", "core.precomposeUnicode=false", "-c", "core.fsmonitor=",
+	"-c", "core.packedGitWindowSize=32m", "-c", "core.packedGitLimit=256m",
+}
+
 // repository runs git in one repository. User text reaches git only as the working
-// directory, on standard input, or behind "refs/heads/", so it is never an option.
+// directory, on standard input, or behind a fixed prefix, so it is never an option.
 type repository struct {
 	directory string
 }
@@ -45,12 +52,16 @@ func openRepository(directory string) (*repository, error) {
 	if !isRepository(directory) {
 		return nil, fmt.Errorf("%s is not the top directory of a git repository", directory)
 	}
+	resolved, err := resolveDirectory(directory)
+	return &repository{resolved}, err
+}
+
+func resolveDirectory(directory string) (string, error) {
 	absolute, err := filepath.Abs(directory)
 	if err != nil {
-		return nil, err
+		return "", err
 	}
-	resolved, err := filepath.EvalSymlinks(absolute)
-	return &repository{resolved}, err
+	return filepath.EvalSymlinks(absolute)
 }
 
 // process is a running git command.
@@ -65,14 +76,12 @@ type process struct {
 
 func (r *repository) startGit(ctx context.Context, arguments ...string) (*process, error) {
 	ctx, cancel := context.WithCancel(ctx)
-	// The limits keep git's memory independent of the size of the repository's packs.
-	globalOptions := []string{"--no-replace-objects", "-c", "core.ignoreCase=false", "-c", "core.packedGitWindowSize=32m", "-c", "core.packedGitLimit=256m"}
-	command := exec.CommandContext(ctx, "git", append(globalOptions, arguments...)...)
+	command := exec.CommandContext(ctx, "git", slices.Concat(globalOptions, arguments)...)
 	command.Dir = r.directory
 	command.Env = append(slices.DeleteFunc(os.Environ(), func(variable string) bool {
 		name, _, _ := strings.Cut(variable, "=")
 		return slices.Contains(locationVariables, name)
-	}), "GIT_CEILING_DIRECTORIES="+filepath.Dir(r.directory))
+	}), "GIT_CEILING_DIRECTORIES="+filepath.Dir(r.directory), "LC_ALL=C")
 	started := &process{name: "git " + arguments[0], command: command, cancel: cancel}
 	command.Stderr = &started.stderr
 	stdin, stdinErr := command.StdinPipe()
@@ -136,19 +145,36 @@ func (r *repository) streamFields(ctx context.Context, arguments ...string) iter
 
 // resolveCommit returns the id of the commit that revision names, or "" if it names none.
 func (r *repository) resolveCommit(ctx context.Context, revision string) (string, error) {
+	return r.describeObject(ctx, revision+"^{commit}", "%(objectname)")
+}
+
+// describeObject returns one `git cat-file` field of the object that revision names, or "" if it names none.
+func (r *repository) describeObject(ctx context.Context, revision, field string) (string, error) {
 	if strings.ContainsAny(revision, "\n\x00") {
 		return "", nil
 	}
-	started, err := r.startGit(ctx, "cat-file", "--batch-check=%(objectname)")
+	started, err := r.startGit(ctx, "cat-file", "--batch-check="+field)
 	if err != nil {
 		return "", err
 	}
-	_, _ = io.WriteString(started.stdin, revision+"^{commit}\n") // waitForExit reports a dead process
+	_, _ = io.WriteString(started.stdin, revision+"\n") // waitForExit reports a dead process
 	output, err := started.waitForExit()
 	if strings.Contains(output, " ") { // "REVISION missing" or "REVISION ambiguous"
 		return "", nil
 	}
 	return output, err
+}
+
+// findMergeBase returns "" if the commits are unrelated, or if the repository lacks otherCommit.
+func (r *repository) findMergeBase(ctx context.Context, commit, otherCommit string) (string, error) {
+	if resolved, err := r.resolveCommit(ctx, otherCommit); err != nil || resolved == "" {
+		return "", err
+	}
+	mergeBase, err := r.runGit(ctx, "merge-base", commit, otherCommit)
+	if exitError := new(exec.ExitError); errors.As(err, &exitError) && exitError.ExitCode() == 1 {
+		return "", nil
+	}
+	return mergeBase, err
 }
 
 // objectReader reads objects from one `git cat-file` process. It is not safe for concurrent use.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/tools/saveretry"
 )
 
@@ -25,13 +26,18 @@ const (
 )
 
 type importRun struct {
-	store   *client.Client
-	options ImportOptions
-	source  source
-	agents  []*client.Agent
+	store      *client.Client
+	sequencers *control.Client
+	options    ImportOptions
+	source     source
+	agents     []*client.Agent
 	// existing is the store before this run. It includes every change of an interrupted run.
 	existing client.Snapshot
+	tags     []client.Tag
+	lineage  lineage
 	pacer    *pacer
+	// recordStart runs before each save, and takes effect once.
+	recordStart func() error
 
 	mutex  sync.Mutex
 	result ImportResult
@@ -56,10 +62,23 @@ func (r *importRun) saveTree(ctx context.Context) error {
 	}
 	r.existing, r.result.Position = r.store.NewSnapshot(head.Position), head.Position
 	r.pacer = &pacer{jobCount: len(r.agents), startPosition: head.Position}
-	if r.options.Replace {
-		if err := r.runJobs(ctx, r.listSurplusFiles(ctx), r.deleteBatch); err != nil {
-			return err
+	if r.tags, err = r.store.ListTags(ctx); err != nil {
+		return err
+	}
+	r.lineage = parseLineage(r.tags, head.Position)
+	r.recordStart = sync.OnceValue(func() error {
+		// Before the first record, an export finds an unfinished import in the history.
+		if r.result.Commit == "" || r.lineage.newest.Commit == "" {
+			return nil
 		}
+		return r.recordImport(ctx, control.ImportStarted, head.Position)
+	})
+	deletions, err := r.planDeletions(ctx)
+	if err != nil {
+		return err
+	}
+	if err := r.runJobs(ctx, deletions, r.deleteBatch); err != nil {
+		return err
 	}
 	if err := r.runJobs(ctx, r.source.listFiles(ctx), r.putBatch); err != nil {
 		return err
@@ -68,18 +87,27 @@ func (r *importRun) saveTree(ctx context.Context) error {
 	if r.result.IsExact = complete.TreeDigest == r.sourceDigest; err != nil || r.result.Commit == "" {
 		return err
 	}
-	return r.store.SetTag(ctx, importRecord{r.result.Commit, r.result.Position, r.result.IsExact}.formatTagName(), r.result.Position)
+	if r.result.IsExact {
+		return r.recordImport(ctx, control.ImportExact, r.result.Position)
+	}
+	return r.recordImport(ctx, control.ImportMixed, r.result.Position)
+}
+
+func listAgentNames(agent string, jobCount int) (names []string) {
+	if jobCount == 1 {
+		return []string{agent}
+	}
+	for index := range jobCount {
+		names = append(names, fmt.Sprintf("%s-%d", agent, index+1))
+	}
+	return names
 }
 
 // openAgents fences an interrupted run, and waits until its last changes are published.
 func (r *importRun) openAgents(ctx context.Context) error {
 	r.agents = make([]*client.Agent, r.options.JobCount)
 	group, ctx := errgroup.WithContext(ctx)
-	for index := range r.agents {
-		name := r.options.Agent
-		if len(r.agents) > 1 {
-			name = fmt.Sprintf("%s-%d", name, index+1)
-		}
+	for index, name := range listAgentNames(r.options.Agent, r.options.JobCount) {
 		group.Go(func() (err error) {
 			if r.agents[index], err = r.store.OpenAgent(ctx, name); err == nil && r.agents[index].NextSequence() > 1 {
 				_, err = r.store.WaitForOutcome(ctx, name, r.agents[index].NextSequence()-1)
@@ -100,8 +128,10 @@ func (r *importRun) closeAgents(ctx context.Context) {
 	group.Wait()
 }
 
+type batchProcessor func(context.Context, *client.Agent, contentReader, fileBatch) error
+
 // runJobs distributes batches of files to one job for each agent.
-func (r *importRun) runJobs(ctx context.Context, files iter.Seq2[sourceFile, error], process func(context.Context, *client.Agent, contentReader, fileBatch) error) error {
+func (r *importRun) runJobs(ctx context.Context, files iter.Seq2[sourceFile, error], process batchProcessor) error {
 	group, ctx := errgroup.WithContext(ctx)
 	batches := make(chan fileBatch)
 	// Memory is bounded by one file of the largest size, however many jobs meet large files.
@@ -158,19 +188,19 @@ func sendBatches(ctx context.Context, files iter.Seq2[sourceFile, error], batche
 	return sendBatch()
 }
 
-func (r *importRun) statExistingFiles(ctx context.Context, files []sourceFile) ([]client.Entry, error) {
-	if r.existing.Position() == 0 {
+func statFiles(ctx context.Context, snapshot client.Snapshot, files []sourceFile) ([]client.Entry, error) {
+	if snapshot.Position() == 0 {
 		return make([]client.Entry, len(files)), nil
 	}
 	paths := make([]string, len(files))
 	for index, file := range files {
 		paths[index] = file.path
 	}
-	return r.existing.StatFiles(ctx, paths)
+	return snapshot.StatFiles(ctx, paths)
 }
 
 func (r *importRun) deleteBatch(ctx context.Context, agent *client.Agent, _ contentReader, batch fileBatch) error {
-	entries, err := r.statExistingFiles(ctx, batch.files)
+	entries, err := statFiles(ctx, r.existing, batch.files)
 	if err != nil {
 		return err
 	}
@@ -182,7 +212,7 @@ func (r *importRun) deleteBatch(ctx context.Context, agent *client.Agent, _ cont
 }
 
 func (r *importRun) putBatch(ctx context.Context, agent *client.Agent, reader contentReader, batch fileBatch) error {
-	entries, err := r.statExistingFiles(ctx, batch.files)
+	entries, err := statFiles(ctx, r.existing, batch.files)
 	if err != nil {
 		return err
 	}
@@ -199,7 +229,7 @@ func (r *importRun) putBatch(ctx context.Context, agent *client.Agent, reader co
 			continue
 		}
 		if existing.Version != 0 && !r.options.Replace {
-			return fmt.Errorf("%q differs from the file that the store has had since position %d; --replace makes the store's tree equal to the source", file.path, existing.Version)
+			return fmt.Errorf("%q changed during the import", file.path)
 		}
 		operations = append(operations, client.Put(file.path, contents[index], client.BaseVersion(existing.Version)).WithMode(file.mode))
 	}
@@ -215,6 +245,9 @@ func (r *importRun) putBatch(ctx context.Context, agent *client.Agent, reader co
 func (r *importRun) saveOperations(ctx context.Context, agent *client.Agent, operations []client.Operation, countResult func()) (err error) {
 	var receipt client.Receipt
 	if len(operations) > 0 {
+		if err := r.recordStart(); err != nil {
+			return err
+		}
 		start := time.Now()
 		if receipt, err = saveretry.SaveChange(ctx, agent, client.Change{Message: r.formatMessage(), Files: operations}); err != nil {
 			return err
@@ -236,9 +269,9 @@ func (r *importRun) saveOperations(ctx context.Context, agent *client.Agent, ope
 
 func (r *importRun) formatMessage() string {
 	if r.result.Commit != "" {
-		return "Import git commit " + r.result.Commit
+		return commitMessagePrefix + r.result.Commit
 	}
-	return "Import directory " + filepath.Base(r.options.Source)
+	return directoryMessagePrefix + filepath.Base(r.options.Source)
 }
 
 func describeLoss(receipt client.Receipt) error {
@@ -246,6 +279,6 @@ func describeLoss(receipt client.Receipt) error {
 		return fmt.Errorf("the change at position %d has status %s", receipt.Position, receipt.Status)
 	}
 	conflict := receipt.Conflicts[0]
-	return fmt.Errorf("%q conflicts (%s) with the change of agent %s at position %d; run the import again, with --replace to overwrite that change",
+	return fmt.Errorf("%q conflicts (%s) with the change of agent %s at position %d; run the import again",
 		conflict.Path, conflict.Reason, conflict.Agent, conflict.Position)
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -12,6 +14,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 )
 
@@ -20,6 +23,8 @@ const (
 	maxVerifierCount = 8
 	filesPerVerifier = 1024
 )
+
+const digestCacheDirectory = "cutlog/tree-digests-v1"
 
 // verifyCommits computes each commit's tree digest from what git reads back, and
 // compares it with the store's. The digest is a sum over files, so the cost is
@@ -30,21 +35,75 @@ func (r *exportRun) verifyCommits(ctx context.Context, previous checkpoint, comm
 		if err != nil {
 			return err
 		}
-		removedDigest, err := r.computeDigest(ctx, removed)
+		actual, err := r.computeDigestChange(ctx, removed, added)
+		expected := current.head.TreeDigest.Subtract(previous.head.TreeDigest)
+		if err == nil && actual != expected {
+			var omissions map[string]client.Difference
+			if omissions, err = r.listOmissions(ctx, previous.head.Position, current.head.Position); err != nil {
+				return err
+			}
+			for _, omission := range omissions {
+				expected = expected.Add(hashEntry(omission.Old)).Subtract(hashEntry(omission.New))
+			}
+			isOmitted := func(file sourceFile) bool { return omissions[file.path].Path != "" }
+			actual, err = r.computeDigestChange(ctx, slices.DeleteFunc(removed, isOmitted), slices.DeleteFunc(added, isOmitted))
+		}
 		if err != nil {
 			return err
 		}
-		addedDigest, err := r.computeDigest(ctx, added)
-		if err != nil {
-			return err
-		}
-		if digest := previous.head.TreeDigest.Subtract(removedDigest).Add(addedDigest); digest != current.head.TreeDigest {
-			return fmt.Errorf("commit %s has tree digest %s, expected %s at position %d; the branch was not moved",
-				current.commit, digest, current.head.TreeDigest, current.head.Position)
+		if actual != expected {
+			return fmt.Errorf("commit %s does not have the tree of position %d; the branch was not moved", current.commit, current.head.Position)
 		}
 		previous = current
 	}
 	return nil
+}
+
+// hashEntry returns the term of entry in the tree digest, which is zero for nil.
+func hashEntry(entry *client.Entry) client.Hash {
+	if entry == nil {
+		return client.Hash{}
+	}
+	return change.HashEntry(entry.Path, entry.Mode, entry.SHA256)
+}
+
+// verifyImport checks an exact record against its commit, because earlier releases let any writer
+// move one. That reads the whole tree, so the commit's digest is cached in the git directory.
+func (r *exportRun) verifyImport(ctx context.Context, record control.ImportRecord) (verified checkpoint, err error) {
+	verified.commit = record.Commit
+	if verified.head, err = r.store.NewSnapshot(record.Position).GetHead(ctx); err != nil {
+		return verified, err
+	}
+	gitDirectory, err := r.runGit(ctx, "rev-parse", "--absolute-git-dir")
+	if err != nil {
+		return verified, err
+	}
+	cachePath := filepath.Join(gitDirectory, digestCacheDirectory, record.Commit)
+	if cached, _ := os.ReadFile(cachePath); string(cached) == verified.head.TreeDigest.String() {
+		return verified, nil
+	}
+	_, files, err := r.listTreeDifferences(ctx, r.emptyTree, record.Commit)
+	if err != nil {
+		return verified, err
+	}
+	digest, err := r.computeDigest(ctx, files)
+	if err != nil {
+		return verified, err
+	}
+	if digest != verified.head.TreeDigest {
+		return verified, fmt.Errorf("tag %s names position %d, which does not have that commit's tree; %s",
+			record.FormatTagName(), record.Position, lineageRemedy)
+	}
+	// A failed write only makes the next export compute the digest again.
+	_ = os.MkdirAll(filepath.Dir(cachePath), 0o777)
+	_ = os.WriteFile(cachePath, []byte(digest.String()), 0o666)
+	return verified, nil
+}
+
+func (r *repository) computeDigestChange(ctx context.Context, removed, added []sourceFile) (client.Hash, error) {
+	removedDigest, removedErr := r.computeDigest(ctx, removed)
+	addedDigest, addedErr := r.computeDigest(ctx, added)
+	return addedDigest.Subtract(removedDigest), cmp.Or(removedErr, addedErr)
 }
 
 func (r *repository) listTreeDifferences(ctx context.Context, oldTree, newTree string) (removed, added []sourceFile, err error) {

@@ -1,0 +1,73 @@
+package gitbridge
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+
+	"github.com/civet-labs/cutlog/internal/tools/git/gitignore"
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
+)
+
+// ignoreFilter decides which children of one directory are ignored. The zero value ignores nothing.
+type ignoreFilter struct {
+	// includedPaths, inside a git working tree, is what `git add .` would include, with its directories.
+	// Only git knows the tracked files, and the rules from outside the source.
+	includedPaths map[string]bool
+	// rules apply outside a working tree.
+	rules *gitignore.Rules
+}
+
+func (f ignoreFilter) isIgnored(childPath string, isDirectory bool) bool {
+	if f.includedPaths != nil {
+		return !f.includedPaths[childPath]
+	}
+	return f.rules.IsIgnored(childPath, isDirectory)
+}
+
+// extendFilter returns the filter for directory, which is at directoryPath, given that of its parent.
+func (s *directorySource) extendFilter(ctx context.Context, filter ignoreFilter, directory *os.Root, directoryPath string) (ignoreFilter, error) {
+	if _, err := directory.Lstat(".git"); err == nil || directoryPath == "" {
+		includedPaths, err := listIncludedPaths(ctx, s.root.Name(), directoryPath)
+		if err != nil || includedPaths != nil {
+			return ignoreFilter{includedPaths: includedPaths}, err
+		}
+	}
+	content, err := localfs.ReadRegularFile(directory, gitignore.FileName)
+	if err != nil {
+		return filter, fmt.Errorf("%s: %w", gitignore.FileName, err)
+	}
+	filter.rules = filter.rules.Extend(directoryPath, content)
+	return filter, nil
+}
+
+// listIncludedPaths returns paths relative to root, or nil if directoryPath is not in a git working tree.
+func listIncludedPaths(ctx context.Context, root, directoryPath string) (map[string]bool, error) {
+	top, err := resolveDirectory(filepath.Join(root, directoryPath))
+	if err != nil {
+		return nil, err
+	}
+	var prefix string
+	for !isExistingPath(top, ".git") {
+		if top == filepath.Dir(top) {
+			return nil, nil
+		}
+		top, prefix = filepath.Dir(top), filepath.Base(top)+"/"+prefix
+	}
+	includedPaths, workingTree := map[string]bool{}, repository{top}
+	for name, err := range workingTree.streamFields(ctx, "ls-files", "-z", "--cached", "--others", "--exclude-standard", ":(literal)"+prefix) {
+		if err != nil && (strings.Contains(err.Error(), "not a git repository") || strings.Contains(err.Error(), "invalid gitfile")) {
+			return nil, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("find the ignored files: %w", err)
+		}
+		name = path.Join(directoryPath, strings.TrimPrefix(name, prefix))
+		for ; name != "." && !includedPaths[name]; name = path.Dir(name) {
+			includedPaths[name] = true
+		}
+	}
+	return includedPaths, nil
+}

@@ -1,0 +1,70 @@
+package gitbridge
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/gitrules"
+)
+
+// Earlier releases stored files that git refuses, and a put that keeps the mode can still
+// store one. An export omits such a version, so the path stays as the parent commit has it.
+
+// maxCheckoutPathBytes is the longest path that git can create on Linux.
+const maxCheckoutPathBytes = 4095
+
+func mayBeOmitted(entry *client.Entry) bool {
+	return entry != nil && (len(entry.Path) > maxCheckoutPathBytes || gitrules.NeedsValidation(entry.Path, entry.Mode))
+}
+
+// findOmissionReason returns "" for a file that the repository can hold.
+func (r *exportRun) findOmissionReason(ctx context.Context, file client.File) (reason string, err error) {
+	if refusal := gitrules.ValidateFile(file.Path, file.Mode, file.Content); refusal != nil {
+		return fmt.Sprint(refusal), nil
+	}
+	switch {
+	case len(file.Path) > maxCheckoutPathBytes:
+		return fmt.Sprintf("path %q: git cannot check out a path of more than %d bytes", file.Path, maxCheckoutPathBytes), nil
+	case file.Mode != client.ModeSubmodule:
+		return "", nil
+	case len(file.Content) != len(r.emptyTree):
+		return fmt.Sprintf("path %q: a submodule's commit id must have %d digits in this repository", file.Path, len(r.emptyTree)), nil
+	}
+	objectType, err := r.describeObject(ctx, string(file.Content), "%(objecttype)")
+	if objectType != "" && objectType != "commit" {
+		reason = fmt.Sprintf("path %q: the submodule's id names a %s, not a commit", file.Path, objectType)
+	}
+	return reason, err
+}
+
+// listOmissions returns the differences between two positions that git need not show, because
+// one side is omitted. It adds a warning for each omitted new side.
+func (r *exportRun) listOmissions(ctx context.Context, oldPosition, newPosition uint64) (map[string]client.Difference, error) {
+	candidates, omissions := map[string]client.Difference{}, map[string]client.Difference{}
+	var entries []client.Entry
+	for difference, err := range r.store.NewSnapshot(oldPosition).ListDifferences(ctx, newPosition, "") {
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range []*client.Entry{difference.Old, difference.New} {
+			if mayBeOmitted(entry) {
+				candidates[difference.Path], entries = difference, append(entries, *entry)
+			}
+		}
+	}
+	for file, err := range r.store.ReadEntries(ctx, slices.Values(entries)) {
+		if err != nil {
+			return nil, err
+		}
+		if reason, err := r.findOmissionReason(ctx, file); err != nil {
+			return nil, err
+		} else if reason != "" {
+			if omissions[file.Path] = candidates[file.Path]; file.Version > oldPosition {
+				r.addWarning("omitted the version of position %d: %s", file.Version, reason)
+			}
+		}
+	}
+	return omissions, nil
+}

@@ -1,0 +1,86 @@
+package campaign
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+)
+
+func (f *fixture) sendToGateway(method, path, body string) (status int, responseBody string) {
+	request, err := http.NewRequestWithContext(testcluster.NewContext(f.t), method, f.Servers[0]+path, strings.NewReader(body))
+	require.NoError(f.t, err)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(f.t, err)
+	defer response.Body.Close()
+	data, err := io.ReadAll(response.Body)
+	require.NoError(f.t, err)
+	return response.StatusCode, string(data)
+}
+
+func TestSavesThatGitRefusesAreRefused(t *testing.T) {
+	f, ctx := startFixture(t), testcluster.NewContext(t)
+	agent, err := f.store.OpenAgent(ctx, "go")
+	require.NoError(t, err)
+	f.sendToGateway(http.MethodPost, "/v1/agents/http/open", "")
+	for path, description := range (tree{
+		"module": "submodule:not hex", "gitmod~1": "symlink:a", ".gitmodules/x": "1", "GIT~1/config": "1", "link": "symlink:",
+		".gitmodules": "[submodule \"a\"]\nurl = -u\n", ".gitattributes": strings.Repeat("x", 2048),
+	}) {
+		mode, content := parseDescription(description)
+		operation := client.Put(path, []byte(content), client.BaseVersion(0)).WithMode(mode)
+		_, err := agent.Save(ctx, client.Change{Files: []client.Operation{operation}})
+		require.ErrorIs(t, err, client.ErrInvalidArgument, path)
+
+		file, err := json.Marshal(map[string]any{"op": "put", "path": path, "base_version": 0, "mode": mode, "content": content})
+		require.NoError(t, err)
+		status, body := f.sendToGateway(http.MethodPut, "/v1/agents/http/changes/1", `{"epoch":1,"files":[`+string(file)+`]}`)
+		require.Equal(t, http.StatusBadRequest, status)
+		require.Regexp(t, `git|content must be`, body)
+	}
+	checkout := f.createCheckout()
+	editFiles(t, checkout, tree{"a": "1", ".gitmodules": "[unclosed"})
+	require.Contains(t, f.runIn(checkout, 1, "import", ".").Stderr, "nothing was imported")
+	require.Contains(t, f.runIn(checkout, 1, "save").Stderr, `".gitmodules": line 1`)
+	require.Zero(t, f.getHead())
+	editFiles(t, checkout, tree{".gitmodules": absent})
+	f.runIn(checkout, 0, "save")
+}
+
+func TestExportOmitsStoredFilesThatGitRefuses(t *testing.T) {
+	f := &gitFixture{startFixture(t), gittest.InitRepository(t)}
+	commitFiles(t, f.repository, tree{"link": "symlink:a", "module": submodule})
+	f.runCommand(0, "import .")
+	ctx := testcluster.NewContext(t)
+	agent, err := f.store.OpenAgent(ctx, "keeps-modes")
+	require.NoError(t, err)
+	_, err = agent.Save(ctx, client.Change{Files: []client.Operation{
+		client.Put("link", nil, client.BaseVersion(1)), client.Put("module", []byte("not hex"), client.BaseVersion(1)),
+	}})
+	require.NoError(t, err)
+	blobID := gittest.RunGitWithInput(t, f.repository, "new", "hash-object", "--stdin")
+	f.saveFiles("agent", tree{
+		"a": "new", "blob": "submodule:" + blobID, "sha256": "submodule:" + strings.Repeat("ab", 32),
+		strings.Repeat(strings.Repeat("d", 127)+"/", 31) + strings.Repeat("f", 128): "1",
+	})
+	requireExport := func(omissionCount int, expected tree) {
+		t.Helper()
+		warnings := f.runCommand(0, "export . --branch night")
+		require.Equal(t, omissionCount, strings.Count(warnings, "omitted"), warnings)
+		f.runGit("fsck", "--strict")
+		clone := t.TempDir()
+		f.runGit("clone", "--quiet", "--branch", "night", ".", clone)
+		require.Equal(t, writeGitTree(t, clone, expected), getTreeID(t, f.repository, "night"))
+	}
+	requireExport(5, tree{"a": "new", "link": "symlink:a", "module": submodule})
+	requireExport(5, tree{"a": "new", "link": "symlink:a", "module": submodule})
+	f.saveFiles("agent", tree{"link": "symlink:b", "module": absent, "sha256": absent, "blob": "file"})
+	requireExport(1, tree{"a": "new", "link": "symlink:b", "blob": "file"})
+}

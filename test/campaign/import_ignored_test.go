@@ -1,0 +1,37 @@
+package campaign
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+)
+
+func TestDirectoryImportLeavesOutIgnoredFiles(t *testing.T) {
+	f := &gitFixture{startFixture(t), t.TempDir()}
+	requireStored := func(expected tree) {
+		t.Helper()
+		require.Equal(t, expected, gittest.ReadTree(t, f.createCheckout()))
+	}
+	editFiles(t, f.repository, tree{".gitignore": ".env\nout\n", "web/.env": "secret", "web/a": "1", "out/a": "1", "web/.git": "gitdir: gone"})
+	require.Contains(t, f.runCommand(0, "import ."), "\n  out/\n  web/.env\n")
+	requireStored(tree{".gitignore": ".env\nout\n", "web/a": "1"})
+
+	f.runGit("init", "--quiet")
+	editFiles(t, f.repository, tree{
+		"web/.git": absent, ".git/info/exclude": "*.key\n", "web/a.key": "secret", "web/tracked.key": "1",
+		"web/nested/.gitignore": "token", "web/nested/token": "secret",
+	})
+	gittest.RunGit(t, filepath.Join(f.repository, "web", "nested"), "init", "--quiet")
+	f.runGit("add", "--force", "web/tracked.key")
+	require.Contains(t, f.runCommand(0, "import web --replace"), "\n  .env\n  a.key\n  nested/token\n")
+	requireStored(tree{"a": "1", "tracked.key": "1", "nested/.gitignore": "token"})
+	f.runCommand(0, "import . --directory --replace")
+	requireStored(tree{".gitignore": ".env\nout\n", "web/a": "1", "web/tracked.key": "1", "web/nested/.gitignore": "token"})
+
+	require.Contains(t, f.runCommand(1, "import out --replace"), "--gitignore=false")
+	f.runCommand(0, "import out --replace --gitignore=false")
+	requireStored(tree{"a": "1"})
+}

@@ -1,0 +1,71 @@
+package campaign
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/rpc/control"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+)
+
+func TestWriterImportsButCannotChangeImportTags(t *testing.T) {
+	t.Parallel()
+	cluster, repository := testcluster.Start(t, "--tls", "--sequencers", "1", "--indexers", "1"), gittest.InitRepository(t)
+	token := strings.TrimSpace(cluster.Run("token", "create", "--role", "writer", "--agent", "night-*"))
+	commitFiles(t, repository, tree{"a": "1"})
+	result := cluster.Invoke(testcluster.Invocation{
+		Arguments: []string{"import", repository, "--agent", "night"}, Environment: []string{"CUTLOG_TOKEN=" + token},
+	})
+	require.Zero(t, result.ExitCode, result.Stderr)
+
+	ctx, dialer, recordName := testcluster.NewContext(t), cluster.Connect(token), "git-"+gittest.RunGit(t, repository, "rev-parse", "HEAD")
+	sequencers := control.NewClient(dialer)
+	for _, name := range []string{"import", recordName} {
+		require.ErrorIs(t, sequencers.PutTag(ctx, name, 0), apierror.PermissionDenied)
+		require.ErrorIs(t, sequencers.DeleteTag(ctx, name), apierror.PermissionDenied)
+		for _, method := range []string{http.MethodPut, http.MethodDelete} {
+			response, err := dialer.Do(ctx, cluster.GetNode("gateway-1").GetID(), transport.Request{Method: method, Path: "/v1/tags/" + name})
+			if err == nil {
+				response.Body.Close()
+			}
+			require.ErrorIs(t, err, apierror.PermissionDenied)
+		}
+	}
+	require.ErrorIs(t, sequencers.PutImportTag(ctx, recordName, 0), apierror.PermissionDenied)
+	require.Equal(t, recordName+" 1\nimport 1\n", cluster.Run("tag"))
+}
+
+// Earlier releases let a writer move or delete the tag of an imported commit.
+func TestExportRefusesDamagedLineage(t *testing.T) {
+	f, ctx := &gitFixture{startFixture(t), gittest.InitRepository(t)}, testcluster.NewContext(t)
+	sequencers := control.NewClient(f.Connect(""))
+	agent, err := f.store.OpenAgent(ctx, "import-3")
+	require.NoError(t, err)
+	importWithoutRecord := func(path string) (commit string) {
+		commit = f.commitEdits(tree{path: "1"})
+		files := []client.Operation{client.Put(path, []byte("1"), client.BaseVersion(0))}
+		_, err := agent.Save(ctx, client.Change{Message: "Import git commit " + commit, Files: files})
+		require.NoError(t, err)
+		require.Contains(t, f.runCommand(1, "export . --branch night"), commit+", which is not recorded")
+		return commit
+	}
+	require.NoError(t, sequencers.PutImportTag(ctx, "git-"+importWithoutRecord("a"), 1))
+	commit := importWithoutRecord("b")
+	f.saveFiles("agent", tree{"a": "2"})
+	require.NoError(t, sequencers.PutImportTag(ctx, "git-"+commit, 3))
+	require.Contains(t, f.runCommand(1, "export . --branch night"), "does not have that commit's tree")
+	require.Empty(t, f.runGit("branch", "--list", "night"))
+
+	f.runCommand(0, "export . --branch night --parent main")
+	f.saveFiles("agent", tree{"b": "2"})
+	f.runCommand(0, "export . --branch night --parent main")
+	require.Equal(t, commit, f.runGit("rev-parse", "night~2"))
+	require.Equal(t, "a\nb", f.runGit("diff", "--name-only", "main", "night"))
+}
