@@ -42,3 +42,12 @@ by side). An idle aggregator, which is little more than the node runtime, takes 
   `cutlog bench` process, the servers read at most 1% more items than were needed, before and after, and throughput was the same within noise
   (210,000 and 277,000 files/s before; 225,000 and 289,000 after). That run probably saturated the client first, so the change and the
   separate slots for point reads have no measured gain yet.
+
+## The pause of paging
+
+Paging paused at 8,192 closed segments in memory, but a segment ahead of the cursor retires only after a further page. Once that many closed ahead of it, during a
+backfill or between two pages, the pause never ended. The simulator never had that many segments, so the limits are now configuration.
+
+A higher limit only moves the stall. Evicting segments ahead of the cursor would lose the fact that they are sealed. So the pause counts only segments behind the
+cursor. It also leaves out those whose records both peers lack, because 8,192 lost segments stopped the copying of every later one. Segments ahead of the cursor
+have no fixed bound: they grow with the closes during a backfill. So 10 s without a page now shows in the status.
