@@ -104,8 +104,9 @@ func TestLeaderWithHungFlushesYields(t *testing.T) {
 	leader.SetFlushLatency(time.Hour)
 	defer leader.SetFlushLatency(0)
 	require.NoError(t, createFile(t, c.Dial(), "a"))
-	require.NotEqual(t, leader.Name, c.WaitForLeader().Name)
 	waitForProblem(c, leader.Name+" is not ready: .*disk")
+	require.NotEqual(t, leader.Name, c.WaitForLeader().Name)
+	require.NoError(t, createFile(t, c.Dial(), "b"))
 }
 
 func startWithDescriptorLimit(t *testing.T, descriptorLimit int) *testcluster.Cluster {

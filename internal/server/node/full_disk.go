@@ -52,7 +52,8 @@ func (w spaceWaiter) Run(ctx context.Context) error {
 
 // GetHealth implements Service.
 func (spaceWaiter) GetHealth() cluster.Health {
-	return cluster.Health{DiskUnusable: true, Detail: fmt.Sprintf("its disk is full, and it waits for %d free MiB", disk.MinWorkingBytes>>20)}
+	detail := fmt.Sprintf("its disk is full, and it waits for %d free MiB", disk.MinWorkingBytes>>20)
+	return cluster.Health{DiskUnusable: true, Detail: detail}
 }
 
 // HandleMessages implements transport.Handler.

@@ -45,7 +45,7 @@ func computeConnectionLimit(role cluster.Role, nodeCount int) (int, error) {
 	}
 	limit := descriptorLimit - reservedCount - runtimeDescriptorCount - min(3*nodeCount, max(nodeCount, descriptorLimit/8))
 	if limit < minConnectionLimit {
-		return 0, fmt.Errorf("the limit of %d open files is too low for a cluster of %d nodes; raise it (ulimit -n)", descriptorLimit, nodeCount)
+		return 0, fmt.Errorf("the limit of %d open files is too low for %d nodes; raise it (ulimit -n)", descriptorLimit, nodeCount)
 	}
 	return limit, nil
 }

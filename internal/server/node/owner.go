@@ -29,7 +29,8 @@ type owner struct {
 
 func (o owner) checkMatch(directory string, recorded owner) error {
 	if recorded.clusterID != o.clusterID {
-		return fmt.Errorf("data directory %s belongs to cluster %s, but the cluster file is for %s", directory, recorded.clusterID, o.clusterID)
+		return fmt.Errorf("data directory %s belongs to cluster %s, but the cluster file is for %s",
+			directory, recorded.clusterID, o.clusterID)
 	}
 	if recorded.node != o.node {
 		return fmt.Errorf("data directory %s belongs to node ID %d, but this node has ID %d", directory, recorded.node, o.node)
