@@ -41,7 +41,8 @@ func newTokenCreateCommand() *cobra.Command {
 	command.Flags().StringVar(&request.Role, "role", "", "reader, writer or admin")
 	command.Flags().StringVar(&request.Agent, "agent", "", "a writer's agent `name`, or a prefix followed by *")
 	var directory string
-	command.Flags().Var((*nonEmptyString)(&directory), "cluster-dir", "sign with the cluster key in this `directory`, which cluster init wrote")
+	command.Flags().Var((*nonEmptyString)(&directory), "cluster-dir",
+		"sign with the cluster key in this `directory`, which cluster init wrote")
 	cobra.CheckErr(command.MarkFlagRequired("role"))
 	for _, connectionFlag := range []string{"server", "ca-file", "token-file"} {
 		command.MarkFlagsMutuallyExclusive("cluster-dir", connectionFlag)

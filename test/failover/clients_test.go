@@ -62,7 +62,8 @@ func TestClientsContinueAfterEveryNodeButTheGatewayWasReplaced(t *testing.T) {
 	agent, err := c.Dial().OpenAgent(ctx, "a")
 	require.NoError(t, err)
 	saveAndFollow := func(path string) {
-		_, err := agent.Save(ctx, client.Change{Message: path, Files: []client.Operation{client.Put(path, []byte(path), client.BaseVersion(0))}})
+		files := []client.Operation{client.Put(path, []byte(path), client.BaseVersion(0))}
+		_, err := agent.Save(ctx, client.Change{Message: path, Files: files})
 		require.NoError(t, err)
 		for _, follower := range followers {
 			waitForLine(t, follower, path)

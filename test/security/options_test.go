@@ -27,7 +27,8 @@ func TestEmptyOptionNeverFallsBackToEnvironment(t *testing.T) {
 		require.Contains(t, result.Stderr, "is empty", arguments)
 	}
 	for _, command := range [][]string{
-		{"head"}, {"status"}, {"token", "create", "--role", "admin"}, {"put", "a"}, {"checkout", "a"}, {"mcp"}, {"bench", "--duration", "1s"},
+		{"head"}, {"status"}, {"token", "create", "--role", "admin"}, {"put", "a"},
+		{"checkout", "a"}, {"mcp"}, {"bench", "--duration", "1s"},
 	} {
 		for _, option := range [][]string{
 			{"--token-file", writeTokenFile(t, "")}, {"--token-file", writeTokenFile(t, "\uFEFF \r\n")},
@@ -56,6 +57,7 @@ func TestOptionWithoutEffectIsRefused(t *testing.T) {
 		return testcluster.Invoke(t, testcluster.Invocation{Arguments: strings.Fields(arguments), Directory: directory})
 	}
 	require.Zero(t, invoke("cluster init prod --host a.example --host b.example --host c.example").ExitCode)
-	require.Contains(t, invoke("cluster bootstrap --cluster prod/hosts/a.example/cluster.toml --data-dir data --host typo").Stderr, "no node")
+	require.Contains(t,
+		invoke("cluster bootstrap --cluster prod/hosts/a.example/cluster.toml --data-dir data --host typo").Stderr, "no node")
 	require.Contains(t, invoke("token create --role admin --cluster-dir prod --token-file prod/admin.token").Stderr, "were all set")
 }

@@ -129,7 +129,8 @@ func TestRevokedTokensStayRevokedAfterWipeAndBootstrap(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Join(c.Directory, "revoked-tokens-v1", online.ID)))
 	for _, node := range c.Nodes {
 		node.Wipe()
-		c.Run("cluster", "bootstrap", "--cluster", filepath.Join(c.Directory, "cluster.toml"), "--data-dir", c.Directory, "--host", node.Name)
+		c.Run("cluster", "bootstrap", "--cluster", filepath.Join(c.Directory, "cluster.toml"),
+			"--data-dir", c.Directory, "--host", node.Name)
 	}
 	c.Resume()
 	for _, node := range c.Nodes {

@@ -104,7 +104,8 @@ func verifyToken(key []byte, token string) (Principal, error) {
 	}
 	split := strings.LastIndexByte(token, ':')
 	if !hmac.Equal([]byte(token[split+1:]), []byte(computeTokenMAC(key, token[:split]))) {
-		return Principal{}, apierror.New(apierror.Unauthenticated, "the token was not issued by this cluster, or was issued before the cluster was re-created")
+		return Principal{}, apierror.New(apierror.Unauthenticated,
+			"the token was not issued by this cluster, or was issued before the cluster was re-created")
 	}
 	return principal, nil
 }

@@ -64,7 +64,7 @@ func (c *Client) callLeader(ctx context.Context, method, path string, request *R
 // decodeResponse closes the body. It ignores the body if result is nil.
 func decodeResponse(response *http.Response, result any) error {
 	defer response.Body.Close()
-	if result == nil {
+	if result == nil || response.StatusCode == http.StatusNoContent {
 		return nil
 	}
 	if err := json.NewDecoder(response.Body).Decode(result); err != nil {
@@ -152,10 +152,11 @@ func (c *Client) OverrideGate(ctx context.Context, sequencer cluster.NodeID) err
 
 // FetchCommittedView updates the dialer's view with a linearizable read. It needs a node's rights.
 func (c *Client) FetchCommittedView(ctx context.Context) error {
-	var view cluster.View
-	err := c.callLeader(ctx, http.MethodGet, CommittedViewPath, nil, &view)
-	if err == nil {
-		c.dialer.Views.Update(&view)
+	var view *cluster.View
+	path := fmt.Sprintf("%s?newer_than=%d", CommittedViewPath, c.dialer.Views.Get().Version)
+	err := c.callLeader(ctx, http.MethodGet, path, nil, &view)
+	if err == nil && view != nil {
+		c.dialer.Views.Update(view)
 	}
 	return err
 }

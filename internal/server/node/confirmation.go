@@ -92,7 +92,8 @@ func (p *process) describeUnconfirmedView() string {
 		voter, _ := view.FindNode(id)
 		names = append(names, voter.Name)
 	}
-	return fmt.Sprintf("it has not confirmed its view of the cluster since it started: it waits for a majority of %s", strings.Join(names, ", "))
+	return fmt.Sprintf("it has not confirmed its view of the cluster since it started: it waits for a majority of %s",
+		strings.Join(names, ", "))
 }
 
 // authenticateRequest accepts a token only once the view, and so the list of revoked tokens, is known to be current.

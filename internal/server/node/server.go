@@ -80,17 +80,18 @@ func (p *process) registerRoutes() {
 func (p *process) serveView(writer http.ResponseWriter, request *http.Request) error {
 	view := *p.Views.Get()
 	view.RevokedTokens = nil
-	return writeNewerView(writer, request, &view)
+	return WriteNewerView(writer, request, &view)
 }
 
 func (p *process) servePeerView(writer http.ResponseWriter, request *http.Request) error {
 	if p.confirmed.Err() != nil {
 		writer.Header().Set(transport.ConfirmedHeader, "1")
 	}
-	return writeNewerView(writer, request, p.Views.Get())
+	return WriteNewerView(writer, request, p.Views.Get())
 }
 
-func writeNewerView(writer http.ResponseWriter, request *http.Request, view *cluster.View) error {
+// WriteNewerView responds with view, or with 204 unless its version exceeds the parameter newer_than.
+func WriteNewerView(writer http.ResponseWriter, request *http.Request, view *cluster.View) error {
 	if known, err := strconv.ParseUint(request.URL.Query().Get("newer_than"), 10, 64); err == nil && view.Version <= known {
 		writer.WriteHeader(http.StatusNoContent)
 		return nil

@@ -24,7 +24,7 @@ func (s *service) serveCommittedView(writer http.ResponseWriter, request *http.R
 	if err != nil {
 		return err
 	}
-	return node.WriteJSON(writer, view)
+	return node.WriteNewerView(writer, request, view)
 }
 
 // revokeToken is Machine.RevokeToken, but succeeds only once the nodes that are up refuse the token.

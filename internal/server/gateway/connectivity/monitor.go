@@ -66,10 +66,7 @@ func (m *Monitor) Run(ctx context.Context) {
 		indexers: m.newGroupProbe(1, func(view *cluster.View) [][]cluster.NodeID {
 			return slices.Collect(slices.Chunk(view.ListNodes(cluster.Indexer), 1))
 		}),
-		sequencerLeader: func(ctx context.Context) bool {
-			_, err := sequencers.GetOwner(ctx, "")
-			return err == nil
-		},
+		sequencerLeader: func(ctx context.Context) bool { return sequencers.FetchCommittedView(ctx) == nil },
 	}
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -104,12 +101,13 @@ func (m *Monitor) newGroupProbe(quorum int, listGroups func(*cluster.View) [][]c
 }
 
 func (m *Monitor) findReachableGroup(ctx context.Context, groups [][]cluster.NodeID, quorum int) []cluster.NodeID {
+	request := transport.Request{Method: http.MethodHead, Path: "/healthz"}
 	groupIndexes := make(chan int, len(groups)*cluster.ReplicaCount)
 	var requests sync.WaitGroup
 	for groupIndex, members := range groups {
 		for _, member := range members {
 			requests.Go(func() {
-				if response, err := m.environment.Dialer.Do(ctx, member, transport.Request{Method: http.MethodHead, Path: "/healthz"}); err == nil {
+				if response, err := m.environment.Dialer.Do(ctx, member, request); err == nil {
 					response.Body.Close()
 					groupIndexes <- groupIndex
 				}
