@@ -139,7 +139,7 @@ func (r *Replica) finishPull(p *peer, parts []pullPart, runs []protocol.RecordRu
 		if !slices.ContainsFunc(partRuns, hasRecords) {
 			part.fill.exhausted |= p.getBit()
 			if s := r.segments[part.fill.segment]; s != nil {
-				s.lackedBy |= p.getBit()
+				s.markLackedBy(p.getBit(), r.allPeers)
 			}
 		}
 		if part.damageCount > 0 {

@@ -75,6 +75,14 @@ func (s *segment) getTarget() uint64 {
 	return s.clampToEnd(target)
 }
 
+// markLackedBy withdraws the target of a seal that no peer can supply. It may be a writer's false
+// claim, and after a change of leader nothing would correct it. A running recovery sets it again.
+func (s *segment) markLackedBy(peer, allPeers peerSet) {
+	if s.lackedBy |= peer; s.lackedBy == allPeers && s.seal != nil {
+		s.seal.fillThrough = 0
+	}
+}
+
 func (s *segment) isUncut() bool { return s.loaded && s.clampToEnd(s.tail) > s.Cut }
 
 func (s *segment) isFullyCut() bool { return s.Closed && s.Cut >= s.End }
