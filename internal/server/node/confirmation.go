@@ -48,7 +48,7 @@ func (p *process) synchronizeView(ctx context.Context) {
 	}
 	p.sendHeartbeat()
 	RunPeriodically(ctx, viewPollInterval, func() {
-		if !includesVoterMajority(p.Views.Get(), p.acknowledgements.isRecent) {
+		if !p.heartbeats.AreAcknowledged(p.Views.Get()) {
 			p.Dialer.PollViews(ctx)
 		}
 	})

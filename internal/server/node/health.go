@@ -6,7 +6,6 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/cputime"
-	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 // HeartbeatInterval is the period of a node's heartbeats to each sequencer.
@@ -30,12 +29,7 @@ func (p *process) getHealth() cluster.Health {
 }
 
 func (p *process) sendHeartbeat() {
-	view, health := p.Views.Get(), p.getHealth()
-	for _, sequencer := range view.ListNodes(cluster.Sequencer) {
-		p.Sender.Send(protocol.AddressOf(sequencer), &protocol.Heartbeat{
-			Boot: p.Boot, ViewVersion: view.Version, Health: health, UnacknowledgedCount: p.acknowledgements.countHeartbeat(sequencer),
-		})
-	}
+	p.heartbeats.Send(p.Sender, p.Views.Get(), p.Boot, p.getHealth())
 }
 
 // RunPeriodically calls work at once and then at each interval, until ctx ends.

@@ -60,7 +60,7 @@ type process struct {
 	service       atomic.Pointer[Service]
 	sequencers    *control.Client
 
-	acknowledgements acknowledgements
+	heartbeats Heartbeats
 
 	stopping  atomic.Bool
 	diskSpace atomic.Pointer[diskSpace]
@@ -219,7 +219,7 @@ func (p *process) HandleMessages(from protocol.Address, messages []protocol.Mess
 		case *protocol.UpdateView:
 			p.Views.Update(&message.View)
 		case *protocol.AcknowledgeHeartbeat:
-			p.acknowledgements.resetCount(from.GetNode())
+			p.heartbeats.HandleAcknowledgement(from.GetNode())
 		default:
 			forService = append(forService, message)
 		}

@@ -1,31 +1,123 @@
 package sim
 
 import (
-	"crypto/sha256"
+	"bytes"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-var filePaths = []string{"a", "b", "c/d", "c/e"}
+// filePaths collide as files and directories, at two depths.
+var filePaths = []string{"a", "b", "c", "c/d", "c/d/e", "c/f"}
+
+// In a scenario with deltas, the file at deltaPath is an edit of deltaTemplate.
+const deltaPath = "a"
+
+var deltaTemplate = func() (text []byte) {
+	for line := 0; !content.IsDeltaSize(len(text)); line++ {
+		text = fmt.Appendln(text, "line", line*line)
+	}
+	return text
+}()
 
 // drawSave returns a random change with a unique message. It is valid at sequence and at any later one.
 func (s *simulation) drawSave(agent string, sequence uint64) *save {
-	submitted := &save{agent: agent, sequence: sequence}
 	s.drawnSaveCount++
-	submitted.header.Message = fmt.Sprint("save-", s.drawnSaveCount)
-	content := []byte(submitted.header.Message)
+	drawn := &save{agent: agent, sequence: sequence}
+	drawn.header = change.Header{Message: fmt.Sprint("save-", s.drawnSaveCount), RequiresPrevious: s.drawChance(0.1)}
 	var body []byte
-	for _, index := range s.random.Perm(len(filePaths))[:1+s.random.IntN(2)] {
-		submitted.header.Operations = append(submitted.header.Operations, change.Operation{
-			Kind: change.Put, Path: filePaths[index], BaseVersion: s.observer.files[filePaths[index]].version,
-			Size: uint64(len(content)), StoredSize: uint32(len(content)), SHA256: sha256.Sum256(content),
-		})
-		body = append(body, content...)
+	// A delete and a put make a rename.
+	for _, index := range s.random.Perm(len(filePaths))[:drawElement(s, []int{1, 1, 2, 2, 4})] {
+		operation := s.drawOperation(drawn, filePaths[index])
+		var data []byte
+		if operation.Kind == change.Put {
+			data = s.drawContent(drawn, operation.Path)
+			var candidate *content.Candidate
+			body, candidate = s.encoder.AppendEncoded(body, &operation, data)
+			drawn.deltaBases = append(drawn.deltaBases, candidate)
+		}
+		drawn.header.Operations, drawn.contents = append(drawn.header.Operations, operation), append(drawn.contents, data)
 	}
-	submitted.record = protocol.Record{Header: codec.Append(nil, &submitted.header), Body: body}
-	submitted.record.Checksum = submitted.record.ComputeChecksum()
-	return submitted
+	drawn.record = protocol.Record{Header: codec.Append(nil, &drawn.header), Body: body}
+	drawn.record.Checksum = drawn.record.ComputeChecksum()
+	return drawn
+}
+
+// drawOperation mostly names the newest version as its base.
+func (s *simulation) drawOperation(drawn *save, path string) change.Operation {
+	model := s.observer.model
+	tree := model.Trees[len(model.Trees)-1]
+	if s.drawChance(0.05) {
+		tree = drawElement(s, model.Trees)
+	}
+	kinds := []change.Kind{change.Put, change.Put, change.Put, change.Put, change.Delete, change.Delete, change.Assert}
+	operation := change.Operation{Kind: drawElement(s, kinds), Path: path, BaseVersion: tree[path].Version}
+	if operation.Kind == change.Put {
+		operation.Mode = drawElement(s, []change.Mode{change.ModeKeep, change.ModeKeep, change.ModeFile, change.ModeExecutable})
+	}
+	switch version := operation.BaseVersion; {
+	case version != 0 && model.History[version-1].Agent == drawn.agent && model.History[version-1].Sequence < drawn.sequence && s.drawChance(0.5):
+		operation.BaseVersion, operation.BaseSequence = 0, model.History[version-1].Sequence
+	case drawn.sequence > 1 && s.drawChance(0.15): // a change that may be in flight, may lose, or may not put this path
+		operation.BaseVersion, operation.BaseSequence = 0, drawn.sequence-1
+	}
+	return operation
+}
+
+func (s *simulation) drawContent(drawn *save, path string) []byte {
+	data := []byte(drawn.header.Message + " " + path)
+	if s.encoder == nil || path != deltaPath {
+		return data
+	}
+	offset := s.random.IntN(len(deltaTemplate))
+	return slices.Concat(deltaTemplate[:offset], data, deltaTemplate[offset:])
+}
+
+// checkContents reads every put back from the log servers' disks, those of losing changes too.
+func (s *simulation) checkContents() error {
+	for index := range s.observer.model.History {
+		published := &s.observer.model.History[index]
+		for operationIndex, entry := range published.ListPuts() {
+			data, err := s.readContent(&entry)
+			if expected := s.observer.saves[published.Message].contents[operationIndex]; err == nil && !bytes.Equal(data, expected) {
+				err = errors.New("it differs from the content that was saved")
+			}
+			if err != nil {
+				return fmt.Errorf("%s at position %d: %w", entry.Path, published.Position, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *simulation) readContent(entry *change.Entry) ([]byte, error) {
+	stored, err := s.readStoredBytes(entry.Locator)
+	if err != nil {
+		return nil, err
+	}
+	chain, err := content.ListChain(entry, stored)
+	if err != nil {
+		return nil, err
+	}
+	parts := make([][]byte, len(chain), len(chain)+1)
+	for index, locator := range chain {
+		if parts[index], err = s.readStoredBytes(locator); err != nil {
+			return nil, fmt.Errorf("the delta base %+v: %w", locator, err)
+		}
+	}
+	return content.Decode(entry, append(chain, entry.Locator), append(parts, stored))
+}
+
+func (s *simulation) readStoredBytes(locator change.Locator) ([]byte, error) {
+	shard, _ := s.newestView.FindShard(locator.Shard)
+	record, err := s.getNode(drawElement(s, shard.Members[:])).storage.(logStorage).ReadRecord(locator.Segment, locator.Sequence)
+	if err != nil {
+		return nil, err
+	}
+	return record.Body[locator.Offset:][:locator.Length], nil
 }

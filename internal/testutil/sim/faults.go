@@ -17,7 +17,7 @@ type fault func(s *simulation) (undo func())
 
 var allFaults = []fault{
 	crashNode, crashNode, crashLeader, crashRole, crashEveryNode, pauseProcess, pauseLeader, replaceClient,
-	partitionProcesses, partitionProcesses, cutOneRoute, degradeNetwork,
+	partitionProcesses, partitionProcesses, partitionRoles, partitionNodeFromRoles, cutOneRoute, degradeNetwork,
 	slowDisk, fillDisk, loseDisk, loseDisk, loseDiskWhilePeerIsCutOff, damageRecord,
 }
 
@@ -32,25 +32,9 @@ func (s *simulation) injectFaults() {
 		}
 	}
 	if undo := drawElement(s, s.scenario.faults)(s); undo != nil {
-		s.schedule(min(s.drawDuration(minFaultDuration, maxFaultDuration), s.scenario.faultPeriod-s.now), undo)
+		s.scheduleDisturbance(min(s.drawDuration(minFaultDuration, maxFaultDuration), s.scenario.faultPeriod-s.now), undo)
 	}
 	s.schedule(s.drawDuration(s.scenario.faultGap/20, s.scenario.faultGap), s.injectFaults)
-}
-
-func (s *simulation) listNodes(role cluster.Role) []*process {
-	return slices.DeleteFunc(slices.Clone(s.nodes), func(p *process) bool { return p.role != role })
-}
-
-func (s *simulation) listProcesses() []*process { return slices.Concat(s.nodes, s.listLiveClients()) }
-
-func (s *simulation) findLeader() *process {
-	sequencers := s.listNodes(cluster.Sequencer)
-	for _, p := range sequencers {
-		if m, isRunning := p.machine.(*sequencerMachine); isRunning && m.GetConsensus().GetLeadership().IsLeading {
-			return p
-		}
-	}
-	return drawElement(s, sequencers)
 }
 
 // crashProcesses is a power loss: unflushed writes are lost or torn.
@@ -60,12 +44,12 @@ func crashProcesses(processes ...*process) func() {
 	}
 	return func() {
 		for _, p := range processes {
-			p.simulation.schedule(p.simulation.drawDuration(time.Microsecond, 100*time.Millisecond), p.start)
+			p.scheduleStart()
 		}
 	}
 }
 
-func crashNode(s *simulation) func()   { return crashProcesses(drawElement(s, s.nodes)) }
+func crashNode(s *simulation) func()   { return crashProcesses(drawElement(s, s.listMembers())) }
 func crashLeader(s *simulation) func() { return crashProcesses(s.findLeader()) }
 func crashRole(s *simulation) func() {
 	return crashProcesses(s.listNodes(drawElement(s, s.nodes).role)...)
@@ -105,10 +89,42 @@ func (s *simulation) blockRoutes(sources, destinations []*process, isTwoWay bool
 }
 
 func partitionProcesses(s *simulation) func() {
-	processes := s.listProcesses()
-	s.random.Shuffle(len(processes), func(i, j int) { processes[i], processes[j] = processes[j], processes[i] })
+	processes := shuffleElements(s, s.listProcesses())
 	split := drawElement(s, []int{1, len(processes) - 1, 1 + s.random.IntN(len(processes)-1)})
 	return s.blockRoutes(processes[:split], processes[split:], s.drawChance(0.5))
+}
+
+func isolateProcess(p *process) func() {
+	return p.simulation.blockRoutes([]*process{p}, p.simulation.listProcesses(), true)
+}
+
+// blockRoles cuts processes off from a random set of roles, in one direction or in both.
+// The partition includes the processes of those roles that start later.
+func (s *simulation) blockRoles(processes []*process) func() {
+	roles := drawSubset(s, slices.Concat(cluster.Roles, []cluster.Role{clientRole}))
+	directions := drawElement(s, [][]bool{{true}, {false}, {true, false}, {true, false}})
+	addCount := func(count int) {
+		for _, p := range processes {
+			s.log("add %d to the blocks between %s and the roles %q, outbound %v", count, p.name, roles, directions)
+			for _, role := range roles {
+				for _, isOutbound := range directions {
+					s.network.roleBlockCounts[roleRoute{p.address, role, isOutbound}] += count
+				}
+			}
+		}
+	}
+	addCount(1)
+	return func() { addCount(-1) }
+}
+
+func partitionFromRoles(p *process) func() { return p.simulation.blockRoles([]*process{p}) }
+
+func partitionRoles(s *simulation) func() {
+	return s.blockRoles(s.listNodes(drawElement(s, cluster.Roles)))
+}
+
+func partitionNodeFromRoles(s *simulation) func() {
+	return partitionFromRoles(drawElement(s, []*process{s.findLeader(), drawElement(s, s.listProcesses())}))
 }
 
 func cutOneRoute(s *simulation) func() {
@@ -120,74 +136,4 @@ func degradeNetwork(s *simulation) func() {
 	s.network.lossRate, s.network.duplicationRate, s.network.lateRate = s.random.Float64()/3, s.random.Float64()/5, s.random.Float64()/5
 	s.log("degrade the network: %.2f lost, %.2f duplicated, %.2f late", s.network.lossRate, s.network.duplicationRate, s.network.lateRate)
 	return func() { s.network.lossRate, s.network.duplicationRate, s.network.lateRate = 0, 0, 0 }
-}
-
-func slowDisk(s *simulation) func() {
-	p := drawElement(s, s.nodes)
-	s.log("slow the disk of %s", p.name)
-	p.isDiskSlow = true
-	return func() { p.isDiskSlow = false }
-}
-
-func fillDisk(s *simulation) func() {
-	p := drawElement(s, s.listNodes(cluster.LogServer))
-	storage, hasDisk := p.storage.(logStorage)
-	if !hasDisk {
-		return nil
-	}
-	s.log("fill the disk of %s", p.name)
-	storage.DiskFull = true
-	return func() { storage.DiskFull = false }
-}
-
-func (s *simulation) drawDiskFaultTarget() *process {
-	return drawElement(s, slices.DeleteFunc(slices.Clone(s.nodes), func(p *process) bool { return !p.mayLoseDisk }))
-}
-
-// replaceDisk brings p back with an empty disk, or with an old copy of its disk.
-func replaceDisk(p *process) func() {
-	restart := crashProcesses(p)
-	p.storage, p.hasLostDisk = nil, true
-	if p.oldStorage != nil && p.simulation.drawChance(0.5) {
-		p.storage = p.oldStorage.clone()
-	}
-	p.simulation.log("replace the disk of %s, empty %t", p.name, p.storage == nil)
-	p.views = cluster.NewViewHolder(p.simulation.initialView)
-	return restart
-}
-
-func loseDisk(s *simulation) func() { return replaceDisk(s.drawDiskFaultTarget()) }
-
-// loseDiskWhilePeerIsCutOff aims at the case in which trusting the lost disk is
-// fatal: the third member lags, and the only other copy is then unreachable.
-func loseDiskWhilePeerIsCutOff(s *simulation) func() {
-	target := s.drawDiskFaultTarget()
-	peers := s.listNodes(target.role)
-	if shard, isMember := s.initialView.FindShardOf(target.address.GetNode()); isMember {
-		peers = slices.DeleteFunc(peers, func(p *process) bool { return !slices.Contains(shard.Members[:], p.address.GetNode()) })
-	}
-	peers = slices.DeleteFunc(peers, func(p *process) bool { return p == target })
-	if len(peers) < 2 {
-		return nil
-	}
-	s.random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	reconnect := s.blockRoutes(peers[:1], s.listProcesses(), true)
-	lag := s.drawDuration(10*time.Millisecond, time.Second)
-	s.schedule(lag, func() {
-		reconnect()
-		if !s.isHealed {
-			s.schedule(s.drawDuration(100*time.Millisecond, maxFaultDuration), s.blockRoutes(peers[1:2], s.listProcesses(), true))
-			replaceDisk(target)()
-		}
-	})
-	return nil
-}
-
-// damageRecord flips bits in a published record, on the member whose disk may fail.
-func damageRecord(s *simulation) func() {
-	if storage, isLogServer := s.drawDiskFaultTarget().storage.(logStorage); isLogServer && len(s.observer.history) > 0 {
-		damaged := drawElement(s, s.observer.history)
-		storage.Damage(damaged.Segment, damaged.Sequence)
-	}
-	return nil
 }

@@ -23,6 +23,8 @@ type indexerMachine struct {
 	storage       indexStorage
 	observedCount int
 	headQueries   []headQuery
+	// confirmedHead is the result of the last head read.
+	confirmedHead uint64
 }
 
 func newIndexer(p *process) machine {
@@ -31,9 +33,8 @@ func newIndexer(p *process) machine {
 		p.storage = indexStorage{new(indexer.MemoryStore)}
 	}
 	storage := p.storage.(indexStorage)
-	config := ordering.Config{
-		Sender: p, Views: p.views, Random: s.newRandom(), HeaderBudgetBytes: s.scenario.headerBudgetBytes, WindowPositions: s.scenario.windowPositions,
-	}
+	config := s.scenario.limits.ordering
+	config.Sender, config.Views, config.Random = p, p.views, s.newRandom()
 	return &indexerMachine{MemoryIndexer: indexer.NewMemoryIndexer(config, storage.MemoryStore), process: p, storage: storage}
 }
 
@@ -63,6 +64,7 @@ func (m *indexerMachine) finishEvent(now time.Duration) time.Duration {
 	}
 	round, position := m.Machine.GetHeadAnswer()
 	for ; len(m.headQueries) > 0 && m.headQueries[0].round <= round; m.headQueries = m.headQueries[1:] {
+		m.confirmedHead = position
 		if minPosition := m.headQueries[0].minPosition; position < minPosition {
 			s.fail("%s got head %d, but position %d was published before it asked", m.process.name, position, minPosition)
 		}

@@ -4,6 +4,7 @@ import (
 	"hash/crc32"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -15,19 +16,34 @@ const (
 
 type route struct{ from, to protocol.Address }
 
+// roleRoute leads from a process to all those of a role, or the other way.
+type roleRoute struct {
+	process    protocol.Address
+	role       cluster.Role
+	isOutbound bool
+}
+
 type network struct {
 	lossRate, duplicationRate, lateRate float64
-	// blockCounts counts the partitions that cut each direction.
-	blockCounts map[route]int
+	// blockCounts and roleBlockCounts count the partitions that cut each direction.
+	blockCounts     map[route]int
+	roleBlockCounts map[roleRoute]int
 	// checksum covers every message sent; equal seeds must give equal values.
 	checksum uint32
 }
+
+func (n *network) isBlocked(from, to *process) bool {
+	return n.blockCounts[route{from.address, to.address}] > 0 ||
+		n.roleBlockCounts[roleRoute{from.address, to.role, true}] > 0 || n.roleBlockCounts[roleRoute{to.address, from.role, false}] > 0
+}
+
+func (n *network) isConnected(a, b *process) bool { return !n.isBlocked(a, b) && !n.isBlocked(b, a) }
 
 // Send implements protocol.Sender. Messages pass through the real codec, and
 // each has its own delay, so they overtake each other.
 func (p *process) Send(to protocol.Address, message protocol.Message) bool {
 	s, network := p.simulation, &p.simulation.network
-	encoded := protocol.AppendMessage(nil, message)
+	encoded := protocol.AppendMessage(nil, s.falsifyEnd(message))
 	network.checksum = crc32.Update(network.checksum, crc32.IEEETable, encoded)
 	s.observer.observeMessage(p, message)
 	target := s.processes[to]
@@ -35,13 +51,14 @@ func (p *process) Send(to protocol.Address, message protocol.Message) bool {
 		p.reportDisconnect(to)
 		return true
 	}
-	if network.blockCounts[route{p.address, to}] > 0 || s.drawChance(network.lossRate) {
+	if !p.hasRoute(target) || s.drawChance(network.lossRate) {
 		return true
 	}
 	for isCopied := true; isCopied; isCopied = s.drawChance(network.duplicationRate) {
 		delay := s.drawDuration(minMessageDelay, maxMessageDelay)
 		if s.drawChance(network.lateRate) {
 			delay = s.drawDuration(maxMessageDelay, maxLateDelay)
+			s.disturbedUntil = max(s.disturbedUntil, s.now+delay)
 		}
 		// A late message may reach a later boot of its target.
 		s.schedule(delay, func() { target.execute(func() { target.receive(p, encoded) }) })
@@ -58,11 +75,7 @@ func (p *process) receive(from *process, encoded []byte) {
 	if p.simulation.trace != nil {
 		p.simulation.log("%s -> %s %T%+v", from.name, p.name, message, message)
 	}
-	if update, ok := message.(*protocol.UpdateView); ok {
-		p.views.Update(&update.View)
-	} else {
-		p.machine.Step(p.getClock(), from.address, message)
-	}
+	p.handleMessage(from, message)
 }
 
 // reportDisconnect models a refused dial, at about the transport's retry rate.

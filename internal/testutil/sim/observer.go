@@ -8,9 +8,11 @@ import (
 	"github.com/civet-labs/cutlog/internal/access/writer"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
+	"github.com/civet-labs/cutlog/internal/testutil/resolvertest"
 )
 
 // save is one change that a client submitted.
@@ -19,6 +21,11 @@ type save struct {
 	sequence uint64
 	header   change.Header
 	record   protocol.Record
+	// contents holds the content of each operation, and deltaBases those that later deltas may refer to.
+	contents   [][]byte
+	deltaBases []*content.Candidate
+	// segment is 0 until the save is acknowledged.
+	segment protocol.SegmentID
 	// seenPosition is the highest position that was published when it was submitted.
 	seenPosition uint64
 	position     uint64 // 0 until published
@@ -36,11 +43,6 @@ type publishedChange struct {
 
 type owner struct{ epoch, generation uint64 }
 
-type modelFile struct {
-	version uint64
-	content change.Hash
-}
-
 // observer holds the reference history, and fails the run at the first
 // disagreement with it. It shares no state with the machines.
 type observer struct {
@@ -54,18 +56,26 @@ type observer struct {
 	openedEpochs                   map[string]bool
 	cuts                           map[uint64][]byte
 	history                        []publishedChange
-	files                          map[string]modelFile
+	views                          map[uint64][]byte
+	segmentShards                  map[protocol.SegmentID]cluster.ShardID
+	// model is a naive twin of the resolver.
+	model *resolvertest.Model
 }
 
 func newObserver(s *simulation) observer {
 	return observer{
 		simulation: s, saves: map[string]*save{}, maxAcknowledged: map[string]uint64{}, lastPublished: map[string]uint64{},
-		owners: map[string]owner{}, openedEpochs: map[string]bool{}, cuts: map[uint64][]byte{}, files: map[string]modelFile{},
+		owners: map[string]owner{}, openedEpochs: map[string]bool{}, cuts: map[uint64][]byte{},
+		views: map[uint64][]byte{}, segmentShards: map[protocol.SegmentID]cluster.ShardID{}, model: resolvertest.NewModel(),
 	}
 }
 
-// observeMessage checks that no sequencer ever changes a cut.
+// observeMessage learns the shard of each segment, and checks that no sequencer ever changes a cut.
 func (o *observer) observeMessage(from *process, message protocol.Message) {
+	if state, ok := message.(*protocol.LogState); ok && len(state.Grant) > 0 {
+		granted, _ := state.Grant.Decode()
+		o.segmentShards[granted.ID] = granted.Shard
+	}
 	if cuts, ok := message.(*protocol.Cuts); ok {
 		for index := range cuts.Cuts {
 			cut := &cuts.Cuts[index]
@@ -99,25 +109,41 @@ func (o *observer) observeOpen(log *writer.Log, request *openRequest) {
 	}
 }
 
-// observeAcknowledgement checks that a majority has flushed the record, or did before a disk was lost.
-func (o *observer) observeAcknowledgement(acknowledged *save, segment protocol.SegmentID) {
-	copyCount, lostCount := 0, 0
-	for _, p := range o.simulation.listNodes(cluster.LogServer) {
-		if storage, hasDisk := p.storage.(logStorage); hasDisk && storage.holdsRecord(segment, acknowledged.sequence) {
+// checkCopyCount checks that two log servers that are not removed have flushed the record, or did before a disk was lost.
+func (o *observer) checkCopyCount(acknowledged *save, occasion string) {
+	copyCount, lostCount, shard := 0, 0, o.segmentShards[acknowledged.segment]
+	for _, p := range o.simulation.nodes {
+		switch storage, hasDisk := p.storage.(logStorage); {
+		case p.shard != shard:
+		case hasDisk && storage.holdsRecord(acknowledged.segment, acknowledged.sequence) && !p.getMember().Removed:
 			copyCount++
-		} else if p.hasLostDisk {
+		case p.hasLostDisk:
 			lostCount = 1
 		}
 	}
 	if copyCount+lostCount < cluster.Quorum {
-		o.simulation.fail("%s was acknowledged with %d flushed copies", acknowledged, copyCount)
+		o.simulation.fail("%s is acknowledged, but has %d flushed copies %s", acknowledged, copyCount, occasion)
+	}
+}
+
+func (o *observer) checkEveryCopyCount(occasion string) {
+	for _, acknowledged := range o.acknowledged {
+		o.checkCopyCount(acknowledged, occasion)
+	}
+}
+
+func (o *observer) observeAcknowledgement(acknowledged *save, segment protocol.SegmentID) {
+	acknowledged.segment = segment
+	o.checkCopyCount(acknowledged, "at that time")
+	for _, base := range acknowledged.deltaBases {
+		base.MarkDurable(o.segmentShards[segment], segment, acknowledged.sequence)
 	}
 	o.acknowledged = append(o.acknowledged, acknowledged)
 	o.maxAcknowledged[acknowledged.agent] = max(o.maxAcknowledged[acknowledged.agent], acknowledged.sequence)
 }
 
 func (o *observer) observeOutcome(resolved *save, outcome change.Outcome) {
-	if resolved.position == 0 || outcome.Position != resolved.position || outcome.Status != o.history[resolved.position-1].status {
+	if resolved.position == 0 || !matchesOutcome(outcome, o.model.History[resolved.position-1].Outcome) {
 		o.simulation.fail("%s got the outcome %+v, but its position is %d", resolved, outcome, resolved.position)
 	}
 }
@@ -144,24 +170,26 @@ func (o *observer) observeChange(indexer *process, next ordering.Change, result 
 	default:
 		published.position, o.lastPublished[agent] = next.Position, next.Sequence
 		o.history = append(o.history, publishedChange{next, result.HistoryHash, result.Status})
-		o.applyToModel(published, result)
+		o.applyToModel(published, next, result)
 	}
 }
 
-// applyToModel checks the winner, and the tree at the new position.
-func (o *observer) applyToModel(published *save, result *change.Published) {
-	operations, expectedStatus := published.header.Operations, change.StatusConflict
-	if !slices.ContainsFunc(operations, func(operation change.Operation) bool { return o.files[operation.Path].version != operation.BaseVersion }) {
-		expectedStatus = change.StatusApplied
-		for _, operation := range operations {
-			o.files[operation.Path] = modelFile{published.position, operation.SHA256}
-		}
+// applyToModel checks the outcome, the tree and the history hash at the new position.
+func (o *observer) applyToModel(published *save, next ordering.Change, result *change.Published) {
+	expected := o.model.Apply(published.agent, next.Shard, next.Segment, published.record.Header)
+	if !matchesOutcome(result.Outcome, expected.Outcome) {
+		o.simulation.fail("%s has the outcome %+v, expected %+v", published, result.Outcome, expected.Outcome)
 	}
-	var expectedDigest change.Hash
-	for path, file := range o.files {
-		expectedDigest = expectedDigest.Add(change.HashEntry(path, change.ModeFile, file.content))
+	if result.TreeDigest != expected.TreeDigest || result.HistoryHash != expected.HistoryHash {
+		o.simulation.fail("%s gives tree %s and history %s, expected %s and %s",
+			published, result.TreeDigest, result.HistoryHash, expected.TreeDigest, expected.HistoryHash)
 	}
-	if result.Status != expectedStatus || result.TreeDigest != expectedDigest {
-		o.simulation.fail("%s has status %s and tree %s, expected %s and %s", published, result.Status, result.TreeDigest, expectedStatus, expectedDigest)
-	}
+}
+
+// matchesOutcome accepts a conflict without a winner: the resolver leaves some to the index, which is not simulated.
+func matchesOutcome(actual, expected change.Outcome) bool {
+	return actual.Status == expected.Status && actual.Position == expected.Position &&
+		slices.EqualFunc(actual.Conflicts, expected.Conflicts, func(actual, expected change.Conflict) bool {
+			return actual == expected || actual == change.Conflict{Path: expected.Path, Reason: expected.Reason}
+		})
 }

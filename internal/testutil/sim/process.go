@@ -26,29 +26,39 @@ type storage interface {
 	clone() storage
 }
 
+const clientRole cluster.Role = ""
+
 // process is a node or a client across its boots.
 type process struct {
 	simulation *simulation
 	name       string
 	address    protocol.Address
-	role       cluster.Role // empty for a client
+	role       cluster.Role
+	// shard is the one that a log server belongs or belonged to, or 0.
+	shard cluster.ShardID
 	// newMachine boots from p.storage; a nil storage is an empty disk.
 	newMachine func(*process) machine
 
 	storage, oldStorage storage
 	// mayLoseDisk is set for the one member of a group whose loss the group tolerates.
 	mayLoseDisk bool
-	hasLostDisk bool
-	isDiskSlow  bool
-	views       *cluster.ViewHolder
+	// hasLostDisk is set from a loss or damage until the status lists no problem.
+	hasLostDisk                     bool
+	isDiskLossScheduled, isDiskSlow bool
+	views                           *cluster.ViewHolder
 
+	// isHeldDown is set for a node that never starts again.
+	isHeldDown bool
 	// machine is nil while the process is down.
 	machine  machine
 	boot     protocol.BootID
 	bootTime time.Duration
 	// clockRate is the speed of this boot's clock.
-	clockRate float64
-	tickTime  time.Duration
+	clockRate  float64
+	tickTime   time.Duration
+	heartbeats *node.Heartbeats
+	// blockedSince holds the time from which messages to a peer have been blocked.
+	blockedSince map[protocol.Address]time.Duration
 	// backlog holds the events that arrive while pauseCount is above 0.
 	pauseCount int
 	backlog    []func()
@@ -57,6 +67,8 @@ type process struct {
 func (p *process) getClock() time.Duration {
 	return time.Duration(float64(p.simulation.now-p.bootTime) * p.clockRate)
 }
+
+func (p *process) isResponsive() bool { return p.machine != nil && p.pauseCount == 0 }
 
 // execute runs an event of a running process, and queues it for a paused one.
 func (p *process) execute(run func()) {
@@ -115,8 +127,12 @@ func (p *process) scheduleDiskWork(isScheduled *bool, complete func()) {
 	})
 }
 
+func (p *process) scheduleStart() {
+	p.simulation.scheduleDisturbance(p.simulation.drawDuration(time.Microsecond, 100*time.Millisecond), p.start)
+}
+
 func (p *process) start() {
-	if p.machine != nil {
+	if p.machine != nil || p.isHeldDown {
 		return
 	}
 	s := p.simulation
@@ -124,7 +140,7 @@ func (p *process) start() {
 	p.boot, p.bootTime, p.tickTime = s.random.Uint64()|1, s.now, 0
 	p.clockRate = 1 + (s.random.Float64()-0.5)*s.scenario.clockSpread
 	p.machine = p.newMachine(p)
-	p.execute(p.sendHeartbeat)
+	p.execute(p.startRuntime)
 }
 
 func (p *process) crash() {
@@ -148,26 +164,4 @@ func (p *process) resume() {
 	for _, run := range backlog {
 		p.execute(run)
 	}
-}
-
-// sendHeartbeat is the node runtime's loop. A client refreshes its view instead.
-func (p *process) sendHeartbeat() {
-	s, view := p.simulation, p.views.Get()
-	if view.Version > s.newestView.Version {
-		s.newestView = view
-	}
-	if self, _ := view.FindNode(p.address.GetNode()); self.Removed && s.drawChance(0.2) {
-		p.crash()
-		return
-	}
-	if p.role == "" {
-		p.views.Update(s.newestView)
-		p.scheduleLocal(time.Second, p.sendHeartbeat)
-		return
-	}
-	heartbeat := &protocol.Heartbeat{Boot: p.boot, ViewVersion: view.Version, Health: p.machine.GetHealth()}
-	for _, sequencer := range view.ListNodes(cluster.Sequencer) {
-		p.Send(protocol.AddressOf(sequencer), heartbeat)
-	}
-	p.scheduleLocal(node.HeartbeatInterval, p.sendHeartbeat)
 }

@@ -1,21 +1,14 @@
 package sim
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"runtime/debug"
 	"time"
 
-	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/protocol"
-)
-
-const (
-	convergenceTimeout  = 60 * time.Second
-	convergenceInterval = 250 * time.Millisecond
 )
 
 // Summary describes a run.
@@ -25,12 +18,12 @@ type Summary struct {
 	Checksum uint32
 }
 
-// Run simulates one seed: a period of load and faults, and then convergence.
+// Run simulates one seed: a period of load and faults, some single failures, and then convergence.
 // An error names the seed and the broken promise. trace may be nil.
 func Run(seed uint64, trace io.Writer) (summary Summary, err error) {
 	s := &simulation{
 		random: rand.New(rand.NewPCG(seed, 0)), trace: trace,
-		network: network{blockCounts: map[route]int{}}, processes: map[protocol.Address]*process{},
+		network: network{blockCounts: map[route]int{}, roleBlockCounts: map[roleRoute]int{}}, processes: map[protocol.Address]*process{},
 	}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -46,8 +39,8 @@ func Run(seed uint64, trace io.Writer) (summary Summary, err error) {
 	if s.failure = s.createCluster(); s.failure != nil {
 		return
 	}
-	for _, p := range s.nodes {
-		p.start()
+	if s.scenario.hasDeltas {
+		s.encoder = content.NewEncoder(content.NewCache(1 << 20))
 	}
 	for range s.scenario.clientCount {
 		s.startClient()
@@ -56,73 +49,14 @@ func Run(seed uint64, trace io.Writer) (summary Summary, err error) {
 	s.runUntil(s.scenario.faultPeriod)
 	s.log("faults stop")
 	s.isHealed = true
+	s.waitUntil("the end of the faults", s.computeConvergenceTimeout(), s.checkUndisturbed, s.checkDamage)
+	for range s.scenario.singleFailureCount {
+		s.injectSingleFailure()
+	}
 	// First with no further client action: saves of vanished agents must be published unaided.
-	s.waitUntilConverged()
+	s.waitUntil("convergence", s.computeConvergenceTimeout(), s.checkSaves, s.checkNodes)
 	s.reopenEveryAgent()
-	s.waitUntilConverged()
+	s.waitUntil("the final convergence", s.computeConvergenceTimeout(),
+		s.checkSaves, s.checkUndisturbed, s.restoreRedundancy, s.checkProblems, s.checkRetirement, s.checkNodes, s.checkContents)
 	return
-}
-
-func (s *simulation) waitUntilConverged() {
-	for deadline := s.now + convergenceTimeout; s.failure == nil; {
-		s.runUntil(s.now + convergenceInterval)
-		err := s.checkConvergence()
-		if err == nil {
-			return
-		}
-		if s.now > deadline {
-			s.fail("no convergence within %s: %v", convergenceTimeout, err)
-		}
-	}
-}
-
-func (s *simulation) checkConvergence() error {
-	for _, acknowledged := range s.observer.acknowledged {
-		if acknowledged.position == 0 {
-			return fmt.Errorf("%s was acknowledged but is not published", acknowledged)
-		}
-	}
-	for _, p := range s.clients {
-		if m, isRunning := p.machine.(interface{ checkIdle() error }); isRunning {
-			if err := m.checkIdle(); err != nil {
-				return err
-			}
-		}
-	}
-	for _, p := range s.nodes {
-		if member, _ := s.newestView.FindNode(p.address.GetNode()); !member.Removed {
-			if err := s.checkNode(p); err != nil {
-				return fmt.Errorf("%s: %w", p.name, err)
-			}
-		}
-	}
-	return nil
-}
-
-func (s *simulation) checkNode(p *process) error {
-	if p.machine == nil {
-		return errors.New("not running")
-	}
-	health := p.machine.GetHealth()
-	if !health.Ready {
-		return fmt.Errorf("not ready: %s", health.Detail)
-	}
-	if expected := uint64(len(s.observer.history)); p.role == cluster.Indexer && health.Position != expected {
-		return fmt.Errorf("at position %d of %d", health.Position, expected)
-	}
-	shard, _ := s.newestView.FindShardOf(p.address.GetNode())
-	var lastError error
-	for _, published := range s.observer.history {
-		if published.Shard != shard.ID {
-			continue
-		}
-		// This read is also the scrub: it reports damage to the replica.
-		header, err := p.storage.(logStorage).ReadHeader(published.Segment, published.Sequence)
-		if err != nil {
-			lastError = fmt.Errorf("the record of position %d (segment %d, sequence %d): %w", published.Position, published.Segment, published.Sequence, err)
-		} else if !bytes.Equal(header, published.Header) {
-			s.fail("%s holds another record than the one published at position %d", p.name, published.Position)
-		}
-	}
-	return lastError
 }

@@ -41,7 +41,10 @@ func newLogServer(p *process) machine {
 		p.storage = logStorage{logserver.NewMemoryStorage(), p.simulation.random}
 	}
 	storage := p.storage.(logStorage)
-	replica := logserver.NewReplica(logserver.Config{Self: p.address.GetNode(), Boot: p.boot, Views: p.views, GrantKey: grantKey, Sender: p, Storage: storage})
+	replica := logserver.NewReplica(logserver.Config{
+		Self: p.address.GetNode(), Boot: p.boot, Views: p.views, GrantKey: grantKey, Sender: p, Storage: storage,
+		Limits: p.simulation.scenario.limits.logServer,
+	})
 	return &logServerMachine{Replica: replica, process: p, storage: storage}
 }
 
@@ -69,9 +72,10 @@ func (s raftStorage) clone() storage { return raftStorage{s.Clone(), s.random} }
 
 type sequencerMachine struct {
 	*sequencer.Machine
-	process          *process
-	storage          raftStorage
-	isFlushScheduled bool
+	process             *process
+	storage             raftStorage
+	isFlushScheduled    bool
+	observedViewVersion uint64
 }
 
 func newSequencer(p *process) machine {
@@ -82,7 +86,7 @@ func newSequencer(p *process) machine {
 	storage := p.storage.(raftStorage)
 	m := &sequencerMachine{process: p, storage: storage, Machine: sequencer.NewMachine(sequencer.Config{
 		Self: p.address.GetNode(), Storage: storage.MemoryStorage, Sender: p, Random: s.newRandom(), Views: p.views, GrantKey: grantKey,
-		ReplaceAfter: s.scenario.replaceAfter, RetainedEntries: s.scenario.retainedEntries,
+		ReplaceAfter: s.scenario.replaceAfter, RetainedEntries: s.scenario.limits.retainedEntries, Limits: s.scenario.limits.sequencer,
 	})}
 	m.finishEvent(0)
 	return m
@@ -91,6 +95,10 @@ func newSequencer(p *process) machine {
 func (m *sequencerMachine) finishEvent(now time.Duration) time.Duration {
 	if err := m.Process(now); err != nil {
 		m.process.simulation.fail("%s stopped: %v", m.process.name, err)
+	}
+	if view := m.GetView(); view.Version > m.observedViewVersion {
+		m.observedViewVersion = view.Version
+		m.process.simulation.observeView(view)
 	}
 	if m.storage.HasPendingWork() {
 		m.process.scheduleDiskWork(&m.isFlushScheduled, m.storage.CompleteFlush)
@@ -123,3 +131,6 @@ func (m aggregatorMachine) finishEvent(now time.Duration) time.Duration {
 	}
 	return now + time.Second
 }
+
+// newGateway returns a node that only sends heartbeats: an aggregator to which nobody reports.
+func newGateway(p *process) machine { return newAggregator(p) }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -50,14 +51,29 @@ type simulation struct {
 	initialView, newestView *cluster.View
 	processes               map[protocol.Address]*process
 	nodes, clients          []*process
-	drawnSaveCount          int
-	isHealed                bool
-	observer                observer
+	// namedNodeCount and drawnSaveCount make names unique.
+	namedNodeCount, drawnSaveCount int
+	// encoder is nil in a scenario without deltas.
+	encoder *content.Encoder
+	// finalOpens are the requests of the last reopenEveryAgent.
+	finalOpens []*openRequest
+	// isHealed ends the random workload and faults.
+	isHealed bool
+	// disturbedUntil is the time of the last scheduled step of any fault.
+	disturbedUntil time.Duration
+	// failedNode is set during a single failure.
+	failedNode *process
+	observer   observer
 }
 
 func (s *simulation) schedule(delay time.Duration, run func()) {
 	s.eventCount++
 	heap.Push(&s.events, event{s.now + delay, s.eventCount, run})
+}
+
+func (s *simulation) scheduleDisturbance(delay time.Duration, run func()) {
+	s.disturbedUntil = max(s.disturbedUntil, s.now+delay)
+	s.schedule(delay, run)
 }
 
 // runUntil runs events until the deadline or the first failure.
@@ -72,10 +88,18 @@ func (s *simulation) runUntil(deadline time.Duration) {
 	}
 }
 
+// fail records the first failure, and ends the trace with the state of each node.
 func (s *simulation) fail(format string, arguments ...any) {
-	if s.failure == nil {
-		s.failure = fmt.Errorf("at %s: %s", s.now, fmt.Sprintf(format, arguments...))
+	if s.failure != nil {
+		return
 	}
+	for _, p := range s.nodes {
+		if p.machine != nil && s.trace != nil {
+			health := p.machine.GetHealth()
+			s.log("%s has view %d, position %d, ready %t %s", p.name, p.views.Get().Version, health.Position, health.Ready, health.Detail)
+		}
+	}
+	s.failure, s.trace = fmt.Errorf("at %s: %s", s.now, fmt.Sprintf(format, arguments...)), nil
 }
 
 func (s *simulation) log(format string, arguments ...any) {
@@ -94,3 +118,20 @@ func (s *simulation) drawDuration(low, high time.Duration) time.Duration {
 func (s *simulation) newRandom() *rand.Rand { return rand.New(rand.NewPCG(s.random.Uint64(), 0)) }
 
 func drawElement[T any](s *simulation, elements []T) T { return elements[s.random.IntN(len(elements))] }
+
+// drawSubset returns at least one element.
+func drawSubset[T any](s *simulation, elements []T) (subset []T) {
+	for len(subset) == 0 {
+		for _, element := range elements {
+			if s.drawChance(0.4) {
+				subset = append(subset, element)
+			}
+		}
+	}
+	return subset
+}
+
+func shuffleElements[T any](s *simulation, elements []T) []T {
+	s.random.Shuffle(len(elements), func(i, j int) { elements[i], elements[j] = elements[j], elements[i] })
+	return elements
+}

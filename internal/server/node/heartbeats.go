@@ -1,0 +1,49 @@
+package node
+
+import (
+	"sync"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// Heartbeats counts the heartbeats to each sequencer since its last acknowledgement.
+// It is safe for concurrent use, and does no I/O of its own, so the simulator runs it too.
+type Heartbeats struct {
+	mutex  sync.Mutex
+	counts map[cluster.NodeID]uint32
+}
+
+// Send sends one heartbeat to each sequencer of view.
+func (h *Heartbeats) Send(sender protocol.Sender, view *cluster.View, boot protocol.BootID, health cluster.Health) {
+	for _, sequencer := range view.ListNodes(cluster.Sequencer) {
+		sender.Send(protocol.AddressOf(sequencer), &protocol.Heartbeat{
+			Boot: boot, ViewVersion: view.Version, Health: health, UnacknowledgedCount: h.countHeartbeat(sequencer),
+		})
+	}
+}
+
+// countHeartbeat returns the count, including the new heartbeat.
+func (h *Heartbeats) countHeartbeat(sequencer cluster.NodeID) uint32 {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.counts == nil {
+		h.counts = map[cluster.NodeID]uint32{}
+	}
+	h.counts[sequencer] = min(h.counts[sequencer]+1, protocol.MaxUnacknowledgedCount)
+	return h.counts[sequencer]
+}
+
+// HandleAcknowledgement takes an AcknowledgeHeartbeat.
+func (h *Heartbeats) HandleAcknowledgement(sequencer cluster.NodeID) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	delete(h.counts, sequencer)
+}
+
+// AreAcknowledged reports whether a majority of the voters of view respond. If not, view may be outdated.
+func (h *Heartbeats) AreAcknowledged(view *cluster.View) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return includesVoterMajority(view, func(voter cluster.NodeID) bool { return h.counts[voter] < protocol.MaxUnacknowledgedCount })
+}

@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"github.com/civet-labs/cutlog/internal/server/logserver"
+	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
+	"github.com/civet-labs/cutlog/internal/server/sequencer"
+)
+
+// limits holds the bounds on pages, batches and buffers. A seed shrinks some of them, so that
+// a history of a few hundred changes passes each one. A zero selects the production default.
+type limits struct {
+	logServer       logserver.Limits
+	sequencer       sequencer.Limits
+	ordering        ordering.Config
+	retainedEntries uint64
+}
+
+func drawLimits(s *simulation) limits {
+	shrinkRate := drawElement(s, []float64{0, 0.3, 0.6})
+	draw := func(smallValues ...int) int {
+		if !s.drawChance(shrinkRate) {
+			return 0
+		}
+		return drawElement(s, smallValues)
+	}
+	drawn := limits{
+		logServer: logserver.Limits{
+			PageSegments: draw(1, 2, 5), ClosedSegments: draw(2, 4, 8), QueryIDs: draw(1, 3), AnnouncedTails: draw(1, 3),
+			PullRanges: draw(1, 3), DamageRanges: draw(1), ResponseBytes: draw(1, 1000), ReportBytes: draw(1, 500), ReportedHeaderBytes: draw(1, 100),
+		},
+		sequencer: sequencer.Limits{
+			CutEntryCount: draw(1, 2), RecentEntryCount: draw(1, 20), MessageEntryCount: draw(1, 10), PageSegmentCount: draw(1, 3),
+			ReplayedCuts: draw(1, 10), SweptPerTick: draw(1), AutomaticRecoveries: draw(1, 2), DeferredCount: draw(1),
+		},
+		ordering: ordering.Config{
+			WindowPositions: drawElement(s, []uint64{0, 8}), HeaderBudgetBytes: drawElement(s, []int{0, 2000}),
+			HeadersPerFetch: uint64(draw(1, 4)), TailsPerRequest: draw(1, 2),
+		},
+		retainedEntries: drawElement(s, []uint64{0, 4, 50}),
+	}
+	drawn.logServer.UnflushedBytes[0], drawn.logServer.BufferedBytes[0] = draw(2000, 10_000), draw(1, 2000)
+	return drawn
+}

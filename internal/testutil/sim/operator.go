@@ -1,0 +1,204 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/rpc/control"
+	"github.com/civet-labs/cutlog/internal/server/sequencer"
+)
+
+// The operator sends membership commands at any moment, whatever the state of the cluster.
+// It is the leader's job to refuse or delay those that are unsafe.
+var operatorFaults = []fault{
+	addRandomNode, addShard, removeRandomNode, removeLeader, replaceRole,
+	removeMemberThatOnlyClientsReach, removeMemberWhilePeerIsDown, removeMemberWhilePeerIsDown, destroyLogServer,
+}
+
+// maxMemberCount bounds the cost of a run.
+const maxMemberCount = 20
+
+type membershipMethod func(*sequencer.Machine, *control.Request, func(error))
+
+// repeatCommand sends request to the leader until isDone. It then calls next, which may be nil.
+func (s *simulation) repeatCommand(method membershipMethod, request *control.Request, isDone func() bool, next func()) {
+	if isDone() {
+		if next != nil {
+			next()
+		}
+		return
+	}
+	if request.ID == 0 {
+		request.ID = s.random.Uint64()
+	}
+	leader := s.findLeader()
+	leader.execute(func() {
+		s.log("operator -> %s %+v", leader.name, *request)
+		method(leader.machine.(*sequencerMachine).Machine, request, func(err error) { s.log("%s -> operator: %v", leader.name, err) })
+	})
+	s.scheduleDisturbance(s.drawDuration(20*time.Millisecond, time.Second), func() { s.repeatCommand(method, request, isDone, next) })
+}
+
+// addNodes adds request.Nodes, and then calls next. It gives up once isCanceled.
+func (s *simulation) addNodes(request *control.Request, isCanceled func() bool, next func()) {
+	s.repeatCommand((*sequencer.Machine).AddNodes, request, func() bool {
+		_, isAdded := s.newestView.FindNodeByName(request.Nodes[0].Name)
+		return isAdded || isCanceled()
+	}, next)
+}
+
+func (s *simulation) removeNode(p *process, isCanceled func() bool, next func()) {
+	isDone := func() bool { return p.getMember().Removed || isCanceled() }
+	s.repeatCommand((*sequencer.Machine).RemoveNode, &control.Request{Name: p.name}, isDone, next)
+}
+
+// replaceNode adds a successor, and then removes p.
+func (s *simulation) replaceNode(p *process, isCanceled func() bool, next func()) {
+	s.addNodes(s.newAddition(p.role, 1), isCanceled, func() { s.removeNode(p, isCanceled, next) })
+}
+
+func (s *simulation) newAddition(role cluster.Role, count int) *control.Request {
+	request := new(control.Request)
+	for range count {
+		s.namedNodeCount++
+		name := fmt.Sprint(role, "-", s.namedNodeCount)
+		request.Nodes = append(request.Nodes, cluster.Node{
+			Name: name, Host: name, Address: formatNodeAddress(s.namedNodeCount), Role: role, Spare: role == cluster.Sequencer && s.drawChance(0.5),
+		})
+	}
+	return request
+}
+
+func (s *simulation) haveFaultsStopped() bool { return s.isHealed }
+
+func addRandomNode(s *simulation) func() {
+	if len(s.listMembers()) < maxMemberCount {
+		s.addNodes(s.newAddition(drawElement(s, cluster.Roles), 1), s.haveFaultsStopped, nil)
+	}
+	return nil
+}
+
+func addShard(s *simulation) func() {
+	if len(s.listMembers())+cluster.ReplicaCount <= maxMemberCount {
+		request := s.newAddition(cluster.LogServer, cluster.ReplicaCount)
+		for _, added := range request.Nodes {
+			request.ShardMembers = append(request.ShardMembers, added.Name)
+		}
+		s.addNodes(request, s.haveFaultsStopped, nil)
+	}
+	return nil
+}
+
+// startRemoval tries to remove p, with or without a successor, until the fault is undone.
+func startRemoval(p *process) (undo func()) {
+	s, isUndone := p.simulation, false
+	remove := s.removeNode
+	if len(s.listMembers()) < maxMemberCount && s.drawChance(0.5) {
+		remove = s.replaceNode
+	}
+	remove(p, func() bool { return isUndone }, nil)
+	return func() { isUndone = true }
+}
+
+func removeRandomNode(s *simulation) func() { return startRemoval(drawElement(s, s.listMembers())) }
+func removeLeader(s *simulation) func()     { return startRemoval(s.findLeader()) }
+
+// replaceRole replaces all nodes of a role in turn, which outdates the cluster file and the views of nodes that are down.
+func replaceRole(s *simulation) func() {
+	role := drawElement(s, slices.Concat(cluster.Roles, []cluster.Role{cluster.Sequencer, cluster.Sequencer}))
+	remaining := s.newestView.ListNodes(role)
+	var replaceNext func()
+	replaceNext = func() {
+		if len(remaining) > 0 && len(s.listMembers()) < maxMemberCount {
+			p := s.getNode(remaining[0])
+			remaining = remaining[1:]
+			s.replaceNode(p, s.haveFaultsStopped, replaceNext)
+		}
+	}
+	replaceNext()
+	return nil
+}
+
+// removeMemberThatOnlyClientsReach aims at a log server that still acknowledges, because it never hears of its removal.
+func removeMemberThatOnlyClientsReach(s *simulation) func() {
+	leaving := s.getNode(drawElement(s, s.newestView.ListShardServers(drawElement(s, s.newestView.Shards).ID)))
+	servers := filterProcesses(s.nodes, func(p *process) bool { return p.role != cluster.Gateway })
+	reconnect, cancel := s.blockRoutes([]*process{leaving}, servers, true), startRemoval(leaving)
+	return func() {
+		reconnect()
+		cancel()
+	}
+}
+
+// removeMemberWhilePeerIsDown aims at stale health: one member misses some saves, and then, before
+// the leader need have noticed, a second is removed and the third loses its disk, in either order.
+func removeMemberWhilePeerIsDown(s *simulation) func() {
+	target, peers := s.drawDiskFaultTargetWithPeers()
+	if len(peers) < 2 {
+		return nil
+	}
+	drawDelay := func() time.Duration { return s.drawDuration(50*time.Millisecond, 2*time.Second) }
+	removalDelay, lossDelay, cancel := drawDelay(), drawDelay(), func() {}
+	s.scheduleDisturbance(removalDelay, func() { cancel = startRemoval(peers[1]) })
+	s.scheduleDisturbance(lossDelay, func() { replaceDisk(target)() })
+	restart := crashProcesses(peers[0])
+	s.scheduleDisturbance(max(removalDelay, lossDelay)+drawDelay(), func() {
+		restart()
+		cancel()
+	})
+	return nil
+}
+
+// destroyLogServer loses a machine for good. That is the one case for a forced removal.
+func destroyLogServer(s *simulation) func() {
+	target := s.drawDiskFaultTarget()
+	if target.role != cluster.LogServer || target.isHeldDown {
+		return nil
+	}
+	s.log("destroy %s", target.name)
+	target.crash()
+	target.storage, target.oldStorage, target.hasLostDisk, target.isHeldDown = nil, nil, true, true
+	s.scheduleDisturbance(s.drawDuration(10*time.Millisecond, maxFaultDuration), func() {
+		s.keepSpareAvailable(target)
+		isRemoved := func() bool { return target.getMember().Removed }
+		s.repeatCommand((*sequencer.Machine).RemoveNode, &control.Request{Name: target.name, Force: true}, isRemoved, nil)
+	})
+	return nil
+}
+
+// keepSpareAvailable adds a log server whenever there is no spare, until leaving is removed.
+func (s *simulation) keepSpareAvailable(leaving *process) {
+	isRemoved := func() bool { return leaving.getMember().Removed }
+	isSpare := func(p *process) bool { return p.role == cluster.LogServer && p.getMember().Spare }
+	repeat := func() { s.scheduleDisturbance(time.Second, func() { s.keepSpareAvailable(leaving) }) }
+	switch {
+	case isRemoved():
+	case slices.ContainsFunc(s.listMembers(), isSpare):
+		repeat()
+	default:
+		s.addNodes(s.newAddition(cluster.LogServer, 1), isRemoved, repeat)
+	}
+}
+
+// restoreRedundancy adds nodes to a role that removals have left with too few. It returns nil if there is none.
+func (s *simulation) restoreRedundancy() error {
+	for _, required := range []struct {
+		role  cluster.Role
+		count int
+	}{{cluster.Sequencer, 3}, {cluster.Indexer, 2}, {cluster.Gateway, s.scenario.counts.Gateways}} {
+		active := filterProcesses(s.listMembers(), func(p *process) bool {
+			return p.role == required.role && !p.getMember().Spare && !s.newestView.IsDraining(p.address.GetNode())
+		})
+		if len(active) < required.count {
+			request := s.newAddition(required.role, required.count-len(active))
+			for index := range request.Nodes {
+				request.Nodes[index].Spare = false
+			}
+			s.addNodes(request, func() bool { return false }, nil)
+			return fmt.Errorf("role %s has %d nodes", required.role, len(active))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/node"
+)
+
+// This file is a model of the node runtime and of a client's dialer, which do I/O and so cannot run here.
+
+// resetView gives p the view of a process without a disk: the cluster file. The operator
+// updates that file only where it lacks p, or where none of its nodes with a disk remains.
+func (p *process) resetView() {
+	s := p.simulation
+	_, isListed := s.initialView.FindNode(p.address.GetNode())
+	isUsable := slices.ContainsFunc(s.initialView.Nodes, func(listed cluster.Node) bool {
+		member, _ := s.newestView.FindNode(listed.ID)
+		return !member.Removed && member.Role != cluster.Gateway && member.Role != cluster.Aggregator
+	})
+	if p.views = cluster.NewViewHolder(s.initialView); !isUsable || !isListed && p.role != clientRole {
+		p.views.Update(s.newestView)
+	}
+}
+
+// pollViews adopts the views of the nodes that p knows and can reach. A node does so only while the voters do not respond.
+func (p *process) pollViews() {
+	s, view := p.simulation, p.views.Get()
+	p.scheduleLocal(s.drawDuration(400*time.Millisecond, 2*time.Second), p.pollViews)
+	if p.role != clientRole && p.heartbeats.AreAcknowledged(view) {
+		return
+	}
+	for _, known := range view.Nodes {
+		if peer := s.getNode(known.ID); !known.Removed && peer.isResponsive() && s.network.isConnected(p, peer) {
+			p.views.Update(peer.views.Get())
+		}
+	}
+}
+
+func (p *process) sendHeartbeat() {
+	view := p.views.Get()
+	if self, _ := view.FindNode(p.address.GetNode()); self.Removed && p.simulation.drawChance(0.2) {
+		p.crash()
+		p.isHeldDown = true
+		return
+	}
+	p.heartbeats.Send(p, view, p.boot, p.machine.GetHealth())
+	p.scheduleLocal(node.HeartbeatInterval, p.sendHeartbeat)
+}
+
+func (p *process) startRuntime() {
+	p.heartbeats, p.blockedSince = new(node.Heartbeats), map[protocol.Address]time.Duration{}
+	p.pollViews()
+	if p.role != clientRole {
+		p.sendHeartbeat()
+	}
+}
+
+// handleMessage keeps the runtime's own messages from the machine.
+func (p *process) handleMessage(from *process, message protocol.Message) {
+	switch message := message.(type) {
+	case *protocol.UpdateView:
+		p.views.Update(&message.View)
+	case *protocol.AcknowledgeHeartbeat:
+		p.heartbeats.HandleAcknowledgement(from.address.GetNode())
+	default:
+		p.machine.Step(p.getClock(), from.address, message)
+	}
+}
+
+// tunnelDelay is how long a client fails to reach a sequencer before it connects through a gateway.
+const tunnelDelay = 2 * time.Second
+
+// hasRoute reports whether a message from p can reach target, directly or through a tunnel.
+func (p *process) hasRoute(target *process) bool {
+	s := p.simulation
+	if !s.network.isBlocked(p, target) {
+		delete(p.blockedSince, target.address)
+		return true
+	}
+	if roles := []cluster.Role{p.role, target.role}; !slices.Contains(roles, clientRole) || !slices.Contains(roles, cluster.Sequencer) {
+		return false
+	}
+	p.blockedSince[target.address] = cmp.Or(p.blockedSince[target.address], s.now)
+	return s.now-p.blockedSince[target.address] >= tunnelDelay && slices.ContainsFunc(s.listNodes(cluster.Gateway), func(gateway *process) bool {
+		return gateway.isResponsive() && s.network.isConnected(p, gateway) && s.network.isConnected(gateway, target)
+	})
+}

@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+)
+
+// failoverTimeout bounds each wait while a single failure lasts.
+const failoverTimeout = 15 * time.Second
+
+// singleFailures each affect one node, wholly or in part, so the others always offer a healthy route.
+var singleFailures = []func(*process) (undo func()){
+	func(p *process) func() { return crashProcesses(p) }, replaceDisk, pause, partitionFromRoles, partitionFromRoles,
+}
+
+// injectSingleFailure checks the truth of the status. As soon as it lists no problem, one node fails,
+// and opens, saves, outcomes, head reads and that node's replacement must complete while the failure lasts.
+func (s *simulation) injectSingleFailure() {
+	s.waitUntil("a status without problems", s.computeConvergenceTimeout(), s.checkUndisturbed, s.restoreRedundancy, s.checkProblems)
+	for _, p := range s.nodes {
+		p.hasLostDisk = false
+	}
+	s.observer.checkEveryCopyCount("while the status lists no problem")
+	failed := drawElement(s, []*process{
+		s.findLeader(), drawElement(s, s.listMembers()), s.getNode(drawElement(s, s.newestView.ListNodes(cluster.LogServer))),
+	})
+	s.log("single failure of %s", failed.name)
+	s.failedNode = failed
+	undo := drawElement(s, singleFailures)(failed)
+	// A short failure with no saves, such as a restart, leaves idle agents' segments degraded for the next one.
+	if s.drawChance(0.6) {
+		s.requireAvailability("while " + failed.name + " has failed")
+	} else {
+		s.runUntil(s.now + s.drawDuration(minFaultDuration, time.Second))
+	}
+	s.failedNode = nil
+	s.scheduleDisturbance(0, undo)
+}
+
+func (s *simulation) requireAvailability(condition string) {
+	failed := s.failedNode
+	if s.drawChance(0.5) {
+		s.saveOnEveryLog()
+	}
+	s.waitUntil("saves "+condition, failoverTimeout, s.checkSaves)
+	s.reopenEveryAgent()
+	s.waitUntil("opens "+condition, failoverTimeout, s.checkSaves)
+	s.waitUntil("a head read "+condition, failoverTimeout, s.checkHeadRead)
+	if s.scenario.hasOperator && failed.machine == nil && s.drawChance(0.5) {
+		s.replaceNode(failed, func() bool { return false }, nil)
+		s.waitUntil("a replacement "+condition, s.computeConvergenceTimeout(), func() error {
+			if !failed.getMember().Removed {
+				return errors.Join(errors.New("it is not removed"), s.checkProblems())
+			}
+			return nil
+		})
+	}
+}
+
+// checkHeadRead looks for an indexer that clients reach, and that has confirmed the newest position as the head.
+func (s *simulation) checkHeadRead() error {
+	head := uint64(len(s.observer.history))
+	if !slices.ContainsFunc(s.listNodes(cluster.Indexer), func(p *process) bool {
+		m, isRunning := p.machine.(*indexerMachine)
+		return isRunning && p != s.failedNode && m.confirmedHead >= head && uint64(len(m.History)) >= head
+	}) {
+		return fmt.Errorf("no indexer has confirmed position %d", head)
+	}
+	return nil
+}
