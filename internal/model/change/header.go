@@ -44,8 +44,11 @@ type Encoding uint8
 const (
 	EncodingRaw Encoding = iota
 	EncodingZstd
+	// EncodingDelta names its base by locators. Only earlier releases wrote it.
 	EncodingDelta
 	EncodingS2
+	// EncodingBaseDelta is a delta from the operation's own base.
+	EncodingBaseDelta
 )
 
 // Operation is one file operation, without its content.

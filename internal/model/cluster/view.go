@@ -22,12 +22,13 @@ const (
 	LogServer  Role = "logserver"
 	Aggregator Role = "aggregator"
 	Sequencer  Role = "sequencer"
+	Resolver   Role = "resolver"
 	Indexer    Role = "indexer"
 	Gateway    Role = "gateway"
 )
 
 // Roles lists every role.
-var Roles = []Role{Sequencer, LogServer, Aggregator, Indexer, Gateway}
+var Roles = []Role{Sequencer, LogServer, Aggregator, Resolver, Indexer, Gateway}
 
 // A shard has ReplicaCount members; Quorum of them make a record durable.
 const (
@@ -90,6 +91,8 @@ type View struct {
 	RevokedTokens []string `json:"revoked_tokens,omitempty"`
 	// Drains lists the nodes that are leaving, oldest first.
 	Drains []Drain `json:"drains,omitempty"`
+	// Groups, sorted by ID, is the slot map. It may be empty; see ListGroups.
+	Groups []Group `json:"groups,omitempty"`
 }
 
 // viewFormatVersion is the layout that Code writes; see docs/formats/sequencer.md.
@@ -122,13 +125,14 @@ func (v *View) Code(c *codec.Coder) {
 	}
 	c.String(&v.HistoryID)
 	codec.Values(c, &v.Drains)
+	codec.Values(c, &v.Groups)
 }
 
 // Clone returns a copy that the caller may modify.
 func (v *View) Clone() *View {
 	clone := *v
 	clone.Nodes, clone.Shards, clone.RevokedTokens = slices.Clone(v.Nodes), slices.Clone(v.Shards), slices.Clone(v.RevokedTokens)
-	clone.Drains = slices.Clone(v.Drains)
+	clone.Drains, clone.Groups = slices.Clone(v.Drains), cloneGroups(v.Groups)
 	return &clone
 }
 
@@ -193,12 +197,12 @@ func (v *View) ListVoters() []NodeID {
 }
 
 // ListAggregators returns the nodes to which a shard reports: two aggregators,
-// or, in a cluster with fewer than two, every indexer, which then aggregates
+// or, in a cluster with fewer than two, every resolver, which then aggregates
 // in its own process.
 func (v *View) ListAggregators(shard ShardID) []NodeID {
 	aggregators := v.ListNodes(Aggregator)
 	if len(aggregators) < 2 {
-		return v.ListNodes(Indexer)
+		return v.ListResolvers()
 	}
 	first := int(shard) % len(aggregators)
 	return []NodeID{aggregators[first], aggregators[(first+len(aggregators)/2)%len(aggregators)]}

@@ -1,0 +1,113 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+)
+
+// Messages that carry the resolved history from a resolver to an indexer.
+
+func init() {
+	register[WatchFeed](120)
+	register[FeedStatus](121)
+	register[Feed](122)
+}
+
+// An indexer has at most one stream in each lane.
+const (
+	// LiveLane carries all outcomes, and the rows of the slots that are current.
+	LiveLane = iota
+	// CatchUpLane carries only rows, of slots that are behind. It has the lower priority.
+	CatchUpLane
+	LaneCount
+)
+
+const (
+	// FeedLease is how long a resolver serves an indexer's streams after its last WatchFeed.
+	FeedLease = time.Second
+	// FeedWindowBytes is the flow control: a resolver starts another Feed only
+	// while the stream's unacknowledged messages have a smaller payload.
+	FeedWindowBytes = 4 << 20
+)
+
+// FeedStream describes the stream that an indexer requests in one lane.
+type FeedStream struct {
+	// ID is 0 for no stream. Any ID but the lane's current one replaces that stream, and starts after After.
+	ID    uint64
+	Slots cluster.SlotSet
+	// After acknowledges the positions through it. It is the only field that changes under one ID.
+	After uint64
+	// Through, if not 0, is the position at which the stream's last message must end.
+	Through uint64
+}
+
+// Code implements codec.Value.
+func (s *FeedStream) Code(c *codec.Coder) {
+	codec.Uint(c, &s.ID)
+	s.Slots.Code(c)
+	codec.Uint(c, &s.After)
+	codec.Uint(c, &s.Through)
+}
+
+// WatchFeed sets, acknowledges and renews all of an indexer's streams from one resolver.
+// The response is always FeedStatus, so one without streams is a probe.
+type WatchFeed struct {
+	Streams [LaneCount]FeedStream
+}
+
+// Code implements codec.Value.
+func (m *WatchFeed) Code(c *codec.Coder) {
+	for lane := range m.Streams {
+		m.Streams[lane].Code(c)
+	}
+}
+
+// StreamProgress is the last position that a resolver has sent in the stream ID.
+type StreamProgress struct {
+	ID, SentPosition uint64
+}
+
+// FeedStatus is a resolver's progress. A resolver that is loading its state sends none.
+type FeedStatus struct {
+	// Position is the last resolved position.
+	Position uint64
+	// HasCaughtUp means that, since it loaded its state, the resolver has reached a position that a sequencer reported as its last.
+	HasCaughtUp bool
+	// Streams lets the indexer notice a lost Feed. It then starts a new stream; a resolver never retransmits.
+	Streams [LaneCount]StreamProgress
+}
+
+// Code implements codec.Value.
+func (m *FeedStatus) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Position)
+	c.Bool(&m.HasCaughtUp)
+	for lane := range m.Streams {
+		codec.Uint(c, &m.Streams[lane].ID)
+		codec.Uint(c, &m.Streams[lane].SentPosition)
+	}
+}
+
+// Feed holds everything of one stream for the positions after After and through Through: at least one, and only whole changes.
+type Feed struct {
+	Stream         uint64
+	After, Through change.Head
+	// Rows has the rows of the stream's slots. Each element is input for DecodeRows. The rows of one slot are in position order.
+	Rows [][]byte
+	// Outcomes has, in the live lane, the compact outcomes of all changes, in position order.
+	Outcomes [][]byte
+}
+
+// Code implements codec.Value.
+func (m *Feed) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Stream)
+	m.After.Code(c)
+	m.Through.Code(c)
+	codec.Slice(c, &m.Rows, (*codec.Coder).Bytes)
+	codec.Slice(c, &m.Outcomes, (*codec.Coder).Bytes)
+}
+
+// GetPayloadSize implements Sized.
+func (m *Feed) GetPayloadSize() int { return sumLengths(m.Rows) + sumLengths(m.Outcomes) }
