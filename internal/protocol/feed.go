@@ -72,8 +72,8 @@ type StreamProgress struct {
 
 // FeedStatus is a resolver's progress. A resolver that is loading its state sends none.
 type FeedStatus struct {
-	// Position is the last resolved position.
-	Position uint64
+	// Head is the last resolved position and its hashes.
+	change.Head
 	// HasCaughtUp means that, since it loaded its state, the resolver has reached a position that a sequencer reported as its last.
 	HasCaughtUp bool
 	// Streams lets the indexer notice a lost Feed. It then starts a new stream; a resolver never retransmits.
@@ -82,7 +82,7 @@ type FeedStatus struct {
 
 // Code implements codec.Value.
 func (m *FeedStatus) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Position)
+	m.Head.Code(c)
 	c.Bool(&m.HasCaughtUp)
 	for lane := range m.Streams {
 		codec.Uint(c, &m.Streams[lane].ID)
