@@ -1,0 +1,208 @@
+// Package feed is the I/O-free state machine that keeps an indexer's slots and outcomes current.
+//
+// The live stream starts at a resolver's head, so outcomes never wait for a slot. A slot
+// that is behind is copied from a peer or fed by the catch-up stream, and joins the live
+// stream when both are at the same head. Each slot gets each position exactly once, and
+// only from a resolver that agrees on the hashes before it.
+package feed
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// TickInterval is the time between calls of Tick.
+const TickInterval = 25 * time.Millisecond
+
+const (
+	defaultMinCopyLag = 100_000
+	defaultMaxLiveLag = 500_000
+)
+
+// Host performs a Machine's effects, in the order of the calls. No method blocks or calls back.
+type Host interface {
+	// ResetOutcomes says that the live stream starts, or continues after a gap, from head.
+	ResetOutcomes(head change.Head)
+	DeliverOutcomes(message *protocol.Feed)
+
+	// CreateSlot creates an empty slot at position 0.
+	CreateSlot(slot cluster.Slot)
+	DropSlot(slot cluster.Slot)
+	// AppendRows advances slots, which are at message.After, to message.Through.
+	AppendRows(slots cluster.SlotSet, message *protocol.Feed)
+	// HasCapacity reports whether AppendRows may be called for a lane.
+	HasCapacity(lane int) bool
+	// GetReadableSlots returns the slots that a query could read at position now.
+	GetReadableSlots(position uint64) cluster.SlotSet
+	// StartCopy replaces a slot with a peer's. Machine.FinishCopy must follow.
+	StartCopy(slot cluster.Slot, peer cluster.NodeID)
+}
+
+// Config holds the dependencies of a Machine.
+type Config struct {
+	Self   cluster.NodeID
+	Boot   protocol.BootID
+	Sender protocol.Sender
+	Views  *cluster.ViewHolder
+	Random *rand.Rand
+	Host   Host
+	// Heads has the slots on the disk.
+	Heads map[cluster.Slot]change.Head
+	// MinCopyLag is the least number of missing positions for which a slot is copied; 0 means 100,000.
+	MinCopyLag uint64
+	// MaxLiveLag is the lag at which the live stream skips to the resolver's head; 0 means 500,000.
+	MaxLiveLag uint64
+}
+
+// Machine is not safe for concurrent use.
+type Machine struct {
+	config  Config
+	view    *cluster.View
+	sources sourceTable
+	slots   slotTable
+	copies  copyTable
+	streams [protocol.LaneCount]stream
+	// isStarted is set once the live stream has a head.
+	isStarted     bool
+	divergedCount uint64
+}
+
+// New returns a machine that resumes from config.Heads.
+func New(config Config) *Machine {
+	config.MinCopyLag, config.MaxLiveLag = cmp.Or(config.MinCopyLag, defaultMinCopyLag), cmp.Or(config.MaxLiveLag, defaultMaxLiveLag)
+	m := &Machine{config: config, copies: copyTable{failures: map[cluster.NodeID]copyFailure{}}}
+	for slot, head := range config.Heads {
+		m.slots.held.Add(slot)
+		m.slots.heads[slot] = head
+	}
+	for lane := range m.streams {
+		// Random IDs keep the streams of an earlier process from matching.
+		m.streams[lane].id = config.Random.Uint64() >> 2
+	}
+	return m
+}
+
+// Step handles one message.
+func (m *Machine) Step(now time.Duration, from protocol.Address, message protocol.Message) {
+	m.followView(now)
+	switch message := message.(type) {
+	case *protocol.Feed:
+		m.handleFeed(now, from.GetNode(), message)
+	case *protocol.FeedStatus:
+		m.handleStatus(now, from.GetNode(), message)
+	case *protocol.RequestSlotProof:
+		slots := m.config.Host.GetReadableSlots(message.Position).Intersect(m.slots.assigned)
+		m.config.Sender.Send(from, &protocol.SlotProof{Nonce: message.Nonce, Boot: m.config.Boot, ViewVersion: m.view.Version, Slots: slots})
+	}
+	m.sendWatches(now)
+}
+
+// Tick advances the timers. The host also calls it when it has regained capacity.
+func (m *Machine) Tick(now time.Duration) {
+	m.followView(now)
+	m.sources.tick(now)
+	for lane := range m.streams {
+		m.consumeMessages(now, lane)
+		if current := &m.streams[lane]; current.hasLostMessage(now) {
+			current.lossTimeout = min(2*current.lossTimeout, maxLossTimeout)
+			m.restartStream(current, current.source)
+		}
+	}
+	m.dropUnassignedSlots(now)
+	m.planStreams(now)
+	m.sendWatches(now)
+}
+
+// HandleDisconnect moves the streams away from a resolver whose connection broke.
+func (m *Machine) HandleDisconnect(now time.Duration, peer protocol.Address) {
+	if lost := m.sources.find(peer.GetNode()); lost != nil && lost.isResponsive(now) {
+		lost.expiry = now
+		m.Tick(now)
+	}
+}
+
+func (m *Machine) followView(now time.Duration) {
+	if view := m.config.Views.Get(); view != m.view {
+		m.view = view
+		m.sources.setResolvers(m.config.Self, view.ListResolvers())
+		m.assignSlots(now)
+		m.planStreams(now)
+	}
+}
+
+func (m *Machine) handleStatus(now time.Duration, from cluster.NodeID, status *protocol.FeedStatus) {
+	if !m.sources.recordStatus(now, from, status) {
+		return
+	}
+	for lane := range m.streams {
+		m.streams[lane].recordProgress(now, status.Streams[lane])
+	}
+	m.compareHeads(now, from, status.Head)
+	live := &m.streams[protocol.LiveLane]
+	if !m.isStarted || from == live.source && status.Position > live.head.Position+m.config.MaxLiveLag {
+		m.stopStream(live)
+		m.isStarted, live.head = true, status.Head
+		m.config.Host.ResetOutcomes(status.Head)
+		m.planStreams(now)
+	}
+}
+
+// sendWatches renews the streams at their sources, and probes the other resolvers.
+func (m *Machine) sendWatches(now time.Duration) {
+	for _, recipient := range m.sources.resolvers {
+		if now < recipient.nextWatch {
+			continue
+		}
+		// Renewals are due on a common grid, so that one wake-up sends them all.
+		recipient.nextWatch = now.Truncate(watchInterval) + watchInterval
+		watch := new(protocol.WatchFeed)
+		for lane := range m.streams {
+			if current := &m.streams[lane]; current.source == recipient.id {
+				watch.Streams[lane] = protocol.FeedStream{ID: current.id, Slots: current.slots, After: current.head.Position, Through: current.through}
+				current.unacknowledgedBytes = 0
+			}
+		}
+		m.config.Sender.Send(protocol.AddressOf(recipient.id), watch)
+	}
+}
+
+// Status describes a machine's progress.
+type Status struct {
+	// Position is that of the live stream; ResolverPosition the highest of a responsive resolver.
+	Position, ResolverPosition uint64
+	// HasSource means that the live stream has a responsive resolver.
+	HasSource bool
+	// StartPosition, if HasStartPosition, was the head at some time since the start of a resolver
+	// that this machine has heard. A read at the latest position must not return an older one.
+	StartPosition    uint64
+	HasStartPosition bool
+	// HasAssignment means that a committed view has determined AssignedSlots.
+	HasAssignment bool
+	// CurrentSlots are those of AssignedSlots that are not behind the live stream.
+	AssignedSlots, CurrentSlots, CopyingSlots cluster.SlotSet
+	// DisagreeingResolver, if not 0, has recently had other hashes than this indexer.
+	DisagreeingResolver cluster.NodeID
+	// DivergedCount counts the slots that were discarded because a majority of the resolvers disagreed.
+	DivergedCount uint64
+}
+
+// GetStatus returns the machine's progress.
+func (m *Machine) GetStatus(now time.Duration) Status {
+	live := &m.streams[protocol.LiveLane]
+	source := m.sources.find(live.source)
+	status := Status{
+		Position: live.head.Position, ResolverPosition: m.sources.getBestPosition(now), HasSource: source != nil && source.isResponsive(now),
+		StartPosition: m.sources.startPosition, HasStartPosition: m.sources.hasStartPosition, HasAssignment: m.view != nil && m.view.Version > 0,
+		AssignedSlots: m.slots.assigned, CurrentSlots: m.slots.current.Intersect(m.slots.assigned), CopyingSlots: m.copies.slots,
+		DivergedCount: m.divergedCount,
+	}
+	if len(m.sources.disagreements) > 0 {
+		status.DisagreeingResolver = m.sources.disagreements[0].resolver
+	}
+	return status
+}

@@ -1,0 +1,112 @@
+package feed
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+var fourSlots = cluster.NewSlotSet(0, 1, 64, 127)
+
+func startCurrentSimulation(t *testing.T) *simulation {
+	s := newSimulation(t, 1, 0, fourSlots, map[cluster.Slot]change.Head{})
+	s.runFor(5 * time.Second)
+	return s
+}
+
+func TestSlotsGetEachPositionOnceUnderRandomFaults(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s := newSimulation(t, seed, 5000, fourSlots, map[cluster.Slot]change.Head{0: makeHead(4000, 0), 1: makeHead(4500, 0), 2: makeHead(9, 0)})
+			for range 60 {
+				switch resolver := &s.resolvers[s.random.IntN(resolverCount)]; s.random.IntN(8) {
+				case 0:
+					resolver.isPaused = !resolver.isPaused
+				case 1:
+					*resolver = fakeResolver{position: s.random.Uint64N(s.position), isStalled: !resolver.isStalled}
+				case 2:
+					s.lossPercent = s.random.IntN(20)
+				case 3:
+					s.isFull = !s.isFull
+				case 4:
+					s.doCopiesFail = !s.doCopiesFail
+				case 5:
+					s.assignSlots(cluster.SlotSet{s.random.Uint64N(64), s.random.Uint64N(4)})
+				case 6:
+					s.machine.DiscardSlots(s.now, cluster.SlotSet{s.random.Uint64N(8)})
+				case 7:
+					s.machine.HandleDisconnect(s.now, protocol.Address(1+s.random.IntN(resolverCount)))
+				}
+				s.runFor(time.Duration(s.random.IntN(600)) * time.Millisecond)
+			}
+			s.lossPercent, s.isFull = 0, false
+			for index := range s.resolvers {
+				s.resolvers[index].isPaused, s.resolvers[index].isStalled = false, false
+			}
+			s.requireConvergence()
+		})
+	}
+}
+
+func TestLiveStreamLeavesAFaultyResolverAndReturns(t *testing.T) {
+	for _, fault := range []fakeResolver{{isPaused: true}, {isStalled: true}} {
+		s := startCurrentSimulation(t)
+		preferred := s.machine.streams[protocol.LiveLane].source
+		resolver, faultPosition := &s.resolvers[preferred-1], s.position
+		resolver.isPaused, resolver.isStalled = fault.isPaused, fault.isStalled
+		s.runFor(220 * time.Millisecond)
+		require.Greater(t, s.outcomeHead.Position, faultPosition+100)
+		resolver.isPaused, resolver.isStalled = false, false
+		s.requireConvergence()
+		require.Equal(t, preferred, s.machine.streams[protocol.LiveLane].source)
+		require.Equal(t, 1, s.resetCount)
+	}
+}
+
+func TestOutcomesContinueWhileTheStoreIsFull(t *testing.T) {
+	s := startCurrentSimulation(t)
+	s.isFull = true
+	s.runFor(time.Second)
+	require.InDelta(t, s.position, s.outcomeHead.Position, 10)
+	require.True(t, s.machine.GetStatus(s.now).CurrentSlots.IsEmpty())
+	s.isFull = false
+	s.requireConvergence()
+}
+
+func TestSlotsFarBehindAreCopiedOrElseFed(t *testing.T) {
+	for doCopiesFail, expectedCount := range map[bool]int{false: 3, true: 0} {
+		s := newSimulation(t, 1, 50_000, fourSlots, map[cluster.Slot]change.Head{0: makeHead(49_000, 0)})
+		s.doCopiesFail = doCopiesFail
+		s.runFor(500 * time.Millisecond)
+		require.True(t, s.machine.GetStatus(s.now).CurrentSlots.Contains(0), "slot 0 must not wait for the empty slots")
+		s.requireConvergence()
+		require.Equal(t, expectedCount, s.copyCount)
+	}
+}
+
+func TestOnlyAMajorityOfResolversDiscardsASlot(t *testing.T) {
+	for changesPerStep := range uint64(2) {
+		s := newSimulation(t, 1, 100, fourSlots, map[cluster.Slot]change.Head{0: makeHead(100, 7), 1: makeHead(100, 0)})
+		s.changesPerStep = changesPerStep
+		s.requireConvergence()
+		require.EqualValues(t, 1, s.machine.GetStatus(s.now).DivergedCount)
+	}
+	s := startCurrentSimulation(t)
+	s.resolvers[s.machine.streams[protocol.LiveLane].source-1].history = 7
+	s.requireConvergence()
+	require.Zero(t, s.machine.GetStatus(s.now).DivergedCount)
+}
+
+func TestOldCommittedViewCostsNoSlot(t *testing.T) {
+	s := newSimulation(t, 1, 50_000, cluster.SlotSet{}, map[cluster.Slot]change.Head{0: makeHead(50_000, 0)})
+	s.runFor(dropDelay / 2)
+	s.assignSlots(cluster.NewSlotSet(0))
+	s.requireConvergence()
+	require.Zero(t, s.copyCount)
+}

@@ -1,0 +1,156 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+const (
+	// A slot is dropped dropDelay after its assignment ends. A starting node may
+	// get an old committed view first, which must not cost it a slot that it owns.
+	dropDelay = 2 * time.Second
+	// One catch-up pass serves the slots whose lag is within maxLagRatio of the least.
+	// So a slot that is rebuilt from position 0 does not delay those that lack a few seconds.
+	maxLagRatio = 8
+)
+
+type slotTable struct {
+	// held includes assigned, and the slots that are about to be dropped.
+	held, assigned cluster.SlotSet
+	// current has the held slots that are not behind the live stream.
+	current cluster.SlotSet
+	// heads are those that the held slots have once the host has performed all effects.
+	heads    [cluster.SlotCount]change.Head
+	dropTime time.Duration
+}
+
+func (t *slotTable) selectSlots(candidates cluster.SlotSet, matches func(*change.Head) bool) (selected cluster.SlotSet) {
+	for slot := range candidates.All() {
+		if matches(&t.heads[slot]) {
+			selected.Add(slot)
+		}
+	}
+	return selected
+}
+
+// planFrom returns a stream of the candidates at head, which ends where the next ones are.
+func (t *slotTable) planFrom(candidates cluster.SlotSet, head change.Head) streamPlan {
+	plan := streamPlan{head: head}
+	for slot := range candidates.All() {
+		if position := t.heads[slot].Position; t.heads[slot] == head {
+			plan.slots.Add(slot)
+		} else if position > head.Position && (plan.through == 0 || position < plan.through) {
+			plan.through = position
+		}
+	}
+	return plan
+}
+
+// assignSlots follows a committed view. That of the cluster file may be outdated, so it changes nothing.
+func (m *Machine) assignSlots(now time.Duration) {
+	assigned := m.slots.held
+	if m.view.Version > 0 {
+		assigned = m.view.GetAssignedSlots(m.config.Self)
+	}
+	if assigned != m.slots.assigned || m.slots.dropTime == 0 {
+		m.slots.assigned, m.slots.dropTime = assigned, now+dropDelay
+	}
+	for slot := range assigned.Subtract(m.slots.held).All() {
+		m.createSlot(slot)
+	}
+}
+
+func (m *Machine) createSlot(slot cluster.Slot) {
+	m.config.Host.CreateSlot(slot)
+	m.slots.held.Add(slot)
+	m.slots.heads[slot] = change.Head{}
+}
+
+func (m *Machine) dropUnassignedSlots(now time.Duration) {
+	if now < m.slots.dropTime {
+		return
+	}
+	for slot := range m.getIdleSlots().Subtract(m.slots.assigned).All() {
+		m.config.Host.DropSlot(slot)
+		m.slots.held.Remove(slot)
+	}
+}
+
+// getIdleSlots returns the held slots that no copy is replacing.
+func (m *Machine) getIdleSlots() cluster.SlotSet { return m.slots.held.Subtract(m.copies.slots) }
+
+// DiscardSlots empties damaged slots, which are then acquired again. It skips those that a copy is replacing.
+func (m *Machine) DiscardSlots(now time.Duration, slots cluster.SlotSet) {
+	m.followView(now)
+	for slot := range m.getIdleSlots().Intersect(slots).All() {
+		m.config.Host.DropSlot(slot)
+		m.createSlot(slot)
+	}
+	m.planStreams(now)
+}
+
+// compareHeads finds a disagreement while no change is published, and so no Feed arrives.
+func (m *Machine) compareHeads(now time.Duration, resolver cluster.NodeID, other change.Head) {
+	differs := func(head *change.Head) bool { return head.Position == other.Position && *head != other }
+	if live := m.streams[protocol.LiveLane].head; m.isStarted && differs(&live) {
+		m.handleDisagreement(now, resolver, live)
+	}
+	for slot := range m.slots.selectSlots(m.getIdleSlots(), differs).All() {
+		m.handleDisagreement(now, resolver, m.slots.heads[slot])
+		break
+	}
+}
+
+// handleDisagreement moves the streams at head to another resolver. It discards what a majority contradicts.
+func (m *Machine) handleDisagreement(now time.Duration, resolver cluster.NodeID, head change.Head) {
+	var diverged cluster.SlotSet
+	if m.sources.recordDisagreement(now, resolver, head) {
+		diverged = m.slots.planFrom(m.getIdleSlots(), head).slots
+		m.divergedCount += uint64(diverged.Len())
+		m.isStarted = m.isStarted && m.streams[protocol.LiveLane].head != head
+		// A peer may have followed the same resolver.
+		m.copies.resumeTime = now + maxCopyBackoff
+	}
+	m.DiscardSlots(now, diverged)
+}
+
+// planStreams distributes the held slots over the live stream, the catch-up stream and the copies.
+func (m *Machine) planStreams(now time.Duration) {
+	live, catchUp := &m.streams[protocol.LiveLane], &m.streams[protocol.CatchUpLane]
+	if !m.isStarted {
+		m.slots.current = cluster.SlotSet{}
+		m.stopStream(live)
+		m.stopStream(catchUp)
+		return
+	}
+	m.slots.current = m.slots.selectSlots(m.getIdleSlots(), func(head *change.Head) bool {
+		return *head == live.head || head.Position > live.head.Position
+	})
+	m.runStream(now, protocol.LiveLane, m.slots.planFrom(m.slots.current, live.head))
+	behind := m.getIdleSlots().Subtract(m.slots.current)
+	if behind = behind.Subtract(m.startCopies(now, behind)); behind.IsEmpty() {
+		m.stopStream(catchUp)
+		return
+	}
+	m.runStream(now, protocol.CatchUpLane, m.slots.planFrom(behind, m.chooseCatchUpStart(behind)))
+}
+
+// chooseCatchUpStart returns the lowest head of the slots that are within maxLagRatio of the least lag.
+func (m *Machine) chooseCatchUpStart(behind cluster.SlotSet) (start change.Head) {
+	livePosition := m.streams[protocol.LiveLane].head.Position
+	for slot := range behind.All() {
+		if head := m.slots.heads[slot]; head.Position >= start.Position {
+			start = head
+		}
+	}
+	maxLag := max(maxLagRatio*(livePosition-start.Position), m.config.MinCopyLag)
+	for slot := range behind.All() {
+		if head := m.slots.heads[slot]; head.Position < start.Position && livePosition-head.Position <= maxLag {
+			start = head
+		}
+	}
+	return start
+}

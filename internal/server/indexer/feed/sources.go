@@ -1,0 +1,156 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+const (
+	watchInterval  = 50 * time.Millisecond
+	silenceTimeout = 300 * time.Millisecond
+	// A resolver lags if it lacks a position that another reported lagTimeout ago. That spans one probe and its response.
+	lagTimeout = 100 * time.Millisecond
+	// A stream returns to a preferred resolver after returnDelay without a fault, which spreads the indexers again.
+	returnDelay = 3 * time.Second
+	// After disagreementLifetime a resolver is tried again, because it may have rebuilt its history.
+	disagreementLifetime = 3 * time.Second
+)
+
+// source is what an indexer knows of one resolver.
+type source struct {
+	id       cluster.NodeID
+	position uint64
+	// It is responsive until expiry, and must reach lagTarget by lagDeadline.
+	expiry, lagDeadline time.Duration
+	lagTarget           uint64
+	// stableTime is returnDelay after its last fault.
+	stableTime, nextWatch time.Duration
+}
+
+func (s *source) isResponsive(now time.Duration) bool { return now < s.expiry }
+
+func (s *source) isHealthy(now time.Duration) bool {
+	return s.isResponsive(now) && (s.position >= s.lagTarget || now < s.lagDeadline)
+}
+
+// disagreement records that a resolver has other hashes at the position of head.
+type disagreement struct {
+	resolver cluster.NodeID
+	head     change.Head
+	expiry   time.Duration
+}
+
+// sourceTable chooses the resolver of each stream.
+type sourceTable struct {
+	// resolvers is in order of preference.
+	resolvers        []*source
+	disagreements    []disagreement
+	startPosition    uint64
+	hasStartPosition bool
+}
+
+// setResolvers prefers the indexer's own resolver, and otherwise one that depends on its ID.
+func (t *sourceTable) setResolvers(self cluster.NodeID, ids []cluster.NodeID) {
+	first := slices.Index(ids, self)
+	if first < 0 {
+		first = int(self)
+	}
+	resolvers := make([]*source, len(ids))
+	for index := range ids {
+		id := ids[(first+index)%len(ids)]
+		if resolvers[index] = t.find(id); resolvers[index] == nil {
+			resolvers[index] = &source{id: id}
+		}
+	}
+	t.resolvers = resolvers
+}
+
+func (t *sourceTable) find(id cluster.NodeID) *source {
+	for _, resolver := range t.resolvers {
+		if resolver.id == id {
+			return resolver
+		}
+	}
+	return nil
+}
+
+// recordStatus reports whether the sender is a resolver.
+func (t *sourceTable) recordStatus(now time.Duration, from cluster.NodeID, status *protocol.FeedStatus) bool {
+	sender := t.find(from)
+	if sender == nil {
+		return false
+	}
+	sender.position, sender.expiry = status.Position, now+silenceTimeout
+	if status.HasCaughtUp && !t.hasStartPosition {
+		t.startPosition, t.hasStartPosition = status.Position, true
+	}
+	return true
+}
+
+func (t *sourceTable) getBestPosition(now time.Duration) (position uint64) {
+	for _, resolver := range t.resolvers {
+		if resolver.isResponsive(now) {
+			position = max(position, resolver.position)
+		}
+	}
+	return position
+}
+
+func (t *sourceTable) tick(now time.Duration) {
+	best := t.getBestPosition(now)
+	for _, resolver := range t.resolvers {
+		if resolver.position >= resolver.lagTarget {
+			resolver.lagTarget, resolver.lagDeadline = best, now+lagTimeout
+		}
+		if !resolver.isHealthy(now) {
+			resolver.stableTime = now + returnDelay
+		}
+		resolver.lagTarget = min(resolver.lagTarget, best)
+	}
+	t.disagreements = slices.DeleteFunc(t.disagreements, func(d disagreement) bool { return now >= d.expiry || t.find(d.resolver) == nil })
+}
+
+// chooseSource returns the resolver for a stream at head that now uses current, or 0 if there is none.
+func (t *sourceTable) chooseSource(now time.Duration, current cluster.NodeID, head change.Head) cluster.NodeID {
+	chosen, bestRank := cluster.NodeID(0), 0
+	for _, resolver := range t.resolvers {
+		rank, isHealthy := 0, resolver.isHealthy(now)
+		switch {
+		case t.disagrees(resolver.id, head):
+		case isHealthy && (resolver.id == current || now >= resolver.stableTime):
+			rank = 4
+		case isHealthy:
+			rank = 3
+		case resolver.id == current:
+			rank = 2
+		case resolver.isResponsive(now):
+			rank = 1
+		}
+		if rank > bestRank {
+			chosen, bestRank = resolver.id, rank
+		}
+	}
+	return chosen
+}
+
+func (t *sourceTable) disagrees(resolver cluster.NodeID, head change.Head) bool {
+	return slices.ContainsFunc(t.disagreements, func(d disagreement) bool { return d.resolver == resolver && d.head == head })
+}
+
+// recordDisagreement reports whether a majority of the resolvers now disagrees with head.
+func (t *sourceTable) recordDisagreement(now time.Duration, resolver cluster.NodeID, head change.Head) (isOutvoted bool) {
+	if !t.disagrees(resolver, head) {
+		t.disagreements = append(t.disagreements, disagreement{resolver, head, now + disagreementLifetime})
+	}
+	voteCount := 0
+	for _, voter := range t.resolvers {
+		if t.disagrees(voter.id, head) {
+			voteCount++
+		}
+	}
+	return 2*voteCount > len(t.resolvers)
+}

@@ -1,0 +1,158 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+const (
+	// A message that was sent and has not come within the loss timeout is requested again.
+	// The timeout doubles, because a large message on a slow network looks the same.
+	minLossTimeout, maxLossTimeout = 150 * time.Millisecond, 5 * time.Second
+	// maxWaitingCount messages wait for an earlier one, or for capacity. The flow control bounds their bytes.
+	maxWaitingCount = 4096
+)
+
+// streamPlan is what a stream carries.
+type streamPlan struct {
+	// head is the last consumed position. Each of slots is at head.
+	head  change.Head
+	slots cluster.SlotSet
+	// through, if not 0, is the position at which more slots join.
+	through uint64
+}
+
+type waitingMessage struct {
+	*protocol.Feed
+	sender cluster.NodeID
+}
+
+// stream is the receiving end of one lane.
+type stream struct {
+	streamPlan
+	// source is 0 while the stream is stopped.
+	source cluster.NodeID
+	// The IDs from firstID through id have had the same plan, so a late message of any of them is usable.
+	firstID, id uint64
+	// waiting is sorted by After.Position.
+	waiting             []waitingMessage
+	unacknowledgedBytes int
+	// lossDeadline is 0 unless the source has sent positions after head.
+	lossDeadline, lossTimeout time.Duration
+}
+
+func (s *stream) recordProgress(now time.Duration, progress protocol.StreamProgress) {
+	if s.source != 0 && progress.ID == s.id && progress.SentPosition > s.head.Position && s.lossDeadline == 0 {
+		s.lossDeadline = now + s.lossTimeout
+	}
+}
+
+func (s *stream) hasLostMessage(now time.Duration) bool {
+	return s.lossDeadline != 0 && now >= s.lossDeadline && !s.hasNextMessage()
+}
+
+func (s *stream) hasNextMessage() bool {
+	return len(s.waiting) > 0 && s.waiting[0].After.Position <= s.head.Position
+}
+
+func (s *stream) addMessage(message waitingMessage) {
+	index := len(s.waiting)
+	for index > 0 && s.waiting[index-1].After.Position > message.After.Position {
+		index--
+	}
+	if s.waiting = slices.Insert(s.waiting, index, message); len(s.waiting) > maxWaitingCount {
+		s.waiting = slices.Delete(s.waiting, maxWaitingCount, len(s.waiting))
+	}
+}
+
+// restartStream requests the positions after the stream's head from source, under a new ID.
+func (m *Machine) restartStream(restarted *stream, source cluster.NodeID) {
+	for _, id := range []cluster.NodeID{restarted.source, source} {
+		if affected := m.sources.find(id); affected != nil {
+			affected.nextWatch = 0
+		}
+	}
+	restarted.id++
+	restarted.source, restarted.waiting, restarted.lossDeadline = source, nil, 0
+}
+
+func (m *Machine) stopStream(stopped *stream) {
+	if stopped.source != 0 {
+		m.restartStream(stopped, 0)
+	}
+}
+
+// runStream restarts a lane if its plan or its best source has changed.
+func (m *Machine) runStream(now time.Duration, lane int, plan streamPlan) {
+	current := &m.streams[lane]
+	source := m.sources.chooseSource(now, current.source, plan.head)
+	if plan != current.streamPlan || current.source == 0 {
+		m.restartStream(current, source)
+		current.streamPlan, current.firstID, current.lossTimeout = plan, current.id, minLossTimeout
+	} else if source != current.source {
+		m.restartStream(current, source)
+	}
+}
+
+func (m *Machine) handleFeed(now time.Duration, from cluster.NodeID, message *protocol.Feed) {
+	sender := m.sources.find(from)
+	if sender == nil {
+		return
+	}
+	sender.position, sender.expiry = max(sender.position, message.Through.Position), now+silenceTimeout
+	for lane := range m.streams {
+		if current := &m.streams[lane]; current.source != 0 && current.firstID <= message.Stream && message.Stream <= current.id {
+			current.addMessage(waitingMessage{message, from})
+			m.consumeMessages(now, lane)
+		}
+	}
+}
+
+func (m *Machine) consumeMessages(now time.Duration, lane int) {
+	current := &m.streams[lane]
+	for current.hasNextMessage() && (lane == protocol.LiveLane || m.config.Host.HasCapacity(lane)) {
+		next := current.waiting[0]
+		current.waiting = slices.Delete(current.waiting, 0, 1)
+		switch {
+		case next.After == current.head:
+			m.consumeMessage(now, lane, next.Feed)
+		case next.After.Position == current.head.Position:
+			m.handleDisagreement(now, next.sender, current.head)
+		case next.Through.Position > current.head.Position && next.Stream == current.id:
+			// An earlier stream's message ended inside this one, and a message cannot be split.
+			m.restartStream(current, current.source)
+		}
+	}
+}
+
+func (m *Machine) consumeMessage(now time.Duration, lane int, message *protocol.Feed) {
+	current, host := &m.streams[lane], m.config.Host
+	current.head, current.lossDeadline, current.lossTimeout = message.Through, 0, minLossTimeout
+	if current.unacknowledgedBytes += message.GetPayloadSize(); current.unacknowledgedBytes >= protocol.FeedWindowBytes/4 {
+		m.sources.find(current.source).nextWatch = 0
+	}
+	needsPlan := message.Through.Position == current.through
+	switch {
+	case current.slots.IsEmpty():
+	case lane == protocol.LiveLane && !host.HasCapacity(lane):
+		// The slots fall behind, so that a slow disk delays no outcome.
+		needsPlan = true
+	default:
+		host.AppendRows(current.slots, message)
+		for slot := range current.slots.All() {
+			m.slots.heads[slot] = message.Through
+		}
+	}
+	if lane == protocol.LiveLane {
+		host.DeliverOutcomes(message)
+	} else if message.Through.Position >= m.streams[protocol.LiveLane].head.Position {
+		needsPlan = true
+	}
+	if needsPlan {
+		m.planStreams(now)
+	}
+}
