@@ -41,7 +41,7 @@ type replica struct {
 	// isTickingSlowly means that runTicker must be woken when the machine becomes busy.
 	isTickingSlowly        bool
 	hasChanges, becameBusy chan struct{}
-	headRound              index.Watermark
+	headRound              wakeup.Watermark
 }
 
 func newReplica(ctx context.Context, s *service, opened *index.Index, restored index.Restored) *replica {

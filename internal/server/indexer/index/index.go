@@ -49,7 +49,7 @@ type Index struct {
 	diffs        *lru.Cache[diffKey, []pathVersions]
 
 	// published is the last readable position; committed the last in Pebble.
-	published, committed Watermark
+	published, committed wakeup.Watermark
 	// hasWork wakes the writer; isAwaited ends its wait for a larger batch.
 	hasWork, isAwaited chan struct{}
 

@@ -1,4 +1,4 @@
-package index
+package wakeup
 
 import (
 	"context"
@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 )
 
-// Watermark is an increasing number that goroutines can wait for. Advancing it
+// Watermark is a number that goroutines can wait for. Advancing it
 // wakes only the waiters whose target it reaches.
 type Watermark struct {
 	value atomic.Uint64
@@ -31,7 +31,18 @@ func (w *Watermark) Advance(value uint64) {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.value.Store(max(value, w.Get()))
+	w.storeValue(max(value, w.Get()))
+}
+
+// Set is Advance, except that it may also lower the value.
+func (w *Watermark) Set(value uint64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.storeValue(value)
+}
+
+func (w *Watermark) storeValue(value uint64) {
+	w.value.Store(value)
 	for len(w.waiters) > 0 && w.waiters[0].target <= value {
 		close(w.waiters[0].reached)
 		w.waiters = w.waiters[1:]
