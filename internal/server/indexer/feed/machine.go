@@ -68,8 +68,8 @@ type Machine struct {
 	copies  copyTable
 	streams [protocol.LaneCount]stream
 	// isStarted is set once the live stream has a head.
-	isStarted     bool
-	divergedCount uint64
+	isStarted      bool
+	discardedCount uint64
 }
 
 // New returns a machine that resumes from config.Heads.
@@ -187,8 +187,8 @@ type Status struct {
 	AssignedSlots, CurrentSlots, CopyingSlots cluster.SlotSet
 	// DisagreeingResolver, if not 0, has recently had other hashes than this indexer.
 	DisagreeingResolver cluster.NodeID
-	// DivergedCount counts the slots that were discarded because a majority of the resolvers disagreed.
-	DivergedCount uint64
+	// DiscardedCount counts the slots that were damaged, or that a majority of the resolvers contradicted.
+	DiscardedCount uint64
 }
 
 // GetStatus returns the machine's progress.
@@ -199,7 +199,7 @@ func (m *Machine) GetStatus(now time.Duration) Status {
 		Position: live.head.Position, ResolverPosition: m.sources.getBestPosition(now), HasSource: source != nil && source.isResponsive(now),
 		StartPosition: m.sources.startPosition, HasStartPosition: m.sources.hasStartPosition, HasAssignment: m.view != nil && m.view.Version > 0,
 		AssignedSlots: m.slots.assigned, CurrentSlots: m.slots.current.Intersect(m.slots.assigned), CopyingSlots: m.copies.slots,
-		DivergedCount: m.divergedCount,
+		DiscardedCount: m.discardedCount,
 	}
 	if len(m.sources.disagreements) > 0 {
 		status.DisagreeingResolver = m.sources.disagreements[0].resolver

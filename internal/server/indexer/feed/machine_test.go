@@ -95,12 +95,12 @@ func TestOnlyAMajorityOfResolversDiscardsASlot(t *testing.T) {
 		s := newSimulation(t, 1, 100, fourSlots, map[cluster.Slot]change.Head{0: makeHead(100, 7), 1: makeHead(100, 0)})
 		s.changesPerStep = changesPerStep
 		s.requireConvergence()
-		require.EqualValues(t, 1, s.machine.GetStatus(s.now).DivergedCount)
+		require.EqualValues(t, 1, s.machine.GetStatus(s.now).DiscardedCount)
 	}
 	s := startCurrentSimulation(t)
 	s.resolvers[s.machine.streams[protocol.LiveLane].source-1].history = 7
 	s.requireConvergence()
-	require.Zero(t, s.machine.GetStatus(s.now).DivergedCount)
+	require.Zero(t, s.machine.GetStatus(s.now).DiscardedCount)
 }
 
 func TestOldCommittedViewCostsNoSlot(t *testing.T) {

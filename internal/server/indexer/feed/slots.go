@@ -88,6 +88,7 @@ func (m *Machine) DiscardSlots(now time.Duration, slots cluster.SlotSet) {
 	for slot := range m.getIdleSlots().Intersect(slots).All() {
 		m.config.Host.DropSlot(slot)
 		m.createSlot(slot)
+		m.discardedCount++
 	}
 	m.planStreams(now)
 }
@@ -109,7 +110,6 @@ func (m *Machine) handleDisagreement(now time.Duration, resolver cluster.NodeID,
 	var diverged cluster.SlotSet
 	if m.sources.recordDisagreement(now, resolver, head) {
 		diverged = m.slots.planFrom(m.getIdleSlots(), head).slots
-		m.divergedCount += uint64(diverged.Len())
 		m.isStarted = m.isStarted && m.streams[protocol.LiveLane].head != head
 		// A peer may have followed the same resolver.
 		m.copies.resumeTime = now + maxCopyBackoff
