@@ -11,9 +11,9 @@ import (
 // Messages that carry the resolved history from a resolver to an indexer.
 
 func init() {
-	register[WatchFeed](120)
-	register[FeedStatus](121)
-	register[Feed](122)
+	register[WatchFeed](130)
+	register[FeedStatus](131)
+	register[Feed](132)
 }
 
 // An indexer has at most one stream in each lane.

@@ -1,0 +1,59 @@
+# Indexers own slots, and follow a feed
+
+## Problem
+
+At 1a5332c every indexer resolved and stored every change, and a read took up to four exchanges. With the documented sizing the
+cluster held 10,000 edits/s, and had a p99 of 8 to 10 s at 20,000. More indexers added read capacity only until each was
+busy with the writes alone.
+
+## Roofline of one indexer
+
+These are estimates, made before the code. The burst has 60,000 saves/s. A fifth of them touch 6 files on average, so there are
+120,000 puts and 120,000 reads a second. 24 indexers of 2 cores form 12 groups of two, so each ingests 1/12 and serves 1/24.
+A network message is taken to cost 30 µs on the tunnelled test network, which spent a core on 16,000 round trips a second.
+
+| Work | Per second | Each | Cores |
+| --- | --- | --- | --- |
+| reads: request and response | 5,000 | 60 µs | 0.30 |
+| reads: lookup, and TLS for 17 KB | 5,000 | 35 µs | 0.18 |
+| outcomes to agents | 2,500 | 30 µs | 0.08 |
+| feed messages | 1,000 | 30 µs | 0.03 |
+| compact outcomes of all changes | 60,000 | 0.1 µs | 0.01 |
+| rows: memory table, layer and snapshots | 15,000 | 6 µs | 0.09 |
+| content: pull and write, about 1 KB | 10,000 | 5 µs | 0.05 |
+| one build of 50,000 files a second | 2,100 | 15 µs | 0.03 |
+| total, before garbage collection | | | 0.77 of 2 |
+
+It sends 85 MB/s. Two costs would break this budget, and the design avoids both:
+
+- Decoding and hashing each ingested version: 10,000 × 55 KB is 550 MB/s, about half a core. Content stays encoded.
+- Fetching content for each read: another 60 µs here, and 60 µs on a log server. That is 14 cores in the cluster.
+
+The only term that does not shrink with more groups is the compact outcomes, at 0.01 cores.
+
+## Decisions
+
+**Outcomes of all changes go to every indexer.** The alternative was to tell the resolver which agents subscribe where. That makes
+the feed depend on state that changes with each connection, and a failover would have to move it. With all outcomes, the feed
+is a function of the history, the slots and a position, so any resolver can continue it.
+
+**Two streams, not one.** With a single stream, an indexer that gets a new slot would rewind, and deliver no outcome until it had
+caught up. The live stream starts at a resolver's head and never waits: when the store is full, the slots leave it and catch up later.
+
+**Slots join a stream only at the same head.** The first design let a message overlap a slot's position, and skipped the rows that the slot had.
+Then the hashes at the slot's position are never compared, and rows from a diverged resolver would stay unnoticed. A stream now ends
+exactly where the next slots wait (`FeedStream.Through`), and continues under a new ID. That costs a round trip for each distinct head.
+
+**The catch-up starts near the head.** Starting at the lowest slot reads the history once, but then one damaged slot keeps all
+others unreadable for a whole replay. Starting at the highest reads it up to 128 times. One pass takes the slots within 8 times the least lag.
+
+**One rule covers a paused, a cut-off and a replaying resolver.** Each indexer probes every resolver each 50 ms, and leaves one that lacks
+a position which another reported 100 ms ago. A timeout on silence alone would miss a resolver that responds but gets no cuts.
+The indexer's own lag is no criterion, because changing the source would then add work under overload.
+
+**Content is pulled every 50 ms, not every second.** A popular file is read within a second of each edit, so with pulls a second apart most
+such reads would fetch. The interval also bounds the time in which a shard's outage can make a delta unreadable. It grows with the number
+of shards, so that one indexer makes at most 200 such calls a second.
+
+**The groups derived from a list of indexers are pairs.** Each member ingests all of its group's rows and content, so triples cost half as much again,
+and everything in a slot can be recomputed.
