@@ -74,6 +74,15 @@ func (r *syncRun) applyBatch(ctx context.Context, updates []update) error {
 			return err
 		}
 	}
+	changed := slices.Concat(deletions, writes)
+	if !r.wasEmpty {
+		if err := r.recordFormerRules(changed); err != nil {
+			return err
+		}
+	}
+	if r.formerRules, _, err = r.loadLocalRules(); err != nil {
+		return err
+	}
 	// Deletions come first: a file may become a directory, or the reverse.
 	if err := r.processUpdates(ctx, deletions, r.deleteFile); err != nil {
 		return err
@@ -87,7 +96,22 @@ func (r *syncRun) applyBatch(ctx context.Context, updates []update) error {
 	if err := r.installStagedFiles(ctx, writes); err != nil {
 		return err
 	}
+	if err := r.flushUpdates(changed); err != nil {
+		return err
+	}
 	return r.commitBatch(updates)
+}
+
+// flushUpdates must precede the commit of the updates' records. A file that is less
+// durable than its record would pass for a local edit after a power loss.
+func (c *Checkout) flushUpdates(updates []*update) error {
+	var paths []string
+	for _, current := range updates {
+		if current.blockReason == "" {
+			paths = append(paths, current.target.Path)
+		}
+	}
+	return localfs.FlushPaths(c.root, paths)
 }
 
 // classifyUpdates loads the bases, and returns the updates that need work in the directory.

@@ -42,16 +42,29 @@ type LocalChanges struct {
 
 // ListChanges finds the local edits, without the network. It reads only files whose signature has changed.
 func (c *Checkout) ListChanges(ctx context.Context) (*LocalChanges, error) {
+	return c.scanPaths(ctx, nil, nil)
+}
+
+// scanPaths is ListChanges with the scanner's selectedPaths and includedPaths.
+func (c *Checkout) scanPaths(ctx context.Context, selectedPaths, includedPaths []string) (*LocalChanges, error) {
 	if target := c.metadata.SyncTarget; target != nil {
 		return nil, fmt.Errorf("the sync to position %d was interrupted; finish it with `cutlog sync --at %[1]d`", target.Position)
+	}
+	// An interrupted command may have changed the rules already.
+	if _, err := c.withholdExposedPaths(); err != nil {
+		return nil, err
 	}
 	startTime, err := c.readFileSystemClock()
 	if err != nil {
 		return nil, err
 	}
-	scan := &scanner{Checkout: c, prefixes: c.GetSettings().Prefixes, startTime: startTime, refreshed: map[string]record{}}
+	scan := &scanner{
+		Checkout: c, prefixes: c.GetSettings().Prefixes, selectedPaths: selectedPaths, includedPaths: includedPaths,
+		startTime: startTime, refreshed: map[string]record{},
+	}
 	err = c.viewState(func(state *transaction) error {
-		scan.conflicts, scan.ancestorIgnoreFiles = state.readBucket(conflictsBucket), state.readBucket(ignoresBucket)
+		scan.conflicts, scan.ancestorRules = state.readBucket(conflictsBucket), state.readBucket(ancestorRulesBucket)
+		scan.withheld = state.readBucket(withheldBucket)
 		return nil
 	})
 	if err != nil {
@@ -67,6 +80,7 @@ func (c *Checkout) ListChanges(ctx context.Context) (*LocalChanges, error) {
 
 // storeFindings records the new signatures, and forgets the conflicts at paths that no longer have an edit.
 func (s *scanner) storeFindings() error {
+	maps.DeleteFunc(s.conflicts, func(path, _ string) bool { return !s.isPathSelected(path) })
 	for _, edit := range s.changes.Files {
 		delete(s.conflicts, edit.Path)
 	}

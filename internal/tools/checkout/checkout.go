@@ -8,7 +8,6 @@ package checkout
 
 import (
 	"cmp"
-	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -19,9 +18,7 @@ import (
 	"time"
 
 	"go.etcd.io/bbolt"
-	bolterrors "go.etcd.io/bbolt/errors"
 
-	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitignore"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
@@ -45,6 +42,8 @@ type Checkout struct {
 type Settings struct {
 	// Servers are the gateway URLs of the cluster.
 	Servers []string
+	// HistoryID identifies the cluster's history. The first sync records it.
+	HistoryID string
 	// Agent saves by default. If it is empty, Create generates a unique name.
 	Agent string
 	// Prefixes limit the checkout to these directories. None means the whole tree.
@@ -69,16 +68,28 @@ func Create(directory string, settings Settings) (*Checkout, error) {
 	}
 	err = checkout.loadMetadata()
 	if errors.Is(err, errNoMetadata) {
-		checkout.metadata = initial
-		err = checkout.updateState(func(*transaction) error { return nil })
+		checkout.metadata, err = initial, nil
 	} else if err == nil && (checkout.GetPosition() != 0 || !slices.EqualFunc(checkout.metadata.Prefixes, initial.Prefixes, slices.Equal)) {
 		err = fmt.Errorf("%s is already a checkout; run `cutlog sync` inside it", directory)
+	}
+	if err == nil {
+		err = checkout.setServers(settings)
 	}
 	if err != nil {
 		checkout.Close()
 		return nil, err
 	}
 	return checkout, nil
+}
+
+func (c *Checkout) setServers(settings Settings) error {
+	if err := c.checkHistoryID(settings.HistoryID); err != nil {
+		return err
+	}
+	if err := c.updateState(func(state *transaction) error { state.Servers = settings.Servers; return nil }); err != nil {
+		return err
+	}
+	return c.writeOrigin()
 }
 
 func buildInitialMetadata(settings Settings) (metadata, error) {
@@ -156,51 +167,14 @@ func Open(directory string) (*Checkout, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := checkout.loadMetadata(); err != nil {
+	if err = checkout.loadMetadata(); err == nil {
+		err = checkout.writeOrigin()
+	}
+	if err != nil {
 		checkout.Close()
 		return nil, err
 	}
 	return checkout, nil
-}
-
-// resolveDirectory returns the absolute path of directory, without symlinks.
-func resolveDirectory(directory string) (string, error) {
-	absolute, err := filepath.Abs(directory)
-	if err != nil {
-		return "", err
-	}
-	return filepath.EvalSymlinks(absolute)
-}
-
-func findRoot(directory string) (string, error) {
-	start, err := resolveDirectory(directory)
-	if err != nil {
-		return "", err
-	}
-	for candidate := start; ; candidate = filepath.Dir(candidate) {
-		if _, err := os.Lstat(filepath.Join(candidate, stateFile)); err == nil {
-			return candidate, nil
-		}
-		if candidate == filepath.Dir(candidate) {
-			return "", fmt.Errorf("%s is not inside a checkout; create one with `cutlog checkout DIRECTORY`", start)
-		}
-	}
-}
-
-func openDatabase(directory string) (*Checkout, error) {
-	root, err := os.OpenRoot(directory)
-	if err != nil {
-		return nil, err
-	}
-	database, err := bbolt.Open(stateFile, 0o666, &bbolt.Options{Timeout: lockTimeout, NoGrowSync: true, OpenFile: root.OpenFile})
-	if errors.Is(err, bolterrors.ErrTimeout) {
-		err = fmt.Errorf("another command has held its lock for %s", lockTimeout)
-	}
-	if err != nil {
-		root.Close()
-		return nil, fmt.Errorf("open %s: %w", filepath.Join(directory, stateFile), err)
-	}
-	return &Checkout{root: root, database: database}, nil
 }
 
 // Close releases the lock.
@@ -211,42 +185,9 @@ func (c *Checkout) GetPosition() uint64 { return c.metadata.Head.Position }
 
 // GetSettings returns the checkout's settings. The whole tree is the prefix "".
 func (c *Checkout) GetSettings() Settings {
-	settings := Settings{Servers: c.metadata.Servers, Agent: c.metadata.Agent}
+	settings := Settings{Servers: c.metadata.Servers, HistoryID: c.metadata.HistoryID, Agent: c.metadata.Agent}
 	for _, prefix := range c.metadata.Prefixes {
 		settings.Prefixes = append(settings.Prefixes, string(prefix))
 	}
 	return settings
-}
-
-// ConvertToStorePath converts a path that is absolute or relative to the working
-// directory, for a checkout from Open. The checkout's root is "".
-func (c *Checkout) ConvertToStorePath(localPath string) (string, error) {
-	if !filepath.IsAbs(localPath) {
-		workingDirectory, err := resolveDirectory(".")
-		if err != nil {
-			return "", err
-		}
-		localPath = filepath.Join(workingDirectory, localPath)
-	}
-	path, err := filepath.Rel(c.root.Name(), localPath)
-	if err != nil || !filepath.IsLocal(path) {
-		return "", fmt.Errorf("%s is outside the checkout %s", localPath, c.root.Name())
-	}
-	if path == "." {
-		return "", nil
-	}
-	return path, nil
-}
-
-// verifyCluster refuses a cluster with another history, in which the bases' versions mean other content.
-func (c *Checkout) verifyCluster(ctx context.Context, store *client.Client) error {
-	expected := cmp.Or(c.metadata.SyncTarget, &c.metadata.Head)
-	if expected.Position == 0 {
-		return nil
-	}
-	actual, err := store.NewSnapshot(expected.Position).GetHead(ctx)
-	if errors.Is(err, client.ErrPositionNotPublished) || err == nil && actual != *expected {
-		return fmt.Errorf("the checkout was made from another cluster: this one has no position %d with history hash %s", expected.Position, expected.HistoryHash)
-	}
-	return err
 }

@@ -2,8 +2,12 @@ package checkout
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
 	"fmt"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
@@ -17,7 +21,10 @@ const (
 	displacedDirectory = localfs.StateDirectory + "/displaced"
 	// displacedGracePeriod exceeds the time for which a thread can stall inside open(2).
 	displacedGracePeriod = 10 * time.Second
-	maxEncodedPathBytes  = 160
+	// maxDisplacedPathBytes keeps a name, with its base64 path, within 255 bytes.
+	maxDisplacedPathBytes = 120
+	// base64Marker cannot occur in the percent-encoded paths of format version 1.
+	base64Marker = ","
 )
 
 // inspectDisplacedFile returns the file that has just moved from the tree to currentPath, and
@@ -36,14 +43,37 @@ func (r *syncRun) inspectDisplacedFile(currentPath string, expected fileState) (
 	return found, blockReason, err
 }
 
+// displacedName is the name of a file in displacedDirectory.
+type displacedName struct {
+	expectedSHA256, id, path string
+}
+
+// String encodes the end of the path, so that the name matches no pattern that selects source files.
+func (n displacedName) String() string {
+	path := n.path[max(len(n.path)-maxDisplacedPathBytes, 0):]
+	return n.expectedSHA256 + "-" + n.id + "-" + base64Marker + base64.RawURLEncoding.EncodeToString([]byte(path))
+}
+
+func parseDisplacedName(name string) (parsed displacedName, ok bool) {
+	fields := strings.SplitN(name, "-", 3)
+	if len(fields) != 3 || len(fields[0]) != hex.EncodedLen(sha256.Size) {
+		return parsed, false
+	}
+	// The path serves only a warning, so a file whose path does not decode is still swept.
+	path, _ := url.PathUnescape(fields[2])
+	if encoded, isBase64 := strings.CutPrefix(fields[2], base64Marker); isBase64 {
+		decoded, _ := base64.RawURLEncoding.DecodeString(encoded)
+		path = string(decoded)
+	}
+	return displacedName{fields[0], fields[1], path}, true
+}
+
 // createDisplacedPath returns a new path that records the time, the expected content and the end of path.
 func (r *syncRun) createDisplacedPath(path string, expected fileState) (string, error) {
 	r.displacedCount.Add(1)
-	for len(url.PathEscape(path)) > maxEncodedPathBytes {
-		path = path[(len(path)+3)/4:]
-	}
 	directory := fmt.Sprintf("%s/%d", displacedDirectory, time.Now().Unix())
-	return fmt.Sprintf("%s/%x-%s-%s", directory, expected.sha256[:], rand.Text(), url.PathEscape(path)), r.root.MkdirAll(directory, 0o777)
+	name := displacedName{hex.EncodeToString(expected.sha256[:]), rand.Text(), path}
+	return directory + "/" + name.String(), r.root.MkdirAll(directory, 0o777)
 }
 
 // retireFile disposes of the former file of path, which is at currentPath and had the state expected.

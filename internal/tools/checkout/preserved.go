@@ -1,18 +1,24 @@
 package checkout
 
 import (
+	"encoding/hex"
 	"errors"
 	"strings"
+	"time"
 
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
 const (
-	// preservedDirectory holds the edits that cannot return to their path. Nothing empties it.
+	// preservedDirectory holds the edits that cannot return to their path. Only the user deletes those.
 	preservedDirectory = localfs.StateDirectory + "/preserved"
 	// unreportedDirectory holds the warning for each preserved file until it has been
 	// printed, so that it survives a sync that is killed or fails.
 	unreportedDirectory = localfs.StateDirectory + "/unreported"
+	// reportedDirectory holds the warnings that have been printed, for as long as their files exist.
+	reportedDirectory = localfs.StateDirectory + "/reported"
+	// uneditedRetention is how long a file stays preserved only because it may have a writer, while it equals a stored version.
+	uneditedRetention = 24 * time.Hour
 )
 
 // preserveFile moves a local version of path from currentPath to preservedPath, and queues a warning.
@@ -27,24 +33,74 @@ func (r *syncRun) preserveFile(path, currentPath, preservedPath, reason string) 
 	return r.root.Rename(currentPath, preservedPath)
 }
 
-// listUnreportedFiles returns the queued warnings whose preserved file exists.
-func (r *syncRun) listUnreportedFiles() (preserved []Omission, err error) {
-	entries, err := r.listDirectory(unreportedDirectory)
+// describePreservedFile uses the file's warning, which format version 1 deleted once it was printed.
+func (c *Checkout) describePreservedFile(name string) Omission {
+	preservedPath := preservedDirectory + "/" + name
+	for _, directory := range []string{unreportedDirectory, reportedDirectory} {
+		warning, _ := c.root.ReadFile(directory + "/" + name)
+		if path, reason, ok := strings.Cut(string(warning), "\x00"); ok {
+			return Omission{path, reason + "; that version is in " + preservedPath}
+		}
+	}
+	return Omission{preservedPath, "it is a local version that could not return to its path"}
+}
+
+func (c *Checkout) isPreserved(name string) bool {
+	_, err := c.root.Lstat(preservedDirectory + "/" + name)
+	return !localfs.IsAbsent(err)
+}
+
+// describePreservedFiles describes each preserved file whose name is in directory.
+func (c *Checkout) describePreservedFiles(directory string) (preserved []Omission, err error) {
+	entries, err := c.listDirectory(directory)
 	for _, entry := range entries {
-		name := entry.Name()
-		preservedPath := preservedDirectory + "/" + name
-		if _, err := r.root.Lstat(preservedPath); localfs.IsAbsent(err) {
-			continue
+		if c.isPreserved(entry.Name()) {
+			preserved = append(preserved, c.describePreservedFile(entry.Name()))
 		}
-		warning, err := r.root.ReadFile(unreportedDirectory + "/" + name)
-		if err != nil {
-			return nil, err
-		}
-		path, reason, _ := strings.Cut(string(warning), "\x00")
-		preserved = append(preserved, Omission{path, reason + "; that version is in " + preservedPath})
 	}
 	return preserved, err
 }
 
+func (c *Checkout) listUnreportedFiles() ([]Omission, error) {
+	return c.describePreservedFiles(unreportedDirectory)
+}
+
+// ListPreservedFiles describes the local versions that are in the state directory until the user deletes them.
+func (c *Checkout) ListPreservedFiles() ([]Omission, error) {
+	return c.describePreservedFiles(preservedDirectory)
+}
+
 // MarkPreservedFilesReported stops later syncs from repeating SyncResult.Preserved.
-func (c *Checkout) MarkPreservedFilesReported() error { return c.root.RemoveAll(unreportedDirectory) }
+func (c *Checkout) MarkPreservedFilesReported() error {
+	entries, err := c.listDirectory(unreportedDirectory)
+	for _, entry := range entries {
+		name := "/" + entry.Name()
+		err = errors.Join(err, c.root.MkdirAll(reportedDirectory, 0o777), c.root.Rename(unreportedDirectory+name, reportedDirectory+name))
+	}
+	return err
+}
+
+// prunePreservedFiles deletes the files that are unedited after uneditedRetention, and the warnings of deleted files.
+func (c *Checkout) prunePreservedFiles(now time.Time) error {
+	warnings, err := c.listDirectory(reportedDirectory)
+	for _, warning := range warnings {
+		name := warning.Name()
+		if info, statErr := warning.Info(); statErr == nil && now.Sub(info.ModTime()) > uneditedRetention && c.isPreservedFileUnedited(name) {
+			err = errors.Join(err, c.root.Remove(preservedDirectory+"/"+name))
+		}
+		if !c.isPreserved(name) {
+			err = errors.Join(err, c.root.Remove(reportedDirectory+"/"+name))
+		}
+	}
+	return err
+}
+
+// isPreservedFileUnedited reports whether name ends with the SHA-256 of the file's content.
+func (c *Checkout) isPreservedFileUnedited(name string) bool {
+	_, expectedSHA256, hasHash := strings.Cut(name, "-")
+	if !hasHash {
+		return false
+	}
+	found, err := inspectFile(c.root, preservedDirectory+"/"+name, &record{})
+	return err == nil && hex.EncodeToString(found.sha256[:]) == expectedSHA256
+}

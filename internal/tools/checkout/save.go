@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
@@ -24,6 +23,8 @@ type SaveOptions struct {
 	Paths []string
 	// ResolvedPaths are files and directories whose conflicts are resolved by their local state.
 	ResolvedPaths []string
+	// IncludedPaths are files and directories whose withheld files are saved too.
+	IncludedPaths []string
 }
 
 // SaveResult describes a save that had no error.
@@ -36,8 +37,6 @@ type SaveResult struct {
 	// Unresolved conflicts prevent the save.
 	Unresolved []Conflict
 	Skipped    []Omission
-	// UnknownPaths are those of SaveOptions.Paths that neither exist nor select a deletion.
-	UnknownPaths []string
 }
 
 // pendingSave is committed before a change is sent, so that its outcome can be found after a crash.
@@ -58,7 +57,7 @@ type preparedSave struct {
 
 // Save publishes the local edits as one atomic change. If the change loses, the edits and their bases stay as they are.
 func (c *Checkout) Save(ctx context.Context, store *client.Client, options SaveOptions) (*SaveResult, error) {
-	if err := c.verifyCluster(ctx, store); err != nil {
+	if err := c.VerifyHistory(ctx, store); err != nil {
 		return nil, err
 	}
 	recovered, err := c.ResolvePendingSave(ctx, store)
@@ -66,14 +65,17 @@ func (c *Checkout) Save(ctx context.Context, store *client.Client, options SaveO
 	if err != nil || recovered != nil && recovered.Status != client.StatusApplied {
 		return result, err
 	}
-	changes, err := c.ListChanges(ctx)
+	changes, err := c.scanPaths(ctx, options.Paths, options.IncludedPaths)
 	if err != nil {
 		return nil, err
 	}
-	result.UnknownPaths = c.listUnknownPaths(options.Paths, changes.Files)
-	edits := slices.DeleteFunc(changes.Files, func(edit LocalChange) bool {
-		return len(options.Paths) > 0 && !isSelected(edit.Path, options.Paths)
-	})
+	if err := c.checkSaveOptions(options, changes); err != nil {
+		return result, fmt.Errorf("nothing was saved: %w", err)
+	}
+	if err := c.releaseWithheldPaths(options.IncludedPaths, options.Paths); err != nil {
+		return nil, err
+	}
+	edits := changes.Files
 	result.Skipped, result.FileCount = changes.Skipped, len(edits)
 	for _, edit := range edits {
 		if edit.Conflict != "" && !isSelected(edit.Path, options.ResolvedPaths) {
@@ -89,17 +91,6 @@ func (c *Checkout) Save(ctx context.Context, store *client.Client, options SaveO
 	}
 	result.Receipt, err = c.sendChange(ctx, store, cmp.Or(options.Agent, c.metadata.Agent), prepared)
 	return result, err
-}
-
-func (c *Checkout) listUnknownPaths(paths []string, edits []LocalChange) []string {
-	return slices.DeleteFunc(slices.Clone(paths), func(path string) bool {
-		_, err := c.root.Lstat(cmp.Or(path, "."))
-		return err == nil || slices.ContainsFunc(edits, func(edit LocalChange) bool { return isAtOrBelow(edit.Path, path) })
-	})
-}
-
-func isSelected(path string, selection []string) bool {
-	return slices.ContainsFunc(selection, func(selected string) bool { return isAtOrBelow(path, selected) })
 }
 
 // checkLimits refuses an oversized change before any of its content is read.
@@ -166,6 +157,14 @@ func (c *Checkout) sendChange(ctx context.Context, store *client.Client, agentNa
 }
 
 func (c *Checkout) recordPendingSave(agent *client.Agent, prepared *preparedSave) error {
+	// A saved file that a power loss truncated or rolled back would pass for a new edit.
+	paths := make([]string, len(prepared.header.Operations))
+	for index, operation := range prepared.header.Operations {
+		paths[index] = operation.Path
+	}
+	if err := localfs.FlushPaths(c.root, paths); err != nil {
+		return err
+	}
 	return c.updateState(func(state *transaction) error {
 		state.PendingSave = &pendingSave{agent.Name(), agent.NextSequence(), prepared.header.ComputeRequestDigest(), agent.Epoch()}
 		for index, operation := range prepared.header.Operations {
@@ -202,7 +201,7 @@ func (c *Checkout) ResolvePendingSave(ctx context.Context, store *client.Client)
 	if pending == nil {
 		return nil, nil
 	}
-	if err := c.verifyCluster(ctx, store); err != nil {
+	if err := c.VerifyHistory(ctx, store); err != nil {
 		return nil, err
 	}
 	receipt, err := findReceipt(ctx, store, pending)

@@ -27,9 +27,13 @@ type scanner struct {
 	*Checkout
 	group    *errgroup.Group
 	prefixes []string
-	// conflicts and ancestorIgnoreFiles are their buckets, by path.
-	conflicts, ancestorIgnoreFiles map[string]string
-	startTime                      uint64
+	// selectedPaths limit the scan to these files and directories, unless there are none.
+	selectedPaths []string
+	// includedPaths are files and directories that are scanned even if they are withheld.
+	includedPaths []string
+	// conflicts, ancestorRules and withheld are their buckets, by path.
+	conflicts, ancestorRules, withheld map[string]string
+	startTime                          uint64
 
 	mutex   sync.Mutex
 	changes LocalChanges
@@ -56,8 +60,8 @@ type trackedChildren struct {
 }
 
 func (s *scanner) scanCheckout(ctx context.Context) error {
-	excludes, err := s.root.ReadFile(excludeFile)
-	if err != nil && !localfs.IsAbsent(err) {
+	excludes, err := s.readExcludeFile()
+	if err != nil {
 		return err
 	}
 	s.group, ctx = errgroup.WithContext(ctx)
@@ -68,10 +72,10 @@ func (s *scanner) scanCheckout(ctx context.Context) error {
 	return s.group.Wait()
 }
 
-func (s *scanner) listTrackedChildren(directory string) (trackedChildren, error) {
+func (c *Checkout) listTrackedChildren(directory string) (trackedChildren, error) {
 	children := trackedChildren{map[string]record{}, map[string]bool{}}
 	prefix := []byte(localfs.JoinPath(directory, ""))
-	return children, s.viewState(func(state *transaction) (err error) {
+	return children, c.viewState(func(state *transaction) (err error) {
 		cursor := state.records.Cursor()
 		for key, value := cursor.Seek(prefix); err == nil && key != nil && bytes.HasPrefix(key, prefix); {
 			name, _, isDirectory := strings.Cut(string(key[len(prefix):]), "/")
@@ -96,7 +100,7 @@ func (s *scanner) scanDirectory(ctx context.Context, directory *os.Root, scope s
 	if err != nil {
 		return fmt.Errorf("list %q: %w", scope.path, err)
 	}
-	if scope.path != "" && len(tracked.files)+len(tracked.directories) == 0 && (slices.Contains(names, ".git") || slices.Contains(names, localfs.StateDirectory)) {
+	if scope.path != "" && len(tracked.files)+len(tracked.directories) == 0 && slices.ContainsFunc(names, isRepositoryName) {
 		s.addSkipped(scope.path, "it is a nested git repository or checkout")
 		return nil
 	}
@@ -104,7 +108,7 @@ func (s *scanner) scanDirectory(ctx context.Context, directory *os.Root, scope s
 		return err
 	}
 	for _, name := range names {
-		if name == ".git" || name == localfs.StateDirectory {
+		if isRepositoryName(name) || len(s.selectedPaths) > 0 && !overlapsSelection(localfs.JoinPath(scope.path, name), s.selectedPaths) {
 			continue
 		}
 		if err := s.scanChild(ctx, directory, name, &scope, tracked); err != nil {
@@ -122,6 +126,11 @@ func (s *scanner) scanDirectory(ctx context.Context, directory *os.Root, scope s
 	return nil
 }
 
+// repositoryNames are the entries that make their directory a git repository or a checkout.
+var repositoryNames = []string{".git", localfs.StateDirectory}
+
+func isRepositoryName(name string) bool { return slices.Contains(repositoryNames, name) }
+
 func (s *scanner) loadIgnoreFile(directory *os.Root, scope *scanScope) error {
 	path := localfs.JoinPath(scope.path, gitignore.FileName)
 	content, err := localfs.ReadRegularFile(directory, gitignore.FileName)
@@ -129,7 +138,7 @@ func (s *scanner) loadIgnoreFile(directory *os.Root, scope *scanScope) error {
 		return fmt.Errorf("read %q: %w", path, err)
 	}
 	if content == nil {
-		content = []byte(s.ancestorIgnoreFiles[path])
+		content = []byte(s.ancestorRules[path])
 	}
 	scope.rules = scope.rules.Extend(scope.path, content)
 	return nil
@@ -166,6 +175,8 @@ func (s *scanner) scanChild(ctx context.Context, directory *os.Root, name string
 		s.addSkipped(path, "its name is reserved")
 	case !s.isInsidePrefixes(path, info.IsDir()):
 		s.addSkipped(path, "it is outside the checkout's prefixes")
+	case s.conflicts[path] == "" && isWithheld(path, s.withheld) && !overlapsSelection(path, s.includedPaths):
+		s.addSkipped(path, reasonWithheld)
 	case info.IsDir():
 		return s.scanSubdirectory(ctx, directory, name, scanScope{path, scope.rules, isIgnored})
 	case s.conflicts[path] != "":
@@ -218,6 +229,9 @@ func (s *scanner) compareFile(path string, base *record, local *localFile) {
 }
 
 func (s *scanner) addDeletedDirectory(directory string) error {
+	if len(s.selectedPaths) > 0 && !overlapsSelection(directory, s.selectedPaths) {
+		return nil
+	}
 	prefix := []byte(directory + "/")
 	return s.viewState(func(state *transaction) error {
 		cursor := state.records.Cursor()
@@ -232,7 +246,14 @@ func (s *scanner) addDeletedDirectory(directory string) error {
 	})
 }
 
+func (s *scanner) isPathSelected(path string) bool {
+	return len(s.selectedPaths) == 0 || isSelected(path, s.selectedPaths)
+}
+
 func (s *scanner) addChange(edit LocalChange) {
+	if !s.isPathSelected(edit.Path) {
+		return
+	}
 	if kind := ConflictKind(s.conflicts[edit.Path]); kind != ConflictMarkers || edit.hasMarkers {
 		edit.Conflict = kind
 	}

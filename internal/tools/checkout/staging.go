@@ -80,6 +80,14 @@ func (r *syncRun) installStagedFiles(ctx context.Context, writes []*update) erro
 }
 
 func (r *syncRun) commitIntents(staged []*update) error {
+	// Otherwise a power loss could keep an exchange, but not the content that it installed.
+	stagedPaths := make([]string, len(staged))
+	for index, u := range staged {
+		stagedPaths[index] = u.replacement.stagedPath
+	}
+	if err := localfs.FlushPaths(r.root, stagedPaths); err != nil {
+		return err
+	}
 	return r.updateState(func(state *transaction) error {
 		for _, u := range staged {
 			encoded := codec.Append(nil, &intent{*u.replacement, u.buildRecord(), string(u.conflict)})
@@ -154,7 +162,8 @@ func (r *syncRun) recoverStagedFiles() error {
 	cursor := localfs.NewCursor(r.root)
 	defer cursor.Close()
 	return r.updateState(func(state *transaction) error {
-		return state.drainBucket(stagedBucket, func(path string, encoded []byte) error {
+		var installedPaths []string
+		err := state.drainBucket(stagedBucket, func(path string, encoded []byte) error {
 			var committed intent
 			if err := codec.Decode(encoded, &committed); err != nil {
 				return err
@@ -170,7 +179,9 @@ func (r *syncRun) recoverStagedFiles() error {
 					return err
 				}
 			}
+			installedPaths = append(installedPaths, path)
 			return state.replaceRecord(path, &committed.record)
 		})
+		return errors.Join(err, localfs.FlushPaths(r.root, installedPaths))
 	})
 }

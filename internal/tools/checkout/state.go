@@ -1,9 +1,9 @@
 package checkout
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
-	"fmt"
 
 	"go.etcd.io/bbolt"
 
@@ -12,7 +12,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
-const stateFormatVersion = 1
+const stateFormatVersion = 2
 
 // The buckets of the state database. All but the first are keyed by path; docs/formats/checkout.md has the layouts.
 var (
@@ -27,10 +27,17 @@ var (
 	stagedBucket = []byte("staged")
 	// savingBucket holds the records that result if metadata.PendingSave applies.
 	savingBucket = []byte("saving")
-	// ignoresBucket holds the .gitignore files of the directories above a sparse checkout's prefixes.
-	ignoresBucket = []byte("ignores")
+	// ancestorRulesBucket holds the rule files of the directories above a sparse checkout's prefixes.
+	ancestorRulesBucket = []byte("ignores")
+	// formerRulesBucket holds what each local rule file contained before an unfinished sync or restore changed it.
+	formerRulesBucket = []byte("former_rules")
+	// withheldBucket holds the untracked paths that were ignored until a sync or a restore changed the rules.
+	withheldBucket = []byte("withheld")
 
-	allBuckets  = [][]byte{metadataBucket, recordsBucket, unalignedBucket, conflictsBucket, stagedBucket, savingBucket, ignoresBucket}
+	allBuckets = [][]byte{
+		metadataBucket, recordsBucket, unalignedBucket, conflictsBucket, stagedBucket, savingBucket,
+		ancestorRulesBucket, formerRulesBucket, withheldBucket,
+	}
 	metadataKey = []byte("metadata")
 )
 
@@ -40,6 +47,8 @@ type metadata struct {
 	FormatVersion int      `json:"format_version"`
 	Servers       []string `json:"servers"`
 	Agent         string   `json:"agent"`
+	// HistoryID is empty until the checkout has been verified against a cluster.
+	HistoryID string `json:"history_id,omitempty"`
 	// Prefixes are bytes, because JSON strings must be UTF-8.
 	Prefixes [][]byte `json:"prefixes"`
 	// Head is the position of the last complete sync.
@@ -108,13 +117,13 @@ func (c *Checkout) newTransaction(tx *bbolt.Tx) *transaction {
 }
 
 func (c *Checkout) viewState(read func(*transaction) error) error {
-	return c.database.View(func(tx *bbolt.Tx) error { return read(c.newTransaction(tx)) })
+	return c.runTransaction(c.database.View, func(tx *bbolt.Tx) error { return read(c.newTransaction(tx)) })
 }
 
 // updateState runs write as one atomic, flushed transaction.
 func (c *Checkout) updateState(write func(*transaction) error) error {
 	var state *transaction
-	err := c.database.Update(func(tx *bbolt.Tx) error {
+	err := c.runTransaction(c.database.Update, func(tx *bbolt.Tx) error {
 		for _, name := range allBuckets {
 			if _, err := tx.CreateBucketIfNotExists(name); err != nil {
 				return err
@@ -135,20 +144,6 @@ func (c *Checkout) updateState(write func(*transaction) error) error {
 		c.metadata = state.metadata
 	}
 	return err
-}
-
-func (c *Checkout) loadMetadata() error {
-	return c.database.View(func(tx *bbolt.Tx) error {
-		bucket := tx.Bucket(metadataBucket)
-		if bucket == nil {
-			return errNoMetadata
-		}
-		err := json.Unmarshal(bucket.Get(metadataKey), &c.metadata)
-		if c.metadata.FormatVersion != stateFormatVersion {
-			return fmt.Errorf("the checkout's state has format version %d, expected %d", c.metadata.FormatVersion, stateFormatVersion)
-		}
-		return err
-	})
 }
 
 // decodeRecord returns the zero record for nil.
@@ -212,6 +207,14 @@ func (t *transaction) clearBucket(name []byte) error {
 	return err
 }
 
+// hasPathAtOrBelow reports whether a bucket has the key path, or one inside that directory.
+func (t *transaction) hasPathAtOrBelow(name []byte, path string) bool {
+	cursor, prefix := t.Bucket(name).Cursor(), []byte(path+"/")
+	exactKey, _ := cursor.Seek([]byte(path))
+	innerKey, _ := cursor.Seek(prefix)
+	return string(exactKey) == path || bytes.HasPrefix(innerKey, prefix)
+}
+
 func (t *transaction) readBucket(name []byte) map[string]string {
 	values := map[string]string{}
 	cursor := t.Bucket(name).Cursor()
@@ -219,4 +222,9 @@ func (t *transaction) readBucket(name []byte) map[string]string {
 		values[string(key)] = string(value)
 	}
 	return values
+}
+
+func (c *Checkout) loadBucket(name []byte) (values map[string]string, err error) {
+	err = c.viewState(func(state *transaction) error { values = state.readBucket(name); return nil })
+	return values, err
 }

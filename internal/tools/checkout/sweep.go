@@ -1,15 +1,12 @@
 package checkout
 
 import (
-	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"net/url"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -60,8 +57,8 @@ func (r *syncRun) sweepDisplacedFiles(now time.Time, shouldContinue func() bool)
 }
 
 // listDirectory returns the sorted entries of path, which may be absent.
-func (r *syncRun) listDirectory(path string) ([]fs.DirEntry, error) {
-	entries, err := fs.ReadDir(r.root.FS(), path)
+func (c *Checkout) listDirectory(path string) ([]fs.DirEntry, error) {
+	entries, err := fs.ReadDir(c.root.FS(), path)
 	if localfs.IsAbsent(err) {
 		return nil, nil
 	}
@@ -100,17 +97,16 @@ func (r *syncRun) sweepDirectory(path string, shouldContinue func() bool, listOp
 }
 
 func (r *syncRun) sweepDisplacedFile(directory, name string, listOpenInodes inodeLister) error {
-	fields, displacedPath := strings.SplitN(name, "-", 3), directory+"/"+name
-	if len(fields) != 3 || len(fields[0]) != hex.EncodedLen(sha256.Size) {
+	parsed, ok := parseDisplacedName(name)
+	if !ok {
 		return errFileKept
 	}
-	path, _ := url.PathUnescape(fields[2])
-	preservedPath := preservedDirectory + "/" + fields[1]
+	path, displacedPath, preservedPath := parsed.path, directory+"/"+name, preservedDirectory+"/"+parsed.id
 	// Writers are checked before the content: one that closes in between has then left its edit.
 	mayHaveWriter, err := localfs.IsOpenForWriting(r.root, displacedPath)
 	var openInodes map[uint64]bool
 	if errors.Is(err, localfs.ErrOtherOwner) {
-		return r.preserveFile(path, displacedPath, preservedPath, reasonOtherOwner)
+		return r.preserveFile(path, displacedPath, preservedPath+"-"+parsed.expectedSHA256, reasonOtherOwner)
 	} else if errors.Is(err, errors.ErrUnsupported) {
 		openInodes, err = listOpenInodes()
 	}
@@ -121,7 +117,7 @@ func (r *syncRun) sweepDisplacedFile(directory, name string, listOpenInodes inod
 	switch {
 	case err != nil:
 		return err
-	case hex.EncodeToString(found.sha256[:]) != fields[0]:
+	case hex.EncodeToString(found.sha256[:]) != parsed.expectedSHA256:
 		return r.preserveFile(path, displacedPath, preservedPath, reasonLateWrite)
 	case mayHaveWriter || openInodes[localfs.GetInode(found.info)]:
 		return errFileKept

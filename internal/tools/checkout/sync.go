@@ -13,8 +13,6 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/access/contentcache"
-	"github.com/civet-labs/cutlog/internal/tools/git/gitignore"
-	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
 // maxBatchPaths bounds the memory of a sync, and the work that a kill makes it repeat.
@@ -53,6 +51,8 @@ type SyncResult struct {
 	Blocked []Omission
 	// Skipped paths cannot exist in any checkout.
 	Skipped []Omission
+	// Withheld paths were ignored before this sync changed the rules. Save leaves them out.
+	Withheld []Omission
 	// Preserved paths have a second local version in the state directory. Every
 	// sync lists them until MarkPreservedFilesReported is called.
 	Preserved []Omission
@@ -69,6 +69,11 @@ type syncRun struct {
 	// startTime is the file system's clock before the run read any file.
 	startTime uint64
 	result    *SyncResult
+	// wasEmpty means that the directory had no local file to protect when the run started.
+	wasEmpty bool
+	// formerRules are the local rules from before the move to target, and targetAttributes are the stored ones there.
+	formerRules      *localRules
+	targetAttributes *attributeLoader
 
 	displacedCount, sweptCount atomic.Int64
 	lacksAtomicExchange        atomic.Bool
@@ -77,7 +82,7 @@ type syncRun struct {
 // Sync moves the checkout to position, forwards or backwards, and keeps local
 // edits. It first finishes an interrupted sync or save. cache may be nil.
 func (c *Checkout) Sync(ctx context.Context, store *client.Client, cache *contentcache.Cache, position uint64) (*SyncResult, error) {
-	if err := c.verifyCluster(ctx, store); err != nil {
+	if err := c.VerifyHistory(ctx, store); err != nil {
 		return nil, err
 	}
 	if _, err := c.ResolvePendingSave(ctx, store); err != nil {
@@ -91,7 +96,10 @@ func (c *Checkout) Sync(ctx context.Context, store *client.Client, cache *conten
 	if err := run.sweepDuring(time.Now(), func() error { return run.resumeAndMove(ctx, target) }); err != nil {
 		return nil, err
 	}
-	run.result.Preserved, err = run.listUnreportedFiles()
+	if err := c.prunePreservedFiles(time.Now()); err != nil {
+		return nil, err
+	}
+	run.result.Preserved, err = c.listUnreportedFiles()
 	return run.result, err
 }
 
@@ -113,6 +121,10 @@ func (r *syncRun) moveToTarget(ctx context.Context) (err error) {
 	if r.startTime, err = r.readFileSystemClock(); err != nil {
 		return err
 	}
+	if r.wasEmpty, err = r.isEmpty(); err != nil {
+		return err
+	}
+	r.targetAttributes = newStoredAttributeLoader(ctx, r.store.NewSnapshot(r.target.Position))
 	if err := r.applyDifferences(ctx); err != nil {
 		return err
 	}
@@ -121,17 +133,16 @@ func (r *syncRun) moveToTarget(ctx context.Context) (err error) {
 	if err != nil || r.target == r.metadata.Head && r.metadata.SyncTarget == nil {
 		return err
 	}
-	ignoreFiles, err := r.readAncestorIgnoreFiles(ctx)
+	if err := r.updateAncestorRules(ctx); err != nil {
+		return err
+	}
+	withheld, err := r.withholdExposedPaths()
 	if err != nil {
 		return err
 	}
+	r.result.Withheld = append(r.result.Withheld, withheld...)
 	return r.updateState(func(state *transaction) error {
 		state.Head, state.SyncTarget = r.target, nil
-		for _, file := range ignoreFiles {
-			if err := state.Bucket(ignoresBucket).Put([]byte(file.Path), file.Content); err != nil {
-				return err
-			}
-		}
 		return r.verifyDigest(state, unwritten)
 	})
 }
@@ -215,27 +226,6 @@ func (r *syncRun) applyUnalignedPaths(ctx context.Context) ([]update, error) {
 		*omissions = append(*omissions, Omission{unwritten.target.Path, unwritten.blockReason})
 	}
 	return updates, nil
-}
-
-// readAncestorIgnoreFiles reads the .gitignore files that apply to a sparse checkout but are not part of it.
-func (r *syncRun) readAncestorIgnoreFiles(ctx context.Context) ([]client.File, error) {
-	paths := map[string]bool{}
-	for _, prefix := range r.GetSettings().Prefixes {
-		for prefix != "" {
-			prefix = getParentPath(prefix)
-			paths[localfs.JoinPath(prefix, gitignore.FileName)] = true
-		}
-	}
-	if len(paths) == 0 {
-		return nil, nil
-	}
-	files, err := r.store.NewSnapshot(r.target.Position).ReadFiles(ctx, slices.Collect(maps.Keys(paths)))
-	for index := range files {
-		if !getEntryState(&files[index].Entry).isRegular() {
-			files[index].Content = nil
-		}
-	}
-	return files, err
 }
 
 func getParentPath(path string) string { return path[:max(strings.LastIndexByte(path, '/'), 0)] }

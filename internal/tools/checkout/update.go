@@ -11,6 +11,7 @@ import (
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/tools/diff/linediff"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitattributes"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
@@ -21,6 +22,7 @@ const (
 	reasonLateWrite      = "a process wrote to the old file after a sync had replaced or deleted it"
 	reasonOtherOwner     = "the old file belongs to another user, who may still have it open"
 	reasonLocalFiles     = "a local directory or special file has its path"
+	reasonIgnoredFile    = "an ignored local file has its path"
 )
 
 // deleteFile applies an update whose target is absent.
@@ -125,9 +127,8 @@ func (r *syncRun) updateExistingFile(ctx context.Context, directory *os.Root, na
 		return err
 	}
 	isUnedited := local.fileState == u.base.fileState
-	// A kill during createFile leaves a prefix of the content, and replacing that loses nothing.
 	isPartial := r.isResumed && (u.base.isAbsent() || u.base.mode == client.ModeSubmodule) &&
-		local.isRegular() && local.content != nil && bytes.HasPrefix(content, local.content)
+		local.isRegular() && local.content != nil && isPartialWrite(local.content, content)
 	switch {
 	case local.info == nil:
 		u.conflict = ConflictDeletedLocally
@@ -153,8 +154,26 @@ func (r *syncRun) updateExistingFile(ctx context.Context, directory *os.Root, na
 	return nil
 }
 
+// isPartialWrite reports whether an interrupted write of content can leave found, so that replacing it
+// loses nothing. A kill leaves a prefix, and a power loss can also leave zeros in unwritten blocks.
+func isPartialWrite(found, content []byte) bool {
+	for index, value := range found {
+		if index == len(content) || value != 0 && value != content[index] {
+			return false
+		}
+	}
+	return true
+}
+
 // mergeFile combines a local edit with the target, by mode and by content separately.
 func (r *syncRun) mergeFile(ctx context.Context, u *update, local *localFile, targetContent []byte) error {
+	if u.base.isAbsent() {
+		// A merge would make the file tracked, and the next save would publish it.
+		if isPrivate, err := r.formerRules.isIgnoredOrWithheld(u.target.Path); err != nil || isPrivate {
+			u.blockReason = reasonIgnoredFile
+			return err
+		}
+	}
 	if !local.isRegular() || local.content == nil || !getEntryState(&u.target).isRegular() || !u.base.isRegular() && !u.base.isAbsent() {
 		u.conflict = ConflictUnmergeable
 		return nil
@@ -179,9 +198,13 @@ func (r *syncRun) mergeFile(ctx context.Context, u *update, local *localFile, ta
 }
 
 func (r *syncRun) mergeContents(ctx context.Context, u *update, localContent, targetContent []byte) ([]byte, error) {
+	driver, err := r.selectMergeDriver(u.target.Path)
+	if err != nil || driver == gitattributes.MergeBinary {
+		u.conflict = ConflictUnmergeable
+		return nil, err
+	}
 	var base client.File
 	if !u.base.isAbsent() {
-		var err error
 		if base, err = r.store.NewSnapshot(u.base.version).ReadFile(ctx, u.target.Path); err != nil {
 			return nil, err
 		}
@@ -189,6 +212,9 @@ func (r *syncRun) mergeContents(ctx context.Context, u *update, localContent, ta
 	if linediff.IsBinary(base.Content) || linediff.IsBinary(localContent) || linediff.IsBinary(targetContent) {
 		u.conflict = ConflictUnmergeable
 		return nil, nil
+	}
+	if driver == gitattributes.MergeUnion {
+		return linediff.MergeUnion(base.Content, localContent, targetContent), nil
 	}
 	merged, conflictCount := linediff.MergeTexts(base.Content, localContent, targetContent, "local", fmt.Sprintf("position %d", u.target.Version))
 	if conflictCount > 0 {

@@ -223,6 +223,17 @@ func (c *Cursor) walkToParent(path string, openDirectory func(*os.Root, string) 
 	}
 }
 
+// ReadRegularFile returns nil if path is absent or is not a regular file.
+func (c *Cursor) ReadRegularFile(path string) ([]byte, error) {
+	directory, name, err := c.OpenParent(path)
+	if IsAbsent(err) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return ReadRegularFile(directory, name)
+}
+
 // ReadFile returns the metadata and the content of the regular file or symlink at path.
 func (c *Cursor) ReadFile(path string) (fs.FileInfo, []byte, error) {
 	directory, name, err := c.OpenParent(path)

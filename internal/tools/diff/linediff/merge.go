@@ -45,9 +45,19 @@ func (s *mergeSide) consumeEdit(end *int) bool {
 // MergeTexts combines the edits from base to ours and from base to theirs. As in git,
 // different edits that overlap or touch conflict, and appear between markers with the two labels.
 func MergeTexts(base, ours, theirs []byte, oursLabel, theirsLabel string) (merged []byte, conflictCount int) {
+	return mergeTexts(base, ours, theirs, mergeOutput{oursLabel: oursLabel, theirsLabel: theirsLabel})
+}
+
+// MergeUnion is MergeTexts, but keeps the lines of both sides of a conflict without markers, like git's union driver.
+func MergeUnion(base, ours, theirs []byte) []byte {
+	merged, _ := mergeTexts(base, ours, theirs, mergeOutput{isUnion: true})
+	return merged
+}
+
+func mergeTexts(base, ours, theirs []byte, output mergeOutput) (merged []byte, conflictCount int) {
 	baseLines := SplitLines(base)
 	oursSide, theirsSide := newMergeSide(baseLines, ours), newMergeSide(baseLines, theirs)
-	output := mergeOutput{oursLabel: oursLabel, theirsLabel: theirsLabel, newline: detectNewline(ours)}
+	output.newline = detectNewline(ours)
 	end := 0
 	for len(oursSide.edits)+len(theirsSide.edits) > 0 {
 		start := min(oursSide.getNextStart(len(baseLines)), theirsSide.getNextStart(len(baseLines)))
@@ -82,6 +92,7 @@ func detectNewline(content []byte) string {
 
 type mergeOutput struct {
 	oursLabel, theirsLabel, newline string
+	isUnion                         bool
 	content                         []byte
 	conflictCount                   int
 }
@@ -114,14 +125,20 @@ func (o *mergeOutput) writeConflict(ours, theirs []string) {
 		oursEnd, theirsEnd = oursEnd-1, theirsEnd-1
 	}
 	o.writeConflictSide(oursMarker+o.oursLabel, ours[:oursEnd])
-	o.writeConflictSide(separatorMarker, theirs[:theirsEnd])
-	o.writeConflictSide(theirsMarker+o.theirsLabel, nil)
+	if o.isUnion {
+		o.writeLines(theirs[:theirsEnd])
+	} else {
+		o.writeConflictSide(separatorMarker, theirs[:theirsEnd])
+		o.writeConflictSide(theirsMarker+o.theirsLabel, nil)
+	}
 	o.writeLines(ours[oursEnd:])
 	o.conflictCount++
 }
 
 func (o *mergeOutput) writeConflictSide(marker string, lines []string) {
-	o.content = append(o.content, marker+o.newline...)
+	if !o.isUnion {
+		o.content = append(o.content, marker+o.newline...)
+	}
 	o.writeLines(lines)
 	if len(lines) > 0 && !strings.HasSuffix(lines[len(lines)-1], "\n") {
 		o.content = append(o.content, o.newline...)

@@ -46,11 +46,29 @@ func parsePattern(line string) (parsed pattern, ok bool) {
 	if strings.HasPrefix(line, "#") {
 		return parsed, false
 	}
-	line, parsed.isNegated = strings.CutPrefix(trimUnescapedSpaces(line), "!")
+	parsed = newPattern(trimUnescapedSpaces(line))
+	return parsed, parsed.glob != ""
+}
+
+func newPattern(line string) (parsed pattern) {
+	line, parsed.isNegated = strings.CutPrefix(line, "!")
 	line, parsed.directoryOnly = strings.CutSuffix(line, "/")
 	parsed.isAnchored = strings.Contains(line, "/")
 	parsed.glob = strings.TrimPrefix(line, "/")
-	return parsed, parsed.glob != ""
+	return parsed
+}
+
+func (p *pattern) matchPath(relativePath string, isDirectory bool) bool {
+	if !p.isAnchored {
+		relativePath = relativePath[strings.LastIndexByte(relativePath, '/')+1:]
+	}
+	return (isDirectory || !p.directoryOnly) && matchGlob(p.glob, relativePath)
+}
+
+// MatchFile reports whether text, as a pattern that is not negated, matches the file at relativePath below the pattern's directory.
+func MatchFile(text, relativePath string) bool {
+	parsed := newPattern(text)
+	return !parsed.isNegated && parsed.matchPath(relativePath, false)
 }
 
 func trimUnescapedSpaces(line string) string {
@@ -70,15 +88,9 @@ func trimUnescapedSpaces(line string) string {
 // directory that r belongs to. The caller handles excluded parent directories:
 // no pattern can include a path below one.
 func (r *Rules) IsIgnored(path string, isDirectory bool) bool {
-	name := path[strings.LastIndexByte(path, '/')+1:]
 	for rules := r; rules != nil; rules = rules.parent {
 		for index := len(rules.patterns) - 1; index >= 0; index-- {
-			candidate := &rules.patterns[index]
-			subject := name
-			if candidate.isAnchored {
-				subject = path[rules.baseLength:]
-			}
-			if (isDirectory || !candidate.directoryOnly) && matchGlob(candidate.glob, subject) {
+			if candidate := &rules.patterns[index]; candidate.matchPath(path[rules.baseLength:], isDirectory) {
 				return !candidate.isNegated
 			}
 		}

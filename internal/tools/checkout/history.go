@@ -1,0 +1,104 @@
+package checkout
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+)
+
+func newHistoryError(format string, arguments ...any) error {
+	return apierror.New(apierror.HistoryMismatch, "the checkout was made from another cluster: "+format, arguments...)
+}
+
+func (c *Checkout) checkHistoryID(historyID string) error {
+	if expected := c.metadata.HistoryID; expected != "" && historyID != expected {
+		return newHistoryError("this one has history ID %s, expected %s", historyID, expected)
+	}
+	return nil
+}
+
+// VerifyHistory refuses a cluster with another history, in which the bases' versions mean other
+// content. A checkout without a history ID adopts that of store, if all its bases are in that history.
+func (c *Checkout) VerifyHistory(ctx context.Context, store *client.Client) error {
+	if err := c.checkHistoryID(store.GetHistoryID()); err != nil {
+		return err
+	}
+	if c.metadata.HistoryID != "" {
+		// A cluster that was restarted from an old copy of its disks has the same ID.
+		return verifyHead(ctx, store, *cmp.Or(c.metadata.SyncTarget, &c.metadata.Head))
+	}
+	if err := c.verifyBases(ctx, store); err != nil {
+		return err
+	}
+	if err := c.updateState(func(state *transaction) error { state.HistoryID = store.GetHistoryID(); return nil }); err != nil {
+		return err
+	}
+	return c.writeOrigin()
+}
+
+func verifyHead(ctx context.Context, store *client.Client, expected client.Head) error {
+	if expected.Position == 0 {
+		return nil
+	}
+	actual, err := store.NewSnapshot(expected.Position).GetHead(ctx)
+	if errors.Is(err, client.ErrPositionNotPublished) || err == nil && actual != expected {
+		return newHistoryError("this one has no position %d with history hash %s", expected.Position, expected.HistoryHash)
+	}
+	return err
+}
+
+// verifyBases checks the history hashes, which cover the aligned bases, and then each unaligned base.
+func (c *Checkout) verifyBases(ctx context.Context, store *client.Client) error {
+	basesByVersion, err := c.groupUnalignedBases()
+	if err != nil {
+		return err
+	}
+	synced, target := c.metadata.Head, *cmp.Or(c.metadata.SyncTarget, &client.Head{})
+	lastPosition := slices.Max(append(slices.Collect(maps.Keys(basesByVersion)), synced.Position, target.Position))
+	if lastPosition == 0 {
+		return nil
+	}
+	if head, err := store.GetHead(ctx); err != nil {
+		return err
+	} else if head.Position < lastPosition {
+		return newHistoryError("this one ends at position %d, expected at least %d", head.Position, lastPosition)
+	}
+	if err := cmp.Or(verifyHead(ctx, store, synced), verifyHead(ctx, store, target)); err != nil {
+		return err
+	}
+	for version, bases := range basesByVersion {
+		entries, err := store.NewSnapshot(version).StatFiles(ctx, slices.Collect(maps.Keys(bases)))
+		if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			if entry.Version != version || getEntryState(&entry) != bases[entry.Path] {
+				return newHistoryError("this one does not have the checkout's version %d of %q", version, entry.Path)
+			}
+		}
+	}
+	return nil
+}
+
+// groupUnalignedBases returns the bases of the unaligned paths that have one, by version and path.
+func (c *Checkout) groupUnalignedBases() (map[uint64]map[string]fileState, error) {
+	bases := map[uint64]map[string]fileState{}
+	return bases, c.viewState(func(state *transaction) error {
+		return state.Bucket(unalignedBucket).ForEach(func(path, _ []byte) error {
+			base, err := state.getRecord(string(path))
+			if err != nil || base.isAbsent() {
+				return err
+			}
+			if bases[base.version] == nil {
+				bases[base.version] = map[string]fileState{}
+			}
+			bases[base.version][string(path)] = base.fileState
+			return nil
+		})
+	})
+}

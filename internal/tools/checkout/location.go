@@ -1,0 +1,116 @@
+package checkout
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
+)
+
+// originFile copies a part of the metadata, for commands that must not wait for the database's lock.
+// It is not flushed: a missing or torn copy does not parse, and is then written again.
+const originFile = localfs.StateDirectory + "/origin"
+
+// ErrNoCheckout says that no checkout contains a directory.
+var ErrNoCheckout = errors.New("not inside a checkout")
+
+// Origin is the cluster that a checkout was made from.
+type Origin struct {
+	FormatVersion int      `json:"format_version"`
+	Servers       []string `json:"servers"`
+	// HistoryID is empty until Checkout.VerifyHistory has succeeded.
+	HistoryID string `json:"history_id"`
+}
+
+// Location is a directory inside a checkout. It holds no lock.
+type Location struct {
+	Origin
+	// Root and directory are absolute, and have no symlinks.
+	Root, directory string
+}
+
+// Locate finds the checkout that contains directory, or fails with ErrNoCheckout.
+func Locate(directory string) (_ *Location, err error) {
+	location := new(Location)
+	if location.directory, err = resolveDirectory(directory); err != nil {
+		// A command that needs no checkout must work in a deleted or unreadable directory.
+		return nil, fmt.Errorf("%w: %w", ErrNoCheckout, err)
+	}
+	if location.Root, err = findRoot(location.directory); err != nil {
+		return nil, err
+	}
+	encoded, err := os.ReadFile(filepath.Join(location.Root, originFile))
+	if err == nil && json.Unmarshal(encoded, &location.Origin) == nil && location.FormatVersion == stateFormatVersion {
+		return location, nil
+	}
+	checkout, err := Open(location.Root)
+	if errors.Is(err, errNoMetadata) {
+		return nil, fmt.Errorf("%w: %w", ErrNoCheckout, err)
+	} else if err != nil {
+		return nil, err
+	}
+	location.Origin = checkout.getOrigin()
+	return location, checkout.Close()
+}
+
+func (c *Checkout) getOrigin() Origin {
+	return Origin{stateFormatVersion, c.metadata.Servers, c.metadata.HistoryID}
+}
+
+func (c *Checkout) writeOrigin() error {
+	encoded, err := json.Marshal(c.getOrigin())
+	if current, _ := c.root.ReadFile(originFile); err != nil || bytes.Equal(current, encoded) {
+		return err
+	}
+	return c.root.WriteFile(originFile, encoded, 0o666)
+}
+
+// resolveDirectory returns the absolute path of directory, without symlinks.
+func resolveDirectory(directory string) (string, error) {
+	absolute, err := filepath.Abs(directory)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(absolute)
+}
+
+func findRoot(directory string) (string, error) {
+	start, err := resolveDirectory(directory)
+	if err != nil {
+		return "", err
+	}
+	for candidate := start; ; candidate = filepath.Dir(candidate) {
+		if _, err := os.Lstat(filepath.Join(candidate, stateFile)); err == nil {
+			return candidate, nil
+		}
+		if candidate == filepath.Dir(candidate) {
+			return "", fmt.Errorf("%s is %w; create one with `cutlog checkout DIRECTORY`", start, ErrNoCheckout)
+		}
+	}
+}
+
+// ConvertToStorePath converts a path that is absolute or relative to l. The checkout's root is "".
+// Symlinks that lead to the checkout are followed, and those inside it are not.
+func (l *Location) ConvertToStorePath(localPath string) (string, error) {
+	if !filepath.IsAbs(localPath) {
+		localPath = filepath.Join(l.directory, localPath)
+	}
+	localPath = filepath.Clean(localPath)
+	for end := 1; end <= len(localPath); end++ {
+		if end > 1 && end < len(localPath) && localPath[end] != filepath.Separator {
+			continue
+		}
+		ancestor, err := filepath.EvalSymlinks(localPath[:end])
+		if err != nil {
+			break
+		}
+		if path, err := filepath.Rel(l.Root, ancestor); err == nil && filepath.IsLocal(path) {
+			return filepath.Join("/", path, localPath[end:])[1:], nil
+		}
+	}
+	return "", fmt.Errorf("%s is outside the checkout %s", localPath, l.Root)
+}

@@ -1,0 +1,184 @@
+package checkout
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitignore"
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
+)
+
+// A save publishes every untracked file that is not ignored, and other agents change the ignore files.
+// So a sync first commits the former content of each rule file that it changes. At its end, each
+// untracked path that only the former rules ignore becomes withheld, until the user includes it.
+const reasonWithheld = "it was ignored until a sync or a restore changed the rules; ignore it again, or use `cutlog save --include`"
+
+// ignoreAll stands for the former rules of a directory that was not scanned: a submodule or a nested repository.
+const ignoreAll = "*"
+
+func isWithheld(path string, withheld map[string]string) bool {
+	for ; path != "" && len(withheld) > 0; path = getParentPath(path) {
+		if _, isListed := withheld[path]; isListed {
+			return true
+		}
+	}
+	return false
+}
+
+// addFormerRules keeps an existing entry, because an interrupted run may have changed the file since.
+func (t *transaction) addFormerRules(path string, content []byte) error {
+	if key, _ := t.Bucket(formerRulesBucket).Cursor().Seek([]byte(path)); string(key) == path {
+		return nil
+	}
+	return t.Bucket(formerRulesBucket).Put([]byte(path), content)
+}
+
+// recordFormerRules must run before any of updates changes the directory.
+func (c *Checkout) recordFormerRules(updates []*update) error {
+	unscannedDirectories, err := c.listNestedRepositories(updates)
+	contents := map[string][]byte{}
+	for _, current := range updates {
+		if changedPath := current.target.Path; current.base.mode == client.ModeSubmodule && current.target.Mode != client.ModeSubmodule {
+			unscannedDirectories = append(unscannedDirectories, changedPath)
+		} else if err == nil && slices.Contains(ruleFileNames, path.Base(changedPath)) {
+			contents[changedPath], err = c.readRuleFile(changedPath, "")
+		}
+	}
+	for _, directory := range unscannedDirectories {
+		contents[localfs.JoinPath(directory, gitignore.FileName)] = []byte(ignoreAll)
+	}
+	if err != nil || len(contents) == 0 {
+		return err
+	}
+	return c.updateState(func(state *transaction) (err error) {
+		for _, path := range slices.Sorted(maps.Keys(contents)) {
+			err = errors.Join(err, state.addFormerRules(path, contents[path]))
+		}
+		return err
+	})
+}
+
+// listNestedRepositories returns the nested repositories and checkouts that get their first tracked file from updates.
+func (c *Checkout) listNestedRepositories(updates []*update) (directories []string, err error) {
+	isVisited := map[string]bool{"": true}
+	err = c.viewState(func(state *transaction) error {
+		for _, current := range updates {
+			for directory := getParentPath(current.target.Path); !isVisited[directory]; directory = getParentPath(directory) {
+				isVisited[directory] = true
+				hasChild := func(name string) bool { return c.hasPath(directory + "/" + name) }
+				if !state.hasPathAtOrBelow(recordsBucket, directory) && slices.ContainsFunc(repositoryNames, hasChild) {
+					directories = append(directories, directory)
+				}
+			}
+		}
+		return nil
+	})
+	return directories, err
+}
+
+// withholdExposedPaths withholds the paths that only the former rules ignore, and forgets those rules.
+func (c *Checkout) withholdExposedPaths() (withheld []Omission, err error) {
+	formerFiles, err := c.loadBucket(formerRulesBucket)
+	if err != nil || len(formerFiles) == 0 {
+		return nil, err
+	}
+	finder := exposureFinder{Checkout: c, cursor: localfs.NewCursor(c.root), isVisited: map[string]bool{}}
+	defer finder.cursor.Close()
+	finder.former, finder.current, err = c.loadLocalRules()
+	for changedPath := range formerFiles {
+		if err == nil && path.Base(changedPath) == gitignore.FileName {
+			err = finder.searchDirectory(getParentPath(changedPath))
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(finder.exposedPaths)
+	err = c.updateState(func(state *transaction) error {
+		for _, path := range finder.exposedPaths {
+			withheld = append(withheld, Omission{path, reasonWithheld})
+			if err := state.Bucket(withheldBucket).Put([]byte(path), []byte{}); err != nil {
+				return err
+			}
+		}
+		return state.clearBucket(formerRulesBucket)
+	})
+	return withheld, err
+}
+
+// exposureFinder finds the untracked paths that former ignores and current does not. It reads only rule files.
+type exposureFinder struct {
+	*Checkout
+	cursor          *localfs.Cursor
+	former, current *localRules
+	isVisited       map[string]bool
+	exposedPaths    []string
+}
+
+func (f *exposureFinder) searchDirectory(directory string) error {
+	if f.isVisited[directory] {
+		return nil
+	}
+	f.isVisited[directory] = true
+	var entries []fs.DirEntry
+	opened, _, err := f.cursor.OpenParent(localfs.JoinPath(directory, "."))
+	if err == nil {
+		entries, err = fs.ReadDir(opened.FS(), ".")
+	}
+	switch {
+	case localfs.IsAbsent(err):
+		return nil
+	case errors.Is(err, fs.ErrPermission) && directory != "":
+		f.exposedPaths = append(f.exposedPaths, directory) // it may hold ignored files
+		return nil
+	case err != nil:
+		return err
+	}
+	tracked, err := f.listTrackedChildren(directory)
+	for _, entry := range entries {
+		if err == nil {
+			err = f.searchChild(localfs.JoinPath(directory, entry.Name()), entry, tracked)
+		}
+	}
+	return err
+}
+
+func (f *exposureFinder) searchChild(path string, entry fs.DirEntry, tracked trackedChildren) error {
+	base, isTracked := tracked.files[entry.Name()]
+	if isRepositoryName(entry.Name()) || isTracked && (!entry.IsDir() || base.mode == client.ModeSubmodule) {
+		return nil
+	}
+	if entry.IsDir() && tracked.directories[entry.Name()] {
+		return f.searchDirectory(path)
+	}
+	wasIgnored, formerErr := f.former.isIgnored(path, entry.IsDir())
+	isIgnored, currentErr := f.current.isIgnored(path, entry.IsDir())
+	switch err := errors.Join(formerErr, currentErr); {
+	case err != nil || isIgnored:
+		return err
+	case wasIgnored:
+		f.exposedPaths = append(f.exposedPaths, path)
+	case entry.IsDir():
+		return f.searchDirectory(path)
+	}
+	return nil
+}
+
+// releaseWithheldPaths makes ordinary the withheld paths that are in includedPaths and, unless it is empty, in selectedPaths.
+func (c *Checkout) releaseWithheldPaths(includedPaths, selectedPaths []string) error {
+	if len(includedPaths) == 0 {
+		return nil
+	}
+	return c.updateState(func(state *transaction) (err error) {
+		for path := range state.readBucket(withheldBucket) {
+			if isSelected(path, includedPaths) && (len(selectedPaths) == 0 || isSelected(path, selectedPaths)) {
+				err = errors.Join(err, state.Bucket(withheldBucket).Delete([]byte(path)))
+			}
+		}
+		return err
+	})
+}
