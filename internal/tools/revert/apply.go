@@ -12,15 +12,17 @@ import (
 )
 
 // Apply saves the plan's restorations, as one change if the limits allow, and returns the
-// positions of the applied changes. A file that loses a conflict moves to LaterEdits.
+// positions of the applied changes. A file that loses a conflict moves to LaterEdits, with its group.
 func (p *Plan) Apply(ctx context.Context, store *client.Client, agent *client.Agent, message string) (positions []uint64, err error) {
-	// Deletions come first: a file may become a directory, or the reverse.
 	pending := slices.Clone(p.Restorations)
-	slices.SortStableFunc(pending, func(left, right Restoration) int {
-		return cmp.Compare(min(left.Previous.Version, 1), min(right.Previous.Version, 1))
-	})
+	if countWithinLimits(pending) < len(pending) {
+		if err := p.loadGroups(ctx, store); err != nil {
+			return nil, err
+		}
+		p.sortByGroup(pending)
+	}
 	for len(pending) > 0 {
-		count := countWithinLimits(pending)
+		count := p.countNextChange(pending)
 		operations, err := buildOperations(ctx, store, pending[:count])
 		if err != nil {
 			return positions, err
@@ -34,10 +36,43 @@ func (p *Plan) Apply(ctx context.Context, store *client.Client, agent *client.Ag
 		case len(receipt.Conflicts) == 0:
 			return positions, fmt.Errorf("the change at position %d has status %s", receipt.Position, receipt.Status)
 		default:
-			pending = p.excludeConflicts(pending, receipt.Conflicts)
+			if pending, err = p.excludeConflicts(ctx, store, pending, receipt.Conflicts); err != nil {
+				return positions, err
+			}
 		}
 	}
 	return positions, nil
+}
+
+// sortByGroup also orders each group, in case it exceeds one change: first the deletions that
+// free a path, then the puts, and only then the deletions of the content that those put back.
+func (p *Plan) sortByGroup(restorations []Restoration) {
+	freesPath := map[string]bool{}
+	p.visitTypeChanges(func(path, ancestor string) { freesPath[path], freesPath[ancestor] = true, true })
+	getRank := func(restoration Restoration) int {
+		if !restoration.isDeletion() {
+			return 1
+		} else if freesPath[restoration.Current.Path] {
+			return 0
+		}
+		return 2
+	}
+	slices.SortStableFunc(restorations, func(left, right Restoration) int {
+		return cmp.Or(cmp.Compare(p.groups.findGroup(left.Current.Path), p.groups.findGroup(right.Current.Path)), getRank(left)-getRank(right))
+	})
+}
+
+// countNextChange returns how many of pending form the next change. It divides a group only if that exceeds the limits alone.
+func (p *Plan) countNextChange(pending []Restoration) int {
+	maxCount := countWithinLimits(pending)
+	if maxCount == len(pending) {
+		return maxCount
+	}
+	dividedGroup := p.groups.findGroup(pending[maxCount].Current.Path)
+	isInDividedGroup := func(restoration Restoration) bool {
+		return p.groups.findGroup(restoration.Current.Path) == dividedGroup
+	}
+	return cmp.Or(slices.IndexFunc(pending, isInDividedGroup), maxCount)
 }
 
 func countWithinLimits(restorations []Restoration) int {
@@ -69,19 +104,4 @@ func buildOperations(ctx context.Context, store *client.Client, restorations []R
 		operations = append(operations, client.Put(file.Path, file.Content, bases[file.Path]).WithMode(file.Mode))
 	}
 	return operations, nil
-}
-
-func (p *Plan) excludeConflicts(pending []Restoration, conflicts []client.Conflict) []Restoration {
-	conflictsByPath := map[string]client.Conflict{}
-	for _, conflict := range conflicts {
-		conflictsByPath[conflict.Path] = conflict
-	}
-	hasConflict := func(restoration Restoration) bool { return conflictsByPath[restoration.Current.Path].Reason != 0 }
-	for _, restoration := range pending {
-		if conflict := conflictsByPath[restoration.Current.Path]; hasConflict(restoration) {
-			p.LaterEdits = append(p.LaterEdits, LaterEdit{restoration, conflict.Position, conflict.Agent})
-		}
-	}
-	p.Restorations = slices.DeleteFunc(p.Restorations, hasConflict)
-	return slices.DeleteFunc(pending, hasConflict)
 }

@@ -17,25 +17,26 @@ type collisionFinder struct {
 	planned map[string]client.Entry
 }
 
-// ExcludeCollisions moves to LaterEdits the restorations that would make a path both a file and a directory.
+// ExcludeCollisions moves to LaterEdits the restorations that would make a path both a file and a directory,
+// and then those that depend on any of LaterEdits.
 func (p *Plan) ExcludeCollisions(ctx context.Context, store *client.Client) error {
 	finder, err := newCollisionFinder(ctx, store.NewSnapshot(p.head), p.Restorations)
 	if err != nil {
 		return err
 	}
 	conflicts := make([]client.Conflict, len(p.Restorations))
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(requestParallelism)
 	for index, restoration := range p.Restorations {
 		if !restoration.isCreation() {
 			continue
 		}
 		group.Go(func() error {
-			position, err := finder.findCollision(ctx, restoration.Previous)
+			position, err := finder.findCollision(groupContext, restoration.Previous)
 			if err != nil || position == 0 {
 				return err
 			}
-			published, err := store.GetChange(ctx, position)
+			published, err := store.GetChange(groupContext, position)
 			if err == nil {
 				conflicts[index] = client.Conflict{Path: restoration.Current.Path, Reason: client.PathCollision, Position: position, Agent: published.Agent}
 			}
@@ -45,11 +46,13 @@ func (p *Plan) ExcludeCollisions(ctx context.Context, store *client.Client) erro
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	p.excludeConflicts(slices.Clone(p.Restorations), conflicts)
-	return nil
+	_, err = p.excludeConflicts(ctx, store, slices.Clone(p.Restorations), conflicts)
+	return err
 }
 
 func (r *Restoration) isCreation() bool { return r.Current.Version == 0 && r.Previous.Version != 0 }
+
+func (r *Restoration) isDeletion() bool { return r.Current.Version != 0 && r.Previous.Version == 0 }
 
 func listAncestors(path string) (ancestors []string) {
 	for index := range len(path) {

@@ -2,6 +2,7 @@
 package revert
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -24,6 +25,8 @@ type LaterEdit struct {
 	Restoration
 	Position uint64
 	Agent    string
+	// DependsOn, if set, is the edited path. This file is left as it is because it must be restored with that one.
+	DependsOn string
 }
 
 // Plan lists the files that differ from their state before the reverted changes, sorted by path.
@@ -33,6 +36,10 @@ type Plan struct {
 	Restorations []Restoration
 	// LaterEdits are left as they are, because restoring them would also undo other work.
 	LaterEdits []LaterEdit
+
+	files map[string]*fileHistory
+	// groups is nil until loadGroups has run.
+	groups pathGroups
 }
 
 // fileHistory is what the reverted changes did to one path.
@@ -41,8 +48,12 @@ type fileHistory struct {
 	firstPosition, lastPosition uint64
 	// version is the file's version after lastPosition.
 	version uint64
-	// isInterleaved means that another change edited the file between two reverted changes.
-	isInterleaved bool
+	// result is the file's entry after lastPosition.
+	result client.Entry
+	// puts have the path, version, size and hash of each reverted put.
+	puts []client.Entry
+	// foreignVersions are the bases that another change had left between two reverted changes. 0 is a deletion.
+	foreignVersions []uint64
 }
 
 type planner struct {
@@ -77,8 +88,8 @@ func PlanAgent(ctx context.Context, store *client.Client, agent string, since ui
 		return nil, err
 	}
 	head, err := store.GetHead(ctx)
-	if err != nil || since >= head.Position {
-		return &Plan{}, err
+	if err != nil {
+		return nil, err
 	}
 	p := planner{store, head.Position, func(other *client.PublishedChange) bool { return other.Agent == agent }, map[string]*fileHistory{}}
 	for published, err := range store.ListHistory(ctx, client.HistoryFilter{From: since + 1, To: head.Position, Agent: agent}) {
@@ -86,6 +97,9 @@ func PlanAgent(ctx context.Context, store *client.Client, agent string, since ui
 			return nil, err
 		}
 		p.addChange(published)
+	}
+	if len(p.files) == 0 {
+		return nil, fmt.Errorf("agent %q has changed no file after position %d", agent, since)
 	}
 	return p.buildPlan(ctx)
 }
@@ -105,11 +119,12 @@ func (p *planner) addChange(published *client.PublishedChange) {
 			file = &fileHistory{firstPosition: published.Position}
 			p.files[operation.Path] = file
 		} else if operation.BaseSequence == 0 && operation.BaseVersion != file.version {
-			file.isInterleaved = true
+			file.foreignVersions = append(file.foreignVersions, operation.BaseVersion)
 		}
 		file.lastPosition, file.version = published.Position, 0
 		if operation.Kind == client.KindPut {
 			file.version = published.Position
+			file.puts = append(file.puts, client.Entry{Path: operation.Path, Version: file.version, Size: operation.Size, SHA256: operation.SHA256})
 		}
 	}
 }
@@ -118,11 +133,11 @@ func isSameFile(left, right client.Entry) bool {
 	return left.Mode == right.Mode && left.SHA256 == right.SHA256
 }
 
-// statFiles passes to setEntry the entry of each path at the position that getPosition gives for it.
-func (p *planner) statFiles(ctx context.Context, paths []string, getPosition func(*fileHistory) uint64, setEntry func(*fileHistory, client.Entry)) error {
+// statFiles sets the entry that selectEntry returns for each path, from the tree at the position that it returns.
+func (p *planner) statFiles(ctx context.Context, paths []string, selectEntry func(*fileHistory) (uint64, *client.Entry)) error {
 	pathsByPosition := map[uint64][]string{}
 	for _, path := range paths {
-		position := getPosition(p.files[path])
+		position, _ := selectEntry(p.files[path])
 		pathsByPosition[position] = append(pathsByPosition[position], path)
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -131,7 +146,8 @@ func (p *planner) statFiles(ctx context.Context, paths []string, getPosition fun
 		group.Go(func() error {
 			entries, err := p.store.NewSnapshot(position).StatFiles(ctx, paths)
 			for _, entry := range entries {
-				setEntry(p.files[entry.Path], entry)
+				_, destination := selectEntry(p.files[entry.Path])
+				*destination = entry
 			}
 			return err
 		})
@@ -139,14 +155,22 @@ func (p *planner) statFiles(ctx context.Context, paths []string, getPosition fun
 	return group.Wait()
 }
 
+func (p *planner) loadEntries(ctx context.Context, paths []string) error {
+	return cmp.Or(
+		p.statFiles(ctx, paths, func(file *fileHistory) (uint64, *client.Entry) { return p.head, &file.Current }),
+		p.statFiles(ctx, paths, func(file *fileHistory) (uint64, *client.Entry) { return file.firstPosition - 1, &file.Previous }),
+		p.statFiles(ctx, paths, func(file *fileHistory) (uint64, *client.Entry) {
+			if file.Current.Version == file.version {
+				return p.head, &file.result // the same entry, in fewer requests
+			}
+			return file.lastPosition, &file.result
+		}),
+	)
+}
+
 func (p *planner) buildPlan(ctx context.Context) (*Plan, error) {
 	paths := slices.Sorted(maps.Keys(p.files))
-	err := p.statFiles(ctx, paths, func(*fileHistory) uint64 { return p.head }, func(file *fileHistory, entry client.Entry) { file.Current = entry })
-	if err != nil {
-		return nil, err
-	}
-	err = p.statFiles(ctx, paths, func(file *fileHistory) uint64 { return file.firstPosition - 1 }, func(file *fileHistory, entry client.Entry) { file.Previous = entry })
-	if err != nil {
+	if err := p.loadEntries(ctx, paths); err != nil {
 		return nil, err
 	}
 	paths = slices.DeleteFunc(paths, func(path string) bool { return isSameFile(p.files[path].Current, p.files[path].Previous) })
@@ -163,7 +187,7 @@ func (p *planner) buildPlan(ctx context.Context) (*Plan, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	plan := &Plan{head: p.head}
+	plan := &Plan{head: p.head, files: p.files}
 	for index, path := range paths {
 		if laterEdits[index] != nil {
 			plan.LaterEdits = append(plan.LaterEdits, *laterEdits[index])
@@ -171,21 +195,44 @@ func (p *planner) buildPlan(ctx context.Context) (*Plan, error) {
 			plan.Restorations = append(plan.Restorations, p.files[path].Restoration)
 		}
 	}
-	return plan, nil
+	movedEdits, err := p.findMovedEdits(ctx)
+	plan.excludePaths(slices.Clone(plan.Restorations), movedEdits)
+	return plan, err
+}
+
+// findMovedEdits finds the paths to which a reverted change moved another change's edit. Restoring them would undo that edit.
+func (p *planner) findMovedEdits(ctx context.Context) (map[string]LaterEdit, error) {
+	editsByHash := map[client.Hash]LaterEdit{}
+	for path, file := range p.files {
+		for _, version := range file.foreignVersions {
+			if version == 0 || file.version != 0 {
+				continue
+			}
+			entry, statErr := p.store.NewSnapshot(version).StatFile(ctx, path)
+			published, err := p.store.GetChange(ctx, version)
+			if err := cmp.Or(statErr, err); err != nil {
+				return nil, err
+			}
+			editsByHash[entry.SHA256] = LaterEdit{Position: version, Agent: published.Agent}
+		}
+	}
+	edits := map[string]LaterEdit{}
+	for path, file := range p.files {
+		for _, put := range file.puts {
+			if edit, isMoved := editsByHash[put.SHA256]; isMoved && put.Size > 0 && put.Version > edit.Position {
+				edits[path] = edit
+			}
+		}
+	}
+	return edits, nil
 }
 
 // findLaterEdit returns nil if restoring file undoes only the reverted changes.
 // Later edits that cancel out do not count, so changes can be reverted one by one, newest first.
 func (p *planner) findLaterEdit(ctx context.Context, file *fileHistory) (*LaterEdit, error) {
 	path := file.Current.Path
-	if !file.isInterleaved {
-		if file.Current.Version == file.version {
-			return nil, nil
-		}
-		results, err := p.store.NewSnapshot(file.lastPosition).StatFiles(ctx, []string{path})
-		if err != nil || isSameFile(results[0], file.Current) {
-			return nil, err
-		}
+	if len(file.foreignVersions) == 0 && isSameFile(file.result, file.Current) {
+		return nil, nil
 	}
 	edit := &LaterEdit{Restoration: file.Restoration}
 	editsPath := func(operation client.PublishedOperation) bool { return operation.Path == path && isEdit(operation) }
