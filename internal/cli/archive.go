@@ -24,11 +24,18 @@ func newArchiveCommand() *cobra.Command {
 		if *prefix != "" && len(arguments) > 0 {
 			return newUsageError("give either PREFIX or --prefix")
 		}
+		directory, err := resolvePath(cmp.Or(*prefix, getOptionalArgument(arguments, 0)))
+		if err != nil {
+			return err
+		}
 		state, err := session.ResolveState(session.queryContext, *at)
 		if err != nil {
 			return err
 		}
-		files := session.ReadTree(command.Context(), state.Position, cmp.Or(*prefix, getOptionalArgument(arguments, 0)))
+		if err := checkPathKind(session.queryContext, readerSnapshot{session.Reader, state.Position}, directory, kindDirectory); err != nil {
+			return err
+		}
+		files := session.ReadTree(command.Context(), state.Position, directory)
 		if *outputPath == "" {
 			return reader.WriteArchive(session.output, files)
 		}

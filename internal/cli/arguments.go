@@ -1,19 +1,59 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
-// refuseEmptyArguments keeps an unset shell variable from naming the head, which "" means internally.
+// refuseEmptyArguments keeps an unset shell variable from naming the head or the whole tree, which "" means internally.
 func refuseEmptyArguments(_ *cobra.Command, arguments []string) error {
 	if index := slices.Index(arguments, ""); index >= 0 {
 		return fmt.Errorf("argument %d is empty", index+1)
 	}
 	return nil
+}
+
+// checkedValue refuses the values of a flag that would have no effect.
+type checkedValue struct {
+	pflag.Value
+	allowsEmpty, allowsRepetition bool
+	previous                      *string
+}
+
+func (v *checkedValue) Set(value string) error {
+	// An empty value usually comes from an unset shell variable, and would select the flag's default.
+	if strings.TrimSpace(value) == "" && !v.allowsEmpty {
+		return errors.New("the value is empty; omit the flag to use its default")
+	}
+	if v.previous != nil && value != *v.previous && !v.allowsRepetition {
+		return fmt.Errorf("the flag takes one value, and already has %q", *v.previous)
+	}
+	v.previous = &value
+	return v.Value.Set(value)
+}
+
+// addValueChecks makes a checkedValue of each flag of command and its subcommands that selects something.
+// A setting, such as a count or a duration, can still be overridden by repeating it.
+func addValueChecks(command *cobra.Command) {
+	command.Flags().VisitAll(func(flag *pflag.Flag) {
+		_, isList := flag.Value.(pflag.SliceValue)
+		if isList && flag.DefValue == "[]" {
+			flag.DefValue = "" // pflag hides an empty default only for its own list types
+		}
+		if kind := flag.Value.Type(); isList || kind == "string" || kind == "uint64" {
+			isSetting := command.GroupID == groupRun || command.GroupID == groupMeasure
+			flag.Value = &checkedValue{Value: flag.Value, allowsEmpty: flag.Name == "message", allowsRepetition: isList || isSetting}
+		}
+	})
+	for _, subcommand := range command.Commands() {
+		addValueChecks(subcommand)
+	}
 }
 
 // refuseArguments replaces cobra.NoArgs, which reports an argument as an unknown subcommand.

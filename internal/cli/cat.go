@@ -19,7 +19,11 @@ func newCatCommand() *cobra.Command {
 	changeAt := command.Flags().String("change", "", "print what the change at this `position` put, even if it lost")
 	command.MarkFlagsMutuallyExclusive("at", "change")
 	setReadAction(command, func(session *readSession, arguments []string) error {
-		entry, err := session.findEntry(arguments[0], *at, *changeAt)
+		path, err := resolveFilePath(arguments[0])
+		if err != nil {
+			return err
+		}
+		entry, err := session.findEntry(path, *at, *changeAt)
 		if err != nil {
 			return err
 		}

@@ -41,7 +41,7 @@ func newChangesCommand() *cobra.Command {
 				return err
 			}
 		}
-		return nil
+		return warnAboutAllPreserved(command, local)
 	}
 	return command
 }

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -44,13 +43,32 @@ func newOmissionNote(omission checkout.Omission) jsonPathNote {
 	return jsonPathNote{JSONPath: change.NewJSONPath(omission.Path), Reason: omission.Reason}
 }
 
-// openCheckout opens the checkout around the working directory. Its recorded servers are the default.
+// openCheckout opens the checkout around the working directory.
 func (f *storeFlags) openCheckout() (*checkout.Checkout, error) {
-	local, err := checkout.Open(".")
-	if err == nil && len(f.servers) == 0 && os.Getenv("CUTLOG_SERVER") == "" {
-		f.servers = local.GetSettings().Servers
+	// The first call may need the lock that Open then holds.
+	if _, err := locateCheckout(); err != nil {
+		return nil, err
 	}
-	return local, err
+	f.verifiesOwnCheckout = true
+	return checkout.Open(".")
+}
+
+func warnAboutPreserved(command *cobra.Command, preserved []checkout.Omission) {
+	for _, file := range preserved {
+		command.PrintErrf("cutlog: %s: %s\n", quoteText(file.Path), file.Reason)
+	}
+}
+
+// maxListedPreservedFiles bounds a warning that every changes and save repeats.
+const maxListedPreservedFiles = 10
+
+func warnAboutAllPreserved(command *cobra.Command, local *checkout.Checkout) error {
+	preserved, err := local.ListPreservedFiles()
+	if len(preserved) > 0 {
+		warnAboutPreserved(command, preserved[:min(len(preserved), maxListedPreservedFiles)])
+		command.PrintErrf("cutlog: .cutlog/preserved holds %d unsaved versions; take what you need from them, and delete them\n", len(preserved))
+	}
+	return err
 }
 
 func warnAboutSkipped(command *cobra.Command, skipped []checkout.Omission) {
@@ -69,10 +87,10 @@ func newCheckoutConflictError(summary string, conflicts []checkout.Conflict, blo
 		fmt.Fprintf(&details, "\n  %s: %s", quoteText(conflict.Path), conflictDescriptions[conflict.Kind])
 	}
 	for _, omission := range blocked {
-		fmt.Fprintf(&details, "\n  %s: not written, because %s; close or move any local file that blocks it, and sync again", quoteText(omission.Path), omission.Reason)
+		fmt.Fprintf(&details, "\n  %s: not written, because %s; close or move any local file that blocks it, and run the command again", quoteText(omission.Path), omission.Reason)
 	}
 	if len(conflicts) > 0 {
-		details.WriteString("\n`cutlog save --resolved PATH` saves a path as it is here; `cutlog cat PATH` prints the stored file")
+		details.WriteString("\n`cutlog save --resolved PATH` saves a path as it is here; `cutlog restore PATH` takes the store's side")
 	}
 	return fmt.Errorf("%w: %s%s", errConflict, summary, details.String())
 }

@@ -1,11 +1,16 @@
 package cli
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
 	"log/slog"
 	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/civet-labs/cutlog/internal/deploy/clusterfile"
 	"github.com/civet-labs/cutlog/internal/deploy/launcher"
@@ -28,11 +33,33 @@ func addCountFlags(command *cobra.Command, counts *clusterfile.Counts) {
 	flags.IntVar(&counts.Gateways, "gateways", counts.Gateways, "gateways")
 }
 
+// checkResumedFlags reports the flags that apply only to a new cluster, if the directory has one.
+func checkResumedFlags(command *cobra.Command, options launcher.DevOptions) error {
+	file, err := clusterfile.Load(filepath.Join(options.DataDirectory, clusterfile.Name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if command.Flags().Changed("tls") && options.TLS != file.TLS {
+		return fmt.Errorf("--tls is %t, but the cluster in %s was created with --tls=%t", options.TLS, options.DataDirectory, file.TLS)
+	}
+	// A script repeats its command line after `node add`, so a count that differs is no error.
+	countFlags := new(cobra.Command)
+	addCountFlags(countFlags, new(clusterfile.Counts))
+	countFlags.Flags().VisitAll(func(flag *pflag.Flag) {
+		if command.Flags().Changed(flag.Name) {
+			command.PrintErrf("cutlog: --%s does not apply to an existing cluster; `cutlog node` adds and removes nodes\n", flag.Name)
+		}
+	})
+	return nil
+}
+
 func newDevCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "dev --data-dir DIRECTORY", Short: "Run a whole cluster on this machine", Args: refuseArguments,
 		Long: "Starts one process for each node on loopback ports, and stops them all when it is stopped.\n" +
-			"On an existing directory it resumes that cluster, and ignores the node counts and --tls.\n" +
+			"On an existing directory it resumes that cluster, with the nodes and the TLS setting that it has.\n" +
 			"It lists the processes in nodes.json, and does not restart a node that dies.",
 	}
 	options := launcher.DevOptions{Counts: devCounts}
@@ -43,6 +70,9 @@ func newDevCommand() *cobra.Command {
 	settings := addNodeFlags(command)
 	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := cmp.Or(settings.validateDurations(), checkResumedFlags(command, options)); err != nil {
+			return err
+		}
 		options.NodeArguments = settings.listArguments()
 		options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 		dev, err := launcher.StartDev(command.Context(), options)

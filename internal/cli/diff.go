@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+
 	"github.com/spf13/cobra"
 
 	"github.com/civet-labs/cutlog/internal/tools/diff/patch"
@@ -10,19 +12,29 @@ func init() { registerCommand(groupRead, newDiffCommand) }
 
 func newDiffCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "diff FROM [TO]", Short: "Print the net difference between two positions", Args: cobra.MatchAll(cobra.RangeArgs(1, 2), refuseEmptyArguments),
+		Use: "diff FROM [TO]", Short: "Print the net difference between two positions", Args: cobra.RangeArgs(1, 2),
 		Long:    "Print a patch that git apply accepts. FROM and TO are positions or tags; TO defaults to the head.",
 		Example: "  cutlog diff import --prefix src\n  cutlog diff 100 200 | git apply",
 	}
 	flags := addStoreFlags(command)
-	prefix := command.Flags().String("prefix", "", "only the files inside this `directory`")
+	prefixFlag := command.Flags().String("prefix", "", "only the files inside this `directory`")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		prefix, err := resolvePath(*prefixFlag)
+		if err != nil {
+			return err
+		}
 		store, positions, err := flags.openStore(arguments[0], getOptionalArgument(arguments, 1))
 		if err != nil {
 			return err
 		}
 		defer store.Close()
-		differences := store.NewSnapshot(positions[0]).ListDifferences(command.Context(), positions[1], *prefix)
+		ctx, cancel := context.WithTimeout(command.Context(), flags.timeout)
+		defer cancel()
+		err = checkDirectory(ctx, prefix, store.NewSnapshot(positions[1]), store.NewSnapshot(positions[0]))
+		if err := warnIfNotFound(command, err); err != nil {
+			return err
+		}
+		differences := store.NewSnapshot(positions[0]).ListDifferences(command.Context(), positions[1], prefix)
 		return patch.VisitPatches(command.Context(), store, differences, func(file patch.FilePatch) error {
 			if *flags.asJSON {
 				return printJSON(command, file)

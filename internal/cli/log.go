@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"cmp"
+	"context"
+
 	"github.com/spf13/cobra"
 
 	"github.com/civet-labs/cutlog/internal/access/reader"
@@ -27,6 +30,26 @@ func addHistoryFlags(command *cobra.Command, defaultFrom, defaultTo string) *his
 	return flags
 }
 
+// resolveFilter returns the filter without its positions.
+func (f *historyFlags) resolveFilter(command *cobra.Command) (filter reader.HistoryFilter, err error) {
+	if filter = f.filter; filter.Limit == 0 && command.Flags().Changed("limit") {
+		return filter, newUsageError("--limit is 0, expected at least 1")
+	}
+	if filter.Prefix, err = resolvePath(filter.Prefix); err == nil && filter.Path != "" {
+		filter.Path, err = resolveFilePath(filter.Path)
+	}
+	return filter, cmp.Or(err, filter.Validate())
+}
+
+// checkFilterPaths refuses a --path that is a directory at position, and a --prefix that is a file. It warns about an absent one.
+func (s *readSession) checkFilterPaths(ctx context.Context, filter reader.HistoryFilter, position uint64) error {
+	tree := readerSnapshot{s.Reader, position}
+	return cmp.Or(
+		warnIfNotFound(s.command, checkPathKind(ctx, tree, filter.Path, kindFile)),
+		warnIfNotFound(s.command, checkPathKind(ctx, tree, filter.Prefix, kindDirectory)),
+	)
+}
+
 func (f *historyFlags) printChange(command *cobra.Command, published *change.Published) error {
 	if *f.asJSON {
 		return printJSON(command, change.NewJSONPublished(published))
@@ -47,24 +70,39 @@ func newLogCommand() *cobra.Command {
 }
 
 func (s *readSession) printHistory(flags *historyFlags) error {
-	last, err := s.ResolveState(s.queryContext, flags.to)
-	if err != nil || last.Position == 0 {
+	filter, err := flags.resolveFilter(s.command)
+	if err != nil {
 		return err
 	}
-	filter := flags.filter
+	last, err := s.ResolveState(s.queryContext, flags.to)
+	if err != nil {
+		return err
+	}
 	filter.To = last.Position
 	if flags.from != "" {
 		if filter.From, err = s.ResolvePosition(s.queryContext, flags.from); err != nil {
 			return err
 		}
 	}
+	isEmpty, err := s.printChanges(flags, filter)
+	if err != nil || !isEmpty || cmp.Or(filter.Agent, filter.Path, filter.Prefix, flags.from, flags.to) == "" {
+		return err
+	}
+	s.command.PrintErrf("cutlog: no change from position %d to %d matches\n", max(filter.From, 1), filter.To)
+	return s.checkFilterPaths(s.command.Context(), filter, filter.To)
+}
+
+func (s *readSession) printChanges(flags *historyFlags, filter reader.HistoryFilter) (isEmpty bool, err error) {
+	if isEmpty = true; filter.To == 0 {
+		return isEmpty, nil // the filter would take 0 for no bound
+	}
 	for published, err := range s.ListHistory(s.command.Context(), filter) {
-		if err == nil {
+		if isEmpty = false; err == nil {
 			err = flags.printChange(s.command, published)
 		}
 		if err != nil {
-			return err
+			return false, err
 		}
 	}
-	return nil
+	return isEmpty, nil
 }

@@ -11,7 +11,7 @@ func init() { registerCommand(groupRead, newListCommand) }
 func newListCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "ls [PREFIX]", Short: "List files", Args: cobra.MaximumNArgs(1),
-		Long:    "List every file inside the directory PREFIX, or in the whole tree, in byte order.",
+		Long:    "List every file inside the directory PREFIX, or in the whole tree, in byte order.\nIf PREFIX is a file, list that file.",
 		Example: "  cutlog ls src --at nightly --long",
 	}
 	at, asJSON := addAtFlag(command), addJSONFlag(command)
@@ -27,19 +27,31 @@ func newListCommand() *cobra.Command {
 		}
 	}
 	setReadAction(command, func(session *readSession, arguments []string) error {
+		prefix, err := resolvePath(getOptionalArgument(arguments, 0))
+		if err != nil {
+			return err
+		}
 		state, err := session.ResolveState(session.queryContext, *at)
 		if err != nil {
 			return err
 		}
-		for entry, err := range session.ListFiles(command.Context(), state.Position, getOptionalArgument(arguments, 0)) {
-			if err == nil {
+		isEmpty := true
+		for entry, err := range session.ListFiles(command.Context(), state.Position, prefix) {
+			if isEmpty = false; err == nil {
 				err = printEntry(entry)
 			}
 			if err != nil {
 				return err
 			}
 		}
-		return nil
+		if !isEmpty || prefix == "" {
+			return nil
+		}
+		entry, err := session.StatFile(session.queryContext, state.Position, prefix)
+		if err != nil {
+			return warnIfNotFound(command, err)
+		}
+		return printEntry(entry)
 	})
 	return command
 }

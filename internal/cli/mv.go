@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/spf13/cobra"
@@ -20,7 +21,11 @@ func newMoveCommand() *cobra.Command {
 	sourceVersion := command.Flags().Uint64("base-version", 0, "the `version` of FROM that was read (default: the current version)")
 	overwrite := command.Flags().BoolP("force", "f", false, "replace the current version of TO")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		from, to := arguments[0], arguments[1]
+		from, fromErr := resolveFilePath(arguments[0])
+		to, toErr := resolveFilePath(arguments[1])
+		if err := cmp.Or(fromErr, toErr); err != nil {
+			return err
+		}
 		return flags.saveChange(command, func(ctx context.Context, store *client.Client) (_ []client.Operation, err error) {
 			var source client.File
 			if command.Flags().Changed("base-version") {

@@ -28,8 +28,8 @@ func newPutCommand() *cobra.Command {
 	var mode client.Mode
 	command.Flags().TextVar(&mode, "mode", client.ModeKeep, "`mode`: file, executable, symlink or submodule (default: the current mode, or file)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		path := arguments[0]
-		if err := change.ValidatePath(path); err != nil {
+		path, err := resolveFilePath(arguments[0])
+		if err != nil {
 			return err
 		}
 		data, err := readInput(command, getOptionalArgument(arguments, 1))

@@ -23,9 +23,9 @@ type revertFlags struct {
 
 func newRevertCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "revert {POSITION | --agent NAME --since POSITION}", Short: "Undo a change, or an agent's changes", Args: cobra.MatchAll(cobra.MaximumNArgs(1), refuseEmptyArguments),
+		Use: "revert {POSITION | --agent NAME --since POSITION}", Short: "Undo a change, or an agent's changes", Args: cobra.MaximumNArgs(1),
 		Long: "Append changes that restore files to what they were before. Files that others have\n" +
-			"edited since are listed and left as they are, and the exit code is then 3.",
+			"edited since are listed and left as they are, with the other half of a move. The exit code is then 3.",
 		Example: "  cutlog revert 9002\n  cutlog revert --agent a17 --since import --dry-run",
 	}
 	flags := &revertFlags{storeFlags: addStoreFlags(command)}
@@ -37,7 +37,7 @@ func newRevertCommand() *cobra.Command {
 	command.Flags().BoolVar(&flags.isForced, "force", false, "also restore the files that others have edited since")
 	command.MarkFlagsRequiredTogether("agent", "since")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if (len(arguments) == 1) == command.Flags().Changed("agent") || len(arguments) == 0 && (flags.agent == "" || flags.since == "") {
+		if (len(arguments) == 1) == command.Flags().Changed("agent") {
 			return newUsageError("give either POSITION, or --agent and --since")
 		}
 		store, positions, err := flags.openStore(cmp.Or(flags.since, getOptionalArgument(arguments, 0)))
@@ -105,7 +105,8 @@ func (f *revertFlags) printPlan(plan *revert.Plan, positions []uint64) (err erro
 	if f.isForced {
 		return fmt.Errorf("%w: %d of the files collide with a file or a directory, or changed during the revert", errConflict, len(plan.LaterEdits))
 	}
-	return fmt.Errorf("%w: others have edited %d of the files since; --force restores those too, unless a file and a directory would collide", errConflict, len(plan.LaterEdits))
+	return fmt.Errorf("%w: others have edited %d of the files since, or files that they depend on; "+
+		"--force restores those too, unless a file and a directory would collide", errConflict, len(plan.LaterEdits))
 }
 
 func formatRevert(plan *revert.Plan, positions []uint64, isDryRun bool) string {
@@ -114,7 +115,11 @@ func formatRevert(plan *revert.Plan, positions []uint64, isDryRun bool) string {
 		fmt.Fprintf(&text, "%-6s %s\n", getRestorationKind(restoration), quoteText(restoration.Current.Path))
 	}
 	for _, edit := range plan.LaterEdits {
-		fmt.Fprintf(&text, "keep   %s: edited by agent %s at position %d\n", quoteText(edit.Current.Path), edit.Agent, edit.Position)
+		fmt.Fprintf(&text, "keep   %s: ", quoteText(edit.Current.Path))
+		if edit.DependsOn != "" {
+			fmt.Fprintf(&text, "depends on %s, ", quoteText(edit.DependsOn))
+		}
+		fmt.Fprintf(&text, "edited by agent %s at position %d\n", edit.Agent, edit.Position)
 	}
 	for _, position := range positions {
 		fmt.Fprintf(&text, "applied at position %d\n", position)
@@ -130,9 +135,10 @@ func formatRevert(plan *revert.Plan, positions []uint64, isDryRun bool) string {
 func newJSONRevert(plan *revert.Plan, positions []uint64, isDryRun bool) map[string]any {
 	type jsonFile struct {
 		change.JSONPath
-		Kind     client.Kind `json:"op,omitempty"`
-		Position uint64      `json:"position,omitempty"`
-		Agent    string      `json:"agent,omitempty"`
+		Kind      client.Kind      `json:"op,omitempty"`
+		Position  uint64           `json:"position,omitempty"`
+		Agent     string           `json:"agent,omitempty"`
+		DependsOn *change.JSONPath `json:"depends_on,omitempty"`
 	}
 	return map[string]any{
 		"dry_run": isDryRun, "positions": append([]uint64{}, positions...),
@@ -140,7 +146,11 @@ func newJSONRevert(plan *revert.Plan, positions []uint64, isDryRun bool) map[str
 			return jsonFile{JSONPath: change.NewJSONPath(restoration.Current.Path), Kind: getRestorationKind(restoration)}
 		}),
 		"edited_since": mapSlice(plan.LaterEdits, func(edit revert.LaterEdit) jsonFile {
-			return jsonFile{JSONPath: change.NewJSONPath(edit.Current.Path), Position: edit.Position, Agent: edit.Agent}
+			file := jsonFile{JSONPath: change.NewJSONPath(edit.Current.Path), Position: edit.Position, Agent: edit.Agent}
+			if edit.DependsOn != "" {
+				file.DependsOn = new(change.NewJSONPath(edit.DependsOn))
+			}
+			return file
 		}),
 	}
 }

@@ -18,15 +18,22 @@ func newRemoveCommand() *cobra.Command {
 	}
 	flags, baseFlags := addWriteFlags(command), addBaseFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		path, err := resolveFilePath(arguments[0])
+		if err != nil {
+			return err
+		}
+		if command.Flags().Changed("base-version") && baseFlags.version == 0 {
+			command.PrintErrln("cutlog: --base-version 0 requires the file to be absent, so this change deletes nothing")
+		}
 		return flags.saveChange(command, func(ctx context.Context, store *client.Client) ([]client.Operation, error) {
 			base, err := baseFlags.selectBase(func() (uint64, error) {
-				entry, err := statHeadFile(ctx, store, arguments[0])
+				entry, err := statHeadFile(ctx, store, path)
 				if err == nil && !baseFlags.isForced {
 					err = newUsageError("deleting %s needs the version that you read as --base-version, or --force", quoteText(entry.Path))
 				}
 				return entry.Version, err
 			})
-			return []client.Operation{client.Delete(arguments[0], base)}, err
+			return []client.Operation{client.Delete(path, base)}, err
 		})
 	}
 	return command

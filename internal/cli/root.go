@@ -76,6 +76,7 @@ func newRootCommand() *cobra.Command {
 		}
 	}
 	root.AddCommand(newVersionCommand())
+	addValueChecks(root)
 	return root
 }
 
@@ -88,8 +89,11 @@ func Run(arguments []string) int {
 	root.SetArgs(arguments)
 	// Any error before this hook has passed is about the command line.
 	isParsed := false
-	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
-		err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups())
+	root.PersistentPreRunE = func(command *cobra.Command, arguments []string) error {
+		if command.Name() == cobra.ShellCompRequestCmd {
+			return nil // the word to complete may be empty
+		}
+		err := errors.Join(refuseEmptyArguments(command, arguments), command.ValidateRequiredFlags(), command.ValidateFlagGroups())
 		isParsed = err == nil
 		return err
 	}

@@ -27,6 +27,7 @@ func newSaveCommand() *cobra.Command {
 	var options checkout.SaveOptions
 	command.Flags().StringVarP(&options.Message, "message", "m", "", "the change's message")
 	command.Flags().StringArrayVar(&options.ResolvedPaths, "resolved", nil, "resolve the conflicts at or below `path` with what is there now; may be repeated")
+	command.Flags().StringArrayVar(&options.IncludedPaths, "include", nil, "also save the formerly ignored files at or below `path`; may be repeated")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		debug.SetGCPercent(scanGCPercent)
 		local, err := flags.openCheckout()
@@ -38,12 +39,13 @@ func newSaveCommand() *cobra.Command {
 		if options.Agent, _, err = flags.selectAgentName(*agent, local.GetSettings().Agent); err != nil {
 			return err
 		}
-		for _, paths := range [][]string{options.Paths, options.ResolvedPaths} {
-			for index, path := range paths {
-				if paths[index], err = local.ConvertToStorePath(path); err != nil {
-					return err
-				}
+		for _, paths := range []*[]string{&options.Paths, &options.ResolvedPaths, &options.IncludedPaths} {
+			if *paths, err = resolvePaths(*paths); err != nil {
+				return err
 			}
+		}
+		if err := warnAboutAllPreserved(command, local); err != nil {
+			return err
 		}
 		store, _, err := flags.openStore()
 		if err != nil {
@@ -69,9 +71,6 @@ func reportRecoveredSave(command *cobra.Command, receipt *client.Receipt) {
 
 func printSaveResult(command *cobra.Command, result *checkout.SaveResult, asJSON bool) error {
 	warnAboutSkipped(command, result.Skipped)
-	for _, path := range result.UnknownPaths {
-		command.PrintErrf("cutlog: %s does not exist in the checkout\n", quoteText(path))
-	}
 	reportRecoveredSave(command, result.Recovered)
 	if len(result.Unresolved) > 0 {
 		return newCheckoutConflictError("nothing was saved, because conflicts are unresolved", result.Unresolved, nil)

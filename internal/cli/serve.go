@@ -37,6 +37,13 @@ func addNodeFlags(command *cobra.Command) *nodeFlags {
 	return flags
 }
 
+func (f *nodeFlags) validateDurations() error {
+	if f.flushLatency < 0 || f.replaceAfter < 0 {
+		return newUsageError("--flush-latency is %s and --replace-after is %s, expected durations of at least 0", f.flushLatency, f.replaceAfter)
+	}
+	return nil
+}
+
 func (f *nodeFlags) listArguments() (arguments []string) {
 	f.set.VisitAll(func(flag *pflag.Flag) {
 		if flag.Changed {
@@ -82,6 +89,9 @@ func newServeCommand() *cobra.Command {
 	name := command.Flags().String("node", "", "run only the node with this `name`, in this process")
 	command.MarkFlagsMutuallyExclusive("host", "node")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := settings.validateDurations(); err != nil {
+			return err
+		}
 		file, credentials, err := host.loadClusterFile()
 		if err != nil {
 			return err

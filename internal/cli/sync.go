@@ -90,15 +90,14 @@ func (f *storeFlags) syncCheckout(local *checkout.Checkout, store *client.Client
 		return err
 	}
 	warnAboutSkipped(f.command, result.Skipped)
-	for _, preserved := range result.Preserved {
-		f.command.PrintErrf("cutlog: %s: %s\n", quoteText(preserved.Path), preserved.Reason)
-	}
+	warnAboutSkipped(f.command, result.Withheld)
+	warnAboutPreserved(f.command, result.Preserved)
 	if *f.asJSON {
 		err = printJSON(f.command, map[string]any{
 			"from": result.From, "position": result.To, "written": result.WrittenCount, "deleted": result.DeletedCount,
 			"merged": mapSlice(result.MergedPaths, change.NewJSONPath), "conflicts": mapSlice(result.Conflicts, newConflictNote),
 			"blocked": mapSlice(result.Blocked, newOmissionNote), "skipped": mapSlice(result.Skipped, newOmissionNote),
-			"preserved": mapSlice(result.Preserved, newOmissionNote),
+			"preserved": mapSlice(result.Preserved, newOmissionNote), "withheld": mapSlice(result.Withheld, newOmissionNote),
 		})
 	} else {
 		err = printText(f.command, "at position %d: %d written, %d deleted, %d merged\n", result.To, result.WrittenCount, result.DeletedCount, len(result.MergedPaths))

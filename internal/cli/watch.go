@@ -25,8 +25,11 @@ func newWatchCommand() *cobra.Command {
 	return command
 }
 
-func (s *readSession) watchHistory(flags *historyFlags) (err error) {
-	filter := flags.filter
+func (s *readSession) watchHistory(flags *historyFlags) error {
+	filter, err := flags.resolveFilter(s.command)
+	if err != nil {
+		return err
+	}
 	if filter.From, err = s.ResolvePosition(s.queryContext, flags.from); err != nil {
 		return err
 	}
@@ -34,9 +37,16 @@ func (s *readSession) watchHistory(flags *historyFlags) (err error) {
 		filter.From++
 	}
 	if flags.to != "" {
-		if filter.To, err = s.ResolvePosition(s.queryContext, flags.to); err != nil || filter.To == 0 {
+		if filter.To, err = s.ResolvePosition(s.queryContext, flags.to); err != nil {
 			return err
 		}
+		if first := max(filter.From, 1); filter.To < first {
+			s.command.PrintErrf("cutlog: there is nothing to watch, because --to is %d and the first position is %d\n", filter.To, first)
+			return nil
+		}
+	}
+	if err := s.checkWatchedPaths(filter); err != nil {
+		return err
 	}
 	for event, err := range s.FollowHistory(s.command.Context(), filter) {
 		if err == nil {
@@ -45,6 +55,21 @@ func (s *readSession) watchHistory(flags *historyFlags) (err error) {
 		if err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// checkWatchedPaths only warns about a path, because it can be created or change its kind during the watch.
+func (s *readSession) checkWatchedPaths(filter reader.HistoryFilter) error {
+	if filter.Path == "" && filter.Prefix == "" {
+		return nil
+	}
+	head, err := s.ResolvePosition(s.queryContext, "")
+	if err != nil {
+		return err
+	}
+	if err := s.checkFilterPaths(s.queryContext, filter, head); err != nil {
+		s.command.PrintErrln("cutlog:", err)
 	}
 	return nil
 }

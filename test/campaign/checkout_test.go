@@ -51,7 +51,7 @@ func TestSaveFindsEveryEditAndHonorsGitignore(t *testing.T) {
 	require.Contains(t, f.runIn(filepath.Join(directory, "src"), 0, "save", "keep.o").Stdout, "applied at position 2")
 	require.Contains(t, f.runIn(directory, 0, "save").Stderr, "nested git repository")
 	require.Equal(t, "nothing to save\n", f.runIn(directory, 0, "save").Stdout)
-	require.Contains(t, f.runIn(directory, 0, "save", "misspelled").Stderr, "misspelled does not exist")
+	require.Contains(t, f.runIn(directory, 1, "save", "misspelled").Stderr, "misspelled does not exist")
 
 	untouched, err := os.Stat(filepath.Join(follower, "untouched"))
 	require.NoError(t, err)

@@ -176,11 +176,11 @@ func (p *planner) buildPlan(ctx context.Context) (*Plan, error) {
 	paths = slices.DeleteFunc(paths, func(path string) bool { return isSameFile(p.files[path].Current, p.files[path].Previous) })
 
 	laterEdits := make([]*LaterEdit, len(paths))
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(requestParallelism)
 	for index, path := range paths {
 		group.Go(func() (err error) {
-			laterEdits[index], err = p.findLaterEdit(ctx, p.files[path])
+			laterEdits[index], err = p.findLaterEdit(groupContext, p.files[path])
 			return err
 		})
 	}

@@ -19,7 +19,7 @@ const (
 // minSimilarity is the share of common words from which a deletion and a put count as a move with an edit.
 const minSimilarity = 0.5
 
-// joinSimilarFiles joins each deleted file with the most similar written file, and with those that have its name.
+// joinSimilarFiles joins each deleted file with the most similar written file, and with those that have its name and a common word.
 // A change does not record moves. A wrong join only leaves more files as they are.
 func joinSimilarFiles(ctx context.Context, store *client.Client, deleted, written []client.Entry, groups pathGroups) error {
 	if len(deleted) == 0 || len(written) == 0 {
@@ -55,10 +55,11 @@ func selectMoveTargets(source string, written []client.Entry, words map[string][
 	var equallyNamed, mostSimilar []string
 	maxSimilarity := minSimilarity
 	for _, target := range written {
-		if path.Base(source) == path.Base(target.Path) {
+		similarity := computeSimilarity(words[source], words[target.Path])
+		if similarity > 0 && path.Base(source) == path.Base(target.Path) {
 			equallyNamed = append(equallyNamed, target.Path)
 		}
-		if similarity := computeSimilarity(words[source], words[target.Path]); similarity > maxSimilarity {
+		if similarity > maxSimilarity {
 			maxSimilarity, mostSimilar = similarity, []string{target.Path}
 		} else if similarity == maxSimilarity {
 			mostSimilar = append(mostSimilar, target.Path)

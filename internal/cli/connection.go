@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/tools/checkout"
+)
+
+// deltaBaseTimeout allows for a new process, which has neither a cache nor open connections.
+const deltaBaseTimeout = 250 * time.Millisecond
+
+// getConfig takes each setting from its flag, or else the environment, or else the checkout around the working directory.
+func (f *clientFlags) getConfig() (transport.ClientConfig, error) {
+	config := transport.ClientConfig{Servers: f.servers, CAFile: f.caFile, TokenFile: f.tokenFile}
+	location, err := locateCheckout()
+	if err != nil {
+		return config, err
+	}
+	if location != nil && len(config.Servers) == 0 && os.Getenv("CUTLOG_SERVER") == "" {
+		config.Servers = location.Servers
+	}
+	return config.ApplyDefaults()
+}
+
+// connectToCluster is how every command connects. Inside a checkout, the positions and versions
+// that the user passes come from that checkout's history, so no other history is accepted.
+func connectToCluster[Connection any](
+	ctx context.Context, flags *clientFlags, dial func(context.Context, transport.ClientConfig) (Connection, error),
+) (connection Connection, err error) {
+	config, err := flags.getConfig()
+	if err != nil {
+		return connection, err
+	}
+	location, _ := locateCheckout() // getConfig has returned its error
+	if location == nil || flags.verifiesOwnCheckout {
+		return dial(ctx, config)
+	}
+	if location.HistoryID == "" {
+		location.HistoryID, err = adoptHistoryID(ctx, location.Root, config)
+	} else if config.HistoryID != "" && config.HistoryID != location.HistoryID {
+		err = fmt.Errorf("%w: CUTLOG_HISTORY is %s, but the checkout has %s", client.ErrHistoryMismatch, config.HistoryID, location.HistoryID)
+	}
+	if err != nil {
+		return connection, err
+	}
+	config.HistoryID = location.HistoryID
+	if connection, err = dial(ctx, config); errors.Is(err, client.ErrHistoryMismatch) {
+		err = fmt.Errorf("%w\nthe checkout %s was made from another cluster; to use this one, run the command outside it", err, location.Root)
+	}
+	return connection, err
+}
+
+// adoptHistoryID runs once for a checkout of format version 1.
+func adoptHistoryID(ctx context.Context, root string, config transport.ClientConfig) (string, error) {
+	store, err := dialWithConfig(ctx, config, client.Config{DisableCache: true})
+	if err != nil {
+		return "", err
+	}
+	defer store.Close()
+	local, err := checkout.Open(root)
+	if err != nil {
+		return "", err
+	}
+	defer local.Close()
+	return store.GetHistoryID(), local.VerifyHistory(ctx, store)
+}
+
+func dialWithConfig(ctx context.Context, config transport.ClientConfig, options client.Config) (*client.Client, error) {
+	options.Servers, options.Token, options.CAFile, options.HistoryID = config.Servers, config.Token, config.CAFile, config.HistoryID
+	options.DeltaBaseTimeout = deltaBaseTimeout
+	return client.Dial(ctx, options)
+}
+
+// dialClient returns a public client with options and the flags' connection settings. The caller closes it.
+func (f *clientFlags) dialClient(ctx context.Context, options client.Config) (*client.Client, error) {
+	return connectToCluster(ctx, f, func(ctx context.Context, config transport.ClientConfig) (*client.Client, error) {
+		return dialWithConfig(ctx, config, options)
+	})
+}
+
+// openDialer returns a dialer, for commands that use internal routes. The caller closes it.
+func (f *clientFlags) openDialer(ctx context.Context) (*transport.Dialer, error) {
+	return connectToCluster(ctx, f, transport.Connect)
+}

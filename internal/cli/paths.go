@@ -1,0 +1,133 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"strings"
+	"sync"
+
+	"github.com/spf13/cobra"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/access/reader"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/tools/checkout"
+)
+
+// rootMarker makes a path relative to the root of the tree, as in git.
+const rootMarker = ":/"
+
+// locateCheckout returns nil if the working directory is not inside a checkout.
+var locateCheckout = sync.OnceValues(func() (*checkout.Location, error) {
+	location, err := checkout.Locate(".")
+	if errors.Is(err, checkout.ErrNoCheckout) {
+		return nil, nil
+	}
+	return location, err
+})
+
+// resolvePath converts an argument that names a stored file or directory. Inside a checkout it is
+// relative to the working directory, and elsewhere to the root, which is "". An omitted argument stays "".
+func resolvePath(argument string) (string, error) {
+	path, isFromRoot := strings.CutPrefix(argument, rootMarker)
+	location, err := locateCheckout()
+	if location != nil && !isFromRoot && path != "" {
+		path, err = location.ConvertToStorePath(path)
+	}
+	if err != nil || path == "." {
+		return "", err
+	}
+	return change.NormalizePrefix(path)
+}
+
+func resolvePaths(arguments []string) (paths []string, err error) {
+	paths = make([]string, len(arguments))
+	for index, argument := range arguments {
+		if paths[index], err = resolvePath(argument); err != nil {
+			return nil, err
+		}
+	}
+	return paths, nil
+}
+
+// resolveFilePath refuses the root, and a trailing slash, with which the user means a directory.
+func resolveFilePath(argument string) (string, error) {
+	path, err := resolvePath(argument)
+	if err != nil {
+		return "", err
+	}
+	if strings.HasSuffix(argument, "/") {
+		path += "/"
+	}
+	return path, change.ValidatePath(path)
+}
+
+type pathKind string
+
+const (
+	kindFile      pathKind = "file"
+	kindDirectory pathKind = "directory"
+)
+
+// treeSnapshot is the part of client.Snapshot that checkPathKind needs.
+type treeSnapshot interface {
+	Position() uint64
+	StatFile(ctx context.Context, path string) (change.Entry, error)
+	ListFiles(ctx context.Context, prefix string) iter.Seq2[change.Entry, error]
+}
+
+// readerSnapshot is the treeSnapshot of a read command.
+type readerSnapshot struct {
+	reader   *reader.Reader
+	position uint64
+}
+
+func (s readerSnapshot) Position() uint64 { return s.position }
+
+func (s readerSnapshot) StatFile(ctx context.Context, path string) (change.Entry, error) {
+	return s.reader.StatFile(ctx, s.position, path)
+}
+
+func (s readerSnapshot) ListFiles(ctx context.Context, prefix string) iter.Seq2[change.Entry, error] {
+	return s.reader.ListFiles(ctx, s.position, prefix)
+}
+
+// checkPathKind returns an error unless path has the kind expected. For an absent path it matches client.ErrNotFound.
+func checkPathKind(ctx context.Context, tree treeSnapshot, path string, expected pathKind) error {
+	if path == "" {
+		return nil
+	}
+	actual := kindFile
+	_, err := tree.StatFile(ctx, path)
+	if errors.Is(err, client.ErrNotFound) {
+		actual = kindDirectory
+		err = fmt.Errorf("%w: there is no %s %s at position %d", client.ErrNotFound, expected, quoteText(path), tree.Position())
+		for _, err = range tree.ListFiles(ctx, path) {
+			break
+		}
+	}
+	if err == nil && actual != expected {
+		return fmt.Errorf("%s is a %s at position %d, expected a %s", quoteText(path), actual, tree.Position(), expected)
+	}
+	return err
+}
+
+// checkDirectory requires path to be a directory in one of two trees, and otherwise reports its state in the first.
+func checkDirectory(ctx context.Context, path string, first, second treeSnapshot) error {
+	err := checkPathKind(ctx, first, path, kindDirectory)
+	if err != nil && checkPathKind(ctx, second, path, kindDirectory) == nil {
+		err = nil
+	}
+	return err
+}
+
+// warnIfNotFound is for a query, whose empty result is correct for an absent path, although that may be misspelled.
+func warnIfNotFound(command *cobra.Command, err error) error {
+	if errors.Is(err, client.ErrNotFound) {
+		command.PrintErrln("cutlog:", err)
+		return nil
+	}
+	return err
+}

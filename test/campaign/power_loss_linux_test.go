@@ -1,0 +1,58 @@
+package campaign
+
+import (
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+)
+
+func mountImage(t *testing.T, imagePath string) (string, error) {
+	mountPoint := t.TempDir()
+	err := exec.Command("mount", "-o", "loop,noauto_da_alloc", imagePath, mountPoint).Run()
+	if err == nil {
+		t.Cleanup(func() { require.NoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH)) })
+	}
+	return mountPoint, err
+}
+
+// A copy of a mounted image holds only what its file system has written to the device, as after a power loss.
+func TestPowerLossAfterACommandLeavesNoFalseEdit(t *testing.T) {
+	imagePath := filepath.Join(t.TempDir(), "image")
+	if err := exec.Command("mkfs.ext4", "-q", imagePath, "32M").Run(); err != nil {
+		t.Skipf("cannot create an ext4 image: %v", err)
+	}
+	mountPoint, err := mountImage(t, imagePath)
+	if err != nil {
+		t.Skipf("cannot mount an image: %v", err)
+	}
+	f, directory := startFixture(t), filepath.Join(mountPoint, "checkout")
+	requireDurableFiles := func() {
+		t.Helper()
+		copyPath := filepath.Join(t.TempDir(), "image")
+		require.NoError(t, exec.Command("cp", imagePath, copyPath).Run())
+		recovered, err := mountImage(t, copyPath)
+		require.NoError(t, err)
+		require.Empty(t, f.runIn(filepath.Join(recovered, "checkout"), 0, "changes").Stdout)
+		require.Equal(t, gittest.ReadTree(t, directory), gittest.ReadTree(t, filepath.Join(recovered, "checkout")))
+	}
+	f.saveFiles("setup", generateManyFiles(2500, "first"))
+	f.Run("checkout", directory)
+	requireDurableFiles()
+
+	f.saveFiles("other", tree{"d00/f0000": "replaced", "d01/f0001": absent, "new/directory/file": "created"})
+	f.runIn(directory, 0, "sync")
+	requireDurableFiles()
+
+	editFiles(t, directory, tree{"d02/f0002": "saved", "d03/f0003": absent, "own/file": "added"})
+	f.runIn(directory, 0, "save")
+	requireDurableFiles()
+
+	editFiles(t, directory, tree{"d04/f0004": "discarded"})
+	f.runIn(directory, 0, "restore", ".")
+	requireDurableFiles()
+}
