@@ -14,7 +14,7 @@ import (
 
 func addAgentFlag(command *cobra.Command, defaultName string) *string {
 	name := new(string)
-	command.Flags().Var((*nonEmptyString)(name), "agent",
+	command.Flags().StringVar(name, "agent", "",
 		"the agent's `name`; this fences its other writers (default $CUTLOG_AGENT, or "+defaultName+")")
 	return name
 }

@@ -19,6 +19,14 @@ func refuseEmptyArguments(_ *cobra.Command, arguments []string) error {
 	return nil
 }
 
+const allowsEmptyAnnotation = "cutlog_allows_empty"
+
+// addMessageFlag is for a command whose default message is empty.
+func addMessageFlag(command *cobra.Command, message *string) {
+	command.Flags().StringVarP(message, "message", "m", "", "the change's message")
+	cobra.CheckErr(command.Flags().SetAnnotation("message", allowsEmptyAnnotation, nil))
+}
+
 // checkedValue refuses the values of a flag that would have no effect.
 type checkedValue struct {
 	pflag.Value
@@ -48,7 +56,8 @@ func addValueChecks(command *cobra.Command) {
 		}
 		if kind := flag.Value.Type(); isList || kind == "string" || kind == "uint64" {
 			isSetting := command.GroupID == groupRun || command.GroupID == groupMeasure
-			flag.Value = &checkedValue{Value: flag.Value, allowsEmpty: flag.Name == "message", allowsRepetition: isList || isSetting}
+			_, allowsEmpty := flag.Annotations[allowsEmptyAnnotation]
+			flag.Value = &checkedValue{Value: flag.Value, allowsEmpty: allowsEmpty, allowsRepetition: isList || isSetting}
 		}
 	})
 	for _, subcommand := range command.Commands() {

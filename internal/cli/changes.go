@@ -41,7 +41,7 @@ func newChangesCommand() *cobra.Command {
 				return err
 			}
 		}
-		return warnAboutAllPreserved(command, local)
+		return sweepAndListPreserved(command, local)
 	}
 	return command
 }

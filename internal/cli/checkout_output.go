@@ -62,7 +62,10 @@ func warnAboutPreserved(command *cobra.Command, preserved []checkout.Omission) {
 // maxListedPreservedFiles bounds a warning that every changes and save repeats.
 const maxListedPreservedFiles = 10
 
-func warnAboutAllPreserved(command *cobra.Command, local *checkout.Checkout) error {
+func sweepAndListPreserved(command *cobra.Command, local *checkout.Checkout) error {
+	if err := local.SweepDisplacedFiles(); err != nil {
+		command.PrintErrln("cutlog: continuing without deleting old files:", err)
+	}
 	preserved, err := local.ListPreservedFiles()
 	if len(preserved) > 0 {
 		warnAboutPreserved(command, preserved[:min(len(preserved), maxListedPreservedFiles)])

@@ -18,9 +18,9 @@ type clientFlags struct {
 
 func addClientFlags(command *cobra.Command) *clientFlags {
 	flags := new(clientFlags)
-	command.Flags().Var((*nonEmptyList)(&flags.servers), "server",
+	command.Flags().StringSliceVar(&flags.servers, "server", nil,
 		"gateway `URLs`, comma-separated (default $CUTLOG_SERVER or "+transport.DefaultServer+")")
-	command.Flags().Var((*nonEmptyString)(&flags.caFile), "ca-file", "the cluster's CA certificate `file` (default $CUTLOG_CA_FILE)")
-	command.Flags().Var((*nonEmptyString)(&flags.tokenFile), "token-file", "`file` that holds the token (default: the token in $CUTLOG_TOKEN)")
+	command.Flags().StringVar(&flags.caFile, "ca-file", "", "the cluster's CA certificate `file` (default $CUTLOG_CA_FILE)")
+	command.Flags().StringVar(&flags.tokenFile, "token-file", "", "`file` that holds the token (default: the token in $CUTLOG_TOKEN)")
 	return flags
 }

@@ -17,11 +17,11 @@ func newExportCommand() *cobra.Command {
 	flags, at := addStoreFlags(command), addAtFlag(command)
 	var options gitbridge.ExportOptions
 	command.Flags().StringVar(&options.Branch, "branch", "", "the branch's `name`")
-	command.Flags().VarP((*nonEmptyString)(&options.Message), "message", "m", "the last commit's message")
+	command.Flags().StringVarP(&options.Message, "message", "m", "", "the last commit's message")
 	command.Flags().BoolVar(&options.PerTag, "per-tag", false, "also commit at each tagged position")
 	command.Flags().Uint64Var(&options.PositionsPerCommit, "every", 0, "also commit at each multiple of `count` positions")
 	command.Flags().BoolVar(&options.AsRoot, "root", false, "start a new branch without the imported commit as its parent")
-	command.Flags().Var((*nonEmptyString)(&options.Parent), "parent", "the `commit` that the tree is based on, if the recorded import is unusable")
+	command.Flags().StringVar(&options.Parent, "parent", "", "the `commit` that the tree is based on, if the recorded import is unusable")
 	for _, name := range []string{"root", "per-tag", "every"} {
 		command.MarkFlagsMutuallyExclusive("parent", name)
 	}

@@ -30,13 +30,13 @@ func newImportCommand() *cobra.Command {
 	}
 	flags, agent := addStoreFlags(command), addAgentFlag(command, gitbridge.DefaultImportAgent+"; several jobs append -1, -2 and so on")
 	options := gitbridge.ImportOptions{Tag: gitbridge.DefaultImportTag}
-	command.Flags().Var((*nonEmptyString)(&options.Ref), "ref", "the `commit` to import (default HEAD)")
+	command.Flags().StringVar(&options.Ref, "ref", "", "the `commit` to import (default HEAD)")
 	command.Flags().BoolVar(&options.AsDirectory, "directory", false, "import the files on disk, even from a repository")
 	honorsGitignore := command.Flags().Bool("gitignore", true, "leave out a directory's ignored files; --gitignore=false imports them")
 	command.Flags().BoolVar(&options.Force, "force", false, "let --replace discard work that was not exported")
 	command.Flags().BoolVar(&options.Replace, "replace", false, "overwrite stored files that differ, and delete those that the source lacks")
 	command.Flags().IntVar(&options.JobCount, "jobs", gitbridge.DefaultJobCount, "`count` of logs to write in parallel")
-	command.Flags().Var((*nonEmptyString)(&options.Tag), "tag", "tag `name` for the complete position")
+	command.Flags().StringVar(&options.Tag, "tag", options.Tag, "tag `name` for the complete position")
 	command.MarkFlagsMutuallyExclusive("ref", "directory")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if options.JobCount < 1 || options.JobCount > maxImportJobs {

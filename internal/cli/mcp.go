@@ -17,7 +17,7 @@ func newMCPCommand() *cobra.Command {
 	}
 	flags := addClientFlags(command)
 	agent := new(string)
-	command.Flags().Var((*nonEmptyString)(agent), "agent", "the agent's `name` (default $CUTLOG_AGENT, or a new name)")
+	command.Flags().StringVar(agent, "agent", "", "the agent's `name` (default $CUTLOG_AGENT, or a new name)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		name, isDefault, err := flags.selectAgentName(*agent, defaultAgentName)
 		if err != nil {

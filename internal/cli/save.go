@@ -25,7 +25,7 @@ func newSaveCommand() *cobra.Command {
 	flags, agent := addStoreFlags(command), addAgentFlag(command, "a name that is unique to the checkout")
 	flags.usesDeltas = true
 	var options checkout.SaveOptions
-	command.Flags().StringVarP(&options.Message, "message", "m", "", "the change's message")
+	addMessageFlag(command, &options.Message)
 	command.Flags().StringArrayVar(&options.ResolvedPaths, "resolved", nil, "resolve the conflicts at or below `path` with what is there now; may be repeated")
 	command.Flags().StringArrayVar(&options.IncludedPaths, "include", nil, "also save the formerly ignored files at or below `path`; may be repeated")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -44,7 +44,7 @@ func newSaveCommand() *cobra.Command {
 				return err
 			}
 		}
-		if err := warnAboutAllPreserved(command, local); err != nil {
+		if err := sweepAndListPreserved(command, local); err != nil {
 			return err
 		}
 		store, _, err := flags.openStore()

@@ -11,7 +11,7 @@ func init() { registerCommand(groupRead, newShowCommand) }
 
 func newShowCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "show POSITION", Short: "Print one change with its patch", Args: cobra.MatchAll(cobra.ExactArgs(1), refuseEmptyArguments),
+		Use: "show POSITION", Short: "Print one change with its patch", Args: cobra.ExactArgs(1),
 		Long:    "Print a change and a patch that git apply accepts. For a change that lost, the patch is what it tried to do.",
 		Example: "  cutlog show 9002",
 	}

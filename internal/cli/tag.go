@@ -12,7 +12,7 @@ func init() { registerCommand(groupRead, newTagCommand) }
 
 func newTagCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "tag [NAME [POSITION]]", Short: "List, set or delete names for positions", Args: cobra.MatchAll(cobra.MaximumNArgs(2), refuseEmptyArguments),
+		Use: "tag [NAME [POSITION]]", Short: "List, set or delete names for positions", Args: cobra.MaximumNArgs(2),
 		Long:    "Without arguments, list the tags. With NAME, create or move that tag;\nPOSITION, or --at, defaults to the head.",
 		Example: "  cutlog tag\n  cutlog tag nightly 9001\n  cutlog tag --delete nightly",
 	}

@@ -41,7 +41,7 @@ func newTokenCreateCommand() *cobra.Command {
 	command.Flags().StringVar(&request.Role, "role", "", "reader, writer or admin")
 	command.Flags().StringVar(&request.Agent, "agent", "", "a writer's agent `name`, or a prefix followed by *")
 	var directory string
-	command.Flags().Var((*nonEmptyString)(&directory), "cluster-dir",
+	command.Flags().StringVar(&directory, "cluster-dir", "",
 		"sign with the cluster key in this `directory`, which cluster init wrote")
 	cobra.CheckErr(command.MarkFlagRequired("role"))
 	for _, connectionFlag := range []string{"server", "ca-file", "token-file"} {
@@ -95,7 +95,7 @@ func newTokenRevokeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "revoke ID", Short: "Revoke a token, on open connections too", Args: cobra.ExactArgs(1)}
 	flags := addClientFlags(command)
 	var directory string
-	command.Flags().Var((*nonEmptyString)(&directory), "cluster-dir",
+	command.Flags().StringVar(&directory, "cluster-dir", "",
 		"also record the revocation in this `directory`, which cluster init wrote (default: that of the CA file, if it is one)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		id := arguments[0]

@@ -30,7 +30,7 @@ type buildOperations func(ctx context.Context, store *client.Client) ([]client.O
 
 func addWriteFlags(command *cobra.Command) *writeFlags {
 	flags := &writeFlags{clientFlags: addClientFlags(command), agent: addAgentFlag(command, defaultAgentName), asJSON: addJSONFlag(command)}
-	command.Flags().StringVarP(&flags.message, "message", "m", "", "the change's message")
+	addMessageFlag(command, &flags.message)
 	command.Flags().StringVar(&flags.wait, "wait", "outcome", "`stage` to wait for: outcome or durable")
 	command.Flags().DurationVar(&flags.timeout, "timeout", defaultWriteTimeout, "how long to wait for the cluster")
 	return flags

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -51,6 +52,17 @@ func TestStateDirectoryHasNoNameOfASourceFile(t *testing.T) {
 	f.saveFiles("other", tree{"old/main.go": absent, "new/main.go": "package new\n", "user.go": "new\n"})
 	f.runIn(directory, 0, "sync")
 	requireNoStateFileNamed(t, directory, ".go")
+
+	// A directory's name is the time at which its files were displaced.
+	displaced := filepath.Join(directory, ".cutlog/displaced")
+	entries, err := os.ReadDir(displaced)
+	require.NoError(t, err)
+	require.NotEmpty(t, entries)
+	for index, entry := range entries {
+		require.NoError(t, os.Rename(filepath.Join(displaced, entry.Name()), filepath.Join(displaced, strconv.Itoa(index))))
+	}
+	f.runIn(directory, 0, "changes")
+	requireNoStateFileNamed(t, directory, "displaced/")
 }
 
 func TestPreservedFilesAreListedUntilTheyAreDeleted(t *testing.T) {

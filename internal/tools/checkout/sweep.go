@@ -25,6 +25,12 @@ var errFileKept = errors.New("the file is still open")
 
 type inodeLister = func() (map[uint64]bool, error)
 
+// SweepDisplacedFiles disposes of every displaced file whose grace period has ended, so that stale content does not wait for the next sync.
+func (c *Checkout) SweepDisplacedFiles() error {
+	run, now := syncRun{Checkout: c}, time.Now()
+	return errors.Join(run.sweepDisplacedFiles(now, func() bool { return true }), c.prunePreservedFiles(now))
+}
+
 // sweepDuring sweeps while action runs, because a deletion can take a millisecond, and then until the sync has done its share.
 func (r *syncRun) sweepDuring(now time.Time, action func() error) error {
 	var isDone atomic.Bool

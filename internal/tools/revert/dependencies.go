@@ -34,6 +34,11 @@ func (p *Plan) loadGroups(ctx context.Context, store *client.Client) error {
 	}
 	p.groups = pathGroups{}
 	p.joinExactMoves()
+	for _, edit := range p.LaterEdits {
+		if edit.DependsOn != "" {
+			p.groups.joinPaths(edit.Current.Path, edit.DependsOn)
+		}
+	}
 	var deleted, written []client.Entry
 	for _, path := range slices.Sorted(maps.Keys(p.files)) {
 		switch file := p.files[path]; {

@@ -213,7 +213,7 @@ func (p *planner) findMovedEdits(ctx context.Context) (map[string]LaterEdit, err
 			if err := cmp.Or(statErr, err); err != nil {
 				return nil, err
 			}
-			editsByHash[entry.SHA256] = LaterEdit{Position: version, Agent: published.Agent}
+			editsByHash[entry.SHA256] = LaterEdit{Position: version, Agent: published.Agent, DependsOn: path}
 		}
 	}
 	edits := map[string]LaterEdit{}
