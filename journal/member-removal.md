@@ -51,13 +51,17 @@ The end in a roll or release was committed unchecked. An end past the records ma
 
 | Option | Verdict |
 | --- | --- |
-| Replicas sign their acknowledgements | A MAC on every acknowledgement, for a value that is used once in a segment. |
 | Commit the end, and repair it later | The next segment already starts after it, and may hold acknowledged records. |
 | Always recover | Needs two replicas in their original boot, and a writer rolls because it has lost those. |
-| Accept what an indexer has reported; otherwise ask the replicas | Chosen. A writer whose saves have outcomes pays nothing. Others pay a round trip and a second commit. |
+| Accept what an indexer has reported; otherwise ask the replicas | Built first (9e91cf4), and wrong: see below. |
+| Replicas sign their acknowledgements | Chosen. The leader needs no replica and no round trip. |
 
-One holder must be enough after a short wait, because a roll away from two dead replicas has only one. With all three down, a writer with unreported records now
-waits. Before, it moved to another shard and got acknowledgements, but no outcome, until the first shard returned.
+When the leader asked the replicas, one holder had to be enough, because a roll away from two dead replicas has only one. With inflated ends in the simulator, 8 of 2,000
+seeds then acknowledged a record that was on one disk. A roll away from three dead replicas could not finish at all. One holder cannot tell an honest
+end from a false one, so the evidence must come from the time of the acknowledgement.
+
+The first guess was that signing is too costly for the save path. That assumed an HMAC. A segment ID and a tail are one AES block, so the MAC is one encryption under a key
+of that node and boot: 42 ns and no allocation (`BenchmarkSignTail`, one run on a busy machine), and 8 bytes on the wire.
 
 ## Not solved
 

@@ -30,7 +30,7 @@ func (m *Append) Code(c *codec.Coder) {
 // Acknowledge reports flushed, gap-free prefixes to a writer. A replica sends
 // it only for segments that name its boot ID and that it has not sealed.
 type Acknowledge struct {
-	Tails []SegmentTail
+	Tails []SignedTail
 }
 
 // Code implements codec.Value.

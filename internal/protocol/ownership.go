@@ -43,6 +43,16 @@ func (m *AcquireLog) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Generation)
 }
 
+// Acknowledgements holds the last SignedTail of each of a segment's replicas, in their order.
+type Acknowledgements [cluster.ReplicaCount]SignedTail
+
+// Code implements codec.Value.
+func (a *Acknowledgements) Code(c *codec.Coder) {
+	for index := range a {
+		a[index].Code(c)
+	}
+}
+
 // OpenSegment asks for a new segment for the log's owner. If the log's last
 // segment is Writer's and is newer than Previous, the request is a duplicate. If
 // it is Previous and open, it is closed at max(End, cut, first-1). If it is another
@@ -54,6 +64,8 @@ type OpenSegment struct {
 	Previous SegmentID
 	// End is the highest sequence that Writer has acknowledged.
 	End uint64
+	// Acknowledgements prove End. If they do not, the leader recovers Previous.
+	Acknowledgements Acknowledgements
 	// Avoid lists log servers that Writer suspects. It is a preference.
 	Avoid []cluster.NodeID
 }
@@ -64,16 +76,18 @@ func (m *OpenSegment) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Writer)
 	codec.Uint(c, &m.Previous)
 	codec.Uint(c, &m.End)
+	m.Acknowledgements.Code(c)
 	codec.Slice(c, &m.Avoid, codec.Uint)
 }
 
 // ReleaseSegment closes Writer's own segment as OpenSegment does, without a
 // successor, so that the next writer needs no recovery. The answer is LogState.
 type ReleaseSegment struct {
-	Agent   string
-	Writer  WriterID
-	Segment SegmentID
-	End     uint64
+	Agent            string
+	Writer           WriterID
+	Segment          SegmentID
+	End              uint64
+	Acknowledgements Acknowledgements
 }
 
 // Code implements codec.Value.
@@ -82,6 +96,7 @@ func (m *ReleaseSegment) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Writer)
 	codec.Uint(c, &m.Segment)
 	codec.Uint(c, &m.End)
+	m.Acknowledgements.Code(c)
 }
 
 // LogState is the applied state of a log. It may be stale, but never uncommitted.

@@ -129,7 +129,7 @@ func (c *Client) Step(now time.Duration, from protocol.Address, message protocol
 		}
 		for _, tail := range message.Tails {
 			if log := c.logsBySegment[tail.Segment]; log != nil {
-				log.handleAcknowledgement(now, source.node, tail.Tail)
+				log.handleAcknowledgement(now, source.node, tail)
 			}
 		}
 	case *protocol.RefuseAppend:

@@ -140,7 +140,7 @@ func (h *harness) appendRecords(log *Log, count int) {
 
 func (h *harness) acknowledge(segment protocol.SegmentID, tail uint64, nodes ...cluster.NodeID) {
 	for _, node := range nodes {
-		h.deliver(node, &protocol.Acknowledge{Tails: []protocol.SegmentTail{{Segment: segment, Tail: tail}}})
+		h.deliver(node, &protocol.Acknowledge{Tails: []protocol.SignedTail{{Segment: segment, Tail: tail}}})
 	}
 }
 

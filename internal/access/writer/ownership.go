@@ -48,9 +48,14 @@ func (l *Log) buildRequest() protocol.Message {
 	case acquiring:
 		return &protocol.AcquireLog{Agent: l.agent, Writer: l.writer, Gateway: l.client.config.Gateway, Epoch: l.epoch, Generation: l.generation}
 	case opening:
-		return &protocol.OpenSegment{Agent: l.agent, Writer: l.writer, Previous: l.segment.ID, End: l.durable, Avoid: l.avoid}
+		return &protocol.OpenSegment{
+			Agent: l.agent, Writer: l.writer, Previous: l.segment.ID, End: l.durable, Avoid: l.avoid,
+			Acknowledgements: l.listAcknowledgements(),
+		}
 	case releasing:
-		return &protocol.ReleaseSegment{Agent: l.agent, Writer: l.writer, Segment: l.segment.ID, End: l.durable}
+		return &protocol.ReleaseSegment{
+			Agent: l.agent, Writer: l.writer, Segment: l.segment.ID, End: l.durable, Acknowledgements: l.listAcknowledgements(),
+		}
 	default:
 		return &protocol.ProbeRoll{Agent: l.agent, Writer: l.writer, Segment: l.segment.ID, Avoid: l.avoid, Refused: l.listRefusers()}
 	}

@@ -27,6 +27,8 @@ type replica struct {
 	// sent is the last sequence queued under this value of peer.connection.
 	sent, connection uint64
 	acknowledged     uint64
+	// mac is that of the protocol.SignedTail for acknowledged.
+	mac [8]byte
 	// refusal is set once the replica will acknowledge nothing more.
 	refusal protocol.RefusalReason
 	// pausedUntil suspends sending after RefusedOverloaded.
@@ -108,12 +110,12 @@ func (l *Log) findReplica(node cluster.NodeID) *replica {
 	return nil
 }
 
-func (l *Log) handleAcknowledgement(now time.Duration, node cluster.NodeID, tail uint64) {
+func (l *Log) handleAcknowledgement(now time.Duration, node cluster.NodeID, signed protocol.SignedTail) {
 	source := l.findReplica(node)
-	if source == nil || tail <= source.acknowledged || tail > l.getLast() {
+	if source == nil || signed.Tail <= source.acknowledged || signed.Tail > l.getLast() {
 		return
 	}
-	source.acknowledged = tail
+	source.acknowledged, source.mac = signed.Tail, signed.MAC
 	if l.hasRemovedReplica() {
 		l.roll(now)
 		return
@@ -126,6 +128,14 @@ func (l *Log) handleAcknowledgement(now time.Duration, node cluster.NodeID, tail
 		l.scheduleProbeIfDegraded(now)
 		l.releaseIfDrained(now)
 	}
+}
+
+// listAcknowledgements returns the proof that the segment is durable through l.durable.
+func (l *Log) listAcknowledgements() (acknowledgements protocol.Acknowledgements) {
+	for index, r := range l.replicas {
+		acknowledgements[index] = protocol.SignedTail{Segment: l.segment.ID, Tail: r.acknowledged, MAC: r.mac}
+	}
+	return acknowledgements
 }
 
 // hasRemovedReplica reports whether a replica was removed by force. A recovery

@@ -20,6 +20,7 @@ func TestLostQuorumForcesARoll(t *testing.T) {
 	h.refuse(1, protocol.RefusedRestarted, 4)
 	h.refuse(1, protocol.RefusedDiskFull, 5)
 	expected := &protocol.OpenSegment{Agent: "agent", Writer: log.writer, Previous: 1, End: 1, Avoid: []cluster.NodeID{5}}
+	expected.Acknowledgements = protocol.Acknowledgements{{Segment: 1, Tail: 1}, {Segment: 1, Tail: 1}, {Segment: 1}}
 	require.Equal(t, []sentMessage[*protocol.OpenSegment]{{leaderNode, expected}}, takeSent[*protocol.OpenSegment](h))
 
 	h.acknowledge(1, 4, 4, 5, 6)

@@ -246,6 +246,7 @@ func (r *Replica) failSubmitted(s *segment) {
 
 // acknowledger joins the acknowledgements of one step into one message for each connection.
 type acknowledger struct {
+	signer           *protocol.TailSigner
 	unacknowledged   []*segment
 	acknowledgements map[protocol.Address]*protocol.Acknowledge
 }
@@ -267,7 +268,7 @@ func (r *Replica) sendAcknowledgements() {
 			message = new(protocol.Acknowledge)
 			r.acknowledgements[s.writer] = message
 		}
-		message.Tails = append(message.Tails, protocol.SegmentTail{Segment: s.ID, Tail: s.tail})
+		message.Tails = append(message.Tails, r.signer.SignTail(s.ID, s.tail))
 	}
 	for _, s := range r.unacknowledged {
 		if message := r.acknowledgements[s.writer]; message != nil {

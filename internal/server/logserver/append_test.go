@@ -106,7 +106,7 @@ func TestAdmissionIsBounded(t *testing.T) {
 	a.flush()
 	a.sendRecords(inOrder, 69, 69)
 	a.flush()
-	require.Equal(t, makeTail(inOrder, 69), takeMessages[protocol.Acknowledge](shard)[1].Tails[0])
+	require.Equal(t, makeTail(inOrder, 69), listTails(takeMessages[protocol.Acknowledge](shard)[1])[0])
 
 	shard.servers[1].down, shard.servers[2].down = true, true
 	shard.runFor(bufferTimeout + time.Second)

@@ -40,7 +40,7 @@ func TestLaggingReplicaCatchesUpUnderLoad(t *testing.T) {
 	}
 	c.requireRecords(segment, last)
 	acknowledgements := takeMessages[protocol.Acknowledge](shard)
-	require.Equal(t, makeTail(segment, last), acknowledgements[len(acknowledgements)-1].Tails[0])
+	require.Equal(t, makeTail(segment, last), listTails(acknowledgements[len(acknowledgements)-1])[0])
 }
 
 func TestSealFillsFromThePeerThatIsUp(t *testing.T) {

@@ -209,8 +209,16 @@ func (h *testShard) requireAcknowledgement(tails ...protocol.SegmentTail) {
 	if actual := takeMessages[protocol.Acknowledge](h); len(tails) == 0 {
 		require.Empty(h.t, actual)
 	} else {
-		require.Equal(h.t, []protocol.Acknowledge{{Tails: tails}}, actual)
+		require.Len(h.t, actual, 1)
+		require.Equal(h.t, tails, listTails(actual[0]))
 	}
+}
+
+func listTails(message protocol.Acknowledge) (tails []protocol.SegmentTail) {
+	for _, signed := range message.Tails {
+		tails = append(tails, protocol.SegmentTail{Segment: signed.Segment, Tail: signed.Tail})
+	}
+	return tails
 }
 
 func makeTail(segment *protocol.SegmentState, tail uint64) protocol.SegmentTail {

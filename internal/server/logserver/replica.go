@@ -88,6 +88,7 @@ func NewReplica(config Config) *Replica {
 	config.Limits.applyDefaults()
 	r := &Replica{Config: config, segments: map[protocol.SegmentID]*segment{}}
 	r.cursors = map[cluster.ShardID]protocol.SegmentID{}
+	r.signer = protocol.NewTailSigner(config.GrantKey, protocol.Replica{Node: config.Self, Boot: config.Boot})
 	r.acknowledgements = map[protocol.Address]*protocol.Acknowledge{}
 	r.fills = map[protocol.SegmentID]*fill{}
 	r.applyView()

@@ -47,8 +47,8 @@ func TestCutThatFollowsCloseIsClamped(t *testing.T) {
 	h := newHarness(t, 1)
 	opened := h.openAgent("a")
 	h.sendToLeader(clientAddress,
-		&protocol.RequestCut{Tails: []protocol.SegmentTail{{Segment: opened.ID, Tail: 5}}}, // proposed at the end of the batch
-		&protocol.OpenSegment{Agent: "a", Writer: 1, Previous: opened.ID, End: 2})
+		&protocol.OpenSegment{Agent: "a", Writer: 1, Previous: opened.ID, End: 2, Acknowledgements: signEnd(opened, 2)},
+		&protocol.RequestCut{Tails: []protocol.SegmentTail{{Segment: opened.ID, Tail: 5}}})
 	requireGrantFrom(h, 3)
 	require.EqualValues(t, 2, h.waitForLeader().state.lastPosition)
 }

@@ -44,6 +44,7 @@ func (l *leader) advanceDrains() {
 		case isProved:
 			l.finishDrain(drain.Node)
 		case isVoter:
+			l.proposeSuccessor()
 			l.probeVoters(drain.Node)
 		case drain.Shard != 0:
 			l.requestProofs(drain)

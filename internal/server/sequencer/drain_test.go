@@ -159,3 +159,22 @@ func TestLastIndexerAndGatewayStayDirectlyAfterTheOtherDies(t *testing.T) {
 		require.Empty(t, h.listProblems())
 	}
 }
+
+func TestSpareThatBecomesReadySucceedsDrainingVoter(t *testing.T) {
+	h := newHarness(t, 1)
+	h.stopNode(h.addNode("sequencer-4", markSpare))
+	require.NoError(t, h.removeNode("sequencer-3"))
+	h.advanceTime(5 * time.Second)
+	h.drainNode("sequencer-4")
+	h.waitForVoters(1, 2, h.addNode("sequencer-5", markSpare))
+}
+
+func TestMemberWithUnusableDiskIsReplaced(t *testing.T) {
+	h := newHarness(t, 1)
+	spare := h.addNode("logserver-4", nil)
+	h.heartbeats[serverB].Health = cluster.Health{DiskUnusable: true}
+	h.advanceTime(h.replaceAfter - time.Second)
+	require.Equal(t, serverB, h.getFirstShard()[1])
+	h.advanceTime(3 * time.Second)
+	require.Equal(t, spare, h.getFirstShard()[1])
+}

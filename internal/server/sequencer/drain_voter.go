@@ -46,6 +46,17 @@ func (l *leader) describeVoterWait(leaving cluster.NodeID) string {
 	return l.formatNodeNames(awaited) + " to flush the newest cuts"
 }
 
+// proposeSuccessor promotes a spare that was not ready when the drain began.
+func (l *leader) proposeSuccessor() {
+	if len(listRemainingNodes(l.state.view, cluster.Sequencer)) >= minVoterCount {
+		return
+	}
+	view := l.cloneNextView()
+	if _, found := l.promoteSpare(view); found {
+		_ = l.proposeView(&command{kind: commandSetView, view: view}, func(error) {})
+	}
+}
+
 func (l *leader) probeVoters(leaving cluster.NodeID) {
 	if l.now < l.getProofRound(leaving).deadline || l.describeSuccessorWait(leaving) != "" {
 		return

@@ -270,19 +270,17 @@ func (h *harness) openAgent(agent string, avoided ...cluster.NodeID) protocol.Se
 
 func (h *harness) rollSegment(previous protocol.Segment, end uint64) protocol.Segment {
 	h.t.Helper()
-	h.sendToLeader(clientAddress, &protocol.OpenSegment{Agent: previous.Agent, Writer: 1, Previous: previous.ID, End: end})
-	h.confirmEnd(previous, end)
-	return h.verifyGrant(takeOneMessage[*protocol.LogState](h, clientAddress))
+	return h.verifyGrant(h.requestLogState(&protocol.OpenSegment{
+		Agent: previous.Agent, Writer: 1, Previous: previous.ID, End: end, Acknowledgements: signEnd(previous, end),
+	}))
 }
 
-// confirmEnd responds as two replicas that hold end, if the writer's request still waits.
-func (h *harness) confirmEnd(closing protocol.Segment, end uint64) {
-	h.t.Helper()
-	for _, replica := range closing.Replicas[:cluster.Quorum] {
-		if len(h.inboxes[clientAddress]) == 0 {
-			h.answerSeal(replica.Node, end)
-		}
+// signEnd returns the acknowledgements of a quorum through end.
+func signEnd(signed protocol.Segment, end uint64) (acknowledgements protocol.Acknowledgements) {
+	for index, replica := range signed.Replicas[:cluster.Quorum] {
+		acknowledgements[index] = protocol.NewTailSigner(testGrantKey, replica).SignTail(signed.ID, end)
 	}
+	return acknowledgements
 }
 
 func (h *harness) requestCut(id protocol.SegmentID, tail uint64) {

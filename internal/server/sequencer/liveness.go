@@ -43,6 +43,8 @@ type peer struct {
 	// isUnacknowledged means that the node does not receive this sequencer's messages.
 	isUnacknowledged bool
 	viewVersion      uint64
+	// diskUnusableSince is valid while health.DiskUnusable is set.
+	diskUnusableSince time.Duration
 	// completeUntil is the time until which a log server counts as holding all of its shard's records.
 	completeUntil time.Duration
 	// joinVersion is the view that made a log server a shard member. What it
@@ -67,6 +69,9 @@ func (m *Machine) handleHeartbeat(from protocol.Address, heartbeat *protocol.Hea
 	}
 	if isInformed && !heartbeat.Health.Backfilling && heartbeat.Health.UnderReplicatedSegments == 0 {
 		sender.completeUntil = m.now + completeTimeout
+	}
+	if !sender.health.DiskUnusable {
+		sender.diskUnusableSince = m.now
 	}
 	sender.boot, sender.health, sender.lastSeen, sender.isDisconnected = heartbeat.Boot, heartbeat.Health, m.now, false
 	m.respondToHeartbeat(from, heartbeat)

@@ -62,14 +62,16 @@ func (l *leader) reconcileVoters() {
 	}
 }
 
-// listDeadMembers returns the shard members and voters that have been down for ReplaceAfter.
+// listDeadMembers returns the shard members and voters that have been down, or without a usable disk, for ReplaceAfter.
 func (l *leader) listDeadMembers() (dead []cluster.Node) {
 	if l.config.ReplaceAfter == 0 {
 		return nil
 	}
 	for _, node := range l.state.view.Nodes {
 		isReplaceable := (node.Role == cluster.LogServer || node.Role == cluster.Sequencer) && !node.Spare && !node.Removed
-		isDead := l.isDown(node.ID) && l.now-l.getPeer(node.ID).lastSeen >= l.config.ReplaceAfter
+		member := l.getPeer(node.ID)
+		isDead := l.isDown(node.ID) && l.now-member.lastSeen >= l.config.ReplaceAfter ||
+			member.health.DiskUnusable && l.now-member.diskUnusableSince >= l.config.ReplaceAfter
 		if isReplaceable && isDead && !l.state.view.IsDraining(node.ID) {
 			dead = append(dead, node)
 		}

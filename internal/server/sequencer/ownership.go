@@ -98,15 +98,15 @@ func (l *leader) handleOpenSegment(from protocol.Address, message *protocol.Open
 	case openNothing:
 		l.sendLogState(from, request, "")
 	case openAfterRecovery:
-		l.waitForRecovery(l.startRecovery(log.last), request, envelope{from, message})
+		l.waitForRecovery(log.last, request, envelope{from, message})
 	case openNow:
 		chosen, found := l.choosePlacement(l.filterAvoidList(message.Avoid, log.last))
 		if !found {
 			l.sendLogState(from, request, l.describeMissingPlacement())
 			return
 		}
-		if confirmation := l.confirmEnd(log.last, request.end); confirmation != nil {
-			l.waitForRecovery(confirmation, request, envelope{from, message})
+		if !l.isEndProved(log.last, message.End, &message.Acknowledgements) {
+			l.waitForRecovery(log.last, request, envelope{from, message})
 			return
 		}
 		request.shard, request.replicas = chosen.shard, chosen.replicas
@@ -122,8 +122,9 @@ func (l *leader) handleOpenSegment(from protocol.Address, message *protocol.Open
 	}
 }
 
-// waitForRecovery serves waiter again after the close. A retry learns what the recovery waits for.
-func (l *leader) waitForRecovery(r *recovery, request *command, waiter envelope) {
+// waitForRecovery recovers open, and then serves waiter again. A retry learns what the recovery waits for.
+func (l *leader) waitForRecovery(open *segment, request *command, waiter envelope) {
+	r := l.startRecovery(open)
 	if r.waiter != nil {
 		l.sendLogState(waiter.from, request, l.describeRecovery(r))
 	}
@@ -140,8 +141,8 @@ func (l *leader) handleReleaseSegment(from protocol.Address, message *protocol.R
 		answer(from)
 		return
 	}
-	if confirmation := l.confirmEnd(l.state.logs[request.agent].last, request.end); confirmation != nil {
-		l.waitForRecovery(confirmation, request, envelope{from, message})
+	if last := l.state.logs[request.agent].last; !l.isEndProved(last, message.End, &message.Acknowledgements) {
+		l.waitForRecovery(last, request, envelope{from, message})
 		return
 	}
 	l.proposeRequest(from, request, answer)

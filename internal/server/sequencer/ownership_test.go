@@ -94,8 +94,8 @@ func TestReleasedSegmentNeedsNoRecovery(t *testing.T) {
 	h := newHarness(t, 1)
 	opened := h.openAgent("a")
 	require.False(t, h.requestLogState(&protocol.ReleaseSegment{Agent: "a", Writer: 2, Segment: opened.ID}).Closed, "only the owner releases")
-	h.requestCut(opened.ID, 4)
-	require.True(t, h.requestLogState(&protocol.ReleaseSegment{Agent: "a", Writer: 1, Segment: opened.ID, End: 4}).Closed)
+	release := &protocol.ReleaseSegment{Agent: "a", Writer: 1, Segment: opened.ID, End: 4, Acknowledgements: signEnd(opened, 4)}
+	require.True(t, h.requestLogState(release).Closed)
 	require.Empty(t, h.requestLogState(&protocol.AcquireLog{Agent: "a", Writer: 2, Generation: 1}).Grant)
 	require.EqualValues(t, 5, h.verifyGrant(h.requestLogState(&protocol.OpenSegment{Agent: "a", Writer: 2})).First)
 	require.Empty(t, h.takeSeals(serverA))

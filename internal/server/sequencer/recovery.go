@@ -23,15 +23,12 @@ const (
 // An attempt seals the replicas and waits for two whose boot IDs match, because
 // every quorum of the writer includes one of them; or else for every replica
 // that is not removed, because a restarted one may have lost its disk. It then
-// copies the longest tail to a majority and proposes it as the end. A draining
-// replica counts like any other; an open segment names a removed one only after --force.
+// copies the longest tail to a majority and proposes it as the end.
 type recovery struct {
 	segment *segment
 	since   time.Duration
-	// waiter is the OpenSegment or ReleaseSegment to serve after the close, or nil.
+	// waiter is the OpenSegment to serve after the close, or nil.
 	waiter *envelope
-	// claim is nil unless the segment's writer has named an end.
-	claim *claim
 	attempt
 }
 
@@ -62,17 +59,12 @@ type sealAnswer struct {
 // startRecovery returns the recovery of an open segment, and starts it if there is none.
 func (l *leader) startRecovery(open *segment) *recovery {
 	if open.leader.recovery == nil {
+		open.leader.recovery = &recovery{segment: open, since: l.now}
+		l.recoveries = append(l.recoveries, open.leader.recovery)
 		l.totals.Recoveries++
-		l.addRecovery(open, nil)
+		l.startAttempt(open.leader.recovery)
 	}
 	return open.leader.recovery
-}
-
-func (l *leader) addRecovery(open *segment, claimed *claim) *recovery {
-	added := &recovery{segment: open, since: l.now, claim: claimed}
-	open.leader.recovery, l.recoveries = added, append(l.recoveries, added)
-	l.startAttempt(added)
-	return added
 }
 
 func (l *leader) startAttempt(r *recovery) {
@@ -82,14 +74,9 @@ func (l *leader) startAttempt(r *recovery) {
 }
 
 // listAwaitedReplicas returns the replicas that have yet to complete the current phase.
-func (l *leader) listAwaitedReplicas(r *recovery) []cluster.NodeID {
-	return l.listReplicasBelow(r, r.end)
-}
-
-// listReplicasBelow returns the replicas that are not removed, and have not responded with at least tail.
-func (l *leader) listReplicasBelow(r *recovery, tail uint64) (awaited []cluster.NodeID) {
+func (l *leader) listAwaitedReplicas(r *recovery) (awaited []cluster.NodeID) {
 	for index, replica := range r.segment.Replicas {
-		if answer := r.answers[index]; (!answer.isReceived || answer.tail < tail) && !l.isRemoved(replica.Node) {
+		if answer := r.answers[index]; (!answer.isReceived || answer.tail < r.end) && !l.isRemoved(replica.Node) {
 			awaited = append(awaited, replica.Node)
 		}
 	}
@@ -98,10 +85,7 @@ func (l *leader) listReplicasBelow(r *recovery, tail uint64) (awaited []cluster.
 
 func (l *leader) sendSeals(r *recovery) {
 	seal := &protocol.Seal{Segment: r.segment.Segment, Attempt: r.id, FillThrough: r.end}
-	if r.phase == phaseSealing && r.claim != nil {
-		seal.FillThrough = r.claim.end
-	}
-	for _, replica := range l.listReplicasBelow(r, seal.FillThrough) {
+	for _, replica := range l.listAwaitedReplicas(r) {
 		l.config.Sender.Send(protocol.AddressOf(replica), seal)
 	}
 	r.nextRetry = l.now + r.retryInterval
@@ -125,10 +109,6 @@ func (l *leader) handleSealed(from cluster.NodeID, sealed *protocol.Sealed) {
 }
 
 func (l *leader) advanceRecovery(r *recovery) {
-	if r.phase != phaseClosing && l.isClaimConfirmed(r) {
-		l.proposeClose(r, r.claim.end)
-		return
-	}
 	if r.phase == phaseSealing && l.isSealed(r) {
 		r.phase, r.fillDeadline, r.retryInterval = phaseFilling, l.now+fillTimeout, minSealRetryInterval
 		for _, answer := range r.answers {
@@ -138,13 +118,8 @@ func (l *leader) advanceRecovery(r *recovery) {
 			l.sendSeals(r)
 		}
 	}
-	if r.phase == phaseFilling && l.isFilled(r) {
-		l.proposeClose(r, r.end)
-	}
-}
-
-func (l *leader) proposeClose(r *recovery, end uint64) {
-	if l.propose(&command{kind: commandClose, segment: r.segment.ID, end: end}, nil) == nil {
+	if r.phase == phaseFilling && l.isFilled(r) &&
+		l.propose(&command{kind: commandClose, segment: r.segment.ID, end: r.end}, nil) == nil {
 		r.phase = phaseClosing
 	}
 }
@@ -162,17 +137,13 @@ func (l *leader) isSealed(r *recovery) bool {
 // isFilled reports whether the end is cut already, or held by a majority, or
 // by all replicas that remain after forced removals.
 func (l *leader) isFilled(r *recovery) bool {
-	holderCount := l.countHolders(r, r.end)
-	return r.end <= r.segment.Cut || holderCount >= cluster.Quorum || len(l.listAwaitedReplicas(r)) == 0
-}
-
-func (l *leader) countHolders(r *recovery, sequence uint64) (holderCount int) {
+	holderCount := 0
 	for index, answer := range r.answers {
-		if answer.isReceived && answer.tail >= sequence && !l.isRemoved(r.segment.Replicas[index].Node) {
+		if answer.isReceived && answer.tail >= r.end && !l.isRemoved(r.segment.Replicas[index].Node) {
 			holderCount++
 		}
 	}
-	return holderCount
+	return r.end <= r.segment.Cut || holderCount >= cluster.Quorum || len(l.listAwaitedReplicas(r)) == 0
 }
 
 func (l *leader) tickRecoveries() {

@@ -15,7 +15,7 @@ var shouldRunMutations = flag.Bool("mutations", false, "compile each broken rule
 
 // mutations break one protocol rule each.
 var mutations = []struct{ name, file, original, replacement string }{
-	{"acknowledge before the flush", "server/logserver/append.go", "Tail: s.tail})", "Tail: s.submitted})"},
+	{"acknowledge before the flush", "server/logserver/append.go", "SignTail(s.ID, s.tail)", "SignTail(s.ID, s.submitted)"},
 	{"a sealed replica acknowledges", "server/logserver/seal.go", "s.stopAcknowledging(protocol.RefusedSealed)", ""},
 	{"no check of the seal after the flush", "server/logserver/append.go", "s.acknowledgementDue = false; s.refusal != 0", "s.acknowledgementDue = false; false"},
 	{"a restarted replica acknowledges", "server/logserver/segment.go", " || description.Replicas[index].Boot != r.Boot", ""},

@@ -1,0 +1,59 @@
+package protocol
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hmac"
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/binary"
+
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+)
+
+// SignedTail is one replica's acknowledgement of a segment through Tail. With two
+// of them a writer proves its segment's end, even if every replica is down.
+type SignedTail struct {
+	Segment SegmentID
+	Tail    uint64
+	MAC     [8]byte
+}
+
+// Code implements codec.Value.
+func (t *SignedTail) Code(c *codec.Coder) {
+	codec.Uint(c, &t.Segment)
+	codec.Uint(c, &t.Tail)
+	c.Fixed(t.MAC[:])
+}
+
+// TailSigner signs for one boot of one log server. It is not safe for concurrent use.
+// The message is exactly one block, so one AES encryption is a secure MAC.
+type TailSigner struct {
+	cipher cipher.Block
+	block  [aes.BlockSize]byte
+}
+
+// NewTailSigner derives the key of replica from the cluster's grant key.
+func NewTailSigner(grantKey []byte, replica Replica) *TailSigner {
+	derivation := hmac.New(sha256.New, grantKey)
+	derivation.Write(codec.Append([]byte("cutlog tail\x00"), &replica))
+	block, err := aes.NewCipher(derivation.Sum(nil))
+	if err != nil {
+		panic(err) // 32 bytes is a valid key size
+	}
+	return &TailSigner{cipher: block}
+}
+
+// SignTail returns the acknowledgement of segment through tail.
+func (s *TailSigner) SignTail(segment SegmentID, tail uint64) SignedTail {
+	binary.BigEndian.PutUint64(s.block[:8], segment)
+	binary.BigEndian.PutUint64(s.block[8:], tail)
+	s.cipher.Encrypt(s.block[:], s.block[:])
+	return SignedTail{segment, tail, [8]byte(s.block[:8])}
+}
+
+// VerifyTail reports whether this signer's replica has signed signed.
+func (s *TailSigner) VerifyTail(signed SignedTail) bool {
+	expected := s.SignTail(signed.Segment, signed.Tail)
+	return subtle.ConstantTimeCompare(expected.MAC[:], signed.MAC[:]) == 1
+}
