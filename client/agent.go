@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"github.com/civet-labs/cutlog/internal/access/saver"
+	"github.com/civet-labs/cutlog/internal/access/save"
 )
 
 // Agent appends changes to one agent's log. It is safe for concurrent use;
@@ -14,7 +14,7 @@ import (
 // other code means that it never will.
 type Agent struct {
 	client *Client
-	agent  *saver.Agent
+	agent  *save.Agent
 }
 
 // OpenAgent starts a new epoch of the named agent and fences its previous writer.
@@ -47,7 +47,7 @@ func (a *Agent) Save(ctx context.Context, c Change) (Receipt, error) {
 }
 
 // buildRequestWithBases is for the calls that may wait for the network.
-func (a *Agent) buildRequestWithBases(ctx context.Context, c Change) *saver.Request {
+func (a *Agent) buildRequestWithBases(ctx context.Context, c Change) *save.Request {
 	request := c.buildRequest()
 	a.client.reader.LoadDeltaBases(ctx, request.Files, a.client.deltaBaseTimeout)
 	return request
@@ -98,34 +98,35 @@ func (a *Agent) SaveAt(ctx context.Context, sequence uint64, c Change) (Receipt,
 
 // Close waits until the submitted changes are durable, and then releases the
 // log, so that the next OpenAgent needs no recovery. Their outcomes still arrive.
+// If one of them fails instead, Close returns its error.
 func (a *Agent) Close(ctx context.Context) error { return a.agent.Close(ctx) }
 
 // Pending is a submitted change.
-type Pending saver.Pending
+type Pending save.Pending
 
 // Sequence returns the change's sequence.
-func (p *Pending) Sequence() uint64 { return (*saver.Pending)(p).Sequence() }
+func (p *Pending) Sequence() uint64 { return (*save.Pending)(p).Sequence() }
 
 // WaitUntilDurable waits until the change is flushed on a majority of its
 // replicas. The receipt holds the outcome if that is known already.
 func (p *Pending) WaitUntilDurable(ctx context.Context) (Receipt, error) {
-	return (*saver.Pending)(p).WaitUntilDurable(ctx)
+	return (*save.Pending)(p).WaitUntilDurable(ctx)
 }
 
 // WaitForOutcome waits until the change is published.
 func (p *Pending) WaitForOutcome(ctx context.Context) (Receipt, error) {
-	return (*saver.Pending)(p).WaitForOutcome(ctx)
+	return (*save.Pending)(p).WaitForOutcome(ctx)
 }
 
 // GetReceipt returns the current receipt of any agent's change. NotFound means
 // that the change is not durable; that is final only after a later OpenAgent
 // has a NextSequence at or below sequence.
 func (c *Client) GetReceipt(ctx context.Context, agent string, sequence uint64) (Receipt, error) {
-	return c.saver.GetReceipt(ctx, agent, sequence)
+	return c.saver.GetReceipt(ctx, save.Target{Agent: agent, Sequence: sequence})
 }
 
 // WaitForOutcome is GetReceipt, but waits until a durable change is published.
 // If ctx ends first, the receipt has StatusDurable and the error is Unavailable.
 func (c *Client) WaitForOutcome(ctx context.Context, agent string, sequence uint64) (Receipt, error) {
-	return c.saver.WaitForOutcome(ctx, agent, sequence)
+	return c.saver.GetReceipt(ctx, save.Target{Agent: agent, Sequence: sequence, WaitsForOutcome: true})
 }

@@ -1,7 +1,7 @@
 package client
 
 import (
-	"github.com/civet-labs/cutlog/internal/access/saver"
+	"github.com/civet-labs/cutlog/internal/access/save"
 	"github.com/civet-labs/cutlog/internal/model/change"
 )
 
@@ -58,10 +58,10 @@ func (o Operation) WithMode(mode Mode) Operation {
 	return o
 }
 
-func (c *Change) buildRequest() *saver.Request {
-	request := &saver.Request{Message: c.Message, RequiresPrevious: c.RequiresPrevious, Files: make([]saver.File, len(c.Files))}
+func (c *Change) buildRequest() *save.Request {
+	request := &save.Request{Message: c.Message, RequiresPrevious: c.RequiresPrevious, Files: make([]save.File, len(c.Files))}
 	for index, o := range c.Files {
-		request.Files[index] = saver.File{
+		request.Files[index] = save.File{
 			Kind: o.kind, Path: o.path, BaseVersion: o.base.version, BaseSequence: o.base.sequence,
 			Mode: o.mode, Content: o.content,
 		}

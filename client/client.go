@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/access/reader"
-	"github.com/civet-labs/cutlog/internal/access/saver"
+	"github.com/civet-labs/cutlog/internal/access/save"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
@@ -59,7 +59,7 @@ type Config struct {
 type Client struct {
 	dialer *transport.Dialer
 	reader *reader.Reader
-	saver  *saver.Saver
+	saver  *save.Saver
 
 	deltaBaseTimeout time.Duration
 }
@@ -88,7 +88,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if config.DisableCache {
 		c.reader = c.reader.WithoutCache()
 	}
-	c.saver = saver.New(saver.Config{Dialer: dialer, Encoder: c.reader.Encoder()})
+	c.saver = save.New(save.Config{Dialer: dialer, Encoder: c.reader.Encoder()})
 	return c, nil
 }
 
@@ -105,8 +105,8 @@ func (c *Client) GetHistoryID() string { return c.dialer.Views.Get().HistoryID }
 
 // Close gives submitted changes up to two seconds to become durable, releases the
 // open agents and closes the connections. Reads in progress fail with ErrUnavailable.
+// The error counts the changes that did not become durable; with ErrUnavailable, they may still appear.
 func (c *Client) Close() error {
-	c.saver.Close()
-	c.dialer.Close()
-	return nil
+	defer c.dialer.Close()
+	return c.saver.Close()
 }

@@ -62,13 +62,18 @@ func (m *Outcomes) Code(c *codec.Coder) {
 }
 
 // GetPayloadSize implements Sized, with an estimate of the memory that m holds.
-func (m *Outcomes) GetPayloadSize() int {
-	const entrySize = 64
-	size := entrySize * len(m.Outcomes)
+func (m *Outcomes) GetPayloadSize() (size int) {
 	for index := range m.Outcomes {
-		for _, conflict := range m.Outcomes[index].Outcome.Conflicts {
-			size += entrySize + len(conflict.Path)
-		}
+		size += estimateOutcomeSize(&m.Outcomes[index].Outcome)
+	}
+	return size
+}
+
+func estimateOutcomeSize(outcome *change.Outcome) int {
+	const entrySize = 64
+	size := entrySize
+	for _, conflict := range outcome.Conflicts {
+		size += entrySize + len(conflict.Path)
 	}
 	return size
 }

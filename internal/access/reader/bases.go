@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/civet-labs/cutlog/internal/access/saver"
+	"github.com/civet-labs/cutlog/internal/access/save"
 	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
 )
@@ -39,7 +39,7 @@ type baseFetch struct {
 // LoadDeltaBases reads into the encoder's cache the contents that files replace,
 // where a delta is worth the requests. It returns after about timeout at the
 // latest, and never fails: without a base, a file is stored whole.
-func (r *Reader) LoadDeltaBases(ctx context.Context, files []saver.File, timeout time.Duration) {
+func (r *Reader) LoadDeltaBases(ctx context.Context, files []save.File, timeout time.Duration) {
 	fetch := r.planBaseFetch(files)
 	if len(fetch.paths) == 0 {
 		return
@@ -58,7 +58,7 @@ func (r *Reader) LoadDeltaBases(ctx context.Context, files []saver.File, timeout
 }
 
 // planBaseFetch acquires fetch.byteCount from baseFetchBudget.
-func (r *Reader) planBaseFetch(files []saver.File) (fetch baseFetch) {
+func (r *Reader) planBaseFetch(files []save.File) (fetch baseFetch) {
 	for index := range files {
 		file, size := &files[index], len(files[index].Content)
 		isWorthwhile := file.BaseVersion != 0 && size >= minBaseFetchBytes && content.IsDeltaSize(size)

@@ -96,7 +96,7 @@ func (c *Client) OpenAfter(now time.Duration, agent string, previousEpoch uint64
 // keeps its epoch. It ends unopened if either value is not current.
 func (c *Client) TakeOver(now time.Duration, agent string, epoch, generation uint64) *Log {
 	log := &Log{client: c, agent: agent, writer: c.config.Random.Uint64() | 1, epoch: epoch, generation: generation, maxPreviousEpoch: anyEpoch}
-	log.timerIndex, log.requestIndex = -1, -1
+	log.timerIndex, log.request.Build = -1, log.buildRequest
 	log.checkAt, log.probeAt, log.outcomeAt = Never, Never, Never
 	c.logsByWriter[log.writer] = log
 	log.startRequest(now)
@@ -162,7 +162,7 @@ func (c *Client) recordAnswer(now time.Duration, leader cluster.NodeID, writer p
 	if log == nil || log.phase == ended {
 		return nil
 	}
-	c.leader.handleAnswer(now, leader, log)
+	c.leader.handleAnswer(now, leader, &log.request)
 	return log
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 const (
@@ -16,6 +17,28 @@ const (
 	idleTimeout = 200 * time.Millisecond
 )
 
+// LeaderRequest is a request that follows the sequencer leader until it has a response.
+type LeaderRequest struct {
+	Build func() protocol.Message
+
+	isActive, isUnanswered bool
+	// index is the request's index in leaderTracker.unanswered, while isUnanswered.
+	index int
+}
+
+// SendToLeader sends request, or sends it again. The caller repeats the call to repair a lost message.
+func (c *Client) SendToLeader(now time.Duration, request *LeaderRequest) {
+	c.leader.submit(now, request)
+}
+
+// RecordLeaderResponse notes that leader has responded to request.
+func (c *Client) RecordLeaderResponse(now time.Duration, leader cluster.NodeID, request *LeaderRequest) {
+	c.leader.handleAnswer(now, leader, request)
+}
+
+// CancelLeaderRequest forgets request. It accepts one that was never sent.
+func (c *Client) CancelLeaderRequest(request *LeaderRequest) { c.leader.cancel(request) }
+
 // leaderTracker sends a client's requests to the sequencer leader. While the
 // presumed leader is silent, it sends a copy of just one request to each
 // sequencer in turn, whatever the number of logs. An answer or a redirect names
@@ -23,7 +46,7 @@ const (
 type leaderTracker struct {
 	client     *Client
 	presumed   cluster.NodeID
-	unanswered []*Log
+	unanswered []*LeaderRequest
 	// requestsLost is set if presumed refused requests or was disconnected.
 	requestsLost bool
 
@@ -39,45 +62,45 @@ type leaderTracker struct {
 	closeAt      time.Duration
 }
 
-func (t *leaderTracker) submit(now time.Duration, log *Log) {
+func (t *leaderTracker) submit(now time.Duration, request *LeaderRequest) {
 	if t.presumed == 0 {
 		t.client.refreshView()
 		t.presumed = t.client.selectNext(t.client.sequencers, 0)
 	}
-	if !log.hasRequest {
-		log.hasRequest = true
+	if !request.isActive {
+		request.isActive = true
 		t.requestCount++
 	}
 	if t.client.config.CloseConnection != nil {
 		t.closeAt = now + idleTimeout
 	}
-	if log.requestIndex < 0 {
-		log.requestIndex = len(t.unanswered)
-		t.unanswered = append(t.unanswered, log)
+	if !request.isUnanswered {
+		request.isUnanswered, request.index = true, len(t.unanswered)
+		t.unanswered = append(t.unanswered, request)
 	}
 	if t.searchAt == Never {
 		t.restartSearch(now)
 	}
-	t.client.send(t.presumed, log.buildRequest())
+	t.client.send(t.presumed, request.Build())
 }
 
-func (t *leaderTracker) remove(log *Log) {
-	if log.requestIndex < 0 {
+func (t *leaderTracker) remove(request *LeaderRequest) {
+	if !request.isUnanswered {
 		return
 	}
 	last := len(t.unanswered) - 1
-	t.unanswered[log.requestIndex] = t.unanswered[last]
-	t.unanswered[last].requestIndex = log.requestIndex
-	t.unanswered[last], t.unanswered, log.requestIndex = nil, t.unanswered[:last], -1
+	t.unanswered[request.index] = t.unanswered[last]
+	t.unanswered[last].index = request.index
+	t.unanswered[last], t.unanswered, request.isUnanswered = nil, t.unanswered[:last], false
 	if last == 0 {
 		t.searchAt, t.resendAt = Never, Never
 	}
 }
 
-func (t *leaderTracker) cancel(log *Log) {
-	t.remove(log)
-	if log.hasRequest {
-		log.hasRequest = false
+func (t *leaderTracker) cancel(request *LeaderRequest) {
+	t.remove(request)
+	if request.isActive {
+		request.isActive = false
 		t.requestCount--
 	}
 }
@@ -97,8 +120,8 @@ func (t *leaderTracker) restartSearch(now time.Duration) {
 	t.silentSince, t.searchAt, t.searched = now, now+minSearchInterval, t.presumed
 }
 
-func (t *leaderTracker) handleAnswer(now time.Duration, leader cluster.NodeID, log *Log) {
-	t.remove(log)
+func (t *leaderTracker) handleAnswer(now time.Duration, leader cluster.NodeID, request *LeaderRequest) {
+	t.remove(request)
 	t.setLeader(now, leader)
 	if len(t.unanswered) > 0 {
 		t.restartSearch(now)
@@ -140,8 +163,8 @@ func (t *leaderTracker) resendIfDue(now time.Duration) {
 		return
 	}
 	t.resendAt, t.resendAllowedAt = Never, now+minResendInterval
-	for _, log := range t.unanswered {
-		t.client.send(t.presumed, log.buildRequest())
+	for _, request := range t.unanswered {
+		t.client.send(t.presumed, request.Build())
 	}
 }
 
@@ -156,7 +179,7 @@ func (t *leaderTracker) tick(now time.Duration) {
 	t.client.refreshView()
 	t.searched = t.client.selectNext(t.client.sequencers, t.searched)
 	t.searchCount++
-	t.client.send(t.searched, t.unanswered[t.searchCount%len(t.unanswered)].buildRequest())
+	t.client.send(t.searched, t.unanswered[t.searchCount%len(t.unanswered)].Build())
 	// The first second covers an election; the backoff is for an outage.
 	waited := now - t.silentSince - time.Second
 	t.searchAt = now + t.client.addJitter(computeBackoff(waited, minSearchInterval, maxSearchInterval))

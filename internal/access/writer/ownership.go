@@ -18,13 +18,11 @@ const (
 
 // requestState tracks a log's one request to the leader, which follows from its phase.
 type requestState struct {
-	hasRequest  bool
+	request     LeaderRequest
 	requestedAt time.Duration
 	// requestAt is the time of the next retry, or of a probe's expiry.
-	requestAt time.Duration
-	// requestIndex is the log's index in leaderTracker.unanswered, or -1.
-	requestIndex int
-	waitingFor   string
+	requestAt  time.Duration
+	waitingFor string
 }
 
 // DescribeDelay says what the log is waiting for, for error messages.
@@ -69,12 +67,12 @@ func (l *Log) startRequest(now time.Duration) {
 func (l *Log) sendRequest(now time.Duration) {
 	timeout := computeBackoff(now-l.requestedAt, requestTimeout, 4*requestTimeout)
 	l.setTimer(&l.requestAt, now+l.client.addJitter(timeout))
-	l.client.leader.submit(now, l)
+	l.client.leader.submit(now, &l.request)
 }
 
 func (l *Log) cancelRequest() {
 	l.requestAt = Never
-	l.client.leader.cancel(l)
+	l.client.leader.cancel(&l.request)
 }
 
 func (l *Log) retryRequest(now time.Duration) {

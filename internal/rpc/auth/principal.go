@@ -94,7 +94,7 @@ func (p Principal) CheckMessage(message protocol.Message) error {
 		return p.CheckWrite(message.Agent)
 	case *protocol.AnnounceDurable:
 		return p.CheckWrite(message.Agent)
-	case *protocol.WatchOutcomes:
+	case *protocol.WatchOutcomes, *protocol.QueryChange, *protocol.QueryRecord, *protocol.QueryLog, *protocol.QueryTail:
 		return p.Check(Reader)
 	default:
 		return p.Check(Node)

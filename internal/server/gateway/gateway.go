@@ -58,9 +58,9 @@ var routes = []route{
 // Start implements node.StartFunc.
 func Start(environment *node.Environment) (node.Service, error) {
 	s := &service{reader: reader.New(environment.Dialer), largeFileBudget: semaphore.NewWeighted(largeFileBudgetBytes)}
-	s.saves = newSaveService(environment, s.reader)
+	s.connectivity = connectivity.NewMonitor(environment)
+	s.saves = newSaveService(environment, s.reader, s.connectivity)
 	s.saves.registerRoutes(environment)
-	s.connectivity = s.saves.liveness.connectivity
 	s.connectivity.RegisterRoutes()
 	requestCounts := promauto.With(environment.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "cutlog_gateway_requests_total", Help: "Requests other than those of agents, by route and by error code or ok.",
@@ -95,16 +95,15 @@ func refuseUnknownRoute(_ http.ResponseWriter, request *http.Request) error {
 // Run implements node.Service.
 func (s *service) Run(ctx context.Context) error {
 	s.connectivity.Run(ctx)
-	s.saves.saver.Close()
-	return nil
+	return s.saves.saver.Close()
 }
 
 // GetHealth implements node.Service.
 func (s *service) GetHealth() cluster.Health { return s.connectivity.GetHealth() }
 
 // HandleMessages implements node.Service. A gateway's writers have their own streams.
-func (s *service) HandleMessages(_ protocol.Address, messages []protocol.Message) {
-	s.saves.handleMessages(messages)
+func (s *service) HandleMessages(from protocol.Address, messages []protocol.Message) {
+	s.saves.saver.HandleMessages(from, messages)
 }
 
 // HandleDisconnect implements node.Service.

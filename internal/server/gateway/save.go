@@ -5,80 +5,35 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
-	"sync"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"github.com/civet-labs/cutlog/internal/access/reader"
-	"github.com/civet-labs/cutlog/internal/access/saver"
+	"github.com/civet-labs/cutlog/internal/access/save"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/platform/codec"
-	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
-	"github.com/civet-labs/cutlog/internal/rpc/control"
-	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/server/gateway/connectivity"
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
-const (
-	// maxCachedAgents bounds each table that is keyed by agent. An evicted writer
-	// releases its log, and the agent's next save takes the log over again.
-	maxCachedAgents = 100_000
-	// minSaveTimeout lets a request with a shorter timeout, which only means not
-	// to wait for an outcome, still get its acknowledgement or its receipt.
-	minSaveTimeout = 250 * time.Millisecond
-	// forwardPrefix replaces /v1 in a save that another gateway forwards.
-	forwardPrefix = "/internal"
-)
+// minSaveTimeout lets a request with a shorter timeout, which only means not
+// to wait for an outcome, still get its acknowledgement or its receipt.
+const minSaveTimeout = 250 * time.Millisecond
 
 // saveService serves the routes under /v1/agents.
 type saveService struct {
-	self     cluster.NodeID
-	dialer   *transport.Dialer
-	saver    *saver.Saver
-	reader   *reader.Reader
-	control  *control.Client
-	bodies   bodyReader
-	liveness livenessMonitor
-	metrics  *saveMetrics
-
-	// writers orders the local writers by use.
-	writers *lru.Cache[string, struct{}]
-	// owners may be stale.
-	owners *lru.Cache[string, control.LogOwner]
-	// announced holds the durable sequences that Go clients have announced.
-	announced *lru.Cache[string, uint64]
-
-	mutex     sync.Mutex
-	takeovers map[string]*takeover
+	saver   *save.Saver
+	reader  *reader.Reader
+	bodies  bodyReader
+	metrics *saveMetrics
 }
 
-func newAgentCache[V any](onEviction func(string, V)) *lru.Cache[string, V] {
-	cache, _ := lru.NewWithEvict(maxCachedAgents, onEviction) // fails only for a size below 1
-	return cache
-}
-
-func newSaveService(environment *node.Environment, contentReader *reader.Reader) *saveService {
-	s := &saveService{
-		self: environment.Self.ID, dialer: environment.Dialer, reader: contentReader, control: control.NewClient(environment.Dialer),
-		saver: saver.New(saver.Config{
-			Dialer: environment.ClientDialer, Encoder: contentReader.Encoder(), Gateway: environment.Self.ID, HandlePanic: node.ExitOnPanic,
-		}),
-		bodies:   newBodyReader(),
-		liveness: livenessMonitor{dialer: environment.Dialer, connectivity: connectivity.NewMonitor(environment), self: environment.Self.ID},
-		owners:   newAgentCache[control.LogOwner](nil), announced: newAgentCache[uint64](nil), takeovers: map[string]*takeover{},
-	}
-	s.writers = newAgentCache(func(name string, _ struct{}) {
-		if agent := s.saver.FindAgent(name); agent != nil {
-			agent.Release()
-		}
+func newSaveService(environment *node.Environment, contentReader *reader.Reader, monitor *connectivity.Monitor) *saveService {
+	saver := save.New(save.Config{
+		Dialer: environment.ClientDialer, Encoder: contentReader.Encoder(),
+		Gateway: environment.Self.ID, Responder: environment.Sender, Connectivity: monitor, HandlePanic: node.ExitOnPanic,
 	})
-	s.metrics = newSaveMetrics(environment.Metrics, s.saver)
-	return s
+	return &saveService{saver: saver, reader: contentReader, bodies: newBodyReader(), metrics: newSaveMetrics(environment.Metrics, saver)}
 }
 
 func (s *saveService) registerRoutes(environment *node.Environment) {
@@ -86,16 +41,12 @@ func (s *saveService) registerRoutes(environment *node.Environment) {
 	environment.Handle("POST /v1/agents/{agent}/open", auth.Writer, s.serveOpen)
 	environment.Handle("PUT /v1/agents/{agent}/changes/{sequence}", auth.Writer, s.serveSave)
 	environment.Handle("GET /v1/agents/{agent}/changes/{sequence}", auth.Reader, s.serveReceipt)
-	environment.Handle("PUT "+forwardPrefix+"/agents/{agent}/changes/{sequence}", auth.Node, s.serveForwardedSave)
-	environment.Handle("GET "+saver.DurablePath, auth.Reader, s.serveDurable)
 }
 
 // changeTarget is the URL of a request about one change.
 type changeTarget struct {
-	agent           string
-	sequence        uint64
-	waitsForOutcome bool
-	timeout         time.Duration
+	save.Target
+	timeout time.Duration
 }
 
 var waitParameter = []string{"wait"}
@@ -115,11 +66,11 @@ func parseSaveQuery(request *http.Request, parameters []string) (url.Values, tim
 }
 
 func parseChangeTarget(request *http.Request) (target changeTarget, err error) {
-	target = changeTarget{agent: request.PathValue("agent"), waitsForOutcome: request.Method == http.MethodPut, timeout: defaultTimeout}
-	if err = change.ValidateAgentName(target.agent); err != nil {
+	target.Agent, target.WaitsForOutcome, target.timeout = request.PathValue("agent"), request.Method == http.MethodPut, defaultTimeout
+	if err = change.ValidateAgentName(target.Agent); err != nil {
 		return target, err
 	}
-	if target.sequence, err = parseSequence(request.PathValue("sequence")); err != nil || request.URL.RawQuery == "" {
+	if target.Sequence, err = parseSequence(request.PathValue("sequence")); err != nil || request.URL.RawQuery == "" {
 		return target, err
 	}
 	query, timeout, err := parseSaveQuery(request, waitParameter)
@@ -130,7 +81,7 @@ func parseChangeTarget(request *http.Request) (target changeTarget, err error) {
 	switch wait := query.Get("wait"); wait {
 	case "":
 	case "outcome", "durable":
-		target.waitsForOutcome = wait == "outcome"
+		target.WaitsForOutcome = wait == "outcome"
 	default:
 		return target, apierror.New(apierror.InvalidArgument, "wait is %.32q, expected outcome or durable", wait)
 	}
@@ -139,7 +90,7 @@ func parseChangeTarget(request *http.Request) (target changeTarget, err error) {
 
 func (s *saveService) serveSave(writer http.ResponseWriter, request *http.Request) error {
 	startTime := time.Now()
-	receipt, err := s.runSave(writer, request, s.routeSave)
+	receipt, err := s.runSave(writer, request)
 	s.metrics.observeSave(receipt, err, time.Since(startTime))
 	if err != nil {
 		return err
@@ -147,52 +98,45 @@ func (s *saveService) serveSave(writer http.ResponseWriter, request *http.Reques
 	return node.WriteJSON(writer, change.NewJSONReceipt(receipt))
 }
 
-// serveForwardedSave never forwards or takes over, so a save makes at most one hop.
-func (s *saveService) serveForwardedSave(writer http.ResponseWriter, request *http.Request) error {
-	receipt, err := s.runSave(writer, request, s.saveLocally)
-	if err == nil {
-		_, _ = writer.Write(codec.Append(nil, &receipt)) // fails only if the peer is gone
-	}
-	return err
-}
-
-// saveCall is one decoded save.
-type saveCall struct {
-	changeTarget
-	epoch   uint64
-	request saver.Request
-	body    *requestBody
-	// mayBeInFlight is set once a forwarded copy has had no definite answer.
-	mayBeInFlight bool
-}
-
-// releaseContent frees the memory of a save that needs no further attempt.
-func (c *saveCall) releaseContent() {
-	c.request = saver.Request{}
-	c.body.release()
-}
-
-func (s *saveService) runSave(writer http.ResponseWriter, request *http.Request, save func(context.Context, *saveCall) (change.Receipt, error)) (receipt change.Receipt, err error) {
-	call := new(saveCall)
-	if call.changeTarget, err = parseChangeTarget(request); err != nil {
+func (s *saveService) runSave(writer http.ResponseWriter, request *http.Request) (receipt change.Receipt, err error) {
+	target, err := parseChangeTarget(request)
+	if err != nil {
 		return receipt, err
 	}
-	if err = auth.GetPrincipal(request.Context()).CheckWrite(call.agent); err != nil {
+	if err = auth.GetPrincipal(request.Context()).CheckWrite(target.Agent); err != nil {
 		return receipt, err
 	}
-	if call.body, err = s.bodies.readBody(writer, request, call.timeout); err != nil {
+	body, err := s.bodies.readBody(writer, request, target.timeout)
+	if err != nil {
 		return receipt, err
 	}
-	defer call.releaseContent()
-	if call.epoch, call.request, err = decodeChange(call.body.data, call.body.getSpareCapacity()); err != nil {
+	defer body.release()
+	epoch, decoded, err := decodeChange(body.data, body.getSpareCapacity())
+	if err != nil {
 		return receipt, err
 	}
-	if err = call.request.Validate(call.sequence); err != nil {
+	if err = decoded.Validate(target.Sequence); err != nil {
 		return receipt, err
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), call.timeout)
+	var onDurable func()
+	if body.budget != nil {
+		onDurable = func() {
+			clear(decoded.Files)
+			body.release()
+		}
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), target.timeout)
 	defer cancel()
-	return save(ctx, call)
+	s.reader.LoadDeltaBases(ctx, decoded.Files, reader.DefaultBaseTimeout)
+	return preferReceipt(s.saver.RouteSave(ctx, target.Target, epoch, &decoded, onDurable))
+}
+
+// preferReceipt makes the durable receipt the result of a request whose outcome did not arrive in time.
+func preferReceipt(receipt change.Receipt, err error) (change.Receipt, error) {
+	if receipt.Status != 0 {
+		return receipt, nil
+	}
+	return receipt, err
 }
 
 func (s *saveService) serveReceipt(writer http.ResponseWriter, request *http.Request) error {
@@ -202,51 +146,9 @@ func (s *saveService) serveReceipt(writer http.ResponseWriter, request *http.Req
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), target.timeout)
 	defer cancel()
-	receipt, err := s.saver.GetReceipt(ctx, target.agent, target.sequence)
+	receipt, err := preferReceipt(s.saver.GetReceipt(ctx, target.Target))
 	if err != nil {
 		return err
 	}
-	return node.WriteJSON(writer, change.NewJSONReceipt(s.completeReceipt(ctx, target, receipt)))
-}
-
-// completeReceipt waits for the outcome if the request asks for it. After a timeout the receipt stays durable.
-func (s *saveService) completeReceipt(ctx context.Context, target changeTarget, receipt change.Receipt) change.Receipt {
-	if target.waitsForOutcome && receipt.Status == change.StatusDurable {
-		if published, err := s.saver.WaitUntilPublished(ctx, receipt); err == nil {
-			return published
-		}
-	}
-	return receipt
-}
-
-// serveDurable answers from memory. Its failure is Unavailable, because another gateway may know more.
-func (s *saveService) serveDurable(writer http.ResponseWriter, request *http.Request) error {
-	query := request.URL.Query()
-	agent := query.Get("agent")
-	sequence, err := parseSequence(query.Get("sequence"))
-	if err != nil {
-		return err
-	}
-	found, isDurable := s.saver.FindLocalChange(agent, sequence)
-	if !isDurable {
-		if announced, _ := s.announced.Get(agent); announced < sequence {
-			return apierror.New(apierror.Unavailable, "this gateway does not know change %d of agent %.128q to be durable", sequence, agent)
-		}
-		// A local change at this sequence may be that of a replaced writer.
-		found = saver.NewDurableChange(agent, sequence)
-	}
-	_, _ = writer.Write(codec.Append(nil, &found)) // fails only if the client is gone
-	return nil
-}
-
-func (s *saveService) handleMessages(messages []protocol.Message) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, message := range messages {
-		announcement, ok := message.(*protocol.AnnounceDurable)
-		if ok && change.ValidateAgentName(announcement.Agent) == nil {
-			previous, _ := s.announced.Peek(announcement.Agent)
-			s.announced.Add(announcement.Agent, max(previous, announcement.Sequence))
-		}
-	}
+	return node.WriteJSON(writer, change.NewJSONReceipt(receipt))
 }

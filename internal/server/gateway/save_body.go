@@ -63,12 +63,6 @@ type requestBody struct {
 	reservedBytes int64
 }
 
-// share returns the data for a user that may still read it after release.
-func (b *requestBody) share() []byte {
-	b.pooled = nil
-	return b.data
-}
-
 // getSpareCapacity returns memory for decoded content, which is valid until release.
 func (b *requestBody) getSpareCapacity() []byte { return b.data[len(b.data):] }
 

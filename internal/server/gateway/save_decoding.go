@@ -9,7 +9,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/civet-labs/cutlog/internal/access/saver"
+	"github.com/civet-labs/cutlog/internal/access/save"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 )
@@ -83,7 +83,7 @@ func (c *jsonContent) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 
 // jsonFiles converts each element as it is read, so that an excessive count is refused early.
 type jsonFiles struct {
-	files []saver.File
+	files []save.File
 	// buffer is for the content of the first file.
 	buffer []byte
 }
@@ -133,12 +133,12 @@ func selectBytes(name string, text, encoded jsonBytes) ([]byte, error) {
 	return decoded, nil
 }
 
-func (f *jsonFile) decodeFile() (file saver.File, err error) {
+func (f *jsonFile) decodeFile() (file save.File, err error) {
 	path, err := selectBytes("path", f.Path, f.PathBase64)
 	if err != nil {
 		return file, err
 	}
-	file = saver.File{Kind: f.Kind, Path: string(path), Mode: f.Mode}
+	file = save.File{Kind: f.Kind, Path: string(path), Mode: f.Mode}
 	if file.Content, err = selectBytes("content", f.Content.text, f.ContentBase64); err != nil {
 		return file, err
 	}
@@ -164,7 +164,7 @@ func (f *jsonFile) decodeFile() (file saver.File, err error) {
 }
 
 // decodeChange parses the body of a save. The result does not alias body, but may use the capacity of buffer.
-func decodeChange(body, buffer []byte) (epoch uint64, request saver.Request, err error) {
+func decodeChange(body, buffer []byte) (epoch uint64, request save.Request, err error) {
 	form := jsonChange{Files: jsonFiles{buffer: buffer}}
 	if err := decodeStrictJSON(body, &form); err != nil {
 		if coded, ok := errors.AsType[*apierror.Error](err); ok {
@@ -179,5 +179,5 @@ func decodeChange(body, buffer []byte) (epoch uint64, request saver.Request, err
 	if form.Epoch == 0 {
 		return 0, request, apierror.New(apierror.InvalidArgument, "epoch is missing or 0, expected the epoch that open returned")
 	}
-	return form.Epoch, saver.Request{Message: string(message), RequiresPrevious: form.RequiresPrevious, Files: form.Files.files}, nil
+	return form.Epoch, save.Request{Message: string(message), RequiresPrevious: form.RequiresPrevious, Files: form.Files.files}, nil
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/civet-labs/cutlog/internal/access/saver"
+	"github.com/civet-labs/cutlog/internal/access/save"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 )
@@ -63,7 +63,7 @@ func TestDecodeChange(t *testing.T) {
 	epoch, request, err := decodeChange([]byte(validSaveBody), make([]byte, 256))
 	require.NoError(t, err)
 	require.EqualValues(t, 3, epoch)
-	require.Equal(t, saver.Request{Message: "mé", RequiresPrevious: true, Files: []saver.File{
+	require.Equal(t, save.Request{Message: "mé", RequiresPrevious: true, Files: []save.File{
 		{Kind: change.Put, Path: "a", Mode: change.ModeExecutable, Content: []byte("x\n😀")},
 		{Kind: change.Put, Path: "\xff", BaseSequence: 41, Content: []byte{0xfb, 0xff}},
 		{Kind: change.Put, Path: "empty", Content: []byte{}},

@@ -5,9 +5,8 @@ import (
 	"net/http"
 	"strconv"
 
-	"github.com/civet-labs/cutlog/internal/access/saver"
+	"github.com/civet-labs/cutlog/internal/access/save"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
-	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
@@ -15,23 +14,19 @@ import (
 const previousEpochParameter = "previous_epoch"
 
 func (s *saveService) serveEpoch(writer http.ResponseWriter, request *http.Request) error {
-	name := request.PathValue("agent")
-	if err := change.ValidateAgentName(name); err != nil {
-		return err
-	}
 	_, timeout, err := parseSaveQuery(request, nil)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), timeout)
 	defer cancel()
-	owner, err := s.control.GetOwner(ctx, name)
+	epoch, err := s.saver.GetEpoch(ctx, request.PathValue("agent"))
 	if err != nil {
-		return apierror.New(apierror.Unavailable, "agent %s: no sequencer leader named its epoch: %s", name, apierror.From(err).Message)
+		return err
 	}
 	return node.WriteJSON(writer, struct {
 		Epoch uint64 `json:"epoch"`
-	}{owner.Epoch})
+	}{epoch})
 }
 
 func (s *saveService) serveOpen(writer http.ResponseWriter, request *http.Request) error {
@@ -45,11 +40,11 @@ func (s *saveService) serveOpen(writer http.ResponseWriter, request *http.Reques
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), timeout)
 	defer cancel()
-	var agent *saver.Agent
+	var agent *save.Agent
 	if query.Has(previousEpochParameter) {
 		agent, err = s.openAgentAfter(ctx, name, query.Get(previousEpochParameter))
 	} else {
-		agent, err = s.openAgent(ctx, name)
+		agent, err = s.saver.Open(ctx, name)
 	}
 	if err != nil {
 		return err
@@ -60,22 +55,10 @@ func (s *saveService) serveOpen(writer http.ResponseWriter, request *http.Reques
 	}{agent.Epoch(), agent.NextSequence()})
 }
 
-func (s *saveService) openAgent(ctx context.Context, name string) (*saver.Agent, error) {
-	return s.trackWriter(s.saver.Open(ctx, name))
-}
-
-func (s *saveService) openAgentAfter(ctx context.Context, name, previousEpochText string) (*saver.Agent, error) {
+func (s *saveService) openAgentAfter(ctx context.Context, name, previousEpochText string) (*save.Agent, error) {
 	previousEpoch, err := strconv.ParseUint(previousEpochText, 10, 64)
 	if err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "%s is %.32q, expected an integer from 0", previousEpochParameter, previousEpochText)
 	}
-	return s.trackWriter(s.saver.OpenAfter(ctx, name, previousEpoch))
-}
-
-// trackWriter passes on the result of an open or a takeover, and makes its writer subject to eviction.
-func (s *saveService) trackWriter(agent *saver.Agent, err error) (*saver.Agent, error) {
-	if err == nil {
-		s.writers.Add(agent.Name(), struct{}{})
-	}
-	return agent, err
+	return s.saver.OpenAfter(ctx, name, previousEpoch)
 }

@@ -62,12 +62,25 @@ func NewMemoryIndexer(config ordering.Config, store *MemoryStore) *MemoryIndexer
 
 // Step handles one message.
 func (m *MemoryIndexer) Step(now time.Duration, from protocol.Address, message protocol.Message) {
-	if watch, isWatch := message.(*protocol.WatchOutcomes); isWatch {
-		m.subscriptions.handleWatch(from, watch)
-	} else {
+	switch message := message.(type) {
+	case *protocol.WatchOutcomes:
+		m.subscriptions.handleWatch(from, message)
+	case *protocol.QueryChange:
+		m.subscriptions.sender.Send(from, m.findChangeState(message))
+	default:
 		m.Machine.Step(now, from, message)
 	}
 	m.makeProgress(now)
+}
+
+// findChangeState ignores query.Wait.
+func (m *MemoryIndexer) findChangeState(query *protocol.QueryChange) *protocol.ChangeState {
+	for index := range slices.Backward(m.History) {
+		if published := &m.History[index]; published.Sequence == query.Sequence && published.Agent == query.Agent {
+			return protocol.NewChangeState(query.Nonce, published.Outcome, &published.Header, published.Segment)
+		}
+	}
+	return &protocol.ChangeState{Nonce: query.Nonce}
 }
 
 // Tick advances the timers. See ordering.BusyTickInterval for how often.

@@ -48,7 +48,8 @@ type service struct {
 	// replica is nil while an index is being opened or replaced.
 	replica atomic.Pointer[replica]
 	// pageSlots bounds the queries that scan, so that they leave processors to the save path.
-	pageSlots *semaphore.Weighted
+	pageSlots        *semaphore.Weighted
+	changeQuerySlots *semaphore.Weighted
 	// checkpointMutex admits one outgoing checkpoint at a time.
 	checkpointMutex sync.Mutex
 	// nextBlockedCopy belongs to monitorPeers of the current replica.
@@ -62,6 +63,7 @@ type service struct {
 // Start starts an indexer node.
 func Start(environment *node.Environment) (node.Service, error) {
 	s := &service{environment: environment, pageSlots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 2)))}
+	s.changeQuerySlots = semaphore.NewWeighted(maxChangeQueryCount)
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.subscriptions = newSubscriptions(environment.Sender, func(client *subscriber) { go s.serveBacklog(client) })
 	s.registerMetrics()
@@ -86,10 +88,13 @@ func (s *service) removeTemporaryDirectories() error {
 // HandleMessages implements transport.Handler.
 func (s *service) HandleMessages(from protocol.Address, messages []protocol.Message) {
 	for _, message := range messages {
-		if watch, isWatch := message.(*protocol.WatchOutcomes); isWatch {
+		switch message := message.(type) {
+		case *protocol.WatchOutcomes:
 			s.subscriptionMutex.Lock()
-			s.subscriptions.handleWatch(from, watch)
+			s.subscriptions.handleWatch(from, message)
 			s.subscriptionMutex.Unlock()
+		case *protocol.QueryChange:
+			s.handleQueryChange(from, message)
 		}
 	}
 	if current := s.replica.Load(); current != nil && from.GetNode() != 0 {

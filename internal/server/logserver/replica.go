@@ -122,6 +122,10 @@ func (r *Replica) handleMessage(now time.Duration, from protocol.Address, messag
 		r.answerFromStorage(from, func(reader RecordReader) protocol.Message {
 			return readRecords(reader, message, r.Limits.ResponseBytes)
 		})
+	case *protocol.QueryTail:
+		r.handleQueryTail(from, message)
+	case *protocol.QueryRecord:
+		r.answerFromStorage(from, func(reader RecordReader) protocol.Message { return readChangeState(reader, message) })
 	case *protocol.FetchHeaders:
 		r.answerFromStorage(from, func(reader RecordReader) protocol.Message {
 			return readHeaders(reader, message, r.Limits.ResponseBytes)

@@ -72,6 +72,8 @@ func (l *leader) handleRequest(from protocol.Address, message protocol.Message) 
 		l.handleRequestCut(message)
 	case *protocol.QueryHead:
 		l.handleQueryHead(from, message.Nonce)
+	case *protocol.QueryLog:
+		l.handleQueryLog(from, message)
 	case *protocol.AcquireLog:
 		l.handleAcquireLog(from, message)
 	case *protocol.OpenSegment:

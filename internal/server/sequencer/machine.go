@@ -65,6 +65,8 @@ type Machine struct {
 	leader *leader
 	// deferred holds requests that arrived between this node's election and IsLeading.
 	deferred []envelope
+	// logQueryCount is the number of QueryLog requests that wait for a read index.
+	logQueryCount int
 
 	liveness liveness
 	feed     cutFeed
@@ -110,7 +112,7 @@ func (m *Machine) Step(now time.Duration, from protocol.Address, message protoco
 	m.now = now
 	switch message := message.(type) {
 	case *protocol.RequestCut, *protocol.QueryHead, *protocol.AcquireLog, *protocol.OpenSegment,
-		*protocol.ReleaseSegment, *protocol.ProbeRoll:
+		*protocol.ReleaseSegment, *protocol.ProbeRoll, *protocol.QueryLog:
 		m.routeToLeader(from, message)
 	case *protocol.Sealed:
 		if m.leader != nil {

@@ -149,10 +149,21 @@ func (m *Monitor) fetchReport(ctx context.Context, gateway cluster.NodeID) (fetc
 	return fetched, err
 }
 
-// CanPeerSave reports whether gateway responds, and reaches no less than this one. If not, its logs should be taken over.
-func (m *Monitor) CanPeerSave(ctx context.Context, gateway cluster.NodeID) bool {
-	peerReport, err := m.fetchReport(ctx, gateway)
-	return err == nil && !m.getReport().isBetterThan(peerReport)
+// EncodeReport implements coordinator.Connectivity.
+func (m *Monitor) EncodeReport() (encoded []byte) {
+	for _, state := range m.getReport() {
+		encoded = append(encoded, byte(state))
+	}
+	return encoded
+}
+
+// IsBetterThan implements coordinator.Connectivity.
+func (m *Monitor) IsBetterThan(encoded []byte) bool {
+	var peerReport report
+	for dependency := range min(len(encoded), dependencyCount) {
+		peerReport[dependency] = reachability(encoded[dependency])
+	}
+	return m.getReport().isBetterThan(peerReport)
 }
 
 // GetHealth names the unreachable dependencies. Without log servers a gateway can neither save nor read content, so it is not ready.

@@ -1,10 +1,10 @@
-package saver
+package save
 
 import (
-	"crypto/sha256"
 	"sync"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/model/gitrules"
@@ -63,24 +63,11 @@ func (r *Request) validateForGit() error {
 	return nil
 }
 
-func (r *Request) computeDigest(sequence uint64) (change.Hash, error) {
-	header, err := r.buildHeader(sequence)
-	if err != nil {
-		return change.Hash{}, err
-	}
+func (r *Request) findLastBaseSequence() (sequence uint64) {
 	for index := range r.Files {
-		header.Operations[index].SHA256 = sha256.Sum256(r.Files[index].Content)
+		sequence = max(sequence, r.Files[index].BaseSequence)
 	}
-	return header.ComputeRequestDigest(), nil
-}
-
-// encodedChange is a record that lacks only its sequence.
-type encodedChange struct {
-	record     protocol.Record
-	digest     change.Hash
-	candidates []*content.Candidate
-	// lastBaseSequence is the highest base_sequence, which the sequence must exceed.
-	lastBaseSequence uint64
+	return sequence
 }
 
 var recordBufferPool = sync.Pool{New: func() any { return new([]byte) }}
@@ -95,26 +82,29 @@ func (r *Request) estimateRecordSize() int {
 	return size + size/1024
 }
 
-// encode hashes and compresses r. It holds no lock.
-func (r *Request) encode(encoder *content.Encoder, epoch, sequence uint64) (encoded encodedChange, err error) {
-	header, err := r.buildHeader(sequence)
+// encodeRequest hashes and compresses r into the call. It holds no lock.
+func (p *Pending) encodeRequest(r *Request) error {
+	call, encoder := &p.call, p.saver.config.Encoder
+	header, err := r.buildHeader(call.Sequence)
 	if err != nil {
-		return encoded, err
+		return err
 	}
-	header.Epoch, header.UnixMilliseconds = epoch, uint64(max(time.Now().UnixMilli(), 0))
+	if err := r.validateForGit(); err != nil {
+		call.NewChangeError = apierror.From(err)
+	}
+	header.Epoch, header.UnixMilliseconds = call.Epoch, uint64(max(time.Now().UnixMilli(), 0))
 	pooled := recordBufferPool.Get().(*[]byte)
 	defer recordBufferPool.Put(pooled)
 	// Growing the buffer of a large change would be one long copy, which cannot be preempted.
 	buffer := codec.Grow((*pooled)[:0], r.estimateRecordSize())
 	for index := range r.Files {
 		operation := &header.Operations[index]
-		encoded.lastBaseSequence = max(encoded.lastBaseSequence, operation.BaseSequence)
 		if operation.Kind != change.Put {
 			continue
 		}
 		var candidate *content.Candidate
 		if buffer, candidate = encoder.AppendEncoded(buffer, operation, r.Files[index].Content); candidate != nil {
-			encoded.candidates = append(encoded.candidates, candidate)
+			p.candidates = append(p.candidates, candidate)
 		}
 	}
 	bodySize := len(buffer)
@@ -124,7 +114,7 @@ func (r *Request) encode(encoder *content.Encoder, epoch, sequence uint64) (enco
 	} else {
 		*pooled = nil
 	}
-	encoded.record = protocol.Record{Body: buffer[:bodySize:bodySize], Header: buffer[bodySize:]}
-	encoded.record.Checksum, encoded.digest = encoded.record.ComputeChecksum(), header.ComputeRequestDigest()
-	return encoded, nil
+	call.Record = protocol.Record{Body: buffer[:bodySize:bodySize], Header: buffer[bodySize:]}
+	call.Record.Checksum, call.Digest = call.Record.ComputeChecksum(), header.ComputeRequestDigest()
+	return nil
 }

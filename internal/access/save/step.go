@@ -1,11 +1,11 @@
-package saver
+package save
 
 import (
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/civet-labs/cutlog/internal/access/writer"
+	"github.com/civet-labs/cutlog/internal/access/save/coordinator"
 )
 
 // Thousands of goroutines step one machine. If each waited on the mutex, it
@@ -17,7 +17,7 @@ import (
 type queuedStep struct {
 	action func(now time.Duration)
 	// events are the results of action, which its own caller delivers.
-	events   []writer.Event
+	events   []coordinator.Event
 	previous *queuedStep
 	done     chan struct{}
 }
@@ -37,7 +37,9 @@ func (s *Saver) step(action func(now time.Duration)) {
 	}
 	<-queued.done
 
-	s.deliverReceipts(queued.events)
+	for index := range queued.events {
+		getPending(queued.events[index].Call).handleEvent(&queued.events[index])
+	}
 	clear(queued.events)
 	queued.action, queued.previous = nil, nil
 	stepPool.Put(queued)
@@ -63,10 +65,7 @@ func (s *Saver) runQueuedSteps() {
 	now := time.Since(s.startTime)
 	for _, queued := range batch {
 		queued.action(now)
-		queued.events = s.machine.TakeEvents(queued.events[:0])
-		for index := range queued.events {
-			s.updateAgent(&queued.events[index])
-		}
+		queued.events = s.machine.TakeEvents(now, queued.events[:0])
 	}
 	if deadline := max(s.machine.GetDeadline(), now+minTickInterval); deadline < s.tickAt {
 		s.tickAt = deadline

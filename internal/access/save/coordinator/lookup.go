@@ -1,0 +1,251 @@
+package coordinator
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+const (
+	// The bounds of the interval between two rounds of queries, which grows with the time already spent.
+	minRoundInterval = 50 * time.Millisecond
+	maxRoundInterval = time.Second
+	// gatewayDelay keeps a healthy lookup away from the gateways.
+	gatewayDelay = 100 * time.Millisecond
+	// outcomeGracePeriod is how long the indexers get to supply the outcome of a change that may be published.
+	outcomeGracePeriod = 500 * time.Millisecond
+)
+
+// lookup is the search for the change at a call's sequence. Each source can prove that
+// the change is durable; only the leader, with the replicas, can prove that it is not.
+type lookup struct {
+	*Call
+	startTime, graceEnd time.Duration
+	indexer             cluster.NodeID
+	// seeksOwner is set while a writer of the save's epoch may exist. The search then ends as soon as it finds that one.
+	seeksOwner bool
+
+	// log is the leader's description, or nil.
+	log *protocol.LogDescription
+	// isUnindexed means that a current indexer lacked the change.
+	isDurable, isCut, isUnindexed bool
+	// unflushedReplicas has a bit for each replica of openSegment that lacked the record.
+	openSegment       protocol.Segment
+	unflushedReplicas uint
+}
+
+func (c *Call) newLookup(now time.Duration) *lookup {
+	l := &lookup{Call: c, startTime: now, graceEnd: c.limitWait(now, outcomeGracePeriod), isDurable: c.status != 0}
+	c.startWait(l, nil)
+	c.setTimer(now + minRoundInterval)
+	return l
+}
+
+func (c *Call) startLookup(now time.Duration) {
+	if l := c.newLookup(now); !l.searchLocally() {
+		l.queryIndexer(l.isDurable)
+	}
+}
+
+// startOwnerLookup asks the leader first, because most saves that lack a writer are new.
+func (c *Call) startOwnerLookup(now time.Duration) {
+	c.newLookup(now).seeksOwner = true
+	c.queryLeader(now)
+}
+
+// findLocalChange returns what this machine knows of a change and, if it is durable and a writer still tracks it, its save.
+func (m *Machine) findLocalChange(agent string, sequence uint64) (state *protocol.ChangeState, tracked *Call) {
+	state = new(protocol.ChangeState)
+	if w := m.writers[agent]; w != nil && sequence <= w.Log.GetDurableSequence() {
+		state.Outcome = durableOutcome
+		if tracked, _ = w.Log.FindToken(sequence).(*Call); tracked != nil {
+			state.Digest, state.Epoch = tracked.Digest, w.Log.GetEpoch()
+		}
+	} else if announced, _ := m.announced.Peek(agent); sequence <= announced {
+		state.Outcome = durableOutcome
+	}
+	return state, tracked
+}
+
+// searchLocally reports whether a local writer has ended the search.
+func (l *lookup) searchLocally() bool {
+	state, tracked := l.machine.findLocalChange(l.Agent, l.Sequence)
+	l.isDurable = l.isDurable || state.Outcome.Status != 0
+	if tracked == nil {
+		return false
+	}
+	if l.acceptChange(state); !l.isFinished {
+		l.follow(tracked)
+	}
+	return true
+}
+
+// acceptChange takes a state that has a digest.
+func (l *lookup) acceptChange(state *protocol.ChangeState) {
+	if l.isSave() && l.status == 0 {
+		if err := l.checkIdentity(state); err != nil {
+			l.finish(err)
+			return
+		}
+	}
+	l.deliver(Event{Outcome: state.Outcome})
+}
+
+// reportIfDurable gives a GetReceipt the durable receipt, unless an indexer may be about to supply the outcome.
+func (l *lookup) reportIfDurable(now time.Duration) {
+	if l.isDurable && !l.isSave() && (l.WaitsForOutcome || l.isUnindexed && !l.isCut || now >= l.graceEnd) {
+		l.deliver(Event{Outcome: durableOutcome})
+	}
+}
+
+// handleTimeout makes a round. It asks each source that can still help, so that one that is down hides no other.
+func (l *lookup) handleTimeout(now time.Duration) {
+	if l.searchLocally() {
+		return
+	}
+	if l.reportIfDurable(now); l.isFinished {
+		return
+	}
+	elapsed := now - l.startTime
+	l.setTimer(now + min(max(elapsed/2, minRoundInterval), maxRoundInterval))
+	l.queryIndexer(true)
+	if l.status != 0 || l.isCut {
+		return
+	}
+	l.queryLeader(now)
+	if elapsed >= gatewayDelay {
+		for _, gateway := range l.machine.listOtherGateways() {
+			l.machine.send(gateway, &protocol.QueryChange{Nonce: l.wait.nonce, Agent: l.Agent, Sequence: l.Sequence})
+		}
+	}
+}
+
+// queryIndexer asks the indexers in rotation, from the one that last responded.
+func (l *lookup) queryIndexer(shouldWait bool) {
+	m := l.machine
+	indexers := m.config.Views.Get().ListNodes(cluster.Indexer)
+	switch index := slices.Index(indexers, l.indexer); {
+	case len(indexers) == 0:
+		return
+	case index >= 0:
+		l.indexer = indexers[(index+1)%len(indexers)]
+	case slices.Contains(indexers, m.lastIndexer):
+		l.indexer = m.lastIndexer
+	default:
+		l.indexer = indexers[m.config.Random.IntN(len(indexers))]
+	}
+	m.send(l.indexer, &protocol.QueryChange{Nonce: l.wait.nonce, Agent: l.Agent, Sequence: l.Sequence, Wait: shouldWait})
+}
+
+func (l *lookup) handleChangeState(now time.Duration, from cluster.NodeID, state *protocol.ChangeState) {
+	if from == l.indexer {
+		l.machine.lastIndexer, l.isUnindexed = from, state.Outcome.Status == 0
+	}
+	l.isDurable = l.isDurable || state.Outcome.Status != 0
+	switch {
+	case state.Digest != (change.Hash{}):
+		l.acceptChange(state)
+	case l.isDurable:
+		l.reportIfDurable(now)
+	case l.log == nil:
+		l.queryLeader(now)
+	}
+}
+
+func (l *lookup) handleDescription(now time.Duration, log *protocol.LogDescription) {
+	// A description that was overtaken may show a replaced writer's segment as not recovering.
+	if l.status != 0 || l.log != nil && log.Owner.Generation < l.log.Owner.Generation {
+		return
+	}
+	if l.seeksOwner && log.Owner.Epoch == l.Epoch {
+		l.machine.cacheOwner(l.Agent, log.Owner)
+		l.wake()
+		return
+	}
+	l.log, l.seeksOwner = log, false
+	index := slices.IndexFunc(log.Segments, func(state protocol.SegmentState) bool {
+		return state.First <= l.Sequence && (!state.Closed || l.Sequence <= state.End)
+	})
+	switch {
+	case l.Sequence <= log.Cut:
+		l.isDurable, l.isCut = true, true
+	case index < 0:
+		l.reportAbsence()
+	case log.Segments[index].Closed:
+		l.isDurable = true
+		l.queryRecord(&log.Segments[index].Segment)
+	case l.isSave() && log.Recovering:
+		// A save's refusal is final, and the replaced writer's record may yet reach a replica.
+	default:
+		l.queryTails(&log.Segments[index].Segment)
+	}
+	if l.reportIfDurable(now); !l.isFinished {
+		l.queryIndexer(true)
+	}
+}
+
+// queryRecord gets a save the digest of a change that is durable, but not published.
+func (l *lookup) queryRecord(segment *protocol.Segment) {
+	if shard, found := l.machine.config.Views.Get().FindShard(segment.Shard); found && l.isSave() {
+		for _, member := range shard.Members {
+			l.machine.send(member, &protocol.QueryRecord{Nonce: l.wait.nonce, Segment: segment.ID, Sequence: l.Sequence})
+		}
+	}
+}
+
+func (l *lookup) queryTails(segment *protocol.Segment) {
+	if segment.ID != l.openSegment.ID {
+		l.openSegment, l.unflushedReplicas = *segment, 0
+	}
+	for _, replica := range segment.Replicas {
+		l.machine.send(replica.Node, &protocol.QueryTail{Nonce: l.wait.nonce, Segment: segment.ID})
+	}
+}
+
+// handleTail proves absence once too few replicas have flushed the record for it to be acknowledged. Only a replica in the
+// segment's boot has forgotten nothing. Replicas that hold the record prove nothing, because a roll can still drop it.
+func (l *lookup) handleTail(from cluster.NodeID, tail *protocol.ReplicaTail) {
+	index := l.openSegment.FindReplica(from)
+	if tail.Segment != l.openSegment.ID || index < 0 || tail.Boot != l.openSegment.Replicas[index].Boot || tail.Tail >= l.Sequence {
+		return
+	}
+	if l.unflushedReplicas |= 1 << index; bits.OnesCount(l.unflushedReplicas) >= cluster.Quorum {
+		l.reportAbsence()
+	}
+}
+
+// reportAbsence ends a search that has proved the change not durable at some moment within it.
+func (l *lookup) reportAbsence() {
+	switch current := l.log.Owner.Epoch; {
+	case l.isDurable: // it has become so since
+	case l.Kind == SaveAt || l.Kind == saveNext:
+		l.finish(l.Writer.newEndError())
+	case l.isSave() && current == 0:
+		l.finish(apierror.New(apierror.Fenced, "agent %s has no epoch %d: it was never opened", l.Agent, l.Epoch))
+	case l.isSave():
+		l.finish(apierror.New(apierror.Fenced, "agent %s: got epoch %d, but the current epoch is %d", l.Agent, l.Epoch, current))
+	case current == 0:
+		l.finish(apierror.New(apierror.NotFound, "agent %q was never opened", l.Agent))
+	default:
+		l.finish(apierror.New(apierror.NotFound, "agent %s has no durable change %d", l.Agent, l.Sequence))
+	}
+}
+
+func (l *lookup) describeDelay() string {
+	switch {
+	case l.isCut:
+		return "it is published, but no indexer has it"
+	case l.log == nil:
+		return "no indexer has it, and no sequencer leader has responded"
+	case l.isDurable:
+		return "it is durable, but no log server has supplied its header"
+	case l.log.Recovering:
+		return "the segment of the previous writer is not recovered yet"
+	}
+	return "it is neither published nor known to be absent"
+}

@@ -1,0 +1,29 @@
+package saves
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+)
+
+func TestCloseReportsAbandonedChanges(t *testing.T) {
+	c := testcluster.Start(t)
+	idle, busy := c.Dial(), c.Dial()
+	createFile(t, openAgent(t, idle, "idle"), "idle")
+	agent := openAgent(t, busy, "busy")
+	createFile(t, agent, "durable")
+	for _, logServer := range c.ListNodes(cluster.LogServer) {
+		logServer.Kill()
+	}
+	submitCreation(t, agent, "first")
+	submitCreation(t, agent, "second")
+
+	require.NoError(t, idle.Close())
+	err := busy.Close()
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	require.ErrorContains(t, err, "2 submitted changes")
+}
