@@ -80,13 +80,13 @@ var commonRoutes = []route{
 }
 
 var routesByRole = map[cluster.Role][]route{
-	cluster.LogServer: {{"POST", logquery.ContentPath, auth.Reader}, {"POST", logquery.HeaderPath, auth.Reader}},
+	cluster.LogServer: {{"POST", logquery.ContentPath, auth.Reader}},
 	cluster.Indexer: {
 		{"POST", indexquery.StatePath, auth.Reader}, {"POST", indexquery.EntriesPath, auth.Reader}, {"POST", indexquery.ListPath, auth.Reader},
 		{"POST", indexquery.DiffPath, auth.Reader}, {"POST", indexquery.HistoryPath, auth.Reader}, {"POST", indexquery.ChangePath, auth.Reader},
 	},
 	cluster.Sequencer: {
-		{"GET", control.StatusPath, auth.Reader}, {"GET", control.TagsPath, auth.Reader}, {"GET", control.LogPath, auth.Reader},
+		{"GET", control.StatusPath, auth.Reader}, {"GET", control.TagsPath, auth.Reader},
 		{"POST", control.PutTagPath, auth.Writer}, {"POST", control.DeleteTagPath, auth.Writer},
 		{"POST", control.PutImportTagPath, auth.Writer},
 		{"POST", control.AddNodesPath, auth.Admin}, {"POST", control.RemoveNodePath, auth.Admin},

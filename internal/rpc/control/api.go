@@ -7,7 +7,6 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 // The routes of a sequencer. Only the leader serves those other than
@@ -17,8 +16,6 @@ const (
 	TagsPath          = "/internal/tags"
 	PutTagPath        = "/internal/tags/put"
 	DeleteTagPath     = "/internal/tags/delete"
-	LogPath           = "/internal/log"
-	OwnersPath        = "/internal/owners"
 	CommittedViewPath = "/internal/view/committed"
 	AddNodesPath      = "/internal/nodes/add"
 	RemoveNodePath    = "/internal/nodes/remove"
@@ -61,34 +58,6 @@ func ValidateTagName(name string) error {
 	return nil
 }
 
-// LogInfo is the committed state of an agent's log.
-type LogInfo struct {
-	Log        protocol.LogID `json:"log"`
-	Epoch      uint64         `json:"epoch"`
-	Generation uint64         `json:"generation"`
-	// Gateway runs the owner; it is 0 if the owner is a Go client.
-	Gateway cluster.NodeID `json:"gateway"`
-	// Recovering is set while the last segment is open although its writer is no
-	// longer the owner. Until it clears, that writer's records may still appear.
-	Recovering bool `json:"recovering"`
-	// Cut is the last sequence that has a position.
-	Cut uint64 `json:"cut"`
-	// Segments lists, oldest first, the segments that are open or not fully cut.
-	// If it is empty, no sequence above Cut is durable.
-	Segments []protocol.SegmentState `json:"segments"`
-}
-
-// MaxOwnerQueryAgents bounds Request.Agents.
-const MaxOwnerQueryAgents = 1024
-
-// LogOwner says who writes a log. Its Epoch is 0 if the agent was never opened.
-type LogOwner struct {
-	// Gateway is 0 if the owner is a Go client.
-	Gateway    cluster.NodeID `json:"gateway"`
-	Epoch      uint64         `json:"epoch"`
-	Generation uint64         `json:"generation"`
-}
-
 // Request is the body of every POST route. Each route reads only
 // the fields that it needs.
 type Request struct {
@@ -99,8 +68,6 @@ type Request struct {
 	Position uint64 `json:"position,omitempty"`
 	// Force removes a log server that is down even if acknowledged saves may be lost with it.
 	Force bool `json:"force,omitempty"`
-	// Agents names the logs whose owners are queried.
-	Agents []string `json:"agents,omitempty"`
 	// Nodes are the nodes to add, with ID 0.
 	Nodes []cluster.Node `json:"nodes,omitempty"`
 	// ShardMembers names three log servers, spares or entries of Nodes, that form a new shard.

@@ -24,15 +24,10 @@ type Client struct {
 	dialer *transport.Dialer
 	// leader is the sequencer that answered last.
 	leader atomic.Uint32
-	owners ownerFinder
 }
 
 // NewClient returns a client that uses dialer.
-func NewClient(dialer *transport.Dialer) *Client {
-	c := &Client{dialer: dialer}
-	c.owners.listOwners = c.listOwners
-	return c
-}
+func NewClient(dialer *transport.Dialer) *Client { return &Client{dialer: dialer} }
 
 // listSequencers returns the sequencers, with the probable leader first.
 func (c *Client) listSequencers(view *cluster.View) []cluster.NodeID {
@@ -103,24 +98,6 @@ func (c *Client) PutTag(ctx context.Context, name string, position uint64) error
 // DeleteTag deletes a tag, or returns apierror.NotFound.
 func (c *Client) DeleteTag(ctx context.Context, name string) error {
 	return c.submitRequest(ctx, DeleteTagPath, Request{Name: name}, nil)
-}
-
-// GetLog returns the state of an agent's log, or apierror.NotFound if the agent
-// was never opened. The read is linearizable.
-func (c *Client) GetLog(ctx context.Context, agent string) (*LogInfo, error) {
-	var info LogInfo
-	if err := c.callLeader(ctx, http.MethodGet, LogPath+"?agent="+url.QueryEscape(agent), nil, &info); err != nil {
-		return nil, err
-	}
-	return &info, nil
-}
-
-func (c *Client) listOwners(ctx context.Context, agents []string) (owners []LogOwner, err error) {
-	err = c.callLeader(ctx, http.MethodPost, OwnersPath, &Request{Agents: agents}, &owners)
-	if err == nil && len(owners) != len(agents) {
-		err = fmt.Errorf("the leader returned %d owners for %d agents", len(owners), len(agents))
-	}
-	return owners, err
 }
 
 // AddNodes adds nodes, forms a shard if shardMembers names three log servers,

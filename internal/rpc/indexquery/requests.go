@@ -137,19 +137,12 @@ func (r *HistoryRequest) Code(c *codec.Coder) {
 type ChangeQuery struct {
 	Agent    string
 	Sequence uint64
-	// Wait is how long to wait for the change to be published.
-	Wait time.Duration
-	// AllowStale lets an indexer answer NotFound from its own state, which may lag
-	// a little. Otherwise NotFound is linearizable, and so needs a sequencer leader.
-	AllowStale bool
 }
 
 // Code implements codec.Value.
 func (q *ChangeQuery) Code(c *codec.Coder) {
 	c.String(&q.Agent)
 	codec.Uint(c, &q.Sequence)
-	codeDuration(c, &q.Wait)
-	c.Bool(&q.AllowStale)
 }
 
 // StatisticsRequest asks for Statistics.

@@ -38,7 +38,6 @@ var readerPool = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 64<
 // batchRead is the read of one shard's items from any of its members.
 type batchRead struct {
 	client *Client
-	path   string
 	// firstMember is an index in the shard, or anyMember.
 	firstMember int
 	locators    []change.Locator
@@ -66,9 +65,9 @@ type attemptResult struct {
 }
 
 // readBatch returns a definite answer for each of one shard's locators.
-func (c *Client) readBatch(ctx context.Context, path string, firstMember int, locators []change.Locator) ([]answer, error) {
+func (c *Client) readBatch(ctx context.Context, firstMember int, locators []change.Locator) ([]answer, error) {
 	read := &batchRead{
-		client: c, path: path, firstMember: firstMember, locators: locators, answers: make([]answer, len(locators)),
+		client: c, firstMember: firstMember, locators: locators, answers: make([]answer, len(locators)),
 		pending: make([]int, len(locators)), results: make(chan attemptResult),
 	}
 	var byteCount time.Duration
@@ -146,7 +145,7 @@ func (b *batchRead) startAttempt(ctx context.Context) {
 	b.unstarted, b.running = b.unstarted[1:], append(b.running, result.node)
 	go func() {
 		start := time.Now()
-		result.answers, result.err = b.client.requestItems(ctx, result.node, b.path, selectLocators(b.locators, result.indexes))
+		result.answers, result.err = b.client.requestItems(ctx, result.node, selectLocators(b.locators, result.indexes))
 		result.latency = time.Since(start)
 		select {
 		case b.results <- result:
@@ -199,9 +198,9 @@ func (b *batchRead) newUnavailableError() error {
 }
 
 // requestItems asks one node. On an error it also returns the answers that preceded it.
-func (c *Client) requestItems(ctx context.Context, node cluster.NodeID, path string, locators []change.Locator) ([]answer, error) {
+func (c *Client) requestItems(ctx context.Context, node cluster.NodeID, locators []change.Locator) ([]answer, error) {
 	body := codec.Append(nil, &Request{Locators: locators})
-	response, err := c.dialer.Do(ctx, node, transport.Request{Method: http.MethodPost, Path: path, Body: body})
+	response, err := c.dialer.Do(ctx, node, transport.Request{Method: http.MethodPost, Path: ContentPath, Body: body})
 	if err != nil {
 		return nil, err
 	}
@@ -211,11 +210,7 @@ func (c *Client) requestItems(ctx context.Context, node cluster.NodeID, path str
 	reader.Reset(response.Body)
 	answers := make([]answer, 0, len(locators))
 	for index := range locators {
-		minLength, maxLength := locators[index].Length, locators[index].Length
-		if path == HeaderPath {
-			minLength, maxLength = 0, change.MaxHeaderBytes
-		}
-		answer, err := readAnswer(reader, minLength, maxLength)
+		answer, err := readAnswer(reader, locators[index].Length)
 		if err != nil {
 			return answers, err
 		}

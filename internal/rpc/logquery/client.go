@@ -3,10 +3,7 @@ package logquery
 import (
 	"cmp"
 	"context"
-	"encoding/json"
-	"net/http"
 	"slices"
-	"strconv"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -14,7 +11,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
@@ -66,7 +62,7 @@ func (c *Client) ReadContentFrom(ctx context.Context, memberIndex int, locators 
 }
 
 func (c *Client) readContentBatch(ctx context.Context, memberIndex int, locators []change.Locator, indexes []int, contents [][]byte) error {
-	answers, err := c.readBatch(ctx, ContentPath, memberIndex, selectLocators(locators, indexes))
+	answers, err := c.readBatch(ctx, memberIndex, selectLocators(locators, indexes))
 	if err != nil {
 		return err
 	}
@@ -78,34 +74,6 @@ func (c *Client) readContentBatch(ctx context.Context, memberIndex int, locators
 		contents[index] = answers[offset].data
 	}
 	return nil
-}
-
-// ReadHeader returns the encoded header of a record. A header is no proof that
-// the record is durable. The error is apierror.NotFound if a replica knows that
-// sequence is outside the segment, and apierror.Unavailable if none can tell.
-func (c *Client) ReadHeader(ctx context.Context, shard cluster.ShardID, segment protocol.SegmentID, sequence uint64) ([]byte, error) {
-	answers, err := c.readBatch(ctx, HeaderPath, anyMember, []change.Locator{{Shard: shard, Segment: segment, Sequence: sequence}})
-	if err != nil {
-		return nil, err
-	}
-	if answers[0].status == StatusAbsent {
-		return nil, apierror.New(apierror.NotFound, "segment %d has no record %d", segment, sequence)
-	}
-	return answers[0].data, nil
-}
-
-// ReadTail asks one log server, once, for its boot ID and its flushed tail of a
-// segment. The tail is 0 if that boot has not seen the segment. It fails for a
-// closed segment that has left the server's memory.
-func (c *Client) ReadTail(ctx context.Context, node cluster.NodeID, segment protocol.SegmentID) (boot protocol.BootID, tail uint64, err error) {
-	response, err := c.dialer.Do(ctx, node, transport.Request{Method: http.MethodGet, Path: TailPath + "?segment=" + strconv.FormatUint(segment, 10)})
-	if err != nil {
-		return 0, 0, err
-	}
-	defer response.Body.Close()
-	var answer Tail
-	err = json.NewDecoder(response.Body).Decode(&answer)
-	return answer.Boot, answer.Tail, err
 }
 
 func selectLocators(locators []change.Locator, indexes []int) []change.Locator {

@@ -128,8 +128,6 @@ func TestErrorsNameTheirCause(t *testing.T) {
 		client := startClient(t, handler, handler, handler)
 		_, err := client.ReadContent(t.Context(), makeLocators(2, 1))
 		assert.ErrorIs(t, err, code)
-		_, err = client.ReadHeader(t.Context(), 1, 1, 1)
-		assert.ErrorIs(t, err, code)
 	}
 }
 
@@ -156,7 +154,7 @@ func FuzzReadAnswer(f *testing.F) {
 	f.Add(append(AppendAnswerPrefix(nil, StatusFound, 3), 1, 2, 3))
 	f.Add(AppendAnswerPrefix(nil, StatusUnknown, 0))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if answer, err := readAnswer(bytes.NewReader(data), 1, 100); err == nil {
+		if answer, err := readAnswer(bytes.NewReader(data), uint32(max(len(data)-len(AppendAnswerPrefix(nil, StatusFound, 0)), 1))); err == nil {
 			encoded := slices.Concat(AppendAnswerPrefix(nil, answer.status, len(answer.data)), answer.data)
 			require.True(t, bytes.HasPrefix(data, encoded), fmt.Sprint(answer))
 		}

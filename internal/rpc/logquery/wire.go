@@ -1,4 +1,4 @@
-// Package logquery is the wire format and the client of the log servers' read routes.
+// Package logquery is the wire format and the client of the log servers' read route.
 //
 // A request body is a codec encoding. A response has one answer for each
 // requested item, in order: a Status byte and, for StatusFound, a 4-byte
@@ -15,21 +15,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
-// The routes. Both take a POST with a Request.
-const (
-	ContentPath = "/internal/content"
-	// HeaderPath ignores each locator's Offset and Length.
-	HeaderPath = "/internal/header"
-)
-
-// TailPath takes a GET with the parameter segment, and answers with a Tail in JSON.
-const TailPath = "/internal/tail"
-
-// Tail is a log server's flushed tail of one segment.
-type Tail struct {
-	Boot uint64 `json:"boot"`
-	Tail uint64 `json:"tail"`
-}
+// ContentPath takes a POST with a Request.
+const ContentPath = "/internal/content"
 
 // The limits on one request.
 const (
@@ -86,8 +73,8 @@ type byteReader interface {
 	io.ByteReader
 }
 
-// readAnswer reads one answer whose data has minLength to maxLength bytes.
-func readAnswer(reader byteReader, minLength, maxLength uint32) (answer, error) {
+// readAnswer reads one answer whose data has expectedLength bytes.
+func readAnswer(reader byteReader, expectedLength uint32) (answer, error) {
 	status, err := reader.ReadByte()
 	if err != nil {
 		return answer{}, err
@@ -104,8 +91,8 @@ func readAnswer(reader byteReader, minLength, maxLength uint32) (answer, error) 
 		return answer{}, err
 	}
 	length := binary.LittleEndian.Uint32(encodedLength[:])
-	if length < minLength || length > maxLength {
-		return answer{}, fmt.Errorf("%w: answer has %d bytes, expected %d to %d", codec.ErrMalformed, length, minLength, maxLength)
+	if length != expectedLength {
+		return answer{}, fmt.Errorf("%w: answer has %d bytes, expected %d", codec.ErrMalformed, length, expectedLength)
 	}
 	data := make([]byte, length)
 	_, err = io.ReadFull(reader, data)

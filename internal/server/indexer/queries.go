@@ -203,12 +203,11 @@ func (r *replica) findChange(ctx context.Context, query *indexquery.ChangeQuery)
 	if err := change.ValidateAgentName(query.Agent); err != nil {
 		return nil, err
 	}
-	waitContext, cancel := context.WithTimeout(ctx, query.Wait)
-	defer cancel()
-	if r.index.WaitForChange(waitContext, query.Agent, query.Sequence) != nil && (!query.AllowStale || isLagging(r.getStatus())) {
-		if _, err := r.resolvePosition(ctx, indexquery.At{Head: true}); err != nil {
-			return nil, err
-		}
+	if published, err := r.index.FindChange(ctx, query.Agent, query.Sequence); !errors.Is(err, apierror.NotFound) {
+		return published, err
+	}
+	if _, err := r.resolvePosition(ctx, indexquery.At{Head: true}); err != nil {
+		return nil, err
 	}
 	return r.index.FindChange(ctx, query.Agent, query.Sequence)
 }

@@ -93,9 +93,3 @@ func (r *Replica) GetTail(id protocol.SegmentID) (tail uint64, known bool) {
 	}
 	return 0, !r.isRetired(r.shard, id)
 }
-
-// isOutsideSegment reports whether sequence is known not to be a record of the segment.
-func (r *Replica) isOutsideSegment(id protocol.SegmentID, sequence uint64) bool {
-	s := r.segments[id]
-	return s != nil && (sequence < s.First || sequence > s.clampToEnd(sequence))
-}

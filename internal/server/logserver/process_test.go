@@ -169,14 +169,4 @@ func TestBadReadRequestsAreRefused(t *testing.T) {
 		_, err := queries.ReadContent(ctx, []change.Locator{outside})
 		require.ErrorIs(t, err, apierror.NotFound)
 	}
-	header, err := queries.ReadHeader(ctx, locator.Shard, locator.Segment, locator.Sequence)
-	require.NoError(t, err)
-	require.NoError(t, change.ParseHeader(header, locator.Sequence, new(change.Header)))
-	_, err = queries.ReadHeader(ctx, locator.Shard, locator.Segment, locator.Sequence+1)
-	require.ErrorIs(t, err, apierror.Unavailable, "a later record of an open segment is unknown, not absent")
-
-	f.waitUntilHeld(node)
-	_, tail, err := queries.ReadTail(ctx, node.GetID(), locator.Segment)
-	require.NoError(t, err)
-	require.Equal(t, locator.Sequence, tail)
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"strconv"
 	"sync"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 	"github.com/civet-labs/cutlog/internal/rpc/logquery"
 	"github.com/civet-labs/cutlog/internal/server/logserver/logstore"
-	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
 const (
@@ -38,31 +36,17 @@ func newReadSlots() readSlots {
 	return readSlots{make(chan struct{}, pointSlotCount), make(chan struct{}, batchSlotCount)}
 }
 
-// itemReader returns the bytes of an item from offset on, or a prefix of them, and the item's length.
-type itemReader func(reader *logstore.Reader, locator *change.Locator, offset uint32) (data []byte, length uint32, err error)
-
 func (s *service) registerRoutes() {
-	s.environment.Handle("POST "+logquery.ContentPath, auth.Reader, s.serveItems(readContentItem))
-	s.environment.Handle("POST "+logquery.HeaderPath, auth.Reader, s.serveItems(s.readHeaderItem))
-	s.environment.Handle("GET "+logquery.TailPath, auth.Reader, s.serveTail)
+	s.environment.Handle("POST "+logquery.ContentPath, auth.Reader, s.serveContent)
 }
 
+// readContentItem returns the bytes of an item from offset on, or a prefix of them, and the item's length.
 func readContentItem(reader *logstore.Reader, locator *change.Locator, offset uint32) ([]byte, uint32, error) {
 	if uint64(locator.Offset)+uint64(locator.Length) > change.MaxChangeBytes {
 		return nil, 0, logstore.ErrOutOfRange
 	}
 	data, err := reader.ReadBody(locator.Segment, locator.Sequence, locator.Offset+offset, min(locator.Length-offset, responseChunkBytes))
 	return data, locator.Length, err
-}
-
-func (s *service) readHeaderItem(reader *logstore.Reader, locator *change.Locator, _ uint32) ([]byte, uint32, error) {
-	var outside bool
-	s.stepReplica(func(time.Duration) { outside = s.replica.isOutsideSegment(locator.Segment, locator.Sequence) })
-	if outside {
-		return nil, 0, logstore.ErrOutOfRange
-	}
-	header, err := reader.ReadHeader(locator.Segment, locator.Sequence)
-	return header, uint32(len(header)), err
 }
 
 func decodeRequest(request *http.Request) ([]change.Locator, error) {
@@ -82,7 +66,6 @@ func decodeRequest(request *http.Request) ([]change.Locator, error) {
 
 // itemStream is the position in a response.
 type itemStream struct {
-	readItem itemReader
 	// locators are the items that remain; offset bytes of the first have been sent.
 	locators []change.Locator
 	offset   uint32
@@ -93,7 +76,7 @@ type itemStream struct {
 // appendChunk appends the next answers. It fails if an item turns out damaged after its answer has begun.
 func (i *itemStream) appendChunk(chunk []byte, reader *logstore.Reader) ([]byte, error) {
 	for len(i.locators) > 0 && len(chunk) < responseChunkBytes {
-		data, length, err := i.readItem(reader, &i.locators[0], i.offset)
+		data, length, err := readContentItem(reader, &i.locators[0], i.offset)
 		switch {
 		case i.offset > 0 && err != nil:
 			return chunk, err
@@ -115,17 +98,15 @@ func (i *itemStream) appendChunk(chunk []byte, reader *logstore.Reader) ([]byte,
 	return chunk, nil
 }
 
-func (s *service) serveItems(readItem itemReader) node.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) error {
-		locators, err := decodeRequest(request)
-		if err != nil {
-			return err
-		}
-		s.metrics.readItems.Add(float64(len(locators)))
-		writer.Header().Set("Content-Type", "application/octet-stream")
-		s.writeItems(writer, request, &itemStream{readItem: readItem, locators: locators})
-		return nil
+func (s *service) serveContent(writer http.ResponseWriter, request *http.Request) error {
+	locators, err := decodeRequest(request)
+	if err != nil {
+		return err
 	}
+	s.metrics.readItems.Add(float64(len(locators)))
+	writer.Header().Set("Content-Type", "application/octet-stream")
+	s.writeItems(writer, request, &itemStream{locators: locators})
+	return nil
 }
 
 // writeItems ends the response early on any failure; the client then asks another replica for the rest.
@@ -153,18 +134,4 @@ func (s *service) writeItems(writer http.ResponseWriter, request *http.Request, 
 			return
 		}
 	}
-}
-
-func (s *service) serveTail(writer http.ResponseWriter, request *http.Request) error {
-	text := request.URL.Query().Get("segment")
-	id, err := strconv.ParseUint(text, 10, 64)
-	if err != nil {
-		return apierror.New(apierror.InvalidArgument, "segment is %.32q, expected a segment ID", text)
-	}
-	answer, known := logquery.Tail{Boot: s.environment.Boot}, false
-	s.stepReplica(func(time.Duration) { answer.Tail, known = s.replica.GetTail(id) })
-	if !known {
-		return apierror.New(apierror.Unavailable, "%s does not have the tail of segment %d in memory", s.environment.Self.Name, id)
-	}
-	return node.WriteJSON(writer, answer)
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
-	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
@@ -31,9 +30,7 @@ func (s *service) registerRoutes() {
 	handle := s.environment.Handle
 	handle("GET "+control.StatusPath, auth.Reader, s.serveStatus)
 	handle("GET "+control.TagsPath, auth.Reader, s.serveTags)
-	handle("GET "+control.LogPath, auth.Reader, s.serveLog)
 	handle("GET "+control.CommittedViewPath, auth.Node, s.serveCommittedView)
-	handle("POST "+control.OwnersPath, auth.Reader, s.serveOwners)
 	handle("POST "+control.PutTagPath, auth.Writer, s.newTagChangeHandler(s.machine.PutTag))
 	handle("POST "+control.DeleteTagPath, auth.Writer, s.newTagChangeHandler(s.machine.DeleteTag))
 	handle("POST "+control.PutImportTagPath, auth.Writer, s.newRequestHandler(s.machine.PutImportTag))
@@ -107,39 +104,6 @@ func (s *service) serveTag(writer http.ResponseWriter, request *http.Request, na
 		return err
 	}
 	return node.WriteJSON(writer, tag)
-}
-
-func (s *service) serveLog(writer http.ResponseWriter, request *http.Request) error {
-	agent := request.URL.Query().Get("agent")
-	var info *control.LogInfo
-	err := s.readLinearizably(request.Context(), func(current *state) (err error) {
-		info, err = current.getLogInfo(agent)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	return node.WriteJSON(writer, info)
-}
-
-func (s *service) serveOwners(writer http.ResponseWriter, request *http.Request) error {
-	body, err := decodeRequest(writer, request)
-	if err = cmp.Or(err, change.CheckLimit("agent count", len(body.Agents), control.MaxOwnerQueryAgents)); err != nil {
-		return err
-	}
-	owners := make([]control.LogOwner, len(body.Agents))
-	err = s.readLinearizably(request.Context(), func(current *state) error {
-		for index, agent := range body.Agents {
-			if log := current.logs[agent]; log != nil {
-				owners[index] = control.LogOwner{Gateway: log.gateway, Epoch: log.epoch, Generation: log.generation}
-			}
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return node.WriteJSON(writer, owners)
 }
 
 func decodeRequest(writer http.ResponseWriter, request *http.Request) (body control.Request, err error) {

@@ -38,9 +38,7 @@ func TestFencedWriterCannotRollOrRelease(t *testing.T) {
 	require.False(t, h.requestLogState(&protocol.OpenSegment{Agent: "a", Writer: 1, Previous: opened.ID}).Owned)
 	require.False(t, h.requestLogState(&protocol.ReleaseSegment{Agent: "a", Writer: 1, Segment: opened.ID}).Owned)
 	require.False(t, h.requestLogState(&protocol.ProbeRoll{Agent: "a", Writer: 1, Segment: opened.ID}).Owned)
-	info, err := h.waitForLeader().state.getLogInfo("a")
-	require.NoError(t, err)
-	require.True(t, info.Recovering)
+	require.True(t, h.waitForLeader().state.describeLog("a").Recovering)
 }
 
 func TestAnswerOfWipedReplicaNeverShortensLog(t *testing.T) {

@@ -90,22 +90,6 @@ func (m *Machine) submitRequest(request *control.Request, done func(error), plan
 	l.operatorCallbacks = append(l.operatorCallbacks, done)
 }
 
-// getLogInfo describes an agent's log in the applied state.
-func (s *state) getLogInfo(agent string) (*control.LogInfo, error) {
-	log := s.logs[agent]
-	if log == nil {
-		return nil, apierror.New(apierror.NotFound, "agent %.130q was never opened", agent)
-	}
-	info := &control.LogInfo{
-		Log: log.id, Epoch: log.epoch, Generation: log.generation, Gateway: log.gateway,
-		Recovering: log.hasFencedSegment(), Cut: log.getCut(),
-	}
-	for _, live := range log.live {
-		info.Segments = append(info.Segments, live.SegmentState)
-	}
-	return info, nil
-}
-
 func revokeToken(view *cluster.View, tokenID string) error {
 	if err := auth.ValidateTokenID(tokenID); err != nil || slices.Contains(view.RevokedTokens, tokenID) {
 		return err
