@@ -72,3 +72,17 @@ Two limits remain, and are documented:
 
 - Without leases, nothing shows another user's processes. Ownership is no guide there, because network file systems map it.
 - A second write to a dirty mapped page changes no timestamp, nor does any write on tmpfs to a page that was read first, so `changes` misses it. A lease during the scan would catch only the first case, and fail other processes' `O_NONBLOCK` opens.
+
+## Old files in searches
+
+A displaced file's name ended with its path, so `grep -r --include='*.go'` found old code after a rename, until the next sync. The path is now in base64, and `changes` and `save` sweep too.
+Plain `grep -r` still reads a displaced file until it is swept. These options would hide it, and were not built:
+
+| Option | Why not |
+| --- | --- |
+| Truncate or scramble the file once a lease shows that it is closed | A compiler's `open` that has already resolved the path would read the wrong content. |
+| Unlink it, and hold its descriptor in a background process | A kill of that process loses the late write. |
+| Move it out of the checkout | That needs a writable directory on the same mount, and leaves files behind when the checkout is deleted. |
+| Remove the directory's permissions | `grep` and `rm -r` then fail, and root reads it anyway. |
+
+A preserved file was announced once. `changes` and `save` now list it until it is deleted. Another user's file that is still unedited after 24 hours equals a stored version, and is deleted.

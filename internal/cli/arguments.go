@@ -12,8 +12,9 @@ import (
 )
 
 // refuseEmptyArguments keeps an unset shell variable from naming the head or the whole tree, which "" means internally.
-func refuseEmptyArguments(_ *cobra.Command, arguments []string) error {
-	if index := slices.Index(arguments, ""); index >= 0 {
+// A query's PREFIX is exempt: the empty prefix is the root directory.
+func refuseEmptyArguments(command *cobra.Command, arguments []string) error {
+	if index := slices.Index(arguments, ""); index >= 0 && !strings.HasSuffix(command.Use, " [PREFIX]") {
 		return fmt.Errorf("argument %d is empty", index+1)
 	}
 	return nil
@@ -21,10 +22,17 @@ func refuseEmptyArguments(_ *cobra.Command, arguments []string) error {
 
 const allowsEmptyAnnotation = "cutlog_allows_empty"
 
+// allowEmptyValues is for flags whose empty value has a meaning, such as a query's filter that matches everything.
+func allowEmptyValues(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(command.Flags().SetAnnotation(name, allowsEmptyAnnotation, nil))
+	}
+}
+
 // addMessageFlag is for a command whose default message is empty.
 func addMessageFlag(command *cobra.Command, message *string) {
 	command.Flags().StringVarP(message, "message", "m", "", "the change's message")
-	cobra.CheckErr(command.Flags().SetAnnotation("message", allowsEmptyAnnotation, nil))
+	allowEmptyValues(command, "message")
 }
 
 // checkedValue refuses the values of a flag that would have no effect.

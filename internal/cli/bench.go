@@ -89,11 +89,12 @@ func newBenchCommand() *cobra.Command {
 		if err := config.Validate(); err != nil {
 			return newUsageError("%v", err)
 		}
-		resolved, err := connection.getConfig()
+		resolved, err := connection.resolveConfig(command.Context())
 		if err != nil {
 			return err
 		}
 		config.Client = client.Config{Servers: resolved.Servers, Token: resolved.Token, CAFile: resolved.CAFile}
+		config.Client.HistoryID = resolved.HistoryID
 		return runBench(command, config, *shouldVerify, output)
 	}
 	return command

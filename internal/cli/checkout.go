@@ -35,8 +35,9 @@ func newCheckoutCommand() *cobra.Command {
 		defer store.Close()
 		for _, prefix := range prefixes {
 			err := checkCheckoutPrefix(command.Context(), store, positions[0], prefix)
-			if slices.ContainsFunc(prefixes, func(outer string) bool { return change.HasPrefix(prefix, outer) }) {
-				err = warnIfNotFound(command, err) // the outer prefix has whatever the user meant
+			isNested := slices.ContainsFunc(prefixes, func(outer string) bool { return change.HasPrefix(prefix, outer) })
+			if isNested && errors.Is(err, client.ErrNotFound) {
+				err = warnAboutPath(command, err) // the outer prefix has whatever the user meant
 			}
 			if err != nil {
 				return err
@@ -46,7 +47,8 @@ func newCheckoutCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		local, err := checkout.Create(arguments[0], checkout.Settings{Servers: config.Servers, Prefixes: prefixes, HistoryID: store.GetHistoryID()})
+		settings := checkout.Settings{Servers: config.Servers, Prefixes: prefixes, HistoryID: store.GetHistoryID()}
+		local, err := checkout.Create(arguments[0], settings)
 		if err != nil {
 			return err
 		}

@@ -69,7 +69,7 @@ func sweepAndListPreserved(command *cobra.Command, local *checkout.Checkout) err
 	preserved, err := local.ListPreservedFiles()
 	if len(preserved) > 0 {
 		warnAboutPreserved(command, preserved[:min(len(preserved), maxListedPreservedFiles)])
-		command.PrintErrf("cutlog: .cutlog/preserved holds %d unsaved versions; take what you need from them, and delete them\n", len(preserved))
+		command.PrintErrf("cutlog: .cutlog/preserved holds %d unsaved versions; review and delete them\n", len(preserved))
 	}
 	return err
 }
@@ -90,7 +90,8 @@ func newCheckoutConflictError(summary string, conflicts []checkout.Conflict, blo
 		fmt.Fprintf(&details, "\n  %s: %s", quoteText(conflict.Path), conflictDescriptions[conflict.Kind])
 	}
 	for _, omission := range blocked {
-		fmt.Fprintf(&details, "\n  %s: not written, because %s; close or move any local file that blocks it, and run the command again", quoteText(omission.Path), omission.Reason)
+		fmt.Fprintf(&details, "\n  %s: not written, because %s; close or move any local file that blocks it, and run the command again",
+			quoteText(omission.Path), omission.Reason)
 	}
 	if len(conflicts) > 0 {
 		details.WriteString("\n`cutlog save --resolved PATH` saves a path as it is here; `cutlog restore PATH` takes the store's side")

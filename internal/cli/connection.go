@@ -28,30 +28,35 @@ func (f *clientFlags) getConfig() (transport.ClientConfig, error) {
 	return config.ApplyDefaults()
 }
 
-// connectToCluster is how every command connects. Inside a checkout, the positions and versions
-// that the user passes come from that checkout's history, so no other history is accepted.
-func connectToCluster[Connection any](
-	ctx context.Context, flags *clientFlags, dial func(context.Context, transport.ClientConfig) (Connection, error),
-) (connection Connection, err error) {
-	config, err := flags.getConfig()
-	if err != nil {
-		return connection, err
-	}
-	location, _ := locateCheckout() // getConfig has returned its error
-	if location == nil || flags.verifiesOwnCheckout {
-		return dial(ctx, config)
+// resolveConfig adds the history ID of the checkout around the working directory, from
+// whose history come the positions and versions that the user passes.
+func (f *clientFlags) resolveConfig(ctx context.Context) (transport.ClientConfig, error) {
+	config, err := f.getConfig()
+	location, _ := locateCheckout() // getConfig returns its error
+	if err != nil || location == nil || f.verifiesOwnCheckout {
+		return config, err
 	}
 	if location.HistoryID == "" {
 		location.HistoryID, err = adoptHistoryID(ctx, location.Root, config)
 	} else if config.HistoryID != "" && config.HistoryID != location.HistoryID {
-		err = fmt.Errorf("%w: CUTLOG_HISTORY is %s, but the checkout has %s", client.ErrHistoryMismatch, config.HistoryID, location.HistoryID)
+		err = fmt.Errorf("%w: CUTLOG_HISTORY is %s, but the checkout has %s",
+			client.ErrHistoryMismatch, config.HistoryID, location.HistoryID)
 	}
+	config.HistoryID = location.HistoryID
+	return config, err
+}
+
+// connectToCluster is how every command connects.
+func connectToCluster[Connection any](
+	ctx context.Context, flags *clientFlags, dial func(context.Context, transport.ClientConfig) (Connection, error),
+) (connection Connection, err error) {
+	config, err := flags.resolveConfig(ctx)
 	if err != nil {
 		return connection, err
 	}
-	config.HistoryID = location.HistoryID
-	if connection, err = dial(ctx, config); errors.Is(err, client.ErrHistoryMismatch) {
-		err = fmt.Errorf("%w\nthe checkout %s was made from another cluster; to use this one, run the command outside it", err, location.Root)
+	connection, err = dial(ctx, config)
+	if location, _ := locateCheckout(); errors.Is(err, client.ErrHistoryMismatch) && location != nil && !flags.verifiesOwnCheckout {
+		err = fmt.Errorf("%w\nthe checkout %s was made from another cluster; run the command outside it", err, location.Root)
 	}
 	return connection, err
 }
@@ -68,7 +73,8 @@ func adoptHistoryID(ctx context.Context, root string, config transport.ClientCon
 		return "", err
 	}
 	defer local.Close()
-	return store.GetHistoryID(), local.VerifyHistory(ctx, store)
+	err = local.VerifyHistory(ctx, store)
+	return local.GetSettings().HistoryID, err
 }
 
 func dialWithConfig(ctx context.Context, config transport.ClientConfig, options client.Config) (*client.Client, error) {

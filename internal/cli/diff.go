@@ -18,6 +18,7 @@ func newDiffCommand() *cobra.Command {
 	}
 	flags := addStoreFlags(command)
 	prefixFlag := command.Flags().String("prefix", "", "only the files inside this `directory`")
+	allowEmptyValues(command, "prefix")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		prefix, err := resolvePath(*prefixFlag)
 		if err != nil {
@@ -31,7 +32,7 @@ func newDiffCommand() *cobra.Command {
 		ctx, cancel := context.WithTimeout(command.Context(), flags.timeout)
 		defer cancel()
 		err = checkDirectory(ctx, prefix, store.NewSnapshot(positions[1]), store.NewSnapshot(positions[0]))
-		if err := warnIfNotFound(command, err); err != nil {
+		if err := warnAboutPath(command, err); err != nil {
 			return err
 		}
 		differences := store.NewSnapshot(positions[0]).ListDifferences(command.Context(), positions[1], prefix)

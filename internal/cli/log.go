@@ -27,6 +27,7 @@ func addHistoryFlags(command *cobra.Command, defaultFrom, defaultTo string) *his
 	command.Flags().StringVar(&flags.filter.Path, "path", "", "only the changes with an operation on this `file`")
 	command.Flags().StringVar(&flags.filter.Prefix, "prefix", "", "only the changes with an operation inside this `directory`")
 	command.Flags().Uint64VarP(&flags.filter.Limit, "limit", "n", 0, "stop after `count` changes")
+	allowEmptyValues(command, "agent", "path", "prefix")
 	return flags
 }
 
@@ -35,18 +36,23 @@ func (f *historyFlags) resolveFilter(command *cobra.Command) (filter reader.Hist
 	if filter = f.filter; filter.Limit == 0 && command.Flags().Changed("limit") {
 		return filter, newUsageError("--limit is 0, expected at least 1")
 	}
+	for _, name := range []string{"agent", "path"} {
+		if flag := command.Flag(name); flag.Changed && flag.Value.String() == "" {
+			command.PrintErrf("cutlog: --%s is empty, so it matches every change\n", name)
+		}
+	}
 	if filter.Prefix, err = resolvePath(filter.Prefix); err == nil && filter.Path != "" {
 		filter.Path, err = resolveFilePath(filter.Path)
 	}
 	return filter, cmp.Or(err, filter.Validate())
 }
 
-// checkFilterPaths refuses a --path that is a directory at position, and a --prefix that is a file. It warns about an absent one.
+// checkFilterPaths warns about a --path that is not a file at position, and a --prefix that is not a directory.
 func (s *readSession) checkFilterPaths(ctx context.Context, filter reader.HistoryFilter, position uint64) error {
 	tree := readerSnapshot{s.Reader, position}
 	return cmp.Or(
-		warnIfNotFound(s.command, checkPathKind(ctx, tree, filter.Path, kindFile)),
-		warnIfNotFound(s.command, checkPathKind(ctx, tree, filter.Prefix, kindDirectory)),
+		warnAboutPath(s.command, checkPathKind(ctx, tree, filter.Path, kindFile)),
+		warnAboutPath(s.command, checkPathKind(ctx, tree, filter.Prefix, kindDirectory)),
 	)
 }
 

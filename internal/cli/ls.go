@@ -11,7 +11,7 @@ func init() { registerCommand(groupRead, newListCommand) }
 func newListCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "ls [PREFIX]", Short: "List files", Args: cobra.MaximumNArgs(1),
-		Long:    "List every file inside the directory PREFIX, or in the whole tree, in byte order.\nIf PREFIX is a file, list that file.",
+		Long:    "List every file inside the directory PREFIX, or in the whole tree, in byte order.",
 		Example: "  cutlog ls src --at nightly --long",
 	}
 	at, asJSON := addAtFlag(command), addJSONFlag(command)
@@ -44,14 +44,11 @@ func newListCommand() *cobra.Command {
 				return err
 			}
 		}
-		if !isEmpty || prefix == "" {
+		if !isEmpty {
 			return nil
 		}
-		entry, err := session.StatFile(session.queryContext, state.Position, prefix)
-		if err != nil {
-			return warnIfNotFound(command, err)
-		}
-		return printEntry(entry)
+		tree := readerSnapshot{session.Reader, state.Position}
+		return warnAboutPath(command, checkPathKind(session.queryContext, tree, prefix, kindDirectory))
 	})
 	return command
 }

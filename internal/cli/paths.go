@@ -64,6 +64,8 @@ func resolveFilePath(argument string) (string, error) {
 	return path, change.ValidatePath(path)
 }
 
+var errWrongKind = errors.New("wrong kind of path")
+
 type pathKind string
 
 const (
@@ -109,7 +111,7 @@ func checkPathKind(ctx context.Context, tree treeSnapshot, path string, expected
 		}
 	}
 	if err == nil && actual != expected {
-		return fmt.Errorf("%s is a %s at position %d, expected a %s", quoteText(path), actual, tree.Position(), expected)
+		return fmt.Errorf("%w: %s is a %s at position %d, expected a %s", errWrongKind, quoteText(path), actual, tree.Position(), expected)
 	}
 	return err
 }
@@ -123,9 +125,9 @@ func checkDirectory(ctx context.Context, path string, first, second treeSnapshot
 	return err
 }
 
-// warnIfNotFound is for a query, whose empty result is correct for an absent path, although that may be misspelled.
-func warnIfNotFound(command *cobra.Command, err error) error {
-	if errors.Is(err, client.ErrNotFound) {
+// warnAboutPath is for a query, whose empty result is correct even if checkPathKind fails.
+func warnAboutPath(command *cobra.Command, err error) error {
+	if errors.Is(err, client.ErrNotFound) || errors.Is(err, errWrongKind) {
 		command.PrintErrln("cutlog:", err)
 		return nil
 	}

@@ -39,7 +39,8 @@ func addNodeFlags(command *cobra.Command) *nodeFlags {
 
 func (f *nodeFlags) validateDurations() error {
 	if f.flushLatency < 0 || f.replaceAfter < 0 {
-		return newUsageError("--flush-latency is %s and --replace-after is %s, expected durations of at least 0", f.flushLatency, f.replaceAfter)
+		return newUsageError("--flush-latency is %s and --replace-after is %s, expected durations of at least 0",
+			f.flushLatency, f.replaceAfter)
 	}
 	return nil
 }

@@ -59,7 +59,6 @@ func (s *readSession) watchHistory(flags *historyFlags) error {
 	return nil
 }
 
-// checkWatchedPaths only warns about a path, because it can be created or change its kind during the watch.
 func (s *readSession) checkWatchedPaths(filter reader.HistoryFilter) error {
 	if filter.Path == "" && filter.Prefix == "" {
 		return nil
@@ -68,10 +67,7 @@ func (s *readSession) checkWatchedPaths(filter reader.HistoryFilter) error {
 	if err != nil {
 		return err
 	}
-	if err := s.checkFilterPaths(s.queryContext, filter, head); err != nil {
-		s.command.PrintErrln("cutlog:", err)
-	}
-	return nil
+	return s.checkFilterPaths(s.queryContext, filter, head)
 }
 
 // printEvent flushes on progress, which follows each page of changes.

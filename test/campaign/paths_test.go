@@ -50,15 +50,16 @@ func TestArgumentWithoutEffectIsReported(t *testing.T) {
 		{
 			"ls nosuch", "diff 0 --prefix nosuch", "log --agent typo", "log --path nosuch", "log --prefix nosuch", "log --from 9 --to 1",
 			"watch --to 1", "watch --from 1 --to 1 --prefix src/a",
+			"ls src/a", "diff 0 --prefix src/a", "log --prefix src/a", "log --path src", "log --agent=",
 		},
 		{
-			"revert --agent typo --since 0", "revert --agent setup --since 1", "diff 0 --prefix src/a", "log --prefix src/a", "log --path src",
+			"revert --agent typo --since 0", "revert --agent setup --since 1",
 			"archive nosuch -o UNUSED", "archive src/a", "checkout UNUSED --prefix nosuch", "checkout UNUSED --prefix src --prefix src/a",
 			"log --from nosuch --to 0", "restore src/a nosuch", "restore a.o", "save a.o", "save src/a nosuch", "save --resolved nosuch",
 			"save src/a --resolved src/b", "save --include nosuch",
 		},
 		{
-			"cat src/a --at=", "cat src/a --change=", "sync --at=", "checkout UNUSED --prefix=", "log --agent=", "log --limit 0",
+			"cat src/a --at=", "cat src/a --change=", "sync --at=", "checkout UNUSED --prefix=", "log --limit 0",
 			"log --prefix a --prefix src", "save -m one -m two", "put new EMPTY", "save EMPTY", "restore EMPTY",
 		},
 	} {
@@ -72,7 +73,6 @@ func TestArgumentWithoutEffectIsReported(t *testing.T) {
 	require.NoDirExists(t, unused)
 	require.NoFileExists(t, unused)
 	require.Equal(t, "modified src/a\n", f.runIn(directory, 0, "changes").Stdout)
-	require.Equal(t, "src/a\n", f.Run("ls", "src/a"))
 	require.Contains(t, f.runIn("", 1, "dev", "--data-dir", f.Directory, "--listen", f.Host+":0", "--tls").Stderr, "--tls=false")
 	require.Contains(t, f.Run("__complete", ""), "restore")
 }

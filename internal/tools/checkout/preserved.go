@@ -85,7 +85,8 @@ func (c *Checkout) prunePreservedFiles(now time.Time) error {
 	warnings, err := c.listDirectory(reportedDirectory)
 	for _, warning := range warnings {
 		name := warning.Name()
-		if info, statErr := warning.Info(); statErr == nil && now.Sub(info.ModTime()) > uneditedRetention && c.isPreservedFileUnedited(name) {
+		info, statErr := warning.Info()
+		if statErr == nil && now.Sub(info.ModTime()) > uneditedRetention && c.isPreservedFileUnedited(name) {
 			err = errors.Join(err, c.root.Remove(preservedDirectory+"/"+name))
 		}
 		if !c.isPreserved(name) {

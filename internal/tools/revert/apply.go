@@ -58,7 +58,8 @@ func (p *Plan) sortByGroup(restorations []Restoration) {
 		return 2
 	}
 	slices.SortStableFunc(restorations, func(left, right Restoration) int {
-		return cmp.Or(cmp.Compare(p.groups.findGroup(left.Current.Path), p.groups.findGroup(right.Current.Path)), getRank(left)-getRank(right))
+		groupOrder := cmp.Compare(p.groups.findGroup(left.Current.Path), p.groups.findGroup(right.Current.Path))
+		return cmp.Or(groupOrder, getRank(left)-getRank(right))
 	})
 }
 

@@ -124,7 +124,8 @@ func (p *planner) addChange(published *client.PublishedChange) {
 		file.lastPosition, file.version = published.Position, 0
 		if operation.Kind == client.KindPut {
 			file.version = published.Position
-			file.puts = append(file.puts, client.Entry{Path: operation.Path, Version: file.version, Size: operation.Size, SHA256: operation.SHA256})
+			put := client.Entry{Path: operation.Path, Version: file.version, Size: operation.Size, SHA256: operation.SHA256}
+			file.puts = append(file.puts, put)
 		}
 	}
 }
