@@ -16,7 +16,7 @@ import (
 func getMachineConstructor(role cluster.Role) func(*process) machine {
 	return map[cluster.Role]func(*process) machine{
 		cluster.LogServer: newLogServer, cluster.Sequencer: newSequencer, cluster.Aggregator: newAggregator,
-		cluster.Indexer: newIndexer, cluster.Gateway: newGateway,
+		cluster.Indexer: newIndexer, cluster.Gateway: newCoordinator,
 	}[role]
 }
 

@@ -61,7 +61,7 @@ func (s *simulation) checkSaves() error {
 			}
 		}
 	}
-	return nil
+	return s.checkCallers()
 }
 
 func (s *simulation) checkUndisturbed() error {

@@ -58,6 +58,8 @@ type observer struct {
 	history                        []publishedChange
 	views                          map[uint64][]byte
 	segmentShards                  map[protocol.SegmentID]cluster.ShardID
+	agents                         map[string]*agentHistory
+	epochs                         epochTracker
 	// model is a naive twin of the resolver.
 	model *resolvertest.Model
 }
@@ -66,12 +68,14 @@ func newObserver(s *simulation) observer {
 	return observer{
 		simulation: s, saves: map[string]*save{}, maxAcknowledged: map[string]uint64{}, lastPublished: map[string]uint64{},
 		owners: map[string]owner{}, openedEpochs: map[string]bool{}, cuts: map[uint64][]byte{},
+		agents: map[string]*agentHistory{}, epochs: epochTracker{map[uint64]string{}, map[string]uint64{}},
 		views: map[uint64][]byte{}, segmentShards: map[protocol.SegmentID]cluster.ShardID{}, model: resolvertest.NewModel(),
 	}
 }
 
 // observeMessage learns the shard of each segment, and checks that no sequencer ever changes a cut.
 func (o *observer) observeMessage(from *process, message protocol.Message) {
+	o.epochs.observeMessage(message)
 	if state, ok := message.(*protocol.LogState); ok && len(state.Grant) > 0 {
 		granted, _ := state.Grant.Decode()
 		o.segmentShards[granted.ID] = granted.Shard
@@ -171,6 +175,7 @@ func (o *observer) observeChange(indexer *process, next ordering.Change, result 
 		published.position, o.lastPublished[agent] = next.Position, next.Sequence
 		o.history = append(o.history, publishedChange{next, result.HistoryHash, result.Status})
 		o.applyToModel(published, next, result)
+		o.simulation.getAgentHistory(agent).observePublication(result)
 	}
 }
 

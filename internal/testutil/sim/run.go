@@ -45,6 +45,7 @@ func Run(seed uint64, trace io.Writer) (summary Summary, err error) {
 	for range s.scenario.clientCount {
 		s.startClient()
 	}
+	s.startCallers()
 	s.schedule(s.drawDuration(10*time.Millisecond, time.Second), s.injectFaults)
 	s.runUntil(s.scenario.faultPeriod)
 	s.log("faults stop")

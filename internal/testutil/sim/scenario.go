@@ -22,6 +22,7 @@ type scenario struct {
 	// falseEndRate is the chance that a writer closes a segment beyond its last record.
 	falseEndRate float64
 	faults       []fault
+	callers      callerScenario
 	// singleFailureCount is the number of single failures that follow the faults.
 	singleFailureCount int
 
@@ -57,5 +58,6 @@ func drawScenario(s *simulation) scenario {
 	if drawn.hasOperator || drawn.replaceAfter != 0 {
 		drawn.counts.SpareLogServers, drawn.counts.SpareSequencers = 1+s.random.IntN(2), s.random.IntN(2)
 	}
+	drawn.addCallers(s)
 	return drawn
 }

@@ -131,6 +131,3 @@ func (m aggregatorMachine) finishEvent(now time.Duration) time.Duration {
 	}
 	return now + time.Second
 }
-
-// newGateway returns a node that only sends heartbeats: an aggregator to which nobody reports.
-func newGateway(p *process) machine { return newAggregator(p) }

@@ -51,6 +51,8 @@ type simulation struct {
 	initialView, newestView *cluster.View
 	processes               map[protocol.Address]*process
 	nodes, clients          []*process
+	callers                 []*caller
+	requestCount            uint64
 	// namedNodeCount and drawnSaveCount make names unique.
 	namedNodeCount, drawnSaveCount int
 	// encoder is nil in a scenario without deltas.

@@ -46,6 +46,7 @@ func (s *simulation) requireAvailability(condition string) {
 	if s.drawChance(0.5) {
 		s.saveOnEveryLog()
 	}
+	s.saveAsEveryCaller()
 	s.waitUntil("saves "+condition, failoverTimeout, s.checkSaves)
 	s.reopenEveryAgent()
 	s.waitUntil("opens "+condition, failoverTimeout, s.checkSaves)

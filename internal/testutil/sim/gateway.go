@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/access/save/coordinator"
+	"github.com/civet-labs/cutlog/internal/access/writer"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+)
+
+var errStopped = errors.New("the gateway is stopping")
+
+// coordinatorMachine is the production coordinator, in a gateway or in a Go client.
+type coordinatorMachine struct {
+	*coordinator.Machine
+	process *process
+}
+
+// newCoordinator boots a gateway, or a Go client, whose address is that of no node.
+func newCoordinator(p *process) machine {
+	s := p.simulation
+	m := &coordinatorMachine{process: p}
+	m.Machine = coordinator.New(coordinator.Config{
+		Config: writer.Config{
+			Sender: p, Views: p.views, Random: s.newRandom(), Gateway: p.address.GetNode(), LogWindow: s.scenario.callers.logWindow,
+		},
+		Connectivity: m, MaxCachedAgents: s.scenario.callers.maxCachedAgents,
+	})
+	return m
+}
+
+func (m *coordinatorMachine) finishEvent(now time.Duration) time.Duration {
+	for _, event := range m.TakeEvents(now, nil) {
+		event.Call.Token.(*request).handleEvent(m.process, &event)
+	}
+	return m.GetDeadline()
+}
+
+func (*coordinatorMachine) GetHealth() cluster.Health { return cluster.Health{Ready: true} }
+
+// EncodeReport models the connectivity monitor, without its delay: one byte for each role, which is 1 unless a partition hides a node of it.
+func (m *coordinatorMachine) EncodeReport() []byte {
+	s, report := m.process.simulation, []byte{1, 1, 1}
+	for _, p := range s.nodes {
+		index := slices.Index([]cluster.Role{cluster.LogServer, cluster.Indexer, cluster.Sequencer}, p.role)
+		if index >= 0 && !s.network.isConnected(m.process, p) {
+			report[index] = 0
+		}
+	}
+	return report
+}
+
+func (m *coordinatorMachine) IsBetterThan(peerReport []byte) bool {
+	return slices.Contains(peerReport, 0) && slices.Compare(m.EncodeReport(), peerReport) > 0
+}
+
+var gatewayFaults = []fault{
+	func(s *simulation) func() { return crashProcesses(s.drawGateway()) },
+	func(s *simulation) func() { return pause(s.drawGateway()) },
+	func(s *simulation) func() { return partitionFromRoles(s.drawGateway()) },
+	func(s *simulation) func() {
+		return s.blockRoutes([]*process{s.drawGateway()}, s.listNodes(cluster.Gateway), false)
+	},
+	stopGateway, degradeNetwork,
+}
+
+func (s *simulation) drawGateway() *process { return drawElement(s, s.listNodes(cluster.Gateway)) }
+
+// stopGateway is a graceful stop, which takes the steps of save.Saver.Close.
+func stopGateway(s *simulation) func() {
+	p := s.drawGateway()
+	p.execute(func() {
+		m := p.machine.(*coordinatorMachine)
+		writers, _ := m.Stop(errStopped)
+		for _, w := range writers {
+			m.Start(p.getClock(), &s.newRequest(coordinator.Call{Kind: coordinator.Release, Writer: w}, nil).call)
+		}
+		p.scheduleLocal(s.drawDuration(time.Millisecond, time.Second), func() { m.Abandon(errStopped) })
+	})
+	return func() { crashProcesses(p)() }
+}
