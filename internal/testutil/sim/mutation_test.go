@@ -2,8 +2,10 @@ package sim
 
 import (
 	"flag"
+	"maps"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,13 +33,20 @@ var mutations = []struct{ name, file, original, replacement string }{
 	{"the start gate is skipped", "server/sequencer/consensus/gate.go", "n.checkFloor()\n\tn.answerQueries()", "if !g.hasPassed { n.passGate(protocol.EntryID{}) }; n.checkFloor(); n.answerQueries()"},
 }
 
+// mutation is one edit. Those with the same name are applied together.
+type mutation = struct{ name, file, original, replacement string }
+
 // TestMutations shows that the simulator catches each broken rule. Without
 // -mutations it only checks that each one still applies.
 func TestMutations(t *testing.T) {
-	for _, mutation := range mutations {
-		t.Run(mutation.name, func(t *testing.T) {
-			edit := mutationtest.Mutation{Path: filepath.Join("..", "..", mutation.file), Original: mutation.original, Replacement: mutation.replacement}
-			command := mutationtest.NewCommand(t, []mutationtest.Mutation{edit}, "-run", "^TestSeeds$", "-seeds", "3000")
+	editsByName := map[string][]mutationtest.Mutation{}
+	for _, row := range slices.Concat(mutations, operationMutations) {
+		edit := mutationtest.Mutation{Path: filepath.Join("..", "..", row.file), Original: row.original, Replacement: row.replacement}
+		editsByName[row.name] = append(editsByName[row.name], edit)
+	}
+	for _, name := range slices.Sorted(maps.Keys(editsByName)) {
+		t.Run(name, func(t *testing.T) {
+			command := mutationtest.NewCommand(t, editsByName[name], "-run", "^TestSeeds$", "-seeds", "5000")
 			if !*shouldRunMutations {
 				return
 			}

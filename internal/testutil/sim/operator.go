@@ -121,32 +121,52 @@ func replaceRole(s *simulation) func() {
 	return nil
 }
 
+func cutOffFromServers(p *process) (undo func()) {
+	servers := filterProcesses(p.simulation.nodes, func(other *process) bool { return other.role != cluster.Gateway })
+	return p.simulation.blockRoutes([]*process{p}, servers, true)
+}
+
 // removeMemberThatOnlyClientsReach aims at a log server that still acknowledges, because it never hears of its removal.
 func removeMemberThatOnlyClientsReach(s *simulation) func() {
 	leaving := s.getNode(drawElement(s, s.newestView.ListShardServers(drawElement(s, s.newestView.Shards).ID)))
-	servers := filterProcesses(s.nodes, func(p *process) bool { return p.role != cluster.Gateway })
-	reconnect, cancel := s.blockRoutes([]*process{leaving}, servers, true), startRemoval(leaving)
+	reconnect, cancel := cutOffFromServers(leaving), startRemoval(leaving)
 	return func() {
 		reconnect()
 		cancel()
 	}
 }
 
-// removeMemberWhilePeerIsDown aims at stale health: one member misses some saves, and then, before
-// the leader need have noticed, a second is removed and the third loses its disk, in either order.
+// removeMemberWhilePeerIsDown aims at stale health. In any order, and before the leader need have noticed, one member goes
+// down, a second is removed, and the third loses its disk. If the second is also cut off, saves stay uncut and only it holds them.
 func removeMemberWhilePeerIsDown(s *simulation) func() {
 	target, peers := s.drawDiskFaultTargetWithPeers()
 	if len(peers) < 2 {
 		return nil
 	}
-	drawDelay := func() time.Duration { return s.drawDuration(50*time.Millisecond, 2*time.Second) }
-	removalDelay, lossDelay, cancel := drawDelay(), drawDelay(), func() {}
-	s.scheduleDisturbance(removalDelay, func() { cancel = startRemoval(peers[1]) })
-	s.scheduleDisturbance(lossDelay, func() { replaceDisk(target)() })
-	restart := crashProcesses(peers[0])
-	s.scheduleDisturbance(max(removalDelay, lossDelay)+drawDelay(), func() {
-		restart()
-		cancel()
+	var undos []func()
+	if target.role == cluster.LogServer && s.drawChance(0.5) {
+		undos = append(undos, cutOffFromServers(peers[1]))
+	}
+	var delay time.Duration
+	scheduleStep := func(run func()) {
+		delay += s.drawDuration(20*time.Millisecond, time.Second)
+		s.scheduleDisturbance(delay, run)
+	}
+	for _, step := range shuffleElements(s, []func(){
+		func() { undos = append(undos, crashProcesses(peers[0])) },
+		func() { undos = append(undos, startRemoval(peers[1])) },
+		func() {
+			if replaceDisk(target)(); s.drawChance(0.5) {
+				replaceClient(s)
+			}
+		},
+	}) {
+		scheduleStep(step)
+	}
+	scheduleStep(func() {
+		for _, undo := range undos {
+			undo()
+		}
 	})
 	return nil
 }

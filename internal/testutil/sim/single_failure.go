@@ -30,7 +30,13 @@ func (s *simulation) injectSingleFailure() {
 	})
 	s.log("single failure of %s", failed.name)
 	s.failedNode = failed
-	undo := drawElement(s, singleFailures)(failed)
+	inject := drawElement(s, singleFailures)
+	undos := []func(){inject(failed)}
+	if failed.role == cluster.Aggregator && s.drawChance(0.5) { // log servers can also report to the indexers
+		for _, peer := range failed.listPeers() {
+			undos = append(undos, inject(peer))
+		}
+	}
 	// A short failure with no saves, such as a restart, leaves idle agents' segments degraded for the next one.
 	if s.drawChance(0.6) {
 		s.requireAvailability("while " + failed.name + " has failed")
@@ -38,7 +44,9 @@ func (s *simulation) injectSingleFailure() {
 		s.runUntil(s.now + s.drawDuration(minFaultDuration, time.Second))
 	}
 	s.failedNode = nil
-	s.scheduleDisturbance(0, undo)
+	for _, undo := range undos {
+		s.scheduleDisturbance(0, undo)
+	}
 }
 
 func (s *simulation) requireAvailability(condition string) {

@@ -53,7 +53,7 @@ func (m *clientMachine) advanceTransientAgents() (others []*writer.Log) {
 	return others
 }
 
-// falsifyEnd models a broken writer, which claims records that it never appended.
+// falsifyEnd models a broken writer, which claims records that are not acknowledged, or that it never appended.
 func (s *simulation) falsifyEnd(message protocol.Message) protocol.Message {
 	switch original := message.(type) {
 	case *protocol.ReleaseSegment:
@@ -62,10 +62,8 @@ func (s *simulation) falsifyEnd(message protocol.Message) protocol.Message {
 			return &falsified
 		}
 	case *protocol.OpenSegment:
-		// The end also exceeds the records in flight. To claim one of those is to acknowledge it
-		// with one copy, which the leader cannot tell from the truth while a replica is silent.
 		if falsified := *original; s.drawChance(s.scenario.falseEndRate) {
-			falsified.End += 1 + uint64(s.drawnSaveCount)
+			falsified.End += 1 + s.random.Uint64N(5)
 			return &falsified
 		}
 	}
