@@ -27,19 +27,28 @@ func newListCommand() *cobra.Command {
 		}
 	}
 	setReadAction(command, func(session *readSession, arguments []string) error {
+		prefix, err := resolvePath(getOptionalArgument(arguments, 0))
+		if err != nil {
+			return err
+		}
 		state, err := session.ResolveState(session.queryContext, *at)
 		if err != nil {
 			return err
 		}
-		for entry, err := range session.ListFiles(command.Context(), state.Position, getOptionalArgument(arguments, 0)) {
-			if err == nil {
+		isEmpty := true
+		for entry, err := range session.ListFiles(command.Context(), state.Position, prefix) {
+			if isEmpty = false; err == nil {
 				err = printEntry(entry)
 			}
 			if err != nil {
 				return err
 			}
 		}
-		return nil
+		if !isEmpty {
+			return nil
+		}
+		tree := readerSnapshot{session.Reader, state.Position}
+		return warnAboutPath(command, checkPathKind(session.queryContext, tree, prefix, kindDirectory))
 	})
 	return command
 }

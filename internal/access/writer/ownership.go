@@ -18,13 +18,11 @@ const (
 
 // requestState tracks a log's one request to the leader, which follows from its phase.
 type requestState struct {
-	hasRequest  bool
+	request     LeaderRequest
 	requestedAt time.Duration
 	// requestAt is the time of the next retry, or of a probe's expiry.
-	requestAt time.Duration
-	// requestIndex is the log's index in leaderTracker.unanswered, or -1.
-	requestIndex int
-	waitingFor   string
+	requestAt  time.Duration
+	waitingFor string
 }
 
 // DescribeDelay says what the log is waiting for, for error messages.
@@ -48,9 +46,14 @@ func (l *Log) buildRequest() protocol.Message {
 	case acquiring:
 		return &protocol.AcquireLog{Agent: l.agent, Writer: l.writer, Gateway: l.client.config.Gateway, Epoch: l.epoch, Generation: l.generation}
 	case opening:
-		return &protocol.OpenSegment{Agent: l.agent, Writer: l.writer, Previous: l.segment.ID, End: l.durable, Avoid: l.avoid}
+		return &protocol.OpenSegment{
+			Agent: l.agent, Writer: l.writer, Previous: l.segment.ID, End: l.durable, Avoid: l.avoid,
+			Acknowledgements: l.listAcknowledgements(),
+		}
 	case releasing:
-		return &protocol.ReleaseSegment{Agent: l.agent, Writer: l.writer, Segment: l.segment.ID, End: l.durable}
+		return &protocol.ReleaseSegment{
+			Agent: l.agent, Writer: l.writer, Segment: l.segment.ID, End: l.durable, Acknowledgements: l.listAcknowledgements(),
+		}
 	default:
 		return &protocol.ProbeRoll{Agent: l.agent, Writer: l.writer, Segment: l.segment.ID, Avoid: l.avoid, Refused: l.listRefusers()}
 	}
@@ -64,12 +67,12 @@ func (l *Log) startRequest(now time.Duration) {
 func (l *Log) sendRequest(now time.Duration) {
 	timeout := computeBackoff(now-l.requestedAt, requestTimeout, 4*requestTimeout)
 	l.setTimer(&l.requestAt, now+l.client.addJitter(timeout))
-	l.client.leader.submit(now, l)
+	l.client.leader.submit(now, &l.request)
 }
 
 func (l *Log) cancelRequest() {
 	l.requestAt = Never
-	l.client.leader.cancel(l)
+	l.client.leader.cancel(&l.request)
 }
 
 func (l *Log) retryRequest(now time.Duration) {

@@ -88,6 +88,7 @@ func NewReplica(config Config) *Replica {
 	config.Limits.applyDefaults()
 	r := &Replica{Config: config, segments: map[protocol.SegmentID]*segment{}}
 	r.cursors = map[cluster.ShardID]protocol.SegmentID{}
+	r.signer = protocol.NewTailSigner(config.GrantKey, protocol.Replica{Node: config.Self, Boot: config.Boot})
 	r.acknowledgements = map[protocol.Address]*protocol.Acknowledge{}
 	r.fills = map[protocol.SegmentID]*fill{}
 	r.applyView()
@@ -121,6 +122,10 @@ func (r *Replica) handleMessage(now time.Duration, from protocol.Address, messag
 		r.answerFromStorage(from, func(reader RecordReader) protocol.Message {
 			return readRecords(reader, message, r.Limits.ResponseBytes)
 		})
+	case *protocol.QueryTail:
+		r.handleQueryTail(from, message)
+	case *protocol.QueryRecord:
+		r.answerFromStorage(from, func(reader RecordReader) protocol.Message { return readChangeState(reader, message) })
 	case *protocol.FetchHeaders:
 		r.answerFromStorage(from, func(reader RecordReader) protocol.Message {
 			return readHeaders(reader, message, r.Limits.ResponseBytes)

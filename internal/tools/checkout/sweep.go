@@ -1,15 +1,12 @@
 package checkout
 
 import (
-	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"net/url"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +24,12 @@ const minSweptFiles = workerCount
 var errFileKept = errors.New("the file is still open")
 
 type inodeLister = func() (map[uint64]bool, error)
+
+// SweepDisplacedFiles disposes of every displaced file whose grace period has ended, so that stale content does not wait for the next sync.
+func (c *Checkout) SweepDisplacedFiles() error {
+	run, now := syncRun{Checkout: c}, time.Now()
+	return errors.Join(run.sweepDisplacedFiles(now, func() bool { return true }), c.prunePreservedFiles(now))
+}
 
 // sweepDuring sweeps while action runs, because a deletion can take a millisecond, and then until the sync has done its share.
 func (r *syncRun) sweepDuring(now time.Time, action func() error) error {
@@ -60,8 +63,8 @@ func (r *syncRun) sweepDisplacedFiles(now time.Time, shouldContinue func() bool)
 }
 
 // listDirectory returns the sorted entries of path, which may be absent.
-func (r *syncRun) listDirectory(path string) ([]fs.DirEntry, error) {
-	entries, err := fs.ReadDir(r.root.FS(), path)
+func (c *Checkout) listDirectory(path string) ([]fs.DirEntry, error) {
+	entries, err := fs.ReadDir(c.root.FS(), path)
 	if localfs.IsAbsent(err) {
 		return nil, nil
 	}
@@ -100,17 +103,16 @@ func (r *syncRun) sweepDirectory(path string, shouldContinue func() bool, listOp
 }
 
 func (r *syncRun) sweepDisplacedFile(directory, name string, listOpenInodes inodeLister) error {
-	fields, displacedPath := strings.SplitN(name, "-", 3), directory+"/"+name
-	if len(fields) != 3 || len(fields[0]) != hex.EncodedLen(sha256.Size) {
+	parsed, ok := parseDisplacedName(name)
+	if !ok {
 		return errFileKept
 	}
-	path, _ := url.PathUnescape(fields[2])
-	preservedPath := preservedDirectory + "/" + fields[1]
+	path, displacedPath, preservedPath := parsed.path, directory+"/"+name, preservedDirectory+"/"+parsed.id
 	// Writers are checked before the content: one that closes in between has then left its edit.
 	mayHaveWriter, err := localfs.IsOpenForWriting(r.root, displacedPath)
 	var openInodes map[uint64]bool
 	if errors.Is(err, localfs.ErrOtherOwner) {
-		return r.preserveFile(path, displacedPath, preservedPath, reasonOtherOwner)
+		return r.preserveFile(path, displacedPath, preservedPath+"-"+parsed.expectedSHA256, reasonOtherOwner)
 	} else if errors.Is(err, errors.ErrUnsupported) {
 		openInodes, err = listOpenInodes()
 	}
@@ -121,7 +123,7 @@ func (r *syncRun) sweepDisplacedFile(directory, name string, listOpenInodes inod
 	switch {
 	case err != nil:
 		return err
-	case hex.EncodeToString(found.sha256[:]) != fields[0]:
+	case hex.EncodeToString(found.sha256[:]) != parsed.expectedSHA256:
 		return r.preserveFile(path, displacedPath, preservedPath, reasonLateWrite)
 	case mayHaveWriter || openInodes[localfs.GetInode(found.info)]:
 		return errFileKept
