@@ -16,12 +16,15 @@ func init() {
 type LogCursor struct {
 	Log  LogID
 	Next uint64
+	// Agent owns the log. Its name selects the slot that has the receipts.
+	Agent string
 }
 
 // Code implements codec.Value.
 func (m *LogCursor) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Log)
 	codec.Uint(c, &m.Next)
+	c.String(&m.Agent)
 }
 
 // WatchOutcomes subscribes a connection to the outcomes of logs, each from its

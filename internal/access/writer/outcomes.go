@@ -71,7 +71,7 @@ func (w *watch) remove(log *Log) {
 func (w *watch) subscribe(indexer *peer) subscription {
 	cursor := protocol.LogCursor{Log: w.id, Next: math.MaxUint64}
 	for _, log := range w.logs {
-		if log.segment.ID != 0 {
+		if cursor.Agent = log.agent; log.segment.ID != 0 {
 			cursor.Next = min(cursor.Next, log.published+1)
 		}
 	}

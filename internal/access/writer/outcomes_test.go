@@ -29,7 +29,7 @@ func TestLateOutcomeMovesTheSubscription(t *testing.T) {
 	h.appendRecords(log, 1)
 	h.acknowledge(1, 2, 4, 5)
 	h.advance(outcomeTimeout)
-	start := &protocol.WatchOutcomes{Start: []protocol.LogCursor{{Log: 1, Next: 2}}}
+	start := &protocol.WatchOutcomes{Start: []protocol.LogCursor{{Log: 1, Next: 2, Agent: "agent"}}}
 	require.Contains(t, takeSent[*protocol.WatchOutcomes](h), sentMessage[*protocol.WatchOutcomes]{other, start})
 
 	h.publish(other, 2)

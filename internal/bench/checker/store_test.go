@@ -12,7 +12,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/server/resolver"
+	conflictrule "github.com/civet-labs/cutlog/internal/server/resolver/rule"
 )
 
 // memoryStore is a Source that publishes whatever outcomes it is given, with
@@ -155,7 +155,7 @@ func (s *memoryStore) findDeferredWinner(conflict change.Conflict, header *chang
 
 // generateStore returns a correct history of random changes, with the production resolver's outcomes.
 func generateStore(seed uint64, changeCount int) *memoryStore {
-	random, store, rule := rand.New(rand.NewPCG(seed, 0)), newMemoryStore(nil), resolver.New()
+	random, store, rule := rand.New(rand.NewPCG(seed, 0)), newMemoryStore(nil), conflictrule.New(conflictrule.Seed{})
 	sequences := make([]uint64, len(testAgents))
 	for position := range changeCount {
 		log := random.IntN(len(testAgents))
@@ -164,7 +164,7 @@ func generateStore(seed uint64, changeCount int) *memoryStore {
 		if random.IntN(50) > 0 { // an empty header is invalid
 			published.Header = drawHeader(random, store.trees[position], published.Sequence)
 		}
-		var parsed resolver.Parsed
+		var parsed conflictrule.Parsed
 		parsed.Parse(codec.Append(nil, &published.Header), published.Sequence)
 		result := rule.Resolve(protocol.LogID(log+1), published.Agent, published.Sequence, &parsed)
 		published.Status = result.Status

@@ -23,8 +23,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/server/indexer/index"
-	"github.com/civet-labs/cutlog/internal/server/resolver"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
+	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -138,7 +138,7 @@ func (f *fixture) forgeIndex(indexer *testcluster.Node) {
 	published, err := indexquery.NewClient(f.dialer).GetChange(f.ctx, 1)
 	require.NoError(f.t, err)
 	require.Equal(f.t, "agent", published.Agent)
-	forged.Append(&ordering.Change{CutNumber: 1, Log: 1, Sequence: 1, Agent: "agent"}, resolver.New().Resolve(1, "agent", 1, &resolver.Parsed{}))
+	forged.Append(&ordering.Change{CutNumber: 1, Log: 1, Sequence: 1, Agent: "agent"}, rule.New(rule.Seed{}).Resolve(1, "agent", 1, &rule.Parsed{}))
 	cancelled, cancel := context.WithCancel(f.ctx)
 	cancel()
 	require.NoError(f.t, errors.Join(forged.Run(cancelled), forged.Close()))

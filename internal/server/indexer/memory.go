@@ -7,8 +7,8 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/server/resolver"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
+	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 )
 
 // MemoryStore is an indexer's disk in a simulation. The zero value is an empty disk.
@@ -38,7 +38,7 @@ type MemoryIndexer struct {
 	History []change.Published
 
 	store         *MemoryStore
-	state         *resolver.Resolver
+	state         *rule.Resolver
 	subscriptions *subscriptions
 	outcomesByLog map[protocol.LogID][]protocol.LogOutcome
 	catchingUp    []*subscriber
@@ -46,7 +46,7 @@ type MemoryIndexer struct {
 
 // NewMemoryIndexer starts an indexer on store. It sets config.Cursor.
 func NewMemoryIndexer(config ordering.Config, store *MemoryStore) *MemoryIndexer {
-	m := &MemoryIndexer{store: store, state: resolver.New(), outcomesByLog: map[protocol.LogID][]protocol.LogOutcome{}}
+	m := &MemoryIndexer{store: store, state: rule.New(rule.Seed{}), outcomesByLog: map[protocol.LogID][]protocol.LogOutcome{}}
 	m.subscriptions = newSubscriptions(config.Sender, func(client *subscriber) { m.catchingUp = append(m.catchingUp, client) })
 	cursor := ordering.Cursor{}
 	for index := range store.Changes {
@@ -120,7 +120,7 @@ func (m *MemoryIndexer) makeProgress(now time.Duration) {
 
 // resolveChange adds a change to the history, and returns what sendNew needs.
 func (m *MemoryIndexer) resolveChange(next *ordering.Change) protocol.LogOutcome {
-	var parsed resolver.Parsed
+	var parsed rule.Parsed
 	parsed.Parse(next.Header, next.Sequence)
 	result := m.state.Resolve(next.Log, next.Agent, next.Sequence, &parsed)
 	fresh := protocol.LogOutcome{Log: next.Log, Sequence: next.Sequence, Outcome: makeOutcome(m.state, &parsed.Header, result)}

@@ -14,8 +14,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/server/indexer/index"
-	"github.com/civet-labs/cutlog/internal/server/resolver"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
+	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 )
 
 const headTimeout = time.Second
@@ -28,7 +28,7 @@ type replica struct {
 	lifetime context.Context
 	index    *index.Index
 	// state belongs to runResolver.
-	state      *resolver.Resolver
+	state      *rule.Resolver
 	statistics statistics
 	// copySource and disagreement describe the work of monitorPeers for GetHealth; nil if there is none.
 	copySource, disagreement atomic.Pointer[string]

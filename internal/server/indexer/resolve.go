@@ -8,8 +8,8 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/server/resolver"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
+	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 )
 
 const (
@@ -29,8 +29,8 @@ const (
 
 // prepareHeader implements ordering.Config.Prepare.
 func (r *replica) prepareHeader(segment protocol.SegmentID, sequence uint64, header []byte) any {
-	parse := sync.OnceValue(func() *resolver.Parsed {
-		parsed := new(resolver.Parsed)
+	parse := sync.OnceValue(func() *rule.Parsed {
+		parsed := new(rule.Parsed)
 		parsed.Parse(header, sequence)
 		return parsed
 	})
@@ -50,7 +50,7 @@ func (r *replica) prepareHeader(segment protocol.SegmentID, sequence uint64, hea
 // resolveBuffers is the memory that runResolver reuses.
 type resolveBuffers struct {
 	changes  []ordering.Change
-	parsed   [prefetchedChangeCount]resolver.Parsed
+	parsed   [prefetchedChangeCount]rule.Parsed
 	outcomes []protocol.LogOutcome
 	counts   batchCounts
 }
@@ -109,7 +109,7 @@ func (r *replica) resolveGroup(buffers *resolveBuffers, group []ordering.Change)
 		if next.Prepared != nil {
 			// The outcomes so far need not wait for a large change.
 			r.sendOutcomes(buffers)
-			parsed = next.Prepared.(func() *resolver.Parsed)()
+			parsed = next.Prepared.(func() *rule.Parsed)()
 		}
 		result := r.state.Resolve(next.Log, next.Agent, next.Sequence, parsed)
 		r.index.Append(next, result)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
-	"github.com/civet-labs/cutlog/internal/server/resolver"
+	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 )
 
 const (
@@ -27,7 +27,7 @@ type batchCounts struct {
 	conflictPaths []string
 }
 
-func (c *batchCounts) addChange(header *change.Header, result *resolver.Result) {
+func (c *batchCounts) addChange(header *change.Header, result *rule.Result) {
 	c.byStatus[result.Status]++
 	for _, conflict := range result.Conflicts[:min(len(result.Conflicts), maxCountedPathsPerChange)] {
 		if conflict.Reason != change.PreviousNotApplied {

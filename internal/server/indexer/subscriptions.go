@@ -6,7 +6,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/platform/prefetch"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/server/resolver"
+	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 )
 
 // maxLogsPerConnection bounds what one connection can make an indexer store.
@@ -120,7 +120,7 @@ func (s *subscriptions) markAllBehind() {
 
 // makeOutcome returns the outcome of the change just resolved. If only the
 // history can name one of its winners, it has no status.
-func makeOutcome(state *resolver.Resolver, header *change.Header, result *resolver.Result) change.Outcome {
+func makeOutcome(state *rule.Resolver, header *change.Header, result *rule.Result) change.Outcome {
 	outcome := change.Outcome{Status: result.Status, Position: result.Position}
 	for index := range result.Conflicts {
 		conflict := &result.Conflicts[index]

@@ -22,8 +22,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/cputime"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
-	"github.com/civet-labs/cutlog/internal/server/resolver"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
+	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 )
 
 var (
@@ -80,10 +80,10 @@ func (w *workload) generateChange(next *ordering.Change) {
 	}
 }
 
-func appendWorkload(b *testing.B, x *Index, state *resolver.Resolver) (maxQueueBytes int) {
+func appendWorkload(b *testing.B, x *Index, state *rule.Resolver) (maxQueueBytes int) {
 	source := workload{random: rand.New(rand.NewPCG(1, 2)), versions: make([]uint64, *benchmarkFileCount), header: change.Header{Message: "Apply the automated edit"}}
 	var changes [16]ordering.Change
-	var parsed [len(changes)]resolver.Parsed
+	var parsed [len(changes)]rule.Parsed
 	for source.position < b.N {
 		for offset := range changes {
 			source.generateChange(&changes[offset])

@@ -9,7 +9,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/server/resolver"
+	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 )
 
 // targetBlockBytes holds about 50 typical changes. A reader of one change
@@ -86,7 +86,7 @@ type record struct {
 	header     []byte // as the writer encoded it; empty for an invalid change
 	modes      []change.Mode
 	treeDigest change.Hash
-	conflicts  []resolver.Conflict
+	conflicts  []rule.Conflict
 }
 
 // Code implements codec.Value.
@@ -105,7 +105,7 @@ func (r *record) Code(c *codec.Coder) {
 	}
 }
 
-func codeConflict(c *codec.Coder, conflict *resolver.Conflict) {
+func codeConflict(c *codec.Coder, conflict *rule.Conflict) {
 	codec.Uint(c, &conflict.Operation)
 	codec.Uint(c, &conflict.Reason)
 	codec.Uint(c, &conflict.Position)

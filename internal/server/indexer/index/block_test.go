@@ -11,8 +11,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
-	"github.com/civet-labs/cutlog/internal/server/resolver"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
+	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 )
 
 func TestLargeChangesAreReadableWhileQueuedAndAfterARestart(t *testing.T) {
@@ -29,7 +29,7 @@ func TestLargeChangesAreReadableWhileQueuedAndAfterARestart(t *testing.T) {
 		}
 		next := ordering.Change{Log: 1, Agent: "agent", Sequence: uint64(index + 1), Header: codec.Append(nil, &header)}
 		require.Equal(t, fileCount > 1, len(next.Header) >= minDeferredHeaderBytes)
-		var parsed resolver.Parsed
+		var parsed rule.Parsed
 		parsed.Parse(next.Header, next.Sequence)
 		result := restored.Resolver.Resolve(next.Log, next.Agent, next.Sequence, &parsed)
 		require.Equal(t, change.StatusApplied, result.Status)

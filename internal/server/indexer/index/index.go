@@ -23,8 +23,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/server/resolver"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
+	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 )
 
 // ErrDamaged is wrapped by the error of Restore or Run if the index must be rebuilt.
@@ -112,7 +112,7 @@ func (x *Index) Run(ctx context.Context) error {
 }
 
 // Append queues the next change, and may keep its header. Publish makes it visible.
-func (x *Index) Append(source *ordering.Change, result *resolver.Result) {
+func (x *Index) Append(source *ordering.Change, result *rule.Result) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.scratch = record{source.Log, source.Sequence, source.Segment, source.Shard, result.Status, source.Header, result.Modes, result.TreeDigest, result.Conflicts}

@@ -19,8 +19,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
-	"github.com/civet-labs/cutlog/internal/server/resolver"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
+	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 	"github.com/civet-labs/cutlog/internal/testutil/resolvertest"
 )
 
@@ -32,7 +32,7 @@ type fixture struct {
 	changes []ordering.Change
 	options Options
 	index   *Index
-	state   *resolver.Resolver
+	state   *rule.Resolver
 	stop    func()
 }
 
@@ -56,7 +56,7 @@ func (f *fixture) start() {
 }
 
 func (f *fixture) appendMissing() {
-	var parsed resolver.Parsed
+	var parsed rule.Parsed
 	for _, next := range f.changes[f.state.GetHead().Position:] {
 		parsed.Parse(next.Header, next.Sequence)
 		f.index.Append(&next, f.state.Resolve(next.Log, next.Agent, next.Sequence, &parsed))

@@ -13,14 +13,14 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
-	"github.com/civet-labs/cutlog/internal/server/resolver"
+	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 )
 
 func TestLargeBlockHasTheEncodingOfASmallOne(t *testing.T) {
 	header := blockHeader{change.Head{Position: 7}, 3}
 	for _, source := range []record{
 		{status: change.StatusApplied, header: bytes.Repeat([]byte{1}, 1<<20), modes: make([]change.Mode, 5000)},
-		{status: change.StatusConflict, header: []byte{1}, conflicts: make([]resolver.Conflict, 5000)},
+		{status: change.StatusConflict, header: []byte{1}, conflicts: make([]rule.Conflict, 5000)},
 	} {
 		require.Equal(t, appendRecord(codec.Append(nil, &header), &source, new([]byte)), encodeLargeBlock(&header, &source))
 	}

@@ -15,8 +15,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/server/resolver"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
+	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 )
 
 const (
@@ -28,7 +28,7 @@ const (
 
 // Restored is the state from which an indexer continues.
 type Restored struct {
-	Resolver *resolver.Resolver
+	Resolver *rule.Resolver
 	Cursor   ordering.Cursor
 }
 
@@ -96,23 +96,23 @@ func (r *reader) loadSnapshots() {
 
 // loadState returns the resolver at the head, and a cut at or before it. The logs take a
 // replay of up to an epoch of blocks, so they are loaded at the same time as the files.
-func (r *reader) loadState() (state *resolver.Resolver, cutNumber uint64) {
-	logs := make([]resolver.Log, len(r.logs.agents))
+func (r *reader) loadState() (state *rule.Resolver, cutNumber uint64) {
+	logs := make([]rule.Log, len(r.logs.agents))
 	var group errgroup.Group
 	group.Go(func() (err error) {
 		cutNumber, err = runQuery(r.ctx, r.Index, 0, func(logReader *reader) uint64 { return logReader.loadLogs(r.head.Position, logs) })
 		return err
 	})
-	state = resolver.Restore(r.head, logs, int(findSnapshot(r.snapshots, lastEpoch).fileCount))
+	state = rule.Restore(r.head, logs, int(findSnapshot(r.snapshots, lastEpoch).fileCount))
 	r.loadFiles(state)
 	r.fail(group.Wait())
 	return state, cutNumber
 }
 
 // loadLogs fills logs and the log table's positions, and returns a cut at or before position.
-func (r *reader) loadLogs(position uint64, logs []resolver.Log) (cutNumber uint64) {
+func (r *reader) loadLogs(position uint64, logs []rule.Log) (cutNumber uint64) {
 	setLast := func(log protocol.LogID, sequence uint64, last mark) {
-		logs[log] = resolver.Log{Agent: r.logs.agents[log], Sequence: sequence, Position: last.getPosition(), Applied: last.isApplied()}
+		logs[log] = rule.Log{Agent: r.logs.agents[log], Sequence: sequence, Position: last.getPosition(), Applied: last.isApplied()}
 		r.logs.sequences[log] = sequence
 	}
 	iterator := r.openRange([]byte{globalSpace, logRunKind})
@@ -140,7 +140,7 @@ func (r *reader) loadLogs(position uint64, logs []resolver.Log) (cutNumber uint6
 }
 
 // loadFiles scans ranges of the tree on all processors, since no save is resolved yet.
-func (r *reader) loadFiles(state *resolver.Resolver) {
+func (r *reader) loadFiles(state *rule.Resolver) {
 	loader := fileLoader{state: state}
 	group, ctx := errgroup.WithContext(r.ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
@@ -161,12 +161,12 @@ func (r *reader) loadFiles(state *resolver.Resolver) {
 // fileLoader collects the live files from several goroutines.
 type fileLoader struct {
 	mutex  sync.Mutex
-	state  *resolver.Resolver
+	state  *rule.Resolver
 	digest change.Hash
 }
 
 func (l *fileLoader) loadRange(r *reader, paths pathRange) {
-	var batch resolver.FileBatch
+	var batch rule.FileBatch
 	r.fail(r.ctx.Err())
 	for cursor := range r.scanRange(r.head.Position, "", paths) {
 		if cursor.exists() {
@@ -182,7 +182,7 @@ func (l *fileLoader) loadRange(r *reader, paths pathRange) {
 }
 
 // addBatch moves the files of batch to the resolver.
-func (l *fileLoader) addBatch(batch *resolver.FileBatch) {
+func (l *fileLoader) addBatch(batch *rule.FileBatch) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.state.RestoreFiles(batch)

@@ -1,6 +1,6 @@
-// Package resolver is the conflict rule: a pure, total function from the live
+// Package rule is the conflict rule: a pure, total function from the live
 // state and the next change to the new state and the change's outcome.
-package resolver
+package rule
 
 import (
 	"cmp"
@@ -46,17 +46,27 @@ func (c *Conflict) Expand(header *change.Header, winner string) change.Conflict 
 	return conflict
 }
 
+// DirectoryEvent says that a change gave a directory its first file, or deleted its last.
+type DirectoryEvent struct {
+	// The directory's path is the first PathLength bytes of the path of the operation with this index.
+	Operation  uint32
+	PathLength uint16
+	IsRemoved  bool
+}
+
 // Result is the outcome of one change, and the hashes after it.
 type Result struct {
 	change.Head
 	Status    change.Status
 	Conflicts []Conflict
 	// Modes has, for an applied change, one element for each operation: the mode that a put stored.
-	Modes []change.Mode
+	Modes       []change.Mode
+	Directories []DirectoryEvent
 }
 
 // Resolver holds the live state. It is not safe for concurrent use.
 type Resolver struct {
+	seed      Seed
 	files     fileTable
 	fileCount int
 	// directories counts the files anywhere below each non-empty directory.
@@ -73,7 +83,19 @@ type Resolver struct {
 }
 
 // New returns a resolver at position 0.
-func New() *Resolver { return Restore(change.Head{}, nil, 0) }
+func New(seed Seed) *Resolver { return &Resolver{seed: seed, directories: map[pathKey]int32{}} }
+
+// GetSeed returns the value for Parsed.Seed. It never changes.
+func (r *Resolver) GetSeed() Seed { return r.seed }
+
+// ListSequences returns each log's last sequence, indexed by LogID.
+func (r *Resolver) ListSequences() []uint64 {
+	sequences := make([]uint64, len(r.logs))
+	for log := range r.logs {
+		sequences[log] = r.logs[log].Sequence
+	}
+	return sequences
+}
 
 // GetHead returns the last resolved position and its hashes.
 func (r *Resolver) GetHead() change.Head { return r.result.Head }
@@ -110,12 +132,15 @@ func (r *Resolver) prefetchAhead(remaining []parsedOperation) {
 // Resolve gives the next position to a change. agent is needed only with
 // sequence 1. The result is valid until the next call.
 func (r *Resolver) Resolve(log protocol.LogID, agent string, sequence uint64, parsed *Parsed) *Result {
+	if parsed.Seed != r.seed {
+		panic("parsed.Seed is not the resolver's seed")
+	}
 	if missingCount := int(log) + 1 - len(r.logs); missingCount > 0 {
 		r.logs = append(r.logs, make([]Log, missingCount)...)
 	}
 	state, result := &r.logs[log], &r.result
 	result.Position++
-	result.Conflicts, result.Modes = result.Conflicts[:0], result.Modes[:0]
+	result.Conflicts, result.Modes, result.Directories = result.Conflicts[:0], result.Modes[:0], result.Directories[:0]
 	switch {
 	case len(parsed.Header.Operations) == 0:
 		result.Status = change.StatusInvalid
@@ -145,9 +170,7 @@ func (r *Resolver) resolveOperations(log protocol.LogID, sequence uint64, parsed
 	if len(result.Conflicts) > 0 {
 		return change.StatusConflict
 	}
-	for index := range r.plans {
-		r.addToDirectory(parsed.directories[index].key, r.plans[index].fileDelta)
-	}
+	r.applyPlans(parsed)
 	result.Modes = append(result.Modes, parsed.modes...)
 	r.applyOperations(log, sequence, parsed)
 	return change.StatusApplied
@@ -230,7 +253,7 @@ func (r *Resolver) applyOperation(log protocol.LogID, sequence uint64, parsed *P
 			term, r.result.Modes[operation.headerIndex] = change.HashEntry(source.Path, mode, source.SHA256), mode
 		}
 		*digest = digest.Subtract(current.term).Add(term)
-		r.files.put(makeSlot(operation.key, term, r.result.Position, sequence, log, mode))
+		r.files.put(makeLiveFile(operation.key, term, r.result.Position, sequence, log, mode))
 	case operation.kind == change.Delete && current.exists():
 		*digest = digest.Subtract(current.term)
 		r.files.remove(operation.key)

@@ -1,4 +1,4 @@
-package resolver
+package rule
 
 import "github.com/civet-labs/cutlog/internal/protocol"
 

@@ -1,4 +1,4 @@
-package resolver
+package rule
 
 import (
 	"slices"
@@ -13,7 +13,7 @@ type FileBatch struct {
 	// Digest is the sum of the files' terms of the tree digest, with which the caller can verify the restored state.
 	Digest change.Hash
 
-	files []slot
+	files []liveFile
 	// ancestors has an element for each directory above each run of files with one parent.
 	// Those of the last run, whose parent is parentPath, begin at runStart.
 	ancestors  []ancestorCount
@@ -36,10 +36,10 @@ func (b *FileBatch) GetFileCount() int { return len(b.files) }
 func (b *FileBatch) AddFile(entry *change.Entry, log protocol.LogID) {
 	term := change.HashEntry(entry.Path, entry.Mode, entry.SHA256)
 	b.Digest = b.Digest.Add(term)
-	b.files = append(b.files, makeSlot(computeKey(entry.Path), term, entry.Version, entry.Locator.Sequence, log, entry.Mode))
+	b.files = append(b.files, makeLiveFile(Seed{}.computeKey(entry.Path), term, entry.Version, entry.Locator.Sequence, log, entry.Mode))
 	if parentPath := getParentPath(entry.Path); parentPath != b.parentPath {
 		b.parentPath, b.runStart = parentPath, len(b.ancestors)
-		for key := range listAncestors(entry.Path) {
+		for _, key := range (Seed{}).listAncestors(entry.Path) {
 			b.ancestors = append(b.ancestors, ancestorCount{key: key})
 		}
 	}
@@ -53,7 +53,9 @@ func (b *FileBatch) AddFile(entry *change.Entry, log protocol.LogID) {
 // fileCountHint sizes the table.
 func Restore(head change.Head, logs []Log, fileCountHint int) *Resolver {
 	r := &Resolver{directories: map[pathKey]int32{}, logs: logs, result: Result{Head: head}}
-	r.files.reserve(fileCountHint)
+	for index := range shardCount {
+		r.files.reserveShard(index, fileCountHint/shardCount)
+	}
 	return r
 }
 

@@ -1,4 +1,4 @@
-package resolver
+package rule
 
 import (
 	"slices"
@@ -13,7 +13,7 @@ type directoryPlan struct {
 	// isBlocked means that, in the resulting tree, a file has its path or an ancestor's.
 	isBlocked bool
 	// blocker is that file if it exists already: one that the change itself creates is no winner.
-	blocker *slot
+	blocker *liveFile
 }
 
 // planDirectories fills r.plans, if the change creates or deletes a file.
@@ -73,10 +73,24 @@ func (r *Resolver) findCollision(operation *parsedOperation) (Conflict, bool) {
 	return Conflict{Reason: change.PathCollision, Deferred: fileCount > 0}, fileCount > 0 || parent.isBlocked
 }
 
-func (r *Resolver) addToDirectory(key pathKey, delta int32) {
-	if count := r.directories[key] + delta; count == 0 {
+// applyPlans updates the directories of an applied change, and lists those that it creates or removes.
+func (r *Resolver) applyPlans(parsed *Parsed) {
+	for index, plan := range r.plans {
+		if plan.fileDelta == 0 {
+			continue
+		}
+		changed := &parsed.directories[index]
+		if fileCount := r.addToDirectory(changed.key, plan.fileDelta); fileCount == 0 || fileCount == plan.fileDelta {
+			r.result.Directories = append(r.result.Directories, DirectoryEvent{changed.descendant, changed.pathLength, fileCount == 0})
+		}
+	}
+}
+
+func (r *Resolver) addToDirectory(key pathKey, delta int32) (fileCount int32) {
+	if fileCount = r.directories[key] + delta; fileCount == 0 {
 		delete(r.directories, key)
 	} else {
-		r.directories[key] = count
+		r.directories[key] = fileCount
 	}
+	return fileCount
 }

@@ -1,13 +1,18 @@
-package resolver
+package rule
 
 import (
-	"hash/maphash"
 	"iter"
 	"strings"
+	"unsafe"
+
+	"github.com/dchest/siphash"
 )
 
-// pathKey stands for a path in memory. It is a 128-bit hash under seeds that
-// never leave the process, so the live state holds no pointers and no path
+// Seed is the key of a resolver's path hashes. It must be random, so that nobody can construct a collision.
+type Seed [2]uint64
+
+// pathKey stands for a path in memory. It is a 128-bit SipHash under a seed that
+// never leaves the node, so the live state holds no pointers and no path
 // bytes. With 20 million files, the chance of any collision is below 2^-79.
 type pathKey [2]uint64
 
@@ -15,21 +20,15 @@ type pathKey [2]uint64
 // time linear in its length, even with 2,048 components.
 const keyChunkBytes = 256
 
-var keySeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
-
 // keyHasher computes the keys of ever longer prefixes of one path.
 type keyHasher struct {
 	chunkedBytes int
 	chain        pathKey
 }
 
+// hashChunk uses the hash of the preceding chunks, or else the seed, as its key.
 func (h *keyHasher) hashChunk(chunk string) (key pathKey) {
-	for index, seed := range keySeeds {
-		key[index] = maphash.String(seed, chunk)
-		if h.chunkedBytes > 0 {
-			key[index] = maphash.Comparable(seed, [2]uint64{h.chain[index], key[index]})
-		}
-	}
+	key[0], key[1] = siphash.Hash128(h.chain[0], h.chain[1], unsafe.Slice(unsafe.StringData(chunk), len(chunk))) // it only reads
 	return key
 }
 
@@ -41,20 +40,20 @@ func (h *keyHasher) hashPrefix(prefix string) pathKey {
 	return h.hashChunk(prefix[h.chunkedBytes:])
 }
 
-func computeKey(path string) pathKey {
-	var hasher keyHasher
+func (s Seed) computeKey(path string) pathKey {
+	hasher := keyHasher{chain: pathKey(s)}
 	return hasher.hashPrefix(path)
 }
 
 // getParentPath returns the directory of path with its trailing slash, or "" at the root.
 func getParentPath(path string) string { return path[:strings.LastIndexByte(path, '/')+1] }
 
-// listAncestors yields the keys of the directories above path, outermost first.
-func listAncestors(path string) iter.Seq[pathKey] {
-	return func(yield func(pathKey) bool) {
-		var hasher keyHasher
+// listAncestors yields the path lengths and keys of the directories above path, outermost first.
+func (s Seed) listAncestors(path string) iter.Seq2[int, pathKey] {
+	return func(yield func(int, pathKey) bool) {
+		hasher := keyHasher{chain: pathKey(s)}
 		for index := range len(path) {
-			if path[index] == '/' && !yield(hasher.hashPrefix(path[:index])) {
+			if path[index] == '/' && !yield(index, hasher.hashPrefix(path[:index])) {
 				return
 			}
 		}

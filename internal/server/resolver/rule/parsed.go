@@ -1,4 +1,4 @@
-package resolver
+package rule
 
 import (
 	"cmp"
@@ -17,6 +17,8 @@ const (
 // validation and hashing. That is most of the cost of a large change, so a
 // caller may do it ahead of time, on another goroutine.
 type Parsed struct {
+	// Seed is set before Parse, to that of the resolver.
+	Seed Seed
 	// Header has no operations if the change is invalid.
 	Header change.Header
 	// RequestDigest is zero if the change is invalid.
@@ -49,7 +51,7 @@ type parsedOperation struct {
 }
 
 // isBasedOn reports whether current is the base of an operation of log.
-func (o *parsedOperation) isBasedOn(current *slot, log protocol.LogID) bool {
+func (o *parsedOperation) isBasedOn(current *liveFile, log protocol.LogID) bool {
 	if o.hasBaseSequence {
 		return current.getLog() == log && current.getSequence() == o.base
 	}
@@ -61,6 +63,9 @@ type directory struct {
 	parent int32
 	// operation is the index in Header.Operations of the operation on the directory's own path.
 	operation int32
+	// The path is the first pathLength bytes of that of Header.Operations[descendant].
+	descendant uint32
+	pathLength uint16
 }
 
 // Parse replaces p with the change in data. It accepts any bytes.
@@ -77,7 +82,8 @@ func (p *Parsed) Parse(data []byte, sequence uint64) {
 	for index := range p.Header.Operations {
 		operation := &p.Header.Operations[index]
 		parsed := parsedOperation{
-			key: computeKey(operation.Path), parent: noIndex, self: noIndex, headerIndex: int32(index), kind: operation.Kind, mode: operation.Mode,
+			key: p.Seed.computeKey(operation.Path), parent: noIndex, self: noIndex,
+			headerIndex: int32(index), kind: operation.Kind, mode: operation.Mode,
 			hasBaseSequence: operation.BaseSequence != 0, base: cmp.Or(operation.BaseSequence, operation.BaseVersion),
 		}
 		var mode change.Mode
@@ -106,10 +112,11 @@ func (p *Parsed) listDirectories() {
 		path := p.Header.Operations[index].Path
 		if directoryPath := getParentPath(path); directoryPath != parentPath {
 			parent, parentPath = noIndex, directoryPath
-			for key := range listAncestors(path) {
+			for length, key := range p.Seed.listAncestors(path) {
 				known, found := indexes[key]
 				if !found {
-					known, p.directories = int32(len(p.directories)), append(p.directories, directory{key, parent, noIndex})
+					known = int32(len(p.directories))
+					p.directories = append(p.directories, directory{key, parent, noIndex, uint32(index), uint16(length)})
 					indexes[key] = known
 				}
 				parent = known

@@ -1,4 +1,4 @@
-package resolver_test
+package rule_test
 
 import (
 	"fmt"
@@ -10,15 +10,15 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
-	"github.com/civet-labs/cutlog/internal/server/resolver"
+	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 	"github.com/civet-labs/cutlog/internal/testutil/resolvertest"
 )
 
 func TestResolverAgreesWithNaiveModel(t *testing.T) {
 	reasonCounts := map[change.Reason]int{}
 	for seed := range uint64(40) {
-		random, model, state := rand.New(rand.NewPCG(seed, 0)), resolvertest.NewModel(), resolver.New()
-		var parsed resolver.Parsed
+		random, model, state := rand.New(rand.NewPCG(seed, 0)), resolvertest.NewModel(), rule.New(rule.Seed{})
+		var parsed rule.Parsed
 		for range 500 {
 			next := model.GenerateChange(random)
 			expected := &model.History[next.Position-1]
@@ -49,28 +49,28 @@ func makeDelete(path string, base uint64) change.Operation {
 	return change.Operation{Kind: change.Delete, Path: path, BaseVersion: base}
 }
 
-func parseOperations(operations ...change.Operation) *resolver.Parsed {
-	parsed := new(resolver.Parsed)
+func parseOperations(operations ...change.Operation) *rule.Parsed {
+	parsed := new(rule.Parsed)
 	parsed.Parse(codec.Append(nil, &change.Header{Operations: operations}), 1)
 	return parsed
 }
 
-func resolveOperations(state *resolver.Resolver, operations ...change.Operation) *resolver.Result {
+func resolveOperations(state *rule.Resolver, operations ...change.Operation) *rule.Result {
 	return state.Resolve(1, "agent", state.GetLog(1).Sequence+1, parseOperations(operations...))
 }
 
 func TestCollisionsAreJudgedOnTheResultingTree(t *testing.T) {
-	state := resolver.New()
+	state := rule.New(rule.Seed{})
 	require.Equal(t, change.StatusApplied, resolveOperations(state, makePut("a", 0, 0)).Status)
-	require.Equal(t, []resolver.Conflict{{Reason: change.PathCollision, Position: 1, Log: 1}}, resolveOperations(state, makePut("a/b", 0, 0)).Conflicts)
+	require.Equal(t, []rule.Conflict{{Reason: change.PathCollision, Position: 1, Log: 1}}, resolveOperations(state, makePut("a/b", 0, 0)).Conflicts)
 	require.Equal(t, change.StatusApplied, resolveOperations(state, makePut("a/b", 0, 0), makeDelete("a", 1)).Status)
-	require.Equal(t, []resolver.Conflict{{Reason: change.PathCollision, Deferred: true}}, resolveOperations(state, makePut("a", 0, 0)).Conflicts)
+	require.Equal(t, []rule.Conflict{{Reason: change.PathCollision, Deferred: true}}, resolveOperations(state, makePut("a", 0, 0)).Conflicts)
 	require.Equal(t, change.StatusApplied, resolveOperations(state, makePut("a", 0, 0), makeDelete("a/b", 3)).Status)
 	require.Len(t, resolveOperations(state, makePut("x", 0, 0), makePut("x/y", 0, 0)).Conflicts, 2)
 }
 
 func TestEditKeepsTheExecutableMode(t *testing.T) {
-	state := resolver.New()
+	state := rule.New(rule.Seed{})
 	resolveOperations(state, makePut("run.sh", 0, change.ModeExecutable))
 	result := resolveOperations(state, makePut("run.sh", 1, change.ModeKeep))
 	require.Equal(t, []change.Mode{change.ModeExecutable}, result.Modes)
@@ -78,7 +78,7 @@ func TestEditKeepsTheExecutableMode(t *testing.T) {
 }
 
 func TestDeepestPathCollidesAtEveryLevel(t *testing.T) {
-	state, path := resolver.New(), strings.Repeat("d/", 2047)+"f"
+	state, path := rule.New(rule.Seed{}), strings.Repeat("d/", 2047)+"f"
 	require.Equal(t, change.StatusApplied, resolveOperations(state, makePut(path, 0, 0)).Status)
 	for length := 1; length < len(path); length += 2 {
 		require.Equal(t, change.StatusConflict, resolveOperations(state, makePut(path[:length], 0, 0)).Status, "length %d", length)
@@ -87,7 +87,7 @@ func TestDeepestPathCollidesAtEveryLevel(t *testing.T) {
 
 func TestManyFilesSurviveGrowthAndDeletion(t *testing.T) {
 	const fileCount = 60_000
-	state := resolver.New()
+	state := rule.New(rule.Seed{})
 	resolveAll := func(step int, makeOperation func(path string) change.Operation) {
 		var operations []change.Operation
 		for file := 0; file < fileCount; file += step {
@@ -113,9 +113,9 @@ func FuzzResolveIsTotal(f *testing.F) {
 	f.Add(codec.Append(nil, &change.Header{Operations: []change.Operation{makePut("a/b", 0, 0), makeDelete("a", 1)}}))
 	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		state, model := resolver.New(), resolvertest.NewModel()
+		state, model := rule.New(rule.Seed{}), resolvertest.NewModel()
 		for index, header := range [][]byte{codec.Append(nil, &parseOperations(makePut("a", 0, 0)).Header), data, data} {
-			var parsed resolver.Parsed
+			var parsed rule.Parsed
 			parsed.Parse(header, uint64(index+1))
 			result := state.Resolve(1, "agent", uint64(index+1), &parsed)
 			require.Equal(t, model.GetHead(model.Apply("agent", 1, 1, header).Position), result.Head)
@@ -125,7 +125,7 @@ func FuzzResolveIsTotal(f *testing.F) {
 
 // BenchmarkLargestChange times the part of a 100,000-file import that other agents' outcomes wait for.
 func BenchmarkLargestChange(b *testing.B) {
-	state, operations := resolver.New(), make([]change.Operation, change.MaxOperations)
+	state, operations := rule.New(rule.Seed{}), make([]change.Operation, change.MaxOperations)
 	for round := range b.N {
 		b.StopTimer()
 		for index := range operations {
@@ -140,13 +140,13 @@ func BenchmarkLargestChange(b *testing.B) {
 // BenchmarkUniformEdits times parsing and resolving single edits among 2 million files, in groups as the indexer does.
 func BenchmarkUniformEdits(b *testing.B) {
 	const fileCount, groupSize = 2_000_000, 16
-	state, headers := resolver.New(), make([][]byte, fileCount)
+	state, headers := rule.New(rule.Seed{}), make([][]byte, fileCount)
 	for file := range headers {
 		path := fmt.Sprintf("project%d/package%d/internal/source_file_%d.go", file/50_000, file/50, file%50)
 		resolveOperations(state, makePut(path, 0, 0))
 		headers[file] = codec.Append(nil, &change.Header{Operations: []change.Operation{makePut(path, uint64(file+1), 0)}})
 	}
-	var group [groupSize]resolver.Parsed
+	var group [groupSize]rule.Parsed
 	b.ResetTimer()
 	for first := 0; first < b.N; first += groupSize {
 		for offset := range group {
@@ -163,7 +163,7 @@ func BenchmarkUniformEdits(b *testing.B) {
 
 func TestLargeChangeGivesTheStateOfItsOperationsOneByOne(t *testing.T) {
 	const fileCount = 10_000
-	together, apart := resolver.New(), resolver.New()
+	together, apart := rule.New(rule.Seed{}), rule.New(rule.Seed{})
 	var creations, edits []change.Operation
 	for file := range fileCount {
 		path := fmt.Sprintf("d%d/f%d", file%100, file)
@@ -185,7 +185,7 @@ func TestLargeChangeGivesTheStateOfItsOperationsOneByOne(t *testing.T) {
 
 func TestLargeChangeListsItsConflictsInOrderAndNeverNamesAnOldDeletion(t *testing.T) {
 	const fileCount = 10_000
-	state := resolver.New()
+	state := rule.New(rule.Seed{})
 	var creations, deletions []change.Operation
 	for file := range fileCount {
 		creations, deletions = append(creations, makePut(fmt.Sprint("f", file), 0, 0)), append(deletions, makeDelete(fmt.Sprint("f", file), 3))
@@ -201,13 +201,13 @@ func TestLargeChangeListsItsConflictsInOrderAndNeverNamesAnOldDeletion(t *testin
 	require.Empty(t, result.Modes)
 	require.Len(t, result.Conflicts, fileCount)
 	for index, conflict := range result.Conflicts {
-		require.Equal(t, resolver.Conflict{Operation: uint32(index), Reason: change.VersionMismatch, Deferred: true}, conflict)
+		require.Equal(t, rule.Conflict{Operation: uint32(index), Reason: change.VersionMismatch, Deferred: true}, conflict)
 	}
 }
 
 // BenchmarkLargestEdit is BenchmarkLargestChange for existing files, among three times as many.
 func BenchmarkLargestEdit(b *testing.B) {
-	state, operations := resolver.New(), make([]change.Operation, change.MaxOperations)
+	state, operations := rule.New(rule.Seed{}), make([]change.Operation, change.MaxOperations)
 	for project := range 3 {
 		for index := range operations {
 			operations[index] = makePut(fmt.Sprintf("project%d/package%d/internal/source_file_%d.go", project, index/50, index%50), 0, 0)
@@ -228,13 +228,13 @@ func BenchmarkLargestEdit(b *testing.B) {
 
 func TestLargeChangeAgreesWithNaiveModel(t *testing.T) {
 	const fileCount = 4200
-	state, model := resolver.New(), resolvertest.NewModel()
+	state, model := rule.New(rule.Seed{}), resolvertest.NewModel()
 	resolveAll := func(expectedConflictCount int, makeOperation func(file int, path string) change.Operation) {
 		var header change.Header
 		for file := range fileCount {
 			header.Operations = append(header.Operations, makeOperation(file, fmt.Sprintf("d%d/f%d", file%10, file)))
 		}
-		data, parsed := codec.Append(nil, &header), new(resolver.Parsed)
+		data, parsed := codec.Append(nil, &header), new(rule.Parsed)
 		expected := model.Apply("agent", 1, 1, data)
 		parsed.Parse(data, expected.Sequence)
 		result := state.Resolve(1, "agent", expected.Sequence, parsed)

@@ -1,4 +1,4 @@
-package resolver
+package rule
 
 import (
 	"cmp"
@@ -23,7 +23,7 @@ type indexRange struct{ first, end int }
 
 func (p *Parsed) isLarge() bool { return len(p.operations) >= parallelOperationCount }
 
-// partitionOperations sorts the operations by their home slots, whose order does not
+// partitionOperations sorts the operations by their home buckets, whose order does not
 // depend on the table's size, and gives each partition the operations on its own shards.
 func (p *Parsed) partitionOperations() {
 	slices.SortFunc(p.operations, func(left, right parsedOperation) int {

@@ -1,0 +1,153 @@
+package rule
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+)
+
+// SnapshotBytesPerFile is the length of a live file in a snapshot. docs/formats/resolver.md has the layout.
+const SnapshotBytesPerFile = 64
+
+// snapshotSummary is the last part of a snapshot.
+type snapshotSummary struct {
+	seed        Seed
+	head        change.Head
+	logs        []Log
+	directories []directoryCount
+}
+
+type directoryCount struct {
+	key       pathKey
+	fileCount uint32
+}
+
+// Code implements codec.Value.
+func (s *snapshotSummary) Code(c *codec.Coder) {
+	codec.Uint(c, &s.seed[0])
+	codec.Uint(c, &s.seed[1])
+	s.head.Code(c)
+	codec.Slice(c, &s.logs, func(c *codec.Coder, log *Log) {
+		c.String(&log.Agent)
+		codec.Uint(c, &log.Sequence)
+		codec.Uint(c, &log.Position)
+		c.Bool(&log.Applied)
+	})
+	codec.Slice(c, &s.directories, func(c *codec.Coder, counted *directoryCount) {
+		codec.Uint(c, &counted.key[0])
+		codec.Uint(c, &counted.key[1])
+		codec.Uint(c, &counted.fileCount)
+	})
+}
+
+func appendFiles(part []byte, files []liveFile) []byte {
+	for index := range files {
+		file := &files[index]
+		for _, word := range [...]uint64{file.key[0], file.key[1], file.versionWord, file.sequenceWord} {
+			part = binary.LittleEndian.AppendUint64(part, word)
+		}
+		part = append(part, file.term[:]...)
+	}
+	return part
+}
+
+func decodeFile(data []byte) liveFile {
+	getWord := func(index int) uint64 { return binary.LittleEndian.Uint64(data[8*index:]) }
+	return liveFile{pathKey{getWord(0), getWord(1)}, change.Hash(data[32:]), getWord(2), getWord(3)}
+}
+
+// WriteSnapshot passes the parts of a snapshot to writePart, which must not keep them, and returns its head.
+//
+// Resolve may run meanwhile, under lock. Each shard is copied on its own, and from then on
+// records its updates, so the snapshot is exact at the moment after the last shard.
+func (r *Resolver) WriteSnapshot(lock sync.Locker, writePart func([]byte) error) (change.Head, error) {
+	var updates [shardCount][]liveFile
+	var files []liveFile
+	var part []byte
+	var err error
+	for index := 0; index < shardCount && err == nil; index++ {
+		lock.Lock()
+		shard := &r.files.shards[index]
+		files, shard.updates = append(files[:0], shard.buckets...), &updates[index]
+		lock.Unlock()
+		part = appendFiles(part[:0], slices.DeleteFunc(files, func(file liveFile) bool { return !file.exists() }))
+		err = writePart(part)
+	}
+
+	lock.Lock()
+	for index := range r.files.shards {
+		r.files.shards[index].updates = nil
+	}
+	summary, directories := snapshotSummary{seed: r.seed, head: r.GetHead(), logs: slices.Clone(r.logs)}, maps.Clone(r.directories)
+	lock.Unlock()
+
+	for index := 0; index < shardCount && err == nil; index++ {
+		part = appendFiles(part[:0], updates[index])
+		err = writePart(part)
+	}
+	if err != nil {
+		return change.Head{}, err
+	}
+	for key, fileCount := range directories {
+		summary.directories = append(summary.directories, directoryCount{key, uint32(fileCount)})
+	}
+	return summary.head, writePart(codec.Append(part[:0], &summary))
+}
+
+// ReadSnapshot reverses WriteSnapshot, and verifies the live files against the tree digest.
+func ReadSnapshot(readPart func() ([]byte, error)) (*Resolver, error) {
+	r := New(Seed{})
+	for index := range 2 * shardCount {
+		part, err := readPart()
+		if err != nil {
+			return nil, err
+		}
+		if len(part)%SnapshotBytesPerFile != 0 {
+			return nil, fmt.Errorf("%w: part %d of the snapshot has %d bytes", codec.ErrMalformed, index, len(part))
+		}
+		if index < shardCount {
+			r.files.reserveShard(index, len(part)/SnapshotBytesPerFile)
+		}
+		for data := range slices.Chunk(part, SnapshotBytesPerFile) {
+			r.restoreFile(decodeFile(data))
+		}
+	}
+	part, err := readPart()
+	if err != nil {
+		return nil, err
+	}
+	var summary snapshotSummary
+	if err := codec.Decode(part, &summary); err != nil {
+		return nil, err
+	}
+	if digest := r.result.TreeDigest; digest != summary.head.TreeDigest {
+		return nil, fmt.Errorf("%w: the files at position %d have tree digest %s, expected %s",
+			codec.ErrMalformed, summary.head.Position, digest, summary.head.TreeDigest)
+	}
+	r.seed, r.result.Head, r.logs = summary.seed, summary.head, summary.logs
+	for _, counted := range summary.directories {
+		r.directories[counted.key] = int32(counted.fileCount)
+	}
+	return r, nil
+}
+
+// restoreFile replaces the file with the same key or, if file is absent, removes it.
+func (r *Resolver) restoreFile(file liveFile) {
+	current := r.files.find(file.key)
+	r.result.TreeDigest = r.result.TreeDigest.Subtract(current.term).Add(file.term)
+	switch {
+	case file.exists():
+		if !current.exists() {
+			r.fileCount++
+		}
+		r.files.put(file)
+	case current.exists():
+		r.fileCount--
+		r.files.remove(file.key)
+	}
+}

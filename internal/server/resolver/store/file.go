@@ -1,0 +1,113 @@
+package store
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"syscall"
+
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+)
+
+// Every file is a sequence of frames: a 32-bit length, the CRC-32C of that length and the payload, and the payload.
+// The first payload is fileMagic and the format version, so damage there is not mistaken for a later version.
+const (
+	fileMagic        = "cutlog resolver\x00"
+	formatVersion    = 1
+	frameHeaderBytes = 8
+	fileHeaderBytes  = frameHeaderBytes + len(fileMagic) + 1
+)
+
+var (
+	// ErrDamaged is wrapped by the errors after which stored data must be recomputed.
+	ErrDamaged = errors.New("the resolver's data is damaged")
+	// ErrUnknownFormat means that a later release wrote a file.
+	ErrUnknownFormat = errors.New("the resolver's data has an unknown format")
+
+	checksumTable = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// classifyReadError marks the errors that are due to the file, and not to the process's limits or permissions.
+func classifyReadError(name string, err error) error {
+	for _, cause := range []error{codec.ErrMalformed, io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist, syscall.EIO} {
+		if errors.Is(err, cause) {
+			return fmt.Errorf("%w: %s: %w", ErrDamaged, name, err)
+		}
+	}
+	return err
+}
+
+func computeChecksum(length, payload []byte) uint32 {
+	return crc32.Update(crc32.Checksum(length, checksumTable), checksumTable, payload)
+}
+
+func appendFrame(buffer, payload []byte) []byte {
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(payload)))
+	buffer = binary.LittleEndian.AppendUint32(buffer, computeChecksum(buffer[len(buffer)-4:], payload))
+	return codec.AppendInChunks(buffer, payload)
+}
+
+func appendFileHeader(buffer []byte) []byte {
+	return appendFrame(buffer, append([]byte(fileMagic), formatVersion))
+}
+
+// frameReader reads the frames of a range of a file.
+type frameReader struct {
+	source      io.Reader
+	offset, end int64
+}
+
+func newFrameReader(file io.ReaderAt, offset, end int64) *frameReader {
+	const maxBufferBytes = 256 << 10
+	return &frameReader{bufio.NewReaderSize(io.NewSectionReader(file, offset, end-offset), int(min(end-offset, maxBufferBytes))), offset, end}
+}
+
+// readFrame returns the next payload in new memory.
+func (r *frameReader) readFrame() ([]byte, error) {
+	var header [frameHeaderBytes]byte
+	if _, err := io.ReadFull(r.source, header[:]); err != nil {
+		return nil, err
+	}
+	length := int64(binary.LittleEndian.Uint32(header[:]))
+	if length > r.end-r.offset-frameHeaderBytes {
+		return nil, io.ErrUnexpectedEOF
+	}
+	payload := make([]byte, length)
+	if _, err := io.ReadFull(r.source, payload); err != nil {
+		return nil, err
+	}
+	if computeChecksum(header[:4], payload) != binary.LittleEndian.Uint32(header[4:]) {
+		return nil, fmt.Errorf("%w: wrong checksum at offset %d", codec.ErrMalformed, r.offset)
+	}
+	r.offset += frameHeaderBytes + length
+	return payload, nil
+}
+
+// readFile checks a file's header, and passes the remaining frames to read.
+func (s *Store) readFile(name string, read func(*frameReader) error) (err error) {
+	defer func() { err = classifyReadError(name, err) }()
+	file, err := s.options.FS.Open(s.getPath(name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	information, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	frames := newFrameReader(file, 0, information.Size())
+	switch header, err := frames.readFrame(); {
+	case err != nil:
+		return err
+	case len(header) <= len(fileMagic) || string(header[:len(fileMagic)]) != fileMagic:
+		return fmt.Errorf("%w: the file header", codec.ErrMalformed)
+	case header[len(fileMagic)] != formatVersion:
+		return fmt.Errorf("%w: %s has version %d, expected %d; use the release that wrote it, or delete the directory to recompute it",
+			ErrUnknownFormat, s.getPath(name), header[len(fileMagic)], formatVersion)
+	}
+	return read(frames)
+}

@@ -1,0 +1,149 @@
+// Package store is a resolver's disk: the history in chunks, and a snapshot of the live state.
+//
+// Append only adds a block to a bounded queue, where it is readable at once, and a background writer
+// moves the queue to the last chunk. So no stall of the disk reaches an outcome until the queue is
+// full. Everything here is recomputable, so only a full chunk and a snapshot are flushed. A crash
+// leaves the exact history through some earlier position.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/civet-labs/cutlog/internal/platform/disk"
+	"github.com/civet-labs/cutlog/internal/platform/wakeup"
+	"github.com/civet-labs/cutlog/internal/server/resolver/block"
+)
+
+const (
+	defaultChunkBytes = 64 << 20
+	defaultQueueBytes = 96 << 20
+	cachedIndexCount  = 256
+	temporarySuffix   = ".tmp"
+)
+
+// Options configures a Store.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	// ChunkBytes is the size at which a chunk is sealed; 0 means 64 MiB.
+	ChunkBytes int64
+	// QueueBytes bounds the blocks that wait for the disk; 0 means 96 MiB.
+	QueueBytes int
+}
+
+// Store is safe for concurrent use, except that one goroutine appends.
+type Store struct {
+	options Options
+	indexes *lru.Cache[uint64, chunkIndex]
+	// written is the last position in a chunk, and flushed the last that is known to be durable.
+	written, flushed wakeup.Watermark
+	// flushTarget is the position that the writer has been asked to flush.
+	flushTarget atomic.Uint64
+	isDiskFull  atomic.Bool
+	hasWork     chan struct{}
+
+	// mutex is held only for short operations in memory.
+	mutex sync.Mutex
+	last  block.Bounds
+	// queue holds the positions after those of the chunks.
+	queue      []block.Encoded
+	queueBytes int
+	// chunks lists the first position of each chunk, and lastIndex belongs to the last one.
+	chunks    []uint64
+	lastIndex chunkIndex
+}
+
+// Open finds the end of the history. It reads only the last chunk.
+func Open(options Options) (*Store, error) {
+	options.ChunkBytes, options.QueueBytes = cmp.Or(options.ChunkBytes, defaultChunkBytes), cmp.Or(options.QueueBytes, defaultQueueBytes)
+	s := &Store{options: options, hasWork: make(chan struct{}, 1)}
+	s.indexes, _ = lru.New[uint64, chunkIndex](cachedIndexCount) // fails only for a size below 1
+	err := s.listChunks()
+	for len(s.chunks) > 0 && len(s.lastIndex) == 0 && err == nil {
+		firstPosition := s.chunks[len(s.chunks)-1]
+		if s.lastIndex, s.last, err = s.scanChunk(firstPosition); len(s.lastIndex) == 0 && err == nil {
+			s.chunks, err = s.chunks[:len(s.chunks)-1], options.FS.Remove(s.getPath(formatName(firstPosition, chunkSuffix)))
+		}
+	}
+	s.written.Advance(s.last.Through.Position)
+	return s, err
+}
+
+func (s *Store) listChunks() error {
+	files, directory := s.options.FS, s.options.Directory
+	if err := errors.Join(files.RemoveAll(directory+temporarySuffix), files.MkdirAll(directory, 0o700)); err != nil {
+		return err
+	}
+	names, err := files.List(directory)
+	for _, name := range names {
+		number, isChunk := strings.CutSuffix(name, chunkSuffix)
+		if firstPosition, parseError := strconv.ParseUint(number, 10, 64); isChunk && parseError == nil {
+			s.chunks = append(s.chunks, firstPosition)
+		} else if strings.HasSuffix(name, temporarySuffix) {
+			err = errors.Join(err, files.Remove(s.getPath(name)))
+		}
+	}
+	slices.Sort(s.chunks)
+	return errors.Join(err, disk.SyncDirectory(files, files.PathDir(directory)))
+}
+
+// Discard deletes a store that is not running. A crash leaves all of it or nothing.
+func Discard(options Options) error {
+	if err := options.FS.Rename(options.Directory, options.Directory+temporarySuffix); err != nil {
+		return err
+	}
+	return options.FS.RemoveAll(options.Directory + temporarySuffix)
+}
+
+func (s *Store) getPath(name string) string { return s.options.FS.PathJoin(s.options.Directory, name) }
+
+// Append queues the next block.
+func (s *Store) Append(next block.Encoded) {
+	s.mutex.Lock()
+	s.queue, s.queueBytes, s.last = append(s.queue, next), s.queueBytes+len(next.Data), next.Bounds
+	s.mutex.Unlock()
+	wakeup.Notify(s.hasWork)
+}
+
+// GetLastBounds returns the bounds of the last block, which are zero in an empty history.
+func (s *Store) GetLastBounds() block.Bounds {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.last
+}
+
+// GetQueueBytes returns the size of the blocks that wait for the disk.
+func (s *Store) GetQueueBytes() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.queueBytes
+}
+
+// HasCapacity reports whether the queue is below its bound.
+func (s *Store) HasCapacity() bool { return s.GetQueueBytes() < s.options.QueueBytes }
+
+// IsDiskFull reports whether the last write of the queue failed for lack of space.
+func (s *Store) IsDiskFull() bool { return s.isDiskFull.Load() }
+
+// WaitForCapacity returns once the queue is below its bound.
+func (s *Store) WaitForCapacity(ctx context.Context) error {
+	for {
+		written := s.written.Get()
+		if s.HasCapacity() {
+			return nil
+		}
+		if err := s.written.Wait(ctx, written+1); err != nil {
+			return err
+		}
+	}
+}
