@@ -23,7 +23,7 @@ var operationMutations = []mutation{
 	{"a node hears only from the sequencers that it knows", "server/sequencer/view_delivery.go",
 		"view.Version == 0 || self.Spare", "true || self.Spare"},
 	{"log servers never bypass the aggregators", "server/logserver/report.go", "if !repeated || ", "if true || !repeated || "},
-	{"base_sequence matches another agent's change", "server/resolver/parsed.go", "current.getLog() == log && ", ""},
-	{"requires_previous is ignored", "server/resolver/resolver.go", "case parsed.Header.RequiresPrevious &&", "case false &&"},
-	{"a file may replace a directory", "server/resolver/directories.go", "fileCount > 0 || parent.isBlocked", "parent.isBlocked"},
+	{"base_sequence matches another agent's change", "server/resolver/rule/parsed.go", "current.getLog() == log && ", ""},
+	{"requires_previous is ignored", "server/resolver/rule/resolver.go", "case parsed.Header.RequiresPrevious &&", "case false &&"},
+	{"a file may replace a directory", "server/resolver/rule/directories.go", "fileCount > 0 || parent.isBlocked", "parent.isBlocked"},
 }

@@ -105,6 +105,9 @@ func (m *Machine) Append(batch *Batch) {
 	m.head, m.hasUnflushed = batch.through, true
 }
 
+// HasUnflushed reports whether Flush has work.
+func (m *Machine) HasUnflushed() bool { return m.hasUnflushed }
+
 // Flush sends the new batches. If that would be too early, it returns the delay after which to call it again.
 func (m *Machine) Flush(now time.Duration) (delay time.Duration) {
 	if !m.hasUnflushed {

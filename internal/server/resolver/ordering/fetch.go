@@ -10,7 +10,7 @@ import (
 
 const (
 	// fetchDelay lets a header that is merely late arrive by itself: a cut that
-	// another indexer requested often overtakes it.
+	// another resolver requested often overtakes it.
 	fetchDelay = 3 * time.Millisecond
 	// A fetch is hedged after fetchTimeout plus fetchTimeoutPerHeader for each header.
 	fetchTimeout          = 15 * time.Millisecond

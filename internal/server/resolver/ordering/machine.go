@@ -1,4 +1,4 @@
-// Package ordering is the I/O-free state machine at the front of an indexer. It
+// Package ordering is the I/O-free state machine at the front of a resolver. It
 // collects headers, asks the sequencer leader to cut the tails whose headers it
 // holds, follows the committed cuts, and hands out the changes in position order.
 package ordering
@@ -27,7 +27,7 @@ const (
 
 // Cursor is where a machine resumes.
 type Cursor struct {
-	// Position is the last position that the indexer has resolved.
+	// Position is the last position that the resolver has resolved.
 	Position uint64
 	// CutNumber is the cut that holds Position, or any earlier one, or 0.
 	CutNumber uint64
@@ -161,6 +161,8 @@ func (m *Machine) IsBusy() bool {
 type Status struct {
 	// Position is the last position handed out; LatestPosition the highest that a sequencer has reported.
 	Position, LatestPosition uint64
+	// HasCaughtUp means that Position has reached one that a sequencer reported as its last.
+	HasCaughtUp bool
 	// HasLeader means that a sequencer leader answers.
 	HasLeader bool
 	// BlockedShard, if not 0, is the shard whose header the next position has needed for BlockedFor.
@@ -176,6 +178,7 @@ func (m *Machine) GetStatus(now time.Duration) Status {
 	status := Status{
 		Position: m.cuts.takenPosition, LatestPosition: max(m.watcher.latestPosition, m.cuts.receivedPosition),
 		HasLeader: m.watcher.hasLeader(now), HeaderBytes: m.segments.headerBytes, OldestUncutAge: m.requests.oldestAge,
+		HasCaughtUp: m.watcher.hasReport && m.cuts.takenPosition >= m.watcher.firstReportedPosition,
 	}
 	if m.cuts.isBlocked() {
 		status.BlockedShard, status.BlockedFor = m.cuts.runs[0].segment.shard, now-m.cuts.lastProgress
@@ -183,7 +186,7 @@ func (m *Machine) GetStatus(now time.Duration) Status {
 	return status
 }
 
-// isFarBehind reports whether present reports are useless to this indexer. It
+// isFarBehind reports whether present reports are useless to this resolver. It
 // then leaves the cut requests to the others, or, if all are behind, to later.
 func (m *Machine) isFarBehind() bool {
 	return m.getLag() > 4*m.config.WindowPositions

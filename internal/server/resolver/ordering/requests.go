@@ -13,7 +13,7 @@ const (
 	repeatIntervalPerTail  = 5 * time.Microsecond
 	defaultTailsPerRequest = 8192
 	// minRequestInterval bounds the leader's fan-in, which would otherwise be the
-	// aggregators' reports times the number of indexers.
+	// aggregators' reports times the number of resolvers.
 	minRequestInterval = time.Millisecond
 )
 
@@ -27,7 +27,7 @@ type requestState struct {
 	isUnsent   bool
 }
 
-// cutRequests tracks the tails that this indexer has asked the leader to cut.
+// cutRequests tracks the tails that this resolver has asked the leader to cut.
 type cutRequests struct {
 	// uncut lists the segments whose requested tail may not be cut yet.
 	uncut []*segment
@@ -75,7 +75,7 @@ func (m *Machine) sendRequestsIfDue(now time.Duration) {
 }
 
 // sendUnsentRequests holds the requests while the resolver is a window behind.
-// The leader then cuts no faster than the fastest indexer resolves.
+// The leader then cuts no faster than the fastest resolver resolves.
 func (m *Machine) sendUnsentRequests() {
 	if m.getLag() > m.config.WindowPositions {
 		return

@@ -31,6 +31,9 @@ type watcher struct {
 	otherLastNumber uint64
 
 	latestNumber, latestPosition uint64
+	// firstReportedPosition is the last position in the first message from a sequencer, if hasReport.
+	firstReportedPosition uint64
+	hasReport             bool
 
 	nextRenewal, nextRewind time.Duration
 	// renewedNext and through are the values of the last renewal.
@@ -44,6 +47,9 @@ func (w *watcher) hasLeader(now time.Duration) bool { return now < w.leaderExpir
 func (m *Machine) handleCuts(now time.Duration, from cluster.NodeID, message *protocol.Cuts) {
 	w := &m.watcher
 	w.latestNumber, w.latestPosition = max(w.latestNumber, message.LastNumber), max(w.latestPosition, message.LastPosition)
+	if !w.hasReport {
+		w.firstReportedPosition, w.hasReport = message.LastPosition, true
+	}
 	for index := range message.Cuts {
 		cut := &message.Cuts[index]
 		if cut.Number > m.cuts.nextNumber || cut.Number == m.cuts.nextNumber && m.cuts.getBacklog() >= 2*m.config.WindowPositions {
