@@ -158,7 +158,7 @@ func (o *Operation) validate(sequence uint64) error {
 		return newInvalidError("path %q: mode is %s", o.Path, o.Mode)
 	case o.Mode == ModeSymlink && strings.EqualFold(o.Path[strings.LastIndexByte(o.Path, '/')+1:], ".gitmodules"):
 		return newInvalidError("path %q: .gitmodules must not be a symlink", o.Path)
-	case o.Encoding > EncodingS2:
+	case o.Encoding > EncodingBaseDelta:
 		return newInvalidError("path %q: unknown content encoding %d", o.Path, o.Encoding)
 	case uint64(o.StoredSize) > o.Size:
 		// A writer stores content raw when encoding does not shrink it.

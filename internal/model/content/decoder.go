@@ -28,21 +28,38 @@ func ListChain(entry *change.Entry, stored []byte) ([]change.Locator, error) {
 // chain is the result of ListChain followed by entry.Locator, and parts holds
 // the stored bytes of each. The result shares no memory with parts.
 func Decode(entry *change.Entry, chain []change.Locator, parts [][]byte) ([]byte, error) {
-	maxSize := min(entry.Size, change.MaxFileBytes)
-	if len(chain) > 1 {
-		maxSize = MaxDeltaFileBytes
-	}
-	data, err := decodeWholeFile(chain[0].Encoding, parts[0], maxSize)
-	if err != nil {
-		return nil, err
-	}
-	var spare []byte
+	encoded := []Part{{chain[0].Encoding, parts[0]}}
 	for _, stored := range parts[1:] {
-		target, err := applyDelta(spare, data, stored)
-		if err != nil {
+		encoded = append(encoded, Part{change.EncodingDelta, stored})
+	}
+	return DecodeParts(entry, nil, encoded)
+}
+
+// DecodeParts returns the content of entry, verified against its size and SHA-256. parts is a whole file and the
+// deltas after it. If it is empty or starts with a delta, cached is the base. The result shares no memory with the arguments.
+func DecodeParts(entry *change.Entry, cached []byte, parts []Part) (data []byte, err error) {
+	base := cached
+	if len(parts) == 0 {
+		data = append([]byte{}, cached...)
+	} else if !parts[0].IsDelta() {
+		maxSize := min(entry.Size, change.MaxFileBytes)
+		if len(parts) > 1 {
+			maxSize = MaxDeltaFileBytes
+		}
+		if data, err = decodeWholeFile(parts[0].Encoding, parts[0].Data, maxSize); err != nil {
 			return nil, err
 		}
-		data, spare = target, data
+		base, parts = data, parts[1:]
+	}
+	var spare []byte
+	for index, part := range parts {
+		if !part.IsDelta() {
+			return nil, fmt.Errorf("delta %d of the chain has encoding %d", index+1, part.Encoding)
+		}
+		if base, err = applyDelta(spare, base, part); err != nil {
+			return nil, err
+		}
+		data, spare = base, data
 	}
 	if uint64(len(data)) != entry.Size {
 		return nil, fmt.Errorf("content has %d bytes, expected %d", len(data), entry.Size)
@@ -64,4 +81,14 @@ func decodeWholeFile(encoding change.Encoding, stored []byte, maxSize uint64) ([
 	default:
 		return nil, fmt.Errorf("encoding %d is not that of a whole file", encoding)
 	}
+}
+
+// Flatten returns a whole copy of the content of entry, of which parts is the complete chain.
+func Flatten(entry *change.Entry, parts []Part) (Part, error) {
+	data, err := DecodeParts(entry, nil, parts)
+	if err != nil {
+		return Part{}, err
+	}
+	stored, encoding := appendWholeFile(nil, data)
+	return Part{encoding, stored}, nil
 }

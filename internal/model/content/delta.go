@@ -32,9 +32,7 @@ type delta struct {
 // Code implements codec.Value.
 func (d *delta) Code(c *codec.Coder) {
 	codec.Values(c, &d.chain)
-	codec.Uint(c, &d.size)
-	c.Bool(&d.compressed)
-	c.Bytes(&d.instructions)
+	(*baseDelta)(d).Code(c)
 }
 
 func sumLengths(chain []change.Locator) (total uint64) {
@@ -53,18 +51,32 @@ func parseDelta(stored []byte) (*delta, error) {
 	if err := codec.Decode(stored, &parsed); err != nil {
 		return nil, fmt.Errorf("delta: %w", err)
 	}
-	if parsed.size > MaxDeltaFileBytes {
-		return nil, fmt.Errorf("delta target has %d bytes, the limit is %d", parsed.size, MaxDeltaFileBytes)
-	}
 	if total := sumLengths(parsed.chain); total > MaxChainFactor*parsed.size {
 		return nil, fmt.Errorf("delta chain has %d stored bytes, the limit is %d", total, MaxChainFactor*parsed.size)
 	}
 	return &parsed, nil
 }
 
-// applyDelta returns the target of the stored delta, reusing the capacity of buffer.
-func applyDelta(buffer, base, stored []byte) ([]byte, error) {
-	parsed, err := parseDelta(stored)
+// baseDelta is the stored form of change.EncodingBaseDelta, which has no chain.
+type baseDelta delta
+
+// Code implements codec.Value.
+func (d *baseDelta) Code(c *codec.Coder) {
+	if codec.Uint(c, &d.size); d.size > MaxDeltaFileBytes {
+		c.Fail("delta target has %d bytes, the limit is %d", d.size, MaxDeltaFileBytes)
+	}
+	c.Bool(&d.compressed)
+	c.Bytes(&d.instructions)
+}
+
+// applyDelta returns the target of part, reusing the capacity of buffer.
+func applyDelta(buffer, base []byte, part Part) (_ []byte, err error) {
+	parsed := new(delta)
+	if part.Encoding == change.EncodingDelta {
+		parsed, err = parseDelta(part.Data)
+	} else {
+		err = codec.Decode(part.Data, (*baseDelta)(parsed))
+	}
 	if err != nil {
 		return nil, err
 	}
