@@ -1,59 +1,230 @@
-// Package slotstore stores the rows and the content of an indexer's slots.
+// Package slotstore stores the rows and the content of an indexer's slots. Each slot is independent: it has
+// memory tables, immutable layers and snapshots of its rows, and an evictable cache of content. There is no
+// write-ahead log, because the feed repeats what a crash loses. docs/formats/slots.md describes the files.
 package slotstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"io"
+	"fmt"
 	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/model/content"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/platform/disk"
+	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
+// ErrSlotNotHeld means that the slot was never created, or was dropped.
 var ErrSlotNotHeld = errors.New("the slot is not held")
 
+var errClosed = apierror.New(apierror.Unavailable, "the slot store is closed")
+
+const defaultMemoryBytes = 512 << 20
+
+// Options configures a Store.
 type Options struct {
-	FS          vfs.FS
-	Directory   string
-	Logger      *slog.Logger
+	FS        vfs.FS
+	Directory string
+	Logger    *slog.Logger
+	// MemoryBytes bounds the memory tables and the block caches together; 0 means 512 MiB.
 	MemoryBytes int64
 }
-type Missing struct {
-	File, Part int
-	Entry      change.Entry
-}
-type Store struct{}
 
-func Open(Options) (*Store, error)                                     { return nil, errors.ErrUnsupported }
-func (*Store) Run(context.Context) error                               { return errors.ErrUnsupported }
-func (*Store) Close() error                                            { return errors.ErrUnsupported }
-func (*Store) GetSlots() (_ cluster.SlotSet)                           { return }
-func (*Store) GetDamagedSlots() (_ cluster.SlotSet)                    { return }
-func (*Store) GetHead(cluster.Slot) (_ change.Head)                    { return }
-func (*Store) Create(cluster.Slot)                                     {}
-func (*Store) Drop(cluster.Slot) error                                 { return errors.ErrUnsupported }
-func (*Store) Append(cluster.SlotSet, change.Head, []protocol.SlotRow) {}
-func (*Store) HasCapacity() bool                                       { return false }
-func (*Store) AddContent(string, uint64, content.Part)                 {}
-func (*Store) ReadFiles(context.Context, uint64, []protocol.FileQuery, bool) ([]protocol.StoredFile, []Missing, error) {
-	return nil, nil, errors.ErrUnsupported
+// limits holds the thresholds that tests reduce. journal/slot-store.md has the measurements.
+type limits struct {
+	// memoryTableBytes bounds all memory tables. Flushes start at half of it.
+	memoryTableBytes int64
+	// layerBytes is the size at which a layer is no longer merged.
+	layerBytes uint64
+	// minSnapshotIntervalBytes of layers separate two snapshots of a small slot.
+	minSnapshotIntervalBytes uint64
+	openTableCount           int
+	pageBytes                int
+	pageDuration             time.Duration
 }
-func (*Store) ReadTree(context.Context, *protocol.ReadTree) (*protocol.TreePage, []Missing, error) {
-	return nil, nil, errors.ErrUnsupported
+
+// Store is safe for concurrent use, but only one goroutine may call Append, Create and Drop.
+type Store struct {
+	options   Options
+	limits    limits
+	files     *directory
+	shortener *shortener
+
+	memoryTableBytes              atomic.Int64
+	flushSignal, compactionSignal chan struct{}
+
+	// appendMutex keeps a memory table from being frozen between a slot's rows and its head. It precedes mutex.
+	appendMutex sync.Mutex
+
+	// manifestMutex precedes mutex. manifestTables are the row tables that a manifest on disk may name.
+	manifestMutex  sync.Mutex
+	manifestTables []*table
+	manifestNumber uint64
+
+	// mutex guards the fields below, those of each slot, and all reference counts. It is never held during I/O.
+	mutex           sync.Mutex
+	slots           [cluster.SlotCount]*slot
+	held, damaged   cluster.SlotSet
+	isManifestStale bool
+	isClosed        bool
+	queries         sync.WaitGroup
 }
-func (*Store) ReadDifferences(context.Context, *protocol.ReadDifferences) (*protocol.DifferencePage, error) {
-	return nil, errors.ErrUnsupported
+
+// Open opens or creates a store. It deletes damaged slots. After a crash, each slot is exact at an earlier head.
+func Open(options Options) (*Store, error) {
+	options.MemoryBytes = cmp.Or(options.MemoryBytes, defaultMemoryBytes)
+	return openWithLimits(options, limits{
+		memoryTableBytes: options.MemoryBytes / 2, layerBytes: 8 << 20, minSnapshotIntervalBytes: 2 << 20,
+		openTableCount: max(disk.GetDescriptorBudget()/2, 1), pageBytes: 1 << 20, pageDuration: 10 * time.Millisecond,
+	})
 }
-func (*Store) ReadPositions(context.Context, *protocol.ReadPositions) (*protocol.PositionPage, error) {
-	return nil, errors.ErrUnsupported
+
+func openWithLimits(options Options, limits limits) (*Store, error) {
+	s := &Store{
+		options: options, limits: limits, files: newDirectory(options, limits.openTableCount),
+		flushSignal: make(chan struct{}, 1), compactionSignal: make(chan struct{}, 1),
+	}
+	s.shortener = newShortener(s)
+	if err := s.recoverSlots(); err != nil {
+		s.files.close()
+		return nil, fmt.Errorf("open the slots in %s: %w", options.Directory, err)
+	}
+	return s, nil
 }
-func (*Store) ReadReceipts(context.Context, *protocol.ReadReceipts) (*protocol.Receipts, error) {
-	return nil, errors.ErrUnsupported
+
+// Run does the background work until ctx ends. It logs and retries failed writes; meanwhile HasCapacity turns false.
+func (s *Store) Run(ctx context.Context) error {
+	var workers sync.WaitGroup
+	for _, run := range []func(context.Context){s.runFlushes, s.runCompactions, s.shortener.run, s.files.runRemovals} {
+		workers.Go(func() { run(ctx) })
+	}
+	workers.Wait()
+	return nil
 }
-func (*Store) Export(context.Context, cluster.Slot, io.Writer) error { return errors.ErrUnsupported }
-func (*Store) Import(context.Context, cluster.Slot, io.Reader) error { return errors.ErrUnsupported }
+
+// Close waits for the queries in progress, and flushes. Run must have returned.
+func (s *Store) Close() error {
+	const concurrentFlushCount = 8
+	s.mutex.Lock()
+	wasClosed := s.isClosed
+	s.isClosed = true
+	s.mutex.Unlock()
+	if wasClosed {
+		return nil
+	}
+	s.queries.Wait()
+	var flushes errgroup.Group
+	flushes.SetLimit(concurrentFlushCount)
+	for _, slot := range s.listSlots() {
+		flushes.Go(func() error { return s.flushSlot(newPacer(context.Background(), nil), slot) })
+	}
+	defer s.files.close()
+	return errors.Join(flushes.Wait(), s.commitManifest())
+}
+
+// GetSlots returns the slots that are held.
+func (s *Store) GetSlots() cluster.SlotSet {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.held
+}
+
+// GetDamagedSlots returns the slots whose rows were found damaged. Their queries fail until they are dropped.
+func (s *Store) GetDamagedSlots() cluster.SlotSet {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.damaged
+}
+
+// GetHead returns the head through which a slot is complete, or the zero value if it is not held.
+func (s *Store) GetHead(id cluster.Slot) change.Head {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if slot := s.slots[id]; slot != nil {
+		return slot.head
+	}
+	return change.Head{}
+}
+
+// Create makes a slot empty, at position 0. It does no I/O.
+func (s *Store) Create(id cluster.Slot) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.installSlot(id, change.Head{}, nil)
+}
+
+// Drop removes a slot. Run deletes its files, so it may return after a crash. Queries in progress are not affected.
+func (s *Store) Drop(id cluster.Slot) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed {
+		return errClosed
+	}
+	s.removeSlot(id)
+	wakeup.Notify(s.flushSignal)
+	return nil
+}
+
+// Append adds all rows of slots after their head, up to through. Each slot's rows are in position order. It does no I/O.
+func (s *Store) Append(slots cluster.SlotSet, through change.Head, rows []protocol.SlotRow) {
+	s.appendMutex.Lock()
+	defer s.appendMutex.Unlock()
+	var tables [cluster.SlotCount]*memoryTable
+	s.mutex.Lock()
+	slots = slots.Intersect(s.held)
+	for id := range slots.All() {
+		tables[id] = s.slots[id].tables.memoryRows[0]
+	}
+	s.mutex.Unlock()
+
+	var name, value []byte
+	for index := range rows {
+		row := &rows[index]
+		if table := tables[row.GetSlot()]; table != nil {
+			name = appendName(name[:0], selectSpace(row), row.Key)
+			value = codec.Append(slices.Grow(value[:0], maxRowValueBytes), (*rowValue)(row))
+			table.insert(name, row.Position, value)
+		}
+	}
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for id := range slots.All() {
+		s.slots[id].head = through
+		if len(rows) > 0 && s.isLayerSize(tables[id]) {
+			wakeup.Notify(s.flushSignal)
+		}
+	}
+	s.checkMemory()
+}
+
+// HasCapacity reports whether the memory tables are within their budget. The caller appends only while they are.
+func (s *Store) HasCapacity() bool { return s.memoryTableBytes.Load() < s.limits.memoryTableBytes }
+
+// Statistics describes a Store's use of memory and disk.
+type Statistics struct {
+	MemoryTableBytes, RowBytes, ContentBytes, TableCount uint64
+	// The counters start at Open.
+	WrittenBytes, ShortenedChainCount uint64
+}
+
+// GetStatistics returns the current figures. It does no I/O.
+func (s *Store) GetStatistics() Statistics {
+	return Statistics{
+		MemoryTableBytes: uint64(s.memoryTableBytes.Load()), TableCount: uint64(s.files.tableCount.Load()),
+		RowBytes: uint64(s.files.rowBytes.Load()), ContentBytes: uint64(s.files.contentBytes.Load()),
+		WrittenBytes: s.files.writtenBytes.Load(), ShortenedChainCount: s.shortener.shortenedCount.Load(),
+	}
+}

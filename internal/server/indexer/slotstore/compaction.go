@@ -1,0 +1,199 @@
+package slotstore
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+
+	"github.com/civet-labs/cutlog/internal/platform/wakeup"
+)
+
+const (
+	// A snapshot follows when the layers since the last have snapshotFactor times its bytes.
+	// So snapshots add at most half to the layers, and a scan reads at most three times the tree.
+	snapshotFactor = 2
+	// The numbers of small layers that are merged into one.
+	rowMergeCount     = 4
+	contentMergeCount = 8
+)
+
+// generation is a slot's last snapshot of rows or of content, if any, and the layers after it.
+type generation struct{ snapshot, layers tableList }
+
+func (t *tableSet) getGeneration(layerKind, snapshotKind tableKind) (result generation) {
+	for _, table := range t.tables {
+		if table.Kind == snapshotKind {
+			result.snapshot = tableList{table}
+			break
+		} else if table.Kind == layerKind {
+			result.layers = append(result.layers, table)
+		}
+	}
+	return result
+}
+
+// findSnapshotPosition returns the end of the first layer at which g needs a snapshot, or 0.
+func (s *Store) findSnapshotPosition(g generation) uint64 {
+	var size uint64
+	for _, layer := range slices.Backward(g.layers) {
+		if size += layer.Size; size >= max(snapshotFactor*g.snapshot.sumSizes(), s.limits.minSnapshotIntervalBytes) {
+			return layer.Through
+		}
+	}
+	return 0
+}
+
+// selectSmallLayers returns the newest layers, as many as fit in one.
+func (s *Store) selectSmallLayers(layers tableList) tableList {
+	var size uint64
+	for index, layer := range layers {
+		if size += layer.Size; size > s.limits.layerBytes {
+			return layers[:index]
+		}
+	}
+	return layers
+}
+
+// selectMerge returns at least minCount of the newest layers, or none. The oldest
+// is at most half of the result, so a record is rewritten a logarithmic number of times.
+func (s *Store) selectMerge(layers tableList, minCount int) tableList {
+	for layers = s.selectSmallLayers(layers); len(layers) >= minCount; layers = layers[:len(layers)-1] {
+		if 2*layers[len(layers)-1].Size <= layers.sumSizes() {
+			return layers
+		}
+	}
+	return nil
+}
+
+func (s *Store) runCompactions(ctx context.Context) {
+	s.repeatWork(ctx, s.compactionSignal, s.compactSlots)
+}
+
+// compactSlots writes at most one table of rows and one of content for each slot, and signals if more may be due.
+func (s *Store) compactSlots(pacer *pacer) (err error) {
+	for id := range s.GetSlots().All() {
+		for _, compact := range []func(*compaction) error{(*compaction).compactRows, (*compaction).compactContent} {
+			q := s.newQuery(pacer.ctx)
+			// A slot that was dropped or is damaged needs no work.
+			if set, _ := q.acquireSlot(id, 0); set != nil && pacer.ctx.Err() == nil {
+				err = cmp.Or(err, compact(&compaction{q, pacer, set}))
+			}
+			q.close()
+		}
+	}
+	return err
+}
+
+// compaction writes a table from those of one slot.
+type compaction struct {
+	*query
+	pacer *pacer
+	set   *tableSet
+}
+
+func (c *compaction) compactRows() error {
+	current := c.set.getGeneration(rowLayer, rowSnapshot)
+	position := c.store.findSnapshotPosition(current)
+	if position == 0 {
+		return c.mergeLayers(c.store.selectMerge(current.layers, rowMergeCount))
+	}
+	// These layers stay for ever, and a path's history visits each.
+	covered := slices.DeleteFunc(current.layers, func(layer *table) bool { return layer.Through > position })
+	if err := c.mergeLayers(c.store.selectSmallLayers(covered)); err != nil {
+		return err
+	}
+	snapshot, err := c.writeTable(rowSnapshot, position, c.listLiveRows(position, directorySpace, fileSpace, receiptSpace))
+	if err != nil {
+		return err
+	}
+	return c.installTable(snapshot, nil)
+}
+
+func (c *compaction) compactContent() error {
+	current := c.set.getGeneration(contentLayer, contentSnapshot)
+	if c.store.findSnapshotPosition(current) != 0 && c.store.files.hasRoomForContent(current.snapshot.sumSizes()+current.layers.sumSizes()) {
+		return c.writeContentSnapshot(current.layers[0].Through)
+	}
+	if layers := c.store.selectMerge(current.layers, contentMergeCount); layers != nil && c.store.files.hasRoomForContent(layers.sumSizes()) {
+		return c.mergeLayers(layers)
+	}
+	return nil
+}
+
+func (c *compaction) writeTable(kind tableKind, through uint64, records iter.Seq[*record]) (*table, error) {
+	table, err := c.store.files.writeTable(c.pacer, c.set.slot.id, kind, through, records)
+	if err == nil && c.err != nil {
+		c.store.files.scheduleRemoval(table)
+		return nil, c.err
+	}
+	return table, err
+}
+
+func (c *compaction) installTable(added *table, removed tableList) error {
+	c.store.replaceTables(c.set.slot, removed, added)
+	wakeup.Notify(c.store.compactionSignal)
+	if added.Kind.isContent() && len(removed) > 0 {
+		// The manifest does not keep content files, so it must name their replacement before c releases them.
+		return c.store.commitManifest()
+	}
+	return nil
+}
+
+func (c *compaction) mergeLayers(layers tableList) error {
+	if len(layers) < 2 {
+		return nil
+	}
+	records := &scan{query: c.query}
+	for _, layer := range layers {
+		records.addSources(c.set, layer.positionRange, layer)
+	}
+	merged, err := c.writeTable(layers[0].Kind, layers[0].Through, func(yield func(*record) bool) {
+		for first := records.getFirst(); first != nil && yield(first.current); first = records.getFirst() {
+			records.skipRecord()
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return c.installTable(merged, layers)
+}
+
+// listLiveRows yields the last row through position of each name in spaces, unless it is a removal.
+func (c *compaction) listLiveRows(position uint64, spaces ...byte) iter.Seq[*record] {
+	return func(yield func(*record) bool) {
+		for _, space := range spaces {
+			rows := c.newScan(space, "", "")
+			rows.addSources(c.set, positionRange{1, position}, c.set.listStateSources(position)...)
+			for first := rows.getFirst(); first != nil; first = rows.getFirst() {
+				if !first.current.isRemoval() && !yield(first.current) {
+					return
+				}
+				rows.skipName()
+			}
+		}
+	}
+}
+
+// writeContentSnapshot copies the chains of the live files, each up to its first gap. It removes the tables that it copied whole.
+func (c *compaction) writeContentSnapshot(position uint64) error {
+	copiedCounts := map[source]uint64{}
+	snapshot, err := c.writeTable(contentSnapshot, position, func(yield func(*record) bool) {
+		var copied record
+		for row := range c.listLiveRows(position, fileSpace) {
+			c.contentName = append(append(c.contentName[:0], contentSpace), row.name[1:]...)
+			c.link = link{}
+			for version := row.position; version != 0 && c.loadContent(c.set, version); version = c.link.baseVersion {
+				copiedCounts[c.link.source]++
+				if copied = (record{c.contentName, version, c.link.encoded}); !yield(&copied) {
+					return
+				}
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	isStillNeeded := func(table *table) bool { return !table.Kind.isContent() || copiedCounts[table] < table.RecordCount }
+	return c.installTable(snapshot, slices.DeleteFunc(slices.Clone(c.set.tables), isStillNeeded))
+}

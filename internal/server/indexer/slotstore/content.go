@@ -1,0 +1,209 @@
+package slotstore
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/model/content"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// maxPartBytes admits a whole copy of any version of a chain. Larger content is always read from the logs.
+const maxPartBytes = content.MaxDeltaFileBytes
+
+// AddContent caches part as the content of the put of path at position, and copies part.Data. A whole copy
+// replaces a delta. It may read the row from disk. It discards the part if there is no such put, or no memory.
+func (s *Store) AddContent(path string, position uint64, part content.Part) {
+	q := s.newQuery(context.Background())
+	defer q.close()
+	set, err := q.acquireSlot(cluster.GetPathSlot(path), position)
+	if err != nil {
+		return
+	}
+	row := q.findPut(set, path, position)
+	if row == nil || row.Size == 0 {
+		return
+	}
+	entry, isApplied := row.GetEntry(), row.WritesFile()
+	var baseVersion uint64
+	// The search for a loser's base sequence is left to a read, which is rare.
+	if part.Encoding == change.EncodingBaseDelta && (isApplied || row.BaseSequence == 0) {
+		baseVersion = q.findBaseVersion(set, *row)
+	}
+	if q.insertContent(set, &entry, part, baseVersion) && isApplied {
+		s.shortener.countPart(&entry, part)
+	}
+}
+
+// insertContent reports whether it stored a version that the memory table lacked.
+func (q *query) insertContent(set *tableSet, entry *change.Entry, part content.Part, baseVersion uint64) bool {
+	const maxReusedBytes = 256 << 10
+	s := q.store
+	if len(part.Data) > maxPartBytes || s.memoryTableBytes.Load() > s.limits.memoryTableBytes/4*5 {
+		return false
+	}
+	q.link.contentValue = contentValue{part, baseVersion, [hashPrefixBytes]byte(entry.SHA256[:])}
+	q.contentName = appendName(q.contentName[:0], contentSpace, entry.Path)
+	value := codec.Append(q.key[:0], &q.link.contentValue)
+	if len(value) <= maxReusedBytes {
+		q.key = value
+	}
+	for set != nil {
+		if isNew, isFrozen := set.memoryContent[0].insert(q.contentName, entry.Version, value); !isFrozen {
+			s.checkMemory()
+			return isNew
+		}
+		s.mutex.Lock()
+		set = set.slot.tables
+		s.mutex.Unlock()
+	}
+	return false
+}
+
+// findBaseVersion returns the version that the delta of put is based on, or 0 if it names none.
+func (q *query) findBaseVersion(set *tableSet, put protocol.SlotRow) uint64 {
+	if put.BaseSequence == 0 {
+		if put.BaseVersion < put.Position {
+			return put.BaseVersion
+		}
+		return 0
+	}
+	if live := q.findFile(set, put.Key, put.Position-1); live != nil && live.Log == put.Log && live.Sequence == put.BaseSequence {
+		return live.Position
+	}
+	names := [][]byte{appendName(nil, attemptSpace, put.Key), appendName(nil, fileSpace, put.Key)}
+	for _, layer := range set.listLayers(1, put.Position-1) {
+		isPastBase := false
+		for _, name := range names {
+			for found := range q.listVersions(layer, name, put.Position-1) {
+				if row := q.decodeRow(set, put.Key, found); row.Log == put.Log && row.Sequence == put.BaseSequence {
+					return row.Position
+				} else if row.Log == put.Log && row.Sequence < put.BaseSequence {
+					isPastBase = true
+					break
+				}
+			}
+		}
+		if isPastBase || !q.checkContext() {
+			break
+		}
+	}
+	return 0
+}
+
+// link is one version of a chain.
+type link struct {
+	contentValue
+	// source has the content, as the record value encoded. If it is nil, entry is set, and Data is not.
+	source  source
+	encoded []byte
+	entry   change.Entry
+}
+
+// findContent returns the newest table that has q.contentName at version, and the value.
+// previous is the table of the preceding lookup of that name, whose next record is the likeliest.
+func (q *query) findContent(set *tableSet, version uint64, previous source) (source, []byte) {
+	if table, isTable := previous.(*table); isTable && version >= table.First {
+		if found := q.getCursor(table).next(); found != nil && found.position == version && bytes.Equal(found.name, q.contentName) {
+			return table, found.value
+		}
+	}
+	for _, source := range set.contents {
+		if source.getRange().contains(version) {
+			if found := source.findRecord(q, q.contentName, version); found.position == version {
+				return source, found.value
+			}
+		}
+	}
+	return nil, nil
+}
+
+// listChain yields the put of path at version and then its bases, as far as they exist. A link is valid until the next.
+func (q *query) listChain(set *tableSet, path string, version uint64) iter.Seq[*link] {
+	return func(yield func(*link) bool) {
+		q.contentName = appendName(q.contentName[:0], contentSpace, path)
+		for q.link = (link{}); version != 0 && q.loadLink(set, path, version) && yield(&q.link); {
+			version = q.link.baseVersion
+		}
+	}
+}
+
+// loadContent sets q.link to the content of q.contentName at version, and reports whether that is stored.
+func (q *query) loadContent(set *tableSet, version uint64) bool {
+	link := &q.link
+	if link.source, link.encoded = q.findContent(set, version, link.source); link.source == nil {
+		return false
+	}
+	if codec.Decode(link.encoded, &link.contentValue) != nil || link.baseVersion >= version {
+		q.reportDamage(set, fmt.Errorf("the content of %q at version %d is malformed", q.contentName[1:], version))
+	}
+	return q.err == nil
+}
+
+// loadLink sets q.link, and reports whether the put exists.
+func (q *query) loadLink(set *tableSet, path string, version uint64) bool {
+	link := &q.link
+	if q.loadContent(set, version) && (link.Encoding != change.EncodingBaseDelta || link.baseVersion != 0) {
+		return true
+	}
+	row := q.findPut(set, path, version)
+	if row == nil {
+		return false
+	}
+	if link.source == nil {
+		link.entry, link.contentValue = row.GetEntry(), contentValue{hashPrefix: [hashPrefixBytes]byte(row.SHA256[:])}
+		if row.Size > 0 {
+			link.Encoding = row.Locator.Encoding
+		}
+	}
+	if link.Encoding == change.EncodingBaseDelta {
+		link.baseVersion = q.findBaseVersion(set, *row)
+	}
+	return q.checkContext()
+}
+
+// addContent reads the chain of the last file of list, and has it shortened if it is too long.
+func (q *query) addContent(list *fileList, set *tableSet, cached change.Hash) {
+	missingCount := len(list.missing)
+	q.readChain(list, set, cached)
+	if file := &list.files[len(list.files)-1]; !file.UsesCached && content.IsChainTooLong(file.Parts) {
+		q.store.shortener.reportLongChain(&file.Entry, len(list.missing) > missingCount)
+	}
+}
+
+// readChain sets the parts of the last file of list, back to a whole copy or to the version with the hash cached.
+func (q *query) readChain(list *fileList, set *tableSet, cached change.Hash) {
+	fileIndex, missingCount, hasCached := len(list.files)-1, len(list.missing), cached != change.Hash{}
+	file := &list.files[fileIndex]
+	if file.UsesCached = hasCached && file.SHA256 == cached; file.UsesCached || file.Size == 0 {
+		return
+	}
+	for link := range q.listChain(set, file.Path, file.Version) {
+		if file.UsesCached = hasCached && link.hashPrefix == [hashPrefixBytes]byte(cached[:]); file.UsesCached {
+			break
+		}
+		part := link.Part
+		if _, isOnDisk := link.source.(*table); isOnDisk {
+			part.Data = q.arena.clone(part.Data)
+		} else if link.source == nil && link.entry.Size > 0 {
+			list.missing = append(list.missing, Missing{fileIndex, len(q.parts), link.entry})
+			q.pageBytes += int(link.entry.Locator.Length)
+		}
+		q.parts = append(q.parts, part)
+		q.pageBytes += len(part.Data)
+	}
+	file.Parts = append(file.Parts, q.parts...)
+	q.parts = slices.Delete(q.parts, 0, len(q.parts))
+	slices.Reverse(file.Parts)
+	missing := list.missing[missingCount:]
+	slices.Reverse(missing)
+	for index := range missing {
+		missing[index].Part = len(file.Parts) - 1 - missing[index].Part
+	}
+}

@@ -1,0 +1,125 @@
+package slotstore
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// entryOverheadBytes estimates an encoded entry without its path.
+const entryOverheadBytes = 64
+
+// Missing says that Files[File].Parts[Part] is an empty placeholder for the put Entry.
+// The caller fetches it from the logs, fills it in, and passes it to AddContent.
+type Missing struct {
+	File, Part int
+	Entry      change.Entry
+}
+
+// fileList is the result of a query for files. The data of its parts may be shared with the store, and must not be modified.
+type fileList struct {
+	files   []protocol.StoredFile
+	missing []Missing
+}
+
+func (q *query) addEntry(list *fileList, entry change.Entry) {
+	list.files = append(list.files, protocol.StoredFile{Entry: entry})
+	q.pageBytes += len(entry.Path) + entryOverheadBytes
+}
+
+// ReadFiles returns the results of the first queries at position: at least one, and all of them without withContent.
+func (s *Store) ReadFiles(
+	ctx context.Context, position uint64, queries []protocol.FileQuery, withContent bool,
+) ([]protocol.StoredFile, []Missing, error) {
+	q := s.newQuery(ctx)
+	defer q.close()
+	list := fileList{files: make([]protocol.StoredFile, 0, len(queries))}
+	for index := range queries {
+		file := &queries[index]
+		set, err := q.acquireSlot(cluster.GetPathSlot(file.Path), position)
+		if err != nil {
+			return nil, nil, err
+		}
+		var row *protocol.SlotRow
+		if file.Version == 0 {
+			row = q.findFile(set, file.Path, position)
+		} else if file.Version <= position {
+			row = q.findPut(set, file.Path, file.Version)
+		}
+		if row == nil {
+			q.addEntry(&list, change.Entry{Path: file.Path})
+		} else if q.addEntry(&list, row.GetEntry()); withContent {
+			q.addContent(&list, set, file.CachedSHA256)
+		}
+		if q.err != nil || withContent && q.isPageFull() {
+			break
+		}
+	}
+	if q.err != nil {
+		return nil, nil, q.err
+	}
+	return list.files, list.missing, nil
+}
+
+// ReadTree returns one page of a subtree. It merges the request's slots in byte order.
+func (s *Store) ReadTree(ctx context.Context, request *protocol.ReadTree) (*protocol.TreePage, []Missing, error) {
+	q := s.newQuery(ctx)
+	defer q.close()
+	if err := q.acquireSlots(request.Slots, request.Position); err != nil {
+		return nil, nil, err
+	}
+	files, directories := q.newScan(fileSpace, request.Prefix, request.After), q.newScan(directorySpace, request.Prefix, request.After)
+	for id := range request.Slots.All() {
+		sources := q.sets[id].listStateSources(request.Position)
+		if files.addSources(q.sets[id], positionRange{1, request.Position}, sources...); request.OnlyChildren {
+			directories.addSources(q.sets[id], positionRange{1, request.Position}, sources...)
+		}
+	}
+	var list fileList
+	page := &protocol.TreePage{}
+	for path := ""; ; {
+		if request.OnlyChildren {
+			files.skipDescendants()
+			directories.skipDescendants()
+		}
+		file, directory := files.getFirst(), directories.getFirst()
+		if file == nil && directory == nil {
+			break
+		}
+		if path != "" && q.isPageFull() {
+			page.After = path
+			break
+		}
+		// A path may have rows in both scans, of which at most one is live. No page ends between them.
+		if file != nil && directory != nil {
+			if order := bytes.Compare(file.current.name[1:], directory.current.name[1:]); order < 0 {
+				directory = nil
+			} else if order > 0 {
+				file = nil
+			}
+		}
+		if directory != nil {
+			if path = string(directory.current.name[1:]); !directory.current.isRemoval() {
+				page.Directories = append(page.Directories, path)
+				q.pageBytes += len(path)
+			}
+			directories.skipName()
+		}
+		if file != nil {
+			if path = string(file.current.name[1:]); !file.current.isRemoval() {
+				if q.addEntry(&list, q.decodeRow(file.set, path, file.current).GetEntry()); request.WithContent {
+					q.addContent(&list, file.set, change.Hash{})
+				}
+			}
+			files.skipName()
+		}
+	}
+	if q.err != nil {
+		return nil, nil, q.err
+	}
+	page.Files = list.files
+	return page, list.missing, nil
+}

@@ -1,0 +1,157 @@
+package slotstore
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/platform/disk"
+	"github.com/civet-labs/cutlog/internal/platform/wakeup"
+)
+
+const (
+	// flushInterval bounds the feed and the content that a restart must fetch again.
+	flushInterval = 30 * time.Second
+	// pollInterval is how often Run checks the ages of the slots and the free space, and retries after an error.
+	pollInterval = time.Second
+)
+
+// isLayerSize reports whether rows, which take about twice as much space in memory as on disk, fill a layer.
+func (s *Store) isLayerSize(rows *memoryTable) bool {
+	return uint64(rows.byteCount.Load()) >= 2*s.limits.layerBytes
+}
+
+func (s *Store) needsMemory() bool { return s.memoryTableBytes.Load() > s.limits.memoryTableBytes/2 }
+
+func (s *Store) checkMemory() {
+	if s.needsMemory() {
+		wakeup.Notify(s.flushSignal)
+	}
+}
+
+// hasSlack reports whether flushes keep up.
+func (s *Store) hasSlack() bool { return s.memoryTableBytes.Load() < s.limits.memoryTableBytes/8*5 }
+
+// repeatWork calls work after each signal and each pollInterval, and logs the first of consecutive errors.
+func (s *Store) repeatWork(ctx context.Context, signal <-chan struct{}, work func(*pacer) error) {
+	ticker := time.NewTicker(pollInterval)
+	defer ticker.Stop()
+	for activeSignal := signal; ; {
+		select {
+		case <-activeSignal:
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		if err := work(newPacer(ctx, s.hasSlack)); err == nil {
+			activeSignal = signal
+		} else if activeSignal != nil && ctx.Err() == nil {
+			s.options.Logger.Error("writing the slots failed, and will be retried", "directory", s.files.path, "error", err)
+			activeSignal = nil
+		}
+	}
+}
+
+func (s *Store) runFlushes(ctx context.Context) {
+	s.repeatWork(ctx, s.flushSignal, func(pacer *pacer) (err error) {
+		s.evictContent()
+		for start := time.Now(); err == nil && time.Since(start) < pollInterval; {
+			slot := s.selectFlush()
+			if slot == nil {
+				break
+			}
+			err = s.flushSlot(pacer, slot)
+		}
+		return errors.Join(err, s.commitManifest())
+	})
+}
+
+// selectFlush returns the largest slot that should be flushed, or nil.
+func (s *Store) selectFlush() (selected *slot) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	selectedBytes, now := int64(-1), time.Now()
+	for id := range s.held.All() {
+		slot := s.slots[id]
+		var byteCount int64
+		for index, rows := range slot.tables.memoryRows {
+			byteCount += rows.byteCount.Load() + slot.tables.memoryContent[index].byteCount.Load()
+		}
+		isOld := now.Sub(slot.flushTime) >= flushInterval && (byteCount > 0 || slot.head != slot.tables.flushedHead)
+		isLarge := s.needsMemory() && byteCount > 0 || s.isLayerSize(slot.tables.memoryRows[0])
+		if (isOld || isLarge) && byteCount > selectedBytes {
+			selected, selectedBytes = slot, byteCount
+		}
+	}
+	return selected
+}
+
+// flushSlot writes a slot's memory tables as layers. After a failure they stay frozen, and the next call writes them first.
+func (s *Store) flushSlot(pacer *pacer, slot *slot) error {
+	slot.flushMutex.Lock()
+	defer slot.flushMutex.Unlock()
+	for {
+		set, isRetry := s.freezeMemoryTables(slot)
+		if set == nil {
+			return nil
+		}
+		if err := s.writeFrozenTables(pacer, set); err != nil || !isRetry {
+			return err
+		}
+	}
+}
+
+func (s *Store) freezeMemoryTables(slot *slot) (_ *tableSet, wereFrozen bool) {
+	s.appendMutex.Lock()
+	defer s.appendMutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if slot.tables == nil || len(slot.tables.memoryRows) > 1 {
+		return slot.tables, true
+	}
+	slot.frozenHead = slot.head
+	slot.tables.memoryContent[0].freeze()
+	s.editTables(slot, nil, s.addMemoryTables)
+	return slot.tables, false
+}
+
+func (s *Store) writeFrozenTables(pacer *pacer, set *tableSet) error {
+	slot, rows, parts := set.slot, set.memoryRows[1], set.memoryContent[1]
+	var added []*table
+	write := func(kind tableKind, memory *memoryTable) error {
+		if memory.byteCount.Load() == 0 {
+			return nil
+		}
+		table, err := s.files.writeTable(pacer, slot.id, kind, slot.frozenHead.Position, func(yield func(*record) bool) {
+			cursor := memory.openCursor(nil)
+			for found := cursor.seek([]byte{0}, 0); found != nil && yield(found); {
+				found = cursor.next()
+			}
+		})
+		if err == nil {
+			added = append(added, table)
+		}
+		return err
+	}
+	if err := write(rowLayer, rows); err != nil {
+		return err
+	}
+	// Content for which the disk has no room is discarded.
+	if s.files.hasRoomForContent(uint64(parts.byteCount.Load())) {
+		if err := write(contentLayer, parts); err != nil && !disk.IsFullError(err) {
+			s.files.scheduleRemoval(added...)
+			return err
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.editTables(slot, added, func(next *tableSet) {
+		next.memoryRows, next.memoryContent = slices.Clone(next.memoryRows[:1]), slices.Clone(next.memoryContent[:1])
+		next.flushedHead, slot.flushTime = slot.frozenHead, time.Now()
+		rows.releaseBudget()
+		parts.releaseBudget()
+	})
+	wakeup.Notify(s.compactionSignal)
+	return nil
+}

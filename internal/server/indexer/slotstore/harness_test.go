@@ -1,0 +1,219 @@
+package slotstore
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+const testDirectory = "/slots"
+
+// With these limits a short history has many layers, snapshots and pages.
+var testLimits = limits{memoryTableBytes: 8 << 20, layerBytes: 16 << 10, minSnapshotIntervalBytes: 2 << 10, openTableCount: 8, pageBytes: 2000}
+
+// testFS has a capacity, counts the tables that are open for reading, and fails the writes that failWrite selects.
+type testFS struct {
+	vfs.FS
+	memory                   *vfs.MemFS
+	capacityBytes, openCount atomic.Int64
+	failWrite                atomic.Pointer[func() error]
+}
+
+func newTestFS(memory *vfs.MemFS) *testFS {
+	result := &testFS{memory: memory}
+	result.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if fail := result.failWrite.Load(); fail != nil && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpRemove {
+			return (*fail)()
+		}
+		return nil
+	}))
+	return result
+}
+
+func (f *testFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	freeBytes := f.capacityBytes.Load()
+	if freeBytes == 0 {
+		return vfs.DiskUsage{}, vfs.ErrUnsupported
+	}
+	names, err := f.List(testDirectory)
+	for _, name := range names {
+		if info, err := f.Stat(f.PathJoin(testDirectory, name)); err == nil {
+			freeBytes -= info.Size()
+		}
+	}
+	return vfs.DiskUsage{AvailBytes: uint64(max(freeBytes, 0))}, err
+}
+
+func (f *testFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	f.openCount.Add(1)
+	return countedFile{file, &f.openCount}, nil
+}
+
+type countedFile struct {
+	vfs.File
+	openCount *atomic.Int64
+}
+
+func (f countedFile) Close() error {
+	f.openCount.Add(-1)
+	return f.File.Close()
+}
+
+// harness feeds a model's history to a store.
+type harness struct {
+	checker
+	disk   *testFS
+	limits limits
+}
+
+func generateModel(seed uint64, changeCount int) *model {
+	m := newModel(seed)
+	for range changeCount {
+		m.addChange()
+	}
+	return m
+}
+
+func newHarness(t testing.TB, m *model) *harness {
+	h := &harness{checker: checker{t: t, model: m, random: m.random}, disk: newTestFS(vfs.NewCrashableMem()), limits: testLimits}
+	for _, directory := range append([]string{"x", "a/x"}, testDirectories...) {
+		h.slots.Add(cluster.GetDirectorySlot(directory))
+	}
+	for _, row := range m.rows {
+		h.slots.Add(row.GetSlot())
+	}
+	h.open()
+	t.Cleanup(func() { h.store.Close() })
+	return h
+}
+
+func (h *harness) getOptions() Options {
+	return Options{FS: h.disk, Directory: testDirectory, Logger: slog.New(slog.DiscardHandler), MemoryBytes: 1 << 20}
+}
+
+// open returns the slots that the store had, and creates the others.
+func (h *harness) open() cluster.SlotSet {
+	store, err := openWithLimits(h.getOptions(), h.limits)
+	require.NoError(h.t, err)
+	recovered := store.GetSlots()
+	for slot := range h.slots.All() {
+		if !recovered.Contains(slot) {
+			store.Create(slot)
+		}
+		head := store.GetHead(slot)
+		require.Equal(h.t, makeHead(head.Position), head)
+		h.head = min(h.head, head.Position)
+	}
+	h.store = store
+	return recovered
+}
+
+// close checks that the store leaves no descriptor, no memory table and no obsolete file.
+func (h *harness) close() {
+	require.NoError(h.t, h.store.Close())
+	require.Zero(h.t, h.disk.openCount.Load())
+	require.Zero(h.t, h.store.GetStatistics().MemoryTableBytes)
+	names, err := h.disk.List(testDirectory)
+	require.NoError(h.t, err)
+	require.Len(h.t, names, len(h.listTables())+1)
+}
+
+func (h *harness) listTables() (tables tableList) {
+	for _, slot := range h.store.listSlots() {
+		tables = append(tables, slot.tables.tables...)
+	}
+	return tables
+}
+
+// appendThrough brings all slots to position, and adds contentPercent of the new content, out of order.
+func (h *harness) appendThrough(position uint64, contentPercent int) {
+	h.head = min(position, h.model.position)
+	var puts []*modelRow
+	for slot := range h.slots.All() {
+		after := h.store.GetHead(slot).Position
+		if after >= h.head {
+			continue
+		}
+		var rows []protocol.SlotRow
+		for _, row := range h.model.listRows(after, h.head) {
+			if row.GetSlot() != slot {
+				continue
+			}
+			if rows = append(rows, row.SlotRow); row.Kind == protocol.PutRow && h.random.IntN(100) < contentPercent {
+				puts = append(puts, row)
+			}
+		}
+		h.store.Append(cluster.NewSlotSet(slot), makeHead(h.head), rows)
+	}
+	for _, index := range h.random.Perm(len(puts)) {
+		h.store.AddContent(puts[index].Key, puts[index].Position, puts[index].part)
+	}
+}
+
+func (h *harness) flushSlots(slots cluster.SlotSet) (err error) {
+	for slot := range slots.All() {
+		err = errors.Join(err, h.store.flushSlot(newPacer(h.t.Context(), nil), h.store.slots[slot]))
+	}
+	return err
+}
+
+// writeHistory appends the rest of the model with all content, flushing and compacting after each step positions.
+func (h *harness) writeHistory(step uint64) {
+	for h.head < h.model.position {
+		h.appendThrough(h.head+step, 100)
+		require.NoError(h.t, errors.Join(h.flushSlots(h.slots), h.store.compactSlots(newPacer(h.t.Context(), nil)), h.store.commitManifest()))
+		h.removeObsoleteTables()
+	}
+}
+
+func (h *harness) removeObsoleteTables() {
+	for h.store.files.removeNextTable() > 0 {
+	}
+}
+
+func (h *harness) shortenChains() {
+	for shortener := h.store.shortener; len(shortener.requests)+len(shortener.retries) > 0; {
+		queue := shortener.requests
+		if len(queue) == 0 {
+			queue = shortener.retries
+		}
+		shortener.shortenChain(h.t.Context(), <-queue)
+	}
+}
+
+func (h *harness) checkManyQueries() {
+	for range 30 {
+		require.NoError(h.t, h.checkQueries())
+	}
+}
+
+// startStore runs the background work until stop is called.
+func startStore(t testing.TB, store *Store) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { assert.NoError(t, store.Run(ctx)) })
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+func waitUntil(t testing.TB, condition func() bool) {
+	require.Eventually(t, condition, time.Minute, time.Millisecond)
+}

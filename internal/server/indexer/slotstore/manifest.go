@@ -1,0 +1,225 @@
+package slotstore
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/platform/disk"
+)
+
+const (
+	formatVersion = 1
+	manifestName  = "MANIFEST"
+	checksumBytes = 8
+)
+
+// ErrUnknownFormat means that another release wrote the files. Unlike damage, it is no reason to delete them.
+var ErrUnknownFormat = errors.New("unknown slot format")
+
+type tableKind uint8
+
+const (
+	// A rowLayer has all rows in its range.
+	rowLayer tableKind = iota
+	// A rowSnapshot has the last row of each file, directory and agent that exists at Through.
+	rowSnapshot
+	// A contentLayer has the content that arrived, for any position, until the head was Through.
+	contentLayer
+	// A contentSnapshot has the chains of the files that exist at Through.
+	contentSnapshot
+)
+
+func (k tableKind) isContent() bool { return k >= contentLayer }
+
+type tableMetadata struct {
+	Kind tableKind
+	positionRange
+	Number, Size, RecordCount uint64
+	// Checksum is the XXH64 of the file.
+	Checksum uint64
+}
+
+// Code implements codec.Value.
+func (m *tableMetadata) Code(c *codec.Coder) {
+	if codec.Uint(c, &m.Kind); m.Kind > contentSnapshot {
+		c.Fail("table has kind %d", m.Kind)
+	}
+	for _, field := range []*uint64{&m.First, &m.Through, &m.Number, &m.Size, &m.RecordCount, &m.Checksum} {
+		codec.Uint(c, field)
+	}
+}
+
+type slotManifest struct {
+	Slot cluster.Slot
+	Head change.Head
+	// Tables is ordered oldest first.
+	Tables []tableMetadata
+}
+
+// Code implements codec.Value.
+func (m *slotManifest) Code(c *codec.Coder) {
+	m.Slot.Code(c)
+	m.Head.Code(c)
+	codec.Values(c, &m.Tables)
+}
+
+func makeSlotManifest(id cluster.Slot, head change.Head, tables []*table) slotManifest {
+	result := slotManifest{id, head, make([]tableMetadata, 0, len(tables))}
+	for _, table := range slices.Backward(tables) {
+		result.Tables = append(result.Tables, table.tableMetadata)
+	}
+	return result
+}
+
+type manifest []slotManifest
+
+// Code implements codec.Value.
+func (m *manifest) Code(c *codec.Coder) { codec.Values(c, (*[]slotManifest)(m)) }
+
+func encodeManifest(m manifest) []byte {
+	data := codec.Append([]byte{formatVersion}, &m)
+	return binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data))
+}
+
+func decodeManifest(data []byte) (manifest, error) {
+	length := len(data) - checksumBytes
+	if length < 1 || xxhash.Sum64(data[:length]) != binary.LittleEndian.Uint64(data[length:]) {
+		return nil, fmt.Errorf("%w: the manifest does not match its checksum", codec.ErrMalformed)
+	}
+	if data[0] != formatVersion {
+		return nil, fmt.Errorf("%w: version is %d, expected %d", ErrUnknownFormat, data[0], formatVersion)
+	}
+	var decoded manifest
+	if err := codec.Decode(data[1:length], &decoded); err != nil {
+		return nil, err
+	}
+	return decoded, nil
+}
+
+// commitManifest makes the flushed state of all slots durable.
+func (s *Store) commitManifest() error {
+	s.manifestMutex.Lock()
+	defer s.manifestMutex.Unlock()
+	next, isStale := s.prepareManifest()
+	if !isStale {
+		return nil
+	}
+	err := disk.SyncDirectory(s.files.fs, s.files.path)
+	if err == nil {
+		err = disk.ReplaceFile(s.files.fs, s.files.fs.PathJoin(s.files.path, manifestName), encodeManifest(next))
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err != nil {
+		// Either manifest may be on disk, so the tables of both stay.
+		s.isManifestStale = true
+		return err
+	}
+	s.manifestTables = slices.DeleteFunc(s.manifestTables, func(table *table) bool {
+		isUnlisted := table.manifestNumber != s.manifestNumber
+		if isUnlisted {
+			table.manifestNumber = 0
+			s.releaseTables(tableList{table})
+		}
+		return isUnlisted
+	})
+	return nil
+}
+
+// prepareManifest references only row tables. Content must be removable when the disk is too full for a manifest.
+func (s *Store) prepareManifest() (next manifest, isStale bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isManifestStale {
+		return nil, false
+	}
+	s.isManifestStale = false
+	s.manifestNumber++
+	for id := range s.held.Subtract(s.damaged).All() {
+		slot := s.slots[id]
+		next = append(next, makeSlotManifest(id, slot.tables.flushedHead, slot.tables.tables))
+		for _, table := range slot.tables.tables {
+			if !table.Kind.isContent() && table.manifestNumber == 0 {
+				table.referenceCount++
+				s.manifestTables = append(s.manifestTables, table)
+			}
+			table.manifestNumber = s.manifestNumber
+		}
+	}
+	return next, true
+}
+
+func (d *directory) readManifest() (manifest, error) {
+	file, err := d.fs.Open(d.fs.PathJoin(d.path, manifestName))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(file)
+	if err != nil {
+		return nil, err
+	}
+	return decodeManifest(data)
+}
+
+// recoverSlots installs the slots of the manifest, and deletes all other tables.
+func (s *Store) recoverSlots() error {
+	d := s.files
+	stored, err := d.readManifest()
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		if err := errors.Join(d.fs.MkdirAll(d.path, 0o755), disk.SyncDirectory(d.fs, d.fs.PathDir(d.path))); err != nil {
+			return err
+		}
+	case errors.Is(err, codec.ErrMalformed):
+		d.logger.Error("the manifest is damaged, so all slots are deleted", "directory", d.path, "error", err)
+		s.isManifestStale = true
+	case errors.Is(err, ErrUnknownFormat):
+		return fmt.Errorf("%w; delete that directory to rebuild the slots", err)
+	case err != nil:
+		return err
+	}
+	isNeeded := map[string]bool{}
+	for _, slot := range stored {
+		var tables []*table
+		var damage error
+		for _, metadata := range slot.Tables {
+			d.lastNumber.Store(max(d.lastNumber.Load(), metadata.Number))
+			if err := d.checkSize(metadata); err == nil {
+				tables, isNeeded[d.getTablePath(metadata.Number)] = append(tables, d.addTable(slot.Slot, metadata)), true
+			} else if !metadata.Kind.isContent() {
+				damage = err
+			}
+		}
+		if s.installSlot(slot.Slot, slot.Head, tables); damage != nil {
+			d.logger.Error("a damaged slot is deleted", "slot", slot.Slot, "error", damage)
+			s.removeSlot(slot.Slot)
+		}
+	}
+	names, err := d.fs.List(d.path)
+	for _, name := range names {
+		if path := d.fs.PathJoin(d.path, name); strings.HasSuffix(name, tableExtension) && !isNeeded[path] {
+			d.removeFile(path)
+		}
+	}
+	return err
+}
+
+func (d *directory) checkSize(metadata tableMetadata) error {
+	path := d.getTablePath(metadata.Number)
+	info, err := d.fs.Stat(path)
+	if err == nil && uint64(info.Size()) != metadata.Size {
+		return fmt.Errorf("%s has %d bytes, expected %d", path, info.Size(), metadata.Size)
+	}
+	return err
+}

@@ -1,0 +1,143 @@
+package slotstore
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+const (
+	maxPagePositionCount = 8192
+	// A superset has at most maxSupersetFactor positions for each match.
+	maxSupersetFactor = 8
+)
+
+// positionCollector keeps the first positions of a query. It works with distances
+// from the query's first position, so that both directions are ascending.
+type positionCollector struct {
+	*protocol.PositionQuery
+	limit     int
+	distances []uint64
+	// The page covers the distances below end.
+	end uint64
+}
+
+// getDistance returns the least distance of a range that overlaps the query's.
+func (c *positionCollector) getDistance(positions positionRange) uint64 {
+	if c.NewestFirst {
+		return c.To - min(positions.Through, c.To)
+	}
+	return max(positions.First, c.From) - c.From
+}
+
+func (c *positionCollector) getPosition(distance uint64) uint64 {
+	if c.NewestFirst {
+		return c.To - distance
+	}
+	return c.From + distance
+}
+
+// getRange returns the positions that the page covers.
+func (c *positionCollector) getRange() positionRange {
+	first, last := c.getPosition(0), c.getPosition(c.end-1)
+	return positionRange{min(first, last), max(first, last)}
+}
+
+func (c *positionCollector) addPosition(position uint64) {
+	if c.getRange().contains(position) {
+		if c.distances = append(c.distances, c.getDistance(positionRange{position, position})); len(c.distances) >= 2*c.limit {
+			c.applyLimit()
+		}
+	}
+}
+
+func (c *positionCollector) applyLimit() {
+	slices.Sort(c.distances)
+	if c.distances = slices.Compact(c.distances); len(c.distances) >= c.limit {
+		c.distances, c.end = c.distances[:c.limit], c.distances[c.limit-1]+1
+	}
+}
+
+// ReadPositions returns one page of positions. With a Prefix whose matches are dense, it may return a superset.
+func (s *Store) ReadPositions(ctx context.Context, request *protocol.ReadPositions) (*protocol.PositionPage, error) {
+	q := s.newQuery(ctx)
+	defer q.close()
+	if err := q.acquireSlots(request.Slots, request.To); err != nil {
+		return nil, err
+	}
+	c := &positionCollector{PositionQuery: &request.PositionQuery}
+	c.limit = int(min(cmp.Or(request.Limit, maxPagePositionCount), maxPagePositionCount))
+	if request.From <= request.To {
+		c.end = request.To - request.From + 1
+		q.collectPositions(c)
+	}
+	if q.err != nil {
+		return nil, q.err
+	}
+	page := &protocol.PositionPage{Next: c.getPosition(c.end)}
+	for _, distance := range c.distances {
+		if distance < c.end {
+			page.Positions = append(page.Positions, c.getPosition(distance))
+		}
+	}
+	return page, nil
+}
+
+// collectPositions reads the layers of all slots, nearest first, until the remaining ones are beyond the page.
+func (q *query) collectPositions(c *positionCollector) {
+	var layers []source
+	for id := range q.acquired.All() {
+		layers = append(layers, q.sets[id].listLayers(c.From, c.To)...)
+	}
+	slices.SortFunc(layers, func(a, b source) int { return cmp.Compare(c.getDistance(a.getRange()), c.getDistance(b.getRange())) })
+	// The next page reads one layer of each slot again, so this one reads at least two.
+	minLayerCount := 2 * q.acquired.Len()
+	for index, layer := range layers {
+		distance, isLate := c.getDistance(layer.getRange()), q.isPastDeadline()
+		switch {
+		case distance >= c.end || q.err != nil:
+			return
+		case isLate && distance > 0 && index >= minLayerCount:
+			c.end = distance
+			return
+		case isLate && c.Prefix != "" && c.end <= maxSupersetFactor*uint64(len(c.distances)):
+			c.distances, c.end = c.distances[:0], min(c.end, uint64(c.limit))
+			for distance := range c.end {
+				c.distances = append(c.distances, distance)
+			}
+			return
+		case c.Agent != "":
+			q.collectName(c, layer, appendName(nil, receiptSpace, c.Agent))
+		case c.Path != "":
+			if q.collectName(c, layer, appendName(nil, fileSpace, c.Path)); !c.OnlyDeletions {
+				q.collectName(c, layer, appendName(nil, attemptSpace, c.Path))
+			}
+		default:
+			q.collectPrefix(c, layer, makeDirectoryPrefix(fileSpace, c.Prefix))
+			q.collectPrefix(c, layer, makeDirectoryPrefix(attemptSpace, c.Prefix))
+		}
+		c.applyLimit()
+	}
+}
+
+func (q *query) collectName(c *positionCollector, layer source, name []byte) {
+	for found := range q.listVersions(layer, name, c.getRange().Through) {
+		if found.position < c.getRange().First {
+			return
+		}
+		if !c.OnlyDeletions || found.isRemoval() {
+			c.addPosition(found.position)
+		}
+	}
+}
+
+func (q *query) collectPrefix(c *positionCollector, layer source, prefix []byte) {
+	cursor := layer.openCursor(q)
+	defer cursor.close()
+	for found := cursor.seek(prefix, 0); found != nil && bytes.HasPrefix(found.name, prefix); found = cursor.next() {
+		c.addPosition(found.position)
+	}
+}

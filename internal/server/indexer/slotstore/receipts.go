@@ -1,0 +1,62 @@
+package slotstore
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// maxSkippedReceiptCount receipts are read in less time than one more step of a binary search takes.
+const maxSkippedReceiptCount = 64
+
+// ReadReceipts returns a run of receipts for each cursor.
+func (s *Store) ReadReceipts(ctx context.Context, request *protocol.ReadReceipts) (*protocol.Receipts, error) {
+	q := s.newQuery(ctx)
+	defer q.close()
+	response := &protocol.Receipts{Runs: make([][]protocol.StoredReceipt, len(request.Cursors))}
+	for index, cursor := range request.Cursors {
+		set, err := q.acquireSlot(cluster.GetAgentSlot(cursor.Agent), request.Position)
+		if err != nil {
+			return nil, err
+		}
+		if response.Runs[index] = q.readReceipts(set, cursor, request.Position); !q.checkContext() {
+			return nil, q.err
+		}
+	}
+	return response, nil
+}
+
+// readReceipts relies on an agent's sequences being consecutive, and ascending with their positions.
+func (q *query) readReceipts(set *tableSet, cursor protocol.ReceiptCursor, position uint64) []protocol.StoredReceipt {
+	row := q.findLastRow(set, receiptSpace, cursor.Agent, position)
+	if row == nil || row.Sequence < cursor.Next || cursor.Next == 0 || cursor.Limit == 0 {
+		return nil
+	}
+	receipts := make([]protocol.StoredReceipt, min(row.Sequence-cursor.Next+1, uint64(cursor.Limit)))
+	lastSequence := cursor.Next + uint64(len(receipts)) - 1
+	// The position of lastSequence is above low, and at most high, which is that of highSequence.
+	low, high, highSequence := uint64(0), row.Position, row.Sequence
+	for highSequence-lastSequence > maxSkippedReceiptCount && high-low > 1 && q.err == nil {
+		middle := low + (high-low)/2
+		if row := q.findLastRow(set, receiptSpace, cursor.Agent, middle); row != nil && row.Sequence >= lastSequence {
+			high, highSequence = row.Position, row.Sequence
+		} else {
+			low = middle
+		}
+	}
+	name, expected := appendName(nil, receiptSpace, cursor.Agent), lastSequence
+	for _, layer := range set.listLayers(1, high) {
+		for found := range q.listVersions(layer, name, high) {
+			if row := q.decodeRow(set, cursor.Agent, found); row.Sequence == expected {
+				receipts[expected-cursor.Next] = protocol.StoredReceipt{Position: row.Position, Status: row.Status}
+				if expected--; expected < cursor.Next {
+					return receipts
+				}
+			}
+		}
+	}
+	q.reportDamage(set, fmt.Errorf("agent %q has no receipt for sequence %d", cursor.Agent, expected))
+	return nil
+}

@@ -1,0 +1,216 @@
+package slotstore
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+)
+
+// A table's last key holds a Bloom filter: of the names of rows, or of the whole keys of
+// content. Unlike the sstable's own filter, it can be probed without creating an iterator.
+const filterPolicy = bloom.FilterPolicy(12)
+
+var filterKey = []byte{0xff}
+
+// table is an immutable sstable. Its file is opened on demand, and may be closed under a cursor.
+type table struct {
+	tableMetadata
+	directory *directory
+	slot      cluster.Slot
+	// referenceCount counts table sets and manifests. Store.mutex guards it.
+	referenceCount int
+	// manifestNumber is that of the last manifest that names the table, or 0. Store.manifestMutex guards it.
+	manifestNumber uint64
+	// isDamaged makes the queries that still hold an evicted content table skip it.
+	isDamaged atomic.Bool
+
+	reader    atomic.Pointer[tableReader]
+	fileMutex sync.RWMutex
+	file      vfs.File
+}
+
+// tableReader holds only memory, and needs no closing.
+type tableReader struct {
+	*sstable.Reader
+	filter []byte
+}
+
+func (t *table) getRange() positionRange { return t.positionRange }
+
+// setNumber assigns to a field whose type Pebble does not export.
+func setNumber[T ~uint64](field *T, number uint64) { *field = T(number) }
+
+func (t *table) makeReaderOptions() sstable.ReaderOptions {
+	options := t.directory.rowOptions
+	if t.Kind.isContent() {
+		options = t.directory.contentOptions
+	}
+	setNumber(&options.CacheOpts.FileNum, t.Number)
+	return options
+}
+
+func (t *table) loadReader() (*tableReader, error) {
+	if reader := t.reader.Load(); reader != nil {
+		return reader, nil
+	}
+	reader, err := sstable.NewReader(context.Background(), tableReadable{t}, t.makeReaderOptions())
+	if err != nil {
+		return nil, err
+	}
+	iterator, err := reader.NewPointIter(context.Background(), sstable.IterOptions{})
+	if err != nil {
+		return nil, err
+	}
+	defer iterator.Close()
+	pair := iterator.SeekGE(filterKey, 0)
+	if pair == nil {
+		return nil, cmp.Or(iterator.Error(), errors.New("the table has no filter"))
+	}
+	loaded := &tableReader{reader, bytes.Clone(pair.InPlaceValue())}
+	t.reader.Store(loaded)
+	return loaded, nil
+}
+
+// ReadAt implements io.ReaderAt.
+func (t *table) ReadAt(buffer []byte, offset int64) (int, error) {
+	t.fileMutex.RLock()
+	if t.file != nil {
+		defer t.fileMutex.RUnlock()
+		return t.file.ReadAt(buffer, offset)
+	}
+	t.fileMutex.RUnlock()
+	file, err := t.directory.fs.Open(t.directory.getTablePath(t.Number))
+	if err != nil {
+		return 0, err
+	}
+	defer t.directory.trackOpenTable(t)
+	defer t.replaceFile(file)
+	return file.ReadAt(buffer, offset)
+}
+
+func (t *table) replaceFile(file vfs.File) {
+	t.fileMutex.Lock()
+	defer t.fileMutex.Unlock()
+	if t.file != nil {
+		t.file.Close()
+	}
+	t.file = file
+}
+
+func (t *table) closeFile() {
+	t.reader.Store(nil)
+	t.replaceFile(nil)
+}
+
+// tableReadable implements objstorage.Readable.
+type tableReadable struct{ table *table }
+
+func (r tableReadable) ReadAt(_ context.Context, buffer []byte, offset int64) error {
+	if count, err := r.table.ReadAt(buffer, offset); count < len(buffer) {
+		return cmp.Or(err, io.ErrUnexpectedEOF)
+	}
+	return nil
+}
+
+func (r tableReadable) Close() error { return nil }
+
+func (r tableReadable) Size() int64 { return int64(r.table.Size) }
+
+func (r tableReadable) NewReadHandle(objstorage.ReadBeforeSize) objstorage.ReadHandle {
+	return new(objstorage.MakeNoopReadHandle(r))
+}
+
+func (t *table) mayContain(q *query, element []byte) bool {
+	reader, err := t.loadReader()
+	if err != nil {
+		q.reportError(t, err)
+		return false
+	}
+	return filterPolicy.MayContain(sstable.TableFilter, reader.filter, element)
+}
+
+func (t *table) findRecord(q *query, name []byte, position uint64) record {
+	element := name
+	if t.Kind.isContent() {
+		q.key = appendKey(q.key[:0], name, position)
+		element = q.key
+	}
+	if !t.isDamaged.Load() && t.mayContain(q, element) {
+		if found := q.getCursor(t).seek(name, position); found != nil && bytes.Equal(found.name, name) {
+			return *found
+		}
+	}
+	return record{}
+}
+
+func (t *table) openCursor(q *query) cursor { return &tableCursor{table: t, query: q} }
+
+type tableCursor struct {
+	table    *table
+	query    *query
+	iterator sstable.Iterator
+	current  record
+}
+
+func (c *tableCursor) seek(name []byte, position uint64) *record {
+	if c.iterator == nil {
+		reader, err := c.table.loadReader()
+		if err != nil {
+			return c.stop(err)
+		}
+		iterator, err := reader.NewPointIter(context.Background(), sstable.IterOptions{Upper: filterKey})
+		if err != nil {
+			return c.stop(err)
+		}
+		c.iterator = iterator
+	}
+	c.query.key = appendKey(c.query.key[:0], name, position)
+	if pair := c.iterator.SeekGE(c.query.key, 0); pair != nil {
+		return c.setCurrent(pair.K.UserKey, pair.InPlaceValue())
+	}
+	return c.stop(c.iterator.Error())
+}
+
+func (c *tableCursor) next() *record {
+	if pair := c.iterator.Next(); pair != nil {
+		return c.setCurrent(pair.K.UserKey, pair.InPlaceValue())
+	}
+	return c.stop(c.iterator.Error())
+}
+
+func (c *tableCursor) setCurrent(key, value []byte) *record {
+	nameLength := len(key) - keySuffixBytes
+	if nameLength < 1 || len(value) == 0 {
+		return c.stop(fmt.Errorf("a record has a key of %d bytes and a value of %d", len(key), len(value)))
+	}
+	c.current = record{key[:nameLength], ^binary.BigEndian.Uint64(key[nameLength+1:]), value}
+	return &c.current
+}
+
+func (c *tableCursor) stop(err error) *record {
+	if err != nil {
+		c.query.reportError(c.table, err)
+		c.close()
+	}
+	return nil
+}
+
+func (c *tableCursor) close() {
+	if c.iterator != nil {
+		c.iterator.Close()
+		c.iterator = nil
+	}
+}

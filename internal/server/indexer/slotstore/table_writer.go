@@ -1,0 +1,96 @@
+package slotstore
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"io"
+	"iter"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+)
+
+const (
+	rowBlockBytes     = 4 << 10
+	contentBlockBytes = 16 << 10
+	indexBlockBytes   = 32 << 10
+	writeBufferBytes  = 128 << 10
+	// Writing back in small steps keeps the final flush from stalling the disk's other users.
+	writebackBytes = 512 << 10
+)
+
+// createTable makes a durable file of what write writes. It sets Number, Size and Checksum; write may set the other fields.
+func (d *directory) createTable(slot cluster.Slot, metadata *tableMetadata, write func(io.Writer) error) (*table, error) {
+	metadata.Number = d.lastNumber.Add(1)
+	path := d.getTablePath(metadata.Number)
+	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	output := &checksumWriter{file: vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes}), digest: xxhash.New()}
+	buffered := bufio.NewWriterSize(output, writeBufferBytes)
+	if err = write(buffered); err == nil {
+		err = errors.Join(buffered.Flush(), output.file.Sync())
+	}
+	if err = errors.Join(err, output.file.Close()); err != nil {
+		d.removeFile(path)
+		return nil, err
+	}
+	metadata.Size, metadata.Checksum = output.size, output.digest.Sum64()
+	d.writtenBytes.Add(output.size)
+	return d.addTable(slot, *metadata), nil
+}
+
+type checksumWriter struct {
+	file   vfs.File
+	digest *xxhash.Digest
+	size   uint64
+}
+
+func (w *checksumWriter) Write(data []byte) (int, error) {
+	w.size += uint64(len(data))
+	_, _ = w.digest.Write(data) // never fails
+	return w.file.Write(data)
+}
+
+type nopWriteCloser struct{ io.Writer }
+
+func (nopWriteCloser) Close() error { return nil }
+
+// writeTable writes records, which are in order and have positions up to through.
+func (d *directory) writeTable(pacer *pacer, slot cluster.Slot, kind tableKind, through uint64, records iter.Seq[*record]) (*table, error) {
+	options := sstable.WriterOptions{
+		// This is the first format whose footer has a checksum.
+		TableFormat: sstable.TableFormatPebblev6, Compression: sstable.NoCompression, DisableValueBlocks: true,
+		// With the least threshold a large value starts a block, so that reading its neighbor does not load it.
+		BlockSize: rowBlockBytes, BlockSizeThreshold: 1, IndexBlockSize: indexBlockBytes,
+	}
+	if kind.isContent() {
+		options.BlockSize = contentBlockBytes
+	}
+	metadata := &tableMetadata{Kind: kind, positionRange: positionRange{through + 1, through}}
+	return d.createTable(slot, metadata, func(output io.Writer) error {
+		writer := sstable.NewWriter(objstorageprovider.NewRemoteWritable(nopWriteCloser{output}), options)
+		filter := filterPolicy.NewWriter(sstable.TableFilter)
+		var key []byte
+		for record := range records {
+			if key = appendKey(key[:0], record.name, record.position); kind.isContent() {
+				filter.AddKey(key)
+			} else {
+				filter.AddKey(record.name)
+			}
+			metadata.First = min(metadata.First, record.position)
+			metadata.RecordCount++
+			if err := cmp.Or(writer.Set(key, record.value), pacer.addWork(len(key)+len(record.value))); err != nil {
+				writer.Close()
+				return err
+			}
+		}
+		return errors.Join(writer.Set(filterKey, filter.Finish(nil)), writer.Close())
+	})
+}
