@@ -135,6 +135,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/at"
         - $ref: "#/components/parameters/prefix"
+        - $ref: "#/components/parameters/mtime"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200": {$ref: "#/components/responses/Archive"}
@@ -142,7 +143,7 @@ paths:
     post:
       operationId: archiveFiles
       summary: Read the named files, which must all exist, as a tar archive
-      parameters: [{$ref: "#/components/parameters/at"}, {$ref: "#/components/parameters/timeout"}]
+      parameters: [{$ref: "#/components/parameters/at"}, {$ref: "#/components/parameters/mtime"}, {$ref: "#/components/parameters/timeout"}]
       requestBody:
         required: true
         content:
@@ -367,6 +368,7 @@ components:
     position: {name: position, in: path, required: true, description: A position or a tag., schema: {type: string}}
     at: {name: at, in: query, description: A position or a tag; the default is the head., schema: {type: string}}
     prefix: {name: prefix, in: query, description: "A directory: src/a matches src/a/x, not src/ab.", schema: {type: string}}
+    mtime: {name: mtime, in: query, description: The time of every member in Unix seconds; the default is now., schema: {type: integer, minimum: 0, maximum: 4294967295}}
     timeout: {name: timeout, in: query, description: "How long to wait, such as 500ms; at most 1h.", schema: {type: string, default: 10s}}
   headers:
     Position: {description: The position that was read., schema: {$ref: "#/components/schemas/Position"}}

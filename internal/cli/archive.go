@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -18,6 +19,11 @@ func newArchiveCommand() *cobra.Command {
 		Example: "  cutlog archive src --at 9001 | tar -x -C build\n  cutlog archive -o tree.tar",
 	}
 	at := addAtFlag(command)
+	var fixedTime time.Time
+	command.Flags().Func("mtime", "the files' time, in Unix `seconds` (default: now)", func(text string) (err error) {
+		fixedTime, err = reader.ParseArchiveTime(text)
+		return err
+	})
 	prefix := command.Flags().String("prefix", "", "the same as the PREFIX argument")
 	outputPath := command.Flags().StringP("output", "o", "", "write to this `file` instead of standard output")
 	setReadAction(command, func(session *readSession, arguments []string) error {
@@ -37,14 +43,14 @@ func newArchiveCommand() *cobra.Command {
 		}
 		files := session.ReadTree(command.Context(), state.Position, directory)
 		if *outputPath == "" {
-			return reader.WriteArchive(session.output, files)
+			return reader.WriteArchive(session.output, files, fixedTime)
 		}
 		file, err := os.Create(*outputPath)
 		if err != nil {
 			return err
 		}
 		session.output.Reset(file)
-		return cmp.Or(reader.WriteArchive(session.output, files), session.output.Flush(), file.Close())
+		return cmp.Or(reader.WriteArchive(session.output, files, fixedTime), session.output.Flush(), file.Close())
 	})
 	return command
 }

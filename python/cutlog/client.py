@@ -141,7 +141,8 @@ class Client:
 
     def read_tree(self, prefix: str = "", at: At = None) -> Iterator[tuple[str, bytes]]:
         """Yield the path and content of each regular file under a directory, from one archive."""
-        return self._stream_fixed("/v1/archive", {"prefix": prefix, "at": self._resolve_position(at)}, read_archive)
+        query: Query = {"prefix": prefix, "at": self._resolve_position(at), "mtime": 0}
+        return self._stream_fixed("/v1/archive", query, read_archive)
 
     def list_differences(self, old: At, new: At = None, prefix: str = "") -> Iterator[Difference]:
         query: Query = {"from": self._resolve_position(old), "to": self._resolve_position(new), "prefix": prefix}

@@ -131,9 +131,13 @@ func (c *call) servePathArchive() error {
 }
 
 func (c *call) sendArchive(files iter.Seq2[reader.File, error]) error {
+	fixedTime, err := reader.ParseArchiveTime(c.query.Get("mtime"))
+	if err != nil {
+		return err
+	}
 	forbidActiveContent(c.writer.Header())
 	stream := c.newStreamWriter("application/x-tar")
-	err := reader.WriteArchive(stream, files)
+	err = reader.WriteArchive(stream, files, fixedTime)
 	if err == nil {
 		err = stream.Flush()
 	}
