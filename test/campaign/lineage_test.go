@@ -210,6 +210,9 @@ func TestImportAndExportReportIneffectiveArguments(t *testing.T) {
 		f.runCommand(2, "export . --branch night "+arguments)
 	}
 	require.Contains(t, f.runCommand(0, "import ."), "imported already")
+	tags := f.Run("tag")
+	f.runCommand(0, "import . --replace")
+	require.Equal(t, tags, f.Run("tag"))
 	require.Contains(t, f.runCommand(0, "export . --branch night -m Subject"), "--message had no effect")
 	f.saveFiles("agent", tree{"a": "2"})
 	f.saveFiles("agent", tree{"a": "2"})

@@ -61,10 +61,17 @@ func (r *importRun) recordImport(ctx context.Context, state control.ImportState,
 		return err
 	}
 	records := control.ParseImportRecords(tags)
-	record := control.ImportRecord{Commit: r.result.Commit, State: state}
+	var last control.ImportRecord
+	if len(records) > 0 {
+		last = records[len(records)-1]
+	}
+	record := control.ImportRecord{Commit: r.result.Commit, Position: position, State: state}
+	if last.Ordinal = 0; last == record {
+		return nil
+	}
 	plainName := record.FormatTagName()
 	isNameUsed := slices.ContainsFunc(tags, func(tag client.Tag) bool { return tag.Name == plainName })
-	if isNameUsed || len(records) > 0 && records[len(records)-1].Position >= position {
+	if isNameUsed || len(records) > 0 && last.Position >= position {
 		record.Ordinal = len(records) + 1
 		if err := r.sequencers.PutImportTag(ctx, record.FormatTagName(), position); err != nil || isNameUsed {
 			return err

@@ -1,0 +1,22 @@
+# Files that git refuses
+
+One agent could save `.gitmodules/x` or a submodule `not hex`, after which the export, its checkout or `git fsck` failed.
+
+| Where to refuse | Verdict |
+| --- | --- |
+| `Header.Validate` | No. Indexers run it on replay, so stored changes would become `invalid`, and every later history hash would change. |
+| Log servers | They do not decompress content, so they could check only half of the rules. |
+| **The saver** | Chosen. Every interface passes through it with plain content. A retry of a sequence that exists already skips the check, and gets its receipt. |
+
+No save-time check is complete: a put that keeps the mode does not know whether it replaces a symlink or a submodule, and a lookup would put a read on nearly every save.
+Released histories have such files anyway. So the export omits them with a warning, and verifies the rest. Failing would leave those positions unexportable for good.
+Deleting the path would let one bad edit of `.gitmodules` remove every submodule's configuration.
+
+The tests compare the rules with `git fsck --strict` (2.39.5) on 2,000 generated names, where they must agree, and 2,000 generated `.gitmodules` files, where ours may be
+stricter. The stricter rules, for later versions of git and for values on which other commands exit, were not compared with a running git. Three cases are easy to miss:
+
+- git reads `.git` followed by malformed UTF-8 as `.git`.
+- `~1000000` is an NTFS short name of both `.gitmodules` and `.gitattributes`.
+- `git fast-import` exits at a submodule whose id is that of a blob in the same stream. The export tries again, and then sees the object's type.
+
+Checking each component cost 584 ns for a typical path. A shortcut for paths without `.g` gained nothing, because of `.go`. With `.git` it is 168 ns (single runs).
