@@ -38,7 +38,8 @@ func newArchiveCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := checkPathKind(session.queryContext, readerSnapshot{session.Reader, state.Position}, directory, kindDirectory); err != nil {
+		snapshot := readerSnapshot{session.Reader, state.Position}
+		if err := checkPathKind(session.queryContext, snapshot, directory, kindDirectory); err != nil {
 			return err
 		}
 		files := session.ReadTree(command.Context(), state.Position, directory)

@@ -11,7 +11,8 @@ func init() { registerCommand(groupGit, newExportCommand) }
 func newExportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "export REPOSITORY --branch NAME", Short: "Commit the tree to a git branch", Args: cobra.ExactArgs(1),
-		Long:    "Commit the tree on top of the imported commit, or of the branch's earlier exports.\nA branch with any other commit is never moved.",
+		Long: "Commit the tree on top of the imported commit, or of the branch's earlier exports.\n" +
+			"A branch with any other commit is never moved.",
 		Example: "  cutlog export ~/src/project --branch night\n  cutlog export ~/src/project --branch night --per-tag --at 9001",
 	}
 	flags, at := addStoreFlags(command), addAtFlag(command)

@@ -34,7 +34,8 @@ func newImportCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.AsDirectory, "directory", false, "import the files on disk, even from a repository")
 	honorsGitignore := command.Flags().Bool("gitignore", true, "leave out a directory's ignored files; --gitignore=false imports them")
 	command.Flags().BoolVar(&options.Force, "force", false, "let --replace discard work that was not exported")
-	command.Flags().BoolVar(&options.Replace, "replace", false, "overwrite stored files that differ, and delete those that the source lacks")
+	command.Flags().BoolVar(&options.Replace, "replace", false,
+		"overwrite stored files that differ, and delete those that the source lacks")
 	command.Flags().IntVar(&options.JobCount, "jobs", gitbridge.DefaultJobCount, "`count` of logs to write in parallel")
 	command.Flags().StringVar(&options.Tag, "tag", options.Tag, "tag `name` for the complete position")
 	command.MarkFlagsMutuallyExclusive("ref", "directory")

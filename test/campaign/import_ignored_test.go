@@ -15,7 +15,9 @@ func TestDirectoryImportLeavesOutIgnoredFiles(t *testing.T) {
 		t.Helper()
 		require.Equal(t, expected, gittest.ReadTree(t, f.createCheckout()))
 	}
-	editFiles(t, f.repository, tree{".gitignore": ".env\nout\n", "web/.env": "secret", "web/a": "1", "out/a": "1", "web/.git": "gitdir: gone"})
+	editFiles(t, f.repository, tree{
+		".gitignore": ".env\nout\n", "web/.env": "secret", "web/a": "1", "out/a": "1", "web/.git": "gitdir: gone",
+	})
 	require.Contains(t, f.runCommand(0, "import ."), "\n  out/\n  web/.env\n")
 	requireStored(tree{".gitignore": ".env\nout\n", "web/a": "1"})
 

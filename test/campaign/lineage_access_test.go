@@ -31,7 +31,8 @@ func TestWriterImportsButCannotChangeImportTags(t *testing.T) {
 		require.ErrorIs(t, sequencers.PutTag(ctx, name, 0), apierror.PermissionDenied)
 		require.ErrorIs(t, sequencers.DeleteTag(ctx, name), apierror.PermissionDenied)
 		for _, method := range []string{http.MethodPut, http.MethodDelete} {
-			response, err := dialer.Do(ctx, cluster.GetNode("gateway-1").GetID(), transport.Request{Method: method, Path: "/v1/tags/" + name})
+			response, err := dialer.Do(ctx, cluster.GetNode("gateway-1").GetID(),
+				transport.Request{Method: method, Path: "/v1/tags/" + name})
 			if err == nil {
 				response.Body.Close()
 			}

@@ -95,7 +95,8 @@ func checkAttributes(content []byte) error {
 	var lineNumber int
 	for line := range bytes.SplitSeq(content, []byte("\n")) {
 		if lineNumber++; len(line) > maxAttributesLineBytes {
-			return fmt.Errorf("line %d has %d bytes, and git's limit for .gitattributes is %d", lineNumber, len(line), maxAttributesLineBytes)
+			return fmt.Errorf("line %d has %d bytes, and git's limit for .gitattributes is %d",
+				lineNumber, len(line), maxAttributesLineBytes)
 		}
 	}
 	return nil

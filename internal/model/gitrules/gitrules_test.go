@@ -82,12 +82,14 @@ func TestNamesAreRefusedExactlyWhenFsckReportsThem(t *testing.T) {
 }
 
 func generateModulesFile(random *rand.Rand) string {
-	content := selectText(random, `[submodule "a"]`, `[submodule "a"]`, `[submodule "a"]`, `[SubModule.a]`, `[submodule	"a\"b"] #`, `[other]`,
+	content := selectText(random, `[submodule "a"]`, `[submodule "a"]`, `[submodule "a"]`, `[SubModule.a]`,
+		`[submodule	"a\"b"] #`, `[other]`,
 		`[submodule ""]`, `[submodule "a/\../b"]`, `[submodule "..\\a"]`, `[submodule "a" ]`, `[submodule...]`) +
-		selectText(random, "\n", "\r\n", " ") + selectText(random, "url", "url", "URL", "path", "update", "x-1") + selectText(random, "=", " = ")
+		selectText(random, "\n", "\r\n", " ") +
+		selectText(random, "url", "url", "URL", "path", "update", "x-1") + selectText(random, "=", " = ")
 	for range 1 + random.IntN(4) {
-		content += selectText(random, "-", "!", "../", "./", `..\\`, "/", ":", "host", "https://", "http::", "git://", "%0a", `\n`, `\q`, `"`, `""`,
-			"\\\n", " ", "#", "@", "none", "\n", "\r")
+		content += selectText(random, "-", "!", "../", "./", `..\\`, "/", ":", "host", "https://", "http::", "git://", "%0a", `\n`,
+			`\q`, `"`, `""`, "\\\n", " ", "#", "@", "none", "\n", "\r")
 	}
 	return content
 }
@@ -109,7 +111,8 @@ func TestContentThatFsckReportsIsRefused(t *testing.T) {
 
 func TestUsualContentIsAccepted(t *testing.T) {
 	for _, address := range []string{
-		"https://example.com/a/b.git", "https://user:p%40ss@example.com:8443/a%20b?x#y", "git@example.com:a/b.git", "../../a/b.git", "./a", "/srv/a",
+		"https://example.com/a/b.git", "https://user:p%40ss@example.com:8443/a%20b?x#y", "git@example.com:a/b.git",
+		"../../a/b.git", "./a", "/srv/a",
 		"ssh://git@example.com:22/a", "git://example.com/a", "http://[::1]/a", `"C:\\a b"`, "file:///a",
 	} {
 		content := "\ufeff# comment\r\n[submodule \"lib/a.b..c\"]\r\n\tpath = lib/a ; comment\r\n\turl = " + address +

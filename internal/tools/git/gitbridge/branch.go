@@ -69,7 +69,9 @@ func (r *exportRun) inspectBranch(ctx context.Context) (*branchState, error) {
 }
 
 // selectBase returns the import that the new commits must descend from, or the zero record for a branch without one.
-func (r *exportRun) selectBase(ctx context.Context, tip checkpoint, branchBase control.ImportRecord) (none control.ImportRecord, err error) {
+func (r *exportRun) selectBase(
+	ctx context.Context, tip checkpoint, branchBase control.ImportRecord,
+) (none control.ImportRecord, err error) {
 	if r.options.AsRoot && branchBase.Commit != "" {
 		return none, fmt.Errorf("--root does not apply to branch %s, which descends from commit %s", r.options.Branch, branchBase.Commit)
 	}
@@ -130,7 +132,8 @@ func (r *exportRun) walkBranch(ctx context.Context, tip string) (base control.Im
 			break
 		}
 		var exported *exportedCommit
-		if err := reader.readObjects([]string{commit}, func(_ int, content []byte) { exported = parseExportedCommit(content) }); err != nil {
+		parseContent := func(_ int, content []byte) { exported = parseExportedCommit(content) }
+		if err := reader.readObjects([]string{commit}, parseContent); err != nil {
 			return base, nil, err
 		}
 		if exported == nil {
@@ -169,7 +172,8 @@ func (r *exportRun) moveBranch(ctx context.Context, oldCommit, newCommit string)
 		return err
 	}
 	if oldCommit != "" && slices.Contains(strings.Split(workingTrees, "\n"), "branch "+r.getBranchRef()) {
-		return fmt.Errorf("branch %s is checked out, and its files would no longer match it; switch to another branch first", r.options.Branch)
+		return fmt.Errorf("branch %s is checked out, and its files would no longer match it; switch to another branch first",
+			r.options.Branch)
 	}
 	_, err = r.runGit(ctx, "update-ref", "--no-deref", "-m", "cutlog export", r.getBranchRef(), newCommit, oldCommit)
 	return err

@@ -70,7 +70,8 @@ func (r *exportRun) writeCommit(ctx context.Context, stream *bufio.Writer, paren
 		unixSeconds = min(max(last.GetTime().Unix(), 0), math.MaxUint32) // git refuses a time from a writer's wrong clock
 	}
 	message := planned.subject + "\n\n" + fmt.Sprintf(trailersFormat, planned.head.Position, planned.head.HistoryHash)
-	fmt.Fprintf(stream, "commit %s\nmark :1\ncommitter %s %d +0000\ndata %d\n%s\n", scratchRef, identity, unixSeconds, len(message), message)
+	fmt.Fprintf(stream, "commit %s\nmark :1\ncommitter %s %d +0000\ndata %d\n%s\n",
+		scratchRef, identity, unixSeconds, len(message), message)
 	if parent.commit != "" {
 		fmt.Fprintf(stream, "from %s\n", parent.commit)
 	}

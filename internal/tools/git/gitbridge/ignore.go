@@ -29,7 +29,9 @@ func (f ignoreFilter) isIgnored(childPath string, isDirectory bool) bool {
 }
 
 // extendFilter returns the filter for directory, which is at directoryPath, given that of its parent.
-func (s *directorySource) extendFilter(ctx context.Context, filter ignoreFilter, directory *os.Root, directoryPath string) (ignoreFilter, error) {
+func (s *directorySource) extendFilter(
+	ctx context.Context, filter ignoreFilter, directory *os.Root, directoryPath string,
+) (ignoreFilter, error) {
 	if _, err := directory.Lstat(".git"); err == nil || directoryPath == "" {
 		includedPaths, err := listIncludedPaths(ctx, s.root.Name(), directoryPath)
 		if err != nil || includedPaths != nil {
@@ -58,7 +60,8 @@ func listIncludedPaths(ctx context.Context, root, directoryPath string) (map[str
 		top, prefix = filepath.Dir(top), filepath.Base(top)+"/"+prefix
 	}
 	includedPaths, workingTree := map[string]bool{}, repository{top}
-	for name, err := range workingTree.streamFields(ctx, "ls-files", "-z", "--cached", "--others", "--exclude-standard", ":(literal)"+prefix) {
+	names := workingTree.streamFields(ctx, "ls-files", "-z", "--cached", "--others", "--exclude-standard", ":(literal)"+prefix)
+	for name, err := range names {
 		if err != nil && (strings.Contains(err.Error(), "not a git repository") || strings.Contains(err.Error(), "invalid gitfile")) {
 			return nil, nil
 		} else if err != nil {

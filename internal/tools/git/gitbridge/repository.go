@@ -45,7 +45,8 @@ func isExistingPath(elements ...string) bool {
 
 // isRepository reports whether directory is the top of a working tree, or a bare repository.
 func isRepository(directory string) bool {
-	return isExistingPath(directory, ".git") || isExistingPath(directory, "HEAD") && isExistingPath(directory, "objects") && isExistingPath(directory, "refs")
+	return isExistingPath(directory, ".git") ||
+		isExistingPath(directory, "HEAD") && isExistingPath(directory, "objects") && isExistingPath(directory, "refs")
 }
 
 func openRepository(directory string) (*repository, error) {

@@ -68,7 +68,8 @@ func (r *importRun) findExportedPosition(ctx context.Context, source *repository
 	}
 	slices.SortFunc(exports, func(left, right *exportedCommit) int { return cmp.Compare(right.position, left.position) })
 	for _, exported := range exports {
-		if head, err := r.store.NewSnapshot(exported.position).GetHead(ctx); err != nil || head.HistoryHash.String() == exported.historyHash {
+		head, err := r.store.NewSnapshot(exported.position).GetHead(ctx)
+		if err != nil || head.HistoryHash.String() == exported.historyHash {
 			return exported.position, err
 		}
 	}

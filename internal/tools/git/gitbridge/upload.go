@@ -242,7 +242,9 @@ func (r *importRun) putBatch(ctx context.Context, agent *client.Agent, reader co
 }
 
 // saveOperations saves one change unless it is empty, and then calls countResult under the mutex.
-func (r *importRun) saveOperations(ctx context.Context, agent *client.Agent, operations []client.Operation, countResult func()) (err error) {
+func (r *importRun) saveOperations(
+	ctx context.Context, agent *client.Agent, operations []client.Operation, countResult func(),
+) (err error) {
 	var receipt client.Receipt
 	if len(operations) > 0 {
 		if err := r.recordStart(); err != nil {

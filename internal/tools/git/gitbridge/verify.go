@@ -52,7 +52,8 @@ func (r *exportRun) verifyCommits(ctx context.Context, previous checkpoint, comm
 			return err
 		}
 		if actual != expected {
-			return fmt.Errorf("commit %s does not have the tree of position %d; the branch was not moved", current.commit, current.head.Position)
+			return fmt.Errorf("commit %s does not have the tree of position %d; the branch was not moved",
+				current.commit, current.head.Position)
 		}
 		previous = current
 	}
@@ -109,7 +110,8 @@ func (r *repository) computeDigestChange(ctx context.Context, removed, added []s
 func (r *repository) listTreeDifferences(ctx context.Context, oldTree, newTree string) (removed, added []sourceFile, err error) {
 	// Each difference is ":OLD_MODE NEW_MODE OLD_ID NEW_ID STATUS", then its path.
 	var attributes []string
-	for field, err := range r.streamFields(ctx, "diff-tree", "-r", "-z", "--raw", "--no-renames", "--ignore-submodules=none", oldTree, newTree) {
+	for field, err := range r.streamFields(ctx, "diff-tree", "-r", "-z", "--raw", "--no-renames",
+		"--ignore-submodules=none", oldTree, newTree) {
 		if err != nil {
 			return nil, nil, err
 		}
@@ -143,7 +145,8 @@ func (r *repository) computeDigest(ctx context.Context, files []sourceFile) (dig
 			}
 			defer reader.Close()
 			return reader.readContents(chunk, func(index int, content []byte) {
-				digests[chunkIndex] = digests[chunkIndex].Add(change.HashEntry(chunk[index].path, chunk[index].mode, sha256.Sum256(content)))
+				term := change.HashEntry(chunk[index].path, chunk[index].mode, sha256.Sum256(content))
+				digests[chunkIndex] = digests[chunkIndex].Add(term)
 			})
 		})
 	}
