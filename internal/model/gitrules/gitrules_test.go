@@ -132,6 +132,17 @@ func TestValuesOnWhichGitExitsAreRefused(t *testing.T) {
 	}
 }
 
+// An indexer that replays a history gives a change the status invalid if Header.Validate fails.
+func TestStoredChangesStayValid(t *testing.T) {
+	for path, mode := range map[string]change.Mode{
+		"GIT~1/config": change.ModeFile, ".gitmodules/x": change.ModeKeep, "gitmod~1": change.ModeSymlink, "module": change.ModeSubmodule,
+	} {
+		require.Error(t, ValidateFile(path, mode, nil))
+		header := change.Header{Operations: []change.Operation{{Kind: change.Put, Path: path, Mode: mode}}}
+		require.NoError(t, header.Validate(1))
+	}
+}
+
 func FuzzValidateFile(f *testing.F) {
 	f.Add("a/.gitmodules", uint8(0), []byte("[submodule \"a\"]\n\turl = \"../a\\\n\" #\n\tpath = a\\"))
 	f.Add(`a\~1000000:b`, uint8(3), []byte("a"))
