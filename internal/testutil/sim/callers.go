@@ -17,6 +17,8 @@ type callerScenario struct {
 	httpCount, goCount, agentCount int
 	// switchRate is the chance that an HTTP caller moves to another gateway without a failure.
 	switchRate float64
+	// delayRate is the chance that a forwarded save or a log's description arrives late.
+	delayRate float64
 	// Small values force evictions and Overloaded.
 	maxCachedAgents int
 	logWindow       writer.Window
@@ -29,7 +31,8 @@ func (drawn *scenario) addCallers(s *simulation) {
 	}
 	drawn.callers = callerScenario{
 		httpCount: 1 + s.random.IntN(3), goCount: s.random.IntN(3), agentCount: 1 + s.random.IntN(3),
-		switchRate: drawElement(s, []float64{0, 0.1, 1}), maxCachedAgents: drawElement(s, []int{0, 0, 1}), logWindow: writer.DefaultLogWindow,
+		switchRate: drawElement(s, []float64{0, 0.1, 1}), delayRate: drawElement(s, []float64{0, 0.3}),
+		maxCachedAgents: drawElement(s, []int{0, 0, 1}), logWindow: writer.DefaultLogWindow,
 	}
 	if s.drawChance(0.3) {
 		drawn.callers.logWindow.UnpublishedRecords = 1 + s.random.IntN(2)

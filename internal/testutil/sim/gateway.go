@@ -8,6 +8,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/access/save/coordinator"
 	"github.com/civet-labs/cutlog/internal/access/writer"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 var errStopped = errors.New("the gateway is stopping")
@@ -29,6 +30,25 @@ func newCoordinator(p *process) machine {
 		Connectivity: m, MaxCachedAgents: s.scenario.callers.maxCachedAgents,
 	})
 	return m
+}
+
+// Step delays or repeats the messages whose late arrival could overturn a response, far more often than the network does.
+func (m *coordinatorMachine) Step(now time.Duration, from protocol.Address, message protocol.Message) {
+	p, s := m.process, m.process.simulation
+	var delay time.Duration
+	switch message.(type) {
+	case *protocol.ForwardSave: // the longer delay outlasts the sender's timeout
+		delay = drawElement(s, []time.Duration{0, 4 * time.Second}) + s.drawDuration(20*time.Millisecond, 2*time.Second)
+	case *protocol.LogDescription:
+		delay = s.drawDuration(20*time.Millisecond, 300*time.Millisecond)
+	}
+	if delay > 0 && !s.isHealed && s.drawChance(s.scenario.callers.delayRate) {
+		p.scheduleLocal(delay, func() { m.Machine.Step(p.getClock(), from, message) })
+		if s.drawChance(0.7) {
+			return
+		}
+	}
+	m.Machine.Step(now, from, message)
 }
 
 func (m *coordinatorMachine) finishEvent(now time.Duration) time.Duration {

@@ -40,7 +40,7 @@ type mutation = struct{ name, file, original, replacement string }
 // -mutations it only checks that each one still applies.
 func TestMutations(t *testing.T) {
 	editsByName := map[string][]mutationtest.Mutation{}
-	for _, row := range slices.Concat(mutations, operationMutations) {
+	for _, row := range slices.Concat(mutations, operationMutations, coordinatorMutations) {
 		edit := mutationtest.Mutation{Path: filepath.Join("..", "..", row.file), Original: row.original, Replacement: row.replacement}
 		editsByName[row.name] = append(editsByName[row.name], edit)
 	}

@@ -1,0 +1,29 @@
+package sim
+
+const coordinatorDirectory = "access/save/coordinator/"
+
+// coordinatorMutations break the rules for retries, lookups and ownership.
+var coordinatorMutations = []struct{ name, file, original, replacement string }{
+	{"retry: an equal change of a later epoch counts", coordinatorDirectory + "submit.go", "state.Epoch > c.Epoch", "false"},
+	{"retry: the digest is ignored", coordinatorDirectory + "submit.go", "state.Digest != c.Digest", "false"},
+	{"retry: an implicit save claims an equal change", coordinatorDirectory + "submit.go",
+		"state.Segment == 0 || state.Segment > c.Writer.Log.GetSegmentID()", "state.Digest != c.Digest"},
+	{"retry: an unconfirmed writer refuses", coordinatorDirectory + "submit.go", "case !b.isConfirmed:", "case false:"},
+	{"retry: a refusal does not wait for recovery", coordinatorDirectory + "lookup.go", "l.isSave() && log.Recovering", "false"},
+	{"retry: an overtaken description counts", coordinatorDirectory + "lookup.go",
+		" || l.log != nil && log.Owner.Generation < l.log.Owner.Generation", ""},
+	{"lookup: one replica proves absence", coordinatorDirectory + "lookup.go", ">= cluster.Quorum", ">= 1"},
+	{"lookup: a restarted replica proves absence", coordinatorDirectory + "lookup.go",
+		" || tail.Boot != l.openSegment.Replicas[index].Boot", ""},
+	{"lookup: an unacknowledged record is durable", coordinatorDirectory + "lookup.go",
+		"sequence <= w.Log.GetDurableSequence()", "sequence < w.Log.GetNextSequence()"},
+	{"lookup: a closed segment has no end", coordinatorDirectory + "lookup.go", " && (!state.Closed || l.Sequence <= state.End)", ""},
+	{"lookup: the leader skips ReadIndex", "server/sequencer/log_query.go", "m.node.ReadIndex(", "func(done func(error)) { done(nil) }("},
+	{"routing: a repeated forward may be refused", coordinatorDirectory + "forwarding.go", "case f.isRepeat &&", "case false &&"},
+	{"routing: a duplicate overturns a refusal", coordinatorDirectory + "forwarding.go", "m.delayedForwards.Contains(message.Nonce)", "false"},
+	{"routing: any generation appends a forward", coordinatorDirectory + "routing.go", "w.Log.GetGeneration() == c.generation", "true"},
+	{"routing: a later epoch appends a save", coordinatorDirectory + "routing.go", "GetEpoch() == c.Epoch", "GetEpoch() >= c.Epoch"},
+	{"routing: a silent owner keeps its logs", coordinatorDirectory + "liveness.go", "now-p.silentSince >= probeTimeout", "false"},
+	{"routing: an owner that is cut off keeps its logs", coordinatorDirectory + "liveness.go",
+		"m.config.Connectivity.IsBetterThan(report.Connectivity)", "false"},
+}
