@@ -1,6 +1,7 @@
 package saves
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,4 +27,24 @@ func TestCloseReportsAbandonedChanges(t *testing.T) {
 	err := busy.Close()
 	require.ErrorIs(t, err, client.ErrUnavailable)
 	require.ErrorContains(t, err, "2 submitted changes")
+}
+
+func TestAgentCloseReportsAChangeThatFailsMeanwhile(t *testing.T) {
+	c, ctx := testcluster.Start(t), testcluster.NewContext(t)
+	store := c.Dial()
+	agent := openAgent(t, store, "agent")
+	for _, logServer := range c.ListNodes(cluster.LogServer) {
+		logServer.Kill()
+	}
+	submitCreation(t, agent, "file")
+	closeResult := make(chan error)
+	go func() { closeResult <- agent.Close(ctx) }()
+	testcluster.WaitUntil(t, func() error {
+		if _, err := agent.Submit(newCreation("file")); !errors.Is(err, client.ErrFenced) {
+			return errors.New("the close has not begun")
+		}
+		return nil
+	})
+	_ = store.Close() // TestCloseReportsAbandonedChanges covers its error
+	require.ErrorIs(t, <-closeResult, client.ErrUnavailable)
 }

@@ -83,10 +83,16 @@ var gatewayFaults = []fault{
 	func(s *simulation) func() {
 		return s.blockRoutes([]*process{s.drawGateway()}, s.listNodes(cluster.Gateway), false)
 	},
-	stopGateway, degradeNetwork,
+	stopGateway, isolateGatewayWithLeader, degradeNetwork,
 }
 
 func (s *simulation) drawGateway() *process { return drawElement(s, s.listNodes(cluster.Gateway)) }
+
+// isolateGatewayWithLeader lets one gateway query a leader that the others have replaced.
+func isolateGatewayWithLeader(s *simulation) func() {
+	isolated := []*process{s.drawGateway(), s.findLeader()}
+	return s.blockRoutes(isolated, filterProcesses(s.listProcesses(), func(p *process) bool { return !slices.Contains(isolated, p) }), true)
+}
 
 // stopGateway is a graceful stop, which takes the steps of save.Saver.Close.
 func stopGateway(s *simulation) func() {

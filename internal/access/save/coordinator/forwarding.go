@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"math"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
@@ -35,10 +34,12 @@ type origin struct {
 func (c *Call) forwardSave(now time.Duration, owner protocol.LogOwner) {
 	m := c.machine
 	c.startWait(&forward{c, owner, owner.Generation <= c.generation}, &m.getPeer(owner.Gateway).forwards)
+	// The owner gives up when this gateway does, so it holds no record of a cancelled save for long.
+	timeout := forwardTimeout + time.Duration(c.Record.GetPayloadSize())*forwardTimeoutPerByte
 	message := &protocol.ForwardSave{
 		Nonce: c.wait.nonce, Agent: c.Agent, Epoch: c.Epoch, Generation: owner.Generation, Record: c.Record, Digest: c.Digest,
 		NewChangeError: c.NewChangeError, WaitsForOutcome: c.WaitsForOutcome,
-		TimeoutMilliseconds: uint32(min(max((c.deadline-now).Milliseconds(), 1), math.MaxUint32)),
+		TimeoutMilliseconds: uint32(max(min(timeout, c.deadline-now).Milliseconds(), 1)),
 	}
 	message.Record.Sequence = c.Sequence
 	if !m.send(owner.Gateway, message) {
@@ -47,7 +48,7 @@ func (c *Call) forwardSave(now time.Duration, owner protocol.LogOwner) {
 	}
 	m.statistics.ForwardedCount++
 	c.generation = max(c.generation, owner.Generation)
-	c.setTimer(now + forwardTimeout + time.Duration(c.Record.GetPayloadSize())*forwardTimeoutPerByte)
+	c.setTimer(now + timeout)
 }
 
 func (f *forward) handleResult(result *protocol.SaveResult) {

@@ -1,0 +1,170 @@
+package coordinator
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/access/writer"
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/testutil/mutationtest"
+)
+
+// These scripts cover orders of messages that the simulator draws too rarely.
+
+const leaderNode, ownGateway, peerGateway cluster.NodeID = 1, 2, 3
+
+var openSegment = protocol.Segment{
+	Agent: "agent", ID: 1, Log: 1, First: 1,
+	Replicas: [cluster.ReplicaCount]protocol.Replica{{Node: 4, Boot: 1}, {Node: 5, Boot: 1}, {Node: 6, Boot: 1}},
+}
+
+// harness is one gateway's machine, with scripted messages in place of the other nodes.
+type harness struct {
+	*Machine
+	now    time.Duration
+	sent   []protocol.Message
+	events []Event
+}
+
+func newHarness() *harness {
+	h := new(harness)
+	view := &cluster.View{Version: 1, Nodes: []cluster.Node{
+		{ID: leaderNode, Role: cluster.Sequencer}, {ID: ownGateway, Role: cluster.Gateway}, {ID: peerGateway, Role: cluster.Gateway},
+	}}
+	random := rand.New(rand.NewPCG(1, 2))
+	h.Machine = New(Config{Config: writer.Config{Sender: h, Views: cluster.NewViewHolder(view), Random: random, Gateway: ownGateway}})
+	return h
+}
+
+func (h *harness) Send(_ protocol.Address, message protocol.Message) bool {
+	h.sent = append(h.sent, message)
+	return true
+}
+
+// findLastSent returns nil if no message of type T was sent.
+func findLastSent[T protocol.Message](h *harness) (last T) {
+	for _, message := range slices.Backward(h.sent) {
+		if typed, isOfType := message.(T); isOfType {
+			return typed
+		}
+	}
+	return last
+}
+
+func (h *harness) collectEvents() { h.events = append(h.events, h.TakeEvents(h.now, nil)...) }
+
+func (h *harness) deliverMessage(from cluster.NodeID, message protocol.Message) {
+	h.Step(h.now, protocol.AddressOf(from), message)
+	h.collectEvents()
+}
+
+// advanceTime keeps the peer gateway responsive.
+func (h *harness) advanceTime(duration time.Duration) {
+	for end := h.now + duration; h.now < end; {
+		h.now = min(max(h.now, h.GetDeadline()), end)
+		h.Tick(h.now)
+		h.deliverMessage(peerGateway, new(protocol.GatewayReport))
+	}
+}
+
+func (h *harness) routeSave(sequence uint64) *Call {
+	call := &Call{Kind: Route, Agent: "agent", Epoch: 1, Sequence: sequence, Digest: change.Hash{1}}
+	h.Start(h.now, call)
+	h.collectEvents()
+	return call
+}
+
+func (h *harness) describeLog(description protocol.LogDescription) {
+	description.Nonce = findLastSent[*protocol.QueryLog](h).Nonce
+	h.deliverMessage(leaderNode, &description)
+}
+
+// openWriter gives the gateway a writer of epoch 1.
+func (h *harness) openWriter(generation uint64) *Writer {
+	open := &Call{Kind: Open, Agent: "agent"}
+	h.Start(h.now, open)
+	state := &protocol.LogState{
+		Writer: findLastSent[*protocol.AcquireLog](h).Writer, Log: 1, Epoch: 1, Generation: generation, Owned: true,
+		Grant: protocol.SignGrant(nil, &openSegment),
+	}
+	h.deliverMessage(leaderNode, state)
+	h.deliverMessage(leaderNode, state)
+	h.events = nil
+	return open.Writer
+}
+
+func TestGapIsUnknownWhileAnEarlierForwardMayArrive(t *testing.T) {
+	for delay, expected := range map[time.Duration]apierror.Code{0: apierror.SequenceGap, forwardTimeout: apierror.Unavailable} {
+		h := newHarness()
+		h.routeSave(2)
+		h.describeLog(protocol.LogDescription{Owner: protocol.LogOwner{Gateway: peerGateway, Epoch: 1, Generation: 1}})
+		h.advanceTime(delay)
+		nonce := findLastSent[*protocol.ForwardSave](h).Nonce
+		h.deliverMessage(peerGateway, &protocol.SaveResult{Nonce: nonce, Error: &apierror.Error{Code: apierror.SequenceGap}})
+		require.ErrorIs(t, h.events[0].Err, expected)
+	}
+}
+
+func TestForwardToAReplacedWriterIsVoid(t *testing.T) {
+	h := newHarness()
+	h.openWriter(3)
+	for _, generation := range []uint64{1, 3} {
+		h.deliverMessage(peerGateway, &protocol.ForwardSave{
+			Nonce: generation, Agent: "agent", Epoch: 1, Generation: generation, Record: protocol.Record{Sequence: 1},
+		})
+		require.Equal(t, generation == 3, findLastSent[*protocol.Append](h) != nil)
+	}
+}
+
+func TestFencedSaveWaitsForRecoveryDespiteAnOvertakenDescription(t *testing.T) {
+	h := newHarness()
+	h.routeSave(1)
+	segments, successor := []protocol.SegmentState{{Segment: openSegment}}, protocol.LogOwner{Epoch: 2, Generation: 2}
+	h.describeLog(protocol.LogDescription{Owner: successor, Recovering: true, Segments: segments})
+	h.describeLog(protocol.LogDescription{Owner: protocol.LogOwner{Epoch: 1, Generation: 1}, Segments: segments})
+	tail := &protocol.ReplicaTail{Nonce: findLastSent[*protocol.QueryLog](h).Nonce, Boot: 1, SegmentTail: protocol.SegmentTail{Segment: 1}}
+	for _, replica := range openSegment.Replicas {
+		h.deliverMessage(replica.Node, tail)
+	}
+	require.Empty(t, h.events)
+
+	h.describeLog(protocol.LogDescription{Owner: successor})
+	require.ErrorIs(t, h.events[0].Err, apierror.Fenced)
+}
+
+func TestCancelledAndExpiredSavesLeaveNoState(t *testing.T) {
+	h := newHarness()
+	w := h.openWriter(1)
+	call := h.routeSave(5)
+	h.deliverMessage(peerGateway, &protocol.ForwardSave{
+		Agent: "agent", Epoch: 1, Generation: 1, Record: protocol.Record{Sequence: 6}, TimeoutMilliseconds: 3000,
+	})
+	h.advanceTime(2 * gapTimeout)
+	require.Len(t, w.blocked, 2, "no leader has confirmed the writer")
+
+	h.Cancel(h.now, call, apierror.Unavailable)
+	h.advanceTime(2 * time.Second)
+	require.Nil(t, findLastSent[*protocol.SaveResult](h))
+	require.Empty(t, w.blocked)
+	require.Empty(t, h.waiting)
+	require.Equal(t, writer.Never, h.GetDeadline())
+}
+
+// TestMutations shows that each script fails without the rule that it covers.
+func TestMutations(t *testing.T) {
+	for test, mutation := range map[string]mutationtest.Mutation{
+		"TestGapIsUnknown": {Path: "forwarding.go", Original: "case f.isRepeat &&", Replacement: "case false &&"},
+		"TestForward":      {Path: "routing.go", Original: "w.Log.GetGeneration() == c.generation", Replacement: "true"},
+		"TestFencedSave":   {Path: "lookup.go", Original: "log.Owner.Generation < l.log.Owner.Generation", Replacement: "false"},
+	} {
+		output, _ := mutationtest.NewCommand(t, []mutationtest.Mutation{mutation}, "-run", test).CombinedOutput()
+		require.Contains(t, string(output), "--- FAIL: "+test)
+	}
+}
