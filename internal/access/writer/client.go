@@ -95,8 +95,8 @@ func (c *Client) OpenAfter(now time.Duration, agent string, previousEpoch uint64
 // TakeOver starts a writer that replaces the one of the given generation and
 // keeps its epoch. It ends unopened if either value is not current.
 func (c *Client) TakeOver(now time.Duration, agent string, epoch, generation uint64) *Log {
-	log := &Log{client: c, agent: agent, writer: c.config.Random.Uint64() | 1, epoch: epoch, generation: generation, maxPreviousEpoch: anyEpoch}
-	log.timerIndex, log.request.Build = -1, log.buildRequest
+	log := &Log{client: c, agent: agent, writer: c.config.Random.Uint64() | 1, epoch: epoch, generation: generation}
+	log.maxPreviousEpoch, log.timerIndex, log.request.Build = anyEpoch, -1, log.buildRequest
 	log.checkAt, log.probeAt, log.outcomeAt = Never, Never, Never
 	c.logsByWriter[log.writer] = log
 	log.startRequest(now)

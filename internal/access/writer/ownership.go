@@ -44,7 +44,9 @@ func (l *Log) DescribeDelay() string {
 func (l *Log) buildRequest() protocol.Message {
 	switch l.phase {
 	case acquiring:
-		return &protocol.AcquireLog{Agent: l.agent, Writer: l.writer, Gateway: l.client.config.Gateway, Epoch: l.epoch, Generation: l.generation}
+		return &protocol.AcquireLog{
+			Agent: l.agent, Writer: l.writer, Gateway: l.client.config.Gateway, Epoch: l.epoch, Generation: l.generation,
+		}
 	case opening:
 		return &protocol.OpenSegment{
 			Agent: l.agent, Writer: l.writer, Previous: l.segment.ID, End: l.durable, Avoid: l.avoid,

@@ -58,7 +58,8 @@ func (s *saveService) serveOpen(writer http.ResponseWriter, request *http.Reques
 func (s *saveService) openAgentAfter(ctx context.Context, name, previousEpochText string) (*save.Agent, error) {
 	previousEpoch, err := strconv.ParseUint(previousEpochText, 10, 64)
 	if err != nil {
-		return nil, apierror.New(apierror.InvalidArgument, "%s is %.32q, expected an integer from 0", previousEpochParameter, previousEpochText)
+		return nil, apierror.New(apierror.InvalidArgument, "%s is %.32q, expected an integer from 0",
+			previousEpochParameter, previousEpochText)
 	}
 	return s.saver.OpenAfter(ctx, name, previousEpoch)
 }

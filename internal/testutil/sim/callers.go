@@ -64,8 +64,8 @@ func (s *simulation) startCallers() {
 	for index := range settings.httpCount + settings.goCount {
 		c := &caller{simulation: s, agent: fmt.Sprint("caller-", index%settings.agentCount), gatewayIndex: index}
 		if index >= settings.httpCount {
-			number := len(s.clients)
-			c.client = s.addProcess(fmt.Sprint("client-", number), protocol.FirstClientAddress+protocol.Address(number), clientRole, newCoordinator)
+			address := protocol.FirstClientAddress + protocol.Address(len(s.clients))
+			c.client = s.addProcess(fmt.Sprint("client-", len(s.clients)), address, clientRole, newCoordinator)
 			s.clients = append(s.clients, c.client)
 			c.client.start()
 		}
@@ -135,7 +135,8 @@ func (c *caller) sendRequest(call coordinator.Call, attached *save, onResponse f
 func (c *caller) queryReceipt() {
 	s := c.simulation
 	sequence := c.drawSequenceNear(s.getAgentHistory(c.agent).durableSequence)
-	c.sendRequest(coordinator.Call{Kind: coordinator.GetReceipt, Sequence: sequence, WaitsForOutcome: s.drawChance(0.3)}, nil, func(*request) {})
+	call := coordinator.Call{Kind: coordinator.GetReceipt, Sequence: sequence, WaitsForOutcome: s.drawChance(0.3)}
+	c.sendRequest(call, nil, func(*request) {})
 }
 
 func (c *caller) openAgent() {

@@ -60,7 +60,8 @@ func (m *coordinatorMachine) finishEvent(now time.Duration) time.Duration {
 
 func (*coordinatorMachine) GetHealth() cluster.Health { return cluster.Health{Ready: true} }
 
-// EncodeReport models the connectivity monitor, without its delay: one byte for each role, which is 1 unless a partition hides a node of it.
+// EncodeReport models the connectivity monitor, without its delay.
+// The byte of each role is 1 unless a partition hides a node of it.
 func (m *coordinatorMachine) EncodeReport() []byte {
 	s, report := m.process.simulation, []byte{1, 1, 1}
 	for _, p := range s.nodes {

@@ -51,7 +51,8 @@ func (h *agentHistory) observeResponse(r *request) {
 			h.durableSequence = max(h.durableSequence, sequence)
 		}
 	}
-	if r.call.Kind == coordinator.Route && r.getCode() == apierror.Fenced && r.epoch == h.simulation.observer.epochs.newestEpochs[r.call.Agent] {
+	newestEpoch := h.simulation.observer.epochs.newestEpochs[r.call.Agent]
+	if r.call.Kind == coordinator.Route && r.getCode() == apierror.Fenced && r.epoch == newestEpoch {
 		fail("%s got %q, but its epoch is current", r, r.err)
 	}
 }
@@ -76,7 +77,8 @@ func (h *agentHistory) observePublication(published *change.Published) {
 	h.published, h.durableSequence = append(h.published, *published), max(h.durableSequence, published.Sequence)
 	for _, open := range h.opens {
 		if (published.Epoch < open.call.Epoch) != (published.Sequence < open.call.Sequence) {
-			h.simulation.fail("epoch %d saved sequence %d, but %s opened epoch %d", published.Epoch, published.Sequence, open, open.call.Epoch)
+			h.simulation.fail("epoch %d saved sequence %d, but %s opened epoch %d",
+				published.Epoch, published.Sequence, open, open.call.Epoch)
 		}
 	}
 	for _, r := range h.undecided[published.Sequence] {

@@ -45,9 +45,9 @@ func newCache[K comparable, V any](capacity int) *simplelru.LRU[K, V] {
 func newGatewayState(maxCachedAgents int) gatewayState {
 	capacity := cmp.Or(maxCachedAgents, defaultMaxCachedAgents)
 	return gatewayState{
-		maxCachedAgents: capacity, recentWriters: newCache[string, *Writer](capacity), owners: newCache[string, protocol.LogOwner](capacity),
-		announced: newCache[string, uint64](capacity), delayedForwards: newCache[uint64, struct{}](maxDelayedForwards),
-		takeovers: map[string]*Call{},
+		maxCachedAgents: capacity, recentWriters: newCache[string, *Writer](capacity),
+		owners: newCache[string, protocol.LogOwner](capacity), announced: newCache[string, uint64](capacity),
+		delayedForwards: newCache[uint64, struct{}](maxDelayedForwards), takeovers: map[string]*Call{},
 	}
 }
 
@@ -97,7 +97,9 @@ func (c *Call) takeOver(now time.Duration, owner protocol.LogOwner) {
 	m := c.machine
 	m.owners.Remove(c.Agent)
 	if m.takeovers[c.Agent] == nil {
-		m.takeovers[c.Agent] = &Call{Kind: takeover, Agent: c.Agent, Epoch: owner.Epoch, Timeout: takeoverTimeout, generation: owner.Generation}
+		m.takeovers[c.Agent] = &Call{
+			Kind: takeover, Agent: c.Agent, Epoch: owner.Epoch, Timeout: takeoverTimeout, generation: owner.Generation,
+		}
 		m.Start(now, m.takeovers[c.Agent])
 	}
 	c.follow(m.takeovers[c.Agent])

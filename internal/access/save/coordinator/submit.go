@@ -79,7 +79,8 @@ func (c *Call) checkIdentity(state *protocol.ChangeState) error {
 			return c.Writer.newEndError()
 		}
 	case state.Digest != c.Digest:
-		return apierror.New(apierror.SequenceReused, "agent %s: sequence %d exists with other files or another message", c.Agent, c.Sequence)
+		return apierror.New(apierror.SequenceReused, "agent %s: sequence %d exists with other files or another message",
+			c.Agent, c.Sequence)
 	case state.Epoch > c.Epoch:
 		return apierror.New(apierror.Fenced, "agent %s: epoch %d is fenced, and epoch %d saved sequence %d",
 			c.Agent, c.Epoch, state.Epoch, c.Sequence)
