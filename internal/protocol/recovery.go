@@ -55,6 +55,8 @@ type QuerySegments struct {
 	IDs   []SegmentID
 	After SegmentID
 	Limit uint32
+	// Nonce, unless it is 0, asks the leader to confirm the end of the list with a linearizable read.
+	Nonce uint64
 }
 
 // Code implements codec.Value.
@@ -63,6 +65,7 @@ func (m *QuerySegments) Code(c *codec.Coder) {
 	codec.Slice(c, &m.IDs, codec.Uint)
 	codec.Uint(c, &m.After)
 	codec.Uint(c, &m.Limit)
+	codec.Uint(c, &m.Nonce)
 }
 
 // SegmentStates answers QuerySegments. The leader also sends it unasked, with
@@ -73,8 +76,10 @@ type SegmentStates struct {
 	After SegmentID
 	// Page lists, in ID order and with no omission, the shard's next segments above After.
 	Page []SegmentState
-	// LastPage is set if a sequencer that is current had no segment beyond Page.
+	// LastPage is set if the sequencer had no segment beyond Page.
 	LastPage bool
+	// ConfirmedNonce is the query's Nonce if the response reflects every commit before the query, and else 0.
+	ConfirmedNonce uint64
 }
 
 // Code implements codec.Value.
@@ -83,4 +88,5 @@ func (m *SegmentStates) Code(c *codec.Coder) {
 	codec.Uint(c, &m.After)
 	codec.Values(c, &m.Page)
 	c.Bool(&m.LastPage)
+	codec.Uint(c, &m.ConfirmedNonce)
 }

@@ -44,16 +44,26 @@ func (r *Replica) isPagingPaused() bool {
 	return r.roundCounts.backlogCount >= r.Limits.ClosedSegments
 }
 
+// buildPageQuery asks for a confirmation until the last page has had one. A follower, or a
+// deposed leader, may not know of the newest segments that an earlier boot acknowledged.
+func (r *Replica) buildPageQuery() *protocol.QuerySegments {
+	query := &protocol.QuerySegments{Shard: r.shard, After: r.cursors[r.shard], Limit: uint32(r.Limits.PageSegments)}
+	if !r.pagedAll {
+		query.Nonce = r.Boot
+	}
+	return query
+}
+
 // sendQueries asks a different sequencer each time, so a dead or stale one costs one round.
 func (r *Replica) sendQueries(ids []protocol.SegmentID) {
 	needsPage := r.shard != 0 && (!r.pagedAll || r.roundNumber%idleRounds == 0) && !r.isPagingPaused()
 	for len(r.sequencers) > 0 && (needsPage || len(ids) > 0) {
 		count := min(len(ids), r.Limits.QueryIDs)
-		query := &protocol.QuerySegments{Shard: r.shard, IDs: ids[:count], After: noPage}
+		query := &protocol.QuerySegments{Shard: r.shard, After: noPage}
 		if needsPage {
-			query.After, query.Limit = r.cursors[r.shard], uint32(r.Limits.PageSegments)
+			query = r.buildPageQuery()
 		}
-		ids, needsPage = ids[count:], false
+		query.IDs, ids, needsPage = ids[:count], ids[count:], false
 		r.queryCount++
 		r.Sender.Send(protocol.AddressOf(r.sequencers[(r.queryCount+uint64(r.Self))%uint64(len(r.sequencers))]), query)
 	}
@@ -77,9 +87,9 @@ func (r *Replica) handleSegmentStates(from protocol.Address, message *protocol.S
 			}
 		}
 	}
-	r.pagedAll = r.pagedAll || message.LastPage
+	r.pagedAll = r.pagedAll || message.LastPage && message.ConfirmedNonce == r.Boot
 	if !message.LastPage && r.cursors[r.shard] > cursor && !r.isPagingPaused() {
-		r.Sender.Send(from, &protocol.QuerySegments{Shard: r.shard, After: r.cursors[r.shard], Limit: uint32(r.Limits.PageSegments)})
+		r.Sender.Send(from, r.buildPageQuery())
 	}
 }
 

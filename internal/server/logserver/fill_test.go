@@ -206,6 +206,12 @@ func TestShardConvergesAfterRandomFaults(t *testing.T) {
 			for _, segment := range shard.segments {
 				server.requireRecords(segment, tails[segment.ID])
 			}
+		}
+		for _, segment := range shard.segments { // as the leader does after a restart
+			closeAndCut(segment, tails[segment.ID])
+		}
+		shard.runFor(2 * time.Second)
+		for _, server := range shard.servers[:3] {
 			require.Equal(t, cluster.Health{Ready: true}, server.GetHealth(), "seed %d", seed)
 			require.Zero(t, server.bufferedBytes)
 			require.Zero(t, server.unflushedBytes)

@@ -136,7 +136,7 @@ func closeAndCut(segment *protocol.SegmentState, end uint64) {
 }
 
 func (h *testShard) answerQuery(query *protocol.QuerySegments) *protocol.SegmentStates {
-	answer := &protocol.SegmentStates{After: query.After, LastPage: true}
+	answer := &protocol.SegmentStates{After: query.After, LastPage: true, ConfirmedNonce: query.Nonce}
 	for _, id := range query.IDs {
 		answer.Known = append(answer.Known, *h.segments[id-1])
 	}

@@ -15,6 +15,8 @@ type roundCounts struct {
 	// Of the closed segments, unlistedCount counts those ahead of the paging cursor,
 	// and backlogCount the others, unless no peer has their missing records.
 	unlistedCount, backlogCount int
+	// inheritedCount counts the open segments that do not name this boot. Their durable end is known only once they are closed.
+	inheritedCount int
 	// behindCount counts segments that lack durable or overdue records; damagedCount, those with damaged ones.
 	behindCount, damagedCount uint64
 	// loadFailed defers further loads to the next round.
@@ -29,6 +31,9 @@ func (c *roundCounts) addSegment(s *segment, isListed bool, allPeers peerSet) {
 		c.unlistedCount++
 	} else if s.Closed && s.lackedBy != allPeers {
 		c.backlogCount++
+	}
+	if !s.Closed && s.refusal == protocol.RefusedRestarted {
+		c.inheritedCount++
 	}
 	if !s.loaded {
 		c.unloadedCount++
@@ -75,6 +80,8 @@ func (r *Replica) GetHealth() cluster.Health {
 	addDetail(r.removed, "it was removed from the cluster")
 	addDetail(r.diskFull, "its disk is full, so it refuses appends")
 	addDetail(health.Backfilling, "it is comparing its disk with the sequencers' list of the segments of shard %d", r.shard)
+	addDetail(r.roundCounts.inheritedCount > 0,
+		"it waits for the ends of %d segments that were opened without it", r.roundCounts.inheritedCount)
 	addDetail(r.roundCounts.behindCount > 0, "it is copying records of %d segments from its peers", r.roundCounts.behindCount)
 	addDetail(r.roundCounts.damagedCount > 0, "it is repairing damaged records of %d segments from its peers", r.roundCounts.damagedCount)
 	addDetail(r.stalls.copyingRounds >= reportedStallRounds, "no peer has supplied a record for %s", convertRounds(r.stalls.copyingRounds))

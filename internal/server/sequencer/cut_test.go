@@ -159,5 +159,5 @@ func TestSegmentPagesOmitNothing(t *testing.T) {
 	h.startNode(follower.config.Self)
 	follower = h.machines[follower.config.Self]
 	h.advanceTime(time.Second)
-	require.False(t, query(protocol.QuerySegments{Shard: 1, After: 999, Limit: 3}).LastPage, "a sequencer at the start gate may be behind")
+	require.Zero(t, query(protocol.QuerySegments{Shard: 1, After: 999, Nonce: 7}).ConfirmedNonce, "a sequencer at the start gate may be behind")
 }

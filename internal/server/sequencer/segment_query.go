@@ -12,10 +12,23 @@ const (
 	maxQueriedSegmentCount = 16384
 )
 
-// handleQuerySegments answers from memory where it can: log servers poll for
-// ever, and nearly always about live segments and a page that is empty.
 func (m *Machine) handleQuerySegments(from protocol.Address, query *protocol.QuerySegments) {
-	answer := &protocol.SegmentStates{After: query.After}
+	response := &protocol.SegmentStates{After: query.After}
+	if query.Nonce == 0 || m.leader == nil {
+		m.sendSegmentStates(from, query, response)
+		return
+	}
+	m.node.ReadIndex(func(err error) {
+		if err == nil {
+			response.ConfirmedNonce = query.Nonce
+		}
+		m.sendSegmentStates(from, query, response)
+	})
+}
+
+// sendSegmentStates answers from memory where it can: log servers poll for
+// ever, and nearly always about live segments and a page that is empty.
+func (m *Machine) sendSegmentStates(from protocol.Address, query *protocol.QuerySegments, answer *protocol.SegmentStates) {
 	var storedIDs []protocol.SegmentID
 	for _, id := range query.IDs[:min(len(query.IDs), maxQueriedSegmentCount)] {
 		if live := m.state.segments[id]; live != nil {
@@ -72,14 +85,5 @@ func (m *Machine) completePage(shard cluster.ShardID, answer *protocol.SegmentSt
 		}
 	}
 	_, isShardKnown := m.state.view.FindShard(shard)
-	answer.LastPage = isShardKnown && lastListed >= m.state.newestSegments[shard] && m.isCurrent()
-}
-
-// isCurrent reports whether the applied state is that of a member in contact with a leader.
-func (m *Machine) isCurrent() bool {
-	if m.leadership.Leader == 0 {
-		return false
-	}
-	status := m.node.GetStatus()
-	return status.IsMember && status.IsCurrent
+	answer.LastPage = isShardKnown && lastListed >= m.state.newestSegments[shard]
 }

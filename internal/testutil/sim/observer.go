@@ -73,12 +73,15 @@ func newObserver(s *simulation) observer {
 	}
 }
 
-// observeMessage learns the shard of each segment, and checks that no sequencer ever changes a cut.
+// observeMessage learns the shard of each segment, and checks log servers' health and that no sequencer ever changes a cut.
 func (o *observer) observeMessage(from *process, message protocol.Message) {
 	o.epochs.observeMessage(message)
 	if state, ok := message.(*protocol.LogState); ok && len(state.Grant) > 0 {
 		granted, _ := state.Grant.Decode()
 		o.segmentShards[granted.ID] = granted.Shard
+	}
+	if heartbeat, ok := message.(*protocol.Heartbeat); ok && from.role == cluster.LogServer {
+		from.machine.(*logServerMachine).checkHealth(heartbeat.Health)
 	}
 	if cuts, ok := message.(*protocol.Cuts); ok {
 		for index := range cuts.Cuts {

@@ -34,6 +34,8 @@ type logServerMachine struct {
 	process                           *process
 	storage                           logStorage
 	isFlushScheduled, isReadScheduled bool
+	// earlierSaves were acknowledged before this boot. It is nil once they are checked.
+	earlierSaves []*save
 }
 
 func newLogServer(p *process) machine {
@@ -45,7 +47,22 @@ func newLogServer(p *process) machine {
 		Self: p.address.GetNode(), Boot: p.boot, Views: p.views, GrantKey: grantKey, Sender: p, Storage: storage,
 		Limits: p.simulation.scenario.limits.logServer,
 	})
-	return &logServerMachine{Replica: replica, process: p, storage: storage}
+	return &logServerMachine{Replica: replica, process: p, storage: storage, earlierSaves: p.simulation.observer.acknowledged}
+}
+
+// checkHealth requires that a member reports no degradation only once it holds what was acknowledged before its start.
+func (m *logServerMachine) checkHealth(health cluster.Health) {
+	p, view := m.process, m.process.views.Get()
+	shard, isMember := view.FindShardOf(p.address.GetNode())
+	if health.Detail != "" || !isMember || view.IsDraining(p.address.GetNode()) {
+		return
+	}
+	for _, earlier := range m.earlierSaves {
+		if p.simulation.observer.segmentShards[earlier.segment] == shard.ID && !m.storage.holdsRecord(earlier.segment, earlier.sequence) {
+			p.simulation.fail("%s reports no degradation, but lacks %s in segment %d", p.name, earlier, earlier.segment)
+		}
+	}
+	m.earlierSaves = nil
 }
 
 func (m *logServerMachine) finishEvent(time.Duration) time.Duration {
