@@ -8,6 +8,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/access/save/coordinator"
 	"github.com/civet-labs/cutlog/internal/access/writer"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 var errStopped = errors.New("the gateway is stopping")
@@ -31,6 +32,25 @@ func newCoordinator(p *process) machine {
 	return m
 }
 
+// Step delays or repeats the messages whose late arrival could overturn a response, far more often than the network does.
+func (m *coordinatorMachine) Step(now time.Duration, from protocol.Address, message protocol.Message) {
+	p, s := m.process, m.process.simulation
+	var delay time.Duration
+	switch message.(type) {
+	case *protocol.ForwardSave: // the longer delay outlasts the sender's timeout
+		delay = drawElement(s, []time.Duration{0, 4 * time.Second}) + s.drawDuration(20*time.Millisecond, 2*time.Second)
+	case *protocol.LogDescription:
+		delay = s.drawDuration(20*time.Millisecond, 300*time.Millisecond)
+	}
+	if delay > 0 && !s.isHealed && s.drawChance(s.scenario.callers.delayRate) {
+		p.scheduleLocal(delay, func() { m.Machine.Step(p.getClock(), from, message) })
+		if s.drawChance(0.7) {
+			return
+		}
+	}
+	m.Machine.Step(now, from, message)
+}
+
 func (m *coordinatorMachine) finishEvent(now time.Duration) time.Duration {
 	for _, event := range m.TakeEvents(now, nil) {
 		event.Call.Token.(*request).handleEvent(m.process, &event)
@@ -40,7 +60,8 @@ func (m *coordinatorMachine) finishEvent(now time.Duration) time.Duration {
 
 func (*coordinatorMachine) GetHealth() cluster.Health { return cluster.Health{Ready: true} }
 
-// EncodeReport models the connectivity monitor, without its delay: one byte for each role, which is 1 unless a partition hides a node of it.
+// EncodeReport models the connectivity monitor, without its delay.
+// The byte of each role is 1 unless a partition hides a node of it.
 func (m *coordinatorMachine) EncodeReport() []byte {
 	s, report := m.process.simulation, []byte{1, 1, 1}
 	for _, p := range s.nodes {
@@ -63,10 +84,16 @@ var gatewayFaults = []fault{
 	func(s *simulation) func() {
 		return s.blockRoutes([]*process{s.drawGateway()}, s.listNodes(cluster.Gateway), false)
 	},
-	stopGateway, degradeNetwork,
+	stopGateway, isolateGatewayWithLeader, degradeNetwork,
 }
 
 func (s *simulation) drawGateway() *process { return drawElement(s, s.listNodes(cluster.Gateway)) }
+
+// isolateGatewayWithLeader lets one gateway query a leader that the others have replaced.
+func isolateGatewayWithLeader(s *simulation) func() {
+	isolated := []*process{s.drawGateway(), s.findLeader()}
+	return s.blockRoutes(isolated, filterProcesses(s.listProcesses(), func(p *process) bool { return !slices.Contains(isolated, p) }), true)
+}
 
 // stopGateway is a graceful stop, which takes the steps of save.Saver.Close.
 func stopGateway(s *simulation) func() {
