@@ -3,17 +3,17 @@ package client
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/rpc/retry"
 )
 
-// The bounds of the random delay between two attempts of Update. Without it,
+// The bounds of the mean delay between two attempts of Update. Without it,
 // every contender for a file would append a losing change for each winning one.
 const (
-	minUpdateBackoff = 2 * time.Millisecond
-	maxUpdateBackoff = 500 * time.Millisecond
+	minUpdateBackoff = time.Millisecond
+	maxUpdateBackoff = 250 * time.Millisecond
 )
 
 // Update reads path at the head, saves what edit returns, and starts again after
@@ -22,7 +22,7 @@ const (
 // which is nil if the file does not exist. An error from edit ends the update
 // and is returned as it is.
 func (a *Agent) Update(ctx context.Context, path, message string, edit func(content []byte, exists bool) ([]byte, error)) (Receipt, error) {
-	for backoff := minUpdateBackoff; ; backoff = min(2*backoff, maxUpdateBackoff) {
+	for delays := retry.NewBackoff(minUpdateBackoff, maxUpdateBackoff); ; {
 		file, err := a.client.ReadFile(ctx, path)
 		if err != nil && !errors.Is(err, apierror.NotFound) {
 			return Receipt{}, err
@@ -35,9 +35,7 @@ func (a *Agent) Update(ctx context.Context, path, message string, edit func(cont
 		if err != nil || len(receipt.Conflicts) == 0 || receipt.Conflicts[0].Reason != VersionMismatch {
 			return receipt, err
 		}
-		select {
-		case <-time.After(rand.N(backoff)):
-		case <-ctx.Done():
+		if !retry.Sleep(ctx, delays.NextBackOff()) {
 			return receipt, apierror.New(apierror.Unavailable, "update of %q: every attempt conflicted: %v", path, ctx.Err())
 		}
 	}

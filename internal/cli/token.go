@@ -3,24 +3,20 @@ package cli
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/http"
-	"net/url"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
-	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
 func init() {
@@ -80,15 +76,13 @@ func signTokenOffline(directory string, request auth.TokenRequest) (auth.Token, 
 	return auth.CreateToken(key, request)
 }
 
-func requestToken(ctx context.Context, dialer *transport.Dialer, request auth.TokenRequest) (token auth.Token, err error) {
-	path := node.TokensPath + "?" + url.Values{"role": {request.Role}, "agent": {request.Agent}}.Encode()
-	response, err := dialer.DoOnRole(ctx, cluster.Gateway, time.Second, transport.Request{Method: http.MethodPost, Path: path})
+func requestToken(ctx context.Context, dialer *transport.Dialer, request auth.TokenRequest) (auth.Token, error) {
+	anyGateway := transport.TargetRole(cluster.Gateway)
+	token, _, err := transport.Call(ctx, dialer, anyGateway, protocol.CreateToken, new(protocol.TokenRequest(request)))
 	if err != nil {
-		return token, err
+		return auth.Token{}, err
 	}
-	defer response.Body.Close()
-	err = json.NewDecoder(response.Body).Decode(&token)
-	return token, err
+	return auth.Token(*token), nil
 }
 
 func newTokenRevokeCommand() *cobra.Command {

@@ -18,9 +18,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
-	"github.com/civet-labs/cutlog/internal/rpc/control"
-	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
-	"github.com/civet-labs/cutlog/internal/rpc/logquery"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
@@ -80,18 +77,6 @@ var commonRoutes = []route{
 }
 
 var routesByRole = map[cluster.Role][]route{
-	cluster.LogServer: {{"POST", logquery.ContentPath, auth.Reader}},
-	cluster.Indexer: {
-		{"POST", indexquery.StatePath, auth.Reader}, {"POST", indexquery.EntriesPath, auth.Reader}, {"POST", indexquery.ListPath, auth.Reader},
-		{"POST", indexquery.DiffPath, auth.Reader}, {"POST", indexquery.HistoryPath, auth.Reader}, {"POST", indexquery.ChangePath, auth.Reader},
-	},
-	cluster.Sequencer: {
-		{"GET", control.StatusPath, auth.Reader}, {"GET", control.TagsPath, auth.Reader},
-		{"POST", control.PutTagPath, auth.Writer}, {"POST", control.DeleteTagPath, auth.Writer},
-		{"POST", control.PutImportTagPath, auth.Writer},
-		{"POST", control.AddNodesPath, auth.Admin}, {"POST", control.RemoveNodePath, auth.Admin},
-		{"POST", control.RevokeTokenPath, auth.Admin}, {"POST", control.OverrideGatePath, auth.Admin},
-	},
 	cluster.Gateway: {
 		{"GET", "/v1/head", auth.Reader}, {"GET", "/v1/files/a", auth.Reader}, {"GET", "/v1/files/a/../b", auth.Reader}, {"GET", "/v1/tree", auth.Reader},
 		{"GET", "/v1/archive", auth.Reader}, {"POST", "/v1/archive", auth.Reader}, {"GET", "/v1/diff?from=0&to=0", auth.Reader},
@@ -102,7 +87,7 @@ var routesByRole = map[cluster.Role][]route{
 		{"POST", "/v1/agents/other/open", auth.Admin}, {"PUT", "/v1/agents/other/changes/1", auth.Admin},
 		{"POST", "/v1/tokens", auth.Admin},
 		// The tunnel must not lend the gateway's certificate. Node 2 is a sequencer.
-		{"POST", "/v1/tunnel/2" + control.RemoveNodePath, auth.Admin},
+		{"PUT", "/v1/tunnel/2/debug/flush-latency", auth.Admin},
 	},
 }
 

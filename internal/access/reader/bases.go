@@ -8,7 +8,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/access/save"
 	"github.com/civet-labs/cutlog/internal/model/content"
-	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 // journal/content-encoding.md has the measurements behind these values.
@@ -73,7 +73,7 @@ func (r *Reader) planBaseFetch(files []save.File) (fetch baseFetch) {
 func (r *Reader) runBaseFetch(ctx context.Context, fetch baseFetch) {
 	ctx, cancel := context.WithTimeout(ctx, baseFetchTimeout)
 	defer cancel()
-	_, entries, err := r.queryEntries(ctx, indexquery.At{Position: fetch.position}, fetch.paths)
+	_, entries, err := r.queryEntries(ctx, protocol.At{Position: fetch.position}, fetch.paths)
 	if err != nil {
 		return
 	}

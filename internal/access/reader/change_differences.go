@@ -6,7 +6,7 @@ import (
 	"iter"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 // ListChangeDifferences yields what a change did to each file or, if it lost,
@@ -61,7 +61,7 @@ func (f baseFinder) findBase(ctx context.Context, operation change.Operation) (c
 	}
 	// The earlier change may have lost too, so the tree at its position may hold the winner's file.
 	if f.earlierPuts[sequence] == nil {
-		earlier, err := f.reader.indexers.FindChange(ctx, indexquery.ChangeQuery{Agent: f.loser.Agent, Sequence: sequence})
+		earlier, err := f.reader.indexers.FindChange(ctx, protocol.ChangeQuery{Agent: f.loser.Agent, Sequence: sequence})
 		if err != nil {
 			return change.Entry{}, err
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/model/content"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
 // contentSource returns the stored bytes of locators. *logquery.Client implements it.
@@ -24,7 +25,7 @@ type contentSource interface {
 // the same process queue behind them (journal/read-path.md). A slot covers no I/O.
 var decodeSlots = make(chan struct{}, runtime.GOMAXPROCS(0)/2+1)
 
-type fetchFunc func(locators []change.Locator) ([][]byte, error)
+type fetchFunc func(ctx context.Context, locators []change.Locator) ([][]byte, error)
 
 // File is an entry and its content, which belongs to the caller.
 type File struct {
@@ -81,7 +82,7 @@ func (r *Reader) fillContent(ctx context.Context, files []File) error {
 	if len(missing) == 0 {
 		return nil
 	}
-	err := r.fetchAndDecode(missing, func(locators []change.Locator) ([][]byte, error) { return r.logServers.ReadContent(ctx, locators) })
+	err := r.fetchAndDecode(ctx, missing, r.logServers.ReadContent)
 	for index := 0; index < len(missing) && err == nil; index++ {
 		if missing[index].err != nil {
 			err = r.readFromEachReplica(ctx, missing[index].File)
@@ -95,7 +96,7 @@ func (r *Reader) readFromEachReplica(ctx context.Context, file *File) error {
 	var decodeError error
 	for memberIndex := range cluster.ReplicaCount {
 		attempt := []storedFile{{File: file}}
-		err := r.fetchAndDecode(attempt, func(locators []change.Locator) ([][]byte, error) {
+		err := r.fetchAndDecode(ctx, attempt, func(ctx context.Context, locators []change.Locator) ([][]byte, error) {
 			return r.logServers.ReadContentFrom(ctx, memberIndex, locators)
 		})
 		if decodeError = attempt[0].err; err != nil || decodeError == nil {
@@ -106,8 +107,8 @@ func (r *Reader) readFromEachReplica(ctx context.Context, file *File) error {
 }
 
 // fetchAndDecode sets the Content or the err of each file. It returns only errors of fetch.
-func (r *Reader) fetchAndDecode(files []storedFile, fetch fetchFunc) error {
-	if err := fetchParts(files, fetch); err != nil {
+func (r *Reader) fetchAndDecode(ctx context.Context, files []storedFile, fetch fetchFunc) error {
+	if err := fetchParts(ctx, files, fetch); err != nil {
 		return err
 	}
 	if len(files) > 1 {
@@ -127,12 +128,12 @@ func (r *Reader) fetchAndDecode(files []storedFile, fetch fetchFunc) error {
 }
 
 // fetchParts gets the stored bytes of the files, and then those of their delta chains.
-func fetchParts(files []storedFile, fetch fetchFunc) error {
+func fetchParts(ctx context.Context, files []storedFile, fetch fetchFunc) error {
 	locators := make([]change.Locator, len(files))
 	for index := range files {
 		locators[index] = files[index].Locator
 	}
-	stored, err := fetch(locators)
+	stored, err := fetch(transport.WithStep(ctx, 1), locators)
 	if err != nil {
 		return convertNotFound(err)
 	}
@@ -144,7 +145,7 @@ func fetchParts(files []storedFile, fetch fetchFunc) error {
 	}
 	var bases [][]byte
 	if len(baseLocators) > 0 {
-		if bases, err = fetch(baseLocators); err != nil {
+		if bases, err = fetch(transport.WithStep(ctx, 2), baseLocators); err != nil {
 			return convertNotFound(err)
 		}
 	}

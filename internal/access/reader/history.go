@@ -6,7 +6,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 // HistoryFilter selects changes. The zero value selects all of them.
@@ -35,7 +35,7 @@ func (f HistoryFilter) Validate() error {
 	return err
 }
 
-func (f HistoryFilter) buildIndexFilter() (indexquery.Filter, error) {
+func (f HistoryFilter) buildIndexFilter() (protocol.Filter, error) {
 	prefix, err := change.NormalizePrefix(f.Prefix)
 	if err == nil && f.Agent != "" {
 		err = change.ValidateAgentName(f.Agent)
@@ -43,7 +43,7 @@ func (f HistoryFilter) buildIndexFilter() (indexquery.Filter, error) {
 	if err == nil && f.Path != "" {
 		err = change.ValidatePath(f.Path)
 	}
-	return indexquery.Filter{Agent: f.Agent, Path: f.Path, Prefix: prefix}, err
+	return protocol.Filter{Agent: f.Agent, Path: f.Path, Prefix: prefix}, err
 }
 
 // ListHistory yields the selected changes. Without filter.To it ends at the head.
@@ -53,7 +53,7 @@ func (r *Reader) ListHistory(ctx context.Context, filter HistoryFilter) iter.Seq
 		if err != nil {
 			return nil, err
 		}
-		query := indexquery.HistoryQuery{Filter: indexFilter, From: filter.From, To: filter.To, NewestFirst: filter.NewestFirst, Limit: filter.Limit}
+		query := protocol.HistoryQuery{Filter: indexFilter, From: filter.From, To: filter.To, NewestFirst: filter.NewestFirst, Limit: filter.Limit}
 		if query.To == 0 {
 			query.To, err = r.ResolvePosition(ctx, "")
 		} else {

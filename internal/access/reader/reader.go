@@ -14,6 +14,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/model/content"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
 	"github.com/civet-labs/cutlog/internal/rpc/logquery"
@@ -29,7 +30,7 @@ const (
 )
 
 // Tag is a name for a position.
-type Tag = control.Tag
+type Tag = protocol.Tag
 
 // Reader is cheap to construct, holds no resources, and is safe for concurrent use.
 type Reader struct {
@@ -93,24 +94,24 @@ func (r *Reader) Encoder() *content.Encoder {
 
 // selectPosition leaves time for the answer before the deadline of ctx, so that
 // the caller gets PositionNotPublished rather than a timeout.
-func (r *Reader) selectPosition(ctx context.Context, position uint64) indexquery.At {
+func (r *Reader) selectPosition(ctx context.Context, position uint64) protocol.At {
 	wait := r.publishTimeout
 	if deadline, found := ctx.Deadline(); found {
 		remaining := max(time.Until(deadline), 0)
 		wait = min(wait, remaining-min(remaining/4, time.Second))
 	}
-	return indexquery.At{Position: position, Wait: wait}
+	return protocol.At{Position: position, Wait: wait}
 }
 
 // parseAt interprets a position, a tag, or the head: "" or "head".
-func (r *Reader) parseAt(ctx context.Context, at string) (indexquery.At, error) {
+func (r *Reader) parseAt(ctx context.Context, at string) (protocol.At, error) {
 	if at == "" || strings.EqualFold(at, "head") {
-		return indexquery.At{Head: true}, nil
+		return protocol.At{Head: true}, nil
 	}
 	position, err := strconv.ParseUint(at, 10, 64)
 	if err != nil {
 		if control.ValidateTagName(at) != nil {
-			return indexquery.At{}, apierror.New(apierror.InvalidArgument, "%.256q is neither a position nor a tag name", at)
+			return protocol.At{}, apierror.New(apierror.InvalidArgument, "%.256q is neither a position nor a tag name", at)
 		}
 		position, err = r.sequencers.GetTag(ctx, at)
 	}
@@ -138,7 +139,7 @@ func (r *Reader) ResolveState(ctx context.Context, at string) (change.Head, erro
 
 // GetHead returns a position no older than any that a client has seen.
 func (r *Reader) GetHead(ctx context.Context) (change.Head, error) {
-	return r.queryState(ctx, indexquery.At{Head: true})
+	return r.queryState(ctx, protocol.At{Head: true})
 }
 
 // GetState waits for position, and returns its hashes.
@@ -146,7 +147,7 @@ func (r *Reader) GetState(ctx context.Context, position uint64) (change.Head, er
 	return r.queryState(ctx, r.selectPosition(ctx, position))
 }
 
-func (r *Reader) queryState(ctx context.Context, at indexquery.At) (change.Head, error) {
+func (r *Reader) queryState(ctx context.Context, at protocol.At) (change.Head, error) {
 	head, err := r.indexers.GetState(ctx, at)
 	// A lost race stores a lower position, which only costs a later query.
 	if err == nil && head.Position > r.knownPosition.Load() {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 // RequirePresent returns NotFound if entry, which was read at position, is that of an absent file.
@@ -18,7 +18,7 @@ func RequirePresent(entry change.Entry, position uint64) error {
 	return nil
 }
 
-func (r *Reader) queryEntries(ctx context.Context, at indexquery.At, paths []string) (uint64, []change.Entry, error) {
+func (r *Reader) queryEntries(ctx context.Context, at protocol.At, paths []string) (uint64, []change.Entry, error) {
 	for _, path := range paths {
 		if err := change.ValidatePath(path); err != nil {
 			return 0, nil, err
@@ -54,7 +54,7 @@ func (r *Reader) StatFilesAt(ctx context.Context, at string, paths []string) (ui
 	return r.queryEntries(ctx, selected, paths)
 }
 
-func (r *Reader) statFile(ctx context.Context, at indexquery.At, path string) (change.Entry, error) {
+func (r *Reader) statFile(ctx context.Context, at protocol.At, path string) (change.Entry, error) {
 	position, entries, err := r.queryEntries(ctx, at, []string{path})
 	if err != nil {
 		return change.Entry{}, err
@@ -67,7 +67,7 @@ func (r *Reader) StatFile(ctx context.Context, position uint64, path string) (ch
 	return r.statFile(ctx, r.selectPosition(ctx, position), path)
 }
 
-func (r *Reader) readFile(ctx context.Context, at indexquery.At, path string) (File, error) {
+func (r *Reader) readFile(ctx context.Context, at protocol.At, path string) (File, error) {
 	entry, err := r.statFile(ctx, at, path)
 	if err != nil {
 		return File{}, err
@@ -83,7 +83,7 @@ func (r *Reader) ReadFile(ctx context.Context, position uint64, path string) (Fi
 
 // ReadHeadFile is ReadFile at the head.
 func (r *Reader) ReadHeadFile(ctx context.Context, path string) (File, error) {
-	return r.readFile(ctx, indexquery.At{Head: true}, path)
+	return r.readFile(ctx, protocol.At{Head: true}, path)
 }
 
 // ReadFiles returns one file for each path. An absent file has Version 0.

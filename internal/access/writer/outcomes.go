@@ -80,12 +80,8 @@ func (w *watch) subscribe(indexer *peer) subscription {
 }
 
 func (w *watch) unsubscribe(target *subscription) {
-	switch c := w.client; {
-	case !target.isActive():
-	case len(c.watches) == 1 && c.config.CloseConnection != nil:
-		c.closeConnection(target.indexer.node)
-	default:
-		c.send(target.indexer.node, &protocol.WatchOutcomes{Stop: []protocol.LogID{w.id}})
+	if target.isActive() {
+		w.client.send(target.indexer.node, &protocol.WatchOutcomes{Stop: []protocol.LogID{w.id}})
 	}
 	*target = subscription{}
 }

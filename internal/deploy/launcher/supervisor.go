@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/rpc/retry"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
@@ -46,7 +47,7 @@ func Supervise(ctx context.Context, host string, options NodeOptions, dialer *tr
 }
 
 func superviseNode(ctx context.Context, name string, options NodeOptions, logger *slog.Logger) {
-	for delay := minRestartDelay; ; delay = min(2*delay, maxRestartDelay) {
+	for delays := retry.NewBackoff(minRestartDelay, maxRestartDelay); ; {
 		startTime := time.Now()
 		exitCode, err := runNode(ctx, name, options)
 		if ctx.Err() != nil {
@@ -57,12 +58,11 @@ func superviseNode(ctx context.Context, name string, options NodeOptions, logger
 			return
 		}
 		if time.Since(startTime) > maxRestartDelay {
-			delay = minRestartDelay
+			delays.Reset()
 		}
+		delay := min(delays.NextBackOff(), maxRestartDelay)
 		logger.Error("node exited; restarting it", "exit_code", exitCode, "error", err, "delay", delay)
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		if !retry.Sleep(ctx, delay) {
 			return
 		}
 	}

@@ -76,6 +76,17 @@ type NodeStatus struct {
 	WaitsFor string `json:"waits_for,omitempty"`
 }
 
+// Code implements codec.Value.
+func (s *NodeStatus) Code(c *codec.Coder) {
+	s.Node.Code(c)
+	s.Health.Code(c)
+	c.Bool(&s.Healthy)
+	c.Bool(&s.Leader)
+	codec.Uint(c, &s.Shard)
+	c.Bool(&s.Draining)
+	c.String(&s.WaitsFor)
+}
+
 // Status is the answer of GET /v1/status. It omits removed nodes.
 type Status struct {
 	ClusterID string       `json:"cluster_id"`
@@ -84,4 +95,15 @@ type Status struct {
 	// Problems says in plain terms what is degraded, what waits, and for whom.
 	// It is empty, never nil, if the cluster tolerates one more failure now.
 	Problems []string `json:"problems"`
+}
+
+// Code implements codec.Value.
+func (s *Status) Code(c *codec.Coder) {
+	c.String(&s.ClusterID)
+	codec.Uint(c, &s.Position)
+	codec.Values(c, &s.Nodes)
+	if c.IsDecoding() {
+		s.Problems = []string{}
+	}
+	codec.Slice(c, &s.Problems, (*codec.Coder).String)
 }

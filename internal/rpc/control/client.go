@@ -2,21 +2,14 @@ package control
 
 import (
 	"context"
-	"encoding/json"
-	"fmt"
 	"math/rand/v2"
-	"net/http"
-	"net/url"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
-
-// hedgeDelay is how long a sequencer may be silent before the next is asked too.
-const hedgeDelay = 100 * time.Millisecond
 
 // Client calls the sequencers. It finds the leader and retries until the
 // context ends. It is safe for concurrent use.
@@ -38,45 +31,32 @@ func (c *Client) listSequencers(view *cluster.View) []cluster.NodeID {
 	return sequencers
 }
 
-func (c *Client) callLeader(ctx context.Context, method, path string, request *Request, result any) error {
-	var body []byte
-	if request != nil {
-		var err error
-		if body, err = json.Marshal(request); err != nil {
-			return err
-		}
+func callLeader[Request, Response any](
+	ctx context.Context, c *Client, call protocol.Call[Request, Response], request *Request,
+) (*Response, error) {
+	response, leader, err := transport.Call(ctx, c.dialer, transport.Target{ListNodes: c.listSequencers, IsOrdered: true}, call, request)
+	if leader != 0 {
+		c.leader.Store(uint32(leader))
 	}
-	ctx, cancel := c.dialer.BindContext(ctx)
-	defer cancel()
-	response, leader, err := c.dialer.DoHedged(ctx, c.listSequencers, hedgeDelay, transport.Request{Method: method, Path: path, Body: body})
+	return response, err
+}
+
+func newRequestID() uint64 { return rand.Uint64() | 1 }
+
+func (c *Client) changeTag(
+	ctx context.Context, call protocol.Call[protocol.ControlRequest, protocol.Empty], name string, position uint64,
+) error {
+	_, err := callLeader(ctx, c, call, &protocol.ControlRequest{ID: newRequestID(), Name: name, Position: position})
+	return err
+}
+
+// ListTags returns all tags, sorted by name, in a slice that is not nil. The read is linearizable.
+func (c *Client) ListTags(ctx context.Context) ([]protocol.Tag, error) {
+	response, err := callLeader(ctx, c, protocol.ListTags, &protocol.Empty{})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	c.leader.Store(uint32(leader))
-	return decodeResponse(response, result)
-}
-
-// decodeResponse closes the body. It ignores the body if result is nil.
-func decodeResponse(response *http.Response, result any) error {
-	defer response.Body.Close()
-	if result == nil || response.StatusCode == http.StatusNoContent {
-		return nil
-	}
-	if err := json.NewDecoder(response.Body).Decode(result); err != nil {
-		return fmt.Errorf("decode the answer of %s: %w", response.Request.URL.Host, err)
-	}
-	return nil
-}
-
-func (c *Client) submitRequest(ctx context.Context, path string, request Request, response any) error {
-	request.ID = rand.Uint64() | 1
-	return c.callLeader(ctx, http.MethodPost, path, &request, response)
-}
-
-// ListTags returns all tags, sorted by name. The read is linearizable.
-func (c *Client) ListTags(ctx context.Context) (tags []Tag, err error) {
-	err = c.callLeader(ctx, http.MethodGet, TagsPath, nil, &tags)
-	return tags, err
+	return append([]protocol.Tag{}, response.Tags...), nil
 }
 
 // GetTag returns a tag's position, or apierror.NotFound. The read is linearizable.
@@ -84,71 +64,70 @@ func (c *Client) GetTag(ctx context.Context, name string) (uint64, error) {
 	if err := ValidateTagName(name); err != nil {
 		return 0, err
 	}
-	var tag Tag
-	err := c.callLeader(ctx, http.MethodGet, TagsPath+"?name="+url.QueryEscape(name), nil, &tag)
-	return tag.Position, err
+	tag, err := callLeader(ctx, c, protocol.GetTag, &protocol.ControlRequest{Name: name})
+	if err != nil {
+		return 0, err
+	}
+	return tag.Position, nil
 }
 
 // PutTag creates or moves a tag. It returns apierror.PositionNotPublished,
 // without waiting, for a position beyond the head.
 func (c *Client) PutTag(ctx context.Context, name string, position uint64) error {
-	return c.submitRequest(ctx, PutTagPath, Request{Name: name, Position: position}, nil)
+	return c.changeTag(ctx, protocol.PutTag, name, position)
 }
 
 // DeleteTag deletes a tag, or returns apierror.NotFound.
 func (c *Client) DeleteTag(ctx context.Context, name string) error {
-	return c.submitRequest(ctx, DeleteTagPath, Request{Name: name}, nil)
+	return c.changeTag(ctx, protocol.DeleteTag, name, 0)
 }
 
 // AddNodes adds nodes, forms a shard if shardMembers names three log servers,
 // and returns the new view. A log server outside the shard becomes a spare.
 func (c *Client) AddNodes(ctx context.Context, nodes []cluster.Node, shardMembers []string) (*cluster.View, error) {
-	return c.changeView(ctx, AddNodesPath, Request{Nodes: nodes, ShardMembers: shardMembers})
+	return c.changeView(ctx, protocol.AddNodes, protocol.ControlRequest{Nodes: nodes, ShardMembers: shardMembers})
 }
 
 // RemoveNode begins a node's permanent removal, and returns a view in which it is draining
 // or removed. A step that could not finish is refused with apierror.InvalidArgument.
 func (c *Client) RemoveNode(ctx context.Context, name string) (*cluster.View, error) {
-	return c.changeView(ctx, RemoveNodePath, Request{Name: name})
+	return c.changeView(ctx, protocol.RemoveNode, protocol.ControlRequest{Name: name})
 }
 
 // ForceRemoveNode is RemoveNode, but gives up the acknowledged saves that only
 // a log server that is down may hold.
 func (c *Client) ForceRemoveNode(ctx context.Context, name string) (*cluster.View, error) {
-	return c.changeView(ctx, RemoveNodePath, Request{Name: name, Force: true})
+	return c.changeView(ctx, protocol.RemoveNode, protocol.ControlRequest{Name: name, Force: true})
 }
 
 // OverrideGate makes one sequencer pass its start gate without the voters that do not answer.
 func (c *Client) OverrideGate(ctx context.Context, sequencer cluster.NodeID) error {
-	response, err := c.dialer.Do(ctx, sequencer, transport.Request{Method: http.MethodPost, Path: OverrideGatePath})
-	if err != nil {
-		return err
-	}
-	return decodeResponse(response, nil)
+	_, err := transport.CallNode(ctx, c.dialer, sequencer, protocol.OverrideGate, &protocol.Empty{})
+	return err
 }
 
 // FetchCommittedView updates the dialer's view with a linearizable read. It needs a node's rights.
 func (c *Client) FetchCommittedView(ctx context.Context) error {
-	var view *cluster.View
-	path := fmt.Sprintf("%s?newer_than=%d", CommittedViewPath, c.dialer.Views.Get().Version)
-	err := c.callLeader(ctx, http.MethodGet, path, nil, &view)
-	if err == nil && view != nil {
-		c.dialer.Views.Update(view)
+	newer, err := callLeader(ctx, c, protocol.GetCommittedView, protocol.NewViewRequest(c.dialer.Views.Get()))
+	if err == nil && newer.View != nil {
+		c.dialer.Views.Update(newer.View)
 	}
 	return err
 }
 
 // RevokeToken adds a token ID to the view's revoked tokens, and returns once the nodes that are up have that view.
 func (c *Client) RevokeToken(ctx context.Context, tokenID string) error {
-	_, err := c.changeView(ctx, RevokeTokenPath, Request{Name: tokenID})
+	_, err := c.changeView(ctx, protocol.RevokeToken, protocol.ControlRequest{Name: tokenID})
 	return err
 }
 
-func (c *Client) changeView(ctx context.Context, path string, request Request) (*cluster.View, error) {
-	var view cluster.View
-	if err := c.submitRequest(ctx, path, request, &view); err != nil {
-		return nil, err
+func (c *Client) changeView(
+	ctx context.Context, call protocol.Call[protocol.ControlRequest, cluster.View], request protocol.ControlRequest,
+) (*cluster.View, error) {
+	request.ID = newRequestID()
+	view, err := callLeader(ctx, c, call, &request)
+	if err == nil {
+		c.dialer.Views.Update(view)
 	}
-	c.dialer.Views.Update(&view)
-	return &view, nil
+	return view, err
 }

@@ -8,15 +8,12 @@ import (
 	"strconv"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 )
 
-const (
-	// PutImportTagPath is the sequencer's route for the tags that an import sets.
-	PutImportTagPath = "/internal/tags/put-import"
-	// DefaultImportTag names the position at which the newest import was complete.
-	DefaultImportTag = "import"
-)
+// DefaultImportTag names the position at which the newest import was complete.
+const DefaultImportTag = "import"
 
 // ImportState says what the store holds of a commit. Its values are part of tag names.
 type ImportState string
@@ -55,7 +52,7 @@ func (r ImportRecord) FormatTagName() string {
 func IsImportRecordName(name string) bool { return importTagPattern.MatchString(name) }
 
 // ParseImportRecords returns the records among tags, oldest first.
-func ParseImportRecords(tags []Tag) (records []ImportRecord) {
+func ParseImportRecords(tags []protocol.Tag) (records []ImportRecord) {
 	for _, tag := range tags {
 		if match := importTagPattern.FindStringSubmatch(tag.Name); match != nil {
 			ordinal, _ := strconv.Atoi(match[3]) // 0 if the name has none
@@ -81,5 +78,5 @@ func CheckTagChange(ctx context.Context, name string) error {
 
 // PutImportTag is PutTag for an import, which may also set the reserved names.
 func (c *Client) PutImportTag(ctx context.Context, name string, position uint64) error {
-	return c.submitRequest(ctx, PutImportTagPath, Request{Name: name, Position: position}, nil)
+	return c.changeTag(ctx, protocol.PutImportTag, name, position)
 }

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
@@ -36,11 +38,10 @@ type Observation struct {
 func (c *Client) GetStatus(ctx context.Context) (*cluster.Status, error) {
 	sequencerContext, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	var status cluster.Status
-	err := c.callLeader(sequencerContext, http.MethodGet, StatusPath, nil, &status)
+	status, err := callLeader(sequencerContext, c, protocol.GetStatus, &protocol.StatusRequest{})
 	switch {
 	case err == nil:
-		return &status, nil
+		return status, nil
 	case ctx.Err() != nil || !transport.IsRetryable(err):
 		return nil, err
 	}
@@ -71,7 +72,8 @@ func (c *Client) probeNode(ctx context.Context, id cluster.NodeID) (observation 
 	defer cancel()
 	response, err := c.dialer.Do(ctx, id, transport.Request{Method: http.MethodGet, Path: "/readyz"})
 	if err == nil {
-		err = decodeResponse(response, &observation.Health)
+		defer response.Body.Close()
+		err = json.NewDecoder(response.Body).Decode(&observation.Health)
 	}
 	if err == nil {
 		return observation

@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 // Event is one element of a follow: a change, or, if Change is nil, a marker
@@ -52,10 +53,9 @@ func iteratePages[T any](ctx context.Context, startFetching func() fetchPage[T])
 // ListEntries yields the files under the directory prefix at a published position, in byte order.
 func (c *Client) ListEntries(ctx context.Context, position uint64, prefix string) iter.Seq2[change.Entry, error] {
 	return iteratePages(ctx, func() fetchPage[change.Entry] {
-		request := ListRequest{Position: position, Prefix: prefix}
+		request := protocol.ListRequest{Position: position, Prefix: prefix}
 		return func(ctx context.Context) ([]change.Entry, bool, error) {
-			var page ListPage
-			err := c.callForPage(ctx, ListPath, &request, &page)
+			page, err := callForPage(ctx, c, protocol.ListEntries, &request)
 			request.After = page.After
 			return page.Entries, page.After != "", err
 		}
@@ -66,10 +66,9 @@ func (c *Client) ListEntries(ctx context.Context, position uint64, prefix string
 // two published positions, in byte order. from may exceed to; Old is always the side at from.
 func (c *Client) ListDifferences(ctx context.Context, from, to uint64, prefix string) iter.Seq2[change.Difference, error] {
 	return iteratePages(ctx, func() fetchPage[change.Difference] {
-		request := DiffRequest{From: from, To: to, Prefix: prefix}
+		request := protocol.DiffRequest{From: from, To: to, Prefix: prefix}
 		return func(ctx context.Context) ([]change.Difference, bool, error) {
-			var page DiffPage
-			err := c.callForPage(ctx, DiffPath, &request, &page)
+			page, err := callForPage(ctx, c, protocol.ListDifferences, &request)
 			request.After, request.ScanTree = page.After, page.ScanTree
 			return page.Differences, page.After != "", err
 		}
@@ -77,13 +76,12 @@ func (c *Client) ListDifferences(ctx context.Context, from, to uint64, prefix st
 }
 
 // ListHistory yields the changes that query selects.
-func (c *Client) ListHistory(ctx context.Context, query HistoryQuery) iter.Seq2[*change.Published, error] {
+func (c *Client) ListHistory(ctx context.Context, query protocol.HistoryQuery) iter.Seq2[*change.Published, error] {
 	query.From = max(query.From, 1)
 	return iteratePages(ctx, func() fetchPage[*change.Published] {
-		request := HistoryRequest{HistoryQuery: query}
+		request := protocol.HistoryRequest{HistoryQuery: query}
 		return func(ctx context.Context) ([]*change.Published, bool, error) {
-			var page HistoryPage
-			err := c.callForPage(ctx, HistoryPath, &request, &page)
+			page, err := callForPage(ctx, c, protocol.ListHistory, &request)
 			changes := make([]*change.Published, len(page.Changes))
 			for index := range changes {
 				changes[index] = &page.Changes[index]
@@ -105,13 +103,13 @@ func (c *Client) ListHistory(ctx context.Context, query HistoryQuery) iter.Seq2[
 // are published, until ctx ends. A progress marker follows each page, and comes
 // about once a second when nothing is published. While from-1 itself is not
 // known to be published, there is no marker.
-func (c *Client) Follow(ctx context.Context, from uint64, filter Filter) iter.Seq2[Event, error] {
+func (c *Client) Follow(ctx context.Context, from uint64, filter protocol.Filter) iter.Seq2[Event, error] {
 	return iteratePages(ctx, func() fetchPage[Event] {
-		request := HistoryRequest{HistoryQuery: HistoryQuery{Filter: filter, From: max(from, 1)}, Follow: true}
+		request := protocol.HistoryRequest{HistoryQuery: protocol.HistoryQuery{Filter: filter, From: max(from, 1)}, Follow: true}
 		return func(ctx context.Context) ([]Event, bool, error) {
-			var page HistoryPage
 			// An indexer that has not reached From-1 returns a lower Next.
-			if err := c.callForPage(ctx, HistoryPath, &request, &page); err != nil || page.Next < request.From {
+			page, err := callForPage(ctx, c, protocol.ListHistory, &request)
+			if err != nil || page.Next < request.From {
 				return nil, true, err
 			}
 			events := make([]Event, 0, len(page.Changes)+1)

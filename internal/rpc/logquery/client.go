@@ -1,41 +1,35 @@
+// Package logquery reads stored content from the log servers.
 package logquery
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"slices"
-	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
 const (
-	// A batch ends at maxBatchItems or maxBatchBytes, but always admits one item.
-	maxBatchItems = 1024
-	maxBatchBytes = 4 << 20
-	// One call has this many batches in flight for each shard, up to maxParallelBatches.
+	// One read has this many batches in flight for each shard, up to maxParallelBatches.
 	parallelBatchesPerShard = 6
 	maxParallelBatches      = 32
+	batchTimeout            = 30 * time.Second
 
 	anyMember = -1
 )
 
 // Client reads from the log servers. It is safe for concurrent use.
-type Client struct {
-	dialer *transport.Dialer
-	// rotation spreads batches over a shard's members.
-	rotation atomic.Uint32
-	// The moving averages, in nanoseconds, that the hedge delay follows.
-	recentPointLatency, recentBatchLatency atomic.Int64
-}
+type Client struct{ dialer *transport.Dialer }
 
 // NewClient returns a client that uses dialer.
-func NewClient(dialer *transport.Dialer) *Client { return &Client{dialer: dialer} }
+func NewClient(dialer *transport.Dialer) *Client { return &Client{dialer} }
 
 // ReadContent returns the stored, still encoded bytes of each locator, in the
 // same order. It takes any number of locators, of any shards; the caller bounds
@@ -49,81 +43,83 @@ func (c *Client) ReadContent(ctx context.Context, locators []change.Locator) ([]
 // ReadContentFrom is ReadContent, but it first asks the member of each shard at memberIndex.
 func (c *Client) ReadContentFrom(ctx context.Context, memberIndex int, locators []change.Locator) ([][]byte, error) {
 	contents := make([][]byte, len(locators))
-	batches, shardCount := splitBatches(locators)
+	for index, locator := range locators {
+		if uint64(locator.Offset)+uint64(locator.Length) > change.MaxChangeBytes {
+			return nil, newAbsentError(locator)
+		}
+		contents[index] = make([]byte, locator.Length)
+	}
+	batches, shardCount := splitBatches(splitRanges(locators, contents))
+	if len(batches) == 1 {
+		return contents, c.readBatch(ctx, memberIndex, batches[0])
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(shardCount*parallelBatchesPerShard, maxParallelBatches))
-	for _, indexes := range batches {
-		group.Go(func() error { return c.readContentBatch(ctx, memberIndex, locators, indexes, contents) })
+	for _, batch := range batches {
+		group.Go(func() error { return c.readBatch(ctx, memberIndex, batch) })
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	return contents, nil
+	return contents, group.Wait()
 }
 
-func (c *Client) readContentBatch(ctx context.Context, memberIndex int, locators []change.Locator, indexes []int, contents [][]byte) error {
-	answers, err := c.readBatch(ctx, memberIndex, selectLocators(locators, indexes))
-	if err != nil {
-		return err
-	}
-	for offset, index := range indexes {
-		if locator := &locators[index]; answers[offset].status == StatusAbsent {
-			return apierror.New(apierror.NotFound, "record %d of segment %d has no %d bytes at offset %d",
-				locator.Sequence, locator.Segment, locator.Length, locator.Offset)
+// readBatch fills the destinations of one shard's ranges. It asks other replicas for those that one lacks.
+func (c *Client) readBatch(ctx context.Context, memberIndex int, pending []contentRange) error {
+	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
+	defer cancel()
+	var lacking []cluster.NodeID
+	target := transport.Target{IsOrdered: memberIndex != anyMember, ListNodes: func(view *cluster.View) []cluster.NodeID {
+		// The list includes draining servers, because one may hold the only copy of a record.
+		servers := view.ListShardServers(pending[0].Shard)
+		if memberIndex > 0 && memberIndex < len(servers) {
+			servers[0], servers[memberIndex] = servers[memberIndex], servers[0]
 		}
-		contents[index] = answers[offset].data
+		return slices.DeleteFunc(servers, func(server cluster.NodeID) bool { return slices.Contains(lacking, server) })
+	}}
+	for {
+		request := protocol.ContentRequest{Locators: make([]change.Locator, len(pending))}
+		for index := range pending {
+			request.Locators[index] = pending[index].Locator
+		}
+		response, server, err := transport.Call(ctx, c.dialer, target, protocol.ReadContent, &request)
+		if err != nil && transport.IsRetryable(err) {
+			return errors.Join(newUnavailableError(pending[0].Locator, apierror.From(err).Message), context.Cause(ctx))
+		} else if err != nil {
+			return err
+		}
+		if pending, err = copyItems(pending, response.Items); err != nil || len(pending) == 0 {
+			return err
+		}
+		if lacking = append(lacking, server); len(target.ListNodes(c.dialer.Views.Get())) == 0 {
+			c.dialer.RefreshView()
+			return newUnavailableError(pending[0].Locator, "every replica lacks the record or holds it damaged")
+		}
 	}
-	return nil
 }
 
-func selectLocators(locators []change.Locator, indexes []int) []change.Locator {
-	selected := make([]change.Locator, len(indexes))
-	for offset, index := range indexes {
-		selected[offset] = locators[index]
+// copyItems returns the ranges that remain, in the memory of ranges.
+func copyItems(ranges []contentRange, items []protocol.ContentItem) ([]contentRange, error) {
+	if len(items) != len(ranges) {
+		return ranges, nil
 	}
-	return selected
+	remaining := ranges[:0]
+	for index, item := range items {
+		switch requested := ranges[index]; {
+		case item.Status == protocol.ContentAbsent:
+			return nil, newAbsentError(requested.Locator)
+		case item.Status == protocol.ContentFound && len(item.Data) == len(requested.destination):
+			copy(requested.destination, item.Data)
+		default:
+			remaining = append(remaining, requested)
+		}
+	}
+	return remaining, nil
 }
 
-// splitBatches groups the indexes of the non-empty locators by shard. A batch is
-// in storage order, so that the server reads its index forwards and joins
-// adjacent ranges. Consecutive batches go to different shards.
-func splitBatches(locators []change.Locator) (batches [][]int, shardCount int) {
-	indexes := make([]int, 0, len(locators))
-	for index := range locators {
-		if locators[index].Length > 0 {
-			indexes = append(indexes, index)
-		}
-	}
-	slices.SortFunc(indexes, func(leftIndex, rightIndex int) int {
-		left, right := &locators[leftIndex], &locators[rightIndex]
-		return cmp.Or(cmp.Compare(left.Shard, right.Shard), cmp.Compare(left.Segment, right.Segment),
-			cmp.Compare(left.Sequence, right.Sequence), cmp.Compare(left.Offset, right.Offset))
-	})
-	var rounds [][][]int
-	batchCounts := map[cluster.ShardID]int{}
-	for len(indexes) > 0 {
-		shard, count := locators[indexes[0]].Shard, measureBatch(locators, indexes)
-		round := batchCounts[shard]
-		if round == len(rounds) {
-			rounds = append(rounds, nil)
-		}
-		rounds[round] = append(rounds[round], indexes[:count])
-		batchCounts[shard]++
-		indexes = indexes[count:]
-	}
-	return slices.Concat(rounds...), len(batchCounts)
+func newAbsentError(locator change.Locator) error {
+	return apierror.New(apierror.NotFound, "record %d of segment %d has no %d bytes at offset %d",
+		locator.Sequence, locator.Segment, locator.Length, locator.Offset)
 }
 
-// measureBatch returns how many of the first indexes form one batch.
-func measureBatch(locators []change.Locator, indexes []int) int {
-	first := &locators[indexes[0]]
-	byteCount := uint64(first.Length)
-	count := 1
-	for ; count < min(len(indexes), maxBatchItems); count++ {
-		next := &locators[indexes[count]]
-		if byteCount += uint64(next.Length); next.Shard != first.Shard || byteCount > maxBatchBytes {
-			break
-		}
-	}
-	return count
+func newUnavailableError(locator change.Locator, cause string) error {
+	return apierror.New(apierror.Unavailable, "no log server of shard %d returned record %d of segment %d: %s",
+		locator.Shard, locator.Sequence, locator.Segment, cause)
 }

@@ -1,13 +1,7 @@
 package logquery
 
 import (
-	"bytes"
 	"context"
-	"fmt"
-	"io"
-	"net/http"
-	"net/http/httptest"
-	"slices"
 	"testing"
 	"time"
 
@@ -17,58 +11,52 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/testutil/calltest"
 )
 
-// mockReplica decides each answer. Status 0 makes it hang, with the earlier answers sent.
-type mockReplica func(locator change.Locator) Status
+type contentHandler = func(context.Context, *protocol.ContentRequest) (*protocol.ContentItems, error)
 
-func holdAll(change.Locator) Status  { return StatusFound }
-func holdNone(change.Locator) Status { return StatusUnknown }
-func hang(change.Locator) Status     { return 0 }
-
-func makeContent(locator change.Locator) []byte {
-	return bytes.Repeat([]byte{byte(locator.Sequence + uint64(locator.Shard))}, int(locator.Length))
+// mockReplica returns a handler whose status for each locator is that of decide.
+func mockReplica(decide func(change.Locator) protocol.ContentStatus) contentHandler {
+	return func(_ context.Context, request *protocol.ContentRequest) (*protocol.ContentItems, error) {
+		if len(request.Locators) > protocol.MaxContentItems || request.CountBytes() > protocol.MaxContentBytes {
+			return nil, apierror.New(apierror.LimitExceeded, "bad request")
+		}
+		var response protocol.ContentItems
+		for _, locator := range request.Locators {
+			response.Items = append(response.Items, protocol.ContentItem{Status: decide(locator), Data: makeContent(locator)})
+		}
+		return &response, nil
+	}
 }
 
-func (m mockReplica) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	body, _ := io.ReadAll(request.Body)
-	var decoded Request
-	if err := codec.Decode(body, &decoded); err != nil || len(decoded.Locators) > MaxRequestItems {
-		apierror.WriteResponse(writer, apierror.New(apierror.InvalidArgument, "bad request"))
-		return
+func holdAll(change.Locator) protocol.ContentStatus  { return protocol.ContentFound }
+func holdNone(change.Locator) protocol.ContentStatus { return protocol.ContentUnknown }
+
+func hang(ctx context.Context, _ *protocol.ContentRequest) (*protocol.ContentItems, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func makeContent(locator change.Locator) []byte {
+	content := make([]byte, locator.Length)
+	for index := range content {
+		content[index] = byte((int(locator.Sequence) + int(locator.Shard+locator.Offset) + index) % 251)
 	}
-	for _, locator := range decoded.Locators {
-		status := m(locator)
-		if status == 0 {
-			writer.(http.Flusher).Flush()
-			<-request.Context().Done()
-			return
-		}
-		answer := AppendAnswerPrefix(nil, status, int(locator.Length))
-		if status == StatusFound {
-			answer = append(answer, makeContent(locator)...)
-		}
-		_, _ = writer.Write(answer)
-	}
+	return content
 }
 
 // startClient returns a client of one shard for each three handlers.
-func startClient(t *testing.T, handlers ...http.Handler) *Client {
-	view := &cluster.View{}
+func startClient(t *testing.T, handlers ...contentHandler) *Client {
+	nodes := make([]*calltest.Node, len(handlers))
 	for index, handler := range handlers {
-		server := httptest.NewServer(handler)
-		t.Cleanup(server.Close)
-		id := cluster.NodeID(index + 1)
-		view.Nodes = append(view.Nodes, cluster.Node{ID: id, Address: server.Listener.Addr().String()})
-		if index%3 == 0 {
-			view.Shards = append(view.Shards, cluster.Shard{ID: uint32(index/3 + 1), Members: [3]cluster.NodeID{id, id + 1, id + 2}})
-		}
+		nodes[index] = calltest.StartNode(t)
+		transport.HandleCall(nodes[index].Calls, protocol.ReadContent, auth.Reader, handler)
 	}
-	dialer := transport.NewDialer(cluster.NewViewHolder(view), 0, nil)
-	t.Cleanup(dialer.Close)
-	return NewClient(dialer)
+	return NewClient(calltest.NewDialer(t, cluster.LogServer, nodes...))
 }
 
 func makeLocators(count, shardCount int) []change.Locator {
@@ -87,41 +75,35 @@ func requireContents(t *testing.T, client *Client, locators []change.Locator) {
 	}
 }
 
-func failWith(code apierror.Code) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		apierror.WriteResponse(writer, apierror.New(code, "mock failure"))
-	})
+func failWith(code apierror.Code) contentHandler {
+	return func(context.Context, *protocol.ContentRequest) (*protocol.ContentItems, error) {
+		return nil, apierror.New(code, "mock failure")
+	}
 }
 
 func TestEachItemComesFromAReplicaThatHasIt(t *testing.T) {
-	var handlers []http.Handler
+	var handlers []contentHandler
 	for index := range uint64(6) {
-		handlers = append(handlers, mockReplica(func(locator change.Locator) Status {
+		handlers = append(handlers, mockReplica(func(locator change.Locator) protocol.ContentStatus {
 			if locator.Sequence%3 == index%3 && locator.Shard == uint32(index/3+1) {
-				return StatusFound
+				return protocol.ContentFound
 			}
-			return StatusUnknown
+			return protocol.ContentUnknown
 		}))
 	}
 	requireContents(t, startClient(t, handlers...), makeLocators(10_000, 2))
 }
 
 func TestHangingAndFailingReplicasAreBypassed(t *testing.T) {
-	hangMidway := mockReplica(func(locator change.Locator) Status {
-		if locator.Sequence > 5 {
-			return 0
-		}
-		return StatusFound
-	})
-	client := startClient(t, hangMidway, failWith(apierror.Overloaded), mockReplica(holdAll))
+	client := startClient(t, hang, failWith(apierror.Overloaded), mockReplica(holdAll))
 	for range 3 {
 		requireContents(t, client, makeLocators(20, 1))
 	}
 }
 
 func TestErrorsNameTheirCause(t *testing.T) {
-	for code, handler := range map[apierror.Code]http.Handler{
-		apierror.NotFound:         mockReplica(func(change.Locator) Status { return StatusAbsent }),
+	for code, handler := range map[apierror.Code]contentHandler{
+		apierror.NotFound:         mockReplica(func(change.Locator) protocol.ContentStatus { return protocol.ContentAbsent }),
 		apierror.Unavailable:      mockReplica(holdNone),
 		apierror.PermissionDenied: failWith(apierror.PermissionDenied),
 	} {
@@ -132,7 +114,7 @@ func TestErrorsNameTheirCause(t *testing.T) {
 }
 
 func TestTwoReplicasThatLackAnItemDoNotEndTheRead(t *testing.T) {
-	client := startClient(t, mockReplica(holdNone), mockReplica(holdNone), mockReplica(hang))
+	client := startClient(t, mockReplica(holdNone), mockReplica(holdNone), hang)
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
 	_, err := client.ReadContent(ctx, makeLocators(2, 1))
@@ -140,23 +122,11 @@ func TestTwoReplicasThatLackAnItemDoNotEndTheRead(t *testing.T) {
 	require.ErrorIs(t, err, apierror.Unavailable)
 }
 
-func TestBatchesAreBoundedByBytes(t *testing.T) {
+func TestLargeItemsAreReadInRanges(t *testing.T) {
 	var locators []change.Locator
-	for index, length := range []uint32{3 << 20, 1 << 20, 1, 100 << 20, 0, 5} {
-		locators = append(locators, change.Locator{Shard: 1, Sequence: uint64(index), Length: length})
+	for index, length := range []uint32{3 << 20, 1 << 20, 1, 2<<20 + 1, 0, 5} {
+		locators = append(locators, change.Locator{Shard: 1, Sequence: uint64(index), Offset: 7, Length: length})
 	}
-	batches, shardCount := splitBatches(append(locators, change.Locator{Shard: 2, Length: 1}))
-	require.Equal(t, [][]int{{0, 1}, {6}, {2}, {3}, {5}}, batches)
-	require.Equal(t, 2, shardCount)
-}
-
-func FuzzReadAnswer(f *testing.F) {
-	f.Add(append(AppendAnswerPrefix(nil, StatusFound, 3), 1, 2, 3))
-	f.Add(AppendAnswerPrefix(nil, StatusUnknown, 0))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		if answer, err := readAnswer(bytes.NewReader(data), uint32(max(len(data)-len(AppendAnswerPrefix(nil, StatusFound, 0)), 1))); err == nil {
-			encoded := slices.Concat(AppendAnswerPrefix(nil, answer.status, len(answer.data)), answer.data)
-			require.True(t, bytes.HasPrefix(data, encoded), fmt.Sprint(answer))
-		}
-	})
+	replica := mockReplica(holdAll)
+	requireContents(t, startClient(t, replica, replica, replica), locators)
 }

@@ -20,8 +20,8 @@ import (
 const ViewPath = "/v1/cluster"
 
 const (
-	viewHedgeDelay = 150 * time.Millisecond
-	viewTimeout    = 30 * time.Second
+	gatewayRaceDelay = 150 * time.Millisecond
+	viewTimeout      = 30 * time.Second
 )
 
 func newClientDialer(config ClientConfig) (*Dialer, error) {
@@ -62,16 +62,16 @@ func Connect(ctx context.Context, config ClientConfig) (*Dialer, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
 	defer cancel()
-	result := hedgeAttempts(ctx, len(dialer.gateways), viewHedgeDelay, false, func(ctx context.Context, index int) (*http.Response, error) {
-		return dialer.requestFirstView(ctx, dialer.gateways[index], config.HistoryID)
-	})
-	view, err := decodeView(result.response, result.err)
+	view, gatewayIndex, err := raceAddresses(ctx, len(dialer.gateways), gatewayRaceDelay,
+		func(ctx context.Context, index int) (*cluster.View, error) {
+			return decodeView(dialer.requestFirstView(ctx, dialer.gateways[index], config.HistoryID)) //nolint:bodyclose // decodeView does
+		})
 	if err != nil {
 		dialer.Close()
 		return nil, apierror.New(apierror.From(err).Code, "connect to %s: %s", strings.Join(config.Servers, ","), apierror.From(err).Message)
 	}
 	dialer.Views = cluster.NewViewHolder(view)
-	dialer.gatewayIndex.Store(uint32(result.index))
+	dialer.gatewayIndex.Store(uint32(gatewayIndex))
 	dialer.tunnelling.Store(config.Tunnel || !dialer.canReachNodes(ctx))
 	dialer.refreshRequest = make(chan struct{}, 1)
 	go dialer.refreshViews(dialer.lifetime, config.Tunnel)

@@ -1,6 +1,5 @@
-// Package transport connects nodes and clients. Every node has one HTTP port.
-// Reads and administration are ordinary requests; the save path upgrades one
-// request to a stream of framed messages.
+// Package transport connects nodes and clients. Every node has one HTTP port. A peer upgrades
+// one request to a stream, which carries framed messages and calls. docs/internals/rpc.md describes it.
 package transport
 
 import (
@@ -23,6 +22,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/tcpstats"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/rpc/retry"
 )
 
 // Headers of requests to nodes.
@@ -71,6 +71,11 @@ type Dialer struct {
 	lifetime context.Context
 	stop     context.CancelFunc
 
+	// endpoint carries the calls. It is nil until one is needed.
+	endpoint  atomic.Pointer[Endpoint]
+	budget    retry.Budget
+	latencies sync.Map // latencyKey to *retry.Latency
+
 	// The remaining fields are for clients that Connect made.
 	gateways       []*url.URL
 	gatewayIndex   atomic.Uint32
@@ -78,8 +83,6 @@ type Dialer struct {
 	denial         atomic.Pointer[apierror.Error]
 	refreshRequest chan struct{}
 	directFailures directFailures
-
-	slowUntil sync.Map // cluster.NodeID to time.Time
 }
 
 // NewDialer returns the dialer of a node. With self 0, the receivers treat its
@@ -100,26 +103,32 @@ func newHTTPTransport(tlsConfig *tls.Config) *http.Transport {
 	}
 }
 
-// ErrClosed is the cause with which Close ends the contexts of BindContext.
+// ErrClosed is the error of a call whose dialer is closed.
 var ErrClosed = apierror.New(apierror.Unavailable, "the client is closed")
 
-// Close ends the bound contexts, releases idle connections and stops refreshing the view.
+// Close ends the calls, closes the connections and stops refreshing the view.
 func (d *Dialer) Close() {
 	d.stop()
 	d.http.CloseIdleConnections()
 }
 
-// BindContext returns a context that also ends when d is closed.
-func (d *Dialer) BindContext(ctx context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	if d.lifetime.Err() != nil {
-		cancel(ErrClosed) // AfterFunc would let a request begin first
+func (d *Dialer) getEndpoint() *Endpoint {
+	for {
+		if current := d.endpoint.Load(); current != nil {
+			return current
+		}
+		if created := newEndpoint(d, nil); !d.endpoint.CompareAndSwap(nil, created) {
+			created.cancel()
+		}
 	}
-	unbind := context.AfterFunc(d.lifetime, func() { cancel(ErrClosed) })
-	return ctx, func() {
-		unbind()
-		cancel(nil)
+}
+
+func (d *Dialer) getLatency(key latencyKey) *retry.Latency {
+	latency, found := d.latencies.Load(key)
+	if !found {
+		latency, _ = d.latencies.LoadOrStore(key, new(retry.Latency))
 	}
+	return latency.(*retry.Latency)
 }
 
 // RefreshView makes a client fetch the view soon. A node needs no such call.
@@ -195,12 +204,14 @@ func (d *Dialer) getGateway() *url.URL {
 	return d.gateways[int(d.gatewayIndex.Load())%len(d.gateways)]
 }
 
-// recordFailure reacts to a connection that failed or a request that was overtaken.
+func isTunnelled(request *http.Request) bool { return strings.Contains(request.URL.Path, tunnelPrefix) }
+
+// recordFailure reacts to a connection that failed.
 func (d *Dialer) recordFailure(request *http.Request, err error) {
 	if d.gateways == nil {
 		return
 	}
-	if !strings.Contains(request.URL.Path, tunnelPrefix) {
+	if !isTunnelled(request) {
 		if request.Context().Err() == nil {
 			d.directFailures.addFailure(time.Now(), request.URL.Host, err)
 		}

@@ -3,6 +3,8 @@ package transport
 import (
 	"context"
 	"log/slog"
+	"maps"
+	"net/http"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -41,8 +43,12 @@ type linkKey struct {
 
 // Endpoint sends and receives messages. It implements protocol.Sender.
 type Endpoint struct {
-	// Logger may be replaced before the first use.
+	// The exported fields may be set before the first use. ServeStream needs Calls.
 	Logger *slog.Logger
+	Calls  *CallServer
+	// CheckAccess, if set, sees each message of an inbound stream until it reports that the stream is trusted.
+	// An error refuses a call, and closes the stream after any other message.
+	CheckAccess func(upgrade *http.Request, message protocol.Message) (isTrusted bool, err error)
 
 	dialer      *Dialer
 	handler     Handler
@@ -55,18 +61,15 @@ type Endpoint struct {
 	nextClientAddress protocol.Address
 }
 
-// link is the outbound queue of one connection.
-type link struct {
-	queue *sendQueue
-	// peerSeen ends a dial backoff: the peer has just connected to this node.
-	peerSeen chan struct{}
-	// cancel closes a link to a node.
-	cancel context.CancelFunc
+// NewEndpoint returns an endpoint that dials nodes on first use. Until it is closed, the dialer's calls share its connections.
+func NewEndpoint(dialer *Dialer, handler Handler) *Endpoint {
+	e := newEndpoint(dialer, handler)
+	dialer.endpoint.Store(e)
+	return e
 }
 
-// NewEndpoint returns an endpoint that dials nodes on first use.
-func NewEndpoint(dialer *Dialer, handler Handler) *Endpoint {
-	ctx, cancel := context.WithCancel(context.Background())
+func newEndpoint(dialer *Dialer, handler Handler) *Endpoint {
+	ctx, cancel := context.WithCancel(dialer.lifetime)
 	return &Endpoint{
 		Logger: slog.New(slog.DiscardHandler),
 		dialer: dialer, handler: handler, ctx: ctx, cancel: cancel,
@@ -77,7 +80,10 @@ func NewEndpoint(dialer *Dialer, handler Handler) *Endpoint {
 
 // Close closes every connection and drops the queued messages. Handler calls
 // that have begun may finish after it returns.
-func (e *Endpoint) Close() { e.cancel() }
+func (e *Endpoint) Close() {
+	e.dialer.endpoint.CompareAndSwap(e, nil)
+	e.cancel()
+}
 
 // Send implements protocol.Sender.
 func (e *Endpoint) Send(to protocol.Address, message protocol.Message) bool {
@@ -85,31 +91,41 @@ func (e *Endpoint) Send(to protocol.Address, message protocol.Message) bool {
 	if sized, ok := message.(protocol.Sized); ok {
 		payloadSize = sized.GetPayloadSize()
 	}
-	isNode := to.GetNode() != 0
-	key := linkKey{to, isNode && payloadSize > bulkThreshold}
-	peer := e.findLink(key)
-	if peer == nil && isNode {
-		peer = e.startLink(key)
+	if to.GetNode() != 0 {
+		return e.openMessageLink(linkKey{to, payloadSize > bulkThreshold}).queue.push(message, payloadSize)
 	}
-	return peer != nil && peer.queue.push(message, payloadSize)
+	client := e.findLink(linkKey{address: to})
+	return client != nil && client.queue.push(message, payloadSize)
 }
 
 // Preconnect dials a node ahead of the first message to it.
 func (e *Endpoint) Preconnect(to protocol.Address) {
 	if key := (linkKey{address: to}); e.findLink(key) == nil {
-		wakeup.Notify(e.startLink(key).queue.ready)
+		wakeup.Notify(e.openMessageLink(key).queue.ready)
 	}
 }
 
-// CloseConnection closes the connection that carries small messages to a node,
-// and drops its queue. The handler is not told. The next Send dials again.
+// CloseConnection closes the connection that carries small messages to a node, and drops
+// its queue, unless a call is using it. The handler is not told. The next Send dials again.
 func (e *Endpoint) CloseConnection(node cluster.NodeID) {
-	key := linkKey{address: protocol.AddressOf(node)}
+	e.closeLinkIf(linkKey{address: protocol.AddressOf(node)}, func(peer *link) bool {
+		peer.carriesMessages.Store(false)
+		return true
+	})
+}
+
+// closeLinkIf calls shouldClose under the link's mutex. It never closes a link with a call in flight.
+func (e *Endpoint) closeLinkIf(key linkKey, shouldClose func(*link) bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if peer := e.links[key]; peer != nil {
-		peer.cancel()
-		delete(e.links, key)
+		peer.updateState(func() {
+			if shouldClose(peer) && len(peer.calls) == 0 {
+				peer.isClosed = true
+				peer.cancel()
+				delete(e.links, key)
+			}
+		})
 	}
 }
 
@@ -119,7 +135,25 @@ func (e *Endpoint) findLink(key linkKey) *link {
 	return e.links[key]
 }
 
-func (e *Endpoint) startLink(key linkKey) *link {
+func (e *Endpoint) listLinks() map[linkKey]*link {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	return maps.Clone(e.links)
+}
+
+func (e *Endpoint) openMessageLink(key linkKey) *link {
+	peer := e.openLink(key)
+	if !peer.carriesMessages.Load() {
+		peer.carriesMessages.Store(true)
+	}
+	return peer
+}
+
+// openLink returns the link to a node, which it starts if there is none.
+func (e *Endpoint) openLink(key linkKey) *link {
+	if peer := e.findLink(key); peer != nil {
+		return peer
+	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.links[key] == nil {
@@ -128,8 +162,8 @@ func (e *Endpoint) startLink(key linkKey) *link {
 			limit = bulkQueueLimit
 		}
 		ctx, cancel := context.WithCancel(e.ctx)
-		e.links[key] = &link{queue: newSendQueue(limit), peerSeen: make(chan struct{}, 1), cancel: cancel}
-		go e.maintainLink(ctx, key.address, e.links[key])
+		e.links[key] = &link{queue: newSendQueue(limit), peerSeen: make(chan struct{}, 1), cancel: cancel, calls: map[uint64]*attempt{}}
+		go e.maintainLink(ctx, key, e.links[key])
 	}
 	return e.links[key]
 }

@@ -28,6 +28,8 @@ type sendQueue struct {
 	mutex    sync.Mutex
 	messages []protocol.Message
 	size     int
+	// releases are called once messages have been written or dropped.
+	releases []func()
 	// spare is the emptied slice of the last write.
 	spare         []protocol.Message
 	destination   io.Writer
@@ -56,6 +58,24 @@ func (q *sendQueue) push(message protocol.Message, payloadSize int) bool {
 	return true
 }
 
+// pushReserved queues a message whose memory the caller bounds. It calls release once the message is written or dropped.
+func (q *sendQueue) pushReserved(message protocol.Message, release func()) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.destination == nil {
+		release()
+		return
+	}
+	q.messages, q.releases = append(q.messages, message), append(q.releases, release)
+	q.startWriter()
+}
+
+func callAll(functions []func()) {
+	for _, function := range functions {
+		function()
+	}
+}
+
 // takeAll empties the queue.
 func (q *sendQueue) takeAll() []protocol.Message {
 	q.mutex.Lock()
@@ -80,8 +100,10 @@ func (q *sendQueue) attach(destination io.Writer, handleFailure func(error)) {
 // detach ends the writing. The caller has closed the destination, so a write in progress returns.
 func (q *sendQueue) detach() {
 	q.mutex.Lock()
-	q.destination = nil
+	releases := q.releases
+	q.destination, q.releases = nil, nil
 	q.mutex.Unlock()
+	callAll(releases)
 	q.writers.Wait()
 }
 
@@ -101,11 +123,12 @@ func (q *sendQueue) runWriter() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for len(q.messages) > 0 && q.destination != nil {
-		messages, destination := q.messages, q.destination
-		q.messages, q.size = q.spare, 0
+		messages, releases, destination := q.messages, q.releases, q.destination
+		q.messages, q.releases, q.size = q.spare, nil, 0
 		q.mutex.Unlock()
 		err := writeMessages(destination, messages)
 		clear(messages)
+		callAll(releases)
 		q.mutex.Lock()
 		if q.spare = messages[:0]; err != nil {
 			q.destination = nil

@@ -13,7 +13,6 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 )
@@ -23,11 +22,9 @@ const StreamPath = "/internal/stream"
 
 const (
 	// streamProtocol names the version of the frames and messages.
-	streamProtocol = "cutlog/1"
+	streamProtocol = "cutlog/2"
 	// largeFrameTimeout keeps a stalled sender from holding largeFrameBudget.
 	largeFrameTimeout = 2 * time.Minute
-	// A connection that lasted this long resets the dial backoff.
-	stableConnectionAge = time.Second
 	// delayAcknowledgements is renewed after this many reads.
 	delayRenewalReads = 16
 )
@@ -58,16 +55,16 @@ func getSocket(connection net.Conn) net.Conn {
 // abort closes the socket without a TLS alert, whose write could block.
 func (s stream) abort() { getSocket(s.Conn).Close() }
 
-func (d *Dialer) dialStream(ctx context.Context, node cluster.NodeID) (stream, error) {
+func (d *Dialer) newStreamRequest(ctx context.Context, node cluster.NodeID) (*http.Request, error) {
 	header := http.Header{"Connection": {"Upgrade"}, "Upgrade": {streamProtocol}}
 	if d.self != 0 {
 		header.Set(sourceHeader, strconv.FormatUint(uint64(d.self), 10))
 	}
-	request, err := d.newNodeRequest(ctx, node, Request{Method: http.MethodGet, Path: StreamPath, Header: header})
-	if err != nil {
-		return stream{}, err
-	}
-	port := request.URL.Port()
+	return d.newNodeRequest(ctx, node, Request{Method: http.MethodGet, Path: StreamPath, Header: header})
+}
+
+func (d *Dialer) dialStream(request *http.Request) (stream, error) {
+	ctx, port := request.Context(), request.URL.Port()
 	if port == "" {
 		port = request.URL.Scheme
 	}
@@ -108,41 +105,6 @@ func (d *Dialer) upgradeConnection(connection net.Conn, request *http.Request) (
 	return newStream(connection, reader)
 }
 
-// maintainLink connects to a node whenever messages wait for it.
-func (e *Endpoint) maintainLink(ctx context.Context, address protocol.Address, peer *link) {
-	for failureCount := 0; ; failureCount++ {
-		select {
-		case <-peer.queue.ready:
-		case <-ctx.Done():
-			return
-		}
-		connection, err := e.dialer.dialStream(ctx, address.GetNode())
-		if err == nil {
-			connectedAt := time.Now()
-			err = e.runStream(ctx, connection, address, auth.Principal{Access: auth.Node}, peer.queue)
-			if time.Since(connectedAt) > stableConnectionAge {
-				failureCount = 0
-			}
-		} else {
-			e.dialer.RefreshView()
-		}
-		if ctx.Err() != nil {
-			return
-		}
-		// Logging at powers of two shows a lasting cause without flooding the log.
-		if failureCount&(failureCount-1) == 0 && (failureCount == 0 || failureCount >= 16) {
-			e.Logger.Info("no connection to a node", "peer_id", uint64(address), "attempts", failureCount+1, "error", err)
-		}
-		peer.queue.takeAll()
-		e.handler.HandleDisconnect(address)
-		select {
-		case <-time.After(GetBackoff(failureCount)):
-		case <-peer.peerSeen:
-		case <-ctx.Done():
-		}
-	}
-}
-
 // ServeStream upgrades an authenticated request and serves it until it breaks.
 func (e *Endpoint) ServeStream(writer http.ResponseWriter, request *http.Request) error {
 	if upgrade := request.Header.Get("Upgrade"); upgrade != streamProtocol {
@@ -170,9 +132,9 @@ func (e *Endpoint) ServeStream(writer http.ResponseWriter, request *http.Request
 		upgraded, err = newStream(connection, buffered.Reader)
 	}
 	if err == nil && source != 0 {
-		err = e.serveNode(upgraded, protocol.Address(source), principal)
+		err = e.serveNode(upgraded, protocol.Address(source), request)
 	} else if err == nil {
-		err = e.serveClient(upgraded, principal)
+		err = e.serveClient(upgraded, request)
 	}
 	e.Logger.Debug("inbound stream ended", "remote", request.RemoteAddr, "error", err)
 	return nil
@@ -183,47 +145,24 @@ func IsNodeStream(request *http.Request) bool {
 	return request.URL.Path == StreamPath && request.Header.Get(sourceHeader) != ""
 }
 
-// serveNode only receives: each node sends on the connections that it dialed.
-func (e *Endpoint) serveNode(connection stream, source protocol.Address, principal auth.Principal) error {
-	if peer := e.findLink(linkKey{address: source}); peer != nil {
-		wakeup.Notify(peer.peerSeen)
-	}
-	defer context.AfterFunc(e.ctx, connection.abort)()
-	return e.receiveMessages(e.ctx, connection, source, principal)
-}
-
-func (e *Endpoint) serveClient(connection stream, principal auth.Principal) error {
-	client := &link{queue: newSendQueue(clientQueueLimit)}
-	e.mutex.Lock()
-	key := linkKey{address: e.nextClientAddress}
-	e.nextClientAddress++
-	e.links[key] = client
-	e.mutex.Unlock()
-
-	err := e.runStream(e.ctx, connection, key.address, principal, client.queue)
-
-	e.mutex.Lock()
-	delete(e.links, key)
-	e.mutex.Unlock()
-	e.handler.HandleDisconnect(key.address)
-	return err
-}
-
-// runStream sends and receives until either direction fails.
-func (e *Endpoint) runStream(ctx context.Context, connection stream, peer protocol.Address, principal auth.Principal, queue *sendQueue) error {
+// runStream sends and receives until either direction, or deliver, fails. access is that of the peer.
+func (e *Endpoint) runStream(ctx context.Context, connection stream, access auth.Access, queue *sendQueue, deliver deliverFunc) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	context.AfterFunc(ctx, connection.abort)
 	queue.attach(connection, cancel)
-	cancel(e.receiveMessages(ctx, connection, peer, principal))
+	cancel(e.receiveMessages(ctx, connection, access, deliver))
 	queue.detach()
 	return context.Cause(ctx)
 }
 
-func (e *Endpoint) receiveMessages(ctx context.Context, connection stream, from protocol.Address, principal auth.Principal) error {
+// deliverFunc gets the messages of one read.
+type deliverFunc func([]protocol.Message) error
+
+func (e *Endpoint) receiveMessages(ctx context.Context, connection stream, access auth.Access, deliver deliverFunc) error {
 	var reservedSize int64
 	defer func() { e.largeFrames.Release(reservedSize) }()
 	reader := frameReader{source: connection, unread: connection.received, reserve: func(frameSize int) error {
-		if principal.Access < auth.Writer {
+		if access < auth.Writer {
 			return fmt.Errorf("frame length is %d bytes, the limit for a reader is %d", frameSize, maxBufferSize)
 		}
 		if err := e.largeFrames.Acquire(ctx, int64(frameSize)); err != nil {
@@ -240,13 +179,9 @@ func (e *Endpoint) receiveMessages(ctx context.Context, connection stream, from 
 		if err != nil {
 			return err
 		}
-		for _, message := range messages {
-			if err := principal.CheckMessage(message); err != nil {
-				e.Logger.Warn("closing a stream after a forbidden message", "type", fmt.Sprintf("%T", message), "error", err)
-				return err
-			}
+		if err := deliver(messages); err != nil {
+			return err
 		}
-		e.handler.HandleMessages(from, messages)
 		if reservedSize > 0 {
 			e.largeFrames.Release(reservedSize)
 			reservedSize = 0

@@ -1,51 +1,91 @@
-package transport
+package transport_test
 
 import (
 	"context"
 	"encoding/json"
-	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
+	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/testutil/calltest"
 )
 
-func TestClientTunnelsToNodesThatItCannotReach(t *testing.T) {
-	echoPath := func(writer http.ResponseWriter, request *http.Request) {
-		_, _ = io.WriteString(writer, request.URL.Path)
+func respondWithName(name string) tagHandler {
+	return func(context.Context, *protocol.ControlRequest) (*protocol.Tag, error) {
+		return &protocol.Tag{Name: name}, nil
 	}
-	logServer := httptest.NewServer(http.HandlerFunc(echoPath))
-	defer logServer.Close()
+}
+
+// startGateway returns the URL of a gateway whose tunnels all lead to target.
+func startGateway(t *testing.T, view *cluster.View, target *calltest.Node) string {
+	routes := http.NewServeMux()
+	routes.Handle(transport.TunnelPattern, target)
+	routes.HandleFunc(transport.TunnelPattern+"healthz", func(http.ResponseWriter, *http.Request) {})
+	routes.HandleFunc(transport.ViewPath, func(writer http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(writer).Encode(view) })
+	gateway := httptest.NewServer(routes)
+	t.Cleanup(gateway.Close)
+	return gateway.URL
+}
+
+func getResponderName(t *testing.T, dialer *transport.Dialer, role cluster.Role) string {
+	tag, _, err := transport.Call(newContext(t), dialer, transport.TargetRole(role), pointCall, &protocol.ControlRequest{})
+	require.NoError(t, err)
+	return tag.Name
+}
+
+func TestClientTunnelsToNodesThatItCannotReach(t *testing.T) {
+	t.Parallel()
+	logServer := startNode(t, respondWithName("direct"))
 	sequencer := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
 	defer sequencer.Close()
-	view := cluster.View{ClusterID: "test", Version: 1, Nodes: []cluster.Node{
-		{ID: 1, Role: cluster.LogServer, Address: logServer.Listener.Addr().String()},
+	view := &cluster.View{ClusterID: "test", Version: 1, Nodes: []cluster.Node{
+		{ID: 1, Role: cluster.LogServer, Address: logServer.Address},
 		{ID: 2, Role: cluster.Sequencer, Address: sequencer.Listener.Addr().String()},
 	}}
-	routes := http.NewServeMux()
-	routes.HandleFunc(TunnelPattern, echoPath)
-	routes.HandleFunc(ViewPath, func(writer http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(writer).Encode(view) })
-	gateway := httptest.NewServer(routes)
-	defer gateway.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	dialer, err := Connect(ctx, ClientConfig{Servers: []string{gateway.URL}})
+	gateway := startGateway(t, view, startNode(t, respondWithName("tunnelled")))
+	dialer, err := transport.Connect(newContext(t), transport.ClientConfig{Servers: []string{gateway}})
 	require.NoError(t, err)
 	defer dialer.Close()
-	getServedPath := func(role cluster.Role) string {
-		response, err := dialer.DoOnRole(ctx, role, time.Second, Request{Method: http.MethodGet, Path: "/a"})
-		require.NoError(t, err)
-		defer response.Body.Close()
-		path, err := io.ReadAll(response.Body)
-		require.NoError(t, err)
-		return string(path)
-	}
-	require.Equal(t, "/v1/tunnel/2/a", getServedPath(cluster.Sequencer))
-	require.Equal(t, "/a", getServedPath(cluster.LogServer))
-	logServer.Close()
-	require.Equal(t, "/v1/tunnel/1/a", getServedPath(cluster.LogServer))
+	require.Equal(t, "tunnelled", getResponderName(t, dialer, cluster.Sequencer))
+	require.Equal(t, "direct", getResponderName(t, dialer, cluster.LogServer))
+	logServer.Kill()
+	require.Equal(t, "tunnelled", getResponderName(t, dialer, cluster.LogServer))
+}
+
+func TestTunnelLeavesAPausedGateway(t *testing.T) {
+	t.Parallel()
+	indexer := startNode(t, respondWithName("indexer"))
+	view := &cluster.View{ClusterID: "test", Version: 1, Nodes: []cluster.Node{{ID: 1, Role: cluster.Indexer, Address: indexer.Address}}}
+	silent := startNode(t, waitForCancellation)
+	transport.HandleCall(silent.Calls, protocol.GetView, 0, func(ctx context.Context, _ *protocol.ViewRequest) (*protocol.NewerView, error) {
+		return nil, transport.Suspend(ctx, func() { <-ctx.Done() })
+	})
+	var pausedHost atomic.Value // the gateway that gets the first tunnel
+	gateway := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		isTunnel := strings.HasSuffix(request.URL.Path, transport.StreamPath)
+		switch {
+		case isTunnel && pausedHost.CompareAndSwap(nil, request.Host):
+			silent.ServeHTTP(writer, request)
+		case pausedHost.Load() == request.Host:
+			<-request.Context().Done()
+		case isTunnel:
+			indexer.ServeHTTP(writer, request)
+		default:
+			_ = json.NewEncoder(writer).Encode(view)
+		}
+	})
+	first, second := httptest.NewServer(gateway), httptest.NewServer(gateway)
+	defer first.Close()
+	defer second.Close()
+	dialer, err := transport.Connect(newContext(t), transport.ClientConfig{Servers: []string{first.URL, second.URL}, Tunnel: true})
+	require.NoError(t, err)
+	defer dialer.Close()
+	require.Equal(t, "indexer", getResponderName(t, dialer, cluster.Indexer))
 }

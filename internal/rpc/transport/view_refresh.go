@@ -2,22 +2,28 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
-	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 const (
 	minRefreshInterval = time.Second
 	maxRefreshInterval = 30 * time.Second
 	refreshTimeout     = 5 * time.Second
-	// A refresh asks refreshNodeCount nodes before the configured gateways.
-	refreshNodeCount = 3
-	probeCount       = 2 * cluster.ReplicaCount
+	// nodeViewTimeout is how long a refresh asks the nodes before it asks the configured gateways.
+	nodeViewTimeout = time.Second
+	// A client leaves the gateway of its tunnels after gatewaySwitchDelay without a response.
+	gatewaySwitchDelay = 500 * time.Millisecond
+	probeRaceDelay     = 10 * time.Millisecond
+	probeCount         = 2 * cluster.ReplicaCount
 )
 
 func selectRandomNodes(nodes []cluster.NodeID, maxCount int) []cluster.NodeID {
@@ -25,33 +31,70 @@ func selectRandomNodes(nodes []cluster.NodeID, maxCount int) []cluster.NodeID {
 	return nodes[:min(len(nodes), maxCount)]
 }
 
-// fetchView keeps the view of the first node that responds, if it is newer. It includes the configured
-// gateway URLs, because every node of a client's view may have been replaced.
-func (d *Dialer) fetchView(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
-	defer cancel()
-	known := d.Views.Get()
-	nodes := slices.Concat(known.ListNodes(cluster.Indexer), known.ListNodes(cluster.Sequencer), known.ListNodes(cluster.Gateway))
-	nodes = append(selectRandomNodes(nodes, len(nodes)), selectRandomNodes(known.ListNodes(cluster.LogServer), probeCount)...)
-	firstGateway := min(len(nodes), refreshNodeCount)
-	attempt := func(ctx context.Context, index int) (*http.Response, error) {
-		switch {
-		case index >= firstGateway+len(d.gateways):
-			index -= len(d.gateways)
-		case index >= firstGateway:
-			return d.requestNewerView(ctx, d.gateways[index-firstGateway].String(), ViewPath, known)
+// listViewSources returns the nodes that the client is connected to, and the indexers, which it usually needs anyway.
+func (d *Dialer) listViewSources(view *cluster.View) []cluster.NodeID {
+	nodes := view.ListNodes(cluster.Indexer)
+	for key, peer := range d.getEndpoint().listLinks() {
+		if !key.bulk && peer.getState().isConnected {
+			nodes = append(nodes, key.address.GetNode())
 		}
-		return d.Do(ctx, nodes[index], newNewerViewRequest(ViewPath, known))
 	}
-	result := hedgeAttempts(ctx, len(nodes)+len(d.gateways), viewHedgeDelay, false, attempt)
-	if result.err != nil {
-		return result.err
-	}
-	view, err := decodeNewerView(result.response, known)
-	if err == nil {
-		d.Views.Update(view)
+	return nodes
+}
+
+func listFallbackViewSources(view *cluster.View) []cluster.NodeID {
+	logServers := selectRandomNodes(view.ListNodes(cluster.LogServer), probeCount)
+	return slices.Concat(view.ListNodes(cluster.Sequencer), view.ListNodes(cluster.Gateway), logServers)
+}
+
+func (d *Dialer) fetchViewFromNodes(ctx context.Context, listNodes func(*cluster.View) []cluster.NodeID) error {
+	ctx, cancel := context.WithTimeout(ctx, nodeViewTimeout)
+	defer cancel()
+	newer, _, err := Call(ctx, d, Target{ListNodes: listNodes}, protocol.GetView, protocol.NewViewRequest(d.Views.Get()))
+	if err == nil && newer.View != nil {
+		d.Views.Update(newer.View)
 	}
 	return err
+}
+
+var errGatewayReplaced = errors.New("the gateway of the tunnel does not respond")
+
+// fetchViewFromGateways also moves the tunnels to the gateway that responds, because a paused one keeps its connections open.
+func (d *Dialer) fetchViewFromGateways(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	known, first := d.Views.Get(), int(d.gatewayIndex.Load())
+	view, offset, err := raceAddresses(ctx, len(d.gateways), gatewaySwitchDelay, func(ctx context.Context, offset int) (*cluster.View, error) {
+		response, err := d.requestNewerView(ctx, d.gateways[(first+offset)%len(d.gateways)].String(), ViewPath, known)
+		if err != nil {
+			return nil, err
+		}
+		return decodeNewerView(response, known)
+	})
+	if err != nil {
+		return err
+	}
+	d.Views.Update(view)
+	d.gatewayIndex.Store(uint32(first + offset))
+	for _, peer := range d.getEndpoint().listLinks() {
+		peer.updateState(func() {
+			if peer.tunnelHost != "" && peer.tunnelHost != d.getGateway().Host {
+				peer.disconnect(errGatewayReplaced)
+			}
+		})
+	}
+	return nil
+}
+
+// fetchView includes the configured gateway URLs, because every node of a client's view may have
+// been replaced. After a failure the old view stays usable, and the next refresh tries again.
+func (d *Dialer) fetchView(ctx context.Context) {
+	if d.fetchViewFromNodes(ctx, d.listViewSources) != nil {
+		var fetches sync.WaitGroup
+		fetches.Go(func() { _ = d.fetchViewFromNodes(ctx, listFallbackViewSources) })
+		fetches.Go(func() { _ = d.fetchViewFromGateways(ctx) })
+		fetches.Wait()
+	}
 }
 
 func (d *Dialer) refreshViews(ctx context.Context, alwaysTunnel bool) {
@@ -64,7 +107,7 @@ func (d *Dialer) refreshViews(ctx context.Context, alwaysTunnel bool) {
 			hasFailed = true
 		case <-time.After(maxRefreshInterval/2 + rand.N(maxRefreshInterval)):
 		}
-		_ = d.fetchView(ctx) // the old view stays usable, and the next round retries
+		d.fetchView(ctx)
 		if isTunnelling := d.tunnelling.Load(); !alwaysTunnel && (isTunnelling || hasFailed) {
 			d.tunnelling.Store(!d.canReachNodes(ctx) && (isTunnelling || d.canReachNodesByTunnel(ctx)))
 		}
@@ -76,37 +119,50 @@ func (d *Dialer) refreshViews(ctx context.Context, alwaysTunnel bool) {
 }
 
 // probeLogServers reports whether probe succeeds for any of a few log servers.
-func (d *Dialer) probeLogServers(ctx context.Context, probe func(context.Context, cluster.Node) (*http.Response, error)) bool {
+func (d *Dialer) probeLogServers(ctx context.Context, probe func(context.Context, cluster.Node) (io.Closer, error)) bool {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	view := d.Views.Get()
 	nodes := selectRandomNodes(view.ListNodes(cluster.LogServer), probeCount)
-	result := hedgeAttempts(ctx, len(nodes), minBackoff, false, func(ctx context.Context, index int) (*http.Response, error) {
+	_, _, err := raceAddresses(ctx, len(nodes), probeRaceDelay, func(ctx context.Context, index int) (struct{}, error) {
 		node, _ := view.FindNode(nodes[index])
-		return probe(ctx, node)
+		opened, err := probe(ctx, node)
+		if err == nil {
+			opened.Close()
+		}
+		return struct{}{}, err
 	})
-	if result.response != nil {
-		result.response.Body.Close()
+	return err == nil
+}
+
+// hasRecentDirectContact spares a busy client the connection of a probe.
+func (d *Dialer) hasRecentDirectContact() bool {
+	for key, peer := range d.getEndpoint().listLinks() {
+		node, _ := d.Views.Get().FindNode(key.address.GetNode())
+		state := peer.getState()
+		if node.Role == cluster.LogServer && state.isConnected && state.tunnelHost == "" && time.Since(state.receivedAt) < refreshTimeout {
+			return true
+		}
 	}
-	return result.err == nil
+	return false
 }
 
 func (d *Dialer) canReachNodes(ctx context.Context) bool {
-	return d.probeLogServers(ctx, func(ctx context.Context, node cluster.Node) (*http.Response, error) {
-		connection, err := tcpDialer.DialContext(ctx, "tcp", node.Address)
-		if err != nil {
-			return nil, err
-		}
-		return &http.Response{Body: http.NoBody}, connection.Close()
+	return d.hasRecentDirectContact() || d.probeLogServers(ctx, func(ctx context.Context, node cluster.Node) (io.Closer, error) {
+		return tcpDialer.DialContext(ctx, "tcp", node.Address)
 	})
 }
 
 func (d *Dialer) canReachNodesByTunnel(ctx context.Context) bool {
-	return d.probeLogServers(ctx, func(ctx context.Context, node cluster.Node) (*http.Response, error) {
+	return d.probeLogServers(ctx, func(ctx context.Context, node cluster.Node) (io.Closer, error) {
 		request, err := d.newHTTPRequest(ctx, fmt.Sprint(d.getGateway(), tunnelPrefix, node.ID), newViewRequest("/healthz"))
 		if err != nil {
 			return nil, err
 		}
-		return d.roundTrip(request)
+		response, err := d.roundTrip(request)
+		if err != nil {
+			return nil, err
+		}
+		return response.Body, nil
 	})
 }

@@ -1,25 +1,21 @@
 package indexer
 
 import (
-	"cmp"
+	"bufio"
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"net/http"
-	"strconv"
+	"math/rand/v2"
+	"sync"
 	"time"
 
-	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/server/indexer/index"
 )
 
 const (
-	checkpointPath = "/internal/index/checkpoint"
-	// maxFormatParameter names the latest index format that the requester reads. The first release omits it.
-	maxFormatParameter = "max_format"
 	// copySpeedup is about how many positions a copy brings in the time that a replay needs for one.
 	copySpeedup = 5
 	// minCopyLag is the least lag behind a peer at which a copy is worth its restart of the index.
@@ -58,77 +54,33 @@ func (r *replica) copyCheckpointIfFaster(ctx context.Context, peers []*peer) boo
 	return false
 }
 
-// writerFunc adapts a function to io.Writer.
-type writerFunc func([]byte) (int, error)
-
-func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
-
 func (r *replica) fetchCheckpoint(ctx context.Context, source cluster.NodeID) error {
 	if err := r.environment.FS.RemoveAll(r.getPath(incomingDirectory)); err != nil {
 		return err
 	}
+	var download sync.WaitGroup
+	defer download.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	watchdog := time.AfterFunc(checkpointStallTimeout, cancel)
-	defer watchdog.Stop()
-	path := fmt.Sprintf("%s?%s=%d", checkpointPath, maxFormatParameter, index.MaxFormatVersion)
-	response, err := r.environment.Dialer.Do(ctx, source, transport.Request{Method: http.MethodGet, Path: path})
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	body := io.TeeReader(response.Body, writerFunc(func(data []byte) (int, error) {
-		watchdog.Reset(checkpointStallTimeout)
-		r.replayPause.recordProgress(r.environment.Now(), len(data))
-		return len(data), nil
-	}))
-	return index.ReceiveCheckpoint(r.environment.FS, r.getPath(incomingDirectory), body)
+	archive, destination := io.Pipe()
+	defer archive.Close()
+	download.Go(func() { destination.CloseWithError(r.downloadChunks(ctx, source, destination)) })
+	// The buffer takes a whole chunk, so that the next one is fetched while this one is written.
+	return index.ReceiveCheckpoint(r.environment.FS, r.getPath(incomingDirectory), bufio.NewReaderSize(archive, protocol.CheckpointChunkBytes))
 }
 
-// checkFormatIsReadable protects an indexer of an earlier release, which would exit on a checkpoint that it cannot open.
-func checkFormatIsReadable(version uint64, maxFormat string) error {
-	if maxVersion, err := strconv.ParseUint(cmp.Or(maxFormat, "1"), 10, 64); err != nil || version > maxVersion {
-		return apierror.New(apierror.InvalidArgument, "the index has format version %d, and %s is %.16q; upgrade the requester", version, maxFormatParameter, maxFormat)
-	}
-	return nil
-}
-
-func (s *service) serveCheckpoint(writer http.ResponseWriter, request *http.Request) error {
-	current, err := s.getReplica()
-	if err != nil {
-		return err
-	}
-	if current.disagreement.Load() != nil {
-		// A copy would give this history a second vote that proves nothing.
-		return apierror.New(apierror.Unavailable, "the history of %s differs from a peer's", s.environment.Self.Name)
-	}
-	if !s.checkpointMutex.TryLock() {
-		return apierror.New(apierror.Overloaded, "%s is already sending a checkpoint", s.environment.Self.Name)
-	}
-	defer s.checkpointMutex.Unlock()
-	files, directory := s.environment.FS, s.getPath(outgoingDirectory)
-	// A refused requester asks again every peerInterval, so the check precedes the work.
-	// It is repeated, because the version can rise meanwhile.
-	maxFormat := request.URL.Query().Get(maxFormatParameter)
-	if err := checkFormatIsReadable(current.index.GetFormatVersion(), maxFormat); err != nil {
-		return err
-	}
-	if err = current.index.CreateCheckpoint(request.Context(), directory); err == nil {
-		err = checkFormatIsReadable(current.index.GetFormatVersion(), maxFormat)
-	}
-	if err != nil {
-		return errors.Join(err, files.RemoveAll(directory))
-	}
-	controller := http.NewResponseController(writer)
-	err = index.SendCheckpoint(files, directory, writerFunc(func(data []byte) (int, error) {
-		if err := controller.SetWriteDeadline(time.Now().Add(checkpointStallTimeout)); err != nil {
-			return 0, err
+func (r *replica) downloadChunks(ctx context.Context, source cluster.NodeID, destination io.Writer) error {
+	request := protocol.CheckpointChunkRequest{Transfer: rand.Uint64(), MaxFormat: index.MaxFormatVersion}
+	for {
+		chunkContext, cancel := context.WithTimeout(ctx, checkpointStallTimeout)
+		chunk, err := transport.CallNode(chunkContext, r.environment.Dialer, source, protocol.ReadIndexCheckpoint, &request)
+		if cancel(); err != nil {
+			return err
 		}
-		return writer.Write(data)
-	}))
-	// The receiver notices an archive without its end marker.
-	if err = errors.Join(err, files.RemoveAll(directory)); err != nil {
-		s.environment.Logger.Warn("cannot send a checkpoint", "error", err)
+		r.replayPause.recordProgress(r.environment.Now(), len(chunk.Data))
+		if _, err := destination.Write(chunk.Data); err != nil || len(chunk.Data) < protocol.CheckpointChunkBytes {
+			return err
+		}
+		request.Offset += uint64(len(chunk.Data))
 	}
-	return nil
 }

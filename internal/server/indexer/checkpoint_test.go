@@ -1,9 +1,9 @@
 package indexer
 
 import (
+	"bytes"
+	"context"
 	"log/slog"
-	"net/http"
-	"net/http/httptest"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,24 +11,29 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/server/indexer/index"
 	"github.com/civet-labs/cutlog/internal/server/node"
+	"github.com/civet-labs/cutlog/internal/testutil/calltest"
 )
 
 func TestDiscardedCopyDoesNotCountTowardALaterFailure(t *testing.T) {
 	files, logger := vfs.NewMem(), slog.New(slog.DiscardHandler)
 	require.NoError(t, files.MkdirAll("outgoing", 0o700))
 	source := &peer{position: minCopyLag}
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		source.position = 0 // as if the replay had overtaken the copy
-		_ = index.SendCheckpoint(files, "outgoing", writer)
-	}))
-	defer server.Close()
-	source.Node = cluster.Node{ID: 2, Role: cluster.Indexer, Address: server.Listener.Addr().String()}
-	views := cluster.NewViewHolder(&cluster.View{Nodes: []cluster.Node{source.Node}})
-	dialer := transport.NewDialer(views, 1, nil)
-	defer dialer.Close()
+	sender := calltest.StartNode(t)
+	transport.HandleCall(sender.Calls, protocol.ReadIndexCheckpoint, auth.Node,
+		func(context.Context, *protocol.CheckpointChunkRequest) (*protocol.CheckpointChunk, error) {
+			source.position = 0 // as if the replay had overtaken the copy
+			var archive bytes.Buffer
+			err := index.SendCheckpoint(files, "outgoing", &archive)
+			return &protocol.CheckpointChunk{Data: archive.Bytes()}, err
+		})
+	dialer := calltest.NewDialer(t, cluster.Indexer, sender)
+	views := dialer.Views
+	source.Node = views.Get().Nodes[0]
 	opened, err := index.Open(index.Options{FS: files, Directory: indexDirectory, Logger: logger})
 	require.NoError(t, err)
 	defer opened.Close()
@@ -42,10 +47,9 @@ func TestDiscardedCopyDoesNotCountTowardALaterFailure(t *testing.T) {
 }
 
 func TestCheckpointGoesOnlyToARequesterThatReadsItsFormat(t *testing.T) {
-	require.NoError(t, checkFormatIsReadable(1, ""))
-	require.NoError(t, checkFormatIsReadable(2, "2"))
-	require.ErrorContains(t, checkFormatIsReadable(2, ""), "format version 2")
-	require.Error(t, checkFormatIsReadable(1, "x"))
+	require.NoError(t, checkFormatIsReadable(1, 1))
+	require.NoError(t, checkFormatIsReadable(2, 2))
+	require.ErrorContains(t, checkFormatIsReadable(2, 1), "format version 2")
 }
 
 func TestRefusedRequestCreatesNoCheckpoint(t *testing.T) {
@@ -61,9 +65,9 @@ func TestRefusedRequestCreatesNoCheckpoint(t *testing.T) {
 	require.NoError(t, err)
 	defer opened.Close()
 	s := &service{environment: &node.Environment{FS: files}}
-	s.replica.Store(&replica{index: opened})
+	r := &replica{service: s, index: opened}
 
 	mkdirFailure.On()
-	request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, checkpointPath+"?max_format=0", nil)
-	require.ErrorContains(t, s.serveCheckpoint(httptest.NewRecorder(), request), "format version 1")
+	require.ErrorContains(t, r.startTransfer(t.Context(), &protocol.CheckpointChunkRequest{}), "format version 1")
+	require.Nil(t, s.outgoing.Load())
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,6 +19,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/server/indexer/index"
@@ -62,7 +62,7 @@ func makeCreation(path string) client.Operation {
 func (f *fixture) waitForReceipts(indexer *testcluster.Node) {
 	testcluster.WaitUntil(f.t, func() error {
 		for _, expected := range f.receipts {
-			published, err := indexquery.NewNodeClient(f.dialer, indexer.GetID()).FindChange(f.ctx, indexquery.ChangeQuery{Agent: "agent", Sequence: expected.Sequence})
+			published, err := indexquery.NewNodeClient(f.dialer, indexer.GetID()).FindChange(f.ctx, protocol.ChangeQuery{Agent: "agent", Sequence: expected.Sequence})
 			if err != nil {
 				return err
 			}
@@ -168,16 +168,17 @@ func TestBadQueriesAreRefusedWithTheirCause(t *testing.T) {
 	f := startFixture(t)
 	f.save(makeCreation("file"))
 	queries := indexquery.NewClient(f.dialer)
-	_, err := queries.GetState(f.ctx, indexquery.At{Position: math.MaxUint64})
+	_, err := queries.GetState(f.ctx, protocol.At{Position: math.MaxUint64})
 	require.ErrorIs(t, err, apierror.PositionNotPublished)
-	_, err = queries.GetEntries(f.ctx, indexquery.At{Head: true}, []string{"a/../b"})
+	_, err = queries.GetEntries(f.ctx, protocol.At{Head: true}, []string{"a/../b"})
 	require.ErrorIs(t, err, apierror.InvalidArgument)
 	for _, sequence := range []uint64{0, 2, math.MaxUint64} {
-		_, err = queries.FindChange(f.ctx, indexquery.ChangeQuery{Agent: "agent", Sequence: sequence})
+		_, err = queries.FindChange(f.ctx, protocol.ChangeQuery{Agent: "agent", Sequence: sequence})
 		require.ErrorIs(t, err, apierror.NotFound)
 	}
-	for _, path := range []string{indexquery.StatePath, indexquery.EntriesPath, indexquery.ListPath, indexquery.DiffPath, indexquery.HistoryPath, indexquery.ChangePath} {
-		_, err := f.dialer.Do(f.ctx, f.indexers[0].GetID(), transport.Request{Method: http.MethodPost, Path: path, Body: []byte{0xff}}) //nolint:bodyclose // there is no response
+	malformed := protocol.OverrideGate
+	for malformed.ID = protocol.GetState.ID; malformed.ID <= protocol.FindChange.ID; malformed.ID++ {
+		_, err := transport.CallNode(f.ctx, f.dialer, f.indexers[0].GetID(), malformed, &protocol.Empty{})
 		require.ErrorIs(t, err, apierror.InvalidArgument)
 	}
 	statistics, err := queries.GetStatistics(f.ctx)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
 )
 
@@ -87,7 +88,7 @@ func (r *replica) compareHistories(ctx context.Context, peers []*peer, indexerCo
 		return nil //nolint:nilerr // the index is closing, and reports damage itself
 	}
 	peers = queryPeers(ctx, peers, func(ctx context.Context, queried *peer) (err error) {
-		queried.head, err = queried.client.GetState(ctx, indexquery.At{Position: position})
+		queried.head, err = queried.client.GetState(ctx, protocol.At{Position: position})
 		return err
 	})
 	var names []string

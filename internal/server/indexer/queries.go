@@ -1,24 +1,22 @@
 package indexer
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"io"
-	"net/http"
-	"strconv"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
-	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
 const (
 	// lagGracePeriod covers an indexer's usual lag, so that a position that a client has just seen needs no head query.
 	lagGracePeriod = 3 * time.Millisecond
-	// lagTimeout bounds the wait for a position that is known to be published.
+	// lagTimeout ends the wait for a published position if the index has not advanced for this long.
 	lagTimeout = 2 * time.Second
 	// followTimeout is the longest time between two pages of a follow.
 	followTimeout = time.Second
@@ -29,15 +27,15 @@ const (
 	fullFollowPage     = 256
 )
 
-func (s *service) registerRoutes() {
-	handleQuery(s, indexquery.StatePath, (*replica).getState)
-	handleQuery(s, indexquery.EntriesPath, (*replica).getEntries)
-	handleQuery(s, indexquery.ListPath, (*replica).listEntries)
-	handleQuery(s, indexquery.DiffPath, (*replica).listDifferences)
-	handleQuery(s, indexquery.HistoryPath, (*replica).listHistory)
-	handleQuery(s, indexquery.ChangePath, (*replica).findChange)
-	handleQuery(s, indexquery.StatisticsPath, (*replica).getStatistics)
-	s.environment.Handle("GET "+checkpointPath, auth.Node, s.serveCheckpoint)
+func (s *service) registerCalls() {
+	handleQuery(s, protocol.GetState, auth.Reader, (*replica).getState)
+	handleQuery(s, protocol.GetEntries, auth.Reader, (*replica).getEntries)
+	handleQuery(s, protocol.ListEntries, auth.Reader, (*replica).listEntries)
+	handleQuery(s, protocol.ListDifferences, auth.Reader, (*replica).listDifferences)
+	handleQuery(s, protocol.ListHistory, auth.Reader, (*replica).listHistory)
+	handleQuery(s, protocol.FindChange, auth.Reader, (*replica).findChange)
+	handleQuery(s, protocol.GetStatistics, auth.Reader, (*replica).getStatistics)
+	handleQuery(s, protocol.ReadIndexCheckpoint, auth.Node, (*replica).readCheckpoint)
 }
 
 func (s *service) getReplica() (*replica, error) {
@@ -47,37 +45,23 @@ func (s *service) getReplica() (*replica, error) {
 	return nil, apierror.New(apierror.Unavailable, "%s is loading its index", s.environment.Self.Name)
 }
 
-// handleQuery registers a query. The whole answer is encoded before any of it is
-// written, so a slow client holds nothing of the index.
-func handleQuery[T any, Request interface {
-	*T
-	codec.Value
-}, Answer codec.Value](s *service, path string, query func(*replica, context.Context, Request) (Answer, error)) {
-	s.environment.Handle("POST "+path, auth.Reader, func(writer http.ResponseWriter, httpRequest *http.Request) error {
-		request := Request(new(T))
-		body, err := io.ReadAll(http.MaxBytesReader(writer, httpRequest.Body, indexquery.MaxRequestBytes))
-		if err = errors.Join(err, codec.Decode(body, request)); err != nil {
-			return apierror.New(apierror.InvalidArgument, "request to %s: %v", path, err)
-		}
+// handleQuery registers a query, which runs on the current replica and ends with it.
+func handleQuery[Request, Response any](
+	s *service, call protocol.Call[Request, Response], access auth.Access, query func(*replica, context.Context, *Request) (*Response, error),
+) {
+	transport.HandleCall(s.environment.Calls, call, access, func(ctx context.Context, request *Request) (*Response, error) {
 		current, err := s.getReplica()
 		if err != nil {
-			return err
+			return nil, err
 		}
-		ctx, cancel := context.WithCancel(httpRequest.Context())
+		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(current.lifetime, cancel)()
-		answer, err := query(current, ctx, request)
+		response, err := query(current, ctx, request)
 		if current.lifetime.Err() != nil {
-			return apierror.New(apierror.Unavailable, "%s closed its index during the query", s.environment.Self.Name)
+			return nil, apierror.New(apierror.Unavailable, "%s closed its index during the query", s.environment.Self.Name)
 		}
-		if err != nil {
-			return err
-		}
-		encoded := codec.Append(nil, answer)
-		writer.Header().Set("Content-Type", "application/octet-stream")
-		writer.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
-		_, _ = writer.Write(encoded) // fails only if the client is gone
-		return nil
+		return response, err
 	})
 }
 
@@ -92,7 +76,15 @@ func (r *replica) waitForPosition(ctx context.Context, position uint64, timeout 
 }
 
 // resolvePosition returns the position that at selects, once the index has it.
-func (r *replica) resolvePosition(ctx context.Context, at indexquery.At) (uint64, error) {
+func (r *replica) resolvePosition(ctx context.Context, at protocol.At) (position uint64, err error) {
+	if !at.Head && r.index.GetHead().Position >= at.Position {
+		return at.Position, nil
+	}
+	suspendError := transport.Suspend(ctx, func() { position, err = r.waitForSelectedPosition(ctx, at) })
+	return position, cmp.Or(suspendError, err)
+}
+
+func (r *replica) waitForSelectedPosition(ctx context.Context, at protocol.At) (uint64, error) {
 	if !at.Head && r.waitForPosition(ctx, at.Position, max(at.Wait, lagGracePeriod)) {
 		return at.Position, nil
 	}
@@ -105,26 +97,35 @@ func (r *replica) resolvePosition(ctx context.Context, at indexquery.At) (uint64
 	case at.Position > head:
 		return 0, apierror.New(apierror.PositionNotPublished, "position %d is not published; the head is %d", at.Position, head)
 	}
-	if !r.waitForPosition(ctx, at.Position, lagTimeout) {
-		return 0, apierror.New(apierror.Unavailable, "%s is at position %d and has not caught up with position %d", r.environment.Self.Name, r.index.GetHead().Position, at.Position)
-	}
-	return at.Position, nil
+	return at.Position, r.waitWhileAdvancing(ctx, at.Position)
 }
 
-// readPage waits for position and for a slot, and then runs a query that scans.
-func readPage[Request, Page any](ctx context.Context, r *replica, position uint64, request Request, read func(context.Context, Request) (Page, error)) (*Page, error) {
-	if _, err := r.resolvePosition(ctx, indexquery.At{Position: position}); err != nil {
+// waitWhileAdvancing waits for a published position for as long as the index advances. A retry of a
+// head read would select a newer head, so with a fixed timeout none would succeed under a longer lag.
+func (r *replica) waitWhileAdvancing(ctx context.Context, position uint64) error {
+	for previous := r.index.GetHead().Position; !r.waitForPosition(ctx, position, lagTimeout); {
+		current := r.index.GetHead().Position
+		if current == previous || ctx.Err() != nil {
+			return apierror.New(apierror.Unavailable,
+				"%s is at position %d and has not caught up with position %d", r.environment.Self.Name, current, position)
+		}
+		previous = current
+	}
+	return nil
+}
+
+// readPage waits for position, and then runs a query that scans.
+func readPage[Request, Page any](
+	ctx context.Context, r *replica, position uint64, request Request, read func(context.Context, Request) (Page, error),
+) (*Page, error) {
+	if _, err := r.resolvePosition(ctx, protocol.At{Position: position}); err != nil {
 		return nil, err
 	}
-	if err := r.pageSlots.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer r.pageSlots.Release(1)
 	page, err := read(ctx, request)
 	return &page, err
 }
 
-func (r *replica) getState(ctx context.Context, at *indexquery.At) (*change.Head, error) {
+func (r *replica) getState(ctx context.Context, at *protocol.At) (*change.Head, error) {
 	position, err := r.resolvePosition(ctx, *at)
 	if err != nil {
 		return nil, err
@@ -133,8 +134,8 @@ func (r *replica) getState(ctx context.Context, at *indexquery.At) (*change.Head
 	return &head, err
 }
 
-func (r *replica) getEntries(ctx context.Context, request *indexquery.EntriesRequest) (*indexquery.Entries, error) {
-	if err := change.CheckLimit("path count", len(request.Paths), indexquery.MaxBatchPaths); err != nil {
+func (r *replica) getEntries(ctx context.Context, request *protocol.EntriesRequest) (*protocol.Entries, error) {
+	if err := change.CheckLimit("path count", len(request.Paths), protocol.MaxBatchPaths); err != nil {
 		return nil, err
 	}
 	for _, path := range request.Paths {
@@ -147,24 +148,24 @@ func (r *replica) getEntries(ctx context.Context, request *indexquery.EntriesReq
 		return nil, err
 	}
 	entries, err := r.index.GetEntries(ctx, position, request.Paths)
-	return &indexquery.Entries{Position: position, Entries: entries}, err
+	return &protocol.Entries{Position: position, Entries: entries}, err
 }
 
-func (r *replica) listEntries(ctx context.Context, request *indexquery.ListRequest) (_ *indexquery.ListPage, err error) {
+func (r *replica) listEntries(ctx context.Context, request *protocol.ListRequest) (_ *protocol.ListPage, err error) {
 	if request.Prefix, err = change.NormalizePrefix(request.Prefix); err != nil {
 		return nil, err
 	}
 	return readPage(ctx, r, request.Position, *request, r.index.ListEntries)
 }
 
-func (r *replica) listDifferences(ctx context.Context, request *indexquery.DiffRequest) (_ *indexquery.DiffPage, err error) {
+func (r *replica) listDifferences(ctx context.Context, request *protocol.DiffRequest) (_ *protocol.DiffPage, err error) {
 	if request.Prefix, err = change.NormalizePrefix(request.Prefix); err != nil {
 		return nil, err
 	}
 	return readPage(ctx, r, max(request.From, request.To), *request, r.index.ListDifferences)
 }
 
-func normalizeFilter(filter *indexquery.Filter) (err error) {
+func normalizeFilter(filter *protocol.Filter) (err error) {
 	filter.Prefix, err = change.NormalizePrefix(filter.Prefix)
 	if err == nil && filter.Path != "" {
 		err = change.ValidatePath(filter.Path)
@@ -175,14 +176,17 @@ func normalizeFilter(filter *indexquery.Filter) (err error) {
 	return err
 }
 
-func (r *replica) listHistory(ctx context.Context, request *indexquery.HistoryRequest) (*indexquery.HistoryPage, error) {
+func (r *replica) listHistory(ctx context.Context, request *protocol.HistoryRequest) (*protocol.HistoryPage, error) {
 	query := request.HistoryQuery
 	if err := normalizeFilter(&query.Filter); err != nil {
 		return nil, err
 	}
 	if request.Follow {
-		if query.To, query.NewestFirst = r.waitAsFollower(ctx, query.From), false; query.To < query.From {
-			return &indexquery.HistoryPage{Next: query.To + 1}, nil
+		if err := transport.Suspend(ctx, func() { query.To = r.waitAsFollower(ctx, query.From) }); err != nil {
+			return nil, err
+		}
+		if query.NewestFirst = false; query.To < query.From {
+			return &protocol.HistoryPage{Next: query.To + 1}, nil
 		}
 	}
 	return readPage(ctx, r, query.To, query, r.index.ListHistory)
@@ -199,20 +203,20 @@ func (r *replica) waitAsFollower(ctx context.Context, next uint64) uint64 {
 	return r.index.GetHead().Position
 }
 
-func (r *replica) findChange(ctx context.Context, query *indexquery.ChangeQuery) (*change.Published, error) {
+func (r *replica) findChange(ctx context.Context, query *protocol.ChangeQuery) (*change.Published, error) {
 	if err := change.ValidateAgentName(query.Agent); err != nil {
 		return nil, err
 	}
 	if published, err := r.index.FindChange(ctx, query.Agent, query.Sequence); !errors.Is(err, apierror.NotFound) {
 		return published, err
 	}
-	if _, err := r.resolvePosition(ctx, indexquery.At{Head: true}); err != nil {
+	if _, err := r.resolvePosition(ctx, protocol.At{Head: true}); err != nil {
 		return nil, err
 	}
 	return r.index.FindChange(ctx, query.Agent, query.Sequence)
 }
 
-func (r *replica) getStatistics(context.Context, *indexquery.StatisticsRequest) (*indexquery.Statistics, error) {
+func (r *replica) getStatistics(context.Context, *protocol.Empty) (*protocol.Statistics, error) {
 	summary := r.statistics.summarize(r.environment.Now())
 	summary.Position = r.index.GetHead().Position
 	return &summary, nil

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -46,12 +45,9 @@ type service struct {
 	lifetime context.Context
 	stop     context.CancelFunc
 	// replica is nil while an index is being opened or replaced.
-	replica atomic.Pointer[replica]
-	// pageSlots bounds the queries that scan, so that they leave processors to the save path.
-	pageSlots        *semaphore.Weighted
+	replica          atomic.Pointer[replica]
 	changeQuerySlots *semaphore.Weighted
-	// checkpointMutex admits one outgoing checkpoint at a time.
-	checkpointMutex sync.Mutex
+	outgoing         atomic.Pointer[outgoingCheckpoint]
 	// nextBlockedCopy belongs to monitorPeers of the current replica.
 	nextBlockedCopy time.Duration
 
@@ -62,12 +58,12 @@ type service struct {
 
 // Start starts an indexer node.
 func Start(environment *node.Environment) (node.Service, error) {
-	s := &service{environment: environment, pageSlots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 2)))}
+	s := &service{environment: environment}
 	s.changeQuerySlots = semaphore.NewWeighted(maxChangeQueryCount)
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.subscriptions = newSubscriptions(environment.Sender, func(client *subscriber) { go s.serveBacklog(client) })
 	s.registerMetrics()
-	s.registerRoutes()
+	s.registerCalls()
 	return s, s.removeTemporaryDirectories()
 }
 

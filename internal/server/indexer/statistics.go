@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/resolver"
 )
 
@@ -81,11 +81,11 @@ func (s *statistics) addBatch(now time.Duration, counts *batchCounts, fileCount 
 	}
 }
 
-func (s *statistics) summarize(now time.Duration) indexquery.Statistics {
+func (s *statistics) summarize(now time.Duration) protocol.Statistics {
 	s.mutex.Lock()
 	s.rotatePeriods(now)
 	current, previous, conflictsByPath := s.current, s.previous, maps.Clone(s.current.conflictsByPath)
-	summary := indexquery.Statistics{
+	summary := protocol.Statistics{
 		FileCount: uint64(s.fileCount), WindowMilliseconds: uint64(max(now-previous.start, 0).Milliseconds()),
 		AppliedCount: current.appliedCount + previous.appliedCount, ConflictCount: current.conflictCount + previous.conflictCount,
 	}
@@ -94,9 +94,9 @@ func (s *statistics) summarize(now time.Duration) indexquery.Statistics {
 		conflictsByPath[path] += count
 	}
 	for path, count := range conflictsByPath {
-		summary.ContendedFiles = append(summary.ContendedFiles, indexquery.ContendedFile{Path: path, ConflictCount: count})
+		summary.ContendedFiles = append(summary.ContendedFiles, protocol.ContendedFile{Path: path, ConflictCount: count})
 	}
-	slices.SortFunc(summary.ContendedFiles, func(left, right indexquery.ContendedFile) int {
+	slices.SortFunc(summary.ContendedFiles, func(left, right protocol.ContendedFile) int {
 		return cmp.Or(cmp.Compare(right.ConflictCount, left.ConflictCount), cmp.Compare(left.Path, right.Path))
 	})
 	summary.ContendedFiles = summary.ContendedFiles[:min(len(summary.ContendedFiles), contendedFileCount)]

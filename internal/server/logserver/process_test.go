@@ -1,14 +1,12 @@
 package logserver_test
 
 import (
-	"bufio"
 	"bytes"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,7 +15,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/logquery"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
@@ -62,29 +60,26 @@ func (f *fixture) saveFiles(lengths ...int) {
 	}
 }
 
-func (f *fixture) postContent(node *testcluster.Node, body []byte) (*http.Response, error) {
-	return f.dialer.Do(testcluster.NewContext(f.t), node.GetID(), transport.Request{Method: http.MethodPost, Path: logquery.ContentPath, Body: body})
+func (f *fixture) readContent(node *testcluster.Node, locators ...change.Locator) (*protocol.ContentItems, error) {
+	request := &protocol.ContentRequest{Locators: locators}
+	return transport.CallNode(testcluster.NewContext(f.t), f.dialer, node.GetID(), protocol.ReadContent, request)
 }
 
 // waitUntilHeld waits until node itself serves every file. Whatever it serves meanwhile must be right.
 func (f *fixture) waitUntilHeld(node *testcluster.Node) {
 	testcluster.WaitUntil(f.t, func() error {
-		response, err := f.postContent(node, codec.Append(nil, &logquery.Request{Locators: f.locators}))
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		reader := bufio.NewReader(response.Body)
-		for index, content := range f.contents {
-			if status, err := reader.Peek(1); err != nil || logquery.Status(status[0]) == logquery.StatusUnknown {
-				return fmt.Errorf("%s lacks file %d", node.Name, index)
-			}
-			expected := append(logquery.AppendAnswerPrefix(nil, logquery.StatusFound, len(content)), content...)
-			actual := make([]byte, len(expected))
-			count, err := io.ReadFull(reader, actual)
-			require.True(f.t, bytes.HasPrefix(expected, actual[:count]), "%s served wrong bytes of file %d", node.Name, index)
-			if err != nil {
-				return err
+		for index, locator := range f.locators {
+			for expected := range slices.Chunk(f.contents[index], protocol.MaxContentBytes) {
+				locator.Length = uint32(len(expected))
+				response, err := f.readContent(node, locator)
+				if err != nil {
+					return err
+				}
+				if response.Items[0].Status == protocol.ContentUnknown {
+					return fmt.Errorf("%s lacks file %d", node.Name, index)
+				}
+				require.True(f.t, bytes.Equal(expected, response.Items[0].Data), "%s served wrong bytes of file %d", node.Name, index)
+				locator.Offset += locator.Length
 			}
 		}
 		return nil
@@ -154,12 +149,9 @@ func TestBadReadRequestsAreRefused(t *testing.T) {
 	f := startFixture(t)
 	f.saveFiles(100)
 	node, ctx := f.ListNodes(cluster.LogServer)[0], testcluster.NewContext(t)
-	for code, body := range map[apierror.Code][]byte{
-		apierror.InvalidArgument: {9, 1},
-		apierror.LimitExceeded:   codec.Append(nil, &logquery.Request{Locators: make([]change.Locator, logquery.MaxRequestItems+1)}),
-	} {
-		_, err := f.postContent(node, body) //nolint:bodyclose // there is no body with an error
-		require.ErrorIs(t, err, code)
+	for _, locators := range [][]change.Locator{make([]change.Locator, protocol.MaxContentItems+1), {{Length: protocol.MaxContentBytes + 1}}} {
+		_, err := f.readContent(node, locators...)
+		require.ErrorIs(t, err, apierror.LimitExceeded)
 	}
 
 	queries, locator := logquery.NewClient(f.dialer), f.locators[0]

@@ -9,6 +9,8 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/server/logserver/logstore"
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
@@ -28,7 +30,6 @@ type service struct {
 	environment *node.Environment
 	store       *logstore.Store
 	readJobs    chan ReadJob
-	readSlots   readSlots
 	metrics     *metrics
 
 	mutex   sync.Mutex
@@ -42,7 +43,7 @@ type service struct {
 func Start(environment *node.Environment) (node.Service, error) {
 	s := &service{
 		environment: environment, timer: time.NewTimer(0),
-		readJobs: make(chan ReadJob, maxQueuedReads), readSlots: newReadSlots(),
+		readJobs: make(chan ReadJob, maxQueuedReads),
 	}
 	var err error
 	s.store, err = logstore.Open(logstore.Options{
@@ -57,7 +58,7 @@ func Start(environment *node.Environment) (node.Service, error) {
 	})
 	s.replica.SetDiskFull(s.store.CheckDiskFull())
 	s.registerMetrics()
-	s.registerRoutes()
+	transport.HandleCall(environment.Calls, protocol.ReadContent, auth.Reader, s.readContent)
 	return s, nil
 }
 

@@ -10,8 +10,8 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
-	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
@@ -23,8 +23,12 @@ const (
 	confirmationTimeout = 3 * time.Second
 )
 
-// recoveryPaths are the routes with which an operator diagnoses and repairs a cluster that has no leader. None returns stored content.
-var recoveryPaths = []string{transport.ViewPath, "/v1/status", "/metrics", "/readyz", control.StatusPath, control.OverrideGatePath}
+// recoveryPaths and recoveryCalls let an operator diagnose and repair a cluster that has no leader.
+// None returns stored content. checkStreamAccess limits a stream to recoveryCalls.
+var (
+	recoveryPaths = []string{transport.ViewPath, "/v1/status", "/metrics", "/readyz", transport.StreamPath}
+	recoveryCalls = []protocol.CallID{protocol.GetView.ID, protocol.GetStatus.ID, protocol.OverrideGate.ID}
+)
 
 // confirmation tracks the evidence that the view is current. A starting node has none: its disk may
 // be older than a revocation or a change of the membership (journal/revocation.md).
@@ -98,7 +102,7 @@ func (p *process) describeUnconfirmedView() string {
 
 // authenticateRequest accepts a token only once the view, and so the list of revoked tokens, is known to be current.
 func (p *process) authenticateRequest(request *http.Request) (*auth.Session, error) {
-	if p.options.Credentials == nil || p.confirmed.Err() != nil || request.Header.Get("Authorization") == "" {
+	if !p.mayHaveRevokedToken(request) {
 		return p.authenticator.Authenticate(request)
 	}
 	required := p.confirmed
@@ -114,5 +118,25 @@ func (p *process) authenticateRequest(request *http.Request) (*auth.Session, err
 	case <-request.Context().Done():
 	case <-time.After(confirmationTimeout):
 	}
-	return nil, apierror.New(apierror.Unavailable, "%s cannot tell which tokens are revoked; %s", p.Self.Name, p.describeUnconfirmedView())
+	return nil, p.newUnconfirmedError()
+}
+
+func (p *process) newUnconfirmedError() error {
+	return apierror.New(apierror.Unavailable, "%s cannot tell which tokens are revoked; %s", p.Self.Name, p.describeUnconfirmedView())
+}
+
+func (p *process) mayHaveRevokedToken(request *http.Request) bool {
+	return p.options.Credentials != nil && p.confirmed.Err() == nil && request.Header.Get("Authorization") != ""
+}
+
+// checkStreamAccess verifies the token again once the view is confirmed, because a revocation closes the stream only a moment later.
+func (p *process) checkStreamAccess(upgrade *http.Request, message protocol.Message) (isTrusted bool, err error) {
+	if !p.mayHaveRevokedToken(upgrade) {
+		_, err = p.authenticator.Authenticate(upgrade)
+		return err == nil, err
+	}
+	if request, isCall := message.(*protocol.CallRequest); isCall && slices.Contains(recoveryCalls, request.Call) {
+		return false, nil
+	}
+	return false, p.newUnconfirmedError()
 }

@@ -49,6 +49,8 @@ type Environment struct {
 	Views   *cluster.ViewHolder
 	Sender  protocol.Sender
 	Dialer  *transport.Dialer
+	// Calls takes the role's handlers, through transport.HandleCall.
+	Calls *transport.CallServer
 	// ClientDialer has a node's rights, but its streams are answered as a client's.
 	ClientDialer *transport.Dialer
 	// GrantKey signs and verifies segment grants.

@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/disk"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/rpc/auth"
 )
 
 // errSpaceAvailable ends a spaceWaiter, and makes Run start the node again.
@@ -32,9 +30,8 @@ type spaceWaiter struct{ environment *Environment }
 func startSpaceWaiter(environment *Environment) (Service, error) {
 	waiter := spaceWaiter{environment}
 	environment.Logger.Error("the disk is full; waiting for free space", "directory", environment.DataDirectory)
-	environment.HandleOthers(auth.Reader, func(http.ResponseWriter, *http.Request) error {
-		return apierror.New(apierror.Unavailable, "%s is not ready: %s", environment.Self.Name, waiter.GetHealth().Detail)
-	})
+	environment.Calls.UnservedError = apierror.New(apierror.Unavailable,
+		"%s is not ready: %s", environment.Self.Name, waiter.GetHealth().Detail)
 	return waiter, nil
 }
 

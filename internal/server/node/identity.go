@@ -11,6 +11,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/disk"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/rpc/retry"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
@@ -61,7 +62,7 @@ func (p *process) findSelf(ctx context.Context) (cluster.Node, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
-	for attempt, responseCount := 0, 0; ; attempt++ {
+	for delays, responseCount := retry.NewNetworkBackoff(), 0; ; {
 		poll := p.pollViews(ctx, p.Views)
 		if !poll.IsConfirmed {
 			p.pollMembersKnownToSiblings(ctx)
@@ -79,7 +80,7 @@ func (p *process) findSelf(ctx context.Context) (cluster.Node, error) {
 			return cluster.Node{}, fmt.Errorf("node %q is not in the cluster file, and the cluster did not answer; "+
 				"if every node in the file was replaced, give one of them a current member's address: %w", name, cmp.Or(poll.Err, ctx.Err()))
 		}
-		time.Sleep(transport.GetBackoff(attempt))
+		time.Sleep(delays.NextBackOff())
 	}
 }
 

@@ -14,7 +14,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/disk"
 	"github.com/civet-labs/cutlog/internal/platform/tcpstats"
-	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
@@ -34,7 +33,7 @@ const (
 )
 
 // monitoringPaths are served beyond the limit, so that an operator can see the cause.
-var monitoringPaths = []string{"/healthz", "/readyz", "/metrics", "/v1/status", control.StatusPath, transport.ViewPath}
+var monitoringPaths = []string{"/healthz", "/readyz", "/metrics", "/v1/status", transport.ViewPath}
 
 // computeConnectionLimit returns how many inbound connections leave enough descriptors for storage and outbound connections.
 func computeConnectionLimit(role cluster.Role, nodeCount int) (int, error) {
@@ -80,6 +79,8 @@ type limitedConnection struct {
 	activeAt atomic.Int64
 	// isBusy prevents eviction.
 	isAdmitted, isBusy atomic.Bool
+	// handshakeSlots is set while the connection holds one of them.
+	handshakeSlots atomic.Pointer[chan struct{}]
 }
 
 func (c *limitedConnection) markActive() { c.activeAt.Store(int64(c.listener.now())) }
@@ -92,6 +93,7 @@ func (c *limitedConnection) Read(buffer []byte) (int, error) {
 
 // Close implements net.Conn.
 func (c *limitedConnection) Close() error {
+	c.releaseHandshakeSlot()
 	err := c.accepted.Close()
 	c.listener.mutex.Lock()
 	defer c.listener.mutex.Unlock()

@@ -8,12 +8,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/civet-labs/cutlog/internal/platform/version"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/admission"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
 func (p *process) registerMetrics() {
 	p.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	factory := promauto.With(p.registry)
 	registerUsageMetrics(factory, p.DataDirectory)
+	registerCallMetrics(factory, p.Calls)
 	factory.NewGauge(prometheus.GaugeOpts{
 		Name: "cutlog_node_info", Help: "The node's name, role and release.",
 		ConstLabels: prometheus.Labels{"name": p.Self.Name, "role": string(p.Self.Role), "version": version.Get()},
@@ -39,4 +43,24 @@ func (p *process) registerMetrics() {
 		}
 		return 0
 	})
+}
+
+func registerCallMetrics(factory promauto.Factory, calls *transport.CallServer) {
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "cutlog_dropped_calls_total", Help: "Calls that expired or were cancelled in the queue."},
+		func() float64 { return float64(calls.DroppedCount.Load()) })
+	for class := range protocol.ClassCount {
+		labels := prometheus.Labels{"class": class.String()}
+		getLoad := func() admission.Statistics { return calls.Admission.GetStatistics(class) }
+		addCounter := func(name, help string, read func() int) {
+			factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 { return float64(read()) })
+		}
+		addGauge := func(name, help string, read func() int) {
+			factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 { return float64(read()) })
+		}
+		addCounter("cutlog_calls_total", "Calls received.", func() int { return getLoad().SubmittedCount })
+		addCounter("cutlog_refused_calls_total", "Calls refused as overloaded.", func() int { return getLoad().RefusedCount })
+		addGauge("cutlog_queued_calls", "Calls that wait for a slot.", func() int { return getLoad().QueuedCount })
+		addGauge("cutlog_call_request_bytes", "Memory charged for unfinished calls.", func() int { return getLoad().RequestBytes })
+		addGauge("cutlog_call_response_bytes", "Memory reserved for unwritten responses.", func() int { return getLoad().ResponseBytes })
+	}
 }

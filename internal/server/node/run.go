@@ -86,7 +86,8 @@ func runBoot(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	defer p.endpoint.Close()
+	defer p.Dialer.Close()
+	defer p.ClientDialer.Close()
 	listener, err := p.listen(ctx)
 	if err != nil {
 		return err
@@ -126,7 +127,8 @@ func newProcess(ctx context.Context, options Options) (*process, error) {
 	p.sequencers = control.NewClient(p.Dialer)
 	p.authenticator = auth.NewAuthenticator(options.Credentials, p.Views)
 	p.endpoint = transport.NewEndpoint(p.Dialer, p)
-	p.endpoint.Logger, p.Sender = p.Logger, p.endpoint
+	p.Sender, p.Calls = p.endpoint, transport.NewCallServer()
+	p.endpoint.Logger, p.endpoint.Calls, p.endpoint.CheckAccess = p.Logger, p.Calls, p.checkStreamAccess
 	return p, nil
 }
 
@@ -155,7 +157,7 @@ func (p *process) listen(ctx context.Context) (net.Listener, error) {
 	if p.tlsConfig == nil {
 		return p.listener, nil
 	}
-	return tls.NewListener(p.listener, p.tlsConfig), nil
+	return tls.NewListener(p.listener, limitHandshakes(p.tlsConfig)), nil
 }
 
 func (p *process) serve(ctx context.Context, listener net.Listener) error {

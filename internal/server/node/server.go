@@ -11,12 +11,14 @@ import (
 	"path"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
@@ -26,9 +28,6 @@ const (
 	idleTimeout       = 10 * time.Minute
 	maxHeaderBytes    = 64 << 10
 )
-
-// TokensPath is the route at which a gateway creates tokens.
-const TokensPath = "/v1/tokens"
 
 // requestIDHeader is echoed, so that a client can verify that a response belongs to its request.
 const requestIDHeader = "Cutlog-Request-Id"
@@ -60,6 +59,7 @@ func (p *process) registerRoutes() {
 	p.Handle("GET "+transport.StreamPath, auth.Reader, p.endpoint.ServeStream)
 	p.Handle("GET "+transport.ViewPath, auth.Reader, p.serveView)
 	p.Handle("GET "+transport.PeerViewPath, auth.Node, p.servePeerView)
+	transport.HandleCall(p.Calls, protocol.GetView, auth.Reader, p.getView)
 	p.Handle("GET /metrics", auth.Reader, ignoreError(promhttp.HandlerFor(p.registry, promhttp.HandlerOpts{})))
 	p.Handle("GET /healthz", auth.Public, func(writer http.ResponseWriter, _ *http.Request) error {
 		return WriteJSON(writer, map[string]bool{"alive": true})
@@ -67,7 +67,8 @@ func (p *process) registerRoutes() {
 	p.Handle("GET /readyz", auth.Public, p.serveReadiness)
 	if p.Self.Role == cluster.Gateway {
 		p.Handle(transport.TunnelPattern, auth.Reader, p.Dialer.NewTunnel(p.Logger))
-		p.Handle("POST "+TokensPath, auth.Admin, p.serveNewToken)
+		p.Handle("POST /v1/tokens", auth.Admin, p.serveNewToken)
+		transport.HandleCall(p.Calls, protocol.CreateToken, auth.Admin, p.createToken)
 	}
 	if p.options.Debug {
 		p.Handle("GET /debug/pprof/", auth.Admin, ignoreError(http.HandlerFunc(pprof.Index)))
@@ -77,21 +78,30 @@ func (p *process) registerRoutes() {
 	}
 }
 
-func (p *process) serveView(writer http.ResponseWriter, request *http.Request) error {
+// getClientView returns the view without the revoked tokens.
+func (p *process) getClientView() *cluster.View {
 	view := *p.Views.Get()
 	view.RevokedTokens = nil
-	return WriteNewerView(writer, request, &view)
+	return &view
+}
+
+func (p *process) getView(_ context.Context, request *protocol.ViewRequest) (*protocol.NewerView, error) {
+	return request.BuildResponse(p.getClientView()), nil
+}
+
+func (p *process) serveView(writer http.ResponseWriter, request *http.Request) error {
+	return writeNewerView(writer, request, p.getClientView())
 }
 
 func (p *process) servePeerView(writer http.ResponseWriter, request *http.Request) error {
 	if p.confirmed.Err() != nil {
 		writer.Header().Set(transport.ConfirmedHeader, "1")
 	}
-	return WriteNewerView(writer, request, p.Views.Get())
+	return writeNewerView(writer, request, p.Views.Get())
 }
 
-// WriteNewerView responds with view, or with 204 unless its version exceeds the parameter newer_than.
-func WriteNewerView(writer http.ResponseWriter, request *http.Request, view *cluster.View) error {
+// writeNewerView responds with view, or with 204 unless its version exceeds the parameter newer_than.
+func writeNewerView(writer http.ResponseWriter, request *http.Request, view *cluster.View) error {
 	if known, err := strconv.ParseUint(request.URL.Query().Get("newer_than"), 10, 64); err == nil && view.Version <= known {
 		writer.WriteHeader(http.StatusNoContent)
 		return nil
@@ -118,28 +128,6 @@ func (p *process) serveReadiness(writer http.ResponseWriter, request *http.Reque
 	return WriteJSON(writer, body)
 }
 
-func (p *process) serveNewToken(writer http.ResponseWriter, request *http.Request) error {
-	if p.options.Credentials == nil {
-		return apierror.New(apierror.InvalidArgument, "this cluster has no credentials, so it takes no tokens")
-	}
-	// A paused or partitioned gateway may have missed the caller's revocation, and a new token would outlast that.
-	ctx, cancel := context.WithTimeout(request.Context(), confirmationTimeout)
-	defer cancel()
-	if err := p.sequencers.FetchCommittedView(ctx); err != nil {
-		return apierror.New(apierror.Unavailable, "creating a token needs the sequencer leader: %s", apierror.From(err).Message)
-	}
-	if _, err := p.authenticator.Authenticate(request); err != nil {
-		return err
-	}
-	query, key := request.URL.Query(), auth.DeriveHistoryKey(p.options.Credentials.Key, p.Views.Get().HistoryID)
-	token, err := auth.CreateToken(key, auth.TokenRequest{Role: query.Get("role"), Agent: query.Get("agent")})
-	if err != nil {
-		return err
-	}
-	p.Logger.Info("token created", "token_id", token.ID, "role", query.Get("role"), "agent", query.Get("agent"))
-	return WriteJSON(writer, token)
-}
-
 func (p *process) serveFlushLatency(_ http.ResponseWriter, request *http.Request) error {
 	value := request.URL.Query().Get("value")
 	latency, err := time.ParseDuration(value)
@@ -151,11 +139,12 @@ func (p *process) serveFlushLatency(_ http.ResponseWriter, request *http.Request
 }
 
 func (p *process) newHTTPServer() *http.Server {
+	var connectionCount atomic.Uint64
 	return &http.Server{
 		Handler: p, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(p.Logger.Handler(), slog.LevelDebug),
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-			return context.WithValue(ctx, connectionKey{}, connection)
+			return transport.WithFlow(context.WithValue(ctx, connectionKey{}, connection), connectionCount.Add(1))
 		},
 	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/rpc/control"
 )
 
 // startShardDrain opens agent "a", and begins to remove serverC.
@@ -112,7 +111,7 @@ func TestForcedRemovalSealsAtOnce(t *testing.T) {
 	h.stopNode(serverB)
 	h.stopNode(serverC)
 	h.advanceTime(2 * time.Second)
-	require.NoError(t, h.submit((*Machine).RemoveNode, control.Request{Name: "logserver-3", Force: true}))
+	require.NoError(t, h.submit((*Machine).RemoveNode, protocol.ControlRequest{Name: "logserver-3", Force: true}))
 	h.advanceTime(TickInterval)
 	require.NotEmpty(t, h.takeSeals(serverA), "a writer that still reaches serverC must lose its quorum")
 }

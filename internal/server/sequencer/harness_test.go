@@ -12,7 +12,6 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/consensus"
 )
 
@@ -307,7 +306,7 @@ func (h *harness) getLastSegment() protocol.SegmentState {
 }
 
 // submit runs a method such as (*Machine).PutTag on the leader.
-func (h *harness) submit(method func(*Machine, *control.Request, func(error)), request control.Request) (result error) {
+func (h *harness) submit(method func(*Machine, *protocol.ControlRequest, func(error)), request protocol.ControlRequest) (result error) {
 	h.t.Helper()
 	if request.ID == 0 {
 		request.ID = h.random.Uint64()
@@ -326,7 +325,7 @@ func (h *harness) addNode(name string, edit func(*cluster.Node)) cluster.NodeID 
 	if edit != nil {
 		edit(&added)
 	}
-	require.NoError(h.t, h.submit((*Machine).AddNodes, control.Request{Nodes: []cluster.Node{added}}))
+	require.NoError(h.t, h.submit((*Machine).AddNodes, protocol.ControlRequest{Nodes: []cluster.Node{added}}))
 	added, _ = h.views.Get().FindNodeByName(name)
 	h.startNode(added.ID)
 	h.advanceTime(2 * heartbeatInterval)
@@ -334,7 +333,7 @@ func (h *harness) addNode(name string, edit func(*cluster.Node)) cluster.NodeID 
 }
 
 func (h *harness) removeNode(name string) error {
-	return h.submit((*Machine).RemoveNode, control.Request{Name: name})
+	return h.submit((*Machine).RemoveNode, protocol.ControlRequest{Name: name})
 }
 
 // drainNode removes a node that needs no proof from a log server, and waits until it is removed.

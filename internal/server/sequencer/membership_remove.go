@@ -7,7 +7,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/rpc/control"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 // minVoterCount is the smallest group that tolerates a failure.
@@ -17,7 +17,7 @@ const minVoterCount = 3
 // file refuse a drain that would stall or cost availability. No record depends on them.
 
 // removeNode edits view, a copy of the applied view, so that the node that request names leaves.
-func (l *leader) removeNode(view *cluster.View, request *control.Request) (err error) {
+func (l *leader) removeNode(view *cluster.View, request *protocol.ControlRequest) (err error) {
 	node, found := view.FindNodeByName(request.Name)
 	switch {
 	case node.Removed:

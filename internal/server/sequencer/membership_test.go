@@ -10,7 +10,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/rpc/control"
 )
 
 func markSpare(node *cluster.Node) { node.Spare = true }
@@ -41,7 +40,7 @@ func TestAddRefusals(t *testing.T) {
 	for expected, edit := range edits {
 		added := makeNode("sequencer-4", 99)
 		edit(&added)
-		err := h.submit((*Machine).AddNodes, control.Request{Nodes: []cluster.Node{added}})
+		err := h.submit((*Machine).AddNodes, protocol.ControlRequest{Nodes: []cluster.Node{added}})
 		require.ErrorIs(t, err, apierror.InvalidArgument)
 		require.ErrorContains(t, err, expected)
 	}
@@ -55,7 +54,7 @@ func TestSparesFormShardOnDistinctHosts(t *testing.T) {
 	}
 	h.addNode("logserver-7", func(node *cluster.Node) { node.Host = "logserver-4" })
 	addShard := func(last string) error {
-		return h.submit((*Machine).AddNodes, control.Request{ShardMembers: []string{"logserver-4", "logserver-5", last}})
+		return h.submit((*Machine).AddNodes, protocol.ControlRequest{ShardMembers: []string{"logserver-4", "logserver-5", last}})
 	}
 	require.ErrorContains(t, addShard("logserver-7"), "distinct hosts")
 	require.ErrorContains(t, addShard("logserver-5"), "named twice")
@@ -108,7 +107,7 @@ func TestUnreachableServerStaysWhileItMayHoldTheOnlyCopy(t *testing.T) {
 	h := newHarness(t, 1)
 	h.addNode("logserver-4", nil)
 	h.openAgent("a")
-	require.ErrorContains(t, h.submit((*Machine).RemoveNode, control.Request{Name: "logserver-1", Force: true}), "it is running")
+	require.ErrorContains(t, h.submit((*Machine).RemoveNode, protocol.ControlRequest{Name: "logserver-1", Force: true}), "it is running")
 	h.stopNode(serverA)
 	h.startNode(serverB)
 	h.advanceTime(2 * h.replaceAfter)
@@ -117,7 +116,7 @@ func TestUnreachableServerStaysWhileItMayHoldTheOnlyCopy(t *testing.T) {
 	require.NoError(t, h.removeNode("logserver-1"))
 	require.False(t, h.isRemoved(serverA))
 
-	require.NoError(t, h.submit((*Machine).RemoveNode, control.Request{Name: "logserver-1", Force: true}))
+	require.NoError(t, h.submit((*Machine).RemoveNode, protocol.ControlRequest{Name: "logserver-1", Force: true}))
 	h.advanceTime(time.Second)
 	h.answerSeal(serverB, 0)
 	h.answerSeal(serverC, 0)
@@ -171,9 +170,9 @@ func TestVoterStaysWhileAnotherIsDown(t *testing.T) {
 func TestRevokedTokenReachesNodesWithOldView(t *testing.T) {
 	h := newHarness(t, 1)
 	const tokenID = "0123456789abcdef"
-	require.ErrorIs(t, h.submit((*Machine).RevokeToken, control.Request{Name: "short"}), apierror.InvalidArgument)
+	require.ErrorIs(t, h.submit((*Machine).RevokeToken, protocol.ControlRequest{Name: "short"}), apierror.InvalidArgument)
 	for range 2 {
-		require.NoError(t, h.submit((*Machine).RevokeToken, control.Request{Name: tokenID}))
+		require.NoError(t, h.submit((*Machine).RevokeToken, protocol.ControlRequest{Name: tokenID}))
 	}
 	takeMessages[*protocol.UpdateView](h, indexerAddress)
 	h.sendTo(h.findFollower(), indexerAddress, &protocol.Heartbeat{Boot: 1, ViewVersion: 1})
@@ -183,14 +182,14 @@ func TestRevokedTokenReachesNodesWithOldView(t *testing.T) {
 func TestTagRequestsTakeEffectOnce(t *testing.T) {
 	h := newHarness(t, 1)
 	h.requestCut(h.openAgent("a").ID, 2)
-	require.ErrorIs(t, h.submit((*Machine).PutTag, control.Request{Name: "v1", Position: 3}), apierror.PositionNotPublished)
-	require.ErrorIs(t, h.submit((*Machine).PutTag, control.Request{Name: "12"}), apierror.InvalidArgument)
-	require.ErrorIs(t, h.submit((*Machine).DeleteTag, control.Request{Name: "v1"}), apierror.NotFound)
+	require.ErrorIs(t, h.submit((*Machine).PutTag, protocol.ControlRequest{Name: "v1", Position: 3}), apierror.PositionNotPublished)
+	require.ErrorIs(t, h.submit((*Machine).PutTag, protocol.ControlRequest{Name: "12"}), apierror.InvalidArgument)
+	require.ErrorIs(t, h.submit((*Machine).DeleteTag, protocol.ControlRequest{Name: "v1"}), apierror.NotFound)
 
-	put, deletion := control.Request{ID: 1, Name: "v1", Position: 1}, control.Request{ID: 2, Name: "v1"}
+	put, deletion := protocol.ControlRequest{ID: 1, Name: "v1", Position: 1}, protocol.ControlRequest{ID: 2, Name: "v1"}
 	require.NoError(t, h.submit((*Machine).PutTag, put))
 	require.NoError(t, h.submit((*Machine).DeleteTag, deletion))
-	require.NoError(t, h.submit((*Machine).PutTag, control.Request{Name: "v1", Position: 2}))
+	require.NoError(t, h.submit((*Machine).PutTag, protocol.ControlRequest{Name: "v1", Position: 2}))
 	for id := range cluster.NodeID(3) {
 		h.startNode(id + 1)
 	}

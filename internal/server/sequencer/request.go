@@ -5,6 +5,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/consensus"
@@ -15,14 +16,14 @@ import (
 // a retry with the same request.ID takes effect at most once.
 
 // PutTag points the tag request.Name at request.Position.
-func (m *Machine) PutTag(request *control.Request, done func(error)) {
+func (m *Machine) PutTag(request *protocol.ControlRequest, done func(error)) {
 	m.submitRequest(request, done, func(*leader) (*command, error) {
 		return &command{kind: commandPutTag, tagName: request.Name, position: request.Position}, control.ValidateTagName(request.Name)
 	})
 }
 
 // PutImportTag is PutTag, but never moves the record of an imported commit.
-func (m *Machine) PutImportTag(request *control.Request, done func(error)) {
+func (m *Machine) PutImportTag(request *protocol.ControlRequest, done func(error)) {
 	if position, exists := m.state.tags[request.Name]; exists && position != request.Position && control.IsImportRecordName(request.Name) {
 		done(apierror.New(apierror.PermissionDenied, "tag %s records an import at position %d, and never changes", request.Name, position))
 		return
@@ -31,37 +32,37 @@ func (m *Machine) PutImportTag(request *control.Request, done func(error)) {
 }
 
 // DeleteTag deletes the tag request.Name.
-func (m *Machine) DeleteTag(request *control.Request, done func(error)) {
+func (m *Machine) DeleteTag(request *protocol.ControlRequest, done func(error)) {
 	m.submitRequest(request, done, func(*leader) (*command, error) {
 		return &command{kind: commandDeleteTag, tagName: request.Name}, control.ValidateTagName(request.Name)
 	})
 }
 
 // AddNodes adds request.Nodes, and forms a shard of request.ShardMembers.
-func (m *Machine) AddNodes(request *control.Request, done func(error)) {
+func (m *Machine) AddNodes(request *protocol.ControlRequest, done func(error)) {
 	m.submitViewChange(request, done, func(_ *leader, view *cluster.View) error {
 		return addNodes(view, request.Nodes, request.ShardMembers)
 	})
 }
 
 // RemoveNode removes the node request.Name, unless that is unsafe.
-func (m *Machine) RemoveNode(request *control.Request, done func(error)) {
+func (m *Machine) RemoveNode(request *protocol.ControlRequest, done func(error)) {
 	m.submitViewChange(request, done, func(l *leader, view *cluster.View) error { return l.removeNode(view, request) })
 }
 
 // RevokeToken revokes the token whose ID is request.Name.
-func (m *Machine) RevokeToken(request *control.Request, done func(error)) {
+func (m *Machine) RevokeToken(request *protocol.ControlRequest, done func(error)) {
 	m.submitViewChange(request, done, func(_ *leader, view *cluster.View) error { return revokeToken(view, request.Name) })
 }
 
-func (m *Machine) submitViewChange(request *control.Request, done func(error), edit func(*leader, *cluster.View) error) {
+func (m *Machine) submitViewChange(request *protocol.ControlRequest, done func(error), edit func(*leader, *cluster.View) error) {
 	m.submitRequest(request, done, func(l *leader) (*command, error) {
 		view := l.cloneNextView()
 		return &command{kind: commandSetView, view: view}, edit(l, view)
 	})
 }
 
-func (m *Machine) submitRequest(request *control.Request, done func(error), plan func(*leader) (*command, error)) {
+func (m *Machine) submitRequest(request *protocol.ControlRequest, done func(error), plan func(*leader) (*command, error)) {
 	l := m.leader
 	if l == nil {
 		done(consensus.ErrNotLeader)

@@ -52,7 +52,7 @@ func Start(environment *node.Environment) (node.Service, error) {
 			return nil, err
 		}
 	}
-	s.registerRoutes()
+	s.registerCalls()
 	return s, nil
 }
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/rpc/control"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/sequencer"
 )
 
@@ -20,10 +20,10 @@ var operatorFaults = []fault{
 // maxMemberCount bounds the cost of a run.
 const maxMemberCount = 20
 
-type membershipMethod func(*sequencer.Machine, *control.Request, func(error))
+type membershipMethod func(*sequencer.Machine, *protocol.ControlRequest, func(error))
 
 // repeatCommand sends request to the leader until isDone. It then calls next, which may be nil.
-func (s *simulation) repeatCommand(method membershipMethod, request *control.Request, isDone func() bool, next func()) {
+func (s *simulation) repeatCommand(method membershipMethod, request *protocol.ControlRequest, isDone func() bool, next func()) {
 	if isDone() {
 		if next != nil {
 			next()
@@ -42,7 +42,7 @@ func (s *simulation) repeatCommand(method membershipMethod, request *control.Req
 }
 
 // addNodes adds request.Nodes, and then calls next. It gives up once isCanceled.
-func (s *simulation) addNodes(request *control.Request, isCanceled func() bool, next func()) {
+func (s *simulation) addNodes(request *protocol.ControlRequest, isCanceled func() bool, next func()) {
 	s.repeatCommand((*sequencer.Machine).AddNodes, request, func() bool {
 		_, isAdded := s.newestView.FindNodeByName(request.Nodes[0].Name)
 		return isAdded || isCanceled()
@@ -51,7 +51,7 @@ func (s *simulation) addNodes(request *control.Request, isCanceled func() bool, 
 
 func (s *simulation) removeNode(p *process, isCanceled func() bool, next func()) {
 	isDone := func() bool { return p.getMember().Removed || isCanceled() }
-	s.repeatCommand((*sequencer.Machine).RemoveNode, &control.Request{Name: p.name}, isDone, next)
+	s.repeatCommand((*sequencer.Machine).RemoveNode, &protocol.ControlRequest{Name: p.name}, isDone, next)
 }
 
 // replaceNode adds a successor, and then removes p.
@@ -59,8 +59,8 @@ func (s *simulation) replaceNode(p *process, isCanceled func() bool, next func()
 	s.addNodes(s.newAddition(p.role, 1), isCanceled, func() { s.removeNode(p, isCanceled, next) })
 }
 
-func (s *simulation) newAddition(role cluster.Role, count int) *control.Request {
-	request := new(control.Request)
+func (s *simulation) newAddition(role cluster.Role, count int) *protocol.ControlRequest {
+	request := new(protocol.ControlRequest)
 	for range count {
 		s.namedNodeCount++
 		name := fmt.Sprint(role, "-", s.namedNodeCount)
@@ -183,7 +183,7 @@ func destroyLogServer(s *simulation) func() {
 	s.scheduleDisturbance(s.drawDuration(10*time.Millisecond, maxFaultDuration), func() {
 		s.keepSpareAvailable(target)
 		isRemoved := func() bool { return target.getMember().Removed }
-		s.repeatCommand((*sequencer.Machine).RemoveNode, &control.Request{Name: target.name, Force: true}, isRemoved, nil)
+		s.repeatCommand((*sequencer.Machine).RemoveNode, &protocol.ControlRequest{Name: target.name, Force: true}, isRemoved, nil)
 	})
 	return nil
 }

@@ -4,10 +4,10 @@ package saveretry
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/rpc/retry"
 )
 
 const (
@@ -23,15 +23,10 @@ type Saver interface {
 // SaveChange saves change, with exponential backoff while the error is
 // client.ErrOverloaded. Such a refusal consumes no sequence, so the change appears at most once.
 func SaveChange(ctx context.Context, agent Saver, change client.Change) (client.Receipt, error) {
-	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
+	for delays := retry.NewBackoff(initialBackoff, maxBackoff); ; {
 		receipt, err := agent.Save(ctx, change)
-		if !errors.Is(err, client.ErrOverloaded) {
+		if !errors.Is(err, client.ErrOverloaded) || !retry.Sleep(ctx, delays.NextBackOff()) {
 			return receipt, err
-		}
-		select {
-		case <-ctx.Done():
-			return receipt, err
-		case <-time.After(backoff/2 + rand.N(backoff)):
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/common/expfmt"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
@@ -40,7 +40,7 @@ type histogram struct {
 type sample struct {
 	Status *cluster.Status `json:"status"`
 	// Statistics and each histogram are omitted if their node does not answer; Status says why.
-	Statistics *indexquery.Statistics        `json:"statistics,omitempty"`
+	Statistics *protocol.Statistics          `json:"statistics,omitempty"`
 	Histograms map[cluster.NodeID]*histogram `json:"histograms"`
 }
 

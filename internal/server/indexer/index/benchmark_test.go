@@ -21,7 +21,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/platform/cputime"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
 	"github.com/civet-labs/cutlog/internal/server/resolver"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
 )
@@ -148,7 +147,7 @@ func reportPercentile(b *testing.B, name string, runCount, percentile int, run f
 func measureQueries(b *testing.B, x *Index, last uint64) {
 	ctx, random := context.Background(), rand.New(rand.NewPCG(3, 4))
 	choosePosition := func() uint64 { return last - random.Uint64N(last-uint64(*benchmarkFileCount)+1) }
-	readHistory := func(query indexquery.HistoryQuery) {
+	readHistory := func(query protocol.HistoryQuery) {
 		for query.From <= query.To {
 			page, err := x.ListHistory(ctx, query)
 			require.NoError(b, err)
@@ -161,18 +160,18 @@ func measureQueries(b *testing.B, x *Index, last uint64) {
 		require.NotNil(b, entries[0])
 	})
 	reportPercentile(b, "list-max-ms", 10, 100, func() {
-		request := indexquery.ListRequest{Position: choosePosition(), Prefix: "project0"}
+		request := protocol.ListRequest{Position: choosePosition(), Prefix: "project0"}
 		require.Len(b, collectEntries(b, x, request), filesPerProject)
 	})
 	reportPercentile(b, "diff100-max-ms", 10, 100, func() {
 		to := choosePosition()
-		require.NotEmpty(b, collectDifferences(b, x, indexquery.DiffRequest{From: to - 100, To: to}))
+		require.NotEmpty(b, collectDifferences(b, x, protocol.DiffRequest{From: to - 100, To: to}))
 	})
 	reportPercentile(b, "path-history-ms", 5, 50, func() {
-		readHistory(indexquery.HistoryQuery{From: 1, To: last, Filter: indexquery.Filter{Path: formatBenchmarkPath(random.IntN(*benchmarkFileCount))}})
+		readHistory(protocol.HistoryQuery{From: 1, To: last, Filter: protocol.Filter{Path: formatBenchmarkPath(random.IntN(*benchmarkFileCount))}})
 	})
 	reportPercentile(b, "agent-history-ms", 3, 50, func() {
-		readHistory(indexquery.HistoryQuery{From: 1, To: last, Filter: indexquery.Filter{Agent: fmt.Sprint("agent-", 1+random.IntN(benchmarkAgentCount))}})
+		readHistory(protocol.HistoryQuery{From: 1, To: last, Filter: protocol.Filter{Agent: fmt.Sprint("agent-", 1+random.IntN(benchmarkAgentCount))}})
 	})
 	reportPercentile(b, "old-outcomes-ms", 5, 50, func() {
 		var cursors []protocol.LogCursor
@@ -187,7 +186,7 @@ func measureQueries(b *testing.B, x *Index, last uint64) {
 	})
 	reportPercentile(b, "scan100k-ms", 3, 50, func() {
 		to := choosePosition()
-		readHistory(indexquery.HistoryQuery{From: to - min(to, 100_000) + 1, To: to})
+		readHistory(protocol.HistoryQuery{From: to - min(to, 100_000) + 1, To: to})
 	})
 }
 
@@ -211,7 +210,7 @@ func BenchmarkSnapshotCycle(b *testing.B) {
 		cpuStart := cputime.GetProcessTime()
 		reportPercentile(b, name+"-list-ms", listCount, 50, func() {
 			prefix := fmt.Sprint("project", random.IntN(*benchmarkFileCount/filesPerProject))
-			require.Len(b, collectEntries(b, x, indexquery.ListRequest{Position: position, Prefix: prefix}), filesPerProject)
+			require.Len(b, collectEntries(b, x, protocol.ListRequest{Position: position, Prefix: prefix}), filesPerProject)
 		})
 		b.ReportMetric((cputime.GetProcessTime()-cpuStart).Seconds()*1000/listCount, name+"-list-cpu-ms")
 		reportPercentile(b, name+"-point-p99-ms", 2000, 99, func() {

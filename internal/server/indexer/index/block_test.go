@@ -10,7 +10,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
-	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/resolver"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
 )
@@ -43,7 +43,7 @@ func TestLargeChangesAreReadableWhileQueuedAndAfterARestart(t *testing.T) {
 			require.Equal(t, expected, head)
 		}
 		var modes []change.Mode
-		for _, entry := range collectEntries(t, x, indexquery.ListRequest{Position: uint64(len(heads))}) {
+		for _, entry := range collectEntries(t, x, protocol.ListRequest{Position: uint64(len(heads))}) {
 			modes = append(modes, entry.Mode)
 		}
 		require.Equal(t, expectedModes, modes)

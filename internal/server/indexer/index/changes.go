@@ -6,7 +6,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
 )
 
 // maxOutcomesPerLog keeps one log from filling a page of outcomes.
@@ -20,7 +19,7 @@ func (x *Index) FindChange(ctx context.Context, agent string, sequence uint64) (
 	}
 	return runQuery(ctx, x, 0, func(r *reader) *change.Published {
 		position := r.findPosition(log, sequence)
-		if page := r.readHistory(indexquery.HistoryQuery{From: position, To: position}); r.err == nil {
+		if page := r.readHistory(protocol.HistoryQuery{From: position, To: position}); r.err == nil {
 			return &page.Changes[0]
 		}
 		return nil

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 // A diff either reads the changes between its positions or scans the subtree at
@@ -36,15 +36,15 @@ type pathVersions struct {
 // diffPager fills one page.
 type diffPager struct {
 	*reader
-	request   indexquery.DiffRequest
-	page      indexquery.DiffPage
+	request   protocol.DiffRequest
+	page      protocol.DiffPage
 	byteCount int
 }
 
 // ListDifferences returns one page of the differences under a normalized prefix between two appended positions.
-func (x *Index) ListDifferences(ctx context.Context, request indexquery.DiffRequest) (indexquery.DiffPage, error) {
+func (x *Index) ListDifferences(ctx context.Context, request protocol.DiffRequest) (protocol.DiffPage, error) {
 	key := diffKey{min(request.From, request.To), max(request.From, request.To), request.Prefix}
-	return runQuery(ctx, x, key.high, func(r *reader) indexquery.DiffPage {
+	return runQuery(ctx, x, key.high, func(r *reader) protocol.DiffPage {
 		pager := diffPager{reader: r, request: request}
 		changed, found := x.diffs.Get(key)
 		if !found && !request.ScanTree {

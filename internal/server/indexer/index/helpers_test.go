@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 // startIndex opens, restores and runs an index until stop is called or the test ends.
@@ -29,7 +29,7 @@ func startIndex(t testing.TB, options Options) (x *Index, restored Restored, sto
 	return x, restored, stop
 }
 
-func collectEntries(t testing.TB, x *Index, request indexquery.ListRequest) (entries []change.Entry) {
+func collectEntries(t testing.TB, x *Index, request protocol.ListRequest) (entries []change.Entry) {
 	for {
 		page, err := x.ListEntries(t.Context(), request)
 		require.NoError(t, err)
@@ -39,7 +39,7 @@ func collectEntries(t testing.TB, x *Index, request indexquery.ListRequest) (ent
 	}
 }
 
-func collectDifferences(t testing.TB, x *Index, request indexquery.DiffRequest) (differences []change.Difference) {
+func collectDifferences(t testing.TB, x *Index, request protocol.DiffRequest) (differences []change.Difference) {
 	for {
 		page, err := x.ListDifferences(t.Context(), request)
 		require.NoError(t, err)

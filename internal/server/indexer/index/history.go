@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 const (
@@ -19,23 +19,23 @@ const (
 // historyPager fills one page. The positions from query.From through query.To are still to be covered.
 type historyPager struct {
 	*reader
-	query     indexquery.HistoryQuery
+	query     protocol.HistoryQuery
 	changes   []change.Published
 	byteCount int
 	decoder   blockDecoder
 }
 
 // ListHistory returns one page of changes. query.To must be appended, and the filter valid and normalized.
-func (x *Index) ListHistory(ctx context.Context, query indexquery.HistoryQuery) (indexquery.HistoryPage, error) {
-	return runQuery(ctx, x, query.To, func(r *reader) indexquery.HistoryPage { return r.readHistory(query) })
+func (x *Index) ListHistory(ctx context.Context, query protocol.HistoryQuery) (protocol.HistoryPage, error) {
+	return runQuery(ctx, x, query.To, func(r *reader) protocol.HistoryPage { return r.readHistory(query) })
 }
 
-func (r *reader) readHistory(query indexquery.HistoryQuery) indexquery.HistoryPage {
+func (r *reader) readHistory(query protocol.HistoryQuery) protocol.HistoryPage {
 	query.From = max(query.From, 1)
 	p := historyPager{reader: r, query: query}
 	for !p.isDone() {
 		switch {
-		case p.query.To-p.query.From < shortRange || query.Filter == indexquery.Filter{}:
+		case p.query.To-p.query.From < shortRange || query.Filter == protocol.Filter{}:
 			p.readBlock()
 		case query.Path != "":
 			p.readByKey(query.Path + "\x00")
@@ -45,7 +45,7 @@ func (r *reader) readHistory(query indexquery.HistoryQuery) indexquery.HistoryPa
 			p.readByKey(formatDirectory(query.Prefix))
 		}
 	}
-	return indexquery.HistoryPage{Changes: p.changes, Next: p.getNext()}
+	return protocol.HistoryPage{Changes: p.changes, Next: p.getNext()}
 }
 
 func (p *historyPager) isDone() bool {
@@ -72,7 +72,7 @@ func (p *historyPager) skipPast(low, high uint64) {
 	}
 }
 
-func matchFilter(filter *indexquery.Filter, agent string, header *change.Header) bool {
+func matchFilter(filter *protocol.Filter, agent string, header *change.Header) bool {
 	hasPath, hasPrefix := filter.Path == "", filter.Prefix == ""
 	for index := 0; index < len(header.Operations) && (!hasPath || !hasPrefix); index++ {
 		path := header.Operations[index].Path

@@ -18,7 +18,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
 	"github.com/civet-labs/cutlog/internal/server/resolver"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
 	"github.com/civet-labs/cutlog/internal/testutil/resolvertest"
@@ -104,7 +103,7 @@ func (f *fixture) checkTree(position uint64, prefix string) {
 	require.Equal(f, f.model.GetHead(position), head)
 
 	tree := f.model.Trees[position]
-	require.Equal(f, f.listExpectedEntries(position, prefix), collectEntries(f, f.index, indexquery.ListRequest{Position: position, Prefix: prefix}))
+	require.Equal(f, f.listExpectedEntries(position, prefix), collectEntries(f, f.index, protocol.ListRequest{Position: position, Prefix: prefix}))
 
 	paths := []string{resolvertest.GeneratePath(f.random), resolvertest.GeneratePath(f.random)}
 	entries, err := f.index.GetEntries(f.Context(), position, paths)
@@ -122,16 +121,16 @@ func (f *fixture) checkDiff(from, to uint64, prefix string) {
 		}
 	}
 	for _, scanTree := range []bool{false, true} {
-		require.Equal(f, expected, collectDifferences(f, f.index, indexquery.DiffRequest{From: from, To: to, Prefix: prefix, ScanTree: scanTree}))
+		require.Equal(f, expected, collectDifferences(f, f.index, protocol.DiffRequest{From: from, To: to, Prefix: prefix, ScanTree: scanTree}))
 	}
 }
 
 // encodeChanges makes nil and empty slices compare equal, and comparisons quick.
 func encodeChanges(changes []change.Published) []byte {
-	return codec.Append(nil, &indexquery.HistoryPage{Changes: changes})
+	return codec.Append(nil, &protocol.HistoryPage{Changes: changes})
 }
 
-func (f *fixture) checkHistory(query indexquery.HistoryQuery) {
+func (f *fixture) checkHistory(query protocol.HistoryQuery) {
 	var expected, actual []change.Published
 	for _, published := range f.model.History {
 		hasOperation := func(matches func(string) bool) bool {
@@ -178,7 +177,7 @@ func (f *fixture) checkRandomQueries(count int) {
 		f.checkChange(max(f.choosePosition(), 1))
 		f.checkTree(f.choosePosition(), f.choosePrefix())
 		f.checkDiff(f.choosePosition(), f.choosePosition(), f.choosePrefix())
-		query := indexquery.HistoryQuery{From: f.choosePosition() / 2, To: f.choosePosition(), NewestFirst: f.random.IntN(2) == 0, Limit: f.random.Uint64N(2) * f.random.Uint64N(90)}
+		query := protocol.HistoryQuery{From: f.choosePosition() / 2, To: f.choosePosition(), NewestFirst: f.random.IntN(2) == 0, Limit: f.random.Uint64N(2) * f.random.Uint64N(90)}
 		if f.random.IntN(2) == 0 {
 			query.Agent = resolvertest.FormatAgent(f.random.Uint32N(resolvertest.AgentCount + 1))
 		}
@@ -204,7 +203,7 @@ func TestQueriesAgreeWithModelAcrossRestartsAndPowerLoss(t *testing.T) {
 				f.stop()
 				f.start()
 			}
-			f.checkHistory(indexquery.HistoryQuery{To: uint64(len(f.changes))})
+			f.checkHistory(protocol.HistoryQuery{To: uint64(len(f.changes))})
 		})
 	}
 }
@@ -227,17 +226,17 @@ func TestLargeResultsArePagedByBytes(t *testing.T) {
 	for round := range 3 {
 		f.appendPuts(round*6000, 12_000)
 	}
-	list, err := f.index.ListEntries(t.Context(), indexquery.ListRequest{Position: 3})
+	list, err := f.index.ListEntries(t.Context(), protocol.ListRequest{Position: 3})
 	require.NoError(t, err)
 	require.NotEmpty(t, list.After)
-	history, err := f.index.ListHistory(t.Context(), indexquery.HistoryQuery{To: 3})
+	history, err := f.index.ListHistory(t.Context(), protocol.HistoryQuery{To: 3})
 	require.NoError(t, err)
 	require.Len(t, history.Changes, 1)
 	require.Len(t, history.Changes[0].Operations, 12_000, "a change is delivered as one unit")
 	f.checkTree(3, "")
 	f.checkDiff(3, 1, "")
 	f.checkDiff(0, 2, "directory1")
-	f.checkHistory(indexquery.HistoryQuery{To: 3, NewestFirst: true})
+	f.checkHistory(protocol.HistoryQuery{To: 3, NewestFirst: true})
 }
 
 func TestOutcomesAreReadableWhileTheWriterIsStalled(t *testing.T) {
@@ -254,7 +253,7 @@ func TestOutcomesAreReadableWhileTheWriterIsStalled(t *testing.T) {
 	f.appendPuts(0, 50)
 	f.appendPuts(0, 50)
 	f.checkChange(1)
-	f.checkHistory(indexquery.HistoryQuery{To: 2})
+	f.checkHistory(protocol.HistoryQuery{To: 2})
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel()
 	require.ErrorIs(t, stalled.WaitForCapacity(cancelled), context.Canceled, "the queue is full")
@@ -265,7 +264,7 @@ func TestOutcomesAreReadableWhileTheWriterIsStalled(t *testing.T) {
 func TestPositionBeyondTheIndexIsRefused(t *testing.T) {
 	f := newFixture(t, 0, 0)
 	f.generateChanges(3)
-	_, err := f.index.ListEntries(t.Context(), indexquery.ListRequest{Position: 4})
+	_, err := f.index.ListEntries(t.Context(), protocol.ListRequest{Position: 4})
 	require.ErrorIs(t, err, apierror.Unavailable)
 	_, err = f.index.FindChange(t.Context(), "agent-1", 9)
 	require.ErrorIs(t, err, apierror.NotFound)

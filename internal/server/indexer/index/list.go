@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 const (
@@ -18,12 +18,12 @@ const (
 )
 
 // ListEntries returns one page of the files under a normalized prefix at an appended position.
-func (x *Index) ListEntries(ctx context.Context, request indexquery.ListRequest) (indexquery.ListPage, error) {
+func (x *Index) ListEntries(ctx context.Context, request protocol.ListRequest) (protocol.ListPage, error) {
 	partCount := min(runtime.GOMAXPROCS(0)/2, maxPagePartCount)
 	// Concurrent listings use enough processors as it is, and the others are for the save path.
 	isAlone := x.listingCount.Add(1) == 1
 	defer x.listingCount.Add(-1)
-	return runQuery(ctx, x, request.Position, func(r *reader) indexquery.ListPage {
+	return runQuery(ctx, x, request.Position, func(r *reader) protocol.ListPage {
 		if isAlone && partCount > 1 && request.Position > 0 && len(r.listSources(r.getSnapshots(), request.Position)) >= minSplitSourceCount {
 			return r.listInParallel(request, partCount)
 		}
@@ -32,8 +32,8 @@ func (x *Index) ListEntries(ctx context.Context, request indexquery.ListRequest)
 }
 
 // listRange returns the first page of a range. Its After is paths.through if it covers the whole range.
-func (r *reader) listRange(request indexquery.ListRequest, paths pathRange) indexquery.ListPage {
-	page, byteCount := indexquery.ListPage{After: paths.through}, 0
+func (r *reader) listRange(request protocol.ListRequest, paths pathRange) protocol.ListPage {
+	page, byteCount := protocol.ListPage{After: paths.through}, 0
 	page.Entries = slices.Grow(page.Entries, paths.fileCountHint)
 	for cursor := range r.scanRange(request.Position, request.Prefix, paths) {
 		if cursor.exists() {
@@ -50,17 +50,17 @@ func (r *reader) listRange(request indexquery.ListRequest, paths pathRange) inde
 
 // pagePart is the first page of one range.
 type pagePart struct {
-	indexquery.ListPage
+	protocol.ListPage
 	paths pathRange
 }
 
-func (r *reader) listInParallel(request indexquery.ListRequest, partCount int) indexquery.ListPage {
+func (r *reader) listInParallel(request protocol.ListRequest, partCount int) protocol.ListPage {
 	var parts []*pagePart
 	var group errgroup.Group
 	for paths := range r.splitTree(request.Position, request.Prefix, request.After, pageBytes/partCount) {
 		part := &pagePart{paths: paths}
 		group.Go(func() (err error) {
-			part.ListPage, err = runQuery(r.ctx, r.Index, request.Position, func(partReader *reader) indexquery.ListPage {
+			part.ListPage, err = runQuery(r.ctx, r.Index, request.Position, func(partReader *reader) protocol.ListPage {
 				return partReader.listRange(request, paths)
 			})
 			return err
@@ -74,7 +74,7 @@ func (r *reader) listInParallel(request indexquery.ListRequest, partCount int) i
 }
 
 // joinParts concatenates consecutive parts, up to pageBytes and through the first that ends before its range does.
-func joinParts(parts []*pagePart) (page indexquery.ListPage) {
+func joinParts(parts []*pagePart) (page protocol.ListPage) {
 	entryCount, byteCount := 0, 0
 	for _, part := range parts {
 		entryCount += len(part.Entries)
@@ -84,7 +84,7 @@ func joinParts(parts []*pagePart) (page indexquery.ListPage) {
 		for index := range part.Entries {
 			path := part.Entries[index].Path
 			if byteCount += len(path) + entryOverheadBytes; byteCount >= pageBytes {
-				return indexquery.ListPage{Entries: append(page.Entries, part.Entries[:index+1]...), After: path}
+				return protocol.ListPage{Entries: append(page.Entries, part.Entries[:index+1]...), After: path}
 			}
 		}
 		if page.Entries, page.After = append(page.Entries, part.Entries...), part.After; part.After != part.paths.through {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
-	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/resolver"
 )
 
@@ -43,7 +43,7 @@ func newFixtureWithParts(t *testing.T) *fixture {
 
 func TestLargeBlockIsStoredInBoundedRows(t *testing.T) {
 	f := newFixtureWithParts(t)
-	f.checkHistory(indexquery.HistoryQuery{To: 3})
+	f.checkHistory(protocol.HistoryQuery{To: 3})
 	iterator, err := f.index.database.NewIter(nil)
 	require.NoError(t, err)
 	defer iterator.Close()
@@ -75,7 +75,7 @@ func TestIndexOfTheFirstReleaseOpensAndMovesToTheSecondFormat(t *testing.T) {
 		f.state = restored.Resolver
 		require.Equal(t, f.model.GetHead(lastPosition), f.state.GetHead())
 		require.Equal(t, expectedVersion, f.index.GetFormatVersion())
-		f.checkHistory(indexquery.HistoryQuery{To: lastPosition})
+		f.checkHistory(protocol.HistoryQuery{To: lastPosition})
 		for position := range lastPosition + 1 {
 			f.checkTree(position, "")
 		}

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 func (f *fixture) waitForSnapshot() {
@@ -18,8 +18,8 @@ func (f *fixture) waitForSnapshot() {
 // checkParallelListing compares the pages of listInParallel with the model, at any number of processors.
 func (f *fixture) checkParallelListing(position uint64, prefix string, partCount int) {
 	var entries []change.Entry
-	for request := (indexquery.ListRequest{Position: position, Prefix: prefix}); ; {
-		page, err := runQuery(f.Context(), f.index, position, func(r *reader) indexquery.ListPage { return r.listInParallel(request, partCount) })
+	for request := (protocol.ListRequest{Position: position, Prefix: prefix}); ; {
+		page, err := runQuery(f.Context(), f.index, position, func(r *reader) protocol.ListPage { return r.listInParallel(request, partCount) })
 		require.NoError(f, err)
 		if entries, request.After = append(entries, page.Entries...), page.After; page.After == "" {
 			break

@@ -1,11 +1,11 @@
-package indexquery
+package protocol
 
 import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
-// Entries answers EntriesRequest.
+// Entries responds to EntriesRequest.
 type Entries struct {
 	// Position is the position that was read.
 	Position uint64
@@ -19,7 +19,7 @@ func (a *Entries) Code(c *codec.Coder) {
 	codec.Slice(c, &a.Entries, codec.Optional[change.Entry])
 }
 
-// ListPage answers ListRequest. It may be empty without being the last.
+// ListPage responds to ListRequest. It may be empty without being the last.
 type ListPage struct {
 	Entries []change.Entry
 	// After is the cursor of the next page, or empty on the last page.
@@ -32,7 +32,7 @@ func (p *ListPage) Code(c *codec.Coder) {
 	c.String(&p.After)
 }
 
-// DiffPage answers DiffRequest. It may be empty without being the last.
+// DiffPage responds to DiffRequest. It may be empty without being the last.
 type DiffPage struct {
 	Differences []change.Difference
 	// After is the cursor of the next page, or empty on the last page.
@@ -47,7 +47,7 @@ func (p *DiffPage) Code(c *codec.Coder) {
 	c.Bool(&p.ScanTree)
 }
 
-// HistoryPage answers HistoryRequest. It holds whole changes only.
+// HistoryPage responds to HistoryRequest. It holds whole changes only.
 type HistoryPage struct {
 	Changes []change.Published
 	// Next is the first position, in the direction of the query, that the page does not cover.

@@ -1,30 +1,45 @@
-// Package indexquery is the wire format and the client of the indexers' read API.
-//
-// Every query is a POST with a codec-encoded request and a codec-encoded answer.
-// A long result is a series of pages, bounded by bytes and by work, and each
-// request carries the whole cursor. So any indexer can serve any page, and
-// hedging and resuming on another indexer are exact.
-package indexquery
+package protocol
 
 import (
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
-// The HTTP paths of the queries.
-const (
-	StatePath       = "/internal/index/state"
-	EntriesPath     = "/internal/index/entries"
-	ListPath        = "/internal/index/list"
-	DiffPath        = "/internal/index/diff"
-	HistoryPath     = "/internal/index/history"
-	ChangePath      = "/internal/index/change"
-	StatisticsPath  = "/internal/index/statistics"
-	MaxRequestBytes = 8 << 20
-	// MaxBatchPaths is the limit on the paths of one EntriesRequest.
-	MaxBatchPaths = 1024
+// The calls of an indexer. A long result is a series of pages, bounded by bytes and by work, and each request
+// carries the whole cursor. So any indexer can serve any page, and hedging and resuming on another are exact.
+var (
+	GetState        = defineCall[At, change.Head](20, "GetState", getPointProfile)
+	GetEntries      = defineCall[EntriesRequest, Entries](21, "GetEntries", getEntriesProfile)
+	ListEntries     = defineCall[ListRequest, ListPage](22, "ListEntries", getPageProfile)
+	ListDifferences = defineCall[DiffRequest, DiffPage](23, "ListDifferences", getPageProfile)
+	ListHistory     = defineCall[HistoryRequest, HistoryPage](24, "ListHistory", getHistoryProfile)
+	FindChange      = defineCall[ChangeQuery, change.Published](25, "FindChange", getPageProfile)
+	GetStatistics   = defineCall[Empty, Statistics](26, "GetStatistics", getControlProfile)
 )
+
+// MaxBatchPaths is the limit on the paths of one EntriesRequest.
+const MaxBatchPaths = 1024
+
+func getEntriesProfile(request *EntriesRequest) Profile {
+	const maxPointPaths = 16
+	if len(request.Paths) <= maxPointPaths {
+		return getPointProfile(request)
+	}
+	return getPageProfile(request)
+}
+
+func getPageProfile[Request any](*Request) Profile {
+	const typicalPageBytes = 512 << 10
+	return Profile{Class: BulkClass, ResponseBytes: typicalPageBytes}
+}
+
+func getHistoryProfile(request *HistoryRequest) Profile {
+	profile := getPageProfile(request)
+	profile.IsLongPoll = request.Follow
+	return profile
+}
 
 // At selects a position. An indexer answers PositionNotPublished only after the
 // sequencer leader has confirmed it; an indexer that merely lags waits.
@@ -40,16 +55,7 @@ type At struct {
 func (a *At) Code(c *codec.Coder) {
 	codec.Uint(c, &a.Position)
 	c.Bool(&a.Head)
-	codeDuration(c, &a.Wait)
-}
-
-// codeDuration codes a duration in milliseconds, rounded up and clamped to 0 to 24 hours.
-func codeDuration(c *codec.Coder, field *time.Duration) {
-	milliseconds := uint32((min(max(*field, 0), 24*time.Hour) + time.Millisecond - 1) / time.Millisecond)
-	codec.Uint(c, &milliseconds)
-	if c.IsDecoding() {
-		*field = time.Duration(milliseconds) * time.Millisecond
-	}
+	codeMilliseconds(c, &a.Wait)
 }
 
 // EntriesRequest asks for the entries of Paths.
@@ -144,9 +150,3 @@ func (q *ChangeQuery) Code(c *codec.Coder) {
 	c.String(&q.Agent)
 	codec.Uint(c, &q.Sequence)
 }
-
-// StatisticsRequest asks for Statistics.
-type StatisticsRequest struct{}
-
-// Code implements codec.Value.
-func (*StatisticsRequest) Code(*codec.Coder) {}

@@ -1,34 +1,36 @@
 package sequencer
 
 import (
-	"net/http"
+	"context"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/rpc/control"
-	"github.com/civet-labs/cutlog/internal/server/node"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 // deliveryTimeout bounds the wait for a node that sends heartbeats, but receives nothing.
 const deliveryTimeout = 2 * downTimeout
 
-func (s *service) serveCommittedView(writer http.ResponseWriter, request *http.Request) error {
+func (s *service) serveCommittedView(ctx context.Context, request *protocol.ViewRequest) (*protocol.NewerView, error) {
 	var view *cluster.View
-	err := s.readLinearizably(request.Context(), func(current *state) error {
+	err := s.readLinearizably(ctx, func(current *state) error {
 		if view = current.view; view.HistoryID == "" {
 			return apierror.New(apierror.Unavailable, "the history ID is not committed yet")
+		}
+		if request.HistoryID != "" && request.HistoryID != view.HistoryID {
+			return apierror.New(apierror.HistoryMismatch, "the request is for history %.64q, not %s", request.HistoryID, view.HistoryID)
 		}
 		return nil
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return node.WriteNewerView(writer, request, view)
+	return request.BuildResponse(view), nil
 }
 
 // revokeToken is Machine.RevokeToken, but succeeds only once the nodes that are up refuse the token.
-func (s *service) revokeToken(request *control.Request, done func(error)) {
+func (s *service) revokeToken(request *protocol.ControlRequest, done func(error)) {
 	s.machine.RevokeToken(request, func(err error) {
 		if err != nil {
 			done(err)

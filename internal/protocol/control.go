@@ -1,0 +1,139 @@
+package protocol
+
+import (
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+)
+
+// The calls for views, status, tags and administration. Every node serves GetView, a gateway serves
+// CreateToken, and every sequencer serves GetStatus and OverrideGate. The others need the leader.
+var (
+	GetView          = defineCall[ViewRequest, NewerView](1, "GetView", getControlProfile)
+	GetCommittedView = defineCall[ViewRequest, NewerView](2, "GetCommittedView", getControlProfile)
+	GetStatus        = defineCall[StatusRequest, cluster.Status](3, "GetStatus", getControlProfile)
+	OverrideGate     = defineCall[Empty, Empty](4, "OverrideGate", getControlProfile)
+	GetTag           = defineCall[ControlRequest, Tag](5, "GetTag", getControlProfile)
+	ListTags         = defineCall[Empty, Tags](6, "ListTags", func(*Empty) Profile { return Profile{Class: BulkClass} })
+	PutTag           = defineCall[ControlRequest, Empty](7, "PutTag", getControlProfile)
+	PutImportTag     = defineCall[ControlRequest, Empty](8, "PutImportTag", getControlProfile)
+	DeleteTag        = defineCall[ControlRequest, Empty](9, "DeleteTag", getControlProfile)
+	AddNodes         = defineCall[ControlRequest, cluster.View](10, "AddNodes", getControlProfile)
+	RemoveNode       = defineCall[ControlRequest, cluster.View](11, "RemoveNode", getControlProfile)
+	RevokeToken      = defineCall[ControlRequest, cluster.View](12, "RevokeToken", getControlProfile)
+	CreateToken      = defineCall[TokenRequest, IssuedToken](13, "CreateToken", getControlProfile)
+)
+
+// ViewRequest names the view that the caller has.
+type ViewRequest struct {
+	HistoryID string
+	Version   uint64
+}
+
+// NewViewRequest returns the request for a view that is newer than known.
+func NewViewRequest(known *cluster.View) *ViewRequest {
+	return &ViewRequest{known.HistoryID, known.Version}
+}
+
+// Code implements codec.Value.
+func (r *ViewRequest) Code(c *codec.Coder) {
+	c.String(&r.HistoryID)
+	codec.Uint(c, &r.Version)
+}
+
+// BuildResponse returns the response of a node that has view.
+func (r *ViewRequest) BuildResponse(view *cluster.View) *NewerView {
+	if view.Version <= r.Version {
+		return &NewerView{}
+	}
+	return &NewerView{view}
+}
+
+// NewerView responds to ViewRequest. View is nil unless it is newer than the caller's.
+type NewerView struct {
+	View *cluster.View
+}
+
+// Code implements codec.Value.
+func (v *NewerView) Code(c *codec.Coder) {
+	codec.Optional(c, &v.View)
+}
+
+// StatusRequest asks for the cluster's status.
+type StatusRequest struct {
+	// IsForwarded means that another sequencer asks, so the request must not be forwarded again.
+	IsForwarded bool
+}
+
+// Code implements codec.Value.
+func (r *StatusRequest) Code(c *codec.Coder) {
+	c.Bool(&r.IsForwarded)
+}
+
+// ControlRequest names a tag, a node or a token. Each call reads only the fields that it needs.
+type ControlRequest struct {
+	// ID is random, and equal in all retries, so that a request takes effect once.
+	ID uint64
+	// Name is a tag name, a node name or a token ID.
+	Name     string
+	Position uint64
+	// Force removes a log server that is down even if acknowledged saves may be lost with it.
+	Force bool
+	// Nodes are the nodes to add, with ID 0.
+	Nodes []cluster.Node
+	// ShardMembers names three log servers, spares or entries of Nodes, that form a new shard.
+	ShardMembers []string
+}
+
+// Code implements codec.Value.
+func (r *ControlRequest) Code(c *codec.Coder) {
+	codec.Uint(c, &r.ID)
+	c.String(&r.Name)
+	codec.Uint(c, &r.Position)
+	c.Bool(&r.Force)
+	codec.Values(c, &r.Nodes)
+	codec.Slice(c, &r.ShardMembers, (*codec.Coder).String)
+}
+
+// Tag is a name for a published position.
+type Tag struct {
+	Name     string `json:"name"`
+	Position uint64 `json:"position"`
+}
+
+// Code implements codec.Value.
+func (t *Tag) Code(c *codec.Coder) {
+	c.String(&t.Name)
+	codec.Uint(c, &t.Position)
+}
+
+// Tags lists all tags, sorted by name.
+type Tags struct {
+	Tags []Tag
+}
+
+// Code implements codec.Value.
+func (t *Tags) Code(c *codec.Coder) {
+	codec.Values(c, &t.Tags)
+}
+
+// TokenRequest is the wire form of auth.TokenRequest.
+type TokenRequest struct {
+	Role, Agent string
+}
+
+// Code implements codec.Value.
+func (r *TokenRequest) Code(c *codec.Coder) {
+	c.String(&r.Role)
+	c.String(&r.Agent)
+}
+
+// IssuedToken is the wire form of auth.Token.
+type IssuedToken struct {
+	ID, Token string
+}
+
+// Code implements codec.Value.
+func (t *IssuedToken) Code(c *codec.Coder) {
+	c.String(&t.ID)
+	c.String(&t.Token)
+}

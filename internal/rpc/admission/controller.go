@@ -1,0 +1,288 @@
+// Package admission decides which of a node's calls run: by class, in turns between
+// the callers of a class, and within byte budgets. docs/internals/rpc.md describes it.
+package admission
+
+import (
+	"container/list"
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+const (
+	// maxClientResponseBytes keeps a client that reads slowly from holding a class's budget.
+	maxClientResponseBytes = 8 << 20
+	// stackBytes is charged for the goroutine of a task that waits.
+	stackBytes = 8 << 10
+	// While a higher class has a backlog, a lower one starts one task for this many of the higher.
+	startsPerLowerClassStart = 32
+)
+
+// ErrOverloaded refuses a task whose flow has used up its share of Limits.RequestBytes.
+var ErrOverloaded = apierror.New(apierror.Overloaded, "the node holds too many of this client's requests")
+
+// Limits bound one class.
+type Limits struct {
+	// SlotCount bounds the tasks that run at once.
+	SlotCount int
+	// RequestBytes bounds the memory of unfinished tasks, and ResponseBytes that of their responses until they are written.
+	RequestBytes, ResponseBytes int
+}
+
+// GetDefaultLimits returns the limits of a node. Point reads have more slots than processors, because they also wait for the disk.
+func GetDefaultLimits() [protocol.ClassCount]Limits {
+	processorCount := runtime.GOMAXPROCS(0)
+	return [...]Limits{
+		protocol.ControlClass: {SlotCount: 4, RequestBytes: 64 << 20, ResponseBytes: 64 << 20},
+		protocol.PointClass:   {SlotCount: max(processorCount, 8), RequestBytes: 256 << 20, ResponseBytes: 64 << 20},
+		protocol.BulkClass:    {SlotCount: max(processorCount/2, 2), RequestBytes: 128 << 20, ResponseBytes: 128 << 20},
+	}
+}
+
+// Task is one call. The exported fields are set before Submit.
+type Task struct {
+	Client *Client
+	// Flow tells apart the callers that share Client.
+	Flow uint64
+	protocol.Profile
+	Step uint8
+	// Deadline is zero if there is none.
+	Deadline     time.Time
+	RequestBytes int
+	// Run is called on a new goroutine, and must call Finish.
+	Run func()
+
+	listPosition
+	flow          *flow
+	queuedAt      time.Time
+	hasSlot       bool
+	chargedBytes  int
+	reservedBytes int
+	// resumed is nil until the task first waits.
+	resumed chan struct{}
+}
+
+// Statistics describe one class.
+type Statistics struct {
+	RunningCount, QueuedCount   int
+	RequestBytes, ResponseBytes int
+	// SubmittedCount and RefusedCount are totals.
+	SubmittedCount, RefusedCount int
+}
+
+type classState struct {
+	Statistics
+	limits     Limits
+	readyFlows list.List
+	// overtakenCount counts the starts of higher classes since the last start of this one.
+	overtakenCount int
+}
+
+// Controller schedules the tasks of one node. It is safe for concurrent use.
+type Controller struct {
+	mutex   sync.Mutex
+	classes [protocol.ClassCount]classState
+}
+
+// NewController returns a Controller with the given limits for each class.
+func NewController(limits [protocol.ClassCount]Limits) *Controller {
+	c := new(Controller)
+	for class := range limits {
+		c.classes[class].limits = limits[class]
+	}
+	return c
+}
+
+// GetStatistics returns the load of a class.
+func (c *Controller) GetStatistics(class protocol.Class) Statistics {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.classes[class].Statistics
+}
+
+// Submit queues task, or returns ErrOverloaded.
+func (c *Controller) Submit(task *Task) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	client, key := task.Client, flowKey{task.Class, task.Flow}
+	if task.flow = client.flows[key]; task.flow == nil {
+		task.flow = new(flow)
+	}
+	c.classes[task.Class].SubmittedCount++
+	if !c.chargeRequest(task, task.RequestBytes) {
+		return ErrOverloaded
+	}
+	if client.flows == nil {
+		client.flows = map[flowKey]*flow{}
+	}
+	client.flows[key] = task.flow
+	c.enqueueTask(task, min(firstStepPriority+int(task.Step), lastStepPriority))
+	return nil
+}
+
+// Cancel removes a task that has not started, and reports whether it did.
+func (c *Controller) Cancel(task *Task) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if task.list == nil || task.resumed != nil {
+		return false
+	}
+	c.dequeueTask(task)
+	c.releaseRequest(task)
+	c.startTasks()
+	return true
+}
+
+// Suspend lets other tasks use the slot of a running task while it calls wait. After an error, the task must finish at once.
+func (c *Controller) Suspend(ctx context.Context, task *Task, wait func()) error {
+	c.mutex.Lock()
+	if task.resumed == nil {
+		if !c.chargeRequest(task, stackBytes) {
+			c.mutex.Unlock()
+			return ErrOverloaded
+		}
+		task.resumed = make(chan struct{}, 1)
+	}
+	c.releaseSlot(task, 0)
+	c.mutex.Unlock()
+	if wait(); ctx.Err() != nil {
+		return ctx.Err()
+	}
+	c.mutex.Lock()
+	c.enqueueTask(task, resumedPriority)
+	c.mutex.Unlock()
+	<-task.resumed
+	runtime.Gosched() // as in runTask
+	return nil
+}
+
+// Finish ends a task. Its response holds responseBytes until ReleaseResponse.
+func (c *Controller) Finish(task *Task, responseBytes int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.releaseRequest(task)
+	c.releaseSlot(task, responseBytes)
+}
+
+// ReleaseResponse says that the response of a finished task was written or dropped.
+func (c *Controller) ReleaseResponse(task *Task) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.reserveResponse(task, 0)
+	c.startTasks()
+}
+
+// chargeRequest lets a flow hold at most as many bytes as remain free. So n greedy flows
+// get equal shares, and leave one more such share for a new flow.
+func (c *Controller) chargeRequest(task *Task, byteCount int) bool {
+	class := &c.classes[task.Class]
+	if task.flow.requestBytes+byteCount > class.limits.RequestBytes-class.RequestBytes {
+		class.RefusedCount++
+		return false
+	}
+	class.RequestBytes += byteCount
+	task.flow.requestBytes += byteCount
+	task.chargedBytes += byteCount
+	return true
+}
+
+func (c *Controller) releaseRequest(task *Task) {
+	c.classes[task.Class].RequestBytes -= task.chargedBytes
+	if task.flow.requestBytes -= task.chargedBytes; task.flow.requestBytes == 0 {
+		delete(task.Client.flows, flowKey{task.Class, task.Flow})
+	}
+}
+
+// reserveResponse replaces the task's reservation.
+func (c *Controller) reserveResponse(task *Task, byteCount int) {
+	client := task.Client
+	c.classes[task.Class].ResponseBytes += byteCount - task.reservedBytes
+	client.responseBytes += byteCount - task.reservedBytes
+	task.reservedBytes = byteCount
+	for client.responseBytes < maxClientResponseBytes && client.blockedFlows.Len() > 0 {
+		blocked := client.blockedFlows.Front().Value.(*flow)
+		blocked.moveToBack(&c.classes[blocked.findNextTask(time.Now()).Class].readyFlows, blocked)
+	}
+}
+
+func (c *Controller) releaseSlot(task *Task, responseBytes int) {
+	if task.hasSlot {
+		task.hasSlot = false
+		c.classes[task.Class].RunningCount--
+	}
+	c.reserveResponse(task, responseBytes)
+	c.startTasks()
+}
+
+func (c *Controller) enqueueTask(task *Task, priority int) {
+	class := &c.classes[task.Class]
+	task.queuedAt = time.Now()
+	task.moveToBack(&task.flow.queues[priority], task)
+	class.QueuedCount++
+	if task.flow.queuedCount++; task.flow.queuedCount == 1 {
+		task.flow.moveToBack(&class.readyFlows, task.flow)
+	}
+	c.startTasks()
+}
+
+func (c *Controller) dequeueTask(task *Task) {
+	task.leaveList()
+	c.classes[task.Class].QueuedCount--
+	if task.flow.queuedCount--; task.flow.queuedCount == 0 {
+		task.flow.leaveList()
+	}
+}
+
+func (c *Controller) startTasks() {
+	hasHigherBacklog := false
+	for index := range c.classes {
+		class := &c.classes[index]
+		for class.readyFlows.Len() > 0 && class.RunningCount < class.limits.SlotCount {
+			mustYield := hasHigherBacklog && (class.RunningCount > 0 || class.overtakenCount < startsPerLowerClassStart)
+			if mustYield || !c.serveNextFlow(class) {
+				break
+			}
+		}
+		// Control calls are too few to need the processors of the reads, and may be stuck behind a slow client.
+		hasHigherBacklog = protocol.Class(index) != protocol.ControlClass && class.readyFlows.Len() > 0
+	}
+}
+
+// serveNextFlow gives the first ready flow its turn. It returns false if that has to wait for memory.
+func (c *Controller) serveNextFlow(class *classState) bool {
+	next := class.readyFlows.Front().Value.(*flow)
+	task := next.findNextTask(time.Now())
+	if task.Client.responseBytes >= maxClientResponseBytes {
+		next.moveToBack(&task.Client.blockedFlows, next)
+		return true
+	}
+	if class.ResponseBytes > 0 && class.ResponseBytes+task.ResponseBytes > class.limits.ResponseBytes {
+		return false
+	}
+	class.readyFlows.MoveToBack(next.element)
+	c.dequeueTask(task)
+	c.reserveResponse(task, task.ResponseBytes)
+	task.hasSlot = true
+	class.RunningCount++
+	class.overtakenCount = 0
+	for lower := task.Class + 1; lower < protocol.ClassCount; lower++ {
+		c.classes[lower].overtakenCount++
+	}
+	if task.resumed != nil {
+		task.resumed <- struct{}{}
+	} else {
+		go runTask(task)
+	}
+	return true
+}
+
+// runTask first yields to the goroutines that read connections. A new goroutine would run ahead of them,
+// so the backlog would form in the scheduler's queue, where consensus and saves wait like everything else.
+func runTask(task *Task) {
+	runtime.Gosched()
+	task.Run()
+}

@@ -1,0 +1,144 @@
+package admission
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// harness has one slot for each class, and finishes tasks only when told to.
+type harness struct {
+	*Controller
+	t       *testing.T
+	started chan *Task
+}
+
+func runHarness(t *testing.T, test func(*harness)) {
+	synctest.Test(t, func(t *testing.T) {
+		limits := Limits{SlotCount: 1, RequestBytes: 1 << 20, ResponseBytes: 3 * maxClientResponseBytes}
+		test(&harness{NewController([...]Limits{limits, limits, limits}), t, make(chan *Task, 1000)})
+	})
+}
+
+func (h *harness) newTask(client *Client) *Task {
+	task := &Task{Client: client, Profile: protocol.Profile{Class: protocol.PointClass}, RequestBytes: 1 << 10}
+	task.Run = func() { h.started <- task }
+	return task
+}
+
+func (h *harness) submitTask(client *Client, edits ...func(*Task)) *Task {
+	task := h.newTask(client)
+	for _, edit := range edits {
+		edit(task)
+	}
+	require.NoError(h.t, h.Submit(task))
+	return task
+}
+
+func (h *harness) requireStarted(expected *Task) {
+	h.t.Helper()
+	synctest.Wait()
+	require.Len(h.t, h.started, 1)
+	require.Same(h.t, expected, <-h.started)
+}
+
+// requireOrder finishes the expected tasks, and requires that no other one starts.
+func (h *harness) requireOrder(expected ...*Task) {
+	h.t.Helper()
+	for _, task := range expected {
+		h.requireStarted(task)
+		h.Finish(task, 0)
+	}
+	synctest.Wait()
+	require.Empty(h.t, h.started)
+}
+
+func TestFlowsTakeTurns(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		var greedy, modest Client
+		first, second, third := h.submitTask(&greedy), h.submitTask(&greedy), h.submitTask(&greedy)
+		otherClient, otherFlow := h.submitTask(&modest), h.submitTask(&greedy, func(task *Task) { task.Flow = 1 })
+		require.True(t, h.Cancel(h.submitTask(&modest)))
+		require.False(t, h.Cancel(first))
+		h.requireOrder(first, second, otherClient, otherFlow, third)
+		require.Equal(t, Statistics{SubmittedCount: 6}, h.GetStatistics(protocol.PointClass))
+		require.Empty(t, greedy.flows)
+	})
+}
+
+func TestLaterStepsRunFirstAndStaleTasksLast(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		var client Client
+		running := h.submitTask(&client)
+		stale := h.submitTask(&client, func(task *Task) { task.Deadline = time.Now().Add(time.Second) })
+		time.Sleep(600 * time.Millisecond)
+		fresh, laterStep := h.submitTask(&client), h.submitTask(&client, func(task *Task) { task.Step = 1 })
+		h.requireOrder(running, laterStep, fresh, stale)
+	})
+}
+
+func TestBulkYieldsToPointReadsWithoutStarving(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		var client Client
+		var points []*Task
+		for range 2 * startsPerLowerClassStart {
+			points = append(points, h.submitTask(&client))
+		}
+		h.submitTask(&client, func(task *Task) { task.Class = protocol.BulkClass })
+		for _, point := range points[:startsPerLowerClassStart-1] {
+			require.Zero(t, h.GetStatistics(protocol.BulkClass).RunningCount)
+			h.Finish(point, 0)
+		}
+		require.Equal(t, 1, h.GetStatistics(protocol.BulkClass).RunningCount)
+	})
+}
+
+func TestGreedyClientsLeaveRequestMemoryForOthers(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		clients := make([]Client, 3)
+		for index := range 2000 {
+			if err := h.Submit(h.newTask(&clients[index%3])); index > 1024 {
+				require.ErrorIs(t, err, ErrOverloaded)
+			}
+		}
+		require.InDelta(t, 3<<18, h.GetStatistics(protocol.PointClass).RequestBytes, 4<<10)
+		h.submitTask(new(Client))
+	})
+}
+
+func TestUnwrittenResponsesBlockTheirClientAndThenTheClass(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		var unwritten, blocked []*Task
+		for range 3 {
+			client := new(Client)
+			task := h.submitTask(client)
+			h.requireStarted(task)
+			h.Finish(task, maxClientResponseBytes)
+			unwritten, blocked = append(unwritten, task), append(blocked, h.submitTask(client))
+		}
+		other := h.submitTask(new(Client), func(task *Task) { task.ResponseBytes = 1 })
+		h.requireOrder()
+		h.ReleaseResponse(unwritten[0])
+		h.requireOrder(other, blocked[0])
+	})
+}
+
+func TestSuspendedTaskFreesItsSlotAndResumesFirst(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		var client Client
+		waiter, second, third := h.submitTask(&client), h.submitTask(&client), h.submitTask(&client)
+		h.requireStarted(waiter)
+		go func() {
+			assert.NoError(t, h.Suspend(h.t.Context(), waiter, func() { time.Sleep(time.Second) }))
+			h.started <- waiter
+		}()
+		time.Sleep(2 * time.Second)
+		h.requireOrder(second, waiter, third)
+		require.Zero(t, h.GetStatistics(protocol.PointClass).RequestBytes)
+	})
+}

@@ -1,0 +1,74 @@
+package admission
+
+import (
+	"container/list"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// The priorities within a flow; the highest is first. Finishing an operation precedes starting
+// another, so that the work of its earlier steps is not wasted.
+const (
+	// stalePriority is for a task that has spent half of its timeout in the queue. Serving such
+	// tasks in order would finish each one just too late for its caller, or for its next step.
+	stalePriority     = 0
+	firstStepPriority = 1
+	lastStepPriority  = 3
+	resumedPriority   = 4
+)
+
+// Client is the state of one connection. The zero value is ready for use.
+type Client struct {
+	flows map[flowKey]*flow
+	// responseBytes are reserved for responses that have not been written yet.
+	responseBytes int
+	// blockedFlows wait for responseBytes to fall below maxClientResponseBytes.
+	blockedFlows list.List
+}
+
+type flowKey struct {
+	class protocol.Class
+	id    uint64
+}
+
+// listPosition is the membership of a value in at most one list.
+type listPosition struct {
+	list    *list.List
+	element *list.Element
+}
+
+func (p *listPosition) moveToBack(destination *list.List, value any) {
+	p.leaveList()
+	p.list, p.element = destination, destination.PushBack(value)
+}
+
+func (p *listPosition) leaveList() {
+	if p.list != nil {
+		p.list.Remove(p.element)
+		*p = listPosition{}
+	}
+}
+
+// flow is the unit of fairness: one caller's tasks of one class. While it has
+// queued tasks, it is in its class's readyFlows or its client's blockedFlows.
+type flow struct {
+	listPosition
+	queues       [resumedPriority + 1]list.List
+	queuedCount  int
+	requestBytes int
+}
+
+// findNextTask needs queuedCount > 0.
+func (f *flow) findNextTask(now time.Time) *Task {
+	for priority := resumedPriority; priority > stalePriority; priority-- {
+		for queue := &f.queues[priority]; queue.Len() > 0; {
+			task := queue.Front().Value.(*Task)
+			if priority == resumedPriority || task.Deadline.IsZero() || now.Sub(task.queuedAt) < task.Deadline.Sub(now) {
+				return task
+			}
+			task.moveToBack(&f.queues[stalePriority], task)
+		}
+	}
+	return f.queues[stalePriority].Back().Value.(*Task)
+}

@@ -1,0 +1,100 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"github.com/civet-labs/cutlog/internal/platform/wakeup"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
+)
+
+// serveNode sends only the responses to calls: each node sends its messages on the connections that it dialed.
+func (e *Endpoint) serveNode(connection stream, source protocol.Address, upgrade *http.Request) error {
+	for _, isBulk := range []bool{false, true} {
+		if peer := e.findLink(linkKey{source, isBulk}); peer != nil {
+			wakeup.Notify(peer.peerSeen)
+		}
+	}
+	return e.serveInbound(connection, source, upgrade, newSendQueue(clientQueueLimit))
+}
+
+func (e *Endpoint) serveClient(connection stream, upgrade *http.Request) error {
+	client := &link{queue: newSendQueue(clientQueueLimit)}
+	e.mutex.Lock()
+	key := linkKey{address: e.nextClientAddress}
+	e.nextClientAddress++
+	e.links[key] = client
+	e.mutex.Unlock()
+
+	err := e.serveInbound(connection, key.address, upgrade, client.queue)
+
+	e.mutex.Lock()
+	delete(e.links, key)
+	e.mutex.Unlock()
+	e.handler.HandleDisconnect(key.address)
+	return err
+}
+
+// inboundStream checks the messages of a stream that a peer opened, and separates its calls from the others.
+type inboundStream struct {
+	callSession
+	endpoint  *Endpoint
+	from      protocol.Address
+	upgrade   *http.Request
+	isTrusted bool
+}
+
+func (e *Endpoint) serveInbound(connection stream, from protocol.Address, upgrade *http.Request, queue *sendQueue) error {
+	principal := auth.GetPrincipal(upgrade.Context())
+	ctx, cancel := context.WithCancel(auth.WithPrincipal(e.ctx, principal))
+	defer cancel()
+	inbound := &inboundStream{
+		callSession: callSession{
+			server: e.Calls, logger: e.Logger, ctx: ctx, principal: principal, queue: queue, calls: map[uint64]*inboundCall{},
+		},
+		endpoint: e, from: from, upgrade: upgrade, isTrusted: e.CheckAccess == nil,
+	}
+	defer inbound.cancelAllCalls()
+	return e.runStream(ctx, connection, principal.Access, queue, inbound.deliverMessages)
+}
+
+func (s *inboundStream) checkAccess(message protocol.Message) (err error) {
+	if !s.isTrusted {
+		s.isTrusted, err = s.endpoint.CheckAccess(s.upgrade, message)
+	}
+	return err
+}
+
+func (s *inboundStream) deliverMessages(messages []protocol.Message) error {
+	others := messages[:0]
+	for _, message := range messages {
+		var err error
+		switch message := message.(type) {
+		case *protocol.CancelCall:
+			s.cancelCall(message.Number)
+		case *protocol.CallRequest:
+			if err = s.checkAccess(message); err == nil {
+				err = s.startCall(message)
+			}
+			if err != nil {
+				err = s.refuseCall(message.Number, err)
+			}
+		default:
+			if err = s.principal.CheckMessage(message); err != nil {
+				s.logger.Warn("closing a stream after a forbidden message", "type", fmt.Sprintf("%T", message), "error", err)
+			} else {
+				err = s.checkAccess(message)
+			}
+			others = append(others, message)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if len(others) > 0 {
+		s.endpoint.handler.HandleMessages(s.from, others)
+	}
+	return nil
+}

@@ -1,0 +1,211 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/rpc/retry"
+)
+
+const (
+	// A connection that lasted this long resets the dial backoff.
+	stableConnectionAge = time.Second
+	// A link that carries only calls is closed after one to two idleIntervals without any.
+	idleInterval = 2 * time.Minute
+)
+
+var errQueueFull = apierror.New(apierror.Overloaded, "the connection's send queue is full")
+
+// link is the sending side of one connection. A link to a node outlives its connections.
+type link struct {
+	queue *sendQueue
+	// peerSeen ends a dial backoff: the peer has just connected to this node.
+	peerSeen chan struct{}
+	// cancel closes a link to a node.
+	cancel context.CancelFunc
+	// carriesMessages means that the endpoint's handler uses the link, and not only calls.
+	carriesMessages atomic.Bool
+
+	mutex sync.Mutex
+	linkState
+	calls      map[uint64]*attempt
+	lastNumber uint64
+	isClosed   bool
+	// disconnect ends the current connection or dial, which goes through tunnelHost unless that is empty.
+	disconnect context.CancelCauseFunc
+}
+
+// linkState is what the hedging policy knows about a node.
+type linkState struct {
+	callCount   int
+	isConnected bool
+	// isDown means that the last connection or dial failed.
+	isDown     bool
+	tunnelHost string
+	receivedAt time.Time
+	// isSuspect means that another node overtook this one, which has been silent since that call began.
+	isSuspect bool
+	// slowUntil is the time until which the node is tried last.
+	slowUntil time.Time
+}
+
+// getState returns the zero state for a nil link.
+func (l *link) getState() linkState {
+	if l == nil {
+		return linkState{}
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.callCount = len(l.calls)
+	return l.linkState
+}
+
+func (l *link) updateState(update func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	update()
+}
+
+// startAttempt returns false if the link is closed. Otherwise started is completed exactly once, unless it is cancelled.
+func (l *link) startAttempt(started *attempt, request protocol.CallRequest) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isClosed {
+		return false
+	}
+	l.lastNumber++
+	request.Number, started.number, started.link = l.lastNumber, l.lastNumber, l
+	if started.wasConnected = l.isConnected; l.queue.push(&request, len(request.Body)) {
+		l.calls[request.Number] = started
+	} else {
+		started.complete(nil, errQueueFull)
+	}
+	return true
+}
+
+func (l *link) cancelAttempt(cancelled *attempt) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.calls[cancelled.number] != nil {
+		delete(l.calls, cancelled.number)
+		l.queue.push(&protocol.CancelCall{Number: cancelled.number}, 0)
+	}
+}
+
+// takeResponses completes the attempts that messages respond to, and returns the other messages.
+func (l *link) takeResponses(messages []protocol.Message) []protocol.Message {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.receivedAt, l.isSuspect = time.Now(), false
+	others := messages[:0]
+	for _, message := range messages {
+		if response, isResponse := message.(*protocol.CallResponse); !isResponse {
+			others = append(others, message)
+		} else if pending := l.calls[response.Number]; pending != nil {
+			delete(l.calls, response.Number)
+			pending.complete(response, nil)
+		}
+	}
+	return others
+}
+
+// recordFailure drops the queue and fails the calls in one step, so that no call waits for a request that was dropped.
+func (l *link) recordFailure(err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isConnected, l.isDown, l.tunnelHost = false, true, ""
+	l.queue.takeAll()
+	for _, pending := range l.calls {
+		pending.complete(nil, err)
+	}
+	clear(l.calls)
+}
+
+// maintainLink connects to a node whenever messages wait for it.
+func (e *Endpoint) maintainLink(ctx context.Context, key linkKey, peer *link) {
+	defer peer.recordFailure(ErrClosed)
+	defer peer.updateState(func() { peer.isClosed = true })
+	defer e.startIdleTimer(key, peer).Stop()
+	delays := retry.NewNetworkBackoff()
+	for failureCount := 0; ; failureCount++ {
+		select {
+		case <-peer.queue.ready:
+		case <-ctx.Done():
+			return
+		}
+		connectedAt, err := e.runConnection(ctx, key.address, peer)
+		if ctx.Err() != nil {
+			return
+		}
+		if connectedAt.IsZero() {
+			e.dialer.RefreshView()
+		} else if time.Since(connectedAt) > stableConnectionAge {
+			failureCount = 0
+			delays.Reset()
+		}
+		// Logging at powers of two shows a lasting cause without flooding the log.
+		if failureCount&(failureCount-1) == 0 && (failureCount == 0 || failureCount >= 16) {
+			e.Logger.Info("no connection to a node", "peer_id", uint64(key.address), "attempts", failureCount+1, "error", err)
+		}
+		peer.recordFailure(fmt.Errorf("connection to node %d: %w", key.address, err))
+		if peer.carriesMessages.Load() {
+			e.handler.HandleDisconnect(key.address)
+		}
+		select {
+		case <-time.After(delays.NextBackOff()):
+		case <-peer.peerSeen:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// runConnection dials a node and serves the connection until it fails. connectedAt is zero if the dial failed.
+func (e *Endpoint) runConnection(ctx context.Context, address protocol.Address, peer *link) (connectedAt time.Time, err error) {
+	ctx, disconnect := context.WithCancelCause(ctx)
+	defer disconnect(nil)
+	request, err := e.dialer.newStreamRequest(ctx, address.GetNode())
+	if err != nil {
+		return connectedAt, err
+	}
+	peer.updateState(func() {
+		if peer.disconnect = disconnect; isTunnelled(request) {
+			peer.tunnelHost = request.URL.Host
+		}
+	})
+	connection, err := e.dialer.dialStream(request)
+	if err != nil {
+		return connectedAt, err
+	}
+	connectedAt = time.Now()
+	peer.updateState(func() { peer.isConnected, peer.isDown, peer.isSuspect = true, false, false })
+	return connectedAt, e.runStream(ctx, connection, auth.Node, peer.queue, func(messages []protocol.Message) error {
+		if messages = peer.takeResponses(messages); len(messages) > 0 && e.handler != nil {
+			e.handler.HandleMessages(address, messages)
+		}
+		return nil
+	})
+}
+
+func (e *Endpoint) startIdleTimer(key linkKey, peer *link) (timer *time.Timer) {
+	var checkedNumber uint64
+	peer.mutex.Lock()
+	defer peer.mutex.Unlock()
+	timer = time.AfterFunc(idleInterval, func() {
+		e.closeLinkIf(key, func(current *link) bool {
+			if current != peer || peer.isClosed || peer.carriesMessages.Load() {
+				return false
+			}
+			isIdle := peer.lastNumber == checkedNumber
+			checkedNumber = peer.lastNumber
+			timer.Reset(idleInterval)
+			return isIdle
+		})
+	})
+	return timer
+}

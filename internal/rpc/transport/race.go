@@ -1,0 +1,37 @@
+package transport
+
+import (
+	"context"
+	"time"
+)
+
+// raceAddresses tries each of count addresses once, the next after delay or after a retryable failure, and returns the first
+// definite result and its index, or else the last failure. It finds a way into the cluster, before there is a stream for calls.
+func raceAddresses[T any](ctx context.Context, count int, delay time.Duration, try func(context.Context, int) (T, error)) (T, int, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		value T
+		index int
+		err   error
+	}
+	results := make(chan result, count)
+	var last result
+	for startedCount, failedCount := 0, 0; failedCount < count; {
+		if index := startedCount; index < count {
+			startedCount++
+			go func() {
+				value, err := try(ctx, index)
+				results <- result{value, index, err}
+			}()
+		}
+		select {
+		case <-time.After(delay):
+		case last = <-results:
+			if failedCount++; last.err == nil || !IsRetryable(last.err) {
+				return last.value, last.index, last.err
+			}
+		}
+	}
+	return last.value, last.index, last.err
+}

@@ -1,0 +1,33 @@
+package node
+
+import (
+	"crypto/tls"
+	"runtime"
+)
+
+// limitHandshakes returns a server configuration, for a limitedListener, that computes handshakes on at most half of
+// the processors. Thousands of clients that start at once would otherwise delay consensus and saves by seconds.
+// A slot is held from a complete ClientHello to the next write, so it never waits for the peer.
+func limitHandshakes(config *tls.Config) *tls.Config {
+	slots := make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
+	limited := config.Clone()
+	limited.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		slots <- struct{}{}
+		hello.Conn.(*limitedConnection).handshakeSlots.Store(&slots)
+		runtime.Gosched() // a woken goroutine would run ahead of those that were waiting
+		return config, nil
+	}
+	return limited
+}
+
+func (c *limitedConnection) releaseHandshakeSlot() {
+	if slots := c.handshakeSlots.Swap(nil); slots != nil {
+		<-*slots
+	}
+}
+
+// Write implements net.Conn.
+func (c *limitedConnection) Write(data []byte) (int, error) {
+	c.releaseHandshakeSlot()
+	return c.TCPConn.Write(data)
+}

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+)
+
+func (p *process) serveNewToken(writer http.ResponseWriter, request *http.Request) error {
+	query := request.URL.Query()
+	token, err := p.createToken(request.Context(), &protocol.TokenRequest{Role: query.Get("role"), Agent: query.Get("agent")})
+	if err != nil {
+		return err
+	}
+	return WriteJSON(writer, auth.Token(*token))
+}
+
+func (p *process) createToken(ctx context.Context, request *protocol.TokenRequest) (*protocol.IssuedToken, error) {
+	if p.options.Credentials == nil {
+		return nil, apierror.New(apierror.InvalidArgument, "this cluster has no credentials, so it takes no tokens")
+	}
+	// A paused or partitioned gateway may have missed the caller's revocation, and a new token would outlast that.
+	fetchContext, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	var fetchError error
+	if err := transport.Suspend(ctx, func() { fetchError = p.sequencers.FetchCommittedView(fetchContext) }); err != nil {
+		return nil, err
+	}
+	if fetchError != nil {
+		return nil, apierror.New(apierror.Unavailable, "creating a token needs the sequencer leader: %s", apierror.From(fetchError).Message)
+	}
+	view := p.Views.Get()
+	if callerID := auth.GetPrincipal(ctx).TokenID; slices.Contains(view.RevokedTokens, callerID) {
+		return nil, apierror.New(apierror.Unauthenticated, "token %s is revoked", callerID)
+	}
+	token, err := auth.CreateToken(auth.DeriveHistoryKey(p.options.Credentials.Key, view.HistoryID), auth.TokenRequest(*request))
+	if err != nil {
+		return nil, err
+	}
+	p.Logger.Info("token created", "token_id", token.ID, "role", request.Role, "agent", request.Agent)
+	return new(protocol.IssuedToken(token)), nil
+}

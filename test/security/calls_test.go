@@ -1,0 +1,72 @@
+package security
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+)
+
+type callRule struct {
+	name   string
+	access auth.Access
+	send   func(context.Context, *transport.Dialer, cluster.NodeID) error
+}
+
+func newCallRule[Request, Response any](call protocol.Call[Request, Response], access auth.Access) callRule {
+	return callRule{call.Name, access, func(ctx context.Context, dialer *transport.Dialer, node cluster.NodeID) error {
+		_, err := transport.CallNode(ctx, dialer, node, call, new(Request))
+		return err
+	}}
+}
+
+var callRulesByRole = map[cluster.Role][]callRule{
+	cluster.LogServer: {newCallRule(protocol.ReadContent, auth.Reader), newCallRule(protocol.GetView, auth.Reader)},
+	cluster.Gateway:   {newCallRule(protocol.CreateToken, auth.Admin)},
+	cluster.Indexer: {
+		newCallRule(protocol.GetState, auth.Reader), newCallRule(protocol.GetEntries, auth.Reader),
+		newCallRule(protocol.ListEntries, auth.Reader), newCallRule(protocol.ListDifferences, auth.Reader),
+		newCallRule(protocol.ListHistory, auth.Reader), newCallRule(protocol.FindChange, auth.Reader),
+		newCallRule(protocol.GetStatistics, auth.Reader), newCallRule(protocol.ReadIndexCheckpoint, auth.Node),
+	},
+	cluster.Sequencer: {
+		newCallRule(protocol.GetStatus, auth.Reader), newCallRule(protocol.GetTag, auth.Reader), newCallRule(protocol.ListTags, auth.Reader),
+		newCallRule(protocol.PutTag, auth.Writer), newCallRule(protocol.DeleteTag, auth.Writer), newCallRule(protocol.PutImportTag, auth.Writer),
+		newCallRule(protocol.AddNodes, auth.Admin), newCallRule(protocol.RemoveNode, auth.Admin), newCallRule(protocol.RevokeToken, auth.Admin),
+		newCallRule(protocol.OverrideGate, auth.Admin), newCallRule(protocol.GetCommittedView, auth.Node),
+	},
+}
+
+// The tunnel must not lend the gateway's certificate.
+func TestEachTokenCanMakeOnlyTheCallsOfItsRole(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, "--tls")
+	ctx := testcluster.NewContext(t)
+	for access, token := range map[auth.Access]string{
+		auth.Reader: createToken(t, c, "--role", "reader").Token,
+		auth.Writer: createToken(t, c, "--role", "writer", "--agent", "own-*").Token,
+		auth.Admin:  c.Token,
+	} {
+		for _, tunnel := range []bool{false, true} {
+			dialer, err := transport.Connect(ctx, transport.ClientConfig{Servers: c.Servers, Token: token, CAFile: c.CAFile, Tunnel: tunnel})
+			require.NoError(t, err)
+			t.Cleanup(dialer.Close)
+			for _, node := range c.Nodes {
+				for _, rule := range callRulesByRole[node.Role] {
+					err := rule.send(ctx, dialer, node.GetID())
+					require.Equal(t, access < rule.access, errors.Is(err, apierror.PermissionDenied),
+						"%s calls %s on %s: %v", access, rule.name, node.Name, err)
+					require.NotErrorIs(t, err, apierror.Unauthenticated)
+				}
+			}
+		}
+	}
+}
