@@ -3,8 +3,8 @@ package resolver
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
-	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/server/resolver/block"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
 	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
@@ -23,7 +23,8 @@ const (
 
 // job turns some changes into one block. Its memory is reused.
 type job struct {
-	changes []ordering.Change
+	changes     []ordering.Change
+	headerBytes uint64
 	// parsed points into buffers, except for a large change, whose memory must not be kept.
 	parsed  []*rule.Parsed
 	buffers []rule.Parsed
@@ -50,7 +51,7 @@ func (j *job) parseChanges(seed rule.Seed) {
 			parsed.Seed = seed
 			parsed.Parse(next.Header, next.Sequence)
 		}
-		j.parsed = append(j.parsed, parsed)
+		j.parsed, j.headerBytes = append(j.parsed, parsed), j.headerBytes+uint64(max(len(next.Header), minChargedBytes))
 	}
 }
 
@@ -63,26 +64,9 @@ func (j *job) resolveChanges(state *rule.Resolver) {
 			state.PrefetchLog(j.changes[ahead].Log)
 			state.Prefetch(j.parsed[ahead])
 		}
-		resolveChange(state, &j.changes[index], j.parsed[index], &built.Records[index])
+		built.Records[index].ResolveChange(state, &j.changes[index], j.parsed[index])
 	}
 	built.Through = state.GetHead()
-}
-
-func resolveChange(state *rule.Resolver, next *ordering.Change, parsed *rule.Parsed, record *block.Record) {
-	result := state.Resolve(next.Log, next.Agent, next.Sequence, parsed)
-	*record = block.Record{
-		Log: next.Log, Agent: state.GetLog(next.Log).Agent, Sequence: next.Sequence, Segment: next.Segment, Shard: next.Shard,
-		Status: result.Status, Header: &parsed.Header, TreeDigest: result.TreeDigest, HistoryHash: result.HistoryHash,
-		Modes:       append(record.Modes[:0], result.Modes...),
-		Directories: append(record.Directories[:0], result.Directories...),
-		Conflicts:   slices.Grow(record.Conflicts[:0], len(result.Conflicts)),
-	}
-	if result.Status != change.StatusInvalid {
-		record.EncodedHeader = next.Header
-	}
-	for _, conflict := range result.Conflicts {
-		record.Conflicts = append(record.Conflicts, block.Conflict{Conflict: conflict, Winner: state.GetLog(conflict.Log).Agent})
-	}
 }
 
 // releaseChanges drops the references to the headers, which alias receive buffers.
@@ -91,7 +75,7 @@ func (j *job) releaseChanges() {
 		j.block.Records[index].EncodedHeader, j.block.Records[index].Header = nil, nil
 	}
 	clear(j.parsed)
-	j.changes, j.parsed = nil, j.parsed[:0]
+	j.changes, j.parsed, j.headerBytes = nil, j.parsed[:0], 0
 }
 
 // splitIntoBlocks appends the changes of each block to blocks.
@@ -114,8 +98,10 @@ type pipeline struct {
 	state *rule.Resolver
 	// stateMutex is held while a block is resolved. A snapshot takes it too.
 	stateMutex sync.Mutex
-	jobs       [jobCount]job
-	blocks     [][]ordering.Change
+	// replayBytes counts the headers that a restart would resolve again. fileCount is that of state, for other goroutines.
+	replayBytes, fileCount atomic.Uint64
+	jobs                   [jobCount]job
+	blocks                 [][]ordering.Change
 }
 
 // publishFunc takes the blocks in order, one at a time, on any goroutine. It must not keep them.
@@ -137,6 +123,8 @@ func (p *pipeline) resolveJob(next *job) {
 	p.stateMutex.Lock()
 	defer p.stateMutex.Unlock()
 	next.resolveChanges(p.state)
+	p.replayBytes.Add(next.headerBytes)
+	p.fileCount.Store(uint64(p.state.GetFileCount()))
 }
 
 func (p *pipeline) resolveSerially(blocks [][]ordering.Change, publish publishFunc) {

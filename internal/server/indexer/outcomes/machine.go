@@ -20,6 +20,8 @@ type Config struct {
 	Sender protocol.Sender
 	// StartLookup must neither block nor call back. The host later calls FinishLookup.
 	StartLookup func(*Lookup)
+	// ObserveOutcome, if set, sees each outcome of the feed. It must not keep it or call back.
+	ObserveOutcome func(*protocol.FeedOutcome)
 	// RecentCount is the number of positions whose receipts stay in memory: at most 2^24, and 0 means 2^20.
 	RecentCount uint64
 }
@@ -156,6 +158,9 @@ func (m *Machine) HandleFeed(message *protocol.Feed) (err error) {
 }
 
 func (m *Machine) offerOutcome(compact *protocol.FeedOutcome) {
+	if m.config.ObserveOutcome != nil {
+		m.config.ObserveOutcome(compact)
+	}
 	receivers := m.byLog[compact.Log]
 	if len(receivers) == 0 {
 		return

@@ -5,10 +5,8 @@ import (
 	"fmt"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 )
 
 // Bounds begins a block. Resolvers agree on the history, but each divides it into blocks in its own way.
@@ -47,80 +45,6 @@ func (b *Block) Code(c *codec.Coder) {
 	}
 }
 
-// Conflict is a conflict with its winner's name. Its Log is not stored.
-type Conflict struct {
-	rule.Conflict
-	Winner string
-}
-
-// Code implements codec.Value.
-func (f *Conflict) Code(c *codec.Coder) {
-	codec.Uint(c, &f.Operation)
-	codec.Uint(c, &f.Reason)
-	codec.Uint(c, &f.Position)
-	c.String(&f.Winner)
-	c.Bool(&f.Deferred)
-}
-
-// Record is one change and its outcome.
-type Record struct {
-	Log      protocol.LogID
-	Agent    string
-	Sequence uint64
-	Segment  protocol.SegmentID
-	Shard    cluster.ShardID
-	Status   change.Status
-	// EncodedHeader is as the writer sent it, and Header is its decoding. Both are empty for an invalid change.
-	EncodedHeader []byte
-	Header        *change.Header
-	// Modes and Directories are set if the change applied, and Conflicts otherwise.
-	Modes       []change.Mode
-	Directories []rule.DirectoryEvent
-	Conflicts   []Conflict
-	// TreeDigest is stored, because recomputing it would take the live state.
-	TreeDigest change.Hash
-	// HistoryHash is not stored. ComputeHistoryHashes sets it.
-	HistoryHash change.Hash
-}
-
-// Code implements codec.Value.
-func (r *Record) Code(c *codec.Coder) {
-	codec.Uint(c, &r.Log)
-	c.String(&r.Agent)
-	codec.Uint(c, &r.Sequence)
-	codec.Uint(c, &r.Segment)
-	codec.Uint(c, &r.Shard)
-	codec.Uint(c, &r.Status)
-	c.Bytes(&r.EncodedHeader)
-	if r.Status != change.StatusApplied {
-		codec.Values(c, &r.Conflicts)
-		return
-	}
-	codec.Slice(c, &r.Modes, codec.Uint)
-	codec.Slice(c, &r.Directories, func(c *codec.Coder, event *rule.DirectoryEvent) {
-		codec.Uint(c, &event.Operation)
-		codec.Uint(c, &event.PathLength)
-		c.Bool(&event.IsRemoved)
-	})
-	c.Fixed(r.TreeDigest[:])
-}
-
-// isConsistent reports whether the outcome fits the header.
-func (r *Record) isConsistent() bool {
-	operations := r.Header.Operations
-	for _, conflict := range r.Conflicts {
-		if int(conflict.Operation) >= len(operations) {
-			return false
-		}
-	}
-	for _, event := range r.Directories {
-		if int(event.Operation) >= len(operations) || int(event.PathLength) >= len(operations[event.Operation].Path) {
-			return false
-		}
-	}
-	return r.Status != change.StatusApplied || len(r.Modes) == len(operations)
-}
-
 // Encoded is a block in its stored form.
 type Encoded struct {
 	Bounds
@@ -144,6 +68,18 @@ func DecodeBounds(data []byte) (Encoded, error) {
 	encoded := Encoded{Data: data}
 	_, err := codec.DecodePrefix(data, &encoded.Bounds)
 	return encoded, err
+}
+
+// DecodeResponse applies DecodeBounds to each block of response.
+func DecodeResponse(response *protocol.Blocks) (blocks []Encoded, _ error) {
+	for _, data := range response.Blocks {
+		encoded, err := DecodeBounds(data)
+		if err != nil {
+			return nil, err
+		}
+		blocks = append(blocks, encoded)
+	}
+	return blocks, nil
 }
 
 // Decode reverses Encode, except for the records' history hashes. The result aliases data.
@@ -222,24 +158,6 @@ func DecodeRange(data []byte, after, through uint64) (*Block, error) {
 		clipped.After = b.GetHead(after)
 	}
 	return clipped, nil
-}
-
-// HasDeferredWinner reports whether only the history before r can name one of its winners.
-func (r *Record) HasDeferredWinner() bool {
-	for index := range r.Conflicts {
-		if r.Conflicts[index].Deferred {
-			return true
-		}
-	}
-	return false
-}
-
-// AppendConflicts appends the public form of r's conflicts, in which a deferred winner is zero.
-func (r *Record) AppendConflicts(conflicts []change.Conflict) []change.Conflict {
-	for index := range r.Conflicts {
-		conflicts = append(conflicts, r.Conflicts[index].Expand(r.Header, r.Conflicts[index].Winner))
-	}
-	return conflicts
 }
 
 // GetPublished returns the change at a position that b contains. It needs the history hashes. A deferred winner is zero.

@@ -7,9 +7,9 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// ListRows yields the rows of b's changes in position order, each with its change. A row is valid until the next one.
-func (b *Block) ListRows() iter.Seq2[*Record, *protocol.SlotRow] {
-	return func(yield func(*Record, *protocol.SlotRow) bool) {
+// ListRows yields the rows of b's changes in position order. A row is valid until the next one.
+func (b *Block) ListRows() iter.Seq[*protocol.SlotRow] {
+	return func(yield func(*protocol.SlotRow) bool) {
 		var row protocol.SlotRow
 		for index := range b.Records {
 			if !b.Records[index].yieldRows(b.GetPosition(index), &row, yield) {
@@ -19,7 +19,7 @@ func (b *Block) ListRows() iter.Seq2[*Record, *protocol.SlotRow] {
 	}
 }
 
-func (r *Record) yieldRows(position uint64, row *protocol.SlotRow, yield func(*Record, *protocol.SlotRow) bool) bool {
+func (r *Record) yieldRows(position uint64, row *protocol.SlotRow, yield func(*protocol.SlotRow) bool) bool {
 	resetRow := func(kind protocol.RowKind, key string) {
 		*row = protocol.SlotRow{Kind: kind, Key: key, Position: position, Status: r.Status, Log: r.Log, Sequence: r.Sequence}
 	}
@@ -36,7 +36,7 @@ func (r *Record) yieldRows(position uint64, row *protocol.SlotRow, yield func(*R
 				row.Mode = r.Modes[index]
 			}
 		}
-		if !yield(r, row) {
+		if !yield(row) {
 			return false
 		}
 	}
@@ -44,10 +44,10 @@ func (r *Record) yieldRows(position uint64, row *protocol.SlotRow, yield func(*R
 		if resetRow(protocol.CreateDirectoryRow, r.Header.Operations[event.Operation].Path[:event.PathLength]); event.IsRemoved {
 			row.Kind = protocol.RemoveDirectoryRow
 		}
-		if !yield(r, row) {
+		if !yield(row) {
 			return false
 		}
 	}
 	resetRow(protocol.ReceiptRow, r.Agent)
-	return yield(r, row)
+	return yield(row)
 }

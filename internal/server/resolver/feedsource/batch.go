@@ -36,7 +36,7 @@ type BatchBuilder struct {
 // BuildBatch returns the batch of source, which shares no memory with it.
 func (b *BatchBuilder) BuildBatch(source *block.Block) *Batch {
 	rows, outcomes, index := b.scratch.rows[:0], b.scratch.outcomes[:0], b.scratch.index[:0]
-	for _, row := range source.ListRows() {
+	for row := range source.ListRows() {
 		const maxRowBytes = change.MaxPathBytes + 256
 		start := len(rows)
 		rows = codec.Append(codec.Grow(rows, maxRowBytes), row)

@@ -1,0 +1,100 @@
+package history
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/server/resolver/block"
+)
+
+const (
+	// Beyond maxFetchCount requests, readers wait, and then often find their block in the cache.
+	maxFetchCount = 8
+	// maxPositionsPerRequest bounds the lists of positions that are requested from slots and sent to resolvers.
+	maxPositionsPerRequest = 512
+)
+
+// runSuspended runs work outside a handler's admission slot. The context of work is not the handler's, so any goroutine may use it.
+func runSuspended[Result any](ctx context.Context, work func(context.Context) (Result, error)) (result Result, err error) {
+	detached, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	defer context.AfterFunc(ctx, cancel)()
+	suspendError := transport.Suspend(ctx, func() { result, err = work(detached) })
+	return result, cmp.Or(suspendError, err)
+}
+
+// blockReader reads the blocks of a request in order, from the cache or from a resolver.
+type blockReader struct {
+	history   *History
+	remaining protocol.ReadBlocks
+	fetched   []*cachedBlock
+	current   *block.Block
+}
+
+// openPositions returns a reader of the blocks that have positions, which ascend.
+func (h *History) openPositions(positions []uint64) blockReader {
+	request := protocol.ReadBlocks{From: 1}
+	if len(positions) > 0 {
+		request = protocol.ReadBlocks{From: positions[0], To: positions[len(positions)-1], Positions: positions}
+	}
+	return blockReader{history: h, remaining: request}
+}
+
+func (h *History) loadBlock(ctx context.Context, position uint64) (*block.Block, error) {
+	reader := h.openPositions([]uint64{position})
+	return reader.readBlock(ctx)
+}
+
+// seekPosition returns the block of the request's next position.
+func (r *blockReader) seekPosition(ctx context.Context, position uint64) (*block.Block, error) {
+	if r.current != nil && r.current.Contains(position) {
+		return r.current, nil
+	}
+	return r.readBlock(ctx)
+}
+
+// readBlock returns the next block of a request that is not empty.
+func (r *blockReader) readBlock(ctx context.Context) (_ *block.Block, err error) {
+	position := r.remaining.GetFirstPosition()
+	if len(r.fetched) == 0 {
+		if cached := r.history.cache.findBlock(position); cached != nil {
+			r.fetched = append(r.fetched, cached)
+		} else if r.fetched, err = runSuspended(ctx, r.fetchBlocks); err != nil {
+			return nil, err
+		}
+	}
+	if len(r.fetched) == 0 || !r.fetched[0].Contains(position) {
+		return nil, apierror.New(apierror.Unavailable, "a resolver's response lacks position %d", position)
+	}
+	if r.current, err = r.fetched[0].decode(); err != nil {
+		return nil, apierror.New(apierror.Unavailable, "a resolver's block for position %d: %v", position, err)
+	}
+	r.fetched = r.fetched[1:]
+	r.remaining.SkipRange(r.current.After.Position+1, r.current.Through.Position)
+	return r.current, nil
+}
+
+func (r *blockReader) fetchBlocks(ctx context.Context) (fetched []*cachedBlock, _ error) {
+	h, request := r.history, r.remaining
+	if err := h.fetchPermits.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer h.fetchPermits.Release(1)
+	if cached := h.cache.findBlock(request.GetFirstPosition()); cached != nil {
+		return []*cachedBlock{cached}, nil
+	}
+	request.Positions = request.Positions[:min(len(request.Positions), maxPositionsPerRequest)]
+	response, err := h.resolvers.ReadBlocks(ctx, &request)
+	if err != nil {
+		return nil, err
+	}
+	blocks, err := block.DecodeResponse(response)
+	for _, encoded := range blocks {
+		fetched = append(fetched, newCachedBlock(encoded))
+	}
+	h.cache.addBlocks(fetched)
+	return fetched, err
+}

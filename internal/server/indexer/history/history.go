@@ -1,0 +1,164 @@
+// Package history serves an indexer's queries about the history. The changes come from the
+// resolvers' blocks, through a cache. The slots only say which positions are worth reading.
+package history
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/platform/wakeup"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/resolverquery"
+	"github.com/civet-labs/cutlog/internal/server/node"
+)
+
+// recentHeadCount heads of the feed cover a read at the head, which the feed has usually just passed.
+const recentHeadCount = 1024
+
+// Slots is the indexer's access to rows, in its own store or at their group. Its methods retry until ctx ends.
+type Slots interface {
+	// ListPositions returns one page. For a Prefix, it may be a superset.
+	ListPositions(ctx context.Context, query protocol.PositionQuery) (*protocol.PositionPage, error)
+	// ListReceipts returns one run for each cursor.
+	ListReceipts(ctx context.Context, position uint64, cursors []protocol.ReceiptCursor) ([][]protocol.StoredReceipt, error)
+	// ListFiles yields the files below the directory prefix, in byte order.
+	ListFiles(ctx context.Context, position uint64, prefix string) iter.Seq2[change.Entry, error]
+	// ResolvePosition returns the selected position once the live feed has reached it.
+	ResolvePosition(ctx context.Context, selector protocol.PositionSelector) (uint64, error)
+	// IsLagging reports whether the live feed is silent or far behind.
+	IsLagging() bool
+}
+
+// Resolvers is implemented by resolverquery.Client.
+type Resolvers interface {
+	ReadBlocks(ctx context.Context, request *protocol.ReadBlocks) (*protocol.Blocks, error)
+	GetStatistics(ctx context.Context) (*protocol.Statistics, error)
+}
+
+// History is safe for concurrent use. Its methods call transport.Suspend by themselves.
+type History struct {
+	resolvers Resolvers
+	slots     Slots
+	cache     blockCache
+	// winners holds the complete conflicts of changes with deferred winners, by the history hash after them.
+	winners                   *lru.Cache[change.Hash, []change.Conflict]
+	fetchPermits, scanPermits *semaphore.Weighted
+	followers                 followerTable
+
+	// position is the live feed's.
+	position    wakeup.Watermark
+	headMutex   sync.Mutex
+	recentHeads []change.Head
+}
+
+// New returns the history of an indexer whose feed is at position 0.
+func New(environment *node.Environment, slots Slots) *History {
+	return NewWithResolvers(resolverquery.NewClient(environment.Dialer, environment.Self.ID), slots)
+}
+
+// NewWithResolvers is New for any source of blocks.
+func NewWithResolvers(resolvers Resolvers, slots Slots) *History {
+	h := &History{
+		resolvers: resolvers, slots: slots, fetchPermits: semaphore.NewWeighted(maxFetchCount), scanPermits: semaphore.NewWeighted(1),
+		recentHeads: make([]change.Head, 1),
+	}
+	h.winners, _ = lru.New[change.Hash, []change.Conflict](cachedOutcomeCount) // fails only for a size below 1
+	h.cache.removeAll()
+	return h
+}
+
+// Advance sets the live feed's position. It never blocks.
+func (h *History) Advance(head change.Head) {
+	h.headMutex.Lock()
+	defer h.headMutex.Unlock()
+	if head.Position <= h.position.Get() {
+		h.recentHeads = nil
+	}
+	h.recentHeads = append(h.recentHeads[max(len(h.recentHeads)-recentHeadCount, 0):], head)
+	h.position.Set(head.Position)
+}
+
+// ClearCaches is for a feed that has jumped, possibly from a diverged history to the right one.
+func (h *History) ClearCaches() {
+	h.cache.removeAll()
+	h.headMutex.Lock()
+	defer h.headMutex.Unlock()
+	h.recentHeads = nil
+}
+
+// GetState returns the hashes at a published position.
+func (h *History) GetState(ctx context.Context, position uint64) (change.Head, error) {
+	if head, found := h.findRecentHead(position); found || position == 0 {
+		return head, nil
+	}
+	source, err := h.loadBlock(ctx, position)
+	if err != nil {
+		return change.Head{}, err
+	}
+	return source.GetHead(position), nil
+}
+
+func (h *History) findRecentHead(position uint64) (change.Head, bool) {
+	h.headMutex.Lock()
+	defer h.headMutex.Unlock()
+	index, found := slices.BinarySearchFunc(h.recentHeads, position, func(head change.Head, position uint64) int {
+		return cmp.Compare(head.Position, position)
+	})
+	if !found {
+		return change.Head{}, false
+	}
+	return h.recentHeads[index], true
+}
+
+// GetChange returns the change at a published position.
+func (h *History) GetChange(ctx context.Context, position uint64) (*change.Published, error) {
+	source, err := h.loadBlock(ctx, position)
+	if err != nil {
+		return nil, err
+	}
+	published, err := h.expandChange(ctx, source, position)
+	return &published, err
+}
+
+// ListOutcomes adds the conflicts to the first of receipts, whose positions ascend. It fails only if it cannot return one.
+func (h *History) ListOutcomes(ctx context.Context, receipts []protocol.StoredReceipt) (outcomes []change.Outcome, _ error) {
+	var lostPositions []uint64
+	for _, receipt := range receipts {
+		if receipt.Status == change.StatusConflict {
+			lostPositions = append(lostPositions, receipt.Position)
+		}
+	}
+	blocks, byteCount := h.openPositions(lostPositions), 0
+	for _, receipt := range receipts {
+		outcome := change.Outcome{Status: receipt.Status, Position: receipt.Position}
+		if receipt.Status == change.StatusConflict {
+			source, err := blocks.seekPosition(ctx, receipt.Position)
+			// The outcomes so far do not wait for a deferred winner.
+			if len(outcomes) > 0 && (err != nil || byteCount >= pageBytes || source.GetRecord(receipt.Position).HasDeferredWinner()) {
+				break
+			}
+			if err != nil {
+				return nil, err
+			}
+			published, err := h.expandChange(ctx, source, receipt.Position)
+			if err != nil {
+				return nil, err
+			}
+			outcome, byteCount = published.Outcome, byteCount+len(source.GetRecord(receipt.Position).EncodedHeader)
+		}
+		outcomes = append(outcomes, outcome)
+	}
+	return outcomes, nil
+}
+
+// GetStatistics returns a resolver's summary of recent activity.
+func (h *History) GetStatistics(ctx context.Context) (*protocol.Statistics, error) {
+	return runSuspended(ctx, h.resolvers.GetStatistics)
+}

@@ -1,0 +1,177 @@
+package history
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/resolver/block"
+)
+
+const (
+	// A page ends at pageBytes, or after the work of decoding pageWork changes. One request to the slots counts as positionPageWork.
+	pageBytes        = 512 << 10
+	pageWork         = 1 << 14
+	positionPageWork = 512
+	// shortRange positions are read from the blocks in less time than the slots take to list them.
+	shortRange = 256
+)
+
+// ListHistory is the handler of a HistoryRequest.
+func (h *History) ListHistory(ctx context.Context, request *protocol.HistoryRequest) (*protocol.HistoryPage, error) {
+	query := request.HistoryQuery
+	if err := normalizeFilter(&query.Filter); err != nil {
+		return nil, err
+	}
+	if query.From = max(query.From, 1); request.Follow {
+		return h.followHistory(ctx, query)
+	}
+	if _, err := h.slots.ResolvePosition(ctx, protocol.PositionSelector{Mode: protocol.AtPosition, Position: query.To}); err != nil {
+		return nil, err
+	}
+	return h.readPage(ctx, query, shortRange)
+}
+
+func normalizeFilter(filter *protocol.Filter) (err error) {
+	filter.Prefix, err = change.NormalizePrefix(filter.Prefix)
+	if err == nil && filter.Path != "" {
+		err = change.ValidatePath(filter.Path)
+	}
+	if err == nil && filter.Agent != "" {
+		err = change.ValidateAgentName(filter.Agent)
+	}
+	return err
+}
+
+func matchFilter(filter *protocol.Filter, record *block.Record) bool {
+	if filter.Agent != "" && filter.Agent != record.Agent {
+		return false
+	}
+	operations, hasPath, hasPrefix := record.Header.Operations, filter.Path == "", filter.Prefix == ""
+	for index := 0; index < len(operations) && (!hasPath || !hasPrefix); index++ {
+		path := operations[index].Path
+		hasPath, hasPrefix = hasPath || path == filter.Path, hasPrefix || change.HasPrefix(path, filter.Prefix)
+	}
+	return hasPath && hasPrefix
+}
+
+// pager fills one page. The positions from query.From through query.To are still to be covered.
+type pager struct {
+	history         *History
+	query           protocol.HistoryQuery
+	changes         []change.Published
+	byteCount, work int
+}
+
+// readPage asks the slots for the positions of a filter only if more than maxScanLength remain.
+func (h *History) readPage(ctx context.Context, query protocol.HistoryQuery, maxScanLength uint64) (_ *protocol.HistoryPage, err error) {
+	p := pager{history: h, query: query}
+	for !p.isDone() && err == nil {
+		if p.query.To-p.query.From < maxScanLength || query.Filter == (protocol.Filter{}) {
+			_, err = p.readBlocks(ctx, nil)
+		} else {
+			err = p.readCandidates(ctx)
+		}
+	}
+	return &protocol.HistoryPage{Changes: p.changes, Next: p.getNext()}, err
+}
+
+func (p *pager) isDone() bool { return p.query.From > p.query.To || p.isFull() || p.work >= pageWork }
+
+func (p *pager) isFull() bool {
+	return p.byteCount >= pageBytes || p.query.Limit != 0 && uint64(len(p.changes)) >= p.query.Limit
+}
+
+func (p *pager) getNext() uint64 {
+	if p.query.NewestFirst {
+		return p.query.To
+	}
+	return p.query.From
+}
+
+// skipTo marks the positions before next, in the direction of the query, as covered.
+func (p *pager) skipTo(next uint64) {
+	if p.query.NewestFirst {
+		p.query.To = min(p.query.To, max(next, p.query.From-1))
+	} else {
+		p.query.From = max(p.query.From, min(next, p.query.To+1))
+	}
+}
+
+// readCandidates covers one page of the positions that have the filter's most selective row.
+func (p *pager) readCandidates(ctx context.Context) error {
+	query := protocol.PositionQuery{From: p.query.From, To: p.query.To, NewestFirst: p.query.NewestFirst, Limit: maxPositionsPerRequest}
+	switch {
+	case p.query.Path != "":
+		query.Path = p.query.Path
+	case p.query.Agent != "":
+		query.Agent = p.query.Agent
+	default:
+		query.Prefix = p.query.Prefix
+	}
+	if p.work == 0 {
+		query.Limit = min(query.Limit, cmp.Or(p.query.Limit, query.Limit))
+	}
+	page, err := p.history.slots.ListPositions(ctx, query)
+	if err != nil {
+		return err
+	}
+	isComplete := len(page.Positions) == 0
+	if !isComplete {
+		isComplete, err = p.readBlocks(ctx, page.Positions)
+	}
+	if p.work += positionPageWork; isComplete {
+		p.skipTo(page.Next)
+	}
+	return err
+}
+
+// readBlocks adds the matches in the blocks of the candidate positions or, without any, of the whole range.
+func (p *pager) readBlocks(ctx context.Context, candidates []uint64) (isComplete bool, _ error) {
+	request := protocol.ReadBlocks{From: p.query.From, To: p.query.To, NewestFirst: p.query.NewestFirst, Positions: candidates}
+	if limit := p.query.Limit; p.query.Filter == (protocol.Filter{}) && limit != 0 && limit <= request.To-request.From {
+		if request.NewestFirst {
+			request.From = request.To + 1 - limit
+		} else {
+			request.To = request.From + limit - 1
+		}
+	}
+	reader := blockReader{history: p.history, remaining: request}
+	for !reader.remaining.IsEmpty() && !p.isDone() {
+		source, err := reader.readBlock(ctx)
+		if err == nil {
+			err = p.addMatches(ctx, source)
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	return reader.remaining.IsEmpty() && !p.isFull(), nil
+}
+
+func (p *pager) addMatches(ctx context.Context, source *block.Block) error {
+	if p.work += len(source.Records); p.query.NewestFirst {
+		p.skipTo(source.Through.Position)
+	} else {
+		p.skipTo(source.After.Position + 1)
+	}
+	for p.query.From <= p.query.To && source.Contains(p.getNext()) && !p.isFull() {
+		position := p.getNext()
+		record := source.GetRecord(position)
+		if p.work += len(record.Header.Operations) / 4; matchFilter(&p.query.Filter, record) {
+			published, err := p.history.expandChange(ctx, source, position)
+			if err != nil {
+				return err
+			}
+			p.changes = append(p.changes, published)
+			p.byteCount += len(record.EncodedHeader) + len(record.Agent) + 2*len(change.Hash{})
+		}
+		if p.query.NewestFirst {
+			p.query.To--
+		} else {
+			p.query.From++
+		}
+	}
+	return nil
+}

@@ -1,0 +1,71 @@
+package resolver
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+)
+
+const (
+	blockPageBytes = 1 << 20
+	// lagGracePeriod covers the usual lag behind the resolver from which the caller has learned a position.
+	lagGracePeriod = 20 * time.Millisecond
+)
+
+func (s *service) registerCalls() {
+	handleCall(s, protocol.ReadBlocksCall, (*instance).readBlocks)
+	handleCall(s, protocol.ReadResolverStateCall, (*instance).readState)
+	handleCall(s, protocol.ReadResolverStatisticsCall, (*instance).getStatistics)
+}
+
+func handleCall[Request, Response any](
+	s *service, call protocol.Call[Request, Response], handle func(*instance, context.Context, *Request) (*Response, error),
+) {
+	name := s.environment.Self.Name
+	transport.HandleCall(s.environment.Calls, call, auth.Node, func(ctx context.Context, request *Request) (*Response, error) {
+		current := s.instance.Load()
+		if current == nil || current.lifetime.Err() != nil {
+			return nil, apierror.New(apierror.Unavailable, "%s has not loaded a resolver's history", name)
+		}
+		response, err := handle(current, ctx, request)
+		if current.stopIfDamaged(err); err != nil && !errors.Is(err, apierror.Overloaded) {
+			return nil, apierror.New(apierror.Unavailable, "%s: %v", name, err)
+		}
+		return response, err
+	})
+}
+
+func (r *instance) readBlocks(ctx context.Context, request *protocol.ReadBlocks) (*protocol.Blocks, error) {
+	if r.feed.position.Get() < request.To {
+		err := transport.Suspend(ctx, func() {
+			ctx, cancel := context.WithTimeout(ctx, lagGracePeriod)
+			defer cancel()
+			_ = r.feed.position.Wait(ctx, request.To) // after a timeout, the store refuses what it lacks
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	blocks, err := r.store.ReadBlocks(request, blockPageBytes)
+	response := &protocol.Blocks{Blocks: make([][]byte, len(blocks))}
+	for index := range blocks {
+		response.Blocks[index] = blocks[index].Data
+	}
+	return response, err
+}
+
+func (r *instance) readState(_ context.Context, request *protocol.ReadResolverState) (*protocol.ResolverState, error) {
+	head, err := r.store.ReadHead(min(request.Position, r.store.GetLastBounds().Through.Position))
+	return &protocol.ResolverState{Head: head, IsDisputed: r.disagreement.Load() != nil}, err
+}
+
+func (r *instance) getStatistics(context.Context, *protocol.Empty) (*protocol.Statistics, error) {
+	summary := r.statistics.summarize(r.environment.Now())
+	summary.Position = r.feed.position.Get()
+	return &summary, nil
+}

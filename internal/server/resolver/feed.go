@@ -1,0 +1,118 @@
+package resolver
+
+import (
+	"fmt"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/wakeup"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/resolver/block"
+	"github.com/civet-labs/cutlog/internal/server/resolver/feedsource"
+	"github.com/civet-labs/cutlog/internal/server/resolver/store"
+)
+
+// During a long run of blocks, the feed is flushed after each flushBlockCount, about a millisecond of work.
+const flushBlockCount = 8
+
+// feedServer gives the feed's state machine its lock, its timer and its reads of the history.
+type feedServer struct {
+	owner *instance
+	// position is the end of the history.
+	position wakeup.Watermark
+	// readPermits bounds the processors that indexers which are behind can take. Each lane has its own, so outcomes wait for no catch-up.
+	readPermits [protocol.LaneCount]*semaphore.Weighted
+	// batches belongs to the caller of appendBlock.
+	batches feedsource.BatchBuilder
+
+	mutex          sync.Mutex
+	machine        *feedsource.Machine
+	flushTimer     *time.Timer
+	unflushedCount int
+}
+
+func newFeedServer(owner *instance) *feedServer {
+	f, head := &feedServer{owner: owner}, owner.store.GetLastBounds().Through
+	for lane := range f.readPermits {
+		f.readPermits[lane] = semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/4, 1)))
+	}
+	f.position.Advance(head.Position)
+	f.machine = feedsource.New(feedsource.Config{
+		Sender: owner.environment.Sender, Head: head, StartRead: func(read *feedsource.Read) { go f.runRead(read) },
+	})
+	return f
+}
+
+func (f *feedServer) appendBlock(resolved *block.Block) {
+	batch := f.batches.BuildBatch(resolved)
+	f.position.Advance(resolved.Through.Position)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.machine.Append(batch)
+	if f.unflushedCount++; f.unflushedCount >= flushBlockCount {
+		f.flushLocked()
+	}
+}
+
+func (f *feedServer) flushBatches() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.flushLocked()
+}
+
+func (f *feedServer) flushLocked() {
+	f.unflushedCount = 0
+	switch delay := f.machine.Flush(f.owner.environment.Now()); {
+	case delay == 0:
+	case f.flushTimer == nil:
+		f.flushTimer = time.AfterFunc(delay, f.flushBatches)
+	default:
+		f.flushTimer.Reset(delay)
+	}
+}
+
+func (f *feedServer) handleWatch(indexer cluster.NodeID, watch *protocol.WatchFeed) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.machine.HandleWatch(f.owner.environment.Now(), indexer, watch)
+}
+
+func (f *feedServer) markCaughtUp() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.machine.MarkCaughtUp()
+}
+
+func (f *feedServer) countStreams(lane int) int {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.machine.CountStreams(f.owner.environment.Now(), lane)
+}
+
+func (f *feedServer) runRead(read *feedsource.Read) {
+	if f.readPermits[read.Lane].Acquire(f.owner.lifetime, 1) != nil {
+		return
+	}
+	messages, err := f.readMessages(read)
+	f.readPermits[read.Lane].Release(1)
+	f.owner.stopIfDamaged(err)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.machine.FinishRead(read, messages)
+}
+
+func (f *feedServer) readMessages(read *feedsource.Read) ([]*protocol.Feed, error) {
+	blocks, err := f.owner.store.ReadBlocks(&protocol.ReadBlocks{From: read.After + 1, To: read.Through}, feedsource.ReadBytes)
+	if err != nil {
+		return nil, err
+	}
+	messages, err := read.BuildMessages(blocks)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", store.ErrDamaged, err)
+	}
+	return messages, nil
+}

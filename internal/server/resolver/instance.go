@@ -1,0 +1,200 @@
+package resolver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/platform/wakeup"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/node"
+	"github.com/civet-labs/cutlog/internal/server/resolver/block"
+	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
+	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
+	"github.com/civet-labs/cutlog/internal/server/resolver/store"
+)
+
+const (
+	// takeBatchBytes of headers are taken under one lock. Overload makes the other
+	// holders slow, and a small batch would starve the pipeline (journal/overload.md).
+	takeBatchBytes = 4 << 20
+	// The first resolver to request a cut makes the others resolve it. So after a long parse it
+	// waits as long again, within these bounds, for theirs to end (journal/isolation.md).
+	minPeerDelay, maxPeerDelay = 5 * time.Millisecond, 200 * time.Millisecond
+)
+
+// instance is one open history with everything that extends and serves it. A rebuild replaces it as a whole.
+type instance struct {
+	*service
+	// lifetime ends when the instance must stop, with the reason as its cause.
+	lifetime context.Context
+	stop     context.CancelCauseFunc
+	store    *store.Store
+	// pipeline belongs to runPipeline.
+	pipeline   *pipeline
+	feed       *feedServer
+	statistics statistics
+	// copyRequests takes a peer whose history runPipeline copies.
+	copyRequests chan peer
+	// copySource and disagreement are for GetHealth; nil if there is none.
+	copySource   atomic.Pointer[peer]
+	disagreement atomic.Pointer[string]
+	// preparePermits leaves processors for the save path while large headers are parsed.
+	preparePermits chan struct{}
+
+	machineMutex sync.Mutex
+	machine      *ordering.Machine
+	// isTickingSlowly means that runTicker must be woken when the machine becomes busy.
+	isTickingSlowly        bool
+	hasChanges, becameBusy chan struct{}
+}
+
+func newInstance(ctx context.Context, s *service, opened *store.Store, restored *pipeline) *instance {
+	r := &instance{
+		service: s, store: opened, pipeline: restored, copyRequests: make(chan peer, 1),
+		hasChanges: make(chan struct{}, 1), becameBusy: make(chan struct{}, 1),
+		preparePermits: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
+	}
+	r.lifetime, r.stop = context.WithCancelCause(ctx)
+	r.statistics.addBatch(s.environment.Now(), &batchCounts{}, restored.state.GetFileCount())
+	r.feed, r.machine = newFeedServer(r), r.newMachine()
+	return r
+}
+
+func (r *instance) newMachine() *ordering.Machine {
+	return ordering.New(ordering.Config{
+		Sender: r.environment.Sender, Views: r.environment.Views, Cursor: r.pipeline.makeCursor(r.store.GetLastBounds()),
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Prepare: r.prepareHeader,
+	})
+}
+
+// run returns the cause that ended the lifetime.
+func (r *instance) run() error {
+	var group sync.WaitGroup
+	group.Go(func() { r.stop(r.store.Run(r.lifetime)) })
+	group.Go(func() { node.RunPeriodically(r.lifetime, snapshotInterval, r.writeSnapshotIfDue) })
+	group.Go(r.monitorPeers)
+	group.Go(r.runPipeline)
+	group.Go(r.runTicker)
+	group.Wait()
+	return context.Cause(r.lifetime)
+}
+
+// stopIfDamaged starts a rebuild if err says that the history is damaged.
+func (r *instance) stopIfDamaged(err error) {
+	if errors.Is(err, store.ErrDamaged) {
+		r.stop(err)
+	}
+}
+
+// stepMachine calls step under the machine's mutex, and wakes whoever waits for its effects.
+func (r *instance) stepMachine(step func(now time.Duration)) {
+	r.machineMutex.Lock()
+	defer r.machineMutex.Unlock()
+	step(r.environment.Now())
+	if r.machine.HasChanges() {
+		wakeup.Notify(r.hasChanges)
+	}
+	if r.isTickingSlowly && r.machine.IsBusy() {
+		r.isTickingSlowly = false
+		wakeup.Notify(r.becameBusy)
+	}
+}
+
+// getStatus returns the machine's status with the history's position, which a copy advances without the machine.
+func (r *instance) getStatus() ordering.Status {
+	r.machineMutex.Lock()
+	status := r.machine.GetStatus(r.environment.Now())
+	r.machineMutex.Unlock()
+	status.Position = r.feed.position.Get()
+	status.LatestPosition = max(status.LatestPosition, status.Position)
+	return status
+}
+
+func (r *instance) runTicker() {
+	for timer := time.NewTimer(0); ; {
+		select {
+		case <-timer.C:
+			timer.Reset(r.tickMachine())
+		case <-r.becameBusy:
+			timer.Reset(ordering.BusyTickInterval)
+		case <-r.lifetime.Done():
+			return
+		}
+	}
+}
+
+func (r *instance) tickMachine() (interval time.Duration) {
+	var hasCaughtUp bool
+	r.stepMachine(func(now time.Duration) {
+		r.machine.Tick(now)
+		if err := r.machine.GetError(); err != nil {
+			r.stop(fmt.Errorf("%w: %w", store.ErrDamaged, err))
+		}
+		hasCaughtUp, interval = r.machine.GetStatus(now).HasCaughtUp, ordering.BusyTickInterval
+		if r.isTickingSlowly = !r.machine.IsBusy(); r.isTickingSlowly {
+			interval = ordering.IdleTickInterval
+		}
+	})
+	if hasCaughtUp {
+		r.feed.markCaughtUp()
+	}
+	return interval
+}
+
+// prepareHeader implements ordering.Config.Prepare.
+func (r *instance) prepareHeader(segment protocol.SegmentID, sequence uint64, header []byte) any {
+	parse := sync.OnceValue(func() *rule.Parsed { return parseLargeHeader(r.pipeline.state.GetSeed(), header, sequence) })
+	go func() {
+		r.preparePermits <- struct{}{}
+		startTime := time.Now()
+		parse()
+		<-r.preparePermits
+		if duration := time.Since(startTime); duration >= minPeerDelay {
+			time.Sleep(min(duration, maxPeerDelay))
+		}
+		r.stepMachine(func(now time.Duration) { r.machine.MarkPrepared(now, segment, sequence) })
+	}()
+	return parse
+}
+
+func (r *instance) runPipeline() {
+	var changes []ordering.Change
+	for r.store.WaitForCapacity(r.lifetime) == nil && r.lifetime.Err() == nil {
+		select {
+		case <-r.hasChanges:
+			r.stepMachine(func(now time.Duration) { changes = r.machine.TakeChanges(now, changes[:0], takeBatchBytes) })
+			r.publishChanges(changes)
+			clear(changes)
+		case source := <-r.copyRequests:
+			r.copyHistory(source)
+		case <-r.lifetime.Done():
+		}
+	}
+}
+
+// publishChanges sends the outcomes before a large change without waiting for that.
+func (r *instance) publishChanges(changes []ordering.Change) {
+	for len(changes) > 0 {
+		count := 1
+		for count < len(changes) && changes[count].Prepared == nil {
+			count++
+		}
+		r.pipeline.resolveChanges(changes[:count], r.publishBlock)
+		r.feed.flushBatches()
+		changes = changes[count:]
+	}
+}
+
+func (r *instance) publishBlock(resolved *block.Block) {
+	r.store.Append(resolved.Encode())
+	r.feed.appendBlock(resolved)
+	counts := countOutcomes(resolved)
+	r.metrics.addBatch(&counts)
+	r.statistics.addBatch(r.environment.Now(), &counts, int(r.pipeline.fileCount.Load()))
+}

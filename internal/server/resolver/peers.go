@@ -1,0 +1,145 @@
+package resolver
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/server/node"
+	"github.com/civet-labs/cutlog/internal/server/resolver/block"
+)
+
+const (
+	peerInterval = time.Second
+	peerTimeout  = 2 * time.Second
+	// minCopyLag is the lag behind a peer from which its history is a better source than the log servers, which also serve saves.
+	minCopyLag = 500_000
+	// copyPageTimeout allows for a block of 16 MiB on a slow network.
+	copyPageTimeout = 10 * time.Second
+)
+
+// peer is another resolver, with its last response.
+type peer struct {
+	cluster.Node
+	state protocol.ResolverState
+}
+
+// queryPeers asks all peers at once for their state at position, and returns those that respond.
+func (r *instance) queryPeers(peers []peer, position uint64) []peer {
+	ctx, cancel := context.WithTimeout(r.lifetime, peerTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	responsive, request := make([]peer, len(peers)), &protocol.ReadResolverState{Position: position}
+	for index, queried := range peers {
+		group.Go(func() {
+			if state, err := transport.CallNode(ctx, r.environment.Dialer, queried.ID, protocol.ReadResolverStateCall, request); err == nil {
+				responsive[index] = peer{queried.Node, *state}
+			}
+		})
+	}
+	group.Wait()
+	return slices.DeleteFunc(responsive, func(queried peer) bool { return queried.ID == 0 })
+}
+
+func (r *instance) monitorPeers() {
+	// stalledPosition is the resolver's position in the previous round, if a peer was ahead of it then.
+	stalledPosition := uint64(math.MaxUint64)
+	node.RunPeriodically(r.lifetime, peerInterval, func() {
+		view := r.environment.Views.Get()
+		var peers []peer
+		for _, id := range view.ListResolvers() {
+			if member, _ := view.FindNode(id); id != r.environment.Self.ID {
+				peers = append(peers, peer{Node: member})
+			}
+		}
+		resolverCount := len(peers) + 1
+		peers = r.queryPeers(peers, math.MaxUint64)
+		r.compareHistories(peers, resolverCount)
+
+		// A copy of a disputed history would give it a second vote that proves little.
+		position := r.feed.position.Get()
+		peers = slices.DeleteFunc(peers, func(other peer) bool { return other.state.Position <= position || other.state.IsDisputed })
+		if len(peers) == 0 || r.disagreement.Load() != nil {
+			stalledPosition = math.MaxUint64
+			return
+		}
+		source := peers[rand.IntN(len(peers))]
+		if (position == stalledPosition || source.state.Position >= position+minCopyLag) && len(r.copyRequests) == 0 {
+			r.copyRequests <- source
+		}
+		stalledPosition = position
+	})
+}
+
+// compareHistories compares the hashes at a position that all current peers have.
+func (r *instance) compareHistories(peers []peer, resolverCount int) {
+	position := r.feed.position.Get()
+	peers = slices.DeleteFunc(slices.Clone(peers), func(other peer) bool { return other.state.Position+minCopyLag < position })
+	for _, other := range peers {
+		position = min(position, other.state.Position)
+	}
+	own, err := r.store.ReadHead(position)
+	if r.stopIfDamaged(err); err != nil {
+		return
+	}
+	var names []string
+	voteCounts := map[change.Head]int{}
+	for _, other := range r.queryPeers(peers, position) {
+		if other.state.Head == own || other.state.Position != position {
+			continue
+		}
+		names = append(names, other.Name)
+		if voteCounts[other.state.Head]++; voteCounts[other.state.Head] > resolverCount/2 {
+			r.stop(fmt.Errorf("%w at position %d", errDiverged, position))
+		}
+	}
+	if len(names) == 0 {
+		r.disagreement.Store(nil)
+	} else {
+		r.disagreement.Store(new(fmt.Sprintf("its history differs from that of %s, and no majority of the resolvers outvotes it; "+
+			"add or start another resolver, which decides by rebuilding from the logs", strings.Join(names, ", "))))
+	}
+}
+
+// copyHistory takes the changes from a peer's blocks in place of the cuts and the log servers. It
+// resolves them itself, so a copy needs no second store, can stop anywhere, and verifies the peer's hashes.
+func (r *instance) copyHistory(source peer) {
+	position, logger := r.feed.position.Get(), r.environment.Logger
+	if position >= source.state.Position {
+		return
+	}
+	logger.Info("copying a peer's history", "peer", source.Name, "position", position, "peer_position", source.state.Position)
+	r.copySource.Store(&source)
+	defer r.copySource.Store(nil)
+	readBlocks := func(ctx context.Context, request *protocol.ReadBlocks) ([]block.Encoded, error) {
+		if err := r.store.WaitForCapacity(ctx); err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithTimeout(ctx, copyPageTimeout)
+		defer cancel()
+		response, err := transport.CallNode(ctx, r.environment.Dialer, source.ID, protocol.ReadBlocksCall, request)
+		if err != nil {
+			return nil, err
+		}
+		return block.DecodeResponse(response)
+	}
+	if err := r.pipeline.replayHistory(r.lifetime, source.state.Position, readBlocks, r.publishBlock); err != nil && r.lifetime.Err() == nil {
+		logger.Warn("cannot copy a peer's history", "peer", source.Name, "error", err)
+	}
+	if r.feed.flushBatches(); r.feed.position.Get() > position {
+		machine := r.newMachine()
+		r.stepMachine(func(now time.Duration) {
+			r.machine = machine
+			machine.Tick(now)
+		})
+	}
+}

@@ -1,0 +1,79 @@
+package rule_test
+
+import (
+	"bytes"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
+	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
+	"github.com/civet-labs/cutlog/internal/testutil/resolvertest"
+)
+
+func readParts(parts [][]byte) (*rule.Resolver, error) {
+	return rule.ReadSnapshot(func() (part []byte, _ error) {
+		if len(parts) == 0 {
+			return nil, io.EOF
+		}
+		part, parts = parts[0], parts[1:]
+		return part, nil
+	})
+}
+
+func writeParts(t testing.TB, state *rule.Resolver, afterPart func()) (parts [][]byte) {
+	_, err := state.WriteSnapshot(new(sync.Mutex), func(part []byte) error {
+		parts = append(parts, bytes.Clone(part))
+		afterPart()
+		return nil
+	})
+	require.NoError(t, err)
+	return parts
+}
+
+func resolveChange(state *rule.Resolver, next ordering.Change) *rule.Result {
+	parsed := rule.Parsed{Seed: state.GetSeed()}
+	parsed.Parse(next.Header, next.Sequence)
+	return state.Resolve(next.Log, next.Agent, next.Sequence, &parsed)
+}
+
+func TestSnapshotIsExactAlthoughChangesAreResolvedMeanwhile(t *testing.T) {
+	for seed := range uint64(5) {
+		random, model, state := rand.New(rand.NewPCG(seed, 0)), resolvertest.NewModel(), rule.New(rule.Seed{seed, 1})
+		var changes []ordering.Change
+		restored, err := readParts(writeParts(t, state, func() {
+			changes = append(changes, model.GenerateChange(random))
+			resolveChange(state, changes[len(changes)-1])
+		}))
+		require.NoError(t, err)
+		position := restored.GetHead().Position
+		require.Equal(t, uint64(512), position)
+		for _, next := range changes[position:] {
+			require.Equal(t, model.GetHead(next.Position), resolveChange(restored, next).Head)
+			require.Equal(t, len(model.Trees[next.Position]), restored.GetFileCount())
+		}
+	}
+}
+
+func TestSnapshotWithAMissingFileIsRefused(t *testing.T) {
+	state := rule.New(rule.Seed{})
+	resolveOperations(state, makePut("file", 0, 0))
+	parts := writeParts(t, state, func() {})
+	clear(parts[:len(parts)-1])
+	_, err := readParts(parts)
+	require.ErrorContains(t, err, "tree digest")
+}
+
+func FuzzReadSnapshot(f *testing.F) {
+	parts := writeParts(f, rule.New(rule.Seed{}), func() {})
+	f.Add(make([]byte, rule.SnapshotBytesPerFile), parts[len(parts)-1])
+	f.Fuzz(func(t *testing.T, files, summary []byte) {
+		parts[0], parts[len(parts)-1] = files, summary
+		if restored, err := readParts(parts); err == nil {
+			require.LessOrEqual(t, restored.GetFileCount(), len(files)/rule.SnapshotBytesPerFile)
+		}
+	})
+}

@@ -1,0 +1,121 @@
+// Package resolver is the resolver role. It puts the changes in the order of the cuts, applies the conflict rule,
+// appends the result to its history, and sends that to the indexers. It serves no client.
+package resolver
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/node"
+	"github.com/civet-labs/cutlog/internal/server/resolver/store"
+)
+
+const directoryName = "resolver"
+
+var errDiverged = errors.New("the history differs from that of a majority of the resolvers")
+
+type service struct {
+	environment *node.Environment
+	options     store.Options
+	metrics     metrics
+	// instance is nil while the state is being loaded or discarded, and while the node is no resolver.
+	instance atomic.Pointer[instance]
+}
+
+// Start starts the role on a resolver node or inside an indexer. It is idle while the view does not list the node as a resolver.
+func Start(environment *node.Environment) (node.Service, error) {
+	s := &service{environment: environment}
+	s.options = store.Options{FS: environment.FS, Directory: filepath.Join(environment.DataDirectory, directoryName)}
+	s.registerMetrics()
+	s.registerCalls()
+	return s, nil
+}
+
+func (s *service) isListed(view *cluster.View) bool {
+	return slices.Contains(view.ListResolvers(), s.environment.Self.ID)
+}
+
+// HandleMessages implements transport.Handler.
+func (s *service) HandleMessages(from protocol.Address, messages []protocol.Message) {
+	current := s.instance.Load()
+	if current == nil || from.GetNode() == 0 {
+		return
+	}
+	needsStep := false
+	for _, message := range messages {
+		switch message := message.(type) {
+		case *protocol.WatchFeed:
+			current.feed.handleWatch(from.GetNode(), message)
+		case *protocol.ReportTails, *protocol.ReportDurable, *protocol.Headers, *protocol.Cuts:
+			needsStep = true
+		}
+	}
+	if needsStep {
+		current.stepMachine(func(now time.Duration) { current.machine.StepBatch(now, from, messages) })
+	}
+}
+
+// HandleDisconnect implements transport.Handler. Streams end with their leases.
+func (*service) HandleDisconnect(protocol.Address) {}
+
+// Run implements node.Service.
+func (s *service) Run(ctx context.Context) error {
+	for ctx.Err() == nil {
+		view, replaced := s.environment.Views.Watch()
+		if s.isListed(view) {
+			if err := s.runWhileListed(ctx); err != nil {
+				return err
+			}
+			continue
+		}
+		select {
+		case <-replaced:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (s *service) runWhileListed(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go s.environment.Views.Follow(ctx, func(view *cluster.View) {
+		if !s.isListed(view) {
+			cancel()
+		}
+	})
+	err := s.runInstance(ctx)
+	switch {
+	case errors.Is(err, store.ErrDamaged) || errors.Is(err, errDiverged):
+		s.environment.Logger.Error("discarding the resolver's history to rebuild it", "cause", err)
+		s.metrics.rebuildCount.Inc()
+		return store.Discard(s.options)
+	case errors.Is(err, ctx.Err()):
+		return nil
+	}
+	return err
+}
+
+func (s *service) runInstance(ctx context.Context) error {
+	startTime := time.Now()
+	opened, err := store.Open(s.options)
+	if err != nil {
+		return err
+	}
+	restored, err := restorePipeline(ctx, opened, s.environment.Logger)
+	if err != nil {
+		return err
+	}
+	s.environment.Logger.Info("loaded the resolver's state",
+		"position", restored.state.GetHead().Position, "file_count", restored.state.GetFileCount(), "duration", time.Since(startTime))
+	current := newInstance(ctx, s, opened, restored)
+	s.instance.Store(current)
+	defer s.instance.Store(nil)
+	return current.run()
+}

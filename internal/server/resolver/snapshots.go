@@ -1,0 +1,65 @@
+package resolver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/platform/disk"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/resolver/block"
+	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
+	"github.com/civet-labs/cutlog/internal/server/resolver/store"
+)
+
+const (
+	// At each snapshotInterval, a snapshot is written if the headers since the last one have its size, and minReplayBytes.
+	// So snapshots write less than the history does, and the time of a restart does not grow with the history.
+	snapshotInterval = 15 * time.Second
+	minReplayBytes   = 16 << 20
+	replayPageBytes  = 4 << 20
+)
+
+// restorePipeline loads the snapshot and replays the history after it.
+func restorePipeline(ctx context.Context, source *store.Store, logger *slog.Logger) (*pipeline, error) {
+	state, err := source.ReadSnapshot(ctx)
+	if errors.Is(err, store.ErrDamaged) {
+		logger.Error("replaying the whole history instead of the snapshot", "cause", err)
+	} else if err != nil {
+		return nil, err
+	}
+	if state == nil {
+		state = rule.New(rule.Seed{rand.Uint64(), rand.Uint64()}) // the global generator is ChaCha8, seeded by the system
+	}
+	restored := &pipeline{state: state}
+	readBlocks := func(_ context.Context, request *protocol.ReadBlocks) ([]block.Encoded, error) {
+		return source.ReadBlocks(request, replayPageBytes)
+	}
+	err = restored.replayHistory(ctx, source.GetLastBounds().Through.Position, readBlocks, func(*block.Block) {})
+	if errors.Is(err, codec.ErrMalformed) {
+		err = fmt.Errorf("%w: %w", store.ErrDamaged, err)
+	}
+	return restored, err
+}
+
+// writeSnapshotIfDue only logs a failure, which costs time at the next restart and nothing else.
+func (r *instance) writeSnapshotIfDue() {
+	snapshotBytes := uint64(r.statistics.getFileCount()) * rule.SnapshotBytesPerFile
+	replayBytes := r.pipeline.replayBytes.Load()
+	if replayBytes < max(snapshotBytes, minReplayBytes) {
+		return
+	}
+	// The last of the disk is better spent on the history.
+	if usage, err := r.options.FS.GetDiskUsage(r.options.Directory); err == nil && usage.AvailBytes < 2*snapshotBytes+disk.MinWorkingBytes {
+		return
+	}
+	if err := r.store.WriteSnapshot(r.lifetime, r.pipeline.state, &r.pipeline.stateMutex); err == nil {
+		r.pipeline.replayBytes.Add(-replayBytes)
+	} else if r.lifetime.Err() == nil {
+		r.environment.Logger.Warn("cannot write the resolver's snapshot", "error", err)
+	}
+}

@@ -1,0 +1,180 @@
+package resolvertest
+
+import (
+	"context"
+	"iter"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/resolver/block"
+	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
+	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
+)
+
+// History is a model with the blocks that a resolver makes of it. It stands in for an
+// indexer's resolvers, from the blocks, and for its slots, from the model. Queries may run concurrently, but not with additions.
+type History struct {
+	*Model
+	Changes []ordering.Change
+	Blocks  []*block.Block
+	Encoded []block.Encoded
+	// While AreSlotsDown, queries on the slots wait for their context.
+	AreSlotsDown                              atomic.Bool
+	BlockCallCount, BlockCount, SlotCallCount atomic.Int64
+
+	state *rule.Resolver
+}
+
+// NewHistory returns an empty history.
+func NewHistory() *History { return &History{Model: NewModel(), state: rule.New(rule.Seed{})} }
+
+// GenerateBlocks adds random blocks of up to 20 changes.
+func (h *History) GenerateBlocks(random *rand.Rand, blockCount int) {
+	for range blockCount {
+		for range 1 + random.IntN(20) {
+			h.Changes = append(h.Changes, h.GenerateChange(random))
+		}
+		h.sealBlock()
+	}
+}
+
+// AddBlock adds a block of one change.
+func (h *History) AddBlock(log protocol.LogID, operations ...change.Operation) {
+	header := codec.Append(nil, &change.Header{Operations: operations})
+	added := h.Apply(FormatAgent(log), 1, 1, header)
+	h.Changes = append(h.Changes, ordering.Change{Log: log, Shard: 1, Segment: 1, Agent: added.Agent, Sequence: added.Sequence, Header: header})
+	h.sealBlock()
+}
+
+// sealBlock defers every winner that is a deletion, as a resolver does that has just restarted.
+func (h *History) sealBlock() {
+	sealed := &block.Block{Bounds: block.Bounds{After: h.state.GetHead()}}
+	for _, next := range h.Changes[sealed.After.Position:] {
+		var parsed rule.Parsed
+		var record block.Record
+		parsed.Parse(next.Header, next.Sequence)
+		record.ResolveChange(h.state, &next, &parsed)
+		for index, conflict := range record.Conflicts {
+			_, exists := h.Trees[h.state.GetHead().Position][parsed.Header.Operations[conflict.Operation].Path]
+			if conflict.Reason == change.VersionMismatch && !exists {
+				record.Conflicts[index] = block.Conflict{Conflict: rule.Conflict{Operation: conflict.Operation, Reason: conflict.Reason, Deferred: true}}
+			}
+		}
+		sealed.Records = append(sealed.Records, record)
+	}
+	sealed.Through = h.state.GetHead()
+	h.Blocks, h.Encoded = append(h.Blocks, sealed), append(h.Encoded, sealed.Encode())
+}
+
+// ReadBlocks returns up to five blocks.
+func (h *History) ReadBlocks(_ context.Context, request *protocol.ReadBlocks) (*protocol.Blocks, error) {
+	response := new(protocol.Blocks)
+	for remaining := *request; !remaining.IsEmpty() && len(response.Blocks) < 5; {
+		position := remaining.GetFirstPosition()
+		next := h.Encoded[sort.Search(len(h.Encoded), func(index int) bool { return h.Encoded[index].Through.Position >= position })]
+		response.Blocks = append(response.Blocks, next.Data)
+		remaining.SkipRange(next.After.Position+1, next.Through.Position)
+	}
+	h.BlockCallCount.Add(1)
+	h.BlockCount.Add(int64(len(response.Blocks)))
+	return response, nil
+}
+
+// GetStatistics returns only the position.
+func (h *History) GetStatistics(context.Context) (*protocol.Statistics, error) {
+	return &protocol.Statistics{Position: uint64(len(h.Changes))}, nil
+}
+
+func (h *History) callSlots(ctx context.Context) error {
+	if h.SlotCallCount.Add(1); h.AreSlotsDown.Load() {
+		<-ctx.Done()
+	}
+	return ctx.Err()
+}
+
+// MatchesFilter reports whether filter selects the change at position.
+func (h *History) MatchesFilter(filter protocol.Filter, position uint64) bool {
+	published := &h.History[position-1]
+	hasOperation := func(matches func(string) bool) bool {
+		return slices.ContainsFunc(published.Operations, func(operation change.Operation) bool { return matches(operation.Path) })
+	}
+	return (filter.Agent == "" || filter.Agent == published.Agent) &&
+		(filter.Path == "" || hasOperation(func(path string) bool { return path == filter.Path })) &&
+		(filter.Prefix == "" || hasOperation(func(path string) bool { return change.HasPrefix(path, filter.Prefix) }))
+}
+
+// ListPositions returns up to 40 positions, and ends a page early at position 700.
+func (h *History) ListPositions(ctx context.Context, query protocol.PositionQuery) (*protocol.PositionPage, error) {
+	page, step := &protocol.PositionPage{Next: query.From}, uint64(1)
+	if query.NewestFirst {
+		page.Next, step = query.To, -step
+	}
+	for query.From <= page.Next && page.Next <= query.To && uint64(len(page.Positions)) < min(query.Limit, 40) {
+		isMatch := h.MatchesFilter(protocol.Filter{Agent: query.Agent, Path: query.Path, Prefix: query.Prefix}, page.Next)
+		if query.OnlyDeletions {
+			isMatch = h.Trees[page.Next-1][query.Path].Version != 0 && h.Trees[page.Next][query.Path].Version == 0
+		}
+		if isMatch {
+			page.Positions = append(page.Positions, page.Next)
+		}
+		if page.Next += step; page.Next == 700 {
+			break
+		}
+	}
+	return page, h.callSlots(ctx)
+}
+
+// ListReceipts returns the receipts that each cursor selects.
+func (h *History) ListReceipts(ctx context.Context, position uint64, cursors []protocol.ReceiptCursor) ([][]protocol.StoredReceipt, error) {
+	runs := make([][]protocol.StoredReceipt, len(cursors))
+	for index, cursor := range cursors {
+		for _, published := range h.History[:position] {
+			if published.Agent == cursor.Agent && published.Sequence >= cursor.Next && len(runs[index]) < int(cursor.Limit) {
+				runs[index] = append(runs[index], protocol.StoredReceipt{Position: published.Position, Status: published.Status})
+			}
+		}
+	}
+	return runs, h.callSlots(ctx)
+}
+
+// ListFiles yields the files below prefix in byte order.
+func (h *History) ListFiles(ctx context.Context, position uint64, prefix string) iter.Seq2[change.Entry, error] {
+	return func(yield func(change.Entry, error) bool) {
+		if err := h.callSlots(ctx); err != nil {
+			yield(change.Entry{}, err)
+			return
+		}
+		for _, path := range slices.Sorted(maps.Keys(h.Trees[position])) {
+			if change.HasPrefix(path, prefix) && !yield(h.Trees[position][path], nil) {
+				return
+			}
+		}
+	}
+}
+
+// ResolvePosition takes the end of the history for the head.
+func (h *History) ResolvePosition(_ context.Context, selector protocol.PositionSelector) (uint64, error) {
+	switch head := uint64(len(h.Changes)); {
+	case selector.Mode != protocol.AtPosition:
+		return head, nil
+	case selector.Position > head:
+		return 0, apierror.New(apierror.PositionNotPublished, "position %d is not published; the head is %d", selector.Position, head)
+	}
+	return selector.Position, nil
+}
+
+// IsLagging returns false.
+func (*History) IsLagging() bool { return false }
+
+// SenderFunc adapts a function to protocol.Sender.
+type SenderFunc func(protocol.Address, protocol.Message) bool
+
+// Send implements protocol.Sender.
+func (f SenderFunc) Send(to protocol.Address, message protocol.Message) bool { return f(to, message) }
