@@ -1,21 +1,31 @@
 package resolver
 
 import (
+	"context"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/platform/cputime"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/node"
 	"github.com/civet-labs/cutlog/internal/server/resolver/block"
 	"github.com/civet-labs/cutlog/internal/server/resolver/feedsource"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
 	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
+	"github.com/civet-labs/cutlog/internal/server/resolver/store"
+	"github.com/civet-labs/cutlog/internal/testutil/resolvertest"
 )
 
 // editGenerator makes single edits that all apply.
@@ -34,12 +44,17 @@ func (g *editGenerator) generateEdit(file int) ordering.Change {
 	return ordering.Change{Log: protocol.LogID(log), Agent: "agent-0000", Sequence: g.sequences[log], Header: codec.Append(nil, &header)}
 }
 
-// BenchmarkPipeline times a change from its header to its block and its rows, among 2 million files.
-func BenchmarkPipeline(b *testing.B) {
+func createFiles() (*editGenerator, *pipeline) {
 	generator, p := &editGenerator{random: rand.New(rand.NewPCG(0, 0))}, &pipeline{state: rule.New(rule.Seed{1, 2})}
 	for file := range generator.versions {
 		p.resolveChanges([]ordering.Change{generator.generateEdit(file)}, func(*block.Block) {})
 	}
+	return generator, p
+}
+
+// BenchmarkPipeline times a change from its header to its block and its rows, among 2 million files.
+func BenchmarkPipeline(b *testing.B) {
+	generator, p := createFiles()
 	for _, changesPerCut := range []int{20, 1000, 20_000} {
 		b.Run(fmt.Sprint(changesPerCut, " changes per cut"), func(b *testing.B) {
 			changes := make([]ordering.Change, b.N)
@@ -60,4 +75,95 @@ func BenchmarkPipeline(b *testing.B) {
 			require.True(b, p.state.GetLog(changes[b.N-1].Log).Applied)
 		})
 	}
+}
+
+// encodeCut returns the report and the cut that bring count edits to a resolver.
+func (g *editGenerator) encodeCut(number uint64, count int) (encodedReport, encodedCut []byte) {
+	report, cut := new(protocol.ReportDurable), protocol.Cut{Number: number, FirstPosition: g.position + 1}
+	for range count {
+		edit := g.generateEdit(g.random.IntN(len(g.versions)))
+		segment := protocol.SegmentID(edit.Log + 1)
+		report.Segments = append(report.Segments, protocol.SegmentReport{
+			Segment: segment, Log: edit.Log, Shard: 1, First: 1, Durable: edit.Sequence, HeadersFirst: edit.Sequence, Headers: [][]byte{edit.Header},
+		})
+		cut.Entries = append(cut.Entries, protocol.CutEntry{Segment: segment, Log: edit.Log, Shard: 1, First: edit.Sequence, Count: 1})
+	}
+	cuts := &protocol.Cuts{Leader: 1, Term: 1, LastNumber: number, LastPosition: g.position, Cuts: []protocol.Cut{cut}}
+	return protocol.AppendMessage(nil, report), protocol.AppendMessage(nil, cuts)
+}
+
+// startInstance runs a resolver on a real disk. Its messages are encoded and then dropped.
+func startInstance(b *testing.B, restored *pipeline, handleFeed func(*protocol.Feed)) *instance {
+	ctx, cancel := context.WithCancel(context.Background())
+	outgoing, startTime := make(chan protocol.Message, 1<<16), time.Now()
+	go func() {
+		for buffer := []byte(nil); ctx.Err() == nil; {
+			buffer = protocol.AppendMessage(buffer[:0], <-outgoing)
+		}
+	}()
+	s := &service{getTime: func() time.Duration { return time.Since(startTime) }, environment: &node.Environment{
+		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+		Views: cluster.NewViewHolder(&cluster.View{Nodes: []cluster.Node{{ID: 1, Role: cluster.Sequencer}}}),
+		Sender: resolvertest.SenderFunc(func(_ protocol.Address, message protocol.Message) bool {
+			if feed, isFeed := message.(*protocol.Feed); isFeed {
+				handleFeed(feed)
+			}
+			outgoing <- message
+			return true
+		}),
+	}}
+	s.options = store.Options{FS: vfs.Default, Directory: b.TempDir()}
+	s.registerMetrics()
+	opened, err := store.Open(s.options)
+	require.NoError(b, err)
+	opened.Append(block.Encoded{Bounds: block.Bounds{Through: restored.state.GetHead()}})
+	current, result := newInstance(ctx, s, opened, restored), make(chan error)
+	s.instance.Store(current)
+	go func() { result <- current.run() }()
+	b.Cleanup(func() {
+		cancel()
+		require.ErrorIs(b, <-result, context.Canceled)
+	})
+	return current
+}
+
+// BenchmarkRole times everything but the network: decoding, ordering, the pipeline, the disk, snapshots and the feed to eight indexers.
+func BenchmarkRole(b *testing.B) {
+	const changesPerCut, cutsInFlight, indexerCount = 2000, 32, 8
+	generator, restored := createFiles()
+	firstPosition := generator.position
+	reports, cuts := make([][]byte, 1+b.N/changesPerCut), make([][]byte, 1+b.N/changesPerCut)
+	for index := range cuts {
+		reports[index], cuts[index] = generator.encodeCut(uint64(index+1), changesPerCut)
+	}
+	var sentPositions [indexerCount]atomic.Uint64
+	current := startInstance(b, restored, func(feed *protocol.Feed) { sentPositions[feed.Stream-1].Store(feed.Through.Position) })
+	reported := make(chan int, 2)
+	deliverMessage := func(data []byte) {
+		message, _ := protocol.DecodeMessage(data) // it was encoded above
+		current.HandleMessages(1, []protocol.Message{message})
+	}
+	go node.RunPeriodically(current.lifetime, 10*time.Millisecond, func() {
+		for indexer := range indexerCount {
+			stream := protocol.FeedStream{ID: uint64(indexer + 1), After: max(sentPositions[indexer].Load(), firstPosition)}
+			stream.Slots = cluster.SlotSet{0xff << (8 * indexer), 0xff << (8 * indexer)}
+			current.feed.handleWatch(cluster.NodeID(10+indexer), &protocol.WatchFeed{Streams: [protocol.LaneCount]protocol.FeedStream{stream}})
+		}
+	})
+	startTime := cputime.GetProcessTime()
+	b.ResetTimer()
+	go func() {
+		for index := range reported {
+			deliverMessage(cuts[index])
+		}
+	}()
+	for index := range reports {
+		require.NoError(b, current.feed.position.Wait(current.lifetime, firstPosition+uint64(max(index-cutsInFlight, 0)*changesPerCut)))
+		deliverMessage(reports[index])
+		reported <- index
+	}
+	close(reported)
+	require.NoError(b, current.feed.position.Wait(current.lifetime, generator.position))
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "changes/s")
+	b.ReportMetric(float64(cputime.GetProcessTime()-startTime)/float64(b.N), "cpu-ns/op")
 }

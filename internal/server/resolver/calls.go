@@ -65,7 +65,7 @@ func (r *instance) readState(_ context.Context, request *protocol.ReadResolverSt
 }
 
 func (r *instance) getStatistics(context.Context, *protocol.Empty) (*protocol.Statistics, error) {
-	summary := r.statistics.summarize(r.environment.Now())
+	summary := r.statistics.summarize(r.getTime())
 	summary.Position = r.feed.position.Get()
 	return &summary, nil
 }

@@ -66,7 +66,7 @@ func (f *feedServer) flushBatches() {
 
 func (f *feedServer) flushLocked() {
 	f.unflushedCount = 0
-	switch delay := f.machine.Flush(f.owner.environment.Now()); {
+	switch delay := f.machine.Flush(f.owner.getTime()); {
 	case delay == 0:
 	case f.flushTimer == nil:
 		f.flushTimer = time.AfterFunc(delay, f.flushBatches)
@@ -78,7 +78,7 @@ func (f *feedServer) flushLocked() {
 func (f *feedServer) handleWatch(indexer cluster.NodeID, watch *protocol.WatchFeed) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.machine.HandleWatch(f.owner.environment.Now(), indexer, watch)
+	f.machine.HandleWatch(f.owner.getTime(), indexer, watch)
 }
 
 func (f *feedServer) markCaughtUp() {
@@ -90,7 +90,7 @@ func (f *feedServer) markCaughtUp() {
 func (f *feedServer) countStreams(lane int) int {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.machine.CountStreams(f.owner.environment.Now(), lane)
+	return f.machine.CountStreams(f.owner.getTime(), lane)
 }
 
 func (f *feedServer) runRead(read *feedsource.Read) {

@@ -61,7 +61,7 @@ func newInstance(ctx context.Context, s *service, opened *store.Store, restored 
 		preparePermits: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
 	}
 	r.lifetime, r.stop = context.WithCancelCause(ctx)
-	r.statistics.addBatch(s.environment.Now(), &batchCounts{}, restored.state.GetFileCount())
+	r.statistics.addBatch(s.getTime(), &batchCounts{}, restored.state.GetFileCount())
 	r.feed, r.machine = newFeedServer(r), r.newMachine()
 	return r
 }
@@ -96,7 +96,7 @@ func (r *instance) stopIfDamaged(err error) {
 func (r *instance) stepMachine(step func(now time.Duration)) {
 	r.machineMutex.Lock()
 	defer r.machineMutex.Unlock()
-	step(r.environment.Now())
+	step(r.getTime())
 	if r.machine.HasChanges() {
 		wakeup.Notify(r.hasChanges)
 	}
@@ -109,7 +109,7 @@ func (r *instance) stepMachine(step func(now time.Duration)) {
 // getStatus returns the machine's status with the history's position, which a copy advances without the machine.
 func (r *instance) getStatus() ordering.Status {
 	r.machineMutex.Lock()
-	status := r.machine.GetStatus(r.environment.Now())
+	status := r.machine.GetStatus(r.getTime())
 	r.machineMutex.Unlock()
 	status.Position = r.feed.position.Get()
 	status.LatestPosition = max(status.LatestPosition, status.Position)
@@ -196,5 +196,5 @@ func (r *instance) publishBlock(resolved *block.Block) {
 	r.feed.appendBlock(resolved)
 	counts := countOutcomes(resolved)
 	r.metrics.addBatch(&counts)
-	r.statistics.addBatch(r.environment.Now(), &counts, int(r.pipeline.fileCount.Load()))
+	r.statistics.addBatch(r.getTime(), &counts, int(r.pipeline.fileCount.Load()))
 }

@@ -24,13 +24,14 @@ type service struct {
 	environment *node.Environment
 	options     store.Options
 	metrics     metrics
+	getTime     func() time.Duration
 	// instance is nil while the state is being loaded or discarded, and while the node is no resolver.
 	instance atomic.Pointer[instance]
 }
 
 // Start starts the role on a resolver node or inside an indexer. It is idle while the view does not list the node as a resolver.
 func Start(environment *node.Environment) (node.Service, error) {
-	s := &service{environment: environment}
+	s := &service{environment: environment, getTime: environment.Now}
 	s.options = store.Options{FS: environment.FS, Directory: filepath.Join(environment.DataDirectory, directoryName)}
 	s.registerMetrics()
 	s.registerCalls()

@@ -2,6 +2,7 @@ package rule_test
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"sync"
@@ -74,6 +75,26 @@ func FuzzReadSnapshot(f *testing.F) {
 		parts[0], parts[len(parts)-1] = files, summary
 		if restored, err := readParts(parts); err == nil {
 			require.LessOrEqual(t, restored.GetFileCount(), len(files)/rule.SnapshotBytesPerFile)
+		}
+	})
+}
+
+func BenchmarkSnapshotOfTwoMillionFiles(b *testing.B) {
+	state := rule.New(rule.Seed{})
+	for file := range 2_000_000 {
+		resolveOperations(state, makePut(fmt.Sprintf("project%d/package%d/internal/source_file_%d.go", file/50_000, file/50, file%50), 0, 0))
+	}
+	b.Run("write", func(b *testing.B) {
+		for b.Loop() {
+			_, err := state.WriteSnapshot(new(sync.Mutex), func([]byte) error { return nil })
+			require.NoError(b, err)
+		}
+	})
+	parts := writeParts(b, state, func() {})
+	b.Run("read", func(b *testing.B) {
+		for b.Loop() {
+			_, err := readParts(parts)
+			require.NoError(b, err)
 		}
 	})
 }
