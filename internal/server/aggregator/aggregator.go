@@ -16,7 +16,7 @@ const (
 	generationLength = 10 * time.Second
 	// minRepeatInterval is a little under the 100 ms between a log server's repeats. It merges the repeats of a shard's three members.
 	minRepeatInterval = 80 * time.Millisecond
-	// maxPendingHeaderBytes bounds one report. Indexers fetch what it omits.
+	// maxPendingHeaderBytes bounds one report. Resolvers fetch what it omits.
 	maxPendingHeaderBytes = 32 << 20
 )
 
@@ -133,7 +133,7 @@ func (s *segment) getQuorumTail() uint64 {
 	return max(min(a, b), min(max(a, b), c))
 }
 
-// TakeReport returns what the indexers have not been told, or nil. Headers wait
+// TakeReport returns what the resolvers have not been told, or nil. Headers wait
 // for the next durable tail: alone, they would double the number of messages.
 func (a *Aggregator) TakeReport() *protocol.ReportDurable {
 	if !a.hasProgress {

@@ -17,7 +17,7 @@ import (
 )
 
 // reportSpacing times the number of aggregators is the least time between one
-// aggregator's reports, so an indexer receives at most 10,000 a second in all.
+// aggregator's reports, so an resolver receives at most 10,000 a second in all.
 const reportSpacing = 100 * time.Microsecond
 
 type service struct {
@@ -34,7 +34,7 @@ func Start(environment *node.Environment) (node.Service, error) {
 	return &service{
 		environment: environment, aggregator: New(), progress: make(chan struct{}, 1),
 		reportCount: promauto.With(environment.Metrics).NewCounter(prometheus.CounterOpts{
-			Name: "cutlog_aggregator_reports_total", Help: "Reports of durable tails sent to the indexers.",
+			Name: "cutlog_aggregator_reports_total", Help: "Reports of durable tails sent to the resolvers.",
 		}),
 	}, nil
 }
@@ -62,7 +62,7 @@ func (*service) GetHealth() cluster.Health { return cluster.Health{Ready: true} 
 // Run sends a report as soon as there is one, unless the last was too recent.
 func (s *service) Run(ctx context.Context) error {
 	var view *cluster.View
-	var indexers []cluster.NodeID
+	var resolvers []cluster.NodeID
 	var interval time.Duration
 	for {
 		select {
@@ -71,15 +71,15 @@ func (s *service) Run(ctx context.Context) error {
 			return nil
 		}
 		if current := s.environment.Views.Get(); current != view {
-			view, indexers = current, current.ListNodes(cluster.Indexer)
+			view, resolvers = current, current.ListResolvers()
 			interval = reportSpacing * time.Duration(len(view.ListNodes(cluster.Aggregator)))
 		}
 		s.mutex.Lock()
 		report := s.aggregator.TakeReport()
 		s.mutex.Unlock()
 		if report != nil {
-			for _, indexer := range indexers {
-				s.environment.Sender.Send(protocol.AddressOf(indexer), report)
+			for _, resolver := range resolvers {
+				s.environment.Sender.Send(protocol.AddressOf(resolver), report)
 			}
 			s.reportCount.Inc()
 			runtime.Gosched() // lets the senders run before this thread blocks

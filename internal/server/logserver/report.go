@@ -24,7 +24,7 @@ const (
 	// After backoffDelay, both happen only every backoffRounds.
 	backoffDelay  = 2 * time.Second
 	backoffRounds = 3
-	// After bypassDelay, repeats also go to the indexers, because both of the shard's aggregators may be down or cut off.
+	// After bypassDelay, repeats also go to the resolvers, because both of the shard's aggregators may be down or cut off.
 	bypassDelay = time.Second
 )
 
@@ -81,7 +81,7 @@ func (r *Replica) listRecipients(now time.Duration, segments []*segment, repeate
 	if !repeated || !slices.ContainsFunc(segments, func(s *segment) bool { return now-s.advancedAt >= bypassDelay }) {
 		return r.aggregators
 	}
-	recipients := slices.Concat(r.aggregators, r.Views.Get().ListNodes(cluster.Indexer))
+	recipients := slices.Concat(r.aggregators, r.Views.Get().ListResolvers())
 	slices.Sort(recipients)
 	return slices.Compact(recipients)
 }

@@ -55,8 +55,8 @@ func (m *Machine) measureReach() []uint32 {
 			shardCount++
 		}
 	}
-	indexerCount := m.countReachable(view.ListNodes(cluster.Indexer))
-	return []uint32{min(indexerCount, 1), shardCount, indexerCount, m.countReachable(view.ListNodes(cluster.Gateway)), memberCount}
+	resolverCount := m.countReachable(view.ListResolvers())
+	return []uint32{min(resolverCount, 1), shardCount, resolverCount, m.countReachable(view.ListNodes(cluster.Gateway)), memberCount}
 }
 
 // reportReach sends nothing from a follower that could not win an election.
