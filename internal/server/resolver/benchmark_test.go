@@ -37,7 +37,14 @@ type editGenerator struct {
 }
 
 func (g *editGenerator) generateEdit(file int) ordering.Change {
-	log, path := g.random.IntN(len(g.sequences)), fmt.Sprintf("project%d/package%d/internal/source_file_%d.go", file/50_000, file/50, file%50)
+	log, path := g.random.IntN(
+		len(g.sequences),
+	), fmt.Sprintf(
+		"project%d/package%d/internal/source_file_%d.go",
+		file/50_000,
+		file/50,
+		file%50,
+	)
 	header := change.Header{Operations: []change.Operation{{Kind: change.Put, Path: path, BaseVersion: g.versions[file]}}}
 	g.position++
 	g.versions[file], g.sequences[log] = g.position, g.sequences[log]+1
@@ -84,7 +91,13 @@ func (g *editGenerator) encodeCut(number uint64, count int) (encodedReport, enco
 		edit := g.generateEdit(g.random.IntN(len(g.versions)))
 		segment := protocol.SegmentID(edit.Log + 1)
 		report.Segments = append(report.Segments, protocol.SegmentReport{
-			Segment: segment, Log: edit.Log, Shard: 1, First: 1, Durable: edit.Sequence, HeadersFirst: edit.Sequence, Headers: [][]byte{edit.Header},
+			Segment:      segment,
+			Log:          edit.Log,
+			Shard:        1,
+			First:        1,
+			Durable:      edit.Sequence,
+			HeadersFirst: edit.Sequence,
+			Headers:      [][]byte{edit.Header},
 		})
 		cut.Entries = append(cut.Entries, protocol.CutEntry{Segment: segment, Log: edit.Log, Shard: 1, First: edit.Sequence, Count: 1})
 	}
@@ -147,7 +160,10 @@ func BenchmarkRole(b *testing.B) {
 		for indexer := range indexerCount {
 			stream := protocol.FeedStream{ID: uint64(indexer + 1), After: max(sentPositions[indexer].Load(), firstPosition)}
 			stream.Slots = cluster.SlotSet{0xff << (8 * indexer), 0xff << (8 * indexer)}
-			current.feed.handleWatch(cluster.NodeID(10+indexer), &protocol.WatchFeed{Streams: [protocol.LaneCount]protocol.FeedStream{stream}})
+			current.feed.handleWatch(
+				cluster.NodeID(10+indexer),
+				&protocol.WatchFeed{Streams: [protocol.LaneCount]protocol.FeedStream{stream}},
+			)
 		}
 	})
 	startTime := cputime.GetProcessTime()

@@ -41,7 +41,13 @@ func (r *instance) queryPeers(peers []peer, position uint64) []peer {
 	responsive, request := make([]peer, len(peers)), &protocol.ReadResolverState{Position: position}
 	for index, queried := range peers {
 		group.Go(func() {
-			if state, err := transport.CallNode(ctx, r.environment.Dialer, queried.ID, protocol.ReadResolverStateCall, request); err == nil {
+			if state, err := transport.CallNode(
+				ctx,
+				r.environment.Dialer,
+				queried.ID,
+				protocol.ReadResolverStateCall,
+				request,
+			); err == nil {
 				responsive[index] = peer{queried.Node, *state}
 			}
 		})
@@ -132,7 +138,13 @@ func (r *instance) copyHistory(source peer) {
 		}
 		return block.DecodeResponse(response)
 	}
-	if err := r.pipeline.replayHistory(r.lifetime, source.state.Position, readBlocks, r.publishBlock); err != nil && r.lifetime.Err() == nil {
+	if err := r.pipeline.replayHistory(
+		r.lifetime,
+		source.state.Position,
+		readBlocks,
+		r.publishBlock,
+	); err != nil &&
+		r.lifetime.Err() == nil {
 		logger.Warn("cannot copy a peer's history", "peer", source.Name, "error", err)
 	}
 	if r.feed.flushBatches(); r.feed.position.Get() > position {

@@ -87,7 +87,10 @@ func (f *diskFixture) generateChanges(count int) {
 	for range count {
 		f.changes = append(f.changes, f.model.GenerateChange(f.random))
 	}
-	f.pipeline.resolveChanges(f.changes[f.pipeline.state.GetHead().Position:], func(resolved *block.Block) { f.store.Append(resolved.Encode()) })
+	f.pipeline.resolveChanges(
+		f.changes[f.pipeline.state.GetHead().Position:],
+		func(resolved *block.Block) { f.store.Append(resolved.Encode()) },
+	)
 }
 
 func (f *diskFixture) writeSnapshot() error {
@@ -129,7 +132,9 @@ func TestHistoryAgreesWithModelAcrossRestartsAndPowerLoss(t *testing.T) {
 			f.generateChanges(f.random.IntN(100))
 			require.NoError(t, f.checkHistory())
 			if f.stop(); round%3 > 0 {
-				f.options.FS = f.options.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 45 * f.random.IntN(3), RNG: f.random})
+				f.options.FS = f.options.FS.(*vfs.MemFS).CrashClone(
+					vfs.CrashCloneCfg{UnsyncedDataPercent: 45 * f.random.IntN(3), RNG: f.random},
+				)
 			}
 		}
 		require.Len(t, f.changes, int(f.startStore()), "a graceful stop loses nothing")
@@ -163,7 +168,12 @@ func TestDamageToAnyFileIsDetectedOrHarmless(t *testing.T) {
 	detectedCount := 0
 	for _, name := range slices.Sorted(slices.Values(names)) {
 		for kind := range 3 {
-			files, path := intact.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: f.random}), intact.PathJoin(f.options.Directory, name)
+			files, path := intact.CrashClone(
+				vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: f.random},
+			), intact.PathJoin(
+				f.options.Directory,
+				name,
+			)
 			file, err := files.Open(path)
 			require.NoError(t, err)
 			data, err := io.ReadAll(file)

@@ -32,7 +32,11 @@ func GeneratePath(random *rand.Rand) string {
 func (m *Model) GenerateChange(random *rand.Rand) ordering.Change {
 	log := 1 + random.Uint32N(1+random.Uint32N(AgentCount))
 	agent := FormatAgent(log)
-	header := change.Header{UnixMilliseconds: random.Uint64(), RequiresPrevious: random.IntN(8) == 0, Message: strings.Repeat("m", random.IntN(300))}
+	header := change.Header{
+		UnixMilliseconds: random.Uint64(),
+		RequiresPrevious: random.IntN(8) == 0,
+		Message:          strings.Repeat("m", random.IntN(300)),
+	}
 	for range 1 + random.IntN(1+random.IntN(5)) {
 		header.Operations = append(header.Operations, m.generateOperation(random, agent))
 	}
@@ -42,7 +46,13 @@ func (m *Model) GenerateChange(random *rand.Rand) ordering.Change {
 	}
 	published := m.Apply(agent, log%2+1, uint64(log), data)
 	generated := ordering.Change{
-		Position: published.Position, CutNumber: published.Position, Log: log, Segment: published.Segment, Shard: published.Shard, Sequence: published.Sequence, Header: data,
+		Position:  published.Position,
+		CutNumber: published.Position,
+		Log:       log,
+		Segment:   published.Segment,
+		Shard:     published.Shard,
+		Sequence:  published.Sequence,
+		Header:    data,
 	}
 	if published.Sequence == 1 {
 		generated.Agent = agent

@@ -49,7 +49,10 @@ func (h *History) GenerateBlocks(random *rand.Rand, blockCount int) {
 func (h *History) AddBlock(log protocol.LogID, operations ...change.Operation) {
 	header := codec.Append(nil, &change.Header{Operations: operations})
 	added := h.Apply(FormatAgent(log), 1, 1, header)
-	h.Changes = append(h.Changes, ordering.Change{Log: log, Shard: 1, Segment: 1, Agent: added.Agent, Sequence: added.Sequence, Header: header})
+	h.Changes = append(
+		h.Changes,
+		ordering.Change{Log: log, Shard: 1, Segment: 1, Agent: added.Agent, Sequence: added.Sequence, Header: header},
+	)
 	h.sealBlock()
 }
 
@@ -64,7 +67,9 @@ func (h *History) sealBlock() {
 		for index, conflict := range record.Conflicts {
 			_, exists := h.Trees[h.state.GetHead().Position][parsed.Header.Operations[conflict.Operation].Path]
 			if conflict.Reason == change.VersionMismatch && !exists {
-				record.Conflicts[index] = block.Conflict{Conflict: rule.Conflict{Operation: conflict.Operation, Reason: conflict.Reason, Deferred: true}}
+				record.Conflicts[index] = block.Conflict{
+					Conflict: rule.Conflict{Operation: conflict.Operation, Reason: conflict.Reason, Deferred: true},
+				}
 			}
 		}
 		sealed.Records = append(sealed.Records, record)

@@ -62,8 +62,23 @@ func (m *Model) Apply(agent string, shard uint32, segment uint64, data []byte) *
 	for path, entry := range tree {
 		published.TreeDigest = published.TreeDigest.Add(change.HashEntry(path, entry.Mode, entry.SHA256))
 	}
-	published.HistoryHash = change.ExtendHistoryHash(m.GetHead(published.Position-1).HistoryHash, agent, published.Sequence, published.Status, requestDigest)
-	m.History, m.Trees, m.positions[agent] = append(m.History, published), append(m.Trees, tree), append(m.positions[agent], published.Position)
+	published.HistoryHash = change.ExtendHistoryHash(
+		m.GetHead(published.Position-1).HistoryHash,
+		agent,
+		published.Sequence,
+		published.Status,
+		requestDigest,
+	)
+	m.History, m.Trees, m.positions[agent] = append(
+		m.History,
+		published,
+	), append(
+		m.Trees,
+		tree,
+	), append(
+		m.positions[agent],
+		published.Position,
+	)
 	return &m.History[len(m.History)-1]
 }
 

@@ -127,7 +127,7 @@ func (h *History) GetChange(ctx context.Context, position uint64) (*change.Publi
 	return &published, err
 }
 
-// ListOutcomes adds the conflicts to the first of receipts, whose positions ascend. It fails only if it cannot return one.
+// ListOutcomes adds the conflicts to the first of receipts, whose positions ascend.
 func (h *History) ListOutcomes(ctx context.Context, receipts []protocol.StoredReceipt) (outcomes []change.Outcome, _ error) {
 	var lostPositions []uint64
 	for _, receipt := range receipts {
@@ -140,12 +140,12 @@ func (h *History) ListOutcomes(ctx context.Context, receipts []protocol.StoredRe
 		outcome := change.Outcome{Status: receipt.Status, Position: receipt.Position}
 		if receipt.Status == change.StatusConflict {
 			source, err := blocks.seekPosition(ctx, receipt.Position)
-			// The outcomes so far do not wait for a deferred winner.
-			if len(outcomes) > 0 && (err != nil || byteCount >= pageBytes || source.GetRecord(receipt.Position).HasDeferredWinner()) {
-				break
-			}
 			if err != nil {
 				return nil, err
+			}
+			// The outcomes so far do not wait for a deferred winner.
+			if len(outcomes) > 0 && (byteCount >= pageBytes || source.GetRecord(receipt.Position).HasDeferredWinner()) {
+				break
 			}
 			published, err := h.expandChange(ctx, source, receipt.Position)
 			if err != nil {

@@ -66,7 +66,10 @@ func (f *fixture) compareChanges(query protocol.HistoryQuery, actual []change.Pu
 		slices.Reverse(expected)
 	}
 	// The encoding makes nil and empty slices compare equal, and comparisons quick.
-	if !bytes.Equal(codec.Append(nil, &protocol.HistoryPage{Changes: expected}), codec.Append(nil, &protocol.HistoryPage{Changes: actual})) {
+	if !bytes.Equal(
+		codec.Append(nil, &protocol.HistoryPage{Changes: expected}),
+		codec.Append(nil, &protocol.HistoryPage{Changes: actual}),
+	) {
 		assert.Equal(f, expected, actual, "%+v", query)
 	}
 }

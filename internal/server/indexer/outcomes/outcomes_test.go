@@ -61,7 +61,9 @@ func TestEveryOutcomeIsSentOnceAndInOrder(t *testing.T) {
 			}
 			return true
 		})
-		m := NewMachine(Config{Sender: s.sender, RecentCount: 1 + seed, StartLookup: func(lookup *Lookup) { lookups = append(lookups, lookup) }})
+		m := NewMachine(
+			Config{Sender: s.sender, RecentCount: 1 + seed, StartLookup: func(lookup *Lookup) { lookups = append(lookups, lookup) }},
+		)
 		finishLookup := func() {
 			index := random.IntN(len(lookups))
 			lookup := lookups[index]
@@ -103,7 +105,14 @@ func TestEveryOutcomeIsSentOnceAndInOrder(t *testing.T) {
 		}
 		for client := range next {
 			for log, sequence := range next[client] {
-				require.True(t, sequence == 0 || int(sequence) > len(expected[log]), "seed %d: client %d stopped at sequence %d", seed, client, sequence)
+				require.True(
+					t,
+					sequence == 0 || int(sequence) > len(expected[log]),
+					"seed %d: client %d stopped at sequence %d",
+					seed,
+					client,
+					sequence,
+				)
 			}
 		}
 	}

@@ -26,7 +26,11 @@ func TestEveryRangeOfABlockHasItsExactHashes(t *testing.T) {
 			for through := after + 1; through <= encoded.Through.Position; through++ {
 				clipped, err := block.DecodeRange(encoded.Data, after, through)
 				require.NoError(t, err)
-				require.Equal(t, []change.Head{history.GetHead(after), history.GetHead(through)}, []change.Head{clipped.After, clipped.Through})
+				require.Equal(
+					t,
+					[]change.Head{history.GetHead(after), history.GetHead(through)},
+					[]change.Head{clipped.After, clipped.Through},
+				)
 				require.NoError(t, clipped.ComputeHistoryHashes())
 			}
 		}

@@ -35,7 +35,11 @@ type harness struct {
 func newHarness(t *testing.T, history *resolvertest.History) *harness {
 	h := &harness{T: t, history: history, isRefused: func() bool { return false }}
 	h.machine = New(Config{
-		Sender: resolvertest.SenderFunc(h.receiveMessage), RecentBytes: 20 << 10, StartRead: func(read *Read) { h.reads = append(h.reads, read) },
+		Sender: resolvertest.SenderFunc(
+			h.receiveMessage,
+		),
+		RecentBytes: 20 << 10,
+		StartRead:   func(read *Read) { h.reads = append(h.reads, read) },
 	})
 	return h
 }

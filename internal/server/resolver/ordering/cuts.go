@@ -31,7 +31,12 @@ type cutQueue struct {
 
 func newCutQueue(cursor Cursor) cutQueue {
 	// The cursor may lie in the middle of its cut, so that cut is read again.
-	return cutQueue{nextNumber: max(cursor.CutNumber, 1), takenPosition: cursor.Position, receivedPosition: cursor.Position, recentCutSize: 64}
+	return cutQueue{
+		nextNumber:       max(cursor.CutNumber, 1),
+		takenPosition:    cursor.Position,
+		receivedPosition: cursor.Position,
+		recentCutSize:    64,
+	}
 }
 
 func (q *cutQueue) getBacklog() uint64 { return q.receivedPosition - q.takenPosition }
@@ -104,7 +109,10 @@ func (m *Machine) TakeChanges(now time.Duration, buffer []Change, maxBytes int) 
 		queue.takenPosition++
 		queue.lastProgress = now
 		prefetch.Slice(header)
-		buffer = append(buffer, Change{queue.takenPosition, next.cutNumber, state.log, state.id, state.shard, state.taken, next.agent, header, prepared})
+		buffer = append(
+			buffer,
+			Change{queue.takenPosition, next.cutNumber, state.log, state.id, state.shard, state.taken, next.agent, header, prepared},
+		)
 		if state.taken == next.last {
 			*next = run{}
 			queue.runs = queue.runs[1:]

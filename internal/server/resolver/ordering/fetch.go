@@ -183,7 +183,8 @@ func (m *Machine) fetchUrgentRuns(now time.Duration) {
 		}
 		builder := fetchBuilder{headerLimit: m.config.HeadersPerFetch}
 		for _, next := range runs[index:] {
-			if state := next.segment; state.shard == shard.id && state.held < next.last && !state.isFetching && now >= state.fetchAt && !builder.isFull() {
+			if state := next.segment; state.shard == shard.id && state.held < next.last && !state.isFetching && now >= state.fetchAt &&
+				!builder.isFull() {
 				builder.add(state, next.last)
 			}
 		}

@@ -131,7 +131,10 @@ func (m *Machine) renewWatches(now time.Duration) {
 		switch {
 		case voter == w.leader && w.otherLastNumber > watch.Through && now < w.otherExpiry:
 			// Old cuts come from the other sequencer alone, to spare the leader.
-			m.config.Sender.Send(protocol.AddressOf(voter), &protocol.WatchCuts{Next: watch.Next, Through: watch.Next - 1, Rewind: watch.Rewind})
+			m.config.Sender.Send(
+				protocol.AddressOf(voter),
+				&protocol.WatchCuts{Next: watch.Next, Through: watch.Next - 1, Rewind: watch.Rewind},
+			)
 		case voter == w.leader || voter == w.other || !w.hasLeader(now):
 			m.config.Sender.Send(protocol.AddressOf(voter), watch)
 		}

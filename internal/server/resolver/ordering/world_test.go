@@ -58,7 +58,9 @@ type world struct {
 }
 
 func newWorld(t *testing.T, seed uint64, config Config) *world {
-	view := &cluster.View{Shards: []cluster.Shard{{ID: 1, Members: [3]cluster.NodeID{11, 12, 13}}, {ID: 2, Members: [3]cluster.NodeID{14, 15, 16}}}}
+	view := &cluster.View{
+		Shards: []cluster.Shard{{ID: 1, Members: [3]cluster.NodeID{11, 12, 13}}, {ID: 2, Members: [3]cluster.NodeID{14, 15, 16}}},
+	}
 	for id := range cluster.NodeID(sequencerCount) {
 		view.Nodes = append(view.Nodes, cluster.Node{ID: id + 1, Role: cluster.Sequencer})
 	}
@@ -137,7 +139,12 @@ func (w *world) answerFetch(node cluster.NodeID, request *protocol.FetchHeaders)
 }
 
 func (w *world) sendCuts(node cluster.NodeID) {
-	watch, message := &w.watches[node], &protocol.Cuts{Leader: w.leader, Term: w.term, LastNumber: uint64(len(w.cuts)), LastPosition: uint64(len(w.expected))}
+	watch, message := &w.watches[node], &protocol.Cuts{
+		Leader:       w.leader,
+		Term:         w.term,
+		LastNumber:   uint64(len(w.cuts)),
+		LastPosition: uint64(len(w.expected)),
+	}
 	if last := min(watch.through, message.LastNumber); watch.next > 0 && watch.next <= last {
 		message.Cuts, watch.next = w.cuts[watch.next-1:last], last+1
 	}
@@ -152,11 +159,27 @@ func (w *world) commitCut(tails []protocol.SegmentTail) {
 		log := getLog(tail.Segment)
 		require.LessOrEqual(w, tail.Tail, w.durable[log], "only durable tails may be requested")
 		if first := w.cut[log] + 1; tail.Tail >= first && getSegment(log, first) == tail.Segment {
-			cut.Entries = append(cut.Entries, protocol.CutEntry{Log: log, Segment: tail.Segment, Shard: getShard(tail.Segment), First: first, Count: tail.Tail + 1 - first})
+			cut.Entries = append(
+				cut.Entries,
+				protocol.CutEntry{
+					Log:     log,
+					Segment: tail.Segment,
+					Shard:   getShard(tail.Segment),
+					First:   first,
+					Count:   tail.Tail + 1 - first,
+				},
+			)
 			for ; w.cut[log] < tail.Tail; w.cut[log]++ {
 				w.expected = append(w.expected, Change{
-					Position: uint64(len(w.expected) + 1), CutNumber: cut.Number, Log: log, Segment: tail.Segment, Shard: getShard(tail.Segment),
-					Sequence: w.cut[log] + 1, Header: w.makeHeader(log, w.cut[log]+1),
+					Position: uint64(
+						len(w.expected) + 1,
+					),
+					CutNumber: cut.Number,
+					Log:       log,
+					Segment:   tail.Segment,
+					Shard:     getShard(tail.Segment),
+					Sequence:  w.cut[log] + 1,
+					Header:    w.makeHeader(log, w.cut[log]+1),
 				})
 			}
 		}

@@ -62,9 +62,17 @@ func resolveOperations(state *rule.Resolver, operations ...change.Operation) *ru
 func TestCollisionsAreJudgedOnTheResultingTree(t *testing.T) {
 	state := rule.New(rule.Seed{})
 	require.Equal(t, change.StatusApplied, resolveOperations(state, makePut("a", 0, 0)).Status)
-	require.Equal(t, []rule.Conflict{{Reason: change.PathCollision, Position: 1, Log: 1}}, resolveOperations(state, makePut("a/b", 0, 0)).Conflicts)
+	require.Equal(
+		t,
+		[]rule.Conflict{{Reason: change.PathCollision, Position: 1, Log: 1}},
+		resolveOperations(state, makePut("a/b", 0, 0)).Conflicts,
+	)
 	require.Equal(t, change.StatusApplied, resolveOperations(state, makePut("a/b", 0, 0), makeDelete("a", 1)).Status)
-	require.Equal(t, []rule.Conflict{{Reason: change.PathCollision, Deferred: true}}, resolveOperations(state, makePut("a", 0, 0)).Conflicts)
+	require.Equal(
+		t,
+		[]rule.Conflict{{Reason: change.PathCollision, Deferred: true}},
+		resolveOperations(state, makePut("a", 0, 0)).Conflicts,
+	)
 	require.Equal(t, change.StatusApplied, resolveOperations(state, makePut("a", 0, 0), makeDelete("a/b", 3)).Status)
 	require.Len(t, resolveOperations(state, makePut("x", 0, 0), makePut("x/y", 0, 0)).Conflicts, 2)
 }
@@ -188,7 +196,13 @@ func TestLargeChangeListsItsConflictsInOrderAndNeverNamesAnOldDeletion(t *testin
 	state := rule.New(rule.Seed{})
 	var creations, deletions []change.Operation
 	for file := range fileCount {
-		creations, deletions = append(creations, makePut(fmt.Sprint("f", file), 0, 0)), append(deletions, makeDelete(fmt.Sprint("f", file), 3))
+		creations, deletions = append(
+			creations,
+			makePut(fmt.Sprint("f", file), 0, 0),
+		), append(
+			deletions,
+			makeDelete(fmt.Sprint("f", file), 3),
+		)
 	}
 	lastPath := creations[fileCount-1].Path
 	resolveOperations(state, makePut(lastPath, 0, 0))

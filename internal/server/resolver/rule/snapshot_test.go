@@ -82,7 +82,10 @@ func FuzzReadSnapshot(f *testing.F) {
 func BenchmarkSnapshotOfTwoMillionFiles(b *testing.B) {
 	state := rule.New(rule.Seed{})
 	for file := range 2_000_000 {
-		resolveOperations(state, makePut(fmt.Sprintf("project%d/package%d/internal/source_file_%d.go", file/50_000, file/50, file%50), 0, 0))
+		resolveOperations(
+			state,
+			makePut(fmt.Sprintf("project%d/package%d/internal/source_file_%d.go", file/50_000, file/50, file%50), 0, 0),
+		)
 	}
 	b.Run("write", func(b *testing.B) {
 		for b.Loop() {

@@ -83,7 +83,7 @@ func (r *frameReader) readBlock() (block.Encoded, error) {
 }
 
 func (s *Store) writeIndex(firstPosition uint64, index chunkIndex) error {
-	data := appendFrame(appendFileHeader(nil), codec.Append(nil, &index))
+	data := appendFrame(makeFileHeader(), codec.Append(nil, &index))
 	return disk.ReplaceFile(s.options.FS, s.getPath(formatName(firstPosition, indexSuffix)), data)
 }
 

@@ -51,8 +51,8 @@ func appendFrame(buffer, payload []byte) []byte {
 	return codec.AppendInChunks(buffer, payload)
 }
 
-func appendFileHeader(buffer []byte) []byte {
-	return appendFrame(buffer, append([]byte(fileMagic), formatVersion))
+func makeFileHeader() []byte {
+	return appendFrame(nil, append([]byte(fileMagic), formatVersion))
 }
 
 // frameReader reads the frames of a range of a file.
@@ -63,7 +63,11 @@ type frameReader struct {
 
 func newFrameReader(file io.ReaderAt, offset, end int64) *frameReader {
 	const maxBufferBytes = 256 << 10
-	return &frameReader{bufio.NewReaderSize(io.NewSectionReader(file, offset, end-offset), int(min(end-offset, maxBufferBytes))), offset, end}
+	return &frameReader{
+		bufio.NewReaderSize(io.NewSectionReader(file, offset, end-offset), int(min(end-offset, maxBufferBytes))),
+		offset,
+		end,
+	}
 }
 
 // readFrame returns the next payload in new memory.

@@ -37,7 +37,7 @@ func FuzzTornChunk(f *testing.F) {
 	f.Add(appendFrame(nil, history.Encoded[1].Data))
 	f.Add(make([]byte, 64))
 	f.Fuzz(func(t *testing.T, tail []byte) {
-		opened, err := openWithFile(t, formatName(1, chunkSuffix), append(appendFrame(appendFileHeader(nil), history.Encoded[0].Data), tail...))
+		opened, err := openWithFile(t, formatName(1, chunkSuffix), append(appendFrame(makeFileHeader(), history.Encoded[0].Data), tail...))
 		require.NoError(t, err)
 		end := opened.GetLastBounds().Through.Position
 		blocks, err := opened.ReadBlocks(&protocol.ReadBlocks{From: 1, To: end}, 1<<20)

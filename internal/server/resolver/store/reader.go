@@ -67,7 +67,12 @@ func (r *reader) readBlock(position uint64) (block.Encoded, error) {
 		return recent, nil
 	}
 	if last := r.GetLastBounds().Through.Position; position == 0 || position > last {
-		return block.Encoded{}, apierror.New(apierror.Unavailable, "the resolver has positions 1 to %d, and not position %d", last, position)
+		return block.Encoded{}, apierror.New(
+			apierror.Unavailable,
+			"the resolver has positions 1 to %d, and not position %d",
+			last,
+			position,
+		)
 	}
 	r.mutex.Lock()
 	queued, isQueued := findBlock(r.queue, position)

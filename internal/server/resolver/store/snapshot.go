@@ -25,7 +25,7 @@ func (s *Store) WriteSnapshot(ctx context.Context, state *rule.Resolver, lock sy
 		return err
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: maxWriteBytes, NoSyncOnClose: true})
-	buffer := appendFileHeader(nil)
+	buffer := makeFileHeader()
 	head, err := state.WriteSnapshot(lock, func(part []byte) error {
 		buffer = appendFrame(buffer, part)
 		_, err := file.Write(buffer)

@@ -128,7 +128,7 @@ func (w *writer) startChunk(firstPosition uint64) error {
 	if err != nil {
 		return err
 	}
-	if _, err := file.Write(appendFileHeader(nil)); err != nil {
+	if _, err := file.Write(makeFileHeader()); err != nil {
 		return errors.Join(err, file.Close())
 	}
 	w.mutex.Lock()
