@@ -12,6 +12,8 @@ import (
 	"sort"
 	"strings"
 
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/model/content"
@@ -33,7 +35,7 @@ func findCollidingSubdirectory(parent string) string {
 }
 
 // makeDelta returns base with literal inserted at offset in place of removedCount bytes, and that as a delta.
-func makeDelta(base []byte, offset, removedCount int, literal []byte) ([]byte, content.Part) {
+func makeDelta(base []byte, offset, removedCount int, literal []byte, compressor *zstd.Encoder) ([]byte, content.Part) {
 	target := slices.Concat(base[:offset], literal, base[offset+removedCount:])
 	appendNumbers := func(buffer []byte, numbers ...int) []byte {
 		for _, number := range numbers {
@@ -43,7 +45,11 @@ func makeDelta(base []byte, offset, removedCount int, literal []byte) ([]byte, c
 	}
 	instructions := append(appendNumbers(nil, 0, offset, 0, len(literal)), literal...)
 	instructions = appendNumbers(instructions, len(base)-offset-removedCount, offset+removedCount)
-	stored := append(appendNumbers(nil, len(target), 0, len(instructions)), instructions...)
+	compressionFlag := 0
+	if compressor != nil && len(instructions) >= 256 {
+		instructions, compressionFlag = compressor.EncodeAll(instructions, nil), 1
+	}
+	stored := append(appendNumbers(nil, len(target), compressionFlag, len(instructions)), instructions...)
 	return target, content.Part{Encoding: change.EncodingBaseDelta, Data: stored}
 }
 
@@ -155,7 +161,7 @@ func (m *model) fillOperation(row *modelRow) {
 	row.part = content.Part{Data: row.data}
 	if base != nil && len(row.data) > 0 && m.random.IntN(10) != 0 {
 		row.base = base
-		row.data, row.part = makeDelta(base.data, m.random.IntN(len(base.data)+1), 0, row.data)
+		row.data, row.part = makeDelta(base.data, m.random.IntN(len(base.data)+1), 0, row.data, nil)
 	}
 	row.Mode, row.Size, row.SHA256 = change.Mode(1+m.random.IntN(2)), uint64(len(row.data)), sha256.Sum256(row.data)
 	row.Locator = change.Locator{Segment: row.Position, Sequence: row.Sequence, Length: uint32(len(row.part.Data)), Encoding: row.part.Encoding}
