@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"sync"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 )
@@ -37,29 +38,42 @@ func Decode(entry *change.Entry, chain []change.Locator, parts [][]byte) ([]byte
 
 // DecodeParts returns the content of entry, verified against its size and SHA-256. parts is a whole file and the
 // deltas after it. If it is empty or starts with a delta, cached is the base. The result shares no memory with the arguments.
-func DecodeParts(entry *change.Entry, cached []byte, parts []Part) (data []byte, err error) {
-	base := cached
-	if len(parts) == 0 {
-		data = append([]byte{}, cached...)
-	} else if !parts[0].IsDelta() {
-		maxSize := min(entry.Size, change.MaxFileBytes)
-		if len(parts) > 1 {
-			maxSize = MaxDeltaFileBytes
-		}
-		if data, err = decodeWholeFile(parts[0].Encoding, parts[0].Data, maxSize); err != nil {
-			return nil, err
-		}
-		base, parts = data, parts[1:]
+func DecodeParts(entry *change.Entry, cached []byte, parts []Part) ([]byte, error) {
+	if len(parts) < 2 {
+		return new(chainBuffers).decodeParts(entry, cached, parts)
 	}
-	var spare []byte
+	buffers := chainBufferPool.Get().(*chainBuffers)
+	defer chainBufferPool.Put(buffers)
+	data, err := buffers.decodeParts(entry, cached, parts)
+	return bytes.Clone(data), err
+}
+
+// chainBuffers hold two consecutive versions of a chain.
+type chainBuffers struct{ last, spare []byte }
+
+var chainBufferPool = sync.Pool{New: func() any { return new(chainBuffers) }}
+
+// decodeParts may return b.last, but never b.spare.
+func (b *chainBuffers) decodeParts(entry *change.Entry, cached []byte, parts []Part) (data []byte, err error) {
+	maxSize := min(entry.Size, change.MaxFileBytes)
+	if data = cached; len(parts) == 0 {
+		data = append([]byte{}, cached...)
+	} else if len(parts) > 1 {
+		maxSize = MaxDeltaFileBytes
+	}
 	for index, part := range parts {
-		if !part.IsDelta() {
-			return nil, fmt.Errorf("delta %d of the chain has encoding %d", index+1, part.Encoding)
+		switch {
+		case part.IsDelta():
+			data, err = applyDelta(b.spare, data, part)
+		case index == 0:
+			data, err = decodeWholeFile(b.spare, part.Encoding, part.Data, maxSize)
+		default:
+			err = fmt.Errorf("part %d of the chain has encoding %d, expected a delta", index, part.Encoding)
 		}
-		if base, err = applyDelta(spare, base, part); err != nil {
+		if err != nil {
 			return nil, err
 		}
-		data, spare = base, data
+		b.last, b.spare = data, b.last
 	}
 	if uint64(len(data)) != entry.Size {
 		return nil, fmt.Errorf("content has %d bytes, expected %d", len(data), entry.Size)
@@ -70,12 +84,12 @@ func DecodeParts(entry *change.Entry, cached []byte, parts []Part) (data []byte,
 	return data, nil
 }
 
-func decodeWholeFile(encoding change.Encoding, stored []byte, maxSize uint64) ([]byte, error) {
+func decodeWholeFile(buffer []byte, encoding change.Encoding, stored []byte, maxSize uint64) ([]byte, error) {
 	switch encoding {
 	case change.EncodingRaw:
 		return bytes.Clone(stored), nil
 	case change.EncodingZstd:
-		return decodeZstd(stored, maxSize)
+		return decodeZstd(buffer, stored, maxSize)
 	case change.EncodingS2:
 		return decodeS2(stored, maxSize)
 	default:
@@ -85,10 +99,12 @@ func decodeWholeFile(encoding change.Encoding, stored []byte, maxSize uint64) ([
 
 // Flatten returns a whole copy of the content of entry, of which parts is the complete chain.
 func Flatten(entry *change.Entry, parts []Part) (Part, error) {
-	data, err := DecodeParts(entry, nil, parts)
+	buffers := chainBufferPool.Get().(*chainBuffers)
+	defer chainBufferPool.Put(buffers)
+	data, err := buffers.decodeParts(entry, nil, parts)
 	if err != nil {
 		return Part{}, err
 	}
-	stored, encoding := appendWholeFile(nil, data)
-	return Part{encoding, stored}, nil
+	stored, encoding := appendWholeFile(buffers.spare[:0], data)
+	return Part{encoding, bytes.Clone(stored)}, nil
 }

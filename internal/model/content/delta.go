@@ -82,7 +82,7 @@ func applyDelta(buffer, base []byte, part Part) (_ []byte, err error) {
 	}
 	instructions := parsed.instructions
 	if parsed.compressed {
-		if instructions, err = decodeZstd(instructions, parsed.size); err != nil {
+		if instructions, err = decodeZstd(nil, instructions, parsed.size); err != nil {
 			return nil, err
 		}
 	}

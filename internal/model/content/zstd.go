@@ -35,8 +35,8 @@ func appendZstd(output, data []byte) []byte {
 	return encoder.EncodeAll(data, output)
 }
 
-// decodeZstd allocates about the size that the frame declares, at most maxSize.
-func decodeZstd(frame []byte, maxSize uint64) ([]byte, error) {
+// decodeZstd reuses the capacity of buffer, or allocates about the size that the frame declares, at most maxSize.
+func decodeZstd(buffer, frame []byte, maxSize uint64) ([]byte, error) {
 	var header zstd.Header
 	if err := header.Decode(frame); err != nil {
 		return nil, fmt.Errorf("zstd frame header: %w", err)
@@ -46,5 +46,9 @@ func decodeZstd(frame []byte, maxSize uint64) ([]byte, error) {
 	}
 	decoder := decoderPool.Get().(*zstd.Decoder)
 	defer decoderPool.Put(decoder)
-	return decoder.DecodeAll(frame, make([]byte, 0, header.FrameContentSize+decoderSlackBytes))
+	limit := int(header.FrameContentSize) + decoderSlackBytes
+	if cap(buffer) < limit {
+		buffer = make([]byte, 0, limit)
+	}
+	return decoder.DecodeAll(frame, buffer[:0:limit])
 }
