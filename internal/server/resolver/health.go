@@ -21,7 +21,7 @@ func isLagging(status ordering.Status) bool {
 
 // GetHealth implements node.Service.
 func (s *service) GetHealth() cluster.Health {
-	if !s.isListed(s.environment.Views.Get()) {
+	if !s.mustResolve(s.environment.Views.Get()) {
 		return cluster.Health{Ready: true}
 	}
 	current := s.instance.Load()

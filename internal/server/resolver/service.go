@@ -29,7 +29,7 @@ type service struct {
 	instance atomic.Pointer[instance]
 }
 
-// Start starts the role on a resolver node or inside an indexer. It is idle while the view does not list the node as a resolver.
+// Start starts the role on a resolver node or inside an indexer. There it is idle while the view does not list that as a resolver.
 func Start(environment *node.Environment) (node.Service, error) {
 	s := &service{environment: environment, getTime: environment.Now}
 	s.options = store.Options{FS: environment.FS, Directory: filepath.Join(environment.DataDirectory, directoryName)}
@@ -38,8 +38,9 @@ func Start(environment *node.Environment) (node.Service, error) {
 	return s, nil
 }
 
-func (s *service) isListed(view *cluster.View) bool {
-	return slices.Contains(view.ListResolvers(), s.environment.Self.ID)
+func (s *service) mustResolve(view *cluster.View) bool {
+	self := &s.environment.Self
+	return self.Role == cluster.Resolver || slices.Contains(view.ListResolvers(), self.ID)
 }
 
 // HandleMessages implements transport.Handler.
@@ -69,8 +70,8 @@ func (*service) HandleDisconnect(protocol.Address) {}
 func (s *service) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		view, replaced := s.environment.Views.Watch()
-		if s.isListed(view) {
-			if err := s.runWhileListed(ctx); err != nil {
+		if s.mustResolve(view) {
+			if err := s.runWhileNeeded(ctx); err != nil {
 				return err
 			}
 			continue
@@ -83,11 +84,11 @@ func (s *service) Run(ctx context.Context) error {
 	return nil
 }
 
-func (s *service) runWhileListed(ctx context.Context) error {
+func (s *service) runWhileNeeded(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go s.environment.Views.Follow(ctx, func(view *cluster.View) {
-		if !s.isListed(view) {
+		if !s.mustResolve(view) {
 			cancel()
 		}
 	})

@@ -114,7 +114,11 @@ func ReadSnapshot(readPart func() ([]byte, error)) (*Resolver, error) {
 			r.files.reserveShard(index, len(part)/SnapshotBytesPerFile)
 		}
 		for data := range slices.Chunk(part, SnapshotBytesPerFile) {
-			r.restoreFile(decodeFile(data))
+			file := decodeFile(data)
+			if getShardIndex(file.key) != index%shardCount {
+				return nil, fmt.Errorf("%w: part %d of the snapshot has a file of another shard", codec.ErrMalformed, index)
+			}
+			r.restoreFile(file)
 		}
 	}
 	part, err := readPart()

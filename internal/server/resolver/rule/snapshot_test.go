@@ -71,6 +71,7 @@ func TestSnapshotWithAMissingFileIsRefused(t *testing.T) {
 func FuzzReadSnapshot(f *testing.F) {
 	parts := writeParts(f, rule.New(rule.Seed{}), func() {})
 	f.Add(make([]byte, rule.SnapshotBytesPerFile), parts[len(parts)-1])
+	f.Add(bytes.Repeat([]byte{1}, rule.SnapshotBytesPerFile), []byte{})
 	f.Fuzz(func(t *testing.T, files, summary []byte) {
 		parts[0], parts[len(parts)-1] = files, summary
 		if restored, err := readParts(parts); err == nil {
