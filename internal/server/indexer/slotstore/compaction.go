@@ -34,10 +34,10 @@ func (t *tableSet) getGeneration(layerKind, snapshotKind tableKind) (result gene
 }
 
 // findSnapshotPosition returns the end of the first layer at which g needs a snapshot, or 0.
-func (s *Store) findSnapshotPosition(g generation) uint64 {
+func (g generation) findSnapshotPosition(minIntervalBytes uint64) uint64 {
 	var size uint64
 	for _, layer := range slices.Backward(g.layers) {
-		if size += layer.Size; size >= max(snapshotFactor*g.snapshot.sumSizes(), s.limits.minSnapshotIntervalBytes) {
+		if size += layer.Size; size >= max(snapshotFactor*g.snapshot.sumSizes(), minIntervalBytes) {
 			return layer.Through
 		}
 	}
@@ -94,7 +94,7 @@ type compaction struct {
 
 func (c *compaction) compactRows() error {
 	current := c.set.getGeneration(rowLayer, rowSnapshot)
-	position := c.store.findSnapshotPosition(current)
+	position := current.findSnapshotPosition(c.store.limits.minSnapshotIntervalBytes)
 	if position == 0 {
 		return c.mergeLayers(c.store.selectMerge(current.layers, rowMergeCount))
 	}
@@ -112,7 +112,8 @@ func (c *compaction) compactRows() error {
 
 func (c *compaction) compactContent() error {
 	current := c.set.getGeneration(contentLayer, contentSnapshot)
-	if c.store.findSnapshotPosition(current) != 0 && c.store.files.hasRoomForContent(current.snapshot.sumSizes()+current.layers.sumSizes()) {
+	needsSnapshot := current.findSnapshotPosition(c.store.limits.layerBytes) != 0
+	if needsSnapshot && c.store.files.hasRoomForContent(current.snapshot.sumSizes()+current.layers.sumSizes()) {
 		return c.writeContentSnapshot(current.layers[0].Through)
 	}
 	if layers := c.store.selectMerge(current.layers, contentMergeCount); layers != nil && c.store.files.hasRoomForContent(layers.sumSizes()) {
@@ -175,17 +176,25 @@ func (c *compaction) listLiveRows(position uint64, spaces ...byte) iter.Seq[*rec
 	}
 }
 
-// writeContentSnapshot copies the chains of the live files, each up to its first gap. It removes the tables that it copied whole.
+// writeContentSnapshot copies the chains of the live files. It removes the tables that it copied whole.
 func (c *compaction) writeContentSnapshot(position uint64) error {
+	// Without the whole copy behind a short gap, a read would fetch the file's entire history from the logs.
+	const maxMissingCount = 32
+	c.position = position
 	copiedCounts := map[source]uint64{}
 	snapshot, err := c.writeTable(contentSnapshot, position, func(yield func(*record) bool) {
 		var copied record
 		for row := range c.listLiveRows(position, fileSpace) {
-			c.contentName = append(append(c.contentName[:0], contentSpace), row.name[1:]...)
-			c.link = link{}
-			for version := row.position; version != 0 && c.loadContent(c.set, version); version = c.link.baseVersion {
-				copiedCounts[c.link.source]++
-				if copied = (record{c.contentName, version, c.link.encoded}); !yield(&copied) {
+			missingCount := 0
+			for link := range c.listChain(c.set, string(row.name[1:]), row.position) {
+				if link.source == nil {
+					if missingCount++; c.pacer.addWork(len(row.name)) != nil || missingCount > maxMissingCount {
+						break
+					}
+					continue
+				}
+				copiedCounts[link.source]++
+				if copied = (record{c.contentName, link.version, link.encoded}); !yield(&copied) {
 					return
 				}
 			}

@@ -100,13 +100,14 @@ func (q *query) findBaseVersion(set *tableSet, put protocol.SlotRow) uint64 {
 // link is one version of a chain.
 type link struct {
 	contentValue
+	version uint64
 	// source has the content, as the record value encoded. If it is nil, entry is set, and Data is not.
 	source  source
 	encoded []byte
 	entry   change.Entry
 }
 
-// findContent returns the newest table that has q.contentName at version, and the value.
+// findContent returns a table that has q.contentName at version, and the value.
 // previous is the table of the preceding lookup of that name, whose next record is the likeliest.
 func (q *query) findContent(set *tableSet, version uint64, previous source) (source, []byte) {
 	if table, isTable := previous.(*table); isTable && version >= table.First {
@@ -114,10 +115,15 @@ func (q *query) findContent(set *tableSet, version uint64, previous source) (sou
 			return table, found.value
 		}
 	}
-	for _, source := range set.contents {
-		if source.getRange().contains(version) {
-			if found := source.findRecord(q, q.contentName, version); found.position == version {
-				return source, found.value
+	// Every later snapshot has a range with version, but is needed only if an earlier table was removed.
+	for _, isFallback := range []bool{false, true} {
+		for _, source := range set.contents {
+			table, isTable := source.(*table)
+			isLaterSnapshot := isTable && table.Kind == contentSnapshot && table.Through > q.position
+			if isLaterSnapshot == isFallback && (!isTable || table.contains(version)) {
+				if found := source.findRecord(q, q.contentName, version); found.position == version {
+					return source, found.value
+				}
 			}
 		}
 	}
@@ -149,7 +155,7 @@ func (q *query) loadContent(set *tableSet, version uint64) bool {
 // loadLink sets q.link, and reports whether the put exists.
 func (q *query) loadLink(set *tableSet, path string, version uint64) bool {
 	link := &q.link
-	if q.loadContent(set, version) && (link.Encoding != change.EncodingBaseDelta || link.baseVersion != 0) {
+	if link.version = version; q.loadContent(set, version) && (link.Encoding != change.EncodingBaseDelta || link.baseVersion != 0) {
 		return true
 	}
 	row := q.findPut(set, path, version)
@@ -196,7 +202,9 @@ func (q *query) readChain(list *fileList, set *tableSet, cached change.Hash) {
 			q.pageBytes += int(link.entry.Locator.Length)
 		}
 		q.parts = append(q.parts, part)
-		q.pageBytes += len(part.Data)
+		if q.pageBytes += len(part.Data); list.stopsAtMissing && len(list.missing) > missingCount {
+			break
+		}
 	}
 	file.Parts = append(file.Parts, q.parts...)
 	q.parts = slices.Delete(q.parts, 0, len(q.parts))

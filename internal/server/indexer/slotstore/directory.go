@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -36,6 +37,7 @@ type directory struct {
 	// openTables is a queue. Reopening a busy table once for each turn of it costs less than tracking use.
 	openTables    chan *table
 	removalSignal chan struct{}
+	bufferPools   chan *block.BufferPool
 
 	mutex    sync.Mutex
 	obsolete []*table
@@ -45,6 +47,7 @@ func newDirectory(options Options, openTableCount int) *directory {
 	d := &directory{
 		fs: options.FS, path: options.Directory, logger: options.Logger,
 		openTables: make(chan *table, openTableCount), removalSignal: make(chan struct{}, 1),
+		bufferPools: make(chan *block.BufferPool, idleBufferPoolCount),
 	}
 	for _, readerOptions := range []*sstable.ReaderOptions{&d.rowOptions, &d.contentOptions} {
 		cache := pebble.NewCache(options.MemoryBytes / 4)
@@ -163,6 +166,9 @@ func (d *directory) close() {
 	}
 	for len(d.openTables) > 0 {
 		d.closeOldestTable()
+	}
+	for len(d.bufferPools) > 0 {
+		(<-d.bufferPools).Release()
 	}
 	d.rowOptions.CacheOpts.CacheHandle.Close()
 	d.contentOptions.CacheOpts.CacheHandle.Close()

@@ -23,6 +23,8 @@ type Missing struct {
 type fileList struct {
 	files   []protocol.StoredFile
 	missing []Missing
+	// stopsAtMissing ends a chain at its newest missing part.
+	stopsAtMissing bool
 }
 
 func (q *query) addEntry(list *fileList, entry change.Entry) {

@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/model/content"
@@ -22,12 +24,15 @@ type query struct {
 	store    *Store
 	ctx      context.Context
 	err      error
+	position uint64
 	acquired cluster.SlotSet
 	sets     [cluster.SlotCount]*tableSet
 
 	// lookupCursors keep their blocks between lookups, so that ascending names read each block once.
 	lookupCursors map[*table]cursor
 	scanCursors   []cursor
+	buffers       *block.BufferPool
+	maxValueBytes int
 
 	pageStart time.Time
 	pageBytes int
@@ -45,13 +50,13 @@ var queryPool = sync.Pool{New: func() any { return &query{lookupCursors: map[*ta
 
 func (s *Store) newQuery(ctx context.Context) *query {
 	q := queryPool.Get().(*query)
-	q.store, q.ctx, q.err, q.pageStart, q.pageBytes, q.stepCount = s, ctx, nil, time.Time{}, 0, 0
+	q.store, q.ctx = s, ctx
 	return q
 }
 
 // acquireSlots fills q.sets for slots, which must be complete through position. A query uses one position in all calls.
 func (q *query) acquireSlots(slots cluster.SlotSet, position uint64) error {
-	if slots = slots.Subtract(q.acquired); slots.IsEmpty() {
+	if q.position, slots = position, slots.Subtract(q.acquired); slots.IsEmpty() {
 		return nil
 	}
 	s := q.store
@@ -87,10 +92,11 @@ func (q *query) close() {
 	for _, cursor := range q.lookupCursors {
 		cursor.close()
 	}
-	clear(q.lookupCursors)
 	for _, cursor := range q.scanCursors {
 		cursor.close()
 	}
+	q.releaseBufferPool(len(q.lookupCursors))
+	clear(q.lookupCursors)
 	if s := q.store; !q.acquired.IsEmpty() {
 		s.mutex.Lock()
 		for id := range q.acquired.All() {
@@ -100,7 +106,7 @@ func (q *query) close() {
 		s.mutex.Unlock()
 		s.queries.Done()
 	}
-	q.store, q.ctx, q.scanCursors, q.acquired, q.link, q.arena = nil, nil, nil, cluster.SlotSet{}, link{}, nil
+	*q = query{lookupCursors: q.lookupCursors, name: q.name, contentName: q.contentName, key: q.key, parts: q.parts}
 	queryPool.Put(q)
 }
 

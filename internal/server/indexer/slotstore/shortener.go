@@ -17,7 +17,7 @@ import (
 
 const (
 	maxQueuedChainCount = 16 << 10
-	// maxCountedPathCount takes about 20 MB. A chain whose count is lost is counted anew, and a read may find it too long.
+	// maxCountedPathCount takes about 35 MB. A chain whose count is lost is counted anew, and a read may find it too long.
 	maxCountedPathCount = 1 << 19
 	// Content arrives out of order from different shards, so a chain with a gap is tried again.
 	chainRetryInterval = 250 * time.Millisecond
@@ -25,7 +25,11 @@ const (
 )
 
 // chainSize describes the stored bytes of a path's live chain. wholeBytes is 0 if it is unknown.
-type chainSize struct{ wholeBytes, deltaCount, deltaBytes int32 }
+type chainSize struct {
+	wholeBytes, deltaCount, deltaBytes int32
+	// Only versions above requestedVersion are shortened. In descending order, each would decode the entire chain.
+	requestedVersion uint64
+}
 
 type chainRequest struct {
 	entry change.Entry
@@ -75,8 +79,9 @@ func (s *shortener) countPart(entry *change.Entry, part content.Part) {
 	size := s.sizes[key]
 	size.deltaCount, size.deltaBytes = size.deltaCount+1, size.deltaBytes+int32(len(part.Data))
 	const typicalCompressionRatio = 4
-	if content.ExceedsChainLimit(cmp.Or(int(size.wholeBytes), int(entry.Size/typicalCompressionRatio)), int(size.deltaCount), int(size.deltaBytes)) {
-		size.deltaCount, size.deltaBytes = 0, 0
+	wholeBytes := cmp.Or(int(size.wholeBytes), int(entry.Size/typicalCompressionRatio))
+	if entry.Version > size.requestedVersion && content.ExceedsChainLimit(wholeBytes, int(size.deltaCount), int(size.deltaBytes)) {
+		size.deltaCount, size.deltaBytes, size.requestedVersion = 0, 0, entry.Version
 		offerRequest(s.requests, &chainRequest{entry: *entry, isCounted: true})
 	}
 	s.setSize(key, size)
@@ -139,7 +144,7 @@ func (s *shortener) shortenChain(ctx context.Context, request *chainRequest) {
 	if err != nil {
 		return
 	}
-	list := fileList{files: []protocol.StoredFile{{Entry: *entry}}}
+	list := fileList{files: []protocol.StoredFile{{Entry: *entry}}, stopsAtMissing: true}
 	q.readChain(&list, set, change.Hash{})
 	parts := list.files[0].Parts
 	if q.err != nil || len(list.missing) > 0 || len(parts) == 0 {

@@ -46,9 +46,9 @@ type Options struct {
 type limits struct {
 	// memoryTableBytes bounds all memory tables. Flushes start at half of it.
 	memoryTableBytes int64
-	// layerBytes is the size at which a layer is no longer merged.
+	// layerBytes is the size at which a layer is no longer merged, and the least size of the layers between two snapshots of content.
 	layerBytes uint64
-	// minSnapshotIntervalBytes of layers separate two snapshots of a small slot.
+	// minSnapshotIntervalBytes of layers separate two snapshots of a small slot's rows.
 	minSnapshotIntervalBytes uint64
 	openTableCount           int
 	pageBytes                int

@@ -35,7 +35,8 @@ type table struct {
 	// manifestNumber is that of the last manifest that names the table, or 0. Store.manifestMutex guards it.
 	manifestNumber uint64
 	// isDamaged makes the queries that still hold an evicted content table skip it.
-	isDamaged atomic.Bool
+	isDamaged   atomic.Bool
+	cursorCount atomic.Uint32
 
 	reader    atomic.Pointer[tableReader]
 	fileMutex sync.RWMutex
@@ -171,7 +172,9 @@ func (c *tableCursor) seek(name []byte, position uint64) *record {
 		if err != nil {
 			return c.stop(err)
 		}
-		iterator, err := reader.NewPointIter(context.Background(), sstable.IterOptions{Upper: filterKey})
+		options := sstable.IterOptions{Upper: filterKey}
+		options.Env.Block.BufferPool = c.query.selectBufferPool(c.table)
+		iterator, err := reader.NewPointIter(context.Background(), options)
 		if err != nil {
 			return c.stop(err)
 		}
@@ -196,6 +199,7 @@ func (c *tableCursor) setCurrent(key, value []byte) *record {
 	if nameLength < 1 || len(value) == 0 {
 		return c.stop(fmt.Errorf("a record has a key of %d bytes and a value of %d", len(key), len(value)))
 	}
+	c.query.maxValueBytes = max(c.query.maxValueBytes, len(value))
 	c.current = record{key[:nameLength], ^binary.BigEndian.Uint64(key[nameLength+1:]), value}
 	return &c.current
 }

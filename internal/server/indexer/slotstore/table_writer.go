@@ -16,10 +16,11 @@ import (
 )
 
 const (
-	rowBlockBytes     = 4 << 10
-	contentBlockBytes = 16 << 10
-	indexBlockBytes   = 32 << 10
-	writeBufferBytes  = 128 << 10
+	rowBlockBytes          = 4 << 10
+	contentBlockBytes      = 16 << 10
+	indexBlockBytes        = 32 << 10
+	contentIndexBlockBytes = 512 << 10
+	writeBufferBytes       = 128 << 10
 	// Writing back in small steps keeps the final flush from stalling the disk's other users.
 	writebackBytes = 512 << 10
 )
@@ -71,7 +72,8 @@ func (d *directory) writeTable(pacer *pacer, slot cluster.Slot, kind tableKind, 
 		BlockSize: rowBlockBytes, BlockSizeThreshold: 1, IndexBlockSize: indexBlockBytes,
 	}
 	if kind.isContent() {
-		options.BlockSize = contentBlockBytes
+		// With one level, any cursor that fills the block cache loads the whole index.
+		options.BlockSize, options.IndexBlockSize = contentBlockBytes, contentIndexBlockBytes
 	}
 	metadata := &tableMetadata{Kind: kind, positionRange: positionRange{through + 1, through}}
 	return d.createTable(slot, metadata, func(output io.Writer) error {

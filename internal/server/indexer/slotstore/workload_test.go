@@ -78,7 +78,7 @@ func generateWorkload(b *testing.B, slotCount, editCount int) *workload {
 	}
 	// A third of the edits sweep in path order, and the others are skewed.
 	positions, targetCount, random := make([][]uint64, w.fileCount), w.fileCount/targetInterval, rand.New(rand.NewPCG(1, 1))
-	ranks, targets := rand.NewZipf(random, 1.1, float64(targetCount)/200, uint64(targetCount-1)), random.Perm(targetCount)
+	ranks, targets := rand.NewZipf(random, 1.1, float64(targetCount)/20, uint64(targetCount-1)), random.Perm(targetCount)
 	for index := range w.fileCount + editCount {
 		file := index
 		if index >= w.fileCount && index%3 == 0 {
