@@ -32,10 +32,11 @@ var callRulesByRole = map[cluster.Role][]callRule{
 	cluster.LogServer: {newCallRule(protocol.ReadContent, auth.Reader), newCallRule(protocol.GetView, auth.Reader)},
 	cluster.Gateway:   {newCallRule(protocol.CreateToken, auth.Admin)},
 	cluster.Indexer: {
-		newCallRule(protocol.GetState, auth.Reader), newCallRule(protocol.GetEntries, auth.Reader),
-		newCallRule(protocol.ListEntries, auth.Reader), newCallRule(protocol.ListDifferences, auth.Reader),
+		newCallRule(protocol.ReadStateCall, auth.Reader), newCallRule(protocol.ReadFilesCall, auth.Reader),
+		newCallRule(protocol.ReadTreeCall, auth.Reader), newCallRule(protocol.ReadDifferencesCall, auth.Reader),
 		newCallRule(protocol.ListHistory, auth.Reader), newCallRule(protocol.FindChange, auth.Reader),
-		newCallRule(protocol.GetStatistics, auth.Reader), newCallRule(protocol.ReadIndexCheckpoint, auth.Node),
+		newCallRule(protocol.GetStatistics, auth.Reader), newCallRule(protocol.ReadSlotChunkCall, auth.Node),
+		newCallRule(protocol.ReadPositionsCall, auth.Node), newCallRule(protocol.ReadReceiptsCall, auth.Node),
 	},
 	cluster.Sequencer: {
 		newCallRule(protocol.GetStatus, auth.Reader), newCallRule(protocol.GetTag, auth.Reader), newCallRule(protocol.ListTags, auth.Reader),

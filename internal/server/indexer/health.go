@@ -2,53 +2,44 @@ package indexer
 
 import (
 	"fmt"
-	"strings"
-	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
+	"github.com/civet-labs/cutlog/internal/server/indexer/feed"
 )
 
-// An indexer is not ready beyond maxReadyLag positions, or after maxReadyBlockedTime without a header.
-const (
-	maxReadyLag         = 100_000
-	maxReadyBlockedTime = time.Second
-)
+// An indexer is not ready beyond maxReadyLag positions behind a resolver.
+const maxReadyLag = 100_000
 
-func isLagging(status ordering.Status) bool {
-	return status.LatestPosition > status.Position+maxReadyLag || status.BlockedFor > maxReadyBlockedTime
+func isLagging(status *feed.Status) bool {
+	return !status.HasSource || status.Position < status.StartPosition || status.ResolverPosition > status.Position+maxReadyLag
 }
 
 // GetHealth implements node.Service.
 func (s *service) GetHealth() cluster.Health {
-	current := s.replica.Load()
-	if current == nil {
-		return cluster.Health{Detail: "loading its index"}
+	status, embedded := s.follower.status.Load(), s.resolver.GetHealth()
+	cause, disagreement := s.describeUnreadiness(status), ""
+	if other, found := s.environment.Views.Get().FindNode(status.DisagreeingResolver); found {
+		disagreement = "the history of its slots differs from that of the resolver on " + other.Name
 	}
-	status := current.getStatus()
-	var details []string
-	if status.BlockedFor > maxReadyBlockedTime {
-		details = append(details, fmt.Sprintf("position %d waits for a header from shard %d (%s)",
-			status.Position+1, status.BlockedShard, formatMembers(s.environment.Views.Get(), status.BlockedShard)))
-	} else if isLagging(status) {
-		details = append(details, fmt.Sprintf("catching up: at position %d of %d", status.Position, status.LatestPosition))
+	return cluster.Health{
+		Ready: cause == "" && embedded.Ready, Detail: cluster.JoinDetails(embedded.Detail, cause, disagreement), Position: status.Position,
 	}
-	if source := current.copySource.Load(); source != nil {
-		details = append(details, "copying the index of "+*source)
-	}
-	if disagreement := current.disagreement.Load(); disagreement != nil {
-		details = append(details, *disagreement)
-	}
-	return cluster.Health{Ready: !isLagging(status), Detail: strings.Join(details, "; "), Position: status.Position}
 }
 
-func formatMembers(view *cluster.View, id cluster.ShardID) string {
-	shard, _ := view.FindShard(id)
-	var names []string
-	for _, member := range shard.Members {
-		if node, found := view.FindNode(member); found {
-			names = append(names, node.Name)
-		}
+// describeUnreadiness ignores incoming slots, because their owner still serves them.
+func (s *service) describeUnreadiness(status *feed.Status) string {
+	group, _ := s.environment.Views.Get().FindGroupOf(s.environment.Self.ID)
+	switch behind := group.Slots.Subtract(status.CurrentSlots); {
+	case !status.HasSource:
+		return "it waits for a resolver"
+	case isLagging(status):
+		return fmt.Sprintf("catching up: at position %d of %d", status.Position, status.ResolverPosition)
+	case !status.HasAssignment || !status.HasStartPosition:
+		return "it has not learned the slot map and the head from the sequencers since it started"
+	case !status.CopyingSlots.Intersect(behind).IsEmpty():
+		return fmt.Sprintf("catching up: copying %d of its %d slots from a peer", behind.Len(), group.Slots.Len())
+	case !behind.IsEmpty():
+		return fmt.Sprintf("catching up: %d of its %d slots are behind", behind.Len(), group.Slots.Len())
 	}
-	return strings.Join(names, ", ")
+	return ""
 }

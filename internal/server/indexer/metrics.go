@@ -3,57 +3,35 @@ package indexer
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-
-	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
 )
 
-type metrics struct {
-	changeCounts map[change.Status]prometheus.Counter
-	rebuildCount prometheus.Counter
-}
-
-func (m *metrics) addBatch(counts *batchCounts) {
-	for status, count := range counts.byStatus {
-		if count > 0 {
-			m.changeCounts[change.Status(status)].Add(float64(count))
-		}
+func (s *service) registerMetrics(reader *slotReader) {
+	factory, status := promauto.With(s.environment.Metrics), &s.follower.status
+	addGauge := func(name, help string, getValue func() uint64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
 	}
-}
-
-func (s *service) registerMetrics() {
-	factory := promauto.With(s.environment.Metrics)
-	changeCounts := factory.NewCounterVec(prometheus.CounterOpts{Name: "cutlog_indexer_changes_total", Help: "Changes resolved, by outcome."}, []string{"status"})
-	s.metrics.changeCounts = map[change.Status]prometheus.Counter{}
-	for _, status := range []change.Status{change.StatusApplied, change.StatusConflict, change.StatusInvalid} {
-		s.metrics.changeCounts[status] = changeCounts.WithLabelValues(status.String())
+	addCounter := func(name, help string, getValue func() uint64) {
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
 	}
-	s.metrics.rebuildCount = factory.NewCounter(prometheus.CounterOpts{Name: "cutlog_indexer_rebuilds_total", Help: "Indexes discarded as damaged or diverged."})
-	addGauge := func(name, help string, getValue func(*replica, ordering.Status) float64) {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
-			if current := s.replica.Load(); current != nil {
-				return getValue(current, current.getStatus())
-			}
-			return 0
-		})
-	}
-	addGauge("cutlog_indexer_position", "The last resolved position.",
-		func(_ *replica, status ordering.Status) float64 { return float64(status.Position) })
-	addGauge("cutlog_indexer_lag_positions", "Published positions that this indexer has not resolved.",
-		func(_ *replica, status ordering.Status) float64 {
-			return float64(status.LatestPosition - status.Position)
-		})
-	addGauge("cutlog_indexer_uncut_seconds", "How long the oldest durable tail has waited for its cut.",
-		func(_ *replica, status ordering.Status) float64 { return status.OldestUncutAge.Seconds() })
-	addGauge("cutlog_indexer_header_bytes", "Headers in memory that wait for their position.",
-		func(_ *replica, status ordering.Status) float64 { return float64(status.HeaderBytes) })
-	addGauge("cutlog_indexer_queue_bytes", "Resolved changes that wait for the index's writer.",
-		func(current *replica, _ ordering.Status) float64 { return float64(current.index.GetQueueBytes()) })
-	addGauge("cutlog_indexer_diverged", "1 if this indexer's history differs from a peer's.",
-		func(current *replica, _ ordering.Status) float64 {
-			if current.disagreement.Load() != nil {
-				return 1
-			}
-			return 0
-		})
+	addGauge("cutlog_indexer_position", "The last position whose outcomes this indexer has.", s.follower.livePosition.Get)
+	addGauge("cutlog_indexer_lag_positions", "Resolved positions that this indexer has not received.", func() uint64 {
+		current := status.Load()
+		return max(current.ResolverPosition, current.Position) - current.Position
+	})
+	addGauge("cutlog_indexer_slots", "Slots that are assigned to this indexer.",
+		func() uint64 { return uint64(status.Load().AssignedSlots.Len()) })
+	addGauge("cutlog_indexer_slots_behind", "Assigned slots that are catching up.", func() uint64 {
+		current := status.Load()
+		return uint64(current.AssignedSlots.Subtract(current.CurrentSlots).Len())
+	})
+	addGauge("cutlog_indexer_queue_bytes", "Received rows that wait for the slot store.",
+		func() uint64 { return uint64(s.follower.queuedBytes.Load()) })
+	addGauge("cutlog_indexer_pending_pulls", "Puts whose content waits to be pulled from the log servers.",
+		func() uint64 { return uint64(s.puller.GetQueuedCount()) })
+	addCounter("cutlog_indexer_content_misses_total", "Reads that fetched content from the log servers.", reader.missCount.Load)
+	addCounter("cutlog_indexer_slot_copies_total", "Slots copied from peers.", s.follower.copiedCount.Load)
+	addCounter("cutlog_indexer_rebuilds_total", "Slots discarded as damaged or diverged.",
+		func() uint64 { return status.Load().DiscardedCount })
+	addGauge("cutlog_indexer_diverged", "1 if this indexer's history differs from a resolver's.",
+		func() uint64 { return uint64(min(status.Load().DisagreeingResolver, 1)) })
 }

@@ -137,16 +137,14 @@ func (h *History) ListPositions(ctx context.Context, query protocol.PositionQuer
 }
 
 // ListReceipts returns the receipts that each cursor selects.
-func (h *History) ListReceipts(ctx context.Context, position uint64, cursors []protocol.ReceiptCursor) ([][]protocol.StoredReceipt, error) {
-	runs := make([][]protocol.StoredReceipt, len(cursors))
-	for index, cursor := range cursors {
-		for _, published := range h.History[:position] {
-			if published.Agent == cursor.Agent && published.Sequence >= cursor.Next && len(runs[index]) < int(cursor.Limit) {
-				runs[index] = append(runs[index], protocol.StoredReceipt{Position: published.Position, Status: published.Status})
-			}
+func (h *History) ListReceipts(ctx context.Context, position uint64, cursor protocol.ReceiptCursor) ([]protocol.StoredReceipt, error) {
+	var receipts []protocol.StoredReceipt
+	for _, published := range h.History[:position] {
+		if published.Agent == cursor.Agent && published.Sequence >= cursor.Next && len(receipts) < int(cursor.Limit) {
+			receipts = append(receipts, protocol.StoredReceipt{Position: published.Position, Status: published.Status})
 		}
 	}
-	return runs, h.callSlots(ctx)
+	return receipts, h.callSlots(ctx)
 }
 
 // ListFiles yields the files below prefix in byte order.

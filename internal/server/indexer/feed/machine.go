@@ -129,7 +129,7 @@ func (m *Machine) HandleDisconnect(now time.Duration, peer protocol.Address) {
 func (m *Machine) followView(now time.Duration) {
 	if view := m.config.Views.Get(); view != m.view {
 		m.view = view
-		m.sources.setResolvers(m.config.Self, view.ListResolvers())
+		m.sources.setResolvers(cluster.OrderResolvers(m.config.Self, view.ListResolvers()))
 		m.assignSlots(now)
 		m.planStreams(now)
 	}

@@ -53,15 +53,9 @@ type sourceTable struct {
 	hasStartPosition bool
 }
 
-// setResolvers prefers the indexer's own resolver, and otherwise one that depends on its ID.
-func (t *sourceTable) setResolvers(self cluster.NodeID, ids []cluster.NodeID) {
-	first := slices.Index(ids, self)
-	if first < 0 {
-		first = int(self)
-	}
+func (t *sourceTable) setResolvers(ids []cluster.NodeID) {
 	resolvers := make([]*source, len(ids))
-	for index := range ids {
-		id := ids[(first+index)%len(ids)]
+	for index, id := range ids {
 		if resolvers[index] = t.find(id); resolvers[index] == nil {
 			resolvers[index] = &source{id: id}
 		}

@@ -26,8 +26,8 @@ const recentHeadCount = 1024
 type Slots interface {
 	// ListPositions returns one page. For a Prefix, it may be a superset.
 	ListPositions(ctx context.Context, query protocol.PositionQuery) (*protocol.PositionPage, error)
-	// ListReceipts returns one run for each cursor.
-	ListReceipts(ctx context.Context, position uint64, cursors []protocol.ReceiptCursor) ([][]protocol.StoredReceipt, error)
+	// ListReceipts returns the cursor's receipts through position.
+	ListReceipts(ctx context.Context, position uint64, cursor protocol.ReceiptCursor) ([]protocol.StoredReceipt, error)
 	// ListFiles yields the files below the directory prefix, in byte order.
 	ListFiles(ctx context.Context, position uint64, prefix string) iter.Seq2[change.Entry, error]
 	// ResolvePosition returns the selected position once the live feed has reached it.

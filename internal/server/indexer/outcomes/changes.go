@@ -46,7 +46,7 @@ func (s *Service) findPublished(ctx context.Context, agent string, sequence, min
 	position := s.machine.GetPosition()
 	s.mutex.Unlock()
 	if needsSlot := !isKnown || position < minPosition; needsSlot && sequence > 0 && max(position, minPosition) > 0 {
-		receipts, err := s.readReceipts(ctx, max(position, minPosition), protocol.ReceiptCursor{Agent: agent, Next: sequence, Limit: 1})
+		receipts, err := s.slots.ListReceipts(ctx, max(position, minPosition), protocol.ReceiptCursor{Agent: agent, Next: sequence, Limit: 1})
 		if err != nil {
 			return nil, err
 		}

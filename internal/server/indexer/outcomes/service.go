@@ -106,19 +106,11 @@ func (s *Service) readOutcomes(lookup *Lookup) (_ []change.Outcome, err error) {
 		ctx, cancel := context.WithTimeout(s.lifetime, receiptTimeout)
 		defer cancel()
 		cursor := protocol.ReceiptCursor{Agent: lookup.Agent, Next: lookup.Next, Limit: protocol.MaxReceiptsPerCursor}
-		if receipts, err = s.readReceipts(ctx, lookup.Position, cursor); err != nil {
+		if receipts, err = s.slots.ListReceipts(ctx, lookup.Position, cursor); err != nil {
 			return nil, err
 		}
 	}
 	ctx, cancel := context.WithTimeout(s.lifetime, conflictTimeout)
 	defer cancel()
 	return s.history.ListOutcomes(ctx, receipts)
-}
-
-func (s *Service) readReceipts(ctx context.Context, position uint64, cursor protocol.ReceiptCursor) ([]protocol.StoredReceipt, error) {
-	runs, err := s.slots.ListReceipts(ctx, position, []protocol.ReceiptCursor{cursor})
-	if err != nil {
-		return nil, err
-	}
-	return runs[0], nil
 }

@@ -1,0 +1,42 @@
+package protocol
+
+import (
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+)
+
+// ReadSlotChunkCall copies a slot between indexers. It is not idempotent: after a failure, the caller starts another transfer.
+var ReadSlotChunkCall = defineCall[ReadSlotChunk, SlotChunk](46, "ReadSlotChunk", getPageProfile)
+
+// ReadSlotChunk asks for the next bytes of the export of Slot.
+type ReadSlotChunk struct {
+	// Transfer is random, and the same in all requests of one copy.
+	Transfer uint64
+	IsFirst  bool
+	Slot     cluster.Slot
+	// After is the position of the caller's slot. An indexer that is not ahead of it refuses.
+	After uint64
+}
+
+// Code implements codec.Value.
+func (m *ReadSlotChunk) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Transfer)
+	c.Bool(&m.IsFirst)
+	m.Slot.Code(c)
+	codec.Uint(c, &m.After)
+}
+
+// SlotChunk is a part of an export.
+type SlotChunk struct {
+	Data   []byte
+	IsLast bool
+}
+
+// Code implements codec.Value.
+func (m *SlotChunk) Code(c *codec.Coder) {
+	c.Bytes(&m.Data)
+	c.Bool(&m.IsLast)
+}
+
+// GetPayloadSize implements Sized.
+func (m *SlotChunk) GetPayloadSize() int { return len(m.Data) }

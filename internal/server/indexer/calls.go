@@ -1,0 +1,27 @@
+package indexer
+
+import (
+	"context"
+
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/server/indexer/slotcopy"
+)
+
+func (s *service) registerCalls(lifetime context.Context, reader *slotReader) {
+	calls, history := s.environment.Calls, s.follower.history
+	transport.HandleCall(calls, protocol.ReadFilesCall, auth.Reader, redirectIfNotHeld(reader, reader.readFiles))
+	transport.HandleCall(calls, protocol.ReadTreeCall, auth.Reader, redirectIfNotHeld(reader, reader.readTree))
+	transport.HandleCall(calls, protocol.ReadDifferencesCall, auth.Reader, redirectIfNotHeld(reader, reader.readDifferences))
+	transport.HandleCall(calls, protocol.ReadPositionsCall, auth.Node, redirectIfNotHeld(reader, reader.readPositions))
+	transport.HandleCall(calls, protocol.ReadReceiptsCall, auth.Node, redirectIfNotHeld(reader, reader.readReceipts))
+	transport.HandleCall(calls, protocol.ReadSlotChunkCall, auth.Node, slotcopy.NewServer(lifetime, s.store).ReadChunk)
+	transport.HandleCall(calls, protocol.ReadStateCall, auth.Reader, reader.readState)
+	transport.HandleCall(calls, protocol.ListHistory, auth.Reader, history.ListHistory)
+	transport.HandleCall(calls, protocol.FindChange, auth.Reader, s.follower.outcomes.FindChange)
+	transport.HandleCall(calls, protocol.GetStatistics, auth.Reader,
+		func(ctx context.Context, _ *protocol.Empty) (*protocol.Statistics, error) {
+			return history.GetStatistics(ctx)
+		})
+}

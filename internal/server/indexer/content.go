@@ -1,0 +1,57 @@
+package indexer
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/content"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/indexer/puller"
+	"github.com/civet-labs/cutlog/internal/server/indexer/slotstore"
+)
+
+// A suspended handler is outside the admission's budget for responses, so fetches have their own.
+// Those above maxSmallFetchBytes have a separate one, so that they never delay an agent's read.
+const (
+	fetchBudgetBytes   = 128 << 20
+	maxSmallFetchBytes = 256 << 10
+)
+
+var smallFetchBudget, largeFetchBudget = semaphore.NewWeighted(fetchBudgetBytes), semaphore.NewWeighted(fetchBudgetBytes)
+
+// fillContent fetches the missing parts of files from the log servers.
+func (r *slotReader) fillContent(ctx context.Context, files []protocol.StoredFile, missing []slotstore.Missing) error {
+	if len(missing) == 0 {
+		return nil
+	}
+	r.missCount.Add(1)
+	puts, byteCount, budget := make([]change.Entry, len(missing)), int64(0), smallFetchBudget
+	for index := range missing {
+		puts[index] = missing[index].Entry
+		byteCount += puller.GetFetchBytes(&puts[index])
+	}
+	if byteCount > maxSmallFetchBytes {
+		budget, byteCount = largeFetchBudget, min(byteCount, fetchBudgetBytes)
+	}
+	var acquiredBytes int64
+	defer func() { budget.Release(acquiredBytes) }()
+	parts, err := runSuspended(ctx, func() ([]content.Part, error) {
+		if err := budget.Acquire(ctx, byteCount); err != nil {
+			return nil, err
+		}
+		acquiredBytes = byteCount
+		return r.puller.Fetch(ctx, puts)
+	})
+	if errors.Is(err, apierror.NotFound) {
+		// A bad locator must not look like an absent file.
+		return apierror.New(apierror.Unavailable, "stored content is unreadable: %s", apierror.From(err).Message)
+	}
+	for index := range parts {
+		files[missing[index].File].Parts[missing[index].Part] = parts[index]
+	}
+	return err
+}

@@ -1,0 +1,75 @@
+package puller
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/content"
+)
+
+// maxParallelChainCount chains of one batch are fetched and decoded at a time.
+const maxParallelChainCount = 4
+
+// Fetch reads the content of puts from the log servers at once, adds it to the store, and returns it in the same order.
+func (p *Puller) Fetch(ctx context.Context, puts []change.Entry) ([]content.Part, error) {
+	locators := make([]change.Locator, len(puts))
+	for index := range puts {
+		locators[index] = puts[index].Locator
+	}
+	parts, err := p.readParts(ctx, locators)
+	if err != nil {
+		return nil, err
+	}
+	var chains errgroup.Group
+	chains.SetLimit(maxParallelChainCount)
+	for index := range puts {
+		put, part := &puts[index], &parts[index]
+		if part.Encoding != change.EncodingDelta {
+			p.store.AddContent(put.Path, put.Version, *part)
+			continue
+		}
+		chains.Go(func() (err error) {
+			if *part, err = p.resolveDelta(ctx, put, *part); err == nil {
+				p.store.AddContent(put.Path, put.Version, *part)
+			}
+			return err
+		})
+	}
+	return parts, chains.Wait()
+}
+
+func (p *Puller) readParts(ctx context.Context, locators []change.Locator) ([]content.Part, error) {
+	stored, err := p.logs.ReadContent(ctx, locators)
+	parts := make([]content.Part, len(stored))
+	for index := range stored {
+		parts[index] = content.Part{Encoding: locators[index].Encoding, Data: stored[index]}
+	}
+	return parts, err
+}
+
+// resolveDelta turns a change.EncodingDelta, whose base may be any earlier content of
+// its path, into a whole copy. Bytes that do not decode are returned as they are.
+func (p *Puller) resolveDelta(ctx context.Context, put *change.Entry, delta content.Part) (content.Part, error) {
+	if chain, chainError := content.ListChain(put, delta.Data); chainError == nil {
+		bases, err := p.readParts(ctx, chain)
+		if err != nil && !errors.Is(err, apierror.NotFound) {
+			return delta, err
+		}
+		if whole, err := content.Flatten(put, append(bases, delta)); err == nil {
+			return whole, nil
+		}
+	}
+	return delta, nil
+}
+
+// GetFetchBytes returns a bound on the size of the part that Fetch returns for put.
+func GetFetchBytes(put *change.Entry) int64 {
+	if put.Locator.Encoding == change.EncodingDelta {
+		return max(int64(put.Locator.Length), int64(min(put.Size, content.MaxDeltaFileBytes)))
+	}
+	return int64(put.Locator.Length)
+}

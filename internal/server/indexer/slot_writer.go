@@ -1,0 +1,146 @@
+package indexer
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/wakeup"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/server/indexer/puller"
+	"github.com/civet-labs/cutlog/internal/server/indexer/slotcopy"
+	"github.com/civet-labs/cutlog/internal/server/indexer/slotstore"
+	"github.com/civet-labs/cutlog/internal/server/node"
+)
+
+const (
+	// maxQueuedBytes bounds the feed messages that wait for the store.
+	maxQueuedBytes = 64 << 20
+	// The catch-up stream stops at maxCatchUpQueuedBytes, so that current slots wait only milliseconds behind it.
+	maxCatchUpQueuedBytes = 1 << 20
+	// messageOverheadBytes are charged for each queued message, on top of its payload.
+	messageOverheadBytes = 512
+)
+
+// slotWriter performs the feed machine's effects on the store, in order, on one goroutine.
+type slotWriter struct {
+	environment *node.Environment
+	store       *slotstore.Store
+	puller      *puller.Puller
+	// positions has the last readable position of each slot.
+	positions   [cluster.SlotCount]wakeup.Watermark
+	queuedBytes atomic.Int64
+	copies      sync.WaitGroup
+	copiedCount atomic.Uint64
+	// rows is reused by the tasks.
+	rows []protocol.SlotRow
+
+	hasTasks  chan struct{}
+	taskMutex sync.Mutex
+	tasks     []func(context.Context) error
+}
+
+func newSlotWriter(environment *node.Environment, store *slotstore.Store, puller *puller.Puller) *slotWriter {
+	return &slotWriter{environment: environment, store: store, puller: puller, hasTasks: make(chan struct{}, 1)}
+}
+
+func (w *slotWriter) enqueueTask(task func(context.Context) error) {
+	w.taskMutex.Lock()
+	defer w.taskMutex.Unlock()
+	w.tasks = append(w.tasks, task)
+	wakeup.Notify(w.hasTasks)
+}
+
+func (w *slotWriter) runTasks(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer w.copies.Wait()
+	defer cancel()
+	for {
+		select {
+		case <-w.hasTasks:
+		case <-ctx.Done():
+			return nil
+		}
+		w.taskMutex.Lock()
+		tasks := w.tasks
+		w.tasks = nil
+		w.taskMutex.Unlock()
+		for _, task := range tasks {
+			if err := task(ctx); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// CreateSlot implements feed.Host.
+func (w *slotWriter) CreateSlot(slot cluster.Slot) {
+	w.enqueueTask(func(context.Context) error {
+		w.store.Create(slot)
+		return nil
+	})
+}
+
+// DropSlot implements feed.Host.
+func (w *slotWriter) DropSlot(slot cluster.Slot) {
+	w.enqueueTask(func(context.Context) error {
+		w.positions[slot].Set(0)
+		return w.store.Drop(slot)
+	})
+}
+
+// AppendRows implements feed.Host.
+func (w *slotWriter) AppendRows(slots cluster.SlotSet, message *protocol.Feed) {
+	byteCount := int64(messageOverheadBytes + message.GetPayloadSize())
+	w.queuedBytes.Add(byteCount)
+	w.enqueueTask(func(context.Context) (err error) {
+		defer w.queuedBytes.Add(-byteCount)
+		w.rows = w.rows[:0]
+		for _, encoded := range message.Rows {
+			if w.rows, err = protocol.DecodeRows(w.rows, encoded); err != nil {
+				return fmt.Errorf("the rows after position %d: %w", message.After.Position, err)
+			}
+		}
+		w.store.Append(slots, message.Through, w.rows)
+		for slot := range slots.All() {
+			w.positions[slot].Advance(message.Through.Position)
+		}
+		w.puller.Enqueue(w.rows)
+		return nil
+	})
+}
+
+// HasCapacity implements feed.Host.
+func (w *slotWriter) HasCapacity(lane int) bool {
+	if lane == protocol.CatchUpLane && (w.queuedBytes.Load() >= maxCatchUpQueuedBytes || w.puller.HasBacklog()) {
+		return false
+	}
+	return w.queuedBytes.Load() < maxQueuedBytes && w.store.HasCapacity()
+}
+
+// GetReadableSlots implements feed.Host.
+func (w *slotWriter) GetReadableSlots(position uint64) (readable cluster.SlotSet) {
+	for slot := range w.store.GetSlots().Subtract(w.store.GetDamagedSlots()).All() {
+		if w.positions[slot].Get() >= position {
+			readable.Add(slot)
+		}
+	}
+	return readable
+}
+
+func (w *slotWriter) copySlot(ctx context.Context, slot cluster.Slot, peer cluster.NodeID) error {
+	call := func(ctx context.Context, request *protocol.ReadSlotChunk) (*protocol.SlotChunk, error) {
+		return transport.CallNode(ctx, w.environment.Dialer, peer, protocol.ReadSlotChunkCall, request)
+	}
+	err := w.store.Import(ctx, slot, slotcopy.NewReader(ctx, call, slot, w.positions[slot].Get()))
+	if err != nil {
+		w.environment.Logger.Warn("cannot copy a slot", "slot", slot, "peer", peer, "error", err)
+		return err
+	}
+	w.copiedCount.Add(1)
+	w.positions[slot].Advance(w.store.GetHead(slot).Position)
+	return nil
+}
