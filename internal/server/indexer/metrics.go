@@ -28,6 +28,13 @@ func (s *service) registerMetrics(reader *slotReader) {
 		func() uint64 { return uint64(s.follower.queuedBytes.Load()) })
 	addGauge("cutlog_indexer_pending_pulls", "Puts whose content waits to be pulled from the log servers.",
 		func() uint64 { return uint64(s.puller.GetQueuedCount()) })
+	getStatistics := s.store.GetStatistics
+	addGauge("cutlog_indexer_memory_table_bytes", "Rows and content in memory.", func() uint64 { return getStatistics().MemoryTableBytes })
+	addGauge("cutlog_indexer_row_bytes", "Rows on disk.", func() uint64 { return getStatistics().RowBytes })
+	addGauge("cutlog_indexer_content_bytes", "Content on disk.", func() uint64 { return getStatistics().ContentBytes })
+	addCounter("cutlog_indexer_written_bytes_total", "Bytes written to tables.", func() uint64 { return getStatistics().WrittenBytes })
+	addCounter("cutlog_indexer_shortened_chains_total", "Whole copies stored for long delta chains.",
+		func() uint64 { return getStatistics().ShortenedChainCount })
 	addCounter("cutlog_indexer_content_misses_total", "Reads that fetched content from the log servers.", reader.missCount.Load)
 	addCounter("cutlog_indexer_slot_copies_total", "Slots copied from peers.", s.follower.copiedCount.Load)
 	addCounter("cutlog_indexer_rebuilds_total", "Slots discarded as damaged or diverged.",
