@@ -40,13 +40,19 @@ type electionTimers struct {
 	// clock is the time during which this process ran.
 	clock time.Duration
 
+	// lastLeader was last heard from in lastLeaderTerm.
 	lastLeader       cluster.NodeID
+	lastLeaderTerm   uint64
+	instability      instability
 	leaseDeadline    time.Duration
 	electionDeadline time.Duration
 	backoff          int
 	// wasCandidate is set from a campaign's vote request until the next timeout or leader.
 	wasCandidate bool
 	hasResigned  bool
+	// isTransferring means that this node has begun a transfer of leadership in lastLeaderTerm.
+	isTransferring  bool
+	leaderTickCount uint64
 	// followerContacts holds the clock at each follower's last heartbeat response.
 	followerContacts map[cluster.NodeID]time.Duration
 }
@@ -56,6 +62,10 @@ func (t *electionTimers) advanceClock(now time.Duration) {
 		t.clock += min(now-t.now, maxClockStep)
 		t.now = now
 	}
+}
+
+func (t *electionTimers) scaleTimeout(timeout time.Duration) time.Duration {
+	return timeout << t.instability.getLevel(t.clock)
 }
 
 func (t *electionTimers) observeFollowerContact(peer cluster.NodeID) {
@@ -72,8 +82,14 @@ func (t *electionTimers) isResponsive(peer cluster.NodeID) bool {
 
 func (n *Node) observeLeaderContact(peer cluster.NodeID, term uint64) {
 	if term >= n.log.state.term {
-		n.timers.lastLeader, n.timers.backoff, n.timers.wasCandidate = peer, 0, false
-		n.timers.leaseDeadline = n.timers.clock + leaseTimeout
+		// A transfer of leadership ends within the lease. A deposed leader cannot tell, unless it began the transfer.
+		wasDeposed := n.timers.lastLeader == n.config.Self && peer != n.config.Self && !n.timers.isTransferring
+		if term > n.timers.lastLeaderTerm && n.timers.lastLeader != 0 && (wasDeposed || n.timers.clock >= n.timers.leaseDeadline) {
+			n.timers.instability.recordElection(n.timers.clock)
+		}
+		n.timers.isTransferring = n.timers.isTransferring && term == n.timers.lastLeaderTerm
+		n.timers.lastLeader, n.timers.lastLeaderTerm, n.timers.backoff, n.timers.wasCandidate = peer, term, 0, false
+		n.timers.leaseDeadline = n.timers.clock + n.timers.scaleTimeout(leaseTimeout)
 		n.resetElectionTimer()
 		n.gate.leaderContact = n.timers.now
 	}
@@ -91,7 +107,7 @@ func (n *Node) computeStagger() time.Duration {
 }
 
 func (n *Node) resetElectionTimer() {
-	timeout := electionTimeout << n.timers.backoff
+	timeout := max(electionTimeout<<n.timers.backoff, n.timers.scaleTimeout(electionTimeout))
 	if n.timers.backoff > 0 {
 		timeout -= time.Duration(n.config.Random.Int64N(int64(timeout / 2)))
 	}
@@ -168,7 +184,15 @@ func (n *Node) tickLeader() {
 	if n.raw.BasicStatus().RaftState != raft.StateLeader {
 		return
 	}
-	n.raw.Tick()
+	// Raft checks the quorum after a fixed number of its ticks, so a longer timeout needs fewer ticks, and heartbeats without them.
+	n.timers.leaderTickCount++
+	level := n.timers.instability.getLevel(n.timers.clock)
+	if level > 0 && n.timers.leaderTickCount%heartbeatTicks == 0 {
+		n.stepRaft(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
+	}
+	if n.timers.leaderTickCount%(1<<level) == 0 {
+		n.raw.Tick()
+	}
 	n.observeLeaderContact(n.config.Self, n.log.state.term)
 	if n.timers.hasResigned || n.isDiskSlow() {
 		n.transferLeadership()
@@ -201,6 +225,7 @@ func (n *Node) transferLeadership() {
 		}
 	})
 	if target != raft.None {
+		n.timers.isTransferring = true
 		n.raw.TransferLeader(target)
 	}
 }
@@ -208,6 +233,7 @@ func (n *Node) transferLeadership() {
 // TransferLeadershipTo hands over to a voter. Raft abandons the transfer if that voter does not catch up within an election timeout.
 func (n *Node) TransferLeadershipTo(voter cluster.NodeID) {
 	if n.err == nil && n.raw.BasicStatus().RaftState == raft.StateLeader && n.timers.isResponsive(voter) {
+		n.timers.isTransferring = true
 		n.raw.TransferLeader(uint64(voter))
 	}
 }

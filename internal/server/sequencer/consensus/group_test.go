@@ -221,6 +221,9 @@ func (m *member) process() {
 	if err := m.node.Process(g.now); err != nil {
 		panic(err)
 	}
+	if first, _ := m.node.log.cache.FirstIndex(); first+uint64(len(m.node.log.appliedSizes)) != m.node.applied.entry.Index+1 {
+		panic(fmt.Sprintf("node %d has %d sizes for entries %d to %d", m.id, len(m.node.log.appliedSizes), first, m.node.applied.entry.Index))
+	}
 	m.hasLostData = m.hasLostData && !m.node.gate.isCurrent
 	if m.node.applied.membership.Index > g.membership.Index {
 		g.pastMemberships, g.membership = append(g.pastMemberships, g.membership), m.node.applied.membership

@@ -29,7 +29,10 @@ const (
 type logWriter struct {
 	// cache holds the retained entries, flushed or not, so Raft never reads the disk.
 	cache *raft.MemoryStorage
-	state logState
+	// appliedSizes has the data sizes of the applied entries in cache, oldest first. Reading
+	// them from the entries would cost a CPU cache miss each, and stall the node at every checkpoint.
+	appliedSizes []int
+	state        logState
 	// writes lists the unflushed records, oldest first.
 	writes           []*logWrite
 	waitingResponses int
@@ -90,6 +93,9 @@ func (n *Node) loadLog() error {
 	if err := n.log.cache.ApplySnapshot(buildSnapshot(appliedState{entry: image.base})); err != nil {
 		return err
 	}
+	for _, entry := range image.entries[:n.applied.entry.Index-image.base.Index] {
+		n.log.appliedSizes = append(n.log.appliedSizes, len(entry.GetData()))
+	}
 	return n.log.cache.Append(image.entries)
 }
 
@@ -118,6 +124,7 @@ func (n *Node) appendRecord(message *raftpb.Message) {
 		write.record.snapshot = n.applied.entry
 		n.log.state.generation = write.store.getGeneration()
 		n.recordError(n.log.cache.ApplySnapshot(snapshot))
+		n.log.appliedSizes = nil
 	}
 	write.record.logState, write.record.entries = n.log.state, message.GetEntries()
 	n.recordError(n.log.cache.Append(message.GetEntries()))
@@ -175,13 +182,13 @@ func (n *Node) startCheckpoint() {
 // truncateLog drops the checkpointed entries that are no longer retained.
 func (n *Node) truncateLog() {
 	first, _ := n.log.cache.FirstIndex() // raft.MemoryStorage cannot fail here
-	entries := n.listEntries(first)
 	base, neededIndex, byteCount := n.log.checkpointIndex, n.findOldestNeededIndex(first), 0
 	for ; base >= first; base-- {
-		byteCount += len(entries[base-first].GetData()) + entryOverheadBytes
+		byteCount += n.log.appliedSizes[base-first] + entryOverheadBytes
 		isRetained := n.log.checkpointIndex-base < n.config.RetainedEntries && byteCount < retainedBytes
 		if !isRetained && (base <= neededIndex || byteCount > catchUpBytes) {
 			n.recordError(n.log.cache.Compact(base))
+			n.log.appliedSizes = n.log.appliedSizes[base-first+1:]
 			n.config.Storage.truncateLog(base)
 			return
 		}

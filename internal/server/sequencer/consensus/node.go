@@ -69,6 +69,7 @@ type Node struct {
 	proposals proposalQueue
 	reads     readQueue
 	snapshots snapshotTransfers
+	outflows  map[cluster.NodeID]*outflow
 }
 
 // NewNode returns a node at the start gate.
@@ -79,7 +80,7 @@ func NewNode(config Config) *Node {
 	if config.GetNodeName == nil {
 		config.GetNodeName = func(id cluster.NodeID) string { return fmt.Sprintf("sequencer %d", id) }
 	}
-	n := &Node{config: config}
+	n := &Node{config: config, outflows: map[cluster.NodeID]*outflow{}}
 	n.err = n.startRaft()
 	return n
 }
@@ -160,6 +161,7 @@ func (n *Node) handleRaftMessage(peer cluster.NodeID, encoded *protocol.RaftMess
 		}
 	case raftpb.MsgHeartbeatResp:
 		n.timers.observeFollowerContact(peer)
+		n.getOutflow(peer).unansweredHeartbeats = 0
 	case raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
 	default:
 		return // members send each other no other type
@@ -181,11 +183,21 @@ func (n *Node) deliverMessage(message *raftpb.Message) {
 		n.stepRaft(message)
 		return
 	}
+	if !n.getOutflow(to).admitMessage(n.timers.now, message) {
+		return
+	}
 	data, err := proto.Marshal(message)
 	n.recordError(err)
 	if !n.send(to, &protocol.RaftMessage{Data: data}) {
 		n.raw.ReportUnreachable(message.GetTo())
 	}
+}
+
+func (n *Node) getOutflow(member cluster.NodeID) *outflow {
+	if n.outflows[member] == nil {
+		n.outflows[member] = new(outflow)
+	}
+	return n.outflows[member]
 }
 
 func (n *Node) recordError(err error) {
@@ -306,6 +318,7 @@ func (n *Node) applyEntries(message *raftpb.Message) {
 func (n *Node) applyEntry(entry *raftpb.Entry, transaction Transaction) (err error) {
 	n.applied.entry = getEntryID(entry)
 	n.log.uncheckpointedBytes += len(entry.GetData())
+	n.log.appliedSizes = append(n.log.appliedSizes, len(entry.GetData()))
 	command := entry.GetData()
 	if len(command) == 0 {
 		return nil // the first entry of a term
