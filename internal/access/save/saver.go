@@ -46,7 +46,7 @@ type Config struct {
 }
 
 // Saver writes any number of agents' logs over shared connections. It is safe
-// for concurrent use. An idle Saver has no timer and no goroutine of its own.
+// for concurrent use. It has no goroutine of its own.
 type Saver struct {
 	config    Config
 	endpoint  *transport.Endpoint

@@ -7,6 +7,8 @@
 package writer
 
 import (
+	"cmp"
+	"container/list"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -29,6 +31,9 @@ type Config struct {
 	Gateway cluster.NodeID
 	// LogWindow and ClientWindow default to DefaultLogWindow and DefaultClientWindow.
 	LogWindow, ClientWindow Window
+	// The remaining fields are for simulations, in which every positive value is correct. 0 selects the default.
+	RenewalInterval, LagTarget time.Duration
+	MaxDormantLogs             int
 }
 
 // Client is the writer of any number of logs. It is not safe for concurrent use.
@@ -43,6 +48,11 @@ type Client struct {
 	usage         Window
 	events        []Event
 
+	// dormantLogs has the dormant logs that still renew their segments, least recently used first.
+	dormantLogs list.List
+	// acknowledgementDelay is the wait for a log's next acknowledgement, and outcomeDelay the time from there to the outcome.
+	acknowledgementDelay, outcomeDelay recentDelay
+	minOutcomeDelay                    time.Duration
 	// preferredIndexer is the indexer that new subscriptions use.
 	preferredIndexer cluster.NodeID
 
@@ -69,12 +79,15 @@ func NewClient(config Config) *Client {
 	if config.ClientWindow == (Window{}) {
 		config.ClientWindow = DefaultClientWindow
 	}
+	config.RenewalInterval = cmp.Or(config.RenewalInterval, defaultRenewalInterval)
+	config.LagTarget, config.MaxDormantLogs = cmp.Or(config.LagTarget, defaultLagTarget), cmp.Or(config.MaxDormantLogs, defaultMaxDormantLogs)
 	c := &Client{
-		config:        config,
-		logsByWriter:  map[protocol.WriterID]*Log{},
-		logsBySegment: map[protocol.SegmentID]*Log{},
-		watches:       map[protocol.LogID]*watch{},
-		peers:         map[cluster.NodeID]*peer{},
+		minOutcomeDelay: Never,
+		config:          config,
+		logsByWriter:    map[protocol.WriterID]*Log{},
+		logsBySegment:   map[protocol.SegmentID]*Log{},
+		watches:         map[protocol.LogID]*watch{},
+		peers:           map[cluster.NodeID]*peer{},
 	}
 	c.leader = leaderTracker{client: c, searchAt: Never, resendAt: Never, closeAt: Never}
 	return c
@@ -97,7 +110,7 @@ func (c *Client) OpenAfter(now time.Duration, agent string, previousEpoch uint64
 func (c *Client) TakeOver(now time.Duration, agent string, epoch, generation uint64) *Log {
 	log := &Log{client: c, agent: agent, writer: c.config.Random.Uint64() | 1, epoch: epoch, generation: generation}
 	log.maxPreviousEpoch, log.timerIndex, log.request.Build = anyEpoch, -1, log.buildRequest
-	log.checkAt, log.probeAt, log.outcomeAt = Never, Never, Never
+	log.checkAt, log.probeAt, log.outcomeAt, log.renewAt = Never, Never, Never, Never
 	c.logsByWriter[log.writer] = log
 	log.startRequest(now)
 	return log

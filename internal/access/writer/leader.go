@@ -15,6 +15,10 @@ const (
 	minResendInterval = 20 * time.Millisecond
 	// idleTimeout closes the connections to the sequencers, which a healthy log never needs.
 	idleTimeout = 200 * time.Millisecond
+	// A client that needs them again within maxIdleTimeout keeps them that long, so that repeated probes cause no handshakes.
+	maxIdleTimeout = time.Minute
+	// leaseTimeout exceeds the time for which a follower still names a leader that has stopped.
+	leaseTimeout = 200 * time.Millisecond
 )
 
 // LeaderRequest is a request that follows the sequencer leader until it has a response.
@@ -60,6 +64,8 @@ type leaderTracker struct {
 	// requestCount includes the requests that were answered, but not yet served.
 	requestCount int
 	closeAt      time.Duration
+	// A request before keepUntil follows a recent close.
+	keepUntil time.Duration
 }
 
 func (t *leaderTracker) submit(now time.Duration, request *LeaderRequest) {
@@ -72,7 +78,9 @@ func (t *leaderTracker) submit(now time.Duration, request *LeaderRequest) {
 		t.requestCount++
 	}
 	if t.client.config.CloseConnection != nil {
-		t.closeAt = now + idleTimeout
+		if t.closeAt = now + idleTimeout; now < t.keepUntil {
+			t.closeAt, t.keepUntil = now+maxIdleTimeout, now+maxIdleTimeout
+		}
 	}
 	if !request.isUnanswered {
 		request.isUnanswered, request.index = true, len(t.unanswered)
@@ -110,7 +118,7 @@ func (t *leaderTracker) closeIfIdle(now time.Duration) {
 		t.closeAt = now + idleTimeout
 		return
 	}
-	t.closeAt = Never
+	t.closeAt, t.keepUntil = Never, now+maxIdleTimeout
 	for _, node := range t.client.sequencers {
 		t.client.closeConnection(node)
 	}
@@ -131,6 +139,10 @@ func (t *leaderTracker) handleAnswer(now time.Duration, leader cluster.NodeID, r
 func (t *leaderTracker) handleRedirect(now time.Duration, from, leader cluster.NodeID) {
 	if from == t.presumed {
 		t.requestsLost = true
+	}
+	if waited := now - t.silentSince; leader == t.presumed && !t.requestsLost && t.searchAt != Never && waited >= leaseTimeout {
+		// The leader is busy, not gone. Searching at full rate would multiply its load.
+		t.searchAt = now + t.client.addJitter(min(waited, maxSearchInterval))
 	}
 	if leader != 0 && leader != from {
 		t.setLeader(now, leader)

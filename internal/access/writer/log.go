@@ -53,6 +53,8 @@ type Log struct {
 	grant    protocol.Grant
 	replicas [cluster.ReplicaCount]replica
 
+	admissionState
+	idleState
 	replicationState
 	rollState
 	requestState
@@ -64,8 +66,9 @@ type Log struct {
 
 type entry struct {
 	// message is shared by the three replicas, and is nil once the record is durable.
-	message *protocol.Append
-	token   any
+	message        *protocol.Append
+	token          any
+	acknowledgedAt time.Duration
 	// outcome may arrive before the acknowledgement. It is reported only after
 	// it, because until then the sequence may hold a later writer's record.
 	outcome change.Outcome
@@ -127,12 +130,8 @@ func (l *Log) Append(now time.Duration, record protocol.Record, token any) (uint
 	l.entries = append(l.entries, entry{message: message, token: token})
 	l.addUsage(Window{1, record.GetPayloadSize(), 1})
 	l.watch.ensureSubscribed()
-	if l.phase == appending {
-		if record.Sequence == l.durable+1 {
-			l.restartReplicationTimers(now)
-		}
-		l.sendToReplicas(now)
-	}
+	l.admitRecords(now)
+	l.restartIdleTimer(now)
 	return record.Sequence, nil
 }
 
@@ -141,11 +140,12 @@ func (l *Log) markDurable(now time.Duration, sequence uint64) {
 	if sequence > l.durable && l.published == l.durable {
 		l.restartOutcomeTimer(now)
 	}
+	l.admitted = max(l.admitted, sequence)
 	for l.durable < sequence {
 		l.durable++
 		record := l.getEntry(l.durable)
 		l.addUsage(Window{-1, -record.message.GetPayloadSize(), 0})
-		record.message = nil
+		record.message, record.acknowledgedAt = nil, now
 		l.emitEvent(Event{Kind: Durable, Sequence: l.durable, Token: record.token, Shard: l.segment.Shard, Segment: l.segment.ID})
 	}
 	l.publishOutcomes(now)
@@ -159,6 +159,7 @@ func (l *Log) Release(now time.Duration) {
 		return
 	}
 	l.releaseRequested = true
+	l.admitRecords(now)
 	l.releaseIfDrained(now)
 }
 
@@ -175,6 +176,7 @@ func (l *Log) end(reason EndReason) {
 	if l.phase != ended {
 		l.leaveSegment()
 		l.cancelRequest()
+		l.stopRenewals()
 		l.phase, l.endReason = ended, reason
 		l.emitEvent(Event{Kind: Ended})
 		l.discardEntriesAfter(l.durable)

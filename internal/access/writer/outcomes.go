@@ -134,6 +134,7 @@ func (w *watch) handleOutcome(now time.Duration, source *peer, outcome *protocol
 			record.outcome = outcome.Outcome
 			w.preferIndexer(now, source)
 			log.publishOutcomes(now)
+			log.admitRecords(now)
 		}
 	}
 }
@@ -157,6 +158,7 @@ func (l *Log) publishOutcomes(now time.Duration) {
 	previous := l.published
 	for l.published < l.durable && l.entries[0].outcome.Status != 0 {
 		l.published++
+		l.observeOutcomeDelay(now, now-l.entries[0].acknowledgedAt)
 		l.addUsage(Window{UnpublishedRecords: -1})
 		l.emitEvent(Event{Kind: Published, Sequence: l.published, Token: l.entries[0].token, Outcome: l.entries[0].outcome})
 		l.entries[0] = entry{}
@@ -178,7 +180,7 @@ func (l *Log) publishOutcomes(now time.Duration) {
 
 func (l *Log) restartOutcomeTimer(now time.Duration) {
 	l.outcomeWaitingSince = now
-	l.setTimer(&l.outcomeAt, now+outcomeTimeout)
+	l.setTimer(&l.outcomeAt, now+l.client.outcomeDelay.computeTimeout(now, outcomeTimeout, maxOutcomeTimeout))
 }
 
 func (l *Log) handleLateOutcome(now time.Duration) {
@@ -189,6 +191,7 @@ func (l *Log) handleLateOutcome(now time.Duration) {
 	if waited >= announceTimeout && l.client.config.Gateway == 0 {
 		l.announceDurable()
 	}
+	l.widenWindowIfStalled(now, waited)
 	l.watch.hedgedUntil = now + hedgeDuration
 	l.outcomeAt = now + min(max(waited, outcomeTimeout), maxOutcomeTimeout)
 }

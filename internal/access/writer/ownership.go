@@ -177,6 +177,7 @@ func (l *Log) adoptSegment(now time.Duration, segment protocol.Segment, state *p
 	l.segment, l.grant = segment, slices.Clone(state.Grant)
 	if isFirst {
 		l.watch.ensureSubscribed()
+		l.restartIdleTimer(now)
 		l.emitEvent(Event{Kind: Opened})
 	}
 	l.enterSegment(now)
@@ -186,6 +187,7 @@ func (l *Log) adoptSegment(now time.Duration, segment protocol.Segment, state *p
 		l.rollIfQuorumIsLost(now)
 	}
 	if l.phase == appending {
+		l.admitRecords(now)
 		l.sendToReplicas(now)
 		l.releaseIfDrained(now)
 	}

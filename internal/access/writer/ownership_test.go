@@ -154,5 +154,5 @@ func TestConnectionsToSequencersCloseOnlyWhenNoRequestWaits(t *testing.T) {
 	h.deliver(leaderNode, newGrantState(log, 1, 1, firstShard))
 	h.advance(maxPollInterval)
 	require.Equal(t, []cluster.NodeID{1, 2, 3}, closed)
-	require.Equal(t, Never, h.client.GetDeadline())
+	require.Equal(t, log.renewAt, h.client.GetDeadline())
 }

@@ -17,6 +17,10 @@ const (
 	// to a replica that is slow. It is rare, and backs off.
 	minRetransmitTimeout = 500 * time.Millisecond
 	maxRetransmitTimeout = 4 * time.Second
+	// After a loss, a replica gets minResendWindow records at a time, and resendWindowGrowth more for each that
+	// it acknowledges. One that is down or overloaded would otherwise get the whole window at every check.
+	minResendWindow    = 4
+	resendWindowGrowth = 4
 	// transferTimePerByte, 10 MB/s, extends timeouts while large records are in flight.
 	transferTimePerByte = 100 * time.Nanosecond
 )
@@ -27,6 +31,8 @@ type replica struct {
 	// sent is the last sequence queued under this value of peer.connection.
 	sent, connection uint64
 	acknowledged     uint64
+	// resendWindow bounds the records in flight, unless it is 0.
+	resendWindow uint64
 	// mac is that of the protocol.SignedTail for acknowledged.
 	mac [8]byte
 	// refusal is set once the replica will acknowledge nothing more.
@@ -74,8 +80,9 @@ func (l *Log) leaveSegment() {
 }
 
 func (l *Log) restartReplicationTimers(now time.Duration) {
-	l.waitingSince, l.retransmittedAt, l.retransmitTimeout = now, now, minRetransmitTimeout
-	if l.durable < l.getLast() {
+	l.waitingSince, l.retransmittedAt = now, now
+	l.retransmitTimeout = l.client.acknowledgementDelay.computeTimeout(now, minRetransmitTimeout, maxRetransmitTimeout)
+	if l.durable < l.admitted {
 		l.setTimer(&l.checkAt, now+minCheckInterval)
 	} else {
 		l.checkAt = Never
@@ -95,11 +102,23 @@ func (l *Log) sendToReplica(now time.Duration, target *replica) {
 		return
 	}
 	if target.connection != target.peer.connection {
-		target.connection, target.sent = target.peer.connection, 0
+		target.connection = target.peer.connection
+		l.restartSending(target)
 	}
-	target.sent = max(target.sent, target.acknowledged, l.durable)
-	for target.sent < l.getLast() && l.client.send(target.peer.node, l.getEntry(target.sent+1).message) {
+	held, last := max(target.acknowledged, l.durable), l.admitted
+	if target.resendWindow != 0 {
+		last = min(last, held+target.resendWindow)
+	}
+	target.sent = max(target.sent, held)
+	for target.sent < last && l.client.send(target.peer.node, l.getEntry(target.sent+1).message) {
 		target.sent++
+	}
+}
+
+// restartSending treats the records in flight to target as lost.
+func (l *Log) restartSending(target *replica) {
+	if target.sent > max(target.acknowledged, l.durable) {
+		target.sent, target.resendWindow = 0, minResendWindow
 	}
 }
 
@@ -115,6 +134,9 @@ func (l *Log) handleAcknowledgement(now time.Duration, node cluster.NodeID, sign
 	if source == nil || signed.Tail <= source.acknowledged || signed.Tail > l.getLast() {
 		return
 	}
+	if source.resendWindow != 0 {
+		source.resendWindow += resendWindowGrowth * (signed.Tail - source.acknowledged)
+	}
 	source.acknowledged, source.mac = signed.Tail, signed.MAC
 	if l.hasRemovedReplica() {
 		l.roll(now)
@@ -122,9 +144,11 @@ func (l *Log) handleAcknowledgement(now time.Duration, node cluster.NodeID, sign
 	}
 	l.sendToReplica(now, source)
 	if quorumTail := l.computeQuorumTail(); quorumTail > l.durable {
+		l.client.acknowledgementDelay.addSample(now, now-l.waitingSince-l.computeTransferTime())
 		l.markDurable(now, quorumTail)
 		l.unacknowledgedRollCount = 0
 		l.restartReplicationTimers(now)
+		l.admitRecords(now)
 		l.scheduleProbeIfDegraded(now)
 		l.releaseIfDrained(now)
 	}
@@ -168,7 +192,7 @@ func (l *Log) handleRefusal(now time.Duration, node cluster.NodeID, message *pro
 	}
 	l.lastRefusal = message.Detail
 	if message.Reason == protocol.RefusedOverloaded {
-		source.sent = 0
+		l.restartSending(source)
 		source.pausedUntil = now + l.client.addJitter(l.computeCheckInterval(now))
 		return
 	}
@@ -190,7 +214,7 @@ func (l *Log) checkReplicas(now time.Duration) {
 		l.retransmittedAt, l.retransmitTimeout = now, min(2*l.retransmitTimeout, maxRetransmitTimeout)
 		for index := range l.replicas {
 			if l.replicas[index].acknowledged <= l.durable {
-				l.replicas[index].sent = 0
+				l.restartSending(&l.replicas[index])
 			}
 		}
 	}

@@ -92,9 +92,10 @@ func TestFullWindowRefusesWithoutConsumingASequence(t *testing.T) {
 	}
 }
 
-func TestIdleClientHasNoDeadline(t *testing.T) {
+func TestIdleClientHasOnlyTheDeadlineOfItsRenewal(t *testing.T) {
 	h := newHarness(t, Config{})
-	h.saveFor(h.openLog(), time.Second, 4, 5)
+	log := h.openLog()
+	h.saveFor(log, time.Second, 4, 5)
 	h.advance(time.Second)
-	require.Equal(t, Never, h.client.GetDeadline())
+	require.Equal(t, log.renewAt, h.client.GetDeadline())
 }

@@ -68,13 +68,14 @@ func (l *Log) listRefusers() (nodes []cluster.NodeID) {
 
 // isSilent reports whether the oldest unacknowledged record has waited too long for r.
 func (l *Log) isSilent(now time.Duration, r *replica) bool {
-	if l.durable == l.getLast() || r.acknowledged > l.durable {
+	if l.durable == l.admitted || r.acknowledged > l.durable {
 		return false
 	}
 	timeout := silenceTimeout
 	if l.countRefusals() > 0 {
 		timeout = degradedSilenceTimeout
 	}
+	timeout = l.client.acknowledgementDelay.computeTimeout(l.waitingSince, timeout, slowReplicaTimeout)
 	// A replica that answers for other logs is busy, not gone.
 	now -= l.computeTransferTime()
 	return r.peer.disconnected || now-max(l.waitingSince, r.peer.heardAt) >= timeout || now-l.waitingSince >= slowReplicaTimeout

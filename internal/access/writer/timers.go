@@ -80,7 +80,10 @@ func (l *Log) tick(now time.Duration) {
 	if l.outcomeAt <= now {
 		l.handleLateOutcome(now)
 	}
-	l.scheduleTimerBy(min(l.requestAt, l.checkAt, l.probeAt, l.outcomeAt))
+	if l.renewAt <= now {
+		l.renewSegment(now)
+	}
+	l.scheduleTimerBy(min(l.requestAt, l.checkAt, l.probeAt, l.outcomeAt, l.renewAt))
 }
 
 // computeBackoff returns a quarter of the time already waited, within bounds.

@@ -90,6 +90,8 @@ func (p Principal) CheckMessage(message protocol.Message) error {
 		return p.CheckWrite(message.Agent)
 	case *protocol.ReleaseSegment:
 		return p.CheckWrite(message.Agent)
+	case *protocol.RenewSegment:
+		return p.CheckWrite(message.Agent)
 	case *protocol.ProbeRoll:
 		return p.CheckWrite(message.Agent)
 	case *protocol.AnnounceDurable:

@@ -24,7 +24,8 @@ const (
 
 const (
 	// recordOverhead is charged for each record, on top of its payload.
-	recordOverhead = 256
+	recordOverhead       = 256
+	reservedShareDivisor = 4
 	// bufferTimeout frees the records behind a gap that nobody fills.
 	bufferTimeout = 5 * time.Second
 )
@@ -32,6 +33,9 @@ const (
 // admission accounts for the records in memory.
 type admission struct {
 	unflushedBytes, bufferedBytes [sizeClassCount]int
+	// pulledBytes is at least the part of unflushedBytes that came from peers. All of
+	// that is flushed once pullBacklogBytes more are, because the storage keeps a class in order.
+	pulledBytes, pullBacklogBytes [sizeClassCount]int
 	// refusalCounts counts RefuseAppend messages by reason.
 	refusalCounts [protocol.RefusedOverloaded + 1]uint64
 }
@@ -67,7 +71,8 @@ func (r *Replica) handleAppend(now time.Duration, from protocol.Address, message
 		r.sendRefusal(from, message.Segment, reason, detail)
 		return
 	}
-	s.writer = from
+	r.batcher.countRecord(s)
+	s.writer, s.usedAt = from, now
 	record := &message.Record
 	if validationError == nil && record.Sequence < s.First {
 		validationError = fmt.Errorf("sequence %d is below the segment's first sequence %d", record.Sequence, s.First)
@@ -88,9 +93,18 @@ func (r *Replica) handleAppend(now time.Duration, from protocol.Address, message
 	case record.Sequence <= s.tail:
 		r.queueAcknowledgement(s)
 	case record.Sequence <= s.submitted:
-	case r.unflushedBytes[class] >= r.Limits.UnflushedBytes[class] || !r.acceptRecord(now, s, record):
+	case !r.hasCapacityFor(s, class) || !r.acceptRecord(now, s, record):
 		r.sendRefusal(from, s.ID, protocol.RefusedOverloaded, "")
 	}
+}
+
+// hasCapacityFor has a reserve beyond the limit for segments with no unflushed record, so that no writer starves.
+func (r *Replica) hasCapacityFor(s *segment, class sizeClass) bool {
+	limit := r.Limits.UnflushedBytes[class]
+	if s.submitted == s.tail {
+		limit += limit / reservedShareDivisor
+	}
+	return r.unflushedBytes[class] < limit
 }
 
 // authorizeAppend returns the segment that the grant names, or else why the record is refused.
@@ -129,6 +143,7 @@ func (s *segment) canSubmit(record *protocol.Record) bool {
 
 // acceptRecord submits or buffers a record above s.submitted. It returns false if the buffer is full.
 func (r *Replica) acceptRecord(now time.Duration, s *segment, record *protocol.Record) bool {
+	r.activateSegment(s)
 	if s.canSubmit(record) {
 		r.submitRecord(s, record)
 		r.submitBuffered(s)
@@ -160,7 +175,11 @@ func (r *Replica) submitRecord(s *segment, record *protocol.Record) {
 func (r *Replica) storeRecord(id protocol.SegmentID, record *protocol.Record) sizeClass {
 	class, size := measureRecord(record)
 	r.unflushedBytes[class] += size
-	r.Storage.Append(logstore.Entry{Segment: id, Record: *record})
+	if entry := (logstore.Entry{Segment: id, Record: *record}); class == smallClass {
+		r.batcher.held = append(r.batcher.held, entry)
+	} else {
+		r.Storage.Append(entry)
+	}
 	return class
 }
 
@@ -202,6 +221,8 @@ func (r *Replica) HandleBatch(now time.Duration, batch logstore.Batch) {
 		entry := &batch.Entries[index]
 		class, size := measureRecord(&entry.Record)
 		r.unflushedBytes[class] -= size
+		r.pullBacklogBytes[class] = max(r.pullBacklogBytes[class]-size, 0)
+		r.pulledBytes[class] = min(r.pulledBytes[class], r.pullBacklogBytes[class])
 		s := r.segments[entry.Segment]
 		switch {
 		case s == nil || !s.loaded || entry.Record.Sequence <= s.tail:

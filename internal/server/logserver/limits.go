@@ -1,6 +1,9 @@
 package logserver
 
-import "cmp"
+import (
+	"cmp"
+	"time"
+)
 
 // Limits bound a Replica's memory and the size of its messages. The zero value of a field selects
 // its default. Every positive value is correct, so a simulation can reach each limit with little data.
@@ -23,11 +26,18 @@ type Limits struct {
 	// UnflushedBytes bounds the records that wait for a flush, and BufferedBytes the reorder buffer: first for
 	// small records, then for large ones. A record of any size is admitted while its class is below the limit.
 	UnflushedBytes, BufferedBytes [sizeClassCount]int
+	// IdleQueries bounds the idle segments that are queried in a second.
+	IdleQueries int
+	// AbandonmentTimeout is how long an open segment has no record and no renewal before it is reported. It is four of a writer's intervals.
+	AbandonmentTimeout time.Duration
+	// MinBatchInterval spaces the flushes of small records whatever the load.
+	MinBatchInterval time.Duration
 }
 
 func (l *Limits) applyDefaults() {
+	l.AbandonmentTimeout = cmp.Or(l.AbandonmentTimeout, time.Minute)
 	for field, defaultValue := range map[*int]int{
-		&l.PageSegments: 1024, &l.ClosedSegments: 8192,
+		&l.PageSegments: 1024, &l.ClosedSegments: 8192, &l.IdleQueries: 4096,
 		&l.QueryIDs: 4096, &l.AnnouncedTails: 4096, &l.PullRanges: 1024, &l.DamageRanges: 64,
 		&l.ResponseBytes: 4 << 20, &l.ReportBytes: 128 << 10, &l.ReportedHeaderBytes: 128 << 10,
 		&l.UnflushedBytes[smallClass]: 64 << 20, &l.UnflushedBytes[largeClass]: 256 << 20,

@@ -60,6 +60,7 @@ func (r *Replica) findPeer(address protocol.Address) *peer {
 }
 
 func (r *Replica) resetPeerState(p *peer) {
+	r.activateAllSegments()
 	for _, s := range r.segmentList {
 		s.peerTails[p.index] = peerTail{}
 		s.lackedBy &^= p.getBit()
@@ -123,6 +124,7 @@ func (r *Replica) handlePeerTails(from protocol.Address, message *protocol.PeerT
 	for _, announced := range message.Tails {
 		s := r.segments[announced.Segment]
 		if s != nil {
+			r.activateSegment(s)
 			s.peerTails[p.index] = peerTail{max(s.peerTails[p.index].tail, announced.Tail), true}
 		}
 		switch {

@@ -1,6 +1,10 @@
 package logserver
 
-import "github.com/civet-labs/cutlog/internal/protocol"
+import (
+	"slices"
+
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
 
 // handleRequestProof relies on retirement: a listed segment leaves memory only
 // after this boot has found it on the disk, or flushed it, to its committed end.
@@ -11,7 +15,7 @@ func (r *Replica) handleRequestProof(from protocol.Address, request *protocol.Re
 	proof := &protocol.Proof{Nonce: request.Nonce, Boot: r.Boot, ListedThrough: min(r.cursors[r.shard], request.LastSegment)}
 	incomplete := map[protocol.SegmentID]bool{}
 	var open []protocol.SegmentID
-	for _, s := range r.segmentList {
+	for _, s := range slices.Concat(r.segmentList, r.idle.list) {
 		if s.ID > request.LastSegment || s.Closed && s.loaded && s.tail >= s.End {
 			continue
 		}

@@ -11,7 +11,7 @@ const (
 	// The timeout doubles with each failure, because one record can take seconds to arrive.
 	minPullTimeout = 3 * roundLength
 	maxPullTimeout = 10 * time.Second
-	// Pulls use at most 1/pullShareDivisor of the admission limits.
+	// Pulls have 1/pullShareDivisor of the admission limits, however much the writers use: replication goes before saves.
 	pullShareDivisor = 8
 )
 
@@ -34,7 +34,7 @@ func (r *Replica) startPulls(now time.Duration) {
 		return
 	}
 	for class, limit := range r.Limits.UnflushedBytes {
-		if r.unflushedBytes[class]*pullShareDivisor >= limit {
+		if r.pulledBytes[class]*pullShareDivisor >= limit {
 			return
 		}
 	}
@@ -95,9 +95,16 @@ func (r *Replica) handlePulledRecords(now time.Duration, from protocol.Address, 
 	if p == nil {
 		return
 	}
+	previousBytes := r.unflushedBytes
 	for _, run := range message.Runs {
 		for index := range run.Records {
 			r.acceptPulledRecord(now, run.Segment, &run.Records[index])
+		}
+	}
+	for class, byteCount := range r.unflushedBytes {
+		if byteCount > previousBytes[class] {
+			r.pulledBytes[class] += byteCount - previousBytes[class]
+			r.pullBacklogBytes[class] = byteCount
 		}
 	}
 	if p.pull != nil && p.pull.nonce == message.Nonce {

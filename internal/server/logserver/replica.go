@@ -62,9 +62,10 @@ type Replica struct {
 	stopping    bool
 	diskFull    bool
 
-	// segments has every segment that is not retired; segmentList has them in order of arrival.
+	// segments has every segment that is not retired; each is either in segmentList or in idle.
 	segments    map[protocol.SegmentID]*segment
 	segmentList []*segment
+	idle        idleSegments
 	unloaded    []*segment
 
 	roundNumber uint64
@@ -75,6 +76,7 @@ type Replica struct {
 	skippableRounds uint64
 
 	admission
+	batcher batcher
 	acknowledger
 	reporter
 	catalog
@@ -106,6 +108,8 @@ func (r *Replica) handleMessage(now time.Duration, from protocol.Address, messag
 	switch message := message.(type) {
 	case *protocol.Append:
 		r.handleAppend(now, from, message, validationError)
+	case *protocol.RenewSegment:
+		r.handleRenewal(now, from, message)
 	case *protocol.Seal:
 		r.handleSeal(from, message)
 	case *protocol.RequestProof:
@@ -140,6 +144,7 @@ func (r *Replica) finishStep(now time.Duration) {
 	r.sendReports(now)
 	r.startLoad()
 	r.startPulls(now)
+	r.releaseBatch(now)
 }
 
 // Tick does the work that is due. The runner calls it no later than GetDeadline.
@@ -172,14 +177,18 @@ func (r *Replica) isIdle() bool {
 
 // GetDeadline returns when Tick next has work.
 func (r *Replica) GetDeadline() time.Duration {
+	deadline := r.nextRoundAt + time.Duration(r.skippableRounds)*roundLength
 	if len(r.unreported) > 0 {
-		return min(r.nextRoundAt, r.nextReportAt)
+		deadline = min(r.nextRoundAt, r.nextReportAt)
 	}
-	return r.nextRoundAt + time.Duration(r.skippableRounds)*roundLength
+	if len(r.batcher.held) > 0 {
+		deadline = min(deadline, r.batcher.releaseAt)
+	}
+	return deadline
 }
 
 func (r *Replica) runRound(now time.Duration) {
-	r.segmentList = slices.DeleteFunc(r.segmentList, r.retireSegment)
+	r.segmentList = slices.DeleteFunc(r.segmentList, func(s *segment) bool { return r.retireSegment(s) || r.deactivateSegment(s) })
 	r.roundCounts = roundCounts{}
 	var queried []protocol.SegmentID
 	var repeated []*segment
@@ -193,6 +202,11 @@ func (r *Replica) runRound(now time.Duration) {
 			repeated = append(repeated, s)
 		}
 	}
+	if r.roundNumber%idleRounds == 0 {
+		queried = r.idle.appendNextIDs(queried, r.Limits.IdleQueries)
+		r.reportAbandoned(now, queried)
+	}
+	r.batcher.sampleLoad(now, len(r.view.Shards))
 	r.checkedAll = r.checkedAll || r.pagedAll && r.roundCounts.unloadedCount == 0
 	r.sendTails(now, repeated, true)
 	r.sendQueries(r.restartFills(now, queried))

@@ -1,6 +1,7 @@
 package logserver
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -23,6 +24,12 @@ type segment struct {
 	buffered []protocol.Record
 	// advancedAt is when tail last moved, and bufferedAt when buffered last became non-empty.
 	advancedAt, bufferedAt time.Duration
+
+	// usedAt is the time of the writer's last record or renewal, or of the segment's first round.
+	usedAt time.Duration
+	// idleIndex is the index in Replica.idle, while isIdle.
+	isIdle    bool
+	idleIndex int
 
 	// refusal is 0 while this boot may acknowledge the segment. It never returns to 0.
 	refusal protocol.RefusalReason
@@ -113,6 +120,7 @@ func (r *Replica) isRetired(shard cluster.ShardID, id protocol.SegmentID) bool {
 // ensureSegment returns the state of a segment, which it creates if necessary.
 func (r *Replica) ensureSegment(description *protocol.Segment) *segment {
 	if s := r.segments[description.ID]; s != nil {
+		r.activateSegment(s)
 		return s
 	}
 	s := &segment{SegmentState: protocol.SegmentState{Segment: *description, Cut: description.First - 1}}
@@ -149,6 +157,7 @@ func (r *Replica) checkSegment(now time.Duration, s *segment) {
 	if !s.loaded {
 		return
 	}
+	s.usedAt = cmp.Or(s.usedAt, now)
 	if len(s.buffered) > 0 && now-max(s.bufferedAt, s.advancedAt) > bufferTimeout {
 		r.dropBuffered(s)
 	}

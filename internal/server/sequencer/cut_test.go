@@ -144,6 +144,7 @@ func TestSegmentPagesOmitNothing(t *testing.T) {
 	}
 	follower := h.findFollower()
 	query := func(request protocol.QuerySegments) *protocol.SegmentStates {
+		clear(h.inboxes) // the announcements of the ends
 		h.sendTo(follower, protocol.AddressOf(serverA), &request)
 		return takeOneMessage[*protocol.SegmentStates](h, protocol.AddressOf(serverA))
 	}

@@ -42,6 +42,8 @@ type segmentProgress struct {
 	requestedTail, proposedTail uint64
 	isQueued                    bool
 	recovery                    *recovery
+	// abandonedOn has a bit for each replica that has sent ReportAbandoned.
+	abandonedOn uint8
 	// hasDeadline is set while the sweep has something to do at deadline: recover
 	// a degraded open segment, or announce the end of a closed one.
 	hasDeadline bool
@@ -111,9 +113,7 @@ func (m *Machine) handleQueryHead(from protocol.Address, nonce uint64) {
 func (l *leader) observeClose(closed *segment) {
 	ended := closed.leader.recovery
 	closed.leader.recovery, closed.leader.hasDeadline = nil, false
-	if closed.isLive() {
-		l.announceEnd(closed)
-	}
+	l.announceEnd(closed) // a replica with many idle segments would take long to query this one
 	if ended != nil && ended.waiter != nil {
 		l.handleRequest(ended.waiter.from, ended.waiter.message)
 	}

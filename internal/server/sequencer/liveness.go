@@ -97,6 +97,9 @@ func (m *Machine) tickLiveness() {
 			tracked.lastSeen = min(tracked.lastSeen+m.now-m.lastTick, m.now)
 		}
 	}
+	if m.now-m.lastTick > lateTickDelay {
+		m.yield.candidate = 0
+	}
 	m.lastTick = m.now
 	if l := &m.liveness; m.now-l.sampledAt >= indexerLagTimeout {
 		l.oldPosition, l.sampledPosition, l.sampledAt = l.sampledPosition, m.state.lastPosition, m.now

@@ -122,6 +122,10 @@ func (m *Machine) Step(now time.Duration, from protocol.Address, message protoco
 		if m.leader != nil {
 			m.leader.handleReachReport(from.GetNode(), message)
 		}
+	case *protocol.ReportAbandoned:
+		if m.leader != nil {
+			m.leader.handleAbandoned(from.GetNode(), message)
+		}
 	case *protocol.Proof:
 		if m.leader != nil {
 			m.leader.handleProof(from.GetNode(), message)

@@ -29,10 +29,12 @@ var errStopped = errors.New("the sequencer has stopped")
 
 // service runs a Machine on real sockets and a real disk.
 type service struct {
-	environment *node.Environment
-	storage     *consensus.DiskStorage
-	reads       chan func()
-	health      atomic.Pointer[cluster.Health]
+	environment    *node.Environment
+	storage        *consensus.DiskStorage
+	reads          chan func()
+	health         atomic.Pointer[cluster.Health]
+	clientTurns    chan clientTurn
+	clientsStopped chan struct{}
 	// failed receives the error that ends the process.
 	failed chan error
 
@@ -67,6 +69,7 @@ func loadService(environment *node.Environment) (*service, error) {
 		return nil, err
 	}
 	s := &service{environment: environment, storage: storage, reads: make(chan func(), maxQueuedReads), failed: make(chan error, 1)}
+	s.clientTurns, s.clientsStopped = make(chan clientTurn), make(chan struct{})
 	s.machine = NewMachine(Config{
 		Self: environment.Self.ID, Storage: storage, Sender: environment.Sender, Views: environment.Views,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), GrantKey: environment.GrantKey,
@@ -109,6 +112,10 @@ func (s *service) fail(err error) {
 
 // HandleMessages implements transport.Handler.
 func (s *service) HandleMessages(from protocol.Address, messages []protocol.Message) {
+	if from.GetNode() == 0 {
+		s.queueClientMessages(from, messages)
+		return
+	}
 	s.stepMachine(func(now time.Duration) {
 		for _, message := range messages {
 			s.machine.Step(now, from, message)
@@ -166,6 +173,7 @@ func (s *service) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	workers.Go(func() { s.fail(s.storage.Run(workerContext, func() { s.stepMachine(func(time.Duration) {}) })) })
 	workers.Go(func() { node.RunPeriodically(workerContext, TickInterval, func() { s.stepMachine(s.tick) }) })
+	workers.Go(func() { s.serveClients(workerContext) })
 	for range maxConcurrentReads {
 		workers.Go(func() { s.runReads(workerContext) })
 	}

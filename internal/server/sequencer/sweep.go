@@ -58,6 +58,9 @@ func (l *leader) sweepSegments() {
 		case swept.leader.recovery != nil:
 		case swept.log.hasFencedSegment():
 			l.startRecovery(swept)
+		case l.sweep.runningCount < maxAbandonedRecoveries && l.isAbandoned(swept):
+			l.sweep.runningCount++
+			l.startRecovery(swept)
 		case swept.Shard == overloadedShard && l.countTrustedReplicas(&swept.Replicas, nil) == cluster.ReplicaCount:
 			overloadedShard = 0
 			l.startRecovery(swept)

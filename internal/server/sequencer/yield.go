@@ -14,6 +14,8 @@ const (
 	reachReportInterval = 200 * time.Millisecond
 	// yieldDelay is how long a follower must reach more. It exceeds the skew with which the sequencers see a node stop or start.
 	yieldDelay = time.Second
+	// A tick that is later than lateTickDelay restarts that delay: the heartbeats that a busy leader misses are only unread.
+	lateTickDelay = 100 * time.Millisecond
 	// The delay doubles with each yield, up to maxYieldBackoff times, until none has happened for yieldBackoffResetTime.
 	// A follower with a slow disk hands leadership back, for example.
 	maxYieldBackoff       = 5

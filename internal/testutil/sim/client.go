@@ -29,7 +29,7 @@ type openRequest struct {
 func (s *simulation) startClient() {
 	number := len(s.clients)
 	p := s.addProcess(fmt.Sprint("client-", number), protocol.FirstClientAddress+protocol.Address(number), "", func(p *process) machine {
-		m := &clientMachine{writer.NewClient(writer.Config{Sender: p, Views: p.views, Random: s.newRandom()}), p}
+		m := &clientMachine{writer.NewClient(p.newWriterConfig()), p}
 		p.scheduleLocal(time.Millisecond, m.runWorkload)
 		return m
 	})

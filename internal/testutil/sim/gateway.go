@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/access/save/coordinator"
-	"github.com/civet-labs/cutlog/internal/access/writer"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
@@ -23,11 +22,10 @@ type coordinatorMachine struct {
 func newCoordinator(p *process) machine {
 	s := p.simulation
 	m := &coordinatorMachine{process: p}
+	config := p.newWriterConfig()
+	config.Gateway, config.LogWindow = p.address.GetNode(), s.scenario.callers.logWindow
 	m.Machine = coordinator.New(coordinator.Config{
-		Config: writer.Config{
-			Sender: p, Views: p.views, Random: s.newRandom(), Gateway: p.address.GetNode(), LogWindow: s.scenario.callers.logWindow,
-		},
-		Connectivity: m, MaxCachedAgents: s.scenario.callers.maxCachedAgents,
+		Config: config, Connectivity: m, MaxCachedAgents: s.scenario.callers.maxCachedAgents,
 	})
 	return m
 }

@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/access/writer"
 	"github.com/civet-labs/cutlog/internal/server/logserver"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
 	"github.com/civet-labs/cutlog/internal/server/sequencer"
@@ -13,6 +16,7 @@ type limits struct {
 	sequencer       sequencer.Limits
 	ordering        ordering.Config
 	retainedEntries uint64
+	writer          writer.Config
 }
 
 func drawLimits(s *simulation) limits {
@@ -39,5 +43,17 @@ func drawLimits(s *simulation) limits {
 		retainedEntries: drawElement(s, []uint64{0, 4, 50}),
 	}
 	drawn.logServer.UnflushedBytes[0], drawn.logServer.BufferedBytes[0] = draw(2000, 10_000), draw(1, 2000)
+	drawTimeout := func(milliseconds ...int) time.Duration {
+		return time.Duration(draw(milliseconds...)) * time.Millisecond
+	}
+	drawn.writer = writer.Config{RenewalInterval: drawTimeout(50, 300), LagTarget: drawTimeout(1, 20), MaxDormantLogs: draw(1)}
+	drawn.logServer.IdleQueries, drawn.logServer.MinBatchInterval = draw(1), drawTimeout(2, 8)
+	drawn.logServer.AbandonmentTimeout = drawTimeout(200, 1200)
 	return drawn
+}
+
+func (p *process) newWriterConfig() writer.Config {
+	config := p.simulation.scenario.limits.writer
+	config.Sender, config.Views, config.Random = p, p.views, p.simulation.newRandom()
+	return config
 }

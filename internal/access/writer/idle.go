@@ -1,0 +1,67 @@
+package writer
+
+import (
+	"container/list"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// The leader closes a segment whose replicas hear nothing from its writer for a minute. An idle log renews its
+// segment, because only an open segment acknowledges saves while the sequencers are down (journal/idle-segments.md).
+const (
+	defaultRenewalInterval = 15 * time.Second
+	// A log is dormant after dormancyRenewalCount renewals without a save.
+	dormancyRenewalCount = 20
+	// A client renews only the most recently used of its dormant logs: a gateway cannot know which agents are gone.
+	defaultMaxDormantLogs = 4096
+	// The renewals of an interval fall on renewalTickCount instants, so that they share packets.
+	renewalTickCount = 256
+)
+
+type idleState struct {
+	renewAt time.Duration
+	// renewalCount counts the renewals since the last append.
+	renewalCount int
+	// dormantElement is the log's element of Client.dormantLogs, or nil.
+	dormantElement *list.Element
+}
+
+func (l *Log) scheduleRenewal(now time.Duration) {
+	interval := l.client.config.RenewalInterval
+	l.setTimer(&l.renewAt, (now + interval).Truncate(interval/renewalTickCount))
+}
+
+func (l *Log) restartIdleTimer(now time.Duration) {
+	l.stopRenewals()
+	l.renewalCount = 0
+	l.scheduleRenewal(now)
+}
+
+func (l *Log) stopRenewals() {
+	if l.renewAt = Never; l.dormantElement != nil {
+		l.client.dormantLogs.Remove(l.dormantElement)
+		l.dormantElement = nil
+	}
+}
+
+func (l *Log) renewSegment(now time.Duration) {
+	l.scheduleRenewal(now)
+	c := l.client
+	if l.phase == appending {
+		if l.durable == l.getLast() {
+			l.unacknowledgedRollCount = 0 // the segment has refused no record
+		}
+		renewal := &protocol.RenewSegment{Agent: l.agent, Segment: l.segment.ID}
+		for index := range l.replicas {
+			if target := &l.replicas[index]; target.refusal == 0 {
+				c.send(target.peer.node, renewal)
+			}
+		}
+	}
+	if l.renewalCount++; l.renewalCount == dormancyRenewalCount {
+		if l.dormantElement = c.dormantLogs.PushBack(l); c.dormantLogs.Len() > c.config.MaxDormantLogs {
+			c.dormantLogs.Front().Value.(*Log).stopRenewals()
+		}
+	}
+}

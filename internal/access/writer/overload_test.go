@@ -1,0 +1,115 @@
+package writer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+func TestReplicasThatAreDownDoNotGetTheWholeWindowAgain(t *testing.T) {
+	const recordCount = 8000
+	h := newHarness(t, Config{})
+	log := h.openLog()
+	h.appendRecords(log, recordCount)
+	h.takeAppends()
+	for range 20 {
+		for _, node := range firstShard {
+			h.client.Disconnect(h.now, protocol.AddressOf(node))
+		}
+		h.advance(maxCheckInterval)
+		resentCount := len(h.takeAppends()[4])
+		require.Positive(t, resentCount)
+		require.Less(t, resentCount, 20)
+	}
+	h.acknowledge(1, 1, 4, 5)
+	for range 8 {
+		h.acknowledgeSentRecords()
+	}
+	require.EqualValues(t, recordCount, log.GetDurableSequence(), "the window must reopen within a few round trips")
+}
+
+func (h *harness) acknowledgeSentRecords() {
+	if sent := h.takeAppends()[4]; len(sent) > 0 {
+		h.acknowledge(1, sent[len(sent)-1], firstShard[:]...)
+	}
+}
+
+// runLoad appends offeredCount records, and publishes up to orderedCount, every 10 ms. Replicas acknowledge at once.
+func (h *harness) runLoad(log *Log, duration time.Duration, offeredCount int, orderedCount uint64) {
+	for end := h.now + duration; h.now < end; {
+		h.appendRecords(log, offeredCount)
+		h.acknowledgeSentRecords()
+		h.advance(10 * time.Millisecond)
+		for range min(orderedCount, log.durable-log.published) {
+			h.publish(log.watch.primary.indexer.node, log.published+1)
+		}
+		h.client.TakeEvents(nil)
+	}
+}
+
+func TestAdmissionFollowsOrderingThatLags(t *testing.T) {
+	h := newHarness(t, Config{})
+	log := h.openLog()
+	h.runLoad(log, 8*time.Second, 10, 1)
+	require.Greater(t, log.published, uint64(780), "ordering must stay busy")
+	require.Less(t, log.durable-log.published, uint64(30), "the backlog must wait in the writer")
+
+	h.runLoad(log, time.Second, 10, 1000)
+	require.Equal(t, log.getLast(), log.published)
+	h.appendRecords(log, 5000)
+	require.Len(t, h.takeAppends()[4], 5000, "the restriction must end with the lag")
+}
+
+func TestAcknowledgementsContinueWhileOrderingIsDown(t *testing.T) {
+	for name, test := range map[string]struct {
+		earlierOrderedCount uint64
+		outage              time.Duration
+	}{"after health": {10, 500 * time.Millisecond}, "after lag": {1, 5 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, Config{})
+			log := h.openLog()
+			h.runLoad(log, 3*time.Second, 10, test.earlierOrderedCount)
+			h.runLoad(log, test.outage, 10, 0)
+			require.Equal(t, log.getLast(), log.GetDurableSequence())
+		})
+	}
+}
+
+func TestRecurringSlownessClosesNoConnectionTwice(t *testing.T) {
+	closeCounts := map[cluster.NodeID]int{}
+	h := newHarness(t, Config{CloseConnection: func(node cluster.NodeID) { closeCounts[node]++ }})
+	log := h.openLog()
+	for range 10 {
+		h.saveFor(log, 5*time.Second, firstShard[:]...)
+		h.appendRecords(log, 1)
+		h.advance(600 * time.Millisecond)
+		require.NotEmpty(t, takeSent[*protocol.ProbeRoll](h))
+		h.deliver(leaderNode, &protocol.AdviseRoll{Writer: log.writer, Segment: 1})
+		h.acknowledgeSentRecords()
+		h.advance(300 * time.Millisecond)
+		h.publish(log.watch.primary.indexer.node, log.getLast())
+	}
+	require.Equal(t, map[cluster.NodeID]int{1: 1, 2: 1, 3: 1}, closeCounts)
+
+	h.advance(2 * time.Minute)
+	require.Equal(t, 2, closeCounts[leaderNode])
+}
+
+func TestSearchSlowsDownWhileFollowersConfirmABusyLeader(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.client.Open(h.now, "agent")
+	requestCount := 0
+	for range 200 {
+		h.advance(10 * time.Millisecond)
+		for _, sent := range takeSent[*protocol.AcquireLog](h) {
+			if requestCount++; sent.to != leaderNode {
+				h.deliver(sent.to, &protocol.Redirect{Leader: leaderNode})
+			}
+		}
+	}
+	require.Less(t, requestCount, 16)
+}
