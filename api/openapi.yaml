@@ -283,6 +283,7 @@ paths:
                 required: [cluster_id, position, nodes, problems]
                 properties:
                   cluster_id: {type: string}
+                  cluster_version: {type: integer, description: The committed cluster version.}
                   position: {$ref: "#/components/schemas/Position"}
                   problems: {type: array, description: What is degraded or waits; empty when healthy., items: {type: string}}
                   nodes:
@@ -299,6 +300,8 @@ paths:
                         shard: {type: integer}
                         disk_free_bytes: {type: integer}
                         disk_unusable: {type: boolean}
+                        release: {type: string}
+                        supported_version: {type: integer, description: The highest cluster version that the node can read.}
         default: {$ref: "#/components/responses/Error"}
   /v1/cluster:
     get:
@@ -313,6 +316,7 @@ paths:
                 type: object
                 properties:
                   cluster_id: {type: string}
+                  cluster_version: {type: integer, description: The committed cluster version.}
                   history_id: {type: string, description: Absent until a new cluster has elected its first leader.}
                   version: {type: integer}
                   nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}

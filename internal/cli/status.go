@@ -46,7 +46,7 @@ func newStatusCommand() *cobra.Command {
 func formatStatus(status *cluster.Status) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NAME\tROLE\tADDRESS\tHEALTHY\tDISK FREE\tDUTY")
+	fmt.Fprintln(table, "NAME\tROLE\tADDRESS\tHEALTHY\tDISK FREE\tDUTY\tRELEASE")
 	for _, node := range status.Nodes {
 		healthy, diskFree := "no", "-"
 		if node.Healthy {
@@ -55,9 +55,16 @@ func formatStatus(status *cluster.Status) string {
 		if node.DiskFreeBytes > 0 {
 			diskFree = fmt.Sprintf("%.1f GiB", float64(node.DiskFreeBytes)/(1<<30))
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, node.Role, node.Address, healthy, diskFree, describeDuty(node))
+		release := "-"
+		if node.SupportedVersion > 0 {
+			release = fmt.Sprintf("%s (version %d)", node.Release, node.SupportedVersion)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, node.Role, node.Address, healthy, diskFree, describeDuty(node), release)
 	}
 	_ = table.Flush() // a strings.Builder never fails
+	if status.ClusterVersion > 0 {
+		fmt.Fprintf(&text, "\ncluster version: %d\n", status.ClusterVersion)
+	}
 	if names := listUnreplicatedNodes(status); len(names) > 0 {
 		fmt.Fprintf(&text, "\nconfigured without redundancy: %s\n", strings.Join(names, ", "))
 	}

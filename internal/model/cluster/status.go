@@ -35,6 +35,9 @@ type Health struct {
 	CPUMicroseconds uint64 `json:"cpu_microseconds"`
 	// Stopping is set during a graceful shutdown.
 	Stopping bool `json:"stopping,omitempty"`
+	// Release names the node's binary, and SupportedVersion is the highest cluster version that it can read.
+	Release          string `json:"release,omitempty"`
+	SupportedVersion uint32 `json:"supported_version,omitempty"`
 }
 
 // Code implements codec.Value.
@@ -51,6 +54,8 @@ func (h *Health) Code(c *codec.Coder) {
 	codec.Uint(c, &h.DiskBytesPerSecond)
 	codec.Uint(c, &h.CPUMicroseconds)
 	c.Bool(&h.Stopping)
+	c.String(&h.Release)
+	codec.Uint(c, &h.SupportedVersion)
 }
 
 // SetRoleState sets Ready and Detail from the role's own values, DiskUnusable and ResourceDetail.
@@ -89,9 +94,10 @@ func (s *NodeStatus) Code(c *codec.Coder) {
 
 // Status is the answer of GET /v1/status. It omits removed nodes.
 type Status struct {
-	ClusterID string       `json:"cluster_id"`
-	Position  uint64       `json:"position"`
-	Nodes     []NodeStatus `json:"nodes"`
+	ClusterID      string       `json:"cluster_id"`
+	ClusterVersion uint32       `json:"cluster_version,omitempty"`
+	Position       uint64       `json:"position"`
+	Nodes          []NodeStatus `json:"nodes"`
 	// Problems says in plain terms what is degraded, what waits, and for whom.
 	// It is empty, never nil, if the cluster tolerates one more failure now.
 	Problems []string `json:"problems"`

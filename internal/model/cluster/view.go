@@ -90,6 +90,8 @@ type View struct {
 	RevokedTokens []string `json:"revoked_tokens,omitempty"`
 	// Drains lists the nodes that are leaving, oldest first.
 	Drains []Drain `json:"drains,omitempty"`
+	// ClusterVersion is supported by every member, and never falls. It is 0 until the first leader commits it.
+	ClusterVersion uint32 `json:"cluster_version,omitempty"`
 }
 
 // viewFormatVersion is the layout that Code writes; see docs/formats/sequencer.md.
@@ -104,7 +106,8 @@ func (v *View) codeFormat(c *codec.Coder) uint8 {
 		return 1
 	}
 	if codec.Uint(c, &formatVersion); formatVersion != viewFormatVersion {
-		c.Fail("the view has format version %d; this release reads versions up to %d", formatVersion, viewFormatVersion)
+		c.Fail("the view has format version %d; this release reads versions up to %d, so install the release that the other nodes run",
+			formatVersion, viewFormatVersion)
 	}
 	c.String(&v.ClusterID)
 	return formatVersion
@@ -122,6 +125,7 @@ func (v *View) Code(c *codec.Coder) {
 	}
 	c.String(&v.HistoryID)
 	codec.Values(c, &v.Drains)
+	codec.Uint(c, &v.ClusterVersion)
 }
 
 // Clone returns a copy that the caller may modify.

@@ -88,7 +88,7 @@ func (c *Client) probeNode(ctx context.Context, id cluster.NodeID) (observation 
 // health alone. observe describes view.Nodes[index]. leader may be 0.
 // docs/status.md lists every problem text.
 func BuildStatus(view *cluster.View, leader cluster.NodeID, observe func(index int) Observation) *cluster.Status {
-	status := &cluster.Status{ClusterID: view.ClusterID, Problems: []string{}}
+	status := &cluster.Status{ClusterID: view.ClusterID, ClusterVersion: view.ClusterVersion, Problems: []string{}}
 	shardIDs := map[cluster.NodeID]cluster.ShardID{}
 	for _, shard := range view.Shards {
 		for _, member := range shard.Members {

@@ -6,10 +6,13 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/cputime"
+	"github.com/civet-labs/cutlog/internal/platform/version"
 )
 
 // HeartbeatInterval is the period of a node's heartbeats to each sequencer.
 const HeartbeatInterval = 200 * time.Millisecond
+
+var release = version.Get()
 
 func (p *process) getHealth() cluster.Health {
 	health := p.getService().GetHealth()
@@ -19,6 +22,7 @@ func (p *process) getHealth() cluster.Health {
 	health.ResourceDetail = cluster.JoinDetails(describePendingTime(pendingTime), space.describeProblem(), p.listener.describeProblem())
 	health.SetRoleState(health.Ready, health.Detail)
 	health.CPUMicroseconds = uint64(cputime.GetProcessTime().Microseconds())
+	health.Release, health.SupportedVersion = release, cluster.SupportedVersion
 	if health.Ready && !p.hasJoined() {
 		health.Ready, health.Detail = false, p.describeUnconfirmedView()
 	}

@@ -39,6 +39,9 @@ func (p *process) establishIdentity(ctx context.Context) error {
 	if p.Self, err = p.findSelf(ctx); err != nil {
 		return err
 	}
+	if err := cluster.CheckClusterVersion(p.Views.Get().ClusterVersion); err != nil {
+		return err
+	}
 	switch {
 	case saved != nil && saved.Node != p.Self.ID:
 		return fmt.Errorf("data directory %s belongs to node ID %d, but %s has ID %d", p.DataDirectory, saved.Node, p.Self.Name, p.Self.ID)
@@ -106,7 +109,11 @@ func (p *process) saveState(view *cluster.View) error {
 
 func (p *process) watchViews(ctx context.Context, stop context.CancelCauseFunc) {
 	p.Views.Follow(ctx, func(view *cluster.View) {
-		var err error
+		err := cluster.CheckClusterVersion(view.ClusterVersion)
+		if err != nil {
+			stop(err)
+			return
+		}
 		if view.Version > 0 {
 			if err = p.saveState(view); err != nil {
 				p.Logger.Warn("cannot save the cluster view", "error", err)

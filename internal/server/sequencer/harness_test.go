@@ -184,6 +184,7 @@ func (h *harness) sendHeartbeats() {
 		heartbeat.ViewVersion = view.Version
 		if machine := h.machines[node.ID]; machine != nil {
 			heartbeat.Health, heartbeat.ViewVersion = machine.GetHealth(), machine.config.Views.Get().Version
+			heartbeat.Health.SupportedVersion = h.heartbeats[node.ID].Health.SupportedVersion
 		}
 		for _, machine := range h.listMachines() {
 			h.queue = append(h.queue, packet{protocol.AddressOf(node.ID), protocol.AddressOf(machine.config.Self), &heartbeat})

@@ -10,6 +10,7 @@ func (l *leader) proposeHistoryID() {
 	}
 	view := l.cloneNextView()
 	view.HistoryID = fmt.Sprintf("%016x%016x", l.config.Random.Uint64(), l.config.Random.Uint64())
+	view.ClusterVersion = max(view.ClusterVersion, l.findCommonVersion())
 	for _, tokenID := range l.config.RevokedTokens {
 		if err := revokeToken(view, tokenID); err != nil {
 			l.config.Logger.Error("only the hosts that recorded the remaining earlier revocations enforce them", "error", err)

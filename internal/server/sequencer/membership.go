@@ -25,6 +25,7 @@ func (l *leader) tickMembership() {
 		l.nextMembershipCheck = l.now + membershipCheckInterval
 		l.advanceDrains()
 		l.reconcileVoters()
+		l.raiseClusterVersion()
 	}
 	if l.now >= l.nextReplacement && l.now-l.since >= min(l.config.ReplaceAfter, maxLeaderWarmup) {
 		l.nextReplacement = l.now + replacementInterval
