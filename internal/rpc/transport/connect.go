@@ -105,6 +105,9 @@ func decodeView(response *http.Response, err error) (*cluster.View, error) {
 		return nil, err
 	}
 	defer response.Body.Close()
+	if err := checkResponseVersion(response); err != nil {
+		return nil, err
+	}
 	var view cluster.View
 	if err := json.NewDecoder(response.Body).Decode(&view); err != nil {
 		return nil, fmt.Errorf("decode the cluster view: %w", err)

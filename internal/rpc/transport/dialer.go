@@ -172,6 +172,7 @@ func (d *Dialer) newHTTPRequest(ctx context.Context, baseURL string, request Req
 	if request.Header != nil {
 		httpRequest.Header = request.Header.Clone()
 	}
+	httpRequest.Header[VersionHeader] = supportedVersionValue
 	if d.token != "" {
 		httpRequest.Header.Set("Authorization", "Bearer "+d.token)
 	}

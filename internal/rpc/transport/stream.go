@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -100,7 +101,11 @@ func (d *Dialer) upgradeConnection(connection net.Conn, request *http.Request) (
 		return stream{}, err
 	}
 	if response.StatusCode != http.StatusSwitchingProtocols {
-		return stream{}, d.readFailure(response)
+		err := d.readFailure(response)
+		if response.StatusCode == http.StatusBadRequest { // how a node of version 1 refuses streamProtocol
+			err = cmp.Or(checkResponseVersion(response), err)
+		}
+		return stream{}, err
 	}
 	return newStream(connection, reader)
 }

@@ -163,6 +163,10 @@ func (p *process) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if requestID := request.Header[requestIDHeader]; requestID != nil {
 		writer.Header()[requestIDHeader] = requestID
 	}
+	if err := transport.CheckRequestVersion(writer, request, p.Views.Get().ClusterVersion); err != nil {
+		apierror.WriteResponse(writer, err)
+		return
+	}
 	historyErr := p.checkHistory(writer, request)
 	session, err := p.authenticateRequest(request)
 	if err = cmp.Or(historyErr, err, p.checkDestination(request)); err != nil {
