@@ -1,6 +1,7 @@
 package save
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -89,7 +90,7 @@ func (p *Pending) encodeRequest(r *Request) error {
 	if err != nil {
 		return err
 	}
-	if err := r.validateForGit(); err != nil {
+	if err := cmp.Or(header.CheckDirectoryCount(), r.validateForGit()); err != nil {
 		call.NewChangeError = apierror.From(err)
 	}
 	header.Epoch, header.UnixMilliseconds = call.Epoch, uint64(max(time.Now().UnixMilli(), 0))

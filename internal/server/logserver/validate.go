@@ -46,5 +46,5 @@ func validateRecord(record *protocol.Record) error {
 	if size := header.GetBodySize(); size != uint64(len(record.Body)) {
 		return fmt.Errorf("record %d has a body of %d bytes, its header declares %d", record.Sequence, len(record.Body), size)
 	}
-	return nil
+	return header.CheckDirectoryCount()
 }

@@ -78,9 +78,11 @@ func (p *Plan) countNextChange(pending []Restoration) int {
 
 func countWithinLimits(restorations []Restoration) int {
 	var contentBytes, pathBytes uint64
+	var directories change.DirectoryCounter
 	for index, restoration := range restorations {
 		contentBytes, pathBytes = contentBytes+restoration.Previous.Size, pathBytes+uint64(len(restoration.Previous.Path))
-		if index == change.MaxOperations || contentBytes > change.MaxChangeBytes || pathBytes > change.MaxTotalPathBytes {
+		if index == change.MaxOperations || contentBytes > change.MaxChangeBytes || pathBytes > change.MaxTotalPathBytes ||
+			directories.AddPath(restoration.Current.Path) > change.MaxDirectories {
 			return index
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -49,6 +50,8 @@ type importRun struct {
 type fileBatch struct {
 	files     []sourceFile
 	byteCount uint64
+	// depthSum is at least the number of directories above the files.
+	depthSum int
 }
 
 func (r *importRun) saveTree(ctx context.Context) error {
@@ -177,13 +180,15 @@ func sendBatches(ctx context.Context, files iter.Seq2[sourceFile, error], batche
 		}
 	}
 	for file, err := range files {
-		if err == nil && (len(batch.files) == maxChangeFiles || batch.byteCount+file.size > maxChangeBytes) {
+		depth := strings.Count(file.path, "/")
+		if err == nil && (len(batch.files) == maxChangeFiles || batch.byteCount+file.size > maxChangeBytes ||
+			batch.depthSum+depth > change.MaxDirectories) {
 			err = sendBatch()
 		}
 		if err != nil {
 			return err
 		}
-		batch.files, batch.byteCount = append(batch.files, file), batch.byteCount+file.size
+		batch.files, batch.byteCount, batch.depthSum = append(batch.files, file), batch.byteCount+file.size, batch.depthSum+depth
 	}
 	return sendBatch()
 }
