@@ -106,6 +106,7 @@ type Status struct {
 // Code implements codec.Value.
 func (s *Status) Code(c *codec.Coder) {
 	c.String(&s.ClusterID)
+	codec.Uint(c, &s.ClusterVersion)
 	codec.Uint(c, &s.Position)
 	codec.Values(c, &s.Nodes)
 	if c.IsDecoding() {

@@ -28,7 +28,11 @@ func startGateway(t *testing.T, view *cluster.View, target *calltest.Node) strin
 	routes := http.NewServeMux()
 	routes.Handle(transport.TunnelPattern, target)
 	routes.HandleFunc(transport.TunnelPattern+"healthz", func(http.ResponseWriter, *http.Request) {})
-	routes.HandleFunc(transport.ViewPath, func(writer http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(writer).Encode(view) })
+	routes.HandleFunc(transport.ViewPath, func(writer http.ResponseWriter, request *http.Request) {
+		if transport.CheckRequestVersion(writer, request, 0) == nil {
+			_ = json.NewEncoder(writer).Encode(view)
+		}
+	})
 	gateway := httptest.NewServer(routes)
 	t.Cleanup(gateway.Close)
 	return gateway.URL

@@ -163,7 +163,9 @@ func (p *process) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if requestID := request.Header[requestIDHeader]; requestID != nil {
 		writer.Header()[requestIDHeader] = requestID
 	}
-	if err := transport.CheckRequestVersion(writer, request, p.Views.Get().ClusterVersion); err != nil {
+	// The refusal is permanent for a client, so one that meant another cluster must not get it.
+	err := transport.CheckRequestVersion(writer, request, p.Views.Get().ClusterVersion)
+	if err != nil && p.checkDestination(request) == nil {
 		apierror.WriteResponse(writer, err)
 		return
 	}

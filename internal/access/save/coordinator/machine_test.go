@@ -154,7 +154,7 @@ func TestCancelledAndExpiredSavesLeaveNoState(t *testing.T) {
 	require.Nil(t, findLastSent[*protocol.SaveResult](h))
 	require.Empty(t, w.blocked)
 	require.Empty(t, h.waiting)
-	require.Equal(t, writer.Never, h.GetDeadline())
+	require.Equal(t, 15*time.Second, h.GetDeadline(), "only the renewal of the segment remains")
 }
 
 // TestMutations shows that each script fails without the rule that it covers.
