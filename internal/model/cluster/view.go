@@ -93,6 +93,8 @@ type View struct {
 	Drains []Drain `json:"drains,omitempty"`
 	// Groups, sorted by ID, is the slot map. It may be empty; see ListGroups.
 	Groups []Group `json:"groups,omitempty"`
+	// ClusterVersion is supported by every member, and never falls. It is 0 until the first leader commits it.
+	ClusterVersion uint32 `json:"cluster_version,omitempty"`
 }
 
 // viewFormatVersion is the layout that Code writes; see docs/formats/sequencer.md.
@@ -107,7 +109,8 @@ func (v *View) codeFormat(c *codec.Coder) uint8 {
 		return 1
 	}
 	if codec.Uint(c, &formatVersion); formatVersion != viewFormatVersion {
-		c.Fail("the view has format version %d; this release reads versions up to %d", formatVersion, viewFormatVersion)
+		c.Fail("the view has format version %d; this release reads versions up to %d, so install the release that the other nodes run",
+			formatVersion, viewFormatVersion)
 	}
 	c.String(&v.ClusterID)
 	return formatVersion
@@ -125,6 +128,7 @@ func (v *View) Code(c *codec.Coder) {
 	}
 	c.String(&v.HistoryID)
 	codec.Values(c, &v.Drains)
+	codec.Uint(c, &v.ClusterVersion)
 	codec.Values(c, &v.Groups)
 }
 

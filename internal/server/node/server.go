@@ -163,6 +163,12 @@ func (p *process) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if requestID := request.Header[requestIDHeader]; requestID != nil {
 		writer.Header()[requestIDHeader] = requestID
 	}
+	// The refusal is permanent for a client, so one that meant another cluster must not get it.
+	err := transport.CheckRequestVersion(writer, request, p.Views.Get().ClusterVersion)
+	if err != nil && p.checkDestination(request) == nil {
+		apierror.WriteResponse(writer, err)
+		return
+	}
 	historyErr := p.checkHistory(writer, request)
 	session, err := p.authenticateRequest(request)
 	if err = cmp.Or(historyErr, err, p.checkDestination(request)); err != nil {
