@@ -28,14 +28,14 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} takes {{ $value }} s to acknowledge at p99"}
       - alert: CutlogIndexerLags
-        expr: cutlog_indexer_lag_positions > 100000
+        expr: cutlog_indexer_lag_positions > 100000 or cutlog_resolver_lag_positions > 100000
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is {{ $value }} positions behind"}
       - alert: CutlogIndexersDiverge
-        expr: cutlog_indexer_diverged == 1
+        expr: cutlog_indexer_diverged == 1 or cutlog_resolver_diverged == 1
         labels: {severity: critical}
-        annotations: {summary: "The history on {{ $labels.instance }} differs from another indexer's"}
+        annotations: {summary: "The history on {{ $labels.instance }} differs from a resolver's"}
       - alert: CutlogUnderReplicated
         expr: cutlog_logserver_under_replicated_segments > 0
         for: 5m
@@ -59,7 +59,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The disk of {{ $labels.instance }} is nearly full, or fills within four hours"}
       - alert: CutlogManyConflicts
-        expr: max(rate(cutlog_indexer_changes_total{status="conflict"}[5m]) / ignoring(status) sum without (status) (rate(cutlog_indexer_changes_total[5m]))) > 0.5
+        expr: max(rate(cutlog_resolver_changes_total{status="conflict"}[5m]) / ignoring(status) sum without (status) (rate(cutlog_resolver_changes_total[5m]))) > 0.5
         for: 10m
         labels: {severity: info}
         annotations: {summary: "More than half of the changes lose; the status page lists the contended files"}
