@@ -85,7 +85,7 @@ paths:
     get:
       operationId: getHead
       summary: Get the newest position, or the hashes at another one
-      parameters: [{$ref: "#/components/parameters/at"}, {$ref: "#/components/parameters/timeout"}]
+      parameters: [{$ref: "#/components/parameters/at"}, {$ref: "#/components/parameters/minPosition"}, {$ref: "#/components/parameters/timeout"}]
       responses:
         "200":
           description: The head is never older than a position that any client has seen.
@@ -106,6 +106,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/filePath"
         - $ref: "#/components/parameters/at"
+        - $ref: "#/components/parameters/minPosition"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200": {$ref: "#/components/responses/File"}
@@ -117,7 +118,9 @@ paths:
       operationId: listFiles
       summary: List files in byte order
       parameters:
+        - {name: depth, in: query, description: 1 lists only the files and subdirectories directly inside prefix., schema: {enum: [0, 1]}}
         - $ref: "#/components/parameters/at"
+        - $ref: "#/components/parameters/minPosition"
         - $ref: "#/components/parameters/prefix"
         - $ref: "#/components/parameters/timeout"
       responses:
@@ -126,7 +129,7 @@ paths:
           headers: {Cutlog-Position: {$ref: "#/components/headers/Position"}}
           content:
             application/x-ndjson:
-              schema: {oneOf: [{$ref: "#/components/schemas/Entry"}, {$ref: "#/components/schemas/LastLine"}]}
+              schema: {oneOf: [{$ref: "#/components/schemas/Entry"}, {$ref: "#/components/schemas/Directory"}, {$ref: "#/components/schemas/LastLine"}]}
         default: {$ref: "#/components/responses/Error"}
   /v1/archive:
     get:
@@ -134,6 +137,7 @@ paths:
       summary: Read a directory as a tar archive
       parameters:
         - $ref: "#/components/parameters/at"
+        - $ref: "#/components/parameters/minPosition"
         - $ref: "#/components/parameters/prefix"
         - $ref: "#/components/parameters/mtime"
         - $ref: "#/components/parameters/timeout"
@@ -143,7 +147,7 @@ paths:
     post:
       operationId: archiveFiles
       summary: Read the named files, which must all exist, as a tar archive
-      parameters: [{$ref: "#/components/parameters/at"}, {$ref: "#/components/parameters/mtime"}, {$ref: "#/components/parameters/timeout"}]
+      parameters: [{$ref: "#/components/parameters/at"}, {$ref: "#/components/parameters/minPosition"}, {$ref: "#/components/parameters/mtime"}, {$ref: "#/components/parameters/timeout"}]
       requestBody:
         required: true
         content:
@@ -370,7 +374,8 @@ components:
     agentName: {name: agent, in: path, required: true, schema: {$ref: "#/components/schemas/AgentName"}}
     filePath: {name: path, in: path, required: true, description: Percent-encoded bytes. A slash may be sent as it is or as %2F., schema: {type: string}}
     position: {name: position, in: path, required: true, description: A position or a tag., schema: {type: string}}
-    at: {name: at, in: query, description: A position or a tag; the default is the head., schema: {type: string}}
+    at: {name: at, in: query, description: "A position, a tag, head or latest; the default is the head.", schema: {type: string}}
+    minPosition: {name: min_position, in: query, description: "With at=latest, the lowest position to read.", schema: {type: integer, minimum: 0}}
     prefix: {name: prefix, in: query, description: "A directory: src/a matches src/a/x, not src/ab.", schema: {type: string}}
     mtime: {name: mtime, in: query, description: The time of every member in Unix seconds; the default is now., schema: {type: integer, minimum: 0, maximum: 4294967295}}
     timeout: {name: timeout, in: query, description: "How long to wait, such as 500ms; at most 1h.", schema: {type: string, default: 10s}}
@@ -417,6 +422,10 @@ components:
         mode: {$ref: "#/components/schemas/Mode"}
         size: {type: integer}
         sha256: {$ref: "#/components/schemas/Hash"}
+    Directory:
+      allOf: [{$ref: "#/components/schemas/Path"}]
+      required: [mode]
+      properties: {mode: {const: directory}}
     Difference:
       allOf: [{$ref: "#/components/schemas/Path"}]
       required: [old, new]

@@ -88,7 +88,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if config.DisableCache {
 		c.reader = c.reader.WithoutCache()
 	}
-	c.saver = save.New(save.Config{Dialer: dialer, Encoder: c.reader.Encoder()})
+	c.saver = save.New(save.Config{Dialer: dialer, Cache: c.reader.GetCache()})
 	return c, nil
 }
 

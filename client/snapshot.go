@@ -19,7 +19,7 @@ type Snapshot struct {
 func (c *Client) GetHead(ctx context.Context) (Head, error) { return c.reader.GetHead(ctx) }
 
 // ResolvePosition returns the position that at names: a decimal position, a
-// tag, or the head if at is empty.
+// tag, "latest" as in ReadLatestFile, or the head if at is empty.
 func (c *Client) ResolvePosition(ctx context.Context, at string) (uint64, error) {
 	return c.reader.ResolvePosition(ctx, at)
 }
@@ -38,6 +38,12 @@ func (c *Client) OpenSnapshot(ctx context.Context, at string) (Snapshot, error) 
 // To read several files consistently, use a Snapshot.
 func (c *Client) ReadFile(ctx context.Context, path string) (File, error) {
 	return c.reader.ReadHeadFile(ctx, path)
+}
+
+// ReadLatestFile is ReadFile at a position that is at least as new as any that c has seen. It needs
+// no sequencer, so it is faster. Use it before a save, which checks its base anyway.
+func (c *Client) ReadLatestFile(ctx context.Context, path string) (File, error) {
+	return c.reader.ReadLatestFile(ctx, path)
 }
 
 // Position returns the position of s.
@@ -75,6 +81,11 @@ func (s Snapshot) ReadFiles(ctx context.Context, paths []string) ([]File, error)
 // their paths. The empty prefix is the whole tree.
 func (s Snapshot) ListFiles(ctx context.Context, prefix string) iter.Seq2[Entry, error] {
 	return s.reader.ListFiles(ctx, s.position, prefix)
+}
+
+// ListDirectory yields the files and subdirectories directly inside the directory prefix, in byte order of their paths.
+func (s Snapshot) ListDirectory(ctx context.Context, prefix string) iter.Seq2[DirectoryEntry, error] {
+	return s.reader.ListDirectory(ctx, s.position, prefix)
 }
 
 // ReadTree is ListFiles with content, which it reads as ReadEntries does.

@@ -18,6 +18,8 @@ type (
 	// Entry is one version of a file: its Path, Version, Mode, Size and SHA256.
 	// Its Locator is opaque.
 	Entry = change.Entry
+	// DirectoryEntry is an Entry or, if IsDirectory is set, only the Path of a subdirectory.
+	DirectoryEntry = change.DirectoryEntry
 	// File is an Entry and its Content, which belongs to the caller.
 	File = reader.File
 	// Difference is a Path with its Old and New entries; nil means absent.

@@ -16,14 +16,14 @@ const (
 	maxUpdateBackoff = 250 * time.Millisecond
 )
 
-// Update reads path at the head, saves what edit returns, and starts again after
+// Update reads path with ReadLatestFile, saves what edit returns, and starts again after
 // a VersionMismatch, until ctx ends. Reading again cannot resolve a PathCollision,
 // so that receipt is returned. edit may run several times and may modify content,
 // which is nil if the file does not exist. An error from edit ends the update
 // and is returned as it is.
 func (a *Agent) Update(ctx context.Context, path, message string, edit func(content []byte, exists bool) ([]byte, error)) (Receipt, error) {
 	for delays := retry.NewBackoff(minUpdateBackoff, maxUpdateBackoff); ; {
-		file, err := a.client.ReadFile(ctx, path)
+		file, err := a.client.ReadLatestFile(ctx, path)
 		if err != nil && !errors.Is(err, apierror.NotFound) {
 			return Receipt{}, err
 		}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/model/gitrules"
 )
 
@@ -44,9 +43,6 @@ func newPutCommand() *cobra.Command {
 				}
 				if err == nil && mode == client.ModeKeep {
 					err = gitrules.ValidateFile(path, entry.Mode, data)
-				}
-				if err == nil && content.IsDeltaSize(len(data)) && content.IsDeltaSize(int(entry.Size)) {
-					_, _ = store.ReadContent(ctx, entry) // caches a delta base; without it the file is stored whole
 				}
 				return entry.Version, err
 			})

@@ -5,48 +5,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
-// Entries responds to EntriesRequest.
-type Entries struct {
-	// Position is the position that was read.
-	Position uint64
-	// Entries has one element for each requested path; nil if the file is absent.
-	Entries []*change.Entry
-}
-
-// Code implements codec.Value.
-func (a *Entries) Code(c *codec.Coder) {
-	codec.Uint(c, &a.Position)
-	codec.Slice(c, &a.Entries, codec.Optional[change.Entry])
-}
-
-// ListPage responds to ListRequest. It may be empty without being the last.
-type ListPage struct {
-	Entries []change.Entry
-	// After is the cursor of the next page, or empty on the last page.
-	After string
-}
-
-// Code implements codec.Value.
-func (p *ListPage) Code(c *codec.Coder) {
-	codec.Values(c, &p.Entries)
-	c.String(&p.After)
-}
-
-// DiffPage responds to DiffRequest. It may be empty without being the last.
-type DiffPage struct {
-	Differences []change.Difference
-	// After is the cursor of the next page, or empty on the last page.
-	After    string
-	ScanTree bool
-}
-
-// Code implements codec.Value.
-func (p *DiffPage) Code(c *codec.Coder) {
-	codec.Values(c, &p.Differences)
-	c.String(&p.After)
-	c.Bool(&p.ScanTree)
-}
-
 // HistoryPage responds to HistoryRequest. It holds whole changes only.
 type HistoryPage struct {
 	Changes []change.Published

@@ -15,6 +15,13 @@ import (
 // MaxFileQueryCount is the limit on ReadFiles.Files.
 const MaxFileQueryCount = 1024
 
+// LargeFileBytes is the size above which a TreePage, or a FileQuery with OmitsLargeContent, omits a file's content.
+// The caller then reserves the memory for it, and asks by version.
+const LargeFileBytes = 1 << 20
+
+// LatestName is what users call AtLatest. No new tag can have that name.
+const LatestName = "latest"
+
 // PositionMode says how a PositionSelector chooses.
 type PositionMode uint8
 
@@ -87,13 +94,15 @@ type FileQuery struct {
 	// if it lost, instead of the live file. It must not exceed the request's position.
 	Version uint64
 	// CachedSHA256, if not zero, names a version of Path whose content the caller has.
-	CachedSHA256 change.Hash
+	CachedSHA256      change.Hash
+	OmitsLargeContent bool
 }
 
 // Code implements codec.Value.
 func (q *FileQuery) Code(c *codec.Coder) {
 	c.String(&q.Path)
 	codec.Uint(c, &q.Version)
+	c.Bool(&q.OmitsLargeContent)
 	hasCached := q.CachedSHA256 != change.Hash{}
 	if c.Bool(&hasCached); hasCached {
 		c.Fixed(q.CachedSHA256[:])
@@ -116,6 +125,9 @@ func (f *StoredFile) Code(c *codec.Coder) {
 	codec.Values(c, &f.Parts)
 	c.Bool(&f.UsesCached)
 }
+
+// HasContent reports whether f, with the caller's cached content, can be decoded.
+func (f *StoredFile) HasContent() bool { return f.Size == 0 || f.UsesCached || len(f.Parts) > 0 }
 
 func sumFileSizes(files []StoredFile) (size int) {
 	const entrySize = 64

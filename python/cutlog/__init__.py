@@ -3,7 +3,7 @@
 from .agent import Agent
 from .client import Client
 from .errors import CutlogError, UnknownOutcomeError
-from .model import Change, Conflict, Difference, Entry, File, Head, Mode, Operation, Receipt
+from .model import Change, Conflict, Difference, Directory, Entry, File, Head, Mode, Operation, Receipt
 
 __all__ = [
     "Agent",
@@ -12,6 +12,7 @@ __all__ = [
     "Conflict",
     "CutlogError",
     "Difference",
+    "Directory",
     "Entry",
     "File",
     "Head",

@@ -105,7 +105,7 @@ class Agent:
         deadline, conflict_count = time.monotonic() + self._transport.timeout, 0
         while True:
             try:
-                file = self._client.read_file(path)
+                file = self._client.read_latest_file(path)
             except CutlogError as error:
                 if error.code != "not_found":
                     raise

@@ -6,6 +6,7 @@ import hashlib
 import json
 import os
 from collections.abc import Callable, Iterator, Sequence
+from functools import cached_property
 from http.client import HTTPResponse
 from itertools import islice
 from typing import TypeVar, cast
@@ -14,14 +15,14 @@ from urllib.parse import quote
 from .agent import Agent
 from .archive import read_archive
 from .errors import CutlogError
-from .model import JSON, Change, Difference, Entry, File, Head, Mode, Receipt, encode_text
+from .model import JSON, Change, Difference, Directory, Entry, File, Head, Mode, Receipt, encode_text
 from .transport import Query, Request, Transport, read_json_lines, trim_token
 
 DEFAULT_SERVER = "http://127.0.0.1:7420"
 # A delayed tag write could undo a later one, so it fails over later than other requests.
 WRITE_ATTEMPT_SECONDS = 10.0
 
-# A position, a tag, or None for the head.
+# A position, a tag, "latest", or None for the head.
 At = int | str | None
 T = TypeVar("T")
 
@@ -77,6 +78,16 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self.close()
 
+    def _format_at(self, at: At) -> Query:
+        """A history with a tag named "latest", from an earlier release, keeps that meaning."""
+        if at != "latest" or self._has_latest_tag:
+            return {"at": at}
+        return {"at": at, "min_position": self._transport.seen_position}
+
+    @cached_property
+    def _has_latest_tag(self) -> bool:
+        return "has_latest_tag" in self._get_json("/v1/cluster")
+
     def _get_json(self, path: str, query: Query | None = None) -> JSON:
         return self._transport.fetch_json(Request("GET", path, query))
 
@@ -101,7 +112,7 @@ class Client:
         return self._transport.history_id or str(self._get_json("/v1/cluster")["history_id"])
 
     def get_head(self, at: At = None) -> Head:
-        return Head.from_json(self._get_json("/v1/head", {"at": at}))
+        return Head.from_json(self._get_json("/v1/head", self._format_at(at)))
 
     def _resolve_position(self, at: At) -> int:
         return at if isinstance(at, int) else self.get_head(at).position
@@ -116,7 +127,12 @@ class Client:
 
     def read_file(self, path: str, at: At = None) -> File:
         """Return a file, or raise CutlogError with the code "not_found"."""
-        return self._fetch_file(path, Request("GET", "/v1/files/" + quote_path(path), {"at": at}))
+        return self._fetch_file(path, Request("GET", "/v1/files/" + quote_path(path), self._format_at(at)))
+
+    def read_latest_file(self, path: str) -> File:
+        """Like read_file, at a position no older than any that this client has seen. It needs no sequencer."""
+        query: Query = {"at": "latest", "min_position": self._transport.seen_position}
+        return self._fetch_file(path, Request("GET", "/v1/files/" + quote_path(path), query))
 
     def read_change_file(self, position: int, path: str) -> File:
         """Return the content that a change put, even if it lost."""
@@ -138,6 +154,14 @@ class Client:
         """Yield the files under a directory, in byte order."""
         query: Query = {"prefix": prefix, "at": self._resolve_position(at)}
         return map(Entry.from_json, self._stream_fixed("/v1/tree", query, read_json_lines))
+
+    def list_directory(self, prefix: str = "", at: At = None) -> Iterator[Entry | Directory]:
+        """Yield the files and subdirectories directly inside a directory, in byte order."""
+        query: Query = {"prefix": prefix, "at": self._resolve_position(at), "depth": 1}
+        return (
+            Directory.from_json(line) if line["mode"] == "directory" else Entry.from_json(line)
+            for line in self._stream_fixed("/v1/tree", query, read_json_lines)
+        )
 
     def read_tree(self, prefix: str = "", at: At = None) -> Iterator[tuple[str, bytes]]:
         """Yield the path and content of each regular file under a directory, from one archive."""
@@ -169,6 +193,7 @@ class Client:
             return
         for line in self._transport.stream(Request("GET", "/v1/history", query), read_json_lines):
             position = line["progress"] if "progress" in line else line["position"]
+            self._transport.observe_position(position)
             query["from"] = max(first, position + 1)  # where a retry resumes
             if "progress" not in line:
                 yield Change.from_json(line)

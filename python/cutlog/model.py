@@ -137,6 +137,17 @@ class Entry:
 
 
 @dataclass(frozen=True)
+class Directory:
+    """A subdirectory in a listing."""
+
+    path: str
+
+    @staticmethod
+    def from_json(fields: JSON) -> Directory:
+        return Directory(parse_text_field("path", fields))
+
+
+@dataclass(frozen=True)
 class File(Entry):
     content: bytes
 

@@ -7,6 +7,7 @@ import os
 import random
 import ssl
 import sys
+import threading
 import time
 import weakref
 from collections import deque
@@ -67,6 +68,7 @@ def _drop_inherited_connections() -> None:
     """Close the child's descriptors, which sends nothing. A shared socket would mix two processes' responses."""
     for transport in _transports:
         transport.close()
+        transport.position_lock = threading.Lock()  # a thread of the parent may have held it
 
 
 if sys.platform != "win32":
@@ -80,6 +82,8 @@ class Transport:
         self, servers: Sequence[str], token: str | None, ca_file: str | None, timeout: float, history_id: str | None
     ) -> None:
         self.history_id = history_id
+        self.seen_position = 0
+        self.position_lock = threading.Lock()
         self.timeout = timeout
         self._urls = [urlsplit(server.strip().rstrip("/")) for server in servers]
         if not self._urls or any(url.scheme not in ("http", "https") or not url.hostname for url in self._urls):
@@ -106,6 +110,10 @@ class Transport:
         if url.scheme == "https":
             return http.client.HTTPSConnection(url.netloc, context=self._tls)
         return http.client.HTTPConnection(url.netloc)
+
+    def observe_position(self, position: int) -> None:
+        with self.position_lock:
+            self.seen_position = max(self.seen_position, position)
 
     def _check_identity(self, response: http.client.HTTPResponse, request_id: str) -> None:
         """An error page of a proxy has neither header."""
@@ -136,6 +144,7 @@ class Transport:
             connection.request(request.method, target, request.body, headers)
             socket, response = connection.sock, connection.getresponse()
             self._check_identity(response, request_id)
+            self.observe_position(int(response.getheader("Cutlog-Position", 0)))
             if response.status >= 400:
                 body = response.read()
                 is_reusable = True
@@ -197,6 +206,7 @@ class Transport:
 
     def fetch_json(self, request: Request) -> JSON:
         fields: JSON = json.loads(self.fetch(request)[1])
+        self.observe_position(fields.get("position", 0))
         return fields
 
 

@@ -54,6 +54,13 @@ class ClientTest(unittest.TestCase):
         self.assertEqual((change.receipt, change.message), (receipt, "é"))
         self.assertEqual(self.client.get_change(change.head.position), change)
 
+    def test_latest_reads_and_the_listing_of_one_directory(self) -> None:
+        receipt = self.agent.save([self.create_file("a", "1"), self.create_file("b/c/d"), self.create_file("e")])
+        self.assertEqual(self.client.read_latest_file(f"{self.name}/a").content, b"1")
+        self.assertGreaterEqual(self.client.get_head("latest").position, receipt.position or 0)
+        listed = [(type(entry).__name__, entry.path[-1]) for entry in self.client.list_directory(self.name, "latest")]
+        self.assertEqual(listed, [("Entry", "a"), ("Directory", "b"), ("Entry", "e")])
+
     def test_tree_with_long_names_and_a_long_symlink(self) -> None:
         short_names = ["e", "f" * (99 - len(self.name)), "z"]  # the second fills the header's name field
         contents = dict.fromkeys(["d" * 200, *short_names], b"x" * 513) | {"g": b"", "h": b"y" * 512}

@@ -1,9 +1,9 @@
 package reader
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"runtime"
 	"unicode/utf8"
 
@@ -11,21 +11,15 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/model/content"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
-
-// contentSource returns the stored bytes of locators. *logquery.Client implements it.
-type contentSource interface {
-	ReadContent(ctx context.Context, locators []change.Locator) ([][]byte, error)
-	ReadContentFrom(ctx context.Context, memberIndex int, locators []change.Locator) ([][]byte, error)
-}
 
 // decodeSlots bounds the batches that a process decodes at once. Without it, many
 // builds make thousands of goroutines runnable, and the saves and point reads of
 // the same process queue behind them (journal/read-path.md). A slot covers no I/O.
 var decodeSlots = make(chan struct{}, runtime.GOMAXPROCS(0)/2+1)
-
-type fetchFunc func(ctx context.Context, locators []change.Locator) ([][]byte, error)
 
 // File is an entry and its content, which belongs to the caller.
 type File struct {
@@ -49,119 +43,104 @@ func (f File) MarshalJSON() ([]byte, error) {
 	return json.Marshal(form)
 }
 
-// storedFile is a file on its way from the log servers.
-type storedFile struct {
-	*File
-	chain []change.Locator
-	parts [][]byte
-	// err says why the stored bytes are not the file's content.
-	err error
-}
-
 // ReadContent returns the verified content of entry.
 func (r *Reader) ReadContent(ctx context.Context, entry change.Entry) ([]byte, error) {
-	files := []File{{Entry: entry}}
-	err := r.fillContent(ctx, files)
-	return files[0].Content, err
-}
-
-// fillContent sets the Content of each file, in at most two round trips when
-// the replicas are healthy.
-func (r *Reader) fillContent(ctx context.Context, files []File) error {
-	var missing []storedFile
-	for index := range files {
-		file := &files[index]
-		isFilled := file.Size == 0
-		if !isFilled && !r.skipsCache {
-			file.Content, isFilled = r.cache.Get(&file.Entry)
-		}
-		if !isFilled {
-			missing = append(missing, storedFile{File: file})
-		}
-	}
-	if len(missing) == 0 {
-		return nil
-	}
-	err := r.fetchAndDecode(ctx, missing, r.logServers.ReadContent)
-	for index := 0; index < len(missing) && err == nil; index++ {
-		if missing[index].err != nil {
-			err = r.readFromEachReplica(ctx, missing[index].File)
-		}
-	}
-	return err
-}
-
-// readFromEachReplica looks for a replica whose bytes decode to the file's content.
-func (r *Reader) readFromEachReplica(ctx context.Context, file *File) error {
-	var decodeError error
-	for memberIndex := range cluster.ReplicaCount {
-		attempt := []storedFile{{File: file}}
-		err := r.fetchAndDecode(ctx, attempt, func(ctx context.Context, locators []change.Locator) ([][]byte, error) {
-			return r.logServers.ReadContentFrom(ctx, memberIndex, locators)
-		})
-		if decodeError = attempt[0].err; err != nil || decodeError == nil {
-			return err
-		}
-	}
-	return apierror.New(apierror.Unavailable, "no replica has valid content for %q at version %d: %v", file.Path, file.Version, decodeError)
-}
-
-// fetchAndDecode sets the Content or the err of each file. It returns only errors of fetch.
-func (r *Reader) fetchAndDecode(ctx context.Context, files []storedFile, fetch fetchFunc) error {
-	if err := fetchParts(ctx, files, fetch); err != nil {
-		return err
-	}
-	if len(files) > 1 {
-		decodeSlots <- struct{}{}
-		defer func() { <-decodeSlots }()
-	}
-	for index := range files {
-		file := &files[index]
-		if file.err == nil {
-			file.Content, file.err = content.Decode(&file.Entry, file.chain, file.parts)
-		}
-		if file.err == nil && !r.skipsCache {
-			r.cache.Add(&file.Entry, file.chain, file.Content)
-		}
-	}
-	return nil
-}
-
-// fetchParts gets the stored bytes of the files, and then those of their delta chains.
-func fetchParts(ctx context.Context, files []storedFile, fetch fetchFunc) error {
-	locators := make([]change.Locator, len(files))
-	for index := range files {
-		locators[index] = files[index].Locator
-	}
-	stored, err := fetch(transport.WithStep(ctx, 1), locators)
+	files, err := r.loadFiles(ctx, []protocol.StoredFile{{Entry: entry}})
 	if err != nil {
-		return convertNotFound(err)
+		return nil, err
 	}
-	var baseLocators []change.Locator
-	for index := range files {
-		file := &files[index]
-		file.chain, file.err = content.ListChain(&file.Entry, stored[index])
-		baseLocators = append(baseLocators, file.chain...)
-	}
-	var bases [][]byte
-	if len(baseLocators) > 0 {
-		if bases, err = fetch(transport.WithStep(ctx, 2), baseLocators); err != nil {
-			return convertNotFound(err)
-		}
-	}
-	for index := range files {
-		file := &files[index]
-		baseCount := len(file.chain)
-		file.parts, bases = append(bases[:baseCount:baseCount], stored[index]), bases[baseCount:]
-		file.chain = append(file.chain, file.Locator)
-	}
-	return nil
+	return files[0].Content, nil
 }
 
-// convertNotFound keeps a bad locator from looking like an absent file.
-func convertNotFound(err error) error {
-	if errors.Is(err, apierror.NotFound) {
-		return apierror.New(apierror.Unavailable, "stored content is unreadable: %s", apierror.From(err).Message)
+// loadFiles decodes the files that have their content, and takes the others from the cache or the indexers.
+func (r *Reader) loadFiles(ctx context.Context, stored []protocol.StoredFile) ([]File, error) {
+	files := make([]File, len(stored))
+	var queries []protocol.FileQuery
+	var missing []*File
+	var position uint64
+	releaseSlot := acquireDecodeSlot(len(stored))
+	for index := range stored {
+		file := &files[index]
+		if file.Entry = stored[index].Entry; len(stored[index].Parts) > 0 {
+			file.Content, _ = content.DecodeParts(&file.Entry, nil, stored[index].Parts) // queryFiles retries, and reports the error
+		} else if file.Size > 0 {
+			file.Content = bytes.Clone(r.findCached(&file.Entry))
+		}
+		if file.Size > 0 && file.Content == nil {
+			queries, missing = append(queries, protocol.FileQuery{Path: file.Path, Version: file.Version}), append(missing, file)
+			position = max(position, file.Version)
+		}
 	}
-	return err
+	if releaseSlot(); len(missing) == 0 {
+		return files, nil
+	}
+	_, fetched, err := r.queryFiles(transport.WithStep(ctx, 1), protocol.PositionSelector{Position: position}, queries)
+	if err != nil {
+		return nil, err
+	}
+	for index, file := range missing {
+		if fetched[index].SHA256 != file.SHA256 {
+			return nil, apierror.New(apierror.Unavailable, "version %d of %q does not have SHA-256 %s", file.Version, file.Path, file.SHA256)
+		}
+		file.Content = fetched[index].Content
+	}
+	return files, nil
+}
+
+// findCached misses for a possible delta base that the cache does not know by its version, so that an indexer confirms it.
+func (r *Reader) findCached(entry *change.Entry) []byte {
+	if content.IsDeltaSize(int(entry.Size)) {
+		if hash, _ := r.cache.FindByName(content.Name{Path: entry.Path, Version: entry.Version}); hash != entry.SHA256 {
+			return nil
+		}
+	}
+	return r.cache.FindByHash(entry.SHA256)
+}
+
+func acquireDecodeSlot(fileCount int) (release func()) {
+	if fileCount <= 1 {
+		return func() {}
+	}
+	decodeSlots <- struct{}{}
+	return func() { <-decodeSlots }
+}
+
+// queryFiles reads entries with their verified content, in one round trip to each group. It receives only
+// what the cache lacks. An absent file has Version 0. Content is nil if it is empty or was omitted.
+func (r *Reader) queryFiles(ctx context.Context, at protocol.PositionSelector, queries []protocol.FileQuery) (uint64, []File, error) {
+	cached := make([][]byte, len(queries))
+	for index := range queries {
+		queries[index].CachedSHA256, cached[index] = r.cache.FindByName(content.Name{Path: queries[index].Path})
+	}
+	position, stored, err := r.indexers.ReadFiles(ctx, at, queries, true)
+	files := make([]File, len(stored))
+	for index := range stored {
+		source, file := &stored[index], &files[index]
+		if file.Entry = source.Entry; source.Size == 0 || !source.HasContent() && queries[index].OmitsLargeContent {
+			continue
+		}
+		if source.SHA256 == queries[index].CachedSHA256 {
+			file.Content = bytes.Clone(cached[index])
+		} else if file.Content, err = content.DecodeParts(&file.Entry, cached[index], source.Parts); err != nil {
+			if file.Content, err = r.readFromEachMember(ctx, &file.Entry, err); err != nil {
+				return 0, nil, err
+			}
+		}
+		r.cache.AddFile(&file.Entry, file.Content)
+	}
+	return position, files, err
+}
+
+// readFromEachMember looks for an indexer whose bytes decode to the content of entry.
+func (r *Reader) readFromEachMember(ctx context.Context, entry *change.Entry, decodeError error) ([]byte, error) {
+	at, queries := protocol.PositionSelector{Position: entry.Version}, []protocol.FileQuery{{Path: entry.Path, Version: entry.Version}}
+	for _, member := range r.dialer.Views.Get().GetSlotOwner(cluster.GetPathSlot(entry.Path)).Members {
+		if _, stored, err := indexquery.NewNodeClient(r.dialer, member).ReadFiles(ctx, at, queries, true); err == nil {
+			if data, err := content.DecodeParts(entry, nil, stored[0].Parts); err == nil {
+				return data, nil
+			}
+		}
+	}
+	return nil, apierror.New(apierror.Unavailable, "no indexer has valid content for %q at version %d: %v",
+		entry.Path, entry.Version, decodeError)
 }

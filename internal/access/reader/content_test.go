@@ -2,10 +2,12 @@ package reader
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -13,96 +15,135 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/model/content"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/testutil/calltest"
 )
 
-// fakeShard serves record bodies by sequence. Its first damagedCount members flip a bit of each answer.
-type fakeShard struct {
-	encoder      *content.Encoder
-	bodies       [][]byte
-	damagedCount int
-	requestCount atomic.Int64
+// fakeGroup serves the versions of one file. Its first damagedCount members flip a bit of each response.
+type fakeGroup struct {
+	cache                   content.Cache
+	mutex                   sync.Mutex
+	versions                []protocol.StoredFile
+	damagedCount            atomic.Int64
+	requestCount, partCount atomic.Int64
 }
 
-func newFakeShard() (*fakeShard, *Reader) {
-	shard := &fakeShard{encoder: content.NewEncoder(content.NewCache(64 << 20))}
-	return shard, &Reader{logServers: shard, cache: content.NewCache(64 << 20)}
-}
-
-func (s *fakeShard) saveFile(data []byte) change.Entry {
-	const path = "a"
-	operation := change.Operation{Path: path}
-	body, candidate := s.encoder.AppendEncoded(nil, &operation, data)
-	s.bodies = append(s.bodies, body)
-	sequence := uint64(len(s.bodies))
-	candidate.MarkDurable(1, 1, sequence)
-	return change.Entry{
-		Path: path, Version: sequence, Size: operation.Size, SHA256: operation.SHA256,
-		Locator: change.Locator{Shard: 1, Segment: 1, Sequence: sequence, Length: operation.StoredSize, Encoding: operation.Encoding},
+func newFakeGroup(t *testing.T) (*fakeGroup, *Reader) {
+	group, members := &fakeGroup{cache: content.NewCache(64 << 20)}, []*calltest.Node{calltest.StartNode(t), calltest.StartNode(t)}
+	for index, member := range members {
+		transport.HandleCall(member.Calls, protocol.ReadFilesCall, auth.Reader,
+			func(_ context.Context, request *protocol.ReadFiles) (*protocol.Files, error) {
+				return group.readFiles(request, int64(index) < group.damagedCount.Load()), nil
+			})
 	}
+	return group, New(calltest.NewDialer(t, cluster.Indexer, members...)).WithCache(content.NewCache(64 << 20))
 }
 
-func (s *fakeShard) ReadContent(ctx context.Context, locators []change.Locator) ([][]byte, error) {
-	return s.ReadContentFrom(ctx, 0, locators)
-}
-
-func (s *fakeShard) ReadContentFrom(_ context.Context, memberIndex int, locators []change.Locator) (parts [][]byte, _ error) {
-	s.requestCount.Add(1)
-	for _, locator := range locators {
-		if locator.Sequence > uint64(len(s.bodies)) {
-			return nil, apierror.New(apierror.NotFound, "no record %d", locator.Sequence)
-		}
-		part := bytes.Clone(s.bodies[locator.Sequence-1])
-		if memberIndex < s.damagedCount {
-			part[len(part)-1] ^= 1
-		}
-		parts = append(parts, part)
+func (g *fakeGroup) saveFile(data []byte) change.Entry {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	operation := change.Operation{Path: "a", BaseVersion: uint64(len(g.versions))}
+	stored := g.cache.AppendEncoded(nil, "agent", &operation, data)
+	entry := change.Entry{Path: "a", Version: operation.BaseVersion + 1, Size: operation.Size, SHA256: operation.SHA256}
+	parts := []content.Part{{Encoding: operation.Encoding, Data: stored}}
+	if parts[0].IsDelta() {
+		parts = slices.Concat(g.versions[len(g.versions)-1].Parts, parts)
 	}
-	return parts, nil
+	g.versions = append(g.versions, protocol.StoredFile{Entry: entry, Parts: parts})
+	g.cache.AddFile(&entry, data)
+	return entry
 }
 
-func TestDeltaChainTakesTwoRequestsAndThenNone(t *testing.T) {
-	shard, reader := newFakeShard()
+func (g *fakeGroup) readFiles(request *protocol.ReadFiles, isDamaged bool) *protocol.Files {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.requestCount.Add(1)
+	response := &protocol.Files{Position: uint64(len(g.versions)), Files: make([]protocol.StoredFile, len(request.Files))}
+	for index, query := range request.Files {
+		if query.Version > response.Position {
+			continue
+		}
+		file := g.versions[cmp.Or(query.Version, response.Position)-1]
+		for deltaCount := range len(file.Parts) {
+			if g.versions[int(file.Version)-1-deltaCount].SHA256 == query.CachedSHA256 {
+				file.Parts, file.UsesCached = file.Parts[len(file.Parts)-deltaCount:], true
+				break
+			}
+		}
+		if isDamaged {
+			file.Parts = []content.Part{{Encoding: file.Parts[0].Encoding, Data: bytes.Clone(file.Parts[0].Data)}}
+			file.Parts[0].Data[0] ^= 1
+		}
+		response.Files[index] = file
+		g.partCount.Add(int64(len(file.Parts)))
+	}
+	return response
+}
+
+func TestReadIsOneRequestForOnlyWhatTheCacheLacks(t *testing.T) {
+	group, reader := newFakeGroup(t)
 	data := bytes.Repeat([]byte("a line\n"), 5000)
-	var entry change.Entry
-	for index := range 10 {
-		data = fmt.Appendln(data, "edit", index)
-		entry = shard.saveFile(data)
-	}
-	for range 2 {
-		read, err := reader.ReadContent(t.Context(), entry)
+	for _, editCount := range []int{10, 2, 0} {
+		for index := range editCount {
+			data = fmt.Appendln(data, "edit", index)
+			group.saveFile(data)
+		}
+		file, err := reader.ReadLatestFile(t.Context(), "a")
 		require.NoError(t, err)
-		require.Equal(t, data, read)
-		require.EqualValues(t, 2, shard.requestCount.Load())
-		read[0]++
+		require.Equal(t, data, file.Content)
+		file.Content[0]++
+		cached, err := reader.ReadContent(t.Context(), file.Entry)
+		require.NoError(t, err)
+		require.Equal(t, data, cached)
+		cached[0]++
+		require.EqualValues(t, 1, group.requestCount.Swap(0))
+		require.EqualValues(t, editCount, group.partCount.Swap(0))
 	}
 }
 
-func TestWrongContentIsReadFromAnotherReplicaOrRefused(t *testing.T) {
-	shard, reader := newFakeShard()
-	entry := shard.saveFile([]byte("content"))
-	shard.damagedCount = 3
+func TestAlteredEntryNeverBecomesADeltaBase(t *testing.T) {
+	group, reader := newFakeGroup(t)
+	first, second := group.saveFile(bytes.Repeat([]byte("a"), 20_000)), group.saveFile(bytes.Repeat([]byte("b"), 20_000))
+	_, err := reader.ReadContent(t.Context(), first)
+	require.NoError(t, err)
+	first.Version = second.Version
+	_, err = reader.ReadContent(t.Context(), first)
+	require.Error(t, err)
+	hash, _ := reader.cache.FindByName(content.Name{Path: "a", Version: second.Version})
+	require.Equal(t, second.SHA256, hash)
+}
+
+func TestWrongContentIsReadFromAnotherMemberOrRefused(t *testing.T) {
+	group, reader := newFakeGroup(t)
+	entry := group.saveFile([]byte("content"))
+	group.damagedCount.Store(2)
 	_, err := reader.ReadContent(t.Context(), entry)
 	require.ErrorIs(t, err, apierror.Unavailable)
 	require.ErrorContains(t, err, "SHA-256")
 
-	shard.damagedCount = 2
-	data, err := reader.ReadContent(t.Context(), entry)
-	require.NoError(t, err)
-	require.Equal(t, "content", string(data))
+	group.damagedCount.Store(1)
+	for range 10 { // the first member is chosen at random
+		data, err := reader.WithoutCache().ReadContent(t.Context(), entry)
+		require.NoError(t, err)
+		require.Equal(t, "content", string(data))
+	}
 }
 
-func TestMissingRecordIsNotReportedAsAnAbsentFile(t *testing.T) {
-	_, reader := newFakeShard()
-	_, err := reader.ReadContent(t.Context(), change.Entry{Size: 1, Locator: change.Locator{Sequence: 1}})
+func TestMissingVersionIsNotReportedAsAnAbsentFile(t *testing.T) {
+	_, reader := newFakeGroup(t)
+	_, err := reader.ReadContent(t.Context(), change.Entry{Path: "a", Version: 1, Size: 1, SHA256: change.Hash{1}})
 	require.ErrorIs(t, err, apierror.Unavailable)
 	require.NotErrorIs(t, err, apierror.NotFound)
 }
 
-func requireStreamInOrder(t *testing.T, shard *fakeShard, reader *Reader) {
+func requireStreamInOrder(t *testing.T, group *fakeGroup, reader *Reader) {
 	entries := make([]change.Entry, 20*maxBatchFiles)
 	for index := range entries {
-		entries[index] = shard.saveFile(fmt.Append(nil, index))
+		entries[index] = group.saveFile(fmt.Append(nil, index))
 	}
 	index := 0
 	for file, err := range reader.ReadEntries(t.Context(), slices.Values(entries)) {
@@ -114,15 +155,15 @@ func requireStreamInOrder(t *testing.T, shard *fakeShard, reader *Reader) {
 }
 
 func TestStreamKeepsOrder(t *testing.T) {
-	shard, reader := newFakeShard()
-	requireStreamInOrder(t, shard, reader)
+	group, reader := newFakeGroup(t)
+	requireStreamInOrder(t, group, reader)
 }
 
 func TestStreamFinishesWhileOthersHoldTheWholeBudget(t *testing.T) {
 	require.True(t, readAheadBudget.TryAcquire(sharedReadAheadBytes))
 	defer readAheadBudget.Release(sharedReadAheadBytes)
-	shard, reader := newFakeShard()
-	requireStreamInOrder(t, shard, reader)
+	group, reader := newFakeGroup(t)
+	requireStreamInOrder(t, group, reader)
 }
 
 func repeatForever(entry change.Entry, count *int) iter.Seq[change.Entry] {
@@ -134,9 +175,9 @@ func repeatForever(entry change.Entry, count *int) iter.Seq[change.Entry] {
 }
 
 func TestAbandonedStreamReadsAheadBoundedlyAndReleasesItsBudget(t *testing.T) {
-	shard, reader := newFakeShard()
+	group, reader := newFakeGroup(t)
 	listedCount := 0
-	for _, err := range reader.ReadEntries(t.Context(), repeatForever(shard.saveFile(make([]byte, maxBatchBytes)), &listedCount)) {
+	for _, err := range reader.ReadEntries(t.Context(), repeatForever(group.saveFile(make([]byte, maxBatchBytes)), &listedCount)) {
 		require.NoError(t, err)
 		break
 	}
@@ -146,11 +187,11 @@ func TestAbandonedStreamReadsAheadBoundedlyAndReleasesItsBudget(t *testing.T) {
 }
 
 func TestCancelledStreamEndsWithAnError(t *testing.T) {
-	shard, reader := newFakeShard()
+	group, reader := newFakeGroup(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	var lastError error
-	for _, lastError = range reader.ReadEntries(ctx, repeatForever(shard.saveFile([]byte("a")), new(int))) {
+	for _, lastError = range reader.ReadEntries(ctx, repeatForever(group.saveFile([]byte("a")), new(int))) {
 		cancel()
 	}
 	require.ErrorIs(t, lastError, context.Canceled)

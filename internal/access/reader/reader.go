@@ -1,4 +1,4 @@
-// Package reader answers reads from indexers, log servers and sequencers, for
+// Package reader serves reads from indexers and sequencers, for
 // the public client and the gateway. docs/internals/reader.md describes it.
 package reader
 
@@ -7,7 +7,6 @@ import (
 	"iter"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
@@ -17,7 +16,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
-	"github.com/civet-labs/cutlog/internal/rpc/logquery"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
@@ -34,24 +32,28 @@ type Tag = protocol.Tag
 
 // Reader is cheap to construct, holds no resources, and is safe for concurrent use.
 type Reader struct {
-	indexers   *indexquery.Client
-	logServers contentSource
-	sequencers *control.Client
-	cache      content.Cache
-	encoder    *content.Encoder
-	// knownPosition is a position that is known to be published.
-	knownPosition  *atomic.Uint64
+	dialer         *transport.Dialer
+	indexers       *indexquery.Client
+	sequencers     *control.Client
+	cache          content.Cache
 	publishTimeout time.Duration
-	skipsCache     bool
+	// minPosition, if not nil, replaces the dialer's seen position in a read at Latest.
+	minPosition *uint64
 }
 
 // New returns a Reader that reaches the nodes through dialer.
 func New(dialer *transport.Dialer) *Reader {
-	cache := content.GetProcessCache(dialer.Views.Get().HistoryID)
 	return &Reader{
-		indexers: indexquery.NewClient(dialer), logServers: logquery.NewClient(dialer), sequencers: control.NewClient(dialer),
-		cache: cache, encoder: content.NewEncoder(cache), knownPosition: new(atomic.Uint64), publishTimeout: DefaultPublishTimeout,
+		dialer: dialer, indexers: indexquery.NewClient(dialer), sequencers: control.NewClient(dialer),
+		cache: content.GetProcessCache(dialer.Views.Get().HistoryID), publishTimeout: DefaultPublishTimeout,
 	}
+}
+
+// WithMinPosition returns a copy of r whose reads at protocol.LatestName return position or a later one.
+func (r *Reader) WithMinPosition(position uint64) *Reader {
+	copied := *r
+	copied.minPosition = &position
+	return &copied
 }
 
 // WithPublishTimeout returns a copy of r that waits up to timeout for a position.
@@ -72,48 +74,52 @@ func (r *Reader) WithStreamTimeout(timeout time.Duration) *Reader {
 // WithCache returns a copy of r that uses cache instead of the process's.
 func (r *Reader) WithCache(cache content.Cache) *Reader {
 	copied := *r
-	copied.cache, copied.encoder = cache, content.NewEncoder(cache)
+	copied.cache = cache
 	return &copied
 }
 
 // WithoutCache returns a copy of r whose reads neither use nor fill the content cache.
-func (r *Reader) WithoutCache() *Reader {
-	copied := *r
-	copied.skipsCache = true
-	return &copied
-}
+func (r *Reader) WithoutCache() *Reader { return r.WithCache(content.Cache{}) }
 
-// Encoder returns the encoder for saves, which uses what r has read as delta bases.
-// Without the cache it is nil, so that saved content does not fill the cache either.
-func (r *Reader) Encoder() *content.Encoder {
-	if r.skipsCache {
-		return nil
-	}
-	return r.encoder
-}
+// GetCache returns the cache for saves, which use what r has read as delta bases.
+func (r *Reader) GetCache() content.Cache { return r.cache }
 
 // selectPosition leaves time for the answer before the deadline of ctx, so that
 // the caller gets PositionNotPublished rather than a timeout.
-func (r *Reader) selectPosition(ctx context.Context, position uint64) protocol.At {
+func (r *Reader) selectPosition(ctx context.Context, position uint64) protocol.PositionSelector {
 	wait := r.publishTimeout
 	if deadline, found := ctx.Deadline(); found {
 		remaining := max(time.Until(deadline), 0)
 		wait = min(wait, remaining-min(remaining/4, time.Second))
 	}
-	return protocol.At{Position: position, Wait: wait}
+	return protocol.PositionSelector{Position: position, Wait: wait}
 }
 
-// parseAt interprets a position, a tag, or the head: "" or "head".
-func (r *Reader) parseAt(ctx context.Context, at string) (protocol.At, error) {
+var atHead = protocol.PositionSelector{Mode: protocol.AtHead}
+
+func (r *Reader) selectLatest(ctx context.Context) protocol.PositionSelector {
+	selected := r.selectPosition(ctx, r.dialer.GetSeenPosition())
+	if selected.Mode = protocol.AtLatest; r.minPosition != nil {
+		selected.Position = *r.minPosition
+	}
+	return selected
+}
+
+// parseAt interprets a position, a tag, protocol.LatestName, or the head: "" or "head".
+func (r *Reader) parseAt(ctx context.Context, at string) (protocol.PositionSelector, error) {
 	if at == "" || strings.EqualFold(at, "head") {
-		return protocol.At{Head: true}, nil
+		return atHead, nil
+	}
+	if at == protocol.LatestName && (r.minPosition != nil || !r.dialer.Views.Get().HasLatestTag) {
+		return r.selectLatest(ctx), nil
 	}
 	position, err := strconv.ParseUint(at, 10, 64)
 	if err != nil {
 		if control.ValidateTagName(at) != nil {
-			return protocol.At{}, apierror.New(apierror.InvalidArgument, "%.256q is neither a position nor a tag name", at)
+			return protocol.PositionSelector{}, apierror.New(apierror.InvalidArgument, "%.256q is neither a position nor a tag name", at)
 		}
 		position, err = r.sequencers.GetTag(ctx, at)
+		r.dialer.ObservePosition(position)
 	}
 	return r.selectPosition(ctx, position), err
 }
@@ -121,10 +127,10 @@ func (r *Reader) parseAt(ctx context.Context, at string) (protocol.At, error) {
 // ResolvePosition returns the position that at names. A decimal one may not be published yet.
 func (r *Reader) ResolvePosition(ctx context.Context, at string) (uint64, error) {
 	selected, err := r.parseAt(ctx, at)
-	if err != nil || !selected.Head {
+	if err != nil || selected.Mode == protocol.AtPosition {
 		return selected.Position, err
 	}
-	head, err := r.GetHead(ctx)
+	head, err := r.indexers.GetState(ctx, selected)
 	return head.Position, err
 }
 
@@ -134,30 +140,21 @@ func (r *Reader) ResolveState(ctx context.Context, at string) (change.Head, erro
 	if err != nil {
 		return change.Head{}, err
 	}
-	return r.queryState(ctx, selected)
+	return r.indexers.GetState(ctx, selected)
 }
 
 // GetHead returns a position no older than any that a client has seen.
 func (r *Reader) GetHead(ctx context.Context) (change.Head, error) {
-	return r.queryState(ctx, protocol.At{Head: true})
+	return r.indexers.GetState(ctx, atHead)
 }
 
 // GetState waits for position, and returns its hashes.
 func (r *Reader) GetState(ctx context.Context, position uint64) (change.Head, error) {
-	return r.queryState(ctx, r.selectPosition(ctx, position))
-}
-
-func (r *Reader) queryState(ctx context.Context, at protocol.At) (change.Head, error) {
-	head, err := r.indexers.GetState(ctx, at)
-	// A lost race stores a lower position, which only costs a later query.
-	if err == nil && head.Position > r.knownPosition.Load() {
-		r.knownPosition.Store(head.Position)
-	}
-	return head, err
+	return r.indexers.GetState(ctx, r.selectPosition(ctx, position))
 }
 
 func (r *Reader) waitForPosition(ctx context.Context, position uint64) error {
-	if position <= r.knownPosition.Load() {
+	if position <= r.dialer.GetSeenPosition() {
 		return nil
 	}
 	_, err := r.GetState(ctx, position)

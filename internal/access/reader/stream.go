@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 const (
@@ -26,9 +27,10 @@ var readAheadBudget = semaphore.NewWeighted(sharedReadAheadBytes)
 
 // batch is a run of files that one goroutine fetches and decodes.
 type batch struct {
-	files     []File
+	stored    []protocol.StoredFile
 	byteCount int64
-	// err is valid once finished is closed.
+	// files and err are valid once finished is closed.
+	files    []File
 	err      error
 	finished chan struct{}
 	// release returns the batch's share of memory.
@@ -46,14 +48,16 @@ type fileStream struct {
 // ReadEntries yields the content of entries, in order. It iterates over entries
 // on another goroutine, and ends that iteration before it returns.
 func (r *Reader) ReadEntries(ctx context.Context, entries iter.Seq[change.Entry]) iter.Seq2[File, error] {
-	return r.streamFiles(ctx, func(context.Context) iter.Seq2[change.Entry, error] {
-		return func(yield func(change.Entry, error) bool) {
-			entries(func(entry change.Entry) bool { return yield(entry, nil) })
+	return r.streamFiles(ctx, func(context.Context) storedFiles {
+		return func(yield func(protocol.StoredFile, error) bool) {
+			entries(func(entry change.Entry) bool { return yield(protocol.StoredFile{Entry: entry}, nil) })
 		}
 	})
 }
 
-func (r *Reader) streamFiles(ctx context.Context, listEntries func(context.Context) iter.Seq2[change.Entry, error]) iter.Seq2[File, error] {
+type storedFiles = iter.Seq2[protocol.StoredFile, error]
+
+func (r *Reader) streamFiles(ctx context.Context, listEntries func(context.Context) storedFiles) iter.Seq2[File, error] {
 	return func(yield func(File, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		stream := &fileStream{r, make(chan *batch, maxQueuedBatches), make(chan struct{}, 1)}
@@ -94,27 +98,27 @@ func (b *batch) yieldFiles(yield func(File, error) bool) bool {
 	return true
 }
 
-func (s *fileStream) queueBatches(ctx context.Context, entries iter.Seq2[change.Entry, error]) error {
+func (s *fileStream) queueBatches(ctx context.Context, entries storedFiles) error {
 	current := new(batch)
 	for entry, err := range entries {
 		if err != nil {
 			return err
 		}
 		size := int64(min(entry.Size, change.MaxFileBytes))
-		if len(current.files) == maxBatchFiles || current.byteCount+size > maxBatchBytes {
+		if len(current.stored) == maxBatchFiles || current.byteCount+size > maxBatchBytes {
 			if err := s.startBatch(ctx, current); err != nil {
 				return err
 			}
-			current = &batch{files: make([]File, 0, len(current.files))}
+			current = &batch{stored: make([]protocol.StoredFile, 0, len(current.stored))}
 		}
-		current.files, current.byteCount = append(current.files, File{Entry: entry}), current.byteCount+size
+		current.stored, current.byteCount = append(current.stored, entry), current.byteCount+size
 	}
 	return s.startBatch(ctx, current)
 }
 
 // startBatch blocks only on the consumer, which drains the queue when it stops.
 func (s *fileStream) startBatch(ctx context.Context, next *batch) error {
-	if err := ctx.Err(); err != nil || len(next.files) == 0 {
+	if err := ctx.Err(); err != nil || len(next.stored) == 0 {
 		return err
 	}
 	if readAheadBudget.TryAcquire(next.byteCount) {
@@ -127,7 +131,8 @@ func (s *fileStream) startBatch(ctx context.Context, next *batch) error {
 	s.queue <- next
 	go func() {
 		defer close(next.finished)
-		next.err = s.reader.fillContent(ctx, next.files)
+		next.files, next.err = s.reader.loadFiles(ctx, next.stored)
+		next.stored = nil
 	}()
 	return nil
 }

@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -18,24 +19,20 @@ func RequirePresent(entry change.Entry, position uint64) error {
 	return nil
 }
 
-func (r *Reader) queryEntries(ctx context.Context, at protocol.At, paths []string) (uint64, []change.Entry, error) {
-	for _, path := range paths {
+func (r *Reader) queryEntries(ctx context.Context, at protocol.PositionSelector, paths []string) (uint64, []change.Entry, error) {
+	queries := make([]protocol.FileQuery, len(paths))
+	for index, path := range paths {
 		if err := change.ValidatePath(path); err != nil {
 			return 0, nil, err
 		}
+		queries[index].Path = path
 	}
-	answer, err := r.indexers.GetEntries(ctx, at, paths)
-	if err != nil {
-		return 0, nil, err
+	position, stored, err := r.indexers.ReadFiles(ctx, at, queries, false)
+	entries := make([]change.Entry, len(stored))
+	for index := range stored {
+		entries[index] = stored[index].Entry
 	}
-	entries := make([]change.Entry, len(paths))
-	for index, entry := range answer.Entries {
-		if entry != nil {
-			entries[index] = *entry
-		}
-		entries[index].Path = paths[index]
-	}
-	return answer.Position, entries, nil
+	return position, entries, err
 }
 
 // StatFiles returns one entry for each path. An absent file has Version 0.
@@ -54,36 +51,57 @@ func (r *Reader) StatFilesAt(ctx context.Context, at string, paths []string) (ui
 	return r.queryEntries(ctx, selected, paths)
 }
 
-func (r *Reader) statFile(ctx context.Context, at protocol.At, path string) (change.Entry, error) {
-	position, entries, err := r.queryEntries(ctx, at, []string{path})
+// StatFile returns the entry of path, or NotFound.
+func (r *Reader) StatFile(ctx context.Context, position uint64, path string) (change.Entry, error) {
+	entries, err := r.StatFiles(ctx, position, []string{path})
 	if err != nil {
 		return change.Entry{}, err
 	}
 	return entries[0], RequirePresent(entries[0], position)
 }
 
-// StatFile returns the entry of path, or NotFound.
-func (r *Reader) StatFile(ctx context.Context, position uint64, path string) (change.Entry, error) {
-	return r.statFile(ctx, r.selectPosition(ctx, position), path)
+func (r *Reader) readFile(ctx context.Context, at protocol.PositionSelector, query protocol.FileQuery) (uint64, File, error) {
+	if err := change.ValidatePath(query.Path); err != nil {
+		return 0, File{}, err
+	}
+	position, files, err := r.queryFiles(ctx, at, []protocol.FileQuery{query})
+	if err != nil {
+		return 0, File{}, err
+	}
+	return position, files[0], nil
 }
 
-func (r *Reader) readFile(ctx context.Context, at protocol.At, path string) (File, error) {
-	entry, err := r.statFile(ctx, at, path)
-	if err != nil {
+func (r *Reader) readPresentFile(ctx context.Context, at protocol.PositionSelector, path string) (File, error) {
+	position, file, err := r.readFile(ctx, at, protocol.FileQuery{Path: path})
+	if err = cmp.Or(err, RequirePresent(file.Entry, position)); err != nil {
 		return File{}, err
 	}
-	data, err := r.ReadContent(ctx, entry)
-	return File{entry, data}, err
+	return file, nil
 }
 
 // ReadFile returns the entry and the content of path, or NotFound.
 func (r *Reader) ReadFile(ctx context.Context, position uint64, path string) (File, error) {
-	return r.readFile(ctx, r.selectPosition(ctx, position), path)
+	return r.readPresentFile(ctx, r.selectPosition(ctx, position), path)
 }
 
 // ReadHeadFile is ReadFile at the head.
 func (r *Reader) ReadHeadFile(ctx context.Context, path string) (File, error) {
-	return r.readFile(ctx, protocol.At{Head: true}, path)
+	return r.readPresentFile(ctx, atHead, path)
+}
+
+// ReadLatestFile is ReadFile at a position that is no older than any that this client has seen.
+func (r *Reader) ReadLatestFile(ctx context.Context, path string) (File, error) {
+	return r.readPresentFile(ctx, r.selectLatest(ctx), path)
+}
+
+// ReadSmallFileAt returns the position that at names, and the file there, whose Version is 0 if it is
+// absent. Its Content is omitted above protocol.LargeFileBytes, so that the caller can reserve memory first.
+func (r *Reader) ReadSmallFileAt(ctx context.Context, at, path string) (uint64, File, error) {
+	selected, err := r.parseAt(ctx, at)
+	if err != nil {
+		return 0, File{}, err
+	}
+	return r.readFile(ctx, selected, protocol.FileQuery{Path: path, OmitsLargeContent: true})
 }
 
 // ReadFiles returns one file for each path. An absent file has Version 0.
@@ -102,31 +120,49 @@ func (r *Reader) ReadFiles(ctx context.Context, position uint64, paths []string)
 	return files, nil
 }
 
-// ListFiles yields the entries inside the directory prefix, in byte order.
-func (r *Reader) ListFiles(ctx context.Context, position uint64, prefix string) iter.Seq2[change.Entry, error] {
-	return openLazily(func() (iter.Seq2[change.Entry, error], error) {
-		prefix, err := change.NormalizePrefix(prefix)
+// scanDirectory starts a scan of prefix once position is published.
+func scanDirectory[T any](
+	ctx context.Context, r *Reader, position uint64, prefix string, scan func(directory string) iter.Seq2[T, error],
+) iter.Seq2[T, error] {
+	return openLazily(func() (iter.Seq2[T, error], error) {
+		directory, err := change.NormalizePrefix(prefix)
 		if err != nil {
 			return nil, err
 		}
-		return r.indexers.ListEntries(ctx, position, prefix), r.waitForPosition(ctx, position)
+		return scan(directory), r.waitForPosition(ctx, position)
 	})
 }
 
-// ReadTree is ListFiles with content.
+// ListFiles yields the entries inside the directory prefix, in byte order.
+func (r *Reader) ListFiles(ctx context.Context, position uint64, prefix string) iter.Seq2[change.Entry, error] {
+	return scanDirectory(ctx, r, position, prefix, func(directory string) iter.Seq2[change.Entry, error] {
+		return r.indexers.ListEntries(ctx, position, directory)
+	})
+}
+
+// ListDirectory yields the files and subdirectories directly inside the directory prefix, in byte order.
+func (r *Reader) ListDirectory(ctx context.Context, position uint64, prefix string) iter.Seq2[change.DirectoryEntry, error] {
+	return scanDirectory(ctx, r, position, prefix, func(directory string) iter.Seq2[change.DirectoryEntry, error] {
+		return func(yield func(change.DirectoryEntry, error) bool) {
+			r.indexers.ListDirectory(ctx, position, directory)(func(file protocol.StoredFile, err error) bool {
+				return yield(change.DirectoryEntry{Entry: file.Entry, IsDirectory: file.Version == 0}, err)
+			})
+		}
+	})
+}
+
+// ReadTree is ListFiles with content. Only its large files use the cache, which a build would otherwise flush.
 func (r *Reader) ReadTree(ctx context.Context, position uint64, prefix string) iter.Seq2[File, error] {
-	return r.streamFiles(ctx, func(ctx context.Context) iter.Seq2[change.Entry, error] {
-		return r.ListFiles(ctx, position, prefix)
+	return r.streamFiles(ctx, func(ctx context.Context) storedFiles {
+		return scanDirectory(ctx, r, position, prefix, func(directory string) storedFiles {
+			return r.indexers.ReadTree(ctx, position, directory, true)
+		})
 	})
 }
 
 // ListDifferences yields the net differences inside the directory prefix, in byte order.
 func (r *Reader) ListDifferences(ctx context.Context, from, to uint64, prefix string) iter.Seq2[change.Difference, error] {
-	return openLazily(func() (iter.Seq2[change.Difference, error], error) {
-		prefix, err := change.NormalizePrefix(prefix)
-		if err != nil {
-			return nil, err
-		}
-		return r.indexers.ListDifferences(ctx, from, to, prefix), r.waitForPosition(ctx, max(from, to))
+	return scanDirectory(ctx, r, max(from, to), prefix, func(directory string) iter.Seq2[change.Difference, error] {
+		return r.indexers.ListDifferences(ctx, from, to, directory)
 	})
 }

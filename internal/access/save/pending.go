@@ -28,7 +28,7 @@ const (
 type Pending struct {
 	saver      *Saver
 	call       coordinator.Call
-	candidates []*content.Candidate
+	savedFiles []content.SavedFile
 	observer   Observer
 
 	// mutex also orders the observer's calls, which come from several connections.
@@ -60,12 +60,6 @@ func (p *Pending) getReceipt() change.Receipt {
 func (p *Pending) handleEvent(event *coordinator.Event) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if event.Segment != 0 {
-		for _, candidate := range p.candidates {
-			candidate.MarkDurable(event.Shard, event.Segment, p.call.Sequence)
-		}
-		p.candidates = nil
-	}
 	switch {
 	case p.err != nil:
 	case event.Err != nil:
@@ -90,6 +84,9 @@ func (p *Pending) enterStage(next stage, outcome change.Outcome) {
 		return
 	}
 	p.stage, p.outcome = next, outcome
+	// Whoever gets the receipt may save or read again at once.
+	p.saver.config.Cache.NameSavedFiles(p.getReceipt(), p.savedFiles)
+	p.saver.config.Dialer.ObservePosition(outcome.Position)
 	closeIfCreated(p.reached[next-1])
 	if next >= stageDurable {
 		p.notifyObserver()

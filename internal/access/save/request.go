@@ -2,6 +2,7 @@ package save
 
 import (
 	"cmp"
+	"strings"
 	"sync"
 	"time"
 
@@ -85,7 +86,7 @@ func (r *Request) estimateRecordSize() int {
 
 // encodeRequest hashes and compresses r into the call. It holds no lock.
 func (p *Pending) encodeRequest(r *Request) error {
-	call, encoder := &p.call, p.saver.config.Encoder
+	call, cache := &p.call, p.saver.config.Cache
 	header, err := r.buildHeader(call.Sequence)
 	if err != nil {
 		return err
@@ -103,9 +104,9 @@ func (p *Pending) encodeRequest(r *Request) error {
 		if operation.Kind != change.Put {
 			continue
 		}
-		var candidate *content.Candidate
-		if buffer, candidate = encoder.AppendEncoded(buffer, operation, r.Files[index].Content); candidate != nil {
-			p.candidates = append(p.candidates, candidate)
+		buffer = cache.AppendEncoded(buffer, call.Agent, operation, r.Files[index].Content)
+		if cache.IsEnabled() && content.IsDeltaSize(int(operation.Size)) {
+			p.savedFiles = append(p.savedFiles, content.SavedFile{Path: strings.Clone(operation.Path), SHA256: operation.SHA256})
 		}
 	}
 	bodySize := len(buffer)

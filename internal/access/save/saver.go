@@ -28,8 +28,8 @@ const (
 // Config connects a Saver to a cluster.
 type Config struct {
 	Dialer *transport.Dialer
-	// Encoder may be nil, which stores whole files.
-	Encoder *content.Encoder
+	// Cache holds the bases of deltas. Without it, whole files are stored.
+	Cache content.Cache
 
 	// The remaining fields are for a gateway.
 

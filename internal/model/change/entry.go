@@ -94,3 +94,9 @@ func (h *Head) Code(c *codec.Coder) {
 	c.Fixed(h.HistoryHash[:])
 	c.Fixed(h.TreeDigest[:])
 }
+
+// DirectoryEntry is a file or, if IsDirectory is set, only the Path of a subdirectory.
+type DirectoryEntry struct {
+	Entry
+	IsDirectory bool
+}

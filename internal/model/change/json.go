@@ -67,6 +67,17 @@ func (e *Entry) UnmarshalJSON(data []byte) error {
 	return err
 }
 
+// MarshalJSON implements json.Marshaler.
+func (e DirectoryEntry) MarshalJSON() ([]byte, error) {
+	if !e.IsDirectory {
+		return e.Entry.MarshalJSON()
+	}
+	return json.Marshal(struct {
+		JSONPath
+		Mode string `json:"mode"`
+	}{NewJSONPath(e.Path), "directory"})
+}
+
 // JSONDifference is the JSON form of a Difference.
 type JSONDifference struct {
 	JSONPath

@@ -89,6 +89,8 @@ type View struct {
 	Nodes         []Node   `json:"nodes"`
 	Shards        []Shard  `json:"shards"`
 	RevokedTokens []string `json:"revoked_tokens,omitempty"`
+	// HasLatestTag means that a tag from an earlier release is named "latest", so that this name still selects the tag.
+	HasLatestTag bool `json:"has_latest_tag,omitempty"`
 	// Drains lists the nodes that are leaving, oldest first.
 	Drains []Drain `json:"drains,omitempty"`
 	// Groups, sorted by ID, is the slot map. It may be empty; see ListGroups.
@@ -127,6 +129,7 @@ func (v *View) Code(c *codec.Coder) {
 		return
 	}
 	c.String(&v.HistoryID)
+	c.Bool(&v.HasLatestTag)
 	codec.Values(c, &v.Drains)
 	codec.Uint(c, &v.ClusterVersion)
 	codec.Values(c, &v.Groups)

@@ -5,7 +5,6 @@ import (
 	"math"
 	"strings"
 	"sync"
-	"unsafe"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -17,46 +16,52 @@ const (
 	processCacheBytes = 256 << 20
 	// Shards spread lock contention. Each holds two of the largest files, unless the whole cache is smaller.
 	minShardBytes = 2 * MaxDeltaFileBytes
-	// itemOverheadBytes estimates the map entry, list element and struct of an item.
-	itemOverheadBytes = 320
+	// itemOverheadBytes estimates the map entry and list element of an item.
+	itemOverheadBytes = 200
+	// bytesPerName sizes the table of names: a file of the smallest delta size has up to three.
+	bytesPerName = minDeltaFileBytes / 3
 )
 
-// cachedFile is immutable, and no caller ever holds data: a modified base would
-// produce deltas that nobody can decode.
-type cachedFile struct {
-	data []byte
-	// chain locates data in durable records; its last locator is the file's own.
-	chain []change.Locator
+// Name identifies content as an operation's base does: by Path and Version, or by Path,
+// Agent and Sequence. Path alone names the content that was last read or saved there.
+type Name struct {
+	Path     string
+	Version  uint64
+	Agent    string
+	Sequence uint64
 }
 
-func (f *cachedFile) computeCost() int {
-	return cap(f.data) + cap(f.chain)*int(unsafe.Sizeof(change.Locator{})) + itemOverheadBytes
-}
-
-// Locators are valid in one cluster only, so keys include its ID.
-type (
-	fileKey struct {
-		historyID string
-		hash      change.Hash
+// NameBase returns the name of the base of an operation of agent. It has no Path if there is no base.
+func NameBase(agent, path string, baseVersion, baseSequence uint64) Name {
+	switch {
+	case baseSequence != 0:
+		return Name{Path: path, Agent: agent, Sequence: baseSequence}
+	case baseVersion != 0:
+		return Name{Path: path, Version: baseVersion}
 	}
-	pathKey struct{ historyID, path string }
-)
+	return Name{}
+}
+
+// nameKey includes the history, outside of which a name means nothing.
+type nameKey struct {
+	historyID string
+	Name
+}
 
 type cacheShard struct {
 	mutex     sync.Mutex
-	files     *simplelru.LRU[fileKey, *cachedFile]
+	files     *simplelru.LRU[change.Hash, []byte]
 	usedBytes int
 }
 
 type cacheStorage struct {
 	shards         []cacheShard
 	shardByteLimit int
-	// baseHashes holds the content that was last read or saved at each path.
-	baseHashes *lru.Cache[pathKey, change.Hash]
+	names          *lru.Cache[nameKey, change.Hash]
 }
 
-// Cache holds verified content by hash, evicting the least recently used. It is
-// safe for concurrent use.
+// Cache holds verified content by hash, and evicts the least recently used: a file that was just read
+// must stay until its save. It is safe for concurrent use. The zero value holds nothing.
 type Cache struct {
 	historyID string
 	storage   *cacheStorage
@@ -67,10 +72,10 @@ func newCacheStorage(byteLimit int) *cacheStorage {
 	storage := &cacheStorage{
 		shards:         make([]cacheShard, shardCount),
 		shardByteLimit: byteLimit / shardCount,
-		baseHashes:     mustConstruct(lru.New[pathKey, change.Hash](1 + byteLimit/minDeltaFileBytes)),
+		names:          mustConstruct(lru.New[nameKey, change.Hash](1 + byteLimit/bytesPerName)),
 	}
 	for index := range storage.shards {
-		storage.shards[index].files = mustConstruct(simplelru.NewLRU[fileKey, *cachedFile](math.MaxInt, nil))
+		storage.shards[index].files = mustConstruct(simplelru.NewLRU[change.Hash, []byte](math.MaxInt, nil))
 	}
 	return storage
 }
@@ -81,68 +86,95 @@ func (s *cacheStorage) findShard(hash change.Hash) *cacheShard {
 
 var getProcessStorage = sync.OnceValue(func() *cacheStorage { return newCacheStorage(processCacheBytes) })
 
-// GetProcessCache returns a cluster's part of the one cache that every client in
+// GetProcessCache returns a history's part of the one cache that every client in
 // this process shares, so that memory does not grow with the number of clients.
 func GetProcessCache(historyID string) Cache { return Cache{historyID, getProcessStorage()} }
 
-// NewCache returns a cache of its own, for the content of one cluster.
+// NewCache returns a cache of its own, for the content of one history.
 func NewCache(byteLimit int) Cache { return Cache{storage: newCacheStorage(byteLimit)} }
 
-func (c Cache) findFile(hash change.Hash) *cachedFile {
+// IsEnabled reports whether c can hold anything.
+func (c Cache) IsEnabled() bool { return c.storage != nil }
+
+// FindByHash returns nil on a miss. The caller must not modify the result: a
+// modified base would produce deltas that nobody can decode.
+func (c Cache) FindByHash(hash change.Hash) []byte {
+	if !c.IsEnabled() {
+		return nil
+	}
 	shard := c.storage.findShard(hash)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	file, _ := shard.files.Get(fileKey{c.historyID, hash})
-	return file
+	data, _ := shard.files.Get(hash)
+	return data
 }
 
-func (c Cache) insertFile(path string, hash change.Hash, file *cachedFile) {
-	c.setBase(path, hash, file)
-	key, shard := fileKey{c.historyID, hash}, c.storage.findShard(hash)
+// FindByName is FindByHash for content of a delta size. Both results are zero on a miss.
+func (c Cache) FindByName(name Name) (change.Hash, []byte) {
+	if c.IsEnabled() {
+		if hash, found := c.storage.names.Get(nameKey{c.historyID, name}); found {
+			if data := c.FindByHash(hash); data != nil {
+				return hash, data
+			}
+		}
+	}
+	return change.Hash{}, nil
+}
+
+func (c Cache) addContent(hash change.Hash, data []byte) {
+	if !c.IsEnabled() || len(data) > min(MaxDeltaFileBytes, c.storage.shardByteLimit) || c.FindByHash(hash) != nil {
+		return
+	}
+	data, shard := bytes.Clone(data), c.storage.findShard(hash)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	if replaced, found := shard.files.Peek(key); found {
-		shard.usedBytes -= replaced.computeCost()
+	if shard.files.Contains(hash) {
+		return
 	}
-	shard.files.Add(key, file)
-	shard.usedBytes += file.computeCost()
+	shard.files.Add(hash, data)
+	shard.usedBytes += cap(data) + itemOverheadBytes
 	for shard.usedBytes > c.storage.shardByteLimit {
 		_, evicted, _ := shard.files.RemoveOldest()
-		shard.usedBytes -= evicted.computeCost()
+		shard.usedBytes -= cap(evicted) + itemOverheadBytes
 	}
 }
 
-func (c Cache) setBase(path string, hash change.Hash, file *cachedFile) {
-	if IsDeltaSize(len(file.data)) {
-		c.storage.baseHashes.Add(pathKey{c.historyID, strings.Clone(path)}, hash)
+func (c Cache) addName(name Name, hash change.Hash) {
+	if c.IsEnabled() {
+		name.Path = strings.Clone(name.Path)
+		c.storage.names.Add(nameKey{c.historyID, name}, hash)
 	}
 }
 
-func (c Cache) findBase(path string) *cachedFile {
-	hash, found := c.storage.baseHashes.Get(pathKey{c.historyID, path})
-	if !found {
-		return nil
+// AddFile stores a copy of data, the verified content of an entry that an indexer returned.
+// An entry from any other source could attach the wrong content to a version.
+func (c Cache) AddFile(entry *change.Entry, data []byte) {
+	c.addContent(entry.SHA256, data)
+	if IsDeltaSize(len(data)) {
+		c.addVersion(entry.Path, entry.Version, entry.SHA256)
 	}
-	return c.findFile(hash)
 }
 
-// HasBase reports whether an Encoder would find a base for a put of path.
-func (c Cache) HasBase(path string) bool { return c.findBase(path) != nil }
-
-// Get returns a copy of the content of entry, and makes it the base for its path.
-func (c Cache) Get(entry *change.Entry) ([]byte, bool) {
-	file := c.findFile(entry.SHA256)
-	if file == nil || uint64(len(file.data)) != entry.Size {
-		return nil, false
-	}
-	c.setBase(entry.Path, entry.SHA256, file)
-	return bytes.Clone(file.data), true
+func (c Cache) addVersion(path string, version uint64, hash change.Hash) {
+	c.addName(Name{Path: path, Version: version}, hash)
+	c.addName(Name{Path: path}, hash)
 }
 
-// Add stores a copy of data, which Decode returned for the published entry and
-// chain, and makes it the base for its path. It keeps chain.
-func (c Cache) Add(entry *change.Entry, chain []change.Locator, data []byte) {
-	if len(data) <= MaxDeltaFileBytes {
-		c.insertFile(entry.Path, entry.SHA256, &cachedFile{bytes.Clone(data), chain})
+// SavedFile is a put whose content AppendEncoded has cached.
+type SavedFile struct {
+	Path   string
+	SHA256 change.Hash
+}
+
+// NameSavedFiles makes the puts of a change usable as bases. receipt is that change's durable receipt or its outcome:
+// before it is durable, another change may still take its sequence.
+func (c Cache) NameSavedFiles(receipt change.Receipt, files []SavedFile) {
+	for _, file := range files {
+		switch receipt.Status {
+		case change.StatusDurable:
+			c.addName(Name{Path: file.Path, Agent: receipt.Agent, Sequence: receipt.Sequence}, file.SHA256)
+		case change.StatusApplied:
+			c.addVersion(file.Path, receipt.Position, file.SHA256)
+		}
 	}
 }

@@ -15,53 +15,38 @@ import (
 	"github.com/civet-labs/cutlog/internal/testutil/contenttest"
 )
 
-// recordStore stands in for the log servers: record bodies by sequence.
+// recordStore stands in for a cluster in which every save applies. Sequences equal positions.
 type recordStore struct {
-	encoder *Encoder
-	bodies  [][]byte
+	cache    Cache
+	position uint64
+	versions map[string]uint64
+	chains   map[string][]Part
 }
 
 func newRecordStore() *recordStore {
-	return &recordStore{encoder: NewEncoder(NewCache(processCacheBytes))}
-}
-
-func (s *recordStore) appendRecord(path string, data []byte) (change.Entry, func()) {
-	const otherFile = "other file"
-	operation := change.Operation{Path: path}
-	body, candidate := s.encoder.AppendEncoded([]byte(otherFile), &operation, data)
-	s.bodies = append(s.bodies, body)
-	locator := change.Locator{
-		Shard: 1, Segment: 1, Sequence: uint64(len(s.bodies)),
-		Offset: uint32(len(otherFile)), Length: operation.StoredSize, Encoding: operation.Encoding,
-	}
-	entry := change.Entry{Path: path, Size: operation.Size, SHA256: operation.SHA256, Locator: locator}
-	return entry, func() { candidate.MarkDurable(1, 1, locator.Sequence) }
+	return &recordStore{cache: NewCache(processCacheBytes), versions: map[string]uint64{}, chains: map[string][]Part{}}
 }
 
 func (s *recordStore) saveFile(path string, data []byte) change.Entry {
-	entry, markDurable := s.appendRecord(path, data)
-	markDurable()
-	return entry
-}
-
-func (s *recordStore) fetchParts(t testing.TB, entry change.Entry) (chain []change.Locator, parts [][]byte) {
-	fetchPart := func(l change.Locator) []byte { return s.bodies[l.Sequence-1][l.Offset : l.Offset+l.Length] }
-	chain, err := ListChain(&entry, fetchPart(entry.Locator))
-	require.NoError(t, err)
-	chain = append(chain, entry.Locator)
-	for _, locator := range chain {
-		parts = append(parts, fetchPart(locator))
+	const otherFile = "other file"
+	operation := change.Operation{Path: path, BaseVersion: s.versions[path]}
+	stored := s.cache.AppendEncoded([]byte(otherFile), "agent", &operation, data)[len(otherFile):]
+	if operation.Encoding != change.EncodingBaseDelta {
+		s.chains[path] = nil
 	}
-	return chain, parts
+	s.position++
+	s.versions[path], s.chains[path] = s.position, append(s.chains[path], Part{operation.Encoding, stored})
+	outcome := change.Outcome{Status: change.StatusApplied, Position: s.position}
+	s.cache.NameSavedFiles(change.Receipt{Outcome: outcome}, []SavedFile{{path, operation.SHA256}})
+	locator := change.Locator{Length: operation.StoredSize, Encoding: operation.Encoding}
+	return change.Entry{Path: path, Version: s.position, Size: operation.Size, SHA256: operation.SHA256, Locator: locator}
 }
 
 func (s *recordStore) requireContent(t testing.TB, entry change.Entry, expected []byte) {
-	chain, parts := s.fetchParts(t, entry)
-	data, err := Decode(&entry, chain, parts)
+	data, err := DecodeParts(&entry, nil, s.chains[entry.Path])
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(expected, data))
 	require.LessOrEqual(t, uint64(entry.Locator.Length), entry.Size)
-	require.LessOrEqual(t, len(chain), targetChainLength+1)
 }
 
 func generateRandomBytes(size int) []byte {
@@ -92,11 +77,11 @@ func TestEncodingFollowsContent(t *testing.T) {
 		expected change.Encoding
 	}{
 		{"incompressible", random, change.EncodingRaw},
-		{"edit of a raw base", slices.Concat(random[:500], []byte("edit"), random[600:]), change.EncodingDelta},
-		{"moved halves", slices.Concat(random[50_000:], random[:50_000]), change.EncodingDelta},
-		{"much smaller than its chain", random[:10_000], change.EncodingRaw},
+		{"edit of a raw base", slices.Concat(random[:500], []byte("edit"), random[600:]), change.EncodingBaseDelta},
+		{"moved halves", slices.Concat(random[50_000:], random[:50_000]), change.EncodingBaseDelta},
+		{"much smaller than its base", random[:10_000], change.EncodingBaseDelta},
 		{"rewrite", text, change.EncodingZstd},
-		{"unchanged", text, change.EncodingDelta},
+		{"unchanged", text, change.EncodingBaseDelta},
 		{"emptied", nil, change.EncodingRaw},
 		{"tiny", []byte("x"), change.EncodingRaw},
 		{"small", text[:maxS2FileBytes], change.EncodingS2},
@@ -109,31 +94,43 @@ func TestEncodingFollowsContent(t *testing.T) {
 	}
 }
 
-func TestOnlyDurableContentIsABase(t *testing.T) {
-	store, data := newRecordStore(), generateRandomBytes(20_000)
-	_, markDurable := store.appendRecord("a", data)
-	entry, _ := store.appendRecord("a", data)
-	require.Equal(t, change.EncodingRaw, entry.Locator.Encoding)
-	markDurable()
-	require.Equal(t, change.EncodingDelta, store.saveFile("a", data).Locator.Encoding)
+func TestOnlyTheOperationsOwnBaseIsUsed(t *testing.T) {
+	cache, data := NewCache(processCacheBytes), generateRandomBytes(20_000)
+	isDelta := func(agent string, operation change.Operation) bool {
+		cache.AppendEncoded(nil, agent, &operation, data)
+		return operation.Encoding == change.EncodingBaseDelta
+	}
+	deliverReceipt := func(status change.Status, position uint64) {
+		receipt := change.Receipt{Agent: "agent", Sequence: 1, Outcome: change.Outcome{Status: status, Position: position}}
+		cache.NameSavedFiles(receipt, []SavedFile{{"a", sha256.Sum256(data)}})
+	}
+	require.False(t, isDelta("agent", change.Operation{Path: "a"}))
+	require.False(t, isDelta("agent", change.Operation{Path: "a", BaseSequence: 1}), "the sequence is not durable")
+	deliverReceipt(change.StatusDurable, 0)
+	require.True(t, isDelta("agent", change.Operation{Path: "a", BaseSequence: 1}))
+	require.False(t, isDelta("other", change.Operation{Path: "a", BaseSequence: 1}))
+	deliverReceipt(change.StatusApplied, 7)
+	require.True(t, isDelta("other", change.Operation{Path: "a", BaseVersion: 7}))
+	for _, operation := range []change.Operation{{Path: "a"}, {Path: "a", BaseVersion: 1}, {Path: "b", BaseVersion: 7}} {
+		require.False(t, isDelta("agent", operation), operation)
+	}
 }
 
 func TestCallersCannotModifyABase(t *testing.T) {
 	store, data := newRecordStore(), generateRandomBytes(20_000)
-	entry := store.saveFile("a", data)
+	store.saveFile("a", data)
 	data[100]++
-	cached, found := store.encoder.cache.Get(&entry)
-	require.True(t, found)
-	cached[200]++
-	data[200]++
 	store.requireContent(t, store.saveFile("a", data), data)
 }
 
-func TestClustersShareNoBases(t *testing.T) {
-	store := &recordStore{encoder: NewEncoder(GetProcessCache("first"))}
+func TestHistoriesShareNoBases(t *testing.T) {
+	store := newRecordStore()
+	store.cache = GetProcessCache("first")
 	store.saveFile("a", generateRandomBytes(20_000))
-	require.True(t, GetProcessCache("first").HasBase("a"))
-	require.False(t, GetProcessCache("second").HasBase("a"))
+	for historyID, isExpected := range map[string]bool{"first": true, "second": false} {
+		_, base := GetProcessCache(historyID).FindByName(Name{Path: "a", Version: 1})
+		require.Equal(t, isExpected, base != nil)
+	}
 }
 
 func TestCacheEvictsToItsByteLimit(t *testing.T) {
@@ -142,9 +139,9 @@ func TestCacheEvictsToItsByteLimit(t *testing.T) {
 	entries := make([]change.Entry, 1000)
 	for index := range entries {
 		entries[index] = change.Entry{Size: fileSize, SHA256: sha256.Sum256(fmt.Append(nil, index))}
-		cache.Add(&entries[index], nil, make([]byte, fileSize))
+		cache.AddFile(&entries[index], make([]byte, fileSize))
 	}
-	entries = slices.DeleteFunc(entries, func(entry change.Entry) bool { return cache.findFile(entry.SHA256) == nil })
+	entries = slices.DeleteFunc(entries, func(entry change.Entry) bool { return cache.FindByHash(entry.SHA256) == nil })
 	require.LessOrEqual(t, len(entries)*fileSize, byteLimit)
 	require.Greater(t, len(entries)*fileSize, byteLimit/2)
 }
@@ -172,11 +169,13 @@ func FuzzDecode(f *testing.F) {
 	store.saveFile("a", data)
 	data = slices.Concat(data[:5000], bytes.Repeat([]byte("edit"), 100), data[5000:])
 	entry := store.saveFile("a", data)
-	chain, parts := store.fetchParts(f, entry)
-	f.Add(parts[0], parts[1])
+	parts := store.chains["a"]
+	f.Add(parts[0].Data, parts[1].Data)
 	f.Fuzz(func(t *testing.T, whole, stored []byte) {
-		if decoded, err := Decode(&entry, chain, [][]byte{whole, stored}); err == nil {
-			require.Equal(t, data, decoded)
+		for _, encoding := range []change.Encoding{change.EncodingBaseDelta, change.EncodingDelta} {
+			if decoded, err := DecodeParts(&entry, nil, []Part{{parts[0].Encoding, whole}, {encoding, stored}}); err == nil {
+				require.Equal(t, data, decoded)
+			}
 		}
 		if target, err := applyInstructions(nil, whole, stored, 64); err == nil {
 			require.Len(t, target, 64)
@@ -217,10 +216,10 @@ func FuzzInstructionsRoundTrip(f *testing.F) {
 }
 
 func BenchmarkEncode4KiB(b *testing.B) {
-	data, encoder := contenttest.LoadSourceFiles(b, 1)[0][8192:12288], newRecordStore().encoder
+	data := contenttest.LoadSourceFiles(b, 1)[0][8192:12288]
 	var body []byte
 	for b.Loop() {
-		body, _ = encoder.AppendEncoded(body[:0], &change.Operation{Path: "a"}, data)
+		body = Cache{}.AppendEncoded(body[:0], "agent", &change.Operation{Path: "a"}, data)
 	}
 	b.ReportMetric(float64(len(body)), "stored-bytes")
 }

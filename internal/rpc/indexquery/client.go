@@ -3,7 +3,6 @@ package indexquery
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
@@ -37,13 +36,13 @@ func (c *Client) WithPageTimeout(timeout time.Duration) *Client {
 
 var anyIndexer = transport.TargetRole(cluster.Indexer)
 
-func callIndexer[Request, Response any](
-	ctx context.Context, c *Client, call protocol.Call[Request, Response], request *Request,
+func callTarget[Request, Response any](
+	ctx context.Context, c *Client, target transport.Target, call protocol.Call[Request, Response], request *Request,
 ) (*Response, error) {
 	if c.node != 0 {
 		return transport.CallNode(ctx, c.dialer, c.node, call, request)
 	}
-	response, _, err := transport.Call(ctx, c.dialer, anyIndexer, call, request)
+	response, _, err := transport.Call(ctx, c.dialer, target, call, request)
 	return response, err
 }
 
@@ -55,62 +54,41 @@ func getValue[T any](response *T, err error) (value T, _ error) {
 	return *response, nil
 }
 
-func callForPage[Request, Page any](ctx context.Context, c *Client, call protocol.Call[Request, Page], request *Request) (Page, error) {
+func (c *Client) runWithPageTimeout(ctx context.Context, fetchPage func(context.Context) error) error {
 	if c.pageTimeout == 0 {
-		return getValue(callIndexer(ctx, c, call, request))
+		return fetchPage(ctx)
 	}
 	pageContext, cancel := context.WithTimeout(ctx, c.pageTimeout)
 	defer cancel()
-	page, err := callIndexer(pageContext, c, call, request)
+	err := fetchPage(pageContext)
 	if err != nil && pageContext.Err() != nil && ctx.Err() == nil {
 		err = apierror.New(apierror.Unavailable, "no indexer continued the stream within %s: %s", c.pageTimeout, apierror.From(err).Message)
 	}
-	return getValue(page, err)
+	return err
+}
+
+func (c *Client) fetchHistoryPage(ctx context.Context, request *protocol.HistoryRequest) (page protocol.HistoryPage, err error) {
+	err = c.runWithPageTimeout(ctx, func(ctx context.Context) (err error) {
+		page, err = getValue(callTarget(ctx, c, anyIndexer, protocol.ListHistory, request))
+		return err
+	})
+	if count := len(page.Changes); count > 0 {
+		c.dialer.ObservePosition(max(page.Changes[0].Position, page.Changes[count-1].Position))
+	}
+	return page, err
 }
 
 // GetHead returns a position no older than any that a client saw before the call.
 func (c *Client) GetHead(ctx context.Context) (change.Head, error) {
-	return c.GetState(ctx, protocol.At{Head: true})
+	return c.GetState(ctx, protocol.PositionSelector{Mode: protocol.AtHead})
 }
 
 // GetState returns the hashes at a position. With at.Wait, it is also the way
 // to wait for a position before a query that has no Wait of its own.
-func (c *Client) GetState(ctx context.Context, at protocol.At) (change.Head, error) {
-	return getValue(callIndexer(ctx, c, protocol.GetState, &at))
-}
-
-// GetEntries returns the entries of any number of paths at one position.
-func (c *Client) GetEntries(ctx context.Context, at protocol.At, paths []string) (protocol.Entries, error) {
-	var result protocol.Entries
-	for {
-		batch := paths[:measurePathBatch(paths)]
-		page, err := callIndexer(ctx, c, protocol.GetEntries, &protocol.EntriesRequest{At: at, Paths: batch})
-		if err != nil {
-			return protocol.Entries{}, err
-		}
-		if len(page.Entries) != len(batch) {
-			return protocol.Entries{}, apierror.New(apierror.Unavailable, "an indexer returned %d entries for %d paths", len(page.Entries), len(batch))
-		}
-		result.Position = page.Position
-		result.Entries = append(slices.Grow(result.Entries, len(paths)), page.Entries...)
-		if paths = paths[len(batch):]; len(paths) == 0 {
-			return result, nil
-		}
-		at = protocol.At{Position: page.Position}
-	}
-}
-
-// measurePathBatch returns how many of the first paths fit in one request.
-func measurePathBatch(paths []string) int {
-	const maxPathBytes = protocol.MaxRequestBytes / 2
-	byteCount := 0
-	for count, path := range paths {
-		if count == protocol.MaxBatchPaths || byteCount > maxPathBytes {
-			return count
-		}
-		byteCount += len(path)
-	}
-	return len(paths)
+func (c *Client) GetState(ctx context.Context, at protocol.PositionSelector) (change.Head, error) {
+	state, err := getValue(callTarget(ctx, c, anyIndexer, protocol.ReadStateCall, &protocol.ReadState{At: at}))
+	c.dialer.ObservePosition(state.Position)
+	return state.Head, err
 }
 
 // GetChange returns the change at a position. Position 0 has none: NotFound.
@@ -123,10 +101,10 @@ func (c *Client) GetChange(ctx context.Context, position uint64) (*change.Publis
 
 // FindChange returns a published change by its identity, or NotFound.
 func (c *Client) FindChange(ctx context.Context, query protocol.ChangeQuery) (*change.Published, error) {
-	return callIndexer(ctx, c, protocol.FindChange, &query)
+	return callTarget(ctx, c, anyIndexer, protocol.FindChange, &query)
 }
 
 // GetStatistics returns one indexer's summary of recent activity. It needs no sequencer.
 func (c *Client) GetStatistics(ctx context.Context) (protocol.Statistics, error) {
-	return getValue(callIndexer(ctx, c, protocol.GetStatistics, &protocol.Empty{}))
+	return getValue(callTarget(ctx, c, anyIndexer, protocol.GetStatistics, &protocol.Empty{}))
 }

@@ -2,8 +2,6 @@ package indexquery
 
 import (
 	"context"
-	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -93,16 +91,4 @@ func TestStreamResumesExactlyOnAnotherIndexer(t *testing.T) {
 		client := NewClient(calltest.NewDialer(t, cluster.Indexer, indexers...))
 		require.Equal(t, []uint64{1, 2, 3, 4, 5, 6, 7, 8, 9, 10}, collectPositions(t, client, protocol.HistoryQuery{To: fakeHead}), fault)
 	}
-}
-
-func TestLongPathsAreSplitIntoRequestsThatFit(t *testing.T) {
-	indexer := calltest.StartNode(t)
-	transport.HandleCall(indexer.Calls, protocol.GetEntries, auth.Reader,
-		func(_ context.Context, request *protocol.EntriesRequest) (*protocol.Entries, error) {
-			return &protocol.Entries{Entries: make([]*change.Entry, len(request.Paths))}, nil
-		})
-	paths := slices.Repeat([]string{strings.Repeat("a", change.MaxPathBytes)}, 2000)
-	found, err := NewClient(calltest.NewDialer(t, cluster.Indexer, indexer)).GetEntries(t.Context(), protocol.At{}, paths)
-	require.NoError(t, err)
-	require.Len(t, found.Entries, len(paths))
 }

@@ -50,38 +50,13 @@ func iteratePages[T any](ctx context.Context, startFetching func() fetchPage[T])
 	}
 }
 
-// ListEntries yields the files under the directory prefix at a published position, in byte order.
-func (c *Client) ListEntries(ctx context.Context, position uint64, prefix string) iter.Seq2[change.Entry, error] {
-	return iteratePages(ctx, func() fetchPage[change.Entry] {
-		request := protocol.ListRequest{Position: position, Prefix: prefix}
-		return func(ctx context.Context) ([]change.Entry, bool, error) {
-			page, err := callForPage(ctx, c, protocol.ListEntries, &request)
-			request.After = page.After
-			return page.Entries, page.After != "", err
-		}
-	})
-}
-
-// ListDifferences yields the net differences under the directory prefix between
-// two published positions, in byte order. from may exceed to; Old is always the side at from.
-func (c *Client) ListDifferences(ctx context.Context, from, to uint64, prefix string) iter.Seq2[change.Difference, error] {
-	return iteratePages(ctx, func() fetchPage[change.Difference] {
-		request := protocol.DiffRequest{From: from, To: to, Prefix: prefix}
-		return func(ctx context.Context) ([]change.Difference, bool, error) {
-			page, err := callForPage(ctx, c, protocol.ListDifferences, &request)
-			request.After, request.ScanTree = page.After, page.ScanTree
-			return page.Differences, page.After != "", err
-		}
-	})
-}
-
 // ListHistory yields the changes that query selects.
 func (c *Client) ListHistory(ctx context.Context, query protocol.HistoryQuery) iter.Seq2[*change.Published, error] {
 	query.From = max(query.From, 1)
 	return iteratePages(ctx, func() fetchPage[*change.Published] {
 		request := protocol.HistoryRequest{HistoryQuery: query}
 		return func(ctx context.Context) ([]*change.Published, bool, error) {
-			page, err := callForPage(ctx, c, protocol.ListHistory, &request)
+			page, err := c.fetchHistoryPage(ctx, &request)
 			changes := make([]*change.Published, len(page.Changes))
 			for index := range changes {
 				changes[index] = &page.Changes[index]
@@ -108,7 +83,7 @@ func (c *Client) Follow(ctx context.Context, from uint64, filter protocol.Filter
 		request := protocol.HistoryRequest{HistoryQuery: protocol.HistoryQuery{Filter: filter, From: max(from, 1)}, Follow: true}
 		return func(ctx context.Context) ([]Event, bool, error) {
 			// An indexer that has not reached From-1 returns a lower Next.
-			page, err := callForPage(ctx, c, protocol.ListHistory, &request)
+			page, err := c.fetchHistoryPage(ctx, &request)
 			if err != nil || page.Next < request.From {
 				return nil, true, err
 			}
@@ -117,6 +92,7 @@ func (c *Client) Follow(ctx context.Context, from uint64, filter protocol.Filter
 				events = append(events, Event{Change: &page.Changes[index]})
 			}
 			request.From = page.Next
+			c.dialer.ObservePosition(page.Next - 1)
 			return append(events, Event{Progress: page.Next - 1}), true, nil
 		}
 	})

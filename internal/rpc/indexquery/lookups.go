@@ -3,32 +3,23 @@ package indexquery
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
-
-func targetOwnerOf(slots cluster.SlotSet) transport.Target {
-	first := slices.Collect(slots.All())[0]
-	return transport.Target{ListNodes: func(view *cluster.View) []cluster.NodeID { return slices.Clone(view.GetSlotOwner(first).Members) }}
-}
 
 // ListReceipts returns an agent's receipts through a published position. Only a node may call it.
 func (c *Client) ListReceipts(ctx context.Context, position uint64, cursor protocol.ReceiptCursor) ([]protocol.StoredReceipt, error) {
 	request := protocol.ReadReceipts{Position: position, Cursors: []protocol.ReceiptCursor{cursor}}
-	target := targetOwnerOf(cluster.NewSlotSet(cluster.GetAgentSlot(cursor.Agent)))
 	for {
-		request.ViewVersion = c.dialer.Views.Get().Version
-		receipts, _, err := transport.Call(ctx, c.dialer, target, protocol.ReadReceiptsCall, &request)
-		if err != nil {
+		destination := c.planRoutes(cluster.NewSlotSet(cluster.GetAgentSlot(cursor.Agent)))[0]
+		if receipts, err := callOwner(ctx, c, destination, protocol.ReadReceiptsCall, &request); err == nil {
+			return receipts.Runs[0], nil
+		} else if !errors.Is(err, errRedirected) {
 			return nil, err
 		}
-		if receipts.NewView == nil {
-			return receipts.Runs[0], nil
-		}
-		c.dialer.Views.Update(receipts.NewView)
 	}
 }
 
@@ -36,16 +27,13 @@ func (c *Client) ListReceipts(ctx context.Context, position uint64, cursor proto
 func (c *Client) ListPositions(ctx context.Context, query protocol.PositionQuery) (*protocol.PositionPage, error) {
 	var pages []*protocol.PositionPage
 	for remaining := query.GetSlots(); !remaining.IsEmpty(); {
-		view := c.dialer.Views.Get()
-		request := protocol.ReadPositions{Slots: view.GetSlotOwner(slices.Collect(remaining.All())[0]).Slots.Intersect(remaining), PositionQuery: query}
-		request.ViewVersion = view.Version
-		page, _, err := transport.Call(ctx, c.dialer, targetOwnerOf(request.Slots), protocol.ReadPositionsCall, &request)
-		if err != nil {
-			return nil, err
-		}
-		if page.NewView != nil {
-			c.dialer.Views.Update(page.NewView)
+		destination := c.planRoutes(remaining)[0]
+		request := protocol.ReadPositions{Slots: destination.slots, PositionQuery: query}
+		page, err := callOwner(ctx, c, destination, protocol.ReadPositionsCall, &request)
+		if errors.Is(err, errRedirected) {
 			continue
+		} else if err != nil {
+			return nil, err
 		}
 		pages, remaining = append(pages, page), remaining.Subtract(request.Slots)
 	}

@@ -62,11 +62,12 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 type Dialer struct {
 	Views *cluster.ViewHolder
 
-	self      cluster.NodeID // 0 for a client
-	tlsConfig *tls.Config    // nil in a cluster without credentials
-	token     string
-	principal auth.Principal
-	http      *http.Transport
+	self         cluster.NodeID // 0 for a client
+	tlsConfig    *tls.Config    // nil in a cluster without credentials
+	token        string
+	principal    auth.Principal
+	http         *http.Transport
+	seenPosition atomic.Uint64
 	// lifetime ends with Close.
 	lifetime context.Context
 	stop     context.CancelFunc

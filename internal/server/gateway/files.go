@@ -20,7 +20,7 @@ const (
 	// Files above largeFileBytes share largeFileBudgetBytes.
 	largeFileBytes       = 4 << 20
 	largeFileBudgetBytes = 1 << 30
-	// contentTimeoutPerByte extends the request's timeout for the transfer from a log server.
+	// contentTimeoutPerByte extends the request's timeout for the transfer from an indexer.
 	contentTimeoutPerByte = 200 * time.Nanosecond
 	maxArchiveBodyBytes   = 16 << 20
 )
@@ -32,15 +32,27 @@ func forbidActiveContent(header http.Header) {
 }
 
 func (c *call) serveFile() error {
-	position, entries, err := c.reader.StatFilesAt(c.queryContext, c.query.Get("at"), []string{c.request.PathValue("path")})
+	position, file, err := c.findFile(c.query.Get("at"), c.request.PathValue("path"))
 	if err != nil {
 		return err
 	}
 	c.setPositionHeader(position)
-	if err := reader.RequirePresent(entries[0], position); err != nil {
+	if err := reader.RequirePresent(file.Entry, position); err != nil {
 		return err
 	}
-	return c.sendFile(entries[0])
+	return c.sendFile(file.Entry, file.Content)
+}
+
+// findFile omits the content that the response may not need.
+func (c *call) findFile(at, path string) (uint64, reader.File, error) {
+	if c.request.Method != http.MethodHead && c.request.Header.Get("If-None-Match") == "" {
+		return c.reader.ReadSmallFileAt(c.queryContext, at, path)
+	}
+	position, entries, err := c.reader.StatFilesAt(c.queryContext, at, []string{path})
+	if err != nil {
+		return 0, reader.File{}, err
+	}
+	return position, reader.File{Entry: entries[0]}, nil
 }
 
 func (c *call) serveChangeFile() error {
@@ -52,10 +64,11 @@ func (c *call) serveChangeFile() error {
 	if err != nil {
 		return err
 	}
-	return c.sendFile(entry)
+	return c.sendFile(entry, nil)
 }
 
-func (c *call) sendFile(entry change.Entry) error {
+// sendFile reads the content if data is nil.
+func (c *call) sendFile(entry change.Entry, data []byte) error {
 	entityTag := `"` + entry.SHA256.String() + `"`
 	if strings.Contains(c.request.Header.Get("If-None-Match"), entityTag) {
 		c.setFileHeaders(entry, entityTag)
@@ -73,11 +86,13 @@ func (c *call) sendFile(entry change.Entry) error {
 		}
 		defer c.service.largeFileBudget.Release(int64(entry.Size))
 	}
-	ctx, cancel := context.WithTimeout(c.request.Context(), c.timeout+reader.QueryGrace+time.Duration(entry.Size)*contentTimeoutPerByte)
-	defer cancel()
-	data, err := c.reader.ReadContent(ctx, entry)
-	if err != nil {
-		return err
+	if data == nil {
+		ctx, cancel := context.WithTimeout(c.request.Context(), c.timeout+reader.QueryGrace+time.Duration(entry.Size)*contentTimeoutPerByte)
+		defer cancel()
+		var err error
+		if data, err = c.reader.ReadContent(ctx, entry); err != nil {
+			return err
+		}
 	}
 	c.setFileHeaders(entry, entityTag)
 	http.ServeContent(c.newBodyWriter(), c.request, "", time.Time{}, bytes.NewReader(data))

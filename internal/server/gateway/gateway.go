@@ -40,11 +40,11 @@ type route struct {
 }
 
 var routes = []route{
-	{"GET /v1/head", auth.Reader, []string{"at"}, (*call).serveHead},
-	{"GET /v1/files/{path...}", auth.Reader, []string{"at"}, (*call).serveFile},
-	{"GET /v1/tree", auth.Reader, []string{"at", "prefix"}, (*call).serveTree},
-	{"GET /v1/archive", auth.Reader, []string{"at", "prefix", "mtime"}, (*call).serveTreeArchive},
-	{"POST /v1/archive", auth.Reader, []string{"at", "mtime"}, (*call).servePathArchive},
+	{"GET /v1/head", auth.Reader, []string{"at", "min_position"}, (*call).serveHead},
+	{"GET /v1/files/{path...}", auth.Reader, []string{"at", "min_position"}, (*call).serveFile},
+	{"GET /v1/tree", auth.Reader, []string{"at", "min_position", "prefix", "depth"}, (*call).serveTree},
+	{"GET /v1/archive", auth.Reader, []string{"at", "min_position", "prefix", "mtime"}, (*call).serveTreeArchive},
+	{"POST /v1/archive", auth.Reader, []string{"at", "min_position", "mtime"}, (*call).servePathArchive},
 	{"GET /v1/diff", auth.Reader, []string{"from", "to", "prefix"}, (*call).serveDiff},
 	{"GET /v1/history", auth.Reader, []string{"from", "to", "agent", "path", "prefix", "follow", "reverse", "limit"}, (*call).serveHistory},
 	{"GET /v1/history/{position}", auth.Reader, nil, (*call).serveChange},

@@ -13,6 +13,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/access/reader"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 const (
@@ -40,9 +41,18 @@ func (s *service) serveRoute(route route, writer http.ResponseWriter, request *h
 	if err != nil {
 		return err
 	}
+	source := s.reader.WithPublishTimeout(timeout).WithStreamTimeout(timeout)
+	if query.Has("min_position") {
+		position, err := strconv.ParseUint(query.Get("min_position"), 10, 64)
+		if err != nil || query.Get("at") != protocol.LatestName {
+			return apierror.New(apierror.InvalidArgument, "min_position is %.32q and at is %.32q, expected a position and at=latest",
+				query.Get("min_position"), query.Get("at"))
+		}
+		source = source.WithMinPosition(position)
+	}
 	ctx, cancel := context.WithTimeout(request.Context(), timeout+reader.QueryGrace)
 	defer cancel()
-	return route.serve(&call{s, writer, request, query, s.reader.WithPublishTimeout(timeout).WithStreamTimeout(timeout), timeout, ctx})
+	return route.serve(&call{s, writer, request, query, source, timeout, ctx})
 }
 
 // parseQuery also returns the timeout, which every route takes. It refuses unknown and

@@ -30,7 +30,7 @@ type saveService struct {
 
 func newSaveService(environment *node.Environment, contentReader *reader.Reader, monitor *connectivity.Monitor) *saveService {
 	saver := save.New(save.Config{
-		Dialer: environment.ClientDialer, Encoder: contentReader.Encoder(),
+		Dialer: environment.ClientDialer, Cache: contentReader.GetCache(),
 		Gateway: environment.Self.ID, Responder: environment.Sender, Connectivity: monitor, HandlePanic: node.ExitOnPanic,
 	})
 	return &saveService{saver: saver, reader: contentReader, bodies: newBodyReader(), metrics: newSaveMetrics(environment.Metrics, saver)}

@@ -15,9 +15,17 @@ func (c *call) serveHead() error {
 }
 
 func (c *call) serveTree() error {
+	depth := c.query.Get("depth")
+	if depth != "" && depth != "0" && depth != "1" {
+		return apierror.New(apierror.InvalidArgument, "depth is %.32q, expected 1, or 0 for no limit", depth)
+	}
 	position, err := c.resolveAt(c.query.Get("at"))
 	if err != nil {
 		return err
+	}
+	if depth == "1" {
+		entries := c.reader.ListDirectory(c.request.Context(), position, c.query.Get("prefix"))
+		return streamLines(c, entries, func(entry change.DirectoryEntry) change.DirectoryEntry { return entry })
 	}
 	return streamLines(c, c.reader.ListFiles(c.request.Context(), position, c.query.Get("prefix")), change.NewJSONEntry)
 }

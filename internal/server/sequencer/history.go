@@ -1,6 +1,10 @@
 package sequencer
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
 
 // proposeHistoryID names a history that has no ID yet. The sequencers are bootstrapped
 // separately, so only a leader can draw a value on which all of them agree.
@@ -11,6 +15,7 @@ func (l *leader) proposeHistoryID() {
 	view := l.cloneNextView()
 	view.HistoryID = fmt.Sprintf("%016x%016x", l.config.Random.Uint64(), l.config.Random.Uint64())
 	view.ClusterVersion = max(view.ClusterVersion, l.findCommonVersion())
+	_, view.HasLatestTag = l.state.tags[protocol.LatestName]
 	for _, tokenID := range l.config.RevokedTokens {
 		if err := revokeToken(view, tokenID); err != nil {
 			l.config.Logger.Error("only the hosts that recorded the remaining earlier revocations enforce them", "error", err)

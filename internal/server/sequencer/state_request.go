@@ -3,6 +3,7 @@ package sequencer
 import (
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/consensus"
 )
@@ -94,6 +95,9 @@ func (s *state) putTag(store consensus.Transaction, name string, position uint64
 	}
 	if _, exists := s.tags[name]; !exists && len(s.tags) >= control.MaxTagCount {
 		return apierror.New(apierror.LimitExceeded, "the store has %d tags, which is the limit; delete one first", len(s.tags))
+	}
+	if name == protocol.LatestName && s.view.HistoryID != "" && !s.view.HasLatestTag {
+		return apierror.New(apierror.InvalidArgument, "tag name %q is reserved for a recent position", name)
 	}
 	s.tags[name] = position
 	s.writeRow(store, makeTagKey(name), (*integerRow)(&position))

@@ -37,9 +37,8 @@ func (s *simulation) drawSave(agent string, sequence uint64) *save {
 		var data []byte
 		if operation.Kind == change.Put {
 			data = s.drawContent(drawn, operation.Path)
-			var candidate *content.Candidate
-			body, candidate = s.encoder.AppendEncoded(body, &operation, data)
-			drawn.deltaBases = append(drawn.deltaBases, candidate)
+			body = s.cache.AppendEncoded(body, agent, &operation, data)
+			drawn.deltaBases = append(drawn.deltaBases, content.SavedFile{Path: operation.Path, SHA256: operation.SHA256})
 		}
 		drawn.header.Operations, drawn.contents = append(drawn.header.Operations, operation), append(drawn.contents, data)
 	}
@@ -71,7 +70,7 @@ func (s *simulation) drawOperation(drawn *save, path string) change.Operation {
 
 func (s *simulation) drawContent(drawn *save, path string) []byte {
 	data := []byte(drawn.header.Message + " " + path)
-	if s.encoder == nil || path != deltaPath {
+	if !s.cache.IsEnabled() || path != deltaPath {
 		return data
 	}
 	offset := s.random.IntN(len(deltaTemplate))
@@ -80,37 +79,27 @@ func (s *simulation) drawContent(drawn *save, path string) []byte {
 
 // checkContents reads every put back from the log servers' disks, those of losing changes too.
 func (s *simulation) checkContents() error {
+	decoded := map[content.Name][]byte{}
 	for index := range s.observer.model.History {
 		published := &s.observer.model.History[index]
 		for operationIndex, entry := range published.ListPuts() {
-			data, err := s.readContent(&entry)
+			operation := &published.Operations[operationIndex]
+			base := decoded[content.NameBase(published.Agent, entry.Path, operation.BaseVersion, operation.BaseSequence)]
+			data, err := s.readStoredBytes(entry.Locator)
+			if err == nil {
+				data, err = content.DecodeParts(&entry, base, []content.Part{{Encoding: entry.Locator.Encoding, Data: data}})
+			}
 			if expected := s.observer.saves[published.Message].contents[operationIndex]; err == nil && !bytes.Equal(data, expected) {
 				err = errors.New("it differs from the content that was saved")
 			}
 			if err != nil {
 				return fmt.Errorf("%s at position %d: %w", entry.Path, published.Position, err)
 			}
+			decoded[content.Name{Path: entry.Path, Version: published.Position}] = data
+			decoded[content.Name{Path: entry.Path, Agent: published.Agent, Sequence: published.Sequence}] = data
 		}
 	}
 	return nil
-}
-
-func (s *simulation) readContent(entry *change.Entry) ([]byte, error) {
-	stored, err := s.readStoredBytes(entry.Locator)
-	if err != nil {
-		return nil, err
-	}
-	chain, err := content.ListChain(entry, stored)
-	if err != nil {
-		return nil, err
-	}
-	parts := make([][]byte, len(chain), len(chain)+1)
-	for index, locator := range chain {
-		if parts[index], err = s.readStoredBytes(locator); err != nil {
-			return nil, fmt.Errorf("the delta base %+v: %w", locator, err)
-		}
-	}
-	return content.Decode(entry, append(chain, entry.Locator), append(parts, stored))
 }
 
 func (s *simulation) readStoredBytes(locator change.Locator) ([]byte, error) {

@@ -23,7 +23,7 @@ type save struct {
 	record   protocol.Record
 	// contents holds the content of each operation, and deltaBases those that later deltas may refer to.
 	contents   [][]byte
-	deltaBases []*content.Candidate
+	deltaBases []content.SavedFile
 	// segment is 0 until the save is acknowledged.
 	segment protocol.SegmentID
 	// seenPosition is the highest position that was published when it was submitted.
@@ -142,14 +142,17 @@ func (o *observer) checkEveryCopyCount(occasion string) {
 func (o *observer) observeAcknowledgement(acknowledged *save, segment protocol.SegmentID) {
 	acknowledged.segment = segment
 	o.checkCopyCount(acknowledged, "at that time")
-	for _, base := range acknowledged.deltaBases {
-		base.MarkDurable(o.segmentShards[segment], segment, acknowledged.sequence)
-	}
+	o.nameDeltaBases(acknowledged, change.Outcome{Status: change.StatusDurable})
 	o.acknowledged = append(o.acknowledged, acknowledged)
 	o.maxAcknowledged[acknowledged.agent] = max(o.maxAcknowledged[acknowledged.agent], acknowledged.sequence)
 }
 
+func (o *observer) nameDeltaBases(saved *save, outcome change.Outcome) {
+	o.simulation.cache.NameSavedFiles(change.Receipt{Agent: saved.agent, Sequence: saved.sequence, Outcome: outcome}, saved.deltaBases)
+}
+
 func (o *observer) observeOutcome(resolved *save, outcome change.Outcome) {
+	o.nameDeltaBases(resolved, outcome)
 	if resolved.position == 0 || !matchesOutcome(outcome, o.model.History[resolved.position-1].Outcome) {
 		o.simulation.fail("%s got the outcome %+v, but its position is %d", resolved, outcome, resolved.position)
 	}

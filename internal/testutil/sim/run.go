@@ -40,7 +40,7 @@ func Run(seed uint64, trace io.Writer) (summary Summary, err error) {
 		return
 	}
 	if s.scenario.hasDeltas {
-		s.encoder = content.NewEncoder(content.NewCache(1 << 20))
+		s.cache = content.NewCache(1 << 20)
 	}
 	for range s.scenario.clientCount {
 		s.startClient()

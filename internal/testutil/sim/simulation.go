@@ -55,8 +55,8 @@ type simulation struct {
 	requestCount            uint64
 	// namedNodeCount and drawnSaveCount make names unique.
 	namedNodeCount, drawnSaveCount int
-	// encoder is nil in a scenario without deltas.
-	encoder *content.Encoder
+	// cache is disabled in a scenario without deltas.
+	cache content.Cache
 	// finalOpens are the requests of the last reopenEveryAgent.
 	finalOpens []*openRequest
 	// isHealed ends the random workload and faults.

@@ -53,7 +53,7 @@ func (s *Store) ReadFiles(
 		}
 		if row == nil {
 			q.addEntry(&list, change.Entry{Path: file.Path})
-		} else if q.addEntry(&list, row.GetEntry()); withContent {
+		} else if q.addEntry(&list, row.GetEntry()); withContent && (!file.OmitsLargeContent || row.Size <= protocol.LargeFileBytes) {
 			q.addContent(&list, set, file.CachedSHA256)
 		}
 		if q.err != nil || withContent && q.isPageFull() {
@@ -112,7 +112,8 @@ func (s *Store) ReadTree(ctx context.Context, request *protocol.ReadTree) (*prot
 		}
 		if file != nil {
 			if path = string(file.current.name[1:]); !file.current.isRemoval() {
-				if q.addEntry(&list, q.decodeRow(file.set, path, file.current).GetEntry()); request.WithContent {
+				entry := q.decodeRow(file.set, path, file.current).GetEntry()
+				if q.addEntry(&list, entry); request.WithContent && entry.Size <= protocol.LargeFileBytes {
 					q.addContent(&list, file.set, change.Hash{})
 				}
 			}

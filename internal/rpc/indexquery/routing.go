@@ -1,0 +1,58 @@
+package indexquery
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+)
+
+// errRedirected means that the dialer has a newer view, by which the caller must route again.
+var errRedirected = errors.New("the slots have another owner")
+
+// route is a set of slots that one group owns in one version of the view.
+type route struct {
+	slots       cluster.SlotSet
+	viewVersion uint64
+}
+
+// planRoutes splits slots by their owners.
+func (c *Client) planRoutes(slots cluster.SlotSet) (routes []route) {
+	view := c.dialer.Views.Get()
+	for _, group := range view.ListGroups() {
+		if owned := group.Slots.Intersect(slots); !owned.IsEmpty() {
+			routes = append(routes, route{owned, view.Version})
+		}
+	}
+	return routes
+}
+
+func (r route) listMembers(view *cluster.View) []cluster.NodeID {
+	for slot := range r.slots.All() {
+		return slices.Clone(view.GetSlotOwner(slot).Members)
+	}
+	return nil
+}
+
+// callOwner sends a request that embeds protocol.SlotRequest along destination.
+func callOwner[Request, Response any, RequestPointer interface {
+	*Request
+	GetSlotRequest() *protocol.SlotRequest
+}, ResponsePointer interface {
+	*Response
+	GetSlotResponse() *protocol.SlotResponse
+}](ctx context.Context, c *Client, destination route, call protocol.Call[Request, Response], request RequestPointer) (*Response, error) {
+	request.GetSlotRequest().ViewVersion = destination.viewVersion
+	response, err := callTarget(ctx, c, transport.Target{ListNodes: destination.listMembers}, call, request)
+	if err != nil {
+		return nil, err
+	}
+	if view := ResponsePointer(response).GetSlotResponse().NewView; view != nil {
+		c.dialer.Views.Update(view)
+		return nil, errRedirected
+	}
+	return response, nil
+}

@@ -1,0 +1,119 @@
+package indexquery
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/testutil/calltest"
+)
+
+const groupCount, pageLength = 3, 7
+
+// movingCluster serves paths from groups of one indexer, and redistributes the slots after every few requests.
+type movingCluster struct {
+	paths        []string
+	initial      *cluster.View
+	requestCount atomic.Uint64
+}
+
+func startMovingCluster(t *testing.T, paths []string) *Client {
+	c, nodes := &movingCluster{paths: paths}, make([]*calltest.Node, groupCount)
+	for index := range nodes {
+		nodes[index] = calltest.StartNode(t)
+	}
+	dialer := calltest.NewDialer(t, cluster.Indexer, nodes...)
+	c.initial = dialer.Views.Get()
+	for index, node := range nodes {
+		transport.HandleCall(node.Calls, protocol.ReadTreeCall, auth.Reader,
+			func(_ context.Context, request *protocol.ReadTree) (*protocol.TreePage, error) {
+				return c.readTree(index, request), nil
+			})
+		transport.HandleCall(node.Calls, protocol.ReadFilesCall, auth.Reader,
+			func(_ context.Context, request *protocol.ReadFiles) (*protocol.Files, error) {
+				return c.readFiles(index, request), nil
+			})
+	}
+	return NewClient(dialer)
+}
+
+func (c *movingCluster) findRedirect(groupIndex int, slots cluster.SlotSet) protocol.SlotResponse {
+	view, moveCount := c.initial.Clone(), min(c.requestCount.Add(1)/10, 5)
+	view.Version, view.Groups = view.Version+1+moveCount, nil
+	for index, member := range view.ListNodes(cluster.Indexer) {
+		view.Groups = append(view.Groups, cluster.Group{ID: cluster.GroupID(index + 1), Members: []cluster.NodeID{member}})
+	}
+	for slot := range cluster.AllSlots.All() {
+		view.Groups[(slot>>moveCount)%groupCount].Slots.Add(slot)
+	}
+	if view.Groups[groupIndex].Slots.ContainsAll(slots) {
+		view = nil
+	}
+	return protocol.SlotResponse{NewView: view}
+}
+
+func (c *movingCluster) readTree(groupIndex int, request *protocol.ReadTree) *protocol.TreePage {
+	page := &protocol.TreePage{SlotResponse: c.findRedirect(groupIndex, request.Slots)}
+	for _, path := range c.paths {
+		if page.NewView == nil && page.After == "" && path > request.After && request.Slots.Contains(cluster.GetPathSlot(path)) {
+			if page.Files = append(page.Files, protocol.StoredFile{Entry: change.Entry{Path: path}}); len(page.Files) == pageLength {
+				page.After = path
+			}
+		}
+	}
+	return page
+}
+
+// readFiles gives each file the position that was read as its version. The head advances with each request.
+func (c *movingCluster) readFiles(groupIndex int, request *protocol.ReadFiles) *protocol.Files {
+	var slots cluster.SlotSet
+	for _, query := range request.Files {
+		slots.Add(cluster.GetPathSlot(query.Path))
+	}
+	response := &protocol.Files{SlotResponse: c.findRedirect(groupIndex, slots), Position: request.At.Position}
+	if request.At.Mode == protocol.AtHead {
+		response.Position = c.requestCount.Load()
+	}
+	for _, query := range request.Files[:min(len(request.Files), pageLength)] {
+		response.Files = append(response.Files, protocol.StoredFile{Entry: change.Entry{Version: response.Position, Size: uint64(len(query.Path))}})
+	}
+	return response
+}
+
+func listPaths() (paths []string) {
+	for index := range 500 {
+		paths = append(paths, fmt.Sprintf("d%d/%s", index%97, strings.Repeat("f", 1+8*index)))
+	}
+	return slices.Sorted(slices.Values(paths))
+}
+
+func TestScanIsCompleteAndOrderedWhileSlotsMove(t *testing.T) {
+	var listed []string
+	for entry, err := range startMovingCluster(t, listPaths()).ListEntries(t.Context(), 1, "") {
+		require.NoError(t, err)
+		listed = append(listed, entry.Path)
+	}
+	require.Equal(t, listPaths(), listed)
+}
+
+func TestManyLongPathsAreReadAtOnePositionWhileSlotsMove(t *testing.T) {
+	var queries []protocol.FileQuery
+	for _, path := range listPaths() {
+		queries = append(queries, protocol.FileQuery{Path: path})
+	}
+	position, files, err := startMovingCluster(t, nil).ReadFiles(t.Context(), protocol.PositionSelector{Mode: protocol.AtHead}, queries, true)
+	require.NoError(t, err)
+	for index, query := range queries {
+		require.Equal(t, change.Entry{Path: query.Path, Version: position, Size: uint64(len(query.Path))}, files[index].Entry)
+	}
+}

@@ -1,0 +1,159 @@
+package indexquery
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// scan merges the pages of every group that owns some of its slots, in byte order of their paths.
+type scan[T any] struct {
+	client *Client
+	slots  cluster.SlotSet
+	// fetchPage returns the elements after a path, and the path through which they are complete, or "" at the end.
+	fetchPage func(ctx context.Context, destination route, after string) ([]T, string, error)
+	getPath   func(*T) string
+}
+
+// scanCursor is a page of one group, which a goroutine fetches.
+type scanCursor[T any] struct {
+	route
+	// The remaining fields are valid once fetched is closed. After an error, after is that of the request.
+	fetched  chan struct{}
+	elements []T
+	after    string
+	err      error
+	// next is the following page, which is fetched while this one is consumed.
+	next *scanCursor[T]
+}
+
+func (s scan[T]) startFetch(ctx context.Context, destination route, after string) *scanCursor[T] {
+	cursor := &scanCursor[T]{route: destination, after: after, fetched: make(chan struct{})}
+	go func() {
+		defer close(cursor.fetched)
+		cursor.err = s.client.runWithPageTimeout(ctx, func(ctx context.Context) error {
+			elements, through, err := s.fetchPage(ctx, destination, after)
+			if err == nil {
+				cursor.elements, cursor.after = elements, through
+			}
+			return err
+		})
+	}()
+	return cursor
+}
+
+func (s scan[T]) startFetches(ctx context.Context, slots cluster.SlotSet, after string) (cursors []*scanCursor[T]) {
+	for _, destination := range s.client.planRoutes(slots) {
+		cursors = append(cursors, s.startFetch(ctx, destination, after))
+	}
+	return cursors
+}
+
+// insertCursor keeps cursors sorted by their first paths.
+func (s scan[T]) insertCursor(cursors []*scanCursor[T], inserted *scanCursor[T]) []*scanCursor[T] {
+	index, _ := slices.BinarySearchFunc(cursors, s.getPath(&inserted.elements[0]), func(cursor *scanCursor[T], path string) int {
+		return strings.Compare(s.getPath(&cursor.elements[0]), path)
+	})
+	return slices.Insert(cursors, index, inserted)
+}
+
+func (s scan[T]) iterate(ctx context.Context) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var ready []*scanCursor[T]
+		// An element is yielded only while no group's page is awaited.
+		for awaited := s.startFetches(ctx, s.slots, ""); len(awaited)+len(ready) > 0; {
+			var cursor *scanCursor[T]
+			if len(awaited) > 0 {
+				cursor, awaited = awaited[0], awaited[1:]
+				switch <-cursor.fetched; {
+				case errors.Is(cursor.err, errRedirected):
+					awaited = append(awaited, s.startFetches(ctx, cursor.slots, cursor.after)...)
+				case cursor.err != nil:
+					yield(*new(T), cursor.err)
+					return
+				case cursor.after != "":
+					cursor.next = s.startFetch(ctx, cursor.route, cursor.after)
+				}
+			} else {
+				cursor = ready[0]
+				if ready = slices.Delete(ready, 0, 1); !s.yieldRun(cursor, ready, yield) {
+					return
+				}
+			}
+			if len(cursor.elements) > 0 {
+				ready = s.insertCursor(ready, cursor)
+			} else if cursor.next != nil {
+				awaited = append(awaited, cursor.next)
+				cursor.elements, cursor.next = nil, nil // a stale reference must not retain the later pages
+			}
+		}
+	}
+}
+
+// yieldRun yields the elements of cursor that precede those of the others.
+func (s scan[T]) yieldRun(cursor *scanCursor[T], others []*scanCursor[T], yield func(T, error) bool) bool {
+	for len(cursor.elements) > 0 && (len(others) == 0 || s.getPath(&cursor.elements[0]) <= s.getPath(&others[0].elements[0])) {
+		if !yield(cursor.elements[0], nil) {
+			return false
+		}
+		cursor.elements = cursor.elements[1:]
+	}
+	return true
+}
+
+// ReadTree yields the files under the directory prefix at a published position, in byte order.
+func (c *Client) ReadTree(ctx context.Context, position uint64, prefix string, withContent bool) iter.Seq2[protocol.StoredFile, error] {
+	return c.scanTree(ctx, protocol.ReadTree{Slots: cluster.AllSlots, Position: position, Prefix: prefix, WithContent: withContent})
+}
+
+// ListDirectory yields what is directly inside directory at a published position, in byte order. A subdirectory has only a Path.
+func (c *Client) ListDirectory(ctx context.Context, position uint64, directory string) iter.Seq2[protocol.StoredFile, error] {
+	slots := cluster.NewSlotSet(cluster.GetDirectorySlot(directory))
+	return c.scanTree(ctx, protocol.ReadTree{Slots: slots, Position: position, Prefix: directory, OnlyChildren: true})
+}
+
+func (c *Client) scanTree(ctx context.Context, whole protocol.ReadTree) iter.Seq2[protocol.StoredFile, error] {
+	fetchPage := func(ctx context.Context, destination route, after string) ([]protocol.StoredFile, string, error) {
+		request := whole
+		request.Slots, request.After = destination.slots, after
+		page, err := callOwner(ctx, c, destination, protocol.ReadTreeCall, &request)
+		if err != nil {
+			return nil, "", err
+		}
+		for _, directory := range page.Directories {
+			page.Files = append(page.Files, protocol.StoredFile{Entry: change.Entry{Path: directory}})
+		}
+		if len(page.Directories) > 0 {
+			slices.SortFunc(page.Files, func(left, right protocol.StoredFile) int { return strings.Compare(left.Path, right.Path) })
+		}
+		return page.Files, page.After, nil
+	}
+	return scan[protocol.StoredFile]{c, whole.Slots, fetchPage, func(file *protocol.StoredFile) string { return file.Path }}.iterate(ctx)
+}
+
+// ListEntries is ReadTree without content.
+func (c *Client) ListEntries(ctx context.Context, position uint64, prefix string) iter.Seq2[change.Entry, error] {
+	return func(yield func(change.Entry, error) bool) {
+		c.ReadTree(ctx, position, prefix, false)(func(file protocol.StoredFile, err error) bool { return yield(file.Entry, err) })
+	}
+}
+
+// ListDifferences yields the net differences under the directory prefix between
+// two published positions, in byte order. from may exceed to; Old is always the side at from.
+func (c *Client) ListDifferences(ctx context.Context, from, to uint64, prefix string) iter.Seq2[change.Difference, error] {
+	fetchPage := func(ctx context.Context, destination route, after string) ([]change.Difference, string, error) {
+		request := protocol.ReadDifferences{Slots: destination.slots, From: from, To: to, Prefix: prefix, After: after}
+		page, err := getValue(callOwner(ctx, c, destination, protocol.ReadDifferencesCall, &request))
+		return page.Differences, page.After, err
+	}
+	getPath := func(difference *change.Difference) string { return difference.Path }
+	return scan[change.Difference]{c, cluster.AllSlots, fetchPage, getPath}.iterate(ctx)
+}
