@@ -67,9 +67,10 @@ func (f *follower) handleDisconnect(peer protocol.Address) {
 
 func (f *follower) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return f.runTasks(ctx) })
+	tick := func() { f.stepMachine(f.machine.Tick) }
+	group.Go(func() error { return f.runTasks(ctx, tick) })
 	go node.RunPeriodically(ctx, damageCheckInterval, f.discardDamagedSlots)
-	node.RunPeriodically(ctx, feed.TickInterval, func() { f.stepMachine(f.machine.Tick) })
+	node.RunPeriodically(ctx, feed.TickInterval, tick)
 	return group.Wait()
 }
 

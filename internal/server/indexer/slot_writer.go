@@ -54,7 +54,8 @@ func (w *slotWriter) enqueueTask(task func(context.Context) error) {
 	wakeup.Notify(w.hasTasks)
 }
 
-func (w *slotWriter) runTasks(ctx context.Context) error {
+// runTasks calls onCapacity when it has drained a queue that was long enough to stop the catch-up stream.
+func (w *slotWriter) runTasks(ctx context.Context, onCapacity func()) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer w.copies.Wait()
 	defer cancel()
@@ -68,10 +69,15 @@ func (w *slotWriter) runTasks(ctx context.Context) error {
 		tasks := w.tasks
 		w.tasks = nil
 		w.taskMutex.Unlock()
+		wasFull := false
 		for _, task := range tasks {
+			wasFull = wasFull || w.queuedBytes.Load() >= maxCatchUpQueuedBytes
 			if err := task(ctx); err != nil {
 				return err
 			}
+		}
+		if wasFull {
+			onCapacity()
 		}
 	}
 }
