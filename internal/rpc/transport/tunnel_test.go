@@ -81,7 +81,7 @@ func TestTunnelLeavesAPausedGateway(t *testing.T) {
 			<-request.Context().Done()
 		case isTunnel:
 			indexer.ServeHTTP(writer, request)
-		default:
+		case transport.CheckRequestVersion(writer, request, 0) == nil:
 			_ = json.NewEncoder(writer).Encode(view)
 		}
 	})
