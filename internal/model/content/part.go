@@ -23,7 +23,7 @@ func (p Part) IsDelta() bool {
 }
 
 // maxDeltaCount is measured in journal/chain-length.md.
-const maxDeltaCount = 32
+const maxDeltaCount = 64
 
 // IsChainTooLong reports whether a whole copy should replace the last delta of parts, which starts with a whole file.
 func IsChainTooLong(parts []Part) bool {
@@ -39,6 +39,6 @@ func IsChainTooLong(parts []Part) bool {
 
 // ExceedsChainLimit is IsChainTooLong for a caller that knows only the stored sizes.
 func ExceedsChainLimit(wholeBytes, deltaCount, deltaBytes int) bool {
-	const minDeltaBytes = 4 << 10 // less saves a reader nothing
+	const minDeltaBytes = 16 << 10 // sending this much costs less than storing small files whole more often
 	return deltaCount > maxDeltaCount || deltaBytes > max(wholeBytes, minDeltaBytes)
 }
