@@ -152,7 +152,8 @@ func (c *comparison) checkHistory(filter client.HistoryFilter) {
 
 func (c *comparison) checkChange(position uint64) {
 	expected := c.model.History[position-1]
-	receipt, err := c.client.GetReceipt(c.ctx, expected.Agent, expected.Sequence)
+	// GetReceipt may return a durable receipt while the indexers are restarting.
+	receipt, err := c.client.WaitForOutcome(c.ctx, expected.Agent, expected.Sequence)
 	require.NoError(c.t, err)
 	require.Equal(c.t, expected.Receipt, receipt)
 	for _, put := range expected.ListPuts() {

@@ -87,10 +87,15 @@ func newRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Ui
 func (s *service) HandleMessages(from protocol.Address, messages []protocol.Message) {
 	isFromNode, forResolver := from.GetNode() != 0, messages[:0]
 	for _, message := range messages {
-		if watch, isWatch := message.(*protocol.WatchOutcomes); isWatch {
-			s.follower.outcomes.HandleWatch(from, watch)
-		} else if isFromNode && !s.handleNodeMessage(from, message) {
-			forResolver = append(forResolver, message)
+		switch message := message.(type) {
+		case *protocol.WatchOutcomes:
+			s.follower.outcomes.HandleWatch(from, message)
+		case *protocol.QueryChange:
+			s.follower.outcomes.HandleQueryChange(from, message)
+		default:
+			if isFromNode && !s.handleNodeMessage(from, message) {
+				forResolver = append(forResolver, message)
+			}
 		}
 	}
 	if len(forResolver) > 0 {
