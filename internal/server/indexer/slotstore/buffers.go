@@ -1,7 +1,11 @@
 package slotstore
 
 import (
+	"slices"
+
 	"github.com/cockroachdb/pebble/v2/sstable/block"
+
+	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
 // Most cursors of content read into reused buffers: the operating system caches the files, and each block
@@ -44,4 +48,19 @@ func (q *query) releaseBufferPool(cursorCount int) {
 		}
 	}
 	q.buffers.Release()
+}
+
+// arena copies short byte strings into shared allocations.
+type arena []byte
+
+func (a *arena) clone(data []byte) []byte {
+	const maxChunkBytes = 32 << 10
+	if len(data) > maxChunkBytes/16 {
+		return codec.AppendInChunks(nil, data)
+	}
+	if cap(*a)-len(*a) < len(data) {
+		*a = make([]byte, 0, min(2*(cap(*a)+len(data)), maxChunkBytes))
+	}
+	*a = append(*a, data...)
+	return slices.Clip((*a)[len(*a)-len(data):])
 }

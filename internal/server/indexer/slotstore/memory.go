@@ -2,85 +2,121 @@ package slotstore
 
 import (
 	"bytes"
+	"hash/maphash"
 	"math"
 	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
-	"unsafe"
 
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
 // Estimates of the memory around a name and a value.
 const (
-	nameOverheadBytes    = 112
-	versionOverheadBytes = 48
+	nameOverheadBytes    = 64
+	versionOverheadBytes = 56
 )
 
+// byteHeap stores byte strings that never move, and are named without pointers.
+type byteHeap struct {
+	chunks [][]byte
+	free   byteSpan
+}
+
+type byteSpan struct{ chunk, offset, length uint32 }
+
+func (h *byteHeap) getBytes(span byteSpan) []byte {
+	return h.chunks[span.chunk][span.offset:][:span.length:span.length]
+}
+
+func (h *byteHeap) addBytes(data []byte) byteSpan {
+	const maxChunkBytes = 128 << 10
+	length := uint32(len(data))
+	if length > maxChunkBytes/8 {
+		h.chunks = append(h.chunks, codec.AppendInChunks(nil, data))
+		return byteSpan{uint32(len(h.chunks) - 1), 0, length}
+	}
+	if length > h.free.length {
+		h.free = byteSpan{uint32(len(h.chunks)), 0, min(2*(h.free.offset+length), maxChunkBytes)}
+		h.chunks = append(h.chunks, make([]byte, h.free.length))
+	}
+	span := byteSpan{h.free.chunk, h.free.offset, length}
+	h.free.offset, h.free.length = h.free.offset+length, h.free.length-length
+	copy(h.getBytes(span), data)
+	return span
+}
+
 // memoryTable finds names by a hash table. It sorts them only for a cursor, so an insertion compares no keys.
+// It has no pointer for each record, because marking those made collections long (journal/slot-store.md).
 type memoryTable struct {
 	first      uint64
 	byteCount  atomic.Int64
 	totalBytes *atomic.Int64
 
-	// sortMutex precedes mutex. sorted is replaced, never modified.
+	// sortMutex precedes mutex. sorted has the first indexes of lists, in the order of their names. It is replaced, never modified.
 	sortMutex sync.Mutex
-	sorted    []*versionList
+	sorted    []uint32
 
-	// mutex also guards the versions of every list.
-	mutex    sync.Mutex
-	lists    map[string]*versionList
-	unsorted []*versionList
-	arena    arena
-	isFrozen bool
+	mutex sync.Mutex
+	// listIndexes is keyed by the hash of the name or, after a collision, by the next free number.
+	listIndexes map[uint64]uint32
+	lists       []versionList
+	versions    []version
+	heap        byteHeap
+	isFrozen    bool
 }
 
-// versionList holds the records of one name, by ascending position.
+var nameSeed = maphash.MakeSeed()
+
+// versionList locates the records of one name in memoryTable.versions, by ascending position. name is immutable.
 type versionList struct {
-	name     []byte
-	versions []version
+	name                   byteSpan
+	start, count, capacity uint32
 }
 
 type version struct {
 	position uint64
-	value    []byte
+	value    byteSpan
 }
 
 // countThrough returns the number of versions through position.
-func (l *versionList) countThrough(position uint64) int {
-	if count := len(l.versions); count == 0 || l.versions[count-1].position <= position {
+func countThrough(versions []version, position uint64) int {
+	if count := len(versions); count == 0 || versions[count-1].position <= position {
 		return count
 	}
-	return sort.Search(len(l.versions), func(index int) bool { return l.versions[index].position > position })
-}
-
-func (l *versionList) findRecord(position uint64) record {
-	count := l.countThrough(position)
-	if count == 0 {
-		return record{}
-	}
-	return record{l.name, l.versions[count-1].position, l.versions[count-1].value}
-}
-
-// arena copies short byte strings into shared allocations.
-type arena []byte
-
-func (a *arena) clone(data []byte) []byte {
-	const maxChunkBytes = 32 << 10
-	if len(data) > maxChunkBytes/16 {
-		return codec.AppendInChunks(nil, data)
-	}
-	if cap(*a)-len(*a) < len(data) {
-		*a = make([]byte, 0, min(2*(cap(*a)+len(data)), maxChunkBytes))
-	}
-	*a = append(*a, data...)
-	return slices.Clip((*a)[len(*a)-len(data):])
+	return sort.Search(len(versions), func(index int) bool { return versions[index].position > position })
 }
 
 // newMemoryTable returns a table for positions from first on, which adds its size to totalBytes.
 func newMemoryTable(first uint64, totalBytes *atomic.Int64) *memoryTable {
-	return &memoryTable{first: first, totalBytes: totalBytes, lists: map[string]*versionList{}}
+	return &memoryTable{first: first, totalBytes: totalBytes, listIndexes: map[uint64]uint32{}}
+}
+
+// findList returns the list of name, or nil and the key for a new one.
+func (m *memoryTable) findList(name []byte) (_ *versionList, key uint64) {
+	for key = maphash.Bytes(nameSeed, name); ; key++ {
+		index, isFound := m.listIndexes[key]
+		if !isFound {
+			return nil, key
+		}
+		if list := &m.lists[index]; bytes.Equal(m.heap.getBytes(list.name), name) {
+			return list, key
+		}
+	}
+}
+
+func (m *memoryTable) getVersions(list *versionList) []version {
+	return m.versions[list.start:][:list.count:list.capacity]
+}
+
+func (m *memoryTable) insertVersion(list *versionList, index int, added version) {
+	if previous := m.getVersions(list); list.count == list.capacity {
+		list.start, list.capacity = uint32(len(m.versions)), max(2*list.capacity, 1)
+		m.versions = append(m.versions, make([]version, list.capacity)...)
+		copy(m.getVersions(list), previous)
+	}
+	list.count = uint32(len(slices.Insert(m.getVersions(list), index, added)))
 }
 
 // insert copies a record. It replaces one with the same name and position, except that a delta replaces nothing.
@@ -91,20 +127,22 @@ func (m *memoryTable) insert(name []byte, position uint64, value []byte) (isNew,
 		return false, true
 	}
 	byteCount := len(value) + versionOverheadBytes
-	list := m.lists[string(name)]
+	list, key := m.findList(name)
 	if list == nil {
-		list = &versionList{name: m.arena.clone(name)}
-		m.lists[unsafe.String(&list.name[0], len(name))], m.unsorted = list, append(m.unsorted, list)
+		m.listIndexes[key] = uint32(len(m.lists))
+		m.lists = append(m.lists, versionList{name: m.heap.addBytes(name)})
+		list = &m.lists[len(m.lists)-1]
 		byteCount += len(name) + nameOverheadBytes
 	}
-	count := list.countThrough(position)
-	switch isNew = count == 0 || list.versions[count-1].position != position; {
+	versions := m.getVersions(list)
+	count := countThrough(versions, position)
+	switch isNew = count == 0 || versions[count-1].position != position; {
 	case isNew:
-		list.versions = slices.Insert(list.versions, count, version{position, m.arena.clone(value)})
+		m.insertVersion(list, count, version{position, m.heap.addBytes(value)})
 	case name[0] == contentSpace && isDeltaValue(value):
 		return false, false
 	default:
-		list.versions[count-1].value = m.arena.clone(value)
+		versions[count-1].value = m.heap.addBytes(value)
 	}
 	m.byteCount.Add(int64(byteCount))
 	m.totalBytes.Add(int64(byteCount))
@@ -125,11 +163,20 @@ func (m *memoryTable) releaseBudget() {
 
 func (m *memoryTable) getRange() positionRange { return positionRange{m.first, math.MaxUint64} }
 
+func (m *memoryTable) findVersion(list *versionList, position uint64) record {
+	versions := m.getVersions(list)
+	count := countThrough(versions, position)
+	if count == 0 {
+		return record{}
+	}
+	return record{m.heap.getBytes(list.name), versions[count-1].position, m.heap.getBytes(versions[count-1].value)}
+}
+
 func (m *memoryTable) findRecord(_ *query, name []byte, position uint64) record {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if list := m.lists[string(name)]; list != nil {
-		return list.findRecord(position)
+	if list, _ := m.findList(name); list != nil {
+		return m.findVersion(list, position)
 	}
 	return record{}
 }
@@ -138,41 +185,56 @@ func (m *memoryTable) mayContain(q *query, name []byte) bool {
 	return m.findRecord(q, name, math.MaxUint64).position != 0
 }
 
-func findList(lists []*versionList, name []byte) (int, bool) {
-	return slices.BinarySearchFunc(lists, name, func(list *versionList, name []byte) int { return bytes.Compare(list.name, name) })
-}
-
 func (m *memoryTable) openCursor(*query) cursor {
 	m.sortMutex.Lock()
 	defer m.sortMutex.Unlock()
 	m.mutex.Lock()
-	added := m.unsorted
-	m.unsorted = nil
+	c := &memoryCursor{table: m, heap: m.heap, lists: m.lists, sorted: m.sorted}
 	m.mutex.Unlock()
-	if len(added) > 0 {
-		slices.SortFunc(added, func(a, b *versionList) int { return bytes.Compare(a.name, b.name) })
-		merged, remaining := make([]*versionList, 0, len(m.sorted)+len(added)), m.sorted
-		for _, list := range added {
-			count, _ := findList(remaining, list.name)
-			merged, remaining = append(append(merged, remaining[:count]...), list), remaining[count:]
-		}
-		m.sorted = append(merged, remaining...)
+	if len(c.sorted) < len(c.lists) {
+		c.sortNewLists()
+		m.sorted = c.sorted
 	}
-	return &memoryCursor{table: m, lists: m.sorted}
+	return c
 }
 
 // memoryCursor sees at least the records that its table had when it was opened.
 type memoryCursor struct {
-	table   *memoryTable
-	lists   []*versionList
+	table *memoryTable
+	// heap and lists give the names without the table's mutex.
+	heap    byteHeap
+	lists   []versionList
+	sorted  []uint32
 	index   int
 	current record
+}
+
+func (c *memoryCursor) getName(listIndex uint32) []byte {
+	return c.heap.getBytes(c.lists[listIndex].name)
+}
+
+func (c *memoryCursor) compareName(listIndex uint32, name []byte) int {
+	return bytes.Compare(c.getName(listIndex), name)
+}
+
+func (c *memoryCursor) sortNewLists() {
+	added := make([]uint32, len(c.lists)-len(c.sorted))
+	for index := range added {
+		added[index] = uint32(len(c.sorted) + index)
+	}
+	slices.SortFunc(added, func(a, b uint32) int { return c.compareName(a, c.getName(b)) })
+	merged, remaining := make([]uint32, 0, len(c.lists)), c.sorted
+	for _, listIndex := range added {
+		count, _ := slices.BinarySearchFunc(remaining, c.getName(listIndex), c.compareName)
+		merged, remaining = append(append(merged, remaining[:count]...), listIndex), remaining[count:]
+	}
+	c.sorted = append(merged, remaining...)
 }
 
 func (c *memoryCursor) seek(name []byte, position uint64) *record {
 	if !bytes.Equal(name, c.current.name) {
 		var isFound bool
-		if c.index, isFound = findList(c.lists, name); !isFound {
+		if c.index, isFound = slices.BinarySearchFunc(c.sorted, name, c.compareName); !isFound {
 			position = math.MaxUint64
 		}
 	}
@@ -182,10 +244,11 @@ func (c *memoryCursor) seek(name []byte, position uint64) *record {
 func (c *memoryCursor) next() *record { return c.moveTo(c.current.position - 1) }
 
 func (c *memoryCursor) moveTo(position uint64) *record {
-	c.table.mutex.Lock()
-	defer c.table.mutex.Unlock()
-	for c.current = (record{}); c.index < len(c.lists); c.index, position = c.index+1, math.MaxUint64 {
-		if c.current = c.lists[c.index].findRecord(position); c.current.position != 0 {
+	m := c.table
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for c.current = (record{}); c.index < len(c.sorted); c.index, position = c.index+1, math.MaxUint64 {
+		if c.current = m.findVersion(&m.lists[c.sorted[c.index]], position); c.current.position != 0 {
 			return &c.current
 		}
 	}
