@@ -31,7 +31,7 @@ func TestClientWithItsOwnCacheSharesNoContent(t *testing.T) {
 	require.NoError(t, err)
 	file, err := first.ReadFile(ctx, "a")
 	require.NoError(t, err)
-	for _, node := range servers.ListNodes(cluster.LogServer) {
+	for _, node := range append(servers.ListNodes(cluster.Indexer), servers.ListNodes(cluster.LogServer)...) {
 		node.Kill()
 	}
 

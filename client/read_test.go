@@ -94,7 +94,7 @@ func (f readFixture) testEditedFile(t *testing.T) {
 			file, err := reader.NewSnapshot(version).ReadFile(testcluster.NewContext(t), "edited")
 			require.NoError(t, err)
 			require.True(t, slices.Equal(expected, file.Content))
-			if file.Locator.Encoding == change.EncodingDelta {
+			if file.Locator.Encoding == change.EncodingBaseDelta {
 				deltaCount++
 			}
 		}

@@ -1,8 +1,6 @@
 package failover
 
 import (
-	"archive/zip"
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,15 +13,7 @@ import (
 // replaced sequencer-3 and logserver-3, and all nodes were killed while a's open segment named logserver-3.
 func TestClusterWithRemovalsOfEarlierReleaseOpens(t *testing.T) {
 	t.Parallel()
-	archive, err := zip.OpenReader("testdata/removed-members-1a5332c.zip")
-	require.NoError(t, err)
-	defer archive.Close()
-	c := testcluster.Start(t)
-	c.KillAll()
-	require.NoError(t, os.RemoveAll(c.Directory))
-	require.NoError(t, os.CopyFS(c.Directory, archive))
-	c.Resume()
-
+	c := testcluster.StartFromArchive(t, "testdata/removed-members-1a5332c.zip")
 	c.WaitUntilHealthy()
 	require.Len(t, c.ListNodes(cluster.Sequencer), 3)
 	require.Len(t, c.ListNodes(cluster.LogServer), 3)

@@ -18,8 +18,8 @@ const (
 	minShardBytes = 2 * MaxDeltaFileBytes
 	// itemOverheadBytes estimates the map entry and list element of an item.
 	itemOverheadBytes = 200
-	// bytesPerName sizes the table of names: a file of the smallest delta size has up to three.
-	bytesPerName = minDeltaFileBytes / 3
+	// bytesPerName keeps the table of names at about a tenth of the cache.
+	bytesPerName = 2 << 10
 )
 
 // Name identifies content as an operation's base does: by Path and Version, or by Path,

@@ -85,6 +85,7 @@ func TestEncodingFollowsContent(t *testing.T) {
 		{"emptied", nil, change.EncodingRaw},
 		{"tiny", []byte("x"), change.EncodingRaw},
 		{"small", text[:maxS2FileBytes], change.EncodingS2},
+		{"small edit of a small file", text[:2000], change.EncodingBaseDelta},
 		{"small and incompressible", random[:maxS2FileBytes], change.EncodingRaw},
 		{"beyond the delta limit", make([]byte, MaxDeltaFileBytes+1), change.EncodingZstd},
 	} {

@@ -14,7 +14,7 @@ const (
 	// minCompressedBytes is the size below which compression saves too little to pay for its CPU.
 	minCompressedBytes = 256
 	// minDeltaFileBytes is the size below which a compressed file is small enough as it is.
-	minDeltaFileBytes = 8 << 10
+	minDeltaFileBytes = 1 << 10
 )
 
 // IsDeltaSize reports whether a file of size bytes may be stored as a delta, or be the base of one.
@@ -28,7 +28,10 @@ func (c Cache) AppendEncoded(body []byte, agent string, operation *change.Operat
 	var stored []byte
 	if IsDeltaSize(len(data)) {
 		_, base := c.FindByName(NameBase(agent, operation.Path, operation.BaseVersion, operation.BaseSequence))
-		stored = encodeDelta(base, data)
+		// One version in 256 is whole, which bounds the chain that an indexer pulls from the logs for evicted content.
+		if operation.SHA256[0] != 0 {
+			stored = encodeDelta(base, data)
+		}
 		c.addContent(operation.SHA256, data)
 	}
 	offset := len(body)

@@ -12,7 +12,7 @@ import (
 // A small file is an S2 block under a Huffman code. The zstd encoder has a 256 KiB hash table whatever
 // the input, and between two saves that leaves the cache; S2 sizes its table by the input (journal/save-path.md).
 const (
-	maxS2FileBytes = minDeltaFileBytes - 1
+	maxS2FileBytes = 8<<10 - 1 // part of the stored format
 	// The Huffman code applies to blocks of these sizes. The upper one exceeds s2.MaxEncodedLen of any small file.
 	minHuffmanBlockBytes = 64
 	maxHuffmanBlockBytes = 2 * maxS2FileBytes

@@ -3,6 +3,8 @@ package indexquery
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
@@ -43,6 +45,9 @@ func callTarget[Request, Response any](
 		return transport.CallNode(ctx, c.dialer, c.node, call, request)
 	}
 	response, _, err := transport.Call(ctx, c.dialer, target, call, request)
+	if _, isCoded := errors.AsType[*apierror.Error](err); err != nil && !isCoded {
+		err = fmt.Errorf("%w: %w", apierror.New(apierror.Unavailable, "no indexer responded to %s", call.Name), err)
+	}
 	return response, err
 }
 

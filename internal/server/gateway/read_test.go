@@ -280,7 +280,7 @@ func (f readFixture) testDeltas(t *testing.T) {
 		file, err := connected.ReadFile(ctx, path)
 		require.NoError(t, err)
 		require.True(t, string(file.Content) == text+"edit")
-		if file.Locator.Encoding != change.EncodingDelta {
+		if file.Locator.Encoding != change.EncodingBaseDelta {
 			return fmt.Errorf("encoding is %d, expected a delta", file.Locator.Encoding)
 		}
 		return nil

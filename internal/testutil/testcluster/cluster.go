@@ -59,6 +59,12 @@ func PickLoopbackHost() string {
 // Start runs `cutlog dev --debug` with further flags, until the test ends.
 func Start(t testing.TB, arguments ...string) *Cluster {
 	t.Helper()
+	c := newCluster(t, arguments)
+	c.Resume()
+	return c
+}
+
+func newCluster(t testing.TB, arguments []string) *Cluster {
 	c := &Cluster{t: t, Directory: t.TempDir(), Host: PickLoopbackHost(), arguments: arguments}
 	t.Cleanup(func() {
 		c.KillAll()
@@ -66,7 +72,6 @@ func Start(t testing.TB, arguments ...string) *Cluster {
 			c.printLogs()
 		}
 	})
-	c.Resume()
 	return c
 }
 

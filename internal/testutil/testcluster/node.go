@@ -1,6 +1,7 @@
 package testcluster
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"os"
@@ -76,7 +77,19 @@ func (n *Node) endProcess(signal syscall.Signal) {
 }
 
 // Pause freezes the process.
-func (n *Node) Pause() { n.sendSignal(syscall.SIGSTOP) }
+func (n *Node) Pause() {
+	n.sendSignal(syscall.SIGSTOP)
+	// Threads stop asynchronously, and one could still serve the test's next request. Only Linux shows their states.
+	WaitUntil(n.cluster.t, func() error {
+		paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", n.PID))
+		for _, path := range paths {
+			if stat, _ := os.ReadFile(path); bytes.Contains(stat, []byte(") R ")) || bytes.Contains(stat, []byte(") S ")) {
+				return fmt.Errorf("%s has a thread that has not stopped", n.Name)
+			}
+		}
+		return err
+	})
+}
 
 // Resume continues a paused process.
 func (n *Node) Resume() { n.sendSignal(syscall.SIGCONT) }

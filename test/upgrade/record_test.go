@@ -1,0 +1,121 @@
+package upgrade
+
+import (
+	"archive/zip"
+	"bufio"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+)
+
+var (
+	releasedBinary = flag.String("record-binary", "", "a released cutlog binary, with which TestRecordArchive writes -record-archive")
+	archivePath    = flag.String("record-archive", "", "the file that TestRecordArchive writes")
+)
+
+const (
+	editedPath = "src/edited.txt"
+	editCount  = 100
+	// nowRefusedFiles break git's rules, which the releases did not check.
+	nowRefusedFiles = `{"op":"put","path":"module","base_version":0,"mode":"submodule","content":"not hex"},
+		{"op":"put","path":"a/b/run","base_version":0,"mode":"executable","content":"#!/bin/sh"}`
+)
+
+// otherChanges cover every kind of operation and conflict.
+var otherChanges = []string{
+	nowRefusedFiles,
+	`{"op":"put","path":"a/b/run","base_sequence":1,"content":"` + strings.Repeat("compressible text ", 200) + `"}`,
+	`{"op":"put","path":"a","base_version":0,"content":"collides with a directory"}`,
+	`{"op":"put","path":"module/x","base_version":0,"content":"collides with a file"}`,
+	`{"op":"put","path_base64":"/w==","base_version":0,"content":""},{"op":"put","path":"old","base_version":0,"content":"x"}`,
+	`{"op":"delete","path":"old","base_version":5},{"op":"put","path":"new","base_version":0,"mode":"symlink","content":"x"}`,
+	`{"op":"assert","path":"old","base_version":5}`,
+}
+
+func formatChange(files string) string { return `{"epoch":1,"message":"m","files":[` + files + `]}` }
+
+// writeHistory returns the routes that read all of it.
+func writeHistory(t *testing.T, server string) []string {
+	routes := []string{"/v1/history", "/v1/tags", "/v1/head?at=latest", "/v1/history?path=old", "/v1/history?agent=editor-1&reverse=true"}
+	position, sequences := 0, map[string]int{}
+	saveChange := func(agent, files string) {
+		if sequences[agent]++; sequences[agent] == 1 {
+			sendRequest(t, http.MethodPost, server+"/v1/agents/"+agent+"/open", "")
+		}
+		route := fmt.Sprintf("/v1/agents/%s/changes/%d", agent, sequences[agent])
+		sendRequest(t, http.MethodPut, server+route, formatChange(files))
+		position++
+		routes = append(routes, route)
+		for _, prefix := range []string{"/v1/head?at=", "/v1/tree?at=", "/v1/diff?from=", "/v1/files/a/b/run?at="} {
+			routes = append(routes, fmt.Sprint(prefix, position))
+		}
+	}
+	for _, files := range otherChanges {
+		saveChange("other", files)
+	}
+	lines, version := make([]string, 3000), 0
+	for index := range lines {
+		lines[index] = fmt.Sprint("line ", index*index)
+	}
+	for edit := range editCount {
+		isLoser, baseVersion := edit%10 == 5, version
+		if isLoser {
+			baseVersion--
+		}
+		lines[edit*29] = fmt.Sprint("edit ", edit)
+		put := fmt.Sprintf(`{"op":"put","path":%q,"base_version":%d,"content":%q}`, editedPath, baseVersion, strings.Join(lines, "\n"))
+		if saveChange(fmt.Sprint("editor-", edit%4), put); !isLoser {
+			version = position
+		}
+		routes = append(routes, fmt.Sprintf("/v1/files/%s?at=%d", editedPath, position),
+			fmt.Sprintf("/v1/history/%d/files/%s", position, editedPath))
+	}
+	sendRequest(t, http.MethodPut, server+"/v1/tags/latest", `{"position":3}`)
+	return routes
+}
+
+func TestRecordArchive(t *testing.T) {
+	if *releasedBinary == "" {
+		t.Skip("needs -record-binary and -record-archive")
+	}
+	directory := t.TempDir()
+	dev := exec.CommandContext(testcluster.NewContext(t), *releasedBinary,
+		"dev", "--data-dir", directory, "--listen", testcluster.PickLoopbackHost()+":0", "--log-servers", "6")
+	stdout, err := dev.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, dev.Start())
+	line, err := bufio.NewReader(stdout).ReadString('\n')
+	require.NoError(t, err)
+	server, responses := strings.Fields(line)[1], map[string]string{}
+	for _, route := range writeHistory(t, server) {
+		responses[route] = summarizeResponse(t, server+route)
+	}
+	require.NoError(t, dev.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, dev.Wait())
+
+	text, err := json.Marshal(responses)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, responsesFile), text, 0o600))
+	logs, err := filepath.Glob(filepath.Join(directory, "*.log"))
+	require.NoError(t, err)
+	for _, path := range append(logs, filepath.Join(directory, "nodes.json")) {
+		require.NoError(t, os.Remove(path))
+	}
+	file, err := os.Create(*archivePath)
+	require.NoError(t, err)
+	defer file.Close()
+	archive := zip.NewWriter(file)
+	require.NoError(t, archive.AddFS(os.DirFS(directory)))
+	require.NoError(t, archive.Close())
+}
