@@ -306,6 +306,19 @@ paths:
                         disk_unusable: {type: boolean}
                         release: {type: string}
                         supported_version: {type: integer, description: The highest cluster version that the node can read.}
+                  groups:
+                    type: array
+                    description: The groups of indexers, which share 128 slots.
+                    items:
+                      type: object
+                      required: [id, members, slot_count]
+                      properties:
+                        id: {type: integer}
+                        members: {type: array, items: {type: string}}
+                        joining: {type: array, description: The indexers that are acquiring the group's slots., items: {type: string}}
+                        slot_count: {type: integer}
+                        incoming_slot_count: {type: integer, description: The slots that are moving to the group.}
+                        waits_for: {type: string, description: What the joining indexers and the incoming slots wait for.}
         default: {$ref: "#/components/responses/Error"}
   /v1/cluster:
     get:
@@ -327,6 +340,17 @@ paths:
                   shards:
                     type: array
                     items: {type: object, properties: {id: {type: integer}, members: {type: array, items: {type: integer}}}}
+                  groups:
+                    type: array
+                    description: The slot map. Indexers are given by ID. Absent until a new cluster has elected its first leader.
+                    items:
+                      type: object
+                      properties:
+                        id: {type: integer}
+                        members: {type: array, items: {type: integer}}
+                        joining: {type: array, items: {type: integer}}
+                        slots: {type: array, items: {type: integer}}
+                        incoming_slots: {type: array, items: {type: integer}}
                   drains:
                     type: array
                     description: The nodes that are being removed.
@@ -503,7 +527,7 @@ components:
       properties:
         id: {type: integer}
         name: {type: string}
-        role: {enum: [logserver, aggregator, sequencer, indexer, gateway]}
+        role: {enum: [logserver, aggregator, sequencer, resolver, indexer, gateway]}
         address: {type: string}
     LastLine:
       description: A stream that ends without one of these was truncated.

@@ -28,8 +28,9 @@ func addCountFlags(command *cobra.Command, counts *clusterfile.Counts) {
 	flags.IntVar(&counts.SpareLogServers, "spare-log-servers", counts.SpareLogServers, "further log servers that replace dead ones")
 	flags.IntVar(&counts.Sequencers, "sequencers", counts.Sequencers, "voting sequencers")
 	flags.IntVar(&counts.SpareSequencers, "spare-sequencers", counts.SpareSequencers, "further sequencers that replace dead ones")
-	flags.IntVar(&counts.Aggregators, "aggregators", counts.Aggregators, "aggregators; with fewer than two, the indexers aggregate")
-	flags.IntVar(&counts.Indexers, "indexers", counts.Indexers, "indexers")
+	flags.IntVar(&counts.Aggregators, "aggregators", counts.Aggregators, "aggregators; with fewer than two, the resolvers aggregate")
+	flags.IntVar(&counts.Resolvers, "resolvers", counts.Resolvers, "resolvers; with none, the first three indexers resolve")
+	flags.IntVar(&counts.Indexers, "indexers", counts.Indexers, "indexers, in groups of two; a remainder joins the groups")
 	flags.IntVar(&counts.Gateways, "gateways", counts.Gateways, "gateways")
 }
 

@@ -26,12 +26,14 @@ func newNodeAddCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "add NAME --role ROLE --address HOST:PORT", Short: "Add a node, and print the command that starts it", Args: cobra.ExactArgs(1),
 		Long: "A log server joins as a spare; `node add-shard` forms a shard of three spares.\n" +
-			"A sequencer votes once it has caught up, unless it is added with --spare.",
+			"A sequencer votes once it has caught up, unless it is added with --spare.\n" +
+			"An indexer joins a group, and two on distinct hosts form a new one, to which slots move.\n" +
+			"A resolver is a spare until it has caught up. The first two take over from the indexers together.",
 		Example: "  cutlog node add indexer-3 --role indexer --address 10.0.0.7:7431",
 	}
 	flags, asJSON := addClientFlags(command), addJSONFlag(command)
 	var added cluster.Node
-	command.Flags().StringVar((*string)(&added.Role), "role", "", "logserver, aggregator, sequencer, indexer or gateway")
+	command.Flags().StringVar((*string)(&added.Role), "role", "", "logserver, aggregator, sequencer, resolver, indexer or gateway")
 	command.Flags().StringVar(&added.Address, "address", "", "the node's `host:port`")
 	command.Flags().StringVar(&added.Host, "host", "", "the node's `machine` (default: the host of --address; on loopback, NAME)")
 	command.Flags().StringVar(&added.Zone, "zone", "", "the machine's `zone`")

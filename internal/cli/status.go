@@ -62,6 +62,7 @@ func formatStatus(status *cluster.Status) string {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, node.Role, node.Address, healthy, diskFree, describeDuty(node), release)
 	}
 	_ = table.Flush() // a strings.Builder never fails
+	writeGroups(&text, status.Groups)
 	if status.ClusterVersion > 0 {
 		fmt.Fprintf(&text, "\ncluster version: %d\n", status.ClusterVersion)
 	}
@@ -75,9 +76,25 @@ func formatStatus(status *cluster.Status) string {
 	return text.String() + "with these problems:\n- " + strings.Join(status.Problems, "\n- ") + "\n"
 }
 
+func writeGroups(text *strings.Builder, groups []cluster.GroupStatus) {
+	for _, group := range groups {
+		fmt.Fprintf(text, "\ngroup %d: %d slots on %s", group.ID, group.SlotCount, strings.Join(group.Members, ", "))
+		if len(group.Joining) > 0 {
+			fmt.Fprintf(text, "; joining: %s", strings.Join(group.Joining, ", "))
+		}
+		if group.IncomingSlotCount > 0 {
+			fmt.Fprintf(text, "; %d slots are moving to it", group.IncomingSlotCount)
+		}
+		if group.WaitsFor != "" {
+			fmt.Fprintf(text, "; it waits for %s", group.WaitsFor)
+		}
+	}
+	text.WriteString("\n")
+}
+
 // listUnreplicatedNodes returns the nodes of the roles that have too few nodes to tolerate a failure.
 func listUnreplicatedNodes(status *cluster.Status) (names []string) {
-	minCounts := map[cluster.Role]int{cluster.Sequencer: 3, cluster.Indexer: 2, cluster.Gateway: 2}
+	minCounts := map[cluster.Role]int{cluster.Sequencer: 3, cluster.Resolver: 2, cluster.Indexer: 2, cluster.Gateway: 2}
 	for _, role := range cluster.Roles {
 		var members []string
 		for _, node := range status.Nodes {

@@ -17,9 +17,10 @@ const maxNodesPerRole = 10_000
 // Counts are the numbers of nodes in a new cluster.
 type Counts struct {
 	// LogServers form shards of three; the remainder become spares.
-	LogServers, SpareLogServers     int
-	Sequencers, SpareSequencers     int
-	Aggregators, Indexers, Gateways int
+	LogServers, SpareLogServers int
+	Sequencers, SpareSequencers int
+	Aggregators, Resolvers      int
+	Indexers, Gateways          int
 }
 
 // Plan returns a new cluster whose nodes have no host or address yet.
@@ -32,6 +33,7 @@ func Plan(counts Counts) (*File, error) {
 		{cluster.Gateway, counts.Gateways, 0, 1},
 		{cluster.Sequencer, counts.Sequencers, counts.SpareSequencers, 1},
 		{cluster.Indexer, counts.Indexers, 0, 1},
+		{cluster.Resolver, counts.Resolvers, 0, 0},
 		{cluster.Aggregator, counts.Aggregators, 0, 0},
 		{cluster.LogServer, counts.LogServers, counts.SpareLogServers, cluster.ReplicaCount},
 	} {

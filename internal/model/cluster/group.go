@@ -6,9 +6,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
-// maxEmbeddedResolverCount indexers resolve in a cluster without resolver nodes.
-const maxEmbeddedResolverCount = 3
-
 // GroupID identifies a group of indexers. IDs start at 1.
 type GroupID uint32
 
@@ -33,6 +30,43 @@ func (g *Group) Code(c *codec.Coder) {
 	g.IncomingSlots.Code(c)
 }
 
+// ListIndexers returns the members, then the joining indexers.
+func (g Group) ListIndexers() []NodeID { return slices.Concat(g.Members, g.Joining) }
+
+// Contains reports whether an indexer is a member, or joining.
+func (g Group) Contains(id NodeID) bool {
+	return slices.Contains(g.Members, id) || slices.Contains(g.Joining, id)
+}
+
+// IsAcquiring reports whether the group has joining indexers or incoming slots.
+func (g Group) IsAcquiring() bool { return len(g.Joining) > 0 || !g.IncomingSlots.IsEmpty() }
+
+// Equal reports whether all fields are equal.
+func (g Group) Equal(other Group) bool {
+	return g.ID == other.ID && g.Slots == other.Slots && g.IncomingSlots == other.IncomingSlots &&
+		slices.Equal(g.Members, other.Members) && slices.Equal(g.Joining, other.Joining)
+}
+
+// Remove takes an indexer out of the group, if it is there. It changes no copy of the group.
+func (g *Group) Remove(id NodeID) {
+	g.Members, g.Joining = deleteNode(g.Members, id), deleteNode(g.Joining, id)
+}
+
+func (g *Group) add(id NodeID) {
+	if g.Slots.IsEmpty() {
+		g.Members = append(g.Members, id)
+	} else {
+		g.Joining = append(g.Joining, id)
+	}
+}
+
+func deleteNode(ids []NodeID, deleted NodeID) []NodeID {
+	if index := slices.Index(ids, deleted); index >= 0 {
+		return slices.Concat(ids[:index], ids[index+1:])
+	}
+	return ids
+}
+
 func cloneGroups(groups []Group) []Group {
 	groups = slices.Clone(groups)
 	for index := range groups {
@@ -42,21 +76,12 @@ func cloneGroups(groups []Group) []Group {
 	return groups
 }
 
-// ListGroups returns v.Groups, which the caller must not modify. A view without
-// groups gets pairs of its indexers; an odd one is the third member of the first group.
+// ListGroups returns v.Groups, which the caller must not modify. A view without groups gets them from its indexers.
 func (v *View) ListGroups() []Group {
 	if len(v.Groups) > 0 {
 		return v.Groups
 	}
-	indexers := v.ListNodes(Indexer)
-	groups := make([]Group, max(len(indexers)/2, 1))
-	for index, id := range indexers {
-		group := &groups[index/2%len(groups)]
-		group.Members = append(group.Members, id)
-	}
-	for index := range groups {
-		groups[index].ID = GroupID(index + 1)
-	}
+	groups := v.PlanGroups(AllowLeaving)
 	for slot := range AllSlots.All() {
 		groups[int(slot)%len(groups)].Slots.Add(slot)
 	}
@@ -76,7 +101,7 @@ func (v *View) GetSlotOwner(slot Slot) Group {
 // FindGroupOf returns the group of which an indexer is a member, or which it is joining.
 func (v *View) FindGroupOf(indexer NodeID) (Group, bool) {
 	for _, group := range v.ListGroups() {
-		if slices.Contains(group.Members, indexer) || slices.Contains(group.Joining, indexer) {
+		if group.Contains(indexer) {
 			return group, true
 		}
 	}
@@ -87,13 +112,4 @@ func (v *View) FindGroupOf(indexer NodeID) (Group, bool) {
 func (v *View) GetAssignedSlots(indexer NodeID) SlotSet {
 	group, _ := v.FindGroupOf(indexer)
 	return group.Slots.Union(group.IncomingSlots)
-}
-
-// ListResolvers returns the nodes that resolve: the resolver nodes or, without any, the first three indexers.
-func (v *View) ListResolvers() []NodeID {
-	if resolvers := v.ListNodes(Resolver); len(resolvers) > 0 {
-		return resolvers
-	}
-	indexers := v.ListNodes(Indexer)
-	return indexers[:min(len(indexers), maxEmbeddedResolverCount)]
 }

@@ -92,12 +92,34 @@ func (s *NodeStatus) Code(c *codec.Coder) {
 	c.String(&s.WaitsFor)
 }
 
+// GroupStatus is one group of indexers in Status. Members and Joining have node names.
+type GroupStatus struct {
+	ID                GroupID  `json:"id"`
+	Members           []string `json:"members"`
+	Joining           []string `json:"joining,omitempty"`
+	SlotCount         uint32   `json:"slot_count"`
+	IncomingSlotCount uint32   `json:"incoming_slot_count,omitempty"`
+	// WaitsFor, which only the leader knows, says what Joining and the incoming slots need.
+	WaitsFor string `json:"waits_for,omitempty"`
+}
+
+// Code implements codec.Value.
+func (s *GroupStatus) Code(c *codec.Coder) {
+	codec.Uint(c, &s.ID)
+	codec.Slice(c, &s.Members, (*codec.Coder).String)
+	codec.Slice(c, &s.Joining, (*codec.Coder).String)
+	codec.Uint(c, &s.SlotCount)
+	codec.Uint(c, &s.IncomingSlotCount)
+	c.String(&s.WaitsFor)
+}
+
 // Status is the answer of GET /v1/status. It omits removed nodes.
 type Status struct {
-	ClusterID      string       `json:"cluster_id"`
-	ClusterVersion uint32       `json:"cluster_version,omitempty"`
-	Position       uint64       `json:"position"`
-	Nodes          []NodeStatus `json:"nodes"`
+	ClusterID      string        `json:"cluster_id"`
+	ClusterVersion uint32        `json:"cluster_version,omitempty"`
+	Position       uint64        `json:"position"`
+	Nodes          []NodeStatus  `json:"nodes"`
+	Groups         []GroupStatus `json:"groups,omitempty"`
 	// Problems says in plain terms what is degraded, what waits, and for whom.
 	// It is empty, never nil, if the cluster tolerates one more failure now.
 	Problems []string `json:"problems"`
@@ -109,6 +131,7 @@ func (s *Status) Code(c *codec.Coder) {
 	codec.Uint(c, &s.ClusterVersion)
 	codec.Uint(c, &s.Position)
 	codec.Values(c, &s.Nodes)
+	codec.Values(c, &s.Groups)
 	if c.IsDecoding() {
 		s.Problems = []string{}
 	}

@@ -46,7 +46,7 @@ type Node struct {
 	// Host and Zone are failure domains.
 	Host string `json:"host,omitempty"`
 	Zone string `json:"zone,omitempty"`
-	// Spare marks a log server outside every shard, or a sequencer that does not vote.
+	// Spare marks a log server outside every shard, a sequencer that does not vote, or a resolver that feeds no indexer yet.
 	Spare bool `json:"spare,omitempty"`
 	// Removed is permanent. The node stays listed so that its ID is not reused.
 	Removed bool `json:"removed,omitempty"`
@@ -93,7 +93,7 @@ type View struct {
 	HasLatestTag bool `json:"has_latest_tag,omitempty"`
 	// Drains lists the nodes that are leaving, oldest first.
 	Drains []Drain `json:"drains,omitempty"`
-	// Groups, sorted by ID, is the slot map. It may be empty; see ListGroups.
+	// Groups, sorted by ID, is the slot map. It is empty until a leader commits it; see ListGroups.
 	Groups []Group `json:"groups,omitempty"`
 	// ClusterVersion is supported by every member, and never falls. It is 0 until the first leader commits it.
 	ClusterVersion uint32 `json:"cluster_version,omitempty"`
@@ -196,8 +196,10 @@ func (v *View) ListNodes(role Role) []NodeID {
 }
 
 // ListVoters returns the sequencers that vote once the Raft membership matches v, draining ones included.
-func (v *View) ListVoters() []NodeID {
-	return slices.DeleteFunc(v.ListNodes(Sequencer), func(id NodeID) bool {
+func (v *View) ListVoters() []NodeID { return v.listActiveNodes(Sequencer) }
+
+func (v *View) listActiveNodes(role Role) []NodeID {
+	return slices.DeleteFunc(v.ListNodes(role), func(id NodeID) bool {
 		node, _ := v.FindNode(id)
 		return node.Spare
 	})

@@ -96,7 +96,7 @@ func BuildStatus(view *cluster.View, leader cluster.NodeID, observe func(index i
 		}
 	}
 	unusableNames := map[cluster.ShardID][]string{}
-	healthyCounts := map[cluster.Role]int{}
+	observations := map[cluster.NodeID]Observation{}
 	for index, node := range view.Nodes {
 		if node.Removed {
 			continue
@@ -108,9 +108,7 @@ func BuildStatus(view *cluster.View, leader cluster.NodeID, observe func(index i
 		}
 		status.Nodes = append(status.Nodes, listed)
 		status.Position = max(status.Position, listed.Position)
-		if listed.Healthy {
-			healthyCounts[node.Role]++
-		}
+		observations[node.ID] = observation
 		if !listed.Healthy || listed.DiskFull {
 			unusableNames[listed.Shard] = append(unusableNames[listed.Shard], node.Name)
 		}
@@ -123,9 +121,7 @@ func BuildStatus(view *cluster.View, leader cluster.NodeID, observe func(index i
 			status.Problems = append(status.Problems, fmt.Sprintf("shard %d %s", shard.ID, problem))
 		}
 	}
-	if healthyCounts[cluster.Indexer] == 0 {
-		status.Problems = append(status.Problems, "no indexer is ready: outcomes and reads wait")
-	}
+	status.Groups, status.Problems = listGroupStatuses(view), append(status.Problems, describeReadTier(view, observations)...)
 	return status
 }
 

@@ -54,6 +54,9 @@ func (s *service) HandleMessages(from protocol.Address, messages []protocol.Mess
 		switch message := message.(type) {
 		case *protocol.WatchFeed:
 			current.feed.handleWatch(from.GetNode(), message)
+		case *protocol.RequestHistoryProof:
+			proof := &protocol.HistoryProof{Nonce: message.Nonce, Boot: s.environment.Boot, Position: current.feed.position.Get()}
+			s.environment.Sender.Send(from, proof)
 		case *protocol.ReportTails, *protocol.ReportDurable, *protocol.Headers, *protocol.Cuts:
 			needsStep = true
 		}

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -60,14 +61,22 @@ func (l *leader) describeDrainWait(drain cluster.Drain) string {
 		return l.describeShardWait(drain)
 	case cluster.Sequencer:
 		return l.describeVoterWait(drain.Node)
+	case cluster.Resolver:
+		return l.describeResolverWait(drain.Node)
+	case cluster.Indexer:
+		return cmp.Or(l.describeRoleWait(node.Role), l.describeGroupWait(drain.Node), l.describeResolverWait(drain.Node))
 	}
+	return l.describeRoleWait(node.Role)
+}
+
+func (l *leader) describeRoleWait(role cluster.Role) string {
 	// A heartbeat that names the current view was sent after the drain began.
-	if slices.ContainsFunc(listRemainingNodes(l.state.view, node.Role), func(id cluster.NodeID) bool {
+	if slices.ContainsFunc(listRemainingNodes(l.state.view, role), func(id cluster.NodeID) bool {
 		return l.isResponsive(id) && l.getPeer(id).viewVersion >= l.state.view.Version
 	}) {
 		return ""
 	}
-	return fmt.Sprintf("another %s to be ready", node.Role)
+	return fmt.Sprintf("another %s to be ready", role)
 }
 
 func (l *leader) finishDrain(id cluster.NodeID) {
@@ -83,6 +92,9 @@ func (l *leader) finishDrain(id cluster.NodeID) {
 
 func markRemoved(view *cluster.View, id cluster.NodeID) {
 	view.Nodes[findNodeIndex(view, id)].Removed = true
+	for index := range view.Groups {
+		view.Groups[index].Remove(id)
+	}
 	view.Drains = slices.DeleteFunc(view.Drains, func(drain cluster.Drain) bool { return drain.Node == id })
 }
 

@@ -41,6 +41,8 @@ type harness struct {
 	heartbeats map[cluster.NodeID]*protocol.Heartbeat
 	queue      []packet
 	inboxes    map[protocol.Address][]protocol.Message
+	// editReadProof, if set, may change the complete proof of an indexer or a resolver.
+	editReadProof func(from cluster.NodeID, proof protocol.Message)
 }
 
 type harnessSender struct {
@@ -142,7 +144,7 @@ func (h *harness) runUntilIdle() {
 		for _, delivered := range packets {
 			if machine := h.machines[delivered.to.GetNode()]; machine != nil {
 				machine.Step(h.now, delivered.from, delivered.message)
-			} else {
+			} else if !h.respondWithReadProof(delivered) {
 				h.inboxes[delivered.to] = append(h.inboxes[delivered.to], delivered.message)
 			}
 		}

@@ -28,6 +28,9 @@ type leader struct {
 
 	// proofRounds is keyed by the draining node.
 	proofRounds map[cluster.NodeID]*proofRound
+	readProofs  readProofs
+	// settledGroupsVersion is that of a view whose groups need no further step.
+	settledGroupsVersion uint64
 
 	recoveries []*recovery
 	sweep      sweep
@@ -57,7 +60,7 @@ func newLeader(m *Machine) *leader {
 		live.leader = segmentProgress{}
 	}
 	return &leader{
-		Machine: m, since: m.now, proofRounds: map[cluster.NodeID]*proofRound{},
+		Machine: m, since: m.now, proofRounds: map[cluster.NodeID]*proofRound{}, readProofs: newReadProofs(),
 		proposedRequests: map[requestKey]*protocol.Address{}, placedCounts: map[cluster.ShardID]int{},
 	}
 }

@@ -130,6 +130,10 @@ func (m *Machine) Step(now time.Duration, from protocol.Address, message protoco
 		if m.leader != nil {
 			m.leader.handleProof(from.GetNode(), message)
 		}
+	case *protocol.SlotProof, *protocol.HistoryProof:
+		if m.leader != nil {
+			m.leader.handleReadProof(from.GetNode(), message)
+		}
 	case *protocol.WatchCuts:
 		m.handleWatchCuts(from, message)
 	case *protocol.QuerySegments:

@@ -26,6 +26,9 @@ func (l *leader) tickMembership() {
 		l.advanceDrains()
 		l.reconcileVoters()
 		l.raiseClusterVersion()
+		l.reconcileGroups()
+		l.promoteResolvers()
+		l.requestReadProofs()
 	}
 	if l.now >= l.nextReplacement && l.now-l.since >= min(l.config.ReplaceAfter, maxLeaderWarmup) {
 		l.nextReplacement = l.now + replacementInterval
@@ -135,5 +138,6 @@ func (l *leader) proposeView(proposed *command, done func(error)) (err error) {
 func (l *leader) cloneNextView() *cluster.View {
 	view := l.state.view.Clone()
 	view.Version++
+	view.Groups = view.ListGroups() // derived groups would change with the nodes
 	return view
 }

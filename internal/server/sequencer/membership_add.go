@@ -36,7 +36,7 @@ func addNodes(view *cluster.View, nodes []cluster.Node, shardMembers []string) e
 			return err
 		}
 		node.ID, node.Removed = view.Nodes[len(view.Nodes)-1].ID+1, false
-		node.Spare = node.Spare || node.Role == cluster.LogServer
+		node.Spare = node.Spare || node.Role == cluster.LogServer || node.Role == cluster.Resolver
 		view.Nodes = append(view.Nodes, node)
 		if node.Role == cluster.Sequencer && !node.Spare && hasHostMajority(view, node.Host) {
 			return newRefusal("cannot add %s: host %s would run a majority of the sequencers", node.Name, node.Host)

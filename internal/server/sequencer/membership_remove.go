@@ -52,6 +52,7 @@ func (l *leader) planDrain(view *cluster.View, node cluster.Node) (spare cluster
 		return spare, cmp.Or(err, l.checkShardHealth(shard, node.ID))
 	case node.Role == cluster.Sequencer:
 		return l.replaceVoter(view, node.ID)
+	case node.Role == cluster.Resolver: // the indexers succeed the last one
 	case !slices.ContainsFunc(listRemainingNodes(view, node.Role), l.isResponsive):
 		return 0, fmt.Errorf("no other %s is ready; add and start one first", node.Role)
 	}

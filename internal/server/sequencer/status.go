@@ -46,13 +46,15 @@ func (m *Machine) GetStatus() *cluster.Status {
 		status.Problems = slices.Insert(status.Problems, 0, "the sequencers have no leader: "+control.NoLeaderEffect)
 	}
 	for _, node := range status.Nodes {
-		if node.Role == cluster.Indexer && node.Healthy && node.Position < m.liveness.oldPosition {
+		if (node.Role == cluster.Indexer || node.Role == cluster.Resolver) && node.Healthy && node.Position < m.liveness.oldPosition {
 			status.Problems = append(status.Problems, fmt.Sprintf("%s lags: it is at position %d of %d", node.Name, node.Position, status.Position))
 		}
 	}
 	if m.leader != nil {
 		status.Problems = append(status.Problems, slices.Concat(m.leader.describeDegradedSegments(), describeReducedVoters(view),
+			describeReducedResolvers(view),
 			m.leader.describeWaitingLogs(), m.leader.describeDrains(status.Nodes), m.leader.describeBlockedReplacements())...)
+		m.leader.describeAcquisitions(view, status.Groups)
 	} else if leader := m.leadership.Leader; leader != 0 {
 		status.Problems = append(status.Problems,
 			fmt.Sprintf("this list is incomplete: the leader, %s, gave no status", m.getNodeName(leader)))
@@ -124,7 +126,7 @@ func (l *leader) describeWaitingLogs() (problems []string) {
 		subject := fmt.Sprintf("%d segments on shard %d, such as one of agent %s,", len(names), key.shard, slices.Min(names))
 		awaited := slices.DeleteFunc(key.awaited[:], func(id cluster.NodeID) bool { return id == 0 })
 		if len(awaited) == 0 {
-			problems = append(problems, subject+" hold saves that have no position yet: they wait for the shard's log servers and an indexer")
+			problems = append(problems, subject+" hold saves that have no position yet: they wait for the shard's log servers and a resolver")
 		} else {
 			problems = append(problems, subject+" cannot be recovered, so their agents cannot be reopened: they wait for "+l.formatNodeNames(awaited))
 		}

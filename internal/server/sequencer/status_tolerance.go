@@ -50,6 +50,29 @@ func describeReducedVoters(view *cluster.View) []string {
 	return nil
 }
 
+// describeReducedResolvers reports resolvers that share one host, unless the cluster was created with no other host for them.
+func describeReducedResolvers(view *cluster.View) []string {
+	resolvers := view.ListResolvers()
+	hosts := view.ListHosts(resolvers)
+	if len(hosts) != 1 {
+		return nil
+	}
+	first, _ := view.FindNode(resolvers[0])
+	if !slices.ContainsFunc(view.Nodes, func(node cluster.Node) bool {
+		return node.Role == first.Role && node.Host != first.Host && !node.Spare && (node.Role == cluster.Resolver || !node.Removed)
+	}) {
+		return nil
+	}
+	return []string{"the resolvers tolerate no further failure: outcomes depend on host " + hosts[0] + "; add one with `cutlog node add`"}
+}
+
+// describeAcquisitions sets WaitsFor in statuses, which were built from view.
+func (l *leader) describeAcquisitions(view *cluster.View, statuses []cluster.GroupStatus) {
+	for index, group := range view.ListGroups() {
+		statuses[index].WaitsFor = l.describeAcquisition(group)
+	}
+}
+
 // describeDrains also sets WaitsFor in the draining ones of nodes.
 func (l *leader) describeDrains(nodes []cluster.NodeStatus) (problems []string) {
 	for index := range nodes {

@@ -2,7 +2,7 @@
 
 const SAMPLE_INTERVAL_MILLISECONDS = 1000;
 const PLOT_POINT_COUNT = 60;
-const ROLES = ["gateway", "sequencer", "indexer", "aggregator", "logserver"];
+const ROLES = ["gateway", "sequencer", "indexer", "resolver", "aggregator", "logserver"];
 
 const getElement = (id) => document.getElementById(id);
 const formatCount = (count) => Math.round(count).toLocaleString("en");

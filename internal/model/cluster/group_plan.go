@@ -1,0 +1,212 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+)
+
+// MinGroupHostCount hosts let a group, or the resolvers, tolerate the loss of one.
+const MinGroupHostCount = 2
+
+// LeaveRule reports whether an indexer may leave for another group. remainder is its group without it.
+type LeaveRule func(indexer NodeID, wasMember bool, remainder Group) bool
+
+// AllowLeaving is the LeaveRule that refuses nothing.
+func AllowLeaving(NodeID, bool, Group) bool { return true }
+
+// groupPlanner edits a copy of a view's groups. A group is redundant if its indexers that are not draining have MinGroupHostCount hosts.
+// No step makes a redundant group lose that property, so repeated planning reaches a fixed point.
+type groupPlanner struct {
+	view     *View
+	groups   []Group
+	mayLeave LeaveRule
+	// unassigned has the indexers that are in no group, and not draining.
+	unassigned []NodeID
+}
+
+// PlanGroups returns the next step from v.Groups toward as many redundant groups as the indexers allow, with equal shares of the slots.
+// It changes no slot's owner, and gives no member to a group that owns slots: those steps need proofs.
+func (v *View) PlanGroups(mayLeave LeaveRule) []Group {
+	p := &groupPlanner{view: v, groups: cloneGroups(v.Groups), mayLeave: mayLeave}
+	p.pruneGroups()
+	p.unassigned = slices.DeleteFunc(v.ListNodes(Indexer), func(id NodeID) bool {
+		return v.IsDraining(id) || slices.ContainsFunc(p.groups, func(group Group) bool { return group.Contains(id) })
+	})
+	p.repairGroups()
+	for len(p.groups) < SlotCount && p.formGroup() {
+	}
+	p.assignRemainder()
+	p.planMoves()
+	return p.groups
+}
+
+// ListHosts returns the distinct hosts of nodes.
+func (v *View) ListHosts(nodes []NodeID) (hosts []string) {
+	for _, id := range nodes {
+		if node, _ := v.FindNode(id); !slices.Contains(hosts, node.Host) {
+			hosts = append(hosts, node.Host)
+		}
+	}
+	return hosts
+}
+
+func (p *groupPlanner) listRemaining(group Group) []NodeID {
+	return slices.DeleteFunc(group.ListIndexers(), p.view.IsDraining)
+}
+
+func (p *groupPlanner) isRedundant(group Group) bool {
+	return len(p.view.ListHosts(p.listRemaining(group))) >= MinGroupHostCount
+}
+
+// pruneGroups keeps a draining indexer only while it serves slots.
+func (p *groupPlanner) pruneGroups() {
+	for index, group := range p.groups {
+		for _, id := range group.ListIndexers() {
+			servesSlots := !group.Slots.IsEmpty() && slices.Contains(group.Members, id)
+			if node, _ := p.view.FindNode(id); node.Removed || p.view.IsDraining(id) && !servesSlots {
+				p.groups[index].Remove(id)
+			}
+		}
+	}
+	p.groups = slices.DeleteFunc(p.groups, func(group Group) bool { return group.Slots.IsEmpty() && !p.isRedundant(group) })
+}
+
+func (p *groupPlanner) repairGroups() {
+	for index := range p.groups {
+		for !p.isRedundant(p.groups[index]) {
+			taken := p.takeIndexer(p.listRemaining(p.groups[index]))
+			if taken == 0 {
+				break
+			}
+			p.groups[index].add(taken)
+		}
+	}
+}
+
+// formGroup changes nothing unless it finds two indexers.
+func (p *groupPlanner) formGroup() bool {
+	trial := *p
+	trial.groups, trial.unassigned = cloneGroups(p.groups), slices.Clone(p.unassigned)
+	first := trial.takeIndexer(nil)
+	second := trial.takeIndexer([]NodeID{first})
+	if first == 0 || second == 0 {
+		return false
+	}
+	*p = trial
+	p.appendGroup(min(first, second), max(first, second))
+	return true
+}
+
+func (p *groupPlanner) appendGroup(members ...NodeID) {
+	id := GroupID(1)
+	if len(p.groups) > 0 {
+		id = p.groups[len(p.groups)-1].ID + 1
+	}
+	p.groups = append(p.groups, Group{ID: id, Members: members})
+}
+
+// takeIndexer returns an indexer on another host than those of peers, or 0. It is unassigned, or leaves a group that stays redundant.
+func (p *groupPlanner) takeIndexer(peers []NodeID) NodeID {
+	if chosen := p.chooseIndexer(p.unassigned, peers); chosen != 0 {
+		p.unassigned = deleteNode(p.unassigned, chosen)
+		return chosen
+	}
+	var surplus []NodeID
+	for _, group := range p.groups {
+		// The newest comes first, because it has the least data to lose.
+		for _, id := range slices.Backward(p.listRemaining(group)) {
+			remainder := group
+			if remainder.Remove(id); p.isRedundant(remainder) && p.mayLeave(id, slices.Contains(group.Members, id), remainder) {
+				surplus = append(surplus, id)
+			}
+		}
+	}
+	chosen := p.chooseIndexer(surplus, peers)
+	for index := range p.groups {
+		p.groups[index].Remove(chosen)
+	}
+	return chosen
+}
+
+// chooseIndexer prefers the host with the most candidates, which leaves the most pairs, and then a zone that no peer is in.
+func (p *groupPlanner) chooseIndexer(candidates, peers []NodeID) (chosen NodeID) {
+	peerHosts, peerZones, hostCounts := p.view.ListHosts(peers), map[string]int{}, map[string]int{}
+	for _, id := range peers {
+		peer, _ := p.view.FindNode(id)
+		peerZones[peer.Zone] = 1
+	}
+	for _, id := range candidates {
+		candidate, _ := p.view.FindNode(id)
+		hostCounts[candidate.Host]++
+	}
+	bestRank := 0
+	for _, id := range candidates {
+		candidate, _ := p.view.FindNode(id)
+		if rank := 2*hostCounts[candidate.Host] - peerZones[candidate.Zone]; rank > bestRank && !slices.Contains(peerHosts, candidate.Host) {
+			chosen, bestRank = id, rank
+		}
+	}
+	return chosen
+}
+
+// listReceivers returns the groups that are to own slots: the redundant ones or, without any, the one with the most indexers.
+func (p *groupPlanner) listReceivers() (receivers []*Group) {
+	var largest *Group
+	for index := range p.groups {
+		group := &p.groups[index]
+		if p.isRedundant(*group) {
+			receivers = append(receivers, group)
+		}
+		if largest == nil || len(p.listRemaining(*group)) > len(p.listRemaining(*largest)) {
+			largest = group
+		}
+	}
+	if receivers == nil {
+		return []*Group{largest}
+	}
+	return receivers
+}
+
+func (p *groupPlanner) assignRemainder() {
+	if len(p.groups) == 0 {
+		p.appendGroup()
+	}
+	for _, id := range p.unassigned {
+		slices.MinFunc(p.listReceivers(), func(a, b *Group) int { return cmp.Compare(len(p.listRemaining(*a)), len(p.listRemaining(*b))) }).add(id)
+	}
+}
+
+// planMoves sets IncomingSlots. It moves the fewest slots, and keeps the moves in progress that are still useful.
+func (p *groupPlanner) planMoves() {
+	receivers, excessCounts := p.listReceivers(), map[*Group]int{}
+	slices.SortStableFunc(receivers, func(a, b *Group) int { return cmp.Compare(b.Slots.Len(), a.Slots.Len()) })
+	for index := range SlotCount {
+		excessCounts[receivers[index%len(receivers)]]--
+	}
+	var owners [SlotCount]*Group
+	inProgress := map[*Group]SlotSet{}
+	for index := range p.groups {
+		group := &p.groups[index]
+		inProgress[group], group.IncomingSlots = group.IncomingSlots, SlotSet{}
+		for slot := range group.Slots.All() {
+			owners[slot] = group
+			excessCounts[group]++
+		}
+	}
+	moveSlots := func(receiver *Group, candidates SlotSet) {
+		for slot := range candidates.All() {
+			if owner := owners[slot]; excessCounts[receiver] < 0 && excessCounts[owner] > 0 {
+				receiver.IncomingSlots.Add(slot)
+				excessCounts[receiver]++
+				excessCounts[owner]--
+				owners[slot] = nil
+			}
+		}
+	}
+	for _, receiver := range receivers {
+		moveSlots(receiver, inProgress[receiver])
+	}
+	for _, receiver := range receivers {
+		moveSlots(receiver, AllSlots)
+	}
+}
