@@ -47,7 +47,8 @@ type campaign struct {
 func BenchmarkCampaign(b *testing.B) {
 	slotCount := *benchmarkSlotCount
 	w := generateWorkload(b, slotCount, slotCount*(*editsPerSlot+burstSeconds*burstPutsPerSlotAndSecond))
-	store, err := Open(Options{FS: vfs.Default, Directory: b.TempDir(), Logger: slog.Default(), MemoryBytes: int64(slotCount) * defaultMemoryBytes / 11})
+	memoryBytes := int64(slotCount) * defaultMemoryBytes / 11
+	store, err := Open(Options{FS: vfs.Default, Directory: b.TempDir(), Logger: slog.Default(), MemoryBytes: memoryBytes})
 	require.NoError(b, err)
 	defer store.Close()
 	defer startStore(b, store)()
@@ -95,7 +96,9 @@ func (c *campaign) ingestPuts(count int) {
 		if c.rows = append(c.rows, c.puts[index].row); c.head%2 == 0 {
 			agent := selectElement(c.random, c.agents)
 			c.sequences[agent]++
-			c.rows = append(c.rows, protocol.SlotRow{Kind: protocol.ReceiptRow, Key: agent, Position: uint64(c.head), Sequence: c.sequences[agent]})
+			c.rows = append(c.rows, protocol.SlotRow{
+				Kind: protocol.ReceiptRow, Key: agent, Position: uint64(c.head), Sequence: c.sequences[agent],
+			})
 		}
 	}
 	start := time.Now()
@@ -121,7 +124,8 @@ func (c *campaign) ingestThrough(position int) {
 // readTarget reads the file of a random edit.
 func (c *campaign) readTarget(b *testing.B, random *rand.Rand, put *workloadPut, withContent bool) *protocol.StoredFile {
 	c.loadPut(c.fileCount+random.IntN(len(c.offsets)-c.fileCount), put)
-	files, missing, err := c.store.ReadFiles(b.Context(), c.store.GetHead(0).Position, []protocol.FileQuery{{Path: put.row.Key}}, withContent)
+	position := c.store.GetHead(0).Position
+	files, missing, err := c.store.ReadFiles(b.Context(), position, []protocol.FileQuery{{Path: put.row.Key}}, withContent)
 	if err != nil || files[0].Version == 0 || len(missing) > 0 && missing[0].Entry.Version <= c.burstStart {
 		panic(fmt.Sprint(err, missing))
 	}

@@ -133,8 +133,8 @@ func (c *checker) checkTreeRequest(request protocol.ReadTree) error {
 	}
 	selectPaths := func(paths iter.Seq[string]) (selected []string) {
 		for _, name := range slices.Sorted(paths) {
-			isChild := path.Dir(name) == cmp.Or(request.Prefix, ".")
-			if change.HasPrefix(name, request.Prefix) && request.Slots.Contains(cluster.GetPathSlot(name)) && (isChild || !request.OnlyChildren) {
+			isInside := path.Dir(name) == cmp.Or(request.Prefix, ".") || !request.OnlyChildren && change.HasPrefix(name, request.Prefix)
+			if isInside && request.Slots.Contains(cluster.GetPathSlot(name)) {
 				selected = append(selected, name)
 			}
 		}
@@ -212,7 +212,8 @@ func (c *checker) checkPositions() error {
 }
 
 func (c *checker) checkReceipts() error {
-	cursor := protocol.ReceiptCursor{Agent: selectElement(c.random, testAgents), Next: 1 + c.selectPosition()/2, Limit: 1 + c.random.Uint32N(50)}
+	cursor := protocol.ReceiptCursor{Agent: selectElement(c.random, testAgents), Next: 1 + c.selectPosition()/2}
+	cursor.Limit = 1 + c.random.Uint32N(50)
 	request := protocol.ReadReceipts{Position: c.selectPosition(), Cursors: []protocol.ReceiptCursor{cursor, cursor}}
 	response, err := c.store.ReadReceipts(c.t.Context(), &request)
 	if err != nil {

@@ -116,7 +116,8 @@ func (c *compaction) compactContent() error {
 	if needsSnapshot && c.store.files.hasRoomForContent(current.snapshot.sumSizes()+current.layers.sumSizes()) {
 		return c.writeContentSnapshot(current.layers[0].Through)
 	}
-	if layers := c.store.selectMerge(current.layers, contentMergeCount); layers != nil && c.store.files.hasRoomForContent(layers.sumSizes()) {
+	layers := c.store.selectMerge(current.layers, contentMergeCount)
+	if layers != nil && c.store.files.hasRoomForContent(layers.sumSizes()) {
 		return c.mergeLayers(layers)
 	}
 	return nil

@@ -17,9 +17,10 @@ import (
 // maxPartBytes admits a whole copy of any version of a chain. Larger content is always read from the logs.
 const maxPartBytes = content.MaxDeltaFileBytes
 
-// AddContent caches part as the content of the put of path at position, and copies part.Data. A whole copy
-// replaces a delta. It may read the row from disk. It discards the part if there is no such put, or no memory.
+// AddContent caches part as the content of the put of path at position, and copies part.Data. A whole copy replaces a delta.
+// It may read the row from disk, and wait for a flush. It discards the part if there is no such put, or no memory.
 func (s *Store) AddContent(path string, position uint64, part content.Part) {
+	s.waitForMemory()
 	q := s.newQuery(context.Background())
 	defer q.close()
 	set, err := q.acquireSlot(cluster.GetPathSlot(path), position)
@@ -43,15 +44,14 @@ func (s *Store) AddContent(path string, position uint64, part content.Part) {
 
 // insertContent reports whether it stored a version that the memory table lacked.
 func (q *query) insertContent(set *tableSet, entry *change.Entry, part content.Part, baseVersion uint64) bool {
-	const maxReusedBytes = 256 << 10
 	s := q.store
-	if len(part.Data) > maxPartBytes || s.memoryTableBytes.Load() > s.limits.memoryTableBytes/4*5 {
+	if len(part.Data) > maxPartBytes || s.exceedsMemory(discardPercent) {
 		return false
 	}
 	q.link.contentValue = contentValue{part, baseVersion, [hashPrefixBytes]byte(entry.SHA256[:])}
 	q.contentName = appendName(q.contentName[:0], contentSpace, entry.Path)
 	value := codec.Append(q.key[:0], &q.link.contentValue)
-	if len(value) <= maxReusedBytes {
+	if cap(value) <= maxCopiedBytes {
 		q.key = value
 	}
 	for set != nil {

@@ -84,7 +84,8 @@ func TestCompactionDoesNotHideDamage(t *testing.T) {
 	h.close()
 	slot := cluster.GetDirectorySlot("a")
 	tables := h.store.slots[slot].tables.tables
-	h.modifyFile(h.store.files.getTablePath(tables[len(tables)-1].Number), func(data []byte) []byte { return slices.Replace(data, 20, 21, ^data[20]) })
+	oldestPath := h.store.files.getTablePath(tables[len(tables)-1].Number)
+	h.modifyFile(oldestPath, func(data []byte) []byte { return slices.Replace(data, 20, 21, ^data[20]) })
 	h.open()
 	require.ErrorIs(t, h.store.compactSlots(newPacer(t.Context(), nil)), apierror.Unavailable)
 	require.Equal(t, cluster.NewSlotSet(slot), h.store.GetDamagedSlots())
@@ -156,7 +157,7 @@ type writerFunc func([]byte) (int, error)
 func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
 
 func FuzzManifest(f *testing.F) {
-	f.Add(codec.Append([]byte{formatVersion}, &manifest{{Slot: 1, Head: makeHead(9), Tables: []tableMetadata{{Kind: rowSnapshot, Size: 9}}}}))
+	f.Add(codec.Append([]byte{formatVersion}, &manifest{{Slot: 1, Head: makeHead(9), Tables: []tableMetadata{{Kind: rowSnapshot}}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, err := decodeManifest(binary.LittleEndian.AppendUint64(slices.Clip(data), xxhash.Sum64(data))); err == nil {
 			again, err := decodeManifest(encodeManifest(decoded))

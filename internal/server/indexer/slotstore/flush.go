@@ -17,12 +17,34 @@ const (
 	pollInterval = time.Second
 )
 
+// Percentages of the memory tables' budget. Content waits and is then discarded, so that it never stops rows.
+const (
+	flushPercent   = 50
+	unpacedPercent = 60
+	waitPercent    = 70
+	discardPercent = 90
+)
+
 // isLayerSize reports whether rows, which take about twice as much space in memory as on disk, fill a layer.
 func (s *Store) isLayerSize(rows *memoryTable) bool {
 	return uint64(rows.byteCount.Load()) >= 2*s.limits.layerBytes
 }
 
-func (s *Store) needsMemory() bool { return s.memoryTableBytes.Load() > s.limits.memoryTableBytes/2 }
+func (s *Store) exceedsMemory(percent int64) bool {
+	return 100*s.memoryTableBytes.Load() >= percent*s.limits.memoryTableBytes
+}
+
+func (s *Store) needsMemory() bool { return s.exceedsMemory(flushPercent) }
+
+// waitForMemory slows content to the speed of the disk. Once no flush has ended for maxFlushWait, nobody waits until one does.
+func (s *Store) waitForMemory() {
+	for ; s.exceedsMemory(waitPercent); time.Sleep(time.Millisecond) {
+		s.firstWaitTime.CompareAndSwap(nil, new(time.Now()))
+		if start := s.firstWaitTime.Load(); start != nil && time.Since(*start) >= s.limits.maxFlushWait {
+			return
+		}
+	}
+}
 
 func (s *Store) checkMemory() {
 	if s.needsMemory() {
@@ -31,7 +53,7 @@ func (s *Store) checkMemory() {
 }
 
 // hasSlack reports whether flushes keep up.
-func (s *Store) hasSlack() bool { return s.memoryTableBytes.Load() < s.limits.memoryTableBytes/8*5 }
+func (s *Store) hasSlack() bool { return !s.exceedsMemory(unpacedPercent) }
 
 // repeatWork calls work after each signal and each pollInterval, and logs the first of consecutive errors.
 func (s *Store) repeatWork(ctx context.Context, signal <-chan struct{}, work func(*pacer) error) {
@@ -152,6 +174,7 @@ func (s *Store) writeFrozenTables(pacer *pacer, set *tableSet) error {
 		rows.releaseBudget()
 		parts.releaseBudget()
 	})
+	s.firstWaitTime.Store(nil)
 	wakeup.Notify(s.compactionSignal)
 	return nil
 }

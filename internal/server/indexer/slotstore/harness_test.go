@@ -21,7 +21,9 @@ import (
 const testDirectory = "/slots"
 
 // With these limits a short history has many layers, snapshots and pages.
-var testLimits = limits{memoryTableBytes: 8 << 20, layerBytes: 16 << 10, minSnapshotIntervalBytes: 2 << 10, openTableCount: 8, pageBytes: 2000}
+var testLimits = limits{
+	memoryTableBytes: 8 << 20, layerBytes: 16 << 10, minSnapshotIntervalBytes: 2 << 10, openTableCount: 8, pageBytes: 2000,
+}
 
 // testFS has a capacity, counts the tables that are open for reading, and fails the writes that failWrite selects.
 type testFS struct {
@@ -34,7 +36,8 @@ type testFS struct {
 func newTestFS(memory *vfs.MemFS) *testFS {
 	result := &testFS{memory: memory}
 	result.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if fail := result.failWrite.Load(); fail != nil && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpRemove {
+		isWrite := operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpRemove
+		if fail := result.failWrite.Load(); fail != nil && isWrite {
 			return (*fail)()
 		}
 		return nil
@@ -177,7 +180,8 @@ func (h *harness) flushSlots(slots cluster.SlotSet) (err error) {
 func (h *harness) writeHistory(step uint64) {
 	for h.head < h.model.position {
 		h.appendThrough(h.head+step, 100)
-		require.NoError(h.t, errors.Join(h.flushSlots(h.slots), h.store.compactSlots(newPacer(h.t.Context(), nil)), h.store.commitManifest()))
+		require.NoError(h.t, errors.Join(h.flushSlots(h.slots), h.store.compactSlots(newPacer(h.t.Context(), nil))))
+		require.NoError(h.t, h.store.commitManifest())
 		h.removeObsoleteTables()
 	}
 }

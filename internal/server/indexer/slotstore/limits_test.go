@@ -1,6 +1,7 @@
 package slotstore
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -171,4 +172,22 @@ func TestFullDiskBoundsMemoryAndRecovers(t *testing.T) {
 	h.disk.failWrite.Store(nil)
 	waitUntil(t, h.store.HasCapacity)
 	h.checkManyQueries()
+}
+
+func TestContentWaitsForFlushesAndNeverStopsRows(t *testing.T) {
+	h := newHarness(t, newModel(1))
+	h.store.limits.memoryTableBytes, h.store.limits.maxFlushWait = 2<<20, time.Hour
+	defer startStore(t, h.store)()
+	makeData := func(index int) []byte { return bytes.Repeat([]byte{byte(index)}, maxCopiedBytes-index*3) }
+	for index := range 40 {
+		file := &fileWriter{path: fmt.Sprint("f", index)}
+		part := h.appendEdit(file, makeData(index))
+		h.store.AddContent(file.path, file.version, part)
+		clear(part.Data)
+		require.True(t, h.store.HasCapacity())
+	}
+	for index := range 40 {
+		stored, _ := h.readFile(h.head, protocol.FileQuery{Path: fmt.Sprint("f", index)})
+		require.True(t, bytes.Equal(makeData(index), stored.Parts[0].Data))
+	}
 }

@@ -8,8 +8,6 @@ import (
 	"sort"
 	"sync"
 	"sync/atomic"
-
-	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
 // Estimates of the memory around a name and a value.
@@ -17,6 +15,9 @@ const (
 	nameOverheadBytes    = 64
 	versionOverheadBytes = 56
 )
+
+// A memory table takes ownership of a value above maxCopiedBytes, because copying it would block the readers.
+const maxCopiedBytes = 256 << 10
 
 // byteHeap stores byte strings that never move, and are named without pointers.
 type byteHeap struct {
@@ -34,7 +35,10 @@ func (h *byteHeap) addBytes(data []byte) byteSpan {
 	const maxChunkBytes = 128 << 10
 	length := uint32(len(data))
 	if length > maxChunkBytes/8 {
-		h.chunks = append(h.chunks, codec.AppendInChunks(nil, data))
+		if length <= maxCopiedBytes {
+			data = bytes.Clone(data)
+		}
+		h.chunks = append(h.chunks, data)
 		return byteSpan{uint32(len(h.chunks) - 1), 0, length}
 	}
 	if length > h.free.length {

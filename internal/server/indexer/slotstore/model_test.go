@@ -164,7 +164,7 @@ func (m *model) fillOperation(row *modelRow) {
 		row.data, row.part = makeDelta(base.data, m.random.IntN(len(base.data)+1), 0, row.data, nil)
 	}
 	row.Mode, row.Size, row.SHA256 = change.Mode(1+m.random.IntN(2)), uint64(len(row.data)), sha256.Sum256(row.data)
-	row.Locator = change.Locator{Segment: row.Position, Sequence: row.Sequence, Length: uint32(len(row.part.Data)), Encoding: row.part.Encoding}
+	row.Locator = change.Locator{Segment: row.Position, Length: uint32(len(row.part.Data)), Encoding: row.part.Encoding}
 	if m.puts[row.Key] = append(m.puts[row.Key], row); row.WritesFile() {
 		m.live[row.Key] = row
 	}

@@ -212,7 +212,8 @@ func (q *query) findPut(set *tableSet, path string, version uint64) *protocol.Sl
 	for _, layer := range set.listLayers(version, version) {
 		for _, space := range []byte{fileSpace, attemptSpace} {
 			q.name = appendName(q.name[:0], space, path)
-			if found := layer.findRecord(q, q.name, version); found.position == version && protocol.RowKind(found.value[0]) == protocol.PutRow {
+			found := layer.findRecord(q, q.name, version)
+			if found.position == version && protocol.RowKind(found.value[0]) == protocol.PutRow {
 				return q.decodeRow(set, path, &found)
 			}
 		}

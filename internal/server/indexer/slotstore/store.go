@@ -44,12 +44,13 @@ type Options struct {
 
 // limits holds the thresholds that tests reduce. journal/slot-store.md has the measurements.
 type limits struct {
-	// memoryTableBytes bounds all memory tables. Flushes start at half of it.
+	// memoryTableBytes bounds all memory tables.
 	memoryTableBytes int64
 	// layerBytes is the size at which a layer is no longer merged, and the least size of the layers between two snapshots of content.
 	layerBytes uint64
 	// minSnapshotIntervalBytes of layers separate two snapshots of a small slot's rows.
 	minSnapshotIntervalBytes uint64
+	maxFlushWait             time.Duration
 	openTableCount           int
 	pageBytes                int
 	pageDuration             time.Duration
@@ -64,6 +65,8 @@ type Store struct {
 
 	memoryTableBytes              atomic.Int64
 	flushSignal, compactionSignal chan struct{}
+	// firstWaitTime is when content first waited for memory since the last flush.
+	firstWaitTime atomic.Pointer[time.Time]
 
 	// appendMutex keeps a memory table from being frozen between a slot's rows and its head. It precedes mutex.
 	appendMutex sync.Mutex
@@ -86,7 +89,7 @@ type Store struct {
 func Open(options Options) (*Store, error) {
 	options.MemoryBytes = cmp.Or(options.MemoryBytes, defaultMemoryBytes)
 	return openWithLimits(options, limits{
-		memoryTableBytes: options.MemoryBytes / 2, layerBytes: 8 << 20, minSnapshotIntervalBytes: 2 << 20,
+		memoryTableBytes: options.MemoryBytes / 2, layerBytes: 8 << 20, minSnapshotIntervalBytes: 2 << 20, maxFlushWait: 2 * time.Second,
 		openTableCount: max(disk.GetDescriptorBudget()/2, 1), pageBytes: 1 << 20, pageDuration: 10 * time.Millisecond,
 	})
 }
@@ -211,7 +214,7 @@ func (s *Store) Append(slots cluster.SlotSet, through change.Head, rows []protoc
 }
 
 // HasCapacity reports whether the memory tables are within their budget. The caller appends only while they are.
-func (s *Store) HasCapacity() bool { return s.memoryTableBytes.Load() < s.limits.memoryTableBytes }
+func (s *Store) HasCapacity() bool { return !s.exceedsMemory(100) }
 
 // Statistics describes a Store's use of memory and disk.
 type Statistics struct {

@@ -103,9 +103,10 @@ func crashDuringBackgroundWork(h *harness) {
 	require.NoError(h.t, err)
 	var crashed *vfs.MemFS
 	crash := func() {
-		crashed = h.disk.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * h.random.IntN(3), RNG: rand.New(rand.NewPCG(h.head, 0))})
+		config := vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * h.random.IntN(3), RNG: rand.New(rand.NewPCG(h.head, 0))}
+		crashed = h.disk.memory.CrashClone(config)
 	}
-	h.disk.failWrite.Store(new(func() error {
+	h.disk.failWrite.Store(new(func() error { //nolint:unparam // the hook only observes the writes
 		if crashed == nil && h.random.IntN(60) == 0 {
 			crash()
 		}

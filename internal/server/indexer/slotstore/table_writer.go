@@ -67,11 +67,12 @@ func (nopWriteCloser) Close() error { return nil }
 func (d *directory) writeTable(pacer *pacer, slot cluster.Slot, kind tableKind, through uint64, records iter.Seq[*record]) (*table, error) {
 	options := sstable.WriterOptions{
 		// This is the first format whose footer has a checksum.
-		TableFormat: sstable.TableFormatPebblev6, Compression: sstable.NoCompression, DisableValueBlocks: true,
+		TableFormat: sstable.TableFormatPebblev6, Compression: sstable.MinLZCompression, DisableValueBlocks: true,
 		// With the least threshold a large value starts a block, so that reading its neighbor does not load it.
 		BlockSize: rowBlockBytes, BlockSizeThreshold: 1, IndexBlockSize: indexBlockBytes,
 	}
 	if kind.isContent() {
+		options.Compression = sstable.NoCompression // content is compressed already
 		// With one level, any cursor that fills the block cache loads the whole index.
 		options.BlockSize, options.IndexBlockSize = contentBlockBytes, contentIndexBlockBytes
 	}

@@ -67,7 +67,8 @@ func generateWorkload(b *testing.B, slotCount, editCount int) *workload {
 	}
 	var paths []string
 	for index := 0; len(paths) < w.fileCount; index++ {
-		if directory := fmt.Sprintf("src/project%03d/module%02d/package%02d", index/2500, index/50%50, index%50); w.slots.Contains(cluster.GetDirectorySlot(directory)) {
+		directory := fmt.Sprintf("src/project%03d/module%02d/package%02d", index/2500, index/50%50, index%50)
+		if w.slots.Contains(cluster.GetDirectorySlot(directory)) {
 			for file := range filesPerDirectory {
 				paths = append(paths, fmt.Sprintf("%s/%02d_source_file.go", directory, file))
 			}
@@ -89,7 +90,8 @@ func generateWorkload(b *testing.B, slotCount, editCount int) *workload {
 		positions[file] = append(positions[file], uint64(index+1))
 	}
 	text, puts := bytes.Join(contenttest.LoadSourceFiles(b, 100), nil), make([]workloadPut, w.fileCount+editCount)
-	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithSingleSegment(true), zstd.WithEncoderCRC(false))
+	compressor, err := zstd.NewWriter(nil,
+		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithSingleSegment(true), zstd.WithEncoderCRC(false))
 	require.NoError(b, err)
 	var generators errgroup.Group
 	generators.SetLimit(runtime.GOMAXPROCS(0))
@@ -121,14 +123,14 @@ func generateVersions(puts []workloadPut, text []byte, compressor *zstd.Encoder,
 	}
 	for index, position := range positions {
 		put := &puts[position-1]
-		put.row = protocol.SlotRow{Kind: protocol.PutRow, Key: path, Position: position, Status: change.StatusApplied, Mode: change.ModeFile}
+		put.row = protocol.SlotRow{Kind: protocol.PutRow, Key: path, Position: position, Status: change.StatusApplied}
 		if index > 0 {
 			literal := drawText(200, 1000)
 			literal = literal[:min(len(literal), len(data)/3+1)]
 			data, put.part = makeDelta(data, random.IntN(len(data)-len(literal)+1), len(literal), literal, compressor)
 			put.row.BaseVersion = positions[index-1]
 		}
-		put.row.Size, put.row.SHA256 = uint64(len(data)), sha256.Sum256(data)
+		put.row.Mode, put.row.Size, put.row.SHA256 = change.ModeFile, uint64(len(data)), sha256.Sum256(data)
 		if index == 0 || !content.IsDeltaSize(len(data)) {
 			if put.part, err = content.Flatten(new(put.row.GetEntry()), []content.Part{{Data: data}}); err != nil {
 				return err
@@ -136,7 +138,8 @@ func generateVersions(puts []workloadPut, text []byte, compressor *zstd.Encoder,
 		}
 		put.row.Log, put.row.Sequence = protocol.LogID(random.IntN(4000)), 20_000+position/100
 		put.row.Locator = change.Locator{
-			Shard: 3, Segment: 20_000 + uint64(put.row.Log), Sequence: put.row.Sequence, Length: uint32(len(put.part.Data)), Encoding: put.part.Encoding,
+			Shard: 3, Segment: 20_000 + uint64(put.row.Log), Sequence: put.row.Sequence,
+			Length: uint32(len(put.part.Data)), Encoding: put.part.Encoding,
 		}
 	}
 	return nil
