@@ -51,6 +51,8 @@ fails if an edit no longer applies. The seeds are from the first version of the 
 **Two more survived, and were dropped:** "a retired segment accepts appends" and "a segment is cut before its predecessor". In each case a second check in
 the product refuses the same thing, so the edit changed no behaviour. The start gate's six rules have [their own mutations](start-gate.md).
 
+[simulator-gaps.md](simulator-gaps.md) records what this first version missed, and how it was extended.
+
 ## The last full run
 
 Seeds 1 to 100,000 passed at commit 5791b46, with 48.7 million acknowledged saves, in under three minutes on 64 cores. They passed again at ab586f8.

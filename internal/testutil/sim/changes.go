@@ -60,9 +60,13 @@ func (s *simulation) drawOperation(drawn *save, path string) change.Operation {
 	if operation.Kind == change.Put {
 		operation.Mode = drawElement(s, []change.Mode{change.ModeKeep, change.ModeKeep, change.ModeFile, change.ModeExecutable})
 	}
-	switch version := operation.BaseVersion; {
-	case version != 0 && model.History[version-1].Agent == drawn.agent && model.History[version-1].Sequence < drawn.sequence && s.drawChance(0.5):
-		operation.BaseVersion, operation.BaseSequence = 0, model.History[version-1].Sequence
+	var base change.Receipt
+	if operation.BaseVersion != 0 {
+		base = model.History[operation.BaseVersion-1].Receipt
+	}
+	switch {
+	case base.Agent == drawn.agent && base.Sequence < drawn.sequence && s.drawChance(0.5):
+		operation.BaseVersion, operation.BaseSequence = 0, base.Sequence
 	case drawn.sequence > 1 && s.drawChance(0.15): // a change that may be in flight, may lose, or may not put this path
 		operation.BaseVersion, operation.BaseSequence = 0, drawn.sequence-1
 	}

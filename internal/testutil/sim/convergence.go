@@ -142,7 +142,8 @@ func (s *simulation) checkRetirement() error {
 	}
 	for _, p := range s.listMembers() {
 		for _, published := range s.observer.history {
-			if m, isRunning := p.machine.(*logServerMachine); isRunning && published.Shard == p.shard && published.Segment != lastSegments[published.Log] {
+			m, isRunning := p.machine.(*logServerMachine)
+			if isRunning && published.Shard == p.shard && published.Segment != lastSegments[published.Log] {
 				if _, isInMemory := m.GetTail(published.Segment); isInMemory {
 					return fmt.Errorf("%s has not retired segment %d", p.name, published.Segment)
 				}

@@ -3,7 +3,7 @@ package sim
 const coordinatorDirectory = "access/save/coordinator/"
 
 // coordinatorMutations break the rules for retries, lookups and ownership.
-var coordinatorMutations = []struct{ name, file, original, replacement string }{
+var coordinatorMutations = []mutation{
 	{"retry: an equal change of a later epoch counts", coordinatorDirectory + "submit.go", "state.Epoch > c.Epoch", "false"},
 	{"retry: the digest is ignored", coordinatorDirectory + "submit.go", "state.Digest != c.Digest", "false"},
 	{"retry: an implicit save claims an equal change", coordinatorDirectory + "submit.go",

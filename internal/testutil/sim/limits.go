@@ -30,7 +30,8 @@ func drawLimits(s *simulation) limits {
 	drawn := limits{
 		logServer: logserver.Limits{
 			PageSegments: draw(1, 2, 5), ClosedSegments: draw(2, 4, 8), QueryIDs: draw(1, 3), AnnouncedTails: draw(1, 3),
-			PullRanges: draw(1, 3), DamageRanges: draw(1), ResponseBytes: draw(1, 1000), ReportBytes: draw(1, 500), ReportedHeaderBytes: draw(1, 100),
+			PullRanges: draw(1, 3), DamageRanges: draw(1), ResponseBytes: draw(1, 1000),
+			ReportBytes: draw(1, 500), ReportedHeaderBytes: draw(1, 100),
 		},
 		sequencer: sequencer.Limits{
 			CutEntryCount: draw(1, 2), RecentEntryCount: draw(1, 20), MessageEntryCount: draw(1, 10), PageSegmentCount: draw(1, 3),

@@ -15,26 +15,33 @@ import (
 
 var shouldRunMutations = flag.Bool("mutations", false, "compile each broken rule and search for a seed that fails")
 
+// mutation is one edit. Those with the same name are applied together.
+type mutation struct{ name, file, original, replacement string }
+
 // mutations break one protocol rule each.
-var mutations = []struct{ name, file, original, replacement string }{
+var mutations = []mutation{
 	{"acknowledge before the flush", "server/logserver/append.go", "SignTail(s.ID, s.tail)", "SignTail(s.ID, s.submitted)"},
 	{"a sealed replica acknowledges", "server/logserver/seal.go", "s.stopAcknowledging(protocol.RefusedSealed)", ""},
-	{"no check of the seal after the flush", "server/logserver/append.go", "s.acknowledgementDue = false; s.refusal != 0", "s.acknowledgementDue = false; false"},
+	{"no check of the seal after the flush", "server/logserver/append.go",
+		"s.acknowledgementDue = false; s.refusal != 0", "s.acknowledgementDue = false; false"},
 	{"a restarted replica acknowledges", "server/logserver/segment.go", " || description.Replicas[index].Boot != r.Boot", ""},
-	{"recovery trusts a restarted replica", "server/sequencer/recovery.go", "sealed.Boot != 0 && sealed.Boot == open.Replicas[index].Boot", "true"},
+	{"recovery trusts a restarted replica", "server/sequencer/recovery.go",
+		"sealed.Boot != 0 && sealed.Boot == open.Replicas[index].Boot", "true"},
 	{"recovery seals one replica", "server/sequencer/recovery.go", "matchingCount >= cluster.Quorum", "matchingCount >= 1"},
-	{"recovery takes the last tail, not the longest", "server/sequencer/recovery.go", "r.end = max(r.end, answer.tail)", "r.end = answer.tail"},
+	{"recovery takes the last tail, not the longest", "server/sequencer/recovery.go",
+		"r.end = max(r.end, answer.tail)", "r.end = answer.tail"},
 	{"recovery does not copy to a majority", "server/sequencer/recovery.go", "holderCount >= cluster.Quorum", "holderCount >= 1"},
 	{"a close ignores what is cut", "server/sequencer/state_log.go", "max(end, closed.Cut)", "max(end, closed.First-1)"},
 	{"a cut passes a segment's end", "server/sequencer/state.go", "return min(tail, s.End)", "return tail"},
-	{"a head query skips ReadIndex", "server/sequencer/leader.go", "nonce uint64) {\n\tm.node.ReadIndex(", "nonce uint64) {\n\tfunc(done func(error)) { done(nil) }("},
-	{"one replica makes a tail durable", "server/aggregator/aggregator.go", "return max(min(a, b), min(max(a, b), c))", "return max(a, b, c)"},
+	{"a head query skips ReadIndex", "server/sequencer/leader.go",
+		"nonce uint64) {\n\tm.node.ReadIndex(", "nonce uint64) {\n\tfunc(done func(error)) { done(nil) }("},
+	{"one replica makes a tail durable", "server/aggregator/aggregator.go",
+		"return max(min(a, b), min(max(a, b), c))", "return max(a, b, c)"},
 	{"a roll drops an acknowledged record", "access/writer/ownership.go", "End: l.durable, Avoid", "End: max(l.durable, 1) - 1, Avoid"},
-	{"the start gate is skipped", "server/sequencer/consensus/gate.go", "n.checkFloor()\n\tn.answerQueries()", "if !g.hasPassed { n.passGate(protocol.EntryID{}) }; n.checkFloor(); n.answerQueries()"},
+	{"the start gate is skipped", "server/sequencer/consensus/gate.go",
+		"n.checkFloor()\n\tn.answerQueries()",
+		"if !g.hasPassed { n.passGate(protocol.EntryID{}) }; n.checkFloor(); n.answerQueries()"},
 }
-
-// mutation is one edit. Those with the same name are applied together.
-type mutation = struct{ name, file, original, replacement string }
 
 // TestMutations shows that the simulator catches each broken rule. Without
 // -mutations it only checks that each one still applies.
@@ -46,7 +53,7 @@ func TestMutations(t *testing.T) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(editsByName)) {
 		t.Run(name, func(t *testing.T) {
-			command := mutationtest.NewCommand(t, editsByName[name], "-run", "^TestSeeds$", "-seeds", "5000")
+			command := mutationtest.NewCommand(t, editsByName[name], "-run", "^TestSeeds$", "-seeds", "20000")
 			if !*shouldRunMutations {
 				return
 			}

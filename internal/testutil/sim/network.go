@@ -82,6 +82,8 @@ func (p *process) receive(from *process, encoded []byte) {
 // It is often omitted: a machine that lost power refuses nothing.
 func (p *process) reportDisconnect(peer protocol.Address) {
 	if p.simulation.drawChance(p.simulation.scenario.disconnectRate) {
-		p.scheduleLocal(p.simulation.drawDuration(maxMessageDelay, 200*time.Millisecond), func() { p.machine.HandleDisconnect(p.getClock(), peer) })
+		p.scheduleLocal(p.simulation.drawDuration(maxMessageDelay, 200*time.Millisecond), func() {
+			p.machine.HandleDisconnect(p.getClock(), peer)
+		})
 	}
 }

@@ -85,7 +85,8 @@ func (p *process) hasRoute(target *process) bool {
 		return false
 	}
 	p.blockedSince[target.address] = cmp.Or(p.blockedSince[target.address], s.now)
-	return s.now-p.blockedSince[target.address] >= tunnelDelay && slices.ContainsFunc(s.listNodes(cluster.Gateway), func(gateway *process) bool {
+	isTunneling := s.now-p.blockedSince[target.address] >= tunnelDelay
+	return isTunneling && slices.ContainsFunc(s.listNodes(cluster.Gateway), func(gateway *process) bool {
 		return gateway.isResponsive() && s.network.isConnected(p, gateway) && s.network.isConnected(gateway, target)
 	})
 }

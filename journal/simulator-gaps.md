@@ -1,0 +1,69 @@
+# What 100,000 seeds missed
+
+## Problem
+
+At 1a5332c the [simulator](simulator.md) passed 100,000 seeds and caught all 14 of its mutations. Tests on real processes then found
+seven bugs that lost acknowledged changes or stopped the cluster. More seeds would have found none of them: each needed an event
+that no seed could draw, or a check that no seed made. The mutations did not show this, because they broke only rules that existed.
+
+| Bug | Why it was missed |
+| --- | --- |
+| A removed log server still acknowledged, while recovery ignored it | The fault model shared the product's wrong assumption that a replacement is the shard's one loss, so a seed had spares or disk losses, never both. The count of copies also included removed servers. |
+| Removal trusted health that was 1.5 s old | There was no operator. Only automatic replacement removed a node, and only one that had been silent for longer than that. |
+| A backfill never ended | Paging paused at 8,192 closed segments. A seed had at most four agents, and the limit was a constant. Nothing checked retirement. |
+| "No problems" while one more failure blocked an agent | Nothing read the status; with no gateway process it would never have been empty. Every fault was healed before liveness was checked. |
+| An emptied node never rejoined after the sequencers were replaced | A seed had at most one spare sequencer, and then no disk loss, so the cluster file always named a current majority. |
+| A follower hung once every indexer was replaced | The code does I/O, and was outside. Indexers were never replaced, and clients were handed the newest view by the simulator. |
+| A gateway or leader that was cut off from one role blocked work | Partitions lasted at most 8 s, and liveness was checked only afterwards. Gateways did not run. |
+
+## Decisions
+
+**Check the invariant, not only its consequence.** Losing a change needs a removal, a lagging member and a lost disk in one order.
+"An acknowledged record is on two servers that are not removed" fails at the first of these. On the unfixed code that check failed in 102 of
+1,000 seeds. With it disabled, an open reissued an acknowledged sequence in 2 of 3,000.
+
+**Let the product's status open the fault budget.** When the status lists no problem, the simulator forgets earlier disk losses, fails any one node,
+and requires progress while that failure lasts. The alternative was an oracle that decides from the ground truth whether a healthy route exists during the random
+faults. It was not built: it would restate the recovery rules, and so their mistakes. A partial failure of one node needs no oracle, since its total failure is tolerated.
+The price is that liveness is not checked under two lasting failures, except for the loss of all aggregators.
+
+**Shrink limits by seed, through configuration.** Rewriting the constants in an overlay would need no production change, but gives one
+combination for each build. Timeouts had to follow: with one header in a fetch, an indexer needed over 60 s for 4,136 positions, which first looked like a stall.
+A wait now counts from the last new position, and the convergence timeout grows with the history.
+
+**Aim some faults.** The mutation "recovery ignores a draining replica" survived 3,000 seeds with an operator. The record must stay uncut, so the leaving server must
+also be cut off from the aggregators. One fault now draws that partition, a crash, the removal and the disk loss in a random order; seed 754 then caught it.
+
+## The extended simulator on the unfixed code
+
+At f5184ae, where only paging and the gateway were fixed. Paging was measured with its fix undone. False ends were off for the other rows, because they masked them.
+
+| Bug | First failing seed |
+| --- | --- |
+| A save is acknowledged by a removed server | 17 |
+| A removal leaves one copy | 45 |
+| A voter's removal leaves the cuts, or the removal itself, on one disk | 21 |
+| Paging stalls | 2 |
+| An open waits for the one log server that failed after "no problems" | 551 |
+| A node never rejoins after the sequencers were replaced | 484 |
+| A leader that is cut off from a role blocks work | 65 |
+| A writer's false end blocks its shard | 7 |
+
+The hung follower is still outside the simulator; `test/failover` covers it. The gateway's rules entered the simulator only after their fix, so a mutation stands in for that bug.
+
+## What it found in the fixes
+
+| Finding | Frequency | Fix |
+| --- | --- | --- |
+| The first check of a writer's end accepted one holder, so a false end acknowledged a record with one copy | 8 of 2,000 seeds | An end needs two signed acknowledgements. |
+| A false end left a seal's target on a log server. After a change of leader it reported "copying" for ever. | 2 of 6,000 | A target that no peer can supply is withdrawn. |
+| A voter that drained while down came back, and waited for a successor although a spare was ready | 1 of 2,000 | The drain promotes the spare. |
+| An emptied log server took a lagging follower's last page, and a stale cut of an open segment, as proof that it was complete. The status was empty while a record had one copy. | once | The leader confirms the last page with a linearizable read, and the server is degraded until its earlier boots' segments are closed. |
+
+**A wrong guess.** The first of these looked undecidable, because a silent replica may hold the second copy, and the fault was briefly limited to
+ends beyond every appended record. Signatures decide it, and the limit was removed.
+
+**A lucky find.** The last one appeared as the "catch" of an unrelated mutation, whose only effect was to change the schedule; 25,000 seeds of the unchanged code passed.
+So read why a mutation fails. A direct check, that a restarted server reports no degradation only with all earlier records, failed in 45 of 500 seeds.
+
+Two rules have a second defence, so their mutations break both: voters offer their view and nodes poll for it; and the leader and the log server each report degraded segments.
