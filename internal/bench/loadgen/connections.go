@@ -55,7 +55,7 @@ type connections struct {
 
 func (c *connections) connect(ctx context.Context) (err error) {
 	if c.config.Interface == InterfaceHTTP {
-		if c.gateways, err = newGatewayPool(c.config.Client); err != nil {
+		if c.gateways, err = newGatewayPool(c.config.Client, probeTimeouts[c.config.Profile]); err != nil {
 			return err
 		}
 		c.addCloser(c.gateways.close)

@@ -23,13 +23,17 @@ import (
 // costs just one of them.
 const (
 	probeInterval   = 20 * time.Millisecond
-	probeTimeout    = 40 * time.Millisecond
 	maxSilentProbes = 3
 )
 
+// A gateway that streams archives can be silent for longer than the basic timeout allows. Failing
+// it makes thousands of agents reconnect, which silences the next (journal/campaign-baseline.md).
+var probeTimeouts = map[string]time.Duration{ProfileBasic: 40 * time.Millisecond, ProfileCampaign: time.Second}
+
 // gateway is one URL and its health.
 type gateway struct {
-	url string
+	url          string
+	probeTimeout time.Duration
 	// hasAnswered is set by every response, and cleared after each probe.
 	hasAnswered atomic.Bool
 	// healthContext ends when the gateway fails, and is replaced when it answers again.
@@ -44,7 +48,7 @@ type gatewayPool struct {
 	close     context.CancelFunc
 }
 
-func newGatewayPool(config client.Config) (*gatewayPool, error) {
+func newGatewayPool(config client.Config, probeTimeout time.Duration) (*gatewayPool, error) {
 	urls, err := transport.ParseServers(config.Servers)
 	if err != nil {
 		return nil, err
@@ -62,7 +66,7 @@ func newGatewayPool(config client.Config) (*gatewayPool, error) {
 	var ctx context.Context
 	ctx, pool.close = context.WithCancel(context.Background())
 	for _, url := range urls {
-		target := &gateway{url: url.String()}
+		target := &gateway{url: url.String(), probeTimeout: probeTimeout}
 		pool.gateways = append(pool.gateways, target)
 		if markUnhealthy := target.markHealthy(); len(urls) > 1 {
 			go target.runProbes(ctx, pool.newTransport(), markUnhealthy)
@@ -122,7 +126,7 @@ func (g *gateway) runProbes(ctx context.Context, probeTransport *http.Transport,
 }
 
 func (g *gateway) sendProbe(ctx context.Context, probeTransport *http.Transport) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, g.probeTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, g.url+"/healthz", nil)
 	if err != nil {
