@@ -3,6 +3,7 @@ package loadgen
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"log"
 	"maps"
@@ -23,6 +24,8 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/bench/checker"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -83,6 +86,41 @@ func TestCampaignRunsOnWorkersOverEachInterface(t *testing.T) {
 			}
 			require.Positive(t, merged.Usage["gateway"].Connections)
 		})
+	}
+}
+
+func TestAgentDiesWithASaveInFlightAndReturns(t *testing.T) {
+	servers, ctx := testcluster.Start(t), testcluster.NewContext(t)
+	for _, name := range []string{InterfaceGo, InterfaceHTTP} {
+		config := newSmallCampaign(servers)
+		config.Interface, config.AgentCount = name, 1
+		b, err := Prepare(ctx, config)
+		require.NoError(t, err)
+		defer b.Close()
+		defer context.AfterFunc(ctx, b.campaign.stop)()
+		b.addReadMeter(editReadName)
+		b.start = time.Now()
+		e := b.campaign.editors[0]
+		for _, keepsName := range []bool{true, false} {
+			for _, node := range servers.ListNodes(cluster.LogServer) {
+				node.Pause()
+			}
+			process := e.process.Load()
+			e.lostTasks <- task{createTask, []target{{change.Put, fmt.Sprint(name, keepsName), 100}}}
+			e.startEdit(arrival{})
+			waitUntilInFlight(t, e, 1)
+			e.restartProcess(0)
+			for _, node := range servers.ListNodes(cluster.LogServer) {
+				node.Resume()
+			}
+			e.stream.senders.Wait()
+			require.Equal(t, keepsName, e.process.Load().name == process.name)
+		}
+		require.EqualValues(t, 2, b.GetCounts().GetOutcomeCount(), name)
+		require.NoError(t, b.closeRecorder())
+		var report Report
+		require.NoError(t, b.Verify(ctx, &report))
+		require.True(t, report.Verified, report.Verification)
 	}
 }
 

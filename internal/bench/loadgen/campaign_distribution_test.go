@@ -13,6 +13,10 @@ import (
 	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/bench/checker"
+	"github.com/civet-labs/cutlog/internal/model/change"
 )
 
 func newCampaignConfig() Config {
@@ -173,5 +177,22 @@ func TestCorpusIsRealSourceText(t *testing.T) {
 	for _, directory := range []string{t.TempDir(), filepath.Join(t.TempDir(), "absent")} {
 		_, err = loadCorpus(directory)
 		require.ErrorContains(t, err, "--corpus is")
+	}
+}
+
+// BenchmarkCampaignEdit measures what the generator adds to each save, without the client.
+func BenchmarkCampaignEdit(b *testing.B) {
+	generator := newSeededGenerator(newCampaignConfig())
+	selectors := []func() int{generator.newFileSelector(0), generator.newFileSelector(1), generator.newFileSelector(2)}
+	for index := 0; b.Loop(); index++ {
+		planned := generator.drawTask(selectors[index%len(selectors)])
+		files := make([]client.File, len(planned.targets))
+		for index, target := range planned.targets {
+			files[index] = client.File{Entry: change.Entry{Version: 1}, Content: bytes.Clone(generator.corpus[:target.size])}
+			checker.ObserveHeadRead(0, target.path, files[index].Entry, files[index].Content)
+		}
+		var generated request
+		generator.fillRequest(&generated, planned, files)
+		checker.FingerprintRequest(&generated.Header)
 	}
 }

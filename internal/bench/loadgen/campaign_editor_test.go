@@ -88,17 +88,21 @@ func TestOverloadedCampaignIsBoundedAndOpenLoop(t *testing.T) {
 	for range offerCount {
 		e.stream.offerSave(arrival{})
 	}
-	testcluster.WaitUntil(t, func() error {
-		e.mutex.Lock()
-		defer e.mutex.Unlock()
-		if len(e.inFlight) < minEditsInProgress {
-			return fmt.Errorf("%d saves are in flight, expected %d", len(e.inFlight), minEditsInProgress)
-		}
-		return nil
-	})
+	waitUntilInFlight(t, e, minEditsInProgress)
 	e.campaign.stop()
 	e.stream.stopAgents()
 	require.Len(t, source.headers, minEditsInProgress)
 	require.LessOrEqual(t, source.readCount.Load(), uint64(minEditsInProgress*maxEditedFiles))
 	require.Equal(t, SaveCounts{Offered: offerCount, Unanswered: offerCount}, e.stream.meter.getCounts())
+}
+
+func waitUntilInFlight(t *testing.T, e *editor, saveCount int) {
+	testcluster.WaitUntil(t, func() error {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		if len(e.inFlight) < saveCount {
+			return fmt.Errorf("%d saves are in flight, expected %d", len(e.inFlight), saveCount)
+		}
+		return nil
+	})
 }

@@ -30,3 +30,14 @@ func TestSecondsShowGoodputAndStarvation(t *testing.T) {
 	}
 	require.Equal(t, [][]uint64{{4, 2000, 0, 0}, {0, 0, 0, 4}, {0, 0, 2, 2}, {0, 0, 0, 0}}, rows)
 }
+
+func TestLastSecondExcludesWhatFollowsTheDrainTimeout(t *testing.T) {
+	config := NewConfig()
+	config.Duration, config.DrainTimeout = time.Second, time.Second
+	meter := newSaveMeter(config.getSchedule(), &config)
+	var agent agentMeter
+	agent.countOffer(0)
+	agent.finishReport(time.Minute, meter)
+	seconds := meter.getSeconds(time.Minute)
+	require.EqualValues(t, 1, seconds[len(seconds)-1].StarvedAgents)
+}

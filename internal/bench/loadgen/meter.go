@@ -43,7 +43,7 @@ type saveMeter struct {
 	schedule       schedule
 	windowDuration time.Duration
 	windows        []windowMeter
-	// An element of seconds is allocated at its first use.
+	// An element of seconds is allocated at its first use. The last takes whatever follows the drain timeout, and is not reported.
 	seconds []atomic.Pointer[secondMeter]
 
 	offered, acknowledged, applied, conflicts, refused, unanswered atomic.Uint64
@@ -58,7 +58,7 @@ func newSaveMeter(schedule schedule, config *Config) *saveMeter {
 	}
 	return &saveMeter{
 		schedule: schedule, windowDuration: config.WindowDuration, windows: make([]windowMeter, lastIntendedTime/config.WindowDuration+1),
-		seconds: make([]atomic.Pointer[secondMeter], (lastIntendedTime+config.DrainTimeout)/time.Second+1),
+		seconds: make([]atomic.Pointer[secondMeter], (lastIntendedTime+config.DrainTimeout)/time.Second+2),
 	}
 }
 

@@ -32,7 +32,7 @@ func (m *saveMeter) getSecond(offset time.Duration) *secondMeter {
 }
 
 func (m *saveMeter) getSeconds(elapsed time.Duration) []Second {
-	seconds := make([]Second, min(len(m.seconds), int((elapsed+maxThinkTime)/time.Second)+1))
+	seconds := make([]Second, min(len(m.seconds)-1, int((elapsed+maxThinkTime)/time.Second)+1))
 	for index := range seconds {
 		second := m.getSecond(time.Duration(index) * time.Second)
 		seconds[index] = Second{
