@@ -28,6 +28,8 @@ Limits of all figures:
 - A process could open 20,000 files, not the 65,536 that docs/operations.md asks for, and the limit could not be raised. Workers reached it in runs 6 and 7.
 - A save's latency includes its read. An unanswered save counts with its wait so far, so a collapsed run's p99 only reflects the run's length.
 - Agents open their read connections during the run. That ramp is part of the load, and runs 12 and 14 collapsed in their first second.
+- The default run of 3 minutes was not made; run 16 has its rates for 40 s.
+- At 9d31af4, the last entry of `per_second` is wrong after a collapse: it also counts what followed the drain timeout. No figure here uses it.
 - Runs 8 to 16 have one later change, the longer probe timeout of HTTP agents (below). It touches no server and no Go client.
 
 ## Rates
@@ -82,7 +84,7 @@ Cumulative shares of 25 s CPU profiles, over three nodes of each role. System ca
 | | sequencer | 0.72 | 27% | 22% | 24% | 3% |
 | | gateway | 1.87 | **38%**, and 10% for its own | 10% | 13% | 5% |
 
-Run 16's indexers returned neither a profile nor their final metrics. Gateways should be idle under Go clients. They are busy, partly as proxies, so
+Run 16's indexers sent truncated profiles and no final metrics. Gateways should be idle under Go clients. They are busy, partly as proxies, so
 overloaded clients evidently fall back to the tunnel, which adds handshakes.
 
 ## Overload, on the small cluster

@@ -88,7 +88,7 @@ func newBenchmark(config Config) *Benchmark {
 }
 
 func (b *Benchmark) createRecorder() (err error) {
-	directory := cmp.Or(b.config.OutputDirectory, os.TempDir())
+	directory := cmp.Or(b.config.OutputDirectory, filepath.Join(os.TempDir(), outputNamePrefix+rand.Text()))
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return err
 	}
@@ -234,6 +234,6 @@ func (b *Benchmark) Close() {
 	b.connections.close()
 	_ = b.closeRecorder() // Run has returned this error if the records matter
 	if b.config.OutputDirectory == "" {
-		os.Remove(b.GetOutputPath(RecordExtension))
+		os.RemoveAll(filepath.Dir(b.outputPathStem))
 	}
 }
