@@ -37,7 +37,7 @@ type Benchmark struct {
 	// cache, which would hold what this very process has saved.
 	source checker.ClientSource
 	// editSource has the cache, from which the agents' saves take their delta bases.
-	editSource  checker.ClientSource
+	editSource  checker.Source
 	connections connections
 	streams     []*saveStream
 	reads       map[string]*readMeter
@@ -115,9 +115,11 @@ func (b *Benchmark) prepareCluster(ctx context.Context) (err error) {
 		return err
 	}
 	if b.config.EditSize > 0 {
-		if b.editSource.Client, err = b.connections.dialClient(ctx, b.config.Client); err != nil {
+		cached, err := b.connections.dialClient(ctx, b.config.Client)
+		if err != nil {
 			return err
 		}
+		b.editSource = checker.ClientSource{Client: cached}
 	}
 	if err := b.loadVersions(ctx); err != nil {
 		return fmt.Errorf("list the tree: %w", err)

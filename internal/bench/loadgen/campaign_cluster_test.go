@@ -15,7 +15,6 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -189,25 +188,29 @@ func TestCampaignFailsVerificationAfterAWrongResponse(t *testing.T) {
 	}
 }
 
+const readDelay = 250 * time.Millisecond
+
+type delayedSource struct{ checker.Source }
+
+func (s delayedSource) ReadFile(ctx context.Context, position uint64, path string) (change.Entry, []byte, error) {
+	time.Sleep(readDelay)
+	return s.Source.ReadFile(ctx, position, path)
+}
+
 func TestLateReadMakesItsSaveLate(t *testing.T) {
-	const readDelay = 250 * time.Millisecond
 	servers := testcluster.Start(t)
 	for _, profile := range []string{ProfileBasic, ProfileCampaign} {
 		config := newSmallCampaign(servers)
 		config.Duration, config.Rate, config.PipelineFraction, config.DeleteFraction, config.BuildCount = 300*time.Millisecond, 80, 0, 0, 0
-		if config.Profile, config.FollowerCount, config.Client.Tunnel = profile, 0, true; profile == ProfileBasic {
+		if config.Profile, config.FollowerCount = profile, 0; profile == ProfileBasic {
 			config.CampaignConfig = CampaignConfig{}
+		} else {
+			config.Interface = InterfaceHTTP
+			startProxy(t, &config, "/v1/files/", func(*http.Response) { time.Sleep(readDelay) })
 		}
-		var isRunning atomic.Bool
-		// Saves use upgraded streams, so only reads have responses with status 200.
-		startProxy(t, &config, "/", func(*http.Response) {
-			if isRunning.Load() {
-				time.Sleep(readDelay)
-			}
-		})
 		benchmark, err := Prepare(testcluster.NewContext(t), config)
 		require.NoError(t, err)
-		isRunning.Store(true)
+		benchmark.editSource = delayedSource{benchmark.editSource} // only the basic profile reads from it
 		report, err := benchmark.Run(testcluster.NewContext(t))
 		benchmark.Close()
 		require.NoError(t, err)
