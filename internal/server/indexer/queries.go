@@ -84,6 +84,16 @@ func (r *replica) resolvePosition(ctx context.Context, at protocol.At) (position
 	return position, cmp.Or(suspendError, err)
 }
 
+// resolveStoredPosition is resolvePosition for a query that reads rows, which would otherwise wait for them in its slot.
+func (r *replica) resolveStoredPosition(ctx context.Context, at protocol.At) (uint64, error) {
+	position, err := r.resolvePosition(ctx, at)
+	if err != nil || r.index.HasRows(position) {
+		return position, err
+	}
+	suspendError := transport.Suspend(ctx, func() { err = r.index.WaitForRows(ctx, position) })
+	return position, cmp.Or(suspendError, err)
+}
+
 func (r *replica) waitForSelectedPosition(ctx context.Context, at protocol.At) (uint64, error) {
 	if !at.Head && r.waitForPosition(ctx, at.Position, max(at.Wait, lagGracePeriod)) {
 		return at.Position, nil
@@ -118,7 +128,7 @@ func (r *replica) waitWhileAdvancing(ctx context.Context, position uint64) error
 func readPage[Request, Page any](
 	ctx context.Context, r *replica, position uint64, request Request, read func(context.Context, Request) (Page, error),
 ) (*Page, error) {
-	if _, err := r.resolvePosition(ctx, protocol.At{Position: position}); err != nil {
+	if _, err := r.resolveStoredPosition(ctx, protocol.At{Position: position}); err != nil {
 		return nil, err
 	}
 	page, err := read(ctx, request)
@@ -143,7 +153,7 @@ func (r *replica) getEntries(ctx context.Context, request *protocol.EntriesReque
 			return nil, err
 		}
 	}
-	position, err := r.resolvePosition(ctx, request.At)
+	position, err := r.resolveStoredPosition(ctx, request.At)
 	if err != nil {
 		return nil, err
 	}

@@ -79,15 +79,25 @@ func (r *reader) checkIntact(err error) {
 	}
 }
 
-// waitForRows waits until Pebble holds the rows through position.
+// HasRows reports whether Pebble holds the rows through position.
+func (x *Index) HasRows(position uint64) bool { return x.committed.Get() >= position }
+
+// WaitForRows waits until Pebble holds the rows through position.
+func (x *Index) WaitForRows(ctx context.Context, position uint64) error {
+	if x.HasRows(position) {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(x.lifetime, cancel)()
+	wakeup.Notify(x.hasWork)
+	wakeup.Notify(x.isAwaited)
+	return x.committed.Wait(ctx, position)
+}
+
 func (r *reader) waitForRows(position uint64) bool {
-	if r.err == nil && r.committed.Get() < position {
-		ctx, cancel := context.WithCancel(r.ctx)
-		defer cancel()
-		defer context.AfterFunc(r.lifetime, cancel)()
-		wakeup.Notify(r.hasWork)
-		wakeup.Notify(r.isAwaited)
-		r.fail(r.committed.Wait(ctx, position))
+	if r.err == nil {
+		r.fail(r.WaitForRows(r.ctx, position))
 	}
 	return r.err == nil
 }
