@@ -86,10 +86,20 @@ func (d *Dialer) fetchViewFromGateways(ctx context.Context) error {
 	return nil
 }
 
+// hasReceivedWithin tells a cluster that is slow from one that is gone. More connections would only slow it further.
+func (d *Dialer) hasReceivedWithin(period time.Duration) bool {
+	for _, peer := range d.getEndpoint().listLinks() {
+		if state := peer.getState(); state.tunnelHost == "" && time.Since(state.receivedAt) < period {
+			return true
+		}
+	}
+	return false
+}
+
 // fetchView includes the configured gateway URLs, because every node of a client's view may have
 // been replaced. After a failure the old view stays usable, and the next refresh tries again.
 func (d *Dialer) fetchView(ctx context.Context) {
-	if d.fetchViewFromNodes(ctx, d.listViewSources) != nil {
+	if d.fetchViewFromNodes(ctx, d.listViewSources) != nil && !d.hasReceivedWithin(nodeViewTimeout) {
 		var fetches sync.WaitGroup
 		fetches.Go(func() { _ = d.fetchViewFromNodes(ctx, listFallbackViewSources) })
 		fetches.Go(func() { _ = d.fetchViewFromGateways(ctx) })

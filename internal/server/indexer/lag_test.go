@@ -43,6 +43,7 @@ func TestHeadReadKeepsItsPositionWhileTheIndexAdvances(t *testing.T) {
 	views := cluster.NewViewHolder(&cluster.View{Nodes: []cluster.Node{{ID: 1, Role: cluster.Sequencer}}})
 	r := newReplica(t.Context(), &service{environment: &node.Environment{Views: views, Sender: leader}}, opened, restored)
 	leader.replica = r
+	r.machine.StepBatch(r.environment.Now(), 1, []protocol.Message{&protocol.Cuts{Leader: 1, Term: 1}})
 
 	ctx, cancel := context.WithCancel(t.Context())
 	defer func() { <-ctx.Done() }()

@@ -14,7 +14,6 @@ func limitHandshakes(config *tls.Config) *tls.Config {
 	limited.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		slots <- struct{}{}
 		hello.Conn.(*limitedConnection).handshakeSlots.Store(&slots)
-		runtime.Gosched() // a woken goroutine would run ahead of those that were waiting
 		return config, nil
 	}
 	return limited
