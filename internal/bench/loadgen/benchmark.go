@@ -37,7 +37,7 @@ type Benchmark struct {
 	// cache, which would hold what this very process has saved.
 	source checker.ClientSource
 	// editSource has the cache, from which the agents' saves take their delta bases.
-	editSource  checker.ClientSource
+	editSource  checker.Source
 	connections connections
 	streams     []*saveStream
 	reads       map[string]*readMeter
@@ -88,7 +88,7 @@ func newBenchmark(config Config) *Benchmark {
 }
 
 func (b *Benchmark) createRecorder() (err error) {
-	directory := cmp.Or(b.config.OutputDirectory, os.TempDir())
+	directory := cmp.Or(b.config.OutputDirectory, filepath.Join(os.TempDir(), outputNamePrefix+rand.Text()))
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return err
 	}
@@ -115,9 +115,11 @@ func (b *Benchmark) prepareCluster(ctx context.Context) (err error) {
 		return err
 	}
 	if b.config.EditSize > 0 {
-		if b.editSource.Client, err = b.connections.dialClient(ctx, b.config.Client); err != nil {
+		cached, err := b.connections.dialClient(ctx, b.config.Client)
+		if err != nil {
 			return err
 		}
+		b.editSource = checker.ClientSource{Client: cached}
 	}
 	if err := b.loadVersions(ctx); err != nil {
 		return fmt.Errorf("list the tree: %w", err)
@@ -234,6 +236,6 @@ func (b *Benchmark) Close() {
 	b.connections.close()
 	_ = b.closeRecorder() // Run has returned this error if the records matter
 	if b.config.OutputDirectory == "" {
-		os.Remove(b.GetOutputPath(RecordExtension))
+		os.RemoveAll(filepath.Dir(b.outputPathStem))
 	}
 }

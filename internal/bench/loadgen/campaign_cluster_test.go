@@ -3,6 +3,7 @@ package loadgen
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"log"
 	"maps"
@@ -14,7 +15,6 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,6 +23,8 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/bench/checker"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -83,6 +85,41 @@ func TestCampaignRunsOnWorkersOverEachInterface(t *testing.T) {
 			}
 			require.Positive(t, merged.Usage["gateway"].Connections)
 		})
+	}
+}
+
+func TestAgentDiesWithASaveInFlightAndReturns(t *testing.T) {
+	servers, ctx := testcluster.Start(t), testcluster.NewContext(t)
+	for _, name := range []string{InterfaceGo, InterfaceHTTP} {
+		config := newSmallCampaign(servers)
+		config.Interface, config.AgentCount = name, 1
+		b, err := Prepare(ctx, config)
+		require.NoError(t, err)
+		defer b.Close()
+		defer context.AfterFunc(ctx, b.campaign.stop)()
+		b.addReadMeter(editReadName)
+		b.start = time.Now()
+		e := b.campaign.editors[0]
+		for _, keepsName := range []bool{true, false} {
+			for _, node := range servers.ListNodes(cluster.LogServer) {
+				node.Pause()
+			}
+			process := e.process.Load()
+			e.lostTasks <- task{createTask, []target{{change.Put, fmt.Sprint(name, keepsName), 100}}}
+			e.startEdit(arrival{})
+			waitUntilInFlight(t, e, 1)
+			e.restartProcess(0)
+			for _, node := range servers.ListNodes(cluster.LogServer) {
+				node.Resume()
+			}
+			e.stream.senders.Wait()
+			require.Equal(t, keepsName, e.process.Load().name == process.name)
+		}
+		require.EqualValues(t, 2, b.GetCounts().GetOutcomeCount(), name)
+		require.NoError(t, b.closeRecorder())
+		var report Report
+		require.NoError(t, b.Verify(ctx, &report))
+		require.True(t, report.Verified, report.Verification)
 	}
 }
 
@@ -151,25 +188,29 @@ func TestCampaignFailsVerificationAfterAWrongResponse(t *testing.T) {
 	}
 }
 
+const readDelay = 250 * time.Millisecond
+
+type delayedSource struct{ checker.Source }
+
+func (s delayedSource) ReadFile(ctx context.Context, position uint64, path string) (change.Entry, []byte, error) {
+	time.Sleep(readDelay)
+	return s.Source.ReadFile(ctx, position, path)
+}
+
 func TestLateReadMakesItsSaveLate(t *testing.T) {
-	const readDelay = 250 * time.Millisecond
 	servers := testcluster.Start(t)
 	for _, profile := range []string{ProfileBasic, ProfileCampaign} {
 		config := newSmallCampaign(servers)
 		config.Duration, config.Rate, config.PipelineFraction, config.DeleteFraction, config.BuildCount = 300*time.Millisecond, 80, 0, 0, 0
-		if config.Profile, config.FollowerCount, config.Client.Tunnel = profile, 0, true; profile == ProfileBasic {
+		if config.Profile, config.FollowerCount = profile, 0; profile == ProfileBasic {
 			config.CampaignConfig = CampaignConfig{}
+		} else {
+			config.Interface = InterfaceHTTP
+			startProxy(t, &config, "/v1/files/", func(*http.Response) { time.Sleep(readDelay) })
 		}
-		var isRunning atomic.Bool
-		// Saves use upgraded streams, so only reads have responses with status 200.
-		startProxy(t, &config, "/", func(*http.Response) {
-			if isRunning.Load() {
-				time.Sleep(readDelay)
-			}
-		})
 		benchmark, err := Prepare(testcluster.NewContext(t), config)
 		require.NoError(t, err)
-		isRunning.Store(true)
+		benchmark.editSource = delayedSource{benchmark.editSource} // only the basic profile reads from it
 		report, err := benchmark.Run(testcluster.NewContext(t))
 		benchmark.Close()
 		require.NoError(t, err)
