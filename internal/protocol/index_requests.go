@@ -32,6 +32,22 @@ type Filter struct {
 	Prefix string
 }
 
+// Matches reports whether f, whose Prefix is normalized, selects a change.
+func (f *Filter) Matches(agent string, operations []change.Operation) bool {
+	if f.Agent != "" && f.Agent != agent {
+		return false
+	}
+	hasPath, hasPrefix := f.Path == "", f.Prefix == ""
+	for index := 0; index < len(operations) && (!hasPath || !hasPrefix); index++ {
+		path := operations[index].Path
+		hasPath, hasPrefix = hasPath || path == f.Path, hasPrefix || change.HasPrefix(path, f.Prefix)
+	}
+	return hasPath && hasPrefix
+}
+
+// LargeHeaderBytes is the encoded size above which HistoryQuery.OmitsLargeChanges applies.
+const LargeHeaderBytes = 256 << 10
+
 // HistoryQuery selects the changes from From through To that match Filter.
 type HistoryQuery struct {
 	Filter
@@ -40,6 +56,8 @@ type HistoryQuery struct {
 	NewestFirst bool
 	// Limit, if not 0, is the highest number of changes to return.
 	Limit uint64
+	// OmitsLargeChanges reduces a large change to its Position, with Status 0, which bounds the size of a page.
+	OmitsLargeChanges bool
 }
 
 // HistoryRequest asks for one page of changes.
@@ -58,6 +76,7 @@ func (r *HistoryRequest) Code(c *codec.Coder) {
 	codec.Uint(c, &r.To)
 	c.Bool(&r.NewestFirst)
 	codec.Uint(c, &r.Limit)
+	c.Bool(&r.OmitsLargeChanges)
 	c.Bool(&r.Follow)
 }
 

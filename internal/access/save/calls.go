@@ -55,19 +55,22 @@ func (s *Saver) GetReceipt(ctx context.Context, target Target) (change.Receipt, 
 	return s.newPending(target.newCall(coordinator.GetReceipt, 0)).runCall(ctx, target.getLastStage())
 }
 
-// RouteSave saves a change on a gateway, through whichever writer has the agent's epoch. The caller has validated target.
-// The results are as for GetReceipt. onDurable, which may be nil, runs before the wait for the outcome.
-func (s *Saver) RouteSave(ctx context.Context, target Target, epoch uint64, request *Request, onDurable func()) (change.Receipt, error) {
+// EncodeSave returns the argument of RouteSave. It keeps no reference to request. The caller has validated target.
+func (s *Saver) EncodeSave(target Target, epoch uint64, request *Request) (*Pending, error) {
 	pending := s.newPending(target.newCall(coordinator.Route, epoch))
-	if err := pending.encodeRequest(request); err != nil {
-		return change.Receipt{}, err
-	}
+	return pending, pending.encodeRequest(request)
+}
+
+// RouteSave saves a change on a gateway, through whichever writer has the agent's epoch.
+// The results are as for GetReceipt. onDurable, which may be nil, runs before the wait for the outcome.
+func (s *Saver) RouteSave(ctx context.Context, pending *Pending, onDurable func()) (change.Receipt, error) {
+	lastStage := Target{WaitsForOutcome: pending.call.WaitsForOutcome}.getLastStage()
 	if onDurable == nil {
-		return pending.runCall(ctx, target.getLastStage())
+		return pending.runCall(ctx, lastStage)
 	}
 	if receipt, err := pending.runCall(ctx, stageDurable); err != nil {
 		return receipt, err
 	}
 	onDurable()
-	return pending.waitOrCancel(ctx, target.getLastStage())
+	return pending.waitOrCancel(ctx, lastStage)
 }

@@ -23,7 +23,9 @@ func TestIdleWriterIsEvictedAndItsEpochContinues(t *testing.T) {
 	saveFile := func(agent string, sequence, expectedTakeoverCount uint64) change.Receipt {
 		t.Helper()
 		request := &save.Request{Files: []save.File{{Kind: change.Put, Path: fmt.Sprintf("%s/%d", agent, sequence)}}}
-		receipt, err := saver.RouteSave(ctx, save.Target{Agent: agent, Sequence: sequence, WaitsForOutcome: true}, 1, request, nil)
+		pending, err := saver.EncodeSave(save.Target{Agent: agent, Sequence: sequence, WaitsForOutcome: true}, 1, request)
+		require.NoError(t, err)
+		receipt, err := saver.RouteSave(ctx, pending, nil)
 		require.NoError(t, err)
 		require.Equal(t, change.StatusApplied, receipt.Status)
 		require.Equal(t, expectedTakeoverCount, saver.GetStatistics().TakeoverCount)

@@ -31,13 +31,16 @@ type Limits struct {
 	SlotCount int
 	// RequestBytes bounds the memory of unfinished tasks, and ResponseBytes that of their responses until they are written.
 	RequestBytes, ResponseBytes int
+	// IsBacklogIgnored lets the lower classes start tasks while this one has a backlog.
+	IsBacklogIgnored bool
 }
 
 // GetDefaultLimits returns the limits of a node. Point reads have more slots than processors, because they also wait for the disk.
+// Control calls are too few to need the processors of the reads, and may be stuck behind a slow client.
 func GetDefaultLimits() [protocol.ClassCount]Limits {
 	processorCount := runtime.GOMAXPROCS(0)
 	return [...]Limits{
-		protocol.ControlClass: {SlotCount: 4, RequestBytes: 64 << 20, ResponseBytes: 64 << 20},
+		protocol.ControlClass: {SlotCount: 4, RequestBytes: 64 << 20, ResponseBytes: 64 << 20, IsBacklogIgnored: true},
 		protocol.PointClass:   {SlotCount: max(processorCount, 8), RequestBytes: 256 << 20, ResponseBytes: 64 << 20},
 		protocol.BulkClass:    {SlotCount: max(processorCount/2, 2), RequestBytes: 128 << 20, ResponseBytes: 128 << 20},
 	}
@@ -64,6 +67,8 @@ type Task struct {
 	reservedBytes int
 	// resumed is nil until the task first waits.
 	resumed chan struct{}
+	// started is set by Acquire.
+	started chan struct{}
 }
 
 // Statistics describe one class.
@@ -121,6 +126,23 @@ func (c *Controller) Submit(task *Task) error {
 	}
 	client.flows[key] = task.flow
 	c.enqueueTask(task, min(firstStepPriority+int(task.Step), lastStepPriority))
+	return nil
+}
+
+// Acquire is Submit for a task without Run, which runs on the caller's goroutine. After a success, the caller must call Finish.
+func (c *Controller) Acquire(ctx context.Context, task *Task) error {
+	task.started = make(chan struct{})
+	if err := c.Submit(task); err != nil {
+		return err
+	}
+	select {
+	case <-task.started:
+	case <-ctx.Done():
+		if c.Cancel(task) {
+			return ctx.Err()
+		}
+	}
+	runtime.Gosched() // as in runTask
 	return nil
 }
 
@@ -247,8 +269,7 @@ func (c *Controller) startTasks() {
 				break
 			}
 		}
-		// Control calls are too few to need the processors of the reads, and may be stuck behind a slow client.
-		hasHigherBacklog = protocol.Class(index) != protocol.ControlClass && class.readyFlows.Len() > 0
+		hasHigherBacklog = hasHigherBacklog || !class.limits.IsBacklogIgnored && class.readyFlows.Len() > 0
 	}
 }
 
@@ -272,9 +293,12 @@ func (c *Controller) serveNextFlow(class *classState) bool {
 	for lower := task.Class + 1; lower < protocol.ClassCount; lower++ {
 		c.classes[lower].overtakenCount++
 	}
-	if task.resumed != nil {
+	switch {
+	case task.resumed != nil:
 		task.resumed <- struct{}{}
-	} else {
+	case task.started != nil:
+		close(task.started)
+	default:
 		go runTask(task)
 	}
 	return true

@@ -128,7 +128,11 @@ func (s *saveService) runSave(writer http.ResponseWriter, request *http.Request)
 	ctx, cancel := context.WithTimeout(request.Context(), target.timeout)
 	defer cancel()
 	s.reader.LoadDeltaBases(ctx, decoded.Files, reader.DefaultBaseTimeout)
-	return preferReceipt(s.saver.RouteSave(ctx, target.Target, epoch, &decoded, onDurable))
+	pending, err := s.saver.EncodeSave(target.Target, epoch, &decoded)
+	if err != nil {
+		return receipt, err
+	}
+	return preferReceipt(s.saver.RouteSave(ctx, pending, onDurable))
 }
 
 // preferReceipt makes the durable receipt the result of a request whose outcome did not arrive in time.

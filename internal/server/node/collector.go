@@ -16,6 +16,8 @@ const (
 	defaultGCPercent   = 100
 	// The runtime scales this least heap goal by the percentage too.
 	minHeapBytes = 4 << 20
+	// gatewayMemoryBytes is needed because the budgets of a gateway (docs/internals/gateway.md) count no garbage.
+	gatewayMemoryBytes = 1792 << 20
 )
 
 // tuneCollector keeps the garbage collector from running many times a second in a node that allocates
@@ -43,6 +45,20 @@ func tuneCollector(ctx context.Context) {
 		}
 		previousAllocated = allocated
 	}
+}
+
+// limitGarbage makes the collector keep the process below limitBytes. The limit rises with
+// the live data, so that the collector never runs continuously. GOMEMLIMIT overrides it.
+func limitGarbage(ctx context.Context, limitBytes int64) {
+	if os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(limitBytes))
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	RunPeriodically(ctx, heapSampleInterval, func() {
+		metrics.Read(samples)
+		debug.SetMemoryLimit(max(limitBytes, int64(samples[0].Value.Uint64()+samples[1].Value.Uint64())*5/4))
+	})
 }
 
 // selectGCPercent keeps the current percentage while it is near the ideal one, because each change stops the world.

@@ -174,6 +174,9 @@ func (p *process) serve(ctx context.Context, listener net.Listener) error {
 	go p.sampleDisk(background)
 	go p.probeDisk(background)
 	go tuneCollector(background)
+	if p.Self.Role == cluster.Gateway {
+		go limitGarbage(background, gatewayMemoryBytes)
+	}
 	go tuneProcessors(background, p.Self.Role)
 	go RunPeriodically(background, HeartbeatInterval, p.sendHeartbeat)
 	go p.synchronizeView(background)

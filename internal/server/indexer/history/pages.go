@@ -45,15 +45,7 @@ func normalizeFilter(filter *protocol.Filter) (err error) {
 }
 
 func matchFilter(filter *protocol.Filter, record *block.Record) bool {
-	if filter.Agent != "" && filter.Agent != record.Agent {
-		return false
-	}
-	operations, hasPath, hasPrefix := record.Header.Operations, filter.Path == "", filter.Prefix == ""
-	for index := 0; index < len(operations) && (!hasPath || !hasPrefix); index++ {
-		path := operations[index].Path
-		hasPath, hasPrefix = hasPath || path == filter.Path, hasPrefix || change.HasPrefix(path, filter.Prefix)
-	}
-	return hasPath && hasPrefix
+	return filter.Matches(record.Agent, record.Header.Operations)
 }
 
 // pager fills one page. The positions from query.From through query.To are still to be covered.
@@ -160,12 +152,9 @@ func (p *pager) addMatches(ctx context.Context, source *block.Block) error {
 		position := p.getNext()
 		record := source.GetRecord(position)
 		if p.work += len(record.Header.Operations) / 4; matchFilter(&p.query.Filter, record) {
-			published, err := p.history.expandChange(ctx, source, position)
-			if err != nil {
+			if err := p.addChange(ctx, source, position); err != nil {
 				return err
 			}
-			p.changes = append(p.changes, published)
-			p.byteCount += len(record.EncodedHeader) + len(record.Agent) + 2*len(change.Hash{})
 		}
 		if p.query.NewestFirst {
 			p.query.To--
@@ -174,4 +163,15 @@ func (p *pager) addMatches(ctx context.Context, source *block.Block) error {
 		}
 	}
 	return nil
+}
+
+func (p *pager) addChange(ctx context.Context, source *block.Block, position uint64) (err error) {
+	var published change.Published
+	record := source.GetRecord(position)
+	if published.Position = position; !p.query.OmitsLargeChanges || len(record.EncodedHeader) <= protocol.LargeHeaderBytes {
+		published, err = p.history.expandChange(ctx, source, position)
+		p.byteCount += len(record.EncodedHeader) + len(record.Agent) + 2*len(change.Hash{})
+	}
+	p.changes = append(p.changes, published)
+	return err
 }
