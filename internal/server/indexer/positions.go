@@ -20,7 +20,7 @@ const (
 	lagGracePeriod = 3 * time.Millisecond
 	// latestGracePeriod is longer, because a read at the latest position should not depend on a leader.
 	latestGracePeriod = 500 * time.Millisecond
-	// lagTimeout bounds the wait for a position that is known to be published.
+	// lagTimeout without any progress ends the wait for a position that is known to be published.
 	lagTimeout = 2 * time.Second
 	// laggingDelay lets a hedged request move a read at the latest position to an indexer that does not lag.
 	laggingDelay = 200 * time.Millisecond
@@ -43,6 +43,17 @@ func waitForMark(ctx context.Context, mark *wakeup.Watermark, target uint64, tim
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return mark.Wait(ctx, target) == nil
+}
+
+// waitWhileAdvancing reports whether mark reaches target before it stalls. With a fixed
+// timeout, each retry of a read at the head would ask a lagging indexer for a later position.
+func waitWhileAdvancing(ctx context.Context, mark *wakeup.Watermark, target uint64) bool {
+	for previous := mark.Get(); !waitForMark(ctx, mark, target, lagTimeout); previous = mark.Get() {
+		if ctx.Err() != nil || mark.Get() <= previous {
+			return false
+		}
+	}
+	return true
 }
 
 // runSuspended calls wait inside transport.Suspend.
@@ -110,12 +121,12 @@ func (p *positionResolver) waitForSlots(ctx context.Context, position uint64, sl
 	if p.getReadablePosition(slots) >= position {
 		return nil
 	}
-	isReadable := waitForMark(ctx, &p.follower.livePosition, position, lagTimeout)
+	isReadable := waitWhileAdvancing(ctx, &p.follower.livePosition, position)
 	current := p.follower.status.Load().CurrentSlots
 	for slot := range slots.All() {
 		mark := &p.follower.positions[slot]
 		isNear := current.Contains(slot) || mark.Get()+maxAwaitedLag >= position
-		isReadable = isReadable && isNear && waitForMark(ctx, mark, position, lagTimeout)
+		isReadable = isReadable && isNear && waitWhileAdvancing(ctx, mark, position)
 	}
 	if isReadable {
 		return nil
