@@ -111,7 +111,7 @@ round's changes (from 424dcfa) for reused buffers, stale caches and lost wake-up
 | Small files of any compressibility read back; pooled bodies | two writers under all faults; `TestSmallFilesReadBackThroughEveryInterface` | all files of a body share one buffer |
 | Cached locations after damage and repair of a running log server | `TestReadsAfterRepairOfRunningLogServer` | a stale location is not looked up again |
 | Changes of 9,000 operations: parallel resolution, deferred blocks, uncached deletions | `TestChangesWithManyOperations` | the deletion cache is not emptied |
-| An indexer that has copied a checkpoint answers alone | `TestIndexerServesFromACopiedCheckpoint` | none tried |
+| An indexer that has copied a checkpoint answers alone | `TestIndexerServesFromACopiedHistory` | none tried |
 
 ### Finding
 

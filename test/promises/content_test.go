@@ -161,7 +161,14 @@ func TestReadsAfterRepairOfRunningLogServer(t *testing.T) {
 	// After the restart, the server finds these records through its index.
 	applyToNodes(servers[:1], (*testcluster.Node).Stop, (*testcluster.Node).Start)
 	r.cluster.WaitUntilHealthy()
+	// Indexers without their slots have to read all content from the log servers.
+	removeSlots := func(indexer *testcluster.Node) {
+		require.NoError(t, os.RemoveAll(filepath.Join(indexer.DataDirectory, "slots")))
+	}
 	readTree := func(timeout time.Duration) error {
+		indexers := r.cluster.ListNodes(cluster.Indexer)
+		applyToNodes(indexers, (*testcluster.Node).Stop, removeSlots, (*testcluster.Node).Start)
+		r.cluster.Run("ls")
 		_, err := r.recordDriver("go", r.dialGo(t.Context(), client.Config{DisableCache: true}, timeout)).runQuery(query{Kind: "archive"})
 		return err
 	}

@@ -1,10 +1,8 @@
 package promises
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -14,6 +12,8 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -80,8 +80,8 @@ func TestDurableReceiptsWhileOrderingIsDown(t *testing.T) {
 	}
 }
 
-// Without the log servers, an empty indexer can only copy its peer's checkpoint. It then answers alone.
-func TestIndexerServesFromACopiedCheckpoint(t *testing.T) {
+// Without the log servers, an empty indexer can only copy its peer's history. It then answers alone.
+func TestIndexerServesFromACopiedHistory(t *testing.T) {
 	r := startRun(t, "--gateways", "2")
 	r.startWorkload()
 	r.waitForSaves()
@@ -98,11 +98,10 @@ func TestIndexerServesFromACopiedCheckpoint(t *testing.T) {
 	waitForPosition(indexers[1])
 	applyToNodes(logServers, (*testcluster.Node).Kill)
 	applyToNodes(indexers[:1], (*testcluster.Node).Kill, (*testcluster.Node).Wipe, (*testcluster.Node).Start)
+	// The status may still describe the killed process, so the new one is asked.
+	dialer, request := r.cluster.Connect(""), protocol.ReadBlocks{From: position, To: position}
 	testcluster.WaitUntil(t, func() error {
-		log, err := os.ReadFile(indexers[0].LogFile)
-		if err == nil && !bytes.Contains(log, []byte("copying a peer's checkpoint")) {
-			err = fmt.Errorf("%s has not started a copy", indexers[0].Name)
-		}
+		_, err := transport.CallNode(testcluster.NewContext(t), dialer, indexers[0].GetID(), protocol.ReadBlocksCall, &request)
 		return err
 	})
 	waitForPosition(indexers[0])
