@@ -4,7 +4,121 @@ run:
   allow-parallel-runners: true
 linters:
   default: standard
-  enable: [bodyclose, copyloopvar, errorlint, misspell, nilerr, nolintlint, unconvert, unparam, usestdlibvars]
+  enable: [bodyclose, copyloopvar, depguard, errorlint, misspell, nilerr, nolintlint, unconvert, unparam, usestdlibvars]
+  settings:
+    depguard:
+      # Imports go one way: platform, model, protocol, rpc, access, client, tools, cli.
+      rules:
+        platform:
+          list-mode: lax
+          files: ["**/internal/platform/**", "!$test"]
+          deny: &project [{pkg: github.com/civet-labs/cutlog/, desc: it is not in a lower layer}]
+          allow:
+            - github.com/civet-labs/cutlog/internal/platform
+        model:
+          list-mode: lax
+          files: ["**/internal/model/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/civet-labs/cutlog/internal/platform
+            - github.com/civet-labs/cutlog/internal/model
+        protocol:
+          list-mode: lax
+          files: ["**/internal/protocol/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/civet-labs/cutlog/internal/platform
+            - github.com/civet-labs/cutlog/internal/model
+            - github.com/civet-labs/cutlog/internal/protocol
+        rpc:
+          list-mode: lax
+          files: ["**/internal/rpc/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/civet-labs/cutlog/internal/platform
+            - github.com/civet-labs/cutlog/internal/model
+            - github.com/civet-labs/cutlog/internal/protocol
+            - github.com/civet-labs/cutlog/internal/rpc
+        access:
+          list-mode: lax
+          files: ["**/internal/access/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/civet-labs/cutlog/internal/platform
+            - github.com/civet-labs/cutlog/internal/model
+            - github.com/civet-labs/cutlog/internal/protocol
+            - github.com/civet-labs/cutlog/internal/rpc
+            - github.com/civet-labs/cutlog/internal/access
+        client:
+          list-mode: lax
+          files: ["**/client/*.go", "!$test"]
+          deny: *project
+          allow:
+            - github.com/civet-labs/cutlog/internal/platform
+            - github.com/civet-labs/cutlog/internal/model
+            - github.com/civet-labs/cutlog/internal/protocol
+            - github.com/civet-labs/cutlog/internal/rpc
+            - github.com/civet-labs/cutlog/internal/access
+            - github.com/civet-labs/cutlog/client
+        tools:
+          list-mode: lax
+          files: ["**/internal/tools/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/civet-labs/cutlog/internal/platform
+            - github.com/civet-labs/cutlog/internal/model
+            - github.com/civet-labs/cutlog/internal/protocol
+            - github.com/civet-labs/cutlog/internal/rpc
+            - github.com/civet-labs/cutlog/internal/access
+            - github.com/civet-labs/cutlog/client
+            - github.com/civet-labs/cutlog/internal/tools
+        # The status page prints the same patches as the command line.
+        server:
+          list-mode: lax
+          files: ["**/internal/server/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/civet-labs/cutlog/internal/platform
+            - github.com/civet-labs/cutlog/internal/model
+            - github.com/civet-labs/cutlog/internal/protocol
+            - github.com/civet-labs/cutlog/internal/rpc
+            - github.com/civet-labs/cutlog/internal/access
+            - github.com/civet-labs/cutlog/internal/server
+            - github.com/civet-labs/cutlog/internal/tools/diff
+        diff:
+          list-mode: lax
+          files: ["**/internal/tools/diff/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/civet-labs/cutlog/internal/platform
+            - github.com/civet-labs/cutlog/internal/model
+            - github.com/civet-labs/cutlog/internal/protocol
+            - github.com/civet-labs/cutlog/internal/rpc
+            - github.com/civet-labs/cutlog/internal/access
+            - github.com/civet-labs/cutlog/internal/tools/diff
+            - github.com/civet-labs/cutlog/internal/tools/git/gitformat
+        machines:
+          files:
+            - "**/internal/access/writer/*.go"
+            - "**/internal/access/save/coordinator/*.go"
+            - "**/internal/server/indexer/feed/*.go"
+            - "**/internal/server/indexer/headquery/*.go"
+            - "**/internal/server/resolver/feedsource/*.go"
+            - "**/internal/server/resolver/ordering/*.go"
+            - "**/internal/server/resolver/rule/*.go"
+            - "!$test"
+          deny:
+            - {pkg: os, desc: a state machine has no I/O}
+            - {pkg: net, desc: a state machine has no I/O}
+            - {pkg: github.com/civet-labs/cutlog/internal/rpc, desc: a state machine has no I/O}
+            - {pkg: github.com/civet-labs/cutlog/internal/platform/disk, desc: a state machine has no I/O}
+            - {pkg: github.com/civet-labs/cutlog/internal/server/node, desc: a state machine has no I/O}
+        stores:
+          files: ["**/internal/server/**/*store/*.go", "!$test"]
+          deny: [{pkg: github.com/civet-labs/cutlog/internal/rpc, desc: a store makes no requests}]
+        production:
+          files: [$all, "!$test", "!**/internal/testutil/**"]
+          deny: [{pkg: github.com/civet-labs/cutlog/internal/testutil, desc: it is for tests only}]
   exclusions:
     # Close errors of readers and of already flushed files carry no information.
     presets: [std-error-handling]

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -49,14 +50,20 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
 		return "", err
 	}
-	path := filepath.Join(directory, "cutlog")
-	build := exec.Command("go", "build", "-o", path, "./cmd/cutlog")
+	// Under -race the servers detect races too, and Cluster fails the test after one.
+	info, _ := debug.ReadBuildInfo()
+	detectsRaces := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	path := filepath.Join(directory, fmt.Sprint("race-", detectsRaces), "cutlog")
+	build := exec.Command("go", "build", fmt.Sprint("-race=", detectsRaces), "-o", path, "./cmd/cutlog")
 	build.Dir = root
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
 	return path, statSources(root)
 })
+
+// A process with the race detector would otherwise sleep for a second at its exit.
+func init() { _ = os.Setenv("GORACE", "atexit_sleep_ms=0") }
 
 // statSources makes go test's cache depend on the binary's sources, which the
 // test package itself may not import.

@@ -68,9 +68,7 @@ func newCluster(t testing.TB, arguments []string) *Cluster {
 	c := &Cluster{t: t, Directory: t.TempDir(), Host: PickLoopbackHost(), arguments: arguments}
 	t.Cleanup(func() {
 		c.KillAll()
-		if t.Failed() {
-			c.printLogs()
-		}
+		c.checkLogs()
 	})
 	return c
 }
@@ -109,11 +107,16 @@ func (c *Cluster) openLog(path string) *os.File {
 	return file
 }
 
-func (c *Cluster) printLogs() {
+// checkLogs fails the test if a node reported a data race, and prints the end of each log of a failed test.
+func (c *Cluster) checkLogs() {
 	paths, _ := filepath.Glob(filepath.Join(c.Directory, "*.log"))
 	for _, path := range paths {
 		log, _ := os.ReadFile(path)
-		c.t.Logf("%s ends:\n%s", filepath.Base(path), log[max(len(log)-logTailBytes, 0):])
+		if _, report, found := strings.Cut(string(log), "WARNING: DATA RACE"); found {
+			c.t.Errorf("%s reports a DATA RACE:%.6000s", filepath.Base(path), report)
+		} else if c.t.Failed() {
+			c.t.Logf("%s ends:\n%s", filepath.Base(path), log[max(len(log)-logTailBytes, 0):])
+		}
 	}
 }
 
