@@ -63,6 +63,7 @@ func TestPlansConvergeAfterRandomMembershipChanges(t *testing.T) {
 		var members []NodeID
 		var owned SlotSet
 		for _, group := range view.Groups {
+			group.Members = slices.DeleteFunc(group.Members, view.IsDraining) // the leader removes them
 			require.InDelta(t, float64(SlotCount)/float64(len(view.Groups)), group.Slots.Len(), 0.99, "seed %d", seed)
 			require.GreaterOrEqual(t, len(view.ListHosts(group.Members)), min(2, len(view.ListHosts(remaining))), "seed %d", seed)
 			require.True(t, owned.Intersect(group.Slots).IsEmpty(), "seed %d", seed)
