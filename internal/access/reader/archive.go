@@ -34,38 +34,53 @@ func ParseArchiveTime(text string) (time.Time, error) {
 //
 // If fixedTime is zero, the members get the current time, so that they are newer than the outputs
 // of any earlier build. The time of a file's change would not do: a build may have run since.
-func WriteArchive(output io.Writer, files iter.Seq2[File, error], fixedTime time.Time) (err error) {
-	archive := archiveWriter{Writer: tar.NewWriter(output), output: output, modTime: fixedTime}
-	if fixedTime.IsZero() {
-		archive.modTime = time.Now()
-		if archive.timeHeader, err = encodeTimeHeader(archive.modTime); err != nil {
-			return err
-		}
+func WriteArchive(output io.Writer, files iter.Seq2[File, error], fixedTime time.Time) error {
+	archive, err := NewArchiveWriter(output, fixedTime)
+	if err != nil {
+		return err
 	}
-	var hasPythonSource bool
 	for file, err := range files {
+		if err == nil {
+			_, err = archive.WriteFile(file)
+		}
 		if err != nil {
 			return err
 		}
-		if err := archive.writeFile(file); err != nil {
-			return fmt.Errorf("archive %q: %w", file.Path, err)
-		}
-		hasPythonSource = hasPythonSource || strings.HasSuffix(file.Path, ".py")
-	}
-	if hasPythonSource && fixedTime.IsZero() {
-		// Python reuses bytecode if the source has the same size and the same mtime
-		// in whole seconds, so the next archive must start in a later second.
-		time.Sleep(time.Second - time.Duration(archive.modTime.Nanosecond()) - time.Since(archive.modTime))
 	}
 	return archive.Close()
 }
 
-type archiveWriter struct {
-	*tar.Writer
+// ArchiveWriter writes the archive of WriteArchive, one file at a time.
+type ArchiveWriter struct {
 	output  io.Writer
 	modTime time.Time
 	// timeHeader precedes each member, whose GNU header has only whole seconds. make compares nanoseconds.
 	timeHeader []byte
+	// paddingBytes complete the last block of the previous member.
+	paddingBytes    int64
+	hasPythonSource bool
+}
+
+// NewArchiveWriter returns the writer of an empty archive.
+func NewArchiveWriter(output io.Writer, fixedTime time.Time) (archive *ArchiveWriter, err error) {
+	if archive = (&ArchiveWriter{output: output, modTime: fixedTime}); fixedTime.IsZero() {
+		archive.modTime = time.Now()
+		archive.timeHeader, err = encodeTimeHeader(archive.modTime)
+	}
+	return archive, err
+}
+
+var zeroBlocks [3 * tarBlockBytes]byte
+
+// Close writes the end marker.
+func (a *ArchiveWriter) Close() error {
+	if a.hasPythonSource && a.timeHeader != nil {
+		// Python reuses bytecode if the source has the same size and the same mtime
+		// in whole seconds, so the next archive must start in a later second.
+		time.Sleep(time.Second - time.Duration(a.modTime.Nanosecond()) - time.Since(a.modTime))
+	}
+	_, err := a.output.Write(zeroBlocks[:a.paddingBytes+2*tarBlockBytes])
+	return err
 }
 
 // encodeTimeHeader returns a PAX extended header that gives the next member modTime.
@@ -77,32 +92,37 @@ func encodeTimeHeader(modTime time.Time) ([]byte, error) {
 	return buffer.Next(buffer.Len() - tarBlockBytes), nil
 }
 
-func (a *archiveWriter) writeFile(file File) error {
-	if err := a.Flush(); err != nil {
-		return err
+// WriteFile adds a member. If it lacks content that the member needs, the caller must write that to the output next.
+func (a *ArchiveWriter) WriteFile(file File) (lacksContent bool, err error) {
+	header := a.buildHeader(file)
+	if _, err = a.output.Write(zeroBlocks[:a.paddingBytes]); err == nil {
+		_, err = a.output.Write(a.timeHeader)
 	}
-	if _, err := a.output.Write(a.timeHeader); err != nil {
-		return err
+	if err == nil {
+		err = tar.NewWriter(a.output).WriteHeader(&header)
 	}
+	if err == nil && header.Size > 0 {
+		_, err = a.output.Write(file.Content)
+	}
+	if err != nil {
+		return false, fmt.Errorf("archive %q: %w", file.Path, err)
+	}
+	a.paddingBytes, a.hasPythonSource = -header.Size&(tarBlockBytes-1), a.hasPythonSource || strings.HasSuffix(file.Path, ".py")
+	return header.Size > 0 && file.Content == nil, nil
+}
+
+func (a *ArchiveWriter) buildHeader(file File) tar.Header {
 	// Unlike PAX, the GNU format carries names as plain bytes.
 	header := tar.Header{Name: file.Path, Typeflag: tar.TypeReg, Mode: 0o644, ModTime: a.modTime, Format: tar.FormatGNU}
-	switch file.Mode {
-	case change.ModeSymlink:
-		if !change.IsSymlinkTarget(file.Content) {
-			break
-		}
+	switch {
+	case file.Mode == change.ModeSymlink && change.IsSymlinkTarget(file.Content):
 		header.Typeflag, header.Mode, header.Linkname = tar.TypeSymlink, 0o777, string(file.Content)
-		return a.WriteHeader(&header)
-	case change.ModeSubmodule:
+	case file.Mode == change.ModeSubmodule:
 		header.Typeflag, header.Mode, header.Name = tar.TypeDir, 0o755, file.Path+"/"
-		return a.WriteHeader(&header)
-	case change.ModeExecutable:
-		header.Mode = 0o755
+	case file.Mode == change.ModeExecutable:
+		header.Size, header.Mode = int64(file.Size), 0o755
+	default:
+		header.Size = int64(file.Size)
 	}
-	header.Size = int64(len(file.Content))
-	if err := a.WriteHeader(&header); err != nil {
-		return err
-	}
-	_, err := a.Write(file.Content)
-	return err
+	return header
 }

@@ -52,6 +52,10 @@ func (r *Reader) ReadContent(ctx context.Context, entry change.Entry) ([]byte, e
 	return files[0].Content, nil
 }
 
+func (r *Reader) omitsContent(entry *change.Entry) bool {
+	return r.omitsLargeValues && entry.Size > protocol.LargeFileBytes
+}
+
 // loadFiles decodes the files that have their content, and takes the others from the cache or the indexers.
 func (r *Reader) loadFiles(ctx context.Context, stored []protocol.StoredFile) ([]File, error) {
 	files := make([]File, len(stored))
@@ -61,7 +65,10 @@ func (r *Reader) loadFiles(ctx context.Context, stored []protocol.StoredFile) ([
 	releaseSlot := acquireDecodeSlot(len(stored))
 	for index := range stored {
 		file := &files[index]
-		if file.Entry = stored[index].Entry; len(stored[index].Parts) > 0 {
+		if file.Entry = stored[index].Entry; r.omitsContent(&file.Entry) {
+			continue
+		}
+		if len(stored[index].Parts) > 0 {
 			file.Content, _ = content.DecodeParts(&file.Entry, nil, stored[index].Parts) // queryFiles retries, and reports the error
 		} else if file.Size > 0 {
 			file.Content = bytes.Clone(r.findCached(&file.Entry))

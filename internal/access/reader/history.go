@@ -31,11 +31,12 @@ type HistoryEvent struct {
 
 // Validate checks the agent name and the paths of f.
 func (f HistoryFilter) Validate() error {
-	_, err := f.buildIndexFilter()
+	_, err := f.BuildIndexFilter()
 	return err
 }
 
-func (f HistoryFilter) buildIndexFilter() (protocol.Filter, error) {
+// BuildIndexFilter returns the validated and normalized agent name and paths of f.
+func (f HistoryFilter) BuildIndexFilter() (protocol.Filter, error) {
 	prefix, err := change.NormalizePrefix(f.Prefix)
 	if err == nil && f.Agent != "" {
 		err = change.ValidateAgentName(f.Agent)
@@ -49,11 +50,14 @@ func (f HistoryFilter) buildIndexFilter() (protocol.Filter, error) {
 // ListHistory yields the selected changes. Without filter.To it ends at the head.
 func (r *Reader) ListHistory(ctx context.Context, filter HistoryFilter) iter.Seq2[*change.Published, error] {
 	return openLazily(func() (iter.Seq2[*change.Published, error], error) {
-		indexFilter, err := filter.buildIndexFilter()
+		indexFilter, err := filter.BuildIndexFilter()
 		if err != nil {
 			return nil, err
 		}
-		query := protocol.HistoryQuery{Filter: indexFilter, From: filter.From, To: filter.To, NewestFirst: filter.NewestFirst, Limit: filter.Limit}
+		query := protocol.HistoryQuery{
+			Filter: indexFilter, From: filter.From, To: filter.To, NewestFirst: filter.NewestFirst, Limit: filter.Limit,
+			OmitsLargeChanges: r.omitsLargeValues,
+		}
 		if query.To == 0 {
 			query.To, err = r.ResolvePosition(ctx, "")
 		} else {
@@ -67,7 +71,7 @@ func (r *Reader) ListHistory(ctx context.Context, filter HistoryFilter) iter.Seq
 // It ends without an error only at filter.To or filter.Limit.
 func (r *Reader) FollowHistory(ctx context.Context, filter HistoryFilter) iter.Seq2[HistoryEvent, error] {
 	return func(yield func(HistoryEvent, error) bool) {
-		indexFilter, err := filter.buildIndexFilter()
+		indexFilter, err := filter.BuildIndexFilter()
 		if err == nil && filter.NewestFirst {
 			err = apierror.New(apierror.InvalidArgument, "a follow cannot be in newest-first order")
 		}
@@ -109,25 +113,20 @@ func (r *Reader) StatChangeFile(ctx context.Context, position uint64, path strin
 	if err := change.ValidatePath(path); err != nil {
 		return change.Entry{}, err
 	}
-	published, err := r.GetChange(ctx, position)
+	queries := []protocol.FileQuery{{Path: path, Version: position}, {Path: path}}
+	_, files, err := r.indexers.ReadFiles(ctx, r.selectPosition(ctx, position), queries, false)
 	if err != nil {
 		return change.Entry{}, err
 	}
-	for _, entry := range published.ListPuts() {
-		if entry.Path != path {
-			continue
-		}
-		if entry.Mode == change.ModeKeep {
-			// If the change applied, this is the mode that it kept; if not, the one that it would have kept.
-			current, err := r.StatFiles(ctx, position, []string{path})
-			if err != nil {
-				return change.Entry{}, err
-			}
-			entry.Mode = max(current[0].Mode, change.ModeFile)
-		}
-		return entry, nil
+	put, live := files[0].Entry, files[1].Entry
+	if put.Version == 0 {
+		return change.Entry{}, apierror.New(apierror.NotFound, "the change at position %d does not put %q", position, path)
 	}
-	return change.Entry{}, apierror.New(apierror.NotFound, "the change at position %d does not put %q", position, path)
+	if put.Mode == change.ModeKeep {
+		// The change lost. This is the mode that it would have kept.
+		put.Mode = max(live.Mode, change.ModeFile)
+	}
+	return put, nil
 }
 
 // ReadChangeFile is StatChangeFile with content.

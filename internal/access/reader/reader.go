@@ -38,7 +38,8 @@ type Reader struct {
 	cache          content.Cache
 	publishTimeout time.Duration
 	// minPosition, if not nil, replaces the dialer's seen position in a read at Latest.
-	minPosition *uint64
+	minPosition      *uint64
+	omitsLargeValues bool
 }
 
 // New returns a Reader that reaches the nodes through dialer.
@@ -68,6 +69,21 @@ func (r *Reader) WithPublishTimeout(timeout time.Duration) *Reader {
 func (r *Reader) WithStreamTimeout(timeout time.Duration) *Reader {
 	copied := *r
 	copied.indexers = r.indexers.WithPageTimeout(timeout + QueryGrace)
+	return &copied
+}
+
+// WithStartAfter returns a copy of r whose listings, trees and differences have only the paths after path.
+func (r *Reader) WithStartAfter(path string) *Reader {
+	copied := *r
+	copied.indexers = r.indexers.WithStartAfter(path)
+	return &copied
+}
+
+// WithoutLargeValues returns a copy of r whose streams have bounded elements. ReadTree and ReadEntries omit
+// content above protocol.LargeFileBytes, and ListHistory reduces a large change to its Position, with Status 0.
+func (r *Reader) WithoutLargeValues() *Reader {
+	copied := *r
+	copied.omitsLargeValues = true
 	return &copied
 }
 

@@ -14,11 +14,12 @@ const (
 	// A batch ends at maxBatchFiles or maxBatchBytes, but always admits one file.
 	maxBatchFiles = 512
 	maxBatchBytes = 1 << 20
+	entryBytes    = 128
 	// maxQueuedBatches bounds the read-ahead of one stream.
 	maxQueuedBatches = 16
 	// sharedReadAheadBytes bounds the content that all streams of a process read
 	// ahead, beyond the one batch to which each stream is entitled.
-	sharedReadAheadBytes = 256 << 20
+	sharedReadAheadBytes = 128 << 20
 )
 
 // Nobody waits for readAheadBudget, so a stalled consumer that holds part of it
@@ -104,7 +105,10 @@ func (s *fileStream) queueBatches(ctx context.Context, entries storedFiles) erro
 		if err != nil {
 			return err
 		}
-		size := int64(min(entry.Size, change.MaxFileBytes))
+		size := int64(entryBytes + len(entry.Path))
+		if !s.reader.omitsContent(&entry.Entry) {
+			size += int64(min(entry.Size, change.MaxFileBytes))
+		}
 		if len(current.stored) == maxBatchFiles || current.byteCount+size > maxBatchBytes {
 			if err := s.startBatch(ctx, current); err != nil {
 				return err

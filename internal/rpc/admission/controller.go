@@ -129,21 +129,24 @@ func (c *Controller) Submit(task *Task) error {
 	return nil
 }
 
-// Acquire is Submit for a task without Run, which runs on the caller's goroutine. After a success, the caller must call Finish.
-func (c *Controller) Acquire(ctx context.Context, task *Task) error {
-	task.started = make(chan struct{})
-	if err := c.Submit(task); err != nil {
-		return err
+// Acquire is Submit for a task without Run, which runs on the caller's goroutine.
+// It reports whether the task has started within timeout, and the caller must then call Finish.
+func (c *Controller) Acquire(ctx context.Context, task *Task, timeout time.Duration) bool {
+	if task.started = make(chan struct{}, 1); c.Submit(task) != nil {
+		return false
 	}
-	select {
-	case <-task.started:
-	case <-ctx.Done():
+	if len(task.started) == 0 {
+		select {
+		case <-task.started:
+		case <-ctx.Done():
+		case <-time.After(timeout):
+		}
 		if c.Cancel(task) {
-			return ctx.Err()
+			return false
 		}
 	}
 	runtime.Gosched() // as in runTask
-	return nil
+	return true
 }
 
 // Cancel removes a task that has not started, and reports whether it did.
@@ -297,7 +300,7 @@ func (c *Controller) serveNextFlow(class *classState) bool {
 	case task.resumed != nil:
 		task.resumed <- struct{}{}
 	case task.started != nil:
-		close(task.started)
+		task.started <- struct{}{}
 	default:
 		go runTask(task)
 	}

@@ -21,6 +21,8 @@ type Client struct {
 	node cluster.NodeID
 	// pageTimeout, if not 0, bounds the wait for each page of a stream.
 	pageTimeout time.Duration
+	// startAfter is the path after which scans start.
+	startAfter string
 }
 
 // NewClient returns a client of all the indexers in the dialer's view.
@@ -33,7 +35,12 @@ func NewNodeClient(dialer *transport.Dialer, node cluster.NodeID) *Client {
 
 // WithPageTimeout returns a copy of c whose streams fail as Unavailable when no indexer returns a page within timeout.
 func (c *Client) WithPageTimeout(timeout time.Duration) *Client {
-	return &Client{c.dialer, c.node, timeout}
+	return &Client{c.dialer, c.node, timeout, c.startAfter}
+}
+
+// WithStartAfter returns a copy of c whose scans yield only the paths after path.
+func (c *Client) WithStartAfter(path string) *Client {
+	return &Client{c.dialer, c.node, c.pageTimeout, path}
 }
 
 var anyIndexer = transport.TargetRole(cluster.Indexer)

@@ -69,7 +69,7 @@ func (s scan[T]) iterate(ctx context.Context) iter.Seq2[T, error] {
 		defer cancel()
 		var ready []*scanCursor[T]
 		// An element is yielded only while no group's page is awaited.
-		for awaited := s.startFetches(ctx, s.slots, ""); len(awaited)+len(ready) > 0; {
+		for awaited := s.startFetches(ctx, s.slots, s.client.startAfter); len(awaited)+len(ready) > 0; {
 			var cursor *scanCursor[T]
 			if len(awaited) > 0 {
 				cursor, awaited = awaited[0], awaited[1:]

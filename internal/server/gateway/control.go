@@ -10,11 +10,10 @@ import (
 const maxTagBodyBytes = 4 << 10
 
 func (c *call) serveTags() error {
-	tags, err := c.reader.ListTags(c.queryContext)
-	if err != nil {
-		return err
-	}
-	return node.WriteJSON(c.writer, map[string][]reader.Tag{"tags": append([]reader.Tag{}, tags...)})
+	return c.sendLargeJSON(c.writer, c.request.WithContext(c.queryContext), c.tagLists, 1, func() (any, error) {
+		tags, err := c.reader.ListTags(c.queryContext)
+		return map[string][]reader.Tag{"tags": append([]reader.Tag{}, tags...)}, err
+	})
 }
 
 func (c *call) serveTagPut() error {
@@ -24,7 +23,8 @@ func (c *call) serveTagPut() error {
 	var body struct {
 		Position *uint64 `json:"position"`
 	}
-	if err := readJSON(c.writer, c.request, maxTagBodyBytes, &body); err != nil {
+	reserved, err := c.readJSON(c.writer, c.request, maxTagBodyBytes, &body)
+	if reserved.release(); err != nil {
 		return err
 	}
 	if body.Position == nil {

@@ -3,27 +3,18 @@ package gateway
 import (
 	"bytes"
 	"context"
-	"iter"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/access/reader"
-	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/server/gateway/spool"
 )
 
-const (
-	// A file is verified before its first byte is sent, so it is whole in memory.
-	// Files above largeFileBytes share largeFileBudgetBytes.
-	largeFileBytes       = 4 << 20
-	largeFileBudgetBytes = 1 << 30
-	// contentTimeoutPerByte extends the request's timeout for the transfer from an indexer.
-	contentTimeoutPerByte = 200 * time.Nanosecond
-	maxArchiveBodyBytes   = 16 << 20
-)
+// contentTimeoutPerByte extends the request's timeout for the transfer from an indexer.
+const contentTimeoutPerByte = 200 * time.Nanosecond
 
 // forbidActiveContent keeps a browser from running what an agent stored.
 func forbidActiveContent(header http.Header) {
@@ -80,23 +71,34 @@ func (c *call) sendFile(entry change.Entry, data []byte) error {
 		c.writer.Header().Set("Content-Length", strconv.FormatUint(entry.Size, 10))
 		return nil
 	}
-	if entry.Size > largeFileBytes {
-		if c.service.largeFileBudget.Acquire(c.queryContext, int64(entry.Size)) != nil {
-			return apierror.New(apierror.Overloaded, "this gateway is already sending its limit of %d bytes of large files", largeFileBudgetBytes)
-		}
-		defer c.service.largeFileBudget.Release(int64(entry.Size))
-	}
-	if data == nil {
-		ctx, cancel := context.WithTimeout(c.request.Context(), c.timeout+reader.QueryGrace+time.Duration(entry.Size)*contentTimeoutPerByte)
-		defer cancel()
-		var err error
-		if data, err = c.reader.ReadContent(ctx, entry); err != nil {
-			return err
-		}
+	held := c.spool.NewBuffer()
+	defer held.Release()
+	if uint64(len(data)) != entry.Size || len(data) > chunkBytes && !held.TryAppendInMemory(data) {
+		return c.sendSharedContent(entry, entityTag)
 	}
 	c.setFileHeaders(entry, entityTag)
-	http.ServeContent(c.newBodyWriter(), c.request, "", time.Time{}, bytes.NewReader(data))
+	http.ServeContent(newBodyWriter(c.writer, c.request), c.request, "", time.Time{}, bytes.NewReader(data))
 	return nil
+}
+
+func (c *call) sendSharedContent(entry change.Entry, entityTag string) error {
+	item, err := c.openContent(entry)
+	if err != nil {
+		return err
+	}
+	defer item.Release()
+	c.setFileHeaders(entry, entityTag)
+	http.ServeContent(c.newBodyWriter(), c.request, "", time.Time{}, item)
+	return nil
+}
+
+// openContent returns the spool's copy of a file. That is verified before its first byte is sent, so it is loaded whole.
+func (c *call) openContent(entry change.Entry) (*spool.Reader, error) {
+	// A writer states the hash, so the entries with one hash may differ in their size.
+	key, size := change.Entry{Size: entry.Size, SHA256: entry.SHA256}, int64(min(entry.Size, change.MaxFileBytes))
+	return c.openSharedItem(key, 2*size, time.Duration(size)*contentTimeoutPerByte, func(ctx context.Context) ([]byte, error) {
+		return c.reader.ReadContent(ctx, entry)
+	})
 }
 
 func (c *call) setFileHeaders(entry change.Entry, entityTag string) {
@@ -107,58 +109,4 @@ func (c *call) setFileHeaders(entry change.Entry, entityTag string) {
 	header.Set("ETag", entityTag)
 	header.Set("Cache-Control", "private, no-cache")
 	forbidActiveContent(header)
-}
-
-func (c *call) serveTreeArchive() error {
-	position, err := c.resolveAt(c.query.Get("at"))
-	if err != nil {
-		return err
-	}
-	return c.sendArchive(c.reader.ReadTree(c.request.Context(), position, c.query.Get("prefix")))
-}
-
-func (c *call) servePathArchive() error {
-	var body struct {
-		Paths       []string `json:"paths"`
-		PathsBase64 [][]byte `json:"paths_base64"`
-	}
-	if err := readJSON(c.writer, c.request, maxArchiveBodyBytes, &body); err != nil {
-		return err
-	}
-	if body.Paths == nil && body.PathsBase64 == nil {
-		return apierror.New(apierror.InvalidArgument, "the body needs paths or paths_base64")
-	}
-	for _, path := range body.PathsBase64 {
-		body.Paths = append(body.Paths, string(path))
-	}
-	slices.Sort(body.Paths)
-	position, entries, err := c.reader.StatFilesAt(c.queryContext, c.query.Get("at"), slices.Compact(body.Paths))
-	if err != nil {
-		return err
-	}
-	c.setPositionHeader(position)
-	for _, entry := range entries {
-		if err := reader.RequirePresent(entry, position); err != nil {
-			return err
-		}
-	}
-	return c.sendArchive(c.reader.ReadEntries(c.request.Context(), slices.Values(entries)))
-}
-
-func (c *call) sendArchive(files iter.Seq2[reader.File, error]) error {
-	fixedTime, err := reader.ParseArchiveTime(c.query.Get("mtime"))
-	if err != nil {
-		return err
-	}
-	forbidActiveContent(c.writer.Header())
-	stream := c.newStreamWriter("application/x-tar")
-	err = reader.WriteArchive(stream, files, fixedTime)
-	if err == nil {
-		err = stream.Flush()
-	}
-	if err != nil && stream.body.hasStarted {
-		// tar cannot carry an error, and a truncated archive must not look complete.
-		panic(http.ErrAbortHandler)
-	}
-	return err
 }

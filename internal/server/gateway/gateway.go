@@ -9,7 +9,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/civet-labs/cutlog/internal/access/reader"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
@@ -17,50 +16,61 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 	"github.com/civet-labs/cutlog/internal/server/gateway/connectivity"
+	"github.com/civet-labs/cutlog/internal/server/gateway/fanout"
 	"github.com/civet-labs/cutlog/internal/server/gateway/statuspage"
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
 // service is the gateway role. It holds nothing durable.
 type service struct {
+	*memory
+	scheduler    *scheduler
+	views        *cluster.ViewHolder
 	reader       *reader.Reader
-	saves        *saveService
+	hub          *fanout.Hub
+	agents       *saveService
 	connectivity *connectivity.Monitor
-	// largeFileBudget bounds the bytes of the large files that are being sent.
-	largeFileBudget *semaphore.Weighted
 }
 
 // route is one operation of the read API.
 type route struct {
 	pattern string
 	access  auth.Access
+	class   protocol.Class
 	// parameters lists the query parameters, besides timeout.
 	parameters []string
 	serve      func(*call) error
 }
 
+var historyParameters = []string{"from", "to", "agent", "path", "prefix", "follow", "reverse", "limit"}
+
+// Whatever its class, a long response continues in bulkClass after its first chunk.
 var routes = []route{
-	{"GET /v1/head", auth.Reader, []string{"at", "min_position"}, (*call).serveHead},
-	{"GET /v1/files/{path...}", auth.Reader, []string{"at", "min_position"}, (*call).serveFile},
-	{"GET /v1/tree", auth.Reader, []string{"at", "min_position", "prefix", "depth"}, (*call).serveTree},
-	{"GET /v1/archive", auth.Reader, []string{"at", "min_position", "prefix", "mtime"}, (*call).serveTreeArchive},
-	{"POST /v1/archive", auth.Reader, []string{"at", "min_position", "mtime"}, (*call).servePathArchive},
-	{"GET /v1/diff", auth.Reader, []string{"from", "to", "prefix"}, (*call).serveDiff},
-	{"GET /v1/history", auth.Reader, []string{"from", "to", "agent", "path", "prefix", "follow", "reverse", "limit"}, (*call).serveHistory},
-	{"GET /v1/history/{position}", auth.Reader, nil, (*call).serveChange},
-	{"GET /v1/history/{position}/files/{path...}", auth.Reader, nil, (*call).serveChangeFile},
-	{"GET /v1/tags", auth.Reader, nil, (*call).serveTags},
-	{"PUT /v1/tags/{name...}", auth.Writer, nil, (*call).serveTagPut},
-	{"DELETE /v1/tags/{name...}", auth.Writer, nil, (*call).serveTagDelete},
-	{"GET /v1/status", auth.Reader, nil, (*call).serveStatus},
+	{"GET /v1/head", auth.Reader, pointClass, []string{"at", "min_position"}, (*call).serveHead},
+	{"GET /v1/files/{path...}", auth.Reader, pointClass, []string{"at", "min_position"}, (*call).serveFile},
+	{"GET /v1/tree", auth.Reader, pointClass, []string{"at", "min_position", "prefix", "depth"}, (*call).serveTree},
+	{"GET /v1/archive", auth.Reader, bulkClass, []string{"at", "min_position", "prefix", "mtime"}, (*call).serveTreeArchive},
+	{"POST /v1/archive", auth.Reader, bulkClass, []string{"at", "min_position", "mtime"}, (*call).servePathArchive},
+	{"GET /v1/diff", auth.Reader, bulkClass, []string{"from", "to", "prefix"}, (*call).serveDiff},
+	{"GET /v1/history", auth.Reader, pointClass, historyParameters, (*call).serveHistory},
+	{"GET /v1/history/{position}", auth.Reader, pointClass, nil, (*call).serveChange},
+	{"GET /v1/history/{position}/files/{path...}", auth.Reader, pointClass, nil, (*call).serveChangeFile},
+	{"GET /v1/tags", auth.Reader, saveClass, nil, (*call).serveTags},
+	{"PUT /v1/tags/{name...}", auth.Writer, saveClass, nil, (*call).serveTagPut},
+	{"DELETE /v1/tags/{name...}", auth.Writer, saveClass, nil, (*call).serveTagDelete},
+	{"GET /v1/status", auth.Reader, saveClass, nil, (*call).serveStatus},
 }
 
 // Start implements node.StartFunc.
 func Start(environment *node.Environment) (node.Service, error) {
-	s := &service{reader: reader.New(environment.Dialer), largeFileBudget: semaphore.NewWeighted(largeFileBudgetBytes)}
+	s := &service{
+		memory: newMemory(environment.DataDirectory), scheduler: newScheduler(), views: environment.Views, reader: reader.New(environment.Dialer),
+	}
+	s.hub = fanout.NewHub(s.reader.WithMinPosition(0), followWindowBytes)
+	s.registerLoadMetrics(environment.Metrics)
 	s.connectivity = connectivity.NewMonitor(environment)
-	s.saves = newSaveService(environment, s.reader, s.connectivity)
-	s.saves.registerRoutes(environment)
+	s.agents = newSaveService(environment, s)
+	s.agents.registerRoutes(environment)
 	s.connectivity.RegisterRoutes()
 	requestCounts := promauto.With(environment.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "cutlog_gateway_requests_total", Help: "Requests other than those of agents, by route and by error code or ok.",
@@ -80,9 +90,20 @@ func Start(environment *node.Environment) (node.Service, error) {
 			environment.Handle(route.pattern[:strings.LastIndexByte(route.pattern, '/')], route.access, handler)
 		}
 	}
-	statuspage.Register(environment, s.reader)
+	statuspage.Register(environment, s.reader, func(writer http.ResponseWriter, request *http.Request, compute func() (any, error)) error {
+		return s.sendLargeJSON(writer, request, s.statusPage, 1, compute)
+	})
 	environment.HandleOthers(auth.Reader, refuseUnknownRoute)
 	return s, nil
+}
+
+func (s *service) registerLoadMetrics(registerer prometheus.Registerer) {
+	addGauge := func(name, help string, getValue func() int64) {
+		promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
+	}
+	addGauge("cutlog_gateway_spool_memory_bytes", "Bytes that wait for HTTP clients in memory.", s.spool.GetMemoryBytes)
+	addGauge("cutlog_gateway_spool_disk_bytes", "Bytes that wait for HTTP clients on disk.", s.spool.GetDiskBytes)
+	addGauge("cutlog_gateway_queued_requests", "HTTP requests that wait for a processor.", s.scheduler.countQueuedRequests)
 }
 
 func refuseUnknownRoute(_ http.ResponseWriter, request *http.Request) error {
@@ -95,7 +116,7 @@ func refuseUnknownRoute(_ http.ResponseWriter, request *http.Request) error {
 // Run implements node.Service.
 func (s *service) Run(ctx context.Context) error {
 	s.connectivity.Run(ctx)
-	return s.saves.saver.Close()
+	return s.agents.saver.Close()
 }
 
 // GetHealth implements node.Service.
@@ -103,7 +124,7 @@ func (s *service) GetHealth() cluster.Health { return s.connectivity.GetHealth()
 
 // HandleMessages implements node.Service. A gateway's writers have their own streams.
 func (s *service) HandleMessages(from protocol.Address, messages []protocol.Message) {
-	s.saves.saver.HandleMessages(from, messages)
+	s.agents.saver.HandleMessages(from, messages)
 }
 
 // HandleDisconnect implements node.Service.

@@ -1,13 +1,18 @@
 package gateway
 
 import (
+	"cmp"
+	"context"
 	"errors"
+	"iter"
+	"math"
 	"strconv"
 
 	"github.com/civet-labs/cutlog/internal/access/reader"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/server/node"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/server/gateway/spool"
 )
 
 func (c *call) serveChange() error {
@@ -15,11 +20,57 @@ func (c *call) serveChange() error {
 	if err != nil {
 		return err
 	}
-	published, err := c.reader.GetChange(c.queryContext, position)
+	if position == 0 {
+		return apierror.New(apierror.NotFound, "position 0 has no change")
+	}
+	// Most changes are small, and need not queue with the large loads.
+	item, err := c.openSharedItem(position, maxMediumBytes, 0, func(ctx context.Context) ([]byte, error) {
+		for published, err := range c.reader.WithoutLargeValues().ListHistory(ctx, reader.HistoryFilter{From: position, To: position}) {
+			if err != nil {
+				return nil, err
+			} else if published.Status != 0 {
+				return encodeLine(change.NewJSONPublished(published))
+			}
+		}
+		return nil, errLargeChange
+	})
+	if errors.Is(err, errLargeChange) {
+		item, err = c.openLargeChange(position)
+	}
 	if err != nil {
 		return err
 	}
-	return node.WriteJSON(c.writer, change.NewJSONPublished(published))
+	defer item.Release()
+	return sendEncodedJSON(c.newBodyWriter(), item)
+}
+
+var errLargeChange = errors.New("the change is too large for a page")
+
+// openLargeChange returns the spool's copy of a line of the history.
+func (c *call) openLargeChange(position uint64) (*spool.Reader, error) {
+	const memoryFactor, maxLineBytes = 4, 32 << 20 // the encoder's buffer doubles, and is then copied
+	recent, lineBytes := c.hub.FindChange(position), maxLineBytes
+	if recent != nil {
+		lineBytes = recent.EstimatedLineBytes
+	}
+	return c.openSharedItem(position, memoryFactor*int64(lineBytes), 0, func(ctx context.Context) ([]byte, error) {
+		if recent := c.hub.FindChange(position); recent != nil { // the reader must not keep a reference
+			return encodeLine(change.NewJSONPublished(recent.Published))
+		}
+		published, err := c.reader.GetChange(ctx, position)
+		if err != nil {
+			return nil, err
+		}
+		return encodeLine(change.NewJSONPublished(published))
+	})
+}
+
+func (c *call) writeLargeChange(lines lineStream, position uint64) error {
+	item, err := c.openLargeChange(position)
+	if err != nil {
+		return err
+	}
+	return lines.writeItem(item)
 }
 
 // parseHistoryFilter reads every parameter of a history request but to.
@@ -58,37 +109,45 @@ func (c *call) serveHistory() error {
 	case err != nil:
 		return err
 	case filter.To == 0: // here it is the empty history, not the absence of a bound
-		return c.newLineWriter().finish(nil)
+		return c.newLineStream().finish(nil)
 	case follow:
 		return c.followHistory(filter)
 	default:
-		return streamLines(c, c.reader.ListHistory(c.request.Context(), filter), change.NewJSONPublished)
+		lines := c.newLineStream()
+		return lines.finish(c.streamHistory(lines, &filter))
 	}
 }
 
-func (c *call) followHistory(filter reader.HistoryFilter) error {
-	lines := c.newLineWriter()
-	if err := lines.flushToClient(); err != nil {
-		return lines.finish(err)
-	}
-	for event, err := range c.reader.FollowHistory(c.request.Context(), filter) {
-		if err == nil {
-			err = lines.writeEvent(event)
+// streamHistory writes the changes of remaining, whose To is set, and removes them from it.
+func (c *call) streamHistory(lines lineStream, remaining *reader.HistoryFilter) error {
+	remaining.Limit = cmp.Or(remaining.Limit, math.MaxUint64)
+	listRemaining := func() iter.Seq2[*change.Published, error] {
+		if remaining.To == 0 || remaining.Limit == 0 {
+			return func(func(*change.Published, error) bool) {}
 		}
-		if err != nil {
-			return lines.finish(err)
-		}
+		return c.reader.WithoutLargeValues().ListHistory(c.request.Context(), *remaining)
 	}
-	return lines.finish(nil)
+	return streamElements(lines.stream, c.getHistoryMemory(remaining), listRemaining, func(published *change.Published) error {
+		if remaining.Limit--; remaining.NewestFirst {
+			remaining.To = published.Position - 1
+		} else {
+			remaining.From = published.Position + 1
+		}
+		if published.Status == 0 {
+			return c.writeLargeChange(lines, published.Position)
+		}
+		return lines.encoder.Encode(change.NewJSONPublished(published))
+	})
 }
 
-// writeEvent flushes on progress only, because progress follows each page of changes.
-func (w lineWriter) writeEvent(event reader.HistoryEvent) error {
-	if event.Change != nil {
-		return w.encoder.Encode(change.NewJSONPublished(event.Change))
+func (c *call) getHistoryMemory(filter *reader.HistoryFilter) streamMemory {
+	switch {
+	case filter.Path != "":
+		return c.getPageMemory(cluster.GetPathSlot(filter.Path))
+	case filter.Agent != "":
+		return c.getPageMemory(cluster.GetAgentSlot(filter.Agent))
+	case filter.Prefix != "":
+		return streamMemory{c.getPageShare(cluster.AllSlots), streamBytesPerGroup}
 	}
-	if err := w.encoder.Encode(map[string]uint64{"progress": event.Position}); err != nil {
-		return err
-	}
-	return w.flushToClient()
+	return streamMemory{c.pages, streamBytesPerGroup}
 }

@@ -2,8 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
-	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -12,20 +10,17 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/access/reader"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
-	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 const (
 	defaultTimeout = reader.DefaultPublishTimeout
 	maxTimeout     = time.Hour
-	// bodyTimeout bounds the time that a client takes to send a JSON body.
-	bodyTimeout = 5 * time.Minute
 )
 
 // call is one request to a route of the read API.
 type call struct {
-	service *service
+	*service
 	writer  http.ResponseWriter
 	request *http.Request
 	query   url.Values
@@ -52,6 +47,9 @@ func (s *service) serveRoute(route route, writer http.ResponseWriter, request *h
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), timeout+reader.QueryGrace)
 	defer cancel()
+	if err := s.scheduler.waitForTurn(ctx, route.class, request.RemoteAddr, timeout); err != nil {
+		return err
+	}
 	return route.serve(&call{s, writer, request, query, source, timeout, ctx})
 }
 
@@ -93,26 +91,6 @@ func parseParameter[T any](query url.Values, name, expected string, parse func(s
 		}
 	}
 	return value, nil
-}
-
-// readJSON decodes a body of at most maxBytes that holds one JSON value without unknown fields.
-func readJSON(writer http.ResponseWriter, request *http.Request, maxBytes int64, value any) error {
-	if err := change.CheckLimit("request body length in bytes", request.ContentLength, maxBytes); err != nil {
-		return err
-	}
-	controller := http.NewResponseController(writer)
-	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout)) // fails only on a closed connection
-	defer func() { _ = controller.SetReadDeadline(time.Time{}) }()
-	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxBytes))
-	if err == nil {
-		if err = decodeStrictJSON(body, value); err == nil {
-			return nil
-		}
-	}
-	if _, isTooLong := errors.AsType[*http.MaxBytesError](err); isTooLong {
-		return apierror.New(apierror.LimitExceeded, "request body length in bytes is above the limit of %d", maxBytes)
-	}
-	return apierror.New(apierror.InvalidArgument, "malformed JSON body: %.256s", err)
 }
 
 // resolveAt waits for the position that at names, and puts it in the response's headers.

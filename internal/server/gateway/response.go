@@ -1,40 +1,41 @@
 package gateway
 
 import (
-	"bufio"
+	"context"
 	"encoding/json"
-	"iter"
+	"io"
 	"net/http"
 	"slices"
 	"time"
 
-	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/access/reader"
+	"github.com/civet-labs/cutlog/internal/server/gateway/spool"
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
-const (
-	streamBufferBytes = 64 << 10
-	// A client that takes longer than writeTimeout to accept writeChunkBytes is
-	// disconnected, which frees the memory of its response.
-	writeTimeout    = 2 * time.Minute
-	writeChunkBytes = 1 << 20
-)
-
-// bodyWriter writes a response body under writeTimeout.
+// bodyWriter writes a response body under clientTimeout.
 type bodyWriter struct {
 	http.ResponseWriter
 	hasStarted bool
+	// waitForTurn, if set, follows each whole chunk of ReadFrom.
+	waitForTurn func() error
+}
+
+func newBodyWriter(writer http.ResponseWriter, request *http.Request) *bodyWriter {
+	node.SetSendTimeout(request, clientTimeout)
+	return &bodyWriter{ResponseWriter: writer}
 }
 
 func (c *call) newBodyWriter() *bodyWriter {
-	node.SetSendTimeout(c.request, writeTimeout)
-	return &bodyWriter{ResponseWriter: c.writer}
+	body := newBodyWriter(c.writer, c.request)
+	body.waitForTurn = c.waitForBulkTurn
+	return body
 }
 
 func (w *bodyWriter) Write(data []byte) (writtenCount int, err error) {
-	w.hasStarted = true
-	for chunk := range slices.Chunk(data, writeChunkBytes) {
-		_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(writeTimeout)) // Write reports a closed connection
+	for chunk := range slices.Chunk(data, chunkBytes) {
+		w.hasStarted = true
+		_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(clientTimeout)) // Write reports a closed connection
 		count, err := w.ResponseWriter.Write(chunk)
 		if writtenCount += count; err != nil {
 			return writtenCount, err
@@ -43,64 +44,86 @@ func (w *bodyWriter) Write(data []byte) (writtenCount int, err error) {
 	return writtenCount, nil
 }
 
-// streamWriter buffers a response of unknown length.
-type streamWriter struct {
-	*bufio.Writer
-	body *bodyWriter
-}
-
-func (c *call) newStreamWriter(contentType string) streamWriter {
-	c.writer.Header().Set("Content-Type", contentType)
-	body := c.newBodyWriter()
-	return streamWriter{bufio.NewWriterSize(body, streamBufferBytes), body}
+// ReadFrom implements io.ReaderFrom.
+func (w *bodyWriter) ReadFrom(source io.Reader) (copiedBytes int64, err error) {
+	buffer := getBuffer(chunkBytes)
+	defer putBuffer(buffer)
+	for byteCount := int64(chunkBytes); byteCount == chunkBytes && err == nil; copiedBytes += byteCount {
+		byteCount, err = io.CopyBuffer(struct{ io.Writer }{w}, io.LimitReader(source, chunkBytes), *buffer)
+		if err == nil && byteCount == chunkBytes && w.waitForTurn != nil {
+			err = w.waitForTurn()
+		}
+	}
+	return copiedBytes, err
 }
 
 // flushToClient sends the headers and everything that is buffered.
-func (w streamWriter) flushToClient() error {
-	w.body.hasStarted = true
-	if err := w.Flush(); err != nil {
-		return err
-	}
-	return http.NewResponseController(w.body.ResponseWriter).Flush()
+func (w *bodyWriter) flushToClient() error {
+	w.hasStarted = true
+	return http.NewResponseController(w.ResponseWriter).Flush()
 }
 
-// lineWriter writes a JSON Lines response.
-type lineWriter struct {
-	streamWriter
-	encoder *json.Encoder
+func encodeLine(value any) ([]byte, error) {
+	line, err := json.Marshal(value)
+	return append(line, '\n'), err
 }
 
-func (c *call) newLineWriter() lineWriter {
-	stream := c.newStreamWriter("application/x-ndjson")
-	return lineWriter{stream, json.NewEncoder(stream)}
-}
-
-// finish ends the stream with the end marker, or with err. It returns err if the
-// response has not begun, so that the status can still carry it.
-func (w lineWriter) finish(err error) error {
-	if err != nil && !w.body.hasStarted {
-		return err
-	}
-	var lastLine any = map[string]bool{"end": true}
+// sendLargeJSON responds with a value that may be large. It holds amount of source only until the response is in the spool.
+func (m *memory) sendLargeJSON(
+	writer http.ResponseWriter, request *http.Request, source *budget, amount int64, computeValue func() (any, error),
+) error {
+	reserved, err := source.reserve(request.Context(), amount)
 	if err != nil {
-		lastLine = map[string]*apierror.Error{"error": apierror.From(err)}
+		return err
 	}
-	// These fail only if the client is gone.
-	_ = w.encoder.Encode(lastLine)
-	_ = w.Flush()
-	return nil
+	defer reserved.release()
+	value, err := computeValue()
+	if err != nil {
+		return err
+	}
+	line, err := encodeLine(value)
+	if err != nil {
+		return err
+	}
+	spooled := m.spool.NewBuffer()
+	defer spooled.Release()
+	if err := spooled.Append(request.Context(), line); err != nil {
+		return err
+	}
+	reserved.release()
+	return sendEncodedJSON(newBodyWriter(writer, request), io.NewSectionReader(spooled, 0, spooled.GetSize()))
 }
 
-// streamLines answers with the JSON form of each element.
-func streamLines[T, Form any](c *call, elements iter.Seq2[T, error], buildForm func(T) Form) error {
-	lines := c.newLineWriter()
-	for element, err := range elements {
-		if err == nil {
-			err = lines.encoder.Encode(buildForm(element))
-		}
-		if err != nil {
-			return lines.finish(err)
-		}
+func sendEncodedJSON(body *bodyWriter, encoded io.Reader) error {
+	body.Header().Set("Content-Type", "application/json")
+	_, err := body.ReadFrom(encoded)
+	return body.abortIfStarted(err)
+}
+
+// abortIfStarted returns err if the status can still carry it. A truncated response must not look complete.
+func (w *bodyWriter) abortIfStarted(err error) error {
+	if err != nil && w.hasStarted {
+		panic(http.ErrAbortHandler)
 	}
-	return lines.finish(nil)
+	return err
+}
+
+// openSharedItem returns the spool's copy of the result of load, which needs memoryBytes, and extraTime beyond the request's timeout.
+func (c *call) openSharedItem(
+	key any, memoryBytes int64, extraTime time.Duration, load func(context.Context) ([]byte, error),
+) (*spool.Reader, error) {
+	return c.spool.OpenShared(c.request.Context(), key, func(ctx context.Context, output *spool.Buffer) error {
+		reserved, err := c.loads.reserve(ctx, memoryBytes)
+		if err != nil {
+			return err
+		}
+		defer reserved.release()
+		loadContext, cancel := context.WithTimeout(ctx, c.timeout+reader.QueryGrace+extraTime)
+		defer cancel()
+		data, err := load(loadContext)
+		if err != nil {
+			return err
+		}
+		return output.Append(ctx, data)
+	})
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
-	"github.com/civet-labs/cutlog/internal/server/gateway/connectivity"
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
@@ -20,20 +19,22 @@ import (
 // to wait for an outcome, still get its acknowledgement or its receipt.
 const minSaveTimeout = 250 * time.Millisecond
 
+// maxSaveBodyBytes holds the largest change in base64, with its paths and field names.
+const maxSaveBodyBytes = 400 << 20
+
 // saveService serves the routes under /v1/agents.
 type saveService struct {
+	*service
 	saver   *save.Saver
-	reader  *reader.Reader
-	bodies  bodyReader
 	metrics *saveMetrics
 }
 
-func newSaveService(environment *node.Environment, contentReader *reader.Reader, monitor *connectivity.Monitor) *saveService {
+func newSaveService(environment *node.Environment, s *service) *saveService {
 	saver := save.New(save.Config{
-		Dialer: environment.ClientDialer, Cache: contentReader.GetCache(),
-		Gateway: environment.Self.ID, Responder: environment.Sender, Connectivity: monitor, HandlePanic: node.ExitOnPanic,
+		Dialer: environment.ClientDialer, Cache: s.reader.GetCache(),
+		Gateway: environment.Self.ID, Responder: environment.Sender, Connectivity: s.connectivity, HandlePanic: node.ExitOnPanic,
 	})
-	return &saveService{saver: saver, reader: contentReader, bodies: newBodyReader(), metrics: newSaveMetrics(environment.Metrics, saver)}
+	return &saveService{s, saver, newSaveMetrics(environment.Metrics, saver)}
 }
 
 func (s *saveService) registerRoutes(environment *node.Environment) {
@@ -95,7 +96,7 @@ func (s *saveService) serveSave(writer http.ResponseWriter, request *http.Reques
 	if err != nil {
 		return err
 	}
-	return node.WriteJSON(writer, change.NewJSONReceipt(receipt))
+	return s.sendReceipt(writer, request, receipt)
 }
 
 func (s *saveService) runSave(writer http.ResponseWriter, request *http.Request) (receipt change.Receipt, err error) {
@@ -106,33 +107,61 @@ func (s *saveService) runSave(writer http.ResponseWriter, request *http.Request)
 	if err = auth.GetPrincipal(request.Context()).CheckWrite(target.Agent); err != nil {
 		return receipt, err
 	}
-	body, err := s.bodies.readBody(writer, request, target.timeout)
+	const memoryFactor = 2 // the content, with the body and later with the record
+	body, err := s.readBody(writer, request, maxSaveBodyBytes, s.saves, memoryFactor)
 	if err != nil {
 		return receipt, err
 	}
 	defer body.release()
-	epoch, decoded, err := decodeChange(body.data, body.getSpareCapacity())
-	if err != nil {
-		return receipt, err
-	}
-	if err = decoded.Validate(target.Sequence); err != nil {
+	pending, err := s.encodeSave(request.Context(), target, body)
+	if body.releaseData(); err != nil {
 		return receipt, err
 	}
 	var onDurable func()
-	if body.budget != nil {
-		onDurable = func() {
-			clear(decoded.Files)
-			body.release()
-		}
+	if body.reservation.budget != nil {
+		onDurable = body.release
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), target.timeout)
 	defer cancel()
-	s.reader.LoadDeltaBases(ctx, decoded.Files, reader.DefaultBaseTimeout)
-	pending, err := s.saver.EncodeSave(target.Target, epoch, &decoded)
-	if err != nil {
-		return receipt, err
-	}
 	return preferReceipt(s.saver.RouteSave(ctx, pending, onDurable))
+}
+
+func (s *saveService) encodeSave(ctx context.Context, target changeTarget, body *requestBody) (pending *save.Pending, err error) {
+	var epoch uint64
+	var decoded save.Request
+	decodeBody := func() (err error) {
+		if epoch, decoded, err = decodeChange(body.data, body.getSpareCapacity()); err != nil {
+			return err
+		}
+		body.data = nil
+		return decoded.Validate(target.Sequence)
+	}
+	if body.pooled != nil {
+		err = s.scheduler.runInSlot(ctx, saveClass, target.Agent, target.timeout, decodeBody)
+	} else if err = s.scheduler.waitForTurn(ctx, saveClass, target.Agent, target.timeout); err == nil {
+		err = decodeBody() // a large body would hold a slot for too long
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.reader.LoadDeltaBases(ctx, decoded.Files, reader.DefaultBaseTimeout)
+	return s.saver.EncodeSave(target.Target, epoch, &decoded)
+}
+
+func (s *saveService) sendReceipt(writer http.ResponseWriter, request *http.Request, receipt change.Receipt) error {
+	const memoryFactor, conflictBytes = 4, 128
+	var memoryBytes int64
+	for index := range receipt.Conflicts {
+		memoryBytes += memoryFactor * int64(conflictBytes+len(receipt.Conflicts[index].Path))
+	}
+	if memoryBytes <= chunkBytes {
+		return node.WriteJSON(writer, change.NewJSONReceipt(receipt))
+	}
+	return s.sendLargeJSON(writer, request, s.saves.selectTier(memoryBytes), memoryBytes, func() (any, error) {
+		form := change.NewJSONReceipt(receipt)
+		receipt = change.Receipt{}
+		return form, nil
+	})
 }
 
 // preferReceipt makes the durable receipt the result of a request whose outcome did not arrive in time.
@@ -154,5 +183,5 @@ func (s *saveService) serveReceipt(writer http.ResponseWriter, request *http.Req
 	if err != nil {
 		return err
 	}
-	return node.WriteJSON(writer, change.NewJSONReceipt(receipt))
+	return s.sendReceipt(writer, request, receipt)
 }

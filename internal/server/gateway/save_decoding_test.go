@@ -4,16 +4,11 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"io"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/civet-labs/cutlog/internal/access/save"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
@@ -113,41 +108,9 @@ func FuzzDecodeChange(f *testing.F) {
 	})
 }
 
-func readTestBody(bodies bodyReader, size int, declaredSize int64) (*requestBody, error) {
-	request := httptest.NewRequest(http.MethodPut, "/", io.MultiReader(bytes.NewReader(make([]byte, size))))
-	request.ContentLength = declaredSize
-	return bodies.readBody(httptest.NewRecorder(), request, 10*time.Millisecond)
-}
-
-func TestBodiesOfEverySizeReturnTheirBudget(t *testing.T) {
-	bodies := newBodyReader()
-	for _, size := range []int{0, smallBodyBytes, smallBodyBytes + 1, mediumBodyBytes, mediumBodyBytes + 1, 3 * mediumBodyBytes} {
-		for _, declaredSize := range []int64{int64(size), -1} {
-			body, err := readTestBody(bodies, size, declaredSize)
-			require.NoError(t, err)
-			require.Len(t, body.data, size)
-			body.release()
-			body.release()
-		}
-	}
-	require.True(t, bodies.classes[1].budget.TryAcquire(mediumBodyBudgetBytes))
-	require.True(t, bodies.classes[2].budget.TryAcquire(largeBodyBudgetBytes))
-}
-
-func TestExhaustedBudgetDelaysOnlyItsOwnClass(t *testing.T) {
-	bodies := newBodyReader()
-	bodies.classes[2].budget = semaphore.NewWeighted(0)
-	_, err := readTestBody(bodies, 2*mediumBodyBytes, 2*mediumBodyBytes)
-	require.ErrorIs(t, err, apierror.Unavailable)
-	_, err = readTestBody(bodies, mediumBodyBytes, mediumBodyBytes)
-	require.NoError(t, err)
-	_, err = readTestBody(bodies, 0, maxSaveBodyBytes+1)
-	require.ErrorIs(t, err, apierror.LimitExceeded)
-}
-
 // BenchmarkDecodeChange compares decodeChange with encoding/json on a save of 4 KiB of Go source.
 func BenchmarkDecodeChange(b *testing.B) {
-	source, err := os.ReadFile("save_routing.go")
+	source, err := os.ReadFile("save.go")
 	require.NoError(b, err)
 	content, err := json.Marshal(string(source[:4096]))
 	require.NoError(b, err)

@@ -28,7 +28,8 @@ func TestPanicOfTheWriterMachineInARouteEndsTheProcess(t *testing.T) {
 		return
 	}
 	dialer := transport.NewDialer(cluster.NewViewHolder(new(cluster.View)), 0, nil)
-	s := newSaveService(&node.Environment{Dialer: dialer, ClientDialer: dialer, Metrics: prometheus.NewRegistry()}, reader.New(dialer), nil)
+	environment := &node.Environment{Dialer: dialer, ClientDialer: dialer, Metrics: prometheus.NewRegistry()}
+	s := newSaveService(environment, &service{reader: reader.New(dialer)})
 	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
 		s.saver.HandleMessages(1, []protocol.Message{(*protocol.Acknowledge)(nil)})
 	}))

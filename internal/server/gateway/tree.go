@@ -1,8 +1,12 @@
 package gateway
 
 import (
+	"iter"
+
+	"github.com/civet-labs/cutlog/internal/access/reader"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
@@ -23,11 +27,34 @@ func (c *call) serveTree() error {
 	if err != nil {
 		return err
 	}
+	ctx, prefix := c.request.Context(), c.query.Get("prefix")
 	if depth == "1" {
-		entries := c.reader.ListDirectory(c.request.Context(), position, c.query.Get("prefix"))
-		return streamLines(c, entries, func(entry change.DirectoryEntry) change.DirectoryEntry { return entry })
+		directory, _ := change.NormalizePrefix(prefix) // ListDirectory reports the error
+		return streamScan(c, c.getPageMemory(cluster.GetDirectorySlot(directory)),
+			func(source *reader.Reader) iter.Seq2[change.DirectoryEntry, error] {
+				return source.ListDirectory(ctx, position, prefix)
+			},
+			func(entry change.DirectoryEntry) (string, any) { return entry.Path, entry })
 	}
-	return streamLines(c, c.reader.ListFiles(c.request.Context(), position, c.query.Get("prefix")), change.NewJSONEntry)
+	return streamScan(c, c.getScanMemory(),
+		func(source *reader.Reader) iter.Seq2[change.Entry, error] {
+			return source.ListFiles(ctx, position, prefix)
+		},
+		func(entry change.Entry) (string, any) { return entry.Path, change.NewJSONEntry(entry) })
+}
+
+// streamScan responds with a line for each element of a scan in byte order.
+func streamScan[T any](
+	c *call, needed streamMemory, startScan func(*reader.Reader) iter.Seq2[T, error], describeElement func(T) (path string, form any),
+) error {
+	var lastPath string
+	lines := c.newLineStream()
+	listRemaining := func() iter.Seq2[T, error] { return startScan(c.reader.WithStartAfter(lastPath)) }
+	return lines.finish(streamElements(lines.stream, needed, listRemaining, func(element T) error {
+		var form any
+		lastPath, form = describeElement(element)
+		return lines.encoder.Encode(form)
+	}))
 }
 
 func (c *call) serveDiff() error {
@@ -42,5 +69,9 @@ func (c *call) serveDiff() error {
 	if err != nil {
 		return err
 	}
-	return streamLines(c, c.reader.ListDifferences(c.request.Context(), from.Position, to, c.query.Get("prefix")), change.NewJSONDifference)
+	return streamScan(c, c.getScanMemory(), func(source *reader.Reader) iter.Seq2[change.Difference, error] {
+		return source.ListDifferences(c.request.Context(), from.Position, to, c.query.Get("prefix"))
+	}, func(difference change.Difference) (string, any) {
+		return difference.Path, change.NewJSONDifference(difference)
+	})
 }

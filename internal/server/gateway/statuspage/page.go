@@ -30,8 +30,11 @@ type page struct {
 	indexers *indexquery.Client
 }
 
+// SendFunc responds with the JSON form of a value, which may need much memory.
+type SendFunc func(writer http.ResponseWriter, request *http.Request, computeValue func() (any, error)) error
+
 // Register adds the page's routes. The assets are public; the data needs a reader's token.
-func Register(environment *node.Environment, store *reader.Reader) {
+func Register(environment *node.Environment, store *reader.Reader, sendLargeValue SendFunc) {
 	p := &page{dialer: environment.Dialer, reader: store, indexers: indexquery.NewClient(environment.Dialer)}
 	for pattern, name := range map[string]string{"/{$}": "index.html", "/page/page.js": "page.js", "/page/page.css": "page.css"} {
 		environment.Handle("GET "+pattern, auth.Public, func(writer http.ResponseWriter, request *http.Request) error {
@@ -40,19 +43,23 @@ func Register(environment *node.Environment, store *reader.Reader) {
 			return nil
 		})
 	}
-	environment.Handle("GET /page/sample", auth.Reader, serveJSON(p.takeSample))
-	environment.Handle("GET /page/history", auth.Reader, serveJSON(p.listChanges))
-	environment.Handle("GET /page/change", auth.Reader, serveJSON(p.describeChange))
+	environment.Handle("GET /page/sample", auth.Reader, serveJSON(sendSmallValue, p.takeSample))
+	environment.Handle("GET /page/history", auth.Reader, serveJSON(sendLargeValue, p.listChanges))
+	environment.Handle("GET /page/change", auth.Reader, serveJSON(sendLargeValue, p.describeChange))
 }
 
-func serveJSON[T any](compute func(context.Context, url.Values) (T, error)) node.HandlerFunc {
+func sendSmallValue(writer http.ResponseWriter, _ *http.Request, computeValue func() (any, error)) error {
+	value, err := computeValue()
+	if err != nil {
+		return err
+	}
+	return node.WriteJSON(writer, value)
+}
+
+func serveJSON[T any](send SendFunc, compute func(context.Context, url.Values) (T, error)) node.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) error {
 		ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
 		defer cancel()
-		value, err := compute(ctx, request.URL.Query())
-		if err != nil {
-			return err
-		}
-		return node.WriteJSON(writer, value)
+		return send(writer, request.WithContext(ctx), func() (any, error) { return compute(ctx, request.URL.Query()) })
 	}
 }

@@ -1,0 +1,150 @@
+package gateway
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/server/gateway/spool"
+)
+
+const bodyLimitName = "request body length in bytes"
+
+// requestBody is a body in memory.
+type requestBody struct {
+	data []byte
+	// pooled, if not nil, backs data.
+	pooled *[]byte
+	// reservation covers data, and what is decoded from it.
+	reservation reservation
+}
+
+// getSpareCapacity returns memory for decoded content, which is valid until releaseData.
+func (b *requestBody) getSpareCapacity() []byte {
+	if len(b.data) == cap(b.data) {
+		return nil // an empty slice would keep a large body from being collected
+	}
+	return b.data[len(b.data):]
+}
+
+// releaseData, like release, may be called more than once.
+func (b *requestBody) releaseData() {
+	if b.pooled != nil {
+		putBuffer(b.pooled)
+	}
+	b.data, b.pooled = nil, nil
+}
+
+func (b *requestBody) release() {
+	b.releaseData()
+	b.reservation.release()
+}
+
+func (b *requestBody) allocateData(size int) {
+	if b.releaseData(); 2*size >= maxPooledBytes {
+		b.data = make([]byte, size)
+		return
+	}
+	b.pooled = getBuffer(2*size + 1)
+	b.data = (*b.pooled)[:size]
+}
+
+// readBody reserves memoryFactor bytes of source for each byte of the body, but only
+// once all have arrived, so that nobody waits for the client. The caller releases the body.
+func (m *memory) readBody(
+	writer http.ResponseWriter, request *http.Request, maxBytes int64, source tieredBudget, memoryFactor int64,
+) (*requestBody, error) {
+	body, received := new(requestBody), m.spool.NewBuffer()
+	defer received.Release()
+	err := body.receiveData(received, bodyReader{request.Body, http.NewResponseController(writer)}, request, maxBytes)
+	if size := received.GetSize(); err == nil && size > chunkBytes {
+		body.reservation, err = source.reserve(request.Context(), memoryFactor*size)
+	}
+	if err == nil && body.data == nil {
+		body.allocateData(int(received.GetSize()))
+		_, err = received.ReadAt(body.data, 0)
+	}
+	if err != nil {
+		body.release()
+		return nil, err
+	}
+	return body, nil
+}
+
+// receiveData reads a short body of known length into b.data, and any other only into received.
+func (b *requestBody) receiveData(received *spool.Buffer, input bodyReader, request *http.Request, maxBytes int64) error {
+	length := request.ContentLength
+	if err := change.CheckLimit(bodyLimitName, length, maxBytes); err != nil {
+		return err
+	}
+	if length >= 0 && 2*length < maxPooledBytes {
+		if b.allocateData(int(length)); length < chunkBytes/2 || received.TryAppendInMemory(b.data) {
+			_, err := input.fillBuffer(b.data, 0)
+			return err
+		}
+		b.releaseData()
+	}
+	for {
+		chunk := make([]byte, chunkBytes)
+		byteCount, err := input.fillBuffer(chunk, received.GetSize())
+		if err == nil {
+			err = change.CheckLimit(bodyLimitName, received.GetSize()+int64(byteCount), maxBytes)
+		}
+		if err == nil && received.GetSize() == 0 && byteCount < chunkBytes {
+			b.data = chunk[:byteCount]
+		} else if err == nil {
+			err = received.Append(request.Context(), chunk[:byteCount])
+		}
+		if err != nil || byteCount < chunkBytes {
+			return err
+		}
+	}
+}
+
+// bodyReader reads a request body under clientTimeout.
+type bodyReader struct {
+	body       io.Reader
+	controller *http.ResponseController
+}
+
+// fillBuffer reads fewer bytes only at the end of the body, of which offset bytes have been read.
+func (r bodyReader) fillBuffer(buffer []byte, offset int64) (byteCount int, err error) {
+	for chunkEnd := 0; byteCount < len(buffer) && err == nil; {
+		if byteCount >= chunkEnd {
+			_ = r.controller.SetReadDeadline(time.Now().Add(clientTimeout)) // Read reports a closed connection
+			chunkEnd = byteCount + chunkBytes
+		}
+		var readCount int
+		readCount, err = r.body.Read(buffer[byteCount:])
+		byteCount += readCount
+	}
+	switch offset += int64(byteCount); {
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		// A pause of a gateway causes this too, and the body may be a retry of a change that exists.
+		return 0, apierror.New(apierror.Unavailable, "the request body timed out after %d bytes", offset)
+	case err != nil && !errors.Is(err, io.EOF):
+		return 0, apierror.New(apierror.InvalidArgument, "the request body ended after %d bytes: %v", offset, err)
+	}
+	_ = r.controller.SetReadDeadline(time.Time{})
+	return byteCount, nil
+}
+
+// readJSON decodes a body of at most maxBytes that holds one JSON value without unknown fields.
+// The caller releases the reservation when it drops the value.
+func (m *memory) readJSON(writer http.ResponseWriter, request *http.Request, maxBytes int64, value any) (reservation, error) {
+	const memoryFactor = 16 // an array of short strings, while it grows
+	body, err := m.readBody(writer, request, maxBytes, m.loads, memoryFactor)
+	if err != nil {
+		return reservation{}, err
+	}
+	defer body.releaseData()
+	if err := decodeStrictJSON(body.data, value); err != nil {
+		body.release()
+		return reservation{}, apierror.New(apierror.InvalidArgument, "malformed JSON body: %.256s", err)
+	}
+	return body.reservation, nil
+}

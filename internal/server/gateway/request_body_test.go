@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+)
+
+// A pause of the gateway also causes this timeout, and the body may be a retry of a change that exists.
+func TestBodyTimeoutIsNotARefusal(t *testing.T) {
+	request := httptest.NewRequest(http.MethodPut, "/", iotest.ErrReader(os.ErrDeadlineExceeded))
+	_, err := newMemory(t.TempDir()).readBody(httptest.NewRecorder(), request, maxSaveBodyBytes, tieredBudget{}, 1)
+	require.ErrorIs(t, err, apierror.Unavailable)
+}
+
+func readTestBody(t *testing.T, m *memory, data []byte, declaredSize int) (*requestBody, error) {
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	request := httptest.NewRequestWithContext(ctx, http.MethodPut, "/", iotest.HalfReader(bytes.NewReader(data)))
+	request.ContentLength = int64(declaredSize)
+	return m.readBody(httptest.NewRecorder(), request, maxSaveBodyBytes, m.saves, 2)
+}
+
+func TestBodiesOfEverySizeReturnTheirBudget(t *testing.T) {
+	data := make([]byte, maxMediumBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	m := newMemory(t.TempDir())
+	for _, size := range []int{0, chunkBytes / 2, chunkBytes - 1, chunkBytes, chunkBytes + 1, 1<<20 - 1, 1 << 20, len(data)} {
+		for _, declaredSize := range []int{size, -1} {
+			body, err := readTestBody(t, m, data[:size], declaredSize)
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(data[:size], body.data), size)
+			body.release()
+			body.release()
+		}
+	}
+	require.Zero(t, m.spool.GetMemoryBytes())
+	require.True(t, m.saves.medium.semaphore.TryAcquire(m.saves.medium.capacity))
+	require.True(t, m.saves.large.semaphore.TryAcquire(m.saves.large.capacity))
+}
+
+func TestExhaustedBudgetDelaysOnlyItsOwnClass(t *testing.T) {
+	m, data := newMemory(t.TempDir()), make([]byte, maxMediumBytes)
+	_, err := m.saves.reserve(t.Context(), 2*maxSaveBodyBytes)
+	require.NoError(t, err)
+	_, err = readTestBody(t, m, data, len(data))
+	require.ErrorIs(t, err, apierror.Unavailable)
+	_, err = readTestBody(t, m, data[:len(data)/2], len(data)/2)
+	require.NoError(t, err)
+	_, err = readTestBody(t, m, nil, maxSaveBodyBytes+1)
+	require.ErrorIs(t, err, apierror.LimitExceeded)
+}

@@ -1,0 +1,65 @@
+package gateway
+
+import (
+	"context"
+	"math"
+	"runtime"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/admission"
+)
+
+const (
+	// saveClass is the first class. Tags and status share it.
+	saveClass  = protocol.ControlClass
+	pointClass = protocol.PointClass
+	bulkClass  = protocol.BulkClass
+	// minQueueTimeout applies to a request whose short timeout only means not to wait for a position or an outcome.
+	minQueueTimeout = time.Second
+)
+
+// scheduler orders the computation of HTTP requests by class, and in turns between the flows of a class.
+type scheduler struct {
+	controller *admission.Controller
+	client     admission.Client
+}
+
+func newScheduler() *scheduler {
+	// The listener bounds the number of requests.
+	limits := admission.Limits{SlotCount: runtime.GOMAXPROCS(0), RequestBytes: math.MaxInt}
+	return &scheduler{controller: admission.NewController([...]admission.Limits{limits, limits, limits})}
+}
+
+// runInSlot calls compute, which must not block, in its turn. A flow is an agent or a connection.
+// A request that has spent half of its timeout in the queue would finish too late, and is dropped.
+func (s *scheduler) runInSlot(ctx context.Context, class protocol.Class, flow string, timeout time.Duration, compute func() error) error {
+	task := &admission.Task{Client: &s.client, Flow: xxhash.Sum64String(flow), Profile: protocol.Profile{Class: class}, RequestBytes: 1}
+	timeout = max(timeout/2, minQueueTimeout)
+	if !s.controller.Acquire(ctx, task, timeout) {
+		return apierror.New(apierror.Unavailable, "this gateway is overloaded, and did not start the request within %s", timeout)
+	}
+	defer s.controller.Finish(task, 0)
+	return compute()
+}
+
+// waitForTurn precedes work that blocks, and so cannot hold a slot. A turn yields to
+// the runnable goroutines, so turns become rare while the admitted work fills the processors.
+func (s *scheduler) waitForTurn(ctx context.Context, class protocol.Class, flow string, timeout time.Duration) error {
+	return s.runInSlot(ctx, class, flow, timeout, ctx.Err)
+}
+
+// waitForBulkTurn precedes each chunk of a long response.
+func (c *call) waitForBulkTurn() error {
+	return c.scheduler.waitForTurn(c.request.Context(), bulkClass, c.request.RemoteAddr, maxTimeout)
+}
+
+func (s *scheduler) countQueuedRequests() (count int64) {
+	for class := range protocol.ClassCount {
+		count += int64(s.controller.GetStatistics(class).QueuedCount)
+	}
+	return count
+}

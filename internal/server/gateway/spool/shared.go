@@ -1,0 +1,121 @@
+package spool
+
+import (
+	"context"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// minIdleTime keeps the items of clients that still read from evicting each other.
+const minIdleTime = time.Second
+
+// LoadFunc fills an empty buffer, always with the same bytes.
+type LoadFunc func(context.Context, *Buffer) error
+
+// sharedItem is one copy of immutable bytes for all of their readers.
+type sharedItem struct {
+	// The store's mutex guards readerCount, and lock guards buffer.
+	readerCount int
+	lock        *semaphore.Weighted
+	buffer      *Buffer
+	// lastRead is nil unless buffer is loaded.
+	lastRead atomic.Pointer[time.Time]
+}
+
+// Reader reads a shared item. It holds no reference to its bytes between reads, and loads them again after an eviction.
+type Reader struct {
+	*io.SectionReader
+	source itemSource
+}
+
+type itemSource struct {
+	ctx   context.Context
+	store *Store
+	key   any
+	item  *sharedItem
+	load  LoadFunc
+}
+
+// OpenShared returns a reader of the item with the given comparable key, which the caller must release.
+func (s *Store) OpenShared(ctx context.Context, key any, load LoadFunc) (*Reader, error) {
+	s.mutex.Lock()
+	if s.items[key] == nil {
+		s.items[key] = &sharedItem{lock: semaphore.NewWeighted(1), buffer: s.NewBuffer()}
+	}
+	reader := &Reader{source: itemSource{ctx, s, key, s.items[key], load}}
+	reader.source.item.readerCount++
+	s.mutex.Unlock()
+	if err := reader.source.lockLoadedItem(); err != nil {
+		reader.Release()
+		return nil, err
+	}
+	defer reader.source.item.lock.Release(1)
+	reader.SectionReader = io.NewSectionReader(&reader.source, 0, reader.source.item.buffer.size)
+	return reader, nil
+}
+
+// Release frees the item if r is its last reader.
+func (r *Reader) Release() {
+	s, item := r.source.store, r.source.item
+	s.mutex.Lock()
+	item.readerCount--
+	isUnused := item.readerCount == 0
+	if isUnused {
+		delete(s.items, r.source.key)
+	}
+	s.mutex.Unlock()
+	if isUnused {
+		item.tryEvict() // it fails only during another eviction
+	}
+}
+
+func (s *itemSource) lockLoadedItem() error {
+	if err := s.item.lock.Acquire(s.ctx, 1); err != nil {
+		return err
+	}
+	if s.item.lastRead.Load() == nil {
+		if err := s.load(s.ctx, s.item.buffer); err != nil {
+			s.item.buffer.Release()
+			s.item.lock.Release(1)
+			return err
+		}
+	}
+	s.item.lastRead.Store(new(time.Now()))
+	return nil
+}
+
+// ReadAt implements io.ReaderAt.
+func (s *itemSource) ReadAt(output []byte, offset int64) (int, error) {
+	if err := s.lockLoadedItem(); err != nil {
+		return 0, err
+	}
+	defer s.item.lock.Release(1)
+	return s.item.buffer.ReadAt(output, offset)
+}
+
+func (i *sharedItem) tryEvict() bool {
+	if !i.lock.TryAcquire(1) {
+		return false
+	}
+	defer i.lock.Release(1)
+	i.lastRead.Store(nil)
+	i.buffer.Release()
+	return true
+}
+
+// evictIdleItem reports whether it has freed the item that was read least recently.
+func (s *Store) evictIdleItem() bool {
+	var oldest *sharedItem
+	oldestTime := time.Now().Add(-minIdleTime)
+	s.mutex.Lock()
+	for _, item := range s.items {
+		if lastRead := item.lastRead.Load(); lastRead != nil && lastRead.Before(oldestTime) {
+			oldest, oldestTime = item, *lastRead
+		}
+	}
+	s.mutex.Unlock()
+	return oldest != nil && oldest.tryEvict()
+}
