@@ -45,6 +45,13 @@ func newTestFS(memory *vfs.MemFS) *testFS {
 	return result
 }
 
+func (f *testFS) observeWrites(observe func()) {
+	f.failWrite.Store(new(func() error { //nolint:unparam // no write fails
+		observe()
+		return nil
+	}))
+}
+
 func (f *testFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	freeBytes := f.capacityBytes.Load()
 	if freeBytes == 0 {

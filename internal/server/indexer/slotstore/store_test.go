@@ -106,12 +106,11 @@ func crashDuringBackgroundWork(h *harness) {
 		config := vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * h.random.IntN(3), RNG: rand.New(rand.NewPCG(h.head, 0))}
 		crashed = h.disk.memory.CrashClone(config)
 	}
-	h.disk.failWrite.Store(new(func() error { //nolint:unparam // the hook only observes the writes
+	h.disk.observeWrites(func() {
 		if crashed == nil && h.random.IntN(60) == 0 {
 			crash()
 		}
-		return nil
-	}))
+	})
 	if require.NoError(h.t, runBackgroundWork(h)); crashed == nil {
 		crash()
 	}
@@ -120,6 +119,31 @@ func crashDuringBackgroundWork(h *harness) {
 	require.Equal(h.t, h.slots, h.open())
 	for _, slot := range committed {
 		require.GreaterOrEqual(h.t, h.store.GetHead(slot.Slot).Position, slot.Head.Position)
+	}
+}
+
+func TestCrashAtEveryWriteKeepsTheSlot(t *testing.T) {
+	h, slots := newHarness(t, generateModel(11, 300)), cluster.NewSlotSet(cluster.GetDirectorySlot("a"))
+	require.NoError(t, h.store.commitManifest())
+	var crashed []*vfs.MemFS
+	h.disk.observeWrites(func() {
+		for _, percent := range []int{0, 50, 50, 80} {
+			crashed = append(crashed, h.disk.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: h.random}))
+		}
+	})
+	for h.head < h.model.position {
+		h.appendThrough(h.head+25, 100)
+		require.NoError(t, errors.Join(h.flushSlots(slots), h.store.compactSlots(newPacer(t.Context(), nil))))
+		h.removeObsoleteTables()
+		require.NoError(t, h.store.commitManifest())
+	}
+	h.disk.failWrite.Store(nil)
+	for _, memory := range crashed {
+		require.NoError(t, h.store.Close())
+		h.disk = newTestFS(memory)
+		require.Equal(t, h.slots, h.open())
+		position := h.store.GetHead(cluster.GetDirectorySlot("a")).Position
+		require.NoError(t, h.checkTreeRequest(protocol.ReadTree{Slots: slots, Position: position, WithContent: true}))
 	}
 }
 
