@@ -110,10 +110,11 @@ func (s *fileStream) queueBatches(ctx context.Context, entries storedFiles) erro
 			size += int64(min(entry.Size, change.MaxFileBytes))
 		}
 		if len(current.stored) == maxBatchFiles || current.byteCount+size > maxBatchBytes {
+			next := &batch{stored: make([]protocol.StoredFile, 0, len(current.stored))}
 			if err := s.startBatch(ctx, current); err != nil {
 				return err
 			}
-			current = &batch{stored: make([]protocol.StoredFile, 0, len(current.stored))}
+			current = next
 		}
 		current.stored, current.byteCount = append(current.stored, entry), current.byteCount+size
 	}

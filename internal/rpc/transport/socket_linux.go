@@ -14,11 +14,16 @@ func configureSocket(_, _ string, socket syscall.RawConn) error {
 	return setUserTimeout(socket, unacknowledgedTimeout)
 }
 
-// SetSendTimeout replaces unacknowledgedTimeout on a TCP or TLS connection. The kernel also applies
-// that timeout to a peer that is reachable but does not read. Errors mean that the socket is closed.
-func SetSendTimeout(connection net.Conn, timeout time.Duration) {
+// AllowSlowReader replaces unacknowledgedTimeout on a TCP or TLS connection, which the kernel also applies to a peer that
+// is reachable but does not read. It also bounds the unsent bytes: by default, each such peer holds 4 MiB of the kernel's memory.
+func AllowSlowReader(connection net.Conn, timeout time.Duration) {
+	const maxUnsentBytes = 128 << 10
 	if socket, err := getSocket(connection).(syscall.Conn).SyscallConn(); err == nil {
+		// Errors mean that the socket is closed.
 		_ = setUserTimeout(socket, timeout)
+		_ = socket.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+		})
 	}
 }
 

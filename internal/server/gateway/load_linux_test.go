@@ -19,6 +19,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -252,11 +253,14 @@ func TestPausedClientsNeitherExhaustMemoryNorFailOthers(t *testing.T) {
 	}
 }
 
-// BenchmarkPeakMemory needs -benchtime 1x.
+// BenchmarkPeakMemory needs -benchtime 1x. Each node may map 4 GiB.
 func BenchmarkPeakMemory(b *testing.B) {
 	for _, name := range slices.Sorted(maps.Keys(loadScenarios)) {
 		b.Run(name, func(b *testing.B) {
 			f := startLoadFixture(b)
+			for _, node := range f.Nodes {
+				require.NoError(b, unix.Prlimit(node.PID, unix.RLIMIT_DATA, &unix.Rlimit{Cur: 4 << 30, Max: 4 << 30}, nil))
+			}
 			defer func() { // also after a failure
 				b.Logf("peak MiB: gateway %d, indexer %d, log server %d",
 					f.getPeakMemoryMiB(cluster.Gateway), f.getPeakMemoryMiB(cluster.Indexer), f.getPeakMemoryMiB(cluster.LogServer))

@@ -22,7 +22,7 @@ type bodyWriter struct {
 }
 
 func newBodyWriter(writer http.ResponseWriter, request *http.Request) *bodyWriter {
-	node.SetSendTimeout(request, clientTimeout)
+	node.AllowSlowReader(request, clientTimeout)
 	return &bodyWriter{ResponseWriter: writer}
 }
 

@@ -149,10 +149,10 @@ func (p *process) newHTTPServer() *http.Server {
 	}
 }
 
-// SetSendTimeout lets the client of request stop reading for timeout, for the rest of its connection.
-func SetSendTimeout(request *http.Request, timeout time.Duration) {
+// AllowSlowReader lets the client of request stop reading for timeout, for the rest of its connection.
+func AllowSlowReader(request *http.Request, timeout time.Duration) {
 	if connection, found := request.Context().Value(connectionKey{}).(net.Conn); found {
-		transport.SetSendTimeout(connection, timeout)
+		transport.AllowSlowReader(connection, timeout)
 	}
 }
 
