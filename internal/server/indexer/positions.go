@@ -83,7 +83,7 @@ func (p *positionResolver) resolvePosition(ctx context.Context, at protocol.Posi
 			return 0, apierror.New(apierror.Unavailable, "%s has not heard from a current resolver since it started", p.environment.Self.Name)
 		}
 		at.Position, at.Wait = max(at.Position, status.StartPosition, p.follower.livePosition.Get()), max(at.Wait, latestGracePeriod)
-		if isLagging(status) {
+		if status.IsLagging() {
 			delay = laggingDelay
 		}
 	}
@@ -141,7 +141,7 @@ func (p *positionResolver) ResolvePosition(ctx context.Context, at protocol.Posi
 }
 
 // IsLagging implements history.Slots.
-func (p *positionResolver) IsLagging() bool { return isLagging(p.follower.status.Load()) }
+func (p *positionResolver) IsLagging() bool { return p.follower.status.Load().IsLagging() }
 
 func (p *positionResolver) readState(ctx context.Context, request *protocol.ReadState) (*protocol.State, error) {
 	position, err := p.ResolvePosition(ctx, request.At)

@@ -31,6 +31,7 @@ func (s *simulation) startClient() {
 	p := s.addProcess(fmt.Sprint("client-", number), protocol.FirstClientAddress+protocol.Address(number), "", func(p *process) machine {
 		m := &clientMachine{writer.NewClient(p.newWriterConfig()), p}
 		p.scheduleLocal(time.Millisecond, m.runWorkload)
+		p.scheduleLocal(time.Millisecond, p.runReader)
 		return m
 	})
 	s.clients = append(s.clients, p)

@@ -16,7 +16,7 @@ import (
 func getMachineConstructor(role cluster.Role) func(*process) machine {
 	return map[cluster.Role]func(*process) machine{
 		cluster.LogServer: newLogServer, cluster.Sequencer: newSequencer, cluster.Aggregator: newAggregator,
-		cluster.Indexer: newIndexer, cluster.Gateway: newCoordinator,
+		cluster.Resolver: newResolver, cluster.Indexer: newIndexer, cluster.Gateway: newCoordinator,
 	}[role]
 }
 
@@ -63,6 +63,7 @@ func (s *simulation) observeView(view *cluster.View) {
 		return
 	}
 	s.log("view %+v", *view)
+	previous := s.newestView
 	s.newestView = view
 	for _, member := range view.Nodes {
 		if s.getNode(member.ID) == nil {
@@ -74,6 +75,7 @@ func (s *simulation) observeView(view *cluster.View) {
 			s.getNode(member.ID).shard = shard.ID
 		}
 	}
+	s.observer.checkHandovers(previous, view)
 	s.observer.checkEveryCopyCount(fmt.Sprint("in view ", view.Version))
 }
 

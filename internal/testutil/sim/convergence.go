@@ -100,7 +100,7 @@ func (s *simulation) checkNode(p *process) error {
 	if !health.Ready {
 		return fmt.Errorf("not ready: %s", health.Detail)
 	}
-	if expected := uint64(len(s.observer.history)); p.role == cluster.Indexer && health.Position != expected {
+	if expected := s.observer.getHead(); (p.role == cluster.Indexer || p.role == cluster.Resolver) && health.Position != expected {
 		return fmt.Errorf("at position %d of %d", health.Position, expected)
 	}
 	return s.scrubRecords(p)
@@ -114,7 +114,7 @@ func (s *simulation) scrubRecords(p *process) (lastError error) {
 			continue
 		}
 		header, err := storage.ReadHeader(published.Segment, published.Sequence)
-		if err == nil && !bytes.Equal(header, published.Header) {
+		if err == nil && !bytes.Equal(header, published.EncodedHeader) {
 			s.fail("%s holds another record than the one published at position %d", p.name, published.Position)
 		}
 		if err != nil && (lastError == nil || errors.Is(err, logstore.ErrDamaged)) {

@@ -28,7 +28,7 @@ func fillDisk(s *simulation) func() {
 // minority of the sequencers' disks. A removal without force is not a loss, whatever else happens meanwhile.
 func (s *simulation) selectDiskFaultTargets() {
 	for _, p := range s.nodes {
-		p.mayLoseDisk = p.role == cluster.Indexer
+		p.mayLoseDisk = p.role == cluster.Indexer || p.role == cluster.Resolver
 	}
 	for _, shard := range s.newestView.Shards {
 		s.getNode(drawElement(s, shard.Members[:])).mayLoseDisk = true

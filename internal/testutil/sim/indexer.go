@@ -1,76 +1,135 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/server/indexer"
-	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
+	"github.com/civet-labs/cutlog/internal/server/indexer/feed"
+	"github.com/civet-labs/cutlog/internal/server/indexer/headquery"
+	"github.com/civet-labs/cutlog/internal/server/indexer/outcomes"
+	"github.com/civet-labs/cutlog/internal/server/resolver"
 )
 
-type indexStorage struct{ *indexer.MemoryStore }
+// headWait is a read that waits for a round of the head query.
+type headWait struct {
+	round  uint64
+	resume func(position uint64)
+}
 
-func (s indexStorage) crash()         { s.Crash() }
-func (s indexStorage) clone() storage { return indexStorage{s.Clone()} }
-
-// headQuery is a head read, and the highest position that was published when it began.
-type headQuery struct{ round, minPosition uint64 }
-
+// indexerMachine joins an indexer's production machines. indexer_slots.go and indexer_lookups.go perform their effects.
 type indexerMachine struct {
-	*indexer.MemoryIndexer
-	process       *process
-	storage       indexStorage
-	observedCount int
-	headQueries   []headQuery
-	// confirmedHead is the result of the last head read.
-	confirmedHead uint64
+	process  *process
+	storage  *indexerStorage
+	feed     *feed.Machine
+	outcomes *outcomes.Machine
+	heads    *headquery.Machine
+	// resolver is nil unless the view lists this node as one.
+	resolver  *resolverMachine
+	headWaits []headWait
+	// writes are the feed's effects that have not reached storage.
+	writes           []func()
+	isWriteScheduled bool
 }
 
 func newIndexer(p *process) machine {
 	s := p.simulation
 	if p.storage == nil {
-		p.storage = indexStorage{new(indexer.MemoryStore)}
+		p.storage = &indexerStorage{history: new(resolver.MemoryStore)}
 	}
-	storage := p.storage.(indexStorage)
-	config := s.scenario.limits.ordering
-	config.Sender, config.Views, config.Random = p, p.views, s.newRandom()
-	return &indexerMachine{MemoryIndexer: indexer.NewMemoryIndexer(config, storage.MemoryStore), process: p, storage: storage}
+	m := &indexerMachine{process: p, storage: p.storage.(*indexerStorage), heads: headquery.New(p, p.views, s.newRandom())}
+	config := s.scenario.limits.feed
+	config.Self, config.Boot, config.Sender, config.Views, config.Random = p.address.GetNode(), p.boot, p, p.views, s.newRandom()
+	config.Host, config.Heads = m, map[cluster.Slot]change.Head{}
+	for slot := range m.GetReadableSlots(0).All() {
+		config.Heads[slot] = m.storage.slots[slot].head
+	}
+	m.feed = feed.New(config)
+	m.outcomes = outcomes.NewMachine(outcomes.Config{
+		Sender: refusingSender{p}, StartLookup: m.startLookup, RecentCount: s.scenario.limits.recentReceiptCount,
+	})
+	return m
+}
+
+func (m *indexerMachine) Step(now time.Duration, from protocol.Address, message protocol.Message) {
+	switch message := message.(type) {
+	case *protocol.Feed, *protocol.FeedStatus, *protocol.RequestSlotProof:
+		m.feed.Step(now, from, message)
+	case *protocol.AnswerHead:
+		m.heads.Step(now, from, message)
+	case *protocol.WatchOutcomes:
+		m.outcomes.HandleWatch(from, message)
+	case *protocol.QueryChange:
+		m.handleQueryChange(from, message)
+	default:
+		if m.resolver != nil {
+			m.resolver.Step(now, from, message)
+		}
+	}
 }
 
 func (m *indexerMachine) Tick(now time.Duration) {
 	s := m.process.simulation
-	if len(m.headQueries) < 3 && s.drawChance(0.05) {
-		m.headQueries = append(m.headQueries, headQuery{m.Machine.RequestHead(now), uint64(len(s.observer.history))})
+	if len(m.headWaits) < 3 && s.drawChance(0.05) {
+		m.queryHead(func(uint64) {})
 	}
 	if s.drawChance(0.02) {
-		m.storage.Flush()
+		m.storage.flushRandomSlots(s.random)
 	}
-	m.MemoryIndexer.Tick(now)
+	m.feed.Tick(now)
+	m.heads.Tick(now)
+	m.outcomes.Tick()
+	if m.resolver != nil {
+		m.resolver.Tick(now)
+	}
 }
 
-func (m *indexerMachine) HandleDisconnect(_ time.Duration, peer protocol.Address) {
-	m.MemoryIndexer.HandleDisconnect(peer)
+// queryHead requires a position at least as high as any that was published before the call.
+func (m *indexerMachine) queryHead(resume func(position uint64)) {
+	p, minPosition := m.process, m.process.simulation.observer.getHead()
+	m.headWaits = append(m.headWaits, headWait{m.heads.RequestHead(p.getClock()), func(position uint64) {
+		if position < minPosition {
+			p.simulation.fail("%s got head %d, but position %d was published before it asked", p.name, position, minPosition)
+		}
+		resume(position)
+	}})
+}
+
+func (m *indexerMachine) HandleDisconnect(now time.Duration, peer protocol.Address) {
+	m.outcomes.HandleDisconnect(peer)
+	m.feed.HandleDisconnect(now, peer)
+}
+
+func (m *indexerMachine) getFeedStatus() *feed.Status {
+	return new(m.feed.GetStatus(m.process.getClock()))
 }
 
 func (m *indexerMachine) GetHealth() cluster.Health {
-	return cluster.Health{Ready: true, Position: uint64(len(m.History))}
+	status := m.getFeedStatus()
+	group, _ := m.process.views.Get().FindGroupOf(m.process.address.GetNode())
+	cause := status.DescribeUnreadiness(group)
+	return cluster.Health{Ready: cause == "", Detail: cause, Position: status.Position}
 }
 
 func (m *indexerMachine) finishEvent(now time.Duration) time.Duration {
-	s := m.process.simulation
-	for ; m.observedCount < len(m.History); m.observedCount++ {
-		s.observer.observeChange(m.process, m.storage.Changes[m.observedCount], &m.History[m.observedCount])
+	p, deadline := m.process, now+feed.TickInterval
+	for round, position := m.heads.GetResponse(); len(m.headWaits) > 0 && m.headWaits[0].round <= round; m.headWaits = m.headWaits[1:] {
+		m.headWaits[0].resume(position)
 	}
-	round, position := m.Machine.GetHeadAnswer()
-	for ; len(m.headQueries) > 0 && m.headQueries[0].round <= round; m.headQueries = m.headQueries[1:] {
-		m.confirmedHead = position
-		if minPosition := m.headQueries[0].minPosition; position < minPosition {
-			s.fail("%s got head %d, but position %d was published before it asked", m.process.name, position, minPosition)
-		}
+	if due, hasWork := m.heads.GetNextTick(); hasWork {
+		deadline = min(deadline, due)
 	}
-	if m.Machine.IsBusy() {
-		return now + ordering.BusyTickInterval
+	if len(m.writes) > 0 && p.hangCount == 0 {
+		p.scheduleDiskWork(&m.isWriteScheduled, m.performWrites)
 	}
-	return now + ordering.IdleTickInterval
+	if !slices.Contains(p.views.Get().ListResolvers(), p.address.GetNode()) {
+		m.resolver = nil
+		return deadline
+	}
+	if m.resolver == nil {
+		m.resolver = startResolver(p, m.storage.history)
+	}
+	return min(deadline, m.resolver.finishEvent(now))
 }

@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/access/writer"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/indexer/feed"
 	"github.com/civet-labs/cutlog/internal/server/logserver"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
 	"github.com/civet-labs/cutlog/internal/server/sequencer"
@@ -12,11 +15,15 @@ import (
 // limits holds the bounds on pages, batches and buffers. A seed shrinks some of them, so that
 // a history of a few hundred changes passes each one. A zero selects the production default.
 type limits struct {
-	logServer       logserver.Limits
-	sequencer       sequencer.Limits
-	ordering        ordering.Config
-	retainedEntries uint64
-	writer          writer.Config
+	logServer          logserver.Limits
+	sequencer          sequencer.Limits
+	ordering           ordering.Config
+	retainedEntries    uint64
+	writer             writer.Config
+	feed               feed.Config
+	recentReceiptCount uint64
+	// These belong to the models of an indexer's store and lookups, and are never 0.
+	queuedWriteCount, lookupReceiptCount int
 }
 
 func drawLimits(s *simulation) limits {
@@ -50,6 +57,9 @@ func drawLimits(s *simulation) limits {
 	drawn.writer = writer.Config{RenewalInterval: drawTimeout(50, 300), LagTarget: drawTimeout(1, 20), MaxDormantLogs: draw(1)}
 	drawn.logServer.IdleQueries, drawn.logServer.MinBatchInterval = draw(1), drawTimeout(2, 8)
 	drawn.logServer.AbandonmentTimeout = drawTimeout(200, 1200)
+	drawn.feed = feed.Config{MinCopyLag: uint64(draw(1, 10)), MaxLiveLag: uint64(draw(0, 3, 20))}
+	drawn.recentReceiptCount = uint64(draw(0, 1, 8))
+	drawn.queuedWriteCount, drawn.lookupReceiptCount = cmp.Or(draw(1, 4), 256), cmp.Or(draw(2), protocol.MaxReceiptsPerCursor)
 	return drawn
 }
 

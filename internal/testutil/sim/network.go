@@ -55,15 +55,32 @@ func (p *process) Send(to protocol.Address, message protocol.Message) bool {
 		return true
 	}
 	for isCopied := true; isCopied; isCopied = s.drawChance(network.duplicationRate) {
-		delay := s.drawDuration(minMessageDelay, maxMessageDelay)
-		if s.drawChance(network.lateRate) {
-			delay = s.drawDuration(maxMessageDelay, maxLateDelay)
-			s.disturbedUntil = max(s.disturbedUntil, s.now+delay)
-		}
 		// A late message may reach a later boot of its target.
-		s.schedule(delay, func() { target.execute(func() { target.receive(p, encoded) }) })
+		s.schedule(s.drawMessageDelay(), func() { target.execute(func() { target.receive(p, encoded) }) })
 	}
 	return true
+}
+
+func (s *simulation) drawMessageDelay() time.Duration {
+	if !s.drawChance(s.network.lateRate) {
+		return s.drawDuration(minMessageDelay, maxMessageDelay)
+	}
+	delay := s.drawDuration(maxMessageDelay, maxLateDelay)
+	s.disturbedUntil = max(s.disturbedUntil, s.now+delay)
+	return delay
+}
+
+// refusingSender models a full send queue on a degraded network, for the messages whose senders keep a cursor.
+type refusingSender struct{ process *process }
+
+func (r refusingSender) Send(to protocol.Address, message protocol.Message) bool {
+	switch s := r.process.simulation; message.(type) {
+	case *protocol.Feed, *protocol.Outcomes:
+		if s.drawChance(s.network.lossRate) {
+			return false
+		}
+	}
+	return r.process.Send(to, message)
 }
 
 func (p *process) receive(from *process, encoded []byte) {

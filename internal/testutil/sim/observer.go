@@ -11,7 +11,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
+	"github.com/civet-labs/cutlog/internal/server/resolver/block"
 	"github.com/civet-labs/cutlog/internal/testutil/resolvertest"
 )
 
@@ -36,9 +36,8 @@ func (s *save) String() string {
 }
 
 type publishedChange struct {
-	ordering.Change
-	historyHash change.Hash
-	status      change.Status
+	block.Record
+	Position uint64
 }
 
 type owner struct{ epoch, generation uint64 }
@@ -60,6 +59,9 @@ type observer struct {
 	segmentShards                  map[protocol.SegmentID]cluster.ShardID
 	agents                         map[string]*agentHistory
 	epochs                         epochTracker
+	// slotMaps holds the committed views, and viewPosition was the head at the commit of the last.
+	slotMaps     []*cluster.View
+	viewPosition uint64
 	// model is a naive twin of the resolver.
 	model *resolvertest.Model
 }
@@ -94,6 +96,8 @@ func (o *observer) observeMessage(from *process, message protocol.Message) {
 		}
 	}
 }
+
+func (o *observer) getHead() uint64 { return uint64(len(o.history)) }
 
 func (o *observer) observeSubmission(submitted *save) {
 	submitted.seenPosition = uint64(len(o.history))
@@ -158,12 +162,12 @@ func (o *observer) observeOutcome(resolved *save, outcome change.Outcome) {
 	}
 }
 
-// observeChange takes each change that any indexer resolves.
-func (o *observer) observeChange(indexer *process, next ordering.Change, result *change.Published) {
-	agent := result.Agent
+// observeChange takes each change that any resolver publishes.
+func (o *observer) observeChange(resolver *process, record *block.Record, result *change.Published) {
+	agent, next := result.Agent, publishedChange{*record, result.Position}
 	if next.Position <= uint64(len(o.history)) {
-		if first := o.history[next.Position-1]; first.historyHash != result.HistoryHash {
-			o.simulation.fail("%s has %+v at position %d, but another indexer had %+v", indexer.name, next, next.Position, first.Change)
+		if first := o.history[next.Position-1]; first.HistoryHash != result.HistoryHash {
+			o.simulation.fail("%s has %+v at position %d, but another resolver had %+v", resolver.name, next, next.Position, first)
 		}
 		return
 	}
@@ -171,22 +175,22 @@ func (o *observer) observeChange(indexer *process, next ordering.Change, result 
 	switch {
 	case published == nil || published.agent != agent || published.sequence != next.Sequence:
 		o.simulation.fail("position %d holds %q as %s, sequence %d, which nobody submitted", next.Position, result.Message, agent, next.Sequence)
-	case next.Position != uint64(len(o.history))+1 || result.Position != next.Position:
-		o.simulation.fail("%s resolved position %d after position %d", indexer.name, next.Position, len(o.history))
+	case next.Position != uint64(len(o.history))+1:
+		o.simulation.fail("%s resolved position %d after position %d", resolver.name, next.Position, len(o.history))
 	case next.Sequence != o.lastPublished[agent]+1:
 		o.simulation.fail("%s is published after sequence %d", published, o.lastPublished[agent])
 	case next.Position <= published.seenPosition:
 		o.simulation.fail("%s has position %d, but was submitted after position %d", published, next.Position, published.seenPosition)
 	default:
 		published.position, o.lastPublished[agent] = next.Position, next.Sequence
-		o.history = append(o.history, publishedChange{next, result.HistoryHash, result.Status})
-		o.applyToModel(published, next, result)
+		o.history = append(o.history, next)
+		o.applyToModel(published, record, result)
 		o.simulation.getAgentHistory(agent).observePublication(result)
 	}
 }
 
 // applyToModel checks the outcome, the tree and the history hash at the new position.
-func (o *observer) applyToModel(published *save, next ordering.Change, result *change.Published) {
+func (o *observer) applyToModel(published *save, next *block.Record, result *change.Published) {
 	expected := o.model.Apply(published.agent, next.Shard, next.Segment, published.record.Header)
 	if !matchesOutcome(result.Outcome, expected.Outcome) {
 		o.simulation.fail("%s has the outcome %+v, expected %+v", published, result.Outcome, expected.Outcome)
@@ -197,7 +201,7 @@ func (o *observer) applyToModel(published *save, next ordering.Change, result *c
 	}
 }
 
-// matchesOutcome accepts a conflict without a winner: the resolver leaves some to the index, which is not simulated.
+// matchesOutcome accepts a conflict without a winner: the resolver leaves some to a search that is not simulated.
 func matchesOutcome(actual, expected change.Outcome) bool {
 	return actual.Status == expected.Status && actual.Position == expected.Position &&
 		slices.EqualFunc(actual.Conflicts, expected.Conflicts, func(actual, expected change.Conflict) bool {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -204,6 +205,10 @@ func (s *simulation) keepSpareAvailable(leaving *process) {
 
 // restoreRedundancy adds nodes to a role that removals have left with too few. It returns nil if there is none.
 func (s *simulation) restoreRedundancy() error {
+	if resolvers := s.newestView.ListNodes(cluster.Resolver); len(resolvers) == 1 && !s.getNode(resolvers[0]).getMember().Spare {
+		s.addNodes(s.newAddition(cluster.Resolver, 1), func() bool { return false }, nil)
+		return errors.New("role resolver has 1 node")
+	}
 	for _, required := range []struct {
 		role  cluster.Role
 		count int

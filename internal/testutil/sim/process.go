@@ -46,6 +46,11 @@ type process struct {
 	hasLostDisk                     bool
 	isDiskLossScheduled, isDiskSlow bool
 	views                           *cluster.ViewHolder
+	// An indexer's slots take no write while hangCount is above 0.
+	hangCount int
+	// These are the highest positions that any boot has reached, on any disk.
+	maxResolvedPosition uint64
+	maxSlotPositions    [cluster.SlotCount]uint64
 
 	// isHeldDown is set for a node that never starts again.
 	isHeldDown bool

@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
@@ -54,10 +55,14 @@ func Run(seed uint64, trace io.Writer) (summary Summary, err error) {
 	for range s.scenario.singleFailureCount {
 		s.injectSingleFailure()
 	}
+	if s.scenario.hasIndexerOutage {
+		s.injectIndexerOutage()
+	}
 	// First with no further client action: saves of vanished agents must be published unaided.
 	s.waitUntil("convergence", s.computeConvergenceTimeout(), s.checkSaves, s.checkNodes)
 	s.reopenEveryAgent()
 	s.waitUntil("the final convergence", s.computeConvergenceTimeout(),
-		s.checkSaves, s.checkUndisturbed, s.restoreRedundancy, s.checkProblems, s.checkRetirement, s.checkNodes, s.checkContents)
+		s.checkSaves, s.checkUndisturbed, s.restoreRedundancy, s.checkProblems, s.checkRetirement, s.checkNodes, s.checkSlots, s.checkContents)
+	s.requireHeadReads(cluster.AllSlots, "at the end")
 	return
 }

@@ -15,7 +15,7 @@ type scenario struct {
 	agentCount, clientCount int
 	// saveGap and faultGap are the longest times between saves and between faults.
 	saveGap, faultGap, faultPeriod time.Duration
-	// reopenRate is the chance that a client'drawn next action opens or takes over an agent.
+	// reopenRate is the chance that a client's next action opens or takes over an agent.
 	reopenRate float64
 	// churnRate is the chance that it opens a new agent, which saves once and closes.
 	churnRate float64
@@ -25,6 +25,7 @@ type scenario struct {
 	callers      callerScenario
 	// singleFailureCount is the number of single failures that follow the faults.
 	singleFailureCount int
+	hasIndexerOutage   bool
 
 	maxFlushLatency             time.Duration
 	clockSpread, disconnectRate float64
@@ -59,5 +60,6 @@ func drawScenario(s *simulation) scenario {
 		drawn.counts.SpareLogServers, drawn.counts.SpareSequencers = 1+s.random.IntN(2), s.random.IntN(2)
 	}
 	drawn.addCallers(s)
+	drawn.addGroups(s)
 	return drawn
 }

@@ -142,8 +142,8 @@ func (aggregatorMachine) GetHealth() cluster.Health { return cluster.Health{Read
 
 func (m aggregatorMachine) finishEvent(now time.Duration) time.Duration {
 	if report := m.TakeReport(); report != nil {
-		for _, indexer := range m.process.views.Get().ListNodes(cluster.Indexer) {
-			m.process.Send(protocol.AddressOf(indexer), report)
+		for _, resolver := range m.process.views.Get().ListResolvers() {
+			m.process.Send(protocol.AddressOf(resolver), report)
 		}
 	}
 	return now + time.Second

@@ -65,7 +65,9 @@ type simulation struct {
 	disturbedUntil time.Duration
 	// failedNode is set during a single failure.
 	failedNode *process
-	observer   observer
+	// timedIndexers must get each new position within maxFeedDelay.
+	timedIndexers []*process
+	observer      observer
 }
 
 func (s *simulation) schedule(delay time.Duration, run func()) {

@@ -2,8 +2,6 @@ package sim
 
 import (
 	"errors"
-	"fmt"
-	"slices"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -32,7 +30,7 @@ func (s *simulation) injectSingleFailure() {
 	s.failedNode = failed
 	inject := drawElement(s, singleFailures)
 	undos := []func(){inject(failed)}
-	if failed.role == cluster.Aggregator && s.drawChance(0.5) { // log servers can also report to the indexers
+	if failed.role == cluster.Aggregator && s.drawChance(0.5) { // log servers can also report to the resolvers
 		for _, peer := range failed.listPeers() {
 			undos = append(undos, inject(peer))
 		}
@@ -58,7 +56,7 @@ func (s *simulation) requireAvailability(condition string) {
 	s.waitUntil("saves "+condition, failoverTimeout, s.checkSaves)
 	s.reopenEveryAgent()
 	s.waitUntil("opens "+condition, failoverTimeout, s.checkSaves)
-	s.waitUntil("a head read "+condition, failoverTimeout, s.checkHeadRead)
+	s.requireHeadReads(cluster.AllSlots, condition)
 	if s.scenario.hasOperator && failed.machine == nil && s.drawChance(0.5) {
 		s.replaceNode(failed, func() bool { return false }, nil)
 		s.waitUntil("a replacement "+condition, s.computeConvergenceTimeout(), func() error {
@@ -68,16 +66,4 @@ func (s *simulation) requireAvailability(condition string) {
 			return nil
 		})
 	}
-}
-
-// checkHeadRead looks for an indexer that clients reach, and that has confirmed the newest position as the head.
-func (s *simulation) checkHeadRead() error {
-	head := uint64(len(s.observer.history))
-	if !slices.ContainsFunc(s.listNodes(cluster.Indexer), func(p *process) bool {
-		m, isRunning := p.machine.(*indexerMachine)
-		return isRunning && p != s.failedNode && m.confirmedHead >= head && uint64(len(m.History)) >= head
-	}) {
-		return fmt.Errorf("no indexer has confirmed position %d", head)
-	}
-	return nil
 }

@@ -80,7 +80,6 @@ type Machine struct {
 	watcher    watcher
 	requests   cutRequests
 	fetcher    fetcher
-	head       headQuery
 	nextSweep  time.Duration
 }
 
@@ -96,7 +95,6 @@ func New(config Config) *Machine {
 		cuts:     newCutQueue(config.Cursor),
 		// Random nonces keep answers to an earlier process from matching.
 		fetcher: fetcher{nonce: config.Random.Uint64()},
-		head:    headQuery{nonceBase: config.Random.Uint64()},
 	}
 }
 
@@ -118,8 +116,6 @@ func (m *Machine) StepBatch(now time.Duration, from protocol.Address, messages [
 		case *protocol.Cuts:
 			m.requests.nextRequest = 0
 			m.handleCuts(now, from.GetNode(), message)
-		case *protocol.AnswerHead:
-			m.handleHeadAnswer(now, message)
 		}
 	}
 	if report := m.aggregator.TakeReport(); report != nil {
@@ -136,7 +132,6 @@ func (m *Machine) Tick(now time.Duration) {
 	m.tickWatches(now)
 	m.repeatRequests(now)
 	m.tickFetches(now)
-	m.repeatHeadQuery(now)
 	if now >= m.nextSweep {
 		m.nextSweep = now + sweepInterval
 		m.segments.evictIdleSegments(now)
@@ -154,7 +149,7 @@ func (m *Machine) MarkPrepared(now time.Duration, segment protocol.SegmentID, se
 
 // IsBusy reports whether something may have to be retransmitted soon.
 func (m *Machine) IsBusy() bool {
-	return len(m.requests.uncut) > 0 || m.fetcher.isBusy() || m.head.isPending()
+	return len(m.requests.uncut) > 0 || m.fetcher.isBusy()
 }
 
 // Status describes a machine's progress.

@@ -104,21 +104,6 @@ func TestIndexerThatIsFarBehindRequestsNothingAndStaysBounded(t *testing.T) {
 	w.requireDrained(time.Second)
 }
 
-func TestHeadReadNeverJoinsARoundInFlight(t *testing.T) {
-	w := newWorld(t, 1, Config{})
-	w.advanceBy(time.Second)
-	first := w.machine.RequestHead(w.now)
-	w.durable[1]++
-	w.commitCut([]protocol.SegmentTail{{Segment: getSegment(1, 1), Tail: 1}})
-	second := w.machine.RequestHead(w.now)
-	require.Greater(t, second, first)
-	require.Equal(t, second, w.machine.RequestHead(w.now), "waiting reads share a round")
-	w.advanceBy(5 * time.Millisecond)
-	round, position := w.machine.GetHeadAnswer()
-	require.Equal(t, []uint64{second, 1}, []uint64{round, position})
-	require.Equal(t, 2, countSent[*protocol.QueryHead](w))
-}
-
 func TestLargeHeaderIsRequestedOnlyAfterItIsPrepared(t *testing.T) {
 	w := newWorld(t, 1, Config{Prepare: func(protocol.SegmentID, uint64, []byte) any { return "handle" }})
 	w.headerPadding = largeHeaderBytes

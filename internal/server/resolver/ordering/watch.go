@@ -73,7 +73,6 @@ func (m *Machine) observeLeader(now time.Duration, from cluster.NodeID, message 
 	if message.Leader != 0 && isNewLeader {
 		w.leader, w.term = message.Leader, message.Term
 		m.resendRequests(now, 0)
-		m.sendHeadQuery(now)
 		m.renewWatches(now)
 	}
 	if from == w.leader && message.Term >= w.term {

@@ -115,10 +115,6 @@ func (w *world) Send(to protocol.Address, message protocol.Message) bool {
 		if node == w.leader {
 			w.commitCut(message.Tails)
 		}
-	case *protocol.QueryHead:
-		if node == w.leader {
-			w.deliver(node, &protocol.AnswerHead{Nonce: message.Nonce, Position: uint64(len(w.expected))})
-		}
 	case *protocol.FetchHeaders:
 		w.answerFetch(node, message)
 	}

@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// This file implements feed.Host. As in a real indexer, outcomes go out at once, and writes are queued.
+
+func (m *indexerMachine) ResetOutcomes(head change.Head) { m.outcomes.Reset(head.Position) }
+
+func (m *indexerMachine) DeliverOutcomes(message *protocol.Feed) {
+	if err := m.outcomes.HandleFeed(message); err != nil {
+		m.process.simulation.fail("%s got malformed outcomes: %v", m.process.name, err)
+	}
+}
+
+func (m *indexerMachine) performWrites() {
+	for _, write := range m.writes {
+		write()
+	}
+	m.writes = nil
+}
+
+func (m *indexerMachine) CreateSlot(slot cluster.Slot) {
+	m.writes = append(m.writes, func() { m.storage.slots[slot] = storedSlot{isHeld: true} })
+}
+
+func (m *indexerMachine) DropSlot(slot cluster.Slot) {
+	m.writes = append(m.writes, func() { m.storage.slots[slot], m.storage.flushedSlots[slot] = storedSlot{}, storedSlot{} })
+}
+
+func (m *indexerMachine) setSlotHead(slot cluster.Slot, head change.Head) {
+	m.storage.slots[slot].head, m.process.maxSlotPositions[slot] = head, max(m.process.maxSlotPositions[slot], head.Position)
+}
+
+func (m *indexerMachine) AppendRows(slots cluster.SlotSet, message *protocol.Feed) {
+	m.writes = append(m.writes, func() {
+		p := m.process
+		for slot := range slots.All() {
+			if stored := &m.storage.slots[slot]; !stored.isHeld || stored.head != message.After {
+				p.simulation.fail("%s appends the rows after position %d to slot %d, which is at position %d (held: %t)",
+					p.name, message.After.Position, slot, stored.head.Position, stored.isHeld)
+			}
+			m.setSlotHead(slot, message.Through)
+		}
+		rows, err := protocol.DecodeRows(nil, slices.Concat(message.Rows...))
+		for _, row := range rows {
+			if err != nil || !slots.Contains(row.GetSlot()) {
+				p.simulation.fail("%s got a row that is malformed or of another slot: %+v, %v", p.name, row, err)
+			}
+			stored := &m.storage.slots[row.GetSlot()]
+			stored.rows = append(stored.rows, row)
+		}
+	})
+}
+
+func (m *indexerMachine) HasCapacity(int) bool {
+	return len(m.writes) < m.process.simulation.scenario.limits.queuedWriteCount
+}
+
+func (m *indexerMachine) GetReadableSlots(position uint64) (readable cluster.SlotSet) {
+	for slot := range cluster.AllSlots.All() {
+		if m.storage.slots[slot].isReadable(position) {
+			readable.Add(slot)
+		}
+	}
+	return readable
+}
+
+func (m *indexerMachine) StartCopy(slot cluster.Slot, peer cluster.NodeID) {
+	m.writes = append(m.writes, func() {
+		stored := &m.storage.slots[slot]
+		m.process.fetchSlot(peer, slot, stored.head.Position+1, func(copied storedSlot, err error) {
+			if err == nil {
+				stored.rows = copied.rows
+				m.setSlotHead(slot, copied.head)
+			}
+			m.feed.FinishCopy(m.process.getClock(), slot, stored.head, err)
+		})
+	})
+}

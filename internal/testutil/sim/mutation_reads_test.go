@@ -1,0 +1,46 @@
+package sim
+
+const (
+	feedDirectory     = "server/indexer/feed/"
+	outcomesDirectory = "server/indexer/outcomes/"
+	feedSourceFile    = "server/resolver/feedsource/machine.go"
+	headQueryFile     = "server/indexer/headquery/machine.go"
+)
+
+// readMutations break the rules of the feed, slot moves, outcomes and head queries.
+var readMutations = []mutation{
+	{"feed: a new slot starts at the head", feedDirectory + "slots.go",
+		"m.slots.heads[slot] = change.Head{}", "m.slots.heads[slot] = m.streams[protocol.LiveLane].head"},
+	{"feed: a repeated message is appended again", feedDirectory + "stream.go",
+		"case next.After == current.head:", "case next.Through.Position >= current.head.Position:"},
+	{"feed: a lost message is not requested again", feedDirectory + "stream.go", "return s.lossDeadline != 0 &&", "return false &&"},
+	{"feed: a copy counts as current", feedDirectory + "copies.go",
+		"m.slots.heads[slot] = head", "m.slots.heads[slot] = m.streams[protocol.LiveLane].head"},
+	{"feed: a message of an earlier slot set is accepted", feedDirectory + "stream.go", "current.firstID <= message.Stream &&",
+		"current.firstID-1 <= message.Stream &&"},
+	{"feed: a source omits rows for an indexer that is behind", feedSourceFile,
+		"m.builder.addBatch(m.recent[index])", "m.builder.addBatch(m.recent[index]); if len(s.unacknowledged) > 2 { m.builder.rows = nil }"},
+	{"feed: a resolver waits for its slowest indexer", feedSourceFile, "s := &w.streams[lane]\n\tend :=",
+		"for _, other := range m.watchers { if other.expiry+protocol.FeedLease/10 < w.expiry { return } }\n\ts := &w.streams[lane]\n\tend :="},
+	{"feed: outcomes wait for a slow disk", feedDirectory + "stream.go", "(lane == protocol.LiveLane || m.config", "(m.config"},
+	{"feed: a stream stays with a silent resolver", feedDirectory + "sources.go", "rank = 2", "rank = 5"},
+	{"move: an old owner advances a slot without its rows", feedDirectory + "machine.go",
+		"Slots: current.slots,", "Slots: current.slots.Intersect(m.slots.assigned),"},
+	{"move: an old owner keeps its slots", feedDirectory + "slots.go", "if now < m.slots.dropTime {", "if now >= 0 {"},
+	{"move: slots move on one proof", "server/sequencer/groups.go", "len(proved) == 0 || len(awaited) > 0",
+		"len(proved) == 0 && len(awaited) > 0"},
+	{"move: a proof ignores the position", feedDirectory + "machine.go", "GetReadableSlots(message.Position)", "GetReadableSlots(0)"},
+	{"move: an indexer joins on health reports", "server/sequencer/groups.go",
+		"l.partitionByProof(group.Joining, group.Slots)", "partitionNodes(group.Joining, l.isResponsive)"},
+	{"move: an indexer is removed on health reports", "server/sequencer/drain.go", " l.describeGroupWait(drain.Node),", ""},
+	{"move: a resolver takes over without the history", "server/sequencer/read_proofs.go", " && proof.Position >= l.readProofs.position", ""},
+	{"outcomes: every outcome needs its agent's slot", outcomesDirectory + "machine.go", "== compact.Sequence && isComplete",
+		"== compact.Sequence && isComplete && false"},
+	{"outcomes: every outcome needs its agent's slot", outcomesDirectory + "backlog.go", "receiptCount = len(receipts)",
+		"receipts, isKnown = nil, false"},
+	{"outcomes: an overwritten receipt is served", outcomesDirectory + "recent.go", " && r.position-position < r.capacity", ""},
+	{"outcomes: a lookup ignores that its cursor has moved", outcomesDirectory + "backlog.go",
+		"served.queuedNext == lookup.Next+uint64(offset)", "offset >= 0"},
+	{"head: a reader joins the query in flight", headQueryFile, "m.requested = m.started + 1", "m.requested = m.finished + 1"},
+	{"head: the response to an earlier query counts", headQueryFile, " && response.Nonce == m.nonceBase+m.started", ""},
+}

@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/resolver"
+	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
+)
+
+type historyStorage struct{ *resolver.MemoryStore }
+
+func (s historyStorage) crash()         { s.Crash() }
+func (s historyStorage) clone() storage { return historyStorage{s.Clone()} }
+
+// resolverMachine runs on a resolver node, or inside an indexer.
+type resolverMachine struct {
+	*resolver.MemoryResolver
+	process       *process
+	store         *resolver.MemoryStore
+	observedCount int
+}
+
+func newResolver(p *process) machine {
+	if p.storage == nil {
+		p.storage = historyStorage{new(resolver.MemoryStore)}
+	}
+	return startResolver(p, p.storage.(historyStorage).MemoryStore)
+}
+
+func startResolver(p *process, store *resolver.MemoryStore) *resolverMachine {
+	config := p.simulation.scenario.limits.ordering
+	config.Sender, config.Views, config.Random = refusingSender{p}, p.views, p.simulation.newRandom()
+	return &resolverMachine{MemoryResolver: resolver.NewMemoryResolver(config, store), process: p, store: store}
+}
+
+// getResolver returns nil unless p is resolving.
+func (p *process) getResolver() *resolverMachine {
+	if m, isIndexer := p.machine.(*indexerMachine); isIndexer {
+		return m.resolver
+	}
+	m, _ := p.machine.(*resolverMachine)
+	return m
+}
+
+func (m *resolverMachine) Step(now time.Duration, from protocol.Address, message protocol.Message) {
+	if request, isRequest := message.(*protocol.RequestHistoryProof); isRequest {
+		m.process.Send(from, &protocol.HistoryProof{Nonce: request.Nonce, Boot: m.process.boot, Position: uint64(len(m.History))})
+	} else {
+		m.MemoryResolver.Step(now, from, message)
+	}
+}
+
+func (m *resolverMachine) Tick(now time.Duration) {
+	if m.process.simulation.drawChance(0.02) {
+		m.store.Flush()
+	}
+	m.MemoryResolver.Tick(now)
+}
+
+func (*resolverMachine) HandleDisconnect(time.Duration, protocol.Address) {}
+
+func (m *resolverMachine) GetHealth() cluster.Health {
+	return cluster.Health{Ready: true, Position: uint64(len(m.History))}
+}
+
+func (m *resolverMachine) finishEvent(now time.Duration) time.Duration {
+	p := m.process
+	for ; m.observedCount < len(m.History); m.observedCount++ {
+		p.simulation.observer.observeChange(p, &m.Records[m.observedCount], &m.History[m.observedCount])
+	}
+	p.maxResolvedPosition = max(p.maxResolvedPosition, uint64(len(m.History)))
+	if m.IsBusy() {
+		return now + ordering.BusyTickInterval
+	}
+	return now + ordering.IdleTickInterval
+}
