@@ -58,3 +58,25 @@ The three serial stages are level, so improving one alone gains nothing. Two of 
 Rows are not stored: they would double the history. They are a function of a block, so the live feed and a catch-up use the same code.
 A block has about 300 rows for 128 slots, so grouping them by slot would give a slice for every two rows. They stay in position order,
 with four bytes of slot and length each, and a stream copies its own. Eight streams cost 0.18 µs for a change.
+
+## In a cluster
+
+`cutlog dev --resolvers 1` and `cutlog bench --file-size 64 --rate 100000` gave 86,000 verified outcomes a second. The load generator and the
+log servers were starved, at a load average of 113, so the target has not been measured end to end. The resolver used 7.4 µs for a save,
+sockets included, and 28% of the saves lost. Its serial stages took 1.3 µs (ordering), 1.0 µs (rule) and 1.3 µs (encoding), which predicts
+about 750,000 a second. Each indexer, with all the slots, used 10 µs, of which 4.7 µs were on the goroutine that inserts rows. So 600,000
+a second also needs at least three groups.
+
+## What got worse: very large changes
+
+The old indexer sent outcomes before it derived a large change's rows. In the feed, those 10 MB of rows precede every later outcome. For 100,000
+creations, the resolver's goroutine spends 14 ms on the rule, 6 ms on the block and 26 ms on the rows (`BenchmarkLargestChange`); then they are sent.
+With 2,000 saves/s, one group, and a losing change of 100,000 files every 3 s, one run each:
+
+| Build | Outcome p99, ms | Longest, ms |
+| --- | --- | --- |
+| 1a5332c | 22 | 64 |
+| This design | 66 | 164 |
+
+I considered letting outcomes overtake the rows, and did not build it. An agent reads before it saves, at a position no older than its last
+outcome, so it would wait for the same rows in its next read. More groups shorten the transfer, since each gets only its share.

@@ -183,3 +183,23 @@ func BenchmarkRole(b *testing.B) {
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "changes/s")
 	b.ReportMetric(float64(cputime.GetProcessTime()-startTime)/float64(b.N), "cpu-ns/op")
 }
+
+// BenchmarkLargestChange times what later outcomes wait for on the resolver, once 100,000 creations have been parsed.
+func BenchmarkLargestChange(b *testing.B) {
+	generator, restored := createFiles()
+	current, operations := startInstance(b, restored, nil), make([]change.Operation, change.MaxOperations)
+	b.ResetTimer()
+	for round := range b.N {
+		b.StopTimer()
+		for index := range operations {
+			path := fmt.Sprintf("import%d/package%d/internal/source_file_%d.go", round, index/50, index%50)
+			operations[index] = change.Operation{Kind: change.Put, Path: path}
+		}
+		next := ordering.Change{Sequence: generator.sequences[0] + uint64(round+1)}
+		next.Header = codec.Append(nil, &change.Header{Operations: operations})
+		parsed := parseLargeHeader(restored.state.GetSeed(), next.Header, next.Sequence)
+		next.Prepared = func() *rule.Parsed { return parsed }
+		b.StartTimer()
+		current.publishChanges([]ordering.Change{next})
+	}
+}
