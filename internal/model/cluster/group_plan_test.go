@@ -73,3 +73,13 @@ func TestPlansConvergeAfterRandomMembershipChanges(t *testing.T) {
 		require.Equal(t, AllSlots, owned, "seed %d", seed)
 	}
 }
+
+func TestEmbeddedResolversSpanHostsAndGroups(t *testing.T) {
+	view := &View{Groups: []Group{{ID: 1, Members: []NodeID{1, 2, 3, 4, 5}}, {ID: 2, Members: []NodeID{6, 7}}}}
+	for _, host := range "aaaabab" {
+		addIndexer(view, string(host))
+	}
+	require.Equal(t, []NodeID{1, 2, 3, 5, 6}, view.ListResolvers())
+	view.Drains = []Drain{{Node: 1}, {Node: 6}}
+	require.Equal(t, []NodeID{1, 2, 3, 4, 5, 6, 7}, view.ListResolvers())
+}

@@ -6,19 +6,29 @@ import "slices"
 const embeddedResolverCount = 3
 
 // ListResolvers returns the nodes that resolve: the resolver nodes that are not spares and, unless one of them
-// remains, the first three indexers. A draining node is listed but not counted, so its successor starts at once.
+// remains, some indexers. A draining node is listed but not counted, so its successor starts at once.
 func (v *View) ListResolvers() []NodeID {
 	resolvers := v.listActiveNodes(Resolver)
 	if slices.ContainsFunc(resolvers, func(id NodeID) bool { return !v.IsDraining(id) }) {
 		return resolvers
 	}
-	remainingCount := 0
+	return append(resolvers, v.listEmbeddedResolvers()...)
+}
+
+// listEmbeddedResolvers returns the first three indexers. If those share a host or a group, it adds the first one outside it.
+func (v *View) listEmbeddedResolvers() (resolvers []NodeID) {
+	groups, remainingCount := v.ListGroups(), 0
+	hosts, groupIndexes := map[string]bool{}, map[int]bool{}
 	for _, id := range v.ListNodes(Indexer) {
+		node, _ := v.FindNode(id)
+		groupIndex := slices.IndexFunc(groups, func(group Group) bool { return group.Contains(id) })
+		addsDomain := len(hosts) == 1 && !hosts[node.Host] || len(groupIndexes) == 1 && groupIndex >= 0 && !groupIndexes[groupIndex]
+		if remainingCount >= embeddedResolverCount && !addsDomain {
+			continue
+		}
 		if resolvers = append(resolvers, id); !v.IsDraining(id) {
 			remainingCount++
-		}
-		if remainingCount == embeddedResolverCount {
-			break
+			hosts[node.Host], groupIndexes[groupIndex] = true, true
 		}
 	}
 	return resolvers

@@ -52,14 +52,9 @@ func describeReducedVoters(view *cluster.View) []string {
 
 // describeReducedResolvers reports resolvers that share one host, unless the cluster was created with no other host for them.
 func describeReducedResolvers(view *cluster.View) []string {
-	resolvers := view.ListResolvers()
-	hosts := view.ListHosts(resolvers)
-	if len(hosts) != 1 {
-		return nil
-	}
-	first, _ := view.FindNode(resolvers[0])
-	if !slices.ContainsFunc(view.Nodes, func(node cluster.Node) bool {
-		return node.Role == first.Role && node.Host != first.Host && !node.Spare && (node.Role == cluster.Resolver || !node.Removed)
+	hosts := view.ListHosts(view.ListResolvers())
+	if len(hosts) != 1 || !slices.ContainsFunc(view.Nodes, func(node cluster.Node) bool {
+		return node.Role == cluster.Resolver && !node.Spare && node.Host != hosts[0]
 	}) {
 		return nil
 	}

@@ -50,15 +50,18 @@ func (m *Machine) countReachable(nodes []cluster.NodeID) (count uint32) {
 // measureReach returns counts in order of importance. Their lexicographic order is total, so a stable partition causes no cycle of yields.
 func (m *Machine) measureReach() []uint32 {
 	view := m.state.view
-	var shardCount, memberCount uint32
+	var shardCount, memberCount, groupCount uint32
 	for _, shard := range view.Shards {
 		count := m.countReachable(shard.Members[:])
 		if memberCount += count; count >= cluster.Quorum {
 			shardCount++
 		}
 	}
-	resolverCount := m.countReachable(view.ListResolvers())
-	return []uint32{min(resolverCount, 1), shardCount, resolverCount, m.countReachable(view.ListNodes(cluster.Gateway)), memberCount}
+	for _, group := range view.Groups {
+		groupCount += min(m.countReachable(group.Members), 1)
+	}
+	resolverCount, gatewayCount := m.countReachable(view.ListResolvers()), m.countReachable(view.ListNodes(cluster.Gateway))
+	return []uint32{min(resolverCount, 1), shardCount, groupCount, resolverCount, gatewayCount, memberCount}
 }
 
 // reportReach sends nothing from a follower that could not win an election.

@@ -34,6 +34,7 @@ func (drawn *scenario) addGroups(s *simulation) {
 	}
 	drawn.counts.Indexers, drawn.counts.Resolvers = drawElement(s, []int{2, 3, 4, 4, 5}), drawElement(s, []int{0, 2})
 	drawn.faults, drawn.hasIndexerOutage = append(drawn.faults, drawSubset(s, indexerFaults)...), s.drawChance(0.5)
+	drawn.singleFailureCount = max(drawn.singleFailureCount, drawn.counts.Resolvers)
 	if drawn.hasOperator {
 		selected := drawSubset(s, groupOperatorFaults)
 		drawn.faults = slices.Concat(drawn.faults, selected, selected)
@@ -48,11 +49,27 @@ func (s *simulation) drawGroupMembers() (members []*process) {
 	return shuffleElements(s, members)
 }
 
+// addPair aims at a handover to a node that sends heartbeats, but cannot catch up.
 func addPair(s *simulation, role cluster.Role) func() {
-	if len(s.newestView.ListNodes(role)) < 5 {
-		s.addNodes(s.newAddition(role, 2), s.haveFaultsStopped, nil)
+	if len(s.newestView.ListNodes(role)) >= 5 {
+		return nil
 	}
+	request := s.newAddition(role, 2)
+	s.addNodes(request, s.haveFaultsStopped, func() {
+		for _, requested := range request.Nodes {
+			if added, found := s.newestView.FindNodeByName(requested.Name); found && s.drawChance(0.5) {
+				s.scheduleDisturbance(s.drawDuration(200*time.Millisecond, 3*time.Second), preventCatchUp(s.getNode(added.ID)))
+			}
+		}
+	})
 	return nil
+}
+
+func preventCatchUp(p *process) func() {
+	if p.role == cluster.Indexer {
+		return hangSlotStore(p)
+	}
+	return p.simulation.blockRoutes(p.simulation.listNodes(cluster.LogServer), []*process{p}, false)
 }
 
 func hangSlotStore(p *process) func() {

@@ -41,6 +41,9 @@ var readMutations = []mutation{
 	{"outcomes: an overwritten receipt is served", outcomesDirectory + "recent.go", " && r.position-position < r.capacity", ""},
 	{"outcomes: a lookup ignores that its cursor has moved", outcomesDirectory + "backlog.go",
 		"served.queuedNext == lookup.Next+uint64(offset)", "offset >= 0"},
+	{"outcomes: one group has every resolver", "model/cluster/resolver.go", "embeddedResolverCount = 3", "embeddedResolverCount = 2"},
+	{"outcomes: one group has every resolver", "model/cluster/resolver.go", "len(groupIndexes) == 1", "false"},
+	{"head: a leader that reaches no indexer does not yield", "server/sequencer/yield.go", "(group.Members), 1)", "(group.Members), 0)"},
 	{"head: a reader joins the query in flight", headQueryFile, "m.requested = m.started + 1", "m.requested = m.finished + 1"},
 	{"head: the response to an earlier query counts", headQueryFile, " && response.Nonce == m.nonceBase+m.started", ""},
 }
