@@ -57,6 +57,7 @@ func addCampaignFlags(flags *pflag.FlagSet, config *loadgen.CampaignConfig) {
 	flags.IntVar(&config.FollowerCount, "followers", 0, "campaign: followers of the whole history (default 20)")
 	flags.Float64Var(&config.ChurnPerMinute, "churn", 0, "campaign: fraction of the agents that die and return each minute (default 0.01)")
 	flags.BoolVar(&config.IsColdStart, "cold-start", false, "campaign: all agents connect, open and save in the first second of the load")
+	flags.BoolVar(&config.ReadsAtHead, "read-at-head", false, "campaign: agents read at the head, not at latest")
 	flags.IntVar(&config.ReaderWorkerCount, "reader-workers", 0, "campaign: the last `N` workers run only builds and followers")
 }
 

@@ -154,7 +154,7 @@ func (c *comparer) checkListing(listing *Observation) {
 func (c *comparer) resolveAbsences(path string, deletePosition uint64) {
 	for _, absence := range c.pendingAbsences[path] {
 		if deletePosition == 0 || deletePosition > absence.detail {
-			c.result.addViolation(WrongRead, absence.position, "a read at the head did not find %q, which existed throughout the read", path)
+			c.result.addViolation(WrongRead, absence.position, "a read did not find %q, which existed throughout the read", path)
 		}
 	}
 	delete(c.pendingAbsences, path)

@@ -79,13 +79,13 @@ func describeContent(entry change.Entry, content []byte) *change.Entry {
 	return &entry
 }
 
-// ObserveHeadRead describes a read at the head that found a file. The response names no position, but the
+// ObserveHeadRead describes a read at the head or at latest that found a file. The response names no position, but the
 // version must have been current at or after seenPosition, which the client had seen before it sent the read.
 func ObserveHeadRead(seenPosition uint64, path string, entry change.Entry, content []byte) Observation {
 	return ObserveRead(max(seenPosition, entry.Version), path, entry, content)
 }
 
-// ObserveAbsence describes a read at the head that found no file. path must
+// ObserveAbsence describes a read at the head or at latest that found no file. path must
 // have been absent at some position from seenPosition through lastPosition.
 func ObserveAbsence(seenPosition, lastPosition uint64, path string) Observation {
 	return Observation{kind: absenceObservation, position: seenPosition, detail: lastPosition, path: path}

@@ -25,6 +25,8 @@ type session struct {
 	writer agentWriter
 	// isKilled means that the session's errors come from the generator, not from the cluster.
 	isKilled atomic.Bool
+	// seenPosition is the highest position in any response to this session.
+	seenPosition atomic.Uint64
 }
 
 // save is a request in flight.
@@ -148,6 +150,7 @@ func (a *agent) observe(current *save, receipt *client.Receipt, err error) {
 	}
 	if receipt.Status != change.StatusDurable {
 		benchmark.recordOutcome(current.session.index, current, receipt)
+		storeMaximum(&current.session.seenPosition, receipt.Position)
 		a.finishSave(current, receipt.Status)
 		a.service.countOutcome(current.intendedTime+wait, meter)
 		meter.countOutcome(current.intendedTime, wait, receipt.Status)

@@ -24,6 +24,7 @@ type CampaignConfig struct {
 	FollowerCount   int
 	ChurnPerMinute  float64
 	IsColdStart     bool
+	ReadsAtHead     bool
 	// ReaderWorkerCount 0 spreads the builds and followers over all workers.
 	ReaderWorkerCount int
 }
@@ -60,7 +61,7 @@ func setDefault[T any](isSet bool, field *T, value T) {
 func (c *Config) validateCampaign() error {
 	if c.Profile != ProfileCampaign {
 		if c.CampaignConfig != (CampaignConfig{}) {
-			return errors.New("--corpus, --followers, --churn, --cold-start and --reader-workers need --profile campaign")
+			return errors.New("--corpus, --followers, --churn, --cold-start, --read-at-head and --reader-workers need --profile campaign")
 		}
 		return nil
 	}

@@ -102,10 +102,13 @@ func (e *editor) readTargets(planned task, intendedTime time.Duration) ([]client
 	b, files := e.stream.benchmark, make([]client.File, len(planned.targets))
 	readTarget := func(index int) error {
 		err := e.callOnProcess(func(process *agentProcess) (err error) {
-			files[index], err = b.readHeadFile(process.lifetime, process.connection, planned.targets[index].path)
+			files[index], err = b.readCurrentFile(process, planned.targets[index].path)
 			return err
 		})
 		b.reads[editReadName].countRead(e.getWait(intendedTime), 1, err)
+		if isBurst, _ := e.stream.meter.schedule.getPhase(intendedTime); isBurst {
+			b.reads[burstEditReadName].countRead(e.getWait(intendedTime), 1, err)
+		}
 		return err
 	}
 	var others errgroup.Group

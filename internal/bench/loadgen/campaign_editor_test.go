@@ -24,7 +24,7 @@ type scriptedConnection struct {
 	headers []change.Header
 }
 
-func (c *scriptedConnection) readHeadFile(context.Context, string) (client.File, error) {
+func (c *scriptedConnection) readLatestFile(context.Context, string, uint64) (client.File, error) {
 	return client.File{Entry: change.Entry{Version: c.readCount.Add(1)}, Content: []byte("text")}, nil
 }
 

@@ -13,7 +13,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 )
 
-// absence is a read at the head that found no file.
+// absence is a read of the current file that found no file.
 type absence struct {
 	path         string
 	seenPosition uint64
@@ -44,10 +44,20 @@ func (b *Benchmark) recordAbsences(absences []absence, lastPosition uint64) {
 	}
 }
 
-// readHeadFile reads and records the current file. It returns the zero File if path is absent.
-func (b *Benchmark) readHeadFile(ctx context.Context, source connection, path string) (client.File, error) {
-	seenPosition := b.seenPosition.Load()
-	file, err := source.readHeadFile(ctx, path)
+// readCurrentFile reads and records a file. It returns the zero File if path is absent.
+// The head must be as new as any position that this worker has seen, and latest as any that process has.
+func (b *Benchmark) readCurrentFile(process *agentProcess, path string) (file client.File, err error) {
+	seenPosition := process.seenPosition.Load()
+	if b.config.Interface == InterfaceHTTP {
+		// Unlike a new Go client, a new HTTP agent can be given a position to start from.
+		seenPosition = max(seenPosition, b.treePosition)
+	}
+	if b.config.ReadsAtHead {
+		seenPosition = b.seenPosition.Load()
+		file, err = process.connection.readHeadFile(process.lifetime, path)
+	} else {
+		file, err = process.connection.readLatestFile(process.lifetime, path, seenPosition)
+	}
 	if errors.Is(err, apierror.NotFound) {
 		b.absences.add(absence{path, seenPosition})
 		return client.File{}, nil
@@ -55,6 +65,7 @@ func (b *Benchmark) readHeadFile(ctx context.Context, source connection, path st
 	if err == nil {
 		b.recorder.Record(checker.ObserveHeadRead(seenPosition, path, file.Entry, file.Content))
 		storeMaximum(&b.seenPosition, file.Version)
+		storeMaximum(&process.seenPosition, file.Version)
 	}
 	return file, err
 }

@@ -21,6 +21,8 @@ type connection interface {
 	openAgent(ctx context.Context, name string) (writer agentWriter, nextSequence uint64, err error)
 	// readHeadFile returns NotFound for an absent file.
 	readHeadFile(ctx context.Context, path string) (client.File, error)
+	// readLatestFile is readHeadFile at minPosition or later.
+	readLatestFile(ctx context.Context, path string, minPosition uint64) (client.File, error)
 	// waitForOutcome returns NotFound for a change that is not durable.
 	waitForOutcome(ctx context.Context, agent string, sequence uint64) (client.Receipt, error)
 	readTree(ctx context.Context, position uint64, directory string) (checker.Listing, error)

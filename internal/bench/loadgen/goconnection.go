@@ -27,6 +27,11 @@ func (c goConnection) readHeadFile(ctx context.Context, path string) (client.Fil
 	return c.client.ReadFile(ctx, path)
 }
 
+// readLatestFile leaves minPosition to the client, so that the verification covers its tracking.
+func (c goConnection) readLatestFile(ctx context.Context, path string, _ uint64) (client.File, error) {
+	return c.client.ReadLatestFile(ctx, path)
+}
+
 func (c goConnection) waitForOutcome(ctx context.Context, agent string, sequence uint64) (client.Receipt, error) {
 	return c.client.WaitForOutcome(ctx, agent, sequence)
 }

@@ -55,8 +55,16 @@ func decodeJSONInto(value any) responseReader {
 func (c *httpConnection) close() { c.closeTransport() }
 func (c *httpConnection) abort() { c.closeTransport() }
 
-func (c *httpConnection) readHeadFile(ctx context.Context, path string) (file client.File, err error) {
-	err = c.getResource(ctx, (&url.URL{Path: "/v1/files/" + path}).EscapedPath(), func(response *http.Response) (err error) {
+func (c *httpConnection) readHeadFile(ctx context.Context, path string) (client.File, error) {
+	return c.readFile(ctx, path, "")
+}
+
+func (c *httpConnection) readLatestFile(ctx context.Context, path string, minPosition uint64) (client.File, error) {
+	return c.readFile(ctx, path, "?at=latest&min_position="+strconv.FormatUint(minPosition, 10))
+}
+
+func (c *httpConnection) readFile(ctx context.Context, path, query string) (file client.File, err error) {
+	err = c.getResource(ctx, (&url.URL{Path: "/v1/files/" + path}).EscapedPath()+query, func(response *http.Response) (err error) {
 		if file.Version, err = strconv.ParseUint(response.Header.Get("Cutlog-Version"), 10, 64); err != nil {
 			return err
 		}

@@ -17,12 +17,13 @@ import (
 
 // The keys of Report.Reads.
 const (
-	headReadName     = "head"
-	pointReadName    = "point_read"
-	editReadName     = "edit_read"
-	buildName        = "build"
-	followerName     = "follower"
-	liveFollowerName = "live_follower"
+	headReadName      = "head"
+	pointReadName     = "point_read"
+	editReadName      = "edit_read"
+	burstEditReadName = "burst_edit_read"
+	buildName         = "build"
+	followerName      = "follower"
+	liveFollowerName  = "live_follower"
 )
 
 const (
@@ -95,6 +96,9 @@ func (r *readLoads) startReads() {
 		r.addReadMeter(editReadName)
 	}
 	if config.Profile == ProfileCampaign {
+		if config.BurstRate > 0 {
+			r.addReadMeter(burstEditReadName)
+		}
 		r.startCampaignReaders()
 		return
 	}
