@@ -1,0 +1,48 @@
+# Groups, slot moves and their simulation
+
+## The problem
+
+Indexers own slots in groups. Operators already had `node add` and `node remove`, and a documented way to replace a machine: add a node for each
+old one, then remove the old ones. That had to keep working without naming groups, and no step could leave a slot with one readable copy.
+
+## Who forms groups
+
+These options were compared on paper; only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| Derive groups from the list of indexers in every view | One removal shifts all later pairs, and with them most slots, with no catch-up. Kept only for a view that has no groups yet. |
+| `node add-group`, like `add-shard` | An added indexer would serve nothing until a second command, unlike in earlier releases. Removing a group would need a third. |
+| A stored plan of steps | It must be repaired after each addition or removal that overlaps it. |
+| A pure function from the view to the next step | Chosen. A new leader continues any move, and overlapping commands need no special case. |
+
+The cost is wasted copying. A replacement joins the smallest group, because the leader cannot know which member will be removed next, and may then move
+to another. Likewise, the third indexer acquires all slots and keeps half when the fourth arrives.
+
+A move commits all of a group's incoming slots in one view. A commit for each slot would help readers sooner, but each view redirects every client.
+Indexers on one host form one group, which scales no storage: pairs on one host would look redundant and not be.
+
+A dead indexer is not replaced automatically. Without a third member to take, that would move its group's share onto disks that were not sized for it.
+
+## Proofs
+
+A proof counts only with the round's nonce, the sender's current boot ID and the current view. Tracking the view in which each assignment began would
+save a heartbeat interval for each step, and was not worth the state. The leader requests a proof only when a decision has looked it up, so a settled cluster sends none.
+
+The first resolver node used to stop all embedded resolvers at once, so outcomes waited while it replayed the history. It is now a spare until it proves its
+position. One node alone does not take over from several indexers, because that would remove the redundancy.
+
+## What the simulator found
+
+The simulator runs the feed's source and consumer, the outcome machine, the head query and the leader's steps, on a model store. The first 400 seeds passed.
+Of the next 3,000, three failed:
+
+| Finding | Seeds | Fix |
+| --- | --- | --- |
+| With resolver nodes, a leader that reached them but no indexer kept leading. Cuts continued, and every head read waited. | 2 | Reach counts the groups with a reachable member. |
+| After replacements, one group of three held the three oldest indexers, and so every resolver. Its loss stopped all outcomes. | 1 | An indexer outside that group resolves too. Swapping the third for it would stop a resolver with history for one without. |
+
+The first model store copied a slot's rows on each append, which was a quarter of the simulator's CPU time.
+
+The mutation "outcomes wait for a slow disk" at first survived several minutes of seeds. A hung store accepted 256 more writes, which an outage
+seldom reached. A hung store now has no capacity.
