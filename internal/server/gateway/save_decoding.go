@@ -28,22 +28,22 @@ func decodeStrictJSON(body []byte, value any) error {
 }
 
 type jsonChange struct {
-	Epoch            uint64    `json:"epoch"`
-	Message          jsonBytes `json:"message"`
-	MessageBase64    jsonBytes `json:"message_base64"`
-	RequiresPrevious bool      `json:"requires_previous"`
-	Files            jsonFiles `json:"files"`
+	Epoch            uint64     `json:"epoch"`
+	Message          jsonBytes  `json:"message"`
+	MessageBase64    jsonBase64 `json:"message_base64"`
+	RequiresPrevious bool       `json:"requires_previous"`
+	Files            jsonFiles  `json:"files"`
 }
 
 type jsonFile struct {
 	Kind          change.Kind `json:"op"`
 	Path          jsonBytes   `json:"path"`
-	PathBase64    jsonBytes   `json:"path_base64"`
+	PathBase64    jsonBase64  `json:"path_base64"`
 	BaseVersion   *uint64     `json:"base_version"`
 	BaseSequence  *uint64     `json:"base_sequence"`
 	Mode          change.Mode `json:"mode"`
 	Content       jsonContent `json:"content"`
-	ContentBase64 jsonBytes   `json:"content_base64"`
+	ContentBase64 jsonBase64  `json:"content_base64"`
 }
 
 // jsonBytes is a JSON string. It is nil if the field is absent or null, and never aliases the input.
@@ -51,26 +51,26 @@ type jsonBytes []byte
 
 // UnmarshalJSONFrom implements json.UnmarshalerFrom.
 func (b *jsonBytes) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
-	return b.readString(decoder, nil)
-}
-
-// readString uses buffer if that is large enough.
-func (b *jsonBytes) readString(decoder *jsontext.Decoder, buffer []byte) error {
-	value, err := decoder.ReadValue()
-	switch {
-	case err != nil || value.Kind() == 'n':
-		return err
-	case value.Kind() != '"':
-		return errors.New("expected a string")
+	quoted, err := readQuoted(decoder)
+	if quoted != nil {
+		*b = unquoteToNewSlice(quoted)
 	}
-	if cap(buffer) < len(value) {
-		buffer = make([]byte, 0, len(value))
-	}
-	*b, err = jsontext.AppendUnquote(buffer[:0], value)
 	return err
 }
 
-// jsonContent is a jsonBytes that may use buffer.
+// readQuoted returns a valid string with its quotes, or nil for null.
+func readQuoted(decoder *jsontext.Decoder) ([]byte, error) {
+	value, err := decoder.ReadValue()
+	switch {
+	case err != nil || value.Kind() == 'n':
+		return nil, err
+	case value.Kind() != '"':
+		return nil, errors.New("expected a string")
+	}
+	return value, nil
+}
+
+// jsonContent is a jsonBytes that takes its memory from the start of buffer, if that is large enough.
 type jsonContent struct {
 	text   jsonBytes
 	buffer []byte
@@ -78,13 +78,51 @@ type jsonContent struct {
 
 // UnmarshalJSONFrom implements json.UnmarshalerFrom.
 func (c *jsonContent) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
-	return c.text.readString(decoder, c.buffer)
+	quoted, err := readQuoted(decoder)
+	if quoted == nil {
+		return err
+	}
+	if cap(c.buffer) < len(quoted) {
+		c.buffer = make([]byte, len(quoted))
+	}
+	length := unquoteValidString(c.buffer[:len(quoted)], quoted)
+	c.text, c.buffer = c.buffer[:length:length], c.buffer[length:length]
+	return nil
+}
+
+// jsonBase64 is a decoded base64 string, in either alphabet, with or without padding.
+type jsonBase64 struct {
+	// data is nil if the field is absent or null.
+	data []byte
+	err  error
+}
+
+// UnmarshalJSONFrom implements json.UnmarshalerFrom.
+func (b *jsonBase64) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	quoted, err := readQuoted(decoder)
+	if quoted == nil {
+		return err
+	}
+	encoded, encoding := quoted[1:len(quoted)-1], base64.RawStdEncoding
+	if bytes.IndexByte(quoted, '\\') >= 0 {
+		encoded = unquoteToNewSlice(quoted)
+	}
+	if bytes.IndexByte(encoded, '-') >= 0 || bytes.IndexByte(encoded, '_') >= 0 {
+		encoding = base64.RawURLEncoding
+	}
+	b.data, b.err = encoding.AppendDecode(make([]byte, 0, encoding.DecodedLen(len(encoded))), bytes.TrimRight(encoded, "=\r\n"))
+	return nil
+}
+
+func unquoteToNewSlice(quoted []byte) []byte {
+	output := make([]byte, len(quoted))
+	return output[:unquoteValidString(output, quoted)]
 }
 
 // jsonFiles converts each element as it is read, so that an excessive count is refused early.
 type jsonFiles struct {
 	files []save.File
-	// buffer is for the content of the first file.
+	// buffer is for the content of the files.
 	buffer []byte
 }
 
@@ -107,30 +145,23 @@ func (f *jsonFiles) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 		if err != nil {
 			return apierror.New(apierror.InvalidArgument, "files[%d]: %v", len(f.files), err)
 		}
-		f.files, f.buffer = append(f.files, file), nil
+		f.files, f.buffer = append(f.files, file), form.Content.buffer
 	}
 	_, err := decoder.ReadToken()
 	return err
 }
 
-// selectBytes returns the value of a field that has a text form and a base64
-// form. It accepts both base64 alphabets, with or without padding.
-func selectBytes(name string, text, encoded jsonBytes) ([]byte, error) {
-	if encoded == nil {
+// selectBytes returns the value of a field that has a text form and a base64 form.
+func selectBytes(name string, text jsonBytes, binary jsonBase64) ([]byte, error) {
+	switch {
+	case binary.data == nil:
 		return text, nil
-	}
-	if text != nil {
+	case text != nil:
 		return nil, fmt.Errorf("%s and %s_base64 are both set", name, name)
+	case binary.err != nil:
+		return nil, fmt.Errorf("%s_base64: %w", name, binary.err)
 	}
-	encoding := base64.RawStdEncoding
-	if bytes.IndexByte(encoded, '-') >= 0 || bytes.IndexByte(encoded, '_') >= 0 {
-		encoding = base64.RawURLEncoding
-	}
-	decoded, err := encoding.AppendDecode([]byte{}, bytes.TrimRight(encoded, "=\r\n"))
-	if err != nil {
-		return nil, fmt.Errorf("%s_base64: %w", name, err)
-	}
-	return decoded, nil
+	return binary.data, nil
 }
 
 func (f *jsonFile) decodeFile() (file save.File, err error) {

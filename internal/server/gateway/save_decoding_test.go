@@ -5,9 +5,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/access/save"
@@ -108,16 +110,23 @@ func FuzzDecodeChange(f *testing.F) {
 	})
 }
 
-// BenchmarkDecodeChange compares decodeChange with encoding/json on a save of 4 KiB of Go source.
+// BenchmarkDecodeChange compares decodeChange with encoding/json on a save of 55 KiB of Go source.
 func BenchmarkDecodeChange(b *testing.B) {
-	source, err := os.ReadFile("save.go")
+	var source []byte
+	names, err := filepath.Glob("*.go")
 	require.NoError(b, err)
-	content, err := json.Marshal(string(source[:4096]))
+	for _, name := range names {
+		text, err := os.ReadFile(name)
+		require.NoError(b, err)
+		source = append(source, text...)
+	}
+	buffer := make([]byte, 128<<10)
+	content, err := json.Marshal(string(source[:55<<10]))
 	require.NoError(b, err)
 	body := []byte(wrapFile(fmt.Sprintf(`"op":"put","path":"src/a.go","base_version":8123,"content":%s`, content)))
 	b.Run("decodeChange", func(b *testing.B) {
 		for b.Loop() {
-			_, _, err = decodeChange(body, nil)
+			_, _, err = decodeChange(body, buffer)
 		}
 		require.NoError(b, err)
 	})
@@ -129,5 +138,15 @@ func BenchmarkDecodeChange(b *testing.B) {
 			err = json.Unmarshal(body, &form)
 		}
 		require.NoError(b, err)
+	})
+}
+
+func FuzzUnquoteValidString(f *testing.F) {
+	f.Add([]byte(`"12345678\n1234567\\\"]\/\b\f\r\té\u00E9\u0000\ud83d\ude00123456789"`))
+	f.Fuzz(func(t *testing.T, quoted []byte) {
+		if expected, err := jsontext.AppendUnquote(nil, quoted); err == nil {
+			output := make([]byte, len(quoted))
+			require.Equal(t, string(expected), string(output[:unquoteValidString(output, quoted)]))
+		}
 	})
 }
