@@ -16,6 +16,7 @@ import (
 // bodyWriter writes a response body under clientTimeout.
 type bodyWriter struct {
 	http.ResponseWriter
+	request    *http.Request
 	hasStarted bool
 	// waitForTurn, if set, follows each whole chunk of ReadFrom.
 	waitForTurn func() error
@@ -23,7 +24,7 @@ type bodyWriter struct {
 
 func newBodyWriter(writer http.ResponseWriter, request *http.Request) *bodyWriter {
 	node.AllowSlowReader(request, clientTimeout)
-	return &bodyWriter{ResponseWriter: writer}
+	return &bodyWriter{ResponseWriter: writer, request: request}
 }
 
 func (c *call) newBodyWriter() *bodyWriter {
@@ -36,8 +37,12 @@ func (w *bodyWriter) Write(data []byte) (writtenCount int, err error) {
 	for chunk := range slices.Chunk(data, chunkBytes) {
 		w.hasStarted = true
 		_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(clientTimeout)) // Write reports a closed connection
-		count, err := w.ResponseWriter.Write(chunk)
-		if writtenCount += count; err != nil {
+		err := node.CoalesceWrites(w.request, func() error {
+			count, err := w.ResponseWriter.Write(chunk)
+			writtenCount += count
+			return err
+		})
+		if err != nil {
 			return writtenCount, err
 		}
 	}

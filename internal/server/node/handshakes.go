@@ -28,5 +28,5 @@ func (c *limitedConnection) releaseHandshakeSlot() {
 // Write implements net.Conn.
 func (c *limitedConnection) Write(data []byte) (int, error) {
 	c.releaseHandshakeSlot()
-	return c.TCPConn.Write(data)
+	return c.writeOrCoalesce(data)
 }

@@ -81,6 +81,7 @@ type limitedConnection struct {
 	isAdmitted, isBusy atomic.Bool
 	// handshakeSlots is set while the connection holds one of them.
 	handshakeSlots atomic.Pointer[chan struct{}]
+	coalescer      writeCoalescer
 }
 
 func (c *limitedConnection) markActive() { c.activeAt.Store(int64(c.listener.now())) }
@@ -186,14 +187,18 @@ func (l *limitedListener) admitRequest(connection *limitedConnection, request *h
 	return (l.evictIdle(l.admitted) || isNode) && l.admitConnection(connection, l.limit)
 }
 
+func getConnection(request *http.Request) *limitedConnection {
+	socket := request.Context().Value(connectionKey{})
+	if secured, usesTLS := socket.(*tls.Conn); usesTLS {
+		socket = secured.NetConn()
+	}
+	return socket.(*limitedConnection)
+}
+
 // limitRequests refuses the requests of connections that are not admitted.
 func (l *limitedListener) limitRequests(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		socket := request.Context().Value(connectionKey{})
-		if secured, usesTLS := socket.(*tls.Conn); usesTLS {
-			socket = secured.NetConn()
-		}
-		connection := socket.(*limitedConnection)
+		connection := getConnection(request)
 		// A client dials its stream again when it has something to send.
 		connection.isBusy.Store(request.Header.Get("Upgrade") == "" || transport.IsNodeStream(request))
 		defer connection.isBusy.Store(false)
