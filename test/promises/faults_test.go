@@ -40,6 +40,14 @@ func (g *generator) selectNodes(role cluster.Role, count int) []*testcluster.Nod
 	return nodes[:min(count, len(nodes))]
 }
 
+func (g *generator) selectAnyNodes() (selected []*testcluster.Node) {
+	nodes := g.run.cluster.Nodes
+	for _, index := range g.Perm(len(nodes))[:2+g.IntN(4)] {
+		selected = append(selected, nodes[index])
+	}
+	return selected
+}
+
 func (g *generator) interruptNodes(nodes []*testcluster.Node, interrupt, restore nodeAction) {
 	applyToNodes(nodes, interrupt)
 	g.sleepUpTo(*maxOutage)
@@ -150,20 +158,20 @@ func (g *generator) editFiles(edit func(data []byte, offset int) []byte) func(*t
 	}
 }
 
+func (g *generator) flipBit(data []byte, offset int) []byte {
+	data[offset] ^= 1 << g.IntN(8)
+	return data
+}
+
+func truncateData(data []byte, offset int) []byte { return data[:offset] }
+
 func (g *generator) listFaults() []fault {
 	pause, resume, start := (*testcluster.Node).Pause, (*testcluster.Node).Resume, (*testcluster.Node).Start
-	nodes := g.run.cluster.Nodes
-	selectAnyNodes := func() (selected []*testcluster.Node) {
-		for _, index := range g.Perm(len(nodes))[:2+g.IntN(4)] {
-			selected = append(selected, nodes[index])
-		}
-		return selected
-	}
 	faults := []fault{
-		{"kill all nodes", func() { g.killAtOnce(nodes) }},
-		{"kill several nodes", func() { g.killAtOnce(selectAnyNodes()) }},
-		{"pause several nodes", func() { g.interruptNodes(selectAnyNodes(), pause, resume) }},
-		{"stop all nodes", func() { g.interruptNodes(nodes, (*testcluster.Node).Stop, start) }},
+		{"kill all nodes", func() { g.killAtOnce(g.run.cluster.Nodes) }},
+		{"kill several nodes", func() { g.killAtOnce(g.selectAnyNodes()) }},
+		{"pause several nodes", func() { g.interruptNodes(g.selectAnyNodes(), pause, resume) }},
+		{"stop all nodes", func() { g.interruptNodes(g.run.cluster.Nodes, (*testcluster.Node).Stop, start) }},
 		{"slow flushes", func() {
 			g.run.cluster.WaitUntilHealthy()
 			slowDown := func(node *testcluster.Node) { node.SetFlushLatency(400 * time.Millisecond) }
@@ -185,15 +193,18 @@ func (g *generator) listFaults() []fault {
 		)
 	}
 	for _, role := range []cluster.Role{cluster.LogServer, cluster.Sequencer, cluster.Indexer} {
-		flipBit := g.editFiles(func(data []byte, offset int) []byte { data[offset] ^= 1 << g.IntN(8); return data })
-		truncate := g.editFiles(func(data []byte, offset int) []byte { return data[:offset] })
 		faults = append(faults,
 			fault{"wipe " + string(role), func() { g.replaceDisk(role, func(node *testcluster.Node) func() { return node.Wipe }) }},
 			fault{"roll back " + string(role), func() { g.replaceDisk(role, g.prepareRollback) }},
-			fault{"flip bits of " + string(role), func() { g.corruptDisk(role, flipBit) }},
-			fault{"truncate files of " + string(role), func() { g.corruptDisk(role, truncate) }},
+			fault{"flip bits of " + string(role), func() { g.corruptDisk(role, g.editFiles(g.flipBit)) }},
+			fault{"truncate files of " + string(role), func() { g.corruptDisk(role, g.editFiles(truncateData)) }},
 		)
 	}
+	return g.shuffleFaults(faults)
+}
+
+// shuffleFaults returns those that match -faults, in random order.
+func (g *generator) shuffleFaults(faults []fault) []fault {
 	faults = slices.DeleteFunc(faults, func(listed fault) bool { return !regexp.MustCompile(*faultPattern).MatchString(listed.name) })
 	g.Shuffle(len(faults), func(left, right int) { faults[left], faults[right] = faults[right], faults[left] })
 	return faults

@@ -105,7 +105,7 @@ func (d goDriver) runQuery(q query) (received answer, err error) {
 	ctx, cancel := context.WithTimeout(d.ctx, d.timeout)
 	defer cancel()
 	if received.position = q.At; q.At == nil && q.Kind != "file" {
-		position, err := d.client.ResolvePosition(ctx, "")
+		position, err := d.client.ResolvePosition(ctx, map[bool]string{true: "latest"}[q.MinPosition != nil])
 		if err != nil {
 			return received, convertError(err)
 		}
@@ -113,6 +113,8 @@ func (d goDriver) runQuery(q query) (received answer, err error) {
 	}
 	var file client.File
 	switch position := received.position; {
+	case q.Kind == "file" && q.MinPosition != nil:
+		file, err = d.client.ReadLatestFile(ctx, string(q.Path))
 	case q.Kind == "file" && position == nil:
 		file, err = d.client.ReadFile(ctx, string(q.Path))
 	case q.Kind == "file":
@@ -123,7 +125,7 @@ func (d goDriver) runQuery(q query) (received answer, err error) {
 		err = d.readSnapshot(ctx, d.client.NewSnapshot(*position), q, &received)
 	}
 	if err == nil && file.Path != "" {
-		received.Entries = q.newFileAnswer(file.Version, file.Mode.String(), file.Content)
+		received.Entries, received.content = q.newFileAnswer(file.Version, file.Mode.String(), file.Content), file.Content
 	}
 	return received, q.acceptAbsence(convertError(err))
 }
@@ -136,6 +138,17 @@ func (d goDriver) readSnapshot(ctx context.Context, snapshot client.Snapshot, q 
 		received.Head = convertValue[*head](state)
 	case "tree":
 		received.Entries, err = collectValues[entry](snapshot.ListFiles(ctx, string(q.Prefix)))
+	case "directory":
+		for child, err := range snapshot.ListDirectory(ctx, string(q.Prefix)) {
+			if err != nil {
+				return err
+			}
+			listed := entry{pathField: newPathField(child.Path), Mode: "directory"}
+			if !child.IsDirectory {
+				listed = convertValue[entry](child.Entry)
+			}
+			received.Entries = append(received.Entries, listed)
+		}
 	case "diff":
 		received.Differences, err = collectValues[difference](d.client.NewSnapshot(q.From).ListDifferences(ctx, snapshot.Position(), string(q.Prefix)))
 	case "history":

@@ -154,6 +154,8 @@ func (q query) buildParameters(positionName string) url.Values {
 	parameters := url.Values{}
 	if q.At != nil {
 		parameters.Set(positionName, fmt.Sprint(*q.At))
+	} else if q.MinPosition != nil {
+		parameters = url.Values{"at": {"latest"}, "min_position": {fmt.Sprint(*q.MinPosition)}}
 	}
 	if q.Kind == "diff" || q.From != 0 {
 		parameters.Set("from", fmt.Sprint(q.From))
@@ -187,6 +189,9 @@ func (d httpDriver) runQuery(q query) (received answer, err error) {
 		path, parameters = fmt.Sprintf("/v1/history/%d/files/%s", *q.At, q.Path), nil
 	case "tree":
 		read = collectLines(&received.Entries)
+	case "directory":
+		parameters.Set("depth", "1")
+		path, read = "/v1/tree", collectLines(&received.Entries)
 	case "archive":
 		read = func(_ http.Header, body io.Reader) error { return readArchive(body, &received) }
 	case "diff":

@@ -228,6 +228,22 @@ func (m *model) listPaths(prefix []byte) (paths []string) {
 	return paths
 }
 
+// listDirectory returns the files and the subdirectories directly inside prefix, in byte order.
+func (m *model) listDirectory(prefix []byte, position uint64) (listed []entry) {
+	children := map[string]entry{}
+	for _, file := range m.answerQuery(query{Kind: "tree", Prefix: prefix}, position).Entries {
+		ancestors := listAncestors(file.getPath())
+		if index := slices.IndexFunc(ancestors, func(ancestor string) bool { return len(ancestor) > len(prefix) }); index >= 0 {
+			file = entry{pathField: newPathField(ancestors[index]), Mode: "directory"}
+		}
+		children[file.getPath()] = file
+	}
+	for _, path := range slices.Sorted(maps.Keys(children)) {
+		listed = append(listed, children[path])
+	}
+	return listed
+}
+
 func (m *model) listChanges(q query, last uint64) (selected []historyLine) {
 	for position := max(q.From, 1); position <= last; position++ {
 		line := &m.lines[position]
@@ -261,6 +277,8 @@ func (m *model) answerQuery(q query, position uint64) (expected answer) {
 				expected.Entries = []entry{{Size: file.Size, SHA256: file.SHA256}}
 			}
 		}
+	case "directory":
+		expected.Entries = m.listDirectory(q.Prefix, position)
 	case "history":
 		expected.Changes = m.listChanges(q, position)
 	default:

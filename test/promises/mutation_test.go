@@ -14,19 +14,20 @@ func TestVerifierRejectsCorruptedRecords(t *testing.T) {
 		*recorder
 		history []historyLine
 	}
-	addRead := func(r *record, floor, position uint64) {
+	addRead := func(r *record, floor, position uint64, minPosition *uint64) {
 		r.checks = append(r.checks, func(m *model) error {
-			q := query{Kind: "file", Path: []byte("file")}
+			q := query{Kind: "file", Path: []byte("file"), MinPosition: minPosition}
 			return checkAnswer(m, q, floor, nil, summarizeAnswer(m.answerQuery(q, position)), nil)
 		})
 	}
 	for name, corrupt := range map[string]func(*record){
-		"none":             func(r *record) { addRead(r, 1, 1) },
+		"none":             func(r *record) { addRead(r, 1, 1, nil); addRead(r, 1, 0, new(uint64(0))) },
 		"lost change":      func(r *record) { r.history = r.history[:1] },
 		"duplicate":        func(r *record) { r.history = append(r.history, r.history[0]) },
 		"reordering":       func(r *record) { slices.Reverse(r.history) },
 		"wrong winner":     func(r *record) { r.history[1].Status, r.history[1].Conflicts = "applied", nil },
-		"stale read":       func(r *record) { addRead(r, 1, 0) },
+		"stale read":       func(r *record) { addRead(r, 1, 0, nil) },
+		"stale latest":     func(r *record) { addRead(r, 1, 0, new(uint64(1))) },
 		"refused change":   func(r *record) { r.saves[1].receipt, r.saves[1].err = receipt{}, &failure{Code: "overloaded"} },
 		"moved position":   func(r *record) { r.saves[0].receipt.Position = 2 },
 		"order of seen":    func(r *record) { r.saves[1].before.position = 2 },

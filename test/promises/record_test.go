@@ -130,6 +130,9 @@ func (d recordedDriver) wrapSession(opened session) session {
 		r.runLocked(func() {
 			r.saves = append(r.saves, saveRecord{before, time.Now(), d.name, proposed, opened.Epoch, sequence, received, err})
 			r.counts[d.name+" save "+getCode(err)]++
+			if received.Position > before.position {
+				r.counts[d.name+" new outcome"]++
+			}
 			r.learnReceipt(proposed.agent, received)
 		})
 		return received, err

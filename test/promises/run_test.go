@@ -20,11 +20,12 @@ import (
 )
 
 var (
-	seed         = flag.Uint64("seed", 1, "seed of the workload and of the faults")
-	roundCount   = flag.Int("rounds", 0, "how many times to inject every kind of fault; 0 injects a few")
-	faultPattern = flag.String("faults", "", "inject only the faults whose names match this regular expression")
-	maxOutage    = flag.Duration("outage", time.Second, "the longest time that a fault lasts")
-	testsLarge   = flag.Bool("large", false, "also run the long tests: the size limits, which need about 6 GiB of memory, large changes under faults, and killed syncs")
+	seed          = flag.Uint64("seed", 1, "seed of the workload and of the faults")
+	roundCount    = flag.Int("rounds", 0, "how many times to inject every kind of fault; 0 injects a few")
+	faultPattern  = flag.String("faults", "", "inject only the faults whose names match this regular expression")
+	faultDuration = flag.Duration("duration", 0, "begin no further fault on a cluster after this time; 0 is no limit")
+	maxOutage     = flag.Duration("outage", time.Second, "the longest time that a fault lasts")
+	testsLarge    = flag.Bool("large", false, "also run the long tests: the size limits, which need about 6 GiB of memory, large changes under faults, and killed syncs")
 )
 
 const maxReportedViolations = 15
@@ -111,9 +112,8 @@ func (r *run) stopWorkers() {
 	r.workers.Wait()
 }
 
-// startWorkload starts every kind of client. The agents named shared-* have several rival writers.
-func (r *run) startWorkload() {
-	var steps []func()
+// startWorkload starts every kind of client, and a worker for each of steps. The agents named shared-* have several rival writers.
+func (r *run) startWorkload(steps ...func()) {
 	addWorker := func(agent string, build func(g *generator, agent string) func()) {
 		if agent != "" {
 			r.agents = append(r.agents, agent)

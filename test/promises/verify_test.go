@@ -164,6 +164,8 @@ func checkAnswer(m *model, q query, floor uint64, named *uint64, summary string,
 	first, last := floor, m.getHeadPosition()
 	if q.At != nil {
 		first, last = *q.At, min(*q.At, last)
+	} else if q.MinPosition != nil {
+		first = *q.MinPosition
 	}
 	if named != nil {
 		first, last = max(first, *named), min(last, *named)

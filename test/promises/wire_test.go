@@ -155,7 +155,7 @@ func getCode(err error) string {
 	return codeOK
 }
 
-// query is a read. A nil At is the head.
+// query is a read. A nil At is the head, or latest if MinPosition is set.
 type query struct {
 	Kind    string  `json:"kind"`
 	At      *uint64 `json:"at"`
@@ -165,12 +165,16 @@ type query struct {
 	Agent   string  `json:"agent"`
 	Reverse bool    `json:"reverse"`
 	Limit   int     `json:"limit"`
+	// MinPosition is sent over HTTP. A Go client has seen it, and must apply it by itself.
+	MinPosition *uint64 `json:"-"`
 }
 
 func (q query) String() string {
 	at := "head"
 	if q.At != nil {
 		at = fmt.Sprint(*q.At)
+	} else if q.MinPosition != nil {
+		at = fmt.Sprint("latest min_position=", *q.MinPosition)
 	}
 	return fmt.Sprintf("%s at=%s from=%d path=%q prefix=%q agent=%q reverse=%t limit=%d", q.Kind, at, q.From, q.Path, q.Prefix, q.Agent, q.Reverse, q.Limit)
 }
@@ -184,6 +188,8 @@ type answer struct {
 	Archive     []archivedFile `json:"archive,omitempty"`
 	// position is the one that the answer names, if it names one.
 	position *uint64
+	// content is that of a file that a Go client read.
+	content []byte
 }
 
 // session is an agent in one epoch.

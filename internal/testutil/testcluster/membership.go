@@ -25,12 +25,36 @@ func (c *Cluster) AddNode(name string, role cluster.Role) *Node {
 // RemoveNode repeats `cutlog node remove` until that is safe, and waits for the node to exit.
 func (c *Cluster) RemoveNode(removed *Node) {
 	c.t.Helper()
-	WaitUntil(c.t, func() error {
-		if result := c.Invoke(Invocation{Arguments: []string{"node", "remove", removed.Name}}); result.ExitCode != 0 {
-			return fmt.Errorf("remove %s: %s", removed.Name, result.Stderr)
+	c.requestRemoval(removed.Name)
+	removed.waitForExit()
+	c.Nodes = slices.DeleteFunc(c.Nodes, func(node *Node) bool { return node == removed })
+}
+
+// DrainNode repeats `cutlog node remove --no-wait` until the node is draining.
+func (c *Cluster) DrainNode(leaving *Node) {
+	c.t.Helper()
+	c.requestRemoval(leaving.Name, "--no-wait")
+}
+
+// WaitForRemoval waits until the status no longer lists a draining node, and then kills it.
+func (c *Cluster) WaitForRemoval(leaving *Node) {
+	c.t.Helper()
+	c.WaitForStatus(func(status *cluster.Status) error {
+		if slices.ContainsFunc(status.Nodes, func(node cluster.NodeStatus) bool { return node.Name == leaving.Name }) {
+			return fmt.Errorf("%s is still a member; problems are %q", leaving.Name, status.Problems)
 		}
 		return nil
 	})
-	removed.waitForExit()
-	c.Nodes = slices.DeleteFunc(c.Nodes, func(node *Node) bool { return node == removed })
+	leaving.Kill()
+	c.Nodes = slices.DeleteFunc(c.Nodes, func(node *Node) bool { return node == leaving })
+}
+
+func (c *Cluster) requestRemoval(name string, flags ...string) {
+	c.t.Helper()
+	WaitUntil(c.t, func() error {
+		if result := c.Invoke(Invocation{Arguments: append([]string{"node", "remove", name}, flags...)}); result.ExitCode != 0 {
+			return fmt.Errorf("remove %s: %s", name, result.Stderr)
+		}
+		return nil
+	})
 }
