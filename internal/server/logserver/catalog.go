@@ -22,7 +22,8 @@ type catalog struct {
 	sequencers []cluster.NodeID
 	queryCount uint64
 	// cursors has, by shard, the last segment that a page has listed in this boot.
-	cursors map[cluster.ShardID]protocol.SegmentID
+	// A rebuild of the record index resets them, and keeps their maxima in previousCursors.
+	cursors, previousCursors map[cluster.ShardID]protocol.SegmentID
 	// pagedAll means that the cursor has reached the last segment once; checkedAll,
 	// that all those segments have been compared with the disk too.
 	pagedAll, checkedAll bool
@@ -97,7 +98,7 @@ func (r *Replica) mergeState(state *protocol.SegmentState) {
 	if state.Closed {
 		r.discardDamageAbove(state.ID, state.End)
 	}
-	if r.segments[state.ID] == nil && (state.Shard != r.shard || r.isRetired(state.Shard, state.ID)) {
+	if r.segments[state.ID] == nil && (state.Shard != r.shard || r.isListed(state.Shard, state.ID)) {
 		return
 	}
 	s := r.ensureSegment(&state.Segment)

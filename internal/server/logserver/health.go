@@ -35,7 +35,7 @@ func (c *roundCounts) addSegment(s *segment, isListed bool, allPeers peerSet) {
 	if !s.Closed && s.refusal == protocol.RefusedRestarted {
 		c.inheritedCount++
 	}
-	if !s.loaded {
+	if !s.loaded || s.unverifiedTail > 0 {
 		c.unloadedCount++
 	} else if s.tail < s.getDurable() || s.submitted < s.overdueTarget {
 		c.behindCount++

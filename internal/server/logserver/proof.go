@@ -16,7 +16,7 @@ func (r *Replica) handleRequestProof(from protocol.Address, request *protocol.Re
 	incomplete := map[protocol.SegmentID]bool{}
 	var open []protocol.SegmentID
 	for _, s := range slices.Concat(r.segmentList, r.idle.list) {
-		if s.ID > request.LastSegment || s.Closed && s.loaded && s.tail >= s.End {
+		if s.ID > request.LastSegment || s.Closed && s.loaded && s.unverifiedTail == 0 && s.tail >= s.End {
 			continue
 		}
 		incomplete[s.ID] = true

@@ -67,6 +67,8 @@ type Replica struct {
 	segmentList []*segment
 	idle        idleSegments
 	unloaded    []*segment
+	// rebuildCount counts the rebuilds of the record index, each of which invalidates the loads in flight.
+	rebuildCount int
 
 	roundNumber uint64
 	nextRoundAt time.Duration
@@ -89,7 +91,7 @@ type Replica struct {
 func NewReplica(config Config) *Replica {
 	config.Limits.applyDefaults()
 	r := &Replica{Config: config, segments: map[protocol.SegmentID]*segment{}}
-	r.cursors = map[cluster.ShardID]protocol.SegmentID{}
+	r.cursors, r.previousCursors = map[cluster.ShardID]protocol.SegmentID{}, map[cluster.ShardID]protocol.SegmentID{}
 	r.signer = protocol.NewTailSigner(config.GrantKey, protocol.Replica{Node: config.Self, Boot: config.Boot})
 	r.acknowledgements = map[protocol.Address]*protocol.Acknowledge{}
 	r.fills = map[protocol.SegmentID]*fill{}
@@ -193,7 +195,7 @@ func (r *Replica) runRound(now time.Duration) {
 	var queried []protocol.SegmentID
 	var repeated []*segment
 	for _, s := range r.segmentList {
-		r.roundCounts.addSegment(s, r.isRetired(s.Shard, s.ID), r.allPeers)
+		r.roundCounts.addSegment(s, r.isListed(s.Shard, s.ID), r.allPeers)
 		r.checkSegment(now, s)
 		if r.isQueryDue(now, s) {
 			queried = append(queried, s.ID)

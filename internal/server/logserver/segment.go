@@ -17,6 +17,8 @@ type segment struct {
 	isReplica bool
 	// loaded means that tail accounts for what earlier boots stored.
 	loaded bool
+	// unverifiedTail is the tail at a rebuild of the record index, until the segment is loaded again.
+	unverifiedTail uint64
 	// tail is the last flushed record, and submitted the last one given to the storage.
 	tail, submitted uint64
 	submittedClass  sizeClass
@@ -101,7 +103,7 @@ func (s *segment) isSettled(peers peerSet) bool {
 			return false
 		}
 	}
-	return s.loaded && !s.Closed && s.submitted == s.Cut && s.getTarget() == s.Cut
+	return s.loaded && s.unverifiedTail == 0 && !s.Closed && s.submitted == s.Cut && s.getTarget() == s.Cut
 }
 
 func (s *segment) stopAcknowledging(reason protocol.RefusalReason) {
@@ -114,6 +116,11 @@ func (s *segment) stopAcknowledging(reason protocol.RefusalReason) {
 // The pages up to the cursor listed every segment, and only closed ones leave memory.
 // A draining server treats the segments that were opened without it alike, so it copies none.
 func (r *Replica) isRetired(shard cluster.ShardID, id protocol.SegmentID) bool {
+	return r.isListed(shard, id) || id <= r.previousCursors[shard]
+}
+
+// isListed reports whether paging has passed a segment.
+func (r *Replica) isListed(shard cluster.ShardID, id protocol.SegmentID) bool {
 	return id <= r.cursors[shard] || id > r.lastSegment
 }
 
@@ -144,7 +151,7 @@ func (r *Replica) ensureSegment(description *protocol.Segment) *segment {
 
 // retireSegment evicts a segment that needs no more work, and reports whether it did.
 func (r *Replica) retireSegment(s *segment) bool {
-	if !s.isFullyCut() || !s.loaded || s.tail < s.End || s.tail != s.submitted || !r.isRetired(s.Shard, s.ID) {
+	if !s.isFullyCut() || !s.loaded || s.unverifiedTail > 0 || s.tail < s.End || s.tail != s.submitted || !r.isListed(s.Shard, s.ID) {
 		return false
 	}
 	r.dropBuffered(s)
@@ -167,12 +174,29 @@ func (r *Replica) checkSegment(now time.Duration, s *segment) {
 	s.overdueTarget = s.getTarget()
 }
 
+// HandleIndexRebuild compares every segment with the disk again, retired ones included.
+func (r *Replica) HandleIndexRebuild(now time.Duration) {
+	r.previousCursors[r.shard] = max(r.previousCursors[r.shard], r.cursors[r.shard])
+	r.cursors[r.shard], r.pagedAll, r.checkedAll = 0, false, false
+	r.rebuildCount++
+	r.activateAllSegments()
+	for _, s := range r.segmentList {
+		if s.loaded && s.tail >= s.First {
+			if s.unverifiedTail == 0 {
+				r.unloaded = append(r.unloaded, s)
+			}
+			s.unverifiedTail = s.tail
+		}
+	}
+	r.finishStep(now)
+}
+
 // startLoad reads what the disk holds of the segments in r.unloaded.
 func (r *Replica) startLoad() {
 	if len(r.unloaded) == 0 || r.roundCounts.loadFailed {
 		return
 	}
-	segments := r.unloaded
+	segments, rebuildCount := r.unloaded, r.rebuildCount
 	started := r.Storage.StartRead(func(reader RecordReader) func(time.Duration) {
 		held := make([]logstore.SequenceSet, 0, len(segments))
 		for _, s := range segments {
@@ -183,6 +207,9 @@ func (r *Replica) startLoad() {
 			held = append(held, sequences)
 		}
 		return func(now time.Duration) {
+			if rebuildCount != r.rebuildCount {
+				held = nil
+			}
 			for index, sequences := range held {
 				r.finishLoad(now, segments[index], sequences)
 			}
@@ -199,9 +226,15 @@ func (r *Replica) startLoad() {
 // finishLoad treats a missing record below the last one as damage, because a
 // replica stores each segment in order.
 func (r *Replica) finishLoad(now time.Duration, s *segment, held logstore.SequenceSet) {
-	s.loaded, s.advancedAt = true, now
-	s.tail = max(s.tail, held.GetLast())
-	s.submitted = s.tail
+	if s.loaded {
+		// Later records were flushed after the rebuild began. The first of them makes a lost suffix a gap.
+		held.Add(s.unverifiedTail+1, s.unverifiedTail+1)
+		s.unverifiedTail = 0
+	} else {
+		s.loaded, s.advancedAt = true, now
+		s.tail = max(s.tail, held.GetLast())
+		s.submitted = s.tail
+	}
 	for _, gap := range held.ListGaps(s.First) {
 		r.addDamage(protocol.SegmentRange{Segment: s.ID, First: gap.First, Last: gap.Last})
 	}

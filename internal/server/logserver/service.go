@@ -113,6 +113,9 @@ func (s *service) HandleDamage(records protocol.SegmentRange) {
 	})
 }
 
+// HandleIndexRebuild implements logstore.Listener.
+func (s *service) HandleIndexRebuild() { s.stepReplica(s.replica.HandleIndexRebuild) }
+
 // Append implements Storage.
 func (s *service) Append(entry logstore.Entry) { s.store.Append(entry) }
 

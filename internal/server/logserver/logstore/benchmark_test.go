@@ -17,6 +17,7 @@ import (
 type batchSignals struct{ small, large chan int }
 
 func (b batchSignals) HandleDamage(protocol.SegmentRange) {}
+func (b batchSignals) HandleIndexRebuild()                {}
 
 func (b batchSignals) HandleBatch(batch Batch) {
 	if IsLarge(&batch.Entries[0].Record) {

@@ -128,6 +128,7 @@ func (s *Store) rebuildIndex(ctx context.Context) error {
 	if s.index.isReadOnly {
 		return syscall.ENOSPC // the next start keeps every table in memory
 	}
+	s.options.Listener.HandleIndexRebuild()
 	files, tables := s.listFiles()
 	for _, file := range files {
 		if ctx.Err() != nil {
@@ -145,12 +146,8 @@ func (s *Store) rebuildIndex(ctx context.Context) error {
 		}
 	}
 	s.indexIncomplete.Store(false)
-	gaps, err := s.index.listGaps()
-	for _, gap := range gaps {
-		s.options.Listener.HandleDamage(gap)
-	}
 	wakeup.Notify(s.checkpointReady)
-	return errors.Join(err, s.index.db.Flush())
+	return s.index.db.Flush()
 }
 
 // IsRebuildingIndex reports whether older records are unreadable for now.

@@ -65,6 +65,8 @@ func (s *testStore) HandleDamage(records protocol.SegmentRange) {
 	s.damage = append(s.damage, records)
 }
 
+func (s *testStore) HandleIndexRebuild() {}
+
 func (s *testStore) listEvents() (flushed, failed []Entry, damage []protocol.SegmentRange) {
 	s.eventMutex.Lock()
 	defer s.eventMutex.Unlock()

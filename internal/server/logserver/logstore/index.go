@@ -218,18 +218,3 @@ func readSequences(iterator *pebble.Iterator, segment protocol.SegmentID) (held 
 	}
 	return nil, iterator.Error()
 }
-
-// listGaps returns the records that are missing between held records of a segment.
-func (x *index) listGaps() (gaps []protocol.SegmentRange, err error) {
-	err = x.visitRows(segmentRowTag, func(key, value []byte) error {
-		var held SequenceSet
-		if codec.Decode(value, &held) != nil || len(held) == 0 || len(key) != 9 {
-			return errMalformedRow
-		}
-		for _, gap := range held.ListGaps(held[0].First) {
-			gaps = append(gaps, protocol.SegmentRange{Segment: bigEndian.Uint64(key[1:]), First: gap.First, Last: gap.Last})
-		}
-		return nil
-	})
-	return gaps, err
-}

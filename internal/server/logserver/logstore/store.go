@@ -77,6 +77,9 @@ type Listener interface {
 	HandleBatch(batch Batch)
 	// HandleDamage names records that should be fetched elsewhere and appended again.
 	HandleDamage(records protocol.SegmentRange)
+	// HandleIndexRebuild invalidates every earlier result of ListSequences. The new index
+	// will lack the damaged records, whose identities the store can no longer read.
+	HandleIndexRebuild()
 }
 
 // Options configure a Store. The zero value of a number selects its default.
