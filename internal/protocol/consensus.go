@@ -160,10 +160,13 @@ func (m *SnapshotChunk) GetPayloadSize() (size int) {
 type AcknowledgeChunk struct {
 	Transfer TransferID
 	Number   uint64
+	// IsWriting asks for nothing yet: the follower has the chunk, and the leader keeps waiting for its disk.
+	IsWriting bool
 }
 
 // Code implements codec.Value.
 func (m *AcknowledgeChunk) Code(c *codec.Coder) {
 	m.Transfer.Code(c)
 	codec.Uint(c, &m.Number)
+	c.Bool(&m.IsWriting)
 }

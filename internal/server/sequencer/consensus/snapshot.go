@@ -21,7 +21,8 @@ const (
 	rowOverheadBytes  = 48
 	// A chunk is sent again after chunkRetryInterval, then at doubling intervals.
 	chunkRetryInterval = 100 * time.Millisecond
-	transferTimeout    = 10 * time.Second
+	// transferTimeout without a response ends a transfer. A slow disk does not: a new transfer would only repeat its work.
+	transferTimeout = 10 * time.Second
 )
 
 type snapshotTransfers struct {
@@ -39,6 +40,7 @@ type outgoingTransfer struct {
 	// chunk is the last one sent, or nil while the next is being read.
 	chunk         *protocol.SnapshotChunk
 	firstSendTime time.Duration
+	deadline      time.Duration
 	retryTime     time.Duration
 }
 
@@ -81,20 +83,25 @@ func (n *Node) sendNextChunk(transfer *outgoingTransfer, start []byte, chunk *pr
 		chunk.IsLast = remainingBytes > 0
 		return err
 	}, func() {
-		transfer.chunk, transfer.firstSendTime = chunk, n.timers.clock
+		transfer.chunk, transfer.firstSendTime, transfer.deadline = chunk, n.timers.clock, n.timers.clock+transferTimeout
 		n.transmitChunk(transfer)
 	})
 }
 
 func (n *Node) transmitChunk(transfer *outgoingTransfer) {
-	transfer.retryTime = n.timers.clock + max(chunkRetryInterval, n.timers.clock-transfer.firstSendTime)
+	transfer.retryTime = n.timers.clock + min(max(chunkRetryInterval, n.timers.clock-transfer.firstSendTime), transferTimeout/3)
 	n.send(transfer.to, transfer.chunk)
 }
 
 func (n *Node) handleChunkAcknowledgement(peer cluster.NodeID, message *protocol.AcknowledgeChunk) {
 	for _, transfer := range n.snapshots.outgoing {
 		sent := transfer.chunk
-		if transfer.to == peer && sent != nil && !sent.IsLast && sent.Transfer == message.Transfer && sent.Number == message.Number {
+		if transfer.to != peer || sent == nil || sent.Transfer != message.Transfer || sent.Number != message.Number {
+			continue
+		}
+		if message.IsWriting {
+			transfer.deadline = n.timers.clock + transferTimeout
+		} else if !sent.IsLast {
 			next := *sent
 			next.Number, next.Rows = sent.Number+1, nil
 			n.sendNextChunk(transfer, append(slices.Clip(sent.Rows[len(sent.Rows)-1].Key), 0), &next)
@@ -107,7 +114,7 @@ func (n *Node) tickSnapshots() {
 		if transfer.chunk == nil {
 			return false
 		}
-		if n.timers.clock-transfer.firstSendTime > transferTimeout {
+		if n.timers.clock > transfer.deadline {
 			n.raw.ReportSnapshot(uint64(transfer.to), raft.SnapshotFailure)
 		}
 		return !n.needsSnapshot(transfer.to)
@@ -158,6 +165,9 @@ func (n *Node) handleChunk(peer cluster.NodeID, chunk *protocol.SnapshotChunk) {
 	}
 	if chunk.Applied.Index <= n.log.state.commit {
 		n.stepSnapshot(peer, chunk) // Raft only acknowledges it
+		if n.snapshots.installCount > 0 {
+			n.reportWriting(peer, chunk)
+		}
 		return
 	}
 	incoming := n.snapshots.incoming
@@ -167,12 +177,18 @@ func (n *Node) handleChunk(peer cluster.NodeID, chunk *protocol.SnapshotChunk) {
 		n.snapshots.incoming = incoming
 	}
 	switch {
-	case incoming == nil || incoming.id != chunk.Transfer || incoming.isWriting:
+	case incoming == nil || incoming.id != chunk.Transfer:
+	case incoming.isWriting:
+		n.reportWriting(peer, chunk)
 	case chunk.Number == incoming.nextNumber:
 		n.writeChunk(peer, incoming, chunk)
 	case chunk.Number < incoming.nextNumber:
 		n.send(peer, &protocol.AcknowledgeChunk{Transfer: chunk.Transfer, Number: chunk.Number})
 	}
+}
+
+func (n *Node) reportWriting(peer cluster.NodeID, chunk *protocol.SnapshotChunk) {
+	n.send(peer, &protocol.AcknowledgeChunk{Transfer: chunk.Transfer, Number: chunk.Number, IsWriting: true})
 }
 
 func (n *Node) writeChunk(peer cluster.NodeID, incoming *incomingTransfer, chunk *protocol.SnapshotChunk) {
