@@ -71,7 +71,8 @@ func TestHungFlushesAreReported(t *testing.T) {
 			}
 			var saves errgroup.Group
 			saves.Go(func() error { return createFile(t, store, "a") })
-			waitForProblem(c, members[0].Name+" is not ready: .*disk")
+			// A flush is named after 2 s and makes the node not ready after 5 s. In between, an election does that for a moment.
+			waitForProblem(c, members[0].Name+` is not ready: its disk .* for ([5-9]s|\d\ds|\d+m)`)
 			_, err := fetchRoute(t, c, members[0], "/readyz")
 			require.ErrorContains(t, err, "disk")
 			metrics, err := fetchRoute(t, c, members[0], "/metrics")
