@@ -8,6 +8,12 @@ import (
 	"github.com/civet-labs/cutlog/client"
 )
 
+const (
+	fillerInterval   = 100 * time.Millisecond
+	fillerPathCount  = 200
+	fillerAgentCount = 4
+)
+
 // editor reads shared files at latest and saves small edits, so that their versions form delta chains.
 // It has a client of its own, which is therefore told of no position that the editor does not know.
 type editor struct {
@@ -83,8 +89,34 @@ func (e *editor) runRound() {
 	}
 }
 
-// readTier lists a directory or reads at latest. seenPosition is the highest position that driver has returned.
-func (g *generator) readTier(driver recordedDriver, seenPosition *uint64) {
+// newFillerWriter sends concurrent saves at consecutive sequences, each of which continues an earlier one.
+func (g *generator) newFillerWriter(agent string, driver recordedDriver, saveCount int) func() {
+	w := g.newGoWriter(agent, driver)
+	return func() {
+		g.sleepUpTo(2 * fillerInterval)
+		if w.next == 0 {
+			w.opened, _ = w.openSession() // NextSequence stays 0 after an error
+			w.next = w.opened.NextSequence
+			return
+		}
+		changes := make([]sentChange, saveCount)
+		for index := range changes {
+			proposed, pathIndex := g.run.recorder.newProposal(agent), w.next%fillerPathCount
+			put := operation{Kind: "put", BaseSequence: w.next - min(w.next, fillerPathCount)}
+			proposed.addOperation(put, fmt.Sprintf("%s/%d/%d", agent, pathIndex%50, pathIndex), g.generateContent())
+			changes[index] = sentChange{w.next, w.opened.Epoch, proposed}
+			w.next++
+		}
+		for _, result := range w.sendConcurrently(changes) {
+			if result.proposed.contents = nil; result.code != codeOK {
+				w.next = 0
+			}
+		}
+	}
+}
+
+// readLatestOrDirectory lists a directory or reads at latest. seenPosition is the highest position that driver has returned.
+func (g *generator) readLatestOrDirectory(driver recordedDriver, seenPosition *uint64) {
 	g.sleepUpTo(2 * readInterval)
 	q := g.generateQuery("directory", "directory", "directory", "file", "file", "head", "tree", "archive")
 	if isEdited := g.isOneIn(4); isEdited && q.Kind == "file" {
@@ -113,9 +145,15 @@ func (r *run) listReadTierSteps() (steps []func()) {
 	for _, config := range configs[1:3] {
 		goReader, httpReader, driver, seenPosition := r.newGenerator(), r.newGenerator(), dial(config), new(uint64)
 		steps = append(steps,
-			func() { goReader.readTier(driver, seenPosition) },
-			func() { httpReader.readTier(r.recordHTTP(httpReader.selectGateway()), new(r.recorder.getPosition())) },
+			func() { goReader.readLatestOrDirectory(driver, seenPosition) },
+			func() {
+				httpReader.readLatestOrDirectory(r.recordHTTP(httpReader.selectGateway()), new(r.recorder.getPosition()))
+			},
 		)
+	}
+	for index := range min(*fillerRate, fillerAgentCount) {
+		agent, saveCount := fmt.Sprint("filler-", index), *fillerRate/fillerAgentCount/int(time.Second/fillerInterval)
+		r.agents, steps = append(r.agents, agent), append(steps, r.newGenerator().newFillerWriter(agent, dial(client.Config{}), saveCount))
 	}
 	return steps
 }

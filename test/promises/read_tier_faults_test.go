@@ -79,6 +79,13 @@ func (g *generator) listReadTierFaults() []fault {
 		{"wipe", restartWith((*testcluster.Node).Wipe)},
 		{"flip bits of", restartWith(func(node *testcluster.Node) { g.editFiles(g.flipBit)(node)() })},
 		{"truncate files of", restartWith(func(node *testcluster.Node) { g.editFiles(truncateData)(node)() })},
+		{"damage open files of", func(nodes []*testcluster.Node) {
+			restartWith(func(*testcluster.Node) {})(nodes) // empties the caches
+			r.waitForSaves()
+			applyToNodes(nodes, (*testcluster.Node).Pause, func(node *testcluster.Node) {
+				g.editFiles(selectElement(g, g.flipBit, truncateData))(node)()
+			}, (*testcluster.Node).Resume)
+		}},
 		{"delete files of", restartWith(g.deleteFiles)},
 		{"roll back", func(nodes []*testcluster.Node) {
 			oldDisks := map[*testcluster.Node]string{}

@@ -24,6 +24,7 @@ var (
 	roundCount    = flag.Int("rounds", 0, "how many times to inject every kind of fault; 0 injects a few")
 	faultPattern  = flag.String("faults", "", "inject only the faults whose names match this regular expression")
 	faultDuration = flag.Duration("duration", 0, "begin no further fault on a cluster after this time; 0 is no limit")
+	fillerRate    = flag.Int("filler-rate", 0, "further saves a second in the read tier's test, so that slots are copied and resolvers take snapshots")
 	maxOutage     = flag.Duration("outage", time.Second, "the longest time that a fault lasts")
 	testsLarge    = flag.Bool("large", false, "also run the long tests: the size limits, which need about 6 GiB of memory, large changes under faults, and killed syncs")
 )
