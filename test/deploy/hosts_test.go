@@ -45,6 +45,7 @@ func (d *deployment) getHostFlags(host string) []string {
 
 func (d *deployment) startHost(host string) {
 	command := exec.Command(testcluster.GetBinary(d.t), append([]string{"serve"}, d.getHostFlags(host)...)...)
+	testcluster.KillOnExit(command)
 	command.Dir = d.directory
 	require.NoError(d.t, command.Start())
 	d.supervisors[host] = command

@@ -135,6 +135,7 @@ type Result struct {
 func NewCommand(t testing.TB, invocation Invocation) *exec.Cmd {
 	t.Helper()
 	command := exec.CommandContext(NewContext(t), GetBinary(t), invocation.Arguments...)
+	KillOnExit(command)
 	command.Dir, command.Stdin = invocation.Directory, strings.NewReader(invocation.Stdin)
 	inherited := slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "CUTLOG_") })
 	command.Env = append(inherited, invocation.Environment...)

@@ -101,6 +101,7 @@ func (n *Node) Start() {
 	logFile := n.cluster.openLog(n.LogFile)
 	defer logFile.Close()
 	command := exec.Command(n.Command[0], n.Command[1:]...)
+	KillOnExit(command)
 	command.Stdout, command.Stderr = logFile, logFile
 	require.NoError(t, command.Start())
 	n.PID = command.Process.Pid
