@@ -49,6 +49,47 @@ One cursor in 16 therefore goes through the cache, which keeps the indexes and t
 MinLZ for rows took them from 138 to 103 bytes a put, receipts and snapshots included, with no change in CPU (one run). At that size a night of 8 hours
 leaves 10 GB of rows in 11 slots.
 
+## Results
+
+An otherwise idle 32-core AMD EPYC virtual machine, a warm page cache, no cgo, and deltas for files from 1 KiB. The ranges are of three runs. The variants
+ran at the same time, each on cores of its own. A slot gets 310 edits a second in the steady load, so the longest history here is 108 minutes.
+
+| | 11 slots, 50,000 edits each, 2 cores | 1 slot, 100,000 edits | 1 slot, 2 million edits |
+| --- | --- | --- | --- |
+| CPU a put, with all background work, µs | 12–13 | | 28–32, on 16 cores |
+| of that in `Append` (1.5 rows), and in `AddContent` | 1.1–1.2; 1.8–2.0 | | 1.0–1.1; 1.7–2.0 |
+| whole copies for 1,000 puts | 5 | | 17 |
+| bytes a put: rows; content | 83–88; 1,200 | | 99; 1,057 |
+| read of an entry; with its 25 KB of content, µs | 1.9–2.0; 29–32 | | |
+| listing, µs a file | 0.7–0.8 | 0.7–0.8 | 1.1–1.4 |
+| build at the head, µs a file | 4.9–5.1 | 5.3–8.8 | 5.7–7.1 |
+| build at a random position, µs a file | 4.7–5.4 | 5.8–6.8 | 7.1–8.3 |
+| a path's last 10 changes, µs | 9–10 | 8–13 | 9–10 |
+
+In the short history most chains have not reached their limit, so the long one gives the steady cost. Ingestion, reads and builds are at about twice the roofline.
+
+### Reads during a burst, on 2 cores
+
+`-bench Campaign/Burst -slots 11 -edits 50000`: 11,000 puts and 5,500 uncached reads a second for 20 s, open loop. Each read also spins for 90 µs, in place of its network and TLS.
+The process uses 1.0 to 1.15 cores, of which that spin is 0.5. The median is 0.25 ms in every row.
+
+| Background work | p99, ms | p99.9, ms |
+| --- | --- | --- |
+| no puts at all | 3.1, 3.1, 3.1 | 14, 6, 7 |
+| not paced | 30, 23, 25 | 56, 49, 41 |
+| a sleep of 50 µs after each 1 ms (two series) | 24, 15, 21; 19, 41, 12 | 46, 32, 61; 71, 83, 44 |
+| that, with chains of 32 | 35, 30, 30 | 59, 57, 54 |
+| that, with a pointer for each record in the memory tables | 24, 19, 23 | 69, 54, 70 |
+| that, without the reused buffers | 22, 18, 44 | 49, 45, 84 |
+| that, with `GOGC=2000` | 11, 35, 15 | 25, 79, 35 |
+| that, and `runtime.Gosched` | 21, 18, 12 | 36, 40, 24 |
+| **a sleep of twice the work** | 12, 13, 9 | 32, 25, 21 |
+| that, and `runtime.Gosched` | 10, 17, 16 | 32, 39, 37 |
+
+I blamed the garbage collector, and removed the memory tables' pointers. That saved 0.05 cores and little of the tail. Limiting each
+background goroutine to a third of a core halved the p99. The limit is lifted when flushes or shortening fall behind. What remains was not
+isolated; one whole copy of a large file, and the sort before a flush, are still single steps.
+
 ## Wrong guesses
 
 - I expected the tables' position ranges to keep an old read away from newer tables. But every snapshot of content has some file from the first import, so its range

@@ -145,7 +145,7 @@ func (d *directory) removeFile(path string) {
 // runRemovals pauses between removals. Where the file system discards freed
 // blocks at once, each stalls the whole disk for milliseconds (journal/isolation.md).
 func (d *directory) runRemovals(ctx context.Context) {
-	const pauseFactor, maxPause, maxPacedCount = 20, 100 * time.Millisecond, 64
+	const removalPauseFactor, maxRemovalPause, maxPacedCount = 20, 100 * time.Millisecond, 64
 	for {
 		select {
 		case <-d.removalSignal:
@@ -155,7 +155,7 @@ func (d *directory) runRemovals(ctx context.Context) {
 		for count := 1; count > 0 && ctx.Err() == nil; {
 			start := time.Now()
 			if count = d.removeNextTable(); count < maxPacedCount {
-				time.Sleep(min(pauseFactor*time.Since(start), maxPause))
+				time.Sleep(min(removalPauseFactor*time.Since(start), maxRemovalPause))
 			}
 		}
 	}

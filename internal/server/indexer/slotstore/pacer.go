@@ -9,7 +9,11 @@ import (
 const (
 	// After sliceDuration of work a background goroutine sleeps. Unlike runtime.Gosched, that lets its processor poll the network.
 	sliceDuration = time.Millisecond
-	sliceInterval = 50 * time.Microsecond
+	// So it takes a third of a processor, and flushes, compactions and shortening together take one.
+	pauseFactor = 2
+	maxPause    = 4 * time.Millisecond
+	// With more processors, the queries always find a free one.
+	maxPacedProcessorCount = 4
 	// clockIntervalBytes of work separate two readings of the clock.
 	clockIntervalBytes = 16 << 10
 )
@@ -33,8 +37,8 @@ func (p *pacer) addWork(byteCount int) error {
 		return nil
 	}
 	if p.byteCount = 0; p.maySleep != nil && time.Since(p.sliceStart) >= sliceDuration {
-		if p.maySleep() {
-			time.Sleep(sliceInterval)
+		if runtime.GOMAXPROCS(0) <= maxPacedProcessorCount && p.maySleep() {
+			time.Sleep(min(pauseFactor*time.Since(p.sliceStart), maxPause))
 		} else {
 			runtime.Gosched()
 		}
