@@ -136,6 +136,7 @@ func (m *Machine) followView(now time.Duration) {
 }
 
 func (m *Machine) handleStatus(now time.Duration, from cluster.NodeID, status *protocol.FeedStatus) {
+	isFirstCurrent := status.HasCaughtUp && !m.sources.hasStartPosition
 	if !m.sources.recordStatus(now, from, status) {
 		return
 	}
@@ -144,7 +145,9 @@ func (m *Machine) handleStatus(now time.Duration, from cluster.NodeID, status *p
 	}
 	m.compareHeads(now, from, status.Head)
 	live := &m.streams[protocol.LiveLane]
-	if !m.isStarted || from == live.source && status.Position > live.head.Position+m.config.MaxLiveLag {
+	// An emptied indexer usually hears first from its own resolver, which is empty too.
+	hasStartedEarly := isFirstCurrent && status.Position >= live.head.Position+m.config.MinCopyLag
+	if !m.isStarted || hasStartedEarly || from == live.source && status.Position > live.head.Position+m.config.MaxLiveLag {
 		m.stopStream(live)
 		m.isStarted, live.head = true, status.Head
 		m.config.Host.ResetOutcomes(status.Head)

@@ -110,3 +110,10 @@ func TestOldCommittedViewCostsNoSlot(t *testing.T) {
 	s.requireConvergence()
 	require.Zero(t, s.copyCount)
 }
+
+func TestLiveStreamSkipsFromAnEmptyResolverToTheFirstCurrentOne(t *testing.T) {
+	s := newSimulation(t, 1, 2500, fourSlots, map[cluster.Slot]change.Head{})
+	s.machine.Step(0, 1, &protocol.FeedStatus{})
+	s.requireConvergence()
+	require.Equal(t, fourSlots.Len(), s.copyCount)
+}
