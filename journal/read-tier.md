@@ -51,9 +51,31 @@ others unreadable for a whole replay. Starting at the highest reads it up to 128
 a position which another reported 100 ms ago. A timeout on silence alone would miss a resolver that responds but gets no cuts.
 The indexer's own lag is no criterion, because changing the source would then add work under overload.
 
-**Content is pulled every 50 ms, not every second.** A popular file is read within a second of each edit, so with pulls a second apart most
-such reads would fetch. The interval also bounds the time in which a shard's outage can make a delta unreadable. It grows with the number
+**Content is pulled every 50 ms, not every second.** A popular file is read within a second of each edit, so with pulls a second apart such
+a read has to fetch. The interval also bounds the time in which a shard's outage can make a delta unreadable. It grows with the number
 of shards, so that one indexer makes at most 200 such calls a second.
+
+Measured with the campaign profile at 500 saves/s (200 agents, 30,000 files, 4 indexers, 15 s), alternately, each run verified.
+Each run had 17,000 to 18,000 agents' reads. The machine was far overloaded, so there are counts but no latencies.
+
+| Interval | Reads that fetched content |
+| --- | --- |
+| 50 ms | 278, 292, 184 |
+| 1 s | 2,798, 2,762, 1,731 |
+
+Sending small content with the headers was not built. At this load it could remove at most the remaining 1.5% of fetches.
 
 **The groups derived from a list of indexers are pairs.** Each member ingests all of its group's rows and content, so triples cost half as much again,
 and everything in a slot can be recomputed.
+
+## What went wrong
+
+**Directory rows were quadratic.** Each directory's row had its whole path. A legal change of 100 files, each 2,000 levels deep, made 400 MB of rows,
+which exceeds the frame limit. No indexer could receive that position, so all later outcomes stopped. The test of the limit on directories found it.
+A hashed parent in the key would have bounded the bytes, but not the 4 million rows of a change that an earlier release accepted.
+Now only the first 16 levels have rows, and a client derives a deeper directory's listing from its subtree.
+
+**An emptied indexer did not copy its slots.** Its live stream started at the first resolver that responded, which was its own, at position 0.
+Below 500,000 positions it then read the whole history through the live stream. It now skips to the first resolver that has caught up.
+
+**A dropped slot got rows.** The tick dropped slots before it consumed the waiting messages. One of the first 40 random seeds of the machine's test found it.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 
@@ -116,8 +117,33 @@ func (c *Client) ReadTree(ctx context.Context, position uint64, prefix string, w
 
 // ListDirectory yields what is directly inside directory at a published position, in byte order. A subdirectory has only a Path.
 func (c *Client) ListDirectory(ctx context.Context, position uint64, directory string) iter.Seq2[protocol.StoredFile, error] {
+	if !protocol.HasSubdirectoryRows(directory) {
+		return c.listDeepDirectory(ctx, position, directory)
+	}
 	slots := cluster.NewSlotSet(cluster.GetDirectorySlot(directory))
 	return c.scanTree(ctx, protocol.ReadTree{Slots: slots, Position: position, Prefix: directory, OnlyChildren: true})
+}
+
+// listDeepDirectory derives the subdirectories from the files below them. It has to sort, because "a.b" precedes "a/b" but follows "a".
+func (c *Client) listDeepDirectory(ctx context.Context, position uint64, directory string) iter.Seq2[protocol.StoredFile, error] {
+	return func(yield func(protocol.StoredFile, error) bool) {
+		children := map[string]protocol.StoredFile{}
+		for file, err := range c.ReadTree(ctx, position, directory, false) {
+			if err != nil {
+				yield(file, err)
+				return
+			}
+			if name, _, isNested := strings.Cut(file.Path[len(directory)+1:], "/"); isNested {
+				file.Entry = change.Entry{Path: file.Path[:len(directory)+1+len(name)]}
+			}
+			children[file.Path] = file
+		}
+		for _, path := range slices.Sorted(maps.Keys(children)) {
+			if path > c.startAfter && !yield(children[path], nil) {
+				return
+			}
+		}
+	}
 }
 
 func (c *Client) scanTree(ctx context.Context, whole protocol.ReadTree) iter.Seq2[protocol.StoredFile, error] {

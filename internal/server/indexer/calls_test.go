@@ -3,6 +3,7 @@ package indexer_test
 import (
 	"fmt"
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -77,5 +78,25 @@ func TestLatestPositionNeedsNoSequencer(t *testing.T) {
 	}
 	for _, indexer := range f.indexers {
 		f.waitForFile(indexer, "file")
+	}
+}
+
+func TestDirectoriesOfAnyDepthAreListed(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	var directories []string
+	var creations []client.Operation
+	for _, depth := range []int{1, 14, 15, 16, 17, 2000} {
+		directory := fmt.Sprint(depth, strings.Repeat("/d", depth-1))
+		directories = append(directories, directory)
+		creations = append(creations, makeCreation(directory+"/a.b"), makeCreation(directory+"/a/x"), makeCreation(directory+"/a/y/z"))
+	}
+	snapshot := f.client.NewSnapshot(f.save(creations...).Position)
+	for _, directory := range directories {
+		var listed []string
+		for _, child := range collectAll(t, snapshot.ListDirectory(f.ctx, directory)) {
+			listed = append(listed, fmt.Sprintln(strings.TrimPrefix(child.Path, directory), child.IsDirectory, child.Version))
+		}
+		require.Equal(t, []string{"/a true 0\n", "/a.b false 1\n"}, listed)
 	}
 }

@@ -2,6 +2,7 @@ package block
 
 import (
 	"iter"
+	"strings"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -41,7 +42,11 @@ func (r *Record) yieldRows(position uint64, row *protocol.SlotRow, yield func(*p
 		}
 	}
 	for _, event := range r.Directories {
-		if resetRow(protocol.CreateDirectoryRow, r.Header.Operations[event.Operation].Path[:event.PathLength]); event.IsRemoved {
+		directory := r.Header.Operations[event.Operation].Path[:event.PathLength]
+		if !protocol.HasSubdirectoryRows(directory[:max(strings.LastIndexByte(directory, '/'), 0)]) {
+			continue
+		}
+		if resetRow(protocol.CreateDirectoryRow, directory); event.IsRemoved {
 			row.Kind = protocol.RemoveDirectoryRow
 		}
 		if !yield(row) {
