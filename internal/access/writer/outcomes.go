@@ -180,7 +180,9 @@ func (l *Log) publishOutcomes(now time.Duration) {
 
 func (l *Log) restartOutcomeTimer(now time.Duration) {
 	l.outcomeWaitingSince = now
-	l.setTimer(&l.outcomeAt, now+l.client.outcomeDelay.computeTimeout(now, outcomeTimeout, maxOutcomeTimeout))
+	// Slow acknowledgements are the earliest sign of an overload, in which a second subscription only adds a handshake.
+	timeout := l.client.acknowledgementDelay.computeTimeout(now, outcomeTimeout, announceTimeout)
+	l.setTimer(&l.outcomeAt, now+l.client.outcomeDelay.computeTimeout(now, timeout, maxOutcomeTimeout))
 }
 
 func (l *Log) handleLateOutcome(now time.Duration) {

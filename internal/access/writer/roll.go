@@ -74,6 +74,8 @@ func (l *Log) isSilent(now time.Duration, r *replica) bool {
 	timeout := silenceTimeout
 	if l.countRefusals() > 0 {
 		timeout = degradedSilenceTimeout
+	} else if len(l.client.config.Views.Get().Shards) == 1 {
+		timeout = slowReplicaTimeout // a roll could only return to the same replicas
 	}
 	timeout = l.client.acknowledgementDelay.computeTimeout(l.waitingSince, timeout, slowReplicaTimeout)
 	// A replica that answers for other logs is busy, not gone.

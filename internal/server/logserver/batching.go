@@ -16,7 +16,7 @@ const (
 	// of one writer, so that writers which wait for each save are not slowed down.
 	writerPeriodDivisor = 8
 	loadSampleInterval  = 500 * time.Millisecond
-	// maxHeldCount ends the wait at the start of a burst, before a sample shows it.
+	// maxHeldCount ends the batching at the start of a burst, before a sample shows it.
 	maxHeldCount = 64
 )
 
@@ -60,6 +60,9 @@ func (r *Replica) releaseBatch(now time.Duration) {
 	if len(b.held) == 0 || now < b.releaseAt && len(b.held) < maxHeldCount {
 		b.hasWaited = len(b.held) > 0
 		return
+	}
+	if len(b.held) >= maxHeldCount && b.interval > 0 {
+		b.interval, b.recordCount, b.writerCount, b.sampledAt = 0, 0, 0, now
 	}
 	for _, entry := range b.held {
 		r.Storage.Append(entry)
