@@ -38,10 +38,10 @@ func (h *harness) acknowledgeSentRecords() {
 	}
 }
 
-// runLoad appends offeredCount records, and publishes up to orderedCount, every 10 ms. Replicas acknowledge at once.
-func (h *harness) runLoad(log *Log, duration time.Duration, offeredCount int, orderedCount uint64) {
+// runLoad appends 10 records, and publishes up to orderedCount, every 10 ms. Replicas acknowledge at once.
+func (h *harness) runLoad(log *Log, duration time.Duration, orderedCount uint64) {
 	for end := h.now + duration; h.now < end; {
-		h.appendRecords(log, offeredCount)
+		h.appendRecords(log, 10)
 		h.acknowledgeSentRecords()
 		h.advance(10 * time.Millisecond)
 		for range min(orderedCount, log.durable-log.published) {
@@ -54,11 +54,11 @@ func (h *harness) runLoad(log *Log, duration time.Duration, offeredCount int, or
 func TestAdmissionFollowsOrderingThatLags(t *testing.T) {
 	h := newHarness(t, Config{})
 	log := h.openLog()
-	h.runLoad(log, 8*time.Second, 10, 1)
+	h.runLoad(log, 8*time.Second, 1)
 	require.Greater(t, log.published, uint64(780), "ordering must stay busy")
 	require.Less(t, log.durable-log.published, uint64(30), "the backlog must wait in the writer")
 
-	h.runLoad(log, time.Second, 10, 1000)
+	h.runLoad(log, time.Second, 1000)
 	require.Equal(t, log.getLast(), log.published)
 	h.appendRecords(log, 5000)
 	require.Len(t, h.takeAppends()[4], 5000, "the restriction must end with the lag")
@@ -72,8 +72,8 @@ func TestAcknowledgementsContinueWhileOrderingIsDown(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, Config{})
 			log := h.openLog()
-			h.runLoad(log, 3*time.Second, 10, test.earlierOrderedCount)
-			h.runLoad(log, test.outage, 10, 0)
+			h.runLoad(log, 3*time.Second, test.earlierOrderedCount)
+			h.runLoad(log, test.outage, 0)
 			require.Equal(t, log.getLast(), log.GetDurableSequence())
 		})
 	}
