@@ -20,7 +20,8 @@ func listCallValues() (values []codec.Value) {
 }
 
 func FuzzCallBodies(f *testing.F) {
-	for _, value := range append(listCallValues(), &EntriesRequest{Paths: []string{"a"}}, &HistoryPage{Changes: make([]change.Published, 1)}) {
+	seeds := append(listCallValues(), &EntriesRequest{Paths: []string{"a"}}, &HistoryPage{Changes: make([]change.Published, 1)})
+	for _, value := range seeds {
 		f.Add(codec.Append(nil, value))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {

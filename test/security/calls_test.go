@@ -38,9 +38,12 @@ var callRulesByRole = map[cluster.Role][]callRule{
 		newCallRule(protocol.GetStatistics, auth.Reader), newCallRule(protocol.ReadIndexCheckpoint, auth.Node),
 	},
 	cluster.Sequencer: {
-		newCallRule(protocol.GetStatus, auth.Reader), newCallRule(protocol.GetTag, auth.Reader), newCallRule(protocol.ListTags, auth.Reader),
-		newCallRule(protocol.PutTag, auth.Writer), newCallRule(protocol.DeleteTag, auth.Writer), newCallRule(protocol.PutImportTag, auth.Writer),
-		newCallRule(protocol.AddNodes, auth.Admin), newCallRule(protocol.RemoveNode, auth.Admin), newCallRule(protocol.RevokeToken, auth.Admin),
+		newCallRule(protocol.GetStatus, auth.Reader), newCallRule(protocol.GetTag, auth.Reader),
+		newCallRule(protocol.ListTags, auth.Reader),
+		newCallRule(protocol.PutTag, auth.Writer), newCallRule(protocol.DeleteTag, auth.Writer),
+		newCallRule(protocol.PutImportTag, auth.Writer),
+		newCallRule(protocol.AddNodes, auth.Admin), newCallRule(protocol.RemoveNode, auth.Admin),
+		newCallRule(protocol.RevokeToken, auth.Admin),
 		newCallRule(protocol.OverrideGate, auth.Admin), newCallRule(protocol.GetCommittedView, auth.Node),
 	},
 }
@@ -56,7 +59,8 @@ func TestEachTokenCanMakeOnlyTheCallsOfItsRole(t *testing.T) {
 		auth.Admin:  c.Token,
 	} {
 		for _, tunnel := range []bool{false, true} {
-			dialer, err := transport.Connect(ctx, transport.ClientConfig{Servers: c.Servers, Token: token, CAFile: c.CAFile, Tunnel: tunnel})
+			config := transport.ClientConfig{Servers: c.Servers, Token: token, CAFile: c.CAFile, Tunnel: tunnel}
+			dialer, err := transport.Connect(ctx, config)
 			require.NoError(t, err)
 			t.Cleanup(dialer.Close)
 			for _, node := range c.Nodes {

@@ -89,7 +89,8 @@ func (c *Client) GetEntries(ctx context.Context, at protocol.At, paths []string)
 			return protocol.Entries{}, err
 		}
 		if len(page.Entries) != len(batch) {
-			return protocol.Entries{}, apierror.New(apierror.Unavailable, "an indexer returned %d entries for %d paths", len(page.Entries), len(batch))
+			return protocol.Entries{}, apierror.New(apierror.Unavailable,
+				"an indexer returned %d entries for %d paths", len(page.Entries), len(batch))
 		}
 		result.Position = page.Position
 		result.Entries = append(slices.Grow(result.Entries, len(paths)), page.Entries...)

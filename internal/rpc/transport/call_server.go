@@ -44,7 +44,8 @@ func NewCallServer() *CallServer {
 // HandleCall registers the handler of a call that needs the given access. The handler's context carries the principal, and
 // ends with the caller's deadline, cancellation or connection. The handler holds a slot, so it waits only inside Suspend.
 func HandleCall[Request, Response any](
-	server *CallServer, call protocol.Call[Request, Response], access auth.Access, handle func(context.Context, *Request) (*Response, error),
+	server *CallServer, call protocol.Call[Request, Response], access auth.Access,
+	handle func(context.Context, *Request) (*Response, error),
 ) {
 	server.decoders[call.ID] = func(principal auth.Principal, body []byte) (protocol.Profile, boundHandler, error) {
 		if err := principal.Check(access); err != nil {

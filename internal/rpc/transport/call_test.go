@@ -27,7 +27,8 @@ type tagHandler = func(context.Context, *protocol.ControlRequest) (*protocol.Tag
 var (
 	anyIndexer = transport.TargetRole(cluster.Indexer)
 	pointCall  = protocol.Call[protocol.ControlRequest, protocol.Tag]{
-		ID: 255, Name: "Test", GetProfile: func(*protocol.ControlRequest) protocol.Profile { return protocol.Profile{Class: protocol.PointClass} },
+		ID: 255, Name: "Test",
+		GetProfile: func(*protocol.ControlRequest) protocol.Profile { return protocol.Profile{Class: protocol.PointClass} },
 	}
 )
 
@@ -64,7 +65,8 @@ func requireEchoes(t *testing.T, dialer *transport.Dialer, callerCount, callCoun
 		callers.Go(func() {
 			for index := range callCount {
 				name := strconv.Itoa(caller*callCount + index)
-				if tag, _, err := transport.Call(ctx, dialer, anyIndexer, pointCall, &protocol.ControlRequest{Name: name}); assert.NoError(t, err) {
+				tag, _, err := transport.Call(ctx, dialer, anyIndexer, pointCall, &protocol.ControlRequest{Name: name})
+				if assert.NoError(t, err) {
 					assert.Equal(t, name, tag.Name)
 				}
 			}

@@ -64,11 +64,12 @@ func Connect(ctx context.Context, config ClientConfig) (*Dialer, error) {
 	defer cancel()
 	view, gatewayIndex, err := raceAddresses(ctx, len(dialer.gateways), gatewayRaceDelay,
 		func(ctx context.Context, index int) (*cluster.View, error) {
-			return decodeView(dialer.requestFirstView(ctx, dialer.gateways[index], config.HistoryID)) //nolint:bodyclose // decodeView does
+			return decodeView(dialer.requestFirstView(ctx, dialer.gateways[index], config.HistoryID))
 		})
 	if err != nil {
 		dialer.Close()
-		return nil, apierror.New(apierror.From(err).Code, "connect to %s: %s", strings.Join(config.Servers, ","), apierror.From(err).Message)
+		cause := apierror.From(err)
+		return nil, apierror.New(cause.Code, "connect to %s: %s", strings.Join(config.Servers, ","), cause.Message)
 	}
 	dialer.Views = cluster.NewViewHolder(view)
 	dialer.gatewayIndex.Store(uint32(gatewayIndex))

@@ -285,7 +285,8 @@ func (c *hedgedCall) recordWinner(now time.Time, winner *attempt, isCharged bool
 // refreshViewIfStalled covers nodes that were replaced. A node that is merely busy is no reason.
 func (c *hedgedCall) refreshViewIfStalled(now time.Time, age time.Duration) {
 	hasFailure := c.lastError != nil && !errors.Is(c.lastError, apierror.Overloaded)
-	if hasFailure && age >= refreshDelayAfterFailure || age >= refreshDelay && now.Sub(c.newest.link.getState().receivedAt) >= refreshDelay {
+	if hasFailure && age >= refreshDelayAfterFailure ||
+		age >= refreshDelay && now.Sub(c.newest.link.getState().receivedAt) >= refreshDelay {
 		c.dialer.RefreshView()
 	}
 }

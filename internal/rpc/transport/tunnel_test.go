@@ -13,6 +13,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/testutil/calltest"
 )
@@ -68,9 +69,10 @@ func TestTunnelLeavesAPausedGateway(t *testing.T) {
 	indexer := startNode(t, respondWithName("indexer"))
 	view := &cluster.View{ClusterID: "test", Version: 1, Nodes: []cluster.Node{{ID: 1, Role: cluster.Indexer, Address: indexer.Address}}}
 	silent := startNode(t, waitForCancellation)
-	transport.HandleCall(silent.Calls, protocol.GetView, 0, func(ctx context.Context, _ *protocol.ViewRequest) (*protocol.NewerView, error) {
-		return nil, transport.Suspend(ctx, func() { <-ctx.Done() })
-	})
+	transport.HandleCall(silent.Calls, protocol.GetView, auth.Reader,
+		func(ctx context.Context, _ *protocol.ViewRequest) (*protocol.NewerView, error) {
+			return nil, transport.Suspend(ctx, func() { <-ctx.Done() })
+		})
 	var pausedHost atomic.Value // the gateway that gets the first tunnel
 	gateway := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		isTunnel := strings.HasSuffix(request.URL.Path, transport.StreamPath)

@@ -64,13 +64,14 @@ func (d *Dialer) fetchViewFromGateways(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	known, first := d.Views.Get(), int(d.gatewayIndex.Load())
-	view, offset, err := raceAddresses(ctx, len(d.gateways), gatewaySwitchDelay, func(ctx context.Context, offset int) (*cluster.View, error) {
+	fetch := func(ctx context.Context, offset int) (*cluster.View, error) {
 		response, err := d.requestNewerView(ctx, d.gateways[(first+offset)%len(d.gateways)].String(), ViewPath, known)
 		if err != nil {
 			return nil, err
 		}
 		return decodeNewerView(response, known)
-	})
+	}
+	view, offset, err := raceAddresses(ctx, len(d.gateways), gatewaySwitchDelay, fetch)
 	if err != nil {
 		return err
 	}

@@ -66,7 +66,8 @@ func (r *replica) fetchCheckpoint(ctx context.Context, source cluster.NodeID) er
 	defer archive.Close()
 	download.Go(func() { destination.CloseWithError(r.downloadChunks(ctx, source, destination)) })
 	// The buffer takes a whole chunk, so that the next one is fetched while this one is written.
-	return index.ReceiveCheckpoint(r.environment.FS, r.getPath(incomingDirectory), bufio.NewReaderSize(archive, protocol.CheckpointChunkBytes))
+	buffered := bufio.NewReaderSize(archive, protocol.CheckpointChunkBytes)
+	return index.ReceiveCheckpoint(r.environment.FS, r.getPath(incomingDirectory), buffered)
 }
 
 func (r *replica) downloadChunks(ctx context.Context, source cluster.NodeID, destination io.Writer) error {

@@ -46,16 +46,18 @@ func (p *process) registerMetrics() {
 }
 
 func registerCallMetrics(factory promauto.Factory, calls *transport.CallServer) {
-	factory.NewCounterFunc(prometheus.CounterOpts{Name: "cutlog_dropped_calls_total", Help: "Calls that expired or were cancelled in the queue."},
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "cutlog_dropped_calls_total", Help: "Calls expired or cancelled in the queue."},
 		func() float64 { return float64(calls.DroppedCount.Load()) })
 	for class := range protocol.ClassCount {
 		labels := prometheus.Labels{"class": class.String()}
 		getLoad := func() admission.Statistics { return calls.Admission.GetStatistics(class) }
 		addCounter := func(name, help string, read func() int) {
-			factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 { return float64(read()) })
+			factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help, ConstLabels: labels},
+				func() float64 { return float64(read()) })
 		}
 		addGauge := func(name, help string, read func() int) {
-			factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 { return float64(read()) })
+			factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels},
+				func() float64 { return float64(read()) })
 		}
 		addCounter("cutlog_calls_total", "Calls received.", func() int { return getLoad().SubmittedCount })
 		addCounter("cutlog_refused_calls_total", "Calls refused as overloaded.", func() int { return getLoad().RefusedCount })

@@ -126,7 +126,8 @@ func (s *service) handleViewChange(call protocol.Call[protocol.ControlRequest, c
 			return nil, err
 		}
 		view := s.environment.Views.Get()
-		s.environment.Logger.Info("changed the cluster view", "call", call.Name, "version", view.Version, "token", auth.GetPrincipal(ctx).TokenID)
+		s.environment.Logger.Info("changed the cluster view", "call", call.Name, "version", view.Version,
+			"token", auth.GetPrincipal(ctx).TokenID)
 		return view, nil
 	}
 	transport.HandleCall(s.environment.Calls, call, auth.Admin, handle)
