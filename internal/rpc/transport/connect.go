@@ -20,8 +20,9 @@ import (
 const ViewPath = "/v1/cluster"
 
 const (
-	gatewayRaceDelay = 150 * time.Millisecond
-	viewTimeout      = 30 * time.Second
+	gatewayRaceDelay   = 150 * time.Millisecond
+	maxConnectDuration = 500 * time.Millisecond
+	viewTimeout        = 30 * time.Second
 )
 
 func newClientDialer(config ClientConfig) (*Dialer, error) {
@@ -62,6 +63,7 @@ func Connect(ctx context.Context, config ClientConfig) (*Dialer, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
 	defer cancel()
+	start := time.Now()
 	view, gatewayIndex, err := raceAddresses(ctx, len(dialer.gateways), gatewayRaceDelay,
 		func(ctx context.Context, index int) (*cluster.View, error) {
 			return decodeView(dialer.requestFirstView(ctx, dialer.gateways[index], config.HistoryID))
@@ -72,6 +74,7 @@ func Connect(ctx context.Context, config ClientConfig) (*Dialer, error) {
 		return nil, apierror.New(cause.Code, "connect to %s: %s", strings.Join(config.Servers, ","), cause.Message)
 	}
 	dialer.Views = cluster.NewViewHolder(view)
+	dialer.connectDuration = min(time.Since(start), maxConnectDuration)
 	dialer.gatewayIndex.Store(uint32(gatewayIndex))
 	dialer.tunnelling.Store(config.Tunnel || !dialer.canReachNodes(ctx))
 	dialer.refreshRequest = make(chan struct{}, 1)

@@ -77,12 +77,14 @@ type Dialer struct {
 	latencies sync.Map // latencyKey to *retry.Latency
 
 	// The remaining fields are for clients that Connect made.
-	gateways       []*url.URL
-	gatewayIndex   atomic.Uint32
-	tunnelling     atomic.Bool
-	denial         atomic.Pointer[apierror.Error]
-	refreshRequest chan struct{}
-	directFailures directFailures
+	gateways []*url.URL
+	// connectDuration is how long the first view took. It is long when many clients connect at once.
+	connectDuration time.Duration
+	gatewayIndex    atomic.Uint32
+	tunnelling      atomic.Bool
+	denial          atomic.Pointer[apierror.Error]
+	refreshRequest  chan struct{}
+	directFailures  directFailures
 }
 
 // NewDialer returns the dialer of a node. With self 0, the receivers treat its

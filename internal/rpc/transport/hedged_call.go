@@ -222,7 +222,7 @@ func (c *hedgedCall) planHedge(now time.Time, next *candidate) (time.Duration, a
 	case state.isSuspect:
 		return minDelay - age, free
 	case !c.newest.wasConnected:
-		minDelay = minHandshakeHedgeDelay
+		minDelay = max(minHandshakeHedgeDelay, 2*c.dialer.connectDuration)
 	case c.findLink(next.node) == nil:
 		minDelay = max(minDelay, minDialHedgeDelay)
 	}

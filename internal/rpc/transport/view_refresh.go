@@ -135,7 +135,8 @@ func (d *Dialer) probeLogServers(ctx context.Context, probe func(context.Context
 	defer cancel()
 	view := d.Views.Get()
 	nodes := selectRandomNodes(view.ListNodes(cluster.LogServer), probeCount)
-	_, _, err := raceAddresses(ctx, len(nodes), probeRaceDelay, func(ctx context.Context, index int) (struct{}, error) {
+	delay := max(probeRaceDelay, d.connectDuration)
+	_, _, err := raceAddresses(ctx, len(nodes), delay, func(ctx context.Context, index int) (struct{}, error) {
 		node, _ := view.FindNode(nodes[index])
 		opened, err := probe(ctx, node)
 		if err == nil {
