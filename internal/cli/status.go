@@ -59,7 +59,8 @@ func formatStatus(status *cluster.Status) string {
 		if node.SupportedVersion > 0 {
 			release = fmt.Sprintf("%s (version %d)", node.Release, node.SupportedVersion)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, node.Role, node.Address, healthy, diskFree, describeDuty(node), release)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
+			node.Name, node.Role, node.Address, healthy, diskFree, describeDuty(node), release)
 	}
 	_ = table.Flush() // a strings.Builder never fails
 	if status.ClusterVersion > 0 {

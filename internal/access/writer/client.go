@@ -80,7 +80,8 @@ func NewClient(config Config) *Client {
 		config.ClientWindow = DefaultClientWindow
 	}
 	config.RenewalInterval = cmp.Or(config.RenewalInterval, defaultRenewalInterval)
-	config.LagTarget, config.MaxDormantLogs = cmp.Or(config.LagTarget, defaultLagTarget), cmp.Or(config.MaxDormantLogs, defaultMaxDormantLogs)
+	config.LagTarget = cmp.Or(config.LagTarget, defaultLagTarget)
+	config.MaxDormantLogs = cmp.Or(config.MaxDormantLogs, defaultMaxDormantLogs)
 	c := &Client{
 		minOutcomeDelay: Never,
 		config:          config,

@@ -47,7 +47,8 @@ func CheckRequestVersion(writer http.ResponseWriter, request *http.Request, clus
 func checkResponseVersion(response *http.Response) error {
 	if version := parseVersion(response.Header); version < cluster.MinPeerVersion {
 		return apierror.New(apierror.Unavailable, "the node at %s is too old: it supports cluster version %d, and this release needs %d; "+
-			"stop the cluster, install this release on every host, and start it again", response.Request.URL.Host, version, cluster.MinPeerVersion)
+			"stop the cluster, install this release on every host, and start it again",
+			response.Request.URL.Host, version, cluster.MinPeerVersion)
 	}
 	return nil
 }

@@ -28,7 +28,8 @@ type Limits struct {
 	UnflushedBytes, BufferedBytes [sizeClassCount]int
 	// IdleQueries bounds the idle segments that are queried in a second.
 	IdleQueries int
-	// AbandonmentTimeout is how long an open segment has no record and no renewal before it is reported. It is four of a writer's intervals.
+	// AbandonmentTimeout is how long an open segment has no record and no renewal before it is reported.
+	// The default is four of a writer's renewal intervals.
 	AbandonmentTimeout time.Duration
 	// MinBatchInterval spaces the flushes of small records whatever the load.
 	MinBatchInterval time.Duration

@@ -15,7 +15,8 @@ import (
 func TestRecordWithTooManyDirectoriesIsCopiedButNotAppended(t *testing.T) {
 	var header change.Header
 	for index := range 200 {
-		header.Operations = append(header.Operations, change.Operation{Kind: change.Put, Path: fmt.Sprint(index, strings.Repeat("/d", 2000))})
+		path := fmt.Sprint(index, strings.Repeat("/d", 2000))
+		header.Operations = append(header.Operations, change.Operation{Kind: change.Put, Path: path})
 	}
 	record := protocol.Record{Sequence: 1, Header: codec.Append(nil, &header)}
 	record.Checksum = record.ComputeChecksum()

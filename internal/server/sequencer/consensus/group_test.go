@@ -222,7 +222,8 @@ func (m *member) process() {
 		panic(err)
 	}
 	if first, _ := m.node.log.cache.FirstIndex(); first+uint64(len(m.node.log.appliedSizes)) != m.node.applied.entry.Index+1 {
-		panic(fmt.Sprintf("node %d has %d sizes for entries %d to %d", m.id, len(m.node.log.appliedSizes), first, m.node.applied.entry.Index))
+		panic(fmt.Sprintf("node %d has %d sizes for entries %d to %d",
+			m.id, len(m.node.log.appliedSizes), first, m.node.applied.entry.Index))
 	}
 	m.hasLostData = m.hasLostData && !m.node.gate.isCurrent
 	if m.node.applied.membership.Index > g.membership.Index {
