@@ -222,7 +222,7 @@ func (c *hedgedCall) planHedge(now time.Time, next *candidate) (time.Duration, a
 	case state.isSuspect:
 		return minDelay - age, free
 	case !c.newest.wasConnected:
-		minDelay = minHandshakeHedgeDelay
+		minDelay = max(minHandshakeHedgeDelay, 2*c.dialer.connectDuration)
 	case c.findLink(next.node) == nil:
 		minDelay = max(minDelay, minDialHedgeDelay)
 	}
@@ -285,7 +285,8 @@ func (c *hedgedCall) recordWinner(now time.Time, winner *attempt, isCharged bool
 // refreshViewIfStalled covers nodes that were replaced. A node that is merely busy is no reason.
 func (c *hedgedCall) refreshViewIfStalled(now time.Time, age time.Duration) {
 	hasFailure := c.lastError != nil && !errors.Is(c.lastError, apierror.Overloaded)
-	if hasFailure && age >= refreshDelayAfterFailure || age >= refreshDelay && now.Sub(c.newest.link.getState().receivedAt) >= refreshDelay {
+	if hasFailure && age >= refreshDelayAfterFailure ||
+		age >= refreshDelay && now.Sub(c.newest.link.getState().receivedAt) >= refreshDelay {
 		c.dialer.RefreshView()
 	}
 }

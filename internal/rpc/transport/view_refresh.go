@@ -64,13 +64,14 @@ func (d *Dialer) fetchViewFromGateways(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	known, first := d.Views.Get(), int(d.gatewayIndex.Load())
-	view, offset, err := raceAddresses(ctx, len(d.gateways), gatewaySwitchDelay, func(ctx context.Context, offset int) (*cluster.View, error) {
+	fetch := func(ctx context.Context, offset int) (*cluster.View, error) {
 		response, err := d.requestNewerView(ctx, d.gateways[(first+offset)%len(d.gateways)].String(), ViewPath, known)
 		if err != nil {
 			return nil, err
 		}
 		return decodeNewerView(response, known)
-	})
+	}
+	view, offset, err := raceAddresses(ctx, len(d.gateways), gatewaySwitchDelay, fetch)
 	if err != nil {
 		return err
 	}
@@ -134,7 +135,8 @@ func (d *Dialer) probeLogServers(ctx context.Context, probe func(context.Context
 	defer cancel()
 	view := d.Views.Get()
 	nodes := selectRandomNodes(view.ListNodes(cluster.LogServer), probeCount)
-	_, _, err := raceAddresses(ctx, len(nodes), probeRaceDelay, func(ctx context.Context, index int) (struct{}, error) {
+	delay := max(probeRaceDelay, d.connectDuration)
+	_, _, err := raceAddresses(ctx, len(nodes), delay, func(ctx context.Context, index int) (struct{}, error) {
 		node, _ := view.FindNode(nodes[index])
 		opened, err := probe(ctx, node)
 		if err == nil {
