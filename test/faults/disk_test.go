@@ -237,23 +237,29 @@ func (b *testBed) requireAllContentOn(survivor *testcluster.Node, oldPosition ui
 			}
 		}
 	}
-	readEntries := func(entries []client.Entry) {
-		for _, err := range connected.ReadEntries(ctx, slices.Values(entries)) {
-			require.NoError(b.t, err)
-		}
-	}
-	applyToPeers((*testcluster.Node).Pause)
-	readEntries(entries[:oldEntryCount])
-	applyToPeers((*testcluster.Node).Resume)
-
-	// A replica learns of a cut some rounds late, so its health cannot show that it has the newest records.
+	// The indexers would serve their own copies, so these reads go to the survivor.
 	view, id := b.Connect(b.Token).Views.Get().Clone(), survivor.GetID()
 	view.Shards[0].Members = [cluster.ReplicaCount]cluster.NodeID{id, id, id}
 	dialer := transport.NewDialer(cluster.NewViewHolder(view), 0, nil)
 	defer dialer.Close()
-	_, err := logquery.NewClient(dialer).ReadContent(ctx, locators)
-	require.NoError(b.t, err)
+	readLocators := func(locators []change.Locator) {
+		_, err := logquery.NewClient(dialer).ReadContent(ctx, locators)
+		require.NoError(b.t, err)
+	}
+	applyToPeers((*testcluster.Node).Pause)
+	readLocators(locators[:oldEntryCount])
+	applyToPeers((*testcluster.Node).Resume)
+	// A replica learns of a cut some rounds late, so its health cannot show that it has the newest records.
+	readLocators(locators)
 
+	// Without their slots, the indexers fetch all content from the survivor, and the client verifies it.
 	applyToPeers((*testcluster.Node).Kill)
-	readEntries(entries)
+	b.applyToRoles((*testcluster.Node).Stop, cluster.Indexer)
+	b.applyToRoles(func(indexer *testcluster.Node) {
+		require.NoError(b.t, os.RemoveAll(filepath.Join(indexer.DataDirectory, "slots")))
+		indexer.Start()
+	}, cluster.Indexer)
+	for _, err := range connected.ReadEntries(ctx, slices.Values(entries)) {
+		require.NoError(b.t, err)
+	}
 }
