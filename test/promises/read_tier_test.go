@@ -2,9 +2,12 @@ package promises
 
 import (
 	"fmt"
+	"slices"
+	"sync"
 	"testing"
+	"time"
 
-	"github.com/stretchr/testify/require"
+	"github.com/stretchr/testify/assert"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -17,15 +20,20 @@ func TestEveryAgentGetsOutcomesAndWinnersWithoutAGroup(t *testing.T) {
 	r := startRun(t, "--indexers", "4")
 	drivers := []recordedDriver{r.recordHTTP(r.gateways[0]), r.recordDriver("go", r.dialGo(t.Context(), client.Config{}, testcluster.Timeout))}
 	saveForEachAgent := func(operations ...operation) {
+		var saves sync.WaitGroup
+		defer saves.Wait()
 		for index := range 16 {
 			agent := fmt.Sprint("agent-", index)
 			opened := r.openAgent(drivers[index%2], agent)
-			for offset, saved := range operations {
-				proposed := r.recorder.newProposal(agent)
-				proposed.addOperation(saved, agent+"/"+saved.Text, []byte(agent))
-				received := retryUnknown(r, func() (receipt, error) { return opened.save(opened.NextSequence+uint64(offset), proposed, "outcome") })
-				require.NotZero(t, received.Position)
-			}
+			saves.Go(func() {
+				for offset, saved := range operations {
+					proposed := r.recorder.newProposal(agent)
+					proposed.addOperation(saved, agent+"/"+saved.Text, []byte(agent))
+					received, err := opened.save(opened.NextSequence+uint64(offset), proposed, "outcome")
+					assert.NoError(t, err)
+					assert.NotZero(t, received.Position)
+				}
+			})
 		}
 	}
 	newPut := func(path string, baseVersion uint64) operation {
@@ -39,5 +47,59 @@ func TestEveryAgentGetsOutcomesAndWinnersWithoutAGroup(t *testing.T) {
 		saveForEachAgent(newPut("deleted", 1), newPut("a", 0), newPut("a/b/c/d", 0), newPut("absent", 1), newPut(survivors[0].Name, 0))
 	}
 	applyToNodes(indexers[:2], (*testcluster.Node).Start)
+	r.verifyRun()
+}
+
+// A group that is cut off from every other node still responds to clients, but never with what it last knew.
+func TestGroupThatIsCutOffServesNothingStale(t *testing.T) {
+	t.Parallel()
+	const directoryCount = 8
+	r := startRun(t, "--indexers", "4", "--resolvers", "1")
+	network, gateway := r.cluster.InterposeNetwork(), r.recordHTTP(r.gateways[0])
+	opened := r.openAgent(gateway, "agent")
+	saveFiles := func(sequence uint64) {
+		proposed := r.recorder.newProposal("agent")
+		for index := range directoryCount {
+			proposed.addOperation(operation{Kind: "put", BaseSequence: sequence - 1}, fmt.Sprint(index, "/file"), []byte(proposed.message))
+		}
+		retryUnknown(r, func() (receipt, error) { return opened.save(sequence, proposed, "outcome") })
+	}
+	saveFiles(1)
+	retryUnknown(r, func() (answer, error) { return gateway.runQuery(query{Kind: "archive"}) })
+	indexers := r.cluster.ListNodes(cluster.Indexer)
+	network.Partition(indexers[2:], slices.Concat(indexers[:2], r.cluster.ListNodes(cluster.Resolver), r.cluster.ListNodes(cluster.Sequencer)))
+	saveFiles(2)
+
+	shortTimeoutGateway := r.gateways[0]
+	shortTimeoutGateway.serverTimeout = time.Second
+	readers, position := []recordedDriver{r.recordHTTP(shortTimeoutGateway)}, uint64(2)
+	// Each Go client sees position 2 in another way.
+	for _, kind := range []string{"receipt", "head", "history", "directory"} {
+		connected := r.dialGo(t.Context(), client.Config{DisableCache: true}, 2*time.Second)
+		attemptCount := 0
+		retryUnknown(r, func() (answer, error) {
+			if attemptCount++; kind != "receipt" {
+				return connected.runQuery(query{Kind: kind, At: &position, Prefix: fmt.Append(nil, attemptCount%directoryCount)})
+			}
+			_, err := connected.client.WaitForOutcome(testcluster.NewContext(t), "agent", 2)
+			return answer{}, err
+		})
+		readers = append(readers, r.recordDriver("go", connected))
+	}
+	// A read at the head would tell the client the position, so those come last.
+	for _, minPosition := range []*uint64{&position, nil} {
+		var reads sync.WaitGroup
+		for _, reader := range readers {
+			for index := range directoryCount {
+				for _, q := range []query{{Kind: "file", Path: fmt.Append(nil, index, "/file")}, {Kind: "directory", Prefix: fmt.Append(nil, index)}} {
+					q.MinPosition = minPosition
+					reads.Go(func() { _, _ = reader.runQuery(q) }) // recorded
+				}
+			}
+		}
+		reads.Wait()
+	}
+	assert.NotZero(t, r.recorder.getCount("go file unavailable"), "no read needed the group that is cut off")
+	network.Heal()
 	r.verifyRun()
 }
