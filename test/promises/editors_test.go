@@ -3,6 +3,7 @@ package promises
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/civet-labs/cutlog/client"
@@ -151,6 +152,13 @@ func (r *run) listReadTierSteps() (steps []func()) {
 			},
 		)
 	}
+	// These directories have 15 to 17 levels, and the first 16 have rows of their own.
+	deepWriter, deepReader := r.newGenerator(), r.newGenerator()
+	deepWriter.pathPrefix = strings.Repeat("level/", 14)
+	deepReader.pathPrefix, r.agents = deepWriter.pathPrefix, append(r.agents, "deep")
+	steps = append(steps, deepWriter.newHTTPWriter("deep").runRound, func() {
+		deepReader.readLatestOrDirectory(r.recordHTTP(deepReader.selectGateway()), new(r.recorder.getPosition()))
+	})
 	for index := range min(*fillerRate, fillerAgentCount) {
 		agent, saveCount := fmt.Sprint("filler-", index), *fillerRate/fillerAgentCount/int(time.Second/fillerInterval)
 		r.agents, steps = append(r.agents, agent), append(steps, r.newGenerator().newFillerWriter(agent, dial(client.Config{}), saveCount))

@@ -17,6 +17,8 @@ type generator struct {
 	run *run
 	// ownPuts holds the last sequence with which the goroutine put each path.
 	ownPuts map[string]uint64
+	// pathPrefix precedes each result of selectPath.
+	pathPrefix string
 }
 
 func selectElement[T any](g *generator, elements ...T) T { return elements[g.IntN(len(elements))] }
@@ -34,7 +36,7 @@ func (g *generator) sleepUpTo(limit time.Duration) {
 
 // selectPath favours a few directories, in which paths are prefixes of each other.
 func (g *generator) selectPath() string {
-	path := fmt.Sprint("d", g.IntN(1+g.IntN(12)))
+	path := fmt.Sprint(g.pathPrefix, "d", g.IntN(1+g.IntN(12)))
 	for range 1 + g.IntN(3) {
 		path += "/" + selectElement(g, components...)
 	}

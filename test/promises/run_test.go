@@ -66,7 +66,7 @@ func (r *run) newGenerator() *generator {
 }
 
 func (r *run) newGeneratorForStream(stream uint64) *generator {
-	return &generator{rand.New(rand.NewPCG(*seed+uint64(len(r.t.Name()))<<32, stream)), r, map[string]uint64{}}
+	return &generator{rand.New(rand.NewPCG(*seed+uint64(len(r.t.Name()))<<32, stream)), r, map[string]uint64{}, ""}
 }
 
 func (g *generator) selectGateway() httpDriver {
