@@ -1,9 +1,7 @@
 package promises
 
 import (
-	"bytes"
 	"fmt"
-	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -82,25 +80,16 @@ func (b *bulkTree) runWriter(g *generator, agent string, opened session, reader 
 	}
 }
 
-// forceCheckpointCopy wipes an indexer while the log servers are down, so that it cannot replay.
-func (g *generator) forceCheckpointCopy() {
+// forceHistoryCopy wipes an indexer while the log servers are down, so that it cannot replay.
+func (g *generator) forceHistoryCopy() {
 	c := g.run.cluster
 	c.WaitUntilHealthy()
 	logServers, wiped := c.ListNodes(cluster.LogServer), g.selectNodes(cluster.Indexer, 1)
-	countCopies := func() int {
-		log, err := os.ReadFile(wiped[0].LogFile)
-		require.NoError(g.run.t, err)
-		return bytes.Count(log, []byte("copying a peer's checkpoint"))
-	}
-	previousCount := countCopies()
+	position := g.run.recorder.getPosition()
+	g.run.waitForHistory(position, c.ListNodes(cluster.Indexer)...)
 	applyToNodes(logServers, (*testcluster.Node).Kill)
 	applyToNodes(wiped, (*testcluster.Node).Kill, (*testcluster.Node).Wipe, (*testcluster.Node).Start)
-	testcluster.WaitUntil(g.run.t, func() error {
-		if countCopies() == previousCount {
-			return fmt.Errorf("%s has not started a copy", wiped[0].Name)
-		}
-		return nil
-	})
+	g.run.waitForHistory(position, wiped...)
 	applyToNodes(logServers, (*testcluster.Node).Start)
 }
 
@@ -148,13 +137,13 @@ func TestLargeChangesUnderIndexerFaults(t *testing.T) {
 	}
 	r.waitForSaves()
 	g := r.newGenerator()
-	faults := []fault{{"copy a checkpoint", g.forceCheckpointCopy}}
+	faults := []fault{{"copy a history", g.forceHistoryCopy}}
 	for _, listed := range g.listFaults() {
 		if strings.Contains(listed.name, string(cluster.Indexer)) || listed.name == "kill all nodes" {
 			faults = append(faults, listed)
 		}
 	}
-	// The last copy leaves one indexer with its peer's tables for the final reads.
+	// The last copy leaves one indexer with its peer's history for the final reads.
 	for _, injected := range append(faults, faults[0]) {
 		g.sleepUpTo(2 * time.Second)
 		r.injectFault(injected)

@@ -80,6 +80,17 @@ func TestDurableReceiptsWhileOrderingIsDown(t *testing.T) {
 	}
 }
 
+// waitForHistory asks the processes themselves, because the status may still describe a killed one.
+func (r *run) waitForHistory(position uint64, resolvers ...*testcluster.Node) {
+	dialer, request := r.cluster.Connect(""), protocol.ReadBlocks{From: position, To: position}
+	for _, resolver := range resolvers {
+		testcluster.WaitUntil(r.t, func() error {
+			_, err := transport.CallNode(testcluster.NewContext(r.t), dialer, resolver.GetID(), protocol.ReadBlocksCall, &request)
+			return err
+		})
+	}
+}
+
 // Without the log servers, an empty indexer can only copy its peer's history. It then answers alone.
 func TestIndexerServesFromACopiedHistory(t *testing.T) {
 	r := startRun(t, "--gateways", "2")
@@ -98,12 +109,7 @@ func TestIndexerServesFromACopiedHistory(t *testing.T) {
 	waitForPosition(indexers[1])
 	applyToNodes(logServers, (*testcluster.Node).Kill)
 	applyToNodes(indexers[:1], (*testcluster.Node).Kill, (*testcluster.Node).Wipe, (*testcluster.Node).Start)
-	// The status may still describe the killed process, so the new one is asked.
-	dialer, request := r.cluster.Connect(""), protocol.ReadBlocks{From: position, To: position}
-	testcluster.WaitUntil(t, func() error {
-		_, err := transport.CallNode(testcluster.NewContext(t), dialer, indexers[0].GetID(), protocol.ReadBlocksCall, &request)
-		return err
-	})
+	r.waitForHistory(position, indexers[0])
 	waitForPosition(indexers[0])
 	indexers[1].Kill()
 	applyToNodes(logServers, (*testcluster.Node).Start)
