@@ -39,8 +39,8 @@ var mutations = []mutation{
 		"return max(min(a, b), min(max(a, b), c))", "return max(a, b, c)"},
 	{"a roll drops an acknowledged record", "access/writer/ownership.go", "End: l.durable, Avoid", "End: max(l.durable, 1) - 1, Avoid"},
 	{"the start gate is skipped", "server/sequencer/consensus/gate.go",
-		"n.checkFloor()\n\tn.answerQueries()",
-		"if !g.hasPassed { n.passGate(protocol.EntryID{}) }; n.checkFloor(); n.answerQueries()"},
+		"g.checkFloor()\n\tg.answerQueries()",
+		"if !g.hasPassed { g.passGate(protocol.EntryID{}) }; g.checkFloor(); g.answerQueries()"},
 }
 
 // TestMutations shows that the simulator catches each broken rule. Without

@@ -35,10 +35,19 @@ const (
 	slowDiskRatio = 4
 )
 
-type electionTimers struct {
+// clocks holds the two times of a Node. Neither decreases.
+type clocks struct {
 	now time.Duration
 	// clock is the time during which this process ran.
 	clock time.Duration
+}
+
+// electionTimers decides when a follower's lease ends and when it campaigns.
+type electionTimers struct {
+	clocks
+	config *Config
+	// applied is only read.
+	applied *appliedState
 
 	// lastLeader was last heard from in lastLeaderTerm.
 	lastLeader       cluster.NodeID
@@ -57,7 +66,7 @@ type electionTimers struct {
 	followerContacts map[cluster.NodeID]time.Duration
 }
 
-func (t *electionTimers) advanceClock(now time.Duration) {
+func (t *clocks) advanceClock(now time.Duration) {
 	if now > t.now {
 		t.clock += min(now-t.now, maxClockStep)
 		t.now = now
@@ -82,45 +91,49 @@ func (t *electionTimers) isResponsive(peer cluster.NodeID) bool {
 
 func (n *Node) observeLeaderContact(peer cluster.NodeID, term uint64) {
 	if term >= n.log.state.term {
-		// A transfer of leadership ends within the lease. A deposed leader cannot tell, unless it began the transfer.
-		wasDeposed := n.timers.lastLeader == n.config.Self && peer != n.config.Self && !n.timers.isTransferring
-		if term > n.timers.lastLeaderTerm && n.timers.lastLeader != 0 && (wasDeposed || n.timers.clock >= n.timers.leaseDeadline) {
-			n.timers.instability.recordElection(n.timers.clock)
-		}
-		n.timers.isTransferring = n.timers.isTransferring && term == n.timers.lastLeaderTerm
-		n.timers.lastLeader, n.timers.lastLeaderTerm, n.timers.backoff, n.timers.wasCandidate = peer, term, 0, false
-		n.timers.leaseDeadline = n.timers.clock + n.timers.scaleTimeout(leaseTimeout)
-		n.resetElectionTimer()
-		n.gate.leaderContact = n.timers.now
+		n.timers.observeLeader(peer, term)
+		n.gate.observeLeader()
 	}
 }
 
+func (t *electionTimers) observeLeader(peer cluster.NodeID, term uint64) {
+	// A transfer of leadership ends within the lease. A deposed leader cannot tell, unless it began the transfer.
+	wasDeposed := t.lastLeader == t.config.Self && peer != t.config.Self && !t.isTransferring
+	if term > t.lastLeaderTerm && t.lastLeader != 0 && (wasDeposed || t.clock >= t.leaseDeadline) {
+		t.instability.recordElection(t.clock)
+	}
+	t.isTransferring = t.isTransferring && term == t.lastLeaderTerm
+	t.lastLeader, t.lastLeaderTerm, t.backoff, t.wasCandidate = peer, term, 0, false
+	t.leaseDeadline = t.clock + t.scaleTimeout(leaseTimeout)
+	t.resetElectionTimer()
+}
+
 // computeStagger returns this node's delay in the order of candidates, in which the last leader is last.
-func (n *Node) computeStagger() time.Duration {
+func (t *electionTimers) computeStagger() time.Duration {
 	rank := 0
-	for _, voter := range n.applied.membership.Voters {
-		if voter != n.timers.lastLeader && (voter < n.config.Self || n.config.Self == n.timers.lastLeader) {
+	for _, voter := range t.applied.membership.Voters {
+		if voter != t.lastLeader && (voter < t.config.Self || t.config.Self == t.lastLeader) {
 			rank++
 		}
 	}
 	return time.Duration(rank) * electionStagger
 }
 
-func (n *Node) resetElectionTimer() {
-	timeout := max(electionTimeout<<n.timers.backoff, n.timers.scaleTimeout(electionTimeout))
-	if n.timers.backoff > 0 {
-		timeout -= time.Duration(n.config.Random.Int64N(int64(timeout / 2)))
+func (t *electionTimers) resetElectionTimer() {
+	timeout := max(electionTimeout<<t.backoff, t.scaleTimeout(electionTimeout))
+	if t.backoff > 0 {
+		timeout -= time.Duration(t.config.Random.Int64N(int64(timeout / 2)))
 	}
-	n.timers.electionDeadline = n.timers.clock + timeout + n.computeStagger()
+	t.electionDeadline = t.clock + timeout + t.computeStagger()
 }
 
 // postponeElection starts the timeout once a new term or vote is flushed. A term
 // alone does not restart the backoff, or repeated gates would prevent every campaign.
-func (n *Node) postponeElection(hasVoted bool) {
+func (t *electionTimers) postponeElection(hasVoted bool) {
 	if hasVoted {
-		n.resetElectionTimer()
+		t.resetElectionTimer()
 	} else {
-		n.timers.electionDeadline = max(n.timers.electionDeadline, n.timers.clock+electionTimeout+n.computeStagger())
+		t.electionDeadline = max(t.electionDeadline, t.clock+electionTimeout+t.computeStagger())
 	}
 }
 
@@ -132,17 +145,21 @@ func (n *Node) tickElection() {
 	if n.timers.clock < n.timers.electionDeadline || len(n.log.writes) > 0 {
 		return
 	}
-	if n.timers.wasCandidate {
-		n.timers.wasCandidate = false
-		// The votes split, or the voters' flushes take longer than the timeout.
-		n.timers.backoff = min(n.timers.backoff+1, maxElectionBackoff)
-	}
+	n.timers.backOffIfLost()
 	n.startCampaign()
 }
 
+func (t *electionTimers) backOffIfLost() {
+	if t.wasCandidate {
+		t.wasCandidate = false
+		// The votes split, or the voters' flushes take longer than the timeout.
+		t.backoff = min(t.backoff+1, maxElectionBackoff)
+	}
+}
+
 func (n *Node) startCampaign() {
-	n.resetElectionTimer()
-	if n.mayCampaign() && !n.timers.hasResigned && slices.Contains(n.applied.membership.Voters, n.config.Self) {
+	n.timers.resetElectionTimer()
+	if n.gate.mayCampaign() && !n.timers.hasResigned && slices.Contains(n.applied.membership.Voters, n.config.Self) {
 		n.recordError(n.raw.Campaign())
 	}
 }
@@ -175,7 +192,7 @@ func (n *Node) HandleDisconnect(now time.Duration, peer protocol.Address) {
 		n.raw.ReportUnreachable(uint64(peer))
 	} else if peer.GetNode() == n.leader {
 		n.recordError(n.raw.ForgetLeader())
-		n.timers.electionDeadline = n.timers.clock + TickInterval/2 + n.computeStagger()
+		n.timers.electionDeadline = n.timers.clock + TickInterval/2 + n.timers.computeStagger()
 	}
 }
 
@@ -194,23 +211,9 @@ func (n *Node) tickLeader() {
 		n.raw.Tick()
 	}
 	n.observeLeaderContact(n.config.Self, n.log.state.term)
-	if n.timers.hasResigned || n.isDiskSlow() {
+	if n.timers.hasResigned || n.log.isDiskSlow(n.timers.clock) {
 		n.transferLeadership()
 	}
-}
-
-// isDiskSlow reports whether the leader's oldest write has outlasted the election
-// timeout although the other voters committed it much sooner.
-func (n *Node) isDiskSlow() bool {
-	if len(n.log.writes) == 0 {
-		return false
-	}
-	write := n.log.writes[0]
-	age := n.timers.clock - write.startTime
-	if write.quorumLatency == 0 && write.record.getLastEntry().Index <= n.log.state.commit {
-		write.quorumLatency = age
-	}
-	return write.quorumLatency > 0 && age > max(electionTimeout, slowDiskRatio*write.quorumLatency)
 }
 
 // transferLeadership hands over to the responsive voter with the longest log.

@@ -37,7 +37,26 @@ const (
 	stragglerTimeout = 4 * gateRetryInterval
 )
 
+// gateHost is what the gate asks of its Raft node.
+type gateHost interface {
+	raiseTerm(term uint64)
+	listPendingMemberships() []Membership
+	handleGatePassed()
+}
+
+// gateInputs is what the gate reads, and never changes.
+type gateInputs struct {
+	config  *Config
+	clocks  *clocks
+	log     *logWriter
+	applied *appliedState
+}
+
+// gate is the start gate. isCurrent implies hasPassed, and neither is ever cleared.
 type gate struct {
+	gateInputs
+	host gateHost
+
 	hasPassed    bool
 	floorBackoff int
 	floor        protocol.EntryID
@@ -71,18 +90,19 @@ type gate struct {
 
 // OverrideGate makes the node pass the start gate with the voters that answer.
 // Committed entries that only the others hold may be lost. It has no effect on a current node.
-func (n *Node) OverrideGate() {
-	if !n.gate.isCurrent {
-		n.config.Logger.Warn("the operator overrides the start gate")
-		n.gate.isOverridden = true
-		n.gate.attemptTimeout = 0
-		n.startAttempt()
+func (n *Node) OverrideGate() { n.gate.overrideQuorum() }
+
+func (g *gate) overrideQuorum() {
+	if !g.isCurrent {
+		g.config.Logger.Warn("the operator overrides the start gate")
+		g.isOverridden = true
+		g.attemptTimeout = 0
+		g.startAttempt()
 	}
 }
 
 // admitMessage applies the gate to an incoming Raft message.
-func (n *Node) admitMessage(message *raftpb.Message) bool {
-	g := &n.gate
+func (g *gate) admitMessage(message *raftpb.Message) bool {
 	if !g.hasPassed {
 		if g.isIdle { // a leader has added this spare
 			g.attemptDeadline = min(g.attemptDeadline, g.roundStart+gateRetryInterval)
@@ -94,25 +114,26 @@ func (n *Node) admitMessage(message *raftpb.Message) bool {
 		candidate := protocol.EntryID{Term: message.GetLogTerm(), Index: message.GetIndex()}
 		return g.isCurrent || !candidate.IsBefore(g.floor)
 	case raftpb.MsgTimeoutNow:
-		return n.mayCampaign()
+		return g.mayCampaign()
 	default:
 		return true
 	}
 }
 
-func (n *Node) mayCampaign() bool { return n.gate.isCurrent }
+func (g *gate) observeLeader() { g.leaderContact = g.clocks.now }
 
-func (n *Node) handleGateAnswer(peer cluster.NodeID, answer *protocol.AnswerGate) {
-	g := &n.gate
+func (g *gate) mayCampaign() bool { return g.isCurrent }
+
+func (g *gate) handleAnswer(peer cluster.NodeID, answer *protocol.AnswerGate) {
 	if g.query.Nonce == 0 || answer.Query != g.query {
 		return
 	}
 	g.answers[peer], g.needsEvaluation = answer, true
 	if g.learnMemberships(answer) {
 		if g.query.FenceTerm != 0 {
-			n.startRound(0) // the terms of the new voters are unknown
+			g.startRound(0) // the terms of the new voters are unknown
 		}
-		g.sendTime = n.timers.now
+		g.sendTime = g.clocks.now
 	}
 }
 
@@ -140,32 +161,27 @@ func (g *gate) listMemberships() []Membership {
 	return append([]Membership{g.committed.membership}, g.pending...)
 }
 
-func (n *Node) startAttempt() {
-	g := &n.gate
+func (g *gate) startAttempt() {
 	g.attemptTimeout = min(max(2*g.attemptTimeout, minAttemptTimeout), maxAttemptTimeout)
 	if g.isIdle {
 		g.attemptTimeout = idlePollInterval
 	}
-	g.attemptDeadline = n.timers.now + g.attemptTimeout
+	g.attemptDeadline = g.clocks.now + g.attemptTimeout
 	g.pending = nil
-	n.startRound(0)
+	g.startRound(0)
 }
 
-func (n *Node) startRound(fenceTerm uint64) {
-	g := &n.gate
-	g.query = protocol.QueryGate{Nonce: n.config.Random.Uint64() | 1, FenceTerm: fenceTerm}
+func (g *gate) startRound(fenceTerm uint64) {
+	g.query = protocol.QueryGate{Nonce: g.config.Random.Uint64() | 1, FenceTerm: fenceTerm}
 	g.answers = map[cluster.NodeID]*protocol.AnswerGate{}
-	g.roundStart, g.sendTime, g.needsEvaluation = n.timers.now, n.timers.now, true
+	g.roundStart, g.sendTime, g.needsEvaluation = g.clocks.now, g.clocks.now, true
 }
 
-// advanceGate runs when Raft has no Ready, so Node.log is up to date.
-func (n *Node) advanceGate() {
-	g, now := &n.gate, n.timers.now
-	if n.err != nil {
-		return
-	}
-	n.checkFloor()
-	n.answerQueries()
+// advanceRound runs when Raft has no Ready, so the log is up to date.
+func (g *gate) advanceRound() {
+	now := g.clocks.now
+	g.checkFloor()
+	g.answerQueries()
 	if g.isCurrent {
 		return
 	}
@@ -173,33 +189,32 @@ func (n *Node) advanceGate() {
 		return
 	}
 	if g.query.Nonce == 0 || now >= g.attemptDeadline {
-		n.startAttempt()
+		g.startAttempt()
 	}
 	// The node's own term comes first: if its disk is stuck, it deposes no leader.
-	for n.log.flushedTerm >= g.query.FenceTerm && g.query.Nonce != 0 && (g.needsEvaluation || now >= g.sendTime) {
+	for g.log.flushedTerm >= g.query.FenceTerm && g.query.Nonce != 0 && (g.needsEvaluation || now >= g.sendTime) {
 		g.needsEvaluation = false
-		if !n.completeRound() && now >= g.sendTime {
-			n.sendQueries()
+		if !g.completeRound() && now >= g.sendTime {
+			g.sendQueries()
 		}
 	}
 }
 
-func (n *Node) checkFloor() {
-	if g := &n.gate; g.hasPassed && !g.isCurrent && !n.log.flushedLast.IsBefore(g.floor) {
+func (g *gate) checkFloor() {
+	if g.hasPassed && !g.isCurrent && !g.log.flushedLast.IsBefore(g.floor) {
 		g.isCurrent, g.query = true, protocol.QueryGate{}
-		n.config.Logger.Info("the Raft log is current", "index", n.log.flushedLast.Index)
+		g.config.Logger.Info("the Raft log is current", "index", g.log.flushedLast.Index)
 	}
 }
 
-func (n *Node) sendQueries() {
-	g := &n.gate
-	g.sendTime = n.timers.now + gateRetryInterval
+func (g *gate) sendQueries() {
+	g.sendTime = g.clocks.now + gateRetryInterval
 	if g.isIdle {
 		g.sendTime = g.attemptDeadline
 	}
 	var peers []cluster.NodeID
 	if g.query.FenceTerm == 0 {
-		peers = slices.Clone(n.config.ListSequencers())
+		peers = slices.Clone(g.config.ListSequencers())
 	}
 	for _, membership := range g.listMemberships() {
 		peers = append(peers, membership.Voters...)
@@ -207,30 +222,29 @@ func (n *Node) sendQueries() {
 	slices.Sort(peers)
 	query := g.query
 	for _, peer := range slices.Compact(peers) {
-		if answer := g.answers[peer]; peer != n.config.Self && (answer == nil || !answer.IsCurrent) {
-			n.send(peer, &query)
+		if answer := g.answers[peer]; peer != g.config.Self && (answer == nil || !answer.IsCurrent) {
+			g.config.send(peer, &query)
 		}
 	}
 }
 
 // completeRound starts the next round, or passes the gate, if the answers suffice.
-func (n *Node) completeRound() bool {
-	g := &n.gate
-	g.learnMemberships(n.buildAnswer(g.query))
-	isMember := slices.ContainsFunc(g.listMemberships(), func(m Membership) bool { return m.Contains(n.config.Self) })
+func (g *gate) completeRound() bool {
+	g.learnMemberships(g.buildAnswer(g.query))
+	isMember := slices.ContainsFunc(g.listMemberships(), func(m Membership) bool { return m.Contains(g.config.Self) })
 	if isIdle := !isMember && g.committed.membership.Index != 0; isIdle != g.isIdle {
-		g.isIdle, g.sendTime = isIdle, n.timers.now
+		g.isIdle, g.sendTime = isIdle, g.clocks.now
 	}
 	if g.isIdle {
 		return false
 	}
-	if waitReason := n.findWaitReason(); waitReason != "" {
-		if n.timers.now-g.roundStart >= gateRetryInterval {
+	if waitReason := g.findWaitReason(); waitReason != "" {
+		if g.clocks.now-g.roundStart >= gateRetryInterval {
 			g.waitReason = waitReason
 		}
 		return false
 	}
-	highestTerm, floor := n.log.state.term, g.committed.entry
+	highestTerm, floor := g.log.state.term, g.committed.entry
 	for peer, answer := range g.answers { // maxima do not depend on the order
 		highestTerm = max(highestTerm, answer.Term)
 		// A node that does not know of its promotion cannot campaign, so a floor from
@@ -241,24 +255,28 @@ func (n *Node) completeRound() bool {
 		}
 	}
 	if g.query.FenceTerm == 0 {
-		n.raiseTerm(highestTerm + fenceTermDistance)
-		n.startRound(highestTerm + fenceTermDistance)
+		g.host.raiseTerm(highestTerm + fenceTermDistance)
+		g.startRound(highestTerm + fenceTermDistance)
 	} else {
-		n.passGate(floor)
+		g.passGate(floor)
 	}
 	return true
 }
 
-func (n *Node) passGate(floor protocol.EntryID) {
-	g := &n.gate
-	passed := gate{hasPassed: true, floor: floor, leaderContact: n.timers.now, committed: g.committed, unanswered: g.unanswered}
+func (g *gate) passGate(floor protocol.EntryID) {
+	passed := gate{hasPassed: true, floor: floor, leaderContact: g.clocks.now, committed: g.committed, unanswered: g.unanswered}
+	passed.gateInputs, passed.host = g.gateInputs, g.host
 	if g.hasPassed {
 		passed.floorBackoff = min(g.floorBackoff+1, maxFloorBackoff)
 	}
 	*g = passed
-	n.config.Logger.Info("passed the start gate", "term", n.log.state.term, "floor", floor.Index, "last", n.log.flushedLast.Index)
-	n.checkFloor()
-	n.resetElectionTimer()
+	g.config.Logger.Info("passed the start gate", "term", g.log.state.term, "floor", floor.Index, "last", g.log.flushedLast.Index)
+	g.checkFloor()
+	g.host.handleGatePassed()
+}
+
+func (n *Node) handleGatePassed() {
+	n.timers.resetElectionTimer()
 	if len(n.applied.membership.Voters) == 1 {
 		n.startCampaign()
 	}

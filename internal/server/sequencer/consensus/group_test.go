@@ -324,7 +324,7 @@ func (m *member) checkChain() {
 
 // Restore implements Application, and checks the whole stored history.
 func (m *member) Restore(store Reader) error {
-	if m.node.snapshots.installCount == 0 && m.node.log.checkpointIndex > 1 && m.node.gate.hasPassed {
+	if m.node.snapshotReceiver.installCount == 0 && m.node.log.checkpointIndex > 1 && m.node.gate.hasPassed {
 		m.group.restoreCount++
 	}
 	m.appliedCount, m.chain = 0, 0

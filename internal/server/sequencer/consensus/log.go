@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -25,8 +26,9 @@ const (
 	maxWaitingResponses = 1 << 14
 )
 
-// logWriter tracks the log between Raft and the Storage.
+// logWriter tracks the log between Raft and the Storage. Its cache starts no later than checkpointIndex+1.
 type logWriter struct {
+	config *Config
 	// cache holds the retained entries, flushed or not, so Raft never reads the disk.
 	cache *raft.MemoryStorage
 	// appliedSizes has the data sizes of the applied entries in cache, oldest first. Reading
@@ -77,26 +79,27 @@ func buildSnapshot(state appliedState) *raftpb.Snapshot {
 	}}
 }
 
-func (n *Node) loadLog() error {
-	image := n.config.Storage.loadLog()
-	if err := image.checkContains(n.applied.entry); err != nil {
+func (l *logWriter) loadLog(config *Config, applied protocol.EntryID) error {
+	image := config.Storage.loadLog()
+	if err := image.checkContains(applied); err != nil {
 		return err
 	}
-	image.commit = max(image.commit, n.applied.entry.Index)
-	n.log = logWriter{
+	image.commit = max(image.commit, applied.Index)
+	*l = logWriter{
+		config:          config,
 		cache:           raft.NewMemoryStorage(),
 		state:           image.logState,
 		flushedTerm:     image.term,
 		flushedLast:     image.getLastEntry(),
-		checkpointIndex: n.applied.entry.Index,
+		checkpointIndex: applied.Index,
 	}
-	if err := n.log.cache.ApplySnapshot(buildSnapshot(appliedState{entry: image.base})); err != nil {
+	if err := l.cache.ApplySnapshot(buildSnapshot(appliedState{entry: image.base})); err != nil {
 		return err
 	}
-	for _, entry := range image.entries[:n.applied.entry.Index-image.base.Index] {
-		n.log.appliedSizes = append(n.log.appliedSizes, len(entry.GetData()))
+	for _, entry := range image.entries[:applied.Index-image.base.Index] {
+		l.appliedSizes = append(l.appliedSizes, len(entry.GetData()))
 	}
-	return n.log.cache.Append(image.entries)
+	return l.cache.Append(image.entries)
 }
 
 // writeLog handles a MsgStorageAppend. A change of only the commit index is not
@@ -105,43 +108,67 @@ func (n *Node) writeLog(message *raftpb.Message, mustFlush bool) {
 	if mustFlush || message.GetSnapshot() != nil {
 		n.appendRecord(message)
 	}
-	if len(n.log.writes) == 0 {
+	if !n.log.holdResponses(message.GetResponses()) {
 		for _, response := range message.GetResponses() {
 			n.deliverMessage(response)
 		}
-		return
 	}
-	last := n.log.writes[len(n.log.writes)-1]
-	last.responses = append(last.responses, message.GetResponses()...)
-	n.log.waitingResponses += len(message.GetResponses())
+}
+
+// holdResponses keeps responses until the newest write is flushed. It returns false if all writes are.
+func (l *logWriter) holdResponses(responses []*raftpb.Message) bool {
+	if len(l.writes) == 0 {
+		return false
+	}
+	last := l.writes[len(l.writes)-1]
+	last.responses = append(last.responses, responses...)
+	l.waitingResponses += len(responses)
+	return true
 }
 
 // appendRecord writes the hard state, with the snapshot and entries of message, which may be nil.
 func (n *Node) appendRecord(message *raftpb.Message) {
 	write := &logWrite{startTime: n.timers.clock}
-	if snapshot := message.GetSnapshot(); snapshot != nil {
-		write.store = n.beginInstall()
+	if message.GetSnapshot() != nil {
+		write.store, n.applied = n.snapshotReceiver.beginInstall()
 		write.record.snapshot = n.applied.entry
-		n.log.state.generation = write.store.getGeneration()
-		n.recordError(n.log.cache.ApplySnapshot(snapshot))
-		n.log.appliedSizes = nil
 	}
-	write.record.logState, write.record.entries = n.log.state, message.GetEntries()
-	n.recordError(n.log.cache.Append(message.GetEntries()))
-	n.log.writes = append(n.log.writes, write)
-	n.config.Storage.appendRecord(&write.record, n.completeOldestWrite)
+	n.recordError(n.log.startWrite(write, message, n.completeOldestWrite))
+}
+
+func (l *logWriter) startWrite(write *logWrite, message *raftpb.Message, done func()) (err error) {
+	if write.store != nil {
+		l.state.generation, l.appliedSizes = write.store.getGeneration(), nil
+		err = l.cache.ApplySnapshot(message.GetSnapshot())
+	}
+	write.record.logState, write.record.entries = l.state, message.GetEntries()
+	l.writes = append(l.writes, write)
+	l.config.Storage.appendRecord(&write.record, done)
+	return cmp.Or(err, l.cache.Append(message.GetEntries()))
+}
+
+// popFlushedWrite removes the oldest write, which the storage has flushed.
+func (l *logWriter) popFlushedWrite() *logWrite {
+	write := l.writes[0]
+	l.writes[0] = nil
+	l.writes = l.writes[1:]
+	l.waitingResponses -= len(write.responses)
+	l.flushedTerm = write.record.term
+	if last := write.record.getLastEntry(); last.Index != 0 {
+		l.flushedLast = last
+	}
+	return write
+}
+
+func (l *logWriter) recordApplied(entry *raftpb.Entry) {
+	l.uncheckpointedBytes += len(entry.GetData())
+	l.appliedSizes = append(l.appliedSizes, len(entry.GetData()))
 }
 
 func (n *Node) completeOldestWrite() {
-	write := n.log.writes[0]
-	n.log.writes[0] = nil
-	n.log.writes = n.log.writes[1:]
-	n.log.waitingResponses -= len(write.responses)
-	n.log.flushedTerm = write.record.term
-	if last := write.record.getLastEntry(); last.Index != 0 {
-		n.log.flushedLast = last
-	} else {
-		n.postponeElection(write.record.vote != raft.None)
+	write := n.log.popFlushedWrite()
+	if write.record.getLastEntry().Index == 0 {
+		n.timers.postponeElection(write.record.vote != raft.None)
 	}
 	if write.store != nil {
 		n.completeInstall(write.store, write.record.snapshot.Index)
@@ -152,47 +179,45 @@ func (n *Node) completeOldestWrite() {
 }
 
 // listEntries returns the cached entries from index first on.
-func (n *Node) listEntries(first uint64) []*raftpb.Entry {
-	last, _ := n.log.cache.LastIndex() // raft.MemoryStorage cannot fail here
+func (l *logWriter) listEntries(first uint64) ([]*raftpb.Entry, error) {
+	last, _ := l.cache.LastIndex() // raft.MemoryStorage cannot fail here
 	if first > last {
-		return nil
+		return nil, nil
 	}
-	entries, err := n.log.cache.Entries(first, last+1, math.MaxUint64)
-	n.recordError(err)
-	return entries
+	return l.cache.Entries(first, last+1, math.MaxUint64)
 }
 
 // startCheckpoint flushes the store in the background when enough has been applied, then truncates the log.
 func (n *Node) startCheckpoint() {
 	index := n.applied.entry.Index
 	isDue := index-n.log.checkpointIndex > n.config.RetainedEntries/4 || n.log.uncheckpointedBytes > checkpointBytes
-	if !isDue || n.log.isCheckpointing || n.snapshots.installCount > 0 || n.err != nil {
+	if !isDue || n.log.isCheckpointing || n.snapshotReceiver.installCount > 0 || n.err != nil {
 		return
 	}
 	n.log.isCheckpointing, n.log.uncheckpointedBytes = true, 0
 	n.config.Storage.runTask(n.config.Storage.getStore().flush, func() {
 		n.log.isCheckpointing = false
-		if n.snapshots.installCount == 0 {
+		if n.snapshotReceiver.installCount == 0 {
 			n.log.checkpointIndex = max(n.log.checkpointIndex, index)
-			n.truncateLog()
+			n.recordError(n.log.truncateLog(n.findOldestNeededIndex))
 		}
 	})
 }
 
 // truncateLog drops the checkpointed entries that are no longer retained.
-func (n *Node) truncateLog() {
-	first, _ := n.log.cache.FirstIndex() // raft.MemoryStorage cannot fail here
-	base, neededIndex, byteCount := n.log.checkpointIndex, n.findOldestNeededIndex(first), 0
+func (l *logWriter) truncateLog(findOldestNeededIndex func(firstIndex uint64) uint64) error {
+	first, _ := l.cache.FirstIndex() // raft.MemoryStorage cannot fail here
+	base, neededIndex, byteCount := l.checkpointIndex, findOldestNeededIndex(first), 0
 	for ; base >= first; base-- {
-		byteCount += n.log.appliedSizes[base-first] + entryOverheadBytes
-		isRetained := n.log.checkpointIndex-base < n.config.RetainedEntries && byteCount < retainedBytes
+		byteCount += l.appliedSizes[base-first] + entryOverheadBytes
+		isRetained := l.checkpointIndex-base < l.config.RetainedEntries && byteCount < retainedBytes
 		if !isRetained && (base <= neededIndex || byteCount > catchUpBytes) {
-			n.recordError(n.log.cache.Compact(base))
-			n.log.appliedSizes = n.log.appliedSizes[base-first+1:]
-			n.config.Storage.truncateLog(base)
-			return
+			l.appliedSizes = l.appliedSizes[base-first+1:]
+			l.config.Storage.truncateLog(base)
+			return l.cache.Compact(base)
 		}
 	}
+	return nil
 }
 
 // findOldestNeededIndex returns the lowest entry from which a responsive member
@@ -209,4 +234,18 @@ func (n *Node) findOldestNeededIndex(firstIndex uint64) uint64 {
 		}
 	})
 	return oldest
+}
+
+// isDiskSlow reports whether the leader's oldest write has outlasted the election
+// timeout although the other voters committed it much sooner.
+func (l *logWriter) isDiskSlow(clock time.Duration) bool {
+	if len(l.writes) == 0 {
+		return false
+	}
+	write := l.writes[0]
+	age := clock - write.startTime
+	if write.quorumLatency == 0 && write.record.getLastEntry().Index <= l.state.commit {
+		write.quorumLatency = age
+	}
+	return write.quorumLatency > 0 && age > max(electionTimeout, slowDiskRatio*write.quorumLatency)
 }

@@ -125,7 +125,9 @@ func (n *Node) applyMembershipChange(entry *raftpb.Entry) (command []byte, err e
 
 // listPendingMemberships returns the results of the unapplied membership changes in the log.
 func (n *Node) listPendingMemberships() (pending []Membership) {
-	for _, entry := range n.listEntries(n.applied.entry.Index + 1) {
+	entries, err := n.log.listEntries(n.applied.entry.Index + 1)
+	n.recordError(err)
+	for _, entry := range entries {
 		if entry.GetType() == raftpb.EntryConfChange {
 			_, change, err := decodeMembershipChange(entry)
 			n.recordError(err)

@@ -29,20 +29,20 @@ var omittedRule gateRule
 
 var gateMutations = []mutationtest.Mutation{
 	{
-		Path: "gate.go", Original: "n.checkFloor()\n\tn.answerQueries()",
-		Replacement: "if !g.hasPassed && omittedRule == ruleGate { n.passGate(protocol.EntryID{}) }; n.checkFloor(); n.answerQueries()",
+		Path: "gate.go", Original: "g.checkFloor()\n\tg.answerQueries()",
+		Replacement: "if !g.hasPassed && omittedRule == ruleGate { g.passGate(protocol.EntryID{}) }; g.checkFloor(); g.answerQueries()",
 	},
 	{Path: "gate_quorum.go", Original: "case answer.IsCurrent:", Replacement: "case answer.IsCurrent || omittedRule == ruleCurrentMajority:"},
 	{
-		Path: "gate.go", Original: "FenceTerm == 0 {\n\t\tn.raiseTerm(",
-		Replacement: "FenceTerm == 0 && omittedRule != ruleFence { n.raiseTerm(",
+		Path: "gate.go", Original: "FenceTerm == 0 {\n\t\tg.host.raiseTerm(",
+		Replacement: "FenceTerm == 0 && omittedRule != ruleFence { g.host.raiseTerm(",
 	},
 	{
 		Path: "gate.go", Original: "if g.learnMemberships(answer) {",
 		Replacement: "if (omittedRule != ruleNewestMembership || g.committed.membership.Index == 0) && g.learnMemberships(answer) {",
 	},
 	{Path: "gate.go", Original: "!candidate.IsBefore(g.floor)", Replacement: "!candidate.IsBefore(g.floor) || omittedRule == ruleFloorVote"},
-	{Path: "gate.go", Original: "return n.gate.isCurrent", Replacement: "return n.gate.isCurrent || n.gate.hasPassed && omittedRule == ruleFloorCampaign"},
+	{Path: "gate.go", Original: "{ return g.isCurrent", Replacement: "{ return g.isCurrent || g.hasPassed && omittedRule == ruleFloorCampaign"},
 }
 
 // runWithEachRuleOmitted runs test once for each rule, in a child process that is built with gateMutations.

@@ -63,13 +63,14 @@ type Node struct {
 	applied    appliedState
 	isRestored bool
 
-	log       logWriter
-	timers    electionTimers
-	gate      gate
-	proposals proposalQueue
-	reads     readQueue
-	snapshots snapshotTransfers
-	outflows  map[cluster.NodeID]*outflow
+	log              logWriter
+	timers           electionTimers
+	gate             gate
+	proposals        proposalQueue
+	reads            readQueue
+	snapshotSender   snapshotSender
+	snapshotReceiver snapshotReceiver
+	outflows         map[cluster.NodeID]*outflow
 }
 
 // NewNode returns a node at the start gate.
@@ -82,6 +83,10 @@ func NewNode(config Config) *Node {
 	}
 	n := &Node{config: config, outflows: map[cluster.NodeID]*outflow{}}
 	n.err = n.startRaft()
+	n.timers = electionTimers{config: &n.config, applied: &n.applied}
+	n.gate = gate{gateInputs: gateInputs{&n.config, &n.timers.clocks, &n.log, &n.applied}, host: n}
+	n.snapshotSender = snapshotSender{config: &n.config, clocks: &n.timers.clocks, raw: n.raw}
+	n.snapshotReceiver = snapshotReceiver{config: &n.config, handleComplete: n.offerSnapshot}
 	return n
 }
 
@@ -89,7 +94,7 @@ func (n *Node) startRaft() (err error) {
 	if n.applied, err = readAppliedState(n.config.Storage); err != nil {
 		return err
 	}
-	if err := n.loadLog(); err != nil {
+	if err := n.log.loadLog(&n.config, n.applied.entry); err != nil {
 		return err
 	}
 	n.raw, err = raft.NewRawNode(&raft.Config{
@@ -120,13 +125,13 @@ func (n *Node) Step(now time.Duration, from protocol.Address, message protocol.M
 	case *protocol.RaftMessage:
 		handle = func() { n.handleRaftMessage(peer, message) }
 	case *protocol.QueryGate:
-		handle = func() { n.handleGateQuery(peer, message) }
+		handle = func() { n.gate.handleQuery(peer, message) }
 	case *protocol.AnswerGate:
-		handle = func() { n.handleGateAnswer(peer, message) }
+		handle = func() { n.gate.handleAnswer(peer, message) }
 	case *protocol.SnapshotChunk:
 		handle = func() { n.handleChunk(peer, message) }
 	case *protocol.AcknowledgeChunk:
-		handle = func() { n.handleChunkAcknowledgement(peer, message) }
+		handle = func() { n.snapshotSender.handleChunkAcknowledgement(peer, message) }
 	default:
 		return false
 	}
@@ -140,7 +145,7 @@ func (n *Node) Step(now time.Duration, from protocol.Address, message protocol.M
 func (n *Node) handleRaftMessage(peer cluster.NodeID, encoded *protocol.RaftMessage) {
 	message := new(raftpb.Message)
 	if proto.Unmarshal(encoded.Data, message) != nil || message.GetFrom() != uint64(peer) ||
-		message.GetTo() != uint64(n.config.Self) || message.GetTerm() == 0 || !n.admitMessage(message) {
+		message.GetTo() != uint64(n.config.Self) || message.GetTerm() == 0 || !n.gate.admitMessage(message) {
 		return
 	}
 	switch message.GetType() {
@@ -172,8 +177,8 @@ func (n *Node) handleRaftMessage(peer cluster.NodeID, encoded *protocol.RaftMess
 // stepRaft ignores the only possible error, a response from a node that is not a member.
 func (n *Node) stepRaft(message *raftpb.Message) { _ = n.raw.Step(message) }
 
-func (n *Node) send(to cluster.NodeID, message protocol.Message) bool {
-	return n.config.Sender.Send(protocol.AddressOf(to), message)
+func (c *Config) send(to cluster.NodeID, message protocol.Message) bool {
+	return c.Sender.Send(protocol.AddressOf(to), message)
 }
 
 // deliverMessage sends a message that Raft has produced, possibly to this node.
@@ -188,7 +193,7 @@ func (n *Node) deliverMessage(message *raftpb.Message) {
 	}
 	data, err := proto.Marshal(message)
 	n.recordError(err)
-	if !n.send(to, &protocol.RaftMessage{Data: data}) {
+	if !n.config.send(to, &protocol.RaftMessage{Data: data}) {
 		n.raw.ReportUnreachable(message.GetTo())
 	}
 }
@@ -214,7 +219,7 @@ func (n *Node) Tick(now time.Duration) {
 	n.timers.advanceClock(now)
 	if n.role == raft.StateLeader {
 		n.tickLeader()
-		n.tickSnapshots()
+		n.snapshotSender.tickSnapshots()
 	} else if n.gate.hasPassed {
 		n.tickElection()
 	}
@@ -239,10 +244,16 @@ func (n *Node) Process(now time.Duration) error {
 	}
 	for n.err == nil {
 		n.handleAllReadies()
-		n.advanceGate()
-		n.completeReads()
-		n.submitProposals()
-		n.submitReads()
+		if n.err == nil {
+			n.gate.advanceRound()
+		}
+		if n.err == nil {
+			n.reads.completeReads(n.applied.entry.Index)
+		}
+		n.proposals.submitProposals(n.raw, n.config.Self)
+		if n.leadership.IsLeading {
+			n.reads.submitReads(n.raw)
+		}
 		if !n.raw.HasReady() {
 			break
 		}
@@ -274,7 +285,9 @@ func (n *Node) handleReady(ready raft.Ready) {
 		case raftpb.MsgStorageApply:
 			n.applyEntries(message)
 		case raftpb.MsgSnap:
-			n.startTransfer(message)
+			if n.role == raft.StateLeader && message.GetTerm() == n.log.state.term {
+				n.snapshotSender.startTransfer(message, n.applied)
+			}
 		default:
 			n.deliverMessage(message)
 		}
@@ -317,8 +330,7 @@ func (n *Node) applyEntries(message *raftpb.Message) {
 
 func (n *Node) applyEntry(entry *raftpb.Entry, transaction Transaction) (err error) {
 	n.applied.entry = getEntryID(entry)
-	n.log.uncheckpointedBytes += len(entry.GetData())
-	n.log.appliedSizes = append(n.log.appliedSizes, len(entry.GetData()))
+	n.log.recordApplied(entry)
 	command := entry.GetData()
 	if len(command) == 0 {
 		return nil // the first entry of a term

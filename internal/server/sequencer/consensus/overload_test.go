@@ -83,6 +83,6 @@ func BenchmarkTruncateLog(b *testing.B) {
 		b.StopTimer()
 		appendEntries(defaultRetainedEntries / 4)
 		b.StartTimer()
-		leader.node.truncateLog()
+		require.NoError(b, leader.node.log.truncateLog(leader.node.findOldestNeededIndex))
 	}
 }

@@ -3,7 +3,10 @@ package consensus
 import (
 	"errors"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 )
 
 // maxProposalBytes bounds the proposals that are accepted and not yet applied.
@@ -48,31 +51,34 @@ func (n *Node) queueProposal(added proposal) error {
 	if !n.leadership.IsLeading {
 		return ErrNotLeader
 	}
-	if n.proposals.byteCount > maxProposalBytes {
+	return n.proposals.addProposal(added)
+}
+
+func (q *proposalQueue) addProposal(added proposal) error {
+	if q.byteCount > maxProposalBytes {
 		return ErrOverloaded
 	}
-	n.proposals.proposals = append(n.proposals.proposals, added)
-	n.proposals.byteCount += added.getSize()
+	q.proposals = append(q.proposals, added)
+	q.byteCount += added.getSize()
 	return nil
 }
 
 // submitProposals hands Raft the queued proposals as one batch. None follows a
 // membership change until that is applied, so that no command after it is
 // committed by the old voters, whom the gate no longer asks.
-func (n *Node) submitProposals() {
-	queue := &n.proposals
+func (q *proposalQueue) submitProposals(raw *raft.RawNode, self cluster.NodeID) {
 	var entries []*raftpb.Entry
-	for index := queue.submittedCount; index < len(queue.proposals); index++ {
-		if index > 0 && queue.proposals[index-1].isMembershipChange() {
+	for index := q.submittedCount; index < len(q.proposals); index++ {
+		if index > 0 && q.proposals[index-1].isMembershipChange() {
 			break
 		}
-		entries = append(entries, queue.proposals[index].entry)
+		entries = append(entries, q.proposals[index].entry)
 	}
 	if len(entries) == 0 {
 		return
 	}
 	// Raft refuses proposals during a leadership transfer; they stay queued.
-	if n.raw.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(n.config.Self)), Entries: entries}) == nil {
-		queue.submittedCount += len(entries)
+	if raw.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(self)), Entries: entries}) == nil {
+		q.submittedCount += len(entries)
 	}
 }

@@ -40,24 +40,20 @@ func (n *Node) ReadIndex(done func(error)) {
 	}
 }
 
-func (n *Node) submitReads() {
-	queue := &n.reads
-	if len(queue.queued) > 0 && len(queue.inFlight) == 0 && n.leadership.IsLeading {
-		queue.inFlight, queue.queued = queue.queued, nil
-		queue.batchNumber++
-		queue.readIndex = math.MaxUint64
-		n.raw.ReadIndex(binary.BigEndian.AppendUint64(nil, queue.batchNumber))
+func (q *readQueue) submitReads(raw *raft.RawNode) {
+	if len(q.queued) > 0 && len(q.inFlight) == 0 {
+		q.inFlight, q.queued = q.queued, nil
+		q.batchNumber++
+		q.readIndex = math.MaxUint64
+		raw.ReadIndex(binary.BigEndian.AppendUint64(nil, q.batchNumber))
 	}
 }
 
-func (n *Node) completeReads() {
-	if n.err != nil {
-		return
-	}
+func (q *readQueue) completeReads(appliedIndex uint64) {
 	var confirmed, failed []func(error)
-	failed, n.reads.failed = n.reads.failed, nil
-	if n.reads.readIndex <= n.applied.entry.Index {
-		confirmed, n.reads.inFlight = n.reads.inFlight, nil
+	failed, q.failed = q.failed, nil
+	if q.readIndex <= appliedIndex {
+		confirmed, q.inFlight = q.inFlight, nil
 	}
 	for _, done := range failed {
 		done(ErrNotLeader)

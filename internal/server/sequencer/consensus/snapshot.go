@@ -25,10 +25,23 @@ const (
 	transferTimeout = 10 * time.Second
 )
 
-type snapshotTransfers struct {
+// snapshotSender streams a leader's store. It has at most one transfer for each member.
+type snapshotSender struct {
+	config *Config
+	clocks *clocks
+	raw    *raft.RawNode
+
 	outgoing   []*outgoingTransfer
 	lastSerial uint64
-	incoming   *incomingTransfer
+}
+
+// snapshotReceiver writes the newest transfer to a new store, one chunk at a time.
+type snapshotReceiver struct {
+	config *Config
+	// handleComplete takes the last chunk of incoming, once its store is flushed.
+	handleComplete func(peer cluster.NodeID, chunk *protocol.SnapshotChunk)
+
+	incoming *incomingTransfer
 	// installCount counts unflushed records that install a snapshot. Until it is
 	// 0, Node.applied is ahead of the store.
 	installCount int
@@ -54,27 +67,24 @@ type incomingTransfer struct {
 }
 
 // startTransfer handles a MsgSnap from Raft, which accepts a snapshot newer than the one it asked for.
-func (n *Node) startTransfer(message *raftpb.Message) {
-	if n.role != raft.StateLeader || message.GetTerm() != n.log.state.term {
-		return
-	}
-	transfer := &outgoingTransfer{to: cluster.NodeID(message.GetTo()), view: n.config.Storage.getStore().openView()}
-	n.closeTransfers(func(other *outgoingTransfer) bool { return other.to == transfer.to })
-	n.snapshots.outgoing = append(n.snapshots.outgoing, transfer)
-	n.snapshots.lastSerial++
-	n.config.Logger.Info("sending a Raft snapshot", "to", transfer.to, "index", n.applied.entry.Index)
-	n.sendNextChunk(transfer, nil, &protocol.SnapshotChunk{
-		Transfer:   protocol.TransferID{Term: message.GetTerm(), Serial: n.snapshots.lastSerial},
-		Applied:    n.applied.entry,
-		Membership: n.applied.membership,
+func (s *snapshotSender) startTransfer(message *raftpb.Message, applied appliedState) {
+	transfer := &outgoingTransfer{to: cluster.NodeID(message.GetTo()), view: s.config.Storage.getStore().openView()}
+	s.closeTransfers(func(other *outgoingTransfer) bool { return other.to == transfer.to })
+	s.outgoing = append(s.outgoing, transfer)
+	s.lastSerial++
+	s.config.Logger.Info("sending a Raft snapshot", "to", transfer.to, "index", applied.entry.Index)
+	s.sendNextChunk(transfer, nil, &protocol.SnapshotChunk{
+		Transfer:   protocol.TransferID{Term: message.GetTerm(), Serial: s.lastSerial},
+		Applied:    applied.entry,
+		Membership: applied.membership,
 	})
 }
 
 // sendNextChunk fills chunk with the rows from key start on, and sends it.
-func (n *Node) sendNextChunk(transfer *outgoingTransfer, start []byte, chunk *protocol.SnapshotChunk) {
+func (s *snapshotSender) sendNextChunk(transfer *outgoingTransfer, start []byte, chunk *protocol.SnapshotChunk) {
 	transfer.chunk = nil
-	remainingBytes := n.config.chunkBytes
-	n.config.Storage.runTask(func() error {
+	remainingBytes := s.config.chunkBytes
+	s.config.Storage.runTask(func() error {
 		err := transfer.view.Scan(start, nil, func(key, value []byte) bool {
 			chunk.Rows = append(chunk.Rows, Row{Key: bytes.Clone(key), Value: bytes.Clone(value)})
 			remainingBytes -= len(key) + len(value) + rowOverheadBytes
@@ -83,61 +93,61 @@ func (n *Node) sendNextChunk(transfer *outgoingTransfer, start []byte, chunk *pr
 		chunk.IsLast = remainingBytes > 0
 		return err
 	}, func() {
-		transfer.chunk, transfer.firstSendTime, transfer.deadline = chunk, n.timers.clock, n.timers.clock+transferTimeout
-		n.transmitChunk(transfer)
+		transfer.chunk, transfer.firstSendTime, transfer.deadline = chunk, s.clocks.clock, s.clocks.clock+transferTimeout
+		s.transmitChunk(transfer)
 	})
 }
 
-func (n *Node) transmitChunk(transfer *outgoingTransfer) {
-	transfer.retryTime = n.timers.clock + min(max(chunkRetryInterval, n.timers.clock-transfer.firstSendTime), transferTimeout/3)
-	n.send(transfer.to, transfer.chunk)
+func (s *snapshotSender) transmitChunk(transfer *outgoingTransfer) {
+	transfer.retryTime = s.clocks.clock + min(max(chunkRetryInterval, s.clocks.clock-transfer.firstSendTime), transferTimeout/3)
+	s.config.send(transfer.to, transfer.chunk)
 }
 
-func (n *Node) handleChunkAcknowledgement(peer cluster.NodeID, message *protocol.AcknowledgeChunk) {
-	for _, transfer := range n.snapshots.outgoing {
+func (s *snapshotSender) handleChunkAcknowledgement(peer cluster.NodeID, message *protocol.AcknowledgeChunk) {
+	for _, transfer := range s.outgoing {
 		sent := transfer.chunk
 		if transfer.to != peer || sent == nil || sent.Transfer != message.Transfer || sent.Number != message.Number {
 			continue
 		}
 		if message.IsWriting {
-			transfer.deadline = n.timers.clock + transferTimeout
+			transfer.deadline = s.clocks.clock + transferTimeout
 		} else if !sent.IsLast {
 			next := *sent
 			next.Number, next.Rows = sent.Number+1, nil
-			n.sendNextChunk(transfer, append(slices.Clip(sent.Rows[len(sent.Rows)-1].Key), 0), &next)
+			s.sendNextChunk(transfer, append(slices.Clip(sent.Rows[len(sent.Rows)-1].Key), 0), &next)
 		}
 	}
 }
 
-func (n *Node) tickSnapshots() {
-	n.closeTransfers(func(transfer *outgoingTransfer) bool {
+func (s *snapshotSender) tickSnapshots() {
+	s.closeTransfers(func(transfer *outgoingTransfer) bool {
 		if transfer.chunk == nil {
 			return false
 		}
-		if n.timers.clock > transfer.deadline {
-			n.raw.ReportSnapshot(uint64(transfer.to), raft.SnapshotFailure)
+		if s.clocks.clock > transfer.deadline {
+			s.raw.ReportSnapshot(uint64(transfer.to), raft.SnapshotFailure)
 		}
-		return !n.needsSnapshot(transfer.to)
+		return !s.needsSnapshot(transfer.to)
 	})
-	for _, transfer := range n.snapshots.outgoing {
-		if transfer.chunk != nil && n.timers.clock >= transfer.retryTime {
-			n.transmitChunk(transfer)
+	for _, transfer := range s.outgoing {
+		if transfer.chunk != nil && s.clocks.clock >= transfer.retryTime {
+			s.transmitChunk(transfer)
 		}
 	}
 }
 
-func (n *Node) needsSnapshot(member cluster.NodeID) (isNeeded bool) {
-	n.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+func (s *snapshotSender) needsSnapshot(member cluster.NodeID) (isNeeded bool) {
+	s.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		isNeeded = isNeeded || id == uint64(member) && progress.State == tracker.StateSnapshot
 	})
 	return isNeeded
 }
 
-func (n *Node) closeTransfers(shouldClose func(*outgoingTransfer) bool) {
-	n.snapshots.outgoing = slices.DeleteFunc(n.snapshots.outgoing, func(transfer *outgoingTransfer) bool {
+func (s *snapshotSender) closeTransfers(shouldClose func(*outgoingTransfer) bool) {
+	s.outgoing = slices.DeleteFunc(s.outgoing, func(transfer *outgoingTransfer) bool {
 		isClosed := shouldClose(transfer)
 		if isClosed {
-			n.config.Storage.runTask(transfer.view.close, nil)
+			s.config.Storage.runTask(transfer.view.close, nil)
 		}
 		return isClosed
 	})
@@ -145,16 +155,16 @@ func (n *Node) closeTransfers(shouldClose func(*outgoingTransfer) bool) {
 
 // cancelTransfers ends the transfers that a change of leadership has made obsolete.
 func (n *Node) cancelTransfers() {
-	n.closeTransfers(func(*outgoingTransfer) bool { return true })
-	if incoming := n.snapshots.incoming; incoming != nil && incoming.id.Term < n.log.state.term {
-		n.discardIncoming()
+	n.snapshotSender.closeTransfers(func(*outgoingTransfer) bool { return true })
+	if incoming := n.snapshotReceiver.incoming; incoming != nil && incoming.id.Term < n.log.state.term {
+		n.snapshotReceiver.discardIncoming()
 	}
 }
 
-func (n *Node) discardIncoming() {
-	if incoming := n.snapshots.incoming; incoming != nil {
-		n.snapshots.incoming = nil
-		n.config.Storage.runTask(func() error { return incoming.store.destroy() }, nil)
+func (r *snapshotReceiver) discardIncoming() {
+	if incoming := r.incoming; incoming != nil {
+		r.incoming = nil
+		r.config.Storage.runTask(func() error { return incoming.store.destroy() }, nil)
 	}
 }
 
@@ -165,37 +175,41 @@ func (n *Node) handleChunk(peer cluster.NodeID, chunk *protocol.SnapshotChunk) {
 	}
 	if chunk.Applied.Index <= n.log.state.commit {
 		n.stepSnapshot(peer, chunk) // Raft only acknowledges it
-		if n.snapshots.installCount > 0 {
-			n.reportWriting(peer, chunk)
+		if n.snapshotReceiver.installCount > 0 {
+			n.snapshotReceiver.reportWriting(peer, chunk)
 		}
 		return
 	}
-	incoming := n.snapshots.incoming
+	n.snapshotReceiver.acceptChunk(peer, chunk)
+}
+
+func (r *snapshotReceiver) acceptChunk(peer cluster.NodeID, chunk *protocol.SnapshotChunk) {
+	incoming := r.incoming
 	if chunk.Number == 0 && (incoming == nil || incoming.id.Serial < chunk.Transfer.Serial) {
-		n.discardIncoming()
+		r.discardIncoming()
 		incoming = &incomingTransfer{id: chunk.Transfer, state: appliedState{chunk.Applied, chunk.Membership}}
-		n.snapshots.incoming = incoming
+		r.incoming = incoming
 	}
 	switch {
 	case incoming == nil || incoming.id != chunk.Transfer:
 	case incoming.isWriting:
-		n.reportWriting(peer, chunk)
+		r.reportWriting(peer, chunk)
 	case chunk.Number == incoming.nextNumber:
-		n.writeChunk(peer, incoming, chunk)
+		r.writeChunk(peer, incoming, chunk)
 	case chunk.Number < incoming.nextNumber:
-		n.send(peer, &protocol.AcknowledgeChunk{Transfer: chunk.Transfer, Number: chunk.Number})
+		r.config.send(peer, &protocol.AcknowledgeChunk{Transfer: chunk.Transfer, Number: chunk.Number})
 	}
 }
 
-func (n *Node) reportWriting(peer cluster.NodeID, chunk *protocol.SnapshotChunk) {
-	n.send(peer, &protocol.AcknowledgeChunk{Transfer: chunk.Transfer, Number: chunk.Number, IsWriting: true})
+func (r *snapshotReceiver) reportWriting(peer cluster.NodeID, chunk *protocol.SnapshotChunk) {
+	r.config.send(peer, &protocol.AcknowledgeChunk{Transfer: chunk.Transfer, Number: chunk.Number, IsWriting: true})
 }
 
-func (n *Node) writeChunk(peer cluster.NodeID, incoming *incomingTransfer, chunk *protocol.SnapshotChunk) {
+func (r *snapshotReceiver) writeChunk(peer cluster.NodeID, incoming *incomingTransfer, chunk *protocol.SnapshotChunk) {
 	incoming.isWriting = true
-	n.config.Storage.runTask(func() (err error) {
+	r.config.Storage.runTask(func() (err error) {
 		if chunk.Number == 0 {
-			if incoming.store, err = n.config.Storage.createStore(); err != nil {
+			if incoming.store, err = r.config.Storage.createStore(); err != nil {
 				return err
 			}
 		}
@@ -207,15 +221,19 @@ func (n *Node) writeChunk(peer cluster.NodeID, incoming *incomingTransfer, chunk
 		incoming.isWriting = false
 		incoming.nextNumber++
 		if !chunk.IsLast {
-			n.send(peer, &protocol.AcknowledgeChunk{Transfer: chunk.Transfer, Number: chunk.Number})
-		} else if n.snapshots.incoming == incoming {
-			// Entries that Raft has already handed out belong to the old store.
-			n.handleAllReadies()
-			n.stepSnapshot(peer, chunk)
-			n.handleAllReadies() // calls beginInstall if Raft accepts the snapshot
-			n.discardIncoming()
+			r.config.send(peer, &protocol.AcknowledgeChunk{Transfer: chunk.Transfer, Number: chunk.Number})
+		} else if r.incoming == incoming {
+			r.handleComplete(peer, chunk)
+			r.discardIncoming()
 		}
 	})
+}
+
+func (n *Node) offerSnapshot(peer cluster.NodeID, chunk *protocol.SnapshotChunk) {
+	// Entries that Raft has already handed out belong to the old store.
+	n.handleAllReadies()
+	n.stepSnapshot(peer, chunk)
+	n.handleAllReadies() // calls beginInstall if Raft accepts the snapshot
 }
 
 func (n *Node) stepSnapshot(peer cluster.NodeID, chunk *protocol.SnapshotChunk) {
@@ -228,12 +246,11 @@ func (n *Node) stepSnapshot(peer cluster.NodeID, chunk *protocol.SnapshotChunk) 
 
 // beginInstall returns the store of the snapshot that Raft has accepted. Raft
 // applies nothing until its log record is flushed.
-func (n *Node) beginInstall() store {
-	incoming := n.snapshots.incoming
-	n.snapshots.incoming = nil
-	n.snapshots.installCount++
-	n.applied = incoming.state
-	return incoming.store
+func (r *snapshotReceiver) beginInstall() (store, appliedState) {
+	incoming := r.incoming
+	r.incoming = nil
+	r.installCount++
+	return incoming.store, incoming.state
 }
 
 func (n *Node) completeInstall(installed store, index uint64) {
@@ -241,7 +258,7 @@ func (n *Node) completeInstall(installed store, index uint64) {
 	n.config.Storage.switchStore(installed)
 	n.config.Storage.runTask(previous.destroy, nil)
 	n.config.Storage.truncateLog(index)
-	n.snapshots.installCount--
+	n.snapshotReceiver.installCount--
 	n.log.checkpointIndex = index
 	n.config.Logger.Info("installed a Raft snapshot", "index", index)
 	n.recordError(n.config.Application.Restore(n.config.Storage))
