@@ -32,12 +32,11 @@ const (
 
 // admission accounts for the records in memory.
 type admission struct {
+	config                        *Config
 	unflushedBytes, bufferedBytes [sizeClassCount]int
 	// pulledBytes is at least the part of unflushedBytes that came from peers. All of
 	// that is flushed once pullBacklogBytes more are, because the storage keeps a class in order.
 	pulledBytes, pullBacklogBytes [sizeClassCount]int
-	// refusalCounts counts RefuseAppend messages by reason.
-	refusalCounts [protocol.RefusedOverloaded + 1]uint64
 }
 
 func measureRecord(record *protocol.Record) (sizeClass, int) {
@@ -51,7 +50,7 @@ func measureRecord(record *protocol.Record) (sizeClass, int) {
 func (r *Replica) prefetchAppends(messages []protocol.Message) {
 	findSegment := func(message protocol.Message) *segment {
 		if message, isAppend := message.(*protocol.Append); isAppend {
-			return r.segments[message.Segment]
+			return r.segments.byID[message.Segment]
 		}
 		return nil
 	}
@@ -68,7 +67,7 @@ func (r *Replica) prefetchAppends(messages []protocol.Message) {
 func (r *Replica) handleAppend(now time.Duration, from protocol.Address, message *protocol.Append, validationError error) {
 	s, reason, detail := r.authorizeAppend(message)
 	if s == nil {
-		r.sendRefusal(from, message.Segment, reason, detail)
+		r.acknowledger.sendRefusal(from, message.Segment, reason, detail)
 		return
 	}
 	r.batcher.countRecord(s)
@@ -89,27 +88,59 @@ func (r *Replica) handleAppend(now time.Duration, from protocol.Address, message
 	class, _ := measureRecord(record)
 	switch {
 	case s.refusal != 0:
-		r.sendRefusal(from, s.ID, s.refusal, detail)
+		r.acknowledger.sendRefusal(from, s.ID, s.refusal, detail)
 	case record.Sequence <= s.tail:
-		r.queueAcknowledgement(s)
+		r.acknowledger.queueAcknowledgement(s)
 	case record.Sequence <= s.submitted:
-	case !r.hasCapacityFor(s, class) || !r.acceptRecord(now, s, record):
-		r.sendRefusal(from, s.ID, protocol.RefusedOverloaded, "")
+	case !r.admission.hasCapacityFor(s, class) || !r.acceptRecord(now, s, record):
+		r.acknowledger.sendRefusal(from, s.ID, protocol.RefusedOverloaded, "")
 	}
 }
 
 // hasCapacityFor has a reserve beyond the limit for segments with no unflushed record, so that no writer starves.
-func (r *Replica) hasCapacityFor(s *segment, class sizeClass) bool {
-	limit := r.Limits.UnflushedBytes[class]
+func (a *admission) hasCapacityFor(s *segment, class sizeClass) bool {
+	limit := a.config.Limits.UnflushedBytes[class]
 	if s.submitted == s.tail {
 		limit += limit / reservedShareDivisor
 	}
-	return r.unflushedBytes[class] < limit
+	return a.unflushedBytes[class] < limit
+}
+
+func (a *admission) hasPullCapacity() bool {
+	for class, limit := range a.config.Limits.UnflushedBytes {
+		if a.pulledBytes[class]*pullShareDivisor >= limit {
+			return false
+		}
+	}
+	return true
+}
+
+func (a *admission) chargeRecord(record *protocol.Record) sizeClass {
+	class, size := measureRecord(record)
+	a.unflushedBytes[class] += size
+	return class
+}
+
+// markPulled attributes to the peers what has been charged since unflushedBytes was previousBytes.
+func (a *admission) markPulled(previousBytes [sizeClassCount]int) {
+	for class, byteCount := range a.unflushedBytes {
+		if byteCount > previousBytes[class] {
+			a.pulledBytes[class] += byteCount - previousBytes[class]
+			a.pullBacklogBytes[class] = byteCount
+		}
+	}
+}
+
+func (a *admission) releaseRecord(record *protocol.Record) {
+	class, size := measureRecord(record)
+	a.unflushedBytes[class] -= size
+	a.pullBacklogBytes[class] = max(a.pullBacklogBytes[class]-size, 0)
+	a.pulledBytes[class] = min(a.pulledBytes[class], a.pullBacklogBytes[class])
 }
 
 // authorizeAppend returns the segment that the grant names, or else why the record is refused.
 func (r *Replica) authorizeAppend(message *protocol.Append) (*segment, protocol.RefusalReason, string) {
-	s := r.segments[message.Segment]
+	s := r.segments.byID[message.Segment]
 	if s != nil && s.grant != nil && bytes.Equal(s.grant, message.Grant) {
 		return s, 0, ""
 	}
@@ -121,7 +152,7 @@ func (r *Replica) authorizeAppend(message *protocol.Append) (*segment, protocol.
 		return nil, protocol.RefusedInvalid, fmt.Sprintf("the grant is for segment %d", description.ID)
 	case description.FindReplica(r.Self) < 0:
 		return nil, protocol.RefusedInvalid, fmt.Sprintf("node %d is not a replica of the segment", r.Self)
-	case s == nil && r.isRetired(description.Shard, description.ID):
+	case s == nil && r.catalog.isRetired(description.Shard, description.ID):
 		return nil, protocol.RefusedSealed, ""
 	}
 	s = r.ensureSegment(&description)
@@ -129,9 +160,9 @@ func (r *Replica) authorizeAppend(message *protocol.Append) (*segment, protocol.
 	return s, 0, ""
 }
 
-func (r *Replica) sendRefusal(to protocol.Address, id protocol.SegmentID, reason protocol.RefusalReason, detail string) {
-	r.refusalCounts[reason]++
-	r.Sender.Send(to, &protocol.RefuseAppend{Segment: id, Reason: reason, Detail: detail})
+func (a *acknowledger) sendRefusal(to protocol.Address, id protocol.SegmentID, reason protocol.RefusalReason, detail string) {
+	a.refusalCounts[reason]++
+	a.config.Sender.Send(to, &protocol.RefuseAppend{Segment: id, Reason: reason, Detail: detail})
 }
 
 // canSubmit keeps a segment's records in order on the disk: the storage orders
@@ -143,17 +174,21 @@ func (s *segment) canSubmit(record *protocol.Record) bool {
 
 // acceptRecord submits or buffers a record above s.submitted. It returns false if the buffer is full.
 func (r *Replica) acceptRecord(now time.Duration, s *segment, record *protocol.Record) bool {
-	r.activateSegment(s)
+	r.segments.activateSegment(s)
 	if s.canSubmit(record) {
 		r.submitRecord(s, record)
 		r.submitBuffered(s)
 		return true
 	}
+	return r.admission.bufferRecord(now, s, record)
+}
+
+func (a *admission) bufferRecord(now time.Duration, s *segment, record *protocol.Record) bool {
 	index, found := slices.BinarySearchFunc(s.buffered, record.Sequence, func(other protocol.Record, sequence uint64) int {
 		return cmp.Compare(other.Sequence, sequence)
 	})
 	class, size := measureRecord(record)
-	if found || r.bufferedBytes[class] >= r.Limits.BufferedBytes[class] {
+	if found || a.bufferedBytes[class] >= a.config.Limits.BufferedBytes[class] {
 		return found
 	}
 	if len(s.buffered) == 0 {
@@ -164,7 +199,7 @@ func (r *Replica) acceptRecord(now time.Duration, s *segment, record *protocol.R
 		kept.Header, kept.Body = slices.Clone(record.Header), slices.Clone(record.Body) // they would pin a read buffer
 	}
 	s.buffered = slices.Insert(s.buffered, index, kept)
-	r.bufferedBytes[class] += size
+	a.bufferedBytes[class] += size
 	return true
 }
 
@@ -173,8 +208,7 @@ func (r *Replica) submitRecord(s *segment, record *protocol.Record) {
 }
 
 func (r *Replica) storeRecord(id protocol.SegmentID, record *protocol.Record) sizeClass {
-	class, size := measureRecord(record)
-	r.unflushedBytes[class] += size
+	class := r.admission.chargeRecord(record)
 	if entry := (logstore.Entry{Segment: id, Record: *record}); class == smallClass {
 		r.batcher.held = append(r.batcher.held, entry)
 	} else {
@@ -190,22 +224,22 @@ func (r *Replica) submitBuffered(s *segment) {
 		} else if record.Sequence > s.submitted {
 			return
 		}
-		r.popBuffered(s)
+		r.admission.popBuffered(s)
 	}
 }
 
-func (r *Replica) popBuffered(s *segment) {
+func (a *admission) popBuffered(s *segment) {
 	class, size := measureRecord(&s.buffered[0])
-	r.bufferedBytes[class] -= size
+	a.bufferedBytes[class] -= size
 	s.buffered[0] = protocol.Record{}
 	if s.buffered = s.buffered[1:]; len(s.buffered) == 0 {
 		s.buffered = nil
 	}
 }
 
-func (r *Replica) dropBuffered(s *segment) {
+func (a *admission) dropBuffered(s *segment) {
 	for len(s.buffered) > 0 {
-		r.popBuffered(s)
+		a.popBuffered(s)
 	}
 }
 
@@ -213,20 +247,19 @@ func (r *Replica) dropBuffered(s *segment) {
 func (r *Replica) HandleBatch(now time.Duration, batch logstore.Batch) {
 	r.diskFull = r.diskFull || batch.DiskFull
 	for index := range batch.Entries {
-		prefetch.Object(r.segments[batch.Entries[index].Segment])
+		prefetch.Object(r.segments.byID[batch.Entries[index].Segment])
 		prefetch.Slice(batch.Entries[index].Record.Header)
 	}
 	headers := newHeaderArena(batch.Entries, r.Limits.ReportedHeaderBytes)
 	for index := range batch.Entries {
 		entry := &batch.Entries[index]
-		class, size := measureRecord(&entry.Record)
-		r.unflushedBytes[class] -= size
-		r.pullBacklogBytes[class] = max(r.pullBacklogBytes[class]-size, 0)
-		r.pulledBytes[class] = min(r.pulledBytes[class], r.pullBacklogBytes[class])
-		s := r.segments[entry.Segment]
+		r.admission.releaseRecord(&entry.Record)
+		s := r.segments.byID[entry.Segment]
 		switch {
 		case s == nil || !s.loaded || entry.Record.Sequence <= s.tail:
-			r.finishRepair(entry.Segment, entry.Record.Sequence, batch.DiskFull)
+			if r.filler.finishRepair(entry.Segment, entry.Record.Sequence, batch.DiskFull) {
+				r.answerSeal(s)
+			}
 		case batch.DiskFull:
 			r.failSubmitted(s)
 		case entry.Record.Sequence == s.tail+1:
@@ -242,12 +275,12 @@ func (r *Replica) advanceTail(now time.Duration, s *segment, headers *headerAren
 	// A run of headers has no gap, even if the cut has overtaken it.
 	if len(header) > r.Limits.ReportedHeaderBytes {
 		s.unreportedHeaders = nil
-		r.queueReport(s)
+		r.reporter.queueReport(s)
 	} else if s.tail > s.Cut || len(s.unreportedHeaders) > 0 {
 		s.unreportedHeaders = headers.appendHeader(s.unreportedHeaders, header)
-		r.queueReport(s)
+		r.reporter.queueReport(s)
 	}
-	r.queueAcknowledgement(s)
+	r.acknowledger.queueAcknowledgement(s)
 	r.submitBuffered(s)
 	if s.seal != nil && s.tail == s.seal.fillThrough {
 		r.answerSeal(s)
@@ -256,20 +289,23 @@ func (r *Replica) advanceTail(now time.Duration, s *segment, headers *headerAren
 
 func (r *Replica) failSubmitted(s *segment) {
 	s.submitted = s.tail
-	r.dropBuffered(s)
+	r.admission.dropBuffered(s)
 	if s.refusal == 0 {
 		s.stopAcknowledging(protocol.RefusedDiskFull)
 		if s.writer != 0 {
-			r.sendRefusal(s.writer, s.ID, s.refusal, "")
+			r.acknowledger.sendRefusal(s.writer, s.ID, s.refusal, "")
 		}
 	}
 }
 
 // acknowledger joins the acknowledgements of one step into one message for each connection.
 type acknowledger struct {
+	config           *Config
 	signer           *protocol.TailSigner
 	unacknowledged   []*segment
 	acknowledgements map[protocol.Address]*protocol.Acknowledge
+	// refusalCounts counts RefuseAppend messages by reason.
+	refusalCounts [protocol.RefusedOverloaded + 1]uint64
 }
 
 func (a *acknowledger) queueAcknowledgement(s *segment) {
@@ -278,25 +314,25 @@ func (a *acknowledger) queueAcknowledgement(s *segment) {
 	}
 }
 
-func (r *Replica) sendAcknowledgements() {
-	for _, s := range r.unacknowledged {
+func (a *acknowledger) sendAcknowledgements() {
+	for _, s := range a.unacknowledged {
 		// The refusal is checked here, after the flush: a seal may have arrived during it.
 		if s.acknowledgementDue = false; s.refusal != 0 {
 			continue
 		}
-		message := r.acknowledgements[s.writer]
+		message := a.acknowledgements[s.writer]
 		if message == nil {
 			message = new(protocol.Acknowledge)
-			r.acknowledgements[s.writer] = message
+			a.acknowledgements[s.writer] = message
 		}
-		message.Tails = append(message.Tails, r.signer.SignTail(s.ID, s.tail))
+		message.Tails = append(message.Tails, a.signer.SignTail(s.ID, s.tail))
 	}
-	for _, s := range r.unacknowledged {
-		if message := r.acknowledgements[s.writer]; message != nil {
-			delete(r.acknowledgements, s.writer)
-			r.Sender.Send(s.writer, message)
+	for _, s := range a.unacknowledged {
+		if message := a.acknowledgements[s.writer]; message != nil {
+			delete(a.acknowledgements, s.writer)
+			a.config.Sender.Send(s.writer, message)
 		}
 	}
-	clear(r.unacknowledged)
-	r.unacknowledged = r.unacknowledged[:0]
+	clear(a.unacknowledged)
+	a.unacknowledged = a.unacknowledged[:0]
 }

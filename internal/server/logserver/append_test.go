@@ -51,14 +51,14 @@ func TestSealedSegmentIsNeverAcknowledged(t *testing.T) {
 	closeAndCut(held, 1)
 	closeAndCut(unseen, 0)
 	shard.runFor(2 * time.Second)
-	require.Empty(t, a.segments, "closed segments leave memory")
+	require.Empty(t, a.segments.byID, "closed segments leave memory")
 	a.sendRecords(unseen, 1, 1)
 	a.seal(held, 0)
 	a.sendRecords(held, 1, 2)
 	shard.runFor(time.Second)
 	shard.requireRefusals(protocol.RefusedSealed, protocol.RefusedSealed, protocol.RefusedSealed)
 	shard.requireAcknowledgement()
-	require.Empty(t, a.segments)
+	require.Empty(t, a.segments.byID)
 }
 
 func TestRestartedReplicaRefusesItsOldSegments(t *testing.T) {
@@ -110,7 +110,7 @@ func TestAdmissionIsBounded(t *testing.T) {
 
 	shard.servers[1].down, shard.servers[2].down = true, true
 	shard.runFor(bufferTimeout + time.Second)
-	require.Zero(t, a.bufferedBytes)
+	require.Zero(t, a.admission.bufferedBytes)
 }
 
 func TestBadGrantDoesNotAffectTheSegment(t *testing.T) {
@@ -234,7 +234,7 @@ func TestFetchHeadersReturnsUndamagedPrefixes(t *testing.T) {
 
 func TestReportedHeadersStayConsecutiveWhenTheCutOvertakesTheTail(t *testing.T) {
 	shard, a, _, _ := newTestShard(t, 1)
-	a.nextReportAt = time.Millisecond
+	a.reporter.nextReportAt = time.Millisecond
 	segment := shard.openSegment()
 	a.sendRecords(segment, 1, 1)
 	a.flush()
@@ -242,7 +242,7 @@ func TestReportedHeadersStayConsecutiveWhenTheCutOvertakesTheTail(t *testing.T) 
 	a.Step(shard.now, sequencerAddress, &protocol.SegmentStates{Known: []protocol.SegmentState{*segment}})
 	a.sendRecords(segment, 2, 4)
 	a.flush()
-	a.Tick(a.nextReportAt)
+	a.Tick(a.reporter.nextReportAt)
 	report := takeMessages[protocol.ReportTails](shard)[0].Segments[0]
 	require.NotEmpty(t, report.Headers)
 	for index, header := range report.Headers {

@@ -22,6 +22,7 @@ const (
 
 // batcher holds small records back until their batch is due.
 type batcher struct {
+	config    *Config
 	held      []logstore.Entry
 	interval  time.Duration
 	releaseAt time.Duration
@@ -55,8 +56,7 @@ func (b *batcher) sampleLoad(now time.Duration, shardCount int) {
 	b.recordCount, b.writerCount, b.sampledAt = 0, 0, now
 }
 
-func (r *Replica) releaseBatch(now time.Duration) {
-	b := &r.batcher
+func (b *batcher) releaseBatch(now time.Duration) {
 	if len(b.held) == 0 || now < b.releaseAt && len(b.held) < maxHeldCount {
 		b.hasWaited = len(b.held) > 0
 		return
@@ -65,11 +65,11 @@ func (r *Replica) releaseBatch(now time.Duration) {
 		b.interval, b.recordCount, b.writerCount, b.sampledAt = 0, 0, 0, now
 	}
 	for _, entry := range b.held {
-		r.Storage.Append(entry)
+		b.config.Storage.Append(entry)
 	}
 	clear(b.held)
 	b.held = b.held[:0]
-	interval := max(b.interval, r.Limits.MinBatchInterval)
+	interval := max(b.interval, b.config.Limits.MinBatchInterval)
 	// A batch that waited for the timer keeps the phase, however late that fired. Any other sets it, on all replicas alike.
 	if !b.hasWaited || now < b.releaseAt || now >= b.releaseAt+interval {
 		b.releaseAt = now

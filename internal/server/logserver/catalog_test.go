@@ -46,7 +46,7 @@ func TestSegmentsRetireAfterManyCloseBetweenTwoPages(t *testing.T) {
 	shard.runFor(time.Second)
 	shard.addClosedSegments(pausingSegmentCount, a, b, c)
 	shard.runFor(3 * time.Second)
-	require.Zero(t, len(a.segments)) //nolint:testifylint // Empty would print every segment
+	require.Zero(t, len(a.segments.byID)) //nolint:testifylint // Empty would print every segment
 }
 
 func TestBackfillPassesSegmentsThatNoPeerHolds(t *testing.T) {

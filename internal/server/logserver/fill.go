@@ -23,8 +23,13 @@ type fill struct {
 	scheduled bool
 }
 
-// filler schedules fills.
+// filler schedules fills, and sends them to the peers as pulls. A scheduled fill is in exactly one queue or pull.
 type filler struct {
+	config *Config
+	// segments is only read. Of peers, the filler owns the pulls.
+	segments *segmentTable
+	peers    *peerGroup
+
 	fills    map[protocol.SegmentID]*fill
 	fillList []*fill
 	// fillQueues has the fills that saves or cuts may wait for, then backfill and repair of history.
@@ -40,65 +45,61 @@ type filler struct {
 // cannot be on their way from the writer.
 func (r *Replica) fillIfRequired(s *segment) {
 	if s.loaded && s.refusal != 0 && s.submitted < s.getTarget() {
-		r.requestFill(s.ID)
+		r.filler.requestFill(s.ID)
 	}
 }
 
-func (r *Replica) requestFill(id protocol.SegmentID) *fill {
-	f := r.fills[id]
+func (l *filler) requestFill(id protocol.SegmentID) *fill {
+	f := l.fills[id]
 	if f == nil {
 		f = &fill{segment: id}
-		r.fills[id], r.fillList = f, append(r.fillList, f)
+		l.fills[id], l.fillList = f, append(l.fillList, f)
 	}
 	f.exhausted = 0
-	r.scheduleFill(f)
+	l.scheduleFill(f)
 	return f
 }
 
-func (r *Replica) scheduleFill(f *fill) {
-	if f.scheduled || f.exhausted == r.allPeers {
+func (l *filler) scheduleFill(f *fill) {
+	if f.scheduled || f.exhausted == l.peers.all {
 		return
 	}
-	queue := &r.fillQueues[0]
-	if s := r.segments[f.segment]; s == nil || s.isFullyCut() {
-		queue = &r.fillQueues[1]
+	queue := &l.fillQueues[0]
+	if s := l.segments.byID[f.segment]; s == nil || s.isFullyCut() {
+		queue = &l.fillQueues[1]
 	}
-	f.scheduled, *queue, r.idlePeers = true, append(*queue, f), 0
+	f.scheduled, *queue, l.idlePeers = true, append(*queue, f), 0
 }
 
-// restartFills is the fills' share of a round. It appends to queried the
-// retired segments with damage, which may lie past their end.
-func (r *Replica) restartFills(now time.Duration, queried []protocol.SegmentID) []protocol.SegmentID {
-	for index := range r.peers {
-		if p := &r.peers[index]; p.pull != nil && now-p.pull.sentAt >= p.pullTimeout {
+// restartFills is the fills' share of a round. It returns the segments that have damage.
+func (l *filler) restartFills(now time.Duration) (damaged []protocol.SegmentID) {
+	for index := range l.peers.members {
+		if p := &l.peers.members[index]; p.pull != nil && now-p.pull.sentAt >= p.pullTimeout {
 			p.pullTimeout = min(2*p.pullTimeout, maxPullTimeout)
-			r.abortPull(p)
+			l.abortPull(p)
 		}
 	}
-	r.idlePeers = 0
-	r.fillList = slices.DeleteFunc(r.fillList, func(f *fill) bool {
+	l.idlePeers = 0
+	l.fillList = slices.DeleteFunc(l.fillList, func(f *fill) bool {
 		if len(f.damaged) == 0 && !f.scheduled {
-			delete(r.fills, f.segment)
+			delete(l.fills, f.segment)
 			return true
 		}
 		if f.exhausted = 0; len(f.damaged) > 0 {
-			r.scheduleFill(f)
-			r.roundCounts.damagedCount++
-			if r.segments[f.segment] == nil && r.roundNumber%idleRounds == 0 {
-				queried = append(queried, f.segment)
-			}
+			l.scheduleFill(f)
+			damaged = append(damaged, f.segment)
 		}
 		return false
 	})
-	return queried
+	return damaged
 }
 
 // appendMissingRanges appends the damaged ranges of a fill, then the gap after the submitted records.
-func (r *Replica) appendMissingRanges(ranges []protocol.SegmentRange, f *fill) []protocol.SegmentRange {
-	for _, interval := range f.unfetched[:min(len(f.unfetched), r.Limits.DamageRanges)] {
+func (l *filler) appendMissingRanges(ranges []protocol.SegmentRange, f *fill) []protocol.SegmentRange {
+	for _, interval := range f.unfetched[:min(len(f.unfetched), l.config.Limits.DamageRanges)] {
 		ranges = append(ranges, protocol.SegmentRange{Segment: f.segment, First: interval.First, Last: interval.Last})
 	}
-	s := r.segments[f.segment]
+	s := l.segments.byID[f.segment]
 	if s == nil || !s.loaded {
 		return ranges
 	}
@@ -114,50 +115,56 @@ func (r *Replica) appendMissingRanges(ranges []protocol.SegmentRange, f *fill) [
 
 // HandleDamage takes records that the storage holds but cannot read.
 func (r *Replica) HandleDamage(now time.Duration, records protocol.SegmentRange) {
-	r.addDamage(records)
+	r.filler.addDamage(records)
 	r.finishStep(now)
 }
 
-func (r *Replica) addDamage(records protocol.SegmentRange) {
-	if s := r.segments[records.Segment]; s != nil {
+func (l *filler) addDamage(records protocol.SegmentRange) {
+	if s := l.segments.byID[records.Segment]; s != nil {
 		records.Last = s.clampToEnd(records.Last)
 	}
-	if f := r.fills[records.Segment]; records.First > records.Last || f != nil && records.First == records.Last && f.damaged.Contains(records.First) {
+	if f := l.fills[records.Segment]; records.First > records.Last || f != nil && records.First == records.Last && f.damaged.Contains(records.First) {
 		return
 	}
-	f := r.requestFill(records.Segment)
+	f := l.requestFill(records.Segment)
 	f.damaged.Add(records.First, records.Last)
 	f.unfetched.Add(records.First, records.Last)
 	f.unrepairableBy = 0
-	r.damagedCount += records.Last - records.First + 1
+	l.damagedCount += records.Last - records.First + 1
 }
 
-func (r *Replica) discardDamageAbove(id protocol.SegmentID, end uint64) {
-	if f := r.fills[id]; f != nil {
+func (l *filler) discardDamageAbove(id protocol.SegmentID, end uint64) {
+	if f := l.fills[id]; f != nil {
 		f.damaged.Remove(end+1, math.MaxUint64)
 		f.unfetched.Remove(end+1, math.MaxUint64)
 	}
 }
 
-func (r *Replica) finishRepair(id protocol.SegmentID, sequence uint64, failed bool) {
-	f := r.fills[id]
+// finishRepair takes the result of rewriting a record, and reports whether that repaired the segment's last damage.
+func (l *filler) finishRepair(id protocol.SegmentID, sequence uint64, failed bool) bool {
+	f := l.fills[id]
 	if f == nil || !f.damaged.Contains(sequence) {
-		return
+		return false
 	}
 	if failed {
 		f.unfetched.Add(sequence, sequence)
-		return
+		return false
 	}
-	r.repairedCount++
+	l.repairedCount++
 	f.unfetched.Remove(sequence, sequence)
-	if f.damaged.Remove(sequence, sequence); len(f.damaged) == 0 {
-		r.answerSeal(r.segments[id])
+	f.damaged.Remove(sequence, sequence)
+	return len(f.damaged) == 0
+}
+
+func (l *filler) forgetPeer(p *peer) {
+	for _, f := range l.fillList {
+		f.unrepairableBy &^= p.getBit()
 	}
 }
 
 // getIntactTail returns the tail, or less if a record above the cut is damaged.
-func (r *Replica) getIntactTail(s *segment) uint64 {
-	if f := r.fills[s.ID]; f != nil {
+func (l *filler) getIntactTail(s *segment) uint64 {
+	if f := l.fills[s.ID]; f != nil {
 		for _, interval := range f.damaged {
 			if interval.Last > s.Cut {
 				return min(s.tail, max(interval.First-1, s.Cut))

@@ -73,15 +73,15 @@ func TestSpareBackfillsInBoundedMemory(t *testing.T) {
 	shard.views.Update(view)
 	for health := spare.GetHealth(); health.Backfilling || health.UnderReplicatedSegments > 0; health = spare.GetHealth() {
 		shard.runFor(tickLength)
-		require.LessOrEqual(t, len(spare.segments), a.Limits.ClosedSegments+2*a.Limits.PageSegments)
+		require.LessOrEqual(t, len(spare.segments.byID), a.Limits.ClosedSegments+2*a.Limits.PageSegments)
 		require.Less(t, shard.now, time.Minute)
 	}
 	for _, segment := range shard.segments {
 		spare.requireRecords(segment, 1)
 	}
 	shard.runFor(time.Second)
-	require.Empty(t, spare.segments)
-	require.Empty(t, spare.fills)
+	require.Empty(t, spare.segments.byID)
+	require.Empty(t, spare.filler.fills)
 	require.False(t, shard.servers[2].GetHealth().Ready)
 }
 
@@ -97,7 +97,7 @@ func TestDamageIsRepairedInARetiredSegment(t *testing.T) {
 	closeAndCut(segment, 4)
 	a.sendRecords(segment, 1, 5)
 	shard.runFor(2 * time.Second)
-	require.Empty(t, a.segments)
+	require.Empty(t, a.segments.byID)
 	damageRecord(a, segment, 2)
 	damageRecord(b, segment, 2)
 	damageRecord(a, segment, 5) // past the end, and no peer has it
@@ -213,8 +213,8 @@ func TestShardConvergesAfterRandomFaults(t *testing.T) {
 		shard.runFor(2 * time.Second)
 		for _, server := range shard.servers[:3] {
 			require.Equal(t, cluster.Health{Ready: true}, server.GetHealth(), "seed %d", seed)
-			require.Zero(t, server.bufferedBytes)
-			require.Zero(t, server.unflushedBytes)
+			require.Zero(t, server.admission.bufferedBytes)
+			require.Zero(t, server.admission.unflushedBytes)
 		}
 	}
 }
@@ -242,7 +242,7 @@ func TestIdleReplicaSleepsAndStillLearnsOfAClose(t *testing.T) {
 	require.LessOrEqual(t, len(deadlines), 35, "10 s have 100 rounds")
 	closeAndCut(segment, 3)
 	shard.runFor((idleQueryStride + 1) * idleRounds * roundLength)
-	require.Empty(t, a.segments)
+	require.Empty(t, a.segments.byID)
 }
 
 // BenchmarkRound measures how long a round holds the Replica, with every segment open and cut.

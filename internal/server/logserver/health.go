@@ -51,7 +51,7 @@ const reportedStallRounds = int(10 * time.Second / roundLength)
 // countStalls ends a round. Progress resets a count where it happens.
 func (r *Replica) countStalls() {
 	r.stalls.pagingRounds++
-	if r.shard == 0 || r.pagedAll && r.roundCounts.unlistedCount == 0 && !r.isPagingPaused() {
+	if r.shard == 0 || r.catalog.pagedAll && r.roundCounts.unlistedCount == 0 && !r.isPagingPaused() {
 		r.stalls.pagingRounds = 0
 	}
 	r.stalls.copyingRounds++
@@ -68,7 +68,7 @@ func convertRounds(roundCount int) time.Duration {
 func (r *Replica) GetHealth() cluster.Health {
 	r.applyView() // a heartbeat with a new view version must not carry the old view's health
 	health := cluster.Health{
-		Ready: !r.stopping && !r.removed, DiskFull: r.diskFull, Backfilling: r.shard != 0 && !r.checkedAll,
+		Ready: !r.stopping && !r.removed, DiskFull: r.diskFull, Backfilling: r.shard != 0 && !r.catalog.checkedAll,
 		UnderReplicatedSegments: r.roundCounts.behindCount + r.roundCounts.damagedCount,
 	}
 	var details []string
@@ -95,8 +95,8 @@ func (r *Replica) GetHealth() cluster.Health {
 // GetTail returns the flushed tail of a segment, or 0 if this boot has not seen
 // it. The tail is not known for a retired segment, or before the disk is read.
 func (r *Replica) GetTail(id protocol.SegmentID) (tail uint64, known bool) {
-	if s := r.segments[id]; s != nil {
+	if s := r.segments.byID[id]; s != nil {
 		return s.tail, s.loaded
 	}
-	return 0, !r.isRetired(r.shard, id)
+	return 0, !r.catalog.isRetired(r.shard, id)
 }

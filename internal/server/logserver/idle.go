@@ -34,34 +34,34 @@ func (i *idleSegments) appendNextIDs(ids []protocol.SegmentID, maxCount int) []p
 }
 
 // deactivateSegment moves a segment for which a round would do nothing to the idle ones, and reports whether it did.
-func (r *Replica) deactivateSegment(s *segment) bool {
-	if s.refusal == 0 && s.usedAt != 0 && s.isSettled(r.allPeers) {
-		r.idle.addSegment(s)
+func (t *segmentTable) deactivateSegment(s *segment, peers peerSet) bool {
+	if s.refusal == 0 && s.usedAt != 0 && s.isSettled(peers) {
+		t.idle.addSegment(s)
 	}
 	return s.isIdle
 }
 
 // activateSegment must accompany every change that may unsettle s.
-func (r *Replica) activateSegment(s *segment) {
+func (t *segmentTable) activateSegment(s *segment) {
 	if s.isIdle {
-		r.idle.removeSegment(s)
-		r.segmentList = append(r.segmentList, s)
+		t.idle.removeSegment(s)
+		t.active = append(t.active, s)
 	}
 }
 
-func (r *Replica) activateAllSegments() {
-	for len(r.idle.list) > 0 {
-		r.activateSegment(r.idle.list[len(r.idle.list)-1])
+func (t *segmentTable) activateAllSegments() {
+	for len(t.idle.list) > 0 {
+		t.activateSegment(t.idle.list[len(t.idle.list)-1])
 	}
 }
 
 func (r *Replica) handleRenewal(now time.Duration, from protocol.Address, renewal *protocol.RenewSegment) {
-	switch s := r.segments[renewal.Segment]; {
-	case s == nil && r.isRetired(r.shard, renewal.Segment):
-		r.sendRefusal(from, renewal.Segment, protocol.RefusedSealed, "")
+	switch s := r.segments.byID[renewal.Segment]; {
+	case s == nil && r.catalog.isRetired(r.shard, renewal.Segment):
+		r.acknowledger.sendRefusal(from, renewal.Segment, protocol.RefusedSealed, "")
 	case s == nil || s.Agent != renewal.Agent:
 	case s.refusal != 0:
-		r.sendRefusal(from, s.ID, s.refusal, "")
+		r.acknowledger.sendRefusal(from, s.ID, s.refusal, "")
 	default:
 		s.usedAt = now
 	}
@@ -71,12 +71,12 @@ func (r *Replica) handleRenewal(now time.Duration, from protocol.Address, renewa
 func (r *Replica) reportAbandoned(now time.Duration, queried []protocol.SegmentID) {
 	var abandoned []protocol.SegmentID
 	for _, id := range queried {
-		if s := r.segments[id]; s != nil && !s.Closed && s.usedAt != 0 && now-max(s.usedAt, s.advancedAt) >= r.Limits.AbandonmentTimeout {
+		if s := r.segments.byID[id]; s != nil && !s.Closed && s.usedAt != 0 && now-max(s.usedAt, s.advancedAt) >= r.Limits.AbandonmentTimeout {
 			abandoned = append(abandoned, id)
 		}
 	}
 	for ids := range slices.Chunk(abandoned, r.Limits.QueryIDs) {
-		for _, sequencer := range r.sequencers {
+		for _, sequencer := range r.catalog.sequencers {
 			r.Sender.Send(protocol.AddressOf(sequencer), &protocol.ReportAbandoned{Segments: ids})
 		}
 	}

@@ -35,7 +35,7 @@ func TestOnlySegmentsWithoutRenewalsAreReportedAsAbandoned(t *testing.T) {
 
 	closeAndCut(abandoned, 0)
 	h.runFor(5 * time.Second)
-	require.NotContains(t, a.segments, abandoned.ID)
+	require.NotContains(t, a.segments.byID, abandoned.ID)
 	a.renewSegment(abandoned.Agent, abandoned.ID)
 	h.requireRefusals(protocol.RefusedSealed)
 }
@@ -43,7 +43,7 @@ func TestOnlySegmentsWithoutRenewalsAreReportedAsAbandoned(t *testing.T) {
 func TestIdleSegmentCopiesTheRecordsThatItMissed(t *testing.T) {
 	h, a, b, c := newTestShard(t, 1)
 	h.openSegments(1)
-	require.Len(t, c.idle.list, 1)
+	require.Len(t, c.segments.idle.list, 1)
 	c.down = true
 	a.sendRecords(h.segments[0], 1, 3)
 	b.sendRecords(h.segments[0], 1, 3)

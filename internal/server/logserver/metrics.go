@@ -71,13 +71,15 @@ func (s *service) registerReplicaMetrics(factory promauto.Factory) {
 	}
 	addGauge("under_replicated_segments", "Segments with durable records that this server lacks or holds damaged.",
 		func() uint64 { return r.GetHealth().UnderReplicatedSegments })
-	addGauge("segments", "Segments in memory.", func() uint64 { return uint64(len(r.segments)) })
+	addGauge("segments", "Segments in memory.", func() uint64 { return uint64(len(r.segments.byID)) })
 	addGauge("unflushed_bytes", "Bytes of admitted records that wait for a flush.",
-		func() uint64 { return uint64(r.unflushedBytes[smallClass] + r.unflushedBytes[largeClass]) })
-	addCounter("pulled_records_total", "Missing records copied from peers.", nil, &r.pulledCount)
-	addCounter("damaged_records_total", "Records found damaged.", nil, &r.damagedCount)
-	addCounter("repaired_records_total", "Damaged records rewritten from a peer.", nil, &r.repairedCount)
+		func() uint64 {
+			return uint64(r.admission.unflushedBytes[smallClass] + r.admission.unflushedBytes[largeClass])
+		})
+	addCounter("pulled_records_total", "Missing records copied from peers.", nil, &r.filler.pulledCount)
+	addCounter("damaged_records_total", "Records found damaged.", nil, &r.filler.damagedCount)
+	addCounter("repaired_records_total", "Damaged records rewritten from a peer.", nil, &r.filler.repairedCount)
 	for reason := protocol.RefusedSealed; int(reason) < len(refusalNames); reason++ {
-		addCounter("refused_appends_total", "Appends refused, by reason.", prometheus.Labels{"reason": refusalNames[reason]}, &r.refusalCounts[reason])
+		addCounter("refused_appends_total", "Appends refused, by reason.", prometheus.Labels{"reason": refusalNames[reason]}, &r.acknowledger.refusalCounts[reason])
 	}
 }

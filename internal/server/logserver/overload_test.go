@@ -20,7 +20,7 @@ func TestQueriesDoNotGrowWithIdleSegments(t *testing.T) {
 	h, a, b, c := newTestShard(t, 1)
 	b.down, c.down = true, true
 	h.openSegments(50_000)
-	require.Len(t, a.segments, 50_000)
+	require.Len(t, a.segments.byID, 50_000)
 	h.inFlight = nil
 	for end := h.now + time.Second; h.now < end; h.now += tickLength {
 		a.Tick(h.now)
@@ -97,8 +97,8 @@ func TestOnlyALightLoadOfManyWritersIsBatched(t *testing.T) {
 				h.now, h.inFlight = h.now+time.Second/time.Duration(test.rate), nil
 				a.Tick(h.now)
 				a.sendRecord(h.segments[index%test.writerCount], makeRecord(uint64(index/test.writerCount+1), 10))
-				previousBytes := a.unflushedBytes
-				if a.flush(); index >= test.rate && a.unflushedBytes != previousBytes {
+				previousBytes := a.admission.unflushedBytes
+				if a.flush(); index >= test.rate && a.admission.unflushedBytes != previousBytes {
 					flushCount++
 				}
 			}

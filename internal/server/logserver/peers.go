@@ -10,7 +10,7 @@ import (
 
 const announceRounds = 3
 
-// peerSet has one bit for each index in Replica.peers.
+// peerSet has one bit for each index in peerGroup.members.
 type peerSet uint8
 
 const maxPeerCount = cluster.ReplicaCount + cluster.MaxShardDrainCount - 1
@@ -36,64 +36,70 @@ type peerTail struct {
 	known bool
 }
 
+// peerGroup is the other servers of the shard. all has one bit for each of members.
+type peerGroup struct {
+	config  *Config
+	members []peer
+	all     peerSet
+}
+
 func (r *Replica) setPeers(members []cluster.NodeID) {
-	if slices.EqualFunc(r.peers, members, func(p peer, id cluster.NodeID) bool { return p.address == protocol.AddressOf(id) }) {
+	if slices.EqualFunc(r.peers.members, members, func(p peer, id cluster.NodeID) bool { return p.address == protocol.AddressOf(id) }) {
 		return
 	}
-	for index := range r.peers {
-		r.abortPull(&r.peers[index])
-		r.resetPeerState(&r.peers[index])
+	for index := range r.peers.members {
+		r.filler.abortPull(&r.peers.members[index])
+		r.resetPeerState(&r.peers.members[index])
 	}
-	r.peers, r.allPeers = nil, 1<<len(members)-1
+	r.peers.replaceMembers(members)
+}
+
+func (g *peerGroup) replaceMembers(members []cluster.NodeID) {
+	g.members, g.all = nil, 1<<len(members)-1
 	for index, member := range members {
-		r.peers = append(r.peers, peer{address: protocol.AddressOf(member), index: index, silent: true, pullTimeout: minPullTimeout})
+		g.members = append(g.members, peer{address: protocol.AddressOf(member), index: index, silent: true, pullTimeout: minPullTimeout})
 	}
 }
 
-func (r *Replica) findPeer(address protocol.Address) *peer {
-	for index := range r.peers {
-		if r.peers[index].address == address {
-			return &r.peers[index]
+func (g *peerGroup) findPeer(address protocol.Address) *peer {
+	for index := range g.members {
+		if g.members[index].address == address {
+			return &g.members[index]
 		}
 	}
 	return nil
 }
 
 func (r *Replica) resetPeerState(p *peer) {
-	r.activateAllSegments()
-	for _, s := range r.segmentList {
+	r.segments.activateAllSegments()
+	for _, s := range r.segments.active {
 		s.peerTails[p.index] = peerTail{}
 		s.lackedBy &^= p.getBit()
 	}
-	for _, f := range r.fillList {
-		f.unrepairableBy &^= p.getBit()
-	}
+	r.filler.forgetPeer(p)
 }
 
 // announceTails tells each peer the tails that it is not known to have reached.
 // So a record reaches every member without its writer and without the sequencers.
-func (r *Replica) announceTails() {
-	if r.roundNumber%announceRounds != 0 {
-		return
-	}
-	for index := range r.peers {
-		if p := &r.peers[index]; p.silent {
-			r.Sender.Send(p.address, &protocol.PeerTails{Boot: r.Boot})
+func (g *peerGroup) announceTails(active []*segment) {
+	for index := range g.members {
+		if p := &g.members[index]; p.silent {
+			g.config.Sender.Send(p.address, &protocol.PeerTails{Boot: g.config.Boot})
 		} else {
-			r.announceToPeer(p)
+			g.announceToPeer(p, active)
 		}
 	}
 }
 
-func (r *Replica) announceToPeer(p *peer) {
+func (g *peerGroup) announceToPeer(p *peer, active []*segment) {
 	var behind []*segment
-	for _, s := range r.segmentList {
+	for _, s := range active {
 		if s.loaded && !s.isFullyCut() && s.clampToEnd(s.tail) > max(s.peerTails[p.index].tail, s.First-1) {
 			behind = append(behind, s)
 		}
 	}
-	for segments := range slices.Chunk(behind, r.Limits.AnnouncedTails) {
-		message := &protocol.PeerTails{Boot: r.Boot, Tails: make([]protocol.SegmentTail, len(segments))}
+	for segments := range slices.Chunk(behind, g.config.Limits.AnnouncedTails) {
+		message := &protocol.PeerTails{Boot: g.config.Boot, Tails: make([]protocol.SegmentTail, len(segments))}
 		for index, s := range segments {
 			message.Tails[index] = protocol.SegmentTail{Segment: s.ID, Tail: s.clampToEnd(s.tail)}
 			if !s.peerTails[p.index].known {
@@ -101,12 +107,12 @@ func (r *Replica) announceToPeer(p *peer) {
 			}
 		}
 		p.silent = true
-		r.Sender.Send(p.address, message)
+		g.config.Sender.Send(p.address, message)
 	}
 }
 
 func (r *Replica) handlePeerTails(from protocol.Address, message *protocol.PeerTails) {
-	p := r.findPeer(from)
+	p := r.peers.findPeer(from)
 	if p == nil {
 		return
 	}
@@ -116,22 +122,22 @@ func (r *Replica) handlePeerTails(from protocol.Address, message *protocol.PeerT
 	}
 	p.silent, p.stalled = p.silent && !message.IsAnswer, false
 	for index := range message.Segments {
-		if description := &message.Segments[index]; !r.isRetired(description.Shard, description.ID) {
+		if description := &message.Segments[index]; !r.catalog.isRetired(description.Shard, description.ID) {
 			r.ensureSegment(description)
 		}
 	}
 	answer := &protocol.PeerTails{Boot: r.Boot, IsAnswer: true}
 	for _, announced := range message.Tails {
-		s := r.segments[announced.Segment]
+		s := r.segments.byID[announced.Segment]
 		if s != nil {
-			r.activateSegment(s)
+			r.segments.activateSegment(s)
 			s.peerTails[p.index] = peerTail{max(s.peerTails[p.index].tail, announced.Tail), true}
 		}
 		switch {
 		case message.IsAnswer:
 		case s != nil && s.loaded:
 			answer.Tails = append(answer.Tails, protocol.SegmentTail{Segment: s.ID, Tail: s.tail})
-		case s == nil && r.isRetired(r.shard, announced.Segment):
+		case s == nil && r.catalog.isRetired(r.shard, announced.Segment):
 			answer.Tails = append(answer.Tails, announced) // this replica needs nothing more of it
 		}
 	}

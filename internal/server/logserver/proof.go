@@ -9,13 +9,13 @@ import (
 // handleRequestProof relies on retirement: a listed segment leaves memory only
 // after this boot has found it on the disk, or flushed it, to its committed end.
 func (r *Replica) handleRequestProof(from protocol.Address, request *protocol.RequestProof) {
-	if r.applyView(); request.Shard != r.shard || request.LastSegment > r.lastSegment {
+	if r.applyView(); request.Shard != r.shard || request.LastSegment > r.catalog.lastSegment {
 		return
 	}
-	proof := &protocol.Proof{Nonce: request.Nonce, Boot: r.Boot, ListedThrough: min(r.cursors[r.shard], request.LastSegment)}
+	proof := &protocol.Proof{Nonce: request.Nonce, Boot: r.Boot, ListedThrough: min(r.catalog.cursors[r.shard], request.LastSegment)}
 	incomplete := map[protocol.SegmentID]bool{}
 	var open []protocol.SegmentID
-	for _, s := range slices.Concat(r.segmentList, r.idle.list) {
+	for _, s := range slices.Concat(r.segments.active, r.segments.idle.list) {
 		if s.ID > request.LastSegment || s.Closed && s.loaded && s.unverifiedTail == 0 && s.tail >= s.End {
 			continue
 		}
@@ -25,7 +25,7 @@ func (r *Replica) handleRequestProof(from protocol.Address, request *protocol.Re
 			open = append(open, s.ID)
 		}
 	}
-	for _, f := range r.fillList {
+	for _, f := range r.filler.fillList {
 		for _, interval := range f.damaged {
 			if f.segment <= request.LastSegment {
 				incomplete[f.segment] = true

@@ -29,84 +29,74 @@ type pullPart struct {
 	rangeCount, damageCount int
 }
 
-func (r *Replica) startPulls(now time.Duration) {
-	if len(r.fillQueues[0])+len(r.fillQueues[1]) == 0 || r.diskFull || r.stopping {
+func (l *filler) startPulls(now time.Duration) {
+	if len(l.fillQueues[0])+len(l.fillQueues[1]) == 0 {
 		return
 	}
-	for class, limit := range r.Limits.UnflushedBytes {
-		if r.pulledBytes[class]*pullShareDivisor >= limit {
-			return
-		}
-	}
-	for offset := range r.peers {
-		p := &r.peers[(r.pullCount+uint64(offset))%uint64(len(r.peers))]
-		if p.pull == nil && !p.stalled && r.idlePeers&p.getBit() == 0 {
-			r.startPull(now, p)
-			r.startPulls(now) // the other peer; pullCount has moved
+	for offset := range l.peers.members {
+		p := &l.peers.members[(l.pullCount+uint64(offset))%uint64(len(l.peers.members))]
+		if p.pull == nil && !p.stalled && l.idlePeers&p.getBit() == 0 {
+			l.startPull(now, p)
+			l.startPulls(now) // the other peer; pullCount has moved
 			return
 		}
 	}
 }
 
 // startPull sends p a pull, or else adds p to idlePeers.
-func (r *Replica) startPull(now time.Duration, p *peer) {
+func (l *filler) startPull(now time.Duration, p *peer) {
 	var ranges []protocol.SegmentRange
 	var parts []pullPart
 	// A peer takes half of the fills, so that the other one works in parallel.
-	partLimit := (len(r.fillQueues[0])+len(r.fillQueues[1]))/2 + 1
-	for index := range r.fillQueues {
-		r.fillQueues[index] = slices.DeleteFunc(r.fillQueues[index], func(f *fill) bool {
-			if len(ranges) >= r.Limits.PullRanges || len(parts) == partLimit || f.exhausted&p.getBit() != 0 {
+	partLimit := (len(l.fillQueues[0])+len(l.fillQueues[1]))/2 + 1
+	for index := range l.fillQueues {
+		l.fillQueues[index] = slices.DeleteFunc(l.fillQueues[index], func(f *fill) bool {
+			if len(ranges) >= l.config.Limits.PullRanges || len(parts) == partLimit || f.exhausted&p.getBit() != 0 {
 				return false
 			}
 			start := len(ranges)
-			ranges = r.appendMissingRanges(ranges, f)
+			ranges = l.appendMissingRanges(ranges, f)
 			if f.scheduled = len(ranges) > start; f.scheduled {
-				parts = append(parts, pullPart{f, len(ranges) - start, min(len(f.unfetched), r.Limits.DamageRanges)})
+				parts = append(parts, pullPart{f, len(ranges) - start, min(len(f.unfetched), l.config.Limits.DamageRanges)})
 			}
 			return true
 		})
 	}
 	if len(ranges) == 0 {
-		r.idlePeers |= p.getBit()
+		l.idlePeers |= p.getBit()
 		return
 	}
-	r.pullCount++
+	l.pullCount++
 	// The boot ID keeps an answer to an earlier boot from matching.
-	p.pull = &pull{r.Boot + r.pullCount, now, parts}
-	r.Sender.Send(p.address, &protocol.PullRecords{Nonce: p.pull.nonce, Ranges: ranges})
+	p.pull = &pull{l.config.Boot + l.pullCount, now, parts}
+	l.config.Sender.Send(p.address, &protocol.PullRecords{Nonce: p.pull.nonce, Ranges: ranges})
 }
 
 // abortPull gives the fills of p's pull to the other peer.
-func (r *Replica) abortPull(p *peer) {
+func (l *filler) abortPull(p *peer) {
 	if p.pull == nil {
 		return
 	}
 	for _, part := range p.pull.parts {
 		part.fill.scheduled = false
-		r.scheduleFill(part.fill)
+		l.scheduleFill(part.fill)
 	}
 	p.pull, p.stalled, p.silent = nil, true, true
 }
 
 // handlePulledRecords also takes the records of a late answer.
 func (r *Replica) handlePulledRecords(now time.Duration, from protocol.Address, message *protocol.PulledRecords) {
-	p := r.findPeer(from)
+	p := r.peers.findPeer(from)
 	if p == nil {
 		return
 	}
-	previousBytes := r.unflushedBytes
+	previousBytes := r.admission.unflushedBytes
 	for _, run := range message.Runs {
 		for index := range run.Records {
 			r.acceptPulledRecord(now, run.Segment, &run.Records[index])
 		}
 	}
-	for class, byteCount := range r.unflushedBytes {
-		if byteCount > previousBytes[class] {
-			r.pulledBytes[class] += byteCount - previousBytes[class]
-			r.pullBacklogBytes[class] = byteCount
-		}
-	}
+	r.admission.markPulled(previousBytes)
 	if p.pull != nil && p.pull.nonce == message.Nonce {
 		parts := p.pull.parts
 		p.pull, p.pullTimeout = nil, max(minPullTimeout, min(4*(now-p.pull.sentAt), maxPullTimeout))
@@ -119,13 +109,13 @@ func (r *Replica) acceptPulledRecord(now time.Duration, id protocol.SegmentID, r
 		return
 	}
 	sequence := record.Sequence
-	if f := r.fills[id]; f != nil && f.unfetched.Contains(sequence) {
+	if f := r.filler.fills[id]; f != nil && f.unfetched.Contains(sequence) {
 		f.unfetched.Remove(sequence, sequence)
 		r.storeRecord(id, record)
 		r.stalls.copyingRounds = 0
-	} else if s := r.segments[id]; s != nil && s.loaded && sequence > s.submitted && sequence == s.clampToEnd(sequence) {
+	} else if s := r.segments.byID[id]; s != nil && s.loaded && sequence > s.submitted && sequence == s.clampToEnd(sequence) {
 		if r.acceptRecord(now, s, record) {
-			r.pulledCount++
+			r.filler.pulledCount++
 			r.stalls.copyingRounds = 0
 			if r.isPagingPaused() {
 				r.stalls.pagingRounds = 0 // paging waits for these records
@@ -145,8 +135,8 @@ func (r *Replica) finishPull(p *peer, parts []pullPart, runs []protocol.RecordRu
 		runs = runs[len(partRuns):]
 		if !slices.ContainsFunc(partRuns, hasRecords) {
 			part.fill.exhausted |= p.getBit()
-			if s := r.segments[part.fill.segment]; s != nil {
-				s.markLackedBy(p.getBit(), r.allPeers)
+			if s := r.segments.byID[part.fill.segment]; s != nil {
+				s.markLackedBy(p.getBit(), r.peers.all)
 			}
 		}
 		if part.damageCount > 0 {
@@ -155,7 +145,7 @@ func (r *Replica) finishPull(p *peer, parts []pullPart, runs []protocol.RecordRu
 	}
 	for _, part := range slices.Concat(parts[answeredCount:], parts[:answeredCount]) {
 		part.fill.scheduled = false
-		r.scheduleFill(part.fill)
+		r.filler.scheduleFill(part.fill)
 	}
 }
 
@@ -164,6 +154,6 @@ func (r *Replica) recordRepairAnswer(p *peer, f *fill, supplied bool) {
 		f.unrepairableBy = 0
 	} else if f.unrepairableBy&p.getBit() == 0 {
 		f.unrepairableBy |= p.getBit()
-		r.answerSeal(r.segments[f.segment])
+		r.answerSeal(r.segments.byID[f.segment])
 	}
 }

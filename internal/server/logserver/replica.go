@@ -5,7 +5,6 @@
 package logserver
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -55,20 +54,10 @@ type Replica struct {
 
 	view *cluster.View
 	// shard is 0 for a spare.
-	shard cluster.ShardID
-	// lastSegment is the highest segment ID that this server stores. Only a drain limits it.
-	lastSegment protocol.SegmentID
-	removed     bool
-	stopping    bool
-	diskFull    bool
-
-	// segments has every segment that is not retired; each is either in segmentList or in idle.
-	segments    map[protocol.SegmentID]*segment
-	segmentList []*segment
-	idle        idleSegments
-	unloaded    []*segment
-	// rebuildCount counts the rebuilds of the record index, each of which invalidates the loads in flight.
-	rebuildCount int
+	shard    cluster.ShardID
+	removed  bool
+	stopping bool
+	diskFull bool
 
 	roundNumber uint64
 	nextRoundAt time.Duration
@@ -77,24 +66,31 @@ type Replica struct {
 	// skippableRounds is how many rounds would find no work, unless a step comes first.
 	skippableRounds uint64
 
-	admission
-	batcher batcher
-	acknowledger
-	reporter
-	catalog
-	filler
-	peers    []peer
-	allPeers peerSet
+	segments     segmentTable
+	peers        peerGroup
+	admission    admission
+	batcher      batcher
+	acknowledger acknowledger
+	reporter     reporter
+	catalog      catalog
+	filler       filler
 }
 
 // NewReplica returns a Replica that knows no segment yet.
 func NewReplica(config Config) *Replica {
 	config.Limits.applyDefaults()
-	r := &Replica{Config: config, segments: map[protocol.SegmentID]*segment{}}
-	r.cursors, r.previousCursors = map[cluster.ShardID]protocol.SegmentID{}, map[cluster.ShardID]protocol.SegmentID{}
-	r.signer = protocol.NewTailSigner(config.GrantKey, protocol.Replica{Node: config.Self, Boot: config.Boot})
-	r.acknowledgements = map[protocol.Address]*protocol.Acknowledge{}
-	r.fills = map[protocol.SegmentID]*fill{}
+	r := &Replica{Config: config}
+	r.segments.byID = map[protocol.SegmentID]*segment{}
+	r.peers.config, r.admission.config, r.batcher.config = &r.Config, &r.Config, &r.Config
+	r.catalog = catalog{
+		config: &r.Config, cursors: map[cluster.ShardID]protocol.SegmentID{}, previousCursors: map[cluster.ShardID]protocol.SegmentID{},
+	}
+	r.acknowledger = acknowledger{
+		config: &r.Config, acknowledgements: map[protocol.Address]*protocol.Acknowledge{},
+		signer: protocol.NewTailSigner(config.GrantKey, protocol.Replica{Node: config.Self, Boot: config.Boot}),
+	}
+	r.filler = filler{config: &r.Config, segments: &r.segments, peers: &r.peers, fills: map[protocol.SegmentID]*fill{}}
+	r.reporter = reporter{config: &r.Config, getIntactTail: r.filler.getIntactTail}
 	r.applyView()
 	return r
 }
@@ -142,11 +138,13 @@ func (r *Replica) handleMessage(now time.Duration, from protocol.Address, messag
 // finishStep starts the work that the preceding steps made possible, in batches.
 func (r *Replica) finishStep(now time.Duration) {
 	r.skippableRounds = 0
-	r.sendAcknowledgements()
-	r.sendReports(now)
+	r.acknowledger.sendAcknowledgements()
+	r.reporter.sendReports(now)
 	r.startLoad()
-	r.startPulls(now)
-	r.releaseBatch(now)
+	if !r.diskFull && !r.stopping && r.admission.hasPullCapacity() {
+		r.filler.startPulls(now)
+	}
+	r.batcher.releaseBatch(now)
 }
 
 // Tick does the work that is due. The runner calls it no later than GetDeadline.
@@ -173,15 +171,15 @@ func (r *Replica) countRoundsBeforeIdleWork() uint64 {
 
 // isIdle reports whether the round that has just run left nothing to retransmit or to wait for.
 func (r *Replica) isIdle() bool {
-	return r.roundCounts.unsettledCount == 0 && len(r.fills) == 0 && (r.checkedAll || r.shard == 0) &&
-		!slices.ContainsFunc(r.peers, func(p peer) bool { return p.silent })
+	return r.roundCounts.unsettledCount == 0 && len(r.filler.fills) == 0 && (r.catalog.checkedAll || r.shard == 0) &&
+		!slices.ContainsFunc(r.peers.members, func(p peer) bool { return p.silent })
 }
 
 // GetDeadline returns when Tick next has work.
 func (r *Replica) GetDeadline() time.Duration {
 	deadline := r.nextRoundAt + time.Duration(r.skippableRounds)*roundLength
-	if len(r.unreported) > 0 {
-		deadline = min(r.nextRoundAt, r.nextReportAt)
+	if len(r.reporter.unreported) > 0 {
+		deadline = min(r.nextRoundAt, r.reporter.nextReportAt)
 	}
 	if len(r.batcher.held) > 0 {
 		deadline = min(deadline, r.batcher.releaseAt)
@@ -190,12 +188,14 @@ func (r *Replica) GetDeadline() time.Duration {
 }
 
 func (r *Replica) runRound(now time.Duration) {
-	r.segmentList = slices.DeleteFunc(r.segmentList, func(s *segment) bool { return r.retireSegment(s) || r.deactivateSegment(s) })
+	r.segments.active = slices.DeleteFunc(r.segments.active, func(s *segment) bool {
+		return r.retireSegment(s) || r.segments.deactivateSegment(s, r.peers.all)
+	})
 	r.roundCounts = roundCounts{}
 	var queried []protocol.SegmentID
 	var repeated []*segment
-	for _, s := range r.segmentList {
-		r.roundCounts.addSegment(s, r.isListed(s.Shard, s.ID), r.allPeers)
+	for _, s := range r.segments.active {
+		r.roundCounts.addSegment(s, r.catalog.isListed(s.Shard, s.ID), r.peers.all)
 		r.checkSegment(now, s)
 		if r.isQueryDue(now, s) {
 			queried = append(queried, s.ID)
@@ -205,14 +205,22 @@ func (r *Replica) runRound(now time.Duration) {
 		}
 	}
 	if r.roundNumber%idleRounds == 0 {
-		queried = r.idle.appendNextIDs(queried, r.Limits.IdleQueries)
+		queried = r.segments.idle.appendNextIDs(queried, r.Limits.IdleQueries)
 		r.reportAbandoned(now, queried)
 	}
 	r.batcher.sampleLoad(now, len(r.view.Shards))
-	r.checkedAll = r.checkedAll || r.pagedAll && r.roundCounts.unloadedCount == 0
-	r.sendTails(now, repeated, true)
-	r.sendQueries(r.restartFills(now, queried))
-	r.announceTails()
+	r.catalog.checkedAll = r.catalog.checkedAll || r.catalog.pagedAll && r.roundCounts.unloadedCount == 0
+	r.reporter.sendTails(now, repeated, true)
+	for _, id := range r.filler.restartFills(now) {
+		r.roundCounts.damagedCount++
+		if r.segments.byID[id] == nil && r.roundNumber%idleRounds == 0 {
+			queried = append(queried, id) // a retired segment's damage may lie past its end
+		}
+	}
+	r.sendQueries(queried)
+	if r.roundNumber%announceRounds == 0 {
+		r.peers.announceTails(r.segments.active)
+	}
 	r.countStalls()
 }
 
@@ -224,23 +232,17 @@ func (r *Replica) applyView() {
 	}
 	r.view, r.skippableRounds = view, 0
 	self, _ := view.FindNode(r.Self)
-	r.removed, r.lastSegment = self.Removed, math.MaxUint64
-	if drain, isDraining := view.FindDrain(r.Self); isDraining {
-		r.lastSegment = drain.LastSegment
-	}
 	shard, _ := view.FindShardOf(r.Self)
-	if shard.ID != r.shard {
-		r.shard, r.pagedAll, r.checkedAll = shard.ID, false, false
-	}
-	r.sequencers = view.ListVoters()
-	r.setAggregators(view)
+	r.catalog.applyView(view, shard.ID != r.shard)
+	r.shard, r.removed = shard.ID, self.Removed
+	r.reporter.setAggregators(view, r.shard)
 	r.setPeers(slices.DeleteFunc(view.ListShardServers(r.shard), func(id cluster.NodeID) bool { return id == r.Self }))
 }
 
 // HandleDisconnect notes that messages to or from peer may have been lost.
 func (r *Replica) HandleDisconnect(now time.Duration, from protocol.Address) {
-	if peer := r.findPeer(from); peer != nil && peer.pull != nil {
-		r.abortPull(peer)
+	if peer := r.peers.findPeer(from); peer != nil && peer.pull != nil {
+		r.filler.abortPull(peer)
 		r.finishStep(now)
 	}
 }
@@ -254,5 +256,5 @@ func (r *Replica) BeginStop() { r.stopping = true }
 
 // IsDrained reports whether every accepted record has been flushed and reported.
 func (r *Replica) IsDrained() bool {
-	return r.unflushedBytes == [sizeClassCount]int{} && len(r.unreported) == 0
+	return r.admission.unflushedBytes == [sizeClassCount]int{} && len(r.reporter.unreported) == 0
 }

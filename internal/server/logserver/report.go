@@ -30,14 +30,17 @@ const (
 
 // reporter sends tails and headers to the aggregators.
 type reporter struct {
+	config        *Config
+	getIntactTail func(*segment) uint64
+
 	aggregators    []cluster.NodeID
 	reportInterval time.Duration
 	nextReportAt   time.Duration
 	unreported     []*segment
 }
 
-func (r *Replica) setAggregators(view *cluster.View) {
-	r.aggregators = view.ListAggregators(r.shard)
+func (r *reporter) setAggregators(view *cluster.View, shard cluster.ShardID) {
+	r.aggregators = view.ListAggregators(shard)
 	senderCount := len(view.Shards) * cluster.ReplicaCount
 	if aggregatorCount := len(view.ListNodes(cluster.Aggregator)); aggregatorCount > len(r.aggregators) {
 		senderCount = senderCount * len(r.aggregators) / aggregatorCount
@@ -54,7 +57,7 @@ func (r *reporter) queueReport(s *segment) {
 	}
 }
 
-func (r *Replica) sendReports(now time.Duration) {
+func (r *reporter) sendReports(now time.Duration) {
 	if len(r.unreported) == 0 || now < r.nextReportAt {
 		return
 	}
@@ -77,16 +80,16 @@ func (r *Replica) isRepeatDue(now time.Duration, s *segment) bool {
 	return r.isStalled(now, s, repeatDelay)
 }
 
-func (r *Replica) listRecipients(now time.Duration, segments []*segment, repeated bool) []cluster.NodeID {
+func (r *reporter) listRecipients(now time.Duration, segments []*segment, repeated bool) []cluster.NodeID {
 	if !repeated || !slices.ContainsFunc(segments, func(s *segment) bool { return now-s.advancedAt >= bypassDelay }) {
 		return r.aggregators
 	}
-	recipients := slices.Concat(r.aggregators, r.Views.Get().ListResolvers())
+	recipients := slices.Concat(r.aggregators, r.config.Views.Get().ListResolvers())
 	slices.Sort(recipients)
 	return slices.Compact(recipients)
 }
 
-func (r *Replica) sendTails(now time.Duration, segments []*segment, repeated bool) {
+func (r *reporter) sendTails(now time.Duration, segments []*segment, repeated bool) {
 	reports := make([]protocol.SegmentReport, 0, len(segments))
 	byteCount := 0
 	recipients := r.listRecipients(now, segments, repeated)
@@ -94,7 +97,7 @@ func (r *Replica) sendTails(now time.Duration, segments []*segment, repeated boo
 		if len(reports) > 0 {
 			message := &protocol.ReportTails{Segments: slices.Clip(reports), Repeated: repeated}
 			for _, recipient := range recipients {
-				r.Sender.Send(protocol.AddressOf(recipient), message)
+				r.config.Sender.Send(protocol.AddressOf(recipient), message)
 			}
 		}
 		reports, byteCount = reports[len(reports):], 0
@@ -104,7 +107,7 @@ func (r *Replica) sendTails(now time.Duration, segments []*segment, repeated boo
 			continue
 		}
 		report, size := r.buildReport(s, repeated)
-		if byteCount+size > r.Limits.ReportBytes {
+		if byteCount+size > r.config.Limits.ReportBytes {
 			sendPending()
 		}
 		reports, byteCount = append(reports, report), byteCount+size
@@ -112,7 +115,7 @@ func (r *Replica) sendTails(now time.Duration, segments []*segment, repeated boo
 	sendPending()
 }
 
-func (r *Replica) buildReport(s *segment, repeated bool) (report protocol.SegmentReport, size int) {
+func (r *reporter) buildReport(s *segment, repeated bool) (report protocol.SegmentReport, size int) {
 	report = protocol.SegmentReport{Segment: s.ID, Log: s.Log, Shard: s.Shard, First: s.First}
 	tail := s.clampToEnd(r.getIntactTail(s))
 	if s.isReplica {

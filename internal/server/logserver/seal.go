@@ -25,9 +25,9 @@ func (r *Replica) answerSeal(s *segment) {
 	if s == nil || s.seal == nil || !s.loaded {
 		return
 	}
-	answer := &protocol.Sealed{Segment: s.ID, Attempt: s.seal.attempt, Boot: r.Boot, Tail: r.getIntactTail(s)}
+	answer := &protocol.Sealed{Segment: s.ID, Attempt: s.seal.attempt, Boot: r.Boot, Tail: r.filler.getIntactTail(s)}
 	if answer.Tail < s.tail {
-		if r.fills[s.ID].unrepairableBy != r.allPeers {
+		if r.filler.fills[s.ID].unrepairableBy != r.peers.all {
 			return
 		}
 		answer.Boot = 0

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/logserver/logstore"
 )
@@ -29,7 +28,7 @@ type segment struct {
 
 	// usedAt is the time of the writer's last record or renewal, or of the segment's first round.
 	usedAt time.Duration
-	// idleIndex is the index in Replica.idle, while isIdle.
+	// idleIndex is the index in segmentTable.idle, while isIdle.
 	isIdle    bool
 	idleIndex int
 
@@ -112,22 +111,42 @@ func (s *segment) stopAcknowledging(reason protocol.RefusalReason) {
 	}
 }
 
-// isRetired reports whether a segment that is not in memory is known to be closed.
-// The pages up to the cursor listed every segment, and only closed ones leave memory.
-// A draining server treats the segments that were opened without it alike, so it copies none.
-func (r *Replica) isRetired(shard cluster.ShardID, id protocol.SegmentID) bool {
-	return r.isListed(shard, id) || id <= r.previousCursors[shard]
+// segmentTable has every segment that is not retired. Each one in byID is either in active or in idle.
+type segmentTable struct {
+	byID   map[protocol.SegmentID]*segment
+	active []*segment
+	idle   idleSegments
+	// unloaded has the segments that wait for a comparison with the disk.
+	unloaded []*segment
+	// rebuildCount counts the rebuilds of the record index, each of which invalidates the loads in flight.
+	rebuildCount int
 }
 
-// isListed reports whether paging has passed a segment.
-func (r *Replica) isListed(shard cluster.ShardID, id protocol.SegmentID) bool {
-	return id <= r.cursors[shard] || id > r.lastSegment
+func (t *segmentTable) addSegment(s *segment) {
+	if !s.loaded {
+		t.unloaded = append(t.unloaded, s)
+	}
+	t.byID[s.ID], t.active = s, append(t.active, s)
+}
+
+// invalidateLoads queues every segment that has records for another comparison with the disk.
+func (t *segmentTable) invalidateLoads() {
+	t.rebuildCount++
+	t.activateAllSegments()
+	for _, s := range t.active {
+		if s.loaded && s.tail >= s.First {
+			if s.unverifiedTail == 0 {
+				t.unloaded = append(t.unloaded, s)
+			}
+			s.unverifiedTail = s.tail
+		}
+	}
 }
 
 // ensureSegment returns the state of a segment, which it creates if necessary.
 func (r *Replica) ensureSegment(description *protocol.Segment) *segment {
-	if s := r.segments[description.ID]; s != nil {
-		r.activateSegment(s)
+	if s := r.segments.byID[description.ID]; s != nil {
+		r.segments.activateSegment(s)
 		return s
 	}
 	s := &segment{SegmentState: protocol.SegmentState{Segment: *description, Cut: description.First - 1}}
@@ -135,27 +154,24 @@ func (r *Replica) ensureSegment(description *protocol.Segment) *segment {
 	index := description.FindReplica(r.Self)
 	s.isReplica = index >= 0
 	switch {
-	case r.isRetired(s.Shard, s.ID):
+	case r.catalog.isRetired(s.Shard, s.ID):
 		s.refusal = protocol.RefusedSealed
 	case !s.isReplica || description.Replicas[index].Boot != r.Boot:
 		s.refusal = protocol.RefusedRestarted
 	default:
 		s.loaded = true // it was opened during this boot, so the disk has nothing of it
 	}
-	if !s.loaded {
-		r.unloaded = append(r.unloaded, s)
-	}
-	r.segments[s.ID], r.segmentList = s, append(r.segmentList, s)
+	r.segments.addSegment(s)
 	return s
 }
 
 // retireSegment evicts a segment that needs no more work, and reports whether it did.
 func (r *Replica) retireSegment(s *segment) bool {
-	if !s.isFullyCut() || !s.loaded || s.unverifiedTail > 0 || s.tail < s.End || s.tail != s.submitted || !r.isListed(s.Shard, s.ID) {
+	if !s.isFullyCut() || !s.loaded || s.unverifiedTail > 0 || s.tail < s.End || s.tail != s.submitted || !r.catalog.isListed(s.Shard, s.ID) {
 		return false
 	}
-	r.dropBuffered(s)
-	delete(r.segments, s.ID)
+	r.admission.dropBuffered(s)
+	delete(r.segments.byID, s.ID)
 	return true
 }
 
@@ -166,37 +182,27 @@ func (r *Replica) checkSegment(now time.Duration, s *segment) {
 	}
 	s.usedAt = cmp.Or(s.usedAt, now)
 	if len(s.buffered) > 0 && now-max(s.bufferedAt, s.advancedAt) > bufferTimeout {
-		r.dropBuffered(s)
+		r.admission.dropBuffered(s)
 	}
 	if s.submitted < s.overdueTarget {
-		r.requestFill(s.ID)
+		r.filler.requestFill(s.ID)
 	}
 	s.overdueTarget = s.getTarget()
 }
 
 // HandleIndexRebuild compares every segment with the disk again, retired ones included.
 func (r *Replica) HandleIndexRebuild(now time.Duration) {
-	r.previousCursors[r.shard] = max(r.previousCursors[r.shard], r.cursors[r.shard])
-	r.cursors[r.shard], r.pagedAll, r.checkedAll = 0, false, false
-	r.rebuildCount++
-	r.activateAllSegments()
-	for _, s := range r.segmentList {
-		if s.loaded && s.tail >= s.First {
-			if s.unverifiedTail == 0 {
-				r.unloaded = append(r.unloaded, s)
-			}
-			s.unverifiedTail = s.tail
-		}
-	}
+	r.catalog.restartPaging(r.shard)
+	r.segments.invalidateLoads()
 	r.finishStep(now)
 }
 
-// startLoad reads what the disk holds of the segments in r.unloaded.
+// startLoad reads what the disk holds of the segments in r.segments.unloaded.
 func (r *Replica) startLoad() {
-	if len(r.unloaded) == 0 || r.roundCounts.loadFailed {
+	if len(r.segments.unloaded) == 0 || r.roundCounts.loadFailed {
 		return
 	}
-	segments, rebuildCount := r.unloaded, r.rebuildCount
+	segments, rebuildCount := r.segments.unloaded, r.segments.rebuildCount
 	started := r.Storage.StartRead(func(reader RecordReader) func(time.Duration) {
 		held := make([]logstore.SequenceSet, 0, len(segments))
 		for _, s := range segments {
@@ -207,19 +213,19 @@ func (r *Replica) startLoad() {
 			held = append(held, sequences)
 		}
 		return func(now time.Duration) {
-			if rebuildCount != r.rebuildCount {
+			if rebuildCount != r.segments.rebuildCount {
 				held = nil
 			}
 			for index, sequences := range held {
 				r.finishLoad(now, segments[index], sequences)
 			}
-			r.unloaded = append(r.unloaded, segments[len(held):]...)
+			r.segments.unloaded = append(r.segments.unloaded, segments[len(held):]...)
 			r.roundCounts.loadFailed = len(held) < len(segments)
 			r.finishStep(now)
 		}
 	})
 	if started {
-		r.unloaded = nil
+		r.segments.unloaded = nil
 	}
 }
 
@@ -236,9 +242,9 @@ func (r *Replica) finishLoad(now time.Duration, s *segment, held logstore.Sequen
 		s.submitted = s.tail
 	}
 	for _, gap := range held.ListGaps(s.First) {
-		r.addDamage(protocol.SegmentRange{Segment: s.ID, First: gap.First, Last: gap.Last})
+		r.filler.addDamage(protocol.SegmentRange{Segment: s.ID, First: gap.First, Last: gap.Last})
 	}
-	r.queueReport(s)
+	r.reporter.queueReport(s)
 	r.answerSeal(s)
 	r.fillIfRequired(s)
 }
