@@ -14,61 +14,62 @@ const (
 	outageWindowFactor = 8
 )
 
-type admissionState struct {
-	// admitted is the last record that may be sent: durable <= admitted <= getLast.
-	admitted uint64
-	// lagWindow bounds admitted-published, unless it is 0.
-	lagWindow uint64
+// lagWindow adapts to the lag of outcomes.
+type lagWindow struct {
+	// size bounds admitted-published, unless it is 0.
+	size uint64
 	// The records through adjustedThrough were admitted under an earlier window, so their delays say nothing about this one.
 	adjustedThrough uint64
 }
 
 // admitRecords sends the records that the window allows. A log that is being released has a timeout to meet, and sends all.
 func (l *Log) admitRecords(now time.Duration) {
-	limit := l.getLast()
-	if l.lagWindow != 0 && !l.releaseRequested {
-		limit = min(limit, l.published+l.lagWindow)
+	limit := l.records.getLast()
+	if l.lagWindow.size != 0 && !l.releaseRequested {
+		limit = min(limit, l.records.published+l.lagWindow.size)
 	}
-	if limit <= l.admitted {
+	if limit <= l.records.admitted {
 		return
 	}
-	wasDrained := l.admitted == l.durable
-	if l.admitted = limit; l.phase == appending {
+	wasDrained := l.records.admitted == l.records.durable
+	if l.records.admitted = limit; l.phase == appending {
 		if wasDrained {
 			l.restartReplicationTimers(now)
 		}
-		l.sendToReplicas(now)
+		l.replicator.sendToReplicas(now)
 	}
 }
 
-// observeOutcomeDelay takes the time from the acknowledgement of record l.published to its outcome.
-func (l *Log) observeOutcomeDelay(now, delay time.Duration) {
-	c := l.client
+// measureLag takes the time from an acknowledgement to its outcome, and returns how much of it is excess.
+func (c *Client) measureLag(now, delay time.Duration) time.Duration {
 	c.outcomeDelay.addSample(now, delay)
 	if delay > 0 { // an outcome that overtook its acknowledgement measures nothing
 		c.minOutcomeDelay = min(c.minOutcomeDelay, delay)
 	}
-	lag, isCurrent := delay-2*min(c.minOutcomeDelay, c.config.LagTarget), l.published > l.adjustedThrough
+	return delay - 2*min(c.minOutcomeDelay, c.config.LagTarget)
+}
+
+// observeLag takes the lag of the last published record.
+func (w *lagWindow) observeLag(records *recordQueue, lag, target time.Duration) {
+	isCurrent := records.published > w.adjustedThrough
 	switch {
-	case lag > c.config.LagTarget:
+	case lag > target:
 		if isCurrent {
-			l.lagWindow, l.adjustedThrough = max((l.admitted-l.published)/2, minLagWindow), l.admitted
+			w.size, w.adjustedThrough = max((records.admitted-records.published)/2, minLagWindow), records.admitted
 		}
-	case l.lagWindow == 0:
-	case lag <= c.config.LagTarget/4 && l.admitted == l.getLast():
-		l.lagWindow = 0
-	case lag <= c.config.LagTarget/2:
-		l.lagWindow++
+	case w.size == 0:
+	case lag <= target/2:
+		w.size++
 	case isCurrent:
-		l.lagWindow, l.adjustedThrough = l.lagWindow+l.lagWindow/8+1, l.admitted
+		w.size, w.adjustedThrough = w.size+w.size/8+1, records.admitted
 	}
 }
 
-func (l *Log) widenWindowIfStalled(now, waited time.Duration) {
-	if l.lagWindow != 0 && waited >= outageTimeout {
-		if l.lagWindow *= outageWindowFactor; l.lagWindow >= uint64(l.client.config.LogWindow.UnacknowledgedRecords) {
-			l.lagWindow = 0
-		}
-		l.admitRecords(now)
+// widenForOutage reports whether the window restricted anything.
+func (w *lagWindow) widenForOutage(maxSize int) bool {
+	wasRestricted := w.size != 0
+	if w.size *= outageWindowFactor; w.size >= uint64(maxSize) {
+		w.size = 0
 	}
+	return wasRestricted
 }

@@ -111,6 +111,7 @@ func (c *Client) OpenAfter(now time.Duration, agent string, previousEpoch uint64
 func (c *Client) TakeOver(now time.Duration, agent string, epoch, generation uint64) *Log {
 	log := &Log{client: c, agent: agent, writer: c.config.Random.Uint64() | 1, epoch: epoch, generation: generation}
 	log.maxPreviousEpoch, log.timerIndex, log.request.Build = anyEpoch, -1, log.buildRequest
+	log.records.clientUsage, log.replicator = &c.usage, replicator{client: c, records: &log.records}
 	log.checkAt, log.probeAt, log.outcomeAt, log.renewAt = Never, Never, Never, Never
 	c.logsByWriter[log.writer] = log
 	log.startRequest(now)

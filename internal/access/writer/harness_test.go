@@ -161,8 +161,8 @@ func (h *harness) publish(indexer cluster.NodeID, sequences ...uint64) {
 func (h *harness) saveFor(log *Log, duration time.Duration, nodes ...cluster.NodeID) {
 	for end := h.now + duration; h.now < end; h.advance(100 * time.Millisecond) {
 		h.appendRecords(log, 1)
-		h.acknowledge(log.segment.ID, log.getLast(), nodes...)
-		require.Equal(h.t, log.getLast(), log.GetDurableSequence())
-		h.publish(log.watch.primary.indexer.node, log.getLast())
+		h.acknowledge(log.segment.ID, log.records.getLast(), nodes...)
+		require.Equal(h.t, log.records.getLast(), log.GetDurableSequence())
+		h.publish(log.watch.primary.indexer.node, log.records.getLast())
 	}
 }

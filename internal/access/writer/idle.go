@@ -49,12 +49,12 @@ func (l *Log) renewSegment(now time.Duration) {
 	l.scheduleRenewal(now)
 	c := l.client
 	if l.phase == appending {
-		if l.durable == l.getLast() {
-			l.unacknowledgedRollCount = 0 // the segment has refused no record
+		if l.records.durable == l.records.getLast() {
+			l.rolls.unacknowledgedRollCount = 0 // the segment has refused no record
 		}
 		renewal := &protocol.RenewSegment{Agent: l.agent, Segment: l.segment.ID}
-		for index := range l.replicas {
-			if target := &l.replicas[index]; target.refusal == 0 {
+		for index := range l.replicator.replicas {
+			if target := &l.replicator.replicas[index]; target.refusal == 0 {
 				c.send(target.peer.node, renewal)
 			}
 		}

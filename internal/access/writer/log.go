@@ -4,8 +4,6 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
-	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -42,36 +40,22 @@ type Log struct {
 	releaseRequested bool
 	endReason        EndReason
 
-	// entries holds the sequences from published+1 to getLast, and
-	// published <= durable <= getLast.
-	entries            []entry
-	published, durable uint64
-	usage              Window
-
 	// segment is the newest one granted; its ID is 0 before the log is opened.
-	segment  protocol.Segment
-	grant    protocol.Grant
-	replicas [cluster.ReplicaCount]replica
+	segment protocol.Segment
+	grant   protocol.Grant
 
-	admissionState
+	records    recordQueue
+	lagWindow  lagWindow
+	replicator replicator
+	rolls      rollPolicy
 	idleState
-	replicationState
-	rollState
 	requestState
 	outcomeState
 
-	wakeAt     time.Duration
-	timerIndex int
-}
-
-type entry struct {
-	// message is shared by the three replicas, and is nil once the record is durable.
-	message        *protocol.Append
-	token          any
-	acknowledgedAt time.Duration
-	// outcome may arrive before the acknowledgement. It is reported only after
-	// it, because until then the sequence may hold a later writer's record.
-	outcome change.Outcome
+	// checkAt is set while the log is appending and has unacknowledged records.
+	checkAt, probeAt time.Duration
+	wakeAt           time.Duration
+	timerIndex       int
 }
 
 // GetAgent returns the agent's name.
@@ -87,10 +71,10 @@ func (l *Log) GetGeneration() uint64 { return l.generation }
 func (l *Log) GetSegmentID() protocol.SegmentID { return l.segment.ID }
 
 // GetNextSequence returns the sequence of the next Append to an opened log.
-func (l *Log) GetNextSequence() uint64 { return l.getLast() + 1 }
+func (l *Log) GetNextSequence() uint64 { return l.records.getLast() + 1 }
 
 // GetDurableSequence returns the highest sequence known to be durable.
-func (l *Log) GetDurableSequence() uint64 { return l.durable }
+func (l *Log) GetDurableSequence() uint64 { return l.records.durable }
 
 // GetSegment returns the newest segment of an opened log.
 func (l *Log) GetSegment() protocol.Segment { return l.segment }
@@ -103,15 +87,11 @@ func (l *Log) IsWritable() bool { return l.segment.ID != 0 && !l.releaseRequeste
 
 // FindToken returns the token of a record that has no outcome yet, or nil.
 func (l *Log) FindToken(sequence uint64) any {
-	if sequence <= l.published || sequence > l.getLast() {
+	if sequence <= l.records.published || sequence > l.records.getLast() {
 		return nil
 	}
-	return l.getEntry(sequence).token
+	return l.records.getEntry(sequence).token
 }
-
-func (l *Log) getLast() uint64 { return l.published + uint64(len(l.entries)) }
-
-func (l *Log) getEntry(sequence uint64) *entry { return &l.entries[sequence-l.published-1] }
 
 // Append gives record the next sequence and sends it. The caller has validated
 // the header and set the checksum. An error consumes no sequence.
@@ -119,16 +99,14 @@ func (l *Log) Append(now time.Duration, record protocol.Record, token any) (uint
 	if !l.IsWritable() {
 		return 0, apierror.New(apierror.Fenced, "agent %s: this writer is not open", l.agent)
 	}
-	if err := l.usage.checkCapacity(l.client.config.LogWindow, l.agent, "agent"); err != nil {
+	if err := l.records.usage.checkCapacity(l.client.config.LogWindow, l.agent, "agent"); err != nil {
 		return 0, err
 	}
 	if err := l.client.usage.checkCapacity(l.client.config.ClientWindow, l.agent, "client"); err != nil {
 		return 0, err
 	}
 	record.Sequence = l.GetNextSequence()
-	message := &protocol.Append{Segment: l.segment.ID, Grant: l.grant, Record: record}
-	l.entries = append(l.entries, entry{message: message, token: token})
-	l.addUsage(Window{1, record.GetPayloadSize(), 1})
+	l.records.pushRecord(&protocol.Append{Segment: l.segment.ID, Grant: l.grant, Record: record}, token)
 	l.watch.ensureSubscribed()
 	l.admitRecords(now)
 	l.restartIdleTimer(now)
@@ -137,16 +115,12 @@ func (l *Log) Append(now time.Duration, record protocol.Record, token any) (uint
 
 // markDurable reports the records through sequence, which l.segment holds.
 func (l *Log) markDurable(now time.Duration, sequence uint64) {
-	if sequence > l.durable && l.published == l.durable {
+	if sequence > l.records.durable && l.records.published == l.records.durable {
 		l.restartOutcomeTimer(now)
 	}
-	l.admitted = max(l.admitted, sequence)
-	for l.durable < sequence {
-		l.durable++
-		record := l.getEntry(l.durable)
-		l.addUsage(Window{-1, -record.message.GetPayloadSize(), 0})
-		record.message, record.acknowledgedAt = nil, now
-		l.emitEvent(Event{Kind: Durable, Sequence: l.durable, Token: record.token, Shard: l.segment.Shard, Segment: l.segment.ID})
+	for l.records.durable < sequence {
+		record := l.records.markNextDurable(now)
+		l.emitEvent(Event{Kind: Durable, Sequence: l.records.durable, Token: record.token, Shard: l.segment.Shard, Segment: l.segment.ID})
 	}
 	l.publishOutcomes(now)
 }
@@ -168,7 +142,7 @@ func (l *Log) Abandon() {
 	if l.client.logsByWriter[l.writer] == nil {
 		return
 	}
-	l.discardEntriesAfter(l.published)
+	l.discardEntriesAfter(l.records.published)
 	l.end(Abandoned)
 }
 
@@ -179,26 +153,19 @@ func (l *Log) end(reason EndReason) {
 		l.stopRenewals()
 		l.phase, l.endReason = ended, reason
 		l.emitEvent(Event{Kind: Ended})
-		l.discardEntriesAfter(l.durable)
+		l.discardEntriesAfter(l.records.durable)
 	}
 	l.retireIfFinished()
 }
 
 func (l *Log) discardEntriesAfter(sequence uint64) {
-	discarded := l.entries[min(sequence, l.getLast())-l.published:]
-	for index, record := range discarded {
-		l.addUsage(Window{UnpublishedRecords: -1})
-		if record.message != nil {
-			l.addUsage(Window{-1, -record.message.GetPayloadSize(), 0})
-		}
-		l.emitEvent(Event{Kind: Unresolved, Sequence: sequence + uint64(index) + 1, Token: record.token})
-	}
-	clear(discarded)
-	l.entries = l.entries[:len(l.entries)-len(discarded)]
+	l.records.discardAfter(sequence, func(discarded uint64, token any) {
+		l.emitEvent(Event{Kind: Unresolved, Sequence: discarded, Token: token})
+	})
 }
 
 func (l *Log) retireIfFinished() {
-	if l.phase != ended || len(l.entries) > 0 {
+	if l.phase != ended || len(l.records.entries) > 0 {
 		return
 	}
 	l.outcomeAt = Never

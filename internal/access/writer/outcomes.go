@@ -72,7 +72,7 @@ func (w *watch) subscribe(indexer *peer) subscription {
 	cursor := protocol.LogCursor{Log: w.id, Next: math.MaxUint64}
 	for _, log := range w.logs {
 		if cursor.Agent = log.agent; log.segment.ID != 0 {
-			cursor.Next = min(cursor.Next, log.published+1)
+			cursor.Next = min(cursor.Next, log.records.published+1)
 		}
 	}
 	w.client.send(indexer.node, &protocol.WatchOutcomes{Start: []protocol.LogCursor{cursor}})
@@ -127,10 +127,10 @@ func (w *watch) hedgeSubscription() {
 
 func (w *watch) handleOutcome(now time.Duration, source *peer, outcome *protocol.LogOutcome) {
 	for _, log := range w.logs {
-		if outcome.Sequence <= log.published || outcome.Sequence > log.getLast() {
+		if outcome.Sequence <= log.records.published || outcome.Sequence > log.records.getLast() {
 			continue
 		}
-		if record := log.getEntry(outcome.Sequence); record.outcome.Status == 0 {
+		if record := log.records.getEntry(outcome.Sequence); record.outcome.Status == 0 {
 			record.outcome = outcome.Outcome
 			w.preferIndexer(now, source)
 			log.publishOutcomes(now)
@@ -155,22 +155,15 @@ func (w *watch) preferIndexer(now time.Duration, source *peer) {
 
 // publishOutcomes reports, in order, the outcomes of durable records.
 func (l *Log) publishOutcomes(now time.Duration) {
-	previous := l.published
-	for l.published < l.durable && l.entries[0].outcome.Status != 0 {
-		l.published++
-		l.observeOutcomeDelay(now, now-l.entries[0].acknowledgedAt)
-		l.addUsage(Window{UnpublishedRecords: -1})
-		l.emitEvent(Event{Kind: Published, Sequence: l.published, Token: l.entries[0].token, Outcome: l.entries[0].outcome})
-		l.entries[0] = entry{}
-		if len(l.entries) == 1 {
-			l.entries = l.entries[:0] // keeps the capacity for the next record
-		} else {
-			l.entries = l.entries[1:]
-		}
+	previous := l.records.published
+	for l.records.canPublish() {
+		record := l.records.popPublished()
+		l.lagWindow.observeLag(&l.records, l.client.measureLag(now, now-record.acknowledgedAt), l.client.config.LagTarget)
+		l.emitEvent(Event{Kind: Published, Sequence: l.records.published, Token: record.token, Outcome: record.outcome})
 	}
 	switch {
-	case l.published == previous:
-	case l.published < l.durable:
+	case l.records.published == previous:
+	case l.records.published < l.records.durable:
 		l.restartOutcomeTimer(now)
 	default:
 		l.outcomeAt = Never
@@ -193,7 +186,9 @@ func (l *Log) handleLateOutcome(now time.Duration) {
 	if waited >= announceTimeout && l.client.config.Gateway == 0 {
 		l.announceDurable()
 	}
-	l.widenWindowIfStalled(now, waited)
+	if waited >= outageTimeout && l.lagWindow.widenForOutage(l.client.config.LogWindow.UnacknowledgedRecords) {
+		l.admitRecords(now)
+	}
 	l.watch.hedgedUntil = now + hedgeDuration
 	l.outcomeAt = now + min(max(waited, outcomeTimeout), maxOutcomeTimeout)
 }
@@ -203,6 +198,6 @@ func (l *Log) handleLateOutcome(now time.Duration) {
 func (l *Log) announceDurable() {
 	gateways := l.client.gateways
 	for offset := range min(announcementCount, len(gateways)) {
-		l.client.send(gateways[(int(l.id)+offset)%len(gateways)], &protocol.AnnounceDurable{Agent: l.agent, Sequence: l.durable})
+		l.client.send(gateways[(int(l.id)+offset)%len(gateways)], &protocol.AnnounceDurable{Agent: l.agent, Sequence: l.records.durable})
 	}
 }

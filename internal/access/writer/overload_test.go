@@ -44,8 +44,8 @@ func (h *harness) runLoad(log *Log, duration time.Duration, orderedCount uint64)
 		h.appendRecords(log, 10)
 		h.acknowledgeSentRecords()
 		h.advance(10 * time.Millisecond)
-		for range min(orderedCount, log.durable-log.published) {
-			h.publish(log.watch.primary.indexer.node, log.published+1)
+		for range min(orderedCount, log.records.durable-log.records.published) {
+			h.publish(log.watch.primary.indexer.node, log.records.published+1)
 		}
 		h.client.TakeEvents(nil)
 	}
@@ -55,11 +55,11 @@ func TestAdmissionFollowsOrderingThatLags(t *testing.T) {
 	h := newHarness(t, Config{})
 	log := h.openLog()
 	h.runLoad(log, 8*time.Second, 1)
-	require.Greater(t, log.published, uint64(780), "ordering must stay busy")
-	require.Less(t, log.durable-log.published, uint64(30), "the backlog must wait in the writer")
+	require.Greater(t, log.records.published, uint64(780), "ordering must stay busy")
+	require.Less(t, log.records.durable-log.records.published, uint64(30), "the backlog must wait in the writer")
 
 	h.runLoad(log, time.Second, 1000)
-	require.Equal(t, log.getLast(), log.published)
+	require.Equal(t, log.records.getLast(), log.records.published)
 	h.appendRecords(log, 5000)
 	require.Len(t, h.takeAppends()[4], 5000, "the restriction must end with the lag")
 }
@@ -74,7 +74,7 @@ func TestAcknowledgementsContinueWhileOrderingIsDown(t *testing.T) {
 			log := h.openLog()
 			h.runLoad(log, 3*time.Second, test.earlierOrderedCount)
 			h.runLoad(log, test.outage, 0)
-			require.Equal(t, log.getLast(), log.GetDurableSequence())
+			require.Equal(t, log.records.getLast(), log.GetDurableSequence())
 		})
 	}
 }
@@ -91,7 +91,7 @@ func TestRecurringSlownessClosesNoConnectionTwice(t *testing.T) {
 		h.deliver(leaderNode, &protocol.AdviseRoll{Writer: log.writer, Segment: 1})
 		h.acknowledgeSentRecords()
 		h.advance(300 * time.Millisecond)
-		h.publish(log.watch.primary.indexer.node, log.getLast())
+		h.publish(log.watch.primary.indexer.node, log.records.getLast())
 	}
 	require.Equal(t, map[cluster.NodeID]int{1: 1, 2: 1, 3: 1}, closeCounts)
 

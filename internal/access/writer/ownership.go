@@ -28,14 +28,14 @@ type requestState struct {
 // DescribeDelay says what the log is waiting for, for error messages.
 func (l *Log) DescribeDelay() string {
 	switch {
-	case l.phase == appending && l.lastRefusal != "":
-		return "waiting for two log servers to acknowledge; the last refusal was: " + l.lastRefusal
+	case l.phase == appending && l.replicator.lastRefusal != "":
+		return "waiting for two log servers to acknowledge; the last refusal was: " + l.replicator.lastRefusal
 	case l.phase == appending:
 		return "waiting for two log servers to acknowledge"
 	case l.waitingFor != "":
 		return l.waitingFor
-	case l.unacknowledgedRollCount > 1 && l.lastRefusal != "":
-		return "the log servers refuse the change: " + l.lastRefusal
+	case l.rolls.unacknowledgedRollCount > 1 && l.replicator.lastRefusal != "":
+		return "the log servers refuse the change: " + l.replicator.lastRefusal
 	default:
 		return "waiting for the sequencer leader"
 	}
@@ -49,15 +49,15 @@ func (l *Log) buildRequest() protocol.Message {
 		}
 	case opening:
 		return &protocol.OpenSegment{
-			Agent: l.agent, Writer: l.writer, Previous: l.segment.ID, End: l.durable, Avoid: l.avoid,
-			Acknowledgements: l.listAcknowledgements(),
+			Agent: l.agent, Writer: l.writer, Previous: l.segment.ID, End: l.records.durable, Avoid: l.rolls.avoid,
+			Acknowledgements: l.replicator.listAcknowledgements(l.segment.ID),
 		}
 	case releasing:
 		return &protocol.ReleaseSegment{
-			Agent: l.agent, Writer: l.writer, Segment: l.segment.ID, End: l.durable, Acknowledgements: l.listAcknowledgements(),
+			Agent: l.agent, Writer: l.writer, Segment: l.segment.ID, End: l.records.durable, Acknowledgements: l.replicator.listAcknowledgements(l.segment.ID),
 		}
 	default:
-		return &protocol.ProbeRoll{Agent: l.agent, Writer: l.writer, Segment: l.segment.ID, Avoid: l.avoid, Refused: l.listRefusers()}
+		return &protocol.ProbeRoll{Agent: l.agent, Writer: l.writer, Segment: l.segment.ID, Avoid: l.rolls.avoid, Refused: l.replicator.listRefusers()}
 	}
 }
 
@@ -79,7 +79,7 @@ func (l *Log) cancelRequest() {
 
 func (l *Log) retryRequest(now time.Duration) {
 	if l.phase == appending {
-		l.probing = false
+		l.rolls.probing = false
 		l.cancelRequest()
 	} else {
 		l.sendRequest(now)
@@ -166,8 +166,8 @@ func (l *Log) endForEpoch(currentEpoch uint64) {
 func (l *Log) adoptSegment(now time.Duration, segment protocol.Segment, state *protocol.LogState) bool {
 	isFirst := l.segment.ID == 0
 	if isFirst {
-		l.published, l.durable = segment.First-1, segment.First-1
-	} else if segment.First <= l.durable || segment.First > l.GetNextSequence() {
+		l.records.startAfter(segment.First - 1)
+	} else if segment.First <= l.records.durable || segment.First > l.GetNextSequence() {
 		// Continuing would overwrite or skip a record.
 		l.waitingFor = "the sequencer granted a segment that does not continue the log"
 		return false
@@ -188,14 +188,14 @@ func (l *Log) adoptSegment(now time.Duration, segment protocol.Segment, state *p
 	}
 	if l.phase == appending {
 		l.admitRecords(now)
-		l.sendToReplicas(now)
+		l.replicator.sendToReplicas(now)
 		l.releaseIfDrained(now)
 	}
 	return true
 }
 
 func (l *Log) releaseIfDrained(now time.Duration) {
-	if l.releaseRequested && l.phase == appending && l.durable == l.getLast() {
+	if l.releaseRequested && l.phase == appending && l.records.durable == l.records.getLast() {
 		l.leaveSegment()
 		l.phase = releasing
 		l.startRequest(now)

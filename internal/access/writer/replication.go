@@ -44,11 +44,23 @@ type replica struct {
 	lagSince    time.Duration
 }
 
-type replicationState struct {
+func (r *replica) recordAcknowledgement(signed protocol.SignedTail) {
+	if r.resendWindow != 0 {
+		r.resendWindow += resendWindowGrowth * (signed.Tail - r.acknowledged)
+	}
+	r.acknowledged, r.mac = signed.Tail, signed.MAC
+}
+
+// replicator sends a log's admitted records to the replicas of its segment, and tracks what each has acknowledged.
+type replicator struct {
+	client *Client
+	// records is only read.
+	records *recordQueue
+
+	replicas    [cluster.ReplicaCount]replica
+	lastRefusal string
 	// waitingSince is when sequence durable+1 became the oldest unacknowledged one.
-	waitingSince time.Duration
-	// checkAt is set while the log is appending and has unacknowledged records.
-	checkAt           time.Duration
+	waitingSince      time.Duration
 	retransmittedAt   time.Duration
 	retransmitTimeout time.Duration
 	// checkedView is the last view that hasRemovedReplica compared with the segment.
@@ -57,96 +69,99 @@ type replicationState struct {
 
 // enterSegment starts counting acknowledgements in l.segment, and sends the unacknowledged records.
 func (l *Log) enterSegment(now time.Duration) {
-	l.phase, l.checkedView = appending, nil
+	l.phase = appending
 	l.client.logsBySegment[l.segment.ID] = l
-	for index, member := range l.segment.Replicas {
-		l.replicas[index] = replica{peer: l.client.getPeer(member.Node), acknowledged: l.durable}
-		if member.Boot == 0 {
-			l.replicas[index].refusal = protocol.RefusedRestarted
-		}
-	}
-	for sequence := l.durable + 1; sequence <= l.getLast(); sequence++ {
-		record := l.getEntry(sequence)
-		record.message = &protocol.Append{Segment: l.segment.ID, Grant: l.grant, Record: record.message.Record}
-	}
+	l.replicator.setReplicas(&l.segment)
+	l.records.moveToSegment(l.segment.ID, l.grant)
 	l.restartReplicationTimers(now)
 }
 
+func (r *replicator) setReplicas(segment *protocol.Segment) {
+	r.checkedView = nil
+	for index, member := range segment.Replicas {
+		r.replicas[index] = replica{peer: r.client.getPeer(member.Node), acknowledged: r.records.durable}
+		if member.Boot == 0 {
+			r.replicas[index].refusal = protocol.RefusedRestarted
+		}
+	}
+}
+
 // leaveSegment stops counting acknowledgements. It is irreversible: the segment
-// may now be closed at l.durable.
+// may now be closed at l.records.durable.
 func (l *Log) leaveSegment() {
 	delete(l.client.logsBySegment, l.segment.ID)
-	l.checkAt, l.probeAt, l.probing = Never, Never, false
+	l.checkAt, l.probeAt, l.rolls.probing = Never, Never, false
 }
 
 func (l *Log) restartReplicationTimers(now time.Duration) {
-	l.waitingSince, l.retransmittedAt = now, now
-	l.retransmitTimeout = l.client.acknowledgementDelay.computeTimeout(now, minRetransmitTimeout, maxRetransmitTimeout)
-	if l.durable < l.admitted {
+	l.replicator.restartWait(now)
+	if l.records.durable < l.records.admitted {
 		l.setTimer(&l.checkAt, now+minCheckInterval)
 	} else {
 		l.checkAt = Never
 	}
 }
 
-func (l *Log) sendToReplicas(now time.Duration) {
-	for index := range l.replicas {
-		l.sendToReplica(now, &l.replicas[index])
+func (r *replicator) restartWait(now time.Duration) {
+	r.waitingSince, r.retransmittedAt = now, now
+	r.retransmitTimeout = r.client.acknowledgementDelay.computeTimeout(now, minRetransmitTimeout, maxRetransmitTimeout)
+}
+
+func (r *replicator) sendToReplicas(now time.Duration) {
+	for index := range r.replicas {
+		r.sendToReplica(now, &r.replicas[index])
 	}
 }
 
 // sendToReplica queues the unacknowledged records that target lacks. Durable
 // records are gone from the writer: a replica gets those from its peers.
-func (l *Log) sendToReplica(now time.Duration, target *replica) {
+func (r *replicator) sendToReplica(now time.Duration, target *replica) {
 	if target.refusal != 0 || now < target.pausedUntil {
 		return
 	}
 	if target.connection != target.peer.connection {
 		target.connection = target.peer.connection
-		l.restartSending(target)
+		r.restartSending(target)
 	}
-	held, last := max(target.acknowledged, l.durable), l.admitted
+	held, last := max(target.acknowledged, r.records.durable), r.records.admitted
 	if target.resendWindow != 0 {
 		last = min(last, held+target.resendWindow)
 	}
 	target.sent = max(target.sent, held)
-	for target.sent < last && l.client.send(target.peer.node, l.getEntry(target.sent+1).message) {
+	for target.sent < last && r.client.send(target.peer.node, r.records.getEntry(target.sent+1).message) {
 		target.sent++
 	}
 }
 
 // restartSending treats the records in flight to target as lost.
-func (l *Log) restartSending(target *replica) {
-	if target.sent > max(target.acknowledged, l.durable) {
+func (r *replicator) restartSending(target *replica) {
+	if target.sent > max(target.acknowledged, r.records.durable) {
 		target.sent, target.resendWindow = 0, minResendWindow
 	}
 }
 
 func (l *Log) findReplica(node cluster.NodeID) *replica {
 	if index := l.segment.FindReplica(node); index >= 0 {
-		return &l.replicas[index]
+		return &l.replicator.replicas[index]
 	}
 	return nil
 }
 
 func (l *Log) handleAcknowledgement(now time.Duration, node cluster.NodeID, signed protocol.SignedTail) {
 	source := l.findReplica(node)
-	if source == nil || signed.Tail <= source.acknowledged || signed.Tail > l.getLast() {
+	if source == nil || signed.Tail <= source.acknowledged || signed.Tail > l.records.getLast() {
 		return
 	}
-	if source.resendWindow != 0 {
-		source.resendWindow += resendWindowGrowth * (signed.Tail - source.acknowledged)
-	}
-	source.acknowledged, source.mac = signed.Tail, signed.MAC
-	if l.hasRemovedReplica() {
+	source.recordAcknowledgement(signed)
+	if l.replicator.hasRemovedReplica() {
 		l.roll(now)
 		return
 	}
-	l.sendToReplica(now, source)
-	if quorumTail := l.computeQuorumTail(); quorumTail > l.durable {
-		l.client.acknowledgementDelay.addSample(now, now-l.waitingSince-l.computeTransferTime())
+	l.replicator.sendToReplica(now, source)
+	if quorumTail := l.replicator.computeQuorumTail(); quorumTail > l.records.durable {
+		l.client.acknowledgementDelay.addSample(now, now-l.replicator.waitingSince-l.replicator.computeTransferTime())
 		l.markDurable(now, quorumTail)
-		l.unacknowledgedRollCount = 0
+		l.rolls.unacknowledgedRollCount = 0
 		l.restartReplicationTimers(now)
 		l.admitRecords(now)
 		l.scheduleProbeIfDegraded(now)
@@ -154,32 +169,32 @@ func (l *Log) handleAcknowledgement(now time.Duration, node cluster.NodeID, sign
 	}
 }
 
-// listAcknowledgements returns the proof that the segment is durable through l.durable.
-func (l *Log) listAcknowledgements() (acknowledgements protocol.Acknowledgements) {
-	for index, r := range l.replicas {
-		acknowledgements[index] = protocol.SignedTail{Segment: l.segment.ID, Tail: r.acknowledged, MAC: r.mac}
+// listAcknowledgements returns the proof that the segment is durable through records.durable.
+func (r *replicator) listAcknowledgements(segment protocol.SegmentID) (acknowledgements protocol.Acknowledgements) {
+	for index, member := range r.replicas {
+		acknowledgements[index] = protocol.SignedTail{Segment: segment, Tail: member.acknowledged, MAC: member.mac}
 	}
 	return acknowledgements
 }
 
 // hasRemovedReplica reports whether a replica was removed by force. A recovery
 // ignores such a replica, so no further quorum may include it.
-func (l *Log) hasRemovedReplica() bool {
-	view := l.client.config.Views.Get()
-	if view == l.checkedView {
+func (r *replicator) hasRemovedReplica() bool {
+	view := r.client.config.Views.Get()
+	if view == r.checkedView {
 		return false
 	}
-	l.checkedView = view
-	return slices.ContainsFunc(l.segment.Replicas[:], func(member protocol.Replica) bool {
-		node, _ := view.FindNode(member.Node)
+	r.checkedView = view
+	return slices.ContainsFunc(r.replicas[:], func(member replica) bool {
+		node, _ := view.FindNode(member.peer.node)
 		return node.Removed
 	})
 }
 
-func (l *Log) computeQuorumTail() uint64 {
+func (r *replicator) computeQuorumTail() uint64 {
 	var tails [cluster.ReplicaCount]uint64
-	for index := range l.replicas {
-		tails[index] = l.replicas[index].acknowledged
+	for index := range r.replicas {
+		tails[index] = r.replicas[index].acknowledged
 	}
 	slices.Sort(tails[:])
 	return tails[cluster.ReplicaCount-cluster.Quorum]
@@ -190,35 +205,39 @@ func (l *Log) handleRefusal(now time.Duration, node cluster.NodeID, message *pro
 	if source == nil || source.refusal != 0 || message.Reason == 0 {
 		return
 	}
-	l.lastRefusal = message.Detail
+	l.replicator.lastRefusal = message.Detail
 	if message.Reason == protocol.RefusedOverloaded {
-		l.restartSending(source)
-		source.pausedUntil = now + l.client.addJitter(l.computeCheckInterval(now))
+		l.replicator.restartSending(source)
+		source.pausedUntil = now + l.client.addJitter(l.replicator.computeCheckInterval(now))
 		return
 	}
 	source.refusal = message.Reason
 	l.rollIfQuorumIsLost(now)
 }
 
-func (l *Log) computeCheckInterval(now time.Duration) time.Duration {
-	return computeBackoff(now-l.waitingSince, minCheckInterval, maxCheckInterval)
+func (r *replicator) computeCheckInterval(now time.Duration) time.Duration {
+	return computeBackoff(now-r.waitingSince, minCheckInterval, maxCheckInterval)
 }
 
-func (l *Log) computeTransferTime() time.Duration {
-	return time.Duration(l.usage.UnacknowledgedBytes) * transferTimePerByte
+func (r *replicator) computeTransferTime() time.Duration {
+	return time.Duration(r.records.usage.UnacknowledgedBytes) * transferTimePerByte
 }
 
 // checkReplicas runs while the oldest unacknowledged record is late.
 func (l *Log) checkReplicas(now time.Duration) {
-	if now-l.retransmittedAt >= l.retransmitTimeout+l.computeTransferTime() {
-		l.retransmittedAt, l.retransmitTimeout = now, min(2*l.retransmitTimeout, maxRetransmitTimeout)
-		for index := range l.replicas {
-			if l.replicas[index].acknowledged <= l.durable {
-				l.restartSending(&l.replicas[index])
+	l.replicator.retransmitIfDue(now)
+	l.checkAt = now + l.replicator.computeCheckInterval(now)
+	l.probeIfStalled(now)
+}
+
+func (r *replicator) retransmitIfDue(now time.Duration) {
+	if now-r.retransmittedAt >= r.retransmitTimeout+r.computeTransferTime() {
+		r.retransmittedAt, r.retransmitTimeout = now, min(2*r.retransmitTimeout, maxRetransmitTimeout)
+		for index := range r.replicas {
+			if r.replicas[index].acknowledged <= r.records.durable {
+				r.restartSending(&r.replicas[index])
 			}
 		}
 	}
-	l.sendToReplicas(now)
-	l.checkAt = now + l.computeCheckInterval(now)
-	l.probeIfStalled(now)
+	r.sendToReplicas(now)
 }

@@ -31,147 +31,166 @@ const (
 	maxRollBackoff = 2 * time.Second
 )
 
-type rollState struct {
+// rollPolicy paces a log's probes and rolls.
+type rollPolicy struct {
 	// probing is set while a ProbeRoll is recent enough for its answer to count.
 	probing       bool
 	probedAt      time.Duration
-	probeAt       time.Duration
 	probeInterval time.Duration
 	// avoid is the list sent with the current probe or roll.
 	avoid []cluster.NodeID
 	// unacknowledgedRollCount counts the rolls since the last acknowledgement.
 	unacknowledgedRollCount int
-	lastRefusal             string
+}
+
+// recordRoll returns the delay before the roll's request. Each roll adds a segment to the
+// sequencers' state, so a cluster that refuses every record must not cause a tight loop.
+func (p *rollPolicy) recordRoll(avoid []cluster.NodeID) time.Duration {
+	p.avoid, p.probeInterval = avoid, 0
+	if p.unacknowledgedRollCount++; p.unacknowledgedRollCount == 1 {
+		return 0
+	}
+	return min(minRollBackoff<<min(p.unacknowledgedRollCount-2, 16), maxRollBackoff)
+}
+
+func (p *rollPolicy) backOffProbes() {
+	p.probeInterval = min(2*p.probeInterval+probeJitter, maxProbeInterval)
 }
 
 func (r *replica) isSlow(now time.Duration) bool {
 	return r.acknowledged < r.lagSequence && now-r.lagSince >= slowReplicaTimeout
 }
 
-func (l *Log) countRefusals() (count int) {
-	for index := range l.replicas {
-		if l.replicas[index].refusal != 0 {
+func (r *replicator) countRefusals() (count int) {
+	for index := range r.replicas {
+		if r.replicas[index].refusal != 0 {
 			count++
 		}
 	}
 	return count
 }
 
-func (l *Log) listRefusers() (nodes []cluster.NodeID) {
-	for index := range l.replicas {
-		if l.replicas[index].refusal != 0 {
-			nodes = append(nodes, l.replicas[index].peer.node)
+func (r *replicator) listRefusers() (nodes []cluster.NodeID) {
+	for index := range r.replicas {
+		if r.replicas[index].refusal != 0 {
+			nodes = append(nodes, r.replicas[index].peer.node)
 		}
 	}
 	return nodes
 }
 
-// isSilent reports whether the oldest unacknowledged record has waited too long for r.
-func (l *Log) isSilent(now time.Duration, r *replica) bool {
-	if l.durable == l.admitted || r.acknowledged > l.durable {
+// isSilent reports whether the oldest unacknowledged record has waited too long for member.
+func (r *replicator) isSilent(now time.Duration, member *replica) bool {
+	if r.records.durable == r.records.admitted || member.acknowledged > r.records.durable {
 		return false
 	}
 	timeout := silenceTimeout
-	if l.countRefusals() > 0 {
+	if r.countRefusals() > 0 {
 		timeout = degradedSilenceTimeout
-	} else if len(l.client.config.Views.Get().Shards) == 1 {
+	} else if len(r.client.config.Views.Get().Shards) == 1 {
 		timeout = slowReplicaTimeout // a roll could only return to the same replicas
 	}
-	timeout = l.client.acknowledgementDelay.computeTimeout(l.waitingSince, timeout, slowReplicaTimeout)
+	timeout = r.client.acknowledgementDelay.computeTimeout(r.waitingSince, timeout, slowReplicaTimeout)
 	// A replica that answers for other logs is busy, not gone.
-	now -= l.computeTransferTime()
-	return r.peer.disconnected || now-max(l.waitingSince, r.peer.heardAt) >= timeout || now-l.waitingSince >= slowReplicaTimeout
+	now -= r.computeTransferTime()
+	return member.peer.disconnected || now-max(r.waitingSince, member.peer.heardAt) >= timeout || now-r.waitingSince >= slowReplicaTimeout
 }
 
 // listSuspects returns the replicas that have not refused the segment, but are slow or silent.
-func (l *Log) listSuspects(now time.Duration) (suspects []cluster.NodeID) {
-	for index := range l.replicas {
-		if r := &l.replicas[index]; r.refusal == 0 && (r.isSlow(now) || l.isSilent(now, r)) {
-			suspects = append(suspects, r.peer.node)
+func (r *replicator) listSuspects(now time.Duration) (suspects []cluster.NodeID) {
+	for index := range r.replicas {
+		if member := &r.replicas[index]; member.refusal == 0 && (member.isSlow(now) || r.isSilent(now, member)) {
+			suspects = append(suspects, member.peer.node)
 		}
 	}
 	return suspects
 }
 
-func (l *Log) isDegraded(now time.Duration) bool {
-	return l.countRefusals() > 0 || len(l.listSuspects(now)) > 0
+func (r *replicator) isDegraded(now time.Duration) bool {
+	return r.countRefusals() > 0 || len(r.listSuspects(now)) > 0
+}
+
+// updateLags reports whether a replica is slow or has refused the segment.
+func (r *replicator) updateLags(now time.Duration) (degraded bool) {
+	for index := range r.replicas {
+		member := &r.replicas[index]
+		if member.acknowledged >= member.lagSequence {
+			member.lagSequence, member.lagSince = r.records.durable, now
+		}
+		degraded = degraded || member.refusal != 0 || member.isSlow(now)
+	}
+	return degraded
 }
 
 // scheduleProbeIfDegraded runs after each acknowledgement, so an idle log never probes.
 func (l *Log) scheduleProbeIfDegraded(now time.Duration) {
-	degraded := false
-	for index := range l.replicas {
-		r := &l.replicas[index]
-		if r.acknowledged >= r.lagSequence {
-			r.lagSequence, r.lagSince = l.durable, now
-		}
-		degraded = degraded || r.refusal != 0 || r.isSlow(now)
-	}
-	if degraded && l.probeAt == Never {
+	if l.replicator.updateLags(now) && l.probeAt == Never {
 		jitter := time.Duration(l.client.config.Random.Int64N(int64(probeJitter)))
-		l.setTimer(&l.probeAt, now+l.probeInterval+jitter)
+		l.setTimer(&l.probeAt, now+l.rolls.probeInterval+jitter)
 	}
 }
 
 func (l *Log) probeIfDegraded(now time.Duration) {
 	l.probeAt = Never
-	if l.isDegraded(now) {
-		l.probeInterval = min(2*l.probeInterval+probeJitter, maxProbeInterval)
+	if l.replicator.isDegraded(now) {
+		l.rolls.backOffProbes()
 		l.sendProbe(now)
 	}
 }
 
 func (l *Log) probeIfStalled(now time.Duration) {
-	interval := computeBackoff(now-l.waitingSince, minStalledProbeInterval, maxStalledProbeInterval)
-	if now-l.probedAt >= interval && cluster.ReplicaCount-l.countRefusals()-len(l.listSuspects(now)) < cluster.Quorum {
+	interval := computeBackoff(now-l.replicator.waitingSince, minStalledProbeInterval, maxStalledProbeInterval)
+	if now-l.rolls.probedAt >= interval && cluster.ReplicaCount-l.replicator.countRefusals()-len(l.replicator.listSuspects(now)) < cluster.Quorum {
 		l.sendProbe(now)
 	}
 }
 
 func (l *Log) sendProbe(now time.Duration) {
-	if !l.probing {
-		l.probing, l.probedAt, l.avoid = true, now, l.listSuspects(now)
+	if !l.rolls.probing {
+		l.rolls.probing, l.rolls.probedAt, l.rolls.avoid = true, now, l.replicator.listSuspects(now)
 		l.startRequest(now)
 	}
 }
 
 func (l *Log) handleAdvice(now time.Duration, advice *protocol.AdviseRoll) {
-	if !l.probing || advice.Segment != l.segment.ID {
+	if !l.rolls.probing || advice.Segment != l.segment.ID {
 		return
 	}
-	l.probing = false
+	l.rolls.probing = false
 	l.cancelRequest()
-	if advice.Roll && l.isDegraded(now) {
+	if advice.Roll && l.replicator.isDegraded(now) {
 		l.roll(now)
 	}
 }
 
 func (l *Log) rollIfQuorumIsLost(now time.Duration) {
-	if cluster.ReplicaCount-l.countRefusals() < cluster.Quorum {
+	if cluster.ReplicaCount-l.replicator.countRefusals() < cluster.Quorum {
 		l.roll(now)
 	}
 }
 
-// roll leaves the segment and asks for the next one.
-func (l *Log) roll(now time.Duration) {
-	l.avoid = l.listSuspects(now)
-	for index := range l.replicas {
+// listNodesToAvoid returns the replicas that should not serve the next segment.
+func (r *replicator) listNodesToAvoid(now time.Duration) []cluster.NodeID {
+	nodes := r.listSuspects(now)
+	for index := range r.replicas {
 		// A node that restarted, or that sealed this segment, can serve the next one.
-		if r := &l.replicas[index]; r.refusal != 0 && r.refusal != protocol.RefusedRestarted && r.refusal != protocol.RefusedSealed {
-			l.avoid = append(l.avoid, r.peer.node)
+		if member := &r.replicas[index]; member.refusal != 0 && member.refusal != protocol.RefusedRestarted && member.refusal != protocol.RefusedSealed {
+			nodes = append(nodes, member.peer.node)
 		}
 	}
+	return nodes
+}
+
+// roll leaves the segment and asks for the next one.
+func (l *Log) roll(now time.Duration) {
+	backoff := l.rolls.recordRoll(l.replicator.listNodesToAvoid(now))
 	l.leaveSegment()
 	l.cancelRequest()
-	l.phase, l.probeInterval = opening, 0
-	l.unacknowledgedRollCount++
-	if l.unacknowledgedRollCount == 1 {
+	l.phase = opening
+	if backoff == 0 {
 		l.startRequest(now)
 		return
 	}
-	// Each roll adds a segment to the sequencers' state, so a cluster that
-	// refuses every record must not cause a tight loop.
-	backoff := min(minRollBackoff<<min(l.unacknowledgedRollCount-2, 16), maxRollBackoff)
 	l.requestedAt = now + backoff
 	l.setTimer(&l.requestAt, now+l.client.addJitter(backoff))
 }

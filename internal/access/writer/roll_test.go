@@ -44,8 +44,8 @@ func TestSegmentIsKeptWhileNoLeaderAnswers(t *testing.T) {
 	h.appendRecords(log, 1)
 	h.advance(time.Minute)
 	require.Empty(t, takeSent[*protocol.OpenSegment](h))
-	h.acknowledge(1, log.getLast(), 5, 6)
-	require.Equal(t, log.getLast(), log.GetDurableSequence())
+	h.acknowledge(1, log.records.getLast(), 5, 6)
+	require.Equal(t, log.records.getLast(), log.GetDurableSequence())
 }
 
 func TestShortPauseOfOneReplicaCausesNoRequest(t *testing.T) {
@@ -61,7 +61,7 @@ func TestSlowReplicaIsLeftOnlyOnAdvice(t *testing.T) {
 	h := newHarness(t, Config{})
 	log := h.openLog()
 	for _, isAdvised := range []bool{false, true} {
-		for !log.probing {
+		for !log.rolls.probing {
 			h.saveFor(log, time.Millisecond, 4, 5)
 		}
 		require.Equal(t, []cluster.NodeID{6}, takeSent[*protocol.ProbeRoll](h)[0].message.Avoid)

@@ -40,8 +40,3 @@ func (w *Window) checkCapacity(limit Window, agent, scope string) error {
 	}
 	return apierror.New(apierror.Overloaded, "agent %s: the %s has %d %s, the limit is %d", agent, scope, used, name, maximum)
 }
-
-func (l *Log) addUsage(delta Window) {
-	l.usage.add(delta)
-	l.client.usage.add(delta)
-}

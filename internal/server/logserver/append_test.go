@@ -89,7 +89,7 @@ func TestReorderedAndLargeRecordsAreStoredInOrder(t *testing.T) {
 		shard.requireAcknowledgement(makeTail(segment, tail))
 	}
 	a.requireRecords(segment, 4)
-	require.Zero(t, a.admission)
+	require.Equal(t, admission{config: &a.Config}, a.admission)
 }
 
 func TestAdmissionIsBounded(t *testing.T) {
