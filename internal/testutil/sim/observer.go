@@ -186,6 +186,7 @@ func (o *observer) observeChange(resolver *process, record *block.Record, result
 		o.history = append(o.history, next)
 		o.applyToModel(published, record, result)
 		o.simulation.getAgentHistory(agent).observePublication(result)
+		o.simulation.scheduleFeedCheck(next.Position)
 	}
 }
 
