@@ -46,3 +46,6 @@ The first model store copied a slot's rows on each append, which was a quarter o
 
 The mutation "outcomes wait for a slow disk" at first survived several minutes of seeds. A hung store accepted 256 more writes, which an outage
 seldom reached. A hung store now has no capacity.
+
+Two more mistakes were in the simulator itself. Its check of the feed's delay was never called, which the linter found; a mutation that only that check
+catches now covers it. And its model of calls kept choosing a paused resolver, so an unrelated mutation appeared to be caught by a timeout.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
@@ -21,12 +22,21 @@ func (p *process) transmit(target *process, deliver func()) {
 	}
 }
 
+// chooseNode prefers the candidates whose last call has not failed, as a dialer does.
+func (p *process) chooseNode(candidates []cluster.NodeID) cluster.NodeID {
+	preferred := slices.DeleteFunc(slices.Clone(candidates), func(id cluster.NodeID) bool { return p.hasFailedCall[id] })
+	if len(preferred) > 0 {
+		candidates = preferred
+	}
+	return drawElement(p.simulation, candidates)
+}
+
 // startCall runs serve on a node. It calls finish once, later, unless caller crashes.
 func startCall[T any](caller *process, id cluster.NodeID, serve func(target *process, respond func(T, error)), finish func(T, error)) {
 	target, boot, isFinished := caller.simulation.getNode(id), caller.boot, false
 	finishOnce := func(response T, err error) {
 		if !isFinished && caller.boot == boot {
-			isFinished = true
+			isFinished, caller.hasFailedCall[id] = true, err != nil
 			finish(response, err)
 		}
 	}
@@ -51,7 +61,7 @@ func (p *process) fetchSlot(indexer cluster.NodeID, slot cluster.Slot, position 
 
 // fetchHistory gets the history of a random resolver if it includes position.
 func (p *process) fetchHistory(position uint64, finish func([]change.Published, error)) {
-	startCall(p, drawElement(p.simulation, p.views.Get().ListResolvers()), func(target *process, respond func([]change.Published, error)) {
+	startCall(p, p.chooseNode(p.views.Get().ListResolvers()), func(target *process, respond func([]change.Published, error)) {
 		if m := target.getResolver(); m != nil && uint64(len(m.History)) >= position {
 			respond(m.History, nil)
 		} else {

@@ -12,7 +12,7 @@ import (
 func (m *indexerMachine) fetchReceipts(agent string, next, position uint64, finish func([]protocol.StoredReceipt, error)) {
 	p, slot, source := m.process, cluster.GetAgentSlot(agent), m.process.address.GetNode()
 	if !m.getFeedStatus().CurrentSlots.Contains(slot) || !m.storage.slots[slot].isReadable(position) {
-		source = drawElement(p.simulation, p.views.Get().GetSlotOwner(slot).Members)
+		source = p.chooseNode(p.views.Get().GetSlotOwner(slot).Members)
 	}
 	p.fetchSlot(source, slot, position, func(stored storedSlot, err error) { finish(stored.listReceipts(agent, next, position), err) })
 }

@@ -63,7 +63,8 @@ type process struct {
 	tickTime   time.Duration
 	heartbeats *node.Heartbeats
 	// blockedSince holds the time from which messages to a peer have been blocked.
-	blockedSince map[protocol.Address]time.Duration
+	blockedSince  map[protocol.Address]time.Duration
+	hasFailedCall map[cluster.NodeID]bool
 	// backlog holds the events that arrive while pauseCount is above 0.
 	pauseCount int
 	backlog    []func()

@@ -53,6 +53,7 @@ func (p *process) sendHeartbeat() {
 
 func (p *process) startRuntime() {
 	p.heartbeats, p.blockedSince = new(node.Heartbeats), map[protocol.Address]time.Duration{}
+	p.hasFailedCall = map[cluster.NodeID]bool{}
 	p.pollViews()
 	if p.role != clientRole {
 		p.sendHeartbeat()

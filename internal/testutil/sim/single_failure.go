@@ -26,9 +26,15 @@ func (s *simulation) injectSingleFailure() {
 	failed := drawElement(s, []*process{
 		s.findLeader(), drawElement(s, s.listMembers()), s.getNode(drawElement(s, s.newestView.ListNodes(cluster.LogServer))),
 	})
+	inject := drawElement(s, singleFailures)
+	if s.scenario.counts.Resolvers > 0 && s.drawChance(0.1) { // cuts then continue, and only head reads show the partition
+		failed = s.findLeader()
+		inject = func(p *process) func() {
+			return s.blockRoutes([]*process{p}, s.listNodes(cluster.Indexer), s.drawChance(0.5))
+		}
+	}
 	s.log("single failure of %s", failed.name)
 	s.failedNode = failed
-	inject := drawElement(s, singleFailures)
 	undos := []func(){inject(failed)}
 	if failed.role == cluster.Aggregator && s.drawChance(0.5) { // log servers can also report to the resolvers
 		for _, peer := range failed.listPeers() {
