@@ -55,9 +55,13 @@ func limitGarbage(ctx context.Context, limitBytes int64) {
 	}
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(limitBytes))
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	currentLimit := limitBytes
 	RunPeriodically(ctx, heapSampleInterval, func() {
 		metrics.Read(samples)
-		debug.SetMemoryLimit(max(limitBytes, int64(samples[0].Value.Uint64()+samples[1].Value.Uint64())*5/4))
+		if next := max(limitBytes, int64(samples[0].Value.Uint64()+samples[1].Value.Uint64())*5/4); next != currentLimit {
+			currentLimit = next
+			debug.SetMemoryLimit(next)
+		}
 	})
 }
 

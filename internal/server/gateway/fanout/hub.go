@@ -125,10 +125,22 @@ func (h *Hub) runUpstream(ctx context.Context) {
 				next.changes, next.memoryBytes = append(next.changes, added), next.memoryBytes+memoryFactor*added.EstimatedLineBytes
 			default:
 				h.updateWindow(ctx, func() { h.appendPage(event.Position, next) })
+				retry.Sleep(ctx, h.computePageDelay(next.memoryBytes))
 				position, next = event.Position, new(page)
 			}
 		}
 	}
+}
+
+// computePageDelay lets changes accumulate, because each page costs a write for each follower (journal/gateway-memory.md).
+func (h *Hub) computePageDelay(pageBytes int) time.Duration {
+	const delayPerFollower, maxDelay, largePageBytes = 200 * time.Microsecond, 50 * time.Millisecond, 1 << 20
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if pageBytes == 0 || pageBytes >= largePageBytes {
+		return 0
+	}
+	return min(time.Duration(len(h.followers))*delayPerFollower, maxDelay)
 }
 
 // appendPage applies each distinct filter once, and wakes only the followers that have something to do.
