@@ -67,6 +67,7 @@ func Start(environment *node.Environment) (node.Service, error) {
 		memory: newMemory(environment.DataDirectory), scheduler: newScheduler(), views: environment.Views, reader: reader.New(environment.Dialer),
 	}
 	s.hub = fanout.NewHub(s.reader.WithMinPosition(0), followWindowBytes)
+	environment.WaitForHandshakeTurn = s.scheduler.waitForHandshakeTurn
 	s.registerLoadMetrics(environment.Metrics)
 	s.connectivity = connectivity.NewMonitor(environment)
 	s.agents = newSaveService(environment, s)

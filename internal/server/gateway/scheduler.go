@@ -52,6 +52,12 @@ func (s *scheduler) waitForTurn(ctx context.Context, class protocol.Class, flow 
 	return s.runInSlot(ctx, class, flow, timeout, ctx.Err)
 }
 
+// waitForHandshakeTurn puts new connections last. A queued request occupies its connection, so
+// its client opens another, and handshakes that preceded requests would lengthen the queue further.
+func (s *scheduler) waitForHandshakeTurn(ctx context.Context) {
+	_ = s.waitForTurn(ctx, bulkClass, "", 0) // after the timeout, the handshake proceeds
+}
+
 // waitForBulkTurn precedes each chunk of a long response.
 func (c *call) waitForBulkTurn() error {
 	return c.scheduler.waitForTurn(c.request.Context(), bulkClass, c.request.RemoteAddr, maxTimeout)

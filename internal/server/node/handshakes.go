@@ -8,12 +8,15 @@ import (
 // limitHandshakes returns a server configuration, for a limitedListener, that computes handshakes on at most half of
 // the processors. Thousands of clients that start at once would otherwise delay consensus and saves by seconds.
 // A slot is held from a complete ClientHello to the next write, so it never waits for the peer.
-func limitHandshakes(config *tls.Config) *tls.Config {
+func limitHandshakes(config *tls.Config, environment *Environment) *tls.Config {
 	slots := make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
 	limited := config.Clone()
 	limited.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		slots <- struct{}{}
 		hello.Conn.(*limitedConnection).handshakeSlots.Store(&slots)
+		if environment.WaitForHandshakeTurn != nil {
+			environment.WaitForHandshakeTurn(hello.Context())
+		}
 		return config, nil
 	}
 	return limited

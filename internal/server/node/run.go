@@ -157,7 +157,7 @@ func (p *process) listen(ctx context.Context) (net.Listener, error) {
 	if p.tlsConfig == nil {
 		return p.listener, nil
 	}
-	return tls.NewListener(p.listener, limitHandshakes(p.tlsConfig)), nil
+	return tls.NewListener(p.listener, limitHandshakes(p.tlsConfig, &p.Environment)), nil
 }
 
 func (p *process) serve(ctx context.Context, listener net.Listener) error {
