@@ -37,7 +37,8 @@ func (c *call) servePathArchive() error {
 	if err := c.statRequestedFiles(&list); err != nil {
 		return err
 	}
-	return c.sendArchive(streamMemory{c.getPageShare(cluster.AllSlots), streamBytesPerGroup}, func(after string) iter.Seq2[reader.File, error] {
+	needed := streamMemory{c.getPageShare(cluster.AllSlots), streamBytesPerGroup}
+	return c.sendArchive(needed, func(after string) iter.Seq2[reader.File, error] {
 		return func(yield func(reader.File, error) bool) {
 			for file, err := range c.reader.WithoutLargeValues().ReadEntries(c.request.Context(), list.listEntriesAfter(after)) {
 				if !yield(file, err) {

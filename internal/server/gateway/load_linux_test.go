@@ -59,7 +59,8 @@ func (f loadFixture) saveFiles(directory string, fileCount, filesPerChange, size
 	for index := range fileCount {
 		data := make([]byte, size)
 		_, _ = newRandomReader(index, size).Read(data)
-		if operations = append(operations, client.Put(fmt.Sprint(directory, "/", index), data, client.Base{})); len(operations) == filesPerChange {
+		operations = append(operations, client.Put(fmt.Sprint(directory, "/", index), data, client.Base{}))
+		if len(operations) == filesPerChange {
 			_, err := f.agent.Save(testcluster.NewContext(f.t), client.Change{Files: operations})
 			require.NoError(f.t, err)
 			operations = nil

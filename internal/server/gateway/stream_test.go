@@ -58,7 +58,8 @@ func TestStreamThatGivesUpItsMemoryResumesExactly(t *testing.T) {
 	require.NoError(t, err)
 	dialer, progressLines := c.Connect(c.Token), regexp.MustCompile(`\{"progress":\d+}\n`)
 	for _, requestLine := range []string{
-		"GET /v1/tree?at=11", "GET /v1/tree?at=11&depth=1", "GET /v1/diff?from=0&to=10", "GET /v1/archive?at=6&mtime=1", "POST /v1/archive?mtime=1",
+		"GET /v1/tree?at=11", "GET /v1/tree?at=11&depth=1", "GET /v1/diff?from=0&to=10", "GET /v1/archive?at=6&mtime=1",
+		"POST /v1/archive?mtime=1",
 		"GET /v1/history", "GET /v1/history?reverse=true", "GET /v1/history?limit=9&agent=agent", "GET /v1/history?follow=true&to=12",
 	} {
 		t.Run(requestLine, func(t *testing.T) {

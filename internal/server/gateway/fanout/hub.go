@@ -177,7 +177,9 @@ func (w *window) findChanges(position uint64) []*Change {
 	if position <= w.start || position > w.position {
 		return nil
 	}
-	index, _ := slices.BinarySearchFunc(w.pages, position, func(p *page, position uint64) int { return cmp.Compare(p.getLastPosition(), position) })
+	index, _ := slices.BinarySearchFunc(w.pages, position, func(p *page, position uint64) int {
+		return cmp.Compare(p.getLastPosition(), position)
+	})
 	changes := w.pages[index].changes
 	return changes[position-changes[0].Position:]
 }
