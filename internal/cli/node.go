@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/rpc/auth"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
@@ -42,7 +41,7 @@ func newNodeAddCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		added.Name = arguments[0]
 		defaultHost, _, _ := net.SplitHostPort(added.Address) // Validate reports a bad address
-		if auth.IsLoopbackAddress(added.Address) {
+		if cluster.IsLoopbackAddress(added.Address) {
 			defaultHost = added.Name
 		}
 		added.Host = cmp.Or(added.Host, defaultHost)

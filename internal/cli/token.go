@@ -93,7 +93,7 @@ func newTokenRevokeCommand() *cobra.Command {
 		"also record the revocation in this `directory`, which cluster init wrote (default: that of the CA file, if it is one)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		id := arguments[0]
-		if err := auth.ValidateTokenID(id); err != nil {
+		if err := cluster.ValidateTokenID(id); err != nil {
 			return newUsageError("%v", err)
 		}
 		config, err := flags.getConfig()

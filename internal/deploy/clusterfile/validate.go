@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/rpc/auth"
 )
 
 // validate returns the first mistake, and the index of its node or -1.
@@ -56,7 +55,7 @@ func (f *File) validateNode(node *Node, owners map[string]string) error {
 		return errors.New("id is missing; IDs start at 1")
 	case (node.Shard != 0) != (node.Role == cluster.LogServer && !node.Spare):
 		return errors.New("a logserver needs either shard or spare = true, and other roles take no shard")
-	case !f.TLS && !auth.IsLoopbackAddress(node.Address):
+	case !f.TLS && !cluster.IsLoopbackAddress(node.Address):
 		return fmt.Errorf("address %s is not loopback, which needs tls = true and credentials from `cutlog cluster init`", node.Address)
 	}
 	for _, value := range []string{fmt.Sprint("id ", node.ID), "name " + node.Name, "address " + node.Address} {

@@ -81,7 +81,7 @@ func prepareClusterFile(path string, options DevOptions) (file *clusterfile.File
 		return nil, false, err
 	}
 	host, port, err := net.SplitHostPort(options.Listen)
-	if err != nil || !auth.IsLoopbackAddress(options.Listen) {
+	if err != nil || !cluster.IsLoopbackAddress(options.Listen) {
 		return nil, false, fmt.Errorf("--listen is %q, expected a loopback host:port; other addresses need `cutlog cluster init`", options.Listen)
 	}
 	if err := assignAddresses(file, host, port); err != nil {

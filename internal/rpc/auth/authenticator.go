@@ -2,9 +2,7 @@ package auth
 
 import (
 	"context"
-	"net"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -119,16 +117,10 @@ func (a *Authenticator) Run(ctx context.Context) {
 	})
 }
 
-// IsLoopbackAddress reports whether a host or host:port names this machine only.
-func IsLoopbackAddress(address string) bool {
-	host := (&url.URL{Host: address}).Hostname()
-	return strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
-}
-
 // checkNotForged refuses what a web page can make a browser send to loopback:
 // a foreign Host (DNS rebinding) or a foreign Origin.
 func checkNotForged(request *http.Request) error {
-	if !IsLoopbackAddress(request.Host) {
+	if !cluster.IsLoopbackAddress(request.Host) {
 		return apierror.New(apierror.PermissionDenied, "Host is %.256q; a cluster without credentials serves only localhost and loopback addresses", request.Host)
 	}
 	if origin := request.Header.Get("Origin"); origin != "" && origin != "http://"+request.Host {

@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 )
 
 // RevocationsDirectory, in a credentials directory, holds one empty file for each revoked token, named by its ID.
@@ -19,7 +21,7 @@ func LoadRevocations(directory string) (tokenIDs []string, err error) {
 		return nil, nil
 	}
 	for _, entry := range entries {
-		if ValidateTokenID(entry.Name()) == nil {
+		if cluster.ValidateTokenID(entry.Name()) == nil {
 			tokenIDs = append(tokenIDs, entry.Name())
 		}
 	}
@@ -31,7 +33,7 @@ func RecordRevocations(directory string, tokenIDs []string) error {
 	recordedIDs, err := LoadRevocations(directory)
 	newIDs := slices.DeleteFunc(slices.Clone(tokenIDs), func(id string) bool {
 		_, isRecorded := slices.BinarySearch(recordedIDs, id)
-		return isRecorded || ValidateTokenID(id) != nil
+		return isRecorded || cluster.ValidateTokenID(id) != nil
 	})
 	if err != nil || len(newIDs) == 0 {
 		return err

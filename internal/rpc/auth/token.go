@@ -11,13 +11,13 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 )
 
 // A token is "cutlog1:ID:ROLE:AGENT:MAC". A gateway signs it with the history's key. Offline, where
 // there may be no history yet, the cluster key signs it.
 const (
 	tokenVersion = "cutlog1"
-	tokenIDBytes = 8
 )
 
 func parseRole(name string) (Access, error) {
@@ -72,18 +72,9 @@ func CreateToken(key []byte, request TokenRequest) (Token, error) {
 	if err := request.Validate(); err != nil {
 		return Token{}, err
 	}
-	id := hex.EncodeToString(generateRandomBytes(tokenIDBytes))
+	id := hex.EncodeToString(generateRandomBytes(cluster.TokenIDBytes))
 	claims := strings.Join([]string{tokenVersion, id, request.Role, request.Agent}, ":")
 	return Token{ID: id, Token: claims + ":" + computeTokenMAC(key, claims)}, nil
-}
-
-// ValidateTokenID checks the form of a token ID. Its error does not repeat id,
-// which may be a whole token given by mistake.
-func ValidateTokenID(id string) error {
-	if decoded, err := hex.DecodeString(id); err != nil || len(decoded) != tokenIDBytes || id != strings.ToLower(id) {
-		return apierror.New(apierror.InvalidArgument, "a token ID is %d lower-case hex digits: the second field of the token", 2*tokenIDBytes)
-	}
-	return nil
 }
 
 // ParseToken returns what a token claims, without verifying it.

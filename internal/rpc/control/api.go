@@ -1,4 +1,3 @@
-// Package control is the client of the sequencers' calls: status, tags, membership and token revocation.
 package control
 
 import (

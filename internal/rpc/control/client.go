@@ -1,3 +1,4 @@
+// Package control is the client of the sequencers' calls: status, tags, membership and token revocation.
 package control
 
 import (
@@ -130,4 +131,9 @@ func (c *Client) changeView(
 		c.dialer.Views.Update(view)
 	}
 	return view, err
+}
+
+// PutImportTag is PutTag for an import, which may also set the reserved names.
+func (c *Client) PutImportTag(ctx context.Context, name string, position uint64) error {
+	return c.changeTag(ctx, protocol.PutImportTag, name, position)
 }

@@ -2,14 +2,11 @@ package control
 
 import (
 	"cmp"
-	"context"
 	"regexp"
 	"slices"
 	"strconv"
 
-	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/rpc/auth"
 )
 
 // DefaultImportTag names the position at which the newest import was complete.
@@ -65,18 +62,3 @@ func ParseImportRecords(tags []protocol.Tag) (records []ImportRecord) {
 	return records
 }
 
-// CheckTagChange returns an error unless the principal of ctx may set or delete the tag outside an import.
-func CheckTagChange(ctx context.Context, name string) error {
-	switch {
-	case IsImportRecordName(name):
-		return apierror.New(apierror.PermissionDenied, "tag %s is reserved: only `cutlog import` creates it, and it never changes", name)
-	case name == DefaultImportTag && auth.GetPrincipal(ctx).Access < auth.Admin:
-		return apierror.New(apierror.PermissionDenied, "tag %s is reserved: only `cutlog import` or an admin changes it", name)
-	}
-	return nil
-}
-
-// PutImportTag is PutTag for an import, which may also set the reserved names.
-func (c *Client) PutImportTag(ctx context.Context, name string, position uint64) error {
-	return c.changeTag(ctx, protocol.PutImportTag, name, position)
-}

@@ -1,6 +1,3 @@
-// Package aggregator turns the replicas' tails into durable tails, and removes
-// the duplicates among their headers. It holds only soft state: log servers
-// repeat every tail until it is cut.
 package aggregator
 
 import (
@@ -132,6 +129,9 @@ func (s *segment) getQuorumTail() uint64 {
 	a, b, c := s.tails[0].tail, s.tails[1].tail, s.tails[2].tail
 	return max(min(a, b), min(max(a, b), c))
 }
+
+// HasReport reports whether TakeReport would return one.
+func (a *Aggregator) HasReport() bool { return a.hasProgress }
 
 // TakeReport returns what the resolvers have not been told, or nil. Headers wait
 // for the next durable tail: alone, they would double the number of messages.

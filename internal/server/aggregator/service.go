@@ -1,3 +1,6 @@
+// Package aggregator turns the replicas' tails into durable tails, and removes
+// the duplicates among their headers. It holds only soft state: log servers
+// repeat every tail until it is cut.
 package aggregator
 
 import (
@@ -48,7 +51,7 @@ func (s *service) HandleMessages(from protocol.Address, messages []protocol.Mess
 			s.aggregator.Add(from.GetNode(), report)
 		}
 	}
-	hasProgress := s.aggregator.hasProgress
+	hasProgress := s.aggregator.HasReport()
 	s.mutex.Unlock()
 	if hasProgress {
 		wakeup.Notify(s.progress)

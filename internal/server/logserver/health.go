@@ -100,3 +100,20 @@ func (r *Replica) GetTail(id protocol.SegmentID) (tail uint64, known bool) {
 	}
 	return 0, !r.catalog.isRetired(r.shard, id)
 }
+
+// Statistics has a Replica's gauges, and its counters since the boot.
+type Statistics struct {
+	SegmentCount, UnflushedBytes             int
+	PulledCount, DamagedCount, RepairedCount uint64
+	// RefusalCounts counts refused appends by reason.
+	RefusalCounts [protocol.RefusedOverloaded + 1]uint64
+}
+
+// GetStatistics returns the values for the metrics.
+func (r *Replica) GetStatistics() Statistics {
+	return Statistics{
+		SegmentCount: len(r.segments.byID), UnflushedBytes: r.admission.unflushedBytes[smallClass] + r.admission.unflushedBytes[largeClass],
+		PulledCount: r.filler.pulledCount, DamagedCount: r.filler.damagedCount, RepairedCount: r.filler.repairedCount,
+		RefusalCounts: r.acknowledger.refusalCounts,
+	}
+}

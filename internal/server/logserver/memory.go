@@ -10,6 +10,12 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/logserver/logstore"
 )
 
+// Listener is the part of a replica.Replica that takes the results of its storage.
+type Listener interface {
+	HandleBatch(now time.Duration, batch logstore.Batch)
+	HandleDamage(now time.Duration, records protocol.SegmentRange)
+}
+
 type recordKey struct {
 	segment  protocol.SegmentID
 	sequence uint64
@@ -54,8 +60,8 @@ func (m *MemoryStorage) HasUnflushed() bool { return len(m.unflushed) > 0 }
 // HasPendingReads reports whether CompleteReads has work.
 func (m *MemoryStorage) HasPendingReads() bool { return len(m.jobs)+len(m.foundDamage) > 0 }
 
-// Flush makes every appended entry durable and tells replica.
-func (m *MemoryStorage) Flush(now time.Duration, replica *Replica) {
+// Flush makes every appended entry durable and tells listener.
+func (m *MemoryStorage) Flush(now time.Duration, listener Listener) {
 	batch := logstore.Batch{Entries: m.unflushed, DiskFull: m.DiskFull}
 	if m.unflushed = nil; len(batch.Entries) == 0 {
 		return
@@ -63,7 +69,7 @@ func (m *MemoryStorage) Flush(now time.Duration, replica *Replica) {
 	if !m.DiskFull {
 		m.storeEntries(batch.Entries)
 	}
-	replica.HandleBatch(now, batch)
+	listener.HandleBatch(now, batch)
 }
 
 func (m *MemoryStorage) storeEntries(entries []logstore.Entry) {
@@ -75,8 +81,8 @@ func (m *MemoryStorage) storeEntries(entries []logstore.Entry) {
 	}
 }
 
-// CompleteReads runs the queued jobs, and tells replica the damage that reads have found.
-func (m *MemoryStorage) CompleteReads(now time.Duration, replica *Replica) {
+// CompleteReads runs the queued jobs, and tells listener the damage that reads have found.
+func (m *MemoryStorage) CompleteReads(now time.Duration, listener Listener) {
 	jobs := m.jobs
 	m.jobs = nil
 	for _, job := range jobs {
@@ -85,7 +91,7 @@ func (m *MemoryStorage) CompleteReads(now time.Duration, replica *Replica) {
 	damage := m.foundDamage
 	m.foundDamage = nil
 	for _, records := range damage {
-		replica.HandleDamage(now, records)
+		listener.HandleDamage(now, records)
 	}
 }
 

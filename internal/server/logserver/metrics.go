@@ -65,21 +65,25 @@ func (s *service) registerReplicaMetrics(factory promauto.Factory) {
 	addGauge := func(name, help string, read func() uint64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, readLocked(read))
 	}
-	addCounter := func(name, help string, labels prometheus.Labels, count *uint64) {
+	addCounter := func(name, help string, labels prometheus.Labels, read func() uint64) {
 		options := prometheus.CounterOpts{Name: metricPrefix + name, Help: help, ConstLabels: labels}
-		factory.NewCounterFunc(options, readLocked(func() uint64 { return *count }))
+		factory.NewCounterFunc(options, readLocked(read))
 	}
 	addGauge("under_replicated_segments", "Segments with durable records that this server lacks or holds damaged.",
 		func() uint64 { return r.GetHealth().UnderReplicatedSegments })
-	addGauge("segments", "Segments in memory.", func() uint64 { return uint64(len(r.segments.byID)) })
+	addGauge("segments", "Segments in memory.", func() uint64 { return uint64(r.GetStatistics().SegmentCount) })
 	addGauge("unflushed_bytes", "Bytes of admitted records that wait for a flush.",
 		func() uint64 {
-			return uint64(r.admission.unflushedBytes[smallClass] + r.admission.unflushedBytes[largeClass])
+			return uint64(r.GetStatistics().UnflushedBytes)
 		})
-	addCounter("pulled_records_total", "Missing records copied from peers.", nil, &r.filler.pulledCount)
-	addCounter("damaged_records_total", "Records found damaged.", nil, &r.filler.damagedCount)
-	addCounter("repaired_records_total", "Damaged records rewritten from a peer.", nil, &r.filler.repairedCount)
+	addCounter("pulled_records_total", "Missing records copied from peers.", nil,
+		func() uint64 { return r.GetStatistics().PulledCount })
+	addCounter("damaged_records_total", "Records found damaged.", nil,
+		func() uint64 { return r.GetStatistics().DamagedCount })
+	addCounter("repaired_records_total", "Damaged records rewritten from a peer.", nil,
+		func() uint64 { return r.GetStatistics().RepairedCount })
 	for reason := protocol.RefusedSealed; int(reason) < len(refusalNames); reason++ {
-		addCounter("refused_appends_total", "Appends refused, by reason.", prometheus.Labels{"reason": refusalNames[reason]}, &r.acknowledger.refusalCounts[reason])
+		addCounter("refused_appends_total", "Appends refused, by reason.", prometheus.Labels{"reason": refusalNames[reason]},
+			func() uint64 { return r.GetStatistics().RefusalCounts[reason] })
 	}
 }

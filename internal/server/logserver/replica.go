@@ -1,7 +1,3 @@
-// Package logserver is the log server role: a replica of its shard's segments.
-//
-// Replica is the protocol, free of I/O; Start attaches it to a logstore.Store
-// and the network. docs/internals/logserver.md describes the mechanism.
 package logserver
 
 import (
@@ -15,19 +11,6 @@ import (
 
 // roundLength is the period of all retransmission and background work.
 const roundLength = 100 * time.Millisecond
-
-// RecordReader reads flushed records. A read that finds damage fails, and the
-// storage then calls Replica.HandleDamage.
-type RecordReader interface {
-	// ListSequences returns the held sequences of a segment, damaged ones included.
-	ListSequences(segment protocol.SegmentID) (logstore.SequenceSet, error)
-	ReadRecord(segment protocol.SegmentID, sequence uint64) (protocol.Record, error)
-	ReadHeader(segment protocol.SegmentID, sequence uint64) ([]byte, error)
-}
-
-// ReadJob runs outside the Replica and must not touch it. The completion that it
-// returns runs as a step of the Replica.
-type ReadJob func(reader RecordReader) (complete func(now time.Duration))
 
 // Storage is a Replica's disk. No method blocks or calls back.
 type Storage interface {
@@ -101,7 +84,15 @@ func (r *Replica) Step(now time.Duration, from protocol.Address, message protoco
 	r.finishStep(now)
 }
 
-// handleMessage takes the result of validateMessage, which is too slow to run under a mutex.
+// StepBatch handles messages as one step. It takes the result of ValidateMessages.
+func (r *Replica) StepBatch(now time.Duration, from protocol.Address, messages []protocol.Message, validationErrors map[int]error) {
+	r.prefetchAppends(messages)
+	for index, message := range messages {
+		r.handleMessage(now, from, message, validationErrors[index])
+	}
+	r.finishStep(now)
+}
+
 func (r *Replica) handleMessage(now time.Duration, from protocol.Address, message protocol.Message, validationError error) {
 	switch message := message.(type) {
 	case *protocol.Append:

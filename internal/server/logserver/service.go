@@ -1,3 +1,7 @@
+// Package logserver is the log server role: a replica of its shard's segments.
+//
+// Replica is the protocol, free of I/O; Start attaches it to a logstore.Store
+// and the network. docs/internals/logserver.md describes the mechanism.
 package logserver
 
 import (
@@ -76,22 +80,8 @@ func (s *service) stepReplica(step func(now time.Duration)) {
 
 // HandleMessages implements transport.Handler.
 func (s *service) HandleMessages(from protocol.Address, messages []protocol.Message) {
-	var validationErrors map[int]error
-	for index, message := range messages {
-		if err := validateMessage(message); err != nil {
-			if validationErrors == nil {
-				validationErrors = map[int]error{}
-			}
-			validationErrors[index] = err
-		}
-	}
-	s.stepReplica(func(now time.Duration) {
-		s.replica.prefetchAppends(messages)
-		for index, message := range messages {
-			s.replica.handleMessage(now, from, message, validationErrors[index])
-		}
-		s.replica.finishStep(now)
-	})
+	validationErrors := ValidateMessages(messages)
+	s.stepReplica(func(now time.Duration) { s.replica.StepBatch(now, from, messages, validationErrors) })
 }
 
 // HandleDisconnect implements transport.Handler.

@@ -48,3 +48,17 @@ func validateRecord(record *protocol.Record) error {
 	}
 	return header.CheckDirectoryCount()
 }
+
+// ValidateMessages returns the errors of the invalid messages, by index. It is too slow to run under a mutex.
+func ValidateMessages(messages []protocol.Message) map[int]error {
+	var validationErrors map[int]error
+	for index, message := range messages {
+		if err := validateMessage(message); err != nil {
+			if validationErrors == nil {
+				validationErrors = map[int]error{}
+			}
+			validationErrors[index] = err
+		}
+	}
+	return validationErrors
+}

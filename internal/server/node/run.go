@@ -134,7 +134,7 @@ func newProcess(ctx context.Context, options Options) (*process, error) {
 
 func (p *process) listen(ctx context.Context) (net.Listener, error) {
 	address := p.Self.Address
-	if !auth.IsLoopbackAddress(address) {
+	if !cluster.IsLoopbackAddress(address) {
 		if p.tlsConfig == nil {
 			return nil, fmt.Errorf("%s has the address %s; without credentials a node listens on loopback only (see `cutlog cluster init`)", p.Self.Name, address)
 		}

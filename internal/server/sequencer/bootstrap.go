@@ -5,8 +5,9 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/consensus"
 )
 
@@ -21,22 +22,7 @@ func Bootstrap(dataDirectory string, view *cluster.View, self cluster.NodeID) er
 	if !slices.Contains(voters, self) {
 		return nil
 	}
-	return consensus.Bootstrap(getStorageDirectory(dataDirectory), voters, makeInitialRows(view))
-}
-
-// BootstrapMemory is Bootstrap for the empty storage of a simulated voter.
-func BootstrapMemory(storage *consensus.MemoryStorage, view *cluster.View) {
-	storage.Bootstrap(view.ListVoters(), makeInitialRows(view))
+	return consensus.Bootstrap(vfs.Default, getStorageDirectory(dataDirectory), voters, MakeInitialRows(view))
 }
 
 func getStorageDirectory(dataDirectory string) string { return filepath.Join(dataDirectory, "raft") }
-
-func makeInitialRows(view *cluster.View) []consensus.Row {
-	initial := view.Clone()
-	initial.Version = 1
-	version := integerRow(formatVersion)
-	return []consensus.Row{
-		{Key: []byte{prefixFormat}, Value: codec.Append(nil, &version)},
-		{Key: []byte{prefixView}, Value: codec.Append(nil, initial)},
-	}
-}

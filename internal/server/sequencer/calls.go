@@ -55,11 +55,11 @@ func (s *service) waitForCompletion(ctx context.Context, start func(done func(er
 }
 
 // readLinearizably calls read, under the mutex, on a state that reflects every earlier commit.
-func (s *service) readLinearizably(ctx context.Context, read func(*state) error) error {
+func (s *service) readLinearizably(ctx context.Context, read func() error) error {
 	return s.waitForCompletion(ctx, func(done func(error)) {
-		s.machine.node.ReadIndex(func(err error) {
+		s.machine.GetRaftNode().ReadIndex(func(err error) {
 			if err == nil {
-				err = read(s.machine.state)
+				err = read()
 			}
 			done(err)
 		})
@@ -67,17 +67,12 @@ func (s *service) readLinearizably(ctx context.Context, read func(*state) error)
 }
 
 func (s *service) serveTags(ctx context.Context, _ *protocol.Empty) (*protocol.Tags, error) {
-	if err := s.readLinearizably(ctx, func(*state) error { return nil }); err != nil {
+	if err := s.readLinearizably(ctx, func() error { return nil }); err != nil {
 		return nil, err
 	}
 	// The copy follows the wait, so that only calls with a slot hold one.
 	var tags []protocol.Tag
-	if !s.stepMachine(func(time.Duration) {
-		tags = make([]protocol.Tag, 0, len(s.machine.state.tags))
-		for name, position := range s.machine.state.tags {
-			tags = append(tags, protocol.Tag{Name: name, Position: position})
-		}
-	}) {
+	if !s.stepMachine(func(time.Duration) { tags = s.machine.ListTags() }) {
 		return nil, errStopped
 	}
 	slices.SortFunc(tags, func(a, b protocol.Tag) int { return cmp.Compare(a.Name, b.Name) })
@@ -89,12 +84,9 @@ func (s *service) serveTag(ctx context.Context, request *protocol.ControlRequest
 		return nil, err
 	}
 	tag := &protocol.Tag{Name: request.Name}
-	return tag, s.readLinearizably(ctx, func(current *state) error {
-		var found bool
-		if tag.Position, found = current.tags[tag.Name]; !found {
-			return newTagNotFoundError(tag.Name)
-		}
-		return nil
+	return tag, s.readLinearizably(ctx, func() (err error) {
+		tag.Position, err = s.machine.FindTag(tag.Name)
+		return err
 	})
 }
 
@@ -134,7 +126,7 @@ func (s *service) handleViewChange(call protocol.Call[protocol.ControlRequest, c
 }
 
 func (s *service) serveOverrideGate(context.Context, *protocol.Empty) (*protocol.Empty, error) {
-	if !s.stepMachine(func(time.Duration) { s.machine.node.OverrideGate() }) {
+	if !s.stepMachine(func(time.Duration) { s.machine.GetRaftNode().OverrideGate() }) {
 		return nil, errStopped
 	}
 	return &protocol.Empty{}, nil
@@ -147,7 +139,7 @@ func (s *service) serveStatus(ctx context.Context, request *protocol.StatusReque
 		return nil, apierror.New(apierror.Unavailable, "%s is a spare, and does not know the leader", self.Name)
 	}
 	var leader cluster.NodeID
-	s.stepMachine(func(time.Duration) { leader = s.machine.leadership.Leader })
+	s.stepMachine(func(time.Duration) { leader = s.machine.GetRaftNode().GetLeadership().Leader })
 	if leader != 0 && leader != self.ID && !request.IsForwarded {
 		if err := transport.Suspend(ctx, func() { status = s.fetchStatus(ctx, leader) }); err != nil || status != nil {
 			return status, err

@@ -14,8 +14,8 @@ const deliveryTimeout = 2 * downTimeout
 
 func (s *service) serveCommittedView(ctx context.Context, request *protocol.ViewRequest) (*protocol.NewerView, error) {
 	var view *cluster.View
-	err := s.readLinearizably(ctx, func(current *state) error {
-		if view = current.view; view.HistoryID == "" {
+	err := s.readLinearizably(ctx, func() error {
+		if view = s.machine.GetAppliedView(); view.HistoryID == "" {
 			return apierror.New(apierror.Unavailable, "the history ID is not committed yet")
 		}
 		if request.HistoryID != "" && request.HistoryID != view.HistoryID {
@@ -36,7 +36,7 @@ func (s *service) revokeToken(request *protocol.ControlRequest, done func(error)
 			done(err)
 			return
 		}
-		version := s.machine.state.view.Version
+		version := s.machine.GetAppliedView().Version
 		go func() {
 			s.waitForViewDelivery(version)
 			done(nil)

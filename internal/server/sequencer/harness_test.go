@@ -95,7 +95,7 @@ func newHarness(t *testing.T, shardCount int) *harness {
 	}
 	for _, id := range view.ListVoters() {
 		h.storages[id] = consensus.NewMemoryStorage()
-		BootstrapMemory(h.storages[id], view)
+		h.storages[id].Bootstrap(view.ListVoters(), MakeInitialRows(view))
 	}
 	for _, node := range view.Nodes {
 		h.startNode(node.ID)

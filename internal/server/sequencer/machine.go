@@ -1,9 +1,3 @@
-// Package sequencer orders the agents' logs and keeps the cluster's metadata.
-//
-// It has three layers. The replicated state (state*.go) is a deterministic
-// function of the Raft log. Machine adds the Raft node, the services of every
-// sequencer and the leader's decisions; it has no I/O, clock or goroutine. The
-// service (service.go) attaches sockets and a disk.
 package sequencer
 
 import (

@@ -5,7 +5,6 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/rpc/auth"
 )
 
 const (
@@ -55,7 +54,7 @@ func checkNewNode(view *cluster.View, node cluster.Node) error {
 	if len(node.Zone) > maxZoneBytes {
 		return newRefusal("zone has %d bytes; the limit is %d", len(node.Zone), maxZoneBytes)
 	}
-	if first := view.Nodes[0]; auth.IsLoopbackAddress(first.Address) != auth.IsLoopbackAddress(node.Address) {
+	if first := view.Nodes[0]; cluster.IsLoopbackAddress(first.Address) != cluster.IsLoopbackAddress(node.Address) {
 		return newRefusal("%s at %s and %s at %s could not reach each other: only one is on loopback", node.Name, node.Address, first.Name, first.Address)
 	}
 	for _, other := range view.Nodes {

@@ -6,7 +6,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/rpc/auth"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/consensus"
 )
@@ -92,7 +91,7 @@ func (m *Machine) submitRequest(request *protocol.ControlRequest, done func(erro
 }
 
 func revokeToken(view *cluster.View, tokenID string) error {
-	if err := auth.ValidateTokenID(tokenID); err != nil || slices.Contains(view.RevokedTokens, tokenID) {
+	if err := cluster.ValidateTokenID(tokenID); err != nil || slices.Contains(view.RevokedTokens, tokenID) {
 		return err
 	}
 	if len(view.RevokedTokens) >= control.MaxRevokedTokenCount {

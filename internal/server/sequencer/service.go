@@ -1,3 +1,9 @@
+// Package sequencer orders the agents' logs and keeps the cluster's metadata.
+//
+// It has three layers. The replicated state (state*.go) is a deterministic
+// function of the Raft log. Machine adds the Raft node, the services of every
+// sequencer and the leader's decisions; it has no I/O, clock or goroutine. The
+// service (service.go) attaches sockets and a disk.
 package sequencer
 
 import (
@@ -94,7 +100,7 @@ func (s *service) stepMachine(input func(now time.Duration)) bool {
 		return false
 	}
 	now := s.environment.Now()
-	s.machine.now = now
+	s.machine.SetTime(now)
 	input(now)
 	if err := s.machine.Process(now); err != nil {
 		s.isStopped = true
@@ -195,13 +201,13 @@ func (s *service) Run(ctx context.Context) error {
 func (s *service) resign() {
 	var mustWait bool
 	s.stepMachine(func(time.Duration) {
-		status := s.machine.node.GetStatus()
+		status := s.machine.GetRaftNode().GetStatus()
 		mustWait = status.Leader == s.environment.Self.ID && len(status.Membership.Voters) > 1
-		s.machine.node.Resign()
+		s.machine.GetRaftNode().Resign()
 	})
 	for deadline := time.Now().Add(resignTimeout); mustWait && time.Now().Before(deadline); time.Sleep(TickInterval) {
 		s.stepMachine(func(time.Duration) {
-			leader := s.machine.leadership.Leader
+			leader := s.machine.GetRaftNode().GetLeadership().Leader
 			mustWait = leader == s.environment.Self.ID || leader == 0
 		})
 	}

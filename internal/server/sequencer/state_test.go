@@ -36,7 +36,7 @@ func (s mapStore) Scan(start, end []byte, visit func(key, value []byte) bool) er
 
 func newLoadedState(t testing.TB) (*state, mapStore) {
 	store := mapStore{}
-	for _, row := range makeInitialRows(makeView(1)) {
+	for _, row := range MakeInitialRows(makeView(1)) {
 		store.Set(row.Key, row.Value)
 	}
 	loaded, err := loadState(store)

@@ -140,3 +140,14 @@ func (s *state) addLoadedLog(log *agentLog) {
 		s.addLiveSegment(live)
 	}
 }
+
+// MakeInitialRows returns the store of a new cluster.
+func MakeInitialRows(view *cluster.View) []protocol.Row {
+	initial := view.Clone()
+	initial.Version = 1
+	version := integerRow(formatVersion)
+	return []protocol.Row{
+		{Key: []byte{prefixFormat}, Value: codec.Append(nil, &version)},
+		{Key: []byte{prefixView}, Value: codec.Append(nil, initial)},
+	}
+}

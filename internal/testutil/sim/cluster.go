@@ -38,7 +38,7 @@ func (s *simulation) createCluster() error {
 	s.observeView(bootstrapView)
 	for _, id := range bootstrapView.ListVoters() {
 		storage := consensus.NewMemoryStorage()
-		sequencer.BootstrapMemory(storage, bootstrapView)
+		storage.Bootstrap(bootstrapView.ListVoters(), sequencer.MakeInitialRows(bootstrapView))
 		s.getNode(id).storage = raftStorage{storage, s.random}
 	}
 	s.selectDiskFaultTargets()

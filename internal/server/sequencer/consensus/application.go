@@ -26,27 +26,6 @@ var (
 	ErrLearnerBehind     = errors.New("the new sequencer has not caught up yet")
 )
 
-// Reader reads the application's ordered key-value store. An error means
-// damage or an I/O failure; the storage has recorded it and the node stops.
-type Reader interface {
-	// Get returns the value of key, which the caller may keep but not modify.
-	Get(key []byte) (value []byte, found bool, err error)
-	// Scan visits the keys in [start, end) in ascending order until visit returns
-	// false. A nil end is unbounded. The arguments of visit are valid only during
-	// the call, and visit must not write to the store.
-	Scan(start, end []byte, visit func(key, value []byte) bool) error
-}
-
-// Transaction is the store during Apply. Its reads see its writes, which become
-// visible to other readers, and later durable, atomically with the applied index.
-// Set and Delete copy their arguments. Keys must be non-empty and must not start
-// with byte 0, which is reserved.
-type Transaction interface {
-	Reader
-	Set(key, value []byte)
-	Delete(key []byte)
-}
-
 // Entry is a committed command.
 type Entry struct {
 	Index   uint64
@@ -90,9 +69,6 @@ const (
 
 // Membership lists the voters and the learners.
 type Membership = protocol.Membership
-
-// Row is a key and value of the application's store.
-type Row = protocol.Row
 
 // Status describes a node.
 type Status struct {

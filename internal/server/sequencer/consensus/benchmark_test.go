@@ -15,6 +15,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/platform/cputime"
 	"github.com/civet-labs/cutlog/internal/platform/disk"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 const benchmarkCommandBytes = 200
@@ -97,10 +98,10 @@ func BenchmarkSnapshot(b *testing.B) {
 	const rowBytes, batchRows, batchCount = 1024, 1024, 512
 	g := startDiskGroup(b, 2, 0, getDefaultFS)
 	source, target := g.members[0], g.members[1]
-	random, rows := rand.NewChaCha8([32]byte{}), make([]Row, batchRows)
+	random, rows := rand.NewChaCha8([32]byte{}), make([]protocol.Row, batchRows)
 	for batch := range batchCount {
 		for index := range rows {
-			rows[index] = Row{Key: fmt.Appendf(nil, "s%09d", batch*batchRows+index), Value: make([]byte, rowBytes)}
+			rows[index] = protocol.Row{Key: fmt.Appendf(nil, "s%09d", batch*batchRows+index), Value: make([]byte, rowBytes)}
 			_, _ = random.Read(rows[index].Value) // cannot fail
 		}
 		require.NoError(b, writeRows(source.storage.getStore(), rows))

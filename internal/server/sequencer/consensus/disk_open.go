@@ -15,6 +15,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/disk"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 // damageMarker names the file that tells the next start about damage found while running.
@@ -43,13 +44,10 @@ func newDiskStorage(config DiskConfig) *DiskStorage {
 
 // Bootstrap initializes path, which must hold no state, as one of the first
 // voters of a new group. Every voter needs the same voters and rows.
-func Bootstrap(path string, voters []cluster.NodeID, rows []Row) error {
-	return bootstrapDirectory(directory{vfs.Default, path}, voters, rows)
-}
-
-func bootstrapDirectory(target directory, voters []cluster.NodeID, rows []Row) error {
+func Bootstrap(fileSystem vfs.FS, path string, voters []cluster.NodeID, rows []protocol.Row) error {
+	target := directory{fileSystem, path}
 	if len(voters) == 0 || slices.Contains(voters, 0) {
-		return fmt.Errorf("%w: voters %v", ErrInvalidMembership, voters)
+		return fmt.Errorf("invalid initial voters %v", voters)
 	}
 	if recovered, err := target.readLog(); !errors.Is(err, fs.ErrNotExist) && (err != nil || recovered.lastSequence != 0) {
 		return errors.Join(fmt.Errorf("%s already holds a sequencer's state", target.path), err)
@@ -68,7 +66,7 @@ func bootstrapDirectory(target directory, voters []cluster.NodeID, rows []Row) e
 	return target.getParent().sync()
 }
 
-func (s *DiskStorage) writeFirstState(voters []cluster.NodeID, rows []Row) error {
+func (s *DiskStorage) writeFirstState(voters []cluster.NodeID, rows []protocol.Row) error {
 	first, err := s.createStore()
 	if err != nil {
 		return err

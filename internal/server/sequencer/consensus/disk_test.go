@@ -1,14 +1,13 @@
 package consensus
 
 import (
-	"bytes"
 	"context"
-	"encoding/binary"
 	"hash/crc32"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -16,7 +15,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -60,7 +58,7 @@ func startDiskGroup(tb testing.TB, voterCount int, retainedEntries uint64, newFS
 		g.members = append(g.members, &diskMember{group: g, id: cluster.NodeID(index + 1), config: config, inbox: make(chan delivery, 4096)})
 	}
 	for _, m := range g.members {
-		require.NoError(tb, bootstrapDirectory(directory{m.config.FS, m.config.Directory}, g.listIDs(), nil))
+		require.NoError(tb, Bootstrap(m.config.FS, m.config.Directory, g.listIDs(), nil))
 		m.start()
 		tb.Cleanup(func() { m.stop() })
 	}
@@ -204,8 +202,9 @@ func TestLogFilesAreDeleted(t *testing.T) {
 	}
 	require.Eventually(t, func() bool {
 		g.members[0].propose([]byte{1})
-		numbers, err := g.members[0].storage.directory.listNumbers(logFilePrefix)
-		return err == nil && len(numbers) <= 3 && numbers[0] > 5
+		names, err := g.members[0].config.FS.List(g.members[0].config.Directory)
+		names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "log-") })
+		return err == nil && len(names) <= 3 && slices.Min(names) > "log-00000005"
 	}, time.Minute, time.Millisecond)
 }
 
@@ -256,62 +255,4 @@ func TestDamagedMemberRejoinsEmpty(t *testing.T) {
 			require.NoDirExists(t, m.config.Directory+".damaged-00000002")
 		})
 	}
-}
-
-func TestBootstrapRefusesExistingState(t *testing.T) {
-	path, rows := filepath.Join(t.TempDir(), "raft"), []Row{{Key: []byte("key"), Value: []byte("value")}}
-	require.NoError(t, Bootstrap(path, []cluster.NodeID{1}, rows))
-	require.ErrorContains(t, Bootstrap(path, []cluster.NodeID{1}, nil), "already holds")
-	storage, err := OpenDiskStorage(DiskConfig{FS: vfs.Default, Directory: path})
-	require.NoError(t, err)
-	defer storage.Close()
-	value, _, err := storage.Get(rows[0].Key)
-	require.NoError(t, err)
-	require.Equal(t, rows[0].Value, value)
-}
-
-func encodeTestFrame(sequence uint64) []byte {
-	entry := &raftpb.Entry{Term: new(uint64(1)), Index: &sequence, Data: []byte("command")}
-	return encodeFrame(nil, sequence, []queuedRecord{{record: &logRecord{entries: []*raftpb.Entry{entry}}}})
-}
-
-func TestEveryFlippedBitBeforeTheLastFrameIsDamage(t *testing.T) {
-	prefix, last := slices.Concat(encodeTestFrame(1), encodeTestFrame(2)), encodeTestFrame(3)
-	for bit := range 8 * (len(prefix) + len(last)) {
-		data, recovered := slices.Concat(prefix, last, make([]byte, 100)), new(recoveredLog)
-		data[bit/8] ^= 1 << (bit % 8)
-		if err := recovered.replayFile(1, data); bit/8 < len(prefix) {
-			require.ErrorIs(t, err, errDamaged)
-		} else {
-			require.NoError(t, err)
-			require.EqualValues(t, 2, recovered.image.getLastEntry().Index)
-		}
-	}
-}
-
-func TestUnknownVersionIsRefusedAndKept(t *testing.T) {
-	data, path := encodeTestFrame(1), t.TempDir()
-	data[12]++
-	binary.LittleEndian.PutUint32(data[4:], crc32.Checksum(data[8:], castagnoliTable))
-	require.NoError(t, os.WriteFile(path+"/log-00000001", data, 0o600))
-	_, err := OpenDiskStorage(DiskConfig{FS: vfs.Default, Directory: path})
-	require.ErrorContains(t, err, "format version 2")
-	require.FileExists(t, path+"/log-00000001")
-}
-
-func FuzzReplayLog(f *testing.F) {
-	f.Add(encodeTestFrame(2)[frameHeaderBytes:])
-	f.Add(bytes.Repeat(frameMagic, 10))
-	f.Fuzz(func(t *testing.T, payload []byte) {
-		recovered := new(recoveredLog)
-		require.NoError(t, recovered.replayFile(1, encodeTestFrame(1)))
-		for _, err := range []error{
-			recovered.replayFrame(frame{logFormatVersion, 2, payload}, new(logFile)),
-			recovered.image.checkContains(protocol.EntryID{Term: 1, Index: 2}),
-		} {
-			if err != nil {
-				require.ErrorIs(t, err, errDamaged)
-			}
-		}
-	})
 }

@@ -231,13 +231,11 @@ func (m *member) process() {
 	}
 	if m.storage.HasPendingWork() && !m.isFlushing {
 		m.isFlushing = true
-		recordCount := len(m.storage.records)
+		recordCount := m.storage.CountPendingRecords()
 		m.scheduleInput(m.flushTime, func() {
 			// Records that arrived during this flush wait for the next.
-			later := m.storage.records[recordCount:]
-			m.storage.records = m.storage.records[:recordCount]
-			m.storage.CompleteFlush()
-			m.storage.records, m.isFlushing = later, false
+			m.storage.CompleteRecords(recordCount)
+			m.isFlushing = false
 			g.recordCount += recordCount
 		})
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/RaduBerinde/btreemap"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 // MemoryStorage is a Storage for simulations. Nothing completes until CompleteFlush.
@@ -18,10 +19,20 @@ type MemoryStorage struct {
 	stores         map[uint64]*memoryStore
 	current        *memoryStore
 	lastGeneration uint64
-	records        []queuedRecord
-	tasks          []task
+	records        []pendingRecord
+	tasks          []pendingTask
 	completions    []func()
 	err            error
+}
+
+type pendingRecord struct {
+	record *logRecord
+	done   func()
+}
+
+type pendingTask struct {
+	work func() error
+	done func()
 }
 
 // NewMemoryStorage returns an empty storage.
@@ -43,18 +54,24 @@ func (s *MemoryStorage) addStore(rows *rowTree) *memoryStore {
 }
 
 // Bootstrap initializes an empty storage. Every voter needs the same arguments.
-func (s *MemoryStorage) Bootstrap(voters []cluster.NodeID, rows []Row) {
+func (s *MemoryStorage) Bootstrap(voters []cluster.NodeID, rows []protocol.Row) {
 	record, _ := writeInitialState(s.current, voters, rows) // a memoryStore cannot fail
-	s.persistRecords([]queuedRecord{{record: record}})
+	s.persistRecords([]pendingRecord{{record: record}})
 }
 
 // HasPendingWork reports whether CompleteFlush has anything to do.
 func (s *MemoryStorage) HasPendingWork() bool { return len(s.records)+len(s.tasks) > 0 }
 
 // CompleteFlush completes every pending operation. Call Node.Process afterwards.
-func (s *MemoryStorage) CompleteFlush() {
-	s.persistRecords(s.records)
-	for _, queued := range s.records {
+func (s *MemoryStorage) CompleteFlush() { s.CompleteRecords(len(s.records)) }
+
+// CountPendingRecords returns the number of unflushed records.
+func (s *MemoryStorage) CountPendingRecords() int { return len(s.records) }
+
+// CompleteRecords is CompleteFlush for only the oldest count records.
+func (s *MemoryStorage) CompleteRecords(count int) {
+	s.persistRecords(s.records[:count])
+	for _, queued := range s.records[:count] {
 		s.completions = append(s.completions, queued.done)
 	}
 	for _, queued := range s.tasks {
@@ -63,10 +80,10 @@ func (s *MemoryStorage) CompleteFlush() {
 			s.completions = append(s.completions, queued.done)
 		}
 	}
-	s.records, s.tasks = nil, nil
+	s.records, s.tasks = s.records[count:], nil
 }
 
-func (s *MemoryStorage) persistRecords(records []queuedRecord) {
+func (s *MemoryStorage) persistRecords(records []pendingRecord) {
 	for _, queued := range records {
 		s.recordError(s.log.replayRecord(queued.record))
 	}
@@ -105,7 +122,7 @@ func (s *MemoryStorage) Scan(start, end []byte, visit func(key, value []byte) bo
 func (s *MemoryStorage) loadLog() logImage { return s.log }
 
 func (s *MemoryStorage) appendRecord(record *logRecord, done func()) {
-	s.records = append(s.records, queuedRecord{record, done})
+	s.records = append(s.records, pendingRecord{record, done})
 }
 
 func (s *MemoryStorage) truncateLog(index uint64) {
@@ -116,7 +133,7 @@ func (s *MemoryStorage) truncateLog(index uint64) {
 }
 
 func (s *MemoryStorage) runTask(work func() error, done func()) {
-	s.tasks = append(s.tasks, task{work, done})
+	s.tasks = append(s.tasks, pendingTask{work, done})
 }
 
 func (s *MemoryStorage) takeCompletions() ([]func(), error) {

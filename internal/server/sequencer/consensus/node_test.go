@@ -153,7 +153,7 @@ func TestSnapshotThatOutlastsTheRetentionIsSentOnce(t *testing.T) {
 	require.True(t, g.waitForConvergence(time.Minute))
 	g.runFor(time.Second)
 	require.Equal(t, 1, g.restoreCount)
-	require.Less(t, len(leader.storage.log.entries), 40)
+	require.Less(t, len(leader.storage.loadLog().entries), 40)
 }
 
 func TestProposalsAreBounded(t *testing.T) {

@@ -86,7 +86,7 @@ func (s *snapshotSender) sendNextChunk(transfer *outgoingTransfer, start []byte,
 	remainingBytes := s.config.chunkBytes
 	s.config.Storage.runTask(func() error {
 		err := transfer.view.Scan(start, nil, func(key, value []byte) bool {
-			chunk.Rows = append(chunk.Rows, Row{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+			chunk.Rows = append(chunk.Rows, protocol.Row{Key: bytes.Clone(key), Value: bytes.Clone(value)})
 			remainingBytes -= len(key) + len(value) + rowOverheadBytes
 			return remainingBytes > 0
 		})

@@ -16,7 +16,28 @@ import (
 // errDamaged is wrapped by errors that mean that stored data is wrong or missing.
 var errDamaged = errors.New("the sequencer's data is damaged")
 
-// Storage is a *MemoryStorage or a *DiskStorage: a log, and a store that holds
+// Reader reads the application's ordered key-value store. An error means
+// damage or an I/O failure; the storage has recorded it and the node stops.
+type Reader interface {
+	// Get returns the value of key, which the caller may keep but not modify.
+	Get(key []byte) (value []byte, found bool, err error)
+	// Scan visits the keys in [start, end) in ascending order until visit returns
+	// false. A nil end is unbounded. The arguments of visit are valid only during
+	// the call, and visit must not write to the store.
+	Scan(start, end []byte, visit func(key, value []byte) bool) error
+}
+
+// Transaction is the store during Apply. Its reads see its writes, which become
+// visible to other readers, and later durable, atomically with the applied index.
+// Set and Delete copy their arguments. Keys must be non-empty and must not start
+// with byte 0, which is reserved.
+type Transaction interface {
+	Reader
+	Set(key, value []byte)
+	Delete(key []byte)
+}
+
+// Storage is a log, and a store that holds
 // the result of a prefix of it. Its Reader sees applied entries.
 type Storage interface {
 	Reader
@@ -72,7 +93,7 @@ func skipReservedKeys(start []byte) []byte {
 // appliedState is written in every transaction, so it always describes the store's other rows.
 type appliedState struct {
 	entry      protocol.EntryID
-	membership Membership
+	membership protocol.Membership
 }
 
 func (s *appliedState) Code(c *codec.Coder) {
@@ -91,7 +112,7 @@ func readAppliedState(reader Reader) (state appliedState, err error) {
 	return state, nil
 }
 
-func writeRows(target store, rows []Row) error {
+func writeRows(target store, rows []protocol.Row) error {
 	return target.update(func(transaction Transaction) error {
 		for _, row := range rows {
 			transaction.Set(row.Key, row.Value)
@@ -103,12 +124,12 @@ func writeRows(target store, rows []Row) error {
 // writeInitialState fills the store of a first voter, and returns its first log
 // record. The state counts as a snapshot at index 1, so that a member with an
 // empty log always receives a snapshot.
-func writeInitialState(target store, voters []cluster.NodeID, rows []Row) (*logRecord, error) {
+func writeInitialState(target store, voters []cluster.NodeID, rows []protocol.Row) (*logRecord, error) {
 	state := appliedState{
 		entry:      protocol.EntryID{Term: 1, Index: 1},
-		membership: Membership{Index: 1, Voters: slices.Sorted(slices.Values(voters))},
+		membership: protocol.Membership{Index: 1, Voters: slices.Sorted(slices.Values(voters))},
 	}
-	err := writeRows(target, append(slices.Clip(rows), Row{Key: appliedStateKey, Value: codec.Append(nil, &state)}))
+	err := writeRows(target, append(slices.Clip(rows), protocol.Row{Key: appliedStateKey, Value: codec.Append(nil, &state)}))
 	if err != nil {
 		return nil, err
 	}
