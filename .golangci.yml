@@ -101,6 +101,11 @@ linters:
           files:
             - "**/internal/access/writer/*.go"
             - "**/internal/access/save/coordinator/*.go"
+            - "**/internal/server/aggregator/aggregation/*.go"
+            - "**/internal/server/logserver/replica/*.go"
+            - "**/internal/server/sequencer/consensus/*.go"
+            - "**/internal/server/sequencer/sequencing/*.go"
+            - "**/internal/server/indexer/outcomes/delivery/*.go"
             - "**/internal/server/indexer/feed/*.go"
             - "**/internal/server/indexer/headquery/*.go"
             - "**/internal/server/resolver/feedsource/*.go"

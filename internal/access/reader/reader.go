@@ -131,7 +131,7 @@ func (r *Reader) parseAt(ctx context.Context, at string) (protocol.PositionSelec
 	}
 	position, err := strconv.ParseUint(at, 10, 64)
 	if err != nil {
-		if control.ValidateTagName(at) != nil {
+		if protocol.ValidateTagName(at) != nil {
 			return protocol.PositionSelector{}, apierror.New(apierror.InvalidArgument, "%.256q is neither a position nor a tag name", at)
 		}
 		position, err = r.sequencers.GetTag(ctx, at)
@@ -182,7 +182,7 @@ func (r *Reader) ListTags(ctx context.Context) ([]Tag, error) { return r.sequenc
 
 // SetTag waits for position, and then creates or moves a tag.
 func (r *Reader) SetTag(ctx context.Context, name string, position uint64) error {
-	if err := control.ValidateTagName(name); err != nil {
+	if err := protocol.ValidateTagName(name); err != nil {
 		return err
 	}
 	if err := r.waitForPosition(ctx, position); err != nil {
@@ -193,7 +193,7 @@ func (r *Reader) SetTag(ctx context.Context, name string, position uint64) error
 
 // DeleteTag deletes a tag.
 func (r *Reader) DeleteTag(ctx context.Context, name string) error {
-	if err := control.ValidateTagName(name); err != nil {
+	if err := protocol.ValidateTagName(name); err != nil {
 		return err
 	}
 	return r.sequencers.DeleteTag(ctx, name)

@@ -62,7 +62,7 @@ func (c *Client) ListTags(ctx context.Context) ([]protocol.Tag, error) {
 
 // GetTag returns a tag's position, or apierror.NotFound. The read is linearizable.
 func (c *Client) GetTag(ctx context.Context, name string) (uint64, error) {
-	if err := ValidateTagName(name); err != nil {
+	if err := protocol.ValidateTagName(name); err != nil {
 		return 0, err
 	}
 	tag, err := callLeader(ctx, c, protocol.GetTag, &protocol.ControlRequest{Name: name})

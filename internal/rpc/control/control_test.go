@@ -10,17 +10,18 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
 func TestValidateTagName(t *testing.T) {
 	for _, name := range []string{"v1", "import/main", "Night_2.final-3", "heads"} {
-		require.NoError(t, ValidateTagName(name))
+		require.NoError(t, protocol.ValidateTagName(name))
 	}
 	for _, name := range []string{"", "12", "1a", "-1", "+1", "head", "HEAD", "a b", "a/", "a//b", "a/../b", "é", "a\x00"} {
-		require.ErrorIs(t, ValidateTagName(name), apierror.InvalidArgument, "%q", name)
+		require.ErrorIs(t, protocol.ValidateTagName(name), apierror.InvalidArgument, "%q", name)
 	}
-	require.ErrorIs(t, ValidateTagName(strings.Repeat("a", MaxTagNameBytes+1)), apierror.LimitExceeded)
+	require.ErrorIs(t, protocol.ValidateTagName(strings.Repeat("a", protocol.MaxTagNameBytes+1)), apierror.LimitExceeded)
 }
 
 func TestStatusWithoutSequencersComesFromTheNodes(t *testing.T) {

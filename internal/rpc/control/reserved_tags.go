@@ -4,15 +4,16 @@ import (
 	"context"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 )
 
 // CheckTagChange returns an error unless the principal of ctx may set or delete the tag outside an import.
 func CheckTagChange(ctx context.Context, name string) error {
 	switch {
-	case IsImportRecordName(name):
+	case protocol.IsImportRecordName(name):
 		return apierror.New(apierror.PermissionDenied, "tag %s is reserved: only `cutlog import` creates it, and it never changes", name)
-	case name == DefaultImportTag && auth.GetPrincipal(ctx).Access < auth.Admin:
+	case name == protocol.DefaultImportTag && auth.GetPrincipal(ctx).Access < auth.Admin:
 		return apierror.New(apierror.PermissionDenied, "tag %s is reserved: only `cutlog import` or an admin changes it", name)
 	}
 	return nil

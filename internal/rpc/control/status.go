@@ -39,7 +39,7 @@ func (c *Client) GetStatus(ctx context.Context) (*cluster.Status, error) {
 
 func (c *Client) probeStatus(ctx context.Context) *cluster.Status {
 	view := c.dialer.Views.Get()
-	observations := make([]Observation, len(view.Nodes))
+	observations := make([]cluster.Observation, len(view.Nodes))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentProbes)
 	for index, node := range view.Nodes {
@@ -51,12 +51,12 @@ func (c *Client) probeStatus(ctx context.Context) *cluster.Status {
 		}
 	}
 	_ = group.Wait() // no probe returns an error
-	status := BuildStatus(view, 0, func(index int) Observation { return observations[index] })
-	status.Problems = slices.Insert(status.Problems, 0, "no sequencer answers: "+NoLeaderEffect)
+	status := cluster.BuildStatus(view, 0, func(index int) cluster.Observation { return observations[index] })
+	status.Problems = slices.Insert(status.Problems, 0, "no sequencer answers: "+cluster.NoLeaderEffect)
 	return status
 }
 
-func (c *Client) probeNode(ctx context.Context, id cluster.NodeID) (observation Observation) {
+func (c *Client) probeNode(ctx context.Context, id cluster.NodeID) (observation cluster.Observation) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	response, err := c.dialer.Do(ctx, id, transport.Request{Method: http.MethodGet, Path: "/readyz"})
@@ -68,7 +68,7 @@ func (c *Client) probeNode(ctx context.Context, id cluster.NodeID) (observation 
 		return observation
 	}
 	if detail, isUp := strings.CutPrefix(apierror.From(err).Message, "not ready"); isUp {
-		return Observation{Health: cluster.Health{Detail: strings.TrimPrefix(detail, ": ")}}
+		return cluster.Observation{Health: cluster.Health{Detail: strings.TrimPrefix(detail, ": ")}}
 	}
-	return Observation{Health: cluster.Health{Detail: "it does not answer on its port"}, IsDown: true}
+	return cluster.Observation{Health: cluster.Health{Detail: "it does not answer on its port"}, IsDown: true}
 }

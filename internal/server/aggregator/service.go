@@ -16,6 +16,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/disk"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/aggregator/aggregation"
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
@@ -29,13 +30,13 @@ type service struct {
 	progress    chan struct{}
 
 	mutex      sync.Mutex
-	aggregator *Aggregator
+	aggregator *aggregation.Aggregator
 }
 
 // Start starts a dedicated aggregator node.
 func Start(environment *node.Environment) (node.Service, error) {
 	return &service{
-		environment: environment, aggregator: New(), progress: make(chan struct{}, 1),
+		environment: environment, aggregator: aggregation.New(), progress: make(chan struct{}, 1),
 		reportCount: promauto.With(environment.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "cutlog_aggregator_reports_total", Help: "Reports of durable tails sent to the resolvers.",
 		}),

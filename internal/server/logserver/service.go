@@ -1,6 +1,6 @@
 // Package logserver is the log server role: a replica of its shard's segments.
 //
-// Replica is the protocol, free of I/O; Start attaches it to a logstore.Store
+// replica.Replica is the protocol, free of I/O; Start attaches it to a logstore.Store
 // and the network. docs/internals/logserver.md describes the mechanism.
 package logserver
 
@@ -16,6 +16,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/server/logserver/logstore"
+	"github.com/civet-labs/cutlog/internal/server/logserver/replica"
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
@@ -33,11 +34,11 @@ const (
 type service struct {
 	environment *node.Environment
 	store       *logstore.Store
-	readJobs    chan ReadJob
+	readJobs    chan logstore.ReadJob
 	metrics     *metrics
 
 	mutex   sync.Mutex
-	replica *Replica
+	replica *replica.Replica
 	// timer fires at timerDeadline, which is no later than the Replica's deadline.
 	timer         *time.Timer
 	timerDeadline time.Duration
@@ -47,7 +48,7 @@ type service struct {
 func Start(environment *node.Environment) (node.Service, error) {
 	s := &service{
 		environment: environment, timer: time.NewTimer(0),
-		readJobs: make(chan ReadJob, maxQueuedReads),
+		readJobs: make(chan logstore.ReadJob, maxQueuedReads),
 	}
 	var err error
 	s.store, err = logstore.Open(logstore.Options{
@@ -56,7 +57,7 @@ func Start(environment *node.Environment) (node.Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.replica = NewReplica(Config{
+	s.replica = replica.NewReplica(replica.Config{
 		Self: environment.Self.ID, Boot: environment.Boot, Views: environment.Views,
 		GrantKey: environment.GrantKey, Sender: environment.Sender, Storage: s,
 	})
@@ -80,7 +81,7 @@ func (s *service) stepReplica(step func(now time.Duration)) {
 
 // HandleMessages implements transport.Handler.
 func (s *service) HandleMessages(from protocol.Address, messages []protocol.Message) {
-	validationErrors := ValidateMessages(messages)
+	validationErrors := replica.ValidateMessages(messages)
 	s.stepReplica(func(now time.Duration) { s.replica.StepBatch(now, from, messages, validationErrors) })
 }
 
@@ -110,7 +111,7 @@ func (s *service) HandleIndexRebuild() { s.stepReplica(s.replica.HandleIndexRebu
 func (s *service) Append(entry logstore.Entry) { s.store.Append(entry) }
 
 // StartRead implements Storage.
-func (s *service) StartRead(job ReadJob) bool {
+func (s *service) StartRead(job logstore.ReadJob) bool {
 	select {
 	case s.readJobs <- job:
 		return true

@@ -23,6 +23,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/resolver/block"
 	"github.com/civet-labs/cutlog/internal/server/resolver/feedsource"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
+	"github.com/civet-labs/cutlog/internal/server/resolver/pipeline"
 	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 	"github.com/civet-labs/cutlog/internal/server/resolver/store"
 	"github.com/civet-labs/cutlog/internal/testutil/resolvertest"
@@ -51,10 +52,10 @@ func (g *editGenerator) generateEdit(file int) ordering.Change {
 	return ordering.Change{Log: protocol.LogID(log), Agent: "agent-0000", Sequence: g.sequences[log], Header: codec.Append(nil, &header)}
 }
 
-func createFiles() (*editGenerator, *pipeline) {
-	generator, p := &editGenerator{random: rand.New(rand.NewPCG(0, 0))}, &pipeline{state: rule.New(rule.Seed{1, 2})}
+func createFiles() (*editGenerator, *pipeline.Pipeline) {
+	generator, p := &editGenerator{random: rand.New(rand.NewPCG(0, 0))}, &pipeline.Pipeline{State: rule.New(rule.Seed{1, 2})}
 	for file := range generator.versions {
-		p.resolveChanges([]ordering.Change{generator.generateEdit(file)}, func(*block.Block) {})
+		p.ResolveChanges([]ordering.Change{generator.generateEdit(file)}, func(*block.Block) {})
 	}
 	return generator, p
 }
@@ -72,14 +73,14 @@ func BenchmarkPipeline(b *testing.B) {
 			byteCount, startTime := 0, cputime.GetProcessTime()
 			b.ResetTimer()
 			for cut := range slices.Chunk(changes, changesPerCut) {
-				p.resolveChanges(cut, func(resolved *block.Block) {
+				p.ResolveChanges(cut, func(resolved *block.Block) {
 					byteCount += len(resolved.Encode().Data)
 					batches.BuildBatch(resolved)
 				})
 			}
 			b.ReportMetric(float64(cputime.GetProcessTime()-startTime)/float64(b.N), "cpu-ns/op")
 			b.ReportMetric(float64(byteCount)/float64(b.N), "history-bytes/op")
-			require.True(b, p.state.GetLog(changes[b.N-1].Log).Applied)
+			require.True(b, p.State.GetLog(changes[b.N-1].Log).Applied)
 		})
 	}
 }
@@ -106,7 +107,7 @@ func (g *editGenerator) encodeCut(number uint64, count int) (encodedReport, enco
 }
 
 // startInstance runs a resolver on a real disk. Its messages are encoded and then dropped.
-func startInstance(b *testing.B, restored *pipeline, handleFeed func(*protocol.Feed)) *instance {
+func startInstance(b *testing.B, restored *pipeline.Pipeline, handleFeed func(*protocol.Feed)) *instance {
 	ctx, cancel := context.WithCancel(context.Background())
 	outgoing, startTime := make(chan protocol.Message, 1<<16), time.Now()
 	go func() {
@@ -129,7 +130,7 @@ func startInstance(b *testing.B, restored *pipeline, handleFeed func(*protocol.F
 	s.registerMetrics()
 	opened, err := store.Open(s.options)
 	require.NoError(b, err)
-	opened.Append(block.Encoded{Bounds: block.Bounds{Through: restored.state.GetHead()}})
+	opened.Append(block.Encoded{Bounds: block.Bounds{Through: restored.State.GetHead()}})
 	current, result := newInstance(ctx, s, opened, restored), make(chan error)
 	s.instance.Store(current)
 	go func() { result <- current.run() }()
@@ -197,7 +198,7 @@ func BenchmarkLargestChange(b *testing.B) {
 		}
 		next := ordering.Change{Sequence: generator.sequences[0] + uint64(round+1)}
 		next.Header = codec.Append(nil, &change.Header{Operations: operations})
-		parsed := parseLargeHeader(restored.state.GetSeed(), next.Header, next.Sequence)
+		parsed := pipeline.ParseLargeHeader(restored.State.GetSeed(), next.Header, next.Sequence)
 		next.Prepared = func() *rule.Parsed { return parsed }
 		b.StartTimer()
 		current.publishChanges([]ordering.Change{next})

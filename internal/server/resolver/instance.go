@@ -15,6 +15,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/node"
 	"github.com/civet-labs/cutlog/internal/server/resolver/block"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
+	"github.com/civet-labs/cutlog/internal/server/resolver/pipeline"
 	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 	"github.com/civet-labs/cutlog/internal/server/resolver/store"
 )
@@ -36,7 +37,7 @@ type instance struct {
 	stop     context.CancelCauseFunc
 	store    *store.Store
 	// pipeline belongs to runPipeline.
-	pipeline   *pipeline
+	pipeline   *pipeline.Pipeline
 	feed       *feedServer
 	statistics statistics
 	// copyRequests takes a peer whose history runPipeline copies.
@@ -54,21 +55,21 @@ type instance struct {
 	hasChanges, becameBusy chan struct{}
 }
 
-func newInstance(ctx context.Context, s *service, opened *store.Store, restored *pipeline) *instance {
+func newInstance(ctx context.Context, s *service, opened *store.Store, restored *pipeline.Pipeline) *instance {
 	r := &instance{
 		service: s, store: opened, pipeline: restored, copyRequests: make(chan peer, 1),
 		hasChanges: make(chan struct{}, 1), becameBusy: make(chan struct{}, 1),
 		preparePermits: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
 	}
 	r.lifetime, r.stop = context.WithCancelCause(ctx)
-	r.statistics.addBatch(s.getTime(), &batchCounts{}, restored.state.GetFileCount())
+	r.statistics.addBatch(s.getTime(), &batchCounts{}, restored.State.GetFileCount())
 	r.feed, r.machine = newFeedServer(r), r.newMachine()
 	return r
 }
 
 func (r *instance) newMachine() *ordering.Machine {
 	return ordering.New(ordering.Config{
-		Sender: r.environment.Sender, Views: r.environment.Views, Cursor: r.pipeline.makeCursor(r.store.GetLastBounds()),
+		Sender: r.environment.Sender, Views: r.environment.Views, Cursor: r.pipeline.MakeCursor(r.store.GetLastBounds()),
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Prepare: r.prepareHeader,
 	})
 }
@@ -149,7 +150,7 @@ func (r *instance) tickMachine() (interval time.Duration) {
 
 // prepareHeader implements ordering.Config.Prepare.
 func (r *instance) prepareHeader(segment protocol.SegmentID, sequence uint64, header []byte) any {
-	parse := sync.OnceValue(func() *rule.Parsed { return parseLargeHeader(r.pipeline.state.GetSeed(), header, sequence) })
+	parse := sync.OnceValue(func() *rule.Parsed { return pipeline.ParseLargeHeader(r.pipeline.State.GetSeed(), header, sequence) })
 	go func() {
 		r.preparePermits <- struct{}{}
 		startTime := time.Now()
@@ -185,7 +186,7 @@ func (r *instance) publishChanges(changes []ordering.Change) {
 		for count < len(changes) && changes[count].Prepared == nil {
 			count++
 		}
-		r.pipeline.resolveChanges(changes[:count], r.publishBlock)
+		r.pipeline.ResolveChanges(changes[:count], r.publishBlock)
 		r.feed.flushBatches()
 		changes = changes[count:]
 	}
@@ -196,5 +197,5 @@ func (r *instance) publishBlock(resolved *block.Block) {
 	r.feed.appendBlock(resolved)
 	counts := countOutcomes(resolved)
 	r.metrics.addBatch(&counts)
-	r.statistics.addBatch(r.getTime(), &counts, int(r.pipeline.fileCount.Load()))
+	r.statistics.addBatch(r.getTime(), &counts, int(r.pipeline.FileCount.Load()))
 }

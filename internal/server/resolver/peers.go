@@ -138,7 +138,7 @@ func (r *instance) copyHistory(source peer) {
 		}
 		return block.DecodeResponse(response)
 	}
-	if err := r.pipeline.replayHistory(
+	if err := r.pipeline.ReplayHistory(
 		r.lifetime,
 		source.state.Position,
 		readBlocks,

@@ -27,6 +27,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/resolver/block"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
+	"github.com/civet-labs/cutlog/internal/server/resolver/pipeline"
 	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 	"github.com/civet-labs/cutlog/internal/server/resolver/store"
 	"github.com/civet-labs/cutlog/internal/testutil/resolvertest"
@@ -40,7 +41,7 @@ type diskFixture struct {
 	changes  []ordering.Change
 	options  store.Options
 	store    *store.Store
-	pipeline *pipeline
+	pipeline *pipeline.Pipeline
 	log      bytes.Buffer
 	stop     func()
 }
@@ -60,9 +61,9 @@ func (f *diskFixture) restoreState() (_ uint64, err error) {
 	if f.pipeline, err = restorePipeline(f.Context(), f.store, slog.New(slog.NewTextHandler(&f.log, nil))); err != nil {
 		return 0, err
 	}
-	head := f.pipeline.state.GetHead()
+	head := f.pipeline.State.GetHead()
 	require.Equal(f, f.model.GetHead(head.Position), head)
-	cursor := f.pipeline.makeCursor(f.store.GetLastBounds())
+	cursor := f.pipeline.MakeCursor(f.store.GetLastBounds())
 	require.Equal(f, head.Position, cursor.Position)
 	require.LessOrEqual(f, cursor.CutNumber, cursor.Position)
 	return head.Position, nil
@@ -87,18 +88,18 @@ func (f *diskFixture) generateChanges(count int) {
 	for range count {
 		f.changes = append(f.changes, f.model.GenerateChange(f.random))
 	}
-	f.pipeline.resolveChanges(
-		f.changes[f.pipeline.state.GetHead().Position:],
+	f.pipeline.ResolveChanges(
+		f.changes[f.pipeline.State.GetHead().Position:],
 		func(resolved *block.Block) { f.store.Append(resolved.Encode()) },
 	)
 }
 
 func (f *diskFixture) writeSnapshot() error {
-	return f.store.WriteSnapshot(f.Context(), f.pipeline.state, &f.pipeline.stateMutex)
+	return f.store.WriteSnapshot(f.Context(), f.pipeline.State, &f.pipeline.StateMutex)
 }
 
 func (f *diskFixture) checkHistory() error {
-	request := protocol.ReadBlocks{From: 1, To: f.pipeline.state.GetHead().Position, NewestFirst: f.random.IntN(2) == 0}
+	request := protocol.ReadBlocks{From: 1, To: f.pipeline.State.GetHead().Position, NewestFirst: f.random.IntN(2) == 0}
 	blocks, err := f.store.ReadBlocks(&request, math.MaxInt)
 	if err != nil {
 		return err
@@ -147,12 +148,12 @@ func TestRestartReplaysOnlyWhatFollowsTheSnapshot(t *testing.T) {
 	f.startStore()
 	f.generateChanges(2000)
 	require.NoError(t, f.writeSnapshot())
-	snapshotBytes := f.pipeline.replayBytes.Load()
+	snapshotBytes := f.pipeline.ReplayBytes.Load()
 	f.generateChanges(10)
-	expectedBytes := f.pipeline.replayBytes.Load() - snapshotBytes
+	expectedBytes := f.pipeline.ReplayBytes.Load() - snapshotBytes
 	f.stop()
 	require.Equal(t, uint64(2010), f.startStore())
-	require.Equal(t, expectedBytes, f.pipeline.replayBytes.Load())
+	require.Equal(t, expectedBytes, f.pipeline.ReplayBytes.Load())
 }
 
 func TestDamageToAnyFileIsDetectedOrHarmless(t *testing.T) {
@@ -231,13 +232,13 @@ func TestCopyContinuesInsideAPeersBlockAndRefusesAnotherHistory(t *testing.T) {
 	history.GenerateBlocks(rand.New(rand.NewPCG(0, 0)), 50)
 	end := uint64(len(history.Changes))
 	copyAfter := func(changes []ordering.Change) (change.Head, error) {
-		p := pipeline{state: rule.New(rule.Seed{1, 2})}
-		p.resolveChanges(changes, func(*block.Block) {})
-		err := p.replayHistory(t.Context(), end, func(ctx context.Context, request *protocol.ReadBlocks) ([]block.Encoded, error) {
+		p := pipeline.Pipeline{State: rule.New(rule.Seed{1, 2})}
+		p.ResolveChanges(changes, func(*block.Block) {})
+		err := p.ReplayHistory(t.Context(), end, func(ctx context.Context, request *protocol.ReadBlocks) ([]block.Encoded, error) {
 			response, _ := history.ReadBlocks(ctx, request) // it never fails
 			return block.DecodeResponse(response)
 		}, func(*block.Block) {})
-		return p.state.GetHead(), err
+		return p.State.GetHead(), err
 	}
 	for position := range 30 {
 		head, err := copyAfter(history.Changes[:position])

@@ -118,7 +118,7 @@ func (s *service) runInstance(ctx context.Context) error {
 		return err
 	}
 	s.environment.Logger.Info("loaded the resolver's state",
-		"position", restored.state.GetHead().Position, "file_count", restored.state.GetFileCount(), "duration", time.Since(startTime))
+		"position", restored.State.GetHead().Position, "file_count", restored.State.GetFileCount(), "duration", time.Since(startTime))
 	current := newInstance(ctx, s, opened, restored)
 	s.instance.Store(current)
 	defer s.instance.Store(nil)

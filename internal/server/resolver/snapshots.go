@@ -12,6 +12,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/disk"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/resolver/block"
+	"github.com/civet-labs/cutlog/internal/server/resolver/pipeline"
 	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 	"github.com/civet-labs/cutlog/internal/server/resolver/store"
 )
@@ -25,7 +26,7 @@ const (
 )
 
 // restorePipeline loads the snapshot and replays the history after it.
-func restorePipeline(ctx context.Context, source *store.Store, logger *slog.Logger) (*pipeline, error) {
+func restorePipeline(ctx context.Context, source *store.Store, logger *slog.Logger) (*pipeline.Pipeline, error) {
 	state, err := source.ReadSnapshot(ctx)
 	if errors.Is(err, store.ErrDamaged) {
 		logger.Error("replaying the whole history instead of the snapshot", "cause", err)
@@ -35,11 +36,11 @@ func restorePipeline(ctx context.Context, source *store.Store, logger *slog.Logg
 	if state == nil {
 		state = rule.New(rule.Seed{rand.Uint64(), rand.Uint64()}) // the global generator is ChaCha8, seeded by the system
 	}
-	restored := &pipeline{state: state}
+	restored := &pipeline.Pipeline{State: state}
 	readBlocks := func(_ context.Context, request *protocol.ReadBlocks) ([]block.Encoded, error) {
 		return source.ReadBlocks(request, replayPageBytes)
 	}
-	err = restored.replayHistory(ctx, source.GetLastBounds().Through.Position, readBlocks, func(*block.Block) {})
+	err = restored.ReplayHistory(ctx, source.GetLastBounds().Through.Position, readBlocks, func(*block.Block) {})
 	if errors.Is(err, codec.ErrMalformed) {
 		err = fmt.Errorf("%w: %w", store.ErrDamaged, err)
 	}
@@ -49,7 +50,7 @@ func restorePipeline(ctx context.Context, source *store.Store, logger *slog.Logg
 // writeSnapshotIfDue only logs a failure, which costs time at the next restart and nothing else.
 func (r *instance) writeSnapshotIfDue() {
 	snapshotBytes := uint64(r.statistics.getFileCount()) * rule.SnapshotBytesPerFile
-	replayBytes := r.pipeline.replayBytes.Load()
+	replayBytes := r.pipeline.ReplayBytes.Load()
 	if replayBytes < max(snapshotBytes, minReplayBytes) {
 		return
 	}
@@ -57,8 +58,8 @@ func (r *instance) writeSnapshotIfDue() {
 	if usage, err := r.options.FS.GetDiskUsage(r.options.Directory); err == nil && usage.AvailBytes < 2*snapshotBytes+disk.MinWorkingBytes {
 		return
 	}
-	if err := r.store.WriteSnapshot(r.lifetime, r.pipeline.state, &r.pipeline.stateMutex); err == nil {
-		r.pipeline.replayBytes.Add(-replayBytes)
+	if err := r.store.WriteSnapshot(r.lifetime, r.pipeline.State, &r.pipeline.StateMutex); err == nil {
+		r.pipeline.ReplayBytes.Add(-replayBytes)
 	} else if r.lifetime.Err() == nil {
 		r.environment.Logger.Warn("cannot write the resolver's snapshot", "error", err)
 	}

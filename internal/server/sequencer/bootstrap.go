@@ -8,7 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/server/sequencer/consensus"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/raftstore"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/sequencing"
 )
 
 // Bootstrap writes the initial state of a new cluster into the data directory
@@ -22,7 +23,7 @@ func Bootstrap(dataDirectory string, view *cluster.View, self cluster.NodeID) er
 	if !slices.Contains(voters, self) {
 		return nil
 	}
-	return consensus.Bootstrap(vfs.Default, getStorageDirectory(dataDirectory), voters, MakeInitialRows(view))
+	return raftstore.Bootstrap(vfs.Default, getStorageDirectory(dataDirectory), voters, sequencing.MakeInitialRows(view))
 }
 
 func getStorageDirectory(dataDirectory string) string { return filepath.Join(dataDirectory, "raft") }

@@ -80,7 +80,7 @@ func (s *service) serveTags(ctx context.Context, _ *protocol.Empty) (*protocol.T
 }
 
 func (s *service) serveTag(ctx context.Context, request *protocol.ControlRequest) (*protocol.Tag, error) {
-	if err := control.ValidateTagName(request.Name); err != nil {
+	if err := protocol.ValidateTagName(request.Name); err != nil {
 		return nil, err
 	}
 	tag := &protocol.Tag{Name: request.Name}

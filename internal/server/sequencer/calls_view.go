@@ -7,10 +7,11 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/sequencing"
 )
 
 // deliveryTimeout bounds the wait for a node that sends heartbeats, but receives nothing.
-const deliveryTimeout = 2 * downTimeout
+const deliveryTimeout = 2 * sequencing.DownTimeout
 
 func (s *service) serveCommittedView(ctx context.Context, request *protocol.ViewRequest) (*protocol.NewerView, error) {
 	var view *cluster.View
@@ -46,7 +47,7 @@ func (s *service) revokeToken(request *protocol.ControlRequest, done func(error)
 
 func (s *service) waitForViewDelivery(version uint64) {
 	isDelivered := false
-	for deadline := time.Now().Add(deliveryTimeout); !isDelivered && time.Now().Before(deadline); time.Sleep(TickInterval) {
-		s.stepMachine(func(time.Duration) { isDelivered = s.machine.isViewDelivered(version) })
+	for deadline := time.Now().Add(deliveryTimeout); !isDelivered && time.Now().Before(deadline); time.Sleep(sequencing.TickInterval) {
+		s.stepMachine(func(time.Duration) { isDelivered = s.machine.IsViewDelivered(version) })
 	}
 }

@@ -5,48 +5,50 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/civet-labs/cutlog/internal/server/sequencer/sequencing"
 )
 
 // registerMetrics returns the function for Config.ObserveCut.
 func (s *service) registerMetrics(registry prometheus.Registerer) func(lag time.Duration) {
 	factory := promauto.With(registry)
-	lockReader := func(read func(Statistics) uint64) func() float64 {
+	lockReader := func(read func(sequencing.Statistics) uint64) func() float64 {
 		return func() float64 {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			return float64(read(s.machine.GetStatistics()))
 		}
 	}
-	addCounter := func(name, help string, read func(Statistics) uint64) {
+	addCounter := func(name, help string, read func(sequencing.Statistics) uint64) {
 		factory.NewCounterFunc(prometheus.CounterOpts{Name: "cutlog_sequencer_" + name, Help: help}, lockReader(read))
 	}
-	addGauge := func(name, help string, read func(Statistics) uint64) {
+	addGauge := func(name, help string, read func(sequencing.Statistics) uint64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "cutlog_sequencer_" + name, Help: help}, lockReader(read))
 	}
 	addCounter("cuts_total", "Cuts since the cluster was created.",
-		func(m Statistics) uint64 { return m.LastCut })
+		func(m sequencing.Statistics) uint64 { return m.LastCut })
 	addCounter("segments_total", "Segments opened since the cluster was created.",
-		func(m Statistics) uint64 { return m.LastSegment })
+		func(m sequencing.Statistics) uint64 { return m.LastSegment })
 	addCounter("leader_changes_total", "Elections whose result this sequencer has seen.",
-		func(m Statistics) uint64 { return m.LeaderChanges })
+		func(m sequencing.Statistics) uint64 { return m.LeaderChanges })
 	addCounter("recoveries_total", "Segment recoveries that this sequencer has started.",
-		func(m Statistics) uint64 { return m.Recoveries })
+		func(m sequencing.Statistics) uint64 { return m.Recoveries })
 	addCounter("replacements_total", "Dead nodes that this sequencer has replaced with spares.",
-		func(m Statistics) uint64 { return m.Replacements })
+		func(m sequencing.Statistics) uint64 { return m.Replacements })
 	addGauge("term", "The Raft term, which each election raises.",
-		func(m Statistics) uint64 { return m.Term })
+		func(m sequencing.Statistics) uint64 { return m.Term })
 	addGauge("position", "The last position that this sequencer has applied.",
-		func(m Statistics) uint64 { return m.LastPosition })
+		func(m sequencing.Statistics) uint64 { return m.LastPosition })
 	addGauge("logs", "Agents that were ever opened.",
-		func(m Statistics) uint64 { return m.LogCount })
+		func(m sequencing.Statistics) uint64 { return m.LogCount })
 	addGauge("live_segments", "Segments that are open or not fully cut.",
-		func(m Statistics) uint64 { return m.LiveSegmentCount })
+		func(m sequencing.Statistics) uint64 { return m.LiveSegmentCount })
 	addGauge("is_leader", "1 on the leader.",
-		func(m Statistics) uint64 { return convertBool(m.IsLeader) })
+		func(m sequencing.Statistics) uint64 { return convertBool(m.IsLeader) })
 	addGauge("has_leader", "1 if this sequencer knows a leader.",
-		func(m Statistics) uint64 { return convertBool(m.HasLeader) })
+		func(m sequencing.Statistics) uint64 { return convertBool(m.HasLeader) })
 	addGauge("recoveries", "Segment recoveries under way on the leader.",
-		func(m Statistics) uint64 { return m.RunningRecoveryCount })
+		func(m sequencing.Statistics) uint64 { return m.RunningRecoveryCount })
 	lag := factory.NewHistogram(prometheus.HistogramOpts{
 		Name: "cutlog_ordering_lag_seconds", Help: "Time from the oldest request in a cut until the leader has applied the cut.",
 		Buckets: prometheus.ExponentialBuckets(0.000125, 2, 17),

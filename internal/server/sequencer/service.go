@@ -1,9 +1,5 @@
 // Package sequencer orders the agents' logs and keeps the cluster's metadata.
-//
-// It has three layers. The replicated state (state*.go) is a deterministic
-// function of the Raft log. Machine adds the Raft node, the services of every
-// sequencer and the leader's decisions; it has no I/O, clock or goroutine. The
-// service (service.go) attaches sockets and a disk.
+// It attaches a sequencing.Machine to sockets and a disk.
 package sequencer
 
 import (
@@ -19,7 +15,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/node"
-	"github.com/civet-labs/cutlog/internal/server/sequencer/consensus"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/raftstore"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/sequencing"
 )
 
 const (
@@ -36,7 +33,7 @@ var errStopped = errors.New("the sequencer has stopped")
 // service runs a Machine on real sockets and a real disk.
 type service struct {
 	environment    *node.Environment
-	storage        *consensus.DiskStorage
+	storage        *raftstore.DiskStorage
 	reads          chan func()
 	health         atomic.Pointer[cluster.Health]
 	clientTurns    chan clientTurn
@@ -45,7 +42,7 @@ type service struct {
 	failed chan error
 
 	mutex             sync.Mutex
-	machine           *Machine
+	machine           *sequencing.Machine
 	isStopped         bool
 	nextHealthRefresh time.Duration
 }
@@ -67,7 +64,7 @@ func Start(environment *node.Environment) (node.Service, error) {
 // loadService registers no metric unless it succeeds.
 func loadService(environment *node.Environment) (*service, error) {
 	registry := prometheus.NewRegistry()
-	storage, err := consensus.OpenDiskStorage(consensus.DiskConfig{
+	storage, err := raftstore.OpenDiskStorage(raftstore.DiskConfig{
 		FS: environment.FS, Directory: getStorageDirectory(environment.DataDirectory),
 		Logger: environment.Logger, Metrics: registry,
 	})
@@ -76,7 +73,7 @@ func loadService(environment *node.Environment) (*service, error) {
 	}
 	s := &service{environment: environment, storage: storage, reads: make(chan func(), maxQueuedReads), failed: make(chan error, 1)}
 	s.clientTurns, s.clientsStopped = make(chan clientTurn), make(chan struct{})
-	s.machine = NewMachine(Config{
+	s.machine = sequencing.NewMachine(sequencing.Config{
 		Self: environment.Self.ID, Storage: storage, Sender: environment.Sender, Views: environment.Views,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), GrantKey: environment.GrantKey,
 		ReplaceAfter: environment.ReplaceAfter, RevokedTokens: environment.RevokedTokens, Logger: environment.Logger,
@@ -178,7 +175,7 @@ func (s *service) Run(ctx context.Context) error {
 	workerContext, stopWorkers := context.WithCancel(context.WithoutCancel(ctx))
 	var workers sync.WaitGroup
 	workers.Go(func() { s.fail(s.storage.Run(workerContext, func() { s.stepMachine(func(time.Duration) {}) })) })
-	workers.Go(func() { node.RunPeriodically(workerContext, TickInterval, func() { s.stepMachine(s.tick) }) })
+	workers.Go(func() { node.RunPeriodically(workerContext, sequencing.TickInterval, func() { s.stepMachine(s.tick) }) })
 	workers.Go(func() { s.serveClients(workerContext) })
 	for range maxConcurrentReads {
 		workers.Go(func() { s.runReads(workerContext) })
@@ -205,7 +202,7 @@ func (s *service) resign() {
 		mustWait = status.Leader == s.environment.Self.ID && len(status.Membership.Voters) > 1
 		s.machine.GetRaftNode().Resign()
 	})
-	for deadline := time.Now().Add(resignTimeout); mustWait && time.Now().Before(deadline); time.Sleep(TickInterval) {
+	for deadline := time.Now().Add(resignTimeout); mustWait && time.Now().Before(deadline); time.Sleep(sequencing.TickInterval) {
 		s.stepMachine(func(time.Duration) {
 			leader := s.machine.GetRaftNode().GetLeadership().Leader
 			mustWait = leader == s.environment.Self.ID || leader == 0

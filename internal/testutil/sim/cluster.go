@@ -9,8 +9,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/server/sequencer"
-	"github.com/civet-labs/cutlog/internal/server/sequencer/consensus"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/sequencing"
+	"github.com/civet-labs/cutlog/internal/testutil/raftstoretest"
 )
 
 func getMachineConstructor(role cluster.Role) func(*process) machine {
@@ -37,8 +37,8 @@ func (s *simulation) createCluster() error {
 	bootstrapView.Version = 1
 	s.observeView(bootstrapView)
 	for _, id := range bootstrapView.ListVoters() {
-		storage := consensus.NewMemoryStorage()
-		storage.Bootstrap(bootstrapView.ListVoters(), sequencer.MakeInitialRows(bootstrapView))
+		storage := raftstoretest.NewMemoryStorage()
+		storage.Bootstrap(bootstrapView.ListVoters(), sequencing.MakeInitialRows(bootstrapView))
 		s.getNode(id).storage = raftStorage{storage, s.random}
 	}
 	s.selectDiskFaultTargets()

@@ -16,7 +16,7 @@ var coordinatorMutations = []mutation{
 	{"lookup: an unacknowledged record is durable", coordinatorDirectory + "lookup.go",
 		"sequence <= w.Log.GetDurableSequence()", "sequence < w.Log.GetNextSequence()"},
 	{"lookup: a closed segment has no end", coordinatorDirectory + "lookup.go", " && (!state.Closed || l.Sequence <= state.End)", ""},
-	{"lookup: the leader skips ReadIndex", "server/sequencer/log_query.go", "m.node.ReadIndex(", "func(done func(error)) { done(nil) }("},
+	{"lookup: the leader skips ReadIndex", "server/sequencer/sequencing/log_query.go", "m.node.ReadIndex(", "func(done func(error)) { done(nil) }("},
 	{"routing: a duplicate overturns a refusal", coordinatorDirectory + "forwarding.go",
 		"m.delayedForwards.Contains(message.Nonce)", "false"},
 	{"routing: a later epoch appends a save", coordinatorDirectory + "routing.go", "GetEpoch() == c.Epoch", "GetEpoch() >= c.Epoch"},

@@ -9,8 +9,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/indexer/feed"
 	"github.com/civet-labs/cutlog/internal/server/indexer/headquery"
-	"github.com/civet-labs/cutlog/internal/server/indexer/outcomes"
-	"github.com/civet-labs/cutlog/internal/server/resolver"
+	"github.com/civet-labs/cutlog/internal/server/indexer/outcomes/delivery"
 )
 
 // headWait is a read that waits for a round of the head query.
@@ -24,7 +23,7 @@ type indexerMachine struct {
 	process  *process
 	storage  *indexerStorage
 	feed     *feed.Machine
-	outcomes *outcomes.Machine
+	outcomes *delivery.Machine
 	heads    *headquery.Machine
 	// resolver is nil unless the view lists this node as one.
 	resolver  *resolverMachine
@@ -37,7 +36,7 @@ type indexerMachine struct {
 func newIndexer(p *process) machine {
 	s := p.simulation
 	if p.storage == nil {
-		p.storage = &indexerStorage{history: new(resolver.MemoryStore)}
+		p.storage = &indexerStorage{history: new(memoryStore)}
 	}
 	m := &indexerMachine{process: p, storage: p.storage.(*indexerStorage), heads: headquery.New(p, p.views, s.newRandom())}
 	config := s.scenario.limits.feed
@@ -47,7 +46,7 @@ func newIndexer(p *process) machine {
 		config.Heads[slot] = m.storage.slots[slot].head
 	}
 	m.feed = feed.New(config)
-	m.outcomes = outcomes.NewMachine(outcomes.Config{
+	m.outcomes = delivery.NewMachine(delivery.Config{
 		Sender: refusingSender{p}, StartLookup: m.startLookup, RecentCount: s.scenario.limits.recentReceiptCount,
 	})
 	return m

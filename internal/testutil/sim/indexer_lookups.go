@@ -4,7 +4,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/server/indexer/outcomes"
+	"github.com/civet-labs/cutlog/internal/server/indexer/outcomes/delivery"
 )
 
 // This file is a model of outcomes.Service: receipts come from memory or from the agent's slot, and the rest from a resolver.
@@ -17,7 +17,7 @@ func (m *indexerMachine) fetchReceipts(agent string, next, position uint64, fini
 	p.fetchSlot(source, slot, position, func(stored storedSlot, err error) { finish(stored.listReceipts(agent, next, position), err) })
 }
 
-func (m *indexerMachine) startLookup(lookup *outcomes.Lookup) {
+func (m *indexerMachine) startLookup(lookup *delivery.Lookup) {
 	fetchOutcomes := func(receipts []protocol.StoredReceipt, err error) {
 		if len(receipts) == 0 {
 			m.outcomes.FinishLookup(lookup, nil, err)

@@ -7,16 +7,16 @@ import (
 	"github.com/civet-labs/cutlog/internal/access/writer"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/indexer/feed"
-	"github.com/civet-labs/cutlog/internal/server/logserver"
+	"github.com/civet-labs/cutlog/internal/server/logserver/replica"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
-	"github.com/civet-labs/cutlog/internal/server/sequencer"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/sequencing"
 )
 
 // limits holds the bounds on pages, batches and buffers. A seed shrinks some of them, so that
 // a history of a few hundred changes passes each one. A zero selects the production default.
 type limits struct {
-	logServer          logserver.Limits
-	sequencer          sequencer.Limits
+	logServer          replica.Limits
+	sequencer          sequencing.Limits
 	ordering           ordering.Config
 	retainedEntries    uint64
 	writer             writer.Config
@@ -35,12 +35,12 @@ func drawLimits(s *simulation) limits {
 		return drawElement(s, smallValues)
 	}
 	drawn := limits{
-		logServer: logserver.Limits{
+		logServer: replica.Limits{
 			PageSegments: draw(1, 2, 5), ClosedSegments: draw(2, 4, 8), QueryIDs: draw(1, 3), AnnouncedTails: draw(1, 3),
 			PullRanges: draw(1, 3), DamageRanges: draw(1), ResponseBytes: draw(1, 1000),
 			ReportBytes: draw(1, 500), ReportedHeaderBytes: draw(1, 100),
 		},
-		sequencer: sequencer.Limits{
+		sequencer: sequencing.Limits{
 			CutEntryCount: draw(1, 2), RecentEntryCount: draw(1, 20), MessageEntryCount: draw(1, 10), PageSegmentCount: draw(1, 3),
 			ReplayedCuts: draw(1, 10), SweptPerTick: draw(1), AutomaticRecoveries: draw(1, 2), DeferredCount: draw(1),
 		},

@@ -2,7 +2,7 @@ package sim
 
 const (
 	feedDirectory     = "server/indexer/feed/"
-	outcomesDirectory = "server/indexer/outcomes/"
+	outcomesDirectory = "server/indexer/outcomes/delivery/"
 	feedSourceFile    = "server/resolver/feedsource/machine.go"
 	headQueryFile     = "server/indexer/headquery/machine.go"
 )
@@ -28,13 +28,13 @@ var readMutations = []mutation{
 	{"move: an old owner advances a slot without its rows", feedDirectory + "machine.go",
 		"Slots: current.slots,", "Slots: current.slots.Intersect(m.slots.assigned),"},
 	{"move: an old owner keeps its slots", feedDirectory + "slots.go", "if now < m.slots.dropTime {", "if now >= 0 {"},
-	{"move: slots move on one proof", "server/sequencer/groups.go", "len(proved) == 0 || len(awaited) > 0",
+	{"move: slots move on one proof", "server/sequencer/sequencing/groups.go", "len(proved) == 0 || len(awaited) > 0",
 		"len(proved) == 0 && len(awaited) > 0"},
 	{"move: a proof ignores the position", feedDirectory + "machine.go", "GetReadableSlots(message.Position)", "GetReadableSlots(0)"},
-	{"move: an indexer joins on health reports", "server/sequencer/groups.go",
+	{"move: an indexer joins on health reports", "server/sequencer/sequencing/groups.go",
 		"l.partitionByProof(group.Joining, group.Slots)", "partitionNodes(group.Joining, l.isResponsive)"},
-	{"move: an indexer is removed on health reports", "server/sequencer/drain.go", " l.describeGroupWait(drain.Node),", ""},
-	{"move: a resolver takes over without the history", "server/sequencer/read_proofs.go", " && proof.Position >= l.readProofs.position", ""},
+	{"move: an indexer is removed on health reports", "server/sequencer/sequencing/drain.go", " l.describeGroupWait(drain.Node),", ""},
+	{"move: a resolver takes over without the history", "server/sequencer/sequencing/read_proofs.go", " && proof.Position >= l.readProofs.position", ""},
 	{"outcomes: every outcome needs its agent's slot", outcomesDirectory + "machine.go", "== compact.Sequence && isComplete",
 		"== compact.Sequence && isComplete && false"},
 	{"outcomes: every outcome needs its agent's slot", outcomesDirectory + "backlog.go", "receiptCount = len(receipts)",
@@ -44,7 +44,7 @@ var readMutations = []mutation{
 		"served.queuedNext == lookup.Next+uint64(offset)", "offset >= 0"},
 	{"outcomes: one group has every resolver", "model/cluster/resolver.go", "embeddedResolverCount = 3", "embeddedResolverCount = 2"},
 	{"outcomes: one group has every resolver", "model/cluster/resolver.go", "len(groupIndexes) == 1", "false"},
-	{"head: a leader that reaches no indexer does not yield", "server/sequencer/yield.go", "(group.Members), 1)", "(group.Members), 0)"},
+	{"head: a leader that reaches no indexer does not yield", "server/sequencer/sequencing/yield.go", "(group.Members), 1)", "(group.Members), 0)"},
 	{"head: a reader joins the query in flight", headQueryFile, "m.requested = m.started + 1", "m.requested = m.finished + 1"},
 	{"head: the response to an earlier query counts", headQueryFile, " && response.Nonce == m.nonceBase+m.started", ""},
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/server/sequencer"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/sequencing"
 )
 
 // The operator sends membership commands at any moment, whatever the state of the cluster.
@@ -21,7 +21,7 @@ var operatorFaults = []fault{
 // maxMemberCount bounds the cost of a run.
 const maxMemberCount = 20
 
-type membershipMethod func(*sequencer.Machine, *protocol.ControlRequest, func(error))
+type membershipMethod func(*sequencing.Machine, *protocol.ControlRequest, func(error))
 
 // repeatCommand sends request to the leader until isDone. It then calls next, which may be nil.
 func (s *simulation) repeatCommand(method membershipMethod, request *protocol.ControlRequest, isDone func() bool, next func()) {
@@ -44,7 +44,7 @@ func (s *simulation) repeatCommand(method membershipMethod, request *protocol.Co
 
 // addNodes adds request.Nodes, and then calls next. It gives up once isCanceled.
 func (s *simulation) addNodes(request *protocol.ControlRequest, isCanceled func() bool, next func()) {
-	s.repeatCommand((*sequencer.Machine).AddNodes, request, func() bool {
+	s.repeatCommand((*sequencing.Machine).AddNodes, request, func() bool {
 		_, isAdded := s.newestView.FindNodeByName(request.Nodes[0].Name)
 		return isAdded || isCanceled()
 	}, next)
@@ -52,7 +52,7 @@ func (s *simulation) addNodes(request *protocol.ControlRequest, isCanceled func(
 
 func (s *simulation) removeNode(p *process, isCanceled func() bool, next func()) {
 	isDone := func() bool { return p.getMember().Removed || isCanceled() }
-	s.repeatCommand((*sequencer.Machine).RemoveNode, &protocol.ControlRequest{Name: p.name}, isDone, next)
+	s.repeatCommand((*sequencing.Machine).RemoveNode, &protocol.ControlRequest{Name: p.name}, isDone, next)
 }
 
 // replaceNode adds a successor, and then removes p.
@@ -184,7 +184,7 @@ func destroyLogServer(s *simulation) func() {
 	s.scheduleDisturbance(s.drawDuration(10*time.Millisecond, maxFaultDuration), func() {
 		s.keepSpareAvailable(target)
 		isRemoved := func() bool { return target.getMember().Removed }
-		s.repeatCommand((*sequencer.Machine).RemoveNode, &protocol.ControlRequest{Name: target.name, Force: true}, isRemoved, nil)
+		s.repeatCommand((*sequencing.Machine).RemoveNode, &protocol.ControlRequest{Name: target.name, Force: true}, isRemoved, nil)
 	})
 	return nil
 }

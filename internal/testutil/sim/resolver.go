@@ -5,34 +5,33 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/server/resolver"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
 )
 
-type historyStorage struct{ *resolver.MemoryStore }
+type historyStorage struct{ *memoryStore }
 
 func (s historyStorage) crash()         { s.Crash() }
 func (s historyStorage) clone() storage { return historyStorage{s.Clone()} }
 
 // resolverMachine runs on a resolver node, or inside an indexer.
 type resolverMachine struct {
-	*resolver.MemoryResolver
+	*memoryResolver
 	process       *process
-	store         *resolver.MemoryStore
+	store         *memoryStore
 	observedCount int
 }
 
 func newResolver(p *process) machine {
 	if p.storage == nil {
-		p.storage = historyStorage{new(resolver.MemoryStore)}
+		p.storage = historyStorage{new(memoryStore)}
 	}
-	return startResolver(p, p.storage.(historyStorage).MemoryStore)
+	return startResolver(p, p.storage.(historyStorage).memoryStore)
 }
 
-func startResolver(p *process, store *resolver.MemoryStore) *resolverMachine {
+func startResolver(p *process, store *memoryStore) *resolverMachine {
 	config := p.simulation.scenario.limits.ordering
 	config.Sender, config.Views, config.Random = refusingSender{p}, p.views, p.simulation.newRandom()
-	return &resolverMachine{MemoryResolver: resolver.NewMemoryResolver(config, store), process: p, store: store}
+	return &resolverMachine{memoryResolver: newMemoryResolver(config, store), process: p, store: store}
 }
 
 // getResolver returns nil unless p is resolving.
@@ -48,7 +47,7 @@ func (m *resolverMachine) Step(now time.Duration, from protocol.Address, message
 	if request, isRequest := message.(*protocol.RequestHistoryProof); isRequest {
 		m.process.Send(from, &protocol.HistoryProof{Nonce: request.Nonce, Boot: m.process.boot, Position: uint64(len(m.History))})
 	} else {
-		m.MemoryResolver.Step(now, from, message)
+		m.memoryResolver.Step(now, from, message)
 	}
 }
 
@@ -56,7 +55,7 @@ func (m *resolverMachine) Tick(now time.Duration) {
 	if m.process.simulation.drawChance(0.02) {
 		m.store.Flush()
 	}
-	m.MemoryResolver.Tick(now)
+	m.memoryResolver.Tick(now)
 }
 
 func (*resolverMachine) HandleDisconnect(time.Duration, protocol.Address) {}

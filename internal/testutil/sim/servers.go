@@ -7,17 +7,18 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/server/aggregator"
-	"github.com/civet-labs/cutlog/internal/server/logserver"
+	"github.com/civet-labs/cutlog/internal/server/aggregator/aggregation"
 	"github.com/civet-labs/cutlog/internal/server/logserver/logstore"
-	"github.com/civet-labs/cutlog/internal/server/sequencer"
-	"github.com/civet-labs/cutlog/internal/server/sequencer/consensus"
+	"github.com/civet-labs/cutlog/internal/server/logserver/replica"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/sequencing"
+	"github.com/civet-labs/cutlog/internal/testutil/logstoretest"
+	"github.com/civet-labs/cutlog/internal/testutil/raftstoretest"
 )
 
 var grantKey = []byte("simulation")
 
 type logStorage struct {
-	*logserver.MemoryStorage
+	*logstoretest.MemoryStorage
 	random *rand.Rand
 }
 
@@ -30,7 +31,7 @@ func (s logStorage) holdsRecord(segment protocol.SegmentID, sequence uint64) boo
 }
 
 type logServerMachine struct {
-	*logserver.Replica
+	*replica.Replica
 	process                           *process
 	storage                           logStorage
 	isFlushScheduled, isReadScheduled bool
@@ -40,10 +41,10 @@ type logServerMachine struct {
 
 func newLogServer(p *process) machine {
 	if p.storage == nil {
-		p.storage = logStorage{logserver.NewMemoryStorage(), p.simulation.random}
+		p.storage = logStorage{logstoretest.NewMemoryStorage(), p.simulation.random}
 	}
 	storage := p.storage.(logStorage)
-	replica := logserver.NewReplica(logserver.Config{
+	replica := replica.NewReplica(replica.Config{
 		Self: p.address.GetNode(), Boot: p.boot, Views: p.views, GrantKey: grantKey, Sender: p, Storage: storage,
 		Limits: p.simulation.scenario.limits.logServer,
 	})
@@ -80,7 +81,7 @@ func (m *logServerMachine) finishEvent(time.Duration) time.Duration {
 }
 
 type raftStorage struct {
-	*consensus.MemoryStorage
+	*raftstoretest.MemoryStorage
 	random *rand.Rand
 }
 
@@ -88,7 +89,7 @@ func (s raftStorage) crash()         { s.Crash(s.random) }
 func (s raftStorage) clone() storage { return raftStorage{s.Clone(), s.random} }
 
 type sequencerMachine struct {
-	*sequencer.Machine
+	*sequencing.Machine
 	process             *process
 	storage             raftStorage
 	isFlushScheduled    bool
@@ -98,10 +99,10 @@ type sequencerMachine struct {
 func newSequencer(p *process) machine {
 	s := p.simulation
 	if p.storage == nil {
-		p.storage = raftStorage{consensus.NewMemoryStorage(), s.random}
+		p.storage = raftStorage{raftstoretest.NewMemoryStorage(), s.random}
 	}
 	storage := p.storage.(raftStorage)
-	m := &sequencerMachine{process: p, storage: storage, Machine: sequencer.NewMachine(sequencer.Config{
+	m := &sequencerMachine{process: p, storage: storage, Machine: sequencing.NewMachine(sequencing.Config{
 		Self: p.address.GetNode(), Storage: storage.MemoryStorage, Sender: p, Random: s.newRandom(), Views: p.views, GrantKey: grantKey,
 		ReplaceAfter: s.scenario.replaceAfter, RetainedEntries: s.scenario.limits.retainedEntries, Limits: s.scenario.limits.sequencer,
 	})}
@@ -120,15 +121,15 @@ func (m *sequencerMachine) finishEvent(now time.Duration) time.Duration {
 	if m.storage.HasPendingWork() {
 		m.process.scheduleDiskWork(&m.isFlushScheduled, m.storage.CompleteFlush)
 	}
-	return now + sequencer.TickInterval
+	return now + sequencing.TickInterval
 }
 
 type aggregatorMachine struct {
-	*aggregator.Aggregator
+	*aggregation.Aggregator
 	process *process
 }
 
-func newAggregator(p *process) machine { return aggregatorMachine{aggregator.New(), p} }
+func newAggregator(p *process) machine { return aggregatorMachine{aggregation.New(), p} }
 
 func (m aggregatorMachine) Step(_ time.Duration, from protocol.Address, message protocol.Message) {
 	if report, ok := message.(*protocol.ReportTails); ok {

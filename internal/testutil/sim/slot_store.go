@@ -7,7 +7,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/server/resolver"
 )
 
 // storedSlot trusts its caller, as the real store does: it claims to be complete through head, whatever rows it got.
@@ -46,7 +45,7 @@ func (s *storedSlot) isReadable(position uint64) bool { return s.isHeld && s.hea
 
 // indexerStorage is a model of the slot store, with the disk of the embedded resolver.
 type indexerStorage struct {
-	history *resolver.MemoryStore
+	history *memoryStore
 	// Each slot is flushed on its own, so a crash leaves them at different heads.
 	slots, flushedSlots [cluster.SlotCount]storedSlot
 }

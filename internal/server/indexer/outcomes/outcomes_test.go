@@ -18,6 +18,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/indexer/history"
+	"github.com/civet-labs/cutlog/internal/server/indexer/outcomes/delivery"
 	"github.com/civet-labs/cutlog/internal/server/node"
 	"github.com/civet-labs/cutlog/internal/server/resolver/feedsource"
 	"github.com/civet-labs/cutlog/internal/testutil/resolvertest"
@@ -49,7 +50,7 @@ func TestEveryOutcomeIsSentOnceAndInOrder(t *testing.T) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		var next [clientCount][logCount]uint64
-		var lookups []*Lookup
+		var lookups []*delivery.Lookup
 		s := newService(source, func(to protocol.Address, message protocol.Message) bool {
 			if random.IntN(4) == 0 {
 				return false
@@ -61,8 +62,8 @@ func TestEveryOutcomeIsSentOnceAndInOrder(t *testing.T) {
 			}
 			return true
 		})
-		m := NewMachine(
-			Config{Sender: s.sender, RecentCount: 1 + seed, StartLookup: func(lookup *Lookup) { lookups = append(lookups, lookup) }},
+		m := delivery.NewMachine(
+			delivery.Config{Sender: s.sender, RecentCount: 1 + seed, StartLookup: func(lookup *delivery.Lookup) { lookups = append(lookups, lookup) }},
 		)
 		finishLookup := func() {
 			index := random.IntN(len(lookups))

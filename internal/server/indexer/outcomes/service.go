@@ -12,6 +12,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/indexer/history"
+	"github.com/civet-labs/cutlog/internal/server/indexer/outcomes/delivery"
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
@@ -34,7 +35,7 @@ type Service struct {
 	queryPermits *semaphore.Weighted
 
 	mutex   sync.Mutex
-	machine *Machine
+	machine *delivery.Machine
 	// waits holds, by agent, the queries that wait for a change to be published.
 	waits map[string][]*changeWait
 }
@@ -46,8 +47,8 @@ func New(environment *node.Environment, slots history.Slots, source *history.His
 		queryPermits: semaphore.NewWeighted(maxChangeQueryCount), waits: map[string][]*changeWait{},
 	}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
-	s.machine = NewMachine(Config{
-		Sender: environment.Sender, StartLookup: func(lookup *Lookup) { go s.runLookup(lookup) }, ObserveOutcome: s.wakeQueries,
+	s.machine = delivery.NewMachine(delivery.Config{
+		Sender: environment.Sender, StartLookup: func(lookup *delivery.Lookup) { go s.runLookup(lookup) }, ObserveOutcome: s.wakeQueries,
 	})
 	return s
 }
@@ -55,7 +56,7 @@ func New(environment *node.Environment, slots history.Slots, source *history.His
 // Run works until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
 	defer s.stop()
-	node.RunPeriodically(ctx, TickInterval, func() {
+	node.RunPeriodically(ctx, delivery.TickInterval, func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.machine.Tick()
@@ -94,14 +95,14 @@ func (s *Service) HandleFeed(message *protocol.Feed) {
 	}
 }
 
-func (s *Service) runLookup(lookup *Lookup) {
+func (s *Service) runLookup(lookup *delivery.Lookup) {
 	outcomes, err := s.readOutcomes(lookup)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.machine.FinishLookup(lookup, outcomes, err)
 }
 
-func (s *Service) readOutcomes(lookup *Lookup) (_ []change.Outcome, err error) {
+func (s *Service) readOutcomes(lookup *delivery.Lookup) (_ []change.Outcome, err error) {
 	receipts := lookup.Receipts
 	if len(receipts) == 0 {
 		ctx, cancel := context.WithTimeout(s.lifetime, receiptTimeout)

@@ -11,7 +11,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/server/aggregator"
+	"github.com/civet-labs/cutlog/internal/server/aggregator/aggregation"
 )
 
 // The caller ticks every BusyTickInterval while IsBusy, and every IdleTickInterval otherwise.
@@ -74,7 +74,7 @@ type Change struct {
 // Machine is the state machine. It is not safe for concurrent use.
 type Machine struct {
 	config     Config
-	aggregator *aggregator.Aggregator
+	aggregator *aggregation.Aggregator
 	segments   segmentTable
 	cuts       cutQueue
 	watcher    watcher
@@ -90,7 +90,7 @@ func New(config Config) *Machine {
 	config.HeadersPerFetch = cmp.Or(config.HeadersPerFetch, defaultHeadersPerFetch)
 	config.TailsPerRequest = cmp.Or(config.TailsPerRequest, defaultTailsPerRequest)
 	return &Machine{
-		config: config, aggregator: aggregator.New(),
+		config: config, aggregator: aggregation.New(),
 		segments: newSegmentTable(config.Cursor.Sequences, config.Prepare),
 		cuts:     newCutQueue(config.Cursor),
 		// Random nonces keep answers to an earlier process from matching.

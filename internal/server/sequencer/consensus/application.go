@@ -15,6 +15,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/raftstore"
 )
 
 // Errors of Propose, ReadIndex and ChangeMembership.
@@ -50,9 +51,9 @@ type Leadership struct {
 type Application interface {
 	// Restore replaces all in-memory state with that in store, which is empty on
 	// a new or wiped node. The first Process calls it, as does each snapshot.
-	Restore(store Reader) error
+	Restore(store raftstore.Reader) error
 	// Apply executes a committed command. It must be deterministic.
-	Apply(entry Entry, store Transaction) error
+	Apply(entry Entry, store raftstore.Transaction) error
 	// ObserveLeadership reports each change of Leadership.
 	ObserveLeadership(leadership Leadership)
 }

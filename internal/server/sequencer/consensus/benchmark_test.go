@@ -5,61 +5,19 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime"
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/civet-labs/cutlog/internal/platform/cputime"
 	"github.com/civet-labs/cutlog/internal/platform/disk"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/raftstore"
+	"github.com/civet-labs/cutlog/internal/testutil/latencytest"
 )
 
 const benchmarkCommandBytes = 200
-
-// measureLatencies reports the percentiles and the process's CPU time of each call of run.
-func measureLatencies(b *testing.B, run func()) {
-	var latencies []time.Duration
-	cpuStart := cputime.GetProcessTime()
-	for b.Loop() {
-		start := time.Now()
-		run()
-		latencies = append(latencies, time.Since(start))
-	}
-	cpuNanoseconds := (cputime.GetProcessTime() - cpuStart).Nanoseconds()
-	slices.Sort(latencies)
-	b.ReportMetric(float64(cpuNanoseconds)/1000/float64(len(latencies)), "cpu-µs/op")
-	b.ReportMetric(float64(latencies[len(latencies)/2].Microseconds()), "p50-µs")
-	b.ReportMetric(float64(latencies[len(latencies)*99/100].Microseconds()), "p99-µs")
-}
-
-// BenchmarkFlush compares the candidates for the log's storage.
-func BenchmarkFlush(b *testing.B) {
-	command := make([]byte, benchmarkCommandBytes)
-	for name, size := range map[string]int{"zeroed file": logFileBytes, "growing file": 0} {
-		b.Run(name, func(b *testing.B) {
-			file, err := directory{vfs.Default, b.TempDir()}.createLogFile(1, size)
-			require.NoError(b, err)
-			defer file.Close()
-			var offset int64
-			measureLatencies(b, func() {
-				_, err := file.WriteAt(command, offset)
-				require.NoError(b, err)
-				require.NoError(b, file.SyncData())
-				offset += benchmarkCommandBytes
-			})
-		})
-	}
-	b.Run("Pebble", func(b *testing.B) {
-		database, err := pebble.Open(b.TempDir(), nil)
-		require.NoError(b, err)
-		defer database.Close()
-		measureLatencies(b, func() { require.NoError(b, database.Set([]byte("key"), command, pebble.Sync)) })
-	})
-}
 
 // BenchmarkCommit commits one batch at a time on three voters in this process.
 func BenchmarkCommit(b *testing.B) {
@@ -73,7 +31,7 @@ func BenchmarkCommit(b *testing.B) {
 				})
 				g.commitRows(1, 1)
 				command, applied := make([]byte, benchmarkCommandBytes), make(chan struct{}, 1)
-				measureLatencies(b, func() {
+				latencytest.MeasureLatencies(b, func() {
 					for _, m := range g.members {
 						m.process(func(time.Duration) {
 							for range batchSize - 1 {
@@ -104,7 +62,7 @@ func BenchmarkSnapshot(b *testing.B) {
 			rows[index] = protocol.Row{Key: fmt.Appendf(nil, "s%09d", batch*batchRows+index), Value: make([]byte, rowBytes)}
 			_, _ = random.Read(rows[index].Value) // cannot fail
 		}
-		require.NoError(b, writeRows(source.storage.getStore(), rows))
+		require.NoError(b, raftstore.WriteRows(source.storage.GetStore(), rows))
 	}
 	b.SetBytes(rowBytes * batchRows * batchCount)
 	var peakBytes uint64

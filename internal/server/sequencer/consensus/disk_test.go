@@ -18,6 +18,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/raftstore"
 )
 
 // diskGroup runs nodes on DiskStorage in real time.
@@ -35,12 +36,12 @@ type delivery struct {
 type diskMember struct {
 	group  *diskGroup
 	id     cluster.NodeID
-	config DiskConfig
+	config raftstore.DiskConfig
 	inbox  chan delivery
 	stop   func()
 
 	mutex    sync.Mutex
-	storage  *DiskStorage
+	storage  *raftstore.DiskStorage
 	node     *Node
 	rowCount int
 	err      error
@@ -51,14 +52,14 @@ var processStart = time.Now()
 func startDiskGroup(tb testing.TB, voterCount int, retainedEntries uint64, newFS func() vfs.FS) *diskGroup {
 	g := &diskGroup{tb: tb, retainedEntries: retainedEntries}
 	for index := range voterCount {
-		config := DiskConfig{FS: newFS(), Directory: "/raft"}
+		config := raftstore.DiskConfig{FS: newFS(), Directory: "/raft"}
 		if _, isMemory := config.FS.(*vfs.MemFS); !isMemory {
 			config.Directory = filepath.Join(tb.TempDir(), "raft")
 		}
 		g.members = append(g.members, &diskMember{group: g, id: cluster.NodeID(index + 1), config: config, inbox: make(chan delivery, 4096)})
 	}
 	for _, m := range g.members {
-		require.NoError(tb, Bootstrap(m.config.FS, m.config.Directory, g.listIDs(), nil))
+		require.NoError(tb, raftstore.Bootstrap(m.config.FS, m.config.Directory, g.listIDs(), nil))
 		m.start()
 		tb.Cleanup(func() { m.stop() })
 	}
@@ -87,7 +88,7 @@ func (m *diskMember) process(input func(now time.Duration)) {
 }
 
 func (m *diskMember) start() {
-	storage, err := OpenDiskStorage(m.config)
+	storage, err := raftstore.OpenDiskStorage(m.config)
 	require.NoError(m.group.tb, err)
 	m.storage, m.node = storage, NewNode(Config{
 		Self: m.id, Storage: storage, Application: m, Sender: m, Random: rand.New(rand.NewPCG(rand.Uint64(), 0)),
@@ -129,12 +130,12 @@ func (m *diskMember) Send(to protocol.Address, message protocol.Message) bool {
 	}
 }
 
-func (m *diskMember) Restore(store Reader) error {
+func (m *diskMember) Restore(store raftstore.Reader) error {
 	m.rowCount = 0
 	return store.Scan(nil, nil, func(_, _ []byte) bool { m.rowCount++; return true })
 }
 
-func (m *diskMember) Apply(entry Entry, store Transaction) error {
+func (m *diskMember) Apply(entry Entry, store raftstore.Transaction) error {
 	store.Set(encodeRowKey(m.rowCount), entry.Command)
 	m.rowCount++
 	if done, isOwn := entry.Token.(func()); isOwn {
@@ -171,7 +172,7 @@ func (g *diskGroup) commitRows(rowCount, commandBytes int) {
 
 func (m *diskMember) hashRows(rowCount int) (hash uint32) {
 	require.NoError(m.group.tb, m.storage.Scan(nil, encodeRowKey(rowCount), func(key, value []byte) bool {
-		hash = crc32.Update(crc32.Update(hash, castagnoliTable, key), castagnoliTable, value)
+		hash = crc32.Update(crc32.Update(hash, crc32.IEEETable, key), crc32.IEEETable, value)
 		return true
 	}))
 	return hash
@@ -189,7 +190,7 @@ func TestPowerLossKeepsAppliedCommands(t *testing.T) {
 		m.stop()
 		m.config.FS = crashed
 		m.start()
-		require.NotZero(t, m.storage.getStore().getGeneration(), "a torn write is not damage")
+		require.NotZero(t, m.storage.GetStore().GetGeneration(), "a torn write is not damage")
 		g.commitRows(rowCount, 1)
 		require.Equal(t, expected, m.hashRows(rowCount))
 	}
@@ -233,7 +234,7 @@ func TestDamagedMemberRejoinsEmpty(t *testing.T) {
 			g := startDiskGroup(t, 3, 64, getDefaultFS)
 			g.commitRows(200, 16<<10)
 			m, expected := g.members[0], g.members[0].hashRows(200)
-			require.NoError(t, m.storage.getStore().flush())
+			require.NoError(t, m.storage.GetStore().Flush())
 			m.stop()
 			damage(t, m.config.Directory)
 			m.start()

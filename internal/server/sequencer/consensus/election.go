@@ -10,6 +10,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/raftstore"
 )
 
 // Only a leader's RawNode is ticked. Followers use the timers here, because
@@ -47,7 +48,7 @@ type electionTimers struct {
 	clocks
 	config *Config
 	// applied is only read.
-	applied *appliedState
+	applied *raftstore.AppliedState
 
 	// lastLeader was last heard from in lastLeaderTerm.
 	lastLeader       cluster.NodeID
@@ -90,7 +91,7 @@ func (t *electionTimers) isResponsive(peer cluster.NodeID) bool {
 }
 
 func (n *Node) observeLeaderContact(peer cluster.NodeID, term uint64) {
-	if term >= n.log.state.term {
+	if term >= n.log.state.Term {
 		n.timers.observeLeader(peer, term)
 		n.gate.observeLeader()
 	}
@@ -111,7 +112,7 @@ func (t *electionTimers) observeLeader(peer cluster.NodeID, term uint64) {
 // computeStagger returns this node's delay in the order of candidates, in which the last leader is last.
 func (t *electionTimers) computeStagger() time.Duration {
 	rank := 0
-	for _, voter := range t.applied.membership.Voters {
+	for _, voter := range t.applied.Membership.Voters {
 		if voter != t.lastLeader && (voter < t.config.Self || t.config.Self == t.lastLeader) {
 			rank++
 		}
@@ -159,7 +160,7 @@ func (t *electionTimers) backOffIfLost() {
 
 func (n *Node) startCampaign() {
 	n.timers.resetElectionTimer()
-	if n.gate.mayCampaign() && !n.timers.hasResigned && slices.Contains(n.applied.membership.Voters, n.config.Self) {
+	if n.gate.mayCampaign() && !n.timers.hasResigned && slices.Contains(n.applied.Membership.Voters, n.config.Self) {
 		n.recordError(n.raw.Campaign())
 	}
 }
@@ -167,7 +168,7 @@ func (n *Node) startCampaign() {
 // raiseTerm moves the node to term if that is higher. A leader or candidate that
 // is deposed this way has no known rival, so it campaigns at once.
 func (n *Node) raiseTerm(term uint64) {
-	if term <= n.log.state.term {
+	if term <= n.log.state.Term {
 		return
 	}
 	status := n.raw.BasicStatus()
@@ -210,7 +211,7 @@ func (n *Node) tickLeader() {
 	if n.timers.leaderTickCount%(1<<level) == 0 {
 		n.raw.Tick()
 	}
-	n.observeLeaderContact(n.config.Self, n.log.state.term)
+	n.observeLeaderContact(n.config.Self, n.log.state.Term)
 	if n.timers.hasResigned || n.log.isDiskSlow(n.timers.clock) {
 		n.transferLeadership()
 	}

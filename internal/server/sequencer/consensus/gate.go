@@ -8,6 +8,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/raftstore"
 )
 
 // Raft assumes that a node remembers its votes and acknowledgements. One that
@@ -49,7 +50,7 @@ type gateInputs struct {
 	config  *Config
 	clocks  *clocks
 	log     *logWriter
-	applied *appliedState
+	applied *raftstore.AppliedState
 }
 
 // gate is the start gate. isCurrent implies hasPassed, and neither is ever cleared.
@@ -76,7 +77,7 @@ type gate struct {
 
 	// committed is the newest committed membership and entry that any answer has
 	// named, and pending the later memberships in this attempt's answers.
-	committed appliedState
+	committed raftstore.AppliedState
 	pending   []Membership
 	// isIdle is set while the node is in none of those memberships.
 	isIdle       bool
@@ -139,12 +140,12 @@ func (g *gate) handleAnswer(peer cluster.NodeID, answer *protocol.AnswerGate) {
 
 // learnMemberships merges the memberships in answer, and reports whether one was new.
 func (g *gate) learnMemberships(answer *protocol.AnswerGate) (isNew bool) {
-	if g.committed.entry.IsBefore(answer.Applied) {
-		isNew = answer.Membership.Index > g.committed.membership.Index
-		g.committed = appliedState{answer.Applied, answer.Membership}
+	if g.committed.Entry.IsBefore(answer.Applied) {
+		isNew = answer.Membership.Index > g.committed.Membership.Index
+		g.committed = raftstore.AppliedState{Entry: answer.Applied, Membership: answer.Membership}
 	}
 	// A change at or before a committed entry is part of its membership, or has been overwritten.
-	isObsolete := func(m Membership) bool { return m.Index <= g.committed.entry.Index }
+	isObsolete := func(m Membership) bool { return m.Index <= g.committed.Entry.Index }
 	g.pending = slices.DeleteFunc(g.pending, isObsolete)
 	for _, membership := range answer.Pending {
 		isKnown := slices.ContainsFunc(g.pending, func(m Membership) bool {
@@ -158,7 +159,7 @@ func (g *gate) learnMemberships(answer *protocol.AnswerGate) (isNew bool) {
 }
 
 func (g *gate) listMemberships() []Membership {
-	return append([]Membership{g.committed.membership}, g.pending...)
+	return append([]Membership{g.committed.Membership}, g.pending...)
 }
 
 func (g *gate) startAttempt() {
@@ -232,7 +233,7 @@ func (g *gate) sendQueries() {
 func (g *gate) completeRound() bool {
 	g.learnMemberships(g.buildAnswer(g.query))
 	isMember := slices.ContainsFunc(g.listMemberships(), func(m Membership) bool { return m.Contains(g.config.Self) })
-	if isIdle := !isMember && g.committed.membership.Index != 0; isIdle != g.isIdle {
+	if isIdle := !isMember && g.committed.Membership.Index != 0; isIdle != g.isIdle {
 		g.isIdle, g.sendTime = isIdle, g.clocks.now
 	}
 	if g.isIdle {
@@ -244,7 +245,7 @@ func (g *gate) completeRound() bool {
 		}
 		return false
 	}
-	highestTerm, floor := g.log.state.term, g.committed.entry
+	highestTerm, floor := g.log.state.Term, g.committed.Entry
 	for peer, answer := range g.answers { // maxima do not depend on the order
 		highestTerm = max(highestTerm, answer.Term)
 		// A node that does not know of its promotion cannot campaign, so a floor from
@@ -270,14 +271,14 @@ func (g *gate) passGate(floor protocol.EntryID) {
 		passed.floorBackoff = min(g.floorBackoff+1, maxFloorBackoff)
 	}
 	*g = passed
-	g.config.Logger.Info("passed the start gate", "term", g.log.state.term, "floor", floor.Index, "last", g.log.flushedLast.Index)
+	g.config.Logger.Info("passed the start gate", "term", g.log.state.Term, "floor", floor.Index, "last", g.log.flushedLast.Index)
 	g.checkFloor()
 	g.host.handleGatePassed()
 }
 
 func (n *Node) handleGatePassed() {
 	n.timers.resetElectionTimer()
-	if len(n.applied.membership.Voters) == 1 {
+	if len(n.applied.Membership.Voters) == 1 {
 		n.startCampaign()
 	}
 }

@@ -33,11 +33,11 @@ func (g *gate) answerQueries() {
 func (g *gate) buildAnswer(query protocol.QueryGate) *protocol.AnswerGate {
 	return &protocol.AnswerGate{
 		Query:      query,
-		Term:       g.log.state.term,
+		Term:       g.log.state.Term,
 		Last:       g.log.flushedLast,
-		Applied:    g.applied.entry,
+		Applied:    g.applied.Entry,
 		IsCurrent:  g.isCurrent,
-		Membership: g.applied.membership,
+		Membership: g.applied.Membership,
 		Pending:    g.host.listPendingMemberships(),
 	}
 }

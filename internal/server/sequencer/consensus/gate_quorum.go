@@ -10,7 +10,7 @@ import (
 
 // findWaitReason says why the answers of this round do not suffice, or returns "".
 func (g *gate) findWaitReason() string {
-	if g.committed.membership.Index == 0 {
+	if g.committed.Membership.Index == 0 {
 		return "it has no data, and no sequencer that has data answers; an empty directory never starts a new cluster"
 	}
 	if g.isOverridden && !g.isWithinStragglerTimeout() {
@@ -80,7 +80,7 @@ func (c *Config) joinNames(nodes []cluster.NodeID) string {
 func (n *Node) describeWaiting() string {
 	g := &n.gate
 	switch {
-	case g.isIdle, g.isCurrent && !n.applied.membership.Contains(n.config.Self):
+	case g.isIdle, g.isCurrent && !n.applied.Membership.Contains(n.config.Self):
 		return ""
 	case !g.isCurrent && g.waitReason != "":
 		return "at the start gate: " + g.waitReason
@@ -91,7 +91,7 @@ func (n *Node) describeWaiting() string {
 	case !g.isCurrent:
 		return fmt.Sprintf("catching up: it has entry %d and needs entry %d of term %d", n.log.flushedLast.Index, g.floor.Index, g.floor.Term)
 	case n.leadership.Leader == 0:
-		return "no leader: an election needs a majority of " + n.config.joinNames(n.applied.membership.Voters)
+		return "no leader: an election needs a majority of " + n.config.joinNames(n.applied.Membership.Voters)
 	}
 	return ""
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/testutil/raftstoretest"
 )
 
 func startLoadedGroup(t *testing.T, g *group) (leader *member, followers []*member) {
@@ -47,7 +48,7 @@ func changeMembership(t *testing.T, g *group, kind ChangeKind, target *member) {
 
 func wipeFollower(t *testing.T, g *group) {
 	_, followers := startLoadedGroup(t, g)
-	followers[0].replaceDisk(NewMemoryStorage())
+	followers[0].replaceDisk(raftstoretest.NewMemoryStorage())
 	followers[0].start()
 }
 
@@ -66,7 +67,7 @@ func loseLeaderAfterGate(isOldDisk bool) func(*testing.T, *group) {
 		leader, followers := startLoadedGroup(t, g)
 		g.isolate(followers[1].id)
 		g.runFor(100 * time.Millisecond)
-		disk := NewMemoryStorage()
+		disk := raftstoretest.NewMemoryStorage()
 		if isOldDisk {
 			disk = followers[0].storage.Clone()
 		}
@@ -85,7 +86,7 @@ func wipeTwoOfFive(t *testing.T, g *group) {
 	g.runFor(time.Second)
 	g.partition(followers)
 	for _, m := range followers[:2] {
-		m.replaceDisk(NewMemoryStorage())
+		m.replaceDisk(raftstoretest.NewMemoryStorage())
 		m.start()
 	}
 }
@@ -184,7 +185,7 @@ func TestGateRefusesAnEmptyMajority(t *testing.T) {
 	startLoadedGroup(t, g)
 	g.runFor(time.Second)
 	for _, m := range g.members[:2] {
-		m.replaceDisk(NewMemoryStorage())
+		m.replaceDisk(raftstoretest.NewMemoryStorage())
 	}
 	g.startAll()
 	g.runFor(10 * time.Second)
@@ -196,7 +197,7 @@ func TestEmptyNodesNeverBootstrap(t *testing.T) {
 	for _, voterCount := range []int{1, 3} {
 		g := newGroup(1, voterCount)
 		for _, m := range g.members {
-			m.replaceDisk(NewMemoryStorage())
+			m.replaceDisk(raftstoretest.NewMemoryStorage())
 			m.start()
 			m.node.OverrideGate()
 		}

@@ -11,6 +11,8 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/raftstore"
+	"github.com/civet-labs/cutlog/internal/testutil/raftstoretest"
 )
 
 const maxEventCount = 1_000_000
@@ -65,7 +67,7 @@ func (q *eventQueue) Pop() any {
 type member struct {
 	group     *group
 	id        cluster.NodeID
-	storage   *MemoryStorage
+	storage   *raftstoretest.MemoryStorage
 	node      *Node // nil while stopped
 	flushTime time.Duration
 	// resumeTime is the end of a pause.
@@ -75,7 +77,7 @@ type member struct {
 	hasLostData bool
 	// isDead keeps the node from starting.
 	isDead   bool
-	oldDisks []*MemoryStorage
+	oldDisks []*raftstoretest.MemoryStorage
 
 	appliedCount int
 	chain        uint32
@@ -97,7 +99,7 @@ func newGroup(seed uint64, voterCount int) *group {
 }
 
 func (g *group) addMember() *member {
-	m := &member{group: g, id: cluster.NodeID(len(g.members) + 1), storage: NewMemoryStorage(), flushTime: time.Millisecond}
+	m := &member{group: g, id: cluster.NodeID(len(g.members) + 1), storage: raftstoretest.NewMemoryStorage(), flushTime: time.Millisecond}
 	g.members = append(g.members, m)
 	return m
 }
@@ -221,13 +223,13 @@ func (m *member) process() {
 	if err := m.node.Process(g.now); err != nil {
 		panic(err)
 	}
-	if first, _ := m.node.log.cache.FirstIndex(); first+uint64(len(m.node.log.appliedSizes)) != m.node.applied.entry.Index+1 {
+	if first, _ := m.node.log.cache.FirstIndex(); first+uint64(len(m.node.log.appliedSizes)) != m.node.applied.Entry.Index+1 {
 		panic(fmt.Sprintf("node %d has %d sizes for entries %d to %d",
-			m.id, len(m.node.log.appliedSizes), first, m.node.applied.entry.Index))
+			m.id, len(m.node.log.appliedSizes), first, m.node.applied.Entry.Index))
 	}
 	m.hasLostData = m.hasLostData && !m.node.gate.isCurrent
-	if m.node.applied.membership.Index > g.membership.Index {
-		g.pastMemberships, g.membership = append(g.pastMemberships, g.membership), m.node.applied.membership
+	if m.node.applied.Membership.Index > g.membership.Index {
+		g.pastMemberships, g.membership = append(g.pastMemberships, g.membership), m.node.applied.Membership
 	}
 	if m.storage.HasPendingWork() && !m.isFlushing {
 		m.isFlushing = true
@@ -255,7 +257,7 @@ func (m *member) kill() {
 	}
 }
 
-func (m *member) replaceDisk(storage *MemoryStorage) {
+func (m *member) replaceDisk(storage *raftstoretest.MemoryStorage) {
 	m.node, m.storage, m.hasLostData = nil, storage, true
 }
 
@@ -321,7 +323,7 @@ func (m *member) checkChain() {
 }
 
 // Restore implements Application, and checks the whole stored history.
-func (m *member) Restore(store Reader) error {
+func (m *member) Restore(store raftstore.Reader) error {
 	if m.node.snapshotReceiver.installCount == 0 && m.node.log.checkpointIndex > 1 && m.node.gate.hasPassed {
 		m.group.restoreCount++
 	}
@@ -334,11 +336,11 @@ func (m *member) Restore(store Reader) error {
 }
 
 // Apply implements Application.
-func (m *member) Apply(entry Entry, store Transaction) error {
+func (m *member) Apply(entry Entry, store raftstore.Transaction) error {
 	if isOwn := m.node.leadership.IsLeading; isOwn && entry.Token != string(entry.Command) || !isOwn && entry.Token != nil {
 		return fmt.Errorf("command %x has token %x", entry.Command, entry.Token)
 	}
-	m.chain = crc32.Update(m.chain, castagnoliTable, binary.BigEndian.AppendUint64(slices.Clone(entry.Command), entry.Index))
+	m.chain = crc32.Update(m.chain, crc32.IEEETable, binary.BigEndian.AppendUint64(slices.Clone(entry.Command), entry.Index))
 	store.Set(encodeRowKey(m.appliedCount), binary.BigEndian.AppendUint32(nil, m.chain))
 	m.checkChain()
 	return nil

@@ -11,6 +11,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/raftstore"
 )
 
 const (
@@ -34,7 +35,7 @@ type logWriter struct {
 	// appliedSizes has the data sizes of the applied entries in cache, oldest first. Reading
 	// them from the entries would cost a CPU cache miss each, and stall the node at every checkpoint.
 	appliedSizes []int
-	state        logState
+	state        raftstore.LogState
 	// writes lists the unflushed records, oldest first.
 	writes           []*logWrite
 	waitingResponses int
@@ -48,13 +49,13 @@ type logWriter struct {
 }
 
 type logWrite struct {
-	record    logRecord
+	record    raftstore.LogRecord
 	responses []*raftpb.Message
 	startTime time.Duration
 	// quorumLatency is how long the other voters took to commit the record, or 0.
 	quorumLatency time.Duration
 	// store is the snapshot that the record installs, or nil.
-	store store
+	store raftstore.Store
 }
 
 func (l *logWriter) isBacklogged() bool { return l.waitingResponses > maxWaitingResponses }
@@ -67,39 +68,39 @@ type raftStorage struct {
 
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	state := s.node.log.state
-	return &raftpb.HardState{Term: &state.term, Vote: &state.vote, Commit: &state.commit}, buildConfState(s.node.applied.membership), nil
+	return &raftpb.HardState{Term: &state.Term, Vote: &state.Vote, Commit: &state.Commit}, buildConfState(s.node.applied.Membership), nil
 }
 
 // Snapshot returns only metadata: startTransfer streams the rows.
 func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) { return buildSnapshot(s.node.applied), nil }
 
-func buildSnapshot(state appliedState) *raftpb.Snapshot {
+func buildSnapshot(state raftstore.AppliedState) *raftpb.Snapshot {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
-		Index: &state.entry.Index, Term: &state.entry.Term, ConfState: buildConfState(state.membership),
+		Index: &state.Entry.Index, Term: &state.Entry.Term, ConfState: buildConfState(state.Membership),
 	}}
 }
 
 func (l *logWriter) loadLog(config *Config, applied protocol.EntryID) error {
-	image := config.Storage.loadLog()
-	if err := image.checkContains(applied); err != nil {
+	image := config.Storage.LoadLog()
+	if err := image.CheckContains(applied); err != nil {
 		return err
 	}
-	image.commit = max(image.commit, applied.Index)
+	image.Commit = max(image.Commit, applied.Index)
 	*l = logWriter{
 		config:          config,
 		cache:           raft.NewMemoryStorage(),
-		state:           image.logState,
-		flushedTerm:     image.term,
-		flushedLast:     image.getLastEntry(),
+		state:           image.LogState,
+		flushedTerm:     image.Term,
+		flushedLast:     image.GetLastEntry(),
 		checkpointIndex: applied.Index,
 	}
-	if err := l.cache.ApplySnapshot(buildSnapshot(appliedState{entry: image.base})); err != nil {
+	if err := l.cache.ApplySnapshot(buildSnapshot(raftstore.AppliedState{Entry: image.Base})); err != nil {
 		return err
 	}
-	for _, entry := range image.entries[:applied.Index-image.base.Index] {
+	for _, entry := range image.Entries[:applied.Index-image.Base.Index] {
 		l.appliedSizes = append(l.appliedSizes, len(entry.GetData()))
 	}
-	return l.cache.Append(image.entries)
+	return l.cache.Append(image.Entries)
 }
 
 // writeLog handles a MsgStorageAppend. A change of only the commit index is not
@@ -131,19 +132,19 @@ func (n *Node) appendRecord(message *raftpb.Message) {
 	write := &logWrite{startTime: n.timers.clock}
 	if message.GetSnapshot() != nil {
 		write.store, n.applied = n.snapshotReceiver.beginInstall()
-		write.record.snapshot = n.applied.entry
+		write.record.Snapshot = n.applied.Entry
 	}
 	n.recordError(n.log.startWrite(write, message, n.completeOldestWrite))
 }
 
 func (l *logWriter) startWrite(write *logWrite, message *raftpb.Message, done func()) (err error) {
 	if write.store != nil {
-		l.state.generation, l.appliedSizes = write.store.getGeneration(), nil
+		l.state.Generation, l.appliedSizes = write.store.GetGeneration(), nil
 		err = l.cache.ApplySnapshot(message.GetSnapshot())
 	}
-	write.record.logState, write.record.entries = l.state, message.GetEntries()
+	write.record.LogState, write.record.Entries = l.state, message.GetEntries()
 	l.writes = append(l.writes, write)
-	l.config.Storage.appendRecord(&write.record, done)
+	l.config.Storage.AppendRecord(&write.record, done)
 	return cmp.Or(err, l.cache.Append(message.GetEntries()))
 }
 
@@ -153,8 +154,8 @@ func (l *logWriter) popFlushedWrite() *logWrite {
 	l.writes[0] = nil
 	l.writes = l.writes[1:]
 	l.waitingResponses -= len(write.responses)
-	l.flushedTerm = write.record.term
-	if last := write.record.getLastEntry(); last.Index != 0 {
+	l.flushedTerm = write.record.Term
+	if last := write.record.GetLastEntry(); last.Index != 0 {
 		l.flushedLast = last
 	}
 	return write
@@ -167,11 +168,11 @@ func (l *logWriter) recordApplied(entry *raftpb.Entry) {
 
 func (n *Node) completeOldestWrite() {
 	write := n.log.popFlushedWrite()
-	if write.record.getLastEntry().Index == 0 {
-		n.timers.postponeElection(write.record.vote != raft.None)
+	if write.record.GetLastEntry().Index == 0 {
+		n.timers.postponeElection(write.record.Vote != raft.None)
 	}
 	if write.store != nil {
-		n.completeInstall(write.store, write.record.snapshot.Index)
+		n.completeInstall(write.store, write.record.Snapshot.Index)
 	}
 	for _, response := range write.responses {
 		n.deliverMessage(response)
@@ -189,13 +190,13 @@ func (l *logWriter) listEntries(first uint64) ([]*raftpb.Entry, error) {
 
 // startCheckpoint flushes the store in the background when enough has been applied, then truncates the log.
 func (n *Node) startCheckpoint() {
-	index := n.applied.entry.Index
+	index := n.applied.Entry.Index
 	isDue := index-n.log.checkpointIndex > n.config.RetainedEntries/4 || n.log.uncheckpointedBytes > checkpointBytes
 	if !isDue || n.log.isCheckpointing || n.snapshotReceiver.installCount > 0 || n.err != nil {
 		return
 	}
 	n.log.isCheckpointing, n.log.uncheckpointedBytes = true, 0
-	n.config.Storage.runTask(n.config.Storage.getStore().flush, func() {
+	n.config.Storage.RunTask(n.config.Storage.GetStore().Flush, func() {
 		n.log.isCheckpointing = false
 		if n.snapshotReceiver.installCount == 0 {
 			n.log.checkpointIndex = max(n.log.checkpointIndex, index)
@@ -213,7 +214,7 @@ func (l *logWriter) truncateLog(findOldestNeededIndex func(firstIndex uint64) ui
 		isRetained := l.checkpointIndex-base < l.config.RetainedEntries && byteCount < retainedBytes
 		if !isRetained && (base <= neededIndex || byteCount > catchUpBytes) {
 			l.appliedSizes = l.appliedSizes[base-first+1:]
-			l.config.Storage.truncateLog(base)
+			l.config.Storage.TruncateLog(base)
 			return l.cache.Compact(base)
 		}
 	}
@@ -244,7 +245,7 @@ func (l *logWriter) isDiskSlow(clock time.Duration) bool {
 	}
 	write := l.writes[0]
 	age := clock - write.startTime
-	if write.quorumLatency == 0 && write.record.getLastEntry().Index <= l.state.commit {
+	if write.quorumLatency == 0 && write.record.GetLastEntry().Index <= l.state.Commit {
 		write.quorumLatency = age
 	}
 	return write.quorumLatency > 0 && age > max(electionTimeout, slowDiskRatio*write.quorumLatency)

@@ -59,7 +59,7 @@ func (n *Node) ChangeMembership(kind ChangeKind, member cluster.NodeID, command 
 	if slices.ContainsFunc(n.proposals.proposals, proposal.isMembershipChange) {
 		return ErrChangeInProgress
 	}
-	changeType, result, err := computeMembership(n.applied.membership, kind, member)
+	changeType, result, err := computeMembership(n.applied.Membership, kind, member)
 	switch {
 	case err != nil:
 		return err
@@ -102,7 +102,7 @@ func computeMembership(current Membership, kind ChangeKind, member cluster.NodeI
 func (n *Node) hasCaughtUp(learner cluster.NodeID) (hasCaughtUp bool) {
 	n.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if id == uint64(learner) {
-			hasCaughtUp = progress.Match >= n.applied.membership.Index && progress.Match+maxPromotionLag >= n.log.state.commit
+			hasCaughtUp = progress.Match >= n.applied.Membership.Index && progress.Match+maxPromotionLag >= n.log.state.Commit
 		}
 	})
 	return hasCaughtUp && n.timers.isResponsive(learner)
@@ -114,7 +114,7 @@ func (n *Node) applyMembershipChange(entry *raftpb.Entry) (command []byte, err e
 		return nil, err
 	}
 	n.raw.ApplyConfChange(confChange)
-	n.applied.membership = change.result
+	n.applied.Membership = change.result
 	// Flush the commit index, or a restart of the whole group would wait for a removed voter.
 	n.appendRecord(nil)
 	// Raft does not reconsider a read when its quorum shrinks.
@@ -125,7 +125,7 @@ func (n *Node) applyMembershipChange(entry *raftpb.Entry) (command []byte, err e
 
 // listPendingMemberships returns the results of the unapplied membership changes in the log.
 func (n *Node) listPendingMemberships() (pending []Membership) {
-	entries, err := n.log.listEntries(n.applied.entry.Index + 1)
+	entries, err := n.log.listEntries(n.applied.Entry.Index + 1)
 	n.recordError(err)
 	for _, entry := range entries {
 		if entry.GetType() == raftpb.EntryConfChange {

@@ -39,7 +39,7 @@ var gateMutations = []mutationtest.Mutation{
 	},
 	{
 		Path: "gate.go", Original: "if g.learnMemberships(answer) {",
-		Replacement: "if (omittedRule != ruleNewestMembership || g.committed.membership.Index == 0) && g.learnMemberships(answer) {",
+		Replacement: "if (omittedRule != ruleNewestMembership || g.committed.Membership.Index == 0) && g.learnMemberships(answer) {",
 	},
 	{Path: "gate.go", Original: "!candidate.IsBefore(g.floor)", Replacement: "!candidate.IsBefore(g.floor) || omittedRule == ruleFloorVote"},
 	{Path: "gate.go", Original: "{ return g.isCurrent", Replacement: "{ return g.isCurrent || g.hasPassed && omittedRule == ruleFloorCampaign"},

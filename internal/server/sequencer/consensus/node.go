@@ -14,6 +14,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/raftstore"
 )
 
 // TickInterval is how often the owner calls Tick.
@@ -30,7 +31,7 @@ const (
 // Config is the environment of a Node.
 type Config struct {
 	Self        cluster.NodeID
-	Storage     Storage
+	Storage     raftstore.Storage
 	Application Application
 	Sender      protocol.Sender
 	Random      *rand.Rand
@@ -60,7 +61,7 @@ type Node struct {
 	leader cluster.NodeID
 	// leadership is what the application was last told.
 	leadership Leadership
-	applied    appliedState
+	applied    raftstore.AppliedState
 	isRestored bool
 
 	log              logWriter
@@ -91,10 +92,10 @@ func NewNode(config Config) *Node {
 }
 
 func (n *Node) startRaft() (err error) {
-	if n.applied, err = readAppliedState(n.config.Storage); err != nil {
+	if n.applied, err = raftstore.ReadAppliedState(n.config.Storage); err != nil {
 		return err
 	}
-	if err := n.log.loadLog(&n.config, n.applied.entry); err != nil {
+	if err := n.log.loadLog(&n.config, n.applied.Entry); err != nil {
 		return err
 	}
 	n.raw, err = raft.NewRawNode(&raft.Config{
@@ -102,7 +103,7 @@ func (n *Node) startRaft() (err error) {
 		ElectionTick:              checkQuorumTicks,
 		HeartbeatTick:             heartbeatTicks,
 		Storage:                   raftStorage{n.log.cache, n},
-		Applied:                   n.applied.entry.Index,
+		Applied:                   n.applied.Entry.Index,
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             maxMessageBytes,
 		MaxCommittedSizePerReady:  maxApplyBytes,
@@ -235,7 +236,7 @@ func (n *Node) Process(now time.Duration) error {
 		n.isRestored = true
 		n.recordError(n.config.Application.Restore(n.config.Storage))
 	}
-	completions, err := n.config.Storage.takeCompletions()
+	completions, err := n.config.Storage.TakeCompletions()
 	n.recordError(err)
 	for _, done := range completions {
 		if n.err == nil {
@@ -248,7 +249,7 @@ func (n *Node) Process(now time.Duration) error {
 			n.gate.advanceRound()
 		}
 		if n.err == nil {
-			n.reads.completeReads(n.applied.entry.Index)
+			n.reads.completeReads(n.applied.Entry.Index)
 		}
 		n.proposals.submitProposals(n.raw, n.config.Self)
 		if n.leadership.IsLeading {
@@ -274,7 +275,7 @@ func (n *Node) handleReady(ready raft.Ready) {
 		n.timers.wasCandidate = n.timers.wasCandidate || n.role == raft.StateCandidate
 	}
 	if ready.HardState != nil {
-		n.log.state.term, n.log.state.vote, n.log.state.commit = ready.GetTerm(), ready.GetVote(), ready.GetCommit()
+		n.log.state.Term, n.log.state.Vote, n.log.state.Commit = ready.GetTerm(), ready.GetVote(), ready.GetCommit()
 	}
 	n.updateLeadership()
 	n.reads.confirmBatch(ready.ReadStates)
@@ -285,7 +286,7 @@ func (n *Node) handleReady(ready raft.Ready) {
 		case raftpb.MsgStorageApply:
 			n.applyEntries(message)
 		case raftpb.MsgSnap:
-			if n.role == raft.StateLeader && message.GetTerm() == n.log.state.term {
+			if n.role == raft.StateLeader && message.GetTerm() == n.log.state.Term {
 				n.snapshotSender.startTransfer(message, n.applied)
 			}
 		default:
@@ -296,8 +297,8 @@ func (n *Node) handleReady(ready raft.Ready) {
 }
 
 func (n *Node) updateLeadership() {
-	term := n.log.state.term
-	current := Leadership{Leader: n.leader, Term: term, IsLeading: n.role == raft.StateLeader && n.applied.entry.Term == term}
+	term := n.log.state.Term
+	current := Leadership{Leader: n.leader, Term: term, IsLeading: n.role == raft.StateLeader && n.applied.Entry.Term == term}
 	if current == n.leadership || n.err != nil {
 		return
 	}
@@ -314,13 +315,13 @@ func (n *Node) updateLeadership() {
 
 // applyEntries applies one batch of committed entries in one transaction.
 func (n *Node) applyEntries(message *raftpb.Message) {
-	n.recordError(n.config.Storage.getStore().update(func(transaction Transaction) error {
+	n.recordError(n.config.Storage.GetStore().Update(func(transaction raftstore.Transaction) error {
 		for _, entry := range message.GetEntries() {
 			if err := n.applyEntry(entry, transaction); err != nil {
 				return fmt.Errorf("apply Raft entry %d: %w", entry.GetIndex(), err)
 			}
 		}
-		transaction.Set(appliedStateKey, codec.Append(nil, &n.applied))
+		transaction.Set(raftstore.AppliedStateKey, codec.Append(nil, &n.applied))
 		return nil
 	}))
 	for _, response := range message.GetResponses() {
@@ -328,8 +329,8 @@ func (n *Node) applyEntries(message *raftpb.Message) {
 	}
 }
 
-func (n *Node) applyEntry(entry *raftpb.Entry, transaction Transaction) (err error) {
-	n.applied.entry = getEntryID(entry)
+func (n *Node) applyEntry(entry *raftpb.Entry, transaction raftstore.Transaction) (err error) {
+	n.applied.Entry = raftstore.GetEntryID(entry)
 	n.log.recordApplied(entry)
 	command := entry.GetData()
 	if len(command) == 0 {
@@ -357,9 +358,9 @@ func (n *Node) GetLeadership() Leadership { return n.leadership }
 func (n *Node) GetStatus() Status {
 	return Status{
 		Leadership: n.leadership,
-		Applied:    n.applied.entry.Index,
-		Membership: n.applied.membership,
-		IsMember:   n.applied.membership.Contains(n.config.Self) && !n.gate.isIdle,
+		Applied:    n.applied.Entry.Index,
+		Membership: n.applied.Membership,
+		IsMember:   n.applied.Membership.Contains(n.config.Self) && !n.gate.isIdle,
 		IsCurrent:  n.gate.isCurrent,
 		Waiting:    n.describeWaiting(),
 	}

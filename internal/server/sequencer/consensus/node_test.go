@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/testutil/raftstoretest"
 )
 
 // All durations in these tests are virtual.
@@ -42,7 +43,7 @@ func TestOutageOfEachFault(t *testing.T) {
 		{"leader's flush takes 400 ms", 250 * time.Millisecond, func(leader, _ *member) { leader.flushTime = 400 * time.Millisecond }},
 		{"follower paused", 20 * time.Millisecond, func(_, follower *member) { follower.resumeTime = follower.group.now + time.Second }},
 		{"follower restarted", 60 * time.Millisecond, func(_, follower *member) { follower.kill(); follower.start() }},
-		{"follower wiped", 60 * time.Millisecond, func(_, follower *member) { follower.replaceDisk(NewMemoryStorage()); follower.start() }},
+		{"follower wiped", 60 * time.Millisecond, func(_, follower *member) { follower.replaceDisk(raftstoretest.NewMemoryStorage()); follower.start() }},
 	} {
 		for _, voterCount := range []int{3, 5} {
 			t.Run(fmt.Sprintf("%s, %d voters", test.name, voterCount), func(t *testing.T) {
@@ -147,13 +148,13 @@ func TestSnapshotThatOutlastsTheRetentionIsSentOnce(t *testing.T) {
 	g.retainedEntries = 4
 	leader, followers := startLoadedGroup(t, g)
 	g.runFor(5 * time.Second)
-	followers[0].replaceDisk(NewMemoryStorage())
+	followers[0].replaceDisk(raftstoretest.NewMemoryStorage())
 	followers[0].flushTime = 20 * time.Millisecond
 	followers[0].start()
 	require.True(t, g.waitForConvergence(time.Minute))
 	g.runFor(time.Second)
 	require.Equal(t, 1, g.restoreCount)
-	require.Less(t, len(leader.storage.loadLog().entries), 40)
+	require.Less(t, len(leader.storage.LoadLog().Entries), 40)
 }
 
 func TestProposalsAreBounded(t *testing.T) {

@@ -75,7 +75,7 @@ func BenchmarkTruncateLog(b *testing.B) {
 		}
 		leader.process()
 		g.runFor(100 * time.Millisecond)
-		leader.node.log.checkpointIndex = leader.node.applied.entry.Index
+		leader.node.log.checkpointIndex = leader.node.applied.Entry.Index
 	}
 	appendEntries(defaultRetainedEntries)
 	b.ResetTimer()

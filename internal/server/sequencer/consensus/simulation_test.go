@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/testutil/raftstoretest"
 )
 
 var (
@@ -121,7 +122,7 @@ func (s *simulation) loseData(m *member) {
 		}
 	}
 	if len(m.oldDisks) == 0 || s.random.IntN(3) == 0 {
-		m.replaceDisk(NewMemoryStorage())
+		m.replaceDisk(raftstoretest.NewMemoryStorage())
 	} else {
 		m.replaceDisk(pickElement(s, m.oldDisks...).Clone())
 	}
@@ -142,7 +143,7 @@ func (s *simulation) rollBackAfterLag(m *member) {
 	s.isolateMember(s.getMember(pickElement(s, s.membership.Voters...)))
 	s.runFor(s.drawDuration(100 * time.Millisecond))
 	olderDisks := m.oldDisks
-	m.oldDisks = []*MemoryStorage{m.storage.Clone()}
+	m.oldDisks = []*raftstoretest.MemoryStorage{m.storage.Clone()}
 	s.runFor(s.drawDuration(200 * time.Millisecond))
 	s.loseDataAndLeader(m)
 	m.oldDisks = olderDisks
@@ -192,7 +193,7 @@ func (s *simulation) replaceVoter(*member) {
 
 // proposeMembershipChange removes a live voter after its successor is promoted, and a dead one before.
 func (s *simulation) proposeMembershipChange(leader *member) {
-	current := leader.node.applied.membership
+	current := leader.node.applied.Membership
 	kind, target, isDead := AddLearner, cluster.NodeID(0), false
 	switch {
 	case len(current.Voters) > s.voterCount:

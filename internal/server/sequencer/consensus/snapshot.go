@@ -11,6 +11,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/raftstore"
 )
 
 // A snapshot is a stream of the leader's store, one chunk at a time, so memory
@@ -18,7 +19,6 @@ import (
 // that is complete and flushed. One log record then installs it.
 const (
 	defaultChunkBytes = 1 << 20
-	rowOverheadBytes  = 48
 	// A chunk is sent again after chunkRetryInterval, then at doubling intervals.
 	chunkRetryInterval = 100 * time.Millisecond
 	// transferTimeout without a response ends a transfer. A slow disk does not: a new transfer would only repeat its work.
@@ -49,7 +49,7 @@ type snapshotReceiver struct {
 
 type outgoingTransfer struct {
 	to   cluster.NodeID
-	view storeView
+	view raftstore.StoreView
 	// chunk is the last one sent, or nil while the next is being read.
 	chunk         *protocol.SnapshotChunk
 	firstSendTime time.Duration
@@ -62,21 +62,21 @@ type incomingTransfer struct {
 	nextNumber uint64
 	isWriting  bool
 	// store belongs to the storage's tasks until the last chunk is written.
-	store store
-	state appliedState
+	store raftstore.Store
+	state raftstore.AppliedState
 }
 
 // startTransfer handles a MsgSnap from Raft, which accepts a snapshot newer than the one it asked for.
-func (s *snapshotSender) startTransfer(message *raftpb.Message, applied appliedState) {
-	transfer := &outgoingTransfer{to: cluster.NodeID(message.GetTo()), view: s.config.Storage.getStore().openView()}
+func (s *snapshotSender) startTransfer(message *raftpb.Message, applied raftstore.AppliedState) {
+	transfer := &outgoingTransfer{to: cluster.NodeID(message.GetTo()), view: s.config.Storage.GetStore().OpenView()}
 	s.closeTransfers(func(other *outgoingTransfer) bool { return other.to == transfer.to })
 	s.outgoing = append(s.outgoing, transfer)
 	s.lastSerial++
-	s.config.Logger.Info("sending a Raft snapshot", "to", transfer.to, "index", applied.entry.Index)
+	s.config.Logger.Info("sending a Raft snapshot", "to", transfer.to, "index", applied.Entry.Index)
 	s.sendNextChunk(transfer, nil, &protocol.SnapshotChunk{
 		Transfer:   protocol.TransferID{Term: message.GetTerm(), Serial: s.lastSerial},
-		Applied:    applied.entry,
-		Membership: applied.membership,
+		Applied:    applied.Entry,
+		Membership: applied.Membership,
 	})
 }
 
@@ -84,10 +84,10 @@ func (s *snapshotSender) startTransfer(message *raftpb.Message, applied appliedS
 func (s *snapshotSender) sendNextChunk(transfer *outgoingTransfer, start []byte, chunk *protocol.SnapshotChunk) {
 	transfer.chunk = nil
 	remainingBytes := s.config.chunkBytes
-	s.config.Storage.runTask(func() error {
+	s.config.Storage.RunTask(func() error {
 		err := transfer.view.Scan(start, nil, func(key, value []byte) bool {
 			chunk.Rows = append(chunk.Rows, protocol.Row{Key: bytes.Clone(key), Value: bytes.Clone(value)})
-			remainingBytes -= len(key) + len(value) + rowOverheadBytes
+			remainingBytes -= len(key) + len(value) + raftstore.RowOverheadBytes
 			return remainingBytes > 0
 		})
 		chunk.IsLast = remainingBytes > 0
@@ -147,7 +147,7 @@ func (s *snapshotSender) closeTransfers(shouldClose func(*outgoingTransfer) bool
 	s.outgoing = slices.DeleteFunc(s.outgoing, func(transfer *outgoingTransfer) bool {
 		isClosed := shouldClose(transfer)
 		if isClosed {
-			s.config.Storage.runTask(transfer.view.close, nil)
+			s.config.Storage.RunTask(transfer.view.Close, nil)
 		}
 		return isClosed
 	})
@@ -156,7 +156,7 @@ func (s *snapshotSender) closeTransfers(shouldClose func(*outgoingTransfer) bool
 // cancelTransfers ends the transfers that a change of leadership has made obsolete.
 func (n *Node) cancelTransfers() {
 	n.snapshotSender.closeTransfers(func(*outgoingTransfer) bool { return true })
-	if incoming := n.snapshotReceiver.incoming; incoming != nil && incoming.id.Term < n.log.state.term {
+	if incoming := n.snapshotReceiver.incoming; incoming != nil && incoming.id.Term < n.log.state.Term {
 		n.snapshotReceiver.discardIncoming()
 	}
 }
@@ -164,16 +164,16 @@ func (n *Node) cancelTransfers() {
 func (r *snapshotReceiver) discardIncoming() {
 	if incoming := r.incoming; incoming != nil {
 		r.incoming = nil
-		r.config.Storage.runTask(func() error { return incoming.store.destroy() }, nil)
+		r.config.Storage.RunTask(func() error { return incoming.store.Destroy() }, nil)
 	}
 }
 
 func (n *Node) handleChunk(peer cluster.NodeID, chunk *protocol.SnapshotChunk) {
 	// Heartbeats bring a new leader's term; its chunks are sent again.
-	if !n.gate.hasPassed || chunk.Transfer.Term != n.log.state.term {
+	if !n.gate.hasPassed || chunk.Transfer.Term != n.log.state.Term {
 		return
 	}
-	if chunk.Applied.Index <= n.log.state.commit {
+	if chunk.Applied.Index <= n.log.state.Commit {
 		n.stepSnapshot(peer, chunk) // Raft only acknowledges it
 		if n.snapshotReceiver.installCount > 0 {
 			n.snapshotReceiver.reportWriting(peer, chunk)
@@ -187,7 +187,7 @@ func (r *snapshotReceiver) acceptChunk(peer cluster.NodeID, chunk *protocol.Snap
 	incoming := r.incoming
 	if chunk.Number == 0 && (incoming == nil || incoming.id.Serial < chunk.Transfer.Serial) {
 		r.discardIncoming()
-		incoming = &incomingTransfer{id: chunk.Transfer, state: appliedState{chunk.Applied, chunk.Membership}}
+		incoming = &incomingTransfer{id: chunk.Transfer, state: raftstore.AppliedState{Entry: chunk.Applied, Membership: chunk.Membership}}
 		r.incoming = incoming
 	}
 	switch {
@@ -207,16 +207,16 @@ func (r *snapshotReceiver) reportWriting(peer cluster.NodeID, chunk *protocol.Sn
 
 func (r *snapshotReceiver) writeChunk(peer cluster.NodeID, incoming *incomingTransfer, chunk *protocol.SnapshotChunk) {
 	incoming.isWriting = true
-	r.config.Storage.runTask(func() (err error) {
+	r.config.Storage.RunTask(func() (err error) {
 		if chunk.Number == 0 {
-			if incoming.store, err = r.config.Storage.createStore(); err != nil {
+			if incoming.store, err = r.config.Storage.CreateStore(); err != nil {
 				return err
 			}
 		}
-		if err := writeRows(incoming.store, chunk.Rows); err != nil || !chunk.IsLast {
+		if err := raftstore.WriteRows(incoming.store, chunk.Rows); err != nil || !chunk.IsLast {
 			return err
 		}
-		return incoming.store.flush()
+		return incoming.store.Flush()
 	}, func() {
 		incoming.isWriting = false
 		incoming.nextNumber++
@@ -240,24 +240,24 @@ func (n *Node) stepSnapshot(peer cluster.NodeID, chunk *protocol.SnapshotChunk) 
 	n.observeLeaderContact(peer, chunk.Transfer.Term)
 	n.stepRaft(&raftpb.Message{
 		Type: raftpb.MsgSnap.Enum(), From: new(uint64(peer)), To: new(uint64(n.config.Self)), Term: new(chunk.Transfer.Term),
-		Snapshot: buildSnapshot(appliedState{chunk.Applied, chunk.Membership}),
+		Snapshot: buildSnapshot(raftstore.AppliedState{Entry: chunk.Applied, Membership: chunk.Membership}),
 	})
 }
 
 // beginInstall returns the store of the snapshot that Raft has accepted. Raft
 // applies nothing until its log record is flushed.
-func (r *snapshotReceiver) beginInstall() (store, appliedState) {
+func (r *snapshotReceiver) beginInstall() (raftstore.Store, raftstore.AppliedState) {
 	incoming := r.incoming
 	r.incoming = nil
 	r.installCount++
 	return incoming.store, incoming.state
 }
 
-func (n *Node) completeInstall(installed store, index uint64) {
-	previous := n.config.Storage.getStore()
-	n.config.Storage.switchStore(installed)
-	n.config.Storage.runTask(previous.destroy, nil)
-	n.config.Storage.truncateLog(index)
+func (n *Node) completeInstall(installed raftstore.Store, index uint64) {
+	previous := n.config.Storage.GetStore()
+	n.config.Storage.SwitchStore(installed)
+	n.config.Storage.RunTask(previous.Destroy, nil)
+	n.config.Storage.TruncateLog(index)
 	n.snapshotReceiver.installCount--
 	n.log.checkpointIndex = index
 	n.config.Logger.Info("installed a Raft snapshot", "index", index)

@@ -5,13 +5,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/raftstoretest"
 )
 
 func TestSnapshotReachesADiskThatIsSlowerThanTheTransferTimeout(t *testing.T) {
 	g := newGroup(1, 3)
 	g.retainedEntries = 4
 	leader, followers := startLoadedGroup(t, g)
-	followers[0].replaceDisk(NewMemoryStorage())
+	followers[0].replaceDisk(raftstoretest.NewMemoryStorage())
 	followers[0].start()
 	require.True(t, g.runUntil(time.Minute, func() bool { return followers[0].node.snapshotReceiver.incoming != nil }))
 	serial, flushTime := leader.node.snapshotSender.lastSerial, followers[0].flushTime

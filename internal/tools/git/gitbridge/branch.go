@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/civet-labs/cutlog/client"
-	"github.com/civet-labs/cutlog/internal/rpc/control"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 // branchState is where an export starts.
@@ -70,8 +70,8 @@ func (r *exportRun) inspectBranch(ctx context.Context) (*branchState, error) {
 
 // selectBase returns the import that the new commits must descend from, or the zero record for a branch without one.
 func (r *exportRun) selectBase(
-	ctx context.Context, tip checkpoint, branchBase control.ImportRecord,
-) (none control.ImportRecord, err error) {
+	ctx context.Context, tip checkpoint, branchBase protocol.ImportRecord,
+) (none protocol.ImportRecord, err error) {
 	if r.options.AsRoot && branchBase.Commit != "" {
 		return none, fmt.Errorf("--root does not apply to branch %s, which descends from commit %s", r.options.Branch, branchBase.Commit)
 	}
@@ -97,7 +97,7 @@ func (r *exportRun) selectBase(
 
 // selectSecondParent continues a branch on a later import. If that commit does not descend from
 // tip, tip becomes a second parent, provided that the import kept all of the branch's changes.
-func (r *exportRun) selectSecondParent(ctx context.Context, tip checkpoint, base control.ImportRecord) (string, error) {
+func (r *exportRun) selectSecondParent(ctx context.Context, tip checkpoint, base protocol.ImportRecord) (string, error) {
 	mergeBase, err := r.findMergeBase(ctx, tip.commit, base.Commit)
 	if err != nil || mergeBase == tip.commit {
 		return "", err
@@ -121,14 +121,14 @@ func (r *exportRun) selectSecondParent(ctx context.Context, tip checkpoint, base
 }
 
 // walkBranch follows the first parents of exported commits from tip down to an import or to the root, and returns the newest export.
-func (r *exportRun) walkBranch(ctx context.Context, tip string) (base control.ImportRecord, newest *exportedCommit, err error) {
+func (r *exportRun) walkBranch(ctx context.Context, tip string) (base protocol.ImportRecord, newest *exportedCommit, err error) {
 	reader, err := r.openObjectReader(ctx)
 	if err != nil {
 		return base, nil, err
 	}
 	defer reader.Close()
 	for commit := tip; commit != ""; {
-		if base = r.lineage.findImport(func(record control.ImportRecord) bool { return record.Commit == commit }); base.Commit != "" {
+		if base = r.lineage.findImport(func(record protocol.ImportRecord) bool { return record.Commit == commit }); base.Commit != "" {
 			break
 		}
 		var exported *exportedCommit

@@ -12,6 +12,7 @@ import (
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/gitrules"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 )
@@ -19,7 +20,7 @@ import (
 // The defaults of ImportOptions.
 const (
 	DefaultImportAgent = "import"
-	DefaultImportTag   = control.DefaultImportTag
+	DefaultImportTag   = protocol.DefaultImportTag
 	DefaultJobCount    = 8
 )
 
@@ -80,10 +81,10 @@ type ImportResult struct {
 func Import(ctx context.Context, store *client.Client, sequencers *control.Client, options ImportOptions) (*ImportResult, error) {
 	options.Agent, options.Tag = cmp.Or(options.Agent, DefaultImportAgent), cmp.Or(options.Tag, DefaultImportTag)
 	options.JobCount = cmp.Or(options.JobCount, DefaultJobCount)
-	if err := control.ValidateTagName(options.Tag); err != nil {
+	if err := protocol.ValidateTagName(options.Tag); err != nil {
 		return nil, err
 	}
-	if control.IsImportRecordName(options.Tag) {
+	if protocol.IsImportRecordName(options.Tag) {
 		return nil, fmt.Errorf("tag name %s is reserved for the records of imported commits", options.Tag)
 	}
 	root, err := os.OpenRoot(options.Source)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/gitrules"
-	"github.com/civet-labs/cutlog/internal/rpc/control"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 // The messages of an import's changes start with one of these.
@@ -22,15 +22,15 @@ const lineageRemedy = "name the commit that the tree is based on with --parent, 
 // lineage is the imports up to one position.
 type lineage struct {
 	// imports are the complete ones, oldest first, and newest is the last of them or zero.
-	imports []control.ImportRecord
-	newest  control.ImportRecord
+	imports []protocol.ImportRecord
+	newest  protocol.ImportRecord
 	// unfinished is the import that began after newest, or zero.
-	unfinished control.ImportRecord
+	unfinished protocol.ImportRecord
 }
 
 func parseLineage(tags []client.Tag, position uint64) (parsed lineage) {
-	for _, record := range control.ParseImportRecords(tags) {
-		if record.State != control.ImportStarted && record.Position <= position {
+	for _, record := range protocol.ParseImportRecords(tags) {
+		if record.State != protocol.ImportStarted && record.Position <= position {
 			parsed = lineage{imports: append(parsed.imports, record), newest: record}
 		} else if record.Position < position {
 			parsed.unfinished = record
@@ -40,32 +40,32 @@ func parseLineage(tags []client.Tag, position uint64) (parsed lineage) {
 }
 
 // findImport returns the newest import that matches, or the zero record.
-func (l lineage) findImport(matches func(control.ImportRecord) bool) control.ImportRecord {
+func (l lineage) findImport(matches func(protocol.ImportRecord) bool) protocol.ImportRecord {
 	for _, record := range slices.Backward(l.imports) {
 		if matches(record) {
 			return record
 		}
 	}
-	return control.ImportRecord{}
+	return protocol.ImportRecord{}
 }
 
-func isExactImport(record control.ImportRecord) bool {
-	return record.Commit != "" && record.State == control.ImportExact
+func isExactImport(record protocol.ImportRecord) bool {
+	return record.Commit != "" && record.State == protocol.ImportExact
 }
 
 // recordImport adds a record of the source commit. The name has an ordinal only where it needs
 // one, and the first complete import of a commit always gets the name without it too.
-func (r *importRun) recordImport(ctx context.Context, state control.ImportState, position uint64) error {
+func (r *importRun) recordImport(ctx context.Context, state protocol.ImportState, position uint64) error {
 	tags, err := r.store.ListTags(ctx)
 	if err != nil {
 		return err
 	}
-	records := control.ParseImportRecords(tags)
-	var last control.ImportRecord
+	records := protocol.ParseImportRecords(tags)
+	var last protocol.ImportRecord
 	if len(records) > 0 {
 		last = records[len(records)-1]
 	}
-	record := control.ImportRecord{Commit: r.result.Commit, Position: position, State: state}
+	record := protocol.ImportRecord{Commit: r.result.Commit, Position: position, State: state}
 	if last.Ordinal = 0; last == record {
 		return nil
 	}
@@ -89,8 +89,8 @@ func (r *exportRun) loadLineage(ctx context.Context) (lineage, error) {
 	if err == nil && commit == "" {
 		err = fmt.Errorf("--parent %q names no commit in %s", r.options.Parent, r.options.Repository)
 	}
-	record := control.ImportRecord{Commit: commit, State: control.ImportMixed}
-	return lineage{imports: []control.ImportRecord{record}, newest: record}, err
+	record := protocol.ImportRecord{Commit: commit, State: protocol.ImportMixed}
+	return lineage{imports: []protocol.ImportRecord{record}, newest: record}, err
 }
 
 // checkLineage fails if the exported tree has files of a later commit than the newest

@@ -15,6 +15,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/tools/saveretry"
 )
@@ -74,7 +75,7 @@ func (r *importRun) saveTree(ctx context.Context) error {
 		if r.result.Commit == "" || r.lineage.newest.Commit == "" {
 			return nil
 		}
-		return r.recordImport(ctx, control.ImportStarted, head.Position)
+		return r.recordImport(ctx, protocol.ImportStarted, head.Position)
 	})
 	deletions, err := r.planDeletions(ctx)
 	if err != nil {
@@ -91,9 +92,9 @@ func (r *importRun) saveTree(ctx context.Context) error {
 		return err
 	}
 	if r.result.IsExact {
-		return r.recordImport(ctx, control.ImportExact, r.result.Position)
+		return r.recordImport(ctx, protocol.ImportExact, r.result.Position)
 	}
-	return r.recordImport(ctx, control.ImportMixed, r.result.Position)
+	return r.recordImport(ctx, protocol.ImportMixed, r.result.Position)
 }
 
 func listAgentNames(agent string, jobCount int) (names []string) {

@@ -14,7 +14,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/rpc/control"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 )
 
@@ -70,7 +70,7 @@ func hashEntry(entry *client.Entry) client.Hash {
 
 // verifyImport checks an exact record against its commit, because earlier releases let any writer
 // move one. That reads the whole tree, so the commit's digest is cached in the git directory.
-func (r *exportRun) verifyImport(ctx context.Context, record control.ImportRecord) (verified checkpoint, err error) {
+func (r *exportRun) verifyImport(ctx context.Context, record protocol.ImportRecord) (verified checkpoint, err error) {
 	verified.commit = record.Commit
 	if verified.head, err = r.store.NewSnapshot(record.Position).GetHead(ctx); err != nil {
 		return verified, err

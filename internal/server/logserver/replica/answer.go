@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/logserver/logstore"
+)
+
+// answerFromStorage drops the request if the storage is busy; its sender retransmits.
+func (r *Replica) answerFromStorage(to protocol.Address, read func(logstore.RecordReader) protocol.Message) {
+	r.Storage.StartRead(func(reader logstore.RecordReader) func(time.Duration) {
+		answer := read(reader)
+		return func(time.Duration) { r.Sender.Send(to, answer) }
+	})
+}
+
+// readPrefix calls read for the sequences of a range until one fails or the budget is spent.
+func readPrefix(requested protocol.SegmentRange, budget *int, read func(sequence uint64) (size int, err error)) {
+	for sequence := requested.First; sequence <= requested.Last && *budget > 0; sequence++ {
+		size, err := read(sequence)
+		if err != nil {
+			return
+		}
+		*budget -= size + recordOverhead
+	}
+}
+
+func readRecords(reader logstore.RecordReader, request *protocol.PullRecords, budget int) *protocol.PulledRecords {
+	answer := &protocol.PulledRecords{Nonce: request.Nonce}
+	for _, requested := range request.Ranges {
+		run := protocol.RecordRun{Segment: requested.Segment}
+		readPrefix(requested, &budget, func(sequence uint64) (int, error) {
+			record, err := reader.ReadRecord(run.Segment, sequence)
+			if err == nil {
+				run.Records = append(run.Records, record)
+			}
+			return record.GetPayloadSize(), err
+		})
+		if answer.Runs = append(answer.Runs, run); budget <= 0 {
+			break
+		}
+	}
+	return answer
+}
+
+func readHeaders(reader logstore.RecordReader, request *protocol.FetchHeaders, budget int) *protocol.Headers {
+	answer := &protocol.Headers{Nonce: request.Nonce}
+	for _, requested := range request.Ranges {
+		run := protocol.HeaderRun{Segment: requested.Segment, First: requested.First}
+		readPrefix(requested, &budget, func(sequence uint64) (int, error) {
+			header, err := reader.ReadHeader(run.Segment, sequence)
+			if err == nil {
+				run.Headers = append(run.Headers, header)
+			}
+			return len(header), err
+		})
+		if len(run.Headers) > 0 {
+			answer.Runs = append(answer.Runs, run)
+		}
+	}
+	return answer
+}

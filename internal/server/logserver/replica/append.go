@@ -1,0 +1,338 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/platform/prefetch"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/logserver/logstore"
+)
+
+// sizeClass separates large records from small ones, in the storage and in the
+// memory limits, so that one agent's large record takes nothing from the others.
+type sizeClass int
+
+const (
+	smallClass sizeClass = iota
+	largeClass
+	sizeClassCount
+)
+
+const (
+	// recordOverhead is charged for each record, on top of its payload.
+	recordOverhead       = 256
+	reservedShareDivisor = 4
+	// bufferTimeout frees the records behind a gap that nobody fills.
+	bufferTimeout = 5 * time.Second
+)
+
+// admission accounts for the records in memory.
+type admission struct {
+	config                        *Config
+	unflushedBytes, bufferedBytes [sizeClassCount]int
+	// pulledBytes is at least the part of unflushedBytes that came from peers. All of
+	// that is flushed once pullBacklogBytes more are, because the storage keeps a class in order.
+	pulledBytes, pullBacklogBytes [sizeClassCount]int
+}
+
+func measureRecord(record *protocol.Record) (sizeClass, int) {
+	if logstore.IsLarge(record) {
+		return largeClass, record.GetPayloadSize()
+	}
+	return smallClass, record.GetPayloadSize() + recordOverhead
+}
+
+// prefetchAppends loads the segments that messages append to, and then their grants.
+func (r *Replica) prefetchAppends(messages []protocol.Message) {
+	findSegment := func(message protocol.Message) *segment {
+		if message, isAppend := message.(*protocol.Append); isAppend {
+			return r.segments.byID[message.Segment]
+		}
+		return nil
+	}
+	for _, message := range messages {
+		prefetch.Object(findSegment(message))
+	}
+	for _, message := range messages {
+		if s := findSegment(message); s != nil {
+			prefetch.Slice(s.grant)
+		}
+	}
+}
+
+func (r *Replica) handleAppend(now time.Duration, from protocol.Address, message *protocol.Append, validationError error) {
+	s, reason, detail := r.authorizeAppend(message)
+	if s == nil {
+		r.acknowledger.sendRefusal(from, message.Segment, reason, detail)
+		return
+	}
+	r.batcher.countRecord(s)
+	s.writer, s.usedAt = from, now
+	record := &message.Record
+	if validationError == nil && record.Sequence < s.First {
+		validationError = fmt.Errorf("sequence %d is below the segment's first sequence %d", record.Sequence, s.First)
+	}
+	switch {
+	case validationError != nil:
+		s.stopAcknowledging(protocol.RefusedInvalid)
+		detail = validationError.Error()
+	case r.stopping || r.removed:
+		s.stopAcknowledging(protocol.RefusedStopping)
+	case r.diskFull:
+		s.stopAcknowledging(protocol.RefusedDiskFull)
+	}
+	class, _ := measureRecord(record)
+	switch {
+	case s.refusal != 0:
+		r.acknowledger.sendRefusal(from, s.ID, s.refusal, detail)
+	case record.Sequence <= s.tail:
+		r.acknowledger.queueAcknowledgement(s)
+	case record.Sequence <= s.submitted:
+	case !r.admission.hasCapacityFor(s, class) || !r.acceptRecord(now, s, record):
+		r.acknowledger.sendRefusal(from, s.ID, protocol.RefusedOverloaded, "")
+	}
+}
+
+// hasCapacityFor has a reserve beyond the limit for segments with no unflushed record, so that no writer starves.
+func (a *admission) hasCapacityFor(s *segment, class sizeClass) bool {
+	limit := a.config.Limits.UnflushedBytes[class]
+	if s.submitted == s.tail {
+		limit += limit / reservedShareDivisor
+	}
+	return a.unflushedBytes[class] < limit
+}
+
+func (a *admission) hasPullCapacity() bool {
+	for class, limit := range a.config.Limits.UnflushedBytes {
+		if a.pulledBytes[class]*pullShareDivisor >= limit {
+			return false
+		}
+	}
+	return true
+}
+
+func (a *admission) chargeRecord(record *protocol.Record) sizeClass {
+	class, size := measureRecord(record)
+	a.unflushedBytes[class] += size
+	return class
+}
+
+// markPulled attributes to the peers what has been charged since unflushedBytes was previousBytes.
+func (a *admission) markPulled(previousBytes [sizeClassCount]int) {
+	for class, byteCount := range a.unflushedBytes {
+		if byteCount > previousBytes[class] {
+			a.pulledBytes[class] += byteCount - previousBytes[class]
+			a.pullBacklogBytes[class] = byteCount
+		}
+	}
+}
+
+func (a *admission) releaseRecord(record *protocol.Record) {
+	class, size := measureRecord(record)
+	a.unflushedBytes[class] -= size
+	a.pullBacklogBytes[class] = max(a.pullBacklogBytes[class]-size, 0)
+	a.pulledBytes[class] = min(a.pulledBytes[class], a.pullBacklogBytes[class])
+}
+
+// authorizeAppend returns the segment that the grant names, or else why the record is refused.
+func (r *Replica) authorizeAppend(message *protocol.Append) (*segment, protocol.RefusalReason, string) {
+	s := r.segments.byID[message.Segment]
+	if s != nil && s.grant != nil && bytes.Equal(s.grant, message.Grant) {
+		return s, 0, ""
+	}
+	description, err := message.Grant.Verify(r.GrantKey)
+	switch {
+	case err != nil:
+		return nil, protocol.RefusedInvalid, err.Error()
+	case description.ID != message.Segment:
+		return nil, protocol.RefusedInvalid, fmt.Sprintf("the grant is for segment %d", description.ID)
+	case description.FindReplica(r.Self) < 0:
+		return nil, protocol.RefusedInvalid, fmt.Sprintf("node %d is not a replica of the segment", r.Self)
+	case s == nil && r.catalog.isRetired(description.Shard, description.ID):
+		return nil, protocol.RefusedSealed, ""
+	}
+	s = r.ensureSegment(&description)
+	s.grant = slices.Clone(message.Grant)
+	return s, 0, ""
+}
+
+func (a *acknowledger) sendRefusal(to protocol.Address, id protocol.SegmentID, reason protocol.RefusalReason, detail string) {
+	a.refusalCounts[reason]++
+	a.config.Sender.Send(to, &protocol.RefuseAppend{Segment: id, Reason: reason, Detail: detail})
+}
+
+// canSubmit keeps a segment's records in order on the disk: the storage orders
+// only records of one size class.
+func (s *segment) canSubmit(record *protocol.Record) bool {
+	class, _ := measureRecord(record)
+	return record.Sequence == s.submitted+1 && (s.submitted == s.tail || class == s.submittedClass)
+}
+
+// acceptRecord submits or buffers a record above s.submitted. It returns false if the buffer is full.
+func (r *Replica) acceptRecord(now time.Duration, s *segment, record *protocol.Record) bool {
+	r.segments.activateSegment(s)
+	if s.canSubmit(record) {
+		r.submitRecord(s, record)
+		r.submitBuffered(s)
+		return true
+	}
+	return r.admission.bufferRecord(now, s, record)
+}
+
+func (a *admission) bufferRecord(now time.Duration, s *segment, record *protocol.Record) bool {
+	index, found := slices.BinarySearchFunc(s.buffered, record.Sequence, func(other protocol.Record, sequence uint64) int {
+		return cmp.Compare(other.Sequence, sequence)
+	})
+	class, size := measureRecord(record)
+	if found || a.bufferedBytes[class] >= a.config.Limits.BufferedBytes[class] {
+		return found
+	}
+	if len(s.buffered) == 0 {
+		s.bufferedAt = now
+	}
+	kept := *record
+	if class == smallClass {
+		kept.Header, kept.Body = slices.Clone(record.Header), slices.Clone(record.Body) // they would pin a read buffer
+	}
+	s.buffered = slices.Insert(s.buffered, index, kept)
+	a.bufferedBytes[class] += size
+	return true
+}
+
+func (r *Replica) submitRecord(s *segment, record *protocol.Record) {
+	s.submitted, s.submittedClass = record.Sequence, r.storeRecord(s.ID, record)
+}
+
+func (r *Replica) storeRecord(id protocol.SegmentID, record *protocol.Record) sizeClass {
+	class := r.admission.chargeRecord(record)
+	if entry := (logstore.Entry{Segment: id, Record: *record}); class == smallClass {
+		r.batcher.held = append(r.batcher.held, entry)
+	} else {
+		r.Storage.Append(entry)
+	}
+	return class
+}
+
+func (r *Replica) submitBuffered(s *segment) {
+	for len(s.buffered) > 0 && !r.diskFull {
+		if record := &s.buffered[0]; s.canSubmit(record) {
+			r.submitRecord(s, record)
+		} else if record.Sequence > s.submitted {
+			return
+		}
+		r.admission.popBuffered(s)
+	}
+}
+
+func (a *admission) popBuffered(s *segment) {
+	class, size := measureRecord(&s.buffered[0])
+	a.bufferedBytes[class] -= size
+	s.buffered[0] = protocol.Record{}
+	if s.buffered = s.buffered[1:]; len(s.buffered) == 0 {
+		s.buffered = nil
+	}
+}
+
+func (a *admission) dropBuffered(s *segment) {
+	for len(s.buffered) > 0 {
+		a.popBuffered(s)
+	}
+}
+
+// HandleBatch takes the result of appended entries: flushed, or refused by a full disk.
+func (r *Replica) HandleBatch(now time.Duration, batch logstore.Batch) {
+	r.diskFull = r.diskFull || batch.DiskFull
+	for index := range batch.Entries {
+		prefetch.Object(r.segments.byID[batch.Entries[index].Segment])
+		prefetch.Slice(batch.Entries[index].Record.Header)
+	}
+	headers := newHeaderArena(batch.Entries, r.Limits.ReportedHeaderBytes)
+	for index := range batch.Entries {
+		entry := &batch.Entries[index]
+		r.admission.releaseRecord(&entry.Record)
+		s := r.segments.byID[entry.Segment]
+		switch {
+		case s == nil || !s.loaded || entry.Record.Sequence <= s.tail:
+			if r.filler.finishRepair(entry.Segment, entry.Record.Sequence, batch.DiskFull) {
+				r.answerSeal(s)
+			}
+		case batch.DiskFull:
+			r.failSubmitted(s)
+		case entry.Record.Sequence == s.tail+1:
+			r.advanceTail(now, s, &headers, entry.Record.Header)
+		}
+	}
+	r.finishStep(now)
+}
+
+func (r *Replica) advanceTail(now time.Duration, s *segment, headers *headerArena, header []byte) {
+	s.tail++
+	s.submitted, s.advancedAt, s.lackedBy = max(s.submitted, s.tail), now, 0
+	// A run of headers has no gap, even if the cut has overtaken it.
+	if len(header) > r.Limits.ReportedHeaderBytes {
+		s.unreportedHeaders = nil
+		r.reporter.queueReport(s)
+	} else if s.tail > s.Cut || len(s.unreportedHeaders) > 0 {
+		s.unreportedHeaders = headers.appendHeader(s.unreportedHeaders, header)
+		r.reporter.queueReport(s)
+	}
+	r.acknowledger.queueAcknowledgement(s)
+	r.submitBuffered(s)
+	if s.seal != nil && s.tail == s.seal.fillThrough {
+		r.answerSeal(s)
+	}
+}
+
+func (r *Replica) failSubmitted(s *segment) {
+	s.submitted = s.tail
+	r.admission.dropBuffered(s)
+	if s.refusal == 0 {
+		s.stopAcknowledging(protocol.RefusedDiskFull)
+		if s.writer != 0 {
+			r.acknowledger.sendRefusal(s.writer, s.ID, s.refusal, "")
+		}
+	}
+}
+
+// acknowledger joins the acknowledgements of one step into one message for each connection.
+type acknowledger struct {
+	config           *Config
+	signer           *protocol.TailSigner
+	unacknowledged   []*segment
+	acknowledgements map[protocol.Address]*protocol.Acknowledge
+	// refusalCounts counts RefuseAppend messages by reason.
+	refusalCounts [protocol.RefusedOverloaded + 1]uint64
+}
+
+func (a *acknowledger) queueAcknowledgement(s *segment) {
+	if !s.acknowledgementDue && s.writer != 0 {
+		s.acknowledgementDue, a.unacknowledged = true, append(a.unacknowledged, s)
+	}
+}
+
+func (a *acknowledger) sendAcknowledgements() {
+	for _, s := range a.unacknowledged {
+		// The refusal is checked here, after the flush: a seal may have arrived during it.
+		if s.acknowledgementDue = false; s.refusal != 0 {
+			continue
+		}
+		message := a.acknowledgements[s.writer]
+		if message == nil {
+			message = new(protocol.Acknowledge)
+			a.acknowledgements[s.writer] = message
+		}
+		message.Tails = append(message.Tails, a.signer.SignTail(s.ID, s.tail))
+	}
+	for _, s := range a.unacknowledged {
+		if message := a.acknowledgements[s.writer]; message != nil {
+			delete(a.acknowledgements, s.writer)
+			a.config.Sender.Send(s.writer, message)
+		}
+	}
+	clear(a.unacknowledged)
+	a.unacknowledged = a.unacknowledged[:0]
+}

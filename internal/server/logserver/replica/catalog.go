@@ -1,0 +1,146 @@
+package replica
+
+import (
+	"math"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+const (
+	// After the last page, paging repeats every idleRounds, together with the
+	// queries about one in idleQueryStride of the other open segments.
+	idleRounds      = 10
+	idleQueryStride = 5
+	// noPage is the After of a query that asks for no page. Its answer continues no cursor.
+	noPage = math.MaxUint64
+)
+
+// catalog learns the shard's segments from the sequencers.
+type catalog struct {
+	config *Config
+	// lastSegment is the highest segment ID that this server stores. Only a drain limits it.
+	lastSegment protocol.SegmentID
+	sequencers  []cluster.NodeID
+	queryCount  uint64
+	// cursors has, by shard, the last segment that a page has listed in this boot.
+	// A rebuild of the record index resets them, and keeps their maxima in previousCursors.
+	cursors, previousCursors map[cluster.ShardID]protocol.SegmentID
+	// pagedAll means that the cursor has reached the last segment once; checkedAll,
+	// that all those segments have been compared with the disk too.
+	pagedAll, checkedAll bool
+}
+
+// isRetired reports whether a segment that is not in memory is known to be closed.
+// The pages up to the cursor listed every segment, and only closed ones leave memory.
+// A draining server treats the segments that were opened without it alike, so it copies none.
+func (c *catalog) isRetired(shard cluster.ShardID, id protocol.SegmentID) bool {
+	return c.isListed(shard, id) || id <= c.previousCursors[shard]
+}
+
+// isListed reports whether paging has passed a segment.
+func (c *catalog) isListed(shard cluster.ShardID, id protocol.SegmentID) bool {
+	return id <= c.cursors[shard] || id > c.lastSegment
+}
+
+func (c *catalog) applyView(view *cluster.View, isNewShard bool) {
+	c.sequencers, c.lastSegment = view.ListVoters(), math.MaxUint64
+	if drain, isDraining := view.FindDrain(c.config.Self); isDraining {
+		c.lastSegment = drain.LastSegment
+	}
+	if isNewShard {
+		c.pagedAll, c.checkedAll = false, false
+	}
+}
+
+func (c *catalog) restartPaging(shard cluster.ShardID) {
+	c.previousCursors[shard] = max(c.previousCursors[shard], c.cursors[shard])
+	c.cursors[shard], c.pagedAll, c.checkedAll = 0, false, false
+}
+
+func (r *Replica) isQueryDue(now time.Duration, s *segment) bool {
+	if s.isFullyCut() {
+		return false
+	}
+	if r.isStalled(now, s, roundLength) {
+		return true
+	}
+	return r.roundNumber%idleRounds == 0 && (s.refusal != 0 || (s.ID+r.roundNumber/idleRounds)%idleQueryStride == 0)
+}
+
+// isPagingPaused bounds the memory of a backfill. It depends only on segments that
+// can retire without another page; otherwise the pause would never end.
+func (r *Replica) isPagingPaused() bool {
+	return r.roundCounts.backlogCount >= r.Limits.ClosedSegments
+}
+
+// buildPageQuery asks for a confirmation until the last page has had one. A follower, or a
+// deposed leader, may not know of the newest segments that an earlier boot acknowledged.
+func (c *catalog) buildPageQuery(shard cluster.ShardID) *protocol.QuerySegments {
+	query := &protocol.QuerySegments{Shard: shard, After: c.cursors[shard], Limit: uint32(c.config.Limits.PageSegments)}
+	if !c.pagedAll {
+		query.Nonce = c.config.Boot
+	}
+	return query
+}
+
+func (r *Replica) sendQueries(ids []protocol.SegmentID) {
+	needsPage := r.shard != 0 && (!r.catalog.pagedAll || r.roundNumber%idleRounds == 0) && !r.isPagingPaused()
+	r.catalog.querySequencers(r.shard, ids, needsPage)
+}
+
+// querySequencers asks a different sequencer each time, so a dead or stale one costs one round.
+func (c *catalog) querySequencers(shard cluster.ShardID, ids []protocol.SegmentID, needsPage bool) {
+	for len(c.sequencers) > 0 && (needsPage || len(ids) > 0) {
+		count := min(len(ids), c.config.Limits.QueryIDs)
+		query := &protocol.QuerySegments{Shard: shard, After: noPage}
+		if needsPage {
+			query = c.buildPageQuery(shard)
+		}
+		query.IDs, ids, needsPage = ids[:count], ids[count:], false
+		c.queryCount++
+		c.config.Sender.Send(protocol.AddressOf(c.sequencers[(c.queryCount+uint64(c.config.Self))%uint64(len(c.sequencers))]), query)
+	}
+}
+
+func (r *Replica) handleSegmentStates(from protocol.Address, message *protocol.SegmentStates) {
+	for index := range message.Known {
+		r.mergeState(&message.Known[index])
+	}
+	cursor := r.catalog.cursors[r.shard]
+	if r.shard == 0 || message.After > cursor || len(message.Page) > 0 && message.Page[0].Shard != r.shard {
+		return
+	}
+	for index := range message.Page {
+		state := &message.Page[index]
+		r.mergeState(state)
+		if state.ID > r.catalog.cursors[r.shard] {
+			r.catalog.cursors[r.shard], r.stalls.pagingRounds = state.ID, 0
+			if state.Closed {
+				r.roundCounts.backlogCount++
+			}
+		}
+	}
+	r.catalog.pagedAll = r.catalog.pagedAll || message.LastPage && message.ConfirmedNonce == r.Boot
+	if !message.LastPage && r.catalog.cursors[r.shard] > cursor && !r.isPagingPaused() {
+		r.Sender.Send(from, r.catalog.buildPageQuery(r.shard))
+	}
+}
+
+func (r *Replica) mergeState(state *protocol.SegmentState) {
+	if state.Closed {
+		r.filler.discardDamageAbove(state.ID, state.End)
+	}
+	if r.segments.byID[state.ID] == nil && (state.Shard != r.shard || r.catalog.isListed(state.Shard, state.ID)) {
+		return
+	}
+	s := r.ensureSegment(&state.Segment)
+	s.Cut = max(s.Cut, state.Cut)
+	if state.Closed && !s.Closed {
+		s.Closed, s.End = true, state.End
+		s.stopAcknowledging(protocol.RefusedSealed)
+		r.reporter.queueReport(s)
+		r.fillIfRequired(s)
+	}
+}

@@ -1,0 +1,23 @@
+package replica
+
+import (
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/logserver/logstore"
+)
+
+func (r *Replica) handleQueryTail(from protocol.Address, query *protocol.QueryTail) {
+	if tail, isKnown := r.GetTail(query.Segment); isKnown {
+		flushed := protocol.SegmentTail{Segment: query.Segment, Tail: tail}
+		r.Sender.Send(from, &protocol.ReplicaTail{Nonce: query.Nonce, Boot: r.Boot, SegmentTail: flushed})
+	}
+}
+
+func readChangeState(reader logstore.RecordReader, query *protocol.QueryRecord) *protocol.ChangeState {
+	var header change.Header
+	if encoded, err := reader.ReadHeader(query.Segment, query.Sequence); err != nil || codec.Decode(encoded, &header) != nil {
+		return &protocol.ChangeState{Nonce: query.Nonce}
+	}
+	return protocol.NewChangeState(query.Nonce, change.Outcome{Status: change.StatusDurable}, &header, query.Segment)
+}

@@ -1,0 +1,39 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// handleRequestProof relies on retirement: a listed segment leaves memory only
+// after this boot has found it on the disk, or flushed it, to its committed end.
+func (r *Replica) handleRequestProof(from protocol.Address, request *protocol.RequestProof) {
+	if r.applyView(); request.Shard != r.shard || request.LastSegment > r.catalog.lastSegment {
+		return
+	}
+	proof := &protocol.Proof{Nonce: request.Nonce, Boot: r.Boot, ListedThrough: min(r.catalog.cursors[r.shard], request.LastSegment)}
+	incomplete := map[protocol.SegmentID]bool{}
+	var open []protocol.SegmentID
+	for _, s := range slices.Concat(r.segments.active, r.segments.idle.list) {
+		if s.ID > request.LastSegment || s.Closed && s.loaded && s.unverifiedTail == 0 && s.tail >= s.End {
+			continue
+		}
+		incomplete[s.ID] = true
+		proof.MissingRecords += max(s.getDurable(), s.tail) - s.tail
+		if !s.Closed {
+			open = append(open, s.ID)
+		}
+	}
+	for _, f := range r.filler.fillList {
+		for _, interval := range f.damaged {
+			if f.segment <= request.LastSegment {
+				incomplete[f.segment] = true
+				proof.MissingRecords += interval.Last - interval.First + 1
+			}
+		}
+	}
+	proof.IncompleteSegments = uint64(len(incomplete))
+	r.Sender.Send(from, proof)
+	r.sendQueries(open) // the leader requests a proof only after it has closed them
+}

@@ -1,0 +1,159 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+const (
+	// The timeout doubles with each failure, because one record can take seconds to arrive.
+	minPullTimeout = 3 * roundLength
+	maxPullTimeout = 10 * time.Second
+	// Pulls have 1/pullShareDivisor of the admission limits, however much the writers use: replication goes before saves.
+	pullShareDivisor = 8
+)
+
+// pull is the one outstanding PullRecords to a peer.
+type pull struct {
+	nonce  uint64
+	sentAt time.Duration
+	parts  []pullPart
+}
+
+// pullPart is one fill's share of a pull: rangeCount consecutive ranges, of which
+// the first damageCount are damage.
+type pullPart struct {
+	fill                    *fill
+	rangeCount, damageCount int
+}
+
+func (l *filler) startPulls(now time.Duration) {
+	if len(l.fillQueues[0])+len(l.fillQueues[1]) == 0 {
+		return
+	}
+	for offset := range l.peers.members {
+		p := &l.peers.members[(l.pullCount+uint64(offset))%uint64(len(l.peers.members))]
+		if p.pull == nil && !p.stalled && l.idlePeers&p.getBit() == 0 {
+			l.startPull(now, p)
+			l.startPulls(now) // the other peer; pullCount has moved
+			return
+		}
+	}
+}
+
+// startPull sends p a pull, or else adds p to idlePeers.
+func (l *filler) startPull(now time.Duration, p *peer) {
+	var ranges []protocol.SegmentRange
+	var parts []pullPart
+	// A peer takes half of the fills, so that the other one works in parallel.
+	partLimit := (len(l.fillQueues[0])+len(l.fillQueues[1]))/2 + 1
+	for index := range l.fillQueues {
+		l.fillQueues[index] = slices.DeleteFunc(l.fillQueues[index], func(f *fill) bool {
+			if len(ranges) >= l.config.Limits.PullRanges || len(parts) == partLimit || f.exhausted&p.getBit() != 0 {
+				return false
+			}
+			start := len(ranges)
+			ranges = l.appendMissingRanges(ranges, f)
+			if f.scheduled = len(ranges) > start; f.scheduled {
+				parts = append(parts, pullPart{f, len(ranges) - start, min(len(f.unfetched), l.config.Limits.DamageRanges)})
+			}
+			return true
+		})
+	}
+	if len(ranges) == 0 {
+		l.idlePeers |= p.getBit()
+		return
+	}
+	l.pullCount++
+	// The boot ID keeps an answer to an earlier boot from matching.
+	p.pull = &pull{l.config.Boot + l.pullCount, now, parts}
+	l.config.Sender.Send(p.address, &protocol.PullRecords{Nonce: p.pull.nonce, Ranges: ranges})
+}
+
+// abortPull gives the fills of p's pull to the other peer.
+func (l *filler) abortPull(p *peer) {
+	if p.pull == nil {
+		return
+	}
+	for _, part := range p.pull.parts {
+		part.fill.scheduled = false
+		l.scheduleFill(part.fill)
+	}
+	p.pull, p.stalled, p.silent = nil, true, true
+}
+
+// handlePulledRecords also takes the records of a late answer.
+func (r *Replica) handlePulledRecords(now time.Duration, from protocol.Address, message *protocol.PulledRecords) {
+	p := r.peers.findPeer(from)
+	if p == nil {
+		return
+	}
+	previousBytes := r.admission.unflushedBytes
+	for _, run := range message.Runs {
+		for index := range run.Records {
+			r.acceptPulledRecord(now, run.Segment, &run.Records[index])
+		}
+	}
+	r.admission.markPulled(previousBytes)
+	if p.pull != nil && p.pull.nonce == message.Nonce {
+		parts := p.pull.parts
+		p.pull, p.pullTimeout = nil, max(minPullTimeout, min(4*(now-p.pull.sentAt), maxPullTimeout))
+		r.finishPull(p, parts, message.Runs)
+	}
+}
+
+func (r *Replica) acceptPulledRecord(now time.Duration, id protocol.SegmentID, record *protocol.Record) {
+	if r.diskFull || r.stopping {
+		return
+	}
+	sequence := record.Sequence
+	if f := r.filler.fills[id]; f != nil && f.unfetched.Contains(sequence) {
+		f.unfetched.Remove(sequence, sequence)
+		r.storeRecord(id, record)
+		r.stalls.copyingRounds = 0
+	} else if s := r.segments.byID[id]; s != nil && s.loaded && sequence > s.submitted && sequence == s.clampToEnd(sequence) {
+		if r.acceptRecord(now, s, record) {
+			r.filler.pulledCount++
+			r.stalls.copyingRounds = 0
+			if r.isPagingPaused() {
+				r.stalls.pagingRounds = 0 // paging waits for these records
+			}
+		}
+	}
+}
+
+func hasRecords(run protocol.RecordRun) bool { return len(run.Records) > 0 }
+
+// finishPull schedules the fills again: those that the answer did not reach come first.
+func (r *Replica) finishPull(p *peer, parts []pullPart, runs []protocol.RecordRun) {
+	answeredCount := 0
+	for ; answeredCount < len(parts) && len(runs) > 0; answeredCount++ {
+		part := parts[answeredCount]
+		partRuns := runs[:min(part.rangeCount, len(runs))]
+		runs = runs[len(partRuns):]
+		if !slices.ContainsFunc(partRuns, hasRecords) {
+			part.fill.exhausted |= p.getBit()
+			if s := r.segments.byID[part.fill.segment]; s != nil {
+				s.markLackedBy(p.getBit(), r.peers.all)
+			}
+		}
+		if part.damageCount > 0 {
+			r.recordRepairAnswer(p, part.fill, slices.ContainsFunc(partRuns[:min(part.damageCount, len(partRuns))], hasRecords))
+		}
+	}
+	for _, part := range slices.Concat(parts[answeredCount:], parts[:answeredCount]) {
+		part.fill.scheduled = false
+		r.filler.scheduleFill(part.fill)
+	}
+}
+
+func (r *Replica) recordRepairAnswer(p *peer, f *fill, supplied bool) {
+	if supplied {
+		f.unrepairableBy = 0
+	} else if f.unrepairableBy&p.getBit() == 0 {
+		f.unrepairableBy |= p.getBit()
+		r.answerSeal(r.segments.byID[f.segment])
+	}
+}

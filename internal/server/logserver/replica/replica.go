@@ -1,0 +1,252 @@
+// Package replica is the log server's state machine. It has no I/O, clock or goroutine.
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/logserver/logstore"
+)
+
+// roundLength is the period of all retransmission and background work.
+const roundLength = 100 * time.Millisecond
+
+// Storage is a Replica's disk. No method blocks or calls back.
+type Storage interface {
+	// Append queues entry, as logstore.Store.Append does. Replica.HandleBatch gets the result.
+	Append(entry logstore.Entry)
+	// StartRead queues job, or returns false if too many are queued.
+	StartRead(job logstore.ReadJob) bool
+}
+
+// Config is what a Replica needs.
+type Config struct {
+	Self     cluster.NodeID
+	Boot     protocol.BootID
+	Views    *cluster.ViewHolder
+	GrantKey []byte
+	Sender   protocol.Sender
+	Storage  Storage
+	Limits   Limits
+}
+
+// Replica is the state machine of one boot of a log server. It is not safe for concurrent use.
+type Replica struct {
+	Config
+
+	view *cluster.View
+	// shard is 0 for a spare.
+	shard    cluster.ShardID
+	removed  bool
+	stopping bool
+	diskFull bool
+
+	roundNumber uint64
+	nextRoundAt time.Duration
+	roundCounts roundCounts
+	stalls      stalls
+	// skippableRounds is how many rounds would find no work, unless a step comes first.
+	skippableRounds uint64
+
+	segments     segmentTable
+	peers        peerGroup
+	admission    admission
+	batcher      batcher
+	acknowledger acknowledger
+	reporter     reporter
+	catalog      catalog
+	filler       filler
+}
+
+// NewReplica returns a Replica that knows no segment yet.
+func NewReplica(config Config) *Replica {
+	config.Limits.applyDefaults()
+	r := &Replica{Config: config}
+	r.segments.byID = map[protocol.SegmentID]*segment{}
+	r.peers.config, r.admission.config, r.batcher.config = &r.Config, &r.Config, &r.Config
+	r.catalog = catalog{
+		config: &r.Config, cursors: map[cluster.ShardID]protocol.SegmentID{}, previousCursors: map[cluster.ShardID]protocol.SegmentID{},
+	}
+	r.acknowledger = acknowledger{
+		config: &r.Config, acknowledgements: map[protocol.Address]*protocol.Acknowledge{},
+		signer: protocol.NewTailSigner(config.GrantKey, protocol.Replica{Node: config.Self, Boot: config.Boot}),
+	}
+	r.filler = filler{config: &r.Config, segments: &r.segments, peers: &r.peers, fills: map[protocol.SegmentID]*fill{}}
+	r.reporter = reporter{config: &r.Config, getIntactTail: r.filler.getIntactTail}
+	r.applyView()
+	return r
+}
+
+// Step handles one message.
+func (r *Replica) Step(now time.Duration, from protocol.Address, message protocol.Message) {
+	r.handleMessage(now, from, message, validateMessage(message))
+	r.finishStep(now)
+}
+
+// StepBatch handles messages as one step. It takes the result of ValidateMessages.
+func (r *Replica) StepBatch(now time.Duration, from protocol.Address, messages []protocol.Message, validationErrors map[int]error) {
+	r.prefetchAppends(messages)
+	for index, message := range messages {
+		r.handleMessage(now, from, message, validationErrors[index])
+	}
+	r.finishStep(now)
+}
+
+func (r *Replica) handleMessage(now time.Duration, from protocol.Address, message protocol.Message, validationError error) {
+	switch message := message.(type) {
+	case *protocol.Append:
+		r.handleAppend(now, from, message, validationError)
+	case *protocol.RenewSegment:
+		r.handleRenewal(now, from, message)
+	case *protocol.Seal:
+		r.handleSeal(from, message)
+	case *protocol.RequestProof:
+		r.handleRequestProof(from, message)
+	case *protocol.SegmentStates:
+		r.handleSegmentStates(from, message)
+	case *protocol.PeerTails:
+		r.handlePeerTails(from, message)
+	case *protocol.PulledRecords:
+		if validationError == nil {
+			r.handlePulledRecords(now, from, message)
+		}
+	case *protocol.PullRecords:
+		r.answerFromStorage(from, func(reader logstore.RecordReader) protocol.Message {
+			return readRecords(reader, message, r.Limits.ResponseBytes)
+		})
+	case *protocol.QueryTail:
+		r.handleQueryTail(from, message)
+	case *protocol.QueryRecord:
+		r.answerFromStorage(from, func(reader logstore.RecordReader) protocol.Message { return readChangeState(reader, message) })
+	case *protocol.FetchHeaders:
+		r.answerFromStorage(from, func(reader logstore.RecordReader) protocol.Message {
+			return readHeaders(reader, message, r.Limits.ResponseBytes)
+		})
+	}
+}
+
+// finishStep starts the work that the preceding steps made possible, in batches.
+func (r *Replica) finishStep(now time.Duration) {
+	r.skippableRounds = 0
+	r.acknowledger.sendAcknowledgements()
+	r.reporter.sendReports(now)
+	r.startLoad()
+	if !r.diskFull && !r.stopping && r.admission.hasPullCapacity() {
+		r.filler.startPulls(now)
+	}
+	r.batcher.releaseBatch(now)
+}
+
+// Tick does the work that is due. The runner calls it no later than GetDeadline.
+func (r *Replica) Tick(now time.Duration) {
+	r.applyView()
+	if now < r.nextRoundAt {
+		r.finishStep(now)
+		return
+	}
+	// No round that is a multiple of idleRounds is skipped.
+	r.roundNumber += min(uint64((now-r.nextRoundAt)/roundLength), r.countRoundsBeforeIdleWork())
+	r.nextRoundAt = now + roundLength
+	r.runRound(now)
+	r.roundNumber++
+	r.finishStep(now)
+	if r.isIdle() {
+		r.skippableRounds = r.countRoundsBeforeIdleWork()
+	}
+}
+
+func (r *Replica) countRoundsBeforeIdleWork() uint64 {
+	return (idleRounds - r.roundNumber%idleRounds) % idleRounds
+}
+
+// isIdle reports whether the round that has just run left nothing to retransmit or to wait for.
+func (r *Replica) isIdle() bool {
+	return r.roundCounts.unsettledCount == 0 && len(r.filler.fills) == 0 && (r.catalog.checkedAll || r.shard == 0) &&
+		!slices.ContainsFunc(r.peers.members, func(p peer) bool { return p.silent })
+}
+
+// GetDeadline returns when Tick next has work.
+func (r *Replica) GetDeadline() time.Duration {
+	deadline := r.nextRoundAt + time.Duration(r.skippableRounds)*roundLength
+	if len(r.reporter.unreported) > 0 {
+		deadline = min(r.nextRoundAt, r.reporter.nextReportAt)
+	}
+	if len(r.batcher.held) > 0 {
+		deadline = min(deadline, r.batcher.releaseAt)
+	}
+	return deadline
+}
+
+func (r *Replica) runRound(now time.Duration) {
+	r.segments.active = slices.DeleteFunc(r.segments.active, func(s *segment) bool {
+		return r.retireSegment(s) || r.segments.deactivateSegment(s, r.peers.all)
+	})
+	r.roundCounts = roundCounts{}
+	var queried []protocol.SegmentID
+	var repeated []*segment
+	for _, s := range r.segments.active {
+		r.roundCounts.addSegment(s, r.catalog.isListed(s.Shard, s.ID), r.peers.all)
+		r.checkSegment(now, s)
+		if r.isQueryDue(now, s) {
+			queried = append(queried, s.ID)
+		}
+		if r.isRepeatDue(now, s) {
+			repeated = append(repeated, s)
+		}
+	}
+	if r.roundNumber%idleRounds == 0 {
+		queried = r.segments.idle.appendNextIDs(queried, r.Limits.IdleQueries)
+		r.reportAbandoned(now, queried)
+	}
+	r.batcher.sampleLoad(now, len(r.view.Shards))
+	r.catalog.checkedAll = r.catalog.checkedAll || r.catalog.pagedAll && r.roundCounts.unloadedCount == 0
+	r.reporter.sendTails(now, repeated, true)
+	for _, id := range r.filler.restartFills(now) {
+		r.roundCounts.damagedCount++
+		if r.segments.byID[id] == nil && r.roundNumber%idleRounds == 0 {
+			queried = append(queried, id) // a retired segment's damage may lie past its end
+		}
+	}
+	r.sendQueries(queried)
+	if r.roundNumber%announceRounds == 0 {
+		r.peers.announceTails(r.segments.active)
+	}
+	r.countStalls()
+}
+
+// applyView follows a change of the membership, such as this spare joining a shard.
+func (r *Replica) applyView() {
+	view := r.Views.Get()
+	if view == r.view {
+		return
+	}
+	r.view, r.skippableRounds = view, 0
+	self, _ := view.FindNode(r.Self)
+	shard, _ := view.FindShardOf(r.Self)
+	r.catalog.applyView(view, shard.ID != r.shard)
+	r.shard, r.removed = shard.ID, self.Removed
+	r.reporter.setAggregators(view, r.shard)
+	r.setPeers(slices.DeleteFunc(view.ListShardServers(r.shard), func(id cluster.NodeID) bool { return id == r.Self }))
+}
+
+// HandleDisconnect notes that messages to or from peer may have been lost.
+func (r *Replica) HandleDisconnect(now time.Duration, from protocol.Address) {
+	if peer := r.peers.findPeer(from); peer != nil && peer.pull != nil {
+		r.filler.abortPull(peer)
+		r.finishStep(now)
+	}
+}
+
+// SetDiskFull says whether the storage refuses appends.
+func (r *Replica) SetDiskFull(full bool) { r.diskFull = full }
+
+// BeginStop makes the Replica refuse new records. Those that it has accepted are
+// still acknowledged, unless their segment gets a refusal first.
+func (r *Replica) BeginStop() { r.stopping = true }
+
+// IsDrained reports whether every accepted record has been flushed and reported.
+func (r *Replica) IsDrained() bool {
+	return r.admission.unflushedBytes == [sizeClassCount]int{} && len(r.reporter.unreported) == 0
+}

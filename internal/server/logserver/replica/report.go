@@ -1,0 +1,160 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/logserver/logstore"
+)
+
+const (
+	// Reports are paced so that an aggregator receives at most this many a second.
+	aggregatorReportsPerSecond = 10_000
+	// A shorter interval than minReportInterval is not kept: timers are coarser, and flushes pace the reports.
+	minReportInterval = time.Millisecond
+	maxReportInterval = 20 * time.Millisecond
+	// segmentReportBytes is charged for each segment of a report, on top of its headers.
+	segmentReportBytes = 24
+
+	// A tail that has not moved is queried after one round and, if it is still
+	// not cut, repeated after two. Most are cut by then and are never repeated.
+	repeatDelay = 2 * roundLength
+	// After backoffDelay, both happen only every backoffRounds.
+	backoffDelay  = 2 * time.Second
+	backoffRounds = 3
+	// After bypassDelay, repeats also go to the resolvers, because both of the shard's aggregators may be down or cut off.
+	bypassDelay = time.Second
+)
+
+// reporter sends tails and headers to the aggregators.
+type reporter struct {
+	config        *Config
+	getIntactTail func(*segment) uint64
+
+	aggregators    []cluster.NodeID
+	reportInterval time.Duration
+	nextReportAt   time.Duration
+	unreported     []*segment
+}
+
+func (r *reporter) setAggregators(view *cluster.View, shard cluster.ShardID) {
+	r.aggregators = view.ListAggregators(shard)
+	senderCount := len(view.Shards) * cluster.ReplicaCount
+	if aggregatorCount := len(view.ListNodes(cluster.Aggregator)); aggregatorCount > len(r.aggregators) {
+		senderCount = senderCount * len(r.aggregators) / aggregatorCount
+	}
+	r.reportInterval = min(time.Duration(senderCount)*time.Second/aggregatorReportsPerSecond, maxReportInterval)
+	if r.reportInterval < minReportInterval {
+		r.reportInterval = 0
+	}
+}
+
+func (r *reporter) queueReport(s *segment) {
+	if !s.reportDue {
+		s.reportDue, r.unreported = true, append(r.unreported, s)
+	}
+}
+
+func (r *reporter) sendReports(now time.Duration) {
+	if len(r.unreported) == 0 || now < r.nextReportAt {
+		return
+	}
+	r.nextReportAt = now + r.reportInterval
+	r.sendTails(now, r.unreported, false)
+	for _, s := range r.unreported {
+		s.reportDue, s.unreportedHeaders = false, nil
+	}
+	clear(r.unreported)
+	r.unreported = r.unreported[:0]
+}
+
+// isStalled reports whether s has an uncut tail that has not moved for delay, and it is its turn.
+func (r *Replica) isStalled(now time.Duration, s *segment, delay time.Duration) bool {
+	age := now - s.advancedAt
+	return s.isUncut() && age >= delay && (age < backoffDelay || r.roundNumber%backoffRounds == 0)
+}
+
+func (r *Replica) isRepeatDue(now time.Duration, s *segment) bool {
+	return r.isStalled(now, s, repeatDelay)
+}
+
+func (r *reporter) listRecipients(now time.Duration, segments []*segment, repeated bool) []cluster.NodeID {
+	if !repeated || !slices.ContainsFunc(segments, func(s *segment) bool { return now-s.advancedAt >= bypassDelay }) {
+		return r.aggregators
+	}
+	recipients := slices.Concat(r.aggregators, r.config.Views.Get().ListResolvers())
+	slices.Sort(recipients)
+	return slices.Compact(recipients)
+}
+
+func (r *reporter) sendTails(now time.Duration, segments []*segment, repeated bool) {
+	reports := make([]protocol.SegmentReport, 0, len(segments))
+	byteCount := 0
+	recipients := r.listRecipients(now, segments, repeated)
+	sendPending := func() {
+		if len(reports) > 0 {
+			message := &protocol.ReportTails{Segments: slices.Clip(reports), Repeated: repeated}
+			for _, recipient := range recipients {
+				r.config.Sender.Send(protocol.AddressOf(recipient), message)
+			}
+		}
+		reports, byteCount = reports[len(reports):], 0
+	}
+	for _, s := range segments {
+		if !s.isUncut() || !s.isReplica && !s.Closed {
+			continue
+		}
+		report, size := r.buildReport(s, repeated)
+		if byteCount+size > r.config.Limits.ReportBytes {
+			sendPending()
+		}
+		reports, byteCount = append(reports, report), byteCount+size
+	}
+	sendPending()
+}
+
+func (r *reporter) buildReport(s *segment, repeated bool) (report protocol.SegmentReport, size int) {
+	report = protocol.SegmentReport{Segment: s.ID, Log: s.Log, Shard: s.Shard, First: s.First}
+	tail := s.clampToEnd(r.getIntactTail(s))
+	if s.isReplica {
+		report.Tail = tail
+	}
+	if s.Closed {
+		report.Durable = tail
+	}
+	if !repeated && len(s.unreportedHeaders) > 0 {
+		report.HeadersFirst, report.Headers = s.tail+1-uint64(len(s.unreportedHeaders)), s.unreportedHeaders
+	}
+	for _, header := range report.Headers {
+		size += len(header)
+	}
+	return report, size + segmentReportBytes
+}
+
+// headerArena copies the headers of one batch with two allocations. Without a
+// copy, a report queued for a slow aggregator would pin the records' bodies.
+type headerArena struct {
+	data  []byte
+	slots [][]byte
+}
+
+func newHeaderArena(entries []logstore.Entry, maxHeaderBytes int) headerArena {
+	size := 0
+	for index := range entries {
+		if length := len(entries[index].Record.Header); length <= maxHeaderBytes {
+			size += length
+		}
+	}
+	return headerArena{make([]byte, 0, size), make([][]byte, len(entries))}
+}
+
+func (a *headerArena) appendHeader(headers [][]byte, header []byte) [][]byte {
+	start := len(a.data)
+	a.data = append(a.data, header...)
+	if len(headers) == 0 {
+		headers, a.slots = a.slots[:0:1], a.slots[1:]
+	}
+	return append(headers, slices.Clip(a.data[start:]))
+}

@@ -1,0 +1,25 @@
+package replica
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+func TestRecordWithTooManyDirectoriesIsCopiedButNotAppended(t *testing.T) {
+	var header change.Header
+	for index := range 200 {
+		path := fmt.Sprint(index, strings.Repeat("/d", 2000))
+		header.Operations = append(header.Operations, change.Operation{Kind: change.Put, Path: path})
+	}
+	record := protocol.Record{Sequence: 1, Header: codec.Append(nil, &header)}
+	record.Checksum = record.ComputeChecksum()
+	require.ErrorContains(t, validateMessage(&protocol.Append{Record: record}), "directory count")
+	require.NoError(t, validateMessage(&protocol.PulledRecords{Runs: []protocol.RecordRun{{Records: []protocol.Record{record}}}}))
+}

@@ -1,0 +1,91 @@
+package pipeline
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/resolver/block"
+	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
+)
+
+// ReplayPage is some blocks of a history, as input for the pipeline.
+type replayPage struct {
+	after, through change.Head
+	changes        []ordering.Change
+}
+
+// DecodePage returns the positions of consecutive blocks that follow after.
+func DecodePage(blocks []block.Encoded, after uint64) (page replayPage, _ error) {
+	if len(blocks) == 0 {
+		return page, fmt.Errorf("%w: no block follows position %d", codec.ErrMalformed, after)
+	}
+	for index, encoded := range blocks {
+		decoded, err := block.DecodeRange(encoded.Data, after, encoded.Through.Position)
+		if err != nil {
+			return page, err
+		}
+		if page.through = decoded.Through; index == 0 {
+			page.after = decoded.After
+		}
+		for offset := range decoded.Records {
+			record := &decoded.Records[offset]
+			page.changes = append(page.changes, ordering.Change{
+				Position: decoded.GetPosition(offset), CutNumber: decoded.CutNumber, Log: record.Log, Segment: record.Segment,
+				Shard: record.Shard, Sequence: record.Sequence, Agent: record.Agent, Header: record.EncodedHeader,
+			})
+		}
+	}
+	return page, nil
+}
+
+// ReplayPage resolves a page's changes again, and verifies the hashes before and after them.
+func (p *Pipeline) ReplayPage(page replayPage, publish publishFunc) error {
+	if p.State.GetHead() == page.after {
+		if p.ResolveChanges(page.changes, publish); p.State.GetHead() == page.through {
+			return nil
+		}
+	}
+	return fmt.Errorf("%w: the blocks do not have the hashes computed for position %d", codec.ErrMalformed, p.State.GetHead().Position)
+}
+
+type readBlocksFunc func(context.Context, *protocol.ReadBlocks) ([]block.Encoded, error)
+
+// ReplayHistory brings the state to at least the position through, from the resolver's own history or a peer's.
+// It reads the next page while it resolves one. If the history is wrong, the error wraps codec.ErrMalformed.
+func (p *Pipeline) ReplayHistory(ctx context.Context, through uint64, readBlocks readBlocksFunc, publish publishFunc) error {
+	group, ctx := errgroup.WithContext(ctx)
+	pages, position := make(chan replayPage), p.State.GetHead().Position
+	group.Go(func() error {
+		defer close(pages)
+		for position < through && ctx.Err() == nil {
+			blocks, err := readBlocks(ctx, &protocol.ReadBlocks{From: position + 1, To: through})
+			if err != nil {
+				return err
+			}
+			page, err := DecodePage(blocks, position)
+			if err != nil {
+				return err
+			}
+			select {
+			case pages <- page:
+				position = page.through.Position
+			case <-ctx.Done():
+			}
+		}
+		return ctx.Err()
+	})
+	group.Go(func() error {
+		for page := range pages {
+			if err := p.ReplayPage(page, publish); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}

@@ -1,0 +1,146 @@
+package sequencing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// Nodes send a heartbeat every 200 ms. No decision that follows from these
+// timeouts can reorder or lose a record.
+const (
+	// suspectTimeout of silence makes placement prefer other shards.
+	suspectTimeout = 500 * time.Millisecond
+	// DownTimeout of silence makes a node down.
+	DownTimeout = 1500 * time.Millisecond
+	// longDownTimeout of silence makes the leader recover the node's open segments.
+	longDownTimeout = 10 * time.Second
+	// completeTimeout is how long a log server counts as complete after it last
+	// reported so. Under load it is often a few records behind its peers.
+	completeTimeout = time.Second
+	// indexerLagTimeout is how far an indexer may lag before the status says so.
+	indexerLagTimeout = 3 * time.Second
+)
+
+// liveness is what this sequencer has heard from the nodes. Every sequencer
+// keeps it, so that a new leader can place segments at once.
+type liveness struct {
+	peers map[cluster.NodeID]*peer
+	// oldPosition was the head between one and two indexerLagTimeouts ago.
+	oldPosition, sampledPosition uint64
+	sampledAt                    time.Duration
+}
+
+type peer struct {
+	// boot is 0 before the first heartbeat.
+	boot   protocol.BootID
+	health cluster.Health
+	// lastSeen is the time of the last heartbeat, or that at which tracking began.
+	lastSeen       time.Duration
+	isDisconnected bool
+	// isUnacknowledged means that the node does not receive this sequencer's messages.
+	isUnacknowledged bool
+	viewVersion      uint64
+	// diskUnusableSince is valid while health.DiskUnusable is set.
+	diskUnusableSince time.Duration
+	// completeUntil is the time until which a log server counts as holding all of its shard's records.
+	completeUntil time.Duration
+	// joinVersion is the view that made a log server a shard member. What it
+	// reports under an older view says nothing about that shard.
+	joinVersion uint64
+}
+
+func (m *Machine) getPeer(id cluster.NodeID) *peer {
+	found := m.liveness.peers[id]
+	if found == nil {
+		found = &peer{lastSeen: m.now}
+		m.liveness.peers[id] = found
+	}
+	return found
+}
+
+func (m *Machine) handleHeartbeat(from protocol.Address, heartbeat *protocol.Heartbeat) {
+	sender := m.getPeer(from.GetNode())
+	isInformed := heartbeat.ViewVersion >= sender.joinVersion
+	if sender.boot != heartbeat.Boot || heartbeat.Health.Backfilling {
+		sender.completeUntil = 0
+	}
+	if isInformed && !heartbeat.Health.Backfilling && heartbeat.Health.UnderReplicatedSegments == 0 {
+		sender.completeUntil = m.now + completeTimeout
+	}
+	if !sender.health.DiskUnusable {
+		sender.diskUnusableSince = m.now
+	}
+	sender.boot, sender.health, sender.lastSeen, sender.isDisconnected = heartbeat.Boot, heartbeat.Health, m.now, false
+	m.respondToHeartbeat(from, heartbeat)
+}
+
+// trackShardMembers resets the completeness of log servers that joined a shard after previous.
+func (m *Machine) trackShardMembers(previous *cluster.View) {
+	for _, shard := range m.state.view.Shards {
+		before, _ := previous.FindShard(shard.ID)
+		for _, member := range shard.Members {
+			if !slices.Contains(before.Members[:], member) {
+				joined := m.getPeer(member)
+				joined.joinVersion, joined.completeUntil = m.state.view.Version, 0
+			}
+		}
+	}
+}
+
+func (m *Machine) tickLiveness() {
+	// While this process was paused it could not hear anyone.
+	if m.now-m.lastTick > suspectTimeout {
+		for _, tracked := range m.liveness.peers {
+			tracked.lastSeen = min(tracked.lastSeen+m.now-m.lastTick, m.now)
+		}
+	}
+	if m.now-m.lastTick > lateTickDelay {
+		m.yield.candidate = 0
+	}
+	m.lastTick = m.now
+	if l := &m.liveness; m.now-l.sampledAt >= indexerLagTimeout {
+		l.oldPosition, l.sampledPosition, l.sampledAt = l.sampledPosition, m.state.lastPosition, m.now
+	}
+}
+
+// isUnknown reports that the node has had too little time to send its first heartbeat.
+func (p *peer) isUnknown(now time.Duration) bool { return p.boot == 0 && now-p.lastSeen < DownTimeout }
+
+func (p *peer) isUp(now time.Duration) bool { return p.boot != 0 && now-p.lastSeen < DownTimeout }
+
+func (p *peer) isHealthy(now time.Duration) bool {
+	return p.isUp(now) && p.health.Ready && !p.health.Stopping
+}
+
+// isUsable reports whether a log server would acknowledge a new segment.
+func (p *peer) isUsable(now time.Duration) bool { return p.isHealthy(now) && !p.health.DiskFull }
+
+func (p *peer) isSuspect(now time.Duration) bool {
+	return p.isDisconnected || now-p.lastSeen >= suspectTimeout
+}
+
+// hasRestarted reports whether the node has restarted since it was recorded as replica.
+func (p *peer) hasRestarted(replica protocol.Replica) bool {
+	return replica.Boot != 0 && p.boot != 0 && p.boot != replica.Boot
+}
+
+func (m *Machine) isRemoved(id cluster.NodeID) bool {
+	node, _ := m.state.view.FindNode(id)
+	return node.Removed
+}
+
+// isDown is false for a node that has had too little time to send its first heartbeat.
+func (m *Machine) isDown(id cluster.NodeID) bool {
+	return id != m.config.Self && m.now-m.getPeer(id).lastSeen >= DownTimeout
+}
+
+// isResponsive reports whether a node is healthy, with no sign of a failure since its last heartbeat.
+func (m *Machine) isResponsive(id cluster.NodeID) bool {
+	if id == m.config.Self {
+		return m.GetHealth().Ready
+	}
+	return m.getPeer(id).isHealthy(m.now) && !m.getPeer(id).isSuspect(m.now)
+}

@@ -1,0 +1,299 @@
+// Package sequencing is the sequencer's state machine.
+//
+// The replicated state (state*.go) is a deterministic function of the Raft log. Machine adds the
+// Raft node, the services of every sequencer and the leader's decisions. It has no I/O, clock or goroutine.
+package sequencing
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/consensus"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/raftstore"
+)
+
+// TickInterval is how often the owner of a Machine calls Tick.
+const TickInterval = consensus.TickInterval
+
+// Config is the environment of a Machine.
+type Config struct {
+	Self    cluster.NodeID
+	Storage raftstore.Storage
+	Sender  protocol.Sender
+	Random  *rand.Rand
+	// Views is the process's newest view. The machine adds the views that it applies.
+	Views    *cluster.ViewHolder
+	GrantKey []byte
+
+	// The remaining fields are optional.
+
+	// ReplaceAfter is how long a log server or sequencer is down before a spare
+	// replaces it. 0 disables replacement.
+	ReplaceAfter time.Duration
+	// RevokedTokens were revoked in earlier histories with the same credentials. A new history starts with them.
+	RevokedTokens []string
+	// RetainedEntries is passed to consensus.Config.
+	RetainedEntries uint64
+	Limits          Limits
+	// ReadInBackground runs read, which only reads Storage, outside the owner's
+	// mutex, and then finish as it would Step. It returns false if it is too busy.
+	// By default both run at once.
+	ReadInBackground func(read func() error, finish func()) bool
+	// ObserveCut receives, on the leader, the time from a request to its applied cut.
+	ObserveCut func(lag time.Duration)
+	Logger     *slog.Logger
+}
+
+// Machine is one sequencer. Its owner serializes all calls, and calls Process
+// first, after each batch of other calls, and when the storage completes an operation.
+type Machine struct {
+	config Config
+	node   *consensus.Node
+	state  *state
+	now    time.Duration
+	// lastTick detects pauses of this process.
+	lastTick time.Duration
+
+	leadership consensus.Leadership
+	// leader is nil unless leadership.IsLeading.
+	leader *leader
+	// deferred holds requests that arrived between this node's election and IsLeading.
+	deferred []envelope
+	// logQueryCount is the number of QueryLog requests that wait for a read index.
+	logQueryCount int
+
+	liveness liveness
+	feed     cutFeed
+	totals   Totals
+
+	yield         yieldState
+	nextViewOffer time.Duration
+}
+
+type envelope struct {
+	from    protocol.Address
+	message protocol.Message
+}
+
+const maxDeferredCount = 4096
+
+// NewMachine returns a sequencer that has yet to pass the start gate.
+func NewMachine(config Config) *Machine {
+	config.Limits.applyDefaults()
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.ReadInBackground == nil {
+		config.ReadInBackground = func(read func() error, finish func()) bool {
+			err := read()
+			if err == nil {
+				finish()
+			}
+			return err == nil
+		}
+	}
+	m := &Machine{config: config, state: newState(), liveness: liveness{peers: map[cluster.NodeID]*peer{}}}
+	m.node = consensus.NewNode(consensus.Config{
+		Self: config.Self, Storage: config.Storage, Application: (*application)(m), Sender: config.Sender,
+		Random: config.Random, Logger: config.Logger, RetainedEntries: config.RetainedEntries, GetNodeName: m.getNodeName,
+		ListSequencers: func() []cluster.NodeID { return config.Views.Get().ListNodes(cluster.Sequencer) },
+	})
+	return m
+}
+
+// Step handles one message.
+func (m *Machine) Step(now time.Duration, from protocol.Address, message protocol.Message) {
+	m.now = now
+	switch message := message.(type) {
+	case *protocol.RequestCut, *protocol.QueryHead, *protocol.AcquireLog, *protocol.OpenSegment,
+		*protocol.ReleaseSegment, *protocol.ProbeRoll, *protocol.QueryLog:
+		m.routeToLeader(from, message)
+	case *protocol.Sealed:
+		if m.leader != nil {
+			m.leader.handleSealed(from.GetNode(), message)
+		}
+	case *protocol.ReportReach:
+		if m.leader != nil {
+			m.leader.handleReachReport(from.GetNode(), message)
+		}
+	case *protocol.ReportAbandoned:
+		if m.leader != nil {
+			m.leader.handleAbandoned(from.GetNode(), message)
+		}
+	case *protocol.Proof:
+		if m.leader != nil {
+			m.leader.handleProof(from.GetNode(), message)
+		}
+	case *protocol.SlotProof, *protocol.HistoryProof:
+		if m.leader != nil {
+			m.leader.handleReadProof(from.GetNode(), message)
+		}
+	case *protocol.WatchCuts:
+		m.handleWatchCuts(from, message)
+	case *protocol.QuerySegments:
+		m.handleQuerySegments(from, message)
+	case *protocol.Heartbeat:
+		m.handleHeartbeat(from, message)
+	case *protocol.UpdateView:
+		m.config.Views.Update(&message.View)
+	default:
+		m.node.Step(now, from, message)
+	}
+}
+
+func (m *Machine) routeToLeader(from protocol.Address, message protocol.Message) {
+	switch message = truncateNodeLists(message); {
+	case m.leader != nil:
+		m.leader.handleRequest(from, message)
+	case m.leadership.Leader != m.config.Self:
+		m.config.Sender.Send(from, &protocol.Redirect{Leader: m.leadership.Leader})
+	case len(m.deferred) < m.config.Limits.DeferredCount:
+		m.deferred = append(m.deferred, envelope{from, message})
+	}
+}
+
+// HandleDisconnect reports that a connection to peer broke.
+func (m *Machine) HandleDisconnect(now time.Duration, peer protocol.Address) {
+	m.now = now
+	if id := peer.GetNode(); id != 0 {
+		m.getPeer(id).isDisconnected = true
+		m.node.HandleDisconnect(now, peer)
+	}
+}
+
+// Tick advances the timers.
+func (m *Machine) Tick(now time.Duration) {
+	m.now = now
+	m.tickLiveness()
+	m.node.Tick(now)
+	m.expireWatchers()
+	m.offerViewToSilentNodes()
+	m.reportReach()
+	if m.leader != nil {
+		m.leader.tick()
+	}
+}
+
+// Process performs all queued work. An error is permanent: the process must exit.
+func (m *Machine) Process(now time.Duration) error {
+	m.now = now
+	for {
+		if err := m.node.Process(now); err != nil {
+			return err
+		}
+		m.feedWatchers()
+		if m.leader == nil || !m.leader.proposeCut() {
+			return nil
+		}
+	}
+}
+
+// GetConsensus returns the Raft node, for Resign, OverrideGate and GetStatus.
+func (m *Machine) GetConsensus() *consensus.Node { return m.node }
+
+// GetView returns the applied view, which has version 0 on an empty sequencer.
+func (m *Machine) GetView() *cluster.View { return m.state.view }
+
+func (m *Machine) getNodeName(id cluster.NodeID) string {
+	if node, found := m.config.Views.Get().FindNode(id); found {
+		return node.Name
+	}
+	return fmt.Sprintf("node %d", id)
+}
+
+// application hides the callbacks of the Raft node from the Machine's owner.
+type application Machine
+
+// Restore implements consensus.Application.
+func (a *application) Restore(store raftstore.Reader) error {
+	m := (*Machine)(a)
+	loaded, err := loadState(store)
+	if err != nil {
+		return err
+	}
+	previous := m.state.view
+	m.state, loaded.replayedCutLimit = loaded, uint64(m.config.Limits.ReplayedCuts)
+	m.feed.clearRecentCuts()
+	m.observeView(previous)
+	return nil
+}
+
+// Apply implements consensus.Application. The token, if any, is a func(error).
+func (a *application) Apply(entry consensus.Entry, store raftstore.Transaction) error {
+	m := (*Machine)(a)
+	var applied command
+	if err := codec.Decode(entry.Command, &applied); err != nil {
+		return fmt.Errorf("the command at Raft index %d: %w", entry.Index, err)
+	}
+	var closed *segment
+	var result error
+	switch applied.kind {
+	case commandCut:
+		if cut := m.state.applyCut(store, applied.tails); cut != nil {
+			m.feed.addRecentCut(cut, m.config.Limits.RecentEntryCount)
+		}
+	case commandAcquire:
+		m.state.acquireLog(store, &applied)
+	case commandOpen:
+		closed = m.state.openSegment(store, &applied)
+	case commandRelease:
+		closed = m.state.releaseSegment(store, &applied)
+	case commandClose:
+		closed = m.state.closeSegment(store, applied.segment, applied.end)
+	case commandSetView, commandPutTag, commandDeleteTag:
+		previous := m.state.view
+		result = m.state.applyRequest(store, &applied)
+		m.observeView(previous)
+	}
+	if m.leader == nil {
+		return nil
+	}
+	if closed != nil {
+		m.leader.observeClose(closed)
+	}
+	if done, _ := entry.Token.(func(error)); done != nil {
+		done(result)
+	}
+	return nil
+}
+
+// ObserveLeadership implements consensus.Application.
+func (a *application) ObserveLeadership(leadership consensus.Leadership) {
+	m := (*Machine)(a)
+	previous := m.leadership
+	m.leadership = leadership
+	if m.leader != nil && (!leadership.IsLeading || leadership.Term != previous.Term) {
+		deposed := m.leader
+		m.leader = nil
+		deposed.stop()
+	}
+	if m.leader == nil && leadership.IsLeading {
+		m.leader = newLeader(m)
+	}
+	if leadership.Leader != previous.Leader || leadership.Term != previous.Term {
+		m.announceLeader()
+		if leadership.Leader != 0 {
+			m.totals.LeaderChanges++
+		}
+	}
+	deferred := m.deferred
+	m.deferred = nil
+	for _, request := range deferred {
+		m.routeToLeader(request.from, request.message)
+	}
+}
+
+// observeView publishes the applied view if it is not previous.
+func (m *Machine) observeView(previous *cluster.View) {
+	view := m.state.view
+	if view == previous {
+		return
+	}
+	m.config.Views.Update(view)
+	m.trackShardMembers(previous)
+}

@@ -1,0 +1,179 @@
+package sequencing
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// maxSequence keeps a writer's proposed end from overflowing the next segment's first sequence.
+const maxSequence = 1 << 62
+
+// requestKey is equal for all retries of one request of a writer.
+type requestKey struct {
+	kind              commandKind
+	agent             string
+	writer            protocol.WriterID
+	segment           protocol.SegmentID
+	epoch, generation uint64
+}
+
+func (m *command) getRequestKey() requestKey {
+	return requestKey{m.kind, m.agent, m.writer, m.segment, m.epoch, m.generation}
+}
+
+// checkRequest answers an invalid request, and returns false for it.
+func (l *leader) checkRequest(from protocol.Address, request *command) bool {
+	var cause string
+	switch err := change.ValidateAgentName(request.agent); {
+	case err != nil:
+		cause = err.Error()
+	case request.writer == 0:
+		cause = "the writer ID is 0"
+	case request.end > maxSequence:
+		cause = fmt.Sprintf("end %d exceeds the limit %d", request.end, uint64(maxSequence))
+	case request.kind == commandOpen && request.segment > l.state.lastSegment:
+		cause = fmt.Sprintf("previous segment %d was never opened", request.segment)
+	default:
+		return true
+	}
+	l.sendLogState(from, request, "the request is invalid: "+cause)
+	return false
+}
+
+// mergeRetry reports whether request is already proposed. If so, its answer
+// goes to from, because the writer may have reconnected.
+func (l *leader) mergeRetry(from protocol.Address, request *command) bool {
+	proposed := l.proposedRequests[request.getRequestKey()]
+	if proposed != nil {
+		*proposed = from
+	}
+	return proposed != nil
+}
+
+// proposeRequest calls answer once request is applied. If Raft refuses the
+// proposal, it returns false and the writer's retry repeats it.
+func (l *leader) proposeRequest(from protocol.Address, request *command, answer func(to protocol.Address)) bool {
+	key, proposed := request.getRequestKey(), &from
+	err := l.propose(request, func(error) {
+		delete(l.proposedRequests, key)
+		answer(*proposed)
+	})
+	if err == nil {
+		l.proposedRequests[key] = proposed
+	}
+	return err == nil
+}
+
+func (l *leader) handleAcquireLog(from protocol.Address, message *protocol.AcquireLog) {
+	request := &command{
+		kind: commandAcquire, agent: message.Agent, writer: message.Writer,
+		gateway: message.Gateway, epoch: message.Epoch, generation: message.Generation,
+	}
+	if !l.checkRequest(from, request) || l.mergeRetry(from, request) {
+		return
+	}
+	answer := func(to protocol.Address) { l.sendLogState(to, request, "") }
+	if log := l.state.logs[request.agent]; log != nil && log.generation > request.generation && log.epoch >= request.epoch {
+		answer(from)
+		return
+	}
+	l.proposeRequest(from, request, func(to protocol.Address) {
+		if log := l.state.logs[request.agent]; log != nil && log.hasFencedSegment() {
+			l.startRecovery(log.last)
+		}
+		answer(to)
+	})
+}
+
+func (l *leader) handleOpenSegment(from protocol.Address, message *protocol.OpenSegment) {
+	request := &command{kind: commandOpen, agent: message.Agent, writer: message.Writer, segment: message.Previous, end: message.End}
+	if !l.checkRequest(from, request) || l.mergeRetry(from, request) {
+		return
+	}
+	log := l.state.logs[request.agent]
+	switch log.classifyOpen(request.writer, request.segment) {
+	case openNothing:
+		l.sendLogState(from, request, "")
+	case openAfterRecovery:
+		l.waitForRecovery(log.last, request, envelope{from, message})
+	case openNow:
+		chosen, found := l.choosePlacement(l.filterAvoidList(message.Avoid, log.last))
+		if !found {
+			l.sendLogState(from, request, l.describeMissingPlacement())
+			return
+		}
+		if !l.isEndProved(log.last, message.End, &message.Acknowledgements) {
+			l.waitForRecovery(log.last, request, envelope{from, message})
+			return
+		}
+		request.shard, request.replicas = chosen.shard, chosen.replicas
+		// Handling the request again answers it as a duplicate, or places it
+		// again if the view changed before it was applied.
+		isProposed := l.proposeRequest(from, request, func(to protocol.Address) {
+			l.placedCounts[chosen.shard]--
+			l.handleOpenSegment(to, message)
+		})
+		if isProposed {
+			l.placedCounts[chosen.shard]++
+		}
+	}
+}
+
+// waitForRecovery recovers open, and then serves waiter again. A retry learns what the recovery waits for.
+func (l *leader) waitForRecovery(open *segment, request *command, waiter envelope) {
+	r := l.startRecovery(open)
+	if r.waiter != nil {
+		l.sendLogState(waiter.from, request, l.describeRecovery(r))
+	}
+	r.waiter = &waiter
+}
+
+func (l *leader) handleReleaseSegment(from protocol.Address, message *protocol.ReleaseSegment) {
+	request := &command{kind: commandRelease, agent: message.Agent, writer: message.Writer, segment: message.Segment, end: message.End}
+	if !l.checkRequest(from, request) || l.mergeRetry(from, request) {
+		return
+	}
+	answer := func(to protocol.Address) { l.sendLogState(to, request, "") }
+	if !l.state.logs[request.agent].canRelease(request.writer, request.segment) {
+		answer(from)
+		return
+	}
+	if last := l.state.logs[request.agent].last; !l.isEndProved(last, message.End, &message.Acknowledgements) {
+		l.waitForRecovery(last, request, envelope{from, message})
+		return
+	}
+	l.proposeRequest(from, request, answer)
+}
+
+func (l *leader) handleProbeRoll(from protocol.Address, probe *protocol.ProbeRoll) {
+	if log := l.state.logs[probe.Agent]; log == nil || log.owner != probe.Writer {
+		l.sendLogState(from, &command{agent: probe.Agent, writer: probe.Writer}, "")
+		return
+	}
+	advice := &protocol.AdviseRoll{Writer: probe.Writer, Segment: probe.Segment, Roll: true}
+	// A closed or sealed segment has no usable replica.
+	if probed := l.state.segments[probe.Segment]; probed != nil && !probed.Closed && probed.leader.recovery == nil {
+		avoided := l.filterAvoidList(probe.Avoid, probed)
+		best, _ := l.choosePlacement(avoided)
+		advice.Roll = best.trustedCount > l.countTrustedReplicas(&probed.Replicas, slices.Concat(avoided, probe.Refused))
+	}
+	l.config.Sender.Send(from, advice)
+}
+
+func (l *leader) sendLogState(to protocol.Address, request *command, waiting string) {
+	answer := &protocol.LogState{Writer: request.writer, Waiting: waiting}
+	if log := l.state.logs[request.agent]; log != nil {
+		answer.Log, answer.Epoch, answer.Generation = log.id, log.epoch, log.generation
+		answer.Owned = log.owner == request.writer
+		if log.last != nil {
+			answer.Closed = log.last.Closed
+			if log.last.writer == request.writer {
+				answer.Grant = protocol.SignGrant(l.config.GrantKey, &log.last.Segment)
+			}
+		}
+	}
+	l.config.Sender.Send(to, answer)
+}

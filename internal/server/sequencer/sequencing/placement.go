@@ -1,0 +1,125 @@
+package sequencing
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+const (
+	// maxAvoidCount bounds the work and memory that one request can cause.
+	maxAvoidCount = 16
+	// maxListedNameCount bounds the node names in one message.
+	maxListedNameCount = 6
+)
+
+// placement is a shard as a candidate for a new segment.
+type placement struct {
+	shard    cluster.ShardID
+	replicas [cluster.ReplicaCount]protocol.Replica
+	// trustedCount counts the usable replicas that nobody suspects.
+	trustedCount int
+	openCount    int
+}
+
+// choosePlacement returns the least loaded of the shards with the most trusted
+// replicas. Suspicion is only a preference: a shard with a usable quorum is a candidate.
+func (l *leader) choosePlacement(avoided []cluster.NodeID) (best placement, found bool) {
+	for _, shard := range l.state.view.Shards {
+		candidate := placement{shard: shard.ID, openCount: l.state.openCounts[shard.ID] + l.placedCounts[shard.ID]}
+		if best.trustedCount == cluster.ReplicaCount && candidate.openCount >= best.openCount {
+			continue
+		}
+		if !l.fillReplicas(&candidate, shard) {
+			continue
+		}
+		candidate.trustedCount = l.countTrustedReplicas(&candidate.replicas, avoided)
+		if !found || candidate.trustedCount > best.trustedCount ||
+			candidate.trustedCount == best.trustedCount && candidate.openCount < best.openCount {
+			best, found = candidate, true
+		}
+	}
+	return best, found
+}
+
+// fillReplicas reports whether the shard can take a segment. It waits for a
+// member's first heartbeat, so that a starting cluster opens no degraded segments.
+func (l *leader) fillReplicas(candidate *placement, shard cluster.Shard) bool {
+	usableCount := 0
+	for index, member := range shard.Members {
+		candidate.replicas[index].Node = member
+		server := l.getPeer(member)
+		if server.isUnknown(l.now) {
+			return false
+		}
+		if server.isUsable(l.now) {
+			candidate.replicas[index].Boot = server.boot
+			usableCount++
+		}
+	}
+	return usableCount >= cluster.Quorum
+}
+
+func (l *leader) countTrustedReplicas(replicas *[cluster.ReplicaCount]protocol.Replica, avoided []cluster.NodeID) (count int) {
+	for _, replica := range replicas {
+		server := l.getPeer(replica.Node)
+		if server.isUsable(l.now) && server.boot == replica.Boot && !server.isSuspect(l.now) &&
+			!slices.Contains(avoided, replica.Node) && !l.isRemoved(replica.Node) && !l.state.view.IsDraining(replica.Node) {
+			count++
+		}
+	}
+	return count
+}
+
+// truncateNodeLists returns a writer's request with at most maxAvoidCount nodes in each list.
+func truncateNodeLists(request protocol.Message) protocol.Message {
+	truncateList := func(ids []cluster.NodeID) []cluster.NodeID { return slices.Clone(ids[:min(len(ids), maxAvoidCount)]) }
+	switch request := request.(type) {
+	case *protocol.OpenSegment:
+		truncated := *request
+		truncated.Avoid = truncateList(request.Avoid)
+		return &truncated
+	case *protocol.ProbeRoll:
+		truncated := *request
+		truncated.Avoid, truncated.Refused = truncateList(request.Avoid), truncateList(request.Refused)
+		return &truncated
+	}
+	return request
+}
+
+// filterAvoidList drops the servers that the writer knew in an earlier boot
+// than their current one: what it saw of them in current is out of date.
+func (l *leader) filterAvoidList(avoided []cluster.NodeID, current *segment) []cluster.NodeID {
+	if current == nil {
+		return avoided
+	}
+	return slices.DeleteFunc(slices.Clone(avoided), func(id cluster.NodeID) bool {
+		index := current.FindReplica(id)
+		return index >= 0 && current.Replicas[index].Boot != l.getPeer(id).boot
+	})
+}
+
+func (l *leader) describeMissingPlacement() string {
+	var unusable []cluster.NodeID
+	for _, shard := range l.state.view.Shards {
+		for _, member := range shard.Members {
+			if !l.getPeer(member).isUsable(l.now) {
+				unusable = append(unusable, member)
+			}
+		}
+	}
+	return "no shard has two usable log servers; down, stopping or full: " + l.formatNodeNames(unusable)
+}
+
+func (m *Machine) formatNodeNames(ids []cluster.NodeID) string {
+	var names []string
+	for _, id := range ids[:min(len(ids), maxListedNameCount)] {
+		names = append(names, m.getNodeName(id))
+	}
+	if len(ids) > maxListedNameCount {
+		names = append(names, "and others")
+	}
+	return strings.Join(names, ", ")
+}

@@ -1,0 +1,172 @@
+package sequencing
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+const (
+	minSealRetryInterval = 50 * time.Millisecond
+	maxSealRetryInterval = 800 * time.Millisecond
+	// fillTimeout restarts an attempt: the only holder of the longest tail may
+	// be gone. A fill that is merely slow continues in the next attempt.
+	fillTimeout = time.Second
+)
+
+// recovery closes an open segment without its writer, at an end that covers
+// every record that the writer has acknowledged or ever will.
+//
+// An attempt seals the replicas and waits for two whose boot IDs match, because
+// every quorum of the writer includes one of them; or else for every replica
+// that is not removed, because a restarted one may have lost its disk. It then
+// copies the longest tail to a majority and proposes it as the end.
+type recovery struct {
+	segment *segment
+	since   time.Duration
+	// waiter is the OpenSegment to serve after the close, or nil.
+	waiter *envelope
+	attempt
+}
+
+type attempt struct {
+	id      uint64
+	answers [cluster.ReplicaCount]sealAnswer
+	phase   recoveryPhase
+	// end and fillDeadline are set from phaseFilling on.
+	end           uint64
+	fillDeadline  time.Duration
+	nextRetry     time.Duration
+	retryInterval time.Duration
+}
+
+type recoveryPhase uint8
+
+const (
+	phaseSealing recoveryPhase = iota
+	phaseFilling
+	phaseClosing
+)
+
+type sealAnswer struct {
+	isReceived, hasMatchingBoot bool
+	tail                        uint64
+}
+
+// startRecovery returns the recovery of an open segment, and starts it if there is none.
+func (l *leader) startRecovery(open *segment) *recovery {
+	if open.leader.recovery == nil {
+		open.leader.recovery = &recovery{segment: open, since: l.now}
+		l.recoveries = append(l.recoveries, open.leader.recovery)
+		l.totals.Recoveries++
+		l.startAttempt(open.leader.recovery)
+	}
+	return open.leader.recovery
+}
+
+func (l *leader) startAttempt(r *recovery) {
+	// A random ID also rules out answers to the attempts of earlier leaders.
+	r.attempt = attempt{id: l.config.Random.Uint64(), retryInterval: minSealRetryInterval}
+	l.sendSeals(r)
+}
+
+// listAwaitedReplicas returns the replicas that have yet to complete the current phase.
+func (l *leader) listAwaitedReplicas(r *recovery) (awaited []cluster.NodeID) {
+	for index, replica := range r.segment.Replicas {
+		if answer := r.answers[index]; (!answer.isReceived || answer.tail < r.end) && !l.isRemoved(replica.Node) {
+			awaited = append(awaited, replica.Node)
+		}
+	}
+	return awaited
+}
+
+func (l *leader) sendSeals(r *recovery) {
+	seal := &protocol.Seal{Segment: r.segment.Segment, Attempt: r.id, FillThrough: r.end}
+	for _, replica := range l.listAwaitedReplicas(r) {
+		l.config.Sender.Send(protocol.AddressOf(replica), seal)
+	}
+	r.nextRetry = l.now + r.retryInterval
+	r.retryInterval = min(2*r.retryInterval, maxSealRetryInterval)
+}
+
+func (l *leader) handleSealed(from cluster.NodeID, sealed *protocol.Sealed) {
+	open := l.state.segments[sealed.Segment]
+	if open == nil || open.leader.recovery == nil || open.leader.recovery.id != sealed.Attempt {
+		return
+	}
+	index := open.FindReplica(from)
+	if index < 0 {
+		return
+	}
+	answer := &open.leader.recovery.answers[index]
+	answer.isReceived = true
+	answer.hasMatchingBoot = answer.hasMatchingBoot || sealed.Boot != 0 && sealed.Boot == open.Replicas[index].Boot
+	answer.tail = max(answer.tail, sealed.Tail)
+	l.advanceRecovery(open.leader.recovery)
+}
+
+func (l *leader) advanceRecovery(r *recovery) {
+	if r.phase == phaseSealing && l.isSealed(r) {
+		r.phase, r.fillDeadline, r.retryInterval = phaseFilling, l.now+fillTimeout, minSealRetryInterval
+		for _, answer := range r.answers {
+			r.end = max(r.end, answer.tail)
+		}
+		if !l.isFilled(r) {
+			l.sendSeals(r)
+		}
+	}
+	if r.phase == phaseFilling && l.isFilled(r) &&
+		l.propose(&command{kind: commandClose, segment: r.segment.ID, end: r.end}, nil) == nil {
+		r.phase = phaseClosing
+	}
+}
+
+func (l *leader) isSealed(r *recovery) bool {
+	matchingCount := 0
+	for _, answer := range r.answers {
+		if answer.hasMatchingBoot {
+			matchingCount++
+		}
+	}
+	return matchingCount >= cluster.Quorum || len(l.listAwaitedReplicas(r)) == 0
+}
+
+// isFilled reports whether the end is cut already, or held by a majority, or
+// by all replicas that remain after forced removals.
+func (l *leader) isFilled(r *recovery) bool {
+	holderCount := 0
+	for index, answer := range r.answers {
+		if answer.isReceived && answer.tail >= r.end && !l.isRemoved(r.segment.Replicas[index].Node) {
+			holderCount++
+		}
+	}
+	return r.end <= r.segment.Cut || holderCount >= cluster.Quorum || len(l.listAwaitedReplicas(r)) == 0
+}
+
+func (l *leader) tickRecoveries() {
+	l.recoveries = slices.DeleteFunc(l.recoveries, func(r *recovery) bool { return r.segment.Closed })
+	for _, r := range l.recoveries {
+		if r.phase == phaseClosing || l.now < r.nextRetry {
+			continue
+		}
+		// A removal, a cut or free capacity in the proposal queue may have unblocked it.
+		l.advanceRecovery(r)
+		switch {
+		case r.phase == phaseFilling && l.now >= r.fillDeadline:
+			l.startAttempt(r)
+		case r.phase != phaseClosing:
+			l.sendSeals(r)
+		}
+	}
+}
+
+func (l *leader) describeRecovery(r *recovery) string {
+	awaited := l.listAwaitedReplicas(r)
+	if r.phase == phaseClosing || len(awaited) == 0 {
+		return fmt.Sprintf("the recovery of segment %d waits for the sequencers to commit its end", r.segment.ID)
+	}
+	return fmt.Sprintf("the recovery of segment %d waits for log servers: %s", r.segment.ID, l.formatNodeNames(awaited))
+}

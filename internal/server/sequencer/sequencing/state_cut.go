@@ -1,0 +1,143 @@
+package sequencing
+
+import (
+	"slices"
+
+	"github.com/civet-labs/cutlog/internal/platform/prefetch"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/raftstore"
+)
+
+// A cut writes its own row but not the rows of the logs that it advances: that
+// would be one write per save. A log's row is rewritten once its progress is
+// this old, and a restart replays the cuts since.
+const (
+	maxReplayedCuts      = 1 << 14
+	maxReplayedPositions = 1 << 20
+)
+
+// staleLog records the first cut that is missing from a log's row.
+type staleLog struct {
+	log      *agentLog
+	cut      uint64
+	position uint64
+}
+
+// applyCut gives positions to the records through tails. It returns nil if no log advanced.
+// A segment's predecessor must precede it in tails to be cut with it.
+func (s *state) applyCut(store raftstore.Transaction, tails []protocol.SegmentTail) *protocol.Cut {
+	cut := &protocol.Cut{Number: s.lastCut + 1, FirstPosition: s.lastPosition + 1}
+	entries := s.entryBuffer[:0]
+	s.prefetchSegments(tails)
+	s.prefetchLogs(tails)
+	for _, requested := range tails {
+		advanced := s.segments[requested.Segment]
+		if advanced == nil || advanced.log.live[0] != advanced {
+			continue
+		}
+		tail := advanced.clampTail(requested.Tail)
+		if tail <= advanced.Cut {
+			continue
+		}
+		entry := protocol.CutEntry{
+			Log: advanced.Log, Segment: advanced.ID, Shard: advanced.Shard, First: advanced.Cut + 1, Count: tail - advanced.Cut,
+		}
+		if entry.First == 1 {
+			entry.Agent = advanced.Agent
+		}
+		entries = append(entries, entry)
+		s.lastPosition += entry.Count
+		s.advanceSegment(advanced, tail, cut)
+		if !advanced.isLive() {
+			s.storeClosedSegment(store, advanced)
+		}
+	}
+	s.entryBuffer = entries
+	if len(entries) == 0 {
+		return nil
+	}
+	cut.Entries = s.permuteEntries(cut.Number, entries)
+	s.lastCut = cut.Number
+	s.writeRow(store, makeKey(prefixCut, cut.Number), cut)
+	s.writeStaleLogs(store)
+	s.writeCounters(store)
+	return cut
+}
+
+func (s *state) prefetchSegments(tails []protocol.SegmentTail) {
+	for _, tail := range tails {
+		prefetch.Object(s.segments[tail.Segment])
+	}
+}
+
+func (s *state) prefetchLogs(tails []protocol.SegmentTail) {
+	for _, tail := range tails {
+		if live := s.segments[tail.Segment]; live != nil {
+			prefetch.Object(live.log)
+		}
+	}
+	for _, tail := range tails {
+		if live := s.segments[tail.Segment]; live != nil {
+			prefetch.Slice(live.log.live)
+		}
+	}
+}
+
+// permuteEntries returns entries ordered by the ranks of their logs. Entries of
+// equal rank, among them those of one log, keep their order.
+func (s *state) permuteEntries(cutNumber uint64, entries []protocol.CutEntry) []protocol.CutEntry {
+	const indexMask = 1<<32 - 1
+	keys := s.keyBuffer[:0]
+	for index := range entries {
+		keys = append(keys, computeRank(cutNumber, entries[index].Log)&^indexMask|uint64(index))
+	}
+	slices.Sort(keys)
+	s.keyBuffer = keys
+	permuted := make([]protocol.CutEntry, len(entries))
+	for index, key := range keys {
+		permuted[index] = entries[key&indexMask]
+	}
+	return permuted
+}
+
+// computeRank hashes its arguments with the SplitMix64 finalizer.
+func computeRank(cutNumber uint64, log protocol.LogID) uint64 {
+	rank := cutNumber*0x9e3779b97f4a7c15 + uint64(log)
+	rank = (rank ^ rank>>30) * 0xbf58476d1ce4e5b9
+	rank = (rank ^ rank>>27) * 0x94d049bb133111eb
+	return rank ^ rank>>31
+}
+
+func (s *state) advanceSegment(advanced *segment, tail uint64, cut *protocol.Cut) {
+	advanced.Cut = tail
+	if log := advanced.log; !log.isStale {
+		log.isStale = true
+		s.staleLogs = append(s.staleLogs, staleLog{log, cut.Number, cut.FirstPosition})
+	}
+}
+
+func (s *state) writeStaleLogs(store raftstore.Transaction) {
+	for len(s.staleLogs) > 0 {
+		oldest := s.staleLogs[0]
+		if s.lastCut-oldest.cut < s.replayedCutLimit && s.lastPosition-oldest.position < maxReplayedPositions {
+			s.storedCut = oldest.cut - 1
+			return
+		}
+		oldest.log.isStale = false
+		s.writeLog(store, oldest.log)
+		s.staleLogs = s.staleLogs[1:]
+	}
+	s.storedCut = s.lastCut
+}
+
+// replayCut restores the progress that the log rows lack. It never completes a
+// segment, because the cut that does so also writes the log's row.
+func (s *state) replayCut(cut *protocol.Cut) bool {
+	for _, entry := range cut.Entries {
+		tail := entry.First + entry.Count - 1
+		if advanced := s.segments[entry.Segment]; advanced != nil && tail > advanced.Cut {
+			s.advanceSegment(advanced, tail, cut)
+		}
+	}
+	return true
+}

@@ -1,0 +1,83 @@
+package sequencing
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+)
+
+// States in which every node may be healthy, although one more failure is not tolerated.
+
+// describeDegradedSegments lists the open segments that have lost a replica which is usable
+// again, or removed. Their recovery needs both other replicas.
+func (l *leader) describeDegradedSegments() (problems []string) {
+	type lostReplica struct {
+		shard cluster.ShardID
+		node  cluster.NodeID
+	}
+	counts := map[lostReplica]int{}
+	for _, live := range l.state.liveSegments {
+		for _, replica := range live.Replicas {
+			server := l.getPeer(replica.Node)
+			if !live.Closed && (server.boot != replica.Boot && server.isUsable(l.now) || l.isRemoved(replica.Node)) {
+				counts[lostReplica{live.Shard, replica.Node}]++
+			}
+		}
+	}
+	const format = "shard %d tolerates no further failure until %d segments that lost %s as a replica are closed"
+	for lost, count := range counts {
+		problems = append(problems, fmt.Sprintf(format, lost.shard, count, l.getNodeName(lost.node)))
+	}
+	slices.Sort(problems)
+	return problems
+}
+
+// describeReducedVoters reports a group that removals have left unable to lose a host.
+// The size of a group that was created small is its operator's choice.
+func describeReducedVoters(view *cluster.View) []string {
+	isRemovedVoter := func(node cluster.Node) bool { return node.Role == cluster.Sequencer && node.Removed && !node.Spare }
+	if !slices.ContainsFunc(view.Nodes, isRemovedVoter) {
+		return nil
+	}
+	const format = "the sequencers tolerate no further failure: %s; add one with `cutlog node add`"
+	if count := len(view.ListVoters()); count < minVoterCount {
+		return []string{fmt.Sprintf(format, fmt.Sprintf("only %d vote", count))}
+	}
+	if host, found := findMajorityHost(view); found {
+		return []string{fmt.Sprintf(format, "ordering depends on host "+host)}
+	}
+	return nil
+}
+
+// describeReducedResolvers reports resolvers that share one host, unless the cluster was created with no other host for them.
+func describeReducedResolvers(view *cluster.View) []string {
+	hosts := view.ListHosts(view.ListResolvers())
+	if len(hosts) != 1 || !slices.ContainsFunc(view.Nodes, func(node cluster.Node) bool {
+		return node.Role == cluster.Resolver && !node.Spare && node.Host != hosts[0]
+	}) {
+		return nil
+	}
+	return []string{"the resolvers tolerate no further failure: outcomes depend on host " + hosts[0] + "; add one with `cutlog node add`"}
+}
+
+// describeAcquisitions sets WaitsFor in statuses, which were built from view.
+func (l *leader) describeAcquisitions(view *cluster.View, statuses []cluster.GroupStatus) {
+	for index, group := range view.ListGroups() {
+		statuses[index].WaitsFor = l.describeAcquisition(group)
+	}
+}
+
+// describeDrains also sets WaitsFor in the draining ones of nodes.
+func (l *leader) describeDrains(nodes []cluster.NodeStatus) (problems []string) {
+	for index := range nodes {
+		node := &nodes[index]
+		if drain, found := l.state.view.FindDrain(node.ID); found {
+			if node.WaitsFor = l.describeDrainWait(drain); node.WaitsFor == "" {
+				node.WaitsFor = "the sequencers to commit it"
+			}
+			problems = append(problems, fmt.Sprintf("%s is draining: its removal waits for %s", node.Name, node.WaitsFor))
+		}
+	}
+	return problems
+}

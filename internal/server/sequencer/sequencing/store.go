@@ -1,0 +1,153 @@
+package sequencing
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/raftstore"
+)
+
+// formatVersion covers the rows and the commands; see docs/formats/sequencer.md.
+const formatVersion = 1
+
+// The first byte of each key. Integers in keys are big-endian.
+const (
+	prefixCut           = 'c' // cut number: protocol.Cut
+	prefixFormat        = 'f' // formatVersion
+	prefixNewestSegment = 'h' // shard: its highest segment ID
+	prefixLog           = 'l' // log ID: agentLog
+	prefixCounters      = 'n' // counters
+	prefixResult        = 'r' // ring index: requestResult
+	prefixSegment       = 's' // shard, segment ID: protocol.SegmentState
+	prefixTag           = 't' // name: position
+	prefixView          = 'v' // cluster.View
+)
+
+// integerRow is a row that holds one integer.
+type integerRow uint64
+
+// Code implements codec.Value.
+func (r *integerRow) Code(c *codec.Coder) { codec.Uint(c, r) }
+
+func makeKey(prefix byte, number uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), prefix), number)
+}
+
+func makeSegmentKey(shard cluster.ShardID, id protocol.SegmentID) []byte {
+	return binary.BigEndian.AppendUint64(makeKey(prefixSegment, uint64(shard)), id)
+}
+
+func makeTagKey(name string) []byte { return append([]byte{prefixTag}, name...) }
+
+func (s *state) writeRow(store raftstore.Transaction, key []byte, value codec.Value) {
+	s.rowBuffer = codec.Append(s.rowBuffer[:0], value)
+	store.Set(key, s.rowBuffer)
+}
+
+func (s *state) writeLog(store raftstore.Transaction, log *agentLog) {
+	s.writeRow(store, makeKey(prefixLog, uint64(log.id)), log)
+}
+
+func (s *state) writeSegment(store raftstore.Transaction, written *segment) {
+	s.writeRow(store, makeSegmentKey(written.Shard, written.ID), &written.SegmentState)
+}
+
+func (s *state) writeCounters(store raftstore.Transaction) {
+	s.writeRow(store, []byte{prefixCounters}, &s.counters)
+}
+
+// readRow decodes the row at key, and leaves value unchanged if there is none.
+func readRow(store raftstore.Reader, key []byte, value codec.Value) (bool, error) {
+	data, found, err := store.Get(key)
+	if err != nil || !found {
+		return false, err
+	}
+	return true, decodeRow(key, data, value)
+}
+
+func decodeRow(key, data []byte, value codec.Value) error {
+	if err := codec.Decode(data, value); err != nil {
+		return fmt.Errorf("sequencer row %q: %w", key, err)
+	}
+	return nil
+}
+
+// scanRows decodes each row in [start, end) into a new value, until visit returns false.
+func scanRows[T any, P interface {
+	*T
+	codec.Value
+}](store raftstore.Reader, start, end []byte, visit func(key []byte, value *T) bool) error {
+	var decodeErr error
+	err := store.Scan(start, end, func(key, data []byte) bool {
+		value := new(T)
+		decodeErr = decodeRow(key, data, P(value))
+		return decodeErr == nil && visit(key, value)
+	})
+	return errors.Join(err, decodeErr)
+}
+
+func scanPrefix[T any, P interface {
+	*T
+	codec.Value
+}](store raftstore.Reader, prefix byte, visit func(suffix []byte, value *T)) error {
+	return scanRows[T, P](store, []byte{prefix}, []byte{prefix + 1}, func(key []byte, value *T) bool {
+		visit(key[1:], value)
+		return true
+	})
+}
+
+// scanCuts visits the cuts from number first on, until visit returns false.
+func scanCuts(store raftstore.Reader, first uint64, visit func(cut *protocol.Cut) bool) error {
+	return scanRows(store, makeKey(prefixCut, first), []byte{prefixCut + 1}, func(_ []byte, cut *protocol.Cut) bool {
+		return visit(cut)
+	})
+}
+
+// loadState reads the state from store, which may be empty.
+func loadState(store raftstore.Reader) (*state, error) {
+	s := newState()
+	var version integerRow
+	if found, err := readRow(store, []byte{prefixFormat}, &version); err != nil || !found {
+		return s, err
+	}
+	if version != formatVersion {
+		return nil, fmt.Errorf("the sequencer state has format version %d; this release reads version %d", version, formatVersion)
+	}
+	_, viewErr := readRow(store, []byte{prefixView}, s.view)
+	_, countersErr := readRow(store, []byte{prefixCounters}, &s.counters)
+	err := errors.Join(viewErr, countersErr,
+		scanPrefix(store, prefixLog, func(_ []byte, log *agentLog) { s.addLoadedLog(log) }),
+		scanPrefix(store, prefixTag, func(name []byte, position *integerRow) { s.tags[string(name)] = uint64(*position) }),
+		scanPrefix(store, prefixResult, func(_ []byte, result *requestResult) { s.results.insert(*result) }),
+		scanPrefix(store, prefixNewestSegment, func(shard []byte, id *integerRow) {
+			s.newestSegments[cluster.ShardID(binary.BigEndian.Uint64(shard))] = uint64(*id)
+		}),
+	)
+	if err != nil {
+		return nil, err
+	}
+	return s, scanCuts(store, s.storedCut+1, s.replayCut)
+}
+
+func (s *state) addLoadedLog(log *agentLog) {
+	s.logs[log.agent] = log
+	for _, live := range log.live {
+		live.log = log
+		s.addLiveSegment(live)
+	}
+}
+
+// MakeInitialRows returns the store of a new cluster.
+func MakeInitialRows(view *cluster.View) []protocol.Row {
+	initial := view.Clone()
+	initial.Version = 1
+	version := integerRow(formatVersion)
+	return []protocol.Row{
+		{Key: []byte{prefixFormat}, Value: codec.Append(nil, &version)},
+		{Key: []byte{prefixView}, Value: codec.Append(nil, initial)},
+	}
+}

@@ -1,0 +1,139 @@
+package sim
+
+import (
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/resolver/block"
+	"github.com/civet-labs/cutlog/internal/server/resolver/feedsource"
+	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
+	"github.com/civet-labs/cutlog/internal/server/resolver/pipeline"
+	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
+)
+
+// A simulated feed keeps few batches and reads few blocks at a time, so that short runs use every path.
+const memoryRecentBytes, memoryReadBlockCount = 8 << 10, 8
+
+// memoryStore is a resolver's disk in a simulation. The zero value is an empty disk.
+type memoryStore struct {
+	blocks       []block.Encoded
+	flushedCount int
+}
+
+// Flush makes the blocks so far survive a crash.
+func (s *memoryStore) Flush() { s.flushedCount = len(s.blocks) }
+
+// Crash loses the blocks since the last flush. As with the real store, a prefix of the history remains.
+func (s *memoryStore) Crash() { s.blocks = slices.Clone(s.blocks[:s.flushedCount]) }
+
+// Clone returns an independent copy.
+func (s *memoryStore) Clone() *memoryStore {
+	return &memoryStore{slices.Clone(s.blocks), s.flushedCount}
+}
+
+// memoryResolver joins the production ordering machine, conflict rule, block format and feed source without any I/O, for the simulator.
+type memoryResolver struct {
+	Machine *ordering.Machine
+	// History holds the published changes; position N is at index N-1. A deferred winner is zero.
+	History []change.Published
+	// Records holds the same changes, with their logs and their headers as sent.
+	Records []block.Record
+
+	store    *memoryStore
+	pipeline pipeline.Pipeline
+	batches  feedsource.BatchBuilder
+	source   *feedsource.Machine
+	// reads finish at the next Step or Tick.
+	reads []*feedsource.Read
+}
+
+// newMemoryResolver starts a resolver on store. It sets config.Cursor.
+func newMemoryResolver(config ordering.Config, store *memoryStore) *memoryResolver {
+	m := &memoryResolver{store: store, pipeline: pipeline.Pipeline{State: rule.New(rule.Seed{})}}
+	var last block.Encoded
+	for _, last = range store.blocks {
+		page, err := pipeline.DecodePage([]block.Encoded{last}, 0)
+		panicOnError(err)
+		panicOnError(m.pipeline.ReplayPage(page, func(*block.Block) {}))
+		m.addToHistory(last)
+	}
+	config.Cursor = m.pipeline.MakeCursor(last.Bounds)
+	m.Machine = ordering.New(config)
+	m.source = feedsource.New(feedsource.Config{
+		Sender: config.Sender, Head: last.Through, RecentBytes: memoryRecentBytes,
+		StartRead: func(read *feedsource.Read) { m.reads = append(m.reads, read) },
+	})
+	return m
+}
+
+// panicOnError is for errors that prove a bug, because a simulated disk is never damaged.
+func panicOnError(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// Step handles one message.
+func (m *memoryResolver) Step(now time.Duration, from protocol.Address, message protocol.Message) {
+	m.finishReads()
+	if watch, isWatch := message.(*protocol.WatchFeed); isWatch {
+		m.source.HandleWatch(now, from.GetNode(), watch)
+	} else {
+		m.Machine.Step(now, from, message)
+	}
+	m.makeProgress(now)
+}
+
+// Tick advances the timers. See ordering.BusyTickInterval for how often, with IsBusy in place of the machine's.
+func (m *memoryResolver) Tick(now time.Duration) {
+	m.finishReads()
+	if m.Machine.Tick(now); m.Machine.GetStatus(now).HasCaughtUp {
+		m.source.MarkCaughtUp()
+	}
+	m.makeProgress(now)
+}
+
+// IsBusy reports whether a Tick is needed soon.
+func (m *memoryResolver) IsBusy() bool {
+	return m.Machine.IsBusy() || len(m.reads) > 0 || m.source.HasUnflushed()
+}
+
+func (m *memoryResolver) makeProgress(now time.Duration) {
+	if panicOnError(m.Machine.GetError()); m.Machine.HasChanges() {
+		m.pipeline.ResolveSerially(pipeline.SplitIntoBlocks(nil, m.Machine.TakeChanges(now, nil, math.MaxInt)), func(resolved *block.Block) {
+			encoded := resolved.Encode()
+			m.store.blocks = append(m.store.blocks, encoded)
+			m.addToHistory(encoded)
+			m.source.Append(m.batches.BuildBatch(resolved))
+		})
+	}
+	m.source.Flush(now)
+}
+
+func (m *memoryResolver) addToHistory(encoded block.Encoded) {
+	decoded, err := block.DecodeWithHashes(encoded.Data)
+	panicOnError(err)
+	for index := range decoded.Records {
+		m.History = append(m.History, decoded.GetPublished(decoded.GetPosition(index)))
+	}
+	m.Records = append(m.Records, decoded.Records...)
+}
+
+func (m *memoryResolver) finishReads() {
+	reads := m.reads
+	m.reads = nil
+	for _, read := range reads {
+		first, last := m.findBlockIndex(read.After+1), m.findBlockIndex(read.Through)
+		messages, err := read.BuildMessages(m.store.blocks[first:min(last+1, first+memoryReadBlockCount)])
+		panicOnError(err)
+		m.source.FinishRead(read, messages)
+	}
+}
+
+func (m *memoryResolver) findBlockIndex(position uint64) int {
+	return sort.Search(len(m.store.blocks), func(index int) bool { return m.store.blocks[index].Through.Position >= position })
+}
