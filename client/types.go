@@ -7,57 +7,181 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 )
 
-// The data model. These types marshal to the JSON forms of the HTTP API.
-type (
-	// Hash is a SHA-256 value, a history hash or a tree digest. It prints as hex.
-	Hash = change.Hash
-	// Head is a Position with its HistoryHash and TreeDigest.
-	Head = change.Head
-	// Mode is the type of a file.
-	Mode = change.Mode
-	// Entry is one version of a file: its Path, Version, Mode, Size and SHA256.
-	// Its Locator is opaque.
-	Entry = change.Entry
-	// DirectoryEntry is an Entry or, if IsDirectory is set, only the Path of a subdirectory.
-	DirectoryEntry = change.DirectoryEntry
-	// File is an Entry and its Content, which belongs to the caller.
-	File = reader.File
-	// Difference is a Path with its Old and New entries; nil means absent.
-	Difference = change.Difference
-	// Kind is the type of an operation.
-	Kind = change.Kind
-	// Status is the state of a change.
-	Status = change.Status
-	// Reason says why a change lost.
-	Reason = change.Reason
-	// Conflict is one cause of a lost change: the Path, the Reason, and the
-	// Position and Agent of the winner.
-	Conflict = change.Conflict
-	// Outcome is the Status, Position and Conflicts of a change.
-	Outcome = change.Outcome
-	// Receipt is the Agent and Sequence of a change, with the fields of Outcome.
-	Receipt = change.Receipt
-	// PublishedChange is a change in the history: the fields of Receipt, its
-	// Message, Operations and UnixMilliseconds, and the HistoryHash and
-	// TreeDigest after it.
-	PublishedChange = change.Published
-	// PublishedOperation is one of a PublishedChange's Operations: its Kind, Path,
-	// BaseVersion or BaseSequence and, for a put, its Mode, Size and SHA256.
-	PublishedOperation = change.Operation
-	// HistoryFilter selects changes by From and To (inclusive positions), Agent,
-	// Path and Prefix, in NewestFirst order if set, up to a nonzero Limit. The
-	// zero value selects every change.
-	HistoryFilter = reader.HistoryFilter
-	// HistoryEvent is a Change or, if that is nil, only progress. Every selected
-	// change through Position has been delivered.
-	HistoryEvent = reader.HistoryEvent
-	// Tag is a Name for a Position.
-	Tag = reader.Tag
-	// ClusterStatus lists the Nodes of a cluster and its Problems.
-	ClusterStatus = cluster.Status
-	// NodeStatus is one node in ClusterStatus.
-	NodeStatus = cluster.NodeStatus
-)
+// The data model. These types marshal to the JSON forms of the HTTP API. They are aliases, whose fields
+// go doc does not print, so the comments list them (journal/public-types.md).
+
+// Hash is a SHA-256 value, a history hash or a tree digest: a [32]byte that prints as hex.
+type Hash = change.Hash
+
+// Head is a position with its hashes.
+//
+//	struct {
+//		Position    uint64
+//		HistoryHash Hash
+//		TreeDigest  Hash
+//	}
+type Head = change.Head
+
+// Mode is the type of a file.
+type Mode = change.Mode
+
+// Entry is one version of a file. It also has an opaque Locator.
+//
+//	struct {
+//		Path    string
+//		Version uint64
+//		Mode    Mode
+//		Size    uint64
+//		SHA256  Hash
+//	}
+type Entry = change.Entry
+
+// DirectoryEntry is an [Entry] or, if IsDirectory is set, only the Path of a subdirectory.
+//
+//	struct {
+//		Entry
+//		IsDirectory bool
+//	}
+type DirectoryEntry = change.DirectoryEntry
+
+// File is an [Entry] and its content, which belongs to the caller.
+//
+//	struct {
+//		Entry
+//		Content []byte
+//	}
+type File = reader.File
+
+// Difference is a path whose [Entry] differs between two positions; nil means absent.
+//
+//	struct {
+//		Path string
+//		Old  *Entry
+//		New  *Entry
+//	}
+type Difference = change.Difference
+
+// Kind is the type of an operation.
+type Kind = change.Kind
+
+// Status is the state of a change.
+type Status = change.Status
+
+// Reason says why a change lost.
+type Reason = change.Reason
+
+// Conflict is one cause of a lost change. Position and Agent name the winner, and are zero if there is none.
+//
+//	struct {
+//		Path     string
+//		Reason   Reason
+//		Position uint64
+//		Agent    string
+//	}
+type Conflict = change.Conflict
+
+// Outcome is the result of a change.
+//
+//	struct {
+//		Status    Status
+//		Position  uint64
+//		Conflicts []Conflict
+//	}
+type Outcome = change.Outcome
+
+// Receipt names a change, and has its [Outcome].
+//
+//	struct {
+//		Agent    string
+//		Sequence uint64
+//		Outcome
+//	}
+type Receipt = change.Receipt
+
+// PublishedChange is a change in the history, with its [Receipt]. It also has an opaque Shard and Segment.
+//
+//	struct {
+//		Receipt
+//		UnixMilliseconds uint64 // the writer's clock
+//		Epoch            uint64 // the agent's epoch, or 0 if unknown
+//		RequiresPrevious bool
+//		Message          string
+//		Operations       []PublishedOperation
+//		HistoryHash      Hash // after this change
+//		TreeDigest       Hash // after this change
+//	}
+type PublishedChange = change.Published
+
+// PublishedOperation is one operation of a [PublishedChange]. It also has an opaque Encoding and StoredSize.
+//
+//	struct {
+//		Kind         Kind
+//		Path         string
+//		BaseVersion  uint64
+//		BaseSequence uint64 // if not 0, it replaces BaseVersion
+//		Mode         Mode   // only for a put
+//		Size         uint64 // only for a put
+//		SHA256       Hash   // only for a put
+//	}
+type PublishedOperation = change.Operation
+
+// HistoryFilter selects changes. The zero value selects all.
+//
+//	struct {
+//		From        uint64 // the first position, or 0
+//		To          uint64 // the last position, or 0
+//		Agent       string
+//		Path        string
+//		Prefix      string // a directory
+//		NewestFirst bool   // does not apply to a follow
+//		Limit       uint64 // the highest number of changes, or 0
+//	}
+type HistoryFilter = reader.HistoryFilter
+
+// HistoryEvent is a change or, if Change is nil, only progress. Every selected change through Position has been delivered.
+//
+//	struct {
+//		Change   *PublishedChange
+//		Position uint64
+//	}
+type HistoryEvent = reader.HistoryEvent
+
+// Tag is a name for a position.
+//
+//	struct {
+//		Name     string
+//		Position uint64
+//	}
+type Tag = reader.Tag
+
+// ClusterStatus describes a cluster. Its Groups list the groups of indexers, as in the JSON form.
+//
+//	struct {
+//		ClusterID      string
+//		ClusterVersion uint32
+//		Position       uint64
+//		Nodes          []NodeStatus
+//		Problems       []string // empty if the cluster tolerates one more failure now
+//	}
+type ClusterStatus = cluster.Status
+
+// NodeStatus is one node in [ClusterStatus]. Its ID and Shard are integers, and its Role prints as a name.
+//
+//	struct {
+//		Name, Address, Host, Zone         string
+//		Spare, Removed, Draining, Leader  bool
+//		Healthy                           bool // it is Ready, and sent a recent heartbeat
+//		Ready, Stopping, Backfilling      bool
+//		Detail, ResourceDetail            string // what is degraded, and the part about disk and connections
+//		WaitsFor                          string // what its removal needs
+//		Position, UnderReplicatedSegments uint64
+//		DiskFull, DiskUnusable            bool
+//		DiskFreeBytes, DiskBytesPerSecond uint64
+//		CPUMicroseconds                   uint64
+//		Release                           string
+//		SupportedVersion                  uint32
+//	}
+type NodeStatus = cluster.NodeStatus
 
 // The file modes. In a put, ModeKeep keeps the current mode, or means ModeFile.
 const (
@@ -90,7 +214,13 @@ const (
 	PreviousNotApplied = change.PreviousNotApplied
 )
 
-// Error is a failure with a Code and a Message that names the cause.
+// Error is a failure whose Message names the cause.
+//
+//	struct {
+//		Code         ErrorCode
+//		Message      string
+//		NextSequence uint64 // only for ErrSequenceGap
+//	}
 type Error = apierror.Error
 
 // ErrorCode classifies an Error. Test for a code with errors.Is(err, client.ErrNotFound).
