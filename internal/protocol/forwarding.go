@@ -3,7 +3,6 @@ package protocol
 import (
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
@@ -53,8 +52,7 @@ func (m *ForwardSave) GetPayloadSize() int { return m.Record.GetPayloadSize() }
 type SaveResult struct {
 	Nonce   uint64
 	Outcome change.Outcome
-	// Shard and Segment are set if they hold the forwarded record itself, and not an equal change.
-	Shard   cluster.ShardID
+	// Segment is set if it holds the forwarded record itself, and not an equal change.
 	Segment SegmentID
 	Error   *apierror.Error
 }
@@ -63,7 +61,6 @@ type SaveResult struct {
 func (m *SaveResult) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Nonce)
 	m.Outcome.Code(c)
-	codec.Uint(c, &m.Shard)
 	codec.Uint(c, &m.Segment)
 	codeError(c, &m.Error)
 }

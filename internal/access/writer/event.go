@@ -2,7 +2,6 @@ package writer
 
 import (
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -14,7 +13,7 @@ type EventKind uint8
 const (
 	// Opened: the log accepts appends. Every sequence below GetNextSequence is durable.
 	Opened EventKind = iota + 1
-	// Durable: the record is acknowledged, and is stored in Shard and Segment.
+	// Durable: the record is acknowledged, and is stored in Segment.
 	Durable
 	// Published: the record has its Outcome.
 	Published
@@ -50,7 +49,6 @@ type Event struct {
 	// The remaining fields describe a record. Token is the value given to Append.
 	Sequence uint64
 	Token    any
-	Shard    cluster.ShardID
 	Segment  protocol.SegmentID
 	Outcome  change.Outcome
 }

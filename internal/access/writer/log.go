@@ -120,7 +120,7 @@ func (l *Log) markDurable(now time.Duration, sequence uint64) {
 	}
 	for l.records.durable < sequence {
 		record := l.records.markNextDurable(now)
-		l.emitEvent(Event{Kind: Durable, Sequence: l.records.durable, Token: record.token, Shard: l.segment.Shard, Segment: l.segment.ID})
+		l.emitEvent(Event{Kind: Durable, Sequence: l.records.durable, Token: record.token, Segment: l.segment.ID})
 	}
 	l.publishOutcomes(now)
 }

@@ -21,8 +21,6 @@ const (
 	parallelBatchesPerShard = 6
 	maxParallelBatches      = 32
 	batchTimeout            = 30 * time.Second
-
-	anyMember = -1
 )
 
 // Client reads from the log servers. It is safe for concurrent use.
@@ -37,11 +35,6 @@ func NewClient(dialer *transport.Dialer) *Client { return &Client{dialer} }
 // The error is apierror.NotFound for a locator outside its record, and
 // apierror.Unavailable if no replica returned an item in time.
 func (c *Client) ReadContent(ctx context.Context, locators []change.Locator) ([][]byte, error) {
-	return c.ReadContentFrom(ctx, anyMember, locators)
-}
-
-// ReadContentFrom is ReadContent, but it first asks the member of each shard at memberIndex.
-func (c *Client) ReadContentFrom(ctx context.Context, memberIndex int, locators []change.Locator) ([][]byte, error) {
 	contents := make([][]byte, len(locators))
 	for index, locator := range locators {
 		if uint64(locator.Offset)+uint64(locator.Length) > change.MaxChangeBytes {
@@ -51,27 +44,24 @@ func (c *Client) ReadContentFrom(ctx context.Context, memberIndex int, locators 
 	}
 	batches, shardCount := splitBatches(splitRanges(locators, contents))
 	if len(batches) == 1 {
-		return contents, c.readBatch(ctx, memberIndex, batches[0])
+		return contents, c.readBatch(ctx, batches[0])
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(shardCount*parallelBatchesPerShard, maxParallelBatches))
 	for _, batch := range batches {
-		group.Go(func() error { return c.readBatch(ctx, memberIndex, batch) })
+		group.Go(func() error { return c.readBatch(ctx, batch) })
 	}
 	return contents, group.Wait()
 }
 
 // readBatch fills the destinations of one shard's ranges. It asks other replicas for those that one lacks.
-func (c *Client) readBatch(ctx context.Context, memberIndex int, pending []contentRange) error {
+func (c *Client) readBatch(ctx context.Context, pending []contentRange) error {
 	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
 	defer cancel()
 	var lacking []cluster.NodeID
-	target := transport.Target{IsOrdered: memberIndex != anyMember, ListNodes: func(view *cluster.View) []cluster.NodeID {
+	target := transport.Target{ListNodes: func(view *cluster.View) []cluster.NodeID {
 		// The list includes draining servers, because one may hold the only copy of a record.
 		servers := view.ListShardServers(pending[0].Shard)
-		if memberIndex > 0 && memberIndex < len(servers) {
-			servers[0], servers[memberIndex] = servers[memberIndex], servers[0]
-		}
 		return slices.DeleteFunc(servers, func(server cluster.NodeID) bool { return slices.Contains(lacking, server) })
 	}}
 	for {

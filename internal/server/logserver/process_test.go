@@ -115,7 +115,8 @@ func TestReplicaHealsOnRealProcesses(t *testing.T) {
 	t.Log("flipped bits in a small record and deep in a large one")
 	f.damageFile(node, 0)
 	f.damageFile(node, 4)
-	contents, err := logquery.NewClient(f.dialer).ReadContentFrom(testcluster.NewContext(t), 0, f.locators)
+	// The read starts at the damaged node, because the dialer is connected to no other log server.
+	contents, err := logquery.NewClient(f.dialer).ReadContent(testcluster.NewContext(t), f.locators)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(bytes.Join(f.contents, nil), bytes.Join(contents, nil)))
 	f.waitUntilHeld(node)

@@ -7,7 +7,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/access/writer"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -78,8 +77,7 @@ type Call struct {
 type Event struct {
 	Call    *Call
 	Outcome change.Outcome
-	// Shard and Segment are set when they hold the call's own record, and not an equal change.
-	Shard   cluster.ShardID
+	// Segment is set when it holds the call's own record, and not an equal change.
 	Segment protocol.SegmentID
 	Err     error
 }

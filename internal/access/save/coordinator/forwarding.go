@@ -54,7 +54,7 @@ func (c *Call) forwardSave(now time.Duration, owner protocol.LogOwner) {
 func (f *forward) handleResult(result *protocol.SaveResult) {
 	switch c, err := f.call, result.Error; {
 	case err == nil:
-		c.deliver(Event{Outcome: result.Outcome, Shard: result.Shard, Segment: result.Segment})
+		c.deliver(Event{Outcome: result.Outcome, Segment: result.Segment})
 	case err.Code == apierror.Unavailable:
 		// An owner without a gateway is taken over.
 		c.machine.cacheOwner(c.Agent, protocol.LogOwner{Epoch: f.owner.Epoch, Generation: f.owner.Generation})
@@ -87,7 +87,7 @@ func (m *Machine) handleForwardSave(now time.Duration, from protocol.Address, me
 }
 
 func (c *Call) sendResult(event *Event) {
-	result := &protocol.SaveResult{Nonce: c.origin.nonce, Outcome: event.Outcome, Shard: event.Shard, Segment: event.Segment}
+	result := &protocol.SaveResult{Nonce: c.origin.nonce, Outcome: event.Outcome, Segment: event.Segment}
 	if event.Err != nil {
 		result.Error = apierror.From(event.Err)
 	}

@@ -168,7 +168,7 @@ func (m *Machine) makeProgress(now time.Duration) {
 func (m *Machine) handleWriterEvent(now time.Duration, event *writer.Event) {
 	switch event.Kind {
 	case writer.Durable:
-		event.Token.(*Call).deliver(Event{Outcome: durableOutcome, Shard: event.Shard, Segment: event.Segment})
+		event.Token.(*Call).deliver(Event{Outcome: durableOutcome, Segment: event.Segment})
 	case writer.Published:
 		event.Token.(*Call).deliver(Event{Outcome: event.Outcome})
 	case writer.Unresolved:
