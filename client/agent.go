@@ -53,6 +53,10 @@ func (a *Agent) buildRequestWithBases(ctx context.Context, c Change) *save.Reque
 	return request
 }
 
+// LoadDeltaBases fetches the large files that c replaces and that the client has not cached, for at most about
+// Config.DeltaBaseTimeout, so that Submit and SubmitObserved can send only the edits. The other saves do this themselves.
+func (a *Agent) LoadDeltaBases(ctx context.Context, c Change) { a.buildRequestWithBases(ctx, c) }
+
 // Submit appends a change without waiting for the network. The client sends and
 // resends it until it is durable. An error, such as Overloaded when too many
 // changes are in flight, consumes no sequence.

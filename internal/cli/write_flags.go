@@ -78,6 +78,7 @@ func (f *writeFlags) saveAsAgent(ctx context.Context, store *client.Client, name
 	if err != nil {
 		return client.Receipt{}, err
 	}
+	agent.LoadDeltaBases(ctx, change)
 	pending, err := agent.Submit(change)
 	if err != nil {
 		return client.Receipt{}, err

@@ -36,6 +36,7 @@ func (t *tools) saveChange(ctx context.Context, input saveChangeInput) (any, err
 	if err != nil {
 		return nil, fmt.Errorf("nothing was saved: %w", err)
 	}
+	agent.LoadDeltaBases(ctx, change)
 	pending, err := agent.Submit(change)
 	if err != nil {
 		return nil, fmt.Errorf("nothing was saved: %w", err)
