@@ -149,7 +149,7 @@ func TestCacheEvictsToItsByteLimit(t *testing.T) {
 
 func TestDecodeRefusesWrongContent(t *testing.T) {
 	decodeWhole := func(size uint64, encoding change.Encoding, stored []byte) error {
-		_, err := Decode(&change.Entry{Size: size}, []change.Locator{{Encoding: encoding}}, [][]byte{stored})
+		_, err := DecodeParts(&change.Entry{Size: size}, nil, []Part{{encoding, stored}})
 		return err
 	}
 	require.ErrorContains(t, decodeWhole(1, change.EncodingRaw, []byte("x")), "SHA-256")

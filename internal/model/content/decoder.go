@@ -25,17 +25,6 @@ func ListChain(entry *change.Entry, stored []byte) ([]change.Locator, error) {
 	return parsed.chain, nil
 }
 
-// Decode returns the content of entry, verified against its size and SHA-256.
-// chain is the result of ListChain followed by entry.Locator, and parts holds
-// the stored bytes of each. The result shares no memory with parts.
-func Decode(entry *change.Entry, chain []change.Locator, parts [][]byte) ([]byte, error) {
-	encoded := []Part{{chain[0].Encoding, parts[0]}}
-	for _, stored := range parts[1:] {
-		encoded = append(encoded, Part{change.EncodingDelta, stored})
-	}
-	return DecodeParts(entry, nil, encoded)
-}
-
 // DecodeParts returns the content of entry, verified against its size and SHA-256. parts is a whole file and the
 // deltas after it. If it is empty or starts with a delta, cached is the base. The result shares no memory with the arguments.
 func DecodeParts(entry *change.Entry, cached []byte, parts []Part) ([]byte, error) {
