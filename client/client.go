@@ -40,7 +40,7 @@ type Config struct {
 	// published yet. The default is 10 seconds.
 	PublishTimeout time.Duration
 	// StreamTimeout makes a listing or a follow fail with ErrUnavailable once no indexer
-	// has answered for that long, plus 2 seconds. By default it retries until its context ends.
+	// has responded for that long, plus 2 seconds. By default it retries until its context ends.
 	StreamTimeout time.Duration
 	// DisableCache makes reads skip the content cache that the clients of a
 	// process share. It saves memory in a program that reads each file once and

@@ -23,7 +23,8 @@ func TestAliasCommentsNameEveryField(t *testing.T) {
 	for name, value := range map[string]any{
 		"Head": Head{}, "Entry": Entry{}, "DirectoryEntry": DirectoryEntry{}, "File": File{},
 		"Difference": Difference{}, "Conflict": Conflict{}, "Outcome": Outcome{}, "Receipt": Receipt{},
-		"PublishedChange": PublishedChange{}, "PublishedOperation": PublishedOperation{}, "HistoryFilter": HistoryFilter{}, "HistoryEvent": HistoryEvent{},
+		"PublishedChange": PublishedChange{}, "PublishedOperation": PublishedOperation{},
+		"HistoryFilter": HistoryFilter{}, "HistoryEvent": HistoryEvent{},
 		"Tag": Tag{}, "ClusterStatus": ClusterStatus{}, "NodeStatus": NodeStatus{}, "Error": Error{},
 	} {
 		aliased := reflect.TypeOf(value)

@@ -22,11 +22,13 @@ func addLoadFlags(flags *pflag.FlagSet, config *loadgen.Config) {
 	flags.DurationVar(&config.BurstDuration, "burst-duration", config.BurstDuration, "length of a burst")
 	flags.DurationVar(&config.BurstStart, "burst-start", -time.Second, "start of the first burst; a negative value centres it")
 	flags.DurationVar(&config.BurstPeriod, "burst-period", 0, "time between the starts of bursts (default: one burst)")
-	flags.DurationVar(&config.DrainTimeout, "drain-timeout", config.DrainTimeout, "wait for answers after the load; later saves count as unanswered")
+	flags.DurationVar(&config.DrainTimeout, "drain-timeout", config.DrainTimeout,
+		"wait for answers after the load; later saves count as unanswered")
 	flags.StringVar(&config.Interface, "interface", config.Interface, "how agents save: go or http")
 	flags.StringVar(&config.Connections, "connections", config.Connections, "shared or per-agent")
 	flags.IntVar(&config.ClientCount, "clients", 0, "Go clients that the agents share (default: one for each 100,000 saves/s)")
-	flags.StringVar(&config.AgentPrefix, "agent-prefix", config.AgentPrefix, "start of every agent's name, for a token that is bound to a prefix")
+	flags.StringVar(&config.AgentPrefix, "agent-prefix", config.AgentPrefix,
+		"start of every agent's name, for a token that is bound to a prefix")
 }
 
 func addContentFlags(flags *pflag.FlagSet, config *loadgen.Config) {
@@ -36,7 +38,8 @@ func addContentFlags(flags *pflag.FlagSet, config *loadgen.Config) {
 	flags.IntVar(&config.PreloadFileSize, "preload-file-size", 0, "`bytes` in a file that the preload creates (default: --file-size)")
 	flags.IntVar(&config.EditSize, "edit-size", 0, "read the file and replace this many `bytes` (default: all content is new)")
 	flags.IntVar(&config.FilesPerChange, "files-per-change", config.FilesPerChange, "files that one change writes")
-	flags.Float64Var(&config.PipelineFraction, "pipeline-fraction", 0, "fraction of saves that put the agent's previous file again, by base_sequence")
+	flags.Float64Var(&config.PipelineFraction, "pipeline-fraction", 0,
+		"fraction of saves that put the agent's previous file again, by base_sequence")
 	flags.Float64Var(&config.DeleteFraction, "delete-fraction", 0, "fraction of writes that are deletes")
 	flags.Float64Var(&config.AssertFraction, "assert-fraction", 0, "fraction of saves that also assert another file")
 }
@@ -48,7 +51,8 @@ func addSideLoadFlags(flags *pflag.FlagSet, config *loadgen.Config) {
 	flags.Float64Var(&config.HotFileRate, "hot-file-rate", 0, "further saves per second, all to one file")
 	flags.IntVar(&config.LargeSaveSize, "large-save-size", 0, "`bytes` in a further, periodic save")
 	flags.IntVar(&config.LargeChangeFiles, "large-change-files", 0, "files in a further, periodic change")
-	flags.DurationVar(&config.LargeSaveInterval, "large-save-interval", config.LargeSaveInterval, "time between large saves, and between large changes")
+	flags.DurationVar(&config.LargeSaveInterval, "large-save-interval", config.LargeSaveInterval,
+		"time between large saves, and between large changes")
 	flags.Uint64Var(&config.FollowerLag, "follower-lag", 0, "keep a follower this many `positions` behind")
 }
 

@@ -49,7 +49,9 @@ func newChangesCommand() *cobra.Command {
 func printLocalChange(command *cobra.Command, edit checkout.LocalChange, asJSON bool) error {
 	switch {
 	case asJSON:
-		return printJSON(command, jsonPathNote{JSONPath: change.NewJSONPath(edit.Path), Kind: edit.Kind, Mode: edit.Mode, Conflict: edit.Conflict})
+		return printJSON(command, jsonPathNote{
+			JSONPath: change.NewJSONPath(edit.Path), Kind: edit.Kind, Mode: edit.Mode, Conflict: edit.Conflict,
+		})
 	case edit.Conflict != "":
 		return printText(command, "conflict %s (%s)\n", quoteText(edit.Path), conflictDescriptions[edit.Conflict])
 	default:

@@ -17,7 +17,8 @@ func init() { registerCommand(groupDirectory, newCheckoutCommand) }
 func newCheckoutCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "checkout DIRECTORY", Short: "Write the tree into a new directory", Args: cobra.ExactArgs(1),
-		Long:    "Write the tree into a missing or empty directory, in which sync, changes and save then work.\nAfter an interruption, run the same command again.",
+		Long: "Write the tree into a missing or empty directory, in which sync, changes and save then work.\n" +
+			"After an interruption, run the same command again.",
 		Example: "  cutlog checkout work\n  cutlog checkout build --at 9001 --prefix src --prefix third_party",
 	}
 	flags, at := addStoreFlags(command), addAtFlag(command)

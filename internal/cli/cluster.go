@@ -127,7 +127,8 @@ func newClusterAddHostCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printText(command, "Copy %s to /etc/cutlog on %s and run `cutlog serve` there. It starts the nodes that `cutlog node add` places on it.\n", hostDirectory, host)
+			return printText(command, "Copy %s to /etc/cutlog on %s and run `cutlog serve` there. It starts the nodes that "+
+				"`cutlog node add` places on it.\n", hostDirectory, host)
 		},
 	}
 }

@@ -52,7 +52,8 @@ func newDemoCommand() *cobra.Command {
 			return err
 		}
 		defer dev.Stop()
-		if err := printText(command, "Started a cluster of %d processes in %s, which is deleted at the end.\n", len(dev.Nodes), directory); err != nil {
+		if err := printText(command, "Started a cluster of %d processes in %s, which is deleted at the end.\n",
+			len(dev.Nodes), directory); err != nil {
 			return err
 		}
 		config.Client = client.Config{Servers: dev.File.ListGatewayURLs()}

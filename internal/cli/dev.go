@@ -65,7 +65,8 @@ func newDevCommand() *cobra.Command {
 	}
 	options := launcher.DevOptions{Counts: devCounts}
 	command.Flags().StringVar(&options.DataDirectory, "data-dir", "", "the cluster's `directory`")
-	command.Flags().StringVar(&options.Listen, "listen", "127.0.0.1:7420", "the first gateway's `address`, whose host all nodes use; port 0 picks a free one")
+	command.Flags().StringVar(&options.Listen, "listen", "127.0.0.1:7420",
+		"the first gateway's `address`, whose host all nodes use; port 0 picks a free one")
 	command.Flags().BoolVar(&options.TLS, "tls", false, "require TLS and tokens, as on separate machines")
 	addCountFlags(command, &options.Counts)
 	settings := addNodeFlags(command)

@@ -35,7 +35,8 @@ func formatConflict(conflict change.Conflict) string {
 // formatChange describes a change: a summary line, then its indented message,
 // operations and conflicts.
 func formatChange(published *change.Published) string {
-	text := fmt.Appendf(nil, "%d %s %s #%d %s\n", published.Position, published.Status, published.Agent, published.Sequence, published.GetTime().Format(time.RFC3339))
+	text := fmt.Appendf(nil, "%d %s %s #%d %s\n", published.Position, published.Status, published.Agent,
+		published.Sequence, published.GetTime().Format(time.RFC3339))
 	for line := range strings.Lines(published.Message) {
 		text = fmt.Appendf(text, "    %s\n", quoteText(strings.TrimSuffix(line, "\n")))
 	}

@@ -14,7 +14,8 @@ func init() { registerCommand(groupWrite, newMoveCommand) }
 func newMoveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "mv FROM TO", Short: "Rename one file", Args: cobra.ExactArgs(2),
-		Long:    "Delete FROM and put its content and mode at TO, in one change. TO must be absent,\nunless --force is given. The exit code is 3 on a conflict.",
+		Long: "Delete FROM and put its content and mode at TO, in one change. TO must be absent,\n" +
+			"unless --force is given. The exit code is 3 on a conflict.",
 		Example: "  cutlog mv src/foo.go src/bar.go -m 'Rename Foo to Bar'",
 	}
 	flags := addWriteFlags(command)

@@ -94,7 +94,8 @@ func newNodeAddShardCommand() *cobra.Command {
 
 func newOverrideGateCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "override-gate NAME --force", Short: "Let a starting sequencer proceed without the voters that do not answer", Args: cobra.ExactArgs(1),
+		Use: "override-gate NAME --force", Short: "Let a starting sequencer proceed without the voters that do not answer",
+		Args: cobra.ExactArgs(1),
 		Long: "A last resort for a voter that is gone for good. If the disks of the remaining sequencers\n" +
 			"are not current, published positions can be lost. See docs/status.md.",
 	}

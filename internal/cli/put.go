@@ -25,7 +25,8 @@ func newPutCommand() *cobra.Command {
 	}
 	flags, baseFlags := addWriteFlags(command), addBaseFlags(command)
 	var mode client.Mode
-	command.Flags().TextVar(&mode, "mode", client.ModeKeep, "`mode`: file, executable, symlink or submodule (default: the current mode, or file)")
+	command.Flags().TextVar(&mode, "mode", client.ModeKeep,
+		"`mode`: file, executable, symlink or submodule (default: the current mode, or file)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		path, err := resolveFilePath(arguments[0])
 		if err != nil {

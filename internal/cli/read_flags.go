@@ -27,7 +27,8 @@ type readSession struct {
 // run action with a connection to the cluster.
 func setReadAction(command *cobra.Command, action func(session *readSession, arguments []string) error) {
 	flags := addClientFlags(command)
-	timeout := command.Flags().Duration("timeout", reader.DefaultPublishTimeout, "how long to wait for the cluster, or for a position to be published")
+	timeout := command.Flags().Duration("timeout", reader.DefaultPublishTimeout,
+		"how long to wait for the cluster, or for a position to be published")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if *timeout < 0 {
 			return newUsageError("--timeout is %s, expected a duration of at least 0", *timeout)
@@ -41,7 +42,9 @@ func setReadAction(command *cobra.Command, action func(session *readSession, arg
 		defer dialer.Close()
 		output := bufio.NewWriterSize(command.OutOrStdout(), outputBufferBytes)
 		command.SetOut(output)
-		err = action(&readSession{reader.New(dialer).WithoutCache().WithPublishTimeout(*timeout).WithStreamTimeout(*timeout), command, output, ctx}, arguments)
+		err = action(&readSession{
+			reader.New(dialer).WithoutCache().WithPublishTimeout(*timeout).WithStreamTimeout(*timeout), command, output, ctx,
+		}, arguments)
 		return cmp.Or(err, output.Flush())
 	}
 }

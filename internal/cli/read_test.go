@@ -55,7 +55,8 @@ func TestReadCommands(t *testing.T) {
 		for line, expected := range map[string]int{
 			"cat absent": 1, "cat src/a --at 9 --timeout 0s": 1, "ls --at unknown": 1, "ls ../x": 1, "tag -d unknown": 1,
 			"cat": 2, "cat src/a --at 1 --change 1": 2, "tag -d": 2, "head extra": 2, "head --timeout -1s": 2,
-			"put a --timeout 0s": 2, "outcome alice 1 --timeout 0s": 2, "put a --mode submodule": 1, "revert --agent alice --since 9 --timeout 1s": 1,
+			"put a --timeout 0s": 2, "outcome alice 1 --timeout 0s": 2, "put a --mode submodule": 1,
+			"revert --agent alice --since 9 --timeout 1s": 1,
 		} {
 			result := cluster.Invoke(testcluster.Invocation{Arguments: strings.Fields(line)})
 			require.Equal(t, expected, result.ExitCode, line)
@@ -88,7 +89,8 @@ func TestReadCommands(t *testing.T) {
 	})
 
 	t.Run("watch prints each change at once and stops on a signal", func(t *testing.T) {
-		watch := testcluster.NewCommand(t, testcluster.Invocation{Arguments: []string{"watch", "--from", "3", "--json"}, Environment: cluster.GetEnvironment()})
+		watch := testcluster.NewCommand(t,
+			testcluster.Invocation{Arguments: []string{"watch", "--from", "3", "--json"}, Environment: cluster.GetEnvironment()})
 		stdout, err := watch.StdoutPipe()
 		require.NoError(t, err)
 		require.NoError(t, watch.Start())

@@ -103,7 +103,8 @@ func (f *revertFlags) printPlan(plan *revert.Plan, positions []uint64) (err erro
 		return err
 	}
 	if f.isForced {
-		return fmt.Errorf("%w: %d of the files collide with a file or a directory, or changed during the revert", errConflict, len(plan.LaterEdits))
+		return fmt.Errorf("%w: %d of the files collide with a file or a directory, or changed during the revert",
+			errConflict, len(plan.LaterEdits))
 	}
 	return fmt.Errorf("%w: others have edited %d of the files since, or files that they depend on; "+
 		"--force restores those too, unless a file and a directory would collide", errConflict, len(plan.LaterEdits))

@@ -26,7 +26,8 @@ func newSaveCommand() *cobra.Command {
 	flags.usesDeltas = true
 	var options checkout.SaveOptions
 	addMessageFlag(command, &options.Message)
-	command.Flags().StringArrayVar(&options.ResolvedPaths, "resolved", nil, "resolve the conflicts at or below `path` with what is there now; may be repeated")
+	command.Flags().StringArrayVar(&options.ResolvedPaths, "resolved", nil,
+		"resolve the conflicts at or below `path` with what is there now; may be repeated")
 	command.Flags().StringArrayVar(&options.IncludedPaths, "include", nil,
 		"also save the formerly ignored files at or below `path`; may be repeated")
 	command.RunE = func(command *cobra.Command, arguments []string) error {

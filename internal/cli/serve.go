@@ -30,8 +30,10 @@ type nodeFlags struct {
 
 func addNodeFlags(command *cobra.Command) *nodeFlags {
 	flags := &nodeFlags{set: pflag.NewFlagSet("node", pflag.ContinueOnError)}
-	flags.set.DurationVar(&flags.flushLatency, "flush-latency", 0, "emulate a slow disk: every flush takes at least this long, one at a time per node")
-	flags.set.DurationVar(&flags.replaceAfter, "replace-after", 30*time.Second, "how long a log server or sequencer may be dead before a spare replaces it")
+	flags.set.DurationVar(&flags.flushLatency, "flush-latency", 0,
+		"emulate a slow disk: every flush takes at least this long, one at a time per node")
+	flags.set.DurationVar(&flags.replaceAfter, "replace-after", 30*time.Second,
+		"how long a log server or sequencer may be dead before a spare replaces it")
 	flags.set.BoolVar(&flags.debug, "debug", false, "serve /debug/pprof/ and PUT /debug/flush-latency to admins")
 	command.Flags().AddFlagSet(flags.set)
 	return flags
@@ -61,8 +63,10 @@ type hostFlags struct {
 
 func addHostFlags(command *cobra.Command) *hostFlags {
 	flags := new(hostFlags)
-	command.Flags().StringVar(&flags.clusterFile, "cluster", "/etc/cutlog/"+clusterfile.Name, "the cluster `file`; the host's credentials are in its directory")
-	command.Flags().StringVar(&flags.dataDirectory, "data-dir", "/var/lib/cutlog", "the `directory` that holds one data directory for each node")
+	command.Flags().StringVar(&flags.clusterFile, "cluster", "/etc/cutlog/"+clusterfile.Name,
+		"the cluster `file`; the host's credentials are in its directory")
+	command.Flags().StringVar(&flags.dataDirectory, "data-dir", "/var/lib/cutlog",
+		"the `directory` that holds one data directory for each node")
 	command.Flags().StringVar(&flags.host, "host", "", "this `host`, as the cluster file names it (default: the name in its certificate)")
 	return flags
 }

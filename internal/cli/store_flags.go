@@ -23,7 +23,8 @@ type storeFlags struct {
 
 func addStoreFlags(command *cobra.Command) *storeFlags {
 	flags := &storeFlags{clientFlags: addClientFlags(command), command: command, asJSON: addJSONFlag(command)}
-	command.Flags().DurationVar(&flags.timeout, "timeout", defaultStoreTimeout, "how long to wait for the cluster, or for a position to be published")
+	command.Flags().DurationVar(&flags.timeout, "timeout", defaultStoreTimeout,
+		"how long to wait for the cluster, or for a position to be published")
 	return flags
 }
 

@@ -100,7 +100,8 @@ func (f *storeFlags) syncCheckout(local *checkout.Checkout, store *client.Client
 			"preserved": mapSlice(result.Preserved, newOmissionNote), "withheld": mapSlice(result.Withheld, newOmissionNote),
 		})
 	} else {
-		err = printText(f.command, "at position %d: %d written, %d deleted, %d merged\n", result.To, result.WrittenCount, result.DeletedCount, len(result.MergedPaths))
+		err = printText(f.command, "at position %d: %d written, %d deleted, %d merged\n",
+			result.To, result.WrittenCount, result.DeletedCount, len(result.MergedPaths))
 	}
 	if err == nil {
 		err = local.MarkPreservedFilesReported()

@@ -23,7 +23,8 @@ func newVerifyCommand() *cobra.Command {
 	}
 	options := checker.NewOptions()
 	command.Flags().IntVar(&options.SampleCount, "samples", options.SampleCount, "number of reads at random positions")
-	command.Flags().DurationVar(&options.PublishTimeout, "publish-timeout", options.PublishTimeout, "wait for acknowledged saves to be published")
+	command.Flags().DurationVar(&options.PublishTimeout, "publish-timeout", options.PublishTimeout,
+		"wait for acknowledged saves to be published")
 	isJSON, connection := addJSONFlag(command), addClientFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if options.SampleCount < 0 {

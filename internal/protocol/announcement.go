@@ -10,7 +10,7 @@ func init() {
 
 // AnnounceDurable says that an agent's changes through Sequence are
 // acknowledged. A writer repeats it while their outcomes are overdue, so that
-// gateways can answer queries about them. It has no answer.
+// gateways can respond to queries about them. It has no response.
 type AnnounceDurable struct {
 	Agent    string
 	Sequence uint64

@@ -12,7 +12,7 @@ func init() {
 	register[RefuseAppend](3)
 }
 
-// Append carries one record to one replica. The replica answers with
+// Append carries one record to one replica. The replica responds with
 // Acknowledge after its flush, also for a record that it already holds.
 type Append struct {
 	Segment SegmentID

@@ -13,7 +13,7 @@ import (
 func init() {
 	register[RaftMessage](70)
 	register[QueryGate](71)
-	register[AnswerGate](72)
+	register[GateResponse](72)
 	register[SnapshotChunk](73)
 	register[AcknowledgeChunk](74)
 }
@@ -65,11 +65,11 @@ func (m Membership) Contains(node cluster.NodeID) bool {
 	return slices.Contains(m.Voters, node) || slices.Contains(m.Learners, node)
 }
 
-// QueryGate is one round of the start gate. The answer is AnswerGate.
+// QueryGate is one round of the start gate. The response is GateResponse.
 type QueryGate struct {
 	Nonce uint64
 	// FenceTerm is 0 in the first round. In the second, the receiver flushes a
-	// term of at least FenceTerm before it answers.
+	// term of at least FenceTerm before it responds.
 	FenceTerm uint64
 }
 
@@ -79,8 +79,8 @@ func (m *QueryGate) Code(c *codec.Coder) {
 	codec.Uint(c, &m.FenceTerm)
 }
 
-// AnswerGate describes a sequencer to one that is at the start gate.
-type AnswerGate struct {
+// GateResponse describes a sequencer to one that is at the start gate.
+type GateResponse struct {
 	Query QueryGate
 	Term  uint64
 	// Last is the last flushed entry; its index is 0 on an empty node.
@@ -94,7 +94,7 @@ type AnswerGate struct {
 }
 
 // Code implements codec.Value.
-func (m *AnswerGate) Code(c *codec.Coder) {
+func (m *GateResponse) Code(c *codec.Coder) {
 	m.Query.Code(c)
 	codec.Uint(c, &m.Term)
 	m.Last.Code(c)

@@ -21,7 +21,7 @@ const (
 	MaxUnacknowledgedCount = 2 * HeartbeatsPerAcknowledgement
 )
 
-// Heartbeat reports a node's liveness. A sequencer with a newer view answers UpdateView.
+// Heartbeat reports a node's liveness. A sequencer with a newer view responds with UpdateView.
 type Heartbeat struct {
 	Boot        BootID
 	ViewVersion uint64

@@ -15,7 +15,7 @@ func init() {
 	register[WatchCuts](33)
 	register[Cuts](34)
 	register[QueryHead](35)
-	register[AnswerHead](36)
+	register[HeadResponse](36)
 	register[FetchHeaders](37)
 	register[Headers](38)
 }
@@ -122,7 +122,7 @@ func (m *Cut) Code(c *codec.Coder) {
 }
 
 // WatchCuts subscribes to any sequencer's applied cuts for one second; the
-// indexer renews it. The sequencer always answers with Cuts, possibly empty.
+// indexer renews it. The sequencer always responds with Cuts, possibly empty.
 type WatchCuts struct {
 	// Next is the first cut that the indexer lacks.
 	Next uint64
@@ -169,19 +169,19 @@ func (m *QueryHead) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Nonce)
 }
 
-// AnswerHead gives a position no older than any published before the query was sent.
-type AnswerHead struct {
+// HeadResponse gives a position no older than any published before the query was sent.
+type HeadResponse struct {
 	Nonce    uint64
 	Position uint64
 }
 
 // Code implements codec.Value.
-func (m *AnswerHead) Code(c *codec.Coder) {
+func (m *HeadResponse) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Nonce)
 	codec.Uint(c, &m.Position)
 }
 
-// FetchHeaders asks a log server for headers. The answer is Headers.
+// FetchHeaders asks a log server for headers. The response is Headers.
 type FetchHeaders struct {
 	Nonce  uint64
 	Ranges []SegmentRange
@@ -207,7 +207,7 @@ func (m *HeaderRun) Code(c *codec.Coder) {
 	codec.Slice(c, &m.Headers, (*codec.Coder).Bytes)
 }
 
-// Headers answers FetchHeaders with a prefix of each range that the server
+// Headers responds to FetchHeaders with a prefix of each range that the server
 // holds undamaged, up to a byte limit that always admits one header.
 type Headers struct {
 	Nonce uint64

@@ -5,7 +5,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
-// Messages between a writer and the sequencer leader. Any other sequencer answers Redirect.
+// Messages between a writer and the sequencer leader. Any other sequencer responds with Redirect.
 
 func init() {
 	register[AcquireLog](10)
@@ -19,7 +19,7 @@ func init() {
 
 // AcquireLog makes Writer the owner of an agent's log, by compare-and-swap on
 // the generation, so that a delayed duplicate changes nothing. It has no effect
-// if Writer is the owner already. The answer is LogState: at once if the leader
+// if Writer is the owner already. The response is LogState: at once if the leader
 // has applied a later generation and an epoch of at least Epoch, and otherwise
 // after the command is applied.
 type AcquireLog struct {
@@ -56,7 +56,7 @@ func (a *Acknowledgements) Code(c *codec.Coder) {
 // OpenSegment asks for a new segment for the log's owner. If the log's last
 // segment is Writer's and is newer than Previous, the request is a duplicate. If
 // it is Previous and open, it is closed at max(End, cut, first-1). If it is another
-// writer's and open, the leader recovers it first. The answer is LogState.
+// writer's and open, the leader recovers it first. The response is LogState.
 type OpenSegment struct {
 	Agent  string
 	Writer WriterID
@@ -81,7 +81,7 @@ func (m *OpenSegment) Code(c *codec.Coder) {
 }
 
 // ReleaseSegment closes Writer's own segment as OpenSegment does, without a
-// successor, so that the next writer needs no recovery. The answer is LogState.
+// successor, so that the next writer needs no recovery. The response is LogState.
 type ReleaseSegment struct {
 	Agent            string
 	Writer           WriterID
@@ -129,7 +129,7 @@ func (m *LogState) Code(c *codec.Coder) {
 }
 
 // ProbeRoll asks whether a roll would help a segment that still has a quorum.
-// The answer, AdviseRoll, also shows that a leader is there to serve the roll.
+// The response, AdviseRoll, also shows that a leader is there to serve the roll.
 type ProbeRoll struct {
 	Agent   string
 	Writer  WriterID
@@ -148,7 +148,7 @@ func (m *ProbeRoll) Code(c *codec.Coder) {
 	codec.Slice(c, &m.Refused, codec.Uint)
 }
 
-// AdviseRoll answers ProbeRoll. Roll is set if a new segment would have more
+// AdviseRoll responds to ProbeRoll. Roll is set if a new segment would have more
 // usable replicas than Segment has.
 type AdviseRoll struct {
 	Writer  WriterID
@@ -163,7 +163,7 @@ func (m *AdviseRoll) Code(c *codec.Coder) {
 	c.Bool(&m.Roll)
 }
 
-// Redirect answers a request that only the leader serves.
+// Redirect responds to a request that only the leader serves.
 type Redirect struct {
 	// Leader is 0 if the sender knows none.
 	Leader cluster.NodeID

@@ -15,10 +15,10 @@ func init() {
 }
 
 // Seal stops a replica from acknowledging a segment, even one that it has not
-// seen. The replica answers Sealed at once, and again when it reaches FillThrough.
+// seen. The replica responds with Sealed at once, and again when it reaches FillThrough.
 type Seal struct {
 	Segment Segment
-	// Attempt is echoed, so that the leader ignores answers to earlier attempts.
+	// Attempt is echoed, so that the leader ignores responses to earlier attempts.
 	Attempt uint64
 	// FillThrough, if not 0, makes the replica copy records up to it from its peers.
 	FillThrough uint64
@@ -49,7 +49,7 @@ func (m *Sealed) Code(c *codec.Coder) {
 }
 
 // QuerySegments asks any sequencer for the states of the segments in IDs, and
-// for up to Limit segments of Shard with an ID above After. The answer is SegmentStates.
+// for up to Limit segments of Shard with an ID above After. The response is SegmentStates.
 type QuerySegments struct {
 	Shard cluster.ShardID
 	IDs   []SegmentID
@@ -68,7 +68,7 @@ func (m *QuerySegments) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Nonce)
 }
 
-// SegmentStates answers QuerySegments. The leader also sends it unasked, with
+// SegmentStates responds to QuerySegments. The leader also sends it unasked, with
 // only Known set, for closed segments that are not yet fully cut.
 type SegmentStates struct {
 	Known []SegmentState

@@ -11,10 +11,10 @@ func init() {
 }
 
 // PeerTails gives the sender's flushed tails of the segments in which the
-// receiver may be behind. The receiver answers with its own tails of them.
+// receiver may be behind. The receiver responds with its own tails of them.
 type PeerTails struct {
-	Boot     BootID
-	IsAnswer bool
+	Boot       BootID
+	IsResponse bool
 	// Segments describes those in Tails that the receiver has not mentioned in its current boot.
 	Segments []Segment
 	Tails    []SegmentTail
@@ -23,12 +23,12 @@ type PeerTails struct {
 // Code implements codec.Value.
 func (m *PeerTails) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Boot)
-	c.Bool(&m.IsAnswer)
+	c.Bool(&m.IsResponse)
 	codec.Values(c, &m.Segments)
 	codec.Values(c, &m.Tails)
 }
 
-// PullRecords asks a peer for records. The answer is PulledRecords.
+// PullRecords asks a peer for records. The response is PulledRecords.
 type PullRecords struct {
 	Nonce  uint64
 	Ranges []SegmentRange

@@ -139,7 +139,7 @@ class Client:
         return self._fetch_file(path, Request("GET", f"/v1/history/{position}/files/{quote_path(path)}"))
 
     def _stream_fixed(self, path: str, query: Query, read: Callable[[HTTPResponse], Iterator[T]]) -> Iterator[T]:
-        """Resume an answer that cannot change by skipping what was delivered."""
+        """Resume a response that cannot change by skipping what was delivered."""
         delivered_count = 0
 
         def read_remainder(response: HTTPResponse) -> Iterator[T]:

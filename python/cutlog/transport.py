@@ -19,7 +19,7 @@ from urllib.parse import urlencode, urlsplit
 from .errors import CutlogError
 from .model import JSON
 
-# A gateway that does not answer within an attempt's timeout is skipped. The timeout doubles with each attempt.
+# A gateway that does not respond within an attempt's timeout is skipped. The timeout doubles with each attempt.
 FIRST_ATTEMPT_SECONDS = 0.3
 SLOWEST_BYTES_PER_SECOND = 10e6
 MAX_BACKOFF_SECONDS = 0.5
@@ -40,7 +40,7 @@ class Request:
     attempt_seconds: float = FIRST_ATTEMPT_SECONDS
     # Replaces query before each attempt of a conditional request. Such a request is also retried when it is fenced.
     fetch_condition: Callable[[], Query] | None = None
-    # Set once an attempt may have taken effect without an answer.
+    # Set once an attempt may have taken effect without a response.
     is_ambiguous: bool = False
 
 
@@ -150,7 +150,7 @@ class Transport:
                 is_reusable = True
                 if response.getheader("Content-Type", "").startswith("application/json"):
                     raise parse_error(json.loads(body))
-                raise CutlogError("unavailable", f"{url.netloc} answered {response.status} {response.reason}")
+                raise CutlogError("unavailable", f"{url.netloc} responded {response.status} {response.reason}")
             if not response.isclosed():
                 socket.settimeout(self.timeout)
             yield response

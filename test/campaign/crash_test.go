@@ -34,7 +34,8 @@ func TestSaveThatDiesBeforeItsOutcomeAppearsOnce(t *testing.T) {
 	// Without an indexer, the change becomes durable and gets no outcome.
 	indexer := f.ListNodes(cluster.Indexer)[0]
 	indexer.Pause()
-	save := testcluster.NewCommand(t, testcluster.Invocation{Arguments: []string{"save"}, Directory: directory, Environment: f.GetEnvironment()})
+	save := testcluster.NewCommand(t,
+		testcluster.Invocation{Arguments: []string{"save"}, Directory: directory, Environment: f.GetEnvironment()})
 	require.NoError(t, save.Start())
 	for _, logServer := range f.ListNodes(cluster.LogServer) {
 		testcluster.WaitUntil(t, func() error { return checkHasAcknowledged(logServer) })

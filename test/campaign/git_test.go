@@ -91,10 +91,12 @@ func TestPatchesAndExportsReproduceEveryTree(t *testing.T) {
 	require.Contains(t, decodeJSON(t, f.Run("show", "2", "--json")), "differences")
 
 	f.Run("export", other, "--branch", "night", "--every", "1")
-	require.Equal(t, gittest.RunGit(t, repository, "rev-parse", "night"), gittest.RunGit(t, other, "rev-parse", "night"), "exports are deterministic")
+	require.Equal(t, gittest.RunGit(t, repository, "rev-parse", "night"),
+		gittest.RunGit(t, other, "rev-parse", "night"), "exports are deterministic")
 	f.Run("tag", "halfway", "8")
 	f.Run("export", other, "--branch", "tags", "--per-tag")
-	require.Equal(t, []string{"16", "8"}, strings.Fields(gittest.RunGit(t, other, "log", "--format=%(trailers:key=Cutlog-Position,valueonly)", "tags")))
+	require.Equal(t, []string{"16", "8"},
+		strings.Fields(gittest.RunGit(t, other, "log", "--format=%(trailers:key=Cutlog-Position,valueonly)", "tags")))
 	require.Equal(t, "refs/heads/main\nrefs/heads/night\nrefs/heads/tags", gittest.RunGit(t, other, "for-each-ref", "--format=%(refname)"))
 	gittest.RunGit(t, other, "fsck", "--strict")
 }
@@ -107,10 +109,12 @@ func TestExportRefusesUnsafeBranches(t *testing.T) {
 	f.saveFiles("agent", tree{"file": "2"})
 	f.Run("export", repository, "--branch", "night")
 	require.Equal(t, "existing\nfile", gittest.RunGit(t, repository, "diff", "--name-only", "main", "night"))
-	gittest.RunGit(t, repository, "branch", "foreign", gittest.RunGit(t, repository, "commit-tree", "-p", "night", "-m", "Review", "night^{tree}"))
+	gittest.RunGit(t, repository, "branch", "foreign",
+		gittest.RunGit(t, repository, "commit-tree", "-p", "night", "-m", "Review", "night^{tree}"))
 	refs := gittest.RunGit(t, repository, "for-each-ref")
 	for expected, arguments := range map[string][]string{
-		"neither an export": {"--branch=foreign"}, "checked out": {"--branch=main"}, "not a valid branch": {"--branch=--force"}, "after position 2": {"--branch=night", "--at=2"},
+		"neither an export": {"--branch=foreign"}, "checked out": {"--branch=main"}, "not a valid branch": {"--branch=--force"},
+		"after position 2": {"--branch=night", "--at=2"},
 	} {
 		require.Contains(t, f.runIn(repository, 1, append([]string{"export", "."}, arguments...)...).Stderr, expected)
 	}
@@ -160,10 +164,13 @@ func TestRevert(t *testing.T) {
 	f.saveFiles("other", tree{"shared": "3", "interleaved": "3", "replaced/below": "3"})
 	f.saveFiles("reverted", tree{"edited": "4", "interleaved": "4"})
 
-	require.Contains(t, f.runIn("", exitConflict, "revert", "--agent", "reverted", "--since", "1", "--dry-run").Stdout, "shared: edited by agent other at position 3")
+	require.Contains(t, f.runIn("", exitConflict, "revert", "--agent", "reverted", "--since", "1", "--dry-run").Stdout,
+		"shared: edited by agent other at position 3")
 	require.EqualValues(t, 4, f.getHead())
-	require.Len(t, decodeJSON(t, f.runIn("", exitConflict, "revert", "--agent", "reverted", "--since", "1", "--json").Stdout)["edited_since"], 3)
-	require.Equal(t, tree{"edited": "executable:1", "deleted": "1", "shared": "3", "interleaved": "4", "replaced/below": "3"}, gittest.ReadTree(t, f.createCheckout()))
+	require.Len(t, decodeJSON(t, f.runIn("", exitConflict, "revert", "--agent", "reverted",
+		"--since", "1", "--json").Stdout)["edited_since"], 3)
+	require.Equal(t, tree{"edited": "executable:1", "deleted": "1", "shared": "3", "interleaved": "4", "replaced/below": "3"},
+		gittest.ReadTree(t, f.createCheckout()))
 
 	f.Run("revert", "4", "--force")
 	f.Run("revert", "3")

@@ -56,7 +56,8 @@ func rewriteFile(path string, edit func(string) string) error {
 func runAgent(ctx context.Context, environment []string, binary, directory string, agent int) error {
 	for edit := range editsPerAgent {
 		source := fmt.Sprintf("package linediff\n\nfunc getValue%dx%d() int { return getValue%[1]dx%d() }\n", agent, edit, max(edit-1, 0))
-		if err := os.WriteFile(filepath.Join(directory, fmt.Sprintf("internal/tools/diff/linediff/agent%dx%d.go", agent, edit)), []byte(source), 0o666); err != nil {
+		if err := os.WriteFile(filepath.Join(directory, fmt.Sprintf("internal/tools/diff/linediff/agent%dx%d.go", agent, edit)),
+			[]byte(source), 0o666); err != nil {
 			return err
 		}
 		err := rewriteFile(filepath.Join(directory, sharedFile), func(content string) string {
@@ -123,7 +124,8 @@ func TestTutorial(t *testing.T) {
 	require.NotEmpty(t, blocks["text"])
 	command := exec.CommandContext(testcluster.NewContext(t), "sh", "-e", "-c", blocks["sh"])
 	command.Dir = t.TempDir()
-	command.Env = append(append(append(os.Environ(), gittest.Environment...), f.GetEnvironment()...), "PATH="+filepath.Dir(testcluster.GetBinary(t))+":"+os.Getenv("PATH"))
+	command.Env = append(append(append(os.Environ(), gittest.Environment...), f.GetEnvironment()...),
+		"PATH="+filepath.Dir(testcluster.GetBinary(t))+":"+os.Getenv("PATH"))
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	remainder := string(output)

@@ -59,7 +59,8 @@ func (d *deployment) stopHost(host string) {
 
 func (d *deployment) waitUntilHealthy() (status cluster.Status) {
 	testcluster.WaitUntil(d.t, func() error {
-		result := testcluster.Invoke(d.t, testcluster.Invocation{Arguments: []string{"status", "--json"}, Directory: d.directory, Environment: d.environment})
+		result := testcluster.Invoke(d.t,
+			testcluster.Invocation{Arguments: []string{"status", "--json"}, Directory: d.directory, Environment: d.environment})
 		if json.Unmarshal([]byte(result.Stdout), &status) != nil || len(status.Problems) > 0 {
 			return fmt.Errorf("status: %s%s", result.Stdout, result.Stderr)
 		}
@@ -76,7 +77,9 @@ func startDeployment(t *testing.T) *deployment {
 	file, err := clusterfile.Load(filepath.Join(d.directory, "config", clusterfile.Name))
 	require.NoError(t, err)
 	token := strings.TrimSpace(d.run("token", "create", "--role", "admin", "--cluster-dir", "config"))
-	d.environment = []string{"CUTLOG_SERVER=" + strings.Join(file.ListGatewayURLs(), ","), "CUTLOG_CA_FILE=config/ca.pem", "CUTLOG_TOKEN=" + token}
+	d.environment = []string{
+		"CUTLOG_SERVER=" + strings.Join(file.ListGatewayURLs(), ","), "CUTLOG_CA_FILE=config/ca.pem", "CUTLOG_TOKEN=" + token,
+	}
 	t.Cleanup(func() {
 		for host := range d.supervisors {
 			d.stopHost(host)
@@ -96,7 +99,8 @@ func TestRollingRestartUnderLoadLosesAndRefusesNothing(t *testing.T) {
 	var benches []*exec.Cmd
 	for _, name := range []string{"go", "http"} {
 		bench := testcluster.NewCommand(t, testcluster.Invocation{Directory: d.directory, Environment: d.environment, Arguments: []string{
-			"bench", "--interface", name, "--prefix", name, "--agents", "20", "--rate", "100", "--files", "500", "--file-size", "300", "--duration", "20s", "--json",
+			"bench", "--interface", name, "--prefix", name, "--agents", "20", "--rate", "100", "--files",
+			"500", "--file-size", "300", "--duration", "20s", "--json",
 		}})
 		bench.Stdout, bench.Stderr = new(bytes.Buffer), new(bytes.Buffer)
 		require.NoError(t, bench.Start())
@@ -146,7 +150,8 @@ func TestSupervisorRestartsDeadNodesAndStartsAddedOnes(t *testing.T) {
 	require.Equal(t, "indexer-3", status.Nodes[len(status.Nodes)-1].Name)
 	require.True(t, status.Nodes[len(status.Nodes)-1].Healthy)
 
-	result := testcluster.Invoke(t, testcluster.Invocation{Arguments: append([]string{"cluster", "bootstrap"}, d.getHostFlags(d.hosts[0])...), Directory: d.directory})
+	result := testcluster.Invoke(t,
+		testcluster.Invocation{Arguments: append([]string{"cluster", "bootstrap"}, d.getHostFlags(d.hosts[0])...), Directory: d.directory})
 	require.Contains(t, result.Stderr, "a cluster is bootstrapped once")
 }
 

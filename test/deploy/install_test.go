@@ -39,14 +39,17 @@ func TestReleaseArchiveRunsOutsideTheCheckout(t *testing.T) {
 
 	require.Contains(t, runProgram(t, directory, binary, "version"), "cutlog v1.2.3 ")
 	require.Contains(t, runProgram(t, directory, binary, "demo"), "verified")
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "completion.bash"), []byte(runProgram(t, directory, binary, "completion", "bash")), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "completion.bash"),
+		[]byte(runProgram(t, directory, binary, "completion", "bash")), 0o600))
 	runProgram(t, directory, "bash", "-n", "completion.bash")
 	require.True(t, strings.HasPrefix(runProgram(t, directory, binary, "__complete", "token", "rev"), "revoke\t"))
 }
 
 func TestExitCodesOfUsageErrors(t *testing.T) {
 	t.Parallel()
-	for _, arguments := range [][]string{{"unknown"}, {"dev"}, {"head", "--unknown"}, {"cat"}, {"token"}, {"token", "create", "--role", "writer"}} {
+	for _, arguments := range [][]string{
+		{"unknown"}, {"dev"}, {"head", "--unknown"}, {"cat"}, {"token"}, {"token", "create", "--role", "writer"},
+	} {
 		result := testcluster.Invoke(t, testcluster.Invocation{Arguments: arguments})
 		require.Equal(t, 2, result.ExitCode, "%q: %s", arguments, result.Stderr)
 	}

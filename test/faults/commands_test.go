@@ -31,7 +31,8 @@ func TestBenchRunsEveryLoadOnOneCluster(t *testing.T) {
 		"--burst-rate 900 --burst-duration 300ms --files-per-change 3 --pipeline-fraction 0.2 --delete-fraction 0.1 --assert-fraction 0.1",
 		"--interface http --connections per-agent --pipeline-fraction 0.2 --delete-fraction 0.1",
 		"--connections per-agent --prefix edits --files 50 --file-size 20000 --edit-size 200",
-		"--builds 1 --build-files 1000 --point-read-rate 50 --hot-file-rate 100 --large-save-size 3000000 --large-save-interval 400ms --follower-lag 500",
+		"--builds 1 --build-files 1000 --point-read-rate 50 --hot-file-rate 100 --large-save-size 3000000 " +
+			"--large-save-interval 400ms --follower-lag 500",
 	} {
 		report := runJSON[loadgen.Report](bed, append(listBenchArguments(flags), "--output-dir", bed.recordDirectory)...)
 		require.True(t, report.Verified, flags)
@@ -51,7 +52,9 @@ func TestBenchRunsEveryLoadOnOneCluster(t *testing.T) {
 	require.Equal(t, withRecords.ChangeCount, withRecords.SaveCount)
 
 	// To another cluster, everything in these records is lost.
-	result := testcluster.Start(t).Invoke(testcluster.Invocation{Arguments: []string{"verify", "--publish-timeout", "0s", bed.recordDirectory}})
+	result := testcluster.Start(t).Invoke(testcluster.Invocation{Arguments: []string{
+		"verify", "--publish-timeout", "0s", bed.recordDirectory,
+	}})
 	require.Equal(t, 1, result.ExitCode)
 	require.Contains(t, result.Stdout, checker.LostChange)
 }
@@ -60,7 +63,8 @@ func TestBenchWorkersAreMerged(t *testing.T) {
 	bed := startTestBed(t)
 	var workers sync.WaitGroup
 	for index := range 3 {
-		arguments := append(listBenchArguments(fmt.Sprint("--workers 3 --run-id test --worker-index ", index)), "--output-dir", bed.recordDirectory)
+		arguments := append(listBenchArguments(fmt.Sprint("--workers 3 --run-id test --worker-index ", index)),
+			"--output-dir", bed.recordDirectory)
 		command := testcluster.NewCommand(t, testcluster.Invocation{Arguments: arguments, Environment: bed.GetEnvironment()})
 		workers.Go(func() {
 			output, err := command.CombinedOutput()

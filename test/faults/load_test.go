@@ -101,10 +101,12 @@ func (l *load) waitForOutcomes() {
 // waitForAcks returns once saves that were offered after the call are acknowledged.
 func (l *load) waitForAcks() {
 	l.t.Helper()
-	l.waitForCount("acknowledgements", func(counts loadgen.SaveCounts) uint64 { return counts.Acknowledged }, l.GetCounts().Offered+progressSaveCount)
+	l.waitForCount("acknowledgements", func(counts loadgen.SaveCounts) uint64 {
+		return counts.Acknowledged
+	}, l.GetCounts().Offered+progressSaveCount)
 }
 
-// waitForOffers keeps a fault in force while saves arrive, without expecting answers.
+// waitForOffers keeps a fault in force while saves arrive, without expecting responses.
 func (l *load) waitForOffers() {
 	l.t.Helper()
 	l.waitForCount("offers", func(counts loadgen.SaveCounts) uint64 { return counts.Offered }, l.GetCounts().Offered+3*progressSaveCount)

@@ -15,7 +15,8 @@ var (
 	rateFlag         = flag.Float64("rate", 20_000, "saves per second in BenchmarkFaultTable")
 	fileSizeFlag     = flag.Int("file-size", 4096, "bytes in a file in BenchmarkFaultTable")
 	gatewayCountFlag = flag.String("gateways", "2", "the number of gateways in BenchmarkFaultTable")
-	connectionsFlag  = flag.String("connections", loadgen.ConnectionsShared, "the agents' connections in BenchmarkFaultTable: shared or per-agent")
+	connectionsFlag  = flag.String("connections", loadgen.ConnectionsShared,
+		"the agents' connections in BenchmarkFaultTable: shared or per-agent")
 	flushLatencyFlag = flag.Duration("flush-latency", 0, "every node's flush latency in BenchmarkFaultTable")
 )
 

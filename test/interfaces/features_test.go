@@ -46,7 +46,8 @@ func drainElements[T any](elements iter.Seq2[T, error]) error {
 }
 
 func (f *fixture) listFeatures() []feature {
-	const smallPath, smallDirectory, largeDirectory = "bench/module0/component0/package0/file0.go", "bench/module0/component0/package0", "bench"
+	const smallPath, smallDirectory, largeDirectory = "bench/module0/component0/package0/file0.go",
+		"bench/module0/component0/package0", "bench"
 	return []feature{
 		{
 			name: "head", callGo: func(int) error { return getError(f.store.GetHead(f.ctx)) },
@@ -91,7 +92,8 @@ func (f *fixture) newListing(name, prefix string, isLarge bool) feature {
 func (f *fixture) newTreeRead(name, prefix string, isLarge bool) feature {
 	return feature{
 		name: name, isLarge: isLarge, callGo: func(int) error { return drainElements(f.snapshot.ReadTree(f.ctx, prefix)) },
-		buildRequest: newGet("/v1/archive?prefix=%s", prefix), python: fmt.Sprintf("drain(client.read_tree(%q))", prefix), command: "archive " + prefix,
+		buildRequest: newGet("/v1/archive?prefix=%s", prefix), python: fmt.Sprintf("drain(client.read_tree(%q))", prefix),
+		command: "archive " + prefix,
 	}
 }
 
@@ -125,7 +127,8 @@ func (f *fixture) newSave(name string, fileCount, fileSize int) feature {
 	save := feature{
 		name: name, isLarge: fileCount*fileSize > 1<<20,
 		pythonSetup: fmt.Sprintf("agent, content = client.open_agent('python'), open(%q, 'rb').read()", source),
-		python:      fmt.Sprintf("agent.save([Operation('put', f'%s/python{index}/{file}', content, 0) for file in range(%d)])", directory, fileCount),
+		python: fmt.Sprintf("agent.save([Operation('put', f'%s/python{index}/{file}', content, 0) for file in range(%d)])",
+			directory, fileCount),
 	}
 	if fileCount == 1 {
 		save.command = fmt.Sprintf("put %s/cliINDEX %s", directory, source)
@@ -140,7 +143,9 @@ func (f *fixture) newSave(name string, fileCount, fileSize int) feature {
 	save.buildRequest = func(index int) httpRequest {
 		var files []map[string]any
 		for file := range fileCount {
-			files = append(files, map[string]any{"op": "put", "path": fmt.Sprintf("%s/http%d/%d", directory, index, file), "base_version": 0, "content": string(content)})
+			files = append(files, map[string]any{
+				"op": "put", "path": fmt.Sprintf("%s/http%d/%d", directory, index, file), "base_version": 0, "content": string(content),
+			})
 		}
 		body, err := json.Marshal(map[string]any{"epoch": 1, "files": files})
 		require.NoError(f.b, err)

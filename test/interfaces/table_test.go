@@ -63,7 +63,8 @@ func BenchmarkInterfaces(b *testing.B) {
 
 func newFixture(b *testing.B) *fixture {
 	f := &fixture{Cluster: testcluster.Start(b), b: b, ctx: b.Context()}
-	f.Run(strings.Fields("bench --prefix large --files 1 --agents 1 --rate 0 --duration 150ms --large-save-interval 100ms --large-save-size 104857600")...)
+	f.Run(strings.Fields("bench --prefix large --files 1 --agents 1 --rate 0 --duration 150ms --large-save-interval " +
+		"100ms --large-save-size 104857600")...)
 	f.Run(strings.Fields("bench --files 50000 --file-size 4096 --agents 500 --rate 20000 --duration 3s")...)
 	config := f.GetConfig()
 	config.DisableCache = true

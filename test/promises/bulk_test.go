@@ -102,10 +102,12 @@ func (r *run) readFromEachIndexer(receipts []receipt) {
 		queries := []query{{Kind: "head"}, {Kind: "tree"}, {Kind: "history", At: new(r.recorder.getPosition())}}
 		for _, saved := range receipts {
 			retryUnknown(r, func() (receipt, error) { return gateway.getReceipt(saved.Agent, saved.Sequence) })
-			queries = append(queries, query{Kind: "diff", From: saved.Position - 1, At: &saved.Position, Prefix: fmt.Appendf(nil, "bulk/%d", g.IntN(97))})
+			queries = append(queries, query{
+				Kind: "diff", From: saved.Position - 1, At: &saved.Position, Prefix: fmt.Appendf(nil, "bulk/%d", g.IntN(97)),
+			})
 		}
 		for _, q := range queries {
-			retryUnknown(r, func() (answer, error) { return gateway.runQuery(q) })
+			retryUnknown(r, func() (response, error) { return gateway.runQuery(q) })
 		}
 		killed.Start()
 	}

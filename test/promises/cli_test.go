@@ -24,7 +24,9 @@ type cliDriver struct {
 }
 
 func (r *run) newCLIDriver(timeout time.Duration) cliDriver {
-	return cliDriver{ctx: r.ctx, binary: testcluster.GetBinary(r.t), environment: append(os.Environ(), r.cluster.GetEnvironment()...), timeout: timeout}
+	return cliDriver{
+		ctx: r.ctx, binary: testcluster.GetBinary(r.t), environment: append(os.Environ(), r.cluster.GetEnvironment()...), timeout: timeout,
+	}
 }
 
 const conflictExitCode = 3
@@ -61,7 +63,9 @@ func (d cliDriver) runForReceipt(stdin []byte, arguments ...string) (received re
 // saveOperation saves a proposal that has one put or delete, with a base version.
 func (d cliDriver) saveOperation(_ uint64, proposed *proposal, wait string) (receipt, error) {
 	only := proposed.operations[0]
-	arguments := []string{"rm", only.getPath(), "--agent", proposed.agent, "-m", proposed.message, "--wait", wait, "--base-version", fmt.Sprint(only.BaseVersion)}
+	arguments := []string{
+		"rm", only.getPath(), "--agent", proposed.agent, "-m", proposed.message, "--wait", wait, "--base-version", fmt.Sprint(only.BaseVersion),
+	}
 	if only.Kind == "put" {
 		arguments[0] = "put"
 	}
@@ -86,7 +90,7 @@ func decodeLines[T any](output []byte, lines *[]T) error {
 	return nil
 }
 
-func (d cliDriver) runQuery(q query) (received answer, err error) {
+func (d cliDriver) runQuery(q query) (received response, err error) {
 	at := "head"
 	if q.At != nil {
 		at = fmt.Sprint(*q.At)

@@ -117,13 +117,15 @@ func TestSmallFilesReadBackThroughEveryInterface(t *testing.T) {
 		for _, proposed := range saved {
 			for _, put := range proposed.operations {
 				for _, driver := range drivers {
-					require.Len(t, retryUnknown(r, func() (answer, error) { return driver.runQuery(query{Kind: "file", Path: []byte(put.getPath())}) }).Entries, 1)
+					require.Len(t, retryUnknown(r, func() (response, error) {
+						return driver.runQuery(query{Kind: "file", Path: []byte(put.getPath())})
+					}).Entries, 1)
 				}
 			}
 			require.Equal(t, string(proposed.contents[0]), r.cluster.Run("cat", proposed.operations[0].getPath()))
 		}
 	}
-	retryUnknown(r, func() (answer, error) { return drivers[0].runQuery(query{Kind: "archive"}) })
+	retryUnknown(r, func() (response, error) { return drivers[0].runQuery(query{Kind: "archive"}) })
 	r.verifyRun()
 }
 
@@ -237,7 +239,9 @@ func TestChangesWithManyOperations(t *testing.T) {
 	saveFiles("go", "put", 1, 2, "applied", keep)
 	readEveryPosition := func(reader recordedDriver) {
 		for position := uint64(1); position <= r.recorder.getPosition(); position++ {
-			retryUnknown(r, func() (answer, error) { return reader.runQuery(query{Kind: "diff", From: position - 1, At: &position}) })
+			retryUnknown(r, func() (response, error) {
+				return reader.runQuery(query{Kind: "diff", From: position - 1, At: &position})
+			})
 		}
 	}
 	readEveryPosition(gateway)

@@ -179,7 +179,8 @@ func (g *generator) listFaults() []fault {
 			g.interruptNodes(slowed, slowDown, func(node *testcluster.Node) { node.SetFlushLatency(2 * time.Millisecond) })
 		}},
 		{"wipe all indexers, aggregators and gateways", func() {
-			wiped := slices.Concat(g.run.cluster.ListNodes(cluster.Indexer), g.run.cluster.ListNodes(cluster.Aggregator), g.run.cluster.ListNodes(cluster.Gateway))
+			wiped := slices.Concat(g.run.cluster.ListNodes(cluster.Indexer), g.run.cluster.ListNodes(cluster.Aggregator),
+				g.run.cluster.ListNodes(cluster.Gateway))
 			applyToNodes(wiped, (*testcluster.Node).Kill, (*testcluster.Node).Wipe, start)
 		}},
 	}

@@ -94,14 +94,16 @@ func (d goDriver) getReceipt(agent string, sequence uint64) (receipt, error) {
 }
 
 func (q query) buildFilter() client.HistoryFilter {
-	filter := client.HistoryFilter{From: q.From, Agent: q.Agent, Path: string(q.Path), Prefix: string(q.Prefix), NewestFirst: q.Reverse, Limit: uint64(q.Limit)}
+	filter := client.HistoryFilter{
+		From: q.From, Agent: q.Agent, Path: string(q.Path), Prefix: string(q.Prefix), NewestFirst: q.Reverse, Limit: uint64(q.Limit),
+	}
 	if q.At != nil {
 		filter.To = *q.At
 	}
 	return filter
 }
 
-func (d goDriver) runQuery(q query) (received answer, err error) {
+func (d goDriver) runQuery(q query) (received response, err error) {
 	ctx, cancel := context.WithTimeout(d.ctx, d.timeout)
 	defer cancel()
 	if received.position = q.At; q.At == nil && q.Kind != "file" {
@@ -125,12 +127,12 @@ func (d goDriver) runQuery(q query) (received answer, err error) {
 		err = d.readSnapshot(ctx, d.client.NewSnapshot(*position), q, &received)
 	}
 	if err == nil && file.Path != "" {
-		received.Entries, received.content = q.newFileAnswer(file.Version, file.Mode.String(), file.Content), file.Content
+		received.Entries, received.content = q.newFileResponse(file.Version, file.Mode.String(), file.Content), file.Content
 	}
 	return received, q.acceptAbsence(convertError(err))
 }
 
-func (d goDriver) readSnapshot(ctx context.Context, snapshot client.Snapshot, q query, received *answer) (err error) {
+func (d goDriver) readSnapshot(ctx context.Context, snapshot client.Snapshot, q query, received *response) (err error) {
 	switch q.Kind {
 	case "head":
 		var state client.Head
@@ -150,7 +152,8 @@ func (d goDriver) readSnapshot(ctx context.Context, snapshot client.Snapshot, q 
 			received.Entries = append(received.Entries, listed)
 		}
 	case "diff":
-		received.Differences, err = collectValues[difference](d.client.NewSnapshot(q.From).ListDifferences(ctx, snapshot.Position(), string(q.Prefix)))
+		received.Differences, err = collectValues[difference](d.client.NewSnapshot(q.From).ListDifferences(ctx,
+			snapshot.Position(), string(q.Prefix)))
 	case "history":
 		received.Changes, err = collectValues[historyLine](d.client.ListHistory(ctx, q.buildFilter()))
 	case "archive":

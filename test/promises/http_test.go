@@ -45,7 +45,7 @@ func (r *run) newHTTPClient() *http.Client {
 	return &http.Client{Transport: transport}
 }
 
-// sendRequest calls read with every answer but an error. It returns the header of an error too.
+// sendRequest calls read with every response but an error. It returns the header of an error too.
 func (d httpDriver) sendRequest(method, path string, parameters url.Values, body []byte, read responseReader) (http.Header, error) {
 	ctx, cancel := context.WithTimeout(d.ctx, d.clientTimeout)
 	defer cancel()
@@ -166,7 +166,9 @@ func (q query) buildParameters(positionName string) url.Values {
 	if q.Kind != "history" {
 		return parameters
 	}
-	for name, value := range map[string]string{"agent": q.Agent, "path": string(q.Path), "reverse": fmt.Sprint(q.Reverse), "limit": fmt.Sprint(q.Limit)} {
+	for name, value := range map[string]string{
+		"agent": q.Agent, "path": string(q.Path), "reverse": fmt.Sprint(q.Reverse), "limit": fmt.Sprint(q.Limit),
+	} {
 		if value != "" && value != "false" && value != "0" {
 			parameters.Set(name, value)
 		}
@@ -174,7 +176,7 @@ func (q query) buildParameters(positionName string) url.Values {
 	return parameters
 }
 
-func (d httpDriver) runQuery(q query) (received answer, err error) {
+func (d httpDriver) runQuery(q query) (received response, err error) {
 	path, parameters := "/v1/"+q.Kind, q.buildParameters("at")
 	var read responseReader = func(header http.Header, body io.Reader) error { return readFile(header, body, q, &received) }
 	switch q.Kind {
@@ -206,7 +208,7 @@ func (d httpDriver) runQuery(q query) (received answer, err error) {
 	return received, q.acceptAbsence(err)
 }
 
-// acceptAbsence makes not_found the empty answer of a read of one file.
+// acceptAbsence makes not_found the empty response of a read of one file.
 func (q query) acceptAbsence(err error) error {
 	if getCode(err) == "not_found" && (q.Kind == "file" || q.Kind == "put") {
 		return nil
@@ -214,14 +216,14 @@ func (q query) acceptAbsence(err error) error {
 	return err
 }
 
-func (q query) newFileAnswer(version uint64, mode string, content []byte) []entry {
+func (q query) newFileResponse(version uint64, mode string, content []byte) []entry {
 	if q.Kind == "put" {
 		return []entry{{Size: len(content), SHA256: hashContent(content)}}
 	}
 	return []entry{{newPathField(string(q.Path)), version, mode, len(content), hashContent(content)}}
 }
 
-func readFile(header http.Header, body io.Reader, q query, received *answer) error {
+func readFile(header http.Header, body io.Reader, q query, received *response) error {
 	content, err := io.ReadAll(body)
 	if err != nil {
 		return err
@@ -230,11 +232,11 @@ func readFile(header http.Header, body io.Reader, q query, received *answer) err
 		return &failure{Code: "wrong_etag", Message: tag}
 	}
 	version, _ := strconv.ParseUint(header.Get("Cutlog-Version"), 10, 64) // 0 fails the comparison
-	received.Entries = q.newFileAnswer(version, header.Get("Cutlog-Mode"), content)
+	received.Entries = q.newFileResponse(version, header.Get("Cutlog-Mode"), content)
 	return nil
 }
 
-func readArchive(body io.Reader, received *answer) error {
+func readArchive(body io.Reader, received *response) error {
 	for archive := tar.NewReader(body); ; {
 		header, err := archive.Next()
 		if errors.Is(err, io.EOF) {

@@ -20,7 +20,10 @@ func TestMalformedSavesAreRefusedAndConsumeNoSequence(t *testing.T) {
 	opened := r.openAgent(r.recordHTTP(r.gateways[0]), strings.Repeat("a", 128))
 	const valid = `{"op":"put","path":"x","base_version":0,"content":""}`
 	formatBody := func(files string) string { return fmt.Sprintf(`{"epoch":%d,"files":[%s]}`, opened.Epoch, files) }
-	bodies := []string{"", "{", "null", "[]", formatBody(""), formatBody("null"), formatBody(valid) + "x", formatBody(valid + "," + valid), `{"epoch":-1,"files":[` + valid + `]}`}
+	bodies := []string{
+		"", "{", "null", "[]", formatBody(""), formatBody("null"), formatBody(valid) + "x",
+		formatBody(valid + "," + valid), `{"epoch":-1,"files":[` + valid + `]}`,
+	}
 	for _, path := range []string{"", ".", "..", "/x", "x/", "x//y", "x/./y", "x/../y", `x\u0000`, ".git", "x/.GiT/y", `\ud800`, "\xff"} {
 		bodies = append(bodies, formatBody(`{"op":"put","path":"`+path+`","base_version":0,"content":""}`))
 	}
@@ -28,7 +31,8 @@ func TestMalformedSavesAreRefusedAndConsumeNoSequence(t *testing.T) {
 		`"op":"put","content":""`, `"op":"put","base_version":0`, `"op":"move","base_version":0`, `"base_version":0`,
 		`"op":"put","content":"","base_version":null`, `"op":"put","content":null,"base_version":0`,
 		`"op":"put","content":"","base_version":0,"base_sequence":0`, `"op":"put","content":"","base_sequence":0`,
-		`"op":"put","content":"","base_sequence":1`, `"op":"put","content":"","base_version":1.5`, `"op":"put","content":"","base_version":18446744073709551616`,
+		`"op":"put","content":"","base_sequence":1`, `"op":"put","content":"","base_version":1.5`,
+		`"op":"put","content":"","base_version":18446744073709551616`,
 		`"op":"put","content":"a","content_base64":"YQ==","base_version":0`, `"op":"put","content_base64":"!","base_version":0`,
 		`"op":"put","content":"\udc00","base_version":0`, "\"op\":\"put\",\"content\":\"\xff\",\"base_version\":0",
 		`"op":"put","content":"","base_version":0,"mode":"symlink"`, `"op":"put","content":"","base_version":0,"mode":"directory"`,
@@ -134,7 +138,7 @@ func TestLimitsAreExact(t *testing.T) {
 	applyToNodes(r.cluster.Nodes, (*testcluster.Node).Kill, (*testcluster.Node).Start)
 	for _, driver := range drivers {
 		for _, kind := range []string{"tree", "diff", "history", "archive"} {
-			retryUnknown(r, func() (answer, error) { return driver.runQuery(query{Kind: kind, At: new(2 * sequence)}) })
+			retryUnknown(r, func() (response, error) { return driver.runQuery(query{Kind: kind, At: new(2 * sequence)}) })
 		}
 	}
 	require.Equal(t, 2*sequence, r.verifyRun().getHeadPosition())

@@ -209,7 +209,9 @@ func (m *model) publishChange(proposed *proposal) historyLine {
 			m.applyOperation(applied, position)
 		}
 	}
-	line.hashes = hashes{computeHistoryHash(m.lines[position-1].HistoryHash, &line), fmt.Sprintf("%064x", m.digest.Mod(m.digest, digestModulus))}
+	line.hashes = hashes{
+		computeHistoryHash(m.lines[position-1].HistoryHash, &line), fmt.Sprintf("%064x", m.digest.Mod(m.digest, digestModulus)),
+	}
 	m.lines, m.positions[proposed.agent] = append(m.lines, line), append(m.positions[proposed.agent], position)
 	return line
 }
@@ -231,7 +233,7 @@ func (m *model) listPaths(prefix []byte) (paths []string) {
 // listDirectory returns the files and the subdirectories directly inside prefix, in byte order.
 func (m *model) listDirectory(prefix []byte, position uint64) (listed []entry) {
 	children := map[string]entry{}
-	for _, file := range m.answerQuery(query{Kind: "tree", Prefix: prefix}, position).Entries {
+	for _, file := range m.respondToQuery(query{Kind: "tree", Prefix: prefix}, position).Entries {
 		ancestors := listAncestors(file.getPath())
 		if index := slices.IndexFunc(ancestors, func(ancestor string) bool { return len(ancestor) > len(prefix) }); index >= 0 {
 			file = entry{pathField: newPathField(ancestors[index]), Mode: "directory"}
@@ -262,8 +264,8 @@ func (m *model) listChanges(q query, last uint64) (selected []historyLine) {
 	return selected
 }
 
-// answerQuery returns the expected answer to q at position.
-func (m *model) answerQuery(q query, position uint64) (expected answer) {
+// respondToQuery returns the expected response to q at position.
+func (m *model) respondToQuery(q query, position uint64) (expected response) {
 	switch q.Kind {
 	case "head":
 		expected.Head = &head{position, m.lines[position].hashes}

@@ -17,7 +17,7 @@ func TestVerifierRejectsCorruptedRecords(t *testing.T) {
 	addRead := func(r *record, floor, position uint64, minPosition *uint64) {
 		r.checks = append(r.checks, func(m *model) error {
 			q := query{Kind: "file", Path: []byte("file"), MinPosition: minPosition}
-			return checkAnswer(m, q, floor, nil, summarizeAnswer(m.answerQuery(q, position)), nil)
+			return checkResponse(m, q, floor, nil, summarizeResponse(m.respondToQuery(q, position)), nil)
 		})
 	}
 	for name, corrupt := range map[string]func(*record){
@@ -33,8 +33,12 @@ func TestVerifierRejectsCorruptedRecords(t *testing.T) {
 		"order of seen":    func(r *record) { r.saves[1].before.position = 2 },
 		"save after fence": func(r *record) { r.agents["agent"].opens = []openRecord{{epoch: 2, nextSequence: 2}} },
 		"fence by a delayed open": func(r *record) {
-			r.agents["agent"].opens = []openRecord{{err: &failure{Code: codeUnknown}}, {before: knowledge{time: time.Now()}, epoch: 1, nextSequence: 1}}
-			r.saves = append(r.saves, saveRecord{endTime: time.Now(), proposed: r.newProposal("agent"), epoch: 1, sequence: 3, err: &failure{Code: "fenced"}})
+			r.agents["agent"].opens = []openRecord{
+				{err: &failure{Code: codeUnknown}}, {before: knowledge{time: time.Now()}, epoch: 1, nextSequence: 1},
+			}
+			r.saves = append(r.saves, saveRecord{
+				endTime: time.Now(), proposed: r.newProposal("agent"), epoch: 1, sequence: 3, err: &failure{Code: "fenced"},
+			})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -12,7 +12,7 @@ type conditionalDriver struct {
 	recorder *recorder
 }
 
-// getEpoch fails if the answer is below minEpoch.
+// getEpoch fails if the response is below minEpoch.
 func (d httpDriver) getEpoch(agent string, minEpoch uint64) (uint64, error) {
 	var current session
 	err := d.callJSON(http.MethodGet, "/v1/agents/"+agent, nil, nil, &current)
@@ -25,7 +25,9 @@ func (d httpDriver) getEpoch(agent string, minEpoch uint64) (uint64, error) {
 func (d httpDriver) openAfter(agent string, previousEpoch uint64) (session, error) {
 	opened, err := d.sendOpen(agent, url.Values{"previous_epoch": {fmt.Sprint(previousEpoch)}})
 	if err == nil && opened.Epoch > previousEpoch+1 {
-		err = &failure{Code: "ignored_condition", Message: fmt.Sprintf("previous_epoch %d of agent %s returned epoch %d", previousEpoch, agent, opened.Epoch)}
+		err = &failure{
+			Code: "ignored_condition", Message: fmt.Sprintf("previous_epoch %d of agent %s returned epoch %d", previousEpoch, agent, opened.Epoch),
+		}
 	}
 	return opened, err
 }
@@ -63,7 +65,8 @@ func (g *generator) sendStaleOpen() {
 		_, err := gateway.openAfter(agent, previousEpoch)
 		g.run.recordHTTP(gateway).recordCheck("stale open", err, 0, func(*model) error {
 			if code := getCode(err); code != "fenced" && code != codeUnknown {
-				return fmt.Errorf("open of %s with previous_epoch %d, after epoch %d was seen, returned %s", agent, previousEpoch, epoch, fmt.Sprint(err))
+				return fmt.Errorf("open of %s with previous_epoch %d, after epoch %d was seen, returned %s",
+					agent, previousEpoch, epoch, fmt.Sprint(err))
 			}
 			return nil
 		})

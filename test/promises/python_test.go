@@ -23,7 +23,8 @@ type pythonDriver struct {
 func (r *run) startPython(python string, timeout time.Duration) pythonDriver {
 	command := exec.CommandContext(r.t.Context(), python, "-B", filepath.Join("testdata", "driver.py"))
 	command.Env = append(os.Environ(), r.cluster.GetEnvironment()...)
-	command.Env = append(command.Env, "PYTHONPATH="+filepath.Join(testcluster.GetModuleRoot(), "python"), fmt.Sprint("DRIVER_TIMEOUT_SECONDS=", timeout.Seconds()))
+	command.Env = append(command.Env, "PYTHONPATH="+filepath.Join(testcluster.GetModuleRoot(), "python"),
+		fmt.Sprint("DRIVER_TIMEOUT_SECONDS=", timeout.Seconds()))
 	command.Stderr = os.Stderr
 	stdin, stdinError := command.StdinPipe()
 	stdout, stdoutError := command.StdoutPipe()
@@ -61,7 +62,7 @@ func (d pythonDriver) getReceipt(agent string, sequence uint64) (received receip
 	return received, err
 }
 
-func (d pythonDriver) runQuery(q query) (received answer, err error) {
+func (d pythonDriver) runQuery(q query) (received response, err error) {
 	if err = d.callMethod("query", q, &received); received.Head != nil {
 		received.position = &received.Head.Position
 	}

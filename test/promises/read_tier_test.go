@@ -65,7 +65,7 @@ func TestGroupThatIsCutOffServesNothingStale(t *testing.T) {
 		retryUnknown(r, func() (receipt, error) { return opened.save(sequence, proposed, "outcome") })
 	}
 	saveFiles(1)
-	retryUnknown(r, func() (answer, error) { return gateway.runQuery(query{Kind: "archive"}) })
+	retryUnknown(r, func() (response, error) { return gateway.runQuery(query{Kind: "archive"}) })
 	indexers := r.cluster.ListNodes(cluster.Indexer)
 	network.Partition(indexers[2:], slices.Concat(indexers[:2], r.cluster.ListNodes(cluster.Resolver), r.cluster.ListNodes(cluster.Sequencer)))
 	saveFiles(2)
@@ -77,12 +77,12 @@ func TestGroupThatIsCutOffServesNothingStale(t *testing.T) {
 	for _, kind := range []string{"receipt", "head", "history", "directory"} {
 		connected := r.dialGo(t.Context(), client.Config{DisableCache: true}, 2*time.Second)
 		attemptCount := 0
-		retryUnknown(r, func() (answer, error) {
+		retryUnknown(r, func() (response, error) {
 			if attemptCount++; kind != "receipt" {
 				return connected.runQuery(query{Kind: kind, At: &position, Prefix: fmt.Append(nil, attemptCount%directoryCount)})
 			}
 			_, err := connected.client.WaitForOutcome(testcluster.NewContext(t), "agent", 2)
-			return answer{}, err
+			return response{}, err
 		})
 		readers = append(readers, r.recordDriver("go", connected))
 	}

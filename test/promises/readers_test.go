@@ -41,7 +41,9 @@ type followFunction func(q query, handle func(line historyLine, progress *uint64
 func (d httpDriver) followHistory(q query, handle func(historyLine, *uint64)) error {
 	parameters := q.buildParameters("to")
 	parameters.Set("follow", "true")
-	_, err := d.sendRequest(http.MethodGet, "/v1/history", parameters, nil, func(_ http.Header, body io.Reader) error { return readLines(body, handle) })
+	_, err := d.sendRequest(http.MethodGet, "/v1/history", parameters, nil, func(_ http.Header, body io.Reader) error {
+		return readLines(body, handle)
+	})
 	return err
 }
 
@@ -71,7 +73,7 @@ func (r *run) newFollower(name string, q query, selectFollow func() followFuncti
 	q.Kind, q.From = "history", 1
 	return func() {
 		followed, last := q, q.From-1
-		var received answer
+		var received response
 		err := selectFollow()(q, func(line historyLine, progress *uint64) {
 			if progress == nil {
 				received.Changes, progress = append(received.Changes, line), &line.Position
@@ -84,12 +86,12 @@ func (r *run) newFollower(name string, q query, selectFollow func() followFuncti
 			r.recorder.runLocked(func() { r.recorder.position = max(r.recorder.position, last) })
 		})
 		q.From, followed.At = last+1, &last
-		summary := summarizeAnswer(received)
+		summary := summarizeResponse(received)
 		r.recordDriver(name, nil).recordCheck("follow", nil, last, func(m *model) error {
 			if getCode(err) != codeUnknown {
 				return fmt.Errorf("follow of %s ended with %s", followed, fmt.Sprint(err))
 			}
-			return checkAnswer(m, followed, 0, nil, summary, nil)
+			return checkResponse(m, followed, 0, nil, summary, nil)
 		})
 		time.Sleep(readInterval)
 	}

@@ -31,7 +31,7 @@ type openRecord struct {
 	endTime             time.Time
 	epoch, nextSequence uint64
 	err                 error
-	// isUnconditional allows an open without an answer to fence those that begin after endTime.
+	// isUnconditional allows an open without a response to fence those that begin after endTime.
 	isUnconditional bool
 }
 
@@ -40,7 +40,7 @@ type agentRecord struct {
 	opens                  []openRecord
 }
 
-// recorder holds every request and answer of a run. It is safe for concurrent use.
+// recorder holds every request and response of a run. It is safe for concurrent use.
 type recorder struct {
 	mutex     sync.Mutex
 	position  uint64
@@ -156,7 +156,7 @@ func (d recordedDriver) getReceipt(agent string, sequence uint64) (receipt, erro
 	return received, err
 }
 
-func (d recordedDriver) runQuery(q query) (answer, error) {
+func (d recordedDriver) runQuery(q query) (response, error) {
 	floor := d.recorder.getPosition()
 	received, err := d.driver.runQuery(q)
 	var seen uint64
@@ -164,10 +164,10 @@ func (d recordedDriver) runQuery(q query) (answer, error) {
 		seen = *received.position
 	}
 	// Only a hash is kept, so that memory does not limit the length of a run.
-	kept := summarizeAnswer(received)
-	d.recordCheck(q.Kind, err, seen, func(m *model) error { return checkAnswer(m, q, floor, received.position, kept, err) })
+	kept := summarizeResponse(received)
+	d.recordCheck(q.Kind, err, seen, func(m *model) error { return checkResponse(m, q, floor, received.position, kept, err) })
 	result := received
-	received = answer{position: received.position}
+	received = response{position: received.position}
 	return result, err
 }
 

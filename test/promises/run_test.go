@@ -24,9 +24,11 @@ var (
 	roundCount    = flag.Int("rounds", 0, "how many times to inject every kind of fault; 0 injects a few")
 	faultPattern  = flag.String("faults", "", "inject only the faults whose names match this regular expression")
 	faultDuration = flag.Duration("duration", 0, "begin no further fault on a cluster after this time; 0 is no limit")
-	fillerRate    = flag.Int("filler-rate", 0, "further saves a second in the read tier's test, so that slots are copied and resolvers take snapshots")
-	maxOutage     = flag.Duration("outage", time.Second, "the longest time that a fault lasts")
-	testsLarge    = flag.Bool("large", false, "also run the long tests: the size limits, which need about 6 GiB of memory, large changes under faults, and killed syncs")
+	fillerRate    = flag.Int("filler-rate", 0,
+		"further saves a second in the read tier's test, so that slots are copied and resolvers take snapshots")
+	maxOutage  = flag.Duration("outage", time.Second, "the longest time that a fault lasts")
+	testsLarge = flag.Bool("large", false,
+		"also run the long tests: the size limits, which need about 6 GiB of memory, large changes under faults, and killed syncs")
 )
 
 const maxReportedViolations = 15
@@ -36,7 +38,7 @@ type run struct {
 	t        *testing.T
 	cluster  *testcluster.Cluster
 	recorder *recorder
-	// gateways wait long enough for any answer.
+	// gateways wait long enough for any response.
 	gateways []httpDriver
 	agents   []string
 	// versionHints maps a path to a recent version, so that most changes apply.
@@ -85,7 +87,7 @@ func (r *run) recordDriver(name string, recorded driver) recordedDriver {
 func (r *run) recordHTTP(gateway httpDriver) recordedDriver { return r.recordDriver("http", gateway) }
 
 // dialGo is for readers with DisableCache, because the clients of a process
-// share a cache, which would answer with what the writers put there.
+// share a cache, which would respond with what the writers put there.
 func (r *run) dialGo(ctx context.Context, config client.Config, timeout time.Duration) goDriver {
 	config.Servers, config.Token, config.CAFile = r.cluster.Servers, r.cluster.Token, r.cluster.CAFile
 	connected, err := client.Dial(testcluster.NewContext(r.t), config)
@@ -213,7 +215,7 @@ func (r *run) newProgressCheck() func() error {
 	}
 }
 
-// retryUnknown repeats call until its answer is definite, and requires success.
+// retryUnknown repeats call until its response is definite, and requires success.
 func retryUnknown[T any](r *run, call func() (T, error)) (result T) {
 	r.t.Helper()
 	var err error
@@ -240,7 +242,7 @@ func (r *run) readFinalHistory() []historyLine {
 			})
 		}
 	}
-	return retryUnknown(r, func() (answer, error) { return r.gateways[0].runQuery(query{Kind: "history"}) }).Changes
+	return retryUnknown(r, func() (response, error) { return r.gateways[0].runQuery(query{Kind: "history"}) }).Changes
 }
 
 // verifyRun reads back each version of the large files and the whole tree, and checks the record.
@@ -251,13 +253,13 @@ func (r *run) verifyRun() *model {
 	for _, line := range history {
 		if strings.HasPrefix(line.Agent, "large-") {
 			for _, kind := range []string{"put", "file"} {
-				retryUnknown(r, func() (answer, error) {
+				retryUnknown(r, func() (response, error) {
 					return uncached.runQuery(query{Kind: kind, At: &line.Position, Path: []byte(line.Files[0].getPath())})
 				})
 			}
 		}
 	}
-	retryUnknown(r, func() (answer, error) { return uncached.runQuery(query{Kind: "archive"}) })
+	retryUnknown(r, func() (response, error) { return uncached.runQuery(query{Kind: "archive"}) })
 	r.reportCrashes()
 	m, violations := r.recorder.verifyRecord(history)
 	counts := r.recorder.counts
@@ -273,7 +275,8 @@ func (r *run) verifyRun() *model {
 	}
 	r.t.Logf("counts: %s", &summary)
 	if len(violations) > 0 {
-		r.t.Fatalf("seed %d has %d violations:\n%s", *seed, len(violations), strings.Join(violations[:min(len(violations), maxReportedViolations)], "\n"))
+		r.t.Fatalf("seed %d has %d violations:\n%s",
+			*seed, len(violations), strings.Join(violations[:min(len(violations), maxReportedViolations)], "\n"))
 	}
 	return m
 }

@@ -29,7 +29,10 @@ func (r *run) joinEpoch(gatewayIndex int, epoch uint64) session {
 func TestConcurrentOpensAllSucceed(t *testing.T) {
 	t.Parallel()
 	r := startRun(t, "--gateways", "2")
-	drivers := []recordedDriver{r.recordHTTP(r.gateways[0]), r.recordHTTP(r.gateways[1]), r.recordDriver("go", r.dialGo(t.Context(), client.Config{}, testcluster.Timeout))}
+	drivers := []recordedDriver{
+		r.recordHTTP(r.gateways[0]), r.recordHTTP(r.gateways[1]),
+		r.recordDriver("go", r.dialGo(t.Context(), client.Config{}, testcluster.Timeout)),
+	}
 	r.agents = []string{"contended"}
 	var group sync.WaitGroup
 	for index := range 12 {
@@ -69,12 +72,14 @@ func TestDurableReceiptsWhileOrderingIsDown(t *testing.T) {
 			}
 			for _, agent := range r.agents {
 				for _, reader := range []recordedDriver{goClient, r.recordHTTP(r.gateways[0]), r.recordHTTP(r.gateways[1])} {
-					require.Equal(t, "durable", retryUnknown(r, func() (receipt, error) { return reader.getReceipt(agent, 3) }).Status, fmt.Sprint(reader.name, " query of ", agent))
+					require.Equal(t, "durable", retryUnknown(r, func() (receipt, error) {
+						return reader.getReceipt(agent, 3)
+					}).Status, fmt.Sprint(reader.name, " query of ", agent))
 				}
 			}
 			applyToNodes(r.cluster.ListNodes(cluster.Gateway), (*testcluster.Node).Kill, (*testcluster.Node).Start)
 			applyToNodes(r.cluster.ListNodes(role), (*testcluster.Node).Start)
-			retryUnknown(r, func() (answer, error) { return goClient.runQuery(query{Kind: "head", At: new(uint64(6))}) })
+			retryUnknown(r, func() (response, error) { return goClient.runQuery(query{Kind: "head", At: new(uint64(6))}) })
 			require.EqualValues(t, 6, r.verifyRun().getHeadPosition())
 		})
 	}
@@ -91,7 +96,7 @@ func (r *run) waitForHistory(position uint64, resolvers ...*testcluster.Node) {
 	}
 }
 
-// Without the log servers, an empty indexer can only copy its peer's history. It then answers alone.
+// Without the log servers, an empty indexer can only copy its peer's history. It then responds alone.
 func TestIndexerServesFromACopiedHistory(t *testing.T) {
 	r := startRun(t, "--gateways", "2")
 	r.startWorkload()
@@ -100,7 +105,9 @@ func TestIndexerServesFromACopiedHistory(t *testing.T) {
 	position := r.recorder.getPosition()
 	waitForPosition := func(indexer *testcluster.Node) {
 		r.cluster.WaitForStatus(func(status *cluster.Status) error {
-			if !slices.ContainsFunc(status.Nodes, func(node cluster.NodeStatus) bool { return node.Name == indexer.Name && node.Position >= position }) {
+			if !slices.ContainsFunc(status.Nodes, func(node cluster.NodeStatus) bool {
+				return node.Name == indexer.Name && node.Position >= position
+			}) {
 				return fmt.Errorf("%s has not reached position %d", indexer.Name, position)
 			}
 			return nil

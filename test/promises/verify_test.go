@@ -20,7 +20,8 @@ func (r *recorder) verifyRecord(history []historyLine) (*model, []string) {
 	for _, line := range history {
 		proposed := r.proposals[line.Message]
 		if proposed == nil || positions[proposed] != 0 {
-			return m, append(violations, fmt.Sprintf("position %d was never sent, or repeats position %d: %.500s", line.Position, positions[proposed], formatJSON(line)))
+			return m, append(violations,
+				fmt.Sprintf("position %d was never sent, or repeats position %d: %.500s", line.Position, positions[proposed], formatJSON(line)))
 		}
 		positions[proposed] = line.Position
 		if expected := m.publishChange(proposed); !reflect.DeepEqual(expected, line) {
@@ -31,7 +32,8 @@ func (r *recorder) verifyRecord(history []historyLine) (*model, []string) {
 	accepted := map[string][]saveRecord{}
 	for _, save := range r.saves {
 		if err := r.checkSave(m, save, positions[save.proposed]); err != nil {
-			report(fmt.Errorf("%s: save of %q as %s/%d in epoch %d at %s: %w", save.driver, save.proposed.message, save.proposed.agent, save.sequence, save.epoch, save.before.time.Format("15:04:05.000"), err))
+			report(fmt.Errorf("%s: save of %q as %s/%d in epoch %d at %s: %w", save.driver, save.proposed.message, save.proposed.agent,
+				save.sequence, save.epoch, save.before.time.Format("15:04:05.000"), err))
 		}
 		if code := getCode(save.err); code == codeOK || code == codeUnknown {
 			accepted[save.proposed.message] = append(accepted[save.proposed.message], save)
@@ -69,7 +71,7 @@ func checkReceipt(m *model, agent string, sequence uint64, received receipt) err
 	return nil
 }
 
-// checkSave checks one answer. position is that of the proposal, or 0.
+// checkSave checks one response. position is that of the proposal, or 0.
 func (r *recorder) checkSave(m *model, save saveRecord, position uint64) error {
 	agent, sequence := save.proposed.agent, save.sequence
 	if save.receipt.Status != "" {
@@ -90,7 +92,7 @@ func (r *recorder) checkSave(m *model, save saveRecord, position uint64) error {
 	case code == "sequence_reused" && line != nil && line.Position != position:
 		return nil
 	case existed:
-		return fmt.Errorf("its sequence was durable already, but the answer is %w", save.err)
+		return fmt.Errorf("its sequence was durable already, but the response is %w", save.err)
 	case code == "overloaded":
 		return nil
 	case code == "fenced" && r.mayBeFenced(save):
@@ -100,10 +102,10 @@ func (r *recorder) checkSave(m *model, save saveRecord, position uint64) error {
 			return nil
 		}
 	}
-	return fmt.Errorf("nothing justifies the answer %w; sequence %d was durable", save.err, save.before.durableSequence)
+	return fmt.Errorf("nothing justifies the response %w; sequence %d was durable", save.err, save.before.durableSequence)
 }
 
-// mayBeFenced reports whether an open that began before the answer may have a later epoch.
+// mayBeFenced reports whether an open that began before the response may have a later epoch.
 func (r *recorder) mayBeFenced(save saveRecord) bool {
 	opens := r.agents[save.proposed.agent].opens
 	ownIndex := slices.IndexFunc(opens, func(open openRecord) bool { return open.err == nil && open.epoch == save.epoch })
@@ -125,7 +127,8 @@ func (r *recorder) checkCause(line historyLine, saves []saveRecord) error {
 			return nil
 		}
 	}
-	return fmt.Errorf("%q appears as %s/%d at position %d, but every save of it was refused, fenced or later (%d were not refused)", line.Message, line.Agent, line.Sequence, line.Position, len(saves))
+	return fmt.Errorf("%q appears as %s/%d at position %d, but every save of it was refused, fenced or later (%d were not refused)",
+		line.Message, line.Agent, line.Sequence, line.Position, len(saves))
 }
 
 func checkOpens(m *model, agent string, opens []openRecord) error {
@@ -147,13 +150,13 @@ func checkOpens(m *model, agent string, opens []openRecord) error {
 	return nil
 }
 
-func summarizeAnswer(summarized answer) string {
+func summarizeResponse(summarized response) string {
 	encoded := formatJSON(summarized)
 	return fmt.Sprintf("%.600s (%d bytes, SHA-256 %s)", encoded, len(encoded), hashContent([]byte(encoded)))
 }
 
-// checkAnswer checks a read that began when floor was the highest position seen.
-func checkAnswer(m *model, q query, floor uint64, named *uint64, summary string, err error) error {
+// checkResponse checks a read that began when floor was the highest position seen.
+func checkResponse(m *model, q query, floor uint64, named *uint64, summary string, err error) error {
 	code := getCode(err)
 	switch {
 	case code == codeUnknown, code == "position_not_published" && q.At != nil && max(*q.At, q.From) > floor:
@@ -171,7 +174,8 @@ func checkAnswer(m *model, q query, floor uint64, named *uint64, summary string,
 		first, last = max(first, *named), min(last, *named)
 	}
 	if first > last {
-		return fmt.Errorf("%s answered for position %s; position %d had been seen, and the final head is %d", q, formatJSON(named), floor, m.getHeadPosition())
+		return fmt.Errorf("%s responded for position %s; position %d had been seen, and the final head is %d",
+			q, formatJSON(named), floor, m.getHeadPosition())
 	}
 	candidates := []uint64{first}
 	for _, written := range m.versions[string(q.Path)] {
@@ -179,8 +183,8 @@ func checkAnswer(m *model, q query, floor uint64, named *uint64, summary string,
 			candidates = append(candidates, written.Version)
 		}
 	}
-	if !slices.ContainsFunc(candidates, func(position uint64) bool { return summarizeAnswer(m.answerQuery(q, position)) == summary }) {
-		return fmt.Errorf("%s returned %s, expected %s at position %d", q, summary, summarizeAnswer(m.answerQuery(q, first)), first)
+	if !slices.ContainsFunc(candidates, func(position uint64) bool { return summarizeResponse(m.respondToQuery(q, position)) == summary }) {
+		return fmt.Errorf("%s returned %s, expected %s at position %d", q, summary, summarizeResponse(m.respondToQuery(q, first)), first)
 	}
 	return nil
 }

@@ -176,17 +176,18 @@ func (q query) String() string {
 	} else if q.MinPosition != nil {
 		at = fmt.Sprint("latest min_position=", *q.MinPosition)
 	}
-	return fmt.Sprintf("%s at=%s from=%d path=%q prefix=%q agent=%q reverse=%t limit=%d", q.Kind, at, q.From, q.Path, q.Prefix, q.Agent, q.Reverse, q.Limit)
+	return fmt.Sprintf("%s at=%s from=%d path=%q prefix=%q agent=%q reverse=%t limit=%d",
+		q.Kind, at, q.From, q.Path, q.Prefix, q.Agent, q.Reverse, q.Limit)
 }
 
-// answer is the result of a query. An absent file has no entry.
-type answer struct {
+// response is the result of a query. An absent file has no entry.
+type response struct {
 	Head        *head          `json:"head,omitempty"`
 	Entries     []entry        `json:"entries,omitempty"`
 	Differences []difference   `json:"differences,omitempty"`
 	Changes     []historyLine  `json:"changes,omitempty"`
 	Archive     []archivedFile `json:"archive,omitempty"`
-	// position is the one that the answer names, if it names one.
+	// position is the one that the response names, if it names one.
 	position *uint64
 	// content is that of a file that a Go client read.
 	content []byte
@@ -204,5 +205,5 @@ type session struct {
 type driver interface {
 	openAgent(agent string) (session, error)
 	getReceipt(agent string, sequence uint64) (receipt, error)
-	runQuery(query) (answer, error)
+	runQuery(query) (response, error)
 }

@@ -24,7 +24,7 @@ type explicitWriter struct {
 	opened        session
 	// next is 0 if the agent must be opened.
 	next uint64
-	// unsettled holds the changes from next on that have no definite answer.
+	// unsettled holds the changes from next on that have no definite response.
 	unsettled []*proposal
 	recent    []sentChange
 }
@@ -135,7 +135,7 @@ func (w *explicitWriter) advanceTo(next uint64) {
 	}
 }
 
-// newImplicitWriter lets the client choose the sequences, and moves on after an unknown answer.
+// newImplicitWriter lets the client choose the sequences, and moves on after an unknown response.
 func (g *generator) newImplicitWriter(agent string, driver recordedDriver) func() {
 	var opened session
 	return func() {
@@ -200,8 +200,10 @@ func (g *generator) newTagWriter() func() {
 		}
 		readError := g.selectGateway().callJSON("GET", "/v1/head", map[string][]string{"at": {name}}, nil, &state)
 		g.run.recordHTTP(g.run.gateways[0]).recordCheck("tag", readError, 0, func(m *model) error {
-			if code := getCode(readError); err != nil || code != codeUnknown && code != expectedCode || code == codeOK && state != (head{position, m.lines[position].hashes}) {
-				return fmt.Errorf("%s of %s at position %d returned %s, and the next read returned %v, %s", method, name, position, fmt.Sprint(err), state, fmt.Sprint(readError))
+			if code := getCode(readError); err != nil || code != codeUnknown && code != expectedCode ||
+				code == codeOK && state != (head{position, m.lines[position].hashes}) {
+				return fmt.Errorf("%s of %s at position %d returned %s, and the next read returned %v, %s",
+					method, name, position, fmt.Sprint(err), state, fmt.Sprint(readError))
 			}
 			return nil
 		})

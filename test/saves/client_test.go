@@ -79,7 +79,7 @@ func TestClient(t *testing.T) {
 		require.ErrorIs(t, err, client.ErrNotFound)
 	})
 
-	t.Run("fencing in mid-stream gives each change its true fate", func(t *testing.T) {
+	t.Run("fencing in mid-stream gives each change its true outcome", func(t *testing.T) {
 		store := c.Dial()
 		fenced := openAgent(t, store, "stream")
 		var submitted []*client.Pending
@@ -149,7 +149,9 @@ func TestClient(t *testing.T) {
 
 	t.Run("a refused change consumes no sequence", func(t *testing.T) {
 		agent := openAgent(t, c.Dial(), "invalid")
-		for _, change := range []client.Change{{}, newCreation("a/../b"), {Files: []client.Operation{client.Delete("a", client.BaseSequence(1))}}} {
+		for _, change := range []client.Change{
+			{}, newCreation("a/../b"), {Files: []client.Operation{client.Delete("a", client.BaseSequence(1))}},
+		} {
 			_, err := agent.Submit(change)
 			require.ErrorIs(t, err, client.ErrInvalidArgument)
 		}

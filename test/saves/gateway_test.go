@@ -27,8 +27,8 @@ type gateway struct {
 	url string
 }
 
-// answer has the fields of every response.
-type answer struct {
+// response has the fields of every response.
+type response struct {
 	statusCode   int
 	Epoch        uint64
 	NextSequence uint64 `json:"next_sequence"`
@@ -37,7 +37,7 @@ type answer struct {
 	Error        apierror.Error
 }
 
-func (g gateway) sendRequest(method, path, body string) (result answer) {
+func (g gateway) sendRequest(method, path, body string) (result response) {
 	g.t.Helper()
 	request, err := http.NewRequestWithContext(testcluster.NewContext(g.t), method, g.url+"/v1/agents/"+path, strings.NewReader(body))
 	require.NoError(g.t, err)
@@ -49,7 +49,7 @@ func (g gateway) sendRequest(method, path, body string) (result answer) {
 	return result
 }
 
-func (g gateway) openAgent(name string) answer {
+func (g gateway) openAgent(name string) response {
 	g.t.Helper()
 	result := g.sendRequest(http.MethodPost, name+"/open?timeout=2m", "")
 	require.Equal(g.t, http.StatusOK, result.statusCode, result.Error)
@@ -60,24 +60,24 @@ func newCreationBody(epoch uint64, path string) string {
 	return fmt.Sprintf(`{"epoch":%d,"files":[{"op":"put","path":%q,"base_version":0,"content":"x"}]}`, epoch, path)
 }
 
-func (g gateway) saveFile(agent string, epoch, sequence uint64, path, query string) answer {
+func (g gateway) saveFile(agent string, epoch, sequence uint64, path, query string) response {
 	g.t.Helper()
 	return g.sendRequest(http.MethodPut, fmt.Sprintf("%s/changes/%d%s", agent, sequence, query), newCreationBody(epoch, path))
 }
 
-func (g gateway) createFile(agent string, epoch, sequence uint64) answer {
+func (g gateway) createFile(agent string, epoch, sequence uint64) response {
 	g.t.Helper()
 	result := g.saveFile(agent, epoch, sequence, fmt.Sprintf("%s/%d", agent, sequence), "?timeout=2m")
 	require.Equal(g.t, "applied", result.Status, result.Error)
 	return result
 }
 
-func (g gateway) getReceipt(agent string, sequence uint64) answer {
+func (g gateway) getReceipt(agent string, sequence uint64) response {
 	g.t.Helper()
 	return g.sendRequest(http.MethodGet, fmt.Sprintf("%s/changes/%d?wait=outcome&timeout=2m", agent, sequence), "")
 }
 
-func requireRefusal(t *testing.T, expected apierror.Code, result answer) {
+func requireRefusal(t *testing.T, expected apierror.Code, result response) {
 	t.Helper()
 	require.Equal(t, expected, result.Error.Code, "%+v", result)
 	require.Equal(t, expected.HTTPStatus(), result.statusCode)
@@ -181,7 +181,8 @@ func TestGatewayRefusesBadInput(t *testing.T) {
 	requireRefusal(t, apierror.InvalidArgument, g.sendRequest(http.MethodPost, "a%2Fb/open", ""))
 
 	content := newRandomBytes(1, 3<<20)
-	body := fmt.Sprintf(`{"epoch":%d,"files":[{"op":"put","path_base64":"/w==","base_version":0,"content_base64":%q}]}`, epoch, base64.StdEncoding.EncodeToString(content))
+	body := fmt.Sprintf(`{"epoch":%d,"files":[{"op":"put","path_base64":"/w==","base_version":0,"content_base64":%q}]}`,
+		epoch, base64.StdEncoding.EncodeToString(content))
 	require.Equal(t, "applied", g.sendRequest(http.MethodPut, "a/changes/1?timeout=2m", body).Status)
 	file, err := c.Dial().ReadFile(testcluster.NewContext(t), "\xff")
 	require.NoError(t, err)

@@ -33,7 +33,7 @@ func TestConditionalOpenThatAPausedGatewayExecutesLateFencesNobody(t *testing.T)
 	c := testcluster.Start(t, "--gateways", "2")
 	paused, live, pausedNode := gateway{t, c.Servers[0]}, gateway{t, c.Servers[1]}, c.GetNode("gateway-1")
 	for previousEpoch := range uint64(3) {
-		require.Equal(t, answer{statusCode: http.StatusOK, Epoch: previousEpoch}, paused.sendRequest(http.MethodGet, "a?timeout=2m", ""))
+		require.Equal(t, response{statusCode: http.StatusOK, Epoch: previousEpoch}, paused.sendRequest(http.MethodGet, "a?timeout=2m", ""))
 		path := fmt.Sprintf("a/open?previous_epoch=%d&timeout=2m", previousEpoch)
 		pausedNode.Pause()
 		readStatusCode := paused.queueOpen(path)

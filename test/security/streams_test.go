@@ -30,7 +30,7 @@ func (r eventRecorder) HandleMessages(_ protocol.Address, messages []protocol.Me
 
 func (r eventRecorder) HandleDisconnect(protocol.Address) { r <- nil }
 
-// exchangeMessage sends a message on a new stream, and returns the answer, or nil if the node closed the stream.
+// exchangeMessage sends a message on a new stream, and returns the response, or nil if the node closed the stream.
 func exchangeMessage(t *testing.T, dialer *transport.Dialer, node *testcluster.Node, message protocol.Message) protocol.Message {
 	events := make(eventRecorder, 100)
 	endpoint := transport.NewEndpoint(dialer, events)
@@ -38,12 +38,12 @@ func exchangeMessage(t *testing.T, dialer *transport.Dialer, node *testcluster.N
 	for deadline := time.Now().Add(testcluster.Timeout); time.Now().Before(deadline); {
 		endpoint.Send(protocol.AddressOf(node.GetID()), message)
 		select {
-		case answer := <-events:
-			return answer
+		case response := <-events:
+			return response
 		case <-time.After(time.Second):
 		}
 	}
-	require.FailNow(t, "the stream stayed open without an answer", "%T to %s", message, node.Name)
+	require.FailNow(t, "the stream stayed open without a response", "%T to %s", message, node.Name)
 	return nil
 }
 
@@ -62,7 +62,9 @@ func openSegment(t *testing.T, c *testcluster.Cluster, dialer *transport.Dialer,
 func newAppend(t *testing.T, grant protocol.Grant) *protocol.Append {
 	segment, err := grant.Decode()
 	require.NoError(t, err)
-	record := protocol.Record{Sequence: 1, Header: codec.Append(nil, &change.Header{Operations: []change.Operation{{Kind: change.Delete, Path: "a"}}})}
+	record := protocol.Record{
+		Sequence: 1, Header: codec.Append(nil, &change.Header{Operations: []change.Operation{{Kind: change.Delete, Path: "a"}}}),
+	}
 	record.Checksum = record.ComputeChecksum()
 	return &protocol.Append{Segment: segment.ID, Grant: grant, Record: record}
 }
@@ -87,7 +89,8 @@ func TestDirectAppendNeedsTheAgentsTokenAndAGenuineGrant(t *testing.T) {
 
 	leader := c.WaitForLeader()
 	for _, message := range []protocol.Message{
-		&protocol.AcquireLog{Agent: "owner"}, &protocol.OpenSegment{Agent: "owner"}, &protocol.ReleaseSegment{Agent: "owner"}, &protocol.ProbeRoll{Agent: "owner"},
+		&protocol.AcquireLog{Agent: "owner"}, &protocol.OpenSegment{Agent: "owner"},
+		&protocol.ReleaseSegment{Agent: "owner"}, &protocol.ProbeRoll{Agent: "owner"},
 		&protocol.AnnounceDurable{Agent: "owner"},
 	} {
 		require.Nil(t, exchangeMessage(t, other, leader, message), "%T", message)

@@ -30,7 +30,9 @@ func createToken(t *testing.T, c *testcluster.Cluster, arguments ...string) (tok
 func newHTTPClient(t *testing.T, c *testcluster.Cluster) *http.Client {
 	roots, err := auth.LoadRoots(c.CAFile)
 	require.NoError(t, err)
-	httpClient := &http.Client{Transport: testcluster.CheckResponses(&http.Transport{TLSClientConfig: auth.NewClientTLS(roots)}), Timeout: testcluster.Timeout}
+	httpClient := &http.Client{
+		Transport: testcluster.CheckResponses(&http.Transport{TLSClientConfig: auth.NewClientTLS(roots)}), Timeout: testcluster.Timeout,
+	}
 	t.Cleanup(httpClient.CloseIdleConnections)
 	return httpClient
 }
@@ -58,8 +60,9 @@ func revokeEverywhere(t *testing.T, c *testcluster.Cluster, httpClient *http.Cli
 	for _, node := range c.Nodes {
 		testcluster.WaitUntil(t, func() error {
 			// The revocation closes the connection of a request that it overtakes.
-			if code, err := getStatusCode(t, httpClient, http.MethodGet, "https://"+node.Address+"/metrics", token.Token); code != http.StatusUnauthorized {
-				return errors.Join(fmt.Errorf("%s answers %d", node.Name, code), err)
+			if code, err := getStatusCode(t, httpClient, http.MethodGet, "https://"+node.Address+"/metrics",
+				token.Token); code != http.StatusUnauthorized {
+				return errors.Join(fmt.Errorf("%s responds %d", node.Name, code), err)
 			}
 			return nil
 		})
@@ -78,9 +81,11 @@ var commonRoutes = []route{
 
 var routesByRole = map[cluster.Role][]route{
 	cluster.Gateway: {
-		{"GET", "/v1/head", auth.Reader}, {"GET", "/v1/files/a", auth.Reader}, {"GET", "/v1/files/a/../b", auth.Reader}, {"GET", "/v1/tree", auth.Reader},
+		{"GET", "/v1/head", auth.Reader}, {"GET", "/v1/files/a", auth.Reader},
+		{"GET", "/v1/files/a/../b", auth.Reader}, {"GET", "/v1/tree", auth.Reader},
 		{"GET", "/v1/archive", auth.Reader}, {"POST", "/v1/archive", auth.Reader}, {"GET", "/v1/diff?from=0&to=0", auth.Reader},
-		{"GET", "/v1/history", auth.Reader}, {"GET", "/v1/history/0", auth.Reader}, {"GET", "/v1/tags", auth.Reader}, {"GET", "/v1/status", auth.Reader},
+		{"GET", "/v1/history", auth.Reader}, {"GET", "/v1/history/0", auth.Reader},
+		{"GET", "/v1/tags", auth.Reader}, {"GET", "/v1/status", auth.Reader},
 		{"GET", "/v1/agents/own-1/changes/1", auth.Reader}, {"GET", "/v1/agents/own-1", auth.Reader},
 		{"PUT", "/v1/tags/a", auth.Writer}, {"DELETE", "/v1/tags/a", auth.Writer},
 		{"POST", "/v1/agents/own-1/open", auth.Writer}, {"PUT", "/v1/agents/own-1/changes/1", auth.Writer},

@@ -22,7 +22,7 @@ import (
 const (
 	// DefaultPublishTimeout is how long a read waits for its position to be published.
 	DefaultPublishTimeout = 10 * time.Second
-	// QueryGrace is the time to allow for an answer beyond the publish timeout, so
+	// QueryGrace is the time to allow for a response beyond the publish timeout, so
 	// that a timeout of 0 means "do not wait for the position".
 	QueryGrace = 2 * time.Second
 )
@@ -64,7 +64,7 @@ func (r *Reader) WithPublishTimeout(timeout time.Duration) *Reader {
 	return &copied
 }
 
-// WithStreamTimeout returns a copy of r whose streams fail when no indexer has answered
+// WithStreamTimeout returns a copy of r whose streams fail when no indexer has responded
 // for timeout plus QueryGrace. Otherwise they retry until their context ends.
 func (r *Reader) WithStreamTimeout(timeout time.Duration) *Reader {
 	copied := *r
@@ -100,7 +100,7 @@ func (r *Reader) WithoutCache() *Reader { return r.WithCache(content.Cache{}) }
 // GetCache returns the cache for saves, which use what r has read as delta bases.
 func (r *Reader) GetCache() content.Cache { return r.cache }
 
-// selectPosition leaves time for the answer before the deadline of ctx, so that
+// selectPosition leaves time for the response before the deadline of ctx, so that
 // the caller gets PositionNotPublished rather than a timeout.
 func (r *Reader) selectPosition(ctx context.Context, position uint64) protocol.PositionSelector {
 	wait := r.publishTimeout

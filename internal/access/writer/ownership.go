@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// requestTimeout repairs a lost request or answer. A lost leader is found
+	// requestTimeout repairs a lost request or response. A lost leader is found
 	// sooner, by the leaderTracker.
 	requestTimeout = 500 * time.Millisecond
 	// The bounds of the interval between requests that the leader cannot serve yet.
@@ -54,10 +54,13 @@ func (l *Log) buildRequest() protocol.Message {
 		}
 	case releasing:
 		return &protocol.ReleaseSegment{
-			Agent: l.agent, Writer: l.writer, Segment: l.segment.ID, End: l.records.durable, Acknowledgements: l.replicator.listAcknowledgements(l.segment.ID),
+			Agent: l.agent, Writer: l.writer, Segment: l.segment.ID, End: l.records.durable,
+			Acknowledgements: l.replicator.listAcknowledgements(l.segment.ID),
 		}
 	default:
-		return &protocol.ProbeRoll{Agent: l.agent, Writer: l.writer, Segment: l.segment.ID, Avoid: l.rolls.avoid, Refused: l.replicator.listRefusers()}
+		return &protocol.ProbeRoll{
+			Agent: l.agent, Writer: l.writer, Segment: l.segment.ID, Avoid: l.rolls.avoid, Refused: l.replicator.listRefusers(),
+		}
 	}
 }
 

@@ -34,7 +34,7 @@ func TestLostQuorumForcesARoll(t *testing.T) {
 	require.Equal(t, []uint64{3, 4}, h.takeSequences()[Durable])
 }
 
-func TestSegmentIsKeptWhileNoLeaderAnswers(t *testing.T) {
+func TestSegmentIsKeptWhileNoLeaderResponds(t *testing.T) {
 	h := newHarness(t, Config{})
 	log := h.openLog()
 	h.refuse(1, protocol.RefusedRestarted, 4)

@@ -29,7 +29,7 @@ type Source interface {
 
 // Options configures Verify.
 type Options struct {
-	// RecordPaths names record files. Without any, only the cluster's own answers are checked.
+	// RecordPaths names record files. Without any, only the cluster's own responses are checked.
 	RecordPaths []string
 	// SampleCount is the number of fresh reads at random positions. Every tenth also lists a directory.
 	SampleCount int
@@ -109,7 +109,8 @@ func (v *verifier) waitForPublication(ctx context.Context, deadline time.Time) e
 		}
 	}
 	for _, key := range v.listUnpublishedSaves() {
-		v.result.addViolation(LostChange, v.head.Position, "agent %s sequence %d was acknowledged, but is not in the history", key.agent.name, key.sequence)
+		v.result.addViolation(LostChange, v.head.Position, "agent %s sequence %d was acknowledged, but is not in the history",
+			key.agent.name, key.sequence)
 	}
 	return nil
 }

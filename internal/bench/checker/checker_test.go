@@ -202,7 +202,8 @@ func TestOverlappingBlocksAndFilesAreMerged(t *testing.T) {
 	for index := range heads {
 		heads[index] = ObserveHead(store.getHeadAt(rand.IntN(len(s.changes))), 0)
 	}
-	result, err := Verify(t.Context(), store, Options{RecordPaths: []string{writeRecords(t, nil, heads), writeRecords(t, testAgents, s.observations)}})
+	result, err := Verify(t.Context(), store,
+		Options{RecordPaths: []string{writeRecords(t, nil, heads), writeRecords(t, testAgents, s.observations)}})
 	require.NoError(t, err)
 	require.True(t, result.Verified, result)
 	require.EqualValues(t, len(heads), result.HeadCount)
@@ -215,7 +216,9 @@ func TestDamagedRecordFileIsRefused(t *testing.T) {
 	data, err := os.ReadFile(path)
 	require.NoError(t, err)
 	flipByte := func(offset int) []byte { return slices.Concat(data[:offset], []byte{^data[offset]}, data[offset+1:]) }
-	for expected, damaged := range map[string][]byte{"is truncated": data[:len(data)/2], "fails its checksum": flipByte(100), "starts with": flipByte(15)} {
+	for expected, damaged := range map[string][]byte{
+		"is truncated": data[:len(data)/2], "fails its checksum": flipByte(100), "starts with": flipByte(15),
+	} {
 		require.NoError(t, os.WriteFile(path, damaged, 0o600))
 		_, err := Verify(t.Context(), newMemoryStore(s.changes), Options{RecordPaths: []string{path}})
 		require.ErrorContains(t, err, expected)
@@ -257,16 +260,23 @@ func BenchmarkVerify(b *testing.B) {
 		agent, file := index%agentCount, rand.IntN(fileCount)
 		agents[agent] = fmt.Sprint("agent", agent)
 		path := fmt.Sprintf("bench/module%d/component%d/package%d/file%d.go", file/50_000, file/1000, file/50, file)
-		published := change.Published{Header: change.Header{Operations: []change.Operation{{Kind: change.Put, Path: path, BaseVersion: versions[file]}}}}
+		published := change.Published{Header: change.Header{Operations: []change.Operation{{
+			Kind: change.Put, Path: path, BaseVersion: versions[file],
+		}}}}
 		if versions[file] == 0 {
 			head.TreeDigest = head.TreeDigest.Add(change.HashEntry(path, change.ModeFile, change.Hash{}))
 		}
 		head.Position++
-		published.Receipt = change.Receipt{Agent: agents[agent], Sequence: uint64(index/agentCount + 1), Outcome: change.Outcome{Status: change.StatusApplied, Position: head.Position}}
-		head.HistoryHash = change.ExtendHistoryHash(head.HistoryHash, published.Agent, published.Sequence, published.Status, published.ComputeRequestDigest())
+		published.Receipt = change.Receipt{
+			Agent: agents[agent], Sequence: uint64(index/agentCount + 1),
+			Outcome: change.Outcome{Status: change.StatusApplied, Position: head.Position},
+		}
+		head.HistoryHash = change.ExtendHistoryHash(head.HistoryHash, published.Agent, published.Sequence,
+			published.Status, published.ComputeRequestDigest())
 		published.HistoryHash, published.TreeDigest, versions[file] = head.HistoryHash, head.TreeDigest, head.Position
 		source.history = append(source.history, published)
-		observations = append(observations, ObserveSave(AgentIndex(agent), published.Sequence, FingerprintRequest(&published.Header), uint64(max(index-100, 0)), published.Outcome))
+		observations = append(observations, ObserveSave(AgentIndex(agent), published.Sequence, FingerprintRequest(&published.Header),
+			uint64(max(index-100, 0)), published.Outcome))
 	}
 	options := Options{RecordPaths: []string{writeRecords(b, agents, observations)}}
 	for b.Loop() {

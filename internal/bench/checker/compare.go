@@ -96,7 +96,8 @@ func (c *comparer) checkSave(save *Observation, agent *agentState) {
 	}
 	published := c.published
 	if agent != c.agent || save.sequence != published.Sequence {
-		c.result.addViolation(WrongReceipt, save.position, "a receipt gave this position to agent %s sequence %d, the history has agent %s sequence %d",
+		c.result.addViolation(WrongReceipt, save.position,
+			"a receipt gave this position to agent %s sequence %d, the history has agent %s sequence %d",
 			agent.name, save.sequence, published.Agent, published.Sequence)
 		return
 	}
@@ -113,13 +114,15 @@ func (c *comparer) checkSave(save *Observation, agent *agentState) {
 
 func (c *comparer) checkRealTimeOrder(save *Observation) {
 	if c.head.Position <= save.seenPosition {
-		c.result.addViolation(RealTimeOrder, c.head.Position, "agent %s sent sequence %d after it had seen position %d", c.agent.name, save.sequence, save.seenPosition)
+		c.result.addViolation(RealTimeOrder, c.head.Position, "agent %s sent sequence %d after it had seen position %d",
+			c.agent.name, save.sequence, save.seenPosition)
 	}
 }
 
 func (c *comparer) checkHead(head *Observation) {
 	if head.position < head.seenPosition {
-		c.result.addViolation(RealTimeOrder, head.position, "a head query returned this position after the client had seen position %d", head.seenPosition)
+		c.result.addViolation(RealTimeOrder, head.position, "a head query returned this position after the client had seen position %d",
+			head.seenPosition)
 	}
 	if head.fingerprint != truncateHash(c.head.HistoryHash) || head.detail != truncateHash(c.head.TreeDigest) {
 		c.result.addViolation(WrongHead, head.position, "a client saw history hash %016x and tree digest %016x, expected %s and %s",
@@ -132,7 +135,8 @@ func (c *comparer) checkRead(read *Observation) {
 	case file == nil && read.detail != 0:
 		c.result.addViolation(WrongRead, read.position, "a read returned %q, expected it to be absent", read.path)
 	case file != nil && read.fingerprint != file.fingerprint:
-		c.result.addViolation(WrongRead, read.position, "a read of %q (found: %t) did not return version %d", read.path, read.detail != 0, file.position)
+		c.result.addViolation(WrongRead, read.position, "a read of %q (found: %t) did not return version %d",
+			read.path, read.detail != 0, file.position)
 	}
 }
 
@@ -173,7 +177,8 @@ func (c *comparer) checkFollower(follower *Observation) {
 // checkUnreached reports an observation whose position is beyond the head.
 func (c *comparer) checkUnreached(observation *Observation, agent *agentState) {
 	if agent != nil {
-		c.result.addViolation(LostChange, observation.position, "agent %s sequence %d has a receipt, but the head is %d", agent.name, observation.sequence, c.head.Position)
+		c.result.addViolation(LostChange, observation.position, "agent %s sequence %d has a receipt, but the head is %d",
+			agent.name, observation.sequence, c.head.Position)
 	} else {
 		c.result.addViolation(WrongHead, observation.position, "a client saw this position, but the head is %d", c.head.Position)
 	}

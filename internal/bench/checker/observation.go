@@ -37,7 +37,7 @@ type Observation struct {
 	detail   uint64
 	sequence uint64
 	agent    AgentIndex
-	// status is 0 for a save without any answer.
+	// status is 0 for a save without any response.
 	status change.Status
 	path   string
 }
@@ -46,7 +46,7 @@ type Observation struct {
 type AgentIndex uint32
 
 // ObserveSave describes a save that was not refused. The outcome is zero if the
-// save got no answer. A refused save needs no observation: any change of a
+// save got no response. A refused save needs no observation: any change of a
 // recorded agent that matches no observation is a violation.
 func ObserveSave(agent AgentIndex, sequence, requestFingerprint, seenPosition uint64, outcome change.Outcome) Observation {
 	return Observation{
@@ -55,7 +55,7 @@ func ObserveSave(agent AgentIndex, sequence, requestFingerprint, seenPosition ui
 	}
 }
 
-// ObserveHead describes the answer to a head query.
+// ObserveHead describes the response to a head query.
 func ObserveHead(head change.Head, seenPosition uint64) Observation {
 	return Observation{
 		kind: headObservation, position: head.Position, seenPosition: seenPosition,

@@ -31,7 +31,7 @@ const (
 // maxViolationsPerKind keeps a repeated violation from hiding the other kinds.
 const maxViolationsPerKind = 5
 
-// Violation is one difference between the cluster's answers and the model.
+// Violation is one difference between the cluster's responses and the model.
 type Violation struct {
 	Kind     ViolationKind `json:"kind"`
 	Position uint64        `json:"position"`

@@ -15,7 +15,7 @@ const (
 )
 
 // collectSamples reads files and lists directories at random positions up to
-// headPosition, and returns the answers sorted by position.
+// headPosition, and returns the responses sorted by position.
 func collectSamples(ctx context.Context, source Source, headPosition uint64, sampleCount int) ([]Observation, error) {
 	if headPosition == 0 {
 		return nil, nil

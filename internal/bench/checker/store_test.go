@@ -20,7 +20,7 @@ import (
 type memoryStore struct {
 	history []change.Published
 	trees   []map[string]change.Entry // by position
-	// readLag makes reads and listings answer from that many positions earlier.
+	// readLag makes reads and listings respond from that many positions earlier.
 	readLag uint64
 }
 
@@ -48,7 +48,9 @@ func (s *memoryStore) publish(published change.Published) {
 			if operation.Mode == change.ModeKeep {
 				operation.Mode = max(files[operation.Path].Mode, change.ModeFile)
 			}
-			files[operation.Path] = change.Entry{Path: operation.Path, Version: published.Position, Mode: operation.Mode, Size: operation.Size, SHA256: operation.SHA256}
+			files[operation.Path] = change.Entry{
+				Path: operation.Path, Version: published.Position, Mode: operation.Mode, Size: operation.Size, SHA256: operation.SHA256,
+			}
 		}
 	}
 	for _, entry := range files {

@@ -34,7 +34,8 @@ func Run(ctx context.Context, config loadgen.Config, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(output, "\n2. %d agents save %.0f changes/s to %d files for %s.\n", config.AgentCount, config.Rate, config.FileCount, config.Duration)
+	fmt.Fprintf(output, "\n2. %d agents save %.0f changes/s to %d files for %s.\n",
+		config.AgentCount, config.Rate, config.FileCount, config.Duration)
 	benchmark, err := loadgen.Prepare(ctx, config)
 	if err != nil {
 		return err
@@ -56,7 +57,8 @@ func Run(ctx context.Context, config loadgen.Config, output io.Writer) error {
 	if !report.Verified {
 		return errors.New("the history failed verification")
 	}
-	_, err = fmt.Fprintf(output, "\n%d saves applied and %d lost a conflict, at %.0f/s; %d were refused and %d unanswered.\nDurable: %s\nOutcome: %s\n"+
+	_, err = fmt.Fprintf(output, "\n%d saves applied and %d lost a conflict, at %.0f/s; %d were refused and %d "+
+		"unanswered.\nDurable: %s\nOutcome: %s\n"+
 		"For a cluster of your own, run: cutlog dev --data-dir DIRECTORY\n",
 		report.Applied, report.Conflicts, report.SavesPerSecond, report.Refused, report.Unanswered, report.Ack, report.Outcome)
 	return err
@@ -75,7 +77,9 @@ func showConflict(ctx context.Context, connected *client.Client, output io.Write
 	return created, err
 }
 
-func saveExample(ctx context.Context, connected *client.Client, name, content string, baseVersion uint64, output io.Writer) (uint64, error) {
+func saveExample(
+	ctx context.Context, connected *client.Client, name, content string, baseVersion uint64, output io.Writer,
+) (uint64, error) {
 	agent, err := connected.OpenAgent(ctx, name)
 	if err != nil {
 		return 0, err
@@ -100,7 +104,8 @@ func runCampaign(ctx context.Context, benchmark *loadgen.Benchmark, output io.Wr
 	}
 	printProgress := func(end string) {
 		counts := benchmark.GetCounts()
-		fmt.Fprintf(output, "   %7d sent  %7d durable  %7d applied  %5d conflicts%s", counts.Offered, counts.Acknowledged, counts.Applied, counts.Conflicts, end)
+		fmt.Fprintf(output, "   %7d sent  %7d durable  %7d applied  %5d conflicts%s",
+			counts.Offered, counts.Acknowledged, counts.Applied, counts.Conflicts, end)
 	}
 	var printer sync.WaitGroup
 	done := make(chan struct{})

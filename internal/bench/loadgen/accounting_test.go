@@ -15,37 +15,38 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/cputime"
 )
 
-// scriptedWriter answers each save through a function of its ordinal number.
+// scriptedWriter responds to each save through a function of its ordinal number.
 type scriptedWriter struct {
 	saveCount *atomic.Uint64
-	answer    func(ordinal uint64, observer client.Observer) error
+	respond   func(ordinal uint64, observer client.Observer) error
 }
 
 func (w scriptedWriter) submit(_ context.Context, _ *request, observer client.Observer) (uint64, error) {
 	ordinal := w.saveCount.Add(1)
-	return ordinal, w.answer(ordinal, observer)
+	return ordinal, w.respond(ordinal, observer)
 }
 
-func answerApplied(ordinal uint64, observer client.Observer) error {
+func respondApplied(ordinal uint64, observer client.Observer) error {
 	observer(client.Receipt{Outcome: change.Outcome{Status: change.StatusDurable}}, nil)
 	observer(client.Receipt{Outcome: change.Outcome{Status: change.StatusApplied, Position: ordinal}}, nil)
 	return nil
 }
 
 // runScripted runs the main stream of config without a cluster.
-func runScripted(t testing.TB, config Config, answer func(uint64, client.Observer) error) *SaveReport {
+func runScripted(t testing.TB, config Config, respond func(uint64, client.Observer) error) *SaveReport {
 	config.OutputDirectory = t.TempDir()
 	b := newBenchmark(config)
 	require.NoError(t, b.createRecorder())
 	defer b.Close()
-	stream, writer := b.addStream("agent", config.AgentCount, config.getSchedule(), b.generateRequest), scriptedWriter{new(atomic.Uint64), answer}
+	stream, writer := b.addStream("agent", config.AgentCount, config.getSchedule(), b.generateRequest),
+		scriptedWriter{new(atomic.Uint64), respond}
 	for index := range stream.agents {
 		stream.addAgent(index, b.formatAgentName("agent", index), writer)
 	}
 	stream.startAgents(t.Context())
 	b.start = time.Now()
 	require.NoError(t, stream.offerSaves(t.Context()))
-	stream.waitForAnswers(time.Now().Add(config.DrainTimeout))
+	stream.waitForResponses(time.Now().Add(config.DrainTimeout))
 	stream.stopAgents()
 	return stream.meter.getReport(b.getElapsed().Seconds())
 }
@@ -65,12 +66,13 @@ func TestEverySaveIsCountedOnce(t *testing.T) {
 			observer(client.Receipt{Outcome: change.Outcome{Status: change.StatusDurable}}, nil)
 		case 5:
 		default:
-			return answerApplied(ordinal, observer)
+			return respondApplied(ordinal, observer)
 		}
 		return nil
 	})
 	offered := report.Offered
-	require.Equal(t, SaveCounts{Offered: offered, Acknowledged: offered - 4, Applied: offered - 5, Refused: 2, Unanswered: 3}, report.SaveCounts)
+	require.Equal(t, SaveCounts{Offered: offered, Acknowledged: offered - 4, Applied: offered - 5, Refused: 2, Unanswered: 3},
+		report.SaveCounts)
 	require.GreaterOrEqual(t, report.Outcome.Max, 100.0, "an unanswered save counts with its wait so far")
 }
 
@@ -81,7 +83,7 @@ func TestStalledAgentDelaysItsLaterSaves(t *testing.T) {
 		if ordinal == 1 {
 			time.Sleep(300 * time.Millisecond)
 		}
-		return answerApplied(ordinal, observer)
+		return respondApplied(ordinal, observer)
 	})
 	require.GreaterOrEqual(t, report.Outcome.P50, 200.0, "latency runs from the intended send time")
 }
@@ -114,7 +116,7 @@ func TestMergedPercentilesEqualThoseOfOneHistogram(t *testing.T) {
 	require.ErrorContains(t, err, "has 1 reports, expected 2")
 }
 
-// BenchmarkGenerator measures the generator alone: every save is answered at once.
+// BenchmarkGenerator measures the generator alone: every save completes at once.
 func BenchmarkGenerator(b *testing.B) {
 	for _, load := range []struct {
 		name     string
@@ -126,7 +128,7 @@ func BenchmarkGenerator(b *testing.B) {
 			config.Rate, config.FileSize, config.Duration = load.rate, load.fileSize, 3*time.Second
 			for b.Loop() {
 				initialCPUTime := cputime.GetProcessTime()
-				report := runScripted(b, config, answerApplied)
+				report := runScripted(b, config, respondApplied)
 				b.ReportMetric(report.SavesPerSecond, "saves/s")
 				b.ReportMetric(report.Outcome.P50, "p50-ms")
 				b.ReportMetric(report.Outcome.P99, "p99-ms")

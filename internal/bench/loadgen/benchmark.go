@@ -1,5 +1,5 @@
 // Package loadgen offers an open-loop load of saves and reads to a cluster,
-// measures it, and records every answer for package checker.
+// measures it, and records every response for package checker.
 package loadgen
 
 import (
@@ -57,7 +57,7 @@ type Benchmark struct {
 	start   time.Time
 	// treePosition is a position at which the preload was complete.
 	treePosition uint64
-	// seenPosition is the highest position in any answer to this process.
+	// seenPosition is the highest position in any response to this process.
 	seenPosition atomic.Uint64
 }
 
@@ -156,7 +156,7 @@ func (b *Benchmark) getElapsed() time.Duration { return time.Since(b.start) }
 func (b *Benchmark) GetCounts() SaveCounts { return b.streams[0].meter.getCounts() }
 
 // Run offers the load from now until its duration or ctx ends, then waits up to
-// the drain timeout for the remaining answers.
+// the drain timeout for the remaining responses.
 func (b *Benchmark) Run(ctx context.Context) (*Report, error) {
 	drainContext, stopDraining := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopDraining()
@@ -182,10 +182,10 @@ func (b *Benchmark) Run(ctx context.Context) (*Report, error) {
 	}
 	deadline := time.Now().Add(b.config.DrainTimeout)
 	defer time.AfterFunc(b.config.DrainTimeout, stopDraining).Stop()
-	b.streams[0].waitForAnswers(deadline)
+	b.streams[0].waitForResponses(deadline)
 	report := &Report{RunID: b.config.RunID, WorkerCount: b.config.WorkerCount, StartTime: b.start, Seconds: b.getElapsed().Seconds()}
 	for _, stream := range b.streams[1:] {
-		stream.waitForAnswers(deadline)
+		stream.waitForResponses(deadline)
 	}
 	readers.finalPosition.Store(b.seenPosition.Load())
 	err = errors.Join(err, reads.Wait())

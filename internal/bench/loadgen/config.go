@@ -41,7 +41,7 @@ type Config struct {
 	BurstStart    time.Duration
 	BurstDuration time.Duration
 	BurstPeriod   time.Duration
-	// DrainTimeout bounds the wait for answers after the last save was offered.
+	// DrainTimeout bounds the wait for responses after the last save was offered.
 	DrainTimeout time.Duration
 	// MaxAgentBacklog, if not 0, skips an arrival while that many wait for its agent, so that a
 	// test passes on a slow machine. It voids the latencies (journal/slow-test-machines.md).

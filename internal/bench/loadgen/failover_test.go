@@ -24,7 +24,7 @@ func TestRequestSentWhileNoGatewayIsHealthyMovesToOneThatRecovers(t *testing.T) 
 	recovering.markHealthy()()
 
 	opened := &httpConnection{pool: &gatewayPool{gateways: []*gateway{paused, recovering}}, transport: http.DefaultTransport}
-	var answer int
-	require.NoError(t, opened.getResource(t.Context(), "/", decodeJSONInto(&answer)))
-	require.Equal(t, 7, answer)
+	var response int
+	require.NoError(t, opened.getResource(t.Context(), "/", decodeJSONInto(&response)))
+	require.Equal(t, 7, response)
 }

@@ -54,7 +54,8 @@ func (r *Report) Format() string {
 	var text strings.Builder
 	rows := table{tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)}
 	for _, window := range r.Timeline {
-		rows.addRow(fmt.Sprintf("%.2f s", window.StartSeconds), "%d offered, %d refused, %d unanswered; longest acknowledgement %.1f ms, outcome %.1f ms",
+		rows.addRow(fmt.Sprintf("%.2f s", window.StartSeconds),
+			"%d offered, %d refused, %d unanswered; longest acknowledgement %.1f ms, outcome %.1f ms",
 			window.Offered, window.Refused, window.Unanswered, window.MaxAck, window.MaxOutcome)
 	}
 	for _, second := range r.PerSecond {

@@ -18,7 +18,7 @@ import (
 
 // A paused gateway keeps its connections open, so only a timeout reveals it. A
 // timeout on each save would also fire when the cluster is merely slow, and add
-// retries to an overload. A gateway fails only if it answers nothing, neither
+// retries to an overload. A gateway fails only if it sends nothing, neither
 // probes nor saves, during maxSilentProbes probes. A stall of this process
 // costs just one of them.
 const (
@@ -34,9 +34,9 @@ var probeTimeouts = map[string]time.Duration{ProfileBasic: 40 * time.Millisecond
 type gateway struct {
 	url          string
 	probeTimeout time.Duration
-	// hasAnswered is set by every response, and cleared after each probe.
-	hasAnswered atomic.Bool
-	// healthContext ends when the gateway fails, and is replaced when it answers again.
+	// hasResponded is set by every response, and cleared after each probe.
+	hasResponded atomic.Bool
+	// healthContext ends when the gateway fails, and is replaced when it responds again.
 	healthContext atomic.Pointer[context.Context]
 }
 
@@ -112,7 +112,7 @@ func (g *gateway) runProbes(ctx context.Context, probeTransport *http.Transport,
 	defer probeTransport.CloseIdleConnections()
 	for silentCount := 0; ctx.Err() == nil; time.Sleep(probeInterval) {
 		err := g.sendProbe(ctx, probeTransport)
-		if hasAnswered := g.hasAnswered.Swap(false); !hasAnswered && err != nil {
+		if hasResponded := g.hasResponded.Swap(false); !hasResponded && err != nil {
 			if silentCount++; silentCount == maxSilentProbes {
 				markUnhealthy()
 			}

@@ -189,7 +189,7 @@ func (c *httpConnection) sendRequest(ctx context.Context, call httpCall) error {
 		return err
 	}
 	defer response.Body.Close()
-	target.hasAnswered.Store(true)
+	target.hasResponded.Store(true)
 	if response.StatusCode != http.StatusOK {
 		return apierror.ReadResponse(response)
 	}

@@ -62,7 +62,9 @@ func (w *httpWriter) encodeRequest(output io.Writer, request *request) error {
 	body := httpChange{w.Epoch, request.RequiresPrevious, make([]httpOperation, len(request.Operations))}
 	for index := range request.Operations {
 		operation, file := &request.Operations[index], &body.Files[index]
-		*file = httpOperation{Kind: operation.Kind, Path: operation.Path, BaseSequence: operation.BaseSequence, Content: rawText{request.contents[index]}}
+		*file = httpOperation{
+			Kind: operation.Kind, Path: operation.Path, BaseSequence: operation.BaseSequence, Content: rawText{request.contents[index]},
+		}
 		if operation.BaseSequence == 0 {
 			file.BaseVersion = &operation.BaseVersion
 		}

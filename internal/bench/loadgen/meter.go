@@ -168,7 +168,9 @@ func (m *readMeter) countRead(wait time.Duration, itemCount int, err error) {
 }
 
 func (m *readMeter) getReport(elapsed time.Duration) *ReadReport {
-	return &ReadReport{m.completed.Load(), computeRatio(float64(m.items.Load()), elapsed.Seconds()), m.latency.getLatency(), m.errors.getErrors()}
+	return &ReadReport{
+		m.completed.Load(), computeRatio(float64(m.items.Load()), elapsed.Seconds()), m.latency.getLatency(), m.errors.getErrors(),
+	}
 }
 
 // computeRatio returns 0 for a zero denominator, because JSON has no NaN.

@@ -44,7 +44,8 @@ func ReadReportFile(path string) (*Report, error) {
 		return nil, fmt.Errorf("report %s: %w", path, err)
 	}
 	if file.FormatVersion != reportFormatVersion {
-		return nil, fmt.Errorf("report %s has format_version %d, expected %d, as in a file that --output-dir kept", path, file.FormatVersion, reportFormatVersion)
+		return nil, fmt.Errorf("report %s has format_version %d, expected %d, as in a file that --output-dir kept",
+			path, file.FormatVersion, reportFormatVersion)
 	}
 	return &file.Report, nil
 }
@@ -55,7 +56,8 @@ func FindOutputFiles(roots []string, extension string) (paths []string, err erro
 	for _, root := range roots {
 		initialCount := len(paths)
 		err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
-			if err == nil && !entry.IsDir() && (path == root || strings.HasPrefix(entry.Name(), outputNamePrefix) && filepath.Ext(path) == extension) {
+			if err == nil && !entry.IsDir() &&
+				(path == root || strings.HasPrefix(entry.Name(), outputNamePrefix) && filepath.Ext(path) == extension) {
 				paths = append(paths, path)
 			}
 			return err

@@ -78,7 +78,7 @@ type Report struct {
 	RunID       string    `json:"run_id"`
 	WorkerCount int       `json:"workers"`
 	StartTime   time.Time `json:"start_time"`
-	// Seconds lasts until the last answer, so that a backlog lowers the rates.
+	// Seconds lasts until the last response, so that a backlog lowers the rates.
 	Seconds float64 `json:"seconds"`
 
 	ServerCPUSeconds map[cluster.Role]float64 `json:"server_cpu_seconds,omitempty"`

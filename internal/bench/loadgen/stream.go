@@ -181,8 +181,8 @@ func (s *saveStream) offerSave(due arrival) {
 	}
 }
 
-// waitForAnswers returns when every offered save has an answer, or at deadline.
-func (s *saveStream) waitForAnswers(deadline time.Time) {
+// waitForResponses returns when every offered save has a response, or at deadline.
+func (s *saveStream) waitForResponses(deadline time.Time) {
 	for time.Now().Before(deadline) {
 		if counts := s.meter.getCounts(); counts.GetOutcomeCount()+counts.Refused == counts.Offered {
 			return

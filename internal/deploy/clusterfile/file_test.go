@@ -97,7 +97,8 @@ func TestFilesWithBOMAndCRLFReadLikeCleanOnes(t *testing.T) {
 func TestHostMistakes(t *testing.T) {
 	for text, expectedError := range map[string]string{
 		"a\nA": "hosts:2: host A is already listed on line 1", "../a": "hosts:1: host is", "a zone1": `got "zone1"`, "a roles=x": `role is "x"`,
-		"a:7420": "without a port", "a zone=1 zone=2": "second zone", "a zone=1,roles=gateway": "spaces separate", `a zone="1"`: "without quotes", "# a": "lists no host",
+		"a:7420": "without a port", "a zone=1 zone=2": "second zone", "a zone=1,roles=gateway": "spaces separate",
+		`a zone="1"`: "without quotes", "# a": "lists no host",
 	} {
 		_, err := ParseHosts("hosts", []byte(text))
 		require.ErrorContains(t, err, expectedError)

@@ -38,10 +38,13 @@ func Plan(counts Counts) (*File, error) {
 		{cluster.LogServer, counts.LogServers, counts.SpareLogServers, cluster.ReplicaCount},
 	} {
 		if plan.count < plan.minCount || plan.count > maxNodesPerRole || plan.spareCount < 0 || plan.spareCount > maxNodesPerRole {
-			return nil, fmt.Errorf("role %s has %d nodes and %d spares, expected %d to %d nodes", plan.role, plan.count, plan.spareCount, plan.minCount, maxNodesPerRole)
+			return nil, fmt.Errorf("role %s has %d nodes and %d spares, expected %d to %d nodes",
+				plan.role, plan.count, plan.spareCount, plan.minCount, maxNodesPerRole)
 		}
 		for index := range plan.count + plan.spareCount {
-			node := Node{ID: cluster.NodeID(len(file.Nodes) + 1), Name: fmt.Sprintf("%s-%d", plan.role, index+1), Role: plan.role, Spare: index >= plan.count}
+			node := Node{
+				ID: cluster.NodeID(len(file.Nodes) + 1), Name: fmt.Sprintf("%s-%d", plan.role, index+1), Role: plan.role, Spare: index >= plan.count,
+			}
 			if plan.role == cluster.LogServer {
 				if node.Spare = index >= plan.count-plan.count%cluster.ReplicaCount; !node.Spare {
 					node.Shard = cluster.ShardID(index/cluster.ReplicaCount + 1)

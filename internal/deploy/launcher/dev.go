@@ -129,7 +129,9 @@ func (d *DevCluster) startNode(ctx context.Context, member cluster.Node, options
 	if err != nil {
 		return err
 	}
-	d.Nodes = append(d.Nodes, NodeProcess{member.Name, member.Role, child.Process.Pid, member.Address, options.getNodeDirectory(member.Name), command, logPath})
+	d.Nodes = append(d.Nodes, NodeProcess{
+		member.Name, member.Role, child.Process.Pid, member.Address, options.getNodeDirectory(member.Name), command, logPath,
+	})
 	d.children.Go(func() {
 		if err := child.Wait(); ctx.Err() == nil && child.ProcessState.ExitCode() != ExitRemoved {
 			d.logger.Warn("node exited", "node", member.Name, "error", err, "log_file", logPath)

@@ -85,7 +85,7 @@ type envelope struct {
 	Error *Error `json:"error"`
 }
 
-// WriteResponse answers an HTTP request with err.
+// WriteResponse responds to an HTTP request with err.
 func WriteResponse(writer http.ResponseWriter, err error) {
 	coded := From(err)
 	writer.Header().Set("Content-Type", "application/json")

@@ -51,7 +51,9 @@ func TestValidateHeaderNamesTheCause(t *testing.T) {
 }
 
 func TestLargestHeaderFitsMaxHeaderBytes(t *testing.T) {
-	header := Header{Message: strings.Repeat("m", MaxMessageBytes), Operations: generateOperations(MaxOperations, strings.Repeat("p", 78), 2600)}
+	header := Header{
+		Message: strings.Repeat("m", MaxMessageBytes), Operations: generateOperations(MaxOperations, strings.Repeat("p", 78), 2600),
+	}
 	for index := range header.Operations {
 		header.Operations[index].BaseVersion, header.Operations[index].StoredSize = 1<<64-1, 2600
 	}
@@ -59,7 +61,9 @@ func TestLargestHeaderFitsMaxHeaderBytes(t *testing.T) {
 }
 
 func FuzzParseHeader(f *testing.F) {
-	f.Add(codec.Append(nil, &Header{Message: "m", Operations: []Operation{{Kind: Put, Path: "a/b", Size: 3}, {Kind: Assert, Path: "c", BaseSequence: 1}}}))
+	f.Add(codec.Append(nil, &Header{
+		Message: "m", Operations: []Operation{{Kind: Put, Path: "a/b", Size: 3}, {Kind: Assert, Path: "c", BaseSequence: 1}},
+	}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var header, reparsed Header
 		if err := ParseHeader(data, 7, &header); err != nil {

@@ -172,7 +172,9 @@ func (p *groupPlanner) assignRemainder() {
 		p.appendGroup()
 	}
 	for _, id := range p.unassigned {
-		slices.MinFunc(p.listReceivers(), func(a, b *Group) int { return cmp.Compare(len(p.listRemaining(*a)), len(p.listRemaining(*b))) }).add(id)
+		slices.MinFunc(p.listReceivers(), func(a, b *Group) int {
+			return cmp.Compare(len(p.listRemaining(*a)), len(p.listRemaining(*b)))
+		}).add(id)
 	}
 }
 

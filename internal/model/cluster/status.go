@@ -113,7 +113,7 @@ func (s *GroupStatus) Code(c *codec.Coder) {
 	c.String(&s.WaitsFor)
 }
 
-// Status is the answer of GET /v1/status. It omits removed nodes.
+// Status is the response of GET /v1/status. It omits removed nodes.
 type Status struct {
 	ClusterID      string        `json:"cluster_id"`
 	ClusterVersion uint32        `json:"cluster_version,omitempty"`

@@ -160,7 +160,8 @@ func TestDecodeRefusesWrongContent(t *testing.T) {
 		{chain: make([]change.Locator, maxChainLength+1), size: 100},
 		{chain: make([]change.Locator, 1), size: MaxDeltaFileBytes + 1},
 	} {
-		_, err := ListChain(&change.Entry{Size: oversized.size, Locator: change.Locator{Encoding: change.EncodingDelta}}, codec.Append(nil, oversized))
+		_, err := ListChain(&change.Entry{Size: oversized.size, Locator: change.Locator{Encoding: change.EncodingDelta}},
+			codec.Append(nil, oversized))
 		require.Error(t, err)
 	}
 }

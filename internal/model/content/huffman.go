@@ -17,7 +17,9 @@ type huffmanEncoder struct {
 }
 
 func newHuffmanEncoder() huffmanEncoder {
-	return huffmanEncoder{shared: huff0.Scratch{Reuse: huff0.ReusePolicyMust, WantLogLess: 4}, own: huff0.Scratch{Reuse: huff0.ReusePolicyNone}}
+	return huffmanEncoder{
+		shared: huff0.Scratch{Reuse: huff0.ReusePolicyMust, WantLogLess: 4}, own: huff0.Scratch{Reuse: huff0.ReusePolicyNone},
+	}
 }
 
 func (e *huffmanEncoder) rebuildTable(sample []byte) {

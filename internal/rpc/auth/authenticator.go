@@ -121,7 +121,8 @@ func (a *Authenticator) Run(ctx context.Context) {
 // a foreign Host (DNS rebinding) or a foreign Origin.
 func checkNotForged(request *http.Request) error {
 	if !cluster.IsLoopbackAddress(request.Host) {
-		return apierror.New(apierror.PermissionDenied, "Host is %.256q; a cluster without credentials serves only localhost and loopback addresses", request.Host)
+		return apierror.New(apierror.PermissionDenied,
+			"Host is %.256q; a cluster without credentials serves only localhost and loopback addresses", request.Host)
 	}
 	if origin := request.Header.Get("Origin"); origin != "" && origin != "http://"+request.Host {
 		return apierror.New(apierror.PermissionDenied, "Origin is %.256q; requests from other sites are refused", origin)

@@ -56,7 +56,8 @@ func (p Principal) Check(required Access) error {
 	case p.Access == Public:
 		return apierror.New(apierror.Unauthenticated, "this request needs a token: send the header Authorization: Bearer, or set CUTLOG_TOKEN")
 	default:
-		return apierror.New(apierror.PermissionDenied, "this request needs the role %s, and token %s has the role %s", required, p.TokenID, p.Access)
+		return apierror.New(apierror.PermissionDenied, "this request needs the role %s, and token %s has the role %s",
+			required, p.TokenID, p.Access)
 	}
 }
 

@@ -53,7 +53,8 @@ func (r TokenRequest) Validate() error {
 		return err
 	}
 	if (access == Writer) != (r.Agent != "") {
-		return apierror.New(apierror.InvalidArgument, "a writer token needs an agent name or a prefix ending in *, and other roles take none; got role %s and agent %.130q", access, r.Agent)
+		return apierror.New(apierror.InvalidArgument, "a writer token needs an agent name or a prefix ending in *, and "+
+			"other roles take none; got role %s and agent %.130q", access, r.Agent)
 	}
 	if name := strings.TrimSuffix(r.Agent, "*"); name != "" {
 		return change.ValidateAgentName(name)

@@ -16,7 +16,7 @@ import (
 // context ends. It is safe for concurrent use.
 type Client struct {
 	dialer *transport.Dialer
-	// leader is the sequencer that answered last.
+	// leader is the sequencer that responded last.
 	leader atomic.Uint32
 }
 
@@ -101,7 +101,7 @@ func (c *Client) ForceRemoveNode(ctx context.Context, name string) (*cluster.Vie
 	return c.changeView(ctx, protocol.RemoveNode, protocol.ControlRequest{Name: name, Force: true})
 }
 
-// OverrideGate makes one sequencer pass its start gate without the voters that do not answer.
+// OverrideGate makes one sequencer pass its start gate without the voters that do not respond.
 func (c *Client) OverrideGate(ctx context.Context, sequencer cluster.NodeID) error {
 	_, err := transport.CallNode(ctx, c.dialer, sequencer, protocol.OverrideGate, &protocol.Empty{})
 	return err

@@ -29,7 +29,8 @@ func TestStatusWithoutSequencersComesFromTheNodes(t *testing.T) {
 	addNode := func(name string, role cluster.Role, handler http.HandlerFunc) {
 		server := httptest.NewServer(handler)
 		t.Cleanup(server.Close)
-		view.Nodes = append(view.Nodes, cluster.Node{ID: cluster.NodeID(len(view.Nodes) + 1), Name: name, Role: role, Address: server.Listener.Addr().String()})
+		view.Nodes = append(view.Nodes,
+			cluster.Node{ID: cluster.NodeID(len(view.Nodes) + 1), Name: name, Role: role, Address: server.Listener.Addr().String()})
 	}
 	addNode("sequencer-1", cluster.Sequencer, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
 	addNode("indexer-1", cluster.Indexer, func(writer http.ResponseWriter, _ *http.Request) {
@@ -42,5 +43,6 @@ func TestStatusWithoutSequencersComesFromTheNodes(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 7, status.Position)
 	require.Contains(t, status.Problems[0], "no sequencer answers")
-	require.Equal(t, []string{"sequencer-1 is down: it does not answer on its port", "indexer-2 is not ready: rebuilding"}, status.Problems[1:])
+	require.Equal(t, []string{"sequencer-1 is down: it does not answer on its port", "indexer-2 is not ready: rebuilding"},
+		status.Problems[1:])
 }

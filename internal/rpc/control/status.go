@@ -23,7 +23,7 @@ const (
 	maxConcurrentProbes = 256
 )
 
-// GetStatus returns the cluster's status. If no sequencer answers, it asks every node.
+// GetStatus returns the cluster's status. If no sequencer responds, it asks every node.
 func (c *Client) GetStatus(ctx context.Context) (*cluster.Status, error) {
 	sequencerContext, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()

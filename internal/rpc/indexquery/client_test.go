@@ -30,7 +30,8 @@ func listHistory(_ context.Context, request *protocol.HistoryRequest) (*protocol
 	if request.NewestFirst {
 		page.Next, step = request.To, -step
 	}
-	for ; page.Next >= request.From && page.Next <= request.To && len(page.Changes) < 3 && (request.Limit == 0 || len(page.Changes) < int(request.Limit)); page.Next += step {
+	for ; page.Next >= request.From && page.Next <= request.To && len(page.Changes) < 3 &&
+		(request.Limit == 0 || len(page.Changes) < int(request.Limit)); page.Next += step {
 		page.Changes = append(page.Changes, change.Published{Receipt: change.Receipt{Outcome: change.Outcome{Position: page.Next}}})
 	}
 	return &page, nil

@@ -85,7 +85,8 @@ func (c *movingCluster) readFiles(groupIndex int, request *protocol.ReadFiles) *
 		response.Position = c.requestCount.Load()
 	}
 	for _, query := range request.Files[:min(len(request.Files), pageLength)] {
-		response.Files = append(response.Files, protocol.StoredFile{Entry: change.Entry{Version: response.Position, Size: uint64(len(query.Path))}})
+		response.Files = append(response.Files,
+			protocol.StoredFile{Entry: change.Entry{Version: response.Position, Size: uint64(len(query.Path))}})
 	}
 	return response
 }

@@ -62,7 +62,9 @@ func startClient(t *testing.T, handlers ...contentHandler) *Client {
 func makeLocators(count, shardCount int) []change.Locator {
 	locators := make([]change.Locator, count)
 	for index := range locators {
-		locators[index] = change.Locator{Shard: uint32(index%shardCount + 1), Segment: 1, Sequence: uint64(count - index), Length: uint32(index % 50)}
+		locators[index] = change.Locator{
+			Shard: uint32(index%shardCount + 1), Segment: 1, Sequence: uint64(count - index), Length: uint32(index % 50),
+		}
 	}
 	return locators
 }

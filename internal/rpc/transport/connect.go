@@ -16,7 +16,7 @@ import (
 )
 
 // ViewPath is the route at which every node serves its view. With
-// ?newer_than=VERSION the answer is 204 unless the view is newer.
+// ?newer_than=VERSION the response is 204 unless the view is newer.
 const ViewPath = "/v1/cluster"
 
 const (

@@ -35,7 +35,7 @@ func setUserTimeout(socket syscall.RawConn, timeout time.Duration) error {
 	return errors.Join(err, optionError)
 }
 
-// delayAcknowledgements stops Linux from answering each small message on a
+// delayAcknowledgements stops Linux from responding to each small message on a
 // one-way stream with a packet of its own. The kernel resets it when the stream
 // has been idle. journal/packets.md has the measurements.
 func delayAcknowledgements(connection net.Conn) {

@@ -77,8 +77,12 @@ func (c *call) writeLargeChange(lines lineStream, position uint64) error {
 func (c *call) parseHistoryFilter() (filter reader.HistoryFilter, follow bool, err error) {
 	follow, followError := parseParameter(c.query, "follow", "true or false", strconv.ParseBool)
 	reverse, reverseError := parseParameter(c.query, "reverse", "true or false", strconv.ParseBool)
-	limit, limitError := parseParameter(c.query, "limit", "a number of changes", func(text string) (uint64, error) { return strconv.ParseUint(text, 10, 64) })
-	filter = reader.HistoryFilter{Agent: c.query.Get("agent"), Path: c.query.Get("path"), Prefix: c.query.Get("prefix"), NewestFirst: reverse, Limit: limit}
+	limit, limitError := parseParameter(c.query, "limit", "a number of changes", func(text string) (uint64, error) {
+		return strconv.ParseUint(text, 10, 64)
+	})
+	filter = reader.HistoryFilter{
+		Agent: c.query.Get("agent"), Path: c.query.Get("path"), Prefix: c.query.Get("prefix"), NewestFirst: reverse, Limit: limit,
+	}
 	if err := errors.Join(followError, reverseError, limitError, filter.Validate()); err != nil {
 		return filter, follow, err
 	}

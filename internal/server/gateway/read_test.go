@@ -177,7 +177,8 @@ func (f readFixture) testTreeAndDiff(t *testing.T) {
 	require.Len(t, differences, 2)
 	require.Equal(t, client.Difference{Path: "src/a/x", Old: &one, New: &two}, differences[0])
 	require.Nil(t, differences[1].New)
-	require.Equal(t, []client.Difference{{Path: "src/a/x", Old: &two, New: &one}}, getLines[client.Difference](t, f, "/v1/diff?from=3&to=1&prefix=src/a"))
+	require.Equal(t, []client.Difference{{Path: "src/a/x", Old: &two, New: &one}},
+		getLines[client.Difference](t, f, "/v1/diff?from=3&to=1&prefix=src/a"))
 }
 
 func (f readFixture) testArchive(t *testing.T) {
@@ -187,7 +188,8 @@ func (f readFixture) testArchive(t *testing.T) {
 	}, describeArchive(t, f.getOK(t, "/v1/archive")))
 	expected := []string{"-rw-r--r-- src/a/x one", "-rw-r--r-- src/ab ab"}
 	require.Equal(t, expected, describeArchive(t, f.getOK(t, "/v1/archive?at=1&prefix=src")))
-	require.Equal(t, expected, describeArchive(t, f.sendRequest(t, "POST", "/v1/archive?at=1", `{"paths":["src/ab","src/ab"],"paths_base64":["c3JjL2EveA=="]}`)))
+	require.Equal(t, expected, describeArchive(t,
+		f.sendRequest(t, "POST", "/v1/archive?at=1", `{"paths":["src/ab","src/ab"],"paths_base64":["c3JjL2EveA=="]}`)))
 }
 
 func (f readFixture) testHistory(t *testing.T) {
@@ -206,7 +208,8 @@ func (f readFixture) testHistory(t *testing.T) {
 	var lost client.PublishedChange
 	require.NoError(t, json.Unmarshal([]byte(f.getOK(t, "/v1/history/3").body), &lost))
 	require.Equal(t, []client.Conflict{{Path: "run.sh", Reason: client.VersionMismatch, Position: 1, Agent: "alice"}}, lost.Conflicts)
-	require.Equal(t, []client.PublishedOperation{{Kind: client.KindPut, Path: "run.sh", Size: 4, SHA256: sha256.Sum256([]byte("lost"))}}, lost.Operations)
+	require.Equal(t, []client.PublishedOperation{{Kind: client.KindPut, Path: "run.sh", Size: 4, SHA256: sha256.Sum256([]byte("lost"))}},
+		lost.Operations)
 }
 
 func (f readFixture) testTags(t *testing.T) {
@@ -226,14 +229,16 @@ func (f readFixture) testErrors(t *testing.T) {
 			"GET /v1/files/empty?at=1&at=2", "GET /v1/head?timeout=5", "GET /v1/head?at=%zz", "GET /v1/head?at=99999999999999999999",
 			"GET /v1/tree?prefix=../x", "GET /v1/archive?prefix=/x", "GET /v1/diff", "GET /v1/history?follow=maybe", "GET /v1/history?limit=-1",
 			"GET /v1/history?follow=true&agent=a%20b", "GET /v1/history?follow=true&reverse=true", "POST /v1/archive", "POST /v1/archive {}",
-			`POST /v1/archive {"paths":[]}x`, `POST /v1/archive {"path":["a"]}`, "PUT /v1/tags/a {}", `PUT /v1/tags/7 {"position":1}`, "DELETE /v1/tags",
+			`POST /v1/archive {"paths":[]}x`, `POST /v1/archive {"path":["a"]}`, "PUT /v1/tags/a {}",
+			`PUT /v1/tags/7 {"position":1}`, "DELETE /v1/tags",
 		},
 		client.ErrNotFound: {
 			"GET /v1/files/src/ab", "GET /v1/files/src", "GET /v1/files/empty?at=0", "GET /v1/tree?at=unknown", "GET /v1/history/0",
 			"GET /v1/history/2/files/src/ab", `POST /v1/archive {"paths":["src/ab"]}`, "DELETE /v1/tags/unknown", "GET /v2/head", "DELETE /v1/head",
 		},
 		client.ErrPositionNotPublished: {
-			"GET /v1/files/empty?at=4&timeout=0s", "GET /v1/tree?at=4&timeout=10ms", "GET /v1/archive?at=4&timeout=0s", "GET /v1/diff?from=4&timeout=0s",
+			"GET /v1/files/empty?at=4&timeout=0s", "GET /v1/tree?at=4&timeout=10ms",
+			"GET /v1/archive?at=4&timeout=0s", "GET /v1/diff?from=4&timeout=0s",
 			"GET /v1/history?to=4&timeout=0s", "GET /v1/history/18446744073709551615?timeout=0s", `PUT /v1/tags/a?timeout=0s {"position":4}`,
 		},
 		client.ErrLimitExceeded: {"GET /v1/files/" + strings.Repeat("a", 256), "PUT /v1/tags/a " + strings.Repeat("1", 5000)},
@@ -335,7 +340,8 @@ func TestOnlyWritersAndAdminsChangeTags(t *testing.T) {
 		return created.Token
 	}
 	for token, expected := range map[string][3]int{
-		"": {401, 401, 401}, createToken("role=reader"): {200, 403, 403}, createToken("role=writer&agent=a"): {200, 200, 200}, secured.Token: {200, 200, 200},
+		"": {401, 401, 401}, createToken("role=reader"): {200, 403, 403}, createToken("role=writer&agent=a"): {200, 200, 200},
+		secured.Token: {200, 200, 200},
 	} {
 		var statuses [3]int
 		statuses[0], _ = sendRequest(token, "GET", "/v1/tags")

@@ -27,7 +27,7 @@ type call struct {
 	reader  *reader.Reader
 	timeout time.Duration
 	// queryContext bounds the work before the response begins. A stream then
-	// lasts as long as its client keeps reading and an indexer answers.
+	// lasts as long as its client keeps reading and an indexer responds.
 	queryContext context.Context
 }
 
@@ -62,7 +62,8 @@ func parseQuery(request *http.Request, parameters []string) (url.Values, time.Du
 	}
 	for name, values := range query {
 		if name != "timeout" && !slices.Contains(parameters, name) {
-			return nil, 0, apierror.New(apierror.InvalidArgument, "unknown query parameter %.64q, expected one of %q", name, slices.Concat(parameters, []string{"timeout"}))
+			return nil, 0, apierror.New(apierror.InvalidArgument, "unknown query parameter %.64q, expected one of %q",
+				name, slices.Concat(parameters, []string{"timeout"}))
 		}
 		if len(values) > 1 {
 			return nil, 0, apierror.New(apierror.InvalidArgument, "query parameter %s is given %d times", name, len(values))

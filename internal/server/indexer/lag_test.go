@@ -21,7 +21,7 @@ type mockLeader struct {
 }
 
 func (l *mockLeader) Send(to protocol.Address, message protocol.Message) bool {
-	go l.reader.handleMessage(to, &protocol.AnswerHead{Nonce: message.(*protocol.QueryHead).Nonce, Position: l.head})
+	go l.reader.handleMessage(to, &protocol.HeadResponse{Nonce: message.(*protocol.QueryHead).Nonce, Position: l.head})
 	return true
 }
 

@@ -107,7 +107,7 @@ func (s *service) handleNodeMessage(from protocol.Address, message protocol.Mess
 	switch message.(type) {
 	case *protocol.Feed, *protocol.FeedStatus, *protocol.RequestSlotProof:
 		s.follower.handleMessage(from, message)
-	case *protocol.AnswerHead:
+	case *protocol.HeadResponse:
 		s.heads.handleMessage(from, message)
 	default:
 		return false

@@ -43,12 +43,13 @@ func (s *service) registerMetrics() {
 		return factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
 	}
 	s.metrics = &metrics{
-		acknowledgementSeconds: newHistogram("acknowledgement_seconds", "Time from the admission of a batch's first record to the end of its flush.", 0.000125),
-		flushSeconds:           newHistogram("flush_seconds", "Duration of a flush of the log.", 0.000125),
-		batchRecords:           newHistogram("batch_records", "Records in one group commit.", 1),
-		writtenBytes:           newCounter("written_bytes_total", "Bytes flushed to the log files."),
-		readItems:              newCounter("read_items_total", "Contents and headers requested over HTTP."),
-		damageLog:              rate.Sometimes{Interval: time.Second},
+		acknowledgementSeconds: newHistogram("acknowledgement_seconds",
+			"Time from the admission of a batch's first record to the end of its flush.", 0.000125),
+		flushSeconds: newHistogram("flush_seconds", "Duration of a flush of the log.", 0.000125),
+		batchRecords: newHistogram("batch_records", "Records in one group commit.", 1),
+		writtenBytes: newCounter("written_bytes_total", "Bytes flushed to the log files."),
+		readItems:    newCounter("read_items_total", "Contents and headers requested over HTTP."),
+		damageLog:    rate.Sometimes{Interval: time.Second},
 	}
 	s.registerReplicaMetrics(factory)
 }

@@ -189,7 +189,7 @@ func (s *service) drainRecords() {
 			s.replica.BeginStop()
 			drained = s.replica.IsDrained()
 		})
-		time.Sleep(drainPollInterval) // also lets the last answers leave the send queues
+		time.Sleep(drainPollInterval) // also lets the last responses leave the send queues
 		if drained {
 			return
 		}

@@ -51,7 +51,7 @@ type Environment struct {
 	Dialer  *transport.Dialer
 	// Calls takes the role's handlers, through transport.HandleCall.
 	Calls *transport.CallServer
-	// ClientDialer has a node's rights, but its streams are answered as a client's.
+	// ClientDialer has a node's rights, but its streams are served as a client's.
 	ClientDialer *transport.Dialer
 	// GrantKey signs and verifies segment grants.
 	GrantKey []byte

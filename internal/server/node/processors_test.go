@@ -33,5 +33,7 @@ func TestIdleNodeRunsAtItsBaseProcessorCount(t *testing.T) {
 	defer tuner.Wait()
 	defer cancel()
 	tuner.Go(func() { tuneProcessors(ctx, cluster.LogServer) })
-	require.Eventually(t, func() bool { return runtime.GOMAXPROCS(0) == baseProcessorCounts[cluster.LogServer] }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool {
+		return runtime.GOMAXPROCS(0) == baseProcessorCounts[cluster.LogServer]
+	}, time.Minute, time.Millisecond)
 }

@@ -136,7 +136,8 @@ func (p *process) listen(ctx context.Context) (net.Listener, error) {
 	address := p.Self.Address
 	if !cluster.IsLoopbackAddress(address) {
 		if p.tlsConfig == nil {
-			return nil, fmt.Errorf("%s has the address %s; without credentials a node listens on loopback only (see `cutlog cluster init`)", p.Self.Name, address)
+			return nil, fmt.Errorf("%s has the address %s; without credentials a node listens on loopback only (see `cutlog cluster init`)",
+				p.Self.Name, address)
 		}
 		// The host's own name may resolve to loopback here, or to a NAT address.
 		_, port, err := net.SplitHostPort(address)
@@ -203,7 +204,7 @@ func (p *process) serve(ctx context.Context, listener net.Listener) error {
 	return context.Cause(stopContext)
 }
 
-// drainRequests lets a gateway answer the requests that it has accepted. Other
+// drainRequests lets a gateway respond to the requests that it has accepted. Other
 // roles need their port while they stop, and their clients fail over by themselves.
 func (p *process) drainRequests(server *http.Server) {
 	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)

@@ -34,7 +34,7 @@ const requestIDHeader = "Cutlog-Request-Id"
 
 type connectionKey struct{}
 
-// WriteJSON answers a request with value.
+// WriteJSON responds to a request with value.
 func WriteJSON(writer http.ResponseWriter, value any) error {
 	encoded, err := json.Marshal(value)
 	if err != nil {
@@ -196,7 +196,8 @@ var noSniff = []string{"nosniff"}
 func (p *process) checkDestination(request *http.Request) error {
 	clusterID, target := request.Header.Get(transport.ClusterHeader), request.Header.Get(transport.TargetHeader)
 	if ownID := p.Views.Get().ClusterID; clusterID != "" && clusterID != ownID {
-		return apierror.New(apierror.Unavailable, "the request is for cluster %.64q, but %s belongs to another cluster", clusterID, p.Self.Address)
+		return apierror.New(apierror.Unavailable, "the request is for cluster %.64q, but %s belongs to another cluster",
+			clusterID, p.Self.Address)
 	}
 	if target != "" && target != strconv.FormatUint(uint64(p.Self.ID), 10) && !transport.IsTunnelRequest(request) {
 		return apierror.New(apierror.Unavailable, "the request is for node %.32q, but %s is node %d", target, p.Self.Address, p.Self.ID)

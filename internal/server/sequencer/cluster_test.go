@@ -188,7 +188,8 @@ func TestStatusAndOverrideWhenOneVoterIsGone(t *testing.T) {
 	sequencers[1].Start()
 	c.WaitForStatus(func(status *cluster.Status) error {
 		problems := strings.Join(status.Problems, "\n")
-		if !strings.Contains(problems, "have no leader") || !strings.Contains(problems, "sequencer-2 is not ready") || !strings.Contains(problems, "sequencer-3 is down") {
+		if !strings.Contains(problems, "have no leader") || !strings.Contains(problems, "sequencer-2 is not ready") ||
+			!strings.Contains(problems, "sequencer-3 is down") {
 			return fmt.Errorf("the status has the problems %q", problems)
 		}
 		return nil

@@ -31,7 +31,8 @@ func NewCommand(t *testing.T, mutations []Mutation, arguments ...string) *exec.C
 		source, err := os.ReadFile(currentPath)
 		require.NoError(t, err)
 		require.Equal(t, 1, strings.Count(string(source), mutation.Original), "occurrences of %q in %s", mutation.Original, path)
-		require.NoError(t, os.WriteFile(mutatedPaths[path], []byte(strings.Replace(string(source), mutation.Original, mutation.Replacement, 1)), 0o600))
+		require.NoError(t, os.WriteFile(mutatedPaths[path],
+			[]byte(strings.Replace(string(source), mutation.Original, mutation.Replacement, 1)), 0o600))
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": mutatedPaths})
 	require.NoError(t, err)

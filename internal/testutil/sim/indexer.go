@@ -56,7 +56,7 @@ func (m *indexerMachine) Step(now time.Duration, from protocol.Address, message 
 	switch message := message.(type) {
 	case *protocol.Feed, *protocol.FeedStatus, *protocol.RequestSlotProof:
 		m.feed.Step(now, from, message)
-	case *protocol.AnswerHead:
+	case *protocol.HeadResponse:
 		m.heads.Step(now, from, message)
 	case *protocol.WatchOutcomes:
 		m.outcomes.HandleWatch(from, message)

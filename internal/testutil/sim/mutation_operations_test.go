@@ -4,7 +4,8 @@ package sim
 var operationMutations = []mutation{
 	{"recovery ignores a draining replica", "server/sequencer/sequencing/liveness.go",
 		"return node.Removed", "return node.Removed || m.state.view.IsDraining(id)"},
-	{"a removal closes no segment first", "server/sequencer/sequencing/drain_shard.go", "if !live.Closed && live.Shard", "if false && live.Shard"},
+	{"a removal closes no segment first", "server/sequencer/sequencing/drain_shard.go",
+		"if !live.Closed && live.Shard", "if false && live.Shard"},
 	{"a removal closes no segment first", "server/logserver/replica/proof.go", "|| s.Closed && s.loaded", "|| !s.Closed || s.loaded"},
 	{"a removal closes no segment first", "server/sequencer/sequencing/sweep.go", " || condition.hasDrainingReplica || l.now", " || l.now"},
 	{"a log server is removed on health reports", "server/sequencer/sequencing/drain.go", "return l.describeShardWait(drain)", `return ""`},

@@ -29,7 +29,7 @@ var mutations = []mutation{
 		"sealed.Boot != 0 && sealed.Boot == open.Replicas[index].Boot", "true"},
 	{"recovery seals one replica", "server/sequencer/sequencing/recovery.go", "matchingCount >= cluster.Quorum", "matchingCount >= 1"},
 	{"recovery takes the last tail, not the longest", "server/sequencer/sequencing/recovery.go",
-		"r.end = max(r.end, answer.tail)", "r.end = answer.tail"},
+		"r.end = max(r.end, response.tail)", "r.end = response.tail"},
 	{"recovery does not copy to a majority", "server/sequencer/sequencing/recovery.go", "holderCount >= cluster.Quorum", "holderCount >= 1"},
 	{"a close ignores what is cut", "server/sequencer/sequencing/state_log.go", "max(end, closed.Cut)", "max(end, closed.First-1)"},
 	{"a cut passes a segment's end", "server/sequencer/sequencing/state.go", "return min(tail, s.End)", "return tail"},
@@ -40,8 +40,8 @@ var mutations = []mutation{
 	{"a roll drops an acknowledged record", "access/writer/ownership.go",
 		"End: l.records.durable, Avoid", "End: max(l.records.durable, 1) - 1, Avoid"},
 	{"the start gate is skipped", "server/sequencer/consensus/gate.go",
-		"g.checkFloor()\n\tg.answerQueries()",
-		"if !g.hasPassed { g.passGate(protocol.EntryID{}) }; g.checkFloor(); g.answerQueries()"},
+		"g.checkFloor()\n\tg.respondToQueries()",
+		"if !g.hasPassed { g.passGate(protocol.EntryID{}) }; g.checkFloor(); g.respondToQueries()"},
 }
 
 // TestMutations shows that the simulator catches each broken rule. Without

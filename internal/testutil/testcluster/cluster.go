@@ -76,7 +76,8 @@ func newCluster(t testing.TB, arguments []string) *Cluster {
 // Resume starts `cutlog dev` again, after Stop or KillAll.
 func (c *Cluster) Resume() {
 	c.t.Helper()
-	c.dev = exec.Command(GetBinary(c.t), append([]string{"dev", "--data-dir", c.Directory, "--listen", c.Host + ":0", "--debug"}, c.arguments...)...)
+	c.dev = exec.Command(GetBinary(c.t),
+		append([]string{"dev", "--data-dir", c.Directory, "--listen", c.Host + ":0", "--debug"}, c.arguments...)...)
 	KillOnExit(c.dev)
 	logFile := c.openLog(filepath.Join(c.Directory, "dev.log"))
 	defer logFile.Close()

@@ -142,7 +142,9 @@ func (r *syncRun) classifyUpdates(updates []update) (deletions, writes []*update
 }
 
 // processChunks splits updates into chunks and processes them in parallel.
-func (r *syncRun) processChunks(ctx context.Context, updates []*update, process func(context.Context, *localfs.Cursor, []*update) error) error {
+func (r *syncRun) processChunks(
+	ctx context.Context, updates []*update, process func(context.Context, *localfs.Cursor, []*update) error,
+) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(workerCount)
 	pathLimit := min(max(len(updates)/workerCount, minChunkPaths), maxChunkPaths)

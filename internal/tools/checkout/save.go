@@ -97,12 +97,14 @@ func (c *Checkout) Save(ctx context.Context, store *client.Client, options SaveO
 func checkLimits(edits []LocalChange) error {
 	var totalBytes int64
 	for _, edit := range edits {
-		if err := errors.Join(change.ValidatePath(edit.Path), change.CheckLimit("file size in bytes", edit.size, change.MaxFileBytes)); err != nil {
+		if err := errors.Join(change.ValidatePath(edit.Path),
+			change.CheckLimit("file size in bytes", edit.size, change.MaxFileBytes)); err != nil {
 			return fmt.Errorf("cannot save %q: %w", edit.Path, err)
 		}
 		totalBytes += edit.size
 	}
-	err := cmp.Or(change.CheckLimit("operation count", len(edits), change.MaxOperations), change.CheckLimit("change size in bytes", totalBytes, change.MaxChangeBytes))
+	err := cmp.Or(change.CheckLimit("operation count", len(edits), change.MaxOperations),
+		change.CheckLimit("change size in bytes", totalBytes, change.MaxChangeBytes))
 	if err != nil {
 		return fmt.Errorf("%w; add build output to .gitignore, or save in parts with `cutlog save PATH...`", err)
 	}
@@ -138,7 +140,9 @@ func (c *Checkout) prepareSave(edits []LocalChange, message string) (*preparedSa
 	return prepared, nil
 }
 
-func (c *Checkout) sendChange(ctx context.Context, store *client.Client, agentName string, prepared *preparedSave) (*client.Receipt, error) {
+func (c *Checkout) sendChange(
+	ctx context.Context, store *client.Client, agentName string, prepared *preparedSave,
+) (*client.Receipt, error) {
 	agent, err := store.OpenAgent(ctx, agentName)
 	if err != nil {
 		return nil, err

@@ -150,7 +150,8 @@ func (r *syncRun) abandonStagedFile(path string, pending *replacement) error {
 		return err
 	}
 	if found.fileState == pending.staged {
-		if displacedPath, err := r.createDisplacedPath(path, pending.staged); err != nil || r.root.Link(pending.stagedPath, displacedPath) == nil {
+		if displacedPath, err := r.createDisplacedPath(path, pending.staged); err != nil ||
+			r.root.Link(pending.stagedPath, displacedPath) == nil {
 			return err
 		}
 	}

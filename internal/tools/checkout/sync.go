@@ -241,7 +241,8 @@ func (r *syncRun) verifyDigest(state *transaction, unwritten []update) error {
 		digest = digest.Subtract(pending.base.computeDigestTerm(path)).Add(getEntryState(&pending.target).computeDigestTerm(path))
 	}
 	if digest != r.target.TreeDigest {
-		return fmt.Errorf("the checkout has tree digest %s, expected %s at position %d; make a new checkout", digest, r.target.TreeDigest, r.target.Position)
+		return fmt.Errorf("the checkout has tree digest %s, expected %s at position %d; make a new checkout",
+			digest, r.target.TreeDigest, r.target.Position)
 	}
 	return nil
 }

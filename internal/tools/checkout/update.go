@@ -216,7 +216,8 @@ func (r *syncRun) mergeContents(ctx context.Context, u *update, localContent, ta
 	if driver == gitattributes.MergeUnion {
 		return linediff.MergeUnion(base.Content, localContent, targetContent), nil
 	}
-	merged, conflictCount := linediff.MergeTexts(base.Content, localContent, targetContent, "local", fmt.Sprintf("position %d", u.target.Version))
+	merged, conflictCount := linediff.MergeTexts(base.Content, localContent, targetContent,
+		"local", fmt.Sprintf("position %d", u.target.Version))
 	if conflictCount > 0 {
 		u.conflict = ConflictMarkers
 	}

@@ -96,7 +96,7 @@ type readHistoryInput struct {
 	Limit  uint64 `json:"limit,omitempty" jsonschema:"the most changes to return; 200 by default, at most 2000"`
 }
 
-// maxListedOperations keeps an import's changes from filling the answer.
+// maxListedOperations keeps an import's changes from filling the response.
 const maxListedOperations = 20
 
 func (t *tools) readHistory(ctx context.Context, input readHistoryInput) (any, error) {

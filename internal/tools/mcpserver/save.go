@@ -44,7 +44,8 @@ func (t *tools) saveChange(ctx context.Context, input saveChangeInput) (any, err
 	receipt, err := pending.WaitForOutcome(ctx)
 	if err != nil && apierror.From(err).Code == apierror.Unavailable {
 		t.unresolvedSaves.Store(pending.Sequence(), pending)
-		return nil, fmt.Errorf("the change may still apply; do not save it again, but call get_outcome with sequence %d: %w", pending.Sequence(), err)
+		return nil, fmt.Errorf("the change may still apply; do not save it again, but call get_outcome with sequence %d: %w",
+			pending.Sequence(), err)
 	}
 	return receipt, err
 }

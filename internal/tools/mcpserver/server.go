@@ -18,13 +18,14 @@ import (
 
 const (
 	callTimeout = 30 * time.Second
-	// Answers are paged, because they go into a model's context.
+	// Responses are paged, because they go into a model's context.
 	maxTextBytes     = 256 << 10
 	defaultItemCount = 200
 	maxItemCount     = 2000
 )
 
-const instructions = `cutlog is a version store that many agents edit at once. Read a file, then pass its version as base_version to save_change ` +
+const instructions = `cutlog is a version store that many agents edit at once. Read a file, then pass its version ` +
+	`as base_version to save_change ` +
 	`(0 for a new file). If the status is "conflict", nothing was changed: read the file again, redo the edit and save again.`
 
 type tools struct {
@@ -44,10 +45,15 @@ func New(store *client.Client, agentName string) *mcp.Server {
 	t := &tools{store: store, agentName: agentName}
 	readOnly := &mcp.ToolAnnotations{ReadOnlyHint: true}
 	addTool(server, &mcp.Tool{Name: "read_file", Annotations: readOnly, Description: "Read a file and its version."}, t.readFile)
-	addTool(server, &mcp.Tool{Name: "list_files", Annotations: readOnly, Description: "List the files under a directory, recursively, with their versions."}, t.listFiles)
-	addTool(server, &mcp.Tool{Name: "save_change", Description: "Save one atomic change to one or more files, and return its outcome."}, t.saveChange)
+	addTool(server, &mcp.Tool{
+		Name: "list_files", Annotations: readOnly, Description: "List the files under a directory, recursively, with their versions.",
+	}, t.listFiles)
+	addTool(server, &mcp.Tool{Name: "save_change", Description: "Save one atomic change to one or more files, and return its outcome."},
+		t.saveChange)
 	addTool(server, &mcp.Tool{Name: "get_outcome", Annotations: readOnly, Description: "Get the outcome of a saved change."}, t.getOutcome)
-	addTool(server, &mcp.Tool{Name: "read_history", Annotations: readOnly, Description: "List changes, newest first, including those that lost a conflict."}, t.readHistory)
+	addTool(server, &mcp.Tool{
+		Name: "read_history", Annotations: readOnly, Description: "List changes, newest first, including those that lost a conflict.",
+	}, t.readHistory)
 	addTool(server, &mcp.Tool{Name: "show_change", Annotations: readOnly, Description: "Show one change as a patch."}, t.showChange)
 	return server
 }

@@ -14,7 +14,8 @@ import (
 
 func TestACodingAgentReadsEditsAndSeesConflicts(t *testing.T) {
 	c, ctx := testcluster.Start(t), testcluster.NewContext(t)
-	command := testcluster.NewCommand(t, testcluster.Invocation{Arguments: []string{"mcp", "--agent", "model"}, Environment: c.GetEnvironment()})
+	command := testcluster.NewCommand(t,
+		testcluster.Invocation{Arguments: []string{"mcp", "--agent", "model"}, Environment: c.GetEnvironment()})
 	command.Stdin = nil
 	session, err := mcp.NewClient(&mcp.Implementation{Name: "test"}, nil).Connect(ctx, &mcp.CommandTransport{Command: command}, nil)
 	require.NoError(t, err)
@@ -36,7 +37,8 @@ func TestACodingAgentReadsEditsAndSeesConflicts(t *testing.T) {
 	require.Contains(t, conflict, `"version_mismatch"`)
 	require.JSONEq(t, conflict, callTool("get_outcome", `{"sequence":3}`, false))
 
-	require.JSONEq(t, `{"content":"one three\n","mode":"file","position":3,"size":10,"version":2}`, callTool("read_file", `{"path":"src/a"}`, false))
+	require.JSONEq(t, `{"content":"one three\n","mode":"file","position":3,"size":10,"version":2}`,
+		callTool("read_file", `{"path":"src/a"}`, false))
 	require.Contains(t, callTool("read_file", `{"path":"src/a","at":"0"}`, true), "not_found")
 	require.Contains(t, callTool("list_files", `{"prefix":"src","limit":1}`, false), `"next_offset":1`)
 	require.Regexp(t, `^[^}]*"src/b"[^}]*}]`, callTool("list_files", `{"offset":1}`, false))

@@ -10,7 +10,7 @@ import (
 	"github.com/civet-labs/cutlog/client"
 )
 
-// collisionFinder answers questions about the tree that a plan would produce.
+// collisionFinder responds to queries about the tree that a plan would produce.
 type collisionFinder struct {
 	head client.Snapshot
 	// planned holds the entry that each restored path gets, and the head's entries of their other ancestors.
@@ -38,7 +38,9 @@ func (p *Plan) ExcludeCollisions(ctx context.Context, store *client.Client) erro
 			}
 			published, err := store.GetChange(groupContext, position)
 			if err == nil {
-				conflicts[index] = client.Conflict{Path: restoration.Current.Path, Reason: client.PathCollision, Position: position, Agent: published.Agent}
+				conflicts[index] = client.Conflict{
+					Path: restoration.Current.Path, Reason: client.PathCollision, Position: position, Agent: published.Agent,
+				}
 			}
 			return err
 		})

@@ -77,7 +77,9 @@ func PlanPosition(ctx context.Context, store *client.Client, position uint64) (*
 	if err != nil {
 		return nil, err
 	}
-	p := planner{store, head.Position, func(other *client.PublishedChange) bool { return other.Position == position }, map[string]*fileHistory{}}
+	p := planner{store, head.Position, func(other *client.PublishedChange) bool {
+		return other.Position == position
+	}, map[string]*fileHistory{}}
 	p.addChange(published)
 	return p.buildPlan(ctx)
 }
@@ -106,7 +108,8 @@ func PlanAgent(ctx context.Context, store *client.Client, agent string, since ui
 
 // isEdit reports whether operation, of an applied change, wrote or removed a file.
 func isEdit(operation client.PublishedOperation) bool {
-	return operation.Kind == client.KindPut || operation.Kind == client.KindDelete && (operation.BaseVersion != 0 || operation.BaseSequence != 0)
+	return operation.Kind == client.KindPut ||
+		operation.Kind == client.KindDelete && (operation.BaseVersion != 0 || operation.BaseSequence != 0)
 }
 
 func (p *planner) addChange(published *client.PublishedChange) {

@@ -46,7 +46,9 @@ func parsePosition(text string) (uint64, error) {
 }
 
 func (p *page) listChanges(ctx context.Context, query url.Values) (summaries []changeSummary, err error) {
-	filter := reader.HistoryFilter{Agent: query.Get("agent"), Path: query.Get("path"), Prefix: query.Get("prefix"), NewestFirst: true, Limit: pageChangeCount}
+	filter := reader.HistoryFilter{
+		Agent: query.Get("agent"), Path: query.Get("path"), Prefix: query.Get("prefix"), NewestFirst: true, Limit: pageChangeCount,
+	}
 	if text := query.Get("to"); text != "" {
 		if filter.To, err = parsePosition(text); err != nil {
 			return nil, err

@@ -20,7 +20,8 @@ import (
 var assets embed.FS
 
 // contentPolicy allows no inline script and no other origin, so text from users cannot run.
-const contentPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+const contentPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; " +
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
 const requestTimeout = 5 * time.Second
 

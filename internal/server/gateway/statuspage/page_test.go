@@ -20,7 +20,8 @@ var screenshotPath = flag.String("screenshot", "", "write the README's screensho
 // openBrowser relies on chromedp's defaults, which pass --no-sandbox only as root.
 func openBrowser(t *testing.T) context.Context {
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(testcluster.FindProgram(t, "chromium")), chromedp.IgnoreCertErrors, chromedp.DisableGPU, chromedp.WindowSize(1280, 1040),
+		chromedp.ExecPath(testcluster.FindProgram(t, "chromium")), chromedp.IgnoreCertErrors,
+		chromedp.DisableGPU, chromedp.WindowSize(1280, 1040),
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.WSURLReadTimeout(testcluster.Timeout))
 	ctx, cancelAllocator := chromedp.NewExecAllocator(testcluster.NewContext(t), options...)
 	t.Cleanup(cancelAllocator)
@@ -61,7 +62,9 @@ func TestPageShowsHealthAndHistoryAndKeepsUserTextAsText(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, imageCount)
 
-	load := testcluster.NewCommand(t, testcluster.Invocation{Environment: c.GetEnvironment(), Arguments: []string{"bench", "--agents", "5", "--rate", "50", "--files", "10", "--duration", "3m"}})
+	load := testcluster.NewCommand(t, testcluster.Invocation{
+		Environment: c.GetEnvironment(), Arguments: []string{"bench", "--agents", "5", "--rate", "50", "--files", "10", "--duration", "3m"},
+	})
 	require.NoError(t, load.Start())
 	t.Cleanup(func() { _ = load.Wait() }) // the end of the test kills it
 	waitForText(t, ctx, "figure:has(#logserver-plot) b", " ms")

@@ -39,7 +39,7 @@ type histogram struct {
 
 type sample struct {
 	Status *cluster.Status `json:"status"`
-	// Statistics and each histogram are omitted if their node does not answer; Status says why.
+	// Statistics and each histogram are omitted if their node does not respond; Status says why.
 	Statistics *protocol.Statistics          `json:"statistics,omitempty"`
 	Histograms map[cluster.NodeID]*histogram `json:"histograms"`
 }
@@ -74,7 +74,8 @@ func (p *page) takeSample(ctx context.Context, _ url.Values) (result sample, err
 
 func (p *page) scrapeLatency(ctx context.Context, node cluster.NodeID, role cluster.Role) *histogram {
 	format := expfmt.NewFormat(expfmt.TypeProtoDelim)
-	response, err := p.dialer.Do(ctx, node, transport.Request{Method: http.MethodGet, Path: "/metrics", Header: http.Header{"Accept": {string(format)}}})
+	response, err := p.dialer.Do(ctx, node,
+		transport.Request{Method: http.MethodGet, Path: "/metrics", Header: http.Header{"Accept": {string(format)}}})
 	if err != nil {
 		return nil
 	}

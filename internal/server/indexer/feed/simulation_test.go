@@ -69,7 +69,9 @@ func newSimulation(t *testing.T, seed, position uint64, slots cluster.SlotSet, h
 	view.Nodes[selfID-1].Role, view.Nodes[peerID-1].Role = cluster.Indexer, cluster.Indexer
 	s.views = cluster.NewViewHolder(view)
 	s.assignSlots(slots)
-	s.machine = New(Config{Self: selfID, Sender: s, Views: s.views, Random: s.random, Host: s, Heads: heads, MinCopyLag: 2000, MaxLiveLag: 3000})
+	s.machine = New(Config{
+		Self: selfID, Sender: s, Views: s.views, Random: s.random, Host: s, Heads: heads, MinCopyLag: 2000, MaxLiveLag: 3000,
+	})
 	return s
 }
 

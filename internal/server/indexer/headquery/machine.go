@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// repeatInterval passes before an unanswered query goes to every voter.
+	// repeatInterval passes before an outstanding query goes to every voter.
 	repeatInterval = 50 * time.Millisecond
 	// Rounds start intervalPerIndexer times the number of indexers apart, so the leader gets at most 4,000 a second.
 	intervalPerIndexer = 250 * time.Microsecond
@@ -50,7 +50,7 @@ func (m *Machine) GetResponse() (round, position uint64) { return m.finished, m.
 
 // Step handles one message.
 func (m *Machine) Step(now time.Duration, from protocol.Address, message protocol.Message) {
-	response, isResponse := message.(*protocol.AnswerHead)
+	response, isResponse := message.(*protocol.HeadResponse)
 	if isResponse && m.started > m.finished && response.Nonce == m.nonceBase+m.started {
 		m.finished, m.position, m.leader = m.started, max(m.position, response.Position), from.GetNode()
 		m.Tick(now)

@@ -25,7 +25,7 @@ func TestReadNeverJoinsTheQueryInFlight(t *testing.T) {
 	m := New(nonces, cluster.NewViewHolder(&cluster.View{Nodes: nodes}), rand.New(rand.NewPCG(1, 1)))
 	firstRound, secondRound := m.RequestHead(0), m.RequestHead(1)
 	require.Len(t, nonces, 2, "without a known leader, every voter is asked")
-	firstResponse := &protocol.AnswerHead{Nonce: nonces[2], Position: 7}
+	firstResponse := &protocol.HeadResponse{Nonce: nonces[2], Position: 7}
 	clear(nonces)
 
 	m.Step(2, 2, firstResponse)
@@ -39,7 +39,7 @@ func TestReadNeverJoinsTheQueryInFlight(t *testing.T) {
 	require.Equal(t, []uint64{firstRound, 7}, []uint64{round, position})
 
 	m.Tick(due + repeatInterval)
-	m.Step(time.Second, 1, &protocol.AnswerHead{Nonce: nonces[1], Position: 9})
+	m.Step(time.Second, 1, &protocol.HeadResponse{Nonce: nonces[1], Position: 9})
 	round, position = m.GetResponse()
 	require.Equal(t, []uint64{secondRound, 9}, []uint64{round, position})
 	require.Greater(t, secondRound, firstRound)

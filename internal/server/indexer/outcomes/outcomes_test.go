@@ -63,7 +63,9 @@ func TestEveryOutcomeIsSentOnceAndInOrder(t *testing.T) {
 			return true
 		})
 		m := delivery.NewMachine(
-			delivery.Config{Sender: s.sender, RecentCount: 1 + seed, StartLookup: func(lookup *delivery.Lookup) { lookups = append(lookups, lookup) }},
+			delivery.Config{Sender: s.sender, RecentCount: 1 + seed, StartLookup: func(lookup *delivery.Lookup) {
+				lookups = append(lookups, lookup)
+			}},
 		)
 		finishLookup := func() {
 			index := random.IntN(len(lookups))
@@ -188,7 +190,9 @@ func TestChangesAreFoundBeforeAndAfterTheFeedsStart(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, *published)
 	}
-	for _, query := range []protocol.ChangeQuery{{Agent: "agent-1"}, {Agent: "agent-1", Sequence: math.MaxUint64}, {Agent: "new", Sequence: 1}} {
+	for _, query := range []protocol.ChangeQuery{
+		{Agent: "agent-1"}, {Agent: "agent-1", Sequence: math.MaxUint64}, {Agent: "new", Sequence: 1},
+	} {
 		_, err := s.FindChange(t.Context(), &query)
 		require.ErrorIs(t, err, apierror.NotFound)
 	}

@@ -168,7 +168,8 @@ func (a *appender) writeEntries(entries []Entry) error {
 func (a *appender) writeEntry(entry *Entry, batchOffset int64) error {
 	prefix, start := newEntryPrefix(entry, batchOffset), a.offset
 	a.offset += prefix.getEntryLength()
-	a.locations = append(a.locations, segmentLocation{entry.Segment, location{prefix.sequence, extent{uint32(start), uint32(a.offset - start)}}})
+	a.locations = append(a.locations,
+		segmentLocation{entry.Segment, location{prefix.sequence, extent{uint32(start), uint32(a.offset - start)}}})
 	a.buffer = prefix.appendTo(a.buffer, a.table.file.salt, start)
 	if prefix.getTableLength() > 0 {
 		a.buffer = appendBlockTable(a.buffer, entry.Record.Header, entry.Record.Body)

@@ -166,7 +166,8 @@ func (x *index) addFile(table *fileTable) error {
 
 // appendBucketRow encodes the locations that share the first one's bucket, and returns the others.
 func appendBucketRow(row []byte, locations []location) ([]byte, []location) {
-	for bucket := locations[0].sequence / bucketSize; len(locations) > 0 && locations[0].sequence/bucketSize == bucket; locations = locations[1:] {
+	for bucket := locations[0].sequence / bucketSize; len(locations) > 0 &&
+		locations[0].sequence/bucketSize == bucket; locations = locations[1:] {
 		row = bigEndian.AppendUint32(append(row, byte(locations[0].sequence%bucketSize)), locations[0].offset)
 		row = binary.AppendUvarint(row, uint64(locations[0].length))
 	}

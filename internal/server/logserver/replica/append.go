@@ -258,7 +258,7 @@ func (r *Replica) HandleBatch(now time.Duration, batch logstore.Batch) {
 		switch {
 		case s == nil || !s.loaded || entry.Record.Sequence <= s.tail:
 			if r.filler.finishRepair(entry.Segment, entry.Record.Sequence, batch.DiskFull) {
-				r.answerSeal(s)
+				r.respondToSeal(s)
 			}
 		case batch.DiskFull:
 			r.failSubmitted(s)
@@ -283,7 +283,7 @@ func (r *Replica) advanceTail(now time.Duration, s *segment, headers *headerAren
 	r.acknowledger.queueAcknowledgement(s)
 	r.submitBuffered(s)
 	if s.seal != nil && s.tail == s.seal.fillThrough {
-		r.answerSeal(s)
+		r.respondToSeal(s)
 	}
 }
 

@@ -117,7 +117,9 @@ func TestBadGrantDoesNotAffectTheSegment(t *testing.T) {
 	shard, a, _, _ := newTestShard(t, 1)
 	segment, other := shard.openSegment(), shard.openSegment()
 	a.sendRecords(segment, 1, 1)
-	for _, grant := range []protocol.Grant{nil, protocol.SignGrant([]byte("other key"), &segment.Segment), protocol.SignGrant(grantKey, &other.Segment)} {
+	for _, grant := range []protocol.Grant{
+		nil, protocol.SignGrant([]byte("other key"), &segment.Segment), protocol.SignGrant(grantKey, &other.Segment),
+	} {
 		a.Step(shard.now, writerAddress, &protocol.Append{Segment: segment.ID, Grant: grant, Record: makeRecord(2, 10)})
 		shard.requireRefusals(protocol.RefusedInvalid)
 	}
@@ -186,7 +188,9 @@ func TestTailsAreRepeatedUntilCut(t *testing.T) {
 		require.Greater(t, len(reports), 3)
 		return reports[len(reports)-1]
 	}
-	expected := protocol.ReportTails{Repeated: true, Segments: []protocol.SegmentReport{{Segment: 1, Log: 1, Shard: 1, First: 1, Tail: 5, Headers: nil}}}
+	expected := protocol.ReportTails{
+		Repeated: true, Segments: []protocol.SegmentReport{{Segment: 1, Log: 1, Shard: 1, First: 1, Tail: 5, Headers: nil}},
+	}
 	require.Equal(t, expected, takeLastReport())
 
 	segment.Closed, segment.End = true, 3
@@ -226,7 +230,8 @@ func TestFetchHeadersReturnsUndamagedPrefixes(t *testing.T) {
 	a.sendRecords(segment, 1, 4)
 	a.flush()
 	a.storage.Damage(segment.ID, 3)
-	a.Step(shard.now, indexerAddress, &protocol.FetchHeaders{Nonce: 9, Ranges: []protocol.SegmentRange{{Segment: 8, First: 1, Last: 1}, {Segment: 1, First: 2, Last: 9}}})
+	a.Step(shard.now, indexerAddress,
+		&protocol.FetchHeaders{Nonce: 9, Ranges: []protocol.SegmentRange{{Segment: 8, First: 1, Last: 1}, {Segment: 1, First: 2, Last: 9}}})
 	shard.runFor(tickLength)
 	expected := protocol.Headers{Nonce: 9, Runs: []protocol.HeaderRun{{Segment: 1, First: 2, Headers: [][]byte{makeRecord(2, 10).Header}}}}
 	require.Equal(t, []protocol.Headers{expected}, takeMessages[protocol.Headers](shard))

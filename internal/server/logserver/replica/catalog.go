@@ -13,7 +13,7 @@ const (
 	// queries about one in idleQueryStride of the other open segments.
 	idleRounds      = 10
 	idleQueryStride = 5
-	// noPage is the After of a query that asks for no page. Its answer continues no cursor.
+	// noPage is the After of a query that asks for no page. Its response continues no cursor.
 	noPage = math.MaxUint64
 )
 

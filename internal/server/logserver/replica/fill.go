@@ -123,7 +123,8 @@ func (l *filler) addDamage(records protocol.SegmentRange) {
 	if s := l.segments.byID[records.Segment]; s != nil {
 		records.Last = s.clampToEnd(records.Last)
 	}
-	if f := l.fills[records.Segment]; records.First > records.Last || f != nil && records.First == records.Last && f.damaged.Contains(records.First) {
+	if f := l.fills[records.Segment]; records.First > records.Last ||
+		f != nil && records.First == records.Last && f.damaged.Contains(records.First) {
 		return
 	}
 	f := l.requestFill(records.Segment)

@@ -53,10 +53,10 @@ func TestSealFillsFromThePeerThatIsUp(t *testing.T) {
 		b.sendRecords(segment, 1, 5)
 		c.seal(segment, 5)
 		shard.runFor(time.Second)
-		answer := protocol.Sealed{Segment: segment.ID, Attempt: 7, Boot: c.Boot}
-		filled := answer
+		response := protocol.Sealed{Segment: segment.ID, Attempt: 7, Boot: c.Boot}
+		filled := response
 		filled.Tail = 5
-		require.Equal(t, []protocol.Sealed{answer, filled}, takeMessages[protocol.Sealed](shard))
+		require.Equal(t, []protocol.Sealed{response, filled}, takeMessages[protocol.Sealed](shard))
 	}
 }
 

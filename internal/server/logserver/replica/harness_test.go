@@ -58,7 +58,8 @@ func (s *testServer) restart() {
 func (s *testServer) flush() { s.storage.Flush(s.shard.now, s.Replica) }
 
 func (s *testServer) sendRecord(segment *protocol.SegmentState, record protocol.Record) {
-	s.Step(s.shard.now, writerAddress, &protocol.Append{Segment: segment.ID, Grant: protocol.SignGrant(grantKey, &segment.Segment), Record: record})
+	s.Step(s.shard.now, writerAddress,
+		&protocol.Append{Segment: segment.ID, Grant: protocol.SignGrant(grantKey, &segment.Segment), Record: record})
 }
 
 func (s *testServer) sendRecords(segment *protocol.SegmentState, first, last uint64) {
@@ -136,18 +137,18 @@ func closeAndCut(segment *protocol.SegmentState, end uint64) {
 	segment.Closed, segment.End, segment.Cut = true, end, end
 }
 
-func (h *testShard) answerQuery(query *protocol.QuerySegments) *protocol.SegmentStates {
-	answer := &protocol.SegmentStates{After: query.After, LastPage: true, ConfirmedNonce: query.Nonce}
+func (h *testShard) respondToQuery(query *protocol.QuerySegments) *protocol.SegmentStates {
+	response := &protocol.SegmentStates{After: query.After, LastPage: true, ConfirmedNonce: query.Nonce}
 	for _, id := range query.IDs {
-		answer.Known = append(answer.Known, *h.segments[id-1])
+		response.Known = append(response.Known, *h.segments[id-1])
 	}
 	for _, segment := range h.segments[min(query.After, uint64(len(h.segments))):] {
-		if answer.LastPage = len(answer.Page) < int(query.Limit); !answer.LastPage {
+		if response.LastPage = len(response.Page) < int(query.Limit); !response.LastPage {
 			break
 		}
-		answer.Page = append(answer.Page, *segment)
+		response.Page = append(response.Page, *segment)
 	}
-	return answer
+	return response
 }
 
 func (h *testShard) deliverMessages() {
@@ -158,7 +159,7 @@ func (h *testShard) deliverMessages() {
 		switch {
 		case h.random.IntN(100) < h.lossPercent || isQuery && h.sequencerDown:
 		case isQuery:
-			h.inFlight = append(h.inFlight, envelope{next.to, next.from, h.answerQuery(query)})
+			h.inFlight = append(h.inFlight, envelope{next.to, next.from, h.respondToQuery(query)})
 		case next.to >= sequencerAddress:
 			h.outbox = append(h.outbox, next)
 		case !h.servers[next.to-1].down:

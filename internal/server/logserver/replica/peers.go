@@ -20,7 +20,7 @@ type peer struct {
 	address protocol.Address
 	index   int
 	boot    protocol.BootID
-	// silent means that the peer has not answered the last PeerTails. It then gets only empty ones.
+	// silent means that the peer has not responded to the last PeerTails. It then gets only empty ones.
 	silent bool
 	// stalled means that a pull failed and no PeerTails has arrived since.
 	stalled     bool
@@ -120,13 +120,13 @@ func (r *Replica) handlePeerTails(from protocol.Address, message *protocol.PeerT
 		p.boot = message.Boot
 		r.resetPeerState(p)
 	}
-	p.silent, p.stalled = p.silent && !message.IsAnswer, false
+	p.silent, p.stalled = p.silent && !message.IsResponse, false
 	for index := range message.Segments {
 		if description := &message.Segments[index]; !r.catalog.isRetired(description.Shard, description.ID) {
 			r.ensureSegment(description)
 		}
 	}
-	answer := &protocol.PeerTails{Boot: r.Boot, IsAnswer: true}
+	response := &protocol.PeerTails{Boot: r.Boot, IsResponse: true}
 	for _, announced := range message.Tails {
 		s := r.segments.byID[announced.Segment]
 		if s != nil {
@@ -134,14 +134,14 @@ func (r *Replica) handlePeerTails(from protocol.Address, message *protocol.PeerT
 			s.peerTails[p.index] = peerTail{max(s.peerTails[p.index].tail, announced.Tail), true}
 		}
 		switch {
-		case message.IsAnswer:
+		case message.IsResponse:
 		case s != nil && s.loaded:
-			answer.Tails = append(answer.Tails, protocol.SegmentTail{Segment: s.ID, Tail: s.tail})
+			response.Tails = append(response.Tails, protocol.SegmentTail{Segment: s.ID, Tail: s.tail})
 		case s == nil && r.catalog.isRetired(r.shard, announced.Segment):
-			answer.Tails = append(answer.Tails, announced) // this replica needs nothing more of it
+			response.Tails = append(response.Tails, announced) // this replica needs nothing more of it
 		}
 	}
-	if !message.IsAnswer {
-		r.Sender.Send(from, answer)
+	if !message.IsResponse {
+		r.Sender.Send(from, response)
 	}
 }

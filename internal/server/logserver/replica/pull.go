@@ -67,7 +67,7 @@ func (l *filler) startPull(now time.Duration, p *peer) {
 		return
 	}
 	l.pullCount++
-	// The boot ID keeps an answer to an earlier boot from matching.
+	// The boot ID keeps a response to an earlier boot from matching.
 	p.pull = &pull{l.config.Boot + l.pullCount, now, parts}
 	l.config.Sender.Send(p.address, &protocol.PullRecords{Nonce: p.pull.nonce, Ranges: ranges})
 }
@@ -84,7 +84,7 @@ func (l *filler) abortPull(p *peer) {
 	p.pull, p.stalled, p.silent = nil, true, true
 }
 
-// handlePulledRecords also takes the records of a late answer.
+// handlePulledRecords also takes the records of a late response.
 func (r *Replica) handlePulledRecords(now time.Duration, from protocol.Address, message *protocol.PulledRecords) {
 	p := r.peers.findPeer(from)
 	if p == nil {
@@ -126,11 +126,11 @@ func (r *Replica) acceptPulledRecord(now time.Duration, id protocol.SegmentID, r
 
 func hasRecords(run protocol.RecordRun) bool { return len(run.Records) > 0 }
 
-// finishPull schedules the fills again: those that the answer did not reach come first.
+// finishPull schedules the fills again: those that the response did not reach come first.
 func (r *Replica) finishPull(p *peer, parts []pullPart, runs []protocol.RecordRun) {
-	answeredCount := 0
-	for ; answeredCount < len(parts) && len(runs) > 0; answeredCount++ {
-		part := parts[answeredCount]
+	servedCount := 0
+	for ; servedCount < len(parts) && len(runs) > 0; servedCount++ {
+		part := parts[servedCount]
 		partRuns := runs[:min(part.rangeCount, len(runs))]
 		runs = runs[len(partRuns):]
 		if !slices.ContainsFunc(partRuns, hasRecords) {
@@ -140,20 +140,20 @@ func (r *Replica) finishPull(p *peer, parts []pullPart, runs []protocol.RecordRu
 			}
 		}
 		if part.damageCount > 0 {
-			r.recordRepairAnswer(p, part.fill, slices.ContainsFunc(partRuns[:min(part.damageCount, len(partRuns))], hasRecords))
+			r.recordRepairResponse(p, part.fill, slices.ContainsFunc(partRuns[:min(part.damageCount, len(partRuns))], hasRecords))
 		}
 	}
-	for _, part := range slices.Concat(parts[answeredCount:], parts[:answeredCount]) {
+	for _, part := range slices.Concat(parts[servedCount:], parts[:servedCount]) {
 		part.fill.scheduled = false
 		r.filler.scheduleFill(part.fill)
 	}
 }
 
-func (r *Replica) recordRepairAnswer(p *peer, f *fill, supplied bool) {
+func (r *Replica) recordRepairResponse(p *peer, f *fill, supplied bool) {
 	if supplied {
 		f.unrepairableBy = 0
 	} else if f.unrepairableBy&p.getBit() == 0 {
 		f.unrepairableBy |= p.getBit()
-		r.answerSeal(r.segments.byID[f.segment])
+		r.respondToSeal(r.segments.byID[f.segment])
 	}
 }

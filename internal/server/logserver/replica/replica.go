@@ -113,15 +113,15 @@ func (r *Replica) handleMessage(now time.Duration, from protocol.Address, messag
 			r.handlePulledRecords(now, from, message)
 		}
 	case *protocol.PullRecords:
-		r.answerFromStorage(from, func(reader logstore.RecordReader) protocol.Message {
+		r.respondFromStorage(from, func(reader logstore.RecordReader) protocol.Message {
 			return readRecords(reader, message, r.Limits.ResponseBytes)
 		})
 	case *protocol.QueryTail:
 		r.handleQueryTail(from, message)
 	case *protocol.QueryRecord:
-		r.answerFromStorage(from, func(reader logstore.RecordReader) protocol.Message { return readChangeState(reader, message) })
+		r.respondFromStorage(from, func(reader logstore.RecordReader) protocol.Message { return readChangeState(reader, message) })
 	case *protocol.FetchHeaders:
-		r.answerFromStorage(from, func(reader logstore.RecordReader) protocol.Message {
+		r.respondFromStorage(from, func(reader logstore.RecordReader) protocol.Message {
 			return readHeaders(reader, message, r.Limits.ResponseBytes)
 		})
 	}

@@ -12,25 +12,25 @@ func (r *Replica) handleSeal(from protocol.Address, message *protocol.Seal) {
 	s := r.ensureSegment(&message.Segment)
 	s.stopAcknowledging(protocol.RefusedSealed)
 	s.seal = &sealRequest{from, message.Attempt, message.FillThrough}
-	r.answerSeal(s)
+	r.respondToSeal(s)
 	r.fillIfRequired(s)
 }
 
-// answerSeal sends Sealed, if a seal was requested and the tail is settled.
+// respondToSeal sends Sealed, if a seal was requested and the tail is settled.
 //
-// A damaged record may have been acknowledged, so the answer waits for its
-// repair. If no peer has it either, the answer stops short of it and gives no
+// A damaged record may have been acknowledged, so the response waits for its
+// repair. If no peer has it either, the response stops short of it and gives no
 // boot ID: it then counts as that of a restarted replica, which cannot shorten a log.
-func (r *Replica) answerSeal(s *segment) {
+func (r *Replica) respondToSeal(s *segment) {
 	if s == nil || s.seal == nil || !s.loaded {
 		return
 	}
-	answer := &protocol.Sealed{Segment: s.ID, Attempt: s.seal.attempt, Boot: r.Boot, Tail: r.filler.getIntactTail(s)}
-	if answer.Tail < s.tail {
+	response := &protocol.Sealed{Segment: s.ID, Attempt: s.seal.attempt, Boot: r.Boot, Tail: r.filler.getIntactTail(s)}
+	if response.Tail < s.tail {
 		if r.filler.fills[s.ID].unrepairableBy != r.peers.all {
 			return
 		}
-		answer.Boot = 0
+		response.Boot = 0
 	}
-	r.Sender.Send(s.seal.from, answer)
+	r.Sender.Send(s.seal.from, response)
 }

@@ -245,6 +245,6 @@ func (r *Replica) finishLoad(now time.Duration, s *segment, held logstore.Sequen
 		r.filler.addDamage(protocol.SegmentRange{Segment: s.ID, First: gap.First, Last: gap.Last})
 	}
 	r.reporter.queueReport(s)
-	r.answerSeal(s)
+	r.respondToSeal(s)
 	r.fillIfRequired(s)
 }

@@ -50,7 +50,7 @@ type shardFetcher struct {
 	queue         []*segment
 	inFlightCount int
 	nextMember    int
-	// timeoutDoublings rises with answers that come after their timeout, and falls
+	// timeoutDoublings rises with responses that come after their timeout, and falls
 	// with early ones, so that hedging does not multiply the load on slow disks.
 	timeoutDoublings int
 	lastFetchAt      time.Duration
@@ -228,7 +228,7 @@ func (s *shardFetcher) chooseServer(now time.Duration, serverCount int) int {
 	return slices.Index(s.suspectedUntil[:], slices.Min(s.suspectedUntil[:serverCount]))
 }
 
-// handleHeaders also accepts the answer to a fetch that has timed out.
+// handleHeaders also accepts the response to a fetch that has timed out.
 func (m *Machine) handleHeaders(now time.Duration, from cluster.NodeID, message *protocol.Headers) {
 	for index := range message.Runs {
 		headerRun := &message.Runs[index]
@@ -259,7 +259,7 @@ func (m *Machine) handleHeaders(now time.Duration, from cluster.NodeID, message 
 	f.inFlight = slices.Delete(f.inFlight, index, index+1)
 }
 
-// finishFetch queues again what a fetch did not bring. An answer may be cut
+// finishFetch queues again what a fetch did not bring. A response may be cut
 // short by its byte limit, so only an empty or missing one counts as a failure.
 func (m *Machine) finishFetch(now time.Duration, sent fetch, hasSucceeded bool) {
 	sent.shard.inFlightCount--

@@ -41,7 +41,7 @@ type Config struct {
 	Views  *cluster.ViewHolder
 	Random *rand.Rand
 	Cursor Cursor
-	// HeaderBudgetBytes bounds the headers in memory; 0 means 128 MiB. Answers to
+	// HeaderBudgetBytes bounds the headers in memory; 0 means 128 MiB. Responses to
 	// fetches for cuts that are already committed may exceed it by a bounded amount.
 	HeaderBudgetBytes int
 	// WindowPositions bounds the cuts in memory; 0 means 131,072.
@@ -93,7 +93,7 @@ func New(config Config) *Machine {
 		config: config, aggregator: aggregation.New(),
 		segments: newSegmentTable(config.Cursor.Sequences, config.Prepare),
 		cuts:     newCutQueue(config.Cursor),
-		// Random nonces keep answers to an earlier process from matching.
+		// Random nonces keep responses to an earlier process from matching.
 		fetcher: fetcher{nonce: config.Random.Uint64()},
 	}
 }
@@ -158,7 +158,7 @@ type Status struct {
 	Position, LatestPosition uint64
 	// HasCaughtUp means that Position has reached one that a sequencer reported as its last.
 	HasCaughtUp bool
-	// HasLeader means that a sequencer leader answers.
+	// HasLeader means that a sequencer leader responds.
 	HasLeader bool
 	// BlockedShard, if not 0, is the shard whose header the next position has needed for BlockedFor.
 	BlockedShard cluster.ShardID

@@ -10,7 +10,7 @@ import (
 
 const (
 	renewInterval = 100 * time.Millisecond
-	// silenceTimeout spans one renewal and its answer. Beyond it the machine
+	// silenceTimeout spans one renewal and its response. Beyond it the machine
 	// watches more sequencers, which costs only duplicates.
 	silenceTimeout = 180 * time.Millisecond
 	rewindInterval = 20 * time.Millisecond

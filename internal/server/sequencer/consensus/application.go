@@ -31,9 +31,9 @@ var (
 type Entry struct {
 	Index   uint64
 	Command []byte
-	// Token is the argument of Propose on the node that proposed the command and
+	// Attachment is the argument of Propose on the node that proposed the command and
 	// has led since. It is nil everywhere else.
-	Token any
+	Attachment any
 }
 
 // Leadership is what a node knows about the leader.
@@ -42,7 +42,7 @@ type Leadership struct {
 	Leader cluster.NodeID
 	Term   uint64
 	// IsLeading is set once this node is the leader and has applied every entry
-	// of earlier terms. When it is cleared or Term changes, the fate of
+	// of earlier terms. When it is cleared or Term changes, the outcome of
 	// unapplied proposals is unknown.
 	IsLeading bool
 }

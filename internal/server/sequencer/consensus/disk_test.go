@@ -138,7 +138,7 @@ func (m *diskMember) Restore(store raftstore.Reader) error {
 func (m *diskMember) Apply(entry Entry, store raftstore.Transaction) error {
 	store.Set(encodeRowKey(m.rowCount), entry.Command)
 	m.rowCount++
-	if done, isOwn := entry.Token.(func()); isOwn {
+	if done, isOwn := entry.Attachment.(func()); isOwn {
 		done()
 	}
 	return nil
@@ -186,7 +186,9 @@ func TestPowerLossKeepsAppliedCommands(t *testing.T) {
 		g.commitRows(rowCount, 64<<10)
 		expected := m.hashRows(rowCount)
 		m.propose([]byte("in flight"))
-		crashed := m.config.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: round % 3 * 40, RNG: rand.New(rand.NewPCG(uint64(round), 0))})
+		crashed := m.config.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{
+			UnsyncedDataPercent: round % 3 * 40, RNG: rand.New(rand.NewPCG(uint64(round), 0)),
+		})
 		m.stop()
 		m.config.FS = crashed
 		m.start()

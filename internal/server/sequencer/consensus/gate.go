@@ -17,7 +17,7 @@ import (
 //  1. learned the highest term from enough other voters;
 //  2. moved itself and enough voters to a far higher term, which voids whatever
 //     it may have forgotten, and taken the highest of their logs as its floor;
-//  3. done both in every membership that an answer names.
+//  3. done both in every membership that a response names.
 //  4. Until its own log reaches the floor it votes for no candidate below the
 //     floor, and does not campaign.
 //
@@ -34,7 +34,7 @@ const (
 	// voids a running election, so the timeout doubles, up to maxFloorBackoff times.
 	floorTimeout    = 10 * electionTimeout
 	maxFloorBackoff = 3
-	// stragglerTimeout is how long a round waits for answers that it does not require.
+	// stragglerTimeout is how long a round waits for responses that it does not require.
 	stragglerTimeout = 4 * gateRetryInterval
 )
 
@@ -66,8 +66,8 @@ type gate struct {
 	leaderContact time.Duration
 
 	// query is that of the round in progress; its nonce is 0 if there is none.
-	query   protocol.QueryGate
-	answers map[cluster.NodeID]*protocol.AnswerGate
+	query     protocol.QueryGate
+	responses map[cluster.NodeID]*protocol.GateResponse
 	// needsEvaluation is set when the round must be evaluated again.
 	needsEvaluation bool
 	roundStart      time.Duration
@@ -75,8 +75,8 @@ type gate struct {
 	attemptDeadline time.Duration
 	attemptTimeout  time.Duration
 
-	// committed is the newest committed membership and entry that any answer has
-	// named, and pending the later memberships in this attempt's answers.
+	// committed is the newest committed membership and entry that any response has
+	// named, and pending the later memberships in this attempt's responses.
 	committed raftstore.AppliedState
 	pending   []Membership
 	// isIdle is set while the node is in none of those memberships.
@@ -85,11 +85,11 @@ type gate struct {
 	// waitReason says what the last evaluation after a full retry interval lacked.
 	waitReason string
 
-	// unanswered holds each peer's latest query until its term is flushed.
-	unanswered []peerQuery
+	// outstanding holds each peer's latest query until its term is flushed.
+	outstanding []peerQuery
 }
 
-// OverrideGate makes the node pass the start gate with the voters that answer.
+// OverrideGate makes the node pass the start gate with the voters that respond.
 // Committed entries that only the others hold may be lost. It has no effect on a current node.
 func (n *Node) OverrideGate() { n.gate.overrideQuorum() }
 
@@ -125,12 +125,12 @@ func (g *gate) observeLeader() { g.leaderContact = g.clocks.now }
 
 func (g *gate) mayCampaign() bool { return g.isCurrent }
 
-func (g *gate) handleAnswer(peer cluster.NodeID, answer *protocol.AnswerGate) {
-	if g.query.Nonce == 0 || answer.Query != g.query {
+func (g *gate) handleResponse(peer cluster.NodeID, response *protocol.GateResponse) {
+	if g.query.Nonce == 0 || response.Query != g.query {
 		return
 	}
-	g.answers[peer], g.needsEvaluation = answer, true
-	if g.learnMemberships(answer) {
+	g.responses[peer], g.needsEvaluation = response, true
+	if g.learnMemberships(response) {
 		if g.query.FenceTerm != 0 {
 			g.startRound(0) // the terms of the new voters are unknown
 		}
@@ -138,16 +138,16 @@ func (g *gate) handleAnswer(peer cluster.NodeID, answer *protocol.AnswerGate) {
 	}
 }
 
-// learnMemberships merges the memberships in answer, and reports whether one was new.
-func (g *gate) learnMemberships(answer *protocol.AnswerGate) (isNew bool) {
-	if g.committed.Entry.IsBefore(answer.Applied) {
-		isNew = answer.Membership.Index > g.committed.Membership.Index
-		g.committed = raftstore.AppliedState{Entry: answer.Applied, Membership: answer.Membership}
+// learnMemberships merges the memberships in response, and reports whether one was new.
+func (g *gate) learnMemberships(response *protocol.GateResponse) (isNew bool) {
+	if g.committed.Entry.IsBefore(response.Applied) {
+		isNew = response.Membership.Index > g.committed.Membership.Index
+		g.committed = raftstore.AppliedState{Entry: response.Applied, Membership: response.Membership}
 	}
 	// A change at or before a committed entry is part of its membership, or has been overwritten.
 	isObsolete := func(m Membership) bool { return m.Index <= g.committed.Entry.Index }
 	g.pending = slices.DeleteFunc(g.pending, isObsolete)
-	for _, membership := range answer.Pending {
+	for _, membership := range response.Pending {
 		isKnown := slices.ContainsFunc(g.pending, func(m Membership) bool {
 			return slices.Equal(m.Voters, membership.Voters) && slices.Equal(m.Learners, membership.Learners)
 		})
@@ -174,7 +174,7 @@ func (g *gate) startAttempt() {
 
 func (g *gate) startRound(fenceTerm uint64) {
 	g.query = protocol.QueryGate{Nonce: g.config.Random.Uint64() | 1, FenceTerm: fenceTerm}
-	g.answers = map[cluster.NodeID]*protocol.AnswerGate{}
+	g.responses = map[cluster.NodeID]*protocol.GateResponse{}
 	g.roundStart, g.sendTime, g.needsEvaluation = g.clocks.now, g.clocks.now, true
 }
 
@@ -182,7 +182,7 @@ func (g *gate) startRound(fenceTerm uint64) {
 func (g *gate) advanceRound() {
 	now := g.clocks.now
 	g.checkFloor()
-	g.answerQueries()
+	g.respondToQueries()
 	if g.isCurrent {
 		return
 	}
@@ -223,15 +223,15 @@ func (g *gate) sendQueries() {
 	slices.Sort(peers)
 	query := g.query
 	for _, peer := range slices.Compact(peers) {
-		if answer := g.answers[peer]; peer != g.config.Self && (answer == nil || !answer.IsCurrent) {
+		if response := g.responses[peer]; peer != g.config.Self && (response == nil || !response.IsCurrent) {
 			g.config.send(peer, &query)
 		}
 	}
 }
 
-// completeRound starts the next round, or passes the gate, if the answers suffice.
+// completeRound starts the next round, or passes the gate, if the responses suffice.
 func (g *gate) completeRound() bool {
-	g.learnMemberships(g.buildAnswer(g.query))
+	g.learnMemberships(g.buildResponse(g.query))
 	isMember := slices.ContainsFunc(g.listMemberships(), func(m Membership) bool { return m.Contains(g.config.Self) })
 	if isIdle := !isMember && g.committed.Membership.Index != 0; isIdle != g.isIdle {
 		g.isIdle, g.sendTime = isIdle, g.clocks.now
@@ -246,13 +246,13 @@ func (g *gate) completeRound() bool {
 		return false
 	}
 	highestTerm, floor := g.log.state.Term, g.committed.Entry
-	for peer, answer := range g.answers { // maxima do not depend on the order
-		highestTerm = max(highestTerm, answer.Term)
+	for peer, response := range g.responses { // maxima do not depend on the order
+		highestTerm = max(highestTerm, response.Term)
 		// A node that does not know of its promotion cannot campaign, so a floor from
 		// it might never be reached. No commit has counted it: an entry that the new
 		// voters commit arrives with the commit index of the promotion.
-		if floor.IsBefore(answer.Last) && slices.Contains(answer.Membership.Voters, peer) {
-			floor = answer.Last
+		if floor.IsBefore(response.Last) && slices.Contains(response.Membership.Voters, peer) {
+			floor = response.Last
 		}
 	}
 	if g.query.FenceTerm == 0 {
@@ -265,7 +265,7 @@ func (g *gate) completeRound() bool {
 }
 
 func (g *gate) passGate(floor protocol.EntryID) {
-	passed := gate{hasPassed: true, floor: floor, leaderContact: g.clocks.now, committed: g.committed, unanswered: g.unanswered}
+	passed := gate{hasPassed: true, floor: floor, leaderContact: g.clocks.now, committed: g.committed, outstanding: g.outstanding}
 	passed.gateInputs, passed.host = g.gateInputs, g.host
 	if g.hasPassed {
 		passed.floorBackoff = min(g.floorBackoff+1, maxFloorBackoff)

@@ -8,7 +8,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 )
 
-// findWaitReason says why the answers of this round do not suffice, or returns "".
+// findWaitReason says why the responses of this round do not suffice, or returns "".
 func (g *gate) findWaitReason() string {
 	if g.committed.Membership.Index == 0 {
 		return "it has no data, and no sequencer that has data answers; an empty directory never starts a new cluster"
@@ -28,20 +28,20 @@ func (g *gate) isWithinStragglerTimeout() bool {
 	return g.clocks.now-g.roundStart < stragglerTimeout
 }
 
-// checkVoters requires answers from a majority of voters that are current, which
+// checkVoters requires responses from a majority of voters that are current, which
 // excludes this node, or else from every other voter, with fewer than a majority empty.
 func (g *gate) checkVoters(voters []cluster.NodeID) (waitReason string) {
 	majority, currentCount := len(voters)/2+1, 0
 	var empty []cluster.NodeID
 	for _, voter := range voters {
-		answer := g.answers[voter]
+		response := g.responses[voter]
 		switch {
 		case voter == g.config.Self && g.log.flushedLast.Index == 0:
 			empty = append(empty, voter)
-		case answer == nil:
-		case answer.IsCurrent:
+		case response == nil:
+		case response.IsCurrent:
 			currentCount++
-		case answer.Last.Index == 0:
+		case response.Last.Index == 0:
 			empty = append(empty, voter)
 		}
 	}
@@ -53,7 +53,8 @@ func (g *gate) checkVoters(voters []cluster.NodeID) (waitReason string) {
 			g.config.joinNames(silent), majority, len(voters), currentCount)
 	}
 	if len(empty) >= majority {
-		return fmt.Sprintf("%s, a majority of the voters, have no data, so history may be lost; restore a disk or override the gate", g.config.joinNames(empty))
+		return fmt.Sprintf("%s, a majority of the voters, have no data, so history may be lost; restore a disk or override the gate",
+			g.config.joinNames(empty))
 	}
 	// These voters may all be stale, and only their successors know the newer membership.
 	if silent := g.listUnresponsive(g.config.ListSequencers()); len(silent) > 0 && g.query.FenceTerm == 0 && g.isWithinStragglerTimeout() {
@@ -62,10 +63,10 @@ func (g *gate) checkVoters(voters []cluster.NodeID) (waitReason string) {
 	return ""
 }
 
-// listUnresponsive returns the other nodes among nodes that have not answered this round.
+// listUnresponsive returns the other nodes among nodes that have not responded to this round.
 func (g *gate) listUnresponsive(nodes []cluster.NodeID) []cluster.NodeID {
 	return slices.DeleteFunc(slices.Clone(nodes), func(id cluster.NodeID) bool {
-		return id == g.config.Self || g.answers[id] != nil
+		return id == g.config.Self || g.responses[id] != nil
 	})
 }
 

@@ -337,8 +337,8 @@ func (m *member) Restore(store raftstore.Reader) error {
 
 // Apply implements Application.
 func (m *member) Apply(entry Entry, store raftstore.Transaction) error {
-	if isOwn := m.node.leadership.IsLeading; isOwn && entry.Token != string(entry.Command) || !isOwn && entry.Token != nil {
-		return fmt.Errorf("command %x has token %x", entry.Command, entry.Token)
+	if isOwn := m.node.leadership.IsLeading; isOwn && entry.Attachment != string(entry.Command) || !isOwn && entry.Attachment != nil {
+		return fmt.Errorf("command %x has attachment %x", entry.Command, entry.Attachment)
 	}
 	m.chain = crc32.Update(m.chain, crc32.IEEETable, binary.BigEndian.AppendUint64(slices.Clone(entry.Command), entry.Index))
 	store.Set(encodeRowKey(m.appliedCount), binary.BigEndian.AppendUint32(nil, m.chain))

@@ -52,7 +52,7 @@ func buildConfState(membership Membership) *raftpb.ConfState {
 // ChangeMembership proposes a change, and a command, possibly empty, that is
 // applied atomically with it. The caller must never add an ID that was removed.
 // A leader that is asked to remove itself hands over and returns ErrNotLeader.
-func (n *Node) ChangeMembership(kind ChangeKind, member cluster.NodeID, command []byte, token any) error {
+func (n *Node) ChangeMembership(kind ChangeKind, member cluster.NodeID, command []byte, attachment any) error {
 	if !n.leadership.IsLeading {
 		return ErrNotLeader
 	}
@@ -75,7 +75,7 @@ func (n *Node) ChangeMembership(kind ChangeKind, member cluster.NodeID, command 
 	if err != nil {
 		return err
 	}
-	return n.queueProposal(proposal{&raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Data: data}, token})
+	return n.queueProposal(proposal{&raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Data: data}, attachment})
 }
 
 func computeMembership(current Membership, kind ChangeKind, member cluster.NodeID) (raftpb.ConfChangeType, Membership, error) {
@@ -96,7 +96,8 @@ func computeMembership(current Membership, kind ChangeKind, member cluster.NodeI
 	case kind == RemoveMember && current.Contains(member) && len(result.Voters) > 0:
 		return raftpb.ConfChangeRemoveNode, result, nil
 	}
-	return 0, current, fmt.Errorf("%w: node %d, with voters %v and learners %v", ErrInvalidMembership, member, current.Voters, current.Learners)
+	return 0, current, fmt.Errorf("%w: node %d, with voters %v and learners %v",
+		ErrInvalidMembership, member, current.Voters, current.Learners)
 }
 
 func (n *Node) hasCaughtUp(learner cluster.NodeID) (hasCaughtUp bool) {

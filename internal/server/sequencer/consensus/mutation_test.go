@@ -29,20 +29,22 @@ var omittedRule gateRule
 
 var gateMutations = []mutationtest.Mutation{
 	{
-		Path: "gate.go", Original: "g.checkFloor()\n\tg.answerQueries()",
-		Replacement: "if !g.hasPassed && omittedRule == ruleGate { g.passGate(protocol.EntryID{}) }; g.checkFloor(); g.answerQueries()",
+		Path: "gate.go", Original: "g.checkFloor()\n\tg.respondToQueries()",
+		Replacement: "if !g.hasPassed && omittedRule == ruleGate { g.passGate(protocol.EntryID{}) }; g.checkFloor(); g.respondToQueries()",
 	},
-	{Path: "gate_quorum.go", Original: "case answer.IsCurrent:", Replacement: "case answer.IsCurrent || omittedRule == ruleCurrentMajority:"},
+	{Path: "gate_quorum.go", Original: "case response.IsCurrent:",
+		Replacement: "case response.IsCurrent || omittedRule == ruleCurrentMajority:"},
 	{
 		Path: "gate.go", Original: "FenceTerm == 0 {\n\t\tg.host.raiseTerm(",
 		Replacement: "FenceTerm == 0 && omittedRule != ruleFence { g.host.raiseTerm(",
 	},
 	{
-		Path: "gate.go", Original: "if g.learnMemberships(answer) {",
-		Replacement: "if (omittedRule != ruleNewestMembership || g.committed.Membership.Index == 0) && g.learnMemberships(answer) {",
+		Path: "gate.go", Original: "if g.learnMemberships(response) {",
+		Replacement: "if (omittedRule != ruleNewestMembership || g.committed.Membership.Index == 0) && g.learnMemberships(response) {",
 	},
 	{Path: "gate.go", Original: "!candidate.IsBefore(g.floor)", Replacement: "!candidate.IsBefore(g.floor) || omittedRule == ruleFloorVote"},
-	{Path: "gate.go", Original: "{ return g.isCurrent", Replacement: "{ return g.isCurrent || g.hasPassed && omittedRule == ruleFloorCampaign"},
+	{Path: "gate.go", Original: "{ return g.isCurrent",
+		Replacement: "{ return g.isCurrent || g.hasPassed && omittedRule == ruleFloorCampaign"},
 }
 
 // runWithEachRuleOmitted runs test once for each rule, in a child process that is built with gateMutations.

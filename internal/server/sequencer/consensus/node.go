@@ -127,8 +127,8 @@ func (n *Node) Step(now time.Duration, from protocol.Address, message protocol.M
 		handle = func() { n.handleRaftMessage(peer, message) }
 	case *protocol.QueryGate:
 		handle = func() { n.gate.handleQuery(peer, message) }
-	case *protocol.AnswerGate:
-		handle = func() { n.gate.handleAnswer(peer, message) }
+	case *protocol.GateResponse:
+		handle = func() { n.gate.handleResponse(peer, message) }
 	case *protocol.SnapshotChunk:
 		handle = func() { n.handleChunk(peer, message) }
 	case *protocol.AcknowledgeChunk:
@@ -167,7 +167,7 @@ func (n *Node) handleRaftMessage(peer cluster.NodeID, encoded *protocol.RaftMess
 		}
 	case raftpb.MsgHeartbeatResp:
 		n.timers.observeFollowerContact(peer)
-		n.getOutflow(peer).unansweredHeartbeats = 0
+		n.getOutflow(peer).outstandingHeartbeats = 0
 	case raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
 	default:
 		return // members send each other no other type
@@ -341,14 +341,14 @@ func (n *Node) applyEntry(entry *raftpb.Entry, transaction raftstore.Transaction
 			return err
 		}
 	}
-	var token any
+	var attachment any
 	if n.leadership.IsLeading {
-		token = n.proposals.removeApplied()
+		attachment = n.proposals.removeApplied()
 	}
 	if len(command) == 0 {
 		return nil
 	}
-	return n.config.Application.Apply(Entry{Index: entry.GetIndex(), Command: command, Token: token}, transaction)
+	return n.config.Application.Apply(Entry{Index: entry.GetIndex(), Command: command, Attachment: attachment}, transaction)
 }
 
 // GetLeadership returns the last Leadership reported to the application.

@@ -38,12 +38,18 @@ func TestOutageOfEachFault(t *testing.T) {
 	}{
 		{"leader paused", 250 * time.Millisecond, func(leader, _ *member) { leader.resumeTime = leader.group.now + time.Second }},
 		{"leader killed", 150 * time.Millisecond, func(leader, _ *member) { leader.kill() }},
-		{"leader restarted", 250 * time.Millisecond, func(leader, _ *member) { leader.kill(); leader.group.schedule(50*time.Millisecond, leader.start) }},
+		{"leader restarted", 250 * time.Millisecond, func(leader, _ *member) {
+			leader.kill()
+			leader.group.schedule(50*time.Millisecond, leader.start)
+		}},
 		{"leader resigns", 50 * time.Millisecond, func(leader, _ *member) { leader.node.Resign() }},
 		{"leader's flush takes 400 ms", 250 * time.Millisecond, func(leader, _ *member) { leader.flushTime = 400 * time.Millisecond }},
 		{"follower paused", 20 * time.Millisecond, func(_, follower *member) { follower.resumeTime = follower.group.now + time.Second }},
 		{"follower restarted", 60 * time.Millisecond, func(_, follower *member) { follower.kill(); follower.start() }},
-		{"follower wiped", 60 * time.Millisecond, func(_, follower *member) { follower.replaceDisk(raftstoretest.NewMemoryStorage()); follower.start() }},
+		{"follower wiped", 60 * time.Millisecond, func(_, follower *member) {
+			follower.replaceDisk(raftstoretest.NewMemoryStorage())
+			follower.start()
+		}},
 	} {
 		for _, voterCount := range []int{3, 5} {
 			t.Run(fmt.Sprintf("%s, %d voters", test.name, voterCount), func(t *testing.T) {

@@ -8,16 +8,16 @@ import (
 
 const (
 	heartbeatInterval = heartbeatTicks * TickInterval
-	// maxUnansweredHeartbeats is the count from which a member gets one heartbeat per heartbeatInterval, not one per read.
-	maxUnansweredHeartbeats = 16
+	// maxOutstandingHeartbeats is the count from which a member gets one heartbeat per heartbeatInterval, not one per read.
+	maxOutstandingHeartbeats = 16
 )
 
 // outflow drops the redundant messages to one member. Raft sends a heartbeat for each batch of reads, and responds to each
 // heartbeat response of a member that is behind with the same entries again. A paused member would multiply the two.
 // Dropping is safe, because Raft tolerates loss, and the periodic heartbeat repeats both.
 type outflow struct {
-	unansweredHeartbeats int
-	heartbeatAt          time.Duration
+	outstandingHeartbeats int
+	heartbeatAt           time.Duration
 	// The last MsgApp with entries was sent in appendTerm at appendAt, and continued entry appendIndex.
 	appendTerm, appendIndex uint64
 	appendAt                time.Duration
@@ -27,10 +27,10 @@ type outflow struct {
 func (o *outflow) admitMessage(now time.Duration, message *raftpb.Message) bool {
 	switch {
 	case message.GetType() == raftpb.MsgHeartbeat:
-		if o.unansweredHeartbeats >= maxUnansweredHeartbeats && now-o.heartbeatAt < heartbeatInterval-TickInterval/2 {
+		if o.outstandingHeartbeats >= maxOutstandingHeartbeats && now-o.heartbeatAt < heartbeatInterval-TickInterval/2 {
 			return false
 		}
-		o.unansweredHeartbeats++
+		o.outstandingHeartbeats++
 		o.heartbeatAt = now
 	case message.GetType() == raftpb.MsgApp && len(message.GetEntries()) > 0:
 		if o.appendTerm == message.GetTerm() && o.appendIndex == message.GetIndex() && now-o.appendAt < TickInterval {

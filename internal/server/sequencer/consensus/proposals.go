@@ -13,8 +13,8 @@ import (
 const maxProposalBytes = 64 << 20
 
 type proposal struct {
-	entry *raftpb.Entry
-	token any
+	entry      *raftpb.Entry
+	attachment any
 }
 
 func (p proposal) getSize() int { return len(p.entry.GetData()) + entryOverheadBytes }
@@ -29,22 +29,22 @@ type proposalQueue struct {
 	byteCount      int
 }
 
-func (q *proposalQueue) removeApplied() (token any) {
+func (q *proposalQueue) removeApplied() (attachment any) {
 	applied := q.proposals[0]
 	q.proposals[0] = proposal{}
 	q.proposals = q.proposals[1:]
 	q.submittedCount--
 	q.byteCount -= applied.getSize()
-	return applied.token
+	return applied.attachment
 }
 
 // Propose queues a non-empty command, which the caller must not modify afterwards.
 // Accepted commands are applied in order unless the Leadership changes.
-func (n *Node) Propose(command []byte, token any) error {
+func (n *Node) Propose(command []byte, attachment any) error {
 	if len(command) == 0 {
 		return errors.New("a Raft command must not be empty")
 	}
-	return n.queueProposal(proposal{&raftpb.Entry{Data: command}, token})
+	return n.queueProposal(proposal{&raftpb.Entry{Data: command}, attachment})
 }
 
 func (n *Node) queueProposal(added proposal) error {

@@ -279,7 +279,8 @@ func TestSimulation(t *testing.T) {
 		}
 		return nil
 	}))
-	t.Logf("%d failures, %d commands, %d reads, %d snapshots, %d added nodes", failures.Load(), commands.Load(), reads.Load(), snapshots.Load(), changes.Load())
+	t.Logf("%d failures, %d commands, %d reads, %d snapshots, %d added nodes",
+		failures.Load(), commands.Load(), reads.Load(), snapshots.Load(), changes.Load())
 	for _, count := range []*atomic.Int64{&commands, &reads, &snapshots, &changes} {
 		require.Positive(t, count.Load())
 	}

@@ -20,8 +20,8 @@ func TestAbandonedSegmentIsClosedAndItsWriterCanContinue(t *testing.T) {
 
 	h.sendToLeader(protocol.AddressOf(serverB), report)
 	h.advanceTime(time.Second)
-	h.answerSeal(serverA, 3)
-	h.answerSeal(serverB, 3)
+	h.respondToSeal(serverA, 3)
+	h.respondToSeal(serverB, 3)
 	h.requestCut(opened.ID, 3)
 	require.Empty(t, h.waitForLeader().state.liveSegments)
 	require.EqualValues(t, 4, h.rollSegment(opened, 3).First)

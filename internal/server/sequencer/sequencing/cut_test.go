@@ -116,14 +116,14 @@ func TestHeadQueryNeedsQuorum(t *testing.T) {
 	h := newHarness(t, 1)
 	h.requestCut(h.openAgent("a").ID, 3)
 	h.sendToLeader(indexerAddress, &protocol.QueryHead{Nonce: 7})
-	require.Equal(t, &protocol.AnswerHead{Nonce: 7, Position: 3}, takeOneMessage[*protocol.AnswerHead](h, indexerAddress))
+	require.Equal(t, &protocol.HeadResponse{Nonce: 7, Position: 3}, takeOneMessage[*protocol.HeadResponse](h, indexerAddress))
 
 	leader := h.waitForLeader()
 	h.stopNode(h.findFollower().config.Self)
 	h.stopNode(h.findFollower().config.Self)
 	h.sendTo(leader, indexerAddress, &protocol.QueryHead{Nonce: 8})
 	h.advanceTime(2 * time.Second)
-	require.Empty(t, takeMessages[*protocol.AnswerHead](h, indexerAddress))
+	require.Empty(t, takeMessages[*protocol.HeadResponse](h, indexerAddress))
 	require.Contains(t, leader.GetStatus().Problems[0], "the sequencers have no leader")
 }
 
@@ -150,8 +150,8 @@ func TestSegmentPagesOmitNothing(t *testing.T) {
 	}
 	var listed []protocol.SegmentState
 	for after, isLast := protocol.SegmentID(0), false; !isLast; after = listed[len(listed)-1].ID {
-		answer := query(protocol.QuerySegments{Shard: 1, After: after, Limit: 3})
-		listed, isLast = append(listed, answer.Page...), answer.LastPage
+		response := query(protocol.QuerySegments{Shard: 1, After: after, Limit: 3})
+		listed, isLast = append(listed, response.Page...), response.LastPage
 	}
 	require.Equal(t, expected, listed)
 	require.ElementsMatch(t, expected[:2], query(protocol.QuerySegments{Shard: 1, IDs: []uint64{expected[0].ID, expected[1].ID, 999}}).Known)
@@ -160,5 +160,6 @@ func TestSegmentPagesOmitNothing(t *testing.T) {
 	h.startNode(follower.config.Self)
 	follower = h.machines[follower.config.Self]
 	h.advanceTime(time.Second)
-	require.Zero(t, query(protocol.QuerySegments{Shard: 1, After: 999, Nonce: 7}).ConfirmedNonce, "a sequencer at the start gate may be behind")
+	require.Zero(t, query(protocol.QuerySegments{Shard: 1, After: 999, Nonce: 7}).ConfirmedNonce,
+		"a sequencer at the start gate may be behind")
 }

@@ -22,8 +22,8 @@ func startShardDrain(t *testing.T) (h *harness, spare cluster.NodeID) {
 }
 
 func (h *harness) closeAtTail(tail uint64) {
-	h.answerSeal(serverA, tail)
-	h.answerSeal(serverB, tail)
+	h.respondToSeal(serverA, tail)
+	h.respondToSeal(serverB, tail)
 	require.True(h.t, h.getLastSegment().Closed)
 }
 
@@ -31,14 +31,14 @@ func TestDrainingReplicaCountsInRecovery(t *testing.T) {
 	h, spare := startShardDrain(t)
 	require.Equal(t, spare, h.openAgent("b").Replicas[2].Node)
 	h.startNode(serverA)
-	h.answerSeal(serverA, 0)
-	h.answerSeal(serverB, 0)
+	h.respondToSeal(serverA, 0)
+	h.respondToSeal(serverB, 0)
 	h.advanceTime(5 * time.Second)
 	require.False(t, h.getLastSegment().Closed, "serverC may have acknowledged a record together with the lost disk")
 	require.Empty(t, takeMessages[*protocol.RequestProof](h, protocol.AddressOf(serverA)))
 
-	h.answerSeal(serverC, 1)
-	h.answerSeal(serverA, 1)
+	h.respondToSeal(serverC, 1)
+	h.respondToSeal(serverA, 1)
 	require.EqualValues(t, 1, h.getLastSegment().End)
 	h.sendProofs(serverA, serverB, spare)
 	require.True(t, h.isRemoved(serverC), "the open segment of agent b does not name it")

@@ -20,7 +20,9 @@ func (h *harness) respondWithReadProof(request packet) bool {
 	var proof protocol.Message
 	switch message := request.message.(type) {
 	case *protocol.RequestSlotProof:
-		proof = &protocol.SlotProof{Nonce: message.Nonce, Boot: h.heartbeats[id].Boot, ViewVersion: view.Version, Slots: view.GetAssignedSlots(id)}
+		proof = &protocol.SlotProof{
+			Nonce: message.Nonce, Boot: h.heartbeats[id].Boot, ViewVersion: view.Version, Slots: view.GetAssignedSlots(id),
+		}
 	case *protocol.RequestHistoryProof:
 		proof = &protocol.HistoryProof{Nonce: message.Nonce, Boot: h.heartbeats[id].Boot, Position: h.heartbeats[id].Health.Position}
 	default:
@@ -65,7 +67,8 @@ func startIndexers(t *testing.T, count int) *harness {
 }
 
 func TestLeaderCommitsGroupsAndThenRequestsNoProof(t *testing.T) {
-	require.Equal(t, []cluster.Group{{ID: 1, Members: []cluster.NodeID{indexerID}, Slots: cluster.AllSlots}}, newHarness(t, 1).views.Get().Groups)
+	require.Equal(t, []cluster.Group{{ID: 1, Members: []cluster.NodeID{indexerID}, Slots: cluster.AllSlots}},
+		newHarness(t, 1).views.Get().Groups)
 	h := startIndexers(t, 3)
 	h.editReadProof = func(cluster.NodeID, protocol.Message) { t.Error("the leader requests a proof") }
 	h.requireGroups("[indexer-1 indexer-2 indexer-3] [] 128 0")

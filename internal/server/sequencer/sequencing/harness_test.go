@@ -28,7 +28,7 @@ type packet struct {
 }
 
 // harness runs real sequencers on a lossless network without delay. The other
-// nodes only send heartbeats; a test reads their inboxes and answers for them.
+// nodes only send heartbeats; a test reads their inboxes and responds for them.
 type harness struct {
 	t            *testing.T
 	now          time.Duration
@@ -293,13 +293,14 @@ func (h *harness) takeSeals(server cluster.NodeID) []*protocol.Seal {
 	return takeMessages[*protocol.Seal](h, protocol.AddressOf(server))
 }
 
-// answerSeal answers, as server in its current boot, the last seal in its inbox.
-func (h *harness) answerSeal(server cluster.NodeID, tail uint64) *protocol.Seal {
+// respondToSeal responds, as server in its current boot, the last seal in its inbox.
+func (h *harness) respondToSeal(server cluster.NodeID, tail uint64) *protocol.Seal {
 	h.t.Helper()
 	seals := h.takeSeals(server)
 	require.NotEmpty(h.t, seals)
 	seal := seals[len(seals)-1]
-	h.sendToLeader(protocol.AddressOf(server), &protocol.Sealed{Segment: seal.Segment.ID, Attempt: seal.Attempt, Boot: h.heartbeats[server].Boot, Tail: tail})
+	h.sendToLeader(protocol.AddressOf(server),
+		&protocol.Sealed{Segment: seal.Segment.ID, Attempt: seal.Attempt, Boot: h.heartbeats[server].Boot, Tail: tail})
 	return seal
 }
 

@@ -108,7 +108,7 @@ func (m *Machine) handleQueryHead(from protocol.Address, nonce uint64) {
 			m.config.Sender.Send(from, &protocol.Redirect{Leader: m.node.GetLeadership().Leader})
 			return
 		}
-		m.config.Sender.Send(from, &protocol.AnswerHead{Nonce: nonce, Position: m.state.lastPosition})
+		m.config.Sender.Send(from, &protocol.HeadResponse{Nonce: nonce, Position: m.state.lastPosition})
 	})
 }
 

@@ -223,7 +223,7 @@ func (a *application) Restore(store raftstore.Reader) error {
 	return nil
 }
 
-// Apply implements consensus.Application. The token, if any, is a func(error).
+// Apply implements consensus.Application. The attachment, if any, is a func(error).
 func (a *application) Apply(entry consensus.Entry, store raftstore.Transaction) error {
 	m := (*Machine)(a)
 	var applied command
@@ -256,7 +256,7 @@ func (a *application) Apply(entry consensus.Entry, store raftstore.Transaction) 
 	if closed != nil {
 		m.leader.observeClose(closed)
 	}
-	if done, _ := entry.Token.(func(error)); done != nil {
+	if done, _ := entry.Attachment.(func(error)); done != nil {
 		done(result)
 	}
 	return nil

@@ -28,7 +28,8 @@ func addNodes(view *cluster.View, nodes []cluster.Node, shardMembers []string) e
 		return newRefusal("the request names no node to add")
 	}
 	if count := len(view.Nodes) + len(nodes); count > maxNodeCount {
-		return apierror.New(apierror.LimitExceeded, "the cluster would have %d nodes, removed ones included; the limit is %d", count, maxNodeCount)
+		return apierror.New(apierror.LimitExceeded, "the cluster would have %d nodes, removed ones included; the limit is %d",
+			count, maxNodeCount)
 	}
 	for _, node := range nodes {
 		if err := checkNewNode(view, node); err != nil {
@@ -55,7 +56,8 @@ func checkNewNode(view *cluster.View, node cluster.Node) error {
 		return newRefusal("zone has %d bytes; the limit is %d", len(node.Zone), maxZoneBytes)
 	}
 	if first := view.Nodes[0]; cluster.IsLoopbackAddress(first.Address) != cluster.IsLoopbackAddress(node.Address) {
-		return newRefusal("%s at %s and %s at %s could not reach each other: only one is on loopback", node.Name, node.Address, first.Name, first.Address)
+		return newRefusal("%s at %s and %s at %s could not reach each other: only one is on loopback",
+			node.Name, node.Address, first.Name, first.Address)
 	}
 	for _, other := range view.Nodes {
 		switch {

@@ -118,8 +118,8 @@ func TestUnreachableServerStaysWhileItMayHoldTheOnlyCopy(t *testing.T) {
 
 	require.NoError(t, h.submit((*Machine).RemoveNode, protocol.ControlRequest{Name: "logserver-1", Force: true}))
 	h.advanceTime(time.Second)
-	h.answerSeal(serverB, 0)
-	h.answerSeal(serverC, 0)
+	h.respondToSeal(serverB, 0)
+	h.respondToSeal(serverC, 0)
 	require.True(t, h.getLastSegment().Closed)
 }
 

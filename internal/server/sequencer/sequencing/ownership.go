@@ -24,7 +24,7 @@ func (m *command) getRequestKey() requestKey {
 	return requestKey{m.kind, m.agent, m.writer, m.segment, m.epoch, m.generation}
 }
 
-// checkRequest answers an invalid request, and returns false for it.
+// checkRequest responds to an invalid request, and returns false for it.
 func (l *leader) checkRequest(from protocol.Address, request *command) bool {
 	var cause string
 	switch err := change.ValidateAgentName(request.agent); {
@@ -43,7 +43,7 @@ func (l *leader) checkRequest(from protocol.Address, request *command) bool {
 	return false
 }
 
-// mergeRetry reports whether request is already proposed. If so, its answer
+// mergeRetry reports whether request is already proposed. If so, its response
 // goes to from, because the writer may have reconnected.
 func (l *leader) mergeRetry(from protocol.Address, request *command) bool {
 	proposed := l.proposedRequests[request.getRequestKey()]
@@ -53,13 +53,13 @@ func (l *leader) mergeRetry(from protocol.Address, request *command) bool {
 	return proposed != nil
 }
 
-// proposeRequest calls answer once request is applied. If Raft refuses the
+// proposeRequest calls respond once request is applied. If Raft refuses the
 // proposal, it returns false and the writer's retry repeats it.
-func (l *leader) proposeRequest(from protocol.Address, request *command, answer func(to protocol.Address)) bool {
+func (l *leader) proposeRequest(from protocol.Address, request *command, respond func(to protocol.Address)) bool {
 	key, proposed := request.getRequestKey(), &from
 	err := l.propose(request, func(error) {
 		delete(l.proposedRequests, key)
-		answer(*proposed)
+		respond(*proposed)
 	})
 	if err == nil {
 		l.proposedRequests[key] = proposed
@@ -75,16 +75,16 @@ func (l *leader) handleAcquireLog(from protocol.Address, message *protocol.Acqui
 	if !l.checkRequest(from, request) || l.mergeRetry(from, request) {
 		return
 	}
-	answer := func(to protocol.Address) { l.sendLogState(to, request, "") }
+	respond := func(to protocol.Address) { l.sendLogState(to, request, "") }
 	if log := l.state.logs[request.agent]; log != nil && log.generation > request.generation && log.epoch >= request.epoch {
-		answer(from)
+		respond(from)
 		return
 	}
 	l.proposeRequest(from, request, func(to protocol.Address) {
 		if log := l.state.logs[request.agent]; log != nil && log.hasFencedSegment() {
 			l.startRecovery(log.last)
 		}
-		answer(to)
+		respond(to)
 	})
 }
 
@@ -110,7 +110,7 @@ func (l *leader) handleOpenSegment(from protocol.Address, message *protocol.Open
 			return
 		}
 		request.shard, request.replicas = chosen.shard, chosen.replicas
-		// Handling the request again answers it as a duplicate, or places it
+		// Handling the request again responds to it as a duplicate, or places it
 		// again if the view changed before it was applied.
 		isProposed := l.proposeRequest(from, request, func(to protocol.Address) {
 			l.placedCounts[chosen.shard]--
@@ -136,16 +136,16 @@ func (l *leader) handleReleaseSegment(from protocol.Address, message *protocol.R
 	if !l.checkRequest(from, request) || l.mergeRetry(from, request) {
 		return
 	}
-	answer := func(to protocol.Address) { l.sendLogState(to, request, "") }
+	respond := func(to protocol.Address) { l.sendLogState(to, request, "") }
 	if !l.state.logs[request.agent].canRelease(request.writer, request.segment) {
-		answer(from)
+		respond(from)
 		return
 	}
 	if last := l.state.logs[request.agent].last; !l.isEndProved(last, message.End, &message.Acknowledgements) {
 		l.waitForRecovery(last, request, envelope{from, message})
 		return
 	}
-	l.proposeRequest(from, request, answer)
+	l.proposeRequest(from, request, respond)
 }
 
 func (l *leader) handleProbeRoll(from protocol.Address, probe *protocol.ProbeRoll) {
@@ -164,16 +164,16 @@ func (l *leader) handleProbeRoll(from protocol.Address, probe *protocol.ProbeRol
 }
 
 func (l *leader) sendLogState(to protocol.Address, request *command, waiting string) {
-	answer := &protocol.LogState{Writer: request.writer, Waiting: waiting}
+	respond := &protocol.LogState{Writer: request.writer, Waiting: waiting}
 	if log := l.state.logs[request.agent]; log != nil {
-		answer.Log, answer.Epoch, answer.Generation = log.id, log.epoch, log.generation
-		answer.Owned = log.owner == request.writer
+		respond.Log, respond.Epoch, respond.Generation = log.id, log.epoch, log.generation
+		respond.Owned = log.owner == request.writer
 		if log.last != nil {
-			answer.Closed = log.last.Closed
+			respond.Closed = log.last.Closed
 			if log.last.writer == request.writer {
-				answer.Grant = protocol.SignGrant(l.config.GrantKey, &log.last.Segment)
+				respond.Grant = protocol.SignGrant(l.config.GrantKey, &log.last.Segment)
 			}
 		}
 	}
-	l.config.Sender.Send(to, answer)
+	l.config.Sender.Send(to, respond)
 }

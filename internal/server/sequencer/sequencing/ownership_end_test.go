@@ -37,8 +37,8 @@ func TestUnprovedEndIsReplacedByRecovery(t *testing.T) {
 					"roll":    &protocol.OpenSegment{Agent: "a", Writer: 1, Previous: opened.ID, End: 5, Acknowledgements: signed},
 				}[kind])
 				require.Empty(t, h.inboxes[clientAddress])
-				h.answerSeal(serverA, 2)
-				h.answerSeal(serverB, 2)
+				h.respondToSeal(serverA, 2)
+				h.respondToSeal(serverB, 2)
 				takeOneMessage[*protocol.LogState](h, clientAddress)
 				require.EqualValues(t, 2, h.waitForLeader().state.segments[opened.ID].End)
 			})

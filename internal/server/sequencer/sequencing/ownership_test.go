@@ -67,7 +67,8 @@ func TestSimultaneousOpensWithRetriesAreProposedOnceAndSpreadEvenly(t *testing.T
 	var acquires, opens []protocol.Message
 	for index := range 3 * agentCount {
 		agent := fmt.Sprintf("agent-%d", index%agentCount)
-		acquires, opens = append(acquires, &protocol.AcquireLog{Agent: agent, Writer: 1}), append(opens, &protocol.OpenSegment{Agent: agent, Writer: 1})
+		acquires, opens = append(acquires, &protocol.AcquireLog{Agent: agent, Writer: 1}),
+			append(opens, &protocol.OpenSegment{Agent: agent, Writer: 1})
 	}
 	h.sendToLeader(clientAddress, acquires...)
 	h.sendToLeader(clientAddress, opens...)
@@ -117,7 +118,9 @@ func TestPlacementPrefersHealthyShards(t *testing.T) {
 
 			degraded := h.openAgent("c", 9, 10)
 			require.EqualValues(t, 1, degraded.Shard, "two trusted replicas are better than one")
-			require.Equal(t, [3]protocol.Replica{{Node: serverA}, {Node: serverB, Boot: h.heartbeats[serverB].Boot}, {Node: serverC, Boot: h.heartbeats[serverC].Boot}}, degraded.Replicas)
+			require.Equal(t, [3]protocol.Replica{
+				{Node: serverA}, {Node: serverB, Boot: h.heartbeats[serverB].Boot}, {Node: serverC, Boot: h.heartbeats[serverC].Boot},
+			}, degraded.Replicas)
 		})
 	}
 }

@@ -33,9 +33,9 @@ type recovery struct {
 }
 
 type attempt struct {
-	id      uint64
-	answers [cluster.ReplicaCount]sealAnswer
-	phase   recoveryPhase
+	id        uint64
+	responses [cluster.ReplicaCount]sealResponse
+	phase     recoveryPhase
 	// end and fillDeadline are set from phaseFilling on.
 	end           uint64
 	fillDeadline  time.Duration
@@ -51,7 +51,7 @@ const (
 	phaseClosing
 )
 
-type sealAnswer struct {
+type sealResponse struct {
 	isReceived, hasMatchingBoot bool
 	tail                        uint64
 }
@@ -68,7 +68,7 @@ func (l *leader) startRecovery(open *segment) *recovery {
 }
 
 func (l *leader) startAttempt(r *recovery) {
-	// A random ID also rules out answers to the attempts of earlier leaders.
+	// A random ID also rules out responses to the attempts of earlier leaders.
 	r.attempt = attempt{id: l.config.Random.Uint64(), retryInterval: minSealRetryInterval}
 	l.sendSeals(r)
 }
@@ -76,7 +76,7 @@ func (l *leader) startAttempt(r *recovery) {
 // listAwaitedReplicas returns the replicas that have yet to complete the current phase.
 func (l *leader) listAwaitedReplicas(r *recovery) (awaited []cluster.NodeID) {
 	for index, replica := range r.segment.Replicas {
-		if answer := r.answers[index]; (!answer.isReceived || answer.tail < r.end) && !l.isRemoved(replica.Node) {
+		if response := r.responses[index]; (!response.isReceived || response.tail < r.end) && !l.isRemoved(replica.Node) {
 			awaited = append(awaited, replica.Node)
 		}
 	}
@@ -101,18 +101,18 @@ func (l *leader) handleSealed(from cluster.NodeID, sealed *protocol.Sealed) {
 	if index < 0 {
 		return
 	}
-	answer := &open.leader.recovery.answers[index]
-	answer.isReceived = true
-	answer.hasMatchingBoot = answer.hasMatchingBoot || sealed.Boot != 0 && sealed.Boot == open.Replicas[index].Boot
-	answer.tail = max(answer.tail, sealed.Tail)
+	response := &open.leader.recovery.responses[index]
+	response.isReceived = true
+	response.hasMatchingBoot = response.hasMatchingBoot || sealed.Boot != 0 && sealed.Boot == open.Replicas[index].Boot
+	response.tail = max(response.tail, sealed.Tail)
 	l.advanceRecovery(open.leader.recovery)
 }
 
 func (l *leader) advanceRecovery(r *recovery) {
 	if r.phase == phaseSealing && l.isSealed(r) {
 		r.phase, r.fillDeadline, r.retryInterval = phaseFilling, l.now+fillTimeout, minSealRetryInterval
-		for _, answer := range r.answers {
-			r.end = max(r.end, answer.tail)
+		for _, response := range r.responses {
+			r.end = max(r.end, response.tail)
 		}
 		if !l.isFilled(r) {
 			l.sendSeals(r)
@@ -126,8 +126,8 @@ func (l *leader) advanceRecovery(r *recovery) {
 
 func (l *leader) isSealed(r *recovery) bool {
 	matchingCount := 0
-	for _, answer := range r.answers {
-		if answer.hasMatchingBoot {
+	for _, response := range r.responses {
+		if response.hasMatchingBoot {
 			matchingCount++
 		}
 	}
@@ -138,8 +138,8 @@ func (l *leader) isSealed(r *recovery) bool {
 // by all replicas that remain after forced removals.
 func (l *leader) isFilled(r *recovery) bool {
 	holderCount := 0
-	for index, answer := range r.answers {
-		if answer.isReceived && answer.tail >= r.end && !l.isRemoved(r.segment.Replicas[index].Node) {
+	for index, response := range r.responses {
+		if response.isReceived && response.tail >= r.end && !l.isRemoved(r.segment.Replicas[index].Node) {
 			holderCount++
 		}
 	}

@@ -26,10 +26,10 @@ func requireGrantFrom(h *harness, expectedFirst uint64) {
 
 func TestRecoveryCopiesTheLongestTailToMajorityBeforeClosing(t *testing.T) {
 	h, _ := fenceWriter(t)
-	h.answerSeal(serverA, 7)
-	h.answerSeal(serverB, 5)
+	h.respondToSeal(serverA, 7)
+	h.respondToSeal(serverB, 5)
 	require.False(t, h.getLastSegment().Closed)
-	require.EqualValues(t, 7, h.answerSeal(serverB, 7).FillThrough)
+	require.EqualValues(t, 7, h.respondToSeal(serverB, 7).FillThrough)
 	requireGrantFrom(h, 8)
 }
 
@@ -41,29 +41,30 @@ func TestFencedWriterCannotRollOrRelease(t *testing.T) {
 	require.True(t, h.waitForLeader().state.describeLog("a").Recovering)
 }
 
-func TestAnswerOfWipedReplicaNeverShortensLog(t *testing.T) {
+func TestResponseOfWipedReplicaNeverShortensLog(t *testing.T) {
 	h, _ := fenceWriter(t)
 	h.startNode(serverA)
-	h.answerSeal(serverA, 0)
-	h.answerSeal(serverB, 0)
+	h.respondToSeal(serverA, 0)
+	h.respondToSeal(serverB, 0)
 	h.advanceTime(5 * time.Second)
 	require.False(t, h.getLastSegment().Closed)
 	require.Contains(t, h.requestLogState(&protocol.OpenSegment{Agent: "a", Writer: 2}).Waiting, "logserver-3")
 	require.Contains(t, h.listProblems(), "agent a, cannot be recovered, so their agents cannot be reopened: they wait for logserver-3")
 
-	h.answerSeal(serverC, 4)
-	h.answerSeal(serverA, 4)
+	h.respondToSeal(serverC, 4)
+	h.respondToSeal(serverA, 4)
 	requireGrantFrom(h, 5)
 }
 
 func TestRecoveryRestartsWhenTheLongestTailIsGone(t *testing.T) {
 	h, opened := fenceWriter(t)
-	oldAttempt := h.answerSeal(serverA, 9).Attempt
-	h.answerSeal(serverB, 5)
+	oldAttempt := h.respondToSeal(serverA, 9).Attempt
+	h.respondToSeal(serverB, 5)
 	h.advanceTime(2 * fillTimeout)
-	h.sendToLeader(protocol.AddressOf(serverA), &protocol.Sealed{Segment: opened.ID, Attempt: oldAttempt, Boot: opened.Replicas[0].Boot, Tail: 9})
-	h.answerSeal(serverB, 5)
-	h.answerSeal(serverC, 5)
+	h.sendToLeader(protocol.AddressOf(serverA),
+		&protocol.Sealed{Segment: opened.ID, Attempt: oldAttempt, Boot: opened.Replicas[0].Boot, Tail: 9})
+	h.respondToSeal(serverB, 5)
+	h.respondToSeal(serverC, 5)
 	requireGrantFrom(h, 6)
 }
 
@@ -71,8 +72,8 @@ func TestNewLeaderRecoversFencedSegmentUnasked(t *testing.T) {
 	h, _ := fenceWriter(t)
 	h.stopNode(h.waitForLeader().config.Self)
 	h.advanceTime(2 * time.Second)
-	h.answerSeal(serverA, 3)
-	h.answerSeal(serverB, 3)
+	h.respondToSeal(serverA, 3)
+	h.respondToSeal(serverB, 3)
 	last := h.getLastSegment()
 	require.True(t, last.Closed)
 	require.EqualValues(t, 3, last.End)
@@ -104,9 +105,9 @@ func TestAutomaticRecoveryKeepsTheOwnerAndLosesRaceWithRoll(t *testing.T) {
 	opened := h.openAgent("a")
 	h.startNode(serverA)
 	h.advanceTime(rollGracePeriod + time.Second)
-	h.answerSeal(serverB, 6)
+	h.respondToSeal(serverB, 6)
 	require.EqualValues(t, 5, h.rollSegment(opened, 4).First)
-	h.answerSeal(serverC, 6)
+	h.respondToSeal(serverC, 6)
 	require.EqualValues(t, 4, h.waitForLeader().state.segments[opened.ID].End)
 }
 

@@ -26,13 +26,13 @@ func (m *Machine) handleQuerySegments(from protocol.Address, query *protocol.Que
 	})
 }
 
-// sendSegmentStates answers from memory where it can: log servers poll for
+// sendSegmentStates responds from memory where it can: log servers poll for
 // ever, and nearly always about live segments and a page that is empty.
-func (m *Machine) sendSegmentStates(from protocol.Address, query *protocol.QuerySegments, answer *protocol.SegmentStates) {
+func (m *Machine) sendSegmentStates(from protocol.Address, query *protocol.QuerySegments, response *protocol.SegmentStates) {
 	var storedIDs []protocol.SegmentID
 	for _, id := range query.IDs[:min(len(query.IDs), maxQueriedSegmentCount)] {
 		if live := m.state.segments[id]; live != nil {
-			answer.Known = append(answer.Known, live.SegmentState)
+			response.Known = append(response.Known, live.SegmentState)
 		} else if id <= m.state.lastSegment {
 			storedIDs = append(storedIDs, id)
 		}
@@ -42,19 +42,21 @@ func (m *Machine) sendSegmentStates(from protocol.Address, query *protocol.Query
 		pageLimit = 0
 	}
 	finish := func() {
-		m.completePage(query.Shard, answer)
-		m.config.Sender.Send(from, answer)
+		m.completePage(query.Shard, response)
+		m.config.Sender.Send(from, response)
 	}
 	if len(storedIDs) == 0 && pageLimit == 0 {
 		finish()
 		return
 	}
 	m.config.ReadInBackground(func() error {
-		return readSegments(m.config.Storage, query.Shard, storedIDs, pageLimit, answer)
+		return readSegments(m.config.Storage, query.Shard, storedIDs, pageLimit, response)
 	}, finish)
 }
 
-func readSegments(store raftstore.Reader, shard cluster.ShardID, ids []protocol.SegmentID, pageLimit int, answer *protocol.SegmentStates) error {
+func readSegments(
+	store raftstore.Reader, shard cluster.ShardID, ids []protocol.SegmentID, pageLimit int, response *protocol.SegmentStates,
+) error {
 	for _, id := range ids {
 		var stored protocol.SegmentState
 		found, err := readRow(store, makeSegmentKey(shard, id), &stored)
@@ -62,28 +64,28 @@ func readSegments(store raftstore.Reader, shard cluster.ShardID, ids []protocol.
 			return err
 		}
 		if found {
-			answer.Known = append(answer.Known, stored)
+			response.Known = append(response.Known, stored)
 		}
 	}
 	if pageLimit == 0 {
 		return nil
 	}
-	start, end := makeSegmentKey(shard, answer.After+1), makeKey(prefixSegment, uint64(shard)+1)
+	start, end := makeSegmentKey(shard, response.After+1), makeKey(prefixSegment, uint64(shard)+1)
 	return scanRows(store, start, end, func(_ []byte, stored *protocol.SegmentState) bool {
-		answer.Page = append(answer.Page, *stored)
-		return len(answer.Page) < pageLimit
+		response.Page = append(response.Page, *stored)
+		return len(response.Page) < pageLimit
 	})
 }
 
 // completePage adds the progress of live segments, which their rows lack, and sets LastPage.
-func (m *Machine) completePage(shard cluster.ShardID, answer *protocol.SegmentStates) {
-	lastListed := answer.After
-	for index := range answer.Page {
-		lastListed = answer.Page[index].ID
+func (m *Machine) completePage(shard cluster.ShardID, response *protocol.SegmentStates) {
+	lastListed := response.After
+	for index := range response.Page {
+		lastListed = response.Page[index].ID
 		if live := m.state.segments[lastListed]; live != nil {
-			answer.Page[index] = live.SegmentState
+			response.Page[index] = live.SegmentState
 		}
 	}
 	_, isShardKnown := m.state.view.FindShard(shard)
-	answer.LastPage = isShardKnown && lastListed >= m.state.newestSegments[shard]
+	response.LastPage = isShardKnown && lastListed >= m.state.newestSegments[shard]
 }

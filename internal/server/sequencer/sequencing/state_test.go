@@ -47,7 +47,9 @@ func newLoadedState(t testing.TB) (*state, mapStore) {
 // openNextSegment creates the agent if necessary, and closes its last segment at end.
 func openNextSegment(s *state, store mapStore, agent string, end uint64) {
 	s.acquireLog(store, &command{agent: agent, writer: 1})
-	open := &command{agent: agent, writer: 1, end: end, shard: 1, replicas: [3]protocol.Replica{{Node: serverA}, {Node: serverB}, {Node: serverC}}}
+	open := &command{
+		agent: agent, writer: 1, end: end, shard: 1, replicas: [3]protocol.Replica{{Node: serverA}, {Node: serverB}, {Node: serverC}},
+	}
 	if last := s.logs[agent].last; last != nil {
 		open.segment = last.ID
 	}

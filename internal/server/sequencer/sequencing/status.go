@@ -127,7 +127,8 @@ func (l *leader) describeWaitingLogs() (problems []string) {
 		if len(awaited) == 0 {
 			problems = append(problems, subject+" hold saves that have no position yet: they wait for the shard's log servers and a resolver")
 		} else {
-			problems = append(problems, subject+" cannot be recovered, so their agents cannot be reopened: they wait for "+l.formatNodeNames(awaited))
+			problems = append(problems, subject+" cannot be recovered, so their agents cannot be "+
+				"reopened: they wait for "+l.formatNodeNames(awaited))
 		}
 	}
 	slices.Sort(problems)

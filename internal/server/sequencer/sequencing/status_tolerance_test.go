@@ -23,8 +23,8 @@ func TestSegmentThatLostReplicaIsProblemUntilClosed(t *testing.T) {
 				h.advanceTime(heartbeatInterval)
 				require.Contains(t, h.listProblems(), "shard 1 tolerates no further failure until 1 segments that lost logserver-1")
 			}
-			h.answerSeal(serverB, 0)
-			h.answerSeal(serverC, 0)
+			h.respondToSeal(serverB, 0)
+			h.respondToSeal(serverC, 0)
 			require.Equal(t, []string{}, h.waitForLeader().GetStatus().Problems)
 		})
 	}

@@ -30,7 +30,7 @@ type watcher struct {
 	// next is the first cut not yet sent, and through the last that may be sent.
 	next, through uint64
 	expiry        time.Duration
-	needsAnswer   bool
+	needsResponse bool
 	isReading     bool
 }
 
@@ -58,7 +58,7 @@ func (m *Machine) handleWatchCuts(from protocol.Address, watch *protocol.WatchCu
 	if watch.Rewind || watch.Next > w.next {
 		w.next = watch.Next
 	}
-	w.next, w.through, w.expiry, w.needsAnswer = max(w.next, 1), watch.Through, m.now+subscriptionTimeout, true
+	w.next, w.through, w.expiry, w.needsResponse = max(w.next, 1), watch.Through, m.now+subscriptionTimeout, true
 }
 
 func (m *Machine) expireWatchers() {
@@ -67,7 +67,7 @@ func (m *Machine) expireWatchers() {
 
 func (m *Machine) announceLeader() {
 	for _, w := range m.feed.watchers {
-		w.needsAnswer = true
+		w.needsResponse = true
 	}
 }
 
@@ -75,7 +75,7 @@ func (m *Machine) feedWatchers() {
 	for _, w := range m.feed.watchers {
 		for w.next <= min(w.through, m.state.lastCut) && m.feedWatcher(w) {
 		}
-		if w.needsAnswer {
+		if w.needsResponse {
 			m.sendCuts(w, nil)
 		}
 	}
@@ -124,7 +124,7 @@ func (m *Machine) readCuts(w *watcher, first, last uint64) {
 // sendCuts sends cuts that start at w.next. If the queue is full, it suspends
 // the subscription until its renewal.
 func (m *Machine) sendCuts(w *watcher, cuts []protocol.Cut) bool {
-	w.needsAnswer = false
+	w.needsResponse = false
 	isSent := m.config.Sender.Send(w.address, &protocol.Cuts{
 		Cuts: cuts, Leader: m.leadership.Leader, Term: m.leadership.Term,
 		LastNumber: m.state.lastCut, LastPosition: m.state.lastPosition,

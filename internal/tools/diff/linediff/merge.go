@@ -67,7 +67,8 @@ func mergeTexts(base, ours, theirs []byte, output mergeOutput) (merged []byte, c
 		for isGrowing := true; isGrowing; {
 			isGrowing = oursSide.consumeEdit(&end) || theirsSide.consumeEdit(&end)
 		}
-		output.writeRegion(baseLines[start:end], oursSide.lines[oursStart:end+oursSide.lineOffset], theirsSide.lines[theirsStart:end+theirsSide.lineOffset])
+		output.writeRegion(baseLines[start:end], oursSide.lines[oursStart:end+oursSide.lineOffset],
+			theirsSide.lines[theirsStart:end+theirsSide.lineOffset])
 	}
 	output.writeLines(baseLines[end:])
 	return output.content, output.conflictCount

@@ -14,24 +14,24 @@ type peerQuery struct {
 
 func (g *gate) handleQuery(peer cluster.NodeID, query *protocol.QueryGate) {
 	g.host.raiseTerm(query.FenceTerm)
-	others := slices.DeleteFunc(g.unanswered, func(other peerQuery) bool { return other.peer == peer })
-	g.unanswered = append(others, peerQuery{peer, *query})
+	others := slices.DeleteFunc(g.outstanding, func(other peerQuery) bool { return other.peer == peer })
+	g.outstanding = append(others, peerQuery{peer, *query})
 }
 
-// answerQueries answers the queries whose term is flushed. Every entry that this
+// respondToQueries responds to the queries whose term is flushed. Every entry that this
 // node accepted in an earlier term is then flushed too.
-func (g *gate) answerQueries() {
-	g.unanswered = slices.DeleteFunc(g.unanswered, func(waiting peerQuery) bool {
+func (g *gate) respondToQueries() {
+	g.outstanding = slices.DeleteFunc(g.outstanding, func(waiting peerQuery) bool {
 		isFlushed := g.log.flushedTerm >= waiting.query.FenceTerm
 		if isFlushed {
-			g.config.send(waiting.peer, g.buildAnswer(waiting.query))
+			g.config.send(waiting.peer, g.buildResponse(waiting.query))
 		}
 		return isFlushed
 	})
 }
 
-func (g *gate) buildAnswer(query protocol.QueryGate) *protocol.AnswerGate {
-	return &protocol.AnswerGate{
+func (g *gate) buildResponse(query protocol.QueryGate) *protocol.GateResponse {
+	return &protocol.GateResponse{
 		Query:      query,
 		Term:       g.log.state.Term,
 		Last:       g.log.flushedLast,

@@ -7,11 +7,11 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/logserver/logstore"
 )
 
-// answerFromStorage drops the request if the storage is busy; its sender retransmits.
-func (r *Replica) answerFromStorage(to protocol.Address, read func(logstore.RecordReader) protocol.Message) {
+// respondFromStorage drops the request if the storage is busy; its sender retransmits.
+func (r *Replica) respondFromStorage(to protocol.Address, read func(logstore.RecordReader) protocol.Message) {
 	r.Storage.StartRead(func(reader logstore.RecordReader) func(time.Duration) {
-		answer := read(reader)
-		return func(time.Duration) { r.Sender.Send(to, answer) }
+		response := read(reader)
+		return func(time.Duration) { r.Sender.Send(to, response) }
 	})
 }
 
@@ -27,7 +27,7 @@ func readPrefix(requested protocol.SegmentRange, budget *int, read func(sequence
 }
 
 func readRecords(reader logstore.RecordReader, request *protocol.PullRecords, budget int) *protocol.PulledRecords {
-	answer := &protocol.PulledRecords{Nonce: request.Nonce}
+	response := &protocol.PulledRecords{Nonce: request.Nonce}
 	for _, requested := range request.Ranges {
 		run := protocol.RecordRun{Segment: requested.Segment}
 		readPrefix(requested, &budget, func(sequence uint64) (int, error) {
@@ -37,15 +37,15 @@ func readRecords(reader logstore.RecordReader, request *protocol.PullRecords, bu
 			}
 			return record.GetPayloadSize(), err
 		})
-		if answer.Runs = append(answer.Runs, run); budget <= 0 {
+		if response.Runs = append(response.Runs, run); budget <= 0 {
 			break
 		}
 	}
-	return answer
+	return response
 }
 
 func readHeaders(reader logstore.RecordReader, request *protocol.FetchHeaders, budget int) *protocol.Headers {
-	answer := &protocol.Headers{Nonce: request.Nonce}
+	response := &protocol.Headers{Nonce: request.Nonce}
 	for _, requested := range request.Ranges {
 		run := protocol.HeaderRun{Segment: requested.Segment, First: requested.First}
 		readPrefix(requested, &budget, func(sequence uint64) (int, error) {
@@ -56,8 +56,8 @@ func readHeaders(reader logstore.RecordReader, request *protocol.FetchHeaders, b
 			return len(header), err
 		})
 		if len(run.Headers) > 0 {
-			answer.Runs = append(answer.Runs, run)
+			response.Runs = append(response.Runs, run)
 		}
 	}
-	return answer
+	return response
 }
