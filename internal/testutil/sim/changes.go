@@ -37,7 +37,11 @@ func (s *simulation) drawSave(agent string, sequence uint64) *save {
 		var data []byte
 		if operation.Kind == change.Put {
 			data = s.drawContent(drawn, operation.Path)
-			body = s.cache.AppendEncoded(body, agent, &operation, data)
+			offset := len(body)
+			if body = s.cache.AppendEncoded(body, agent, &operation, data); operation.Encoding == change.EncodingS2 {
+				// That form depends on the earlier inputs of a pooled encoder, so the seed would not determine it.
+				body, operation.Encoding, operation.StoredSize = append(body[:offset], data...), change.EncodingRaw, uint32(len(data))
+			}
 			drawn.deltaBases = append(drawn.deltaBases, content.SavedFile{Path: operation.Path, SHA256: operation.SHA256})
 		}
 		drawn.header.Operations, drawn.contents = append(drawn.header.Operations, operation), append(drawn.contents, data)
