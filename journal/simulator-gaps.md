@@ -67,3 +67,7 @@ ends beyond every appended record. Signatures decide it, and the limit was remov
 So read why a mutation fails. A direct check, that a restarted server reports no degradation only with all earlier records, failed in 45 of 500 seeds.
 
 Two rules have a second defence, so their mutations break both: voters offer their view and nodes poll for it; and the leader and the log server each report degraded segments.
+
+## The last long run
+
+Seeds 1 to 60,000 and 80,001 to 100,000 passed at 617d3cd. The other 20,000 did not finish, on an overloaded machine.
