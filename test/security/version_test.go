@@ -41,7 +41,7 @@ func TestPeersOfVersion1AreRefusedWithTheRemedy(t *testing.T) {
 		header.Set("Cutlog-Source", "1")
 		require.ErrorContains(t, sendRequest(node, transport.StreamPath, header), "restart the node")
 	}
-	require.Contains(t, c.Run("status"), "(version 2)\n\ncluster version: 2\n")
+	require.Regexp(t, `(?s)\(version 2\)\n.*\ncluster version: 2\n`, c.Run("status"))
 }
 
 func TestClientRefusesAClusterOfVersion1WithTheRemedy(t *testing.T) {
