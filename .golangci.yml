@@ -4,8 +4,9 @@ run:
   allow-parallel-runners: true
 linters:
   default: standard
-  enable: [bodyclose, copyloopvar, depguard, errorlint, misspell, nilerr, nolintlint, unconvert, unparam, usestdlibvars]
+  enable: [bodyclose, copyloopvar, depguard, errorlint, lll, misspell, nilerr, nolintlint, unconvert, unparam, usestdlibvars]
   settings:
+    lll: {line-length: 140}
     depguard:
       # Imports go one way: platform, model, protocol, rpc, access, client, tools, cli.
       rules:
@@ -127,6 +128,8 @@ linters:
   exclusions:
     # Close errors of readers and of already flushed files carry no information.
     presets: [std-error-handling]
+    rules:
+      - {linters: [lll], path: (writer/roll|checker/model|campaign/checkout_test)\.go}
 issues:
   max-issues-per-linter: 0
   max-same-issues: 0

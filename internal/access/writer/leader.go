@@ -25,8 +25,8 @@ const (
 type LeaderRequest struct {
 	Build func() protocol.Message
 
-	isActive, isUnanswered bool
-	// index is the request's index in leaderTracker.unanswered, while isUnanswered.
+	isActive, isOutstanding bool
+	// index is the request's index in leaderTracker.outstanding, while isOutstanding.
 	index int
 }
 
@@ -45,12 +45,12 @@ func (c *Client) CancelLeaderRequest(request *LeaderRequest) { c.leader.cancel(r
 
 // leaderTracker sends a client's requests to the sequencer leader. While the
 // presumed leader is silent, it sends a copy of just one request to each
-// sequencer in turn, whatever the number of logs. An answer or a redirect names
-// the leader, and only then are all the unanswered requests sent again.
+// sequencer in turn, whatever the number of logs. A response or a redirect names
+// the leader, and only then are all the outstanding requests sent again.
 type leaderTracker struct {
-	client     *Client
-	presumed   cluster.NodeID
-	unanswered []*LeaderRequest
+	client      *Client
+	presumed    cluster.NodeID
+	outstanding []*LeaderRequest
 	// requestsLost is set if presumed refused requests or was disconnected.
 	requestsLost bool
 
@@ -61,7 +61,7 @@ type leaderTracker struct {
 
 	resendAt, resendAllowedAt time.Duration
 
-	// requestCount includes the requests that were answered, but not yet served.
+	// requestCount includes the requests that have a response, but are not yet served.
 	requestCount int
 	closeAt      time.Duration
 	// A request before keepUntil follows a recent close.
@@ -82,9 +82,9 @@ func (t *leaderTracker) submit(now time.Duration, request *LeaderRequest) {
 			t.closeAt, t.keepUntil = now+maxIdleTimeout, now+maxIdleTimeout
 		}
 	}
-	if !request.isUnanswered {
-		request.isUnanswered, request.index = true, len(t.unanswered)
-		t.unanswered = append(t.unanswered, request)
+	if !request.isOutstanding {
+		request.isOutstanding, request.index = true, len(t.outstanding)
+		t.outstanding = append(t.outstanding, request)
 	}
 	if t.searchAt == Never {
 		t.restartSearch(now)
@@ -93,13 +93,13 @@ func (t *leaderTracker) submit(now time.Duration, request *LeaderRequest) {
 }
 
 func (t *leaderTracker) remove(request *LeaderRequest) {
-	if !request.isUnanswered {
+	if !request.isOutstanding {
 		return
 	}
-	last := len(t.unanswered) - 1
-	t.unanswered[request.index] = t.unanswered[last]
-	t.unanswered[last].index = request.index
-	t.unanswered[last], t.unanswered, request.isUnanswered = nil, t.unanswered[:last], false
+	last := len(t.outstanding) - 1
+	t.outstanding[request.index] = t.outstanding[last]
+	t.outstanding[last].index = request.index
+	t.outstanding[last], t.outstanding, request.isOutstanding = nil, t.outstanding[:last], false
 	if last == 0 {
 		t.searchAt, t.resendAt = Never, Never
 	}
@@ -131,7 +131,7 @@ func (t *leaderTracker) restartSearch(now time.Duration) {
 func (t *leaderTracker) handleAnswer(now time.Duration, leader cluster.NodeID, request *LeaderRequest) {
 	t.remove(request)
 	t.setLeader(now, leader)
-	if len(t.unanswered) > 0 {
+	if len(t.outstanding) > 0 {
 		t.restartSearch(now)
 	}
 }
@@ -154,7 +154,7 @@ func (t *leaderTracker) handleDisconnect(now time.Duration, node cluster.NodeID)
 		return
 	}
 	t.requestsLost = true
-	if len(t.unanswered) > 0 && now-t.silentSince < minSearchInterval {
+	if len(t.outstanding) > 0 && now-t.silentSince < minSearchInterval {
 		t.searchAt = now
 	}
 }
@@ -164,7 +164,7 @@ func (t *leaderTracker) setLeader(now time.Duration, leader cluster.NodeID) {
 		return
 	}
 	t.presumed, t.requestsLost = leader, false
-	if len(t.unanswered) > 0 {
+	if len(t.outstanding) > 0 {
 		t.resendAt = t.resendAllowedAt
 		t.resendIfDue(now)
 	}
@@ -175,7 +175,7 @@ func (t *leaderTracker) resendIfDue(now time.Duration) {
 		return
 	}
 	t.resendAt, t.resendAllowedAt = Never, now+minResendInterval
-	for _, request := range t.unanswered {
+	for _, request := range t.outstanding {
 		t.client.send(t.presumed, request.Build())
 	}
 }
@@ -191,7 +191,7 @@ func (t *leaderTracker) tick(now time.Duration) {
 	t.client.refreshView()
 	t.searched = t.client.selectNext(t.client.sequencers, t.searched)
 	t.searchCount++
-	t.client.send(t.searched, t.unanswered[t.searchCount%len(t.unanswered)].Build())
+	t.client.send(t.searched, t.outstanding[t.searchCount%len(t.outstanding)].Build())
 	// The first second covers an election; the backoff is for an outage.
 	waited := now - t.silentSince - time.Second
 	t.searchAt = now + t.client.addJitter(computeBackoff(waited, minSearchInterval, maxSearchInterval))

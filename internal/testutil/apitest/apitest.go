@@ -4,6 +4,7 @@ package apitest
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"mime"
@@ -129,7 +130,7 @@ type validatingBody struct {
 func (b *validatingBody) Read(buffer []byte) (int, error) {
 	if len(b.unread) == 0 {
 		line, err := b.lines.ReadBytes('\n')
-		if err != nil && (err != io.EOF || len(line) == 0) {
+		if err != nil && (!errors.Is(err, io.EOF) || len(line) == 0) {
 			return 0, err
 		}
 		value, err := jsonschema.UnmarshalJSON(bytes.NewReader(line))

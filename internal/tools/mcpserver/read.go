@@ -14,7 +14,7 @@ import (
 type readFileInput struct {
 	Path   string `json:"path"`
 	At     string `json:"at,omitempty" jsonschema:"a position or a tag; the default is the newest position"`
-	Offset uint64 `json:"offset,omitempty" jsonschema:"the next_offset of the previous call, to continue a large file; also pass its position as at"`
+	Offset uint64 `json:"offset,omitempty" jsonschema:"the next_offset of the previous call, to continue a large file; also pass its position as at"` //nolint:lll // a tag cannot be wrapped
 }
 
 // getPage returns up to maxTextBytes of content from offset, as text if it is UTF-8.
@@ -101,7 +101,9 @@ const maxListedOperations = 20
 
 func (t *tools) readHistory(ctx context.Context, input readHistoryInput) (any, error) {
 	limit := getItemLimit(input.Limit)
-	filter := client.HistoryFilter{From: input.From, To: input.To, Agent: input.Agent, Path: input.Path, Prefix: input.Prefix, NewestFirst: true, Limit: limit + 1}
+	filter := client.HistoryFilter{
+		From: input.From, To: input.To, Agent: input.Agent, Path: input.Path, Prefix: input.Prefix, NewestFirst: true, Limit: limit + 1,
+	}
 	result, changes, messageBytes := map[string]any{}, []map[string]any{}, 0
 	for published, err := range t.store.ListHistory(ctx, filter) {
 		if err != nil {
