@@ -210,3 +210,79 @@ own a separate tree, and 126 applied. `cutlog verify` passed with each indexer a
 - Power loss, partitions, durations, and a cluster with both releases. Whether a gateway changed its processor count.
 - `sync` on NFS, overlayfs or macOS, with another user's files, or beside writers that rename or map files.
 - The 2 minutes themselves: the test pauses for 8 s. Other responses, such as a receipt with 100,000 conflicts, keep the 4 s.
+
+## The fourth check, at commit 67992e4
+
+A model that wrote none of the product checked what changed since the second release (1a5332c): the read tier, drains, the save
+coordinator and the call layer. It also wrote the two fixes below, which no other has reviewed.
+
+```sh
+go test ./test/promises -v -timeout 1h -run ReadTier -seed 7 -rounds 9 -duration 200s
+go test ./test/promises -v -timeout 1h -run ReadTier/dedicated -rounds 9 -duration 170s -filler-rate 8000
+```
+
+`TestReadTierPromisesHoldUnderFaults` runs three clusters: two groups with embedded resolvers; three groups with three resolvers and
+two shards; and two groups with two resolvers behind proxies. Each round has a fifth of the earlier faults, and these:
+
+- Kill, pause, wipe or roll back a group, one resolver, all resolvers or the whole read tier. Flip bits in, truncate or delete their files, or damage them while they are open.
+- Add or remove a group or all resolvers; replace a log server, voter, resolver or indexer, also while slots move. Random nodes are killed during each change, and an indexer is wiped during each drain.
+- Behind the proxies, instead of those: five kinds of partition, in which one gateway still reaches the isolated nodes.
+- 600 further readers that queue behind a paused read tier.
+
+The earlier workload never reaches the sizes at which slots are copied and resolvers take snapshots. `-filler-rate` adds recorded saves
+for that; the longest history had 725,082 positions. Metrics and logs confirmed slot copies, history copies, snapshots and a few shortened chains.
+
+| Promise | Check |
+| --- | --- |
+| All of the first check's | the same clients and model, under the new faults |
+| An indexer responds for N only when the slot is complete through N; an old slot map never means "absent" | every read equals the model while slots move; `TestGroupThatIsCutOffServesNothingStale` |
+| `latest` is at least `min_position`, or what this Go client has seen | recorded with each read. That test caught both mutations: an indexer that ignores the minimum, and a client that ignores its receipts' positions |
+| The head is linearizable, so no reader joins a query in flight | no head is older than a position seen before the request |
+| With a group down, cuts and outcomes continue | 100 new outcomes while one is killed or paused; `TestEveryAgentGetsOutcomesAndWinnersWithoutAGroup`, with deferred winners |
+| A directory listing is exact | the model derives it from the tree, also at 15 to 17 levels, where directory rows end |
+| An encoding never changes an outcome, and every version reads back | four editors share eight files, with caches of 0 to 64 MiB, runs of `base_sequence`, losers and renames; each version is then read without a cache |
+| Indexers and resolvers are recomputable | all of them lose or damage their disks at once |
+| A member leaves without a loss | every acknowledged change is in the history after interrupted drains |
+
+### Findings
+
+| # | Found by | Violation | Cause and fix | Test, which failed before the fix |
+| --- | --- | --- | --- | --- |
+| 11 | the log of one failure of `TestFlippedBitsAreRepaired` | A log server lacked acknowledged records until its next start, with no problem in the status. Its proof for a drain would have claimed them. | It had loaded the segment from intact blocks of a damaged index. The rebuild then dropped the damaged records, and reported only gaps between intact ones, so not a segment's first or last. The scrub checks only what the index lists. A rebuild now makes the replica compare every segment with the disk again. The second release has the same code. | `TestRecordsThatAnIndexRebuildLosesAreRepaired` |
+| 12 | seed 201, on a saturated disk | A new voter did not join, so a drain did not end. | Its first chunk took more than 10 s to write. The leader then restarted the transfer, which discarded that work and queued more. The follower now reports that it is writing. | `TestSnapshotReachesADiskThatIsSlowerThanTheTransferTimeout` |
+
+For finding 11, resetting the paging cursor alone would have been wrong: the cursor also tells a replica that a segment is closed, so it would have acknowledged appends to one again.
+
+**One failure was the test's.** `TestHungFlushesAreReported` waited for "is not ready: .*disk", and then expected `/readyz` to fail. A flush is named
+after 2 s, but makes the node not ready only after 5 s. A sequencer without a leader in between matches, and is ready again after the election.
+That did not happen in 18 plain runs. With a forced election, all 6 runs matched early and 2 failed in the reported way. The test now waits for a flush of 5 s, which is stricter.
+
+### Runs
+
+No verified record had a violation. The first three runs were stopped without a verdict: one at finding 12, and two that hardly advanced at a load average of 1,700, while
+other programs' writes made the status predict a full disk. All later runs had their data in memory (`/dev/shm`), where flushes take no time.
+
+| Commit | Seeds | Faults | Published changes |
+| --- | --- | --- | --- |
+| before the fixes | 201 | 119 | 62,298 |
+| 85e621f to 0f62a4d | 202 to 204, 206 to 209 | 287 | 1,208,950 |
+| f74f5d3 | 301 to 305 | 234 | 403,654 |
+| 67992e4 | 310 under the race detector; 311 | 90 | 35,302 |
+
+### Changed and deleted tests
+
+| Change | Verdict |
+| --- | --- |
+| `requireAllContentOn`, unchanged | **Weaker, and restored.** It read through the client while the peers were paused, but indexers now serve their own copies. It asks the survivor itself, and then deletes the slots. |
+| `TestLargeChangesUnderIndexerFaults`, unchanged | **Broken, and restored.** It waited for a log line of the deleted index, and runs only with `-large`. |
+| An equal change of a later epoch is `fenced`; `rm` and `import` need `--force`; exit codes of `save` and `status`; git's rules refuse a save; removals drain; idle writers renew; deltas use the operation's base | Each follows a documented change, and is asserted as exactly. |
+| Routes left the token test; seven more message types are open to clients | As strict. `TestEachTokenCanMakeOnlyTheCallsOfItsRole` covers the calls, also through the tunnel. The messages are calls, lookups and renewals. |
+| The tests of the Pebble index, checkpoints, hedging, content reads and head rounds | Their code is gone. Each property has a successor: models, crashes, damage, rebuilds, divergence, fuzzing. For the index's tests, only the names were compared. |
+| `TestLookupsShareTheNextRequestAndNeverTheOneInFlight` | Obsolete: each lookup sends its own query. |
+
+### Not checked by the fourth check
+
+- Power loss and every duration, including that a slow indexer slows no other node.
+- Goodput past capacity. The burst of readers caused timeouts, but no `overloaded`.
+- Python's and the command line's `latest` and directory listings, `Update`, `history_mismatch`, and the closing of idle segments, which takes minutes.
+- Histories beyond a million positions, where old outcomes leave an indexer's memory; eviction of content from a full disk; partitions during a membership change.
