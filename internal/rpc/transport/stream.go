@@ -87,7 +87,7 @@ func (d *Dialer) upgradeConnection(connection net.Conn, request *http.Request) (
 	if d.tlsConfig != nil {
 		config := d.tlsConfig.Clone()
 		config.ServerName = request.URL.Hostname()
-		connection = tls.Client(connection, config)
+		connection = tls.Client(&dialedSocket{Conn: connection}, config)
 	}
 	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return stream{}, err

@@ -31,5 +31,5 @@ func (c *limitedConnection) releaseHandshakeSlot() {
 // Write implements net.Conn.
 func (c *limitedConnection) Write(data []byte) (int, error) {
 	c.releaseHandshakeSlot()
-	return c.writeOrCoalesce(data)
+	return c.coalescer.WriteOrCollect(c.TCPConn, data)
 }

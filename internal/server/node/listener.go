@@ -81,7 +81,7 @@ type limitedConnection struct {
 	isAdmitted, isBusy atomic.Bool
 	// handshakeSlots is set while the connection holds one of them.
 	handshakeSlots atomic.Pointer[chan struct{}]
-	coalescer      writeCoalescer
+	coalescer      transport.WriteCoalescer
 }
 
 func (c *limitedConnection) markActive() { c.activeAt.Store(int64(c.listener.now())) }
