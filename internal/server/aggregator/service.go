@@ -20,9 +20,13 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
-// reportSpacing times the number of aggregators is the least time between one
-// aggregator's reports, so an resolver receives at most 10,000 a second in all.
-const reportSpacing = 100 * time.Microsecond
+const (
+	// reportSpacing times the number of aggregators is the least time between one
+	// aggregator's reports, so a resolver receives at most 10,000 a second in all.
+	reportSpacing = 100 * time.Microsecond
+	// Shards flush at different times. Each after the first adds mergeDelay, up to maxMergeDelay, so that they share a report.
+	mergeDelay, maxMergeDelay = 500 * time.Microsecond, 2 * time.Millisecond
+)
 
 type service struct {
 	environment *node.Environment
@@ -77,6 +81,7 @@ func (s *service) Run(ctx context.Context) error {
 		if current := s.environment.Views.Get(); current != view {
 			view, resolvers = current, current.ListResolvers()
 			interval = reportSpacing * time.Duration(len(view.ListNodes(cluster.Aggregator)))
+			interval = max(interval, min(mergeDelay*time.Duration(len(view.Shards)-1), maxMergeDelay))
 		}
 		s.mutex.Lock()
 		report := s.aggregator.TakeReport()

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/server/resolver/block"
@@ -16,6 +18,8 @@ const (
 	followTimeout    = time.Second
 	// followDelay collects changes for the followers.
 	followDelay = 2 * time.Millisecond
+	// Each round costs a call to a resolver and one from each follower. After followBurstCount, rounds are followInterval apart.
+	followInterval, followBurstCount = 25 * time.Millisecond, 16
 	// laggingFollowDelay lets a hedged request move a follower to an indexer that does not lag.
 	laggingFollowDelay = 200 * time.Millisecond
 )
@@ -115,16 +119,18 @@ func (t *followerTable) stopIfUseless(feedPosition uint64) bool {
 }
 
 func (h *History) runFanOut(position uint64) {
+	rounds, isBehind := rate.NewLimiter(rate.Every(followInterval), followBurstCount), false
 	for !h.followers.stopIfUseless(h.position.Get()) {
 		ctx, cancel := context.WithTimeout(context.Background(), followTimeout)
 		err := h.position.Wait(ctx, position+1)
 		if cancel(); err != nil {
 			continue
 		}
-		if h.position.Get() < position+pageWork {
-			time.Sleep(followDelay)
+		if !isBehind {
+			time.Sleep(max(followDelay, rounds.Reserve().Delay()))
 		}
-		through := min(h.position.Get(), position+pageWork)
+		feedPosition := h.position.Get()
+		through := min(feedPosition, position+pageWork)
 		blocks := h.readNewBlocks(position, through)
 		if len(blocks) == 0 {
 			time.Sleep(laggingFollowDelay)
@@ -132,6 +138,7 @@ func (h *History) runFanOut(position uint64) {
 		}
 		position = min(through, blocks[len(blocks)-1].Through.Position)
 		h.followers.applyFilters(blocks, position)
+		isBehind = position < feedPosition
 	}
 }
 

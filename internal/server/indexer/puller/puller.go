@@ -20,8 +20,9 @@ import (
 
 // journal/read-tier.md has the reasons for these values.
 const (
-	// The batches of one shard are intervalPerShard times the number of shards apart, and at least minInterval.
-	minInterval, intervalPerShard = 50 * time.Millisecond, 5 * time.Millisecond
+	// The batches of one shard are intervalPerShard times the number of shards apart, from minInterval to maxInterval.
+	maxInterval                   = time.Second
+	minInterval, intervalPerShard = 50 * time.Millisecond, 30 * time.Millisecond
 	// A batch ends at maxBatchCount or maxBatchBytes, but always admits one put.
 	maxBatchCount, maxBatchBytes = 4096, 8 << 20
 	// A put of more than maxPutBytes is the base of no delta, and is fetched only for a read.
@@ -144,7 +145,7 @@ func (p *Puller) drainQueue(shard cluster.ShardID, queue *shardQueue) {
 		}
 		delays.Reset()
 		if maxCount, delay = min(2*maxCount, maxBatchCount), 0; !hasMore {
-			delay = max(minInterval, intervalPerShard*time.Duration(len(p.views.Get().Shards)))
+			delay = min(max(minInterval, intervalPerShard*time.Duration(len(p.views.Get().Shards))), maxInterval)
 		}
 	}
 }

@@ -18,7 +18,7 @@ const (
 	defaultRecentBytes = 32 << 20
 	// New batches wake one stream for each streamSpacing, on average over pacingWindow. So the
 	// messages grow with the load and with the number of indexers, and their rate does not.
-	streamSpacing = 125 * time.Microsecond
+	streamSpacing = 400 * time.Microsecond
 	pacingWindow  = 4 * time.Millisecond
 	// maxUnacknowledgedCount bounds a window of nearly empty messages.
 	maxUnacknowledgedCount = 2048
