@@ -48,10 +48,35 @@ type nameKey struct {
 	Name
 }
 
-type cacheShard struct {
-	mutex     sync.Mutex
-	files     *simplelru.LRU[change.Hash, []byte]
+type fileList struct {
+	*simplelru.LRU[change.Hash, []byte]
 	usedBytes int
+}
+
+func (l *fileList) initialize() {
+	l.LRU = mustConstruct(simplelru.NewLRU(math.MaxInt, func(_ change.Hash, data []byte) { l.usedBytes -= cap(data) + itemOverheadBytes }))
+}
+
+func (l *fileList) addFile(hash change.Hash, data []byte) {
+	l.Add(hash, data)
+	l.usedBytes += cap(data) + itemOverheadBytes
+}
+
+// fileState selects a list of a cacheShard.
+type fileState uint8
+
+const (
+	// An unsavedFile was read, and has not been a base since. If it is evicted, the save that follows stores a whole file.
+	unsavedFile fileState = iota
+	// A savedFile is the base or the result of a save.
+	savedFile
+	// Saved files are evicted first, while they have more than 1/savedShareDivisor of a shard.
+	savedShareDivisor = 8
+)
+
+type cacheShard struct {
+	mutex sync.Mutex
+	lists [2]fileList
 }
 
 type cacheStorage struct {
@@ -75,7 +100,8 @@ func newCacheStorage(byteLimit int) *cacheStorage {
 		names:          mustConstruct(lru.New[nameKey, change.Hash](1 + byteLimit/bytesPerName)),
 	}
 	for index := range storage.shards {
-		storage.shards[index].files = mustConstruct(simplelru.NewLRU[change.Hash, []byte](math.MaxInt, nil))
+		storage.shards[index].lists[unsavedFile].initialize()
+		storage.shards[index].lists[savedFile].initialize()
 	}
 	return storage
 }
@@ -105,7 +131,10 @@ func (c Cache) FindByHash(hash change.Hash) []byte {
 	shard := c.storage.findShard(hash)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	data, _ := shard.files.Get(hash)
+	data, found := shard.lists[unsavedFile].Get(hash)
+	if !found {
+		data, _ = shard.lists[savedFile].Get(hash)
+	}
 	return data
 }
 
@@ -121,21 +150,27 @@ func (c Cache) FindByName(name Name) (change.Hash, []byte) {
 	return change.Hash{}, nil
 }
 
-func (c Cache) addContent(hash change.Hash, data []byte) {
-	if !c.IsEnabled() || len(data) > min(MaxDeltaFileBytes, c.storage.shardByteLimit) || c.FindByHash(hash) != nil {
+// addContent stores a copy of data, or moves the copy that it has.
+func (c Cache) addContent(hash change.Hash, data []byte, state fileState) {
+	if !c.IsEnabled() || len(data) > min(MaxDeltaFileBytes, c.storage.shardByteLimit) {
 		return
 	}
-	data, shard := bytes.Clone(data), c.storage.findShard(hash)
+	stored, shard := c.FindByHash(hash), c.storage.findShard(hash)
+	if stored == nil {
+		stored = bytes.Clone(data)
+	}
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	if shard.files.Contains(hash) {
-		return
-	}
-	shard.files.Add(hash, data)
-	shard.usedBytes += cap(data) + itemOverheadBytes
-	for shard.usedBytes > c.storage.shardByteLimit {
-		_, evicted, _ := shard.files.RemoveOldest()
-		shard.usedBytes -= cap(evicted) + itemOverheadBytes
+	unsaved, saved := &shard.lists[unsavedFile], &shard.lists[savedFile]
+	unsaved.Remove(hash)
+	saved.Remove(hash)
+	shard.lists[state].addFile(hash, stored)
+	for limit := c.storage.shardByteLimit; unsaved.usedBytes+saved.usedBytes > limit; {
+		if saved.usedBytes > limit/savedShareDivisor {
+			saved.RemoveOldest()
+		} else {
+			unsaved.RemoveOldest()
+		}
 	}
 }
 
@@ -149,7 +184,7 @@ func (c Cache) addName(name Name, hash change.Hash) {
 // AddFile stores a copy of data, the verified content of an entry that an indexer returned.
 // An entry from any other source could attach the wrong content to a version.
 func (c Cache) AddFile(entry *change.Entry, data []byte) {
-	c.addContent(entry.SHA256, data)
+	c.addContent(entry.SHA256, data, unsavedFile)
 	if IsDeltaSize(len(data)) {
 		c.addVersion(entry.Path, entry.Version, entry.SHA256)
 	}

@@ -27,12 +27,15 @@ func (c Cache) AppendEncoded(body []byte, agent string, operation *change.Operat
 	operation.Size, operation.SHA256 = uint64(len(data)), sha256.Sum256(data)
 	var stored []byte
 	if IsDeltaSize(len(data)) {
-		_, base := c.FindByName(NameBase(agent, operation.Path, operation.BaseVersion, operation.BaseSequence))
+		baseHash, base := c.FindByName(NameBase(agent, operation.Path, operation.BaseVersion, operation.BaseSequence))
 		// One version in 256 is whole, which bounds the chain that an indexer pulls from the logs for evicted content.
 		if operation.SHA256[0] != 0 {
 			stored = encodeDelta(base, data)
 		}
-		c.addContent(operation.SHA256, data)
+		if base != nil {
+			c.addContent(baseHash, base, savedFile)
+		}
+		c.addContent(operation.SHA256, data, savedFile)
 	}
 	offset := len(body)
 	if stored != nil {
