@@ -103,17 +103,41 @@ type callSession struct {
 
 	mutex sync.Mutex
 	calls map[uint64]*inboundCall
+	// readNumber counts the reads of the stream. unfinishedCount counts the point reads of the last one that have no response yet.
+	readNumber, unfinishedCount uint64
 }
 
 type inboundCall struct {
 	admission.Task
-	session  *callSession
-	number   uint64
-	handle   boundHandler
-	waitTime time.Duration
+	session *callSession
+	number  uint64
+	// readNumber is 0 unless the call is a point read.
+	readNumber uint64
+	handle     boundHandler
+	waitTime   time.Duration
 	// The session's mutex guards isCancelled and cancel, which is nil until the call runs.
 	isCancelled bool
 	cancel      context.CancelFunc
+}
+
+// startRead precedes the calls of one read.
+func (s *callSession) startRead() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.readNumber, s.unfinishedCount = s.readNumber+1, 0
+}
+
+// removeCall returns how long the call's response may wait for the others of its read. It needs the mutex.
+func (s *callSession) removeCall(call *inboundCall) time.Duration {
+	delete(s.calls, call.number)
+	if call.readNumber == 0 || call.readNumber != s.readNumber {
+		return 0
+	}
+	call.readNumber = 0
+	if s.unfinishedCount--; s.unfinishedCount%maxPacedCallCount == 0 {
+		return 0
+	}
+	return responseHoldTime
 }
 
 func (s *callSession) startCall(request *protocol.CallRequest) error {
@@ -143,6 +167,10 @@ func (s *callSession) startCall(request *protocol.CallRequest) error {
 	defer s.mutex.Unlock()
 	if err = s.server.Admission.Submit(&call.Task); err == nil {
 		s.calls[call.number] = call
+		if profile.Class == protocol.PointClass && !profile.IsLongPoll {
+			call.readNumber = s.readNumber
+			s.unfinishedCount++
+		}
 	}
 	return err
 }
@@ -178,7 +206,7 @@ func (s *callSession) cancelAllCalls() {
 
 // abort needs the session's mutex.
 func (c *inboundCall) abort() {
-	delete(c.session.calls, c.number)
+	c.session.removeCall(c)
 	if c.isCancelled = true; c.cancel != nil {
 		c.cancel()
 	} else if server := c.session.server; server.Admission.Cancel(&c.Task) {
@@ -212,14 +240,14 @@ func (c *inboundCall) run() {
 		session.server.DroppedCount.Add(1)
 	}
 	session.mutex.Lock()
-	delete(session.calls, c.number)
+	holdTime := session.removeCall(c)
 	session.mutex.Unlock()
 	if ctx.Err() != nil {
 		controller.Finish(&c.Task, 0)
 		return
 	}
 	controller.Finish(&c.Task, callOverheadBytes+len(response.Body))
-	session.queue.pushReserved(response, func() { controller.ReleaseResponse(&c.Task) })
+	session.queue.pushReserved(response, func() { controller.ReleaseResponse(&c.Task) }, holdTime)
 }
 
 func (c *inboundCall) computeResponse(ctx context.Context) (response *protocol.CallResponse) {

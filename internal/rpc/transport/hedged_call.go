@@ -26,6 +26,8 @@ const (
 	stuckFactor = 8
 	// slowPeriod is how long a node that failed or was overtaken is tried last.
 	slowPeriod = 2 * time.Second
+	// latencyRetention is how long a node's last latency delays the hedges to it.
+	latencyRetention = 5 * time.Second
 	// A call looks at the view and the budget again after a quarter of its age, within these bounds.
 	minCheckInterval = 20 * time.Millisecond
 	maxCheckInterval = 500 * time.Millisecond
@@ -84,6 +86,10 @@ func (c *hedgedCall) run(ctx context.Context) (*attempt, error) {
 	}
 	c.latency = c.dialer.getLatency(latencyKey{c.request.Call, c.profile.Class, c.profile.IsLongPoll})
 	defer c.cancelAttempts()
+	if c.dialer.self == 0 && c.profile.Class == protocol.PointClass && !c.profile.IsLongPoll {
+		c.isPaced = c.dialer.pointReads.startCall()
+		defer c.dialer.pointReads.finishCall()
+	}
 	timer := time.NewTimer(maxCheckInterval)
 	defer timer.Stop()
 	startTime := time.Now()
@@ -146,6 +152,8 @@ func (c *hedgedCall) rankNode(now time.Time, node cluster.NodeID) int {
 		return classPolicies[c.profile.Class].callsPerConnection
 	case now.Before(state.slowUntil):
 		return slowRank
+	case c.isPaced && state.pacer.getNextBatchTime(now.Sub(processStart)) > now.Sub(processStart):
+		return -1 // using every node in turn would batch nothing
 	default:
 		return state.callCount
 	}
@@ -216,13 +224,16 @@ func (c *hedgedCall) planAttempt(now time.Time, next *candidate) (time.Duration,
 func (c *hedgedCall) planHedge(now time.Time, next *candidate) (time.Duration, attemptPrice) {
 	state, age := c.newest.link.getState(), now.Sub(c.newest.startedAt)
 	minDelay := classPolicies[c.profile.Class].minHedgeDelay
+	if other := c.findLink(next.node).getState(); now.Sub(other.latencyAt) < latencyRetention {
+		minDelay = max(minDelay, 2*other.latency) // a node that is itself slow would rarely win
+	}
 	switch {
 	case state.isDown:
 		return 0, free
 	case state.isSuspect:
 		return minDelay - age, free
 	case !c.newest.wasConnected:
-		minDelay = max(minHandshakeHedgeDelay, 2*c.dialer.connectDuration)
+		minDelay = max(minDelay, minHandshakeHedgeDelay, 2*c.dialer.connectDuration)
 	case c.findLink(next.node) == nil:
 		minDelay = max(minDelay, minDialHedgeDelay)
 	}
@@ -264,6 +275,9 @@ func (c *hedgedCall) recordWinner(now time.Time, winner *attempt, isCharged bool
 		c.latency.AddSample(latency - winner.response.WaitTime)
 	} else if winner.err == nil {
 		c.latency.AddSample(latency)
+		if winner.wasConnected && c.profile.Class == protocol.PointClass {
+			winner.link.recordLatency(now, winner)
+		}
 	}
 	hasDuplicatedWork := false
 	for _, other := range c.candidates {

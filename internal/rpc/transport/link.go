@@ -53,6 +53,10 @@ type linkState struct {
 	isSuspect bool
 	// slowUntil is the time until which the node is tried last.
 	slowUntil time.Time
+	// latency is that of the last point read, which ended at latencyAt.
+	latency   time.Duration
+	latencyAt time.Time
+	pacer     callPacer
 }
 
 // getState returns the zero state for a nil link.
@@ -81,7 +85,12 @@ func (l *link) startAttempt(started *attempt, request protocol.CallRequest) bool
 	}
 	l.lastNumber++
 	request.Number, started.number, started.link = l.lastNumber, l.lastNumber, l
-	if started.wasConnected = l.isConnected; l.queue.push(&request, len(request.Body)) {
+	var delay time.Duration
+	if started.isPaced {
+		delay = l.pacer.scheduleCall(time.Since(processStart))
+		started.startedAt, started.wasHeld = started.startedAt.Add(delay), delay > 0
+	}
+	if started.wasConnected = l.isConnected; l.queue.pushWithin(&request, len(request.Body), delay) {
 		l.calls[request.Number] = started
 	} else {
 		started.complete(nil, errQueueFull)

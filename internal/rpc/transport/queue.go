@@ -3,6 +3,7 @@ package transport
 import (
 	"io"
 	"sync"
+	"time"
 
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -35,6 +36,8 @@ type sendQueue struct {
 	destination   io.Writer
 	handleFailure func(error)
 	isWriting     bool
+	// holdTimer is set while the queued messages wait for more.
+	holdTimer *time.Timer
 }
 
 func newSendQueue(limit int) *sendQueue {
@@ -43,6 +46,11 @@ func newSendQueue(limit int) *sendQueue {
 
 // push admits a message of any size while the queue is below its limit.
 func (q *sendQueue) push(message protocol.Message, payloadSize int) bool {
+	return q.pushWithin(message, payloadSize, 0)
+}
+
+// pushWithin is push, but the message waits up to delay for another one that must be written.
+func (q *sendQueue) pushWithin(message protocol.Message, payloadSize int, delay time.Duration) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.size >= q.limit {
@@ -51,7 +59,7 @@ func (q *sendQueue) push(message protocol.Message, payloadSize int) bool {
 	q.messages = append(q.messages, message)
 	q.size += payloadSize + messageOverhead
 	if q.destination != nil {
-		q.startWriter()
+		q.startWriterWithin(delay)
 	} else if len(q.messages) == 1 {
 		wakeup.Notify(q.ready)
 	}
@@ -59,7 +67,7 @@ func (q *sendQueue) push(message protocol.Message, payloadSize int) bool {
 }
 
 // pushReserved queues a message whose memory the caller bounds. It calls release once the message is written or dropped.
-func (q *sendQueue) pushReserved(message protocol.Message, release func()) {
+func (q *sendQueue) pushReserved(message protocol.Message, release func(), delay time.Duration) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.destination == nil {
@@ -67,7 +75,7 @@ func (q *sendQueue) pushReserved(message protocol.Message, release func()) {
 		return
 	}
 	q.messages, q.releases = append(q.messages, message), append(q.releases, release)
-	q.startWriter()
+	q.startWriterWithin(delay)
 }
 
 func callAll(functions []func()) {
@@ -110,10 +118,29 @@ func (q *sendQueue) detach() {
 // startWriter needs the mutex. A goroutine exists only while there is something to write: with thousands of
 // connections, a parked one has a cold stack, and every garbage collection scans it (journal/save-path.md).
 func (q *sendQueue) startWriter() {
+	if q.holdTimer != nil {
+		q.holdTimer.Stop()
+		q.holdTimer = nil
+	}
 	if !q.isWriting {
 		q.isWriting = true
 		q.writers.Add(1)
 		go q.runWriter()
+	}
+}
+
+// startWriterWithin needs the mutex.
+func (q *sendQueue) startWriterWithin(delay time.Duration) {
+	if delay <= 0 {
+		q.startWriter()
+	} else if q.holdTimer == nil {
+		q.holdTimer = time.AfterFunc(delay, func() {
+			q.mutex.Lock()
+			defer q.mutex.Unlock()
+			if q.destination != nil {
+				q.startWriter()
+			}
+		})
 	}
 }
 

@@ -1,0 +1,72 @@
+package transport
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/platform/pacing"
+)
+
+const (
+	// The interval is at most the time in which a link starts maxPacedCallCount calls.
+	maxPacedCallCount   = 8
+	gapSmoothingDivisor = 32
+	// transferTimePerByte keeps a large response from counting as late.
+	transferTimePerByte = 100 * time.Nanosecond
+	// responseHoldTime bounds the wait of a response for those of the point reads that arrived with it.
+	responseHoldTime = 10 * time.Millisecond
+)
+
+var processStart = time.Now()
+
+// concurrencyTracker tells whether a client's point reads overlap.
+type concurrencyTracker struct {
+	callCount, concurrentUntil atomic.Int64
+}
+
+// startCall reports whether two calls have overlapped recently.
+func (t *concurrencyTracker) startCall() bool {
+	now := time.Since(processStart)
+	if t.callCount.Add(1) > 1 {
+		t.concurrentUntil.Store(int64(now + pacing.ConcurrencyRetention))
+	}
+	return int64(now) < t.concurrentUntil.Load()
+}
+
+func (t *concurrencyTracker) finishCall() { t.callCount.Add(-1) }
+
+// callPacer batches the point reads of one link. Its times are offsets from processStart.
+type callPacer struct {
+	pacing.Pacer
+	// batchAt is the time of the last batch, or of the next one while calls wait for it.
+	batchAt             time.Duration
+	lastCallAt, meanGap time.Duration
+}
+
+// getNextBatchTime returns when a call that starts now would be sent.
+func (p *callPacer) getNextBatchTime(now time.Duration) time.Duration {
+	if now < p.batchAt {
+		return p.batchAt
+	}
+	return max(now, p.batchAt+min(p.GetInterval(now), maxPacedCallCount*p.meanGap))
+}
+
+// scheduleCall returns how long a call waits for its batch.
+func (p *callPacer) scheduleCall(now time.Duration) time.Duration {
+	p.meanGap += (min(now-p.lastCallAt, pacing.MaxInterval) - p.meanGap) / gapSmoothingDivisor
+	p.lastCallAt, p.batchAt = now, p.getNextBatchTime(now)
+	return p.batchAt - now
+}
+
+// recordLatency takes a point read that succeeded.
+func (l *link) recordLatency(now time.Time, winner *attempt) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.latency, l.latencyAt = now.Sub(winner.startedAt)-winner.response.WaitTime, now
+	// A held call may leave early with a message, and the transfer time is a guess, so neither may lower the shortest delay.
+	floor := l.pacer.GetMinDelay()
+	if !winner.wasHeld && (floor == 0 || l.latency < floor) {
+		floor = l.latency
+	}
+	l.pacer.AddSample(now.Sub(processStart), max(l.latency-time.Duration(len(winner.response.Body))*transferTimePerByte, floor))
+}
