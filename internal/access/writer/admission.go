@@ -28,8 +28,11 @@ func (l *Log) admitRecords(now time.Duration) {
 	if l.lagWindow.size != 0 && !l.releaseRequested {
 		limit = min(limit, l.records.published+l.lagWindow.size)
 	}
-	if limit <= l.records.admitted {
+	if limit <= l.records.admitted || l.postponeBatch(now) {
 		return
+	}
+	for sequence := l.records.admitted + 1; sequence <= limit; sequence++ {
+		l.records.getEntry(sequence).admittedAt = now
 	}
 	wasDrained := l.records.admitted == l.records.durable
 	if l.records.admitted = limit; l.phase == appending {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/pacing"
 	"github.com/civet-labs/cutlog/internal/platform/prefetch"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
@@ -53,6 +54,7 @@ type Client struct {
 	// acknowledgementDelay is the wait for a log's next acknowledgement, and outcomeDelay the time from there to the outcome.
 	acknowledgementDelay, outcomeDelay recentDelay
 	minOutcomeDelay                    time.Duration
+	pacer                              pacing.Pacer
 	// preferredIndexer is the indexer that new subscriptions use.
 	preferredIndexer cluster.NodeID
 
@@ -112,7 +114,7 @@ func (c *Client) TakeOver(now time.Duration, agent string, epoch, generation uin
 	log := &Log{client: c, agent: agent, writer: c.config.Random.Uint64() | 1, epoch: epoch, generation: generation}
 	log.maxPreviousEpoch, log.timerIndex, log.request.Build = anyEpoch, -1, log.buildRequest
 	log.records.clientUsage, log.replicator = &c.usage, replicator{client: c, records: &log.records}
-	log.checkAt, log.probeAt, log.outcomeAt, log.renewAt = Never, Never, Never, Never
+	log.checkAt, log.probeAt, log.outcomeAt, log.renewAt, log.batchAt = Never, Never, Never, Never, Never
 	c.logsByWriter[log.writer] = log
 	log.startRequest(now)
 	return log

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/platform/pacing"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -48,6 +49,7 @@ type Log struct {
 	lagWindow  lagWindow
 	replicator replicator
 	rolls      rollPolicy
+	pacingState
 	idleState
 	requestState
 	outcomeState
@@ -104,6 +106,9 @@ func (l *Log) Append(now time.Duration, record protocol.Record, token any) (uint
 	}
 	if err := l.client.usage.checkCapacity(l.client.config.ClientWindow, l.agent, "client"); err != nil {
 		return 0, err
+	}
+	if l.records.durable < l.records.getLast() {
+		l.pipeliningUntil = now + pacing.ConcurrencyRetention
 	}
 	record.Sequence = l.GetNextSequence()
 	l.records.pushRecord(&protocol.Append{Segment: l.segment.ID, Grant: l.grant, Record: record}, token)

@@ -183,7 +183,9 @@ func (l *Log) handleLateOutcome(now time.Duration) {
 	if waited >= 2*outcomeTimeout || !l.watch.primary.isActive() || !l.watch.secondary.isActive() {
 		l.watch.hedgeSubscription()
 	}
-	if waited >= announceTimeout && l.client.config.Gateway == 0 {
+	// Outcomes that were slow before this wait are no sign of an outage.
+	timeout := 2 * l.client.outcomeDelay.computeTimeout(l.outcomeWaitingSince, announceTimeout/2, maxOutcomeTimeout)
+	if waited >= timeout && l.client.config.Gateway == 0 {
 		l.announceDurable()
 	}
 	if waited >= outageTimeout && l.lagWindow.widenForOutage(l.client.config.LogWindow.UnacknowledgedRecords) {

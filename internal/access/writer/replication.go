@@ -105,6 +105,9 @@ func (l *Log) restartReplicationTimers(now time.Duration) {
 func (r *replicator) restartWait(now time.Duration) {
 	r.waitingSince, r.retransmittedAt = now, now
 	r.retransmitTimeout = r.client.acknowledgementDelay.computeTimeout(now, minRetransmitTimeout, maxRetransmitTimeout)
+	if r.client.isOverloaded(now) {
+		r.retransmitTimeout = maxRetransmitTimeout
+	}
 }
 
 func (r *replicator) sendToReplicas(now time.Duration) {
@@ -160,6 +163,7 @@ func (l *Log) handleAcknowledgement(now time.Duration, node cluster.NodeID, sign
 	l.replicator.sendToReplica(now, source)
 	if quorumTail := l.replicator.computeQuorumTail(); quorumTail > l.records.durable {
 		l.client.acknowledgementDelay.addSample(now, now-l.replicator.waitingSince-l.replicator.computeTransferTime())
+		l.client.pacer.AddSample(now, now-l.records.getEntry(quorumTail).admittedAt)
 		l.markDurable(now, quorumTail)
 		l.rolls.unacknowledgedRollCount = 0
 		l.restartReplicationTimers(now)

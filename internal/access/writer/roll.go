@@ -17,7 +17,9 @@ const (
 	slowReplicaTimeout = 3 * time.Second
 	// silenceTimeout is how long the replicas that a record waits for may send nothing.
 	silenceTimeout = 400 * time.Millisecond
-	// degradedSilenceTimeout replaces it when a replica has already refused the segment.
+	// overloadTimeout replaces both in an overload, in which a roll only adds handshakes.
+	overloadTimeout = 10 * time.Second
+	// degradedSilenceTimeout replaces silenceTimeout when a replica has already refused the segment.
 	degradedSilenceTimeout = minCheckInterval
 	// The first probe of a degraded segment comes at a random time within
 	// probeJitter, because all the agents of a shard see a fault at once.
@@ -57,8 +59,12 @@ func (p *rollPolicy) backOffProbes() {
 	p.probeInterval = min(2*p.probeInterval+probeJitter, maxProbeInterval)
 }
 
-func (r *replica) isSlow(now time.Duration) bool {
-	return r.acknowledged < r.lagSequence && now-r.lagSince >= slowReplicaTimeout
+func (r *replicator) isSlow(now time.Duration, member *replica) bool {
+	timeout := slowReplicaTimeout
+	if r.client.isOverloaded(now) {
+		timeout = overloadTimeout
+	}
+	return member.acknowledged < member.lagSequence && now-member.lagSince >= timeout
 }
 
 func (r *replicator) countRefusals() (count int) {
@@ -87,6 +93,8 @@ func (r *replicator) isSilent(now time.Duration, member *replica) bool {
 	timeout := silenceTimeout
 	if r.countRefusals() > 0 {
 		timeout = degradedSilenceTimeout
+	} else if r.client.isOverloaded(r.waitingSince) {
+		return member.peer.disconnected || now-r.computeTransferTime()-r.waitingSince >= overloadTimeout
 	} else if len(r.client.config.Views.Get().Shards) == 1 {
 		timeout = slowReplicaTimeout // a roll could only return to the same replicas
 	}
@@ -99,7 +107,7 @@ func (r *replicator) isSilent(now time.Duration, member *replica) bool {
 // listSuspects returns the replicas that have not refused the segment, but are slow or silent.
 func (r *replicator) listSuspects(now time.Duration) (suspects []cluster.NodeID) {
 	for index := range r.replicas {
-		if member := &r.replicas[index]; member.refusal == 0 && (member.isSlow(now) || r.isSilent(now, member)) {
+		if member := &r.replicas[index]; member.refusal == 0 && (r.isSlow(now, member) || r.isSilent(now, member)) {
 			suspects = append(suspects, member.peer.node)
 		}
 	}
@@ -117,7 +125,7 @@ func (r *replicator) updateLags(now time.Duration) (degraded bool) {
 		if member.acknowledged >= member.lagSequence {
 			member.lagSequence, member.lagSince = r.records.durable, now
 		}
-		degraded = degraded || member.refusal != 0 || member.isSlow(now)
+		degraded = degraded || member.refusal != 0 || r.isSlow(now, member)
 	}
 	return degraded
 }

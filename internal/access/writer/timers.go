@@ -83,7 +83,11 @@ func (l *Log) tick(now time.Duration) {
 	if l.renewAt <= now {
 		l.renewSegment(now)
 	}
-	l.scheduleTimerBy(min(l.requestAt, l.checkAt, l.probeAt, l.outcomeAt, l.renewAt))
+	if l.batchAt <= now {
+		l.batchAt = Never
+		l.admitRecords(now)
+	}
+	l.scheduleTimerBy(min(l.batchAt, l.requestAt, l.checkAt, l.probeAt, l.outcomeAt, l.renewAt))
 }
 
 // computeBackoff returns a quarter of the time already waited, within bounds.
