@@ -53,6 +53,8 @@ type Task struct {
 	Flow uint64
 	protocol.Profile
 	Step uint8
+	// SharesTurn lets the task start in the turn of the flow's previous one. The caller bounds the length of such a run.
+	SharesTurn bool
 	// Deadline is zero if there is none.
 	Deadline     time.Time
 	RequestBytes int
@@ -278,8 +280,8 @@ func (c *Controller) startTasks() {
 
 // serveNextFlow gives the first ready flow its turn. It returns false if that has to wait for memory.
 func (c *Controller) serveNextFlow(class *classState) bool {
-	next := class.readyFlows.Front().Value.(*flow)
-	task := next.findNextTask(time.Now())
+	next, now := class.readyFlows.Front().Value.(*flow), time.Now()
+	task := next.findNextTask(now)
 	if task.Client.responseBytes >= maxClientResponseBytes {
 		next.moveToBack(&task.Client.blockedFlows, next)
 		return true
@@ -287,8 +289,9 @@ func (c *Controller) serveNextFlow(class *classState) bool {
 	if class.ResponseBytes > 0 && class.ResponseBytes+task.ResponseBytes > class.limits.ResponseBytes {
 		return false
 	}
-	class.readyFlows.MoveToBack(next.element)
-	c.dequeueTask(task)
+	if c.dequeueTask(task); next.queuedCount > 0 && !next.findNextTask(now).SharesTurn {
+		class.readyFlows.MoveToBack(next.element)
+	}
 	c.reserveResponse(task, task.ResponseBytes)
 	task.hasSlot = true
 	class.RunningCount++

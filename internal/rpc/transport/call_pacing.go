@@ -14,7 +14,7 @@ const (
 	// transferTimePerByte keeps a large response from counting as late.
 	transferTimePerByte = 100 * time.Nanosecond
 	// responseHoldTime bounds the wait of a response for those of the point reads that arrived with it.
-	responseHoldTime = 10 * time.Millisecond
+	responseHoldTime = 20 * time.Millisecond
 )
 
 var processStart = time.Now()

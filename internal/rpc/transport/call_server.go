@@ -165,9 +165,11 @@ func (s *callSession) startCall(request *protocol.CallRequest) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	isPointRead := profile.Class == protocol.PointClass && !profile.IsLongPoll
+	call.SharesTurn = isPointRead && call.Flow == 0 && s.unfinishedCount%maxPacedCallCount != 0
 	if err = s.server.Admission.Submit(&call.Task); err == nil {
 		s.calls[call.number] = call
-		if profile.Class == protocol.PointClass && !profile.IsLongPoll {
+		if isPointRead {
 			call.readNumber = s.readNumber
 			s.unfinishedCount++
 		}
