@@ -70,7 +70,7 @@ const (
 	unsavedFile fileState = iota
 	// A savedFile is the base or the result of a save.
 	savedFile
-	// Saved files are evicted first, while they have more than 1/savedShareDivisor of a shard.
+	// Saved files are evicted first, while they have more than half of a shard, or 1/savedShareDivisor of a small cache.
 	savedShareDivisor = 8
 )
 
@@ -166,7 +166,7 @@ func (c Cache) addContent(hash change.Hash, data []byte, state fileState) {
 	saved.Remove(hash)
 	shard.lists[state].addFile(hash, stored)
 	for limit := c.storage.shardByteLimit; unsaved.usedBytes+saved.usedBytes > limit; {
-		if saved.usedBytes > limit/savedShareDivisor {
+		if saved.usedBytes > max(limit/savedShareDivisor, limit-minShardBytes/2) {
 			saved.RemoveOldest()
 		} else {
 			unsaved.RemoveOldest()
