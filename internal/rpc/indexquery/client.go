@@ -70,7 +70,7 @@ func (c *Client) runWithPageTimeout(ctx context.Context, fetchPage func(context.
 	if c.pageTimeout == 0 {
 		return fetchPage(ctx)
 	}
-	pageContext, cancel := context.WithTimeout(ctx, c.pageTimeout)
+	pageContext, cancel := withRunningTimeout(ctx, c.pageTimeout)
 	defer cancel()
 	err := fetchPage(pageContext)
 	if err != nil && pageContext.Err() != nil && ctx.Err() == nil {
@@ -119,4 +119,22 @@ func (c *Client) FindChange(ctx context.Context, query protocol.ChangeQuery) (*c
 // GetStatistics returns one indexer's summary of recent activity. It needs no sequencer.
 func (c *Client) GetStatistics(ctx context.Context) (protocol.Statistics, error) {
 	return getValue(callTarget(ctx, c, anyIndexer, protocol.GetStatistics, &protocol.Empty{}))
+}
+
+// withRunningTimeout counts timeout in ticks, so the time for which this process is stopped counts as one tick at most.
+func withRunningTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	const tickCount = 8
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		ticks := time.Tick(timeout/tickCount + 1)
+		for range tickCount {
+			select {
+			case <-ticks:
+			case <-ctx.Done():
+				return
+			}
+		}
+		cancel(context.DeadlineExceeded)
+	}()
+	return ctx, func() { cancel(nil) }
 }
