@@ -47,7 +47,8 @@ type process struct {
 	isDiskLossScheduled, isDiskSlow bool
 	views                           *cluster.ViewHolder
 	// An indexer's slots take no write while hangCount is above 0.
-	hangCount int
+	hangCount              int
+	wasSilentWhileDraining bool
 	// These are the highest positions that any boot has reached, on any disk.
 	maxResolvedPosition uint64
 	maxSlotPositions    [cluster.SlotCount]uint64

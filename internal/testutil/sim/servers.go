@@ -94,6 +94,9 @@ type sequencerMachine struct {
 	storage             raftStorage
 	isFlushScheduled    bool
 	observedViewVersion uint64
+	heartbeatTimes      map[cluster.NodeID]time.Duration
+	// previousVoters are those of the last tick, if this node led during a drain then.
+	previousVoters []cluster.NodeID
 }
 
 func newSequencer(p *process) machine {
@@ -106,6 +109,7 @@ func newSequencer(p *process) machine {
 		Self: p.address.GetNode(), Storage: storage.MemoryStorage, Sender: p, Random: s.newRandom(), Views: p.views, GrantKey: grantKey,
 		ReplaceAfter: s.scenario.replaceAfter, RetainedEntries: s.scenario.limits.retainedEntries, Limits: s.scenario.limits.sequencer,
 	})}
+	m.heartbeatTimes = map[cluster.NodeID]time.Duration{}
 	m.finishEvent(0)
 	return m
 }
