@@ -33,6 +33,10 @@ func (s *simulation) injectSingleFailure() {
 			return s.blockRoutes([]*process{p}, s.listNodes(cluster.Indexer), s.drawChance(0.5))
 		}
 	}
+	if s.scenario.callers.httpCount > 0 && s.drawChance(0.1) { // the other gateways then still hear from it
+		failed = s.getNode(drawElement(s, s.newestView.ListNodes(cluster.Gateway)))
+		inject = func(p *process) func() { return s.blockRoutes([]*process{p}, s.listNodes(cluster.LogServer), true) }
+	}
 	s.log("single failure of %s", failed.name)
 	s.failedNode = failed
 	undos := []func(){inject(failed)}
