@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
@@ -18,9 +19,12 @@ var filePaths = []string{"a", "b", "c", "c/d", "c/d/e", "c/f"}
 // In a scenario with deltas, the file at deltaPath is an edit of deltaTemplate.
 const deltaPath = "a"
 
+// deltaTemplate is incompressible, because the content encoder shares Huffman tables within a process, and so between runs.
 var deltaTemplate = func() (text []byte) {
-	for line := 0; !content.IsDeltaSize(len(text)); line++ {
-		text = fmt.Appendln(text, "line", line*line)
+	for random := rand.New(rand.NewPCG(1, 1)); !content.IsDeltaSize(len(text)); {
+		for _, value := range random.Perm(256) {
+			text = append(text, byte(value))
+		}
 	}
 	return text
 }()
