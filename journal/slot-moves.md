@@ -49,3 +49,6 @@ seldom reached. A hung store now has no capacity.
 
 Two more mistakes were in the simulator itself. Its check of the feed's delay was never called, which the linter found; a mutation that only that check
 catches now covers it. And its model of calls kept choosing a paused resolver, so an unrelated mutation appeared to be caught by a timeout.
+
+After that fix, two mutations of voter removal and one of gateway routing had no failing seed within the searches tried. A direct check of the voter count catches the first
+two at seed 3, and an aimed partition the third at seed 43. Of all 71 mutations, 70 then failed by seed 640; "recovery ignores a draining replica" needed seed 2,463.
