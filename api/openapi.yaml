@@ -495,7 +495,7 @@ components:
             allOf: [{$ref: "#/components/schemas/Path"}]
             required: [reason, position]
             properties:
-              reason: {enum: [version_mismatch, path_collision, previous_not_applied]}
+              reason: {enum: [version_mismatch, path_collision, previous_not_applied, mode_mismatch]}
               position: {$ref: "#/components/schemas/Position", description: The winning change; 0 if there is none.}
               agent: {$ref: "#/components/schemas/AgentName"}
     PublishedChange:

@@ -212,6 +212,7 @@ const (
 	VersionMismatch    = change.VersionMismatch
 	PathCollision      = change.PathCollision
 	PreviousNotApplied = change.PreviousNotApplied
+	ModeMismatch       = change.ModeMismatch
 )
 
 // Error is a failure whose Message names the cause.

@@ -17,7 +17,7 @@ const (
 )
 
 // Update reads path with ReadLatestFile, saves what edit returns, and starts again after
-// a VersionMismatch, until ctx ends. Reading again cannot resolve a PathCollision,
+// a VersionMismatch, until ctx ends. Reading again cannot resolve any other conflict,
 // so that receipt is returned. edit may run several times and may modify content,
 // which is nil if the file does not exist. An error from edit ends the update
 // and is returned as it is.

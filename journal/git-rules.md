@@ -8,7 +8,15 @@ One agent could save `.gitmodules/x` or a submodule `not hex`, after which the e
 | Log servers | They do not decompress content, so they could check only half of the rules. |
 | **The saver** | Chosen. Every interface passes through it with plain content. A retry of a sequence that exists already skips the check, and gets its receipt. |
 
-No save-time check is complete: a put that keeps the mode does not know whether it replaces a symlink or a submodule, and a lookup would put a read on nearly every save.
+No save-time check is complete: a put that keeps the mode does not know whether it replaces a symlink or a submodule. At first such a put applied with any content.
+
+| Option | Verdict |
+| --- | --- |
+| Look up the base's mode | A read on nearly every save. `Submit` cannot wait for it, and a `base_sequence` has no entry yet. |
+| Use the mode that the client has cached | The result would depend on the cache. |
+| Make it a regular file | A commit id with a trailing newline would silently replace the submodule. |
+| **The saver lists the refused modes in the header, and the resolver compares** | Chosen. Two spare bits of the mode byte, and no read. Stored headers lack the bits, so their outcomes stay. |
+
 Released histories have such files anyway. So the export omits them with a warning, and verifies the rest. Failing would leave those positions unexportable for good.
 Deleting the path would let one bad edit of `.gitmodules` remove every submodule's configuration.
 

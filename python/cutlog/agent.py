@@ -100,7 +100,7 @@ class Agent:
         """Read path, save what edit returns, and start again after a conflict.
 
         edit gets None for an absent file, and may run several times. The result is
-        a conflict only for a path collision, or if every attempt within the timeout lost.
+        a conflict only for a path collision, a mode mismatch, or if every attempt within the timeout lost.
         """
         deadline, conflict_count = time.monotonic() + self._transport.timeout, 0
         while True:

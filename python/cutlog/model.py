@@ -66,7 +66,7 @@ class Conflict:
     """Why a change lost. position and agent name the winner, if there is one."""
 
     path: str
-    reason: Literal["version_mismatch", "path_collision", "previous_not_applied"]
+    reason: Literal["version_mismatch", "path_collision", "previous_not_applied", "mode_mismatch"]
     position: int | None
     agent: str | None
 

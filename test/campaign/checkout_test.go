@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/access/save"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 )
 
@@ -102,8 +104,9 @@ func TestSyncNeverWritesThroughASymlinkOrOverItsState(t *testing.T) {
 	editFiles(t, directory, tree{"moved": "symlink:" + outside, "link": "symlink:inner", "dangling": "symlink:" + filepath.Join(outside, "created")})
 	f.saveFiles("other", tree{
 		"moved/file": "2", "moved/deleted": absent, "moved/new": "2", "link/new": "2", "dangling": "2", "stored": absent, "stored/new": "2",
-		".cutlog/state.db": "2", "inner/.CUTLOG/state.db": "2", "empty-target": "symlink:",
+		".cutlog/state.db": "2", "inner/.CUTLOG/state.db": "2",
 	})
+	f.SaveWithoutGitRules(save.File{Path: "empty-target", Mode: client.ModeSymlink})
 	require.Contains(t, f.runIn(directory, exitConflict, "sync").Stderr, "skipped .cutlog/state.db")
 	require.Equal(t, tree{"file": "1", "deleted": "1"}, gittest.ReadTree(t, outside))
 	require.Equal(t, tree{"kept": "1"}, gittest.ReadTree(t, filepath.Join(directory, "inner")))

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/access/save"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
@@ -58,13 +59,7 @@ func TestExportOmitsStoredFilesThatGitRefuses(t *testing.T) {
 	f := &gitFixture{startFixture(t), gittest.InitRepository(t)}
 	commitFiles(t, f.repository, tree{"link": "symlink:a", "module": submodule})
 	f.runCommand(0, "import .")
-	ctx := testcluster.NewContext(t)
-	agent, err := f.store.OpenAgent(ctx, "keeps-modes")
-	require.NoError(t, err)
-	_, err = agent.Save(ctx, client.Change{Files: []client.Operation{
-		client.Put("link", nil, client.BaseVersion(1)), client.Put("module", []byte("not hex"), client.BaseVersion(1)),
-	}})
-	require.NoError(t, err)
+	f.SaveWithoutGitRules(save.File{Path: "link", BaseVersion: 1}, save.File{Path: "module", BaseVersion: 1, Content: []byte("not hex")})
 	blobID := gittest.RunGitWithInput(t, f.repository, "new", "hash-object", "--stdin")
 	f.saveFiles("agent", tree{
 		"a": "new", "blob": "submodule:" + blobID, "sha256": "submodule:" + strings.Repeat("ab", 32),

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/access/save"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
@@ -71,22 +72,19 @@ func TestReplacedWriterWithFullWindowFindsExistingChange(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrSequenceReused)
 }
 
-// A put that keeps the mode can give a symlink any content, so no save can refuse these.
+// Earlier releases stored symlinks with any content.
 func TestArchiveHoldsSymlinksWithImpossibleTargets(t *testing.T) {
 	t.Parallel()
 	r := startRun(t)
-	opened, proposed := r.openAgent(r.recordHTTP(r.gateways[0]), "agent"), r.recorder.newProposal("agent")
-	retargeted := r.recorder.newProposal("agent")
+	var links []save.File
 	var expected []archivedFile
 	for index, target := range []string{"", "a\x00b", strings.Repeat("t", 2<<20), strings.Repeat("t", 4095)} {
-		proposed.addOperation(operation{Kind: "put", Mode: "symlink"}, fmt.Sprint(index), []byte("target"))
-		retargeted.addOperation(operation{Kind: "put", BaseSequence: 1}, fmt.Sprint(index), []byte(target))
+		links = append(links, save.File{Path: fmt.Sprint(index), Mode: client.ModeSymlink, Content: []byte(target)})
 		expected = append(expected, archivedFile{fmt.Sprint(index), "file", hashContent([]byte(target))})
 	}
 	expected[3].Mode = "symlink"
-	retryUnknown(r, func() (receipt, error) { return opened.save(1, proposed, "outcome") })
-	retryUnknown(r, func() (receipt, error) { return opened.save(2, retargeted, "outcome") })
-	received, err := r.gateways[0].runQuery(query{Kind: "archive", At: new(uint64(2))})
+	r.cluster.SaveWithoutGitRules(links...)
+	received, err := r.gateways[0].runQuery(query{Kind: "archive", At: new(uint64(1))})
 	require.NoError(t, err)
 	require.Equal(t, expected, received.Archive)
 }

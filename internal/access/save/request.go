@@ -104,6 +104,9 @@ func (p *Pending) encodeRequest(r *Request) error {
 		if operation.Kind != change.Put {
 			continue
 		}
+		if operation.Mode == change.ModeKeep {
+			operation.RefusedModes = gitrules.ListRefusedModes(operation.Path, r.Files[index].Content)
+		}
 		buffer = cache.AppendEncoded(buffer, call.Agent, operation, r.Files[index].Content)
 		if cache.IsEnabled() && content.IsDeltaSize(int(operation.Size)) {
 			p.savedFiles = append(p.savedFiles, content.SavedFile{Path: strings.Clone(operation.Path), SHA256: operation.SHA256})

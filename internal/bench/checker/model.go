@@ -104,10 +104,13 @@ func (m *model) listBaseConflicts(published *change.Published, agent *agentState
 	for index := range published.Operations {
 		operation := &published.Operations[index]
 		file := m.files[operation.Path]
-		if isBaseCurrent(operation, file, agent) {
-			continue
-		}
 		conflict := change.Conflict{Path: operation.Path, Reason: change.VersionMismatch}
+		if isBaseCurrent(operation, file, agent) {
+			if file == nil || !file.exists || !operation.RefusedModes.Contains(file.mode) {
+				continue
+			}
+			conflict.Reason = change.ModeMismatch
+		}
 		if file != nil {
 			conflict.Position, conflict.Agent = file.position, file.writer.name
 		}

@@ -9,7 +9,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
-// The versions of the header layout. Both have the same conflict rule.
+// The versions of the header layout. Only the second has Operation.RefusedModes.
 const (
 	headerVersionWithoutEpoch = 1
 	headerVersionWithEpoch    = 2
@@ -37,6 +37,15 @@ const (
 	ModeSubmodule
 )
 
+// ModeSet has the bit 1<<mode for each member. Only ModeSymlink and ModeSubmodule can be
+// members, so a set and a Mode have no bit in common, and one integer encodes both.
+type ModeSet uint8
+
+const modeSetMask = 1<<ModeSymlink | 1<<ModeSubmodule
+
+// Contains reports whether mode is a member of s.
+func (s ModeSet) Contains(mode Mode) bool { return s>>mode&1 != 0 }
+
 // Encoding says how a file's content is stored in a record's body.
 type Encoding uint8
 
@@ -60,10 +69,13 @@ type Operation struct {
 	BaseSequence uint64
 
 	// The remaining fields are set only for Put.
-	Mode     Mode
-	Size     uint64
-	SHA256   Hash
-	Encoding Encoding
+	Mode Mode
+	// RefusedModes, with ModeKeep, holds the modes in which git refuses the file. The writer
+	// does not know the mode that is kept, and the resolver does not know the content.
+	RefusedModes ModeSet
+	Size         uint64
+	SHA256       Hash
+	Encoding     Encoding
 	// StoredSize is the length of the encoded content. A record's body is the
 	// concatenation of the encoded contents, in operation order.
 	StoredSize uint32
@@ -76,7 +88,10 @@ func (o *Operation) Code(c *codec.Coder) {
 	codec.Uint(c, &o.BaseVersion)
 	codec.Uint(c, &o.BaseSequence)
 	if o.Kind == Put {
-		codec.Uint(c, &o.Mode)
+		modes := uint8(o.Mode) | uint8(o.RefusedModes)
+		if codec.Uint(c, &modes); c.IsDecoding() {
+			o.Mode, o.RefusedModes = Mode(modes&^modeSetMask), ModeSet(modes&modeSetMask)
+		}
 		codec.Uint(c, &o.Size)
 		c.Fixed(o.SHA256[:])
 		codec.Uint(c, &o.Encoding)

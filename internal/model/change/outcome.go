@@ -21,11 +21,15 @@ const (
 	VersionMismatch Reason = iota + 1
 	PathCollision
 	PreviousNotApplied
+	ModeMismatch
 )
 
 var (
 	statusNames = []string{StatusDurable: "durable", StatusApplied: "applied", StatusConflict: "conflict", StatusInvalid: "invalid"}
-	reasonNames = []string{VersionMismatch: "version_mismatch", PathCollision: "path_collision", PreviousNotApplied: "previous_not_applied"}
+	reasonNames = []string{
+		VersionMismatch: "version_mismatch", PathCollision: "path_collision",
+		PreviousNotApplied: "previous_not_applied", ModeMismatch: "mode_mismatch",
+	}
 )
 
 func (s Status) String() string { return formatEnum(statusNames, s) }
@@ -50,7 +54,7 @@ type Conflict struct {
 	// Path is the path of the losing operation.
 	Path   string
 	Reason Reason
-	// Position and Agent name the winner. For VersionMismatch it is the last
+	// Position and Agent name the winner. For VersionMismatch and ModeMismatch it is the last
 	// applied change that put or deleted Path. For PathCollision it is the change
 	// that put a colliding file. For PreviousNotApplied it is the agent's previous
 	// change. They are zero when there is no such change.

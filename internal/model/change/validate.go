@@ -88,14 +88,14 @@ func HasPrefix(path, prefix string) bool {
 // MaxSymlinkBytes is Linux's limit on a link's target.
 const MaxSymlinkBytes = 4095
 
-// IsSymlinkTarget reports whether a file system can hold a link to content. A
-// put that keeps the mode can give a symlink any content, so readers must check it too.
+// IsSymlinkTarget reports whether a file system can hold a link to content. Earlier
+// releases stored symlinks with any content, so readers must check it too.
 func IsSymlinkTarget(content []byte) bool {
 	return 0 < len(content) && len(content) <= MaxSymlinkBytes && bytes.IndexByte(content, 0) < 0
 }
 
 // Validate checks h as the change with the given sequence number. It decides which stored
-// changes are invalid, so it changes only with RuleVersion. Package gitrules has the rules for new saves.
+// changes are invalid, so it changes only with the header version. Package gitrules has the rules for new saves.
 func (h *Header) Validate(sequence uint64) error {
 	if len(h.Operations) == 0 {
 		return newInvalidError("a change needs at least one file operation")
@@ -112,6 +112,9 @@ func (h *Header) Validate(sequence uint64) error {
 		operation := &h.Operations[index]
 		if err := operation.validate(sequence); err != nil {
 			return err
+		}
+		if operation.RefusedModes != 0 && (h.Epoch == 0 || operation.Mode != ModeKeep) {
+			return newInvalidError("path %q: refused modes need an epoch, and a put without a mode", operation.Path)
 		}
 		pathBytes += len(operation.Path)
 		contentBytes += operation.Size

@@ -20,9 +20,11 @@ const (
 	maxAttributesLineBytes = 2047
 )
 
+const sha1Digits, sha256Digits = 40, 64
+
 // IsObjectID reports whether text is a full, nonzero SHA-1 or SHA-256 id in lower case.
 func IsObjectID(text string) bool {
-	return (len(text) == 40 || len(text) == 64) && strings.Trim(text, "0123456789abcdef") == "" && strings.Trim(text, "0") != ""
+	return (len(text) == sha1Digits || len(text) == sha256Digits) && strings.Trim(text, "0123456789abcdef") == "" && strings.Trim(text, "0") != ""
 }
 
 // ValidateFile checks a put. With change.ModeKeep the content is checked as that of a regular file.
@@ -35,6 +37,18 @@ func ValidateFile(path string, mode change.Mode, content []byte) error {
 		return apierror.New(apierror.InvalidArgument, "path %q: %v", path, err)
 	}
 	return nil
+}
+
+// ListRefusedModes returns the modes in which ValidateFile refuses a file that it accepts as a regular one.
+// Nearly every save calls it, so it builds no error for ordinary content.
+func ListRefusedModes(path string, content []byte) (refused change.ModeSet) {
+	if !change.IsSymlinkTarget(content) || checkPath(getBaseName(path), change.ModeSymlink) != nil {
+		refused |= 1 << change.ModeSymlink
+	}
+	if len(content) > sha256Digits || !IsObjectID(string(content)) || checkPath(getBaseName(path), change.ModeSubmodule) != nil {
+		refused |= 1 << change.ModeSubmodule
+	}
+	return refused
 }
 
 // NeedsValidation reports whether ValidateFile can fail for path and mode, so that callers need not read other files.

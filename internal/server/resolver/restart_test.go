@@ -149,7 +149,14 @@ func TestRestartReplaysOnlyWhatFollowsTheSnapshot(t *testing.T) {
 	f.generateChanges(2000)
 	require.NoError(t, f.writeSnapshot())
 	snapshotBytes := f.pipeline.ReplayBytes.Load()
-	f.generateChanges(10)
+	for range 10 {
+		next := f.model.GenerateChange(f.random)
+		if f.model.History[next.Position-1].Status == change.StatusInvalid {
+			next.Header = nil // the history omits it, so a replay does not count it
+		}
+		f.changes = append(f.changes, next)
+	}
+	f.generateChanges(0)
 	expectedBytes := f.pipeline.ReplayBytes.Load() - snapshotBytes
 	f.stop()
 	require.Equal(t, uint64(2010), f.startStore())

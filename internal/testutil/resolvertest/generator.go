@@ -34,6 +34,7 @@ func (m *Model) GenerateChange(random *rand.Rand) ordering.Change {
 	agent := FormatAgent(log)
 	header := change.Header{
 		UnixMilliseconds: random.Uint64(),
+		Epoch:            1,
 		RequiresPrevious: random.IntN(8) == 0,
 		Message:          strings.Repeat("m", random.IntN(300)),
 	}
@@ -76,6 +77,9 @@ func (m *Model) generateOperation(random *rand.Rand, agent string) change.Operat
 		operation.Mode = change.Mode(random.IntN(2) * random.IntN(int(change.ModeSubmodule)+1))
 		operation.Size, operation.SHA256 = random.Uint64N(100), change.Hash{byte(random.IntN(4))}
 		operation.StoredSize = uint32(operation.Size / 2)
+		if operation.Mode == change.ModeKeep {
+			operation.RefusedModes = change.ModeSet(operation.Size%4) << change.ModeSymlink
+		}
 	}
 	return operation
 }

@@ -117,6 +117,8 @@ func (m *Model) findConflicts(tree, resulting Tree, published *change.Published)
 		}
 		if tree[path].Version != base {
 			conflicts = append(conflicts, m.makeConflict(path, change.VersionMismatch, m.lastWrites[path]))
+		} else if operation.RefusedModes.Contains(tree[path].Mode) {
+			conflicts = append(conflicts, m.makeConflict(path, change.ModeMismatch, base))
 		} else if winner, collides := findCollision(tree, paths, path); operation.Kind == change.Put && base == 0 && collides {
 			conflicts = append(conflicts, m.makeConflict(path, change.PathCollision, winner))
 		}

@@ -42,9 +42,10 @@ type parsedOperation struct {
 	// parent and self index the path's directory, and the path itself, in Parsed.directories.
 	parent, self int32
 	// headerIndex indexes Header.Operations. The copies after it spare a large change random reads there.
-	headerIndex int32
-	kind        change.Kind
-	mode        change.Mode
+	headerIndex  int32
+	kind         change.Kind
+	mode         change.Mode
+	refusedModes change.ModeSet
 	// base is the base sequence if hasBaseSequence, and otherwise the base version.
 	hasBaseSequence bool
 	base            uint64
@@ -56,6 +57,17 @@ func (o *parsedOperation) isBasedOn(current *liveFile, log protocol.LogID) bool 
 		return current.getLog() == log && current.getSequence() == o.base
 	}
 	return current.getVersion() == o.base
+}
+
+// findMismatch returns the reason for which an operation of log cannot apply to current, or 0.
+func (o *parsedOperation) findMismatch(current *liveFile, log protocol.LogID) change.Reason {
+	switch {
+	case !o.isBasedOn(current, log):
+		return change.VersionMismatch
+	case o.refusedModes.Contains(current.getMode()):
+		return change.ModeMismatch
+	}
+	return 0
 }
 
 type directory struct {
@@ -83,7 +95,7 @@ func (p *Parsed) Parse(data []byte, sequence uint64) {
 		operation := &p.Header.Operations[index]
 		parsed := parsedOperation{
 			key: p.Seed.computeKey(operation.Path), parent: noIndex, self: noIndex,
-			headerIndex: int32(index), kind: operation.Kind, mode: operation.Mode,
+			headerIndex: int32(index), kind: operation.Kind, mode: operation.Mode, refusedModes: operation.RefusedModes,
 			hasBaseSequence: operation.BaseSequence != 0, base: cmp.Or(operation.BaseSequence, operation.BaseVersion),
 		}
 		var mode change.Mode

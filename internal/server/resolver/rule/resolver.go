@@ -75,9 +75,10 @@ type Resolver struct {
 	logs        []Log // indexed by LogID
 	result      Result
 
-	// hasBase and fileDeltas follow Parsed.operations, and plans follows Parsed.directories.
-	hasBase []bool
-	plans   []directoryPlan
+	// mismatches and fileDeltas follow Parsed.operations, and plans follows Parsed.directories.
+	// A mismatch is VersionMismatch, ModeMismatch or 0.
+	mismatches []change.Reason
+	plans      []directoryPlan
 	// fileDeltas is 1 for each operation that creates a file, -1 for one that deletes a file, and otherwise 0.
 	fileDeltas []int8
 }
@@ -157,7 +158,7 @@ func (r *Resolver) Resolve(log protocol.LogID, agent string, sequence uint64, pa
 
 func (r *Resolver) resolveOperations(log protocol.LogID, sequence uint64, parsed *Parsed) change.Status {
 	count, result := len(parsed.operations), &r.result
-	r.hasBase, r.fileDeltas = resize(r.hasBase, count), resize(r.fileDeltas, count)
+	r.mismatches, r.fileDeltas = resize(r.mismatches, count), resize(r.fileDeltas, count)
 	if parsed.isLarge() {
 		runPartitions(func(partition int) { r.checkBases(log, parsed, parsed.partitions[partition]) })
 		r.planDirectories(parsed)
@@ -179,13 +180,13 @@ func (r *Resolver) resolveOperations(log protocol.LogID, sequence uint64, parsed
 // resize returns a slice of the given length with undefined elements.
 func resize[T any](elements []T, length int) []T { return slices.Grow(elements[:0], length)[:length] }
 
-// checkBases fills a range of r.hasBase and r.fileDeltas.
+// checkBases fills a range of r.mismatches and r.fileDeltas.
 func (r *Resolver) checkBases(log protocol.LogID, parsed *Parsed, indexes indexRange) {
 	for index := indexes.first; index < indexes.end; index++ {
 		r.prefetchAhead(parsed.operations[index:indexes.end])
 		operation := &parsed.operations[index]
 		current := r.files.find(operation.key)
-		r.hasBase[index], r.fileDeltas[index] = operation.isBasedOn(current, log), 0
+		r.mismatches[index], r.fileDeltas[index] = operation.findMismatch(current, log), 0
 		switch {
 		case operation.kind == change.Put && !current.exists():
 			r.fileDeltas[index] = 1
@@ -201,8 +202,8 @@ func (r *Resolver) appendConflicts(conflicts []Conflict, parsed *Parsed, indexes
 		var conflict Conflict
 		var found bool
 		operation := &parsed.operations[index]
-		if !r.hasBase[index] {
-			conflict, found = r.describeMismatch(operation.key), true
+		if reason := r.mismatches[index]; reason != 0 {
+			conflict, found = r.describeMismatch(operation.key, reason), true
 		} else if r.fileDeltas[index] > 0 {
 			conflict, found = r.findCollision(operation)
 		}
@@ -214,9 +215,9 @@ func (r *Resolver) appendConflicts(conflicts []Conflict, parsed *Parsed, indexes
 	return conflicts
 }
 
-func (r *Resolver) describeMismatch(key pathKey) Conflict {
+func (r *Resolver) describeMismatch(key pathKey, reason change.Reason) Conflict {
 	if current := r.files.find(key); current.exists() {
-		return Conflict{Reason: change.VersionMismatch, Position: current.getVersion(), Log: current.getLog()}
+		return Conflict{Reason: reason, Position: current.getVersion(), Log: current.getLog()}
 	}
 	deleter, found := r.deletions.find(key)
 	return Conflict{Reason: change.VersionMismatch, Position: deleter.position, Log: deleter.log, Deferred: !found}

@@ -38,7 +38,7 @@ func TestResolverAgreesWithNaiveModel(t *testing.T) {
 			}
 		}
 	}
-	require.Len(t, reasonCounts, 3, "the generator must produce every conflict reason")
+	require.Len(t, reasonCounts, 4, "the generator must produce every conflict reason")
 }
 
 func makePut(path string, base uint64, mode change.Mode) change.Operation {
