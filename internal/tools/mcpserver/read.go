@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
+	"iter"
 	"unicode/utf8"
 
 	"github.com/civet-labs/cutlog/client"
@@ -56,6 +57,7 @@ func (t *tools) readFile(ctx context.Context, input readFileInput) (any, error) 
 
 type listFilesInput struct {
 	Prefix string `json:"prefix,omitempty" jsonschema:"a directory; the default is the whole tree"`
+	Depth  uint64 `json:"depth,omitempty" jsonschema:"1 lists only the files and subdirectories directly inside prefix"`
 	At     string `json:"at,omitempty" jsonschema:"a position or a tag; the default is the newest position"`
 	Offset uint64 `json:"offset,omitempty" jsonschema:"the next_offset of the previous call; also pass its position as at"`
 	Limit  uint64 `json:"limit,omitempty" jsonschema:"the most files to return; 200 by default, at most 2000"`
@@ -70,8 +72,18 @@ func (t *tools) listFiles(ctx context.Context, input listFilesInput) (any, error
 	if err != nil {
 		return nil, err
 	}
-	result, files, index := map[string]any{"position": snapshot.Position()}, []client.Entry{}, uint64(0)
-	for entry, err := range snapshot.ListFiles(ctx, input.Prefix) {
+	switch input.Depth {
+	case 0:
+		return listPage(ctx, snapshot, input, snapshot.ListFiles(ctx, input.Prefix))
+	case 1:
+		return listPage(ctx, snapshot, input, snapshot.ListDirectory(ctx, input.Prefix))
+	}
+	return nil, apierror.New(apierror.InvalidArgument, "depth is %d, expected 1, or 0 for no limit", input.Depth)
+}
+
+func listPage[Entry any](ctx context.Context, snapshot client.Snapshot, input listFilesInput, all iter.Seq2[Entry, error]) (any, error) {
+	result, files, index := map[string]any{"position": snapshot.Position()}, []Entry{}, uint64(0)
+	for entry, err := range all {
 		if err != nil {
 			return nil, err
 		}
@@ -81,6 +93,11 @@ func (t *tools) listFiles(ctx context.Context, input listFilesInput) (any, error
 		}
 		if index++; index > input.Offset {
 			files = append(files, entry)
+		}
+	}
+	if index == 0 {
+		if _, err := snapshot.StatFile(ctx, input.Prefix); err == nil {
+			return nil, apierror.New(apierror.InvalidArgument, "prefix %q is a file, expected a directory", input.Prefix)
 		}
 	}
 	result["files"] = files

@@ -42,6 +42,9 @@ func TestACodingAgentReadsEditsAndSeesConflicts(t *testing.T) {
 	require.Contains(t, callTool("read_file", `{"path":"src/a","at":"0"}`, true), "not_found")
 	require.Contains(t, callTool("list_files", `{"prefix":"src","limit":1}`, false), `"next_offset":1`)
 	require.Regexp(t, `^[^}]*"src/b"[^}]*}]`, callTool("list_files", `{"offset":1}`, false))
+	require.JSONEq(t, `{"files":[{"path":"src","mode":"directory"}],"position":3}`, callTool("list_files", `{"depth":1}`, false))
+	require.Contains(t, callTool("list_files", `{"depth":2}`, true), "depth is 2")
+	require.Contains(t, callTool("list_files", `{"prefix":"src/a"}`, true), "is a file")
 	require.Contains(t, callTool("read_history", `{"path":"src/a","limit":2}`, false), `"next_to":1`)
 	require.Contains(t, callTool("show_change", `{"position":2}`, false), `-one two\n+one three\n`)
 }

@@ -65,6 +65,8 @@ func checkEncoding(name, text, base string) error {
 		return newFormatError("%s is text, but the file is binary or UTF-16", name)
 	case !utf8.ValidString(base) && utf8.RuneCountInString(text) != len(text):
 		return newFormatError("%s is not ASCII, and the file is not UTF-8", name)
+	case strings.Contains(text, "\n") && strings.Contains(base, "\r") && !strings.Contains(base, "\n"):
+		return newFormatError("%s contains LF, but the file has CR line endings", name)
 	}
 	return nil
 }
