@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -16,6 +17,8 @@ const (
 	slowRecoveryAge = time.Second
 	// slowAnnouncementCount announcements take about three seconds.
 	slowAnnouncementCount = 6
+	// maxListedAgents bounds the length of one problem.
+	maxListedAgents = 100
 )
 
 // Totals counts events since the start of the process.
@@ -124,7 +127,9 @@ func (l *leader) describeWaitingLogs() (problems []string) {
 	for key, names := range agents {
 		subject := fmt.Sprintf("%d segments on shard %d, such as one of agent %s,", len(names), key.shard, slices.Min(names))
 		awaited := slices.DeleteFunc(key.awaited[:], func(id cluster.NodeID) bool { return id == 0 })
-		if len(awaited) == 0 {
+		if len(awaited) == 0 && l.isShardIncomplete(key.shard) {
+			problems = append(problems, describeBlockedAgents(key.shard, names))
+		} else if len(awaited) == 0 {
 			problems = append(problems, subject+" hold saves that have no position yet: they wait for the shard's log servers and a resolver")
 		} else {
 			problems = append(problems, subject+" cannot be recovered, so their agents cannot be "+
@@ -133,6 +138,23 @@ func (l *leader) describeWaitingLogs() (problems []string) {
 	}
 	slices.Sort(problems)
 	return problems
+}
+
+// isShardIncomplete reports whether every server of a shard responds, and yet every member lacks records.
+func (l *leader) isShardIncomplete(id cluster.ShardID) bool {
+	for index, server := range l.state.view.ListShardServers(id) {
+		if !l.isResponsive(server) || index < cluster.ReplicaCount && l.getPeer(server).health.UnderReplicatedSegments == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func describeBlockedAgents(shard cluster.ShardID, names []string) string {
+	slices.Sort(names)
+	names = slices.Compact(names)
+	return fmt.Sprintf("shard %d blocks %d agents (%s), whose saves may be lost: all its log servers run, and each lacks records; "+
+		`see "Lost saves" in docs/operations.md`, shard, len(names), strings.Join(names[:min(len(names), maxListedAgents)], ", "))
 }
 
 func (l *leader) describeBlockedReplacements() (problems []string) {
