@@ -37,3 +37,23 @@ func TestDirectoryImportLeavesOutIgnoredFiles(t *testing.T) {
 	f.runCommand(0, "import out --replace --gitignore=false")
 	requireStored(tree{"a": "1"})
 }
+
+func TestDirectoryImportLeavesOutWhatACheckoutExcludes(t *testing.T) {
+	f, parent := startFixture(t), t.TempDir()
+	f.saveFiles("setup", tree{".gitignore": "*.key\nout\n", "web/.gitignore": ".env\n", "web/a": "1", "web/tracked.key": "1"})
+	f.runIn(parent, 0, "checkout", "work", "--prefix", "web")
+	checkout := filepath.Join(parent, "work")
+	editFiles(t, checkout, tree{
+		".cutlog/exclude": "token\n", "web/token": "secret", "web/.env": "secret", "web/\xff/a.key": "secret", "web/out/a": "secret",
+		"web/new": "1",
+	})
+	f.saveFiles("other", tree{"web/.gitignore": absent})
+	f.runIn(checkout, 0, "sync")
+	for source, prefix := range map[string]string{".": "work/web/", "work": "web/", "work/web": ""} {
+		require.Contains(t, f.runIn(parent, 0, "import", source, "--replace", "--force").Stderr, "\n  "+prefix+".env\n")
+		require.Equal(t, prefix+"a\n"+prefix+"new\n"+prefix+"tracked.key\n", f.Run("ls"))
+	}
+	require.Contains(t, f.runIn(checkout, 1, "import", "web/out").Stderr, "--gitignore=false")
+	f.runIn(checkout, 0, "import", "web", "--replace", "--force", "--gitignore=false")
+	require.Equal(t, "secret", f.Run("cat", ".env"))
+}

@@ -22,7 +22,8 @@ func TestPutWithoutModeLosesIfTheKeptModeRefusesItsContent(t *testing.T) {
 		return receipt
 	}
 	commitID := strings.Repeat("cd", 20)
-	for path, contents := range map[string][]string{"link": {"", "a\x00b", strings.Repeat("t", 4096)}, "module": {"not hex", commitID + "\n"}} {
+	refusedContents := map[string][]string{"link": {"", "a\x00b", strings.Repeat("t", 4096)}, "module": {"not hex", commitID + "\n"}}
+	for path, contents := range refusedContents {
 		for _, content := range contents {
 			for _, base := range []client.Base{client.BaseVersion(1), client.BaseSequence(1)} {
 				conflicts := savePut(path, content, base).Conflicts

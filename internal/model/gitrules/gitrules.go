@@ -24,7 +24,8 @@ const sha1Digits, sha256Digits = 40, 64
 
 // IsObjectID reports whether text is a full, nonzero SHA-1 or SHA-256 id in lower case.
 func IsObjectID(text string) bool {
-	return (len(text) == sha1Digits || len(text) == sha256Digits) && strings.Trim(text, "0123456789abcdef") == "" && strings.Trim(text, "0") != ""
+	return (len(text) == sha1Digits || len(text) == sha256Digits) &&
+		strings.Trim(text, "0123456789abcdef") == "" && strings.Trim(text, "0") != ""
 }
 
 // ValidateFile checks a put. With change.ModeKeep the content is checked as that of a regular file.

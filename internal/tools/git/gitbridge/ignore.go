@@ -3,11 +3,13 @@ package gitbridge
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
 	"strings"
 
+	"github.com/civet-labs/cutlog/internal/tools/checkout"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitignore"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
@@ -19,9 +21,14 @@ type ignoreFilter struct {
 	includedPaths map[string]bool
 	// rules apply outside a working tree.
 	rules *gitignore.Rules
+	// excludedPaths, inside a checkout, is what it ignores or withholds. Its rules are not all in the source.
+	excludedPaths map[string]bool
 }
 
 func (f ignoreFilter) isIgnored(childPath string, isDirectory bool) bool {
+	if f.excludedPaths[childPath] {
+		return true
+	}
 	if f.includedPaths != nil {
 		return !f.includedPaths[childPath]
 	}
@@ -32,10 +39,22 @@ func (f ignoreFilter) isIgnored(childPath string, isDirectory bool) bool {
 func (s *directorySource) extendFilter(
 	ctx context.Context, filter ignoreFilter, directory *os.Root, directoryPath string,
 ) (ignoreFilter, error) {
+	if _, err := directory.Lstat(localfs.StateDirectory); err == nil || directoryPath == "" {
+		names, err := checkout.ListExcludedPaths(filepath.Join(s.root.Name(), directoryPath))
+		if err != nil {
+			return filter, fmt.Errorf("find the checkout's ignored files: %w", err)
+		}
+		excludedPaths := map[string]bool{}
+		maps.Copy(excludedPaths, filter.excludedPaths)
+		for _, name := range names {
+			excludedPaths[localfs.JoinPath(directoryPath, name)] = true
+		}
+		filter.excludedPaths = excludedPaths
+	}
 	if _, err := directory.Lstat(".git"); err == nil || directoryPath == "" {
 		includedPaths, err := listIncludedPaths(ctx, s.root.Name(), directoryPath)
 		if err != nil || includedPaths != nil {
-			return ignoreFilter{includedPaths: includedPaths}, err
+			return ignoreFilter{includedPaths: includedPaths, excludedPaths: filter.excludedPaths}, err
 		}
 	}
 	content, err := localfs.ReadRegularFile(directory, gitignore.FileName)

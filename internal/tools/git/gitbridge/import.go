@@ -164,7 +164,7 @@ func (r *importRun) reportIgnoredPaths(paths []string) error {
 	if len(paths) == 0 {
 		return nil
 	}
-	report := fmt.Sprintf("git ignores %d paths, which --gitignore=false would include:", len(paths))
+	report := fmt.Sprintf("%d paths are ignored, which --gitignore=false would include:", len(paths))
 	for _, path := range paths[:min(len(paths), maxReportedPaths)] {
 		report += "\n  " + gitformat.QuotePath(path)
 	}
