@@ -249,7 +249,9 @@ func TestPausedClientsNeitherExhaustMemoryNorFailOthers(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := startLoadFixture(t)
 			loadScenarios[name](f)
-			require.Less(t, f.getPeakMemoryMiB(cluster.Gateway), 1<<10)
+			if !testcluster.DetectsRaces() { // the detector's shadow memory is several times the heap
+				require.Less(t, f.getPeakMemoryMiB(cluster.Gateway), 1<<10)
+			}
 		})
 	}
 }

@@ -30,6 +30,12 @@ func GetModuleRoot() string {
 	return filepath.Join(filepath.Dir(source), "..", "..", "..")
 }
 
+// DetectsRaces reports whether the test was built with -race. The servers then are too, and a race in one fails the test.
+func DetectsRaces() bool {
+	info, _ := debug.ReadBuildInfo()
+	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
 // buildBinary builds into one path per checkout, which the go command leaves
 // alone when it is current, so all test packages share a single link step.
 var buildBinary = sync.OnceValues(func() (string, error) {
@@ -50,9 +56,7 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
 		return "", err
 	}
-	// Under -race the servers detect races too, and Cluster fails the test after one.
-	info, _ := debug.ReadBuildInfo()
-	detectsRaces := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	detectsRaces := DetectsRaces()
 	path := filepath.Join(directory, fmt.Sprint("race-", detectsRaces), "cutlog")
 	build := exec.Command("go", "build", fmt.Sprint("-race=", detectsRaces), "-o", path, "./cmd/cutlog")
 	build.Dir = root

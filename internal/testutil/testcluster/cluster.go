@@ -11,7 +11,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -215,11 +217,14 @@ func (c *Cluster) WaitUntilHealthy() {
 	WaitUntil(c.t, c.CheckHealth)
 }
 
+// sharedDiskForecast matches a node whose only problem is the rate at which parallel tests fill a disk with 1,000 MiB or more free.
+var sharedDiskForecast = regexp.MustCompile(`^[^:;]*: its disk will be full in [^;]* with \d{4,} MiB free$`)
+
 // CheckHealth returns nil if the status lists no problem, and each node confirms it.
 func (c *Cluster) CheckHealth() error {
 	return c.checkStatus(func(status *cluster.Status) error {
-		if len(status.Problems) > 0 {
-			return fmt.Errorf("status lists problems: %q", status.Problems)
+		if problems := slices.DeleteFunc(status.Problems, sharedDiskForecast.MatchString); len(problems) > 0 {
+			return fmt.Errorf("status lists problems: %q", problems)
 		}
 		// For a moment after a restart, the status still holds the old process's heartbeat.
 		for _, node := range status.Nodes {
