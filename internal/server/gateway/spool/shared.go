@@ -3,6 +3,7 @@ package spool
 import (
 	"context"
 	"io"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -17,10 +18,11 @@ type LoadFunc func(context.Context, *Buffer) error
 
 // sharedItem is one copy of immutable bytes for all of their readers.
 type sharedItem struct {
-	// The store's mutex guards readerCount, and lock guards buffer.
+	// The store's mutex guards readerCount, and lock guards buffer and isReleased.
 	readerCount int
 	lock        *semaphore.Weighted
 	buffer      *Buffer
+	isReleased  bool
 	// lastRead is nil unless buffer is loaded.
 	lastRead atomic.Pointer[time.Time]
 }
@@ -57,7 +59,7 @@ func (s *Store) OpenShared(ctx context.Context, key any, load LoadFunc) (*Reader
 	return reader, nil
 }
 
-// Release frees the item if r is its last reader.
+// Release frees the item if r is its last reader. A read may still be running: http.ServeContent does not wait for its goroutine.
 func (r *Reader) Release() {
 	s, item := r.source.store, r.source.item
 	s.mutex.Lock()
@@ -68,13 +70,20 @@ func (r *Reader) Release() {
 	}
 	s.mutex.Unlock()
 	if isUnused {
-		item.tryEvict() // it fails only during another eviction
+		_ = item.lock.Acquire(context.Background(), 1) // fails only when its context ends
+		defer item.lock.Release(1)
+		item.isReleased = true
+		item.buffer.Release()
 	}
 }
 
 func (s *itemSource) lockLoadedItem() error {
 	if err := s.item.lock.Acquire(s.ctx, 1); err != nil {
 		return err
+	}
+	if s.item.isReleased {
+		s.item.lock.Release(1)
+		return os.ErrClosed
 	}
 	if s.item.lastRead.Load() == nil {
 		if err := s.load(s.ctx, s.item.buffer); err != nil {
