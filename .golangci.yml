@@ -128,8 +128,6 @@ linters:
   exclusions:
     # Close errors of readers and of already flushed files carry no information.
     presets: [std-error-handling]
-    rules:
-      - {linters: [lll], path: (writer/roll|checker/model|campaign/checkout_test)\.go}
 issues:
   max-issues-per-linter: 0
   max-same-issues: 0

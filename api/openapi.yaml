@@ -35,7 +35,7 @@ paths:
       summary: Start a new epoch of an agent, and fence the previous one
       description: >-
         A client that retries must send previous_epoch, and get the epoch again before each attempt.
-        Without it, an attempt that has no answer may be executed later, and fence the epoch of the retry.
+        Without it, an attempt that has no response may be executed later, and fence the epoch of the retry.
       parameters:
         - $ref: "#/components/parameters/agentName"
         - name: previous_epoch
@@ -63,7 +63,7 @@ paths:
     put:
       operationId: saveChange
       summary: Save a change; a repeat returns the same change's receipt
-      description: After a 4xx answer the change will never appear. After a timeout or a 5xx answer, retry the same sequence.
+      description: After a 4xx response the change will never appear. After a timeout or a 5xx response, retry the same sequence.
       parameters:
         - {name: wait, in: query, schema: {enum: [outcome, durable], default: outcome}}
       requestBody:

@@ -23,7 +23,7 @@ func addLoadFlags(flags *pflag.FlagSet, config *loadgen.Config) {
 	flags.DurationVar(&config.BurstStart, "burst-start", -time.Second, "start of the first burst; a negative value centres it")
 	flags.DurationVar(&config.BurstPeriod, "burst-period", 0, "time between the starts of bursts (default: one burst)")
 	flags.DurationVar(&config.DrainTimeout, "drain-timeout", config.DrainTimeout,
-		"wait for answers after the load; later saves count as unanswered")
+		"wait for responses after the load; later saves count as unanswered")
 	flags.StringVar(&config.Interface, "interface", config.Interface, "how agents save: go or http")
 	flags.StringVar(&config.Connections, "connections", config.Connections, "shared or per-agent")
 	flags.IntVar(&config.ClientCount, "clients", 0, "Go clients that the agents share (default: one for each 100,000 saves/s)")
@@ -68,7 +68,7 @@ func addCampaignFlags(flags *pflag.FlagSet, config *loadgen.CampaignConfig) {
 func newBenchCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "bench", Short: "Offer an open-loop load, measure it, and verify the history", Args: cobra.NoArgs,
-		Long: "Creates the files that are missing, offers Poisson load, and verifies the history against every answer.\n" +
+		Long: "Creates the files that are missing, offers Poisson load, and verifies the history against every response.\n" +
 			"Latencies run from the intended send time. With --workers, each machine runs the same command\n" +
 			"with its own --worker-index; --agents, --files, --rate and --burst-rate are totals.\n" +
 			"--profile campaign changes the defaults of other flags; docs/benchmarking.md lists them.",

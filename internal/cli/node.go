@@ -94,7 +94,7 @@ func newNodeAddShardCommand() *cobra.Command {
 
 func newOverrideGateCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "override-gate NAME --force", Short: "Let a starting sequencer proceed without the voters that do not answer",
+		Use: "override-gate NAME --force", Short: "Let a starting sequencer proceed without the voters that do not respond",
 		Args: cobra.ExactArgs(1),
 		Long: "A last resort for a voter that is gone for good. If the disks of the remaining sequencers\n" +
 			"are not current, published positions can be lost. See docs/status.md.",
@@ -113,7 +113,7 @@ func newOverrideGateCommand() *cobra.Command {
 			if err := control.NewClient(dialer).OverrideGate(ctx, sequencer.ID); err != nil {
 				return err
 			}
-			return printText(command, "%s proceeds with the voters that answer\n", sequencer.Name)
+			return printText(command, "%s proceeds with the voters that respond\n", sequencer.Name)
 		})
 	}
 	return command

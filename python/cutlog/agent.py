@@ -84,7 +84,7 @@ class Agent:
         try:
             receipt = Receipt.from_json(self._transport.fetch_json(request))
         except CutlogError as error:
-            # Only these answers also rule out that an earlier attempt took effect.
+            # Only these responses also rule out that an earlier attempt took effect.
             is_final = error.code in ("fenced", "sequence_reused", "invalid_argument", "limit_exceeded")
             if request.is_ambiguous and not is_final:
                 raise UnknownOutcomeError(self.next_sequence, f"sequence {self.next_sequence}: {error}") from error

@@ -35,7 +35,8 @@ func TestSyncHandlesEveryChangeOfTypeInBothDirections(t *testing.T) {
 func TestSaveFindsEveryEditAndHonorsGitignore(t *testing.T) {
 	f := startFixture(t)
 	f.saveFiles("setup", tree{
-		".gitignore": "\xef\xbb\xbf*.o\r\nbuild/\r\n", "src/.gitignore": "!keep.o\n", "build/tracked": "1", "same-size": "1", "script": "executable:1",
+		".gitignore": "\xef\xbb\xbf*.o\r\nbuild/\r\n", "src/.gitignore": "!keep.o\n",
+		"build/tracked": "1", "same-size": "1", "script": "executable:1",
 		"emptied": "1", "file": "1", "directory/a/b": "1", "chmod": "1", "module": submodule, "untouched": "1",
 	})
 	directory, follower := f.createCheckout(), f.createCheckout()
@@ -45,9 +46,13 @@ func TestSaveFindsEveryEditAndHonorsGitignore(t *testing.T) {
 	require.NoError(t, os.Chtimes(filepath.Join(directory, "same-size"), before.ModTime(), before.ModTime()))
 	gittest.WriteFile(t, directory, "script", "2")
 	editFiles(t, directory, tree{"file": absent, "directory": "symlink:dangling"})
-	editFiles(t, directory, tree{"build/tracked": "2", "src/keep.o": "2", "emptied": "", "file/below": "2", "chmod": "executable:1", "\xff name": "2"})
+	editFiles(t, directory, tree{
+		"build/tracked": "2", "src/keep.o": "2", "emptied": "", "file/below": "2", "chmod": "executable:1", "\xff name": "2",
+	})
 	expected := gittest.ReadTree(t, directory)
-	editFiles(t, directory, tree{"a.o": "ignored", "build/output": "ignored", "module/inside": "ignored", "nested/.git/HEAD": "", "nested/file": ""})
+	editFiles(t, directory, tree{
+		"a.o": "ignored", "build/output": "ignored", "module/inside": "ignored", "nested/.git/HEAD": "", "nested/file": "",
+	})
 
 	require.Contains(t, f.runIn(directory, 0, "changes").Stdout, "deleted  directory/a/b\n")
 	require.Contains(t, f.runIn(filepath.Join(directory, "src"), 0, "save", "keep.o").Stdout, "applied at position 2")
@@ -73,8 +78,14 @@ func TestConflictsKeepEditsAndBlockSaves(t *testing.T) {
 	f := startFixture(t)
 	f.saveFiles("setup", tree{"clean": "a\nb\nc\n", "overlap": "a\n", "binary": "\x00", "gone": "a\n", "removed": "a\n", "mode": "a\n"})
 	directory := f.createCheckout()
-	f.saveFiles("winner", tree{"clean": "A\nb\nc\n", "overlap": "theirs\n", "binary": "\x00theirs", "gone": absent, "removed": "theirs\n", "mode": "executable:a\n", "added": "theirs\n", "x/y": "theirs\n"})
-	editFiles(t, directory, tree{"clean": "a\nb\nC\n", "overlap": "ours\n", "binary": "\x00ours", "gone": "ours\n", "removed": absent, "mode": "ours\n", "added": "ours\n", "x": "ours\n"})
+	f.saveFiles("winner", tree{
+		"clean": "A\nb\nc\n", "overlap": "theirs\n", "binary": "\x00theirs", "gone": absent, "removed": "theirs\n",
+		"mode": "executable:a\n", "added": "theirs\n", "x/y": "theirs\n",
+	})
+	editFiles(t, directory, tree{
+		"clean": "a\nb\nC\n", "overlap": "ours\n", "binary": "\x00ours", "gone": "ours\n",
+		"removed": absent, "mode": "ours\n", "added": "ours\n", "x": "ours\n",
+	})
 	edited := gittest.ReadTree(t, directory)
 	require.Contains(t, f.runIn(directory, exitConflict, "save").Stderr, "overlap: version_mismatch, by agent winner at position 2")
 	require.Equal(t, edited, gittest.ReadTree(t, directory))
@@ -101,7 +112,9 @@ func TestSyncNeverWritesThroughASymlinkOrOverItsState(t *testing.T) {
 	f.saveFiles("setup", tree{"moved/file": "1", "moved/deleted": "1", "inner/kept": "1", "stored": "symlink:" + outside})
 	directory := f.createCheckout()
 	editFiles(t, outside, tree{"file": "1", "deleted": "1"})
-	editFiles(t, directory, tree{"moved": "symlink:" + outside, "link": "symlink:inner", "dangling": "symlink:" + filepath.Join(outside, "created")})
+	editFiles(t, directory, tree{
+		"moved": "symlink:" + outside, "link": "symlink:inner", "dangling": "symlink:" + filepath.Join(outside, "created"),
+	})
 	f.saveFiles("other", tree{
 		"moved/file": "2", "moved/deleted": absent, "moved/new": "2", "link/new": "2", "dangling": "2", "stored": absent, "stored/new": "2",
 		".cutlog/state.db": "2", "inner/.CUTLOG/state.db": "2",

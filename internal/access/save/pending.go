@@ -42,11 +42,11 @@ type Pending struct {
 
 func (s *Saver) newPending(call coordinator.Call) *Pending {
 	p := &Pending{saver: s, call: call}
-	p.call.Token = p
+	p.call.Attachment = p
 	return p
 }
 
-func getPending(call *coordinator.Call) *Pending { return call.Token.(*Pending) }
+func getPending(call *coordinator.Call) *Pending { return call.Attachment.(*Pending) }
 
 // Sequence returns the change's sequence.
 func (p *Pending) Sequence() uint64 { return p.call.Sequence }

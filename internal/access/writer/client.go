@@ -160,11 +160,11 @@ func (c *Client) Step(now time.Duration, from protocol.Address, message protocol
 			}
 		}
 	case *protocol.LogState:
-		if log := c.recordAnswer(now, source.node, message.Writer); log != nil {
+		if log := c.recordResponse(now, source.node, message.Writer); log != nil {
 			log.handleState(now, message)
 		}
 	case *protocol.AdviseRoll:
-		if log := c.recordAnswer(now, source.node, message.Writer); log != nil {
+		if log := c.recordResponse(now, source.node, message.Writer); log != nil {
 			log.handleAdvice(now, message)
 		}
 	case *protocol.Redirect:
@@ -172,14 +172,14 @@ func (c *Client) Step(now time.Duration, from protocol.Address, message protocol
 	}
 }
 
-// recordAnswer notes that the leader answered a writer, and returns that
+// recordResponse notes that the leader responded to a writer, and returns that
 // writer's log unless it has ended.
-func (c *Client) recordAnswer(now time.Duration, leader cluster.NodeID, writer protocol.WriterID) *Log {
+func (c *Client) recordResponse(now time.Duration, leader cluster.NodeID, writer protocol.WriterID) *Log {
 	log := c.logsByWriter[writer]
 	if log == nil || log.phase == ended {
 		return nil
 	}
-	c.leader.handleAnswer(now, leader, &log.request)
+	c.leader.handleResponse(now, leader, &log.request)
 	return log
 }
 

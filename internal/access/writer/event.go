@@ -46,11 +46,11 @@ const (
 type Event struct {
 	Kind EventKind
 	Log  *Log
-	// The remaining fields describe a record. Token is the value given to Append.
-	Sequence uint64
-	Token    any
-	Segment  protocol.SegmentID
-	Outcome  change.Outcome
+	// The remaining fields describe a record. Attachment is the value given to Append.
+	Sequence   uint64
+	Attachment any
+	Segment    protocol.SegmentID
+	Outcome    change.Outcome
 }
 
 // TakeEvents appends the events since the last call to buffer, oldest first.

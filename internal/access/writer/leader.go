@@ -37,7 +37,7 @@ func (c *Client) SendToLeader(now time.Duration, request *LeaderRequest) {
 
 // RecordLeaderResponse notes that leader has responded to request.
 func (c *Client) RecordLeaderResponse(now time.Duration, leader cluster.NodeID, request *LeaderRequest) {
-	c.leader.handleAnswer(now, leader, request)
+	c.leader.handleResponse(now, leader, request)
 }
 
 // CancelLeaderRequest forgets request. It accepts one that was never sent.
@@ -128,7 +128,7 @@ func (t *leaderTracker) restartSearch(now time.Duration) {
 	t.silentSince, t.searchAt, t.searched = now, now+minSearchInterval, t.presumed
 }
 
-func (t *leaderTracker) handleAnswer(now time.Duration, leader cluster.NodeID, request *LeaderRequest) {
+func (t *leaderTracker) handleResponse(now time.Duration, leader cluster.NodeID, request *LeaderRequest) {
 	t.remove(request)
 	t.setLeader(now, leader)
 	if len(t.outstanding) > 0 {

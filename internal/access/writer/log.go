@@ -25,8 +25,8 @@ const anyEpoch = ^uint64(0)
 
 // Log is one writer of one agent's log.
 type Log struct {
-	// Token belongs to the caller.
-	Token any
+	// Attachment belongs to the caller.
+	Attachment any
 
 	client *Client
 	agent  string
@@ -87,17 +87,17 @@ func (l *Log) GetEndReason() EndReason { return l.endReason }
 // IsWritable reports whether the log is opened, and neither released nor ended.
 func (l *Log) IsWritable() bool { return l.segment.ID != 0 && !l.releaseRequested && l.phase != ended }
 
-// FindToken returns the token of a record that has no outcome yet, or nil.
-func (l *Log) FindToken(sequence uint64) any {
+// FindAttachment returns the attachment of a record that has no outcome yet, or nil.
+func (l *Log) FindAttachment(sequence uint64) any {
 	if sequence <= l.records.published || sequence > l.records.getLast() {
 		return nil
 	}
-	return l.records.getEntry(sequence).token
+	return l.records.getEntry(sequence).attachment
 }
 
 // Append gives record the next sequence and sends it. The caller has validated
 // the header and set the checksum. An error consumes no sequence.
-func (l *Log) Append(now time.Duration, record protocol.Record, token any) (uint64, error) {
+func (l *Log) Append(now time.Duration, record protocol.Record, attachment any) (uint64, error) {
 	if !l.IsWritable() {
 		return 0, apierror.New(apierror.Fenced, "agent %s: this writer is not open", l.agent)
 	}
@@ -111,7 +111,7 @@ func (l *Log) Append(now time.Duration, record protocol.Record, token any) (uint
 		l.pipeliningUntil = now + pacing.ConcurrencyRetention
 	}
 	record.Sequence = l.GetNextSequence()
-	l.records.pushRecord(&protocol.Append{Segment: l.segment.ID, Grant: l.grant, Record: record}, token)
+	l.records.pushRecord(&protocol.Append{Segment: l.segment.ID, Grant: l.grant, Record: record}, attachment)
 	l.watch.ensureSubscribed()
 	l.admitRecords(now)
 	l.restartIdleTimer(now)
@@ -125,7 +125,7 @@ func (l *Log) markDurable(now time.Duration, sequence uint64) {
 	}
 	for l.records.durable < sequence {
 		record := l.records.markNextDurable(now)
-		l.emitEvent(Event{Kind: Durable, Sequence: l.records.durable, Token: record.token, Segment: l.segment.ID})
+		l.emitEvent(Event{Kind: Durable, Sequence: l.records.durable, Attachment: record.attachment, Segment: l.segment.ID})
 	}
 	l.publishOutcomes(now)
 }
@@ -164,8 +164,8 @@ func (l *Log) end(reason EndReason) {
 }
 
 func (l *Log) discardEntriesAfter(sequence uint64) {
-	l.records.discardAfter(sequence, func(discarded uint64, token any) {
-		l.emitEvent(Event{Kind: Unresolved, Sequence: discarded, Token: token})
+	l.records.discardAfter(sequence, func(discarded uint64, attachment any) {
+		l.emitEvent(Event{Kind: Unresolved, Sequence: discarded, Attachment: attachment})
 	})
 }
 

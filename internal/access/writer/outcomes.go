@@ -159,7 +159,7 @@ func (l *Log) publishOutcomes(now time.Duration) {
 	for l.records.canPublish() {
 		record := l.records.popPublished()
 		l.lagWindow.observeLag(&l.records, l.client.measureLag(now, now-record.acknowledgedAt), l.client.config.LagTarget)
-		l.emitEvent(Event{Kind: Published, Sequence: l.records.published, Token: record.token, Outcome: record.outcome})
+		l.emitEvent(Event{Kind: Published, Sequence: l.records.published, Attachment: record.attachment, Outcome: record.outcome})
 	}
 	switch {
 	case l.records.published == previous:

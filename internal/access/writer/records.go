@@ -22,7 +22,7 @@ type recordQueue struct {
 type entry struct {
 	// message is shared by the three replicas, and is nil once the record is durable.
 	message        *protocol.Append
-	token          any
+	attachment     any
 	admittedAt     time.Duration
 	acknowledgedAt time.Duration
 	// outcome may arrive before the acknowledgement. It is reported only after
@@ -44,8 +44,8 @@ func (q *recordQueue) addUsage(delta Window) {
 	q.clientUsage.add(delta)
 }
 
-func (q *recordQueue) pushRecord(message *protocol.Append, token any) {
-	q.entries = append(q.entries, entry{message: message, token: token})
+func (q *recordQueue) pushRecord(message *protocol.Append, attachment any) {
+	q.entries = append(q.entries, entry{message: message, attachment: attachment})
 	q.addUsage(Window{1, message.GetPayloadSize(), 1})
 }
 
@@ -84,14 +84,14 @@ func (q *recordQueue) moveToSegment(segment protocol.SegmentID, grant protocol.G
 	}
 }
 
-func (q *recordQueue) discardAfter(sequence uint64, report func(sequence uint64, token any)) {
+func (q *recordQueue) discardAfter(sequence uint64, report func(sequence uint64, attachment any)) {
 	discarded := q.entries[min(sequence, q.getLast())-q.published:]
 	for index, record := range discarded {
 		q.addUsage(Window{UnpublishedRecords: -1})
 		if record.message != nil {
 			q.addUsage(Window{-1, -record.message.GetPayloadSize(), 0})
 		}
-		report(sequence+uint64(index)+1, record.token)
+		report(sequence+uint64(index)+1, record.attachment)
 	}
 	clear(discarded)
 	q.entries = q.entries[:len(q.entries)-len(discarded)]

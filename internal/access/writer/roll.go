@@ -35,7 +35,7 @@ const (
 
 // rollPolicy paces a log's probes and rolls.
 type rollPolicy struct {
-	// probing is set while a ProbeRoll is recent enough for its answer to count.
+	// probing is set while a ProbeRoll is recent enough for its response to count.
 	probing       bool
 	probedAt      time.Duration
 	probeInterval time.Duration
@@ -99,7 +99,7 @@ func (r *replicator) isSilent(now time.Duration, member *replica) bool {
 		timeout = slowReplicaTimeout // a roll could only return to the same replicas
 	}
 	timeout = r.client.acknowledgementDelay.computeTimeout(r.waitingSince, timeout, slowReplicaTimeout)
-	// A replica that answers for other logs is busy, not gone.
+	// A replica that responds for other logs is busy, not gone.
 	now -= r.computeTransferTime()
 	return member.peer.disconnected || now-max(r.waitingSince, member.peer.heardAt) >= timeout || now-r.waitingSince >= slowReplicaTimeout
 }
@@ -148,7 +148,8 @@ func (l *Log) probeIfDegraded(now time.Duration) {
 
 func (l *Log) probeIfStalled(now time.Duration) {
 	interval := computeBackoff(now-l.replicator.waitingSince, minStalledProbeInterval, maxStalledProbeInterval)
-	if now-l.rolls.probedAt >= interval && cluster.ReplicaCount-l.replicator.countRefusals()-len(l.replicator.listSuspects(now)) < cluster.Quorum {
+	if now-l.rolls.probedAt >= interval &&
+		cluster.ReplicaCount-l.replicator.countRefusals()-len(l.replicator.listSuspects(now)) < cluster.Quorum {
 		l.sendProbe(now)
 	}
 }
@@ -182,7 +183,8 @@ func (r *replicator) listNodesToAvoid(now time.Duration) []cluster.NodeID {
 	nodes := r.listSuspects(now)
 	for index := range r.replicas {
 		// A node that restarted, or that sealed this segment, can serve the next one.
-		if member := &r.replicas[index]; member.refusal != 0 && member.refusal != protocol.RefusedRestarted && member.refusal != protocol.RefusedSealed {
+		member := &r.replicas[index]
+		if member.refusal != 0 && member.refusal != protocol.RefusedRestarted && member.refusal != protocol.RefusedSealed {
 			nodes = append(nodes, member.peer.node)
 		}
 	}

@@ -44,9 +44,11 @@ func (m *model) ensureAgent(name string) *agentState {
 func (m *model) replayChange(published *change.Published) (*agentState, uint64) {
 	agent, position := m.ensureAgent(published.Agent), published.Position
 	if published.Sequence <= agent.sequence {
-		m.result.addViolation(DuplicateChange, position, "agent %s: sequence %d follows sequence %d", agent.name, published.Sequence, agent.sequence)
+		m.result.addViolation(DuplicateChange, position, "agent %s: sequence %d follows sequence %d",
+			agent.name, published.Sequence, agent.sequence)
 	} else if published.Sequence != agent.sequence+1 {
-		m.result.addViolation(AgentOrder, position, "agent %s: sequence is %d, expected %d", agent.name, published.Sequence, agent.sequence+1)
+		m.result.addViolation(AgentOrder, position, "agent %s: sequence is %d, expected %d",
+			agent.name, published.Sequence, agent.sequence+1)
 	}
 	var requestHash change.Hash
 	if published.Status != change.StatusInvalid {
@@ -93,7 +95,8 @@ func (m *model) checkOutcome(published *change.Published, agent *agentState) {
 		}
 	}
 	if !isCorrect || !slices.Equal(baseConflicts, expected) {
-		m.result.addViolation(WrongWinner, published.Position, "conflicts are %v, expected %v and colliding paths %v", published.Conflicts, expected, collidingPaths)
+		m.result.addViolation(WrongWinner, published.Position, "conflicts are %v, expected %v and colliding paths %v",
+			published.Conflicts, expected, collidingPaths)
 	}
 }
 

@@ -49,7 +49,7 @@ func Run(ctx context.Context, config loadgen.Config, output io.Writer) error {
 	if err := showReads(ctx, connected, firstPosition, output); err != nil {
 		return err
 	}
-	fmt.Fprint(output, "\n4. An independent model replays the history and checks every answer.\n")
+	fmt.Fprint(output, "\n4. An independent model replays the history and checks every response.\n")
 	if err := benchmark.Verify(ctx, report); err != nil {
 		return err
 	}

@@ -43,6 +43,6 @@ func TestStatusWithoutSequencersComesFromTheNodes(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 7, status.Position)
 	require.Contains(t, status.Problems[0], "no sequencer answers")
-	require.Equal(t, []string{"sequencer-1 is down: it does not answer on its port", "indexer-2 is not ready: rebuilding"},
+	require.Equal(t, []string{"sequencer-1 is down: it does not respond on its port", "indexer-2 is not ready: rebuilding"},
 		status.Problems[1:])
 }

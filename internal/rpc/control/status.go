@@ -70,5 +70,5 @@ func (c *Client) probeNode(ctx context.Context, id cluster.NodeID) (observation 
 	if detail, isUp := strings.CutPrefix(apierror.From(err).Message, "not ready"); isUp {
 		return cluster.Observation{Health: cluster.Health{Detail: strings.TrimPrefix(detail, ": ")}}
 	}
-	return cluster.Observation{Health: cluster.Health{Detail: "it does not answer on its port"}, IsDown: true}
+	return cluster.Observation{Health: cluster.Health{Detail: "it does not respond on its port"}, IsDown: true}
 }

@@ -90,7 +90,7 @@ type Dialer struct {
 }
 
 // NewDialer returns the dialer of a node. With self 0, the receivers treat its
-// streams as a client's, and answer on the same connection.
+// streams as a client's, and respond on the same connection.
 func NewDialer(views *cluster.ViewHolder, self cluster.NodeID, tlsConfig *tls.Config) *Dialer {
 	lifetime, stop := context.WithCancel(context.Background())
 	return &Dialer{
@@ -252,7 +252,7 @@ func (d *Dialer) roundTrip(request *http.Request) (*http.Response, error) {
 	return response, nil
 }
 
-// Do sends one request to one node. An answer that is not 2xx becomes an
+// Do sends one request to one node. A response that is not 2xx becomes an
 // *apierror.Error. The caller closes the body.
 func (d *Dialer) Do(ctx context.Context, node cluster.NodeID, request Request) (*http.Response, error) {
 	httpRequest, err := d.newNodeRequest(ctx, node, request)

@@ -80,7 +80,7 @@ func (p *process) findSelf(ctx context.Context) (cluster.Node, error) {
 		case responseCount == maxDiscoveryResponses:
 			return cluster.Node{}, fmt.Errorf("node %q is neither in the cluster file nor a member; add it with `cutlog node add`", name)
 		case ctx.Err() != nil:
-			return cluster.Node{}, fmt.Errorf("node %q is not in the cluster file, and the cluster did not answer; "+
+			return cluster.Node{}, fmt.Errorf("node %q is not in the cluster file, and the cluster did not respond; "+
 				"if every node in the file was replaced, give one of them a current member's address: %w", name, cmp.Or(poll.Err, ctx.Err()))
 		}
 		time.Sleep(delays.NextBackOff())

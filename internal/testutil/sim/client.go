@@ -17,7 +17,7 @@ type clientMachine struct {
 	process *process
 }
 
-// openRequest is the Token of a writer.Log.
+// openRequest is the Attachment of a writer.Log.
 type openRequest struct {
 	isTakeover, isOpened bool
 	// minNextSequence is above every sequence acknowledged before the request.
@@ -54,9 +54,9 @@ func (m *clientMachine) openAgent(agent string, request *openRequest) {
 	request.minNextSequence = observer.maxAcknowledged[agent] + 1
 	owner := observer.owners[agent]
 	if request.isTakeover = request.isTakeover && owner.epoch != 0; request.isTakeover {
-		m.TakeOver(now, agent, owner.epoch, owner.generation).Token = request
+		m.TakeOver(now, agent, owner.epoch, owner.generation).Attachment = request
 	} else {
-		m.Open(now, agent).Token = request
+		m.Open(now, agent).Attachment = request
 	}
 }
 
@@ -74,7 +74,7 @@ func (m *clientMachine) finishEvent(time.Duration) time.Duration {
 	for events := m.TakeEvents(nil); len(events) > 0; events = m.TakeEvents(nil) {
 		for _, event := range events {
 			s.log("%s: event %d of %s, sequence %d", m.process.name, event.Kind, event.Log.GetAgent(), event.Sequence)
-			request := event.Log.Token.(*openRequest)
+			request := event.Log.Attachment.(*openRequest)
 			switch event.Kind {
 			case writer.Opened:
 				request.isOpened = true
@@ -83,9 +83,9 @@ func (m *clientMachine) finishEvent(time.Duration) time.Duration {
 					m.submitSave(event.Log)
 				}
 			case writer.Durable:
-				s.observer.observeAcknowledgement(event.Token.(*save), event.Segment)
+				s.observer.observeAcknowledgement(event.Attachment.(*save), event.Segment)
 			case writer.Published:
-				s.observer.observeOutcome(event.Token.(*save), event.Outcome)
+				s.observer.observeOutcome(event.Attachment.(*save), event.Outcome)
 			case writer.Ended:
 				if request.isFinal {
 					s.fail("the last writer of %s ended with reason %d", event.Log.GetAgent(), event.Log.GetEndReason())
@@ -105,8 +105,8 @@ func (*clientMachine) GetHealth() cluster.Health { return cluster.Health{} }
 // checkIdle returns what the client still waits for.
 func (m *clientMachine) checkIdle() error {
 	for _, log := range m.ListLogs() {
-		isOpening := !log.Token.(*openRequest).isOpened && log.GetEndReason() == 0
-		if isOpening || log.FindToken(log.GetNextSequence()-1) != nil {
+		isOpening := !log.Attachment.(*openRequest).isOpened && log.GetEndReason() == 0
+		if isOpening || log.FindAttachment(log.GetNextSequence()-1) != nil {
 			return fmt.Errorf("%s of %s waits: %s", log.GetAgent(), m.process.name, log.DescribeDelay())
 		}
 	}

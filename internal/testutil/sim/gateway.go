@@ -51,7 +51,7 @@ func (m *coordinatorMachine) Step(now time.Duration, from protocol.Address, mess
 
 func (m *coordinatorMachine) finishEvent(now time.Duration) time.Duration {
 	for _, event := range m.TakeEvents(now, nil) {
-		event.Call.Token.(*request).handleEvent(m.process, &event)
+		event.Call.Attachment.(*request).handleEvent(m.process, &event)
 	}
 	return m.GetDeadline()
 }

@@ -39,7 +39,7 @@ func (r *request) String() string {
 func (s *simulation) newRequest(call coordinator.Call, onResponse func(*request)) *request {
 	s.requestCount++
 	r := &request{call: call, number: s.requestCount, epoch: call.Epoch, onResponse: onResponse}
-	r.call.Token = r
+	r.call.Attachment = r
 	return r
 }
 

@@ -38,9 +38,9 @@ const (
 
 // Call is one request to a Machine. After Start, its owner reads the fields that the call sets only once it has an event.
 type Call struct {
-	// Token belongs to the owner.
-	Token any
-	Kind  Kind
+	// Attachment belongs to the owner.
+	Attachment any
+	Kind       Kind
 	// WaitsForOutcome continues a save or a lookup after its change is durable.
 	WaitsForOutcome bool
 	Writer          *Writer

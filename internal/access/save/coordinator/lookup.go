@@ -63,7 +63,7 @@ func (m *Machine) findLocalChange(agent string, sequence uint64) (state *protoco
 	state = new(protocol.ChangeState)
 	if w := m.writers[agent]; w != nil && sequence <= w.Log.GetDurableSequence() {
 		state.Outcome = durableOutcome
-		if tracked, _ = w.Log.FindToken(sequence).(*Call); tracked != nil {
+		if tracked, _ = w.Log.FindAttachment(sequence).(*Call); tracked != nil {
 			state.Digest, state.Epoch = tracked.Digest, w.Log.GetEpoch()
 		}
 	} else if announced, _ := m.announced.Peek(agent); sequence <= announced {

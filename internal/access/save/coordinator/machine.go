@@ -168,11 +168,11 @@ func (m *Machine) makeProgress(now time.Duration) {
 func (m *Machine) handleWriterEvent(now time.Duration, event *writer.Event) {
 	switch event.Kind {
 	case writer.Durable:
-		event.Token.(*Call).deliver(Event{Outcome: durableOutcome, Segment: event.Segment})
+		event.Attachment.(*Call).deliver(Event{Outcome: durableOutcome, Segment: event.Segment})
 	case writer.Published:
-		event.Token.(*Call).deliver(Event{Outcome: event.Outcome})
+		event.Attachment.(*Call).deliver(Event{Outcome: event.Outcome})
 	case writer.Unresolved:
-		getWriter(event.Log).handleUnresolved(event.Token.(*Call))
+		getWriter(event.Log).handleUnresolved(event.Attachment.(*Call))
 	case writer.Opened:
 		getWriter(event.Log).handleOpened(now)
 	case writer.Ended:
@@ -194,7 +194,7 @@ func (m *Machine) Stop(cause error) (writers []*Writer, unacknowledged []*Call) 
 	for _, log := range m.client.ListLogs() {
 		writers = append(writers, getWriter(log))
 		for sequence := log.GetDurableSequence() + 1; sequence < log.GetNextSequence(); sequence++ {
-			unacknowledged = append(unacknowledged, log.FindToken(sequence).(*Call))
+			unacknowledged = append(unacknowledged, log.FindAttachment(sequence).(*Call))
 		}
 	}
 	return writers, slices.DeleteFunc(unacknowledged, func(c *Call) bool { return !c.isUnacknowledged() })

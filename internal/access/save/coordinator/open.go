@@ -32,7 +32,7 @@ type Writer struct {
 	lastAppended, lastUnresolved *Call
 }
 
-func getWriter(log *writer.Log) *Writer { return log.Token.(*Writer) }
+func getWriter(log *writer.Log) *Writer { return log.Attachment.(*Writer) }
 
 func (c *Call) openWriter(now time.Duration) {
 	m := c.machine
@@ -48,7 +48,7 @@ func (c *Call) openWriter(now time.Duration) {
 	default:
 		w.Log = m.client.Open(now, c.Agent)
 	}
-	w.Log.Token, c.Writer = w, w
+	w.Log.Attachment, c.Writer = w, w
 	c.startWait(writerProgress{c, w}, nil)
 }
 

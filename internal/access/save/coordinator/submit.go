@@ -49,7 +49,7 @@ func (c *Call) markAccepted() {
 
 // submit runs a save at an explicit sequence on a writer of its epoch.
 func (c *Call) submit(now time.Duration, w *Writer) {
-	existing, _ := w.Log.FindToken(c.Sequence).(*Call)
+	existing, _ := w.Log.FindAttachment(c.Sequence).(*Call)
 	switch next := w.Log.GetNextSequence(); {
 	case existing != nil && c.Sequence > w.Log.GetDurableSequence():
 		// The sequence is not taken until the other change is durable.

@@ -11,7 +11,7 @@ import (
 // findWaitReason says why the responses of this round do not suffice, or returns "".
 func (g *gate) findWaitReason() string {
 	if g.committed.Membership.Index == 0 {
-		return "it has no data, and no sequencer that has data answers; an empty directory never starts a new cluster"
+		return "it has no data, and no sequencer that has data responds; an empty directory never starts a new cluster"
 	}
 	if g.isOverridden && !g.isWithinStragglerTimeout() {
 		return ""
