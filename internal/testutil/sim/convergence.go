@@ -27,12 +27,14 @@ func (s *simulation) computeConvergenceTimeout() time.Duration {
 }
 
 // waitUntil fails the run unless all checks pass, at one moment, within timeout of the last new position.
+// New positions extend the wait by at most the convergence timeout, so that a history that barely advances fails too.
 func (s *simulation) waitUntil(goal string, timeout time.Duration, checks ...func() error) {
 	s.log("wait for %s", goal)
+	startTime := s.now
 	for deadline := s.now + timeout; s.failure == nil; {
 		head := len(s.observer.history)
 		if s.runUntil(s.now + pollInterval); len(s.observer.history) > head {
-			deadline = s.now + timeout
+			deadline = min(s.now, startTime+s.computeConvergenceTimeout()) + timeout
 		}
 		var err error
 		for index := 0; index < len(checks) && err == nil; index++ {
@@ -42,7 +44,7 @@ func (s *simulation) waitUntil(goal string, timeout time.Duration, checks ...fun
 			return
 		}
 		if s.now > deadline {
-			s.fail("waited %s for %s: %v", timeout, goal, err)
+			s.fail("waited %s for %s: %v", s.now-startTime, goal, err)
 		}
 	}
 }
