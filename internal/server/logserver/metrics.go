@@ -48,7 +48,7 @@ func (s *service) registerMetrics() {
 		flushSeconds: newHistogram("flush_seconds", "Duration of a flush of the log.", 0.000125),
 		batchRecords: newHistogram("batch_records", "Records in one group commit.", 1),
 		writtenBytes: newCounter("written_bytes_total", "Bytes flushed to the log files."),
-		readItems:    newCounter("read_items_total", "Contents and headers requested over HTTP."),
+		readItems:    newCounter("read_items_total", "Content ranges requested."),
 		damageLog:    rate.Sometimes{Interval: time.Second},
 	}
 	s.registerReplicaMetrics(factory)

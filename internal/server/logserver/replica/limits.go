@@ -20,7 +20,7 @@ type Limits struct {
 	ResponseBytes int
 	// ReportBytes keeps a report off the transport's bulk connection, unless one segment exceeds it.
 	ReportBytes int
-	// Indexers fetch a header above ReportedHeaderBytes. In a report it would be sent ten times, and
+	// Resolvers fetch a header above ReportedHeaderBytes. In a report it would be sent ten times, and
 	// the aggregator's message would delay the other agents' tails (journal/isolation.md).
 	ReportedHeaderBytes int
 	// UnflushedBytes bounds the records that wait for a flush, and BufferedBytes the reorder buffer: first for
