@@ -31,7 +31,12 @@ func TestSaveThatLeavingServerAcknowledgedSurvivesDiskLoss(t *testing.T) {
 	c := testcluster.Start(t, "--gateways", "1", "--spare-log-servers", "1")
 	network, server, gateway := c.InterposeNetwork(), c.Servers[0], c.GetNode("gateway-1")
 	wiped, lagging, leaving := c.GetNode("logserver-1"), c.GetNode("logserver-2"), c.GetNode("logserver-3")
-	agent := openHTTPAgent(t, server, "a")
+	// A server whose heartbeat is late at the open never acknowledges the segment. The status lists that as a problem.
+	var agent *httpAgent
+	testcluster.WaitUntil(t, func() error {
+		agent = openHTTPAgent(t, server, "a")
+		return c.CheckHealth()
+	})
 
 	// No seal arrives, and no record is copied or cut. Heartbeats continue.
 	network.BlockDials(slices.Concat(c.ListNodes(cluster.Sequencer), c.ListNodes(cluster.LogServer)), c.ListNodes(cluster.LogServer))
@@ -39,6 +44,8 @@ func TestSaveThatLeavingServerAcknowledgedSurvivesDiskLoss(t *testing.T) {
 		return node == gateway
 	}))
 	testcluster.WaitUntil(t, func() error { return beginRemoval(t, c, leaving.Name) })
+	// Otherwise a slow acknowledgement makes the gateway roll to a segment that the leaving server does not hold.
+	network.Partition([]*testcluster.Node{gateway}, c.ListNodes(cluster.Sequencer))
 	lagging.Kill()
 	body := fmt.Sprintf(`{"epoch":%d,"files":[{"op":"put","path":"file","base_version":0,"content":"acknowledged"}]}`, agent.Epoch)
 	waitForResponse(t, http.MethodPut, server+"/v1/agents/a/changes/1?wait=durable", body, http.StatusOK, `"durable"`)
@@ -59,24 +66,20 @@ func TestSaveThatLeavingServerAcknowledgedSurvivesDiskLoss(t *testing.T) {
 func TestOnlyCopySurvivesRemovalThatOldHealthAdmits(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, "--spare-log-servers", "1")
-	wiped, lagging := c.GetNode("logserver-1"), c.GetNode("logserver-2")
+	network, logServers, leaving := c.InterposeNetwork(), c.ListNodes(cluster.LogServer), c.GetNode("logserver-3")
 	require.Zero(t, c.Invoke(testcluster.Invocation{Arguments: []string{"put", "a/1"}, Stdin: "a/1"}).ExitCode)
-	// A pause breaks no connection, so the sequencers notice nothing at first.
-	others, leaving := []*testcluster.Node{wiped, lagging, c.GetNode("logserver-4")}, c.GetNode("logserver-3")
-	paused := append(slices.Clone(others), leaving)
-	testcluster.WaitUntil(t, func() error {
-		for _, node := range paused {
-			node.Resume()
+	c.WaitUntilHealthy()
+	// Heartbeats continue and admit the removal, but no record is copied and no proof is requested before the disks are lost.
+	network.BlockDials(slices.Concat(c.ListNodes(cluster.Sequencer), logServers), logServers)
+	testcluster.WaitUntil(t, func() error { return beginRemoval(t, c, leaving.Name) })
+	for _, node := range logServers {
+		node.Kill()
+	}
+	network.Heal()
+	for _, node := range logServers {
+		if node != leaving {
+			restartWithEmptyDisk(node)
 		}
-		c.WaitUntilHealthy()
-		for _, node := range paused {
-			node.Pause()
-		}
-		return beginRemoval(t, c, leaving.Name)
-	})
-	leaving.Kill()
-	for _, node := range others {
-		restartWithEmptyDisk(node)
 	}
 	c.WaitForStatus(func(status *cluster.Status) error {
 		require.True(t, slices.ContainsFunc(status.Nodes, func(node cluster.NodeStatus) bool { return node.Name == leaving.Name }),
