@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"math/rand/v2"
@@ -72,9 +73,14 @@ func (f readFixture) testAbsence(t *testing.T) {
 	_, err = f.reader.NewSnapshot(position-1).StatFile(ctx, "present")
 	require.ErrorIs(t, err, client.ErrNotFound)
 
-	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
-	defer cancel()
-	_, err = f.reader.NewSnapshot(position+1).ReadFile(ctx, "present")
+	testcluster.WaitUntil(t, func() error {
+		ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+		defer cancel()
+		if _, err = f.reader.NewSnapshot(position+1).ReadFile(ctx, "present"); errors.Is(err, client.ErrUnavailable) {
+			return err // no indexer responded before the deadline
+		}
+		return nil
+	})
 	require.ErrorIs(t, err, client.ErrPositionNotPublished)
 }
 

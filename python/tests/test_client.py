@@ -3,10 +3,11 @@
 import json
 import os
 import signal
+import time
 import unittest
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, suppress
 from http.client import HTTPResponse
 from itertools import islice
 from pathlib import Path
@@ -24,6 +25,16 @@ def list_process_ids(role: str) -> list[int]:
 def send_signal(process_ids: list[int], number: signal.Signals) -> None:
     for process_id in process_ids:
         os.kill(process_id, number)
+
+
+def pause_processes(process_ids: list[int]) -> None:
+    """Send SIGSTOP, and wait until no thread can serve a request. Only Linux shows the states of threads."""
+    send_signal(process_ids, signal.SIGSTOP)
+    for process_id in process_ids:
+        for path in Path(f"/proc/{process_id}/task").glob("*/stat"):
+            with suppress(FileNotFoundError, ProcessLookupError):  # the thread has exited
+                while ") T " not in path.read_text():
+                    time.sleep(0.01)
 
 
 class ClientTest(unittest.TestCase):
@@ -108,7 +119,7 @@ class ClientTest(unittest.TestCase):
     def test_saves_and_follow_survive_a_pause_of_each_gateway(self) -> None:
         changes = self.client.list_history(agent=self.name, follow=True)
         for process_id in list_process_ids("gateway"):
-            send_signal([process_id], signal.SIGSTOP)
+            pause_processes([process_id])
             try:
                 self.agent.save([self.create_file(str(process_id))])
             finally:
@@ -153,7 +164,7 @@ class ClientTest(unittest.TestCase):
 
     def test_save_with_unknown_outcome_is_settled_before_the_next(self) -> None:
         self.agent._transport.timeout = 0.5
-        send_signal(list_process_ids("logserver"), signal.SIGSTOP)
+        pause_processes(list_process_ids("logserver"))
         try:
             with self.assertRaises(UnknownOutcomeError) as raised:
                 self.agent.save([self.create_file("a")])

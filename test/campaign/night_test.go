@@ -66,9 +66,12 @@ func runAgent(ctx context.Context, environment []string, binary, directory strin
 		if err != nil {
 			return err
 		}
-		command := exec.CommandContext(ctx, "sh", "-c", `until "$0" save; do [ $? = 3 ] && "$0" sync || exit 1; done`, binary)
+		saveContext, cancel := context.WithTimeout(ctx, testcluster.Timeout)
+		command := exec.CommandContext(saveContext, "sh", "-c", `until "$0" save; do [ $? = 3 ] && "$0" sync || exit 1; done`, binary)
 		command.Dir, command.Env = directory, environment
-		if output, err := command.CombinedOutput(); err != nil {
+		output, err := command.CombinedOutput()
+		cancel()
+		if err != nil {
 			return fmt.Errorf("agent %d: %w: %s", agent, err, output)
 		}
 	}
@@ -81,7 +84,7 @@ func TestAgentsEditAGoModuleWhileABuildFollows(t *testing.T) {
 	f.requireRoundTrip(repository)
 	build, position := f.createCheckout(), f.getHead()
 
-	agents, ctx := errgroup.WithContext(testcluster.NewContext(t))
+	agents, ctx := errgroup.WithContext(t.Context())
 	for agent := range agentCount {
 		directory, binary := f.createCheckout(), testcluster.GetBinary(t)
 		agents.Go(func() error {

@@ -138,7 +138,13 @@ type Result struct {
 // NewCommand returns the command for an invocation, without the CUTLOG_ variables of the test's own environment.
 func NewCommand(t testing.TB, invocation Invocation) *exec.Cmd {
 	t.Helper()
-	command := exec.CommandContext(NewContext(t), GetBinary(t), invocation.Arguments...)
+	return NewCommandContext(NewContext(t), t, invocation)
+}
+
+// NewCommandContext is like NewCommand, but kills the process when ctx ends rather than after Timeout.
+func NewCommandContext(ctx context.Context, t testing.TB, invocation Invocation) *exec.Cmd {
+	t.Helper()
+	command := exec.CommandContext(ctx, GetBinary(t), invocation.Arguments...)
 	KillOnExit(command)
 	command.Dir, command.Stdin = invocation.Directory, strings.NewReader(invocation.Stdin)
 	inherited := slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "CUTLOG_") })
