@@ -112,7 +112,7 @@ type Receipt = change.Receipt
 //	}
 type PublishedChange = change.Published
 
-// PublishedOperation is one operation of a [PublishedChange]. It also has an opaque Encoding and StoredSize.
+// PublishedOperation is one operation of a [PublishedChange]. It also has an opaque Encoding, StoredSize and RefusedModes.
 //
 //	struct {
 //		Kind         Kind
