@@ -14,8 +14,12 @@ import (
 // maxParallelChainCount chains of one batch are fetched and decoded at a time.
 const maxParallelChainCount = 4
 
-// Fetch reads the content of puts from the log servers at once, adds it to the store, and returns it in the same order.
+// Fetch reads the content of puts from the log servers at once, offers it to the store, and returns it in the same order.
 func (p *Puller) Fetch(ctx context.Context, puts []change.Entry) ([]content.Part, error) {
+	return p.fetchParts(ctx, puts, p.store.OfferContent)
+}
+
+func (p *Puller) fetchParts(ctx context.Context, puts []change.Entry, storePart func(string, uint64, content.Part)) ([]content.Part, error) {
 	locators := make([]change.Locator, len(puts))
 	for index := range puts {
 		locators[index] = puts[index].Locator
@@ -29,12 +33,12 @@ func (p *Puller) Fetch(ctx context.Context, puts []change.Entry) ([]content.Part
 	for index := range puts {
 		put, part := &puts[index], &parts[index]
 		if part.Encoding != change.EncodingDelta {
-			p.store.AddContent(put.Path, put.Version, *part)
+			storePart(put.Path, put.Version, *part)
 			continue
 		}
 		chains.Go(func() (err error) {
 			if *part, err = p.resolveDelta(ctx, put, *part); err == nil {
-				p.store.AddContent(put.Path, put.Version, *part)
+				storePart(put.Path, put.Version, *part)
 			}
 			return err
 		})

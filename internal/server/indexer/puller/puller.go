@@ -41,7 +41,9 @@ type LogReader interface {
 
 // Store receives the content of the put of path at position.
 type Store interface {
+	// AddContent may wait for the disk. OfferContent discards part instead.
 	AddContent(path string, position uint64, part content.Part)
+	OfferContent(path string, position uint64, part content.Part)
 }
 
 // shardQueue has a goroutine for as long as it is in Puller.queues.
@@ -173,7 +175,7 @@ func (p *Puller) fetchBatch(batch []change.Entry, byteCount int64) error {
 	defer p.bytesInFlight.Release(byteCount)
 	ctx, cancel := context.WithTimeout(p.lifetime, batchTimeout)
 	defer cancel()
-	_, err := p.Fetch(ctx, batch)
+	_, err := p.fetchParts(ctx, batch, p.store.AddContent)
 	return err
 }
 

@@ -54,6 +54,10 @@ func (f *fixture) AddContent(_ string, position uint64, part content.Part) {
 	f.stored[position] = string(part.Data)
 }
 
+func (f *fixture) OfferContent(path string, position uint64, part content.Part) {
+	f.AddContent(path, position, part)
+}
+
 func (f *fixture) enqueuePuts(shard cluster.ShardID, count int) {
 	rows := make([]protocol.SlotRow, count)
 	for index := range rows {

@@ -21,6 +21,17 @@ const maxPartBytes = content.MaxDeltaFileBytes
 // It may read the row from disk, and wait for a flush. It discards the part if there is no such put, or no memory.
 func (s *Store) AddContent(path string, position uint64, part content.Part) {
 	s.waitForMemory()
+	s.storePart(path, position, part)
+}
+
+// OfferContent is AddContent for a read, which must not wait: it discards part while the flushes are behind.
+func (s *Store) OfferContent(path string, position uint64, part content.Part) {
+	if !s.exceedsMemory(waitPercent) {
+		s.storePart(path, position, part)
+	}
+}
+
+func (s *Store) storePart(path string, position uint64, part content.Part) {
 	q := s.newQuery(context.Background())
 	defer q.close()
 	set, err := q.acquireSlot(cluster.GetPathSlot(path), position)

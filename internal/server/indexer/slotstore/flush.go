@@ -1,11 +1,15 @@
 package slotstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/disk"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 )
@@ -15,6 +19,8 @@ const (
 	flushInterval = 30 * time.Second
 	// pollInterval is how often Run checks the ages of the slots and the free space, and retries after an error.
 	pollInterval = time.Second
+	// concurrentFlushCount flushes overlap their waits for the disk, which take longer than writing a small table.
+	concurrentFlushCount = 8
 )
 
 // Percentages of the memory tables' budget. Content waits and is then discarded, so that it never stops rows.
@@ -79,21 +85,26 @@ func (s *Store) runFlushes(ctx context.Context) {
 	s.repeatWork(ctx, s.flushSignal, func(pacer *pacer) (err error) {
 		s.evictContent()
 		for start := time.Now(); err == nil && time.Since(start) < pollInterval; {
-			slot := s.selectFlush()
-			if slot == nil {
+			slots := s.selectFlushes()
+			if len(slots) == 0 {
 				break
 			}
-			err = s.flushSlot(pacer, slot)
+			var flushes errgroup.Group
+			for _, slot := range slots[1:] {
+				flushes.Go(func() error { return s.flushSlot(newPacer(ctx, s.hasSlack), slot) })
+			}
+			err = errors.Join(s.flushSlot(pacer, slots[0]), flushes.Wait())
 		}
 		return errors.Join(err, s.commitManifest())
 	})
 }
 
-// selectFlush returns the largest slot that should be flushed, or nil.
-func (s *Store) selectFlush() (selected *slot) {
+// selectFlushes returns the largest slot that should be flushed, or several if one at a time does not keep up.
+func (s *Store) selectFlushes() (selected []*slot) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	selectedBytes, now := int64(-1), time.Now()
+	var byteCounts [cluster.SlotCount]int64
+	now := time.Now()
 	for id := range s.held.All() {
 		slot := s.slots[id]
 		var byteCount int64
@@ -102,11 +113,15 @@ func (s *Store) selectFlush() (selected *slot) {
 		}
 		isOld := now.Sub(slot.flushTime) >= flushInterval && (byteCount > 0 || slot.head != slot.tables.flushedHead)
 		isLarge := s.needsMemory() && byteCount > 0 || s.isLayerSize(slot.tables.memoryRows[0])
-		if (isOld || isLarge) && byteCount > selectedBytes {
-			selected, selectedBytes = slot, byteCount
+		if isOld || isLarge {
+			selected, byteCounts[id] = append(selected, slot), byteCount
 		}
 	}
-	return selected
+	slices.SortStableFunc(selected, func(a, b *slot) int { return cmp.Compare(byteCounts[b.id], byteCounts[a.id]) })
+	if s.hasSlack() {
+		return selected[:min(len(selected), 1)]
+	}
+	return selected[:min(len(selected), concurrentFlushCount)]
 }
 
 // flushSlot writes a slot's memory tables as layers. After a failure they stay frozen, and the next call writes them first.

@@ -119,7 +119,6 @@ func (s *Store) Run(ctx context.Context) error {
 
 // Close waits for the queries in progress, and flushes. Run must have returned.
 func (s *Store) Close() error {
-	const concurrentFlushCount = 8
 	s.mutex.Lock()
 	wasClosed := s.isClosed
 	s.isClosed = true
