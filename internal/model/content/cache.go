@@ -3,10 +3,8 @@ package content
 import (
 	"bytes"
 	"math"
-	"strings"
 	"sync"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
@@ -82,7 +80,7 @@ type cacheShard struct {
 type cacheStorage struct {
 	shards         []cacheShard
 	shardByteLimit int
-	names          *lru.Cache[nameKey, change.Hash]
+	names          nameTable
 }
 
 // Cache holds verified content by hash, and evicts the least recently used: a file that was just read
@@ -97,7 +95,7 @@ func newCacheStorage(byteLimit int) *cacheStorage {
 	storage := &cacheStorage{
 		shards:         make([]cacheShard, shardCount),
 		shardByteLimit: byteLimit / shardCount,
-		names:          mustConstruct(lru.New[nameKey, change.Hash](1 + byteLimit/bytesPerName)),
+		names:          newNameTable(byteLimit / bytesPerName),
 	}
 	for index := range storage.shards {
 		storage.shards[index].lists[unsavedFile].initialize()
@@ -141,7 +139,7 @@ func (c Cache) FindByHash(hash change.Hash) []byte {
 // FindByName is FindByHash for content of a delta size. Both results are zero on a miss.
 func (c Cache) FindByName(name Name) (change.Hash, []byte) {
 	if c.IsEnabled() {
-		if hash, found := c.storage.names.Get(nameKey{c.historyID, name}); found {
+		if hash, found := c.storage.names.findHash(nameKey{c.historyID, name}); found {
 			if data := c.FindByHash(hash); data != nil {
 				return hash, data
 			}
@@ -176,8 +174,7 @@ func (c Cache) addContent(hash change.Hash, data []byte, state fileState) {
 
 func (c Cache) addName(name Name, hash change.Hash) {
 	if c.IsEnabled() {
-		name.Path = strings.Clone(name.Path)
-		c.storage.names.Add(nameKey{c.historyID, name}, hash)
+		c.storage.names.setHash(nameKey{c.historyID, name}, hash)
 	}
 }
 

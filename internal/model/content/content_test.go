@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -211,7 +212,7 @@ func FuzzInstructionsRoundTrip(f *testing.F) {
 	f.Add([]byte(""), []byte("0123456789abcdefghij"))
 	f.Add([]byte("0123456789abcdefghijklmnopqrstuvwxyz"), []byte("--ghijklmnopqrstuvwxyz--0123456789abcdef"))
 	f.Fuzz(func(t *testing.T, base, target []byte) {
-		decoded, err := applyInstructions(nil, base, appendInstructions(nil, base, target), len(target))
+		decoded, err := applyInstructions(nil, base, appendInstructions(nil, base, target, math.MaxInt), len(target))
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(target, decoded))
 	})

@@ -77,10 +77,11 @@ func encodeDelta(base, data []byte) []byte {
 	if base == nil {
 		return nil
 	}
-	instructions := appendInstructions(nil, base, data)
 	// Literals compress about as the whole file does, so beyond a third of the
 	// size a delta saves too little to justify the slower read.
-	if len(instructions) > len(data)/3 {
+	const typicalInstructionBytes = 1536
+	instructions := appendInstructions(make([]byte, 0, typicalInstructionBytes), base, data, len(data)/3)
+	if instructions == nil {
 		return nil
 	}
 	payload, isCompressed := appendSmallerForm(nil, instructions, appendZstd)

@@ -60,8 +60,8 @@ func appendInstruction(output, literal []byte, copyLength, copyOffset int) []byt
 	return binary.AppendUvarint(binary.AppendUvarint(output, uint64(copyLength)), uint64(copyOffset))
 }
 
-// appendInstructions appends the instructions that turn base into target.
-func appendInstructions(output, base, target []byte) []byte {
+// appendInstructions appends the instructions that turn base into target. It returns nil as soon as output would exceed maxBytes.
+func appendInstructions(output, base, target []byte, maxBytes int) []byte {
 	table := blockTablePool.Get().(*blockTable)
 	defer blockTablePool.Put(table)
 	table.indexBase(base)
@@ -69,6 +69,10 @@ func appendInstructions(output, base, target []byte) []byte {
 	covered := countCommonPrefix(base, target)
 	output = appendInstruction(output, nil, covered, 0)
 	for cursor := covered; cursor+blockBytes <= len(target) && len(base) >= blockBytes; {
+		// A match that is found later rarely extends back by more than compareBytes.
+		if len(output)+cursor-covered-compareBytes > maxBytes {
+			return nil
+		}
 		offset := int(*table.findSlot(target[cursor:]))
 		if [blockBytes]byte(base[offset:]) != [blockBytes]byte(target[cursor:]) {
 			cursor++
@@ -84,6 +88,9 @@ func appendInstructions(output, base, target []byte) []byte {
 	}
 	if covered < len(target) {
 		output = appendInstruction(output, target[covered:], 0, 0)
+	}
+	if len(output) > maxBytes {
+		return nil
 	}
 	return output
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,7 +19,7 @@ func TestChainDecodesFromEveryCachedVersion(t *testing.T) {
 	versions, parts := [][]byte{nil, data}, []Part{{encoding, stored}}
 	for !IsChainTooLong(parts) {
 		target := fmt.Appendf(bytes.Clone(data), "edit %d\n", len(parts))
-		stored := codec.Append(nil, &baseDelta{size: uint64(len(target)), instructions: appendInstructions(nil, data, target)})
+		stored := codec.Append(nil, &baseDelta{size: uint64(len(target)), instructions: appendInstructions(nil, data, target, math.MaxInt)})
 		data, versions, parts = target, append(versions, target), append(parts, Part{change.EncodingBaseDelta, stored})
 	}
 	entry := &change.Entry{Size: uint64(len(data)), SHA256: sha256.Sum256(data)}
