@@ -1,40 +1,32 @@
 package content
 
 import (
-	"bytes"
 	"encoding/binary"
-	"math/rand/v2"
+	"fmt"
 	"testing"
 
+	"github.com/klauspost/compress/huff0"
 	"github.com/klauspost/compress/s2"
 	"github.com/stretchr/testify/require"
 )
 
-func TestSharedHuffmanTableFollowsChangingContent(t *testing.T) {
-	random, encoder := rand.New(rand.NewPCG(1, 1)), newHuffmanEncoder()
-	sharedCount := 0
-	for range 40 {
-		firstSymbol, symbolCount := random.IntN(256), 1+random.IntN(256)
-		for range 1 + random.IntN(3*tableLifetime) {
-			data := make([]byte, minHuffmanBlockBytes+random.IntN(maxS2FileBytes-minHuffmanBlockBytes))
-			for index := range data {
-				data[index] = byte(firstSymbol + random.IntN(symbolCount))
-			}
-			block := s2.Encode(nil, data)
-			prefix := binary.AppendUvarint(nil, uint64(len(block)))
-			stored, isShorter := encoder.appendBlock(prefix, block)
-			if !isShorter || len(block) < minHuffmanBlockBytes {
-				require.True(t, isShorter || symbolCount > 64 || len(block) < 1024, "%d symbols in %d bytes", symbolCount, len(block))
-				continue
-			}
-			require.Less(t, len(stored)-len(prefix), len(block))
-			if len(encoder.table) > 0 && bytes.HasPrefix(stored[len(prefix):], encoder.table) {
-				sharedCount++
-			}
-			decoded, err := decodeS2(stored, maxS2FileBytes)
-			require.NoError(t, err)
-			require.Equal(t, data, decoded)
-		}
+// Earlier releases coded a block with a table of all 256 symbols, which they derived from other blocks.
+func TestBlockWithAnotherSamplesHuffmanTableDecodes(t *testing.T) {
+	var data []byte
+	var histogram [256]uint32
+	for symbol := range histogram {
+		data, histogram[symbol] = fmt.Appendln(data, symbol*symbol*symbol), 1
 	}
-	require.Positive(t, sharedCount)
+	for _, symbol := range "0123456789 abc" {
+		histogram[symbol] = 1000
+	}
+	scratch, block := huff0.Scratch{Reuse: huff0.ReusePolicyMust}, s2.Encode(nil, data)
+	require.NoError(t, scratch.BuildCTable(&histogram))
+	stored, err := scratch.AppendTable(binary.AppendUvarint(nil, uint64(len(block))))
+	require.NoError(t, err)
+	coded, _, err := huff0.Compress4X(block, &scratch)
+	require.NoError(t, err)
+	decoded, err := decodeS2(append(stored, coded...), maxS2FileBytes)
+	require.NoError(t, err)
+	require.Equal(t, data, decoded)
 }

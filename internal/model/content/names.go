@@ -12,7 +12,7 @@ import (
 const namesPerBucket = 16
 
 // nameTable is a set-associative cache: each bucket evicts its least recently used name. A client adds three names for
-// each saved file while it holds its mutex, and one list for all names limited it to 45,000 saves/s (journal/one-machine.md).
+// each saved file while it holds its mutex, and one list for all names could not take 60,000 saves/s (journal/one-machine.md).
 type nameTable []nameBucket
 
 type nameBucket struct {

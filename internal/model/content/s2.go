@@ -18,24 +18,24 @@ const (
 	maxHuffmanBlockBytes = 2 * maxS2FileBytes
 )
 
-type s2Scratch[Coder any] struct {
-	huffman Coder
+type s2Scratch struct {
+	huffman huff0.Scratch
 	block   [maxHuffmanBlockBytes]byte
 }
 
 var (
-	s2EncoderPool = sync.Pool{New: func() any { return &s2Scratch[huffmanEncoder]{huffman: newHuffmanEncoder()} }}
-	s2DecoderPool = sync.Pool{New: func() any { return new(s2Scratch[huff0.Scratch]) }}
+	s2EncoderPool = sync.Pool{New: func() any { return &s2Scratch{huffman: huff0.Scratch{Reuse: huff0.ReusePolicyNone}} }}
+	s2DecoderPool = sync.Pool{New: func() any { return new(s2Scratch) }}
 )
 
 // appendS2 takes at most maxS2FileBytes.
 func appendS2(output, data []byte) []byte {
-	scratch := s2EncoderPool.Get().(*s2Scratch[huffmanEncoder])
+	scratch := s2EncoderPool.Get().(*s2Scratch)
 	defer s2EncoderPool.Put(scratch)
 	block := s2.Encode(scratch.block[:], data)
 	if len(block) >= minHuffmanBlockBytes {
-		if coded, isShorter := scratch.huffman.appendBlock(binary.AppendUvarint(output, uint64(len(block))), block); isShorter {
-			return coded
+		if coded, _, err := huff0.Compress4X(block, &scratch.huffman); err == nil {
+			return append(binary.AppendUvarint(output, uint64(len(block))), coded...)
 		}
 	}
 	return append(append(output, 0), block...)
@@ -49,7 +49,7 @@ func decodeS2(stored []byte, maxSize uint64) (data []byte, err error) {
 	}
 	block := stored[byteCount:]
 	if blockSize > 0 {
-		scratch := s2DecoderPool.Get().(*s2Scratch[huff0.Scratch])
+		scratch := s2DecoderPool.Get().(*s2Scratch)
 		defer s2DecoderPool.Put(scratch)
 		if _, block, err = huff0.ReadTable(block, &scratch.huffman); err == nil {
 			block, err = scratch.huffman.Decoder().Decompress4X(scratch.block[:0:blockSize], block)
