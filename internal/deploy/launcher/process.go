@@ -51,7 +51,7 @@ func startChild(ctx context.Context, command []string, output io.Writer) (*exec.
 	if _, err := child.StdinPipe(); err != nil {
 		return nil, err
 	}
-	return child, child.Start()
+	return child, startWithTimerSlack(child)
 }
 
 // terminateProcess also resumes the process, which cannot handle SIGTERM while it is paused.
