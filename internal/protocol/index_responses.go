@@ -18,6 +18,19 @@ func (p *HistoryPage) Code(c *codec.Coder) {
 	codec.Uint(c, &p.Next)
 }
 
+// GetPayloadSize implements Sized, with an estimate.
+func (p *HistoryPage) GetPayloadSize() (size int) {
+	const changeBytes, operationBytes = 128, 56
+	for index := range p.Changes {
+		published := &p.Changes[index]
+		size += changeBytes + len(published.Agent) + estimateOutcomeSize(&published.Outcome)
+		for offset := range published.Operations {
+			size += operationBytes + len(published.Operations[offset].Path)
+		}
+	}
+	return size
+}
+
 // ContendedFile counts the recent conflicts on one path.
 type ContendedFile struct {
 	Path          string `json:"path"`

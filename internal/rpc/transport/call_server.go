@@ -248,8 +248,11 @@ func (c *inboundCall) run() {
 		controller.Finish(&c.Task, 0)
 		return
 	}
-	controller.Finish(&c.Task, callOverheadBytes+len(response.Body))
-	session.queue.pushReserved(response, func() { controller.ReleaseResponse(&c.Task) }, holdTime)
+	controller.Finish(&c.Task, callOverheadBytes+cap(response.Body))
+	session.queue.pushReserved(response, func() {
+		controller.ReleaseResponse(&c.Task)
+		releaseResponseBuffer(response.Body)
+	}, holdTime)
 }
 
 func (c *inboundCall) computeResponse(ctx context.Context) (response *protocol.CallResponse) {
@@ -265,7 +268,7 @@ func (c *inboundCall) computeResponse(ctx context.Context) (response *protocol.C
 	}
 	var body []byte
 	if sized, isSized := value.(protocol.Sized); isSized {
-		body = make([]byte, 0, sized.GetPayloadSize())
+		body = acquireResponseBuffer(sized.GetPayloadSize())
 	}
 	return &protocol.CallResponse{Number: c.number, WaitTime: c.waitTime, Body: codec.Append(body, value)}
 }

@@ -14,6 +14,8 @@ const (
 	messageOverhead = 256
 	// writeThreshold bounds the bytes that are encoded before they are written.
 	writeThreshold = 256 << 10
+	// maxPooledWriteBytes covers a page, which ends just after 1 MiB.
+	maxPooledWriteBytes = 2 << 20
 )
 
 var writeBufferPool = sync.Pool{New: func() any { return new([]byte) }}
@@ -177,7 +179,7 @@ func writeMessages(destination io.Writer, messages []protocol.Message) error {
 		if _, err := destination.Write(buffer); err != nil {
 			return err
 		}
-		if cap(buffer) <= 4*writeThreshold {
+		if cap(buffer) <= maxPooledWriteBytes {
 			*pooled = buffer
 		}
 		buffer = (*pooled)[:0]

@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 )
 
 const (
@@ -13,7 +15,9 @@ const (
 	// The heap may grow by the allocations of collectionInterval, up to maxHeadroomBytes, between collections.
 	collectionInterval = time.Second
 	maxHeadroomBytes   = 256 << 20
-	defaultGCPercent   = 100
+	// An indexer gets this multiple of both. Marking its thousands of connections delays every read (journal/campaign-tuning.md).
+	indexerHeadroomFactor = 4
+	defaultGCPercent      = 100
 	// The runtime scales this least heap goal by the percentage too.
 	minHeapBytes = 4 << 20
 	// gatewayMemoryBytes is needed because the budgets of a gateway (docs/internals/gateway.md) count no garbage.
@@ -22,7 +26,7 @@ const (
 
 // tuneCollector keeps the garbage collector from running many times a second in a node that allocates
 // quickly but keeps little (journal/save-path.md). An idle node keeps the default, and GOGC overrides it.
-func tuneCollector(ctx context.Context) {
+func tuneCollector(ctx context.Context, role cluster.Role) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
@@ -39,6 +43,9 @@ func tuneCollector(ctx context.Context) {
 		}
 		metrics.Read(samples)
 		allocated, live := samples[0].Value.Uint64(), samples[1].Value.Uint64()+samples[2].Value.Uint64()
+		if role == cluster.Indexer {
+			live /= indexerHeadroomFactor
+		}
 		if next := selectGCPercent(percent, allocated-previousAllocated, live); next != percent {
 			percent = next
 			debug.SetGCPercent(percent)

@@ -174,7 +174,7 @@ func (p *process) serve(ctx context.Context, listener net.Listener) error {
 	go p.authenticator.Run(background)
 	go p.sampleDisk(background)
 	go p.probeDisk(background)
-	go tuneCollector(background)
+	go tuneCollector(background, p.Self.Role)
 	if p.Self.Role == cluster.Gateway {
 		go limitGarbage(background, gatewayMemoryBytes)
 	}
