@@ -130,11 +130,11 @@ func (f *StoredFile) Code(c *codec.Coder) {
 func (f *StoredFile) HasContent() bool { return f.Size == 0 || f.UsesCached || len(f.Parts) > 0 }
 
 func sumFileSizes(files []StoredFile) (size int) {
-	const entrySize = 64
+	const entrySize, partSize = 64, 5
 	for index := range files {
 		size += entrySize + len(files[index].Path)
 		for _, part := range files[index].Parts {
-			size += len(part.Data)
+			size += partSize + len(part.Data)
 		}
 	}
 	return size

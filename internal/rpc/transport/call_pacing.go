@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"math/bits"
 	"sync/atomic"
 	"time"
 
@@ -56,6 +57,17 @@ func (p *callPacer) scheduleCall(now time.Duration) time.Duration {
 	p.meanGap += (min(now-p.lastCallAt, pacing.MaxInterval) - p.meanGap) / gapSmoothingDivisor
 	p.lastCallAt, p.batchAt = now, p.getNextBatchTime(now)
 	return p.batchAt - now
+}
+
+// rankLateNode ranks a late node after a timely one, and before one that needs a connection. Between
+// nodes of similar latency it prefers the one with a batch to join: using them in turn would batch nothing.
+func (s *linkState) rankLateNode(now time.Time) int {
+	const lateRank, latencyUnit = 512, 100 * time.Millisecond
+	rank := lateRank + 2*bits.Len(uint(max(s.latency, 0)/latencyUnit))
+	if offset := now.Sub(processStart); s.pacer.getNextBatchTime(offset) > offset {
+		rank--
+	}
+	return rank
 }
 
 // recordLatency takes a point read that succeeded.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/retry"
 )
@@ -26,6 +27,8 @@ const (
 	stuckFactor = 8
 	// slowPeriod is how long a node that failed or was overtaken is tried last.
 	slowPeriod = 2 * time.Second
+	// After standbyCallCount point reads on one connection, a client connects to the rest of a group of up to maxStandbyGroupSize.
+	standbyCallCount, maxStandbyGroupSize = 6, 3
 	// latencyRetention is how long a node's last latency delays the hedges to it.
 	latencyRetention = 5 * time.Second
 	// A call looks at the view and the budget again after a quarter of its age, within these bounds.
@@ -152,8 +155,8 @@ func (c *hedgedCall) rankNode(now time.Time, node cluster.NodeID) int {
 		return classPolicies[c.profile.Class].callsPerConnection
 	case now.Before(state.slowUntil):
 		return slowRank
-	case c.isPaced && state.pacer.getNextBatchTime(now.Sub(processStart)) > now.Sub(processStart):
-		return -1 // using every node in turn would batch nothing
+	case c.isPaced && state.pacer.GetInterval(now.Sub(processStart)) > 0:
+		return state.rankLateNode(now)
 	default:
 		return state.callCount
 	}
@@ -277,6 +280,7 @@ func (c *hedgedCall) recordWinner(now time.Time, winner *attempt, isCharged bool
 		c.latency.AddSample(latency)
 		if winner.wasConnected && c.profile.Class == protocol.PointClass {
 			winner.link.recordLatency(now, winner)
+			c.connectStandby(winner, latency)
 		}
 	}
 	hasDuplicatedWork := false
@@ -293,6 +297,19 @@ func (c *hedgedCall) recordWinner(now time.Time, winner *attempt, isCharged bool
 	}
 	if c.dialer.budget.RecordSuccess(); isCharged && !hasDuplicatedWork {
 		c.dialer.budget.RefundAttempt()
+	}
+}
+
+// connectStandby connects a steady caller to the other members of a small group while that is cheap. Otherwise every
+// client would make the handshake at once, when one member has just failed or all are overloaded.
+func (c *hedgedCall) connectStandby(winner *attempt, latency time.Duration) {
+	if winner.number < standbyCallCount || len(c.candidates) > maxStandbyGroupSize || latency > classPolicies[c.profile.Class].minHedgeDelay {
+		return
+	}
+	for _, other := range c.candidates {
+		if c.findLink(other.node) == nil {
+			wakeup.Notify(c.dialer.getEndpoint().openLink(c.getLinkKey(other.node)).queue.ready)
+		}
 	}
 }
 
