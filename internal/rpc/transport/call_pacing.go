@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// The interval is at most the time in which a link starts maxPacedCallCount calls.
-	maxPacedCallCount   = 8
-	gapSmoothingDivisor = 32
+	// The interval is at most the time in which a link starts maxPacedCallCount calls. Fewer than minPacedCallCount are not worth a wait.
+	minPacedCallCount, maxPacedCallCount = 2, 8
+	maxGap, gapSmoothingDivisor          = time.Second, 16
 	// transferTimePerByte keeps a large response from counting as late.
 	transferTimePerByte = 100 * time.Nanosecond
 	// responseHoldTime bounds the wait of a response for those of the point reads that arrived with it.
@@ -49,12 +49,18 @@ func (p *callPacer) getNextBatchTime(now time.Duration) time.Duration {
 	if now < p.batchAt {
 		return p.batchAt
 	}
-	return max(now, p.batchAt+min(p.GetInterval(now), maxPacedCallCount*p.meanGap))
+	if interval := p.GetInterval(now); interval >= minPacedCallCount*p.meanGap {
+		return max(now, p.batchAt+min(interval, maxPacedCallCount*p.meanGap))
+	}
+	return now
 }
 
 // scheduleCall returns how long a call waits for its batch.
 func (p *callPacer) scheduleCall(now time.Duration) time.Duration {
-	p.meanGap += (min(now-p.lastCallAt, pacing.MaxInterval) - p.meanGap) / gapSmoothingDivisor
+	if p.lastCallAt == 0 {
+		p.meanGap = pacing.MaxInterval
+	}
+	p.meanGap += (min(now-p.lastCallAt, maxGap) - p.meanGap) / gapSmoothingDivisor
 	p.lastCallAt, p.batchAt = now, p.getNextBatchTime(now)
 	return p.batchAt - now
 }

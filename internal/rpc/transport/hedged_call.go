@@ -29,7 +29,7 @@ const (
 	slowPeriod = 2 * time.Second
 	// After standbyCallCount point reads on one connection, a client connects to the rest of a group of up to maxStandbyGroupSize.
 	standbyCallCount, maxStandbyGroupSize = 6, 3
-	// latencyRetention is how long a node's last latency delays the hedges to it.
+	// latencyRetention is how long a node's last latency delays the hedges from it and to it.
 	latencyRetention = 5 * time.Second
 	// A call looks at the view and the budget again after a quarter of its age, within these bounds.
 	minCheckInterval = 20 * time.Millisecond
@@ -239,6 +239,9 @@ func (c *hedgedCall) planHedge(now time.Time, next *candidate) (time.Duration, a
 		minDelay = max(minDelay, minHandshakeHedgeDelay, 2*c.dialer.connectDuration)
 	case c.findLink(next.node) == nil:
 		minDelay = max(minDelay, minDialHedgeDelay)
+	}
+	if now.Sub(state.latencyAt) < latencyRetention {
+		minDelay = max(minDelay, 2*state.latency)
 	}
 	switch delay := min(max(c.latency.GetHedgeDelay(), minDelay), maxHedgeDelay); {
 	case c.profile.IsLongPoll:
