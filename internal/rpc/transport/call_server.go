@@ -86,11 +86,6 @@ func Suspend(ctx context.Context, wait func()) error {
 	})
 }
 
-// GetConnectionContext returns a context that ends with the connection of the handler whose context is ctx.
-func GetConnectionContext(ctx context.Context) context.Context {
-	return ctx.Value(inboundCallKey{}).(*inboundCall).session.ctx
-}
-
 // callSession serves the calls of one inbound stream.
 type callSession struct {
 	server *CallServer

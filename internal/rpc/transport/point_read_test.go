@@ -1,0 +1,48 @@
+package transport_test
+
+import (
+	"bytes"
+	"context"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/testutil/calltest"
+)
+
+func TestSteadyCallerConnectsToTheWholeGroup(t *testing.T) {
+	first, second := startNode(t, echoName), startNode(t, echoName)
+	dialer, ctx := calltest.NewDialer(t, cluster.Indexer, first, second), newContext(t)
+	for first.ConnectionCount.Load() == 0 || second.ConnectionCount.Load() == 0 {
+		if requireEchoes(t, dialer, 1, 1); !assert.NoError(t, ctx.Err()) {
+			return
+		}
+	}
+}
+
+func TestReusedResponseBuffersKeepResponsesApart(t *testing.T) {
+	call := protocol.Call[protocol.ControlRequest, protocol.SlotChunk]{ID: 254, Name: "Repeat", GetProfile: pointCall.GetProfile}
+	node := calltest.StartNode(t)
+	transport.HandleCall(node.Calls, call, auth.Reader, func(_ context.Context, request *protocol.ControlRequest) (*protocol.SlotChunk, error) {
+		return &protocol.SlotChunk{Data: bytes.Repeat([]byte(request.Name), 3000)}, nil
+	})
+	dialer, ctx := calltest.NewDialer(t, cluster.Indexer, node), newContext(t)
+	var callers sync.WaitGroup
+	for name := range strings.SplitSeq("abcdefgh", "") {
+		callers.Go(func() {
+			for range 100 {
+				chunk, _, err := transport.Call(ctx, dialer, anyIndexer, call, &protocol.ControlRequest{Name: name})
+				if assert.NoError(t, err) {
+					assert.Equal(t, strings.Repeat(name, 3000), string(chunk.Data))
+				}
+			}
+		})
+	}
+	callers.Wait()
+}
