@@ -65,6 +65,15 @@ func (p *callPacer) scheduleCall(now time.Duration) time.Duration {
 	return p.batchAt - now
 }
 
+func (s *linkState) isLate(now time.Time) bool { return s.pacer.GetInterval(now.Sub(processStart)) > 0 }
+
+func (s *linkState) getRecentLatency(now time.Time) time.Duration {
+	if now.Sub(s.latencyAt) >= latencyRetention {
+		return 0
+	}
+	return s.latency
+}
+
 // rankLateNode ranks a late node after a timely one, and before one that needs a connection. Between
 // nodes of similar latency it prefers the one with a batch to join: using them in turn would batch nothing.
 func (s *linkState) rankLateNode(now time.Time) int {

@@ -155,7 +155,7 @@ func (c *hedgedCall) rankNode(now time.Time, node cluster.NodeID) int {
 		return classPolicies[c.profile.Class].callsPerConnection
 	case now.Before(state.slowUntil):
 		return slowRank
-	case c.isPaced && state.pacer.GetInterval(now.Sub(processStart)) > 0:
+	case c.isPaced && state.isLate(now):
 		return state.rankLateNode(now)
 	default:
 		return state.callCount
@@ -227,8 +227,10 @@ func (c *hedgedCall) planAttempt(now time.Time, next *candidate) (time.Duration,
 func (c *hedgedCall) planHedge(now time.Time, next *candidate) (time.Duration, attemptPrice) {
 	state, age := c.newest.link.getState(), now.Sub(c.newest.startedAt)
 	minDelay := classPolicies[c.profile.Class].minHedgeDelay
-	if other := c.findLink(next.node).getState(); now.Sub(other.latencyAt) < latencyRetention {
-		minDelay = max(minDelay, 2*other.latency) // a node that is itself slow would rarely win
+	other := c.findLink(next.node).getState()
+	minDelay = max(minDelay, 2*other.getRecentLatency(now)) // a node that is itself slow would rarely win
+	if state.isLate(now) && other.isLate(now) {
+		minDelay = max(minDelay, stuckFactor*max(state.latency, other.latency))
 	}
 	switch {
 	case state.isDown:
@@ -240,9 +242,7 @@ func (c *hedgedCall) planHedge(now time.Time, next *candidate) (time.Duration, a
 	case c.findLink(next.node) == nil:
 		minDelay = max(minDelay, minDialHedgeDelay)
 	}
-	if now.Sub(state.latencyAt) < latencyRetention {
-		minDelay = max(minDelay, 2*state.latency)
-	}
+	minDelay = max(minDelay, 2*state.getRecentLatency(now))
 	switch delay := min(max(c.latency.GetHedgeDelay(), minDelay), maxHedgeDelay); {
 	case c.profile.IsLongPoll:
 		return delay - age, free
