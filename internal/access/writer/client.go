@@ -16,7 +16,6 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/pacing"
-	"github.com/civet-labs/cutlog/internal/platform/prefetch"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -141,9 +140,6 @@ func (c *Client) Step(now time.Duration, from protocol.Address, message protocol
 	source.disconnected, source.heardAt = false, now
 	switch message := message.(type) {
 	case *protocol.Acknowledge:
-		for _, tail := range message.Tails {
-			prefetch.Object(c.logsBySegment[tail.Segment])
-		}
 		for _, tail := range message.Tails {
 			if log := c.logsBySegment[tail.Segment]; log != nil {
 				log.handleAcknowledgement(now, source.node, tail)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
@@ -19,12 +18,9 @@ var filePaths = []string{"a", "b", "c", "c/d", "c/d/e", "c/f"}
 // In a scenario with deltas, the file at deltaPath is an edit of deltaTemplate.
 const deltaPath = "a"
 
-// deltaTemplate is incompressible, because the content encoder shares Huffman tables within a process, and so between runs.
 var deltaTemplate = func() (text []byte) {
-	for random := rand.New(rand.NewPCG(1, 1)); !content.IsDeltaSize(len(text)); {
-		for _, value := range random.Perm(256) {
-			text = append(text, byte(value))
-		}
+	for line := 0; !content.IsDeltaSize(len(text)); line++ {
+		text = fmt.Appendln(text, "line", line*line)
 	}
 	return text
 }()
@@ -41,11 +37,7 @@ func (s *simulation) drawSave(agent string, sequence uint64) *save {
 		var data []byte
 		if operation.Kind == change.Put {
 			data = s.drawContent(drawn, operation.Path)
-			offset := len(body)
-			if body = s.cache.AppendEncoded(body, agent, &operation, data); operation.Encoding == change.EncodingS2 {
-				// That form depends on the earlier inputs of a pooled encoder, so the seed would not determine it.
-				body, operation.Encoding, operation.StoredSize = append(body[:offset], data...), change.EncodingRaw, uint32(len(data))
-			}
+			body = s.cache.AppendEncoded(body, agent, &operation, data)
 			drawn.deltaBases = append(drawn.deltaBases, content.SavedFile{Path: operation.Path, SHA256: operation.SHA256})
 		}
 		drawn.header.Operations, drawn.contents = append(drawn.header.Operations, operation), append(drawn.contents, data)

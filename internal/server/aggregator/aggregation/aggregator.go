@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/platform/prefetch"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -55,9 +54,6 @@ func New() *Aggregator {
 
 // Add takes in one log server's report.
 func (a *Aggregator) Add(from cluster.NodeID, report *protocol.ReportTails) {
-	for index := range report.Segments {
-		prefetch.Object(a.current[report.Segments[index].Segment])
-	}
 	for index := range report.Segments {
 		a.addSegment(from, &report.Segments[index], report.Repeated)
 	}

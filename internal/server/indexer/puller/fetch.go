@@ -19,7 +19,7 @@ func (p *Puller) Fetch(ctx context.Context, puts []change.Entry) ([]content.Part
 	return p.fetchParts(ctx, puts, p.store.OfferContent)
 }
 
-func (p *Puller) fetchParts(ctx context.Context, puts []change.Entry, storePart func(string, uint64, content.Part)) ([]content.Part, error) {
+func (p *Puller) fetchParts(ctx context.Context, puts []change.Entry, addPart func(string, uint64, content.Part)) ([]content.Part, error) {
 	locators := make([]change.Locator, len(puts))
 	for index := range puts {
 		locators[index] = puts[index].Locator
@@ -33,12 +33,12 @@ func (p *Puller) fetchParts(ctx context.Context, puts []change.Entry, storePart 
 	for index := range puts {
 		put, part := &puts[index], &parts[index]
 		if part.Encoding != change.EncodingDelta {
-			storePart(put.Path, put.Version, *part)
+			addPart(put.Path, put.Version, *part)
 			continue
 		}
 		chains.Go(func() (err error) {
 			if *part, err = p.resolveDelta(ctx, put, *part); err == nil {
-				storePart(put.Path, put.Version, *part)
+				addPart(put.Path, put.Version, *part)
 			}
 			return err
 		})

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/civet-labs/cutlog/internal/platform/disk"
-	"github.com/civet-labs/cutlog/internal/platform/prefetch"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 )
 
@@ -28,8 +27,6 @@ const (
 	// times its duration, up to maxLargePause, to leave the disk to small records.
 	largePauseFactor = 4
 	maxLargePause    = 20 * time.Millisecond
-	// prefetchDistance is how many entries ahead of the copy their payloads are loaded into the CPU cache.
-	prefetchDistance = 2
 )
 
 // appender is a self-clocking group commit into its own sequence of files:
@@ -154,10 +151,6 @@ func (a *appender) writeEntries(entries []Entry) error {
 	}
 	a.locations = a.locations[:0]
 	for index := range entries {
-		if next := index + prefetchDistance; next < len(entries) {
-			prefetch.Slice(entries[next].Record.Header)
-			prefetch.Slice(entries[next].Record.Body)
-		}
 		if err := a.writeEntry(&entries[index], batchOffset); err != nil {
 			return err
 		}

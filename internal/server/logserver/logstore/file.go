@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/civet-labs/cutlog/internal/platform/prefetch"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -92,10 +91,6 @@ type segmentLocation struct {
 func (t *fileTable) addLocations(entries []segmentLocation) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, entry := range entries {
-		locations := t.segments[entry.segment]
-		prefetch.Element(locations, len(locations)-1)
-	}
 	for _, entry := range entries {
 		locations := t.segments[entry.segment]
 		if len(locations) == 0 || locations[len(locations)-1].sequence < entry.sequence {

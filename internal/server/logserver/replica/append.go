@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/civet-labs/cutlog/internal/platform/prefetch"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/logserver/logstore"
 )
@@ -44,24 +43,6 @@ func measureRecord(record *protocol.Record) (sizeClass, int) {
 		return largeClass, record.GetPayloadSize()
 	}
 	return smallClass, record.GetPayloadSize() + recordOverhead
-}
-
-// prefetchAppends loads the segments that messages append to, and then their grants.
-func (r *Replica) prefetchAppends(messages []protocol.Message) {
-	findSegment := func(message protocol.Message) *segment {
-		if message, isAppend := message.(*protocol.Append); isAppend {
-			return r.segments.byID[message.Segment]
-		}
-		return nil
-	}
-	for _, message := range messages {
-		prefetch.Object(findSegment(message))
-	}
-	for _, message := range messages {
-		if s := findSegment(message); s != nil {
-			prefetch.Slice(s.grant)
-		}
-	}
 }
 
 func (r *Replica) handleAppend(now time.Duration, from protocol.Address, message *protocol.Append, validationError error) {
@@ -246,10 +227,6 @@ func (a *admission) dropBuffered(s *segment) {
 // HandleBatch takes the result of appended entries: flushed, or refused by a full disk.
 func (r *Replica) HandleBatch(now time.Duration, batch logstore.Batch) {
 	r.diskFull = r.diskFull || batch.DiskFull
-	for index := range batch.Entries {
-		prefetch.Object(r.segments.byID[batch.Entries[index].Segment])
-		prefetch.Slice(batch.Entries[index].Record.Header)
-	}
 	headers := newHeaderArena(batch.Entries, r.Limits.ReportedHeaderBytes)
 	for index := range batch.Entries {
 		entry := &batch.Entries[index]

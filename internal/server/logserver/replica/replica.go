@@ -87,7 +87,6 @@ func (r *Replica) Step(now time.Duration, from protocol.Address, message protoco
 
 // StepBatch handles messages as one step. It takes the result of ValidateMessages.
 func (r *Replica) StepBatch(now time.Duration, from protocol.Address, messages []protocol.Message, validationErrors map[int]error) {
-	r.prefetchAppends(messages)
 	for index, message := range messages {
 		r.handleMessage(now, from, message, validationErrors[index])
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/civet-labs/cutlog/internal/platform/prefetch"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -25,7 +24,6 @@ type cutQueue struct {
 }
 
 func (l *leader) handleRequestCut(request *protocol.RequestCut) {
-	l.state.prefetchSegments(request.Tails)
 	for _, requested := range request.Tails {
 		if live := l.state.segments[requested.Segment]; live != nil {
 			live.leader.requestedTail = max(live.leader.requestedTail, requested.Tail)
@@ -90,12 +88,6 @@ func (l *leader) proposeCut() bool {
 func (l *leader) takeTails() []protocol.SegmentTail {
 	tails := make([]protocol.SegmentTail, 0, min(len(l.cuts.segments), l.config.Limits.CutEntryCount))
 	takenCount := 0
-	for _, queued := range l.cuts.segments[:cap(tails)] {
-		prefetch.Object(queued)
-	}
-	for _, queued := range l.cuts.segments[:cap(tails)] {
-		prefetch.Object(queued.log)
-	}
 	for _, queued := range l.cuts.segments {
 		if len(tails) >= l.config.Limits.CutEntryCount {
 			break

@@ -3,7 +3,6 @@ package sequencing
 import (
 	"slices"
 
-	"github.com/civet-labs/cutlog/internal/platform/prefetch"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/raftstore"
 )
@@ -28,8 +27,6 @@ type staleLog struct {
 func (s *state) applyCut(store raftstore.Transaction, tails []protocol.SegmentTail) *protocol.Cut {
 	cut := &protocol.Cut{Number: s.lastCut + 1, FirstPosition: s.lastPosition + 1}
 	entries := s.entryBuffer[:0]
-	s.prefetchSegments(tails)
-	s.prefetchLogs(tails)
 	for _, requested := range tails {
 		advanced := s.segments[requested.Segment]
 		if advanced == nil || advanced.log.live[0] != advanced {
@@ -62,25 +59,6 @@ func (s *state) applyCut(store raftstore.Transaction, tails []protocol.SegmentTa
 	s.writeStaleLogs(store)
 	s.writeCounters(store)
 	return cut
-}
-
-func (s *state) prefetchSegments(tails []protocol.SegmentTail) {
-	for _, tail := range tails {
-		prefetch.Object(s.segments[tail.Segment])
-	}
-}
-
-func (s *state) prefetchLogs(tails []protocol.SegmentTail) {
-	for _, tail := range tails {
-		if live := s.segments[tail.Segment]; live != nil {
-			prefetch.Object(live.log)
-		}
-	}
-	for _, tail := range tails {
-		if live := s.segments[tail.Segment]; live != nil {
-			prefetch.Slice(live.log.live)
-		}
-	}
 }
 
 // permuteEntries returns entries ordered by the ranks of their logs. Entries of
