@@ -35,7 +35,7 @@ Timestamps in the surviving gateway, after the first change below, on a busy mac
 The 1,645 ms fits the gap timeout after a false failover, but I did not confirm that. The probes overlap the third phase with the first. They cost 50 requests a second for each
 busy gateway, whatever their number, so with many gateways the check on demand still decides. A probe that took twice its timeout is ignored, because the prober itself was paused.
 
-[docs/performance-faults.md](../docs/performance-faults.md) has the current three runs.
+[performance-1a5332c.md](performance-1a5332c.md) has the last three runs.
 With the later changes of `save-path.md`, a pause cost 428 to 453 ms. [The burst](#in-the-burst) has its own section.
 
 ## A late open

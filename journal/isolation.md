@@ -7,7 +7,7 @@ Those runs had the readers inside the saving process, on a machine with a load a
 
 `scripts/bench-isolation.sh` gives the servers, the agents and the side load their own processes and cores. All end-to-end figures below are from an
 otherwise idle 32-core virtual machine. Unless it says otherwise, each intermediate step was run **once**, not in alternating triples, so only large differences count.
-The current three runs are in [docs/performance-reads.md](../docs/performance-reads.md).
+The last three runs are in [performance-1a5332c.md](performance-1a5332c.md).
 
 ## Most of it was the measurement
 

@@ -27,3 +27,21 @@ The first version kept its interval until the next sample when a heavy load bega
 
 **The target of one core is missed.** At 2 saves/s and 20 head queries/s the cluster already uses 0.54 cores, of which 0.33 are the sequencers'.
 There are also 175 cuts a second for 125 flushes. A longer interval would pass 15 ms, so the rest has to come from those two.
+
+## Timer slack
+
+With the read tier the cluster still used 1.6 to 1.9 cores. CPU profiles showed only system calls and the scheduler, and explained about 70% of the measured time.
+I attributed the rest to the runtime's monitor thread, which is not profiled: each time a process wakes, it polls every 20 µs. The kernel's timer slack lengthens those sleeps.
+
+| Variant, one run each on one machine | Cores at 500/s | p99, ms |
+| --- | --- | --- |
+| before | 1.87 | 11.0 |
+| `GOMAXPROCS=1` | 1.25 | 11.4 |
+| **a slack of 1 ms** | 1.21 | 10.9 |
+| before, at 2 saves/s | 0.40 | 3.5 |
+
+On top of the slack, on other machines, one processor gained nothing (1.23 against 1.19), and a batch interval of 10 ms gave 1.22 and 1.24 cores at a p99 of 13 ms. Neither was kept.
+At 20,000/s the slack takes the cluster from 8.1–8.5 cores to 5.8–5.9, and adds 0.5 ms to the median. The final figure at 500/s is 1.08 to 1.19 cores, so **the target is still missed**:
+sequencers 0.43, log servers 0.31, indexers 0.28, aggregators 0.09. There are still three cuts for two flushes.
+
+The launcher sets the slack, because a thread can set only its own without privileges; a node that is started with `serve --node` does not get it. It is off with 4 cores or fewer, where it was not measured.

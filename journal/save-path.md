@@ -1,6 +1,6 @@
 # The save path on one machine
 
-docs/performance.md has the machine, the commands and the current figures. The first round ended at commit 46c2531; [the second](#the-second-round) follows it. Runs here have 4,000 agents and 4 KiB saves, last 3 to 8 s, and all verified.
+performance-1a5332c.md has the machine, the commands and the final figures. The first round ended at commit 46c2531; [the second](#the-second-round) follows it. Runs here have 4,000 agents and 4 KiB saves, last 3 to 8 s, and all verified.
 For the first half of this work other jobs kept the load average at 30 to 90, and about half of the experiments measured only that. Later the host stole 0 to 4.5 cores. Few
 figures below have three runs; where there is one, it says so.
 

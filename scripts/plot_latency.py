@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws docs/latency.svg from docs/latency.csv. Run it from the repository's root."""
+"""Draws journal/latency.svg from journal/latency.csv. Run it from the repository's root."""
 
 import csv
 import math
@@ -51,10 +51,10 @@ def draw_system(index: int, name: str, latencies_by_rate: dict[int, list[float]]
 
 def main() -> None:
     systems: dict[str, dict[int, list[float]]] = defaultdict(lambda: defaultdict(list))
-    with open("docs/latency.csv", newline="") as source:
+    with open("journal/latency.csv", newline="") as source:
         for row in csv.DictReader(source):
             systems[row["system"]][int(row["offered_per_second"])].append(float(row["p99_ms"]))
-    with open("docs/latency.svg", "w") as output:
+    with open("journal/latency.svg", "w") as output:
         print(f'<svg xmlns="http://www.w3.org/2000/svg" {SIZE} font-family="sans-serif" font-size="13">', file=output)
         print(f'<rect {SIZE} fill="white"/>', *draw_axes(), sep="\n", file=output)
         for index, (name, latencies_by_rate) in enumerate(systems.items()):
