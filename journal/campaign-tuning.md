@@ -1,10 +1,10 @@
 # The campaign load on small machines
 
 The [baseline](campaign-baseline.md) held 500 saves/s on 30 servers of 2 cores. The goal was 20,000/s, with bursts of 60,000/s, on 48.
-**The goal is missed: these machines run out of packets first.** [docs/performance-campaign.md](../docs/performance-campaign.md) has the current figures.
+**The goal is missed. The largest cost is the packets, on a tunnelled network.** [docs/performance-campaign.md](../docs/performance-campaign.md) has the current figures.
 
 Every figure is a single run. The hosts' other tenants stole up to a tenth of a machine in some runs, which alone moved a p99 from 100 to 300 ms (runs 3 and 4).
-Commits are named by their subjects, because they were rebased after the runs.
+The code of a run is given by the numbered changes below, because its commits were rebased afterwards.
 
 ## The limit
 
@@ -23,6 +23,9 @@ An agent's next request on a connection comes long after TCP's 40 ms, so each ex
 A save has three appends, two reads and an outcome: **17 packets at least**. So 20,000/s need 26 saturated machines, and 60,000/s need 78, before builds, followers and uneven load.
 The design's estimate was two packets an exchange, at a third of this cost.
 
+This is not a fixed limit of the machines. With 60 busy connections instead of 4,000 quiet ones, and nothing else to do, an indexer moved 28,000 packets and 15,000 reads a second
+(run 14), at about 45 µs a packet outside the process instead of 90. I did not find out why the cost doubles. Even at that rate, 60,000 saves/s need 36 machines for their packets alone.
+
 The profile of an indexer at 20,000/s is flat: point reads 13%, table writes 14%, socket reads 14%, socket writes 11%, blocks for followers 8%, the collector's workers 6%.
 Removing all of the process's work would free less than the tunnel takes.
 
@@ -37,7 +40,7 @@ Three things lower the capacity further:
 ## Runs
 
 *Third:* 3 sequencers, 2 resolvers, 2 aggregators, a gateway, 6 log servers and 8 indexers, with a third of the agents, files and build size. *Small:* the same servers with the whole load.
-The larger layouts have 48 machines and 15 log servers. Every run verified, except run 1: I gave its verification 40 s, which 48 simultaneous replays exceeded.
+The larger layouts have 48 machines and 15 log servers. Every run verified, except two whose verification exceeded my timeout: none of run 1's records were checked, and half of run 15's.
 
 | Run | Servers | Code | Offered/s | Result |
 | --- | --- | --- | --- | --- |
@@ -52,6 +55,11 @@ The larger layouts have 48 machines and 15 log servers. Every run verified, exce
 | 9 | 26 indexers, 2 resolvers | changes 7 and 8 | 20,000, then 60,000 | 17,750/s and 16,260/s; p99 over 30 s; no election |
 | 10 | 27 indexers, 3 resolvers | change 9 | 12,000, then 20,000 | p99 100 to 520 ms; then 0.5 s, rising to 16 s |
 | 11 | the same | the same | 12,000, with faults; then reads at the head | see the docs |
+| 12 | the same | 1ec35d8: change 10 | as run 10 | p99 180 ms; then 0.5 s, rising to 9 s |
+| 13 | and 12 gateways of 4 cores | the same | 4,000, then 10,000, over HTTP | 5,800/s. The gateways were 97% busy, with 53 packets and 1.5 new connections a save. Decoding content was 21% of their profile, and JSON 17%. |
+| 14 | 4, then 32 indexers | the same | 60,000 and 480,000 reads | 56,000/s and 480,000/s |
+| 15 | 2 resolvers of 8 cores, 45 log servers of 2, 20 indexers of 4 | the same | 400,000 and 620,000 of 64 bytes | p99 1.3 s; then only 290,000/s. Each resolver moved 414 MB/s at both rates, probably its tunnel's limit. |
+| 16 | the same, with 21 log servers and 6 indexers of 4 cores | the same | 450,000 and 610,000 | 422,000/s and 435,000/s. Feeds that had fallen behind were rebuilt from the history, once for each indexer: 30% of a resolver's profile. |
 
 Outcomes a second (and applied ones) in each 10 s of run 7's bursts. The baseline's applied rate fell from 516 to 89 at twice its capacity.
 
@@ -73,8 +81,9 @@ Between the two bursts, 4,500/s no longer held: its p99 rose to 25 s.
 | 5 | A client batches point reads while responses are late | Request packets fell from 2,988 to 1,373 a second, and an indexer's packets per save from 13.4 to 12.0. Goodput +8%, within the noise. |
 | 6 | A node serves such a batch in one turn | Not measured alone. In run 5 the responses shared no packets, because flows took turns between them. |
 | 7 | Reused response buffers, and four times the collector's headroom on indexers | The collector's workers fell from 10% to 6% of the process, in different layouts. |
-| 8 | A client connects to a group's other member early, and prefers one that is not late | New connections in the first 15 s of an overload: 2,600 in run 9, against 6,400 in run 7 with a third of the indexers. |
+| 8 | A client connects to a group's other member early, and prefers one that is not late | Not measured alone. It moves handshakes to the start of a run, but the step to 20,000/s in run 10 still opened 8,000 of 100,000. |
 | 9 | A read waits only if two would share the batch | Not measured alone. With 13 groups, an agent reads from each about once a second, so change 5 added delay and saved little. |
+| 10 | A hedge between two late nodes waits for eight latencies | With reads that no longer wait for flushes: the p99 at 20,000/s fell from 11.3 to 5.1 s. A sixth of the busiest indexer's requests had been followed by a packet of a cancellation's size. |
 
 ## Wrong guesses
 
@@ -82,6 +91,7 @@ Between the two bursts, 4,500/s no longer held: its p99 rose to 25 s.
 - I expected batching reads to carry the burst. It needs several reads for one group within 400 ms, and adding groups takes that away.
 - Closing sequencer connections later, to speed up a cold start, was written and dropped unmeasured. All three sequencers were near 90% busy with 11,600 handshakes,
   which were 44% of their profile, and the leader must make 4,000 in any case.
+- Run 11 reported 1,027 elections. The report subtracts terms, and a sequencer that restarts raises the term by 1,024.
 
 ## Not tried
 
