@@ -29,8 +29,8 @@ func TestSteadyCallerConnectsToTheWholeGroup(t *testing.T) {
 func TestReusedResponseBuffersKeepResponsesApart(t *testing.T) {
 	call := protocol.Call[protocol.ControlRequest, protocol.SlotChunk]{ID: 254, Name: "Repeat", GetProfile: pointCall.GetProfile}
 	node := calltest.StartNode(t)
-	transport.HandleCall(node.Calls, call, auth.Reader, func(_ context.Context, request *protocol.ControlRequest) (*protocol.SlotChunk, error) {
-		return &protocol.SlotChunk{Data: bytes.Repeat([]byte(request.Name), 3000)}, nil
+	transport.HandleCall(node.Calls, call, auth.Reader, func(_ context.Context, query *protocol.ControlRequest) (*protocol.SlotChunk, error) {
+		return &protocol.SlotChunk{Data: bytes.Repeat([]byte(query.Name), 3000)}, nil
 	})
 	dialer, ctx := calltest.NewDialer(t, cluster.Indexer, node), newContext(t)
 	var callers sync.WaitGroup
