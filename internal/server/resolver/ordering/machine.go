@@ -208,7 +208,10 @@ func (m *Machine) handleReport(now time.Duration, message *protocol.ReportDurabl
 		if state == nil {
 			continue
 		}
-		state.lastUsed, state.durable = now, max(state.durable, report.Durable)
+		// A log server that reaches no sequencer repeats tails that are cut. They must not retain headers past the segment's end.
+		if state.durable = max(state.durable, report.Durable); report.Durable > state.cut || len(report.Headers) > 0 {
+			state.lastUsed = now
+		}
 		for offset, header := range report.Headers {
 			// Part of the budget is reserved for headers that can be cut now, or
 			// later ones could fill it while their predecessors cannot be fetched.
