@@ -69,6 +69,10 @@ So read why a mutation fails. A direct check, that a restarted server reports no
 
 Two rules have a second defence, so their mutations break both: voters offer their view and nodes poll for it; and the leader and the log server each report degraded segments.
 
-## The last long run
+## Long runs
 
-Seeds 1 to 60,000 and 80,001 to 100,000 passed at 617d3cd. The other 20,000 did not finish, on an overloaded machine.
+| Commit | Result |
+| --- | --- |
+| 617d3cd, before the slot tier | 80,000 seeds passed. The other 20,000 did not finish, on an overloaded machine. |
+| b772812 | Seed 68,830 of 100,000 stalled a resolver. A log server that reached no sequencer repeated a tail that was already cut, so the headers past that segment's end never expired, and filled the budget. |
+| 5ae2926, with the fix | All 100,000 passed. |
