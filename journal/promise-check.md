@@ -286,3 +286,7 @@ other programs' writes made the status predict a full disk. All later runs had t
 - Goodput past capacity. The burst of readers caused timeouts, but no `overloaded`.
 - Python's and the command line's `latest` and directory listings, `Update`, `history_mismatch`, and the closing of idle segments, which takes minutes.
 - Histories beyond a million positions, where old outcomes leave an indexer's memory; eviction of content from a full disk; partitions during a membership change.
+
+## The repeat after the last fixes
+
+The same five runs, with seeds 401 to 405, passed at 50c9981 with 433 faults. Their data was in memory, so they exercised no real flush.
