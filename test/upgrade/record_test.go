@@ -20,21 +20,37 @@ import (
 )
 
 var (
-	releasedBinary = flag.String("record-binary", "", "a released cutlog binary, with which TestRecordArchive writes -record-archive")
-	archivePath    = flag.String("record-archive", "", "the file that TestRecordArchive writes")
+	releasedBinary = flag.String("record-binary", "", "a released cutlog binary, with which TestRecordArchive writes the archive of -record-release")
+	releaseCommit  = flag.String("record-release", "", "the commit of -record-binary, a key of releases")
 )
 
 const (
 	editedPath = "src/edited.txt"
 	editCount  = 100
-	// nowRefusedFiles break git's rules, which the releases did not check.
-	nowRefusedFiles = `{"op":"put","path":"module","base_version":0,"mode":"submodule","content":"not hex"},
-		{"op":"put","path":"a/b/run","base_version":0,"mode":"executable","content":"#!/bin/sh"}`
 )
 
-// otherChanges cover every kind of operation and conflict.
+// release describes the archive of one release.
+type release struct {
+	// The first two releases accepted a submoduleContent that git refuses, and the tagName "latest".
+	submoduleContent, tagName string
+	devArguments              []string
+}
+
+var releases = map[string]release{
+	"e4d9ce4": {submoduleContent: "not hex", tagName: "latest"},
+	"1a5332c": {submoduleContent: "not hex", tagName: "latest"},
+	"85212ec": {submoduleContent: strings.Repeat("ab", 20), tagName: "stable", devArguments: []string{"--indexers", "4", "--resolvers", "3"}},
+}
+
+func formatArchivePath(commit string) string { return "testdata/" + commit + ".zip" }
+
+func (r release) formatFirstFiles() string {
+	return `{"op":"put","path":"module","base_version":0,"mode":"submodule","content":"` + r.submoduleContent + `"},
+		{"op":"put","path":"a/b/run","base_version":0,"mode":"executable","content":"#!/bin/sh"}`
+}
+
+// otherChanges follow the first change, and cover every kind of operation and conflict.
 var otherChanges = []string{
-	nowRefusedFiles,
 	`{"op":"put","path":"a/b/run","base_sequence":1,"content":"` + strings.Repeat("compressible text ", 200) + `"}`,
 	`{"op":"put","path":"a","base_version":0,"content":"collides with a directory"}`,
 	`{"op":"put","path":"module/x","base_version":0,"content":"collides with a file"}`,
@@ -46,8 +62,8 @@ var otherChanges = []string{
 func formatChange(files string) string { return `{"epoch":1,"message":"m","files":[` + files + `]}` }
 
 // writeHistory returns the routes that read all of it.
-func writeHistory(t *testing.T, server string) []string {
-	routes := []string{"/v1/history", "/v1/tags", "/v1/head?at=latest", "/v1/history?path=old", "/v1/history?agent=editor-1&reverse=true"}
+func (r release) writeHistory(t *testing.T, server string) []string {
+	routes := []string{"/v1/history", "/v1/tags", "/v1/head?at=" + r.tagName, "/v1/history?path=old", "/v1/history?agent=editor-1&reverse=true"}
 	position, sequences := 0, map[string]int{}
 	saveChange := func(agent, files string) {
 		if sequences[agent]++; sequences[agent] == 1 {
@@ -61,6 +77,7 @@ func writeHistory(t *testing.T, server string) []string {
 			routes = append(routes, fmt.Sprint(prefix, position))
 		}
 	}
+	saveChange("other", r.formatFirstFiles())
 	for _, files := range otherChanges {
 		saveChange("other", files)
 	}
@@ -81,26 +98,45 @@ func writeHistory(t *testing.T, server string) []string {
 		routes = append(routes, fmt.Sprintf("/v1/files/%s?at=%d", editedPath, position),
 			fmt.Sprintf("/v1/history/%d/files/%s", position, editedPath))
 	}
-	sendRequest(t, http.MethodPut, server+"/v1/tags/latest", `{"position":3}`)
+	sendRequest(t, http.MethodPut, server+"/v1/tags/"+r.tagName, `{"position":3}`)
 	return routes
+}
+
+// killGateway leaves the segments of the gateway's agents open.
+func killGateway(t *testing.T, directory string) {
+	text, err := os.ReadFile(filepath.Join(directory, "nodes.json"))
+	require.NoError(t, err)
+	var nodes []struct {
+		Name string
+		PID  int
+	}
+	require.NoError(t, json.Unmarshal(text, &nodes))
+	for _, node := range nodes {
+		if node.Name == "gateway-1" {
+			require.NoError(t, syscall.Kill(node.PID, syscall.SIGKILL))
+		}
+	}
 }
 
 func TestRecordArchive(t *testing.T) {
 	if *releasedBinary == "" {
-		t.Skip("needs -record-binary and -record-archive")
+		t.Skip("needs -record-binary and -record-release")
 	}
-	directory := t.TempDir()
+	require.Contains(t, releases, *releaseCommit)
+	directory, recorded := t.TempDir(), releases[*releaseCommit]
 	dev := exec.CommandContext(testcluster.NewContext(t), *releasedBinary,
 		"dev", "--data-dir", directory, "--listen", testcluster.PickLoopbackHost()+":0", "--log-servers", "6")
+	dev.Args = append(dev.Args, recorded.devArguments...)
 	stdout, err := dev.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, dev.Start())
 	line, err := bufio.NewReader(stdout).ReadString('\n')
 	require.NoError(t, err)
 	server, responses := strings.Fields(line)[1], map[string]string{}
-	for _, route := range writeHistory(t, server) {
+	for _, route := range recorded.writeHistory(t, server) {
 		responses[route] = summarizeResponse(t, server+route)
 	}
+	killGateway(t, directory)
 	require.NoError(t, dev.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, dev.Wait())
 
@@ -112,7 +148,7 @@ func TestRecordArchive(t *testing.T) {
 	for _, path := range append(logs, filepath.Join(directory, "nodes.json")) {
 		require.NoError(t, os.Remove(path))
 	}
-	file, err := os.Create(*archivePath)
+	file, err := os.Create(formatArchivePath(*releaseCommit))
 	require.NoError(t, err)
 	defer file.Close()
 	archive := zip.NewWriter(file)

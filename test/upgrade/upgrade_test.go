@@ -16,6 +16,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -40,10 +41,10 @@ func summarizeResponse(t *testing.T, url string) string {
 }
 
 func TestReleasedDataGivesTheSameResponses(t *testing.T) {
-	for _, release := range []string{"e4d9ce4", "1a5332c"} {
-		t.Run(release, func(t *testing.T) {
+	for commit, recorded := range releases {
+		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
-			c, ctx := testcluster.StartFromArchive(t, "testdata/"+release+".zip"), testcluster.NewContext(t)
+			c, ctx := testcluster.StartFromArchive(t, formatArchivePath(commit)), testcluster.NewContext(t)
 			text, err := os.ReadFile(filepath.Join(c.Directory, responsesFile))
 			require.NoError(t, err)
 			var expected map[string]string
@@ -57,14 +58,14 @@ func TestReleasedDataGivesTheSameResponses(t *testing.T) {
 			for published, err := range store.ListHistory(ctx, client.HistoryFilter{Path: editedPath}) {
 				require.NoError(t, err)
 				for _, entry := range published.ListPuts() {
-					if entry.Locator.Encoding == change.EncodingDelta {
+					if encoding := entry.Locator.Encoding; encoding == change.EncodingDelta || encoding == change.EncodingBaseDelta {
 						deltaCounts[entry.Locator.Shard]++
 					}
 				}
 			}
-			require.Greater(t, min(deltaCounts[1], deltaCounts[2]), editCount/3, "the archive must have chains across shards")
+			require.Greater(t, min(deltaCounts[1], deltaCounts[2]), editCount/3, "the archive must have chains across shards: %v", deltaCounts)
 
-			_, receipt := sendRequest(t, http.MethodPut, c.Servers[0]+"/v1/agents/other/changes/1", formatChange(nowRefusedFiles))
+			_, receipt := sendRequest(t, http.MethodPut, c.Servers[0]+"/v1/agents/other/changes/1", formatChange(recorded.formatFirstFiles()))
 			require.Contains(t, string(receipt), `"position":1`, "a retry across the upgrade")
 			agent, err := store.OpenAgent(ctx, "editor-0")
 			require.NoError(t, err)
@@ -72,6 +73,9 @@ func TestReleasedDataGivesTheSameResponses(t *testing.T) {
 			_, err = agent.Update(ctx, editedPath, "", func(data []byte, _ bool) ([]byte, error) { return append(data, "new"...), nil })
 			require.NoError(t, err)
 			require.Equal(t, before+"new", c.Run("cat", editedPath))
+			status, err := store.GetStatus(ctx)
+			require.NoError(t, err)
+			require.Equal(t, cluster.SupportedVersion, status.ClusterVersion)
 		})
 	}
 }
