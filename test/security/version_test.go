@@ -14,7 +14,10 @@ import (
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
-func TestPeersOfVersion1AreRefusedWithTheRemedy(t *testing.T) {
+// olderVersionValues are the version headers of earlier releases. Version 1 sent none.
+var olderVersionValues = [][]string{nil, {"2"}}
+
+func TestOlderPeersAreRefusedWithTheRemedy(t *testing.T) {
 	t.Parallel()
 	c, ctx := testcluster.Start(t), testcluster.NewContext(t)
 	view := c.Connect("").Views.Get()
@@ -32,24 +35,29 @@ func TestPeersOfVersion1AreRefusedWithTheRemedy(t *testing.T) {
 	}
 	for _, node := range view.Nodes {
 		require.NoError(t, sendRequest(node, transport.ViewPath, http.Header{}), "a plain HTTP program")
-		header := http.Header{"Cutlog-Cluster": {view.ClusterID}, "Connection": {"Upgrade"}, "Upgrade": {"cutlog/1"}}
-		for _, path := range []string{transport.StreamPath, transport.ViewPath, "/internal/head"} {
-			err := sendRequest(node, path, header)
-			require.ErrorIs(t, err, apierror.Unauthenticated, "%s of %s", path, node.Name)
-			require.ErrorContains(t, err, "rebuild the Go program")
+		for _, version := range olderVersionValues {
+			header := http.Header{"Cutlog-Cluster": {view.ClusterID}, "Connection": {"Upgrade"}, "Upgrade": {"cutlog/1"}, "Cutlog-Version": version}
+			for _, path := range []string{transport.StreamPath, transport.ViewPath, "/internal/head"} {
+				err := sendRequest(node, path, header)
+				require.ErrorIs(t, err, apierror.Unauthenticated, "%s of %s", path, node.Name)
+				require.ErrorContains(t, err, "rebuild the Go program")
+			}
+			header.Set("Cutlog-Source", "1")
+			require.ErrorContains(t, sendRequest(node, transport.StreamPath, header), "restart the node")
 		}
-		header.Set("Cutlog-Source", "1")
-		require.ErrorContains(t, sendRequest(node, transport.StreamPath, header), "restart the node")
 	}
-	require.Regexp(t, `(?s)\(version 2\)\n.*\ncluster version: 2\n`, c.Run("status"))
+	require.Regexp(t, `(?s)\(version 3\)\n.*\ncluster version: 3\n`, c.Run("status"))
 }
 
-func TestClientRefusesAClusterOfVersion1WithTheRemedy(t *testing.T) {
+func TestClientRefusesAnOlderClusterWithTheRemedy(t *testing.T) {
 	t.Parallel()
-	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		_, _ = writer.Write([]byte(`{"cluster_id":"old","version":1,"nodes":[],"shards":[]}`))
-	}))
-	defer gateway.Close()
-	_, err := client.Dial(testcluster.NewContext(t), client.Config{Servers: []string{gateway.URL}})
-	require.ErrorContains(t, err, "install this release on every host")
+	for _, version := range olderVersionValues {
+		gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header()["Cutlog-Version"] = version
+			_, _ = writer.Write([]byte(`{"cluster_id":"old","version":1,"nodes":[],"shards":[]}`))
+		}))
+		t.Cleanup(gateway.Close)
+		_, err := client.Dial(testcluster.NewContext(t), client.Config{Servers: []string{gateway.URL}})
+		require.ErrorContains(t, err, "install this release on every host")
+	}
 }
