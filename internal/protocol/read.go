@@ -15,7 +15,7 @@ import (
 // MaxFileQueryCount is the limit on ReadFiles.Files.
 const MaxFileQueryCount = 1024
 
-// LargeFileBytes is the size above which a TreePage, or a FileQuery with OmitsLargeContent, omits a file's content.
+// LargeFileBytes is the size above which a TreePage omits a file's content.
 // The caller then reserves the memory for it, and asks by version.
 const LargeFileBytes = 1 << 20
 
@@ -93,20 +93,18 @@ type FileQuery struct {
 	// Version, if not 0, selects the put of Path by the change at that position, even
 	// if it lost, instead of the live file. It must not exceed the request's position.
 	Version uint64
-	// CachedSHA256, if not zero, names a version of Path whose content the caller has.
-	CachedSHA256      change.Hash
-	OmitsLargeContent bool
+	// CachedVersion, if not 0, is a version of Path whose decoded content the caller has.
+	CachedVersion uint64
+	// MaxContentBytes, if not 0, omits the content of a larger file, and of one whose parts have more than twice as many bytes.
+	MaxContentBytes uint32
 }
 
 // Code implements codec.Value.
 func (q *FileQuery) Code(c *codec.Coder) {
 	c.String(&q.Path)
 	codec.Uint(c, &q.Version)
-	c.Bool(&q.OmitsLargeContent)
-	hasCached := q.CachedSHA256 != change.Hash{}
-	if c.Bool(&hasCached); hasCached {
-		c.Fixed(q.CachedSHA256[:])
-	}
+	codec.Uint(c, &q.CachedVersion)
+	codec.Uint(c, &q.MaxContentBytes)
 }
 
 // StoredFile is an entry and, if requested, its still encoded content. An absent file has Version 0.

@@ -19,7 +19,7 @@ const (
 	// minBaseFetchBytes is the size below which a delta saves too little to pay for a request.
 	minBaseFetchBytes = 16 << 10
 	// maxBaseFetchBytes bounds the fetches of a process. Beyond it, saves store whole files.
-	maxBaseFetchBytes = 2 * content.MaxDeltaFileBytes
+	maxBaseFetchBytes = 4 * content.MaxDeltaFileBytes
 )
 
 var baseFetchBudget = semaphore.NewWeighted(maxBaseFetchBytes)
@@ -35,11 +35,13 @@ func (r *Reader) LoadDeltaBases(ctx context.Context, files []save.File, timeout 
 		if file.BaseVersion == 0 || size < minBaseFetchBytes || !content.IsDeltaSize(size) || !r.cache.IsEnabled() {
 			continue
 		}
-		_, cached := r.cache.FindByName(content.Name{Path: file.Path, Version: file.BaseVersion})
-		if cached == nil && baseFetchBudget.TryAcquire(int64(size)) {
-			// The budget counts the new sizes, so the much larger base of a small file is left alone.
-			query := protocol.FileQuery{Path: file.Path, Version: file.BaseVersion, OmitsLargeContent: size < protocol.LargeFileBytes/2}
-			queries, byteCount, position = append(queries, query), byteCount+int64(size), max(position, file.BaseVersion)
+		if r.cache.FindBase(content.Name{Path: file.Path, Version: file.BaseVersion}).Data != nil {
+			continue
+		}
+		// The size of a base is unknown, so the indexer omits one that exceeds its share of the budget.
+		if maxBytes := int64(min(2*size, content.MaxDeltaFileBytes)); baseFetchBudget.TryAcquire(maxBytes) {
+			query := protocol.FileQuery{Path: file.Path, Version: file.BaseVersion, MaxContentBytes: uint32(maxBytes)}
+			queries, byteCount, position = append(queries, query), byteCount+maxBytes, max(position, file.BaseVersion)
 		}
 	}
 	if len(queries) == 0 {

@@ -71,7 +71,7 @@ func (r *Reader) loadFiles(ctx context.Context, stored []protocol.StoredFile) ([
 		if len(stored[index].Parts) > 0 {
 			file.Content, _ = content.DecodeParts(&file.Entry, nil, stored[index].Parts) // queryFiles retries, and reports the error
 		} else if file.Size > 0 {
-			file.Content = bytes.Clone(r.findCached(&file.Entry))
+			file.Content = r.readCached(&file.Entry)
 		}
 		if file.Size > 0 && file.Content == nil {
 			queries, missing = append(queries, protocol.FileQuery{Path: file.Path, Version: file.Version}), append(missing, file)
@@ -94,14 +94,14 @@ func (r *Reader) loadFiles(ctx context.Context, stored []protocol.StoredFile) ([
 	return files, nil
 }
 
-// findCached misses for a possible delta base that the cache does not know by its version, so that an indexer confirms it.
-func (r *Reader) findCached(entry *change.Entry) []byte {
-	if content.IsDeltaSize(int(entry.Size)) {
-		if hash, _ := r.cache.FindByName(content.Name{Path: entry.Path, Version: entry.Version}); hash != entry.SHA256 {
-			return nil
-		}
+// readCached returns nil on a miss. entry comes from the caller, who may have altered it.
+func (r *Reader) readCached(entry *change.Entry) []byte {
+	cached := r.cache.FindCached(content.Name{Path: entry.Path, Version: entry.Version})
+	if cached.Data == nil || cached.Version != entry.Version || cached.SHA256 != entry.SHA256 {
+		return nil
 	}
-	return r.cache.FindByHash(entry.SHA256)
+	r.cache.AddFile(entry.Path, cached)
+	return bytes.Clone(cached.Data)
 }
 
 func acquireDecodeSlot(fileCount int) (release func()) {
@@ -115,39 +115,54 @@ func acquireDecodeSlot(fileCount int) (release func()) {
 // queryFiles reads entries with their verified content, in one round trip to each group. It receives only
 // what the cache lacks. An absent file has Version 0. Content is nil if it is empty or was omitted.
 func (r *Reader) queryFiles(ctx context.Context, at protocol.PositionSelector, queries []protocol.FileQuery) (uint64, []File, error) {
-	cached := make([][]byte, len(queries))
+	cached := make([]content.Base, len(queries))
 	for index := range queries {
-		queries[index].CachedSHA256, cached[index] = r.cache.FindByName(content.Name{Path: queries[index].Path})
+		cached[index] = r.cache.FindCached(content.Name{Path: queries[index].Path})
+		queries[index].CachedVersion = cached[index].Version
 	}
 	position, stored, err := r.indexers.ReadFiles(ctx, at, queries, true)
 	files := make([]File, len(stored))
 	for index := range stored {
 		source, file := &stored[index], &files[index]
-		if file.Entry = source.Entry; source.Size == 0 || !source.HasContent() && queries[index].OmitsLargeContent {
+		if file.Entry = source.Entry; source.Size == 0 || !source.HasContent() && queries[index].MaxContentBytes != 0 {
 			continue
 		}
-		if source.SHA256 == queries[index].CachedSHA256 {
-			file.Content = bytes.Clone(cached[index])
-		} else if file.Content, err = content.DecodeParts(&file.Entry, cached[index], source.Parts); err != nil {
-			if file.Content, err = r.readFromEachMember(ctx, &file.Entry, err); err != nil {
+		decoded, err := decodeFile(source, cached[index])
+		if err != nil {
+			if decoded, err = r.readFromEachMember(ctx, &file.Entry, err); err != nil {
 				return 0, nil, err
 			}
 		}
-		r.cache.AddFile(&file.Entry, file.Content)
+		file.Content = decoded.Data
+		r.cache.AddFile(file.Path, decoded)
 	}
 	return position, files, err
 }
 
+// decodeFile uses cached only if the indexer found that version in the chain of stored. The result's Data belongs to the caller.
+func decodeFile(stored *protocol.StoredFile, cached content.Base) (decoded content.Base, err error) {
+	if !stored.UsesCached {
+		cached = content.Base{}
+	}
+	decoded.Version, decoded.SHA256, decoded.Chain = stored.Version, stored.SHA256, cached.Chain.AddParts(stored.Parts)
+	if decoded.Description == cached.Description {
+		decoded.Data = bytes.Clone(cached.Data)
+	} else {
+		decoded.Data, err = content.DecodeParts(&stored.Entry, cached.Data, stored.Parts)
+	}
+	return decoded, err
+}
+
 // readFromEachMember looks for an indexer whose bytes decode to the content of entry.
-func (r *Reader) readFromEachMember(ctx context.Context, entry *change.Entry, decodeError error) ([]byte, error) {
+func (r *Reader) readFromEachMember(ctx context.Context, entry *change.Entry, decodeError error) (content.Base, error) {
 	at, queries := protocol.PositionSelector{Position: entry.Version}, []protocol.FileQuery{{Path: entry.Path, Version: entry.Version}}
 	for _, member := range r.dialer.Views.Get().GetSlotOwner(cluster.GetPathSlot(entry.Path)).Members {
 		if _, stored, err := indexquery.NewNodeClient(r.dialer, member).ReadFiles(ctx, at, queries, true); err == nil {
-			if data, err := content.DecodeParts(entry, nil, stored[0].Parts); err == nil {
-				return data, nil
+			if decoded, err := decodeFile(&protocol.StoredFile{Entry: *entry, Parts: stored[0].Parts}, content.Base{}); err == nil {
+				return decoded, nil
 			}
 		}
 	}
-	return nil, apierror.New(apierror.Unavailable, "no indexer has valid content for %q at version %d: %v",
+	return content.Base{}, apierror.New(apierror.Unavailable, "no indexer has valid content for %q at version %d: %v",
 		entry.Path, entry.Version, decodeError)
 }

@@ -47,14 +47,14 @@ func (g *fakeGroup) saveFile(data []byte) change.Entry {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	operation := change.Operation{Path: "a", BaseVersion: uint64(len(g.versions))}
-	stored := g.cache.AppendEncoded(nil, "agent", &operation, data)
+	stored, _ := g.cache.AppendEncoded(nil, "agent", &operation, data)
 	entry := change.Entry{Path: "a", Version: operation.BaseVersion + 1, Size: operation.Size, SHA256: operation.SHA256}
 	parts := []content.Part{{Encoding: operation.Encoding, Data: stored}}
 	if parts[0].IsDelta() {
 		parts = slices.Concat(g.versions[len(g.versions)-1].Parts, parts)
 	}
 	g.versions = append(g.versions, protocol.StoredFile{Entry: entry, Parts: parts})
-	g.cache.AddFile(&entry, data)
+	g.cache.AddFile("a", content.Base{Description: content.Description{Version: entry.Version, SHA256: entry.SHA256}, Data: data})
 	return entry
 }
 
@@ -69,7 +69,7 @@ func (g *fakeGroup) readFiles(request *protocol.ReadFiles, isDamaged bool) *prot
 		}
 		file := g.versions[cmp.Or(query.Version, response.Position)-1]
 		for deltaCount := range len(file.Parts) {
-			if g.versions[int(file.Version)-1-deltaCount].SHA256 == query.CachedSHA256 {
+			if file.Version-uint64(deltaCount) == query.CachedVersion {
 				file.Parts, file.UsesCached = file.Parts[len(file.Parts)-deltaCount:], true
 				break
 			}
@@ -113,8 +113,7 @@ func TestAlteredEntryNeverBecomesADeltaBase(t *testing.T) {
 	first.Version = second.Version
 	_, err = reader.ReadContent(t.Context(), first)
 	require.Error(t, err)
-	hash, _ := reader.cache.FindByName(content.Name{Path: "a", Version: second.Version})
-	require.Equal(t, second.SHA256, hash)
+	require.Equal(t, second.SHA256, reader.cache.FindBase(content.Name{Path: "a", Version: second.Version}).SHA256)
 }
 
 func TestWrongContentIsReadFromAnotherMemberOrRefused(t *testing.T) {

@@ -2,6 +2,7 @@ package save
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"time"
 
@@ -16,6 +17,8 @@ type Agent struct {
 	saver *Saver
 	name  string
 	epoch uint64
+	// writerName includes the epoch, because the next writer may reuse a sequence that never became durable.
+	writerName string
 	// The saver's mutex guards writer.
 	writer *coordinator.Writer
 }
@@ -44,6 +47,7 @@ func (s *Saver) openAgent(ctx context.Context, call coordinator.Call) (*Agent, e
 		return nil, err
 	}
 	agent := &Agent{saver: s, name: call.Agent, epoch: opened.call.Epoch, writer: opened.call.Writer}
+	agent.writerName = fmt.Sprint(agent.name, " ", agent.epoch)
 	s.step(func(time.Duration) {
 		for _, replica := range agent.writer.Log.GetSegment().Replicas {
 			s.endpoint.Preconnect(protocol.AddressOf(replica.Node))
@@ -65,9 +69,11 @@ func (a *Agent) NextSequence() (sequence uint64) {
 }
 
 func (a *Agent) newPending(kind coordinator.Kind, sequence uint64) *Pending {
-	return a.saver.newPending(coordinator.Call{
+	pending := a.saver.newPending(coordinator.Call{
 		Kind: kind, Writer: a.writer, Agent: a.name, Epoch: a.epoch, Sequence: sequence, WaitsForOutcome: true,
 	})
+	pending.writerName = a.writerName
+	return pending
 }
 
 // Submit appends a change at the next sequence. observer may be nil.
@@ -95,6 +101,9 @@ func (a *Agent) Submit(request *Request, observer Observer) (*Pending, error) {
 	if err != nil {
 		return nil, err
 	}
+	// No later record of this writer becomes durable unless this one does, so it is a base at once.
+	pending.markOwnRecord()
+	request.releaseBases(a.saver.config.Cache)
 	return pending, nil
 }
 
@@ -113,6 +122,7 @@ func (a *Agent) SubmitAt(ctx context.Context, sequence uint64, request *Request)
 	if _, err := pending.runCall(ctx, stageAccepted); err != nil {
 		return nil, err
 	}
+	request.releaseBases(a.saver.config.Cache)
 	return pending, nil
 }
 

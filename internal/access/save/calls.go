@@ -58,6 +58,7 @@ func (s *Saver) GetReceipt(ctx context.Context, target Target) (change.Receipt, 
 // EncodeSave returns the argument of RouteSave. It keeps no reference to request. The caller has validated target.
 func (s *Saver) EncodeSave(target Target, epoch uint64, request *Request) (*Pending, error) {
 	pending := s.newPending(target.newCall(coordinator.Route, epoch))
+	defer request.releaseBases(s.config.Cache)
 	return pending, pending.encodeRequest(request)
 }
 

@@ -26,8 +26,10 @@ const (
 
 // Pending is a call in progress, such as a submitted change.
 type Pending struct {
-	saver      *Saver
-	call       coordinator.Call
+	saver *Saver
+	call  coordinator.Call
+	// writerName is the scope of the sequence under which savedFiles become bases.
+	writerName string
 	savedFiles []content.SavedFile
 	observer   Observer
 
@@ -36,12 +38,14 @@ type Pending struct {
 	stage   stage
 	outcome change.Outcome
 	err     error
+	// isOwnRecord is false for a retry that found an equal change, whose stored bytes may differ.
+	isOwnRecord bool
 	// reached[s-1] closes at stage s, or with an error. A waiter creates it; most changes never have one for each stage.
 	reached [stagePublished]chan struct{}
 }
 
 func (s *Saver) newPending(call coordinator.Call) *Pending {
-	p := &Pending{saver: s, call: call}
+	p := &Pending{saver: s, call: call, writerName: call.Agent}
 	p.call.Attachment = p
 	return p
 }
@@ -56,8 +60,29 @@ func (p *Pending) getReceipt() change.Receipt {
 	return change.Receipt{Agent: p.call.Agent, Sequence: p.call.Sequence, Outcome: p.outcome}
 }
 
+// markOwnRecord makes the saved files usable as bases.
+func (p *Pending) markOwnRecord() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.isOwnRecord {
+		p.isOwnRecord = true
+		p.saver.config.Cache.NameBySequence(p.savedFiles, p.writerName, p.call.Sequence)
+		p.nameAppliedFiles()
+	}
+}
+
+// nameAppliedFiles needs the mutex.
+func (p *Pending) nameAppliedFiles() {
+	if p.isOwnRecord && p.outcome.Status == change.StatusApplied {
+		p.saver.config.Cache.NameByVersion(p.savedFiles, p.outcome.Position)
+	}
+}
+
 // handleEvent accepts the call's events in any order.
 func (p *Pending) handleEvent(event *coordinator.Event) {
+	if event.Segment != 0 {
+		p.markOwnRecord()
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch {
@@ -85,7 +110,7 @@ func (p *Pending) enterStage(next stage, outcome change.Outcome) {
 	}
 	p.stage, p.outcome = next, outcome
 	// Whoever gets the receipt may save or read again at once.
-	p.saver.config.Cache.NameSavedFiles(p.getReceipt(), p.savedFiles)
+	p.nameAppliedFiles()
 	p.saver.config.Dialer.ObservePosition(outcome.Position)
 	closeIfCreated(p.reached[next-1])
 	if next >= stageDurable {

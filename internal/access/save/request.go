@@ -2,7 +2,6 @@ package save
 
 import (
 	"cmp"
-	"strings"
 	"sync"
 	"time"
 
@@ -72,6 +71,13 @@ func (r *Request) findLastBaseSequence() (sequence uint64) {
 	return sequence
 }
 
+// releaseBases follows the last encoding of r. A save that was refused keeps its bases for the next attempt.
+func (r *Request) releaseBases(cache content.Cache) {
+	for index := range r.Files {
+		cache.ReleaseBase(r.Files[index].Path, r.Files[index].BaseVersion)
+	}
+}
+
 var recordBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // estimateRecordSize exceeds the record's size, also while incompressible content is tried in compressed form.
@@ -107,9 +113,9 @@ func (p *Pending) encodeRequest(r *Request) error {
 		if operation.Mode == change.ModeKeep {
 			operation.RefusedModes = gitrules.ListRefusedModes(operation.Path, r.Files[index].Content)
 		}
-		buffer = cache.AppendEncoded(buffer, call.Agent, operation, r.Files[index].Content)
-		if cache.IsEnabled() && content.IsDeltaSize(int(operation.Size)) {
-			p.savedFiles = append(p.savedFiles, content.SavedFile{Path: strings.Clone(operation.Path), SHA256: operation.SHA256})
+		var saved content.SavedFile
+		if buffer, saved = cache.AppendEncoded(buffer, p.writerName, operation, r.Files[index].Content); saved.Path != "" {
+			p.savedFiles = append(p.savedFiles, saved)
 		}
 	}
 	bodySize := len(buffer)

@@ -2,8 +2,10 @@ package content
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -21,60 +23,51 @@ const (
 )
 
 // Name identifies content as an operation's base does: by Path and Version, or by Path,
-// Agent and Sequence. Path alone names the content that was last read or saved there.
+// Writer and Sequence. Path alone names the version that was last read or saved there.
 type Name struct {
-	Path     string
-	Version  uint64
-	Agent    string
+	Path    string
+	Version uint64
+	// Writer is the scope in which Sequence identifies one record.
+	Writer   string
 	Sequence uint64
 }
 
-// NameBase returns the name of the base of an operation of agent. It has no Path if there is no base.
-func NameBase(agent, path string, baseVersion, baseSequence uint64) Name {
+// NameBase returns the name of the base of an operation of writer. It has no Path if there is no base.
+func NameBase(writer, path string, baseVersion, baseSequence uint64) Name {
 	switch {
 	case baseSequence != 0:
-		return Name{Path: path, Agent: agent, Sequence: baseSequence}
+		return Name{Path: path, Writer: writer, Sequence: baseSequence}
 	case baseVersion != 0:
 		return Name{Path: path, Version: baseVersion}
 	}
 	return Name{}
 }
 
-// nameKey includes the history, outside of which a name means nothing.
+// nameKey includes the cache's scope, outside of which a name means nothing.
 type nameKey struct {
-	historyID string
+	scope string
 	Name
 }
 
-type fileList struct {
-	*simplelru.LRU[change.Hash, []byte]
-	usedBytes int
+// Description is what a cache knows about a name.
+type Description struct {
+	// Version is 0 for a name with a Sequence.
+	Version uint64
+	SHA256  change.Hash
+	Chain   ChainSize
 }
 
-func (l *fileList) initialize() {
-	l.LRU = mustConstruct(simplelru.NewLRU(math.MaxInt, func(_ change.Hash, data []byte) { l.usedBytes -= cap(data) + itemOverheadBytes }))
+// Base is content that a version is known to decode to: this process has decoded or encoded that very version.
+// An equal hash proves nothing, because a writer may declare any. Data is nil on a miss, and must not be modified.
+type Base struct {
+	Description
+	Data []byte
 }
-
-func (l *fileList) addFile(hash change.Hash, data []byte) {
-	l.Add(hash, data)
-	l.usedBytes += cap(data) + itemOverheadBytes
-}
-
-// fileState selects a list of a cacheShard.
-type fileState uint8
-
-const (
-	// An unsavedFile was read, and has not been a base since. If it is evicted, the save that follows stores a whole file.
-	unsavedFile fileState = iota
-	// A savedFile is the base or the result of a save.
-	savedFile
-	// Saved files are evicted first, while they have more than half of a shard, or 1/savedShareDivisor of a small cache.
-	savedShareDivisor = 8
-)
 
 type cacheShard struct {
-	mutex sync.Mutex
-	lists [2]fileList
+	mutex     sync.Mutex
+	files     *simplelru.LRU[change.Hash, []byte]
+	usedBytes int
 }
 
 type cacheStorage struct {
@@ -83,11 +76,12 @@ type cacheStorage struct {
 	names          nameTable
 }
 
-// Cache holds verified content by hash, and evicts the least recently used: a file that was just read
-// must stay until its save. It is safe for concurrent use. The zero value holds nothing.
+// Cache holds verified content by name, and evicts the least recently used. It
+// is safe for concurrent use. The zero value holds nothing.
 type Cache struct {
-	historyID string
-	storage   *cacheStorage
+	// scope is a history ID, or unique to a cache with its own storage.
+	scope   string
+	storage *cacheStorage
 }
 
 func newCacheStorage(byteLimit int) *cacheStorage {
@@ -98,14 +92,25 @@ func newCacheStorage(byteLimit int) *cacheStorage {
 		names:          newNameTable(byteLimit / bytesPerName),
 	}
 	for index := range storage.shards {
-		storage.shards[index].lists[unsavedFile].initialize()
-		storage.shards[index].lists[savedFile].initialize()
+		shard := &storage.shards[index]
+		shard.files = mustConstruct(simplelru.NewLRU(math.MaxInt, func(_ change.Hash, data []byte) {
+			shard.usedBytes -= cap(data) + itemOverheadBytes
+		}))
 	}
 	return storage
 }
 
-func (s *cacheStorage) findShard(hash change.Hash) *cacheShard {
-	return &s.shards[int(hash[0])%len(s.shards)]
+func (s *cacheStorage) lockShard(hash change.Hash) *cacheShard {
+	shard := &s.shards[int(hash[0])%len(s.shards)]
+	shard.mutex.Lock()
+	return shard
+}
+
+func (s *cacheStorage) findContent(hash change.Hash) []byte {
+	shard := s.lockShard(hash)
+	defer shard.mutex.Unlock()
+	data, _ := shard.files.Get(hash)
+	return data
 }
 
 var getProcessStorage = sync.OnceValue(func() *cacheStorage { return newCacheStorage(processCacheBytes) })
@@ -114,99 +119,100 @@ var getProcessStorage = sync.OnceValue(func() *cacheStorage { return newCacheSto
 // this process shares, so that memory does not grow with the number of clients.
 func GetProcessCache(historyID string) Cache { return Cache{historyID, getProcessStorage()} }
 
+var privateCacheCount atomic.Uint64
+
 // NewCache returns a cache of its own, for the content of one history.
-func NewCache(byteLimit int) Cache { return Cache{storage: newCacheStorage(byteLimit)} }
+func NewCache(byteLimit int) Cache {
+	return Cache{fmt.Sprint("cache ", privateCacheCount.Add(1)), newCacheStorage(byteLimit)}
+}
 
 // IsEnabled reports whether c can hold anything.
 func (c Cache) IsEnabled() bool { return c.storage != nil }
 
-// FindByHash returns nil on a miss. The caller must not modify the result: a
-// modified base would produce deltas that nobody can decode.
-func (c Cache) FindByHash(hash change.Hash) []byte {
-	if !c.IsEnabled() {
-		return nil
-	}
-	shard := c.storage.findShard(hash)
-	shard.mutex.Lock()
-	defer shard.mutex.Unlock()
-	data, found := shard.lists[unsavedFile].Get(hash)
-	if !found {
-		data, _ = shard.lists[savedFile].Get(hash)
-	}
-	return data
-}
-
-// FindByName is FindByHash for content of a delta size. Both results are zero on a miss.
-func (c Cache) FindByName(name Name) (change.Hash, []byte) {
+// FindCached looks up name for a read.
+func (c Cache) FindCached(name Name) Base {
 	if c.IsEnabled() {
-		if hash, found := c.storage.names.findHash(nameKey{c.historyID, name}); found {
-			if data := c.FindByHash(hash); data != nil {
-				return hash, data
+		if description, found := c.storage.names.findDescription(nameKey{c.scope, name}); found {
+			if data := c.storage.findContent(description.SHA256); data != nil {
+				return Base{description, data}
 			}
 		}
 	}
-	return change.Hash{}, nil
+	return Base{}
 }
 
-// addContent stores a copy of data, or moves the copy that it has.
-func (c Cache) addContent(hash change.Hash, data []byte, state fileState) {
-	if !c.IsEnabled() || len(data) > min(MaxDeltaFileBytes, c.storage.shardByteLimit) {
+// FindBase is FindCached for a save. It also finds evicted content that AddFile has retained.
+func (c Cache) FindBase(name Name) Base {
+	base := c.FindCached(name)
+	if base.Data == nil && name.Version != 0 && c.IsEnabled() {
+		return retainedBases.findBase(nameKey{c.scope, name})
+	}
+	return base
+}
+
+// addContent returns the copy of data that it stores, or nil if data exceeds the cache.
+func (c Cache) addContent(hash change.Hash, data []byte) []byte {
+	stored := c.storage.findContent(hash)
+	if stored != nil || len(data) > c.storage.shardByteLimit {
+		return stored
+	}
+	stored = bytes.Clone(data)
+	shard := c.storage.lockShard(hash)
+	defer shard.mutex.Unlock()
+	shard.files.Remove(hash)
+	shard.files.Add(hash, stored)
+	for shard.usedBytes += cap(stored) + itemOverheadBytes; shard.usedBytes > c.storage.shardByteLimit; {
+		shard.files.RemoveOldest()
+	}
+	return stored
+}
+
+func (c Cache) addVersion(path string, description Description) {
+	c.storage.names.setDescription(nameKey{c.scope, Name{Path: path, Version: description.Version}}, description)
+	c.storage.names.setDescription(nameKey{c.scope, Name{Path: path}}, description)
+}
+
+// AddFile stores a copy of file, which a read of path has returned, and retains it for one ReleaseBase.
+func (c Cache) AddFile(path string, file Base) {
+	if !c.IsEnabled() || len(file.Data) > MaxDeltaFileBytes {
 		return
 	}
-	stored, shard := c.FindByHash(hash), c.storage.findShard(hash)
-	if stored == nil {
-		stored = bytes.Clone(data)
+	stored, key := c.addContent(file.SHA256, file.Data), nameKey{c.scope, Name{Path: path, Version: file.Version}}
+	if !IsDeltaSize(len(file.Data)) {
+		c.storage.names.setDescription(key, file.Description)
+		return
 	}
-	shard.mutex.Lock()
-	defer shard.mutex.Unlock()
-	unsaved, saved := &shard.lists[unsavedFile], &shard.lists[savedFile]
-	unsaved.Remove(hash)
-	saved.Remove(hash)
-	shard.lists[state].addFile(hash, stored)
-	for limit := c.storage.shardByteLimit; unsaved.usedBytes+saved.usedBytes > limit; {
-		if saved.usedBytes > max(limit/savedShareDivisor, limit-minShardBytes/2) {
-			saved.RemoveOldest()
-		} else {
-			unsaved.RemoveOldest()
-		}
+	if c.addVersion(path, file.Description); stored == nil {
+		stored = bytes.Clone(file.Data)
 	}
+	retainedBases.retainBase(key, Base{file.Description, stored})
 }
 
-func (c Cache) addName(name Name, hash change.Hash) {
-	if c.IsEnabled() {
-		c.storage.names.setHash(nameKey{c.historyID, name}, hash)
+// ReleaseBase reports that a save has followed one read of path at version, which may be 0.
+func (c Cache) ReleaseBase(path string, version uint64) {
+	if c.IsEnabled() && version != 0 {
+		retainedBases.releaseBase(nameKey{c.scope, Name{Path: path, Version: version}})
 	}
 }
 
-// AddFile stores a copy of data, the verified content of an entry that an indexer returned.
-// An entry from any other source could attach the wrong content to a version.
-func (c Cache) AddFile(entry *change.Entry, data []byte) {
-	c.addContent(entry.SHA256, data, unsavedFile)
-	if IsDeltaSize(len(data)) {
-		c.addVersion(entry.Path, entry.Version, entry.SHA256)
-	}
-}
-
-func (c Cache) addVersion(path string, version uint64, hash change.Hash) {
-	c.addName(Name{Path: path, Version: version}, hash)
-	c.addName(Name{Path: path}, hash)
-}
-
-// SavedFile is a put whose content AppendEncoded has cached.
+// SavedFile is a put whose content AppendEncoded has cached. It has no Path if it cannot be a base.
 type SavedFile struct {
-	Path   string
-	SHA256 change.Hash
+	Path  string
+	hash  change.Hash
+	chain ChainSize
 }
 
-// NameSavedFiles makes the puts of a change usable as bases. receipt is that change's durable receipt or its outcome:
-// before it is durable, another change may still take its sequence.
-func (c Cache) NameSavedFiles(receipt change.Receipt, files []SavedFile) {
+// NameBySequence makes files, the puts of writer's record at sequence, usable as bases.
+func (c Cache) NameBySequence(files []SavedFile, writer string, sequence uint64) {
 	for _, file := range files {
-		switch receipt.Status {
-		case change.StatusDurable:
-			c.addName(Name{Path: file.Path, Agent: receipt.Agent, Sequence: receipt.Sequence}, file.SHA256)
-		case change.StatusApplied:
-			c.addVersion(file.Path, receipt.Position, file.SHA256)
-		}
+		key := nameKey{c.scope, Name{Path: file.Path, Writer: writer, Sequence: sequence}}
+		c.storage.names.setDescription(key, Description{SHA256: file.hash, Chain: file.chain})
+	}
+}
+
+// NameByVersion makes files, the puts of the record that applied at position, usable as bases.
+func (c Cache) NameByVersion(files []SavedFile, position uint64) {
+	for _, file := range files {
+		c.addVersion(file.Path, Description{position, file.hash, file.chain})
 	}
 }

@@ -31,14 +31,15 @@ func newRecordStore() *recordStore {
 func (s *recordStore) saveFile(path string, data []byte) change.Entry {
 	const otherFile = "other file"
 	operation := change.Operation{Path: path, BaseVersion: s.versions[path]}
-	stored := s.cache.AppendEncoded([]byte(otherFile), "agent", &operation, data)[len(otherFile):]
+	body, saved := s.cache.AppendEncoded([]byte(otherFile), "agent", &operation, data)
 	if operation.Encoding != change.EncodingBaseDelta {
 		s.chains[path] = nil
 	}
 	s.position++
-	s.versions[path], s.chains[path] = s.position, append(s.chains[path], Part{operation.Encoding, stored})
-	outcome := change.Outcome{Status: change.StatusApplied, Position: s.position}
-	s.cache.NameSavedFiles(change.Receipt{Outcome: outcome}, []SavedFile{{path, operation.SHA256}})
+	s.versions[path], s.chains[path] = s.position, append(s.chains[path], Part{Encoding: operation.Encoding, Data: body[len(otherFile):]})
+	if saved.Path != "" {
+		s.cache.NameByVersion([]SavedFile{saved}, s.position)
+	}
 	locator := change.Locator{Length: operation.StoredSize, Encoding: operation.Encoding}
 	return change.Entry{Path: path, Version: s.position, Size: operation.Size, SHA256: operation.SHA256, Locator: locator}
 }
@@ -102,16 +103,13 @@ func TestOnlyTheOperationsOwnBaseIsUsed(t *testing.T) {
 		cache.AppendEncoded(nil, agent, &operation, data)
 		return operation.Encoding == change.EncodingBaseDelta
 	}
-	deliverReceipt := func(status change.Status, position uint64) {
-		receipt := change.Receipt{Agent: "agent", Sequence: 1, Outcome: change.Outcome{Status: status, Position: position}}
-		cache.NameSavedFiles(receipt, []SavedFile{{"a", sha256.Sum256(data)}})
-	}
+	saved := []SavedFile{{Path: "a", hash: sha256.Sum256(data)}}
 	require.False(t, isDelta("agent", change.Operation{Path: "a"}))
 	require.False(t, isDelta("agent", change.Operation{Path: "a", BaseSequence: 1}), "the sequence is not durable")
-	deliverReceipt(change.StatusDurable, 0)
+	cache.NameBySequence(saved, "agent", 1)
 	require.True(t, isDelta("agent", change.Operation{Path: "a", BaseSequence: 1}))
 	require.False(t, isDelta("other", change.Operation{Path: "a", BaseSequence: 1}))
-	deliverReceipt(change.StatusApplied, 7)
+	cache.NameByVersion(saved, 7)
 	require.True(t, isDelta("other", change.Operation{Path: "a", BaseVersion: 7}))
 	for _, operation := range []change.Operation{{Path: "a"}, {Path: "a", BaseVersion: 1}, {Path: "b", BaseVersion: 7}} {
 		require.False(t, isDelta("agent", operation), operation)
@@ -130,7 +128,7 @@ func TestHistoriesShareNoBases(t *testing.T) {
 	store.cache = GetProcessCache("first")
 	store.saveFile("a", generateRandomBytes(20_000))
 	for historyID, isExpected := range map[string]bool{"first": true, "second": false} {
-		_, base := GetProcessCache(historyID).FindByName(Name{Path: "a", Version: 1})
+		base := GetProcessCache(historyID).FindBase(Name{Path: "a", Version: 1}).Data
 		require.Equal(t, isExpected, base != nil)
 	}
 }
@@ -141,16 +139,16 @@ func TestCacheEvictsToItsByteLimit(t *testing.T) {
 	entries := make([]change.Entry, 1000)
 	for index := range entries {
 		entries[index] = change.Entry{Size: fileSize, SHA256: sha256.Sum256(fmt.Append(nil, index))}
-		cache.AddFile(&entries[index], make([]byte, fileSize))
+		cache.AddFile("a", Base{Description{SHA256: entries[index].SHA256}, make([]byte, fileSize)})
 	}
-	entries = slices.DeleteFunc(entries, func(entry change.Entry) bool { return cache.FindByHash(entry.SHA256) == nil })
+	entries = slices.DeleteFunc(entries, func(entry change.Entry) bool { return cache.storage.findContent(entry.SHA256) == nil })
 	require.LessOrEqual(t, len(entries)*fileSize, byteLimit)
 	require.Greater(t, len(entries)*fileSize, byteLimit/2)
 }
 
 func TestDecodeRefusesWrongContent(t *testing.T) {
 	decodeWhole := func(size uint64, encoding change.Encoding, stored []byte) error {
-		_, err := DecodeParts(&change.Entry{Size: size}, nil, []Part{{encoding, stored}})
+		_, err := DecodeParts(&change.Entry{Size: size}, nil, []Part{{Encoding: encoding, Data: stored}})
 		return err
 	}
 	require.ErrorContains(t, decodeWhole(1, change.EncodingRaw, []byte("x")), "SHA-256")
@@ -176,7 +174,8 @@ func FuzzDecode(f *testing.F) {
 	f.Add(parts[0].Data, parts[1].Data)
 	f.Fuzz(func(t *testing.T, whole, stored []byte) {
 		for _, encoding := range []change.Encoding{change.EncodingBaseDelta, change.EncodingDelta} {
-			if decoded, err := DecodeParts(&entry, nil, []Part{{parts[0].Encoding, whole}, {encoding, stored}}); err == nil {
+			chain := []Part{{Encoding: parts[0].Encoding, Data: whole}, {Encoding: encoding, Data: stored}}
+			if decoded, err := DecodeParts(&entry, nil, chain); err == nil {
 				require.Equal(t, data, decoded)
 			}
 		}
@@ -222,7 +221,7 @@ func BenchmarkEncode4KiB(b *testing.B) {
 	data := contenttest.LoadSourceFiles(b, 1)[0][8192:12288]
 	var body []byte
 	for b.Loop() {
-		body = Cache{}.AppendEncoded(body[:0], "agent", &change.Operation{Path: "a"}, data)
+		body, _ = Cache{}.AppendEncoded(body[:0], "agent", &change.Operation{Path: "a"}, data)
 	}
 	b.ReportMetric(float64(len(body)), "stored-bytes")
 }

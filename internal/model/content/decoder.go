@@ -26,56 +26,92 @@ func ListChain(entry *change.Entry, stored []byte) ([]change.Locator, error) {
 }
 
 // DecodeParts returns the content of entry, verified against its size and SHA-256. parts is a whole file and the
-// deltas after it. If it is empty or starts with a delta, cached is the base. The result shares no memory with the arguments.
-func DecodeParts(entry *change.Entry, cached []byte, parts []Part) ([]byte, error) {
-	if len(parts) < 2 {
-		return new(chainBuffers).decodeParts(entry, cached, parts)
+// deltas after it. If it is empty or starts with a delta, base precedes it. The result shares no memory with the arguments.
+func DecodeParts(entry *change.Entry, base []byte, parts []Part) ([]byte, error) {
+	if len(parts) == 1 {
+		return new(ChainDecoder).decodeEntry(entry, base, parts)
 	}
-	buffers := chainBufferPool.Get().(*chainBuffers)
-	defer chainBufferPool.Put(buffers)
-	data, err := buffers.decodeParts(entry, cached, parts)
+	decoder := chainDecoderPool.Get().(*ChainDecoder)
+	defer decoder.returnToPool()
+	data, err := decoder.decodeEntry(entry, base, parts)
 	return bytes.Clone(data), err
 }
 
-// chainBuffers hold two consecutive versions of a chain.
-type chainBuffers struct{ last, spare []byte }
+// ChainDecoder decodes a chain in the memory of two versions. A version's bytes depend only on the stored
+// parts, never on the hashes that earlier versions declare, so they are the same from any starting point.
+type ChainDecoder struct {
+	// data is the content after the parts so far. It is buffer, or the base that the caller passed.
+	data, buffer, spare []byte
+	chain               ChainSize
+}
 
-var chainBufferPool = sync.Pool{New: func() any { return new(chainBuffers) }}
+var chainDecoderPool = sync.Pool{New: func() any { return new(ChainDecoder) }}
 
-// decodeParts may return b.last, but never b.spare.
-func (b *chainBuffers) decodeParts(entry *change.Entry, cached []byte, parts []Part) (data []byte, err error) {
-	maxSize := min(entry.Size, change.MaxFileBytes)
-	if data = cached; len(parts) == 0 {
-		data = append([]byte{}, cached...)
-	} else if len(parts) > 1 {
+func (d *ChainDecoder) returnToPool() {
+	d.Reset()
+	chainDecoderPool.Put(d)
+}
+
+// Reset starts a new chain.
+func (d *ChainDecoder) Reset() { d.data, d.chain = nil, ChainSize{} }
+
+func (d *ChainDecoder) decodeEntry(entry *change.Entry, base []byte, parts []Part) ([]byte, error) {
+	d.data = base
+	if err := d.ApplyParts(parts, entry.Size); err != nil {
+		return nil, err
+	}
+	if err := d.VerifyContent(entry); err != nil {
+		return nil, err
+	}
+	return d.data, nil
+}
+
+// ApplyParts continues the chain. maxSize bounds a whole file that is the only part.
+func (d *ChainDecoder) ApplyParts(parts []Part, maxSize uint64) (err error) {
+	if maxSize = min(maxSize, change.MaxFileBytes); len(parts) > 1 {
 		maxSize = MaxDeltaFileBytes
 	}
 	for index, part := range parts {
 		switch {
 		case part.IsDelta():
-			data, err = applyDelta(b.spare, data, part)
+			d.data, err = applyDelta(d.spare, d.data, part)
 		case index == 0:
-			data, err = decodeWholeFile(b.spare, part.Encoding, part.Data, maxSize)
+			d.data, err = decodeWholeFile(d.spare, part.Encoding, part.Data, maxSize)
 		default:
 			err = fmt.Errorf("part %d of the chain has encoding %d, expected a delta", index, part.Encoding)
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
-		b.last, b.spare = data, b.last
+		d.buffer, d.spare = d.data, d.buffer
 	}
-	if uint64(len(data)) != entry.Size {
-		return nil, fmt.Errorf("content has %d bytes, expected %d", len(data), entry.Size)
+	d.chain = d.chain.AddParts(parts)
+	return nil
+}
+
+// VerifyContent checks the decoded bytes against the size and SHA-256 of entry.
+func (d *ChainDecoder) VerifyContent(entry *change.Entry) error {
+	if uint64(len(d.data)) != entry.Size {
+		return fmt.Errorf("content has %d bytes, expected %d", len(d.data), entry.Size)
 	}
-	if hash := change.Hash(sha256.Sum256(data)); hash != entry.SHA256 {
-		return nil, fmt.Errorf("content has SHA-256 %s, expected %s", hash, entry.SHA256)
+	if hash := change.Hash(sha256.Sum256(d.data)); hash != entry.SHA256 {
+		return fmt.Errorf("content has SHA-256 %s, expected %s", hash, entry.SHA256)
 	}
-	return data, nil
+	return nil
+}
+
+// EncodeWholeCopy returns one part that replaces all the parts so far.
+func (d *ChainDecoder) EncodeWholeCopy() Part {
+	stored, encoding := appendWholeFile(d.spare[:0], d.data)
+	return Part{Encoding: encoding, ReplacedChain: d.chain, Data: bytes.Clone(stored)}
 }
 
 func decodeWholeFile(buffer []byte, encoding change.Encoding, stored []byte, maxSize uint64) ([]byte, error) {
 	switch encoding {
 	case change.EncodingRaw:
+		if uint64(len(stored)) > maxSize {
+			return nil, fmt.Errorf("raw content has %d bytes, expected at most %d", len(stored), maxSize)
+		}
 		return bytes.Clone(stored), nil
 	case change.EncodingZstd:
 		return decodeZstd(buffer, stored, maxSize)
@@ -86,14 +122,12 @@ func decodeWholeFile(buffer []byte, encoding change.Encoding, stored []byte, max
 	}
 }
 
-// Flatten returns a whole copy of the content of entry, of which parts is the complete chain.
+// Flatten returns a whole copy of the verified content of entry, of which parts is the complete chain.
 func Flatten(entry *change.Entry, parts []Part) (Part, error) {
-	buffers := chainBufferPool.Get().(*chainBuffers)
-	defer chainBufferPool.Put(buffers)
-	data, err := buffers.decodeParts(entry, nil, parts)
-	if err != nil {
+	decoder := chainDecoderPool.Get().(*ChainDecoder)
+	defer decoder.returnToPool()
+	if _, err := decoder.decodeEntry(entry, nil, parts); err != nil {
 		return Part{}, err
 	}
-	stored, encoding := appendWholeFile(buffers.spare[:0], data)
-	return Part{encoding, bytes.Clone(stored)}, nil
+	return decoder.EncodeWholeCopy(), nil
 }

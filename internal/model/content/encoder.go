@@ -4,6 +4,7 @@ package content
 
 import (
 	"crypto/sha256"
+	"strings"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
@@ -21,21 +22,20 @@ const (
 func IsDeltaSize(size int) bool { return minDeltaFileBytes <= size && size <= MaxDeltaFileBytes }
 
 // AppendEncoded appends the stored form of data to body. It sets the Size, SHA256, Encoding and StoredSize of
-// operation, a put by agent whose path and base must be set. That form is a delta only if c holds the
-// operation's own base. It keeps no reference to data, and does no I/O.
-func (c Cache) AppendEncoded(body []byte, agent string, operation *change.Operation, data []byte) []byte {
+// operation, a put by writer whose path and base must be set. That form is a delta only if c holds the operation's
+// own base, and the chain in the logs stays within its limits. It keeps no reference to data, and does no I/O.
+func (c Cache) AppendEncoded(body []byte, writer string, operation *change.Operation, data []byte) ([]byte, SavedFile) {
 	operation.Size, operation.SHA256 = uint64(len(data)), sha256.Sum256(data)
 	var stored []byte
-	if IsDeltaSize(len(data)) {
-		baseHash, base := c.FindByName(NameBase(agent, operation.Path, operation.BaseVersion, operation.BaseSequence))
-		// One version in 256 is whole, which bounds the chain that an indexer pulls from the logs for evicted content.
-		if operation.SHA256[0] != 0 {
-			stored = encodeDelta(base, data)
+	var saved SavedFile
+	if c.IsEnabled() && IsDeltaSize(len(data)) {
+		base := c.FindBase(NameBase(writer, operation.Path, operation.BaseVersion, operation.BaseSequence))
+		saved = SavedFile{Path: strings.Clone(operation.Path), hash: operation.SHA256}
+		delta := encodeDelta(base.Data, data)
+		if chain := base.Chain.addDelta(len(delta)); delta != nil && !chain.exceedsLogLimit(len(data)) {
+			stored, saved.chain = delta, chain
 		}
-		if base != nil {
-			c.addContent(baseHash, base, savedFile)
-		}
-		c.addContent(operation.SHA256, data, savedFile)
+		c.addContent(operation.SHA256, data)
 	}
 	offset := len(body)
 	if stored != nil {
@@ -44,7 +44,7 @@ func (c Cache) AppendEncoded(body []byte, agent string, operation *change.Operat
 		body, operation.Encoding = appendWholeFile(body, data)
 	}
 	operation.StoredSize = uint32(len(body) - offset)
-	return body
+	return body, saved
 }
 
 func appendWholeFile(body, data []byte) ([]byte, change.Encoding) {

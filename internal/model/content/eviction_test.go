@@ -16,13 +16,14 @@ func TestBaseOfASlowEditOutlastsOtherEdits(t *testing.T) {
 	readFile := func(version uint64) []byte {
 		data := make([]byte, fileBytes)
 		_, _ = random.Read(data)
-		cache.AddFile(&change.Entry{Path: "file", Version: version, SHA256: sha256.Sum256(data)}, data)
+		cache.AddFile("file", Base{Description{Version: version, SHA256: sha256.Sum256(data)}, data})
 		return data
 	}
 	saveEdit := func(version uint64, data []byte) change.Encoding {
 		operation := change.Operation{Path: "file", BaseVersion: version}
 		data[0]++
 		cache.AppendEncoded(nil, "agent", &operation, data)
+		cache.ReleaseBase("file", version)
 		return operation.Encoding
 	}
 	slow := readFile(1)
@@ -30,4 +31,19 @@ func TestBaseOfASlowEditOutlastsOtherEdits(t *testing.T) {
 		saveEdit(version, readFile(version))
 	}
 	require.Equal(t, change.EncodingBaseDelta, saveEdit(1, slow))
+	require.Nil(t, cache.FindBase(Name{Path: "file", Version: 1}).Data, "the save releases its base")
+}
+
+func TestReadsWithoutSavesAreDroppedOldestFirst(t *testing.T) {
+	const byteLimit, fileBytes, readCount = 1 << 20, 100_000, 100
+	list := newRetentionList(byteLimit)
+	makeKey := func(version uint64) nameKey { return nameKey{Name: Name{Path: "file", Version: version}} }
+	for version := range uint64(readCount) {
+		list.retainBase(makeKey(version), Base{Data: make([]byte, fileBytes)})
+	}
+	for version := range uint64(readCount) {
+		require.Equal(t, version >= readCount-byteLimit/fileBytes, list.findBase(makeKey(version)).Data != nil, "version %d", version)
+		list.releaseBase(makeKey(version))
+	}
+	require.Zero(t, list.usedBytes)
 }

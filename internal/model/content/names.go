@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-
-	"github.com/civet-labs/cutlog/internal/model/change"
 )
 
 const namesPerBucket = 16
@@ -23,8 +21,8 @@ type nameBucket struct {
 }
 
 type nameEntry struct {
-	key  nameKey
-	hash change.Hash
+	key         nameKey
+	description Description
 }
 
 var nameSeed = maphash.MakeSeed()
@@ -50,16 +48,16 @@ func (b *nameBucket) findRank(key nameKey, tag uint16) int {
 	return slices.IndexFunc(b.order[:len(b.entries)], func(item uint16) bool { return item>>8 == tag && b.entries[item&0xff].key == key })
 }
 
-func (t nameTable) findHash(key nameKey) (_ change.Hash, found bool) {
+func (t nameTable) findDescription(key nameKey) (_ Description, found bool) {
 	bucket, tag := t.lockBucket(key)
 	defer bucket.mutex.Unlock()
 	if rank := bucket.findRank(key, tag); rank >= 0 {
-		return bucket.useEntry(rank, tag).hash, true
+		return bucket.useEntry(rank, tag).description, true
 	}
-	return change.Hash{}, false
+	return Description{}, false
 }
 
-func (t nameTable) setHash(key nameKey, hash change.Hash) {
+func (t nameTable) setDescription(key nameKey, description Description) {
 	key.Path = strings.Clone(key.Path)
 	bucket, tag := t.lockBucket(key)
 	defer bucket.mutex.Unlock()
@@ -70,5 +68,5 @@ func (t nameTable) setHash(key nameKey, hash change.Hash) {
 		}
 		rank = len(bucket.entries) - 1
 	}
-	*bucket.useEntry(rank, tag) = nameEntry{key, hash}
+	*bucket.useEntry(rank, tag) = nameEntry{key, description}
 }

@@ -94,8 +94,8 @@ func (c *call) sendSharedContent(entry change.Entry, entityTag string) error {
 
 // openContent returns the spool's copy of a file. That is verified before its first byte is sent, so it is loaded whole.
 func (c *call) openContent(entry change.Entry) (*spool.Reader, error) {
-	// A writer states the hash, so the entries with one hash may differ in their size.
-	key, size := change.Entry{Size: entry.Size, SHA256: entry.SHA256}, int64(min(entry.Size, change.MaxFileBytes))
+	// A writer may declare any hash, so only the version identifies the content.
+	key, size := change.Entry{Path: entry.Path, Version: entry.Version, SHA256: entry.SHA256}, int64(min(entry.Size, change.MaxFileBytes))
 	return c.openSharedItem(key, 2*size, time.Duration(size)*contentTimeoutPerByte, func(ctx context.Context) ([]byte, error) {
 		return c.reader.ReadContent(ctx, entry)
 	})

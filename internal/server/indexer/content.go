@@ -3,12 +3,12 @@ package indexer
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/indexer/puller"
 	"github.com/civet-labs/cutlog/internal/server/indexer/slotstore"
@@ -23,29 +23,49 @@ const (
 
 var smallFetchBudget, largeFetchBudget = semaphore.NewWeighted(fetchBudgetBytes), semaphore.NewWeighted(fetchBudgetBytes)
 
-// fillContent fetches the missing parts of files from the log servers.
-func (r *slotReader) fillContent(ctx context.Context, files []protocol.StoredFile, missing []slotstore.Missing) error {
+// fillContent completes the parts of files.
+func (r *slotReader) fillContent(ctx context.Context, files []protocol.StoredFile, missing []slotstore.Missing) (err error) {
+	for _, item := range missing {
+		if item.IsLongChain() {
+			if files[item.File].Parts, err = r.flattenLongChain(ctx, &files[item.File].Entry); err != nil {
+				return err
+			}
+		}
+	}
+	missing = slices.DeleteFunc(missing, slotstore.Missing.IsLongChain)
 	if len(missing) == 0 {
 		return nil
 	}
-	r.missCount.Add(1)
-	puts, byteCount, budget := make([]change.Entry, len(missing)), int64(0), smallFetchBudget
+	byteCount, budget := int64(0), smallFetchBudget
 	for index := range missing {
-		puts[index] = missing[index].Entry
-		byteCount += puller.GetFetchBytes(&puts[index])
+		byteCount += puller.GetFetchBytes(&missing[index].Entry)
 	}
 	if byteCount > maxSmallFetchBytes {
 		budget, byteCount = largeFetchBudget, min(byteCount, fetchBudgetBytes)
 	}
 	var acquiredBytes int64
 	defer func() { budget.Release(acquiredBytes) }()
-	parts, err := runSuspended(ctx, func() ([]content.Part, error) {
+	_, err = runSuspended(ctx, func() (none struct{}, _ error) {
 		if err := budget.Acquire(ctx, byteCount); err != nil {
-			return nil, err
+			return none, err
 		}
 		acquiredBytes = byteCount
-		return r.puller.Fetch(ctx, puts)
+		return none, r.fetchParts(ctx, files, missing)
 	})
+	return err
+}
+
+// fetchParts gets the missing parts of files from the log servers.
+func (r *slotReader) fetchParts(ctx context.Context, files []protocol.StoredFile, missing []slotstore.Missing) error {
+	if len(missing) == 0 {
+		return nil
+	}
+	r.missCount.Add(1)
+	puts := make([]change.Entry, len(missing))
+	for index := range missing {
+		puts[index] = missing[index].Entry
+	}
+	parts, err := r.puller.Fetch(ctx, puts)
 	if errors.Is(err, apierror.NotFound) {
 		// A bad locator must not look like an absent file.
 		return apierror.New(apierror.Unavailable, "stored content is unreadable: %s", apierror.From(err).Message)

@@ -37,8 +37,10 @@ func (s *simulation) drawSave(agent string, sequence uint64) *save {
 		var data []byte
 		if operation.Kind == change.Put {
 			data = s.drawContent(drawn, operation.Path)
-			body = s.cache.AppendEncoded(body, agent, &operation, data)
-			drawn.deltaBases = append(drawn.deltaBases, content.SavedFile{Path: operation.Path, SHA256: operation.SHA256})
+			var saved content.SavedFile
+			if body, saved = s.cache.AppendEncoded(body, agent, &operation, data); saved.Path != "" {
+				drawn.deltaBases = append(drawn.deltaBases, saved)
+			}
 		}
 		drawn.header.Operations, drawn.contents = append(drawn.header.Operations, operation), append(drawn.contents, data)
 	}
@@ -100,7 +102,7 @@ func (s *simulation) checkContents() error {
 				return fmt.Errorf("%s at position %d: %w", entry.Path, published.Position, err)
 			}
 			decoded[content.Name{Path: entry.Path, Version: published.Position}] = data
-			decoded[content.Name{Path: entry.Path, Agent: published.Agent, Sequence: published.Sequence}] = data
+			decoded[content.Name{Path: entry.Path, Writer: published.Agent, Sequence: published.Sequence}] = data
 		}
 	}
 	return nil

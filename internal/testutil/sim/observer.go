@@ -146,17 +146,15 @@ func (o *observer) checkEveryCopyCount(occasion string) {
 func (o *observer) observeAcknowledgement(acknowledged *save, segment protocol.SegmentID) {
 	acknowledged.segment = segment
 	o.checkCopyCount(acknowledged, "at that time")
-	o.nameDeltaBases(acknowledged, change.Outcome{Status: change.StatusDurable})
+	o.simulation.cache.NameBySequence(acknowledged.deltaBases, acknowledged.agent, acknowledged.sequence)
 	o.acknowledged = append(o.acknowledged, acknowledged)
 	o.maxAcknowledged[acknowledged.agent] = max(o.maxAcknowledged[acknowledged.agent], acknowledged.sequence)
 }
 
-func (o *observer) nameDeltaBases(saved *save, outcome change.Outcome) {
-	o.simulation.cache.NameSavedFiles(change.Receipt{Agent: saved.agent, Sequence: saved.sequence, Outcome: outcome}, saved.deltaBases)
-}
-
 func (o *observer) observeOutcome(resolved *save, outcome change.Outcome) {
-	o.nameDeltaBases(resolved, outcome)
+	if outcome.Status == change.StatusApplied {
+		o.simulation.cache.NameByVersion(resolved.deltaBases, outcome.Position)
+	}
 	if resolved.position == 0 || !matchesOutcome(outcome, o.model.History[resolved.position-1].Outcome) {
 		o.simulation.fail("%s got the outcome %+v, but its position is %d", resolved, outcome, resolved.position)
 	}

@@ -1,6 +1,7 @@
 package testcluster
 
 import (
+	"crypto/sha256"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -20,17 +21,32 @@ import (
 // SaveWithoutGitRules applies puts as earlier releases did, with a header of version 1, so it stores files that git refuses.
 func (c *Cluster) SaveWithoutGitRules(puts ...save.File) {
 	c.t.Helper()
-	const agent = "earlier-release"
-	var header change.Header
-	var record protocol.Record
+	var stored StoredChange
 	for _, put := range puts {
 		operation := change.Operation{Kind: change.Put, Path: put.Path, BaseVersion: put.BaseVersion, Mode: put.Mode}
-		record.Body = content.Cache{}.AppendEncoded(record.Body, agent, &operation, put.Content)
-		header.Operations = append(header.Operations, operation)
+		stored.Body, _ = content.Cache{}.AppendEncoded(stored.Body, "", &operation, put.Content)
+		stored.Operations = append(stored.Operations, operation)
 	}
-	record.Header = codec.Append(nil, &header)
-	record.Checksum = record.ComputeChecksum()
+	c.SaveStored("earlier-release", stored)
+}
 
+// StoredChange is a change whose content is already encoded.
+type StoredChange struct {
+	Operations []change.Operation
+	Body       []byte
+}
+
+// NewStoredPut returns a put of path that stores part, and has the size and the hash of declared.
+func NewStoredPut(path string, baseVersion uint64, declared []byte, part content.Part) StoredChange {
+	return StoredChange{Body: part.Data, Operations: []change.Operation{{
+		Kind: change.Put, Path: path, BaseVersion: baseVersion, Size: uint64(len(declared)), SHA256: sha256.Sum256(declared),
+		Encoding: part.Encoding, StoredSize: uint32(len(part.Data)),
+	}}}
+}
+
+// SaveStored applies changes without checking their content, as a broken writer would. It returns the last position.
+func (c *Cluster) SaveStored(agent string, changes ...StoredChange) (position uint64) {
+	c.t.Helper()
 	dialer, driver := c.Connect(c.GetConfig().Token), &coordinatorDriver{startTime: time.Now()}
 	endpoint := transport.NewEndpoint(dialer, driver)
 	defer endpoint.Close()
@@ -39,12 +55,19 @@ func (c *Cluster) SaveWithoutGitRules(puts ...save.File) {
 	}})
 	open := &coordinator.Call{Kind: coordinator.Open, Agent: agent}
 	c.runCall(driver, open)
-	saved := c.runCall(driver, &coordinator.Call{
-		Kind: coordinator.SaveAt, Writer: open.Writer, Agent: agent, Epoch: open.Epoch, Sequence: open.Sequence,
-		Record: record, Digest: header.ComputeRequestDigest(), WaitsForOutcome: true,
-	})
-	require.Equal(c.t, change.StatusApplied, saved.Status, "%v", saved.Conflicts)
+	for index, stored := range changes {
+		header := change.Header{Operations: stored.Operations}
+		record := protocol.Record{Header: codec.Append(nil, &header), Body: stored.Body}
+		record.Checksum = record.ComputeChecksum()
+		saved := c.runCall(driver, &coordinator.Call{
+			Kind: coordinator.SaveAt, Writer: open.Writer, Agent: agent, Epoch: open.Epoch, Sequence: open.Sequence + uint64(index),
+			Record: record, Digest: header.ComputeRequestDigest(), WaitsForOutcome: true,
+		})
+		require.Equal(c.t, change.StatusApplied, saved.Status, "%v", saved.Conflicts)
+		position = saved.Position
+	}
 	c.runCall(driver, &coordinator.Call{Kind: coordinator.Release, Writer: open.Writer})
+	return position
 }
 
 // runCall steps the machine until the last event of call.

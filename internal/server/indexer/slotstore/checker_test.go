@@ -68,7 +68,7 @@ func (c *checker) checkContent(file *protocol.StoredFile, expected *modelRow, ca
 func (c *checker) checkFiles() error {
 	position, withContent := c.selectPosition(), c.random.IntN(4) != 0
 	tree := c.model.getTree(position)
-	queries, cached := make([]protocol.FileQuery, 8), map[change.Hash][]byte{}
+	queries, cached := make([]protocol.FileQuery, 8), map[content.Name][]byte{}
 	for index := range queries {
 		query := &queries[index]
 		if query.Path = selectPath(c.random); len(c.model.puts[query.Path]) == 0 {
@@ -79,7 +79,7 @@ func (c *checker) checkFiles() error {
 			query.Version = min(put.Position, position)
 		}
 		if put = cmp.Or(put.base, put); c.random.IntN(2) == 0 {
-			query.CachedSHA256, cached[put.SHA256] = put.SHA256, put.data
+			query.CachedVersion, cached[content.Name{Path: put.Key, Version: put.Position}] = put.Position, put.data
 		}
 	}
 	for len(queries) > 0 {
@@ -97,7 +97,7 @@ func (c *checker) checkFiles() error {
 			if expected == nil {
 				require.Zero(c.t, files[index].Version)
 			} else if require.Equal(c.t, expected.GetEntry(), files[index].Entry); withContent {
-				c.checkContent(&files[index], expected, cached[query.CachedSHA256])
+				c.checkContent(&files[index], expected, cached[content.Name{Path: query.Path, Version: query.CachedVersion}])
 			}
 		}
 		queries = queries[len(files):]

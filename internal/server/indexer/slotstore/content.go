@@ -17,6 +17,12 @@ import (
 // maxPartBytes admits a whole copy of any version of a chain. Larger content is always read from the logs.
 const maxPartBytes = content.MaxDeltaFileBytes
 
+// The limits of one file's parts in a result, unless there is only one. They admit every chain of a correct writer.
+const (
+	maxChainBytes     = 2 * content.MaxDeltaFileBytes
+	maxChainPartCount = 512
+)
+
 // AddContent caches part as the content of the put of path at position, and copies part.Data. A whole copy replaces a delta.
 // It may read the row from disk, and wait for a flush. It discards the part if there is no such put, or no memory.
 func (s *Store) AddContent(path string, position uint64, part content.Part) {
@@ -59,7 +65,7 @@ func (q *query) insertContent(set *tableSet, entry *change.Entry, part content.P
 	if len(part.Data) > maxPartBytes || s.exceedsMemory(discardPercent) {
 		return false
 	}
-	q.link.contentValue = contentValue{part, baseVersion, [hashPrefixBytes]byte(entry.SHA256[:])}
+	q.link.contentValue = contentValue{part, baseVersion}
 	q.contentName = appendName(q.contentName[:0], contentSpace, entry.Path)
 	value := codec.Append(q.key[:0], &q.link.contentValue)
 	if cap(value) <= maxCopiedBytes {
@@ -174,7 +180,7 @@ func (q *query) loadLink(set *tableSet, path string, version uint64) bool {
 		return false
 	}
 	if link.source == nil {
-		link.entry, link.contentValue = row.GetEntry(), contentValue{hashPrefix: [hashPrefixBytes]byte(row.SHA256[:])}
+		link.entry, link.contentValue = row.GetEntry(), contentValue{}
 		if row.Size > 0 {
 			link.Encoding = row.Locator.Encoding
 		}
@@ -186,43 +192,57 @@ func (q *query) loadLink(set *tableSet, path string, version uint64) bool {
 }
 
 // addContent reads the chain of the last file of list, and has it shortened if it is too long.
-func (q *query) addContent(list *fileList, set *tableSet, cached change.Hash) {
-	missingCount := len(list.missing)
-	q.readChain(list, set, cached)
-	if file := &list.files[len(list.files)-1]; !file.UsesCached && content.IsChainTooLong(file.Parts) {
+// cachedVersion and maxContentBytes are as in protocol.FileQuery.
+func (q *query) addContent(list *fileList, set *tableSet, cachedVersion uint64, maxContentBytes uint32) {
+	fileIndex, missingCount, maxBytes := len(list.files)-1, len(list.missing), maxChainBytes
+	file := &list.files[fileIndex]
+	if maxContentBytes != 0 {
+		if maxBytes = min(maxBytes, 2*int(maxContentBytes)); file.Size > uint64(maxContentBytes) {
+			return
+		}
+	}
+	if excessVersion := q.readChain(list, set, cachedVersion, maxBytes); excessVersion != 0 && maxContentBytes == 0 {
+		list.missing = append(list.missing, Missing{File: fileIndex, Entry: file.Entry, ExcessVersion: excessVersion})
+		q.pageBytes += q.store.limits.pageBytes
+	} else if !file.UsesCached && content.IsChainTooLong(file.Parts) {
 		q.store.shortener.reportLongChain(&file.Entry, len(list.missing) > missingCount)
 	}
 }
 
-// readChain sets the parts of the last file of list, back to a whole copy or to the version with the hash cached.
-func (q *query) readChain(list *fileList, set *tableSet, cached change.Hash) {
-	fileIndex, missingCount, hasCached := len(list.files)-1, len(list.missing), cached != change.Hash{}
+// readChain sets the parts of the last file of list, back to a whole copy or to cachedVersion. If they exceed
+// maxBytes or maxChainPartCount, it leaves list unchanged, and returns the newest version that did not fit.
+func (q *query) readChain(list *fileList, set *tableSet, cachedVersion uint64, maxBytes int) (excessVersion uint64) {
+	fileIndex, missingCount, chainBytes := len(list.files)-1, len(list.missing), 0
 	file := &list.files[fileIndex]
-	if file.UsesCached = hasCached && file.SHA256 == cached; file.UsesCached || file.Size == 0 {
-		return
+	if file.UsesCached = file.Version == cachedVersion; file.UsesCached || file.Size == 0 {
+		return 0
 	}
+	defer func() { q.parts = slices.Delete(q.parts, 0, len(q.parts)) }()
 	for link := range q.listChain(set, file.Path, file.Version) {
-		if file.UsesCached = hasCached && link.hashPrefix == [hashPrefixBytes]byte(cached[:]); file.UsesCached {
-			break
+		part, isMissing := link.Part, link.source == nil && link.entry.Size > 0
+		if chainBytes += len(part.Data); isMissing {
+			list.missing = append(list.missing, Missing{File: fileIndex, Part: len(q.parts), Entry: link.entry})
+			chainBytes += int(link.entry.Locator.Length)
 		}
-		part := link.Part
+		if len(q.parts) == maxChainPartCount || len(q.parts) > 0 && chainBytes > maxBytes {
+			list.missing = list.missing[:missingCount]
+			return link.version
+		}
 		if _, isOnDisk := link.source.(*table); isOnDisk {
 			part.Data = q.arena.clone(part.Data)
-		} else if link.source == nil && link.entry.Size > 0 {
-			list.missing = append(list.missing, Missing{fileIndex, len(q.parts), link.entry})
-			q.pageBytes += int(link.entry.Locator.Length)
 		}
 		q.parts = append(q.parts, part)
-		if q.pageBytes += len(part.Data); list.stopsAtMissing && len(list.missing) > missingCount {
+		if file.UsesCached = cachedVersion != 0 && link.baseVersion == cachedVersion; file.UsesCached || isMissing && list.stopsAtMissing {
 			break
 		}
 	}
+	q.pageBytes += chainBytes
 	file.Parts = append(file.Parts, q.parts...)
-	q.parts = slices.Delete(q.parts, 0, len(q.parts))
 	slices.Reverse(file.Parts)
 	missing := list.missing[missingCount:]
 	slices.Reverse(missing)
 	for index := range missing {
 		missing[index].Part = len(file.Parts) - 1 - missing[index].Part
 	}
+	return 0
 }

@@ -113,6 +113,9 @@ func TestDamagedManifestDeletesSlotsButUnknownVersionDoesNot(t *testing.T) {
 	h.modifyFile(path, h.damageBytes)
 	require.Zero(t, h.open())
 	h.close()
+	setVersion(formatVersion - 1)
+	require.Zero(t, h.open())
+	h.close()
 }
 
 func TestFailedImportChangesNothing(t *testing.T) {

@@ -17,7 +17,13 @@ const entryOverheadBytes = 64
 type Missing struct {
 	File, Part int
 	Entry      change.Entry
+	// ExcessVersion, if not 0, says instead that Files[File] has no parts, because its chain is too long for one result.
+	// The deltas after that version fit.
+	ExcessVersion uint64
 }
+
+// IsLongChain reports whether m stands for a whole chain.
+func (m Missing) IsLongChain() bool { return m.ExcessVersion != 0 }
 
 // fileList is the result of a query for files. The data of its parts may be shared with the store, and must not be modified.
 type fileList struct {
@@ -53,8 +59,8 @@ func (s *Store) ReadFiles(
 		}
 		if row == nil {
 			q.addEntry(&list, change.Entry{Path: file.Path})
-		} else if q.addEntry(&list, row.GetEntry()); withContent && (!file.OmitsLargeContent || row.Size <= protocol.LargeFileBytes) {
-			q.addContent(&list, set, file.CachedSHA256)
+		} else if q.addEntry(&list, row.GetEntry()); withContent {
+			q.addContent(&list, set, file.CachedVersion, file.MaxContentBytes)
 		}
 		if q.err != nil || withContent && q.isPageFull() {
 			break
@@ -114,7 +120,7 @@ func (s *Store) ReadTree(ctx context.Context, request *protocol.ReadTree) (*prot
 			if path = string(file.current.name[1:]); !file.current.isRemoval() {
 				entry := q.decodeRow(file.set, path, file.current).GetEntry()
 				if q.addEntry(&list, entry); request.WithContent && entry.Size <= protocol.LargeFileBytes {
-					q.addContent(&list, file.set, change.Hash{})
+					q.addContent(&list, file.set, 0, 0)
 				}
 			}
 			files.skipName()

@@ -64,7 +64,7 @@ func TestChainsAreShortenedWithoutReads(t *testing.T) {
 		require.False(t, content.IsChainTooLong(stored.Parts))
 		_, err := content.DecodeParts(&stored.Entry, nil, stored.Parts)
 		require.NoError(t, err)
-		if next, _ := h.readFile(min(position+2, h.head), protocol.FileQuery{Path: "f", CachedSHA256: stored.SHA256}); next.UsesCached {
+		if next, _ := h.readFile(min(position+2, h.head), protocol.FileQuery{Path: "f", CachedVersion: stored.Version}); next.UsesCached {
 			require.LessOrEqual(t, len(next.Parts), 1)
 			deltaCount++
 		}
@@ -88,6 +88,34 @@ func TestRefilledChainIsShortenedAtTheVersionThatWasRead(t *testing.T) {
 		stored, missing := h.readFile(h.head, protocol.FileQuery{Path: "f"})
 		return len(missing) == 0 && !content.IsChainTooLong(stored.Parts)
 	})
+}
+
+func TestChainBeyondTheLimitsOfAResultIsReadInSections(t *testing.T) {
+	h, file := newHarness(t, newModel(1)), &fileWriter{path: "f"}
+	for range maxChainPartCount + 10 {
+		h.editFile(file)
+	}
+	stored, missing := h.readFile(h.head, protocol.FileQuery{Path: "f"})
+	require.Empty(t, stored.Parts)
+	require.Equal(t, []Missing{{Entry: stored.Entry, ExcessVersion: 10}}, missing)
+	stored, missing = h.readFile(h.head, protocol.FileQuery{Path: "f", CachedVersion: 10})
+	require.True(t, stored.UsesCached && len(stored.Parts) == maxChainPartCount && len(missing) == 0)
+}
+
+func TestMaxContentBytesBoundsTheFileAndItsChain(t *testing.T) {
+	h, file := newHarness(t, newModel(1)), &fileWriter{path: "f"}
+	for range 3 {
+		part := h.appendEdit(file, make([]byte, 1000))
+		h.store.AddContent("f", file.version, part)
+	}
+	for query, hasContent := range map[protocol.FileQuery]bool{
+		{Path: "f", Version: 1, MaxContentBytes: 999}: false, {Path: "f", Version: 1, MaxContentBytes: 1000}: true,
+		{Path: "f", Version: 3, MaxContentBytes: 1000}: false, {Path: "f", Version: 3, MaxContentBytes: 2000}: true,
+	} {
+		stored, missing := h.readFile(h.head, query)
+		require.Empty(t, missing)
+		require.Equal(t, hasContent, stored.HasContent(), "%+v", query)
+	}
 }
 
 func TestUndecodableAndBaselessChainsAreReturnedAsStored(t *testing.T) {

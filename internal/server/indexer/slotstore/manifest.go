@@ -18,13 +18,15 @@ import (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	manifestName  = "MANIFEST"
 	checksumBytes = 8
 )
 
 // ErrUnknownFormat means that another release wrote the files. Unlike damage, it is no reason to delete them.
 var ErrUnknownFormat = errors.New("unknown slot format")
+
+var errObsoleteFormat = errors.New("obsolete slot format")
 
 type tableKind uint8
 
@@ -95,6 +97,9 @@ func decodeManifest(data []byte) (manifest, error) {
 	length := len(data) - checksumBytes
 	if length < 1 || xxhash.Sum64(data[:length]) != binary.LittleEndian.Uint64(data[length:]) {
 		return nil, fmt.Errorf("%w: the manifest does not match its checksum", codec.ErrMalformed)
+	}
+	if data[0] < formatVersion {
+		return nil, fmt.Errorf("%w: version is %d, expected %d", errObsoleteFormat, data[0], formatVersion)
 	}
 	if data[0] != formatVersion {
 		return nil, fmt.Errorf("%w: version is %d, expected %d", ErrUnknownFormat, data[0], formatVersion)
@@ -183,6 +188,9 @@ func (s *Store) recoverSlots() error {
 		}
 	case errors.Is(err, codec.ErrMalformed):
 		d.logger.Error("the manifest is damaged, so all slots are deleted", "directory", d.path, "error", err)
+		s.isManifestStale = true
+	case errors.Is(err, errObsoleteFormat):
+		d.logger.Info("removing the slots of an earlier release; they are rebuilt from the logs", "directory", d.path)
 		s.isManifestStale = true
 	case errors.Is(err, ErrUnknownFormat):
 		return fmt.Errorf("%w; delete that directory to rebuild the slots", err)

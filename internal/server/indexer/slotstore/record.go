@@ -22,7 +22,6 @@ const (
 const (
 	keySuffixBytes   = 1 + 8
 	maxRowValueBytes = 128
-	hashPrefixBytes  = 16
 )
 
 // record is an element of any table. Tables are ordered by name, and then by descending position.
@@ -121,17 +120,15 @@ type contentValue struct {
 	content.Part
 	// baseVersion is 0 for a whole file, and for a delta whose base must be found through its row.
 	baseVersion uint64
-	hashPrefix  [hashPrefixBytes]byte
 }
 
 // Code implements codec.Value.
 func (v *contentValue) Code(c *codec.Coder) {
-	codec.Uint(c, &v.Encoding)
 	codec.Uint(c, &v.baseVersion)
-	c.Fixed(v.hashPrefix[:])
-	c.Bytes(&v.Data)
+	v.Part.Code(c)
 }
 
 func isDeltaValue(value []byte) bool {
-	return content.Part{Encoding: change.Encoding(value[0])}.IsDelta()
+	_, offset := binary.Uvarint(value)
+	return content.Part{Encoding: change.Encoding(value[offset])}.IsDelta()
 }

@@ -145,7 +145,7 @@ func (s *shortener) shortenChain(ctx context.Context, request *chainRequest) {
 		return
 	}
 	list := fileList{files: []protocol.StoredFile{{Entry: *entry}}, stopsAtMissing: true}
-	q.readChain(&list, set, change.Hash{})
+	q.readChain(&list, set, 0, maxChainBytes)
 	parts := list.files[0].Parts
 	if q.err != nil || len(list.missing) > 0 || len(parts) == 0 {
 		if request.retryCount++; request.retryCount <= maxChainRetryCount {
