@@ -13,6 +13,8 @@ type ViewHolder struct {
 	changed chan struct{}
 	// clusterFile, if not nil, overrides the addresses in later views.
 	clusterFile *View
+	// offeredHistoryIDs has the last ID that each node offered while the holder had none.
+	offeredHistoryIDs map[NodeID]string
 }
 
 // NewNodeViewHolder returns a holder whose views keep the addresses of the
@@ -25,7 +27,7 @@ func NewNodeViewHolder(clusterFile *View) *ViewHolder {
 
 // NewViewHolder returns a holder with an initial view.
 func NewViewHolder(view *View) *ViewHolder {
-	holder := &ViewHolder{changed: make(chan struct{})}
+	holder := &ViewHolder{changed: make(chan struct{}), offeredHistoryIDs: map[NodeID]string{}}
 	holder.view.Store(view)
 	return holder
 }
@@ -69,7 +71,28 @@ func (h *ViewHolder) WaitForHistoryID(ctx context.Context) string {
 	}
 }
 
-// Update installs view if it is a newer version, of the same cluster and history.
+// Offer is Update for the view of another node, which may be left from an earlier bootstrap.
+// A holder takes its first history ID only once a majority of that view's voters have offered it.
+func (h *ViewHolder) Offer(source NodeID, view *View) {
+	if h.Get().HistoryID != "" || h.recordOffer(source, view) {
+		h.Update(view)
+	}
+}
+
+// recordOffer reports whether a holder without a history ID may take view.
+func (h *ViewHolder) recordOffer(source NodeID, view *View) bool {
+	if view.HistoryID == "" {
+		member, _ := view.FindNode(source)
+		return member.Role == Sequencer
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.offeredHistoryIDs[source] = view.HistoryID
+	return view.HasVoterMajority(func(voter NodeID) bool { return h.offeredHistoryIDs[voter] == view.HistoryID })
+}
+
+// Update installs view if it is a newer version, of the same cluster and history. A holder without
+// a history ID takes that of view, so view must come from the process's own disk or from a leader.
 func (h *ViewHolder) Update(view *View) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

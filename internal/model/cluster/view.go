@@ -198,6 +198,13 @@ func (v *View) ListNodes(role Role) []NodeID {
 // ListVoters returns the sequencers that vote once the Raft membership matches v, draining ones included.
 func (v *View) ListVoters() []NodeID { return v.listActiveNodes(Sequencer) }
 
+// HasVoterMajority reports whether isIncluded holds for a majority of the voters.
+func (v *View) HasVoterMajority(isIncluded func(NodeID) bool) bool {
+	voters := v.ListVoters()
+	voterCount := len(voters)
+	return 2*len(slices.DeleteFunc(voters, isIncluded)) < voterCount
+}
+
 func (v *View) listActiveNodes(role Role) []NodeID {
 	return slices.DeleteFunc(v.ListNodes(role), func(id NodeID) bool {
 		node, _ := v.FindNode(id)

@@ -47,7 +47,7 @@ type Endpoint struct {
 	Logger *slog.Logger
 	Calls  *CallServer
 	// CheckAccess, if set, sees each message of an inbound stream until it reports that the stream is trusted.
-	// An error refuses a call, and closes the stream after any other message.
+	// An error refuses a call, and closes the stream after any other message, unless it is ErrMessageDropped.
 	CheckAccess func(upgrade *http.Request, message protocol.Message) (isTrusted bool, err error)
 
 	dialer      *Dialer

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 
@@ -9,6 +10,9 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 )
+
+// ErrMessageDropped is the error with which Endpoint.CheckAccess refuses one message, and keeps its stream open.
+var ErrMessageDropped = errors.New("the two nodes do not know yet that they have the same history ID")
 
 // serveNode sends only the responses to calls: each node sends its messages on the connections that it dialed.
 func (e *Endpoint) serveNode(connection stream, source protocol.Address, upgrade *http.Request) error {
@@ -85,8 +89,8 @@ func (s *inboundStream) deliverMessages(messages []protocol.Message) error {
 		default:
 			if err = s.principal.CheckMessage(message); err != nil {
 				s.logger.Warn("closing a stream after a forbidden message", "type", fmt.Sprintf("%T", message), "error", err)
-			} else {
-				err = s.checkAccess(message)
+			} else if err = s.checkAccess(message); errors.Is(err, ErrMessageDropped) {
+				continue
 			}
 			others = append(others, message)
 		}

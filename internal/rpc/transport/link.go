@@ -22,6 +22,9 @@ const (
 
 var errQueueFull = apierror.New(apierror.Overloaded, "the connection's send queue is full")
 
+// errHistoryIDReceived ends a stream whose handshake named no history, because the peer accepts no data on it.
+var errHistoryIDReceived = apierror.New(apierror.Unavailable, "the handshake must be repeated with the history ID")
+
 // link is the sending side of one connection. A link to a node outlives its connections.
 type link struct {
 	queue *sendQueue
@@ -187,6 +190,12 @@ func (e *Endpoint) runConnection(ctx context.Context, address protocol.Address, 
 			peer.tunnelHost = request.URL.Host
 		}
 	})
+	if request.Header.Get(HistoryHeader) == "" {
+		go func() {
+			e.dialer.Views.WaitForHistoryID(ctx)
+			disconnect(errHistoryIDReceived)
+		}()
+	}
 	connection, err := e.dialer.dialStream(request)
 	if err != nil {
 		return connectedAt, err

@@ -2,12 +2,14 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"sync"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 )
 
@@ -26,16 +28,19 @@ const (
 type ViewPoll struct {
 	// Responders lists the nodes whose view is of this history, and no newer than the dialer's now is.
 	Responders []cluster.NodeID
-	// IsConfirmed means that one of them has confirmed its view since it started.
+	// ForeignNodes lists the members at whose address a node of another history responded.
+	ForeignNodes []cluster.NodeID
+	// IsConfirmed means that one of the responders has confirmed its view since it started.
 	IsConfirmed bool
 	// Err is the failure of one node, if any failed.
 	Err error
 }
 
 // PollViews asks other nodes for their views, and keeps the newest. It is for a dialer with a node's rights.
-// Only a sequencer can give the dialer its first history ID, because another node may be left over from an earlier bootstrap.
-func (d *Dialer) PollViews(ctx context.Context) (poll ViewPoll) {
-	known := d.Views.Get()
+func (d *Dialer) PollViews(ctx context.Context) ViewPoll { return d.PollMembers(ctx, d.Views.Get()) }
+
+// PollMembers is PollViews at the addresses of known.
+func (d *Dialer) PollMembers(ctx context.Context, known *cluster.View) (poll ViewPoll) {
 	sequencers, others := splitMembers(known)
 	if d.pollNodes(ctx, sequencers, &poll); poll.IsConfirmed && 2*len(poll.Responders) > len(sequencers) {
 		return poll
@@ -74,15 +79,15 @@ func (d *Dialer) pollNodes(ctx context.Context, members []cluster.Node, poll *Vi
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {
-				poll.Err = err
+				if poll.Err = err; errors.Is(err, apierror.HistoryMismatch) {
+					poll.ForeignNodes = append(poll.ForeignNodes, member.ID)
+				}
 				return
 			}
 			if newest == nil || view.Version > newest.Version {
 				newest = view
 			}
-			if known.HistoryID != "" || member.Role == cluster.Sequencer {
-				d.Views.Update(view)
-			}
+			d.Views.Offer(member.ID, view)
 			if view.HistoryID == d.Views.Get().HistoryID {
 				poll.Responders, poll.IsConfirmed = append(poll.Responders, member.ID), poll.IsConfirmed || isConfirmed
 			}

@@ -50,9 +50,9 @@ func listFallbackViewSources(view *cluster.View) []cluster.NodeID {
 func (d *Dialer) fetchViewFromNodes(ctx context.Context, listNodes func(*cluster.View) []cluster.NodeID) error {
 	ctx, cancel := context.WithTimeout(ctx, nodeViewTimeout)
 	defer cancel()
-	newer, _, err := Call(ctx, d, Target{ListNodes: listNodes}, protocol.GetView, protocol.NewViewRequest(d.Views.Get()))
+	newer, source, err := Call(ctx, d, Target{ListNodes: listNodes}, protocol.GetView, protocol.NewViewRequest(d.Views.Get()))
 	if err == nil && newer.View != nil {
-		d.Views.Update(newer.View)
+		d.Views.Offer(source, newer.View)
 	}
 	return err
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
-	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
@@ -52,8 +51,8 @@ func (p *process) synchronizeView(ctx context.Context) {
 	}
 	p.sendHeartbeat()
 	RunPeriodically(ctx, viewPollInterval, func() {
-		if !p.heartbeats.AreAcknowledged(p.Views.Get()) {
-			p.Dialer.PollViews(ctx)
+		if !p.heartbeats.AreAcknowledged(p.Views.Get()) || p.isSuperseded.Load() {
+			p.pollHistory(ctx)
 		}
 	})
 }
@@ -63,11 +62,7 @@ func (p *process) confirmView(ctx context.Context, timeout time.Duration) bool {
 	defer cancel()
 	if p.sequencers.FetchCommittedView(leaderContext) != nil {
 		<-leaderContext.Done() // a refusal returns at once
-		if poll := p.Dialer.PollViews(ctx); !poll.IsConfirmed {
-			hasResponded := func(voter cluster.NodeID) bool { return slices.Contains(poll.Responders, voter) }
-			if view := p.Views.Get(); view.Version > 0 && includesVoterMajority(view, hasResponded) {
-				p.markPolled()
-			}
+		if !p.pollHistory(ctx).IsConfirmed || p.isSuperseded.Load() {
 			return false
 		}
 	}
@@ -75,18 +70,15 @@ func (p *process) confirmView(ctx context.Context, timeout time.Duration) bool {
 	return true
 }
 
-func includesVoterMajority(view *cluster.View, isIncluded func(cluster.NodeID) bool) bool {
-	voters := view.ListVoters()
-	voterCount := len(voters)
-	return 2*len(slices.DeleteFunc(voters, isIncluded)) < voterCount
-}
-
 // hasJoined reports whether the view suffices for the node's work. Without credentials there is no revocation to miss.
 func (p *process) hasJoined() bool {
-	return p.confirmed.Err() != nil || p.options.Credentials == nil && p.polled.Err() != nil && p.Views.Get().HistoryID != ""
+	return p.isHistoryVerified() && (p.confirmed.Err() != nil || p.options.Credentials == nil)
 }
 
 func (p *process) describeUnconfirmedView() string {
+	if p.isSuperseded.Load() {
+		return p.describeSupersededHistory()
+	}
 	if p.polled.Err() != nil {
 		return "it has not confirmed its view of the cluster since it started: it waits for a sequencer leader"
 	}
@@ -135,7 +127,7 @@ func (p *process) checkStreamAccess(upgrade *http.Request, message protocol.Mess
 		_, err = p.authenticator.Authenticate(upgrade)
 		return err == nil, err
 	}
-	if request, isCall := message.(*protocol.CallRequest); isCall && slices.Contains(recoveryCalls, request.Call) {
+	if isCallOf(message, recoveryCalls...) {
 		return false, nil
 	}
 	return false, p.newUnconfirmedError()

@@ -23,7 +23,7 @@ func (p *process) getHealth() cluster.Health {
 	health.SetRoleState(health.Ready, health.Detail)
 	health.CPUMicroseconds = uint64(cputime.GetProcessTime().Microseconds())
 	health.Release, health.SupportedVersion = release, cluster.SupportedVersion
-	if health.Ready && !p.hasJoined() {
+	if health.Ready && !p.hasJoined() || p.isSuperseded.Load() {
 		health.Ready, health.Detail = false, p.describeUnconfirmedView()
 	}
 	if p.stopping.Load() {

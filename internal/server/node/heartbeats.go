@@ -45,5 +45,5 @@ func (h *Heartbeats) HandleAcknowledgement(sequencer cluster.NodeID) {
 func (h *Heartbeats) AreAcknowledged(view *cluster.View) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return includesVoterMajority(view, func(voter cluster.NodeID) bool { return h.counts[voter] < protocol.MaxUnacknowledgedCount })
+	return view.HasVoterMajority(func(voter cluster.NodeID) bool { return h.counts[voter] < protocol.MaxUnacknowledgedCount })
 }

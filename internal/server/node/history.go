@@ -2,53 +2,140 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
-// historyTimeout bounds a request's wait for a new or emptied node to learn the history ID.
+// historyTimeout bounds a request's wait for a starting node to verify its history ID.
 const historyTimeout = 3 * time.Second
 
-// checkHistory names the history in the response, and refuses a request that names another.
-// Positions, versions and segments mean nothing outside their history.
-func (p *process) checkHistory(writer http.ResponseWriter, request *http.Request) error {
-	expected, actual := request.Header.Get(transport.HistoryHeader), p.Views.Get().HistoryID
-	if actual == "" {
-		if transport.IsNodeStream(request) {
-			// The ID arrives on such a stream, so the check has to follow.
-			go p.closeOnHistoryMismatch(request, expected)
-			return nil
-		}
-		if expected == "" && !strings.HasPrefix(request.URL.Path, "/v1/") || request.URL.Path == "/readyz" {
-			return nil
-		}
-		ctx, cancel := context.WithTimeout(request.Context(), historyTimeout)
-		defer cancel()
-		actual = p.Views.WaitForHistoryID(ctx)
+// probePaths describe the process, and hold nothing of a history.
+var probePaths = []string{"/healthz", "/readyz", "/metrics"}
+
+// isHistoryVerified reports whether the cluster has the node's history ID, as far as the node has heard since it started.
+// The ID on its disk may be that of an earlier bootstrap.
+func (p *process) isHistoryVerified() bool {
+	return p.polled.Err() != nil && p.Views.Get().HistoryID != "" && !p.isSuperseded.Load()
+}
+
+func (p *process) newUnverifiedError() error {
+	return apierror.New(apierror.Unavailable, "%s has no history ID that the sequencers confirm; %s", p.Self.Name, p.describeUnconfirmedView())
+}
+
+func (p *process) describeSupersededHistory() string {
+	return fmt.Sprintf("its data directory holds history %s, but the other members hold another; "+
+		"if the cluster was bootstrapped again, stop the node and empty that directory", p.Views.Get().HistoryID)
+}
+
+// setHistoryHeader never lets a client learn an unverified ID, because the client would keep to it.
+func (p *process) setHistoryHeader(writer http.ResponseWriter, request *http.Request) {
+	if actual := p.Views.Get().HistoryID; actual != "" && (p.isHistoryVerified() || request.Header.Get(transport.HistoryHeader) == actual) {
+		writer.Header()[transport.HistoryHeader] = []string{actual}
 	}
-	if actual == "" {
-		// These two routes tell an operator why the cluster has not formed.
-		if expected == "" && (request.URL.Path == transport.ViewPath || request.URL.Path == "/v1/status") {
-			return nil
-		}
-		return apierror.New(apierror.Unavailable, "%s has not received the history ID from the sequencers yet", p.Self.Name)
+}
+
+// checkHistory refuses a request that names another history, and a request for data while the node's own is unverified.
+// checkStreamHistory covers the messages of the streams that it accepts.
+func (p *process) checkHistory(request *http.Request) error {
+	expected, path := request.Header.Get(transport.HistoryHeader), transport.GetTargetPath(request)
+	if !p.isHistoryVerified() && slices.Contains(probePaths, path) {
+		return nil
 	}
-	writer.Header()[transport.HistoryHeader] = []string{actual}
-	if expected != "" && expected != actual {
+	if p.isSuperseded.Load() {
+		return p.newUnverifiedError()
+	}
+	isPublicRoute := strings.HasPrefix(path, "/v1/") || strings.HasPrefix(path, "/page/")
+	if isPublicRoute && !p.isHistoryVerified() {
+		p.waitForVerifiedHistory(request.Context())
+	}
+	isVerified, actual := p.isHistoryVerified(), p.Views.Get().HistoryID
+	isMismatch := expected != "" && actual != "" && expected != actual
+	// The view and the status tell an operator why the cluster has not formed.
+	needsData := isPublicRoute && path != transport.ViewPath && path != "/v1/status"
+	switch {
+	case !isVerified && (isMismatch || needsData):
+		return p.newUnverifiedError()
+	case isMismatch:
 		return apierror.New(apierror.HistoryMismatch,
 			"the request is for history %.64q, but %s holds history %s; the cluster was re-created, so earlier positions and versions do not apply",
 			expected, p.Self.Name, actual)
+	case actual == "" && expected != "" && !transport.IsNodeStream(request):
+		return p.newUnverifiedError() // the sender would take any response for one of its own history
+	case actual == "" && request.URL.Path == transport.StreamPath:
+		go p.closeOnHistoryID(request)
 	}
 	return nil
 }
 
-func (p *process) closeOnHistoryMismatch(request *http.Request, expected string) {
-	if actual := p.Views.WaitForHistoryID(request.Context()); expected != "" && actual != "" && actual != expected {
-		request.Context().Value(connectionKey{}).(net.Conn).Close()
+func (p *process) waitForVerifiedHistory(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, historyTimeout)
+	defer cancel()
+	select {
+	case <-p.polled.Done():
+		p.Views.WaitForHistoryID(ctx)
+	case <-ctx.Done():
 	}
+}
+
+// closeOnHistoryID makes the peer repeat the handshake, and tells it that messages were dropped.
+func (p *process) closeOnHistoryID(upgrade *http.Request) {
+	if p.Views.WaitForHistoryID(upgrade.Context()) != "" {
+		upgrade.Context().Value(connectionKey{}).(net.Conn).Close()
+	}
+}
+
+// checkStreamHistory has the results of transport.Endpoint.CheckAccess.
+func (p *process) checkStreamHistory(upgrade *http.Request, message protocol.Message) (isTrusted bool, err error) {
+	sender, receiver, isNode := upgrade.Header.Get(transport.HistoryHeader), p.Views.Get().HistoryID, transport.IsNodeStream(upgrade)
+	switch isAdmissible := IsAdmissible(message, sender, receiver); {
+	case isAdmissible && (isNode || p.isHistoryVerified()):
+		return sender != "" && sender == receiver, nil
+	case isAdmissible && isCallOf(message, recoveryCalls...):
+		return false, nil
+	case isNode:
+		return false, transport.ErrMessageDropped // the stream stays open, because it delivers the ID
+	case p.isHistoryVerified():
+		return false, apierror.New(apierror.Unavailable, "the stream was not opened with history ID %s", receiver)
+	}
+	return false, p.newUnverifiedError()
+}
+
+func (p *process) checkStream(upgrade *http.Request, message protocol.Message) (isTrusted bool, err error) {
+	hasSameHistory, err := p.checkStreamHistory(upgrade, message)
+	if err != nil {
+		return false, err
+	}
+	isTrusted, err = p.checkStreamAccess(upgrade, message)
+	return isTrusted && hasSameHistory, err
+}
+
+// pollHistory polls for the view, and records whether the cluster still has the node's history.
+// A later poll can undo the verdict, so foreign nodes at the members' addresses stop nothing for good.
+func (p *process) pollHistory(ctx context.Context) transport.ViewPoll {
+	poll := p.Dialer.PollViews(ctx)
+	view := p.Views.Get()
+	hasMajority := func(nodes []cluster.NodeID) bool {
+		return view.HasVoterMajority(func(voter cluster.NodeID) bool { return slices.Contains(nodes, voter) })
+	}
+	switch {
+	case view.Version > 0 && hasMajority(poll.Responders):
+		p.isSuperseded.Store(false)
+		p.markPolled()
+	// The second condition covers a history whose voters had replaced those of the cluster file.
+	case hasMajority(poll.ForeignNodes), len(poll.ForeignNodes) > max(len(poll.Responders), 1):
+		if !p.isSuperseded.Swap(true) {
+			p.Logger.Error("refusing all requests", "cause", p.describeSupersededHistory())
+			p.listener.closeConnections()
+		}
+	}
+	return poll
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/disk"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 	"github.com/civet-labs/cutlog/internal/rpc/retry"
-	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
 const (
@@ -66,7 +65,7 @@ func (p *process) findSelf(ctx context.Context) (cluster.Node, error) {
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
 	for delays, responseCount := retry.NewNetworkBackoff(), 0; ; {
-		poll := p.pollViews(ctx, p.Views)
+		poll := p.ClientDialer.PollViews(ctx)
 		if !poll.IsConfirmed {
 			p.pollMembersKnownToSiblings(ctx)
 		}
@@ -87,19 +86,13 @@ func (p *process) findSelf(ctx context.Context) (cluster.Node, error) {
 	}
 }
 
-func (p *process) pollViews(ctx context.Context, views *cluster.ViewHolder) transport.ViewPoll {
-	dialer := transport.NewDialer(views, 0, p.tlsConfig)
-	defer dialer.Close()
-	return dialer.PollViews(ctx)
-}
-
 // pollMembersKnownToSiblings takes addresses from the other data directories of this host, because every node of
-// the cluster file may have been replaced. Such a directory may be stale, so a running member has to confirm the view.
+// the cluster file may have been replaced. Such a directory may be stale, so it gives nothing but addresses.
 func (p *process) pollMembersKnownToSiblings(ctx context.Context) {
 	views := cluster.NewNodeViewHolder(p.options.ClusterFile)
 	RestoreViews(filepath.Dir(filepath.Clean(p.DataDirectory)), views)
-	if views.Get().Version > p.Views.Get().Version && p.pollViews(ctx, views).IsConfirmed {
-		p.Views.Update(views.Get())
+	if views.Get().Version > p.Views.Get().Version {
+		p.ClientDialer.PollMembers(ctx, views.Get())
 	}
 }
 

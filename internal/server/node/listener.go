@@ -3,6 +3,7 @@ package node
 import (
 	"crypto/tls"
 	"fmt"
+	"maps"
 	"net"
 	"net/http"
 	"slices"
@@ -126,6 +127,16 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 func (l *limitedListener) Close() error {
 	l.isClosed.Store(true)
 	return l.Listener.Close()
+}
+
+// closeConnections ends every stream and every request in progress.
+func (l *limitedListener) closeConnections() {
+	l.mutex.Lock()
+	connections := slices.Collect(maps.Keys(l.admitted))
+	l.mutex.Unlock()
+	for _, connection := range connections {
+		connection.Close()
+	}
 }
 
 func (l *limitedListener) countConnections() int {

@@ -29,7 +29,7 @@ func (panickingService) HandleDisconnect(protocol.Address) { panic("broken invar
 // requestFailingRoute serves one request with handle, which must abort it, and returns the node's log.
 func requestFailingRoute(t *testing.T, handle func(*process)) string {
 	var log bytes.Buffer
-	p := &process{Environment: Environment{
+	p := &process{confirmation: newConfirmation(), Environment: Environment{
 		Logger: slog.New(slog.NewTextHandler(&log, nil)), Views: cluster.NewViewHolder(new(cluster.View)), mux: http.NewServeMux(),
 	}}
 	p.authenticator = auth.NewAuthenticator(nil, p.Views)

@@ -61,6 +61,8 @@ type process struct {
 	sequencers    *control.Client
 
 	heartbeats Heartbeats
+	// isSuperseded means that the last conclusive poll found the cluster in another history.
+	isSuperseded atomic.Bool
 
 	stopping  atomic.Bool
 	diskSpace atomic.Pointer[diskSpace]
@@ -128,7 +130,7 @@ func newProcess(ctx context.Context, options Options) (*process, error) {
 	p.authenticator = auth.NewAuthenticator(options.Credentials, p.Views)
 	p.endpoint = transport.NewEndpoint(p.Dialer, p)
 	p.Sender, p.Calls = p.endpoint, transport.NewCallServer()
-	p.endpoint.Logger, p.endpoint.Calls, p.endpoint.CheckAccess = p.Logger, p.Calls, p.checkStreamAccess
+	p.endpoint.Logger, p.endpoint.Calls, p.endpoint.CheckAccess = p.Logger, p.Calls, p.checkStream
 	return p, nil
 }
 
@@ -223,7 +225,9 @@ func (p *process) HandleMessages(from protocol.Address, messages []protocol.Mess
 	for _, message := range messages {
 		switch message := message.(type) {
 		case *protocol.UpdateView:
-			p.Views.Update(&message.View)
+			if p.Views.Offer(from.GetNode(), &message.View); p.Self.Role == cluster.Sequencer {
+				forService = append(forService, message)
+			}
 		case *protocol.AcknowledgeHeartbeat:
 			p.heartbeats.HandleAcknowledgement(from.GetNode())
 		default:

@@ -78,10 +78,12 @@ func (p *process) registerRoutes() {
 	}
 }
 
-// getClientView returns the view without the revoked tokens.
+// getClientView returns the view without the revoked tokens, and without an unverified history ID.
 func (p *process) getClientView() *cluster.View {
 	view := *p.Views.Get()
-	view.RevokedTokens = nil
+	if view.RevokedTokens = nil; !p.isHistoryVerified() {
+		view.HistoryID = ""
+	}
 	return &view
 }
 
@@ -163,15 +165,14 @@ func (p *process) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if requestID := request.Header[requestIDHeader]; requestID != nil {
 		writer.Header()[requestIDHeader] = requestID
 	}
-	// The refusal is permanent for a client, so one that meant another cluster must not get it.
-	err := transport.CheckRequestVersion(writer, request, p.Views.Get().ClusterVersion)
-	if err != nil && p.checkDestination(request) == nil {
-		apierror.WriteResponse(writer, err)
-		return
+	// A client takes a refusal of its version or token as permanent, so one that meant another cluster or history must not get it.
+	versionErr := transport.CheckRequestVersion(writer, request, p.Views.Get().ClusterVersion)
+	err := cmp.Or(p.checkHistory(request), p.checkDestination(request), versionErr)
+	var session *auth.Session
+	if p.setHistoryHeader(writer, request); err == nil {
+		session, err = p.authenticateRequest(request)
 	}
-	historyErr := p.checkHistory(writer, request)
-	session, err := p.authenticateRequest(request)
-	if err = cmp.Or(historyErr, err, p.checkDestination(request)); err != nil {
+	if err != nil {
 		apierror.WriteResponse(writer, err)
 		return
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
 const (
@@ -54,9 +55,10 @@ func (p *process) Send(to protocol.Address, message protocol.Message) bool {
 	if !p.hasRoute(target) || s.drawChance(network.lossRate) {
 		return true
 	}
+	historyID := p.views.Get().HistoryID
 	for isCopied := true; isCopied; isCopied = s.drawChance(network.duplicationRate) {
 		// A late message may reach a later boot of its target.
-		s.schedule(s.drawMessageDelay(), func() { target.execute(func() { target.receive(p, encoded) }) })
+		s.schedule(s.drawMessageDelay(), func() { target.execute(func() { target.receive(p, historyID, encoded) }) })
 	}
 	return true
 }
@@ -83,10 +85,13 @@ func (r refusingSender) Send(to protocol.Address, message protocol.Message) bool
 	return r.process.Send(to, message)
 }
 
-func (p *process) receive(from *process, encoded []byte) {
+func (p *process) receive(from *process, historyID string, encoded []byte) {
 	message, err := protocol.DecodeMessage(encoded)
 	if err != nil {
 		p.simulation.fail("%s sent a message that does not decode: %v", from.name, err)
+		return
+	}
+	if !node.IsAdmissible(message, historyID, p.views.Get().HistoryID) {
 		return
 	}
 	if p.simulation.trace != nil {

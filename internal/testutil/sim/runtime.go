@@ -33,11 +33,28 @@ func (p *process) pollViews() {
 	if p.role != clientRole && p.heartbeats.AreAcknowledged(view) {
 		return
 	}
-	for _, known := range view.Nodes {
-		if peer := s.getNode(known.ID); !known.Removed && peer.isResponsive() && s.network.isConnected(p, peer) {
-			p.views.Update(peer.views.Get())
+	if newest := p.pollMembers(view); p.views.Get().HistoryID == "" {
+		p.pollMembers(newest)
+	}
+}
+
+// pollMembers returns the newest view of the members of known.
+func (p *process) pollMembers(known *cluster.View) (newest *cluster.View) {
+	s, newest := p.simulation, known
+	for _, member := range known.Nodes {
+		peer := s.getNode(member.ID)
+		if member.Removed || !peer.isResponsive() || !s.network.isConnected(p, peer) {
+			continue
+		}
+		view := peer.views.Get()
+		if p.views.Offer(member.ID, view); p.role == clientRole {
+			p.views.Update(view) // a client takes its history ID from whichever node it was pointed to
+		}
+		if view.Version > newest.Version {
+			newest = view
 		}
 	}
+	return newest
 }
 
 func (p *process) sendHeartbeat() {
@@ -64,7 +81,9 @@ func (p *process) startRuntime() {
 func (p *process) handleMessage(from *process, message protocol.Message) {
 	switch message := message.(type) {
 	case *protocol.UpdateView:
-		p.views.Update(&message.View)
+		if p.views.Offer(from.address.GetNode(), &message.View); p.role == cluster.Sequencer {
+			p.machine.Step(p.getClock(), from.address, message)
+		}
 	case *protocol.AcknowledgeHeartbeat:
 		p.heartbeats.HandleAcknowledgement(from.address.GetNode())
 	default:

@@ -188,6 +188,18 @@ func (l *logWriter) listEntries(first uint64) ([]*raftpb.Entry, error) {
 	return l.cache.Entries(first, last+1, math.MaxUint64)
 }
 
+// ListUnappliedCommands returns the commands at the end of the log, committed or not, without those of membership changes.
+func (n *Node) ListUnappliedCommands() (commands [][]byte) {
+	entries, err := n.log.listEntries(n.applied.Entry.Index + 1)
+	n.recordError(err)
+	for _, entry := range entries {
+		if entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 {
+			commands = append(commands, entry.GetData())
+		}
+	}
+	return commands
+}
+
 // startCheckpoint flushes the store in the background when enough has been applied, then truncates the log.
 func (n *Node) startCheckpoint() {
 	index := n.applied.Entry.Index

@@ -3,6 +3,8 @@ package sequencing
 import (
 	"fmt"
 
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -23,4 +25,26 @@ func (l *leader) proposeHistoryID() {
 		}
 	}
 	_ = l.proposeView(&command{kind: commandSetView, view: view}, func(error) {}) // the next tick repeats a refused proposal
+}
+
+// recognizeHistory adds this sequencer's own evidence to a view that another has offered. The first leader
+// applies the ID alone, and then exchanges Raft messages only with the sequencers that have taken it too.
+func (m *Machine) recognizeHistory(offered *cluster.View) {
+	switch views := m.config.Views; {
+	case views.Get().HistoryID != "" || offered.HistoryID == "":
+	case m.hasUnappliedHistoryID(offered.HistoryID):
+		views.Update(offered)
+	case m.state.view.Version == 0:
+		views.Offer(m.config.Self, offered) // an empty disk, unlike a bootstrapped one, may have held the ID
+	}
+}
+
+func (m *Machine) hasUnappliedHistoryID(historyID string) bool {
+	for _, encoded := range m.node.ListUnappliedCommands() {
+		var logged command
+		if codec.Decode(encoded, &logged) == nil && logged.kind == commandSetView && logged.view.HistoryID == historyID {
+			return true
+		}
+	}
+	return false
 }

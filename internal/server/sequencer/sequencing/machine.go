@@ -140,7 +140,7 @@ func (m *Machine) Step(now time.Duration, from protocol.Address, message protoco
 	case *protocol.Heartbeat:
 		m.handleHeartbeat(from, message)
 	case *protocol.UpdateView:
-		m.config.Views.Update(&message.View)
+		m.recognizeHistory(&message.View)
 	default:
 		m.node.Step(now, from, message)
 	}

@@ -1,0 +1,152 @@
+package failover
+
+import (
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/deploy/clusterfile"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+)
+
+// exposureTime is how long nodes of two histories run together, so that they have the chance to exchange data.
+const exposureTime = 4 * time.Second
+
+func createFile(t *testing.T, agent *client.Agent, path, content string) {
+	t.Helper()
+	put := client.Put(path, []byte(content), client.BaseVersion(0))
+	_, err := agent.Save(testcluster.NewContext(t), client.Change{Files: []client.Operation{put}})
+	require.NoError(t, err)
+}
+
+func openAgent(t *testing.T, store *client.Client, name string) *client.Agent {
+	t.Helper()
+	agent, err := store.OpenAgent(testcluster.NewContext(t), name)
+	require.NoError(t, err)
+	return agent
+}
+
+func getNodes(c *testcluster.Cluster, names ...string) (nodes []*testcluster.Node) {
+	for _, name := range names {
+		nodes = append(nodes, c.GetNode(name))
+	}
+	return nodes
+}
+
+func saveOldHistory(t *testing.T, c *testcluster.Cluster) {
+	store := c.Dial()
+	agent := openAgent(t, store, "a")
+	for index := range 3 {
+		createFile(t, agent, fmt.Sprint("old/", index), "old history")
+	}
+	store.Close()
+	c.WaitUntilHealthy()
+}
+
+// bootstrapAgain kills and empties every node except staleNodes, and returns them.
+func bootstrapAgain(c *testcluster.Cluster, staleNodes []*testcluster.Node) (sequencers, others []*testcluster.Node) {
+	for _, node := range c.Nodes {
+		if slices.Contains(staleNodes, node) {
+			continue
+		}
+		node.Kill()
+		if node.Wipe(); node.Role != cluster.Sequencer {
+			others = append(others, node)
+			continue
+		}
+		c.Run("cluster", "bootstrap", "--cluster", filepath.Join(c.Directory, clusterfile.Name), "--host", node.Name, "--data-dir", c.Directory)
+		sequencers = append(sequencers, node)
+	}
+	return sequencers, others
+}
+
+func startNodes(nodes []*testcluster.Node) {
+	for _, node := range nodes {
+		node.Start()
+	}
+}
+
+func waitUntilSuperseded(t *testing.T, nodes ...*testcluster.Node) {
+	t.Helper()
+	for _, node := range nodes {
+		waitForResponse(t, http.MethodGet, "http://"+node.Address+"/readyz", "", http.StatusServiceUnavailable, "empty that directory")
+	}
+}
+
+// requireOnlyNewHistory makes the first save of a history.
+func requireOnlyNewHistory(t *testing.T, server string) {
+	t.Helper()
+	require.NotContains(t, waitForResponse(t, http.MethodGet, server+"/v1/tree?at=latest", "", http.StatusOK, ""), "old")
+	openHTTPAgent(t, server, "a").saveAndRead(server)
+	listing := waitForResponse(t, http.MethodGet, server+"/v1/history", "", http.StatusOK, "a/1")
+	require.NotContains(t, listing, "old/")
+}
+
+func TestNewHistoryGetsNoDataFromStaleNodes(t *testing.T) {
+	t.Parallel()
+	for _, names := range [][]string{
+		{"resolver-1"}, {"indexer-1"}, {"logserver-1"}, {"sequencer-3"}, {"sequencer-4"},
+		{"aggregator-1", "logserver-1", "resolver-1", "indexer-1", "gateway-2"},
+	} {
+		for _, state := range []string{"running", "restarted"} {
+			t.Run(fmt.Sprint(state, names), func(t *testing.T) {
+				t.Parallel()
+				c := testcluster.Start(t, "--resolvers", "2", "--gateways", "2", "--spare-sequencers", "1")
+				saveOldHistory(t, c)
+				staleNodes := getNodes(c, names...)
+				sequencers, others := bootstrapAgain(c, staleNodes)
+				if state == "restarted" {
+					for _, node := range staleNodes {
+						node.Stop()
+					}
+					startNodes(staleNodes)
+				}
+				startNodes(others)
+				time.Sleep(exposureTime)
+				startNodes(sequencers)
+				if names[0] == "sequencer-3" {
+					time.Sleep(exposureTime) // the start gate waits for every voter
+				} else {
+					listing := waitForResponse(t, http.MethodGet, c.Servers[0]+"/v1/tree?at=latest", "", http.StatusOK, "")
+					require.NotContains(t, listing, "old")
+					waitUntilSuperseded(t, staleNodes...)
+				}
+				for _, node := range staleNodes {
+					node.Kill()
+					node.Wipe()
+					node.Start()
+				}
+				requireOnlyNewHistory(t, c.Servers[0])
+			})
+		}
+	}
+}
+
+func TestRestartedStaleNodesServeNoClient(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t)
+	saveOldHistory(t, c)
+	staleNodes := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *testcluster.Node) bool { return node.Role == cluster.Sequencer })
+	c.Stop()
+	sequencers, _ := bootstrapAgain(c, staleNodes)
+	requireRefusal := func() {
+		statusCode, body, err := sendRequest(t, http.MethodGet, c.Servers[0]+"/v1/files/old/0?at=1", "")
+		require.NoError(t, err)
+		require.Equal(t, http.StatusServiceUnavailable, statusCode, body)
+		_, err = client.Dial(testcluster.NewContext(t), c.GetConfig())
+		require.ErrorIs(t, err, client.ErrUnavailable)
+	}
+	startNodes(staleNodes)
+	waitForResponse(t, http.MethodGet, c.Servers[0]+"/healthz", "", http.StatusOK, "")
+	requireRefusal()
+	startNodes(sequencers)
+	waitUntilSuperseded(t, staleNodes...)
+	requireRefusal()
+}
