@@ -547,3 +547,4 @@ components:
                 fenced, sequence_gap, sequence_reused, history_mismatch, limit_exceeded, overloaded, unavailable]
             message: {type: string}
             next_sequence: {type: integer, description: With sequence_gap.}
+            position: {$ref: "#/components/schemas/Position", description: "A published position, such as the head with position_not_published."}

@@ -221,6 +221,7 @@ const (
 //		Code         ErrorCode
 //		Message      string
 //		NextSequence uint64 // only for ErrSequenceGap
+//		Position     uint64 // a published position, such as the head for ErrPositionNotPublished, or 0
 //	}
 type Error = apierror.Error
 

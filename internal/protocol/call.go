@@ -112,7 +112,9 @@ type CallResponse struct {
 	WaitTime time.Duration
 	// ErrorCode is empty after a success. Otherwise Body is the error's message.
 	ErrorCode apierror.Code
-	Body      []byte
+	// ErrorPosition is the error's Position.
+	ErrorPosition uint64
+	Body          []byte
 }
 
 // Code implements codec.Value.
@@ -120,6 +122,7 @@ func (m *CallResponse) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Number)
 	codeMilliseconds(c, &m.WaitTime)
 	c.String((*string)(&m.ErrorCode))
+	codec.Uint(c, &m.ErrorPosition)
 	c.Bytes(&m.Body)
 }
 

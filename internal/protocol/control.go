@@ -103,7 +103,7 @@ type Tag struct {
 // Code implements codec.Value.
 func (t *Tag) Code(c *codec.Coder) {
 	c.String(&t.Name)
-	codec.Uint(c, &t.Position)
+	c.Position(&t.Position)
 }
 
 // Tags lists all tags, sorted by name.

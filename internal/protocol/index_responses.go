@@ -57,7 +57,7 @@ type Statistics struct {
 
 // Code implements codec.Value.
 func (s *Statistics) Code(c *codec.Coder) {
-	codec.Uint(c, &s.Position)
+	c.Position(&s.Position)
 	codec.Uint(c, &s.FileCount)
 	codec.Uint(c, &s.WindowMilliseconds)
 	codec.Uint(c, &s.AppliedCount)

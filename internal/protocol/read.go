@@ -165,7 +165,7 @@ type Files struct {
 // Code implements codec.Value.
 func (m *Files) Code(c *codec.Coder) {
 	codec.Optional(c, &m.NewView)
-	codec.Uint(c, &m.Position)
+	c.Position(&m.Position)
 	codec.Values(c, &m.Files)
 }
 

@@ -70,7 +70,7 @@ type PositionPage struct {
 // Code implements codec.Value.
 func (m *PositionPage) Code(c *codec.Coder) {
 	codec.Optional(c, &m.NewView)
-	codec.Slice(c, &m.Positions, codec.Uint)
+	codec.Slice(c, &m.Positions, (*codec.Coder).Position)
 	codec.Uint(c, &m.Next)
 }
 
@@ -111,7 +111,7 @@ type StoredReceipt struct {
 
 // Code implements codec.Value.
 func (m *StoredReceipt) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Position)
+	c.Position(&m.Position)
 	codec.Uint(c, &m.Status)
 }
 

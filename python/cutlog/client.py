@@ -16,7 +16,7 @@ from .agent import Agent
 from .archive import read_archive
 from .errors import CutlogError
 from .model import JSON, Change, Difference, Directory, Entry, File, Head, Mode, Receipt, encode_text
-from .transport import Query, Request, Transport, read_json_lines, trim_token
+from .transport import Query, Request, Transport, trim_token
 
 DEFAULT_SERVER = "http://127.0.0.1:7420"
 # A delayed tag write could undo a later one, so it fails over later than other requests.
@@ -82,7 +82,7 @@ class Client:
         """A history with a tag named "latest", from an earlier release, keeps that meaning."""
         if at != "latest" or self._has_latest_tag:
             return {"at": at}
-        return {"at": at, "min_position": self._transport.seen_position}
+        return {"at": at, "min_position": self._transport.positions.seen_position}
 
     @cached_property
     def _has_latest_tag(self) -> bool:
@@ -131,7 +131,7 @@ class Client:
 
     def read_latest_file(self, path: str) -> File:
         """Like read_file, at a position no older than any that this client has seen. It needs no sequencer."""
-        query: Query = {"at": "latest", "min_position": self._transport.seen_position}
+        query: Query = {"at": "latest", "min_position": self._transport.positions.seen_position}
         return self._fetch_file(path, Request("GET", "/v1/files/" + quote_path(path), query))
 
     def read_change_file(self, position: int, path: str) -> File:
@@ -153,14 +153,14 @@ class Client:
     def list_files(self, prefix: str = "", at: At = None) -> Iterator[Entry]:
         """Yield the files under a directory, in byte order."""
         query: Query = {"prefix": prefix, "at": self._resolve_position(at)}
-        return map(Entry.from_json, self._stream_fixed("/v1/tree", query, read_json_lines))
+        return map(Entry.from_json, self._stream_fixed("/v1/tree", query, self._transport.read_json_lines))
 
     def list_directory(self, prefix: str = "", at: At = None) -> Iterator[Entry | Directory]:
         """Yield the files and subdirectories directly inside a directory, in byte order."""
         query: Query = {"prefix": prefix, "at": self._resolve_position(at), "depth": 1}
         return (
             Directory.from_json(line) if line["mode"] == "directory" else Entry.from_json(line)
-            for line in self._stream_fixed("/v1/tree", query, read_json_lines)
+            for line in self._stream_fixed("/v1/tree", query, self._transport.read_json_lines)
         )
 
     def read_tree(self, prefix: str = "", at: At = None) -> Iterator[tuple[str, bytes]]:
@@ -170,7 +170,7 @@ class Client:
 
     def list_differences(self, old: At, new: At = None, prefix: str = "") -> Iterator[Difference]:
         query: Query = {"from": self._resolve_position(old), "to": self._resolve_position(new), "prefix": prefix}
-        return map(Difference.from_json, self._stream_fixed("/v1/diff", query, read_json_lines))
+        return map(Difference.from_json, self._stream_fixed("/v1/diff", query, self._transport.read_json_lines))
 
     def get_change(self, position: int) -> Change:
         return Change.from_json(self._get_json(f"/v1/history/{position}"))
@@ -191,9 +191,8 @@ class Client:
         query["follow"] = "true" if follow else None
         if end is not None and first > end:
             return
-        for line in self._transport.stream(Request("GET", "/v1/history", query), read_json_lines):
+        for line in self._transport.stream(Request("GET", "/v1/history", query), self._transport.read_json_lines):
             position = line["progress"] if "progress" in line else line["position"]
-            self._transport.observe_position(position)
             query["from"] = max(first, position + 1)  # where a retry resumes
             if "progress" not in line:
                 yield Change.from_json(line)
@@ -205,7 +204,7 @@ class Client:
 
     def set_tag(self, name: str, position: int) -> None:
         body = json.dumps({"position": position}).encode()
-        self._transport.fetch(Request("PUT", "/v1/tags/" + quote_path(name), None, body, WRITE_ATTEMPT_SECONDS))
+        self._transport.fetch_json(Request("PUT", "/v1/tags/" + quote_path(name), None, body, WRITE_ATTEMPT_SECONDS))
 
     def delete_tag(self, name: str) -> None:
         self._transport.fetch(Request("DELETE", "/v1/tags/" + quote_path(name), None, None, WRITE_ATTEMPT_SECONDS))

@@ -2,7 +2,6 @@
 
 import contextlib
 import http.client
-import json
 import os
 import random
 import ssl
@@ -18,6 +17,7 @@ from urllib.parse import urlencode, urlsplit
 
 from .errors import CutlogError
 from .model import JSON
+from .positions import PositionTracker
 
 # A gateway that does not respond within an attempt's timeout is skipped. The timeout doubles with each attempt.
 FIRST_ATTEMPT_SECONDS = 0.3
@@ -68,7 +68,7 @@ def _drop_inherited_connections() -> None:
     """Close the child's descriptors, which sends nothing. A shared socket would mix two processes' responses."""
     for transport in _transports:
         transport.close()
-        transport.position_lock = threading.Lock()  # a thread of the parent may have held it
+        transport.positions.lock = threading.Lock()  # a thread of the parent may have held it
 
 
 if sys.platform != "win32":
@@ -82,8 +82,7 @@ class Transport:
         self, servers: Sequence[str], token: str | None, ca_file: str | None, timeout: float, history_id: str | None
     ) -> None:
         self.history_id = history_id
-        self.seen_position = 0
-        self.position_lock = threading.Lock()
+        self.positions = PositionTracker()
         self.timeout = timeout
         self._urls = [urlsplit(server.strip().rstrip("/")) for server in servers]
         if not self._urls or any(url.scheme not in ("http", "https") or not url.hostname for url in self._urls):
@@ -110,10 +109,6 @@ class Transport:
         if url.scheme == "https":
             return http.client.HTTPSConnection(url.netloc, context=self._tls)
         return http.client.HTTPConnection(url.netloc)
-
-    def observe_position(self, position: int) -> None:
-        with self.position_lock:
-            self.seen_position = max(self.seen_position, position)
 
     def _check_identity(self, response: http.client.HTTPResponse, request_id: str) -> None:
         """An error page of a proxy has neither header."""
@@ -144,12 +139,13 @@ class Transport:
             connection.request(request.method, target, request.body, headers)
             socket, response = connection.sock, connection.getresponse()
             self._check_identity(response, request_id)
-            self.observe_position(int(response.getheader("Cutlog-Position", 0)))
+            for name in ("Cutlog-Position", "Cutlog-Version"):
+                self.positions.observe_position(int(response.getheader(name, 0)))
             if response.status >= 400:
                 body = response.read()
                 is_reusable = True
                 if response.getheader("Content-Type", "").startswith("application/json"):
-                    raise parse_error(json.loads(body))
+                    raise parse_error(self.positions.parse_json(body))
                 raise CutlogError("unavailable", f"{url.netloc} responded {response.status} {response.reason}")
             if not response.isclosed():
                 socket.settimeout(self.timeout)
@@ -205,21 +201,18 @@ class Transport:
         return result
 
     def fetch_json(self, request: Request) -> JSON:
-        fields: JSON = json.loads(self.fetch(request)[1])
-        self.observe_position(fields.get("position", 0))
-        return fields
+        return self.positions.parse_json(self.fetch(request)[1])
 
-
-def read_json_lines(response: http.client.HTTPResponse) -> Iterator[JSON]:
-    """Yield the lines of a stream, and raise if it fails or is truncated."""
-    for line in response:
-        if not line.endswith(b"\n"):
-            break
-        fields = json.loads(line)
-        if "error" in fields:
-            raise parse_error(fields)
-        if "end" in fields:
-            response.read()
-            return
-        yield fields
-    raise http.client.IncompleteRead(b"")
+    def read_json_lines(self, response: http.client.HTTPResponse) -> Iterator[JSON]:
+        """Yield the lines of a stream, and raise if it fails or is truncated."""
+        for line in response:
+            if not line.endswith(b"\n"):
+                break
+            fields = self.positions.parse_json(line)
+            if "error" in fields:
+                raise parse_error(fields)
+            if "end" in fields:
+                response.read()
+                return
+            yield fields
+        raise http.client.IncompleteRead(b"")

@@ -1,14 +1,22 @@
 package saves
 
 import (
+	"context"
 	"fmt"
 	"net/http"
+	"slices"
+	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -42,4 +50,59 @@ func TestLatestSeesOwnSavesAndNeedsNoSequencer(t *testing.T) {
 	}
 	require.Equal(t, "d/a\nd/b/\nd/b.txt\n", c.Run("ls", "d", "--depth", "1", "--at", "6"))
 	require.Equal(t, "top", c.Run("cat", "top", "--at", "latest"))
+}
+
+func TestLatestIsNoOlderThanAnyPositionShown(t *testing.T) {
+	t.Parallel()
+	ctx, c := testcluster.NewContext(t), testcluster.Start(t)
+	network, indexers := c.InterposeNetwork(), c.ListNodes(cluster.Indexer)
+	lagging, current := indexers[0], indexers[1]
+	saveContent := func(content string) {
+		result := c.Invoke(testcluster.Invocation{Arguments: []string{"put", "file", "--force"}, Stdin: content})
+		require.Zero(t, result.ExitCode, result.Stderr)
+	}
+	saveContent("1")
+	firstPosition := protocol.PositionSelector{Position: 1, Wait: testcluster.Timeout}
+	testcluster.WaitUntil(t, func() error {
+		_, err := indexquery.NewNodeClient(c.Connect(""), lagging.GetID()).GetState(ctx, firstPosition)
+		return err
+	})
+	network.Partition(indexers[:1], slices.Concat(
+		indexers[1:], c.ListNodes(cluster.Sequencer), c.ListNodes(cluster.Aggregator), c.ListNodes(cluster.LogServer)))
+	saveContent("2")
+	c.Run("tag", "second", "2")
+
+	stores := map[string]*client.Client{"tags": c.Dial(), "status": c.Dial(), "error": c.Dial(), "history": c.Dial()}
+	_, err := stores["tags"].ListTags(ctx)
+	require.NoError(t, err)
+	testcluster.WaitUntil(t, func() error {
+		status, err := stores["status"].GetStatus(ctx)
+		if err == nil && status.Position != 2 {
+			err = fmt.Errorf("the status has position %d, expected 2", status.Position)
+		}
+		return err
+	})
+	_, err = stores["history"].GetChange(ctx, 2)
+	require.NoError(t, err)
+	testcluster.WaitUntil(t, func() error {
+		shortContext, cancel := context.WithTimeout(ctx, 2*time.Second)
+		defer cancel()
+		if _, err := stores["error"].GetChange(shortContext, 3); !strings.Contains(err.Error(), "the head is 2") {
+			return err
+		}
+		return nil
+	})
+
+	current.Kill()
+	var reads sync.WaitGroup
+	for name, store := range stores {
+		reads.Go(func() {
+			file, err := store.ReadLatestFile(ctx, "file")
+			assert.NoError(t, err, name)
+			assert.Equal(t, "2", string(file.Content), name)
+		})
+	}
+	assert.Equal(t, "1", c.Run("cat", "file", "--at", "latest"), "a client that has seen no position")
+	current.Start()
+	reads.Wait()
 }

@@ -135,7 +135,6 @@ func (r *Reader) parseAt(ctx context.Context, at string) (protocol.PositionSelec
 			return protocol.PositionSelector{}, apierror.New(apierror.InvalidArgument, "%.256q is neither a position nor a tag name", at)
 		}
 		position, err = r.sequencers.GetTag(ctx, at)
-		r.dialer.ObservePosition(position)
 	}
 	return r.selectPosition(ctx, position), err
 }

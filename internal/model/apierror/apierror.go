@@ -61,11 +61,20 @@ type Error struct {
 	Message string `json:"message"`
 	// NextSequence is set for SequenceGap.
 	NextSequence uint64 `json:"next_sequence,omitempty"`
+	// Position, if not 0, is published, and no older than any published position in Message.
+	Position uint64 `json:"position,omitempty"`
 }
 
 // New returns an Error with a formatted message.
 func New(code Code, format string, arguments ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// WithPosition returns a copy of e that has position as its Position.
+func (e *Error) WithPosition(position uint64) *Error {
+	copied := *e
+	copied.Position = position
+	return &copied
 }
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }

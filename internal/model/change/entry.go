@@ -40,7 +40,7 @@ type Entry struct {
 // Code implements codec.Value.
 func (e *Entry) Code(c *codec.Coder) {
 	c.String(&e.Path)
-	codec.Uint(c, &e.Version)
+	c.Position(&e.Version)
 	codec.Uint(c, &e.Mode)
 	codec.Uint(c, &e.Size)
 	c.Fixed(e.SHA256[:])
@@ -90,7 +90,7 @@ type Head struct {
 
 // Code implements codec.Value.
 func (h *Head) Code(c *codec.Coder) {
-	codec.Uint(c, &h.Position)
+	c.Position(&h.Position)
 	c.Fixed(h.HistoryHash[:])
 	c.Fixed(h.TreeDigest[:])
 }

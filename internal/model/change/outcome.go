@@ -66,7 +66,7 @@ type Conflict struct {
 func (f *Conflict) Code(c *codec.Coder) {
 	c.String(&f.Path)
 	codec.Uint(c, &f.Reason)
-	codec.Uint(c, &f.Position)
+	c.Position(&f.Position)
 	c.String(&f.Agent)
 }
 
@@ -80,7 +80,7 @@ type Outcome struct {
 // Code implements codec.Value.
 func (o *Outcome) Code(c *codec.Coder) {
 	codec.Uint(c, &o.Status)
-	codec.Uint(c, &o.Position)
+	c.Position(&o.Position)
 	codec.Values(c, &o.Conflicts)
 }
 

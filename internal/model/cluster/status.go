@@ -44,7 +44,7 @@ type Health struct {
 func (h *Health) Code(c *codec.Coder) {
 	c.Bool(&h.Ready)
 	c.String(&h.Detail)
-	codec.Uint(c, &h.Position)
+	c.Position(&h.Position)
 	codec.Uint(c, &h.UnderReplicatedSegments)
 	c.Bool(&h.Backfilling)
 	c.Bool(&h.DiskFull)
@@ -129,7 +129,7 @@ type Status struct {
 func (s *Status) Code(c *codec.Coder) {
 	c.String(&s.ClusterID)
 	codec.Uint(c, &s.ClusterVersion)
-	codec.Uint(c, &s.Position)
+	c.Position(&s.Position)
 	codec.Values(c, &s.Nodes)
 	codec.Values(c, &s.Groups)
 	if c.IsDecoding() {

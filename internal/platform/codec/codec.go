@@ -34,39 +34,47 @@ type Coder struct {
 	buffer   []byte // the output so far, or the remaining input
 	decoding bool
 	err      error
+	// maxPosition is the highest value that Position has coded.
+	maxPosition uint64
 }
 
 // A Coder escapes through the Value interface; the pool avoids that allocation.
 var coderPool = sync.Pool{New: func() any { return new(Coder) }}
 
-func runCoder(initial Coder, value Value) ([]byte, error) {
+func runCoder(initial Coder, value Value) Coder {
 	c := coderPool.Get().(*Coder)
 	*c = initial
 	value.Code(c)
-	buffer, err := c.buffer, c.err
+	final := *c
 	c.buffer = nil
 	coderPool.Put(c)
-	return buffer, err
+	return final
 }
 
 // Append appends the encoding of value to buffer.
 func Append(buffer []byte, value Value) []byte {
-	buffer, _ = runCoder(Coder{buffer: buffer}, value) // only decoding fails
-	return buffer
+	return runCoder(Coder{buffer: buffer}, value).buffer // only decoding fails
 }
 
 // Decode decodes all of data into value. Byte slices in value alias data.
 func Decode(data []byte, value Value) error {
-	remainder, err := DecodePrefix(data, value)
-	if err == nil && len(remainder) > 0 {
-		return fmt.Errorf("%w: %d trailing bytes", ErrMalformed, len(remainder))
-	}
+	_, err := DecodeWithMaxPosition(data, value)
 	return err
+}
+
+// DecodeWithMaxPosition is Decode, and returns the highest field that value codes with Coder.Position, or 0.
+func DecodeWithMaxPosition(data []byte, value Value) (uint64, error) {
+	final := runCoder(Coder{buffer: data, decoding: true}, value)
+	if len(final.buffer) > 0 {
+		final.Fail("%d trailing bytes", len(final.buffer))
+	}
+	return final.maxPosition, final.err
 }
 
 // DecodePrefix decodes value from the start of data and returns the remainder.
 func DecodePrefix(data []byte, value Value) ([]byte, error) {
-	return runCoder(Coder{buffer: data, decoding: true}, value)
+	final := runCoder(Coder{buffer: data, decoding: true}, value)
+	return final.buffer, final.err
 }
 
 // IsDecoding reports whether c writes to the fields.
@@ -101,6 +109,12 @@ func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Coder, field *T) {
 		return
 	}
 	*field, c.buffer = T(value), c.buffer[byteCount:]
+}
+
+// Position codes a published position, as Uint does. In a call's response, it raises the client's minimum for reads at latest.
+func (c *Coder) Position(field *uint64) {
+	Uint(c, field)
+	c.maxPosition = max(c.maxPosition, *field)
 }
 
 // Bool codes one byte, 0 or 1.

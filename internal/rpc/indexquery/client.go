@@ -84,9 +84,6 @@ func (c *Client) fetchHistoryPage(ctx context.Context, request *protocol.History
 		page, err = getValue(callTarget(ctx, c, anyIndexer, protocol.ListHistory, request))
 		return err
 	})
-	if count := len(page.Changes); count > 0 {
-		c.dialer.ObservePosition(max(page.Changes[0].Position, page.Changes[count-1].Position))
-	}
 	return page, err
 }
 
@@ -99,7 +96,6 @@ func (c *Client) GetHead(ctx context.Context) (change.Head, error) {
 // to wait for a position before a query that has no Wait of its own.
 func (c *Client) GetState(ctx context.Context, at protocol.PositionSelector) (change.Head, error) {
 	state, err := getValue(callTarget(ctx, c, anyIndexer, protocol.ReadStateCall, &protocol.ReadState{At: at}))
-	c.dialer.ObservePosition(state.Position)
 	return state.Head, err
 }
 

@@ -35,7 +35,6 @@ func (c *Client) ReadFiles(
 	if err := read.readFromOwners(ctx, &at, indexes); err != nil {
 		return 0, nil, err
 	}
-	c.dialer.ObservePosition(at.Position)
 	return at.Position, read.results, nil
 }
 

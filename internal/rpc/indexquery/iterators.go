@@ -92,7 +92,7 @@ func (c *Client) Follow(ctx context.Context, from uint64, filter protocol.Filter
 				events = append(events, Event{Change: &page.Changes[index]})
 			}
 			request.From = page.Next
-			c.dialer.ObservePosition(page.Next - 1)
+			c.dialer.ObservePosition(page.Next - 1) // derived here, so decoding did not record it
 			return append(events, Event{Progress: page.Next - 1}), true, nil
 		}
 	})

@@ -34,9 +34,10 @@ func Call[Request, Response any](
 	}
 	winner, err := (&hedgedCall{outboundCall: outbound, target: target}).run(ctx)
 	if err != nil {
+		dialer.ObservePosition(apierror.From(err).Position)
 		return nil, 0, err
 	}
-	response, err := decodeResponse(call, winner)
+	response, err := decodeResponse(dialer, call, winner)
 	return response, winner.node, err
 }
 
@@ -51,7 +52,7 @@ func CallNode[Request, Response any](
 	started := outbound.startAttempt(ctx, node)
 	select {
 	case <-outbound.completed:
-		return decodeResponse(call, started)
+		return decodeResponse(dialer, call, started)
 	case <-ctx.Done():
 		started.cancel()
 		return nil, context.Cause(ctx)
@@ -122,13 +123,17 @@ func (c *outboundCall) startAttempt(ctx context.Context, node cluster.NodeID) *a
 	return started
 }
 
-func decodeResponse[Request, Response any](call protocol.Call[Request, Response], completed *attempt) (*Response, error) {
+// decodeResponse also records the highest position in the response or the error, so that no caller has to.
+func decodeResponse[Request, Response any](dialer *Dialer, call protocol.Call[Request, Response], completed *attempt) (*Response, error) {
 	if completed.err != nil {
+		dialer.ObservePosition(apierror.From(completed.err).Position)
 		return nil, completed.err
 	}
 	response := new(Response)
-	if err := codec.Decode(completed.response.Body, any(response).(codec.Value)); err != nil {
+	position, err := codec.DecodeWithMaxPosition(completed.response.Body, any(response).(codec.Value))
+	if err != nil {
 		return nil, apierror.New(apierror.Unavailable, "response of node %d to %s: %v", completed.node, call.Name, err)
 	}
+	dialer.ObservePosition(position)
 	return response, nil
 }

@@ -112,7 +112,8 @@ func (p *positionResolver) waitForPublication(ctx context.Context, at protocol.P
 	case err != nil || at.Mode == protocol.AtHead:
 		return head, err
 	case at.Position > head:
-		return 0, apierror.New(apierror.PositionNotPublished, "position %d is not published; the head is %d", at.Position, head)
+		return 0, apierror.New(apierror.PositionNotPublished, "position %d is not published; the head is %d", at.Position, head).
+			WithPosition(head)
 	}
 	return at.Position, nil
 }

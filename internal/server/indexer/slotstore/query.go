@@ -72,7 +72,8 @@ func (q *query) acquireSlots(slots cluster.SlotSet, position uint64) error {
 		case s.damaged.Contains(id):
 			return apierror.New(apierror.Unavailable, "slot %d is damaged", id)
 		case slot.head.Position < position:
-			return apierror.New(apierror.Unavailable, "slot %d is complete through position %d, not %d", id, slot.head.Position, position)
+			return apierror.New(apierror.Unavailable, "slot %d is complete through position %d, not %d", id, slot.head.Position, position).
+				WithPosition(slot.head.Position)
 		case q.acquired.IsEmpty():
 			s.queries.Add(1)
 		}

@@ -23,7 +23,8 @@ func (m *Machine) PutTag(request *protocol.ControlRequest, done func(error)) {
 // PutImportTag is PutTag, but never moves the record of an imported commit.
 func (m *Machine) PutImportTag(request *protocol.ControlRequest, done func(error)) {
 	if position, exists := m.state.tags[request.Name]; exists && position != request.Position && protocol.IsImportRecordName(request.Name) {
-		done(apierror.New(apierror.PermissionDenied, "tag %s records an import at position %d, and never changes", request.Name, position))
+		done(apierror.New(apierror.PermissionDenied, "tag %s records an import at position %d, and never changes", request.Name, position).
+			WithPosition(position))
 		return
 	}
 	m.PutTag(request, done)
@@ -67,7 +68,7 @@ func (m *Machine) submitRequest(request *protocol.ControlRequest, done func(erro
 		return
 	}
 	if result, found := m.state.results.byID[request.ID]; found {
-		done(result.getError())
+		done(result.getError(m.state.lastPosition))
 		return
 	}
 	planned, err := plan(l)

@@ -31,11 +31,11 @@ func (r *requestResult) Code(c *codec.Coder) {
 	c.String(&r.message)
 }
 
-func (r *requestResult) getError() error {
+func (r *requestResult) getError(head uint64) error {
 	if r.code == "" {
 		return nil
 	}
-	return &apierror.Error{Code: r.code, Message: r.message}
+	return &apierror.Error{Code: r.code, Message: r.message, Position: head}
 }
 
 // requestResults holds the newest retainedResultCount results.
@@ -56,7 +56,7 @@ func (r *requestResults) insert(result requestResult) {
 // applyRequest executes a tag or view command once, and returns its result.
 func (s *state) applyRequest(store raftstore.Transaction, request *command) error {
 	if result, found := s.results.byID[request.requestID]; found {
-		return result.getError()
+		return result.getError(s.lastPosition)
 	}
 	var refusal *apierror.Error
 	switch request.kind {
@@ -85,7 +85,7 @@ func (s *state) applyRequest(store raftstore.Transaction, request *command) erro
 		s.results.insert(result)
 		s.writeRow(store, makeKey(prefixResult, result.ordinal%retainedResultCount), &result)
 	}
-	return result.getError()
+	return result.getError(s.lastPosition)
 }
 
 func (s *state) putTag(store raftstore.Transaction, name string, position uint64) *apierror.Error {
