@@ -13,6 +13,9 @@ import (
 
 func init() { registerCommand(groupMeasure, newBenchCommand) }
 
+// reportTimeout leaves an overloaded cluster the time to recover and carry the workers' reports.
+const reportTimeout = 2 * time.Minute
+
 func addLoadFlags(flags *pflag.FlagSet, config *loadgen.Config) {
 	flags.StringVar(&config.Profile, "profile", config.Profile, "basic, or campaign: agents that read and edit, with builds and followers")
 	flags.IntVar(&config.AgentCount, "agents", config.AgentCount, "number of agents")
@@ -119,6 +122,7 @@ func runBench(command *cobra.Command, config loadgen.Config, shouldVerify bool, 
 	if err != nil {
 		return err
 	}
+	finishTime := time.Now()
 	if shouldVerify {
 		command.PrintErrln("verifying the history")
 		if err = benchmark.Verify(ctx, report); err == nil && !report.Verified {
@@ -128,14 +132,27 @@ func runBench(command *cobra.Command, config loadgen.Config, shouldVerify bool, 
 	if config.OutputDirectory != "" {
 		err = errors.Join(err, loadgen.WriteReportFile(benchmark.GetOutputPath(loadgen.ReportExtension), report))
 	}
-	return errors.Join(err, output.printReport(command, report))
+	// Another worker may take longer to verify.
+	merged, exchangeError := benchmark.ExchangeReports(ctx, report, reportTimeout+2*time.Since(finishTime))
+	if err != nil {
+		merged.Verification = report.Verification
+	}
+	if err = errors.Join(err, exchangeError); err == nil && config.WorkerIndex > 0 && !*output.isJSON {
+		command.PrintErrln("worker 0 prints the report")
+		return nil
+	}
+	return errors.Join(err, output.printReport(command, merged))
 }
 
 // reportFlags say how a report is printed.
-type reportFlags struct{ isJSON, includeTimeline *bool }
+type reportFlags struct{ isJSON, includeTimeline, includeSeconds, includeMessages *bool }
 
 func addReportFlags(command *cobra.Command) *reportFlags {
-	return &reportFlags{addJSONFlag(command), command.Flags().Bool("timeline", false, "also print each window and second")}
+	flags := command.Flags()
+	return &reportFlags{
+		addJSONFlag(command), flags.Bool("timeline", false, "also print each window and second"),
+		flags.Bool("seconds", false, "also print each second"), flags.Bool("messages", false, "also print each role's messages by type"),
+	}
 }
 
 func (f *reportFlags) printReport(command *cobra.Command, report *loadgen.Report) error {
@@ -146,8 +163,12 @@ func (f *reportFlags) printReport(command *cobra.Command, report *loadgen.Report
 	if *f.isJSON {
 		return printJSON(command, report)
 	}
-	if !*f.includeTimeline {
-		report.PerSecond = nil
+	text := report.Format()
+	if *f.includeMessages {
+		text += report.FormatMessages()
 	}
-	return printText(command, "%s", report.Format())
+	if *f.includeSeconds || *f.includeTimeline {
+		text += report.FormatSeconds()
+	}
+	return printText(command, "%s", text)
 }

@@ -48,6 +48,11 @@ type Profile struct {
 // CallID identifies a Call on the wire. IDs are never reused.
 type CallID uint8
 
+var callNames [256]string
+
+// GetName returns "" unless a call has this ID.
+func (id CallID) GetName() string { return callNames[id] }
+
 // Call pairs a request type with its response type. Pointers to both implement codec.Value.
 type Call[Request, Response any] struct {
 	ID         CallID
@@ -69,6 +74,7 @@ func defineCall[Request, Response any, RequestPointer valuePointer[Request], Res
 		panic(fmt.Sprintf("call ID %d is defined twice", id))
 	}
 	callConstructors[id] = func() (_, _ codec.Value) { return RequestPointer(new(Request)), ResponsePointer(new(Response)) }
+	callNames[id] = name
 	return Call[Request, Response]{id, name, getProfile}
 }
 
@@ -108,6 +114,8 @@ func (m *CallRequest) Code(c *codec.Coder) {
 // CallResponse ends a call. A call that was cancelled or has expired gets none.
 type CallResponse struct {
 	Number uint64
+	// Call serves only the traffic metrics. It is 0 with an error.
+	Call CallID
 	// WaitTime is how long the handler waited for events.
 	WaitTime time.Duration
 	// ErrorCode is empty after a success. Otherwise Body is the error's message.
@@ -120,6 +128,7 @@ type CallResponse struct {
 // Code implements codec.Value.
 func (m *CallResponse) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Number)
+	codec.Uint(c, &m.Call)
 	codeMilliseconds(c, &m.WaitTime)
 	c.String((*string)(&m.ErrorCode))
 	codec.Uint(c, &m.ErrorPosition)

@@ -62,20 +62,27 @@ func TestBenchRunsEveryLoadOnOneCluster(t *testing.T) {
 func TestBenchWorkersAreMerged(t *testing.T) {
 	bed := startTestBed(t)
 	var workers sync.WaitGroup
-	for index := range 3 {
-		arguments := append(listBenchArguments(fmt.Sprint("--workers 3 --run-id test --worker-index ", index)),
+	printed := make([]loadgen.Report, 3)
+	for index := range printed {
+		arguments := append(listBenchArguments(fmt.Sprint("--json --workers 3 --run-id test --worker-index ", index)),
 			"--output-dir", bed.recordDirectory)
 		command := testcluster.NewCommand(t, testcluster.Invocation{Arguments: arguments, Environment: bed.GetEnvironment()})
 		workers.Go(func() {
-			output, err := command.CombinedOutput()
-			assert.NoError(t, err, "%s", output)
+			var stderr strings.Builder
+			command.Stderr = &stderr
+			output, err := command.Output()
+			assert.NoError(t, err, stderr.String())
+			assert.NoError(t, json.Unmarshal(output, &printed[index]))
 		})
 	}
 	workers.Wait()
 	merged := runJSON[loadgen.Report](bed, "bench", "merge", bed.recordDirectory)
 	require.True(t, merged.Verified)
 	require.InEpsilon(t, 300, merged.GetOutcomeCount(), 0.4)
-	require.EqualValues(t, 1200+3, bed.verify().FileCount, "the tree, and one marker for each worker")
+	require.Equal(t, merged.SaveReport, printed[0].SaveReport, "worker 0 prints the merged report")
+	require.Equal(t, merged.PerSecond, printed[0].PerSecond)
+	require.Equal(t, merged.Phases, printed[0].Phases)
+	require.EqualValues(t, 1200+3+2, bed.verify().FileCount, "the tree, one marker for each worker, and the reports to worker 0")
 }
 
 func TestDemoVerifiesAndCleansUp(t *testing.T) {

@@ -142,11 +142,10 @@ func (b *Benchmark) prepareCluster(ctx context.Context) (err error) {
 	if b.config.Duration > 0 {
 		warmUpHeap(len(b.ballast) * 3 / 4)
 	}
-	if err := b.waitForWorkers(ctx, readyStage); err != nil {
+	if err := b.waitForStart(ctx, func() { b.usage.initialNodes = b.usage.sampleNodes(ctx, scrapeTimeout) }); err != nil {
 		return fmt.Errorf("wait for the other workers: %w", err)
 	}
 	b.treePosition = b.seenPosition.Load()
-	b.runAfterBarrier(func() { b.usage.initialNodes = b.usage.sampleNodes(ctx) })
 	return nil
 }
 
@@ -166,6 +165,8 @@ func (b *Benchmark) Run(ctx context.Context) (*Report, error) {
 	go collectGarbageEarly(drainContext)
 	b.usage.initialClient = sampleProcess()
 	b.start = time.Now()
+	phases := make(chan [phaseCount]phaseSamples, 1)
+	go func() { phases <- b.samplePhases(ctx) }()
 	var offers, reads errgroup.Group
 	readers := &readLoads{Benchmark: b, offerContext: ctx, drainContext: drainContext, group: &reads}
 	readers.startReads()
@@ -197,8 +198,10 @@ func (b *Benchmark) Run(ctx context.Context) (*Report, error) {
 	b.fillReport(report)
 	barrierContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	_ = b.waitForWorkers(barrierContext, finishedStage) // every worker has finished by the deadline
-	b.runAfterBarrier(func() { b.usage.fillReport(context.WithoutCancel(ctx), report) })
+	b.waitForEnd(barrierContext, finishedStage)
+	b.usage.fillReport(context.WithoutCancel(ctx), report)
+	report.Phases = b.listPhases(<-phases)
+	b.waitForEnd(barrierContext, sampledStage)
 	return report, errors.Join(err, b.closeRecorder())
 }
 
@@ -211,7 +214,12 @@ func (b *Benchmark) fillReport(report *Report) {
 	if b.campaign != nil {
 		report.Agents.merge(b.campaign.getReport())
 	}
-	report.PerSecond = main.getSeconds(elapsed)
+	report.PerSecond, report.StartSkew = main.getSeconds(elapsed), convertToMilliseconds(uint64(b.barrier.meetingTime.Microseconds()))
+	for index := range report.PerSecond {
+		report.PerSecond[index].Reads = b.collectReads(func(meter *readMeter) Latency {
+			return meter.seconds.getElement(time.Duration(index) * time.Second).getLatency()
+		})
+	}
 	report.SideSaves, report.Reads = map[string]*SaveReport{}, map[string]*ReadReport{}
 	for _, stream := range b.streams[1:] {
 		report.SideSaves[stream.name] = stream.meter.getReport(elapsed.Seconds())

@@ -31,12 +31,12 @@ type campaign struct {
 
 	deathCount atomic.Uint64
 	// starts measures the processes that start during the run, until their agent is open.
-	starts readMeter
+	starts *readMeter
 }
 
 func newCampaign(stream *saveStream, firstAgent int) *campaign {
 	b, random, agents := stream.benchmark, rand.New(globalSource{}), newPopulation(firstAgent, len(stream.agents))
-	c := &campaign{stream: stream, tasks: newTaskGenerator(&b.config, b.corpus, random)}
+	c := &campaign{stream: stream, tasks: newTaskGenerator(&b.config, b.corpus, random), starts: newReadMeter(&b.config)}
 	c.lifetime, c.stop = context.WithCancel(context.Background())
 	for index, agent := range stream.agents {
 		weight := agents.computePeakWeight(index)
@@ -98,6 +98,6 @@ func (c *campaign) start(offerContext, drainContext context.Context, offers *err
 func (c *campaign) getReport() AgentReport {
 	return AgentReport{
 		DeathCount: c.deathCount.Load(), StartCount: c.starts.completed.Load(),
-		Start: c.starts.latency.getLatency(), Errors: c.starts.errors.getErrors(),
+		Start: c.starts.getLatency(), Errors: c.starts.errors.getErrors(),
 	}
 }

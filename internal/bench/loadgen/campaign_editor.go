@@ -105,10 +105,7 @@ func (e *editor) readTargets(planned task, intendedTime time.Duration) ([]client
 			files[index], err = b.readCurrentFile(process, planned.targets[index].path)
 			return err
 		})
-		b.reads[editReadName].countRead(e.getWait(intendedTime), 1, err)
-		if isBurst, _ := e.stream.meter.schedule.getPhase(intendedTime); isBurst {
-			b.reads[burstEditReadName].countRead(e.getWait(intendedTime), 1, err)
-		}
+		b.reads[editReadName].countRead(intendedTime, b.getElapsed(), 1, err)
 		return err
 	}
 	var others errgroup.Group

@@ -71,7 +71,8 @@ func (e *editor) startProcess(process *agentProcess, intendedTime time.Duration)
 	e.stream.senders.Go(func() {
 		for {
 			err := e.openProcess(process.lifetime, process)
-			if e.campaign.starts.countRead(e.getWait(intendedTime), 1, err); err == nil || !sleepFor(process.lifetime, startRetryDelay) {
+			e.campaign.starts.countRead(intendedTime, e.stream.benchmark.getElapsed(), 1, err)
+			if err == nil || !sleepFor(process.lifetime, startRetryDelay) {
 				return
 			}
 		}

@@ -119,7 +119,9 @@ func (r *readLoads) followUntilDrained(meter *readMeter) {
 	ctx, follower := r.drainContext, checker.NewFollower(r.treePosition)
 	visit := func(event client.HistoryEvent) bool {
 		if event.Change != nil {
-			meter.countRead(time.Since(event.Change.GetTime()), 1, nil)
+			now := time.Now()
+			elapsed := now.Sub(r.start)
+			meter.countRead(elapsed-now.Sub(event.Change.GetTime()), elapsed, 1, nil)
 		} else {
 			storeMaximum(&r.seenPosition, event.Position)
 		}

@@ -58,10 +58,6 @@ func (r *Report) Format() string {
 			"%d offered, %d refused, %d unanswered; longest acknowledgement %.1f ms, outcome %.1f ms",
 			window.Offered, window.Refused, window.Unanswered, window.MaxAck, window.MaxOutcome)
 	}
-	for _, second := range r.PerSecond {
-		rows.addRow(fmt.Sprintf("second %d", second.StartSeconds), "%d offered, %d applied, %d conflicts, %d agents starved; outcome %s",
-			second.Offered, second.Applied, second.Conflicts, second.StarvedAgents, second.Outcome)
-	}
 	rows.addSaves("saves", &r.SaveReport)
 	rows.addAgents(&r.Agents)
 	for _, name := range slices.Sorted(maps.Keys(r.SideSaves)) {
@@ -78,10 +74,11 @@ func (r *Report) Format() string {
 	}
 	rows.addRow("server CPU per save", "%s", strings.Join(costs, ", "))
 	rows.addRow("client CPU per save", "%.1f µs", r.ClientCPUPerSave)
-	for _, role := range slices.Sorted(maps.Keys(r.UsagePerSave)) {
-		usage := r.UsagePerSave[role]
-		rows.addRow(role+" per save", "%.2f packets, %.4f new connections, %.0f bytes written, %.0f bytes stored",
-			usage.Packets, usage.Connections, usage.WrittenBytes, usage.StoredBytes)
+	usage := r.UsagePerSave[totalUsageName]
+	rows.addRow("servers per save", "%.2f packets, %.4f new connections, %.0f bytes written, %.0f bytes stored",
+		usage.Packets, usage.Connections, usage.WrittenBytes, usage.StoredBytes)
+	if r.WorkerCount > 1 {
+		rows.addRow("workers", "%d, which started within %.0f ms", r.WorkerCount, r.StartSkew)
 	}
 	if len(r.UnsampledNodes) > 0 {
 		rows.addRow("nodes without metrics", "%s", strings.Join(r.UnsampledNodes, ", "))
@@ -93,5 +90,8 @@ func (r *Report) Format() string {
 		rows.addRow("history", "%s", map[bool]string{true: "verified by each worker", false: "not verified"}[r.Verified])
 	}
 	_ = rows.Flush() // a strings.Builder cannot fail
+	for _, phase := range r.Phases {
+		text.WriteString(phase.format())
+	}
 	return text.String()
 }

@@ -43,11 +43,11 @@ type saveMeter struct {
 	schedule       schedule
 	windowDuration time.Duration
 	windows        []windowMeter
-	// An element of seconds is allocated at its first use. The last takes whatever follows the drain timeout, and is not reported.
-	seconds []atomic.Pointer[secondMeter]
+	seconds        secondSeries[secondMeter]
+	phases         [phaseCount]phaseMeter
 
 	offered, acknowledged, applied, conflicts, refused, unanswered atomic.Uint64
-	sendDelay, ack, outcome, burstAck, burstOutcome                histogram
+	sendDelay                                                      histogram
 	errors                                                         errorCounter
 }
 
@@ -58,7 +58,7 @@ func newSaveMeter(schedule schedule, config *Config) *saveMeter {
 	}
 	return &saveMeter{
 		schedule: schedule, windowDuration: config.WindowDuration, windows: make([]windowMeter, lastIntendedTime/config.WindowDuration+1),
-		seconds: make([]atomic.Pointer[secondMeter], (lastIntendedTime+config.DrainTimeout)/time.Second+2),
+		seconds: newSecondSeries[secondMeter](config),
 	}
 }
 
@@ -70,22 +70,21 @@ func (m *saveMeter) countOffer(intendedTime time.Duration) {
 	m.offered.Add(1)
 	m.getWindow(intendedTime).offered.Add(1)
 	m.getSecond(intendedTime).offered.Add(1)
+	m.getPhase(intendedTime).offered.Add(1)
 }
 
-func (m *saveMeter) addWait(intendedTime, wait time.Duration, all, burst *histogram, maxMicroseconds *atomic.Uint64) {
-	all.add(wait)
-	if isBurst, _ := m.schedule.getPhase(intendedTime); isBurst {
-		burst.add(wait)
-	}
-	storeMaximum(maxMicroseconds, uint64(max(wait.Microseconds(), 0)))
+func (m *saveMeter) getPhase(offset time.Duration) *phaseMeter {
+	return &m.phases[m.schedule.getPhaseIndex(offset)]
 }
 
 func (m *saveMeter) addAckWait(intendedTime, wait time.Duration) {
-	m.addWait(intendedTime, wait, &m.ack, &m.burstAck, &m.getWindow(intendedTime).maxAckMicroseconds)
+	m.getPhase(intendedTime).ack.add(wait)
+	storeMaximum(&m.getWindow(intendedTime).maxAckMicroseconds, uint64(max(wait.Microseconds(), 0)))
 }
 
 func (m *saveMeter) addOutcomeWait(intendedTime, wait time.Duration) {
-	m.addWait(intendedTime, wait, &m.outcome, &m.burstOutcome, &m.getWindow(intendedTime).maxOutcomeMicroseconds)
+	m.getPhase(intendedTime).outcome.add(wait)
+	storeMaximum(&m.getWindow(intendedTime).maxOutcomeMicroseconds, uint64(max(wait.Microseconds(), 0)))
 	m.getSecond(intendedTime).outcome.add(wait)
 }
 
@@ -98,9 +97,11 @@ func (m *saveMeter) countOutcome(intendedTime, wait time.Duration, status change
 	if status == change.StatusApplied {
 		m.applied.Add(1)
 		m.getSecond(intendedTime + wait).applied.Add(1)
+		m.getPhase(intendedTime + wait).applied.Add(1)
 	} else {
 		m.conflicts.Add(1)
 		m.getSecond(intendedTime + wait).conflicts.Add(1)
+		m.getPhase(intendedTime + wait).conflicts.Add(1)
 	}
 	m.addOutcomeWait(intendedTime, wait)
 }
@@ -128,9 +129,11 @@ func (m *saveMeter) getCounts() SaveCounts {
 
 func (m *saveMeter) getReport(seconds float64) *SaveReport {
 	report := &SaveReport{SaveCounts: m.getCounts(), Errors: m.errors.getErrors(), SendDelay: m.sendDelay.getLatency()}
-	report.Ack, report.Outcome = m.ack.getLatency(), m.outcome.getLatency()
-	if m.schedule.burstRate > 0 {
-		report.Burst = &Waits{m.burstAck.getLatency(), m.burstOutcome.getLatency()}
+	for index := range m.phases {
+		waits := &Waits{m.phases[index].ack.getLatency(), m.phases[index].outcome.getLatency()}
+		if report.Waits.merge(waits); index == burstPhase && m.schedule.burstRate > 0 {
+			report.Burst = waits
+		}
 	}
 	report.computeRates(seconds)
 	return report
@@ -151,14 +154,22 @@ func (m *saveMeter) getTimeline(elapsed time.Duration) []Window {
 
 // readMeter measures one kind of read. An item is a file or a change.
 type readMeter struct {
+	// schedule is that of the main load.
+	schedule         schedule
 	completed, items atomic.Uint64
-	latency          histogram
+	phases           [phaseCount]histogram
+	seconds          secondSeries[coarseHistogram]
 	errors           errorCounter
 }
 
+func newReadMeter(config *Config) *readMeter {
+	return &readMeter{schedule: config.getSchedule(), seconds: newSecondSeries[coarseHistogram](config)}
+}
+
 // countRead counts a failed read too, with the time that it took to fail.
-func (m *readMeter) countRead(wait time.Duration, itemCount int, err error) {
-	m.latency.add(wait)
+func (m *readMeter) countRead(intendedTime, endTime time.Duration, itemCount int, err error) {
+	m.phases[m.schedule.getPhaseIndex(intendedTime)].add(endTime - intendedTime)
+	m.seconds.getElement(intendedTime).add(endTime - intendedTime)
 	m.items.Add(uint64(itemCount))
 	if err != nil {
 		m.errors.add(err)
@@ -167,9 +178,16 @@ func (m *readMeter) countRead(wait time.Duration, itemCount int, err error) {
 	}
 }
 
+func (m *readMeter) getLatency() (latency Latency) {
+	for index := range m.phases {
+		latency.merge(m.phases[index].getLatency())
+	}
+	return latency
+}
+
 func (m *readMeter) getReport(elapsed time.Duration) *ReadReport {
 	return &ReadReport{
-		m.completed.Load(), computeRatio(float64(m.items.Load()), elapsed.Seconds()), m.latency.getLatency(), m.errors.getErrors(),
+		m.completed.Load(), computeRatio(float64(m.items.Load()), elapsed.Seconds()), m.getLatency(), m.errors.getErrors(),
 	}
 }
 

@@ -24,9 +24,13 @@ type reportFile struct {
 	Report
 }
 
+func encodeReport(report *Report) ([]byte, error) {
+	return json.Marshal(reportFile{reportFormatVersion, *report})
+}
+
 // WriteReportFile stores a report for ReadReportFile.
 func WriteReportFile(path string, report *Report) error {
-	data, err := json.Marshal(reportFile{reportFormatVersion, *report})
+	data, err := encodeReport(report)
 	if err != nil {
 		return fmt.Errorf("encode the report: %w", err)
 	}
@@ -39,6 +43,10 @@ func ReadReportFile(path string) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	return decodeReport(path, data)
+}
+
+func decodeReport(path string, data []byte) (*Report, error) {
 	var file reportFile
 	if err := json.Unmarshal(data, &file); err != nil {
 		return nil, fmt.Errorf("report %s: %w", path, err)

@@ -17,13 +17,12 @@ import (
 
 // The keys of Report.Reads.
 const (
-	headReadName      = "head"
-	pointReadName     = "point_read"
-	editReadName      = "edit_read"
-	burstEditReadName = "burst_edit_read"
-	buildName         = "build"
-	followerName      = "follower"
-	liveFollowerName  = "live_follower"
+	headReadName     = "head"
+	pointReadName    = "point_read"
+	editReadName     = "edit_read"
+	buildName        = "build"
+	followerName     = "follower"
+	liveFollowerName = "live_follower"
 )
 
 const (
@@ -57,7 +56,7 @@ func (r *readLoads) startOpenLoop(name string, arrivals schedule, maxConcurrentC
 		case slots <- struct{}{}:
 			r.group.Go(func() error {
 				itemCount, err := read(r.drainContext)
-				meter.countRead(r.getElapsed()-intendedTime, itemCount, err)
+				meter.countRead(intendedTime, r.getElapsed(), itemCount, err)
 				<-slots
 				return nil
 			})
@@ -72,9 +71,9 @@ func (r *readLoads) startClosedLoop(name string, read readFunction) {
 	meter := r.addReadMeter(name)
 	r.group.Go(func() error {
 		for r.offerContext.Err() == nil && r.getElapsed() < r.config.Duration {
-			start := time.Now()
+			start := r.getElapsed()
 			itemCount, err := read(r.drainContext)
-			if meter.countRead(time.Since(start), itemCount, err); err != nil {
+			if meter.countRead(start, r.getElapsed(), itemCount, err); err != nil {
 				time.Sleep(retryDelay)
 			}
 		}
@@ -96,9 +95,6 @@ func (r *readLoads) startReads() {
 		r.addReadMeter(editReadName)
 	}
 	if config.Profile == ProfileCampaign {
-		if config.BurstRate > 0 {
-			r.addReadMeter(burstEditReadName)
-		}
 		r.startCampaignReaders()
 		return
 	}
@@ -109,7 +105,7 @@ func (r *readLoads) startReads() {
 
 func (b *Benchmark) addReadMeter(name string) *readMeter {
 	if b.reads[name] == nil {
-		b.reads[name] = &readMeter{}
+		b.reads[name] = newReadMeter(&b.config)
 	}
 	return b.reads[name]
 }

@@ -80,6 +80,9 @@ type Report struct {
 	StartTime   time.Time `json:"start_time"`
 	// Seconds lasts until the last response, so that a backlog lowers the rates.
 	Seconds float64 `json:"seconds"`
+	// StartSkew bounds the time between the starts of any two workers.
+	StartSkew float64  `json:"max_start_skew_ms"`
+	Phases    []*Phase `json:"phases,omitempty"`
 
 	ServerCPUSeconds map[cluster.Role]float64 `json:"server_cpu_seconds,omitempty"`
 	// ServerCPUPerSave has microseconds by role, and their sum as "total".
@@ -124,7 +127,10 @@ func (r *Report) RemoveBuckets() {
 		reads.Latency.Buckets = nil
 	}
 	for index := range r.PerSecond {
-		r.PerSecond[index].Outcome.Buckets = nil
+		r.PerSecond[index].removeBuckets()
+	}
+	for _, phase := range r.Phases {
+		phase.removeBuckets()
 	}
 	r.Agents.Start.Buckets = nil
 }
@@ -160,6 +166,13 @@ func Merge(reports []*Report) (*Report, error) {
 		merged.ServerCPUSeconds = mergeMaps(merged.ServerCPUSeconds, report.ServerCPUSeconds, addValues)
 		merged.ClientCPUSeconds += report.ClientCPUSeconds
 		merged.Seconds = max(merged.Seconds, report.Seconds)
+		merged.StartSkew = max(merged.StartSkew, report.StartSkew)
+		for index, phase := range report.Phases {
+			if index == len(merged.Phases) {
+				merged.Phases = append(merged.Phases, &Phase{})
+			}
+			merged.Phases[index].merge(phase)
+		}
 		merged.Verified = merged.Verified && report.Verified
 		for index, window := range report.Timeline {
 			if index == len(merged.Timeline) {

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 )
@@ -96,9 +95,9 @@ func (b *Benchmark) generateLargeChange(_ context.Context, _ *agent, request *re
 
 // addEdit reads file and puts it back with one range replaced, as an agent does.
 func (b *Benchmark) addEdit(ctx context.Context, request *request, file int) error {
-	start := time.Now()
+	start := b.getElapsed()
 	entry, content, err := b.readFile(ctx, b.editSource, b.seenPosition.Load(), file)
-	b.reads[editReadName].countRead(time.Since(start), 1, err)
+	b.reads[editReadName].countRead(start, b.getElapsed(), 1, err)
 	if err != nil {
 		return err
 	}

@@ -52,6 +52,15 @@ func (s *schedule) getPhase(offset time.Duration) (isBurst bool, end time.Durati
 	}
 }
 
+func (s *schedule) getPhaseIndex(offset time.Duration) int {
+	if isBurst, _ := s.getPhase(offset); isBurst {
+		return burstPhase
+	} else if s.burstDuration > 0 && offset >= s.burstStart {
+		return afterBurstPhase
+	}
+	return steadyPhase
+}
+
 // drawArrival returns the next arrival after offset of a process with share of
 // the rate. It is s.duration or more if there is none.
 func (s *schedule) drawArrival(offset time.Duration, share float64) time.Duration {

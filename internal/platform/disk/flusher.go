@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/civet-labs/cutlog/internal/platform/load"
 )
 
 // latencyPollInterval is how soon an emulated flush in progress follows SetLatency.
@@ -29,6 +31,7 @@ func (f *Flusher) SetLatency(latency time.Duration) { f.latency.Store(int64(late
 
 // Flush calls flush and returns its error.
 func (f *Flusher) Flush(flush func() error) error {
+	defer load.Flushes.ObserveSince(time.Now())
 	f.flushCount.Add(1)
 	isEmulated := f.latency.Load() != 0
 	if isEmulated {

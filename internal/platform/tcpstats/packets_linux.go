@@ -6,14 +6,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// readPacketCount returns isKnown false for a closed connection.
-func readPacketCount(connection *net.TCPConn) (count uint32, isKnown bool) {
+// readSocketCounts returns isKnown false for a closed connection.
+func readSocketCounts(connection *net.TCPConn) (counts socketCounts, isKnown bool) {
 	if socket, err := connection.SyscallConn(); err == nil {
 		_ = socket.Control(func(descriptor uintptr) {
 			if information, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				count, isKnown = information.Segs_in+information.Segs_out, true
+				counts, isKnown = socketCounts{information.Segs_in + information.Segs_out, information.Bytes_acked, information.Bytes_received}, true
 			}
 		})
 	}
-	return count, isKnown
+	return counts, isKnown
 }

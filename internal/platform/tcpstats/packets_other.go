@@ -4,4 +4,4 @@ package tcpstats
 
 import "net"
 
-func readPacketCount(*net.TCPConn) (count uint32, isKnown bool) { return 0, false }
+func readSocketCounts(*net.TCPConn) (counts socketCounts, isKnown bool) { return counts, false }

@@ -1,4 +1,4 @@
-// Package tcpstats counts the connections and packets of this process. The kernel's own
+// Package tcpstats counts the connections and traffic of this process. The kernel's own
 // totals cover a whole network namespace, so they cannot tell the nodes of one machine apart.
 package tcpstats
 
@@ -10,16 +10,22 @@ import (
 )
 
 var (
-	connectionCount, packetCount atomic.Uint64
+	connectionCount, writeCount, packetCount, sentBytes, receivedBytes atomic.Uint64
 	// openConnections has each open *countedConnection as a key.
 	openConnections sync.Map
 )
 
-// countedConnection adds its packets to packetCount before it closes.
+// socketCounts are the kernel's counters of one socket.
+type socketCounts struct {
+	packetCount              uint32
+	sentBytes, receivedBytes uint64
+}
+
+// countedConnection adds its socketCounts to the totals before it closes.
 type countedConnection struct {
 	*net.TCPConn
-	mutex              sync.Mutex
-	countedPacketCount uint32
+	mutex   sync.Mutex
+	counted socketCounts
 }
 
 func countConnection(connection net.Conn, err error) (net.Conn, error) {
@@ -32,18 +38,26 @@ func countConnection(connection net.Conn, err error) (net.Conn, error) {
 	return counted, nil
 }
 
-func (c *countedConnection) countNewPackets() {
+func (c *countedConnection) countNewTraffic() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if count, isKnown := readPacketCount(c.TCPConn); isKnown {
-		packetCount.Add(uint64(count - c.countedPacketCount)) // the kernel's counters wrap around
-		c.countedPacketCount = count
+	if counts, isKnown := readSocketCounts(c.TCPConn); isKnown {
+		packetCount.Add(uint64(counts.packetCount - c.counted.packetCount)) // the kernel's counters wrap around
+		sentBytes.Add(counts.sentBytes - c.counted.sentBytes)
+		receivedBytes.Add(counts.receivedBytes - c.counted.receivedBytes)
+		c.counted = counts
 	}
+}
+
+// Write implements net.Conn.
+func (c *countedConnection) Write(data []byte) (int, error) {
+	writeCount.Add(1)
+	return c.TCPConn.Write(data)
 }
 
 // Close implements net.Conn.
 func (c *countedConnection) Close() error {
-	c.countNewPackets()
+	c.countNewTraffic()
 	openConnections.Delete(c)
 	return c.TCPConn.Close()
 }
@@ -65,14 +79,17 @@ func (l Listener) Accept() (net.Conn, error) { return countConnection(l.Listener
 // GetSocket returns the socket below a connection of a Dialer or a Listener. The caller must still close connection itself.
 func GetSocket(connection net.Conn) *net.TCPConn { return connection.(*countedConnection).TCPConn }
 
-// GetConnectionCount returns the number of connections dialed or accepted so far.
-func GetConnectionCount() uint64 { return connectionCount.Load() }
+// Totals are counts since the start of the process. Packets and bytes need Linux, and omit what follows a Close.
+type Totals struct {
+	ConnectionCount, WriteCount uint64
+	// PacketCount covers both directions.
+	PacketCount, SentBytes, ReceivedBytes uint64
+}
 
-// CountPackets returns the number of TCP segments sent and received so far, without those that
-// follow a Close. It makes one system call for each open connection. It returns 0 except on Linux.
-func CountPackets() uint64 {
+// ReadTotals makes one system call for each open connection.
+func ReadTotals() Totals {
 	for connection := range openConnections.Range {
-		connection.(*countedConnection).countNewPackets()
+		connection.(*countedConnection).countNewTraffic()
 	}
-	return packetCount.Load()
+	return Totals{connectionCount.Load(), writeCount.Load(), packetCount.Load(), sentBytes.Load(), receivedBytes.Load()}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/platform/load"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -33,6 +34,8 @@ type Limits struct {
 	RequestBytes, ResponseBytes int
 	// IsBacklogIgnored lets the lower classes start tasks while this one has a backlog.
 	IsBacklogIgnored bool
+	// Queue, if set, measures the waiting times.
+	Queue *load.Queue
 }
 
 // GetDefaultLimits returns the limits of a node. Point reads have more slots than processors, because they also wait for the disk.
@@ -40,9 +43,9 @@ type Limits struct {
 func GetDefaultLimits() [protocol.ClassCount]Limits {
 	processorCount := runtime.GOMAXPROCS(0)
 	return [...]Limits{
-		protocol.ControlClass: {SlotCount: 4, RequestBytes: 64 << 20, ResponseBytes: 64 << 20, IsBacklogIgnored: true},
-		protocol.PointClass:   {SlotCount: max(processorCount, 8), RequestBytes: 256 << 20, ResponseBytes: 64 << 20},
-		protocol.BulkClass:    {SlotCount: max(processorCount/2, 2), RequestBytes: 128 << 20, ResponseBytes: 128 << 20},
+		protocol.ControlClass: {SlotCount: 4, RequestBytes: 64 << 20, ResponseBytes: 64 << 20, IsBacklogIgnored: true, Queue: load.ControlCalls},
+		protocol.PointClass:   {SlotCount: max(processorCount, 8), RequestBytes: 256 << 20, ResponseBytes: 64 << 20, Queue: load.PointCalls},
+		protocol.BulkClass:    {SlotCount: max(processorCount/2, 2), RequestBytes: 128 << 20, ResponseBytes: 128 << 20, Queue: load.BulkCalls},
 	}
 }
 
@@ -257,6 +260,7 @@ func (c *Controller) enqueueTask(task *Task, priority int) {
 }
 
 func (c *Controller) dequeueTask(task *Task) {
+	c.classes[task.Class].limits.Queue.ObserveSince(task.queuedAt)
 	task.leaveList()
 	c.classes[task.Class].QueuedCount--
 	if task.flow.queuedCount--; task.flow.queuedCount == 0 {

@@ -106,6 +106,7 @@ type inboundCall struct {
 	admission.Task
 	session *callSession
 	number  uint64
+	callID  protocol.CallID
 	// readNumber is 0 unless the call is a point read.
 	readNumber uint64
 	handle     boundHandler
@@ -147,7 +148,7 @@ func (s *callSession) startCall(request *protocol.CallRequest) error {
 	if err != nil {
 		return err
 	}
-	call := &inboundCall{session: s, number: request.Number, handle: handle}
+	call := &inboundCall{session: s, number: request.Number, callID: request.Call, handle: handle}
 	call.Task = admission.Task{
 		Client: &s.client, Profile: profile, Step: request.Step, Run: call.run,
 		RequestBytes: callOverheadBytes + decodedBytesPerByte*len(request.Body),
@@ -265,5 +266,5 @@ func (c *inboundCall) computeResponse(ctx context.Context) (response *protocol.C
 	if sized, isSized := value.(protocol.Sized); isSized {
 		body = acquireResponseBuffer(sized.GetPayloadSize())
 	}
-	return &protocol.CallResponse{Number: c.number, WaitTime: c.waitTime, Body: codec.Append(body, value)}
+	return &protocol.CallResponse{Number: c.number, Call: c.callID, WaitTime: c.waitTime, Body: codec.Append(body, value)}
 }

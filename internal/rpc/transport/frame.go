@@ -22,6 +22,7 @@ func appendFrame(buffer []byte, message protocol.Message) []byte {
 	start := len(buffer)
 	buffer = protocol.AppendMessage(append(buffer, 0, 0, 0, 0), message)
 	binary.LittleEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-lengthPrefixSize))
+	sentTraffic.countFrame(message, buffer[start:])
 	return buffer
 }
 
@@ -77,6 +78,7 @@ func (r *frameReader) decodeFrames() (int, error) {
 		if err != nil {
 			return 0, err
 		}
+		receivedTraffic.countFrame(message, r.unread[:end])
 		r.messages, r.unread = append(r.messages, message), r.unread[end:]
 		if cap(r.unread) == 0 {
 			r.unread = nil // an empty slice would pin a large frame's buffer

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/platform/load"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
@@ -155,7 +156,9 @@ func (q *sendQueue) runWriter() {
 		messages, releases, destination := q.messages, q.releases, q.destination
 		q.messages, q.releases, q.size = q.spare, nil, 0
 		q.mutex.Unlock()
+		start := time.Now()
 		err := writeMessages(destination, messages)
+		load.Sends.ObserveSince(start)
 		clear(messages)
 		callAll(releases)
 		q.mutex.Lock()

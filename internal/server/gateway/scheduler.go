@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/platform/load"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/admission"
 )
@@ -30,8 +31,11 @@ type scheduler struct {
 
 func newScheduler() *scheduler {
 	// The listener bounds the number of requests.
-	limits := admission.Limits{SlotCount: runtime.GOMAXPROCS(0), RequestBytes: math.MaxInt}
-	return &scheduler{controller: admission.NewController([...]admission.Limits{limits, limits, limits})}
+	var limits [protocol.ClassCount]admission.Limits
+	for class, queue := range [...]*load.Queue{saveClass: load.HTTPSaves, pointClass: load.HTTPReads, bulkClass: load.HTTPBulk} {
+		limits[class] = admission.Limits{SlotCount: runtime.GOMAXPROCS(0), RequestBytes: math.MaxInt, Queue: queue}
+	}
+	return &scheduler{controller: admission.NewController(limits)}
 }
 
 // runInSlot calls compute, which must not block, in its turn. A flow is an agent or a connection.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/load"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/retry"
@@ -122,6 +123,7 @@ func (p *positionResolver) waitForSlots(ctx context.Context, position uint64, sl
 	if p.getReadablePosition(slots) >= position {
 		return nil
 	}
+	defer load.Positions.ObserveSince(time.Now())
 	isReadable := waitWhileAdvancing(ctx, &p.follower.livePosition, position)
 	current := p.follower.status.Load().CurrentSlots
 	for slot := range slots.All() {

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/load"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
@@ -41,6 +43,8 @@ type slotWriter struct {
 	hasTasks  chan struct{}
 	taskMutex sync.Mutex
 	tasks     []func(context.Context) error
+	// firstTaskTime is when tasks[0] was queued.
+	firstTaskTime time.Time
 }
 
 func newSlotWriter(environment *node.Environment, store *slotstore.Store, puller *puller.Puller) *slotWriter {
@@ -50,7 +54,9 @@ func newSlotWriter(environment *node.Environment, store *slotstore.Store, puller
 func (w *slotWriter) enqueueTask(task func(context.Context) error) {
 	w.taskMutex.Lock()
 	defer w.taskMutex.Unlock()
-	w.tasks = append(w.tasks, task)
+	if w.tasks = append(w.tasks, task); len(w.tasks) == 1 {
+		w.firstTaskTime = time.Now()
+	}
 	wakeup.Notify(w.hasTasks)
 }
 
@@ -66,7 +72,7 @@ func (w *slotWriter) runTasks(ctx context.Context, onCapacity func()) error {
 			return nil
 		}
 		w.taskMutex.Lock()
-		tasks := w.tasks
+		tasks, firstTaskTime := w.tasks, w.firstTaskTime
 		w.tasks = nil
 		w.taskMutex.Unlock()
 		wasFull := false
@@ -75,6 +81,9 @@ func (w *slotWriter) runTasks(ctx context.Context, onCapacity func()) error {
 			if err := task(ctx); err != nil {
 				return err
 			}
+		}
+		if len(tasks) > 0 {
+			load.SlotWrites.ObserveSince(firstTaskTime)
 		}
 		if wasFull {
 			onCapacity()

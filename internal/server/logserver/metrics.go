@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"github.com/civet-labs/cutlog/internal/platform/load"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/logserver/logstore"
 )
@@ -27,6 +28,7 @@ type metrics struct {
 func (m *metrics) observeBatch(batch logstore.Batch) {
 	if !batch.DiskFull {
 		m.acknowledgementSeconds.Observe(batch.Latency.Seconds())
+		load.Appends.ObserveWait(batch.Latency)
 		m.flushSeconds.Observe(batch.FlushDuration.Seconds())
 		m.batchRecords.Observe(float64(len(batch.Entries)))
 		m.writtenBytes.Add(float64(batch.ByteCount))

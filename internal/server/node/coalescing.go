@@ -4,7 +4,7 @@ import "net/http"
 
 // CoalesceWrites sends the TLS records of write in one system call.
 func (c *limitedConnection) CoalesceWrites(write func() error) error {
-	return c.coalescer.Coalesce(c.TCPConn, write)
+	return c.coalescer.Coalesce(c.accepted, write)
 }
 
 // CoalesceWrites sends the TLS records of write, which is about 64 KiB of the response to request, in one system call.

@@ -3,6 +3,9 @@ package node
 import (
 	"crypto/tls"
 	"runtime"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/platform/load"
 )
 
 // limitHandshakes returns a server configuration, for a limitedListener, that computes handshakes on at most half of
@@ -12,6 +15,7 @@ func limitHandshakes(config *tls.Config, environment *Environment) *tls.Config {
 	slots := make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
 	limited := config.Clone()
 	limited.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		defer load.Handshakes.ObserveSince(time.Now())
 		slots <- struct{}{}
 		hello.Conn.(*limitedConnection).handshakeSlots.Store(&slots)
 		if environment.WaitForHandshakeTurn != nil {
@@ -31,5 +35,5 @@ func (c *limitedConnection) releaseHandshakeSlot() {
 // Write implements net.Conn.
 func (c *limitedConnection) Write(data []byte) (int, error) {
 	c.releaseHandshakeSlot()
-	return c.coalescer.WriteOrCollect(c.TCPConn, data)
+	return c.coalescer.WriteOrCollect(c.accepted, data)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/civet-labs/cutlog/internal/platform/load"
 	"github.com/civet-labs/cutlog/internal/platform/version"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/admission"
@@ -14,9 +15,10 @@ import (
 )
 
 func (p *process) registerMetrics() {
-	p.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	p.registry.MustRegister(collectors.NewGoCollector(), transport.TrafficCollector{})
+	load.RegisterMetrics(p.registry)
 	factory := promauto.With(p.registry)
-	registerUsageMetrics(factory, p.DataDirectory)
+	registerDiskUsageMetric(factory, p.DataDirectory)
 	registerCallMetrics(factory, p.Calls)
 	factory.NewGauge(prometheus.GaugeOpts{
 		Name: "cutlog_node_info", Help: "The node's name, role and release.",

@@ -176,6 +176,7 @@ func (p *process) serve(ctx context.Context, listener net.Listener) error {
 	go p.authenticator.Run(background)
 	go p.sampleDisk(background)
 	go p.probeDisk(background)
+	go p.monitorLoad(background)
 	go tuneCollector(background, p.Self.Role)
 	if p.Self.Role == cluster.Gateway {
 		go limitGarbage(background, gatewayMemoryBytes)

@@ -1,6 +1,7 @@
 package resolver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/platform/load"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/node"
@@ -53,6 +55,8 @@ type instance struct {
 	// isTickingSlowly means that runTicker must be woken when the machine becomes busy.
 	isTickingSlowly        bool
 	hasChanges, becameBusy chan struct{}
+	// backlogStart is the time since which the machine has had changes for the pipeline, or 0.
+	backlogStart time.Duration
 }
 
 func newInstance(ctx context.Context, s *service, opened *store.Store, restored *pipeline.Pipeline) *instance {
@@ -64,6 +68,7 @@ func newInstance(ctx context.Context, s *service, opened *store.Store, restored 
 	r.lifetime, r.stop = context.WithCancelCause(ctx)
 	r.statistics.addBatch(s.getTime(), &batchCounts{}, restored.State.GetFileCount())
 	r.feed, r.machine = newFeedServer(r), r.newMachine()
+	load.UncutTails.WatchOldestAge(func() time.Duration { return r.getStatus().OldestUncutAge })
 	return r
 }
 
@@ -99,7 +104,10 @@ func (r *instance) stepMachine(step func(now time.Duration)) {
 	defer r.machineMutex.Unlock()
 	step(r.getTime())
 	if r.machine.HasChanges() {
+		r.backlogStart = cmp.Or(r.backlogStart, r.getTime())
 		wakeup.Notify(r.hasChanges)
+	} else {
+		r.backlogStart = 0
 	}
 	if r.isTickingSlowly && r.machine.IsBusy() {
 		r.isTickingSlowly = false
@@ -169,7 +177,10 @@ func (r *instance) runPipeline() {
 	for r.store.WaitForCapacity(r.lifetime) == nil && r.lifetime.Err() == nil {
 		select {
 		case <-r.hasChanges:
-			r.stepMachine(func(now time.Duration) { changes = r.machine.TakeChanges(now, changes[:0], takeBatchBytes) })
+			r.stepMachine(func(now time.Duration) {
+				load.Pipeline.ObserveWait(now - cmp.Or(r.backlogStart, now))
+				changes = r.machine.TakeChanges(now, changes[:0], takeBatchBytes)
+			})
 			r.publishChanges(changes)
 			clear(changes)
 		case source := <-r.copyRequests:
