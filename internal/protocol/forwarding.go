@@ -9,6 +9,7 @@ import (
 // Messages between gateways.
 
 func init() {
+	register[QueryForward](46)
 	register[ForwardSave](120)
 	register[SaveResult](121)
 	register[WriterHint](122)
@@ -47,8 +48,25 @@ func (m *ForwardSave) Code(c *codec.Coder) {
 // GetPayloadSize implements Sized.
 func (m *ForwardSave) GetPayloadSize() int { return m.Record.GetPayloadSize() }
 
+// QueryForward asks for the SaveResult so far of a late ForwardSave, and restarts its timeout.
+// A save that runs, but is not yet durable, has none.
+type QueryForward struct {
+	Nonce uint64
+	// RecordSize is the record's payload size.
+	RecordSize uint32
+}
+
+// Code implements codec.Value.
+func (m *QueryForward) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Nonce)
+	codec.Uint(c, &m.RecordSize)
+}
+
+// GetPrecedingSize implements Trailing.
+func (m *QueryForward) GetPrecedingSize() int { return int(m.RecordSize) }
+
 // SaveResult is the progress of a forwarded save. An Error with the code
-// Unavailable says that the sender no longer has the writer.
+// Unavailable says that the sender no longer has the writer. With neither a status nor an error, it does not have the save.
 type SaveResult struct {
 	Nonce   uint64
 	Outcome change.Outcome

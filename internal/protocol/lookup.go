@@ -24,8 +24,6 @@ type QueryChange struct {
 	Nonce    uint64
 	Agent    string
 	Sequence uint64
-	// Wait lets an indexer delay its response, up to a second, until the change is published.
-	Wait bool
 }
 
 // Code implements codec.Value.
@@ -33,7 +31,6 @@ func (m *QueryChange) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Nonce)
 	c.String(&m.Agent)
 	codec.Uint(c, &m.Sequence)
-	c.Bool(&m.Wait)
 }
 
 // QueryRecord asks a log server for the identity of a record that the sender knows to be durable.

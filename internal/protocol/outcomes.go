@@ -10,6 +10,8 @@ import (
 func init() {
 	register[WatchOutcomes](40)
 	register[Outcomes](41)
+	register[QueryOutcomes](42)
+	register[OutcomeStatus](43)
 }
 
 // LogCursor names the first sequence of a log whose outcome a client lacks.
@@ -79,4 +81,30 @@ func estimateOutcomeSize(outcome *change.Outcome) int {
 		size += entrySize + len(conflict.Path)
 	}
 	return size
+}
+
+// QueryOutcomes asks an indexer for its OutcomeStatus, and changes nothing. Log may be 0.
+type QueryOutcomes struct {
+	Log LogID
+}
+
+// Code implements codec.Value.
+func (m *QueryOutcomes) Code(c *codec.Coder) { codec.Uint(c, &m.Log) }
+
+// OutcomeStatus lets a client tell a late outcome from a lost one, and from an indexer that lags.
+type OutcomeStatus struct {
+	// Position is that of the indexer's feed. IsLagging means that the feed is silent or far behind.
+	Position  uint64
+	IsLagging bool
+	// Next is the first sequence of Log whose outcome the connection has not been sent, or 0 without a subscription.
+	Log  LogID
+	Next uint64
+}
+
+// Code implements codec.Value.
+func (m *OutcomeStatus) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Position)
+	c.Bool(&m.IsLagging)
+	codec.Uint(c, &m.Log)
+	codec.Uint(c, &m.Next)
 }

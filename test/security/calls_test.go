@@ -37,6 +37,7 @@ var callRulesByRole = map[cluster.Role][]callRule{
 		newCallRule(protocol.ListHistory, auth.Reader), newCallRule(protocol.FindChange, auth.Reader),
 		newCallRule(protocol.GetStatistics, auth.Reader), newCallRule(protocol.ReadSlotChunkCall, auth.Node),
 		newCallRule(protocol.ReadPositionsCall, auth.Node), newCallRule(protocol.ReadReceiptsCall, auth.Node),
+		newCallRule(protocol.ReadOutcomesCall, auth.Node),
 		newCallRule(protocol.ReadBlocksCall, auth.Node), newCallRule(protocol.ReadResolverStateCall, auth.Node),
 		newCallRule(protocol.ReadResolverStatisticsCall, auth.Node),
 	},

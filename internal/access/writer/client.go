@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/platform/pacing"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -52,24 +51,13 @@ type Client struct {
 	dormantLogs list.List
 	// acknowledgementDelay is the wait for a log's next acknowledgement, and outcomeDelay the time from there to the outcome.
 	acknowledgementDelay, outcomeDelay recentDelay
-	minOutcomeDelay                    time.Duration
-	pacer                              pacing.Pacer
-	// preferredIndexer is the indexer that new subscriptions use.
-	preferredIndexer cluster.NodeID
+	// position is the highest that an indexer has reported, first at advancedAt.
+	position   uint64
+	advancedAt time.Duration
 
 	// The node lists are those of view.
-	view                           *cluster.View
-	sequencers, indexers, gateways []cluster.NodeID
-}
-
-// peer is the state of the connection to one node, shared by all logs.
-type peer struct {
-	node cluster.NodeID
-	// connection counts disconnections. Whoever sent under an older value assumes
-	// that its messages were lost, so a disconnection costs no work per log.
-	connection   uint64
-	disconnected bool
-	heardAt      time.Duration
+	view                 *cluster.View
+	sequencers, gateways []cluster.NodeID
 }
 
 // NewClient returns a client with no logs.
@@ -81,15 +69,16 @@ func NewClient(config Config) *Client {
 		config.ClientWindow = DefaultClientWindow
 	}
 	config.RenewalInterval = cmp.Or(config.RenewalInterval, defaultRenewalInterval)
-	config.LagTarget = cmp.Or(config.LagTarget, defaultLagTarget)
+	config.LagTarget = cmp.Or(config.LagTarget, failoverTimeout)
 	config.MaxDormantLogs = cmp.Or(config.MaxDormantLogs, defaultMaxDormantLogs)
 	c := &Client{
-		minOutcomeDelay: Never,
-		config:          config,
-		logsByWriter:    map[protocol.WriterID]*Log{},
-		logsBySegment:   map[protocol.SegmentID]*Log{},
-		watches:         map[protocol.LogID]*watch{},
-		peers:           map[cluster.NodeID]*peer{},
+		acknowledgementDelay: recentDelay{minTimeout: failoverTimeout, maxTimeout: slowReplicaTimeout},
+		outcomeDelay:         recentDelay{minTimeout: outcomeTimeout, maxTimeout: MaxRetryInterval},
+		config:               config,
+		logsByWriter:         map[protocol.WriterID]*Log{},
+		logsBySegment:        map[protocol.SegmentID]*Log{},
+		watches:              map[protocol.LogID]*watch{},
+		peers:                map[cluster.NodeID]*peer{},
 	}
 	c.leader = leaderTracker{client: c, searchAt: Never, resendAt: Never, closeAt: Never}
 	return c
@@ -113,7 +102,7 @@ func (c *Client) TakeOver(now time.Duration, agent string, epoch, generation uin
 	log := &Log{client: c, agent: agent, writer: c.config.Random.Uint64() | 1, epoch: epoch, generation: generation}
 	log.maxPreviousEpoch, log.timerIndex, log.request.Build = anyEpoch, -1, log.buildRequest
 	log.records.clientUsage, log.replicator = &c.usage, replicator{client: c, records: &log.records}
-	log.checkAt, log.probeAt, log.outcomeAt, log.renewAt, log.batchAt = Never, Never, Never, Never, Never
+	log.checkAt, log.probeAt, log.outcomeAt, log.renewAt = Never, Never, Never, Never
 	c.logsByWriter[log.writer] = log
 	log.startRequest(now)
 	return log
@@ -137,9 +126,10 @@ func (c *Client) GetUsage() Window { return c.usage }
 // Step handles one message from a node.
 func (c *Client) Step(now time.Duration, from protocol.Address, message protocol.Message) {
 	source := c.getPeer(from.GetNode())
-	source.disconnected, source.heardAt = false, now
+	source.recordMessage(now)
 	switch message := message.(type) {
 	case *protocol.Acknowledge:
+		source.acknowledgedAt = now
 		for _, tail := range message.Tails {
 			if log := c.logsBySegment[tail.Segment]; log != nil {
 				log.handleAcknowledgement(now, source.node, tail)
@@ -149,10 +139,16 @@ func (c *Client) Step(now time.Duration, from protocol.Address, message protocol
 		if log := c.logsBySegment[message.Segment]; log != nil {
 			log.handleRefusal(now, source.node, message)
 		}
+	case *protocol.AppendStatus:
+		if log := c.logsBySegment[message.Segment]; log != nil && message.IsMissing {
+			log.handleLoss(now, source.node, message.Sequence)
+		}
+	case *protocol.OutcomeStatus:
+		c.handleOutcomeStatus(now, source, message)
 	case *protocol.Outcomes:
 		for index := range message.Outcomes {
 			if w := c.watches[message.Outcomes[index].Log]; w != nil {
-				w.handleOutcome(now, source, &message.Outcomes[index])
+				w.handleOutcome(now, &message.Outcomes[index])
 			}
 		}
 	case *protocol.LogState:
@@ -180,11 +176,11 @@ func (c *Client) recordResponse(now time.Duration, leader cluster.NodeID, writer
 }
 
 // Disconnect reports that messages to or from a node may have been lost. It is
-// an optimization: timeouts detect the same losses later.
+// an optimization: queries detect the same losses later.
 func (c *Client) Disconnect(now time.Duration, address protocol.Address) {
 	target := c.getPeer(address.GetNode())
 	target.connection++
-	target.disconnected = true
+	target.disconnected, target.silentSince = true, min(target.silentSince, now)
 	c.leader.handleDisconnect(now, target.node)
 }
 
@@ -201,15 +197,6 @@ func (c *Client) GetDeadline() time.Duration {
 	return min(c.timers.getDeadline(), c.leader.searchAt, c.leader.resendAt, c.leader.closeAt)
 }
 
-func (c *Client) getPeer(node cluster.NodeID) *peer {
-	found := c.peers[node]
-	if found == nil {
-		found = &peer{node: node}
-		c.peers[node] = found
-	}
-	return found
-}
-
 func (c *Client) send(node cluster.NodeID, message protocol.Message) bool {
 	return node != 0 && c.config.Sender.Send(protocol.AddressOf(node), message)
 }
@@ -221,8 +208,7 @@ func (c *Client) closeConnection(node cluster.NodeID) {
 
 func (c *Client) refreshView() {
 	if view := c.config.Views.Get(); view != c.view {
-		c.view, c.sequencers = view, view.ListNodes(cluster.Sequencer)
-		c.indexers, c.gateways = view.ListNodes(cluster.Indexer), view.ListNodes(cluster.Gateway)
+		c.view, c.sequencers, c.gateways = view, view.ListNodes(cluster.Sequencer), view.ListNodes(cluster.Gateway)
 	}
 }
 
@@ -236,9 +222,4 @@ func (c *Client) selectNext(nodes []cluster.NodeID, current cluster.NodeID) clus
 		return nodes[(index+1)%len(nodes)]
 	}
 	return nodes[c.config.Random.IntN(len(nodes))]
-}
-
-// addJitter returns a random duration between 0.75 and 1.25 times interval.
-func (c *Client) addJitter(interval time.Duration) time.Duration {
-	return interval*3/4 + time.Duration(c.config.Random.Int64N(int64(interval/2)+1))
 }

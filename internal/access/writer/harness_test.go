@@ -12,7 +12,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// The nodes of the test view: sequencers 1 to 3, log servers 4 to 9, indexers 10 and 11, gateway 12.
+// The nodes of the test view: sequencers 1 to 3, log servers 4 to 9, indexers 10 and 11, gateway 12, and indexers 13 and 14 without slots.
 const (
 	leaderNode  cluster.NodeID = 1
 	gatewayNode cluster.NodeID = 12
@@ -36,6 +36,8 @@ type harness struct {
 	sent   []sentMessage[protocol.Message]
 	// queueIsFull makes Send drop every message.
 	queueIsFull bool
+	// areIndexersDown makes runLoad ignore the queries to indexers.
+	areIndexersDown bool
 }
 
 func newHarness(t testing.TB, config Config) *harness {
@@ -43,14 +45,18 @@ func newHarness(t testing.TB, config Config) *harness {
 	for _, group := range []struct {
 		role  cluster.Role
 		count int
-	}{{cluster.Sequencer, 3}, {cluster.LogServer, 6}, {cluster.Indexer, 2}, {cluster.Gateway, 1}} {
+	}{{cluster.Sequencer, 3}, {cluster.LogServer, 6}, {cluster.Indexer, 2}, {cluster.Gateway, 1}, {cluster.Indexer, 2}} {
 		for range group.count {
 			view.Nodes = append(view.Nodes, cluster.Node{ID: cluster.NodeID(len(view.Nodes) + 1), Role: group.role})
 		}
 	}
+	view.Groups = []cluster.Group{
+		{ID: 1, Members: []cluster.NodeID{10, 11}, Slots: cluster.AllSlots}, {ID: 2, Members: []cluster.NodeID{13, 14}},
+	}
 	h := &harness{t: t, now: time.Hour}
 	config.Sender, config.Views, config.Random = h, cluster.NewViewHolder(view), rand.New(rand.NewPCG(1, 2))
 	h.client = NewClient(config)
+	h.client.refreshView()
 	h.client.leader.presumed = leaderNode
 	return h
 }
@@ -163,6 +169,6 @@ func (h *harness) saveFor(log *Log, duration time.Duration, nodes ...cluster.Nod
 		h.appendRecords(log, 1)
 		h.acknowledge(log.segment.ID, log.records.getLast(), nodes...)
 		require.Equal(h.t, log.records.getLast(), log.GetDurableSequence())
-		h.publish(log.watch.primary.indexer.node, log.records.getLast())
+		h.publish(log.watch.indexer.node, log.records.getLast())
 	}
 }

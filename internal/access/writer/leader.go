@@ -4,21 +4,19 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/backoff"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 const (
-	// The bounds of the interval between two steps of a search.
-	minSearchInterval = 40 * time.Millisecond
-	maxSearchInterval = time.Second
-	// minResendInterval stops sequencers that name each other from multiplying the requests.
-	minResendInterval = 20 * time.Millisecond
-	// idleTimeout closes the connections to the sequencers, which a healthy log never needs.
-	idleTimeout = 200 * time.Millisecond
-	// A client that needs them again within maxIdleTimeout keeps them that long, so that repeated probes cause no handshakes.
-	maxIdleTimeout = time.Minute
+	// searchInterval is the least time between two steps of a search.
+	searchInterval = 40 * time.Millisecond
 	// leaseTimeout exceeds the time for which a follower still names a leader that has stopped.
 	leaseTimeout = 200 * time.Millisecond
+	// idleTimeout closes the connections to the sequencers, which a healthy log never needs. A client that needs
+	// them again within maxIdleTimeout keeps them that long, so that repeated probes cause no handshakes.
+	idleTimeout    = 200 * time.Millisecond
+	maxIdleTimeout = time.Minute
 )
 
 // LeaderRequest is a request that follows the sequencer leader until it has a response.
@@ -59,6 +57,7 @@ type leaderTracker struct {
 	searched    cluster.NodeID
 	searchCount int
 
+	// resendAllowedAt stops sequencers that name each other from multiplying the requests.
 	resendAt, resendAllowedAt time.Duration
 
 	// requestCount includes the requests that have a response, but are not yet served.
@@ -125,7 +124,7 @@ func (t *leaderTracker) closeIfIdle(now time.Duration) {
 }
 
 func (t *leaderTracker) restartSearch(now time.Duration) {
-	t.silentSince, t.searchAt, t.searched = now, now+minSearchInterval, t.presumed
+	t.silentSince, t.searchAt, t.searched = now, now+searchInterval, t.presumed
 }
 
 func (t *leaderTracker) handleResponse(now time.Duration, leader cluster.NodeID, request *LeaderRequest) {
@@ -142,7 +141,7 @@ func (t *leaderTracker) handleRedirect(now time.Duration, from, leader cluster.N
 	}
 	if waited := now - t.silentSince; leader == t.presumed && !t.requestsLost && t.searchAt != Never && waited >= leaseTimeout {
 		// The leader is busy, not gone. Searching at full rate would multiply its load.
-		t.searchAt = now + t.client.addJitter(min(waited, maxSearchInterval))
+		t.searchAt = now + backoff.ComputeDelay(waited, waited, MaxRetryInterval, t.client.config.Random)
 	}
 	if leader != 0 && leader != from {
 		t.setLeader(now, leader)
@@ -154,7 +153,7 @@ func (t *leaderTracker) handleDisconnect(now time.Duration, node cluster.NodeID)
 		return
 	}
 	t.requestsLost = true
-	if len(t.outstanding) > 0 && now-t.silentSince < minSearchInterval {
+	if len(t.outstanding) > 0 && now-t.silentSince < searchInterval {
 		t.searchAt = now
 	}
 }
@@ -174,7 +173,7 @@ func (t *leaderTracker) resendIfDue(now time.Duration) {
 	if t.resendAt > now {
 		return
 	}
-	t.resendAt, t.resendAllowedAt = Never, now+minResendInterval
+	t.resendAt, t.resendAllowedAt = Never, now+MinRetryInterval
 	for _, request := range t.outstanding {
 		t.client.send(t.presumed, request.Build())
 	}
@@ -193,6 +192,6 @@ func (t *leaderTracker) tick(now time.Duration) {
 	t.searchCount++
 	t.client.send(t.searched, t.outstanding[t.searchCount%len(t.outstanding)].Build())
 	// The first second covers an election; the backoff is for an outage.
-	waited := now - t.silentSince - time.Second
-	t.searchAt = now + t.client.addJitter(computeBackoff(waited, minSearchInterval, maxSearchInterval))
+	waited := now - t.silentSince - MaxRetryInterval
+	t.searchAt = now + backoff.ComputeDelay(waited, searchInterval, MaxRetryInterval, t.client.config.Random)
 }

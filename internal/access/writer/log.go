@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
-	"github.com/civet-labs/cutlog/internal/platform/pacing"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -49,7 +48,6 @@ type Log struct {
 	lagWindow  lagWindow
 	replicator replicator
 	rolls      rollPolicy
-	pacingState
 	idleState
 	requestState
 	outcomeState
@@ -107,12 +105,10 @@ func (l *Log) Append(now time.Duration, record protocol.Record, attachment any) 
 	if err := l.client.usage.checkCapacity(l.client.config.ClientWindow, l.agent, "client"); err != nil {
 		return 0, err
 	}
-	if l.records.durable < l.records.getLast() {
-		l.pipeliningUntil = now + pacing.ConcurrencyRetention
-	}
 	record.Sequence = l.GetNextSequence()
 	l.records.pushRecord(&protocol.Append{Segment: l.segment.ID, Grant: l.grant, Record: record}, attachment)
-	l.watch.ensureSubscribed()
+	l.watch.ensureSubscribed(now)
+	l.watch.returnIfRecovered(now)
 	l.admitRecords(now)
 	l.restartIdleTimer(now)
 	return record.Sequence, nil

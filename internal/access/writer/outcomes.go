@@ -5,54 +5,37 @@ import (
 	"slices"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/platform/backoff"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-const (
-	// outcomeTimeout is how long a durable record waits for its outcome before
-	// the log is also watched on another indexer.
-	outcomeTimeout    = 100 * time.Millisecond
-	maxOutcomeTimeout = time.Second
-	// hedgeDuration keeps the second subscription after a late outcome, so that
-	// sustained lag does not cause two more messages for every save.
-	hedgeDuration = 2 * time.Second
-	// announceTimeout exceeds a sequencer failover, so that only an outage makes
-	// every client connect to gateways.
-	announceTimeout   = 400 * time.Millisecond
-	announcementCount = 2
-)
+// announcementCount gateways learn of a log's acknowledgements while ordering is down.
+const announcementCount = 2
 
 type outcomeState struct {
 	watch *watch
-	// outcomeAt is set while published < durable.
-	outcomeAt           time.Duration
-	outcomeWaitingSince time.Duration
-}
-
-// subscription is a WatchOutcomes that was sent under one value of indexer.connection.
-type subscription struct {
-	indexer    *peer
-	connection uint64
-}
-
-func (s subscription) isActive() bool {
-	return s.indexer != nil && s.connection == s.indexer.connection
+	// outcomeAt is set while published < durable. From outageCheckAt on, it also runs checkForOutage.
+	outcomeAt, outageCheckAt time.Duration
+	outcomeWaitingSince      time.Duration
 }
 
 // watch is the client's subscription to one agent's outcomes. An indexer keeps
 // one cursor for each log and connection, so a writer that has ended but still
 // expects outcomes shares the watch with its successor.
 type watch struct {
-	client             *Client
-	id                 protocol.LogID
-	logs               []*Log
-	primary, secondary subscription
-	hedgedUntil        time.Duration
+	client *Client
+	id     protocol.LogID
+	agent  string
+	logs   []*Log
+	// The last WatchOutcomes went to indexer, under this value of its connection.
+	indexer    *peer
+	connection uint64
+	reviewedAt time.Duration
 }
 
 func (c *Client) addToWatch(log *Log) {
 	if c.watches[log.id] == nil {
-		c.watches[log.id] = &watch{client: c, id: log.id}
+		c.watches[log.id] = &watch{client: c, id: log.id, agent: log.agent}
 	}
 	log.watch = c.watches[log.id]
 	log.watch.logs = append(log.watch.logs, log)
@@ -62,110 +45,85 @@ func (w *watch) remove(log *Log) {
 	// The copy keeps a loop over the previous slice valid.
 	w.logs = slices.DeleteFunc(slices.Clone(w.logs), func(other *Log) bool { return other == log })
 	if len(w.logs) == 0 {
-		w.unsubscribe(&w.primary)
-		w.unsubscribe(&w.secondary)
+		w.unsubscribe()
 		delete(w.client.watches, w.id)
 	}
 }
 
-func (w *watch) subscribe(indexer *peer) subscription {
-	cursor := protocol.LogCursor{Log: w.id, Next: math.MaxUint64}
+func (w *watch) isSubscribed() bool { return w.indexer != nil && w.connection == w.indexer.connection }
+
+// getNextSequence returns the first sequence whose outcome is not reported.
+func (w *watch) getNextSequence() uint64 {
+	next := uint64(math.MaxUint64)
 	for _, log := range w.logs {
-		if cursor.Agent = log.agent; log.segment.ID != 0 {
-			cursor.Next = min(cursor.Next, log.records.published+1)
+		if log.segment.ID != 0 {
+			next = min(next, log.records.published+1)
 		}
 	}
-	w.client.send(indexer.node, &protocol.WatchOutcomes{Start: []protocol.LogCursor{cursor}})
-	return subscription{indexer, indexer.connection}
+	return next
 }
 
-func (w *watch) unsubscribe(target *subscription) {
-	if target.isActive() {
-		w.client.send(target.indexer.node, &protocol.WatchOutcomes{Stop: []protocol.LogID{w.id}})
+func (w *watch) subscribe(now time.Duration, indexer *peer) {
+	if indexer != w.indexer {
+		w.unsubscribe()
 	}
-	*target = subscription{}
+	w.indexer, w.connection, w.reviewedAt = indexer, indexer.connection, now
+	w.client.send(indexer.node, &protocol.WatchOutcomes{Start: []protocol.LogCursor{{Log: w.id, Next: w.getNextSequence(), Agent: w.agent}}})
 }
 
-// ensureSubscribed replaces a subscription that ended with its connection.
-func (w *watch) ensureSubscribed() {
-	if w.primary.isActive() {
-		return
-	}
-	if w.secondary.isActive() {
-		w.primary, w.secondary = w.secondary, subscription{}
-		return
-	}
-	c := w.client
-	c.refreshView()
-	if !slices.Contains(c.indexers, c.preferredIndexer) || c.getPeer(c.preferredIndexer).disconnected {
-		c.preferredIndexer = c.selectNext(c.indexers, c.preferredIndexer)
-	}
-	w.primary, w.secondary = w.subscribe(c.getPeer(c.preferredIndexer)), subscription{}
-}
-
-// hedgeSubscription repeats the primary subscription, which repairs lost messages, and
-// moves the secondary one to the next indexer.
-func (w *watch) hedgeSubscription() {
-	c := w.client
-	c.refreshView()
-	w.primary = w.subscribe(w.primary.indexer)
-	previous := w.primary.indexer
-	if w.secondary.indexer != nil {
-		previous = w.secondary.indexer
-	}
-	next := c.selectNext(c.indexers, previous.node)
-	if next == w.primary.indexer.node {
-		next = c.selectNext(c.indexers, next)
-	}
-	if next != previous.node {
-		w.unsubscribe(&w.secondary)
-	}
-	if next != w.primary.indexer.node {
-		w.secondary = w.subscribe(c.getPeer(next))
+func (w *watch) unsubscribe() {
+	if w.isSubscribed() {
+		w.client.send(w.indexer.node, &protocol.WatchOutcomes{Stop: []protocol.LogID{w.id}})
 	}
 }
 
-func (w *watch) handleOutcome(now time.Duration, source *peer, outcome *protocol.LogOutcome) {
+func (w *watch) handleOutcome(now time.Duration, outcome *protocol.LogOutcome) {
 	for _, log := range w.logs {
 		if outcome.Sequence <= log.records.published || outcome.Sequence > log.records.getLast() {
 			continue
 		}
 		if record := log.records.getEntry(outcome.Sequence); record.outcome.Status == 0 {
 			record.outcome = outcome.Outcome
-			w.preferIndexer(now, source)
 			log.publishOutcomes(now)
 			log.admitRecords(now)
 		}
 	}
 }
 
-// preferIndexer keeps the subscription that delivered an outcome first.
-func (w *watch) preferIndexer(now time.Duration, source *peer) {
-	if w.secondary.indexer == nil {
+// handleOutcomeStatus repairs a loss. The status follows the outcomes that the indexer has sent, so any that are missing are lost.
+func (c *Client) handleOutcomeStatus(now time.Duration, source *peer, status *protocol.OutcomeStatus) {
+	source.position, source.isLagging, source.hasNewStatus = status.Position, status.IsLagging, true
+	if status.Position > c.position {
+		c.position, c.advancedAt = status.Position, now
+	}
+	w := c.watches[status.Log]
+	if w == nil || w.indexer != source {
 		return
 	}
-	if source == w.secondary.indexer {
-		w.primary, w.secondary = w.secondary, w.primary
-		w.client.preferredIndexer = source.node
+	if now-c.advancedAt >= failoverTimeout {
+		w.removeLagWindows(now)
 	}
-	if now >= w.hedgedUntil {
-		w.unsubscribe(&w.secondary)
+	if status.Next == 0 || slices.ContainsFunc(w.logs, func(log *Log) bool {
+		return log.records.published < log.records.durable && log.records.published+1 < status.Next
+	}) {
+		w.subscribe(now, source)
 	}
 }
 
 // publishOutcomes reports, in order, the outcomes of durable records.
 func (l *Log) publishOutcomes(now time.Duration) {
-	previous := l.records.published
+	if !l.records.canPublish() {
+		return
+	}
 	for l.records.canPublish() {
 		record := l.records.popPublished()
-		l.lagWindow.observeLag(&l.records, l.client.measureLag(now, now-record.acknowledgedAt), l.client.config.LagTarget)
+		l.client.outcomeDelay.addSample(now, now-record.acknowledgedAt)
+		l.lagWindow.observeLag(&l.records, now-record.acknowledgedAt, l.client.config.LagTarget)
 		l.emitEvent(Event{Kind: Published, Sequence: l.records.published, Attachment: record.attachment, Outcome: record.outcome})
 	}
-	switch {
-	case l.records.published == previous:
-	case l.records.published < l.records.durable:
+	if l.records.published < l.records.durable {
 		l.restartOutcomeTimer(now)
-	default:
+	} else {
 		l.outcomeAt = Never
 		l.retireIfFinished()
 	}
@@ -173,31 +131,52 @@ func (l *Log) publishOutcomes(now time.Duration) {
 
 func (l *Log) restartOutcomeTimer(now time.Duration) {
 	l.outcomeWaitingSince = now
-	// Slow acknowledgements are the earliest sign of an overload, in which a second subscription only adds a handshake.
-	timeout := l.client.acknowledgementDelay.computeTimeout(now, outcomeTimeout, announceTimeout)
-	l.setTimer(&l.outcomeAt, now+l.client.outcomeDelay.computeTimeout(now, timeout, maxOutcomeTimeout))
+	l.outageCheckAt = now + l.computeOutageTimeout()
+	l.setTimer(&l.outcomeAt, now+outcomeTimeout)
+}
+
+func (l *Log) computeOutageTimeout() time.Duration {
+	return max(2*l.client.outcomeDelay.computeTimeout(l.outcomeWaitingSince), failoverTimeout)
 }
 
 func (l *Log) handleLateOutcome(now time.Duration) {
-	waited := now - l.outcomeWaitingSince
-	if waited >= 2*outcomeTimeout || !l.watch.primary.isActive() || !l.watch.secondary.isActive() {
-		l.watch.hedgeSubscription()
+	waited, timeout := now-l.outcomeWaitingSince, l.client.outcomeDelay.computeTimeout(now)
+	if l.watch.ensureSubscribed(now); waited >= timeout {
+		l.watch.leaveIfWorse(now, timeout, backoff.ComputeDelay(waited, timeout, MaxRetryInterval, nil))
 	}
-	// Outcomes that were slow before this wait are no sign of an outage.
-	timeout := 2 * l.client.outcomeDelay.computeTimeout(l.outcomeWaitingSince, announceTimeout/2, maxOutcomeTimeout)
-	if waited >= timeout && l.client.config.Gateway == 0 {
+	if now >= l.outageCheckAt {
+		l.outageCheckAt = now + backoff.ComputeDelay(waited, RequestTimeout, MaxRetryInterval, nil)
+		l.checkForOutage(now)
+	}
+	l.outcomeAt = min(now+computeCheckDelay(waited), l.outageCheckAt)
+}
+
+// checkForOutage asks whether an outcome was lost, or the history has stopped.
+func (l *Log) checkForOutage(now time.Duration) {
+	indexer := l.watch.indexer
+	if indexer.silentSince >= now {
+		l.client.sendQuery(now, indexer, &protocol.QueryOutcomes{Log: l.id})
+	}
+	if l.client.config.Gateway == 0 {
 		l.announceDurable()
 	}
-	if waited >= outageTimeout && l.lagWindow.widenForOutage(l.client.config.LogWindow.UnacknowledgedRecords) {
-		l.admitRecords(now)
+	if indexer.getSilence(now) >= l.computeOutageTimeout() {
+		l.watch.removeLagWindows(now)
 	}
-	l.watch.hedgedUntil = now + hedgeDuration
-	l.outcomeAt = now + min(max(waited, outcomeTimeout), maxOutcomeTimeout)
+}
+
+// removeLagWindows lets acknowledgements continue while ordering, or every indexer, is down.
+func (w *watch) removeLagWindows(now time.Duration) {
+	for _, log := range w.logs {
+		log.lagWindow.size = 0
+		log.admitRecords(now)
+	}
 }
 
 // announceDurable lets other clients learn of this log's acknowledgements while
 // ordering is down. Only the writer knows of them, and it accepts no connections.
 func (l *Log) announceDurable() {
+	l.client.refreshView()
 	gateways := l.client.gateways
 	for offset := range min(announcementCount, len(gateways)) {
 		l.client.send(gateways[(int(l.id)+offset)%len(gateways)], &protocol.AnnounceDurable{Agent: l.agent, Sequence: l.records.durable})

@@ -2,7 +2,6 @@ package writer
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,28 +19,10 @@ func TestOutcomesAreReportedOnceInOrderAfterTheAcknowledgement(t *testing.T) {
 	require.Equal(t, map[EventKind][]uint64{Published: {2, 3}}, h.takeSequences())
 }
 
-func TestLateOutcomeMovesTheSubscription(t *testing.T) {
-	h := newHarness(t, Config{})
-	log := h.openLog()
-	paused := log.watch.primary.indexer.node
-	other := 10 + 11 - paused
-	h.saveFor(log, time.Millisecond, 4, 5)
-	h.appendRecords(log, 1)
-	h.acknowledge(1, 2, 4, 5)
-	h.advance(outcomeTimeout)
-	start := &protocol.WatchOutcomes{Start: []protocol.LogCursor{{Log: 1, Next: 2, Agent: "agent"}}}
-	require.Contains(t, takeSent[*protocol.WatchOutcomes](h), sentMessage[*protocol.WatchOutcomes]{other, start})
-
-	h.publish(other, 2)
-	h.saveFor(log, hedgeDuration+time.Second, 4, 5, 6)
-	stop := &protocol.WatchOutcomes{Stop: []protocol.LogID{1}}
-	require.Equal(t, []sentMessage[*protocol.WatchOutcomes]{{paused, stop}}, takeSent[*protocol.WatchOutcomes](h))
-}
-
 func TestAppendReplacesALostSubscription(t *testing.T) {
 	h := newHarness(t, Config{})
 	log := h.openLog()
-	dead := log.watch.primary.indexer.node
+	dead := log.watch.indexer.node
 	h.client.Disconnect(h.now, protocol.AddressOf(dead))
 	h.appendRecords(log, 2)
 	watches := takeSent[*protocol.WatchOutcomes](h)
@@ -72,7 +53,7 @@ func TestOverdueOutcomeIsAnnouncedToAGateway(t *testing.T) {
 	h := newHarness(t, Config{})
 	h.appendRecords(h.openLog(), 2)
 	h.acknowledge(1, 1, 4, 5)
-	h.advance(announceTimeout)
+	h.advance(failoverTimeout)
 	expected := &protocol.AnnounceDurable{Agent: "agent", Sequence: 1}
 	require.Equal(t, []sentMessage[*protocol.AnnounceDurable]{{gatewayNode, expected}}, takeSent[*protocol.AnnounceDurable](h))
 }

@@ -20,7 +20,7 @@ func TestReplicasThatAreDownDoNotGetTheWholeWindowAgain(t *testing.T) {
 		for _, node := range firstShard {
 			h.client.Disconnect(h.now, protocol.AddressOf(node))
 		}
-		h.advance(maxCheckInterval)
+		h.advance(250 * time.Millisecond)
 		resentCount := len(h.takeAppends()[4])
 		require.Positive(t, resentCount)
 		require.Less(t, resentCount, 20)
@@ -44,8 +44,13 @@ func (h *harness) runLoad(log *Log, duration time.Duration, orderedCount uint64)
 		h.appendRecords(log, 10)
 		h.acknowledgeSentRecords()
 		h.advance(10 * time.Millisecond)
+		for _, query := range takeSent[*protocol.QueryOutcomes](h) {
+			if position := log.records.published; !h.areIndexersDown {
+				h.deliver(query.to, &protocol.OutcomeStatus{Position: position, Log: query.message.Log, Next: position + 1})
+			}
+		}
 		for range min(orderedCount, log.records.durable-log.records.published) {
-			h.publish(log.watch.primary.indexer.node, log.records.published+1)
+			h.publish(log.watch.indexer.node, log.records.published+1)
 		}
 		h.client.TakeEvents(nil)
 	}
@@ -68,11 +73,16 @@ func TestAcknowledgementsContinueWhileOrderingIsDown(t *testing.T) {
 	for name, test := range map[string]struct {
 		earlierOrderedCount uint64
 		outage              time.Duration
-	}{"after health": {10, 500 * time.Millisecond}, "after lag": {1, 5 * time.Second}} {
+		areIndexersDown     bool
+	}{
+		"after health": {10, 500 * time.Millisecond, false}, "after lag": {1, 5 * time.Second, false},
+		"without indexers": {1, 5 * time.Second, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, Config{})
 			log := h.openLog()
 			h.runLoad(log, 3*time.Second, test.earlierOrderedCount)
+			h.areIndexersDown = test.areIndexersDown
 			h.runLoad(log, test.outage, 0)
 			require.Equal(t, log.records.getLast(), log.GetDurableSequence())
 		})
@@ -91,7 +101,7 @@ func TestRecurringSlownessClosesNoConnectionTwice(t *testing.T) {
 		h.deliver(leaderNode, &protocol.AdviseRoll{Writer: log.writer, Segment: 1})
 		h.acknowledgeSentRecords()
 		h.advance(300 * time.Millisecond)
-		h.publish(log.watch.primary.indexer.node, log.records.getLast())
+		h.publish(log.watch.indexer.node, log.records.getLast())
 	}
 	require.Equal(t, map[cluster.NodeID]int{1: 1, 2: 1, 3: 1}, closeCounts)
 

@@ -4,16 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/platform/backoff"
 	"github.com/civet-labs/cutlog/internal/protocol"
-)
-
-const (
-	// requestTimeout repairs a lost request or response. A lost leader is found
-	// sooner, by the leaderTracker.
-	requestTimeout = 500 * time.Millisecond
-	// The bounds of the interval between requests that the leader cannot serve yet.
-	minPollInterval = 20 * time.Millisecond
-	maxPollInterval = time.Second
 )
 
 // requestState tracks a log's one request to the leader, which follows from its phase.
@@ -70,8 +62,8 @@ func (l *Log) startRequest(now time.Duration) {
 }
 
 func (l *Log) sendRequest(now time.Duration) {
-	timeout := computeBackoff(now-l.requestedAt, requestTimeout, 4*requestTimeout)
-	l.setTimer(&l.requestAt, now+l.client.addJitter(timeout))
+	// A lost leader is found sooner, by the leaderTracker.
+	l.setTimer(&l.requestAt, now+backoff.ComputeDelay(now-l.requestedAt, RequestTimeout, 2*MaxRetryInterval, l.client.config.Random))
 	l.client.leader.submit(now, &l.request)
 }
 
@@ -97,8 +89,7 @@ func (l *Log) handleState(now time.Duration, state *protocol.LogState) {
 	if state.Waiting != "" {
 		l.waitingFor = state.Waiting
 	}
-	interval := computeBackoff(now-l.requestedAt, minPollInterval, maxPollInterval)
-	l.setTimer(&l.requestAt, min(l.requestAt, max(now, l.requestedAt)+l.client.addJitter(interval)))
+	l.setTimer(&l.requestAt, min(l.requestAt, max(now, l.requestedAt)+l.client.computeRetryDelay(now-l.requestedAt)))
 }
 
 // applyState reports whether state changed the log's request.
@@ -179,7 +170,7 @@ func (l *Log) adoptSegment(now time.Duration, segment protocol.Segment, state *p
 	l.markDurable(now, segment.First-1)
 	l.segment, l.grant = segment, slices.Clone(state.Grant)
 	if isFirst {
-		l.watch.ensureSubscribed()
+		l.watch.ensureSubscribed(now)
 		l.restartIdleTimer(now)
 		l.emitEvent(Event{Kind: Opened})
 	}

@@ -127,7 +127,7 @@ func TestSearchForTheLeaderSendsOneRequestAtATime(t *testing.T) {
 		h.deliver(3, &protocol.Redirect{Leader: 2})
 		h.deliver(2, &protocol.Redirect{Leader: 3})
 	}
-	h.advance(minResendInterval)
+	h.advance(MinRetryInterval)
 	require.InDelta(t, logCount, len(h.sent), 1)
 }
 
@@ -152,7 +152,7 @@ func TestConnectionsToSequencersCloseOnlyWhenNoRequestWaits(t *testing.T) {
 	}
 	require.Empty(t, closed)
 	h.deliver(leaderNode, newGrantState(log, 1, 1, firstShard))
-	h.advance(maxPollInterval)
+	h.advance(MaxRetryInterval)
 	require.Equal(t, []cluster.NodeID{1, 2, 3}, closed)
 	require.Equal(t, log.renewAt, h.client.GetDeadline())
 }

@@ -23,7 +23,6 @@ type entry struct {
 	// message is shared by the three replicas, and is nil once the record is durable.
 	message        *protocol.Append
 	attachment     any
-	admittedAt     time.Duration
 	acknowledgedAt time.Duration
 	// outcome may arrive before the acknowledgement. It is reported only after
 	// it, because until then the sequence may hold a later writer's record.

@@ -5,24 +5,15 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/backoff"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 const (
-	// Losses that the writer knows of (a disconnection, a full queue, an overloaded
-	// replica) are repaired at these intervals.
-	minCheckInterval = 20 * time.Millisecond
-	maxCheckInterval = 250 * time.Millisecond
-	// A stream loses nothing silently, so resending on a timeout mostly adds load
-	// to a replica that is slow. It is rare, and backs off.
-	minRetransmitTimeout = 500 * time.Millisecond
-	maxRetransmitTimeout = 4 * time.Second
 	// After a loss, a replica gets minResendWindow records at a time, and resendWindowGrowth more for each that
 	// it acknowledges. One that is down or overloaded would otherwise get the whole window at every check.
 	minResendWindow    = 4
 	resendWindowGrowth = 4
-	// transferTimePerByte, 10 MB/s, extends timeouts while large records are in flight.
-	transferTimePerByte = 100 * time.Nanosecond
 )
 
 // replica is the writer's view of one member of its segment.
@@ -31,6 +22,7 @@ type replica struct {
 	// sent is the last sequence queued under this value of peer.connection.
 	sent, connection uint64
 	acknowledged     uint64
+	acknowledgedAt   time.Duration
 	// resendWindow bounds the records in flight, unless it is 0.
 	resendWindow uint64
 	// mac is that of the protocol.SignedTail for acknowledged.
@@ -60,9 +52,8 @@ type replicator struct {
 	replicas    [cluster.ReplicaCount]replica
 	lastRefusal string
 	// waitingSince is when sequence durable+1 became the oldest unacknowledged one.
-	waitingSince      time.Duration
-	retransmittedAt   time.Duration
-	retransmitTimeout time.Duration
+	waitingSince time.Duration
+	queriedAt    time.Duration
 	// checkedView is the last view that hasRemovedReplica compared with the segment.
 	checkedView *cluster.View
 }
@@ -94,19 +85,11 @@ func (l *Log) leaveSegment() {
 }
 
 func (l *Log) restartReplicationTimers(now time.Duration) {
-	l.replicator.restartWait(now)
+	l.replicator.waitingSince, l.replicator.queriedAt = now, now
 	if l.records.durable < l.records.admitted {
-		l.setTimer(&l.checkAt, now+minCheckInterval)
+		l.setTimer(&l.checkAt, now+MinRetryInterval)
 	} else {
 		l.checkAt = Never
-	}
-}
-
-func (r *replicator) restartWait(now time.Duration) {
-	r.waitingSince, r.retransmittedAt = now, now
-	r.retransmitTimeout = r.client.acknowledgementDelay.computeTimeout(now, minRetransmitTimeout, maxRetransmitTimeout)
-	if r.client.isOverloaded(now) {
-		r.retransmitTimeout = maxRetransmitTimeout
 	}
 }
 
@@ -156,6 +139,7 @@ func (l *Log) handleAcknowledgement(now time.Duration, node cluster.NodeID, sign
 		return
 	}
 	source.recordAcknowledgement(signed)
+	source.acknowledgedAt = now
 	if l.replicator.hasRemovedReplica() {
 		l.roll(now)
 		return
@@ -163,7 +147,6 @@ func (l *Log) handleAcknowledgement(now time.Duration, node cluster.NodeID, sign
 	l.replicator.sendToReplica(now, source)
 	if quorumTail := l.replicator.computeQuorumTail(); quorumTail > l.records.durable {
 		l.client.acknowledgementDelay.addSample(now, now-l.replicator.waitingSince-l.replicator.computeTransferTime())
-		l.client.pacer.AddSample(now, now-l.records.getEntry(quorumTail).admittedAt)
 		l.markDurable(now, quorumTail)
 		l.rolls.unacknowledgedRollCount = 0
 		l.restartReplicationTimers(now)
@@ -212,15 +195,19 @@ func (l *Log) handleRefusal(now time.Duration, node cluster.NodeID, message *pro
 	l.replicator.lastRefusal = message.Detail
 	if message.Reason == protocol.RefusedOverloaded {
 		l.replicator.restartSending(source)
-		source.pausedUntil = now + l.client.addJitter(l.replicator.computeCheckInterval(now))
+		source.pausedUntil = now + computeCheckDelay(now-l.replicator.waitingSince)
 		return
 	}
 	source.refusal = message.Reason
 	l.rollIfQuorumIsLost(now)
 }
 
-func (r *replicator) computeCheckInterval(now time.Duration) time.Duration {
-	return computeBackoff(now-r.waitingSince, minCheckInterval, maxCheckInterval)
+// handleLoss sends again what a replica has said that it lacks.
+func (l *Log) handleLoss(now time.Duration, node cluster.NodeID, sequence uint64) {
+	if source := l.findReplica(node); source != nil && sequence > max(source.acknowledged, l.records.durable) {
+		l.replicator.restartSending(source)
+		l.replicator.sendToReplica(now, source)
+	}
 }
 
 func (r *replicator) computeTransferTime() time.Duration {
@@ -229,19 +216,26 @@ func (r *replicator) computeTransferTime() time.Duration {
 
 // checkReplicas runs while the oldest unacknowledged record is late.
 func (l *Log) checkReplicas(now time.Duration) {
-	l.replicator.retransmitIfDue(now)
-	l.checkAt = now + l.replicator.computeCheckInterval(now)
+	l.replicator.sendToReplicas(now)
+	l.replicator.queryIfDue(now)
+	l.checkAt = now + computeCheckDelay(now-l.replicator.waitingSince)
 	l.probeIfStalled(now)
 }
 
-func (r *replicator) retransmitIfDue(now time.Duration) {
-	if now-r.retransmittedAt >= r.retransmitTimeout+r.computeTransferTime() {
-		r.retransmittedAt, r.retransmitTimeout = now, min(2*r.retransmitTimeout, maxRetransmitTimeout)
-		for index := range r.replicas {
-			if r.replicas[index].acknowledged <= r.records.durable {
-				r.restartSending(&r.replicas[index])
-			}
+// queryIfDue asks for the oldest unacknowledged record, twice in a timeout. That finds a loss, and shows which replicas are alive.
+func (r *replicator) queryIfDue(now time.Duration) {
+	interval := backoff.ComputeDelay(now-r.waitingSince, r.computeTimeout()/2, slowReplicaTimeout, nil)
+	if now-r.queriedAt < interval || now-r.waitingSince < r.computeTransferTime() {
+		return
+	}
+	r.queriedAt = now
+	oldest := r.records.getEntry(r.records.durable + 1).message
+	query := &protocol.QueryAppend{
+		Segment: oldest.Segment, Grant: oldest.Grant, Sequence: oldest.Record.Sequence, RecordSize: uint32(oldest.GetPayloadSize()),
+	}
+	for index := range r.replicas {
+		if member := &r.replicas[index]; member.refusal == 0 && member.acknowledged < query.Sequence {
+			r.client.sendQuery(now, member.peer, query)
 		}
 	}
-	r.sendToReplicas(now)
 }

@@ -40,7 +40,7 @@ func TestKnownLossesAreRepairedAtTheNextCheck(t *testing.T) {
 			h.acknowledge(1, 1, 5)
 			h.takeAppends()
 			lose(h)
-			h.advance(3 * minCheckInterval)
+			h.advance(3 * MinRetryInterval)
 			require.Equal(t, sequencesByNode{5: {2, 3}}, h.takeAppends())
 		})
 	}
@@ -52,19 +52,23 @@ func TestRecordsThatAFullQueueDroppedAreSentInOrder(t *testing.T) {
 	h.queueIsFull = true
 	h.appendRecords(log, 2)
 	h.queueIsFull = false
-	h.advance(minCheckInterval)
+	h.advance(MinRetryInterval)
 	require.Equal(t, sequencesByNode{4: {1, 2}, 5: {1, 2}, 6: {1, 2}}, h.takeAppends())
 }
 
-func TestSlowReplicasGetFewRetransmissions(t *testing.T) {
+func TestOnlyAReportedLossResendsARecord(t *testing.T) {
 	h := newHarness(t, Config{})
 	h.appendRecords(h.openLog(), 1)
 	h.acknowledge(1, 1, 4)
 	h.takeAppends()
-	h.advance(minRetransmitTimeout - time.Millisecond)
+	h.advance(10 * time.Second)
 	require.Empty(t, h.takeAppends())
-	h.advance(4 * time.Second)
-	require.Equal(t, sequencesByNode{5: {1, 1, 1}, 6: {1, 1, 1}}, h.takeAppends())
+	queries := takeSent[*protocol.QueryAppend](h)
+	require.NotEmpty(t, queries)
+	require.Less(t, len(queries), 2*15)
+	h.deliver(5, &protocol.AppendStatus{Segment: 1, Sequence: 1})
+	h.deliver(6, &protocol.AppendStatus{Segment: 1, Sequence: 1, IsMissing: true})
+	require.Equal(t, sequencesByNode{6: {1}}, h.takeAppends())
 }
 
 func TestFullWindowRefusesWithoutConsumingASequence(t *testing.T) {

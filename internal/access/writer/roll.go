@@ -1,70 +1,42 @@
 package writer
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/backoff"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// A roll cannot be undone, and acknowledgements wait until a leader serves it.
-// So only a quorum that is permanently lost forces one; in every other case the
-// writer keeps its segment until a leader has advised a roll. journal/roll-policy.md
-// has the reasons for these values.
-const (
-	// slowReplicaTimeout is the lag at which a replica justifies a roll. It
-	// exceeds the pauses that the cluster is expected to tolerate.
-	slowReplicaTimeout = 3 * time.Second
-	// silenceTimeout is how long the replicas that a record waits for may send nothing.
-	silenceTimeout = 400 * time.Millisecond
-	// overloadTimeout replaces both in an overload, in which a roll only adds handshakes.
-	overloadTimeout = 10 * time.Second
-	// degradedSilenceTimeout replaces silenceTimeout when a replica has already refused the segment.
-	degradedSilenceTimeout = minCheckInterval
-	// The first probe of a degraded segment comes at a random time within
-	// probeJitter, because all the agents of a shard see a fault at once.
-	probeJitter      = time.Second
-	maxProbeInterval = 8 * time.Second
-	// The bounds of the interval between probes while acknowledgements are stalled.
-	minStalledProbeInterval = 50 * time.Millisecond
-	maxStalledProbeInterval = time.Second
-	// The bounds of the delay before a roll that follows a segment with no acknowledgement.
-	minRollBackoff = 10 * time.Millisecond
-	maxRollBackoff = 2 * time.Second
-)
+// maxProbeInterval bounds the backoff between the probes of a segment that is degraded, but works.
+const maxProbeInterval = 8 * time.Second
 
-// rollPolicy paces a log's probes and rolls.
+// rollPolicy paces a log's probes and rolls. A roll cannot be undone, and acknowledgements wait until a leader
+// serves it. So only a quorum that is permanently lost forces one; in every other case the writer keeps its
+// segment until a leader has advised a roll (journal/roll-policy.md).
 type rollPolicy struct {
 	// probing is set while a ProbeRoll is recent enough for its response to count.
-	probing       bool
-	probedAt      time.Duration
-	probeInterval time.Duration
+	probing  bool
+	probedAt time.Duration
+	// degradedSince is 0 unless the segment was degraded at its last acknowledgement.
+	degradedSince time.Duration
 	// avoid is the list sent with the current probe or roll.
 	avoid []cluster.NodeID
-	// unacknowledgedRollCount counts the rolls since the last acknowledgement.
+	// unacknowledgedRollCount counts the rolls since the last acknowledgement, of which the first was at firstRollAt.
 	unacknowledgedRollCount int
+	firstRollAt             time.Duration
 }
 
-// recordRoll returns the delay before the roll's request. Each roll adds a segment to the
-// sequencers' state, so a cluster that refuses every record must not cause a tight loop.
-func (p *rollPolicy) recordRoll(avoid []cluster.NodeID) time.Duration {
-	p.avoid, p.probeInterval = avoid, 0
-	if p.unacknowledgedRollCount++; p.unacknowledgedRollCount == 1 {
-		return 0
-	}
-	return min(minRollBackoff<<min(p.unacknowledgedRollCount-2, 16), maxRollBackoff)
+// computeTimeout returns how long the oldest unacknowledged record may wait for a silent replica.
+func (r *replicator) computeTimeout() time.Duration {
+	return r.client.acknowledgementDelay.computeTimeout(r.waitingSince)
 }
 
-func (p *rollPolicy) backOffProbes() {
-	p.probeInterval = min(2*p.probeInterval+probeJitter, maxProbeInterval)
-}
-
+// isSlow reports whether member has long lacked a record that the other two have acknowledged.
 func (r *replicator) isSlow(now time.Duration, member *replica) bool {
-	timeout := slowReplicaTimeout
-	if r.client.isOverloaded(now) {
-		timeout = overloadTimeout
-	}
-	return member.acknowledged < member.lagSequence && now-member.lagSince >= timeout
+	return member.acknowledged < member.lagSequence && now-member.lagSince >= max(slowReplicaTimeout, slownessFactor*r.computeTimeout())
 }
 
 func (r *replicator) countRefusals() (count int) {
@@ -85,29 +57,32 @@ func (r *replicator) listRefusers() (nodes []cluster.NodeID) {
 	return nodes
 }
 
-// isSilent reports whether the oldest unacknowledged record has waited too long for member.
-func (r *replicator) isSilent(now time.Duration, member *replica) bool {
+// isStalled reports whether the oldest unacknowledged record waits for member, and member is worse than late.
+func (r *replicator) isStalled(now time.Duration, member *replica) bool {
 	if r.records.durable == r.records.admitted || member.acknowledged > r.records.durable {
 		return false
 	}
-	timeout := silenceTimeout
-	if r.countRefusals() > 0 {
-		timeout = degradedSilenceTimeout
-	} else if r.client.isOverloaded(r.waitingSince) {
-		return member.peer.disconnected || now-r.computeTransferTime()-r.waitingSince >= overloadTimeout
-	} else if len(r.client.config.Views.Get().Shards) == 1 {
-		timeout = slowReplicaTimeout // a roll could only return to the same replicas
+	// A replica that acknowledges for other logs is busy, not gone.
+	waited, timeout := now-r.computeTransferTime()-max(r.waitingSince, member.peer.acknowledgedAt), r.computeTimeout()
+	switch {
+	case member.peer.disconnected:
+		return true
+	case r.countRefusals() > 0: // the segment needs a roll anyway
+		return waited >= MinRetryInterval
+	case waited >= max(slowReplicaTimeout, slownessFactor*timeout): // its disk is silent, even if its process responds
+		return true
+	case waited < timeout || len(r.client.config.Views.Get().Shards) == 1: // with one shard, a roll would return to it
+		return false
 	}
-	timeout = r.client.acknowledgementDelay.computeTimeout(r.waitingSince, timeout, slowReplicaTimeout)
-	// A replica that responds for other logs is busy, not gone.
-	now -= r.computeTransferTime()
-	return member.peer.disconnected || now-max(r.waitingSince, member.peer.heardAt) >= timeout || now-r.waitingSince >= slowReplicaTimeout
+	return member.peer.getSilence(now) >= timeout/slownessFactor || slices.ContainsFunc(r.replicas[:], func(other replica) bool {
+		return other.acknowledged > r.records.durable && other.acknowledgedAt-r.waitingSince <= min(waited, timeout)/slownessFactor
+	})
 }
 
-// listSuspects returns the replicas that have not refused the segment, but are slow or silent.
+// listSuspects returns the replicas that have not refused the segment, but are slow or stalled.
 func (r *replicator) listSuspects(now time.Duration) (suspects []cluster.NodeID) {
 	for index := range r.replicas {
-		if member := &r.replicas[index]; member.refusal == 0 && (r.isSlow(now, member) || r.isSilent(now, member)) {
+		if member := &r.replicas[index]; member.refusal == 0 && (r.isSlow(now, member) || r.isStalled(now, member)) {
 			suspects = append(suspects, member.peer.node)
 		}
 	}
@@ -132,22 +107,25 @@ func (r *replicator) updateLags(now time.Duration) (degraded bool) {
 
 // scheduleProbeIfDegraded runs after each acknowledgement, so an idle log never probes.
 func (l *Log) scheduleProbeIfDegraded(now time.Duration) {
-	if l.replicator.updateLags(now) && l.probeAt == Never {
-		jitter := time.Duration(l.client.config.Random.Int64N(int64(probeJitter)))
-		l.setTimer(&l.probeAt, now+l.rolls.probeInterval+jitter)
+	if !l.replicator.updateLags(now) {
+		l.rolls.degradedSince = 0
+	} else if l.probeAt == Never {
+		l.rolls.degradedSince = cmp.Or(l.rolls.degradedSince, now)
+		// All the agents of a shard see a fault at once.
+		jitter := time.Duration(l.client.config.Random.Int64N(int64(MaxRetryInterval)))
+		l.setTimer(&l.probeAt, now+jitter+backoff.ComputeDelay(now-l.rolls.degradedSince, 0, maxProbeInterval, nil))
 	}
 }
 
 func (l *Log) probeIfDegraded(now time.Duration) {
 	l.probeAt = Never
 	if l.replicator.isDegraded(now) {
-		l.rolls.backOffProbes()
 		l.sendProbe(now)
 	}
 }
 
 func (l *Log) probeIfStalled(now time.Duration) {
-	interval := computeBackoff(now-l.replicator.waitingSince, minStalledProbeInterval, maxStalledProbeInterval)
+	interval := backoff.ComputeDelay(now-l.replicator.waitingSince, searchInterval, MaxRetryInterval, nil)
 	if now-l.rolls.probedAt >= interval &&
 		cluster.ReplicaCount-l.replicator.countRefusals()-len(l.replicator.listSuspects(now)) < cluster.Quorum {
 		l.sendProbe(now)
@@ -193,14 +171,17 @@ func (r *replicator) listNodesToAvoid(now time.Duration) []cluster.NodeID {
 
 // roll leaves the segment and asks for the next one.
 func (l *Log) roll(now time.Duration) {
-	backoff := l.rolls.recordRoll(l.replicator.listNodesToAvoid(now))
+	l.rolls.avoid, l.rolls.degradedSince = l.replicator.listNodesToAvoid(now), 0
 	l.leaveSegment()
 	l.cancelRequest()
 	l.phase = opening
-	if backoff == 0 {
+	if l.rolls.unacknowledgedRollCount++; l.rolls.unacknowledgedRollCount == 1 {
+		l.rolls.firstRollAt = now
 		l.startRequest(now)
 		return
 	}
-	l.requestedAt = now + backoff
-	l.setTimer(&l.requestAt, now+l.client.addJitter(backoff))
+	// Each roll adds a segment to the sequencers' state, so the delay grows as fast as the wait.
+	waited := now - l.rolls.firstRollAt
+	l.requestedAt = now + backoff.ComputeDelay(waited, MinRetryInterval+waited, 2*MaxRetryInterval, l.client.config.Random)
+	l.setTimer(&l.requestAt, l.requestedAt)
 }

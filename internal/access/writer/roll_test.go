@@ -76,11 +76,11 @@ func TestSilentQuorumIsLeftOnlyOnRecentAdvice(t *testing.T) {
 	advice := &protocol.AdviseRoll{Writer: log.writer, Segment: 1, Roll: true}
 	h.appendRecords(log, 1)
 	h.deliver(leaderNode, advice)
-	h.advance(silenceTimeout - time.Millisecond)
+	h.advance(failoverTimeout - time.Millisecond)
 	require.Empty(t, takeSent[*protocol.ProbeRoll](h))
 	require.Empty(t, takeSent[*protocol.OpenSegment](h))
 
-	h.advance(maxCheckInterval)
+	h.advance(250 * time.Millisecond)
 	require.NotEmpty(t, takeSent[*protocol.ProbeRoll](h))
 	h.deliver(leaderNode, advice)
 	require.Equal(t, firstShard[:], takeSent[*protocol.OpenSegment](h)[0].message.Avoid)
@@ -92,7 +92,7 @@ func TestProbeNamesAReplicaThatRefused(t *testing.T) {
 	h.refuse(1, protocol.RefusedDiskFull, 4)
 	h.appendRecords(log, 1)
 	h.acknowledge(1, 1, 5)
-	h.advance(2 * degradedSilenceTimeout)
+	h.advance(2 * MinRetryInterval)
 	probe := takeSent[*protocol.ProbeRoll](h)[0].message
 	require.Equal(t, []cluster.NodeID{4}, probe.Refused)
 	require.Equal(t, []cluster.NodeID{6}, probe.Avoid)

@@ -83,16 +83,5 @@ func (l *Log) tick(now time.Duration) {
 	if l.renewAt <= now {
 		l.renewSegment(now)
 	}
-	if l.batchAt <= now {
-		l.batchAt = Never
-		l.admitRecords(now)
-	}
-	l.scheduleTimerBy(min(l.batchAt, l.requestAt, l.checkAt, l.probeAt, l.outcomeAt, l.renewAt))
-}
-
-// computeBackoff returns a quarter of the time already waited, within bounds.
-// The delay that polling adds is then a fixed fraction of the outage, and the
-// number of polls grows only with its logarithm.
-func computeBackoff(waited, minimum, maximum time.Duration) time.Duration {
-	return min(max(waited/4, minimum), maximum)
+	l.scheduleTimerBy(min(l.requestAt, l.checkAt, l.probeAt, l.outcomeAt, l.renewAt))
 }

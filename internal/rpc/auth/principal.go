@@ -82,6 +82,8 @@ func (p Principal) CheckMessage(message protocol.Message) error {
 	case *protocol.Append:
 		// The log server verifies the grant's MAC, which covers this name.
 		return p.CheckWrite(message.Grant.GetAgent())
+	case *protocol.QueryAppend:
+		return p.CheckWrite(message.Grant.GetAgent())
 	case *protocol.AcquireLog:
 		if message.Gateway != 0 {
 			return p.Check(Node)
@@ -97,7 +99,8 @@ func (p Principal) CheckMessage(message protocol.Message) error {
 		return p.CheckWrite(message.Agent)
 	case *protocol.AnnounceDurable:
 		return p.CheckWrite(message.Agent)
-	case *protocol.WatchOutcomes, *protocol.QueryChange, *protocol.QueryRecord, *protocol.QueryLog, *protocol.QueryTail:
+	case *protocol.WatchOutcomes, *protocol.QueryOutcomes, *protocol.QueryChange, *protocol.QueryRecord,
+		*protocol.QueryLog, *protocol.QueryTail:
 		return p.Check(Reader)
 	default:
 		return p.Check(Node)

@@ -48,3 +48,8 @@ func (c *Client) ReadBlocks(ctx context.Context, request *protocol.ReadBlocks) (
 func (c *Client) GetStatistics(ctx context.Context) (*protocol.Statistics, error) {
 	return callResolvers(ctx, c, protocol.ReadResolverStatisticsCall, &protocol.Empty{})
 }
+
+// ReadOutcomes returns outcomes from one resolver's memory.
+func (c *Client) ReadOutcomes(ctx context.Context, request *protocol.ReadOutcomes) (*protocol.FoundOutcomes, error) {
+	return callResolvers(ctx, c, protocol.ReadOutcomesCall, request)
+}

@@ -92,7 +92,9 @@ func (e *Endpoint) Send(to protocol.Address, message protocol.Message) bool {
 		payloadSize = sized.GetPayloadSize()
 	}
 	if to.GetNode() != 0 {
-		return e.openMessageLink(linkKey{to, payloadSize > bulkThreshold}).queue.push(message, payloadSize)
+		trailing, isTrailing := message.(protocol.Trailing)
+		isBulk := payloadSize > bulkThreshold || isTrailing && trailing.GetPrecedingSize() > bulkThreshold
+		return e.openMessageLink(linkKey{to, isBulk}).queue.push(message, payloadSize)
 	}
 	client := e.findLink(linkKey{address: to})
 	return client != nil && client.queue.push(message, payloadSize)

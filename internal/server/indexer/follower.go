@@ -92,7 +92,7 @@ func (f *follower) ResetOutcomes(head change.Head) {
 func (f *follower) DeliverOutcomes(message *protocol.Feed) {
 	f.history.Advance(message.Through)
 	f.livePosition.Advance(message.Through.Position)
-	f.outcomes.HandleFeed(message)
+	f.outcomes.HandleFeed(message, f.environment.Views.Get().GetAssignedSlots(f.environment.Self.ID))
 }
 
 // StartCopy implements feed.Host. The copy starts after the slot's queued rows have been appended.

@@ -14,6 +14,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
 	"github.com/civet-labs/cutlog/internal/rpc/logquery"
+	"github.com/civet-labs/cutlog/internal/rpc/resolverquery"
 	"github.com/civet-labs/cutlog/internal/server/indexer/history"
 	"github.com/civet-labs/cutlog/internal/server/indexer/outcomes"
 	"github.com/civet-labs/cutlog/internal/server/indexer/puller"
@@ -63,7 +64,8 @@ func Start(environment *node.Environment) (node.Service, error) {
 	reader := &slotReader{positionResolver: positions, store: store, puller: s.puller}
 	lookups := &slotLookups{reader, indexquery.NewClient(environment.Dialer)}
 	s.follower.history = history.New(environment, lookups)
-	s.follower.outcomes = outcomes.New(environment, lookups, s.follower.history)
+	resolvers := resolverquery.NewClient(environment.Dialer, environment.Self.ID)
+	s.follower.outcomes = outcomes.New(environment, resolvers, lookups, s.follower.history)
 	s.registerCalls(lifetime, reader)
 	s.registerMetrics(reader)
 	return s, nil
@@ -90,6 +92,8 @@ func (s *service) HandleMessages(from protocol.Address, messages []protocol.Mess
 		switch message := message.(type) {
 		case *protocol.WatchOutcomes:
 			s.follower.outcomes.HandleWatch(from, message)
+		case *protocol.QueryOutcomes:
+			s.follower.outcomes.HandleQuery(from, message)
 		case *protocol.QueryChange:
 			s.follower.outcomes.HandleQueryChange(from, message)
 		default:

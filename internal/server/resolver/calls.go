@@ -19,6 +19,7 @@ const (
 
 func (s *service) registerCalls() {
 	handleCall(s, protocol.ReadBlocksCall, (*instance).readBlocks)
+	handleCall(s, protocol.ReadOutcomesCall, (*instance).readOutcomes)
 	handleCall(s, protocol.ReadResolverStateCall, (*instance).readState)
 	handleCall(s, protocol.ReadResolverStatisticsCall, (*instance).getStatistics)
 }
@@ -40,16 +41,21 @@ func handleCall[Request, Response any](
 	})
 }
 
+// waitForPosition returns after lagGracePeriod even if the history still lacks position.
+func (r *instance) waitForPosition(ctx context.Context, position uint64) error {
+	if r.feed.position.Get() >= position {
+		return nil
+	}
+	return transport.Suspend(ctx, func() {
+		ctx, cancel := context.WithTimeout(ctx, lagGracePeriod)
+		defer cancel()
+		_ = r.feed.position.Wait(ctx, position) // after a timeout, the caller refuses what it lacks
+	})
+}
+
 func (r *instance) readBlocks(ctx context.Context, request *protocol.ReadBlocks) (*protocol.Blocks, error) {
-	if r.feed.position.Get() < request.To {
-		err := transport.Suspend(ctx, func() {
-			ctx, cancel := context.WithTimeout(ctx, lagGracePeriod)
-			defer cancel()
-			_ = r.feed.position.Wait(ctx, request.To) // after a timeout, the store refuses what it lacks
-		})
-		if err != nil {
-			return nil, err
-		}
+	if err := r.waitForPosition(ctx, request.To); err != nil {
+		return nil, err
 	}
 	blocks, err := r.store.ReadBlocks(request, blockPageBytes)
 	response := &protocol.Blocks{Blocks: make([][]byte, len(blocks))}

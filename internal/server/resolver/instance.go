@@ -18,6 +18,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/resolver/block"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
 	"github.com/civet-labs/cutlog/internal/server/resolver/pipeline"
+	"github.com/civet-labs/cutlog/internal/server/resolver/recent"
 	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 	"github.com/civet-labs/cutlog/internal/server/resolver/store"
 )
@@ -41,6 +42,7 @@ type instance struct {
 	// pipeline belongs to runPipeline.
 	pipeline   *pipeline.Pipeline
 	feed       *feedServer
+	outcomes   outcomeTable
 	statistics statistics
 	// copyRequests takes a peer whose history runPipeline copies.
 	copyRequests chan peer
@@ -67,6 +69,7 @@ func newInstance(ctx context.Context, s *service, opened *store.Store, restored 
 	}
 	r.lifetime, r.stop = context.WithCancelCause(ctx)
 	r.statistics.addBatch(s.getTime(), &batchCounts{}, restored.State.GetFileCount())
+	r.outcomes.table = recent.NewTable(restored.State, 0)
 	r.feed, r.machine = newFeedServer(r), r.newMachine()
 	load.UncutTails.WatchOldestAge(func() time.Duration { return r.getStatus().OldestUncutAge })
 	return r
@@ -205,6 +208,7 @@ func (r *instance) publishChanges(changes []ordering.Change) {
 
 func (r *instance) publishBlock(resolved *block.Block) {
 	r.store.Append(resolved.Encode())
+	r.outcomes.addBlock(resolved)
 	r.feed.appendBlock(resolved)
 	counts := countOutcomes(resolved)
 	r.metrics.addBatch(&counts)

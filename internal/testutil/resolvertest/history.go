@@ -15,6 +15,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/resolver/block"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
+	"github.com/civet-labs/cutlog/internal/server/resolver/recent"
 	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 )
 
@@ -26,14 +27,21 @@ type History struct {
 	Blocks  []*block.Block
 	Encoded []block.Encoded
 	// While AreSlotsDown, queries on the slots wait for their context.
-	AreSlotsDown                              atomic.Bool
-	BlockCallCount, BlockCount, SlotCallCount atomic.Int64
+	AreSlotsDown                                                atomic.Bool
+	BlockCallCount, BlockCount, SlotCallCount, OutcomeCallCount atomic.Int64
 
-	state *rule.Resolver
+	recent *recent.Table
+	state  *rule.Resolver
 }
 
 // NewHistory returns an empty history.
-func NewHistory() *History { return &History{Model: NewModel(), state: rule.New(rule.Seed{})} }
+func NewHistory() *History {
+	state := rule.New(rule.Seed{})
+	return &History{Model: NewModel(), recent: recent.NewTable(state, 0), state: state}
+}
+
+// RestartResolver replaces the recent outcomes with an empty table of the given capacity.
+func (h *History) RestartResolver(capacity uint64) { h.recent = recent.NewTable(h.state, capacity) }
 
 // GenerateBlocks adds random blocks of up to 20 changes.
 func (h *History) GenerateBlocks(random *rand.Rand, blockCount int) {
@@ -75,6 +83,7 @@ func (h *History) sealBlock() {
 		sealed.Records = append(sealed.Records, record)
 	}
 	sealed.Through = h.state.GetHead()
+	h.recent.AddBlock(sealed)
 	h.Blocks, h.Encoded = append(h.Blocks, sealed), append(h.Encoded, sealed.Encode())
 }
 
@@ -90,6 +99,12 @@ func (h *History) ReadBlocks(_ context.Context, request *protocol.ReadBlocks) (*
 	h.BlockCallCount.Add(1)
 	h.BlockCount.Add(int64(len(response.Blocks)))
 	return response, nil
+}
+
+// ReadOutcomes reads the recent outcomes.
+func (h *History) ReadOutcomes(_ context.Context, request *protocol.ReadOutcomes) (*protocol.FoundOutcomes, error) {
+	h.OutcomeCallCount.Add(1)
+	return h.recent.ReadOutcomes(request), nil
 }
 
 // GetStatistics returns only the position.

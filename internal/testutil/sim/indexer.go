@@ -46,9 +46,7 @@ func newIndexer(p *process) machine {
 		config.Heads[slot] = m.storage.slots[slot].head
 	}
 	m.feed = feed.New(config)
-	m.outcomes = delivery.NewMachine(delivery.Config{
-		Sender: refusingSender{p}, StartLookup: m.startLookup, RecentCount: s.scenario.limits.recentReceiptCount,
-	})
+	m.outcomes = delivery.NewMachine(delivery.Config{Sender: refusingSender{p}, StartLookup: m.startLookup})
 	return m
 }
 
@@ -60,6 +58,8 @@ func (m *indexerMachine) Step(now time.Duration, from protocol.Address, message 
 		m.heads.Step(now, from, message)
 	case *protocol.WatchOutcomes:
 		m.outcomes.HandleWatch(from, message)
+	case *protocol.QueryOutcomes:
+		m.outcomes.HandleQuery(from, message, m.getFeedStatus().IsLagging())
 	case *protocol.QueryChange:
 		m.handleQueryChange(from, message)
 	default:

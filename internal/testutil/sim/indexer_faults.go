@@ -106,9 +106,7 @@ func (s *simulation) injectIndexerOutage() {
 	s.waitUntil("settled groups", s.computeConvergenceTimeout(),
 		s.checkUndisturbed, s.restoreRedundancy, s.checkProblems, s.checkSaves, s.checkNodes, s.checkSlots)
 	failed, readable := s.drawGroupMembers(), cluster.AllSlots
-	// An outcome that has left an indexer's memory needs its agent's slot.
-	keepsOutcomes := s.scenario.limits.recentReceiptCount == 0 && s.scenario.limits.feed.MaxLiveLag == 0
-	if group, _ := s.newestView.FindGroupOf(failed[0].address.GetNode()); keepsOutcomes && group.Slots != cluster.AllSlots {
+	if group, _ := s.newestView.FindGroupOf(failed[0].address.GetNode()); group.Slots != cluster.AllSlots {
 		readable = readable.Subtract(group.Slots)
 	} else {
 		failed = failed[:1]

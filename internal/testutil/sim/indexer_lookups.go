@@ -1,13 +1,15 @@
 package sim
 
 import (
+	"slices"
+
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/indexer/outcomes/delivery"
 )
 
-// This file is a model of outcomes.Service: receipts come from memory or from the agent's slot, and the rest from a resolver.
+// This file is a model of outcomes.Service: outcomes come from a resolver's memory, the agent's slot or the history.
 
 func (m *indexerMachine) fetchReceipts(agent string, next, position uint64, finish func([]protocol.StoredReceipt, error)) {
 	p, slot, source := m.process, cluster.GetAgentSlot(agent), m.process.address.GetNode()
@@ -17,29 +19,76 @@ func (m *indexerMachine) fetchReceipts(agent string, next, position uint64, fini
 	p.fetchSlot(source, slot, position, func(stored storedSlot, err error) { finish(stored.listReceipts(agent, next, position), err) })
 }
 
-func (m *indexerMachine) startLookup(lookup *delivery.Lookup) {
-	fetchOutcomes := func(receipts []protocol.StoredReceipt, err error) {
-		if len(receipts) == 0 {
-			m.outcomes.FinishLookup(lookup, nil, err)
-			return
+func (p *process) fetchOutcomes(request *protocol.ReadOutcomes, finish func(*protocol.FoundOutcomes, error)) {
+	startCall(p, p.chooseNode(p.views.Get().ListResolvers()), func(target *process, respond func(*protocol.FoundOutcomes, error)) {
+		if m := target.getResolver(); m != nil && uint64(len(m.History)) >= request.Through {
+			respond(m.outcomes.ReadOutcomes(request), nil)
+		} else {
+			respond(nil, errCallFailed)
 		}
-		receipts = receipts[:min(len(receipts), m.process.simulation.scenario.limits.lookupReceiptCount)]
-		m.process.fetchHistory(receipts[len(receipts)-1].Position, func(history []change.Published, err error) {
-			var found []change.Outcome
-			for index := 0; err == nil && index < len(receipts); index++ {
-				found = append(found, history[receipts[index].Position-1].Outcome)
-			}
-			m.outcomes.FinishLookup(lookup, found, err)
-		})
+	}, finish)
+}
+
+func (m *indexerMachine) startLookup(lookup *delivery.Lookup) {
+	for index := range lookup.Cursors {
+		lookup.Cursors[index].Limit = uint32(m.process.simulation.scenario.limits.lookupReceiptCount)
 	}
-	if len(lookup.Receipts) > 0 {
-		fetchOutcomes(lookup.Receipts, nil)
-	} else {
-		m.fetchReceipts(lookup.Agent, lookup.Next, lookup.Position, fetchOutcomes)
+	switch lookup.Source {
+	case delivery.FromResolver:
+		m.process.fetchOutcomes(&lookup.ReadOutcomes, func(found *protocol.FoundOutcomes, _ error) { m.outcomes.FinishLookup(lookup, found) })
+	case delivery.FromHistory:
+		m.completeReceipts(lookup, [][]protocol.StoredReceipt{{{Position: lookup.Positions[0]}}})
+	default:
+		m.fetchRemainingReceipts(lookup, nil)
 	}
 }
 
-// handleQueryChange ignores query.Wait.
+func (m *indexerMachine) fetchRemainingReceipts(lookup *delivery.Lookup, runs [][]protocol.StoredReceipt) {
+	cursor := lookup.Cursors[len(runs)]
+	m.fetchReceipts(cursor.Agent, cursor.Next, lookup.Through, func(receipts []protocol.StoredReceipt, err error) {
+		if err == nil {
+			runs = append(runs, receipts)
+		}
+		if err == nil && len(runs) < len(lookup.Cursors) {
+			m.fetchRemainingReceipts(lookup, runs)
+		} else {
+			m.completeReceipts(lookup, runs)
+		}
+	})
+}
+
+// completeReceipts takes the receipts of the first cursors, and scans the history for the others.
+func (m *indexerMachine) completeReceipts(lookup *delivery.Lookup, runs [][]protocol.StoredReceipt) {
+	m.process.fetchHistory(max(lookup.Through, slices.Max(lookup.Positions)), func(history []change.Published, err error) {
+		if err != nil {
+			m.outcomes.FinishLookup(lookup, nil)
+			return
+		}
+		found := new(protocol.FoundOutcomes)
+		for index, cursor := range lookup.Cursors {
+			var outcomes []change.Outcome
+			if index < len(runs) {
+				for _, receipt := range runs[index] {
+					outcomes = append(outcomes, history[receipt.Position-1].Outcome)
+				}
+			} else {
+				outcomes = scanHistory(history, cursor)
+			}
+			found.Runs = append(found.Runs, protocol.OutcomeRun{Outcomes: outcomes[:min(len(outcomes), int(cursor.Limit))]})
+		}
+		m.outcomes.FinishLookup(lookup, found)
+	})
+}
+
+func scanHistory(history []change.Published, cursor protocol.ReceiptCursor) (outcomes []change.Outcome) {
+	for index := range history {
+		if published := &history[index]; published.Agent == cursor.Agent && published.Sequence >= cursor.Next {
+			outcomes = append(outcomes, published.Outcome)
+		}
+	}
+	return outcomes
+}
+
 func (m *indexerMachine) handleQueryChange(from protocol.Address, query *protocol.QueryChange) {
 	respond := func(receipts []protocol.StoredReceipt, err error) {
 		if len(receipts) == 0 || receipts[0].Position == 0 {
@@ -55,9 +104,20 @@ func (m *indexerMachine) handleQueryChange(from protocol.Address, query *protoco
 			}
 		})
 	}
-	if receipt, isKnown := m.outcomes.FindReceipt(query.Agent, query.Sequence); isKnown {
-		respond([]protocol.StoredReceipt{receipt}, nil)
-	} else {
-		m.fetchReceipts(query.Agent, query.Sequence, m.outcomes.GetPosition(), respond)
+	position := m.outcomes.GetPosition()
+	if m.outcomes.IsLive(query.Agent) {
+		m.fetchReceipts(query.Agent, query.Sequence, position, respond)
+		return
 	}
+	cursors := []protocol.ReceiptCursor{{Agent: query.Agent, Next: query.Sequence, Limit: 1}}
+	m.process.fetchOutcomes(&protocol.ReadOutcomes{Through: position, Cursors: cursors}, func(found *protocol.FoundOutcomes, err error) {
+		switch {
+		case err != nil || query.Sequence > found.Runs[0].LastSequence:
+			respond(nil, err)
+		case len(found.Runs[0].Outcomes) > 0:
+			respond([]protocol.StoredReceipt{{Position: found.Runs[0].Outcomes[0].Position}}, nil)
+		default:
+			m.fetchReceipts(query.Agent, query.Sequence, position, respond)
+		}
+	})
 }

@@ -13,7 +13,8 @@ import (
 func (m *indexerMachine) ResetOutcomes(head change.Head) { m.outcomes.Reset(head.Position) }
 
 func (m *indexerMachine) DeliverOutcomes(message *protocol.Feed) {
-	if err := m.outcomes.HandleFeed(message); err != nil {
+	slots := m.process.views.Get().GetAssignedSlots(m.process.address.GetNode())
+	if err := m.outcomes.HandleFeed(message, slots); err != nil {
 		m.process.simulation.fail("%s got malformed outcomes: %v", m.process.name, err)
 	}
 }

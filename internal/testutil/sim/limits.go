@@ -21,7 +21,7 @@ type limits struct {
 	retainedEntries    uint64
 	writer             writer.Config
 	feed               feed.Config
-	recentReceiptCount uint64
+	recentOutcomeCount uint64
 	// These belong to the models of an indexer's store and lookups, and are never 0.
 	queuedWriteCount, lookupReceiptCount int
 }
@@ -58,7 +58,7 @@ func drawLimits(s *simulation) limits {
 	drawn.logServer.IdleQueries, drawn.logServer.MinBatchInterval = draw(1), drawTimeout(2, 8)
 	drawn.logServer.AbandonmentTimeout = drawTimeout(200, 1200)
 	drawn.feed = feed.Config{MinCopyLag: uint64(draw(1, 10)), MaxLiveLag: uint64(draw(0, 3, 20))}
-	drawn.recentReceiptCount = uint64(draw(0, 1, 8))
+	drawn.recentOutcomeCount = uint64(draw(0, 1, 8))
 	drawn.queuedWriteCount, drawn.lookupReceiptCount = cmp.Or(draw(1, 4), 256), cmp.Or(draw(2), protocol.MaxReceiptsPerCursor)
 	return drawn
 }

@@ -31,7 +31,8 @@ func newResolver(p *process) machine {
 func startResolver(p *process, store *memoryStore) *resolverMachine {
 	config := p.simulation.scenario.limits.ordering
 	config.Sender, config.Views, config.Random = refusingSender{p}, p.views, p.simulation.newRandom()
-	return &resolverMachine{memoryResolver: newMemoryResolver(config, store), process: p, store: store}
+	resolver := newMemoryResolver(config, store, p.simulation.scenario.limits.recentOutcomeCount)
+	return &resolverMachine{memoryResolver: resolver, process: p, store: store}
 }
 
 // getResolver returns nil unless p is resolving.

@@ -12,6 +12,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/resolver/feedsource"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
 	"github.com/civet-labs/cutlog/internal/server/resolver/pipeline"
+	"github.com/civet-labs/cutlog/internal/server/resolver/recent"
 	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 )
 
@@ -47,12 +48,13 @@ type memoryResolver struct {
 	pipeline pipeline.Pipeline
 	batches  feedsource.BatchBuilder
 	source   *feedsource.Machine
+	outcomes *recent.Table
 	// reads finish at the next Step or Tick.
 	reads []*feedsource.Read
 }
 
 // newMemoryResolver starts a resolver on store. It sets config.Cursor.
-func newMemoryResolver(config ordering.Config, store *memoryStore) *memoryResolver {
+func newMemoryResolver(config ordering.Config, store *memoryStore, recentOutcomeCount uint64) *memoryResolver {
 	m := &memoryResolver{store: store, pipeline: pipeline.Pipeline{State: rule.New(rule.Seed{})}}
 	var last block.Encoded
 	for _, last = range store.blocks {
@@ -63,6 +65,7 @@ func newMemoryResolver(config ordering.Config, store *memoryStore) *memoryResolv
 	}
 	config.Cursor = m.pipeline.MakeCursor(last.Bounds)
 	m.Machine = ordering.New(config)
+	m.outcomes = recent.NewTable(m.pipeline.State, recentOutcomeCount)
 	m.source = feedsource.New(feedsource.Config{
 		Sender: config.Sender, Head: last.Through, RecentBytes: memoryRecentBytes,
 		StartRead: func(read *feedsource.Read) { m.reads = append(m.reads, read) },
@@ -108,6 +111,7 @@ func (m *memoryResolver) makeProgress(now time.Duration) {
 			encoded := resolved.Encode()
 			m.store.blocks = append(m.store.blocks, encoded)
 			m.addToHistory(encoded)
+			m.outcomes.AddBlock(resolved)
 			m.source.Append(m.batches.BuildBatch(resolved))
 		})
 	}

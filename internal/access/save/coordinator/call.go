@@ -146,8 +146,8 @@ func (c *Call) deliver(event Event) {
 		return
 	}
 	c.status, c.Record = event.Outcome.Status, protocol.Record{}
-	if c.isFinished = c.status != change.StatusDurable || !c.WaitsForOutcome; c.isFinished {
-		c.stopWait()
+	if c.status != change.StatusDurable || !c.WaitsForOutcome {
+		c.discard()
 	}
 	c.emitEvent(event)
 }
@@ -165,6 +165,9 @@ func (c *Call) discard() {
 	c.isFinished, c.Record = true, protocol.Record{}
 	c.stopWait()
 	c.followers.wakeAll()
+	if c.Kind == forwardedSave {
+		delete(c.machine.forwardedSaves, c.origin.nonce)
+	}
 }
 
 func (c *Call) emitEvent(event Event) {

@@ -3,16 +3,14 @@ package coordinator
 import (
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/access/writer"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 const (
-	// A stream loses nothing silently, so forwardTimeout, plus forwardTimeoutPerByte for each byte, is only a last resort.
-	forwardTimeout        = 4 * time.Second
-	forwardTimeoutPerByte = 200 * time.Nanosecond
-	// fullQueueDelay precedes the next attempt after the connection has refused a save.
-	fullQueueDelay     = 20 * time.Millisecond
+	// The owner drops a save that waits forwardLease after the last query, so it holds no record of a cancelled save for long.
+	forwardLease       = 4 * time.Second
 	maxDelayedForwards = 100_000
 )
 
@@ -23,6 +21,8 @@ type forward struct {
 	owner protocol.LogOwner
 	// isRepeat is set if the same writer may still get an earlier copy of the save.
 	isRepeat bool
+	// query is nil if the connection has refused the save.
+	query *protocol.QueryForward
 }
 
 // origin is where the results of a forwarded save go.
@@ -33,26 +33,28 @@ type origin struct {
 
 func (c *Call) forwardSave(now time.Duration, owner protocol.LogOwner) {
 	m := c.machine
-	c.startWait(&forward{c, owner, owner.Generation <= c.generation}, &m.getPeer(owner.Gateway).forwards)
-	// The owner gives up when this gateway does, so it holds no record of a cancelled save for long.
-	timeout := forwardTimeout + time.Duration(c.Record.GetPayloadSize())*forwardTimeoutPerByte
+	f := &forward{call: c, owner: owner, isRepeat: owner.Generation <= c.generation}
+	c.startWait(f, &m.getPeer(owner.Gateway).forwards)
 	message := &protocol.ForwardSave{
 		Nonce: c.wait.nonce, Agent: c.Agent, Epoch: c.Epoch, Generation: owner.Generation, Record: c.Record, Digest: c.Digest,
 		NewChangeError: c.NewChangeError, WaitsForOutcome: c.WaitsForOutcome,
-		TimeoutMilliseconds: uint32(max(min(timeout, c.deadline-now).Milliseconds(), 1)),
+		TimeoutMilliseconds: uint32(max(min(forwardLease, c.deadline-now).Milliseconds(), 1)),
 	}
 	message.Record.Sequence = c.Sequence
 	if !m.send(owner.Gateway, message) {
-		c.setTimer(now + fullQueueDelay)
+		c.setTimer(now + writer.MinRetryInterval)
 		return
 	}
 	m.statistics.ForwardedCount++
 	c.generation = max(c.generation, owner.Generation)
-	c.setTimer(now + timeout)
+	f.query = &protocol.QueryForward{Nonce: message.Nonce, RecordSize: uint32(message.GetPayloadSize())}
+	c.setTimer(now + writer.MaxRetryInterval)
 }
 
 func (f *forward) handleResult(result *protocol.SaveResult) {
 	switch c, err := f.call, result.Error; {
+	case err == nil && result.Outcome.Status == 0:
+		c.wake()
 	case err == nil:
 		c.deliver(Event{Outcome: result.Outcome, Segment: result.Segment})
 	case err.Code == apierror.Unavailable:
@@ -67,8 +69,16 @@ func (f *forward) handleResult(result *protocol.SaveResult) {
 	}
 }
 
-func (f *forward) handleTimeout(time.Duration) { f.call.wake() }
-func (*forward) describeDelay() string         { return "waiting for the gateway that owns the log" }
+func (f *forward) handleTimeout(now time.Duration) {
+	if f.query == nil {
+		f.call.wake()
+		return
+	}
+	f.call.machine.send(f.owner.Gateway, f.query)
+	f.call.setTimer(now + writer.MaxRetryInterval)
+}
+
+func (*forward) describeDelay() string { return "waiting for the gateway that owns the log" }
 
 func (m *Machine) handleForwardSave(now time.Duration, from protocol.Address, message *protocol.ForwardSave) {
 	// A save that waits may end in SequenceGap or Overloaded, which a duplicate of its message must not overturn.
@@ -81,8 +91,20 @@ func (m *Machine) handleForwardSave(now time.Duration, from protocol.Address, me
 		Timeout: time.Duration(message.TimeoutMilliseconds) * time.Millisecond,
 		origin:  &origin{from, message.Nonce}, generation: message.Generation,
 	}
+	m.forwardedSaves[message.Nonce] = c
 	if m.Start(now, c); c.wait != nil {
 		m.delayedForwards.Add(message.Nonce, struct{}{})
+	}
+}
+
+func (m *Machine) handleQueryForward(now time.Duration, from protocol.Address, query *protocol.QueryForward) {
+	c := m.forwardedSaves[query.Nonce]
+	if c == nil {
+		m.config.Sender.Send(from, &protocol.SaveResult{Nonce: query.Nonce})
+		return
+	}
+	if c.deadline, c.origin.address = now+forwardLease, from; c.status != 0 {
+		c.sendResult(&Event{Outcome: durableOutcome})
 	}
 }
 

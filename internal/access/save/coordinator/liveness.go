@@ -9,14 +9,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-const (
-	probeInterval = 20 * time.Millisecond
-	probeTimeout  = 100 * time.Millisecond
-	// A failed check counts for failurePeriod, so that a paused gateway's other agents do not wait for one.
-	failurePeriod = 500 * time.Millisecond
-	// monitoringPeriod is how long probes continue after a save.
-	monitoringPeriod = time.Second
-)
+// probeTimeout is the silence after which a gateway has failed.
+const probeTimeout = 100 * time.Millisecond
 
 // Connectivity says which roles a gateway reaches. Its methods must not block.
 type Connectivity interface {
@@ -44,8 +38,9 @@ type peer struct {
 
 func (p *peer) hasFailed(now time.Duration) bool { return now < p.failedUntil }
 
+// markFailed holds for a while, so that a paused gateway's other agents do not each wait for a check.
 func (p *peer) markFailed(now time.Duration) {
-	p.failedUntil = now + failurePeriod
+	p.failedUntil = now + writer.RequestTimeout
 	p.forwards.wakeAll()
 }
 
@@ -66,7 +61,7 @@ func (l *liveness) getPeer(node cluster.NodeID) *peer {
 }
 
 func (l *liveness) monitorPeers(now time.Duration) {
-	if l.monitoredUntil = now + monitoringPeriod; l.probeAt == writer.Never {
+	if l.monitoredUntil = now + writer.MaxRetryInterval; l.probeAt == writer.Never {
 		l.forgetProbes()
 		l.probeAt = now
 	}
@@ -89,14 +84,14 @@ func (m *Machine) probePeers(now time.Duration) {
 	}
 	m.probeAt = writer.Never
 	if now < m.monitoredUntil {
-		m.probeAt = now + probeInterval
+		m.probeAt = now + writer.MinRetryInterval
 	}
 	for _, p := range m.peers {
 		if now-p.silentSince >= probeTimeout {
 			p.markFailed(now)
 		}
 		if p == next || len(p.forwards) > 0 {
-			p.silentSince, m.probeAt = min(p.silentSince, now), now+probeInterval
+			p.silentSince, m.probeAt = min(p.silentSince, now), now+writer.MinRetryInterval
 			m.send(p.node, &protocol.ProbeGateway{})
 		}
 	}

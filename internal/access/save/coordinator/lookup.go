@@ -5,28 +5,27 @@ import (
 	"slices"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/access/writer"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/backoff"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-const (
-	// The bounds of the interval between two rounds of queries, which grows with the time already spent.
-	minRoundInterval = 50 * time.Millisecond
-	maxRoundInterval = time.Second
-	// gatewayDelay keeps a healthy lookup away from the gateways.
-	gatewayDelay = 100 * time.Millisecond
-	// outcomeGracePeriod is how long the indexers get to supply the outcome of a change that may be published.
-	outcomeGracePeriod = 500 * time.Millisecond
-)
+// roundInterval is the least time between two rounds of queries.
+const roundInterval = 50 * time.Millisecond
 
 // lookup is the search for the change at a call's sequence. Each source can prove that
 // the change is durable; only the leader, with the replicas, can prove that it is not.
 type lookup struct {
 	*Call
+	// Until graceEnd, the indexers may supply the outcome of a change that may be published.
 	startTime, graceEnd time.Duration
+	// indexer got the last query. indexerRank is its index in the agent's order, which each round without its response advances.
 	indexer             cluster.NodeID
+	indexerRank         int
+	hasIndexerResponded bool
 	// seeksOwner is set while a writer of the save's epoch may exist. The search then ends as soon as it finds that one.
 	seeksOwner bool
 
@@ -40,15 +39,15 @@ type lookup struct {
 }
 
 func (c *Call) newLookup(now time.Duration) *lookup {
-	l := &lookup{Call: c, startTime: now, graceEnd: c.limitWait(now, outcomeGracePeriod), isDurable: c.status != 0}
+	l := &lookup{Call: c, startTime: now, graceEnd: c.limitWait(now, writer.RequestTimeout), isDurable: c.status != 0}
 	c.startWait(l, nil)
-	c.setTimer(now + minRoundInterval)
+	c.setTimer(now + roundInterval)
 	return l
 }
 
 func (c *Call) startLookup(now time.Duration) {
 	if l := c.newLookup(now); !l.searchLocally() {
-		l.queryIndexer(l.isDurable)
+		l.queryIndexer()
 	}
 }
 
@@ -112,39 +111,34 @@ func (l *lookup) handleTimeout(now time.Duration) {
 		return
 	}
 	elapsed := now - l.startTime
-	l.setTimer(now + min(max(elapsed/2, minRoundInterval), maxRoundInterval))
-	l.queryIndexer(true)
+	l.setTimer(now + backoff.ComputeDelay(elapsed, roundInterval, writer.MaxRetryInterval, nil))
+	if l.indexer != 0 && !l.hasIndexerResponded {
+		l.indexerRank++
+	}
+	l.hasIndexerResponded = false
+	l.queryIndexer()
 	if l.status != 0 || l.isCut {
 		return
 	}
 	l.queryLeader(now)
-	if elapsed >= gatewayDelay {
+	if elapsed >= 2*roundInterval { // a healthy lookup stays away from the gateways
 		for _, gateway := range l.machine.listOtherGateways() {
 			l.machine.send(gateway, &protocol.QueryChange{Nonce: l.wait.nonce, Agent: l.Agent, Sequence: l.Sequence})
 		}
 	}
 }
 
-// queryIndexer asks the indexers in rotation, from the one that last responded.
-func (l *lookup) queryIndexer(shouldWait bool) {
-	m := l.machine
-	indexers := m.config.Views.Get().ListNodes(cluster.Indexer)
-	switch index := slices.Index(indexers, l.indexer); {
-	case len(indexers) == 0:
-		return
-	case index >= 0:
-		l.indexer = indexers[(index+1)%len(indexers)]
-	case slices.Contains(indexers, m.lastIndexer):
-		l.indexer = m.lastIndexer
-	default:
-		l.indexer = indexers[m.config.Random.IntN(len(indexers))]
+func (l *lookup) queryIndexer() {
+	if indexers := slices.Concat(slices.Collect(l.machine.config.Views.Get().OrderIndexers(l.Agent))...); len(indexers) > 0 {
+		l.indexer = indexers[l.indexerRank%len(indexers)]
+		l.machine.send(l.indexer, &protocol.QueryChange{Nonce: l.wait.nonce, Agent: l.Agent, Sequence: l.Sequence})
 	}
-	m.send(l.indexer, &protocol.QueryChange{Nonce: l.wait.nonce, Agent: l.Agent, Sequence: l.Sequence, Wait: shouldWait})
 }
 
 func (l *lookup) handleChangeState(now time.Duration, from cluster.NodeID, state *protocol.ChangeState) {
 	if from == l.indexer {
-		l.machine.lastIndexer, l.isUnindexed = from, state.Outcome.Status == 0
+		// A change that was known to be durable may have had its outcome from another indexer.
+		l.hasIndexerResponded, l.isUnindexed = true, l.isUnindexed || !l.isDurable && state.Outcome.Status == 0
 	}
 	l.isDurable = l.isDurable || state.Outcome.Status != 0
 	switch {
@@ -185,7 +179,7 @@ func (l *lookup) handleDescription(now time.Duration, log *protocol.LogDescripti
 		l.queryTails(&log.Segments[index].Segment)
 	}
 	if l.reportIfDurable(now); !l.isFinished {
-		l.queryIndexer(true)
+		l.queryIndexer()
 	}
 }
 

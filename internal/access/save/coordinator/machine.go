@@ -47,8 +47,6 @@ type Machine struct {
 	lastNonce uint64
 	// woken lists the calls whose wait has ended, and that have not resumed yet.
 	woken []*Call
-	// lastIndexer is the indexer that last responded to a query.
-	lastIndexer cluster.NodeID
 
 	// stopCause is set once no writer can be opened any more. With isAbandoned, every call fails.
 	stopCause   error
@@ -94,6 +92,8 @@ func (m *Machine) Step(now time.Duration, from protocol.Address, message protoco
 		m.handleGatewayReport(now, from.GetNode(), message)
 	case *protocol.ForwardSave:
 		m.handleForwardSave(now, from, message)
+	case *protocol.QueryForward:
+		m.handleQueryForward(now, from, message)
 	case *protocol.QueryChange:
 		m.handleQueryChange(from, message)
 	case *protocol.AnnounceDurable:

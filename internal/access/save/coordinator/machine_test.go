@@ -101,15 +101,33 @@ func (h *harness) openWriter(generation uint64) *Writer {
 }
 
 func TestGapIsUnknownWhileAnEarlierForwardMayArrive(t *testing.T) {
-	for delay, expected := range map[time.Duration]apierror.Code{0: apierror.SequenceGap, forwardTimeout: apierror.Unavailable} {
+	for isOvertaken, expected := range map[bool]apierror.Code{false: apierror.SequenceGap, true: apierror.Unavailable} {
 		h := newHarness()
 		h.routeSave(2)
 		h.describeLog(protocol.LogDescription{Owner: protocol.LogOwner{Gateway: peerGateway, Epoch: 1, Generation: 1}})
-		h.advanceTime(delay)
+		if isOvertaken {
+			h.advanceTime(writer.MaxRetryInterval)
+			h.deliverMessage(peerGateway, &protocol.SaveResult{Nonce: findLastSent[*protocol.QueryForward](h).Nonce})
+		}
 		nonce := findLastSent[*protocol.ForwardSave](h).Nonce
 		h.deliverMessage(peerGateway, &protocol.SaveResult{Nonce: nonce, Error: &apierror.Error{Code: apierror.SequenceGap}})
 		require.ErrorIs(t, h.events[0].Err, expected)
 	}
+}
+
+func TestLateForwardIsNotSentAgain(t *testing.T) {
+	sender, owner := newHarness(), newHarness()
+	owner.openWriter(1)
+	sender.routeSave(5)
+	sender.describeLog(protocol.LogDescription{Owner: protocol.LogOwner{Gateway: peerGateway, Epoch: 1, Generation: 1}})
+	owner.deliverMessage(peerGateway, findLastSent[*protocol.ForwardSave](sender))
+	for range 20 {
+		sender.advanceTime(time.Second)
+		owner.advanceTime(time.Second)
+		owner.deliverMessage(peerGateway, findLastSent[*protocol.QueryForward](sender))
+	}
+	require.EqualValues(t, 1, sender.GetStatistics().ForwardedCount)
+	require.Nil(t, findLastSent[*protocol.SaveResult](owner), "the queries must keep the save at its owner")
 }
 
 func TestForwardToAReplacedWriterIsVoid(t *testing.T) {
@@ -154,6 +172,7 @@ func TestCancelledAndExpiredSavesLeaveNoState(t *testing.T) {
 	require.Nil(t, findLastSent[*protocol.SaveResult](h))
 	require.Empty(t, w.blocked)
 	require.Empty(t, h.waiting)
+	require.Empty(t, h.forwardedSaves)
 	require.Equal(t, 15*time.Second, h.GetDeadline(), "only the renewal of the segment remains")
 }
 

@@ -7,13 +7,8 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/access/writer"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/platform/backoff"
 	"github.com/civet-labs/cutlog/internal/protocol"
-)
-
-// The bounds of the random delay after a concurrent open has fenced an Open. It lets that one finish, so that the two cannot livelock.
-const (
-	minOpenBackoff = 20 * time.Millisecond
-	maxOpenBackoff = time.Second
 )
 
 // Writer is one writer of an agent's log.
@@ -23,8 +18,8 @@ type Writer struct {
 
 	machine *Machine
 	opener  *Call
-	// openBackoff bounds the delay before the opener's next attempt.
-	openBackoff time.Duration
+	// firstAttemptAt is when the opener started its first writer.
+	firstAttemptAt time.Duration
 	// blocked holds, by sequence, the saves that are ahead of the log or of its window.
 	blocked  map[uint64]*waitList
 	releases waitList
@@ -36,9 +31,9 @@ func getWriter(log *writer.Log) *Writer { return log.Attachment.(*Writer) }
 
 func (c *Call) openWriter(now time.Duration) {
 	m := c.machine
-	w := &Writer{machine: m, opener: c, openBackoff: minOpenBackoff}
+	w := &Writer{machine: m, opener: c, firstAttemptAt: now}
 	if c.Writer != nil {
-		w.openBackoff = min(2*c.Writer.openBackoff, maxOpenBackoff)
+		w.firstAttemptAt = c.Writer.firstAttemptAt
 	}
 	switch c.Kind {
 	case OpenAfter:
@@ -72,7 +67,9 @@ func (w *Writer) handleEnded(now time.Duration) {
 	case w.machine.stopCause != nil:
 		c.finish(w.machine.stopCause)
 	case c.Kind == Open:
-		c.setTimer(now + time.Duration(w.machine.config.Random.Int64N(int64(w.openBackoff))))
+		// A concurrent open has fenced this one. A random delay lets that one finish, so that the two cannot livelock.
+		maxDelay := backoff.ComputeDelay(now-w.firstAttemptAt, writer.MinRetryInterval, writer.MaxRetryInterval, nil)
+		c.setTimer(now + time.Duration(w.machine.config.Random.Int64N(int64(maxDelay))))
 	case c.Kind == OpenAfter:
 		c.finish(apierror.New(apierror.Fenced, "agent %s has an epoch above previous_epoch %d", c.Agent, c.Epoch))
 	default:
@@ -129,7 +126,7 @@ type epochQuery struct{ call *Call }
 
 func (q epochQuery) handleTimeout(now time.Duration) {
 	q.call.queryLeader(now)
-	q.call.setTimer(now + leaderTimeout)
+	q.call.setTimer(now + writer.RequestTimeout)
 }
 
 func (q epochQuery) handleDescription(_ time.Duration, description *protocol.LogDescription) {

@@ -34,7 +34,9 @@ type gatewayState struct {
 	announced *simplelru.LRU[string, uint64]
 	// delayedForwards holds the nonces of the forwarded saves that had to wait.
 	delayedForwards *simplelru.LRU[uint64, struct{}]
-	takeovers       map[string]*Call
+	// forwardedSaves holds, by nonce, the unfinished saves of other gateways.
+	forwardedSaves map[uint64]*Call
+	takeovers      map[string]*Call
 }
 
 func newCache[K comparable, V any](capacity int) *simplelru.LRU[K, V] {
@@ -47,7 +49,7 @@ func newGatewayState(maxCachedAgents int) gatewayState {
 	return gatewayState{
 		maxCachedAgents: capacity, recentWriters: newCache[string, *Writer](capacity),
 		owners: newCache[string, protocol.LogOwner](capacity), announced: newCache[string, uint64](capacity),
-		delayedForwards: newCache[uint64, struct{}](maxDelayedForwards), takeovers: map[string]*Call{},
+		delayedForwards: newCache[uint64, struct{}](maxDelayedForwards), takeovers: map[string]*Call{}, forwardedSaves: map[uint64]*Call{},
 	}
 }
 

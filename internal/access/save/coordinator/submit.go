@@ -109,7 +109,7 @@ func (c *Call) block(now time.Duration, w *Writer, overloadError error) {
 	switch b := c.wait.condition.(*blockage); {
 	case !b.isConfirmed:
 		c.queryLeader(now)
-		c.setTimer(now + leaderTimeout)
+		c.setTimer(now + writer.RequestTimeout)
 	case overloadError != nil:
 		c.finish(overloadError)
 	case now < b.refuseAt:

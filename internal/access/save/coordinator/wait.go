@@ -10,9 +10,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// leaderTimeout repairs a lost query to the leader. A lost leader is found sooner, by the writer's search.
-const leaderTimeout = 500 * time.Millisecond
-
 // condition is what a call waits for.
 type condition interface {
 	// handleTimeout runs at the time given to setTimer.

@@ -127,37 +127,6 @@ func (h *History) GetChange(ctx context.Context, position uint64) (*change.Publi
 	return &published, err
 }
 
-// ListOutcomes adds the conflicts to the first of receipts, whose positions ascend.
-func (h *History) ListOutcomes(ctx context.Context, receipts []protocol.StoredReceipt) (outcomes []change.Outcome, _ error) {
-	var lostPositions []uint64
-	for _, receipt := range receipts {
-		if receipt.Status == change.StatusConflict {
-			lostPositions = append(lostPositions, receipt.Position)
-		}
-	}
-	blocks, byteCount := h.openPositions(lostPositions), 0
-	for _, receipt := range receipts {
-		outcome := change.Outcome{Status: receipt.Status, Position: receipt.Position}
-		if receipt.Status == change.StatusConflict {
-			source, err := blocks.seekPosition(ctx, receipt.Position)
-			if err != nil {
-				return nil, err
-			}
-			// The outcomes so far do not wait for a deferred winner.
-			if len(outcomes) > 0 && (byteCount >= pageBytes || source.GetRecord(receipt.Position).HasDeferredWinner()) {
-				break
-			}
-			published, err := h.expandChange(ctx, source, receipt.Position)
-			if err != nil {
-				return nil, err
-			}
-			outcome, byteCount = published.Outcome, byteCount+len(source.GetRecord(receipt.Position).EncodedHeader)
-		}
-		outcomes = append(outcomes, outcome)
-	}
-	return outcomes, nil
-}
-
 // GetStatistics returns a resolver's summary of recent activity.
 func (h *History) GetStatistics(ctx context.Context) (*protocol.Statistics, error) {
 	return runSuspended(ctx, h.resolvers.GetStatistics)

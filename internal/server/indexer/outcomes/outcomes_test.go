@@ -1,8 +1,8 @@
 package outcomes
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -16,6 +16,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/indexer/history"
 	"github.com/civet-labs/cutlog/internal/server/indexer/outcomes/delivery"
@@ -25,7 +26,7 @@ import (
 )
 
 func newService(source *resolvertest.History, send resolvertest.SenderFunc) *Service {
-	return New(&node.Environment{Sender: send, Logger: slog.New(slog.DiscardHandler)}, source, history.NewWithResolvers(source, source))
+	return New(&node.Environment{Sender: send, Logger: slog.New(slog.DiscardHandler)}, source, source, history.NewWithResolvers(source, source))
 }
 
 func makeFeed(t *testing.T, source *resolvertest.History, blockIndex int) *protocol.Feed {
@@ -38,17 +39,27 @@ func makeWatch(log protocol.LogID, next uint64) *protocol.WatchOutcomes {
 	return &protocol.WatchOutcomes{Start: []protocol.LogCursor{{Log: log, Next: next, Agent: resolvertest.FormatAgent(log)}}}
 }
 
+func getSlots(log protocol.LogID) cluster.SlotSet {
+	return cluster.NewSlotSet(cluster.GetAgentSlot(resolvertest.FormatAgent(log)))
+}
+
 // The connections refuse messages at random, lookups fail and race with new outcomes, and the feed jumps.
 func TestEveryOutcomeIsSentOnceAndInOrder(t *testing.T) {
 	const clientCount, logCount = 3, resolvertest.AgentCount + 1
-	source := resolvertest.NewHistory()
-	source.GenerateBlocks(rand.New(rand.NewPCG(0, 0)), 50)
+	var sources []*resolvertest.History
+	for _, capacity := range []uint64{1, 30, 200, 0, 400} {
+		source := resolvertest.NewHistory()
+		source.RestartResolver(capacity)
+		source.GenerateBlocks(rand.New(rand.NewPCG(0, 0)), 50)
+		sources = append(sources, source)
+	}
+	source := sources[0]
 	var expected [logCount][]change.Outcome
 	for index, published := range source.History {
 		expected[source.Changes[index].Log] = append(expected[source.Changes[index].Log], published.Outcome)
 	}
 	for seed := range uint64(200) {
-		random := rand.New(rand.NewPCG(seed, 1))
+		random, source := rand.New(rand.NewPCG(seed, 1)), sources[seed%uint64(len(sources))]
 		var next [clientCount][logCount]uint64
 		var lookups []*delivery.Lookup
 		s := newService(source, func(to protocol.Address, message protocol.Message) bool {
@@ -63,19 +74,22 @@ func TestEveryOutcomeIsSentOnceAndInOrder(t *testing.T) {
 			return true
 		})
 		m := delivery.NewMachine(
-			delivery.Config{Sender: s.sender, RecentCount: 1 + seed, StartLookup: func(lookup *delivery.Lookup) {
+			delivery.Config{Sender: s.sender, StartLookup: func(lookup *delivery.Lookup) {
 				lookups = append(lookups, lookup)
 			}},
 		)
 		finishLookup := func() {
 			index := random.IntN(len(lookups))
 			lookup := lookups[index]
+			for index := range lookup.Cursors {
+				lookup.Cursors[index].Limit = 3
+			}
 			outcomes, err := s.readOutcomes(lookup)
 			require.NoError(t, err)
 			if lookups = slices.Delete(lookups, index, index+1); random.IntN(8) == 0 {
-				outcomes, err = nil, errors.New("injected failure")
+				outcomes = nil
 			}
-			m.FinishLookup(lookup, outcomes, err)
+			m.FinishLookup(lookup, outcomes)
 		}
 		for blockIndex := 0; blockIndex < len(source.Blocks); {
 			client, log := protocol.Address(random.IntN(clientCount)), random.Uint32N(logCount)
@@ -97,13 +111,14 @@ func TestEveryOutcomeIsSentOnceAndInOrder(t *testing.T) {
 				m.Reset(source.Blocks[blockIndex].Through.Position)
 				blockIndex++
 			default:
-				require.NoError(t, m.HandleFeed(makeFeed(t, source, blockIndex)))
+				require.NoError(t, m.HandleFeed(makeFeed(t, source, blockIndex), cluster.AllSlots.Subtract(getSlots(log))))
 				blockIndex++
 			}
 		}
-		for m.IsBusy() || len(lookups) > 0 {
+		for idleTickCount := 0; idleTickCount < 20; idleTickCount++ {
 			if m.Tick(); len(lookups) > 0 {
 				finishLookup()
+				idleTickCount = 0
 			}
 		}
 		for client := range next {
@@ -137,27 +152,97 @@ func makeCreation(path string) change.Operation {
 	return change.Operation{Kind: change.Put, Path: path}
 }
 
-func TestOutcomesContinueWhileTheSlotsAreDown(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		source := resolvertest.NewHistory()
-		source.AddBlock(1, makeCreation("directory/file"))
-		s, sent := startService(t, source)
-		source.AddBlock(2, makeCreation("directory"))
-		source.AddBlock(2, makeCreation("file"))
-		source.AreSlotsDown.Store(true)
-		s.HandleWatch(0, makeWatch(1, 1))
-		s.HandleWatch(0, makeWatch(2, 1))
-		for index := 1; index <= 2; index++ {
-			s.HandleFeed(makeFeed(t, source, index))
-			require.Equal(t, source.History[index].Outcome, (<-sent).(*protocol.Outcomes).Outcomes[0].Outcome)
-			published, err := s.FindChange(t.Context(), &protocol.ChangeQuery{Agent: "agent-2", Sequence: uint64(index)})
-			require.NoError(t, err)
-			require.Equal(t, source.History[index], *published)
+// receiveOutcomes returns the next count outcomes in position order.
+func receiveOutcomes(t *testing.T, sent chan protocol.Message, count int) (outcomes []change.Outcome) {
+	for len(outcomes) < count {
+		select {
+		case message := <-sent:
+			for _, outcome := range message.(*protocol.Outcomes).Outcomes {
+				outcomes = append(outcomes, outcome.Outcome)
+			}
+		case <-time.After(time.Minute):
+			t.Fatalf("got %d of %d outcomes", len(outcomes), count)
 		}
-		t.Log("only the cursor from before the feed's start has waited")
-		source.AreSlotsDown.Store(false)
-		require.Equal(t, source.History[0].Outcome, (<-sent).(*protocol.Outcomes).Outcomes[0].Outcome)
+	}
+	slices.SortFunc(outcomes, func(left, right change.Outcome) int { return cmp.Compare(left.Position, right.Position) })
+	return outcomes
+}
+
+func requireAllOutcomes(t *testing.T, source *resolvertest.History, sent chan protocol.Message) {
+	for index, outcome := range receiveOutcomes(t, sent, len(source.History)) {
+		require.Equal(t, source.History[index].Outcome, outcome)
+	}
+}
+
+// The indexer has missed the first three changes, and the group with their receipts stays down.
+func TestOutcomesContinueWhileTheSlotsAreDown(t *testing.T) {
+	for _, hasResolverRestarted := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			source := resolvertest.NewHistory()
+			source.AreSlotsDown.Store(true)
+			source.AddBlock(1, makeCreation("directory/file"))
+			source.AddBlock(1, makeCreation("directory/file"))
+			source.AddBlock(2, makeCreation("directory/file"))
+			if hasResolverRestarted {
+				source.RestartResolver(0)
+			}
+			s, sent := startService(t, source)
+			s.HandleWatch(0, makeWatch(1, 1))
+			s.HandleWatch(0, makeWatch(2, 1))
+			for index, path := range []string{"directory", "file", "file"} {
+				time.Sleep(5 * time.Second)
+				synctest.Wait()
+				source.AddBlock(protocol.LogID(1+index%2), makeCreation(path))
+				s.HandleFeed(makeFeed(t, source, len(source.Blocks)-1), cluster.SlotSet{})
+			}
+			requireAllOutcomes(t, source, sent)
+			published, err := s.FindChange(t.Context(), &protocol.ChangeQuery{Agent: "agent-2", Sequence: 2})
+			require.NoError(t, err)
+			require.Equal(t, source.History[4], *published)
+		})
+	}
+}
+
+// After a long pause the feed has jumped, so every log is behind, and most of its saves have lost.
+func TestBacklogOfManyLogsTakesFewLookupsAtATime(t *testing.T) {
+	const logCount = 600
+	for _, recentCapacity := range []uint64{0, 1} {
+		synctest.Test(t, func(t *testing.T) {
+			source, watch := resolvertest.NewHistory(), new(protocol.WatchOutcomes)
+			source.RestartResolver(recentCapacity)
+			for index := range protocol.LogID(3 * logCount) {
+				source.AddBlock(1+index%logCount, makeCreation("file"))
+			}
+			for log := range protocol.LogID(logCount) {
+				watch.Start = append(watch.Start, makeWatch(1+log, 1).Start...)
+			}
+			s, sent := startService(t, source)
+			s.HandleWatch(0, watch)
+			requireAllOutcomes(t, source, sent)
+			require.LessOrEqual(t, source.BlockCallCount.Load(), int64(len(source.Blocks)/5), "the logs must share the requests for blocks")
+			require.Less(t, source.OutcomeCallCount.Load(), int64(5))
+		})
+	}
+}
+
+func TestFullConnectionCausesNoLookups(t *testing.T) {
+	source, lookupCount := resolvertest.NewHistory(), 0
+	var lookups []*delivery.Lookup
+	m := delivery.NewMachine(delivery.Config{
+		Sender:      resolvertest.SenderFunc(func(protocol.Address, protocol.Message) bool { return false }),
+		StartLookup: func(lookup *delivery.Lookup) { lookups, lookupCount = append(lookups, lookup), lookupCount+1 },
 	})
+	m.HandleWatch(0, makeWatch(1, 1))
+	for index := range 20 {
+		source.AddBlock(1, makeCreation("file"))
+		require.NoError(t, m.HandleFeed(makeFeed(t, source, index), cluster.AllSlots))
+		for m.Tick(); len(lookups) > 0; lookups = lookups[1:] {
+			found, err := source.ReadOutcomes(t.Context(), &lookups[0].ReadOutcomes)
+			require.NoError(t, err)
+			m.FinishLookup(lookups[0], found)
+		}
+	}
+	require.Equal(t, 1, lookupCount)
 }
 
 func TestOutcomeWithManyConflictsIsComplete(t *testing.T) {
@@ -169,10 +254,10 @@ func TestOutcomeWithManyConflictsIsComplete(t *testing.T) {
 	source.AddBlock(1, operations...)
 	source.AddBlock(1, operations...)
 	s.HandleWatch(0, makeWatch(1, 2))
-	s.HandleFeed(makeFeed(t, source, 0))
+	s.HandleFeed(makeFeed(t, source, 0), cluster.AllSlots)
 	feed := makeFeed(t, source, 1)
 	require.Less(t, len(feed.Outcomes[0]), 100, "the conflicts do not go to every indexer")
-	s.HandleFeed(feed)
+	s.HandleFeed(feed, cluster.AllSlots)
 	require.Len(t, source.History[1].Conflicts, len(operations))
 	require.Equal(t, source.History[1].Outcome, (<-sent).(*protocol.Outcomes).Outcomes[0].Outcome)
 }
@@ -180,10 +265,11 @@ func TestOutcomeWithManyConflictsIsComplete(t *testing.T) {
 func TestChangesAreFoundBeforeAndAfterTheFeedsStart(t *testing.T) {
 	source, random := resolvertest.NewHistory(), rand.New(rand.NewPCG(0, 0))
 	source.GenerateBlocks(random, 10)
+	source.RestartResolver(0)
 	s, _ := startService(t, source)
 	source.GenerateBlocks(random, 10)
 	for index := 10; index < 18; index++ {
-		s.HandleFeed(makeFeed(t, source, index))
+		s.HandleFeed(makeFeed(t, source, index), getSlots(2))
 	}
 	for _, expected := range source.History {
 		published, err := s.FindChange(context.Background(), &protocol.ChangeQuery{Agent: expected.Agent, Sequence: expected.Sequence})
@@ -198,22 +284,16 @@ func TestChangesAreFoundBeforeAndAfterTheFeedsStart(t *testing.T) {
 	}
 }
 
-func TestQueryWaitsForItsChange(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+func TestQueryIsServedWithAndWithoutTheAgentsSlot(t *testing.T) {
+	for _, slots := range []cluster.SlotSet{cluster.AllSlots, {}} {
 		source := resolvertest.NewHistory()
 		s, sent := startService(t, source)
 		source.AddBlock(1, makeCreation("file"))
-		for sequence := uint64(1); sequence <= 2; sequence++ {
-			s.HandleQueryChange(0, &protocol.QueryChange{Nonce: sequence, Agent: "agent-1", Sequence: sequence, Wait: true})
-		}
-		synctest.Wait()
-		require.Empty(t, sent)
-		s.HandleFeed(makeFeed(t, source, 0))
-		synctest.Wait()
-		require.Len(t, sent, 1)
+		source.AreSlotsDown.Store(slots.IsEmpty())
+		s.HandleFeed(makeFeed(t, source, 0), slots)
+		s.HandleQueryChange(0, &protocol.QueryChange{Nonce: 1, Agent: "agent-1", Sequence: 1})
 		require.Equal(t, protocol.NewChangeState(1, source.History[0].Outcome, &source.History[0].Header, 1), <-sent)
-		time.Sleep(changeQueryWait)
+		s.HandleQueryChange(0, &protocol.QueryChange{Nonce: 2, Agent: "agent-1", Sequence: 2})
 		require.Equal(t, &protocol.ChangeState{Nonce: 2}, <-sent)
-		require.Empty(t, s.waits)
-	})
+	}
 }

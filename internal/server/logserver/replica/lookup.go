@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"slices"
+	"time"
+
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -20,4 +23,21 @@ func readChangeState(reader logstore.RecordReader, query *protocol.QueryRecord) 
 		return &protocol.ChangeState{Nonce: query.Nonce}
 	}
 	return protocol.NewChangeState(query.Nonce, change.Outcome{Status: change.StatusDurable}, &header, query.Segment)
+}
+
+func (r *Replica) handleQueryAppend(now time.Duration, from protocol.Address, query *protocol.QueryAppend) {
+	s, reason, detail := r.authorizeAppend(&protocol.Append{Segment: query.Segment, Grant: query.Grant})
+	if s != nil {
+		s.writer, s.usedAt, reason = from, now, s.refusal
+	}
+	switch {
+	case reason != 0:
+		r.acknowledger.sendRefusal(from, query.Segment, reason, detail)
+	case query.Sequence <= s.tail:
+		r.acknowledger.queueAcknowledgement(s)
+	default:
+		isBuffered := slices.ContainsFunc(s.buffered, func(record protocol.Record) bool { return record.Sequence == query.Sequence })
+		isMissing := query.Sequence > s.submitted && !isBuffered
+		r.Sender.Send(from, &protocol.AppendStatus{Segment: s.ID, Sequence: query.Sequence, IsMissing: isMissing})
+	}
 }

@@ -115,6 +115,8 @@ func (r *Replica) handleMessage(now time.Duration, from protocol.Address, messag
 		r.respondFromStorage(from, func(reader logstore.RecordReader) protocol.Message {
 			return readRecords(reader, message, r.Limits.ResponseBytes)
 		})
+	case *protocol.QueryAppend:
+		r.handleQueryAppend(now, from, message)
 	case *protocol.QueryTail:
 		r.handleQueryTail(from, message)
 	case *protocol.QueryRecord:

@@ -104,6 +104,9 @@ func (r *Resolver) GetHead() change.Head { return r.result.Head }
 // GetFileCount returns the number of live files.
 func (r *Resolver) GetFileCount() int { return r.fileCount }
 
+// ListLogs returns a copy of the state of all logs, indexed by LogID.
+func (r *Resolver) ListLogs() []Log { return slices.Clone(r.logs) }
+
 // GetLog returns the state of a log; the zero value if it has no change yet.
 func (r *Resolver) GetLog(log protocol.LogID) Log {
 	if int(log) >= len(r.logs) {

@@ -2,13 +2,11 @@
 package delivery
 
 import (
-	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -20,69 +18,75 @@ type Config struct {
 	Sender protocol.Sender
 	// StartLookup must neither block nor call back. The host later calls FinishLookup.
 	StartLookup func(*Lookup)
-	// ObserveOutcome, if set, sees each outcome of the feed. It must not keep it or call back.
-	ObserveOutcome func(*protocol.FeedOutcome)
-	// RecentCount is the number of positions whose receipts stay in memory: at most 2^24, and 0 means 2^20.
-	RecentCount uint64
 }
 
 type subscription struct {
+	// Next is the first sequence whose outcome is neither sent nor in the subscriber's batch.
+	protocol.LogCursor
 	subscriber *subscriber
-	log        protocol.LogID
-	agent      string
-	// next is the first sequence whose outcome has not been sent; queuedNext also counts the subscriber's batch.
-	next, queuedNext uint64
-	// isBehind means that published outcomes may be unsent. It is then in its subscriber's list, unless isLookingUp.
-	isBehind, isLookingUp bool
+	slot       cluster.Slot
+	lookupState
 }
 
-func (s *subscription) isActive() bool { return s.subscriber.subscriptions[s.log] == s }
+func (s *subscription) isActive() bool { return s.subscriber.subscriptions[s.Log] == s }
 
 // subscriber is one connection.
 type subscriber struct {
 	address       protocol.Address
 	subscriptions map[protocol.LogID]*subscription
-	behind        []*subscription
-	// isScheduled means that it is in Machine.ready or Machine.delayed. After a failure, mustWait lasts until the next Tick.
-	isScheduled, mustWait bool
-	lookupCount           int
-	batch                 []protocol.LogOutcome
-	batched               []*subscription
+	batch         []protocol.LogOutcome
+	// isBlocked means that the connection has refused batch.
+	isBlocked bool
+	lookupShare
 }
 
 // Machine is the I/O-free state machine that sends outcomes to clients. It is not safe for concurrent use.
 //
 // A new outcome goes out at once to each subscription that expects it next. Nothing is queued for any other,
-// or for a client whose connection is full: it is marked as behind, and fed from the recent receipts or
-// by lookups, until it expects a new outcome again. So a slow client costs no memory and delays nobody.
+// or for a client whose connection is full: it is marked as behind, and fed by lookups until it expects
+// a new outcome again. So a slow client costs one batch of memory and delays nobody.
 type Machine struct {
-	config      Config
-	recent      recentReceipts
+	config Config
+	// The feed is at position, and its last message had the outcomes of liveSlots.
+	position    uint64
+	liveSlots   cluster.SlotSet
 	hasFeed     bool
 	subscribers map[protocol.Address]*subscriber
 	byLog       map[protocol.LogID][]*subscription
-	// batching lists the subscribers with a non-empty batch.
-	batching []*subscriber
-	// ready and delayed list the subscribers that have a subscription behind.
-	ready, delayed []*subscriber
-	lookupCount    int
+	// watchedSlots has the slots whose element of subscriptionCounts is not 0.
+	watchedSlots       cluster.SlotSet
+	subscriptionCounts [cluster.SlotCount]int
+	// Each subscriber with a non-empty batch is in batching or in blocked.
+	batching, blocked []*subscriber
+	lookupQueues
 }
 
-// NewMachine returns a machine that accepts subscriptions, and sends nothing before the first Reset.
+// NewMachine returns a machine that accepts subscriptions, and sends no outcome before the first Reset.
 func NewMachine(config Config) *Machine {
-	config.RecentCount = cmp.Or(config.RecentCount, defaultRecentCount)
 	return &Machine{config: config, subscribers: map[protocol.Address]*subscriber{}, byLog: map[protocol.LogID][]*subscription{}}
 }
 
+// GetPosition returns the feed's last position.
+func (m *Machine) GetPosition() uint64 { return m.position }
+
+// IsLive reports whether the feed carries an agent's outcomes.
+func (m *Machine) IsLive(agent string) bool { return m.liveSlots.Contains(cluster.GetAgentSlot(agent)) }
+
 // Reset says that the feed starts, or continues, after position.
 func (m *Machine) Reset(position uint64) {
-	m.recent, m.hasFeed = newRecentReceipts(position, m.config.RecentCount), true
+	m.position, m.hasFeed, m.missingSlots = position, true, cluster.SlotSet{}
+	m.markSlotsBehind(cluster.AllSlots)
+	m.finishStep()
+}
+
+func (m *Machine) markSlotsBehind(slots cluster.SlotSet) {
 	for _, log := range slices.Sorted(maps.Keys(m.byLog)) {
 		for _, marked := range m.byLog[log] {
-			m.markBehind(marked)
+			if slots.Contains(marked.slot) {
+				m.markBehind(marked)
+			}
 		}
 	}
-	m.serveBacklog()
 }
 
 // HandleWatch starts, moves and stops subscriptions.
@@ -93,136 +97,119 @@ func (m *Machine) HandleWatch(from protocol.Address, message *protocol.WatchOutc
 		m.subscribers[from] = client
 	}
 	for _, log := range message.Stop {
-		if stopped := client.subscriptions[log]; stopped != nil {
-			m.removeSubscription(stopped)
-		}
+		m.removeSubscription(client, log)
 	}
 	for _, cursor := range message.Start {
-		started := client.subscriptions[cursor.Log]
-		if started == nil {
-			isFull := len(client.subscriptions) >= maxLogsPerConnection || len(client.behind) >= 2*maxLogsPerConnection
-			if isFull || change.ValidateAgentName(cursor.Agent) != nil {
-				continue
-			}
-			started = &subscription{subscriber: client, log: cursor.Log, agent: cursor.Agent}
-			client.subscriptions[cursor.Log], m.byLog[cursor.Log] = started, append(m.byLog[cursor.Log], started)
-		}
-		started.next, started.queuedNext = max(cursor.Next, 1), max(cursor.Next, 1)
-		m.markBehind(started)
+		m.removeSubscription(client, cursor.Log)
 	}
-	m.serveBacklog()
+	client.batch = slices.DeleteFunc(client.batch, func(unsent protocol.LogOutcome) bool { return client.subscriptions[unsent.Log] == nil })
+	for _, cursor := range message.Start {
+		isFull := len(client.subscriptions) >= maxLogsPerConnection || client.pendingCount >= 2*maxLogsPerConnection
+		if !isFull && client.subscriptions[cursor.Log] == nil && change.ValidateAgentName(cursor.Agent) == nil {
+			m.addSubscription(client, cursor)
+		}
+	}
+	m.finishStep()
 }
 
-func (m *Machine) removeSubscription(removed *subscription) {
-	delete(removed.subscriber.subscriptions, removed.log)
-	m.byLog[removed.log] = slices.DeleteFunc(m.byLog[removed.log], func(other *subscription) bool { return other == removed })
-	if len(m.byLog[removed.log]) == 0 {
-		delete(m.byLog, removed.log)
+func (m *Machine) addSubscription(client *subscriber, cursor protocol.LogCursor) {
+	added := &subscription{LogCursor: cursor, subscriber: client, slot: cluster.GetAgentSlot(cursor.Agent)}
+	added.Next = max(added.Next, 1)
+	client.subscriptions[cursor.Log], m.byLog[cursor.Log] = added, append(m.byLog[cursor.Log], added)
+	m.subscriptionCounts[added.slot]++
+	m.watchedSlots.Add(added.slot)
+	m.markBehind(added)
+}
+
+func (m *Machine) removeSubscription(client *subscriber, log protocol.LogID) {
+	removed := client.subscriptions[log]
+	if removed == nil {
+		return
 	}
+	delete(client.subscriptions, log)
+	if m.byLog[log] = slices.DeleteFunc(m.byLog[log], func(other *subscription) bool { return other == removed }); len(m.byLog[log]) == 0 {
+		delete(m.byLog, log)
+	}
+	if m.subscriptionCounts[removed.slot]--; m.subscriptionCounts[removed.slot] == 0 {
+		m.watchedSlots.Remove(removed.slot)
+	}
+}
+
+// HandleQuery responds to a client whose outcome is late. isLagging describes the feed.
+func (m *Machine) HandleQuery(from protocol.Address, query *protocol.QueryOutcomes, isLagging bool) {
+	status := &protocol.OutcomeStatus{Position: m.position, IsLagging: isLagging, Log: query.Log}
+	if client := m.subscribers[from]; client != nil && client.subscriptions[query.Log] != nil {
+		status.Next = client.subscriptions[query.Log].Next
+	}
+	m.config.Sender.Send(from, status)
 }
 
 // HandleDisconnect ends a client's subscriptions.
 func (m *Machine) HandleDisconnect(peer protocol.Address) {
 	if client := m.subscribers[peer]; client != nil {
-		for _, removed := range client.subscriptions {
-			m.removeSubscription(removed)
+		for log := range client.subscriptions {
+			m.removeSubscription(client, log)
 		}
-		client.behind = nil
+		client.batch = nil
 		delete(m.subscribers, peer)
 	}
 }
 
-// HandleFeed sends the outcomes of the feed's next positions, in one message for each connection.
-// If they are malformed, it returns why, and leaves them to lookups.
-func (m *Machine) HandleFeed(message *protocol.Feed) (err error) {
-	if message.After.Position != m.recent.position || !m.hasFeed {
-		m.Reset(message.After.Position)
+// HandleOutcomes takes the feed's positions after after and through through. outcomes has, in position
+// order within each log, all of those whose agents are in slots. Each connection gets one message.
+func (m *Machine) HandleOutcomes(after, through uint64, slots cluster.SlotSet, outcomes []protocol.LogOutcome) {
+	if m.liveSlots = slots; after != m.position || !m.hasFeed {
+		m.Reset(after)
 	}
-	var outcome protocol.FeedOutcome
-	for _, data := range message.Outcomes {
-		for len(data) > 0 && err == nil {
-			if data, err = codec.DecodePrefix(data, &outcome); err == nil {
-				m.recent.addOutcome(&outcome)
-				m.offerOutcome(&outcome)
-			}
-		}
-	}
-	if m.sendBatches(); err == nil && m.recent.position != message.Through.Position {
-		err = fmt.Errorf("the feed's outcomes end at position %d, expected %d", m.recent.position, message.Through.Position)
-	}
-	if err != nil {
-		m.Reset(message.Through.Position)
-	}
-	m.serveBacklog()
-	return err
+	m.position = through
+	m.addMissingSlots(m.watchedSlots.Subtract(slots), after)
+	m.offerOutcomes(outcomes)
+	m.finishStep()
 }
 
-func (m *Machine) offerOutcome(compact *protocol.FeedOutcome) {
-	if m.config.ObserveOutcome != nil {
-		m.config.ObserveOutcome(compact)
-	}
-	receivers := m.byLog[compact.Log]
-	if len(receivers) == 0 {
-		return
-	}
-	outcome, isComplete := change.Outcome{Status: compact.Status, Position: m.recent.position}, true
-	if compact.Status == change.StatusConflict {
-		var conflicts protocol.ConflictList
-		isComplete = codec.Decode(compact.Conflicts, &conflicts) == nil
-		outcome.Conflicts = conflicts
-	}
-	for _, receiver := range receivers {
-		if receiver.queuedNext == compact.Sequence && isComplete {
-			m.addToBatch(receiver, outcome)
-		} else if receiver.queuedNext <= compact.Sequence {
-			m.markBehind(receiver)
+func (m *Machine) offerOutcomes(outcomes []protocol.LogOutcome) {
+	for index := range outcomes {
+		for _, receiver := range m.byLog[outcomes[index].Log] {
+			m.offerOutcome(receiver, outcomes[index].Sequence, &outcomes[index].Outcome)
 		}
 	}
 }
 
-// addToBatch takes the outcome of the sequence receiver.queuedNext.
-func (m *Machine) addToBatch(receiver *subscription, outcome change.Outcome) {
-	client := receiver.subscriber
-	if len(client.batch) == 0 {
-		m.batching = append(m.batching, client)
+func (m *Machine) offerOutcome(receiver *subscription, sequence uint64, outcome *change.Outcome) {
+	switch client := receiver.subscriber; {
+	case sequence < receiver.Next:
+	case sequence > receiver.Next || client.isBlocked:
+		m.markBehind(receiver)
+	case protocol.LacksConflicts(outcome):
+		receiver.source, receiver.sourcePosition = FromHistory, outcome.Position
+		m.markBehind(receiver)
+	default:
+		if len(client.batch) == 0 {
+			m.batching = append(m.batching, client)
+		}
+		client.batch = append(client.batch, protocol.LogOutcome{Log: receiver.Log, Sequence: sequence, Outcome: *outcome})
+		receiver.Next, receiver.source = sequence+1, FromResolver
 	}
-	if receiver.queuedNext == receiver.next {
-		client.batched = append(client.batched, receiver)
-	}
-	client.batch = append(client.batch, protocol.LogOutcome{Log: receiver.log, Sequence: receiver.queuedNext, Outcome: outcome})
-	receiver.queuedNext++
 }
 
-func (m *Machine) sendBatches() {
+// Tick retries after a full connection or a failed lookup.
+func (m *Machine) Tick() {
+	m.batching, m.blocked = append(m.batching, m.blocked...), nil
+	m.retryLookups()
+	m.finishStep()
+}
+
+func (m *Machine) finishStep() {
 	for _, client := range m.batching {
-		isSent := m.config.Sender.Send(client.address, &protocol.Outcomes{Outcomes: client.batch})
-		for _, receiver := range client.batched {
-			if isSent {
-				receiver.next = receiver.queuedNext
-			} else {
-				receiver.queuedNext, client.mustWait = receiver.next, true
-				m.markBehind(receiver)
-			}
+		client.isBlocked = len(client.batch) > 0 && !m.config.Sender.Send(client.address, &protocol.Outcomes{Outcomes: client.batch})
+		if client.isBlocked {
+			m.blocked = append(m.blocked, client)
+		} else {
+			client.batch = nil
+			m.resumeLookups(client)
 		}
-		client.batch, client.batched = nil, client.batched[:0]
 	}
 	clear(m.batching)
 	m.batching = m.batching[:0]
-}
-
-// GetPosition returns the feed's last position.
-func (m *Machine) GetPosition() uint64 { return m.recent.position }
-
-// FindReceipt returns a change's receipt, whose Position is 0 if the change is not published at GetPosition.
-// If isKnown is false, only the agent's slot can tell.
-func (m *Machine) FindReceipt(agent string, sequence uint64) (receipt protocol.StoredReceipt, isKnown bool) {
-	log, found := m.recent.logIDs[agent]
-	if !found || sequence == 0 {
-		return receipt, sequence == 0 || m.hasFeed && m.recent.start == 0
-	}
-	receipts, isKnown := m.recent.listReceipts(log, sequence, 1)
-	if len(receipts) > 0 {
-		receipt = receipts[0]
-	}
-	return receipt, isKnown
+	m.startLookups()
 }

@@ -1,0 +1,113 @@
+package writer
+
+import (
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// indexerState is what an indexer's last two statuses have said.
+type indexerState struct {
+	queriedAt                  time.Duration
+	position, previousPosition uint64
+	isLagging                  bool
+	// hasNewStatus means that position is from after queriedAt.
+	hasNewStatus bool
+}
+
+// queryIndexer sends at most one query in an interval, whatever the number of logs that wait.
+func (c *Client) queryIndexer(now time.Duration, indexer *peer, interval time.Duration) {
+	if now-indexer.queriedAt >= interval {
+		indexer.queriedAt, indexer.previousPosition, indexer.hasNewStatus = now, indexer.position, false
+		c.sendQuery(now, indexer, &protocol.QueryOutcomes{})
+	}
+}
+
+// isWorseThan compares two indexers that were queried together. It holds if only other has responded, or if
+// p lacks a position that other had at the query before.
+func (p *peer) isWorseThan(other *peer, now, timeout time.Duration) bool {
+	if p.silentSince == Never {
+		return p.hasNewStatus && other.hasNewStatus && p.position < min(other.previousPosition, other.position)
+	}
+	// A delay from before an outage of other says nothing about its speed now.
+	delay := min(other.responseDelay, other.heardAt-p.silentSince)
+	return delay > 0 && (p.disconnected || p.getSilence(now) >= max(slownessFactor*delay, timeout/slownessFactor))
+}
+
+// listCandidates returns the members of the agent's group, in the order of preference. It adds
+// the next group while all so far are silent, and also if those of the agent's own have no feed.
+func (w *watch) listCandidates(now time.Duration) (candidates []*peer) {
+	for members := range w.client.config.Views.Get().OrderIndexers(w.agent) {
+		isOwner, isUsable := len(candidates) == 0, false
+		for _, node := range members {
+			member := w.client.getPeer(node)
+			isSilent := member.disconnected || member.getSilence(now) >= w.client.outcomeDelay.computeTimeout(now)
+			candidates, isUsable = append(candidates, member), isUsable || !isSilent && (!isOwner || !member.isLagging)
+		}
+		if isUsable {
+			break
+		}
+	}
+	return candidates
+}
+
+func (w *watch) queryCandidates(now time.Duration, candidates []*peer, interval time.Duration) {
+	for _, indexer := range append(candidates, w.indexer) {
+		w.client.queryIndexer(now, indexer, interval)
+	}
+}
+
+// leaveIfWorse runs while an outcome is late.
+func (w *watch) leaveIfWorse(now, timeout, queryInterval time.Duration) {
+	candidates := w.listCandidates(now)
+	for _, candidate := range candidates {
+		if w.indexer.isWorseThan(candidate, now, timeout) {
+			w.subscribe(now, candidate)
+			break
+		}
+	}
+	w.queryCandidates(now, candidates, queryInterval)
+}
+
+// ensureSubscribed replaces a subscription that ended with its connection. It stays in the agent's group.
+func (w *watch) ensureSubscribed(now time.Duration) {
+	if w.isSubscribed() {
+		return
+	}
+	c := w.client
+	var next *peer
+	for members := range c.config.Views.Get().OrderIndexers(w.agent) {
+		next = c.getPeer(members[0])
+		for _, node := range members {
+			// Each failed attempt advances a member's connection, so disconnected members take turns.
+			if member := c.getPeer(node); next.disconnected && (!member.disconnected || member.connection < next.connection) {
+				next = member
+			}
+		}
+		break
+	}
+	if next == nil {
+		next = c.getPeer(0)
+	}
+	w.subscribe(now, next)
+}
+
+// returnIfRecovered moves a log that saves back to a preferred indexer, after a failure or a move of its slot.
+func (w *watch) returnIfRecovered(now time.Duration) {
+	if now < w.reviewedAt+MaxRetryInterval {
+		return
+	}
+	previousReview, candidates := w.reviewedAt, w.listCandidates(now)
+	w.reviewedAt = now
+	for _, candidate := range candidates {
+		if candidate == w.indexer {
+			return
+		}
+		isCurrent := candidate.hasNewStatus && !candidate.isLagging && candidate.position >= w.indexer.previousPosition
+		if isCurrent && candidate.silentSince == Never && candidate.queriedAt >= previousReview {
+			w.subscribe(now, candidate)
+			return
+		}
+		w.queryCandidates(now, []*peer{candidate}, MaxRetryInterval)
+	}
+}

@@ -1,0 +1,81 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// maxConflictBytes bounds the headers of the changes whose conflicts one ListOutcomes returns.
+const maxConflictBytes = 16 << 20
+
+// ListOutcomes turns runs of receipts into outcomes, and reads each block once for all of them.
+// It waits for no deferred winner, so an outcome may lack its conflicts.
+func (h *History) ListOutcomes(ctx context.Context, receipts [][]protocol.StoredReceipt) ([]protocol.OutcomeRun, error) {
+	var losers []*change.Outcome
+	var positions []uint64
+	runs := make([]protocol.OutcomeRun, len(receipts))
+	for index := range runs {
+		runs[index].Outcomes = make([]change.Outcome, len(receipts[index]))
+		for offset, receipt := range receipts[index] {
+			outcome := &runs[index].Outcomes[offset]
+			if outcome.Status, outcome.Position = receipt.Status, receipt.Position; receipt.Status == change.StatusConflict {
+				losers, positions = append(losers, outcome), append(positions, receipt.Position)
+			}
+		}
+	}
+	slices.Sort(positions)
+	slices.SortFunc(losers, func(left, right *change.Outcome) int { return cmp.Compare(left.Position, right.Position) })
+	blocks := h.openPositions(slices.Compact(positions))
+	for byteCount := 0; len(losers) > 0 && byteCount < maxConflictBytes; losers = losers[1:] {
+		source, err := blocks.seekPosition(ctx, losers[0].Position)
+		if err != nil {
+			return nil, err
+		}
+		if record := source.GetRecord(losers[0].Position); !record.HasDeferredWinner() {
+			losers[0].Conflicts, byteCount = record.AppendConflicts(nil), byteCount+len(record.EncodedHeader)
+		}
+	}
+	return runs, nil
+}
+
+// ScanForReceipts fills each empty element of receipts without the slots, by reading the history backwards.
+// The next sequence of each cursor must be published at its element of lastPositions.
+func (h *History) ScanForReceipts(
+	ctx context.Context, cursors []protocol.ReceiptCursor, lastPositions []uint64, receipts [][]protocol.StoredReceipt,
+) error {
+	// unfinished has, by agent, the indexes of the cursors whose next sequence the scan has not reached.
+	unfinished := map[string][]int{}
+	reader := blockReader{history: h, remaining: protocol.ReadBlocks{From: 1, NewestFirst: true}}
+	for index, cursor := range cursors {
+		if len(receipts[index]) == 0 {
+			unfinished[cursor.Agent] = append(unfinished[cursor.Agent], index)
+			reader.remaining.To = max(reader.remaining.To, lastPositions[index])
+		}
+	}
+	for len(unfinished) > 0 && !reader.remaining.IsEmpty() {
+		position := reader.remaining.To
+		source, err := reader.readBlock(ctx)
+		if err != nil {
+			return err
+		}
+		for ; source.Contains(position); position-- {
+			record := source.GetRecord(position)
+			remaining := slices.DeleteFunc(unfinished[record.Agent], func(index int) bool {
+				if record.Sequence-cursors[index].Next < uint64(cursors[index].Limit) {
+					receipts[index] = slices.Insert(receipts[index], 0, protocol.StoredReceipt{Position: position, Status: record.Status})
+				}
+				return record.Sequence <= cursors[index].Next
+			})
+			if len(remaining) > 0 {
+				unfinished[record.Agent] = remaining
+			} else {
+				delete(unfinished, record.Agent)
+			}
+		}
+	}
+	return nil
+}

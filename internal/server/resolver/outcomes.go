@@ -1,0 +1,35 @@
+package resolver
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/resolver/block"
+	"github.com/civet-labs/cutlog/internal/server/resolver/recent"
+)
+
+// outcomeTable gives the recent outcomes their lock. It gets each block before the feed does.
+type outcomeTable struct {
+	mutex sync.RWMutex
+	table *recent.Table
+}
+
+func (t *outcomeTable) addBlock(resolved *block.Block) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.table.AddBlock(resolved)
+}
+
+func (r *instance) readOutcomes(ctx context.Context, request *protocol.ReadOutcomes) (*protocol.FoundOutcomes, error) {
+	if err := r.waitForPosition(ctx, request.Through); err != nil {
+		return nil, err
+	}
+	if position := r.feed.position.Get(); position < request.Through {
+		return nil, fmt.Errorf("the resolver has positions 1 to %d, and not position %d", position, request.Through)
+	}
+	r.outcomes.mutex.RLock()
+	defer r.outcomes.mutex.RUnlock()
+	return r.outcomes.table.ReadOutcomes(request), nil
+}

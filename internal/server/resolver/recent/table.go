@@ -1,0 +1,179 @@
+// Package recent holds a resolver's last outcomes, by position and by log. It has no I/O.
+package recent
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/resolver/block"
+	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
+)
+
+const (
+	// defaultCapacity positions take 40 MiB, and last 17 s at 60,000 changes a second.
+	defaultCapacity = 1 << 20
+	// Only the history has the conflicts beyond these limits, for one change and for the table.
+	maxConflictCount, maxConflictBytes = 16, 64 << 20
+	// A response has about maxResponseBytes, of which an outcome takes outcomeBytes and its conflicts.
+	maxResponseBytes, outcomeBytes = 512 << 10, 16
+	// A request starts no further work after maxVisitCount entries, because new changes wait meanwhile.
+	maxVisitCount = 1 << 15
+)
+
+type entry struct {
+	// conflicts is an encoded protocol.ConflictList, or empty.
+	conflicts string
+	sequence  uint64
+	log       protocol.LogID
+	// distance leads to the log's previous position. It is at most the capacity.
+	distance uint32
+	slot     cluster.Slot
+	status   change.Status
+}
+
+// Table is not safe for concurrent use.
+type Table struct {
+	// entries is a ring that grows to capacity. It has had the positions after start and through position.
+	entries                   []entry
+	capacity, start, position uint64
+	conflictBytes             int
+	// logs has the last change of every log, however old. It is indexed by LogID.
+	logs   []rule.Log
+	logIDs map[string]protocol.LogID
+}
+
+// NewTable returns a table that continues state. A capacity of 0 selects the default.
+func NewTable(state *rule.Resolver, capacity uint64) *Table {
+	position := state.GetHead().Position
+	t := &Table{
+		capacity: cmp.Or(capacity, defaultCapacity), start: position, position: position,
+		logs: state.ListLogs(), logIDs: map[string]protocol.LogID{},
+	}
+	for id, log := range t.logs {
+		t.logIDs[log.Agent] = protocol.LogID(id)
+	}
+	return t
+}
+
+// AddBlock takes the next positions. It keeps no memory of source.
+func (t *Table) AddBlock(source *block.Block) {
+	for index := range source.Records {
+		t.addRecord(&source.Records[index])
+	}
+}
+
+func (t *Table) addRecord(record *block.Record) {
+	if missingCount := int(record.Log) + 1 - len(t.logs); missingCount > 0 {
+		t.logs = append(t.logs, make([]rule.Log, missingCount)...)
+	}
+	log := &t.logs[record.Log]
+	if log.Sequence == 0 {
+		log.Agent = strings.Clone(record.Agent)
+		t.logIDs[log.Agent] = record.Log
+	}
+	if t.position++; uint64(len(t.entries)) < t.capacity {
+		t.entries = append(t.entries, entry{})
+	}
+	added := t.getEntry(t.position)
+	t.conflictBytes -= len(added.conflicts)
+	*added = entry{
+		sequence: record.Sequence, log: record.Log, distance: uint32(min(t.position-log.Position, t.capacity)),
+		slot: cluster.GetAgentSlot(log.Agent), status: record.Status,
+	}
+	if count := len(record.Conflicts); count > 0 && count <= maxConflictCount && t.conflictBytes < maxConflictBytes &&
+		!record.HasDeferredWinner() {
+		added.conflicts = string(codec.Append(nil, new(protocol.ConflictList(record.AppendConflicts(nil)))))
+		t.conflictBytes += len(added.conflicts)
+	}
+	log.Sequence, log.Position, log.Applied = record.Sequence, t.position, record.Status == change.StatusApplied
+}
+
+func (t *Table) getEntry(position uint64) *entry { return &t.entries[(position-t.start-1)%t.capacity] }
+
+func (t *Table) hasPosition(position uint64) bool {
+	return position > t.start && t.position-position < t.capacity
+}
+
+// search is the work for one request.
+type search struct {
+	*Table
+	visitCount, byteCount int
+}
+
+// ReadOutcomes serves a request whose Through the table has reached.
+func (t *Table) ReadOutcomes(request *protocol.ReadOutcomes) *protocol.FoundOutcomes {
+	s, found := search{Table: t}, new(protocol.FoundOutcomes)
+	if !request.Slots.IsEmpty() {
+		found.SlotOutcomes, found.CoversSlots = s.readSlots(request)
+	}
+	for _, cursor := range request.Cursors {
+		if found.Runs = append(found.Runs, s.readRun(cursor)); s.visitCount >= maxVisitCount || s.byteCount >= maxResponseBytes {
+			break
+		}
+	}
+	return found
+}
+
+func (s *search) readOutcome(position uint64) change.Outcome {
+	var conflicts protocol.ConflictList
+	source := s.getEntry(position)
+	if s.byteCount += outcomeBytes + len(source.conflicts); source.conflicts != "" {
+		_ = codec.Decode([]byte(source.conflicts), &conflicts) // addRecord has encoded them
+	}
+	return change.Outcome{Status: source.status, Position: position, Conflicts: conflicts}
+}
+
+func (s *search) readSlots(request *protocol.ReadOutcomes) (outcomes []protocol.LogOutcome, isComplete bool) {
+	if !s.hasPosition(request.After+1) || request.Through-request.After > maxVisitCount {
+		return nil, false
+	}
+	for position := request.After + 1; position <= request.Through; position++ {
+		if s.byteCount >= maxResponseBytes {
+			return nil, false
+		}
+		if source := s.getEntry(position); request.Slots.Contains(source.slot) {
+			outcomes = append(outcomes, protocol.LogOutcome{Log: source.log, Sequence: source.sequence, Outcome: s.readOutcome(position)})
+		}
+	}
+	return outcomes, true
+}
+
+// readRun walks back from the log's last change.
+func (s *search) readRun(cursor protocol.ReceiptCursor) protocol.OutcomeRun {
+	id, found := s.logIDs[cursor.Agent]
+	if !found {
+		return protocol.OutcomeRun{}
+	}
+	last := s.logs[id]
+	run := protocol.OutcomeRun{LastSequence: last.Sequence, LastPosition: last.Position}
+	switch {
+	case cursor.Next == 0 || cursor.Next > last.Sequence:
+		return run
+	case cursor.Next == last.Sequence && !s.hasPosition(last.Position):
+		if run.Outcomes = []change.Outcome{{Status: change.StatusConflict, Position: last.Position}}; last.Applied {
+			run.Outcomes[0].Status = change.StatusApplied
+		}
+		return run
+	}
+	var positions []uint64
+	for sequence, position := last.Sequence, last.Position; sequence >= cursor.Next; sequence-- {
+		if s.visitCount++; !s.hasPosition(position) {
+			return run
+		}
+		if sequence-cursor.Next < uint64(cursor.Limit) {
+			positions = append(positions, position)
+		}
+		position -= uint64(s.getEntry(position).distance)
+	}
+	for _, position := range slices.Backward(positions) {
+		if run.Outcomes = append(run.Outcomes, s.readOutcome(position)); s.byteCount >= maxResponseBytes {
+			break
+		}
+	}
+	return run
+}
