@@ -131,7 +131,7 @@ func TestSlotsOfAnotherHistoryAreReportedAndThenOutvoted(t *testing.T) {
 	forged, err := slotstore.Open(options)
 	require.NoError(t, err)
 	forged.Create(cluster.GetPathSlot("file"))
-	forged.Append(forged.GetSlots(), change.Head{Position: 1, HistoryHash: change.Hash{1}}, nil)
+	forged.Append(forged.GetSlots(), change.Head{}, change.Head{Position: 1, HistoryHash: change.Hash{1}}, nil)
 	require.NoError(t, forged.Close())
 
 	f.indexers[0].Start()

@@ -119,8 +119,12 @@ func (w *slotWriter) AppendRows(slots cluster.SlotSet, message *protocol.Feed) {
 				return fmt.Errorf("the rows after position %d: %w", message.After.Position, err)
 			}
 		}
-		w.store.Append(slots, message.Through, w.rows)
-		for slot := range slots.All() {
+		advanced := w.store.Append(slots, message.After, message.Through, w.rows)
+		if advanced != slots {
+			w.environment.Logger.Error("slots are damaged, or the feed's rows do not continue them",
+				"slot_count", slots.Subtract(advanced).Len(), "after", message.After.Position, "through", message.Through.Position)
+		}
+		for slot := range advanced.All() {
 			w.positions[slot].Advance(message.Through.Position)
 		}
 		w.puller.Enqueue(w.rows)

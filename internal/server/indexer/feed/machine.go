@@ -148,11 +148,16 @@ func (m *Machine) handleStatus(now time.Duration, from cluster.NodeID, status *p
 	// An emptied indexer usually hears first from its own resolver, which is empty too.
 	hasStartedEarly := isFirstCurrent && status.Position >= live.head.Position+m.config.MinCopyLag
 	if !m.isStarted || hasStartedEarly || from == live.source && status.Position > live.head.Position+m.config.MaxLiveLag {
-		m.stopStream(live)
-		m.isStarted, live.head = true, status.Head
-		m.config.Host.ResetOutcomes(status.Head)
+		m.resetLiveStream(status.Head)
 		m.planStreams(now)
 	}
+}
+
+func (m *Machine) resetLiveStream(head change.Head) {
+	live := &m.streams[protocol.LiveLane]
+	m.stopStream(live)
+	m.isStarted, live.head = true, head
+	m.config.Host.ResetOutcomes(head)
 }
 
 // sendWatches renews the streams at their sources, and probes the other resolvers.

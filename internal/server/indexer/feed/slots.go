@@ -97,23 +97,31 @@ func (m *Machine) DiscardSlots(now time.Duration, slots cluster.SlotSet) {
 func (m *Machine) compareHeads(now time.Duration, resolver cluster.NodeID, other change.Head) {
 	differs := func(head *change.Head) bool { return head.Position == other.Position && *head != other }
 	if live := m.streams[protocol.LiveLane].head; m.isStarted && differs(&live) {
-		m.handleDisagreement(now, resolver, live)
+		m.handleDisagreement(now, resolver, live, other)
+	} else if live == other {
+		m.sources.setDiverged(resolver, false)
 	}
 	for slot := range m.slots.selectSlots(m.getIdleSlots(), differs).All() {
-		m.handleDisagreement(now, resolver, m.slots.heads[slot])
+		m.handleDisagreement(now, resolver, m.slots.heads[slot], other)
 		break
 	}
 }
 
-// handleDisagreement moves the streams at head to another resolver. It discards what a majority contradicts.
-func (m *Machine) handleDisagreement(now time.Duration, resolver cluster.NodeID, head change.Head) {
-	var diverged cluster.SlotSet
-	if m.sources.recordDisagreement(now, resolver, head) {
-		diverged = m.slots.planFrom(m.getIdleSlots(), head).slots
-		m.isStarted = m.isStarted && m.streams[protocol.LiveLane].head != head
-		// A peer may have followed the same resolver.
-		m.copies.resumeTime = now + maxCopyBackoff
+// handleDisagreement moves the streams at head away from a resolver that has other. It discards what a majority contradicts.
+func (m *Machine) handleDisagreement(now time.Duration, resolver cluster.NodeID, head, other change.Head) {
+	isLive := head == m.streams[protocol.LiveLane].head
+	if isLive {
+		m.sources.setDiverged(resolver, true)
 	}
+	var diverged cluster.SlotSet
+	if m.sources.recordDisagreement(now, resolver, head, other) {
+		diverged = m.slots.planFrom(m.getIdleSlots(), head).slots
+		if isLive {
+			m.resetLiveStream(other)
+		}
+	}
+	// A peer may have followed either history.
+	m.copies.resumeTime = now + maxCopyBackoff
 	m.DiscardSlots(now, diverged)
 }
 

@@ -29,6 +29,8 @@ type source struct {
 	lagTarget           uint64
 	// stableTime is returnDelay after its last fault.
 	stableTime, nextWatch time.Duration
+	// isDiverged is set from evidence that it has another history than the live stream, until it shows the live stream's head.
+	isDiverged bool
 }
 
 func (s *source) isResponsive(now time.Duration) bool { return now < s.expiry }
@@ -37,11 +39,11 @@ func (s *source) isHealthy(now time.Duration) bool {
 	return s.isResponsive(now) && (s.position >= s.lagTarget || now < s.lagDeadline)
 }
 
-// disagreement records that a resolver has other hashes at the position of head.
+// disagreement records that a resolver has other at the position of head.
 type disagreement struct {
-	resolver cluster.NodeID
-	head     change.Head
-	expiry   time.Duration
+	resolver    cluster.NodeID
+	head, other change.Head
+	expiry      time.Duration
 }
 
 // sourceTable chooses the resolver of each stream.
@@ -108,14 +110,15 @@ func (t *sourceTable) tick(now time.Duration) {
 	t.disagreements = slices.DeleteFunc(t.disagreements, func(d disagreement) bool { return now >= d.expiry || t.find(d.resolver) == nil })
 }
 
-// chooseSource returns the resolver for a stream at head that now uses current, or 0 if there is none.
-func (t *sourceTable) chooseSource(now time.Duration, current cluster.NodeID, head change.Head) cluster.NodeID {
+// chooseSource returns the resolver for a lane at head, or 0 if there is none. current is the live stream's. Only
+// the live stream may try a diverged resolver, because an earlier head can precede the position where the histories differ.
+func (t *sourceTable) chooseSource(now time.Duration, lane int, current cluster.NodeID, head change.Head) cluster.NodeID {
 	chosen, bestRank := cluster.NodeID(0), 0
 	for _, resolver := range t.resolvers {
 		rank, isHealthy := 0, resolver.isHealthy(now)
 		switch {
-		case t.disagrees(resolver.id, head):
-		case isHealthy && (resolver.id == current || now >= resolver.stableTime):
+		case t.disagrees(resolver.id, head), resolver.isDiverged && lane != protocol.LiveLane:
+		case isHealthy && (resolver.id == current || now >= resolver.stableTime && !resolver.isDiverged):
 			rank = 4
 		case isHealthy:
 			rank = 3
@@ -135,16 +138,29 @@ func (t *sourceTable) disagrees(resolver cluster.NodeID, head change.Head) bool 
 	return slices.ContainsFunc(t.disagreements, func(d disagreement) bool { return d.resolver == resolver && d.head == head })
 }
 
-// recordDisagreement reports whether a majority of the resolvers now disagrees with head.
-func (t *sourceTable) recordDisagreement(now time.Duration, resolver cluster.NodeID, head change.Head) (isOutvoted bool) {
-	if !t.disagrees(resolver, head) {
-		t.disagreements = append(t.disagreements, disagreement{resolver, head, now + disagreementLifetime})
+func (t *sourceTable) setDiverged(id cluster.NodeID, isDiverged bool) {
+	if resolver := t.find(id); resolver != nil {
+		resolver.isDiverged = isDiverged
 	}
-	voteCount := 0
-	for _, voter := range t.resolvers {
-		if t.disagrees(voter.id, head) {
-			voteCount++
+}
+
+// recordDisagreement reports whether a majority of the resolvers now has other in place of head. Resolvers
+// that also differ from each other outvote nothing: whichever of them a rebuild followed would be outvoted in turn.
+func (t *sourceTable) recordDisagreement(now time.Duration, resolver cluster.NodeID, head, other change.Head) (isOutvoted bool) {
+	t.disagreements = slices.DeleteFunc(t.disagreements, func(d disagreement) bool { return d.resolver == resolver && d.head == head })
+	t.disagreements = append(t.disagreements, disagreement{resolver, head, other, now + disagreementLifetime})
+	var voters []cluster.NodeID
+	for _, vote := range t.disagreements {
+		if vote.head == head && vote.other == other && t.find(vote.resolver) != nil {
+			voters = append(voters, vote.resolver)
 		}
 	}
-	return 2*voteCount > len(t.resolvers)
+	if 2*len(voters) <= len(t.resolvers) {
+		return false
+	}
+	// The rebuild must follow the voters, even if another resolver is preferred.
+	for _, candidate := range t.resolvers {
+		candidate.isDiverged = !slices.Contains(voters, candidate.id)
+	}
+	return true
 }

@@ -89,7 +89,7 @@ func (m *Machine) stopStream(stopped *stream) {
 // runStream restarts a lane if its plan or its best source has changed.
 func (m *Machine) runStream(now time.Duration, lane int, plan streamPlan) {
 	current := &m.streams[lane]
-	source := m.sources.chooseSource(now, current.source, plan.head)
+	source := m.sources.chooseSource(now, lane, m.streams[protocol.LiveLane].source, plan.head)
 	if plan != current.streamPlan || current.source == 0 {
 		m.restartStream(current, source)
 		current.streamPlan, current.firstID, current.lossTimeout = plan, current.id, minLossTimeout
@@ -118,15 +118,25 @@ func (m *Machine) consumeMessages(now time.Duration, lane int) {
 		next := current.waiting[0]
 		current.waiting = slices.Delete(current.waiting, 0, 1)
 		switch {
+		case next.After == current.head && lane != protocol.LiveLane && m.hasOtherHistory(next.sender, current.head):
+			m.sources.setDiverged(next.sender, true)
+			m.planStreams(now)
 		case next.After == current.head:
+			m.sources.setDiverged(next.sender, false)
 			m.consumeMessage(now, lane, next.Feed)
 		case next.After.Position == current.head.Position:
-			m.handleDisagreement(now, next.sender, current.head)
+			m.handleDisagreement(now, next.sender, current.head, next.After)
 		case next.Through.Position > current.head.Position && next.Stream == current.id:
 			// An earlier stream's message ended inside this one, and a message cannot be split.
 			m.restartStream(current, current.source)
 		}
 	}
+}
+
+// hasOtherHistory reports whether a resolver that has head contradicts the live stream. Its rows would not match the outcomes.
+func (m *Machine) hasOtherHistory(resolver cluster.NodeID, head change.Head) bool {
+	sender := m.sources.find(resolver)
+	return sender != nil && sender.isDiverged || m.sources.disagrees(m.streams[protocol.LiveLane].source, head)
 }
 
 func (m *Machine) consumeMessage(now time.Duration, lane int, message *protocol.Feed) {

@@ -102,7 +102,7 @@ func (c *campaign) ingestPuts(count int) {
 		}
 	}
 	start := time.Now()
-	c.store.Append(c.slots, change.Head{Position: uint64(c.head)}, c.rows)
+	c.store.Append(c.slots, change.Head{Position: uint64(c.head - count)}, change.Head{Position: uint64(c.head)}, c.rows)
 	appended := time.Now()
 	for _, put := range c.puts {
 		c.store.AddContent(put.row.Key, put.row.Position, put.part)

@@ -169,7 +169,7 @@ func (h *harness) appendThrough(position uint64, contentPercent int) {
 				puts = append(puts, row)
 			}
 		}
-		h.store.Append(cluster.NewSlotSet(slot), makeHead(h.head), rows)
+		h.store.Append(cluster.NewSlotSet(slot), makeHead(after), makeHead(h.head), rows)
 	}
 	for _, index := range h.random.Perm(len(puts)) {
 		h.store.AddContent(puts[index].Key, puts[index].Position, puts[index].part)

@@ -32,7 +32,7 @@ func (h *harness) appendEdit(file *fileWriter, literal []byte) content.Part {
 	} else {
 		file.data, part = makeDelta(file.data, 0, len(literal), literal, nil)
 	}
-	h.store.Append(h.slots, makeHead(h.head), []protocol.SlotRow{{
+	h.store.Append(h.slots, makeHead(h.head-1), makeHead(h.head), []protocol.SlotRow{{
 		Kind: protocol.PutRow, Key: file.path, Position: h.head, Status: change.StatusApplied, BaseVersion: file.version,
 		Size: uint64(len(file.data)), SHA256: sha256.Sum256(file.data), Locator: change.Locator{Encoding: part.Encoding},
 	}})

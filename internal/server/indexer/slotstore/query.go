@@ -146,8 +146,7 @@ func (q *query) reportDamage(set *tableSet, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.slots[id] == set.slot {
-		s.damaged.Add(id)
-		s.isManifestStale = true
+		s.markDamaged(id)
 	}
 }
 

@@ -146,6 +146,11 @@ func (s *Store) addMemoryTables(set *tableSet) {
 	set.memoryContent = append([]*memoryTable{newMemoryTable(1, &s.memoryTableBytes)}, set.memoryContent...)
 }
 
+func (s *Store) markDamaged(id cluster.Slot) {
+	s.damaged.Add(id)
+	s.isManifestStale = true
+}
+
 func (s *Store) removeSlot(id cluster.Slot) {
 	slot := s.slots[id]
 	if slot == nil {

@@ -179,16 +179,27 @@ func (s *Store) Drop(id cluster.Slot) error {
 	return nil
 }
 
-// Append adds all rows of slots after their head, up to through. Each slot's rows are in position order. It does no I/O.
-func (s *Store) Append(slots cluster.SlotSet, through change.Head, rows []protocol.SlotRow) {
+// Append adds all rows of slots from after, exclusive, to through. Each slot's rows are in position order. It does no I/O.
+// It returns the slots that advanced. One that the rows do not continue becomes damaged, because a gap would read as absent files.
+func (s *Store) Append(slots cluster.SlotSet, after, through change.Head, rows []protocol.SlotRow) cluster.SlotSet {
+	var outOfRange cluster.SlotSet
+	for index := range rows {
+		if row := &rows[index]; row.Position <= after.Position || row.Position > through.Position {
+			outOfRange.Add(row.GetSlot())
+		}
+	}
 	s.appendMutex.Lock()
 	defer s.appendMutex.Unlock()
 	var tables [cluster.SlotCount]*memoryTable
 	s.mutex.Lock()
-	slots = slots.Intersect(s.held)
-	for id := range slots.All() {
-		tables[id] = s.slots[id].tables.memoryRows[0]
+	for id := range slots.Intersect(s.held).Subtract(s.damaged).All() {
+		if s.slots[id].head != after || through.Position < after.Position || outOfRange.Contains(id) {
+			s.markDamaged(id)
+		} else {
+			tables[id] = s.slots[id].tables.memoryRows[0]
+		}
 	}
+	slots = slots.Intersect(s.held).Subtract(s.damaged)
 	s.mutex.Unlock()
 
 	var name, value []byte
@@ -210,6 +221,7 @@ func (s *Store) Append(slots cluster.SlotSet, through change.Head, rows []protoc
 		}
 	}
 	s.checkMemory()
+	return slots
 }
 
 // HasCapacity reports whether the memory tables are within their budget. The caller appends only while they are.
