@@ -27,35 +27,42 @@ var (
 type ViewRequest struct {
 	HistoryID string
 	Version   uint64
+	// UnreachableNodes has the IDs and addresses of the members that the caller cannot connect to.
+	UnreachableNodes []cluster.Node
 }
 
 // NewViewRequest returns the request for a view that is newer than known.
 func NewViewRequest(known *cluster.View) *ViewRequest {
-	return &ViewRequest{known.HistoryID, known.Version}
+	return &ViewRequest{HistoryID: known.HistoryID, Version: known.Version}
 }
 
 // Code implements codec.Value.
 func (r *ViewRequest) Code(c *codec.Coder) {
 	c.String(&r.HistoryID)
 	codec.Uint(c, &r.Version)
+	codec.Values(c, &r.UnreachableNodes)
 }
 
 // BuildResponse returns the response of a node that has view.
 func (r *ViewRequest) BuildResponse(view *cluster.View) *NewerView {
-	if view.Version <= r.Version {
+	if view.Version <= r.Version && len(view.ListMovedNodes(r.UnreachableNodes)) == 0 {
 		return &NewerView{}
 	}
-	return &NewerView{view}
+	return &NewerView{View: view}
 }
 
-// NewerView responds to ViewRequest. View is nil unless it is newer than the caller's.
+// NewerView responds to ViewRequest.
 type NewerView struct {
+	// View is nil unless it is newer than the caller's, or has another address for one of its UnreachableNodes.
 	View *cluster.View
+	// IsIsolated means that the sequencers do not respond to the node, so there may be a view that it lacks.
+	IsIsolated bool
 }
 
 // Code implements codec.Value.
 func (v *NewerView) Code(c *codec.Coder) {
 	codec.Optional(c, &v.View)
+	c.Bool(&v.IsIsolated)
 }
 
 // StatusRequest asks for the cluster's status.

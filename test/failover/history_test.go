@@ -3,6 +3,7 @@ package failover
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -149,4 +150,19 @@ func TestRestartedStaleNodesServeNoClient(t *testing.T) {
 	startNodes(sequencers)
 	waitUntilSuperseded(t, staleNodes...)
 	requireRefusal()
+}
+
+func TestStaleNodeWithADamagedStateFileJoinsNoOtherHistory(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t)
+	saveOldHistory(t, c)
+	staleNodes := getNodes(c, "indexer-1", "logserver-1")
+	c.Stop()
+	sequencers, others := bootstrapAgain(c, staleNodes)
+	for _, node := range staleNodes {
+		require.NoError(t, os.WriteFile(filepath.Join(node.DataDirectory, "node.state"), make([]byte, 100), 0o600))
+	}
+	startNodes(slices.Concat(sequencers, others, staleNodes))
+	waitUntilSuperseded(t, staleNodes...)
+	requireOnlyNewHistory(t, c.Servers[0])
 }

@@ -4,6 +4,7 @@ package save
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -157,7 +158,9 @@ func (s *Saver) HandleMessages(from protocol.Address, messages []protocol.Messag
 func (s *Saver) HandleDisconnect(peer protocol.Address) {
 	err := s.config.Dialer.CheckWrite("")
 	s.step(func(now time.Duration) {
-		if s.machine.HandleDisconnect(now, peer); transport.IsDenial(err) {
+		if s.machine.HandleDisconnect(now, peer); errors.Is(err, apierror.HistoryMismatch) {
+			s.machine.Interrupt(now, err) // the client's own cluster may return to these addresses
+		} else if transport.IsDenial(err) {
 			s.machine.Abandon(err)
 		}
 	})

@@ -92,28 +92,43 @@ func (h *ViewHolder) recordOffer(source NodeID, view *View) bool {
 }
 
 // Update installs view if it is a newer version, of the same cluster and history. A holder without
-// a history ID takes that of view, so view must come from the process's own disk or from a leader.
+// a history ID takes that of view, so view must come from the process's own disk, a leader or a client's gateway.
 func (h *ViewHolder) Update(view *View) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	current := h.view.Load()
-	isSameHistory := current.HistoryID == "" || view.HistoryID == current.HistoryID
-	if view.ClusterID == current.ClusterID && isSameHistory && view.Version > current.Version {
-		h.view.Store(h.overrideAddresses(view))
-		close(h.changed)
-		h.changed = make(chan struct{})
+	isNewer := view.HistoryID == current.HistoryID && view.Version > current.Version
+	addsHistoryID := current.HistoryID == "" && view.HistoryID != "" && view.Version >= current.Version
+	if view.ClusterID == current.ClusterID && (isNewer || addsHistoryID) {
+		if h.clusterFile != nil {
+			view = overrideAddresses(view, h.clusterFile.Nodes)
+		}
+		h.storeView(view)
 	}
 }
 
-func (h *ViewHolder) overrideAddresses(view *View) *View {
-	if h.clusterFile == nil {
-		return view
+// UpdateAddresses takes from view, of any version, the addresses of unreachableNodes. An edit of the cluster file
+// moves a node without a new version. Nodes disagree during such an edit, so an address that works is kept.
+func (h *ViewHolder) UpdateAddresses(view *View, unreachableNodes []Node) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if current, moved := h.view.Load(), view.ListMovedNodes(unreachableNodes); len(moved) > 0 && view.HistoryID == current.HistoryID {
+		h.storeView(overrideAddresses(current, moved))
 	}
+}
+
+func (h *ViewHolder) storeView(view *View) {
+	h.view.Store(view)
+	close(h.changed)
+	h.changed = make(chan struct{})
+}
+
+// overrideAddresses returns a copy of view with the addresses of overrides.
+func overrideAddresses(view *View, overrides []Node) *View {
 	view = view.Clone()
-	for index := range view.Nodes {
-		node := &view.Nodes[index]
-		if listed, found := h.clusterFile.FindNode(node.ID); found && listed.Name == node.Name {
-			node.Address = listed.Address
+	for _, override := range overrides {
+		if index, found := view.findNodeIndex(override.ID); found && view.Nodes[index].Name == override.Name {
+			view.Nodes[index].Address = override.Address
 		}
 	}
 	return view

@@ -143,9 +143,13 @@ func (v *View) Clone() *View {
 	return &clone
 }
 
+func (v *View) findNodeIndex(id NodeID) (int, bool) {
+	return slices.BinarySearchFunc(v.Nodes, id, func(node Node, id NodeID) int { return cmp.Compare(node.ID, id) })
+}
+
 // FindNode returns the node with the given ID, even if it was removed.
 func (v *View) FindNode(id NodeID) (Node, bool) {
-	index, found := slices.BinarySearchFunc(v.Nodes, id, func(node Node, id NodeID) int { return cmp.Compare(node.ID, id) })
+	index, found := v.findNodeIndex(id)
 	if !found {
 		return Node{}, false
 	}
@@ -160,6 +164,16 @@ func (v *View) FindNodeByName(name string) (Node, bool) {
 		}
 	}
 	return Node{}, false
+}
+
+// ListMovedNodes returns v's entry for each of nodes that has another address in v.
+func (v *View) ListMovedNodes(nodes []Node) (moved []Node) {
+	for _, node := range nodes {
+		if listed, found := v.FindNode(node.ID); found && listed.Address != node.Address {
+			moved = append(moved, listed)
+		}
+	}
+	return moved
 }
 
 // FindShard returns the shard with the given ID.

@@ -87,6 +87,8 @@ type Dialer struct {
 	denial          atomic.Pointer[apierror.Error]
 	refreshRequest  chan struct{}
 	directFailures  directFailures
+	// gatewayFetchTime belongs to the goroutine of refreshViews.
+	gatewayFetchTime time.Time
 }
 
 // NewDialer returns the dialer of a node. With self 0, the receivers treat its
@@ -143,12 +145,25 @@ func (d *Dialer) RefreshView() { wakeup.Notify(d.refreshRequest) }
 // this before it opens a log, and after a disconnect, to see a revocation.
 func (d *Dialer) CheckWrite(agent string) error {
 	if denial := d.denial.Load(); denial != nil {
+		if denial.Code == apierror.HistoryMismatch {
+			d.RefreshView()
+		}
 		return denial
 	}
 	return d.principal.CheckWrite(agent)
 }
 
-// IsDenial reports whether the cluster refuses every request of this client from now on.
+// getHistoryMismatch returns the gateways' refusal while neither they nor any node have the client's history, or else nil.
+func (d *Dialer) getHistoryMismatch() *apierror.Error {
+	if denial := d.denial.Load(); denial != nil && denial.Code == apierror.HistoryMismatch {
+		return denial
+	}
+	return nil
+}
+
+func (d *Dialer) clearHistoryMismatch() { d.denial.CompareAndSwap(d.getHistoryMismatch(), nil) }
+
+// IsDenial reports whether the cluster refuses every request of this client.
 func IsDenial(err error) bool {
 	return errors.Is(err, apierror.Unauthenticated) || errors.Is(err, apierror.HistoryMismatch)
 }
@@ -234,8 +249,26 @@ func (d *Dialer) recordFailure(request *http.Request, err error) {
 func (d *Dialer) readFailure(response *http.Response) error {
 	defer response.Body.Close()
 	err := apierror.ReadResponse(response)
-	if IsDenial(err) {
+	if err.Code != apierror.Unauthenticated {
+		return err
+	}
+	if expected := response.Request.Header.Get(HistoryHeader); expected == response.Header.Get(HistoryHeader) && expected != "" {
 		d.denial.Store(err)
+	} else if expected != "" {
+		return newForeignNodeError(err)
+	}
+	return err
+}
+
+// newForeignNodeError makes a member whose address another server has taken count as one that is down.
+func newForeignNodeError(refusal error) error {
+	return apierror.New(apierror.Unavailable, "a server outside this history has the node's address: %s", apierror.From(refusal).Message)
+}
+
+// convertHistoryMismatch is for the error of a single node, which does not show that the cluster was re-created.
+func convertHistoryMismatch(err error) error {
+	if errors.Is(err, apierror.HistoryMismatch) {
+		return newForeignNodeError(err)
 	}
 	return err
 }
@@ -259,5 +292,6 @@ func (d *Dialer) Do(ctx context.Context, node cluster.NodeID, request Request) (
 	if err != nil {
 		return nil, err
 	}
-	return d.roundTrip(httpRequest)
+	response, err := d.roundTrip(httpRequest)
+	return response, convertHistoryMismatch(err)
 }

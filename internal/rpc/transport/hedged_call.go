@@ -103,6 +103,9 @@ func (c *hedgedCall) run(ctx context.Context) (*attempt, error) {
 		if c.dialer.lifetime.Err() != nil {
 			return nil, ErrClosed
 		}
+		if mismatch := c.dialer.getHistoryMismatch(); mismatch != nil && c.lastError != nil {
+			return nil, mismatch
+		}
 		c.updateCandidates()
 		age := now.Sub(startTime)
 		c.refreshViewIfStalled(now, age)

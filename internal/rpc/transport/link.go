@@ -198,8 +198,9 @@ func (e *Endpoint) runConnection(ctx context.Context, address protocol.Address, 
 	}
 	connection, err := e.dialer.dialStream(request)
 	if err != nil {
-		return connectedAt, err
+		return connectedAt, convertHistoryMismatch(err)
 	}
+	e.dialer.clearHistoryMismatch()
 	connectedAt = time.Now()
 	peer.updateState(func() { peer.isConnected, peer.isDown, peer.isSuspect = true, false, false })
 	return connectedAt, e.runStream(ctx, connection, auth.Node, peer.queue, func(messages []protocol.Message) error {

@@ -1,12 +1,17 @@
 package transport
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 )
 
 // raceAddresses tries each of count addresses once, the next after delay or after a retryable failure, and returns the first
 // definite result and its index, or else the last failure. It finds a way into the cluster, before there is a stream for calls.
+// An address of another history decides the result only if all the others fail too.
 func raceAddresses[T any](ctx context.Context, count int, delay time.Duration, try func(context.Context, int) (T, error)) (T, int, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -17,6 +22,7 @@ func raceAddresses[T any](ctx context.Context, count int, delay time.Duration, t
 	}
 	results := make(chan result, count)
 	var last result
+	var mismatch error
 	for startedCount, failedCount := 0, 0; failedCount < count; {
 		if index := startedCount; index < count {
 			startedCount++
@@ -28,10 +34,12 @@ func raceAddresses[T any](ctx context.Context, count int, delay time.Duration, t
 		select {
 		case <-time.After(delay):
 		case last = <-results:
-			if failedCount++; last.err == nil || !IsRetryable(last.err) {
+			if failedCount++; errors.Is(last.err, apierror.HistoryMismatch) {
+				mismatch = last.err
+			} else if last.err == nil || !IsRetryable(last.err) {
 				return last.value, last.index, last.err
 			}
 		}
 	}
-	return last.value, last.index, last.err
+	return last.value, last.index, cmp.Or(mismatch, last.err)
 }

@@ -99,35 +99,26 @@ func (d *Dialer) pollNodes(ctx context.Context, members []cluster.Node, poll *Vi
 
 // requestPeerView names no target, because a member that has taken over the address serves as well.
 func (d *Dialer) requestPeerView(ctx context.Context, member cluster.Node, known *cluster.View) (*cluster.View, bool, error) {
-	response, err := d.requestNewerView(ctx, d.getNodeURL(member).String(), PeerViewPath, known)
+	// Unlike newViewRequest, this keeps the connection, because a node's polls repeat.
+	request := Request{Method: http.MethodGet, Path: fmt.Sprintf("%s?newer_than=%d", PeerViewPath, known.Version)}
+	response, err := d.requestView(ctx, d.getNodeURL(member).String(), request, known)
 	if err != nil {
 		return nil, false, err
 	}
-	view, err := decodeNewerView(response, known)
-	return view, response.Header.Get(ConfirmedHeader) != "", err
+	isConfirmed := response.Header.Get(ConfirmedHeader) != ""
+	if response.StatusCode == http.StatusNoContent {
+		return known, isConfirmed, response.Body.Close()
+	}
+	view, err := decodeView(response, nil)
+	return view, isConfirmed, err
 }
 
-func newNewerViewRequest(path string, known *cluster.View) Request {
-	return newViewRequest(fmt.Sprintf("%s?newer_than=%d", path, known.Version))
-}
-
-func (d *Dialer) requestNewerView(ctx context.Context, baseURL, path string, known *cluster.View) (*http.Response, error) {
-	request, err := d.newHTTPRequest(ctx, baseURL, newNewerViewRequest(path, known))
+func (d *Dialer) requestView(ctx context.Context, baseURL string, request Request, known *cluster.View) (*http.Response, error) {
+	httpRequest, err := d.newHTTPRequest(ctx, baseURL, request)
 	if err != nil {
 		return nil, err
 	}
-	if path == PeerViewPath {
-		request.Header.Del("Connection") // a node's polls repeat, so they reuse the connection
-	}
-	request.Header.Set(ClusterHeader, known.ClusterID)
-	request.Header.Set(HistoryHeader, known.HistoryID)
-	return d.roundTrip(request)
-}
-
-// decodeNewerView returns known if the response has no newer view.
-func decodeNewerView(response *http.Response, known *cluster.View) (*cluster.View, error) {
-	if response.StatusCode == http.StatusNoContent {
-		return known, response.Body.Close()
-	}
-	return decodeView(response, nil)
+	httpRequest.Header.Set(ClusterHeader, known.ClusterID)
+	httpRequest.Header.Set(HistoryHeader, known.HistoryID)
+	return d.roundTrip(httpRequest)
 }

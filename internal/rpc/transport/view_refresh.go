@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
@@ -35,8 +36,8 @@ func selectRandomNodes(nodes []cluster.NodeID, maxCount int) []cluster.NodeID {
 func (d *Dialer) listViewSources(view *cluster.View) []cluster.NodeID {
 	nodes := view.ListNodes(cluster.Indexer)
 	for key, peer := range d.getEndpoint().listLinks() {
-		if !key.bulk && peer.getState().isConnected {
-			nodes = append(nodes, key.address.GetNode())
+		if node, _ := view.FindNode(key.address.GetNode()); !key.bulk && !node.Removed && peer.getState().isConnected {
+			nodes = append(nodes, node.ID)
 		}
 	}
 	return nodes
@@ -47,14 +48,32 @@ func listFallbackViewSources(view *cluster.View) []cluster.NodeID {
 	return slices.Concat(view.ListNodes(cluster.Sequencer), view.ListNodes(cluster.Gateway), logServers)
 }
 
-func (d *Dialer) fetchViewFromNodes(ctx context.Context, listNodes func(*cluster.View) []cluster.NodeID) error {
+// listUnreachableNodes returns the ID and the address of each member whose last connection failed.
+func (d *Dialer) listUnreachableNodes() (nodes []cluster.Node) {
+	view := d.Views.Get()
+	for key, peer := range d.getEndpoint().listLinks() {
+		if node, found := view.FindNode(key.address.GetNode()); found && !node.Removed && peer.getState().isDown {
+			nodes = append(nodes, cluster.Node{ID: node.ID, Address: node.Address})
+		}
+	}
+	return nodes
+}
+
+// fetchViewFromNodes also reports whether the node that responded is cut off from the sequencers.
+func (d *Dialer) fetchViewFromNodes(ctx context.Context, listNodes func(*cluster.View) []cluster.NodeID) (isIsolated bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, nodeViewTimeout)
 	defer cancel()
-	newer, source, err := Call(ctx, d, Target{ListNodes: listNodes}, protocol.GetView, protocol.NewViewRequest(d.Views.Get()))
-	if err == nil && newer.View != nil {
-		d.Views.Offer(source, newer.View)
+	request := protocol.NewViewRequest(d.Views.Get())
+	request.UnreachableNodes = d.listUnreachableNodes()
+	newer, source, err := Call(ctx, d, Target{ListNodes: listNodes}, protocol.GetView, request)
+	if err != nil {
+		return false, err
 	}
-	return err
+	if d.clearHistoryMismatch(); newer.View != nil {
+		d.Views.Offer(source, newer.View)
+		d.Views.UpdateAddresses(newer.View, request.UnreachableNodes)
+	}
+	return newer.IsIsolated, nil
 }
 
 var errGatewayReplaced = errors.New("the gateway of the tunnel does not respond")
@@ -65,17 +84,15 @@ func (d *Dialer) fetchViewFromGateways(ctx context.Context) error {
 	defer cancel()
 	known, first := d.Views.Get(), int(d.gatewayIndex.Load())
 	fetch := func(ctx context.Context, offset int) (*cluster.View, error) {
-		response, err := d.requestNewerView(ctx, d.gateways[(first+offset)%len(d.gateways)].String(), ViewPath, known)
-		if err != nil {
-			return nil, err
-		}
-		return decodeNewerView(response, known)
+		return decodeView(d.requestView(ctx, d.gateways[(first+offset)%len(d.gateways)].String(), newViewRequest(ViewPath), known))
 	}
 	view, offset, err := raceAddresses(ctx, len(d.gateways), gatewaySwitchDelay, fetch)
 	if err != nil {
 		return err
 	}
+	d.clearHistoryMismatch()
 	d.Views.Update(view)
+	d.Views.UpdateAddresses(view, d.listUnreachableNodes())
 	d.gatewayIndex.Store(uint32(first + offset))
 	for _, peer := range d.getEndpoint().listLinks() {
 		peer.updateState(func() {
@@ -100,11 +117,20 @@ func (d *Dialer) hasReceivedWithin(period time.Duration) bool {
 // fetchView includes the configured gateway URLs, because every node of a client's view may have
 // been replaced. After a failure the old view stays usable, and the next refresh tries again.
 func (d *Dialer) fetchView(ctx context.Context) {
-	if d.fetchViewFromNodes(ctx, d.listViewSources) != nil && !d.hasReceivedWithin(nodeViewTimeout) {
-		var fetches sync.WaitGroup
-		fetches.Go(func() { _ = d.fetchViewFromNodes(ctx, listFallbackViewSources) })
-		fetches.Go(func() { _ = d.fetchViewFromGateways(ctx) })
-		fetches.Wait()
+	switch isIsolated, err := d.fetchViewFromNodes(ctx, d.listViewSources); {
+	case err != nil && !d.hasReceivedWithin(nodeViewTimeout):
+		var fetch sync.WaitGroup
+		fetch.Go(func() { _, err = d.fetchViewFromNodes(ctx, listFallbackViewSources) })
+		gatewayErr := d.fetchViewFromGateways(ctx)
+		if fetch.Wait(); err != nil && errors.Is(gatewayErr, apierror.HistoryMismatch) {
+			d.denial.CompareAndSwap(nil, apierror.From(gatewayErr))
+		}
+	// Every node is isolated while the sequencers are down or overloaded, so this asks none of them, and is rate-limited.
+	case (isIsolated || d.Views.Get().HistoryID == "") && time.Since(d.gatewayFetchTime) >= refreshTimeout:
+		if d.gatewayFetchTime = time.Now(); !d.tunnelling.Load() {
+			d.gatewayIndex.Add(1) // the last gateway may be isolated too
+		}
+		_ = d.fetchViewFromGateways(ctx)
 	}
 }
 

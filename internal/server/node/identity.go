@@ -97,6 +97,9 @@ func (p *process) pollMembersKnownToSiblings(ctx context.Context) {
 }
 
 func (p *process) saveState(view *cluster.View) error {
+	if err := saveHistoryID(p.FS, p.DataDirectory, view.HistoryID); err != nil {
+		return err
+	}
 	return disk.ReplaceFile(p.FS, filepath.Join(p.DataDirectory, stateFileName), encodeState(&savedState{p.Self.ID, *view}))
 }
 

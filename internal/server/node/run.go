@@ -107,11 +107,17 @@ func runBoot(ctx context.Context, options Options) error {
 }
 
 func newProcess(ctx context.Context, options Options) (*process, error) {
+	historyID, err := loadHistoryID(options.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	firstView := *options.ClusterFile
+	firstView.HistoryID = historyID
 	p := &process{options: options, confirmation: newConfirmation(), registry: prometheus.NewRegistry()}
 	p.Environment = Environment{
 		Boot: 1 + rand.Uint64N(math.MaxUint64), DataDirectory: options.DataDirectory,
 		Logger: options.Logger.With("node", options.Name), Metrics: p.registry,
-		Views: cluster.NewNodeViewHolder(options.ClusterFile), ReplaceAfter: options.ReplaceAfter,
+		Views: cluster.NewNodeViewHolder(&firstView), ReplaceAfter: options.ReplaceAfter,
 		GrantKey: []byte(options.ClusterFile.ClusterID), startTime: time.Now(), mux: http.NewServeMux(),
 	}
 	p.diskSpace.Store(new(diskSpace))

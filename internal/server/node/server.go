@@ -88,7 +88,10 @@ func (p *process) getClientView() *cluster.View {
 }
 
 func (p *process) getView(_ context.Context, request *protocol.ViewRequest) (*protocol.NewerView, error) {
-	return request.BuildResponse(p.getClientView()), nil
+	view := p.getClientView()
+	response := request.BuildResponse(view)
+	response.IsIsolated = !p.heartbeats.AreAcknowledged(view)
+	return response, nil
 }
 
 func (p *process) serveView(writer http.ResponseWriter, request *http.Request) error {

@@ -211,6 +211,14 @@ func (m *Machine) Abandon(cause error) {
 	}
 }
 
+// Interrupt is Abandon for the present writers and calls only.
+func (m *Machine) Interrupt(now time.Duration, cause error) {
+	stopCause, isAbandoned := m.stopCause, m.isAbandoned
+	m.Abandon(cause)
+	m.makeProgress(now)
+	m.stopCause, m.isAbandoned = stopCause, isAbandoned
+}
+
 func (m *Machine) send(node cluster.NodeID, message protocol.Message) bool {
 	return m.config.Sender.Send(protocol.AddressOf(node), message)
 }
