@@ -31,7 +31,7 @@ var operationMutations = []mutation{
 	{"a leader that is cut off does not yield", "server/sequencer/sequencing/yield.go", "l.node.TransferLeadershipTo(from)", ""},
 	{"a leader misses a one-way partition", "server/sequencer/sequencing/yield.go", " && !observed.isUnacknowledged", ""},
 	{"a node hears only from the sequencers that it knows", "server/node/heartbeats.go",
-		"return includesVoterMajority(", "return true || includesVoterMajority("},
+		"return view.HasVoterMajority(", "return true || view.HasVoterMajority("},
 	{"a node hears only from the sequencers that it knows", "server/sequencer/sequencing/view_delivery.go",
 		"view.Version == 0 || self.Spare", "true || self.Spare"},
 	{"log servers never bypass the aggregators", "server/logserver/replica/report.go", "if !repeated || ", "if true || !repeated || "},

@@ -48,7 +48,7 @@ var mutations = []mutation{
 // -mutations it only checks that each one still applies.
 func TestMutations(t *testing.T) {
 	editsByName := map[string][]mutationtest.Mutation{}
-	for _, row := range slices.Concat(mutations, operationMutations, coordinatorMutations, readMutations) {
+	for _, row := range slices.Concat(mutations, historyMutations, operationMutations, coordinatorMutations, readMutations) {
 		edit := mutationtest.Mutation{Path: filepath.Join("..", "..", row.file), Original: row.original, Replacement: row.replacement}
 		editsByName[row.name] = append(editsByName[row.name], edit)
 	}

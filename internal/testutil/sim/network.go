@@ -31,6 +31,8 @@ type network struct {
 	roleBlockCounts map[roleRoute]int
 	// checksum covers every message sent; equal seeds must give equal values.
 	checksum uint32
+	// recordMessage may be nil.
+	recordMessage func(sentMessage)
 }
 
 func (n *network) isBlocked(from, to *process) bool {
@@ -56,6 +58,9 @@ func (p *process) Send(to protocol.Address, message protocol.Message) bool {
 		return true
 	}
 	historyID := p.views.Get().HistoryID
+	if network.recordMessage != nil {
+		network.recordMessage(sentMessage{s.now, p.address, to, historyID, encoded})
+	}
 	for isCopied := true; isCopied; isCopied = s.drawChance(network.duplicationRate) {
 		// A late message may reach a later boot of its target.
 		s.schedule(s.drawMessageDelay(), func() { target.execute(func() { target.receive(p, historyID, encoded) }) })

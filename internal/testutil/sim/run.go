@@ -19,13 +19,29 @@ type Summary struct {
 	Checksum uint32
 }
 
+func newSimulation(random *rand.Rand, trace io.Writer) *simulation {
+	s := &simulation{
+		random: random, trace: trace,
+		network: network{blockCounts: map[route]int{}, roleBlockCounts: map[roleRoute]int{}}, processes: map[protocol.Address]*process{},
+	}
+	s.observer = newObserver(s)
+	return s
+}
+
+func (s *simulation) startWorkload() {
+	if s.scenario.hasDeltas {
+		s.cache = content.NewCache(1 << 20)
+	}
+	for range s.scenario.clientCount {
+		s.startClient()
+	}
+	s.startCallers()
+}
+
 // Run simulates one seed: a period of load and faults, some single failures, and then convergence.
 // An error names the seed and the broken promise. trace may be nil.
 func Run(seed uint64, trace io.Writer) (summary Summary, err error) {
-	s := &simulation{
-		random: rand.New(rand.NewPCG(seed, 0)), trace: trace,
-		network: network{blockCounts: map[route]int{}, roleBlockCounts: map[roleRoute]int{}}, processes: map[protocol.Address]*process{},
-	}
+	s := newSimulation(rand.New(rand.NewPCG(seed, 0)), trace)
 	defer func() {
 		if cause := recover(); cause != nil {
 			s.fail("panic: %v\n%s", cause, debug.Stack())
@@ -35,18 +51,15 @@ func Run(seed uint64, trace io.Writer) (summary Summary, err error) {
 			err = fmt.Errorf("seed %d: %w", seed, s.failure)
 		}
 	}()
-	s.scenario, s.observer = drawScenario(s), newObserver(s)
+	s.scenario = drawScenario(s)
 	s.log("%+v", s.scenario)
 	if s.failure = s.createCluster(); s.failure != nil {
 		return
 	}
-	if s.scenario.hasDeltas {
-		s.cache = content.NewCache(1 << 20)
+	if s.scenario.hasStaleNodes {
+		s.runWithStaleNodes()
 	}
-	for range s.scenario.clientCount {
-		s.startClient()
-	}
-	s.startCallers()
+	s.startWorkload()
 	s.schedule(s.drawDuration(10*time.Millisecond, time.Second), s.injectFaults)
 	s.runUntil(s.scenario.faultPeriod)
 	s.log("faults stop")

@@ -25,6 +25,7 @@ type scenario struct {
 	callers      callerScenario
 	// singleFailureCount is the number of single failures that follow the faults.
 	singleFailureCount int
+	hasStaleNodes      bool
 	hasIndexerOutage   bool
 
 	maxFlushLatency             time.Duration
@@ -61,5 +62,6 @@ func drawScenario(s *simulation) scenario {
 	}
 	drawn.addCallers(s)
 	drawn.addGroups(s)
+	drawn.hasStaleNodes = s.drawChance(0.15)
 	return drawn
 }

@@ -1,0 +1,13 @@
+package sim
+
+// historyMutations break the rules that keep the nodes of an earlier bootstrap out, or those that let the first history ID spread.
+var historyMutations = []mutation{
+	{"a node without a history ID accepts data", "server/node/history_rule.go",
+		"return isCallOf(message, protocol.GetCommittedView.ID)", "return true"},
+	{"nodes of two histories exchange data", "server/node/history_rule.go",
+		"return senderHistoryID == receiverHistoryID\n", "return true\n"},
+	{"one voter gives a node its history ID", "model/cluster/holder.go",
+		"return h.offeredHistoryIDs[voter] == view.HistoryID", "member, _ := view.FindNode(source); return member.Role == Sequencer && !member.Spare"},
+	{"a sequencer ignores the history ID in its log", "server/sequencer/sequencing/history.go",
+		"case m.hasUnappliedHistoryID(offered.HistoryID):", "case false:"},
+}
