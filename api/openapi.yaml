@@ -409,7 +409,8 @@ components:
     Error:
       description: |
         400 invalid_argument; 401 unauthenticated; 403 permission_denied; 404 not_found, position_not_published;
-        409 fenced, sequence_gap, sequence_reused, history_mismatch; 413 limit_exceeded; 429 overloaded, with Retry-After; 503 unavailable.
+        409 fenced, sequence_gap, sequence_reused, history_mismatch; 413 limit_exceeded; 422 undecodable_content;
+        429 overloaded, with Retry-After; 503 unavailable.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     Receipt:
       description: The receipt, also for a conflict. Its status is still durable if the wait for the outcome timed out.
@@ -544,7 +545,7 @@ components:
           properties:
             code:
               enum: [invalid_argument, unauthenticated, permission_denied, not_found, position_not_published,
-                fenced, sequence_gap, sequence_reused, history_mismatch, limit_exceeded, overloaded, unavailable]
+                fenced, sequence_gap, sequence_reused, history_mismatch, limit_exceeded, undecodable_content, overloaded, unavailable]
             message: {type: string}
             next_sequence: {type: integer, description: With sequence_gap.}
             position: {$ref: "#/components/schemas/Position", description: "A published position, such as the head with position_not_published."}

@@ -47,7 +47,8 @@ type Config struct {
 	// edits none: the cache also holds the bases of deltas (journal/read-path.md).
 	DisableCache bool
 	// CacheBytes, if positive, gives the client a content cache of its own, of that
-	// size, instead of the one that the clients of a process share.
+	// size, instead of the one that the clients of a process share. Whatever its size,
+	// the process keeps up to 256 MiB of files from their read until their save.
 	CacheBytes int
 	// DeltaBaseTimeout is how long Save, SaveAt and SubmitAt wait for the previous
 	// content of large files that are not in the cache, to store only the edits.

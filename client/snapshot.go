@@ -111,3 +111,9 @@ func (c *Client) ReadContent(ctx context.Context, entry Entry) ([]byte, error) {
 func (c *Client) ReadEntries(ctx context.Context, entries iter.Seq[Entry]) iter.Seq2[File, error] {
 	return c.reader.ReadEntries(ctx, entries)
 }
+
+// ReadDecodableEntries is ReadEntries, but an entry that fails with ErrUndecodableContent
+// goes to skip, in order and on the caller's goroutine, and the iteration continues.
+func (c *Client) ReadDecodableEntries(ctx context.Context, entries iter.Seq[Entry], skip func(Entry, error)) iter.Seq2[File, error] {
+	return c.reader.WithUndecodableSkipped(skip).ReadEntries(ctx, entries)
+}

@@ -240,6 +240,7 @@ const (
 	ErrSequenceReused       = apierror.SequenceReused
 	ErrHistoryMismatch      = apierror.HistoryMismatch
 	ErrLimitExceeded        = apierror.LimitExceeded
+	ErrUndecodableContent   = apierror.UndecodableContent
 	ErrOverloaded           = apierror.Overloaded
 	ErrUnavailable          = apierror.Unavailable
 )

@@ -8,6 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/civet-labs/cutlog/internal/access/reader"
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/change"
 )
 
 func init() { registerCommand(groupRead, newArchiveCommand) }
@@ -26,6 +28,7 @@ func newArchiveCommand() *cobra.Command {
 	})
 	prefix := command.Flags().String("prefix", "", "the same as the PREFIX argument")
 	outputPath := command.Flags().StringP("output", "o", "", "write to this `file` instead of standard output")
+	skipsUndecodable := command.Flags().Bool("skip-undecodable", false, "omit, with a warning, a file that a broken writer stored")
 	setReadAction(command, func(session *readSession, arguments []string) error {
 		if *prefix != "" && len(arguments) > 0 {
 			return newUsageError("give either PREFIX or --prefix")
@@ -42,7 +45,13 @@ func newArchiveCommand() *cobra.Command {
 		if err := checkPathKind(session.queryContext, snapshot, directory, kindDirectory); err != nil {
 			return err
 		}
-		files := session.ReadTree(command.Context(), state.Position, directory)
+		source := session.Reader
+		if *skipsUndecodable {
+			source = source.WithUndecodableSkipped(func(_ change.Entry, err error) {
+				printWarnings(command, []string{"omitted a file: " + apierror.From(err).Message})
+			})
+		}
+		files := source.ReadTree(command.Context(), state.Position, directory)
 		if *outputPath == "" {
 			return reader.WriteArchive(session.output, files, fixedTime)
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/access/contentcache"
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/tools/checkout"
 )
@@ -90,6 +91,7 @@ func (f *storeFlags) syncCheckout(local *checkout.Checkout, store *client.Client
 		return err
 	}
 	warnAboutSkipped(f.command, result.Skipped)
+	warnAboutSkipped(f.command, result.Undecodable)
 	warnAboutSkipped(f.command, result.Withheld)
 	warnAboutPreserved(f.command, result.Preserved)
 	if *f.asJSON {
@@ -98,6 +100,7 @@ func (f *storeFlags) syncCheckout(local *checkout.Checkout, store *client.Client
 			"merged": mapSlice(result.MergedPaths, change.NewJSONPath), "conflicts": mapSlice(result.Conflicts, newConflictNote),
 			"blocked": mapSlice(result.Blocked, newOmissionNote), "skipped": mapSlice(result.Skipped, newOmissionNote),
 			"preserved": mapSlice(result.Preserved, newOmissionNote), "withheld": mapSlice(result.Withheld, newOmissionNote),
+			"undecodable": mapSlice(result.Undecodable, newOmissionNote),
 		})
 	} else {
 		err = printText(f.command, "at position %d: %d written, %d deleted, %d merged\n",
@@ -106,5 +109,10 @@ func (f *storeFlags) syncCheckout(local *checkout.Checkout, store *client.Client
 	if err == nil {
 		err = local.MarkPreservedFilesReported()
 	}
-	return cmp.Or(err, newCheckoutConflictError("every other file is up to date", result.Conflicts, result.Blocked))
+	err = cmp.Or(err, newCheckoutConflictError("every other file is up to date", result.Conflicts, result.Blocked))
+	if err == nil && len(result.Undecodable) > 0 {
+		return apierror.New(apierror.UndecodableContent,
+			"files that do not decode were not written (%d); every other file is up to date", len(result.Undecodable))
+	}
+	return err
 }

@@ -172,6 +172,18 @@ func (m *Files) Code(c *codec.Coder) {
 // GetPayloadSize implements Sized.
 func (m *Files) GetPayloadSize() int { return sumFileSizes(m.Files) }
 
+// VerifyContent asks one indexer to decode the put of Path at Version. It fails as UndecodableContent if that is impossible.
+type VerifyContent struct {
+	Path    string
+	Version uint64
+}
+
+// Code implements codec.Value.
+func (m *VerifyContent) Code(c *codec.Coder) {
+	c.String(&m.Path)
+	codec.Uint(c, &m.Version)
+}
+
 // ReadTree asks for the files of Slots under the directory Prefix, at a published
 // position, whose path is greater than After. The response is TreePage.
 type ReadTree struct {

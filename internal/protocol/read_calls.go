@@ -8,6 +8,7 @@ var (
 	ReadDifferencesCall = defineCall[ReadDifferences, DifferencePage](43, "ReadDifferences", getPageProfile)
 	ReadPositionsCall   = defineCall[ReadPositions, PositionPage](44, "ReadPositions", getPositionsProfile)
 	ReadReceiptsCall    = defineCall[ReadReceipts, Receipts](45, "ReadReceipts", getPointProfile)
+	VerifyContentCall   = defineCall[VerifyContent, Empty](49, "VerifyContent", getPageProfile)
 )
 
 func getFilesProfile(request *ReadFiles) Profile {

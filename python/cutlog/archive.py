@@ -1,14 +1,32 @@
 """Reads the gateway's GNU tar archives. The tarfile module takes five times as long for small files."""
 
+import json
 from collections.abc import Iterator
 from http.client import HTTPException, HTTPResponse, IncompleteRead
-from io import BufferedIOBase, BufferedReader
+from io import BufferedIOBase, BufferedReader, RawIOBase
+from typing import Any
+
+from .transport import parse_error
 
 BLOCK_BYTES = 512
 BUFFER_BYTES = 1 << 16
 END_BLOCK = bytes(BLOCK_BYTES)
 NAME_FIELD, SIZE_FIELD, TYPE_OFFSET = slice(0, 100), slice(124, 135), 156
 REGULAR_TYPE, LONG_NAME_TYPE = b"0L"
+ERROR_PREFIX = b'{"error":'
+
+
+class ResponseStream(RawIOBase):
+    """Returns what has arrived. HTTPResponse.readinto discards that when the connection is aborted."""
+
+    def __init__(self, response: HTTPResponse) -> None:
+        self._response = response
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        return self._response.readinto1(buffer)
 
 
 def read_exactly(source: BufferedIOBase, byte_count: int) -> bytes:
@@ -18,10 +36,19 @@ def read_exactly(source: BufferedIOBase, byte_count: int) -> bytes:
     return data
 
 
+def parse_failure(line: bytes) -> Exception:
+    try:
+        return parse_error(json.loads(line))
+    except (ValueError, KeyError, TypeError):
+        return IncompleteRead(line)
+
+
 def read_archive(response: HTTPResponse) -> Iterator[tuple[str, bytes]]:
     """Yield the path and content of each regular file, and raise if the archive is truncated."""
-    source, long_name = BufferedReader(response, BUFFER_BYTES), b""
+    source, long_name = BufferedReader(ResponseStream(response), BUFFER_BYTES), b""
     while (header := read_exactly(source, BLOCK_BYTES)) != END_BLOCK:
+        if header.startswith(ERROR_PREFIX) and 0 not in header:  # a member's header has zero bytes
+            raise parse_failure(header + source.readline(BUFFER_BYTES))
         if header[SIZE_FIELD].strip(b"01234567"):
             raise HTTPException(f"an archive member's size is {header[SIZE_FIELD]!r}, expected octal digits")
         size = int(header[SIZE_FIELD], 8)
@@ -30,4 +57,4 @@ def read_archive(response: HTTPResponse) -> Iterator[tuple[str, bytes]]:
         if header[TYPE_OFFSET] == REGULAR_TYPE:
             yield (long_name or header[NAME_FIELD]).rstrip(b"\0").decode("utf-8", "surrogateescape"), content
         long_name = content if header[TYPE_OFFSET] == LONG_NAME_TYPE else b""
-    source.detach().read()  # only a response that was read to its end frees the connection for reuse
+    response.read()  # only a response that was read to its end frees the connection for reuse

@@ -24,7 +24,7 @@ func TestVersionThatDeclaresACachedHashIsNeitherReadNorUsedAsABase(t *testing.T)
 		path, data := fmt.Sprint("file", size), generateRandomBytes(1, size)
 		version := f.putFile(agent, path, data, 0)
 		f.requireContent(cached, path, data)
-		statusCode, _ := f.sendRequest(http.MethodGet, "/v1/files/"+path, nil)
+		statusCode, _ := f.readOverHTTP(path)
 		require.Equal(t, http.StatusOK, statusCode)
 		version = f.SaveStored("broken", testcluster.NewStoredPut(path, version, data, makePrefixDelta(size, []byte("other"))))
 
@@ -34,7 +34,7 @@ func TestVersionThatDeclaresACachedHashIsNeitherReadNorUsedAsABase(t *testing.T)
 			_, err = store.NewSnapshot(version).ReadFiles(f.ctx, []string{path})
 			require.ErrorContains(t, err, "SHA-256")
 		}
-		statusCode, _ = f.sendRequest(http.MethodGet, "/v1/files/"+path, nil)
+		statusCode, _ = f.readOverHTTP(path)
 		require.NotEqual(t, http.StatusOK, statusCode)
 
 		for index := range 5 {
@@ -139,4 +139,19 @@ func TestSaveOfAFencedWriterIsNoBaseForTheNextEpoch(t *testing.T) {
 	_, err = f.openAgent(store, "agent").Save(f.ctx, makePut("file", edited, client.BaseSequence(1)))
 	require.NoError(t, err)
 	f.requireContent(f.uncached, "file", edited)
+}
+
+// Without a timeout, only the size can keep the fetch from loading the base.
+func TestSaveDoesNotFetchABaseMuchLargerThanItsFile(t *testing.T) {
+	f := startFixture(t)
+	data, creator := generateRandomBytes(1, 4<<20), f.openAgent(f.uncached, "creator")
+	config := f.GetConfig()
+	config.CacheBytes, config.DeltaBaseTimeout = 64<<20, testcluster.Timeout
+	agent := f.openAgent(f.dialWithConfig(config), "editor")
+	for size, isFetched := range map[int]bool{520 << 10: false, 3 << 20: true} {
+		path := fmt.Sprint("file", size)
+		f.putFile(agent, path, data[:size], f.putFile(creator, path, data, 0))
+		entry := f.requireContent(f.uncached, path, data[:size])
+		require.Equal(t, isFetched, entry.Locator.Length < 100, "size %d", size)
+	}
 }

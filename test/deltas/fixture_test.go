@@ -37,6 +37,10 @@ func startFixture(t *testing.T) *fixture {
 func (f *fixture) dialWithCache(cacheBytes int) *client.Client {
 	config := f.GetConfig()
 	config.CacheBytes, config.DisableCache = cacheBytes, cacheBytes == 0
+	return f.dialWithConfig(config)
+}
+
+func (f *fixture) dialWithConfig(config client.Config) *client.Client {
 	connected, err := client.Dial(f.ctx, config)
 	require.NoError(f.t, err)
 	f.t.Cleanup(connected.Abort)
@@ -70,10 +74,9 @@ func (f *fixture) requireContent(store *client.Client, path string, expected []b
 	return file.Entry
 }
 
-func (f *fixture) sendRequest(method, target string, body []byte) (statusCode int, responseBody []byte) {
-	request, err := http.NewRequestWithContext(f.ctx, method, f.GetConfig().Servers[0]+target, bytes.NewReader(body))
+func (f *fixture) readOverHTTP(path string) (statusCode int, responseBody []byte) {
+	request, err := http.NewRequestWithContext(f.ctx, http.MethodGet, f.GetConfig().Servers[0]+"/v1/files/"+path, nil)
 	require.NoError(f.t, err)
-	request.Header.Set("Content-Type", "application/json")
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(f.t, err)
 	defer response.Body.Close()

@@ -1,11 +1,11 @@
-// Package contentcache is an on-disk cache of file content by SHA-256, shared between processes.
+// Package contentcache is an on-disk cache of file content, shared between processes.
 //
 // It is a fixed number of shard files. Each holds a hash table and a ring
 // buffer, so the cache is bounded without any eviction work, and an insertion
 // creates no inode (journal/content-cache.md):
 //
 //	| head: 8 bytes, padded to 4 KiB | buckets of 4 slots | ring |
-//	slot: | bytes 8 to 15 of the SHA-256 | logical ring offset plus 1 |
+//	slot: | bytes 8 to 15 of the name's SHA-256 | logical ring offset plus 1 |
 //
 // Every hit is verified against its hash and is a private copy. Races between
 // processes, crashes, I/O errors and damage therefore cause only misses, and the
@@ -39,9 +39,17 @@ const (
 	maxItemFraction = 4
 )
 
-// Item is content and its hash.
+// Key finds content by its name, and verifies it by its hash.
+type Key struct{ nameHash, contentHash [sha256.Size]byte }
+
+// NewKey returns the key of the content with the given name and SHA-256.
+func NewKey(name []byte, contentHash [sha256.Size]byte) Key {
+	return Key{sha256.Sum256(name), contentHash}
+}
+
+// Item is content and its key.
 type Item struct {
-	SHA256  [sha256.Size]byte
+	Key     Key
 	Content []byte
 }
 
@@ -115,18 +123,19 @@ func (c *Cache) findSlot(file *os.File, hash *[sha256.Size]byte) (slotOffset int
 	return slotOffset, 0, false
 }
 
-// ReadContent returns the content with the given hash and size, if the cache holds it intact.
-func (c *Cache) ReadContent(hash [sha256.Size]byte, size uint64) (content []byte, isFound bool) {
+// ReadContent returns the content with the given key and size, if the cache holds it intact.
+func (c *Cache) ReadContent(key Key, size uint64) (content []byte, isFound bool) {
 	if !c.isCacheable(size) {
 		return nil, false
 	}
-	file := c.shards[hash[0]%shardCount].file
-	_, logicalOffset, isFound := c.findSlot(file, &hash)
+	file := c.shards[key.nameHash[0]%shardCount].file
+	_, logicalOffset, isFound := c.findSlot(file, &key.nameHash)
 	if !isFound {
 		return nil, false
 	}
 	content = make([]byte, size)
-	if _, err := file.ReadAt(content, int64(c.getRingStart()+logicalOffset%c.ringBytes)); err != nil || sha256.Sum256(content) != hash {
+	_, err := file.ReadAt(content, int64(c.getRingStart()+logicalOffset%c.ringBytes))
+	if err != nil || sha256.Sum256(content) != key.contentHash {
 		return nil, false
 	}
 	return content, true
@@ -137,7 +146,7 @@ func (c *Cache) AddItems(items []Item) {
 	var itemsByShard [shardCount][]Item
 	for _, item := range items {
 		if c.isCacheable(uint64(len(item.Content))) {
-			itemsByShard[item.SHA256[0]%shardCount] = append(itemsByShard[item.SHA256[0]%shardCount], item)
+			itemsByShard[item.Key.nameHash[0]%shardCount] = append(itemsByShard[item.Key.nameHash[0]%shardCount], item)
 		}
 	}
 	var buffer []byte
@@ -161,9 +170,9 @@ func (c *Cache) appendToRing(target *shard, items []Item, contents []byte) {
 	}
 	for _, item := range items {
 		var slot [slotBytes]byte
-		copy(slot[:8], item.SHA256[8:])
+		copy(slot[:8], item.Key.nameHash[8:])
 		binary.BigEndian.PutUint64(slot[8:], logicalOffset+1)
-		slotOffset, _, _ := c.findSlot(target.file, &item.SHA256)
+		slotOffset, _, _ := c.findSlot(target.file, &item.Key.nameHash)
 		_, _ = target.file.WriteAt(slot[:], slotOffset) // a lost slot is a miss
 		logicalOffset += uint64(len(item.Content))
 	}

@@ -21,14 +21,14 @@ func openTestCache(t *testing.T, directory string) *Cache {
 func generateItems(count int) (items []Item) {
 	for index := range count {
 		content := bytes.Repeat(fmt.Appendf(nil, "%08d", index), 500)
-		items = append(items, Item{sha256.Sum256(content), content})
+		items = append(items, Item{NewKey(content, sha256.Sum256(content)), content})
 	}
 	return items
 }
 
 func countHits(t *testing.T, cache *Cache, items []Item) (hitCount int) {
 	for _, item := range items {
-		if content, isFound := cache.ReadContent(item.SHA256, uint64(len(item.Content))); isFound {
+		if content, isFound := cache.ReadContent(item.Key, uint64(len(item.Content))); isFound {
 			require.Equal(t, item.Content, content)
 			hitCount++
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -80,6 +81,12 @@ func (a *ArchiveWriter) Close() error {
 		time.Sleep(time.Second - time.Duration(a.modTime.Nanosecond()) - time.Since(a.modTime))
 	}
 	_, err := a.output.Write(zeroBlocks[:a.paddingBytes+2*tarBlockBytes])
+	return err
+}
+
+// WriteFailure writes message where the next member would start. That is no valid header, so tar fails there.
+func (a *ArchiveWriter) WriteFailure(message []byte) error {
+	_, err := a.output.Write(slices.Concat(zeroBlocks[:a.paddingBytes], message, bytes.Repeat([]byte{'\n'}, tarBlockBytes)))
 	return err
 }
 

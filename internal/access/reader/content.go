@@ -3,7 +3,9 @@ package reader
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"runtime"
 	"unicode/utf8"
 
@@ -56,6 +58,13 @@ func (r *Reader) omitsContent(entry *change.Entry) bool {
 	return r.omitsLargeValues && entry.Size > protocol.LargeFileBytes
 }
 
+var emptyHash = change.Hash(sha256.Sum256(nil))
+
+// needsDecoding is false for an absent file, and for an empty one that declares the right hash.
+func needsDecoding(entry *change.Entry) bool {
+	return entry.Size > 0 || entry.Version != 0 && entry.SHA256 != emptyHash
+}
+
 // loadFiles decodes the files that have their content, and takes the others from the cache or the indexers.
 func (r *Reader) loadFiles(ctx context.Context, stored []protocol.StoredFile) ([]File, error) {
 	files := make([]File, len(stored))
@@ -73,7 +82,7 @@ func (r *Reader) loadFiles(ctx context.Context, stored []protocol.StoredFile) ([
 		} else if file.Size > 0 {
 			file.Content = r.readCached(&file.Entry)
 		}
-		if file.Size > 0 && file.Content == nil {
+		if needsDecoding(&file.Entry) && file.Content == nil {
 			queries, missing = append(queries, protocol.FileQuery{Path: file.Path, Version: file.Version}), append(missing, file)
 			position = max(position, file.Version)
 		}
@@ -124,7 +133,7 @@ func (r *Reader) queryFiles(ctx context.Context, at protocol.PositionSelector, q
 	files := make([]File, len(stored))
 	for index := range stored {
 		source, file := &stored[index], &files[index]
-		if file.Entry = source.Entry; source.Size == 0 || !source.HasContent() && queries[index].MaxContentBytes != 0 {
+		if file.Entry = source.Entry; !needsDecoding(&file.Entry) || !source.HasContent() && queries[index].MaxContentBytes != 0 {
 			continue
 		}
 		decoded, err := decodeFile(source, cached[index])
@@ -154,15 +163,25 @@ func decodeFile(stored *protocol.StoredFile, cached content.Base) (decoded conte
 }
 
 // readFromEachMember looks for an indexer whose bytes decode to the content of entry.
-func (r *Reader) readFromEachMember(ctx context.Context, entry *change.Entry, decodeError error) (content.Base, error) {
+// The error is permanent only if every member of the group confirms that its bytes do not.
+func (r *Reader) readFromEachMember(ctx context.Context, entry *change.Entry, cause error) (content.Base, error) {
 	at, queries := protocol.PositionSelector{Position: entry.Version}, []protocol.FileQuery{{Path: entry.Path, Version: entry.Version}}
-	for _, member := range r.dialer.Views.Get().GetSlotOwner(cluster.GetPathSlot(entry.Path)).Members {
-		if _, stored, err := indexquery.NewNodeClient(r.dialer, member).ReadFiles(ctx, at, queries, true); err == nil {
-			if decoded, err := decodeFile(&protocol.StoredFile{Entry: *entry, Parts: stored[0].Parts}, content.Base{}); err == nil {
-				return decoded, nil
+	members, confirmedCount := r.dialer.Views.Get().GetSlotOwner(cluster.GetPathSlot(entry.Path)).Members, 0
+	for _, member := range members {
+		_, stored, err := indexquery.NewNodeClient(r.dialer, member).ReadFiles(ctx, at, queries, true)
+		if err != nil {
+			continue
+		}
+		if decoded, err := decodeFile(&protocol.StoredFile{Entry: *entry, Parts: stored[0].Parts}, content.Base{}); err == nil {
+			return decoded, nil
+		}
+		request := &protocol.VerifyContent{Path: entry.Path, Version: entry.Version}
+		if _, err := transport.CallNode(ctx, r.dialer, member, protocol.VerifyContentCall, request); errors.Is(err, apierror.UndecodableContent) {
+			if cause, confirmedCount = err, confirmedCount+1; confirmedCount == len(members) {
+				return content.Base{}, err
 			}
 		}
 	}
-	return content.Base{}, apierror.New(apierror.Unavailable, "no indexer has valid content for %q at version %d: %v",
-		entry.Path, entry.Version, decodeError)
+	return content.Base{}, apierror.New(apierror.Unavailable, "no reachable indexer has valid content for %q at version %d: %s",
+		entry.Path, entry.Version, apierror.From(cause).Message)
 }

@@ -40,6 +40,7 @@ type Reader struct {
 	// minPosition, if not nil, replaces the dialer's seen position in a read at Latest.
 	minPosition      *uint64
 	omitsLargeValues bool
+	skipUndecodable  func(change.Entry, error)
 }
 
 // New returns a Reader that reaches the nodes through dialer.
@@ -84,6 +85,13 @@ func (r *Reader) WithStartAfter(path string) *Reader {
 func (r *Reader) WithoutLargeValues() *Reader {
 	copied := *r
 	copied.omitsLargeValues = true
+	return &copied
+}
+
+// WithUndecodableSkipped returns a copy of r whose ReadTree and ReadEntries pass a version that does not decode to skip, and continue.
+func (r *Reader) WithUndecodableSkipped(skip func(change.Entry, error)) *Reader {
+	copied := *r
+	copied.skipUndecodable = skip
 	return &copied
 }
 

@@ -2,10 +2,13 @@ package reader
 
 import (
 	"context"
+	"errors"
 	"iter"
+	"slices"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
@@ -74,7 +77,7 @@ func (r *Reader) streamFiles(ctx context.Context, listEntries func(context.Conte
 			}
 		}()
 		for next := range stream.queue {
-			if !next.yieldFiles(yield) {
+			if !r.yieldBatch(ctx, next, yield) {
 				return
 			}
 		}
@@ -84,15 +87,38 @@ func (r *Reader) streamFiles(ctx context.Context, listEntries func(context.Conte
 	}
 }
 
-func (b *batch) yieldFiles(yield func(File, error) bool) bool {
+func (r *Reader) yieldBatch(ctx context.Context, b *batch, yield func(File, error) bool) bool {
 	defer b.release()
 	<-b.finished
+	if r.isSkipped(b.err) {
+		return r.yieldDecodableFiles(ctx, b.stored, yield)
+	}
 	if b.err != nil {
 		yield(File{}, b.err)
 		return false
 	}
 	for _, file := range b.files {
 		if !yield(file, nil) {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *Reader) isSkipped(err error) bool {
+	return r.skipUndecodable != nil && errors.Is(err, apierror.UndecodableContent)
+}
+
+// yieldDecodableFiles loads the files of a failed batch one at a time.
+func (r *Reader) yieldDecodableFiles(ctx context.Context, stored []protocol.StoredFile, yield func(File, error) bool) bool {
+	for single := range slices.Chunk(stored, 1) {
+		switch files, err := r.loadFiles(ctx, single); {
+		case r.isSkipped(err):
+			r.skipUndecodable(single[0].Entry, err)
+		case err != nil:
+			yield(File{}, err)
+			return false
+		case !yield(files[0], nil):
 			return false
 		}
 	}
@@ -136,8 +162,9 @@ func (s *fileStream) startBatch(ctx context.Context, next *batch) error {
 	s.queue <- next
 	go func() {
 		defer close(next.finished)
-		next.files, next.err = s.reader.loadFiles(ctx, next.stored)
-		next.stored = nil
+		if next.files, next.err = s.reader.loadFiles(ctx, next.stored); next.err == nil {
+			next.stored = nil
+		}
 	}()
 	return nil
 }

@@ -25,6 +25,7 @@ const (
 	SequenceReused       Code = "sequence_reused"
 	HistoryMismatch      Code = "history_mismatch"
 	LimitExceeded        Code = "limit_exceeded"
+	UndecodableContent   Code = "undecodable_content"
 	Overloaded           Code = "overloaded"
 	Unavailable          Code = "unavailable"
 )
@@ -48,6 +49,8 @@ func (code Code) HTTPStatus() int {
 		return http.StatusConflict
 	case LimitExceeded:
 		return http.StatusRequestEntityTooLarge
+	case UndecodableContent:
+		return http.StatusUnprocessableEntity
 	case Overloaded:
 		return http.StatusTooManyRequests
 	default:

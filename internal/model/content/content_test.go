@@ -3,6 +3,7 @@ package content
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -234,4 +235,24 @@ func BenchmarkEncodeSourceEdit(b *testing.B) {
 		storedBytes += int(store.saveFile(fmt.Sprint(file), histories[file][saveCount/len(histories)%130]).Locator.Length)
 	}
 	b.ReportMetric(float64(storedBytes)/float64(saveCount), "stored-bytes")
+}
+
+// BenchmarkReadAndSave times the cache's part of a read of a new version and, with isSaved, the encoding of its edit.
+func BenchmarkReadAndSave(b *testing.B) {
+	source := contenttest.LoadSourceFiles(b, 1)[0][:16<<10]
+	for _, isSaved := range []bool{false, true} {
+		b.Run(fmt.Sprint("isSaved=", isSaved), func(b *testing.B) {
+			b.RunParallel(func(iterations *testing.PB) {
+				cache, edited := NewCache(3<<20), bytes.Clone(source)
+				for version := uint64(1); iterations.Next(); version++ {
+					cache.FindCached(Name{Path: "file"})
+					hash := sha256.Sum256(binary.BigEndian.AppendUint64(edited[100:100], version))
+					if cache.AddFile("file", Base{Description{Version: version, SHA256: hash}, source}); isSaved {
+						cache.AppendEncoded(nil, "agent", &change.Operation{Path: "file", BaseVersion: version}, edited)
+						cache.ReleaseBase("file", version)
+					}
+				}
+			})
+		})
+	}
 }

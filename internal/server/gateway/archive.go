@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"iter"
 	"slices"
@@ -152,18 +153,27 @@ func (c *call) sendArchive(needed streamMemory, listFiles func(after string) ite
 	var lastPath string
 	err = streamElements(output, needed, func() iter.Seq2[reader.File, error] { return listFiles(lastPath) }, func(file reader.File) error {
 		lastPath = file.Path
-		lacksContent, err := archive.WriteFile(file)
-		if err != nil || !lacksContent {
+		if file.Content != nil || file.Size == 0 {
+			_, err := archive.WriteFile(file)
 			return err
 		}
+		// The content is loaded first, so that a failure falls between two members.
 		item, err := c.openContent(file.Entry)
 		if err != nil {
+			return err
+		}
+		if lacksContent, err := archive.WriteFile(file); err != nil || !lacksContent {
+			item.Release()
 			return err
 		}
 		return output.writeItem(item)
 	})
 	if err == nil {
 		err = cmp.Or(archive.Close(), output.flush())
+	} else if errors.Is(err, apierror.UndecodableContent) && output.hasStarted() {
+		// The client would retry a connection that is only aborted.
+		line, _ := encodeLine(map[string]*apierror.Error{"error": apierror.From(err)}) // strings always encode
+		err = cmp.Or(archive.WriteFailure(line), output.flush(), output.body.flushToClient(), err)
 	}
 	return output.body.abortIfStarted(cmp.Or(output.waitForWrite(), err))
 }

@@ -13,6 +13,7 @@ func (s *service) GetHealth() cluster.Health {
 		disagreement = "the history of its slots differs from that of the resolver on " + other.Name
 	}
 	return cluster.Health{
-		Ready: cause == "" && embedded.Ready, Detail: cluster.JoinDetails(embedded.Detail, cause, disagreement), Position: status.Position,
+		Ready: cause == "" && embedded.Ready, Position: status.Position,
+		Detail: cluster.JoinDetails(embedded.Detail, cause, disagreement, s.verifier.describeProblems()),
 	}
 }

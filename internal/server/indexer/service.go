@@ -40,6 +40,7 @@ type service struct {
 	puller   *puller.Puller
 	follower *follower
 	heads    *headReader
+	verifier *contentVerifier
 }
 
 // Start starts an indexer node.
@@ -66,6 +67,7 @@ func Start(environment *node.Environment) (node.Service, error) {
 	s.follower.history = history.New(environment, lookups)
 	resolvers := resolverquery.NewClient(environment.Dialer, environment.Self.ID)
 	s.follower.outcomes = outcomes.New(environment, resolvers, lookups, s.follower.history)
+	s.verifier = newContentVerifier(reader)
 	s.registerCalls(lifetime, reader)
 	s.registerMetrics(reader)
 	return s, nil
@@ -133,6 +135,7 @@ func (s *service) Run(ctx context.Context) error {
 	for _, run := range []func(context.Context) error{s.resolver.Run, s.store.Run, s.follower.outcomes.Run, s.follower.run, s.heads.run} {
 		group.Go(func() error { return run(ctx) })
 	}
+	group.Go(func() error { return s.verifier.run(ctx) })
 	err := group.Wait()
 	s.stop()
 	s.puller.Wait()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/access/contentcache"
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
@@ -29,6 +30,8 @@ const (
 	actionDelete
 	actionMerge
 	actionSkip
+	// actionAwaitRepair leaves a path whose target does not decode.
+	actionAwaitRepair
 )
 
 // update moves one path from its base to its target.
@@ -184,6 +187,9 @@ func (r *syncRun) writeChunk(ctx context.Context, cursor *localfs.Cursor, chunk 
 		return err
 	}
 	for index, current := range chunk {
+		if current.action == actionAwaitRepair {
+			continue
+		}
 		if err := r.writeFile(ctx, cursor, current, contents[index]); err != nil {
 			return fmt.Errorf("update %q: %w", current.target.Path, err)
 		}
@@ -198,20 +204,29 @@ func (r *syncRun) fetchContents(ctx context.Context, chunk []*update) ([][]byte,
 	var missingIndexes []int
 	for index, current := range chunk {
 		var isCached bool
-		if contents[index], isCached = r.cache.ReadContent(current.target.SHA256, current.target.Size); !isCached {
+		if contents[index], isCached = r.cache.ReadContent(r.makeCacheKey(&current.target), current.target.Size); !isCached {
 			missingEntries, missingIndexes = append(missingEntries, current.target), append(missingIndexes, index)
 		}
 	}
 	items := make([]contentcache.Item, 0, len(missingEntries))
-	for file, err := range r.store.ReadEntries(ctx, slices.Values(missingEntries)) {
+	skipEntry := func(_ client.Entry, err error) {
+		skipped := chunk[missingIndexes[0]]
+		skipped.action, skipped.blockReason, missingIndexes = actionAwaitRepair, apierror.From(err).Message, missingIndexes[1:]
+	}
+	for file, err := range r.store.ReadDecodableEntries(ctx, slices.Values(missingEntries), skipEntry) {
 		if err != nil {
 			return nil, err
 		}
-		contents[missingIndexes[len(items)]] = file.Content
-		items = append(items, contentcache.Item{SHA256: file.SHA256, Content: file.Content})
+		contents[missingIndexes[0]], missingIndexes = file.Content, missingIndexes[1:]
+		items = append(items, contentcache.Item{Key: r.makeCacheKey(&file.Entry), Content: file.Content})
 	}
 	r.cache.AddItems(items)
 	return contents, nil
+}
+
+// makeCacheKey names the version, because content with its declared hash does not show that it decodes.
+func (r *syncRun) makeCacheKey(entry *client.Entry) contentcache.Key {
+	return contentcache.NewKey(fmt.Appendln(nil, r.store.GetHistoryID(), entry.Version, entry.Path), entry.SHA256)
 }
 
 func (r *syncRun) commitBatch(updates []update) error {

@@ -48,22 +48,29 @@ func newAttributeLoader(readFile ruleFileReader) *attributeLoader {
 	}}
 }
 
-func newStoredAttributeLoader(ctx context.Context, snapshot client.Snapshot) *attributeLoader {
+func newStoredAttributeLoader(ctx context.Context, store *client.Client, position uint64) *attributeLoader {
 	return newAttributeLoader(func(path string) ([]byte, error) {
-		contents, err := readStoredRuleFiles(ctx, snapshot, []string{path})
+		contents, err := readStoredRuleFiles(ctx, store, position, []string{path})
 		return []byte(contents[path]), err
 	})
 }
 
-func readStoredRuleFiles(ctx context.Context, snapshot client.Snapshot, paths []string) (map[string]string, error) {
-	files, err := snapshot.ReadFiles(ctx, paths)
+// readStoredRuleFiles leaves out a file that does not decode, so its former rules stay, and the sync can end.
+func readStoredRuleFiles(ctx context.Context, store *client.Client, position uint64, paths []string) (map[string]string, error) {
+	entries, err := store.NewSnapshot(position).StatFiles(ctx, paths)
+	if err != nil {
+		return nil, err
+	}
 	contents := map[string]string{}
-	for _, file := range files {
+	for file, err := range store.ReadDecodableEntries(ctx, slices.Values(entries), func(client.Entry, error) {}) {
+		if err != nil {
+			return nil, err
+		}
 		if contents[file.Path] = ""; getEntryState(&file.Entry).isRegular() {
 			contents[file.Path] = string(file.Content)
 		}
 	}
-	return contents, err
+	return contents, nil
 }
 
 // localRules evaluate the directory's rule files for single paths.
@@ -160,7 +167,7 @@ func (r *syncRun) updateAncestorRules(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	next, err := readStoredRuleFiles(ctx, r.store.NewSnapshot(r.target.Position), slices.Collect(maps.Keys(paths)))
+	next, err := readStoredRuleFiles(ctx, r.store, r.target.Position, slices.Collect(maps.Keys(paths)))
 	maps.DeleteFunc(next, func(path, content string) bool { return content == previous[path] })
 	if err != nil || len(next) == 0 {
 		return err

@@ -51,6 +51,8 @@ type SyncResult struct {
 	Blocked []Omission
 	// Skipped paths cannot exist in any checkout.
 	Skipped []Omission
+	// Undecodable paths have a target that a broken writer stored. Every later sync tries them again.
+	Undecodable []Omission
 	// Withheld paths were ignored before this sync changed the rules. Save leaves them out.
 	Withheld []Omission
 	// Preserved paths have a second local version in the state directory. Every
@@ -124,7 +126,7 @@ func (r *syncRun) moveToTarget(ctx context.Context) (err error) {
 	if r.wasEmpty, err = r.isEmpty(); err != nil {
 		return err
 	}
-	r.targetAttributes = newStoredAttributeLoader(ctx, r.store.NewSnapshot(r.target.Position))
+	r.targetAttributes = newStoredAttributeLoader(ctx, r.store, r.target.Position)
 	if err := r.applyDifferences(ctx); err != nil {
 		return err
 	}
@@ -217,11 +219,14 @@ func (r *syncRun) applyUnalignedPaths(ctx context.Context) ([]update, error) {
 		return nil, err
 	}
 	updates = slices.DeleteFunc(updates, func(applied update) bool { return applied.blockReason == "" })
-	r.result.Blocked, r.result.Skipped = nil, nil
+	r.result.Blocked, r.result.Skipped, r.result.Undecodable = nil, nil, nil
 	for _, unwritten := range updates {
 		omissions := &r.result.Blocked
-		if unwritten.action == actionSkip {
+		switch unwritten.action {
+		case actionSkip:
 			omissions = &r.result.Skipped
+		case actionAwaitRepair:
+			omissions = &r.result.Undecodable
 		}
 		*omissions = append(*omissions, Omission{unwritten.target.Path, unwritten.blockReason})
 	}

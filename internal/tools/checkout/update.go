@@ -205,7 +205,10 @@ func (r *syncRun) mergeContents(ctx context.Context, u *update, localContent, ta
 	}
 	var base client.File
 	if !u.base.isAbsent() {
-		if base, err = r.store.NewSnapshot(u.base.version).ReadFile(ctx, u.target.Path); err != nil {
+		if base, err = r.store.NewSnapshot(u.base.version).ReadFile(ctx, u.target.Path); errors.Is(err, client.ErrUndecodableContent) {
+			u.conflict = ConflictUnmergeable
+			return nil, nil
+		} else if err != nil {
 			return nil, err
 		}
 	}

@@ -87,6 +87,9 @@ func (t *tools) readBase(ctx context.Context, file fileInput) (base client.File,
 	if err == nil && file.ContentBase64 == nil {
 		base.Content, err = t.store.ReadContent(ctx, base.Entry)
 	}
+	if file.Op == "put" && errors.Is(err, client.ErrUndecodableContent) {
+		return base, nil // the put repairs the file
+	}
 	return base, err
 }
 

@@ -37,7 +37,7 @@ func joinSimilarFiles(ctx context.Context, store *client.Client, deleted, writte
 		return nil
 	}
 	words, seed := map[string][]uint64{}, maphash.MakeSeed()
-	for file, err := range store.ReadEntries(ctx, slices.Values(entries)) {
+	for file, err := range store.ReadDecodableEntries(ctx, slices.Values(entries), func(client.Entry, error) {}) {
 		if err != nil {
 			return err
 		}

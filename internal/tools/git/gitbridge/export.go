@@ -64,7 +64,9 @@ type exportRun struct {
 }
 
 func (r *exportRun) addWarning(format string, arguments ...any) {
-	r.warnings = append(r.warnings, fmt.Sprintf(format, arguments...))
+	if warning := fmt.Sprintf(format, arguments...); !slices.Contains(r.warnings, warning) {
+		r.warnings = append(r.warnings, warning)
+	}
 }
 
 // Export advances a branch to the tree at a position. The branch moves only after the
@@ -126,7 +128,7 @@ func (r *exportRun) planCommits(ctx context.Context, branch *branchState) (plan 
 		}
 	}
 	slices.Sort(positions)
-	previous := branch.parent.head
+	previous, unchangedPosition := branch.parent.head, uint64(0)
 	for _, position := range slices.Compact(positions) {
 		head, err := r.store.NewSnapshot(position).GetHead(ctx)
 		if err != nil {
@@ -134,7 +136,12 @@ func (r *exportRun) planCommits(ctx context.Context, branch *branchState) (plan 
 		}
 		// A root commit, or one that discards its parent's tree, is needed even for an empty tree.
 		if head.TreeDigest == previous.TreeDigest && (len(plan) > 0 || !branch.needsCommit || position < r.options.Position) {
-			continue
+			if isRepair, err := r.replacesUndecodableVersion(ctx, max(previous.Position, unchangedPosition), position); err != nil {
+				return nil, err
+			} else if !isRepair {
+				unchangedPosition = position
+				continue
+			}
 		}
 		subject := fmt.Sprintf("Export positions %d to %d", min(previous.Position+1, position), position)
 		if names := tagNames[position]; len(names) > 0 {

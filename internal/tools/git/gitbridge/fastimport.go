@@ -109,7 +109,7 @@ func (r *exportRun) writeFiles(ctx context.Context, stream *bufio.Writer, source
 			}
 		}
 	}
-	for file, err := range r.store.ReadEntries(ctx, entries) {
+	for file, err := range r.store.ReadDecodableEntries(ctx, entries, func(client.Entry, error) {}) { // listOmissions warns
 		if err != nil {
 			return err
 		}

@@ -2,21 +2,23 @@ package gitbridge
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/gitrules"
 )
 
 // Earlier releases stored files that git refuses, and a put that keeps the mode can still
-// store one. An export omits such a version, so the path stays as the parent commit has it.
+// store one. An export omits such a version, and one that does not decode, so the path stays as the parent commit has it.
 
 // maxCheckoutPathBytes is the longest path that git can create on Linux.
 const maxCheckoutPathBytes = 4095
 
-func mayBeOmitted(entry *client.Entry) bool {
-	return entry != nil && (len(entry.Path) > maxCheckoutPathBytes || gitrules.NeedsValidation(entry.Path, entry.Mode))
+func mayBeRefusedByGit(entry *client.Entry) bool {
+	return len(entry.Path) > maxCheckoutPathBytes || gitrules.NeedsValidation(entry.Path, entry.Mode)
 }
 
 // findOmissionReason returns "" for a file that the repository can hold.
@@ -41,7 +43,9 @@ func (r *exportRun) findOmissionReason(ctx context.Context, file client.File) (r
 
 // listOmissions returns the differences between two positions that git need not show, because
 // one side is omitted. It adds a warning for each omitted new side.
-func (r *exportRun) listOmissions(ctx context.Context, oldPosition, newPosition uint64) (map[string]client.Difference, error) {
+func (r *exportRun) listOmissions(
+	ctx context.Context, oldPosition, newPosition uint64, isCandidate func(*client.Entry) bool,
+) (map[string]client.Difference, error) {
 	candidates, omissions := map[string]client.Difference{}, map[string]client.Difference{}
 	var entries []client.Entry
 	for difference, err := range r.store.NewSnapshot(oldPosition).ListDifferences(ctx, newPosition, "") {
@@ -49,22 +53,46 @@ func (r *exportRun) listOmissions(ctx context.Context, oldPosition, newPosition 
 			return nil, err
 		}
 		for _, entry := range []*client.Entry{difference.Old, difference.New} {
-			if mayBeOmitted(entry) {
+			if entry != nil && isCandidate(entry) {
 				candidates[difference.Path], entries = difference, append(entries, *entry)
 			}
 		}
 	}
-	for file, err := range r.store.ReadEntries(ctx, slices.Values(entries)) {
+	omitEntry := func(entry client.Entry, reason string) {
+		if omissions[entry.Path] = candidates[entry.Path]; entry.Version > oldPosition {
+			r.addWarning("omitted the version of position %d: %s", entry.Version, reason)
+		}
+	}
+	skipEntry := func(entry client.Entry, err error) { omitEntry(entry, apierror.From(err).Message) }
+	for file, err := range r.store.ReadDecodableEntries(ctx, slices.Values(entries), skipEntry) {
 		if err != nil {
 			return nil, err
 		}
 		if reason, err := r.findOmissionReason(ctx, file); err != nil {
 			return nil, err
 		} else if reason != "" {
-			if omissions[file.Path] = candidates[file.Path]; file.Version > oldPosition {
-				r.addWarning("omitted the version of position %d: %s", file.Version, reason)
-			}
+			omitEntry(file.Entry, reason)
 		}
 	}
 	return omissions, nil
+}
+
+// replacesUndecodableVersion finds a repair that keeps the declared hash, and so changes git's tree but not the tree digest.
+func (r *exportRun) replacesUndecodableVersion(ctx context.Context, oldPosition, newPosition uint64) (bool, error) {
+	var replaced []client.Entry
+	for difference, err := range r.store.NewSnapshot(oldPosition).ListDifferences(ctx, newPosition, "") {
+		if err != nil {
+			return false, err
+		} else if difference.Old != nil {
+			replaced = append(replaced, *difference.Old)
+		}
+	}
+	for _, err := range r.store.ReadEntries(ctx, slices.Values(replaced)) {
+		if errors.Is(err, client.ErrUndecodableContent) {
+			return true, nil
+		} else if err != nil {
+			return false, err
+		}
+	}
+	return false, nil
 }

@@ -31,33 +31,40 @@ const digestCacheDirectory = "cutlog/tree-digests-v1"
 // that of git's own difference from the previous commit.
 func (r *exportRun) verifyCommits(ctx context.Context, previous checkpoint, commits []checkpoint) error {
 	for _, current := range commits {
-		removed, added, err := r.listTreeDifferences(ctx, cmp.Or(previous.commit, r.emptyTree), current.commit)
-		if err != nil {
+		if err := r.verifyCommit(ctx, previous, current); err != nil {
 			return err
-		}
-		actual, err := r.computeDigestChange(ctx, removed, added)
-		expected := current.head.TreeDigest.Subtract(previous.head.TreeDigest)
-		if err == nil && actual != expected {
-			var omissions map[string]client.Difference
-			if omissions, err = r.listOmissions(ctx, previous.head.Position, current.head.Position); err != nil {
-				return err
-			}
-			for _, omission := range omissions {
-				expected = expected.Add(hashEntry(omission.Old)).Subtract(hashEntry(omission.New))
-			}
-			isOmitted := func(file sourceFile) bool { return omissions[file.path].Path != "" }
-			actual, err = r.computeDigestChange(ctx, slices.DeleteFunc(removed, isOmitted), slices.DeleteFunc(added, isOmitted))
-		}
-		if err != nil {
-			return err
-		}
-		if actual != expected {
-			return fmt.Errorf("commit %s does not have the tree of position %d; the branch was not moved",
-				current.commit, current.head.Position)
 		}
 		previous = current
 	}
 	return nil
+}
+
+func (r *exportRun) verifyCommit(ctx context.Context, previous, current checkpoint) error {
+	removed, added, err := r.listTreeDifferences(ctx, cmp.Or(previous.commit, r.emptyTree), current.commit)
+	if err != nil {
+		return err
+	}
+	expected := current.head.TreeDigest.Subtract(previous.head.TreeDigest)
+	if actual, err := r.computeDigestChange(ctx, removed, added); err != nil || actual == expected {
+		return err
+	}
+	// Any version may be undecodable, but all are read again only if git's rules do not explain the difference.
+	for _, isCandidate := range []func(*client.Entry) bool{mayBeRefusedByGit, func(*client.Entry) bool { return true }} {
+		omissions, err := r.listOmissions(ctx, previous.head.Position, current.head.Position, isCandidate)
+		if err != nil {
+			return err
+		}
+		isOmitted := func(file sourceFile) bool { return omissions[file.path].Path != "" }
+		removed, added = slices.DeleteFunc(removed, isOmitted), slices.DeleteFunc(added, isOmitted)
+		actual, err := r.computeDigestChange(ctx, removed, added)
+		for _, omission := range omissions {
+			actual = actual.Add(hashEntry(omission.New)).Subtract(hashEntry(omission.Old))
+		}
+		if err != nil || actual == expected {
+			return err
+		}
+	}
+	return fmt.Errorf("commit %s does not have the tree of position %d; the branch was not moved", current.commit, current.head.Position)
 }
 
 // hashEntry returns the term of entry in the tree digest, which is zero for nil.

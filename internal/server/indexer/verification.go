@@ -1,0 +1,122 @@
+package indexer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/model/content"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/retry"
+)
+
+const (
+	// maxReportedFileCount undecodable files are remembered for the status. Others are found again by their next read.
+	maxReportedFileCount = 64
+	repairCheckInterval  = time.Second
+)
+
+// contentVerifier decodes a version that a client could not, so that neither
+// the client's error nor the status depends on what one client claims.
+type contentVerifier struct {
+	*slotReader
+
+	mutex sync.Mutex
+	// problems describes the live versions that do not decode.
+	problems map[protocol.VerifyContent]string
+}
+
+func newContentVerifier(reader *slotReader) *contentVerifier {
+	return &contentVerifier{slotReader: reader, problems: map[protocol.VerifyContent]string{}}
+}
+
+func (v *contentVerifier) verifyContent(ctx context.Context, request *protocol.VerifyContent) (*protocol.Empty, error) {
+	found, err := v.readFiles(ctx, &protocol.ReadFiles{
+		At: protocol.PositionSelector{Position: request.Version}, Files: []protocol.FileQuery{{Path: request.Path, Version: request.Version}},
+	})
+	if err != nil {
+		return nil, err
+	}
+	entry := &found.Files[0].Entry
+	if entry.Version == 0 {
+		return nil, apierror.New(apierror.NotFound, "the change at position %d does not put %q", request.Version, request.Path)
+	}
+	response, err := runWithChainPermit(ctx, entry.Path, func() (*protocol.Empty, error) {
+		var decoder content.ChainDecoder
+		if err := v.decodeChain(ctx, entry, &decoder); err != nil {
+			return nil, err
+		}
+		if err := decoder.VerifyContent(entry); err != nil {
+			return nil, fmt.Errorf("%w: %w", errUndecodable, err)
+		}
+		return &protocol.Empty{}, nil
+	})
+	if !errors.Is(err, errUndecodable) {
+		return response, err
+	}
+	problem := fmt.Sprintf("the version of %q that %s saved at position %d %v; revert that change, or put the file with base version %[3]d",
+		entry.Path, v.describeAgent(ctx, entry.Version), entry.Version, err)
+	if v.isLive(ctx, *request) {
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		if len(v.problems) < maxReportedFileCount {
+			v.problems[*request] = problem
+		}
+	}
+	return nil, apierror.New(apierror.UndecodableContent, "%s", problem)
+}
+
+// describeAgent omits the name if no resolver supplies it.
+func (v *contentVerifier) describeAgent(ctx context.Context, position uint64) string {
+	query := protocol.HistoryQuery{From: position, To: position}
+	page, err := v.follower.history.ListHistory(ctx, &protocol.HistoryRequest{HistoryQuery: query})
+	if err != nil || len(page.Changes) == 0 {
+		return "an agent"
+	}
+	return "agent " + page.Changes[0].Agent
+}
+
+// isLive also returns false for a slot that has moved away.
+func (v *contentVerifier) isLive(ctx context.Context, file protocol.VerifyContent) bool {
+	position := v.getReadablePosition(cluster.NewSlotSet(cluster.GetPathSlot(file.Path)))
+	files, _, err := v.store.ReadFiles(ctx, position, []protocol.FileQuery{{Path: file.Path}}, false)
+	return err == nil && files[0].Version == file.Version
+}
+
+func (v *contentVerifier) copyProblems() map[protocol.VerifyContent]string {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return maps.Clone(v.problems)
+}
+
+// run forgets the versions that were replaced. A health check cannot, because it must not wait for the disk.
+func (v *contentVerifier) run(ctx context.Context) error {
+	for retry.Sleep(ctx, repairCheckInterval) {
+		for file := range v.copyProblems() {
+			if !v.isLive(ctx, file) {
+				v.mutex.Lock()
+				delete(v.problems, file)
+				v.mutex.Unlock()
+			}
+		}
+	}
+	return nil
+}
+
+// describeProblems returns "" if no live version is known to be undecodable.
+func (v *contentVerifier) describeProblems() string {
+	switch problems := slices.Sorted(maps.Values(v.copyProblems())); len(problems) {
+	case 0:
+		return ""
+	case 1:
+		return problems[0]
+	default:
+		return fmt.Sprintf("at least %d files do not decode; for example, %s", len(problems), problems[0])
+	}
+}
