@@ -41,6 +41,9 @@ type Profile struct {
 	Class Class
 	// ResponseBytes is the expected size of the response, which the node reserves before the handler runs.
 	ResponseBytes int
+	// HasUnboundedResponse means that the response may be far larger. If there is no memory for it, the node drops
+	// it and later runs the handler again. So the handler must have no effects, and must not modify the request.
+	HasUnboundedResponse bool
 	// IsLongPoll means that the handler usually waits for an event, so a late response is no sign of load.
 	IsLongPoll bool
 }
@@ -125,7 +128,7 @@ type CallResponse struct {
 	Body          []byte
 }
 
-// Code implements codec.Value.
+// Code implements codec.Value. Body is last, so that the transport can write it without a copy.
 func (m *CallResponse) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Number)
 	codec.Uint(c, &m.Call)

@@ -13,10 +13,12 @@ var (
 
 func getFilesProfile(request *ReadFiles) Profile {
 	const maxPointFileCount = 16
-	if len(request.Files) <= maxPointFileCount {
-		return getPointProfile(request)
+	profile := getPointProfile(request)
+	if len(request.Files) > maxPointFileCount {
+		profile = getPageProfile(request)
 	}
-	return getPageProfile(request)
+	profile.HasUnboundedResponse = true
+	return profile
 }
 
 // getPositionsProfile puts the lookup of a conflict's winner, for which an outcome waits, ahead of scans.

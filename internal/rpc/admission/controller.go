@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// maxClientResponseBytes keeps a client that reads slowly from holding a class's budget.
-	maxClientResponseBytes = 8 << 20
 	// stackBytes is charged for the goroutine of a task that waits.
 	stackBytes = 8 << 10
 	// While a higher class has a backlog, a lower one starts one task for this many of the higher.
@@ -44,8 +42,8 @@ func GetDefaultLimits() [protocol.ClassCount]Limits {
 	processorCount := runtime.GOMAXPROCS(0)
 	return [...]Limits{
 		protocol.ControlClass: {SlotCount: 4, RequestBytes: 64 << 20, ResponseBytes: 64 << 20, IsBacklogIgnored: true, Queue: load.ControlCalls},
-		protocol.PointClass:   {SlotCount: max(processorCount, 8), RequestBytes: 256 << 20, ResponseBytes: 64 << 20, Queue: load.PointCalls},
-		protocol.BulkClass:    {SlotCount: max(processorCount/2, 2), RequestBytes: 128 << 20, ResponseBytes: 128 << 20, Queue: load.BulkCalls},
+		protocol.PointClass:   {SlotCount: max(processorCount, 8), RequestBytes: 256 << 20, ResponseBytes: 512 << 20, Queue: load.PointCalls},
+		protocol.BulkClass:    {SlotCount: max(processorCount/2, 2), RequestBytes: 128 << 20, ResponseBytes: 256 << 20, Queue: load.BulkCalls},
 	}
 }
 
@@ -88,6 +86,9 @@ type classState struct {
 	Statistics
 	limits     Limits
 	readyFlows list.List
+	// deferredTasks wait for response memory, outside their flows. None fits while less than minRequiredBytes is free.
+	deferredTasks    list.List
+	minRequiredBytes int
 	// overtakenCount counts the starts of higher classes since the last start of this one.
 	overtakenCount int
 }
@@ -131,6 +132,7 @@ func (c *Controller) Submit(task *Task) error {
 	}
 	client.flows[key] = task.flow
 	c.enqueueTask(task, min(firstStepPriority+int(task.Step), lastStepPriority))
+	c.startTasks()
 	return nil
 }
 
@@ -184,8 +186,18 @@ func (c *Controller) Suspend(ctx context.Context, task *Task, wait func()) error
 	}
 	c.mutex.Lock()
 	c.enqueueTask(task, resumedPriority)
+	c.startTasks()
 	c.mutex.Unlock()
-	<-task.resumed
+	select {
+	case <-task.resumed:
+	case <-ctx.Done():
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if task.list != nil {
+			c.dequeueTask(task)
+		}
+		return ctx.Err()
+	}
 	runtime.Gosched() // as in runTask
 	return nil
 }
@@ -196,14 +208,6 @@ func (c *Controller) Finish(task *Task, responseBytes int) {
 	defer c.mutex.Unlock()
 	c.releaseRequest(task)
 	c.releaseSlot(task, responseBytes)
-}
-
-// ReleaseResponse says that the response of a finished task was written or dropped.
-func (c *Controller) ReleaseResponse(task *Task) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.reserveResponse(task, 0)
-	c.startTasks()
 }
 
 // chargeRequest lets a flow hold at most as many bytes as remain free. So n greedy flows
@@ -227,18 +231,6 @@ func (c *Controller) releaseRequest(task *Task) {
 	}
 }
 
-// reserveResponse replaces the task's reservation.
-func (c *Controller) reserveResponse(task *Task, byteCount int) {
-	client := task.Client
-	c.classes[task.Class].ResponseBytes += byteCount - task.reservedBytes
-	client.responseBytes += byteCount - task.reservedBytes
-	task.reservedBytes = byteCount
-	for client.responseBytes < maxClientResponseBytes && client.blockedFlows.Len() > 0 {
-		blocked := client.blockedFlows.Front().Value.(*flow)
-		blocked.moveToBack(&c.classes[blocked.findNextTask(time.Now()).Class].readyFlows, blocked)
-	}
-}
-
 func (c *Controller) releaseSlot(task *Task, responseBytes int) {
 	if task.hasSlot {
 		task.hasSlot = false
@@ -256,13 +248,16 @@ func (c *Controller) enqueueTask(task *Task, priority int) {
 	if task.flow.queuedCount++; task.flow.queuedCount == 1 {
 		task.flow.moveToBack(&class.readyFlows, task.flow)
 	}
-	c.startTasks()
 }
 
 func (c *Controller) dequeueTask(task *Task) {
-	c.classes[task.Class].limits.Queue.ObserveSince(task.queuedAt)
+	class := &c.classes[task.Class]
+	isDeferred := task.list == &class.deferredTasks
+	class.limits.Queue.ObserveSince(task.queuedAt)
 	task.leaveList()
-	c.classes[task.Class].QueuedCount--
+	if class.QueuedCount--; isDeferred {
+		return
+	}
 	if task.flow.queuedCount--; task.flow.queuedCount == 0 {
 		task.flow.leaveList()
 	}
@@ -274,24 +269,26 @@ func (c *Controller) startTasks() {
 		class := &c.classes[index]
 		for class.readyFlows.Len() > 0 && class.RunningCount < class.limits.SlotCount {
 			mustYield := hasHigherBacklog && (class.RunningCount > 0 || class.overtakenCount < startsPerLowerClassStart)
-			if mustYield || !c.serveNextFlow(class) {
+			if mustYield {
 				break
 			}
+			c.serveNextFlow(class)
 		}
 		hasHigherBacklog = hasHigherBacklog || !class.limits.IsBacklogIgnored && class.readyFlows.Len() > 0
 	}
 }
 
-// serveNextFlow gives the first ready flow its turn. It returns false if that has to wait for memory.
-func (c *Controller) serveNextFlow(class *classState) bool {
+// serveNextFlow gives the first ready flow its turn.
+func (c *Controller) serveNextFlow(class *classState) {
 	next, now := class.readyFlows.Front().Value.(*flow), time.Now()
 	task := next.findNextTask(now)
-	if task.Client.responseBytes >= maxClientResponseBytes {
+	if task.Client.responseBytes >= class.getClientLimit() {
 		next.moveToBack(&task.Client.blockedFlows, next)
-		return true
+		return
 	}
-	if class.ResponseBytes > 0 && class.ResponseBytes+task.ResponseBytes > class.limits.ResponseBytes {
-		return false
+	if class.getFreeBytes() < class.getRequiredBytes(task.ResponseBytes) {
+		c.deferTask(task)
+		return
 	}
 	if c.dequeueTask(task); next.queuedCount > 0 && !next.findNextTask(now).SharesTurn {
 		class.readyFlows.MoveToBack(next.element)
@@ -311,7 +308,6 @@ func (c *Controller) serveNextFlow(class *classState) bool {
 	default:
 		go runTask(task)
 	}
-	return true
 }
 
 // runTask first yields to the goroutines that read connections. A new goroutine would run ahead of them,

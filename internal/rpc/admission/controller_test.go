@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -125,6 +126,51 @@ func TestUnwrittenResponsesBlockTheirClientAndThenTheClass(t *testing.T) {
 		h.requireOrder()
 		h.ReleaseResponse(unwritten[0])
 		h.requireOrder(other, blocked[0])
+	})
+}
+
+func TestManySlowClientsLeaveResponseMemoryForOthers(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		for range 30 {
+			var slow Client
+			for isBlocked := false; !isBlocked; {
+				task := h.submitTask(&slow)
+				if isBlocked = h.Cancel(task); !isBlocked {
+					h.Finish(<-h.started, 64<<10)
+				}
+			}
+		}
+		h.requireOrder(h.submitTask(new(Client)))
+	})
+}
+
+func TestLargeResponseWaitsWithoutMemoryAndDelaysNoSmallOne(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		const largeBytes = 2 * maxClientResponseBytes
+		var client Client
+		unwritten := h.submitTask(new(Client))
+		h.requireStarted(unwritten)
+		require.True(t, h.TryReserve(unwritten, largeBytes))
+		h.Finish(unwritten, largeBytes)
+
+		expiring, waiting, small := h.submitTask(&client), h.submitTask(&client), h.submitTask(&client)
+		h.requireStarted(expiring)
+		require.False(t, h.TryReserve(expiring, largeBytes))
+		ctx, cancel := context.WithTimeout(h.t.Context(), time.Second)
+		defer cancel()
+		require.ErrorIs(t, h.WaitForReservation(ctx, expiring, largeBytes), context.DeadlineExceeded)
+		h.Finish(expiring, 0)
+		h.requireStarted(waiting)
+		go func() {
+			assert.NoError(t, h.WaitForReservation(h.t.Context(), waiting, largeBytes))
+			h.started <- waiting
+		}()
+		h.requireOrder(small)
+		h.requireOrder(h.submitTask(&client))
+		require.Equal(t, largeBytes, h.GetStatistics(protocol.PointClass).ResponseBytes)
+		h.ReleaseResponse(unwritten)
+		h.requireOrder(waiting)
+		require.Equal(t, Statistics{SubmittedCount: 5}, h.GetStatistics(protocol.PointClass))
 	})
 }
 

@@ -23,7 +23,7 @@ type Client struct {
 	flows map[flowKey]*flow
 	// responseBytes are reserved for responses that have not been written yet.
 	responseBytes int
-	// blockedFlows wait for responseBytes to fall below maxClientResponseBytes.
+	// blockedFlows wait for responseBytes to fall.
 	blockedFlows list.List
 }
 

@@ -251,6 +251,22 @@ func (c *inboundCall) run() {
 	}, holdTime)
 }
 
+// runHandler returns a large response only with a reservation for it. The call holds no memory while it waits for one.
+func (c *inboundCall) runHandler(ctx context.Context) (codec.Value, error) {
+	value, err := c.handle(ctx)
+	if err != nil || !c.HasUnboundedResponse {
+		return value, err
+	}
+	controller, size := c.session.server.Admission, value.(protocol.Sized).GetPayloadSize()
+	if size <= maxBufferSize || controller.TryReserve(&c.Task, size) {
+		return value, nil
+	}
+	if err := controller.WaitForReservation(ctx, &c.Task, size); err != nil {
+		return nil, err
+	}
+	return c.handle(ctx)
+}
+
 func (c *inboundCall) computeResponse(ctx context.Context) (response *protocol.CallResponse) {
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -258,7 +274,7 @@ func (c *inboundCall) computeResponse(ctx context.Context) (response *protocol.C
 			response = newErrorResponse(c.number, apierror.New(apierror.Unavailable, "the handler panicked; the node's log has the cause"))
 		}
 	}()
-	value, err := c.handle(ctx)
+	value, err := c.runHandler(ctx)
 	if c.handle = nil; err != nil { // the request is no longer charged while the response waits
 		return newErrorResponse(c.number, err)
 	}

@@ -7,8 +7,6 @@ import (
 	"net/http"
 	"sync"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -22,8 +20,6 @@ const (
 	nodeQueueLimit   = 64 << 20
 	bulkQueueLimit   = 256 << 20
 	clientQueueLimit = 16 << 20
-	// largeFrameBudget bounds the memory of large frames that are being received.
-	largeFrameBudget = 2 * maxFrameSize
 )
 
 // Handler receives an Endpoint's events, on many goroutines at once.
@@ -49,12 +45,15 @@ type Endpoint struct {
 	// CheckAccess, if set, sees each message of an inbound stream until it reports that the stream is trusted.
 	// An error refuses a call, and closes the stream after any other message, unless it is ErrMessageDropped.
 	CheckAccess func(upgrade *http.Request, message protocol.Message) (isTrusted bool, err error)
+	// StoresRecords lets a token that may write send frames above 256 KiB.
+	StoresRecords bool
 
-	dialer      *Dialer
-	handler     Handler
-	ctx         context.Context
-	cancel      context.CancelFunc
-	largeFrames *semaphore.Weighted
+	dialer  *Dialer
+	handler Handler
+	ctx     context.Context
+	cancel  context.CancelFunc
+	// The budgets are separate, so that clients cannot delay the messages of nodes.
+	nodeFrames, clientFrames *frameBudgets
 
 	mutex             sync.RWMutex
 	links             map[linkKey]*link
@@ -73,8 +72,8 @@ func newEndpoint(dialer *Dialer, handler Handler) *Endpoint {
 	return &Endpoint{
 		Logger: slog.New(slog.DiscardHandler),
 		dialer: dialer, handler: handler, ctx: ctx, cancel: cancel,
-		largeFrames: semaphore.NewWeighted(largeFrameBudget),
-		links:       map[linkKey]*link{}, nextClientAddress: protocol.FirstClientAddress,
+		nodeFrames: newFrameBudgets(), clientFrames: newFrameBudgets(),
+		links: map[linkKey]*link{}, nextClientAddress: protocol.FirstClientAddress,
 	}
 }
 

@@ -21,8 +21,12 @@ func (r fragmentingReader) Read(buffer []byte) (int, error) {
 	return r.source.Read(buffer[:min(len(buffer), 1+r.random.IntN(1<<r.random.IntN(20)))])
 }
 
-func readAllMessages(source io.Reader, reserve func(int) error) (messages []protocol.Message, err error) {
-	reader := frameReader{source: source, reserve: reserve}
+func readAllMessages(source io.Reader) (messages []protocol.Message, err error) {
+	reader := frameReader{source: source, receiveLarge: func(start []byte, frameSize int) ([]byte, error) {
+		frame := bytes.NewBuffer(start)
+		_, err := io.CopyN(frame, source, int64(frameSize-len(start)))
+		return frame.Bytes(), err
+	}}
 	for {
 		batch, err := reader.readBatch()
 		if err != nil {
@@ -39,17 +43,18 @@ func TestFramesSurviveAnyFragmentation(t *testing.T) {
 		for sequence := range uint64(50) {
 			body := bytes.Repeat([]byte{byte(sequence)}, 1+random.IntN(1<<random.IntN(21)))
 			expected = append(expected, &protocol.Append{Record: protocol.Record{Sequence: sequence, Body: body}})
+			expected = append(expected, &protocol.CallResponse{Number: sequence, Body: body})
 		}
 		var wire bytes.Buffer
 		require.NoError(t, writeMessages(&wire, expected))
-		actual, err := readAllMessages(fragmentingReader{&wire, random}, func(int) error { return nil })
+		actual, err := readAllMessages(fragmentingReader{&wire, random})
 		require.ErrorIs(t, err, io.EOF)
 		require.Equal(t, expected, actual, "seed %d", seed)
 	}
 }
 
 func TestOversizedFrameIsRefusedFromItsLength(t *testing.T) {
-	_, err := readAllMessages(bytes.NewReader([]byte{0xff, 0xff, 0xff, 0xff}), nil)
+	_, err := readAllMessages(bytes.NewReader([]byte{0xff, 0xff, 0xff, 0xff}))
 	require.ErrorContains(t, err, "frame length is 4294967295 bytes")
 }
 
@@ -61,7 +66,7 @@ func FuzzFrames(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		messages, err := readAllMessages(bytes.NewReader(data), func(int) error { return io.ErrShortBuffer })
+		messages, err := readAllMessages(bytes.NewReader(data))
 		require.Error(t, err)
 		for _, message := range messages {
 			decoded, err := protocol.DecodeMessage(protocol.AppendMessage(nil, message))

@@ -61,7 +61,24 @@ func (e *Endpoint) serveInbound(connection stream, from protocol.Address, upgrad
 		endpoint: e, from: from, upgrade: upgrade, isTrusted: e.CheckAccess == nil,
 	}
 	defer inbound.cancelAllCalls()
-	return e.runStream(ctx, connection, principal.Access, queue, inbound.deliverMessages)
+	err := runStream(ctx, connection, e.selectFramePolicy(from, principal), queue, inbound.deliverMessages)
+	if errors.Is(err, errForbiddenFrame) {
+		e.Logger.Warn("closing a stream after a forbidden message", "token_id", principal.TokenID, "error", err)
+	}
+	return err
+}
+
+func (e *Endpoint) selectFramePolicy(from protocol.Address, principal auth.Principal) framePolicy {
+	switch {
+	case from.GetNode() != 0:
+		return framePolicy{budgets: e.nodeFrames}
+	case principal.Access == auth.Node:
+		return framePolicy{budgets: e.clientFrames}
+	case principal.Access >= auth.Writer && e.StoresRecords:
+		return framePolicy{recordFrameLimits, e.clientFrames, principal.TokenID}
+	default:
+		return framePolicy{smallFrameLimits, e.clientFrames, principal.TokenID}
+	}
 }
 
 func (s *inboundStream) checkAccess(message protocol.Message) (err error) {
@@ -88,7 +105,7 @@ func (s *inboundStream) deliverMessages(messages []protocol.Message) error {
 			}
 		default:
 			if err = s.principal.CheckMessage(message); err != nil {
-				s.logger.Warn("closing a stream after a forbidden message", "type", fmt.Sprintf("%T", message), "error", err)
+				err = fmt.Errorf("%w: %T: %w", errForbiddenFrame, message, err)
 			} else if err = s.checkAccess(message); errors.Is(err, ErrMessageDropped) {
 				continue
 			}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/rpc/auth"
 	"github.com/civet-labs/cutlog/internal/rpc/retry"
 )
 
@@ -203,7 +202,7 @@ func (e *Endpoint) runConnection(ctx context.Context, address protocol.Address, 
 	e.dialer.clearHistoryMismatch()
 	connectedAt = time.Now()
 	peer.updateState(func() { peer.isConnected, peer.isDown, peer.isSuspect = true, false, false })
-	return connectedAt, e.runStream(ctx, connection, auth.Node, peer.queue, func(messages []protocol.Message) error {
+	return connectedAt, runStream(ctx, connection, framePolicy{budgets: e.nodeFrames}, peer.queue, func(messages []protocol.Message) error {
 		if messages = peer.takeResponses(messages); len(messages) > 0 && e.handler != nil {
 			e.handler.HandleMessages(address, messages)
 		}

@@ -175,11 +175,20 @@ func writeMessages(destination io.Writer, messages []protocol.Message) error {
 	defer writeBufferPool.Put(pooled)
 	buffer := (*pooled)[:0]
 	for index, message := range messages {
-		buffer = appendFrame(buffer, message)
-		if len(buffer) < writeThreshold && index < len(messages)-1 {
+		var largeBody []byte // a copy would double the memory that a slow reader holds
+		if response, isResponse := message.(*protocol.CallResponse); isResponse && len(response.Body) > writeThreshold {
+			buffer, largeBody = appendResponseStart(buffer, *response), response.Body
+		} else {
+			buffer = appendFrame(buffer, message)
+		}
+		if largeBody == nil && len(buffer) < writeThreshold && index < len(messages)-1 {
 			continue
 		}
-		if _, err := destination.Write(buffer); err != nil {
+		_, err := destination.Write(buffer)
+		if err == nil && largeBody != nil {
+			_, err = destination.Write(largeBody)
+		}
+		if err != nil {
 			return err
 		}
 		if cap(buffer) <= maxPooledWriteBytes {

@@ -34,6 +34,9 @@ func (r *Relay) ForwardRequest(writer http.ResponseWriter, request *http.Request
 	proxy := &httputil.ReverseProxy{
 		Rewrite: func(proxied *httputil.ProxyRequest) {
 			proxied.SetURL(r.dialer.getNodeURL(target))
+			if proxied.Out.Body != nil {
+				proxied.Out.Body = NewTimedBody(writer, proxied.Out.Body)
+			}
 			proxied.Out.Host = proxied.In.Host // the target compares it with Origin
 		},
 		Transport: r.http, FlushInterval: -1, ErrorLog: r.errorLog,

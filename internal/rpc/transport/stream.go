@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -22,10 +21,8 @@ import (
 const StreamPath = "/internal/stream"
 
 const (
-	// streamProtocol names the version of the frames and messages.
-	streamProtocol = "cutlog/2"
-	// largeFrameTimeout keeps a stalled sender from holding largeFrameBudget.
-	largeFrameTimeout = 2 * time.Minute
+	// StreamProtocol names the version of the frames and messages.
+	StreamProtocol = "cutlog/2"
 	// delayAcknowledgements is renewed after this many reads.
 	delayRenewalReads = 16
 )
@@ -57,7 +54,7 @@ func getSocket(connection net.Conn) net.Conn {
 func (s stream) abort() { getSocket(s.Conn).Close() }
 
 func (d *Dialer) newStreamRequest(ctx context.Context, node cluster.NodeID) (*http.Request, error) {
-	header := http.Header{"Connection": {"Upgrade"}, "Upgrade": {streamProtocol}}
+	header := http.Header{"Connection": {"Upgrade"}, "Upgrade": {StreamProtocol}}
 	if d.self != 0 {
 		header.Set(sourceHeader, strconv.FormatUint(uint64(d.self), 10))
 	}
@@ -102,7 +99,7 @@ func (d *Dialer) upgradeConnection(connection net.Conn, request *http.Request) (
 	}
 	if response.StatusCode != http.StatusSwitchingProtocols {
 		err := d.readFailure(response)
-		if response.StatusCode == http.StatusBadRequest { // how a node of version 1 refuses streamProtocol
+		if response.StatusCode == http.StatusBadRequest { // how a node of version 1 refuses StreamProtocol
 			err = cmp.Or(checkResponseVersion(response), err)
 		}
 		return stream{}, err
@@ -112,8 +109,8 @@ func (d *Dialer) upgradeConnection(connection net.Conn, request *http.Request) (
 
 // ServeStream upgrades an authenticated request and serves it until it breaks.
 func (e *Endpoint) ServeStream(writer http.ResponseWriter, request *http.Request) error {
-	if upgrade := request.Header.Get("Upgrade"); upgrade != streamProtocol {
-		return apierror.New(apierror.InvalidArgument, "Upgrade is %.32q, expected %q", upgrade, streamProtocol)
+	if upgrade := request.Header.Get("Upgrade"); upgrade != StreamProtocol {
+		return apierror.New(apierror.InvalidArgument, "Upgrade is %.32q, expected %q", upgrade, StreamProtocol)
 	}
 	principal := auth.GetPrincipal(request.Context())
 	var source uint64
@@ -130,8 +127,11 @@ func (e *Endpoint) ServeStream(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return err
 	}
-	defer connection.Close()
-	_, err = io.WriteString(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+streamProtocol+"\r\n\r\n")
+	if wrapper, isWrapped := connection.(interface{ Unwrap() net.Conn }); isWrapped {
+		connection = wrapper.Unwrap()
+	}
+	defer getSocket(connection).Close()
+	_, err = io.WriteString(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+StreamProtocol+"\r\n\r\n")
 	var upgraded stream
 	if err == nil {
 		upgraded, err = newStream(connection, buffered.Reader)
@@ -150,12 +150,12 @@ func IsNodeStream(request *http.Request) bool {
 	return request.URL.Path == StreamPath && request.Header.Get(sourceHeader) != ""
 }
 
-// runStream sends and receives until either direction, or deliver, fails. access is that of the peer.
-func (e *Endpoint) runStream(ctx context.Context, connection stream, access auth.Access, queue *sendQueue, deliver deliverFunc) error {
+// runStream sends and receives until either direction, or deliver, fails.
+func runStream(ctx context.Context, connection stream, policy framePolicy, queue *sendQueue, deliver deliverFunc) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	context.AfterFunc(ctx, connection.abort)
 	queue.attach(connection, cancel)
-	cancel(e.receiveMessages(ctx, connection, access, deliver))
+	cancel(receiveMessages(ctx, connection, policy, deliver))
 	queue.detach()
 	return context.Cause(ctx)
 }
@@ -163,19 +163,16 @@ func (e *Endpoint) runStream(ctx context.Context, connection stream, access auth
 // deliverFunc gets the messages of one read.
 type deliverFunc func([]protocol.Message) error
 
-func (e *Endpoint) receiveMessages(ctx context.Context, connection stream, access auth.Access, deliver deliverFunc) error {
-	var reservedSize int64
-	defer func() { e.largeFrames.Release(reservedSize) }()
-	reader := frameReader{source: connection, unread: connection.received, reserve: func(frameSize int) error {
-		if access < auth.Writer {
-			return fmt.Errorf("frame length is %d bytes, the limit for a reader is %d", frameSize, maxBufferSize)
+func receiveMessages(ctx context.Context, connection stream, policy framePolicy, deliver deliverFunc) error {
+	var reserved frameReservation
+	defer reserved.release()
+	reader := frameReader{source: connection, unread: connection.received, limits: policy.limits}
+	reader.receiveLarge = func(start []byte, frameSize int) (_ []byte, err error) {
+		if reserved, err = policy.budgets.reserveFrame(ctx, policy.tokenID, frameSize); err != nil {
+			return nil, err
 		}
-		if err := e.largeFrames.Acquire(ctx, int64(frameSize)); err != nil {
-			return err
-		}
-		reservedSize = int64(frameSize)
-		return connection.SetReadDeadline(time.Now().Add(largeFrameTimeout))
-	}}
+		return reserved.receiveFrame(connection, start)
+	}
 	for readCount := 0; ; readCount++ {
 		if readCount%delayRenewalReads == 0 {
 			delayAcknowledgements(getSocket(connection.Conn))
@@ -187,12 +184,6 @@ func (e *Endpoint) receiveMessages(ctx context.Context, connection stream, acces
 		if err := deliver(messages); err != nil {
 			return err
 		}
-		if reservedSize > 0 {
-			e.largeFrames.Release(reservedSize)
-			reservedSize = 0
-			if err := connection.SetReadDeadline(time.Time{}); err != nil {
-				return err
-			}
-		}
+		reserved.release()
 	}
 }

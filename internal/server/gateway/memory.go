@@ -11,6 +11,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/server/gateway/spool"
 )
 
@@ -18,7 +19,7 @@ const (
 	// chunkBytes is the unit of transfers. A connection holds one chunk outside every budget.
 	chunkBytes = 64 << 10
 	// A client that takes longer than clientTimeout to send or accept a chunk is disconnected.
-	clientTimeout = 2 * time.Minute
+	clientTimeout = transport.ChunkTimeout
 	// memoryTimeout bounds a wait for memory.
 	memoryTimeout = 2 * time.Minute
 	// Reservations above maxMediumBytes have their own budgets, so that their queue does not delay smaller ones.

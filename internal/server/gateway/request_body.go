@@ -5,10 +5,10 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/server/gateway/spool"
 )
 
@@ -60,7 +60,7 @@ func (m *memory) readBody(
 ) (*requestBody, error) {
 	body, received := new(requestBody), m.spool.NewBuffer()
 	defer received.Release()
-	err := body.receiveData(received, bodyReader{request.Body, http.NewResponseController(writer)}, request, maxBytes)
+	err := body.receiveData(received, transport.NewTimedBody(writer, request.Body), request, maxBytes)
 	if size := received.GetSize(); err == nil && size > chunkBytes {
 		body.reservation, err = source.reserve(request.Context(), memoryFactor*size)
 	}
@@ -76,21 +76,21 @@ func (m *memory) readBody(
 }
 
 // receiveData reads a short body of known length into b.data, and any other only into received.
-func (b *requestBody) receiveData(received *spool.Buffer, input bodyReader, request *http.Request, maxBytes int64) error {
+func (b *requestBody) receiveData(received *spool.Buffer, input io.Reader, request *http.Request, maxBytes int64) error {
 	length := request.ContentLength
 	if err := change.CheckLimit(bodyLimitName, length, maxBytes); err != nil {
 		return err
 	}
 	if length >= 0 && 2*length < maxPooledBytes {
 		if b.allocateData(int(length)); length < chunkBytes/2 || received.TryAppendInMemory(b.data) {
-			_, err := input.fillBuffer(b.data, 0)
+			_, err := fillBuffer(input, b.data, 0)
 			return err
 		}
 		b.releaseData()
 	}
 	for {
 		chunk := make([]byte, chunkBytes)
-		byteCount, err := input.fillBuffer(chunk, received.GetSize())
+		byteCount, err := fillBuffer(input, chunk, received.GetSize())
 		if err == nil {
 			err = change.CheckLimit(bodyLimitName, received.GetSize()+int64(byteCount), maxBytes)
 		}
@@ -105,21 +105,11 @@ func (b *requestBody) receiveData(received *spool.Buffer, input bodyReader, requ
 	}
 }
 
-// bodyReader reads a request body under clientTimeout.
-type bodyReader struct {
-	body       io.Reader
-	controller *http.ResponseController
-}
-
 // fillBuffer reads fewer bytes only at the end of the body, of which offset bytes have been read.
-func (r bodyReader) fillBuffer(buffer []byte, offset int64) (byteCount int, err error) {
-	for chunkEnd := 0; byteCount < len(buffer) && err == nil; {
-		if byteCount >= chunkEnd {
-			_ = r.controller.SetReadDeadline(time.Now().Add(clientTimeout)) // Read reports a closed connection
-			chunkEnd = byteCount + chunkBytes
-		}
+func fillBuffer(body io.Reader, buffer []byte, offset int64) (byteCount int, err error) {
+	for byteCount < len(buffer) && err == nil {
 		var readCount int
-		readCount, err = r.body.Read(buffer[byteCount:])
+		readCount, err = body.Read(buffer[byteCount:])
 		byteCount += readCount
 	}
 	switch offset += int64(byteCount); {
@@ -129,7 +119,6 @@ func (r bodyReader) fillBuffer(buffer []byte, offset int64) (byteCount int, err 
 	case err != nil && !errors.Is(err, io.EOF):
 		return 0, apierror.New(apierror.InvalidArgument, "the request body ended after %d bytes: %v", offset, err)
 	}
-	_ = r.controller.SetReadDeadline(time.Time{})
 	return byteCount, nil
 }
 

@@ -137,6 +137,7 @@ func newProcess(ctx context.Context, options Options) (*process, error) {
 	p.endpoint = transport.NewEndpoint(p.Dialer, p)
 	p.Sender, p.Calls = p.endpoint, transport.NewCallServer()
 	p.endpoint.Logger, p.endpoint.Calls, p.endpoint.CheckAccess = p.Logger, p.Calls, p.checkStream
+	p.endpoint.StoresRecords = p.Self.Role == cluster.LogServer
 	return p, nil
 }
 
@@ -164,9 +165,9 @@ func (p *process) listen(ctx context.Context) (net.Listener, error) {
 	}
 	p.listener = newLimitedListener(listener, limit, p.Now)
 	if p.tlsConfig == nil {
-		return p.listener, nil
+		return httpListener{p.listener, nil}, nil
 	}
-	return tls.NewListener(p.listener, limitHandshakes(p.tlsConfig, &p.Environment)), nil
+	return httpListener{p.listener, limitHandshakes(p.tlsConfig, &p.Environment)}, nil
 }
 
 func (p *process) serve(ctx context.Context, listener net.Listener) error {

@@ -24,9 +24,11 @@ import (
 )
 
 const (
-	readHeaderTimeout = 20 * time.Second
-	idleTimeout       = 10 * time.Minute
-	maxHeaderBytes    = 64 << 10
+	// readTimeout bounds a TLS handshake, and the arrival of a request. A handler that reads a body extends it with transport.NewTimedBody.
+	readTimeout = 20 * time.Second
+	idleTimeout = 10 * time.Minute
+	// maxHeaderBytes holds two paths of the greatest length with every byte escaped.
+	maxHeaderBytes = 32 << 10
 )
 
 // requestIDHeader is echoed, so that a client can verify that a response belongs to its request.
@@ -146,11 +148,13 @@ func (p *process) serveFlushLatency(_ http.ResponseWriter, request *http.Request
 func (p *process) newHTTPServer() *http.Server {
 	var connectionCount atomic.Uint64
 	return &http.Server{
-		Handler: p, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		Handler: p, ReadTimeout: readTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(p.Logger.Handler(), slog.LevelDebug),
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-			return transport.WithFlow(context.WithValue(ctx, connectionKey{}, connection), connectionCount.Add(1))
+			ctx = context.WithValue(ctx, connectionKey{}, connection.(httpConnection).Unwrap())
+			return transport.WithFlow(ctx, connectionCount.Add(1))
 		},
+		ConnState: func(connection net.Conn, state http.ConnState) { connection.(httpConnection).setState(state) },
 	}
 }
 
@@ -175,12 +179,15 @@ func (p *process) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if p.setHistoryHeader(writer, request); err == nil {
 		session, err = p.authenticateRequest(request)
 	}
+	if request.ContentLength != 0 && (err != nil || session.Access == auth.Public) {
+		writer.Header().Set("Connection", "close") // otherwise the response waits for the body
+	}
 	if err != nil {
 		apierror.WriteResponse(writer, err)
 		return
 	}
 	if session.Revoked != nil {
-		connection := request.Context().Value(connectionKey{}).(net.Conn)
+		connection := getConnection(request) // closing the TLS connection would first wait for the peer to read
 		defer context.AfterFunc(session.Revoked, func() { connection.Close() })()
 	}
 	request = request.WithContext(auth.WithPrincipal(request.Context(), session.Principal))
