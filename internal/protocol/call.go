@@ -41,9 +41,9 @@ type Profile struct {
 	Class Class
 	// ResponseBytes is the expected size of the response, which the node reserves before the handler runs.
 	ResponseBytes int
-	// HasUnboundedResponse means that the response may be far larger. If there is no memory for it, the node drops
-	// it and later runs the handler again. So the handler must have no effects, and must not modify the request.
-	HasUnboundedResponse bool
+	// LoadsContent means that the handler holds memory while it waits, and that its response is Sized and may be far larger. If that
+	// does not fit, the node drops it and later runs the handler again. So the handler has no effects, and leaves the request unchanged.
+	LoadsContent bool
 	// IsLongPoll means that the handler usually waits for an event, so a late response is no sign of load.
 	IsLongPoll bool
 }

@@ -4,7 +4,7 @@ package protocol
 var (
 	ReadStateCall       = defineCall[ReadState, State](40, "ReadState", getPointProfile)
 	ReadFilesCall       = defineCall[ReadFiles, Files](41, "ReadFiles", getFilesProfile)
-	ReadTreeCall        = defineCall[ReadTree, TreePage](42, "ReadTree", getPageProfile)
+	ReadTreeCall        = defineCall[ReadTree, TreePage](42, "ReadTree", getTreeProfile)
 	ReadDifferencesCall = defineCall[ReadDifferences, DifferencePage](43, "ReadDifferences", getPageProfile)
 	ReadPositionsCall   = defineCall[ReadPositions, PositionPage](44, "ReadPositions", getPositionsProfile)
 	ReadReceiptsCall    = defineCall[ReadReceipts, Receipts](45, "ReadReceipts", getPointProfile)
@@ -17,7 +17,13 @@ func getFilesProfile(request *ReadFiles) Profile {
 	if len(request.Files) > maxPointFileCount {
 		profile = getPageProfile(request)
 	}
-	profile.HasUnboundedResponse = true
+	profile.LoadsContent = true
+	return profile
+}
+
+func getTreeProfile(request *ReadTree) Profile {
+	profile := getPageProfile(request)
+	profile.LoadsContent = true
 	return profile
 }
 

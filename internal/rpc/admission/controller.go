@@ -68,6 +68,8 @@ type Task struct {
 	hasSlot       bool
 	chargedBytes  int
 	reservedBytes int
+	// keptBytes stay reserved while the task is suspended.
+	keptBytes int
 	// resumed is nil until the task first waits.
 	resumed chan struct{}
 	// started is set by Acquire.
@@ -86,6 +88,8 @@ type classState struct {
 	Statistics
 	limits     Limits
 	readyFlows list.List
+	// loadedTasks hold memory that others may wait for. So they resume before any flow, even if their client is blocked.
+	loadedTasks list.List
 	// deferredTasks wait for response memory, outside their flows. None fits while less than minRequiredBytes is free.
 	deferredTasks    list.List
 	minRequiredBytes int
@@ -179,13 +183,19 @@ func (c *Controller) Suspend(ctx context.Context, task *Task, wait func()) error
 		}
 		task.resumed = make(chan struct{}, 1)
 	}
-	c.releaseSlot(task, 0)
+	c.releaseSlot(task, task.keptBytes)
 	c.mutex.Unlock()
 	if wait(); ctx.Err() != nil {
 		return ctx.Err()
 	}
 	c.mutex.Lock()
-	c.enqueueTask(task, resumedPriority)
+	if class := &c.classes[task.Class]; task.LoadsContent {
+		task.queuedAt = time.Now()
+		task.moveToBack(&class.loadedTasks, task)
+		class.QueuedCount++
+	} else {
+		c.enqueueTask(task, resumedPriority)
+	}
 	c.startTasks()
 	c.mutex.Unlock()
 	select {
@@ -252,10 +262,10 @@ func (c *Controller) enqueueTask(task *Task, priority int) {
 
 func (c *Controller) dequeueTask(task *Task) {
 	class := &c.classes[task.Class]
-	isDeferred := task.list == &class.deferredTasks
+	isOutsideFlow := task.list == &class.deferredTasks || task.list == &class.loadedTasks
 	class.limits.Queue.ObserveSince(task.queuedAt)
 	task.leaveList()
-	if class.QueuedCount--; isDeferred {
+	if class.QueuedCount--; isOutsideFlow {
 		return
 	}
 	if task.flow.queuedCount--; task.flow.queuedCount == 0 {
@@ -267,6 +277,11 @@ func (c *Controller) startTasks() {
 	hasHigherBacklog := false
 	for index := range c.classes {
 		class := &c.classes[index]
+		for class.loadedTasks.Len() > 0 && class.RunningCount < class.limits.SlotCount {
+			task := class.loadedTasks.Front().Value.(*Task)
+			c.dequeueTask(task)
+			c.startTask(task)
+		}
 		for class.readyFlows.Len() > 0 && class.RunningCount < class.limits.SlotCount {
 			mustYield := hasHigherBacklog && (class.RunningCount > 0 || class.overtakenCount < startsPerLowerClassStart)
 			if mustYield {
@@ -294,6 +309,11 @@ func (c *Controller) serveNextFlow(class *classState) {
 		class.readyFlows.MoveToBack(next.element)
 	}
 	c.reserveResponse(task, task.ResponseBytes)
+	c.startTask(task)
+}
+
+func (c *Controller) startTask(task *Task) {
+	class := &c.classes[task.Class]
 	task.hasSlot = true
 	class.RunningCount++
 	class.overtakenCount = 0

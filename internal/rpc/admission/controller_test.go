@@ -174,6 +174,19 @@ func TestLargeResponseWaitsWithoutMemoryAndDelaysNoSmallOne(t *testing.T) {
 	})
 }
 
+func TestTaskThatHoldsContentResumesWhileItsClientIsBlocked(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		var client Client
+		loading, unwritten := h.submitTask(&client, func(task *Task) { task.LoadsContent = true }), h.submitTask(&client)
+		h.requireStarted(loading)
+		require.NoError(t, h.Suspend(h.t.Context(), loading, func() {
+			h.requireStarted(unwritten)
+			h.Finish(unwritten, maxClientResponseBytes)
+		}))
+		require.False(t, h.TryReserve(loading, 1))
+	})
+}
+
 func TestSuspendedTaskFreesItsSlotAndResumesFirst(t *testing.T) {
 	runHarness(t, func(h *harness) {
 		var client Client

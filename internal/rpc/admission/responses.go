@@ -39,9 +39,12 @@ func (c *Controller) TryReserve(task *Task, byteCount int) bool {
 	return true
 }
 
-// WaitForReservation is Suspend until the task has a reservation of byteCount.
+// WaitForReservation is Suspend until the task has a reservation of byteCount, which it keeps until Finish.
 func (c *Controller) WaitForReservation(ctx context.Context, task *Task, byteCount int) error {
-	return c.Suspend(ctx, task, func() { task.ResponseBytes = byteCount })
+	task.LoadsContent = false // it holds no content now, so it may wait behind its client
+	err := c.Suspend(ctx, task, func() { task.ResponseBytes = byteCount })
+	task.LoadsContent, task.keptBytes = true, byteCount
+	return err
 }
 
 // ReleaseResponse says that the response of a finished task was written or dropped.

@@ -254,11 +254,11 @@ func (c *inboundCall) run() {
 // runHandler returns a large response only with a reservation for it. The call holds no memory while it waits for one.
 func (c *inboundCall) runHandler(ctx context.Context) (codec.Value, error) {
 	value, err := c.handle(ctx)
-	if err != nil || !c.HasUnboundedResponse {
+	if err != nil || !c.LoadsContent {
 		return value, err
 	}
 	controller, size := c.session.server.Admission, value.(protocol.Sized).GetPayloadSize()
-	if size <= maxBufferSize || controller.TryReserve(&c.Task, size) {
+	if size <= maxBufferSize && c.waitTime == 0 || controller.TryReserve(&c.Task, size) {
 		return value, nil
 	}
 	if err := controller.WaitForReservation(ctx, &c.Task, size); err != nil {

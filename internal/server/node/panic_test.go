@@ -36,7 +36,7 @@ func requestFailingRoute(t *testing.T, handle func(*process)) string {
 	p.service.Store(new(Service(panickingService{})))
 	p.mux.HandleFunc("/", func(http.ResponseWriter, *http.Request) { handle(p) })
 	server := httptest.NewUnstartedServer(nil)
-	server.Config = p.newHTTPServer()
+	server.Config, server.Listener = p.newHTTPServer(), httpListener{Listener: server.Listener}
 	server.Start()
 	_, err := server.Client().Get(server.URL) //nolint:bodyclose // there is no response
 	require.Error(t, err)
