@@ -102,7 +102,7 @@ func TestNoTokenMaySendTheMessagesOfNodes(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, "--tls", "--resolvers", "1")
 	admin := c.Connect(c.Token)
-	clientTags := []int{1, 4, 10, 11, 12, 14, 40, 110, 111, 112, 114, 116, 200, 202}
+	clientTags := []int{1, 4, 10, 11, 12, 14, 40, 42, 44, 110, 111, 112, 114, 116, 200, 202}
 	for _, role := range cluster.Roles {
 		for tag := range 256 {
 			if message := protocol.NewMessage(byte(tag)); message != nil && !slices.Contains(clientTags, tag) {
