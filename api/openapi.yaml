@@ -289,7 +289,8 @@ paths:
                   cluster_id: {type: string}
                   cluster_version: {type: integer, description: The committed cluster version.}
                   position: {$ref: "#/components/schemas/Position"}
-                  problems: {type: array, description: What is degraded or waits; empty when healthy., items: {type: string}}
+                  busiest_node: {type: string, description: "The node for which requests wait longest, or else that with the busiest processors."}
+                  problems: {type: array, description: What is overloaded or degraded or waits; empty when healthy., items: {type: string}}
                   nodes:
                     type: array
                     items:
@@ -304,6 +305,14 @@ paths:
                         shard: {type: integer}
                         disk_free_bytes: {type: integer}
                         disk_unusable: {type: boolean}
+                        load:
+                          type: object
+                          required: [machine_cpu_percent, process_cpu_percent]
+                          properties:
+                            machine_cpu_percent: {type: integer, description: "The busy share of the node's processors, over all processes."}
+                            process_cpu_percent: {type: integer}
+                            local_wait: {$ref: "#/components/schemas/QueueWait", description: The longest wait for this node.}
+                            remote_wait: {$ref: "#/components/schemas/QueueWait", description: The longest wait of this node for others.}
                         release: {type: string}
                         supported_version: {type: integer, description: The highest cluster version that the node can read.}
                   groups:
@@ -428,6 +437,13 @@ components:
       headers: {Cutlog-Position: {$ref: "#/components/headers/Position"}}
       content: {application/x-tar: {}}
   schemas:
+    QueueWait:
+      type: object
+      description: The time for which a tenth of the work in a queue has waited, in each of the last three seconds.
+      required: [queue, milliseconds]
+      properties:
+        queue: {type: string}
+        milliseconds: {type: integer}
     Position: {type: integer, minimum: 0}
     Hash: {type: string, pattern: "^[0-9a-f]{64}$"}
     Base64: {type: string, contentEncoding: base64}

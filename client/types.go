@@ -161,7 +161,8 @@ type Tag = reader.Tag
 //		ClusterVersion uint32
 //		Position       uint64
 //		Nodes          []NodeStatus
-//		Problems       []string // empty if the cluster tolerates one more failure now
+//		BusiestNode    string
+//		Problems       []string // empty if the cluster tolerates one more failure now, and no node is overloaded
 //	}
 type ClusterStatus = cluster.Status
 
@@ -180,6 +181,10 @@ type ClusterStatus = cluster.Status
 //		CPUMicroseconds                   uint64
 //		Release                           string
 //		SupportedVersion                  uint32
+//		Load                              struct {
+//			MachineCPUPercent, ProcessCPUPercent uint8
+//			LocalWait, RemoteWait                struct{ Queue string; Milliseconds uint32 } // for this node, and for others
+//		}
 //	}
 type NodeStatus = cluster.NodeStatus
 

@@ -17,6 +17,19 @@ groups:
         expr: max(increase(cutlog_sequencer_leader_changes_total[10m])) > 10
         labels: {severity: warning}
         annotations: {summary: "The sequencers had {{ $value }} elections in 10 minutes"}
+      - alert: CutlogNodeOverloaded
+        expr: >-
+          topk by (instance) (1, histogram_quantile(0.9, rate(cutlog_queue_wait_seconds_bucket{queue!~"positions|uncut_tails|sends"}[1m])) > 0)
+          and on (instance) avg_over_time(cutlog_node_overloaded[1m]) > 0.5
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} is overloaded: requests wait {{ $value }} s in the queue {{ $labels.queue }}"}
+      - alert: CutlogReadsWaitForFeed
+        expr: >-
+          histogram_quantile(0.9, rate(cutlog_queue_wait_seconds_bucket{queue="positions"}[1m])) > 1
+          unless on () max_over_time(cutlog_node_overloaded[2m]) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Reads on {{ $labels.instance }} wait {{ $value }} s for the feed from the resolvers"}
       - alert: CutlogSlowOrdering
         expr: histogram_quantile(0.99, sum by (le) (rate(cutlog_ordering_lag_seconds_bucket[2m]))) > 0.25
         for: 2m
@@ -50,7 +63,9 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The disk of {{ $labels.instance }} has not finished a write or flush for {{ $value }} s"}
       - alert: CutlogConnectionLimit
-        expr: cutlog_connections > 0.9 * cutlog_connection_limit or increase(cutlog_refused_connections_total[5m]) > 0
+        expr: >-
+          (cutlog_connections > 0.9 * cutlog_connection_limit or increase(cutlog_refused_connections_total[5m]) > 0)
+          unless max_over_time(cutlog_node_overloaded[6m]) == 1
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is at or near its limit of connections; raise its limit of open files"}
       - alert: CutlogDiskFills

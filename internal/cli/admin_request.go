@@ -14,7 +14,10 @@ const adminRequestTimeout = 30 * time.Second
 func runAdminRequest(command *cobra.Command, flags *clientFlags, request func(context.Context, *transport.Dialer) error) error {
 	ctx, cancel := context.WithTimeout(command.Context(), adminRequestTimeout)
 	defer cancel()
-	dialer, err := flags.openDialer(ctx)
+	dialer, err := connectToCluster(ctx, flags, func(ctx context.Context, config transport.ClientConfig) (*transport.Dialer, error) {
+		config.IsOperator = true
+		return transport.Connect(ctx, config)
+	})
 	if err != nil {
 		return err
 	}

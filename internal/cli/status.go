@@ -20,7 +20,8 @@ func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "status", Short: "Show the nodes, and what is degraded or waiting", Args: refuseArguments,
 		Long: "Lists every node, then the problems. docs/status.md gives the remedy for each.\n" +
-			"The exit code is 0 only if there are none, which means that one more failure is tolerated now.",
+			"The exit code is 0 only if there are none, which means that one more failure is tolerated now\n" +
+			"and that no node is overloaded.",
 	}
 	flags, asJSON := addClientFlags(command), addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -46,7 +47,7 @@ func newStatusCommand() *cobra.Command {
 func formatStatus(status *cluster.Status) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NAME\tROLE\tADDRESS\tHEALTHY\tDISK FREE\tDUTY\tRELEASE")
+	fmt.Fprintln(table, "NAME\tROLE\tADDRESS\tHEALTHY\tMACHINE CPU\tNODE CPU\tDISK FREE\tDUTY\tRELEASE")
 	for _, node := range status.Nodes {
 		healthy, diskFree := "no", "-"
 		if node.Healthy {
@@ -59,11 +60,12 @@ func formatStatus(status *cluster.Status) string {
 		if node.SupportedVersion > 0 {
 			release = fmt.Sprintf("%s (version %d)", node.Release, node.SupportedVersion)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
-			node.Name, node.Role, node.Address, healthy, diskFree, describeDuty(node), release)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d%%\t%d%%\t%s\t%s\t%s\n", node.Name, node.Role, node.Address, healthy,
+			node.Load.MachineCPUPercent, node.Load.ProcessCPUPercent, diskFree, describeDuty(node), release)
 	}
 	_ = table.Flush() // a strings.Builder never fails
 	writeGroups(&text, status.Groups)
+	writeBusiestNode(&text, status)
 	if status.ClusterVersion > 0 {
 		fmt.Fprintf(&text, "\ncluster version: %d\n", status.ClusterVersion)
 	}
@@ -75,6 +77,18 @@ func formatStatus(status *cluster.Status) string {
 		return text.String() + "with no problems\n"
 	}
 	return text.String() + "with these problems:\n- " + strings.Join(status.Problems, "\n- ") + "\n"
+}
+
+func writeBusiestNode(text *strings.Builder, status *cluster.Status) {
+	for _, node := range status.Nodes {
+		if node.Name == status.BusiestNode {
+			fmt.Fprintf(text, "\nbusiest node: %s, whose machine is %d%% busy", node.Name, node.Load.MachineCPUPercent)
+			if wait := node.Load.LocalWait; wait.Queue != "" {
+				fmt.Fprintf(text, "; requests wait %s", wait)
+			}
+			text.WriteString("\n")
+		}
+	}
 }
 
 func writeGroups(text *strings.Builder, groups []cluster.GroupStatus) {

@@ -63,7 +63,9 @@ type usageMeter struct {
 }
 
 func (m *usageMeter) connect(ctx context.Context, config client.Config) (err error) {
-	m.dialer, err = transport.Connect(ctx, transport.ClientConfig{Servers: config.Servers, Token: config.Token, CAFile: config.CAFile})
+	m.dialer, err = transport.Connect(ctx, transport.ClientConfig{
+		Servers: config.Servers, Token: config.Token, CAFile: config.CAFile, IsOperator: true,
+	})
 	return err
 }
 

@@ -33,6 +33,7 @@ type Health struct {
 	DiskBytesPerSecond uint64 `json:"disk_bytes_per_second"`
 	// CPUMicroseconds is the user and system time of the process since its start.
 	CPUMicroseconds uint64 `json:"cpu_microseconds"`
+	Load            Load   `json:"load"`
 	// Stopping is set during a graceful shutdown.
 	Stopping bool `json:"stopping,omitempty"`
 	// Release names the node's binary, and SupportedVersion is the highest cluster version that it can read.
@@ -53,6 +54,7 @@ func (h *Health) Code(c *codec.Coder) {
 	codec.Uint(c, &h.DiskFreeBytes)
 	codec.Uint(c, &h.DiskBytesPerSecond)
 	codec.Uint(c, &h.CPUMicroseconds)
+	h.Load.Code(c)
 	c.Bool(&h.Stopping)
 	c.String(&h.Release)
 	codec.Uint(c, &h.SupportedVersion)
@@ -120,8 +122,10 @@ type Status struct {
 	Position       uint64        `json:"position"`
 	Nodes          []NodeStatus  `json:"nodes"`
 	Groups         []GroupStatus `json:"groups,omitempty"`
+	// BusiestNode names the node for which requests wait longest, or else the one with the busiest processors.
+	BusiestNode string `json:"busiest_node,omitempty"`
 	// Problems says in plain terms what is degraded, what waits, and for whom.
-	// It is empty, never nil, if the cluster tolerates one more failure now.
+	// It is empty, never nil, if the cluster tolerates one more failure now and no node is overloaded.
 	Problems []string `json:"problems"`
 }
 
@@ -132,6 +136,7 @@ func (s *Status) Code(c *codec.Coder) {
 	c.Position(&s.Position)
 	codec.Values(c, &s.Nodes)
 	codec.Values(c, &s.Groups)
+	c.String(&s.BusiestNode)
 	if c.IsDecoding() {
 		s.Problems = []string{}
 	}

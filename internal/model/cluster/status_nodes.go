@@ -53,6 +53,8 @@ func BuildStatus(view *View, leader NodeID, observe func(index int) Observation)
 		}
 	}
 	status.Groups, status.Problems = listGroupStatuses(view), append(status.Problems, describeReadTier(view, observations)...)
+	status.BusiestNode = findBusiestNode(status.Nodes)
+	status.addLoadProblems()
 	return status
 }
 

@@ -38,6 +38,9 @@ type queueHistory struct {
 
 // Monitor derives the recent load from the totals of the process. The zero value is ready for use.
 type Monitor struct {
+	// BackgroundQueue, if set, is one for which no request waits. Sample omits it.
+	BackgroundQueue *Queue
+
 	uptime, processTime time.Duration
 	machine             machineTimes
 	queues              []queueHistory
@@ -57,10 +60,10 @@ func (m *Monitor) Sample() (sample Sample) {
 	updateScheduler()
 	for index, queue := range Queues {
 		longest := &sample.Local
-		if queue.WaitsFor != "" {
+		if queue.isRemote {
 			longest = &sample.Remote
 		}
-		if wait := m.queues[index].sampleWait(queue); wait > longest.Duration {
+		if wait := m.queues[index].sampleWait(queue); wait > longest.Duration && queue != m.BackgroundQueue {
 			*longest = Wait{queue, wait}
 		}
 	}

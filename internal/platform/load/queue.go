@@ -9,25 +9,25 @@ import (
 
 // The queues in which work waits for this process. docs/metrics.md describes each.
 var (
-	Scheduler    = newQueue("scheduler", "")
-	Handshakes   = newQueue("handshakes", "")
-	ControlCalls = newQueue("control_calls", "")
-	PointCalls   = newQueue("point_calls", "")
-	BulkCalls    = newQueue("bulk_calls", "")
-	HTTPSaves    = newQueue("http_saves", "")
-	HTTPReads    = newQueue("http_reads", "")
-	HTTPBulk     = newQueue("http_bulk", "")
-	Appends      = newQueue("appends", "")
-	Flushes      = newQueue("flushes", "")
-	Pipeline     = newQueue("pipeline", "")
-	SlotWrites   = newQueue("slot_writes", "")
+	Scheduler    = addQueue(&Queue{Name: "scheduler"})
+	Handshakes   = addQueue(&Queue{Name: "handshakes"})
+	ControlCalls = addQueue(&Queue{Name: "control_calls"})
+	PointCalls   = addQueue(&Queue{Name: "point_calls"})
+	BulkCalls    = addQueue(&Queue{Name: "bulk_calls"})
+	HTTPSaves    = addQueue(&Queue{Name: "http_saves"})
+	HTTPReads    = addQueue(&Queue{Name: "http_reads"})
+	HTTPBulk     = addQueue(&Queue{Name: "http_bulk"})
+	Appends      = addQueue(&Queue{Name: "appends"})
+	Flushes      = addQueue(&Queue{Name: "flushes"})
+	Pipeline     = addQueue(&Queue{Name: "pipeline"})
+	SlotWrites   = addQueue(&Queue{Name: "slot_writes"})
 )
 
 // The queues in which work waits for another process.
 var (
-	Positions  = newQueue("positions", "the feed from the resolvers")
-	UncutTails = newQueue("uncut_tails", "a cut from the sequencers")
-	Sends      = newQueue("sends", "the network or a receiver")
+	Positions  = addQueue(&Queue{Name: "positions", isRemote: true})
+	UncutTails = addQueue(&Queue{Name: "uncut_tails", isRemote: true})
+	Sends      = addQueue(&Queue{Name: "sends", isRemote: true})
 )
 
 // Queues lists every queue.
@@ -42,16 +42,15 @@ const (
 // Queue counts the waiting times of one kind of work. It is safe for concurrent use.
 type Queue struct {
 	Name string
-	// WaitsFor is empty if a long wait means that this process is overloaded.
-	WaitsFor string
+	// isRemote means that a long wait does not show this process to be overloaded.
+	isRemote bool
 
 	counts            [bucketCount]atomic.Uint64
 	totalMicroseconds atomic.Uint64
 	getOldestAge      atomic.Pointer[func() time.Duration]
 }
 
-func newQueue(name, waitsFor string) *Queue {
-	queue := &Queue{Name: name, WaitsFor: waitsFor}
+func addQueue(queue *Queue) *Queue {
 	Queues = append(Queues, queue)
 	return queue
 }

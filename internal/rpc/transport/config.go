@@ -22,7 +22,12 @@ type ClientConfig struct {
 	Tunnel bool
 	// HistoryID, if set, is the only history that Connect accepts.
 	HistoryID string
+	// IsOperator lets the TLS handshakes pass those that an overloaded node has queued.
+	IsOperator bool
 }
+
+// OperatorProtocol is the ALPN name that ClientConfig.IsOperator offers. No server selects it.
+const OperatorProtocol = "cutlog-operator"
 
 // DefaultServer is the gateway of `cutlog dev`.
 const DefaultServer = "http://127.0.0.1:7420"

@@ -42,7 +42,11 @@ func newClientDialer(config ClientConfig) (*Dialer, error) {
 			return nil, err
 		}
 	}
-	dialer := NewDialer(nil, 0, auth.NewClientTLS(roots))
+	tlsConfig := auth.NewClientTLS(roots)
+	if config.IsOperator {
+		tlsConfig.NextProtos = []string{"http/1.1", OperatorProtocol}
+	}
+	dialer := NewDialer(nil, 0, tlsConfig)
 	dialer.gateways, dialer.token = gateways, config.Token
 	if dialer.token != "" {
 		dialer.principal, err = auth.ParseToken(dialer.token)

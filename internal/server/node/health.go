@@ -22,6 +22,7 @@ func (p *process) getHealth() cluster.Health {
 	health.ResourceDetail = cluster.JoinDetails(describePendingTime(pendingTime), space.describeProblem(), p.listener.describeProblem())
 	health.SetRoleState(health.Ready, health.Detail)
 	health.CPUMicroseconds = uint64(cputime.GetProcessTime().Microseconds())
+	health.Load = *p.load.Load()
 	health.Release, health.SupportedVersion = release, cluster.SupportedVersion
 	if health.Ready && !p.hasJoined() || p.isSuperseded.Load() {
 		health.Ready, health.Detail = false, p.describeUnconfirmedView()

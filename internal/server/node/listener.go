@@ -62,6 +62,7 @@ type limitedListener struct {
 	// reportUntil is the time until which describeProblem has a result.
 	reportUntil                atomic.Int64
 	refusedCount, evictedCount atomic.Uint64
+	isOverloaded               atomic.Bool
 
 	mutex                sync.Mutex
 	admitted, unadmitted connectionSet
@@ -226,14 +227,26 @@ func (l *limitedListener) limitRequests(handler http.Handler) http.Handler {
 	})
 }
 
+// setOverloaded takes the node's state. Each waiting request occupies a connection, so an
+// overloaded node reaches any limit, and a higher one would only lengthen its queues.
+func (l *limitedListener) setOverloaded(isOverloaded bool) {
+	if l.isOverloaded.Load() {
+		l.reportUntil.Store(0)
+	}
+	l.isOverloaded.Store(isOverloaded)
+}
+
 func (l *limitedListener) describeLimit() string {
+	if l.isOverloaded.Load() {
+		return "it is overloaded"
+	}
 	return fmt.Sprintf("it has reached its limit of %d connections, so its limit of %d open files must be raised",
 		l.getAdmissionLimit(), disk.GetDescriptorLimit())
 }
 
 // describeProblem returns "" unless a limit was reached recently.
 func (l *limitedListener) describeProblem() string {
-	if int64(l.now()) >= l.reportUntil.Load() {
+	if int64(l.now()) >= l.reportUntil.Load() || l.isOverloaded.Load() {
 		return ""
 	}
 	return l.describeLimit()

@@ -54,6 +54,10 @@ func TestListenerRefusesBusyAndEvictsIdleConnections(t *testing.T) {
 	require.NoError(t, err)
 	require.Regexp(t, `"overloaded".*limit of 28 connections`, string(refusal))
 	require.Contains(t, listener.describeProblem(), "open files")
+	for _, isOverloaded := range []bool{true, false} {
+		listener.setOverloaded(isOverloaded)
+		require.Empty(t, listener.describeProblem(), "an overload is not blamed on the limit, even after its end")
+	}
 	sendRequest("/readyz", "", http.StatusOK)
 	sendRequest(transport.StreamPath, "Upgrade: test\r\nCutlog-Source: 1\r\n", http.StatusOK)
 

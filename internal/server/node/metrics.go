@@ -39,12 +39,17 @@ func (p *process) registerMetrics() {
 		func() float64 { return float64(p.listener.getAdmissionLimit()) })
 	addCounter("cutlog_refused_connections_total", "Connections refused at the limit.", &p.listener.refusedCount)
 	addCounter("cutlog_evicted_connections_total", "Idle connections closed at the limit.", &p.listener.evictedCount)
-	addGauge("cutlog_node_ready", "1 if the node can do its role's work.", func() float64 {
-		if p.getHealth().Ready {
-			return 1
-		}
-		return 0
-	})
+	addFlag := func(name, help string, isSet func() bool) {
+		addGauge(name, help, func() float64 {
+			if isSet() {
+				return 1
+			}
+			return 0
+		})
+	}
+	addFlag("cutlog_node_ready", "1 if the node can do its role's work.", func() bool { return p.getHealth().Ready })
+	addFlag("cutlog_node_overloaded", "1 while requests keep waiting a second for this node.",
+		func() bool { return p.load.Load().IsOverloaded() })
 }
 
 func registerCallMetrics(factory promauto.Factory, calls *transport.CallServer) {

@@ -66,6 +66,7 @@ type process struct {
 
 	stopping  atomic.Bool
 	diskSpace atomic.Pointer[diskSpace]
+	load      atomic.Pointer[cluster.Load]
 }
 
 // Run runs a node until ctx ends or the node fails.
@@ -121,6 +122,7 @@ func newProcess(ctx context.Context, options Options) (*process, error) {
 		GrantKey: []byte(options.ClusterFile.ClusterID), startTime: time.Now(), mux: http.NewServeMux(),
 	}
 	p.diskSpace.Store(new(diskSpace))
+	p.load.Store(new(cluster.Load))
 	p.flusher.SetLatency(options.FlushLatency)
 	p.FS = disk.WrapFS(vfs.Default, &p.flusher)
 	if options.Credentials != nil {

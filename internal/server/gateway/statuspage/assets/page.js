@@ -92,6 +92,13 @@ function renderDiskLeft(nodes) {
   getElement("disk-node").textContent = first ? `of disk left, on ${first.name}` : "of disk left";
 }
 
+function renderBusiestNode({ nodes, busiest_node }) {
+  const { load } = nodes.find((node) => node.name === busiest_node);
+  const wait = load.local_wait ? `, ${load.local_wait.milliseconds} ms in ${load.local_wait.queue}` : "";
+  getElement("busiest-node").textContent = busiest_node;
+  getElement("busiest-load").textContent = `busiest node: ${load.machine_cpu_percent}% CPU${wait}`;
+}
+
 function renderStatistics({ file_count, applied_count, conflict_count, contended_files }) {
   getElement("file-count").textContent = formatCount(file_count);
   getElement("conflict-rate").textContent = `${((100 * conflict_count) / (applied_count + conflict_count || 1)).toFixed(1)}%`;
@@ -111,6 +118,7 @@ function renderSample(current, previous) {
   getElement("position").textContent = formatCount(position);
   renderNodes(nodes);
   renderDiskLeft(nodes);
+  renderBusiestNode(current.status);
   if (current.statistics) renderStatistics(current.statistics);
   if (!previous) return;
   const rate = (1000 * (position - previous.status.position)) / (current.time - previous.time);

@@ -1,0 +1,38 @@
+package faults
+
+import (
+	"fmt"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+)
+
+func TestStatusNamesTheOverloadedNodeAndItsQueue(t *testing.T) {
+	bed := startTestBed(t)
+	running, slow := bed.startLoad(), bed.GetNode("logserver-2")
+	defer running.finish()
+	slow.SetFlushLatency(1500 * time.Millisecond) // too short to count as a slow disk
+	defer slow.SetFlushLatency(0)
+	waitForText := func(pattern string, getText func() (string, error)) {
+		testcluster.WaitUntil(t, func() error {
+			text, err := getText()
+			if err == nil && !regexp.MustCompile(pattern).MatchString(text) {
+				err = fmt.Errorf("got %q, expected a match of %q", text, pattern)
+			}
+			return err
+		})
+	}
+	waitForText(`(?s)busiest node: logserver-2.*\n- logserver-2 is overloaded: requests wait \S+ in the queue (appends|flushes)`,
+		func() (string, error) { return bed.Invoke(testcluster.Invocation{Arguments: []string{"status"}}).Stdout, nil })
+	waitForText(`"local_wait":\{"queue":"(appends|flushes)","milliseconds":\d{4,}.*"busiest_node":"logserver-2"`,
+		func() (string, error) { return fetchRoute(t, bed.Cluster, bed.GetNode("gateway-1"), "/v1/status") })
+	waitForText(`(?m)^cutlog_node_overloaded 1`, func() (string, error) { return fetchRoute(t, bed.Cluster, slow, "/metrics") })
+	_, err := fetchRoute(t, bed.Cluster, slow, "/readyz")
+	require.NoError(t, err, "taking an overloaded node out of service would overload the others")
+	slow.SetFlushLatency(0)
+	bed.WaitUntilHealthy()
+}
