@@ -18,6 +18,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
+const defaultClusterFile = "/etc/cutlog/" + clusterfile.Name
+
 func init() { registerCommand(groupRun, newServeCommand) }
 
 // nodeFlags are the settings that a launcher passes on to each of its nodes.
@@ -63,7 +65,7 @@ type hostFlags struct {
 
 func addHostFlags(command *cobra.Command) *hostFlags {
 	flags := new(hostFlags)
-	command.Flags().StringVar(&flags.clusterFile, "cluster", "/etc/cutlog/"+clusterfile.Name,
+	command.Flags().StringVar(&flags.clusterFile, "cluster", defaultClusterFile,
 		"the cluster `file`; the host's credentials are in its directory")
 	command.Flags().StringVar(&flags.dataDirectory, "data-dir", "/var/lib/cutlog",
 		"the `directory` that holds one data directory for each node")

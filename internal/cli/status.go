@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
+	"github.com/civet-labs/cutlog/internal/deploy/clusterfile"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
@@ -24,7 +26,11 @@ func newStatusCommand() *cobra.Command {
 			"and that no node is overloaded.",
 	}
 	flags, asJSON := addClientFlags(command), addJSONFlag(command)
+	clusterFile := command.Flags().String("cluster", defaultClusterFile, "cluster `file` whose sequencers are asked if the server is slow")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := addSequencerServers(flags, *clusterFile, command.Flags().Changed("cluster")); err != nil {
+			return err
+		}
 		return runAdminRequest(command, flags, func(ctx context.Context, dialer *transport.Dialer) error {
 			status, err := control.NewClient(dialer).GetStatus(ctx)
 			if err != nil {
@@ -42,6 +48,22 @@ func newStatusCommand() *cobra.Command {
 		})
 	}
 	return command
+}
+
+// addSequencerServers makes the status independent of the gateways, whose kernels drop new connections in a deep overload.
+// A file that the user has not named counts only if it lists the server, because it may describe another cluster.
+func addSequencerServers(flags *clientFlags, clusterFile string, isExplicit bool) error {
+	config, err := flags.getConfig()
+	if err != nil {
+		return err
+	}
+	file, err := clusterfile.Load(clusterFile)
+	if err == nil && (isExplicit || slices.Contains(file.ListGatewayURLs(), config.Servers[0])) {
+		flags.servers = slices.Concat(config.Servers[:1], file.ListURLs(cluster.Sequencer), config.Servers[1:])
+	} else if isExplicit {
+		return err
+	}
+	return nil
 }
 
 func formatStatus(status *cluster.Status) string {

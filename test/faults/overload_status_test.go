@@ -27,7 +27,9 @@ func TestStatusNamesTheOverloadedNodeAndItsQueue(t *testing.T) {
 		})
 	}
 	waitForText(`(?s)busiest node: logserver-2.*\n- logserver-2 is overloaded: requests wait \S+ in the queue (appends|flushes)`,
-		func() (string, error) { return bed.Invoke(testcluster.Invocation{Arguments: []string{"status"}}).Stdout, nil })
+		func() (string, error) {
+			return bed.Invoke(testcluster.Invocation{Arguments: []string{"status"}}).Stdout, nil
+		})
 	waitForText(`"local_wait":\{"queue":"(appends|flushes)","milliseconds":\d{4,}.*"busiest_node":"logserver-2"`,
 		func() (string, error) { return fetchRoute(t, bed.Cluster, bed.GetNode("gateway-1"), "/v1/status") })
 	waitForText(`(?m)^cutlog_node_overloaded 1`, func() (string, error) { return fetchRoute(t, bed.Cluster, slow, "/metrics") })
@@ -35,4 +37,12 @@ func TestStatusNamesTheOverloadedNodeAndItsQueue(t *testing.T) {
 	require.NoError(t, err, "taking an overloaded node out of service would overload the others")
 	slow.SetFlushLatency(0)
 	bed.WaitUntilHealthy()
+}
+
+func TestStatusNeedsNoResponseFromAGateway(t *testing.T) {
+	bed := startTestBed(t, "--tls")
+	bed.GetNode("gateway-1").Pause()
+	defer bed.GetNode("gateway-1").Resume()
+	result := bed.Invoke(testcluster.Invocation{Arguments: []string{"status", "--cluster", bed.Directory + "/cluster.toml"}})
+	require.Contains(t, result.Stdout, "busiest node: ", result.Stderr)
 }

@@ -135,14 +135,17 @@ func (f *File) GetView() *cluster.View {
 }
 
 // ListGatewayURLs returns the value for CUTLOG_SERVER.
-func (f *File) ListGatewayURLs() []string {
+func (f *File) ListGatewayURLs() []string { return f.ListURLs(cluster.Gateway) }
+
+// ListURLs returns the URL of each node of role.
+func (f *File) ListURLs(role cluster.Role) []string {
 	scheme := "http://"
 	if f.TLS {
 		scheme = "https://"
 	}
 	var urls []string
 	for _, node := range f.Nodes {
-		if node.Role == cluster.Gateway {
+		if node.Role == role {
 			urls = append(urls, scheme+node.Address)
 		}
 	}

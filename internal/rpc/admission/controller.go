@@ -263,7 +263,9 @@ func (c *Controller) enqueueTask(task *Task, priority int) {
 func (c *Controller) dequeueTask(task *Task) {
 	class := &c.classes[task.Class]
 	isOutsideFlow := task.list == &class.deferredTasks || task.list == &class.loadedTasks
-	class.limits.Queue.ObserveSince(task.queuedAt)
+	if !task.flow.wasBlocked {
+		class.limits.Queue.ObserveSince(task.queuedAt)
+	}
 	task.leaveList()
 	if class.QueuedCount--; isOutsideFlow {
 		return
@@ -299,6 +301,7 @@ func (c *Controller) serveNextFlow(class *classState) {
 	task := next.findNextTask(now)
 	if task.Client.responseBytes >= class.getClientLimit() {
 		next.moveToBack(&task.Client.blockedFlows, next)
+		next.wasBlocked = true
 		return
 	}
 	if class.getFreeBytes() < class.getRequiredBytes(task.ResponseBytes) {

@@ -57,6 +57,8 @@ type flow struct {
 	queues       [resumedPriority + 1]list.List
 	queuedCount  int
 	requestBytes int
+	// wasBlocked means that its tasks have waited for their own client, so their waits say nothing about the node.
+	wasBlocked bool
 }
 
 // findNextTask needs queuedCount > 0.
