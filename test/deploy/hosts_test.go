@@ -100,7 +100,7 @@ func TestRollingRestartUnderLoadLosesAndRefusesNothing(t *testing.T) {
 	for _, name := range []string{"go", "http"} {
 		bench := testcluster.NewCommand(t, testcluster.Invocation{Directory: d.directory, Environment: d.environment, Arguments: []string{
 			"bench", "--interface", name, "--prefix", name, "--agents", "20", "--rate", "100", "--files",
-			"500", "--file-size", "300", "--duration", "20s", "--drain-timeout", testcluster.Timeout.String(), "--json",
+			"500", "--file-size", "300", "--duration", "20s", "--json",
 		}})
 		bench.Stdout, bench.Stderr = new(bytes.Buffer), new(bytes.Buffer)
 		require.NoError(t, bench.Start())

@@ -5,9 +5,20 @@ import "slices"
 // embeddedResolverCount indexers resolve in a cluster without resolver nodes.
 const embeddedResolverCount = 3
 
-// ListResolvers returns the nodes that resolve: the resolver nodes that are not spares and, unless one of them
-// remains, some indexers. A draining node is listed but not counted, so its successor starts at once.
+// ListResolvers returns the nodes that resolve: the regular ones, then the substitutes.
 func (v *View) ListResolvers() []NodeID {
+	resolvers := v.ListRegularResolvers()
+	for _, id := range v.SubstituteResolvers {
+		if node, _ := v.FindNode(id); !node.Removed && !slices.Contains(resolvers, id) {
+			resolvers = append(resolvers, id)
+		}
+	}
+	return resolvers
+}
+
+// ListRegularResolvers returns the resolver nodes that are not spares and, unless one of them
+// remains, some indexers. A draining node is listed but not counted, so its successor starts at once.
+func (v *View) ListRegularResolvers() []NodeID {
 	resolvers := v.listActiveNodes(Resolver)
 	if slices.ContainsFunc(resolvers, func(id NodeID) bool { return !v.IsDraining(id) }) {
 		return resolvers

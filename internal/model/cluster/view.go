@@ -95,12 +95,14 @@ type View struct {
 	Drains []Drain `json:"drains,omitempty"`
 	// Groups, sorted by ID, is the slot map. It is empty until a leader commits it; see ListGroups.
 	Groups []Group `json:"groups,omitempty"`
+	// SubstituteResolvers are indexers that resolve because all other resolvers were down.
+	SubstituteResolvers []NodeID `json:"substitute_resolvers,omitempty"`
 	// ClusterVersion is supported by every member, and never falls. It is 0 until the first leader commits it.
 	ClusterVersion uint32 `json:"cluster_version,omitempty"`
 }
 
 // viewFormatVersion is the layout that Code writes; see docs/formats/sequencer.md.
-const viewFormatVersion = 2
+const viewFormatVersion = 3
 
 // codeFormat codes the format version and the cluster ID. Version 1 begins with the
 // cluster ID, which is never empty, so an empty string marks the later versions.
@@ -110,7 +112,7 @@ func (v *View) codeFormat(c *codec.Coder) uint8 {
 		v.ClusterID = marker
 		return 1
 	}
-	if codec.Uint(c, &formatVersion); formatVersion != viewFormatVersion {
+	if codec.Uint(c, &formatVersion); formatVersion < 2 || formatVersion > viewFormatVersion {
 		c.Fail("the view has format version %d; this release reads versions up to %d, so install the release that the other nodes run",
 			formatVersion, viewFormatVersion)
 	}
@@ -133,13 +135,16 @@ func (v *View) Code(c *codec.Coder) {
 	codec.Values(c, &v.Drains)
 	codec.Uint(c, &v.ClusterVersion)
 	codec.Values(c, &v.Groups)
+	if formatVersion > 2 {
+		codec.Slice(c, &v.SubstituteResolvers, codec.Uint)
+	}
 }
 
 // Clone returns a copy that the caller may modify.
 func (v *View) Clone() *View {
 	clone := *v
 	clone.Nodes, clone.Shards, clone.RevokedTokens = slices.Clone(v.Nodes), slices.Clone(v.Shards), slices.Clone(v.RevokedTokens)
-	clone.Drains, clone.Groups = slices.Clone(v.Drains), cloneGroups(v.Groups)
+	clone.Drains, clone.Groups, clone.SubstituteResolvers = slices.Clone(v.Drains), cloneGroups(v.Groups), slices.Clone(v.SubstituteResolvers)
 	return &clone
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
@@ -41,4 +42,37 @@ func TestGroupIsRemovedUnderLoad(t *testing.T) {
 	f.WaitUntilHealthy()
 	f.indexers[2].Kill()
 	stop()
+}
+
+func TestAllIndexersAndResolversAreReplacedAtOnce(t *testing.T) {
+	t.Parallel()
+	for name, counts := range map[string]struct{ resolvers, addedResolvers int }{
+		"embedded resolvers": {0, 0}, "resolver nodes": {2, 2}, "resolver nodes without successors": {2, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFixture(t, "--indexers", "4", "--resolvers", fmt.Sprint(counts.resolvers))
+			f.save(makeCreation("before"))
+			lost := slices.Concat(f.indexers, f.ListNodes(cluster.Resolver))
+			for _, node := range lost {
+				node.Kill()
+				node.Wipe()
+			}
+			added := f.AddNode("added-1", cluster.Indexer)
+			f.AddNode("added-2", cluster.Indexer)
+			for number := range counts.addedResolvers {
+				f.AddNode(fmt.Sprint("added-resolver-", number), cluster.Resolver)
+			}
+			require.Equal(t, change.StatusApplied, f.save(makeCreation("after")).Status)
+			for _, node := range lost {
+				f.DrainNode(node)
+				f.WaitForRemoval(node)
+			}
+			f.WaitUntilHealthy()
+			require.Equal(t, change.StatusConflict, f.save(makeCreation("before")).Status)
+			require.Equal(t, "before", f.Run("cat", "before"))
+			f.waitForFile(added, "after")
+			f.waitForReceipts(added)
+		})
+	}
 }

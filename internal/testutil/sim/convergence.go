@@ -26,16 +26,11 @@ func (s *simulation) computeConvergenceTimeout() time.Duration {
 	return time.Minute + saveCount*50*time.Millisecond + segmentCount*500*time.Millisecond
 }
 
-// waitUntil fails the run unless all checks pass, at one moment, within timeout of the last new position.
-// New positions extend the wait by at most the convergence timeout, so that a history that barely advances fails too.
+// waitUntil fails the run unless all checks pass, at one moment, within timeout.
 func (s *simulation) waitUntil(goal string, timeout time.Duration, checks ...func() error) {
 	s.log("wait for %s", goal)
-	startTime := s.now
 	for deadline := s.now + timeout; s.failure == nil; {
-		head := len(s.observer.history)
-		if s.runUntil(s.now + pollInterval); len(s.observer.history) > head {
-			deadline = min(s.now, startTime+s.computeConvergenceTimeout()) + timeout
-		}
+		s.runUntil(s.now + pollInterval)
 		var err error
 		for index := 0; index < len(checks) && err == nil; index++ {
 			err = checks[index]()
@@ -44,17 +39,24 @@ func (s *simulation) waitUntil(goal string, timeout time.Duration, checks ...fun
 			return
 		}
 		if s.now > deadline {
-			s.fail("waited %s for %s: %v", s.now-startTime, goal, err)
+			s.fail("waited %s for %s: %v", timeout, goal, err)
 		}
 	}
 }
 
-// checkSaves requires a position for each acknowledged save, and that no client waits.
-func (s *simulation) checkSaves() error {
+func (s *simulation) checkPublication() error {
 	for _, acknowledged := range s.observer.acknowledged {
 		if acknowledged.position == 0 {
 			return fmt.Errorf("%s was acknowledged but is not published", acknowledged)
 		}
+	}
+	return nil
+}
+
+// checkSaves requires a position for each acknowledged save, and that no client waits.
+func (s *simulation) checkSaves() error {
+	if err := s.checkPublication(); err != nil {
+		return err
 	}
 	for _, p := range s.clients {
 		if m, isRunning := p.machine.(interface{ checkIdle() error }); isRunning {

@@ -100,11 +100,15 @@ func damageSlots(s *simulation) func() {
 	return func() {} // the status needs time to reflect it
 }
 
+func (s *simulation) waitForSettledGroups() {
+	s.waitUntil("settled groups", s.computeConvergenceTimeout(),
+		s.checkUndisturbed, s.restoreRedundancy, s.checkProblems, s.checkSaves, s.checkNodes, s.checkSlots)
+}
+
 // injectIndexerOutage fails one indexer or a whole group of a healthy cluster. Outcomes and the
 // other groups' reads must continue, and no indexer that runs may get a position late.
 func (s *simulation) injectIndexerOutage() {
-	s.waitUntil("settled groups", s.computeConvergenceTimeout(),
-		s.checkUndisturbed, s.restoreRedundancy, s.checkProblems, s.checkSaves, s.checkNodes, s.checkSlots)
+	s.waitForSettledGroups()
 	failed, readable := s.drawGroupMembers(), cluster.AllSlots
 	if group, _ := s.newestView.FindGroupOf(failed[0].address.GetNode()); group.Slots != cluster.AllSlots {
 		readable = readable.Subtract(group.Slots)

@@ -51,10 +51,7 @@ func (o *observer) checkHandovers(previous, next *cluster.View) {
 			s.fail("view %d hands %s from the nodes %v to %v, of which none has reached position %d", next.Version, duty, before, after, position)
 		}
 	}
-	// A fourth embedded resolver only adds a failure domain, and stops without a successor when the groups change.
-	if !slices.Equal(previous.Nodes, next.Nodes[:len(previous.Nodes)]) {
-		checkHandover("resolving", previous.ListResolvers(), next.ListResolvers(), func(p *process) uint64 { return p.maxResolvedPosition })
-	}
+	checkHandover("resolving", previous.ListResolvers(), next.ListResolvers(), func(p *process) uint64 { return p.maxResolvedPosition })
 	for slot := range cluster.AllSlots.All() {
 		before, after := previous.GetSlotOwner(slot).Members, next.GetSlotOwner(slot).Members
 		checkHandover("a slot", before, after, func(p *process) uint64 { return p.maxSlotPositions[slot] })

@@ -178,9 +178,7 @@ func destroyLogServer(s *simulation) func() {
 	if target.role != cluster.LogServer || target.isHeldDown {
 		return nil
 	}
-	s.log("destroy %s", target.name)
-	target.crash()
-	target.storage, target.oldStorage, target.hasLostDisk, target.isHeldDown = nil, nil, true, true
+	target.destroy()
 	s.scheduleDisturbance(s.drawDuration(10*time.Millisecond, maxFaultDuration), func() {
 		s.keepSpareAvailable(target)
 		isRemoved := func() bool { return target.getMember().Removed }

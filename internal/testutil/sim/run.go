@@ -71,6 +71,9 @@ func Run(seed uint64, trace io.Writer) (summary Summary, err error) {
 	if s.scenario.hasIndexerOutage {
 		s.injectIndexerOutage()
 	}
+	if s.scenario.hasOperator && s.drawChance(0.2) {
+		s.injectReadTierLoss()
+	}
 	// First with no further client action: saves of vanished agents must be published unaided.
 	s.waitUntil("convergence", s.computeConvergenceTimeout(), s.checkSaves, s.checkNodes)
 	s.reopenEveryAgent()

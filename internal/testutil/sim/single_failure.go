@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -69,11 +68,6 @@ func (s *simulation) requireAvailability(condition string) {
 	s.requireHeadReads(cluster.AllSlots, condition)
 	if s.scenario.hasOperator && failed.machine == nil && s.drawChance(0.5) {
 		s.replaceNode(failed, func() bool { return false }, nil)
-		s.waitUntil("a replacement "+condition, s.computeConvergenceTimeout(), func() error {
-			if !failed.getMember().Removed {
-				return errors.Join(errors.New("it is not removed"), s.checkProblems())
-			}
-			return nil
-		})
+		s.waitForRemoval(failed, condition)
 	}
 }

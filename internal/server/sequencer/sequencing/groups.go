@@ -17,16 +17,50 @@ func (l *leader) reconcileGroups() {
 		return
 	}
 	view := l.cloneNextView()
-	if !slices.ContainsFunc(view.Groups, cluster.Group.IsAcquiring) && equalGroups(view.PlanGroups(cluster.AllowLeaving), current.Groups) {
+	isChanging := len(view.Drains) > 0 || slices.ContainsFunc(view.Groups, cluster.Group.IsAcquiring)
+	if !isChanging && equalGroups(view.PlanGroups(cluster.AllowLeaving), current.Groups) {
 		l.settledGroupsVersion = current.Version
 		return
 	}
 	for index := range view.Groups {
 		l.commitAcquisitions(view.Groups, &view.Groups[index])
 	}
-	if view.Groups = view.PlanGroups(l.mayLeaveGroup); !equalGroups(view.Groups, current.Groups) {
+	view.Groups = view.PlanGroups(l.mayLeaveGroup)
+	if l.redirectMoves(view.Groups); !equalGroups(view.Groups, current.Groups) {
 		_ = l.proposeView(&command{kind: commandSetView, view: view}, func(error) {}) // the next check repeats a refused proposal
 	}
+}
+
+// findLostSlots returns the slots of the groups whose indexers are all down, and of which the operator is removing one.
+func (l *leader) findLostSlots(groups []cluster.Group) (lost cluster.SlotSet) {
+	for _, group := range groups {
+		if slices.ContainsFunc(group.Members, l.state.view.IsDraining) && l.areAllDown(group.ListIndexers()) {
+			lost = lost.Union(group.Slots)
+		}
+	}
+	return lost
+}
+
+// redirectMoves spreads the lost slots over the groups with a running indexer. The plan, which ignores health, may choose a lost group.
+func (l *leader) redirectMoves(groups []cluster.Group) {
+	lost := l.findLostSlots(groups)
+	var running []*cluster.Group
+	for index := range groups {
+		group := &groups[index]
+		if group.IncomingSlots = group.IncomingSlots.Subtract(lost); !l.areAllDown(group.ListIndexers()) {
+			running = append(running, group)
+		}
+	}
+	for slot := range lost.All() {
+		if len(running) > 0 {
+			running[int(slot)%len(running)].IncomingSlots.Add(slot)
+		}
+	}
+}
+
+func (l *leader) areAllDown(ids []cluster.NodeID) bool {
+	_, running := partitionNodes(ids, l.isDown)
+	return len(running) == 0
 }
 
 func equalGroups(a, b []cluster.Group) bool { return slices.EqualFunc(a, b, cluster.Group.Equal) }
@@ -43,12 +77,30 @@ func (l *leader) commitAcquisitions(groups []cluster.Group, group *cluster.Group
 		return
 	}
 	if proved, awaited := l.partitionByProof(l.listAcquirers(*group), group.IncomingSlots); len(proved) == 0 || len(awaited) > 0 {
+		l.commitLostSlots(groups, group)
 		return
 	}
-	for index := range groups {
-		groups[index].Slots = groups[index].Slots.Subtract(group.IncomingSlots)
+	moveSlots(groups, group, group.IncomingSlots)
+}
+
+// commitLostSlots moves the incoming slots that are lost. Nobody serves them, so they do not wait
+// for those of group's indexers that are down too. These become joining until they prove the slots.
+func (l *leader) commitLostSlots(groups []cluster.Group, group *cluster.Group) {
+	lost := l.findLostSlots(groups).Intersect(group.IncomingSlots)
+	if lost.IsEmpty() {
+		return
 	}
-	group.Slots, group.IncomingSlots = group.Slots.Union(group.IncomingSlots), cluster.SlotSet{}
+	if proved, awaited := l.partitionByProof(group.ListIndexers(), group.Slots.Union(lost)); len(proved) > 0 && l.areAllDown(awaited) {
+		group.Members, group.Joining = proved, awaited
+		moveSlots(groups, group, lost)
+	}
+}
+
+func moveSlots(groups []cluster.Group, receiver *cluster.Group, slots cluster.SlotSet) {
+	for index := range groups {
+		groups[index].Slots = groups[index].Slots.Subtract(slots)
+	}
+	receiver.Slots, receiver.IncomingSlots = receiver.Slots.Union(slots), receiver.IncomingSlots.Subtract(slots)
 }
 
 // listAcquirers returns the indexers whose proofs a move to group needs.

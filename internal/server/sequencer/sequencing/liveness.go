@@ -15,7 +15,7 @@ const (
 	suspectTimeout = 500 * time.Millisecond
 	// DownTimeout of silence makes a node down.
 	DownTimeout = 1500 * time.Millisecond
-	// longDownTimeout of silence makes the leader recover the node's open segments.
+	// longDownTimeout of silence makes the leader recover a log server's open segments, and count a resolver as lost.
 	longDownTimeout = 10 * time.Second
 	// completeTimeout is how long a log server counts as complete after it last
 	// reported so. Under load it is often a few records behind its peers.

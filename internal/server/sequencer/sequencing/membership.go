@@ -28,6 +28,7 @@ func (l *leader) tickMembership() {
 		l.raiseClusterVersion()
 		l.reconcileGroups()
 		l.promoteResolvers()
+		l.reconcileSubstitutes()
 		l.requestReadProofs()
 	}
 	if l.now >= l.nextReplacement && l.now-l.since >= min(l.config.ReplaceAfter, maxLeaderWarmup) {

@@ -93,8 +93,11 @@ func partitionNodes(ids []cluster.NodeID, matches func(cluster.NodeID) bool) (ma
 // canSucceed reports whether the proved nodes replace the one leaving: they are as redundant as the
 // candidates can be. A node that is down adds no redundancy, so one proof is enough to remove it.
 func (l *leader) canSucceed(leaving cluster.NodeID, proved, candidates []cluster.NodeID) bool {
+	return len(proved) > 0 && (l.areAsRedundant(proved, candidates) || l.isDown(leaving))
+}
+
+func (l *leader) areAsRedundant(proved, candidates []cluster.NodeID) bool {
 	view := l.state.view
-	isRedundant := len(proved) >= min(len(candidates), cluster.MinGroupHostCount) &&
+	return len(proved) >= min(len(candidates), cluster.MinGroupHostCount) &&
 		len(view.ListHosts(proved)) >= min(len(view.ListHosts(candidates)), cluster.MinGroupHostCount)
-	return len(proved) > 0 && (isRedundant || l.isDown(leaving))
 }

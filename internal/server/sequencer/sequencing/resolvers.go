@@ -26,6 +26,41 @@ func (l *leader) promoteResolvers() {
 	_ = l.proposeView(&command{kind: commandSetView, view: view}, func(error) {}) // the next check repeats a refused proposal
 }
 
+// reconcileSubstitutes makes a running indexer resolve when all resolvers are lost. Otherwise no indexer
+// could catch up, and so none could prove that it replaces them. It ends that on proofs of the regular resolvers.
+func (l *leader) reconcileSubstitutes() {
+	current := l.state.view
+	var substitutes []cluster.NodeID
+	if added := l.chooseSubstitute(); added != 0 {
+		substitutes = append(slices.Clone(current.SubstituteResolvers), added)
+	} else if len(current.SubstituteResolvers) == 0 || !l.haveRegularResolversRecovered() {
+		return
+	}
+	view := l.cloneNextView()
+	view.SubstituteResolvers = substitutes
+	_ = l.proposeView(&command{kind: commandSetView, view: view}, func(error) {}) // the next check repeats a refused proposal
+}
+
+// chooseSubstitute returns the newest running indexer if all resolvers have been down for longDownTimeout, and otherwise 0.
+func (l *leader) chooseSubstitute() cluster.NodeID {
+	mayResolve := func(id cluster.NodeID) bool { return l.now-l.getPeer(id).lastSeen < longDownTimeout }
+	if slices.ContainsFunc(l.state.view.ListResolvers(), mayResolve) {
+		return 0
+	}
+	for _, id := range slices.Backward(listRemainingNodes(l.state.view, cluster.Indexer)) {
+		if l.isReachable(id) {
+			return id
+		}
+	}
+	return 0
+}
+
+func (l *leader) haveRegularResolversRecovered() bool {
+	regular := l.excludeDraining(l.state.view.ListRegularResolvers())
+	proved, _ := partitionNodes(regular, l.hasProvedHistory)
+	return len(proved) > 0 && l.areAsRedundant(proved, regular)
+}
+
 // describeResolverWait returns "" if the outcomes do not depend on the draining node.
 func (l *leader) describeResolverWait(leaving cluster.NodeID) string {
 	resolvers := l.state.view.ListResolvers()
