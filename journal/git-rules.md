@@ -20,8 +20,19 @@ No save-time check is complete: a put that keeps the mode does not know whether 
 Released histories have such files anyway. So the export omits them with a warning, and verifies the rest. Failing would leave those positions unexportable for good.
 Deleting the path would let one bad edit of `.gitmodules` remove every submodule's configuration.
 
-The tests compare the rules with `git fsck --strict` (2.39.5) on 2,000 generated names, where they must agree, and 2,000 generated `.gitmodules` files, where ours may be
-stricter. The stricter rules, for later versions of git and for values on which other commands exit, were not compared with a running git. Three cases are easy to miss:
+The tests compare the rules with `git fsck --strict` (2.39.5) on 2,000 generated names, where they must agree, and 4,000 generated `.gitmodules` files.
+
+At first the content rules could be stricter than git's, and that was wrong: a `template/.gitmodules` that does not parse stopped a whole import. We then ran 43 cases, at the root
+and in a directory, through `fsck --strict`, a clone with `transfer.fsckObjects`, `status` and `pull`, with git 2.39.5 and 2.56.0.
+
+| We refused | git | Now |
+| --- | --- | --- |
+| A syntax error, a missing value, `update = often` | fsck and the clone pass. `status` exits for the root's file in a tree with a submodule. | Accepted. A save cannot know whether the tree has one, and another save repairs the file. |
+| `shallow = 1k`, a NUL in a value, a name of 5,000 bytes, a long line after a NUL in `.gitattributes` | All pass. | Accepted. |
+| `https://{{host}}/a`, a bad port or escape | 2.56.0 refuses; 2.39.5 does not. | Refused. So is a host with a colon outside brackets, which git accepts. |
+| A symlink target with a NUL | All pass, but no file system holds that target. | Refused. |
+
+The test now requires agreement in both directions, except for HTTP URLs. Three cases are easy to miss:
 
 - git reads `.git` followed by malformed UTF-8 as `.git`.
 - `~1000000` is an NTFS short name of both `.gitmodules` and `.gitattributes`.

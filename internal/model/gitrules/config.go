@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
-
-	"github.com/civet-labs/cutlog/internal/model/change"
 )
 
 var (
@@ -21,20 +19,21 @@ var (
 type configVariable struct {
 	// section is "section" or "section.Subsection". Only the subsection keeps its case.
 	section, key, value string
-	hasValue            bool
+	// isFirstInSection lets a visitor examine a long section name once, not for each variable.
+	isFirstInSection bool
 }
 
-// parseConfig calls visit for each variable, and returns the first error with its line number.
+// parseConfig calls visit for each variable before the first syntax error, about which `git fsck`
+// only warns. It returns the first error of visit, with its line number.
 func parseConfig(content []byte, visit func(configVariable) error) error {
 	// The second newline ends a value whose last line is continued.
 	text := strings.ReplaceAll(strings.TrimPrefix(string(content), "\ufeff"), "\r\n", "\n") + "\n\n"
-	if strings.Contains(text, "\x00") {
-		return errors.New("a git configuration file must not contain a NUL byte")
-	}
 	parser := configParser{remainder: text}
 	for parser.remainder != "" {
 		offset := len(text) - len(parser.remainder)
-		if err := parser.parseElement(visit); err != nil {
+		if err := parser.parseElement(visit); errors.Is(err, errConfigSyntax) {
+			break
+		} else if err != nil {
 			return fmt.Errorf("line %d: %w", 1+strings.Count(text[:offset], "\n"), err)
 		}
 	}
@@ -43,6 +42,10 @@ func parseConfig(content []byte, visit func(configVariable) error) error {
 
 type configParser struct {
 	remainder, section string
+	isFirstInSection   bool
+	// git ends "section.subsection.key" at a NUL in the subsection, so every variable there has truncatedKey.
+	isTruncated  bool
+	truncatedKey string
 }
 
 // parseElement consumes one whitespace character, comment, section header or variable.
@@ -60,19 +63,27 @@ func (p *configParser) parseElement(visit func(configVariable) error) (err error
 		if subsection, isQuoted := strings.CutPrefix(match[3], `"`); isQuoted {
 			p.section += "." + escapePattern.ReplaceAllString(subsection, "$1")
 		}
-		// Each variable's check reads the section, so an unbounded one would take quadratic time.
-		return change.CheckLimit("section header length in bytes", len(p.section), change.MaxPathBytes)
+		p.isFirstInSection = true
+		if p.section, _, p.isTruncated = strings.Cut(p.section, "\x00"); p.isTruncated {
+			dotIndex := strings.LastIndexByte(p.section, '.')
+			p.section, p.truncatedKey = p.section[:dotIndex], p.section[dotIndex+1:]
+		}
+		return nil
 	}
 	match := p.consumeMatch(keyPattern)
 	if match == nil {
 		return errConfigSyntax
 	}
-	variable := configVariable{section: p.section, key: strings.ToLower(match[1]), hasValue: match[2] == "="}
-	if variable.hasValue {
+	variable := configVariable{section: p.section, key: strings.ToLower(match[1]), isFirstInSection: p.isFirstInSection}
+	if p.isFirstInSection = false; p.isTruncated {
+		variable.key = p.truncatedKey
+	}
+	if match[2] == "=" {
 		if variable.value, err = p.parseValue(); err != nil {
 			return err
 		}
 	}
+	variable.value, _, _ = strings.Cut(variable.value, "\x00")
 	return visit(variable)
 }
 

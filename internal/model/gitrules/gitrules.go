@@ -107,6 +107,7 @@ func checkAttributes(content []byte) error {
 	if len(content) > maxAttributesBytes {
 		return fmt.Errorf("the file has %d bytes, and git's limit for .gitattributes is %d", len(content), maxAttributesBytes)
 	}
+	content, _, _ = bytes.Cut(content, []byte{0}) // git reads no further
 	var lineNumber int
 	for line := range bytes.SplitSeq(content, []byte("\n")) {
 		if lineNumber++; len(line) > maxAttributesLineBytes {

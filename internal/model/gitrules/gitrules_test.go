@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
@@ -50,8 +51,8 @@ func runFsck(t *testing.T, entries []treeEntry) (isReported []bool) {
 	treeIDs := strings.Fields(gittest.RunGitWithInput(t, repository, trees.String(), "mktree", "--batch", "-z"))
 	output, _ := gittest.NewGitCommand(repository, "fsck", "--strict", "--no-dangling").CombinedOutput()
 	reportedIDs := map[string]bool{}
-	for _, match := range regexp.MustCompile(`error in \w+ (\w+)|(\w+): gitmodulesParse`).FindAllStringSubmatch(string(output), -1) {
-		reportedIDs[match[1]+match[2]] = true
+	for _, match := range regexp.MustCompile(`error in \w+ (\w+)`).FindAllStringSubmatch(string(output), -1) {
+		reportedIDs[match[1]] = true
 	}
 	require.Greater(t, len(reportedIDs), len(entries)/10, "%s", output)
 	for index := range entries {
@@ -94,17 +95,27 @@ func generateModulesFile(random *rand.Rand) string {
 	return content
 }
 
-// The rules are those of the newest git, and cover more commands than fsck, so they also refuse other files.
-func TestContentThatFsckReportsIsRefused(t *testing.T) {
+func TestContentIsRefusedExactlyWhenFsckReportsIt(t *testing.T) {
 	t.Parallel()
 	random := rand.New(rand.NewPCG(2, 2))
-	entries := []treeEntry{{".gitattributes", "a\n" + strings.Repeat("x", 2048), change.ModeFile}}
-	for range 2000 {
+	longLine := strings.Repeat("x", 5000)
+	entries := []treeEntry{
+		{".gitattributes", "a\n" + longLine[:2048], change.ModeFile}, {".gitattributes", "a\x00\n" + longLine, change.ModeFile},
+	}
+	for _, lines := range []string{
+		"{{ template }}", "<<<<<<< ours", "{{\nurl = -x", "url = -x\n{{", "path", "url", "branch", "update", "update = often",
+		"shallow = 1k", "[submodule] fetchJobs = -1", "x = a\x00b", "#\x00\nurl = -x", "\x00\nurl = -x", "url = ./a\x00%0a",
+		"[submodule \"..\x00\"] x", "[submodule \"a.url\x00\"] x = -x", `[submodule "` + longLine + `"] path = a`,
+	} {
+		entries = append(entries, treeEntry{".gitmodules", "[submodule \"a\"]\n" + lines, change.ModeFile})
+	}
+	for range 4000 {
 		entries = append(entries, treeEntry{".gitmodules", generateModulesFile(random), change.ModeFile})
 	}
 	for index, isReported := range runFsck(t, entries) {
-		if isReported {
-			require.Error(t, entries[index].validate(), "%q", entries[index].content)
+		// Later versions of git refuse more HTTP URLs, and the rules follow them.
+		if entry := entries[index]; isReported || !strings.Contains(entry.content, "http") {
+			assert.Equal(t, isReported, entry.validate() != nil, "%.200q", entry.content)
 		}
 	}
 }
@@ -123,11 +134,8 @@ func TestUsualContentIsAccepted(t *testing.T) {
 	require.NoError(t, ValidateFile(".gitattributes", change.ModeFile, []byte(strings.Repeat("x", 2047)+"\n* text\n")))
 }
 
-func TestValuesOnWhichGitExitsAreRefused(t *testing.T) {
-	for _, line := range []string{
-		"path", "url", "branch", "update = often", "shallow = maybe", "fetchRecurseSubmodules = maybe", "[submodule] fetchJobs = -1",
-		"[fetch] recurseSubmodules = maybe", "<<<<<<< ours", "url = https://example.com:port/a", "url = https://example.com/../a",
-	} {
+func TestURLsThatLaterVersionsOfGitRefuse(t *testing.T) {
+	for _, line := range []string{"url = https://example.com:port/a", "url = https://example.com/../a", "url = https://{{host}}/a"} {
 		require.ErrorContains(t, ValidateFile(".gitmodules", change.ModeKeep, []byte("[submodule \"a\"]\n"+line)), "line 2", line)
 	}
 }

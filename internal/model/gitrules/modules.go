@@ -11,8 +11,6 @@ import (
 )
 
 var (
-	booleanPattern  = regexp.MustCompile(`^(?i:|true|false|yes|no|on|off|0|-?[1-9]\d{0,8})$`)
-	jobCountPattern = regexp.MustCompile(`^(?:0|[1-9]\d{0,8})$`)
 	// curlURLPattern matches the URLs that git gives to curl, with an explicit remote helper or without.
 	curlURLPattern = regexp.MustCompile(`(?s)^(?:(?:http|ftp)s?::(.*)|((?:http|ftp)s?://.*))$`)
 	// urlPartsPattern captures the port and the path of a URL that has a scheme and a host.
@@ -20,33 +18,24 @@ var (
 		`^[A-Za-z][A-Za-z0-9+.-]*://(?:[^@/?#]*@)?(?:[\w.-]+|\[[\w.:-]+\])(?::(\d*))?(/[^?#]*)?(?:[?#].*)?$`)
 )
 
-// checkModulesVariable refuses what `git fsck` reports in .gitmodules, and the values on which git's other commands exit.
+// checkModulesVariable refuses what `git fsck` reports as an error in .gitmodules.
 func checkModulesVariable(variable configVariable) error {
 	name, isSubmodule := strings.CutPrefix(variable.section, "submodule.")
+	if !isSubmodule {
+		return nil
+	}
 	isSeparator := func(r rune) bool { return r == '/' || r == '\\' }
-	if isSubmodule && (name == "" || slices.Contains(strings.FieldsFunc(name, isSeparator), "..")) {
+	if variable.isFirstInSection && (name == "" || slices.Contains(strings.FieldsFunc(name, isSeparator), "..")) {
 		return fmt.Errorf("git refuses the submodule name %.80q", name)
 	}
-	key := variable.key
-	if !isSubmodule {
-		key = variable.section + "." + key
-	}
 	isValid := true
-	switch value := variable.value; key {
+	switch variable.key {
 	case "url":
-		isValid = variable.hasValue && isSubmoduleURL(value)
+		isValid = isSubmoduleURL(variable.value)
 	case "path":
-		isValid = variable.hasValue && !strings.HasPrefix(value, "-")
+		isValid = !strings.HasPrefix(variable.value, "-")
 	case "update":
-		isValid = slices.Contains([]string{"checkout", "rebase", "merge", "none"}, value)
-	case "ignore", "branch":
-		isValid = variable.hasValue
-	case "shallow":
-		isValid = booleanPattern.MatchString(value)
-	case "fetchrecursesubmodules", "fetch.recursesubmodules":
-		isValid = value == "on-demand" || booleanPattern.MatchString(value)
-	case "submodule.fetchjobs":
-		isValid = jobCountPattern.MatchString(value)
+		isValid = !strings.HasPrefix(variable.value, "!")
 	}
 	if !isValid {
 		return fmt.Errorf("git refuses the value %.80q of %.80q", variable.value, variable.section+"."+variable.key)
@@ -55,7 +44,8 @@ func checkModulesVariable(variable configVariable) error {
 }
 
 func isSubmoduleURL(address string) bool {
-	hasNewline := strings.Contains(address, "\n") || strings.Contains(strings.ToLower(address), "%0a")
+	escapedPart := address[max(strings.IndexByte(address, ':'), 0):] // git does not decode a scheme
+	hasNewline := strings.Contains(address, "\n") || strings.Contains(strings.ToLower(escapedPart), "%0a")
 	if match := curlURLPattern.FindStringSubmatch(address); match != nil {
 		return !hasNewline && isCurlURL(match[1]+match[2])
 	}
