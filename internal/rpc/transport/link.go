@@ -116,6 +116,9 @@ func (l *link) takeResponses(messages []protocol.Message) []protocol.Message {
 	l.receivedAt, l.isSuspect = time.Now(), false
 	others := messages[:0]
 	for _, message := range messages {
+		if isKeepalive(message) {
+			continue
+		}
 		if response, isResponse := message.(*protocol.CallResponse); !isResponse {
 			others = append(others, message)
 		} else if pending := l.calls[response.Number]; pending != nil {

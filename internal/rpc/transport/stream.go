@@ -32,14 +32,18 @@ type stream struct {
 	net.Conn
 	// received holds the bytes that were read past the HTTP handshake.
 	received []byte
+	// hasKeepalives is set for a tunnel. readTimer is nil without it.
+	hasKeepalives bool
+	readTimer     *time.Timer
 }
 
-func newStream(connection net.Conn, reader *bufio.Reader) (stream, error) {
+func newStream(connection net.Conn, reader *bufio.Reader, upgrade *http.Request) (stream, error) {
 	received := make([]byte, reader.Buffered())
 	if _, err := io.ReadFull(reader, received); err != nil {
 		return stream{}, err
 	}
-	return stream{connection, received}, connection.SetDeadline(time.Time{})
+	hasKeepalives := upgrade.Header.Get(keepaliveHeader) != ""
+	return stream{Conn: connection, received: received, hasKeepalives: hasKeepalives}, connection.SetDeadline(time.Time{})
 }
 
 // getSocket returns the TCP connection below connection, which may use TLS.
@@ -89,6 +93,9 @@ func (d *Dialer) upgradeConnection(connection net.Conn, request *http.Request) (
 	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return stream{}, err
 	}
+	if isTunnelled(request) {
+		request.Header.Set(keepaliveHeader, "true")
+	}
 	if err := request.Write(connection); err != nil {
 		return stream{}, err
 	}
@@ -104,7 +111,7 @@ func (d *Dialer) upgradeConnection(connection net.Conn, request *http.Request) (
 		}
 		return stream{}, err
 	}
-	return newStream(connection, reader)
+	return newStream(connection, reader, request)
 }
 
 // ServeStream upgrades an authenticated request and serves it until it breaks.
@@ -134,7 +141,7 @@ func (e *Endpoint) ServeStream(writer http.ResponseWriter, request *http.Request
 	_, err = io.WriteString(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+StreamProtocol+"\r\n\r\n")
 	var upgraded stream
 	if err == nil {
-		upgraded, err = newStream(connection, buffered.Reader)
+		upgraded, err = newStream(connection, buffered.Reader, request)
 	}
 	if err == nil && source != 0 {
 		err = e.serveNode(upgraded, protocol.Address(source), request)
@@ -154,6 +161,9 @@ func IsNodeStream(request *http.Request) bool {
 func runStream(ctx context.Context, connection stream, policy framePolicy, queue *sendQueue, deliver deliverFunc) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	context.AfterFunc(ctx, connection.abort)
+	if connection.hasKeepalives {
+		connection.startKeepalives(ctx, queue, cancel)
+	}
 	queue.attach(connection, cancel)
 	cancel(receiveMessages(ctx, connection, policy, deliver))
 	queue.detach()

@@ -3,6 +3,7 @@ package transport_test
 import (
 	"context"
 	"encoding/json"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -94,4 +95,54 @@ func TestTunnelLeavesAPausedGateway(t *testing.T) {
 	require.NoError(t, err)
 	defer dialer.Close()
 	require.Equal(t, "indexer", getResponderName(t, dialer, cluster.Indexer))
+}
+
+// startDiscardingProxy returns its URL, and a function after which the existing connections discard
+// the bytes of the given directions. The proxy's kernel still acknowledges those bytes.
+func startDiscardingProxy(t *testing.T, targetURL string, discardsRequests, discardsResponses bool) (string, func()) {
+	listener, err := transport.Listen(t.Context(), "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	var generation atomic.Int32
+	copyBytes := func(destination, source net.Conn, openedIn int32, discards bool) {
+		defer source.Close()
+		buffer := make([]byte, 4096)
+		for {
+			byteCount, err := source.Read(buffer)
+			if err != nil {
+				return
+			}
+			if !discards || generation.Load() == openedIn {
+				_, _ = destination.Write(buffer[:byteCount])
+			}
+		}
+	}
+	go func() {
+		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
+			if target, err := net.Dial("tcp", strings.TrimPrefix(targetURL, "http://")); err == nil {
+				go copyBytes(target, accepted, generation.Load(), discardsRequests)
+				go copyBytes(accepted, target, generation.Load(), discardsResponses)
+			}
+		}
+	}()
+	return "http://" + listener.Addr().String(), func() { generation.Add(1) }
+}
+
+func TestTunnelReplacesAConnectionThatAProxyBlackholes(t *testing.T) {
+	t.Parallel()
+	for _, direction := range []string{"requests", "responses", "both"} {
+		t.Run(direction, func(t *testing.T) {
+			t.Parallel()
+			indexer := startNode(t, respondWithName("indexer"))
+			nodes := []cluster.Node{{ID: 1, Role: cluster.Indexer, Address: indexer.Address}}
+			gateway := startGateway(t, &cluster.View{ClusterID: "test", Version: 1, Nodes: nodes}, indexer)
+			proxy, startDiscarding := startDiscardingProxy(t, gateway, direction != "responses", direction != "requests")
+			dialer, err := transport.Connect(newContext(t), transport.ClientConfig{Servers: []string{proxy}, Tunnel: true})
+			require.NoError(t, err)
+			defer dialer.Close()
+			require.Equal(t, "indexer", getResponderName(t, dialer, cluster.Indexer))
+			startDiscarding()
+			require.Equal(t, "indexer", getResponderName(t, dialer, cluster.Indexer))
+		})
+	}
 }
