@@ -11,10 +11,11 @@ import time
 import weakref
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TypeVar
 from urllib.parse import urlencode, urlsplit
 
+from .connections import Connection, create_tls_context
 from .errors import CutlogError
 from .model import JSON
 from .positions import PositionTracker
@@ -26,6 +27,9 @@ MAX_BACKOFF_SECONDS = 0.5
 MAX_IDLE_CONNECTIONS = 64
 # The longest wait that one request asks of a gateway; a longer one is made of several.
 MAX_SERVER_WAIT_SECONDS = 10.0
+RESPONSE_GRACE_SECONDS = 3.0
+# One address may lead to another cluster, so these are final only when every server gives one.
+DENIAL_CODES = ("history_mismatch", "unauthenticated")
 
 Query = Mapping[str, str | int | None]
 T = TypeVar("T")
@@ -42,6 +46,8 @@ class Request:
     fetch_condition: Callable[[], Query] | None = None
     # Set once an attempt may have taken effect without a response.
     is_ambiguous: bool = False
+    # The indexes of the servers that responded with one of DENIAL_CODES.
+    denying_servers: set[int] = field(default_factory=set)
 
 
 def parse_error(fields: JSON) -> CutlogError:
@@ -90,25 +96,52 @@ class Transport:
         uses_tls = any(url.scheme == "https" for url in self._urls)
         if uses_tls and ca_file == "":
             raise ValueError("CUTLOG_CA_FILE is empty; unset it to trust the system's certificates")
-        self._tls = ssl.create_default_context(cafile=ca_file) if uses_tls else None
+        self._tls = create_tls_context(ca_file) if uses_tls else None
         self._tls_headers = {"Authorization": f"Bearer {token}"} if token else {}
-        self._idle: list[deque[http.client.HTTPConnection]] = [deque() for _ in self._urls]
+        self._idle: list[deque[Connection]] = [deque() for _ in self._urls]
         self._server_index = random.randrange(len(self._urls))
         _transports.add(self)
 
     def close(self) -> None:
-        for connections in self._idle:
-            with contextlib.suppress(IndexError):
-                while True:
-                    connections.pop().close()
+        for index in range(len(self._urls)):
+            self._close_idle_connections(index)
 
-    def _take_connection(self, index: int) -> http.client.HTTPConnection:
+    def _close_idle_connections(self, index: int) -> None:
+        with contextlib.suppress(IndexError):
+            while True:
+                self._idle[index].pop().close()
+
+    def _take_connection(self, index: int) -> Connection:
         with contextlib.suppress(IndexError):
             return self._idle[index].pop()
         url = self._urls[index]
-        if url.scheme == "https":
-            return http.client.HTTPSConnection(url.netloc, context=self._tls)
-        return http.client.HTTPConnection(url.netloc)
+        return Connection(url.netloc, self._tls if url.scheme == "https" else None)
+
+    def _read_error(self, response: http.client.HTTPResponse, address: str) -> CutlogError:
+        """Any body but a gateway's is a proxy's error page, which may also be JSON."""
+        body = response.read()
+        with contextlib.suppress(ValueError, LookupError, TypeError):
+            error = parse_error(self.positions.parse_json(body))
+            if response.status < 500 or error.code == "unavailable":
+                return error
+        return CutlogError("unavailable", f"{address} responded {response.status} {response.reason}")
+
+    def _select_timeouts(
+        self, request: Request, wait_seconds: float, failure_count: int, *, is_reused: bool
+    ) -> tuple[float, float]:
+        """Return the socket's timeouts before and after the response's headers.
+
+        A proxy may discard the bytes of an established connection, so both leave time to retry on a new one.
+        """
+        factor = 2 ** min(failure_count, 10)
+        header_seconds = wait_seconds + RESPONSE_GRACE_SECONDS
+        if len(self._urls) > 1:
+            header_seconds = min(header_seconds, request.attempt_seconds * factor)
+        elif is_reused and failure_count == 0:
+            header_seconds = min(header_seconds, max(request.attempt_seconds, wait_seconds / 2))
+        header_seconds += len(request.body or b"") / SLOWEST_BYTES_PER_SECOND
+        body_seconds = min(self.timeout / 2, (MAX_SERVER_WAIT_SECONDS + RESPONSE_GRACE_SECONDS) * factor)
+        return header_seconds, max(body_seconds, min(self.timeout, RESPONSE_GRACE_SECONDS))
 
     def _check_identity(self, response: http.client.HTTPResponse, request_id: str) -> None:
         """An error page of a proxy has neither header."""
@@ -120,8 +153,14 @@ class Transport:
                 cause = f"the cluster holds history {history_id}, expected {self.history_id}; it was re-created"
                 raise CutlogError("history_mismatch", cause)
 
+    def _record_failure(self, request: Request, index: int, code: str) -> None:
+        if code in DENIAL_CODES:
+            request.denying_servers.add(index)
+        if code in (*DENIAL_CODES, "unavailable"):
+            self._server_index = (index + 1) % len(self._urls)
+
     @contextlib.contextmanager
-    def _attempt(self, request: Request, seconds: float, wait_seconds: float) -> Iterator[http.client.HTTPResponse]:
+    def _attempt(self, request: Request, wait_seconds: float, failure_count: int) -> Iterator[http.client.HTTPResponse]:
         index = self._server_index
         url, connection = self._urls[index], self._take_connection(index)
         query = {name: value for name, value in (request.query or {}).items() if value is not None}
@@ -131,30 +170,35 @@ class Transport:
         headers = {"Cutlog-Request-Id": request_id, "Cutlog-History": self.history_id or ""}
         if url.scheme == "https":  # a token never travels without TLS
             headers |= self._tls_headers
+        is_reused = connection.sock is not None
+        header_seconds, body_seconds = self._select_timeouts(request, wait_seconds, failure_count, is_reused=is_reused)
         is_reusable = False
         try:
-            connection.timeout = seconds
+            connection.timeout = header_seconds
             if connection.sock:
-                connection.sock.settimeout(seconds)
+                connection.sock.settimeout(header_seconds)
             connection.request(request.method, target, request.body, headers)
             socket, response = connection.sock, connection.getresponse()
             self._check_identity(response, request_id)
             for name in ("Cutlog-Position", "Cutlog-Version"):
                 self.positions.observe_position(int(response.getheader(name, 0)))
             if response.status >= 400:
-                body = response.read()
-                is_reusable = True
-                if response.getheader("Content-Type", "").startswith("application/json"):
-                    raise parse_error(self.positions.parse_json(body))
-                raise CutlogError("unavailable", f"{url.netloc} responded {response.status} {response.reason}")
+                failure, is_reusable = self._read_error(response, url.netloc), True
+                raise failure
             if not response.isclosed():
-                socket.settimeout(self.timeout)
+                socket.settimeout(body_seconds)
             yield response
             is_reusable = response.isclosed()
         except ssl.SSLCertVerificationError as error:
+            self._record_failure(request, index, "unauthenticated")
             raise CutlogError("unauthenticated", f"{url.netloc}: {error}; check ca_file") from error
+        except CutlogError as error:
+            self._record_failure(request, index, error.code)
+            raise
         except (OSError, http.client.HTTPException) as error:
-            self._server_index = (index + 1) % len(self._urls)
+            if is_reused:  # the other idle connections are older, and each would cost another timeout
+                self._close_idle_connections(index)
+            self._record_failure(request, index, "unavailable")
             raise CutlogError("unavailable", f"{url.netloc}: {error!r}") from error
         finally:
             if is_reusable and len(self._idle[index]) < MAX_IDLE_CONNECTIONS:
@@ -174,12 +218,8 @@ class Transport:
                 request.query = request.fetch_condition()
             remaining = max(deadline - time.monotonic(), 0.001)
             wait_seconds = min(remaining, MAX_SERVER_WAIT_SECONDS)
-            seconds = wait_seconds + 3
-            if len(self._urls) > 1:
-                seconds = min(seconds, request.attempt_seconds * 2 ** min(failure_count, 10))
-            seconds += len(request.body or b"") / SLOWEST_BYTES_PER_SECOND
             try:
-                with self._attempt(request, seconds, wait_seconds) as response:
+                with self._attempt(request, wait_seconds, failure_count) as response:
                     for item in read(response):
                         yield item
                         check_process(process_id, "this iterator")
@@ -188,6 +228,7 @@ class Transport:
             except CutlogError as error:
                 request.is_ambiguous |= error.code == "unavailable"
                 is_retryable = error.code in ("unavailable", "overloaded", "position_not_published")
+                is_retryable |= error.code in DENIAL_CODES and len(request.denying_servers) < len(self._urls)
                 if error.code == "fenced" and request.fetch_condition:
                     if time.monotonic() >= deadline:
                         raise CutlogError("unavailable", "concurrent opens contend for the log") from error

@@ -130,11 +130,11 @@ class ClientTest(unittest.TestCase):
         transport, delayed_requests = self.client._transport, list[Request]()
         start_attempt = transport._attempt
 
-        def delay_first_open(request: Request, seconds: float, wait: float) -> AbstractContextManager[HTTPResponse]:
+        def delay_first_open(request: Request, wait: float, failure_count: int) -> AbstractContextManager[HTTPResponse]:
             if request.method == "POST" and not delayed_requests:
                 delayed_requests.append(Request(request.method, request.path, request.query))
                 raise CutlogError("unavailable", "the attempt timed out")
-            return start_attempt(request, seconds, wait)
+            return start_attempt(request, wait, failure_count)
 
         with mock.patch.object(transport, "_attempt", delay_first_open):
             agent = self.client.open_agent(self.name)
@@ -147,10 +147,10 @@ class ClientTest(unittest.TestCase):
         self.addCleanup(rival.close)
         start_attempt = transport._attempt
 
-        def overtake_open(request: Request, seconds: float, wait: float) -> AbstractContextManager[HTTPResponse]:
+        def overtake_open(request: Request, wait: float, failure_count: int) -> AbstractContextManager[HTTPResponse]:
             if request.method == "POST":
                 rival.open_agent(self.name)
-            return start_attempt(request, 120, 120)
+            return start_attempt(request, 120, 10)
 
         transport.timeout = 0
         with mock.patch.object(transport, "_attempt", overtake_open), self.assertRaises(CutlogError) as raised:

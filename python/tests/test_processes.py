@@ -1,10 +1,15 @@
 """A client in forked processes, and responses that belong to another request or history."""
 
+import contextlib
 import multiprocessing
+import os
+import signal
+import tempfile
 import threading
 import unittest
 import uuid
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 from cutlog import Client, CutlogError, Operation
@@ -53,6 +58,45 @@ class ForkTest(unittest.TestCase):
         self.assertEqual(run_in_forks(use_inherited_objects, 1), [0])
         self.assertEqual(len(list(entries)), 3)
         self.assertEqual(self.agent.save([creation]).status, "applied")
+
+    def test_fork_waits_for_a_thread_inside_openssl(self) -> None:
+        """OpenSSL blocks while it reads ca_file, which is a pipe."""
+        directory = tempfile.TemporaryDirectory()
+        self.addCleanup(directory.cleanup)
+        ca_file = os.path.join(directory.name, "ca.pem")
+        os.mkfifo(ca_file)
+
+        def load_certificates() -> None:
+            with contextlib.suppress(OSError):
+                Client("https://127.0.0.1", ca_file=ca_file)
+
+        def close_pipe() -> None:
+            has_closed.set()
+            os.close(descriptor)
+
+        threading.Thread(target=load_certificates).start()
+        descriptor, has_closed = os.open(ca_file, os.O_WRONLY), threading.Event()
+        threading.Timer(0.2, close_pipe).start()
+        self.assertEqual(run_in_forks(lambda _: self.assertTrue(has_closed.is_set()), 1), [0])
+
+    def test_children_connect_after_a_fork_while_threads_connect(self) -> None:
+        has_finished = threading.Event()
+
+        def reconnect_until_finished() -> None:
+            while not has_finished.is_set():
+                self.client.get_head()
+                self.client.close()
+
+        def read_head(_: int) -> None:
+            signal.alarm(60)
+            self.client.get_head()
+
+        with ThreadPoolExecutor(4) as pool:
+            futures = [pool.submit(reconnect_until_finished) for _ in range(4)]
+            exit_codes = run_in_forks(read_head, 50)
+            has_finished.set()
+        self.assertEqual([future.exception() for future in futures], [None] * 4)
+        self.assertEqual(exit_codes, [0] * 50)
 
 
 class ResponseIdentityTest(unittest.TestCase):

@@ -1,0 +1,64 @@
+"""Gateways and proxies that respond with errors, or discard the bytes of a connection."""
+
+import itertools
+import threading
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from http.server import BaseHTTPRequestHandler
+from unittest import mock
+
+from mock_gateway import send_response, start_gateway
+
+from cutlog import Client
+
+UNAVAILABLE = '{"error":{"code":"unavailable","message":"no indexer responded"}}\n'
+ENTRY = '{"path":"a","version":1,"mode":"file","size":0,"sha256":""}\n'
+END = '{"end":true}\n'
+
+
+class ProxyTest(unittest.TestCase):
+    def test_error_response_fails_over(self) -> None:
+        healthy = start_gateway(self, partial(send_response, status=200, body=ENTRY + END))
+        for status, body in [
+            (502, "<h1>Bad Gateway</h1>"),
+            (503, UNAVAILABLE),
+            (503, '{"error":"no upstream"}'),
+            (503, '{"error":{"code":503,"message":"no upstream"}}'),
+            (504, '{"message":"upstream timeout"}'),
+            (504, "{"),
+            (409, UNAVAILABLE.replace("unavailable", "history_mismatch")),
+            (401, UNAVAILABLE.replace("unavailable", "unauthenticated")),
+            (200, UNAVAILABLE),
+        ]:
+            failing = start_gateway(self, partial(send_response, status=status, body=body))
+            with mock.patch("random.randrange", return_value=0):
+                client = Client([failing, healthy], timeout=5)
+            with self.subTest(status=status, body=body), client:
+                self.assertEqual([entry.path for entry in client.list_files(at=1)], ["a"])
+
+    def test_blackholed_idle_connections_are_replaced(self) -> None:
+        connection_count = 8
+        barrier = threading.Barrier(connection_count)
+        old_handlers: list[BaseHTTPRequestHandler] = []
+
+        def respond(handler: BaseHTTPRequestHandler) -> None:
+            if handler in old_handlers:
+                return
+            if len(old_handlers) < connection_count:
+                old_handlers.append(handler)
+                barrier.wait()
+            send_response(handler, 200, "{}")
+
+        with Client(start_gateway(self, respond), timeout=4) as client, ThreadPoolExecutor(connection_count) as pool:
+            list(pool.map(Client.get_status, [client] * connection_count))
+            self.assertEqual(client.get_status(), {})
+
+    def test_blackholed_stream_resumes(self) -> None:
+        bodies = itertools.chain([ENTRY], itertools.repeat(ENTRY + END))
+
+        def respond(handler: BaseHTTPRequestHandler) -> None:
+            send_response(handler, 200, next(bodies), **{"Content-Length": str(len(ENTRY + END))})
+
+        with Client(start_gateway(self, respond), timeout=6) as client:
+            self.assertEqual([entry.path for entry in client.list_files(at=1)], ["a"])
