@@ -41,7 +41,7 @@ type OutcomeRun struct {
 func (m *OutcomeRun) Code(c *codec.Coder) {
 	codec.Values(c, &m.Outcomes)
 	codec.Uint(c, &m.LastSequence)
-	codec.Uint(c, &m.LastPosition)
+	c.Position(&m.LastPosition)
 }
 
 // FoundOutcomes is the response to ReadOutcomes. See LacksConflicts for its outcomes.
