@@ -20,7 +20,7 @@ import (
 )
 
 var (
-	releasedBinary = flag.String("record-binary", "", "a released cutlog binary, with which TestRecordArchive writes the archive of -record-release")
+	releasedBinary = flag.String("record-binary", "", "a released cutlog binary, with which TestRecordArchive writes an archive")
 	releaseCommit  = flag.String("record-release", "", "the commit of -record-binary, a key of releases")
 )
 
@@ -63,7 +63,9 @@ func formatChange(files string) string { return `{"epoch":1,"message":"m","files
 
 // writeHistory returns the routes that read all of it.
 func (r release) writeHistory(t *testing.T, server string) []string {
-	routes := []string{"/v1/history", "/v1/tags", "/v1/head?at=" + r.tagName, "/v1/history?path=old", "/v1/history?agent=editor-1&reverse=true"}
+	routes := []string{
+		"/v1/history", "/v1/tags", "/v1/head?at=" + r.tagName, "/v1/history?path=old", "/v1/history?agent=editor-1&reverse=true",
+	}
 	position, sequences := 0, map[string]int{}
 	saveChange := func(agent, files string) {
 		if sequences[agent]++; sequences[agent] == 1 {

@@ -65,7 +65,7 @@ func (c *Client) probeNode(ctx context.Context, id cluster.NodeID) (observation 
 		err = json.NewDecoder(response.Body).Decode(&observation.Health)
 	}
 	if err == nil {
-		c.dialer.ObservePosition(observation.Health.Position)
+		c.dialer.ObservePosition(observation.Position)
 		return observation
 	}
 	if detail, isUp := strings.CutPrefix(apierror.From(err).Message, "not ready"); isUp {
