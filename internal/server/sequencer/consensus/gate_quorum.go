@@ -32,17 +32,9 @@ func (g *gate) isWithinStragglerTimeout() bool {
 // excludes this node, or else from every other voter, with fewer than a majority empty.
 func (g *gate) checkVoters(voters []cluster.NodeID) (waitReason string) {
 	majority, currentCount := len(voters)/2+1, 0
-	var empty []cluster.NodeID
 	for _, voter := range voters {
-		response := g.responses[voter]
-		switch {
-		case voter == g.config.Self && g.log.flushedLast.Index == 0:
-			empty = append(empty, voter)
-		case response == nil:
-		case response.IsCurrent:
+		if response := g.responses[voter]; response != nil && response.IsCurrent {
 			currentCount++
-		case response.Last.Index == 0:
-			empty = append(empty, voter)
 		}
 	}
 	if currentCount >= majority {
@@ -52,7 +44,7 @@ func (g *gate) checkVoters(voters []cluster.NodeID) (waitReason string) {
 		return fmt.Sprintf("it waits for %s: after a start it needs %d up-to-date voters of %d (it has %d), or else every other voter",
 			g.config.joinNames(silent), majority, len(voters), currentCount)
 	}
-	if len(empty) >= majority {
+	if empty := g.listEmpty(voters); len(empty) >= majority {
 		return fmt.Sprintf("%s, a majority of the voters, have no data, so history may be lost; restore a disk or override the gate",
 			g.config.joinNames(empty))
 	}
@@ -61,6 +53,21 @@ func (g *gate) checkVoters(voters []cluster.NodeID) (waitReason string) {
 		return "it waits briefly for " + g.config.joinNames(silent)
 	}
 	return ""
+}
+
+// ListEmptySequencers returns the sequencers that are known to have no data, from the start gate's current round.
+func (n *Node) ListEmptySequencers() []cluster.NodeID {
+	return n.gate.listEmpty(n.config.ListSequencers())
+}
+
+func (g *gate) listEmpty(nodes []cluster.NodeID) (empty []cluster.NodeID) {
+	for _, id := range nodes {
+		response := g.responses[id]
+		if id == g.config.Self && g.log.flushedLast.Index == 0 || response != nil && !response.IsCurrent && response.Last.Index == 0 {
+			empty = append(empty, id)
+		}
+	}
+	return empty
 }
 
 // listUnresponsive returns the other nodes among nodes that have not responded to this round.

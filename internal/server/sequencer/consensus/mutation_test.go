@@ -32,8 +32,8 @@ var gateMutations = []mutationtest.Mutation{
 		Path: "gate.go", Original: "g.checkFloor()\n\tg.respondToQueries()",
 		Replacement: "if !g.hasPassed && omittedRule == ruleGate { g.passGate(protocol.EntryID{}) }; g.checkFloor(); g.respondToQueries()",
 	},
-	{Path: "gate_quorum.go", Original: "case response.IsCurrent:",
-		Replacement: "case response.IsCurrent || omittedRule == ruleCurrentMajority:"},
+	{Path: "gate_quorum.go", Original: "&& response.IsCurrent {",
+		Replacement: "&& (response.IsCurrent || omittedRule == ruleCurrentMajority) {"},
 	{
 		Path: "gate.go", Original: "FenceTerm == 0 {\n\t\tg.host.raiseTerm(",
 		Replacement: "FenceTerm == 0 && omittedRule != ruleFence { g.host.raiseTerm(",

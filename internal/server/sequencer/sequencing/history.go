@@ -35,7 +35,9 @@ func (m *Machine) recognizeHistory(offered *cluster.View) {
 	case m.hasUnappliedHistoryID(offered.HistoryID):
 		views.Update(offered)
 	case m.state.view.Version == 0:
-		views.Offer(m.config.Self, offered) // an empty disk, unlike a bootstrapped one, may have held the ID
+		for _, empty := range m.node.ListEmptySequencers() {
+			views.Offer(empty, offered) // an empty disk, unlike a bootstrapped one, may have held the ID
+		}
 	}
 }
 
