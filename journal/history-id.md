@@ -17,9 +17,42 @@ against version 1 of an unrelated `a`, and got `applied`. The Go client's conten
 ## Consequences
 
 - One check in front of every route covers streams, reads and the public API, and also refuses a node that kept its disk through a new bootstrap.
-- An emptied node learns the ID over a stream from another node, so it cannot check that stream first. It accepts it, and closes it if the ID turns out to differ.
+- An emptied node learns the ID over a stream from another node, so it cannot check that stream first. It accepted it, and closed it if the ID turned out to differ. That was wrong; see below.
 - Before the first election there is no ID. Only the view and the status are served then, because an operator needs them to see why.
 - Plain HTTP is protected only if the caller sends the header. Requiring it would break every existing program.
+
+## Nodes left from an earlier bootstrap
+
+With the sequencers started 4 s after the others, one resolver that had kept its disk fed the old files to the new indexers, which had no ID to compare yet. One such sequencer left the
+cluster unable to serve reads even after it was emptied. So data now needs equal IDs on both sides, and the question is whom a node believes for its first ID.
+
+| Source of the first ID | Result |
+| --- | --- |
+| Any sequencer | The defect. |
+| Only the leader | Not built: after a restart of the group there is no leader until an emptied voter has joined. |
+| A nonce from each bootstrap, committed with the ID | Not built: exact, but released data has none, so it needs one of the other rules as well. |
+| A majority of the voters | Safe, but stalls: the first leader applies the ID alone, and then refuses its followers' Raft messages. Simulator seed 191 showed it. |
+| **That, or the sequencer's own unapplied log** | Chosen. An old ID cannot be in a new log. |
+
+An emptied voter may have been the one with that entry, so it counts itself toward the majority. With faults aimed at the first election, 4 of 8,000 seeds still stalled: two of five voters
+were emptied. It now counts every voter that its start gate found empty, and none of those seeds stalls.
+
+Repeating the handshakes once costs a little: `cutlog dev` was ready in 0.78 to 1.06 s instead of 0.73 to 0.82 s (five alternating runs on a loaded machine). A restart takes 0.6 s, as before.
+
+Stale nodes also served clients among themselves. A starting node now waits for the cluster's word without TLS too, and a running one stops serving when a poll finds the voters in another history.
+It does not exit or delete anything, because the foreign nodes may be the mistake. A damaged `node.state` lost the ID, so a file name now holds it as well.
+
+What cannot be told apart:
+
+- Running nodes whose sequencers were emptied, from those whose sequencers are down. They serve reads until the new ones have an ID.
+- One voter with an ID beside two bootstrapped ones, from a voter restored to its bootstrap while the third never received the entry (3 of 1,600 such seeds). We refuse both, so the simulator
+  no longer restores that disk. An empty directory in its place recovers.
+- A directory from a release without history IDs, from one that is being upgraded.
+
+## One refusal is no verdict
+
+A dialer kept the first `history_mismatch` from any address, and its saver then stopped for good, a gateway's too. Now such a node counts as down. Only the configured gateways can say that
+the cluster was re-created, and only while no node of the client's history responds. That ends the open agents, but the next successful handshake clears it.
 
 ## A related bug: responses of another request
 

@@ -26,3 +26,15 @@ A wrong guess: that a reused name could give an emptied node an old ID. The test
 `DoHedged` takes a function of the view, and starts again when that returns a new node. The sequencers' client had such a loop of its own, which is gone.
 A request asks for the view after 400 ms with a failure, or 2 s without; a shorter delay would make every idle follower fetch it after each long poll.
 A refresh also asks the configured gateway URLs, so a process that was paused while all other nodes were replaced continues.
+
+Two cases still stalled a running client. An edit of the cluster file moves a port without a new view version, so every node responded "nothing newer". And replaced indexers that were cut off
+from the cluster said the same to a reader that knew no other node.
+
+| Option | Verdict |
+| --- | --- |
+| Ask the sequencers | Thousands of clients would do so just when those are slow. |
+| Commit addresses in the view | An address must be correctable while the cluster is down. |
+| Take every address of each response | Nodes disagree during a rolling edit, so working addresses would be lost. |
+| **The request names the addresses that fail; the response says whether the sequencers respond to the node** | Chosen. No further message while all is well. After an isolated source, a client asks a gateway, at most every 5 s. |
+
+A node's first view now needs a majority of the voters, not one sequencer: see [history-id.md](history-id.md).
