@@ -161,7 +161,8 @@ func TestReaderLeavesIsolatedIndexersThatWereReplaced(t *testing.T) {
 	network := c.InterposeNetwork()
 	createFile(t, openAgent(t, c.Dial(), "a"), "before", "before")
 	waitForLatestFile(t, reader, "before")
-	network.Partition(isolated, slices.DeleteFunc(slices.Clone(c.Nodes), func(node *testcluster.Node) bool { return node.Role == cluster.Indexer }))
+	others := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *testcluster.Node) bool { return node.Role == cluster.Indexer })
+	network.Partition(isolated, others)
 	for _, node := range isolated {
 		c.AddNode("new-"+node.Name, cluster.Indexer)
 	}

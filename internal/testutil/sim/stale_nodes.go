@@ -68,7 +68,8 @@ func (s *simulation) runWithStaleNodes() {
 		}
 	}
 	for _, sent := range messages {
-		if from, target := s.processes[sent.from], s.processes[sent.to]; slices.Contains(staleNodes, from) && target != nil && sent.historyID != "" {
+		from, target := s.processes[sent.from], s.processes[sent.to]
+		if slices.Contains(staleNodes, from) && target != nil && sent.historyID != "" {
 			s.schedule(sent.time, func() { target.execute(func() { target.receive(from, sent.historyID, sent.encoded) }) })
 		}
 	}
