@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// agentCacheBytes is the cache of an agent of median rate. It holds the bases of its edits in progress many times
-	// over. A process would have 256 MiB, which thousands of agents cannot; a smaller cache only adds reads and whole files.
+	// agentCacheBytes is the cache of an agent of median rate. A process would have
+	// 256 MiB, which thousands of agents cannot; a smaller cache makes reads larger.
 	agentCacheBytes = 3 << 20
 	// An agent has up to one second of its peak rate in progress, within these bounds. Later edits wait in
 	// its queue, where they hold no content, and their latency still runs from their intended times.

@@ -2,7 +2,7 @@ package content
 
 import "math"
 
-// journal/chain-length.md has the measurements behind these values.
+// journal/delta-bases.md and journal/chain-length.md have the reasons for these values.
 const (
 	// A writer ends a chain in the logs after maxLogDeltaCount deltas, or once
 	// they would exceed both the size of the file and minLogDeltaBytes.
