@@ -22,17 +22,17 @@ const (
 	ReceiptRow
 )
 
-// maxListedDepth bounds the directory rows of a change to that multiple of its paths' bytes, which fits in one message.
+// MaxListedDepth bounds the directory rows of a change to that multiple of its paths' bytes, which fits in one message.
 // Without it they grow with the square of a path's length (journal/read-tier.md).
-const maxListedDepth = 16
+const MaxListedDepth = 16
 
 // HasSubdirectoryRows reports whether the directories directly inside directory have rows. The root is "".
 func HasSubdirectoryRows(directory string) bool {
-	return strings.Count(directory, "/")+1 < maxListedDepth
+	return strings.Count(directory, "/")+1 < MaxListedDepth
 }
 
 // SlotRow is what a slot stores. A change yields one receipt, one row for each operation
-// (whether or not it applied), and one for each directory that it creates or removes, up to maxListedDepth.
+// (whether or not it applied), and one for each directory that it creates or removes, up to MaxListedDepth.
 type SlotRow struct {
 	Kind RowKind
 	// Key is the path or, in a receipt, the agent's name.

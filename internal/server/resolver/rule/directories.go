@@ -1,6 +1,7 @@
 package rule
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
@@ -10,6 +11,11 @@ import (
 type directoryPlan struct {
 	// fileDelta is the change in the number of files anywhere below it.
 	fileDelta int32
+	ancestorPlan
+}
+
+// ancestorPlan describes the file, if any, that prevents a directory.
+type ancestorPlan struct {
 	// isBlocked means that, in the resulting tree, a file has its path or an ancestor's.
 	isBlocked bool
 	// blocker is that file if it exists already: one that the change itself creates is no winner.
@@ -63,14 +69,16 @@ func (r *Resolver) findCollision(operation *parsedOperation) (Conflict, bool) {
 	if operation.parent != noIndex {
 		parent = r.plans[operation.parent]
 	}
-	if parent.blocker != nil {
-		return Conflict{Reason: change.PathCollision, Position: parent.blocker.getVersion(), Log: parent.blocker.getLog()}, true
+	deep := r.deepPlans[operation.headerIndex]
+	if blocker := cmp.Or(parent.blocker, deep.blocker); blocker != nil {
+		return Conflict{Reason: change.PathCollision, Position: blocker.getVersion(), Log: blocker.getLog()}, true
 	}
 	fileCount := r.directories[operation.key]
 	if operation.self != noIndex {
 		fileCount += r.plans[operation.self].fileDelta
 	}
-	return Conflict{Reason: change.PathCollision, Deferred: fileCount > 0}, fileCount > 0 || parent.isBlocked
+	isDirectory := fileCount > 0 || deep.hasDescendant
+	return Conflict{Reason: change.PathCollision, Deferred: isDirectory}, isDirectory || parent.isBlocked || deep.isBlocked
 }
 
 // applyPlans updates the directories of an applied change, and lists those that it creates or removes.

@@ -16,8 +16,7 @@ type Seed [2]uint64
 // bytes. With 20 million files, the chance of any collision is below 2^-79.
 type pathKey [2]uint64
 
-// A path is hashed in chained chunks, so that the keys of all its ancestors cost
-// time linear in its length, even with 2,048 components.
+// A path is hashed in chained chunks, so that the keys of its ancestors cost time linear in its length.
 const keyChunkBytes = 256
 
 // keyHasher computes the keys of ever longer prefixes of one path.
@@ -48,12 +47,15 @@ func (s Seed) computeKey(path string) pathKey {
 // getParentPath returns the directory of path with its trailing slash, or "" at the root.
 func getParentPath(path string) string { return path[:strings.LastIndexByte(path, '/')+1] }
 
-// listAncestors yields the path lengths and keys of the directories above path, outermost first.
+// listAncestors yields the path lengths and keys of the directories above path, outermost first, up to maxCountedDepth.
 func (s Seed) listAncestors(path string) iter.Seq2[int, pathKey] {
 	return func(yield func(int, pathKey) bool) {
 		hasher := keyHasher{chain: pathKey(s)}
-		for index := range len(path) {
-			if path[index] == '/' && !yield(index, hasher.hashPrefix(path[:index])) {
+		for index, depth := 0, 0; index < len(path) && depth < maxCountedDepth; index++ {
+			if path[index] != '/' {
+				continue
+			}
+			if depth++; !yield(index, hasher.hashPrefix(path[:index])) {
 				return
 			}
 		}

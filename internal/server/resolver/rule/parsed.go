@@ -28,9 +28,10 @@ type Parsed struct {
 	operations []parsedOperation
 	// modes is Result.Modes, with a kept mode guessed as ModeFile.
 	modes []change.Mode
-	// directories lists the distinct ancestors of the paths, each after its parent.
+	// directories lists the distinct ancestors of the paths up to maxCountedDepth, each after its parent.
 	directories    []directory
 	hasDirectories bool
+	deepOperations []deepOperation
 	// partitions divides the operations of a large change.
 	partitions []indexRange
 }
@@ -83,6 +84,7 @@ type directory struct {
 // Parse replaces p with the change in data. It accepts any bytes.
 func (p *Parsed) Parse(data []byte, sequence uint64) {
 	p.operations, p.modes, p.directories, p.hasDirectories = p.operations[:0], p.modes[:0], p.directories[:0], false
+	p.deepOperations = nil
 	if change.ParseHeader(data, sequence, &p.Header) != nil {
 		p.Header, p.RequestDigest = change.Header{}, change.Hash{}
 		return
@@ -111,6 +113,7 @@ func (p *Parsed) Parse(data []byte, sequence uint64) {
 	if p.isLarge() {
 		p.partitionOperations()
 	}
+	p.listDeepOperations()
 }
 
 func (p *Parsed) listDirectories() {

@@ -46,7 +46,7 @@ func (c *Conflict) Expand(header *change.Header, winner string) change.Conflict 
 	return conflict
 }
 
-// DirectoryEvent says that a change gave a directory its first file, or deleted its last.
+// DirectoryEvent says that a change gave a directory its first file, or deleted its last. Directories beyond maxCountedDepth have none.
 type DirectoryEvent struct {
 	// The directory's path is the first PathLength bytes of the path of the operation with this index.
 	Operation  uint32
@@ -69,8 +69,9 @@ type Resolver struct {
 	seed      Seed
 	files     fileTable
 	fileCount int
-	// directories counts the files anywhere below each non-empty directory.
+	// directories counts the files anywhere below each non-empty directory, up to maxCountedDepth.
 	directories map[pathKey]int32
+	deepFiles   *deepPathSet
 	deletions   deletionCache
 	logs        []Log // indexed by LogID
 	result      Result
@@ -81,10 +82,14 @@ type Resolver struct {
 	plans      []directoryPlan
 	// fileDeltas is 1 for each operation that creates a file, -1 for one that deletes a file, and otherwise 0.
 	fileDeltas []int8
+	// deepPlans has the operations that create deep files, by their index in the header.
+	deepPlans map[int32]deepPlan
 }
 
 // New returns a resolver at position 0.
-func New(seed Seed) *Resolver { return &Resolver{seed: seed, directories: map[pathKey]int32{}} }
+func New(seed Seed) *Resolver {
+	return &Resolver{seed: seed, directories: map[pathKey]int32{}, deepFiles: newDeepPathSet()}
+}
 
 // GetSeed returns the value for Parsed.Seed. It never changes.
 func (r *Resolver) GetSeed() Seed { return r.seed }
@@ -164,17 +169,21 @@ func (r *Resolver) resolveOperations(log protocol.LogID, sequence uint64, parsed
 	r.mismatches, r.fileDeltas = resize(r.mismatches, count), resize(r.fileDeltas, count)
 	if parsed.isLarge() {
 		runPartitions(func(partition int) { r.checkBases(log, parsed, parsed.partitions[partition]) })
-		r.planDirectories(parsed)
-		result.Conflicts = r.findConflictsInParallel(parsed)
 	} else {
 		r.checkBases(log, parsed, indexRange{0, count})
-		r.planDirectories(parsed)
+	}
+	r.planDirectories(parsed)
+	deepFiles := r.planDeepFiles(parsed)
+	if parsed.isLarge() {
+		result.Conflicts = r.findConflictsInParallel(parsed)
+	} else {
 		result.Conflicts = r.appendConflicts(result.Conflicts, parsed, indexRange{0, count})
 	}
 	if len(result.Conflicts) > 0 {
 		return change.StatusConflict
 	}
 	r.applyPlans(parsed)
+	r.deepFiles = deepFiles
 	result.Modes = append(result.Modes, parsed.modes...)
 	r.applyOperations(log, sequence, parsed)
 	return change.StatusApplied

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/RaduBerinde/btreemap"
+
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
@@ -20,6 +22,7 @@ type snapshotSummary struct {
 	head        change.Head
 	logs        []Log
 	directories []directoryCount
+	deepFiles   []deepPath
 }
 
 type directoryCount struct {
@@ -43,6 +46,7 @@ func (s *snapshotSummary) Code(c *codec.Coder) {
 		codec.Uint(c, &counted.key[1])
 		codec.Uint(c, &counted.fileCount)
 	})
+	codec.Slice(c, &s.deepFiles, (*codec.Coder).String)
 }
 
 func appendFiles(part []byte, files []liveFile) []byte {
@@ -84,6 +88,7 @@ func (r *Resolver) WriteSnapshot(lock sync.Locker, writePart func([]byte) error)
 		r.files.shards[index].updates = nil
 	}
 	summary, directories := snapshotSummary{seed: r.seed, head: r.GetHead(), logs: slices.Clone(r.logs)}, maps.Clone(r.directories)
+	deepFiles := r.deepFiles.Clone()
 	lock.Unlock()
 
 	for index := 0; index < shardCount && err == nil; index++ {
@@ -95,6 +100,9 @@ func (r *Resolver) WriteSnapshot(lock sync.Locker, writePart func([]byte) error)
 	}
 	for key, fileCount := range directories {
 		summary.directories = append(summary.directories, directoryCount{key, uint32(fileCount)})
+	}
+	for path := range deepFiles.Ascend(btreemap.Min[deepPath](), btreemap.Max[deepPath]()) {
+		summary.deepFiles = append(summary.deepFiles, path)
 	}
 	return summary.head, writePart(codec.Append(part[:0], &summary))
 }
@@ -136,6 +144,9 @@ func ReadSnapshot(readPart func() ([]byte, error)) (*Resolver, error) {
 	r.seed, r.result.Head, r.logs = summary.seed, summary.head, summary.logs
 	for _, counted := range summary.directories {
 		r.directories[counted.key] = int32(counted.fileCount)
+	}
+	for _, path := range summary.deepFiles {
+		r.deepFiles.ReplaceOrInsert(path, struct{}{})
 	}
 	return r, nil
 }
