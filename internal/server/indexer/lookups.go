@@ -43,16 +43,26 @@ func (l *slotLookups) ListReceipts(ctx context.Context, position uint64, cursor 
 }
 
 // ListFiles implements history.Slots.
-func (l *slotLookups) ListFiles(ctx context.Context, position uint64, prefix string) iter.Seq2[change.Entry, error] {
-	return func(yield func(change.Entry, error) bool) {
-		next, stop := iter.Pull2(l.owners.ListEntries(ctx, position, prefix))
+func (l *slotLookups) ListFiles(ctx context.Context, position uint64, prefix, after string) iter.Seq2[change.Entry, error] {
+	return iterateSuspended(ctx, l.owners.WithStartAfter(after).ListEntries(ctx, position, prefix))
+}
+
+// ListDifferences implements history.Slots.
+func (l *slotLookups) ListDifferences(ctx context.Context, from, to uint64, prefix string) iter.Seq2[change.Difference, error] {
+	return iterateSuspended(ctx, l.owners.ListDifferences(ctx, from, to, prefix))
+}
+
+// iterateSuspended waits for each element inside transport.Suspend.
+func iterateSuspended[T any](ctx context.Context, elements iter.Seq2[T, error]) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		next, stop := iter.Pull2(elements)
 		defer stop()
 		for hasMore := true; hasMore; {
-			entry, err := runSuspended(ctx, func() (entry change.Entry, err error) {
-				entry, err, hasMore = next()
-				return entry, err
+			element, err := runSuspended(ctx, func() (element T, err error) {
+				element, err, hasMore = next()
+				return element, err
 			})
-			hasMore = (hasMore || err != nil) && yield(entry, err) && err == nil
+			hasMore = (hasMore || err != nil) && yield(element, err) && err == nil
 		}
 	}
 }

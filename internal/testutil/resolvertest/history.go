@@ -162,15 +162,39 @@ func (h *History) ListReceipts(ctx context.Context, position uint64, cursor prot
 	return receipts, h.callSlots(ctx)
 }
 
-// ListFiles yields the files below prefix in byte order.
-func (h *History) ListFiles(ctx context.Context, position uint64, prefix string) iter.Seq2[change.Entry, error] {
+// ListFiles yields the files below prefix whose paths exceed after, in byte order.
+func (h *History) ListFiles(ctx context.Context, position uint64, prefix, after string) iter.Seq2[change.Entry, error] {
 	return func(yield func(change.Entry, error) bool) {
 		if err := h.callSlots(ctx); err != nil {
 			yield(change.Entry{}, err)
 			return
 		}
 		for _, path := range slices.Sorted(maps.Keys(h.Trees[position])) {
-			if change.HasPrefix(path, prefix) && !yield(h.Trees[position][path], nil) {
+			if change.HasPrefix(path, prefix) && path > after && !yield(h.Trees[position][path], nil) {
+				return
+			}
+		}
+	}
+}
+
+// ListDifferences yields the differences below prefix in byte order.
+func (h *History) ListDifferences(ctx context.Context, from, to uint64, prefix string) iter.Seq2[change.Difference, error] {
+	findEntry := func(position uint64, path string) *change.Entry {
+		if entry, found := h.Trees[position][path]; found {
+			return &entry
+		}
+		return nil
+	}
+	return func(yield func(change.Difference, error) bool) {
+		if err := h.callSlots(ctx); err != nil {
+			yield(change.Difference{}, err)
+			return
+		}
+		paths := slices.AppendSeq(slices.Collect(maps.Keys(h.Trees[from])), maps.Keys(h.Trees[to]))
+		slices.Sort(paths)
+		for _, path := range slices.Compact(paths) {
+			difference := change.Difference{Path: path, Old: findEntry(from, path), New: findEntry(to, path)}
+			if change.HasPrefix(path, prefix) && h.Trees[from][path] != h.Trees[to][path] && !yield(difference, nil) {
 				return
 			}
 		}

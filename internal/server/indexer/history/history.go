@@ -28,8 +28,10 @@ type Slots interface {
 	ListPositions(ctx context.Context, query protocol.PositionQuery) (*protocol.PositionPage, error)
 	// ListReceipts returns the cursor's receipts through position.
 	ListReceipts(ctx context.Context, position uint64, cursor protocol.ReceiptCursor) ([]protocol.StoredReceipt, error)
-	// ListFiles yields the files below the directory prefix, in byte order.
-	ListFiles(ctx context.Context, position uint64, prefix string) iter.Seq2[change.Entry, error]
+	// ListFiles yields the files below the directory prefix whose paths exceed after, in byte order.
+	ListFiles(ctx context.Context, position uint64, prefix, after string) iter.Seq2[change.Entry, error]
+	// ListDifferences yields the net differences below the directory prefix, in byte order. from may exceed to.
+	ListDifferences(ctx context.Context, from, to uint64, prefix string) iter.Seq2[change.Difference, error]
 	// ResolvePosition returns the selected position once the live feed has reached it.
 	ResolvePosition(ctx context.Context, selector protocol.PositionSelector) (uint64, error)
 	// IsLagging reports whether the live feed is silent or far behind.
@@ -49,6 +51,7 @@ type History struct {
 	cache     blockCache
 	// winners holds the complete conflicts of changes with deferred winners, by the history hash after them.
 	winners                   *lru.Cache[change.Hash, []change.Conflict]
+	directoryCursors          *lru.Cache[string, *directoryCursor]
 	fetchPermits, scanPermits *semaphore.Weighted
 	followers                 followerTable
 
@@ -70,6 +73,7 @@ func NewWithResolvers(resolvers Resolvers, slots Slots) *History {
 		recentHeads: make([]change.Head, 1),
 	}
 	h.winners, _ = lru.New[change.Hash, []change.Conflict](cachedOutcomeCount) // fails only for a size below 1
+	h.directoryCursors, _ = lru.New[string, *directoryCursor](cachedDirectoryCount)
 	h.cache.removeAll()
 	return h
 }
@@ -87,6 +91,7 @@ func (h *History) Advance(head change.Head) {
 
 // ClearCaches is for a feed that has jumped, possibly from a diverged history to the right one.
 func (h *History) ClearCaches() {
+	h.directoryCursors.Purge()
 	h.cache.removeAll()
 	h.headMutex.Lock()
 	defer h.headMutex.Unlock()

@@ -36,9 +36,19 @@ func (h *History) scanForWinners(ctx context.Context, query *winnerQuery) (winne
 		}
 		through = after
 	}
-	for _, path := range slices.Backward(slices.Sorted(maps.Keys(scan.files))) {
-		if write := scan.files[path]; write.isPut && !query.deletedPaths[path] {
-			for directory := range scan.listDirectoriesAbove(path) {
+	firstFiles := map[string]*firstFile{}
+	for _, path := range slices.Sorted(maps.Keys(scan.files)) {
+		write := scan.files[path]
+		if !write.isPut {
+			continue
+		}
+		for directory := range scan.listDirectoriesAbove(path) {
+			if firstFiles[directory] == nil {
+				// This result cancels the lookup in the slots, which would otherwise start again for each collision.
+				firstFiles[directory] = &firstFile{query.position, write.position, path}
+				h.getDirectoryCursor(directory).first.Store(firstFiles[directory])
+			}
+			if scan.winners[directory] == 0 && !query.deletedPaths[path] {
 				scan.winners[directory] = write.position
 			}
 		}

@@ -153,12 +153,3 @@ func (h *History) findLastDeletion(ctx context.Context, query *winnerQuery, path
 	}
 	return 0, nil
 }
-
-func (h *History) findFirstFile(ctx context.Context, query *winnerQuery, directory string) (uint64, error) {
-	for entry, err := range h.slots.ListFiles(ctx, query.position, directory) {
-		if err != nil || !query.deletedPaths[entry.Path] {
-			return entry.Version, err
-		}
-	}
-	return 0, nil
-}
