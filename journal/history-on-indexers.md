@@ -43,3 +43,11 @@ in turns of 4,096 positions, so slow slots cannot cause unbounded work.
 
 The compact outcome has the agent's name as well as the log's ID. That more than doubles its size, but a lookup by agent and sequence,
 which every retried save makes, then needs no slot either.
+
+## Collisions after many deletions
+
+The winner of a collision with a directory wrote its first file. The listing passed every deleted file before that, for each collision.
+An indexer now remembers a directory's first file and the position. The differences since that position give the earlier files, and the listing starts after it.
+After 500,000 deletions, 20 collisions cost two indexers 0.38 s of CPU instead of 4.1 s (one run each, on a busy machine).
+
+The first lookup still passes the deleted files, and so does one whose remembered file has gone. Only a snapshot of the slot, which drops deletions, removes that cost.

@@ -79,3 +79,13 @@ Now only the first 16 levels have rows, and a client derives a deeper directory'
 Below 500,000 positions it then read the whole history through the live stream. It now skips to the first resolver that has caught up.
 
 **A dropped slot got rows.** The tick dropped slots before it consumed the waiting messages. One of the first 40 random seeds of the machine's test found it.
+
+## Resolvers that all differ
+
+A slot was emptied when a majority of the resolvers had other hashes. With three different histories, any two outvote the third, so each rebuild was emptied in turn.
+Now the voters must agree with each other. Reading the code showed a second loop, at two against one: position 0 matches every history, so the rebuild
+could follow the preferred resolver, which had just been outvoted. The catch-up stream now follows the live stream's resolver, and never one that has contradicted it.
+The test then found that copies from a peer brought in another history, so any disagreement suspends them.
+
+Without a majority, a restarted indexer whose live stream starts on another history than its slots leaves those slots behind, and reports it.
+Moving the live stream to the slots' history would keep reads available, but could take the outcomes from a minority.

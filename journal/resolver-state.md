@@ -49,3 +49,15 @@ took the largest change from 82 ms (one run) to 62, 50 and 49 ms, at the same lo
 Those 50 ms still delay every other outcome. Parsing and hashing are already off the serial path: a large header is
 prepared before its cut is requested. The rest is two passes of misses over 100,000 random slots. Huge pages, or one
 goroutine for each group of shards, might shrink it. The second halved it later: see `isolation.md`.
+
+## Deep paths
+
+The resolver counted the files below every directory, and two bytes of a path can name one. 100 changes of 100 files, each 2,000 levels deep, made 20 million counts.
+
+| Option | Verdict |
+| --- | --- |
+| Limit the depth | Rejected: stored changes would get other outcomes. |
+| A compressed trie of all paths | Rejected: ordinary files would pay for pointers and path bytes. |
+| Count 16 levels, and keep the paths of deeper files in a B-tree | Chosen. Directory rows end at that depth too. A copy-on-write clone gives the resulting tree, and the snapshot. |
+
+One run each of that load, on a busy machine, with two indexers that resolve: the first one's peak memory fell from 3.1 GiB to 476 MiB, and the CPU time of both from 87 s to 4.4 s.

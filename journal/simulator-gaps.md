@@ -29,8 +29,9 @@ The price is that liveness is not checked under two lasting failures, except for
 
 **Shrink limits by seed, through configuration.** Rewriting the constants in an overlay would need no production change, but gives one
 combination for each build. Timeouts had to follow: with one header in a fetch, an indexer needed over 60 s for 4,136 positions, which first looked like a stall.
-A wait now counts from the last new position, and the convergence timeout grows with the history.
-That first left the total unbounded: one position every 14 s passed as a failover. New positions now extend a wait by at most the convergence timeout.
+A wait then counted from the last new position, and the convergence timeout grew with the history.
+That first left the total unbounded: one position every 14 s passed as a failover. A bound on the extension still allowed minutes.
+The extension is now gone: 800 seeds pass with a fixed 15 s for each failover.
 
 **Aim some faults.** The mutation "recovery ignores a draining replica" survived 3,000 seeds with an operator. The record must stay uncut, so the leaving server must
 also be cut off from the aggregators. One fault now draws that partition, a crash, the removal and the disk loss in a random order; seed 754 then caught it.

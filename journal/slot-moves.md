@@ -52,3 +52,18 @@ catches now covers it. And its model of calls kept choosing a paused resolver, s
 
 After that fix, two mutations of voter removal and one of gateway routing had no failing seed within the searches tried. A direct check of the voter count catches the first
 two at seed 3, and an aimed partition the third at seed 43. Of all 71 mutations, 70 then failed by seed 640; "recovery ignores a draining replica" needed seed 2,463.
+
+## The loss of all indexers and resolvers
+
+The first three indexers resolve, dead or not. New ones waited for a resolver, and the old ones could not drain until a new one was ready.
+
+| Option | Verdict |
+| --- | --- |
+| Let a down indexer drain while another merely runs | Kept, but not enough. With four lost, the fourth succeeds the first, and `node remove` waits for each removal. |
+| Remove a down indexer without a proof | Rejected: a partition would then cost the only copies of slots. |
+| The newest indexer always resolves | Rejected: each addition would rebuild a history, and stop a resolver without a proof. |
+| The leader commits a substitute after 10 s without any resolver | Chosen. It also restores outcomes, without an operator, when all resolver nodes are lost. It needs view format 3. |
+
+The plan of groups ignores health, so a lost group's slots then moved to another lost group. The first fix redirected only those moves, and the simulator
+found three more stalls: a receiver with one lost member, a lost triple that still counted as redundant, and a leader that considered its groups settled during a drain.
+Now all slots of a lost group with a draining member go to groups with a running indexer. Each of the three rules has a mutant, caught at seeds 56 and 67.
