@@ -37,5 +37,5 @@ var operationMutations = []mutation{
 	{"log servers never bypass the aggregators", "server/logserver/replica/report.go", "if !repeated || ", "if true || !repeated || "},
 	{"base_sequence matches another agent's change", "server/resolver/rule/parsed.go", "current.getLog() == log && ", ""},
 	{"requires_previous is ignored", "server/resolver/rule/resolver.go", "case parsed.Header.RequiresPrevious &&", "case false &&"},
-	{"a file may replace a directory", "server/resolver/rule/directories.go", "fileCount > 0 || parent.isBlocked", "parent.isBlocked"},
+	{"a file may replace a directory", "server/resolver/rule/directories.go", "isDirectory || parent.isBlocked", "parent.isBlocked"},
 }
