@@ -82,7 +82,7 @@ func (c *call) statRequestedFiles(list *entryList) error {
 	position, entries, err := c.reader.StatFilesAt(ctx, c.query.Get("at"), paths[:count])
 	for err == nil {
 		c.setPositionHeader(position)
-		if err, paths = list.appendEntries(ctx, position, entries), paths[count:]; err != nil || len(paths) == 0 {
+		if err, paths = list.appendEntries(position, entries), paths[count:]; err != nil || len(paths) == 0 {
 			break
 		}
 		count = min(len(paths), statBatchSize)
@@ -104,7 +104,7 @@ type entryBlock struct {
 	lastPath string
 }
 
-func (l *entryList) appendEntries(ctx context.Context, position uint64, entries []change.Entry) error {
+func (l *entryList) appendEntries(position uint64, entries []change.Entry) error {
 	var encoded []byte
 	for index := range entries {
 		if err := reader.RequirePresent(entries[index], position); err != nil {
@@ -112,7 +112,7 @@ func (l *entryList) appendEntries(ctx context.Context, position uint64, entries 
 		}
 		if encoded = codec.Append(encoded, &entries[index]); len(encoded) >= chunkBytes || index == len(entries)-1 {
 			l.blocks = append(l.blocks, entryBlock{io.NewSectionReader(l.buffer, l.buffer.GetSize(), int64(len(encoded))), entries[index].Path})
-			if err := l.buffer.Append(ctx, encoded); err != nil {
+			if err := l.buffer.Append(encoded); err != nil {
 				return err
 			}
 			encoded = nil

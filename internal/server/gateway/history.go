@@ -15,6 +15,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/gateway/spool"
 )
 
+const lineMemoryFactor = 4 // the encoder's buffer doubles, and is then copied
+
 func (c *call) serveChange() error {
 	position, err := c.resolveAt(c.request.PathValue("position"))
 	if err != nil {
@@ -24,7 +26,7 @@ func (c *call) serveChange() error {
 		return apierror.New(apierror.NotFound, "position 0 has no change")
 	}
 	// Most changes are small, and need not queue with the large loads.
-	item, err := c.openSharedItem(position, maxMediumBytes, 0, func(ctx context.Context) ([]byte, error) {
+	item, err := c.openSharedItem(position, maxMediumBytes/lineMemoryFactor, lineMemoryFactor, 0, func(ctx context.Context) ([]byte, error) {
 		for published, err := range c.reader.WithoutLargeValues().ListHistory(ctx, reader.HistoryFilter{From: position, To: position}) {
 			if err != nil {
 				return nil, err
@@ -48,12 +50,12 @@ var errLargeChange = errors.New("the change is too large for a page")
 
 // openLargeChange returns the spool's copy of a line of the history.
 func (c *call) openLargeChange(position uint64) (*spool.Reader, error) {
-	const memoryFactor, maxLineBytes = 4, 32 << 20 // the encoder's buffer doubles, and is then copied
+	const maxLineBytes = 32 << 20
 	recent, lineBytes := c.hub.FindChange(position), maxLineBytes
 	if recent != nil {
 		lineBytes = recent.EstimatedLineBytes
 	}
-	return c.openSharedItem(position, memoryFactor*int64(lineBytes), 0, func(ctx context.Context) ([]byte, error) {
+	return c.openSharedItem(position, int64(lineBytes), lineMemoryFactor, 0, func(ctx context.Context) ([]byte, error) {
 		if recent := c.hub.FindChange(position); recent != nil { // the reader must not keep a reference
 			return encodeLine(change.NewJSONPublished(recent.Published))
 		}

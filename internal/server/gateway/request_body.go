@@ -88,6 +88,9 @@ func (b *requestBody) receiveData(received *spool.Buffer, input io.Reader, reque
 		}
 		b.releaseData()
 	}
+	if err := received.WaitForSpace(request.Context(), max(length, 0)); err != nil {
+		return err
+	}
 	for {
 		chunk := make([]byte, chunkBytes)
 		byteCount, err := fillBuffer(input, chunk, received.GetSize())
@@ -97,7 +100,7 @@ func (b *requestBody) receiveData(received *spool.Buffer, input io.Reader, reque
 		if err == nil && received.GetSize() == 0 && byteCount < chunkBytes {
 			b.data = chunk[:byteCount]
 		} else if err == nil {
-			err = received.Append(request.Context(), chunk[:byteCount])
+			err = received.Append(chunk[:byteCount])
 		}
 		if err != nil || byteCount < chunkBytes {
 			return err

@@ -3,14 +3,20 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
@@ -59,4 +65,58 @@ func TestExhaustedBudgetDelaysOnlyItsOwnClass(t *testing.T) {
 	require.NoError(t, err)
 	_, err = readTestBody(t, m, nil, maxSaveBodyBytes+1)
 	require.ErrorIs(t, err, apierror.LimitExceeded)
+}
+
+// pacedReader returns zeros, one read in each interval.
+type pacedReader struct{ interval time.Duration }
+
+func (r pacedReader) Read(buffer []byte) (int, error) {
+	time.Sleep(r.interval)
+	return len(buffer), nil
+}
+
+func uploadBody(t *testing.T, m *memory, size, declaredSize int64, interval time.Duration) error {
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPut, "/", io.LimitReader(pacedReader{interval}, size))
+	request.ContentLength = declaredSize
+	body, err := m.readBody(httptest.NewRecorder(), request, maxSaveBodyBytes, m.saves, 2)
+	if err == nil {
+		body.release()
+	}
+	return err
+}
+
+func TestUploadsThatExceedTheSpoolDoNotWaitForEachOther(t *testing.T) {
+	const size, uploadCount = 80 << 20, 4
+	for declaredSize, minSuccessCount := range map[int64]int32{size: uploadCount, -1: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			m, startTime := newMemory(filepath.Join(t.TempDir(), "no-disk")), time.Now()
+			var uploads sync.WaitGroup
+			var successCount atomic.Int32
+			for range uploadCount {
+				uploads.Go(func() {
+					if err := uploadBody(t, m, size, declaredSize, time.Millisecond); err == nil {
+						successCount.Add(1)
+					} else {
+						assert.ErrorIs(t, err, apierror.Unavailable)
+					}
+				})
+			}
+			uploads.Wait()
+			require.ErrorContains(t, uploadBody(t, m, 300<<20, 300<<20, 0), "disk")
+			require.Less(t, time.Since(startTime), memoryTimeout, "the clock is simulated")
+			require.GreaterOrEqual(t, successCount.Load(), minSuccessCount)
+			require.Zero(t, m.spool.GetMemoryBytes())
+		})
+	}
+}
+
+func TestStalledUploadDoesNotKeepTheSpaceThatItDeclared(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, stalled := newMemory(filepath.Join(t.TempDir(), "no-disk")), make(chan error, 1)
+		go func() { stalled <- uploadBody(t, m, 1, 190<<20, time.Hour) }()
+		synctest.Wait()
+		require.NoError(t, uploadBody(t, m, 8<<20, 8<<20, 0))
+		require.Empty(t, stalled)
+		<-stalled
+	})
 }

@@ -92,7 +92,7 @@ func (m *memory) sendLargeJSON(
 	}
 	spooled := m.spool.NewBuffer()
 	defer spooled.Release()
-	if err := spooled.Append(request.Context(), line); err != nil {
+	if err := spooled.Append(line); err != nil {
 		return err
 	}
 	reserved.release()
@@ -113,12 +113,16 @@ func (w *bodyWriter) abortIfStarted(err error) error {
 	return err
 }
 
-// openSharedItem returns the spool's copy of the result of load, which needs memoryBytes, and extraTime beyond the request's timeout.
+// openSharedItem returns the spool's copy of the result of load, which has about size bytes.
+// load needs memoryFactor times as much memory, and extraTime beyond the request's timeout.
 func (c *call) openSharedItem(
-	key any, memoryBytes int64, extraTime time.Duration, load func(context.Context) ([]byte, error),
+	key any, size, memoryFactor int64, extraTime time.Duration, load func(context.Context) ([]byte, error),
 ) (*spool.Reader, error) {
 	return c.spool.OpenShared(c.request.Context(), key, func(ctx context.Context, output *spool.Buffer) error {
-		reserved, err := c.loads.reserve(ctx, memoryBytes)
+		if err := output.WaitForSpace(ctx, size); err != nil {
+			return err
+		}
+		reserved, err := c.loads.reserve(ctx, memoryFactor*size)
 		if err != nil {
 			return err
 		}
@@ -129,6 +133,6 @@ func (c *call) openSharedItem(
 		if err != nil {
 			return err
 		}
-		return output.Append(ctx, data)
+		return output.Append(data)
 	})
 }

@@ -154,7 +154,7 @@ func (s *stream) sendChunk() error {
 	}
 	chunk := s.chunk
 	if s.isYielding {
-		if s.overflow.Append(s.ctx, bytes.Clone(*chunk)) == nil {
+		if s.overflow.TryAppend(bytes.Clone(*chunk)) {
 			putBuffer(chunk)
 			s.chunk = nil
 			return nil

@@ -12,9 +12,9 @@ import (
 // For several ranges, http.ServeContent reads on a goroutine that can outlive the call.
 func TestReadThatOutlivesItsReaderLeaksNoMemory(t *testing.T) {
 	openItem := func(t *testing.T, store *Store) *Reader {
-		item, err := store.OpenShared(t.Context(), "key", func(ctx context.Context, output *Buffer) error {
+		item, err := store.OpenShared(t.Context(), "key", func(_ context.Context, output *Buffer) error {
 			time.Sleep(time.Second)
-			return output.Append(ctx, newBytes('a', 100))
+			return output.Append(newBytes('a', 100))
 		})
 		require.NoError(t, err)
 		return item

@@ -91,6 +91,7 @@ func (s *itemSource) lockLoadedItem() error {
 			s.item.lock.Release(1)
 			return err
 		}
+		s.item.buffer.setExpectedBytes(0)
 	}
 	s.item.lastRead.Store(new(time.Now()))
 	return nil

@@ -2,7 +2,6 @@
 package spool
 
 import (
-	"context"
 	"io"
 	"os"
 	"sort"
@@ -13,15 +12,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
-	"github.com/civet-labs/cutlog/internal/rpc/retry"
 )
 
 const (
 	// The last quarter of the memory is for buffers of at most smallBufferBytes.
 	smallBufferBytes = 2 << 20
 	// minFreeDiskBytes are left to the other users of the disk.
-	minFreeDiskBytes  = 2 << 30
-	spacePollInterval = 50 * time.Millisecond
+	minFreeDiskBytes = 2 << 30
 )
 
 // Options configure a Store.
@@ -36,6 +33,10 @@ type Options struct {
 type Store struct {
 	options                Options
 	memoryBytes, diskBytes atomic.Int64
+	// expectedBytes have been announced to WaitForSpace, and not appended yet.
+	expectedBytes atomic.Int64
+	// spaceMutex orders the decisions that depend on the free space.
+	spaceMutex sync.Mutex
 
 	mutex sync.Mutex
 	items map[any]*sharedItem
@@ -49,6 +50,22 @@ func (s *Store) GetMemoryBytes() int64 { return s.memoryBytes.Load() }
 
 // GetDiskBytes returns the bytes that s holds on disk.
 func (s *Store) GetDiskBytes() int64 { return s.diskBytes.Load() }
+
+func (s *Store) getMemoryLimit(bufferSize int64) int64 {
+	if bufferSize > smallBufferBytes {
+		return s.options.MemoryBytes - s.options.MemoryBytes/4
+	}
+	return s.options.MemoryBytes
+}
+
+// getDiskLimit leaves at least as much of the disk free as the store uses.
+func (s *Store) getDiskLimit() int64 {
+	usage, err := vfs.Default.GetDiskUsage(s.options.Directory)
+	if err != nil {
+		return 0
+	}
+	return max(min(s.options.DiskBytes, int64(usage.AvailBytes)-minFreeDiskBytes), 0)
+}
 
 func tryAdd(counter *atomic.Int64, byteCount, limit int64) bool {
 	isWithinLimit := counter.Add(byteCount) <= limit
@@ -64,6 +81,7 @@ type Buffer struct {
 	segments                     []segment
 	file                         *os.File
 	size, memoryBytes, diskBytes int64
+	expectedBytes                int64
 }
 
 // segment has the bytes from start to end: in data or, if that is nil, at fileOffset.
@@ -78,13 +96,10 @@ func (s *Store) NewBuffer() *Buffer { return &Buffer{store: s} }
 // GetSize returns the number of bytes appended.
 func (b *Buffer) GetSize() int64 { return b.size }
 
-// TryAppendInMemory is Append without I/O or waiting. It reports whether the memory sufficed.
+// TryAppendInMemory is TryAppend without I/O. It reports whether the memory sufficed.
 func (b *Buffer) TryAppendInMemory(data []byte) bool {
-	limit, end := b.store.options.MemoryBytes, b.size+int64(len(data))
-	if end > smallBufferBytes {
-		limit -= limit / 4
-	}
-	if !tryAdd(&b.store.memoryBytes, int64(cap(data)), limit) {
+	end := b.size + int64(len(data))
+	if !tryAdd(&b.store.memoryBytes, int64(cap(data)), b.store.getMemoryLimit(end)) {
 		return false
 	}
 	b.segments, b.size = append(b.segments, segment{start: b.size, end: end, data: data}), end
@@ -92,13 +107,12 @@ func (b *Buffer) TryAppendInMemory(data []byte) bool {
 	return true
 }
 
-// tryAppendOnDisk leaves at least as much of the disk free as the store uses.
 func (b *Buffer) tryAppendOnDisk(data []byte) bool {
 	s, byteCount := b.store, int64(len(data))
-	usage, err := vfs.Default.GetDiskUsage(s.options.Directory)
-	if err != nil || !tryAdd(&s.diskBytes, byteCount, min(s.options.DiskBytes, int64(usage.AvailBytes)-minFreeDiskBytes)) {
+	if !tryAdd(&s.diskBytes, byteCount, s.getDiskLimit()) {
 		return false
 	}
+	var err error
 	if b.file == nil {
 		if b.file, err = os.CreateTemp(s.options.Directory, "spool-"); err == nil {
 			err = os.Remove(b.file.Name())
@@ -114,16 +128,6 @@ func (b *Buffer) tryAppendOnDisk(data []byte) bool {
 	b.segments = append(b.segments, segment{start: b.size, end: b.size + byteCount, fileOffset: b.diskBytes})
 	b.size, b.diskBytes = b.size+byteCount, b.diskBytes+byteCount
 	return true
-}
-
-// Append takes ownership of data. While memory and disk are both full, it evicts shared items, or waits.
-func (b *Buffer) Append(ctx context.Context, data []byte) error {
-	for startTime := time.Now(); len(data) > 0 && !b.TryAppendInMemory(data) && !b.tryAppendOnDisk(data); {
-		if !b.store.evictIdleItem() && (time.Since(startTime) >= b.store.options.Timeout || !retry.Sleep(ctx, spacePollInterval)) {
-			return apierror.New(apierror.Unavailable, "other transfers left this gateway neither memory nor disk for %d bytes", len(data))
-		}
-	}
-	return nil
 }
 
 // ReadAt implements io.ReaderAt.
@@ -150,6 +154,7 @@ func (b *Buffer) Release() {
 	if b.file != nil {
 		b.file.Close()
 	}
+	b.setExpectedBytes(0)
 	b.store.memoryBytes.Add(-b.memoryBytes)
 	b.store.diskBytes.Add(-b.diskBytes)
 	*b = Buffer{store: b.store}

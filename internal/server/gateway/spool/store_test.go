@@ -27,16 +27,16 @@ func TestBufferSpansMemoryAndDisk(t *testing.T) {
 	buffer := store.NewBuffer()
 	var expected []byte
 	for index, size := range []int{60, 200, 0, 30, 300} {
-		require.NoError(t, buffer.Append(t.Context(), newBytes(byte(index), size)))
+		require.NoError(t, buffer.Append(newBytes(byte(index), size)))
 		expected = append(expected, newBytes(byte(index), size)...)
 	}
-	require.ErrorIs(t, buffer.Append(t.Context(), newBytes(0, 11)), apierror.Unavailable)
+	require.False(t, buffer.TryAppend(newBytes(0, 11)))
 	require.Equal(t, []int64{90, 500}, []int64{store.GetMemoryBytes(), store.GetDiskBytes()})
 	require.NoError(t, iotest.TestReader(io.NewSectionReader(buffer, 0, buffer.GetSize()), expected))
 	names, err := os.ReadDir(directory)
 	require.NoError(t, err)
 	require.Empty(t, names)
-	buffer.Release()
+	require.ErrorIs(t, buffer.Append(newBytes(0, 11)), apierror.Unavailable)
 	require.Zero(t, store.GetMemoryBytes()+store.GetDiskBytes())
 }
 
@@ -47,7 +47,8 @@ func TestPausedReaderOfAnEvictedItemLoadsItAgain(t *testing.T) {
 		openItem := func(key byte) *Reader {
 			item, err := store.OpenShared(t.Context(), key, func(ctx context.Context, output *Buffer) error {
 				loadedKeys = append(loadedKeys, key)
-				return output.Append(ctx, newBytes(key, 100))
+				require.NoError(t, output.WaitForSpace(ctx, 100))
+				return output.Append(newBytes(key, 100))
 			})
 			require.NoError(t, err)
 			return item
