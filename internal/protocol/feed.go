@@ -18,7 +18,7 @@ func init() {
 
 // An indexer has at most one stream in each lane.
 const (
-	// LiveLane carries all outcomes, and the rows of the slots that are current.
+	// LiveLane carries the outcomes of the assigned slots, and the rows of the slots that are current.
 	LiveLane = iota
 	// CatchUpLane carries only rows, of slots that are behind. It has the lower priority.
 	CatchUpLane
@@ -27,17 +27,20 @@ const (
 
 const (
 	// FeedLease is how long a resolver serves an indexer's streams after its last WatchFeed.
-	FeedLease = time.Second
+	FeedLease = 4 * time.Second
+	// A resolver sends a FeedStatus to an indexer whose streams have had no message for FeedKeepAlive.
+	FeedKeepAlive = 100 * time.Millisecond
 	// FeedWindowBytes is the flow control: a resolver starts another Feed only
-	// while the stream's unacknowledged messages have a smaller payload.
+	// while the stream's unacknowledged messages have fewer bytes, by Feed.GetWindowBytes.
 	FeedWindowBytes = 4 << 20
 )
 
 // FeedStream describes the stream that an indexer requests in one lane.
 type FeedStream struct {
 	// ID is 0 for no stream. Any ID but the lane's current one replaces that stream, and starts after After.
-	ID    uint64
-	Slots cluster.SlotSet
+	ID uint64
+	// The stream has the rows of Slots, and the outcomes of the agents of OutcomeSlots.
+	Slots, OutcomeSlots cluster.SlotSet
 	// After acknowledges the positions through it. It is the only field that changes under one ID.
 	After uint64
 	// Through, if not 0, is the position at which the stream's last message must end.
@@ -48,6 +51,7 @@ type FeedStream struct {
 func (s *FeedStream) Code(c *codec.Coder) {
 	codec.Uint(c, &s.ID)
 	s.Slots.Code(c)
+	s.OutcomeSlots.Code(c)
 	codec.Uint(c, &s.After)
 	codec.Uint(c, &s.Through)
 }
@@ -96,7 +100,8 @@ type Feed struct {
 	After, Through change.Head
 	// Rows has the rows of the stream's slots. Each element is input for DecodeRows. The rows of one slot are in position order.
 	Rows [][]byte
-	// Outcomes has, in the live lane, the compact outcomes of all changes, in position order.
+	// Outcomes has the stream's outcomes in position order. Each element is a concatenation of LogOutcome.
+	// A change that lost has no conflicts here if only the history has them.
 	Outcomes [][]byte
 }
 
@@ -111,3 +116,6 @@ func (m *Feed) Code(c *codec.Coder) {
 
 // GetPayloadSize implements Sized.
 func (m *Feed) GetPayloadSize() int { return sumLengths(m.Rows) + sumLengths(m.Outcomes) }
+
+// GetWindowBytes adds a charge to the payload, which bounds a window of nearly empty messages.
+func (m *Feed) GetWindowBytes() int { return m.GetPayloadSize() + FeedWindowBytes/2048 }

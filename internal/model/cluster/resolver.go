@@ -46,10 +46,16 @@ func (v *View) listEmbeddedResolvers() (resolvers []NodeID) {
 }
 
 // OrderResolvers returns resolvers in an indexer's order of preference: first its own, and otherwise one that depends on its ID.
+// The second choices of one resolver's indexers are spread over all the others.
 func OrderResolvers(indexer NodeID, resolvers []NodeID) []NodeID {
+	if len(resolvers) < 2 {
+		return slices.Clone(resolvers)
+	}
 	first := slices.Index(resolvers, indexer)
 	if first < 0 {
-		first = int(indexer) % max(len(resolvers), 1)
+		first = int(indexer) % len(resolvers)
 	}
-	return slices.Concat(resolvers[first:], resolvers[:first])
+	others := slices.Concat(resolvers[first+1:], resolvers[:first])
+	second := int(indexer) / len(resolvers) % len(others)
+	return slices.Concat(resolvers[first:first+1], others[second:], others[:second])
 }

@@ -89,10 +89,10 @@ func (f *follower) ResetOutcomes(head change.Head) {
 }
 
 // DeliverOutcomes implements feed.Host.
-func (f *follower) DeliverOutcomes(message *protocol.Feed) {
+func (f *follower) DeliverOutcomes(slots cluster.SlotSet, message *protocol.Feed) {
 	f.history.Advance(message.Through)
 	f.livePosition.Advance(message.Through.Position)
-	f.outcomes.HandleFeed(message, f.environment.Views.Get().GetAssignedSlots(f.environment.Self.ID))
+	f.outcomes.HandleFeed(message, slots)
 }
 
 // StartCopy implements feed.Host. The copy starts after the slot's queued rows have been appended.

@@ -161,6 +161,7 @@ func BenchmarkRole(b *testing.B) {
 		for indexer := range indexerCount {
 			stream := protocol.FeedStream{ID: uint64(indexer + 1), After: max(sentPositions[indexer].Load(), firstPosition)}
 			stream.Slots = cluster.SlotSet{0xff << (8 * indexer), 0xff << (8 * indexer)}
+			stream.OutcomeSlots = stream.Slots
 			current.feed.handleWatch(
 				cluster.NodeID(10+indexer),
 				&protocol.WatchFeed{Streams: [protocol.LaneCount]protocol.FeedStream{stream}},

@@ -16,8 +16,9 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/resolver/store"
 )
 
-// During a long run of blocks, the feed is flushed after each flushBlockCount, about a millisecond of work.
-const flushBlockCount = 8
+// During a long run of blocks, the feed is flushed after each flushBlockCount. That exceeds a round of
+// 60,000 changes a second, because a flush in the middle of one would spend the streams' turn and delay the rest.
+const flushBlockCount = 64
 
 // feedServer gives the feed's state machine its lock, its timer and its reads of the history.
 type feedServer struct {
@@ -81,10 +82,13 @@ func (f *feedServer) handleWatch(indexer cluster.NodeID, watch *protocol.WatchFe
 	f.machine.HandleWatch(f.owner.getTime(), indexer, watch)
 }
 
-func (f *feedServer) markCaughtUp() {
+func (f *feedServer) tickMachine(hasCaughtUp bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.machine.MarkCaughtUp()
+	if hasCaughtUp {
+		f.machine.MarkCaughtUp()
+	}
+	f.machine.Tick(f.owner.getTime())
 }
 
 func (f *feedServer) countStreams(lane int) int {

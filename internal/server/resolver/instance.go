@@ -153,9 +153,7 @@ func (r *instance) tickMachine() (interval time.Duration) {
 			interval = ordering.IdleTickInterval
 		}
 	})
-	if hasCaughtUp {
-		r.feed.markCaughtUp()
-	}
+	r.feed.tickMachine(hasCaughtUp)
 	return interval
 }
 

@@ -12,8 +12,7 @@ import (
 
 func (m *indexerMachine) ResetOutcomes(head change.Head) { m.outcomes.Reset(head.Position) }
 
-func (m *indexerMachine) DeliverOutcomes(message *protocol.Feed) {
-	slots := m.process.views.Get().GetAssignedSlots(m.process.address.GetNode())
+func (m *indexerMachine) DeliverOutcomes(slots cluster.SlotSet, message *protocol.Feed) {
 	if err := m.outcomes.HandleFeed(message, slots); err != nil {
 		m.process.simulation.fail("%s got malformed outcomes: %v", m.process.name, err)
 	}

@@ -97,6 +97,7 @@ func (m *memoryResolver) Tick(now time.Duration) {
 	if m.Machine.Tick(now); m.Machine.GetStatus(now).HasCaughtUp {
 		m.source.MarkCaughtUp()
 	}
+	m.source.Tick(now)
 	m.makeProgress(now)
 }
 

@@ -28,7 +28,8 @@ const (
 type Host interface {
 	// ResetOutcomes says that the live stream starts, or continues after a gap, from head.
 	ResetOutcomes(head change.Head)
-	DeliverOutcomes(message *protocol.Feed)
+	// DeliverOutcomes takes a message that has the outcomes of the agents of slots.
+	DeliverOutcomes(slots cluster.SlotSet, message *protocol.Feed)
 
 	// CreateSlot creates an empty slot at position 0.
 	CreateSlot(slot cluster.Slot)
@@ -105,7 +106,7 @@ func (m *Machine) Step(now time.Duration, from protocol.Address, message protoco
 // Tick advances the timers. The host also calls it when it has regained capacity.
 func (m *Machine) Tick(now time.Duration) {
 	m.followView(now)
-	m.sources.tick(now)
+	m.sources.expireDisagreements(now)
 	for lane := range m.streams {
 		m.consumeMessages(now, lane)
 		if current := &m.streams[lane]; current.hasLostMessage(now) {
@@ -120,8 +121,8 @@ func (m *Machine) Tick(now time.Duration) {
 
 // HandleDisconnect moves the streams away from a resolver whose connection broke.
 func (m *Machine) HandleDisconnect(now time.Duration, peer protocol.Address) {
-	if lost := m.sources.find(peer.GetNode()); lost != nil && lost.isResponsive(now) {
-		lost.expiry = now
+	if lost := m.sources.find(peer.GetNode()); lost != nil && lost.isConnected {
+		lost.isConnected = false
 		m.Tick(now)
 	}
 }
@@ -137,11 +138,17 @@ func (m *Machine) followView(now time.Duration) {
 
 func (m *Machine) handleStatus(now time.Duration, from cluster.NodeID, status *protocol.FeedStatus) {
 	isFirstCurrent := status.HasCaughtUp && !m.sources.hasStartPosition
-	if !m.sources.recordStatus(now, from, status) {
+	sender := m.sources.find(from)
+	if sender == nil {
 		return
 	}
-	for lane := range m.streams {
-		m.streams[lane].recordProgress(now, status.Streams[lane])
+	m.sources.recordStatus(now, sender, status)
+	for lane, progress := range status.Streams {
+		if current := &m.streams[lane]; current.source == from && progress.ID != current.id {
+			sender.isWatchCurrent = false
+		} else if current.source == from {
+			current.expectPosition(now, progress.SentPosition)
+		}
 	}
 	m.compareHeads(now, from, status.Head)
 	live := &m.streams[protocol.LiveLane]
@@ -158,25 +165,6 @@ func (m *Machine) resetLiveStream(head change.Head) {
 	m.stopStream(live)
 	m.isStarted, live.head = true, head
 	m.config.Host.ResetOutcomes(head)
-}
-
-// sendWatches renews the streams at their sources, and probes the other resolvers.
-func (m *Machine) sendWatches(now time.Duration) {
-	for _, recipient := range m.sources.resolvers {
-		if now < recipient.nextWatch {
-			continue
-		}
-		// Renewals are due on a common grid, so that one wake-up sends them all.
-		recipient.nextWatch = now.Truncate(watchInterval) + watchInterval
-		watch := new(protocol.WatchFeed)
-		for lane := range m.streams {
-			if current := &m.streams[lane]; current.source == recipient.id {
-				watch.Streams[lane] = protocol.FeedStream{ID: current.id, Slots: current.slots, After: current.head.Position, Through: current.through}
-				current.unacknowledgedBytes = 0
-			}
-		}
-		m.config.Sender.Send(protocol.AddressOf(recipient.id), watch)
-	}
 }
 
 // Status describes a machine's progress.

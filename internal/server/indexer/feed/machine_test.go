@@ -69,6 +69,38 @@ func TestLiveStreamLeavesAFaultyResolverAndReturns(t *testing.T) {
 	}
 }
 
+func TestNoStreamMovesWhileAllResolversAreLate(t *testing.T) {
+	s := startCurrentSimulation(t)
+	streamID := s.machine.streams[protocol.LiveLane].id
+	for _, s.latency = range []time.Duration{40 * time.Millisecond, 400 * time.Millisecond, 900 * time.Millisecond} {
+		s.runFor(5 * time.Second)
+		require.Equal(t, streamID, s.machine.streams[protocol.LiveLane].id, s.latency)
+		require.InDelta(t, s.position, s.outcomeHead.Position, float64(s.latency.Milliseconds()+10))
+	}
+}
+
+func TestEachResolverGetsOneWatchPerSecondWithAndWithoutLoad(t *testing.T) {
+	for changesPerStep := range uint64(2) {
+		s := startCurrentSimulation(t)
+		s.changesPerStep = changesPerStep
+		s.runFor(3 * time.Second)
+		s.watchCount = 0
+		s.runFor(10 * time.Second)
+		// 1,000 messages a second need two acknowledgements, of which one is also the renewal.
+		require.LessOrEqual(t, s.watchCount, 10*(resolverCount+int(changesPerStep)))
+	}
+}
+
+func TestIdleStreamLeavesAPausedResolver(t *testing.T) {
+	s := startCurrentSimulation(t)
+	s.changesPerStep = 0
+	s.runFor(3*time.Second + time.Millisecond)
+	preferred := s.machine.streams[protocol.LiveLane].source
+	s.resolvers[preferred-1].isPaused = true
+	s.runFor(300 * time.Millisecond)
+	require.NotEqual(t, preferred, s.machine.streams[protocol.LiveLane].source)
+}
+
 func TestOutcomesContinueWhileTheStoreIsFull(t *testing.T) {
 	s := startCurrentSimulation(t)
 	s.isFull = true

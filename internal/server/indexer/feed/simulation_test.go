@@ -49,12 +49,14 @@ type simulation struct {
 
 	position, changesPerStep uint64
 	lossPercent              int
-	isFull, doCopiesFail     bool
+	// latency is added to every event.
+	latency              time.Duration
+	isFull, doCopiesFail bool
 
-	heads                 map[cluster.Slot]change.Head
-	copying               cluster.SlotSet
-	outcomeHead           change.Head
-	resetCount, copyCount int
+	heads                             map[cluster.Slot]change.Head
+	copying                           cluster.SlotSet
+	outcomeHead                       change.Head
+	resetCount, copyCount, watchCount int
 }
 
 func newSimulation(t *testing.T, seed, position uint64, slots cluster.SlotSet, heads map[cluster.Slot]change.Head) *simulation {
@@ -83,7 +85,7 @@ func (s *simulation) assignSlots(slots cluster.SlotSet) {
 }
 
 func (s *simulation) scheduleEvent(maxMilliseconds int, event func()) {
-	due := s.now + time.Duration(1+s.random.IntN(maxMilliseconds))*time.Millisecond
+	due := s.now + s.latency + time.Duration(1+s.random.IntN(maxMilliseconds))*time.Millisecond
 	s.events[due] = append(s.events[due], event)
 }
 
@@ -107,16 +109,24 @@ func (s *simulation) Send(to protocol.Address, message protocol.Message) bool {
 		if resolver.isPaused {
 			return
 		}
-		status := &protocol.FeedStatus{Head: makeHead(resolver.position, resolver.history), HasCaughtUp: true}
 		for lane, requested := range message.(*protocol.WatchFeed).Streams {
 			if requested.ID != resolver.streams[lane].ID {
 				resolver.streams[lane] = requested
 			}
-			status.Streams[lane] = protocol.StreamProgress{ID: requested.ID, SentPosition: resolver.streams[lane].After}
 		}
-		s.sendToMachine(int(to-1), status)
+		s.sendStatus(int(to - 1))
 	})
+	s.watchCount++
 	return true
+}
+
+func (s *simulation) sendStatus(index int) {
+	resolver := &s.resolvers[index]
+	status := &protocol.FeedStatus{Head: makeHead(resolver.position, resolver.history), HasCaughtUp: true}
+	for lane, stream := range resolver.streams {
+		status.Streams[lane] = protocol.StreamProgress{ID: stream.ID, SentPosition: stream.After}
+	}
+	s.sendToMachine(index, status)
 }
 
 func (s *simulation) stepResolver(index int) {
@@ -136,9 +146,11 @@ func (s *simulation) stepResolver(index int) {
 		if stream.ID != 0 && through > stream.After {
 			s.sendToMachine(index, &protocol.Feed{
 				Stream: stream.ID, After: makeHead(stream.After, resolver.history), Through: makeHead(through, resolver.history),
-				Rows: [][]byte{encodeSlots(stream.Slots)},
+				Rows: [][]byte{encodeSlots(stream.Slots)}, Outcomes: [][]byte{encodeSlots(stream.OutcomeSlots)},
 			})
 			stream.After = through
+		} else if stream.ID != 0 && s.now%protocol.FeedKeepAlive == 0 {
+			s.sendStatus(index)
 		}
 	}
 }
@@ -184,7 +196,10 @@ func (s *simulation) ResetOutcomes(head change.Head) {
 	s.outcomeHead, s.resetCount = head, s.resetCount+1
 }
 
-func (s *simulation) DeliverOutcomes(message *protocol.Feed) {
+func (s *simulation) DeliverOutcomes(slots cluster.SlotSet, message *protocol.Feed) {
+	if !slices.Equal(encodeSlots(slots), message.Outcomes[0]) {
+		s.t.Fatalf("outcomes of slots %v are delivered as those of %v", message.Outcomes[0], encodeSlots(slots))
+	}
 	if message.After != s.outcomeHead {
 		s.t.Fatalf("the outcomes after %v follow those through %v", message.After, s.outcomeHead)
 	}

@@ -137,7 +137,9 @@ func (m *Machine) planStreams(now time.Duration) {
 	m.slots.current = m.slots.selectSlots(m.getIdleSlots(), func(head *change.Head) bool {
 		return *head == live.head || head.Position > live.head.Position
 	})
-	m.runStream(now, protocol.LiveLane, m.slots.planFrom(m.slots.current, live.head))
+	plan := m.slots.planFrom(m.slots.current, live.head)
+	plan.outcomeSlots = m.slots.assigned
+	m.runStream(now, protocol.LiveLane, plan)
 	behind := m.getIdleSlots().Subtract(m.slots.current)
 	if behind = behind.Subtract(m.startCopies(now, behind)); behind.IsEmpty() {
 		m.stopStream(catchUp)

@@ -10,46 +10,55 @@ import (
 )
 
 const (
-	watchInterval  = 50 * time.Millisecond
-	silenceTimeout = 300 * time.Millisecond
-	// A resolver lags if it lacks a position that another reported lagTimeout ago. That spans one probe and its response.
-	lagTimeout = 100 * time.Millisecond
-	// A stream returns to a preferred resolver after returnDelay without a fault, which spreads the indexers again.
+	// A resolver that leaves a WatchFeed without a response for silenceTimeout is not responsive. That alone moves no stream.
+	silenceTimeout = 500 * time.Millisecond
+	// The live stream's source has lagAllowance, and three times the round trip of the probe, to match another resolver's response.
+	lagAllowance = 70 * time.Millisecond
+	// A resolver that a stream has left, or that has disagreed, is tried again after returnDelay. That spreads the indexers again.
 	returnDelay = 3 * time.Second
-	// After disagreementLifetime a resolver is tried again, because it may have rebuilt its history.
-	disagreementLifetime = 3 * time.Second
 )
 
 // source is what an indexer knows of one resolver.
 type source struct {
 	id       cluster.NodeID
 	position uint64
-	// It is responsive until expiry, and must reach lagTarget by lagDeadline.
-	expiry, lagDeadline time.Duration
-	lagTarget           uint64
-	// stableTime is returnDelay after its last fault.
-	stableTime, nextWatch time.Duration
+	// isConnected is set by any message, and cleared by a disconnection.
+	isConnected bool
+	heardAt     time.Duration
+	// isCurrent means that its last response had every position that the live stream had at the time of the probe.
+	isCurrent bool
+	// stableTime is returnDelay after the live stream left it.
+	stableTime time.Duration
 	// isDiverged is set from evidence that it has another history than the live stream, until it shows the live stream's head.
 	isDiverged bool
+	watchState
 }
 
-func (s *source) isResponsive(now time.Duration) bool { return now < s.expiry }
+// isAwaited reports whether the resolver has sent nothing since a WatchFeed.
+func (s *source) isAwaited() bool { return s.isProbed && s.heardAt <= s.probedAt }
 
-func (s *source) isHealthy(now time.Duration) bool {
-	return s.isResponsive(now) && (s.position >= s.lagTarget || now < s.lagDeadline)
+func (s *source) isResponsive(now time.Duration) bool {
+	return s.isConnected && (!s.isProbed || now < max(s.probedAt, s.heardAt)+silenceTimeout)
 }
 
-// disagreement records that a resolver has other at the position of head.
-type disagreement struct {
-	resolver    cluster.NodeID
-	head, other change.Head
-	expiry      time.Duration
+// lagCheck is evidence that another resolver is better than the live stream's source: it had
+// position when it was probed at probedAt. The source refutes it with any message that has position.
+type lagCheck struct {
+	position           uint64
+	probedAt, deadline time.Duration
 }
 
-// sourceTable chooses the resolver of each stream.
+// sourceTable chooses the resolver of each stream. A stream leaves its source only for a resolver that
+// is better at the same moment, so nothing moves while all of them, or this indexer itself, are slow.
 type sourceTable struct {
 	// resolvers is in order of preference.
-	resolvers        []*source
+	resolvers []*source
+	// current is the source of the live stream, or 0.
+	current cluster.NodeID
+	// lag is nil while nothing speaks against current.
+	lag *lagCheck
+	// progressAt is when the live stream last advanced, moved, or was found silent.
+	progressAt       time.Duration
 	disagreements    []disagreement
 	startPosition    uint64
 	hasStartPosition bool
@@ -74,17 +83,25 @@ func (t *sourceTable) find(id cluster.NodeID) *source {
 	return nil
 }
 
-// recordStatus reports whether the sender is a resolver.
-func (t *sourceTable) recordStatus(now time.Duration, from cluster.NodeID, status *protocol.FeedStatus) bool {
-	sender := t.find(from)
-	if sender == nil {
-		return false
+func (t *sourceTable) recordMessage(now time.Duration, sender *source, position uint64) {
+	sender.position, sender.isConnected, sender.heardAt = position, true, now
+	if sender.id == t.current && t.lag != nil && position >= t.lag.position {
+		t.lag = nil
 	}
-	sender.position, sender.expiry = status.Position, now+silenceTimeout
+}
+
+func (t *sourceTable) recordStatus(now time.Duration, sender *source, status *protocol.FeedStatus) {
+	if t.recordMessage(now, sender, status.Position); sender.isProbed {
+		sender.isProbed, sender.isCurrent = false, status.Position >= sender.probedPosition
+		current, deadline := t.find(t.current), sender.probedAt+lagAllowance+3*(now-sender.probedAt)
+		isBetter := current != nil && (current.position < status.Position || current.isAwaited() && sender.isCurrent)
+		if isBetter && (t.lag == nil || deadline < t.lag.deadline) {
+			t.lag = &lagCheck{status.Position, sender.probedAt, deadline}
+		}
+	}
 	if status.HasCaughtUp && !t.hasStartPosition {
 		t.startPosition, t.hasStartPosition = status.Position, true
 	}
-	return true
 }
 
 func (t *sourceTable) getBestPosition(now time.Duration) (position uint64) {
@@ -96,33 +113,26 @@ func (t *sourceTable) getBestPosition(now time.Duration) (position uint64) {
 	return position
 }
 
-func (t *sourceTable) tick(now time.Duration) {
-	best := t.getBestPosition(now)
-	for _, resolver := range t.resolvers {
-		if resolver.position >= resolver.lagTarget {
-			resolver.lagTarget, resolver.lagDeadline = best, now+lagTimeout
-		}
-		if !resolver.isHealthy(now) {
-			resolver.stableTime = now + returnDelay
-		}
-		resolver.lagTarget = min(resolver.lagTarget, best)
-	}
+func (t *sourceTable) expireDisagreements(now time.Duration) {
 	t.disagreements = slices.DeleteFunc(t.disagreements, func(d disagreement) bool { return now >= d.expiry || t.find(d.resolver) == nil })
 }
 
-// chooseSource returns the resolver for a lane at head, or 0 if there is none. current is the live stream's. Only
-// the live stream may try a diverged resolver, because an earlier head can precede the position where the histories differ.
-func (t *sourceTable) chooseSource(now time.Duration, lane int, current cluster.NodeID, head change.Head) cluster.NodeID {
-	chosen, bestRank := cluster.NodeID(0), 0
+// chooseSource returns the resolver for a lane at head, or 0 if there is none. Only the live stream
+// may try a diverged resolver, because an earlier head can precede the position where the histories differ.
+func (t *sourceTable) chooseSource(now time.Duration, lane int, head change.Head) cluster.NodeID {
+	chosen, bestRank, isLagging := cluster.NodeID(0), 0, t.lag != nil && now >= t.lag.deadline
 	for _, resolver := range t.resolvers {
-		rank, isHealthy := 0, resolver.isHealthy(now)
+		rank, isUsable := 0, resolver.isResponsive(now) && resolver.isCurrent
+		if isLagging {
+			isUsable = resolver.isConnected && resolver.heardAt > t.lag.probedAt && resolver.position >= t.lag.position
+		}
 		switch {
 		case t.disagrees(resolver.id, head), resolver.isDiverged && lane != protocol.LiveLane:
-		case isHealthy && (resolver.id == current || now >= resolver.stableTime && !resolver.isDiverged):
+		case resolver.id == t.current && resolver.isConnected && !isLagging, isUsable && now >= resolver.stableTime && !resolver.isDiverged:
 			rank = 4
-		case isHealthy:
+		case isUsable:
 			rank = 3
-		case resolver.id == current:
+		case resolver.id == t.current:
 			rank = 2
 		case resolver.isResponsive(now):
 			rank = 1
@@ -131,36 +141,11 @@ func (t *sourceTable) chooseSource(now time.Duration, lane int, current cluster.
 			chosen, bestRank = resolver.id, rank
 		}
 	}
-	return chosen
-}
-
-func (t *sourceTable) disagrees(resolver cluster.NodeID, head change.Head) bool {
-	return slices.ContainsFunc(t.disagreements, func(d disagreement) bool { return d.resolver == resolver && d.head == head })
-}
-
-func (t *sourceTable) setDiverged(id cluster.NodeID, isDiverged bool) {
-	if resolver := t.find(id); resolver != nil {
-		resolver.isDiverged = isDiverged
-	}
-}
-
-// recordDisagreement reports whether a majority of the resolvers now has other in place of head. Resolvers
-// that also differ from each other outvote nothing: whichever of them a rebuild followed would be outvoted in turn.
-func (t *sourceTable) recordDisagreement(now time.Duration, resolver cluster.NodeID, head, other change.Head) (isOutvoted bool) {
-	t.disagreements = slices.DeleteFunc(t.disagreements, func(d disagreement) bool { return d.resolver == resolver && d.head == head })
-	t.disagreements = append(t.disagreements, disagreement{resolver, head, other, now + disagreementLifetime})
-	var voters []cluster.NodeID
-	for _, vote := range t.disagreements {
-		if vote.head == head && vote.other == other && t.find(vote.resolver) != nil {
-			voters = append(voters, vote.resolver)
+	if lane == protocol.LiveLane && (isLagging || chosen != t.current) {
+		if previous := t.find(t.current); previous != nil {
+			previous.stableTime, previous.isCurrent = now+returnDelay, false
 		}
+		t.current, t.lag, t.progressAt = chosen, nil, now
 	}
-	if 2*len(voters) <= len(t.resolvers) {
-		return false
-	}
-	// The rebuild must follow the voters, even if another resolver is preferred.
-	for _, candidate := range t.resolvers {
-		candidate.isDiverged = !slices.Contains(voters, candidate.id)
-	}
-	return true
+	return chosen
 }

@@ -20,8 +20,8 @@ const (
 // streamPlan is what a stream carries.
 type streamPlan struct {
 	// head is the last consumed position. Each of slots is at head.
-	head  change.Head
-	slots cluster.SlotSet
+	head                change.Head
+	slots, outcomeSlots cluster.SlotSet
 	// through, if not 0, is the position at which more slots join.
 	through uint64
 }
@@ -45,8 +45,9 @@ type stream struct {
 	lossDeadline, lossTimeout time.Duration
 }
 
-func (s *stream) recordProgress(now time.Duration, progress protocol.StreamProgress) {
-	if s.source != 0 && progress.ID == s.id && progress.SentPosition > s.head.Position && s.lossDeadline == 0 {
+// expectPosition takes evidence that the source has sent position.
+func (s *stream) expectPosition(now time.Duration, position uint64) {
+	if position > s.head.Position && s.lossDeadline == 0 {
 		s.lossDeadline = now + s.lossTimeout
 	}
 }
@@ -73,7 +74,7 @@ func (s *stream) addMessage(message waitingMessage) {
 func (m *Machine) restartStream(restarted *stream, source cluster.NodeID) {
 	for _, id := range []cluster.NodeID{restarted.source, source} {
 		if affected := m.sources.find(id); affected != nil {
-			affected.nextWatch = 0
+			affected.isWatchCurrent = false
 		}
 	}
 	restarted.id++
@@ -89,7 +90,7 @@ func (m *Machine) stopStream(stopped *stream) {
 // runStream restarts a lane if its plan or its best source has changed.
 func (m *Machine) runStream(now time.Duration, lane int, plan streamPlan) {
 	current := &m.streams[lane]
-	source := m.sources.chooseSource(now, lane, m.streams[protocol.LiveLane].source, plan.head)
+	source := m.sources.chooseSource(now, lane, plan.head)
 	if plan != current.streamPlan || current.source == 0 {
 		m.restartStream(current, source)
 		current.streamPlan, current.firstID, current.lossTimeout = plan, current.id, minLossTimeout
@@ -103,11 +104,13 @@ func (m *Machine) handleFeed(now time.Duration, from cluster.NodeID, message *pr
 	if sender == nil {
 		return
 	}
-	sender.position, sender.expiry = max(sender.position, message.Through.Position), now+silenceTimeout
+	m.sources.recordMessage(now, sender, max(sender.position, message.Through.Position))
 	for lane := range m.streams {
 		if current := &m.streams[lane]; current.source != 0 && current.firstID <= message.Stream && message.Stream <= current.id {
 			current.addMessage(waitingMessage{message, from})
-			m.consumeMessages(now, lane)
+			if m.consumeMessages(now, lane); message.Stream == current.id {
+				current.expectPosition(now, message.After.Position)
+			}
 		}
 	}
 }
@@ -142,8 +145,8 @@ func (m *Machine) hasOtherHistory(resolver cluster.NodeID, head change.Head) boo
 func (m *Machine) consumeMessage(now time.Duration, lane int, message *protocol.Feed) {
 	current, host := &m.streams[lane], m.config.Host
 	current.head, current.lossDeadline, current.lossTimeout = message.Through, 0, minLossTimeout
-	if current.unacknowledgedBytes += message.GetPayloadSize(); current.unacknowledgedBytes >= protocol.FeedWindowBytes/4 {
-		m.sources.find(current.source).nextWatch = 0
+	if current.unacknowledgedBytes += message.GetWindowBytes(); current.unacknowledgedBytes >= protocol.FeedWindowBytes/4 {
+		m.sources.find(current.source).isWatchCurrent = false
 	}
 	needsPlan := message.Through.Position == current.through
 	switch {
@@ -158,7 +161,8 @@ func (m *Machine) consumeMessage(now time.Duration, lane int, message *protocol.
 		}
 	}
 	if lane == protocol.LiveLane {
-		host.DeliverOutcomes(message)
+		m.sources.progressAt = now
+		host.DeliverOutcomes(current.outcomeSlots, message)
 	} else if message.Through.Position >= m.streams[protocol.LiveLane].head.Position {
 		needsPlan = true
 	}

@@ -29,10 +29,11 @@ func newService(source *resolvertest.History, send resolvertest.SenderFunc) *Ser
 	return New(&node.Environment{Sender: send, Logger: slog.New(slog.DiscardHandler)}, source, source, history.NewWithResolvers(source, source))
 }
 
-func makeFeed(t *testing.T, source *resolvertest.History, blockIndex int) *protocol.Feed {
-	messages, err := (&feedsource.Read{Through: math.MaxUint64}).BuildMessages(source.Encoded[blockIndex : blockIndex+1])
+func makeFeed(t *testing.T, source *resolvertest.History, blockIndex int, slots cluster.SlotSet) (*protocol.Feed, cluster.SlotSet) {
+	read := feedsource.Read{Selection: feedsource.Selection{OutcomeSlots: slots}, Through: math.MaxUint64}
+	messages, err := read.BuildMessages(source.Encoded[blockIndex : blockIndex+1])
 	require.NoError(t, err)
-	return messages[0]
+	return messages[0], slots
 }
 
 func makeWatch(log protocol.LogID, next uint64) *protocol.WatchOutcomes {
@@ -111,7 +112,7 @@ func TestEveryOutcomeIsSentOnceAndInOrder(t *testing.T) {
 				m.Reset(source.Blocks[blockIndex].Through.Position)
 				blockIndex++
 			default:
-				require.NoError(t, m.HandleFeed(makeFeed(t, source, blockIndex), cluster.AllSlots.Subtract(getSlots(log))))
+				require.NoError(t, m.HandleFeed(makeFeed(t, source, blockIndex, cluster.AllSlots.Subtract(getSlots(log)))))
 				blockIndex++
 			}
 		}
@@ -193,7 +194,7 @@ func TestOutcomesContinueWhileTheSlotsAreDown(t *testing.T) {
 				time.Sleep(5 * time.Second)
 				synctest.Wait()
 				source.AddBlock(protocol.LogID(1+index%2), makeCreation(path))
-				s.HandleFeed(makeFeed(t, source, len(source.Blocks)-1), cluster.SlotSet{})
+				s.HandleFeed(makeFeed(t, source, len(source.Blocks)-1, cluster.SlotSet{}))
 			}
 			requireAllOutcomes(t, source, sent)
 			published, err := s.FindChange(t.Context(), &protocol.ChangeQuery{Agent: "agent-2", Sequence: 2})
@@ -235,7 +236,7 @@ func TestFullConnectionCausesNoLookups(t *testing.T) {
 	m.HandleWatch(0, makeWatch(1, 1))
 	for index := range 20 {
 		source.AddBlock(1, makeCreation("file"))
-		require.NoError(t, m.HandleFeed(makeFeed(t, source, index), cluster.AllSlots))
+		require.NoError(t, m.HandleFeed(makeFeed(t, source, index, cluster.AllSlots)))
 		for m.Tick(); len(lookups) > 0; lookups = lookups[1:] {
 			found, err := source.ReadOutcomes(t.Context(), &lookups[0].ReadOutcomes)
 			require.NoError(t, err)
@@ -254,8 +255,8 @@ func TestOutcomeWithManyConflictsIsComplete(t *testing.T) {
 	source.AddBlock(1, operations...)
 	source.AddBlock(1, operations...)
 	s.HandleWatch(0, makeWatch(1, 2))
-	s.HandleFeed(makeFeed(t, source, 0), cluster.AllSlots)
-	feed := makeFeed(t, source, 1)
+	s.HandleFeed(makeFeed(t, source, 0, cluster.AllSlots))
+	feed, _ := makeFeed(t, source, 1, cluster.AllSlots)
 	require.Less(t, len(feed.Outcomes[0]), 100, "the conflicts do not go to every indexer")
 	s.HandleFeed(feed, cluster.AllSlots)
 	require.Len(t, source.History[1].Conflicts, len(operations))
@@ -269,7 +270,7 @@ func TestChangesAreFoundBeforeAndAfterTheFeedsStart(t *testing.T) {
 	s, _ := startService(t, source)
 	source.GenerateBlocks(random, 10)
 	for index := 10; index < 18; index++ {
-		s.HandleFeed(makeFeed(t, source, index), getSlots(2))
+		s.HandleFeed(makeFeed(t, source, index, getSlots(2)))
 	}
 	for _, expected := range source.History {
 		published, err := s.FindChange(context.Background(), &protocol.ChangeQuery{Agent: expected.Agent, Sequence: expected.Sequence})
@@ -290,7 +291,7 @@ func TestQueryIsServedWithAndWithoutTheAgentsSlot(t *testing.T) {
 		s, sent := startService(t, source)
 		source.AddBlock(1, makeCreation("file"))
 		source.AreSlotsDown.Store(slots.IsEmpty())
-		s.HandleFeed(makeFeed(t, source, 0), slots)
+		s.HandleFeed(makeFeed(t, source, 0, slots))
 		s.HandleQueryChange(0, &protocol.QueryChange{Nonce: 1, Agent: "agent-1", Sequence: 1})
 		require.Equal(t, protocol.NewChangeState(1, source.History[0].Outcome, &source.History[0].Header, 1), <-sent)
 		s.HandleQueryChange(0, &protocol.QueryChange{Nonce: 2, Agent: "agent-1", Sequence: 2})

@@ -1,6 +1,8 @@
 package feedsource
 
 import (
+	"slices"
+
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
@@ -19,96 +21,125 @@ const (
 // Batch is the feed's form of one block. It is encoded once for all streams, and immutable.
 type Batch struct {
 	after, through change.Head
-	rows, outcomes []byte
-	index          []rowEntry
+	rows, outcomes itemList
 }
 
-// rowEntry is a row's slot in the low byte, and its length above that.
-type rowEntry uint32
+// itemList is a concatenation of encoded values, each of which belongs to a slot.
+type itemList struct {
+	data  []byte
+	items []item
+}
+
+type item struct {
+	// end is the offset in data after the value.
+	end  uint32
+	slot cluster.Slot
+}
+
+func (l *itemList) appendItem(slot cluster.Slot, value codec.Value) {
+	const maxRowBytes = change.MaxPathBytes + 256
+	l.data = codec.Append(codec.Grow(l.data, maxRowBytes), value)
+	l.items = append(l.items, item{uint32(len(l.data)), slot})
+}
+
+// takeCopy empties l, and keeps its memory.
+func (l *itemList) takeCopy() itemList {
+	copied := itemList{codec.AppendInChunks(make([]byte, 0, len(l.data)), l.data), slices.Clone(l.items)}
+	l.data, l.items = l.data[:0], l.items[:0]
+	return copied
+}
 
 // BatchBuilder holds the memory that BuildBatch reuses.
 type BatchBuilder struct {
-	scratch   Batch
-	outcome   protocol.FeedOutcome
-	conflicts protocol.ConflictList
+	rows, outcomes itemList
+	outcome        protocol.LogOutcome
 }
 
 // BuildBatch returns the batch of source, which shares no memory with it.
 func (b *BatchBuilder) BuildBatch(source *block.Block) *Batch {
-	rows, outcomes, index := b.scratch.rows[:0], b.scratch.outcomes[:0], b.scratch.index[:0]
 	for row := range source.ListRows() {
-		const maxRowBytes = change.MaxPathBytes + 256
-		start := len(rows)
-		rows = codec.Append(codec.Grow(rows, maxRowBytes), row)
-		index = append(index, rowEntry(len(rows)-start)<<8|rowEntry(row.GetSlot()))
+		slot := row.GetSlot()
+		if b.rows.appendItem(slot, row); row.Kind == protocol.ReceiptRow {
+			b.outcomes.appendItem(slot, b.buildOutcome(row.Position, source.GetRecord(row.Position)))
+		}
 	}
-	for offset := range source.Records {
-		outcomes = b.appendOutcome(outcomes, &source.Records[offset])
-	}
-	b.scratch.rows, b.scratch.outcomes, b.scratch.index = rows, outcomes, index
-	data := append(codec.AppendInChunks(make([]byte, 0, len(rows)+len(outcomes)), rows), outcomes...)
-	return &Batch{source.After, source.Through, data[:len(rows)], data[len(rows):], append([]rowEntry(nil), index...)}
+	return &Batch{source.After, source.Through, b.rows.takeCopy(), b.outcomes.takeCopy()}
 }
 
-func (b *BatchBuilder) appendOutcome(outcomes []byte, record *block.Record) []byte {
-	outcome := &b.outcome
-	outcome.Log, outcome.Sequence, outcome.Status = record.Log, record.Sequence, record.Status
-	outcome.Agent, outcome.Conflicts = append(outcome.Agent[:0], record.Agent...), outcome.Conflicts[:0]
-	if count := len(record.Conflicts); count > 0 && count <= maxImmediateConflictCount && !record.HasDeferredWinner() {
-		b.conflicts = record.AppendConflicts(b.conflicts[:0])
-		outcome.Conflicts = codec.Append(outcome.Conflicts, &b.conflicts)
+func (b *BatchBuilder) buildOutcome(position uint64, record *block.Record) *protocol.LogOutcome {
+	outcome := change.Outcome{Status: record.Status, Position: position, Conflicts: b.outcome.Outcome.Conflicts[:0]}
+	if len(record.Conflicts) <= maxImmediateConflictCount && !record.HasDeferredWinner() {
+		outcome.Conflicts = record.AppendConflicts(outcome.Conflicts)
 	}
-	return codec.Append(outcomes, outcome)
+	b.outcome = protocol.LogOutcome{Log: record.Log, Sequence: record.Sequence, Outcome: outcome}
+	return &b.outcome
 }
 
 func (b *Batch) getMemoryBytes() int {
-	return batchOverheadBytes + len(b.rows) + len(b.outcomes) + 4*len(b.index)
+	const itemBytes = 8
+	return batchOverheadBytes + len(b.rows.data) + len(b.outcomes.data) + itemBytes*(len(b.rows.items)+len(b.outcomes.items))
 }
 
 // Selection is what a stream takes from each batch.
 type Selection struct {
-	Lane     int
-	StreamID uint64
-	Slots    cluster.SlotSet
+	Lane                int
+	StreamID            uint64
+	Slots, OutcomeSlots cluster.SlotSet
+}
+
+// itemSelector collects the values of some slots from consecutive lists.
+type itemSelector struct {
+	// shared has the lists that were taken whole. selected is reused for the next message.
+	shared   [][]byte
+	selected []byte
+}
+
+// addList returns the number of bytes that it took. slots is the same for all lists of a message.
+func (s *itemSelector) addList(list *itemList, slots *cluster.SlotSet) int {
+	if *slots == cluster.AllSlots {
+		s.shared = append(s.shared, list.data)
+		return len(list.data)
+	}
+	start, previousLength := uint32(0), len(s.selected)
+	for _, next := range list.items {
+		if slots.Contains(next.slot) {
+			s.selected = append(codec.Grow(s.selected, int(next.end-start)), list.data[start:next.end]...)
+		}
+		start = next.end
+	}
+	return len(s.selected) - previousLength
+}
+
+func (s *itemSelector) takeParts() (parts [][]byte) {
+	if parts, s.shared = s.shared, nil; len(s.selected) > 0 {
+		parts, s.selected = [][]byte{codec.AppendInChunks(nil, s.selected)}, s.selected[:0]
+	}
+	return parts
 }
 
 // messageBuilder joins consecutive batches into one message.
 type messageBuilder struct {
 	Selection
-	message *protocol.Feed
-	// rows is reused for the next message.
-	rows        []byte
-	sharedBytes int
+	message        *protocol.Feed
+	rows, outcomes itemSelector
+	byteCount      int
 }
 
-func (b *messageBuilder) isFull() bool { return len(b.rows)+b.sharedBytes >= targetMessageBytes }
+func (b *messageBuilder) isFull() bool { return b.byteCount >= targetMessageBytes }
 
 func (b *messageBuilder) addBatch(batch *Batch) {
 	if b.message == nil {
 		b.message = &protocol.Feed{Stream: b.StreamID, After: batch.after}
 	}
-	if b.message.Through = batch.through; b.Lane == protocol.LiveLane {
-		b.message.Outcomes, b.sharedBytes = append(b.message.Outcomes, batch.outcomes), b.sharedBytes+len(batch.outcomes)
-	}
-	if b.Slots == cluster.AllSlots {
-		b.message.Rows, b.sharedBytes = append(b.message.Rows, batch.rows), b.sharedBytes+len(batch.rows)
-		return
-	}
-	start := 0
-	for _, entry := range batch.index {
-		end := start + int(entry>>8)
-		if b.Slots.Contains(cluster.Slot(entry)) {
-			b.rows = append(codec.Grow(b.rows, end-start), batch.rows[start:end]...)
-		}
-		start = end
-	}
+	b.message.Through = batch.through
+	b.byteCount += b.rows.addList(&batch.rows, &b.Slots) + b.outcomes.addList(&batch.outcomes, &b.OutcomeSlots)
 }
 
 func (b *messageBuilder) takeMessage() *protocol.Feed {
 	message := b.message
-	if len(b.rows) > 0 {
-		message.Rows = [][]byte{codec.AppendInChunks(nil, b.rows)}
+	if message != nil {
+		message.Rows, message.Outcomes = b.rows.takeParts(), b.outcomes.takeParts()
 	}
-	b.message, b.rows, b.sharedBytes = nil, b.rows[:0], 0
+	b.message, b.byteCount = nil, 0
 	return message
 }

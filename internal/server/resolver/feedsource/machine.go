@@ -15,13 +15,12 @@ import (
 )
 
 const (
-	defaultRecentBytes = 32 << 20
+	// defaultRecentBytes hold about 4 s of 60,000 changes a second, so an indexer returns from a pause without reads of the history.
+	defaultRecentBytes = 128 << 20
 	// New batches wake one stream for each streamSpacing, on average over pacingWindow. So the
 	// messages grow with the load and with the number of indexers, and their rate does not.
 	streamSpacing = 400 * time.Microsecond
 	pacingWindow  = 4 * time.Millisecond
-	// maxUnacknowledgedCount bounds a window of nearly empty messages.
-	maxUnacknowledgedCount = 2048
 )
 
 // Config holds the dependencies of a Machine.
@@ -31,7 +30,7 @@ type Config struct {
 	Head change.Head
 	// StartRead must neither block nor call back. The host later calls FinishRead. A lane has one read at a time.
 	StartRead func(*Read)
-	// RecentBytes bounds the batches in memory; 0 means 32 MiB.
+	// RecentBytes bounds the batches in memory; 0 means 128 MiB.
 	RecentBytes int
 }
 
@@ -45,14 +44,14 @@ type stream struct {
 	sentPosition        uint64
 	unacknowledged      []sentMessage
 	unacknowledgedBytes int
-	// isRefused is set from a failed send or read until the next WatchFeed.
+	// isRefused is set from a failed send or read until the next FeedStatus.
 	isRefused bool
 	// read is in progress, possibly for the lane's previous stream.
 	read *Read
 }
 
 func (s *stream) canSend() bool {
-	return s.ID != 0 && !s.isRefused && s.unacknowledgedBytes < protocol.FeedWindowBytes && len(s.unacknowledged) < maxUnacknowledgedCount
+	return s.ID != 0 && !s.isRefused && s.unacknowledgedBytes < protocol.FeedWindowBytes
 }
 
 func (s *stream) update(requested protocol.FeedStream) {
@@ -60,7 +59,7 @@ func (s *stream) update(requested protocol.FeedStream) {
 		*s = stream{FeedStream: requested, read: s.read}
 	}
 	// The indexer may have got later positions from an earlier stream.
-	s.sentPosition, s.isRefused = max(s.sentPosition, requested.After), false
+	s.sentPosition = max(s.sentPosition, requested.After)
 	for ; len(s.unacknowledged) > 0 && s.unacknowledged[0].through <= requested.After; s.unacknowledged = s.unacknowledged[1:] {
 		s.unacknowledgedBytes -= s.unacknowledged[0].byteCount
 	}
@@ -68,8 +67,10 @@ func (s *stream) update(requested protocol.FeedStream) {
 
 type watcher struct {
 	indexer cluster.NodeID
-	expiry  time.Duration
-	streams [protocol.LaneCount]stream
+	// keepAliveAt is when a FeedStatus is due, unless hasSentFeed.
+	expiry, keepAliveAt time.Duration
+	hasSentFeed         bool
+	streams             [protocol.LaneCount]stream
 }
 
 // Machine is the state machine. It is not safe for concurrent use.
@@ -116,7 +117,6 @@ func (m *Machine) Flush(now time.Duration) (delay time.Duration) {
 	if now < m.nextFlush {
 		return m.nextFlush - now
 	}
-	m.watchers = slices.DeleteFunc(m.watchers, func(w *watcher) bool { return now >= w.expiry })
 	m.hasUnflushed, m.nextFlush = false, max(m.nextFlush, now-pacingWindow)
 	for lane := range protocol.LaneCount {
 		for _, w := range m.watchers {
@@ -129,6 +129,18 @@ func (m *Machine) Flush(now time.Duration) (delay time.Duration) {
 	return 0
 }
 
+// Tick ends expired streams, and shows the other indexers that this resolver is up while it has nothing to send.
+func (m *Machine) Tick(now time.Duration) {
+	m.watchers = slices.DeleteFunc(m.watchers, func(w *watcher) bool { return now >= w.expiry })
+	for _, w := range m.watchers {
+		if w.hasSentFeed {
+			w.hasSentFeed, w.keepAliveAt = false, now+protocol.FeedKeepAlive
+		} else if now >= w.keepAliveAt && slices.ContainsFunc(w.streams[:], func(s stream) bool { return s.ID != 0 }) {
+			m.sendStatus(now, w)
+		}
+	}
+}
+
 // HandleWatch applies an indexer's WatchFeed, and responds.
 func (m *Machine) HandleWatch(now time.Duration, indexer cluster.NodeID, watch *protocol.WatchFeed) {
 	w := m.findWatcher(indexer)
@@ -137,14 +149,22 @@ func (m *Machine) HandleWatch(now time.Duration, indexer cluster.NodeID, watch *
 		m.watchers = append(m.watchers, w)
 	}
 	w.expiry = now + protocol.FeedLease
+	for lane := range w.streams {
+		w.streams[lane].update(watch.Streams[lane])
+	}
+	m.sendStatus(now, w)
+}
+
+func (m *Machine) sendStatus(now time.Duration, w *watcher) {
+	w.keepAliveAt = now + protocol.FeedKeepAlive
 	status := &protocol.FeedStatus{Head: m.head, HasCaughtUp: m.hasCaughtUp}
 	for lane := range w.streams {
 		s := &w.streams[lane]
-		s.update(watch.Streams[lane])
+		s.isRefused = false
 		m.advanceStream(w, lane)
 		status.Streams[lane] = protocol.StreamProgress{ID: s.ID, SentPosition: s.sentPosition}
 	}
-	m.config.Sender.Send(protocol.AddressOf(indexer), status)
+	m.config.Sender.Send(protocol.AddressOf(w.indexer), status)
 }
 
 // FinishRead takes the result of Read.BuildMessages, or no messages after a failure.
@@ -184,7 +204,7 @@ func (m *Machine) findWatcher(indexer cluster.NodeID) *watcher {
 func (m *Machine) advanceStream(w *watcher, lane int) {
 	s := &w.streams[lane]
 	end := min(m.head.Position, cmp.Or(s.Through, m.head.Position))
-	m.builder.Selection = Selection{lane, s.ID, s.Slots}
+	m.builder.Selection = Selection{lane, s.ID, s.Slots, s.OutcomeSlots}
 	for s.canSend() && s.sentPosition < end {
 		index, found := slices.BinarySearchFunc(m.recent, s.sentPosition, func(batch *Batch, position uint64) int {
 			return cmp.Compare(batch.after.Position, position)
@@ -194,6 +214,9 @@ func (m *Machine) advanceStream(w *watcher, lane int) {
 		}
 		message := m.builder.takeMessage()
 		if message == nil {
+			if !found && index < len(m.recent) {
+				end = min(end, m.recent[index].after.Position)
+			}
 			if s.read == nil {
 				s.read = &Read{m.builder.Selection, w.indexer, s.sentPosition, end}
 				m.config.StartRead(s.read)
@@ -208,7 +231,8 @@ func (m *Machine) sendMessage(w *watcher, s *stream, message *protocol.Feed) {
 	if s.isRefused = !m.config.Sender.Send(protocol.AddressOf(w.indexer), message); s.isRefused {
 		return
 	}
-	sent := sentMessage{message.Through.Position, message.GetPayloadSize()}
+	sent := sentMessage{message.Through.Position, message.GetWindowBytes()}
+	w.hasSentFeed = true
 	s.sentPosition, s.unacknowledged = sent.through, append(s.unacknowledged, sent)
 	s.unacknowledgedBytes += sent.byteCount
 }

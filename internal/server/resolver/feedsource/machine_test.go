@@ -64,8 +64,8 @@ func (h *harness) receiveMessage(to protocol.Address, message protocol.Message) 
 			if isInRange && stream.Slots.Contains(row.GetSlot()) {
 				rows = codec.Append(rows, row)
 			}
-			if isInRange && row.Kind == protocol.ReceiptRow && lane == protocol.LiveLane {
-				outcomes = new(BatchBuilder).appendOutcome(outcomes, source.GetRecord(row.Position))
+			if isInRange && row.Kind == protocol.ReceiptRow && stream.OutcomeSlots.Contains(cluster.GetAgentSlot(row.Key)) {
+				outcomes = codec.Append(outcomes, new(BatchBuilder).buildOutcome(row.Position, source.GetRecord(row.Position)))
 			}
 		}
 	}
@@ -110,7 +110,12 @@ func TestStreamsAreExactFromAndToAnyPosition(t *testing.T) {
 			switch indexer, draw := cluster.NodeID(random.IntN(len(h.watches))), random.IntN(10); {
 			case draw == 0:
 				stream := protocol.FeedStream{ID: id, After: random.Uint64N(end)}
-				stream.Slots = []cluster.SlotSet{{}, cluster.AllSlots, {random.Uint64(), random.Uint64()}}[random.IntN(3)]
+				for _, slots := range []*cluster.SlotSet{&stream.Slots, &stream.OutcomeSlots} {
+					for index := range slots {
+						slots[index] = random.Uint64()
+					}
+					*slots = []cluster.SlotSet{{}, cluster.AllSlots, *slots}[random.IntN(3)]
+				}
 				stream.Through = random.Uint64N(2) * (stream.After + 1 + random.Uint64N(end-stream.After))
 				h.watches[indexer].Streams[random.IntN(protocol.LaneCount)] = stream
 				h.sendWatch(indexer)

@@ -25,8 +25,14 @@ const (
 	maxVisitCount = 1 << 15
 )
 
+// conflictList is the conflicts of one change.
+type conflictList []change.Conflict
+
+// Code implements codec.Value.
+func (l *conflictList) Code(c *codec.Coder) { codec.Values(c, (*[]change.Conflict)(l)) }
+
 type entry struct {
-	// conflicts is an encoded protocol.ConflictList, or empty.
+	// conflicts is an encoded conflictList, or empty.
 	conflicts string
 	sequence  uint64
 	log       protocol.LogID
@@ -87,7 +93,7 @@ func (t *Table) addRecord(record *block.Record) {
 	}
 	if count := len(record.Conflicts); count > 0 && count <= maxConflictCount && t.conflictBytes < maxConflictBytes &&
 		!record.HasDeferredWinner() {
-		added.conflicts = string(codec.Append(nil, new(protocol.ConflictList(record.AppendConflicts(nil)))))
+		added.conflicts = string(codec.Append(nil, new(conflictList(record.AppendConflicts(nil)))))
 		t.conflictBytes += len(added.conflicts)
 	}
 	log.Sequence, log.Position, log.Applied = record.Sequence, t.position, record.Status == change.StatusApplied
@@ -120,7 +126,7 @@ func (t *Table) ReadOutcomes(request *protocol.ReadOutcomes) *protocol.FoundOutc
 }
 
 func (s *search) readOutcome(position uint64) change.Outcome {
-	var conflicts protocol.ConflictList
+	var conflicts conflictList
 	source := s.getEntry(position)
 	if s.byteCount += outcomeBytes + len(source.conflicts); source.conflicts != "" {
 		_ = codec.Decode([]byte(source.conflicts), &conflicts) // addRecord has encoded them
