@@ -101,7 +101,9 @@ type CallRequest struct {
 	Step uint8
 	// Flow tells apart the clients for which a node calls.
 	Flow uint64
-	Body []byte
+	// HasAlternative means that the caller would ask another node at once, so a node that lags should refuse the call.
+	HasAlternative bool
+	Body           []byte
 }
 
 // Code implements codec.Value.
@@ -111,6 +113,7 @@ func (m *CallRequest) Code(c *codec.Coder) {
 	codeMilliseconds(c, &m.Timeout)
 	codec.Uint(c, &m.Step)
 	codec.Uint(c, &m.Flow)
+	c.Bool(&m.HasAlternative)
 	c.Bytes(&m.Body)
 }
 

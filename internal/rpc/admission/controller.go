@@ -54,8 +54,6 @@ type Task struct {
 	Flow uint64
 	protocol.Profile
 	Step uint8
-	// SharesTurn lets the task start in the turn of the flow's previous one. The caller bounds the length of such a run.
-	SharesTurn bool
 	// Deadline is zero if there is none.
 	Deadline     time.Time
 	RequestBytes int
@@ -308,7 +306,7 @@ func (c *Controller) serveNextFlow(class *classState) {
 		c.deferTask(task)
 		return
 	}
-	if c.dequeueTask(task); next.queuedCount > 0 && !next.findNextTask(now).SharesTurn {
+	if c.dequeueTask(task); next.queuedCount > 0 {
 		class.readyFlows.MoveToBack(next.element)
 	}
 	c.reserveResponse(task, task.ResponseBytes)

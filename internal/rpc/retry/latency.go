@@ -6,10 +6,7 @@ import (
 	"time"
 )
 
-const (
-	latencySampleCount = 8
-	hedgeLatencyFactor = 3
-)
+const latencySampleCount = 8
 
 // Latency holds the recent latencies of one kind of call. It is safe for concurrent use.
 type Latency struct {
@@ -26,12 +23,12 @@ func (l *Latency) AddSample(latency time.Duration) {
 	l.sampleCount++
 }
 
-// GetHedgeDelay returns a multiple of the second-highest sample. So it ignores
+// GetEstimate returns the second-highest sample. So it ignores
 // one outlier, follows a rise after two calls, and a fall after seven.
-func (l *Latency) GetHedgeDelay() time.Duration {
+func (l *Latency) GetEstimate() time.Duration {
 	l.mutex.Lock()
 	samples := l.samples
 	l.mutex.Unlock()
 	slices.Sort(samples[:])
-	return hedgeLatencyFactor * samples[latencySampleCount-2]
+	return samples[latencySampleCount-2]
 }

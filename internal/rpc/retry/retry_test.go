@@ -23,16 +23,16 @@ func TestBudgetAllowsATenthOfTheSuccessesAndPacedProbes(t *testing.T) {
 	require.True(t, budget.TakeProbe(now.Add(ProbeInterval)))
 }
 
-func TestHedgeDelayFollowsTheLatencyAndIgnoresOneOutlier(t *testing.T) {
+func TestEstimateFollowsTheLatencyAndIgnoresOneOutlier(t *testing.T) {
 	var latency Latency
 	addSamples := func(count int, sample time.Duration) time.Duration {
 		for range count {
 			latency.AddSample(sample)
 		}
-		return latency.GetHedgeDelay()
+		return latency.GetEstimate()
 	}
-	require.Equal(t, 3*time.Millisecond, addSamples(2, time.Millisecond))
-	require.Equal(t, 3*time.Millisecond, addSamples(1, time.Second))
-	require.Equal(t, 3*time.Second, addSamples(1, time.Second))
-	require.Equal(t, 3*time.Millisecond, addSamples(7, time.Millisecond))
+	require.Equal(t, time.Millisecond, addSamples(2, time.Millisecond))
+	require.Equal(t, time.Millisecond, addSamples(1, time.Second))
+	require.Equal(t, time.Second, addSamples(1, time.Second))
+	require.Equal(t, time.Millisecond, addSamples(7, time.Millisecond))
 }

@@ -12,12 +12,10 @@ import (
 
 // attempt is one transmission of a call to one node.
 type attempt struct {
-	// isPaced lets the request wait for a batch. If it wasHeld, startedAt is the time of that batch.
-	isPaced, wasHeld bool
-	node             cluster.NodeID
-	link             *link
-	number           uint64
-	startedAt        time.Time
+	node      cluster.NodeID
+	link      *link
+	number    uint64
+	startedAt time.Time
 	// wasConnected means that the attempt did not wait for a handshake.
 	wasConnected bool
 	completed    chan<- struct{}

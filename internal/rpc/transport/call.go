@@ -89,7 +89,6 @@ type outboundCall struct {
 	request protocol.CallRequest
 	// completed is notified when an attempt completes.
 	completed chan struct{}
-	isPaced   bool
 }
 
 func newOutboundCall[Request, Response any](
@@ -101,7 +100,7 @@ func newOutboundCall[Request, Response any](
 	encoded := protocol.CallRequest{Call: call.ID, Body: codec.Append(nil, any(request).(codec.Value))}
 	encoded.Step, _ = ctx.Value(stepKey{}).(uint8)
 	encoded.Flow, _ = ctx.Value(flowKey{}).(uint64)
-	return outboundCall{dialer, call.Name, call.GetProfile(request), encoded, make(chan struct{}, 1), false}, checkRequestSize(encoded.Body)
+	return outboundCall{dialer, call.Name, call.GetProfile(request), encoded, make(chan struct{}, 1)}, checkRequestSize(encoded.Body)
 }
 
 func (c *outboundCall) getLinkKey(node cluster.NodeID) linkKey {
@@ -109,7 +108,7 @@ func (c *outboundCall) getLinkKey(node cluster.NodeID) linkKey {
 }
 
 func (c *outboundCall) startAttempt(ctx context.Context, node cluster.NodeID) *attempt {
-	started := &attempt{node: node, startedAt: time.Now(), completed: c.completed, isPaced: c.isPaced}
+	started := &attempt{node: node, startedAt: time.Now(), completed: c.completed}
 	if deadline, found := ctx.Deadline(); found {
 		c.request.Timeout = max(deadline.Sub(started.startedAt), 1)
 	}

@@ -86,6 +86,12 @@ func Suspend(ctx context.Context, wait func()) error {
 	})
 }
 
+// HasAlternative returns CallRequest.HasAlternative of the handler whose context is ctx, and false outside a handler.
+func HasAlternative(ctx context.Context) bool {
+	call, found := ctx.Value(inboundCallKey{}).(*inboundCall)
+	return found && call.hasAlternative
+}
+
 // callSession serves the calls of one inbound stream.
 type callSession struct {
 	server *CallServer
@@ -98,42 +104,19 @@ type callSession struct {
 
 	mutex sync.Mutex
 	calls map[uint64]*inboundCall
-	// readNumber counts the reads of the stream. unfinishedCount counts the point reads of the last one that have no response yet.
-	readNumber, unfinishedCount uint64
 }
 
 type inboundCall struct {
 	admission.Task
-	session *callSession
-	number  uint64
-	callID  protocol.CallID
-	// readNumber is 0 unless the call is a point read.
-	readNumber uint64
-	handle     boundHandler
-	waitTime   time.Duration
+	session        *callSession
+	number         uint64
+	callID         protocol.CallID
+	hasAlternative bool
+	handle         boundHandler
+	waitTime       time.Duration
 	// The session's mutex guards isCancelled and cancel, which is nil until the call runs.
 	isCancelled bool
 	cancel      context.CancelFunc
-}
-
-// startRead precedes the calls of one read.
-func (s *callSession) startRead() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.readNumber, s.unfinishedCount = s.readNumber+1, 0
-}
-
-// removeCall returns how long the call's response may wait for the others of its read. It needs the mutex.
-func (s *callSession) removeCall(call *inboundCall) time.Duration {
-	delete(s.calls, call.number)
-	if call.readNumber == 0 || call.readNumber != s.readNumber {
-		return 0
-	}
-	call.readNumber = 0
-	if s.unfinishedCount--; s.unfinishedCount%maxPacedCallCount == 0 {
-		return 0
-	}
-	return responseHoldTime
 }
 
 func (s *callSession) startCall(request *protocol.CallRequest) error {
@@ -148,7 +131,7 @@ func (s *callSession) startCall(request *protocol.CallRequest) error {
 	if err != nil {
 		return err
 	}
-	call := &inboundCall{session: s, number: request.Number, callID: request.Call, handle: handle}
+	call := &inboundCall{session: s, number: request.Number, callID: request.Call, hasAlternative: request.HasAlternative, handle: handle}
 	call.Task = admission.Task{
 		Client: &s.client, Profile: profile, Step: request.Step, Run: call.run,
 		RequestBytes: callOverheadBytes + decodedBytesPerByte*len(request.Body),
@@ -161,14 +144,8 @@ func (s *callSession) startCall(request *protocol.CallRequest) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isPointRead := profile.Class == protocol.PointClass && !profile.IsLongPoll
-	call.SharesTurn = isPointRead && call.Flow == 0 && s.unfinishedCount%maxPacedCallCount != 0
 	if err = s.server.Admission.Submit(&call.Task); err == nil {
 		s.calls[call.number] = call
-		if isPointRead {
-			call.readNumber = s.readNumber
-			s.unfinishedCount++
-		}
 	}
 	return err
 }
@@ -204,7 +181,7 @@ func (s *callSession) cancelAllCalls() {
 
 // abort needs the session's mutex.
 func (c *inboundCall) abort() {
-	c.session.removeCall(c)
+	delete(c.session.calls, c.number)
 	if c.isCancelled = true; c.cancel != nil {
 		c.cancel()
 	} else if server := c.session.server; server.Admission.Cancel(&c.Task) {
@@ -238,7 +215,7 @@ func (c *inboundCall) run() {
 		session.server.DroppedCount.Add(1)
 	}
 	session.mutex.Lock()
-	holdTime := session.removeCall(c)
+	delete(session.calls, c.number)
 	session.mutex.Unlock()
 	if ctx.Err() != nil {
 		controller.Finish(&c.Task, 0)
@@ -248,7 +225,7 @@ func (c *inboundCall) run() {
 	session.queue.pushReserved(response, func() {
 		controller.ReleaseResponse(&c.Task)
 		releaseResponseBuffer(response.Body)
-	}, holdTime)
+	})
 }
 
 // runHandler returns a large response only with a reservation for it. The call holds no memory while it waits for one.

@@ -73,10 +73,9 @@ type Dialer struct {
 	stop     context.CancelFunc
 
 	// endpoint carries the calls. It is nil until one is needed.
-	endpoint   atomic.Pointer[Endpoint]
-	budget     retry.Budget
-	pointReads concurrencyTracker
-	latencies  sync.Map // latencyKey to *retry.Latency
+	endpoint  atomic.Pointer[Endpoint]
+	budget    retry.Budget
+	latencies sync.Map // latencyKey to *retry.Latency
 
 	// The remaining fields are for clients that Connect made.
 	gateways []*url.URL

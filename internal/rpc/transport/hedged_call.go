@@ -18,19 +18,14 @@ import (
 )
 
 const (
-	maxHedgeDelay = 10 * time.Second
-	// A hedge that needs a new connection waits for at least minDialHedgeDelay, and
-	// one that would overtake a handshake for minHandshakeHedgeDelay.
-	minDialHedgeDelay      = 80 * time.Millisecond
-	minHandshakeHedgeDelay = 150 * time.Millisecond
-	// After stuckFactor hedge delays, an attempt counts as lost although its node sends other messages.
-	stuckFactor = 8
+	// A call is hedged once it has taken hedgeFactor times as long as the alternative is expected to.
+	hedgeFactor = 3
+	// minDialTime is the least time that a hedge allows for a new connection.
+	minDialTime = 60 * time.Millisecond
 	// slowPeriod is how long a node that failed or was overtaken is tried last.
 	slowPeriod = 2 * time.Second
 	// After standbyCallCount point reads on one connection, a client connects to the rest of a group of up to maxStandbyGroupSize.
 	standbyCallCount, maxStandbyGroupSize = 6, 3
-	// latencyRetention is how long a node's last latency delays the hedges from it and to it.
-	latencyRetention = 5 * time.Second
 	// A call looks at the view and the budget again after a quarter of its age, within these bounds.
 	minCheckInterval = 20 * time.Millisecond
 	maxCheckInterval = 500 * time.Millisecond
@@ -89,10 +84,6 @@ func (c *hedgedCall) run(ctx context.Context) (*attempt, error) {
 	}
 	c.latency = c.dialer.getLatency(latencyKey{c.request.Call, c.profile.Class, c.profile.IsLongPoll})
 	defer c.cancelAttempts()
-	if c.dialer.self == 0 && c.profile.Class == protocol.PointClass && !c.profile.IsLongPoll {
-		c.isPaced = c.dialer.pointReads.startCall()
-		defer c.dialer.pointReads.finishCall()
-	}
 	timer := time.NewTimer(maxCheckInterval)
 	defer timer.Stop()
 	startTime := time.Now()
@@ -146,31 +137,34 @@ func (c *hedgedCall) updateCandidates() {
 	}
 }
 
-// rankNode returns a lower number for a better node.
-func (c *hedgedCall) rankNode(now time.Time, node cluster.NodeID) int {
-	const slowRank = 1 << 30
+// rankNode returns a lower number for a better node: within each tier, the expected wait.
+func (c *hedgedCall) rankNode(now time.Time, node cluster.NodeID) time.Duration {
+	const connectedTier, unconnectedTier, fullTier, slowTier = 0, 1 << 60, 2 << 60, 3 << 60
 	if c.target.IsOrdered {
 		return 0
 	}
 	peer := c.findLink(node)
-	switch state := peer.getState(); {
+	state := peer.getState()
+	// Differences below a millisecond are noise, and must not outweigh the number of calls.
+	switch wait := time.Duration(state.callCount+1) * max(state.getLatency(now), time.Millisecond); {
 	case peer == nil && c.dialer.self == 0:
-		return classPolicies[c.profile.Class].callsPerConnection
+		return unconnectedTier
 	case now.Before(state.slowUntil):
-		return slowRank
-	case c.isPaced && state.isLate(now):
-		return state.rankLateNode(now)
+		return slowTier
+	case state.callCount >= classPolicies[c.profile.Class].callsPerConnection:
+		return fullTier + wait
 	default:
-		return state.callCount
+		return connectedTier + wait
 	}
 }
 
 // selectCandidate returns the best untried node, or else the one whose backoff ends first, or nil if all are running.
 func (c *hedgedCall) selectCandidate(now time.Time) (best *candidate) {
-	bestRank := 0
+	var bestRank time.Duration
 	for index := range c.candidates {
 		if next := &c.candidates[index]; next.running == nil {
-			if rank := c.rankNode(now, next.node); best == nil || cmp.Or(next.retryAt.Compare(best.retryAt), rank-bestRank) < 0 {
+			rank := c.rankNode(now, next.node)
+			if best == nil || cmp.Or(next.retryAt.Compare(best.retryAt), cmp.Compare(rank, bestRank)) < 0 {
 				best, bestRank = next, rank
 			}
 		}
@@ -185,75 +179,53 @@ func (c *hedgedCall) startDueAttempts(ctx context.Context, now time.Time) time.D
 		if next == nil {
 			return 0
 		}
-		delay, price := c.planAttempt(now, next)
+		delay, isCharged := c.planAttempt(now, next)
 		if delay > 0 {
 			return delay
 		}
-		budget := &c.dialer.budget
-		if next.isCharged = price != free; next.isCharged && !budget.TakeAttempt() && (price == budgetOnly || !budget.TakeProbe(now)) {
+		if budget := &c.dialer.budget; isCharged && !budget.TakeAttempt() && !budget.TakeProbe(now) {
 			return 0
 		}
-		next.running = c.startAttempt(ctx, next.node)
+		c.request.HasAlternative = next.failed == nil &&
+			slices.ContainsFunc(c.candidates, func(other candidate) bool { return other.node != next.node && other.failed == nil })
+		next.running, next.isCharged = c.startAttempt(ctx, next.node), isCharged
 		c.newest = next.running
 	}
 }
 
-// attemptPrice says what may pay for an attempt.
-type attemptPrice uint8
-
-const (
-	free attemptPrice = iota
-	budgetOrProbe
-	budgetOnly
-)
-
-// planAttempt returns how long an attempt on next must still wait, and its price.
-func (c *hedgedCall) planAttempt(now time.Time, next *candidate) (time.Duration, attemptPrice) {
+// planAttempt returns how long an attempt on next must still wait. The budget pays for one that may repeat work.
+func (c *hedgedCall) planAttempt(now time.Time, next *candidate) (_ time.Duration, isCharged bool) {
 	switch {
 	case c.newest == nil:
-		return 0, free
-	case next.failed != nil && next.failed.response == nil:
-		return next.retryAt.Sub(now), free // the link paces its dials, however many calls wait
+		return 0, false
 	case next.failed != nil:
-		return next.retryAt.Sub(now), budgetOrProbe
+		return next.retryAt.Sub(now), next.failed.response != nil // the link paces its dials, however many calls wait
 	case !c.newest.isComplete.Load():
 		return c.planHedge(now, next)
 	case c.newest.err == nil || !IsRetryable(c.newest.err):
-		return minCheckInterval, free // the result has just arrived, and ends the call
-	case errors.Is(c.newest.err, apierror.Overloaded):
-		return 0, budgetOrProbe
+		return minCheckInterval, false // the result has just arrived, and ends the call
 	default:
-		return 0, free // the node is down or cannot serve the call, so no work is repeated
+		return 0, errors.Is(c.newest.err, apierror.Overloaded)
 	}
 }
 
-func (c *hedgedCall) planHedge(now time.Time, next *candidate) (time.Duration, attemptPrice) {
+// planHedge compares the newest attempt with what next is expected to take. When all nodes are late, so is that.
+func (c *hedgedCall) planHedge(now time.Time, next *candidate) (_ time.Duration, isCharged bool) {
 	state, age := c.newest.link.getState(), now.Sub(c.newest.startedAt)
-	minDelay := classPolicies[c.profile.Class].minHedgeDelay
-	other := c.findLink(next.node).getState()
-	minDelay = max(minDelay, 2*other.getRecentLatency(now)) // a node that is itself slow would rarely win
-	if state.isLate(now) && other.isLate(now) {
-		minDelay = max(minDelay, stuckFactor*max(state.latency, other.latency))
+	delay := classPolicies[c.profile.Class].minHedgeDelay
+	if state.isDown {
+		return 0, false
+	} else if state.isSuspect {
+		return delay - age, false
 	}
-	switch {
-	case state.isDown:
-		return 0, free
-	case state.isSuspect:
-		return minDelay - age, free
-	case !c.newest.wasConnected:
-		minDelay = max(minDelay, minHandshakeHedgeDelay, 2*c.dialer.connectDuration)
-	case c.findLink(next.node) == nil:
-		minDelay = max(minDelay, minDialHedgeDelay)
+	alternative := c.findLink(next.node).getState()
+	delay = max(delay, hedgeFactor*max(c.latency.GetEstimate(), alternative.getLatency(now)))
+	for _, isConnected := range [...]bool{c.newest.wasConnected, alternative.isConnected} {
+		if !isConnected {
+			delay += max(minDialTime, c.dialer.connectDuration)
+		}
 	}
-	minDelay = max(minDelay, 2*state.getRecentLatency(now))
-	switch delay := min(max(c.latency.GetHedgeDelay(), minDelay), maxHedgeDelay); {
-	case c.profile.IsLongPoll:
-		return delay - age, free
-	case state.receivedAt.Before(c.newest.startedAt) || age >= stuckFactor*delay:
-		return delay - age, budgetOrProbe
-	default:
-		return delay - age, budgetOnly
-	}
+	return delay - age, !c.profile.IsLongPoll
 }
 
 // collectResults returns an attempt with a definite result, or nil.
@@ -280,12 +252,13 @@ func (c *hedgedCall) collectResults(now time.Time) *attempt {
 }
 
 func (c *hedgedCall) recordWinner(now time.Time, winner *attempt, isCharged bool) {
+	isPointRead := c.profile.Class == protocol.PointClass && !c.profile.IsLongPoll
 	if latency := now.Sub(winner.startedAt); winner.err == nil && c.profile.IsLongPoll {
 		c.latency.AddSample(latency - winner.response.WaitTime)
 	} else if winner.err == nil {
 		c.latency.AddSample(latency)
-		if winner.wasConnected && c.profile.Class == protocol.PointClass {
-			winner.link.recordLatency(now, winner)
+		if winner.wasConnected && isPointRead {
+			winner.link.updateState(func() { winner.link.latency, winner.link.latencyAt = latency, now })
 			c.connectStandby(winner, latency)
 		}
 	}
@@ -296,6 +269,9 @@ func (c *hedgedCall) recordWinner(now time.Time, winner *attempt, isCharged bool
 			peer.updateState(func() {
 				if loser.startedAt.Before(winner.startedAt) {
 					peer.slowUntil, peer.isSuspect = now.Add(slowPeriod), peer.receivedAt.Before(loser.startedAt)
+				}
+				if age := now.Sub(loser.startedAt); winner.startedAt.Before(loser.startedAt) && isPointRead && age > peer.getLatency(now) {
+					peer.latency, peer.latencyAt = age, now // a hedge that lost delays the next one
 				}
 				hasDuplicatedWork = hasDuplicatedWork || !peer.isSuspect
 			})

@@ -89,7 +89,6 @@ func (s *inboundStream) checkAccess(message protocol.Message) (err error) {
 }
 
 func (s *inboundStream) deliverMessages(messages []protocol.Message) error {
-	s.startRead()
 	others := messages[:0]
 	for _, message := range messages {
 		var err error

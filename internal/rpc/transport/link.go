@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,7 +59,11 @@ type linkState struct {
 	// latency is that of the last point read, which ended at latencyAt.
 	latency   time.Duration
 	latencyAt time.Time
-	pacer     callPacer
+}
+
+// getLatency returns the node's last latency, halved for each slowPeriod of its age, so that a node that was slow is tried again.
+func (s *linkState) getLatency(now time.Time) time.Duration {
+	return time.Duration(float64(s.latency) * math.Exp2(-float64(now.Sub(s.latencyAt))/float64(slowPeriod)))
 }
 
 // getState returns the zero state for a nil link.
@@ -87,12 +92,7 @@ func (l *link) startAttempt(started *attempt, request protocol.CallRequest) bool
 	}
 	l.lastNumber++
 	request.Number, started.number, started.link = l.lastNumber, l.lastNumber, l
-	var delay time.Duration
-	if started.isPaced {
-		delay = l.pacer.scheduleCall(time.Since(processStart))
-		started.startedAt, started.wasHeld = started.startedAt.Add(delay), delay > 0
-	}
-	if started.wasConnected = l.isConnected; l.queue.pushWithin(&request, len(request.Body), delay) {
+	if started.wasConnected = l.isConnected; l.queue.push(&request, len(request.Body)) {
 		l.calls[request.Number] = started
 	} else {
 		started.complete(nil, errQueueFull)

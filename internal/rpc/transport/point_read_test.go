@@ -8,7 +8,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
@@ -23,6 +25,32 @@ func TestSteadyCallerConnectsToTheWholeGroup(t *testing.T) {
 		if requireEchoes(t, dialer, 1, 1); !assert.NoError(t, ctx.Err()) {
 			return
 		}
+	}
+}
+
+func TestLaggingNodeRespondsOnlyWithoutAnAlternative(t *testing.T) {
+	respondWhileLagging := func(ctx context.Context, request *protocol.ControlRequest) (*protocol.Tag, error) {
+		if transport.HasAlternative(ctx) {
+			return nil, apierror.New(apierror.Unavailable, "it lags")
+		}
+		return &protocol.Tag{Name: "lagging"}, nil
+	}
+	refuse := func(context.Context, *protocol.ControlRequest) (*protocol.Tag, error) {
+		return nil, apierror.New(apierror.Unavailable, "not ready")
+	}
+	laggingFirst := transport.Target{ListNodes: anyIndexer.ListNodes, IsOrdered: true}
+	for _, other := range []tagHandler{respondWhileLagging, refuse, waitForCancellation} {
+		dialer := calltest.NewDialer(t, cluster.Indexer, startNode(t, respondWhileLagging), startNode(t, other))
+		tag, _, err := transport.Call(newContext(t), dialer, laggingFirst, pointCall, &protocol.ControlRequest{})
+		require.NoError(t, err)
+		require.Equal(t, "lagging", tag.Name)
+	}
+	dialer, ctx := calltest.NewDialer(t, cluster.Indexer, startNode(t, respondWhileLagging), startNode(t, echoName)), newContext(t)
+	// The retry of the lagging node can overtake a current one that is slow.
+	for name := ""; name != "current"; {
+		tag, _, err := transport.Call(ctx, dialer, laggingFirst, pointCall, &protocol.ControlRequest{Name: "current"})
+		require.NoError(t, err)
+		name = tag.Name
 	}
 }
 

@@ -39,8 +39,6 @@ type sendQueue struct {
 	destination   io.Writer
 	handleFailure func(error)
 	isWriting     bool
-	// holdTimer is set while the queued messages wait for more.
-	holdTimer *time.Timer
 }
 
 func newSendQueue(limit int) *sendQueue {
@@ -49,11 +47,6 @@ func newSendQueue(limit int) *sendQueue {
 
 // push admits a message of any size while the queue is below its limit.
 func (q *sendQueue) push(message protocol.Message, payloadSize int) bool {
-	return q.pushWithin(message, payloadSize, 0)
-}
-
-// pushWithin is push, but the message waits up to delay for another one that must be written.
-func (q *sendQueue) pushWithin(message protocol.Message, payloadSize int, delay time.Duration) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.size >= q.limit {
@@ -62,7 +55,7 @@ func (q *sendQueue) pushWithin(message protocol.Message, payloadSize int, delay 
 	q.messages = append(q.messages, message)
 	q.size += payloadSize + messageOverhead
 	if q.destination != nil {
-		q.startWriterWithin(delay)
+		q.startWriter()
 	} else if len(q.messages) == 1 {
 		wakeup.Notify(q.ready)
 	}
@@ -70,7 +63,7 @@ func (q *sendQueue) pushWithin(message protocol.Message, payloadSize int, delay 
 }
 
 // pushReserved queues a message whose memory the caller bounds. It calls release once the message is written or dropped.
-func (q *sendQueue) pushReserved(message protocol.Message, release func(), delay time.Duration) {
+func (q *sendQueue) pushReserved(message protocol.Message, release func()) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.destination == nil {
@@ -78,7 +71,7 @@ func (q *sendQueue) pushReserved(message protocol.Message, release func(), delay
 		return
 	}
 	q.messages, q.releases = append(q.messages, message), append(q.releases, release)
-	q.startWriterWithin(delay)
+	q.startWriter()
 }
 
 func callAll(functions []func()) {
@@ -121,29 +114,10 @@ func (q *sendQueue) detach() {
 // startWriter needs the mutex. A goroutine exists only while there is something to write: with thousands of
 // connections, a parked one has a cold stack, and every garbage collection scans it (journal/save-path.md).
 func (q *sendQueue) startWriter() {
-	if q.holdTimer != nil {
-		q.holdTimer.Stop()
-		q.holdTimer = nil
-	}
 	if !q.isWriting {
 		q.isWriting = true
 		q.writers.Add(1)
 		go q.runWriter()
-	}
-}
-
-// startWriterWithin needs the mutex.
-func (q *sendQueue) startWriterWithin(delay time.Duration) {
-	if delay <= 0 {
-		q.startWriter()
-	} else if q.holdTimer == nil {
-		q.holdTimer = time.AfterFunc(delay, func() {
-			q.mutex.Lock()
-			defer q.mutex.Unlock()
-			if q.destination != nil {
-				q.startWriter()
-			}
-		})
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/load"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/rpc/retry"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
@@ -23,8 +22,6 @@ const (
 	latestGracePeriod = 500 * time.Millisecond
 	// lagTimeout without any progress ends the wait for a position that is known to be published.
 	lagTimeout = 2 * time.Second
-	// laggingDelay lets a hedged request move a read at the latest position to an indexer that does not lag.
-	laggingDelay = 200 * time.Millisecond
 	// A read does not wait for a slot that is catching up and lacks more than maxAwaitedLag positions.
 	maxAwaitedLag = 2000
 )
@@ -77,24 +74,23 @@ func (p *positionResolver) getReadablePosition(slots cluster.SlotSet) uint64 {
 
 // resolvePosition returns the position that at selects, once slots are complete through it.
 func (p *positionResolver) resolvePosition(ctx context.Context, at protocol.PositionSelector, slots cluster.SlotSet) (uint64, error) {
-	var delay time.Duration
 	if at.Mode == protocol.AtLatest {
 		status := p.follower.status.Load()
 		if !status.HasStartPosition {
 			return 0, apierror.New(apierror.Unavailable, "%s has not heard from a current resolver since it started", p.environment.Self.Name)
 		}
-		at.Position, at.Wait = max(at.Position, status.StartPosition, p.follower.livePosition.Get()), max(at.Wait, latestGracePeriod)
-		if status.IsLagging() {
-			delay = laggingDelay
+		at.Position, at.Wait = max(at.Position, status.StartPosition, p.getReadablePosition(slots)), max(at.Wait, latestGracePeriod)
+		if status.IsLagging() || !status.CurrentSlots.ContainsAll(slots) {
+			if transport.HasAlternative(ctx) {
+				return 0, apierror.New(apierror.Unavailable, "%s lags, at position %d", p.environment.Self.Name, p.getReadablePosition(slots))
+			}
+			at.Position = max(at.Position, p.follower.livePosition.Get())
 		}
 	}
-	if at.Mode != protocol.AtHead && delay == 0 && p.getReadablePosition(slots) >= at.Position {
+	if at.Mode != protocol.AtHead && p.getReadablePosition(slots) >= at.Position {
 		return at.Position, nil
 	}
 	return runSuspended(ctx, func() (uint64, error) {
-		if delay > 0 {
-			retry.Sleep(ctx, delay)
-		}
 		position, err := p.waitForPublication(ctx, at)
 		if err != nil {
 			return 0, err

@@ -1,0 +1,48 @@
+package transport
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/retry"
+)
+
+// newGroupCall returns a point read for a group of connected nodes, numbered from 1, whose last reads took latencies.
+func newGroupCall(t *testing.T, now time.Time, latencies ...time.Duration) *hedgedCall {
+	dialer := NewDialer(cluster.NewViewHolder(new(cluster.View)), 0, nil)
+	t.Cleanup(dialer.Close)
+	call := &hedgedCall{latency: new(retry.Latency)}
+	call.dialer, call.profile = dialer, protocol.Profile{Class: protocol.PointClass}
+	for index, latency := range latencies {
+		node := cluster.NodeID(index + 1)
+		peer := dialer.getEndpoint().openLink(call.getLinkKey(node))
+		peer.updateState(func() { peer.isConnected, peer.latency, peer.latencyAt = true, latency, now })
+		call.candidates = append(call.candidates, candidate{node: node})
+	}
+	return call
+}
+
+func TestHedgeWaitsOnlyIfTheAlternativeIsLateToo(t *testing.T) {
+	now := time.Now()
+	delays := map[time.Duration]time.Duration{time.Millisecond: 20 * time.Millisecond, time.Second: 3 * time.Second}
+	for alternative, expectedDelay := range delays {
+		call := newGroupCall(t, now, time.Second, alternative)
+		call.newest = &attempt{link: call.findLink(1), startedAt: now, wasConnected: true}
+		delay, isCharged := call.planHedge(now, &call.candidates[1])
+		require.Equal(t, expectedDelay, delay)
+		require.True(t, isCharged)
+	}
+}
+
+func TestCallPrefersTheFasterMemberUntilTheOtherSampleIsOld(t *testing.T) {
+	now := time.Now()
+	call := newGroupCall(t, now, 80*time.Millisecond, 5*time.Millisecond)
+	require.EqualValues(t, 2, call.selectCandidate(now).node)
+	now = now.Add(5 * slowPeriod)
+	call.findLink(2).latencyAt = now
+	require.EqualValues(t, 1, call.selectCandidate(now).node)
+}
