@@ -3,6 +3,7 @@ package writer
 import (
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/platform/backoff"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -25,23 +26,23 @@ func (c *Client) queryIndexer(now time.Duration, indexer *peer, interval time.Du
 
 // isWorseThan compares two indexers that were queried together. It holds if only other has responded, or if
 // p lacks a position that other had at the query before.
-func (p *peer) isWorseThan(other *peer, now, timeout time.Duration) bool {
+func (p *peer) isWorseThan(other *peer, now, minSilence time.Duration) bool {
 	if p.silentSince == Never {
 		return p.hasNewStatus && other.hasNewStatus && p.position < min(other.previousPosition, other.position)
 	}
 	// A delay from before an outage of other says nothing about its speed now.
 	delay := min(other.responseDelay, other.heardAt-p.silentSince)
-	return delay > 0 && (p.disconnected || p.getSilence(now) >= max(slownessFactor*delay, timeout/slownessFactor))
+	return delay > 0 && (p.disconnected || p.getSilence(now) >= max(slownessFactor*delay, minSilence))
 }
 
 // listCandidates returns the members of the agent's group, in the order of preference. It adds
 // the next group while all so far are silent, and also if those of the agent's own have no feed.
-func (w *watch) listCandidates(now time.Duration) (candidates []*peer) {
+func (w *watch) listCandidates(now, timeout time.Duration) (candidates []*peer) {
 	for members := range w.client.config.Views.Get().OrderIndexers(w.agent) {
 		isOwner, isUsable := len(candidates) == 0, false
 		for _, node := range members {
 			member := w.client.getPeer(node)
-			isSilent := member.disconnected || member.getSilence(now) >= w.client.outcomeDelay.computeTimeout(now)
+			isSilent := member.disconnected || member.getSilence(now) >= timeout
 			candidates, isUsable = append(candidates, member), isUsable || !isSilent && (!isOwner || !member.isLagging)
 		}
 		if isUsable {
@@ -57,11 +58,13 @@ func (w *watch) queryCandidates(now time.Duration, candidates []*peer, interval 
 	}
 }
 
-// leaveIfWorse runs while an outcome is late.
-func (w *watch) leaveIfWorse(now, timeout, queryInterval time.Duration) {
-	candidates := w.listCandidates(now)
+// leaveIfWorse runs while an outcome is late. The longer that an indexer has responded during the wait, the less a short silence explains.
+func (w *watch) leaveIfWorse(now, waited, timeout time.Duration) {
+	queryInterval := backoff.ComputeDelay(waited, timeout, MaxRetryInterval, nil)
+	minSilence := backoff.ComputeDelay(waited-w.indexer.getSilence(now), timeout/slownessFactor, MaxRetryInterval, nil)
+	candidates := w.listCandidates(now, queryInterval)
 	for _, candidate := range candidates {
-		if w.indexer.isWorseThan(candidate, now, timeout) {
+		if w.indexer.isWorseThan(candidate, now, minSilence) {
 			w.subscribe(now, candidate)
 			break
 		}
@@ -97,7 +100,7 @@ func (w *watch) returnIfRecovered(now time.Duration) {
 	if now < w.reviewedAt+MaxRetryInterval {
 		return
 	}
-	previousReview, candidates := w.reviewedAt, w.listCandidates(now)
+	previousReview, candidates := w.reviewedAt, w.listCandidates(now, MaxRetryInterval)
 	w.reviewedAt = now
 	for _, candidate := range candidates {
 		if candidate == w.indexer {

@@ -140,9 +140,9 @@ func (l *Log) computeOutageTimeout() time.Duration {
 }
 
 func (l *Log) handleLateOutcome(now time.Duration) {
-	waited, timeout := now-l.outcomeWaitingSince, l.client.outcomeDelay.computeTimeout(now)
+	waited, timeout := now-l.outcomeWaitingSince, l.client.outcomeDelay.computeTimeout(l.outcomeWaitingSince)
 	if l.watch.ensureSubscribed(now); waited >= timeout {
-		l.watch.leaveIfWorse(now, timeout, backoff.ComputeDelay(waited, timeout, MaxRetryInterval, nil))
+		l.watch.leaveIfWorse(now, waited, timeout)
 	}
 	if now >= l.outageCheckAt {
 		l.outageCheckAt = now + backoff.ComputeDelay(waited, RequestTimeout, MaxRetryInterval, nil)

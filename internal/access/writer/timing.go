@@ -47,7 +47,7 @@ func (d *recentDelay) getPeak(now time.Duration) time.Duration {
 	return d.peak >> (max(now-d.peakAt, 0) / MaxRetryInterval)
 }
 
-// addSample at most doubles the timeout, so that one outage does not hide the next.
+// addSample at most doubles the timeout, so that one slow save does not hide a failure.
 func (d *recentDelay) addSample(now, delay time.Duration) {
 	if delay = min(delay, d.computeTimeout(now-delay)); delay >= d.getPeak(now) {
 		d.peak, d.peakAt = delay, now
