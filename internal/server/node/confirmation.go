@@ -50,7 +50,7 @@ func (p *process) synchronizeView(ctx context.Context) {
 	for timeout := leaderViewTimeout; ctx.Err() == nil && !p.confirmView(ctx, timeout); timeout = min(2*timeout, viewPollInterval) {
 	}
 	p.sendHeartbeat()
-	RunPeriodically(ctx, viewPollInterval, func() {
+	p.RunAtControlStride(ctx, viewPollInterval, func() {
 		if !p.heartbeats.AreAcknowledged(p.Views.Get()) || p.isSuperseded.Load() {
 			p.pollHistory(ctx)
 		}

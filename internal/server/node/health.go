@@ -9,7 +9,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/version"
 )
 
-// HeartbeatInterval is the period of a node's heartbeats to each sequencer.
+// HeartbeatInterval is the period of a node's heartbeats to each sequencer, at a control stride of 1.
 const HeartbeatInterval = 200 * time.Millisecond
 
 var release = version.Get()
@@ -49,4 +49,15 @@ func RunPeriodically(ctx context.Context, interval time.Duration, work func()) {
 			return
 		}
 	}
+}
+
+// RunAtControlStride is RunPeriodically for work that loads the sequencers: it multiplies interval by the view's control stride.
+func (e *Environment) RunAtControlStride(ctx context.Context, interval time.Duration, work func()) {
+	tickCount := 0
+	RunPeriodically(ctx, interval, func() {
+		if tickCount%e.Views.Get().ComputeControlStride() == 0 {
+			work()
+		}
+		tickCount++
+	})
 }

@@ -12,15 +12,40 @@ import (
 type Heartbeats struct {
 	mutex  sync.Mutex
 	counts map[cluster.NodeID]uint32
+	// reported is the state in the last heartbeat, and skippedCount the number of calls to Send since then.
+	reported     urgentState
+	skippedCount int
 }
 
-// Send sends one heartbeat to each sequencer of view.
+// urgentState is the part of a heartbeat whose change does not wait for the stride.
+type urgentState struct {
+	boot                            protocol.BootID
+	viewVersion                     uint64
+	isReady, isStopping, isDiskFull bool
+}
+
+// Send is called at each HeartbeatInterval. It sends a heartbeat to each sequencer of view
+// once in the view's control stride, and whenever the urgentState has changed.
 func (h *Heartbeats) Send(sender protocol.Sender, view *cluster.View, boot protocol.BootID, health cluster.Health) {
+	if !h.advanceStride(view.ComputeControlStride(), urgentState{boot, view.Version, health.Ready, health.Stopping, health.DiskFull}) {
+		return
+	}
 	for _, sequencer := range view.ListNodes(cluster.Sequencer) {
 		sender.Send(protocol.AddressOf(sequencer), &protocol.Heartbeat{
 			Boot: boot, ViewVersion: view.Version, Health: health, UnacknowledgedCount: h.countHeartbeat(sequencer),
 		})
 	}
+}
+
+// advanceStride reports whether a heartbeat is due.
+func (h *Heartbeats) advanceStride(stride int, current urgentState) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.skippedCount++; h.skippedCount < stride && current == h.reported {
+		return false
+	}
+	h.reported, h.skippedCount = current, 0
+	return true
 }
 
 // countHeartbeat returns the count, including the new heartbeat.

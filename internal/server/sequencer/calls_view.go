@@ -46,8 +46,8 @@ func (s *service) revokeToken(request *protocol.ControlRequest, done func(error)
 }
 
 func (s *service) waitForViewDelivery(version uint64) {
-	isDelivered := false
-	for deadline := time.Now().Add(deliveryTimeout); !isDelivered && time.Now().Before(deadline); time.Sleep(sequencing.TickInterval) {
+	isDelivered, timeout := false, deliveryTimeout*time.Duration(s.environment.Views.Get().ComputeControlStride())
+	for deadline := time.Now().Add(timeout); !isDelivered && time.Now().Before(deadline); time.Sleep(sequencing.TickInterval) {
 		s.stepMachine(func(time.Duration) { isDelivered = s.machine.IsViewDelivered(version) })
 	}
 }

@@ -71,7 +71,11 @@ func (m *Monitor) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	for dependency, probe := range probes {
-		group.Go(func() { node.RunPeriodically(ctx, probeInterval, func() { m.runProbe(ctx, dependency, probe) }) })
+		runProbes := node.RunPeriodically
+		if dependency == sequencerLeader {
+			runProbes = m.environment.RunAtControlStride
+		}
+		group.Go(func() { runProbes(ctx, probeInterval, func() { m.runProbe(ctx, dependency, probe) }) })
 	}
 	node.RunPeriodically(ctx, probeInterval, func() { m.updateRoute(ctx) })
 }

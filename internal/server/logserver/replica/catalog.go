@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// After the last page, paging repeats every idleRounds, together with the
+	// After the last page, paging repeats every idleRounds times the stride, together with the
 	// queries about one in idleQueryStride of the other open segments.
 	idleRounds      = 10
 	idleQueryStride = 5
@@ -59,6 +59,9 @@ func (c *catalog) restartPaging(shard cluster.ShardID) {
 	c.cursors[shard], c.pagedAll, c.checkedAll = 0, false, false
 }
 
+// isPollRound reports whether this round sends the queries that no stalled tail causes.
+func (r *Replica) isPollRound() bool { return r.roundNumber%(idleRounds*r.stride) == 0 }
+
 func (r *Replica) isQueryDue(now time.Duration, s *segment) bool {
 	if s.isFullyCut() {
 		return false
@@ -66,7 +69,7 @@ func (r *Replica) isQueryDue(now time.Duration, s *segment) bool {
 	if r.isStalled(now, s, roundLength) {
 		return true
 	}
-	return r.roundNumber%idleRounds == 0 && (s.refusal != 0 || (s.ID+r.roundNumber/idleRounds)%idleQueryStride == 0)
+	return r.isPollRound() && (s.refusal != 0 || (s.ID+r.roundNumber/r.stride/idleRounds)%idleQueryStride == 0)
 }
 
 // isPagingPaused bounds the memory of a backfill. It depends only on segments that
@@ -86,7 +89,7 @@ func (c *catalog) buildPageQuery(shard cluster.ShardID) *protocol.QuerySegments 
 }
 
 func (r *Replica) sendQueries(ids []protocol.SegmentID) {
-	needsPage := r.shard != 0 && (!r.catalog.pagedAll || r.roundNumber%idleRounds == 0) && !r.isPagingPaused()
+	needsPage := r.shard != 0 && (!r.catalog.pagedAll || r.isPollRound()) && !r.isPagingPaused()
 	r.catalog.querySequencers(r.shard, ids, needsPage)
 }
 

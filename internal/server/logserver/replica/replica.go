@@ -43,6 +43,8 @@ type Replica struct {
 	stopping bool
 	diskFull bool
 
+	// stride is the view's control stride. Queries and repeats take one round in stride.
+	stride      uint64
 	roundNumber uint64
 	nextRoundAt time.Duration
 	roundCounts roundCounts
@@ -197,7 +199,7 @@ func (r *Replica) runRound(now time.Duration) {
 			repeated = append(repeated, s)
 		}
 	}
-	if r.roundNumber%idleRounds == 0 {
+	if r.isPollRound() {
 		queried = r.segments.idle.appendNextIDs(queried, r.Limits.IdleQueries)
 		r.reportAbandoned(now, queried)
 	}
@@ -223,7 +225,7 @@ func (r *Replica) applyView() {
 	if view == r.view {
 		return
 	}
-	r.view, r.skippableRounds = view, 0
+	r.view, r.stride, r.skippableRounds = view, uint64(view.ComputeControlStride()), 0
 	self, _ := view.FindNode(r.Self)
 	shard, _ := view.FindShardOf(r.Self)
 	r.catalog.applyView(view, shard.ID != r.shard)

@@ -71,9 +71,11 @@ func (r *reporter) sendReports(now time.Duration) {
 }
 
 // isStalled reports whether s has an uncut tail that has not moved for delay, and it is its turn.
+// The turns of two delays are as far apart as the delays, so at any stride a repeat follows a query by one round.
 func (r *Replica) isStalled(now time.Duration, s *segment, delay time.Duration) bool {
 	age := now - s.advancedAt
-	return s.isUncut() && age >= delay && (age < backoffDelay || r.roundNumber%backoffRounds == 0)
+	return s.isUncut() && age >= delay && r.roundNumber%r.stride == uint64(delay/roundLength-1)%r.stride &&
+		(age < backoffDelay || r.roundNumber/r.stride%backoffRounds == 0 || r.stride >= backoffRounds)
 }
 
 func (r *Replica) isRepeatDue(now time.Duration, s *segment) bool {

@@ -8,14 +8,14 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// Nodes send a heartbeat every 200 ms. No decision that follows from these
-// timeouts can reorder or lose a record.
+// Nodes send a heartbeat every 200 ms, times the view's control stride. The timeouts that count
+// heartbeats pass through applyStride. No decision that follows from a timeout can reorder or lose a record.
 const (
 	// suspectTimeout of silence makes placement prefer other shards.
 	suspectTimeout = 500 * time.Millisecond
 	// DownTimeout of silence makes a node down.
 	DownTimeout = 1500 * time.Millisecond
-	// longDownTimeout of silence makes the leader recover a log server's open segments, and count a resolver as lost.
+	// longDownTimeout of silence, in a node that is down, makes the leader recover its open segments, or count it as a lost resolver.
 	longDownTimeout = 10 * time.Second
 	// completeTimeout is how long a log server counts as complete after it last
 	// reported so. Under load it is often a few records behind its peers.
@@ -28,12 +28,19 @@ const (
 // keeps it, so that a new leader can place segments at once.
 type liveness struct {
 	peers map[cluster.NodeID]*peer
+	// stride is the view's control stride as of the last tick.
+	stride int
 	// oldPosition was the head between one and two indexerLagTimeouts ago.
 	oldPosition, sampledPosition uint64
 	sampledAt                    time.Duration
 }
 
+func (l *liveness) applyStride(base time.Duration) time.Duration {
+	return base * time.Duration(l.stride)
+}
+
 type peer struct {
+	liveness *liveness
 	// boot is 0 before the first heartbeat.
 	boot   protocol.BootID
 	health cluster.Health
@@ -55,7 +62,7 @@ type peer struct {
 func (m *Machine) getPeer(id cluster.NodeID) *peer {
 	found := m.liveness.peers[id]
 	if found == nil {
-		found = &peer{lastSeen: m.now}
+		found = &peer{liveness: &m.liveness, lastSeen: m.now}
 		m.liveness.peers[id] = found
 	}
 	return found
@@ -68,7 +75,7 @@ func (m *Machine) handleHeartbeat(from protocol.Address, heartbeat *protocol.Hea
 		sender.completeUntil = 0
 	}
 	if isInformed && !heartbeat.Health.Backfilling && heartbeat.Health.UnderReplicatedSegments == 0 {
-		sender.completeUntil = m.now + completeTimeout
+		sender.completeUntil = m.now + m.liveness.applyStride(completeTimeout)
 	}
 	if !sender.health.DiskUnusable {
 		sender.diskUnusableSince = m.now
@@ -91,6 +98,7 @@ func (m *Machine) trackShardMembers(previous *cluster.View) {
 }
 
 func (m *Machine) tickLiveness() {
+	m.liveness.stride = m.config.Views.Get().ComputeControlStride()
 	// While this process was paused it could not hear anyone.
 	if m.now-m.lastTick > suspectTimeout {
 		for _, tracked := range m.liveness.peers {
@@ -101,15 +109,19 @@ func (m *Machine) tickLiveness() {
 		m.yield.candidate = 0
 	}
 	m.lastTick = m.now
-	if l := &m.liveness; m.now-l.sampledAt >= indexerLagTimeout {
+	if l := &m.liveness; m.now-l.sampledAt >= max(indexerLagTimeout, l.applyStride(suspectTimeout)) {
 		l.oldPosition, l.sampledPosition, l.sampledAt = l.sampledPosition, m.state.lastPosition, m.now
 	}
 }
 
-// isUnknown reports that the node has had too little time to send its first heartbeat.
-func (p *peer) isUnknown(now time.Duration) bool { return p.boot == 0 && now-p.lastSeen < DownTimeout }
+func (p *peer) isSilent(now, baseTimeout time.Duration) bool {
+	return now-p.lastSeen >= p.liveness.applyStride(baseTimeout)
+}
 
-func (p *peer) isUp(now time.Duration) bool { return p.boot != 0 && now-p.lastSeen < DownTimeout }
+// isUnknown reports that the node has had too little time to send its first heartbeat.
+func (p *peer) isUnknown(now time.Duration) bool { return p.boot == 0 && !p.isSilent(now, DownTimeout) }
+
+func (p *peer) isUp(now time.Duration) bool { return p.boot != 0 && !p.isSilent(now, DownTimeout) }
 
 func (p *peer) isHealthy(now time.Duration) bool {
 	return p.isUp(now) && p.health.Ready && !p.health.Stopping
@@ -119,7 +131,7 @@ func (p *peer) isHealthy(now time.Duration) bool {
 func (p *peer) isUsable(now time.Duration) bool { return p.isHealthy(now) && !p.health.DiskFull }
 
 func (p *peer) isSuspect(now time.Duration) bool {
-	return p.isDisconnected || now-p.lastSeen >= suspectTimeout
+	return p.isDisconnected || p.isSilent(now, suspectTimeout)
 }
 
 // hasRestarted reports whether the node has restarted since it was recorded as replica.
@@ -134,7 +146,7 @@ func (m *Machine) isRemoved(id cluster.NodeID) bool {
 
 // isDown is false for a node that has had too little time to send its first heartbeat.
 func (m *Machine) isDown(id cluster.NodeID) bool {
-	return id != m.config.Self && m.now-m.getPeer(id).lastSeen >= DownTimeout
+	return id != m.config.Self && m.getPeer(id).isSilent(m.now, DownTimeout)
 }
 
 // isResponsive reports whether a node is healthy, with no sign of a failure since its last heartbeat.

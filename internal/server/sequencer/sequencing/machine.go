@@ -97,7 +97,7 @@ func NewMachine(config Config) *Machine {
 			return err == nil
 		}
 	}
-	m := &Machine{config: config, state: newState(), liveness: liveness{peers: map[cluster.NodeID]*peer{}}}
+	m := &Machine{config: config, state: newState(), liveness: liveness{peers: map[cluster.NodeID]*peer{}, stride: 1}}
 	m.node = consensus.NewNode(consensus.Config{
 		Self: config.Self, Storage: config.Storage, Application: (*application)(m), Sender: config.Sender,
 		Random: config.Random, Logger: config.Logger, RetainedEntries: config.RetainedEntries, GetNodeName: m.getNodeName,

@@ -43,7 +43,7 @@ func (l *leader) reconcileSubstitutes() {
 
 // chooseSubstitute returns the newest running indexer if all resolvers have been down for longDownTimeout, and otherwise 0.
 func (l *leader) chooseSubstitute() cluster.NodeID {
-	mayResolve := func(id cluster.NodeID) bool { return l.now-l.getPeer(id).lastSeen < longDownTimeout }
+	mayResolve := func(id cluster.NodeID) bool { return !l.isDown(id) || l.now-l.getPeer(id).lastSeen < longDownTimeout }
 	if slices.ContainsFunc(l.state.view.ListResolvers(), mayResolve) {
 		return 0
 	}

@@ -27,14 +27,14 @@ func (m *Machine) offerViewToSilentNodes() {
 	if m.now < m.nextViewOffer {
 		return
 	}
-	m.nextViewOffer = m.now + viewOfferInterval
+	m.nextViewOffer = m.now + m.liveness.applyStride(viewOfferInterval)
 	view := m.config.Views.Get()
 	if self, _ := view.FindNode(m.config.Self); view.Version == 0 || self.Spare {
 		return
 	}
 	update := &protocol.UpdateView{View: *view}
 	for _, member := range view.Nodes {
-		if !member.Removed && member.ID != m.config.Self && m.now-m.getPeer(member.ID).lastSeen >= suspectTimeout {
+		if !member.Removed && member.ID != m.config.Self && m.getPeer(member.ID).isSilent(m.now, suspectTimeout) {
 			m.config.Sender.Send(protocol.AddressOf(member.ID), update)
 		}
 	}

@@ -35,7 +35,7 @@ type yieldState struct {
 // isReachable reports whether messages currently pass in both directions.
 func (m *Machine) isReachable(id cluster.NodeID) bool {
 	observed := m.getPeer(id)
-	return id == m.config.Self || observed.boot != 0 && m.now-observed.lastSeen < suspectTimeout && !observed.isUnacknowledged
+	return id == m.config.Self || observed.boot != 0 && !observed.isSilent(m.now, suspectTimeout) && !observed.isUnacknowledged
 }
 
 func (m *Machine) countReachable(nodes []cluster.NodeID) (count uint32) {
@@ -88,7 +88,7 @@ func (l *leader) handleReachReport(from cluster.NodeID, report *protocol.ReportR
 	case from != y.candidate:
 	case !isBetter:
 		y.candidate = 0
-	case l.now-y.candidateSince < yieldDelay<<y.backoff:
+	case l.now-y.candidateSince < l.liveness.applyStride(yieldDelay)<<y.backoff:
 		y.candidateSeen = l.now
 	default:
 		l.config.Logger.Warn("yielding to a sequencer that reaches more nodes",
