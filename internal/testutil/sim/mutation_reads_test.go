@@ -42,6 +42,7 @@ var readMutations = []mutation{
 	{"outcomes: an incomplete outcome is sent", outcomesDirectory + "machine.go", "case protocol.LacksConflicts(outcome):", "case false:"},
 	{"outcomes: other groups' slots are not polled", outcomesDirectory + "machine.go",
 		"m.addMissingSlots(m.watchedSlots.Subtract(slots), after)", ""},
+	{"outcomes: a lost subscription is not repeated", "access/writer/outcomes.go", "status.Next == 0 || ", ""},
 	{"outcomes: an overwritten receipt is served", "server/resolver/recent/table.go", " && t.position-position < t.capacity", ""},
 	{"outcomes: a lookup ignores that its cursor has moved", outcomesDirectory + "lookups.go",
 		"served, lookup.Cursors[index].Next,", "served, served.Next,"},

@@ -39,6 +39,7 @@ var mutations = []mutation{
 		"return max(min(a, b), min(max(a, b), c))", "return max(a, b, c)"},
 	{"a roll drops an acknowledged record", "access/writer/ownership.go",
 		"End: l.records.durable, Avoid", "End: max(l.records.durable, 1) - 1, Avoid"},
+	{"a lost record is not sent again", "access/writer/client.go", "log != nil && message.IsMissing", "log != nil && false"},
 	{"the start gate is skipped", "server/sequencer/consensus/gate.go",
 		"g.checkFloor()\n\tg.respondToQueries()",
 		"if !g.hasPassed { g.passGate(protocol.EntryID{}) }; g.checkFloor(); g.respondToQueries()"},
