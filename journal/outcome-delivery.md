@@ -46,3 +46,22 @@ hides by fetching one page ahead. No streaming version was built.
 | 2 s pause of the indexer that the client watched | longest outcome 118 ms; longest point read 89 ms |
 | kill and wipe of that indexer at 1.3 million changes | longest outcome 105 ms; it copied its peer in 0.7 s, loaded the copy in 0.8 s, and was current within 2 s |
 | both indexers wiped, no load | each rebuilt 1.8 million changes from cuts and logs in under 6 s, at about 7 µs of its CPU a change |
+
+## Lookups in batches, and recent outcomes on the resolver
+
+Each subscription that was behind had its own lookup, up to 4,096 at once, and each fetched and decoded the blocks of its own conflicts. After a long pause of both indexers
+that took up to 8 GiB. An indexer also remembered only what its own feed had carried, so an outcome that it had missed needed the agent's group, and blocked all later ones while that was down.
+
+The recent outcomes now live on the resolvers, which see every change, and one call serves 1,024 subscriptions. That also lets a feed omit other groups' outcomes.
+Polling for those by cursor was rejected on paper: a gateway's 50,000 idle logs would be sent in each round. The call names slots and a range of positions instead.
+
+4,000 agents, 20,000 saves/s, and both indexers paused for 15 s. Single runs, at a load average of 70 to 130:
+
+| Resolvers | Code | Longest outcome | Indexers' peak memory |
+| --- | --- | --- | --- |
+| two nodes | 85212ec | 31.7 s | 2.3 and 2.8 GiB |
+| | now | 15.0 s | 0.9 and 1.2 GiB |
+| in the indexers | 85212ec | 18.1 s | 1.4 and 1.4 GiB |
+| | now | 17.3 s | 1.3 and 1.3 GiB |
+
+An indexer no longer holds a `QueryChange` until its change is published. That needed every agent's outcomes, and the sender repeats the query after 50 ms anyway.

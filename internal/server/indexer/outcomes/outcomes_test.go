@@ -26,7 +26,8 @@ import (
 )
 
 func newService(source *resolvertest.History, send resolvertest.SenderFunc) *Service {
-	return New(&node.Environment{Sender: send, Logger: slog.New(slog.DiscardHandler)}, source, source, history.NewWithResolvers(source, source))
+	environment := &node.Environment{Sender: send, Logger: slog.New(slog.DiscardHandler)}
+	return New(environment, source, source, history.NewWithResolvers(source, source))
 }
 
 func makeFeed(t *testing.T, source *resolvertest.History, blockIndex int, slots cluster.SlotSet) (*protocol.Feed, cluster.SlotSet) {

@@ -1,0 +1,44 @@
+# The writer's timing: late is not dead
+
+## Problem
+
+The writer and the coordinator had 52 named durations, and the pacer four more. A timeout resent records, subscribed on a second indexer, or rolled. So an overload needed
+its own state to suppress those reactions, and that state was wrong under a light load: three flushes of 50 ms entered it, and a save then waited 10 s for two paused replicas.
+
+## Decision
+
+A timeout only sends a small query, and the response says whether something is lost, late or silent. No state of overload is needed, and 22 durations remain.
+
+| Mechanism | Kept? | Its own effect, in virtual time |
+| --- | --- | --- |
+| Window on records without an outcome | yes, with one threshold instead of three | At ten times the capacity, 739 requests wait at the servers after 25 s, and 225,876 without it (`TestGoodputStaysAtCapacityUnderTenTimesTheLoad`). |
+| Timeouts follow the recent peak delay | yes | 100 outcomes that each take 300 ms cause 6 queries, and 400 without it. In the test above, an agent then starves. |
+| Pacer, and its longer timeouts | no | It had been measured only together with the suppression of resends and rolls ([campaign-tuning.md](campaign-tuning.md)). |
+| Second subscription | no | It doubled the outcomes sent exactly when they were late. |
+| Resend of a record, or of a forwarded save, after a timeout | no | |
+
+- `QueryTail` cannot find a loss: a flushed tail looks the same for a lost record and a slow disk. `QueryAppend` also counts the records in memory. It follows a large
+  record on the bulk connection, or it would overtake it and report a loss.
+- The window's threshold rose from 150 to 400 ms by calculation. Two records in 200 ms are 10 saves/s, and an agent makes 15 in a burst.
+- The first version let the timeout decay during a long wait, until 20 ms of silence moved a subscription. An overload of 400 agents then had 1,719 and 2,289 subscriptions.
+  The allowed silence now grows with the wait. That run was not repeated.
+
+## Real processes
+
+Single runs, on a machine with a load average of 60 to 130. The longest wait for an outcome, with 40 agents on their own connections and 200 saves/s:
+
+| Fault | 85212ec | Now |
+| --- | --- | --- |
+| indexer paused | 121 ms | 106 ms |
+| indexer killed | 27 ms | 39 ms |
+| log server paused | 9 ms | 10 ms |
+
+**The overload runs decide nothing**, because other work shared the servers' cores. They preceded the last fix above. Outcomes a second:
+
+| Servers' cores, offered saves/s | 85212ec | Now | With a threshold of 150 ms | With at most two batches in flight |
+| --- | --- | --- | --- | --- |
+| 2, 50,000 | 18,759; 28,892 | 17,866; 24,075 | | |
+| 1, 25,000 | 2,773; 1,886 | 7,160; 557 | 4,307 | 1,481; 3,464 |
+
+On two cores, the new code took longer to reach its rate in both runs, and an agent waited up to 13.1 and 4.7 s, against 4.8 and 4.2. On one core every variant starved an agent for over 11 s, and the run with 557 had 25 elections.
+The pacer's batches may have saved packets there. If a quiet machine confirms that, limiting the batches in flight would restore them without a timer.
