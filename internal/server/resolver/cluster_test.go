@@ -16,9 +16,10 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/protocol/block"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
-	"github.com/civet-labs/cutlog/internal/server/resolver/block"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
+	"github.com/civet-labs/cutlog/internal/server/resolver/pipeline"
 	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 	"github.com/civet-labs/cutlog/internal/server/resolver/store"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
@@ -149,7 +150,7 @@ func (f *fixture) forgeHistory(resolver *testcluster.Node) {
 	forged, err := store.Open(store.Options{FS: vfs.Default, Directory: getStoreDirectory(resolver)})
 	require.NoError(f.t, err)
 	state, first := rule.New(rule.Seed{}), block.Block{Records: make([]block.Record, 1)}
-	first.Records[0].ResolveChange(state, &ordering.Change{Log: 1, Sequence: 1, Agent: "agent"}, &rule.Parsed{})
+	pipeline.ResolveRecord(&first.Records[0], state, &ordering.Change{Log: 1, Sequence: 1, Agent: "agent"}, &rule.Parsed{})
 	first.Through = state.GetHead()
 	forged.Append(first.Encode())
 	cancelled, cancel := context.WithCancel(f.ctx)

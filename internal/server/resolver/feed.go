@@ -11,7 +11,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/server/resolver/block"
+	"github.com/civet-labs/cutlog/internal/protocol/block"
 	"github.com/civet-labs/cutlog/internal/server/resolver/feedsource"
 	"github.com/civet-labs/cutlog/internal/server/resolver/store"
 )

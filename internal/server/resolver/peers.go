@@ -13,9 +13,9 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/protocol/block"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/server/node"
-	"github.com/civet-labs/cutlog/internal/server/resolver/block"
 )
 
 const (

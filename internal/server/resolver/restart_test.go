@@ -25,7 +25,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/platform/disk"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/server/resolver/block"
+	"github.com/civet-labs/cutlog/internal/protocol/block"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
 	"github.com/civet-labs/cutlog/internal/server/resolver/pipeline"
 	"github.com/civet-labs/cutlog/internal/server/resolver/rule"

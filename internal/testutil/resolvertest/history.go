@@ -13,8 +13,9 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/server/resolver/block"
+	"github.com/civet-labs/cutlog/internal/protocol/block"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
+	"github.com/civet-labs/cutlog/internal/server/resolver/pipeline"
 	"github.com/civet-labs/cutlog/internal/server/resolver/recent"
 	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 )
@@ -71,12 +72,12 @@ func (h *History) sealBlock() {
 		var parsed rule.Parsed
 		var record block.Record
 		parsed.Parse(next.Header, next.Sequence)
-		record.ResolveChange(h.state, &next, &parsed)
+		pipeline.ResolveRecord(&record, h.state, &next, &parsed)
 		for index, conflict := range record.Conflicts {
 			_, exists := h.Trees[h.state.GetHead().Position][parsed.Header.Operations[conflict.Operation].Path]
 			if conflict.Reason == change.VersionMismatch && !exists {
 				record.Conflicts[index] = block.Conflict{
-					Conflict: rule.Conflict{Operation: conflict.Operation, Reason: conflict.Reason, Deferred: true},
+					CompactConflict: rule.Conflict{Operation: conflict.Operation, Reason: conflict.Reason, Deferred: true},
 				}
 			}
 		}

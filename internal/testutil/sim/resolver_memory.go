@@ -8,7 +8,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/server/resolver/block"
+	"github.com/civet-labs/cutlog/internal/protocol/block"
 	"github.com/civet-labs/cutlog/internal/server/resolver/feedsource"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
 	"github.com/civet-labs/cutlog/internal/server/resolver/pipeline"

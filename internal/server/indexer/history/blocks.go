@@ -6,8 +6,8 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/protocol/block"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
-	"github.com/civet-labs/cutlog/internal/server/resolver/block"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	"github.com/RaduBerinde/btreemap"
 
-	"github.com/civet-labs/cutlog/internal/server/resolver/block"
+	"github.com/civet-labs/cutlog/internal/protocol/block"
 )
 
 const (

@@ -3,7 +3,7 @@ package feedsource
 import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/server/resolver/block"
+	"github.com/civet-labs/cutlog/internal/protocol/block"
 )
 
 // ReadBytes of blocks are enough for one Read.

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/civet-labs/cutlog/internal/server/resolver/block"
+	"github.com/civet-labs/cutlog/internal/protocol/block"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
 	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 )
@@ -65,7 +65,7 @@ func (j *job) resolveChanges(state *rule.Resolver) {
 			state.PrefetchLog(j.changes[ahead].Log)
 			state.Prefetch(j.parsed[ahead])
 		}
-		built.Records[index].ResolveChange(state, &j.changes[index], j.parsed[index])
+		ResolveRecord(&built.Records[index], state, &j.changes[index], j.parsed[index])
 	}
 	built.Through = state.GetHead()
 }

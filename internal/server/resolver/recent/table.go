@@ -10,7 +10,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/server/resolver/block"
+	"github.com/civet-labs/cutlog/internal/protocol/block"
 	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 )
 

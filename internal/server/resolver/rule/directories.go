@@ -89,7 +89,9 @@ func (r *Resolver) applyPlans(parsed *Parsed) {
 		}
 		changed := &parsed.directories[index]
 		if fileCount := r.addToDirectory(changed.key, plan.fileDelta); fileCount == 0 || fileCount == plan.fileDelta {
-			r.result.Directories = append(r.result.Directories, DirectoryEvent{changed.descendant, changed.pathLength, fileCount == 0})
+			r.result.Directories = append(r.result.Directories, DirectoryEvent{
+				Operation: changed.descendant, PathLength: changed.pathLength, IsRemoved: fileCount == 0,
+			})
 		}
 	}
 }

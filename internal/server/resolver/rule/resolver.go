@@ -9,6 +9,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/platform/prefetch"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/protocol/block"
 )
 
 // prefetchCount files of a large change are loaded at a time.
@@ -22,37 +23,11 @@ type Log struct {
 	Applied  bool
 }
 
-// Conflict is a change.Conflict in compact form.
-type Conflict struct {
-	// Operation indexes the losing operation. It is unused for PreviousNotApplied.
-	Operation uint32
-	Reason    change.Reason
-	// Position and Log name the winner, or are zero.
-	Position uint64
-	Log      protocol.LogID
-	// Deferred means that the live state cannot name the winner; the history
-	// before the change can. For VersionMismatch it is the last deletion of the
-	// path. For PathCollision it wrote the first file in byte order under the
-	// path that this change does not delete. There may be none.
-	Deferred bool
-}
-
-// Expand returns the public form of a conflict of the change with the given header.
-func (c *Conflict) Expand(header *change.Header, winner string) change.Conflict {
-	conflict := change.Conflict{Reason: c.Reason, Position: c.Position, Agent: winner}
-	if c.Reason != change.PreviousNotApplied {
-		conflict.Path = header.Operations[c.Operation].Path
-	}
-	return conflict
-}
-
-// DirectoryEvent says that a change gave a directory its first file, or deleted its last. Directories beyond maxCountedDepth have none.
-type DirectoryEvent struct {
-	// The directory's path is the first PathLength bytes of the path of the operation with this index.
-	Operation  uint32
-	PathLength uint16
-	IsRemoved  bool
-}
+// The parts of a Result that a block stores.
+type (
+	Conflict       = block.CompactConflict
+	DirectoryEvent = block.DirectoryEvent
+)
 
 // Result is the outcome of one change, and the hashes after it.
 type Result struct {

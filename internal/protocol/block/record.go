@@ -1,19 +1,47 @@
 package block
 
 import (
-	"slices"
-
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
-	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 )
+
+// CompactConflict is a change.Conflict in compact form.
+type CompactConflict struct {
+	// Operation indexes the losing operation. It is unused for PreviousNotApplied.
+	Operation uint32
+	Reason    change.Reason
+	// Position and Log name the winner, or are zero.
+	Position uint64
+	Log      protocol.LogID
+	// Deferred means that the live state cannot name the winner; the history
+	// before the change can. For VersionMismatch it is the last deletion of the
+	// path. For PathCollision it wrote the first file in byte order under the
+	// path that this change does not delete. There may be none.
+	Deferred bool
+}
+
+// Expand returns the public form of a conflict of the change with the given header.
+func (c *CompactConflict) Expand(header *change.Header, winner string) change.Conflict {
+	conflict := change.Conflict{Reason: c.Reason, Position: c.Position, Agent: winner}
+	if c.Reason != change.PreviousNotApplied {
+		conflict.Path = header.Operations[c.Operation].Path
+	}
+	return conflict
+}
+
+// DirectoryEvent says that a change gave a directory its first file, or deleted its last. Directories beyond maxCountedDepth have none.
+type DirectoryEvent struct {
+	// The directory's path is the first PathLength bytes of the path of the operation with this index.
+	Operation  uint32
+	PathLength uint16
+	IsRemoved  bool
+}
 
 // Conflict is a conflict with its winner's name. Its Log is not stored.
 type Conflict struct {
-	rule.Conflict
+	CompactConflict
 	Winner string
 }
 
@@ -39,7 +67,7 @@ type Record struct {
 	Header        *change.Header
 	// Modes and Directories are set if the change applied, and Conflicts otherwise.
 	Modes       []change.Mode
-	Directories []rule.DirectoryEvent
+	Directories []DirectoryEvent
 	Conflicts   []Conflict
 	// TreeDigest is stored, because recomputing it would take the live state.
 	TreeDigest change.Hash
@@ -61,7 +89,7 @@ func (r *Record) Code(c *codec.Coder) {
 		return
 	}
 	codec.Slice(c, &r.Modes, codec.Uint)
-	codec.Slice(c, &r.Directories, func(c *codec.Coder, event *rule.DirectoryEvent) {
+	codec.Slice(c, &r.Directories, func(c *codec.Coder, event *DirectoryEvent) {
 		codec.Uint(c, &event.Operation)
 		codec.Uint(c, &event.PathLength)
 		c.Bool(&event.IsRemoved)
@@ -83,24 +111,6 @@ func (r *Record) isConsistent() bool {
 		}
 	}
 	return r.Status != change.StatusApplied || len(r.Modes) == len(operations)
-}
-
-// ResolveChange gives the next position of state to a change, and replaces r with the result. It reuses the memory of r.
-func (r *Record) ResolveChange(state *rule.Resolver, next *ordering.Change, parsed *rule.Parsed) {
-	result := state.Resolve(next.Log, next.Agent, next.Sequence, parsed)
-	*r = Record{
-		Log: next.Log, Agent: state.GetLog(next.Log).Agent, Sequence: next.Sequence, Segment: next.Segment, Shard: next.Shard,
-		Status: result.Status, Header: &parsed.Header, TreeDigest: result.TreeDigest, HistoryHash: result.HistoryHash,
-		Modes:       append(r.Modes[:0], result.Modes...),
-		Directories: append(r.Directories[:0], result.Directories...),
-		Conflicts:   slices.Grow(r.Conflicts[:0], len(result.Conflicts)),
-	}
-	if result.Status != change.StatusInvalid {
-		r.EncodedHeader = next.Header
-	}
-	for _, conflict := range result.Conflicts {
-		r.Conflicts = append(r.Conflicts, Conflict{Conflict: conflict, Winner: state.GetLog(conflict.Log).Agent})
-	}
 }
 
 // HasDeferredWinner reports whether only the history before r can name one of its winners.
