@@ -46,6 +46,8 @@ type Profile struct {
 	LoadsContent bool
 	// IsLongPoll means that the handler usually waits for an event, so a late response is no sign of load.
 	IsLongPoll bool
+	// UnhedgedWait is how long the handler may wait without causing a hedge.
+	UnhedgedWait time.Duration
 }
 
 // CallID identifies a Call on the wire. IDs are never reused.

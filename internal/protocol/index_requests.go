@@ -8,20 +8,15 @@ import (
 // The calls of an indexer. A long result is a series of pages, bounded by bytes and by work, and each request
 // carries the whole cursor. So any indexer can serve any page, and hedging and resuming on another are exact.
 var (
-	ListHistory   = defineCall[HistoryRequest, HistoryPage](24, "ListHistory", getHistoryProfile)
+	ListHistory   = defineCall[HistoryQuery, HistoryPage](24, "ListHistory", getPageProfile)
 	FindChange    = defineCall[ChangeQuery, change.Published](25, "FindChange", getPageProfile)
 	GetStatistics = defineCall[Empty, Statistics](26, "GetStatistics", getControlProfile)
 )
 
-func getPageProfile[Request any](*Request) Profile {
-	const typicalPageBytes = 512 << 10
-	return Profile{Class: BulkClass, ResponseBytes: typicalPageBytes}
-}
+const typicalPageBytes = 512 << 10
 
-func getHistoryProfile(request *HistoryRequest) Profile {
-	profile := getPageProfile(request)
-	profile.IsLongPoll = request.Follow
-	return profile
+func getPageProfile[Request any](*Request) Profile {
+	return Profile{Class: BulkClass, ResponseBytes: typicalPageBytes}
 }
 
 // Filter selects changes, losing ones included. Empty fields select everything.
@@ -30,6 +25,25 @@ type Filter struct {
 	Agent  string
 	Path   string
 	Prefix string
+}
+
+// Code implements codec.Value.
+func (f *Filter) Code(c *codec.Coder) {
+	c.String(&f.Agent)
+	c.String(&f.Path)
+	c.String(&f.Prefix)
+}
+
+// Normalize validates f, and normalizes its Prefix.
+func (f *Filter) Normalize() (err error) {
+	f.Prefix, err = change.NormalizePrefix(f.Prefix)
+	if err == nil && f.Agent != "" {
+		err = change.ValidateAgentName(f.Agent)
+	}
+	if err == nil && f.Path != "" {
+		err = change.ValidatePath(f.Path)
+	}
+	return err
 }
 
 // Matches reports whether f, whose Prefix is normalized, selects a change.
@@ -60,24 +74,14 @@ type HistoryQuery struct {
 	OmitsLargeChanges bool
 }
 
-// HistoryRequest asks for one page of changes.
-type HistoryRequest struct {
-	HistoryQuery
-	// Follow replaces To with the indexer's last position, after a bounded wait for From.
-	Follow bool
-}
-
 // Code implements codec.Value.
-func (r *HistoryRequest) Code(c *codec.Coder) {
-	c.String(&r.Agent)
-	c.String(&r.Path)
-	c.String(&r.Prefix)
+func (r *HistoryQuery) Code(c *codec.Coder) {
+	r.Filter.Code(c)
 	codec.Uint(c, &r.From)
 	codec.Uint(c, &r.To)
 	c.Bool(&r.NewestFirst)
 	codec.Uint(c, &r.Limit)
 	c.Bool(&r.OmitsLargeChanges)
-	c.Bool(&r.Follow)
 }
 
 // ChangeQuery selects the change with the given identity.

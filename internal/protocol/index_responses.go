@@ -5,7 +5,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
-// HistoryPage responds to HistoryRequest. It holds whole changes only.
+// HistoryPage responds to HistoryQuery. It holds whole changes only.
 type HistoryPage struct {
 	Changes []change.Published
 	// Next is the first position, in the direction of the query, that the page does not cover.

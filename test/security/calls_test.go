@@ -30,7 +30,7 @@ func newCallRule[Request, Response any](call protocol.Call[Request, Response], a
 
 var callRulesByRole = map[cluster.Role][]callRule{
 	cluster.LogServer: {newCallRule(protocol.ReadContent, auth.Reader), newCallRule(protocol.GetView, auth.Reader)},
-	cluster.Gateway:   {newCallRule(protocol.CreateToken, auth.Admin)},
+	cluster.Gateway:   {newCallRule(protocol.CreateToken, auth.Admin), newCallRule(protocol.FollowHistoryCall, auth.Reader)},
 	cluster.Indexer: {
 		newCallRule(protocol.ReadStateCall, auth.Reader), newCallRule(protocol.ReadFilesCall, auth.Reader),
 		newCallRule(protocol.ReadTreeCall, auth.Reader), newCallRule(protocol.ReadDifferencesCall, auth.Reader),
@@ -38,6 +38,7 @@ var callRulesByRole = map[cluster.Role][]callRule{
 		newCallRule(protocol.GetStatistics, auth.Reader), newCallRule(protocol.ReadSlotChunkCall, auth.Node),
 		newCallRule(protocol.ReadPositionsCall, auth.Node), newCallRule(protocol.ReadReceiptsCall, auth.Node),
 		newCallRule(protocol.ReadOutcomesCall, auth.Node),
+		newCallRule(protocol.FollowHistoryCall, auth.Reader), newCallRule(protocol.FollowBlocksCall, auth.Node),
 		newCallRule(protocol.ReadBlocksCall, auth.Node), newCallRule(protocol.ReadResolverStateCall, auth.Node),
 		newCallRule(protocol.ReadResolverStatisticsCall, auth.Node),
 	},

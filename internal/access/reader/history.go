@@ -37,14 +37,9 @@ func (f HistoryFilter) Validate() error {
 
 // BuildIndexFilter returns the validated and normalized agent name and paths of f.
 func (f HistoryFilter) BuildIndexFilter() (protocol.Filter, error) {
-	prefix, err := change.NormalizePrefix(f.Prefix)
-	if err == nil && f.Agent != "" {
-		err = change.ValidateAgentName(f.Agent)
-	}
-	if err == nil && f.Path != "" {
-		err = change.ValidatePath(f.Path)
-	}
-	return protocol.Filter{Agent: f.Agent, Path: f.Path, Prefix: prefix}, err
+	filter := protocol.Filter{Agent: f.Agent, Path: f.Path, Prefix: f.Prefix}
+	err := filter.Normalize()
+	return filter, err
 }
 
 // ListHistory yields the selected changes. Without filter.To it ends at the head.

@@ -79,7 +79,7 @@ func (c *Client) runWithPageTimeout(ctx context.Context, fetchPage func(context.
 	return err
 }
 
-func (c *Client) fetchHistoryPage(ctx context.Context, request *protocol.HistoryRequest) (page protocol.HistoryPage, err error) {
+func (c *Client) fetchHistoryPage(ctx context.Context, request *protocol.HistoryQuery) (page protocol.HistoryPage, err error) {
 	err = c.runWithPageTimeout(ctx, func(ctx context.Context) (err error) {
 		page, err = getValue(callTarget(ctx, c, anyIndexer, protocol.ListHistory, request))
 		return err

@@ -19,10 +19,7 @@ import (
 const fakeHead = 10
 
 // listHistory serves a history of fakeHead changes, three to a page.
-func listHistory(_ context.Context, request *protocol.HistoryRequest) (*protocol.HistoryPage, error) {
-	if request.Follow {
-		request.To = fakeHead
-	}
+func listHistory(_ context.Context, request *protocol.HistoryQuery) (*protocol.HistoryPage, error) {
 	if request.To > fakeHead {
 		return nil, apierror.New(apierror.PositionNotPublished, "position %d", request.To)
 	}
@@ -37,6 +34,11 @@ func listHistory(_ context.Context, request *protocol.HistoryRequest) (*protocol
 	return &page, nil
 }
 
+func followHistory(ctx context.Context, request *protocol.FollowHistory) (*protocol.FollowPage, error) {
+	page, err := getValue(listHistory(ctx, &protocol.HistoryQuery{From: request.From, To: fakeHead}))
+	return &protocol.FollowPage{HistoryPage: page}, err
+}
+
 func collectPositions(t *testing.T, client *Client, query protocol.HistoryQuery) (positions []uint64) {
 	for published, err := range client.ListHistory(t.Context(), query) {
 		require.NoError(t, err)
@@ -48,6 +50,7 @@ func collectPositions(t *testing.T, client *Client, query protocol.HistoryQuery)
 func TestHistoryIteratorsFollowTheCursor(t *testing.T) {
 	indexer := calltest.StartNode(t)
 	transport.HandleCall(indexer.Calls, protocol.ListHistory, auth.Reader, listHistory)
+	transport.HandleCall(indexer.Calls, protocol.FollowHistoryCall, auth.Reader, followHistory)
 	client := NewClient(calltest.NewDialer(t, cluster.Indexer, indexer))
 	require.Equal(t, []uint64{1, 2, 3, 4}, collectPositions(t, client, protocol.HistoryQuery{To: 4}))
 	require.Equal(t, []uint64{4, 3, 2, 1}, collectPositions(t, client, protocol.HistoryQuery{To: 4, NewestFirst: true}))
@@ -76,7 +79,7 @@ func TestStreamResumesExactlyOnAnotherIndexer(t *testing.T) {
 		var faulty atomic.Pointer[calltest.Node] // the indexer that gets the second request fails from then on
 		indexers := []*calltest.Node{calltest.StartNode(t), calltest.StartNode(t)}
 		for _, indexer := range indexers {
-			handle := func(ctx context.Context, request *protocol.HistoryRequest) (*protocol.HistoryPage, error) {
+			handle := func(ctx context.Context, request *protocol.HistoryQuery) (*protocol.HistoryPage, error) {
 				if requestCount.Add(1) == 2 {
 					if faulty.Store(indexer); fault == "crash" {
 						indexer.Kill()

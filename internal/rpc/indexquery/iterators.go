@@ -8,13 +8,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// Event is one element of a follow: a change, or, if Change is nil, a marker
-// that every matching change through position Progress has been delivered.
-type Event struct {
-	Change   *change.Published
-	Progress uint64
-}
-
 // fetchPage returns the elements of the next page, and whether another page follows.
 type fetchPage[T any] func(ctx context.Context) (elements []T, hasMore bool, err error)
 
@@ -54,7 +47,7 @@ func iteratePages[T any](ctx context.Context, startFetching func() fetchPage[T])
 func (c *Client) ListHistory(ctx context.Context, query protocol.HistoryQuery) iter.Seq2[*change.Published, error] {
 	query.From = max(query.From, 1)
 	return iteratePages(ctx, func() fetchPage[*change.Published] {
-		request := protocol.HistoryRequest{HistoryQuery: query}
+		request := query
 		return func(ctx context.Context) ([]*change.Published, bool, error) {
 			page, err := c.fetchHistoryPage(ctx, &request)
 			changes := make([]*change.Published, len(page.Changes))
@@ -70,30 +63,6 @@ func (c *Client) ListHistory(ctx context.Context, query protocol.HistoryQuery) i
 				request.Limit -= min(request.Limit, uint64(len(changes)))
 			}
 			return changes, request.From <= request.To && (query.Limit == 0 || request.Limit > 0), err
-		}
-	})
-}
-
-// Follow yields the matching changes from position from on (0 means 1), as they
-// are published, until ctx ends. A progress marker follows each page, and comes
-// about once a second when nothing is published. While from-1 itself is not
-// known to be published, there is no marker.
-func (c *Client) Follow(ctx context.Context, from uint64, filter protocol.Filter) iter.Seq2[Event, error] {
-	return iteratePages(ctx, func() fetchPage[Event] {
-		request := protocol.HistoryRequest{HistoryQuery: protocol.HistoryQuery{Filter: filter, From: max(from, 1)}, Follow: true}
-		return func(ctx context.Context) ([]Event, bool, error) {
-			// An indexer that has not reached From-1 returns a lower Next.
-			page, err := c.fetchHistoryPage(ctx, &request)
-			if err != nil || page.Next < request.From {
-				return nil, true, err
-			}
-			events := make([]Event, 0, len(page.Changes)+1)
-			for index := range page.Changes {
-				events = append(events, Event{Change: &page.Changes[index]})
-			}
-			request.From = page.Next
-			c.dialer.ObservePosition(page.Next - 1) // derived here, so decoding did not record it
-			return append(events, Event{Progress: page.Next - 1}), true, nil
 		}
 	})
 }

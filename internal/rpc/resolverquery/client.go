@@ -1,4 +1,4 @@
-// Package resolverquery is the client with which an indexer calls the resolvers.
+// Package resolverquery is the client with which an indexer or a gateway calls the resolvers.
 package resolverquery
 
 import (
@@ -42,6 +42,11 @@ func callResolvers[Request, Response any](
 // ReadBlocks returns the first of the requested blocks.
 func (c *Client) ReadBlocks(ctx context.Context, request *protocol.ReadBlocks) (*protocol.Blocks, error) {
 	return callResolvers(ctx, c, protocol.ReadBlocksCall, request)
+}
+
+// FollowBlocks returns the next page of any responsive resolver, so successive pages spread over all of them.
+func (c *Client) FollowBlocks(ctx context.Context, request *protocol.FollowBlocks) (*protocol.BlockPage, error) {
+	return callResolvers(ctx, &Client{c.dialer, transport.Target{ListNodes: c.target.ListNodes}}, protocol.FollowBlocksCall, request)
 }
 
 // GetStatistics returns one resolver's summary of recent activity.

@@ -14,6 +14,8 @@ import (
 type Target struct {
 	// ListNodes returns a new slice. It is called again when the view changes.
 	ListNodes func(*cluster.View) []cluster.NodeID
+	// ListFallbacks, if not nil, returns further nodes, for when those of ListNodes have failed. All callers prefer the same one.
+	ListFallbacks func(*cluster.View) []cluster.NodeID
 	// IsOrdered keeps the order of the list. Otherwise the call prefers nodes that are connected, responsive and least used.
 	IsOrdered bool
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"runtime/debug"
@@ -84,6 +85,15 @@ func Suspend(ctx context.Context, wait func()) error {
 		wait()
 		call.waitTime += time.Since(start)
 	})
+}
+
+// RunSuspended runs work outside a handler's admission slot. The context of work is not the handler's, so any goroutine may use it.
+func RunSuspended[Result any](ctx context.Context, work func(context.Context) (Result, error)) (result Result, err error) {
+	detached, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	defer context.AfterFunc(ctx, cancel)()
+	suspendError := Suspend(ctx, func() { result, err = work(detached) })
+	return result, cmp.Or(suspendError, err)
 }
 
 // HasAlternative returns CallRequest.HasAlternative of the handler whose context is ctx, and false outside a handler.

@@ -136,6 +136,9 @@ func (d *Dialer) getLatency(key latencyKey) *retry.Latency {
 	return latency.(*retry.Latency)
 }
 
+// GetNodeID returns the ID of the node that dials, or 0 for a client.
+func (d *Dialer) GetNodeID() cluster.NodeID { return d.self }
+
 // RefreshView makes a client fetch the view soon. A node needs no such call.
 func (d *Dialer) RefreshView() { wakeup.Notify(d.refreshRequest) }
 

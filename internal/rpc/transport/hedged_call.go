@@ -54,7 +54,8 @@ type latencyKey struct {
 
 // candidate is a node that can serve a hedgedCall.
 type candidate struct {
-	node cluster.NodeID
+	node       cluster.NodeID
+	isFallback bool
 	// running is the attempt in flight, or nil. isCharged means that the budget paid for it.
 	running   *attempt
 	isCharged bool
@@ -63,6 +64,9 @@ type candidate struct {
 	retryAt time.Time
 	delays  backoff.BackOff
 }
+
+// isAlternative reports whether a node that merely lags may refuse a call in favor of c.
+func (c *candidate) isAlternative() bool { return c.failed == nil && !c.isFallback }
 
 // hedgedCall is the retry and hedge policy of every call. docs/internals/rpc.md has its rules as a table.
 type hedgedCall struct {
@@ -129,28 +133,34 @@ func (c *hedgedCall) updateCandidates() {
 	if !c.target.IsOrdered {
 		rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	}
+	preferredCount := len(nodes)
+	if c.target.ListFallbacks != nil {
+		nodes = append(nodes, c.target.ListFallbacks(view)...)
+	}
 	c.candidates = slices.Grow(c.candidates, len(nodes))
-	for _, node := range nodes {
+	for index, node := range nodes {
 		if !slices.ContainsFunc(c.candidates, func(known candidate) bool { return known.node == node }) {
-			c.candidates = append(c.candidates, candidate{node: node})
+			c.candidates = append(c.candidates, candidate{node: node, isFallback: index >= preferredCount})
 		}
 	}
 }
 
 // rankNode returns a lower number for a better node: within each tier, the expected wait.
-func (c *hedgedCall) rankNode(now time.Time, node cluster.NodeID) time.Duration {
-	const connectedTier, unconnectedTier, fullTier, slowTier = 0, 1 << 60, 2 << 60, 3 << 60
+func (c *hedgedCall) rankNode(now time.Time, ranked *candidate) time.Duration {
+	const connectedTier, unconnectedTier, fullTier, fallbackTier, slowTier = 0, 1 << 60, 2 << 60, 3 << 60, 4 << 60
 	if c.target.IsOrdered {
 		return 0
 	}
-	peer := c.findLink(node)
+	peer := c.findLink(ranked.node)
 	state := peer.getState()
 	// Differences below a millisecond are noise, and must not outweigh the number of calls.
 	switch wait := time.Duration(state.callCount+1) * max(state.getLatency(now), time.Millisecond); {
-	case peer == nil && c.dialer.self == 0:
-		return unconnectedTier
 	case now.Before(state.slowUntil):
 		return slowTier
+	case ranked.isFallback:
+		return fallbackTier
+	case peer == nil && c.dialer.self == 0:
+		return unconnectedTier
 	case state.callCount >= classPolicies[c.profile.Class].callsPerConnection:
 		return fullTier + wait
 	default:
@@ -163,7 +173,7 @@ func (c *hedgedCall) selectCandidate(now time.Time) (best *candidate) {
 	var bestRank time.Duration
 	for index := range c.candidates {
 		if next := &c.candidates[index]; next.running == nil {
-			rank := c.rankNode(now, next.node)
+			rank := c.rankNode(now, next)
 			if best == nil || cmp.Or(next.retryAt.Compare(best.retryAt), cmp.Compare(rank, bestRank)) < 0 {
 				best, bestRank = next, rank
 			}
@@ -186,8 +196,8 @@ func (c *hedgedCall) startDueAttempts(ctx context.Context, now time.Time) time.D
 		if budget := &c.dialer.budget; isCharged && !budget.TakeAttempt() && !budget.TakeProbe(now) {
 			return 0
 		}
-		c.request.HasAlternative = next.failed == nil &&
-			slices.ContainsFunc(c.candidates, func(other candidate) bool { return other.node != next.node && other.failed == nil })
+		c.request.HasAlternative = next.isAlternative() &&
+			slices.ContainsFunc(c.candidates, func(other candidate) bool { return other.node != next.node && other.isAlternative() })
 		next.running, next.isCharged = c.startAttempt(ctx, next.node), isCharged
 		c.newest = next.running
 	}
@@ -225,7 +235,7 @@ func (c *hedgedCall) planHedge(now time.Time, next *candidate) (_ time.Duration,
 			delay += max(minDialTime, c.dialer.connectDuration)
 		}
 	}
-	return delay - age, !c.profile.IsLongPoll
+	return c.profile.UnhedgedWait + delay - age, !c.profile.IsLongPoll
 }
 
 // collectResults returns an attempt with a definite result, or nil.

@@ -12,8 +12,8 @@ import (
 // followWindowBytes of recent changes are kept for slow followers. One that falls further behind lists the history.
 const followWindowBytes = 64 << 20
 
-// follow is one response with follow=true.
-type follow struct {
+// followResponse is one response with follow=true.
+type followResponse struct {
 	*call
 	lines    lineStream
 	follower *fanout.Follower
@@ -28,12 +28,12 @@ func (c *call) followHistory(filter reader.HistoryFilter) error {
 		return lines.finish(err)
 	}
 	filter.Limit = cmp.Or(filter.Limit, math.MaxUint64)
-	f := follow{c, lines, c.hub.AddFollower(indexFilter, filter.From, filter.To), filter}
+	f := followResponse{c, lines, c.hub.AddFollower(indexFilter, filter.From, filter.To), filter}
 	defer f.follower.Remove()
 	return lines.finish(f.sendEvents())
 }
 
-func (f *follow) sendEvents() error {
+func (f *followResponse) sendEvents() error {
 	for {
 		if err := cmp.Or(f.lines.flush(), f.lines.body.flushToClient()); err != nil {
 			return err
@@ -57,7 +57,7 @@ func (f *follow) sendEvents() error {
 }
 
 // sendChanges writes what the hub lacks, or about one chunk of what it holds.
-func (f *follow) sendChanges() error {
+func (f *followResponse) sendChanges() error {
 	if state := f.follower.GetState(); state.CatchUpTo > state.Progress {
 		f.filter.From, f.filter.To = state.Progress+1, state.CatchUpTo
 		defer f.follower.Advance(state.CatchUpTo)

@@ -15,9 +15,11 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/server/follow"
 	"github.com/civet-labs/cutlog/internal/server/gateway/connectivity"
 	"github.com/civet-labs/cutlog/internal/server/gateway/fanout"
 	"github.com/civet-labs/cutlog/internal/server/gateway/statuspage"
+	"github.com/civet-labs/cutlog/internal/server/indexer/history"
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
@@ -66,6 +68,7 @@ func Start(environment *node.Environment) (node.Service, error) {
 	s := &service{
 		memory: newMemory(environment.DataDirectory), scheduler: newScheduler(), views: environment.Views, reader: reader.New(environment.Dialer),
 	}
+	follow.RegisterCall(environment, history.NewWithoutSlots(environment))
 	s.hub = fanout.NewHub(s.reader.WithMinPosition(0), followWindowBytes)
 	environment.WaitForHandshakeTurn = s.scheduler.waitForHandshakeTurn
 	s.registerLoadMetrics(environment.Metrics)

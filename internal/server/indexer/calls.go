@@ -6,6 +6,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/server/follow"
 	"github.com/civet-labs/cutlog/internal/server/indexer/slotcopy"
 )
 
@@ -20,6 +21,7 @@ func (s *service) registerCalls(lifetime context.Context, reader *slotReader) {
 	transport.HandleCall(calls, protocol.VerifyContentCall, auth.Reader, s.verifier.verifyContent)
 	transport.HandleCall(calls, protocol.ReadStateCall, auth.Reader, reader.readState)
 	transport.HandleCall(calls, protocol.ListHistory, auth.Reader, history.ListHistory)
+	follow.RegisterCall(s.environment, history)
 	transport.HandleCall(calls, protocol.FindChange, auth.Reader, s.follower.outcomes.FindChange)
 	transport.HandleCall(calls, protocol.GetStatistics, auth.Reader,
 		func(ctx context.Context, _ *protocol.Empty) (*protocol.Statistics, error) {

@@ -63,7 +63,7 @@ func Start(environment *node.Environment) (node.Service, error) {
 	s.follower = newFollower(environment, newSlotWriter(environment, store, s.puller))
 	positions := &positionResolver{environment, s.follower, s.heads}
 	reader := &slotReader{positionResolver: positions, store: store, puller: s.puller}
-	lookups := &slotLookups{reader, indexquery.NewClient(environment.Dialer)}
+	lookups := &slotLookups{reader, history.RemoteSlots{Owners: indexquery.NewClient(environment.Dialer)}}
 	s.follower.history = history.New(environment, lookups)
 	resolvers := resolverquery.NewClient(environment.Dialer, environment.Self.ID)
 	s.follower.outcomes = outcomes.New(environment, resolvers, lookups, s.follower.history)

@@ -75,7 +75,7 @@ func (v *contentVerifier) verifyContent(ctx context.Context, request *protocol.V
 // describeAgent omits the name if no resolver supplies it.
 func (v *contentVerifier) describeAgent(ctx context.Context, position uint64) string {
 	query := protocol.HistoryQuery{From: position, To: position}
-	page, err := v.follower.history.ListHistory(ctx, &protocol.HistoryRequest{HistoryQuery: query})
+	page, err := v.follower.history.ListHistory(ctx, &query)
 	if err != nil || len(page.Changes) == 0 {
 		return "an agent"
 	}

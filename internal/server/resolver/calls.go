@@ -7,18 +7,22 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/protocol/block"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
 const (
 	blockPageBytes = 1 << 20
+	// followPageBytes hold about 100 ms of blocks at 60,000 changes/s.
+	followPageBytes = 4 << 20
 	// lagGracePeriod covers the usual lag behind the resolver from which the caller has learned a position.
 	lagGracePeriod = 20 * time.Millisecond
 )
 
 func (s *service) registerCalls() {
 	handleCall(s, protocol.ReadBlocksCall, (*instance).readBlocks)
+	handleCall(s, protocol.FollowBlocksCall, (*instance).followBlocks)
 	handleCall(s, protocol.ReadOutcomesCall, (*instance).readOutcomes)
 	handleCall(s, protocol.ReadResolverStateCall, (*instance).readState)
 	handleCall(s, protocol.ReadResolverStatisticsCall, (*instance).getStatistics)
@@ -41,28 +45,41 @@ func handleCall[Request, Response any](
 	})
 }
 
-// waitForPosition returns after lagGracePeriod even if the history still lacks position.
-func (r *instance) waitForPosition(ctx context.Context, position uint64) error {
+// waitForPosition returns after timeout even if the history still lacks position.
+func (r *instance) waitForPosition(ctx context.Context, position uint64, timeout time.Duration) error {
 	if r.feed.position.Get() >= position {
 		return nil
 	}
 	return transport.Suspend(ctx, func() {
-		ctx, cancel := context.WithTimeout(ctx, lagGracePeriod)
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		_ = r.feed.position.Wait(ctx, position) // after a timeout, the caller refuses what it lacks
 	})
 }
 
 func (r *instance) readBlocks(ctx context.Context, request *protocol.ReadBlocks) (*protocol.Blocks, error) {
-	if err := r.waitForPosition(ctx, request.To); err != nil {
+	if err := r.waitForPosition(ctx, request.To, lagGracePeriod); err != nil {
 		return nil, err
 	}
 	blocks, err := r.store.ReadBlocks(request, blockPageBytes)
-	response := &protocol.Blocks{Blocks: make([][]byte, len(blocks))}
-	for index := range blocks {
-		response.Blocks[index] = blocks[index].Data
+	return block.BuildResponse(blocks), err
+}
+
+func (r *instance) followBlocks(ctx context.Context, request *protocol.FollowBlocks) (*protocol.BlockPage, error) {
+	if !request.OnlyHead {
+		if err := r.waitForPosition(ctx, request.After+1, protocol.FollowWait); err != nil {
+			return nil, err
+		}
 	}
-	return response, err
+	head := r.store.GetLastBounds().Through
+	if request.OnlyHead || head.Position <= request.After {
+		return &protocol.BlockPage{Head: head}, nil
+	}
+	blocks, err := r.store.ReadBlocks(&protocol.ReadBlocks{From: request.After + 1, To: head.Position}, followPageBytes)
+	if err != nil {
+		return nil, err
+	}
+	return block.BuildPage(blocks, request.After, head)
 }
 
 func (r *instance) readState(_ context.Context, request *protocol.ReadResolverState) (*protocol.ResolverState, error) {

@@ -23,7 +23,7 @@ func (t *outcomeTable) addBlock(resolved *block.Block) {
 }
 
 func (r *instance) readOutcomes(ctx context.Context, request *protocol.ReadOutcomes) (*protocol.FoundOutcomes, error) {
-	if err := r.waitForPosition(ctx, request.Through); err != nil {
+	if err := r.waitForPosition(ctx, request.Through, lagGracePeriod); err != nil {
 		return nil, err
 	}
 	if position := r.feed.position.Get(); position < request.Through {

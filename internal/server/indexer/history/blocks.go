@@ -1,7 +1,6 @@
 package history
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
@@ -16,15 +15,6 @@ const (
 	// maxPositionsPerRequest bounds the lists of positions that are requested from slots and sent to resolvers.
 	maxPositionsPerRequest = 512
 )
-
-// runSuspended runs work outside a handler's admission slot. The context of work is not the handler's, so any goroutine may use it.
-func runSuspended[Result any](ctx context.Context, work func(context.Context) (Result, error)) (result Result, err error) {
-	detached, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	defer context.AfterFunc(ctx, cancel)()
-	suspendError := transport.Suspend(ctx, func() { result, err = work(detached) })
-	return result, cmp.Or(suspendError, err)
-}
 
 // blockReader reads the blocks of a request in order, from the cache or from a resolver.
 type blockReader struct {
@@ -62,7 +52,7 @@ func (r *blockReader) readBlock(ctx context.Context) (_ *block.Block, err error)
 	if len(r.fetched) == 0 {
 		if cached := r.history.cache.findBlock(position); cached != nil {
 			r.fetched = append(r.fetched, cached)
-		} else if r.fetched, err = runSuspended(ctx, r.fetchBlocks); err != nil {
+		} else if r.fetched, err = transport.RunSuspended(ctx, r.fetchBlocks); err != nil {
 			return nil, err
 		}
 	}

@@ -1,4 +1,4 @@
-// Package history serves an indexer's queries about the history. The changes come from the
+// Package history serves queries about the history. The changes come from the
 // resolvers' blocks, through a cache. The slots only say which positions are worth reading.
 package history
 
@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/resolverquery"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
@@ -53,10 +53,7 @@ type History struct {
 	winners                   *lru.Cache[change.Hash, []change.Conflict]
 	directoryCursors          *lru.Cache[string, *directoryCursor]
 	fetchPermits, scanPermits *semaphore.Weighted
-	followers                 followerTable
 
-	// position is the live feed's.
-	position    wakeup.Watermark
 	headMutex   sync.Mutex
 	recentHeads []change.Head
 }
@@ -82,11 +79,10 @@ func NewWithResolvers(resolvers Resolvers, slots Slots) *History {
 func (h *History) Advance(head change.Head) {
 	h.headMutex.Lock()
 	defer h.headMutex.Unlock()
-	if head.Position <= h.position.Get() {
+	if count := len(h.recentHeads); count > 0 && head.Position <= h.recentHeads[count-1].Position {
 		h.recentHeads = nil
 	}
 	h.recentHeads = append(h.recentHeads[max(len(h.recentHeads)-recentHeadCount, 0):], head)
-	h.position.Set(head.Position)
 }
 
 // ClearCaches is for a feed that has jumped, possibly from a diverged history to the right one.
@@ -128,11 +124,11 @@ func (h *History) GetChange(ctx context.Context, position uint64) (*change.Publi
 	if err != nil {
 		return nil, err
 	}
-	published, err := h.expandChange(ctx, source, position)
+	published, err := h.ExpandChange(ctx, source, position)
 	return &published, err
 }
 
 // GetStatistics returns a resolver's summary of recent activity.
 func (h *History) GetStatistics(ctx context.Context) (*protocol.Statistics, error) {
-	return runSuspended(ctx, h.resolvers.GetStatistics)
+	return transport.RunSuspended(ctx, h.resolvers.GetStatistics)
 }

@@ -2,16 +2,12 @@ package history
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -77,7 +73,7 @@ func (f *fixture) compareChanges(query protocol.HistoryQuery, actual []change.Pu
 func (f *fixture) checkHistory(query protocol.HistoryQuery) {
 	var actual []change.Published
 	for remaining := query; max(remaining.From, 1) <= remaining.To; {
-		page, err := f.history.ListHistory(f.Context(), &protocol.HistoryRequest{HistoryQuery: remaining})
+		page, err := f.history.ListHistory(f.Context(), &remaining)
 		require.NoError(f, err)
 		require.True(f, query.Limit == 0 || uint64(len(page.Changes)) <= query.Limit)
 		if actual = append(actual, page.Changes...); query.NewestFirst {
@@ -114,10 +110,10 @@ func TestQueriesAgreeWithModel(t *testing.T) {
 
 func TestBadQueriesAreRefusedWithTheirCause(t *testing.T) {
 	f := newFixture(t, 0, 1)
-	_, err := f.history.ListHistory(t.Context(), &protocol.HistoryRequest{HistoryQuery: protocol.HistoryQuery{To: math.MaxUint64}})
+	_, err := f.history.ListHistory(t.Context(), &protocol.HistoryQuery{To: math.MaxUint64})
 	require.ErrorIs(t, err, apierror.PositionNotPublished)
 	for _, filter := range []protocol.Filter{{Agent: "a b"}, {Path: "a/../b"}, {Prefix: "../a"}} {
-		_, err := f.history.ListHistory(t.Context(), &protocol.HistoryRequest{HistoryQuery: protocol.HistoryQuery{Filter: filter}})
+		_, err := f.history.ListHistory(t.Context(), &protocol.HistoryQuery{Filter: filter})
 		require.ErrorIs(t, err, apierror.InvalidArgument)
 	}
 }
@@ -147,7 +143,7 @@ func TestLargeResultsArePagedByBytes(t *testing.T) {
 	for range 3 {
 		f.source.AddBlock(1, operations...)
 	}
-	page, err := f.history.ListHistory(t.Context(), &protocol.HistoryRequest{HistoryQuery: protocol.HistoryQuery{To: 3}})
+	page, err := f.history.ListHistory(t.Context(), &protocol.HistoryQuery{To: 3})
 	require.NoError(t, err)
 	require.Len(t, page.Changes, 1)
 	require.Len(t, page.Changes[0].Operations, 12_000, "a change is delivered as one unit")
@@ -164,60 +160,9 @@ func TestLastChangesOfAMuchEditedPathReadOnlyTheirBlocks(t *testing.T) {
 		f.source.AddBlock(2, change.Operation{Kind: change.Assert, Path: "other"})
 	}
 	query := protocol.HistoryQuery{Filter: protocol.Filter{Path: "edited"}, To: f.getEnd(), NewestFirst: true, Limit: 10}
-	page, err := f.history.ListHistory(t.Context(), &protocol.HistoryRequest{HistoryQuery: query})
+	page, err := f.history.ListHistory(t.Context(), &query)
 	require.NoError(t, err)
 	query.From = editCount - 9
 	f.compareChanges(query, page.Changes)
 	require.Equal(t, []int64{1, 10}, []int64{f.source.SlotCallCount.Load(), f.source.BlockCount.Load()})
-}
-
-// runFollowers publishes one block each millisecond, checks what each follower gets, and returns the number of their requests.
-func (f *fixture) runFollowers(queries []protocol.HistoryQuery) int64 {
-	var followers sync.WaitGroup
-	var requestCount atomic.Int64
-	for _, query := range queries {
-		followers.Go(func() {
-			var actual []change.Published
-			for request := (protocol.HistoryRequest{HistoryQuery: query, Follow: true}); request.From <= f.getEnd(); requestCount.Add(1) {
-				page, err := f.history.ListHistory(context.Background(), &request)
-				if !assert.NoError(f, err) || !assert.LessOrEqual(f, page.Next, f.history.position.Get()+1) {
-					return
-				}
-				actual, request.From = append(actual, page.Changes...), max(request.From, page.Next)
-			}
-			query.To = f.getEnd()
-			f.compareChanges(query, actual)
-		})
-	}
-	for _, next := range f.source.Blocks {
-		time.Sleep(time.Millisecond)
-		f.history.Advance(next.Through)
-	}
-	followers.Wait()
-	time.Sleep(3 * followTimeout) // synctest fails unless the fan-out then ends
-	return requestCount.Load()
-}
-
-func TestFollowersGetTheirMatchesWhileTheSlotsAreDown(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f, queries := newFixture(t, 0, 50), make([]protocol.HistoryQuery, 40)
-		f.source.AreSlotsDown.Store(true)
-		for index := range queries {
-			queries[index] = protocol.HistoryQuery{Filter: f.chooseFilter(), From: f.choosePosition(), Limit: f.random.Uint64N(4)}
-		}
-		f.runFollowers(queries)
-	})
-}
-
-func TestFollowersWithoutMatchesShareOneUpstreamAndRarelyWake(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const blockCount = 450
-		f, queries := newFixture(t, 0, blockCount), make([]protocol.HistoryQuery, 100)
-		for index := range queries {
-			queries[index].Prefix = fmt.Sprint("unused", index%50)
-		}
-		require.LessOrEqual(t, f.runFollowers(queries), int64(2*len(queries)))
-		require.Equal(t, int64(blockCount), f.source.BlockCount.Load(), "each block is fetched once")
-		require.Zero(t, f.source.SlotCallCount.Load())
-	})
 }

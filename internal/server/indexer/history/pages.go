@@ -18,34 +18,17 @@ const (
 	shortRange = 256
 )
 
-// ListHistory is the handler of a HistoryRequest.
-func (h *History) ListHistory(ctx context.Context, request *protocol.HistoryRequest) (*protocol.HistoryPage, error) {
-	query := request.HistoryQuery
-	if err := normalizeFilter(&query.Filter); err != nil {
+// ListHistory is the handler of protocol.ListHistory.
+func (h *History) ListHistory(ctx context.Context, request *protocol.HistoryQuery) (*protocol.HistoryPage, error) {
+	query := *request
+	if err := query.Normalize(); err != nil {
 		return nil, err
-	}
-	if query.From = max(query.From, 1); request.Follow {
-		return h.followHistory(ctx, query)
 	}
 	if _, err := h.slots.ResolvePosition(ctx, protocol.PositionSelector{Mode: protocol.AtPosition, Position: query.To}); err != nil {
 		return nil, err
 	}
-	return h.readPage(ctx, query, shortRange)
-}
-
-func normalizeFilter(filter *protocol.Filter) (err error) {
-	filter.Prefix, err = change.NormalizePrefix(filter.Prefix)
-	if err == nil && filter.Path != "" {
-		err = change.ValidatePath(filter.Path)
-	}
-	if err == nil && filter.Agent != "" {
-		err = change.ValidateAgentName(filter.Agent)
-	}
-	return err
-}
-
-func matchFilter(filter *protocol.Filter, record *block.Record) bool {
-	return filter.Matches(record.Agent, record.Header.Operations)
+	query.From = max(query.From, 1)
+	return h.readPage(ctx, query)
 }
 
 // pager fills one page. The positions from query.From through query.To are still to be covered.
@@ -56,11 +39,11 @@ type pager struct {
 	byteCount, work int
 }
 
-// readPage asks the slots for the positions of a filter only if more than maxScanLength remain.
-func (h *History) readPage(ctx context.Context, query protocol.HistoryQuery, maxScanLength uint64) (_ *protocol.HistoryPage, err error) {
+// readPage asks the slots for the positions of a filter only if more than shortRange remain.
+func (h *History) readPage(ctx context.Context, query protocol.HistoryQuery) (_ *protocol.HistoryPage, err error) {
 	p := pager{history: h, query: query}
 	for !p.isDone() && err == nil {
-		if p.query.To-p.query.From < maxScanLength || query.Filter == (protocol.Filter{}) {
+		if p.query.To-p.query.From < shortRange || query.Filter == (protocol.Filter{}) {
 			_, err = p.readBlocks(ctx, nil)
 		} else {
 			err = p.readCandidates(ctx)
@@ -151,7 +134,7 @@ func (p *pager) addMatches(ctx context.Context, source *block.Block) error {
 	for p.query.From <= p.query.To && source.Contains(p.getNext()) && !p.isFull() {
 		position := p.getNext()
 		record := source.GetRecord(position)
-		if p.work += len(record.Header.Operations) / 4; matchFilter(&p.query.Filter, record) {
+		if p.work += len(record.Header.Operations) / 4; p.query.Matches(record.Agent, record.Header.Operations) {
 			if err := p.addChange(ctx, source, position); err != nil {
 				return err
 			}
@@ -169,7 +152,7 @@ func (p *pager) addChange(ctx context.Context, source *block.Block, position uin
 	var published change.Published
 	record := source.GetRecord(position)
 	if published.Position = position; !p.query.OmitsLargeChanges || len(record.EncodedHeader) <= protocol.LargeHeaderBytes {
-		published, err = p.history.expandChange(ctx, source, position)
+		published, err = p.history.ExpandChange(ctx, source, position)
 		p.byteCount += len(record.EncodedHeader) + len(record.Agent) + 2*len(change.Hash{})
 	}
 	p.changes = append(p.changes, published)

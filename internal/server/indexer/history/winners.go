@@ -12,6 +12,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/protocol/block"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
 const (
@@ -53,8 +54,8 @@ func newWinnerQuery(position uint64, record *block.Record) *winnerQuery {
 	return query
 }
 
-// expandChange returns a change of source with all its winners.
-func (h *History) expandChange(ctx context.Context, source *block.Block, position uint64) (change.Published, error) {
+// ExpandChange returns a change of source with all its winners.
+func (h *History) ExpandChange(ctx context.Context, source *block.Block, position uint64) (change.Published, error) {
 	published, record := source.GetPublished(position), source.GetRecord(position)
 	if !record.HasDeferredWinner() || position == 1 {
 		return published, nil
@@ -63,7 +64,7 @@ func (h *History) expandChange(ctx context.Context, source *block.Block, positio
 		published.Conflicts = conflicts
 		return published, nil
 	}
-	winners, err := runSuspended(ctx, func(ctx context.Context) (winnerPositions, error) {
+	winners, err := transport.RunSuspended(ctx, func(ctx context.Context) (winnerPositions, error) {
 		return h.findWinners(ctx, newWinnerQuery(position, record))
 	})
 	if err != nil {

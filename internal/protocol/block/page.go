@@ -1,0 +1,72 @@
+package block
+
+import (
+	"fmt"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// maxPageBytes exceeds a page that ends with the largest change and a conflict for each of its operations.
+const maxPageBytes = 8 * change.MaxHeaderBytes
+
+// compressPage returns consecutive blocks in the form in which they travel from a resolver to the followers.
+// S2 halves them for a fraction of the CPU that sending the other half would take (journal/followers.md).
+func compressPage(blocks *protocol.Blocks) []byte {
+	const lengthBytes = 5
+	return s2.Encode(nil, codec.Append(make([]byte, 0, blocks.GetPayloadSize()+lengthBytes*(len(blocks.Blocks)+1)), blocks))
+}
+
+// DecodePage reverses compressPage, and verifies the hashes. The result has at least one block.
+func DecodePage(compressed []byte) ([]*Block, error) {
+	if length, _ := s2.DecodedLen(compressed); length > maxPageBytes { // s2.Decode reports a malformed length
+		return nil, fmt.Errorf("%w: a page of blocks has %d bytes, above the limit of %d", codec.ErrMalformed, length, maxPageBytes)
+	}
+	data, err := s2.Decode(nil, compressed)
+	if err != nil {
+		return nil, fmt.Errorf("%w: a page of blocks: %w", codec.ErrMalformed, err)
+	}
+	var encoded protocol.Blocks
+	if err := codec.Decode(data, &encoded); err != nil {
+		return nil, err
+	} else if len(encoded.Blocks) == 0 {
+		return nil, fmt.Errorf("%w: a page has no block", codec.ErrMalformed)
+	}
+	blocks := make([]*Block, len(encoded.Blocks))
+	for index := range blocks {
+		if blocks[index], err = DecodeWithHashes(encoded.Blocks[index]); err != nil {
+			return nil, err
+		}
+		if index > 0 && blocks[index].After != blocks[index-1].Through {
+			return nil, fmt.Errorf("%w: a page is not continuous after position %d", codec.ErrMalformed, blocks[index-1].Through.Position)
+		}
+	}
+	return blocks, nil
+}
+
+// BuildPage returns consecutive blocks, of which the first contains after+1, without the positions through after.
+func BuildPage(blocks []Encoded, after uint64, head change.Head) (*protocol.BlockPage, error) {
+	first, encoded := blocks[0], BuildResponse(blocks)
+	if first.After.Position != after {
+		clipped, err := DecodeRange(first.Data, after, first.Through.Position)
+		if err != nil {
+			return nil, err
+		}
+		first = clipped.Encode()
+		encoded.Blocks[0] = first.Data
+	}
+	through := blocks[len(blocks)-1].Through
+	return &protocol.BlockPage{Head: head, After: first.After, Through: through, Compressed: compressPage(encoded)}, nil
+}
+
+// BuildResponse is the inverse of DecodeResponse.
+func BuildResponse(blocks []Encoded) *protocol.Blocks {
+	response := &protocol.Blocks{Blocks: make([][]byte, len(blocks))}
+	for index := range blocks {
+		response.Blocks[index] = blocks[index].Data
+	}
+	return response
+}

@@ -1,0 +1,183 @@
+// Package follow serves followers. While a node has any, it takes one stream of compressed
+// pages from the resolvers, keeps the recent ones, and passes the same bytes to each follower.
+package follow
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/protocol/block"
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/rpc/resolverquery"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/server/node"
+)
+
+const (
+	// windowBytes hold about 6 s of pages at 60,000 changes/s.
+	windowBytes = 128 << 20
+	// A response ends once it covers responseBytes of compressed pages.
+	responseBytes = 1 << 20
+	// A follower with a filter that is within maxScanLength positions of the head needs no group of indexers.
+	maxScanLength = 1 << 14
+	// oldPageFetchCount bounds the load that all followers behind one node's window put on the resolvers.
+	oldPageFetchCount = 2
+)
+
+// Resolvers is implemented by resolverquery.Client.
+type Resolvers interface {
+	FollowBlocks(ctx context.Context, request *protocol.FollowBlocks) (*protocol.BlockPage, error)
+}
+
+// History is implemented by history.History. Its methods call transport.Suspend by themselves.
+type History interface {
+	ExpandChange(ctx context.Context, source *block.Block, position uint64) (change.Published, error)
+	ListHistory(ctx context.Context, query *protocol.HistoryQuery) (*protocol.HistoryPage, error)
+}
+
+type server struct {
+	name           string
+	resolvers      Resolvers
+	history        History
+	windowBytes    int
+	oldPagePermits *semaphore.Weighted
+
+	mutex  sync.Mutex
+	stream *stream
+}
+
+// RegisterCall makes a node serve protocol.FollowHistoryCall.
+func RegisterCall(environment *node.Environment, history History) {
+	s := newServer(environment.Self.Name, resolverquery.NewClient(environment.Dialer, environment.Self.ID), history)
+	transport.HandleCall(environment.Calls, protocol.FollowHistoryCall, auth.Reader, s.followHistory)
+}
+
+func newServer(name string, resolvers Resolvers, history History) *server {
+	return &server{
+		name: name, resolvers: resolvers, history: history, windowBytes: windowBytes, oldPagePermits: semaphore.NewWeighted(oldPageFetchCount),
+	}
+}
+
+// renewStream starts a stream, or postpones the end of the running one.
+func (s *server) renewStream() *stream {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.stream == nil || s.stream.lifetime.Err() != nil || !s.stream.idleTimer.Reset(idleTimeout) {
+		s.stream = startStream(s.resolvers, s.windowBytes)
+	}
+	return s.stream
+}
+
+// waitForPosition returns once source has had a response and has reached position, or at deadline.
+func waitForPosition(ctx context.Context, source *stream, position uint64, deadline time.Time) error {
+	if source.next.Get() > position {
+		return nil
+	}
+	return transport.Suspend(ctx, func() {
+		ctx, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
+		_ = source.next.Wait(ctx, min(position, math.MaxUint64-1)+1) // the caller looks at the window in either case
+	})
+}
+
+func (s *server) followHistory(ctx context.Context, request *protocol.FollowHistory) (*protocol.FollowPage, error) {
+	if err := request.Normalize(); err != nil {
+		return nil, err
+	}
+	request.From = max(request.From, 1)
+	source, startTime := s.renewStream(), time.Now()
+	if err := waitForPosition(ctx, source, 0, startTime.Add(lagTimeout)); err != nil {
+		return nil, err
+	}
+	if _, isLagging := source.getHealth(); isLagging && transport.HasAlternative(ctx) {
+		return nil, apierror.New(apierror.Unavailable, "%s has not been at a resolver's head for %s", s.name, lagTimeout)
+	}
+	response, err := s.collectPages(ctx, source, request, startTime.Add(protocol.FollowWait))
+	if errors.Is(err, codec.ErrMalformed) {
+		source.stop()
+		return nil, apierror.New(apierror.Unavailable, "%s has a damaged page from a resolver: %v", s.name, err)
+	}
+	if isSilent, _ := source.getHealth(); err == nil && isSilent && response.Next <= request.From {
+		return nil, apierror.New(apierror.Unavailable, "%s has not heard from a resolver for %s", s.name, lagTimeout)
+	}
+	return response, err
+}
+
+// collectPages returns what source has for request, and waits until deadline if that is nothing.
+func (s *server) collectPages(
+	ctx context.Context, source *stream, request *protocol.FollowHistory, deadline time.Time,
+) (*protocol.FollowPage, error) {
+	response := &protocol.FollowPage{HistoryPage: protocol.HistoryPage{Next: request.From}}
+	for byteCount := 0; byteCount < responseBytes; {
+		if len(response.Changes)+len(response.Compressed) == 0 {
+			if err := waitForPosition(ctx, source, response.Next, deadline); err != nil {
+				return nil, err
+			}
+		}
+		next, end := source.findPage(response.Next)
+		switch {
+		case next != nil:
+		case byteCount > 0:
+			return response, nil
+		case request.From <= end:
+			return s.readOldPage(ctx, request, end)
+		default:
+			response.Next = end + 1
+			return response, nil
+		}
+		if err := s.addPage(ctx, response, next, request); err != nil {
+			return nil, err
+		}
+		if byteCount += len(next.Compressed); !time.Now().Before(deadline) {
+			break
+		}
+	}
+	return response, nil
+}
+
+func (s *server) addPage(ctx context.Context, response *protocol.FollowPage, added *page, request *protocol.FollowHistory) (err error) {
+	if response.Next = added.Through.Position + 1; request.Filter != (protocol.Filter{}) {
+		response.Changes, err = added.appendMatches(ctx, response.Changes, s.history, request)
+		return err
+	}
+	conflicts, err := added.getConflicts(ctx, s.history)
+	response.Compressed, response.Conflicts = append(response.Compressed, added.Compressed), append(response.Conflicts, conflicts...)
+	return err
+}
+
+// readOldPage serves a follower that is behind the window, which ends at end.
+func (s *server) readOldPage(ctx context.Context, request *protocol.FollowHistory, end uint64) (*protocol.FollowPage, error) {
+	if request.Filter != (protocol.Filter{}) && end-request.From >= maxScanLength {
+		// The slots list the matches, up to a position from which the next request can scan although the head has moved.
+		query := protocol.HistoryQuery{Filter: request.Filter, From: request.From, To: end - maxScanLength/2}
+		listed, err := s.history.ListHistory(ctx, &query)
+		if err != nil {
+			return nil, err
+		}
+		return &protocol.FollowPage{HistoryPage: *listed}, nil
+	}
+	fetched, err := transport.RunSuspended(ctx, func(ctx context.Context) (*protocol.BlockPage, error) {
+		if err := s.oldPagePermits.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer s.oldPagePermits.Release(1)
+		return s.resolvers.FollowBlocks(ctx, &protocol.FollowBlocks{After: request.From - 1})
+	})
+	if err != nil {
+		return nil, err
+	}
+	response := &protocol.FollowPage{HistoryPage: protocol.HistoryPage{Next: request.From}}
+	if len(fetched.Compressed) > 0 {
+		err = s.addPage(ctx, response, newPage(fetched), request)
+	}
+	return response, err
+}
