@@ -29,6 +29,7 @@ func (m *Append) Code(c *codec.Coder) {
 
 // Acknowledge reports flushed, gap-free prefixes to a writer. A replica sends
 // it only for segments that name its boot ID and that it has not sealed.
+// Each new record has an element of its own, so that the writer can compare two replicas at any sequence.
 type Acknowledge struct {
 	Tails []SignedTail
 }

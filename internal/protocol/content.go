@@ -47,7 +47,7 @@ type ContentStatus uint8
 
 // The statuses.
 const (
-	// ContentUnknown means that this replica lacks the range or holds it damaged.
+	// ContentUnknown means that this replica lacks the record, holds it damaged, or holds one with another hash.
 	ContentUnknown ContentStatus = iota
 	ContentFound
 	// ContentAbsent means that no replica can return the range.

@@ -39,6 +39,8 @@ type QueryRecord struct {
 	Nonce    uint64
 	Segment  SegmentID
 	Sequence uint64
+	// Anchor is the segment's committed end. A replica that does not hold it may have another record at Sequence.
+	Anchor Prefix
 }
 
 // Code implements codec.Value.
@@ -46,6 +48,7 @@ func (m *QueryRecord) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Nonce)
 	codec.Uint(c, &m.Segment)
 	codec.Uint(c, &m.Sequence)
+	m.Anchor.Code(c)
 }
 
 // ChangeState describes a durable change. Without a status it proves nothing: the sender does not know the change.

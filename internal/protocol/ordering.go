@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
@@ -27,16 +28,33 @@ type SegmentReport struct {
 	Shard   cluster.ShardID
 	// First is the segment's first sequence.
 	First uint64
-	// Tail is the sender's flushed tail, clamped to a known end. It is 0 unless
-	// the sender is one of the segment's own replicas.
+	// Tail is the sender's flushed tail. It is 0 unless the segment is open, and the sender is one of its own replicas.
 	Tail uint64
-	// Durable is a sequence known to be durable, or 0. A log server sets it to
-	// min(flushed tail, end) for a closed segment.
+	// Durable is a sequence known to be durable, or 0. A log server sets it to the end of a closed segment.
 	Durable uint64
+	// Hash is the running hash at GetLast.
+	Hash change.RunningHash
 	// Headers are those of the sequences from HeadersFirst on. They are best
 	// effort: an indexer fetches the ones that it misses.
 	HeadersFirst uint64
 	Headers      [][]byte
+	// Hashes are the running hashes from HeadersFirst on, at least one for each header, and none past GetLast.
+	Hashes []change.RunningHash
+}
+
+// GetLast returns the last sequence that the report describes.
+func (m *SegmentReport) GetLast() uint64 { return max(m.Tail, m.Durable) }
+
+// HasLastHash reports whether Hashes ends with Hash.
+func (m *SegmentReport) HasLastHash() bool {
+	return len(m.Hashes) > 0 && m.HeadersFirst+uint64(len(m.Hashes))-1 == m.GetLast()
+}
+
+func codeHeaders(c *codec.Coder, headers *[][]byte, hashes *[]change.RunningHash) {
+	codec.Slice(c, headers, (*codec.Coder).Bytes)
+	if codec.Values(c, hashes); len(*hashes) < len(*headers) {
+		c.Fail("%d headers have %d hashes", len(*headers), len(*hashes))
+	}
 }
 
 // Code implements codec.Value.
@@ -48,7 +66,11 @@ func (m *SegmentReport) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Tail)
 	codec.Uint(c, &m.Durable)
 	codec.Uint(c, &m.HeadersFirst)
-	codec.Slice(c, &m.Headers, (*codec.Coder).Bytes)
+	if codeHeaders(c, &m.Headers, &m.Hashes); !m.HasLastHash() {
+		m.Hash.Code(c)
+	} else if c.IsDecoding() {
+		m.Hash = m.Hashes[len(m.Hashes)-1]
+	}
 }
 
 // ReportTails goes from a log server to its aggregators after each flush. The
@@ -94,10 +116,17 @@ type CutEntry struct {
 	Count   uint64
 	// Agent is set only if First is 1.
 	Agent string
+	// Hash is the running hash at the last record, so the cut fixes the bytes of all of them.
+	Hash change.RunningHash
 }
 
 // Code implements codec.Value.
 func (m *CutEntry) Code(c *codec.Coder) {
+	codeEntryWithoutHash(c, m)
+	m.Hash.Code(c)
+}
+
+func codeEntryWithoutHash(c *codec.Coder, m *CutEntry) {
 	codec.Uint(c, &m.Log)
 	codec.Uint(c, &m.Segment)
 	codec.Uint(c, &m.Shard)
@@ -114,8 +143,15 @@ type Cut struct {
 	Entries       []CutEntry
 }
 
-// Code implements codec.Value.
+// Code implements codec.Value. A cut starts with 0. One that was stored without hashes starts with its number.
 func (m *Cut) Code(c *codec.Coder) {
+	var number uint64
+	if codec.Uint(c, &number); number != 0 {
+		m.Number = number
+		codec.Uint(c, &m.FirstPosition)
+		codec.Slice(c, &m.Entries, codeEntryWithoutHash)
+		return
+	}
 	codec.Uint(c, &m.Number)
 	codec.Uint(c, &m.FirstPosition)
 	codec.Values(c, &m.Entries)
@@ -198,13 +234,17 @@ type HeaderRun struct {
 	Segment SegmentID
 	First   uint64
 	Headers [][]byte
+	// Hashes has the running hash at each header, and PreviousHash the one before the first.
+	Hashes       []change.RunningHash
+	PreviousHash change.RunningHash
 }
 
 // Code implements codec.Value.
 func (m *HeaderRun) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Segment)
 	codec.Uint(c, &m.First)
-	codec.Slice(c, &m.Headers, (*codec.Coder).Bytes)
+	codeHeaders(c, &m.Headers, &m.Hashes)
+	m.PreviousHash.Code(c)
 }
 
 // Headers responds to FetchHeaders with a prefix of each range that the server

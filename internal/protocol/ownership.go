@@ -43,7 +43,7 @@ func (m *AcquireLog) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Generation)
 }
 
-// Acknowledgements holds the last SignedTail of each of a segment's replicas, in their order.
+// Acknowledgements holds a SignedTail of each of a segment's replicas, in their order. Two with one tail and hash prove it durable.
 type Acknowledgements [cluster.ReplicaCount]SignedTail
 
 // Code implements codec.Value.

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
@@ -14,21 +15,30 @@ func init() {
 	register[SegmentStates](23)
 }
 
-// Seal stops a replica from acknowledging a segment, even one that it has not
-// seen. The replica responds with Sealed at once, and again when it reaches FillThrough.
+// Seal stops a replica from acknowledging a segment, even one that it has not seen. The replica
+// responds with Sealed once its records are flushed and agree with Cut, and again when it reaches Fill.
 type Seal struct {
 	Segment Segment
 	// Attempt is echoed, so that the leader ignores responses to earlier attempts.
 	Attempt uint64
-	// FillThrough, if not 0, makes the replica copy records up to it from its peers.
-	FillThrough uint64
+	// Cut is committed.
+	Cut Prefix
+	// Probes are the sequences at which the leader compares the replicas.
+	Probes []uint64
+	// Fill, if not empty, is a prefix for the replica to copy from its peers. It applies only in the boot FillBoot:
+	// a later one may have lost its disk, and with it the result of a later attempt.
+	Fill     Prefix
+	FillBoot BootID
 }
 
 // Code implements codec.Value.
 func (m *Seal) Code(c *codec.Coder) {
 	m.Segment.Code(c)
 	codec.Uint(c, &m.Attempt)
-	codec.Uint(c, &m.FillThrough)
+	m.Cut.Code(c)
+	codec.Slice(c, &m.Probes, codec.Uint)
+	m.Fill.Code(c)
+	codec.Uint(c, &m.FillBoot)
 }
 
 // Sealed gives a replica's flushed tail, or First-1. The replica has
@@ -38,6 +48,9 @@ type Sealed struct {
 	Attempt uint64
 	Boot    BootID
 	Tail    uint64
+	Hash    change.RunningHash
+	// Probed has the prefixes that end at those of Seal.Probes that the replica can read below Tail.
+	Probed []Prefix
 }
 
 // Code implements codec.Value.
@@ -46,6 +59,8 @@ func (m *Sealed) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Attempt)
 	codec.Uint(c, &m.Boot)
 	codec.Uint(c, &m.Tail)
+	m.Hash.Code(c)
+	codec.Values(c, &m.Probed)
 }
 
 // QuerySegments asks any sequencer for the states of the segments in IDs, and

@@ -43,18 +43,25 @@ func (m *PullRecords) Code(c *codec.Coder) {
 // RecordRun is consecutive records of a segment.
 type RecordRun struct {
 	Segment SegmentID
+	// Anchor echoes the request.
+	Anchor  Prefix
 	Records []Record
 }
 
 // Code implements codec.Value.
 func (m *RecordRun) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Segment)
-	codec.Values(c, &m.Records)
+	m.Anchor.Code(c)
+	codec.Slice(c, &m.Records, func(c *codec.Coder, record *Record) {
+		record.Code(c)
+		record.Link.Previous.Code(c)
+		record.Link.Hash.Code(c)
+	})
 }
 
 // PulledRecords has one run for each range, in order, until a byte limit that
 // always admits one record. A run is empty if the peer lacks the range's first
-// record or holds it damaged.
+// record or its anchor, or holds either damaged.
 type PulledRecords struct {
 	Nonce uint64
 	Runs  []RecordRun

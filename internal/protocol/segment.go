@@ -6,6 +6,7 @@ import (
 	"errors"
 	"hash/crc32"
 
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
@@ -73,32 +74,81 @@ type SegmentState struct {
 	Closed bool
 	// End is the last sequence of a closed segment. Cut <= End.
 	End uint64
+	// CutHash and EndHash are the running hashes at Cut and End. All that a segment ever commits lie on one chain of records.
+	CutHash, EndHash change.RunningHash
 }
+
+// The flags of an encoded SegmentState. Rows that were stored without hashes have only the first.
+const (
+	closedFlag uint8 = 1 << iota
+	hashesFlag
+)
 
 // Code implements codec.Value.
 func (s *SegmentState) Code(c *codec.Coder) {
 	s.Segment.Code(c)
 	codec.Uint(c, &s.Cut)
-	c.Bool(&s.Closed)
-	codec.Uint(c, &s.End)
+	flags := hashesFlag
+	if s.Closed {
+		flags |= closedFlag
+	}
+	if codec.Uint(c, &flags); flags > closedFlag|hashesFlag {
+		c.Fail("segment state has flags %#x", flags)
+	} else if c.IsDecoding() {
+		s.Closed, s.CutHash, s.EndHash = flags&closedFlag != 0, 0, 0
+	}
+	if codec.Uint(c, &s.End); flags&hashesFlag != 0 {
+		s.CutHash.Code(c)
+		s.EndHash.Code(c)
+	}
+}
+
+// GetCutPrefix returns the records that have positions.
+func (s *SegmentState) GetCutPrefix() Prefix { return Prefix{s.Cut, s.CutHash} }
+
+// GetCommitted returns the longest prefix whose bytes the sequencers have fixed.
+func (s *SegmentState) GetCommitted() Prefix {
+	if s.Closed {
+		return Prefix{s.End, s.EndHash}
+	}
+	return s.GetCutPrefix()
+}
+
+// Prefix identifies the records of a segment through sequence Last.
+type Prefix struct {
+	Last uint64
+	Hash change.RunningHash
+}
+
+// Code implements codec.Value.
+func (p *Prefix) Code(c *codec.Coder) {
+	codec.Uint(c, &p.Last)
+	p.Hash.Code(c)
 }
 
 // SegmentTail says that a segment is held through sequence Tail.
 type SegmentTail struct {
 	Segment SegmentID
 	Tail    uint64
+	Hash    change.RunningHash
 }
+
+// GetPrefix returns the records through Tail.
+func (t *SegmentTail) GetPrefix() Prefix { return Prefix{t.Tail, t.Hash} }
 
 // Code implements codec.Value.
 func (t *SegmentTail) Code(c *codec.Coder) {
 	codec.Uint(c, &t.Segment)
 	codec.Uint(c, &t.Tail)
+	t.Hash.Code(c)
 }
 
 // SegmentRange names the records First through Last of a segment.
 type SegmentRange struct {
 	Segment     SegmentID
 	First, Last uint64
+	// Anchor, in a request, is a prefix that includes the range. Unless its hash is 0, only a replica that holds it returns records.
+	Anchor Prefix
 }
 
 // Code implements codec.Value.
@@ -106,6 +156,7 @@ func (r *SegmentRange) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Segment)
 	codec.Uint(c, &r.First)
 	codec.Uint(c, &r.Last)
+	r.Anchor.Code(c)
 }
 
 // Grant is an encoded Segment followed by a MAC under the cluster key. With it,
@@ -155,6 +206,9 @@ func (g Grant) Verify(key []byte) (Segment, error) {
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
+// Link holds the running hashes of a segment before and after one record.
+type Link struct{ Previous, Hash change.RunningHash }
+
 // Record is one change as the log servers store it.
 type Record struct {
 	Sequence uint64
@@ -163,6 +217,8 @@ type Record struct {
 	Body   []byte
 	// Checksum is ComputeChecksum's result at the writer.
 	Checksum uint32
+	// Link is set by the log server that takes the record from the writer. Only a RecordRun encodes it.
+	Link Link
 }
 
 // Code implements codec.Value.

@@ -8,6 +8,7 @@ import (
 	"crypto/subtle"
 	"encoding/binary"
 
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
@@ -16,6 +17,7 @@ import (
 type SignedTail struct {
 	Segment SegmentID
 	Tail    uint64
+	Hash    change.RunningHash
 	MAC     [8]byte
 }
 
@@ -23,11 +25,12 @@ type SignedTail struct {
 func (t *SignedTail) Code(c *codec.Coder) {
 	codec.Uint(c, &t.Segment)
 	codec.Uint(c, &t.Tail)
+	t.Hash.Code(c)
 	c.Fixed(t.MAC[:])
 }
 
 // TailSigner signs for one boot of one log server. It is not safe for concurrent use.
-// The message is exactly one block, so one AES encryption is a secure MAC.
+// Every message is exactly two blocks, so CBC-MAC is secure.
 type TailSigner struct {
 	cipher cipher.Block
 	block  [aes.BlockSize]byte
@@ -44,16 +47,18 @@ func NewTailSigner(grantKey []byte, replica Replica) *TailSigner {
 	return &TailSigner{cipher: block}
 }
 
-// SignTail returns the acknowledgement of segment through tail.
-func (s *TailSigner) SignTail(segment SegmentID, tail uint64) SignedTail {
+// SignTail returns the acknowledgement of segment through tail, where the running hash is hash.
+func (s *TailSigner) SignTail(segment SegmentID, tail uint64, hash change.RunningHash) SignedTail {
 	binary.BigEndian.PutUint64(s.block[:8], segment)
 	binary.BigEndian.PutUint64(s.block[8:], tail)
 	s.cipher.Encrypt(s.block[:], s.block[:])
-	return SignedTail{segment, tail, [8]byte(s.block[:8])}
+	binary.BigEndian.PutUint64(s.block[:8], binary.BigEndian.Uint64(s.block[:8])^uint64(hash))
+	s.cipher.Encrypt(s.block[:], s.block[:])
+	return SignedTail{segment, tail, hash, [8]byte(s.block[:8])}
 }
 
 // VerifyTail reports whether this signer's replica has signed signed.
 func (s *TailSigner) VerifyTail(signed SignedTail) bool {
-	expected := s.SignTail(signed.Segment, signed.Tail)
+	expected := s.SignTail(signed.Segment, signed.Tail, signed.Hash)
 	return subtle.ConstantTimeCompare(expected.MAC[:], signed.MAC[:]) == 1
 }

@@ -146,7 +146,11 @@ func (h *harness) appendRecords(log *Log, count int) {
 
 func (h *harness) acknowledge(segment protocol.SegmentID, tail uint64, nodes ...cluster.NodeID) {
 	for _, node := range nodes {
-		h.deliver(node, &protocol.Acknowledge{Tails: []protocol.SignedTail{{Segment: segment, Tail: tail}}})
+		message := new(protocol.Acknowledge)
+		for sequence := uint64(1); sequence <= tail; sequence++ {
+			message.Tails = append(message.Tails, protocol.SignedTail{Segment: segment, Tail: sequence})
+		}
+		h.deliver(node, message)
 	}
 }
 

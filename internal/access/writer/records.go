@@ -24,6 +24,8 @@ type entry struct {
 	message        *protocol.Append
 	attachment     any
 	acknowledgedAt time.Duration
+	// signatures belong to the segment of message.
+	signatures signatures
 	// outcome may arrive before the acknowledgement. It is reported only after
 	// it, because until then the sequence may hold a later writer's record.
 	outcome change.Outcome
@@ -80,6 +82,7 @@ func (q *recordQueue) moveToSegment(segment protocol.SegmentID, grant protocol.G
 	for sequence := q.durable + 1; sequence <= q.getLast(); sequence++ {
 		record := q.getEntry(sequence)
 		record.message = &protocol.Append{Segment: segment, Grant: grant, Record: record.message.Record}
+		record.signatures = signatures{}
 	}
 }
 

@@ -25,8 +25,6 @@ type replica struct {
 	acknowledgedAt   time.Duration
 	// resendWindow bounds the records in flight, unless it is 0.
 	resendWindow uint64
-	// mac is that of the protocol.SignedTail for acknowledged.
-	mac [8]byte
 	// refusal is set once the replica will acknowledge nothing more.
 	refusal protocol.RefusalReason
 	// pausedUntil suspends sending after RefusedOverloaded.
@@ -37,10 +35,13 @@ type replica struct {
 }
 
 func (r *replica) recordAcknowledgement(signed protocol.SignedTail) {
+	if signed.Tail <= r.acknowledged {
+		return
+	}
 	if r.resendWindow != 0 {
 		r.resendWindow += resendWindowGrowth * (signed.Tail - r.acknowledged)
 	}
-	r.acknowledged, r.mac = signed.Tail, signed.MAC
+	r.acknowledged = signed.Tail
 }
 
 // replicator sends a log's admitted records to the replicas of its segment, and tracks what each has acknowledged.
@@ -51,6 +52,8 @@ type replicator struct {
 
 	replicas    [cluster.ReplicaCount]replica
 	lastRefusal string
+	// proof has the signatures that made the last record durable.
+	proof signatures
 	// waitingSince is when sequence durable+1 became the oldest unacknowledged one.
 	waitingSince time.Duration
 	queriedAt    time.Duration
@@ -68,7 +71,7 @@ func (l *Log) enterSegment(now time.Duration) {
 }
 
 func (r *replicator) setReplicas(segment *protocol.Segment) {
-	r.checkedView = nil
+	r.checkedView, r.proof = nil, signatures{}
 	for index, member := range segment.Replicas {
 		r.replicas[index] = replica{peer: r.client.getPeer(member.Node), acknowledged: r.records.durable}
 		if member.Boot == 0 {
@@ -135,17 +138,23 @@ func (l *Log) findReplica(node cluster.NodeID) *replica {
 
 func (l *Log) handleAcknowledgement(now time.Duration, node cluster.NodeID, signed protocol.SignedTail) {
 	source := l.findReplica(node)
-	if source == nil || signed.Tail <= source.acknowledged || signed.Tail > l.records.getLast() {
+	if source == nil || signed.Tail <= min(source.acknowledged, l.records.durable) || signed.Tail > l.records.getLast() {
 		return
 	}
 	source.recordAcknowledgement(signed)
 	source.acknowledgedAt = now
-	if l.replicator.hasRemovedReplica() {
+	agreeingCount, differingCount := 0, 0
+	if signed.Tail > l.records.durable {
+		agreeingCount, differingCount = l.records.getEntry(signed.Tail).signatures.addSignature(l.segment.FindReplica(node), signed)
+	}
+	// Replicas differ only if the record changed on its way to one. A new segment gets it again.
+	if l.replicator.hasRemovedReplica() || differingCount > 0 {
 		l.roll(now)
 		return
 	}
 	l.replicator.sendToReplica(now, source)
-	if quorumTail := l.replicator.computeQuorumTail(); quorumTail > l.records.durable {
+	if quorumTail := signed.Tail; agreeingCount >= cluster.Quorum {
+		l.replicator.proof = l.records.getEntry(quorumTail).signatures
 		l.client.acknowledgementDelay.addSample(now, now-l.replicator.waitingSince-l.replicator.computeTransferTime())
 		l.markDurable(now, quorumTail)
 		l.rolls.unacknowledgedRollCount = 0
@@ -158,8 +167,10 @@ func (l *Log) handleAcknowledgement(now time.Duration, node cluster.NodeID, sign
 
 // listAcknowledgements returns the proof that the segment is durable through records.durable.
 func (r *replicator) listAcknowledgements(segment protocol.SegmentID) (acknowledgements protocol.Acknowledgements) {
-	for index, member := range r.replicas {
-		acknowledgements[index] = protocol.SignedTail{Segment: segment, Tail: member.acknowledged, MAC: member.mac}
+	for index, signed := range r.proof {
+		if acknowledgements[index] = (protocol.SignedTail{Segment: segment, Hash: signed.hash, MAC: signed.mac}); signed.isReceived {
+			acknowledgements[index].Tail = r.records.durable
+		}
 	}
 	return acknowledgements
 }
@@ -178,6 +189,7 @@ func (r *replicator) hasRemovedReplica() bool {
 	})
 }
 
+// computeQuorumTail exceeds records.durable only if acknowledgements were lost, so that no two replicas have signed one sequence.
 func (r *replicator) computeQuorumTail() uint64 {
 	var tails [cluster.ReplicaCount]uint64
 	for index := range r.replicas {
@@ -233,8 +245,8 @@ func (r *replicator) queryIfDue(now time.Duration) {
 	query := &protocol.QueryAppend{
 		Segment: oldest.Segment, Grant: oldest.Grant, Sequence: oldest.Record.Sequence, RecordSize: uint32(oldest.GetPayloadSize()),
 	}
-	for index := range r.replicas {
-		if member := &r.replicas[index]; member.refusal == 0 && member.acknowledged < query.Sequence {
+	for index, signed := range r.records.getEntry(query.Sequence).signatures {
+		if member := &r.replicas[index]; member.refusal == 0 && !signed.isReceived {
 			r.client.sendQuery(now, member.peer, query)
 		}
 	}

@@ -21,7 +21,7 @@ func TestTwoDistinctReplicasAcknowledge(t *testing.T) {
 
 	h.acknowledge(1, 3, 4, 4, 7)
 	h.acknowledge(2, 3, 5)
-	h.acknowledge(1, 99, 5)
+	h.deliver(5, &protocol.Acknowledge{Tails: []protocol.SignedTail{{Segment: 1, Tail: 99}}})
 	require.Empty(t, h.takeSequences(), "duplicates, strangers, other segments and impossible tails do not count")
 	h.acknowledge(1, 2, 5)
 	require.Equal(t, []uint64{1, 2}, h.takeSequences()[Durable])

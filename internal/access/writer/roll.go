@@ -59,7 +59,7 @@ func (r *replicator) listRefusers() (nodes []cluster.NodeID) {
 
 // isStalled reports whether the oldest unacknowledged record waits for member, and member is worse than late.
 func (r *replicator) isStalled(now time.Duration, member *replica) bool {
-	if r.records.durable == r.records.admitted || member.acknowledged > r.records.durable {
+	if r.records.durable == r.records.admitted || member.acknowledged > r.computeQuorumTail() {
 		return false
 	}
 	// A replica that acknowledges for other logs is busy, not gone.

@@ -15,6 +15,8 @@ type Locator struct {
 	Offset   uint32
 	Length   uint32
 	Encoding Encoding
+	// RecordHash selects the published copy of the record: a broken writer may have sent a replica another.
+	RecordHash RunningHash
 }
 
 // Code implements codec.Value.
@@ -24,7 +26,7 @@ func (l *Locator) Code(c *codec.Coder) {
 	codec.Uint(c, &l.Sequence)
 	codec.Uint(c, &l.Offset)
 	codec.Uint(c, &l.Length)
-	codec.Uint(c, &l.Encoding)
+	CodeWithHash(c, &l.Encoding, &l.RecordHash)
 }
 
 // Entry is one version of a file.
@@ -57,7 +59,7 @@ func (p *Published) ListPuts() iter.Seq2[int, Entry] {
 			if operation.Kind != Put {
 				continue
 			}
-			locator := Locator{p.Shard, p.Segment, p.Sequence, offset, operation.StoredSize, operation.Encoding}
+			locator := Locator{p.Shard, p.Segment, p.Sequence, offset, operation.StoredSize, operation.Encoding, p.RecordHash}
 			if !yield(index, Entry{operation.Path, p.Position, operation.Mode, operation.Size, operation.SHA256, locator}) {
 				return
 			}

@@ -105,9 +105,10 @@ type Published struct {
 	// HistoryHash and TreeDigest are the values after this change.
 	HistoryHash Hash
 	TreeDigest  Hash
-	// Shard and Segment locate the change's record.
-	Shard   uint32
-	Segment uint64
+	// Shard, Segment and RecordHash locate the change's record.
+	Shard      uint32
+	Segment    uint64
+	RecordHash RunningHash
 }
 
 // Code implements codec.Value.
@@ -118,4 +119,5 @@ func (p *Published) Code(c *codec.Coder) {
 	c.Fixed(p.TreeDigest[:])
 	codec.Uint(c, &p.Shard)
 	codec.Uint(c, &p.Segment)
+	p.RecordHash.Code(c)
 }

@@ -154,6 +154,15 @@ func (c *Coder) Fixed(field []byte) {
 	}
 }
 
+// Fixed64 codes an integer as 8 little-endian bytes.
+func (c *Coder) Fixed64(field *uint64) {
+	if !c.decoding {
+		c.buffer = binary.LittleEndian.AppendUint64(c.buffer, *field)
+	} else if data := c.consumeBytes(8); data != nil {
+		*field = binary.LittleEndian.Uint64(data)
+	}
+}
+
 // Bytes codes a byte string. The decoded slice aliases the input.
 func (c *Coder) Bytes(field *[]byte) {
 	length := uint64(len(*field))

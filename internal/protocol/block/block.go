@@ -167,5 +167,6 @@ func (b *Block) GetPublished(position uint64) change.Published {
 	return change.Published{
 		Receipt: change.Receipt{Agent: r.Agent, Sequence: r.Sequence, Outcome: outcome},
 		Header:  *r.Header, HistoryHash: r.HistoryHash, TreeDigest: r.TreeDigest, Shard: r.Shard, Segment: r.Segment,
+		RecordHash: r.RecordHash,
 	}
 }

@@ -62,6 +62,8 @@ type Record struct {
 	Segment  protocol.SegmentID
 	Shard    cluster.ShardID
 	Status   change.Status
+	// RecordHash is the running hash of the segment at Sequence.
+	RecordHash change.RunningHash
 	// EncodedHeader is as the writer sent it, and Header is its decoding. Both are empty for an invalid change.
 	EncodedHeader []byte
 	Header        *change.Header
@@ -82,7 +84,7 @@ func (r *Record) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Sequence)
 	codec.Uint(c, &r.Segment)
 	codec.Uint(c, &r.Shard)
-	codec.Uint(c, &r.Status)
+	change.CodeWithHash(c, &r.Status, &r.RecordHash)
 	c.Bytes(&r.EncodedHeader)
 	if r.Status != change.StatusApplied {
 		codec.Values(c, &r.Conflicts)

@@ -24,7 +24,7 @@ func (r *Record) yieldRows(position uint64, row *protocol.SlotRow, yield func(*p
 	resetRow := func(kind protocol.RowKind, key string) {
 		*row = protocol.SlotRow{Kind: kind, Key: key, Position: position, Status: r.Status, Log: r.Log, Sequence: r.Sequence}
 	}
-	locator := change.Locator{Shard: r.Shard, Segment: r.Segment, Sequence: r.Sequence}
+	locator := change.Locator{Shard: r.Shard, Segment: r.Segment, Sequence: r.Sequence, RecordHash: r.RecordHash}
 	for index := range r.Header.Operations {
 		operation := &r.Header.Operations[index]
 		if resetRow(protocol.RowKind(operation.Kind), operation.Path); operation.Kind != change.Assert {

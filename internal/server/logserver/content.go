@@ -23,7 +23,7 @@ func (s *service) readContent(_ context.Context, request *protocol.ContentReques
 	items, buffer := make([]protocol.ContentItem, len(locators)), make([]byte, 0, byteCount)
 	prefetchedCount := 0
 	for index, locator := range locators {
-		data, err := reader.ReadBody(locator.Segment, locator.Sequence, locator.Offset, locator.Length)
+		data, err := reader.ReadBody(locator)
 		if err == nil {
 			buffer = append(buffer, data...)
 			items[index] = protocol.ContentItem{Status: protocol.ContentFound, Data: buffer[len(buffer)-len(data):]}

@@ -85,6 +85,8 @@ func (s *service) registerReplicaMetrics(factory promauto.Factory) {
 		func() uint64 { return r.GetStatistics().DamagedCount })
 	addCounter("repaired_records_total", "Damaged records rewritten from a peer.", nil,
 		func() uint64 { return r.GetStatistics().RepairedCount })
+	addCounter("overwritten_segments_total", "Segments copied again because a writer had sent this server other records than its peers.", nil,
+		func() uint64 { return r.GetStatistics().RewindCount })
 	for reason := protocol.RefusedSealed; int(reason) < len(refusalNames); reason++ {
 		addCounter("refused_appends_total", "Appends refused, by reason.", prometheus.Labels{"reason": refusalNames[reason]},
 			func() uint64 { return r.GetStatistics().RefusalCounts[reason] })

@@ -81,8 +81,8 @@ func (s *service) stepReplica(step func(now time.Duration)) {
 
 // HandleMessages implements transport.Handler.
 func (s *service) HandleMessages(from protocol.Address, messages []protocol.Message) {
-	validationErrors := replica.ValidateMessages(messages)
-	s.stepReplica(func(now time.Duration) { s.replica.StepBatch(now, from, messages, validationErrors) })
+	validations := s.replica.ValidateMessages(messages)
+	s.stepReplica(func(now time.Duration) { s.replica.StepBatch(now, from, messages, validations) })
 }
 
 // HandleDisconnect implements transport.Handler.

@@ -99,8 +99,11 @@ func (g *editGenerator) encodeCut(number uint64, count int) (encodedReport, enco
 			Durable:      edit.Sequence,
 			HeadersFirst: edit.Sequence,
 			Headers:      [][]byte{edit.Header},
+			Hash:         change.RunningHash(edit.Sequence), Hashes: []change.RunningHash{change.RunningHash(edit.Sequence)},
 		})
-		cut.Entries = append(cut.Entries, protocol.CutEntry{Segment: segment, Log: edit.Log, Shard: 1, First: edit.Sequence, Count: 1})
+		cut.Entries = append(cut.Entries, protocol.CutEntry{
+			Segment: segment, Log: edit.Log, Shard: 1, First: edit.Sequence, Count: 1, Hash: change.RunningHash(edit.Sequence),
+		})
 	}
 	cuts := &protocol.Cuts{Leader: 1, Term: 1, LastNumber: number, LastPosition: g.position, Cuts: []protocol.Cut{cut}}
 	return protocol.AppendMessage(nil, report), protocol.AppendMessage(nil, cuts)

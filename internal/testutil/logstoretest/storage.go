@@ -153,3 +153,9 @@ func (m *MemoryStorage) ReadHeader(segment protocol.SegmentID, sequence uint64) 
 	record, err := m.ReadRecord(segment, sequence)
 	return record.Header, err
 }
+
+// ReadLink implements RecordReader.
+func (m *MemoryStorage) ReadLink(segment protocol.SegmentID, sequence uint64) (protocol.Link, error) {
+	record, err := m.ReadRecord(segment, sequence)
+	return record.Link, err
+}

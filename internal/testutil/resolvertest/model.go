@@ -41,7 +41,12 @@ func (m *Model) GetHead(position uint64) change.Head {
 
 // Apply publishes the agent's next change, whose header is encoded in data.
 func (m *Model) Apply(agent string, shard uint32, segment uint64, data []byte) *change.Published {
-	published := change.Published{Shard: shard, Segment: segment}
+	return m.ApplyRecord(agent, change.Locator{Shard: shard, Segment: segment}, data)
+}
+
+// ApplyRecord is Apply for the record with the shard, segment and hash of locator.
+func (m *Model) ApplyRecord(agent string, locator change.Locator, data []byte) *change.Published {
+	published := change.Published{Shard: locator.Shard, Segment: locator.Segment, RecordHash: locator.RecordHash}
 	published.Agent, published.Sequence, published.Position = agent, uint64(len(m.positions[agent])+1), uint64(len(m.Trees))
 	tree := m.Trees[len(m.Trees)-1]
 	var requestDigest change.Hash

@@ -88,6 +88,9 @@ func (s *simulation) checkContents() error {
 	decoded := map[content.Name][]byte{}
 	for index := range s.observer.model.History {
 		published := &s.observer.model.History[index]
+		if s.observer.saves[published.Message].isBroken {
+			continue
+		}
 		for operationIndex, entry := range published.ListPuts() {
 			operation := &published.Operations[operationIndex]
 			base := decoded[content.NameBase(published.Agent, entry.Path, operation.BaseVersion, operation.BaseSequence)]

@@ -117,8 +117,11 @@ func (s *simulation) scrubRecords(p *process) (lastError error) {
 		if !isLogServer || published.Shard != p.shard {
 			continue
 		}
-		header, err := storage.ReadHeader(published.Segment, published.Sequence)
-		if err == nil && !bytes.Equal(header, published.EncodedHeader) {
+		record, err := storage.ReadRecord(published.Segment, published.Sequence)
+		if err == nil && strings.HasPrefix(published.Agent, brokenPrefix) && record.Link.Hash != published.RecordHash {
+			err = errors.New("another record has yet to be overwritten")
+		}
+		if err == nil && !bytes.Equal(record.Header, published.EncodedHeader) {
 			s.fail("%s holds another record than the one published at position %d", p.name, published.Position)
 		}
 		if err != nil && (lastError == nil || errors.Is(err, logstore.ErrDamaged)) {

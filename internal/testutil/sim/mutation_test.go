@@ -20,23 +20,28 @@ type mutation struct{ name, file, original, replacement string }
 
 // mutations break one protocol rule each.
 var mutations = []mutation{
-	{"acknowledge before the flush", "server/logserver/replica/append.go", "SignTail(s.ID, s.tail)", "SignTail(s.ID, s.submitted)"},
+	{"acknowledge before the flush", "server/logserver/replica/append.go",
+		"s.submitted, s.submittedHash = record.Sequence, record.Link.Hash",
+		`if s.submitted, s.submittedHash = record.Sequence, record.Link.Hash; s.refusal == 0 && s.writer != 0 {
+			signed := r.acknowledger.signer.SignTail(s.ID, s.submitted, s.submittedHash)
+			r.Sender.Send(s.writer, &protocol.Acknowledge{Tails: []protocol.SignedTail{signed}})
+		}`},
 	{"a sealed replica acknowledges", "server/logserver/replica/seal.go", "s.stopAcknowledging(protocol.RefusedSealed)", ""},
 	{"no check of the seal after the flush", "server/logserver/replica/append.go",
 		"s.acknowledgementDue = false; s.refusal != 0", "s.acknowledgementDue = false; false"},
 	{"a restarted replica acknowledges", "server/logserver/replica/segment.go", " || description.Replicas[index].Boot != r.Boot", ""},
 	{"recovery trusts a restarted replica", "server/sequencer/sequencing/recovery.go",
-		"sealed.Boot != 0 && sealed.Boot == open.Replicas[index].Boot", "true"},
+		"response.boot != 0 && response.boot == open.Replicas[index].Boot", "true"},
 	{"recovery seals one replica", "server/sequencer/sequencing/recovery.go", "matchingCount >= cluster.Quorum", "matchingCount >= 1"},
-	{"recovery takes the last tail, not the longest", "server/sequencer/sequencing/recovery.go",
-		"r.end = max(r.end, response.tail)", "r.end = response.tail"},
+	{"recovery takes the shared tail, not the longest", "server/sequencer/sequencing/recovery_comparison.go",
+		"result.end = continuations[0]", ""},
 	{"recovery does not copy to a majority", "server/sequencer/sequencing/recovery.go", "holderCount >= cluster.Quorum", "holderCount >= 1"},
-	{"a close ignores what is cut", "server/sequencer/sequencing/state_log.go", "max(end, closed.Cut)", "max(end, closed.First-1)"},
-	{"a cut passes a segment's end", "server/sequencer/sequencing/state.go", "return min(tail, s.End)", "return tail"},
+	{"a close ignores what is cut", "server/sequencer/sequencing/state_log.go", "end.Last <= closed.Cut", "end.Last < closed.First"},
+	{"a cut passes a segment's end", "server/sequencer/sequencing/state.go", "return s.GetCommitted()", "return tail"},
 	{"a head query skips ReadIndex", "server/sequencer/sequencing/leader.go",
 		"nonce uint64) {\n\tm.node.ReadIndex(", "nonce uint64) {\n\tfunc(done func(error)) { done(nil) }("},
 	{"one replica makes a tail durable", "server/aggregator/aggregation/aggregator.go",
-		"return max(min(a, b), min(max(a, b), c))", "return max(a, b, c)"},
+		"max(report.Durable, state.find", "max(report.Durable, report.Tail, state.find"},
 	{"a roll drops an acknowledged record", "access/writer/ownership.go",
 		"End: l.records.durable, Avoid", "End: max(l.records.durable, 1) - 1, Avoid"},
 	{"a lost record is not sent again", "access/writer/client.go", "log != nil && message.IsMissing", "log != nil && false"},
@@ -49,7 +54,7 @@ var mutations = []mutation{
 // -mutations it only checks that each one still applies.
 func TestMutations(t *testing.T) {
 	editsByName := map[string][]mutationtest.Mutation{}
-	for _, row := range slices.Concat(mutations, historyMutations, operationMutations, coordinatorMutations, readMutations) {
+	for _, row := range slices.Concat(mutations, historyMutations, hashMutations, operationMutations, coordinatorMutations, readMutations) {
 		edit := mutationtest.Mutation{Path: filepath.Join("..", "..", row.file), Original: row.original, Replacement: row.replacement}
 		editsByName[row.name] = append(editsByName[row.name], edit)
 	}

@@ -29,6 +29,8 @@ type save struct {
 	// seenPosition is the highest position that was published when it was submitted.
 	seenPosition uint64
 	position     uint64 // 0 until published
+	// isBroken means that replicas may have got other records for its sequence, or a body that does not decode.
+	isBroken bool
 }
 
 func (s *save) String() string {
@@ -190,7 +192,8 @@ func (o *observer) observeChange(resolver *process, record *block.Record, result
 
 // applyToModel checks the outcome, the tree and the history hash at the new position.
 func (o *observer) applyToModel(published *save, next *block.Record, result *change.Published) {
-	expected := o.model.Apply(published.agent, next.Shard, next.Segment, published.record.Header)
+	locator := change.Locator{Shard: next.Shard, Segment: next.Segment, RecordHash: next.RecordHash}
+	expected := o.model.ApplyRecord(published.agent, locator, published.record.Header)
 	if !matchesOutcome(result.Outcome, expected.Outcome) {
 		o.simulation.fail("%s has the outcome %+v, expected %+v", published, result.Outcome, expected.Outcome)
 	}

@@ -60,6 +60,7 @@ func Run(seed uint64, trace io.Writer) (summary Summary, err error) {
 		s.runWithStaleNodes()
 	}
 	s.startWorkload()
+	s.startBrokenWriters()
 	s.schedule(s.drawDuration(10*time.Millisecond, time.Second), s.injectFaults)
 	s.runUntil(s.scenario.faultPeriod)
 	s.log("faults stop")
@@ -80,5 +81,6 @@ func Run(seed uint64, trace io.Writer) (summary Summary, err error) {
 	s.waitUntil("the final convergence", s.computeConvergenceTimeout(),
 		s.checkSaves, s.checkUndisturbed, s.restoreRedundancy, s.checkProblems, s.checkRetirement, s.checkNodes, s.checkSlots, s.checkContents)
 	s.requireHeadReads(cluster.AllSlots, "at the end")
+	s.replaceBrokenWriters()
 	return
 }

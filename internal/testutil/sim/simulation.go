@@ -52,6 +52,7 @@ type simulation struct {
 	processes               map[protocol.Address]*process
 	nodes, clients          []*process
 	callers                 []*caller
+	brokenWriters           []*brokenWriter
 	requestCount            uint64
 	// namedNodeCount and drawnSaveCount make names unique.
 	namedNodeCount, drawnSaveCount int

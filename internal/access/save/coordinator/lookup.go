@@ -172,7 +172,7 @@ func (l *lookup) handleDescription(now time.Duration, log *protocol.LogDescripti
 		l.reportAbsence()
 	case log.Segments[index].Closed:
 		l.isDurable = true
-		l.queryRecord(&log.Segments[index].Segment)
+		l.queryRecord(&log.Segments[index])
 	case l.isSave() && log.Recovering:
 		// A save's refusal is final, and the replaced writer's record may yet reach a replica.
 	default:
@@ -184,10 +184,10 @@ func (l *lookup) handleDescription(now time.Duration, log *protocol.LogDescripti
 }
 
 // queryRecord gets a save the digest of a change that is durable, but not published.
-func (l *lookup) queryRecord(segment *protocol.Segment) {
+func (l *lookup) queryRecord(segment *protocol.SegmentState) {
 	if shard, found := l.machine.config.Views.Get().FindShard(segment.Shard); found && l.isSave() {
 		for _, member := range shard.Members {
-			l.machine.send(member, &protocol.QueryRecord{Nonce: l.wait.nonce, Segment: segment.ID, Sequence: l.Sequence})
+			l.machine.send(member, &protocol.QueryRecord{Nonce: l.wait.nonce, Segment: segment.ID, Sequence: l.Sequence, Anchor: segment.GetCommitted()})
 		}
 	}
 }

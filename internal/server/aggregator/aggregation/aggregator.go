@@ -2,8 +2,10 @@
 package aggregation
 
 import (
+	"slices"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
@@ -19,12 +21,13 @@ const (
 
 type replicaTail struct {
 	node cluster.NodeID
-	tail uint64
+	// window ends at the tail, and has no hash at or below the durable sequence.
+	window protocol.HashWindow
 }
 
 type segment struct {
 	tails   [cluster.ReplicaCount]replicaTail
-	durable uint64
+	durable protocol.Prefix
 	// nextRepeat is the earliest time to forward a repeated tail again.
 	nextRepeat time.Duration
 	// headersThrough is the highest sequence whose header was forwarded.
@@ -43,8 +46,6 @@ type Aggregator struct {
 	pending            []protocol.SegmentReport
 	pendingNumber      uint64
 	pendingHeaderBytes int
-	// hasProgress means that pending holds a durable tail, not only headers.
-	hasProgress bool
 }
 
 // New returns an empty Aggregator.
@@ -67,77 +68,111 @@ func (a *Aggregator) addSegment(from cluster.NodeID, report *protocol.SegmentRep
 		}
 		a.current[report.Segment] = state
 	}
-	state.setTail(from, report.Tail)
-	durable := max(state.durable, report.Durable, state.getQuorumTail())
+	reported := protocol.HashWindow{Last: report.GetLast(), Hashes: []change.RunningHash{report.Hash}}
+	if report.HasLastHash() {
+		reported.Hashes = report.Hashes
+	}
+	agreed := max(report.Durable, state.findAgreement(from, &reported))
+	hash, _ := reported.FindHash(agreed)
+	hasAdvanced := agreed > state.durable.Last
+	if hasAdvanced {
+		state.durable = protocol.Prefix{Last: agreed, Hash: hash}
+	}
+	if report.Tail > state.durable.Last {
+		state.setTail(from, &reported)
+	}
 	if repeated = repeated && a.now >= state.nextRepeat; repeated {
 		state.nextRepeat = a.now + minRepeatInterval
 	}
-	if durable >= report.First && (durable > state.durable || repeated) {
-		a.getPendingReport(state, report).Durable = durable
-		a.hasProgress = true
+	if state.durable.Last >= report.First && (hasAdvanced || repeated) {
+		a.updatePendingReport(state, report)
 	}
-	state.durable = durable
-	a.addHeaders(state, report)
+	a.addHeaders(state, report, agreed)
 }
 
-func (a *Aggregator) addHeaders(state *segment, report *protocol.SegmentReport) {
-	first := max(report.HeadersFirst, state.headersThrough+1)
-	if first-report.HeadersFirst >= uint64(len(report.Headers)) || a.pendingHeaderBytes >= maxPendingHeaderBytes {
+// addHeaders forwards the report's headers through agreed. A later one comes again with the replica that makes it durable.
+// So no resolver gets a header that only one replica holds.
+func (a *Aggregator) addHeaders(state *segment, report *protocol.SegmentReport, agreed uint64) {
+	first, limit := max(report.HeadersFirst, state.headersThrough+1), min(report.HeadersFirst+uint64(len(report.Headers)), agreed+1)
+	if first >= limit || a.pendingHeaderBytes >= maxPendingHeaderBytes {
 		return
 	}
-	headers := report.Headers[first-report.HeadersFirst:]
-	pending := a.getPendingReport(state, report)
-	switch {
+	// The capacities are clipped so that a later append cannot write into report.
+	start, end := first-report.HeadersFirst, limit-report.HeadersFirst
+	headers, hashes := report.Headers[start:end:end], report.Hashes[start:end:end]
+	switch pending := a.updatePendingReport(state, report); {
 	case len(pending.Headers) == 0:
-		// The capacity is clipped so that a later append cannot write into report.
-		pending.HeadersFirst, pending.Headers = first, headers[:len(headers):len(headers)]
+		pending.HeadersFirst, pending.Headers, pending.Hashes = first, headers, hashes
 	case pending.HeadersFirst+uint64(len(pending.Headers)) == first:
-		pending.Headers = append(pending.Headers, headers...)
+		pending.Headers, pending.Hashes = append(pending.Headers, headers...), append(pending.Hashes, hashes...)
 	default:
 		return // a report holds one gap-free run of a segment's headers
 	}
-	state.headersThrough = first + uint64(len(headers)) - 1
+	state.headersThrough = limit - 1
 	for _, header := range headers {
 		a.pendingHeaderBytes += len(header)
 	}
 }
 
-func (a *Aggregator) getPendingReport(state *segment, source *protocol.SegmentReport) *protocol.SegmentReport {
+func (a *Aggregator) updatePendingReport(state *segment, source *protocol.SegmentReport) *protocol.SegmentReport {
 	if state.pendingNumber != a.pendingNumber {
 		state.pendingNumber, state.pendingIndex = a.pendingNumber, len(a.pending)
 		a.pending = append(a.pending, protocol.SegmentReport{Segment: source.Segment, Log: source.Log, Shard: source.Shard, First: source.First})
 	}
-	return &a.pending[state.pendingIndex]
+	pending := &a.pending[state.pendingIndex]
+	pending.Durable, pending.Hash = state.durable.Last, state.durable.Hash
+	return pending
 }
 
-// setTail ignores tail 0, which is all that a server outside the segment's
-// three replicas reports, so the three slots suffice.
-func (s *segment) setTail(node cluster.NodeID, tail uint64) {
+// setTail stores a tail above the durable one. Only a segment's three replicas report a tail, so three elements suffice.
+func (s *segment) setTail(node cluster.NodeID, reported *protocol.HashWindow) {
+	index := slices.IndexFunc(s.tails[:], func(tail replicaTail) bool { return tail.node == node || tail.node == 0 })
+	if index < 0 {
+		return
+	}
+	s.tails[index].node = node
+	window := &s.tails[index].window
+	if reported.Last < window.Last || reported.Last == window.Last && len(reported.Hashes) < len(window.Hashes) {
+		return
+	}
+	if first := reported.GetFirst(); first != window.Last+1 {
+		window.Last, window.Hashes = first-1, window.Hashes[:0]
+	}
+	window.AppendHashes(reported.Hashes...)
+	window.DropBefore(s.durable.Last + 1)
+}
+
+// findAgreement returns the highest sequence at which node is known to agree with another replica, or 0.
+func (s *segment) findAgreement(node cluster.NodeID, reported *protocol.HashWindow) (agreed uint64) {
+	if hash, isKnown := reported.FindHash(s.durable.Last); isKnown && hash == s.durable.Hash {
+		agreed = s.durable.Last
+	}
 	for index := range s.tails {
-		if slot := &s.tails[index]; tail > 0 && (slot.node == node || slot.node == 0) {
-			*slot = replicaTail{node, max(slot.tail, tail)}
-			return
+		other := &s.tails[index]
+		for sequence := min(reported.Last, other.window.Last); other.node != node && sequence > max(agreed, s.durable.Last); sequence-- {
+			hash, isKnown := reported.FindHash(sequence)
+			otherHash, isOtherKnown := other.window.FindHash(sequence)
+			if !isKnown || !isOtherKnown {
+				break
+			}
+			if hash == otherHash {
+				agreed = sequence
+			}
 		}
 	}
-}
-
-// getQuorumTail returns the second-highest of the three tails.
-func (s *segment) getQuorumTail() uint64 {
-	a, b, c := s.tails[0].tail, s.tails[1].tail, s.tails[2].tail
-	return max(min(a, b), min(max(a, b), c))
+	return agreed
 }
 
 // HasReport reports whether TakeReport would return one.
-func (a *Aggregator) HasReport() bool { return a.hasProgress }
+func (a *Aggregator) HasReport() bool { return len(a.pending) > 0 }
 
-// TakeReport returns what the resolvers have not been told, or nil. Headers wait
-// for the next durable tail: alone, they would double the number of messages.
+// TakeReport returns what the resolvers have not been told, or nil.
 func (a *Aggregator) TakeReport() *protocol.ReportDurable {
-	if !a.hasProgress {
+	if !a.HasReport() {
 		return nil
 	}
 	report := &protocol.ReportDurable{Segments: a.pending}
-	a.pending, a.pendingHeaderBytes, a.hasProgress = make([]protocol.SegmentReport, 0, len(a.pending)), 0, false
+	a.pending, a.pendingHeaderBytes = make([]protocol.SegmentReport, 0, len(a.pending)), 0
 	a.pendingNumber++
 	return report
 }
@@ -147,6 +182,6 @@ func (a *Aggregator) Tick(now time.Duration) {
 	a.now = now
 	if now-a.generationStart >= generationLength {
 		a.previous, a.current = a.current, make(map[protocol.SegmentID]*segment, len(a.current))
-		a.generationStart, a.hasProgress = now, len(a.pending) > 0
+		a.generationStart = now
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -136,9 +137,17 @@ func (a *appender) getFileLimit() int64 {
 }
 
 func (a *appender) writeEntries(entries []Entry) error {
+	// The copy in the highest file wins, and the other appender may have written the one to replace.
+	hasReplacement := slices.ContainsFunc(entries, func(entry Entry) bool { return entry.IsReplacement })
+	if hasReplacement && a.table != nil && a.table.file.number < a.store.markReplacingFile() {
+		a.finishFile()
+	}
 	if a.output == nil {
 		if err := a.startFile(); err != nil {
 			return err
+		}
+		if hasReplacement {
+			a.store.markReplacingFile()
 		}
 	}
 	batchOffset, end := a.offset, a.offset

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -70,7 +71,9 @@ func BenchmarkStore(b *testing.B) {
 				reader := store.NewReader()
 				for range 200 {
 					index := rand.IntN(recordCount)
-					if _, err := reader.ReadBody(uint64(index%segmentCount+1), uint64(index/segmentCount+1), 0, 1230); err != nil {
+					if _, err := reader.ReadBody(change.Locator{
+						Segment: uint64(index%segmentCount + 1), Sequence: uint64(index/segmentCount + 1), Length: 1230,
+					}); err != nil {
 						b.Fatal(err)
 					}
 				}

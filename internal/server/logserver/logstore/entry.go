@@ -11,17 +11,20 @@ import (
 // An entry is one record in a log file. Integers are little-endian.
 //
 //	0   salt            4  the file's salt, which a scan searches for after damage
-//	4   prefix checksum 4  CRC-32C of bytes 8 to 39, seeded with the entry's offset
+//	4   prefix checksum 4  CRC-32C of bytes 8 to 55, seeded with the entry's offset
 //	8   segment         8
 //	16  sequence        8
-//	24  header length   4
+//	24  header length   4  plus linkFlag
 //	28  body length     4
 //	32  record checksum 4  the writer's CRC-32C of the payload
 //	36  batch offset    4  the file was flushed up to here before this entry was written
-//	40  block table        a CRC-32C for each block, if the payload exceeds maxUnblockedBytes
+//	40  link           16  the running hashes before and after the record; absent without linkFlag
+//	56  block table        a CRC-32C for each block, if the payload exceeds maxUnblockedBytes
 //	..  payload            the change header, then the body
 const (
 	prefixBytes       = 40
+	linkBytes         = 16
+	linkFlag          = 1 << 31
 	checksumBytes     = 4
 	blockBytes        = 4 << 10
 	maxUnblockedBytes = 32 << 10
@@ -44,13 +47,22 @@ type entryPrefix struct {
 	bodyLength   uint32
 	checksum     uint32
 	batchOffset  uint32
+	// link is zero for a record that was first stored in format version 1.
+	link protocol.Link
 }
 
 func newEntryPrefix(entry *Entry, batchOffset int64) entryPrefix {
 	record := &entry.Record
 	return entryPrefix{
-		entry.Segment, record.Sequence, uint32(len(record.Header)), uint32(len(record.Body)), record.Checksum, uint32(batchOffset),
+		entry.Segment, record.Sequence, uint32(len(record.Header)), uint32(len(record.Body)), record.Checksum, uint32(batchOffset), record.Link,
 	}
+}
+
+func (p *entryPrefix) getPrefixLength() int64 {
+	if p.link.Hash == 0 {
+		return prefixBytes
+	}
+	return prefixBytes + linkBytes
 }
 
 func (p *entryPrefix) getPayloadLength() int64 { return int64(p.headerLength) + int64(p.bodyLength) }
@@ -63,7 +75,7 @@ func (p *entryPrefix) getTableLength() int64 {
 }
 
 func (p *entryPrefix) getEntryLength() int64 {
-	return prefixBytes + p.getTableLength() + p.getPayloadLength()
+	return p.getPrefixLength() + p.getTableLength() + p.getPayloadLength()
 }
 
 func (p *entryPrefix) appendTo(buffer []byte, salt uint32, offset int64) []byte {
@@ -74,14 +86,17 @@ func (p *entryPrefix) appendTo(buffer []byte, salt uint32, offset int64) []byte 
 	for _, field := range [...]uint32{p.headerLength, p.bodyLength, p.checksum, p.batchOffset} {
 		buffer = littleEndian.AppendUint32(buffer, field)
 	}
+	if p.link.Hash != 0 {
+		littleEndian.PutUint32(buffer[start+24:], p.headerLength|linkFlag)
+		buffer = littleEndian.AppendUint64(littleEndian.AppendUint64(buffer, uint64(p.link.Previous)), uint64(p.link.Hash))
+	}
 	littleEndian.PutUint32(buffer[start+4:], updateChecksum(uint32(offset), buffer[start+8:]))
 	return buffer
 }
 
 // parseEntryPrefix reports whether data starts with a valid prefix of an entry at offset.
 func parseEntryPrefix(data []byte, salt uint32, offset int64) (entryPrefix, bool) {
-	if len(data) < prefixBytes || littleEndian.Uint32(data) != salt ||
-		littleEndian.Uint32(data[4:]) != updateChecksum(uint32(offset), data[8:prefixBytes]) {
+	if len(data) < prefixBytes || littleEndian.Uint32(data) != salt {
 		return entryPrefix{}, false
 	}
 	prefix := entryPrefix{
@@ -89,7 +104,13 @@ func parseEntryPrefix(data []byte, salt uint32, offset int64) (entryPrefix, bool
 		headerLength: littleEndian.Uint32(data[24:]), bodyLength: littleEndian.Uint32(data[28:]),
 		checksum: littleEndian.Uint32(data[32:]), batchOffset: littleEndian.Uint32(data[36:]),
 	}
-	return prefix, prefix.headerLength <= change.MaxHeaderBytes && prefix.bodyLength <= change.MaxChangeBytes
+	if prefix.headerLength&linkFlag != 0 && len(data) >= prefixBytes+linkBytes {
+		prefix.headerLength &^= linkFlag
+		prefix.link.Previous = change.RunningHash(littleEndian.Uint64(data[40:]))
+		prefix.link.Hash = change.RunningHash(littleEndian.Uint64(data[48:]))
+	}
+	return prefix, littleEndian.Uint32(data[4:]) == updateChecksum(uint32(offset), data[8:prefix.getPrefixLength()]) &&
+		prefix.headerLength <= change.MaxHeaderBytes && prefix.bodyLength <= change.MaxChangeBytes
 }
 
 // appendBlockTable appends the checksum of each block of header followed by body.

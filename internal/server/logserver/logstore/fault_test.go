@@ -110,7 +110,7 @@ func TestScrubFindsDamageAndAppendRepairsIt(t *testing.T) {
 			store, entries := startStore(t, options), append(makeEntries(2, 4, 600), makeEntry(3, 1, 50_000))
 			store.appendAndWait(entries...)
 			// The bits are in an entry's segment ID, in a payload, and in a block table.
-			offsets := map[int]int64{2: 9, 5: 300, 8: prefixBytes + 5}
+			offsets := map[int]int64{2: 9, 5: 300, 8: prefixBytes + linkBytes + 5}
 			for index, offset := range offsets {
 				path, found := store.locateEntry(entries[index])
 				flipBit(t, fs, path, int64(found.offset)+offset)

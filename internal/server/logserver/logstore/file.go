@@ -13,9 +13,11 @@ import (
 // A log file is a header and then entries. The header is fileMagic, a 4-byte
 // format version and a CRC-32C of both.
 const (
-	fileMagic       = "cutlogLF"
-	formatVersion   = 1
-	fileHeaderBytes = len(fileMagic) + 8
+	fileMagic     = "cutlogLF"
+	formatVersion = 2
+	// Version 1 differs only in that no entry has a link.
+	minFormatVersion = 1
+	fileHeaderBytes  = len(fileMagic) + 8
 	// The salt is in the name, where damage to the content cannot reach it.
 	fileNameFormat = "%010d-%08x.log"
 )
@@ -36,11 +38,15 @@ func appendFileHeader(buffer []byte, version uint32) []byte {
 	return littleEndian.AppendUint32(append(buffer, header...), updateChecksum(0, header))
 }
 
+func isKnownVersion(version uint32) bool {
+	return minFormatVersion <= version && version <= formatVersion
+}
+
 // checkFileHeader refuses an intact header of another version. A torn or damaged
 // header is no error, because every entry has its own checksums.
 func checkFileHeader(header []byte) error {
 	version := littleEndian.Uint32(header[len(fileMagic):])
-	if version != formatVersion && slices.Equal(header, appendFileHeader(nil, version)) {
+	if !isKnownVersion(version) && slices.Equal(header, appendFileHeader(nil, version)) {
 		return fmt.Errorf("%w: the log file has version %d, expected %d", ErrUnknownFormat, version, formatVersion)
 	}
 	return nil

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -118,7 +119,8 @@ func makeEntry(segment protocol.SegmentID, sequence uint64, bodyLength int) Entr
 	_, _ = rand.NewChaCha8(seed).Read(payload)
 	record := protocol.Record{Sequence: sequence, Header: payload[:headerLength], Body: payload[headerLength:]}
 	record.Checksum = record.ComputeChecksum()
-	return Entry{segment, record}
+	record.Link = protocol.Link{Previous: change.RunningHash(sequence - 1), Hash: change.RunningHash(sequence)}
+	return Entry{Segment: segment, Record: record}
 }
 
 // makeEntries interleaves the sequences 1 to sequenceCount of the segments 1 to segmentCount.

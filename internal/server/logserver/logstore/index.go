@@ -92,7 +92,7 @@ func openIndex(fs vfs.FS, directory string, logger *slog.Logger, onCorruption fu
 	}
 	x := &index{db, isReadOnly}
 	err = x.visitRows(versionRowTag, func(_, value []byte) error {
-		if !bytes.Equal(value, []byte{formatVersion}) {
+		if len(value) != 1 || !isKnownVersion(uint32(value[0])) {
 			return fmt.Errorf("%w: the index in %s has version %d, expected %d", ErrUnknownFormat, directory, value, formatVersion)
 		}
 		return nil

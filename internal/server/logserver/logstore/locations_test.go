@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 )
@@ -14,7 +15,7 @@ func TestCachedLocationHidesNeitherDamageNorItsRepair(t *testing.T) {
 		readBody := func() ([]byte, error) {
 			reader := store.NewReader()
 			defer reader.Close()
-			body, err := reader.ReadBody(1, 1, 0, bodyLength)
+			body, err := reader.ReadBody(change.Locator{Segment: 1, Sequence: 1, Length: bodyLength})
 			return slices.Clone(body), err
 		}
 		store.appendAndWait(entry)

@@ -13,6 +13,7 @@ type RecordReader interface {
 	ListSequences(segment protocol.SegmentID) (SequenceSet, error)
 	ReadRecord(segment protocol.SegmentID, sequence uint64) (protocol.Record, error)
 	ReadHeader(segment protocol.SegmentID, sequence uint64) ([]byte, error)
+	ReadLink(segment protocol.SegmentID, sequence uint64) (protocol.Link, error)
 }
 
 // ReadJob runs outside the state machine and must not touch it. The completion that it

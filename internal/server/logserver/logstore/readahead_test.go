@@ -16,7 +16,7 @@ func TestPrefetchSkipsMissingRecordsAndKeepsTheCurrentEntry(t *testing.T) {
 	defer reader.Close()
 	locators := []change.Locator{{Segment: 2, Sequence: 1}, {Segment: 3, Sequence: 1}}
 	require.Zero(t, reader.PrefetchIfCold(locators))
-	body, err := reader.ReadBody(1, 1, 0, 100)
+	body, err := reader.ReadBody(change.Locator{Segment: 1, Sequence: 1, Length: 100})
 	require.NoError(t, err)
 	reader.slowReadCount = minColdReadCount
 	require.Equal(t, len(locators), reader.PrefetchIfCold(locators))

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
@@ -93,7 +94,9 @@ func (r *Reader) ReadRecord(segment protocol.SegmentID, sequence uint64) (protoc
 		return protocol.Record{}, err
 	}
 	split := r.prefix.headerLength
-	record := protocol.Record{Sequence: sequence, Header: payload[:split:split], Body: payload[split:], Checksum: r.prefix.checksum}
+	record := protocol.Record{
+		Sequence: sequence, Header: payload[:split:split], Body: payload[split:], Checksum: r.prefix.checksum, Link: r.prefix.link,
+	}
 	r.releaseEntry()
 	r.buffer = nil // the caller owns the buffer now
 	return record, nil
@@ -108,25 +111,35 @@ func (r *Reader) ReadHeader(segment protocol.SegmentID, sequence uint64) ([]byte
 	return codec.AppendInChunks(nil, header), err
 }
 
-// ReadBody returns length bytes at offset in a record's body. They are valid until the next call.
-func (r *Reader) ReadBody(segment protocol.SegmentID, sequence uint64, offset, length uint32) ([]byte, error) {
-	id := recordID{segment, sequence}
-	data, err := r.readBodyRange(id, offset, length)
+// ReadLink returns the running hashes before and after a record.
+func (r *Reader) ReadLink(segment protocol.SegmentID, sequence uint64) (protocol.Link, error) {
+	if err := r.seekRecord(recordID{segment, sequence}, r.locateRecord); err != nil {
+		return protocol.Link{}, err
+	}
+	return r.prefix.link, nil
+}
+
+// ReadBody returns the bytes that locator addresses. They are valid until the next call.
+func (r *Reader) ReadBody(locator change.Locator) ([]byte, error) {
+	data, err := r.readBodyRange(&locator)
 	if errors.Is(err, errStaleLocation) {
-		r.store.locations.setLocation(cachedLocation{id: id})
-		return r.readBodyRange(id, offset, length)
+		r.store.locations.setLocation(cachedLocation{id: recordID{locator.Segment, locator.Sequence}})
+		return r.readBodyRange(&locator)
 	}
 	return data, err
 }
 
-func (r *Reader) readBodyRange(id recordID, offset, length uint32) ([]byte, error) {
-	if err := r.seekRecord(id, r.locateThroughCache); err != nil {
+func (r *Reader) readBodyRange(locator *change.Locator) ([]byte, error) {
+	if err := r.seekRecord(recordID{locator.Segment, locator.Sequence}, r.locateThroughCache); err != nil {
 		return nil, err
 	}
-	if uint64(offset)+uint64(length) > uint64(r.prefix.bodyLength) {
+	if !r.prefix.link.Hash.Matches(locator.RecordHash) {
+		return nil, r.failRead(ErrNotHeld)
+	}
+	if uint64(locator.Offset)+uint64(locator.Length) > uint64(r.prefix.bodyLength) {
 		return nil, ErrOutOfRange
 	}
-	return r.readPayload(int64(r.prefix.headerLength)+int64(offset), int64(length))
+	return r.readPayload(int64(r.prefix.headerLength)+int64(locator.Offset), int64(locator.Length))
 }
 
 // recordLocation is where a record's entry is stored.
@@ -150,12 +163,25 @@ func (r *Reader) locateThroughCache(id recordID) (recordLocation, error) {
 	return found, err
 }
 
+// locateRecord returns the copy in the highest file.
 func (r *Reader) locateRecord(id recordID) (recordLocation, error) {
 	for _, table := range slices.Backward(r.tables) {
-		if found, held := table.findRecord(id.segment, id.sequence); held {
-			return recordLocation{file: table.file, extent: found}, nil
+		found, held := table.findRecord(id.segment, id.sequence)
+		if !held {
+			continue
 		}
+		// The other appender's file may be higher, and yet be indexed first.
+		if table.file.number < r.store.lastReplacingFile.Load() {
+			if indexed, err := r.locateInIndex(id); err == nil && indexed.file.number > table.file.number {
+				return indexed, nil
+			}
+		}
+		return recordLocation{file: table.file, extent: found}, nil
 	}
+	return r.locateInIndex(id)
+}
+
+func (r *Reader) locateInIndex(id recordID) (recordLocation, error) {
 	if r.iterator == nil {
 		return recordLocation{}, ErrIndexUnavailable
 	}
@@ -191,8 +217,8 @@ func (r *Reader) seekRecord(id recordID, locate func(recordID) (recordLocation, 
 		return r.failRead(err)
 	}
 	readLength := int64(found.length)
-	if readLength > prefixBytes+maxUnblockedBytes {
-		readLength = prefixBytes
+	if readLength > prefixBytes+linkBytes+maxUnblockedBytes {
+		readLength = prefixBytes + linkBytes
 	}
 	data, startTime := r.resizeBuffer(readLength), time.Now()
 	if _, err := r.input.ReadAt(data, r.offset); err != nil {
@@ -203,10 +229,12 @@ func (r *Reader) seekRecord(id recordID, locate func(recordID) (recordLocation, 
 	}
 	prefix, intact := parseEntryPrefix(data, found.file.salt, r.offset)
 	if !intact || prefix.segment != segment || prefix.sequence != sequence || prefix.getEntryLength() != int64(found.length) ||
-		prefix.getTableLength() == 0 && updateChecksum(0, data[prefixBytes:]) != prefix.checksum {
+		prefix.getTableLength() == 0 && updateChecksum(0, data[prefix.getPrefixLength():]) != prefix.checksum {
 		return r.failRead(ErrDamaged)
 	}
-	r.prefix, r.payload = prefix, data[prefixBytes:]
+	if r.prefix = prefix; prefix.getTableLength() == 0 {
+		r.payload = data[prefix.getPrefixLength():]
+	}
 	return nil
 }
 
@@ -225,7 +253,7 @@ func (r *Reader) readPayload(start, length int64) ([]byte, error) {
 		tableLength := (endBlock - firstBlock) * checksumBytes
 		r.payloadStart = firstBlock * blockBytes
 		buffer := r.resizeBuffer(tableLength + min(endBlock*blockBytes, r.prefix.getPayloadLength()) - r.payloadStart)
-		table, tableOffset := buffer[:tableLength], r.offset+prefixBytes
+		table, tableOffset := buffer[:tableLength], r.offset+r.prefix.getPrefixLength()
 		r.payload = buffer[tableLength:]
 		_, err := r.input.ReadAt(table, tableOffset+firstBlock*checksumBytes)
 		if err == nil {

@@ -71,7 +71,7 @@ func (s *scanner) consumeBytes(count int64) ([]byte, error) {
 
 func (s *scanner) scanEntry() error {
 	start := s.offset
-	data, err := s.peekBytes(prefixBytes)
+	data, err := s.peekBytes(prefixBytes + linkBytes)
 	if err != nil {
 		return err
 	}
@@ -112,13 +112,13 @@ func (s *scanner) verifyEntry(prefix *entryPrefix) (bool, error) {
 		s.offset = s.length
 		return false, nil
 	}
-	headLength := prefixBytes + int(prefix.getTableLength())
+	headLength := int(prefix.getPrefixLength() + prefix.getTableLength())
 	s.table = slices.Grow(s.table[:0], headLength)[:headLength]
 	if _, err := io.ReadFull(s.reader, s.table); err != nil {
 		return false, err
 	}
 	s.offset += int64(headLength)
-	table, intact, checksum := s.table[prefixBytes:], true, uint32(0)
+	table, intact, checksum := s.table[prefix.getPrefixLength():], true, uint32(0)
 	for done := int64(0); done < prefix.getPayloadLength(); done += maxUnblockedBytes {
 		data, err := s.consumeBytes(min(prefix.getPayloadLength()-done, maxUnblockedBytes))
 		if err != nil {

@@ -56,6 +56,8 @@ var (
 type Entry struct {
 	Segment protocol.SegmentID
 	Record  protocol.Record
+	// IsReplacement means that the store may hold a different record at this sequence, of any size.
+	IsReplacement bool
 }
 
 // IsLarge reports whether record is written apart from small records.
@@ -109,6 +111,8 @@ type Store struct {
 	diskFull atomic.Bool
 	// hasLogDirectory stays false while a new store waits for space.
 	hasLogDirectory atomic.Bool
+	// lastReplacingFile is at least the number of every file that has a replacement.
+	lastReplacingFile atomic.Uint32
 
 	// cachedFiles are the newest finished files, of cachedBytes in all. Only the writer of checkpoints uses them.
 	cachedFiles []*logFile
@@ -148,6 +152,7 @@ func Open(options Options) (*Store, error) {
 	if err := s.recoverFiles(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the log store in %s: %w", options.Directory, err), s.replaceIndex(nil))
 	}
+	s.markReplacingFile()
 	return s, nil
 }
 
@@ -241,6 +246,17 @@ func (s *Store) listFiles() ([]*logFile, []*fileTable) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.files, s.tables
+}
+
+// markReplacingFile notes that the highest file may have a replacement, and returns its number.
+func (s *Store) markReplacingFile() (number uint32) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.files) > 0 {
+		number = s.files[len(s.files)-1].number
+	}
+	s.lastReplacingFile.Store(number)
+	return number
 }
 
 func findFile(files []*logFile, number uint32) *logFile {

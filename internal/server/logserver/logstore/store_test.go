@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 )
 
@@ -76,16 +77,16 @@ func TestRangeReadChecksOnlyItsBlocks(t *testing.T) {
 	reader := store.NewReader()
 	defer reader.Close()
 	for _, requested := range []extent{{0, 1}, {4000, 100}, {4100, 26}, {123_456, 300_000}, {5, 0}} {
-		data, err := reader.ReadBody(1, 1, requested.offset, requested.length)
+		data, err := reader.ReadBody(change.Locator{Segment: 1, Sequence: 1, Offset: requested.offset, Length: requested.length})
 		require.NoError(t, err)
 		require.Equal(t, string(entry.Record.Body[requested.offset:requested.getEnd()]), string(data))
 	}
 	header, err := reader.ReadHeader(1, 1)
 	require.NoError(t, err)
 	require.Equal(t, entry.Record.Header, header)
-	_, err = reader.ReadBody(1, 1, 2*largeRecordBytes-10, 10)
+	_, err = reader.ReadBody(change.Locator{Segment: 1, Sequence: 1, Offset: 2*largeRecordBytes - 10, Length: 10})
 	require.ErrorIs(t, err, ErrDamaged)
-	_, err = reader.ReadBody(1, 1, 2*largeRecordBytes-10, 11)
+	_, err = reader.ReadBody(change.Locator{Segment: 1, Sequence: 1, Offset: 2*largeRecordBytes - 10, Length: 11})
 	require.ErrorIs(t, err, ErrOutOfRange)
 }
 
@@ -165,11 +166,11 @@ func TestUnknownFileVersionIsRefused(t *testing.T) {
 	store.appendAndWait(makeEntry(1, 1, 10))
 	require.NoError(t, store.stop())
 	require.NoError(t, fs.RemoveAll("index"))
-	writeBytesAt(t, fs, listPaths(t, fs, "log", ".log")[0], 0, func(data []byte) { appendFileHeader(data[:0], 2) }, fileHeaderBytes)
+	writeBytesAt(t, fs, listPaths(t, fs, "log", ".log")[0], 0, func(data []byte) { appendFileHeader(data[:0], 3) }, fileHeaderBytes)
 
 	_, err := Open(store.options)
 	require.ErrorIs(t, err, ErrUnknownFormat)
-	require.ErrorContains(t, err, "version 2, expected 1")
+	require.ErrorContains(t, err, "version 3, expected 2")
 }
 
 func TestSequenceSetMatchesModel(t *testing.T) {

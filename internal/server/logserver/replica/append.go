@@ -45,7 +45,7 @@ func measureRecord(record *protocol.Record) (sizeClass, int) {
 	return smallClass, record.GetPayloadSize() + recordOverhead
 }
 
-func (r *Replica) handleAppend(now time.Duration, from protocol.Address, message *protocol.Append, validationError error) {
+func (r *Replica) handleAppend(now time.Duration, from protocol.Address, message *protocol.Append, validation Validation) {
 	s, reason, detail := r.authorizeAppend(message)
 	if s == nil {
 		r.acknowledger.sendRefusal(from, message.Segment, reason, detail)
@@ -53,7 +53,7 @@ func (r *Replica) handleAppend(now time.Duration, from protocol.Address, message
 	}
 	r.batcher.countRecord(s)
 	s.writer, s.usedAt = from, now
-	record := &message.Record
+	record, validationError := &message.Record, validation.err
 	if validationError == nil && record.Sequence < s.First {
 		validationError = fmt.Errorf("sequence %d is below the segment's first sequence %d", record.Sequence, s.First)
 	}
@@ -71,9 +71,9 @@ func (r *Replica) handleAppend(now time.Duration, from protocol.Address, message
 	case s.refusal != 0:
 		r.acknowledger.sendRefusal(from, s.ID, s.refusal, detail)
 	case record.Sequence <= s.tail:
-		r.acknowledger.queueAcknowledgement(s)
+		r.acknowledger.queueAcknowledgement(s, record.Sequence)
 	case record.Sequence <= s.submitted:
-	case !r.admission.hasCapacityFor(s, class) || !r.acceptRecord(now, s, record):
+	case !r.admission.hasCapacityFor(s, class) || !r.acceptRecord(now, s, &pendingRecord{Record: *record, digest: validation.digest}):
 		r.acknowledger.sendRefusal(from, s.ID, protocol.RefusedOverloaded, "")
 	}
 }
@@ -153,10 +153,17 @@ func (s *segment) canSubmit(record *protocol.Record) bool {
 	return record.Sequence == s.submitted+1 && (s.submitted == s.tail || class == s.submittedClass)
 }
 
+// pendingRecord is a record above the submitted ones. One from the writer has a digest, and one from a peer has its link.
+type pendingRecord struct {
+	protocol.Record
+	digest   digest
+	isPulled bool
+}
+
 // acceptRecord submits or buffers a record above s.submitted. It returns false if the buffer is full.
-func (r *Replica) acceptRecord(now time.Duration, s *segment, record *protocol.Record) bool {
+func (r *Replica) acceptRecord(now time.Duration, s *segment, record *pendingRecord) bool {
 	r.segments.activateSegment(s)
-	if s.canSubmit(record) {
+	if s.canSubmit(&record.Record) {
 		r.submitRecord(s, record)
 		r.submitBuffered(s)
 		return true
@@ -164,11 +171,11 @@ func (r *Replica) acceptRecord(now time.Duration, s *segment, record *protocol.R
 	return r.admission.bufferRecord(now, s, record)
 }
 
-func (a *admission) bufferRecord(now time.Duration, s *segment, record *protocol.Record) bool {
-	index, found := slices.BinarySearchFunc(s.buffered, record.Sequence, func(other protocol.Record, sequence uint64) int {
+func (a *admission) bufferRecord(now time.Duration, s *segment, record *pendingRecord) bool {
+	index, found := slices.BinarySearchFunc(s.buffered, record.Sequence, func(other pendingRecord, sequence uint64) int {
 		return cmp.Compare(other.Sequence, sequence)
 	})
-	class, size := measureRecord(record)
+	class, size := measureRecord(&record.Record)
 	if found || a.bufferedBytes[class] >= a.config.Limits.BufferedBytes[class] {
 		return found
 	}
@@ -184,13 +191,20 @@ func (a *admission) bufferRecord(now time.Duration, s *segment, record *protocol
 	return true
 }
 
-func (r *Replica) submitRecord(s *segment, record *protocol.Record) {
-	s.submitted, s.submittedClass = record.Sequence, r.storeRecord(s.ID, record)
+// submitRecord drops a pulled record that does not continue the submitted ones.
+func (r *Replica) submitRecord(s *segment, record *pendingRecord) {
+	if !record.isPulled {
+		record.Link = record.digest.computeLink(s.ID, s.submittedHash)
+	}
+	if record.Link.Previous == s.submittedHash {
+		s.submitted, s.submittedHash = record.Sequence, record.Link.Hash
+		s.submittedClass = r.storeEntry(logstore.Entry{Segment: s.ID, Record: record.Record, IsReplacement: record.Sequence <= s.replacedTail})
+	}
 }
 
-func (r *Replica) storeRecord(id protocol.SegmentID, record *protocol.Record) sizeClass {
-	class := r.admission.chargeRecord(record)
-	if entry := (logstore.Entry{Segment: id, Record: *record}); class == smallClass {
+func (r *Replica) storeEntry(entry logstore.Entry) sizeClass {
+	class := r.admission.chargeRecord(&entry.Record)
+	if class == smallClass {
 		r.batcher.held = append(r.batcher.held, entry)
 	} else {
 		r.Storage.Append(entry)
@@ -200,7 +214,7 @@ func (r *Replica) storeRecord(id protocol.SegmentID, record *protocol.Record) si
 
 func (r *Replica) submitBuffered(s *segment) {
 	for len(s.buffered) > 0 && !r.diskFull {
-		if record := &s.buffered[0]; s.canSubmit(record) {
+		if record := &s.buffered[0]; s.canSubmit(&record.Record) {
 			r.submitRecord(s, record)
 		} else if record.Sequence > s.submitted {
 			return
@@ -210,9 +224,9 @@ func (r *Replica) submitBuffered(s *segment) {
 }
 
 func (a *admission) popBuffered(s *segment) {
-	class, size := measureRecord(&s.buffered[0])
+	class, size := measureRecord(&s.buffered[0].Record)
 	a.bufferedBytes[class] -= size
-	s.buffered[0] = protocol.Record{}
+	s.buffered[0] = pendingRecord{}
 	if s.buffered = s.buffered[1:]; len(s.buffered) == 0 {
 		s.buffered = nil
 	}
@@ -240,15 +254,19 @@ func (r *Replica) HandleBatch(now time.Duration, batch logstore.Batch) {
 		case batch.DiskFull:
 			r.failSubmitted(s)
 		case entry.Record.Sequence == s.tail+1:
-			r.advanceTail(now, s, &headers, entry.Record.Header)
+			r.advanceTail(now, s, &headers, &entry.Record)
 		}
 	}
 	r.finishStep(now)
 }
 
-func (r *Replica) advanceTail(now time.Duration, s *segment, headers *headerArena, header []byte) {
+func (r *Replica) advanceTail(now time.Duration, s *segment, headers *headerArena, record *protocol.Record) {
+	header := record.Header
 	s.tail++
-	s.submitted, s.advancedAt, s.lackedBy = max(s.submitted, s.tail), now, 0
+	s.hashes.AppendHashes(record.Link.Hash)
+	if s.advancedAt, s.lackedBy = now, 0; s.submitted < s.tail {
+		s.submitted, s.submittedHash = s.tail, record.Link.Hash
+	}
 	// A run of headers has no gap, even if the cut has overtaken it.
 	if len(header) > r.Limits.ReportedHeaderBytes {
 		s.unreportedHeaders = nil
@@ -257,15 +275,17 @@ func (r *Replica) advanceTail(now time.Duration, s *segment, headers *headerAren
 		s.unreportedHeaders = headers.appendHeader(s.unreportedHeaders, header)
 		r.reporter.queueReport(s)
 	}
-	r.acknowledger.queueAcknowledgement(s)
+	r.acknowledger.queueAcknowledgement(s, s.tail)
 	r.submitBuffered(s)
-	if s.seal != nil && s.tail == s.seal.fillThrough {
-		r.respondToSeal(s)
+	if s.seal != nil && s.tail == s.seal.fill.Last {
+		s.seal.isResponseDue = true
 	}
+	r.verifySegment(s)
+	r.respondToSealIfDue(s)
 }
 
 func (r *Replica) failSubmitted(s *segment) {
-	s.submitted = s.tail
+	s.submitted, s.submittedHash = s.tail, s.getTailPrefix().Hash
 	r.admission.dropBuffered(s)
 	if s.refusal == 0 {
 		s.stopAcknowledging(protocol.RefusedDiskFull)
@@ -285,7 +305,9 @@ type acknowledger struct {
 	refusalCounts [protocol.RefusedOverloaded + 1]uint64
 }
 
-func (a *acknowledger) queueAcknowledgement(s *segment) {
+// queueAcknowledgement covers the records from first through the tail.
+func (a *acknowledger) queueAcknowledgement(s *segment, first uint64) {
+	s.acknowledged = min(s.acknowledged, first-1)
 	if !s.acknowledgementDue && s.writer != 0 {
 		s.acknowledgementDue, a.unacknowledged = true, append(a.unacknowledged, s)
 	}
@@ -302,7 +324,11 @@ func (a *acknowledger) sendAcknowledgements() {
 			message = new(protocol.Acknowledge)
 			a.acknowledgements[s.writer] = message
 		}
-		message.Tails = append(message.Tails, a.signer.SignTail(s.ID, s.tail))
+		for sequence := max(s.acknowledged+1, s.hashes.GetFirst(), s.First); sequence <= s.tail; sequence++ {
+			hash, _ := s.hashes.FindHash(sequence)
+			message.Tails = append(message.Tails, a.signer.SignTail(s.ID, sequence, hash))
+		}
+		s.acknowledged = s.tail
 	}
 	for _, s := range a.unacknowledged {
 		if message := a.acknowledgements[s.writer]; message != nil {

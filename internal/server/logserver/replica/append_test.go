@@ -23,11 +23,14 @@ func TestNothingCountsBeforeItsFlush(t *testing.T) {
 	a.Tick(shard.now)
 	shard.requireAcknowledgement()
 	require.Empty(t, takeMessages[protocol.ReportTails](shard))
-	require.Equal(t, []protocol.Sealed{{Segment: sealed.ID, Attempt: 7, Boot: a.Boot}}, takeMessages[protocol.Sealed](shard))
+	require.Empty(t, takeMessages[protocol.Sealed](shard))
 
 	a.flush()
+	response := protocol.Sealed{Segment: sealed.ID, Attempt: 7, Boot: a.Boot, Tail: 1, Hash: computeHash(sealed, 1)}
+	require.Equal(t, []protocol.Sealed{response}, takeMessages[protocol.Sealed](shard))
 	shard.requireAcknowledgement(makeTail(first, 2), makeTail(second, 1))
 	expected := protocol.SegmentReport{Segment: 1, Log: 1, Shard: 1, First: 1, Tail: 2, HeadersFirst: 1,
+		Hash: computeHash(first, 2), Hashes: listHashes(first, 2),
 		Headers: [][]byte{makeRecord(1, 10).Header, makeRecord(2, 10).Header}}
 	require.Equal(t, expected, takeMessages[protocol.ReportTails](shard)[0].Segments[0])
 
@@ -71,10 +74,12 @@ func TestRestartedReplicaRefusesItsOldSegments(t *testing.T) {
 	a.sendRecords(segment, 3, 4)
 	a.seal(segment, 0)
 	require.Empty(t, takeMessages[protocol.Sealed](shard), "the disk has not been read")
+	a.storage.CompleteReads(shard.now, a.Replica) // the tail, and then its links
 	shard.runFor(tickLength)
 	shard.requireRefusals(protocol.RefusedRestarted, protocol.RefusedRestarted)
 	shard.requireAcknowledgement()
-	require.Equal(t, []protocol.Sealed{{Segment: 1, Attempt: 7, Boot: a.Boot, Tail: 3}}, takeMessages[protocol.Sealed](shard))
+	expected := protocol.Sealed{Segment: 1, Attempt: 7, Boot: a.Boot, Tail: 3, Hash: computeHash(segment, 3)}
+	require.Equal(t, []protocol.Sealed{expected}, takeMessages[protocol.Sealed](shard))
 }
 
 func TestReorderedAndLargeRecordsAreStoredInOrder(t *testing.T) {
@@ -189,12 +194,14 @@ func TestTailsAreRepeatedUntilCut(t *testing.T) {
 		return reports[len(reports)-1]
 	}
 	expected := protocol.ReportTails{
-		Repeated: true, Segments: []protocol.SegmentReport{{Segment: 1, Log: 1, Shard: 1, First: 1, Tail: 5, Headers: nil}},
+		Repeated: true, Segments: []protocol.SegmentReport{{
+			Segment: 1, Log: 1, Shard: 1, First: 1, Tail: 5, Hash: computeHash(segment, 5), HeadersFirst: 1, Hashes: listHashes(segment, 5),
+		}},
 	}
 	require.Equal(t, expected, takeLastReport())
 
-	segment.Closed, segment.End = true, 3
-	expected.Segments[0].Tail, expected.Segments[0].Durable = 3, 3
+	segment.Closed, segment.End, segment.EndHash = true, 3, computeHash(segment, 3)
+	expected.Segments[0] = protocol.SegmentReport{Segment: 1, Log: 1, Shard: 1, First: 1, Durable: 3, Hash: segment.EndHash}
 	require.Equal(t, expected, takeLastReport())
 
 	segment.Cut = 3
@@ -233,7 +240,10 @@ func TestFetchHeadersReturnsUndamagedPrefixes(t *testing.T) {
 	a.Step(shard.now, indexerAddress,
 		&protocol.FetchHeaders{Nonce: 9, Ranges: []protocol.SegmentRange{{Segment: 8, First: 1, Last: 1}, {Segment: 1, First: 2, Last: 9}}})
 	shard.runFor(tickLength)
-	expected := protocol.Headers{Nonce: 9, Runs: []protocol.HeaderRun{{Segment: 1, First: 2, Headers: [][]byte{makeRecord(2, 10).Header}}}}
+	expected := protocol.Headers{Nonce: 9, Runs: []protocol.HeaderRun{{
+		Segment: 1, First: 2, Headers: [][]byte{makeRecord(2, 10).Header},
+		Hashes: listHashes(segment, 2)[1:], PreviousHash: computeHash(segment, 1),
+	}}}
 	require.Equal(t, []protocol.Headers{expected}, takeMessages[protocol.Headers](shard))
 }
 

@@ -133,17 +133,18 @@ func (r *Replica) handleSegmentStates(from protocol.Address, message *protocol.S
 
 func (r *Replica) mergeState(state *protocol.SegmentState) {
 	if state.Closed {
-		r.filler.discardDamageAbove(state.ID, state.End)
+		r.filler.setEnd(state.ID, state.GetCommitted())
 	}
 	if r.segments.byID[state.ID] == nil && (state.Shard != r.shard || r.catalog.isListed(state.Shard, state.ID)) {
 		return
 	}
 	s := r.ensureSegment(&state.Segment)
-	s.Cut = max(s.Cut, state.Cut)
+	s.mergeCut(state.GetCutPrefix())
 	if state.Closed && !s.Closed {
-		s.Closed, s.End = true, state.End
+		s.Closed, s.End, s.EndHash = true, state.End, state.EndHash
 		s.stopAcknowledging(protocol.RefusedSealed)
 		r.reporter.queueReport(s)
 		r.fillIfRequired(s)
 	}
+	r.verifySegment(s)
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -13,6 +14,8 @@ import (
 // the peers. It also exists for a retired segment, to repair it.
 type fill struct {
 	segment protocol.SegmentID
+	// end is empty until a sequencer has given it. It is the anchor for the repair of a retired segment.
+	end protocol.Prefix
 	// damaged records stay until their new copy is flushed; unfetched, until it arrives.
 	damaged, unfetched logstore.SequenceSet
 	// unrepairableBy has the peers that lacked the damaged records when last asked.
@@ -94,21 +97,43 @@ func (l *filler) restartFills(now time.Duration) (damaged []protocol.SegmentID) 
 	return damaged
 }
 
-// appendMissingRanges appends the damaged ranges of a fill, then the gap after the submitted records.
-func (l *filler) appendMissingRanges(ranges []protocol.SegmentRange, f *fill) []protocol.SegmentRange {
-	for _, interval := range f.unfetched[:min(len(f.unfetched), l.config.Limits.DamageRanges)] {
-		ranges = append(ranges, protocol.SegmentRange{Segment: f.segment, First: interval.First, Last: interval.Last})
+// findRepairAnchor returns the shortest known prefix of this replica's own records that includes sequence.
+// So a repair never changes which records it holds.
+func (l *filler) findRepairAnchor(f *fill, sequence uint64) (anchor protocol.Prefix, isKnown bool) {
+	switch s := l.segments.byID[f.segment]; {
+	case s == nil:
+		return f.end, sequence <= f.end.Last
+	case !s.loaded:
+		return anchor, false
+	case sequence <= s.verified.Last:
+		return s.verified, true
+	default:
+		return s.findPrefix(max(sequence, s.hashes.GetFirst()))
 	}
+}
+
+func (l *filler) appendDamagedRanges(ranges []protocol.SegmentRange, f *fill) []protocol.SegmentRange {
+	for _, interval := range f.unfetched[:min(len(f.unfetched), l.config.Limits.DamageRanges)] {
+		if anchor, isKnown := l.findRepairAnchor(f, interval.Last); isKnown {
+			ranges = append(ranges, protocol.SegmentRange{Segment: f.segment, First: interval.First, Last: interval.Last, Anchor: anchor})
+		}
+	}
+	return ranges
+}
+
+// appendMissingRange appends the gap after the submitted records.
+func (l *filler) appendMissingRange(ranges []protocol.SegmentRange, f *fill) []protocol.SegmentRange {
 	s := l.segments.byID[f.segment]
 	if s == nil || !s.loaded {
 		return ranges
 	}
-	last := s.getTarget()
+	anchor := s.getAnchor()
+	last := cmp.Or(anchor.Last, s.getTarget())
 	if len(s.buffered) > 0 {
 		last = min(last, s.buffered[0].Sequence-1)
 	}
 	if s.submitted < last {
-		ranges = append(ranges, protocol.SegmentRange{Segment: s.ID, First: s.submitted + 1, Last: last})
+		ranges = append(ranges, protocol.SegmentRange{Segment: s.ID, First: s.submitted + 1, Last: last, Anchor: anchor})
 	}
 	return ranges
 }
@@ -121,7 +146,9 @@ func (r *Replica) HandleDamage(now time.Duration, records protocol.SegmentRange)
 
 func (l *filler) addDamage(records protocol.SegmentRange) {
 	if s := l.segments.byID[records.Segment]; s != nil {
-		records.Last = s.clampToEnd(records.Last)
+		if records.Last = s.clampToEnd(records.Last); s.loaded {
+			records.Last = min(records.Last, s.tail)
+		}
 	}
 	if f := l.fills[records.Segment]; records.First > records.Last ||
 		f != nil && records.First == records.Last && f.damaged.Contains(records.First) {
@@ -132,6 +159,13 @@ func (l *filler) addDamage(records protocol.SegmentRange) {
 	f.unfetched.Add(records.First, records.Last)
 	f.unrepairableBy = 0
 	l.damagedCount += records.Last - records.First + 1
+}
+
+func (l *filler) setEnd(id protocol.SegmentID, end protocol.Prefix) {
+	if f := l.fills[id]; f != nil {
+		f.end = end
+	}
+	l.discardDamageAbove(id, end.Last)
 }
 
 func (l *filler) discardDamageAbove(id protocol.SegmentID, end uint64) {

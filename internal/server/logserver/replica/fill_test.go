@@ -55,7 +55,7 @@ func TestSealFillsFromThePeerThatIsUp(t *testing.T) {
 		shard.runFor(time.Second)
 		response := protocol.Sealed{Segment: segment.ID, Attempt: 7, Boot: c.Boot}
 		filled := response
-		filled.Tail = 5
+		filled.Tail, filled.Hash = 5, computeHash(segment, 5)
 		require.Equal(t, []protocol.Sealed{response, filled}, takeMessages[protocol.Sealed](shard))
 	}
 }
@@ -121,6 +121,7 @@ func TestSealWaitsForRepair(t *testing.T) {
 			b.sendRecords(segment, 1, 3)
 			expected.Boot, expected.Tail = a.Boot, 5
 		}
+		expected.Hash = computeHash(segment, expected.Tail)
 		b.down = true
 		damageRecord(a, segment, 3)
 		a.seal(segment, 0)

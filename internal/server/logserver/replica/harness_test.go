@@ -69,7 +69,8 @@ func (s *testServer) sendRecords(segment *protocol.SegmentState, first, last uin
 }
 
 func (s *testServer) seal(segment *protocol.SegmentState, fillThrough uint64) {
-	s.Step(s.shard.now, sequencerAddress, &protocol.Seal{Segment: segment.Segment, Attempt: 7, FillThrough: fillThrough})
+	fill := protocol.Prefix{Last: fillThrough, Hash: computeHash(segment, fillThrough)}
+	s.Step(s.shard.now, sequencerAddress, &protocol.Seal{Segment: segment.Segment, Attempt: 7, Fill: fill, FillBoot: s.Boot})
 }
 
 func (s *testServer) requireRecords(segment *protocol.SegmentState, last uint64) {
@@ -79,6 +80,7 @@ func (s *testServer) requireRecords(segment *protocol.SegmentState, last uint64)
 	for sequence := segment.First; sequence <= last; sequence++ {
 		record, err := s.storage.ReadRecord(segment.ID, sequence)
 		require.NoError(s.shard.t, err, "server %d, sequence %d", s.id, sequence)
+		record.Link = protocol.Link{}
 		require.Equal(s.shard.t, makeRecord(sequence, len(record.Body)), record)
 	}
 }
@@ -123,6 +125,24 @@ func makeRecord(sequence uint64, bodyLength int) protocol.Record {
 	return record
 }
 
+// listHashes returns the running hashes of the records that sendRecords sends, through last.
+func listHashes(segment *protocol.SegmentState, last uint64) (hashes []change.RunningHash) {
+	var link protocol.Link
+	for sequence := segment.First; sequence <= last; sequence++ {
+		record := makeRecord(sequence, 10)
+		link = deriveHashKey(grantKey).addRecord(&record).computeLink(segment.ID, link.Hash)
+		hashes = append(hashes, link.Hash)
+	}
+	return hashes
+}
+
+func computeHash(segment *protocol.SegmentState, last uint64) change.RunningHash {
+	if last < segment.First {
+		return 0
+	}
+	return listHashes(segment, last)[last-segment.First]
+}
+
 func (h *testShard) openSegment() *protocol.SegmentState {
 	id := uint64(len(h.segments) + 1)
 	state := &protocol.SegmentState{Segment: protocol.Segment{Agent: fmt.Sprint("agent", id), ID: id, Log: uint32(id), Shard: 1, First: 1}}
@@ -134,7 +154,8 @@ func (h *testShard) openSegment() *protocol.SegmentState {
 }
 
 func closeAndCut(segment *protocol.SegmentState, end uint64) {
-	segment.Closed, segment.End, segment.Cut = true, end, end
+	hash := computeHash(segment, end)
+	segment.Closed, segment.End, segment.Cut, segment.EndHash, segment.CutHash = true, end, end, hash, hash
 }
 
 func (h *testShard) respondToQuery(query *protocol.QuerySegments) *protocol.SegmentStates {
@@ -216,8 +237,10 @@ func (h *testShard) requireAcknowledgement(tails ...protocol.SegmentTail) {
 	}
 }
 
+// listTails returns the last sequence that message acknowledges of each segment.
 func listTails(message protocol.Acknowledge) (tails []protocol.SegmentTail) {
 	for _, signed := range message.Tails {
+		tails = slices.DeleteFunc(tails, func(earlier protocol.SegmentTail) bool { return earlier.Segment == signed.Segment })
 		tails = append(tails, protocol.SegmentTail{Segment: signed.Segment, Tail: signed.Tail})
 	}
 	return tails

@@ -35,7 +35,7 @@ func (c *roundCounts) addSegment(s *segment, isListed bool, allPeers peerSet) {
 	if !s.Closed && s.refusal == protocol.RefusedRestarted {
 		c.inheritedCount++
 	}
-	if !s.loaded || s.unverifiedTail > 0 {
+	if !s.loaded || s.unverifiedTail > 0 || s.isVerificationPending() {
 		c.unloadedCount++
 	} else if s.tail < s.getDurable() || s.submitted < s.overdueTarget {
 		c.behindCount++
@@ -93,10 +93,10 @@ func (r *Replica) GetHealth() cluster.Health {
 }
 
 // GetTail returns the flushed tail of a segment, or 0 if this boot has not seen
-// it. The tail is not known for a retired segment, or before the disk is read.
+// it. The tail is not known for a retired or rewound segment, or before the disk is read.
 func (r *Replica) GetTail(id protocol.SegmentID) (tail uint64, known bool) {
 	if s := r.segments.byID[id]; s != nil {
-		return s.tail, s.loaded
+		return s.tail, s.loaded && s.tail >= s.replacedTail
 	}
 	return 0, !r.catalog.isRetired(r.shard, id)
 }
@@ -105,6 +105,8 @@ func (r *Replica) GetTail(id protocol.SegmentID) (tail uint64, known bool) {
 type Statistics struct {
 	SegmentCount, UnflushedBytes             int
 	PulledCount, DamagedCount, RepairedCount uint64
+	// RewindCount counts the times that a segment's records contradicted a committed hash.
+	RewindCount uint64
 	// RefusalCounts counts refused appends by reason.
 	RefusalCounts [protocol.RefusedOverloaded + 1]uint64
 }
@@ -114,6 +116,6 @@ func (r *Replica) GetStatistics() Statistics {
 	return Statistics{
 		SegmentCount: len(r.segments.byID), UnflushedBytes: r.admission.unflushedBytes[smallClass] + r.admission.unflushedBytes[largeClass],
 		PulledCount: r.filler.pulledCount, DamagedCount: r.filler.damagedCount, RepairedCount: r.filler.repairedCount,
-		RefusalCounts: r.acknowledger.refusalCounts,
+		RefusalCounts: r.acknowledger.refusalCounts, RewindCount: r.rewindCount,
 	}
 }

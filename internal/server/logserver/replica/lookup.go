@@ -19,7 +19,8 @@ func (r *Replica) handleQueryTail(from protocol.Address, query *protocol.QueryTa
 
 func readChangeState(reader logstore.RecordReader, query *protocol.QueryRecord) *protocol.ChangeState {
 	var header change.Header
-	if encoded, err := reader.ReadHeader(query.Segment, query.Sequence); err != nil || codec.Decode(encoded, &header) != nil {
+	holdsRecord := holdsAnchor(reader, query.Segment, query.Anchor)
+	if encoded, err := reader.ReadHeader(query.Segment, query.Sequence); !holdsRecord || err != nil || codec.Decode(encoded, &header) != nil {
 		return &protocol.ChangeState{Nonce: query.Nonce}
 	}
 	return protocol.NewChangeState(query.Nonce, change.Outcome{Status: change.StatusDurable}, &header, query.Segment)
@@ -34,9 +35,9 @@ func (r *Replica) handleQueryAppend(now time.Duration, from protocol.Address, qu
 	case reason != 0:
 		r.acknowledger.sendRefusal(from, query.Segment, reason, detail)
 	case query.Sequence <= s.tail:
-		r.acknowledger.queueAcknowledgement(s)
+		r.acknowledger.queueAcknowledgement(s, query.Sequence)
 	default:
-		isBuffered := slices.ContainsFunc(s.buffered, func(record protocol.Record) bool { return record.Sequence == query.Sequence })
+		isBuffered := slices.ContainsFunc(s.buffered, func(record pendingRecord) bool { return record.Sequence == query.Sequence })
 		isMissing := query.Sequence > s.submitted && !isBuffered
 		r.Sender.Send(from, &protocol.AppendStatus{Segment: s.ID, Sequence: query.Sequence, IsMissing: isMissing})
 	}

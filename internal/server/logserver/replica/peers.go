@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
@@ -33,6 +34,7 @@ func (p *peer) getBit() peerSet { return 1 << p.index }
 // peerTail is what a peer has said about a segment in its current boot.
 type peerTail struct {
 	tail  uint64
+	hash  change.RunningHash
 	known bool
 }
 
@@ -75,6 +77,7 @@ func (r *Replica) resetPeerState(p *peer) {
 	for _, s := range r.segments.active {
 		s.peerTails[p.index] = peerTail{}
 		s.lackedBy &^= p.getBit()
+		s.divergedPeers &^= p.getBit()
 	}
 	r.filler.forgetPeer(p)
 }
@@ -91,6 +94,14 @@ func (g *peerGroup) announceTails(active []*segment) {
 	}
 }
 
+func (s *segment) describeTail() protocol.SegmentTail {
+	tail := s.getTailPrefix()
+	if s.Closed && s.tail >= s.End {
+		tail = s.GetCommitted()
+	}
+	return protocol.SegmentTail{Segment: s.ID, Tail: tail.Last, Hash: tail.Hash}
+}
+
 func (g *peerGroup) announceToPeer(p *peer, active []*segment) {
 	var behind []*segment
 	for _, s := range active {
@@ -101,7 +112,7 @@ func (g *peerGroup) announceToPeer(p *peer, active []*segment) {
 	for segments := range slices.Chunk(behind, g.config.Limits.AnnouncedTails) {
 		message := &protocol.PeerTails{Boot: g.config.Boot, Tails: make([]protocol.SegmentTail, len(segments))}
 		for index, s := range segments {
-			message.Tails[index] = protocol.SegmentTail{Segment: s.ID, Tail: s.clampToEnd(s.tail)}
+			message.Tails[index] = s.describeTail()
 			if !s.peerTails[p.index].known {
 				message.Segments = append(message.Segments, s.Segment)
 			}
@@ -131,12 +142,14 @@ func (r *Replica) handlePeerTails(from protocol.Address, message *protocol.PeerT
 		s := r.segments.byID[announced.Segment]
 		if s != nil {
 			r.segments.activateSegment(s)
-			s.peerTails[p.index] = peerTail{max(s.peerTails[p.index].tail, announced.Tail), true}
+			if announced.Tail >= s.peerTails[p.index].tail {
+				s.peerTails[p.index] = peerTail{announced.Tail, announced.Hash, true}
+			}
 		}
 		switch {
 		case message.IsResponse:
 		case s != nil && s.loaded:
-			response.Tails = append(response.Tails, protocol.SegmentTail{Segment: s.ID, Tail: s.tail})
+			response.Tails = append(response.Tails, s.describeTail())
 		case s == nil && r.catalog.isRetired(r.shard, announced.Segment):
 			response.Tails = append(response.Tails, announced) // this replica needs nothing more of it
 		}

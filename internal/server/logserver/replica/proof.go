@@ -16,7 +16,7 @@ func (r *Replica) handleRequestProof(from protocol.Address, request *protocol.Re
 	incomplete := map[protocol.SegmentID]bool{}
 	var open []protocol.SegmentID
 	for _, s := range slices.Concat(r.segments.active, r.segments.idle.list) {
-		if s.ID > request.LastSegment || s.Closed && s.loaded && s.unverifiedTail == 0 && s.tail >= s.End {
+		if s.ID > request.LastSegment || s.Closed && s.unverifiedTail == 0 && s.isVerified() {
 			continue
 		}
 		incomplete[s.ID] = true

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/logserver/logstore"
 )
 
 const (
@@ -55,9 +56,11 @@ func (l *filler) startPull(now time.Duration, p *peer) {
 				return false
 			}
 			start := len(ranges)
-			ranges = l.appendMissingRanges(ranges, f)
+			ranges = l.appendDamagedRanges(ranges, f)
+			damageCount := len(ranges) - start
+			ranges = l.appendMissingRange(ranges, f)
 			if f.scheduled = len(ranges) > start; f.scheduled {
-				parts = append(parts, pullPart{f, len(ranges) - start, min(len(f.unfetched), l.config.Limits.DamageRanges)})
+				parts = append(parts, pullPart{f, len(ranges) - start, damageCount})
 			}
 			return true
 		})
@@ -91,30 +94,52 @@ func (r *Replica) handlePulledRecords(now time.Duration, from protocol.Address, 
 		return
 	}
 	previousBytes := r.admission.unflushedBytes
-	for _, run := range message.Runs {
-		for index := range run.Records {
-			r.acceptPulledRecord(now, run.Segment, &run.Records[index])
+	runs := slices.Clone(message.Runs)
+	for index := range runs {
+		if run := &runs[index]; !r.diskFull && !r.stopping {
+			if r.acceptRepairs(run); !r.acceptContinuation(now, p, run) {
+				run.Records = nil // the peer has nothing to give
+			}
 		}
 	}
 	r.admission.markPulled(previousBytes)
 	if p.pull != nil && p.pull.nonce == message.Nonce {
 		parts := p.pull.parts
 		p.pull, p.pullTimeout = nil, max(minPullTimeout, min(4*(now-p.pull.sentAt), maxPullTimeout))
-		r.finishPull(p, parts, message.Runs)
+		r.finishPull(p, parts, runs)
 	}
 }
 
-func (r *Replica) acceptPulledRecord(now time.Duration, id protocol.SegmentID, record *protocol.Record) {
-	if r.diskFull || r.stopping {
+func (r *Replica) acceptRepairs(run *protocol.RecordRun) {
+	f := r.filler.fills[run.Segment]
+	if f == nil || len(f.unfetched) == 0 || r.segments.byID[run.Segment] == nil && !r.catalog.isRetired(r.shard, run.Segment) {
 		return
 	}
-	sequence := record.Sequence
-	if f := r.filler.fills[id]; f != nil && f.unfetched.Contains(sequence) {
-		f.unfetched.Remove(sequence, sequence)
-		r.storeRecord(id, record)
-		r.stalls.copyingRounds = 0
-	} else if s := r.segments.byID[id]; s != nil && s.loaded && sequence > s.submitted && sequence == s.clampToEnd(sequence) {
-		if r.acceptRecord(now, s, record) {
+	if anchor, isKnown := r.filler.findRepairAnchor(f, run.Anchor.Last); !isKnown || anchor != run.Anchor {
+		return
+	}
+	for _, record := range run.Records {
+		if record.Sequence <= run.Anchor.Last && f.unfetched.Contains(record.Sequence) {
+			f.unfetched.Remove(record.Sequence, record.Sequence)
+			r.storeEntry(logstore.Entry{Segment: run.Segment, Record: record})
+			r.stalls.copyingRounds = 0
+		}
+	}
+}
+
+// acceptContinuation takes the records above the submitted ones. It returns false if the peer holds other records than this replica.
+func (r *Replica) acceptContinuation(now time.Duration, p *peer, run *protocol.RecordRun) bool {
+	s := r.segments.byID[run.Segment]
+	if s == nil || !s.loaded || !s.acceptsAnyContinuation() && run.Anchor != s.getAnchor() {
+		return true
+	}
+	for _, record := range run.Records {
+		switch {
+		case record.Sequence <= s.submitted || record.Sequence > run.Anchor.Last && !s.acceptsAnyContinuation():
+		case record.Sequence == s.submitted+1 && record.Link.Previous != s.submittedHash:
+			s.divergedPeers |= p.getBit()
+			return run.Anchor.Hash != 0 && run.Anchor == s.GetCommitted() && r.rewindSegment(s, s.verified)
+		case r.acceptRecord(now, s, &pendingRecord{Record: record, isPulled: true}):
 			r.filler.pulledCount++
 			r.stalls.copyingRounds = 0
 			if r.isPagingPaused() {
@@ -122,6 +147,7 @@ func (r *Replica) acceptPulledRecord(now time.Duration, id protocol.SegmentID, r
 			}
 		}
 	}
+	return true
 }
 
 func hasRecords(run protocol.RecordRun) bool { return len(run.Records) > 0 }

@@ -35,6 +35,8 @@ type Config struct {
 // Replica is the state machine of one boot of a log server. It is not safe for concurrent use.
 type Replica struct {
 	Config
+	// hashKey is immutable.
+	hashKey digest
 
 	view *cluster.View
 	// shard is 0 for a spare.
@@ -49,6 +51,7 @@ type Replica struct {
 	nextRoundAt time.Duration
 	roundCounts roundCounts
 	stalls      stalls
+	rewindCount uint64
 	// skippableRounds is how many rounds would find no work, unless a step comes first.
 	skippableRounds uint64
 
@@ -65,7 +68,7 @@ type Replica struct {
 // NewReplica returns a Replica that knows no segment yet.
 func NewReplica(config Config) *Replica {
 	config.Limits.applyDefaults()
-	r := &Replica{Config: config}
+	r := &Replica{Config: config, hashKey: deriveHashKey(config.GrantKey)}
 	r.segments.byID = map[protocol.SegmentID]*segment{}
 	r.peers.config, r.admission.config, r.batcher.config = &r.Config, &r.Config, &r.Config
 	r.catalog = catalog{
@@ -76,29 +79,29 @@ func NewReplica(config Config) *Replica {
 		signer: protocol.NewTailSigner(config.GrantKey, protocol.Replica{Node: config.Self, Boot: config.Boot}),
 	}
 	r.filler = filler{config: &r.Config, segments: &r.segments, peers: &r.peers, fills: map[protocol.SegmentID]*fill{}}
-	r.reporter = reporter{config: &r.Config, getIntactTail: r.filler.getIntactTail}
+	r.reporter = reporter{config: &r.Config, getIntactTail: r.filler.getIntactTail, peers: &r.peers}
 	r.applyView()
 	return r
 }
 
 // Step handles one message.
 func (r *Replica) Step(now time.Duration, from protocol.Address, message protocol.Message) {
-	r.handleMessage(now, from, message, validateMessage(message))
+	r.handleMessage(now, from, message, r.validateMessage(message))
 	r.finishStep(now)
 }
 
 // StepBatch handles messages as one step. It takes the result of ValidateMessages.
-func (r *Replica) StepBatch(now time.Duration, from protocol.Address, messages []protocol.Message, validationErrors map[int]error) {
+func (r *Replica) StepBatch(now time.Duration, from protocol.Address, messages []protocol.Message, validations []Validation) {
 	for index, message := range messages {
-		r.handleMessage(now, from, message, validationErrors[index])
+		r.handleMessage(now, from, message, validations[index])
 	}
 	r.finishStep(now)
 }
 
-func (r *Replica) handleMessage(now time.Duration, from protocol.Address, message protocol.Message, validationError error) {
+func (r *Replica) handleMessage(now time.Duration, from protocol.Address, message protocol.Message, validation Validation) {
 	switch message := message.(type) {
 	case *protocol.Append:
-		r.handleAppend(now, from, message, validationError)
+		r.handleAppend(now, from, message, validation)
 	case *protocol.RenewSegment:
 		r.handleRenewal(now, from, message)
 	case *protocol.Seal:
@@ -110,7 +113,7 @@ func (r *Replica) handleMessage(now time.Duration, from protocol.Address, messag
 	case *protocol.PeerTails:
 		r.handlePeerTails(from, message)
 	case *protocol.PulledRecords:
-		if validationError == nil {
+		if validation.err == nil {
 			r.handlePulledRecords(now, from, message)
 		}
 	case *protocol.PullRecords:
@@ -208,8 +211,8 @@ func (r *Replica) runRound(now time.Duration) {
 	r.reporter.sendTails(now, repeated, true)
 	for _, id := range r.filler.restartFills(now) {
 		r.roundCounts.damagedCount++
-		if r.segments.byID[id] == nil && r.roundNumber%idleRounds == 0 {
-			queried = append(queried, id) // a retired segment's damage may lie past its end
+		if r.segments.byID[id] == nil && (r.filler.fills[id].end.Last == 0 || r.roundNumber%idleRounds == 0) {
+			queried = append(queried, id) // the repair of a retired segment needs its end
 		}
 	}
 	r.sendQueries(queried)

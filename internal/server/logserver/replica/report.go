@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -17,6 +18,7 @@ const (
 	maxReportInterval = 20 * time.Millisecond
 	// segmentReportBytes is charged for each segment of a report, on top of its headers.
 	segmentReportBytes = 24
+	hashBytes          = 8
 
 	// A tail that has not moved is queried after one round and, if it is still
 	// not cut, repeated after two. Most are cut by then and are never repeated.
@@ -32,6 +34,8 @@ const (
 type reporter struct {
 	config        *Config
 	getIntactTail func(*segment) uint64
+	// peers is only read.
+	peers *peerGroup
 
 	aggregators    []cluster.NodeID
 	reportInterval time.Duration
@@ -119,20 +123,42 @@ func (r *reporter) sendTails(now time.Duration, segments []*segment, repeated bo
 
 func (r *reporter) buildReport(s *segment, repeated bool) (report protocol.SegmentReport, size int) {
 	report = protocol.SegmentReport{Segment: s.ID, Log: s.Log, Shard: s.Shard, First: s.First}
-	tail := s.clampToEnd(r.getIntactTail(s))
-	if s.isReplica {
-		report.Tail = tail
-	}
 	if s.Closed {
-		report.Durable = tail
+		report.Durable, report.Hash = s.End, s.EndHash
+	} else if tail, isKnown := s.findPrefix(r.getIntactTail(s)); isKnown {
+		report.Tail, report.Hash = tail.Last, tail.Hash
 	}
-	if !repeated && len(s.unreportedHeaders) > 0 {
-		report.HeadersFirst, report.Headers = s.tail+1-uint64(len(s.unreportedHeaders)), s.unreportedHeaders
+	headersFirst := s.tail + 1 - uint64(len(s.unreportedHeaders))
+	first, last := headersFirst, report.GetLast()
+	if repeated {
+		first = r.findLowestPeerTail(s)
+	}
+	first = max(first, s.hashes.GetFirst(), s.First)
+	if first > last || s.Closed && (repeated || !s.isVerified()) {
+		return report, segmentReportBytes
+	}
+	report.HeadersFirst, report.Hashes = first, slices.Clone(s.hashes.Hashes[first-s.hashes.GetFirst():][:last+1-first])
+	if !repeated {
+		report.Headers = s.unreportedHeaders[first-headersFirst:][:last+1-first]
 	}
 	for _, header := range report.Headers {
 		size += len(header)
 	}
-	return report, size + segmentReportBytes
+	return report, size + hashBytes*len(report.Hashes) + segmentReportBytes
+}
+
+// findLowestPeerTail returns the first sequence at which an aggregator may have to compare s with a peer that responds.
+func (r *reporter) findLowestPeerTail(s *segment) uint64 {
+	lowest := uint64(math.MaxUint64)
+	for index := range r.peers.members {
+		if !r.peers.members[index].silent {
+			lowest = min(lowest, s.peerTails[index].tail)
+		}
+	}
+	if lowest == math.MaxUint64 {
+		return s.Cut + 1 // a peer may still reach the aggregator
+	}
+	return max(lowest, s.Cut+1)
 }
 
 // headerArena copies the headers of one batch with two allocations. Without a

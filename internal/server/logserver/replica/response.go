@@ -15,22 +15,33 @@ func (r *Replica) respondFromStorage(to protocol.Address, read func(logstore.Rec
 	})
 }
 
-// readPrefix calls read for the sequences of a range until one fails or the budget is spent.
-func readPrefix(requested protocol.SegmentRange, budget *int, read func(sequence uint64) (size int, err error)) {
+// readPrefix calls read for the sequences of a range until one fails, does not continue the one before, or the budget is spent.
+func readPrefix(
+	reader logstore.RecordReader, requested protocol.SegmentRange, budget *int,
+	read func(sequence uint64, link protocol.Link) (size int, err error),
+) {
+	if *budget <= 0 || !holdsAnchor(reader, requested.Segment, requested.Anchor) {
+		return
+	}
+	var previous protocol.Link
 	for sequence := requested.First; sequence <= requested.Last && *budget > 0; sequence++ {
-		size, err := read(sequence)
+		link, err := reader.ReadLink(requested.Segment, sequence)
+		if err != nil || sequence > requested.First && link.Previous != previous.Hash {
+			return
+		}
+		size, err := read(sequence, link)
 		if err != nil {
 			return
 		}
-		*budget -= size + recordOverhead
+		*budget, previous = *budget-size-recordOverhead, link
 	}
 }
 
 func readRecords(reader logstore.RecordReader, request *protocol.PullRecords, budget int) *protocol.PulledRecords {
 	response := &protocol.PulledRecords{Nonce: request.Nonce}
 	for _, requested := range request.Ranges {
-		run := protocol.RecordRun{Segment: requested.Segment}
-		readPrefix(requested, &budget, func(sequence uint64) (int, error) {
+		run := protocol.RecordRun{Segment: requested.Segment, Anchor: requested.Anchor}
+		readPrefix(reader, requested, &budget, func(sequence uint64, _ protocol.Link) (int, error) {
 			record, err := reader.ReadRecord(run.Segment, sequence)
 			if err == nil {
 				run.Records = append(run.Records, record)
@@ -48,10 +59,13 @@ func readHeaders(reader logstore.RecordReader, request *protocol.FetchHeaders, b
 	response := &protocol.Headers{Nonce: request.Nonce}
 	for _, requested := range request.Ranges {
 		run := protocol.HeaderRun{Segment: requested.Segment, First: requested.First}
-		readPrefix(requested, &budget, func(sequence uint64) (int, error) {
+		readPrefix(reader, requested, &budget, func(sequence uint64, link protocol.Link) (int, error) {
 			header, err := reader.ReadHeader(run.Segment, sequence)
 			if err == nil {
-				run.Headers = append(run.Headers, header)
+				run.Headers, run.Hashes = append(run.Headers, header), append(run.Hashes, link.Hash)
+			}
+			if sequence == run.First {
+				run.PreviousHash = link.Previous
 			}
 			return len(header), err
 		})

@@ -1,28 +1,51 @@
 package replica
 
-import "github.com/civet-labs/cutlog/internal/protocol"
+import (
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/logserver/logstore"
+)
 
 // sealRequest is the last Seal of a segment.
 type sealRequest struct {
-	from                 protocol.Address
-	attempt, fillThrough uint64
+	from          protocol.Address
+	attempt       uint64
+	probes        []uint64
+	fill          protocol.Prefix
+	isResponseDue bool
 }
 
 func (r *Replica) handleSeal(from protocol.Address, message *protocol.Seal) {
 	s := r.ensureSegment(&message.Segment)
 	s.stopAcknowledging(protocol.RefusedSealed)
-	s.seal = &sealRequest{from, message.Attempt, message.FillThrough}
+	if s.seal == nil {
+		r.admission.dropBuffered(s)
+	}
+	s.seal = &sealRequest{from: from, attempt: message.Attempt, probes: message.Probes}
+	if message.FillBoot == r.Boot {
+		s.seal.fill = message.Fill
+	}
+	s.mergeCut(message.Cut)
+	r.verifySegment(s)
 	r.respondToSeal(s)
 	r.fillIfRequired(s)
 }
 
-// respondToSeal sends Sealed, if a seal was requested and the tail is settled.
+func (r *Replica) respondToSeal(s *segment) {
+	if s != nil && s.seal != nil {
+		s.seal.isResponseDue = true
+		r.respondToSealIfDue(s)
+	}
+}
+
+// respondToSealIfDue sends Sealed once the tail is settled.
 //
 // A damaged record may have been acknowledged, so the response waits for its
 // repair. If no peer has it either, the response stops short of it and gives no
 // boot ID: it then counts as that of a restarted replica, which cannot shorten a log.
-func (r *Replica) respondToSeal(s *segment) {
-	if s == nil || s.seal == nil || !s.loaded {
+func (r *Replica) respondToSealIfDue(s *segment) {
+	if s.seal == nil || !s.seal.isResponseDue || !s.loaded || s.submitted > s.tail || s.isVerificationPending() {
 		return
 	}
 	response := &protocol.Sealed{Segment: s.ID, Attempt: s.seal.attempt, Boot: r.Boot, Tail: r.filler.getIntactTail(s)}
@@ -32,5 +55,31 @@ func (r *Replica) respondToSeal(s *segment) {
 		}
 		response.Boot = 0
 	}
-	r.Sender.Send(s.seal.from, response)
+	if !s.isVerified() {
+		response.Tail = s.verified.Last // the later records are short of the cut, and may contradict it
+	}
+	tail, isHashKnown := s.findPrefix(response.Tail)
+	response.Hash, s.seal.isResponseDue = tail.Hash, false
+	request := *s.seal
+	if isHashKnown && len(request.probes) == 0 {
+		r.Sender.Send(request.from, response)
+		return
+	}
+	// The leader repeats a Seal whose response is dropped here.
+	r.Storage.StartRead(func(reader logstore.RecordReader) func(time.Duration) {
+		var err error
+		if !isHashKnown {
+			response.Hash, err = readHash(reader, response.Segment, response.Tail)
+		}
+		for _, sequence := range request.probes {
+			if hash, err := readHash(reader, response.Segment, sequence); err == nil && sequence < response.Tail {
+				response.Probed = append(response.Probed, protocol.Prefix{Last: sequence, Hash: hash})
+			}
+		}
+		return func(time.Duration) {
+			if err == nil {
+				r.Sender.Send(request.from, response)
+			}
+		}
+	})
 }

@@ -2,8 +2,10 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/logserver/logstore"
 )
@@ -14,6 +16,8 @@ type segment struct {
 	protocol.SegmentState
 	// isReplica is false on a server that joined the shard after the segment was opened.
 	isReplica bool
+	// isInOwnBoot means that the segment names this boot, and hasState that a sequencer has said how far it is cut.
+	isInOwnBoot, hasState bool
 	// loaded means that tail accounts for what earlier boots stored.
 	loaded bool
 	// unverifiedTail is the tail at a rebuild of the record index, until the segment is loaded again.
@@ -21,8 +25,17 @@ type segment struct {
 	// tail is the last flushed record, and submitted the last one given to the storage.
 	tail, submitted uint64
 	submittedClass  sizeClass
+	// hashes ends at tail and is never empty. submittedHash is the running hash at submitted.
+	hashes        protocol.HashWindow
+	submittedHash change.RunningHash
+	// verified is a committed prefix that the disk holds. verified.Last <= tail.
+	verified protocol.Prefix
+	// hasUncheckedLinks means that the loaded records may end with some that an earlier boot had rewound.
+	hasUncheckedLinks, isVerifying bool
+	// replacedTail is the last sequence at which the disk may hold a record that tail no longer covers.
+	replacedTail uint64
 	// buffered holds, by sequence, records that cannot be submitted yet.
-	buffered []protocol.Record
+	buffered []pendingRecord
 	// advancedAt is when tail last moved, and bufferedAt when buffered last became non-empty.
 	advancedAt, bufferedAt time.Duration
 
@@ -35,8 +48,10 @@ type segment struct {
 	// refusal is 0 while this boot may acknowledge the segment. It never returns to 0.
 	refusal protocol.RefusalReason
 	// grant is the verified grant, and writer the connection that last presented it.
-	grant              protocol.Grant
-	writer             protocol.Address
+	grant  protocol.Grant
+	writer protocol.Address
+	// acknowledged is the last record that needs no new acknowledgement.
+	acknowledged       uint64
 	acknowledgementDue bool
 	seal               *sealRequest
 
@@ -47,6 +62,8 @@ type segment struct {
 	peerTails [maxPeerCount]peerTail
 	// lackedBy has the peers that have responded to a pull without the record after tail.
 	lackedBy peerSet
+	// divergedPeers have sent records that do not continue this replica's.
+	divergedPeers peerSet
 	// overdueTarget is getTarget of the last round. The writer's own copy of a
 	// newer record is probably on its way, so that one is not pulled yet.
 	overdueTarget uint64
@@ -62,32 +79,64 @@ func (s *segment) clampToEnd(sequence uint64) uint64 {
 
 // getDurable returns the last record that the sequencers know to be durable.
 func (s *segment) getDurable() uint64 {
-	if s.Closed {
-		return s.End
+	return s.GetCommitted().Last
+}
+
+func (s *segment) mergeCut(cut protocol.Prefix) {
+	if s.hasState = true; cut.Last > s.Cut {
+		s.Cut, s.CutHash = cut.Last, cut.Hash
 	}
-	return s.Cut
+}
+
+func (s *segment) resetTail(tail protocol.Prefix) {
+	s.tail, s.submitted, s.hashes, s.submittedHash = tail.Last, tail.Last, newHashWindow(tail), tail.Hash
+}
+
+// acceptsAnyContinuation reports whether s may take records that only one peer holds. A seal must see all that the replica
+// will hold. And after a restart it may have lost its disk, so it could agree first with one peer and then with the other.
+func (s *segment) acceptsAnyContinuation() bool { return s.isInOwnBoot && s.seal == nil && !s.Closed }
+
+// getAnchor returns the prefix that the next pulled records must belong to. It is empty if any continuation will do.
+func (s *segment) getAnchor() protocol.Prefix {
+	anchor := s.GetCommitted()
+	switch {
+	case s.Closed || s.submitted < anchor.Last:
+		return anchor
+	case s.acceptsAnyContinuation():
+		return protocol.Prefix{}
+	case s.seal != nil && s.submitted < s.seal.fill.Last:
+		return s.seal.fill
+	}
+	for index, announced := range s.peerTails {
+		if announced.tail > anchor.Last && slices.Contains(s.peerTails[index+1:], announced) {
+			anchor = protocol.Prefix{Last: announced.tail, Hash: announced.hash}
+		}
+	}
+	return anchor
 }
 
 // getTarget returns the last record that this replica knows it should hold.
 func (s *segment) getTarget() uint64 {
-	target := s.getDurable()
-	for index := range s.peerTails {
-		target = max(target, s.peerTails[index].tail)
+	if !s.acceptsAnyContinuation() {
+		return s.getAnchor().Last
 	}
-	if s.seal != nil {
-		target = max(target, s.seal.fillThrough)
+	target := s.Cut
+	for index := range s.peerTails {
+		if s.divergedPeers&(1<<index) == 0 {
+			target = max(target, s.peerTails[index].tail)
+		}
 	}
 	if len(s.buffered) > 0 {
 		target = max(target, s.buffered[len(s.buffered)-1].Sequence)
 	}
-	return s.clampToEnd(target)
+	return target
 }
 
 // markLackedBy withdraws the target of a seal that no peer can supply. It may be a writer's false
 // claim, and after a change of leader nothing would correct it. A running recovery sets it again.
 func (s *segment) markLackedBy(peer, allPeers peerSet) {
 	if s.lackedBy |= peer; s.lackedBy == allPeers && s.seal != nil {
-		s.seal.fillThrough = 0
+		s.seal.fill = protocol.Prefix{}
 	}
 }
 
@@ -102,7 +151,7 @@ func (s *segment) isSettled(peers peerSet) bool {
 			return false
 		}
 	}
-	return s.loaded && s.unverifiedTail == 0 && !s.Closed && s.submitted == s.Cut && s.getTarget() == s.Cut
+	return s.isVerified() && s.unverifiedTail == 0 && !s.Closed && s.submitted == s.Cut && s.getTarget() == s.Cut
 }
 
 func (s *segment) stopAcknowledging(reason protocol.RefusalReason) {
@@ -150,7 +199,8 @@ func (r *Replica) ensureSegment(description *protocol.Segment) *segment {
 		return s
 	}
 	s := &segment{SegmentState: protocol.SegmentState{Segment: *description, Cut: description.First - 1}}
-	s.tail, s.submitted = s.Cut, s.Cut
+	s.verified = s.GetCutPrefix()
+	s.resetTail(s.verified)
 	index := description.FindReplica(r.Self)
 	s.isReplica = index >= 0
 	switch {
@@ -159,7 +209,7 @@ func (r *Replica) ensureSegment(description *protocol.Segment) *segment {
 	case !s.isReplica || description.Replicas[index].Boot != r.Boot:
 		s.refusal = protocol.RefusedRestarted
 	default:
-		s.loaded = true // it was opened during this boot, so the disk has nothing of it
+		s.isInOwnBoot, s.loaded = true, true // it was opened during this boot, so the disk has nothing of it
 	}
 	r.segments.addSegment(s)
 	return s
@@ -167,7 +217,7 @@ func (r *Replica) ensureSegment(description *protocol.Segment) *segment {
 
 // retireSegment evicts a segment that needs no more work, and reports whether it did.
 func (r *Replica) retireSegment(s *segment) bool {
-	if !s.isFullyCut() || !s.loaded || s.unverifiedTail > 0 || s.tail < s.End || s.tail != s.submitted || !r.catalog.isListed(s.Shard, s.ID) {
+	if !s.isFullyCut() || !s.isVerified() || s.unverifiedTail > 0 || s.tail != s.submitted || !r.catalog.isListed(s.Shard, s.ID) {
 		return false
 	}
 	r.admission.dropBuffered(s)
@@ -181,6 +231,7 @@ func (r *Replica) checkSegment(now time.Duration, s *segment) {
 		return
 	}
 	s.usedAt = cmp.Or(s.usedAt, now)
+	r.verifySegment(s)
 	if len(s.buffered) > 0 && now-max(s.bufferedAt, s.advancedAt) > bufferTimeout {
 		r.admission.dropBuffered(s)
 	}
@@ -197,6 +248,25 @@ func (r *Replica) HandleIndexRebuild(now time.Duration) {
 	r.finishStep(now)
 }
 
+type storedSegment struct {
+	held logstore.SequenceSet
+	// tail ends at the last readable record. Damaged ones after it have no known hash, so they count as lost.
+	tail protocol.Prefix
+}
+
+func readStoredSegment(reader logstore.RecordReader, id protocol.SegmentID) (stored storedSegment, err error) {
+	stored.held, err = reader.ListSequences(id)
+	for _, interval := range slices.Backward(stored.held) {
+		for sequence := interval.Last; sequence >= interval.First && err == nil; sequence-- {
+			if link, err := reader.ReadLink(id, sequence); !isRecordLost(err) {
+				stored.tail = protocol.Prefix{Last: sequence, Hash: link.Hash}
+				return stored, err
+			}
+		}
+	}
+	return stored, err
+}
+
 // startLoad reads what the disk holds of the segments in r.segments.unloaded.
 func (r *Replica) startLoad() {
 	if len(r.segments.unloaded) == 0 || r.roundCounts.loadFailed {
@@ -204,20 +274,20 @@ func (r *Replica) startLoad() {
 	}
 	segments, rebuildCount := r.segments.unloaded, r.segments.rebuildCount
 	started := r.Storage.StartRead(func(reader logstore.RecordReader) func(time.Duration) {
-		held := make([]logstore.SequenceSet, 0, len(segments))
+		held := make([]storedSegment, 0, len(segments))
 		for _, s := range segments {
-			sequences, err := reader.ListSequences(s.ID) // ID is immutable
+			stored, err := readStoredSegment(reader, s.ID) // ID is immutable
 			if err != nil {
 				break
 			}
-			held = append(held, sequences)
+			held = append(held, stored)
 		}
 		return func(now time.Duration) {
 			if rebuildCount != r.segments.rebuildCount {
 				held = nil
 			}
-			for index, sequences := range held {
-				r.finishLoad(now, segments[index], sequences)
+			for index, stored := range held {
+				r.finishLoad(now, segments[index], stored)
 			}
 			r.segments.unloaded = append(r.segments.unloaded, segments[len(held):]...)
 			r.roundCounts.loadFailed = len(held) < len(segments)
@@ -231,20 +301,25 @@ func (r *Replica) startLoad() {
 
 // finishLoad treats a missing record below the last one as damage, because a
 // replica stores each segment in order.
-func (r *Replica) finishLoad(now time.Duration, s *segment, held logstore.SequenceSet) {
+func (r *Replica) finishLoad(now time.Duration, s *segment, stored storedSegment) {
+	held := stored.held
 	if s.loaded {
 		// Later records were flushed after the rebuild began. The first of them makes a lost suffix a gap.
 		held.Add(s.unverifiedTail+1, s.unverifiedTail+1)
 		s.unverifiedTail = 0
 	} else {
 		s.loaded, s.advancedAt = true, now
-		s.tail = max(s.tail, held.GetLast())
-		s.submitted = s.tail
+		if stored.tail.Last > s.tail {
+			s.resetTail(stored.tail)
+		}
+		s.hasUncheckedLinks, s.replacedTail = stored.tail.Hash != 0, held.GetLast()
+		r.filler.discardDamageAbove(s.ID, s.tail)
 	}
 	for _, gap := range held.ListGaps(s.First) {
 		r.filler.addDamage(protocol.SegmentRange{Segment: s.ID, First: gap.First, Last: gap.Last})
 	}
 	r.reporter.queueReport(s)
-	r.respondToSeal(s)
+	r.verifySegment(s)
+	r.respondToSealIfDue(s)
 	r.fillIfRequired(s)
 }

@@ -10,21 +10,28 @@ import (
 
 var headerPool = sync.Pool{New: func() any { return new(change.Header) }}
 
-// validateMessage checks the records in message. It reads no state.
-func validateMessage(message protocol.Message) error {
+// Validation is the result of the work on one message that needs no state.
+type Validation struct {
+	err error
+	// digest is that of the record in an Append.
+	digest digest
+}
+
+// validateMessage checks the records in message.
+func (r *Replica) validateMessage(message protocol.Message) Validation {
 	switch message := message.(type) {
 	case *protocol.Append:
-		return validateRecord(&message.Record)
+		return Validation{validateRecord(&message.Record), r.hashKey.addRecord(&message.Record)}
 	case *protocol.PulledRecords:
 		for _, run := range message.Runs {
 			for index := range run.Records {
 				if err := verifyChecksum(&run.Records[index]); err != nil {
-					return err
+					return Validation{err: err}
 				}
 			}
 		}
 	}
-	return nil
+	return Validation{}
 }
 
 func verifyChecksum(record *protocol.Record) error {
@@ -49,16 +56,11 @@ func validateRecord(record *protocol.Record) error {
 	return header.CheckDirectoryCount()
 }
 
-// ValidateMessages returns the errors of the invalid messages, by index. It is too slow to run under a mutex.
-func ValidateMessages(messages []protocol.Message) map[int]error {
-	var validationErrors map[int]error
+// ValidateMessages returns one element for each message. It is too slow to run under a mutex, and is safe for concurrent use.
+func (r *Replica) ValidateMessages(messages []protocol.Message) []Validation {
+	validations := make([]Validation, len(messages))
 	for index, message := range messages {
-		if err := validateMessage(message); err != nil {
-			if validationErrors == nil {
-				validationErrors = map[int]error{}
-			}
-			validationErrors[index] = err
-		}
+		validations[index] = r.validateMessage(message)
 	}
-	return validationErrors
+	return validations
 }

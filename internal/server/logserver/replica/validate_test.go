@@ -20,6 +20,7 @@ func TestRecordWithTooManyDirectoriesIsCopiedButNotAppended(t *testing.T) {
 	}
 	record := protocol.Record{Sequence: 1, Header: codec.Append(nil, &header)}
 	record.Checksum = record.ComputeChecksum()
-	require.ErrorContains(t, validateMessage(&protocol.Append{Record: record}), "directory count")
-	require.NoError(t, validateMessage(&protocol.PulledRecords{Runs: []protocol.RecordRun{{Records: []protocol.Record{record}}}}))
+	_, a, _, _ := newTestShard(t, 1)
+	require.ErrorContains(t, a.validateMessage(&protocol.Append{Record: record}).err, "directory count")
+	require.NoError(t, a.validateMessage(&protocol.PulledRecords{Runs: []protocol.RecordRun{{Records: []protocol.Record{record}}}}).err)
 }

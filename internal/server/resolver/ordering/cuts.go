@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/platform/prefetch"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
@@ -12,6 +13,7 @@ import (
 type run struct {
 	segment   *segment
 	last      uint64
+	hash      change.RunningHash
 	cutNumber uint64
 	agent     string
 }
@@ -41,8 +43,22 @@ func newCutQueue(cursor Cursor) cutQueue {
 
 func (q *cutQueue) getBacklog() uint64 { return q.receivedPosition - q.takenPosition }
 
-func (q *cutQueue) isBlocked() bool {
-	return len(q.runs) > 0 && q.runs[0].segment.held == q.runs[0].segment.taken
+// isVerified reports whether the run's headers are held, and lead to the hash that its cut fixed.
+func (r *run) isVerified() bool {
+	if r.hash == 0 {
+		return r.segment.held > r.segment.taken
+	}
+	return r.segment.held >= r.last && r.segment.getHash(r.last) == r.hash
+}
+
+func (q *cutQueue) isBlocked() bool { return len(q.runs) > 0 && !q.runs[0].isVerified() }
+
+// refetchMismatchedRun discards the headers of the next run if they contradict its cut.
+func (m *Machine) refetchMismatchedRun(now time.Duration) {
+	if m.cuts.isBlocked() && m.cuts.runs[0].segment.held >= m.cuts.runs[0].last {
+		m.segments.dropHeaders(m.cuts.runs[0].segment)
+		m.observeProgress(now, m.cuts.runs[0].segment)
+	}
 }
 
 // prefetchRuns loads the segment of a later run, and the header list of a nearer one.
@@ -77,12 +93,12 @@ func (m *Machine) acceptCut(now time.Duration, cut *protocol.Cut) {
 			return
 		}
 		state := m.segments.findOrAdd(entry.Segment, entry.Log, entry.Shard, first)
-		state.cut, state.lastUsed, state.uncutSince = last, now, now
+		state.cut, state.cutHash, state.lastUsed, state.uncutSince = last, entry.Hash, now, now
 		log.cut, log.segment = last, entry.Segment
 		if log.hasWaitingSegment {
 			log.hasWaitingSegment, m.requests.hasUnblocked = false, true
 		}
-		queue.runs = append(queue.runs, run{state, last, cut.Number, entry.Agent})
+		queue.runs = append(queue.runs, run{state, last, entry.Hash, cut.Number, entry.Agent})
 		queue.receivedPosition = position
 		m.observeProgress(now, state)
 	}
@@ -105,13 +121,13 @@ func (m *Machine) TakeChanges(now time.Duration, buffer []Change, maxBytes int) 
 		next := &queue.runs[0]
 		state := next.segment
 		header, prepared := m.segments.takeHeader(state)
-		byteCount += len(header) + headerOverheadBytes
+		byteCount += len(header.data) + headerOverheadBytes
 		queue.takenPosition++
 		queue.lastProgress = now
-		prefetch.Slice(header)
+		prefetch.Slice(header.data)
 		buffer = append(
 			buffer,
-			Change{queue.takenPosition, next.cutNumber, state.log, state.id, state.shard, state.taken, next.agent, header, prepared},
+			Change{queue.takenPosition, next.cutNumber, state.log, state.id, state.shard, state.taken, next.agent, header.data, header.hash, prepared},
 		)
 		if state.taken == next.last {
 			*next = run{}

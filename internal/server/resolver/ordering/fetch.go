@@ -134,7 +134,7 @@ func (b *fetchBuilder) isFull() bool {
 
 func (b *fetchBuilder) add(state *segment, last uint64) {
 	last = min(last, state.held+b.headerLimit-b.headerCount)
-	b.ranges = append(b.ranges, protocol.SegmentRange{Segment: state.id, First: state.held + 1, Last: last})
+	b.ranges = append(b.ranges, protocol.SegmentRange{Segment: state.id, First: state.held + 1, Last: last, Anchor: state.getAnchor(last)})
 	b.segments, b.headerCount = append(b.segments, state), b.headerCount+last-state.held
 	state.isFetching = true
 }
@@ -228,6 +228,20 @@ func (s *shardFetcher) chooseServer(now time.Duration, serverCount int) int {
 	return slices.Index(s.suspectedUntil[:], slices.Min(s.suspectedUntil[:serverCount]))
 }
 
+// addFetchedHeaders extends the held headers only along their chain of hashes, so the hash at the end of a run verifies all of them.
+func (m *Machine) addFetchedHeaders(state *segment, fetched *protocol.HeaderRun) {
+	previousHash := fetched.PreviousHash
+	for offset, header := range fetched.Headers {
+		sequence := fetched.First + uint64(offset)
+		if sequence == state.held+1 && !previousHash.Matches(state.getHash(state.held)) {
+			m.segments.dropHeaders(state)
+			return
+		}
+		previousHash = fetched.Hashes[offset]
+		m.segments.addHeader(state, sequence, header, previousHash)
+	}
+}
+
 // handleHeaders also accepts the response to a fetch that has timed out.
 func (m *Machine) handleHeaders(now time.Duration, from cluster.NodeID, message *protocol.Headers) {
 	for index := range message.Runs {
@@ -236,9 +250,7 @@ func (m *Machine) handleHeaders(now time.Duration, from cluster.NodeID, message 
 		if state == nil || headerRun.First > state.held+1 || len(headerRun.Headers) == 0 {
 			continue
 		}
-		for offset, header := range headerRun.Headers {
-			m.segments.addHeader(state, headerRun.First+uint64(offset), header)
-		}
+		m.addFetchedHeaders(state, headerRun)
 		state.failureCount = 0
 		m.observeProgress(now, state)
 	}

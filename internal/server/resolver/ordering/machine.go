@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/aggregator/aggregation"
@@ -67,6 +68,8 @@ type Change struct {
 	Agent string
 	// Header is the encoded change.Header, as the writer sent it.
 	Header []byte
+	// RecordHash is the running hash of the segment at Sequence.
+	RecordHash change.RunningHash
 	// Prepared is the result of Config.Prepare, or nil.
 	Prepared any
 }
@@ -131,6 +134,7 @@ func (m *Machine) Tick(now time.Duration) {
 	m.aggregator.Tick(now)
 	m.tickWatches(now)
 	m.repeatRequests(now)
+	m.refetchMismatchedRun(now)
 	m.tickFetches(now)
 	if now >= m.nextSweep {
 		m.nextSweep = now + sweepInterval
@@ -208,8 +212,11 @@ func (m *Machine) handleReport(now time.Duration, message *protocol.ReportDurabl
 		if state == nil {
 			continue
 		}
+		if report.Durable > state.durable {
+			state.durable, state.durableHash = report.Durable, report.Hash
+		}
 		// A log server that reaches no sequencer repeats tails that are cut. They must not retain headers past the segment's end.
-		if state.durable = max(state.durable, report.Durable); report.Durable > state.cut || len(report.Headers) > 0 {
+		if report.Durable > state.cut || len(report.Headers) > 0 {
 			state.lastUsed = now
 		}
 		for offset, header := range report.Headers {
@@ -220,7 +227,7 @@ func (m *Machine) handleReport(now time.Duration, message *protocol.ReportDurabl
 				budget = m.config.HeaderBudgetBytes / 2
 			}
 			if m.segments.headerBytes < budget {
-				m.segments.addHeader(state, sequence, header)
+				m.segments.addHeader(state, sequence, header, report.Hashes[offset])
 			}
 		}
 		m.observeProgress(now, state)

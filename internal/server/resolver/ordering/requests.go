@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -20,7 +21,8 @@ const (
 // requestState is a segment's part of cutRequests.
 type requestState struct {
 	// requested is the highest tail that was queued for a request.
-	requested uint64
+	requested     uint64
+	requestedHash change.RunningHash
 	// uncutSince is when the segment last began to wait for a cut.
 	uncutSince time.Duration
 	isUncut    bool
@@ -52,7 +54,7 @@ func (r *cutRequests) add(now time.Duration, state *segment) {
 	if state.requested <= state.cut {
 		state.uncutSince = now
 	}
-	state.requested = tail
+	state.requested, state.requestedHash = tail, state.getHash(tail)
 	if !state.isUncut {
 		state.isUncut, r.uncut = true, append(r.uncut, state)
 	}
@@ -84,7 +86,7 @@ func (m *Machine) sendUnsentRequests() {
 	for batch := range slices.Chunk(requests.unsent, m.config.TailsPerRequest) {
 		tails := make([]protocol.SegmentTail, len(batch))
 		for index, state := range batch {
-			tails[index], state.isUnsent = protocol.SegmentTail{Segment: state.id, Tail: state.requested}, false
+			tails[index], state.isUnsent = protocol.SegmentTail{Segment: state.id, Tail: state.requested, Hash: state.requestedHash}, false
 			if !m.segments.isCuttable(state) {
 				m.segments.logs[state.log].hasWaitingSegment = true
 			}

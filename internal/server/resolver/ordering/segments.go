@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/prefetch"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -20,6 +21,12 @@ const (
 	largeHeaderBytes = 32 << 10
 )
 
+// recordHeader is an encoded header, which is never nil, and the running hash at its record.
+type recordHeader struct {
+	data []byte
+	hash change.RunningHash
+}
+
 // segment is what the machine knows about one segment.
 // taken <= held and taken <= cut; held, cut and durable are otherwise independent.
 type segment struct {
@@ -29,10 +36,12 @@ type segment struct {
 	// taken is the last sequence handed out, and cut the last in a received cut.
 	taken, cut uint64
 	durable    uint64
+	// These are the running hashes at taken (or 0 if it is not known), cut and durable.
+	takenHash, cutHash, durableHash change.RunningHash
 	// headers holds the sequences taken+1 through held, and early some later ones.
 	held    uint64
-	headers [][]byte
-	early   map[uint64][]byte
+	headers []recordHeader
+	early   map[uint64]recordHeader
 	// prepared has the handles of large headers; unprepared lists those still in work, ascending.
 	prepared   map[uint64]any
 	unprepared []uint64
@@ -45,6 +54,22 @@ type segment struct {
 
 func (s *segment) lacksHeaders() bool {
 	return s.held < max(s.cut, s.durable) && !s.isEvicted
+}
+
+// getHash returns the running hash at a sequence from taken through held.
+func (s *segment) getHash(sequence uint64) change.RunningHash {
+	if sequence == s.taken {
+		return s.takenHash
+	}
+	return s.headers[sequence-s.taken-1].hash
+}
+
+// getAnchor returns a durable prefix that includes sequence.
+func (s *segment) getAnchor(sequence uint64) protocol.Prefix {
+	if sequence <= s.cut {
+		return protocol.Prefix{Last: s.cut, Hash: s.cutHash}
+	}
+	return protocol.Prefix{Last: s.durable, Hash: s.durableHash}
 }
 
 type logState struct {
@@ -119,8 +144,8 @@ func (t *segmentTable) isSuperseded(state *segment) bool {
 }
 
 // addHeader keeps a copy of header, unless it is known already.
-func (t *segmentTable) addHeader(state *segment, sequence uint64, header []byte) {
-	if sequence <= state.held || state.early[sequence] != nil {
+func (t *segmentTable) addHeader(state *segment, sequence uint64, header []byte, hash change.RunningHash) {
+	if sequence <= state.held || state.early[sequence].data != nil {
 		return
 	}
 	t.headerBytes += len(header) + headerOverheadBytes
@@ -130,38 +155,49 @@ func (t *segmentTable) addHeader(state *segment, sequence uint64, header []byte)
 	}
 	if sequence > state.held+1 {
 		if state.early == nil {
-			state.early = map[uint64][]byte{}
+			state.early = map[uint64]recordHeader{}
 		}
-		state.early[sequence] = header
+		state.early[sequence] = recordHeader{header, hash}
 		return
 	}
-	for ; header != nil; header = state.early[state.held+1] {
-		state.headers = append(state.headers, header)
+	for next := (recordHeader{header, hash}); next.data != nil; next = state.early[state.held+1] {
+		state.headers = append(state.headers, next)
 		state.held++
 		delete(state.early, state.held)
-		if len(header) >= largeHeaderBytes && t.prepare != nil {
+		if len(next.data) >= largeHeaderBytes && t.prepare != nil {
 			if state.prepared == nil {
 				state.prepared = map[uint64]any{}
 			}
-			state.prepared[state.held] = t.prepare(state.id, state.held, header)
+			state.prepared[state.held] = t.prepare(state.id, state.held, next.data)
 			state.unprepared = append(state.unprepared, state.held)
 		}
 	}
 }
 
 // takeHeader removes and returns the header of sequence taken+1, which is held.
-func (t *segmentTable) takeHeader(state *segment) (header []byte, prepared any) {
+func (t *segmentTable) takeHeader(state *segment) (header recordHeader, prepared any) {
 	header, prepared = state.headers[0], state.prepared[state.taken+1]
 	delete(state.prepared, state.taken+1)
-	state.headers[0] = nil
+	state.headers[0] = recordHeader{}
 	if len(state.headers) == 1 {
 		state.headers = state.headers[:0] // keeps the capacity for the next header
 	} else {
 		state.headers = state.headers[1:]
 	}
-	state.taken++
-	t.headerBytes -= len(header) + headerOverheadBytes
+	state.taken, state.takenHash = state.taken+1, header.hash
+	t.headerBytes -= len(header.data) + headerOverheadBytes
 	return header, prepared
+}
+
+// dropHeaders forgets every header that has not been handed out.
+func (t *segmentTable) dropHeaders(state *segment) {
+	for _, header := range state.headers {
+		t.headerBytes -= len(header.data) + headerOverheadBytes
+	}
+	for _, header := range state.early {
+		t.headerBytes -= len(header.data) + headerOverheadBytes
+	}
+	state.held, state.headers, state.early, state.prepared, state.unprepared = state.taken, nil, nil, nil, nil
 }
 
 // evictIdleSegments drops the segments that no received cut needs and that nobody reports.
@@ -170,13 +206,8 @@ func (t *segmentTable) evictIdleSegments(now time.Duration) {
 		if state.taken < state.cut || now-state.lastUsed < segmentExpiry && !t.isSuperseded(state) {
 			return false
 		}
-		for _, header := range state.headers {
-			t.headerBytes -= len(header) + headerOverheadBytes
-		}
-		for _, header := range state.early {
-			t.headerBytes -= len(header) + headerOverheadBytes
-		}
-		state.headers, state.early, state.prepared, state.isEvicted = nil, nil, nil, true
+		t.dropHeaders(state)
+		state.isEvicted = true
 		delete(t.byID, state.id)
 		return true
 	})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
@@ -43,8 +44,10 @@ type simulation struct {
 	maxDelay    time.Duration
 	fetchDelay  time.Duration
 	isSilent    map[cluster.NodeID]bool
-	inbound     []envelope
-	sent        []envelope
+	// divergedServer returns other records than the published ones, whatever the anchor.
+	divergedServer cluster.NodeID
+	inbound        []envelope
+	sent           []envelope
 
 	leader        cluster.NodeID
 	term          uint64
@@ -81,6 +84,10 @@ func getFirst(segment protocol.SegmentID) uint64 { return segment/(logCount+1)*s
 func getLog(segment protocol.SegmentID) protocol.LogID { return uint32(segment % (logCount + 1)) }
 
 func getShard(segment protocol.SegmentID) cluster.ShardID { return getLog(segment)%2 + 1 }
+
+func getHash(segment protocol.SegmentID, sequence uint64) change.RunningHash {
+	return change.RunningHash(sequence + 1 - getFirst(segment))
+}
 
 func (sim *simulation) makeHeader(log protocol.LogID, sequence uint64) []byte {
 	return append(fmt.Appendf(nil, "%d/%d", log, sequence), bytes.Repeat([]byte{' '}, sim.headerPadding)...)
@@ -127,9 +134,16 @@ func (sim *simulation) respondToFetch(node cluster.NodeID, request *protocol.Fet
 	response, budget := &protocol.Headers{Nonce: request.Nonce}, headersPerResponse
 	for _, requested := range request.Ranges {
 		require.Equal(sim, getShard(requested.Segment), uint32(node-11)/3+1)
-		headerRun := protocol.HeaderRun{Segment: requested.Segment, First: requested.First}
+		headerRun := protocol.HeaderRun{Segment: requested.Segment, First: requested.First, PreviousHash: getHash(requested.Segment, requested.First-1)}
 		for sequence := requested.First; sequence <= requested.Last && budget > 0; sequence, budget = sequence+1, budget-1 {
 			headerRun.Headers = append(headerRun.Headers, sim.makeHeader(getLog(requested.Segment), sequence))
+			headerRun.Hashes = append(headerRun.Hashes, getHash(requested.Segment, sequence))
+		}
+		if node == sim.divergedServer {
+			headerRun.PreviousHash <<= 32
+			for index := range headerRun.Headers {
+				headerRun.Headers[index], headerRun.Hashes[index] = []byte("other"), headerRun.Hashes[index]<<32
+			}
 		}
 		response.Runs = append(response.Runs, headerRun)
 	}
@@ -165,6 +179,7 @@ func (sim *simulation) commitCut(tails []protocol.SegmentTail) {
 					Shard:   getShard(tail.Segment),
 					First:   first,
 					Count:   tail.Tail + 1 - first,
+					Hash:    tail.Hash,
 				},
 			)
 			for ; sim.cut[log] < tail.Tail; sim.cut[log]++ {
@@ -172,12 +187,13 @@ func (sim *simulation) commitCut(tails []protocol.SegmentTail) {
 					Position: uint64(
 						len(sim.expected) + 1,
 					),
-					CutNumber: cut.Number,
-					Log:       log,
-					Segment:   tail.Segment,
-					Shard:     getShard(tail.Segment),
-					Sequence:  sim.cut[log] + 1,
-					Header:    sim.makeHeader(log, sim.cut[log]+1),
+					CutNumber:  cut.Number,
+					Log:        log,
+					Segment:    tail.Segment,
+					Shard:      getShard(tail.Segment),
+					Sequence:   sim.cut[log] + 1,
+					Header:     sim.makeHeader(log, sim.cut[log]+1),
+					RecordHash: getHash(tail.Segment, sim.cut[log]+1),
 				})
 			}
 		}
@@ -193,10 +209,15 @@ func (sim *simulation) commitCut(tails []protocol.SegmentTail) {
 // report sends the durable tail of a sequence's segment, with the given headers from that sequence on.
 func (sim *simulation) report(log protocol.LogID, sequence uint64, headers ...[]byte) {
 	segment := getSegment(log, sequence)
-	sim.deliver(20, &protocol.ReportDurable{Segments: []protocol.SegmentReport{{
+	report := protocol.SegmentReport{
 		Segment: segment, Log: log, Shard: getShard(segment), First: getFirst(segment),
 		Durable: min(sim.durable[log], getFirst(segment)+segmentLength-1), HeadersFirst: sequence, Headers: headers,
-	}}})
+	}
+	report.Hash = getHash(segment, report.Durable)
+	for offset := range uint64(len(headers)) {
+		report.Hashes = append(report.Hashes, getHash(segment, sequence+offset))
+	}
+	sim.deliver(20, &protocol.ReportDurable{Segments: []protocol.SegmentReport{report}})
 }
 
 func (sim *simulation) save(log protocol.LogID) {

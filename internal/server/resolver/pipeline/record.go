@@ -15,6 +15,7 @@ func ResolveRecord(r *block.Record, state *rule.Resolver, next *ordering.Change,
 	*r = block.Record{
 		Log: next.Log, Agent: state.GetLog(next.Log).Agent, Sequence: next.Sequence, Segment: next.Segment, Shard: next.Shard,
 		Status: result.Status, Header: &parsed.Header, TreeDigest: result.TreeDigest, HistoryHash: result.HistoryHash,
+		RecordHash:  next.RecordHash,
 		Modes:       append(r.Modes[:0], result.Modes...),
 		Directories: append(r.Directories[:0], result.Directories...),
 		Conflicts:   slices.Grow(r.Conflicts[:0], len(result.Conflicts)),

@@ -36,7 +36,7 @@ func DecodePage(blocks []block.Encoded, after uint64) (page replayPage, _ error)
 			record := &decoded.Records[offset]
 			page.changes = append(page.changes, ordering.Change{
 				Position: decoded.GetPosition(offset), CutNumber: decoded.CutNumber, Log: record.Log, Segment: record.Segment,
-				Shard: record.Shard, Sequence: record.Sequence, Agent: record.Agent, Header: record.EncodedHeader,
+				Shard: record.Shard, Sequence: record.Sequence, Agent: record.Agent, Header: record.EncodedHeader, RecordHash: record.RecordHash,
 			})
 		}
 	}

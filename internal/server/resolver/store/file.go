@@ -16,8 +16,10 @@ import (
 // Every file is a sequence of frames: a 32-bit length, the CRC-32C of that length and the payload, and the payload.
 // The first payload is fileMagic and the format version, so damage there is not mistaken for a later version.
 const (
-	fileMagic        = "cutlog resolver\x00"
-	formatVersion    = 1
+	fileMagic     = "cutlog resolver\x00"
+	formatVersion = 2
+	// Version 1 differs only in that no record has a running hash.
+	minFormatVersion = 1
 	frameHeaderBytes = 8
 	fileHeaderBytes  = frameHeaderBytes + len(fileMagic) + 1
 )
@@ -109,7 +111,7 @@ func (s *Store) readFile(name string, read func(*frameReader) error) (err error)
 		return err
 	case len(header) <= len(fileMagic) || string(header[:len(fileMagic)]) != fileMagic:
 		return fmt.Errorf("%w: the file header", codec.ErrMalformed)
-	case header[len(fileMagic)] != formatVersion:
+	case header[len(fileMagic)] < minFormatVersion || header[len(fileMagic)] > formatVersion:
 		return fmt.Errorf("%w: %s has version %d, expected %d; use the release that wrote it, or delete the directory to recompute it",
 			ErrUnknownFormat, s.getPath(name), header[len(fileMagic)], formatVersion)
 	}

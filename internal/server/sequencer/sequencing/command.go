@@ -1,6 +1,9 @@
 package sequencing
 
 import (
+	"slices"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -21,6 +24,9 @@ const (
 	commandDeleteTag
 )
 
+// hashesFlag is added to the kind of a command whose tails or end have running hashes. Format version 1 has none.
+const hashesFlag commandKind = 0x40
+
 // command is a Raft entry. Each kind stores only the fields that Code lists for it.
 type command struct {
 	kind commandKind
@@ -36,6 +42,7 @@ type command struct {
 	// segment is closed at end. In commandOpen it is the writer's previous segment, or 0.
 	segment  protocol.SegmentID
 	end      uint64
+	endHash  change.RunningHash
 	shard    cluster.ShardID
 	replicas [cluster.ReplicaCount]protocol.Replica
 
@@ -48,11 +55,36 @@ type command struct {
 
 // Code implements codec.Value.
 func (m *command) Code(c *codec.Coder) {
-	codec.Uint(c, &m.kind)
+	flagged := m.kind
+	if m.hasHashes() {
+		flagged |= hashesFlag
+	}
+	if codec.Uint(c, &flagged); c.IsDecoding() {
+		m.kind = flagged &^ hashesFlag
+	}
+	if m.codeFields(c); flagged&hashesFlag == 0 {
+		return
+	}
+	for index := range m.tails {
+		m.tails[index].Hash.Code(c)
+	}
+	if m.kind != commandCut {
+		m.endHash.Code(c)
+	}
+}
+
+func (m *command) hasHashes() bool {
+	return m.endHash != 0 || slices.ContainsFunc(m.tails, func(tail protocol.SegmentTail) bool { return tail.Hash != 0 })
+}
+
+func (m *command) codeFields(c *codec.Coder) {
 	switch m.kind {
 	case commandNothing:
 	case commandCut:
-		codec.Values(c, &m.tails)
+		codec.Slice(c, &m.tails, func(c *codec.Coder, tail *protocol.SegmentTail) {
+			codec.Uint(c, &tail.Segment)
+			codec.Uint(c, &tail.Tail)
+		})
 	case commandAcquire:
 		m.codeWriter(c)
 		codec.Uint(c, &m.gateway)
@@ -89,6 +121,8 @@ func (m *command) codeWriter(c *codec.Coder) {
 	c.String(&m.agent)
 	codec.Uint(c, &m.writer)
 }
+
+func (m *command) getEnd() protocol.Prefix { return protocol.Prefix{Last: m.end, Hash: m.endHash} }
 
 func (m *command) codeEnd(c *codec.Coder) {
 	codec.Uint(c, &m.segment)

@@ -280,7 +280,7 @@ func (h *harness) rollSegment(previous protocol.Segment, end uint64) protocol.Se
 // signEnd returns the acknowledgements of a quorum through end.
 func signEnd(signed protocol.Segment, end uint64) (acknowledgements protocol.Acknowledgements) {
 	for index, replica := range signed.Replicas[:cluster.Quorum] {
-		acknowledgements[index] = protocol.NewTailSigner(testGrantKey, replica).SignTail(signed.ID, end)
+		acknowledgements[index] = protocol.NewTailSigner(testGrantKey, replica).SignTail(signed.ID, end, 0)
 	}
 	return acknowledgements
 }

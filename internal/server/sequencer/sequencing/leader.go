@@ -42,7 +42,7 @@ type leader struct {
 type segmentProgress struct {
 	// requestedTail is the highest tail that an indexer has asked to cut, and
 	// proposedTail the highest in a proposed cut.
-	requestedTail, proposedTail uint64
+	requestedTail, proposedTail protocol.Prefix
 	isQueued                    bool
 	recovery                    *recovery
 	// abandonedOn has a bit for each replica that has sent ReportAbandoned.

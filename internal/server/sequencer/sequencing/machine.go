@@ -230,6 +230,7 @@ func (a *application) Apply(entry consensus.Entry, store raftstore.Transaction) 
 	if err := codec.Decode(entry.Command, &applied); err != nil {
 		return fmt.Errorf("the command at Raft index %d: %w", entry.Index, err)
 	}
+	m.state.raiseFormatVersion(store)
 	var closed *segment
 	var result error
 	switch applied.kind {
@@ -244,7 +245,7 @@ func (a *application) Apply(entry consensus.Entry, store raftstore.Transaction) 
 	case commandRelease:
 		closed = m.state.releaseSegment(store, &applied)
 	case commandClose:
-		closed = m.state.closeSegment(store, applied.segment, applied.end)
+		closed = m.state.closeSegment(store, applied.segment, applied.getEnd())
 	case commandSetView, commandPutTag, commandDeleteTag:
 		previous := m.state.view
 		result = m.state.applyRequest(store, &applied)

@@ -105,7 +105,7 @@ func (l *leader) handleOpenSegment(from protocol.Address, message *protocol.Open
 			l.sendLogState(from, request, l.describeMissingPlacement())
 			return
 		}
-		if !l.isEndProved(log.last, message.End, &message.Acknowledgements) {
+		if !l.proveEnd(log.last, request, &message.Acknowledgements) {
 			l.waitForRecovery(log.last, request, envelope{from, message})
 			return
 		}
@@ -141,7 +141,7 @@ func (l *leader) handleReleaseSegment(from protocol.Address, message *protocol.R
 		respond(from)
 		return
 	}
-	if last := l.state.logs[request.agent].last; !l.isEndProved(last, message.End, &message.Acknowledgements) {
+	if last := l.state.logs[request.agent].last; !l.proveEnd(last, request, &message.Acknowledgements) {
 		l.waitForRecovery(last, request, envelope{from, message})
 		return
 	}

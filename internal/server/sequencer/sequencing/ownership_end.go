@@ -1,22 +1,27 @@
 package sequencing
 
 import (
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// isEndProved reports whether a writer may close last, which may be nil, at end. The records through
-// a committed end are published without another check, and an end past them would never be reached.
-func (l *leader) isEndProved(last *segment, end uint64, acknowledgements *protocol.Acknowledgements) bool {
-	if last == nil || last.Closed || end <= last.Cut {
+// proveEnd reports whether a writer may close last, which may be nil, at request.end, and sets request.endHash. The records
+// through a committed end are published without another check, and an end past them would never be reached.
+func (l *leader) proveEnd(last *segment, request *command, acknowledgements *protocol.Acknowledgements) bool {
+	if last == nil || last.Closed || request.end <= last.Cut {
 		return true
 	}
-	signedCount := 0
+	signedCounts := map[change.RunningHash]int{}
 	for index, signed := range acknowledgements {
-		if signed.Segment == last.ID && signed.Tail >= end &&
-			protocol.NewTailSigner(l.config.GrantKey, last.Replicas[index]).VerifyTail(signed) {
-			signedCount++
+		if signed.Segment != last.ID || signed.Tail != request.end ||
+			!protocol.NewTailSigner(l.config.GrantKey, last.Replicas[index]).VerifyTail(signed) {
+			continue
+		}
+		if signedCounts[signed.Hash]++; signedCounts[signed.Hash] >= cluster.Quorum {
+			request.endHash = signed.Hash
+			return true
 		}
 	}
-	return signedCount >= cluster.Quorum
+	return false
 }

@@ -26,17 +26,19 @@ type cutQueue struct {
 func (l *leader) handleRequestCut(request *protocol.RequestCut) {
 	for _, requested := range request.Tails {
 		if live := l.state.segments[requested.Segment]; live != nil {
-			live.leader.requestedTail = max(live.leader.requestedTail, requested.Tail)
+			if requested.Tail > live.leader.requestedTail.Last {
+				live.leader.requestedTail = requested.GetPrefix()
+			}
 			l.enqueueSegment(live)
 		}
 	}
 }
 
 // getProposedCut returns the segment's cut once all proposed cuts are applied.
-func (s *segment) getProposedCut() uint64 { return max(s.Cut, s.clampTail(s.leader.proposedTail)) }
+func (s *segment) getProposedCut() uint64 { return max(s.Cut, s.clampTail(s.leader.proposedTail).Last) }
 
 func (l *leader) enqueueSegment(live *segment) {
-	if live.leader.isQueued || live.clampTail(live.leader.requestedTail) <= live.getProposedCut() {
+	if live.leader.isQueued || live.clampTail(live.leader.requestedTail).Last <= live.getProposedCut() {
 		return
 	}
 	if len(l.cuts.segments) == 0 {
@@ -72,7 +74,7 @@ func (l *leader) proposeCut() bool {
 	if err != nil {
 		for _, tail := range tails {
 			live := l.state.segments[tail.Segment]
-			live.leader.proposedTail = 0
+			live.leader.proposedTail = protocol.Prefix{}
 			l.enqueueSegment(live)
 		}
 		return false
@@ -95,9 +97,9 @@ func (l *leader) takeTails() []protocol.SegmentTail {
 		takenCount++
 		queued.leader.isQueued = false
 		for _, live := range queued.log.live {
-			if tail := live.clampTail(live.leader.requestedTail); tail > live.getProposedCut() {
+			if tail := live.clampTail(live.leader.requestedTail); tail.Last > live.getProposedCut() {
 				live.leader.proposedTail = tail
-				tails = append(tails, protocol.SegmentTail{Segment: live.ID, Tail: tail})
+				tails = append(tails, protocol.SegmentTail{Segment: live.ID, Tail: tail.Last, Hash: tail.Hash})
 			}
 			if live.Closed && live.getProposedCut() < live.End {
 				break

@@ -23,7 +23,7 @@ const (
 // An attempt seals the replicas and waits for two whose boot IDs match, because
 // every quorum of the writer includes one of them; or else for every replica
 // that is not removed, because a restarted one may have lost its disk. It then
-// copies the longest tail to a majority and proposes it as the end.
+// compares their records, copies the chosen prefix to a majority and proposes it as the end.
 type recovery struct {
 	segment *segment
 	since   time.Duration
@@ -36,8 +36,12 @@ type attempt struct {
 	id        uint64
 	responses [cluster.ReplicaCount]sealResponse
 	phase     recoveryPhase
-	// end and fillDeadline are set from phaseFilling on.
-	end           uint64
+	// cut is the segment's at the start. Every tail above it in a response extends it.
+	cut protocol.Prefix
+	// probes are the sequences whose hashes the attempt waits for.
+	probes []uint64
+	// end is set from phaseFilling on, and fillDeadline from phaseComparing on.
+	end           protocol.Prefix
 	fillDeadline  time.Duration
 	nextRetry     time.Duration
 	retryInterval time.Duration
@@ -47,14 +51,10 @@ type recoveryPhase uint8
 
 const (
 	phaseSealing recoveryPhase = iota
+	phaseComparing
 	phaseFilling
 	phaseClosing
 )
-
-type sealResponse struct {
-	isReceived, hasMatchingBoot bool
-	tail                        uint64
-}
 
 // startRecovery returns the recovery of an open segment, and starts it if there is none.
 func (l *leader) startRecovery(open *segment) *recovery {
@@ -69,14 +69,14 @@ func (l *leader) startRecovery(open *segment) *recovery {
 
 func (l *leader) startAttempt(r *recovery) {
 	// A random ID also rules out responses to the attempts of earlier leaders.
-	r.attempt = attempt{id: l.config.Random.Uint64(), retryInterval: minSealRetryInterval}
+	r.attempt = attempt{id: l.config.Random.Uint64(), cut: r.segment.GetCutPrefix(), retryInterval: minSealRetryInterval}
 	l.sendSeals(r)
 }
 
 // listAwaitedReplicas returns the replicas that have yet to complete the current phase.
 func (l *leader) listAwaitedReplicas(r *recovery) (awaited []cluster.NodeID) {
 	for index, replica := range r.segment.Replicas {
-		if response := r.responses[index]; (!response.isReceived || response.tail < r.end) && !l.isRemoved(replica.Node) {
+		if !r.responses[index].holdsPrefix(r.end) && !l.isRemoved(replica.Node) {
 			awaited = append(awaited, replica.Node)
 		}
 	}
@@ -84,9 +84,13 @@ func (l *leader) listAwaitedReplicas(r *recovery) (awaited []cluster.NodeID) {
 }
 
 func (l *leader) sendSeals(r *recovery) {
-	seal := &protocol.Seal{Segment: r.segment.Segment, Attempt: r.id, FillThrough: r.end}
-	for _, replica := range l.listAwaitedReplicas(r) {
-		l.config.Sender.Send(protocol.AddressOf(replica), seal)
+	awaited := l.listAwaitedReplicas(r)
+	for index, replica := range r.segment.Replicas {
+		if response := &r.responses[index]; slices.Contains(awaited, replica.Node) || slices.ContainsFunc(r.probes, response.lacksHash) {
+			l.config.Sender.Send(protocol.AddressOf(replica.Node), &protocol.Seal{
+				Segment: r.segment.Segment, Attempt: r.id, Cut: r.cut, Probes: r.probes, Fill: r.end, FillBoot: response.boot,
+			})
+		}
 	}
 	r.nextRetry = l.now + r.retryInterval
 	r.retryInterval = min(2*r.retryInterval, maxSealRetryInterval)
@@ -102,26 +106,42 @@ func (l *leader) handleSealed(from cluster.NodeID, sealed *protocol.Sealed) {
 		return
 	}
 	response := &open.leader.recovery.responses[index]
-	response.isReceived = true
-	response.hasMatchingBoot = response.hasMatchingBoot || sealed.Boot != 0 && sealed.Boot == open.Replicas[index].Boot
-	response.tail = max(response.tail, sealed.Tail)
+	response.addMessage(sealed)
+	response.hasMatchingBoot = response.boot != 0 && response.boot == open.Replicas[index].Boot
 	l.advanceRecovery(open.leader.recovery)
 }
 
 func (l *leader) advanceRecovery(r *recovery) {
 	if r.phase == phaseSealing && l.isSealed(r) {
-		r.phase, r.fillDeadline, r.retryInterval = phaseFilling, l.now+fillTimeout, minSealRetryInterval
-		for _, response := range r.responses {
-			r.end = max(r.end, response.tail)
-		}
-		if !l.isFilled(r) {
+		r.phase, r.fillDeadline = phaseComparing, l.now+fillTimeout
+	}
+	if r.phase == phaseComparing {
+		l.advanceComparison(r)
+	}
+	if r.phase == phaseFilling && l.isFilled(r) &&
+		l.propose(&command{kind: commandClose, segment: r.segment.ID, end: r.end.Last, endHash: r.end.Hash}, nil) == nil {
+		r.phase = phaseClosing
+	}
+}
+
+func (l *leader) advanceComparison(r *recovery) {
+	switch result := compareResponses(r.cut, &r.responses); {
+	case len(result.probes) > 0 && !slices.Equal(result.probes, r.probes):
+		r.probes, r.fillDeadline, r.retryInterval = result.probes, l.now+fillTimeout, minSealRetryInterval
+		l.sendSeals(r)
+	case len(result.probes) > 0:
+	case result.isAmbiguous && slices.ContainsFunc(l.listAwaitedReplicas(r), l.mayReturn):
+	default:
+		r.phase, r.end, r.probes = phaseFilling, result.end, []uint64{result.end.Last}
+		if r.fillDeadline, r.retryInterval = l.now+fillTimeout, minSealRetryInterval; !l.isFilled(r) {
 			l.sendSeals(r)
 		}
 	}
-	if r.phase == phaseFilling && l.isFilled(r) &&
-		l.propose(&command{kind: commandClose, segment: r.segment.ID, end: r.end}, nil) == nil {
-		r.phase = phaseClosing
-	}
+}
+
+// mayReturn is false for a server that is down and being replaced. Waiting for it would let a broken writer block that drain.
+func (l *leader) mayReturn(server cluster.NodeID) bool {
+	return !l.state.view.IsDraining(server) || l.now-l.getPeer(server).lastSeen < longDownTimeout
 }
 
 func (l *leader) isSealed(r *recovery) bool {
@@ -138,12 +158,12 @@ func (l *leader) isSealed(r *recovery) bool {
 // by all replicas that remain after forced removals.
 func (l *leader) isFilled(r *recovery) bool {
 	holderCount := 0
-	for index, response := range r.responses {
-		if response.isReceived && response.tail >= r.end && !l.isRemoved(r.segment.Replicas[index].Node) {
+	for index := range r.responses {
+		if r.responses[index].holdsPrefix(r.end) && !l.isRemoved(r.segment.Replicas[index].Node) {
 			holderCount++
 		}
 	}
-	return r.end <= r.segment.Cut || holderCount >= cluster.Quorum || len(l.listAwaitedReplicas(r)) == 0
+	return r.end.Last <= r.segment.Cut || holderCount >= cluster.Quorum || len(l.listAwaitedReplicas(r)) == 0
 }
 
 func (l *leader) tickRecoveries() {
@@ -155,7 +175,7 @@ func (l *leader) tickRecoveries() {
 		// A removal, a cut or free capacity in the proposal queue may have unblocked it.
 		l.advanceRecovery(r)
 		switch {
-		case r.phase == phaseFilling && l.now >= r.fillDeadline:
+		case (r.phase == phaseComparing || r.phase == phaseFilling) && l.now >= r.fillDeadline:
 			l.startAttempt(r)
 		case r.phase != phaseClosing:
 			l.sendSeals(r)

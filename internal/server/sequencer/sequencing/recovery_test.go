@@ -29,7 +29,7 @@ func TestRecoveryCopiesTheLongestTailToMajorityBeforeClosing(t *testing.T) {
 	h.respondToSeal(serverA, 7)
 	h.respondToSeal(serverB, 5)
 	require.False(t, h.getLastSegment().Closed)
-	require.EqualValues(t, 7, h.respondToSeal(serverB, 7).FillThrough)
+	require.EqualValues(t, 7, h.respondToSeal(serverB, 7).Fill.Last)
 	requireGrantFrom(h, 8)
 }
 

@@ -11,6 +11,7 @@ import (
 // that is open or not fully cut. Cuts and all other segments are only on disk.
 type state struct {
 	counters
+	formatVersion integerRow
 	// view has version 0 and no nodes until the state is loaded or received.
 	view *cluster.View
 	logs map[string]*agentLog
@@ -135,9 +136,9 @@ func (s *segment) Code(c *codec.Coder) {
 func (s *segment) isLive() bool { return !s.Closed || s.Cut < s.End }
 
 // clampTail limits tail to the end of a closed segment.
-func (s *segment) clampTail(tail uint64) uint64 {
-	if s.Closed {
-		return min(tail, s.End)
+func (s *segment) clampTail(tail protocol.Prefix) protocol.Prefix {
+	if s.Closed && tail.Last >= s.End {
+		return s.GetCommitted()
 	}
 	return tail
 }

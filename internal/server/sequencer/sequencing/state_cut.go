@@ -32,12 +32,13 @@ func (s *state) applyCut(store raftstore.Transaction, tails []protocol.SegmentTa
 		if advanced == nil || advanced.log.live[0] != advanced {
 			continue
 		}
-		tail := advanced.clampTail(requested.Tail)
-		if tail <= advanced.Cut {
+		tail := advanced.clampTail(requested.GetPrefix())
+		if tail.Last <= advanced.Cut {
 			continue
 		}
 		entry := protocol.CutEntry{
-			Log: advanced.Log, Segment: advanced.ID, Shard: advanced.Shard, First: advanced.Cut + 1, Count: tail - advanced.Cut,
+			Log: advanced.Log, Segment: advanced.ID, Shard: advanced.Shard,
+			First: advanced.Cut + 1, Count: tail.Last - advanced.Cut, Hash: tail.Hash,
 		}
 		if entry.First == 1 {
 			entry.Agent = advanced.Agent
@@ -86,8 +87,8 @@ func computeRank(cutNumber uint64, log protocol.LogID) uint64 {
 	return rank ^ rank>>31
 }
 
-func (s *state) advanceSegment(advanced *segment, tail uint64, cut *protocol.Cut) {
-	advanced.Cut = tail
+func (s *state) advanceSegment(advanced *segment, tail protocol.Prefix, cut *protocol.Cut) {
+	advanced.Cut, advanced.CutHash = tail.Last, tail.Hash
 	if log := advanced.log; !log.isStale {
 		log.isStale = true
 		s.staleLogs = append(s.staleLogs, staleLog{log, cut.Number, cut.FirstPosition})
@@ -112,8 +113,8 @@ func (s *state) writeStaleLogs(store raftstore.Transaction) {
 // segment, because the cut that does so also writes the log's row.
 func (s *state) replayCut(cut *protocol.Cut) bool {
 	for _, entry := range cut.Entries {
-		tail := entry.First + entry.Count - 1
-		if advanced := s.segments[entry.Segment]; advanced != nil && tail > advanced.Cut {
+		tail := protocol.Prefix{Last: entry.First + entry.Count - 1, Hash: entry.Hash}
+		if advanced := s.segments[entry.Segment]; advanced != nil && tail.Last > advanced.Cut {
 			s.advanceSegment(advanced, tail, cut)
 		}
 	}

@@ -69,7 +69,7 @@ func (s *state) openSegment(store raftstore.Transaction, open *command) (closed 
 	}
 	first := uint64(1)
 	if log.last != nil {
-		closed = s.closeSegment(store, log.last.ID, open.end)
+		closed = s.closeSegment(store, log.last.ID, open.getEnd())
 		first = log.last.End + 1
 	}
 	s.lastSegment++
@@ -108,17 +108,20 @@ func (s *state) releaseSegment(store raftstore.Transaction, release *command) *s
 	if !s.logs[release.agent].canRelease(release.writer, release.segment) {
 		return nil
 	}
-	return s.closeSegment(store, release.segment, release.end)
+	return s.closeSegment(store, release.segment, release.getEnd())
 }
 
 // closeSegment fixes a segment's end, never below what is cut. The first close
 // wins: it returns nil if the segment was closed already.
-func (s *state) closeSegment(store raftstore.Transaction, id protocol.SegmentID, end uint64) *segment {
+func (s *state) closeSegment(store raftstore.Transaction, id protocol.SegmentID, end protocol.Prefix) *segment {
 	closed := s.segments[id]
 	if closed == nil || closed.Closed {
 		return nil
 	}
-	closed.Closed, closed.End = true, max(end, closed.Cut)
+	if end.Last <= closed.Cut {
+		end = closed.GetCutPrefix()
+	}
+	closed.Closed, closed.End, closed.EndHash = true, end.Last, end.Hash
 	s.openCounts[closed.Shard]--
 	s.storeClosedSegment(store, closed)
 	return closed

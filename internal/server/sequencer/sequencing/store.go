@@ -12,7 +12,8 @@ import (
 )
 
 // formatVersion covers the rows and the commands; see docs/formats/sequencer.md.
-const formatVersion = 1
+// Version 2 added the running hashes, and still decodes the rows and commands of version 1.
+const minFormatVersion, formatVersion = 1, 2
 
 // The first byte of each key. Integers in keys are big-endian.
 const (
@@ -46,6 +47,14 @@ func makeTagKey(name string) []byte { return append([]byte{prefixTag}, name...) 
 func (s *state) writeRow(store raftstore.Transaction, key []byte, value codec.Value) {
 	s.rowBuffer = codec.Append(s.rowBuffer[:0], value)
 	store.Set(key, s.rowBuffer)
+}
+
+// raiseFormatVersion precedes every command, because rows are always written in the current format.
+func (s *state) raiseFormatVersion(store raftstore.Transaction) {
+	if s.formatVersion != formatVersion {
+		s.formatVersion = formatVersion
+		s.writeRow(store, []byte{prefixFormat}, &s.formatVersion)
+	}
 }
 
 func (s *state) writeLog(store raftstore.Transaction, log *agentLog) {
@@ -110,12 +119,12 @@ func scanCuts(store raftstore.Reader, first uint64, visit func(cut *protocol.Cut
 // loadState reads the state from store, which may be empty.
 func loadState(store raftstore.Reader) (*state, error) {
 	s := newState()
-	var version integerRow
-	if found, err := readRow(store, []byte{prefixFormat}, &version); err != nil || !found {
+	if found, err := readRow(store, []byte{prefixFormat}, &s.formatVersion); err != nil || !found {
 		return s, err
 	}
-	if version != formatVersion {
-		return nil, fmt.Errorf("the sequencer state has format version %d; this release reads version %d", version, formatVersion)
+	if s.formatVersion < minFormatVersion || s.formatVersion > formatVersion {
+		return nil, fmt.Errorf("the sequencer state has format version %d; this release reads versions %d to %d",
+			s.formatVersion, minFormatVersion, formatVersion)
 	}
 	_, viewErr := readRow(store, []byte{prefixView}, s.view)
 	_, countersErr := readRow(store, []byte{prefixCounters}, &s.counters)
