@@ -102,7 +102,7 @@ func TestNoTokenMaySendTheMessagesOfNodes(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, "--tls", "--resolvers", "1")
 	admin := c.Connect(c.Token)
-	clientTags := []int{1, 4, 10, 11, 12, 14, 40, 42, 44, 110, 111, 112, 114, 116, 200, 202}
+	clientTags := []int{1, 4, 10, 11, 12, 14, 17, 40, 42, 44, 110, 111, 112, 114, 116, 200, 202}
 	for _, role := range cluster.Roles {
 		for tag := range 256 {
 			if message := protocol.NewMessage(byte(tag)); message != nil && !slices.Contains(clientTags, tag) {
@@ -171,4 +171,26 @@ func TestClientWorksThroughTheGatewaysTunnel(t *testing.T) {
 	require.NoError(t, err)
 	result := c.Invoke(testcluster.Invocation{Arguments: []string{"cat", "a"}, Environment: []string{"CUTLOG_TUNNEL=1"}})
 	require.Equal(t, testcluster.Result{Stdout: "text"}, result)
+}
+
+func TestARelayEnforcesTheTokensRights(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, "--tls")
+	owner := c.Connect(createToken(t, c, "--role", "writer", "--agent", "owner").Token)
+	other := c.Connect(createToken(t, c, "--role", "writer", "--agent", "other").Token)
+	relay, leader := c.GetNode("indexer-1"), c.WaitForLeader().GetID()
+	for _, request := range []protocol.Message{
+		&protocol.AcquireLog{Agent: "owner"}, &protocol.OpenSegment{Agent: "owner"},
+		&protocol.ReleaseSegment{Agent: "owner"}, &protocol.ProbeRoll{Agent: "owner"},
+	} {
+		relayed := &protocol.RelayRequest{Sequencer: leader, Request: request}
+		require.Nil(t, exchangeMessage(t, other, relay, relayed), "%T", request)
+		require.IsType(t, &protocol.RelayResponse{}, exchangeMessage(t, owner, relay, relayed), "%T", request)
+	}
+	for _, request := range []protocol.Message{
+		&protocol.AcquireLog{Agent: "owner", Gateway: 1}, &protocol.RequestCut{}, &protocol.WatchOutcomes{}, &protocol.RelayRequest{},
+		&protocol.ProbeRoll{Agent: "owner", Avoid: make([]cluster.NodeID, 8192)},
+	} {
+		require.Nil(t, exchangeMessage(t, owner, relay, &protocol.RelayRequest{Sequencer: leader, Request: request}), "%T", request)
+	}
 }

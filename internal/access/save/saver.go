@@ -80,7 +80,7 @@ func New(config Config) *Saver {
 	}
 	// Gateways keep their connections: they are few, and a takeover should not wait for a handshake.
 	if config.Gateway == 0 {
-		writerConfig.CloseConnection = s.endpoint.CloseConnection
+		writerConfig.CloseConnection, writerConfig.UsesRelays = s.endpoint.CloseConnection, true
 	} else {
 		writerConfig.Sender = gatewaySender{s.endpoint, config.Responder}
 	}

@@ -26,6 +26,8 @@ type Config struct {
 	// CloseConnection, if set, closes an idle connection without a call to
 	// Disconnect. With it a client keeps four: three replicas and an indexer.
 	CloseConnection func(cluster.NodeID)
+	// UsesRelays sends the requests for the sequencers through an indexer, so that the client costs them no handshake.
+	UsesRelays bool
 	// Gateway is the node that runs the client, or 0.
 	Gateway cluster.NodeID
 	// LogWindow and ClientWindow default to DefaultLogWindow and DefaultClientWindow.
@@ -80,7 +82,7 @@ func NewClient(config Config) *Client {
 		watches:              map[protocol.LogID]*watch{},
 		peers:                map[cluster.NodeID]*peer{},
 	}
-	c.leader = leaderTracker{client: c, searchAt: Never, resendAt: Never, closeAt: Never}
+	c.leader = leaderTracker{client: c, searchAt: Never, resendAt: Never, closeAt: Never, leaderRoute: leaderRoute{unansweredSince: Never}}
 	return c
 }
 
@@ -100,7 +102,7 @@ func (c *Client) OpenAfter(now time.Duration, agent string, previousEpoch uint64
 // keeps its epoch. It ends unopened if either value is not current.
 func (c *Client) TakeOver(now time.Duration, agent string, epoch, generation uint64) *Log {
 	log := &Log{client: c, agent: agent, writer: c.config.Random.Uint64() | 1, epoch: epoch, generation: generation}
-	log.maxPreviousEpoch, log.timerIndex, log.request.Build = anyEpoch, -1, log.buildRequest
+	log.maxPreviousEpoch, log.timerIndex, log.request = anyEpoch, -1, LeaderRequest{Agent: agent, Build: log.buildRequest}
 	log.records.clientUsage, log.replicator = &c.usage, replicator{client: c, records: &log.records}
 	log.checkAt, log.probeAt, log.outcomeAt, log.renewAt = Never, Never, Never, Never
 	c.logsByWriter[log.writer] = log
@@ -125,6 +127,9 @@ func (c *Client) GetUsage() Window { return c.usage }
 
 // Step handles one message from a node.
 func (c *Client) Step(now time.Duration, from protocol.Address, message protocol.Message) {
+	if response, isRelayed := message.(*protocol.RelayResponse); isRelayed {
+		from, message = c.UnwrapResponse(now, from, response)
+	}
 	source := c.getPeer(from.GetNode())
 	source.recordMessage(now)
 	switch message := message.(type) {

@@ -21,6 +21,7 @@ const (
 
 // LeaderRequest is a request that follows the sequencer leader until it has a response.
 type LeaderRequest struct {
+	Agent string
 	Build func() protocol.Message
 
 	isActive, isOutstanding bool
@@ -46,6 +47,7 @@ func (c *Client) CancelLeaderRequest(request *LeaderRequest) { c.leader.cancel(r
 // sequencer in turn, whatever the number of logs. A response or a redirect names
 // the leader, and only then are all the outstanding requests sent again.
 type leaderTracker struct {
+	leaderRoute
 	client      *Client
 	presumed    cluster.NodeID
 	outstanding []*LeaderRequest
@@ -53,9 +55,10 @@ type leaderTracker struct {
 	requestsLost bool
 
 	silentSince time.Duration
-	searchAt    time.Duration
-	searched    cluster.NodeID
-	searchCount int
+	// The last step of the search, or its start, was at searchedAt. The next is at searchAt.
+	searchedAt, searchAt time.Duration
+	searched             cluster.NodeID
+	searchCount          int
 
 	// resendAllowedAt stops sequencers that name each other from multiplying the requests.
 	resendAt, resendAllowedAt time.Duration
@@ -71,6 +74,9 @@ func (t *leaderTracker) submit(now time.Duration, request *LeaderRequest) {
 	if t.presumed == 0 {
 		t.client.refreshView()
 		t.presumed = t.client.selectNext(t.client.sequencers, 0)
+	}
+	if t.unansweredSince = min(t.unansweredSince, now); t.requestCount == 0 {
+		t.selectRelay(now, request.Agent)
 	}
 	if !request.isActive {
 		request.isActive = true
@@ -88,7 +94,7 @@ func (t *leaderTracker) submit(now time.Duration, request *LeaderRequest) {
 	if t.searchAt == Never {
 		t.restartSearch(now)
 	}
-	t.client.send(t.presumed, request.Build())
+	t.sendThrough(t.relay, t.presumed, request.Build())
 }
 
 func (t *leaderTracker) remove(request *LeaderRequest) {
@@ -124,13 +130,14 @@ func (t *leaderTracker) closeIfIdle(now time.Duration) {
 }
 
 func (t *leaderTracker) restartSearch(now time.Duration) {
-	t.silentSince, t.searchAt, t.searched = now, now+searchInterval, t.presumed
+	t.silentSince, t.searchedAt, t.searchAt, t.searched = now, now, now+searchInterval, t.presumed
 }
 
 func (t *leaderTracker) handleResponse(now time.Duration, leader cluster.NodeID, request *LeaderRequest) {
 	t.remove(request)
 	t.setLeader(now, leader)
-	if len(t.outstanding) > 0 {
+	if t.unansweredSince = Never; len(t.outstanding) > 0 {
+		t.unansweredSince = now
 		t.restartSearch(now)
 	}
 }
@@ -141,7 +148,7 @@ func (t *leaderTracker) handleRedirect(now time.Duration, from, leader cluster.N
 	}
 	if waited := now - t.silentSince; leader == t.presumed && !t.requestsLost && t.searchAt != Never && waited >= leaseTimeout {
 		// The leader is busy, not gone. Searching at full rate would multiply its load.
-		t.searchAt = now + backoff.ComputeDelay(waited, waited, MaxRetryInterval, t.client.config.Random)
+		t.searchAt = min(now+backoff.ComputeDelay(waited, waited, MaxRetryInterval, t.client.config.Random), t.getRelayDeadline())
 	}
 	if leader != 0 && leader != from {
 		t.setLeader(now, leader)
@@ -149,6 +156,9 @@ func (t *leaderTracker) handleRedirect(now time.Duration, from, leader cluster.N
 }
 
 func (t *leaderTracker) handleDisconnect(now time.Duration, node cluster.NodeID) {
+	if node == t.relay && node != 0 {
+		t.replaceDisconnectedRelay(now)
+	}
 	if node != t.presumed || t.requestsLost {
 		return
 	}
@@ -175,7 +185,7 @@ func (t *leaderTracker) resendIfDue(now time.Duration) {
 	}
 	t.resendAt, t.resendAllowedAt = Never, now+MinRetryInterval
 	for _, request := range t.outstanding {
-		t.client.send(t.presumed, request.Build())
+		t.sendThrough(t.relay, t.presumed, request.Build())
 	}
 }
 
@@ -188,9 +198,14 @@ func (t *leaderTracker) tick(now time.Duration) {
 		return
 	}
 	t.client.refreshView()
+	if now >= t.getRelayDeadline() {
+		t.directUntil = now + maxProbeInterval
+		t.switchRelay(now, 0)
+	}
 	t.searched = t.client.selectNext(t.client.sequencers, t.searched)
 	t.searchCount++
-	t.client.send(t.searched, t.outstanding[t.searchCount%len(t.outstanding)].Build())
+	t.sendSearchCopy(t.outstanding[t.searchCount%len(t.outstanding)].Build())
+	t.searchedAt = now
 	// The first second covers an election; the backoff is for an outage.
 	waited := now - t.silentSince - MaxRetryInterval
 	t.searchAt = now + backoff.ComputeDelay(waited, searchInterval, MaxRetryInterval, t.client.config.Random)

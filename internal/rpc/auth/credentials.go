@@ -102,6 +102,8 @@ func (c *Credentials) NewNodeTLS() *tls.Config {
 	}
 	config := NewClientTLS(c.roots)
 	config.Certificates = []tls.Certificate{c.certificate}
+	// Neither nodes nor Go clients resume sessions, so a ticket would only add to each handshake.
+	config.SessionTicketsDisabled = true
 	config.ClientCAs = c.roots
 	config.ClientAuth = tls.VerifyClientCertIfGiven
 	return config

@@ -84,6 +84,11 @@ func (p Principal) CheckMessage(message protocol.Message) error {
 		return p.CheckWrite(message.Grant.GetAgent())
 	case *protocol.QueryAppend:
 		return p.CheckWrite(message.Grant.GetAgent())
+	case *protocol.RelayRequest:
+		if message.Request == nil {
+			return p.Check(Reader)
+		}
+		return p.CheckMessage(message.Request)
 	case *protocol.AcquireLog:
 		if message.Gateway != 0 {
 			return p.Check(Node)

@@ -1,10 +1,12 @@
 package transport
 
 import (
+	"compress/gzip"
 	"context"
 	"crypto/x509"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strings"
@@ -68,9 +70,11 @@ func Connect(ctx context.Context, config ClientConfig) (*Dialer, error) {
 	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
 	defer cancel()
 	start := time.Now()
-	view, gatewayIndex, err := raceAddresses(ctx, len(dialer.gateways), gatewayRaceDelay,
-		func(ctx context.Context, index int) (*cluster.View, error) {
-			return decodeView(dialer.requestFirstView(ctx, dialer.gateways[index], config.HistoryID))
+	// Clients that start together have the same list.
+	first := rand.IntN(len(dialer.gateways))
+	view, offset, err := raceAddresses(ctx, len(dialer.gateways), gatewayRaceDelay,
+		func(ctx context.Context, offset int) (*cluster.View, error) {
+			return decodeView(dialer.requestFirstView(ctx, dialer.gateways[(first+offset)%len(dialer.gateways)], config.HistoryID))
 		})
 	if err != nil {
 		dialer.Close()
@@ -79,7 +83,7 @@ func Connect(ctx context.Context, config ClientConfig) (*Dialer, error) {
 	}
 	dialer.Views = cluster.NewViewHolder(view)
 	dialer.connectDuration = min(time.Since(start), maxConnectDuration)
-	dialer.gatewayIndex.Store(uint32(gatewayIndex))
+	dialer.gatewayIndex.Store(uint32(first + offset))
 	dialer.tunnelling.Store(config.Tunnel || !dialer.canReachNodes(ctx))
 	dialer.refreshRequest = make(chan struct{}, 1)
 	go dialer.refreshViews(dialer.lifetime, config.Tunnel)
@@ -105,7 +109,7 @@ func (d *Dialer) requestFirstView(ctx context.Context, gateway *url.URL, history
 
 // newViewRequest leaves no idle connection, because a process may hold thousands of clients.
 func newViewRequest(path string) Request {
-	return Request{Method: http.MethodGet, Path: path, Header: http.Header{"Connection": {"close"}}}
+	return Request{Method: http.MethodGet, Path: path, Header: http.Header{"Connection": {"close"}, "Accept-Encoding": {"gzip"}}}
 }
 
 func decodeView(response *http.Response, err error) (*cluster.View, error) {
@@ -116,8 +120,14 @@ func decodeView(response *http.Response, err error) (*cluster.View, error) {
 	if err := checkResponseVersion(response); err != nil {
 		return nil, err
 	}
+	body := response.Body
+	if response.Header.Get("Content-Encoding") == "gzip" {
+		if body, err = gzip.NewReader(body); err != nil {
+			return nil, fmt.Errorf("decompress the cluster view: %w", err)
+		}
+	}
 	var view cluster.View
-	if err := json.NewDecoder(response.Body).Decode(&view); err != nil {
+	if err := json.NewDecoder(body).Decode(&view); err != nil {
 		return nil, fmt.Errorf("decode the cluster view: %w", err)
 	}
 	return &view, nil

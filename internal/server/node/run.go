@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/disk"
@@ -60,9 +61,13 @@ type process struct {
 	service       atomic.Pointer[Service]
 	sequencers    *control.Client
 
-	heartbeats Heartbeats
+	heartbeats   Heartbeats
+	relay        Relay
+	relayLimiter *rate.Limiter
 	// isSuperseded means that the last conclusive poll found the cluster in another history.
 	isSuperseded atomic.Bool
+
+	compressedView atomic.Pointer[compressedView]
 
 	stopping  atomic.Bool
 	diskSpace atomic.Pointer[diskSpace]
@@ -121,6 +126,7 @@ func newProcess(ctx context.Context, options Options) (*process, error) {
 		Views: cluster.NewNodeViewHolder(&firstView), ReplaceAfter: options.ReplaceAfter,
 		GrantKey: []byte(options.ClusterFile.ClusterID), startTime: time.Now(), mux: http.NewServeMux(),
 	}
+	p.relayLimiter = rate.NewLimiter(relayedRequestsPerSecond, relayedRequestBurst)
 	p.diskSpace.Store(new(diskSpace))
 	p.load.Store(new(cluster.Load))
 	p.flusher.SetLatency(options.FlushLatency)
@@ -240,6 +246,16 @@ func (p *process) HandleMessages(from protocol.Address, messages []protocol.Mess
 			}
 		case *protocol.AcknowledgeHeartbeat:
 			p.heartbeats.HandleAcknowledgement(from.GetNode())
+			p.relay.MarkConnected(from.GetNode())
+		case *protocol.RelayRequest:
+			if from.GetNode() != 0 {
+				forService = append(forService, message)
+				continue
+			}
+			time.Sleep(p.relayLimiter.Reserve().Delay())
+			p.relay.ForwardRequest(p.Sender, p.Views.Get(), from, message)
+		case *protocol.RelayResponse:
+			p.relay.ForwardResponse(p.Sender, message)
 		default:
 			forService = append(forService, message)
 		}
@@ -252,6 +268,7 @@ func (p *process) HandleMessages(from protocol.Address, messages []protocol.Mess
 // HandleDisconnect implements transport.Handler.
 func (p *process) HandleDisconnect(peer protocol.Address) {
 	defer ExitOnPanic()
+	p.relay.HandleDisconnect(peer)
 	if service := p.service.Load(); service != nil {
 		(*service).HandleDisconnect(peer)
 	}

@@ -96,10 +96,6 @@ func (p *process) getView(_ context.Context, request *protocol.ViewRequest) (*pr
 	return response, nil
 }
 
-func (p *process) serveView(writer http.ResponseWriter, request *http.Request) error {
-	return writeNewerView(writer, request, p.getClientView())
-}
-
 func (p *process) servePeerView(writer http.ResponseWriter, request *http.Request) error {
 	if p.confirmed.Err() != nil {
 		writer.Header().Set(transport.ConfirmedHeader, "1")

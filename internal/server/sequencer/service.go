@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -115,7 +116,7 @@ func (s *service) fail(err error) {
 
 // HandleMessages implements transport.Handler.
 func (s *service) HandleMessages(from protocol.Address, messages []protocol.Message) {
-	if from.GetNode() == 0 {
+	if from.GetNode() == 0 || slices.ContainsFunc(messages, isRelayed) {
 		s.queueClientMessages(from, messages)
 		return
 	}

@@ -23,6 +23,11 @@ type clientTurn struct {
 	messages []protocol.Message
 }
 
+func isRelayed(message protocol.Message) bool {
+	_, isRequest := message.(*protocol.RelayRequest)
+	return isRequest
+}
+
 // queueClientMessages blocks the client's connection until its messages are taken, which bounds their memory.
 func (s *service) queueClientMessages(from protocol.Address, messages []protocol.Message) {
 	for chunk := range slices.Chunk(slices.Clone(messages), maxTurnMessageCount) {

@@ -66,5 +66,6 @@ func drawLimits(s *simulation) limits {
 func (p *process) newWriterConfig() writer.Config {
 	config := p.simulation.scenario.limits.writer
 	config.Sender, config.Views, config.Random = p, p.views, p.simulation.newRandom()
+	config.UsesRelays = p.role == clientRole
 	return config
 }

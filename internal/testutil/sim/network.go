@@ -110,6 +110,7 @@ func (p *process) receive(from *process, historyID string, encoded []byte) {
 func (p *process) reportDisconnect(peer protocol.Address) {
 	if p.simulation.drawChance(p.simulation.scenario.disconnectRate) {
 		p.scheduleLocal(p.simulation.drawDuration(maxMessageDelay, 200*time.Millisecond), func() {
+			p.relay.HandleDisconnect(peer)
 			p.machine.HandleDisconnect(p.getClock(), peer)
 		})
 	}

@@ -79,6 +79,12 @@ func newObserver(s *simulation) observer {
 
 // observeMessage learns the shard of each segment, and checks log servers' health and that no sequencer ever changes a cut.
 func (o *observer) observeMessage(from *process, message protocol.Message) {
+	switch relayed := message.(type) {
+	case *protocol.RelayRequest:
+		message = relayed.Request
+	case *protocol.RelayResponse:
+		message = relayed.Response
+	}
 	o.epochs.observeMessage(message)
 	if state, ok := message.(*protocol.LogState); ok && len(state.Grant) > 0 {
 		granted, _ := state.Grant.Decode()

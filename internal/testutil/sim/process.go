@@ -63,6 +63,7 @@ type process struct {
 	clockRate  float64
 	tickTime   time.Duration
 	heartbeats *node.Heartbeats
+	relay      *node.Relay
 	// blockedSince holds the time from which messages to a peer have been blocked.
 	blockedSince  map[protocol.Address]time.Duration
 	hasFailedCall map[cluster.NodeID]bool

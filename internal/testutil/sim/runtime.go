@@ -70,7 +70,7 @@ func (p *process) sendHeartbeat() {
 
 func (p *process) startRuntime() {
 	p.heartbeats, p.blockedSince = new(node.Heartbeats), map[protocol.Address]time.Duration{}
-	p.hasFailedCall = map[cluster.NodeID]bool{}
+	p.relay, p.hasFailedCall = new(node.Relay), map[cluster.NodeID]bool{}
 	p.pollViews()
 	if p.role != clientRole {
 		p.sendHeartbeat()
@@ -86,6 +86,19 @@ func (p *process) handleMessage(from *process, message protocol.Message) {
 		}
 	case *protocol.AcknowledgeHeartbeat:
 		p.heartbeats.HandleAcknowledgement(from.address.GetNode())
+		p.relay.MarkConnected(from.address.GetNode())
+	case *protocol.RelayRequest:
+		if from.role == clientRole {
+			p.relay.ForwardRequest(p, p.views.Get(), from.address, message)
+		} else {
+			p.machine.Step(p.getClock(), from.address, message)
+		}
+	case *protocol.RelayResponse:
+		if p.role == clientRole {
+			p.machine.Step(p.getClock(), from.address, message)
+		} else {
+			p.relay.ForwardResponse(p, message)
+		}
 	default:
 		p.machine.Step(p.getClock(), from.address, message)
 	}

@@ -56,6 +56,10 @@ func (m *clientMachine) advanceTransientAgents() (others []*writer.Log) {
 // falsifyEnd models a broken writer, which claims records that are not acknowledged, or that it never appended.
 func (s *simulation) falsifyEnd(message protocol.Message) protocol.Message {
 	switch original := message.(type) {
+	case *protocol.RelayRequest:
+		if original.Client == 0 {
+			return &protocol.RelayRequest{Sequencer: original.Sequencer, Request: s.falsifyEnd(original.Request)}
+		}
 	case *protocol.ReleaseSegment:
 		if falsified := *original; s.drawChance(s.scenario.falseEndRate) {
 			falsified.End += 1 + s.random.Uint64N(5)

@@ -69,6 +69,9 @@ func New(config Config) *Machine {
 
 // Step handles one message.
 func (m *Machine) Step(now time.Duration, from protocol.Address, message protocol.Message) {
+	if response, isRelayed := message.(*protocol.RelayResponse); isRelayed {
+		from, message = m.client.UnwrapResponse(now, from, response)
+	}
 	switch message := message.(type) {
 	case *protocol.LogDescription:
 		if c := m.waiting[message.Nonce]; c != nil {

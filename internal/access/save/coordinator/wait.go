@@ -102,7 +102,7 @@ func (c *Call) handleTimer(now time.Duration) {
 
 func (c *Call) queryLeader(now time.Duration) {
 	query := &protocol.QueryLog{Nonce: c.wait.nonce, Agent: c.Agent}
-	c.wait.request.Build = func() protocol.Message { return query }
+	c.wait.request.Agent, c.wait.request.Build = c.Agent, func() protocol.Message { return query }
 	c.machine.client.SendToLeader(now, &c.wait.request)
 }
 

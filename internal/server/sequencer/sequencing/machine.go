@@ -85,6 +85,7 @@ const maxDeferredCount = 4096
 // NewMachine returns a sequencer that has yet to pass the start gate.
 func NewMachine(config Config) *Machine {
 	config.Limits.applyDefaults()
+	config.Sender = relaySender{config.Sender, config.Self}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -113,6 +114,8 @@ func (m *Machine) Step(now time.Duration, from protocol.Address, message protoco
 	case *protocol.RequestCut, *protocol.QueryHead, *protocol.AcquireLog, *protocol.OpenSegment,
 		*protocol.ReleaseSegment, *protocol.ProbeRoll, *protocol.QueryLog:
 		m.routeToLeader(from, message)
+	case *protocol.RelayRequest:
+		m.handleRelayRequest(from.GetNode(), message)
 	case *protocol.Sealed:
 		if m.leader != nil {
 			m.leader.handleSealed(from.GetNode(), message)

@@ -1,0 +1,41 @@
+package node
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"strconv"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+)
+
+// compressedView is the response that every new client needs, so it is encoded once for each view.
+type compressedView struct {
+	source    *cluster.View
+	historyID string
+	body      []byte
+}
+
+func (p *process) serveView(writer http.ResponseWriter, request *http.Request) error {
+	source, view := p.Views.Get(), p.getClientView()
+	if request.Header.Get("Accept-Encoding") != "gzip" || request.URL.RawQuery != "" {
+		return writeNewerView(writer, request, view)
+	}
+	cached := p.compressedView.Load()
+	if cached == nil || cached.source != source || cached.historyID != view.HistoryID {
+		var body bytes.Buffer
+		compressor := gzip.NewWriter(&body)
+		if err := errors.Join(json.NewEncoder(compressor).Encode(view), compressor.Close()); err != nil {
+			return err
+		}
+		cached = &compressedView{source, view.HistoryID, body.Bytes()}
+		p.compressedView.Store(cached)
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("Content-Encoding", "gzip")
+	writer.Header().Set("Content-Length", strconv.Itoa(len(cached.body)))
+	_, _ = writer.Write(cached.body) // fails only if the client is gone
+	return nil
+}
