@@ -49,6 +49,15 @@ func (l *Load) Code(c *codec.Coder) {
 // IsOverloaded reports whether requests keep waiting long for the node itself.
 func (l *Load) IsOverloaded() bool { return l.LocalWait.Milliseconds >= overloadMilliseconds }
 
+// ComputeUtilization returns the share that the node uses of the processor time that it could have, or 1 if it is overloaded.
+func (l *Load) ComputeUtilization() float64 {
+	if l.IsOverloaded() {
+		return 1
+	}
+	used, idle := float64(l.ProcessCPUPercent), 100-float64(l.MachineCPUPercent)
+	return used / max(used+idle, 1)
+}
+
 // findBusiestNode ranks by waits, in steps that hide the time of a normal flush, and then by processors.
 // The process's share tells apart the nodes of one machine.
 func findBusiestNode(nodes []NodeStatus) string {

@@ -34,6 +34,7 @@ type leader struct {
 
 	recoveries []*recovery
 	sweep      sweep
+	weights    shardWeights
 
 	nextMembershipCheck, nextReplacement time.Duration
 }
@@ -93,6 +94,7 @@ func (l *leader) handleRequest(from protocol.Address, message protocol.Message) 
 func (l *leader) tick() {
 	l.proposeHistoryID()
 	l.tickRecoveries()
+	l.weighShards()
 	l.sweepSegments()
 	l.tickMembership()
 }

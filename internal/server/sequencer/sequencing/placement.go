@@ -21,15 +21,16 @@ type placement struct {
 	replicas [cluster.ReplicaCount]protocol.Replica
 	// trustedCount counts the usable replicas that nobody suspects.
 	trustedCount int
-	openCount    int
+	// load is the weighted count of the open segments.
+	load int
 }
 
 // choosePlacement returns the least loaded of the shards with the most trusted
 // replicas. Suspicion is only a preference: a shard with a usable quorum is a candidate.
 func (l *leader) choosePlacement(avoided []cluster.NodeID) (best placement, found bool) {
 	for _, shard := range l.state.view.Shards {
-		candidate := placement{shard: shard.ID, openCount: l.state.openCounts[shard.ID] + l.placedCounts[shard.ID]}
-		if best.trustedCount == cluster.ReplicaCount && candidate.openCount >= best.openCount {
+		candidate := placement{shard: shard.ID, load: l.weights.weighCount(shard.ID, l.state.openCounts[shard.ID]+l.placedCounts[shard.ID])}
+		if best.trustedCount == cluster.ReplicaCount && candidate.load >= best.load {
 			continue
 		}
 		if !l.fillReplicas(&candidate, shard) {
@@ -37,7 +38,7 @@ func (l *leader) choosePlacement(avoided []cluster.NodeID) (best placement, foun
 		}
 		candidate.trustedCount = l.countTrustedReplicas(&candidate.replicas, avoided)
 		if !found || candidate.trustedCount > best.trustedCount ||
-			candidate.trustedCount == best.trustedCount && candidate.openCount < best.openCount {
+			candidate.trustedCount == best.trustedCount && candidate.load < best.load {
 			best, found = candidate, true
 		}
 	}

@@ -24,6 +24,7 @@ const (
 	// A shard is overloaded if it has half as many open segments again as the
 	// least loaded healthy one, and minImbalance more. After rebalanceDelay of
 	// that, one segment per tick is recovered, so that its writer moves.
+	// Counts are weighted. A slow shard is allowed only an eighth more, or it would still saturate long before the others.
 	minImbalance   = 32
 	rebalanceDelay = 15 * time.Second
 )
@@ -152,14 +153,18 @@ func (l *leader) checkOpenSegment(open *segment) {
 // never leave a healthy shard, so an added or repaired one would stay empty.
 func (l *leader) findOverloadedShard() cluster.ShardID {
 	var busiest cluster.ShardID
+	var highestLoad int
 	for _, shard := range l.state.view.Shards {
-		if l.state.openCounts[shard.ID] > l.state.openCounts[busiest] {
-			busiest = shard.ID
+		if load := l.weights.weighCount(shard.ID, l.state.openCounts[shard.ID]); load > highestLoad {
+			busiest, highestLoad = shard.ID, load
 		}
 	}
-	highestCount := l.state.openCounts[busiest]
 	idlest, _ := l.choosePlacement(nil)
-	if idlest.trustedCount < cluster.ReplicaCount || highestCount < idlest.openCount+max(idlest.openCount/2, minImbalance) {
+	tolerance := idlest.load / 2
+	if l.weights.slow[busiest] != 0 {
+		tolerance = idlest.load / 8
+	}
+	if idlest.trustedCount < cluster.ReplicaCount || highestLoad < idlest.load+max(tolerance, minImbalance) {
 		l.sweep.balancedAt = l.now
 	}
 	if l.now-max(l.sweep.balancedAt, l.since) < rebalanceDelay {
