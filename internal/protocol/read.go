@@ -19,6 +19,9 @@ const MaxFileQueryCount = 1024
 // The caller then reserves the memory for it, and asks by version.
 const LargeFileBytes = 1 << 20
 
+// MaxScanPageBytes is the size at which a page ends, unless its request has a lower MaxPageBytes. Its last element may exceed either.
+const MaxScanPageBytes = 1 << 20
+
 // LatestName is what users call AtLatest. No new tag can have that name.
 const LatestName = "latest"
 
@@ -192,8 +195,9 @@ type ReadTree struct {
 	Position      uint64
 	Prefix, After string
 	WithContent   bool
-	// OnlyChildren selects the files and directories directly inside Prefix. Slots is then that directory's slot.
+	// OnlyChildren selects the files and directories directly inside Prefix.
 	OnlyChildren bool
+	MaxPageBytes uint32
 }
 
 // Code implements codec.Value.
@@ -205,6 +209,7 @@ func (m *ReadTree) Code(c *codec.Coder) {
 	c.String(&m.After)
 	c.Bool(&m.WithContent)
 	c.Bool(&m.OnlyChildren)
+	codec.Uint(c, &m.MaxPageBytes)
 }
 
 // TreePage lists paths in byte order. It may be empty without being the last.
@@ -235,6 +240,7 @@ type ReadDifferences struct {
 	Slots         cluster.SlotSet
 	From, To      uint64
 	Prefix, After string
+	MaxPageBytes  uint32
 }
 
 // Code implements codec.Value.
@@ -245,6 +251,7 @@ func (m *ReadDifferences) Code(c *codec.Coder) {
 	codec.Uint(c, &m.To)
 	c.String(&m.Prefix)
 	c.String(&m.After)
+	codec.Uint(c, &m.MaxPageBytes)
 }
 
 // DifferencePage lists differences in byte order; Old is the side at From. It may be empty without being the last.

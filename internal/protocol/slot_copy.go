@@ -5,16 +5,16 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
-// ReadSlotChunkCall copies a slot between indexers. It is not idempotent: after a failure, the caller starts another transfer.
+// ReadSlotChunkCall copies slots between indexers. It is not idempotent: after a failure, the caller starts another transfer.
 var ReadSlotChunkCall = defineCall[ReadSlotChunk, SlotChunk](46, "ReadSlotChunk", getPageProfile)
 
-// ReadSlotChunk asks for the next bytes of the export of Slot.
+// ReadSlotChunk asks for the next bytes of the export of Slots.
 type ReadSlotChunk struct {
 	// Transfer is random, and the same in all requests of one copy.
 	Transfer uint64
 	IsFirst  bool
-	Slot     cluster.Slot
-	// After is the position of the caller's slot. An indexer that is not ahead of it refuses.
+	Slots    cluster.SlotSet
+	// After is the lowest position of the caller's Slots. An indexer that has none of them after it refuses.
 	After uint64
 }
 
@@ -22,7 +22,7 @@ type ReadSlotChunk struct {
 func (m *ReadSlotChunk) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Transfer)
 	c.Bool(&m.IsFirst)
-	m.Slot.Code(c)
+	m.Slots.Code(c)
 	codec.Uint(c, &m.After)
 }
 

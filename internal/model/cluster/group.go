@@ -22,12 +22,14 @@ type Group struct {
 }
 
 // Code implements codec.Value.
-func (g *Group) Code(c *codec.Coder) {
+func (g *Group) Code(c *codec.Coder) { g.codeFields(c, (*SlotSet).Code) }
+
+func (g *Group) codeFields(c *codec.Coder, codeSlots func(*SlotSet, *codec.Coder)) {
 	codec.Uint(c, &g.ID)
 	codec.Slice(c, &g.Members, codec.Uint)
 	codec.Slice(c, &g.Joining, codec.Uint)
-	g.Slots.Code(c)
-	g.IncomingSlots.Code(c)
+	codeSlots(&g.Slots, c)
+	codeSlots(&g.IncomingSlots, c)
 }
 
 // ListIndexers returns the members, then the joining indexers.
@@ -82,17 +84,18 @@ func (v *View) ListGroups() []Group {
 		return v.Groups
 	}
 	groups := v.PlanGroups(AllowLeaving)
-	for slot := range AllSlots.All() {
-		groups[int(slot)%len(groups)].Slots.Add(slot)
+	for index := range groups {
+		groups[index].Slots = NewSlotRange(index*SlotCount/len(groups), (index+1)*SlotCount/len(groups))
 	}
 	return groups
 }
 
 // GetSlotOwner returns the group that owns slot.
 func (v *View) GetSlotOwner(slot Slot) Group {
-	for _, group := range v.ListGroups() {
-		if group.Slots.Contains(slot) {
-			return group
+	groups := v.ListGroups()
+	for index := range groups {
+		if groups[index].Slots.Contains(slot) {
+			return groups[index]
 		}
 	}
 	return Group{}

@@ -134,10 +134,12 @@ func (v *View) Code(c *codec.Coder) {
 	c.Bool(&v.HasLatestTag)
 	codec.Values(c, &v.Drains)
 	codec.Uint(c, &v.ClusterVersion)
-	codec.Values(c, &v.Groups)
-	if formatVersion > 2 {
-		codec.Slice(c, &v.SubstituteResolvers, codec.Uint)
+	if formatVersion == 2 {
+		codec.Slice(c, &v.Groups, func(c *codec.Coder, group *Group) { group.codeFields(c, (*SlotSet).decodeReleased) })
+		return
 	}
+	codec.Values(c, &v.Groups)
+	codec.Slice(c, &v.SubstituteResolvers, codec.Uint)
 }
 
 // Clone returns a copy that the caller may modify.

@@ -11,35 +11,66 @@ import (
 // fetchPage returns the elements of the next page, and whether another page follows.
 type fetchPage[T any] func(ctx context.Context) (elements []T, hasMore bool, err error)
 
-// iteratePages yields the elements of successive pages, and fetches one page
-// ahead of the consumer. An error is the last element. Each iteration calls
-// startFetching for a fresh cursor.
-func iteratePages[T any](ctx context.Context, startFetching func() fetchPage[T]) iter.Seq2[T, error] {
-	return func(yield func(T, error) bool) {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		fetch := startFetching()
-		elements, hasMore, err := fetch(ctx)
-		for err == nil {
-			current, isLast, fetched := elements, !hasMore, make(chan struct{})
-			if !isLast {
-				go func() {
-					defer close(fetched)
-					elements, hasMore, err = fetch(ctx)
-				}()
+// fetchedPage has the results of a fetchPage.
+type fetchedPage[T any] struct {
+	elements []T
+	hasMore  bool
+	err      error
+}
+
+// prefetcher runs sequences of fetches, each one page ahead of its consumer.
+type prefetcher[T any] struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+	// The end of ctx alone does not close stopped, because the consumer must still receive that error.
+	stopped chan struct{}
+}
+
+func newPrefetcher[T any](ctx context.Context) prefetcher[T] {
+	ctx, cancel := context.WithCancel(ctx)
+	return prefetcher[T]{ctx, cancel, make(chan struct{})}
+}
+
+func (p prefetcher[T]) stop() {
+	p.cancel()
+	close(p.stopped)
+}
+
+// startFetching sends the successive pages of fetch, through the last one or the first error.
+func (p prefetcher[T]) startFetching(fetch fetchPage[T]) <-chan fetchedPage[T] {
+	pages := make(chan fetchedPage[T])
+	go func() {
+		for page := (fetchedPage[T]{hasMore: true}); page.hasMore && page.err == nil; {
+			page.elements, page.hasMore, page.err = fetch(p.ctx)
+			select {
+			case pages <- page:
+			case <-p.stopped:
+				return
 			}
-			for _, element := range current {
+		}
+	}()
+	return pages
+}
+
+// iteratePages yields the elements of successive pages. An error is the last element. Each iteration calls openCursor.
+func iteratePages[T any](ctx context.Context, openCursor func() fetchPage[T]) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		fetches := newPrefetcher[T](ctx)
+		defer fetches.stop()
+		for page := range fetches.startFetching(openCursor()) {
+			if page.err != nil {
+				yield(*new(T), page.err)
+				return
+			}
+			for _, element := range page.elements {
 				if !yield(element, nil) {
 					return
 				}
 			}
-			if isLast {
+			if !page.hasMore {
 				return
 			}
-			<-fetched
 		}
-		var zero T
-		yield(zero, err)
 	}
 }
 

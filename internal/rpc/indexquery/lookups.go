@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
@@ -25,17 +27,27 @@ func (c *Client) ListReceipts(ctx context.Context, position uint64, cursor proto
 
 // ListPositions merges one page of each group that owns some of the query's slots. Only a node may call it.
 func (c *Client) ListPositions(ctx context.Context, query protocol.PositionQuery) (*protocol.PositionPage, error) {
-	var pages []*protocol.PositionPage
-	for remaining := query.GetSlots(); !remaining.IsEmpty(); {
-		destination := c.planRoutes(remaining)[0]
-		request := protocol.ReadPositions{Slots: destination.slots, PositionQuery: query}
-		page, err := callOwner(ctx, c, destination, protocol.ReadPositionsCall, &request)
-		if errors.Is(err, errRedirected) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		pages, remaining = append(pages, page), remaining.Subtract(request.Slots)
+	return c.listSlotPositions(ctx, query, query.GetSlots())
+}
+
+// listSlotPositions asks the owners of slots in parallel.
+func (c *Client) listSlotPositions(
+	ctx context.Context, query protocol.PositionQuery, slots cluster.SlotSet,
+) (*protocol.PositionPage, error) {
+	routes := c.planRoutes(slots)
+	pages := make([]*protocol.PositionPage, len(routes))
+	calls, ctx := errgroup.WithContext(ctx)
+	for index, destination := range routes {
+		calls.Go(func() (err error) {
+			request := protocol.ReadPositions{Slots: destination.slots, PositionQuery: query}
+			if pages[index], err = callOwner(ctx, c, destination, protocol.ReadPositionsCall, &request); errors.Is(err, errRedirected) {
+				pages[index], err = c.listSlotPositions(ctx, query, destination.slots)
+			}
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, err
 	}
 	return mergePositionPages(query, pages), nil
 }

@@ -22,6 +22,9 @@ type route struct {
 // planRoutes splits slots by their owners.
 func (c *Client) planRoutes(slots cluster.SlotSet) (routes []route) {
 	view := c.dialer.Views.Get()
+	if slots.Len() == 1 {
+		return []route{{slots, view.Version}}
+	}
 	for _, group := range view.ListGroups() {
 		if owned := group.Slots.Intersect(slots); !owned.IsEmpty() {
 			routes = append(routes, route{owned, view.Version})
@@ -31,10 +34,7 @@ func (c *Client) planRoutes(slots cluster.SlotSet) (routes []route) {
 }
 
 func (r route) listMembers(view *cluster.View) []cluster.NodeID {
-	for slot := range r.slots.All() {
-		return slices.Clone(view.GetSlotOwner(slot).Members)
-	}
-	return nil
+	return slices.Clone(view.GetSlotOwner(r.slots.GetFirst()).Members)
 }
 
 // callOwner sends a request that embeds protocol.SlotRequest along destination.

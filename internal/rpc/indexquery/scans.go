@@ -13,45 +13,52 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// scan merges the pages of every group that owns some of its slots, in byte order of their paths.
+// maxScanBytes bounds one page of all groups together. So a scan's memory does not grow with
+// the cluster, and in a large one a page occupies an indexer for about a millisecond.
+const maxScanBytes = 8 << 20
+
+// ComputeScanBytes returns the encoded size of one page of each of view's groups. A scan holds two.
+func ComputeScanBytes(view *cluster.View) int {
+	return min(len(view.ListGroups())*protocol.MaxScanPageBytes, maxScanBytes)
+}
+
+// computePageBytes returns r's share of maxScanBytes.
+func (r route) computePageBytes() uint32 {
+	return uint32(r.slots.Len() * (maxScanBytes / cluster.SlotCount))
+}
+
+// scan reads all groups in parallel, and merges their pages in byte order of the paths.
 type scan[T any] struct {
 	client *Client
-	slots  cluster.SlotSet
 	// fetchPage returns the elements after a path, and the path through which they are complete, or "" at the end.
 	fetchPage func(ctx context.Context, destination route, after string) ([]T, string, error)
 	getPath   func(*T) string
 }
 
-// scanCursor is a page of one group, which a goroutine fetches.
+// scanCursor has the rest of one group's current page.
 type scanCursor[T any] struct {
+	fetchedPage[T]
 	route
-	// The remaining fields are valid once fetched is closed. After an error, after is that of the request.
-	fetched  chan struct{}
-	elements []T
-	after    string
-	err      error
-	// next is the following page, which is fetched while this one is consumed.
-	next *scanCursor[T]
+	pages <-chan fetchedPage[T]
+	// after is that of the last request. It belongs to the fetching goroutine until that has sent an error.
+	after string
 }
 
-func (s scan[T]) startFetch(ctx context.Context, destination route, after string) *scanCursor[T] {
-	cursor := &scanCursor[T]{route: destination, after: after, fetched: make(chan struct{})}
-	go func() {
-		defer close(cursor.fetched)
-		cursor.err = s.client.runWithPageTimeout(ctx, func(ctx context.Context) error {
-			elements, through, err := s.fetchPage(ctx, destination, after)
-			if err == nil {
-				cursor.elements, cursor.after = elements, through
-			}
-			return err
-		})
-	}()
-	return cursor
-}
-
-func (s scan[T]) startFetches(ctx context.Context, slots cluster.SlotSet, after string) (cursors []*scanCursor[T]) {
+func (s scan[T]) openCursors(fetches prefetcher[T], slots cluster.SlotSet, after string) (cursors []*scanCursor[T]) {
 	for _, destination := range s.client.planRoutes(slots) {
-		cursors = append(cursors, s.startFetch(ctx, destination, after))
+		cursor := &scanCursor[T]{route: destination, after: after}
+		cursor.pages = fetches.startFetching(func(ctx context.Context) (elements []T, _ bool, err error) {
+			var through string
+			err = s.client.runWithPageTimeout(ctx, func(ctx context.Context) (err error) {
+				elements, through, err = s.fetchPage(ctx, destination, cursor.after)
+				return err
+			})
+			if err == nil {
+				cursor.after = through
+			}
+			return elements, through != "", err
+		})
+		cursors = append(cursors, cursor)
 	}
 	return cursors
 }
@@ -66,22 +73,21 @@ func (s scan[T]) insertCursor(cursors []*scanCursor[T], inserted *scanCursor[T])
 
 func (s scan[T]) iterate(ctx context.Context) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
+		fetches := newPrefetcher[T](ctx)
+		defer fetches.stop()
 		var ready []*scanCursor[T]
 		// An element is yielded only while no group's page is awaited.
-		for awaited := s.startFetches(ctx, s.slots, s.client.startAfter); len(awaited)+len(ready) > 0; {
+		for awaited := s.openCursors(fetches, cluster.AllSlots, s.client.startAfter); len(awaited)+len(ready) > 0; {
 			var cursor *scanCursor[T]
 			if len(awaited) > 0 {
 				cursor, awaited = awaited[0], awaited[1:]
-				switch <-cursor.fetched; {
+				switch cursor.fetchedPage = <-cursor.pages; {
 				case errors.Is(cursor.err, errRedirected):
-					awaited = append(awaited, s.startFetches(ctx, cursor.slots, cursor.after)...)
+					awaited = append(awaited, s.openCursors(fetches, cursor.slots, cursor.after)...)
+					continue
 				case cursor.err != nil:
 					yield(*new(T), cursor.err)
 					return
-				case cursor.after != "":
-					cursor.next = s.startFetch(ctx, cursor.route, cursor.after)
 				}
 			} else {
 				cursor = ready[0]
@@ -91,9 +97,8 @@ func (s scan[T]) iterate(ctx context.Context) iter.Seq2[T, error] {
 			}
 			if len(cursor.elements) > 0 {
 				ready = s.insertCursor(ready, cursor)
-			} else if cursor.next != nil {
-				awaited = append(awaited, cursor.next)
-				cursor.elements, cursor.next = nil, nil // a stale reference must not retain the later pages
+			} else if cursor.hasMore {
+				awaited = append(awaited, cursor)
 			}
 		}
 	}
@@ -112,7 +117,7 @@ func (s scan[T]) yieldRun(cursor *scanCursor[T], others []*scanCursor[T], yield 
 
 // ReadTree yields the files under the directory prefix at a published position, in byte order.
 func (c *Client) ReadTree(ctx context.Context, position uint64, prefix string, withContent bool) iter.Seq2[protocol.StoredFile, error] {
-	return c.scanTree(ctx, protocol.ReadTree{Slots: cluster.AllSlots, Position: position, Prefix: prefix, WithContent: withContent})
+	return c.scanTree(ctx, protocol.ReadTree{Position: position, Prefix: prefix, WithContent: withContent})
 }
 
 // ListDirectory yields what is directly inside directory at a published position, in byte order. A subdirectory has only a Path.
@@ -120,8 +125,7 @@ func (c *Client) ListDirectory(ctx context.Context, position uint64, directory s
 	if !protocol.HasSubdirectoryRows(directory) {
 		return c.listDeepDirectory(ctx, position, directory)
 	}
-	slots := cluster.NewSlotSet(cluster.GetDirectorySlot(directory))
-	return c.scanTree(ctx, protocol.ReadTree{Slots: slots, Position: position, Prefix: directory, OnlyChildren: true})
+	return c.scanTree(ctx, protocol.ReadTree{Position: position, Prefix: directory, OnlyChildren: true})
 }
 
 // listDeepDirectory derives the subdirectories from the files below them. It has to sort, because "a.b" precedes "a/b" but follows "a".
@@ -149,7 +153,7 @@ func (c *Client) listDeepDirectory(ctx context.Context, position uint64, directo
 func (c *Client) scanTree(ctx context.Context, whole protocol.ReadTree) iter.Seq2[protocol.StoredFile, error] {
 	fetchPage := func(ctx context.Context, destination route, after string) ([]protocol.StoredFile, string, error) {
 		request := whole
-		request.Slots, request.After = destination.slots, after
+		request.Slots, request.After, request.MaxPageBytes = destination.slots, after, destination.computePageBytes()
 		page, err := callOwner(ctx, c, destination, protocol.ReadTreeCall, &request)
 		if err != nil {
 			return nil, "", err
@@ -162,7 +166,7 @@ func (c *Client) scanTree(ctx context.Context, whole protocol.ReadTree) iter.Seq
 		}
 		return page.Files, page.After, nil
 	}
-	return scan[protocol.StoredFile]{c, whole.Slots, fetchPage, func(file *protocol.StoredFile) string { return file.Path }}.iterate(ctx)
+	return scan[protocol.StoredFile]{c, fetchPage, func(file *protocol.StoredFile) string { return file.Path }}.iterate(ctx)
 }
 
 // ListEntries is ReadTree without content.
@@ -176,10 +180,12 @@ func (c *Client) ListEntries(ctx context.Context, position uint64, prefix string
 // two published positions, in byte order. from may exceed to; Old is always the side at from.
 func (c *Client) ListDifferences(ctx context.Context, from, to uint64, prefix string) iter.Seq2[change.Difference, error] {
 	fetchPage := func(ctx context.Context, destination route, after string) ([]change.Difference, string, error) {
-		request := protocol.ReadDifferences{Slots: destination.slots, From: from, To: to, Prefix: prefix, After: after}
+		request := protocol.ReadDifferences{
+			Slots: destination.slots, From: from, To: to, Prefix: prefix, After: after, MaxPageBytes: destination.computePageBytes(),
+		}
 		page, err := getValue(callOwner(ctx, c, destination, protocol.ReadDifferencesCall, &request))
 		return page.Differences, page.After, err
 	}
 	getPath := func(difference *change.Difference) string { return difference.Path }
-	return scan[change.Difference]{c, cluster.AllSlots, fetchPage, getPath}.iterate(ctx)
+	return scan[change.Difference]{c, fetchPage, getPath}.iterate(ctx)
 }

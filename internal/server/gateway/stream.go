@@ -11,6 +11,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
 	"github.com/civet-labs/cutlog/internal/server/gateway/spool"
 )
 
@@ -20,8 +21,9 @@ const (
 	stallTime               = 100 * time.Millisecond
 	maxBlockedTime          = time.Second
 	maxChunksPerReservation = 4096
-	// streamBytesPerGroup is the memory of two decoded pages: the current one, and the one that is fetched meanwhile.
-	streamBytesPerGroup = 3 << 20
+	// A stream has two decoded pages, the current one and the one that is fetched meanwhile, of pageMemoryFactor times one's encoded size.
+	pageMemoryFactor    = 3
+	streamBytesPerGroup = pageMemoryFactor << 20
 )
 
 // stream writes a response of unknown length. It holds the pages of its elements only under a reservation.
@@ -61,7 +63,7 @@ func (c *call) getPageMemory(slot cluster.Slot) streamMemory {
 
 func (c *call) getScanMemory() streamMemory {
 	const batchBytes = 1 << 20
-	return streamMemory{c.scans, batchBytes + streamBytesPerGroup*int64(len(c.views.Get().ListGroups()))}
+	return streamMemory{c.scans, batchBytes + pageMemoryFactor*int64(indexquery.ComputeScanBytes(c.views.Get()))}
 }
 
 // streamElements writes each element of listRemaining, which yields those that have not been written yet.

@@ -6,7 +6,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/access/reader"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
@@ -29,8 +28,7 @@ func (c *call) serveTree() error {
 	}
 	ctx, prefix := c.request.Context(), c.query.Get("prefix")
 	if depth == "1" {
-		directory, _ := change.NormalizePrefix(prefix) // ListDirectory reports the error
-		return streamScan(c, c.getPageMemory(cluster.GetDirectorySlot(directory)),
+		return streamScan(c, c.getScanMemory(),
 			func(source *reader.Reader) iter.Seq2[change.DirectoryEntry, error] {
 				return source.ListDirectory(ctx, position, prefix)
 			},

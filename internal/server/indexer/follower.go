@@ -95,12 +95,12 @@ func (f *follower) DeliverOutcomes(slots cluster.SlotSet, message *protocol.Feed
 	f.outcomes.HandleFeed(message, slots)
 }
 
-// StartCopy implements feed.Host. The copy starts after the slot's queued rows have been appended.
-func (f *follower) StartCopy(slot cluster.Slot, peer cluster.NodeID) {
+// StartCopy implements feed.Host. The copy starts after the slots' queued rows have been appended.
+func (f *follower) StartCopy(slots cluster.SlotSet, peer cluster.NodeID) {
 	f.enqueueTask(func(ctx context.Context) error {
 		f.copies.Go(func() {
-			err := f.copySlot(ctx, slot, peer)
-			f.stepMachine(func(now time.Duration) { f.machine.FinishCopy(now, slot, f.store.GetHead(slot), err) })
+			err := f.copySlots(ctx, slots, peer)
+			f.stepMachine(func(now time.Duration) { f.machine.FinishCopy(now, slots, f.store.GetHead, err) })
 		})
 		return nil
 	})

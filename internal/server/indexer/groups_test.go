@@ -22,11 +22,12 @@ import (
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
-// findNameIn returns a name whose slot, as a directory and as an agent, is in slots.
-func findNameIn(slots cluster.SlotSet) string {
+// findNameIn returns a name whose slots, as an agent and as the directory of each of files, are in slots.
+func findNameIn(slots cluster.SlotSet, files ...string) string {
 	for number := 0; ; number++ {
 		name := fmt.Sprint("name", number)
-		if slots.Contains(cluster.GetDirectorySlot(name)) && slots.Contains(cluster.GetAgentSlot(name)) {
+		isOutside := func(file string) bool { return !slots.Contains(cluster.GetPathSlot(name + "/" + file)) }
+		if !slices.ContainsFunc(files, isOutside) && slots.Contains(cluster.GetAgentSlot(name)) {
 			return name
 		}
 	}
@@ -37,7 +38,7 @@ func TestOutcomesContinueWhileAWholeGroupIsDown(t *testing.T) {
 	f := startFixture(t, "--indexers", "4")
 	groups := f.dialer.Views.Get().ListGroups()
 	require.Len(t, groups, 2)
-	lostName, otherName := findNameIn(groups[0].Slots), findNameIn(groups[1].Slots)
+	lostName, otherName := findNameIn(groups[0].Slots, "first", "second"), findNameIn(groups[1].Slots, "file")
 	f.agent = f.openAgent(lostName)
 	f.save(makeCreation(lostName + "/first"))
 	lost := slices.DeleteFunc(slices.Clone(f.indexers), func(node *testcluster.Node) bool {
@@ -140,7 +141,7 @@ func TestGroupIsAddedAndMemberIsReplacedUnderLoad(t *testing.T) {
 	moved := f.waitForGroups(2)[1].Slots
 
 	t.Log("the old owner redirects a client that has the first slot map")
-	request := protocol.ReadFiles{Files: []protocol.FileQuery{{Path: findNameIn(moved) + "/file"}}}
+	request := protocol.ReadFiles{Files: []protocol.FileQuery{{Path: findNameIn(moved, "file") + "/file"}}}
 	request.ViewVersion = firstVersion
 	testcluster.WaitUntil(t, func() error {
 		response, err := transport.CallNode(f.ctx, f.dialer, f.indexers[0].GetID(), protocol.ReadFilesCall, &request)

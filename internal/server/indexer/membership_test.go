@@ -35,7 +35,7 @@ func TestGroupIsRemovedUnderLoad(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, "--indexers", "4")
 	stop := f.startCounters()
-	require.Contains(t, f.Invoke(testcluster.Invocation{Arguments: []string{"status"}}).Stdout, "group 2: 64 slots on indexer-3, indexer-4\n")
+	require.Contains(t, f.Invoke(testcluster.Invocation{Arguments: []string{"status"}}).Stdout, "group 2: 512 slots on indexer-3, indexer-4\n")
 	f.RemoveNode(f.indexers[0])
 	f.RemoveNode(f.indexers[1])
 	f.waitForGroups(1)

@@ -3,7 +3,6 @@ package indexer
 import (
 	"cmp"
 	"context"
-	"math"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
@@ -65,11 +64,7 @@ func (p *positionResolver) getReadablePosition(slots cluster.SlotSet) uint64 {
 	if slots.IsEmpty() {
 		return p.follower.livePosition.Get()
 	}
-	position := uint64(math.MaxUint64)
-	for slot := range slots.All() {
-		position = min(position, p.follower.positions[slot].Get())
-	}
-	return position
+	return p.follower.getLowestPosition(slots)
 }
 
 // resolvePosition returns the position that at selects, once slots are complete through it.

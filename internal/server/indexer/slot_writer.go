@@ -3,6 +3,7 @@ package indexer
 import (
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -150,16 +151,27 @@ func (w *slotWriter) GetReadableSlots(position uint64) (readable cluster.SlotSet
 	return readable
 }
 
-func (w *slotWriter) copySlot(ctx context.Context, slot cluster.Slot, peer cluster.NodeID) error {
+func (w *slotWriter) copySlots(ctx context.Context, slots cluster.SlotSet, peer cluster.NodeID) error {
 	call := func(ctx context.Context, request *protocol.ReadSlotChunk) (*protocol.SlotChunk, error) {
 		return transport.CallNode(ctx, w.environment.Dialer, peer, protocol.ReadSlotChunkCall, request)
 	}
-	err := w.store.Import(ctx, slot, slotcopy.NewReader(ctx, call, slot, w.positions[slot].Get()))
+	err := w.store.Import(ctx, slots, slotcopy.NewReader(ctx, call, slots, w.getLowestPosition(slots)))
+	for slot := range slots.All() {
+		w.positions[slot].Advance(w.store.GetHead(slot).Position)
+	}
 	if err != nil {
-		w.environment.Logger.Warn("cannot copy a slot", "slot", slot, "peer", peer, "error", err)
+		w.environment.Logger.Warn("cannot copy slots", "slot_count", slots.Len(), "peer", peer, "error", err)
 		return err
 	}
-	w.copiedCount.Add(1)
-	w.positions[slot].Advance(w.store.GetHead(slot).Position)
+	w.copiedCount.Add(uint64(slots.Len()))
 	return nil
+}
+
+// getLowestPosition returns the last position that all of slots have.
+func (w *slotWriter) getLowestPosition(slots cluster.SlotSet) uint64 {
+	position := uint64(math.MaxUint64)
+	for slot := range slots.All() {
+		position = min(position, w.positions[slot].Get())
+	}
+	return position
 }

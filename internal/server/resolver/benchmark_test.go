@@ -163,7 +163,7 @@ func BenchmarkRole(b *testing.B) {
 	go node.RunPeriodically(current.lifetime, 10*time.Millisecond, func() {
 		for indexer := range indexerCount {
 			stream := protocol.FeedStream{ID: uint64(indexer + 1), After: max(sentPositions[indexer].Load(), firstPosition)}
-			stream.Slots = cluster.SlotSet{0xff << (8 * indexer), 0xff << (8 * indexer)}
+			stream.Slots = cluster.NewSlotRange(indexer*cluster.SlotCount/indexerCount, (indexer+1)*cluster.SlotCount/indexerCount)
 			stream.OutcomeSlots = stream.Slots
 			current.feed.handleWatch(
 				cluster.NodeID(10+indexer),

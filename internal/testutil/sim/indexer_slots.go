@@ -71,15 +71,31 @@ func (m *indexerMachine) GetReadableSlots(position uint64) (readable cluster.Slo
 	return readable
 }
 
-func (m *indexerMachine) StartCopy(slot cluster.Slot, peer cluster.NodeID) {
-	m.writes = append(m.writes, func() {
-		stored := &m.storage.slots[slot]
-		m.process.fetchSlot(peer, slot, stored.head.Position+1, func(copied storedSlot, err error) {
-			if err == nil {
-				stored.rows = copied.rows
-				m.setSlotHead(slot, copied.head)
+// StartCopy keeps the slots that precede the first which the peer lacks, as a copy that fails midway does.
+func (m *indexerMachine) StartCopy(slots cluster.SlotSet, peer cluster.NodeID) {
+	ids := slices.Collect(slots.All())
+	exportSlots := func(target *process, respond func([]storedSlot, error)) {
+		var copied []storedSlot
+		for _, slot := range ids {
+			stored := &target.storage.(*indexerStorage).slots[slot]
+			if !stored.isHeld {
+				respond(copied, errCallFailed)
+				return
 			}
-			m.feed.FinishCopy(m.process.getClock(), slot, stored.head, err)
+			copied = append(copied, stored.clone())
+		}
+		respond(copied, nil)
+	}
+	getHead := func(slot cluster.Slot) change.Head { return m.storage.slots[slot].head }
+	m.writes = append(m.writes, func() {
+		startCall(m.process, peer, exportSlots, func(copied []storedSlot, err error) {
+			for index, stored := range copied {
+				if slot := ids[index]; stored.head.Position > getHead(slot).Position {
+					m.storage.slots[slot].rows = stored.rows
+					m.setSlotHead(slot, stored.head)
+				}
+			}
+			m.feed.FinishCopy(m.process.getClock(), slots, getHead, err)
 		})
 	})
 }

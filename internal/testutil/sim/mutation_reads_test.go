@@ -15,7 +15,7 @@ var readMutations = []mutation{
 		"case next.After == current.head:", "case next.Through.Position >= current.head.Position:"},
 	{"feed: a lost message is not requested again", feedDirectory + "stream.go", "return s.lossDeadline != 0 &&", "return false &&"},
 	{"feed: a copy counts as current", feedDirectory + "copies.go",
-		"m.slots.heads[slot] = head", "m.slots.heads[slot] = m.streams[protocol.LiveLane].head"},
+		"m.slots.heads[slot] = getHead(slot)", "m.slots.heads[slot] = m.streams[protocol.LiveLane].head"},
 	{"feed: a message of an earlier slot set is accepted", feedDirectory + "stream.go", "current.firstID <= message.Stream &&",
 		"current.firstID-1 <= message.Stream &&"},
 	{"feed: a source omits rows for an indexer that is behind", feedSourceFile,

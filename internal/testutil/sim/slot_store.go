@@ -65,6 +65,9 @@ func (s *indexerStorage) flushRandomSlots(random *rand.Rand) {
 	}
 }
 
-func drawSlots(random *rand.Rand) cluster.SlotSet {
-	return cluster.SlotSet{random.Uint64(), random.Uint64()}
+func drawSlots(random *rand.Rand) (slots cluster.SlotSet) {
+	for index := range slots {
+		slots[index] = random.Uint64()
+	}
+	return slots
 }

@@ -40,8 +40,8 @@ type Host interface {
 	HasCapacity(lane int) bool
 	// GetReadableSlots returns the slots that a query could read at position now.
 	GetReadableSlots(position uint64) cluster.SlotSet
-	// StartCopy replaces a slot with a peer's. Machine.FinishCopy must follow.
-	StartCopy(slot cluster.Slot, peer cluster.NodeID)
+	// StartCopy replaces slots with a peer's. Machine.FinishCopy must follow.
+	StartCopy(slots cluster.SlotSet, peer cluster.NodeID)
 }
 
 // Config holds the dependencies of a Machine.
@@ -76,7 +76,7 @@ type Machine struct {
 // New returns a machine that resumes from config.Heads.
 func New(config Config) *Machine {
 	config.MinCopyLag, config.MaxLiveLag = cmp.Or(config.MinCopyLag, defaultMinCopyLag), cmp.Or(config.MaxLiveLag, defaultMaxLiveLag)
-	m := &Machine{config: config, copies: copyTable{failures: map[cluster.NodeID]copyFailure{}}}
+	m := &Machine{config: config, copies: copyTable{peers: map[cluster.Slot]cluster.NodeID{}, failures: map[cluster.NodeID]copyFailure{}}}
 	for slot, head := range config.Heads {
 		m.slots.held.Add(slot)
 		m.slots.heads[slot] = head

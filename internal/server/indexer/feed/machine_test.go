@@ -116,7 +116,7 @@ func TestSlotsFarBehindAreCopiedOrElseFed(t *testing.T) {
 		s := newSimulation(t, 1, 50_000, fourSlots, map[cluster.Slot]change.Head{0: makeHead(49_000, 0)})
 		s.doCopiesFail = doCopiesFail
 		s.runFor(500 * time.Millisecond)
-		require.True(t, s.machine.GetStatus(s.now).CurrentSlots.Contains(0), "slot 0 must not wait for the empty slots")
+		require.True(t, new(s.machine.GetStatus(s.now).CurrentSlots).Contains(0), "slot 0 must not wait for the empty slots")
 		s.requireConvergence()
 		require.Equal(t, expectedCount, s.copyCount)
 	}

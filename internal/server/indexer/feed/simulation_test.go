@@ -232,17 +232,19 @@ func (s *simulation) HasCapacity(int) bool { return !s.isFull }
 
 func (s *simulation) GetReadableSlots(uint64) cluster.SlotSet { return cluster.SlotSet{} }
 
-func (s *simulation) StartCopy(slot cluster.Slot, peer cluster.NodeID) {
+func (s *simulation) StartCopy(slots cluster.SlotSet, peer cluster.NodeID) {
 	require.Equal(s.t, peerID, peer)
-	require.False(s.t, s.copying.Contains(slot))
-	s.copying.Add(slot)
+	require.Zero(s.t, s.copying.Intersect(slots))
+	s.copying = s.copying.Union(slots)
 	copied := makeHead(s.position, 0)
 	s.scheduleEvent(200, func() {
 		err := errors.New("the peer is down")
 		if !s.doCopiesFail {
-			s.heads[slot], s.copyCount, err = copied, s.copyCount+1, nil
+			for slot := range slots.All() {
+				s.heads[slot], s.copyCount, err = copied, s.copyCount+1, nil
+			}
 		}
-		s.copying.Remove(slot)
-		s.machine.FinishCopy(s.now, slot, s.heads[slot], err)
+		s.copying = s.copying.Subtract(slots)
+		s.machine.FinishCopy(s.now, slots, func(slot cluster.Slot) change.Head { return s.heads[slot] }, err)
 	})
 }

@@ -1,4 +1,4 @@
-// Package slotcopy carries the export of a slot from one indexer to another, as a series of calls.
+// Package slotcopy carries the export of slots from one indexer to another, as a series of calls.
 package slotcopy
 
 import (
@@ -26,7 +26,7 @@ const (
 // Exporter is the sender's slot store.
 type Exporter interface {
 	GetHead(slot cluster.Slot) change.Head
-	Export(ctx context.Context, slot cluster.Slot, destination io.Writer) error
+	Export(ctx context.Context, slots cluster.SlotSet, destination io.Writer) error
 }
 
 type transfer struct {
@@ -69,23 +69,32 @@ func (s *Server) ReadChunk(ctx context.Context, request *protocol.ReadSlotChunk)
 	return nil, err
 }
 
+func (s *Server) isAhead(request *protocol.ReadSlotChunk) bool {
+	for slot := range request.Slots.All() {
+		if s.store.GetHead(slot).Position > request.After {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *Server) openTransfer(request *protocol.ReadSlotChunk) (transfer, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	current, found := s.transfers[request.Transfer]
-	switch position := s.store.GetHead(request.Slot).Position; {
+	switch {
 	case found:
 		return current, nil
 	case !request.IsFirst:
-		return current, apierror.New(apierror.Unavailable, "the transfer of slot %d has expired", request.Slot)
-	case position <= request.After:
-		return current, apierror.New(apierror.Unavailable, "slot %d is at position %d, not after %d", request.Slot, position, request.After)
+		return current, apierror.New(apierror.Unavailable, "the transfer of %d slots has expired", request.Slots.Len())
+	case !s.isAhead(request):
+		return current, apierror.New(apierror.Unavailable, "no requested slot is after position %d", request.After)
 	case len(s.transfers) >= maxTransferCount:
-		return current, apierror.New(apierror.Overloaded, "%d slots are already being sent", maxTransferCount)
+		return current, apierror.New(apierror.Overloaded, "%d transfers of slots are already in progress", maxTransferCount)
 	}
 	ctx, cancel := context.WithCancel(s.lifetime)
 	reader, writer := io.Pipe()
-	go func() { writer.CloseWithError(s.store.Export(ctx, request.Slot, writer)) }()
+	go func() { writer.CloseWithError(s.store.Export(ctx, request.Slots, writer)) }()
 	context.AfterFunc(ctx, func() {
 		reader.Close()
 		s.mutex.Lock()
@@ -106,9 +115,9 @@ type reader struct {
 	chunk   protocol.SlotChunk
 }
 
-// NewReader returns the peer's export of slot. Reading fails unless the peer has positions after the given one.
-func NewReader(ctx context.Context, call CallFunc, slot cluster.Slot, after uint64) io.Reader {
-	return &reader{ctx: ctx, call: call, request: protocol.ReadSlotChunk{Transfer: rand.Uint64(), IsFirst: true, Slot: slot, After: after}}
+// NewReader returns the peer's export of slots. Reading fails unless the peer has positions after the given one.
+func NewReader(ctx context.Context, call CallFunc, slots cluster.SlotSet, after uint64) io.Reader {
+	return &reader{ctx: ctx, call: call, request: protocol.ReadSlotChunk{Transfer: rand.Uint64(), IsFirst: true, Slots: slots, After: after}}
 }
 
 func (r *reader) Read(buffer []byte) (int, error) {

@@ -24,7 +24,7 @@ type fakeExporter struct {
 
 func (fakeExporter) GetHead(cluster.Slot) change.Head { return change.Head{Position: 10} }
 
-func (e fakeExporter) Export(_ context.Context, _ cluster.Slot, destination io.Writer) error {
+func (e fakeExporter) Export(_ context.Context, _ cluster.SlotSet, destination io.Writer) error {
 	_, err := destination.Write(e.data)
 	return errors.Join(err, e.err)
 }
@@ -33,14 +33,14 @@ func TestExportArrivesWholeOrWithAnError(t *testing.T) {
 	for _, length := range []int{0, 1, chunkBytes, 2*chunkBytes + 5} {
 		data := bytes.Repeat([]byte("abc"), length)[:length]
 		server := NewServer(t.Context(), fakeExporter{data: data})
-		received, err := io.ReadAll(NewReader(t.Context(), server.ReadChunk, 1, 9))
+		received, err := io.ReadAll(NewReader(t.Context(), server.ReadChunk, cluster.NewSlotSet(1, 2), 9))
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(data, received))
 
-		_, err = io.ReadAll(NewReader(t.Context(), server.ReadChunk, 1, 10))
-		require.ErrorContains(t, err, "slot 1 is at position 10, not after 10")
+		_, err = io.ReadAll(NewReader(t.Context(), server.ReadChunk, cluster.NewSlotSet(1, 2), 10))
+		require.ErrorContains(t, err, "no requested slot is after position 10")
 		server = NewServer(t.Context(), fakeExporter{data, errors.ErrUnsupported})
-		_, err = io.ReadAll(NewReader(t.Context(), server.ReadChunk, 1, 9))
+		_, err = io.ReadAll(NewReader(t.Context(), server.ReadChunk, cluster.NewSlotSet(1, 2), 9))
 		require.ErrorIs(t, err, errors.ErrUnsupported)
 	}
 }
@@ -49,7 +49,7 @@ func TestAbandonedTransfersAreBoundedAndExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := NewServer(t.Context(), fakeExporter{data: make([]byte, 2*chunkBytes)})
 		startTransfer := func() (io.Reader, error) {
-			reader := NewReader(t.Context(), server.ReadChunk, 1, 0)
+			reader := NewReader(t.Context(), server.ReadChunk, cluster.NewSlotSet(1, 2), 0)
 			_, err := reader.Read(make([]byte, 1))
 			return reader, err
 		}

@@ -39,7 +39,7 @@ func TestRowsThatDoNotContinueASlotDamageIt(t *testing.T) {
 			require.Zero(t, h.store.Append(slots, makeHead(5), makeHead(6), nil))
 			require.Equal(t, makeHead(5), h.store.GetHead(slot))
 			require.Equal(t, slots, h.store.GetDamagedSlots())
-			require.ErrorIs(t, h.store.Export(t.Context(), slot, io.Discard), apierror.Unavailable)
+			require.ErrorIs(t, h.store.Export(t.Context(), slots, io.Discard), apierror.Unavailable)
 
 			h.store.Create(slot)
 			require.Equal(t, slots, h.store.Append(slots, makeHead(0), makeHead(9), nil))

@@ -21,12 +21,12 @@ import (
 )
 
 var (
-	benchmarkSlotCount = flag.Int("slots", 3, "slots of the benchmark's indexer; one of 12 groups has 11")
-	editsPerSlot       = flag.Int("edits", 200_000, "edits in each slot; 20,000 saves a second make 310 a second")
+	benchmarkSlotCount = flag.Int("slots", 16, "slots of the benchmark's indexer; one of 64 groups has 16")
+	editsPerSlot       = flag.Int("edits", 25_000, "edits in each slot; 20,000 saves a second make 39 a second")
 )
 
 // burstSeconds of a burst follow the edits, at the rates of 60,000 saves a second.
-const burstSeconds, burstPutsPerSlotAndSecond = 20, 1000
+const burstSeconds, burstPutsPerSlotAndSecond = 20, 125
 
 // campaign is a store that ingests a workload.
 type campaign struct {
@@ -47,8 +47,7 @@ type campaign struct {
 func BenchmarkCampaign(b *testing.B) {
 	slotCount := *benchmarkSlotCount
 	w := generateWorkload(b, slotCount, slotCount*(*editsPerSlot+burstSeconds*burstPutsPerSlotAndSecond))
-	memoryBytes := int64(slotCount) * defaultMemoryBytes / 11
-	store, err := Open(Options{FS: vfs.Default, Directory: b.TempDir(), Logger: slog.Default(), MemoryBytes: memoryBytes})
+	store, err := Open(Options{FS: vfs.Default, Directory: b.TempDir(), Logger: slog.Default()})
 	require.NoError(b, err)
 	defer store.Close()
 	defer startStore(b, store)()

@@ -39,7 +39,11 @@ func (c *checker) selectPosition() uint64 { return min(c.random.Uint64N(c.head+c
 
 func (c *checker) selectSlots() cluster.SlotSet {
 	if c.random.IntN(3) == 0 {
-		return c.slots.Intersect(cluster.SlotSet{c.random.Uint64(), c.random.Uint64()})
+		selected := c.slots
+		for index := range selected {
+			selected[index] &= c.random.Uint64()
+		}
+		return selected
 	}
 	return c.slots
 }
@@ -107,9 +111,7 @@ func (c *checker) checkFiles() error {
 
 func (c *checker) checkTree() error {
 	request := protocol.ReadTree{Slots: c.selectSlots(), Position: c.selectPosition(), Prefix: selectElement(c.random, testDirectories)}
-	if request.WithContent, request.OnlyChildren = c.random.IntN(2) == 0, c.random.IntN(2) == 0; request.OnlyChildren {
-		request.Slots = cluster.NewSlotSet(cluster.GetDirectorySlot(request.Prefix))
-	}
+	request.WithContent, request.OnlyChildren = c.random.IntN(2) == 0, c.random.IntN(2) == 0
 	return c.checkTreeRequest(request)
 }
 

@@ -18,7 +18,7 @@ const (
 	contentMergeCount = 8
 )
 
-// generation is a slot's last snapshot of rows or of content, if any, and the layers after it.
+// generation is a partition's last snapshot of rows or of content, if any, and the layers after it.
 type generation struct{ snapshot, layers tableList }
 
 func (t *tableSet) getGeneration(layerKind, snapshotKind tableKind) (result generation) {
@@ -67,17 +67,19 @@ func (s *Store) selectMerge(layers tableList, minCount int) tableList {
 }
 
 func (s *Store) runCompactions(ctx context.Context) {
-	s.repeatWork(ctx, s.compactionSignal, s.compactSlots)
+	s.repeatWork(ctx, s.compactionSignal, s.compactPartitions)
 }
 
-// compactSlots writes at most one table of rows and one of content for each slot, and signals if more may be due.
-func (s *Store) compactSlots(pacer *pacer) (err error) {
-	for id := range s.GetSlots().All() {
-		for _, compact := range []func(*compaction) error{(*compaction).compactRows, (*compaction).compactContent} {
+// compactPartitions does one step of each kind for each partition, and signals if more may be due.
+func (s *Store) compactPartitions(pacer *pacer) (err error) {
+	for remaining := s.GetSlots(); !remaining.IsEmpty(); {
+		id := remaining.GetFirst()
+		remaining.Remove(id)
+		for _, compact := range []func(*compaction) error{(*compaction).compactRows, (*compaction).compactContent, (*compaction).purgeTable} {
 			q := s.newQuery(pacer.ctx)
 			// A slot that was dropped or is damaged needs no work.
 			if set, _ := q.acquireSlot(id, 0); set != nil && pacer.ctx.Err() == nil {
-				err = cmp.Or(err, compact(&compaction{q, pacer, set}))
+				remaining, err = remaining.Subtract(set.slots), cmp.Or(err, compact(&compaction{q, pacer, set}))
 			}
 			q.close()
 		}
@@ -85,7 +87,7 @@ func (s *Store) compactSlots(pacer *pacer) (err error) {
 	return err
 }
 
-// compaction writes a table from those of one slot.
+// compaction writes a table from those of one partition.
 type compaction struct {
 	*query
 	pacer *pacer
@@ -123,8 +125,18 @@ func (c *compaction) compactContent() error {
 	return nil
 }
 
+// purgeTable rewrites the oldest table of whose slots at least a quarter have left the partition.
+func (c *compaction) purgeTable() error {
+	for _, table := range slices.Backward(c.set.tables) {
+		if 4*c.set.slots.Len() <= 3*table.Slots.Len() && (!table.Kind.isContent() || c.store.files.hasRoomForContent(table.Size)) {
+			return c.rewriteTables(tableList{table})
+		}
+	}
+	return nil
+}
+
 func (c *compaction) writeTable(kind tableKind, through uint64, records iter.Seq[*record]) (*table, error) {
-	table, err := c.store.files.writeTable(c.pacer, c.set.slot.id, kind, through, records)
+	table, err := c.store.files.writeTable(c.pacer, c.set.slots, kind, through, records)
 	if err == nil && c.err != nil {
 		c.store.files.scheduleRemoval(table)
 		return nil, c.err
@@ -133,7 +145,7 @@ func (c *compaction) writeTable(kind tableKind, through uint64, records iter.Seq
 }
 
 func (c *compaction) installTable(added *table, removed tableList) error {
-	c.store.replaceTables(c.set.slot, removed, added)
+	c.store.replaceTables(c.set.partition, removed, added)
 	wakeup.Notify(c.store.compactionSignal)
 	if added.Kind.isContent() && len(removed) > 0 {
 		// The manifest does not keep content files, so it must name their replacement before c releases them.
@@ -146,11 +158,16 @@ func (c *compaction) mergeLayers(layers tableList) error {
 	if len(layers) < 2 {
 		return nil
 	}
+	return c.rewriteTables(layers)
+}
+
+// rewriteTables replaces tables of one kind by one table.
+func (c *compaction) rewriteTables(tables tableList) error {
 	records := &scan{query: c.query}
-	for _, layer := range layers {
-		records.addSources(c.set, layer.positionRange, layer)
+	for _, table := range tables {
+		records.addSources(c.set, table.positionRange, table)
 	}
-	merged, err := c.writeTable(layers[0].Kind, layers[0].Through, func(yield func(*record) bool) {
+	merged, err := c.writeTable(tables[0].Kind, tables[0].Through, func(yield func(*record) bool) {
 		for first := records.getFirst(); first != nil && yield(first.current); first = records.getFirst() {
 			records.skipRecord()
 		}
@@ -158,7 +175,7 @@ func (c *compaction) mergeLayers(layers tableList) error {
 	if err != nil {
 		return err
 	}
-	return c.installTable(merged, layers)
+	return c.installTable(merged, tables)
 }
 
 // listLiveRows yields the last row through position of each name in spaces, unless it is a removal.

@@ -77,7 +77,7 @@ func (q *query) insertContent(set *tableSet, entry *change.Entry, part content.P
 			return isNew
 		}
 		s.mutex.Lock()
-		set = set.slot.tables
+		set = set.partition.tables
 		s.mutex.Unlock()
 	}
 	return false

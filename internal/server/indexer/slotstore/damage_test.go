@@ -52,16 +52,16 @@ func TestDamageNeverCausesWrongResult(t *testing.T) {
 		for range 10 {
 			if err := h.checkQueries(); err != nil {
 				require.ErrorIs(t, err, apierror.Unavailable)
-				require.Equal(t, cluster.NewSlotSet(table.slot), h.store.GetDamagedSlots())
+				require.Equal(t, table.Slots, h.store.GetDamagedSlots())
 			}
 		}
 		// An export reads every byte, so it finds what the queries missed.
-		_ = h.store.Export(t.Context(), table.slot, io.Discard)
+		_ = h.store.Export(t.Context(), table.Slots, io.Discard)
 		damaged := h.store.GetDamagedSlots()
 		if table.Kind.isContent() {
 			require.Zero(t, damaged.Union(deleted))
 		} else {
-			require.Equal(t, cluster.NewSlotSet(table.slot), damaged.Union(deleted))
+			require.Equal(t, table.Slots, damaged.Union(deleted))
 		}
 		for slot := range damaged.All() {
 			require.NoError(t, h.store.Drop(slot))
@@ -69,7 +69,7 @@ func TestDamageNeverCausesWrongResult(t *testing.T) {
 			h.head = 0
 		}
 		h.writeHistory(60)
-		require.NoError(t, errors.Join(h.checkQueries(), h.store.Export(t.Context(), table.slot, io.Discard)))
+		require.NoError(t, errors.Join(h.checkQueries(), h.store.Export(t.Context(), table.Slots, io.Discard)))
 		deletedCount, damagedCount = deletedCount+deleted.Len(), damagedCount+damaged.Len()
 	}
 	require.True(t, deletedCount > 0 && damagedCount > 0 && h.missingCount > 0)
@@ -82,15 +82,15 @@ func TestCompactionDoesNotHideDamage(t *testing.T) {
 		require.NoError(t, h.flushSlots(h.slots))
 	}
 	h.close()
-	slot := cluster.GetDirectorySlot("a")
-	tables := h.store.slots[slot].tables.tables
+	slots := getBusySlots()
+	tables := h.store.partitionsBySlot[slots.GetFirst()].tables.tables
 	oldestPath := h.store.files.getTablePath(tables[len(tables)-1].Number)
 	h.modifyFile(oldestPath, func(data []byte) []byte { return slices.Replace(data, 20, 21, ^data[20]) })
 	h.open()
-	require.ErrorIs(t, h.store.compactSlots(newPacer(t.Context(), nil)), apierror.Unavailable)
-	require.Equal(t, cluster.NewSlotSet(slot), h.store.GetDamagedSlots())
+	require.ErrorIs(t, h.store.compactPartitions(newPacer(t.Context(), nil)), apierror.Unavailable)
+	require.Equal(t, slots, h.store.GetDamagedSlots())
 	require.NoError(t, h.store.Close())
-	require.Equal(t, h.slots.Subtract(cluster.NewSlotSet(slot)), h.open())
+	require.Equal(t, h.slots.Subtract(slots), h.open())
 }
 
 func TestDamagedManifestDeletesSlotsButUnknownVersionDoesNot(t *testing.T) {
@@ -119,36 +119,36 @@ func TestDamagedManifestDeletesSlotsButUnknownVersionDoesNot(t *testing.T) {
 }
 
 func TestFailedImportChangesNothing(t *testing.T) {
-	h, slot := newHarness(t, generateModel(7, 300)), cluster.GetDirectorySlot("a")
+	h, slots := newHarness(t, generateModel(7, 300)), getBusySlots()
 	h.appendThrough(100, 100)
 	var behind, ahead bytes.Buffer
-	require.NoError(t, h.store.Export(t.Context(), slot, &behind))
+	require.NoError(t, h.store.Export(t.Context(), slots, &behind))
 	h.writeHistory(50)
-	require.NoError(t, h.store.Export(t.Context(), slot, &ahead))
+	require.NoError(t, h.store.Export(t.Context(), slots, &ahead))
 
 	peer := newHarness(t, h.model)
 	peer.appendThrough(200, 100)
 	for range 100 {
-		require.Error(t, peer.store.Import(t.Context(), slot, bytes.NewReader(h.damageBytes(bytes.Clone(ahead.Bytes())))))
+		require.Error(t, peer.store.Import(t.Context(), slots, bytes.NewReader(h.damageBytes(bytes.Clone(ahead.Bytes())))))
 	}
-	require.ErrorContains(t, peer.store.Import(t.Context(), cluster.GetDirectorySlot(""), &ahead), "another slot")
-	require.NoError(t, peer.store.Import(t.Context(), slot, &behind))
-	require.Equal(t, makeHead(200), peer.store.GetHead(slot))
+	require.ErrorContains(t, peer.store.Import(t.Context(), h.slots.Subtract(slots), &ahead), "another slot")
+	require.NoError(t, peer.store.Import(t.Context(), slots, &behind))
+	require.Equal(t, makeHead(200), peer.store.GetHead(slots.GetFirst()))
 	peer.checkManyQueries()
 	peer.close()
 }
 
 func TestDropDuringExportAndImport(t *testing.T) {
-	h, slot := newHarness(t, generateModel(8, 300)), cluster.GetDirectorySlot("a")
+	h, slots := newHarness(t, generateModel(8, 300)), getBusySlots()
 	h.writeHistory(50)
 	peer := newHarness(t, h.model)
 	reader, writer := io.Pipe()
 	var importing sync.WaitGroup
-	importing.Go(func() { assert.ErrorIs(t, peer.store.Import(t.Context(), slot, reader), ErrSlotNotHeld) })
-	require.NoError(t, h.store.Export(t.Context(), slot, writerFunc(func(data []byte) (int, error) {
+	importing.Go(func() { assert.ErrorIs(t, peer.store.Import(t.Context(), slots, reader), ErrSlotNotHeld) })
+	require.NoError(t, h.store.Export(t.Context(), slots, writerFunc(func(data []byte) (int, error) {
 		count, err := writer.Write(data)
 		defer h.removeObsoleteTables()
-		return count, errors.Join(err, h.store.Drop(slot), h.store.commitManifest(), peer.store.Drop(slot))
+		return count, errors.Join(err, h.dropSlots(slots), h.store.commitManifest(), peer.dropSlots(slots))
 	})))
 	importing.Wait()
 	h.close()
@@ -160,7 +160,8 @@ type writerFunc func([]byte) (int, error)
 func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
 
 func FuzzManifest(f *testing.F) {
-	f.Add(codec.Append([]byte{formatVersion}, &manifest{{Slot: 1, Head: makeHead(9), Tables: []tableMetadata{{Kind: rowSnapshot}}}}))
+	seed := manifest{{Slots: cluster.NewSlotSet(1), Head: makeHead(9), Tables: []tableMetadata{{Kind: rowSnapshot}}}}
+	f.Add(codec.Append([]byte{formatVersion}, &seed))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, err := decodeManifest(binary.LittleEndian.AppendUint64(slices.Clip(data), xxhash.Sum64(data))); err == nil {
 			again, err := decodeManifest(encodeManifest(decoded))

@@ -20,8 +20,9 @@ func (s *Store) ReadDifferences(ctx context.Context, request *protocol.ReadDiffe
 		return page, nil
 	}
 	candidates := q.newScan(fileSpace, request.Prefix, request.After)
-	for id := range request.Slots.All() {
-		addCandidates(candidates, q.sets[id], low, high)
+	q.limitPage(request.MaxPageBytes)
+	for _, set := range q.sets {
+		addCandidates(candidates, set, low, high)
 	}
 	for first := candidates.getFirst(); first != nil; {
 		difference := change.Difference{Path: string(first.current.name[1:])}

@@ -16,7 +16,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/disk"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 )
@@ -62,8 +61,8 @@ func (d *directory) getTablePath(number uint64) string {
 }
 
 // addTable returns the table for a complete file.
-func (d *directory) addTable(slot cluster.Slot, metadata tableMetadata) *table {
-	table := &table{tableMetadata: metadata, directory: d, slot: slot}
+func (d *directory) addTable(metadata tableMetadata) *table {
+	table := &table{tableMetadata: metadata, directory: d}
 	d.countTable(table, 1)
 	return table
 }

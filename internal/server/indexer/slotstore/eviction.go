@@ -1,10 +1,6 @@
 package slotstore
 
-import (
-	"slices"
-
-	"github.com/civet-labs/cutlog/internal/model/cluster"
-)
+import "slices"
 
 // maxOldContentBytes bounds, on a large disk, the content that only old positions need.
 const maxOldContentBytes = 64 << 30
@@ -33,9 +29,9 @@ func (s *Store) evictContent() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var current, old tableList
-	for id := range s.held.All() {
-		slotCurrent, slotOld := s.slots[id].tables.splitContent()
-		current, old = append(current, slotCurrent...), append(old, slotOld...)
+	for _, p := range s.partitions {
+		currentTables, oldTables := p.tables.splitContent()
+		current, old = append(current, currentTables...), append(old, oldTables...)
 	}
 	s.evictOldest(old, min(budget-min(budget, current.sumSizes()), maxOldContentBytes))
 	s.evictOldest(current, budget)
@@ -44,15 +40,14 @@ func (s *Store) evictContent() {
 func (s *Store) evictOldest(tables tableList, budget uint64) {
 	slices.SortFunc(tables, compareNewestFirst)
 	var size uint64
-	var evicted [cluster.SlotCount]tableList
-	for _, table := range tables {
-		if size += table.Size; size > budget {
-			evicted[table.slot] = append(evicted[table.slot], table)
-		}
+	isEvicted := map[*table]bool{}
+	for _, table := range slices.Compact(tables) {
+		size += table.Size
+		isEvicted[table] = size > budget
 	}
-	for id, tables := range evicted {
-		if len(tables) > 0 {
-			s.editTables(s.slots[id], nil, tables.removeFrom)
+	for _, p := range s.partitions {
+		if evicted := slices.DeleteFunc(slices.Clone(p.tables.tables), func(table *table) bool { return !isEvicted[table] }); len(evicted) > 0 {
+			s.editTables(p, nil, evicted.removeFrom)
 		}
 	}
 }

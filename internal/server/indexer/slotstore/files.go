@@ -80,18 +80,19 @@ func (s *Store) ReadTree(ctx context.Context, request *protocol.ReadTree) (*prot
 		return nil, nil, err
 	}
 	files, directories := q.newScan(fileSpace, request.Prefix, request.After), q.newScan(directorySpace, request.Prefix, request.After)
-	for id := range request.Slots.All() {
-		sources := q.sets[id].listStateSources(request.Position)
-		if files.addSources(q.sets[id], positionRange{1, request.Position}, sources...); request.OnlyChildren {
-			directories.addSources(q.sets[id], positionRange{1, request.Position}, sources...)
+	q.limitPage(request.MaxPageBytes)
+	for _, set := range q.sets {
+		sources := set.listStateSources(request.Position)
+		if files.addSources(set, positionRange{1, request.Position}, sources...); request.OnlyChildren {
+			directories.addSources(set, positionRange{1, request.Position}, sources...)
 		}
 	}
 	var list fileList
 	page := &protocol.TreePage{}
 	for path := ""; ; {
 		if request.OnlyChildren {
-			files.skipDescendants()
-			directories.skipDescendants()
+			directories.skipDescendants(nil)
+			files.skipDescendants(directories.getFirst())
 		}
 		file, directory := files.getFirst(), directories.getFirst()
 		if file == nil && directory == nil {

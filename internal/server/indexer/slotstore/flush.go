@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/disk"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 )
@@ -17,7 +16,7 @@ import (
 const (
 	// flushInterval bounds the feed and the content that a restart must fetch again.
 	flushInterval = 30 * time.Second
-	// pollInterval is how often Run checks the ages of the slots and the free space, and retries after an error.
+	// pollInterval is how often Run checks the ages of the partitions and the free space, and retries after an error.
 	pollInterval = time.Second
 	// concurrentFlushCount flushes overlap their waits for the disk, which take longer than writing a small table.
 	concurrentFlushCount = 8
@@ -85,51 +84,50 @@ func (s *Store) runFlushes(ctx context.Context) {
 	s.repeatWork(ctx, s.flushSignal, func(pacer *pacer) (err error) {
 		s.evictContent()
 		for start := time.Now(); err == nil && time.Since(start) < pollInterval; {
-			slots := s.selectFlushes()
-			if len(slots) == 0 {
+			selected := s.selectFlushes()
+			if len(selected) == 0 {
 				break
 			}
 			var flushes errgroup.Group
-			for _, slot := range slots[1:] {
-				flushes.Go(func() error { return s.flushSlot(newPacer(ctx, s.hasSlack), slot) })
+			for _, p := range selected[1:] {
+				flushes.Go(func() error { return s.flushPartition(newPacer(ctx, s.hasSlack), p) })
 			}
-			err = errors.Join(s.flushSlot(pacer, slots[0]), flushes.Wait())
+			err = errors.Join(s.flushPartition(pacer, selected[0]), flushes.Wait())
 		}
 		return errors.Join(err, s.commitManifest())
 	})
 }
 
-// selectFlushes returns the largest slot that should be flushed, or several if one at a time does not keep up.
-func (s *Store) selectFlushes() (selected []*slot) {
+// selectFlushes returns the largest partition that should be flushed, or several if one at a time does not keep up.
+func (s *Store) selectFlushes() (selected []*partition) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	var byteCounts [cluster.SlotCount]int64
+	byteCounts := map[*partition]int64{}
 	now := time.Now()
-	for id := range s.held.All() {
-		slot := s.slots[id]
+	for _, p := range s.partitions {
 		var byteCount int64
-		for index, rows := range slot.tables.memoryRows {
-			byteCount += rows.byteCount.Load() + slot.tables.memoryContent[index].byteCount.Load()
+		for index, rows := range p.tables.memoryRows {
+			byteCount += rows.byteCount.Load() + p.tables.memoryContent[index].byteCount.Load()
 		}
-		isOld := now.Sub(slot.flushTime) >= flushInterval && (byteCount > 0 || slot.head != slot.tables.flushedHead)
-		isLarge := s.needsMemory() && byteCount > 0 || s.isLayerSize(slot.tables.memoryRows[0])
+		isOld := now.Sub(p.flushTime) >= flushInterval && (byteCount > 0 || p.head != p.tables.flushedHead)
+		isLarge := s.needsMemory() && byteCount > 0 || s.isLayerSize(p.tables.memoryRows[0])
 		if isOld || isLarge {
-			selected, byteCounts[id] = append(selected, slot), byteCount
+			selected, byteCounts[p] = append(selected, p), byteCount
 		}
 	}
-	slices.SortStableFunc(selected, func(a, b *slot) int { return cmp.Compare(byteCounts[b.id], byteCounts[a.id]) })
+	slices.SortStableFunc(selected, func(a, b *partition) int { return cmp.Compare(byteCounts[b], byteCounts[a]) })
 	if s.hasSlack() {
 		return selected[:min(len(selected), 1)]
 	}
 	return selected[:min(len(selected), concurrentFlushCount)]
 }
 
-// flushSlot writes a slot's memory tables as layers. After a failure they stay frozen, and the next call writes them first.
-func (s *Store) flushSlot(pacer *pacer, slot *slot) error {
-	slot.flushMutex.Lock()
-	defer slot.flushMutex.Unlock()
+// flushPartition writes a partition's memory tables as layers. After a failure they stay frozen, and the next call writes them first.
+func (s *Store) flushPartition(pacer *pacer, p *partition) error {
+	p.flushMutex.Lock()
+	defer p.flushMutex.Unlock()
 	for {
-		set, isRetry := s.freezeMemoryTables(slot)
+		set, isRetry := s.freezeMemoryTables(p)
 		if set == nil {
 			return nil
 		}
@@ -139,33 +137,28 @@ func (s *Store) flushSlot(pacer *pacer, slot *slot) error {
 	}
 }
 
-func (s *Store) freezeMemoryTables(slot *slot) (_ *tableSet, wereFrozen bool) {
+func (s *Store) freezeMemoryTables(p *partition) (_ *tableSet, wereFrozen bool) {
 	s.appendMutex.Lock()
 	defer s.appendMutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if slot.tables == nil || len(slot.tables.memoryRows) > 1 {
-		return slot.tables, true
+	if p.tables == nil || len(p.tables.memoryRows) > 1 {
+		return p.tables, true
 	}
-	slot.frozenHead = slot.head
-	slot.tables.memoryContent[0].freeze()
-	s.editTables(slot, nil, s.addMemoryTables)
-	return slot.tables, false
+	p.frozenHead = p.head
+	p.tables.memoryContent[0].freeze()
+	s.editTables(p, nil, s.addMemoryTables)
+	return p.tables, false
 }
 
 func (s *Store) writeFrozenTables(pacer *pacer, set *tableSet) error {
-	slot, rows, parts := set.slot, set.memoryRows[1], set.memoryContent[1]
+	p, rows, parts := set.partition, set.memoryRows[1], set.memoryContent[1]
 	var added []*table
 	write := func(kind tableKind, memory *memoryTable) error {
 		if memory.byteCount.Load() == 0 {
 			return nil
 		}
-		table, err := s.files.writeTable(pacer, slot.id, kind, slot.frozenHead.Position, func(yield func(*record) bool) {
-			cursor := memory.openCursor(nil)
-			for found := cursor.seek([]byte{0}, 0); found != nil && yield(found); {
-				found = cursor.next()
-			}
-		})
+		table, err := s.files.writeTable(pacer, set.slots, kind, p.frozenHead.Position, memory.listRecords(&set.slots))
 		if err == nil {
 			added = append(added, table)
 		}
@@ -183,9 +176,9 @@ func (s *Store) writeFrozenTables(pacer *pacer, set *tableSet) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.editTables(slot, added, func(next *tableSet) {
+	s.editTables(p, added, func(next *tableSet) {
 		next.memoryRows, next.memoryContent = slices.Clone(next.memoryRows[:1]), slices.Clone(next.memoryContent[:1])
-		next.flushedHead, slot.flushTime = slot.frozenHead, time.Now()
+		next.flushedHead, p.flushTime = p.frozenHead, time.Now()
 		rows.releaseBudget()
 		parts.releaseBudget()
 	})

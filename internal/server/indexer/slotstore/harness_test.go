@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -102,12 +103,7 @@ func generateModel(seed uint64, changeCount int) *model {
 
 func newHarness(t testing.TB, m *model) *harness {
 	h := &harness{checker: checker{t: t, model: m, random: m.random}, disk: newTestFS(vfs.NewCrashableMem()), limits: testLimits}
-	for _, directory := range append([]string{"x", "a/x"}, testDirectories...) {
-		h.slots.Add(cluster.GetDirectorySlot(directory))
-	}
-	for _, row := range m.rows {
-		h.slots.Add(row.GetSlot())
-	}
+	h.slots = cluster.AllSlots
 	h.open()
 	t.Cleanup(func() { h.store.Close() })
 	return h
@@ -145,40 +141,72 @@ func (h *harness) close() {
 }
 
 func (h *harness) listTables() (tables tableList) {
-	for _, slot := range h.store.listSlots() {
-		tables = append(tables, slot.tables.tables...)
+	for _, p := range h.store.listPartitions() {
+		tables = append(tables, p.tables.tables...)
 	}
-	return tables
+	slices.SortFunc(tables, compareNewestFirst)
+	return slices.Compact(tables)
 }
 
 // appendThrough brings all slots to position, and adds contentPercent of the new content, out of order.
 func (h *harness) appendThrough(position uint64, contentPercent int) {
+	h.appendSlots(h.slots, position, contentPercent)
+}
+
+func (h *harness) appendSlots(selected cluster.SlotSet, position uint64, contentPercent int) {
 	h.head = min(position, h.model.position)
 	var puts []*modelRow
-	for slot := range h.slots.All() {
-		after := h.store.GetHead(slot).Position
+	for _, p := range h.store.listPartitions() {
+		slots := h.getPartitionSlots(p).Intersect(selected)
+		if slots.IsEmpty() {
+			continue
+		}
+		after := h.store.GetHead(slots.GetFirst()).Position
 		if after >= h.head {
 			continue
 		}
 		var rows []protocol.SlotRow
 		for _, row := range h.model.listRows(after, h.head) {
-			if row.GetSlot() != slot {
+			if !slots.Contains(row.GetSlot()) {
 				continue
 			}
 			if rows = append(rows, row.SlotRow); row.Kind == protocol.PutRow && h.random.IntN(100) < contentPercent {
 				puts = append(puts, row)
 			}
 		}
-		h.store.Append(cluster.NewSlotSet(slot), makeHead(after), makeHead(h.head), rows)
+		h.store.Append(slots, makeHead(after), makeHead(h.head), rows)
 	}
 	for _, index := range h.random.Perm(len(puts)) {
 		h.store.AddContent(puts[index].Key, puts[index].Position, puts[index].part)
 	}
 }
 
+func (h *harness) getPartitionSlots(p *partition) cluster.SlotSet {
+	h.store.mutex.Lock()
+	defer h.store.mutex.Unlock()
+	return p.tables.slots
+}
+
+// flushSlots flushes the partitions whose first slot is in slots.
 func (h *harness) flushSlots(slots cluster.SlotSet) (err error) {
+	for _, p := range h.store.listPartitions() {
+		if slots.Contains(h.getPartitionSlots(p).GetFirst()) {
+			err = errors.Join(err, h.store.flushPartition(newPacer(h.t.Context(), nil), p))
+		}
+	}
+	return err
+}
+
+// getBusySlots returns the slots of the partition in which a store of all slots has a path that the model edits often.
+func getBusySlots() cluster.SlotSet {
+	const slotCount = cluster.SlotCount / targetPartitionCount
+	first := int(cluster.GetPathSlot("a/f0")) / slotCount * slotCount
+	return cluster.NewSlotRange(first, first+slotCount)
+}
+
+func (h *harness) dropSlots(slots cluster.SlotSet) (err error) {
 	for slot := range slots.All() {
-		err = errors.Join(err, h.store.flushSlot(newPacer(h.t.Context(), nil), h.store.slots[slot]))
+		err = errors.Join(err, h.store.Drop(slot))
 	}
 	return err
 }
@@ -187,7 +215,7 @@ func (h *harness) flushSlots(slots cluster.SlotSet) (err error) {
 func (h *harness) writeHistory(step uint64) {
 	for h.head < h.model.position {
 		h.appendThrough(h.head+step, 100)
-		require.NoError(h.t, errors.Join(h.flushSlots(h.slots), h.store.compactSlots(newPacer(h.t.Context(), nil))))
+		require.NoError(h.t, errors.Join(h.flushSlots(h.slots), h.store.compactPartitions(newPacer(h.t.Context(), nil))))
 		require.NoError(h.t, h.store.commitManifest())
 		h.removeObsoleteTables()
 	}

@@ -149,7 +149,7 @@ func TestReadsVisitFewTablesOfLongHistory(t *testing.T) {
 			h.editFile(files[0])
 			h.shortenChains()
 		}
-		require.NoError(t, errors.Join(h.flushSlots(h.slots), h.store.compactSlots(newPacer(t.Context(), nil))))
+		require.NoError(t, errors.Join(h.flushSlots(h.slots), h.store.compactPartitions(newPacer(t.Context(), nil))))
 	}
 	require.Greater(t, len(h.listTables()), 200)
 	for _, position := range []uint64{h.head / 2, h.head} {

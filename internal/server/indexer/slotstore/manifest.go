@@ -45,6 +45,8 @@ func (k tableKind) isContent() bool { return k >= contentLayer }
 
 type tableMetadata struct {
 	Kind tableKind
+	// Slots are those that the partition had when the table was written.
+	Slots cluster.SlotSet
 	positionRange
 	Number, Size, RecordCount uint64
 	// Checksum is the XXH64 of the file.
@@ -56,37 +58,38 @@ func (m *tableMetadata) Code(c *codec.Coder) {
 	if codec.Uint(c, &m.Kind); m.Kind > contentSnapshot {
 		c.Fail("table has kind %d", m.Kind)
 	}
+	m.Slots.Code(c)
 	for _, field := range []*uint64{&m.First, &m.Through, &m.Number, &m.Size, &m.RecordCount, &m.Checksum} {
 		codec.Uint(c, field)
 	}
 }
 
-type slotManifest struct {
-	Slot cluster.Slot
-	Head change.Head
+type partitionManifest struct {
+	Slots cluster.SlotSet
+	Head  change.Head
 	// Tables is ordered oldest first.
 	Tables []tableMetadata
 }
 
 // Code implements codec.Value.
-func (m *slotManifest) Code(c *codec.Coder) {
-	m.Slot.Code(c)
+func (m *partitionManifest) Code(c *codec.Coder) {
+	m.Slots.Code(c)
 	m.Head.Code(c)
 	codec.Values(c, &m.Tables)
 }
 
-func makeSlotManifest(id cluster.Slot, head change.Head, tables []*table) slotManifest {
-	result := slotManifest{id, head, make([]tableMetadata, 0, len(tables))}
+func makePartitionManifest(slots cluster.SlotSet, head change.Head, tables []*table) partitionManifest {
+	result := partitionManifest{slots, head, make([]tableMetadata, 0, len(tables))}
 	for _, table := range slices.Backward(tables) {
 		result.Tables = append(result.Tables, table.tableMetadata)
 	}
 	return result
 }
 
-type manifest []slotManifest
+type manifest []partitionManifest
 
 // Code implements codec.Value.
-func (m *manifest) Code(c *codec.Coder) { codec.Values(c, (*[]slotManifest)(m)) }
+func (m *manifest) Code(c *codec.Coder) { codec.Values(c, (*[]partitionManifest)(m)) }
 
 func encodeManifest(m manifest) []byte {
 	data := codec.Append([]byte{formatVersion}, &m)
@@ -150,10 +153,13 @@ func (s *Store) prepareManifest() (next manifest, isStale bool) {
 	}
 	s.isManifestStale = false
 	s.manifestNumber++
-	for id := range s.held.Subtract(s.damaged).All() {
-		slot := s.slots[id]
-		next = append(next, makeSlotManifest(id, slot.tables.flushedHead, slot.tables.tables))
-		for _, table := range slot.tables.tables {
+	for _, p := range s.partitions {
+		slots := p.tables.slots.Subtract(s.damaged)
+		if slots.IsEmpty() {
+			continue
+		}
+		next = append(next, makePartitionManifest(slots, p.tables.flushedHead, p.tables.tables))
+		for _, table := range p.tables.tables {
 			if !table.Kind.isContent() && table.manifestNumber == 0 {
 				table.referenceCount++
 				s.manifestTables = append(s.manifestTables, table)
@@ -197,30 +203,41 @@ func (s *Store) recoverSlots() error {
 	case err != nil:
 		return err
 	}
-	isNeeded := map[string]bool{}
-	for _, slot := range stored {
-		var tables []*table
-		var damage error
-		for _, metadata := range slot.Tables {
-			d.lastNumber.Store(max(d.lastNumber.Load(), metadata.Number))
-			if err := d.checkSize(metadata); err == nil {
-				tables, isNeeded[d.getTablePath(metadata.Number)] = append(tables, d.addTable(slot.Slot, metadata)), true
-			} else if !metadata.Kind.isContent() {
-				damage = err
-			}
-		}
-		if s.installSlot(slot.Slot, slot.Head, tables); damage != nil {
-			d.logger.Error("a damaged slot is deleted", "slot", slot.Slot, "error", damage)
-			s.removeSlot(slot.Slot)
-		}
+	tablesByPath := map[string]*table{}
+	for index := range stored {
+		s.recoverPartition(&stored[index], tablesByPath)
 	}
+	// Only now, because a later partition may share tables with a damaged one.
+	s.removeSlots(s.damaged)
 	names, err := d.fs.List(d.path)
 	for _, name := range names {
-		if path := d.fs.PathJoin(d.path, name); strings.HasSuffix(name, tableExtension) && !isNeeded[path] {
+		if path := d.fs.PathJoin(d.path, name); strings.HasSuffix(name, tableExtension) && tablesByPath[path] == nil {
 			d.removeFile(path)
 		}
 	}
 	return err
+}
+
+func (s *Store) recoverPartition(stored *partitionManifest, tablesByPath map[string]*table) {
+	d := s.files
+	var tables []*table
+	var damage error
+	for _, metadata := range stored.Tables {
+		d.lastNumber.Store(max(d.lastNumber.Load(), metadata.Number))
+		if err := d.checkSize(metadata); err == nil {
+			path := d.getTablePath(metadata.Number)
+			if tablesByPath[path] == nil {
+				tablesByPath[path] = d.addTable(metadata)
+			}
+			tables = append(tables, tablesByPath[path])
+		} else if !metadata.Kind.isContent() {
+			damage = err
+		}
+	}
+	if s.installPartition(stored.Slots, stored.Head, tables); damage != nil {
+		d.logger.Error("damaged slots are deleted", "slot_count", stored.Slots.Len(), "error", damage)
+		s.markDamaged(stored.Slots)
+	}
 }
 
 func (d *directory) checkSize(metadata tableMetadata) error {

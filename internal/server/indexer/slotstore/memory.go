@@ -3,11 +3,14 @@ package slotstore
 import (
 	"bytes"
 	"hash/maphash"
+	"iter"
 	"math"
 	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 )
 
 // Estimates of the memory around a name and a value.
@@ -54,6 +57,7 @@ func (h *byteHeap) addBytes(data []byte) byteSpan {
 // memoryTable finds names by a hash table. It sorts them only for a cursor, so an insertion compares no keys.
 // It has no pointer for each record, because marking those made collections long (journal/slot-store.md).
 type memoryTable struct {
+	slots      cluster.SlotSet
 	first      uint64
 	byteCount  atomic.Int64
 	totalBytes *atomic.Int64
@@ -92,9 +96,9 @@ func countThrough(versions []version, position uint64) int {
 	return sort.Search(len(versions), func(index int) bool { return versions[index].position > position })
 }
 
-// newMemoryTable returns a table for positions from first on, which adds its size to totalBytes.
-func newMemoryTable(first uint64, totalBytes *atomic.Int64) *memoryTable {
-	return &memoryTable{first: first, totalBytes: totalBytes, listIndexes: map[uint64]uint32{}}
+// newMemoryTable returns a table of slots for positions from first on, which adds its size to totalBytes.
+func newMemoryTable(slots cluster.SlotSet, first uint64, totalBytes *atomic.Int64) *memoryTable {
+	return &memoryTable{slots: slots, first: first, totalBytes: totalBytes, listIndexes: map[uint64]uint32{}}
 }
 
 // findList returns the list of name, or nil and the key for a new one.
@@ -166,6 +170,25 @@ func (m *memoryTable) releaseBudget() {
 }
 
 func (m *memoryTable) getRange() positionRange { return positionRange{m.first, math.MaxUint64} }
+
+func (m *memoryTable) getSlots() *cluster.SlotSet { return &m.slots }
+
+// listRecords yields the records of slots, in order.
+func (m *memoryTable) listRecords(slots *cluster.SlotSet) iter.Seq[*record] {
+	return func(yield func(*record) bool) {
+		cursor := openSlotCursor(nil, m, slots)
+		for found := cursor.seek([]byte{0}, 0); found != nil && yield(found); {
+			found = cursor.next()
+		}
+	}
+}
+
+// copyRecords inserts the records of m's slots that original has.
+func (m *memoryTable) copyRecords(original *memoryTable) {
+	for found := range original.listRecords(&m.slots) {
+		m.insert(found.name, found.position, found.value)
+	}
+}
 
 func (m *memoryTable) findVersion(list *versionList, position uint64) record {
 	versions := m.getVersions(list)

@@ -15,24 +15,15 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 var (
-	// The bytes '.' and '0' sort just before and after '/'. The last directory shares the slot of "a".
-	testDirectories = []string{"", "a", "a/b", "a.x", "a0", "b/c/d", findCollidingSubdirectory("a")}
+	// The bytes '.' and '0' sort just before and after '/'.
+	testDirectories = []string{"", "a", "a/b", "a.x", "a0", "b/c/d", "a/d"}
 	testAgents      = []string{"agent", "agent2", "other"}
 )
-
-func findCollidingSubdirectory(parent string) string {
-	for index := 0; ; index++ {
-		if directory := fmt.Sprintf("%s/d%d", parent, index); cluster.GetDirectorySlot(directory) == cluster.GetDirectorySlot(parent) {
-			return directory
-		}
-	}
-}
 
 // makeDelta returns base with literal inserted at offset in place of removedCount bytes, and that as a delta.
 func makeDelta(base []byte, offset, removedCount int, literal []byte, compressor *zstd.Encoder) ([]byte, content.Part) {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -86,15 +87,26 @@ func (s *Store) ReadPositions(ctx context.Context, request *protocol.ReadPositio
 	return page, nil
 }
 
+// scannedLayer is a layer, and those of its slots that a query selects.
+type scannedLayer struct {
+	source
+	slots *cluster.SlotSet
+}
+
 // collectPositions reads the layers of all slots, nearest first, until the remaining ones are beyond the page.
 func (q *query) collectPositions(c *positionCollector) {
-	var layers []source
-	for id := range q.acquired.All() {
-		layers = append(layers, q.sets[id].listLayers(c.From, c.To)...)
+	var layers []scannedLayer
+	for _, set := range q.sets {
+		slots := q.selectScannedSlots(set)
+		for _, layer := range set.listLayers(c.From, c.To) {
+			layers = append(layers, scannedLayer{layer, slots})
+		}
 	}
-	slices.SortFunc(layers, func(a, b source) int { return cmp.Compare(c.getDistance(a.getRange()), c.getDistance(b.getRange())) })
-	// The next page reads one layer of each slot again, so this one reads at least two.
-	minLayerCount := 2 * q.acquired.Len()
+	slices.SortFunc(layers, func(a, b scannedLayer) int {
+		return cmp.Compare(c.getDistance(a.getRange()), c.getDistance(b.getRange()))
+	})
+	// The next page reads one layer of each partition again, so this one reads at least two.
+	minLayerCount := 2 * len(q.sets)
 	for index, layer := range layers {
 		distance, isLate := c.getDistance(layer.getRange()), q.isPastDeadline()
 		switch {
@@ -110,10 +122,10 @@ func (q *query) collectPositions(c *positionCollector) {
 			}
 			return
 		case c.Agent != "":
-			q.collectName(c, layer, appendName(nil, receiptSpace, c.Agent))
+			q.collectName(c, layer.source, appendName(nil, receiptSpace, c.Agent))
 		case c.Path != "":
-			if q.collectName(c, layer, appendName(nil, fileSpace, c.Path)); !c.OnlyDeletions {
-				q.collectName(c, layer, appendName(nil, attemptSpace, c.Path))
+			if q.collectName(c, layer.source, appendName(nil, fileSpace, c.Path)); !c.OnlyDeletions {
+				q.collectName(c, layer.source, appendName(nil, attemptSpace, c.Path))
 			}
 		default:
 			q.collectPrefix(c, layer, makeDirectoryPrefix(fileSpace, c.Prefix))
@@ -134,8 +146,8 @@ func (q *query) collectName(c *positionCollector, layer source, name []byte) {
 	}
 }
 
-func (q *query) collectPrefix(c *positionCollector, layer source, prefix []byte) {
-	cursor := layer.openCursor(q)
+func (q *query) collectPrefix(c *positionCollector, layer scannedLayer, prefix []byte) {
+	cursor := openSlotCursor(q, layer.source, layer.slots)
 	defer cursor.close()
 	for found := cursor.seek(prefix, 0); found != nil && bytes.HasPrefix(found.name, prefix); found = cursor.next() {
 		c.addPosition(found.position)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -25,8 +26,9 @@ type query struct {
 	ctx      context.Context
 	err      error
 	position uint64
-	acquired cluster.SlotSet
-	sets     [cluster.SlotCount]*tableSet
+	sets     []*tableSet
+	// skippedSlots are those of sets that scans omit.
+	skippedSlots cluster.SlotSet
 
 	// lookupCursors keep their blocks between lookups, so that ascending names read each block once.
 	lookupCursors map[*table]cursor
@@ -54,39 +56,66 @@ func (s *Store) newQuery(ctx context.Context) *query {
 	return q
 }
 
-// acquireSlots fills q.sets for slots, which must be complete through position. A query uses one position in all calls.
+// acquireSlots prepares a new query for scans of slots, which must be complete through position.
 func (q *query) acquireSlots(slots cluster.SlotSet, position uint64) error {
-	if q.position, slots = position, slots.Subtract(q.acquired); slots.IsEmpty() {
-		return nil
+	q.store.mutex.Lock()
+	defer q.store.mutex.Unlock()
+	q.position, q.skippedSlots = position, cluster.AllSlots.Subtract(slots)
+	if damaged := slots.Intersect(q.store.damaged); !damaged.IsEmpty() {
+		return newDamageError(damaged.GetFirst())
 	}
-	s := q.store
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for id := range slots.All() {
-		slot := s.slots[id]
-		switch {
-		case s.isClosed:
-			return errClosed
-		case slot == nil:
-			return fmt.Errorf("slot %d: %w", id, ErrSlotNotHeld)
-		case s.damaged.Contains(id):
-			return apierror.New(apierror.Unavailable, "slot %d is damaged", id)
-		case slot.head.Position < position:
-			return apierror.New(apierror.Unavailable, "slot %d is complete through position %d, not %d", id, slot.head.Position, position).
-				WithPosition(slot.head.Position)
-		case q.acquired.IsEmpty():
-			s.queries.Add(1)
+	for !slots.IsEmpty() {
+		set, err := q.addTableSet(slots.GetFirst())
+		if err != nil {
+			return err
 		}
-		slot.tables.referenceCount++
-		q.sets[id] = slot.tables
-		q.acquired.Add(id)
+		slots = slots.Subtract(set.slots)
 	}
 	return nil
 }
 
+// acquireSlot returns the tables of a slot, which must be complete through position. A query uses one position in all calls.
 func (q *query) acquireSlot(id cluster.Slot, position uint64) (*tableSet, error) {
-	err := q.acquireSlots(cluster.NewSlotSet(id), position)
-	return q.sets[id], err
+	for _, set := range q.sets {
+		if set.slots.Contains(id) {
+			return set, nil
+		}
+	}
+	q.store.mutex.Lock()
+	defer q.store.mutex.Unlock()
+	q.position = position
+	return q.addTableSet(id)
+}
+
+// addTableSet needs the store's mutex.
+func (q *query) addTableSet(id cluster.Slot) (*tableSet, error) {
+	s := q.store
+	p := s.partitionsBySlot[id]
+	switch {
+	case s.isClosed:
+		return nil, errClosed
+	case p == nil:
+		return nil, fmt.Errorf("slot %d: %w", id, ErrSlotNotHeld)
+	case s.damaged.Contains(id):
+		return nil, newDamageError(id)
+	case p.head.Position < q.position:
+		return nil, apierror.New(apierror.Unavailable, "slot %d is complete through position %d, not %d", id, p.head.Position, q.position).
+			WithPosition(p.head.Position)
+	case len(q.sets) == 0:
+		s.queries.Add(1)
+	}
+	p.tables.referenceCount++
+	q.sets = append(q.sets, p.tables)
+	return p.tables, nil
+}
+
+func newDamageError(id cluster.Slot) error {
+	return apierror.New(apierror.Unavailable, "slot %d is damaged", id)
+}
+
+// selectScannedSlots returns the slots of set that scans include.
+func (q *query) selectScannedSlots(set *tableSet) *cluster.SlotSet {
+	return new(set.slots.Subtract(q.skippedSlots))
 }
 
 func (q *query) close() {
@@ -98,16 +127,16 @@ func (q *query) close() {
 	}
 	q.releaseBufferPool(len(q.lookupCursors))
 	clear(q.lookupCursors)
-	if s := q.store; !q.acquired.IsEmpty() {
+	if s := q.store; len(q.sets) > 0 {
 		s.mutex.Lock()
-		for id := range q.acquired.All() {
-			s.releaseTableSet(q.sets[id])
-			q.sets[id] = nil
+		for _, set := range q.sets {
+			s.releaseTableSet(set)
 		}
 		s.mutex.Unlock()
 		s.queries.Done()
 	}
-	*q = query{lookupCursors: q.lookupCursors, name: q.name, contentName: q.contentName, key: q.key, parts: q.parts}
+	clear(q.sets)
+	*q = query{sets: q.sets[:0], lookupCursors: q.lookupCursors, name: q.name, contentName: q.contentName, key: q.key, parts: q.parts}
 	queryPool.Put(q)
 }
 
@@ -123,30 +152,36 @@ func (q *query) getCursor(table *table) cursor {
 // reportError handles a failed read of table. Damaged content is evicted, and the query continues without it.
 func (q *query) reportError(table *table, err error) {
 	err = fmt.Errorf("%s: %w", table.directory.getTablePath(table.Number), err)
-	switch set := q.sets[table.slot]; {
-	case errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM):
-		q.err = apierror.New(apierror.Unavailable, "read slot %d: %v", table.slot, err)
-	case table.Kind.isContent():
-		if !table.isDamaged.Swap(true) {
-			q.store.options.Logger.Error("damaged content is evicted", "slot", table.slot, "error", err)
-			q.store.replaceTables(set.slot, tableList{table})
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) {
+		q.err = apierror.New(apierror.Unavailable, "read %v", err)
+		return
+	}
+	if !table.Kind.isContent() {
+		for _, set := range q.sets {
+			if slices.Contains(set.tables, table) {
+				q.reportDamage(set, err)
+			}
 		}
-	default:
-		q.reportDamage(set, err)
+	} else if !table.isDamaged.Swap(true) {
+		q.store.options.Logger.Error("damaged content is evicted", "error", err)
+		for _, p := range q.store.listPartitions() {
+			q.store.replaceTables(p, tableList{table})
+		}
 	}
 }
 
+// reportDamage marks all slots that are still in the partition of set.
 func (q *query) reportDamage(set *tableSet, err error) {
-	s, id := q.store, set.slot.id
+	s := q.store
 	if q.err != nil {
 		return
 	}
-	q.err = apierror.New(apierror.Unavailable, "slot %d is damaged", id)
-	s.options.Logger.Error("a slot is damaged", "slot", id, "error", err)
+	q.err = newDamageError(set.slots.GetFirst())
+	s.options.Logger.Error("slots are damaged", "first_slot", set.slots.GetFirst(), "slot_count", set.slots.Len(), "error", err)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.slots[id] == set.slot {
-		s.markDamaged(id)
+	if current := set.partition.tables; current != nil {
+		s.markDamaged(current.slots)
 	}
 }
 
@@ -164,6 +199,13 @@ func (q *query) isPastDeadline() bool {
 		q.pageStart = time.Now()
 	}
 	return !q.checkContext() || time.Since(q.pageStart) >= q.store.limits.pageDuration
+}
+
+// limitPage ends the page at maxBytes, if that is not 0 and below the store's limit.
+func (q *query) limitPage(maxBytes uint32) {
+	if maxBytes != 0 {
+		q.pageBytes = max(q.store.limits.pageBytes-int(maxBytes), 0)
+	}
 }
 
 // isPageFull is called after each step of a scan.

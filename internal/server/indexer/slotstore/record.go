@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -42,6 +43,8 @@ func (r positionRange) contains(position uint64) bool {
 type source interface {
 	// getRange bounds the positions of the records.
 	getRange() positionRange
+	// getSlots returns the slots that may have records.
+	getSlots() *cluster.SlotSet
 	// findRecord returns the last record of name through position, or one with position 0. In a
 	// content table it may miss any but an exact match. The record is valid until the next call.
 	findRecord(q *query, name []byte, position uint64) record
@@ -56,6 +59,32 @@ type cursor interface {
 	seek(name []byte, position uint64) *record
 	next() *record
 	close()
+}
+
+// slotCursor skips the records that are not in slots.
+type slotCursor struct {
+	cursor
+	slots *cluster.SlotSet
+}
+
+func openSlotCursor(q *query, source source, slots *cluster.SlotSet) cursor {
+	if *source.getSlots() == *slots {
+		return source.openCursor(q)
+	}
+	return slotCursor{source.openCursor(q), slots}
+}
+
+func (c slotCursor) seek(name []byte, position uint64) *record {
+	return c.skipOtherSlots(c.cursor.seek(name, position))
+}
+
+func (c slotCursor) next() *record { return c.skipOtherSlots(c.cursor.next()) }
+
+func (c slotCursor) skipOtherSlots(found *record) *record {
+	for found != nil && !c.slots.Contains(cluster.GetKeySlot(found.name[1:])) {
+		found = c.cursor.next()
+	}
+	return found
 }
 
 func appendName(buffer []byte, space byte, key string) []byte {

@@ -38,8 +38,9 @@ func (q *query) newScan(space byte, directory, after string) *scan {
 }
 
 func (s *scan) addSources(set *tableSet, visible positionRange, sources ...source) {
+	slots := s.query.selectScannedSlots(set)
 	for _, source := range sources {
-		input := &scanInput{cursor: source.openCursor(s.query), set: set, visible: visible, rank: len(s.query.scanCursors)}
+		input := &scanInput{cursor: openSlotCursor(s.query, source, slots), set: set, visible: visible, rank: len(s.query.scanCursors)}
 		s.query.scanCursors = append(s.query.scanCursors, input.cursor)
 		if s.findVisible(input, input.cursor.seek(s.start, 0)) {
 			heap.Push(s, input)
@@ -108,11 +109,11 @@ func (s *scan) skipName() {
 	}
 }
 
-// skipDescendants moves to the next name that is directly inside the scan's directory.
-func (s *scan) skipDescendants() {
+// skipDescendants moves to the next name that is directly inside the scan's directory, or whose path follows that of limit, if any.
+func (s *scan) skipDescendants(limit *scanInput) {
 	for first := s.getFirst(); first != nil; first = s.getFirst() {
 		length := bytes.IndexByte(first.current.name[len(s.prefix):], '/')
-		if length < 0 {
+		if length < 0 || limit != nil && bytes.Compare(first.current.name[1:], limit.current.name[1:]) > 0 {
 			return
 		}
 		s.name = append(append(s.name[:0], first.current.name[:len(s.prefix)+length]...), '/'+1)

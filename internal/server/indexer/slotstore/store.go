@@ -1,6 +1,6 @@
-// Package slotstore stores the rows and the content of an indexer's slots. Each slot is independent: it has
-// memory tables, immutable layers and snapshots of its rows, and an evictable cache of content. There is no
-// write-ahead log, because the feed repeats what a crash loses. docs/formats/slots.md describes the files.
+// Package slotstore stores the rows and the content of an indexer's slots. Slots that advance together share a partition,
+// which has memory tables, immutable layers and snapshots of their rows, and an evictable cache of content. There is
+// no write-ahead log, because the feed repeats what a crash loses. docs/formats/slots.md describes the files.
 package slotstore
 
 import (
@@ -48,7 +48,7 @@ type limits struct {
 	memoryTableBytes int64
 	// layerBytes is the size at which a layer is no longer merged, and the least size of the layers between two snapshots of content.
 	layerBytes uint64
-	// minSnapshotIntervalBytes of layers separate two snapshots of a small slot's rows.
+	// minSnapshotIntervalBytes of layers separate two snapshots of a small partition's rows.
 	minSnapshotIntervalBytes uint64
 	maxFlushWait             time.Duration
 	openTableCount           int
@@ -68,7 +68,7 @@ type Store struct {
 	// firstWaitTime is when content first waited for memory since the last flush.
 	firstWaitTime atomic.Pointer[time.Time]
 
-	// appendMutex keeps a memory table from being frozen between a slot's rows and its head. It precedes mutex.
+	// appendMutex keeps a memory table from being frozen between a partition's rows and its head. It precedes mutex.
 	appendMutex sync.Mutex
 
 	// manifestMutex precedes mutex. manifestTables are the row tables that a manifest on disk may name.
@@ -76,13 +76,14 @@ type Store struct {
 	manifestTables []*table
 	manifestNumber uint64
 
-	// mutex guards the fields below, those of each slot, and all reference counts. It is never held during I/O.
-	mutex           sync.Mutex
-	slots           [cluster.SlotCount]*slot
-	held, damaged   cluster.SlotSet
-	isManifestStale bool
-	isClosed        bool
-	queries         sync.WaitGroup
+	// mutex guards the fields below, those of each partition, and all reference counts. It is never held during I/O.
+	mutex            sync.Mutex
+	partitions       []*partition
+	partitionsBySlot [cluster.SlotCount]*partition
+	held, damaged    cluster.SlotSet
+	isManifestStale  bool
+	isClosed         bool
+	queries          sync.WaitGroup
 }
 
 // Open opens or creates a store. It deletes damaged slots. After a crash, each slot is exact at an earlier head.
@@ -90,7 +91,7 @@ func Open(options Options) (*Store, error) {
 	options.MemoryBytes = cmp.Or(options.MemoryBytes, defaultMemoryBytes)
 	return openWithLimits(options, limits{
 		memoryTableBytes: options.MemoryBytes / 2, layerBytes: 8 << 20, minSnapshotIntervalBytes: 2 << 20, maxFlushWait: 2 * time.Second,
-		openTableCount: max(disk.GetDescriptorBudget()/2, 1), pageBytes: 1 << 20, pageDuration: 10 * time.Millisecond,
+		openTableCount: max(disk.GetDescriptorBudget()/2, 1), pageBytes: protocol.MaxScanPageBytes, pageDuration: 3 * time.Millisecond,
 	})
 }
 
@@ -129,8 +130,8 @@ func (s *Store) Close() error {
 	s.queries.Wait()
 	var flushes errgroup.Group
 	flushes.SetLimit(concurrentFlushCount)
-	for _, slot := range s.listSlots() {
-		flushes.Go(func() error { return s.flushSlot(newPacer(context.Background(), nil), slot) })
+	for _, p := range s.listPartitions() {
+		flushes.Go(func() error { return s.flushPartition(newPacer(context.Background(), nil), p) })
 	}
 	defer s.files.close()
 	return errors.Join(flushes.Wait(), s.commitManifest())
@@ -154,8 +155,8 @@ func (s *Store) GetDamagedSlots() cluster.SlotSet {
 func (s *Store) GetHead(id cluster.Slot) change.Head {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if slot := s.slots[id]; slot != nil {
-		return slot.head
+	if p := s.partitionsBySlot[id]; p != nil {
+		return p.head
 	}
 	return change.Head{}
 }
@@ -164,17 +165,23 @@ func (s *Store) GetHead(id cluster.Slot) change.Head {
 func (s *Store) Create(id cluster.Slot) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.installSlot(id, change.Head{}, nil)
+	slots := cluster.NewSlotSet(id)
+	for _, p := range s.partitions {
+		if p.head.Position == 0 {
+			slots = slots.Union(p.tables.slots.Subtract(s.damaged))
+		}
+	}
+	s.installPartition(slots, change.Head{}, nil)
 }
 
-// Drop removes a slot. Run deletes its files, so it may return after a crash. Queries in progress are not affected.
+// Drop removes a slot. Run deletes its records, so it may return after a crash. Queries in progress are not affected.
 func (s *Store) Drop(id cluster.Slot) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosed {
 		return errClosed
 	}
-	s.removeSlot(id)
+	s.removeSlots(cluster.NewSlotSet(id))
 	wakeup.Notify(s.flushSignal)
 	return nil
 }
@@ -182,30 +189,35 @@ func (s *Store) Drop(id cluster.Slot) error {
 // Append adds all rows of slots from after, exclusive, to through. Each slot's rows are in position order. It does no I/O.
 // It returns the slots that advanced. One that the rows do not continue becomes damaged, because a gap would read as absent files.
 func (s *Store) Append(slots cluster.SlotSet, after, through change.Head, rows []protocol.SlotRow) cluster.SlotSet {
-	var outOfRange cluster.SlotSet
+	var discontinued cluster.SlotSet
 	for index := range rows {
 		if row := &rows[index]; row.Position <= after.Position || row.Position > through.Position {
-			outOfRange.Add(row.GetSlot())
+			discontinued.Add(row.GetSlot())
 		}
 	}
 	s.appendMutex.Lock()
 	defer s.appendMutex.Unlock()
-	var tables [cluster.SlotCount]*memoryTable
 	s.mutex.Lock()
-	for id := range slots.Intersect(s.held).Subtract(s.damaged).All() {
-		if s.slots[id].head != after || through.Position < after.Position || outOfRange.Contains(id) {
-			s.markDamaged(id)
-		} else {
-			tables[id] = s.slots[id].tables.memoryRows[0]
+	for _, p := range s.partitions {
+		if p.head != after || through.Position < after.Position {
+			discontinued = discontinued.Union(p.tables.slots)
 		}
 	}
-	slots = slots.Intersect(s.held).Subtract(s.damaged)
+	slots = slots.Intersect(s.held)
+	s.markDamaged(slots.Intersect(discontinued))
+	slots = slots.Subtract(s.damaged)
+	partitions := s.isolateSlots(slots)
+	tables := make([]*memoryTable, len(rows))
+	for index := range rows {
+		if id := rows[index].GetSlot(); slots.Contains(id) {
+			tables[index] = s.partitionsBySlot[id].tables.memoryRows[0]
+		}
+	}
 	s.mutex.Unlock()
 
 	var name, value []byte
-	for index := range rows {
-		row := &rows[index]
-		if table := tables[row.GetSlot()]; table != nil {
+	for index, table := range tables {
+		if row := &rows[index]; table != nil {
 			name = appendName(name[:0], selectSpace(row), row.Key)
 			value = codec.Append(slices.Grow(value[:0], maxRowValueBytes), (*rowValue)(row))
 			table.insert(name, row.Position, value)
@@ -214,9 +226,8 @@ func (s *Store) Append(slots cluster.SlotSet, after, through change.Head, rows [
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for id := range slots.All() {
-		s.slots[id].head = through
-		if len(rows) > 0 && s.isLayerSize(tables[id]) {
+	for _, p := range partitions {
+		if p.head = through; len(rows) > 0 && s.isLayerSize(p.tables.memoryRows[0]) {
 			wakeup.Notify(s.flushSignal)
 		}
 	}

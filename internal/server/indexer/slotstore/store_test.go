@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -44,6 +43,10 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 
 func runRandomOperation(h *harness) {
 	switch choice, head := h.random.IntN(100), h.head; {
+	case choice < 1:
+		// The other slots stay behind for a moment, which splits the partitions.
+		h.appendSlots(h.selectSlots(), head+10, 90)
+		h.appendThrough(h.head, 90)
 	case choice < 40:
 		h.appendThrough(head+h.random.Uint64N(25), 90)
 	case choice < 85:
@@ -71,13 +74,17 @@ func runRandomOperation(h *harness) {
 		h.store.evictContent()
 		h.disk.capacityBytes.Store(0)
 	default:
-		slot := selectElement(h.random, slices.Collect(h.slots.All()))
+		first := h.random.IntN(cluster.SlotCount)
+		slots := cluster.NewSlotRange(first, min(first+1+h.random.IntN(200), cluster.SlotCount))
 		var exported bytes.Buffer
-		require.NoError(h.t, h.store.Export(h.t.Context(), slot, &exported))
-		require.NoError(h.t, h.store.Drop(slot))
-		if h.store.Create(slot); h.random.IntN(4) != 0 {
-			require.NoError(h.t, h.store.Import(h.t.Context(), slot, &exported))
-			require.Equal(h.t, makeHead(head), h.store.GetHead(slot))
+		require.NoError(h.t, h.store.Export(h.t.Context(), slots, &exported))
+		require.NoError(h.t, h.dropSlots(slots))
+		for slot := range slots.All() {
+			h.store.Create(slot)
+		}
+		if h.random.IntN(4) != 0 {
+			require.NoError(h.t, h.store.Import(h.t.Context(), slots, &exported))
+			require.Equal(h.t, makeHead(head), h.store.GetHead(slots.GetFirst()))
 		}
 		h.appendThrough(head, 90)
 	}
@@ -87,7 +94,7 @@ func runBackgroundWork(h *harness) error {
 	h.shortenChains()
 	err := h.flushSlots(h.selectSlots())
 	if h.random.IntN(3) != 0 {
-		err = errors.Join(err, h.store.compactSlots(newPacer(h.t.Context(), nil)))
+		err = errors.Join(err, h.store.compactPartitions(newPacer(h.t.Context(), nil)))
 	}
 	if h.random.IntN(2) == 0 {
 		err = errors.Join(err, h.store.commitManifest())
@@ -117,13 +124,13 @@ func crashDuringBackgroundWork(h *harness) {
 	require.NoError(h.t, h.store.Close())
 	h.disk = newTestFS(crashed)
 	require.Equal(h.t, h.slots, h.open())
-	for _, slot := range committed {
-		require.GreaterOrEqual(h.t, h.store.GetHead(slot.Slot).Position, slot.Head.Position)
+	for _, stored := range committed {
+		require.GreaterOrEqual(h.t, h.store.GetHead(stored.Slots.GetFirst()).Position, stored.Head.Position)
 	}
 }
 
 func TestCrashAtEveryWriteKeepsTheSlot(t *testing.T) {
-	h, slots := newHarness(t, generateModel(11, 300)), cluster.NewSlotSet(cluster.GetDirectorySlot("a"))
+	h, slots := newHarness(t, generateModel(11, 300)), getBusySlots()
 	require.NoError(t, h.store.commitManifest())
 	var crashed []*vfs.MemFS
 	h.disk.observeWrites(func() {
@@ -133,7 +140,7 @@ func TestCrashAtEveryWriteKeepsTheSlot(t *testing.T) {
 	})
 	for h.head < h.model.position {
 		h.appendThrough(h.head+25, 100)
-		require.NoError(t, errors.Join(h.flushSlots(slots), h.store.compactSlots(newPacer(t.Context(), nil))))
+		require.NoError(t, errors.Join(h.flushSlots(slots), h.store.compactPartitions(newPacer(t.Context(), nil))))
 		h.removeObsoleteTables()
 		require.NoError(t, h.store.commitManifest())
 	}
@@ -142,7 +149,7 @@ func TestCrashAtEveryWriteKeepsTheSlot(t *testing.T) {
 		require.NoError(t, h.store.Close())
 		h.disk = newTestFS(memory)
 		require.Equal(t, h.slots, h.open())
-		position := h.store.GetHead(cluster.GetDirectorySlot("a")).Position
+		position := h.store.GetHead(slots.GetFirst()).Position
 		require.NoError(t, h.checkTreeRequest(protocol.ReadTree{Slots: slots, Position: position, WithContent: true}))
 	}
 }
@@ -160,7 +167,7 @@ func TestQueriesRunConcurrentlyWithAllOtherWork(t *testing.T) {
 			for reader.head < h.model.position {
 				reader.head = head.Load()
 				assert.NoError(t, reader.checkQueries())
-				assert.NoError(t, h.store.Export(t.Context(), cluster.GetPathSlot(selectPath(reader.random)), io.Discard))
+				assert.NoError(t, h.store.Export(t.Context(), cluster.NewSlotSet(cluster.GetPathSlot(selectPath(reader.random))), io.Discard))
 			}
 		})
 	}
@@ -185,11 +192,9 @@ func TestContentSurvivesCompactionRestartAndImport(t *testing.T) {
 	}
 	require.Len(t, kinds, 4)
 	peer := newHarness(t, h.model)
-	for slot := range h.slots.All() {
-		var exported bytes.Buffer
-		require.NoError(t, h.store.Export(t.Context(), slot, &exported))
-		require.NoError(t, peer.store.Import(t.Context(), slot, &exported))
-	}
+	var exported bytes.Buffer
+	require.NoError(t, h.store.Export(t.Context(), h.slots, &exported))
+	require.NoError(t, peer.store.Import(t.Context(), h.slots, &exported))
 	peer.head = h.head
 	peer.checkManyQueries()
 	require.Zero(t, peer.missingCount)

@@ -29,7 +29,6 @@ var filterKey = []byte{0xff}
 type table struct {
 	tableMetadata
 	directory *directory
-	slot      cluster.Slot
 	// referenceCount counts table sets and manifests. Store.mutex guards it.
 	referenceCount int
 	// manifestNumber is that of the last manifest that names the table, or 0. Store.manifestMutex guards it.
@@ -50,6 +49,8 @@ type tableReader struct {
 }
 
 func (t *table) getRange() positionRange { return t.positionRange }
+
+func (t *table) getSlots() *cluster.SlotSet { return &t.Slots }
 
 // setNumber assigns to a field whose type Pebble does not export.
 func setNumber[T ~uint64](field *T, number uint64) { *field = T(number) }

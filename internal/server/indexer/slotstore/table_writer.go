@@ -26,7 +26,7 @@ const (
 )
 
 // createTable makes a durable file of what write writes. It sets Number, Size and Checksum; write may set the other fields.
-func (d *directory) createTable(slot cluster.Slot, metadata *tableMetadata, write func(io.Writer) error) (*table, error) {
+func (d *directory) createTable(metadata *tableMetadata, write func(io.Writer) error) (*table, error) {
 	metadata.Number = d.lastNumber.Add(1)
 	path := d.getTablePath(metadata.Number)
 	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
@@ -44,7 +44,7 @@ func (d *directory) createTable(slot cluster.Slot, metadata *tableMetadata, writ
 	}
 	metadata.Size, metadata.Checksum = output.size, output.digest.Sum64()
 	d.writtenBytes.Add(output.size)
-	return d.addTable(slot, *metadata), nil
+	return d.addTable(*metadata), nil
 }
 
 type checksumWriter struct {
@@ -64,7 +64,9 @@ type nopWriteCloser struct{ io.Writer }
 func (nopWriteCloser) Close() error { return nil }
 
 // writeTable writes records, which are in order and have positions up to through.
-func (d *directory) writeTable(pacer *pacer, slot cluster.Slot, kind tableKind, through uint64, records iter.Seq[*record]) (*table, error) {
+func (d *directory) writeTable(
+	pacer *pacer, slots cluster.SlotSet, kind tableKind, through uint64, records iter.Seq[*record],
+) (*table, error) {
 	options := sstable.WriterOptions{
 		// This is the first format whose footer has a checksum.
 		TableFormat: sstable.TableFormatPebblev6, Compression: sstable.MinLZCompression, DisableValueBlocks: true,
@@ -76,8 +78,8 @@ func (d *directory) writeTable(pacer *pacer, slot cluster.Slot, kind tableKind, 
 		// With one level, any cursor that fills the block cache loads the whole index.
 		options.BlockSize, options.IndexBlockSize = contentBlockBytes, contentIndexBlockBytes
 	}
-	metadata := &tableMetadata{Kind: kind, positionRange: positionRange{through + 1, through}}
-	return d.createTable(slot, metadata, func(output io.Writer) error {
+	metadata := &tableMetadata{Kind: kind, Slots: slots, positionRange: positionRange{through + 1, through}}
+	return d.createTable(metadata, func(output io.Writer) error {
 		writer := sstable.NewWriter(objstorageprovider.NewRemoteWritable(nopWriteCloser{output}), options)
 		filter := filterPolicy.NewWriter(sstable.TableFilter)
 		var key []byte

@@ -17,14 +17,23 @@ import (
 )
 
 const (
-	// maxExportedOldBytes of the content that only old positions need go with a slot.
+	// maxExportedOldBytes of the content that only old positions need go with a partition.
 	maxExportedOldBytes = 256 << 20
 	maxManifestBytes    = 64 << 20
 	copyBufferBytes     = 256 << 10
 )
 
-// Export writes a slot at a recent head, with its content, for Import.
-func (s *Store) Export(ctx context.Context, id cluster.Slot, output io.Writer) error {
+// Export writes slots, each at a recent head and with its content, for Import.
+func (s *Store) Export(ctx context.Context, slots cluster.SlotSet, output io.Writer) (err error) {
+	for err == nil && !slots.IsEmpty() {
+		err = s.exportPartition(ctx, &slots, output)
+	}
+	return err
+}
+
+// exportPartition writes the partition of the first of remaining, and removes its slots from remaining.
+func (s *Store) exportPartition(ctx context.Context, remaining *cluster.SlotSet, output io.Writer) error {
+	id := remaining.GetFirst()
 	if err := s.flushForExport(ctx, id); err != nil && !disk.IsFullError(err) {
 		return err
 	}
@@ -34,13 +43,15 @@ func (s *Store) Export(ctx context.Context, id cluster.Slot, output io.Writer) e
 	if err != nil {
 		return err
 	}
+	slots := remaining.Intersect(set.slots)
+	*remaining = remaining.Subtract(slots)
 	_, omitted := set.splitContent()
 	for size := uint64(0); len(omitted) > 0 && size+omitted[0].Size <= maxExportedOldBytes; omitted = omitted[1:] {
 		size += omitted[0].Size
 	}
 	exported := tableSet{tables: slices.Clone(set.tables)}
 	omitted.removeFrom(&exported)
-	header := encodeManifest(manifest{makeSlotManifest(id, set.flushedHead, exported.tables)})
+	header := encodeManifest(manifest{makePartitionManifest(slots, set.flushedHead, exported.tables)})
 	if _, err := output.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(header))), header...)); err != nil {
 		return err
 	}
@@ -60,7 +71,7 @@ func (s *Store) flushForExport(ctx context.Context, id cluster.Slot) error {
 	if err != nil {
 		return err
 	}
-	return s.flushSlot(newPacer(ctx, s.hasSlack), set.slot)
+	return s.flushPartition(newPacer(ctx, s.hasSlack), set.partition)
 }
 
 var errTableChecksum = errors.New("the table does not match its checksum")
@@ -85,45 +96,60 @@ func (q *query) exportTable(table *table, output io.Writer, buffer []byte) error
 	return q.err
 }
 
-// Import replaces a held slot by what Export wrote. The slot is unchanged after
-// an error, and if the copy is not ahead of it. Nothing may append to it meanwhile.
-func (s *Store) Import(ctx context.Context, id cluster.Slot, input io.Reader) error {
+// Import replaces held slots by what Export wrote, one partition at a time. A slot is unchanged if an
+// error precedes the end of its partition, or if the copy is not ahead of it. Nothing may append to slots meanwhile.
+func (s *Store) Import(ctx context.Context, slots cluster.SlotSet, input io.Reader) error {
+	for !slots.IsEmpty() {
+		copied, err := readExportHeader(slots, input)
+		if err == nil {
+			err = s.importPartition(ctx, copied, input)
+		}
+		if err != nil {
+			return fmt.Errorf("import slot %d: %w", slots.GetFirst(), err)
+		}
+		slots = slots.Subtract(copied.Slots)
+	}
+	return nil
+}
+
+func (s *Store) importPartition(ctx context.Context, copied *partitionManifest, input io.Reader) error {
+	// The query makes Close wait.
 	q := s.newQuery(ctx)
 	defer q.close()
-	set, err := q.acquireSlot(id, 0)
-	if err != nil {
+	if err := q.acquireSlots(copied.Slots, 0); err != nil {
 		return err
-	}
-	copied, err := readExportHeader(id, input)
-	if err != nil {
-		return fmt.Errorf("import slot %d: %w", id, err)
-	}
-	if copied.Head.Position <= s.GetHead(id).Position {
-		return nil
 	}
 	var tables []*table
 	defer func() { s.files.scheduleRemoval(tables...) }()
 	for _, metadata := range copied.Tables {
-		table, err := s.files.importTable(id, metadata, input)
+		table, err := s.files.importTable(metadata, input)
 		if table != nil {
 			tables = append(tables, table)
 		}
 		if err = cmp.Or(err, ctx.Err()); err != nil {
-			return fmt.Errorf("import table %d of slot %d: %w", metadata.Number, id, err)
+			return fmt.Errorf("table %d: %w", metadata.Number, err)
 		}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.slots[id] != set.slot {
-		return fmt.Errorf("slot %d: %w", id, ErrSlotNotHeld)
+	if !s.held.ContainsAll(copied.Slots) {
+		return ErrSlotNotHeld
 	}
-	s.installSlot(id, copied.Head, tables)
-	tables = nil
-	wakeup.Notify(s.flushSignal)
+	behind := copied.Slots
+	for _, p := range s.partitions {
+		if p.head.Position >= copied.Head.Position {
+			behind = behind.Subtract(p.tables.slots)
+		}
+	}
+	if !behind.IsEmpty() {
+		s.installPartition(behind, copied.Head, tables)
+		tables = nil
+		wakeup.Notify(s.flushSignal)
+	}
 	return nil
 }
 
-func readExportHeader(id cluster.Slot, input io.Reader) (*slotManifest, error) {
+func readExportHeader(expected cluster.SlotSet, input io.Reader) (*partitionManifest, error) {
 	var length uint32
 	if err := binary.Read(input, binary.LittleEndian, &length); err != nil {
 		return nil, err
@@ -132,18 +158,18 @@ func readExportHeader(id cluster.Slot, input io.Reader) (*slotManifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	slots, err := decodeManifest(header)
+	partitions, err := decodeManifest(header)
 	if err != nil {
 		return nil, err
 	}
-	if len(slots) != 1 || slots[0].Slot != id {
+	if len(partitions) != 1 || partitions[0].Slots.IsEmpty() || !expected.ContainsAll(partitions[0].Slots) {
 		return nil, errors.New("the copy is of another slot")
 	}
-	return &slots[0], nil
+	return &partitions[0], nil
 }
 
 // importTable returns any table that it created, even with an error. It skips content for which the disk has no room.
-func (d *directory) importTable(id cluster.Slot, expected tableMetadata, input io.Reader) (*table, error) {
+func (d *directory) importTable(expected tableMetadata, input io.Reader) (*table, error) {
 	copyFile := func(output io.Writer) error {
 		_, err := io.CopyN(output, input, int64(expected.Size))
 		return err
@@ -151,7 +177,7 @@ func (d *directory) importTable(id cluster.Slot, expected tableMetadata, input i
 	if expected.Kind.isContent() && !d.hasRoomForContent(2*expected.Size) {
 		return nil, copyFile(io.Discard)
 	}
-	table, err := d.createTable(id, new(expected), copyFile)
+	table, err := d.createTable(new(expected), copyFile)
 	if err == nil && table.Checksum != expected.Checksum {
 		err = errTableChecksum
 	}

@@ -24,7 +24,7 @@ import (
 
 const (
 	// A tree of 2 million files has this many in each slot. Every tenth is larger, and is edited.
-	filesPerSlot      = 15_600
+	filesPerSlot      = 1950
 	filesPerDirectory = 20
 	targetInterval    = 10
 )
@@ -68,9 +68,9 @@ func generateWorkload(b *testing.B, slotCount, editCount int) *workload {
 	var paths []string
 	for index := 0; len(paths) < w.fileCount; index++ {
 		directory := fmt.Sprintf("src/project%03d/module%02d/package%02d", index/2500, index/50%50, index%50)
-		if w.slots.Contains(cluster.GetDirectorySlot(directory)) {
-			for file := range filesPerDirectory {
-				paths = append(paths, fmt.Sprintf("%s/%02d_source_file.go", directory, file))
+		for file := range filesPerDirectory {
+			if path := fmt.Sprintf("%s/%02d_source_file.go", directory, file); w.slots.Contains(cluster.GetPathSlot(path)) {
+				paths = append(paths, path)
 			}
 		}
 		if agent := fmt.Sprint("agent-", index); index < 4000 && w.slots.Contains(cluster.GetAgentSlot(agent)) {
@@ -95,7 +95,7 @@ func generateWorkload(b *testing.B, slotCount, editCount int) *workload {
 	require.NoError(b, err)
 	var generators errgroup.Group
 	generators.SetLimit(runtime.GOMAXPROCS(0))
-	for file, path := range paths {
+	for file, path := range paths[:w.fileCount] {
 		generators.Go(func() error { return generateVersions(puts, text, compressor, file, path, positions[file]) })
 	}
 	require.NoError(b, generators.Wait())

@@ -71,7 +71,7 @@ func TestLeaderCommitsGroupsAndThenRequestsNoProof(t *testing.T) {
 		newHarness(t, 1).views.Get().Groups)
 	h := startIndexers(t, 3)
 	h.editReadProof = func(cluster.NodeID, protocol.Message) { t.Error("the leader requests a proof") }
-	h.requireGroups("[indexer-1 indexer-2 indexer-3] [] 128 0")
+	h.requireGroups("[indexer-1 indexer-2 indexer-3] [] 1024 0")
 }
 
 func TestSlotsMoveOnlyOnCurrentProofs(t *testing.T) {
@@ -85,11 +85,11 @@ func TestSlotsMoveOnlyOnCurrentProofs(t *testing.T) {
 			h := startIndexers(t, 3)
 			h.editSlotProofs("indexer-4", invalidate)
 			h.addNode("indexer-4", nil)
-			h.requireGroups("[indexer-1 indexer-2] [] 128 0", "[indexer-3 indexer-4] [] 0 64")
+			h.requireGroups("[indexer-1 indexer-2] [] 1024 0", "[indexer-3 indexer-4] [] 0 512")
 			require.Contains(t, h.waitForLeader().GetStatus().Groups[1].WaitsFor, "indexer-4")
 			h.startNode(h.waitForLeader().config.Self)
 			h.editReadProof = nil
-			h.requireGroups("[indexer-1 indexer-2] [] 64 0", "[indexer-3 indexer-4] [] 64 0")
+			h.requireGroups("[indexer-1 indexer-2] [] 512 0", "[indexer-3 indexer-4] [] 512 0")
 			require.Empty(t, h.listProblems())
 		})
 	}
@@ -101,17 +101,17 @@ func TestThirdMemberLeavesOnlyOnProofsOfTheOthers(t *testing.T) {
 	h.advanceTime(DownTimeout)
 	h.editSlotProofs("indexer-4", clearSlots)
 	h.addNode("indexer-4", nil)
-	h.requireGroups("[indexer-1 indexer-2 indexer-3] [indexer-4] 128 0")
+	h.requireGroups("[indexer-1 indexer-2 indexer-3] [indexer-4] 1024 0")
 }
 
 func TestDrainingIndexerWaitsForItsSuccessor(t *testing.T) {
 	h := startIndexers(t, 5)
 	h.editSlotProofs("indexer-5", clearSlots)
 	require.NoError(t, h.removeNode("indexer-4"))
-	h.requireGroups("[indexer-1 indexer-2] [] 64 0", "[indexer-3 indexer-4] [indexer-5] 64 0")
-	require.Equal(t, "indexer-4 is draining: its removal waits for indexer-5 to acquire 64 slots", h.listProblems())
+	h.requireGroups("[indexer-1 indexer-2] [] 512 0", "[indexer-3 indexer-4] [indexer-5] 512 0")
+	require.Equal(t, "indexer-4 is draining: its removal waits for indexer-5 to acquire 512 slots", h.listProblems())
 	h.editReadProof = nil
-	h.requireGroups("[indexer-1 indexer-2] [] 64 0", "[indexer-3 indexer-5] [] 64 0")
+	h.requireGroups("[indexer-1 indexer-2] [] 512 0", "[indexer-3 indexer-5] [] 512 0")
 	require.Empty(t, h.listProblems())
 }
 
@@ -119,14 +119,14 @@ func TestGroupWithoutSuccessorIsDissolved(t *testing.T) {
 	h := startIndexers(t, 4)
 	h.editSlotProofs("indexer-1", clearSlots)
 	require.NoError(t, h.removeNode("indexer-4"))
-	h.requireGroups("[indexer-1 indexer-2] [] 64 64", "[indexer-3 indexer-4] [] 64 0")
+	h.requireGroups("[indexer-1 indexer-2] [] 512 512", "[indexer-3 indexer-4] [] 512 0")
 
 	leaving, _ := h.views.Get().FindNodeByName("indexer-4")
 	h.stopNode(leaving.ID)
-	h.requireGroups("[indexer-1 indexer-2] [] 64 64", "[indexer-3] [] 64 0")
+	h.requireGroups("[indexer-1 indexer-2] [] 512 512", "[indexer-3] [] 512 0")
 	require.Equal(t, "group 2 tolerates no further failure: its reads depend on host indexer-3", h.listProblems())
 	h.editReadProof = nil
-	h.requireGroups("[indexer-1 indexer-2 indexer-3] [] 128 0")
+	h.requireGroups("[indexer-1 indexer-2 indexer-3] [] 1024 0")
 	require.Empty(t, h.listProblems())
 }
 
@@ -136,10 +136,10 @@ func TestLostGroupIsRemoved(t *testing.T) {
 		h.stopNode(member)
 	}
 	h.advanceTime(DownTimeout)
-	require.Contains(t, h.listProblems(), "group 1 serves no reads: its 64 slots wait for indexer-1, indexer-2")
+	require.Contains(t, h.listProblems(), "group 1 serves no reads: its 512 slots wait for indexer-1, indexer-2")
 	require.NoError(t, h.removeNode("indexer-1"))
 	require.NoError(t, h.removeNode("indexer-2"))
-	h.requireGroups("[indexer-3 indexer-4] [] 128 0")
+	h.requireGroups("[indexer-3 indexer-4] [] 1024 0")
 	require.Empty(t, h.listProblems())
 }
 
