@@ -33,7 +33,9 @@ func appendResponseStart(buffer []byte, response protocol.CallResponse) []byte {
 	start, bodySize := len(buffer), len(response.Body)
 	response.Body = nil
 	buffer = appendFrame(buffer, &response)
-	buffer = binary.AppendUvarint(buffer[:len(buffer)-1], uint64(bodySize))
+	countedEnd := len(buffer)
+	buffer = binary.AppendUvarint(buffer[:countedEnd-1], uint64(bodySize))
+	sentTraffic.responses[response.Call].byteCount.Add(uint64(len(buffer) - countedEnd + bodySize))
 	binary.LittleEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-lengthPrefixSize+bodySize))
 	return buffer
 }

@@ -75,3 +75,11 @@ func FuzzFrames(f *testing.F) {
 		}
 	})
 }
+
+func TestTrafficIncludesABodyThatIsWrittenSeparately(t *testing.T) {
+	response := protocol.CallResponse{Call: protocol.FollowBlocksCall.ID, Body: make([]byte, 1<<20)}
+	byteCount := &sentTraffic.responses[response.Call].byteCount
+	initialCount := byteCount.Load()
+	start := appendResponseStart(nil, response)
+	require.EqualValues(t, len(start)+len(response.Body), byteCount.Load()-initialCount)
+}
