@@ -35,14 +35,15 @@ A new client dialled a random sequencer, was redirected, and searched the others
 | --- | --- | --- | --- | --- |
 | 85212ec | 1,817 to 2,020 | 139,000 | 849 to 1,225 | 9.4 s |
 | with relays | 146 to 192 | 92,000 | 1,029 to 1,188 | 13.8 s |
+| with relays, at a load average of 160 | 174 to 304 | 112,000 | 1,092 to 1,163 | 22.3 s |
 
-Both runs were starved of processors and had an election, and the builds differ in much else. So they show no gain in time; that needs separate machines.
+All runs were starved of processors and had elections, and the builds differ in much else. So they show no gain in time; that needs separate machines.
 The remaining connections are of clients that saw no leader for 1.6 s and went direct. That fallback stays, because saves must be acknowledged with every indexer down.
 
 The relay could have tracked the leader itself. Instead the client names the sequencer, so one search serves both routes, and the relay has no state to lose.
 A first version counted the fallback's time from the start of the search. A probe expires after 500 ms and restarts the search, so it would never have gone direct in a large cluster.
 
-A gateway now encodes and compresses each view once, and sends no session ticket. That saved little: it still handles 17 to 19 packets for a client, against 18 to 20.
+A gateway now encodes and compresses each view once, and sends no session ticket. That saved little: it still handles 17 to 21 packets for a client, against 18 to 20.
 Both gateways saw every client, because a client tries the next after 150 ms. A longer delay would slow the failover from a paused gateway, so clients start at a random one instead,
 which lets more gateways shorten the queue. The certificates were already P-256. The hybrid post-quantum key exchange stays; its cost was not measured.
 
