@@ -39,7 +39,7 @@ type Config struct {
 	// PublishTimeout is how long a read waits for a position that is not
 	// published yet. The default is 10 seconds.
 	PublishTimeout time.Duration
-	// StreamTimeout makes a listing or a follow fail with ErrUnavailable once no indexer
+	// StreamTimeout makes a listing or a follow fail with ErrUnavailable once no node
 	// has responded for that long, plus 2 seconds. By default it retries until its context ends.
 	StreamTimeout time.Duration
 	// DisableCache makes reads skip the content cache that the clients of a
