@@ -16,10 +16,14 @@ type Target struct {
 	Agent           string
 	Sequence        uint64
 	WaitsForOutcome bool
+	// IsBacklogged means that other requests wait at this gateway.
+	IsBacklogged bool
 }
 
 func (t Target) newCall(kind coordinator.Kind, epoch uint64) coordinator.Call {
-	return coordinator.Call{Kind: kind, Agent: t.Agent, Epoch: epoch, Sequence: t.Sequence, WaitsForOutcome: t.WaitsForOutcome}
+	return coordinator.Call{
+		Kind: kind, Agent: t.Agent, Epoch: epoch, Sequence: t.Sequence, WaitsForOutcome: t.WaitsForOutcome, IsBacklogged: t.IsBacklogged,
+	}
 }
 
 func (t Target) getLastStage() stage {

@@ -13,6 +13,7 @@ var (
 	connectionCount, writeCount, packetCount, sentBytes, receivedBytes atomic.Uint64
 	// openConnections has each open *countedConnection as a key.
 	openConnections sync.Map
+	openCount       atomic.Int64
 )
 
 // socketCounts are the kernel's counters of one socket.
@@ -34,6 +35,7 @@ func countConnection(connection net.Conn, err error) (net.Conn, error) {
 	}
 	counted := &countedConnection{TCPConn: connection.(*net.TCPConn)}
 	connectionCount.Add(1)
+	openCount.Add(1)
 	openConnections.Store(counted, nil)
 	return counted, nil
 }
@@ -58,7 +60,9 @@ func (c *countedConnection) Write(data []byte) (int, error) {
 // Close implements net.Conn.
 func (c *countedConnection) Close() error {
 	c.countNewTraffic()
-	openConnections.Delete(c)
+	if _, wasOpen := openConnections.LoadAndDelete(c); wasOpen {
+		openCount.Add(-1)
+	}
 	return c.TCPConn.Close()
 }
 
@@ -78,6 +82,9 @@ func (l Listener) Accept() (net.Conn, error) { return countConnection(l.Listener
 
 // GetSocket returns the socket below a connection of a Dialer or a Listener. The caller must still close connection itself.
 func GetSocket(connection net.Conn) *net.TCPConn { return connection.(*countedConnection).TCPConn }
+
+// CountOpenConnections returns the number of open connections, dialed or accepted.
+func CountOpenConnections() int { return int(openCount.Load()) }
 
 // Totals are counts since the start of the process. Packets and bytes need Linux, and omit what follows a Close.
 type Totals struct {

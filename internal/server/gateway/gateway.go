@@ -70,7 +70,7 @@ func Start(environment *node.Environment) (node.Service, error) {
 	}
 	follow.RegisterCall(environment, history.NewWithoutSlots(environment))
 	s.hub = fanout.NewHub(s.reader.WithMinPosition(0), followWindowBytes)
-	environment.WaitForHandshakeTurn = s.scheduler.waitForHandshakeTurn
+	environment.IsBacklogged = s.scheduler.isBacklogged
 	s.registerLoadMetrics(environment.Metrics)
 	s.connectivity = connectivity.NewMonitor(environment)
 	s.agents = newSaveService(environment, s)

@@ -11,6 +11,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/access/reader"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
 const (
@@ -47,7 +48,7 @@ func (s *service) serveRoute(route route, writer http.ResponseWriter, request *h
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), timeout+reader.QueryGrace)
 	defer cancel()
-	if err := s.scheduler.waitForTurn(ctx, route.class, request.RemoteAddr, timeout); err != nil {
+	if err := s.scheduler.waitForTurn(ctx, route.class, node.GetCaller(request), timeout); err != nil {
 		return err
 	}
 	return route.serve(&call{s, writer, request, query, source, timeout, ctx})

@@ -107,6 +107,7 @@ func (s *saveService) runSave(writer http.ResponseWriter, request *http.Request)
 	if err = auth.GetPrincipal(request.Context()).CheckWrite(target.Agent); err != nil {
 		return receipt, err
 	}
+	node.SetCaller(request, target.Agent)
 	const memoryFactor = 2 // the content, with the body and later with the record
 	body, err := s.readBody(writer, request, maxSaveBodyBytes, s.saves, memoryFactor)
 	if err != nil {
@@ -145,6 +146,8 @@ func (s *saveService) encodeSave(ctx context.Context, target changeTarget, body 
 		return nil, err
 	}
 	s.reader.LoadDeltaBases(ctx, decoded.Files, reader.DefaultBaseTimeout)
+	// A save keeps its reservation while it waits for a predecessor, which may need that memory.
+	target.IsBacklogged = s.scheduler.isBacklogged() && !body.reservation.budget.hasWaiters()
 	return s.saver.EncodeSave(target.Target, epoch, &decoded)
 }
 

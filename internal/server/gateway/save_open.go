@@ -34,6 +34,7 @@ func (s *saveService) serveOpen(writer http.ResponseWriter, request *http.Reques
 	if err := auth.GetPrincipal(request.Context()).CheckWrite(name); err != nil {
 		return err
 	}
+	node.SetCaller(request, name)
 	query, timeout, err := parseSaveQuery(request, []string{previousEpochParameter})
 	if err != nil {
 		return err

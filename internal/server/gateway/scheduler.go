@@ -56,15 +56,14 @@ func (s *scheduler) waitForTurn(ctx context.Context, class protocol.Class, flow 
 	return s.runInSlot(ctx, class, flow, timeout, ctx.Err)
 }
 
-// waitForHandshakeTurn puts new connections last. A queued request occupies its connection, so
-// its client opens another, and handshakes that preceded requests would lengthen the queue further.
-func (s *scheduler) waitForHandshakeTurn(ctx context.Context) {
-	_ = s.waitForTurn(ctx, bulkClass, "", 0) // after the timeout, the handshake proceeds
-}
-
 // waitForBulkTurn precedes each chunk of a long response.
 func (c *call) waitForBulkTurn() error {
 	return c.scheduler.waitForTurn(c.request.Context(), bulkClass, c.request.RemoteAddr, maxTimeout)
+}
+
+// isBacklogged ignores long responses, which open no further connections and may use all spare capacity.
+func (s *scheduler) isBacklogged() bool {
+	return s.controller.GetStatistics(saveClass).QueuedCount+s.controller.GetStatistics(pointClass).QueuedCount > 0
 }
 
 func (s *scheduler) countQueuedRequests() (count int64) {

@@ -61,8 +61,8 @@ type Environment struct {
 	ReplaceAfter time.Duration
 	// Intercept, if the role sets it, gets each authenticated request, and the handler of its route.
 	Intercept func(http.ResponseWriter, *http.Request, http.Handler)
-	// WaitForHandshakeTurn, if the role sets it, precedes the computation of each TLS handshake.
-	WaitForHandshakeTurn func(context.Context)
+	// IsBacklogged, if the role sets it, reports whether requests wait for a processor. TLS handshakes then slow down.
+	IsBacklogged func() bool
 
 	startTime time.Time
 	mux       *http.ServeMux

@@ -1,42 +1,90 @@
 package node
 
 import (
+	"context"
 	"crypto/tls"
+	"errors"
+	"net"
 	"runtime"
 	"slices"
+	"syscall"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/civet-labs/cutlog/internal/platform/load"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/admission"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
-// limitHandshakes returns a server configuration, for a limitedListener, that computes handshakes on at most half of
-// the processors. Thousands of clients that start at once would otherwise delay consensus and saves by seconds.
-// A slot is held from a complete ClientHello to the next write, so it never waits for the peer.
-func limitHandshakes(config *tls.Config, environment *Environment) *tls.Config {
-	slots := make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
-	// Any client may claim to be an operator, so they share one further slot.
-	operatorSlots := make(chan struct{}, 1)
+// backlogInterval separates the handshakes of one slot while requests wait for a processor, or connections are refused. An HTTP client
+// whose connections all wait opens another for each request, and serving those would halve the goodput (journal/overload.md).
+const backlogInterval = 10 * time.Millisecond
+
+var errHandshakeDropped = errors.New("the connection ended while its handshake waited for a processor")
+
+// handshakeQueue computes TLS handshakes on at most half of the processors, in turns between sources. Thousands of
+// clients that start at once would otherwise delay consensus and saves by seconds.
+type handshakeQueue struct {
+	controller   *admission.Controller
+	client       admission.Client
+	isBacklogged func() bool
+}
+
+// limitHandshakes returns a server configuration for a limitedListener.
+func limitHandshakes(config *tls.Config, isBacklogged func() bool) *tls.Config {
+	// The listener bounds the number of tasks.
+	limits := admission.Limits{SlotCount: max(runtime.GOMAXPROCS(0)/2, 1), RequestBytes: 1 << 30, Queue: load.Handshakes}
+	queue := &handshakeQueue{controller: admission.NewController([protocol.ClassCount]admission.Limits{limits}), isBacklogged: isBacklogged}
 	limited := config.Clone()
-	limited.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		defer load.Handshakes.ObserveSince(time.Now())
-		slots, isOperator := slots, slices.Contains(hello.SupportedProtos, transport.OperatorProtocol)
-		if isOperator {
-			slots = operatorSlots
-		}
-		slots <- struct{}{}
-		hello.Conn.(*limitedConnection).handshakeSlots.Store(&slots)
-		if environment.WaitForHandshakeTurn != nil && !isOperator {
-			environment.WaitForHandshakeTurn(hello.Context())
-		}
-		return config, nil
-	}
+	limited.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) { return config, queue.acquireSlot(hello) }
 	return limited
 }
 
+// getHandshakeFlow tells apart hosts, and on each host operators from other clients. Any client may claim to be an operator.
+func getHandshakeFlow(hello *tls.ClientHelloInfo) uint64 {
+	flow := xxhash.Sum64(hello.Conn.RemoteAddr().(*net.TCPAddr).IP)
+	if slices.Contains(hello.SupportedProtos, transport.OperatorProtocol) {
+		flow++
+	}
+	return flow
+}
+
+// acquireSlot takes a slot from a complete ClientHello to the next write, so a slot never waits for the peer.
+func (q *handshakeQueue) acquireSlot(hello *tls.ClientHelloInfo) error {
+	connection := hello.Conn.(*limitedConnection)
+	ctx, cancel := context.WithCancel(hello.Context())
+	defer cancel()
+	connection.leaveHandshakeQueue.Store(new(func() { cancel() }))
+	task := &admission.Task{Client: &q.client, Flow: getHandshakeFlow(hello), RequestBytes: 1}
+	task.Deadline = time.Now().Add(2 * minIdleTime) // a handshake that is old enough to be evicted comes last
+	if !q.controller.Acquire(ctx, task, readTimeout) {
+		return errHandshakeDropped
+	}
+	connection.leaveHandshakeQueue.Store(new(func() { q.controller.Finish(task, 0) }))
+	if connection.hasEnded() {
+		connection.releaseHandshakeSlot()
+		return errHandshakeDropped
+	}
+	if connection.markActive(); connection.listener.isRefusing() || q.isBacklogged() {
+		time.Sleep(backlogInterval)
+	}
+	return nil
+}
+
+// hasEnded reports whether either side has closed c.
+func (c *limitedConnection) hasEnded() (hasEnded bool) {
+	socket, err := c.SyscallConn()
+	return err != nil || socket.Control(func(descriptor uintptr) {
+		byteCount, _, err := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK)
+		hasEnded = byteCount == 0 && err == nil || errors.Is(err, syscall.ECONNRESET)
+	}) != nil || hasEnded
+}
+
 func (c *limitedConnection) releaseHandshakeSlot() {
-	if slots := c.handshakeSlots.Swap(nil); slots != nil {
-		<-*slots
+	if leave := c.leaveHandshakeQueue.Swap(nil); leave != nil {
+		(*leave)()
 	}
 }
 

@@ -24,9 +24,11 @@ const (
 	minConnectionLimit     = 16
 	// 1/unadmittedDivisor of the connections is kept for those whose first request has not been read.
 	unadmittedDivisor = 8
+	// maxUnadmittedCount bounds their memory, whatever the limit of open files.
+	maxUnadmittedCount = 16 << 10
 	// At a limit, a connection that has sent nothing for minIdleTime is closed to make room.
 	minIdleTime = time.Second
-	// evictionSampleSize bounds the search for one.
+	// evictionSampleSize bounds the search for one. A sixteenth suffices to choose an old one.
 	evictionSampleSize = 256
 	acceptPollInterval = 2 * time.Millisecond
 	// limitReportTime is how long the health mentions that a limit was reached.
@@ -41,7 +43,7 @@ func computeConnectionLimit(role cluster.Role, nodeCount int) (int, error) {
 	descriptorLimit := disk.GetDescriptorLimit()
 	reservedCount := disk.GetDescriptorBudget()
 	if role == cluster.Gateway {
-		reservedCount = descriptorLimit / 2 // a request in progress also holds an outbound connection
+		reservedCount = descriptorLimit / 16 // for the spool
 	}
 	limit := descriptorLimit - reservedCount - runtimeDescriptorCount - min(3*nodeCount, max(nodeCount, descriptorLimit/8))
 	if limit < minConnectionLimit {
@@ -56,11 +58,14 @@ type connectionSet = map[*limitedConnection]struct{}
 // limit, and admits fewer, so that it can still read a request and respond with a refusal.
 type limitedListener struct {
 	net.Listener
-	limit    int
-	now      func() time.Duration
-	isClosed atomic.Bool
+	limit int
+	// countsOutbound applies limit to all connections of the process, because a tunnel or a relayed request has two.
+	countsOutbound bool
+	now            func() time.Duration
+	isClosed       atomic.Bool
 	// reportUntil is the time until which describeProblem has a result.
 	reportUntil                atomic.Int64
+	refusingUntil              atomic.Int64
 	refusedCount, evictedCount atomic.Uint64
 	isOverloaded               atomic.Bool
 
@@ -81,9 +86,9 @@ type limitedConnection struct {
 	activeAt atomic.Int64
 	// isBusy prevents eviction.
 	isAdmitted, isBusy atomic.Bool
-	// handshakeSlots is set while the connection holds one of them.
-	handshakeSlots atomic.Pointer[chan struct{}]
-	coalescer      transport.WriteCoalescer
+	// leaveHandshakeQueue is set while the connection waits for a slot or holds one.
+	leaveHandshakeQueue atomic.Pointer[func()]
+	coalescer           transport.WriteCoalescer
 }
 
 func (c *limitedConnection) markActive() { c.activeAt.Store(int64(c.listener.now())) }
@@ -111,8 +116,14 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	for l.countConnections() >= l.limit && !l.isClosed.Load() {
-		if !l.evictIdle(l.unadmitted) && !l.evictIdle(l.admitted) {
+	for !l.isClosed.Load() {
+		isAtLimit := l.countConnections() >= l.limit
+		if isAtLimit {
+			l.reportLimit()
+		} else if l.countUnadmitted() < maxUnadmittedCount {
+			break
+		}
+		if !l.evictIdle(l.unadmitted) && (!isAtLimit || !l.evictIdle(l.admitted)) {
 			time.Sleep(acceptPollInterval)
 		}
 	}
@@ -141,17 +152,30 @@ func (l *limitedListener) closeConnections() {
 }
 
 func (l *limitedListener) countConnections() int {
+	if l.countsOutbound {
+		return tcpstats.CountOpenConnections()
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return len(l.admitted) + len(l.unadmitted)
 }
 
+func (l *limitedListener) countUnadmitted() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.unadmitted)
+}
+
+func (l *limitedListener) reportLimit() { l.reportUntil.Store(int64(l.now() + limitReportTime)) }
+
 func (l *limitedListener) getAdmissionLimit() int { return l.limit - l.limit/unadmittedDivisor }
+
+// isRefusing reports whether a connection was refused within minIdleTime.
+func (l *limitedListener) isRefusing() bool { return int64(l.now()) < l.refusingUntil.Load() }
 
 // evictIdle closes one idle connection of candidates, and reports whether it found one.
 func (l *limitedListener) evictIdle(candidates connectionSet) bool {
 	now := l.now()
-	l.reportUntil.Store(int64(now + limitReportTime))
 	var oldest *limitedConnection
 	oldestTime, sampleCount := int64(now-minIdleTime), 0
 	l.mutex.Lock()
@@ -159,7 +183,7 @@ func (l *limitedListener) evictIdle(candidates connectionSet) bool {
 		if activeAt := candidate.activeAt.Load(); activeAt <= oldestTime && !candidate.isBusy.Load() {
 			oldest, oldestTime = candidate, activeAt
 		}
-		if sampleCount++; sampleCount == evictionSampleSize {
+		if sampleCount++; sampleCount == evictionSampleSize || oldest != nil && sampleCount >= evictionSampleSize/16 {
 			break
 		}
 	}
@@ -177,6 +201,9 @@ func (l *limitedListener) evictIdle(candidates connectionSet) bool {
 func (l *limitedListener) admitConnection(connection *limitedConnection, limit int) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if l.countsOutbound {
+		limit -= tcpstats.CountOpenConnections() - len(l.admitted) - len(l.unadmitted)
+	}
 	if _, isOpen := l.unadmitted[connection]; !isOpen || len(l.admitted) >= limit {
 		return false
 	}
@@ -192,6 +219,7 @@ func (l *limitedListener) admitRequest(connection *limitedConnection, request *h
 	if l.admitConnection(connection, limit) {
 		return true
 	}
+	l.reportLimit()
 	isNode := transport.IsNodeStream(request)
 	if request.TLS != nil {
 		isNode = request.URL.Path == transport.StreamPath && len(request.TLS.VerifiedChains) > 0
@@ -219,6 +247,7 @@ func (l *limitedListener) limitRequests(handler http.Handler) http.Handler {
 			writer.Header().Set("Connection", "close")
 			if !slices.Contains(monitoringPaths, request.URL.Path) {
 				l.refusedCount.Add(1)
+				l.refusingUntil.Store(int64(l.now() + minIdleTime))
 				apierror.WriteResponse(writer, apierror.New(apierror.Overloaded, "the node refuses this connection: %s", l.describeLimit()))
 				return
 			}

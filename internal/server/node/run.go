@@ -172,10 +172,12 @@ func (p *process) listen(ctx context.Context) (net.Listener, error) {
 		return nil, err
 	}
 	p.listener = newLimitedListener(listener, limit, p.Now)
+	p.listener.countsOutbound = p.Self.Role == cluster.Gateway
 	if p.tlsConfig == nil {
 		return httpListener{p.listener, nil}, nil
 	}
-	return httpListener{p.listener, limitHandshakes(p.tlsConfig, &p.Environment)}, nil
+	isBacklogged := func() bool { return p.IsBacklogged != nil && p.IsBacklogged() }
+	return httpListener{p.listener, limitHandshakes(p.tlsConfig, isBacklogged)}, nil
 }
 
 func (p *process) serve(ctx context.Context, listener net.Listener) error {

@@ -34,7 +34,10 @@ const (
 // requestIDHeader is echoed, so that a client can verify that a response belongs to its request.
 const requestIDHeader = "Cutlog-Request-Id"
 
-type connectionKey struct{}
+type (
+	connectionKey struct{}
+	callerKey     struct{}
+)
 
 // WriteJSON responds to a request with value.
 func WriteJSON(writer http.ResponseWriter, value any) error {
@@ -148,10 +151,27 @@ func (p *process) newHTTPServer() *http.Server {
 		ErrorLog: slog.NewLogLogger(p.Logger.Handler(), slog.LevelDebug),
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
 			ctx = context.WithValue(ctx, connectionKey{}, connection.(httpConnection).Unwrap())
+			ctx = context.WithValue(ctx, callerKey{}, new(string))
 			return transport.WithFlow(ctx, connectionCount.Add(1))
 		},
 		ConnState: func(connection net.Conn, state http.ConnState) { connection.(httpConnection).setState(state) },
 	}
+}
+
+// SetCaller records that the connection of request belongs to agent.
+func SetCaller(request *http.Request, agent string) {
+	if caller, found := request.Context().Value(callerKey{}).(*string); found {
+		*caller = agent // a connection has one request at a time
+	}
+}
+
+// GetCaller returns the agent that last wrote through the connection of request, or else its remote address.
+// A read names no agent, and turns between connections would favour the agents that have the most.
+func GetCaller(request *http.Request) string {
+	if caller, found := request.Context().Value(callerKey{}).(*string); found && *caller != "" {
+		return *caller
+	}
+	return request.RemoteAddr
 }
 
 // AllowSlowReader lets the client of request stop reading for timeout, for the rest of its connection.

@@ -43,6 +43,8 @@ type Call struct {
 	Kind       Kind
 	// WaitsForOutcome continues a save or a lookup after its change is durable.
 	WaitsForOutcome bool
+	// IsBacklogged lifts gapTimeout. The predecessors are probably only late, and a refusal would make the client send the change again.
+	IsBacklogged    bool
 	Writer          *Writer
 	Agent           string
 	Epoch, Sequence uint64

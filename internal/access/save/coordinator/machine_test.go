@@ -100,6 +100,20 @@ func (h *harness) openWriter(generation uint64) *Writer {
 	return open.Writer
 }
 
+func TestSaveWaitsForALatePredecessorAtABackloggedGateway(t *testing.T) {
+	for isBacklogged, expectedRefusalCount := range map[bool]int{false: 1, true: 0} {
+		h := newHarness()
+		h.openWriter(1)
+		h.Start(h.now, &Call{Kind: Route, Agent: "agent", Epoch: 1, Sequence: 2, Timeout: 10 * time.Second, IsBacklogged: isBacklogged})
+		h.advanceTime(ownershipCheckDelay)
+		h.describeLog(protocol.LogDescription{Owner: protocol.LogOwner{Gateway: ownGateway, Epoch: 1, Generation: 1}})
+		h.advanceTime(2 * gapTimeout)
+		require.Len(t, h.events, expectedRefusalCount)
+		h.advanceTime(4 * time.Second)
+		require.ErrorIs(t, h.events[0].Err, apierror.SequenceGap)
+	}
+}
+
 func TestGapIsUnknownWhileAnEarlierForwardMayArrive(t *testing.T) {
 	for isOvertaken, expected := range map[bool]apierror.Code{false: apierror.SequenceGap, true: apierror.Unavailable} {
 		h := newHarness()

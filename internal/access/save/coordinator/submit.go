@@ -128,7 +128,11 @@ func (c *Call) startBlockage(now time.Duration, w *Writer) {
 	if w.blocked[c.Sequence] == nil {
 		w.blocked[c.Sequence] = new(waitList)
 	}
-	c.startWait(&blockage{call: c, writer: w, refuseAt: c.limitWait(now, gapTimeout)}, w.blocked[c.Sequence])
+	timeout := gapTimeout
+	if c.IsBacklogged {
+		timeout = c.deadline - now
+	}
+	c.startWait(&blockage{call: c, writer: w, refuseAt: c.limitWait(now, timeout)}, w.blocked[c.Sequence])
 }
 
 func (b *blockage) handleTimeout(now time.Duration) {
