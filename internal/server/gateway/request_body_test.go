@@ -117,6 +117,6 @@ func TestStalledUploadDoesNotKeepTheSpaceThatItDeclared(t *testing.T) {
 		synctest.Wait()
 		require.NoError(t, uploadBody(t, m, 8<<20, 8<<20, 0))
 		require.Empty(t, stalled)
-		<-stalled
+		require.NoError(t, <-stalled)
 	})
 }
