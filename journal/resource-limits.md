@@ -58,3 +58,19 @@ that needs an operator. The owner is now in the name of an empty file, as a log 
 A pass over a cached file of 9.0 MB read 0 bytes from the device. `O_DIRECT` was not built: some file systems refuse it, and the check of the suspect records
 would still read the intact cached pages. Dropping a whole file would make its readers miss for the 16 s of its scan. The scrub drops 2 MiB just before it reads them,
 and the test now counts the whole file from the device on each pass.
+
+## One slow or broken client
+
+| Defect | Cause | Choice |
+| --- | --- | --- |
+| 1,000 connections without a token held 1.3 GiB | `net/http` limits a header only in bytes, and waits for an unread body without a deadline | Count lines above TLS. A byte budget below TLS cannot tell a header from the body in the same record. |
+| A forbidden frame of 128 MiB took 2.2 GiB | It was decoded before the check | A table of lengths by tag, derived from the access rules |
+| Two stalled frames stopped all large saves | They held the budget for 2 minutes | A stalled sender loses its reservation, but only when others wait. Charging bytes as they arrive would make frames hold a part while they wait for more. |
+| A revoked writer saved for 4 s | `tls.Conn.Close` first writes an alert | Close the socket |
+| A slow read of 100 MiB stopped all reads of a group | Its response exceeded the budget of the class | Reserve it, and leave room for smaller ones |
+| Four uploads of 60 MiB hung without disk | Each held a part of the spool | Wait only before the first byte |
+
+The first fix of the slow read still stopped other large reads. The slow client's next call had fetched its content, and held the indexer's fetch budget while it waited for
+its own client's turn. Such a call now resumes at once, and drops the content.
+
+Four slow readers of 100 MiB still delay a fifth on that indexer, and two slow senders of the largest frames delay others above 16 MiB, for up to 2 minutes.
