@@ -43,7 +43,7 @@ The machine was shared, and its load varied between runs. Each figure is one run
 An HTTP/1.1 client whose connections all wait dials another for each request. That had three effects:
 
 1. Waiting handshakes filled the connection limit, and were evicted. Their goroutines stayed in the queue (27,671 for 9,977 sockets), and their handshakes were still computed. No live connection got through.
-2. A failed dial sends its save to the back of the client's queue. The later saves of that agent were decoded, refused after 1 s with `sequence_gap`, and sent again: 296 saves/s for 154 outcomes.
+2. A failed dial sends its save to the back of the client's queue. The later saves of that agent were decoded, refused after 1 s with `sequence_gap`, and sent again: 296 saves/s for 154 outcomes in the fourth row below.
 3. Reads took turns by connection, so an agent with one connection waited behind all connections of the others.
 
 | Design | Outcomes/s at 540 offered | At 2,500 to 2,700 |
@@ -60,8 +60,8 @@ An HTTP/1.1 client whose connections all wait dials another for each request. Th
 
 The first guess, that clients only needed enough connections, was wrong: at full speed they reach the limit, and half of the processor goes to accepting and evicting.
 
-At 540 saves/s, turns by agent cut an agent's longest wait for an outcome from 27 s (34 s before) to 5.7 s. `cutlog status` responds within 0.2 s; before, it had not after 20 s.
+At 540 saves/s, turns by agent cut an agent's longest wait for an outcome from 27 s (34 s before) to 5.7 s. `cutlog status` responds within 0.2 s; before, it had not after 20 s, and it has since got its own handshake queue.
 
-At ten times the capacity, the goodput is 65 to 80% of it, and an agent can still wait over 20 s. The machine was two to four times as loaded in those runs as in the one with 279, so the cost of turns by
+At ten times the capacity, the goodput is 65 to 80% of it, and an agent can still wait over 20 s. The machine was three to four times as loaded in those runs as in the one with 279, so the cost of turns by
 agent is not known. Dials that are never served take about a fifth of the processor. The likely cause of the wait is that a busy agent's saves queue in the client behind hundreds of its own reads,
 where the gateway cannot see them. Refusing requests early was not tried: the load generator retries after 20 ms.

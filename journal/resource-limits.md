@@ -73,4 +73,4 @@ and the test now counts the whole file from the device on each pass.
 The first fix of the slow read still stopped other large reads. The slow client's next call had fetched its content, and held the indexer's fetch budget while it waited for
 its own client's turn. Such a call now resumes at once, and drops the content.
 
-Four slow readers of 100 MiB still delay a fifth on that indexer, and two slow senders of the largest frames delay others above 16 MiB, for up to 2 minutes.
+Four slow readers of 100 MiB still delay a fifth on that indexer until one finishes. Two slow senders of the largest frames delay others above 16 MiB for up to 2 minutes.
