@@ -47,7 +47,7 @@ func TestSavesThatGitRefusesAreRefused(t *testing.T) {
 		require.Regexp(t, `git|content must be`, body)
 	}
 	checkout := f.createCheckout()
-	editFiles(t, checkout, tree{"a": "1", ".gitmodules": `[submodule "a"] url = -u`})
+	editFiles(t, checkout, tree{"a": "1", ".gitmodules": "[unclosed"})
 	require.Contains(t, f.runIn(checkout, 1, "import", ".").Stderr, "nothing was imported")
 	require.Contains(t, f.runIn(checkout, 1, "save").Stderr, `".gitmodules": line 1`)
 	require.Zero(t, f.getHead())
@@ -58,7 +58,7 @@ func TestSavesThatGitRefusesAreRefused(t *testing.T) {
 func TestFilesAboutWhichGitOnlyWarnsAreImported(t *testing.T) {
 	f, repository := startFixture(t), gittest.InitRepository(t)
 	commitFiles(t, repository, tree{
-		"template/.gitmodules": "{% for module in modules %}\n", ".gitmodules": "[submodule \"a\"]\nupdate = {{ update }}\n{{",
+		"template/.gitmodules": "{% for module in modules %}\n", "c/.gitmodules": "[submodule \"a\"]\nupdate = {{ update }}\n{{",
 		"a/.gitattributes": "\x00" + strings.Repeat("x", 2048), "b/.gitattributes": "symlink:x", "b/.gitignore": "symlink:x",
 	})
 	gittest.RunGit(t, repository, "-c", "transfer.fsckObjects=true", "clone", "--quiet", "--no-local", ".", t.TempDir())

@@ -19,21 +19,19 @@ var (
 type configVariable struct {
 	// section is "section" or "section.Subsection". Only the subsection keeps its case.
 	section, key, value string
+	hasValue            bool
 	// isFirstInSection lets a visitor examine a long section name once, not for each variable.
 	isFirstInSection bool
 }
 
-// parseConfig calls visit for each variable before the first syntax error, about which `git fsck`
-// only warns. It returns the first error of visit, with its line number.
+// parseConfig calls visit for each variable up to the first error, which it returns with its line number.
 func parseConfig(content []byte, visit func(configVariable) error) error {
 	// The second newline ends a value whose last line is continued.
 	text := strings.ReplaceAll(strings.TrimPrefix(string(content), "\ufeff"), "\r\n", "\n") + "\n\n"
 	parser := configParser{remainder: text}
 	for parser.remainder != "" {
 		offset := len(text) - len(parser.remainder)
-		if err := parser.parseElement(visit); errors.Is(err, errConfigSyntax) {
-			break
-		} else if err != nil {
+		if err := parser.parseElement(visit); err != nil {
 			return fmt.Errorf("line %d: %w", 1+strings.Count(text[:offset], "\n"), err)
 		}
 	}
@@ -78,7 +76,7 @@ func (p *configParser) parseElement(visit func(configVariable) error) (err error
 	if p.isFirstInSection = false; p.isTruncated {
 		variable.key = p.truncatedKey
 	}
-	if match[2] == "=" {
+	if variable.hasValue = match[2] == "="; variable.hasValue {
 		if variable.value, err = p.parseValue(); err != nil {
 			return err
 		}

@@ -98,7 +98,7 @@ func checkContent(path string, mode change.Mode, content []byte) error {
 		attributesErr = checkAttributes(content)
 	}
 	if isModulesAlias(name) {
-		modulesErr = parseConfig(content, checkModulesVariable)
+		modulesErr = checkModules(path, content)
 	}
 	return errors.Join(attributesErr, modulesErr)
 }

@@ -134,6 +134,29 @@ func TestUsualContentIsAccepted(t *testing.T) {
 	require.NoError(t, ValidateFile(".gitattributes", change.ModeFile, []byte(strings.Repeat("x", 2047)+"\n* text\n")))
 }
 
+// Only the root's .gitmodules is read by other commands than fsck.
+func TestRootModulesFileIsRefusedExactlyWhenGitExitsOnIt(t *testing.T) {
+	t.Parallel()
+	repository := gittest.InitRepository(t)
+	gittest.RunGit(t, repository, "update-index", "--add", "--cacheinfo", "160000,"+strings.Repeat("ab", 20)+",a")
+	gittest.RunGit(t, repository, "commit", "--quiet", "--message", "Add a submodule")
+	gittest.RunGit(t, repository, "reset", "--quiet", "--hard")
+	for _, line := range []string{
+		"path", "url", "branch", "ignore", "update", "update = often", "update = None", "shallow = maybe", "fetchRecurseSubmodules = maybe",
+		"[submodule] fetchJobs = -1", "[submodule] fetchJobs", "[fetch] recurseSubmodules = maybe", "<<<<<<< ours", "[unclosed",
+		"shallow = 09", "shallow = 2g", "shallow = 0b1", "shallow = on-demand",
+		"", "branch =", "ignore = often", "update = none", "shallow", "shallow =", "shallow = Yes", "shallow = 1k", "shallow = -0x1F",
+		"shallow = 2147483647", "fetchRecurseSubmodules = on-demand", "[submodule] fetchJobs = 010", "[other] shallow = maybe", "x = a\x00b",
+	} {
+		content := "[submodule \"a\"]\npath = a\nurl = ./a\n" + line + "\n"
+		gittest.WriteFile(t, repository, ".gitmodules", content)
+		checkoutErr := gittest.NewGitCommand(repository, "checkout", "--detach").Run()
+		fetchErr := gittest.NewGitCommand(repository, "fetch", ".").Run()
+		assert.Equal(t, checkoutErr != nil || fetchErr != nil, ValidateFile(".gitmodules", change.ModeKeep, []byte(content)) != nil, "%q", line)
+		assert.NoError(t, ValidateFile("template/.gitmodules", change.ModeKeep, []byte(content)))
+	}
+}
+
 func TestURLsThatLaterVersionsOfGitRefuse(t *testing.T) {
 	for _, line := range []string{"url = https://example.com:port/a", "url = https://example.com/../a", "url = https://{{host}}/a"} {
 		require.ErrorContains(t, ValidateFile(".gitmodules", change.ModeKeep, []byte("[submodule \"a\"]\n"+line)), "line 2", line)

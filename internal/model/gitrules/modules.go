@@ -1,7 +1,9 @@
 package gitrules
 
 import (
+	"errors"
 	"fmt"
+	"math"
 	"net/url"
 	"path"
 	"regexp"
@@ -11,12 +13,68 @@ import (
 )
 
 var (
+	booleanWordPattern = regexp.MustCompile(`^(?i:|true|false|yes|no|on|off)$`)
+	// integerPattern captures a C integer literal and git's unit.
+	integerPattern = regexp.MustCompile(`^\s*([-+]?(?:0[xX][[:xdigit:]]+|\d+))([kmgKMG]?)$`)
 	// curlURLPattern matches the URLs that git gives to curl, with an explicit remote helper or without.
 	curlURLPattern = regexp.MustCompile(`(?s)^(?:(?:http|ftp)s?::(.*)|((?:http|ftp)s?://.*))$`)
 	// urlPartsPattern captures the port and the path of a URL that has a scheme and a host.
 	urlPartsPattern = regexp.MustCompile(
 		`^[A-Za-z][A-Za-z0-9+.-]*://(?:[^@/?#]*@)?(?:[\w.-]+|\[[\w.:-]+\])(?::(\d*))?(/[^?#]*)?(?:[?#].*)?$`)
 )
+
+// checkModules accepts a syntax error below the root, because only `git fsck` reads such a file, and only warns.
+func checkModules(path string, content []byte) error {
+	if !strings.Contains(path, "/") {
+		return parseConfig(content, checkRootModulesVariable)
+	}
+	if err := parseConfig(content, checkModulesVariable); !errors.Is(err, errConfigSyntax) {
+		return err
+	}
+	return nil
+}
+
+// checkRootModulesVariable also refuses the values on which `git fetch` exits, or `git checkout` in a tree with a submodule.
+func checkRootModulesVariable(variable configVariable) error {
+	key, isValid := variable.key, true
+	if slices.Contains([]string{"submodule", "fetch"}, variable.section) {
+		key = variable.section + "." + key
+	} else if !strings.HasPrefix(variable.section, "submodule.") {
+		return nil
+	}
+	number, isInteger := parseInteger(variable.value)
+	switch isBoolean := isInteger || booleanWordPattern.MatchString(variable.value); key {
+	case "url", "path", "ignore", "branch":
+		isValid = variable.hasValue
+	case "update":
+		isValid = slices.Contains([]string{"checkout", "rebase", "merge", "none"}, variable.value)
+	case "shallow":
+		isValid = isBoolean
+	case "fetchrecursesubmodules", "fetch.recursesubmodules":
+		isValid = isBoolean || variable.value == "on-demand"
+	case "submodule.fetchjobs":
+		isValid = isInteger && number >= 0
+	}
+	if !isValid {
+		return newValueError(variable)
+	}
+	return checkModulesVariable(variable)
+}
+
+// parseInteger reads a 32-bit integer as git's configuration does.
+func parseInteger(value string) (number int64, isValid bool) {
+	match := integerPattern.FindStringSubmatch(value)
+	if match == nil {
+		return 0, false
+	}
+	number, err := strconv.ParseInt(match[1], 0, 32)
+	number <<= 10 * slices.Index([]string{"", "k", "m", "g"}, strings.ToLower(match[2]))
+	return number, err == nil && max(number, -number) <= math.MaxInt32
+}
+
+func newValueError(variable configVariable) error {
+	return fmt.Errorf("git refuses the value %.80q of %.80q", variable.value, variable.section+"."+variable.key)
+}
 
 // checkModulesVariable refuses what `git fsck` reports as an error in .gitmodules.
 func checkModulesVariable(variable configVariable) error {
@@ -38,7 +96,7 @@ func checkModulesVariable(variable configVariable) error {
 		isValid = !strings.HasPrefix(variable.value, "!")
 	}
 	if !isValid {
-		return fmt.Errorf("git refuses the value %.80q of %.80q", variable.value, variable.section+"."+variable.key)
+		return newValueError(variable)
 	}
 	return nil
 }
