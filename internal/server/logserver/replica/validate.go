@@ -53,6 +53,12 @@ func validateRecord(record *protocol.Record) error {
 	if size := header.GetBodySize(); size != uint64(len(record.Body)) {
 		return fmt.Errorf("record %d has a body of %d bytes, its header declares %d", record.Sequence, len(record.Body), size)
 	}
+	// Such a delta could name a record that no cut fixes, and later versions would then depend on that record too.
+	for index := range header.Operations {
+		if operation := &header.Operations[index]; operation.Kind == change.Put && operation.Encoding == change.EncodingDelta {
+			return fmt.Errorf("path %q has content encoding %d, which only earlier releases wrote", operation.Path, operation.Encoding)
+		}
+	}
 	return header.CheckDirectoryCount()
 }
 

@@ -18,9 +18,18 @@ func TestRecordWithTooManyDirectoriesIsCopiedButNotAppended(t *testing.T) {
 		path := fmt.Sprint(index, strings.Repeat("/d", 2000))
 		header.Operations = append(header.Operations, change.Operation{Kind: change.Put, Path: path})
 	}
+	requireCopiedButNotAppended(t, header, "directory count")
+}
+
+func TestDeltaThatNamesItsBaseByLocatorsIsCopiedButNotAppended(t *testing.T) {
+	put := change.Operation{Kind: change.Put, Path: "a", Encoding: change.EncodingDelta}
+	requireCopiedButNotAppended(t, change.Header{Operations: []change.Operation{put}}, `path "a" has content encoding 2`)
+}
+
+func requireCopiedButNotAppended(t *testing.T, header change.Header, expectedError string) {
 	record := protocol.Record{Sequence: 1, Header: codec.Append(nil, &header)}
 	record.Checksum = record.ComputeChecksum()
 	_, a, _, _ := newTestShard(t, 1)
-	require.ErrorContains(t, a.validateMessage(&protocol.Append{Record: record}).err, "directory count")
+	require.ErrorContains(t, a.validateMessage(&protocol.Append{Record: record}).err, expectedError)
 	require.NoError(t, a.validateMessage(&protocol.PulledRecords{Runs: []protocol.RecordRun{{Records: []protocol.Record{record}}}}).err)
 }
