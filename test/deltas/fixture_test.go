@@ -75,7 +75,11 @@ func (f *fixture) requireContent(store *client.Client, path string, expected []b
 }
 
 func (f *fixture) readOverHTTP(path string) (statusCode int, responseBody []byte) {
-	request, err := http.NewRequestWithContext(f.ctx, http.MethodGet, f.GetConfig().Servers[0]+"/v1/files/"+path, nil)
+	return f.getRoute("/v1/files/" + path)
+}
+
+func (f *fixture) getRoute(route string) (statusCode int, responseBody []byte) {
+	request, err := http.NewRequestWithContext(f.ctx, http.MethodGet, f.GetConfig().Servers[0]+route, nil)
 	require.NoError(f.t, err)
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(f.t, err)

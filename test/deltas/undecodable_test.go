@@ -67,6 +67,10 @@ func TestEmptyFileWithAnotherHashIsUndecodable(t *testing.T) {
 	require.ErrorContains(t, err, "undecodable_content")
 	_, err = snapshot.ReadFiles(f.ctx, []string{"empty"})
 	require.ErrorContains(t, err, "undecodable_content")
+	for _, route := range []string{"/v1/files/empty", "/v1/history/1/files/empty"} {
+		statusCode, _ := f.getRoute(route)
+		require.Equal(t, http.StatusUnprocessableEntity, statusCode, route)
+	}
 }
 
 func TestPythonGetsTheErrorInTheMiddleOfAnArchive(t *testing.T) {

@@ -60,8 +60,8 @@ func (r *Reader) omitsContent(entry *change.Entry) bool {
 
 var emptyHash = change.Hash(sha256.Sum256(nil))
 
-// needsDecoding is false for an absent file, and for an empty one that declares the right hash.
-func needsDecoding(entry *change.Entry) bool {
+// NeedsDecoding is false for an absent file, and for an empty one that declares the right hash.
+func NeedsDecoding(entry *change.Entry) bool {
 	return entry.Size > 0 || entry.Version != 0 && entry.SHA256 != emptyHash
 }
 
@@ -82,7 +82,7 @@ func (r *Reader) loadFiles(ctx context.Context, stored []protocol.StoredFile) ([
 		} else if file.Size > 0 {
 			file.Content = r.readCached(&file.Entry)
 		}
-		if needsDecoding(&file.Entry) && file.Content == nil {
+		if NeedsDecoding(&file.Entry) && file.Content == nil {
 			queries, missing = append(queries, protocol.FileQuery{Path: file.Path, Version: file.Version}), append(missing, file)
 			position = max(position, file.Version)
 		}
@@ -133,7 +133,7 @@ func (r *Reader) queryFiles(ctx context.Context, at protocol.PositionSelector, q
 	files := make([]File, len(stored))
 	for index := range stored {
 		source, file := &stored[index], &files[index]
-		if file.Entry = source.Entry; !needsDecoding(&file.Entry) || !source.HasContent() && queries[index].MaxContentBytes != 0 {
+		if file.Entry = source.Entry; !NeedsDecoding(&file.Entry) || !source.HasContent() && queries[index].MaxContentBytes != 0 {
 			continue
 		}
 		decoded, err := decodeFile(source, cached[index])

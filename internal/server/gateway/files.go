@@ -73,7 +73,7 @@ func (c *call) sendFile(entry change.Entry, data []byte) error {
 	}
 	held := c.spool.NewBuffer()
 	defer held.Release()
-	if uint64(len(data)) != entry.Size || len(data) > chunkBytes && !held.TryAppendInMemory(data) {
+	if data == nil && reader.NeedsDecoding(&entry) || len(data) > chunkBytes && !held.TryAppendInMemory(data) {
 		return c.sendSharedContent(entry, entityTag)
 	}
 	c.setFileHeaders(entry, entityTag)

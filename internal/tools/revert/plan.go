@@ -172,12 +172,35 @@ func (p *planner) loadEntries(ctx context.Context, paths []string) error {
 	)
 }
 
+// selectChangedPaths reads each reverted put that declares the previous hash, because one that does not decode must be restored too.
+func (p *planner) selectChangedPaths(ctx context.Context, paths []string) (changed []string, _ error) {
+	var equalPuts []client.Entry
+	for _, path := range paths {
+		if file := p.files[path]; !isSameFile(file.Current, file.Previous) {
+			changed = append(changed, path)
+		} else if file.version != 0 && file.Current.Version == file.version {
+			equalPuts = append(equalPuts, file.Current)
+		}
+	}
+	addUndecodable := func(entry client.Entry, _ error) { changed = append(changed, entry.Path) }
+	for _, err := range p.store.ReadDecodableEntries(ctx, slices.Values(equalPuts), addUndecodable) {
+		if err != nil {
+			return nil, err
+		}
+	}
+	slices.Sort(changed)
+	return changed, nil
+}
+
 func (p *planner) buildPlan(ctx context.Context) (*Plan, error) {
 	paths := slices.Sorted(maps.Keys(p.files))
 	if err := p.loadEntries(ctx, paths); err != nil {
 		return nil, err
 	}
-	paths = slices.DeleteFunc(paths, func(path string) bool { return isSameFile(p.files[path].Current, p.files[path].Previous) })
+	paths, err := p.selectChangedPaths(ctx, paths)
+	if err != nil {
+		return nil, err
+	}
 
 	laterEdits := make([]*LaterEdit, len(paths))
 	group, groupContext := errgroup.WithContext(ctx)

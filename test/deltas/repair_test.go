@@ -1,0 +1,91 @@
+package deltas
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/modelcontextprotocol/go-sdk/mcp"
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/content"
+	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+)
+
+var (
+	originalText = strings.Repeat("original line\n", 500)
+	wrongPart    = content.Part{Data: []byte("wrong")}
+)
+
+// saveFalseCopy saves a version of path that does not decode, and declares the hash of originalText.
+func (f *fixture) saveFalseCopy(path string, baseVersion uint64) uint64 {
+	return f.SaveStored("broken", testcluster.NewStoredPut(path, baseVersion, []byte(originalText), wrongPart))
+}
+
+func TestRevertRepairsAVersionThatDeclaresThePreviousHash(t *testing.T) {
+	f := startFixture(t)
+	f.saveFalseCopy("z", f.putFile(f.openAgent(f.uncached, "correct"), "z", []byte(originalText), 0))
+	f.Run("revert", "2")
+	f.requireContent(f.uncached, "z", []byte(originalText))
+	require.Contains(t, f.Run("revert", "2"), "nothing was reverted")
+}
+
+func TestRevertUndoesARenameToUndecodableContent(t *testing.T) {
+	f := startFixture(t)
+	agent := f.openAgent(f.uncached, "correct")
+	rename := testcluster.NewStoredPut("new", 0, []byte(originalText+"edit\n"), wrongPart)
+	deletion := change.Operation{Kind: change.Delete, Path: "old", BaseVersion: f.putFile(agent, "old", []byte(originalText), 0)}
+	rename.Operations = append(rename.Operations, deletion)
+	other := testcluster.NewStoredPut("other", 0, wrongPart.Data, wrongPart)
+	// Only a later edit makes a revert look for renames.
+	f.putFile(agent, "other", []byte("later edit"), f.SaveStored("broken", rename, other))
+	result := f.Invoke(testcluster.Invocation{Arguments: []string{"revert", "--agent", "broken", "--since", "0"}})
+	require.NotContains(t, result.Stderr, "does not decode")
+	f.requireContent(f.uncached, "old", []byte(originalText))
+}
+
+func TestMCPPutRepairsAnUndecodableFile(t *testing.T) {
+	f, _, _ := startWithUndecodableFile(t)
+	command := testcluster.NewCommand(t,
+		testcluster.Invocation{Arguments: []string{"mcp", "--agent", "model"}, Environment: f.GetEnvironment()})
+	command.Stdin = nil
+	session, err := mcp.NewClient(&mcp.Implementation{Name: "test"}, nil).Connect(f.ctx, &mcp.CommandTransport{Command: command}, nil)
+	require.NoError(t, err)
+	defer session.Close()
+	saveFile := func(fields string) string {
+		arguments := json.RawMessage(`{"files":[{"path":"z","base_version":3,` + fields + `}]}`)
+		result, err := session.CallTool(f.ctx, &mcp.CallToolParams{Name: "save_change", Arguments: arguments})
+		require.NoError(t, err)
+		return result.Content[0].(*mcp.TextContent).Text
+	}
+	require.Contains(t, saveFile(`"op":"edit","old_text":"a","new_text":"b"`), "does not decode")
+	require.Contains(t, saveFile(`"op":"put","content":"repaired"`), `"applied"`)
+	f.requireContent(f.uncached, "z", []byte("repaired"))
+}
+
+func TestSyncKeepsALocalEditWhoseBaseAndRuleFilesDoNotDecode(t *testing.T) {
+	f, directory := startFixture(t), t.TempDir()
+	agent := f.openAgent(f.uncached, "correct")
+	runSync := func() testcluster.Result {
+		return f.Invoke(testcluster.Invocation{Arguments: []string{"sync"}, Directory: directory})
+	}
+	version := f.putFile(agent, "source/z", []byte(originalText), 0)
+	f.Run("checkout", directory, "--prefix", "source")
+	f.saveFalseCopy(".gitattributes", 0)
+	f.saveFalseCopy(".gitignore", 0)
+	version = f.saveFalseCopy("source/z", version)
+	require.Zero(t, runSync().ExitCode, "the checkout has the declared content")
+
+	gittest.WriteFile(t, directory, "source/z", originalText+"local\n")
+	f.putFile(agent, "source/z", []byte("remote\n"+originalText), version)
+	result := runSync()
+	require.Contains(t, result.Stdout, "at position 5")
+	require.Contains(t, result.Stderr, "conflict")
+	local, err := os.ReadFile(filepath.Join(directory, "source/z"))
+	require.NoError(t, err)
+	require.Equal(t, originalText+"local\n", string(local))
+}
