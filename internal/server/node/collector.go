@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -34,24 +35,35 @@ func tuneCollector(ctx context.Context, role cluster.Role) {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	ticker := time.NewTicker(heapSampleInterval)
 	defer ticker.Stop()
-	var previousAllocated uint64
-	for percent := defaultGCPercent; ; {
+	var previousAllocated, sampledBytes uint64
+	for percent, collected := defaultGCPercent, watchNextCollection(); ; {
 		select {
 		case <-ticker.C:
+			metrics.Read(samples)
+			sampledBytes, previousAllocated = samples[0].Value.Uint64()-previousAllocated, samples[0].Value.Uint64()
+		case <-collected:
+			// The percentage now applies to the new live heap, which may be many times larger.
+			collected = watchNextCollection()
+			metrics.Read(samples)
 		case <-ctx.Done():
 			return
 		}
-		metrics.Read(samples)
-		allocated, live := samples[0].Value.Uint64(), samples[1].Value.Uint64()+samples[2].Value.Uint64()
+		live := samples[1].Value.Uint64() + samples[2].Value.Uint64()
 		if role == cluster.Indexer {
 			live /= indexerHeadroomFactor
 		}
-		if next := selectGCPercent(percent, allocated-previousAllocated, live); next != percent {
+		if next := selectGCPercent(percent, sampledBytes, live); next != percent {
 			percent = next
 			debug.SetGCPercent(percent)
 		}
-		previousAllocated = allocated
 	}
+}
+
+// watchNextCollection returns a channel that closes after the next collection.
+func watchNextCollection() <-chan struct{} {
+	collected := make(chan struct{})
+	runtime.AddCleanup(new(*byte), func(channel chan struct{}) { close(channel) }, collected)
+	return collected
 }
 
 // limitGarbage makes the collector keep the process below limitBytes. The limit rises with
@@ -76,6 +88,9 @@ func limitGarbage(ctx context.Context, limitBytes int64) {
 func selectGCPercent(current int, sampledBytes, liveBytes uint64) int {
 	headroom := min(sampledBytes*uint64(collectionInterval/heapSampleInterval), maxHeadroomBytes)
 	ideal := max(int(100*headroom/max(liveBytes, minHeapBytes)), defaultGCPercent)
+	if uint64(current)*liveBytes/100 > maxHeadroomBytes*5/4 {
+		return ideal
+	}
 	if 2*ideal > current && 2*ideal < 3*current && (ideal > defaultGCPercent || current == defaultGCPercent) {
 		return current
 	}

@@ -12,5 +12,6 @@ func TestGCPercentFollowsTheAllocationRate(t *testing.T) {
 	require.Equal(t, 1000, selectGCPercent(100, 40*mebibyte, 8*mebibyte))
 	require.Equal(t, 900, selectGCPercent(900, 40*mebibyte, 8*mebibyte), "a near value is kept")
 	require.Equal(t, 3200, selectGCPercent(100, 4000*mebibyte, 8*mebibyte), "the headroom is bounded")
+	require.Equal(t, 1828, selectGCPercent(3200, 4000*mebibyte, 14*mebibyte), "a value far above the bound is not kept")
 	require.Equal(t, 100, selectGCPercent(3200, 4000*mebibyte, 1000*mebibyte), "a large heap needs no more headroom")
 }
