@@ -144,6 +144,19 @@ func TestSilentIndexerIsLeftUntilItRecovers(t *testing.T) {
 	}
 }
 
+func TestMovedSubscriptionStartsAtTheNextOutcomeAndStopsTheFormerOne(t *testing.T) {
+	h := newHarness(t, Config{})
+	log, first, second := h.openWaitingLog()
+	h.publish(first, 1)
+	h.appendRecords(log, 1)
+	h.acknowledge(1, 2, firstShard[:]...)
+	h.respondFor(101*time.Millisecond, responders{second: time.Millisecond}, 0)
+	require.Equal(t, []sentMessage[*protocol.WatchOutcomes]{
+		{first, &protocol.WatchOutcomes{Stop: []protocol.LogID{1}}},
+		{second, &protocol.WatchOutcomes{Start: []protocol.LogCursor{{Log: 1, Next: 2, Agent: "agent"}}}},
+	}, takeSent[*protocol.WatchOutcomes](h))
+}
+
 func TestIndexerThatLagsBehindItsPeerIsLeft(t *testing.T) {
 	h := newHarness(t, Config{})
 	log, first, second := h.openWaitingLog()

@@ -27,10 +27,8 @@ func (s *simulation) injectFaults() {
 		return
 	}
 	for _, p := range s.nodes {
-		// Restoring such a disk is a second bootstrap, after which the voters that have the ID must be refused if they are a minority.
-		isBootstrapDisk := p.role == cluster.Sequencer && p.views.Get().HistoryID == ""
-		if p.mayLoseDisk && p.storage != nil && s.drawChance(0.2) && !isBootstrapDisk {
-			p.oldStorage = p.storage.clone()
+		if p.mayLoseDisk && p.storage != nil && s.drawChance(0.2) {
+			p.oldStorage, p.isOldStorageBootstrap = p.storage.clone(), p.role == cluster.Sequencer && p.views.Get().HistoryID == ""
 		}
 	}
 	if undo := drawElement(s, s.scenario.faults)(s); undo != nil {

@@ -84,7 +84,9 @@ func runRandomOperation(h *harness) {
 		}
 		if h.random.IntN(4) != 0 {
 			require.NoError(h.t, h.store.Import(h.t.Context(), slots, &exported))
-			require.Equal(h.t, makeHead(head), h.store.GetHead(slots.GetFirst()))
+			for slot := range slots.All() {
+				require.Equal(h.t, makeHead(head), h.store.GetHead(slot))
+			}
 		}
 		h.appendThrough(head, 90)
 	}
@@ -125,7 +127,9 @@ func crashDuringBackgroundWork(h *harness) {
 	h.disk = newTestFS(crashed)
 	require.Equal(h.t, h.slots, h.open())
 	for _, stored := range committed {
-		require.GreaterOrEqual(h.t, h.store.GetHead(stored.Slots.GetFirst()).Position, stored.Head.Position)
+		for slot := range stored.Slots.All() {
+			require.GreaterOrEqual(h.t, h.store.GetHead(slot).Position, stored.Head.Position)
+		}
 	}
 }
 
