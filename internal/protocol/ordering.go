@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"slices"
+
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
@@ -19,6 +21,7 @@ func init() {
 	register[HeadResponse](36)
 	register[FetchHeaders](37)
 	register[Headers](38)
+	register[WatchHeaders](39)
 }
 
 // SegmentReport is the progress of one segment.
@@ -86,15 +89,34 @@ func (m *ReportTails) Code(c *codec.Coder) {
 	c.Bool(&m.Repeated)
 }
 
-// ReportDurable goes from an aggregator to every indexer. Tail is unused.
+// OmitHeaders returns a copy of reports with only the tails and hashes.
+func OmitHeaders(reports []SegmentReport) []SegmentReport {
+	reports = slices.Clone(reports)
+	for index := range reports {
+		reports[index].Headers = nil
+	}
+	return reports
+}
+
+// ReportDurable goes from an aggregator to every resolver. Tail is unused.
 type ReportDurable struct {
 	Segments []SegmentReport
+	// StandbySegments are of the shards for which the sender is the standby. They have headers only after WatchHeaders.
+	StandbySegments []SegmentReport
 }
 
 // Code implements codec.Value.
 func (m *ReportDurable) Code(c *codec.Coder) {
 	codec.Values(c, &m.Segments)
+	codec.Values(c, &m.StandbySegments)
 }
+
+// WatchHeaders subscribes for one second to the headers that a standby aggregator does not normally carry.
+// A resolver sends it to that aggregator, which sends it on to the log servers.
+type WatchHeaders struct{}
+
+// Code implements codec.Value.
+func (*WatchHeaders) Code(*codec.Coder) {}
 
 // RequestCut goes from an indexer to the leader. It lists durable tails whose
 // headers the indexer holds, and is repeated until they are cut.
@@ -184,6 +206,8 @@ type Cuts struct {
 	// LastNumber and LastPosition describe the sender's last applied cut.
 	LastNumber   uint64
 	LastPosition uint64
+	// Requester, if the leader sets it, is the only resolver that requests new tails at once: the last that requested one first.
+	Requester cluster.NodeID
 }
 
 // Code implements codec.Value.
@@ -193,6 +217,7 @@ func (m *Cuts) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Term)
 	codec.Uint(c, &m.LastNumber)
 	codec.Uint(c, &m.LastPosition)
+	codec.Uint(c, &m.Requester)
 }
 
 // QueryHead asks the leader for a linearizable head position.
@@ -278,7 +303,9 @@ func sumHeaderSizes(reports []SegmentReport) (size int) {
 func (m *ReportTails) GetPayloadSize() int { return sumHeaderSizes(m.Segments) }
 
 // GetPayloadSize implements Sized.
-func (m *ReportDurable) GetPayloadSize() int { return sumHeaderSizes(m.Segments) }
+func (m *ReportDurable) GetPayloadSize() int {
+	return sumHeaderSizes(m.Segments) + sumHeaderSizes(m.StandbySegments)
+}
 
 // GetPayloadSize implements Sized.
 func (m *Headers) GetPayloadSize() (size int) {

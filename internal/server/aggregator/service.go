@@ -5,7 +5,6 @@ package aggregator
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"time"
 
@@ -13,34 +12,25 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/platform/disk"
-	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/aggregator/aggregation"
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
-const (
-	// reportSpacing times the number of aggregators is the least time between one
-	// aggregator's reports, so a resolver receives at most 10,000 a second in all.
-	reportSpacing = 100 * time.Microsecond
-	// Shards flush at different times. Each after the first adds mergeDelay, up to maxMergeDelay, so that they share a report.
-	mergeDelay, maxMergeDelay = 500 * time.Microsecond, 2 * time.Millisecond
-)
-
 type service struct {
 	environment *node.Environment
 	reportCount prometheus.Counter
-	progress    chan struct{}
 
-	mutex      sync.Mutex
-	aggregator *aggregation.Aggregator
+	mutex   sync.Mutex
+	machine *aggregation.Machine
+	// hasTimer means that a timer will send the pending report.
+	hasTimer bool
 }
 
 // Start starts a dedicated aggregator node.
 func Start(environment *node.Environment) (node.Service, error) {
 	return &service{
-		environment: environment, aggregator: aggregation.New(), progress: make(chan struct{}, 1),
+		environment: environment, machine: aggregation.NewMachine(environment.Self.ID, environment.Views, environment.Sender),
 		reportCount: promauto.With(environment.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "cutlog_aggregator_reports_total", Help: "Reports of durable tails sent to the resolvers.",
 		}),
@@ -48,18 +38,27 @@ func Start(environment *node.Environment) (node.Service, error) {
 }
 
 func (s *service) HandleMessages(from protocol.Address, messages []protocol.Message) {
-	now := s.environment.Now()
 	s.mutex.Lock()
-	s.aggregator.Tick(now)
+	defer s.mutex.Unlock()
+	now := s.environment.Now()
 	for _, message := range messages {
-		if report, ok := message.(*protocol.ReportTails); ok {
-			s.aggregator.Add(from.GetNode(), report)
-		}
+		s.machine.Step(now, from, message)
 	}
-	hasProgress := s.aggregator.HasReport()
-	s.mutex.Unlock()
-	if hasProgress {
-		wakeup.Notify(s.progress)
+	s.sendReport(now)
+}
+
+func (s *service) sendReport(now time.Duration) {
+	if s.machine.SendReport(now) {
+		s.reportCount.Inc()
+	}
+	if deadline, isPending := s.machine.GetDeadline(); isPending && !s.hasTimer {
+		s.hasTimer = true
+		time.AfterFunc(deadline-now, func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.hasTimer = false
+			s.sendReport(s.environment.Now())
+		})
 	}
 }
 
@@ -67,32 +66,7 @@ func (*service) HandleDisconnect(protocol.Address) {}
 
 func (*service) GetHealth() cluster.Health { return cluster.Health{Ready: true} }
 
-// Run sends a report as soon as there is one, unless the last was too recent.
-func (s *service) Run(ctx context.Context) error {
-	var view *cluster.View
-	var resolvers []cluster.NodeID
-	var interval time.Duration
-	for {
-		select {
-		case <-s.progress:
-		case <-ctx.Done():
-			return nil
-		}
-		if current := s.environment.Views.Get(); current != view {
-			view, resolvers = current, current.ListResolvers()
-			interval = reportSpacing * time.Duration(len(view.ListNodes(cluster.Aggregator)))
-			interval = max(interval, min(mergeDelay*time.Duration(len(view.Shards)-1), maxMergeDelay))
-		}
-		s.mutex.Lock()
-		report := s.aggregator.TakeReport()
-		s.mutex.Unlock()
-		if report != nil {
-			for _, resolver := range resolvers {
-				s.environment.Sender.Send(protocol.AddressOf(resolver), report)
-			}
-			s.reportCount.Inc()
-			runtime.Gosched() // lets the senders run before this thread blocks
-			disk.SleepUntil(time.Now().Add(interval))
-		}
-	}
+func (*service) Run(ctx context.Context) error {
+	<-ctx.Done()
+	return nil
 }

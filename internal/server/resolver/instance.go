@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/model/round"
 	"github.com/civet-labs/cutlog/internal/platform/load"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -23,14 +24,9 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/resolver/store"
 )
 
-const (
-	// takeBatchBytes of headers are taken under one lock. Overload makes the other
-	// holders slow, and a small batch would starve the pipeline (journal/overload.md).
-	takeBatchBytes = 4 << 20
-	// The first resolver to request a cut makes the others resolve it. So after a long parse it
-	// waits as long again, within these bounds, for theirs to end (journal/isolation.md).
-	minPeerDelay, maxPeerDelay = 5 * time.Millisecond, 200 * time.Millisecond
-)
+// takeBatchBytes of headers are taken under one lock. Overload makes the other
+// holders slow, and a small batch would starve the pipeline (journal/overload.md).
+const takeBatchBytes = 4 << 20
 
 // instance is one open history with everything that extends and serves it. A rebuild replaces it as a whole.
 type instance struct {
@@ -77,6 +73,7 @@ func newInstance(ctx context.Context, s *service, opened *store.Store, restored 
 
 func (r *instance) newMachine() *ordering.Machine {
 	return ordering.New(ordering.Config{
+		Self:   r.environment.Self.ID,
 		Sender: r.environment.Sender, Views: r.environment.Views, Cursor: r.pipeline.MakeCursor(r.store.GetLastBounds()),
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Prepare: r.prepareHeader,
 	})
@@ -165,9 +162,8 @@ func (r *instance) prepareHeader(segment protocol.SegmentID, sequence uint64, he
 		startTime := time.Now()
 		parse()
 		<-r.preparePermits
-		if duration := time.Since(startTime); duration >= minPeerDelay {
-			time.Sleep(min(duration, maxPeerDelay))
-		}
+		// A request makes the other resolvers resolve the change too, so it waits as long again for their parses (journal/isolation.md).
+		time.Sleep(min(time.Since(startTime), round.Lease/5))
 		r.stepMachine(func(now time.Duration) { r.machine.MarkPrepared(now, segment, sequence) })
 	}()
 	return parse

@@ -46,6 +46,7 @@ type service struct {
 	machine           *sequencing.Machine
 	isStopped         bool
 	nextHealthRefresh time.Duration
+	hasCutTimer       bool
 }
 
 // Start implements node.StartFunc.
@@ -103,6 +104,10 @@ func (s *service) stepMachine(input func(now time.Duration)) bool {
 	if err := s.machine.Process(now); err != nil {
 		s.isStopped = true
 		s.fail(err)
+	}
+	if deadline, isPending := s.machine.GetCutDeadline(); isPending && !s.hasCutTimer {
+		s.hasCutTimer = true
+		time.AfterFunc(deadline-now, func() { s.stepMachine(func(time.Duration) { s.hasCutTimer = false }) })
 	}
 	return true
 }

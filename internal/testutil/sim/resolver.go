@@ -30,6 +30,7 @@ func newResolver(p *process) machine {
 
 func startResolver(p *process, store *memoryStore) *resolverMachine {
 	config := p.simulation.scenario.limits.ordering
+	config.Self = p.address.GetNode()
 	config.Sender, config.Views, config.Random = refusingSender{p}, p.views, p.simulation.newRandom()
 	resolver := newMemoryResolver(config, store, p.simulation.scenario.limits.recentOutcomeCount)
 	return &resolverMachine{memoryResolver: resolver, process: p, store: store}

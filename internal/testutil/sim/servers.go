@@ -125,31 +125,28 @@ func (m *sequencerMachine) finishEvent(now time.Duration) time.Duration {
 	if m.storage.HasPendingWork() {
 		m.process.scheduleDiskWork(&m.isFlushScheduled, m.storage.CompleteFlush)
 	}
+	if deadline, isPending := m.GetCutDeadline(); isPending {
+		return min(deadline, now+sequencing.TickInterval)
+	}
 	return now + sequencing.TickInterval
 }
 
-type aggregatorMachine struct {
-	*aggregation.Aggregator
-	process *process
+type aggregatorMachine struct{ *aggregation.Machine }
+
+func newAggregator(p *process) machine {
+	return aggregatorMachine{aggregation.NewMachine(p.address.GetNode(), p.views, p)}
 }
 
-func newAggregator(p *process) machine { return aggregatorMachine{aggregation.New(), p} }
-
-func (m aggregatorMachine) Step(_ time.Duration, from protocol.Address, message protocol.Message) {
-	if report, ok := message.(*protocol.ReportTails); ok {
-		m.Add(from.GetNode(), report)
-	}
-}
+func (aggregatorMachine) Tick(time.Duration) {}
 
 func (aggregatorMachine) HandleDisconnect(time.Duration, protocol.Address) {}
 
 func (aggregatorMachine) GetHealth() cluster.Health { return cluster.Health{Ready: true} }
 
 func (m aggregatorMachine) finishEvent(now time.Duration) time.Duration {
-	if report := m.TakeReport(); report != nil {
-		for _, resolver := range m.process.views.Get().ListResolvers() {
-			m.process.Send(protocol.AddressOf(resolver), report)
-		}
+	m.SendReport(now)
+	if deadline, isPending := m.GetDeadline(); isPending {
+		return deadline
 	}
 	return now + time.Second
 }

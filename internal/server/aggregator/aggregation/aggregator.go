@@ -7,17 +7,12 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/model/round"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-const (
-	// A segment is forgotten after one to two generations without a report.
-	generationLength = 10 * time.Second
-	// minRepeatInterval is a little under the 100 ms between a log server's repeats. It merges the repeats of a shard's three members.
-	minRepeatInterval = 80 * time.Millisecond
-	// maxPendingHeaderBytes bounds one report. Resolvers fetch what it omits.
-	maxPendingHeaderBytes = 32 << 20
-)
+// maxPendingHeaderBytes bounds one report. Resolvers fetch what it omits.
+const maxPendingHeaderBytes = 32 << 20
 
 type replicaTail struct {
 	node cluster.NodeID
@@ -82,7 +77,7 @@ func (a *Aggregator) addSegment(from cluster.NodeID, report *protocol.SegmentRep
 		state.setTail(from, &reported)
 	}
 	if repeated = repeated && a.now >= state.nextRepeat; repeated {
-		state.nextRepeat = a.now + minRepeatInterval
+		state.nextRepeat = a.now + 2*round.HedgeDelay // a little under a log server's interval, which merges the members' repeats
 	}
 	if state.durable.Last >= report.First && (hasAdvanced || repeated) {
 		a.updatePendingReport(state, report)
@@ -177,10 +172,10 @@ func (a *Aggregator) TakeReport() *protocol.ReportDurable {
 	return report
 }
 
-// Tick advances the clock, and forgets idle segments.
+// Tick advances the clock, and forgets a segment after one to two generations without a report.
 func (a *Aggregator) Tick(now time.Duration) {
 	a.now = now
-	if now-a.generationStart >= generationLength {
+	if now-a.generationStart >= round.Retention {
 		a.previous, a.current = a.current, make(map[protocol.SegmentID]*segment, len(a.current))
 		a.generationStart = now
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/round"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -79,7 +80,7 @@ func TestForwardsRepeatsOfAnUnchangedTail(t *testing.T) {
 
 	aggregator.Add(2, report)
 	require.Nil(t, aggregator.TakeReport(), "the members' repeats are merged")
-	aggregator.Tick(minRepeatInterval)
+	aggregator.Tick(2 * round.HedgeDelay)
 	aggregator.Add(2, report)
 	require.NotNil(t, aggregator.TakeReport())
 }
@@ -93,7 +94,7 @@ func TestOneReplicaSufficesWithinAClosedEnd(t *testing.T) {
 func TestForgetsIdleSegments(t *testing.T) {
 	aggregator := New()
 	aggregator.Add(1, newReport(1))
-	aggregator.Tick(generationLength)
-	aggregator.Tick(2 * generationLength)
+	aggregator.Tick(round.Retention)
+	aggregator.Tick(2 * round.Retention)
 	require.Zero(t, len(aggregator.current)+len(aggregator.previous))
 }

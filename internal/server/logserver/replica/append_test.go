@@ -224,11 +224,33 @@ func TestReportsArePacedInALargeCluster(t *testing.T) {
 		a.flush()
 	}
 	require.Len(t, takeMessages[protocol.ReportTails](shard), 1)
-	require.Equal(t, 6*time.Millisecond, a.GetDeadline())
-	a.Tick(a.GetDeadline())
+	require.Equal(t, 12*time.Millisecond, a.GetDeadline())
+	shard.now = a.GetDeadline()
+	a.Tick(shard.now)
+	a.flush()
 	report := takeMessages[protocol.ReportTails](shard)[0].Segments[0]
 	require.EqualValues(t, 2, report.HeadersFirst)
 	require.Equal(t, [][]byte{makeRecord(2, 10).Header, makeRecord(3, 10).Header}, report.Headers)
+}
+
+func TestStandbyAggregatorGetsHeadersOnlyAfterItAsks(t *testing.T) {
+	const standby, primary = 7, 8
+	shard, a, _, _ := newTestShard(t, 1)
+	view := shard.views.Get().Clone()
+	view.Version++
+	view.Shards = append(view.Shards, cluster.Shard{ID: 2})
+	view.Nodes = append(view.Nodes, cluster.Node{ID: standby, Role: cluster.Aggregator}, cluster.Node{ID: primary, Role: cluster.Aggregator})
+	shard.views.Update(view)
+	a.Tick(shard.now)
+	segment := shard.openSegment()
+	for index, expectedCounts := range [][]int{{1, 0}, {1, 1}} {
+		a.sendRecords(segment, uint64(index+1), uint64(index+1))
+		a.flush()
+		reports := takeMessages[protocol.ReportTails](shard)
+		require.Equal(t, expectedCounts, []int{len(reports[0].Segments[0].Headers), len(reports[1].Segments[0].Headers)})
+		shard.now += tickLength
+		a.Step(shard.now, standby, &protocol.WatchHeaders{})
+	}
 }
 
 func TestFetchHeadersReturnsUndamagedPrefixes(t *testing.T) {

@@ -22,11 +22,12 @@ const (
 
 // batcher holds small records back until their batch is due.
 type batcher struct {
-	config    *Config
-	held      []logstore.Entry
-	interval  time.Duration
-	releaseAt time.Duration
-	hasWaited bool
+	config *Config
+	held   []logstore.Entry
+	// interval follows from the load, and minInterval from the size of the cluster.
+	interval, minInterval time.Duration
+	releaseAt             time.Duration
+	hasWaited             bool
 
 	// recordCount and writerCount count since sampledAt.
 	recordCount, writerCount int
@@ -69,7 +70,7 @@ func (b *batcher) releaseBatch(now time.Duration) {
 	}
 	clear(b.held)
 	b.held = b.held[:0]
-	interval := max(b.interval, b.config.Limits.MinBatchInterval)
+	interval := max(b.interval, b.minInterval)
 	// A batch that waited for the timer keeps the phase, however late that fired. Any other sets it, on all replicas alike.
 	if !b.hasWaited || now < b.releaseAt || now >= b.releaseAt+interval {
 		b.releaseAt = now

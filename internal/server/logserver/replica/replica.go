@@ -104,6 +104,8 @@ func (r *Replica) handleMessage(now time.Duration, from protocol.Address, messag
 		r.handleAppend(now, from, message, validation)
 	case *protocol.RenewSegment:
 		r.handleRenewal(now, from, message)
+	case *protocol.WatchHeaders:
+		r.reporter.handleWatchHeaders(now)
 	case *protocol.Seal:
 		r.handleSeal(from, message)
 	case *protocol.RequestProof:
@@ -208,7 +210,7 @@ func (r *Replica) runRound(now time.Duration) {
 	}
 	r.batcher.sampleLoad(now, len(r.view.Shards))
 	r.catalog.checkedAll = r.catalog.checkedAll || r.catalog.pagedAll && r.roundCounts.unloadedCount == 0
-	r.reporter.sendTails(now, repeated, true)
+	r.reporter.repeatTails(now, repeated)
 	for _, id := range r.filler.restartFills(now) {
 		r.roundCounts.damagedCount++
 		if r.segments.byID[id] == nil && (r.filler.fills[id].end.Last == 0 || r.roundNumber%idleRounds == 0) {
@@ -233,7 +235,7 @@ func (r *Replica) applyView() {
 	shard, _ := view.FindShardOf(r.Self)
 	r.catalog.applyView(view, shard.ID != r.shard)
 	r.shard, r.removed = shard.ID, self.Removed
-	r.reporter.setAggregators(view, r.shard)
+	r.applyRound(view)
 	r.setPeers(slices.DeleteFunc(view.ListShardServers(r.shard), func(id cluster.NodeID) bool { return id == r.Self }))
 }
 

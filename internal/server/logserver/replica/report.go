@@ -1,21 +1,19 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/model/round"
+	"github.com/civet-labs/cutlog/internal/platform/backoff"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/logserver/logstore"
 )
 
 const (
-	// Reports are paced so that an aggregator receives at most this many a second.
-	aggregatorReportsPerSecond = 10_000
-	// A shorter interval than minReportInterval is not kept: timers are coarser, and flushes pace the reports.
-	minReportInterval = time.Millisecond
-	maxReportInterval = 20 * time.Millisecond
 	// segmentReportBytes is charged for each segment of a report, on top of its headers.
 	segmentReportBytes = 24
 	hashBytes          = 8
@@ -23,11 +21,12 @@ const (
 	// A tail that has not moved is queried after one round and, if it is still
 	// not cut, repeated after two. Most are cut by then and are never repeated.
 	repeatDelay = 2 * roundLength
-	// After backoffDelay, both happen only every backoffRounds.
-	backoffDelay  = 2 * time.Second
-	backoffRounds = 3
+	// Both then back off to maxRepeatInterval.
+	maxRepeatInterval = 3 * roundLength
 	// After bypassDelay, repeats also go to the resolvers, because both of the shard's aggregators may be down or cut off.
 	bypassDelay = time.Second
+	// When cuts are late, every tail is due. All shards together then repeat clusterRepeatCount tails at a time.
+	clusterRepeatCount = 4096
 )
 
 // reporter sends tails and headers to the aggregators.
@@ -37,23 +36,23 @@ type reporter struct {
 	// peers is only read.
 	peers *peerGroup
 
-	aggregators    []cluster.NodeID
+	aggregators []cluster.NodeID
+	// standby is 0, or the one of aggregators that gets headers only until standbyExpiry.
+	standby        cluster.NodeID
+	standbyExpiry  time.Duration
 	reportInterval time.Duration
 	nextReportAt   time.Duration
 	unreported     []*segment
 }
 
-func (r *reporter) setAggregators(view *cluster.View, shard cluster.ShardID) {
-	r.aggregators = view.ListAggregators(shard)
-	senderCount := len(view.Shards) * cluster.ReplicaCount
-	if aggregatorCount := len(view.ListNodes(cluster.Aggregator)); aggregatorCount > len(r.aggregators) {
-		senderCount = senderCount * len(r.aggregators) / aggregatorCount
-	}
-	r.reportInterval = min(time.Duration(senderCount)*time.Second/aggregatorReportsPerSecond, maxReportInterval)
-	if r.reportInterval < minReportInterval {
-		r.reportInterval = 0
-	}
+func (r *Replica) applyRound(view *cluster.View) {
+	intervals := round.ComputeIntervals(view)
+	r.reporter.aggregators, r.reporter.standby = view.ListAggregators(r.shard), intervals.FindStandbyAggregator(view, r.shard)
+	// The flushes set the pace. The reports' own limit is shorter, so that a record does not wait for both.
+	r.batcher.minInterval, r.reporter.reportInterval = max(intervals.Report, r.Limits.MinBatchInterval), intervals.Report*3/4
 }
+
+func (r *reporter) handleWatchHeaders(now time.Duration) { r.standbyExpiry = now + round.Lease }
 
 func (r *reporter) queueReport(s *segment) {
 	if !s.reportDue {
@@ -78,12 +77,24 @@ func (r *reporter) sendReports(now time.Duration) {
 // The turns of two delays are as far apart as the delays, so at any stride a repeat follows a query by one round.
 func (r *Replica) isStalled(now time.Duration, s *segment, delay time.Duration) bool {
 	age := now - s.advancedAt
-	return s.isUncut() && age >= delay && r.roundNumber%r.stride == uint64(delay/roundLength-1)%r.stride &&
-		(age < backoffDelay || r.roundNumber/r.stride%backoffRounds == 0 || r.stride >= backoffRounds)
+	stride := max(r.stride, uint64(backoff.ComputeDelay(age, roundLength, maxRepeatInterval, nil)/roundLength))
+	return s.isUncut() && age >= delay && r.roundNumber%stride == uint64(delay/roundLength-1)%stride
 }
 
 func (r *Replica) isRepeatDue(now time.Duration, s *segment) bool {
 	return r.isStalled(now, s, repeatDelay)
+}
+
+// repeatTails repeats the shard's share of clusterRepeatCount, starting with the tails that have waited longest for that.
+func (r *reporter) repeatTails(now time.Duration, due []*segment) {
+	if limit := clusterRepeatCount/max(len(r.config.Views.Get().Shards), 1) + 1; len(due) > limit {
+		slices.SortStableFunc(due, func(a, b *segment) int { return cmp.Compare(a.repeatedAt, b.repeatedAt) })
+		due = due[:limit]
+	}
+	for _, s := range due {
+		s.repeatedAt = now
+	}
+	r.sendTails(now, due, true)
 }
 
 func (r *reporter) listRecipients(now time.Duration, segments []*segment, repeated bool) []cluster.NodeID {
@@ -101,8 +112,11 @@ func (r *reporter) sendTails(now time.Duration, segments []*segment, repeated bo
 	recipients := r.listRecipients(now, segments, repeated)
 	sendPending := func() {
 		if len(reports) > 0 {
-			message := &protocol.ReportTails{Segments: slices.Clip(reports), Repeated: repeated}
 			for _, recipient := range recipients {
+				message := &protocol.ReportTails{Segments: slices.Clip(reports), Repeated: repeated}
+				if recipient == r.standby && now >= r.standbyExpiry {
+					message.Segments = protocol.OmitHeaders(reports)
+				}
 				r.config.Sender.Send(protocol.AddressOf(recipient), message)
 			}
 		}

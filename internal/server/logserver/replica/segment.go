@@ -58,6 +58,7 @@ type segment struct {
 	// unreportedHeaders are those of the records up to tail that no report has carried.
 	unreportedHeaders [][]byte
 	reportDue         bool
+	repeatedAt        time.Duration
 
 	peerTails [maxPeerCount]peerTail
 	// lackedBy has the peers that have responded to a pull without the record after tail.

@@ -5,21 +5,12 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/model/round"
+	"github.com/civet-labs/cutlog/internal/platform/backoff"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 const (
-	// fetchDelay lets a header that is merely late arrive by itself: a cut that
-	// another resolver requested often overtakes it.
-	fetchDelay = 3 * time.Millisecond
-	// A fetch is hedged after fetchTimeout plus fetchTimeoutPerHeader for each header.
-	fetchTimeout          = 15 * time.Millisecond
-	fetchTimeoutPerHeader = 50 * time.Microsecond
-	maxFetchDoublings     = 5
-	// timeoutResetDelay is how long a shard without fetches keeps its doubled timeout.
-	timeoutResetDelay = 5 * time.Second
-	suspicionPeriod   = time.Second
-
 	maxRangesPerFetch      = 512
 	defaultHeadersPerFetch = 2048
 	maxFetchesPerShard     = 3
@@ -31,9 +22,13 @@ const (
 // fetchState is a segment's part of the fetcher.
 type fetchState struct {
 	isQueued, isFetching bool
-	fetchAt              time.Duration
+	// The headers through awaited are overdue at fetchAt.
+	awaited uint64
+	fetchAt time.Duration
 	// failureCount counts consecutive fetches that brought nothing.
 	failureCount int
+	// failingSince is when the first of them was sent.
+	failingSince time.Duration
 }
 
 type fetch struct {
@@ -50,10 +45,10 @@ type shardFetcher struct {
 	queue         []*segment
 	inFlightCount int
 	nextMember    int
-	// timeoutDoublings rises with responses that come after their timeout, and falls
+	// timeout doubles with responses that come after it, and halves
 	// with early ones, so that hedging does not multiply the load on slow disks.
-	timeoutDoublings int
-	lastFetchAt      time.Duration
+	timeout     time.Duration
+	lastFetchAt time.Duration
 	// suspectedUntil is indexed like View.ListShardServers.
 	suspectedUntil [cluster.ReplicaCount + cluster.MaxShardDrainCount]time.Duration
 }
@@ -68,6 +63,12 @@ type fetcher struct {
 	waiting []*shardFetcher
 	// nextScan is the earliest time at which a scan of the queues can find work.
 	nextScan time.Duration
+	// budgetUsedUntil advances by round.MinInterval with each fetch, which allows 1,000 a second after a burst of maxFetches.
+	budgetUsedUntil time.Duration
+}
+
+func (f *fetcher) hasCapacity(now time.Duration) bool {
+	return len(f.inFlight) < maxFetches && f.budgetUsedUntil < now+maxFetches*round.MinInterval
 }
 
 func (f *fetcher) isBusy() bool { return len(f.inFlight) > 0 || len(f.waiting) > 0 }
@@ -77,12 +78,15 @@ func (f *fetcher) getShard(id cluster.ShardID) *shardFetcher {
 		f.shards = map[cluster.ShardID]*shardFetcher{}
 	}
 	if f.shards[id] == nil {
-		f.shards[id] = &shardFetcher{id: id}
+		f.shards[id] = &shardFetcher{id: id, timeout: round.HedgeDelay}
 	}
 	return f.shards[id]
 }
 
 func (f *fetcher) enqueue(state *segment, fetchAt time.Duration) {
+	if !state.isQueued || state.held >= state.awaited {
+		state.awaited, state.fetchAt = max(state.cut, state.durable), fetchAt
+	}
 	if state.isQueued || state.isFetching {
 		return
 	}
@@ -91,7 +95,7 @@ func (f *fetcher) enqueue(state *segment, fetchAt time.Duration) {
 		f.waiting = append(f.waiting, shard)
 	}
 	shard.queue = append(shard.queue, state)
-	state.isQueued, state.fetchAt = true, fetchAt
+	state.isQueued = true
 	f.nextScan = min(f.nextScan, fetchAt)
 }
 
@@ -101,20 +105,20 @@ func (m *Machine) sendFetches(now time.Duration) {
 	if now < f.nextScan || len(f.waiting) == 0 {
 		return
 	}
-	f.nextScan = now + fetchDelay
+	f.nextScan = now + min(m.getHeaderTimeout(), BusyTickInterval)
 	if m.segments.headerBytes >= m.config.HeaderBudgetBytes {
 		m.fetchUrgentRuns(now)
 		return
 	}
 	for _, shard := range f.waiting {
-		for shard.inFlightCount < maxFetchesPerShard && len(f.inFlight) < maxFetches {
+		for shard.inFlightCount < maxFetchesPerShard && f.hasCapacity(now) {
 			if !m.fetchFromQueue(now, shard) {
 				break
 			}
 		}
 	}
 	f.waiting = slices.DeleteFunc(f.waiting, func(shard *shardFetcher) bool { return len(shard.queue) == 0 })
-	if len(f.inFlight) >= maxFetches && len(f.waiting) > 1 {
+	if !f.hasCapacity(now) && len(f.waiting) > 1 {
 		// The global limit must not always favour the same shards.
 		first := m.config.Random.IntN(len(f.waiting))
 		f.waiting = slices.Concat(f.waiting[first:], f.waiting[:first])
@@ -178,7 +182,7 @@ func (m *Machine) fetchUrgentRuns(now time.Duration) {
 	}
 	for index := range runs {
 		shard := m.fetcher.getShard(runs[index].segment.shard)
-		if shard.inFlightCount > 0 {
+		if shard.inFlightCount > 0 || !m.fetcher.hasCapacity(now) {
 			continue
 		}
 		builder := fetchBuilder{headerLimit: m.config.HeadersPerFetch}
@@ -202,13 +206,15 @@ func (m *Machine) sendFetch(now time.Duration, shard *shardFetcher, builder *fet
 	if servers := m.config.Views.Get().ListShardServers(shard.id); len(servers) > 0 {
 		node = servers[shard.chooseServer(now, len(servers))]
 	}
-	if now-shard.lastFetchAt > timeoutResetDelay {
-		shard.timeoutDoublings = 0
+	if now-shard.lastFetchAt > round.Retention {
+		shard.timeout = round.HedgeDelay
 	}
-	shard.lastFetchAt = now
-	// The first two retries go to the other members at full speed.
-	doublings := max(min(builder.segments[0].failureCount/cluster.ReplicaCount, maxFetchDoublings), shard.timeoutDoublings)
-	timeout := (fetchTimeout + fetchTimeoutPerHeader*time.Duration(builder.headerCount)) << doublings
+	shard.lastFetchAt, f.budgetUsedUntil = now, max(f.budgetUsedUntil, now)+round.MinInterval
+	// A full fetch gets three times as long as a small one.
+	timeout := shard.timeout + 2*shard.timeout*time.Duration(builder.headerCount)/defaultHeadersPerFetch
+	if first := builder.segments[0]; first.failureCount > 0 {
+		timeout = max(timeout, backoff.ComputeDelay(now-first.failingSince, 0, round.Lease/2, nil))
+	}
 	f.nonce++
 	f.inFlight = append(f.inFlight, fetch{f.nonce, shard, node, now, timeout, builder.segments})
 	shard.inFlightCount++
@@ -259,13 +265,13 @@ func (m *Machine) handleHeaders(now time.Duration, from cluster.NodeID, message 
 	if index < 0 {
 		if shard, found := m.config.Views.Get().FindShardOf(from); found {
 			late := f.getShard(shard.ID)
-			late.timeoutDoublings = min(late.timeoutDoublings+1, maxFetchDoublings)
+			late.timeout = min(2*late.timeout, round.Lease/2)
 		}
 		return
 	}
 	sent := f.inFlight[index]
 	if now-sent.sentAt < sent.timeout/4 {
-		sent.shard.timeoutDoublings = max(sent.shard.timeoutDoublings-1, 0)
+		sent.shard.timeout = max(sent.shard.timeout/2, round.HedgeDelay)
 	}
 	m.finishFetch(now, sent, message.GetPayloadSize() > 0)
 	f.inFlight = slices.Delete(f.inFlight, index, index+1)
@@ -277,7 +283,7 @@ func (m *Machine) finishFetch(now time.Duration, sent fetch, hasSucceeded bool) 
 	sent.shard.inFlightCount--
 	servers := m.config.Views.Get().ListShardServers(sent.shard.id)
 	if index := slices.Index(servers, sent.node); !hasSucceeded && index >= 0 {
-		sent.shard.suspectedUntil[index] = now + suspicionPeriod
+		sent.shard.suspectedUntil[index] = now + round.Lease
 	}
 	for _, state := range sent.segments {
 		state.isFetching, state.fetchAt = false, now
@@ -286,8 +292,10 @@ func (m *Machine) finishFetch(now time.Duration, sent fetch, hasSucceeded bool) 
 			continue
 		}
 		if !hasSucceeded {
-			if state.failureCount++; state.failureCount%cluster.ReplicaCount == 0 {
-				state.fetchAt += fetchDelay << min(state.failureCount/cluster.ReplicaCount, maxFetchDoublings)
+			if state.failureCount++; state.failureCount == 1 {
+				state.failingSince = sent.sentAt
+			} else if state.failureCount%cluster.ReplicaCount == 0 { // every member has been tried
+				state.fetchAt += backoff.ComputeDelay(now-state.failingSince, BusyTickInterval, round.RenewInterval, nil)
 			}
 		}
 		m.fetcher.enqueue(state, state.fetchAt)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/model/round"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/aggregator/aggregation"
 )
@@ -38,6 +39,7 @@ type Cursor struct {
 
 // Config holds the dependencies of a Machine.
 type Config struct {
+	Self   cluster.NodeID
 	Sender protocol.Sender
 	Views  *cluster.ViewHolder
 	Random *rand.Rand
@@ -83,7 +85,11 @@ type Machine struct {
 	watcher    watcher
 	requests   cutRequests
 	fetcher    fetcher
-	nextSweep  time.Duration
+	probes     map[protocol.Address]standbyProbe
+	// aggregatedUntil has the shards of which an aggregator has recently reported a new tail.
+	aggregatedUntil map[cluster.ShardID]time.Duration
+	intervals       round.Cache
+	nextSweep       time.Duration
 }
 
 // New returns a machine that resumes at config.Cursor, and takes over its slice.
@@ -93,9 +99,10 @@ func New(config Config) *Machine {
 	config.HeadersPerFetch = cmp.Or(config.HeadersPerFetch, defaultHeadersPerFetch)
 	config.TailsPerRequest = cmp.Or(config.TailsPerRequest, defaultTailsPerRequest)
 	return &Machine{
-		config: config, aggregator: aggregation.New(),
-		segments: newSegmentTable(config.Cursor.Sequences, config.Prepare),
-		cuts:     newCutQueue(config.Cursor),
+		config: config, aggregator: aggregation.New(), probes: map[protocol.Address]standbyProbe{},
+		aggregatedUntil: map[cluster.ShardID]time.Duration{},
+		segments:        newSegmentTable(config.Cursor.Sequences, config.Prepare),
+		cuts:            newCutQueue(config.Cursor),
 		// Random nonces keep responses to an earlier process from matching.
 		fetcher: fetcher{nonce: config.Random.Uint64()},
 	}
@@ -111,18 +118,20 @@ func (m *Machine) StepBatch(now time.Duration, from protocol.Address, messages [
 	for _, message := range messages {
 		switch message := message.(type) {
 		case *protocol.ReportTails:
-			m.aggregator.Add(from.GetNode(), message)
+			m.aggregator.Add(from.GetNode(), m.filterBypass(now, message))
 		case *protocol.ReportDurable:
-			m.handleReport(now, message)
+			m.handleReport(now, from, message)
 		case *protocol.Headers:
 			m.handleHeaders(now, from.GetNode(), message)
 		case *protocol.Cuts:
-			m.requests.nextRequest = 0
+			if m.getIntervals().Merge == 0 {
+				m.requests.nextRequest = 0 // without a merge interval, the cuts clock the requests
+			}
 			m.handleCuts(now, from.GetNode(), message)
 		}
 	}
 	if report := m.aggregator.TakeReport(); report != nil {
-		m.handleReport(now, report)
+		m.handleReport(now, 0, report)
 	}
 	m.sendRequestsIfDue(now)
 	m.sendFetches(now)
@@ -134,10 +143,11 @@ func (m *Machine) Tick(now time.Duration) {
 	m.aggregator.Tick(now)
 	m.tickWatches(now)
 	m.repeatRequests(now)
+	m.sendRequestsIfDue(now)
 	m.refetchMismatchedRun(now)
 	m.tickFetches(now)
 	if now >= m.nextSweep {
-		m.nextSweep = now + sweepInterval
+		m.nextSweep = now + round.Retention/10
 		m.segments.evictIdleSegments(now)
 	}
 }
@@ -199,21 +209,36 @@ func (m *Machine) getLag() uint64 {
 // getUncutBudget leaves a quarter of the header budget to the headers of committed cuts.
 func (m *Machine) getUncutBudget() int { return m.config.HeaderBudgetBytes / 4 * 3 }
 
-func (m *Machine) handleReport(now time.Duration, message *protocol.ReportDurable) {
+// handleReport takes the report of an aggregator or, if from is 0, of m.aggregator.
+func (m *Machine) handleReport(now time.Duration, from protocol.Address, message *protocol.ReportDurable) {
 	if m.isFarBehind() {
 		return
 	}
-	for index := range message.Segments {
-		m.segments.prefetchSegment(message.Segments[index].Segment, message.Segments[index].Log)
+	m.addReports(now, from, message.Segments, true)
+	if len(message.StandbySegments) > 0 {
+		m.addReports(now, from, message.StandbySegments, false)
+		m.probePrimary(now, from, message.StandbySegments)
 	}
-	for index := range message.Segments {
-		report := &message.Segments[index]
+}
+
+func (m *Machine) addReports(now time.Duration, from protocol.Address, reports []protocol.SegmentReport, isPrimary bool) {
+	for index := range reports {
+		m.segments.prefetchSegment(reports[index].Segment, reports[index].Log)
+	}
+	for index := range reports {
+		report := &reports[index]
 		state := m.segments.findReported(report)
 		if state == nil {
 			continue
 		}
+		if isPrimary {
+			state.primaryDurable = max(state.primaryDurable, report.Durable)
+		}
 		if report.Durable > state.durable {
 			state.durable, state.durableHash = report.Durable, report.Hash
+			if from != 0 {
+				m.aggregatedUntil[state.shard] = now + round.Lease/2
+			}
 		}
 		// A log server that reaches no sequencer repeats tails that are cut. They must not retain headers past the segment's end.
 		if report.Durable > state.cut || len(report.Headers) > 0 {
@@ -238,6 +263,6 @@ func (m *Machine) handleReport(now time.Duration, message *protocol.ReportDurabl
 func (m *Machine) observeProgress(now time.Duration, state *segment) {
 	m.requests.add(now, state)
 	if state.lacksHeaders() {
-		m.fetcher.enqueue(state, now+fetchDelay)
+		m.fetcher.enqueue(state, now+m.getHeaderTimeout())
 	}
 }

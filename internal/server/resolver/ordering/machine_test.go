@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/model/round"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -19,7 +20,7 @@ func TestHealthyPathNeedsNoTimerAndNoFetch(t *testing.T) {
 	}
 	require.Zero(t, countSent[*protocol.FetchHeaders](sim))
 	require.Equal(t, 100, countSent[*protocol.RequestCut](sim))
-	sim.advanceBy(2 * segmentExpiry)
+	sim.advanceBy(2 * round.Retention)
 	require.False(t, sim.machine.IsBusy())
 	require.Empty(t, sim.machine.segments.byID)
 	require.Zero(t, sim.machine.segments.headerBytes)
@@ -84,7 +85,7 @@ func TestNewLeaderIsFoundWhileBothWatchedSequencersAreSilent(t *testing.T) {
 		sim.leader, sim.term = sim.leader+1, sim.term+1
 	}
 	sim.save(1)
-	sim.requireDrained(silenceTimeout + renewInterval)
+	sim.requireDrained(silenceTimeout + round.RenewInterval)
 }
 
 func TestIndexerThatIsFarBehindRequestsNothingAndStaysBounded(t *testing.T) {

@@ -5,17 +5,14 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/round"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 const (
-	repeatInterval = 40 * time.Millisecond
-	// repeatIntervalPerTail bounds the repeats at 200,000 tails a second.
-	repeatIntervalPerTail  = 5 * time.Microsecond
 	defaultTailsPerRequest = 8192
-	// minRequestInterval bounds the leader's fan-in, which would otherwise be the
-	// aggregators' reports times the number of resolvers.
-	minRequestInterval = time.Millisecond
+	// maxRepeatedTails are repeated in each round.HedgeDelay, however many are late.
+	maxRepeatedTails = 256
 )
 
 // requestState is a segment's part of cutRequests.
@@ -40,6 +37,11 @@ type cutRequests struct {
 	nextRepeat   time.Duration
 	oldestAge    time.Duration
 	nextRequest  time.Duration
+	// repeatIndex rotates the repeats through uncut.
+	repeatIndex int
+	// isStandby means that the leader has named another resolver as the requester. This one then sends only
+	// its repeats. If one of them is news to the leader, it becomes the requester.
+	isStandby bool
 }
 
 // add queues a request if the segment has a new durable tail whose headers are held.
@@ -58,7 +60,9 @@ func (r *cutRequests) add(now time.Duration, state *segment) {
 	if !state.isUncut {
 		state.isUncut, r.uncut = true, append(r.uncut, state)
 	}
-	r.markUnsent(state)
+	if !r.isStandby {
+		r.markUnsent(state)
+	}
 }
 
 func (r *cutRequests) markUnsent(state *segment) {
@@ -67,11 +71,10 @@ func (r *cutRequests) markUnsent(state *segment) {
 	}
 }
 
-// sendRequestsIfDue needs no timer: what it holds back goes with a later report,
-// or when the cut for the previous request arrives, or with the next repeat.
+// sendRequestsIfDue needs no timer: what it holds back goes with a later message or tick.
 func (m *Machine) sendRequestsIfDue(now time.Duration) {
 	if len(m.requests.unsent) > 0 && now >= m.requests.nextRequest {
-		m.requests.nextRequest = now + minRequestInterval
+		m.requests.nextRequest = now + max(m.getIntervals().Merge, round.MinInterval)
 		m.sendUnsentRequests()
 	}
 }
@@ -97,32 +100,57 @@ func (m *Machine) sendUnsentRequests() {
 	requests.unsent = requests.unsent[:0]
 }
 
-// repeatRequests repeats, at intervals, the requests that have waited for one.
+// repeatRequests queues the requests that were just unblocked, and some of those that are late.
 func (m *Machine) repeatRequests(now time.Duration) {
-	if now >= m.requests.nextRepeat || m.requests.hasUnblocked {
-		m.resendRequests(now, repeatInterval)
+	requests := &m.requests
+	if now < requests.nextRepeat && !requests.hasUnblocked {
+		return
+	}
+	m.pruneRequests(now)
+	if requests.hasUnblocked && !requests.isStandby {
+		for _, state := range requests.uncut {
+			if state.id != m.segments.logs[state.log].segment {
+				requests.markUnsent(state)
+			}
+		}
+	}
+	if requests.hasUnblocked = false; now >= requests.nextRepeat {
+		requests.queueRepeats(now)
 	}
 }
 
-// resendRequests sends the requests that are at least minAge old, or that were just unblocked.
-func (m *Machine) resendRequests(now, minAge time.Duration) {
+func (r *cutRequests) queueRepeats(now time.Duration) {
+	if r.nextRepeat = now + round.HedgeDelay; r.oldestAge < round.HedgeDelay {
+		r.nextRepeat -= r.oldestAge
+		return
+	}
+	for visitedCount, repeatedCount := 0, 0; visitedCount < len(r.uncut) && repeatedCount < maxRepeatedTails; visitedCount++ {
+		r.repeatIndex = (r.repeatIndex + 1) % len(r.uncut)
+		if state := r.uncut[r.repeatIndex]; now-state.uncutSince >= round.HedgeDelay {
+			r.markUnsent(state)
+			repeatedCount++
+		}
+	}
+}
+
+// pruneRequests forgets the requests that need no cut any more, and updates oldestAge.
+func (m *Machine) pruneRequests(now time.Duration) {
 	requests := &m.requests
-	isDue := now >= requests.nextRepeat || minAge == 0
 	requests.oldestAge = 0
 	requests.uncut = slices.DeleteFunc(requests.uncut, func(state *segment) bool {
-		if state.requested <= state.cut || state.isEvicted || m.segments.isSuperseded(state) {
-			state.isUncut = false
-			return true
+		if state.isUncut = state.requested > state.cut && !state.isEvicted && !m.segments.isSuperseded(state); state.isUncut {
+			requests.oldestAge = max(requests.oldestAge, now-state.uncutSince)
 		}
-		age := now - state.uncutSince
-		requests.oldestAge = max(requests.oldestAge, age)
-		if isDue && age >= minAge || requests.hasUnblocked && state.id != m.segments.logs[state.log].segment {
-			requests.markUnsent(state)
-		}
-		return false
+		return !state.isUncut
 	})
-	if requests.hasUnblocked = false; isDue {
-		requests.nextRepeat = now + repeatInterval + repeatIntervalPerTail*time.Duration(len(requests.uncut))
+}
+
+// becomeRequester sends every uncut tail, because the leader may have none of them.
+func (m *Machine) becomeRequester(now time.Duration) {
+	m.requests.isStandby = false
+	m.pruneRequests(now)
+	for _, state := range m.requests.uncut {
+		m.requests.markUnsent(state)
 	}
 	m.sendUnsentRequests()
 }

@@ -6,15 +6,12 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/model/round"
 	"github.com/civet-labs/cutlog/internal/platform/prefetch"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 const (
-	sweepInterval = time.Second
-	// segmentExpiry far exceeds the interval at which log servers repeat a tail
-	// that is not cut. A tail that they stop repeating lies past its segment's end.
-	segmentExpiry = 10 * time.Second
 	// headerOverheadBytes is charged for each header, so that small ones are bounded too.
 	headerOverheadBytes = 48
 	// largeHeaderBytes is about 300 operations, or 200 microseconds of parsing.
@@ -35,7 +32,8 @@ type segment struct {
 	shard cluster.ShardID
 	// taken is the last sequence handed out, and cut the last in a received cut.
 	taken, cut uint64
-	durable    uint64
+	// primaryDurable is the part of durable that did not come from a standby aggregator.
+	durable, primaryDurable uint64
 	// These are the running hashes at taken (or 0 if it is not known), cut and durable.
 	takenHash, cutHash, durableHash change.RunningHash
 	// headers holds the sequences taken+1 through held, and early some later ones.
@@ -201,9 +199,10 @@ func (t *segmentTable) dropHeaders(state *segment) {
 }
 
 // evictIdleSegments drops the segments that no received cut needs and that nobody reports.
+// A tail that the log servers stop repeating lies past its segment's end.
 func (t *segmentTable) evictIdleSegments(now time.Duration) {
 	t.list = slices.DeleteFunc(t.list, func(state *segment) bool {
-		if state.taken < state.cut || now-state.lastUsed < segmentExpiry && !t.isSuperseded(state) {
+		if state.taken < state.cut || now-state.lastUsed < round.Retention && !t.isSuperseded(state) {
 			return false
 		}
 		t.dropHeaders(state)

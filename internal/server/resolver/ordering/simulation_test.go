@@ -22,6 +22,8 @@ const (
 	// segmentLength sequences make a segment, so backlogs span many segments.
 	segmentLength      = 40
 	headersPerResponse = 20
+
+	primaryAggregator, standbyAggregator = 20, 21
 )
 
 type envelope struct {
@@ -49,8 +51,11 @@ type simulation struct {
 	inbound        []envelope
 	sent           []envelope
 
-	leader        cluster.NodeID
-	term          uint64
+	leader cluster.NodeID
+	term   uint64
+	// requester is sent in Cuts. The machine becomes it by requesting a new tail, unless it is 0.
+	requester     cluster.NodeID
+	isCutLate     bool
 	watches       [sequencerCount + 1]fakeWatch
 	cuts          []protocol.Cut
 	durable, cut  [logCount + 1]uint64
@@ -121,7 +126,10 @@ func (sim *simulation) Send(to protocol.Address, message protocol.Message) bool 
 		}
 		sim.sendCuts(node)
 	case *protocol.RequestCut:
-		if node == sim.leader {
+		if node == sim.leader && !sim.isCutLate {
+			if sim.requester != 0 {
+				sim.requester = sim.config.Self
+			}
 			sim.commitCut(message.Tails)
 		}
 	case *protocol.FetchHeaders:
@@ -154,6 +162,7 @@ func (sim *simulation) sendCuts(node cluster.NodeID) {
 	watch, message := &sim.watches[node], &protocol.Cuts{
 		Leader:       sim.leader,
 		Term:         sim.term,
+		Requester:    sim.requester,
 		LastNumber:   uint64(len(sim.cuts)),
 		LastPosition: uint64(len(sim.expected)),
 	}
@@ -208,6 +217,10 @@ func (sim *simulation) commitCut(tails []protocol.SegmentTail) {
 
 // report sends the durable tail of a sequence's segment, with the given headers from that sequence on.
 func (sim *simulation) report(log protocol.LogID, sequence uint64, headers ...[]byte) {
+	sim.deliver(primaryAggregator, &protocol.ReportDurable{Segments: sim.buildReports(log, sequence, headers...)})
+}
+
+func (sim *simulation) buildReports(log protocol.LogID, sequence uint64, headers ...[]byte) []protocol.SegmentReport {
 	segment := getSegment(log, sequence)
 	report := protocol.SegmentReport{
 		Segment: segment, Log: log, Shard: getShard(segment), First: getFirst(segment),
@@ -217,7 +230,7 @@ func (sim *simulation) report(log protocol.LogID, sequence uint64, headers ...[]
 	for offset := range uint64(len(headers)) {
 		report.Hashes = append(report.Hashes, getHash(segment, sequence+offset))
 	}
-	sim.deliver(20, &protocol.ReportDurable{Segments: []protocol.SegmentReport{report}})
+	return []protocol.SegmentReport{report}
 }
 
 func (sim *simulation) save(log protocol.LogID) {

@@ -5,15 +5,14 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/model/round"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 const (
-	renewInterval = 100 * time.Millisecond
 	// silenceTimeout spans one renewal and its response. Beyond it the machine
 	// watches more sequencers, which costs only duplicates.
 	silenceTimeout = 180 * time.Millisecond
-	rewindInterval = 20 * time.Millisecond
 	maxWindowCuts  = 8192
 )
 
@@ -72,13 +71,18 @@ func (m *Machine) observeLeader(now time.Duration, from cluster.NodeID, message 
 	isNewLeader := message.Term > w.term || from == message.Leader && !w.hasLeader(now) && message.Term < w.term
 	if message.Leader != 0 && isNewLeader {
 		w.leader, w.term = message.Leader, message.Term
-		m.resendRequests(now, 0)
+		m.becomeRequester(now)
 		m.renewWatches(now)
 	}
 	if from == w.leader && message.Term >= w.term {
 		w.leaderExpiry = 0
 		if message.Leader == from {
 			w.leaderExpiry = now + silenceTimeout
+		}
+		if message.Requester != 0 && message.Requester != m.config.Self {
+			m.requests.isStandby = true
+		} else if m.requests.isStandby {
+			m.becomeRequester(now)
 		}
 	}
 }
@@ -138,9 +142,9 @@ func (m *Machine) renewWatches(now time.Duration) {
 			m.config.Sender.Send(protocol.AddressOf(voter), watch)
 		}
 	}
-	w.nextRenewal, w.renewedNext, w.through = now+renewInterval, watch.Next, watch.Through
+	w.nextRenewal, w.renewedNext, w.through = now+round.RenewInterval, watch.Next, watch.Through
 	if watch.Rewind {
-		w.nextRewind = now + rewindInterval
+		w.nextRewind = now + round.HedgeDelay
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/model/round"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -72,7 +73,7 @@ func TestWatchObeysFlowControlAndExpires(t *testing.T) {
 	require.Len(t, h.takeCuts(), 2)
 	h.sendTo(follower, indexerAddress, &protocol.WatchCuts{Next: 1, Through: 10})
 	require.Len(t, h.takeCuts(), 1, "without Rewind, nothing is sent twice")
-	h.advanceTime(2 * subscriptionTimeout)
+	h.advanceTime(2 * round.Lease)
 	h.requestCut(opened.ID, 4)
 	require.Empty(t, h.takeCuts())
 }
@@ -162,4 +163,18 @@ func TestSegmentPagesOmitNothing(t *testing.T) {
 	h.advanceTime(time.Second)
 	require.Zero(t, query(protocol.QuerySegments{Shard: 1, After: 999, Nonce: 7}).ConfirmedNonce,
 		"a sequencer at the start gate may be behind")
+}
+
+func TestCutsAreARoundApartAndNameTheFirstRequester(t *testing.T) {
+	h := newHarness(t, 2)
+	opened, leader := h.openAgent("a"), h.waitForLeader()
+	h.requestCut(opened.ID, 1)
+	request := &protocol.RequestCut{Tails: []protocol.SegmentTail{{Segment: opened.ID, Tail: 2}}}
+	h.sendToLeader(indexerAddress+1, request)
+	h.sendToLeader(indexerAddress, request)
+	require.Len(t, h.readAllCuts(leader), 1)
+	h.advanceTime(TickInterval)
+	message := takeOneMessage[*protocol.Cuts](h, indexerAddress)
+	require.EqualValues(t, 2, message.LastPosition)
+	require.EqualValues(t, indexerID+1, message.Requester)
 }

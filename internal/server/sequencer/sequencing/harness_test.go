@@ -287,6 +287,9 @@ func signEnd(signed protocol.Segment, end uint64) (acknowledgements protocol.Ack
 
 func (h *harness) requestCut(id protocol.SegmentID, tail uint64) {
 	h.sendToLeader(protocol.AddressOf(indexerID), &protocol.RequestCut{Tails: []protocol.SegmentTail{{Segment: id, Tail: tail}}})
+	if _, isPending := h.waitForLeader().GetCutDeadline(); isPending {
+		h.advanceTime(TickInterval)
+	}
 }
 
 func (h *harness) takeSeals(server cluster.NodeID) []*protocol.Seal {

@@ -75,7 +75,7 @@ func (l *leader) stop() {
 func (l *leader) handleRequest(from protocol.Address, message protocol.Message) {
 	switch message := message.(type) {
 	case *protocol.RequestCut:
-		l.handleRequestCut(message)
+		l.handleRequestCut(from.GetNode(), message)
 	case *protocol.QueryHead:
 		l.handleQueryHead(from, message.Nonce)
 	case *protocol.QueryLog:

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/model/round"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -21,13 +23,16 @@ type cutQueue struct {
 	since         time.Duration
 	inFlightCount int
 	proposedAt    time.Duration
+	intervals     round.Cache
+	// requester is the last resolver that was the first to request a tail.
+	requester cluster.NodeID
 }
 
-func (l *leader) handleRequestCut(request *protocol.RequestCut) {
+func (l *leader) handleRequestCut(from cluster.NodeID, request *protocol.RequestCut) {
 	for _, requested := range request.Tails {
 		if live := l.state.segments[requested.Segment]; live != nil {
 			if requested.Tail > live.leader.requestedTail.Last {
-				live.leader.requestedTail = requested.GetPrefix()
+				live.leader.requestedTail, l.cuts.requester = requested.GetPrefix(), from
 			}
 			l.enqueueSegment(live)
 		}
@@ -48,16 +53,35 @@ func (l *leader) enqueueSegment(live *segment) {
 	l.cuts.segments = append(l.cuts.segments, live)
 }
 
-// isDue makes cuts self-clocking: the tails that arrive while one commits go
-// into the next. A slow commit is overlapped, so that they wait for a flush but
-// not also for a round trip. journal/cut-pacing.md has the measurements.
-func (q *cutQueue) isDue(now time.Duration) bool {
-	return len(q.segments) > 0 && (q.inFlightCount == 0 || q.inFlightCount < maxCutsInFlight && now-q.proposedAt >= overlapInterval)
+// getRequester returns the value of protocol.Cuts.Requester.
+func (m *Machine) getRequester() cluster.NodeID {
+	if m.leader == nil || !m.leader.cuts.intervals.GetIntervals(m.state.view).HasStandbys() {
+		return 0
+	}
+	return m.leader.cuts.requester
+}
+
+// getCutTime returns when the queued tails may be proposed: a round after the last cut. Without rounds, cuts are
+// self-clocking. A slow commit is overlapped, so that tails wait for a flush but not also for a round trip (journal/cut-pacing.md).
+func (l *leader) getCutTime() (cutTime time.Duration, isPending bool) {
+	interval := l.cuts.intervals.GetIntervals(l.state.view).Cut
+	if l.cuts.inFlightCount > 0 {
+		interval = max(interval, overlapInterval)
+	}
+	return l.cuts.proposedAt + interval, len(l.cuts.segments) > 0 && l.cuts.inFlightCount < maxCutsInFlight
+}
+
+// GetCutDeadline returns when Process must be called for a cut that waits only for its time.
+func (m *Machine) GetCutDeadline() (deadline time.Duration, isPending bool) {
+	if m.leader != nil {
+		deadline, isPending = m.leader.getCutTime()
+	}
+	return deadline, isPending && deadline > m.now
 }
 
 // proposeCut proposes the queued tails if a cut is due, and reports whether it did.
 func (l *leader) proposeCut() bool {
-	if !l.cuts.isDue(l.now) {
+	if cutTime, isPending := l.getCutTime(); !isPending || l.now < cutTime {
 		return false
 	}
 	since := l.cuts.since

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/model/round"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 const (
-	subscriptionTimeout = time.Second
 	// maxRecentEntryCount bounds the cuts in memory; older ones are read from disk.
 	maxRecentEntryCount = 1 << 17
 	// maxMessageEntryCount bounds a Cuts message to about 100 KiB, or one cut.
@@ -58,7 +58,7 @@ func (m *Machine) handleWatchCuts(from protocol.Address, watch *protocol.WatchCu
 	if watch.Rewind || watch.Next > w.next {
 		w.next = watch.Next
 	}
-	w.next, w.through, w.expiry, w.needsResponse = max(w.next, 1), watch.Through, m.now+subscriptionTimeout, true
+	w.next, w.through, w.expiry, w.needsResponse = max(w.next, 1), watch.Through, m.now+round.Lease, true
 }
 
 func (m *Machine) expireWatchers() {
@@ -127,7 +127,7 @@ func (m *Machine) sendCuts(w *watcher, cuts []protocol.Cut) bool {
 	w.needsResponse = false
 	isSent := m.config.Sender.Send(w.address, &protocol.Cuts{
 		Cuts: cuts, Leader: m.leadership.Leader, Term: m.leadership.Term,
-		LastNumber: m.state.lastCut, LastPosition: m.state.lastPosition,
+		LastNumber: m.state.lastCut, LastPosition: m.state.lastPosition, Requester: m.getRequester(),
 	})
 	if isSent {
 		w.next += uint64(len(cuts))

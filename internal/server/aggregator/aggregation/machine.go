@@ -1,0 +1,109 @@
+package aggregation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/model/round"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// Machine is a dedicated aggregator: an Aggregator whose reports go to the resolvers. It is not safe for concurrent use.
+type Machine struct {
+	self       cluster.NodeID
+	views      *cluster.ViewHolder
+	sender     protocol.Sender
+	aggregator *Aggregator
+
+	view      *cluster.View
+	interval  time.Duration
+	resolvers []cluster.NodeID
+	// isStandby has the shards whose headers normally pass through their other aggregator.
+	isStandby map[cluster.ShardID]bool
+	// subscribedUntil has the resolvers that get those shards' headers from this one too.
+	subscribedUntil         map[cluster.NodeID]time.Duration
+	nextReport, nextRenewal time.Duration
+}
+
+// NewMachine returns the machine of the aggregator self.
+func NewMachine(self cluster.NodeID, views *cluster.ViewHolder, sender protocol.Sender) *Machine {
+	return &Machine{self: self, views: views, sender: sender, aggregator: New(), subscribedUntil: map[cluster.NodeID]time.Duration{}}
+}
+
+// Step handles one message. The owner calls SendReport after each batch of them.
+func (m *Machine) Step(now time.Duration, from protocol.Address, message protocol.Message) {
+	m.applyView()
+	switch message := message.(type) {
+	case *protocol.ReportTails:
+		m.aggregator.Tick(now)
+		m.aggregator.Add(from.GetNode(), message)
+	case *protocol.WatchHeaders:
+		m.subscribedUntil[from.GetNode()] = now + round.Lease
+		m.watchLogServers(now)
+	}
+}
+
+func (m *Machine) applyView() {
+	view := m.views.Get()
+	if view == m.view {
+		return
+	}
+	intervals := round.ComputeIntervals(view)
+	m.view, m.interval, m.resolvers, m.isStandby = view, intervals.Merge, view.ListResolvers(), map[cluster.ShardID]bool{}
+	for _, shard := range view.Shards {
+		m.isStandby[shard.ID] = intervals.FindStandbyAggregator(view, shard.ID) == m.self
+	}
+}
+
+func (m *Machine) watchLogServers(now time.Duration) {
+	if now < m.nextRenewal {
+		return
+	}
+	m.nextRenewal = now + round.Lease/3
+	for _, shard := range m.view.Shards {
+		if m.isStandby[shard.ID] {
+			for _, server := range m.view.ListShardServers(shard.ID) {
+				m.sender.Send(protocol.AddressOf(server), &protocol.WatchHeaders{})
+			}
+		}
+	}
+}
+
+// GetDeadline returns when SendReport has work, if it will have any without another Step.
+func (m *Machine) GetDeadline() (deadline time.Duration, isPending bool) {
+	return m.nextReport, m.aggregator.HasReport()
+}
+
+// SendReport sends the pending report if it is due, and reports whether it did.
+func (m *Machine) SendReport(now time.Duration) bool {
+	if now < m.nextReport || !m.aggregator.HasReport() {
+		return false
+	}
+	m.nextReport = now + m.interval
+	full := m.aggregator.TakeReport()
+	full.StandbySegments = make([]protocol.SegmentReport, 0, len(full.Segments)*2/3)
+	full.Segments = slices.DeleteFunc(full.Segments, func(report protocol.SegmentReport) bool {
+		isStandby := m.isStandby[report.Shard]
+		if isStandby {
+			full.StandbySegments = append(full.StandbySegments, report)
+		}
+		return isStandby
+	})
+	reduced := omitStandbyHeaders(full)
+	for _, resolver := range m.resolvers {
+		if now < m.subscribedUntil[resolver] {
+			m.sender.Send(protocol.AddressOf(resolver), full)
+		} else {
+			m.sender.Send(protocol.AddressOf(resolver), reduced)
+		}
+	}
+	return true
+}
+
+func omitStandbyHeaders(full *protocol.ReportDurable) *protocol.ReportDurable {
+	if !slices.ContainsFunc(full.StandbySegments, func(report protocol.SegmentReport) bool { return len(report.Headers) > 0 }) {
+		return full
+	}
+	return &protocol.ReportDurable{Segments: full.Segments, StandbySegments: protocol.OmitHeaders(full.StandbySegments)}
+}

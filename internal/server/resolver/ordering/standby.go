@@ -1,0 +1,62 @@
+package ordering
+
+import (
+	"slices"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/round"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// standbyProbe compares an aggregator with the ones for which it stands by, on one tail at a time.
+// When all of them are late, none is behind another, and nothing is sent twice.
+type standbyProbe struct {
+	// segment, unless nil, has a tail that only the standby has reported. The primary has until deadline.
+	segment               *segment
+	tail                  uint64
+	deadline, nextRenewal time.Duration
+}
+
+// probePrimary subscribes to the headers of standby while a primary aggregator is clearly behind it.
+func (m *Machine) probePrimary(now time.Duration, standby protocol.Address, reports []protocol.SegmentReport) {
+	probe := m.probes[standby]
+	if probe.segment != nil && probe.segment.primaryDurable < probe.tail {
+		if now < probe.deadline {
+			return
+		}
+		if now >= probe.nextRenewal {
+			probe.nextRenewal = now + round.RenewInterval
+			m.config.Sender.Send(standby, &protocol.WatchHeaders{})
+		}
+	}
+	probe.segment = nil
+	for index := range reports {
+		if state := m.segments.byID[reports[index].Segment]; state != nil && state.primaryDurable < reports[index].Durable {
+			probe.segment, probe.tail, probe.deadline = state, reports[index].Durable, now+m.getHeaderTimeout()
+			break
+		}
+	}
+	m.probes[standby] = probe
+}
+
+// filterBypass drops most tails that a log server sends past aggregators which are only late: their headers are
+// on the way, and would be fetched too. Every segment has its turn, in case a replica cannot reach those aggregators.
+func (m *Machine) filterBypass(now time.Duration, message *protocol.ReportTails) *protocol.ReportTails {
+	const turnCount = 8
+	if len(message.Segments) == 0 || now >= m.aggregatedUntil[message.Segments[0].Shard] {
+		return message
+	}
+	kept := slices.DeleteFunc(slices.Clone(message.Segments), func(report protocol.SegmentReport) bool {
+		return (report.Segment+uint64(now/round.Lease))%turnCount != 0
+	})
+	return &protocol.ReportTails{Segments: kept, Repeated: message.Repeated}
+}
+
+// getHeaderTimeout returns how long a header may trail the first news of its record: a standby's tail, or a cut.
+func (m *Machine) getHeaderTimeout() time.Duration {
+	return min(3*round.MinInterval+8*m.getIntervals().Cut, round.HedgeDelay)
+}
+
+func (m *Machine) getIntervals() round.Intervals {
+	return m.intervals.GetIntervals(m.config.Views.Get())
+}

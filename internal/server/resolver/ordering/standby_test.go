@@ -1,0 +1,99 @@
+package ordering
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/round"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// saveThroughBothAggregators saves once in each millisecond.
+func (sim *simulation) saveThroughBothAggregators(saveCount int, primaryDelay, standbyDelay time.Duration) {
+	for range saveCount {
+		sim.durable[1]++
+		reports := sim.buildReports(1, sim.durable[1], sim.makeHeader(1, sim.durable[1]))
+		sim.deliverAt(sim.now+primaryDelay, primaryAggregator, &protocol.ReportDurable{Segments: reports})
+		sim.deliverAt(sim.now+standbyDelay, standbyAggregator, &protocol.ReportDurable{StandbySegments: protocol.OmitHeaders(reports)})
+		sim.advanceTime()
+	}
+}
+
+func TestPrimaryThatIsSlightlyBehindCausesNoFetchAndNoSubscription(t *testing.T) {
+	for _, commonDelay := range []time.Duration{0, 50 * time.Millisecond} {
+		sim := newSimulation(t, 1, Config{})
+		sim.advanceBy(100 * time.Millisecond)
+		sim.saveThroughBothAggregators(99, commonDelay+5*time.Millisecond, commonDelay)
+		require.NotEmpty(t, sim.taken)
+		require.Zero(t, countSent[*protocol.FetchHeaders](sim))
+		require.Zero(t, countSent[*protocol.WatchHeaders](sim))
+	}
+}
+
+func TestStandbyAggregatorIsWatchedWhileThePrimaryIsSilent(t *testing.T) {
+	sim := newSimulation(t, 1, Config{})
+	sim.advanceBy(100 * time.Millisecond)
+	sim.saveThroughBothAggregators(30, time.Hour, 0)
+	require.Equal(t, 1, countSent[*protocol.WatchHeaders](sim))
+	sim.requireDrained(round.HedgeDelay)
+	sim.saveThroughBothAggregators(1000, time.Hour, 0)
+	require.InDelta(t, 10, countSent[*protocol.WatchHeaders](sim), 2)
+}
+
+func TestStandbyResolverRequestsOnlyLateTailsAndThenTakesOver(t *testing.T) {
+	sim := newSimulation(t, 1, Config{Self: 30})
+	sim.requester = 31
+	sim.advanceBy(time.Second)
+	sim.save(1)
+	sim.advanceBy(round.HedgeDelay - time.Millisecond)
+	sim.save(2)
+	require.Zero(t, countSent[*protocol.RequestCut](sim))
+	sim.requireDrained(2 * BusyTickInterval)
+	sim.save(1)
+	sim.requireDrained(3 * time.Millisecond)
+}
+
+func TestRepeatsStayWithinTheirBudgetWhileCutsAreLate(t *testing.T) {
+	const segmentCount = 4000
+	sim := newSimulation(t, 1, Config{})
+	sim.advanceBy(time.Second)
+	sim.isCutLate = true
+	report := new(protocol.ReportDurable)
+	for log := range protocol.LogID(segmentCount) {
+		report.Segments = append(report.Segments, protocol.SegmentReport{
+			Segment: uint64(log + 1), Log: log + 1, Shard: 1, First: 1, Durable: 1, Hash: 1,
+			HeadersFirst: 1, Headers: [][]byte{{1}}, Hashes: []change.RunningHash{1},
+		})
+	}
+	sim.deliver(primaryAggregator, report)
+	sim.advanceTime()
+	sim.sent = nil
+	sim.advanceBy(time.Second)
+	repeatCount, repeated := 0, map[protocol.SegmentID]bool{}
+	for _, sent := range sim.sent {
+		if request, isRequest := sent.message.(*protocol.RequestCut); isRequest {
+			for _, tail := range request.Tails {
+				repeatCount, repeated[tail.Segment] = repeatCount+1, true
+			}
+		}
+	}
+	require.Len(t, repeated, segmentCount)
+	require.LessOrEqual(t, repeatCount, maxRepeatedTails*int(time.Second/round.HedgeDelay))
+}
+
+func TestBypassCausesFetchesOnlyOnceTheAggregatorsAreSilent(t *testing.T) {
+	sim := newSimulation(t, 1, Config{})
+	sim.save(1)
+	sim.requireDrained(100 * time.Millisecond)
+	sim.isSilent[primaryAggregator] = true
+	sim.durable[3]++
+	bypass := &protocol.ReportTails{Segments: sim.buildReports(3, 1), Repeated: true}
+	sim.deliver(14, bypass)
+	sim.advanceBy(round.Lease / 2)
+	require.Zero(t, countSent[*protocol.FetchHeaders](sim))
+	sim.deliver(14, bypass)
+	sim.requireDrained(round.HedgeDelay)
+}
