@@ -1,0 +1,198 @@
+package failover
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+)
+
+// splitCount is large enough that a rebuild, which picks replicas at random, meets one that differs.
+const splitCount = 8 * cluster.ReplicaCount
+
+// brokenWriter owns one segment, and can send each of its replicas another record.
+type brokenWriter struct {
+	t         *testing.T
+	endpoint  *transport.Endpoint
+	responses chan protocol.Message
+	segment   protocol.Segment
+	grant     protocol.Grant
+}
+
+func (w *brokenWriter) HandleMessages(_ protocol.Address, messages []protocol.Message) {
+	for _, message := range messages {
+		select {
+		case w.responses <- message:
+		default:
+		}
+	}
+}
+
+func (*brokenWriter) HandleDisconnect(protocol.Address) {}
+
+// exchangeMessage returns nil if node does not respond within a second.
+func (w *brokenWriter) exchangeMessage(node cluster.NodeID, message protocol.Message) protocol.Message {
+	w.endpoint.Send(protocol.AddressOf(node), message)
+	select {
+	case response := <-w.responses:
+		return response
+	case <-time.After(time.Second):
+		return nil
+	}
+}
+
+func openBrokenWriter(t *testing.T, c *testcluster.Cluster, agent string) *brokenWriter {
+	w := &brokenWriter{t: t, responses: make(chan protocol.Message, 16)}
+	w.endpoint = transport.NewEndpoint(c.Connect(c.GetConfig().Token), w)
+	t.Cleanup(func() { w.endpoint.Close() })
+	testcluster.WaitUntil(t, func() (err error) {
+		leader := c.WaitForLeader().GetID()
+		w.exchangeMessage(leader, &protocol.AcquireLog{Agent: agent, Writer: 1})
+		if state, isState := w.exchangeMessage(leader, &protocol.OpenSegment{Agent: agent, Writer: 1}).(*protocol.LogState); isState {
+			w.grant = state.Grant
+		}
+		w.segment, err = w.grant.Decode()
+		return err
+	})
+	return w
+}
+
+// sendRecord waits for the acknowledgement of the replica at replicaIndex, modulo their count.
+func (w *brokenWriter) sendRecord(replicaIndex int, record protocol.Record) {
+	testcluster.WaitUntil(w.t, func() error {
+		message := &protocol.Append{Segment: w.segment.ID, Grant: w.grant, Record: record}
+		response := w.exchangeMessage(w.segment.Replicas[replicaIndex%cluster.ReplicaCount].Node, message)
+		if _, isAcknowledged := response.(*protocol.Acknowledge); !isAcknowledged {
+			return fmt.Errorf("the response is %+v, expected an acknowledgement", response)
+		}
+		return nil
+	})
+}
+
+// makeFirstRecord returns a put whose content is its path.
+func makeFirstRecord(path string) protocol.Record {
+	put := change.Operation{
+		Kind: change.Put, Path: path, Size: uint64(len(path)), StoredSize: uint32(len(path)), SHA256: sha256.Sum256([]byte(path)),
+	}
+	record := protocol.Record{Sequence: 1, Header: codec.Append(nil, &change.Header{Operations: []change.Operation{put}}), Body: []byte(path)}
+	record.Checksum = record.ComputeChecksum()
+	return record
+}
+
+// splitRecords gives each replica in turn, under an agent of its own, another record than the other two. It returns once all are published.
+func splitRecords(t *testing.T, c *testcluster.Cluster, send func(w *brokenWriter, replicaIndex int)) {
+	store := c.Dial()
+	for index := range splitCount {
+		w := openBrokenWriter(t, c, fmt.Sprint("broken-", index))
+		send(w, index)
+		receipt, err := store.WaitForOutcome(testcluster.NewContext(t), w.segment.Agent, 1)
+		require.NoError(t, err)
+		require.Equal(t, client.StatusApplied, receipt.Status)
+	}
+}
+
+func rebuildFromLogs(c *testcluster.Cluster) *client.Client {
+	var names []string
+	for _, node := range append(c.ListNodes(cluster.Resolver), c.ListNodes(cluster.Indexer)...) {
+		names = append(names, node.Name)
+	}
+	restartEmpty(c, names...)
+	return c.Dial()
+}
+
+func openAndCreateFile(t *testing.T, store *client.Client, agentName, path string) client.Receipt {
+	ctx := testcluster.NewContext(t)
+	agent, err := store.OpenAgent(ctx, agentName)
+	require.NoError(t, err)
+	receipt, err := agent.Save(ctx, client.Change{Files: []client.Operation{client.Put(path, []byte(agentName), client.BaseVersion(0))}})
+	require.NoError(t, err)
+	return receipt
+}
+
+func TestBrokenWriterCannotChangeAnotherAgentsOutcomeInARebuild(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t)
+	splitRecords(t, c, func(w *brokenWriter, index int) {
+		w.sendRecord(index, makeFirstRecord(fmt.Sprint("other", index)))
+		w.sendRecord(index+1, makeFirstRecord(fmt.Sprint("shared", index)))
+		w.sendRecord(index+2, makeFirstRecord(fmt.Sprint("shared", index)))
+	})
+	var expected []client.Receipt
+	store := c.Dial()
+	for index := range splitCount {
+		expected = append(expected, openAndCreateFile(t, store, "correct", fmt.Sprint("shared", index)))
+	}
+
+	rebuilt := rebuildFromLogs(c)
+	for _, receipt := range expected {
+		actual, err := rebuilt.WaitForOutcome(testcluster.NewContext(t), receipt.Agent, receipt.Sequence)
+		require.NoError(t, err)
+		require.Equal(t, receipt, actual)
+	}
+}
+
+func TestPositionHasOneHistoryHashWhicheverReplicaDiffers(t *testing.T) {
+	t.Parallel()
+	c, ctx := testcluster.Start(t), testcluster.NewContext(t)
+	splitRecords(t, c, func(w *brokenWriter, index int) {
+		w.sendRecord(index+1, makeFirstRecord(fmt.Sprint("shared", index)))
+		w.sendRecord(index+2, makeFirstRecord(fmt.Sprint("shared", index)))
+		w.sendRecord(index, makeFirstRecord(fmt.Sprint("other", index)))
+	})
+	expected, err := c.Dial().GetHead(ctx)
+	require.NoError(t, err)
+
+	actual, err := rebuildFromLogs(c).GetHead(ctx)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
+
+func TestOneBadBodyOfThreeLeavesAFileReadable(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t)
+	splitRecords(t, c, func(w *brokenWriter, index int) {
+		path := fmt.Sprint("shared", index)
+		w.sendRecord(index+1, makeFirstRecord(path))
+		w.sendRecord(index+2, makeFirstRecord(path))
+		bad := makeFirstRecord(path)
+		// Adding the generator polynomial leaves the CRC-32C as it is.
+		for offset, term := range []byte{0xf1, 0x76, 0xec, 0x05, 0x01} {
+			bad.Body[offset] ^= term
+		}
+		require.Equal(t, bad.Checksum, bad.ComputeChecksum())
+		w.sendRecord(index, bad)
+	})
+	requireFiles := func(store *client.Client) {
+		for index := range splitCount {
+			file, err := store.ReadFile(testcluster.NewContext(t), fmt.Sprint("shared", index))
+			require.NoError(t, err)
+			require.Equal(t, file.Path, string(file.Content))
+		}
+	}
+	requireFiles(c.Dial())
+	requireFiles(rebuildFromLogs(c))
+}
+
+func TestThreeDifferentRecordsBlockNeitherTheNextWriterNorADrain(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t)
+	for _, agent := range []string{"reopened", "drained"} {
+		w := openBrokenWriter(t, c, agent)
+		for index := range cluster.ReplicaCount {
+			w.sendRecord(index, makeFirstRecord(fmt.Sprint(agent, index)))
+		}
+	}
+	require.Equal(t, client.StatusApplied, openAndCreateFile(t, c.Dial(), "reopened", "next").Status)
+	replaceNodes(c, c.GetNode("logserver-1"))
+	require.Equal(t, client.StatusApplied, openAndCreateFile(t, c.Dial(), "drained", "last").Status)
+}
