@@ -29,6 +29,8 @@ var mutations = []mutation{
 	{"a sealed replica acknowledges", "server/logserver/replica/seal.go", "s.stopAcknowledging(protocol.RefusedSealed)", ""},
 	{"no check of the seal after the flush", "server/logserver/replica/append.go",
 		"s.acknowledgementDue = false; s.refusal != 0", "s.acknowledgementDue = false; false"},
+	// Either rule suffices: the response to a seal also waits for the flush.
+	{"no check of the seal after the flush", "server/logserver/replica/seal.go", " || s.submitted > s.tail", ""},
 	{"a restarted replica acknowledges", "server/logserver/replica/segment.go", " || description.Replicas[index].Boot != r.Boot", ""},
 	{"recovery trusts a restarted replica", "server/sequencer/sequencing/recovery.go",
 		"response.boot != 0 && response.boot == open.Replicas[index].Boot", "true"},

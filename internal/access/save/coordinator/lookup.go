@@ -187,7 +187,9 @@ func (l *lookup) handleDescription(now time.Duration, log *protocol.LogDescripti
 func (l *lookup) queryRecord(segment *protocol.SegmentState) {
 	if shard, found := l.machine.config.Views.Get().FindShard(segment.Shard); found && l.isSave() {
 		for _, member := range shard.Members {
-			l.machine.send(member, &protocol.QueryRecord{Nonce: l.wait.nonce, Segment: segment.ID, Sequence: l.Sequence, Anchor: segment.GetCommitted()})
+			l.machine.send(member, &protocol.QueryRecord{
+				Nonce: l.wait.nonce, Segment: segment.ID, Sequence: l.Sequence, Anchor: segment.GetCommitted(),
+			})
 		}
 	}
 }

@@ -43,7 +43,8 @@ func (s benchmarkStore) readScatteredBatch(b *testing.B, count int) {
 	reader, prefetchedCount := s.NewReader(), 0
 	defer reader.Close()
 	for index, locator := range locators {
-		if _, err := reader.ReadBody(change.Locator{Segment: locator.Segment, Sequence: locator.Sequence, Length: historyBodyLength}); err != nil {
+		locator.Length = historyBodyLength
+		if _, err := reader.ReadBody(locator); err != nil {
 			b.Fatal(err)
 		}
 		if prefetchedCount--; prefetchedCount < 0 {

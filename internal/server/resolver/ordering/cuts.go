@@ -127,7 +127,10 @@ func (m *Machine) TakeChanges(now time.Duration, buffer []Change, maxBytes int) 
 		prefetch.Slice(header.data)
 		buffer = append(
 			buffer,
-			Change{queue.takenPosition, next.cutNumber, state.log, state.id, state.shard, state.taken, next.agent, header.data, header.hash, prepared},
+			Change{
+				queue.takenPosition, next.cutNumber, state.log, state.id, state.shard, state.taken, next.agent,
+				header.data, header.hash, prepared,
+			},
 		)
 		if state.taken == next.last {
 			*next = run{}

@@ -142,7 +142,9 @@ func (sim *simulation) respondToFetch(node cluster.NodeID, request *protocol.Fet
 	response, budget := &protocol.Headers{Nonce: request.Nonce}, headersPerResponse
 	for _, requested := range request.Ranges {
 		require.Equal(sim, getShard(requested.Segment), uint32(node-11)/3+1)
-		headerRun := protocol.HeaderRun{Segment: requested.Segment, First: requested.First, PreviousHash: getHash(requested.Segment, requested.First-1)}
+		headerRun := protocol.HeaderRun{
+			Segment: requested.Segment, First: requested.First, PreviousHash: getHash(requested.Segment, requested.First-1),
+		}
 		for sequence := requested.First; sequence <= requested.Last && budget > 0; sequence, budget = sequence+1, budget-1 {
 			headerRun.Headers = append(headerRun.Headers, sim.makeHeader(getLog(requested.Segment), sequence))
 			headerRun.Hashes = append(headerRun.Hashes, getHash(requested.Segment, sequence))
