@@ -98,7 +98,7 @@ type Outcome = change.Outcome
 //	}
 type Receipt = change.Receipt
 
-// PublishedChange is a change in the history, with its [Receipt]. It also has an opaque Shard and Segment.
+// PublishedChange is a change in the history, with its [Receipt]. It also has an opaque Shard, Segment and RecordHash.
 //
 //	struct {
 //		Receipt

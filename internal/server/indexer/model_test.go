@@ -68,7 +68,8 @@ func (c *comparison) saveRandomChange() {
 	require.NoError(c.t, err)
 	published, err := c.client.GetChange(c.ctx, receipt.Position)
 	require.NoError(c.t, err)
-	expected := c.model.Apply(agent.Name(), published.Shard, published.Segment, codec.Append(nil, &published.Header))
+	locator := change.Locator{Shard: published.Shard, Segment: published.Segment, RecordHash: published.RecordHash}
+	expected := c.model.ApplyRecord(agent.Name(), locator, codec.Append(nil, &published.Header))
 	require.Equal(c.t, expected.Receipt, receipt)
 }
 
