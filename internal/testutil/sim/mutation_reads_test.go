@@ -10,12 +10,12 @@ const (
 // readMutations break the rules of the feed, slot moves, outcomes and head queries.
 var readMutations = []mutation{
 	{"feed: a new slot starts at the head", feedDirectory + "slots.go",
-		"m.slots.heads[slot] = change.Head{}", "m.slots.heads[slot] = m.streams[protocol.LiveLane].head"},
+		"(slot), change.Head{})", "(slot), m.streams[protocol.LiveLane].head)"},
 	{"feed: a repeated message is appended again", feedDirectory + "stream.go",
 		"case next.After == current.head:", "case next.Through.Position >= current.head.Position:"},
 	{"feed: a lost message is not requested again", feedDirectory + "stream.go", "return s.lossDeadline != 0 &&", "return false &&"},
 	{"feed: a copy counts as current", feedDirectory + "copies.go",
-		"m.slots.heads[slot] = getHead(slot)", "m.slots.heads[slot] = m.streams[protocol.LiveLane].head"},
+		"getHead(slot))", "m.streams[protocol.LiveLane].head)"},
 	{"feed: a message of an earlier slot set is accepted", feedDirectory + "stream.go", "current.firstID <= message.Stream &&",
 		"current.firstID-1 <= message.Stream &&"},
 	{"feed: a source omits rows for an indexer that is behind", feedSourceFile,

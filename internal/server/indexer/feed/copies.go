@@ -81,7 +81,7 @@ func (m *Machine) selectCopy(candidates cluster.SlotSet) cluster.SlotSet {
 func (m *Machine) FinishCopy(now time.Duration, slots cluster.SlotSet, getHead func(cluster.Slot) change.Head, err error) {
 	m.copies.slots = m.copies.slots.Subtract(slots)
 	for slot := range slots.All() {
-		m.slots.heads[slot] = getHead(slot)
+		m.slots.setHead(cluster.NewSlotSet(slot), getHead(slot))
 	}
 	peer := m.copies.peers[slots.GetFirst()]
 	delete(m.copies.peers, slots.GetFirst())

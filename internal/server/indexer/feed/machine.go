@@ -77,9 +77,11 @@ type Machine struct {
 func New(config Config) *Machine {
 	config.MinCopyLag, config.MaxLiveLag = cmp.Or(config.MinCopyLag, defaultMinCopyLag), cmp.Or(config.MaxLiveLag, defaultMaxLiveLag)
 	m := &Machine{config: config, copies: copyTable{peers: map[cluster.Slot]cluster.NodeID{}, failures: map[cluster.NodeID]copyFailure{}}}
-	for slot, head := range config.Heads {
+	for slot := range config.Heads {
 		m.slots.held.Add(slot)
-		m.slots.heads[slot] = head
+	}
+	for slot := range m.slots.held.All() {
+		m.slots.setHead(cluster.NewSlotSet(slot), config.Heads[slot])
 	}
 	for lane := range m.streams {
 		// Random IDs keep the streams of an earlier process from matching.

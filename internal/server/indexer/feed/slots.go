@@ -22,27 +22,16 @@ type slotTable struct {
 	held, assigned cluster.SlotSet
 	// current has the held slots that are not behind the live stream.
 	current cluster.SlotSet
-	// heads are those that the held slots have once the host has performed all effects.
-	heads    [cluster.SlotCount]change.Head
+	// The heads are those that the held slots have once the host has performed all effects.
+	headTable
 	dropTime time.Duration
-}
-
-func (t *slotTable) selectSlots(candidates cluster.SlotSet, matches func(*change.Head) bool) (selected cluster.SlotSet) {
-	for slot := range candidates.All() {
-		if matches(&t.heads[slot]) {
-			selected.Add(slot)
-		}
-	}
-	return selected
 }
 
 // planFrom returns a stream of the candidates at head, which ends where the next ones are.
 func (t *slotTable) planFrom(candidates cluster.SlotSet, head change.Head) streamPlan {
-	plan := streamPlan{head: head}
-	for slot := range candidates.All() {
-		if position := t.heads[slot].Position; t.heads[slot] == head {
-			plan.slots.Add(slot)
-		} else if position > head.Position && (plan.through == 0 || position < plan.through) {
+	plan := streamPlan{head: head, slots: t.selectSlots(candidates, func(other *change.Head) bool { return *other == head })}
+	for _, other := range t.listHeads(candidates) {
+		if position := other.Position; position > head.Position && (plan.through == 0 || position < plan.through) {
 			plan.through = position
 		}
 	}
@@ -66,7 +55,7 @@ func (m *Machine) assignSlots(now time.Duration) {
 func (m *Machine) createSlot(slot cluster.Slot) {
 	m.config.Host.CreateSlot(slot)
 	m.slots.held.Add(slot)
-	m.slots.heads[slot] = change.Head{}
+	m.slots.setHead(cluster.NewSlotSet(slot), change.Head{})
 }
 
 func (m *Machine) dropUnassignedSlots(now time.Duration) {
@@ -102,7 +91,7 @@ func (m *Machine) compareHeads(now time.Duration, resolver cluster.NodeID, other
 		m.sources.setDiverged(resolver, false)
 	}
 	for slot := range m.slots.selectSlots(m.getIdleSlots(), differs).All() {
-		m.handleDisagreement(now, resolver, m.slots.heads[slot], other)
+		m.handleDisagreement(now, resolver, m.slots.getHead(slot), other)
 		break
 	}
 }
@@ -151,14 +140,14 @@ func (m *Machine) planStreams(now time.Duration) {
 // chooseCatchUpStart returns the lowest head of the slots that are within maxLagRatio of the least lag.
 func (m *Machine) chooseCatchUpStart(behind cluster.SlotSet) (start change.Head) {
 	livePosition := m.streams[protocol.LiveLane].head.Position
-	for slot := range behind.All() {
-		if head := m.slots.heads[slot]; head.Position >= start.Position {
+	for _, head := range m.slots.listHeads(behind) {
+		if head.Position >= start.Position {
 			start = head
 		}
 	}
 	maxLag := max(maxLagRatio*(livePosition-start.Position), m.config.MinCopyLag)
-	for slot := range behind.All() {
-		if head := m.slots.heads[slot]; head.Position < start.Position && livePosition-head.Position <= maxLag {
+	for _, head := range m.slots.listHeads(behind) {
+		if head.Position < start.Position && livePosition-head.Position <= maxLag {
 			start = head
 		}
 	}

@@ -156,9 +156,7 @@ func (m *Machine) consumeMessage(now time.Duration, lane int, message *protocol.
 		needsPlan = true
 	default:
 		host.AppendRows(current.slots, message)
-		for slot := range current.slots.All() {
-			m.slots.heads[slot] = message.Through
-		}
+		m.slots.setHead(current.slots, message.Through)
 	}
 	if lane == protocol.LiveLane {
 		m.sources.progressAt = now
