@@ -6,6 +6,7 @@ package puller
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -20,9 +21,8 @@ import (
 
 // journal/read-tier.md has the reasons for these values.
 const (
-	// The batches of one shard are intervalPerShard times the number of shards apart, from minInterval to maxInterval.
-	maxInterval                   = time.Second
-	minInterval, intervalPerShard = 50 * time.Millisecond, 30 * time.Millisecond
+	// baseInterval separates the batches in a cluster of one shard.
+	baseInterval = 50 * time.Millisecond
 	// A batch ends at maxBatchCount or maxBatchBytes, but always admits one put.
 	maxBatchCount, maxBatchBytes = 4096, 8 << 20
 	// A put of more than maxPutBytes is the base of no delta, and is fetched only for a read.
@@ -147,9 +147,15 @@ func (p *Puller) drainQueue(shard cluster.ShardID, queue *shardQueue) {
 		}
 		delays.Reset()
 		if maxCount, delay = min(2*maxCount, maxBatchCount), 0; !hasMore {
-			delay = min(max(minInterval, intervalPerShard*time.Duration(len(p.views.Get().Shards))), maxInterval)
+			delay = computeInterval(len(p.views.Get().Shards))
 		}
 	}
+}
+
+// computeInterval returns the time between the batches of one shard. Batches cost calls in proportion to
+// shardCount/interval, and reads that precede their content in proportion to interval. The square root minimizes the sum.
+func computeInterval(shardCount int) time.Duration {
+	return time.Duration(float64(baseInterval) * math.Sqrt(float64(max(shardCount, 1))))
 }
 
 // takeBatch removes an empty queue.

@@ -83,11 +83,23 @@ func TestSteadyPutsArePulledInFewBatches(t *testing.T) {
 			f.enqueuePuts(1, 3)
 			time.Sleep(time.Millisecond)
 		}
-		f.inspectAfter(2*minInterval, func() {
+		f.inspectAfter(2*baseInterval, func() {
 			require.Len(t, f.stored, 3000)
 			require.Equal(t, "1234", f.stored[1234])
 			require.LessOrEqual(t, f.callCount, 22)
 		})
+	})
+}
+
+func TestContentOfManyShardsWaitsHalfASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.views = cluster.NewViewHolder(&cluster.View{Shards: make([]cluster.Shard, 100)})
+		f.enqueuePuts(1, 1)
+		time.Sleep(time.Millisecond)
+		f.enqueuePuts(1, 1)
+		f.inspectAfter(490*time.Millisecond, func() { require.Len(t, f.stored, 1) })
+		f.inspectAfter(10*time.Millisecond, func() { require.Len(t, f.stored, 2) })
 	})
 }
 
