@@ -100,23 +100,23 @@ func (q *query) exportTable(table *table, output io.Writer, buffer []byte) error
 // error precedes the end of its partition, or if the copy is not ahead of it. Nothing may append to slots meanwhile.
 func (s *Store) Import(ctx context.Context, slots cluster.SlotSet, input io.Reader) error {
 	for !slots.IsEmpty() {
-		copied, err := readExportHeader(slots, input)
-		if err == nil {
-			err = s.importPartition(ctx, copied, input)
-		}
-		if err != nil {
+		if err := s.importPartition(ctx, &slots, input); err != nil {
 			return fmt.Errorf("import slot %d: %w", slots.GetFirst(), err)
 		}
-		slots = slots.Subtract(copied.Slots)
 	}
 	return nil
 }
 
-func (s *Store) importPartition(ctx context.Context, copied *partitionManifest, input io.Reader) error {
+// importPartition reads the partition of the first of remaining, and removes its slots from remaining.
+func (s *Store) importPartition(ctx context.Context, remaining *cluster.SlotSet, input io.Reader) error {
 	// The query makes Close wait.
 	q := s.newQuery(ctx)
 	defer q.close()
-	if err := q.acquireSlots(copied.Slots, 0); err != nil {
+	if _, err := q.acquireSlot(remaining.GetFirst(), 0); err != nil {
+		return err
+	}
+	copied, err := readExportHeader(*remaining, input)
+	if err != nil {
 		return err
 	}
 	var tables []*table
@@ -146,6 +146,7 @@ func (s *Store) importPartition(ctx context.Context, copied *partitionManifest, 
 		tables = nil
 		wakeup.Notify(s.flushSignal)
 	}
+	*remaining = remaining.Subtract(copied.Slots)
 	return nil
 }
 
