@@ -13,6 +13,8 @@ const (
 	// A snapshot follows when the layers since the last have snapshotFactor times its bytes.
 	// So snapshots add at most half to the layers, and a scan reads at most three times the tree.
 	snapshotFactor = 2
+	// Fewer than minSnapshotRemovalCount deleted files cost a scan too little to be worth a snapshot.
+	minSnapshotRemovalCount = 64
 	// The numbers of small layers that are merged into one.
 	rowMergeCount     = 4
 	contentMergeCount = 8
@@ -35,9 +37,14 @@ func (t *tableSet) getGeneration(layerKind, snapshotKind tableKind) (result gene
 
 // findSnapshotPosition returns the end of the first layer at which g needs a snapshot, or 0.
 func (g generation) findSnapshotPosition(minIntervalBytes uint64) uint64 {
-	var size uint64
+	var size, recordCount, removalCount uint64
+	for _, snapshot := range g.snapshot {
+		recordCount = snapshot.RecordCount
+	}
 	for _, layer := range slices.Backward(g.layers) {
-		if size += layer.Size; size >= max(snapshotFactor*g.snapshot.sumSizes(), minIntervalBytes) {
+		size, recordCount, removalCount = size+layer.Size, recordCount+layer.RecordCount, removalCount+layer.RemovalCount
+		// Removals are small, and each also hides a put. A quarter of the records therefore wastes half of a scan.
+		if size >= max(snapshotFactor*g.snapshot.sumSizes(), minIntervalBytes) || removalCount >= max(recordCount/4, minSnapshotRemovalCount) {
 			return layer.Through
 		}
 	}

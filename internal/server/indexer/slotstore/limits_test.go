@@ -167,6 +167,25 @@ func TestReadsVisitFewTablesOfLongHistory(t *testing.T) {
 	}
 }
 
+func TestScansDoNotVisitManyDeletedFiles(t *testing.T) {
+	h := newHarness(t, newModel(1))
+	h.store.limits.minSnapshotIntervalBytes = 1 << 30
+	for _, kind := range []protocol.RowKind{protocol.PutRow, protocol.DeleteRow} {
+		rows := make([]protocol.SlotRow, 2*minSnapshotRemovalCount*targetPartitionCount)
+		for index := range rows {
+			rows[index] = protocol.SlotRow{
+				Kind: kind, Key: fmt.Sprint(index), Position: h.head + 1, Status: change.StatusApplied, BaseVersion: h.head,
+			}
+		}
+		h.head++
+		h.store.Append(h.slots, makeHead(h.head-1), makeHead(h.head), rows)
+		require.NoError(t, errors.Join(h.flushSlots(h.slots), h.store.compactPartitions(newPacer(t.Context(), nil))))
+	}
+	page, _, err := h.store.ReadTree(t.Context(), &protocol.ReadTree{Slots: h.slots, Position: h.head})
+	require.NoError(t, err)
+	require.Equal(t, &protocol.TreePage{}, page, "a page that visits deleted files ends early")
+}
+
 func TestEvictionLeavesRoomAndKeepsLiveContent(t *testing.T) {
 	h := newHarness(t, generateModel(9, 3000))
 	h.writeHistory(100)

@@ -49,6 +49,8 @@ type tableMetadata struct {
 	Slots cluster.SlotSet
 	positionRange
 	Number, Size, RecordCount uint64
+	// RemovalCount of the records end the life of a file or a directory.
+	RemovalCount uint64
 	// Checksum is the XXH64 of the file.
 	Checksum uint64
 }
@@ -59,7 +61,7 @@ func (m *tableMetadata) Code(c *codec.Coder) {
 		c.Fail("table has kind %d", m.Kind)
 	}
 	m.Slots.Code(c)
-	for _, field := range []*uint64{&m.First, &m.Through, &m.Number, &m.Size, &m.RecordCount, &m.Checksum} {
+	for _, field := range []*uint64{&m.First, &m.Through, &m.Number, &m.Size, &m.RecordCount, &m.RemovalCount, &m.Checksum} {
 		codec.Uint(c, field)
 	}
 }

@@ -90,7 +90,9 @@ func (d *directory) writeTable(
 				filter.AddKey(record.name)
 			}
 			metadata.First = min(metadata.First, record.position)
-			metadata.RecordCount++
+			if metadata.RecordCount++; kind == rowLayer && record.name[0] != attemptSpace && record.isRemoval() {
+				metadata.RemovalCount++
+			}
 			if err := cmp.Or(writer.Set(key, record.value), pacer.addWork(len(key)+len(record.value))); err != nil {
 				writer.Close()
 				return err
