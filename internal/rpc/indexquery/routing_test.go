@@ -7,11 +7,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
@@ -117,4 +119,44 @@ func TestManyLongPathsAreReadAtOnePositionWhileSlotsMove(t *testing.T) {
 	for index, query := range queries {
 		require.Equal(t, change.Entry{Path: query.Path, Version: position, Size: uint64(len(query.Path))}, files[index].Entry)
 	}
+}
+
+func TestGroupsAreAskedInParallelForTheirShareOfAScan(t *testing.T) {
+	const nodeCount = 16
+	var requestCount wakeup.Watermark
+	var lastNumber, pageBytes atomic.Uint64
+	waitForAllGroups := func(ctx context.Context, round uint64) error {
+		requestCount.Advance(lastNumber.Add(1))
+		return requestCount.Wait(ctx, round*nodeCount)
+	}
+	nodes := make([]*calltest.Node, nodeCount)
+	for index := range nodes {
+		nodes[index] = calltest.StartNode(t)
+		transport.HandleCall(nodes[index].Calls, protocol.ReadPositionsCall, auth.Reader,
+			func(ctx context.Context, _ *protocol.ReadPositions) (*protocol.PositionPage, error) {
+				return &protocol.PositionPage{Positions: []uint64{uint64(index + 1)}, Next: 100}, waitForAllGroups(ctx, 1)
+			})
+		transport.HandleCall(nodes[index].Calls, protocol.ReadTreeCall, auth.Reader,
+			func(ctx context.Context, request *protocol.ReadTree) (*protocol.TreePage, error) {
+				pageBytes.Store(uint64(request.MaxPageBytes))
+				return &protocol.TreePage{}, waitForAllGroups(ctx, 2)
+			})
+	}
+	dialer := calltest.NewDialer(t, cluster.Indexer, nodes...)
+	view := dialer.Views.Get().Clone()
+	for index, member := range view.ListNodes(cluster.Indexer) {
+		slots := cluster.NewSlotRange(index*cluster.SlotCount/nodeCount, (index+1)*cluster.SlotCount/nodeCount)
+		view.Groups = append(view.Groups, cluster.Group{ID: cluster.GroupID(index + 1), Members: []cluster.NodeID{member}, Slots: slots})
+	}
+	view.Version++
+	dialer.Views.Update(view)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	page, err := NewClient(dialer).ListPositions(ctx, protocol.PositionQuery{Prefix: "d", From: 1, To: 99})
+	require.NoError(t, err)
+	require.Len(t, page.Positions, nodeCount)
+	for _, err := range NewClient(dialer).ListEntries(ctx, 1, "") {
+		require.NoError(t, err)
+	}
+	require.EqualValues(t, ComputeScanBytes(view), nodeCount*pageBytes.Load())
 }
