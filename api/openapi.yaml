@@ -317,7 +317,7 @@ paths:
                         supported_version: {type: integer, description: The highest cluster version that the node can read.}
                   groups:
                     type: array
-                    description: The groups of indexers, which share 128 slots.
+                    description: The groups of indexers, which share 1,024 slots.
                     items:
                       type: object
                       required: [id, members, slot_count]

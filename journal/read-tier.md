@@ -53,7 +53,7 @@ The indexer's own lag is no criterion, because changing the source would then ad
 
 **Content is pulled every 50 ms, not every second.** A popular file is read within a second of each edit, so with pulls a second apart such
 a read has to fetch. The interval also bounds the time in which a shard's outage can make a delta unreadable. It grows with the number
-of shards, so that one indexer makes at most 200 such calls a second.
+of shards; see below.
 
 Measured with the campaign profile at 500 saves/s (200 agents, 30,000 files, 4 indexers, 15 s), alternately, each run verified.
 Each run had 17,000 to 18,000 agents' reads. The machine was far overloaded, so there are counts but no latencies.
@@ -64,6 +64,20 @@ Each run had 17,000 to 18,000 agents' reads. The machine was far overloaded, so 
 | 1 s | 2,798, 2,762, 1,731 |
 
 Sending small content with the headers was not built. At this load it could remove at most the remaining 1.5% of fetches.
+
+**The interval grows with the square root of the shards.** It had been 30 ms for each shard, up to 1 s. An event simulation, not a cluster, gave these figures for
+600,000 campaign tasks at 60,000 a second and 64 groups. It has no retries of losers and no network delay. Calls are one indexer's batches and fetches a second.
+
+| Interval | 17 shards: reads that fetch; calls | with the queue along | 100 shards | with the queue along |
+| --- | --- | --- | --- | --- |
+| 0.1 s | 4.0%; 209 | 3.9%; 184 | 3.7%; 955 | 3.7%; 930 |
+| 0.25 s | 9.2%; 161 | 7.6%; 102 | 9.2%; 492 | 8.9%; 433 |
+| 0.51 s | 16.2%; 209 (before) | 9.0%; 92 | 16.3%; 374 | 14.6%; 263 |
+| 1 s | 25.9%; 322 | 9.0%; 91 | 26.0%; 402 (before) | 18.4%; 215 |
+
+The old intervals saved no calls in a burst: each batch that they avoided caused more than one fetch. Fetches are about 350 times the interval, and batches the shards divided by it,
+so the sum is least near 50 ms times the root of the shards: 0.21 s and 0.5 s. At 20,000 saves a second that costs calls: 215 instead of 140 with 100 shards.
+Letting a fetch take its shard's whole queue along would save a further third of the calls. It was not built: the read would wait for that batch, and 110 calls are about 5% of an indexer's reads.
 
 **The groups derived from a list of indexers are pairs.** Each member ingests all of its group's rows and content, so triples cost half as much again,
 and everything in a slot can be recomputed.
