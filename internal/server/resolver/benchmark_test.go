@@ -29,7 +29,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/testutil/resolvertest"
 )
 
-// editGenerator makes single edits that all apply.
+// editGenerator makes edits that all apply.
 type editGenerator struct {
 	random    *rand.Rand
 	position  uint64
@@ -37,19 +37,29 @@ type editGenerator struct {
 	sequences [4000]uint64
 }
 
-func (g *editGenerator) generateEdit(file int) ordering.Change {
-	log, path := g.random.IntN(
-		len(g.sequences),
-	), fmt.Sprintf(
-		"project%d/package%d/internal/source_file_%d.go",
-		file/50_000,
-		file/50,
-		file%50,
-	)
-	header := change.Header{Operations: []change.Operation{{Kind: change.Put, Path: path, BaseVersion: g.versions[file]}}}
+func (g *editGenerator) generateEdit(files ...int) ordering.Change {
+	var header change.Header
 	g.position++
-	g.versions[file], g.sequences[log] = g.position, g.sequences[log]+1
+	for _, file := range files {
+		path := fmt.Sprintf("project%02d/components/package%05d/internal/implementation/source_file_%02d.go", file/50_000, file/10, file%10)
+		header.Operations = append(header.Operations, change.Operation{
+			Kind: change.Put, Path: path, BaseVersion: g.versions[file], Size: 16_000, StoredSize: 16_000,
+		})
+		g.versions[file] = g.position
+	}
+	log := g.random.IntN(len(g.sequences))
+	g.sequences[log]++
 	return ordering.Change{Log: protocol.LogID(log), Agent: "agent-0000", Sequence: g.sequences[log], Header: codec.Append(nil, &header)}
+}
+
+// generateRandomEdit writes 2.6 files on average, as a save of the campaign load does.
+func (g *editGenerator) generateRandomEdit() ordering.Change {
+	files := make([]int, []int{1, 1, 1, 1, 9}[g.random.IntN(5)])
+	for index := range files {
+		files[index] = g.random.IntN(len(g.versions))
+	}
+	slices.Sort(files)
+	return g.generateEdit(slices.Compact(files)...)
 }
 
 func createFiles() (*editGenerator, *pipeline.Pipeline) {
@@ -67,7 +77,7 @@ func BenchmarkPipeline(b *testing.B) {
 		b.Run(fmt.Sprint(changesPerCut, " changes per cut"), func(b *testing.B) {
 			changes := make([]ordering.Change, b.N)
 			for index := range changes {
-				changes[index] = generator.generateEdit(generator.random.IntN(len(generator.versions)))
+				changes[index] = generator.generateRandomEdit()
 			}
 			var batches feedsource.BatchBuilder
 			byteCount, startTime := 0, cputime.GetProcessTime()
@@ -89,7 +99,7 @@ func BenchmarkPipeline(b *testing.B) {
 func (g *editGenerator) encodeCut(number uint64, count int) (encodedReport, encodedCut []byte) {
 	report, cut := new(protocol.ReportDurable), protocol.Cut{Number: number, FirstPosition: g.position + 1}
 	for range count {
-		edit := g.generateEdit(g.random.IntN(len(g.versions)))
+		edit := g.generateRandomEdit()
 		segment := protocol.SegmentID(edit.Log + 1)
 		report.Segments = append(report.Segments, protocol.SegmentReport{
 			Segment:      segment,
@@ -144,9 +154,9 @@ func startInstance(b *testing.B, restored *pipeline.Pipeline, handleFeed func(*p
 	return current
 }
 
-// BenchmarkRole times everything but the network: decoding, ordering, the pipeline, the disk, snapshots and the feed to eight indexers.
+// BenchmarkRole times everything but the network: decoding, ordering, the pipeline, the disk, snapshots and the feed to 32 indexers.
 func BenchmarkRole(b *testing.B) {
-	const changesPerCut, cutsInFlight, indexerCount = 2000, 32, 8
+	const changesPerCut, cutsInFlight, indexerCount, groupCount = 800, 2, 32, 64
 	generator, restored := createFiles()
 	firstPosition := generator.position
 	reports, cuts := make([][]byte, 1+b.N/changesPerCut), make([][]byte, 1+b.N/changesPerCut)
@@ -163,7 +173,7 @@ func BenchmarkRole(b *testing.B) {
 	go node.RunPeriodically(current.lifetime, 10*time.Millisecond, func() {
 		for indexer := range indexerCount {
 			stream := protocol.FeedStream{ID: uint64(indexer + 1), After: max(sentPositions[indexer].Load(), firstPosition)}
-			stream.Slots = cluster.NewSlotRange(indexer*cluster.SlotCount/indexerCount, (indexer+1)*cluster.SlotCount/indexerCount)
+			stream.Slots = cluster.NewSlotRange(indexer*cluster.SlotCount/groupCount, (indexer+1)*cluster.SlotCount/groupCount)
 			stream.OutcomeSlots = stream.Slots
 			current.feed.handleWatch(
 				cluster.NodeID(10+indexer),
