@@ -64,8 +64,8 @@ func (g *editGenerator) generateRandomEdit() ordering.Change {
 
 func createFiles() (*editGenerator, *pipeline.Pipeline) {
 	generator, p := &editGenerator{random: rand.New(rand.NewPCG(0, 0))}, &pipeline.Pipeline{State: rule.New(rule.Seed{1, 2})}
-	for file := range generator.versions {
-		p.ResolveChanges([]ordering.Change{generator.generateEdit(file)}, func(*block.Block) {})
+	for file := 0; file < len(generator.versions); file += 5 {
+		p.ResolveChanges([]ordering.Change{generator.generateEdit(file, file+1, file+2, file+3, file+4)}, func(*block.Block) {})
 	}
 	return generator, p
 }

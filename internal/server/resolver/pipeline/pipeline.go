@@ -2,6 +2,7 @@
 package pipeline
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -111,7 +112,11 @@ type publishFunc = func(*block.Block)
 // ResolveChanges returns once publish has had every change.
 func (p *Pipeline) ResolveChanges(changes []ordering.Change, publish publishFunc) {
 	// Waking other processors costs more than they would save on a few blocks.
-	const maxSerialBlockCount = 2
+	// With two, the other one serves the network, so only a backlog is worth it.
+	maxSerialBlockCount := 2
+	if runtime.GOMAXPROCS(0) <= 2 {
+		maxSerialBlockCount = 48
+	}
 	if p.blocks = SplitIntoBlocks(p.blocks[:0], changes); len(p.blocks) > maxSerialBlockCount {
 		p.resolveInParallel(p.blocks, publish)
 	} else {
