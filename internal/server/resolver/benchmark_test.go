@@ -199,6 +199,32 @@ func BenchmarkRole(b *testing.B) {
 	b.ReportMetric(float64(cputime.GetProcessTime()-startTime)/float64(b.N), "cpu-ns/op")
 }
 
+// BenchmarkRoundsDuringSnapshot times rounds of 60,000 changes a second while a snapshot of 2 million files is written.
+func BenchmarkRoundsDuringSnapshot(b *testing.B) {
+	const changesPerCut, cutInterval = 750, 12500 * time.Microsecond
+	generator, restored := createFiles()
+	restored.ReplayBytes.Store(0)
+	current, changes := startInstance(b, restored, nil), make([]ordering.Change, changesPerCut)
+	var durations []time.Duration
+	for rounds := time.Tick(cutInterval); b.Loop(); {
+		result := make(chan error, 1)
+		go func() { result <- current.store.WriteSnapshot(current.lifetime, restored.State, &restored.StateMutex) }()
+		for ; len(result) == 0; <-rounds {
+			for index := range changes {
+				changes[index] = generator.generateRandomEdit()
+			}
+			startTime := time.Now()
+			current.publishChanges(changes)
+			durations = append(durations, time.Since(startTime))
+			restored.ReplayBytes.Store(0) // the instance must not start its own snapshot
+		}
+		require.NoError(b, <-result)
+	}
+	slices.Sort(durations)
+	b.ReportMetric(durations[len(durations)/2].Seconds()*1000, "median-round-ms")
+	b.ReportMetric(durations[len(durations)-1].Seconds()*1000, "max-round-ms")
+}
+
 // BenchmarkLargestChange times what later outcomes wait for on the resolver, once 100,000 creations have been parsed.
 func BenchmarkLargestChange(b *testing.B) {
 	generator, restored := createFiles()

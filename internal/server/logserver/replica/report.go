@@ -23,8 +23,6 @@ const (
 	repeatDelay = 2 * roundLength
 	// Both then back off to maxRepeatInterval.
 	maxRepeatInterval = 3 * roundLength
-	// After bypassDelay, repeats also go to the resolvers, because both of the shard's aggregators may be down or cut off.
-	bypassDelay = time.Second
 	// When cuts are late, every tail is due. All shards together then repeat clusterRepeatCount tails at a time.
 	clusterRepeatCount = 4096
 )
@@ -97,8 +95,9 @@ func (r *reporter) repeatTails(now time.Duration, due []*segment) {
 	r.sendTails(now, due, true)
 }
 
+// listRecipients adds the resolvers once a tail is long overdue, because both of the shard's aggregators may be down or cut off.
 func (r *reporter) listRecipients(now time.Duration, segments []*segment, repeated bool) []cluster.NodeID {
-	if !repeated || !slices.ContainsFunc(segments, func(s *segment) bool { return now-s.advancedAt >= bypassDelay }) {
+	if !repeated || !slices.ContainsFunc(segments, func(s *segment) bool { return now-s.advancedAt >= round.Lease }) {
 		return r.aggregators
 	}
 	recipients := slices.Concat(r.aggregators, r.config.Views.Get().ListResolvers())

@@ -18,7 +18,7 @@ import (
 const (
 	fileMagic     = "cutlog resolver\x00"
 	formatVersion = 2
-	// Version 1 differs only in that no record has a running hash.
+	// Version 1 differs only in that no record has a running hash, and a snapshot has no deep paths.
 	minFormatVersion = 1
 	frameHeaderBytes = 8
 	fileHeaderBytes  = frameHeaderBytes + len(fileMagic) + 1
@@ -61,14 +61,15 @@ func makeFileHeader() []byte {
 type frameReader struct {
 	source      io.Reader
 	offset, end int64
+	// version is set by readFile.
+	version byte
 }
 
 func newFrameReader(file io.ReaderAt, offset, end int64) *frameReader {
 	const maxBufferBytes = 256 << 10
 	return &frameReader{
-		bufio.NewReaderSize(io.NewSectionReader(file, offset, end-offset), int(min(end-offset, maxBufferBytes))),
-		offset,
-		end,
+		source: bufio.NewReaderSize(io.NewSectionReader(file, offset, end-offset), int(min(end-offset, maxBufferBytes))),
+		offset: offset, end: end,
 	}
 }
 
@@ -114,6 +115,8 @@ func (s *Store) readFile(name string, read func(*frameReader) error) (err error)
 	case header[len(fileMagic)] < minFormatVersion || header[len(fileMagic)] > formatVersion:
 		return fmt.Errorf("%w: %s has version %d, expected %d; use the release that wrote it, or delete the directory to recompute it",
 			ErrUnknownFormat, s.getPath(name), header[len(fileMagic)], formatVersion)
+	default:
+		frames.version = header[len(fileMagic)]
 	}
 	return read(frames)
 }

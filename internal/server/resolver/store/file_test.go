@@ -30,6 +30,14 @@ func TestUnknownFormatIsRefused(t *testing.T) {
 	require.NotErrorIs(t, err, ErrDamaged)
 }
 
+func TestSnapshotOfAnEarlierFormatIsIgnored(t *testing.T) {
+	opened, err := openWithFile(t, snapshotName, appendFrame(nil, append([]byte(fileMagic), 1)))
+	require.NoError(t, err)
+	state, err := opened.ReadSnapshot(t.Context())
+	require.NoError(t, err)
+	require.Nil(t, state)
+}
+
 func FuzzTornChunk(f *testing.F) {
 	history := resolvertest.NewHistory()
 	history.AddBlock(1, change.Operation{Kind: change.Put, Path: "first"})

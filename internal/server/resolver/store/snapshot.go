@@ -46,17 +46,20 @@ func (s *Store) WriteSnapshot(ctx context.Context, state *rule.Resolver, lock sy
 	return disk.SyncDirectory(files, s.options.Directory)
 }
 
-// ReadSnapshot returns the live state at some position of the history, or nil if there is no snapshot.
+// ReadSnapshot returns the live state at some position of the history, or nil if there is no snapshot of the current format.
 // It deletes a snapshot that is damaged or that contradicts the history, and returns ErrDamaged.
 func (s *Store) ReadSnapshot(ctx context.Context) (state *rule.Resolver, err error) {
 	err = s.readFile(snapshotName, func(frames *frameReader) (err error) {
+		if frames.version < formatVersion {
+			return nil
+		}
 		state, err = rule.ReadSnapshot(func() ([]byte, error) {
 			part, err := frames.readFrame()
 			return part, errors.Join(err, ctx.Err())
 		})
 		return err
 	})
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && state == nil {
 		return nil, nil
 	}
 	if err == nil {
