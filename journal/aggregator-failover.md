@@ -89,3 +89,5 @@ It also needs a timeout that fits the network and the load, and two aggregators 
 
 A small cluster has a simpler way to save that CPU. In the emulation's runs `--aggregators 0` was as cheap as one aggregator and no slower, so it suits a cluster of a few shards;
 with hundreds of log servers each indexer would receive all their reports.
+
+A large cluster now sends only the tails to both: see [rounds](rounds.md).

@@ -55,3 +55,5 @@ Five sequencers on their own machines, 4 ms flushes, 10,000 saves/s, alternating
 
 Overlap gains about 2 ms at the median; the p99 is within the noise. One run with 300 log servers showed no gain, but its acknowledgements, which overlap
 cannot affect, were also twice as slow as before. It is on. A commit on a fast disk and network takes under 2 ms, so there it changes nothing.
+
+A large cluster now also spaces its cuts: see [rounds](rounds.md).
