@@ -1,7 +1,9 @@
 package failover
 
 import (
+	"archive/zip"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -150,6 +152,24 @@ func TestRestartedStaleNodesServeNoClient(t *testing.T) {
 	startNodes(sequencers)
 	waitUntilSuperseded(t, staleNodes...)
 	requireRefusal()
+}
+
+func TestDirectoryOfAReleaseWithoutHistoryIDsJoinsNoNewHistory(t *testing.T) {
+	t.Parallel()
+	const archivePath = "../upgrade/testdata/1a5332c.zip"
+	c := testcluster.StartFromArchive(t, archivePath)
+	c.Stop()
+	sequencers, others := bootstrapAgain(c, nil)
+	archive, err := zip.OpenReader(archivePath)
+	require.NoError(t, err)
+	defer archive.Close()
+	stale := c.GetNode("logserver-1")
+	released, err := fs.Sub(archive, stale.Name)
+	require.NoError(t, err)
+	require.NoError(t, os.CopyFS(stale.DataDirectory, released))
+	startNodes(slices.Concat(sequencers, others))
+	waitUntilSuperseded(t, stale)
+	requireOnlyNewHistory(t, c.Servers[0])
 }
 
 func TestStaleNodeWithADamagedStateFileJoinsNoOtherHistory(t *testing.T) {

@@ -99,7 +99,7 @@ func (h *ViewHolder) Update(view *View) {
 	current := h.view.Load()
 	isNewer := view.HistoryID == current.HistoryID && view.Version > current.Version
 	addsHistoryID := current.HistoryID == "" && view.HistoryID != "" && view.Version >= current.Version
-	if view.ClusterID == current.ClusterID && (isNewer || addsHistoryID) {
+	if view.ClusterID == current.ClusterID && (isNewer || addsHistoryID) && !current.PredatesBootstrap(view) {
 		if h.clusterFile != nil {
 			view = overrideAddresses(view, h.clusterFile.Nodes)
 		}

@@ -99,6 +99,13 @@ type View struct {
 	SubstituteResolvers []NodeID `json:"substitute_resolvers,omitempty"`
 	// ClusterVersion is supported by every member, and never falls. It is 0 until the first leader commits it.
 	ClusterVersion uint32 `json:"cluster_version,omitempty"`
+	// BootstrapVersion is the SupportedVersion of the release that bootstrapped the history, or 0 if that was below 3.
+	BootstrapVersion uint32 `json:"bootstrap_version,omitempty"`
+}
+
+// PredatesBootstrap reports whether v is left from a release without history IDs, and other's history began in a later release.
+func (v *View) PredatesBootstrap(other *View) bool {
+	return v.Version > 0 && v.HistoryID == "" && v.BootstrapVersion < other.BootstrapVersion
 }
 
 // viewFormatVersion is the layout that Code writes; see docs/formats/sequencer.md.
@@ -140,6 +147,7 @@ func (v *View) Code(c *codec.Coder) {
 	}
 	codec.Values(c, &v.Groups)
 	codec.Slice(c, &v.SubstituteResolvers, codec.Uint)
+	codec.Uint(c, &v.BootstrapVersion)
 }
 
 // Clone returns a copy that the caller may modify.

@@ -84,6 +84,10 @@ func (d *Dialer) pollNodes(ctx context.Context, members []cluster.Node, poll *Vi
 				}
 				return
 			}
+			if known.PredatesBootstrap(view) {
+				poll.ForeignNodes = append(poll.ForeignNodes, member.ID)
+				return
+			}
 			if newest == nil || view.Version > newest.Version {
 				newest = view
 			}
@@ -99,8 +103,12 @@ func (d *Dialer) pollNodes(ctx context.Context, members []cluster.Node, poll *Vi
 
 // requestPeerView names no target, because a member that has taken over the address serves as well.
 func (d *Dialer) requestPeerView(ctx context.Context, member cluster.Node, known *cluster.View) (*cluster.View, bool, error) {
+	version := known.Version
+	if known.HistoryID == "" {
+		version = 0 // versions are comparable only within a history
+	}
 	// Unlike newViewRequest, this keeps the connection, because a node's polls repeat.
-	request := Request{Method: http.MethodGet, Path: fmt.Sprintf("%s?newer_than=%d", PeerViewPath, known.Version)}
+	request := Request{Method: http.MethodGet, Path: fmt.Sprintf("%s?newer_than=%d", PeerViewPath, version)}
 	response, err := d.requestView(ctx, d.getNodeURL(member).String(), request, known)
 	if err != nil {
 		return nil, false, err

@@ -51,7 +51,7 @@ func (p *process) synchronizeView(ctx context.Context) {
 	}
 	p.sendHeartbeat()
 	p.RunAtControlStride(ctx, viewPollInterval, func() {
-		if !p.heartbeats.AreAcknowledged(p.Views.Get()) || p.isSuperseded.Load() {
+		if view := p.Views.Get(); !p.heartbeats.AreAcknowledged(view) || p.isSuperseded.Load() || view.HistoryID == "" {
 			p.pollHistory(ctx)
 		}
 	})

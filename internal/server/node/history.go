@@ -32,7 +32,7 @@ func (p *process) newUnverifiedError() error {
 }
 
 func (p *process) describeSupersededHistory() string {
-	return fmt.Sprintf("its data directory holds history %s, but the other members hold another; "+
+	return fmt.Sprintf("its data directory holds history %q, but the other members hold another; "+
 		"if the cluster was bootstrapped again, stop the node and empty that directory", p.Views.Get().HistoryID)
 }
 

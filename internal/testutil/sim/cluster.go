@@ -34,7 +34,7 @@ func (s *simulation) createCluster() error {
 	s.namedNodeCount = len(file.Nodes)
 	s.initialView, s.newestView = file.GetView(), file.GetView()
 	bootstrapView := file.GetView()
-	bootstrapView.Version = 1
+	bootstrapView.Version, bootstrapView.BootstrapVersion = 1, cluster.SupportedVersion
 	s.observeView(bootstrapView)
 	for _, id := range bootstrapView.ListVoters() {
 		storage := raftstoretest.NewMemoryStorage()

@@ -153,7 +153,7 @@ func (s *state) addLoadedLog(log *agentLog) {
 // MakeInitialRows returns the store of a new cluster.
 func MakeInitialRows(view *cluster.View) []protocol.Row {
 	initial := view.Clone()
-	initial.Version = 1
+	initial.Version, initial.BootstrapVersion = 1, cluster.SupportedVersion
 	version := integerRow(formatVersion)
 	return []protocol.Row{
 		{Key: []byte{prefixFormat}, Value: codec.Append(nil, &version)},
