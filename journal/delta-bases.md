@@ -43,6 +43,9 @@ Longer chains exist already. An indexer decodes one in sections of 32 MiB, and s
 I had expected far less memory. Three heap profiles show 195 to 270 MB live; the rest is presumably the headroom that an indexer gives its collector. The old reads succeeded in these runs,
 although the whole chain exceeds a frame; presumably a retry met a whole copy that the background work had stored meanwhile.
 
+The collector explains part of it. Its percentage was chosen twice a second, for a live heap that had since grown, and up to twice the bound of 1 GiB was tolerated. It is now checked after each collection,
+with a tolerance of a quarter. For 150 edits, the peaks of two indexers in three rebuilds fell from 2.3 to 2.8 GiB to 1.7 to 2.0. The versions did not alternate, and the cost in CPU was not measured.
+
 ## From the read until the save
 
 **Problem.** In a burst, bases left the agents' 3 MiB caches, and saves became whole files. There were two further causes: a save that was refused as overloaded had already given up its base,
@@ -81,3 +84,15 @@ Now each query carries its share of the budget, and the indexer omits a larger f
 Its error was `unavailable`, so Python retried an archive until its timeout. A sync records its target first, and so could not get past that position even after a repair.
 Now the client asks each member of the group to decode the version. Only their unanimous failure makes the error permanent, because an export then omits the file for good.
 The status knows only the versions that somebody has read; finding the others would need the decoding of every put.
+
+## What a review found
+
+Five kinds of broken content were tried on a cluster, four of them through the Go client, HTTP and the commands.
+
+| Case | Result | Now |
+| --- | --- | --- |
+| The version declares its predecessor's hash | `revert`, which the error advises, printed "nothing was reverted". | It reads such a put. |
+| An empty version with a wrong hash | Two HTTP requests returned 200. | 422 |
+| A delta of the first releases' encoding, which names a missing record | A read waited until its timeout of 12 s. | Log servers refuse that encoding in new records. A stored one is unchanged. |
+| One indexer of the group is paused or down | `unavailable`, because every member must confirm. | Unchanged. |
+| A checkout already has the declared content | `sync` does not read the version. A later save repairs it. | Unchanged: the checkout has the right bytes. |

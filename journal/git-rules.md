@@ -27,7 +27,7 @@ and in a directory, through `fsck --strict`, a clone with `transfer.fsckObjects`
 
 | We refused | git | Now |
 | --- | --- | --- |
-| A syntax error, a missing value, `update = often` | fsck and the clone pass. `status` exits for the root's file in a tree with a submodule. | Accepted. A save cannot know whether the tree has one, and another save repairs the file. |
+| A syntax error, a missing value, `update = often` | fsck and the clone pass. Other commands exit for the root's file; see below. | Accepted below the root. |
 | `shallow = 1k`, a NUL in a value, a name of 5,000 bytes, a long line after a NUL in `.gitattributes` | All pass. | Accepted. |
 | `https://{{host}}/a`, a bad port or escape | 2.56.0 refuses; 2.39.5 does not. | Refused. So is a host with a colon outside brackets, which git accepts. |
 | A symlink target with a NUL | All pass, but no file system holds that target. | Refused. |
@@ -39,3 +39,10 @@ The test now requires agreement in both directions, except for HTTP URLs. Three 
 - `git fast-import` exits at a submodule whose id is that of a blob in the same stream. The export tries again, and then sees the object's type.
 
 Checking each component cost 584 ns for a typical path. A shortcut for paths without `.g` gained nothing, because of `.go`. With `.git` it is 168 ns (single runs).
+
+## Review of the replaced tests
+
+The comparison with fsck in both directions is stricter than the test that it replaced. But the same change accepted those files at the root too, deleted `TestValuesOnWhichGitExitsAreRefused`,
+and changed an input of `TestSavesThatGitRefusesAreRefused`. That lost strictness. With git 2.39.5 and ten such root files, `git fetch` failed for all, even without a submodule, and
+`git checkout` for eight in a tree with one. A syntax error below the root failed neither. So the root's file is refused again, the input is restored, and
+`TestRootModulesFileIsRefusedExactlyWhenGitExitsOnIt` compares 32 files with those two commands.

@@ -42,3 +42,14 @@ Single runs, on a machine with a load average of 60 to 130. The longest wait for
 
 On two cores, the new code took longer to reach its rate in both runs, and an agent waited up to 13.1 and 4.7 s, against 4.8 and 4.2. On one core every variant starved an agent for over 11 s, and the run with 557 had 25 elections.
 The pacer's batches may have saved packets there. If a quiet machine confirms that, limiting the batches in flight would restore them without a timer.
+
+## Review of the replaced tests
+
+| Test | Verdict |
+| --- | --- |
+| The pacing tests of the writer and the transport, and `TestTaskCanShareThePreviousTurn` | Their mechanisms are deleted. `TestReplicasThatAreAllLateGetNoResendAndNoRoll` covers the resends and rolls under overload. |
+| `TestSlowReplicasGetFewRetransmissions` | Stricter: no resend in 10 s, instead of three in 4 s. |
+| `TestLateOutcomeMovesTheSubscription` | Its successors checked neither the new cursor nor the stop at the former indexer. `TestMovedSubscriptionStartsAtTheNextOutcomeAndStopsTheFormerOne` restores both. |
+| `TestGapIsUnknownWhileAnEarlierForwardMayArrive` | As strict. A reported loss now causes the second forward, instead of a timeout. |
+| `runLoad` | As strict. It responds to the new queries, and a new case keeps the indexers silent. |
+| Waits that name other constants | The durations are equal. |

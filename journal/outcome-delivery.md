@@ -65,3 +65,6 @@ Polling for those by cursor was rejected on paper: a gateway's 50,000 idle logs 
 | | now | 17.3 s | 1.3 and 1.3 GiB |
 
 An indexer no longer holds a `QueryChange` until its change is published. That needed every agent's outcomes, and the sender repeats the query after 50 ms anyway.
+
+A review found the changed tests as strict as before. `TestQueryWaitsForItsChange` went with that wait, and its successor keeps both responses. The test with the slots down now needs
+every outcome while they stay down, and the simulator's group outage has lost an exception.
