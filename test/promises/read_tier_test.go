@@ -73,13 +73,17 @@ func TestGroupThatIsCutOffServesNothingStale(t *testing.T) {
 	shortTimeoutGateway := r.gateways[0]
 	shortTimeoutGateway.serverTimeout = time.Second
 	readers, position := []recordedDriver{r.recordHTTP(shortTimeoutGateway)}, uint64(2)
-	// Each Go client sees position 2 in another way.
-	for _, kind := range []string{"receipt", "head", "history", "directory"} {
+	// Each Go client sees position 2 in another way. A listing is none, because it needs both groups.
+	for _, kind := range []string{"receipt", "head", "history", "file"} {
 		connected := r.dialGo(t.Context(), client.Config{DisableCache: true}, 2*time.Second)
 		attemptCount := 0
 		retryUnknown(r, func() (response, error) {
 			if attemptCount++; kind != "receipt" {
-				return connected.runQuery(query{Kind: kind, At: &position, Prefix: fmt.Append(nil, attemptCount%directoryCount)})
+				q := query{Kind: kind, At: &position, Prefix: fmt.Append(nil, attemptCount%directoryCount)}
+				if kind == "file" {
+					q.Path, q.Prefix = fmt.Appendf(nil, "%s/file", q.Prefix), nil
+				}
+				return connected.runQuery(q)
 			}
 			_, err := connected.client.WaitForOutcome(testcluster.NewContext(t), "agent", 2)
 			return response{}, err
