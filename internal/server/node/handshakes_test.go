@@ -85,3 +85,21 @@ func TestConnectionsOfOneAgentHaveOneCaller(t *testing.T) {
 	SetCaller(second, "agent")
 	require.Equal(t, []string{"agent", "agent", "host:3"}, []string{GetCaller(first), GetCaller(second), GetCaller(reader)})
 }
+
+// loopbackConnection has only a remote address.
+type loopbackConnection struct {
+	net.Conn
+	port int
+}
+
+func (c loopbackConnection) RemoteAddr() net.Addr {
+	return &net.TCPAddr{IP: net.IPv6loopback, Port: c.port}
+}
+
+func TestOperatorHandshakeDoesNotShareTheQueueOfItsHost(t *testing.T) {
+	getFlow := func(port int, protocols ...string) uint64 {
+		return getHandshakeFlow(&tls.ClientHelloInfo{Conn: loopbackConnection{port: port}, SupportedProtos: protocols})
+	}
+	require.Equal(t, getFlow(1), getFlow(2, "http/1.1"))
+	require.NotEqual(t, getFlow(1), getFlow(1, "http/1.1", transport.OperatorProtocol))
+}
