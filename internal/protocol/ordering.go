@@ -98,19 +98,6 @@ func OmitHeaders(reports []SegmentReport) []SegmentReport {
 	return reports
 }
 
-// ReportDurable goes from an aggregator to every resolver. Tail is unused.
-type ReportDurable struct {
-	Segments []SegmentReport
-	// StandbySegments are of the shards for which the sender is the standby. They have headers only after WatchHeaders.
-	StandbySegments []SegmentReport
-}
-
-// Code implements codec.Value.
-func (m *ReportDurable) Code(c *codec.Coder) {
-	codec.Values(c, &m.Segments)
-	codec.Values(c, &m.StandbySegments)
-}
-
 // WatchHeaders subscribes for one second to the headers that a standby aggregator does not normally carry.
 // A resolver sends it to that aggregator, which sends it on to the log servers.
 type WatchHeaders struct{}

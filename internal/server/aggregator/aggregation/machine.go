@@ -92,11 +92,14 @@ func (m *Machine) SendReport(now time.Duration) bool {
 	})
 	reduced := omitStandbyHeaders(full)
 	for _, resolver := range m.resolvers {
+		report := reduced
 		if now < m.subscribedUntil[resolver] {
-			m.sender.Send(protocol.AddressOf(resolver), full)
-		} else {
-			m.sender.Send(protocol.AddressOf(resolver), reduced)
+			report = full
 		}
+		if m.interval > 0 { // a cluster without rounds has too few resolvers to repay it
+			report.Compress()
+		}
+		m.sender.Send(protocol.AddressOf(resolver), report)
 	}
 	return true
 }
