@@ -29,8 +29,10 @@ const (
 type Intervals struct {
 	// Report spaces a log server's flushes, each of which ends with a report.
 	Report time.Duration
-	// Merge spaces an aggregator's reports and a resolver's cut requests.
+	// Merge spaces an aggregator's reports, each of which goes to every resolver.
 	Merge time.Duration
+	// Request spaces a resolver's cut requests.
+	Request time.Duration
 	// Cut is the length of a round. It spaces the cuts, and so the feed.
 	Cut time.Duration
 }
@@ -45,7 +47,8 @@ func ComputeIntervals(view *cluster.View) Intervals {
 	feedTime := 2 * messageSpacing * time.Duration(len(view.ListNodes(cluster.Indexer))) / time.Duration(survivorCount)
 	length := min(max(reportTime, feedTime), maxCutInterval)
 	return Intervals{
-		Report: dropIfShort(max(length/2, reportTime)), Merge: dropIfShort(max(length/4, mergeTime)), Cut: dropIfShort(length),
+		Report: dropIfShort(max(length/2, reportTime)), Merge: dropIfShort(max(length/2, mergeTime)),
+		Request: dropIfShort(max(length/4, mergeTime)), Cut: dropIfShort(length),
 	}
 }
 

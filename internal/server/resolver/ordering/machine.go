@@ -124,8 +124,8 @@ func (m *Machine) StepBatch(now time.Duration, from protocol.Address, messages [
 		case *protocol.Headers:
 			m.handleHeaders(now, from.GetNode(), message)
 		case *protocol.Cuts:
-			if m.getIntervals().Merge == 0 {
-				m.requests.nextRequest = 0 // without a merge interval, the cuts clock the requests
+			if m.getIntervals().Request == 0 {
+				m.requests.nextRequest = 0 // without a request interval, the cuts clock the requests
 			}
 			m.handleCuts(now, from.GetNode(), message)
 		}

@@ -74,7 +74,7 @@ func (r *cutRequests) markUnsent(state *segment) {
 // sendRequestsIfDue needs no timer: what it holds back goes with a later message or tick.
 func (m *Machine) sendRequestsIfDue(now time.Duration) {
 	if len(m.requests.unsent) > 0 && now >= m.requests.nextRequest {
-		m.requests.nextRequest = now + max(m.getIntervals().Merge, round.MinInterval)
+		m.requests.nextRequest = now + max(m.getIntervals().Request, round.MinInterval)
 		m.sendUnsentRequests()
 	}
 }
