@@ -82,6 +82,10 @@ func TestLatestIsNoOlderThanAnyPositionShown(t *testing.T) {
 		}
 		return err
 	})
+	stores["listing"] = c.Dial()
+	for _, err := range stores["listing"].NewSnapshot(2).ListDirectory(ctx, "") {
+		require.NoError(t, err)
+	}
 	_, err = stores["history"].GetChange(ctx, 2)
 	require.NoError(t, err)
 	testcluster.WaitUntil(t, func() error {
