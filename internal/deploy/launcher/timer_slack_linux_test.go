@@ -3,7 +3,6 @@ package launcher
 import (
 	"os"
 	"os/exec"
-	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,7 +16,6 @@ func TestChildInheritsTimerSlack(t *testing.T) {
 		require.EqualValues(t, timerSlack, slack)
 		return
 	}
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(minTimerSlackProcessorCount))
 	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
 	child.Env = append(os.Environ(), childVariable+"=1")
 	require.NoError(t, startWithTimerSlack(child))

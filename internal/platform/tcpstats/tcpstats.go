@@ -54,8 +54,11 @@ func (c *countedConnection) countNewTraffic() {
 // Write implements net.Conn.
 func (c *countedConnection) Write(data []byte) (int, error) {
 	writeCount.Add(1)
-	return c.TCPConn.Write(data)
+	return writeSocket(c.TCPConn, data)
 }
+
+// Read implements net.Conn.
+func (c *countedConnection) Read(buffer []byte) (int, error) { return readSocket(c.TCPConn, buffer) }
 
 // Close implements net.Conn.
 func (c *countedConnection) Close() error {

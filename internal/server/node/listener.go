@@ -96,7 +96,7 @@ func (c *limitedConnection) markActive() { c.activeAt.Store(int64(c.listener.now
 // Read implements net.Conn.
 func (c *limitedConnection) Read(buffer []byte) (int, error) {
 	defer c.markActive()
-	return c.TCPConn.Read(buffer)
+	return c.accepted.Read(buffer)
 }
 
 // Close implements net.Conn.
