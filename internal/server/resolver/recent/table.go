@@ -15,10 +15,10 @@ import (
 )
 
 const (
-	// defaultCapacity positions take 40 MiB, and last 17 s at 60,000 changes a second.
+	// defaultCapacity positions take 32 MiB, and last 17 s at 60,000 changes a second.
 	defaultCapacity = 1 << 20
 	// Only the history has the conflicts beyond these limits, for one change and for the table.
-	maxConflictCount, maxConflictBytes = 16, 64 << 20
+	maxConflictCount, maxConflictBytes = 16, 32 << 20
 	// A response has about maxResponseBytes, of which an outcome takes outcomeBytes and its conflicts.
 	maxResponseBytes, outcomeBytes = 512 << 10, 16
 	// A request starts no further work after maxVisitCount entries, because new changes wait meanwhile.
@@ -31,11 +31,12 @@ type conflictList []change.Conflict
 // Code implements codec.Value.
 func (l *conflictList) Code(c *codec.Coder) { codec.Values(c, (*[]change.Conflict)(l)) }
 
+// entry has no pointer, so the garbage collector skips the table.
 type entry struct {
-	// conflicts is an encoded conflictList, or empty.
-	conflicts string
-	sequence  uint64
-	log       protocol.LogID
+	// The entry's conflictList, if it has one, starts conflictOffset-1 bytes after the first that the table ever held.
+	conflictOffset uint64
+	sequence       uint64
+	log            protocol.LogID
 	// distance leads to the log's previous position. It is at most the capacity.
 	distance uint32
 	slot     cluster.Slot
@@ -47,7 +48,12 @@ type Table struct {
 	// entries is a ring that grows to capacity. It has had the positions after start and through position.
 	entries                   []entry
 	capacity, start, position uint64
-	conflictBytes             int
+	// conflicts is a ring that grows to maxConflictBytes. No list wraps around its end.
+	conflicts   []byte
+	conflictEnd uint64
+	// scratch and encoded are reused for each list.
+	scratch conflictList
+	encoded []byte
 	// logs has the last change of every log, however old. It is indexed by LogID.
 	logs   []rule.Log
 	logIDs map[string]protocol.LogID
@@ -86,17 +92,26 @@ func (t *Table) addRecord(record *block.Record) {
 		t.entries = append(t.entries, entry{})
 	}
 	added := t.getEntry(t.position)
-	t.conflictBytes -= len(added.conflicts)
 	*added = entry{
 		sequence: record.Sequence, log: record.Log, distance: uint32(min(t.position-log.Position, t.capacity)),
 		slot: cluster.GetAgentSlot(log.Agent), status: record.Status,
 	}
-	if count := len(record.Conflicts); count > 0 && count <= maxConflictCount && t.conflictBytes < maxConflictBytes &&
-		!record.HasDeferredWinner() {
-		added.conflicts = string(codec.Append(nil, new(conflictList(record.AppendConflicts(nil)))))
-		t.conflictBytes += len(added.conflicts)
+	if count := len(record.Conflicts); count > 0 && count <= maxConflictCount && !record.HasDeferredWinner() {
+		added.conflictOffset = t.addConflicts(record) + 1
 	}
 	log.Sequence, log.Position, log.Applied = record.Sequence, t.position, record.Status == change.StatusApplied
+}
+
+func (t *Table) addConflicts(record *block.Record) (offset uint64) {
+	t.scratch = record.AppendConflicts(t.scratch[:0])
+	t.encoded = codec.Append(t.encoded[:0], &t.scratch)
+	start := int(t.conflictEnd % maxConflictBytes)
+	if start+len(t.encoded) > maxConflictBytes {
+		start, t.conflictEnd = 0, t.conflictEnd+uint64(maxConflictBytes-start)
+	}
+	t.conflicts = append(t.conflicts, t.encoded[copy(t.conflicts[start:], t.encoded):]...)
+	offset, t.conflictEnd = t.conflictEnd, t.conflictEnd+uint64(len(t.encoded))
+	return offset
 }
 
 func (t *Table) getEntry(position uint64) *entry { return &t.entries[(position-t.start-1)%t.capacity] }
@@ -128,8 +143,11 @@ func (t *Table) ReadOutcomes(request *protocol.ReadOutcomes) *protocol.FoundOutc
 func (s *search) readOutcome(position uint64) change.Outcome {
 	var conflicts conflictList
 	source := s.getEntry(position)
-	if s.byteCount += outcomeBytes + len(source.conflicts); source.conflicts != "" {
-		_ = codec.Decode([]byte(source.conflicts), &conflicts) // addRecord has encoded them
+	s.byteCount += outcomeBytes
+	if offset := source.conflictOffset - 1; source.conflictOffset != 0 && s.conflictEnd-offset <= maxConflictBytes {
+		data := s.conflicts[offset%maxConflictBytes:]
+		rest, _ := codec.DecodePrefix(data, &conflicts) // addConflicts has encoded them
+		s.byteCount += len(data) - len(rest)
 	}
 	return change.Outcome{Status: source.status, Position: position, Conflicts: conflicts}
 }
