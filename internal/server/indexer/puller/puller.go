@@ -79,13 +79,14 @@ func New(lifetime context.Context, views *cluster.ViewHolder, logs LogReader, st
 // Wait returns when the background work has ended. No call of Enqueue may be in progress.
 func (p *Puller) Wait() { p.workers.Wait() }
 
-// Enqueue schedules the pull of the puts among rows, which the store already has.
+// Enqueue schedules the pull of the applied puts among rows, which the store already has.
+// A put that lost is in no tree and the base of no version, so it is fetched only for a read.
 func (p *Puller) Enqueue(rows []protocol.SlotRow) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for index := range rows {
 		row := &rows[index]
-		if row.Kind != protocol.PutRow || row.Size == 0 || row.Locator.Length > maxPutBytes {
+		if row.Kind != protocol.PutRow || row.Status != change.StatusApplied || row.Size == 0 || row.Locator.Length > maxPutBytes {
 			continue
 		}
 		shard := row.Locator.Shard
