@@ -24,8 +24,10 @@ const (
 	minDialTime = 60 * time.Millisecond
 	// slowPeriod is how long a node that failed or was overtaken is tried last.
 	slowPeriod = 2 * time.Second
+	// A client reads from each of many groups only every few seconds, and must not forget meanwhile that a whole group is late.
+	hedgeHalfLife = 5 * slowPeriod
 	// After standbyCallCount point reads on one connection, a client connects to the rest of a group of up to maxStandbyGroupSize.
-	standbyCallCount, maxStandbyGroupSize = 6, 3
+	standbyCallCount, maxStandbyGroupSize = 3, 3
 	// A call looks at the view and the budget again after a quarter of its age, within these bounds.
 	minCheckInterval = 20 * time.Millisecond
 	maxCheckInterval = 500 * time.Millisecond
@@ -154,7 +156,7 @@ func (c *hedgedCall) rankNode(now time.Time, ranked *candidate) time.Duration {
 	peer := c.findLink(ranked.node)
 	state := peer.getState()
 	// Differences below a millisecond are noise, and must not outweigh the number of calls.
-	switch wait := time.Duration(state.callCount+1) * max(state.getLatency(now), time.Millisecond); {
+	switch wait := time.Duration(state.callCount+1) * max(state.getLatency(now, slowPeriod), time.Millisecond); {
 	case now.Before(state.slowUntil):
 		return slowTier
 	case ranked.isFallback:
@@ -229,7 +231,7 @@ func (c *hedgedCall) planHedge(now time.Time, next *candidate) (_ time.Duration,
 		return delay - age, false
 	}
 	alternative := c.findLink(next.node).getState()
-	delay = max(delay, hedgeFactor*max(c.latency.GetEstimate(), alternative.getLatency(now)))
+	delay = max(delay, hedgeFactor*max(c.latency.GetEstimate(), alternative.getLatency(now, hedgeHalfLife)))
 	for _, isConnected := range [...]bool{c.newest.wasConnected, alternative.isConnected} {
 		if !isConnected {
 			delay += max(minDialTime, c.dialer.connectDuration)
@@ -280,7 +282,7 @@ func (c *hedgedCall) recordWinner(now time.Time, winner *attempt, isCharged bool
 				if loser.startedAt.Before(winner.startedAt) {
 					peer.slowUntil, peer.isSuspect = now.Add(slowPeriod), peer.receivedAt.Before(loser.startedAt)
 				}
-				if age := now.Sub(loser.startedAt); winner.startedAt.Before(loser.startedAt) && isPointRead && age > peer.getLatency(now) {
+				if age := now.Sub(loser.startedAt); winner.startedAt.Before(loser.startedAt) && isPointRead && age > peer.getLatency(now, hedgeHalfLife) {
 					peer.latency, peer.latencyAt = age, now // a hedge that lost delays the next one
 				}
 				hasDuplicatedWork = hasDuplicatedWork || !peer.isSuspect

@@ -61,9 +61,9 @@ type linkState struct {
 	latencyAt time.Time
 }
 
-// getLatency returns the node's last latency, halved for each slowPeriod of its age, so that a node that was slow is tried again.
-func (s *linkState) getLatency(now time.Time) time.Duration {
-	return time.Duration(float64(s.latency) * math.Exp2(-float64(now.Sub(s.latencyAt))/float64(slowPeriod)))
+// getLatency returns the node's last latency, halved for each halfLife of its age, so that a node that was slow is tried again.
+func (s *linkState) getLatency(now time.Time, halfLife time.Duration) time.Duration {
+	return time.Duration(float64(s.latency) * math.Exp2(-float64(now.Sub(s.latencyAt))/float64(halfLife)))
 }
 
 // getState returns the zero state for a nil link.
