@@ -91,6 +91,17 @@ func TestEachResolverGetsOneWatchPerSecondWithAndWithoutLoad(t *testing.T) {
 	}
 }
 
+func TestResolversThatKeepStallingGetFewProbes(t *testing.T) {
+	const secondCount = 20
+	s := startCurrentSimulation(t)
+	s.changesPerStep, s.watchCount = 0, 0
+	for range secondCount * 8 {
+		s.position++
+		s.runFor(time.Second / 8)
+	}
+	require.LessOrEqual(t, s.watchCount, secondCount*resolverCount+2*(secondCount+stallProbeBurst))
+}
+
 func TestIdleStreamLeavesAPausedResolver(t *testing.T) {
 	s := startCurrentSimulation(t)
 	s.changesPerStep = 0

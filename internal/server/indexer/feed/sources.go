@@ -57,11 +57,11 @@ type sourceTable struct {
 	current cluster.NodeID
 	// lag is nil while nothing speaks against current.
 	lag *lagCheck
-	// progressAt is when the live stream last advanced, moved, or was found silent.
-	progressAt       time.Duration
-	disagreements    []disagreement
-	startPosition    uint64
-	hasStartPosition bool
+	// progressAt is when the live stream last advanced or moved. The probes of stalls are paid for by probeDebtEnd.
+	progressAt, probeDebtEnd time.Duration
+	disagreements            []disagreement
+	startPosition            uint64
+	hasStartPosition         bool
 }
 
 func (t *sourceTable) setResolvers(ids []cluster.NodeID) {

@@ -8,7 +8,10 @@ import (
 
 // Every resolver gets a WatchFeed each maxWatchInterval. While the live stream does not advance, its
 // source and one alternative get further ones, from minWatchInterval on, at intervals that double.
+// Those are limited to one each maxWatchInterval after a burst of stallProbeBurst, because overloaded resolvers stall all the time.
 const minWatchInterval, maxWatchInterval = protocol.FeedKeepAlive / 2, protocol.FeedLease / 4
+
+const stallProbeBurst = 4
 
 // watchState is a source's part of the schedule of WatchFeed.
 type watchState struct {
@@ -26,23 +29,35 @@ func (m *Machine) sendWatches(now time.Duration) {
 	sources := &m.sources
 	current := sources.find(sources.current)
 	isSearching := current == nil || !current.isConnected || !sources.hasStartPosition
-	if !isSearching && !current.isProbed && now >= current.heardAt+protocol.FeedKeepAlive+minWatchInterval {
-		sources.progressAt = now - minWatchInterval
-	}
-	hasAlternative := false
+	isStalled := !isSearching && sources.takeStallProbe(now, current)
 	for _, recipient := range sources.resolvers {
-		due := recipient.watchedAt + maxWatchInterval
+		interval := maxWatchInterval
 		if isSearching {
-			due = recipient.watchedAt + minWatchInterval
-		} else if recipient == current || !hasAlternative {
-			due = min(due, max(recipient.watchedAt, sources.progressAt)+max(recipient.watchedAt-sources.progressAt, minWatchInterval))
+			interval = minWatchInterval
 		}
-		isSilent := !recipient.isConnected || recipient.isProbed && now >= recipient.probedAt+minWatchInterval
-		hasAlternative = hasAlternative || recipient != current && recipient.isCurrent && !isSilent
-		if now >= due || !recipient.isWatchCurrent {
+		isAlternative := recipient != current && recipient.isCurrent && recipient.isConnected && !recipient.isProbed
+		if now >= recipient.watchedAt+interval || !recipient.isWatchCurrent || isStalled {
 			m.sendWatch(now, recipient)
 		}
+		isStalled = isStalled && !isAlternative
 	}
+}
+
+// takeStallProbe reports whether current and an alternative must be probed now. A silent source is exempt from the limit.
+func (t *sourceTable) takeStallProbe(now time.Duration, current *source) bool {
+	since, isSilent := t.progressAt, now >= current.heardAt+protocol.FeedKeepAlive+minWatchInterval
+	if isSilent {
+		since = max(since, current.heardAt+protocol.FeedKeepAlive)
+	} else if t.probeDebtEnd >= now+stallProbeBurst*maxWatchInterval {
+		return false
+	}
+	if now < max(current.watchedAt, since)+max(current.watchedAt-since, minWatchInterval) {
+		return false
+	}
+	if current.isWatchCurrent = false; !isSilent {
+		t.probeDebtEnd = max(t.probeDebtEnd, now) + maxWatchInterval
+	}
+	return true
 }
 
 func (m *Machine) sendWatch(now time.Duration, recipient *source) {
