@@ -19,7 +19,8 @@ var readMutations = []mutation{
 	{"feed: a message of an earlier slot set is accepted", feedDirectory + "stream.go", "current.firstID <= message.Stream &&",
 		"current.firstID-1 <= message.Stream &&"},
 	{"feed: a source omits rows for an indexer that is behind", feedSourceFile,
-		"m.builder.addBatch(m.recent[index])", "m.builder.addBatch(m.recent[index]); if len(s.unacknowledged) > 2 { m.builder.rows.selected = nil }"},
+		"m.builder.addBatch(m.recent[index])",
+		"m.builder.addBatch(m.recent[index]); if len(s.unacknowledged) > 2 { m.builder.rows.selected = nil }"},
 	{"feed: a resolver waits out a lost indexer's lease", feedSourceFile, "s := &w.streams[lane]\n\tend :=",
 		"for _, other := range m.watchers { if gap := w.expiry - other.expiry; gap > time.Second/10 && gap < time.Second { return } }\n" +
 			"s := &w.streams[lane]\n\tend :="},

@@ -63,7 +63,7 @@ func (f *fixture) enqueuePuts(shard cluster.ShardID, count int) {
 	for index := range rows {
 		f.lastPosition++
 		locator := change.Locator{Shard: shard, Sequence: f.lastPosition, Length: 1}
-		rows[index] = protocol.SlotRow{Kind: protocol.PutRow, Position: f.lastPosition, Size: 1, Locator: locator}
+		rows[index] = protocol.SlotRow{Kind: protocol.PutRow, Status: change.StatusApplied, Position: f.lastPosition, Size: 1, Locator: locator}
 	}
 	f.Enqueue(rows)
 }
@@ -126,5 +126,15 @@ func TestUnreadablePutBlocksNoOther(t *testing.T) {
 		f.enqueuePuts(1, 5000)
 		f.inspectAfter(time.Minute, func() { require.Len(t, f.stored, 4999) })
 		require.Zero(t, f.GetQueuedCount())
+	})
+}
+
+func TestPutThatLostIsNotPulled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		locator := change.Locator{Shard: 1, Sequence: 9, Length: 1}
+		f.Enqueue([]protocol.SlotRow{{Kind: protocol.PutRow, Status: change.StatusConflict, Position: 9, Size: 1, Locator: locator}})
+		f.enqueuePuts(1, 1)
+		f.inspectAfter(time.Second, func() { require.Len(t, f.stored, 1) })
 	})
 }

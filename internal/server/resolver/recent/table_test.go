@@ -19,7 +19,7 @@ func TestOverwrittenConflictsAreAbsentAndNeverThoseOfAnotherChange(t *testing.T)
 	for position := uint64(1); position <= changeCount; position++ {
 		table.addRecord(&block.Record{
 			Log: 1, Agent: "a", Sequence: position, Status: change.StatusConflict,
-			Conflicts: []block.Conflict{{Conflict: rule.Conflict{Reason: change.ReasonVersionMismatch}}},
+			Conflicts: []block.Conflict{{CompactConflict: block.CompactConflict{Reason: change.VersionMismatch}}},
 			Header:    &change.Header{Operations: []change.Operation{{Path: formatPath(position)}}},
 		})
 		if position == 1 {
