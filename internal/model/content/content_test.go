@@ -180,7 +180,7 @@ func FuzzDecode(f *testing.F) {
 				require.Equal(t, data, decoded)
 			}
 		}
-		if target, err := applyInstructions(nil, whole, stored, 64); err == nil {
+		if target, err := decodeInstructions(whole, stored, 64); err == nil {
 			require.Len(t, target, 64)
 		}
 	})
@@ -212,7 +212,7 @@ func FuzzInstructionsRoundTrip(f *testing.F) {
 	f.Add([]byte(""), []byte("0123456789abcdefghij"))
 	f.Add([]byte("0123456789abcdefghijklmnopqrstuvwxyz"), []byte("--ghijklmnopqrstuvwxyz--0123456789abcdef"))
 	f.Fuzz(func(t *testing.T, base, target []byte) {
-		decoded, err := applyInstructions(nil, base, appendInstructions(nil, base, target, math.MaxInt), len(target))
+		decoded, err := decodeInstructions(base, appendInstructions(nil, base, target, math.MaxInt), len(target))
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(target, decoded))
 	})

@@ -37,12 +37,15 @@ func DecodeParts(entry *change.Entry, base []byte, parts []Part) ([]byte, error)
 	return bytes.Clone(data), err
 }
 
-// ChainDecoder decodes a chain in the memory of two versions. A version's bytes depend only on the stored
+// ChainDecoder decodes a chain in the memory of three versions at most. A version's bytes depend only on the stored
 // parts, never on the hashes that earlier versions declare, so they are the same from any starting point.
 type ChainDecoder struct {
 	// data is the content after the parts so far. It is buffer, or the base that the caller passed.
 	data, buffer, spare []byte
 	chain               ChainSize
+	// table and instructions are scratch memory of ApplyParts.
+	table        pieceTable
+	instructions []byte
 }
 
 var chainDecoderPool = sync.Pool{New: func() any { return new(ChainDecoder) }}
@@ -53,7 +56,7 @@ func (d *ChainDecoder) returnToPool() {
 }
 
 // Reset starts a new chain.
-func (d *ChainDecoder) Reset() { d.data, d.chain = nil, ChainSize{} }
+func (d *ChainDecoder) Reset() { d.data, d.table.base, d.chain = nil, nil, ChainSize{} }
 
 func (d *ChainDecoder) decodeEntry(entry *change.Entry, base []byte, parts []Part) ([]byte, error) {
 	d.data = base
@@ -71,10 +74,14 @@ func (d *ChainDecoder) ApplyParts(parts []Part, maxSize uint64) (err error) {
 	if maxSize = min(maxSize, change.MaxFileBytes); len(parts) > 1 {
 		maxSize = MaxDeltaFileBytes
 	}
+	d.table.reset(d.data)
 	for index, part := range parts {
 		switch {
 		case part.IsDelta():
-			d.data, err = applyDelta(d.spare, d.data, part)
+			if err = d.applyDelta(part); err == nil && index < len(parts)-1 && !d.table.isFull() {
+				continue
+			}
+			d.data = d.table.copyContent(d.spare)
 		case index == 0:
 			d.data, err = decodeWholeFile(d.spare, part.Encoding, part.Data, maxSize)
 		default:
@@ -84,6 +91,7 @@ func (d *ChainDecoder) ApplyParts(parts []Part, maxSize uint64) (err error) {
 			return err
 		}
 		d.buffer, d.spare = d.data, d.buffer
+		d.table.reset(d.data)
 	}
 	d.chain = d.chain.AddParts(parts)
 	return nil

@@ -69,8 +69,8 @@ func (d *baseDelta) Code(c *codec.Coder) {
 	c.Bytes(&d.instructions)
 }
 
-// applyDelta returns the target of part, reusing the capacity of buffer.
-func applyDelta(buffer, base []byte, part Part) (_ []byte, err error) {
+// applyDelta advances d.table to the target of part.
+func (d *ChainDecoder) applyDelta(part Part) (err error) {
 	parsed := new(delta)
 	if part.Encoding == change.EncodingDelta {
 		parsed, err = parseDelta(part.Data)
@@ -78,13 +78,13 @@ func applyDelta(buffer, base []byte, part Part) (_ []byte, err error) {
 		err = codec.Decode(part.Data, (*baseDelta)(parsed))
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	instructions := parsed.instructions
 	if parsed.compressed {
-		if instructions, err = decodeZstd(nil, instructions, parsed.size); err != nil {
-			return nil, err
+		if d.instructions, err = decodeZstd(d.instructions, parsed.instructions, parsed.size); err != nil {
+			return err
 		}
+		parsed.instructions = d.instructions
 	}
-	return applyInstructions(buffer, base, instructions, int(parsed.size))
+	return d.table.applyInstructions(parsed.instructions, int(parsed.size))
 }

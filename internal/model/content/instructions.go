@@ -3,7 +3,6 @@ package content
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"math/bits"
 	"slices"
 	"sync"
@@ -18,8 +17,6 @@ const (
 	// compareBytes is the step at which long matches are extended with bytes.Equal.
 	compareBytes = 256
 )
-
-var errMalformedInstructions = errors.New("delta instruction is truncated or out of range")
 
 // blockTable maps the hash of a block to an offset in the base. Candidates are
 // compared with the target, so collisions only cost size.
@@ -93,34 +90,4 @@ func appendInstructions(output, base, target []byte, maxBytes int) []byte {
 		return nil
 	}
 	return output
-}
-
-// applyInstructions returns the target, which must have size bytes. It reuses
-// the capacity of buffer, which must not overlap base.
-func applyInstructions(buffer, base, instructions []byte, size int) ([]byte, error) {
-	target := slices.Grow(buffer[:0], size)
-	isMalformed := false
-	readLength := func(limit int) int {
-		value, byteCount := binary.Uvarint(instructions)
-		if byteCount <= 0 || value > uint64(limit) {
-			isMalformed = true
-			return 0
-		}
-		instructions = instructions[byteCount:]
-		return int(value)
-	}
-	for len(instructions) > 0 && !isMalformed {
-		literalLength := readLength(size - len(target))
-		if literalLength > len(instructions) {
-			return nil, errMalformedInstructions
-		}
-		target, instructions = append(target, instructions[:literalLength]...), instructions[literalLength:]
-		copyLength := readLength(min(size-len(target), len(base)))
-		offset := readLength(len(base) - copyLength)
-		target = append(target, base[offset:offset+copyLength]...)
-	}
-	if isMalformed || len(target) != size {
-		return nil, errMalformedInstructions
-	}
-	return target, nil
 }
