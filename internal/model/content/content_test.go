@@ -193,16 +193,16 @@ func FuzzS2(f *testing.F) {
 		f.Add(appendS2(nil, seed))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if decoded, err := decodeS2(data, 6000); err == nil {
+		if decoded, err := decodeS2(nil, data, 6000); err == nil {
 			require.LessOrEqual(t, len(decoded), 6000)
 		}
 		data = data[:min(len(data), maxS2FileBytes)]
 		stored := appendS2(nil, data)
-		decoded, err := decodeS2(stored, uint64(len(data)))
+		decoded, err := decodeS2(nil, stored, uint64(len(data)))
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(data, decoded))
 		if len(data) > 0 {
-			_, err = decodeS2(stored, uint64(len(data)-1))
+			_, err = decodeS2(nil, stored, uint64(len(data)-1))
 			require.ErrorContains(t, err, "must declare a size")
 		}
 	})

@@ -28,7 +28,9 @@ func ListChain(entry *change.Entry, stored []byte) ([]change.Locator, error) {
 // DecodeParts returns the content of entry, verified against its size and SHA-256. parts is a whole file and the
 // deltas after it. If it is empty or starts with a delta, base precedes it. The result shares no memory with the arguments.
 func DecodeParts(entry *change.Entry, base []byte, parts []Part) ([]byte, error) {
-	if len(parts) == 1 {
+	// The spare capacity of a pooled buffer speeds up the last zstd block, which pays for a copy of this size.
+	const maxCopiedBytes = 1 << 20
+	if len(parts) == 1 && entry.Size > maxCopiedBytes {
 		return new(ChainDecoder).decodeEntry(entry, base, parts)
 	}
 	decoder := chainDecoderPool.Get().(*ChainDecoder)
@@ -120,11 +122,11 @@ func decodeWholeFile(buffer []byte, encoding change.Encoding, stored []byte, max
 		if uint64(len(stored)) > maxSize {
 			return nil, fmt.Errorf("raw content has %d bytes, expected at most %d", len(stored), maxSize)
 		}
-		return bytes.Clone(stored), nil
+		return append(buffer[:0], stored...), nil
 	case change.EncodingZstd:
 		return decodeZstd(buffer, stored, maxSize)
 	case change.EncodingS2:
-		return decodeS2(stored, maxSize)
+		return decodeS2(buffer, stored, maxSize)
 	default:
 		return nil, fmt.Errorf("encoding %d is not that of a whole file", encoding)
 	}

@@ -26,7 +26,7 @@ func TestBlockWithAnotherSamplesHuffmanTableDecodes(t *testing.T) {
 	require.NoError(t, err)
 	coded, _, err := huff0.Compress4X(block, &scratch)
 	require.NoError(t, err)
-	decoded, err := decodeS2(append(stored, coded...), maxS2FileBytes)
+	decoded, err := decodeS2(nil, append(stored, coded...), maxS2FileBytes)
 	require.NoError(t, err)
 	require.Equal(t, data, decoded)
 }

@@ -41,8 +41,8 @@ func appendS2(output, data []byte) []byte {
 	return append(append(output, 0), block...)
 }
 
-// decodeS2 allocates the size that the block declares, at most maxSize.
-func decodeS2(stored []byte, maxSize uint64) (data []byte, err error) {
+// decodeS2 reuses the capacity of buffer, or allocates the size that the block declares, at most maxSize.
+func decodeS2(buffer, stored []byte, maxSize uint64) (data []byte, err error) {
 	blockSize, byteCount := binary.Uvarint(stored)
 	if byteCount <= 0 || blockSize != 0 && (blockSize < minHuffmanBlockBytes || blockSize > maxHuffmanBlockBytes) {
 		return nil, fmt.Errorf("S2 block length must be 0, or %d to %d bytes", minHuffmanBlockBytes, maxHuffmanBlockBytes)
@@ -62,5 +62,5 @@ func decodeS2(stored []byte, maxSize uint64) (data []byte, err error) {
 	if size, err := s2.DecodedLen(block); err != nil || uint64(size) > maxSize {
 		return nil, fmt.Errorf("S2 block must declare a size of at most %d bytes", maxSize)
 	}
-	return s2.Decode(nil, block)
+	return s2.Decode(buffer, block)
 }

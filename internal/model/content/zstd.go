@@ -7,8 +7,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-// decoderSlackBytes of spare capacity let the zstd decoder use its faster copy loops.
-const decoderSlackBytes = 16
+// The zstd decoder uses its faster copy loops only while a whole block and decoderSlackBytes fit in the buffer.
+const decoderSlackBytes, maxZstdBlockBytes = 16, 128 << 10
 
 // Frames are single-segment, so that each declares its size. They carry no
 // checksum, because readers verify SHA-256.
@@ -50,5 +50,5 @@ func decodeZstd(buffer, frame []byte, maxSize uint64) ([]byte, error) {
 	if cap(buffer) < limit {
 		buffer = make([]byte, 0, limit)
 	}
-	return decoder.DecodeAll(frame, buffer[:0:limit])
+	return decoder.DecodeAll(frame, buffer[:0:min(cap(buffer), limit+maxZstdBlockBytes)])
 }
