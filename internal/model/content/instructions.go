@@ -12,7 +12,7 @@ import (
 //
 //	uvarint literal length | literal | uvarint copy length | uvarint offset in the base
 const (
-	// blockBytes is the stride at which the base is indexed, and the shortest copy.
+	// blockBytes is the stride at which the base is indexed, and the shortest match.
 	blockBytes = 16
 	// compareBytes is the step at which long matches are extended with bytes.Equal.
 	compareBytes = 256
@@ -32,11 +32,16 @@ func (t *blockTable) findSlot(block []byte) *uint32 {
 	return &t.offsets[hash*0xff51afd7ed558ccd>>t.shift]
 }
 
-func (t *blockTable) indexBase(base []byte) {
-	slotBits := bits.Len(uint(len(base)/blockBytes)) + 1
+// indexBase indexes every block of base[start:end], which is the part that the target changes.
+// Elsewhere it indexes only enough to find a long run that the target repeats.
+func (t *blockTable) indexBase(base []byte, start, end int) {
+	slotBits := bits.Len(uint((end-start)/blockBytes+len(base)/compareBytes)) + 1
 	t.offsets, t.shift = slices.Grow(t.offsets[:0], 1<<slotBits)[:1<<slotBits], 64-slotBits
 	clear(t.offsets)
-	for offset := 0; offset+blockBytes <= len(base); offset += blockBytes {
+	for offset := 0; offset+blockBytes <= len(base); offset += compareBytes {
+		*t.findSlot(base[offset:]) = uint32(offset)
+	}
+	for offset := start; offset+blockBytes <= end; offset += blockBytes {
 		*t.findSlot(base[offset:]) = uint32(offset)
 	}
 }
@@ -52,6 +57,19 @@ func countCommonPrefix(left, right []byte) int {
 	return length
 }
 
+func countCommonSuffix(left, right []byte) int {
+	limit := min(len(left), len(right))
+	left, right = left[len(left)-limit:], right[len(right)-limit:]
+	start := limit
+	for start >= compareBytes && bytes.Equal(left[start-compareBytes:start], right[start-compareBytes:start]) {
+		start -= compareBytes
+	}
+	for start > 0 && left[start-1] == right[start-1] {
+		start--
+	}
+	return limit - start
+}
+
 func appendInstruction(output, literal []byte, copyLength, copyOffset int) []byte {
 	output = append(binary.AppendUvarint(output, uint64(len(literal))), literal...)
 	return binary.AppendUvarint(binary.AppendUvarint(output, uint64(copyLength)), uint64(copyOffset))
@@ -61,9 +79,11 @@ func appendInstruction(output, literal []byte, copyLength, copyOffset int) []byt
 func appendInstructions(output, base, target []byte, maxBytes int) []byte {
 	table := blockTablePool.Get().(*blockTable)
 	defer blockTablePool.Put(table)
-	table.indexBase(base)
 	// target[:covered] has instructions.
 	covered := countCommonPrefix(base, target)
+	suffixLength := countCommonSuffix(base[covered:], target[covered:])
+	target = target[:len(target)-suffixLength]
+	table.indexBase(base, covered, len(base)-suffixLength)
 	output = appendInstruction(output, nil, covered, 0)
 	for cursor := covered; cursor+blockBytes <= len(target) && len(base) >= blockBytes; {
 		// A match that is found later rarely extends back by more than compareBytes.
@@ -83,8 +103,8 @@ func appendInstructions(output, base, target []byte, maxBytes int) []byte {
 		cursor += length
 		covered = cursor
 	}
-	if covered < len(target) {
-		output = appendInstruction(output, target[covered:], 0, 0)
+	if covered < len(target)+suffixLength {
+		output = appendInstruction(output, target[covered:], suffixLength, len(base)-suffixLength)
 	}
 	if len(output) > maxBytes {
 		return nil
