@@ -20,16 +20,19 @@ import (
 	"github.com/civet-labs/cutlog/internal/testutil/calltest"
 )
 
-const groupCount, pageLength = 3, 7
+const pageLength = 7
 
 // movingCluster serves paths from groups of one indexer, and redistributes the slots after every few requests.
 type movingCluster struct {
 	paths        []string
 	initial      *cluster.View
 	requestCount atomic.Uint64
+	// splitCount counts the requests for a part of a group's slots that have the page size of more slots.
+	splitCount atomic.Uint64
+	client     *Client
 }
 
-func startMovingCluster(t *testing.T, paths []string) *Client {
+func startMovingCluster(t *testing.T, groupCount int, paths []string) *movingCluster {
 	c, nodes := &movingCluster{paths: paths}, make([]*calltest.Node, groupCount)
 	for index := range nodes {
 		nodes[index] = calltest.StartNode(t)
@@ -46,17 +49,19 @@ func startMovingCluster(t *testing.T, paths []string) *Client {
 				return c.readFiles(index, request), nil
 			})
 	}
-	return NewClient(dialer)
+	c.client = NewClient(dialer)
+	return c
 }
 
 func (c *movingCluster) findRedirect(groupIndex int, slots cluster.SlotSet) protocol.SlotResponse {
-	view, moveCount := c.initial.Clone(), min(c.requestCount.Add(1)/10, 5)
+	groupCount := len(c.initial.ListNodes(cluster.Indexer))
+	view, moveCount := c.initial.Clone(), min(c.requestCount.Add(1)/uint64(3*groupCount+1), 5)
 	view.Version, view.Groups = view.Version+1+moveCount, nil
 	for index, member := range view.ListNodes(cluster.Indexer) {
 		view.Groups = append(view.Groups, cluster.Group{ID: cluster.GroupID(index + 1), Members: []cluster.NodeID{member}})
 	}
 	for slot := range cluster.AllSlots.All() {
-		view.Groups[(slot>>moveCount)%groupCount].Slots.Add(slot)
+		view.Groups[int(slot>>moveCount)%groupCount].Slots.Add(slot)
 	}
 	if view.Groups[groupIndex].Slots.ContainsAll(slots) {
 		view = nil
@@ -66,6 +71,9 @@ func (c *movingCluster) findRedirect(groupIndex int, slots cluster.SlotSet) prot
 
 func (c *movingCluster) readTree(groupIndex int, request *protocol.ReadTree) *protocol.TreePage {
 	page := &protocol.TreePage{SlotResponse: c.findRedirect(groupIndex, request.Slots)}
+	if request.MaxPageBytes > (route{slots: request.Slots}).computePageBytes() {
+		c.splitCount.Add(1)
+	}
 	for _, path := range c.paths {
 		if page.NewView == nil && page.After == "" && path > request.After && request.Slots.Contains(cluster.GetPathSlot(path)) {
 			if page.Files = append(page.Files, protocol.StoredFile{Entry: change.Entry{Path: path}}); len(page.Files) == pageLength {
@@ -100,13 +108,34 @@ func listPaths() (paths []string) {
 	return slices.Sorted(slices.Values(paths))
 }
 
-func TestScanIsCompleteAndOrderedWhileSlotsMove(t *testing.T) {
+func (c *movingCluster) requireCompleteScan(t *testing.T) {
 	var listed []string
-	for entry, err := range startMovingCluster(t, listPaths()).ListEntries(t.Context(), 1, "") {
+	for entry, err := range c.client.ListEntries(t.Context(), 1, "") {
 		require.NoError(t, err)
 		listed = append(listed, entry.Path)
 	}
-	require.Equal(t, listPaths(), listed)
+	require.Equal(t, c.paths, listed)
+}
+
+func TestScanIsCompleteAndOrderedWhileSlotsMove(t *testing.T) {
+	for groupCount, isSplit := range map[int]bool{3: false, 32: true} {
+		c := startMovingCluster(t, groupCount, listPaths())
+		c.requireCompleteScan(t)
+		require.True(t, !isSplit || c.splitCount.Load() > 0)
+	}
+}
+
+func TestScanSplitsGroupsOnlyWithinTheBudget(t *testing.T) {
+	for _, err := range startMovingCluster(t, 32, listPaths()).client.ListEntries(t.Context(), 1, "") {
+		require.NoError(t, err)
+		require.False(t, splitBudget.TryAcquire(maxSplitBytes))
+		break
+	}
+	require.True(t, splitBudget.TryAcquire(maxSplitBytes), "an abandoned scan must release its share")
+	defer splitBudget.Release(maxSplitBytes)
+	c := startMovingCluster(t, 32, listPaths())
+	c.requireCompleteScan(t)
+	require.Zero(t, c.splitCount.Load())
 }
 
 func TestManyLongPathsAreReadAtOnePositionWhileSlotsMove(t *testing.T) {
@@ -114,7 +143,8 @@ func TestManyLongPathsAreReadAtOnePositionWhileSlotsMove(t *testing.T) {
 	for _, path := range listPaths() {
 		queries = append(queries, protocol.FileQuery{Path: path})
 	}
-	position, files, err := startMovingCluster(t, nil).ReadFiles(t.Context(), protocol.PositionSelector{Mode: protocol.AtHead}, queries, true)
+	client := startMovingCluster(t, 3, nil).client
+	position, files, err := client.ReadFiles(t.Context(), protocol.PositionSelector{Mode: protocol.AtHead}, queries, true)
 	require.NoError(t, err)
 	for index, query := range queries {
 		require.Equal(t, change.Entry{Path: query.Path, Version: position, Size: uint64(len(query.Path))}, files[index].Entry)

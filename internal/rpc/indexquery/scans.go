@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -16,6 +18,12 @@ import (
 // maxScanBytes bounds one page of all groups together. So a scan's memory does not grow with
 // the cluster, and in a large one a page occupies an indexer for about a millisecond.
 const maxScanBytes = 8 << 20
+
+// Small pages would need many sequential round trips. So after its first page, a scan splits a group's slots among
+// concurrent cursors, while one page of each additional cursor in the process fits in maxSplitBytes. Nobody waits for it.
+const maxCursorsPerGroup, maxSplitBytes = 4, 48 << 20
+
+var splitBudget = semaphore.NewWeighted(maxSplitBytes)
 
 // ComputeScanBytes returns the encoded size of one page of each of view's groups. A scan holds two.
 func ComputeScanBytes(view *cluster.View) int {
@@ -31,36 +39,59 @@ func (r route) computePageBytes() uint32 {
 type scan[T any] struct {
 	client *Client
 	// fetchPage returns the elements after a path, and the path through which they are complete, or "" at the end.
-	fetchPage func(ctx context.Context, destination route, after string) ([]T, string, error)
+	fetchPage func(ctx context.Context, destination route, after string, pageBytes uint32) ([]T, string, error)
 	getPath   func(*T) string
 }
 
-// scanCursor has the rest of one group's current page.
+// scanCursor has the rest of the current page of some slots of one group.
 type scanCursor[T any] struct {
 	fetchedPage[T]
 	route
-	pages <-chan fetchedPage[T]
-	// after is that of the last request. It belongs to the fetching goroutine until that has sent an error.
+	pageBytes uint32
+	// pages has only one page until isContinued is set.
+	pages       <-chan fetchedPage[T]
+	isContinued bool
+	// successors have the pages after the first.
+	successors []*scanCursor[T]
+	// after is that of the next request. It belongs to the fetching goroutine until that has sent its last page or an error.
 	after string
 }
 
+func (s scan[T]) startCursor(fetches prefetcher[T], cursor *scanCursor[T]) *scanCursor[T] {
+	cursor.pages = fetches.startFetching(func(ctx context.Context) (elements []T, _ bool, err error) {
+		var through string
+		err = s.client.runWithPageTimeout(ctx, func(ctx context.Context) (err error) {
+			elements, through, err = s.fetchPage(ctx, cursor.route, cursor.after, cursor.pageBytes)
+			return err
+		})
+		if err == nil {
+			cursor.after = through
+		}
+		return elements, cursor.isContinued && through != "", err
+	})
+	return cursor
+}
+
+// openCursors requests the first page from each owner of slots.
 func (s scan[T]) openCursors(fetches prefetcher[T], slots cluster.SlotSet, after string) (cursors []*scanCursor[T]) {
 	for _, destination := range s.client.planRoutes(slots) {
-		cursor := &scanCursor[T]{route: destination, after: after}
-		cursor.pages = fetches.startFetching(func(ctx context.Context) (elements []T, _ bool, err error) {
-			var through string
-			err = s.client.runWithPageTimeout(ctx, func(ctx context.Context) (err error) {
-				elements, through, err = s.fetchPage(ctx, destination, cursor.after)
-				return err
-			})
-			if err == nil {
-				cursor.after = through
-			}
-			return elements, through != "", err
-		})
-		cursors = append(cursors, cursor)
+		cursors = append(cursors, s.startCursor(fetches, &scanCursor[T]{route: destination, pageBytes: destination.computePageBytes(), after: after}))
 	}
 	return cursors
+}
+
+// openSuccessors continues after the page of first. It returns the bytes that it has acquired from splitBudget.
+func (s scan[T]) openSuccessors(fetches prefetcher[T], first *scanCursor[T]) (acquiredBytes int64) {
+	count := max(min(maxCursorsPerGroup, protocol.MaxScanPageBytes/int(first.pageBytes), first.slots.Len()), 1)
+	if acquiredBytes = int64(count-1) * int64(first.pageBytes); !splitBudget.TryAcquire(acquiredBytes) {
+		count, acquiredBytes = 1, 0
+	}
+	for remaining := first.slots; count > 0; count-- {
+		part := route{remaining.TakeFirst(remaining.Len() / count), first.viewVersion}
+		successor := &scanCursor[T]{route: part, pageBytes: first.pageBytes, isContinued: true, after: first.after}
+		first.successors, remaining = append(first.successors, s.startCursor(fetches, successor)), remaining.Subtract(part.slots)
+	}
+	return acquiredBytes
 }
 
 // insertCursor keeps cursors sorted by their first paths.
@@ -75,6 +106,8 @@ func (s scan[T]) iterate(ctx context.Context) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		fetches := newPrefetcher[T](ctx)
 		defer fetches.stop()
+		var splitBytes int64
+		defer func() { splitBudget.Release(splitBytes) }()
 		var ready []*scanCursor[T]
 		// An element is yielded only while no group's page is awaited.
 		for awaited := s.openCursors(fetches, cluster.AllSlots, s.client.startAfter); len(awaited)+len(ready) > 0; {
@@ -88,6 +121,8 @@ func (s scan[T]) iterate(ctx context.Context) iter.Seq2[T, error] {
 				case cursor.err != nil:
 					yield(*new(T), cursor.err)
 					return
+				case !cursor.isContinued && cursor.after != "":
+					splitBytes += s.openSuccessors(fetches, cursor)
 				}
 			} else {
 				cursor = ready[0]
@@ -99,6 +134,8 @@ func (s scan[T]) iterate(ctx context.Context) iter.Seq2[T, error] {
 				ready = s.insertCursor(ready, cursor)
 			} else if cursor.hasMore {
 				awaited = append(awaited, cursor)
+			} else {
+				awaited = append(awaited, cursor.successors...)
 			}
 		}
 	}
@@ -151,9 +188,9 @@ func (c *Client) listDeepDirectory(ctx context.Context, position uint64, directo
 }
 
 func (c *Client) scanTree(ctx context.Context, whole protocol.ReadTree) iter.Seq2[protocol.StoredFile, error] {
-	fetchPage := func(ctx context.Context, destination route, after string) ([]protocol.StoredFile, string, error) {
+	fetchPage := func(ctx context.Context, destination route, after string, pageBytes uint32) ([]protocol.StoredFile, string, error) {
 		request := whole
-		request.Slots, request.After, request.MaxPageBytes = destination.slots, after, destination.computePageBytes()
+		request.Slots, request.After, request.MaxPageBytes = destination.slots, after, pageBytes
 		page, err := callOwner(ctx, c, destination, protocol.ReadTreeCall, &request)
 		if err != nil {
 			return nil, "", err
@@ -179,9 +216,9 @@ func (c *Client) ListEntries(ctx context.Context, position uint64, prefix string
 // ListDifferences yields the net differences under the directory prefix between
 // two published positions, in byte order. from may exceed to; Old is always the side at from.
 func (c *Client) ListDifferences(ctx context.Context, from, to uint64, prefix string) iter.Seq2[change.Difference, error] {
-	fetchPage := func(ctx context.Context, destination route, after string) ([]change.Difference, string, error) {
+	fetchPage := func(ctx context.Context, destination route, after string, pageBytes uint32) ([]change.Difference, string, error) {
 		request := protocol.ReadDifferences{
-			Slots: destination.slots, From: from, To: to, Prefix: prefix, After: after, MaxPageBytes: destination.computePageBytes(),
+			Slots: destination.slots, From: from, To: to, Prefix: prefix, After: after, MaxPageBytes: pageBytes,
 		}
 		page, err := getValue(callOwner(ctx, c, destination, protocol.ReadDifferencesCall, &request))
 		return page.Differences, page.After, err
