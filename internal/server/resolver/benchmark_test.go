@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -44,6 +45,7 @@ func (g *editGenerator) generateEdit(files ...int) ordering.Change {
 		path := fmt.Sprintf("project%02d/components/package%05d/internal/implementation/source_file_%02d.go", file/50_000, file/10, file%10)
 		header.Operations = append(header.Operations, change.Operation{
 			Kind: change.Put, Path: path, BaseVersion: g.versions[file], Size: 16_000, StoredSize: 16_000,
+			SHA256: sha256.Sum256([]byte(path)),
 		})
 		g.versions[file] = g.position
 	}
@@ -115,6 +117,7 @@ func (g *editGenerator) encodeCut(number uint64, count int) (encodedReport, enco
 			Segment: segment, Log: edit.Log, Shard: 1, First: edit.Sequence, Count: 1, Hash: change.RunningHash(edit.Sequence),
 		})
 	}
+	report.Compress()
 	cuts := &protocol.Cuts{Leader: 1, Term: 1, LastNumber: number, LastPosition: g.position, Cuts: []protocol.Cut{cut}}
 	return protocol.AppendMessage(nil, report), protocol.AppendMessage(nil, cuts)
 }
