@@ -130,6 +130,12 @@ func (h *Header) Code(c *codec.Coder) {
 	codec.Values(c, &h.Operations)
 }
 
+// Reset empties h and keeps its capacity, so that it no longer retains the input of ParseHeader.
+func (h *Header) Reset() {
+	clear(h.Operations)
+	*h = Header{Operations: h.Operations[:0]}
+}
+
 // GetBodySize returns the length of the body that belongs to h.
 func (h *Header) GetBodySize() uint64 {
 	var size uint64

@@ -170,12 +170,12 @@ func (o *Operation) validate(sequence uint64) error {
 	return nil
 }
 
-// ParseHeader decodes and validates data into header, whose capacity it reuses.
+// ParseHeader decodes and validates data into header, whose capacity it reuses. Its strings alias data, which must not be modified.
 func ParseHeader(data []byte, sequence uint64, header *Header) error {
 	if err := CheckLimit("header length in bytes", len(data), MaxHeaderBytes); err != nil {
 		return err
 	}
-	if err := codec.Decode(data, header); err != nil {
+	if err := codec.DecodeImmutable(data, header); err != nil {
 		return newInvalidError("header of sequence %d: %v", sequence, err)
 	}
 	return header.Validate(sequence)

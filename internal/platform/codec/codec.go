@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"unsafe"
 )
 
 // ErrMalformed is wrapped by every decoding error.
@@ -33,7 +34,9 @@ type Value interface {
 type Coder struct {
 	buffer   []byte // the output so far, or the remaining input
 	decoding bool
-	err      error
+	// aliasesStrings is set by DecodeImmutable.
+	aliasesStrings bool
+	err            error
 	// maxPosition is the highest value that Position has coded.
 	maxPosition uint64
 }
@@ -64,7 +67,17 @@ func Decode(data []byte, value Value) error {
 
 // DecodeWithMaxPosition is Decode, and returns the highest field that value codes with Coder.Position, or 0.
 func DecodeWithMaxPosition(data []byte, value Value) (uint64, error) {
-	final := runCoder(Coder{buffer: data, decoding: true}, value)
+	return decodeAll(Coder{buffer: data, decoding: true}, value)
+}
+
+// DecodeImmutable is Decode for data that is never modified again. The strings in value alias data too.
+func DecodeImmutable(data []byte, value Value) error {
+	_, err := decodeAll(Coder{buffer: data, decoding: true, aliasesStrings: true}, value)
+	return err
+}
+
+func decodeAll(initial Coder, value Value) (maxPosition uint64, _ error) {
+	final := runCoder(initial, value)
 	if len(final.buffer) > 0 {
 		final.Fail("%d trailing bytes", len(final.buffer))
 	}
@@ -197,13 +210,17 @@ func AppendInChunks(buffer, data []byte) []byte {
 	return append(buffer, data...)
 }
 
-// String codes a string. The decoded string is a copy.
+// String codes a string. The decoded string is a copy, except in DecodeImmutable.
 func (c *Coder) String(field *string) {
 	length := uint64(len(*field))
 	Uint(c, &length)
-	if c.decoding {
+	switch {
+	case c.aliasesStrings:
+		data := c.consumeBytes(length)
+		*field = unsafe.String(unsafe.SliceData(data), len(data))
+	case c.decoding:
 		*field = string(c.consumeBytes(length))
-	} else {
+	default:
 		c.buffer = append(c.buffer, *field...)
 	}
 }

@@ -47,6 +47,7 @@ func validateRecord(record *protocol.Record) error {
 	}
 	header := headerPool.Get().(*change.Header)
 	defer headerPool.Put(header)
+	defer header.Reset()
 	if err := change.ParseHeader(record.Header, record.Sequence, header); err != nil {
 		return err
 	}

@@ -75,6 +75,7 @@ func (j *job) resolveChanges(state *rule.Resolver) {
 func (j *job) releaseChanges() {
 	for index := range j.block.Records {
 		j.block.Records[index].EncodedHeader, j.block.Records[index].Header = nil, nil
+		j.buffers[index].Header.Reset()
 	}
 	clear(j.parsed)
 	j.changes, j.parsed, j.headerBytes = nil, j.parsed[:0], 0
