@@ -2,6 +2,8 @@ package change
 
 import (
 	"bytes"
+	"hash/maphash"
+	"math/bits"
 	"strings"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
@@ -128,17 +130,28 @@ func (h *Header) Validate(sequence uint64) error {
 	return h.checkDistinctPaths()
 }
 
+var pathSeed = maphash.MakeSeed()
+
+// checkDistinctPaths uses a hash table with linear probing, because a map of more than 8 paths allocates.
 func (h *Header) checkDistinctPaths() error {
+	const stackBucketCount = 256
 	if len(h.Operations) == 1 {
 		return nil
 	}
-	seenPaths := make(map[string]struct{}, len(h.Operations))
+	buckets := make([]uint32, stackBucketCount) // an operation's index plus 1, or 0
+	if minCount := uint(2 * len(h.Operations)); minCount > stackBucketCount {
+		buckets = make([]uint32, 1<<bits.Len(minCount))
+	}
+	mask := uint64(len(buckets) - 1)
 	for index := range h.Operations {
 		path := h.Operations[index].Path
-		if _, seen := seenPaths[path]; seen {
-			return newInvalidError("path %q appears twice in one change", path)
+		bucket := maphash.String(pathSeed, path) & mask
+		for ; buckets[bucket] != 0; bucket = (bucket + 1) & mask {
+			if h.Operations[buckets[bucket]-1].Path == path {
+				return newInvalidError("path %q appears twice in one change", path)
+			}
 		}
-		seenPaths[path] = struct{}{}
+		buckets[bucket] = uint32(index + 1)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package change
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -58,6 +59,20 @@ func TestLargestHeaderFitsMaxHeaderBytes(t *testing.T) {
 		header.Operations[index].BaseVersion, header.Operations[index].StoredSize = 1<<64-1, 2600
 	}
 	require.NoError(t, ParseHeader(codec.Append(nil, &header), 1, new(Header)))
+}
+
+func TestRepeatedPathIsFoundAtEveryIndex(t *testing.T) {
+	for _, count := range []int{2, 128, 129, 300} {
+		var header Header
+		for index := range count {
+			header.Operations = append(header.Operations, Operation{Kind: Delete, Path: strconv.Itoa(index)})
+		}
+		require.NoError(t, header.Validate(1))
+		for index := range count - 1 {
+			header.Operations[count-1].Path = strconv.Itoa(index)
+			require.ErrorContains(t, header.Validate(1), "appears twice")
+		}
+	}
 }
 
 func FuzzParseHeader(f *testing.F) {
