@@ -149,6 +149,7 @@ func (m *Machine) Tick(now time.Duration) {
 	if now >= m.nextSweep {
 		m.nextSweep = now + round.Retention/10
 		m.segments.evictIdleSegments(now)
+		m.segments.detachHeaders()
 	}
 }
 

@@ -22,6 +22,15 @@ const (
 type recordHeader struct {
 	data []byte
 	hash change.RunningHash
+	// isAliased means that data retains the rest of a receive buffer.
+	isAliased bool
+}
+
+func (h recordHeader) detachFromBuffer() recordHeader {
+	if h.isAliased {
+		h.data, h.isAliased = slices.Clone(h.data), false
+	}
+	return h
 }
 
 // segment is what the machine knows about one segment.
@@ -141,24 +150,24 @@ func (t *segmentTable) isSuperseded(state *segment) bool {
 	return state.id < t.logs[state.log].segment
 }
 
-// addHeader keeps a copy of header, unless it is known already.
+// addHeader keeps header, unless it is known already.
 func (t *segmentTable) addHeader(state *segment, sequence uint64, header []byte, hash change.RunningHash) {
 	if sequence <= state.held || state.early[sequence].data != nil {
 		return
 	}
 	t.headerBytes += len(header) + headerOverheadBytes
-	if len(header) < largeHeaderBytes {
-		// The copy is never nil, and does not pin the connection's read buffer.
-		header = append([]byte{}, header...)
+	if len(header) == 0 {
+		header = []byte{}
 	}
+	added := recordHeader{header, hash, len(header) < largeHeaderBytes}
 	if sequence > state.held+1 {
 		if state.early == nil {
 			state.early = map[uint64]recordHeader{}
 		}
-		state.early[sequence] = recordHeader{header, hash}
+		state.early[sequence] = added
 		return
 	}
-	for next := (recordHeader{header, hash}); next.data != nil; next = state.early[state.held+1] {
+	for next := added; next.data != nil; next = state.early[state.held+1] {
 		state.headers = append(state.headers, next)
 		state.held++
 		delete(state.early, state.held)
@@ -196,6 +205,19 @@ func (t *segmentTable) dropHeaders(state *segment) {
 		t.headerBytes -= len(header.data) + headerOverheadBytes
 	}
 	state.held, state.headers, state.early, state.prepared, state.unprepared = state.taken, nil, nil, nil, nil
+}
+
+// detachHeaders copies the headers that are still held. Most are handed out before that, and are never copied.
+// So the memory beyond headerBytes is at most what was received since the last call.
+func (t *segmentTable) detachHeaders() {
+	for _, state := range t.list {
+		for index, header := range state.headers {
+			state.headers[index] = header.detachFromBuffer()
+		}
+		for sequence, header := range state.early {
+			state.early[sequence] = header.detachFromBuffer()
+		}
+	}
 }
 
 // evictIdleSegments drops the segments that no received cut needs and that nobody reports.
