@@ -2,6 +2,7 @@ package ordering
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
@@ -21,6 +22,8 @@ type run struct {
 // cutQueue holds the received positions that have not been handed out.
 type cutQueue struct {
 	runs []run
+	// spareRuns is empty, and has the memory that runs uses again once it is empty too.
+	spareRuns []run
 	// nextNumber is the first cut that has not been received.
 	nextNumber       uint64
 	takenPosition    uint64
@@ -76,10 +79,11 @@ func (q *cutQueue) prefetchRuns() {
 func (m *Machine) acceptCut(now time.Duration, cut *protocol.Cut) {
 	queue, position := &m.cuts, cut.FirstPosition-1
 	if len(queue.runs) == 0 {
-		queue.lastProgress = now
+		queue.spareRuns = slices.Grow(queue.spareRuns, len(cut.Entries))
+		queue.runs, queue.lastProgress = queue.spareRuns, now
 	}
 	for index := range cut.Entries {
-		m.segments.prefetchSegment(cut.Entries[index].Segment, cut.Entries[index].Log)
+		m.segments.prefetchSegment(cut.Entries[index].Log)
 	}
 	for index := range cut.Entries {
 		entry := &cut.Entries[index]

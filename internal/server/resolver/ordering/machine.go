@@ -224,7 +224,7 @@ func (m *Machine) handleReport(now time.Duration, from protocol.Address, message
 
 func (m *Machine) addReports(now time.Duration, from protocol.Address, reports []protocol.SegmentReport, isPrimary bool) {
 	for index := range reports {
-		m.segments.prefetchSegment(reports[index].Segment, reports[index].Log)
+		m.segments.prefetchSegment(reports[index].Log)
 	}
 	for index := range reports {
 		report := &reports[index]

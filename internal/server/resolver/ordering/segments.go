@@ -85,6 +85,8 @@ type logState struct {
 	segment protocol.SegmentID
 	// hasWaitingSegment means that a later segment waits for this log's cut to reach it.
 	hasWaitingSegment bool
+	// lastAdded is nil or one of the log's segments in byID. It spares the cache misses of that map.
+	lastAdded *segment
 }
 
 // segmentTable holds the recently active segments and their headers.
@@ -112,24 +114,29 @@ func (t *segmentTable) getLog(log protocol.LogID) *logState {
 	return &t.logs[log]
 }
 
-func (t *segmentTable) prefetchSegment(id protocol.SegmentID, log protocol.LogID) {
-	prefetch.Object(t.byID[id])
-	prefetch.Element(t.logs, int(log))
+// findSegment returns a segment of log, or nil.
+func (t *segmentTable) findSegment(id protocol.SegmentID, log protocol.LogID) *segment {
+	if state := t.getLog(log).lastAdded; state != nil && state.id == id {
+		return state
+	}
+	return t.byID[id]
 }
+
+func (t *segmentTable) prefetchSegment(log protocol.LogID) { prefetch.Object(t.getLog(log).lastAdded) }
 
 // findOrAdd returns a segment. A new one expects sequence next.
 func (t *segmentTable) findOrAdd(id protocol.SegmentID, log protocol.LogID, shard cluster.ShardID, next uint64) *segment {
-	state := t.byID[id]
+	state := t.findSegment(id, log)
 	if state == nil {
 		state = &segment{id: id, log: log, shard: shard, taken: next - 1, cut: next - 1, held: next - 1}
-		t.byID[id], t.list = state, append(t.list, state)
+		t.byID[id], t.logs[log].lastAdded, t.list = state, state, append(t.list, state)
 	}
 	return state
 }
 
 // findReported returns the segment of a report, or nil if the report is of no use.
 func (t *segmentTable) findReported(report *protocol.SegmentReport) *segment {
-	if state := t.byID[report.Segment]; state != nil {
+	if state := t.findSegment(report.Segment, report.Log); state != nil {
 		return state
 	}
 	log := t.getLog(report.Log)
@@ -230,6 +237,9 @@ func (t *segmentTable) evictIdleSegments(now time.Duration) {
 		t.dropHeaders(state)
 		state.isEvicted = true
 		delete(t.byID, state.id)
+		if log := &t.logs[state.log]; log.lastAdded == state {
+			log.lastAdded = nil
+		}
 		return true
 	})
 }
