@@ -113,12 +113,8 @@ type publishFunc = func(*block.Block)
 // ResolveChanges returns once publish has had every change.
 func (p *Pipeline) ResolveChanges(changes []ordering.Change, publish publishFunc) {
 	// Waking other processors costs more than they would save on a few blocks.
-	// With two, the other one serves the network, so only a backlog is worth it.
-	maxSerialBlockCount := 2
-	if runtime.GOMAXPROCS(0) <= 2 {
-		maxSerialBlockCount = 48
-	}
-	if p.blocks = SplitIntoBlocks(p.blocks[:0], changes); len(p.blocks) > maxSerialBlockCount {
+	// With two, the other one serves the network, and the stages' cold memory would only add to a backlog.
+	if p.blocks = SplitIntoBlocks(p.blocks[:0], changes); len(p.blocks) > 2 && runtime.GOMAXPROCS(0) > 2 {
 		p.resolveInParallel(p.blocks, publish)
 	} else {
 		p.ResolveSerially(p.blocks, publish)

@@ -46,7 +46,7 @@ func DecodePage(blocks []block.Encoded, after uint64) (page replayPage, _ error)
 // ReplayPage resolves a page's changes again, and verifies the hashes before and after them.
 func (p *Pipeline) ReplayPage(page replayPage, publish publishFunc) error {
 	if p.State.GetHead() == page.after {
-		if p.ResolveChanges(page.changes, publish); p.State.GetHead() == page.through {
+		if p.resolveInParallel(SplitIntoBlocks(nil, page.changes), publish); p.State.GetHead() == page.through {
 			return nil
 		}
 	}
