@@ -18,9 +18,10 @@ import (
 )
 
 const (
-	// At each snapshotInterval, a snapshot is written if the headers since the last one have its size, and minReplayBytes.
-	// So snapshots write less than the history does, and the time of a restart does not grow with the history.
+	// At each snapshotInterval, a snapshot is written if the headers since the last one have replayFactor times its size, and minReplayBytes.
+	// So snapshots write a fraction of what the history does, and the time of a restart does not grow with the history.
 	snapshotInterval = 15 * time.Second
+	replayFactor     = 4
 	minReplayBytes   = 16 << 20
 	replayPageBytes  = 4 << 20
 )
@@ -51,7 +52,7 @@ func restorePipeline(ctx context.Context, source *store.Store, logger *slog.Logg
 func (r *instance) writeSnapshotIfDue() {
 	snapshotBytes := uint64(r.statistics.getFileCount()) * rule.SnapshotBytesPerFile
 	replayBytes := r.pipeline.ReplayBytes.Load()
-	if replayBytes < max(snapshotBytes, minReplayBytes) {
+	if replayBytes < max(replayFactor*snapshotBytes, minReplayBytes) {
 		return
 	}
 	// The last of the disk is better spent on the history.

@@ -49,13 +49,18 @@ func (s *snapshotSummary) Code(c *codec.Coder) {
 	codec.Slice(c, &s.deepFiles, (*codec.Coder).String)
 }
 
-func appendFiles(part []byte, files []liveFile) []byte {
-	for index := range files {
-		file := &files[index]
-		for _, word := range [...]uint64{file.key[0], file.key[1], file.versionWord, file.sequenceWord} {
-			part = binary.LittleEndian.AppendUint64(part, word)
+func appendFile(part []byte, file *liveFile) []byte {
+	for _, word := range [...]uint64{file.key[0], file.key[1], file.versionWord, file.sequenceWord} {
+		part = binary.LittleEndian.AppendUint64(part, word)
+	}
+	return append(part, file.term[:]...)
+}
+
+func (s *tableShard) appendFiles(part []byte) []byte {
+	for index := range s.buckets {
+		if file := &s.buckets[index]; file.exists() {
+			part = appendFile(part, file)
 		}
-		part = append(part, file.term[:]...)
 	}
 	return part
 }
@@ -71,15 +76,13 @@ func decodeFile(data []byte) liveFile {
 // records its updates, so the snapshot is exact at the moment after the last shard.
 func (r *Resolver) WriteSnapshot(lock sync.Locker, writePart func([]byte) error) (change.Head, error) {
 	var updates [shardCount][]liveFile
-	var files []liveFile
 	var part []byte
 	var err error
 	for index := 0; index < shardCount && err == nil; index++ {
 		lock.Lock()
 		shard := &r.files.shards[index]
-		files, shard.updates = append(files[:0], shard.buckets...), &updates[index]
+		part, shard.updates = shard.appendFiles(part[:0]), &updates[index]
 		lock.Unlock()
-		part = appendFiles(part[:0], slices.DeleteFunc(files, func(file liveFile) bool { return !file.exists() }))
 		err = writePart(part)
 	}
 
@@ -92,7 +95,10 @@ func (r *Resolver) WriteSnapshot(lock sync.Locker, writePart func([]byte) error)
 	lock.Unlock()
 
 	for index := 0; index < shardCount && err == nil; index++ {
-		part = appendFiles(part[:0], updates[index])
+		part = part[:0]
+		for _, file := range updates[index] {
+			part = appendFile(part, &file)
+		}
 		err = writePart(part)
 	}
 	if err != nil {

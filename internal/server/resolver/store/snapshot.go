@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,7 +15,11 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 )
 
-const snapshotName = "snapshot"
+const (
+	snapshotName = "snapshot"
+	// A delay after each part spreads a snapshot's CPU time over seconds. Its limit bounds the updates that are recorded meanwhile.
+	snapshotDelayPerByte, maxSnapshotDelay = 40 * time.Nanosecond, 10 * time.Millisecond
+)
 
 // WriteSnapshot replaces the snapshot with one of state, which may resolve changes meanwhile, under lock.
 // It needs Run, because the history must be durable through the snapshot's position. After an error the old snapshot remains.
@@ -30,6 +35,7 @@ func (s *Store) WriteSnapshot(ctx context.Context, state *rule.Resolver, lock sy
 		buffer = appendFrame(buffer, part)
 		_, err := file.Write(buffer)
 		buffer = buffer[:0]
+		time.Sleep(min(time.Duration(len(part))*snapshotDelayPerByte, maxSnapshotDelay).Truncate(time.Millisecond))
 		return errors.Join(err, ctx.Err())
 	})
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
