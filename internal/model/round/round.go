@@ -23,6 +23,8 @@ const (
 	// messageSpacing gives a node 5,000 small messages a second for one stage. Merged reports and the feed count twice.
 	messageSpacing = 200 * time.Microsecond
 	maxCutInterval = 15 * time.Millisecond
+	// Resolvers beyond maxCountedResolvers lower the load of each. A shorter round would raise the message rate of every node.
+	maxCountedResolvers = 3
 )
 
 // Intervals spaces the stages of a round. The zero value spaces none.
@@ -43,7 +45,7 @@ func ComputeIntervals(view *cluster.View) Intervals {
 	aggregatorCount, reportCount := len(view.ListNodes(cluster.Aggregator)), len(view.Shards)*cluster.ReplicaCount
 	reportTime := messageSpacing * time.Duration(2*reportCount) / time.Duration(max(aggregatorCount, 2))
 	mergeTime := 2 * messageSpacing * time.Duration(aggregatorCount)
-	survivorCount := max(len(view.ListResolvers())-1, 1)
+	survivorCount := min(max(len(view.ListResolvers())-1, 1), maxCountedResolvers)
 	feedTime := 2 * messageSpacing * time.Duration(len(view.ListNodes(cluster.Indexer))) / time.Duration(survivorCount)
 	length := min(max(reportTime, feedTime), maxCutInterval)
 	return Intervals{

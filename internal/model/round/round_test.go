@@ -26,6 +26,10 @@ func TestSmallClusterHasNoRounds(t *testing.T) {
 	require.Zero(t, ComputeIntervals(&cluster.View{}))
 }
 
+func TestFurtherResolversDoNotShortenTheRound(t *testing.T) {
+	require.Equal(t, ComputeIntervals(newView(21, 6, 4, 100)), ComputeIntervals(newView(21, 6, 10, 100)))
+}
+
 func TestMessageRatesStayWithinTheirBudgetsAtEverySize(t *testing.T) {
 	for _, shardCount := range []int{17, 100, 1000} {
 		for _, aggregatorCount := range []int{2, 6, 50} {
