@@ -21,13 +21,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/bench/checker"
 )
 
-const (
-	// A collection scans the stack of every agent and delays saves by several
-	// milliseconds. With a small heap it runs often enough to set the p99.
-	ballastBytesPerRate = 24 << 10
-	maxBallastBytes     = 1 << 30
-)
-
 // Benchmark is one worker's part of one run. Call Prepare, Run once, Verify and Close.
 type Benchmark struct {
 	config Config
@@ -82,8 +75,7 @@ func Prepare(ctx context.Context, config Config) (*Benchmark, error) {
 func newBenchmark(config Config) *Benchmark {
 	b := &Benchmark{config: config, tree: newTree(&config), corpus: getCorpus(), reads: map[string]*readMeter{}}
 	b.connections.config = &b.config
-	arrivals := config.getSchedule()
-	b.ballast = make([]byte, int(min(arrivals.getPeakRate()*ballastBytesPerRate, maxBallastBytes)))
+	b.ballast = make([]byte, config.computeBallastBytes())
 	return b
 }
 

@@ -8,7 +8,26 @@ import (
 	"time"
 )
 
-const heapSampleInterval = 50 * time.Millisecond
+const (
+	heapSampleInterval = 50 * time.Millisecond
+	// A collection scans the stack of every agent and delays saves by several
+	// milliseconds. With a small heap it runs often enough to set the p99.
+	ballastBytesPerRate = 24 << 10
+	maxBallastBytes     = 1 << 30
+	// A campaign's save allocates 700 KB, and a collection also scans each agent's connections to a large cluster (journal/client-cpu.md).
+	ballastBytesPerRateAndAgent = 64 << 10
+	maxBallastBytesPerProcessor = 1 << 30
+)
+
+// computeBallastBytes assumes that each of a campaign's several workers has its own processors, with 2 GiB each.
+func (c *Config) computeBallastBytes() int {
+	arrivals := c.getSchedule()
+	if c.Profile != ProfileCampaign || c.WorkerCount == 1 {
+		return int(min(arrivals.getPeakRate()*ballastBytesPerRate, maxBallastBytes))
+	}
+	agentCount := float64(c.AgentCount) / float64(c.countAgentWorkers())
+	return int(min(arrivals.getPeakRate()*agentCount*ballastBytesPerRateAndAgent, float64(runtime.GOMAXPROCS(0))*maxBallastBytesPerProcessor))
+}
 
 // collectGarbageEarly starts each collection well before the heap goal, until ctx ends. The runtime
 // would start it a few megabytes before, and then block every agent that allocates
