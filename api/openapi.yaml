@@ -7,6 +7,7 @@ info:
     URLs carry percent-encoded bytes. Streams are JSON Lines; their schemas describe one line.
     Every response has the header Cutlog-History. A request that sends another value is refused with history_mismatch.
     A request's header Cutlog-Request-Id is echoed in its response.
+    Under overload, reads with the same header Cutlog-Client-Id share one turn.
 servers:
   - url: http://127.0.0.1:7420
 security:

@@ -100,6 +100,7 @@ class Transport:
         self._tls_headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._idle: list[deque[Connection]] = [deque() for _ in self._urls]
         self._server_index = random.randrange(len(self._urls))
+        self._client_id = os.urandom(8).hex()
         _transports.add(self)
 
     def close(self) -> None:
@@ -168,6 +169,7 @@ class Transport:
         target = f"{url.path}{request.path}?{urlencode(query, errors='surrogateescape')}"
         request_id = os.urandom(8).hex()
         headers = {"Cutlog-Request-Id": request_id, "Cutlog-History": self.history_id or ""}
+        headers["Cutlog-Client-Id"] = f"{self._client_id}-{os.getpid()}"
         if url.scheme == "https":  # a token never travels without TLS
             headers |= self._tls_headers
         is_reused = connection.sock is not None

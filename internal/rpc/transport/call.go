@@ -83,6 +83,9 @@ func WithFlow(ctx context.Context, flow uint64) context.Context {
 	return context.WithValue(ctx, flowKey{}, flow)
 }
 
+// ClientIDHeader has the same arbitrary value in all HTTP requests of one client, which makes them one flow.
+const ClientIDHeader = "Cutlog-Client-Id"
+
 // outboundCall is an encoded request.
 type outboundCall struct {
 	dialer  *Dialer

@@ -8,9 +8,12 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/civet-labs/cutlog/internal/access/reader"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
@@ -46,9 +49,10 @@ func (s *service) serveRoute(route route, writer http.ResponseWriter, request *h
 		}
 		source = source.WithMinPosition(position)
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), timeout+reader.QueryGrace)
+	caller := node.GetCaller(request)
+	ctx, cancel := context.WithTimeout(transport.WithFlow(request.Context(), xxhash.Sum64String(caller)), timeout+reader.QueryGrace)
 	defer cancel()
-	if err := s.scheduler.waitForTurn(ctx, route.class, node.GetCaller(request), timeout); err != nil {
+	if err := s.scheduler.waitForTurn(ctx, route.class, caller, timeout); err != nil {
 		return err
 	}
 	return route.serve(&call{s, writer, request, query, source, timeout, ctx})

@@ -84,6 +84,11 @@ func TestConnectionsOfOneAgentHaveOneCaller(t *testing.T) {
 	SetCaller(first, "agent")
 	SetCaller(second, "agent")
 	require.Equal(t, []string{"agent", "agent", "host:3"}, []string{GetCaller(first), GetCaller(second), GetCaller(reader)})
+
+	for _, request := range []*http.Request{first, reader} {
+		request.Header.Set("Cutlog-Client-Id", "client")
+		require.Equal(t, "client", GetCaller(request))
+	}
 }
 
 // loopbackConnection has only a remote address.

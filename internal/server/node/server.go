@@ -165,9 +165,12 @@ func SetCaller(request *http.Request, agent string) {
 	}
 }
 
-// GetCaller returns the agent that last wrote through the connection of request, or else its remote address.
+// GetCaller returns the client that request names, or else the agent that last wrote through its connection, or else its remote address.
 // A read names no agent, and turns between connections would favour the agents that have the most.
 func GetCaller(request *http.Request) string {
+	if clientID := request.Header.Get(transport.ClientIDHeader); clientID != "" {
+		return clientID
+	}
 	if caller, found := request.Context().Value(callerKey{}).(*string); found && *caller != "" {
 		return *caller
 	}
