@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/time/rate"
 
 	"github.com/civet-labs/cutlog/internal/platform/load"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -18,9 +19,10 @@ import (
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
-// backlogInterval separates the handshakes of one slot while requests wait for a processor, or connections are refused. An HTTP client
-// whose connections all wait opens another for each request, and serving those would halve the goodput (journal/overload.md).
-const backlogInterval = 10 * time.Millisecond
+// While requests wait for a processor, or connections are refused, each slot computes backlogBurst handshakes, and then backlogRate a second.
+// The burst fills bounded pools, and takes over the agents of a failed gateway. A client without a bound opens
+// a connection for each waiting request, and serving those would take most of the processors (journal/overload.md).
+const backlogBurst, backlogRate = 4096, 100
 
 var errHandshakeDropped = errors.New("the connection ended while its handshake waited for a processor")
 
@@ -30,13 +32,17 @@ type handshakeQueue struct {
 	controller   *admission.Controller
 	client       admission.Client
 	isBacklogged func() bool
+	backlogLimit *rate.Limiter
 }
 
 // limitHandshakes returns a server configuration for a limitedListener.
 func limitHandshakes(config *tls.Config, isBacklogged func() bool) *tls.Config {
 	// The listener bounds the number of tasks.
 	limits := admission.Limits{SlotCount: max(runtime.GOMAXPROCS(0)/2, 1), RequestBytes: 1 << 30, Queue: load.Handshakes}
-	queue := &handshakeQueue{controller: admission.NewController([protocol.ClassCount]admission.Limits{limits}), isBacklogged: isBacklogged}
+	queue := &handshakeQueue{
+		controller: admission.NewController([protocol.ClassCount]admission.Limits{limits}), isBacklogged: isBacklogged,
+		backlogLimit: rate.NewLimiter(rate.Limit(limits.SlotCount*backlogRate), limits.SlotCount*backlogBurst),
+	}
 	limited := config.Clone()
 	limited.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) { return config, queue.acquireSlot(hello) }
 	return limited
@@ -68,7 +74,7 @@ func (q *handshakeQueue) acquireSlot(hello *tls.ClientHelloInfo) error {
 		return errHandshakeDropped
 	}
 	if connection.markActive(); connection.listener.isRefusing() || q.isBacklogged() {
-		time.Sleep(backlogInterval)
+		time.Sleep(q.backlogLimit.Reserve().Delay())
 	}
 	return nil
 }
