@@ -13,12 +13,16 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
+// copyBytesPerTurn take about as long to copy as a request takes to compute. With a turn for each chunk,
+// an agent would wait many seconds for a file of a few MiB (journal/overload.md).
+const copyBytesPerTurn = 16 * chunkBytes
+
 // bodyWriter writes a response body under clientTimeout.
 type bodyWriter struct {
 	http.ResponseWriter
 	request    *http.Request
 	hasStarted bool
-	// waitForTurn, if set, follows each whole chunk of ReadFrom.
+	// waitForTurn, if set, follows each copyBytesPerTurn of ReadFrom.
 	waitForTurn func() error
 }
 
@@ -55,7 +59,7 @@ func (w *bodyWriter) ReadFrom(source io.Reader) (copiedBytes int64, err error) {
 	defer putBuffer(buffer)
 	for byteCount := int64(chunkBytes); byteCount == chunkBytes && err == nil; copiedBytes += byteCount {
 		byteCount, err = io.CopyBuffer(struct{ io.Writer }{w}, io.LimitReader(source, chunkBytes), *buffer)
-		if err == nil && byteCount == chunkBytes && w.waitForTurn != nil {
+		if err == nil && byteCount == chunkBytes && (copiedBytes+byteCount)%copyBytesPerTurn == 0 && w.waitForTurn != nil {
 			err = w.waitForTurn()
 		}
 	}
