@@ -54,6 +54,8 @@ type Endpoint struct {
 	cancel  context.CancelFunc
 	// The budgets are separate, so that clients cannot delay the messages of nodes.
 	nodeFrames, clientFrames *frameBudgets
+	// clientTurn is a lock that is granted in order.
+	clientTurn chan struct{}
 
 	mutex             sync.RWMutex
 	links             map[linkKey]*link
@@ -72,7 +74,7 @@ func newEndpoint(dialer *Dialer, handler Handler) *Endpoint {
 	return &Endpoint{
 		Logger: slog.New(slog.DiscardHandler),
 		dialer: dialer, handler: handler, ctx: ctx, cancel: cancel,
-		nodeFrames: newFrameBudgets(), clientFrames: newFrameBudgets(),
+		nodeFrames: newFrameBudgets(), clientFrames: newFrameBudgets(), clientTurn: make(chan struct{}, 1),
 		links: map[linkKey]*link{}, nextClientAddress: protocol.FirstClientAddress,
 	}
 }

@@ -5,11 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+"runtime"
 
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 )
+
+// messagesPerTurn is enough for the responses of a turn to share their packets.
+const messagesPerTurn = 16
 
 // ErrMessageDropped is the error with which Endpoint.CheckAccess refuses one message, and keeps its stream open.
 var ErrMessageDropped = errors.New("the two nodes do not know yet that they have the same history ID")
@@ -48,6 +52,8 @@ type inboundStream struct {
 	from      protocol.Address
 	upgrade   *http.Request
 	isTrusted bool
+	// turnMessageCount counts the messages since the last waitForTurn. Calls have their own turns.
+	turnMessageCount int
 }
 
 func (e *Endpoint) serveInbound(connection stream, from protocol.Address, upgrade *http.Request, queue *sendQueue) error {
@@ -117,5 +123,17 @@ func (s *inboundStream) deliverMessages(messages []protocol.Message) error {
 	if len(others) > 0 {
 		s.endpoint.handler.HandleMessages(s.from, others)
 	}
+	if s.turnMessageCount += len(others); s.turnMessageCount >= messagesPerTurn && s.from.GetNode() == 0 {
+		s.waitForTurn()
+	}
 	return nil
+}
+
+// waitForTurn lets one client continue for each pass through the runnable goroutines. The scheduler alone would give 10 ms to every
+// client with a backlog, so that other clients, flushes and heartbeats would wait for seconds (journal/overload.md).
+func (s *inboundStream) waitForTurn() {
+	s.turnMessageCount = 0
+	s.endpoint.clientTurn <- struct{}{}
+	runtime.Gosched()
+	<-s.endpoint.clientTurn
 }
