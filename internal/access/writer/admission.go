@@ -4,7 +4,7 @@ import "time"
 
 const minLagWindow = 2
 
-// lagWindow is the writer's backpressure. Log servers acknowledge faster than an overloaded cluster orders. So a log whose
+// lagWindow is the writer's backpressure. Sockets and log servers accept more than an overloaded cluster orders. So a log whose
 // outcomes arrive late bounds the records that it has sent ahead of them, as TCP bounds the bytes in flight. The others wait
 // here, where they cost the servers nothing. Outcomes that do not arrive at all restrict nothing (journal/write-admission.md).
 type lagWindow struct {
@@ -14,7 +14,7 @@ type lagWindow struct {
 	halvedThrough uint64
 }
 
-// observeLag takes the time from the last published record's acknowledgement to its outcome.
+// observeLag takes the time from the last published record's admission to its outcome.
 func (w *lagWindow) observeLag(records *recordQueue, lag, target time.Duration) {
 	if lag > target && records.published > w.halvedThrough {
 		w.size, w.halvedThrough = max((records.admitted-records.published)/2, minLagWindow), records.admitted
@@ -31,6 +31,9 @@ func (l *Log) admitRecords(now time.Duration) {
 	}
 	if limit <= l.records.admitted {
 		return
+	}
+	for sequence := l.records.admitted + 1; sequence <= limit; sequence++ {
+		l.records.getEntry(sequence).admittedAt = now
 	}
 	wasDrained := l.records.admitted == l.records.durable
 	if l.records.admitted = limit; l.phase == appending {

@@ -69,6 +69,19 @@ func TestAdmissionFollowsOrderingThatLags(t *testing.T) {
 	require.Len(t, h.takeAppends()[4], 5000, "the restriction must end with the lag")
 }
 
+func TestAdmissionFollowsLogServersThatLag(t *testing.T) {
+	h := newHarness(t, Config{})
+	log := h.openLog()
+	for sequence := uint64(1); sequence <= 800; sequence++ {
+		h.appendRecords(log, 10)
+		h.advance(10 * time.Millisecond)
+		require.GreaterOrEqual(t, log.records.admitted, sequence, "the log servers must stay busy")
+		h.acknowledge(1, sequence, firstShard[:]...)
+		h.publish(log.watch.indexer.node, sequence)
+	}
+	require.Less(t, log.records.admitted-log.records.durable, uint64(100), "the backlog must wait in the writer")
+}
+
 func TestAcknowledgementsContinueWhileOrderingIsDown(t *testing.T) {
 	for name, test := range map[string]struct {
 		earlierOrderedCount uint64

@@ -21,9 +21,9 @@ type recordQueue struct {
 
 type entry struct {
 	// message is shared by the three replicas, and is nil once the record is durable.
-	message        *protocol.Append
-	attachment     any
-	acknowledgedAt time.Duration
+	message                    *protocol.Append
+	attachment                 any
+	admittedAt, acknowledgedAt time.Duration
 	// signatures belong to the segment of message.
 	signatures signatures
 	// outcome may arrive before the acknowledgement. It is reported only after
