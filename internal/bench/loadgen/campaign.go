@@ -12,6 +12,7 @@ import (
 const (
 	// agentCacheBytes is the cache of an agent of median rate. A process would have
 	// 256 MiB, which thousands of agents cannot; a smaller cache makes reads larger.
+	// It grows with the edits in progress, whose bases it must hold, or their saves would be whole files.
 	agentCacheBytes = 3 << 20
 	// An agent has up to one second of its peak rate in progress, within these bounds. Later edits wait in
 	// its queue, where they hold no content, and their latency still runs from their intended times.
@@ -47,7 +48,7 @@ func newCampaign(stream *saveStream, firstAgent int) *campaign {
 			slots: make(chan struct{}, slotCount), lostTasks: make(chan task, slotCount),
 			options: connectionOptions{
 				index: firstAgent + index, isShared: b.config.Connections == ConnectionsShared,
-				cacheBytes: int(max(weight, 1) * agentCacheBytes),
+				cacheBytes: max(int(weight*agentCacheBytes), slotCount*agentCacheBytes/minEditsInProgress),
 			},
 		}
 		name := b.formatAgentName(stream.name, index)

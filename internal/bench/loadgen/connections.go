@@ -2,6 +2,7 @@ package loadgen
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"net/http"
 	"sync"
@@ -115,7 +116,7 @@ func (c *connections) openConnection(ctx context.Context, options connectionOpti
 }
 
 func (c *connections) openHTTPConnection(options connectionOptions) *httpConnection {
-	opened := &httpConnection{pool: c.gateways, isSerial: options.isSerial}
+	opened := &httpConnection{pool: c.gateways, isSerial: options.isSerial, clientID: rand.Text(), reads: newHTTPQueue(), saves: newHTTPQueue()}
 	opened.gatewayIndex.Store(int64(options.index))
 	switch {
 	case options.isShared:
@@ -125,6 +126,7 @@ func (c *connections) openHTTPConnection(options connectionOptions) *httpConnect
 		opened.transport, opened.closeTransport = transport, transport.close
 	default:
 		transport := c.gateways.newTransport()
+		transport.MaxConnsPerHost = maxHTTPConnections
 		opened.transport, opened.closeTransport = transport, transport.CloseIdleConnections
 	}
 	return opened

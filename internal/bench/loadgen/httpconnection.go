@@ -20,6 +20,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/bench/checker"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
 const retryDelay = 20 * time.Millisecond
@@ -30,7 +31,9 @@ type httpConnection struct {
 	transport      http.RoundTripper
 	closeTransport func()
 	isSerial       bool
+	clientID       string
 	gatewayIndex   atomic.Int64
+	reads, saves   *httpQueue
 }
 
 // responseReader consumes a response with status 200.
@@ -64,7 +67,7 @@ func (c *httpConnection) readLatestFile(ctx context.Context, path string, minPos
 }
 
 func (c *httpConnection) readFile(ctx context.Context, path, query string) (file client.File, err error) {
-	err = c.getResource(ctx, (&url.URL{Path: "/v1/files/" + path}).EscapedPath()+query, func(response *http.Response) (err error) {
+	readResponse := func(response *http.Response) (err error) {
 		if file.Version, err = strconv.ParseUint(response.Header.Get("Cutlog-Version"), 10, 64); err != nil {
 			return err
 		}
@@ -72,7 +75,10 @@ func (c *httpConnection) readFile(ctx context.Context, path, query string) (file
 		_, err = content.ReadFrom(response.Body)
 		file.Content = content.Bytes()
 		return errors.Join(err, file.Mode.UnmarshalText([]byte(response.Header.Get("Cutlog-Mode"))))
-	})
+	}
+	c.reads.enqueueRequest(ctx, func(ctx context.Context) {
+		err = c.getResource(ctx, (&url.URL{Path: "/v1/files/" + path}).EscapedPath()+query, readResponse)
+	})()
 	return file, err
 }
 
@@ -148,8 +154,8 @@ func (c *httpConnection) getResource(ctx context.Context, path string, readRespo
 // the first attempt of a serial PUT. A pipelined one cannot give up its sequence, and may overtake its predecessor.
 func (c *httpConnection) sendWithRetries(ctx context.Context, call httpCall) (retryCount int, err error) {
 	for ; ; retryCount++ {
-		if err = c.sendRequest(ctx, call); err == nil || ctx.Err() != nil {
-			return retryCount, err
+		if err = c.sendRequest(ctx, call); err == nil {
+			return retryCount, nil
 		}
 		switch code := apierror.From(err).Code; {
 		case code == apierror.Unavailable:
@@ -157,6 +163,9 @@ func (c *httpConnection) sendWithRetries(ctx context.Context, call httpCall) (re
 		case code == apierror.SequenceGap && !c.isSerial:
 		default:
 			return retryCount, err
+		}
+		if ctx.Err() != nil {
+			return retryCount, apierror.New(apierror.Unavailable, "%v", err) // it would have been sent again, so it is no refusal
 		}
 		if retryCount > 0 {
 			time.Sleep(retryDelay)
@@ -180,6 +189,7 @@ func (c *httpConnection) sendRequest(ctx context.Context, call httpCall) error {
 		return err
 	}
 	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set(transport.ClientIDHeader, c.clientID)
 	if c.pool.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.pool.token)
 	}

@@ -86,7 +86,13 @@ func (w *httpWriter) submit(ctx context.Context, request *request, observer clie
 	}
 	if !w.connection.isSerial {
 		w.NextSequence++
-		go func() { deliverReceipts(w.sendChange(ctx, sequence, body)) }()
+		var receipt client.Receipt
+		var err error
+		send := w.connection.saves.enqueueRequest(ctx, func(ctx context.Context) { receipt, err = w.sendChange(ctx, sequence, body) })
+		go func() {
+			send()
+			deliverReceipts(receipt, err)
+		}()
 		return sequence, nil
 	}
 	receipt, err := w.sendChange(ctx, sequence, body)
