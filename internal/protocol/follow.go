@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
@@ -19,7 +20,25 @@ var (
 	FollowHistoryCall = defineCall[FollowHistory, FollowPage](27, "FollowHistory", func(*FollowHistory) Profile {
 		return Profile{Class: BulkClass, ResponseBytes: typicalPageBytes, IsLongPoll: true, UnhedgedWait: FollowWait}
 	})
+	// RelayBlocksCall goes from a gateway to one with a lower ID.
+	RelayBlocksCall = defineCall[FollowBlocks, RelayedPages](28, "RelayBlocks", func(*FollowBlocks) Profile {
+		return FollowHistoryCall.GetProfile(nil)
+	})
+	// GetFollowLoad goes to a gateway to which a follower might move.
+	GetFollowLoad = defineCall[Empty, FollowLoad](29, "GetFollowLoad", func(*Empty) Profile { return Profile{Class: BulkClass} })
 )
+
+// FollowLoad measures a node's work for followers.
+type FollowLoad uint64
+
+// StreamLoad is the FollowLoad of sending every page once.
+const StreamLoad = 100
+
+// IsHigh reports whether l exceeds two streams. Fewer are not worth a further gateway's stream.
+func (l *FollowLoad) IsHigh() bool { return *l > 5*StreamLoad/2 }
+
+// Code implements codec.Value.
+func (l *FollowLoad) Code(c *codec.Coder) { codec.Uint(c, l) }
 
 // FollowBlocks asks for the blocks after a position.
 type FollowBlocks struct {
@@ -36,7 +55,7 @@ func (m *FollowBlocks) Code(c *codec.Coder) {
 
 // BlockPage responds to FollowBlocks. If the resolver has nothing after the requested position, only Head is set.
 type BlockPage struct {
-	// Head is the resolver's.
+	// Head is the sender's.
 	Head change.Head
 	// After is at the requested position, and Through is the end of Compressed.
 	After, Through change.Head
@@ -54,6 +73,23 @@ func (m *BlockPage) Code(c *codec.Coder) {
 
 // GetPayloadSize implements Sized.
 func (m *BlockPage) GetPayloadSize() int { return len(m.Compressed) }
+
+// RelayedPages responds to RelayBlocksCall.
+type RelayedPages struct {
+	// Pages are the responses to consecutive FollowBlocks. There is none while the gateway knows no head.
+	Pages []BlockPage
+}
+
+// Code implements codec.Value.
+func (m *RelayedPages) Code(c *codec.Coder) { codec.Values(c, &m.Pages) }
+
+// GetPayloadSize implements Sized.
+func (m *RelayedPages) GetPayloadSize() (size int) {
+	for index := range m.Pages {
+		size += m.Pages[index].GetPayloadSize()
+	}
+	return size
+}
 
 // FollowHistory asks for the changes that match Filter, from position From on.
 type FollowHistory struct {
@@ -87,11 +123,16 @@ type FollowPage struct {
 	Compressed [][]byte
 	// Conflicts belongs to Compressed, and is in position order.
 	Conflicts []CompleteConflicts
+	// Node is the sender, which has Load.
+	Node cluster.NodeID
+	Load FollowLoad
 }
 
 // Code implements codec.Value.
 func (m *FollowPage) Code(c *codec.Coder) {
 	m.HistoryPage.Code(c)
+	codec.Uint(c, &m.Node)
+	m.Load.Code(c)
 	codec.Values(c, &m.Conflicts)
 	codec.Slice(c, &m.Compressed, (*codec.Coder).Bytes)
 }

@@ -30,7 +30,10 @@ func newCallRule[Request, Response any](call protocol.Call[Request, Response], a
 
 var callRulesByRole = map[cluster.Role][]callRule{
 	cluster.LogServer: {newCallRule(protocol.ReadContent, auth.Reader), newCallRule(protocol.GetView, auth.Reader)},
-	cluster.Gateway:   {newCallRule(protocol.CreateToken, auth.Admin), newCallRule(protocol.FollowHistoryCall, auth.Reader)},
+	cluster.Gateway: {
+		newCallRule(protocol.CreateToken, auth.Admin), newCallRule(protocol.FollowHistoryCall, auth.Reader),
+		newCallRule(protocol.GetFollowLoad, auth.Reader), newCallRule(protocol.RelayBlocksCall, auth.Node),
+	},
 	cluster.Indexer: {
 		newCallRule(protocol.ReadStateCall, auth.Reader), newCallRule(protocol.ReadFilesCall, auth.Reader),
 		newCallRule(protocol.ReadTreeCall, auth.Reader), newCallRule(protocol.ReadDifferencesCall, auth.Reader),

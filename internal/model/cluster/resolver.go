@@ -2,8 +2,12 @@ package cluster
 
 import "slices"
 
-// embeddedResolverCount indexers resolve in a cluster without resolver nodes.
-const embeddedResolverCount = 3
+const (
+	// embeddedResolverCount indexers resolve in a cluster without resolver nodes.
+	embeddedResolverCount = 3
+	// At least minFeedResolverCount resolver nodes remain for the feeds beside a history resolver.
+	minFeedResolverCount = 3
+)
 
 // ListResolvers returns the nodes that resolve: the regular ones, then the substitutes.
 func (v *View) ListResolvers() []NodeID {
@@ -45,9 +49,27 @@ func (v *View) listEmbeddedResolvers() (resolvers []NodeID) {
 	return resolvers
 }
 
-// OrderResolvers returns resolvers in an indexer's order of preference: first its own, and otherwise one that depends on its ID.
+// GetHistoryResolver returns the resolver that serves the history and, while others can, neither feeds
+// indexers nor requests cuts. It returns 0 in a cluster with too few resolver nodes.
+func (v *View) GetHistoryResolver() NodeID {
+	if resolvers := slices.DeleteFunc(v.listActiveNodes(Resolver), v.IsDraining); len(resolvers) > minFeedResolverCount {
+		return resolvers[len(resolvers)-1]
+	}
+	return 0
+}
+
+// OrderResolvers returns the resolvers in an indexer's order of preference for its feed.
+func (v *View) OrderResolvers(indexer NodeID) []NodeID {
+	resolvers, last := v.ListResolvers(), v.GetHistoryResolver()
+	if last == 0 {
+		return rotateResolvers(indexer, resolvers)
+	}
+	return append(rotateResolvers(indexer, slices.DeleteFunc(resolvers, func(id NodeID) bool { return id == last })), last)
+}
+
+// rotateResolvers puts first the indexer's own resolver, and otherwise one that depends on its ID.
 // The second choices of one resolver's indexers are spread over all the others.
-func OrderResolvers(indexer NodeID, resolvers []NodeID) []NodeID {
+func rotateResolvers(indexer NodeID, resolvers []NodeID) []NodeID {
 	if len(resolvers) < 2 {
 		return slices.Clone(resolvers)
 	}

@@ -20,8 +20,8 @@ func compressPage(blocks *protocol.Blocks) []byte {
 	return s2.Encode(nil, codec.Append(make([]byte, 0, blocks.GetPayloadSize()+lengthBytes*(len(blocks.Blocks)+1)), blocks))
 }
 
-// DecodePage reverses compressPage, and verifies the hashes. The result has at least one block.
-func DecodePage(compressed []byte) ([]*Block, error) {
+// decompressPage reverses compressPage. The result has at least one block.
+func decompressPage(compressed []byte) (*protocol.Blocks, error) {
 	if length, _ := s2.DecodedLen(compressed); length > maxPageBytes { // s2.Decode reports a malformed length
 		return nil, fmt.Errorf("%w: a page of blocks has %d bytes, above the limit of %d", codec.ErrMalformed, length, maxPageBytes)
 	}
@@ -34,6 +34,15 @@ func DecodePage(compressed []byte) ([]*Block, error) {
 		return nil, err
 	} else if len(encoded.Blocks) == 0 {
 		return nil, fmt.Errorf("%w: a page has no block", codec.ErrMalformed)
+	}
+	return &encoded, nil
+}
+
+// DecodePage returns the blocks of a page, at least one, and verifies their hashes.
+func DecodePage(compressed []byte) ([]*Block, error) {
+	encoded, err := decompressPage(compressed)
+	if err != nil {
+		return nil, err
 	}
 	blocks := make([]*Block, len(encoded.Blocks))
 	for index := range blocks {
@@ -60,6 +69,27 @@ func BuildPage(blocks []Encoded, after uint64, head change.Head) (*protocol.Bloc
 	}
 	through := blocks[len(blocks)-1].Through
 	return &protocol.BlockPage{Head: head, After: first.After, Through: through, Compressed: compressPage(encoded)}, nil
+}
+
+// ClipPage returns a copy of page with another head, and without the positions through after, which precedes its end.
+func ClipPage(page *protocol.BlockPage, after uint64, head change.Head) (*protocol.BlockPage, error) {
+	if after <= page.After.Position {
+		return &protocol.BlockPage{Head: head, After: page.After, Through: page.Through, Compressed: page.Compressed}, nil
+	}
+	encoded, err := decompressPage(page.Compressed)
+	if err != nil {
+		return nil, err
+	}
+	blocks, err := DecodeResponse(encoded)
+	if err != nil {
+		return nil, err
+	}
+	for index := range blocks {
+		if blocks[index].Contains(after + 1) {
+			return BuildPage(blocks[index:], after, head)
+		}
+	}
+	return nil, fmt.Errorf("%w: a page lacks position %d", codec.ErrMalformed, after+1)
 }
 
 // BuildResponse is the inverse of DecodeResponse.

@@ -4,16 +4,13 @@ import (
 	"context"
 	"fmt"
 	"iter"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/protocol/block"
-	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
 // idleMarkerInterval is the least time between two equal progress markers.
@@ -58,16 +55,20 @@ func (c *Client) Follow(ctx context.Context, from uint64, filter protocol.Filter
 // fetchFollowPages closes pages after sending an error.
 func (c *Client) fetchFollowPages(ctx context.Context, request protocol.FollowHistory, pages chan<- func() ([]Event, error)) {
 	defer close(pages)
+	gateways := gatewayChooser{dialer: c.dialer}
 	for markerTime := (time.Time{}); ; {
 		var page *protocol.FollowPage
 		if err := c.runWithPageTimeout(ctx, func(ctx context.Context) (err error) {
-			page, err = callTarget(ctx, c, c.getFollowTarget(), protocol.FollowHistoryCall, &request)
+			page, err = gateways.fetchPage(ctx, c, &request)
 			return err
 		}); err != nil {
 			pages <- func() ([]Event, error) { return nil, err }
 			return
 		}
 		from := request.From
+		if page.Next > from {
+			gateways.balanceLoad(ctx, page.Node, page.Load)
+		}
 		if page.Next < from || page.Next == from && time.Since(markerTime) < idleMarkerInterval {
 			continue
 		}
@@ -77,17 +78,6 @@ func (c *Client) fetchFollowPages(ctx context.Context, request protocol.FollowHi
 		request.From, markerTime = page.Next, time.Now()
 		pages <- waitForEvents
 	}
-}
-
-// getFollowTarget prefers the gateways, of which a gateway asks only itself.
-func (c *Client) getFollowTarget() transport.Target {
-	return transport.Target{ListFallbacks: anyIndexer.ListNodes, ListNodes: func(view *cluster.View) []cluster.NodeID {
-		gateways := view.ListNodes(cluster.Gateway)
-		if self := c.dialer.GetNodeID(); slices.Contains(gateways, self) {
-			return []cluster.NodeID{self}
-		}
-		return gateways
-	}}
 }
 
 // DecodeEvents returns the changes of the response to a request from position from, and its progress marker.

@@ -14,10 +14,12 @@ import (
 type Target struct {
 	// ListNodes returns a new slice. It is called again when the view changes.
 	ListNodes func(*cluster.View) []cluster.NodeID
-	// ListFallbacks, if not nil, returns further nodes, for when those of ListNodes have failed. All callers prefer the same one.
+	// ListFallbacks, if not nil, returns further nodes, for an outage of those of ListNodes. All callers prefer the same one.
 	ListFallbacks func(*cluster.View) []cluster.NodeID
 	// IsOrdered keeps the order of the list. Otherwise the call prefers nodes that are connected, responsive and least used.
 	IsOrdered bool
+	// Preferred, in a list that is not ordered, is tried first unless it has recently failed or been overtaken.
+	Preferred cluster.NodeID
 }
 
 // TargetRole returns the Target of a call that any node of role can serve.

@@ -89,7 +89,7 @@ func Suspend(ctx context.Context, wait func()) error {
 
 // RunSuspended runs work outside a handler's admission slot. The context of work is not the handler's, so any goroutine may use it.
 func RunSuspended[Result any](ctx context.Context, work func(context.Context) (Result, error)) (result Result, err error) {
-	detached, cancel := context.WithCancel(context.Background())
+	detached, cancel := context.WithCancel(WithOutageHandler(context.Background(), getOutageHandler(ctx)))
 	defer cancel()
 	defer context.AfterFunc(ctx, cancel)()
 	suspendError := Suspend(ctx, func() { result, err = work(detached) })

@@ -2,6 +2,8 @@ package transport_test
 
 import (
 	"context"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,5 +42,33 @@ func TestCallersShareOneFallbackAndOnlyAfterAFailure(t *testing.T) {
 			require.Equal(t, expected, actual)
 		}
 		nodes[index].Kill()
+	}
+}
+
+func TestSilentNodeIsAnOutageButLateNodeIsNot(t *testing.T) {
+	call := protocol.Call[protocol.Empty, protocol.Empty]{ID: 255, GetProfile: func(*protocol.Empty) protocol.Profile {
+		return protocol.Profile{Class: protocol.BulkClass}
+	}}
+	late, fallback := calltest.StartNode(t), calltest.StartNode(t)
+	for node, delay := range map[*calltest.Node]time.Duration{late: 600 * time.Millisecond, fallback: 0} {
+		transport.HandleCall(node.Calls, call, auth.Reader, func(_ context.Context, request *protocol.Empty) (*protocol.Empty, error) {
+			time.Sleep(delay)
+			return request, nil
+		})
+	}
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	target := transport.Target{
+		ListNodes:     func(*cluster.View) []cluster.NodeID { return []cluster.NodeID{1} },
+		ListFallbacks: func(*cluster.View) []cluster.NodeID { return []cluster.NodeID{2} },
+	}
+	for first, expected := range map[*calltest.Node]cluster.NodeID{late: 1, {Address: listener.Addr().String()}: 2} {
+		var hasOutage atomic.Bool
+		ctx := transport.WithOutageHandler(t.Context(), func() { hasOutage.Store(true) })
+		_, actual, err := transport.Call(ctx, calltest.NewDialer(t, cluster.Indexer, first, fallback), target, call, &protocol.Empty{})
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+		require.Equal(t, first != late, hasOutage.Load())
 	}
 }

@@ -80,6 +80,8 @@ type hedgedCall struct {
 	// newest is the attempt that started last.
 	newest    *attempt
 	lastError error
+	// isOutage means that only fallbacks can serve the call.
+	isOutage bool
 }
 
 // run returns the attempt that has the definite result.
@@ -107,8 +109,12 @@ func (c *hedgedCall) run(ctx context.Context) (*attempt, error) {
 		age := now.Sub(startTime)
 		c.refreshViewIfStalled(now, age)
 		interval := min(max(age/4, minCheckInterval), maxCheckInterval)
+		c.detectOutage(ctx, now)
 		if delay := c.startDueAttempts(ctx, now); delay > 0 {
 			interval = min(interval, delay)
+		}
+		if c.isOutage {
+			ReportOutage(ctx) // after the attempts, which redial a node that was down
 		}
 		timer.Reset(interval)
 		select {
@@ -161,6 +167,8 @@ func (c *hedgedCall) rankNode(now time.Time, ranked *candidate) time.Duration {
 		return slowTier
 	case ranked.isFallback:
 		return fallbackTier
+	case ranked.node == c.target.Preferred:
+		return connectedTier
 	case peer == nil && c.dialer.self == 0:
 		return unconnectedTier
 	case state.callCount >= classPolicies[c.profile.Class].callsPerConnection:
@@ -174,7 +182,7 @@ func (c *hedgedCall) rankNode(now time.Time, ranked *candidate) time.Duration {
 func (c *hedgedCall) selectCandidate(now time.Time) (best *candidate) {
 	var bestRank time.Duration
 	for index := range c.candidates {
-		if next := &c.candidates[index]; next.running == nil {
+		if next := &c.candidates[index]; next.running == nil && (c.isOutage || !next.isFallback) {
 			rank := c.rankNode(now, next)
 			if best == nil || cmp.Or(next.retryAt.Compare(best.retryAt), cmp.Compare(rank, bestRank)) < 0 {
 				best, bestRank = next, rank

@@ -52,6 +52,8 @@ type linkState struct {
 	isDown     bool
 	tunnelHost string
 	receivedAt time.Time
+	// pingedAt is the time of the last ping on this connection.
+	pingedAt time.Time
 	// isSuspect means that another node overtook this one, which has been silent since that call began.
 	isSuspect bool
 	// slowUntil is the time until which the node is tried last.
@@ -133,7 +135,7 @@ func (l *link) takeResponses(messages []protocol.Message) []protocol.Message {
 func (l *link) recordFailure(err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.isConnected, l.isDown, l.tunnelHost = false, true, ""
+	l.isConnected, l.isDown, l.tunnelHost, l.pingedAt = false, true, "", time.Time{}
 	l.queue.takeAll()
 	for _, pending := range l.calls {
 		pending.complete(nil, err)

@@ -1,5 +1,5 @@
-// Package follow serves followers. While a node has any, it takes one stream of compressed
-// pages from the resolvers, keeps the recent ones, and passes the same bytes to each follower.
+// Package follow serves followers. While a node has any, it takes one stream of compressed pages from
+// the first gateway or the resolvers, keeps the recent ones, and passes the same bytes to each follower.
 package follow
 
 import (
@@ -13,6 +13,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/protocol/block"
@@ -45,7 +46,8 @@ type History interface {
 }
 
 type server struct {
-	name           string
+	self           cluster.Node
+	relay          relayFunc
 	resolvers      Resolvers
 	history        History
 	windowBytes    int
@@ -55,16 +57,41 @@ type server struct {
 	stream *stream
 }
 
-// RegisterCall makes a node serve protocol.FollowHistoryCall.
-func RegisterCall(environment *node.Environment, history History) {
-	s := newServer(environment.Self.Name, resolverquery.NewClient(environment.Dialer, environment.Self.ID), history)
+// RegisterCalls makes a node serve followers.
+func RegisterCalls(environment *node.Environment, history History) {
+	s := newServer(environment.Self, newRelayFunc(environment.Dialer), resolverquery.NewClient(environment.Dialer, nil), history)
 	transport.HandleCall(environment.Calls, protocol.FollowHistoryCall, auth.Reader, s.followHistory)
+	transport.HandleCall(environment.Calls, protocol.GetFollowLoad, auth.Reader, s.getLoad)
+	transport.HandleCall(environment.Calls, protocol.RelayBlocksCall, auth.Node, s.relayBlocks)
 }
 
-func newServer(name string, resolvers Resolvers, history History) *server {
+func newServer(self cluster.Node, relay relayFunc, resolvers Resolvers, history History) *server {
 	return &server{
-		name: name, resolvers: resolvers, history: history, windowBytes: windowBytes, oldPagePermits: semaphore.NewWeighted(oldPageFetchCount),
+		self: self, relay: relay, resolvers: resolvers, history: history,
+		windowBytes: windowBytes, oldPagePermits: semaphore.NewWeighted(oldPageFetchCount),
 	}
+}
+
+// getLoad starts no stream.
+func (s *server) getLoad(context.Context, *protocol.Empty) (*protocol.FollowLoad, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case s.stream == nil || s.stream.lifetime.Err() != nil:
+		return new(protocol.FollowLoad), nil
+	case s.stream.isDisconnected():
+		return nil, s.newDisconnectedError()
+	}
+	return new(s.stream.getLoad()), nil
+}
+
+func (s *server) newDisconnectedError() error {
+	return apierror.New(apierror.Unavailable, "%s reaches no resolver", s.self.Name)
+}
+
+func (s *server) stopDamagedStream(source *stream, cause error) error {
+	source.stop()
+	return apierror.New(apierror.Unavailable, "%s has a damaged page from a resolver: %v", s.self.Name, cause)
 }
 
 // renewStream starts a stream, or postpones the end of the running one.
@@ -72,7 +99,7 @@ func (s *server) renewStream() *stream {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.stream == nil || s.stream.lifetime.Err() != nil || !s.stream.idleTimer.Reset(idleTimeout) {
-		s.stream = startStream(s.resolvers, s.windowBytes)
+		s.stream = startStream(s.relay, s.resolvers, s.windowBytes)
 	}
 	return s.stream
 }
@@ -94,22 +121,25 @@ func (s *server) followHistory(ctx context.Context, request *protocol.FollowHist
 		return nil, err
 	}
 	request.From = max(request.From, 1)
-	source, startTime := s.renewStream(), time.Now()
+	source := s.renewStream()
+	if first, _ := source.findPage(request.From); first == nil && source.isDisconnected() {
+		return nil, s.newDisconnectedError()
+	}
+	startTime := time.Now()
 	if err := waitForPosition(ctx, source, 0, startTime.Add(lagTimeout)); err != nil {
 		return nil, err
 	}
-	if _, isLagging := source.getHealth(); isLagging && transport.HasAlternative(ctx) {
-		return nil, apierror.New(apierror.Unavailable, "%s has not been at a resolver's head for %s", s.name, lagTimeout)
-	}
 	response, err := s.collectPages(ctx, source, request, startTime.Add(protocol.FollowWait))
-	if errors.Is(err, codec.ErrMalformed) {
-		source.stop()
-		return nil, apierror.New(apierror.Unavailable, "%s has a damaged page from a resolver: %v", s.name, err)
+	switch {
+	case errors.Is(err, codec.ErrMalformed):
+		return nil, s.stopDamagedStream(source, err)
+	case err != nil:
+		return nil, err
+	case response.Next <= request.From && source.isDisconnected():
+		return nil, s.newDisconnectedError()
 	}
-	if isSilent, _ := source.getHealth(); err == nil && isSilent && response.Next <= request.From {
-		return nil, apierror.New(apierror.Unavailable, "%s has not heard from a resolver for %s", s.name, lagTimeout)
-	}
-	return response, err
+	response.Node, response.Load = s.self.ID, source.getLoad()
+	return response, nil
 }
 
 // collectPages returns what source has for request, and waits until deadline if that is nothing.
@@ -128,14 +158,17 @@ func (s *server) collectPages(
 		case next != nil:
 		case byteCount > 0:
 			return response, nil
-		case request.From <= end:
-			return s.readOldPage(ctx, request, end)
+		case request.From <= end.Position:
+			return s.readOldPage(ctx, request, end.Position)
 		default:
-			response.Next = end + 1
+			response.Next = end.Position + 1
 			return response, nil
 		}
 		if err := s.addPage(ctx, response, next, request); err != nil {
 			return nil, err
+		}
+		if len(response.Compressed) > 0 {
+			source.recordSend(next)
 		}
 		if byteCount += len(next.Compressed); !time.Now().Before(deadline) {
 			break
@@ -165,13 +198,7 @@ func (s *server) readOldPage(ctx context.Context, request *protocol.FollowHistor
 		}
 		return &protocol.FollowPage{HistoryPage: *listed}, nil
 	}
-	fetched, err := transport.RunSuspended(ctx, func(ctx context.Context) (*protocol.BlockPage, error) {
-		if err := s.oldPagePermits.Acquire(ctx, 1); err != nil {
-			return nil, err
-		}
-		defer s.oldPagePermits.Release(1)
-		return s.resolvers.FollowBlocks(ctx, &protocol.FollowBlocks{After: request.From - 1})
-	})
+	fetched, err := s.fetchOldPage(ctx, request.From-1)
 	if err != nil {
 		return nil, err
 	}
@@ -180,4 +207,14 @@ func (s *server) readOldPage(ctx context.Context, request *protocol.FollowHistor
 		err = s.addPage(ctx, response, newPage(fetched), request)
 	}
 	return response, err
+}
+
+func (s *server) fetchOldPage(ctx context.Context, after uint64) (*protocol.BlockPage, error) {
+	return transport.RunSuspended(ctx, func(ctx context.Context) (*protocol.BlockPage, error) {
+		if err := s.oldPagePermits.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer s.oldPagePermits.Release(1)
+		return s.resolvers.FollowBlocks(ctx, &protocol.FollowBlocks{After: after})
+	})
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -30,11 +31,14 @@ import (
 type mockResolver struct {
 	source               atomic.Pointer[resolvertest.History]
 	position             wakeup.Watermark
-	isDown               atomic.Bool
+	isDown, isLate       atomic.Bool
 	pageCount, sentCount atomic.Uint64
 }
 
 func (r *mockResolver) FollowBlocks(ctx context.Context, request *protocol.FollowBlocks) (*protocol.BlockPage, error) {
+	if r.isLate.Load() {
+		time.Sleep(3 * lagTimeout / 2)
+	}
 	if !request.OnlyHead {
 		waitContext, cancel := context.WithTimeout(ctx, protocol.FollowWait)
 		defer cancel()
@@ -58,6 +62,10 @@ func (r *mockResolver) FollowBlocks(ctx context.Context, request *protocol.Follo
 	return block.BuildPage(blocks, request.After, head)
 }
 
+func refuseRelay(context.Context, *protocol.FollowBlocks) (*protocol.RelayedPages, error) {
+	return nil, apierror.New(apierror.Unavailable, "no gateway precedes this one")
+}
+
 type fixture struct {
 	*testing.T
 	random   *rand.Rand
@@ -73,7 +81,7 @@ func runFixture(t *testing.T, blockCount int, run func(*fixture)) {
 		f := &fixture{T: t, random: rand.New(rand.NewPCG(1, 0)), source: resolvertest.NewHistory()}
 		f.source.GenerateBlocks(f.random, blockCount)
 		f.resolver.source.Store(f.source)
-		f.server = newServer("node", &f.resolver, history.NewWithResolvers(f.source, f.source))
+		f.server = newServer(cluster.Node{}, refuseRelay, &f.resolver, history.New(f.source, f.source))
 		defer time.Sleep(2 * idleTimeout) // synctest fails unless the stream then ends
 		run(f)
 	})
@@ -207,6 +215,13 @@ func TestNodeWithoutResolversRefusesOnlyWhatItLacks(t *testing.T) {
 		response, err := f.server.followHistory(f.Context(), &protocol.FollowHistory{From: math.MaxUint64})
 		require.NoError(f, err)
 		require.Equal(f, f.getEnd()+1, response.Next)
+	})
+}
+
+func TestNodeWithLateResolversRefusesNothing(t *testing.T) {
+	runFixture(t, 10, func(f *fixture) {
+		f.resolver.isLate.Store(true)
+		f.runFollowers([]protocol.FollowHistory{{From: 1}}, lagTimeout/2, 0)
 	})
 }
 

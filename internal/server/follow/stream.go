@@ -12,12 +12,13 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
 const (
 	// Each page costs a call to a resolver and one from each follower. After pageBurstCount, pages are pageInterval apart.
 	pageInterval, pageBurstCount = 50 * time.Millisecond, 8
-	// A stream lags once it has not been at a resolver's head for lagTimeout, and is silent after that long without a response.
+	// A lag, or an outage of the resolvers, moves followers only once it has lasted for lagTimeout.
 	lagTimeout = 4 * protocol.FollowWait
 	// A stream ends when no follower has used it for idleTimeout.
 	idleTimeout = 2 * lagTimeout
@@ -25,7 +26,7 @@ const (
 	maxLag = 1 << 20
 )
 
-// stream is one run of requests to the resolvers, and the window of their last pages.
+// stream is one run of requests for pages, and the window of the last ones.
 type stream struct {
 	stop context.CancelFunc
 	// lifetime ends with stop, which idleTimer calls.
@@ -40,31 +41,43 @@ type stream struct {
 	pages     []*page
 	end       change.Head
 	byteCount int
-	// responseTime is that of the last response, and headTime that of the last one that reached its resolver's head.
-	responseTime, headTime time.Time
+	// responseTime is that of the last response. hasOutage means that all resolvers were found unavailable since then.
+	responseTime time.Time
+	hasOutage    bool
+	loadMeter
 }
 
-func startStream(resolvers Resolvers, maxBytes int) *stream {
+func startStream(relay relayFunc, resolvers Resolvers, maxBytes int) *stream {
 	s := &stream{maxBytes: maxBytes}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.idleTimer = time.AfterFunc(idleTimeout, s.stop)
-	go s.fetchPages(resolvers)
+	go s.fetchPages(relay, resolvers)
 	return s
 }
 
-func (s *stream) fetchPages(resolvers Resolvers) {
-	limiter, isBehind := rate.NewLimiter(rate.Every(pageInterval), pageBurstCount), false
-	for isBehind || limiter.Wait(s.lifetime) == nil {
+func (s *stream) fetchPages(relay relayFunc, resolvers Resolvers) {
+	limiter := rate.NewLimiter(rate.Every(pageInterval), pageBurstCount)
+	for isPaced := true; !isPaced || limiter.Wait(s.lifetime) == nil; {
 		next := s.next.Get()
-		response, err := resolvers.FollowBlocks(s.lifetime, &protocol.FollowBlocks{After: max(next, 1) - 1, OnlyHead: next == 0})
-		isBehind = err == nil && s.addResponse(response)
+		request := &protocol.FollowBlocks{After: max(next, 1) - 1, OnlyHead: next == 0}
+		if relayed, err := relay(s.lifetime, request); err == nil {
+			for _, response := range relayed.Pages {
+				s.addResponse(&response, true)
+			}
+			isPaced = relayed.GetPayloadSize() == 0 // the other gateway has paced its pages
+		} else if response, err := resolvers.FollowBlocks(transport.WithOutageHandler(s.lifetime, s.recordOutage), request); err == nil {
+			isPaced = !s.addResponse(response, false)
+		} else {
+			s.recordOutage()
+			isPaced = true
+		}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.pages = nil
 }
 
-func (s *stream) addResponse(response *protocol.BlockPage) (isBehind bool) {
+func (s *stream) addResponse(response *protocol.BlockPage, isRelayed bool) (isBehind bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	head, hasBlocks := response.Head, len(response.Compressed) > 0
@@ -76,14 +89,14 @@ func (s *stream) addResponse(response *protocol.BlockPage) (isBehind bool) {
 		s.appendPage(response)
 	}
 	s.next.Set(s.end.Position + 1)
-	if s.responseTime, isBehind = time.Now(), s.end.Position < head.Position; !isBehind {
-		s.headTime = s.responseTime
-	}
+	s.responseTime, s.hasOutage, isBehind = time.Now(), false, s.end.Position < head.Position
+	updateLagTime(&s.receiveLagTime, isBehind && isRelayed)
 	return isBehind
 }
 
 func (s *stream) appendPage(response *protocol.BlockPage) {
 	const overheadBytes = 512
+	s.recordArrival()
 	response.Compressed = slices.Clone(response.Compressed) // it may alias a larger receive buffer
 	s.pages, s.end = append(s.pages, newPage(response)), response.Through
 	for s.byteCount += overheadBytes + len(response.Compressed); s.byteCount > s.maxBytes && len(s.pages) > 1; {
@@ -92,19 +105,26 @@ func (s *stream) appendPage(response *protocol.BlockPage) {
 	}
 }
 
-// findPage returns the page that has position, or nil, and the last position of the window.
-func (s *stream) findPage(position uint64) (_ *page, end uint64) {
+// findPage returns the page that has position, or nil, and the end of the window.
+func (s *stream) findPage(position uint64) (_ *page, end change.Head) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	index := sort.Search(len(s.pages), func(index int) bool { return s.pages[index].Through.Position >= position })
 	if index == len(s.pages) || s.pages[index].After.Position >= position {
-		return nil, s.end.Position
+		return nil, s.end
 	}
-	return s.pages[index], s.end.Position
+	return s.pages[index], s.end
 }
 
-func (s *stream) getHealth() (isSilent, isLagging bool) {
+func (s *stream) recordOutage() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return time.Since(s.responseTime) >= lagTimeout, time.Since(s.headTime) >= lagTimeout
+	s.hasOutage = true
+}
+
+// isDisconnected is false while the resolvers are merely late, because no other node would do better.
+func (s *stream) isDisconnected() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.hasOutage && time.Since(s.responseTime) >= lagTimeout
 }

@@ -68,7 +68,7 @@ func Start(environment *node.Environment) (node.Service, error) {
 	s := &service{
 		memory: newMemory(environment.DataDirectory), scheduler: newScheduler(), views: environment.Views, reader: reader.New(environment.Dialer),
 	}
-	follow.RegisterCall(environment, history.NewWithoutSlots(environment))
+	follow.RegisterCalls(environment, history.NewWithoutSlots(environment))
 	s.hub = fanout.NewHub(s.reader.WithMinPosition(0), followWindowBytes)
 	environment.IsBacklogged = s.scheduler.isBacklogged
 	s.registerLoadMetrics(environment.Metrics)

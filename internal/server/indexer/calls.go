@@ -21,7 +21,7 @@ func (s *service) registerCalls(lifetime context.Context, reader *slotReader) {
 	transport.HandleCall(calls, protocol.VerifyContentCall, auth.Reader, s.verifier.verifyContent)
 	transport.HandleCall(calls, protocol.ReadStateCall, auth.Reader, reader.readState)
 	transport.HandleCall(calls, protocol.ListHistory, auth.Reader, history.ListHistory)
-	follow.RegisterCall(s.environment, history)
+	follow.RegisterCalls(s.environment, history)
 	transport.HandleCall(calls, protocol.FindChange, auth.Reader, s.follower.outcomes.FindChange)
 	transport.HandleCall(calls, protocol.GetStatistics, auth.Reader,
 		func(ctx context.Context, _ *protocol.Empty) (*protocol.Statistics, error) {

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
 	"github.com/civet-labs/cutlog/internal/rpc/logquery"
@@ -64,8 +65,8 @@ func Start(environment *node.Environment) (node.Service, error) {
 	positions := &positionResolver{environment, s.follower, s.heads}
 	reader := &slotReader{positionResolver: positions, store: store, puller: s.puller}
 	lookups := &slotLookups{reader, history.RemoteSlots{Owners: indexquery.NewClient(environment.Dialer)}}
-	s.follower.history = history.New(environment, lookups)
-	resolvers := resolverquery.NewClient(environment.Dialer, environment.Self.ID)
+	resolvers := resolverquery.NewClient(environment.Dialer, func() cluster.NodeID { return s.follower.status.Load().Source })
+	s.follower.history = history.New(resolvers, lookups)
 	s.follower.outcomes = outcomes.New(environment, resolvers, lookups, s.follower.history)
 	s.verifier = newContentVerifier(reader)
 	s.registerCalls(lifetime, reader)

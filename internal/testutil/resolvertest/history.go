@@ -14,6 +14,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/protocol/block"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
 	"github.com/civet-labs/cutlog/internal/server/resolver/pipeline"
 	"github.com/civet-labs/cutlog/internal/server/resolver/recent"
@@ -27,7 +28,7 @@ type History struct {
 	Changes []ordering.Change
 	Blocks  []*block.Block
 	Encoded []block.Encoded
-	// While AreSlotsDown, queries on the slots wait for their context.
+	// While AreSlotsDown, queries on the slots report an outage and wait for their context.
 	AreSlotsDown                                                atomic.Bool
 	BlockCallCount, BlockCount, SlotCallCount, OutcomeCallCount atomic.Int64
 
@@ -115,6 +116,7 @@ func (h *History) GetStatistics(context.Context) (*protocol.Statistics, error) {
 
 func (h *History) callSlots(ctx context.Context) error {
 	if h.SlotCallCount.Add(1); h.AreSlotsDown.Load() {
+		transport.ReportOutage(ctx)
 		<-ctx.Done()
 	}
 	return ctx.Err()

@@ -132,7 +132,7 @@ func (m *Machine) HandleDisconnect(now time.Duration, peer protocol.Address) {
 func (m *Machine) followView(now time.Duration) {
 	if view := m.config.Views.Get(); view != m.view {
 		m.view = view
-		m.sources.setResolvers(cluster.OrderResolvers(m.config.Self, view.ListResolvers()))
+		m.sources.setResolvers(view.OrderResolvers(m.config.Self))
 		m.assignSlots(now)
 		m.planStreams(now)
 	}
@@ -173,7 +173,8 @@ func (m *Machine) resetLiveStream(head change.Head) {
 type Status struct {
 	// Position is that of the live stream; ResolverPosition the highest of a responsive resolver.
 	Position, ResolverPosition uint64
-	// HasSource means that the live stream has a responsive resolver.
+	// Source is the resolver of the live stream, or 0. HasSource means that it is responsive.
+	Source    cluster.NodeID
 	HasSource bool
 	// StartPosition, if HasStartPosition, was the head at some time since the start of a resolver
 	// that this machine has heard. A read at the latest position must not return an older one.
@@ -197,7 +198,7 @@ func (m *Machine) GetStatus(now time.Duration) Status {
 		Position: live.head.Position, ResolverPosition: m.sources.getBestPosition(now), HasSource: source != nil && source.isResponsive(now),
 		StartPosition: m.sources.startPosition, HasStartPosition: m.sources.hasStartPosition, HasAssignment: m.view != nil && m.view.Version > 0,
 		AssignedSlots: m.slots.assigned, CurrentSlots: m.slots.current.Intersect(m.slots.assigned), CopyingSlots: m.copies.slots,
-		DiscardedCount: m.discardedCount,
+		DiscardedCount: m.discardedCount, Source: live.source,
 	}
 	if len(m.sources.disagreements) > 0 {
 		status.DisagreeingResolver = m.sources.disagreements[0].resolver

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/testutil/resolvertest"
 )
 
@@ -25,11 +26,15 @@ type tombstoneSlots struct {
 	// rowDuration is the time to pass one.
 	rowDuration time.Duration
 	passedCount atomic.Int64
+	hasOutage   bool
 }
 
 func (s *tombstoneSlots) ListFiles(ctx context.Context, position uint64, prefix, after string) iter.Seq2[change.Entry, error] {
 	first, _ := slices.BinarySearch(s.deletedPaths, after)
 	s.passedCount.Add(int64(len(s.deletedPaths) - first))
+	if s.hasOutage {
+		transport.ReportOutage(ctx)
+	}
 	select {
 	case <-time.After(time.Duration(len(s.deletedPaths)-first) * s.rowDuration):
 	case <-ctx.Done():
@@ -44,7 +49,7 @@ func TestCollisionsPassADirectorysDeletedFilesOnce(t *testing.T) {
 		concurrency     int
 	}{"sequential": {scanDelay / 2, 1}, "concurrent": {scanDelay / 2, collisionCount}, "the scan ends first": {2 * scanDelay, 1}} {
 		t.Run(name, func(t *testing.T) {
-			slots := &tombstoneSlots{History: resolvertest.NewHistory(), rowDuration: testCase.listingDuration / deletedCount}
+			slots := &tombstoneSlots{History: resolvertest.NewHistory(), rowDuration: testCase.listingDuration / deletedCount, hasOutage: true}
 			creations := []change.Operation{{Kind: change.Put, Path: "directory/last"}}
 			var deletions []change.Operation
 			for number := range deletedCount {
@@ -61,7 +66,7 @@ func TestCollisionsPassADirectorysDeletedFilesOnce(t *testing.T) {
 				slots.AddBlock(3, change.Operation{Kind: change.Put, Path: "directory/last", BaseVersion: version})
 			}
 			synctest.Test(t, func(t *testing.T) {
-				history := NewWithResolvers(slots, slots)
+				history := New(slots, slots)
 				var group errgroup.Group
 				group.SetLimit(testCase.concurrency)
 				for _, expected := range slots.Model.History {
@@ -76,4 +81,15 @@ func TestCollisionsPassADirectorysDeletedFilesOnce(t *testing.T) {
 			require.EqualValues(t, deletedCount, slots.passedCount.Load())
 		})
 	}
+}
+
+func TestLateSlotsStartNoScan(t *testing.T) {
+	slots := &tombstoneSlots{History: resolvertest.NewHistory(), deletedPaths: []string{"directory/deleted"}, rowDuration: 10 * scanDelay}
+	slots.AddBlock(1, change.Operation{Kind: change.Put, Path: "directory/file"})
+	synctest.Test(t, func(t *testing.T) {
+		winners, err := New(slots, slots).findWinners(t.Context(), &winnerQuery{position: 1, directories: map[string]bool{"directory": true}})
+		require.NoError(t, err)
+		require.Equal(t, winnerPositions{"directory": 1}, winners)
+		require.Zero(t, slots.BlockCallCount.Load())
+	})
 }

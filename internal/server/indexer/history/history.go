@@ -14,9 +14,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/rpc/resolverquery"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
-	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
 // recentHeadCount heads of the feed cover a read at the head, which the feed has usually just passed.
@@ -59,12 +57,7 @@ type History struct {
 }
 
 // New returns the history of an indexer whose feed is at position 0.
-func New(environment *node.Environment, slots Slots) *History {
-	return NewWithResolvers(resolverquery.NewClient(environment.Dialer, environment.Self.ID), slots)
-}
-
-// NewWithResolvers is New for any source of blocks.
-func NewWithResolvers(resolvers Resolvers, slots Slots) *History {
+func New(resolvers Resolvers, slots Slots) *History {
 	h := &History{
 		resolvers: resolvers, slots: slots, fetchPermits: semaphore.NewWeighted(maxFetchCount), scanPermits: semaphore.NewWeighted(1),
 		recentHeads: make([]change.Head, 1),

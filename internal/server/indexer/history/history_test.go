@@ -30,7 +30,7 @@ type fixture struct {
 func newFixture(t *testing.T, seed uint64, blockCount int) *fixture {
 	f := &fixture{T: t, random: rand.New(rand.NewPCG(seed, 0)), source: resolvertest.NewHistory()}
 	f.source.GenerateBlocks(f.random, blockCount)
-	f.history = NewWithResolvers(f.source, f.source)
+	f.history = New(f.source, f.source)
 	return f
 }
 

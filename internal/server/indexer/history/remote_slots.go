@@ -7,6 +7,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
+	"github.com/civet-labs/cutlog/internal/rpc/resolverquery"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
@@ -58,7 +59,7 @@ type slotsWithoutFeed struct{ RemoteSlots }
 
 // NewWithoutSlots returns the history of a node that is not an indexer.
 func NewWithoutSlots(environment *node.Environment) *History {
-	return New(environment, slotsWithoutFeed{RemoteSlots{indexquery.NewClient(environment.Dialer)}})
+	return New(resolverquery.NewClient(environment.Dialer, nil), slotsWithoutFeed{RemoteSlots{indexquery.NewClient(environment.Dialer)}})
 }
 
 // ResolvePosition implements Slots, by an indexer's feed.

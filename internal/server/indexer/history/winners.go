@@ -19,7 +19,7 @@ const (
 	cachedOutcomeCount = 16
 	// concurrentLookupCount winners of one change are looked up in the slots at a time.
 	concurrentLookupCount = 16
-	// If the slots have not named the winners after scanDelay, a scan of the history starts too.
+	// The slots have scanDelay to recover from an outage before a scan of the history starts too.
 	scanDelay = 250 * time.Millisecond
 )
 
@@ -96,20 +96,34 @@ func (h *History) readAgents(ctx context.Context, positions []uint64) (map[uint6
 }
 
 // findWinners takes the result of the slots or of a scan, whichever is first. The scan keeps outcomes independent of any group of indexers.
+// It loads the resolvers, so it does not start for slots that are merely late.
 func (h *History) findWinners(ctx context.Context, query *winnerQuery) (winnerPositions, error) {
 	type result struct {
 		winners winnerPositions
 		err     error
 	}
 	results := make(chan result, 2)
-	runSearch := func(search func(context.Context, *winnerQuery) (winnerPositions, error)) {
-		winners, err := search(ctx, query)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	scanTime := time.Now().Add(scanDelay)
+	startScan := sync.OnceFunc(func() {
+		go func() {
+			select {
+			case <-time.After(time.Until(scanTime)):
+				winners, err := h.scanForWinners(ctx, query)
+				results <- result{winners, err}
+			case <-ctx.Done():
+				results <- result{nil, ctx.Err()}
+			}
+		}()
+	})
+	go func() {
+		winners, err := h.lookUpWinners(transport.WithOutageHandler(ctx, startScan), query)
 		results <- result{winners, err}
-	}
-	go runSearch(h.lookUpWinners)
-	defer time.AfterFunc(scanDelay, func() { runSearch(h.scanForWinners) }).Stop()
+	}()
 	first := <-results
 	if first.err != nil && ctx.Err() == nil {
+		startScan()
 		first = <-results
 	}
 	return first.winners, first.err

@@ -27,7 +27,7 @@ import (
 
 func newService(source *resolvertest.History, send resolvertest.SenderFunc) *Service {
 	environment := &node.Environment{Sender: send, Logger: slog.New(slog.DiscardHandler)}
-	return New(environment, source, source, history.NewWithResolvers(source, source))
+	return New(environment, source, source, history.New(source, source))
 }
 
 func makeFeed(t *testing.T, source *resolvertest.History, blockIndex int, slots cluster.SlotSet) (*protocol.Feed, cluster.SlotSet) {

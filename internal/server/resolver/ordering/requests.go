@@ -13,6 +13,8 @@ const (
 	defaultTailsPerRequest = 8192
 	// maxRepeatedTails are repeated in each round.HedgeDelay, however many are late.
 	maxRepeatedTails = 256
+	// The last standby repeats a tail only after lastStandbyDelay, so that any other becomes the requester first.
+	lastStandbyDelay = 4 * round.HedgeDelay
 )
 
 // requestState is a segment's part of cutRequests.
@@ -115,18 +117,27 @@ func (m *Machine) repeatRequests(now time.Duration) {
 		}
 	}
 	if requests.hasUnblocked = false; now >= requests.nextRepeat {
-		requests.queueRepeats(now)
+		minAge := round.HedgeDelay
+		if requests.isStandby && m.isLastStandby() {
+			minAge = lastStandbyDelay
+		}
+		requests.queueRepeats(now, minAge)
 	}
 }
 
-func (r *cutRequests) queueRepeats(now time.Duration) {
-	if r.nextRepeat = now + round.HedgeDelay; r.oldestAge < round.HedgeDelay {
-		r.nextRepeat -= r.oldestAge
+// isLastStandby spares the history resolver the requester's work.
+func (m *Machine) isLastStandby() bool {
+	return m.getIntervals().HasStandbys() && m.config.Views.Get().GetHistoryResolver() == m.config.Self
+}
+
+func (r *cutRequests) queueRepeats(now, minAge time.Duration) {
+	if r.nextRepeat = now + round.HedgeDelay; r.oldestAge < minAge {
+		r.nextRepeat = min(r.nextRepeat, now+minAge-r.oldestAge)
 		return
 	}
 	for visitedCount, repeatedCount := 0, 0; visitedCount < len(r.uncut) && repeatedCount < maxRepeatedTails; visitedCount++ {
 		r.repeatIndex = (r.repeatIndex + 1) % len(r.uncut)
-		if state := r.uncut[r.repeatIndex]; now-state.uncutSince >= round.HedgeDelay {
+		if state := r.uncut[r.repeatIndex]; now-state.uncutSince >= minAge {
 			r.markUnsent(state)
 			repeatedCount++
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/model/round"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
@@ -54,6 +55,28 @@ func TestStandbyResolverRequestsOnlyLateTailsAndThenTakesOver(t *testing.T) {
 	sim.requireDrained(2 * BusyTickInterval)
 	sim.save(1)
 	sim.requireDrained(3 * time.Millisecond)
+}
+
+func TestHistoryResolverRequestsCutsOnlyIfNoOtherDoes(t *testing.T) {
+	sim := newSimulation(t, 1, Config{Self: 33})
+	view := *sim.config.Views.Get()
+	for id := cluster.NodeID(30); id < 130; id++ {
+		role := cluster.Indexer
+		if id <= sim.config.Self {
+			role = cluster.Resolver
+		}
+		view.Nodes = append(view.Nodes, cluster.Node{ID: id, Role: role})
+	}
+	view.Version++
+	sim.config.Views.Update(&view)
+	sim.advanceBy(time.Second)
+	sim.save(1)
+	sim.advanceBy(lastStandbyDelay - time.Millisecond)
+	require.Zero(t, countSent[*protocol.RequestCut](sim))
+	sim.requester = 30
+	sim.requireDrained(2 * BusyTickInterval)
+	sim.save(1)
+	sim.requireDrained(round.HedgeDelay / 2)
 }
 
 func TestRepeatsStayWithinTheirBudgetWhileCutsAreLate(t *testing.T) {

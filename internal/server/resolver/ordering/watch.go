@@ -71,7 +71,9 @@ func (m *Machine) observeLeader(now time.Duration, from cluster.NodeID, message 
 	isNewLeader := message.Term > w.term || from == message.Leader && !w.hasLeader(now) && message.Term < w.term
 	if message.Leader != 0 && isNewLeader {
 		w.leader, w.term = message.Leader, message.Term
-		m.becomeRequester(now)
+		if m.requests.isStandby = m.isLastStandby(); !m.requests.isStandby {
+			m.becomeRequester(now)
+		}
 		m.renewWatches(now)
 	}
 	if from == w.leader && message.Term >= w.term {
@@ -79,7 +81,7 @@ func (m *Machine) observeLeader(now time.Duration, from cluster.NodeID, message 
 		if message.Leader == from {
 			w.leaderExpiry = now + silenceTimeout
 		}
-		if message.Requester != 0 && message.Requester != m.config.Self {
+		if message.Requester != m.config.Self && (message.Requester != 0 || m.isLastStandby()) {
 			m.requests.isStandby = true
 		} else if m.requests.isStandby {
 			m.becomeRequester(now)
