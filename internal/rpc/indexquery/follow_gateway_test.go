@@ -23,7 +23,7 @@ func TestFollowerMovesOnlyToAGatewayWithClearlyLessLoad(t *testing.T) {
 		nodes := []*calltest.Node{calltest.StartNode(t), calltest.StartNode(t)}
 		for index, node := range nodes {
 			id := uint64(index + 1)
-			getLoad := func(context.Context, *protocol.Empty) (*protocol.FollowLoad, error) {
+			getLoad := func(context.Context, *protocol.Empty) (*protocol.FollowLoad, error) { //nolint:unparam // it is a handler
 				if initialID.CompareAndSwap(0, id); initialID.Load() == id {
 					return new(testCase.initialStreams * protocol.StreamLoad), nil
 				}

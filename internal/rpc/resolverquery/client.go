@@ -3,7 +3,9 @@ package resolverquery
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
@@ -12,19 +14,31 @@ import (
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
-// callTimeout allows for a block of 16 MiB on a slow network.
-const callTimeout = 10 * time.Second
+const (
+	// callTimeout allows for a block of 16 MiB on a slow network.
+	callTimeout = 10 * time.Second
+	// One in pagesPerSample pages of a follow comes from any resolver, because the history resolver cannot tell that it lags.
+	pagesPerSample = 16
+)
+
+// backlog means that resolver has further blocks after position.
+type backlog struct {
+	resolver cluster.NodeID
+	position uint64
+}
 
 // Client sends each call to any resolver, with hedges and retries.
 type Client struct {
 	dialer        *transport.Dialer
 	getFeedSource func() cluster.NodeID
+	// lastBacklog is that of the last page of a follow that had one.
+	lastBacklog atomic.Pointer[backlog]
 }
 
 // NewClient returns a node's client. getFeedSource, which is nil without a feed,
 // returns the resolver that has every position that the node knows.
 func NewClient(dialer *transport.Dialer, getFeedSource func() cluster.NodeID) *Client {
-	return &Client{dialer, getFeedSource}
+	return &Client{dialer: dialer, getFeedSource: getFeedSource}
 }
 
 // moveToFront does nothing if nodes lacks first.
@@ -52,33 +66,52 @@ func (c *Client) getTarget(isNearHead bool) transport.Target {
 
 func callResolvers[Request, Response any](
 	ctx context.Context, c *Client, target transport.Target, call protocol.Call[Request, Response], request *Request,
-) (*Response, error) {
+) (*Response, cluster.NodeID, error) {
 	callContext, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	response, _, err := transport.Call(callContext, c.dialer, target, call, request)
+	response, resolver, err := transport.Call(callContext, c.dialer, target, call, request)
 	if err != nil && callContext.Err() != nil && ctx.Err() == nil {
-		return nil, apierror.New(apierror.Unavailable, "no resolver completed %s within %s: %v", call.Name, callTimeout, err)
+		return nil, 0, apierror.New(apierror.Unavailable, "no resolver completed %s within %s: %v", call.Name, callTimeout, err)
 	}
+	return response, resolver, err
+}
+
+func omitResolver[Response any](response *Response, _ cluster.NodeID, err error) (*Response, error) {
 	return response, err
 }
 
 // ReadBlocks returns the first of the requested blocks. A single position is usually that of a read at the head.
 func (c *Client) ReadBlocks(ctx context.Context, request *protocol.ReadBlocks) (*protocol.Blocks, error) {
-	return callResolvers(ctx, c, c.getTarget(request.From == request.To), protocol.ReadBlocksCall, request)
+	return omitResolver(callResolvers(ctx, c, c.getTarget(request.From == request.To), protocol.ReadBlocksCall, request))
 }
 
-// FollowBlocks returns the next page of the history resolver, or else of any responsive one.
+// chooseResolver returns the preferred source of the page after a position, or 0 for any.
+func (c *Client) chooseResolver(after uint64) cluster.NodeID {
+	if rand.IntN(pagesPerSample) == 0 {
+		return 0
+	}
+	if last := c.lastBacklog.Load(); last != nil && last.position == after {
+		return last.resolver
+	}
+	return c.dialer.Views.Get().GetHistoryResolver()
+}
+
+// FollowBlocks returns the next page, from the history resolver unless that fails or is behind another.
 func (c *Client) FollowBlocks(ctx context.Context, request *protocol.FollowBlocks) (*protocol.BlockPage, error) {
-	target := transport.Target{ListNodes: (*cluster.View).ListResolvers, Preferred: c.dialer.Views.Get().GetHistoryResolver()}
-	return callResolvers(ctx, c, target, protocol.FollowBlocksCall, request)
+	target := transport.Target{ListNodes: (*cluster.View).ListResolvers, Preferred: c.chooseResolver(request.After)}
+	page, resolver, err := callResolvers(ctx, c, target, protocol.FollowBlocksCall, request)
+	if err == nil && page.Through.Position != 0 && page.Through.Position < page.Head.Position {
+		c.lastBacklog.Store(&backlog{resolver, page.Through.Position})
+	}
+	return page, err
 }
 
 // GetStatistics returns one resolver's summary of recent activity.
 func (c *Client) GetStatistics(ctx context.Context) (*protocol.Statistics, error) {
-	return callResolvers(ctx, c, c.getTarget(true), protocol.ReadResolverStatisticsCall, &protocol.Empty{})
+	return omitResolver(callResolvers(ctx, c, c.getTarget(true), protocol.ReadResolverStatisticsCall, &protocol.Empty{}))
 }
 
 // ReadOutcomes returns outcomes from one resolver's memory.
 func (c *Client) ReadOutcomes(ctx context.Context, request *protocol.ReadOutcomes) (*protocol.FoundOutcomes, error) {
-	return callResolvers(ctx, c, c.getTarget(true), protocol.ReadOutcomesCall, request)
+	return omitResolver(callResolvers(ctx, c, c.getTarget(true), protocol.ReadOutcomesCall, request))
 }

@@ -1,11 +1,15 @@
 package resolverquery
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/testutil/calltest"
 )
 
@@ -16,4 +20,30 @@ func TestReadsStartWithTheHistoryResolverAndTheFeedSource(t *testing.T) {
 	require.Equal(t, []cluster.NodeID{5, 3, 1, 2, 4}, client.getTarget(false).ListNodes(view))
 	require.Equal(t, []cluster.NodeID{3, 5, 1, 2, 4}, client.getTarget(true).ListNodes(view))
 	require.Equal(t, []cluster.NodeID{5, 1, 2, 3, 4}, NewClient(dialer, nil).getTarget(true).ListNodes(view))
+}
+
+func TestFollowPrefersTheHistoryResolverUnlessItLags(t *testing.T) {
+	for _, lag := range []uint64{0, 1 << 20} {
+		nodes := []*calltest.Node{calltest.StartNode(t), calltest.StartNode(t), calltest.StartNode(t), calltest.StartNode(t)}
+		for index, node := range nodes {
+			transport.HandleCall(node.Calls, protocol.FollowBlocksCall, auth.Node,
+				func(_ context.Context, request *protocol.FollowBlocks) (*protocol.BlockPage, error) {
+					page := &protocol.BlockPage{}
+					if page.Through.Position, page.Head.Position = request.After+1, request.After+1; index < 3 {
+						page.Head.Position += lag
+					}
+					return page, nil
+				})
+		}
+		const pageCount = 40 * pagesPerSample
+		client, historyPageCount := NewClient(calltest.NewDialer(t, cluster.Resolver, nodes...), nil), 0
+		for after := range uint64(pageCount) {
+			if client.chooseResolver(after) == 4 {
+				historyPageCount++
+			}
+			_, err := client.FollowBlocks(t.Context(), &protocol.FollowBlocks{After: after})
+			require.NoError(t, err)
+		}
+		require.Equal(t, lag == 0, historyPageCount > pageCount/2, "%d of %d pages with a lag of %d", historyPageCount, pageCount, lag)
+	}
 }
