@@ -50,6 +50,31 @@ A follower pays more, because it now decompresses and verifies the hashes. In th
 In five processes with their own scheduler shares, at 60,000 offered saves/s, it was 0.43, 0.64 and 3.4 s, against 0.72 and 2.6 s before. In the worst run of each version the outcomes' own p99 was 6 s.
 One machine does not have the network cost that this change removes.
 
+## One stream for the cluster
+
+Three runs on about 200 machines, with a burst of 60,000 changes/s, 4 gateways and 20 followers, revised three of those decisions.
+
+| Observation | Cause | Change |
+| --- | --- | --- |
+| Resolvers of 2 cores were the only bottleneck. With 8 cores they sent followers 80 pages a second, of 767 KB. | Each gateway had its own stream. | The others read the first gateway's window. Its stream comes from a resolver that feeds no indexer. |
+| With all resolvers late, one indexer sent followers 37 MB/s, and took a fifth stream. | A gateway refused after 1 s of lag, and then ranked below the fallback. A hedge could reach the fallback too. | A fallback needs an outage of all gateways. A ping tells silence from lateness. The scan for winners has the same rule. |
+| Indexers sent 85 `ReadBlocks` a second, for 29 results. | By reading the code: they started at the feed's *preferred* resolver, which the feed may have left because it lagged. | The feed's actual source is the first or second choice. |
+| With fast resolvers the followers' p99 was 1.3 and 2.0 s, and their median 0.17 s. | See below. | Followers move to a gateway with less load. |
+
+In the worse run the p99 grew steadily, from 0.4 to 3.0 s, so a few followers lacked throughput. A gateway with four followers sent one page in each response, which rules out the round trip and the followers' decoding.
+The one with seven sent 102 MB/s where they needed 106. At 10 ns a byte that is one core, so the network of that machine is the likely limit. That is an inference from the counters, without a profile.
+
+Options for an even load, of which only the last was built:
+
+- A random gateway for each page is even on average, but the first gateway relays as well, and one paused gateway would delay every follower.
+- A chain of gateways spreads the relaying, but adds a transfer's delay for each gateway.
+- Refusing followers when a gateway lags sends them all to the first gateway just when that is saturated.
+- **Each gateway reports how often it sends a page,** relays included, and a follower compares two. It moves before anything saturates.
+
+The first version took every page from the history resolver. One that lags but still advances responds at once, so no hedge would ever leave it. Hence one page in 16 samples any resolver.
+
+On one heavily overloaded machine with 4 gateways and 20 followers, the gateways sent 21.5 `FollowBlocks` and 62 `RelayBlocks` a second, and no indexer served a follower. Its delays mean nothing.
+
 ## What remains
 
-Each gateway with followers costs the resolvers one stream. A client picks its gateway at random, and stays while that responds and is current, so followers can be spread unevenly.
+A first gateway that is slow, but neither silent nor cut off, delays all followers. Its pause delays them by about 0.7 s, by calculation.
