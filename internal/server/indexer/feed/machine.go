@@ -146,10 +146,15 @@ func (m *Machine) handleStatus(now time.Duration, from cluster.NodeID, status *p
 	}
 	m.sources.recordStatus(now, sender, status)
 	for lane, progress := range status.Streams {
-		if current := &m.streams[lane]; current.source == from && progress.ID != current.id {
-			sender.isWatchCurrent = false
-		} else if current.source == from {
+		switch current := &m.streams[lane]; {
+		case current.source != from:
+		case progress.ID == current.id:
 			current.expectPosition(now, progress.SentPosition)
+		case m.sources.isStopping(lane):
+			m.sources.lag.hasStopped = true
+			m.planStreams(now)
+		default:
+			sender.isWatchCurrent = false
 		}
 	}
 	m.compareHeads(now, from, status.Head)

@@ -27,7 +27,7 @@ type source struct {
 	heardAt     time.Duration
 	// isCurrent means that its last response had every position that the live stream had at the time of the probe.
 	isCurrent bool
-	// stableTime is returnDelay after the live stream left it.
+	// stableTime is returnDelay after the live stream left it, or was last behind.
 	stableTime time.Duration
 	// isDiverged is set from evidence that it has another history than the live stream, until it shows the live stream's head.
 	isDiverged bool
@@ -44,8 +44,12 @@ func (s *source) isResponsive(now time.Duration) bool {
 // lagCheck is evidence that another resolver is better than the live stream's source: it had
 // position when it was probed at probedAt. The source refutes it with any message that has position.
 type lagCheck struct {
-	position           uint64
-	probedAt, deadline time.Duration
+	position uint64
+	// deadline is later than overdueAt for a stream that has recently been behind: a backlog comes in large messages, with long gaps.
+	probedAt, overdueAt, deadline time.Duration
+	// A probe overtakes a backlog of the feed, so another resolver always looks better to an indexer that is slow itself. That backlog
+	// must not be sent twice: from the deadline on the source is told to stop, and it is left once it confirms that, or is silent.
+	isStopping, hasStopped bool
 }
 
 // sourceTable chooses the resolver of each stream. A stream leaves its source only for a resolver that
@@ -85,7 +89,7 @@ func (t *sourceTable) find(id cluster.NodeID) *source {
 
 func (t *sourceTable) recordMessage(now time.Duration, sender *source, position uint64) {
 	sender.position, sender.isConnected, sender.heardAt = position, true, now
-	if sender.id == t.current && t.lag != nil && position >= t.lag.position {
+	if sender.id == t.current && t.lag != nil && !t.lag.isStopping && position >= t.lag.position {
 		t.lag = nil
 	}
 }
@@ -93,15 +97,41 @@ func (t *sourceTable) recordMessage(now time.Duration, sender *source, position 
 func (t *sourceTable) recordStatus(now time.Duration, sender *source, status *protocol.FeedStatus) {
 	if t.recordMessage(now, sender, status.Position); sender.isProbed {
 		sender.isProbed, sender.isCurrent = false, status.Position >= sender.probedPosition
-		current, deadline := t.find(t.current), sender.probedAt+lagAllowance+3*(now-sender.probedAt)
+		current, overdueAt := t.find(t.current), sender.probedAt+lagAllowance+3*(now-sender.probedAt)
 		isBetter := current != nil && (current.position < status.Position || current.isAwaited() && sender.isCurrent)
-		if isBetter && (t.lag == nil || deadline < t.lag.deadline) {
-			t.lag = &lagCheck{status.Position, sender.probedAt, deadline}
+		if isBetter && (t.lag == nil || !t.lag.isStopping && overdueAt < t.lag.overdueAt) {
+			t.lag = &lagCheck{position: status.Position, probedAt: sender.probedAt, overdueAt: overdueAt, deadline: overdueAt}
+			if now < current.stableTime {
+				t.lag.deadline += silenceTimeout
+			}
 		}
 	}
 	if status.HasCaughtUp && !t.hasStartPosition {
 		t.startPosition, t.hasStartPosition = status.Position, true
 	}
+}
+
+// isStopping reports whether the source of a lane should send nothing new.
+func (t *sourceTable) isStopping(lane int) bool {
+	return lane == protocol.LiveLane && t.lag != nil && t.lag.isStopping
+}
+
+// checkLag reports whether the live stream should leave its source now.
+func (t *sourceTable) checkLag(now time.Duration) bool {
+	current := t.find(t.current)
+	if t.lag == nil || now < t.lag.overdueAt || current == nil {
+		return false
+	}
+	for _, resolver := range t.resolvers {
+		resolver.stableTime = now + returnDelay
+	}
+	if now < t.lag.deadline {
+		return false
+	}
+	if !t.lag.isStopping {
+		t.lag.isStopping, current.isWatchCurrent = true, false
+	}
+	return t.lag.hasStopped || now-current.heardAt >= t.lag.deadline-t.lag.probedAt
 }
 
 func (t *sourceTable) getBestPosition(now time.Duration) (position uint64) {
@@ -120,11 +150,11 @@ func (t *sourceTable) expireDisagreements(now time.Duration) {
 // chooseSource returns the resolver for a lane at head, or 0 if there is none. Only the live stream
 // may try a diverged resolver, because an earlier head can precede the position where the histories differ.
 func (t *sourceTable) chooseSource(now time.Duration, lane int, head change.Head) cluster.NodeID {
-	chosen, bestRank, isLagging := cluster.NodeID(0), 0, t.lag != nil && now >= t.lag.deadline
+	chosen, bestRank, isLagging := cluster.NodeID(0), 0, t.checkLag(now)
 	for _, resolver := range t.resolvers {
 		rank, isUsable := 0, resolver.isResponsive(now) && resolver.isCurrent
 		if isLagging {
-			isUsable = resolver.isConnected && resolver.heardAt > t.lag.probedAt && resolver.position >= t.lag.position
+			isUsable = resolver.id != t.current && resolver.isConnected && resolver.heardAt > t.lag.probedAt && resolver.position >= t.lag.position
 		}
 		switch {
 		case t.disagrees(resolver.id, head), resolver.isDiverged && lane != protocol.LiveLane:

@@ -36,7 +36,7 @@ type stream struct {
 	streamPlan
 	// source is 0 while the stream is stopped.
 	source cluster.NodeID
-	// The IDs from firstID through id have had the same plan, so a late message of any of them is usable.
+	// The IDs from firstID through id have had the same plan and source, so a late message of any of them is usable.
 	firstID, id uint64
 	// waiting is sorted by After.Position.
 	waiting             []waitingMessage
@@ -91,11 +91,9 @@ func (m *Machine) stopStream(stopped *stream) {
 func (m *Machine) runStream(now time.Duration, lane int, plan streamPlan) {
 	current := &m.streams[lane]
 	source := m.sources.chooseSource(now, lane, plan.head)
-	if plan != current.streamPlan || current.source == 0 {
+	if plan != current.streamPlan || source != current.source {
 		m.restartStream(current, source)
 		current.streamPlan, current.firstID, current.lossTimeout = plan, current.id, minLossTimeout
-	} else if source != current.source {
-		m.restartStream(current, source)
 	}
 }
 
