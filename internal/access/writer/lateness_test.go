@@ -187,3 +187,17 @@ func TestOnlyAReportedLossRepeatsASubscription(t *testing.T) {
 		require.Len(t, h.takeSubscriptions(), expectedCount)
 	}
 }
+
+func TestIndexerThatSendsOutcomesSteadilyButFarBehindIsLeft(t *testing.T) {
+	const outcomeCount, outcomeInterval = 50, 50 * time.Millisecond
+	h := newHarness(t, Config{LagTarget: time.Hour})
+	log, first, second := h.openWaitingLog()
+	h.appendRecords(log, 2*outcomeCount)
+	h.acknowledge(1, log.records.getLast(), firstShard[:]...)
+	h.takeSubscriptions()
+	for sequence := range uint64(outcomeCount) {
+		h.respondFor(outcomeInterval, responders{first: time.Millisecond, second: time.Millisecond}, first)
+		h.publish(first, sequence+1)
+	}
+	require.Equal(t, []cluster.NodeID{second}, h.takeSubscriptions())
+}

@@ -84,6 +84,11 @@ func (w *watch) handleOutcome(now time.Duration, outcome *protocol.LogOutcome) {
 		}
 		if record := log.records.getEntry(outcome.Sequence); record.outcome.Status == 0 {
 			record.outcome = outcome.Outcome
+			// An indexer that is far behind still sends outcomes steadily, so no wait for the next one is long.
+			// Under a common overload the windows keep the lag shorter than this.
+			if lag := now - record.acknowledgedAt; outcome.Sequence <= log.records.durable && lag >= MaxRetryInterval && w.isSubscribed() {
+				w.leaveIfWorse(now, lag, MaxRetryInterval)
+			}
 			log.publishOutcomes(now)
 			log.admitRecords(now)
 		}

@@ -109,6 +109,7 @@ func TestRecurringSlownessClosesNoConnectionTwice(t *testing.T) {
 	for range 10 {
 		h.saveFor(log, 5*time.Second, firstShard[:]...)
 		h.appendRecords(log, 1)
+		h.acknowledge(1, log.records.getLast(), firstShard[0])
 		h.advance(600 * time.Millisecond)
 		require.NotEmpty(t, takeSent[*protocol.ProbeRoll](h))
 		h.deliver(leaderNode, &protocol.AdviseRoll{Writer: log.writer, Segment: 1})

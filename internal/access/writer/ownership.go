@@ -20,6 +20,8 @@ type requestState struct {
 // DescribeDelay says what the log is waiting for, for error messages.
 func (l *Log) DescribeDelay() string {
 	switch {
+	case l.phase == appending && l.records.admitted == l.records.durable:
+		return "waiting for the outcomes of earlier changes, which are late"
 	case l.phase == appending && l.replicator.lastRefusal != "":
 		return "waiting for two log servers to acknowledge; the last refusal was: " + l.replicator.lastRefusal
 	case l.phase == appending:

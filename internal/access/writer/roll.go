@@ -74,8 +74,9 @@ func (r *replicator) isStalled(now time.Duration, member *replica) bool {
 	case waited < timeout || len(r.client.config.Views.Get().Shards) == 1: // with one shard, a roll would return to it
 		return false
 	}
-	return member.peer.getSilence(now) >= timeout/slownessFactor || slices.ContainsFunc(r.replicas[:], func(other replica) bool {
-		return other.acknowledged > r.records.durable && other.acknowledgedAt-r.waitingSince <= min(waited, timeout)/slownessFactor
+	// A query waits in the same queues as the record. So while all three are silent, they are more often overloaded than gone.
+	return member.peer.getSilence(now) >= slownessFactor*timeout || slices.ContainsFunc(r.replicas[:], func(other replica) bool {
+		return other.acknowledged > r.records.durable && other.acknowledgedAt-r.waitingSince <= waited/slownessFactor
 	})
 }
 

@@ -76,11 +76,11 @@ func TestSilentQuorumIsLeftOnlyOnRecentAdvice(t *testing.T) {
 	advice := &protocol.AdviseRoll{Writer: log.writer, Segment: 1, Roll: true}
 	h.appendRecords(log, 1)
 	h.deliver(leaderNode, advice)
-	h.advance(failoverTimeout - time.Millisecond)
+	h.advance(slownessFactor * failoverTimeout)
 	require.Empty(t, takeSent[*protocol.ProbeRoll](h))
 	require.Empty(t, takeSent[*protocol.OpenSegment](h))
 
-	h.advance(250 * time.Millisecond)
+	h.advance(500 * time.Millisecond)
 	require.NotEmpty(t, takeSent[*protocol.ProbeRoll](h))
 	h.deliver(leaderNode, advice)
 	require.Equal(t, firstShard[:], takeSent[*protocol.OpenSegment](h)[0].message.Avoid)
