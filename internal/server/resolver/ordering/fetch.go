@@ -147,6 +147,7 @@ func (b *fetchBuilder) add(state *segment, last uint64) {
 func (m *Machine) fetchFromQueue(now time.Duration, shard *shardFetcher) bool {
 	builder := fetchBuilder{headerLimit: m.config.HeadersPerFetch}
 	fetchesUncut := !m.isFarBehind() && m.segments.headerBytes < m.getUncutBudget()
+	delay := m.computeFetchDelay(now, shard.id)
 	shard.queue = slices.DeleteFunc(shard.queue, func(state *segment) bool {
 		if builder.isFull() {
 			return false
@@ -158,7 +159,8 @@ func (m *Machine) fetchFromQueue(now time.Duration, shard *shardFetcher) bool {
 		// A segment that only lacks uncut headers which are not to be fetched leaves the
 		// queue, or each scan would visit them all. A cut or a repeated tail returns it.
 		if state.lacksHeaders() && !state.isFetching && (fetchesUncut || last > state.held) {
-			if now < state.fetchAt || last <= state.held {
+			isOnTheWay := state.primaryDurable <= state.held && now < state.fetchAt+delay
+			if now < state.fetchAt || isOnTheWay || last <= state.held {
 				return false
 			}
 			builder.add(state, last)

@@ -88,8 +88,10 @@ type Machine struct {
 	probes     map[protocol.Address]standbyProbe
 	// aggregatedUntil has the shards of which an aggregator has recently reported a new tail.
 	aggregatedUntil map[cluster.ShardID]time.Duration
-	intervals       round.Cache
-	nextSweep       time.Duration
+	// primaryUntil has those of which the primary aggregator has recently sent a header.
+	primaryUntil map[cluster.ShardID]time.Duration
+	intervals    round.Cache
+	nextSweep    time.Duration
 }
 
 // New returns a machine that resumes at config.Cursor, and takes over its slice.
@@ -100,9 +102,9 @@ func New(config Config) *Machine {
 	config.TailsPerRequest = cmp.Or(config.TailsPerRequest, defaultTailsPerRequest)
 	return &Machine{
 		config: config, aggregator: aggregation.New(), probes: map[protocol.Address]standbyProbe{},
-		aggregatedUntil: map[cluster.ShardID]time.Duration{},
-		segments:        newSegmentTable(config.Cursor.Sequences, config.Prepare),
-		cuts:            newCutQueue(config.Cursor),
+		aggregatedUntil: map[cluster.ShardID]time.Duration{}, primaryUntil: map[cluster.ShardID]time.Duration{},
+		segments: newSegmentTable(config.Cursor.Sequences, config.Prepare),
+		cuts:     newCutQueue(config.Cursor),
 		// Random nonces keep responses to an earlier process from matching.
 		fetcher: fetcher{nonce: config.Random.Uint64()},
 	}
@@ -233,7 +235,9 @@ func (m *Machine) addReports(now time.Duration, from protocol.Address, reports [
 			continue
 		}
 		if isPrimary {
-			state.primaryDurable = max(state.primaryDurable, report.Durable)
+			if state.primaryDurable = max(state.primaryDurable, report.Durable); len(report.Headers) > 0 {
+				m.primaryUntil[state.shard] = now + round.Lease/4
+			}
 		}
 		if report.Durable > state.durable {
 			state.durable, state.durableHash = report.Durable, report.Hash

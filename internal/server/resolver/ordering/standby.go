@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/model/round"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
@@ -17,14 +18,15 @@ type standbyProbe struct {
 	deadline, nextRenewal time.Duration
 }
 
-// probePrimary subscribes to the headers of standby while a primary aggregator is clearly behind it.
+// probePrimary subscribes to the headers of standby while a primary aggregator is silent. Fetches make up for one that is only
+// behind: of two overloaded aggregators one always is, and a subscription would double the headers through both.
 func (m *Machine) probePrimary(now time.Duration, standby protocol.Address, reports []protocol.SegmentReport) {
 	probe := m.probes[standby]
 	if probe.segment != nil && probe.segment.primaryDurable < probe.tail {
 		if now < probe.deadline {
 			return
 		}
-		if now >= probe.nextRenewal {
+		if now >= probe.nextRenewal && m.isPrimarySilent(now, probe.segment.shard) {
 			probe.nextRenewal = now + round.RenewInterval
 			m.config.Sender.Send(standby, &protocol.WatchHeaders{})
 		}
@@ -55,6 +57,28 @@ func (m *Machine) filterBypass(now time.Duration, message *protocol.ReportTails)
 // getHeaderTimeout returns how long a header may trail the first news of its record: a standby's tail, or a cut.
 func (m *Machine) getHeaderTimeout() time.Duration {
 	return min(3*round.MinInterval+8*m.getIntervals().Cut, round.HedgeDelay)
+}
+
+// computeLateness is 0 unless a shard's recent fetches were slow. Its log servers or this resolver are then
+// overloaded, so the primary aggregator is no worse than the alternatives, which would send each header twice.
+func (m *Machine) computeLateness(now time.Duration, id cluster.ShardID) time.Duration {
+	const slownessFactor = 8
+	if shard := m.fetcher.getShard(id); now < shard.lastFetchAt+round.Retention {
+		return slownessFactor * (shard.timeout - round.HedgeDelay)
+	}
+	return 0
+}
+
+func (m *Machine) isPrimarySilent(now time.Duration, id cluster.ShardID) bool {
+	return now >= m.primaryUntil[id]+min(m.computeLateness(now, id), round.Lease/2)
+}
+
+// computeFetchDelay returns how long overdue headers are still left to the primary aggregator.
+func (m *Machine) computeFetchDelay(now time.Duration, id cluster.ShardID) time.Duration {
+	if m.isPrimarySilent(now, id) {
+		return 0
+	}
+	return m.computeLateness(now, id)
 }
 
 func (m *Machine) getIntervals() round.Intervals {
