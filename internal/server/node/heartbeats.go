@@ -7,7 +7,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// Heartbeats counts the heartbeats to each sequencer since its last acknowledgement.
+// Heartbeats counts the heartbeats to each sequencer since its last message.
 // It is safe for concurrent use, and does no I/O of its own, so the simulator runs it too.
 type Heartbeats struct {
 	mutex  sync.Mutex
@@ -59,11 +59,14 @@ func (h *Heartbeats) countHeartbeat(sequencer cluster.NodeID) uint32 {
 	return h.counts[sequencer]
 }
 
-// HandleAcknowledgement takes an AcknowledgeHeartbeat.
-func (h *Heartbeats) HandleAcknowledgement(sequencer cluster.NodeID) {
+// RecordMessage counts any message as an acknowledgement, because an AcknowledgeHeartbeat may wait behind a backlog of cuts.
+func (h *Heartbeats) RecordMessage(sender cluster.NodeID) {
+	if sender == 0 {
+		return
+	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	delete(h.counts, sequencer)
+	delete(h.counts, sender)
 }
 
 // AreAcknowledged reports whether a majority of the voters of view respond. If not, view may be outdated.

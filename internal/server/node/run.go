@@ -239,6 +239,7 @@ func (p *process) getService() Service { return *p.service.Load() }
 // HandleMessages implements transport.Handler.
 func (p *process) HandleMessages(from protocol.Address, messages []protocol.Message) {
 	defer ExitOnPanic()
+	p.heartbeats.RecordMessage(from.GetNode())
 	forService := messages[:0]
 	for _, message := range messages {
 		switch message := message.(type) {
@@ -247,7 +248,6 @@ func (p *process) HandleMessages(from protocol.Address, messages []protocol.Mess
 				forService = append(forService, message)
 			}
 		case *protocol.AcknowledgeHeartbeat:
-			p.heartbeats.HandleAcknowledgement(from.GetNode())
 			p.relay.MarkConnected(from.GetNode())
 		case *protocol.RelayRequest:
 			if from.GetNode() != 0 {

@@ -3,7 +3,6 @@ package sim
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -11,13 +10,13 @@ import (
 
 // This file is a model of the calls to indexers and resolvers, whose handlers do I/O.
 
-const callTimeout = 300 * time.Millisecond
-
 var errCallFailed = errors.New("the call was refused or timed out")
 
 // transmit runs deliver on target, unless the network loses it.
 func (p *process) transmit(target *process, deliver func()) {
-	if s := p.simulation; p.hasRoute(target) && !s.drawChance(s.network.lossRate) {
+	if s := p.simulation; p.processor != nil {
+		p.processor.sendFrame(target, frame{kind: "call", deliver: deliver})
+	} else if p.hasRoute(target) && !s.drawChance(s.network.lossRate) {
 		s.schedule(s.drawMessageDelay(), func() { target.execute(deliver) })
 	}
 }
@@ -40,7 +39,7 @@ func startCall[T any](caller *process, id cluster.NodeID, serve func(target *pro
 			finish(response, err)
 		}
 	}
-	caller.scheduleLocal(callTimeout, func() { finishOnce(*new(T), errCallFailed) })
+	caller.scheduleLocal(caller.simulation.scenario.limits.callTimeout, func() { finishOnce(*new(T), errCallFailed) })
 	if target != nil {
 		caller.transmit(target, func() {
 			serve(target, func(response T, err error) { target.transmit(caller, func() { finishOnce(response, err) }) })
@@ -63,6 +62,7 @@ func (p *process) fetchSlot(indexer cluster.NodeID, slot cluster.Slot, position 
 func (p *process) fetchHistory(position uint64, finish func([]change.Published, error)) {
 	startCall(p, p.chooseNode(p.views.Get().ListResolvers()), func(target *process, respond func([]change.Published, error)) {
 		if m := target.getResolver(); m != nil && uint64(len(m.History)) >= position {
+			m.chargeRead(m.store.blocks[m.findBlockIndex(position):][:min(position, 1)])
 			respond(m.History, nil)
 		} else {
 			respond(nil, errCallFailed)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,8 +13,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// filePaths collide as files and directories, at two depths.
-var filePaths = []string{"a", "b", "c", "c/d", "c/d/e", "c/f"}
+// collidingPaths collide as files and directories, at two depths.
+var collidingPaths = []string{"a", "b", "c", "c/d", "c/d/e", "c/f"}
 
 // In a scenario with deltas, the file at deltaPath is an edit of deltaTemplate.
 const deltaPath = "a"
@@ -32,8 +33,8 @@ func (s *simulation) drawSave(agent string, sequence uint64) *save {
 	drawn.header = change.Header{Message: fmt.Sprint("save-", s.drawnSaveCount), RequiresPrevious: s.drawChance(0.1)}
 	var body []byte
 	// A delete and a put make a rename.
-	for _, index := range s.random.Perm(len(filePaths))[:drawElement(s, []int{1, 1, 2, 2, 4})] {
-		operation := s.drawOperation(drawn, filePaths[index])
+	for _, index := range s.random.Perm(len(s.scenario.paths))[:drawElement(s, []int{1, 1, 2, 2, 4})] {
+		operation := s.drawOperation(drawn, s.scenario.paths[index])
 		var data []byte
 		if operation.Kind == change.Put {
 			data = s.drawContent(drawn, operation.Path)
@@ -76,6 +77,9 @@ func (s *simulation) drawOperation(drawn *save, path string) change.Operation {
 
 func (s *simulation) drawContent(drawn *save, path string) []byte {
 	data := []byte(drawn.header.Message + " " + path)
+	for range s.scenario.paddingBytes / 8 {
+		data = binary.LittleEndian.AppendUint64(data, s.random.Uint64())
+	}
 	if !s.cache.IsEnabled() || path != deltaPath {
 		return data
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/indexer/outcomes/delivery"
 )
@@ -22,7 +23,9 @@ func (m *indexerMachine) fetchReceipts(agent string, next, position uint64, fini
 func (p *process) fetchOutcomes(request *protocol.ReadOutcomes, finish func(*protocol.FoundOutcomes, error)) {
 	startCall(p, p.chooseNode(p.views.Get().ListResolvers()), func(target *process, respond func(*protocol.FoundOutcomes, error)) {
 		if m := target.getResolver(); m != nil && uint64(len(m.History)) >= request.Through {
-			respond(m.outcomes.ReadOutcomes(request), nil)
+			found := m.outcomes.ReadOutcomes(request)
+			target.chargeBytes("call", len(codec.Append(nil, found)))
+			respond(found, nil)
 		} else {
 			respond(nil, errCallFailed)
 		}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/access/writer"
@@ -22,8 +23,10 @@ type limits struct {
 	writer             writer.Config
 	feed               feed.Config
 	recentOutcomeCount uint64
-	// These belong to the models of an indexer's store and lookups, and are never 0.
-	queuedWriteCount, lookupReceiptCount int
+	feedMessageBytes   int
+	// These belong to the models of the runners, and are never 0.
+	queuedWriteCount, lookupReceiptCount, recentFeedBytes, blockBytes int
+	callTimeout                                                       time.Duration
 }
 
 func drawLimits(s *simulation) limits {
@@ -49,6 +52,7 @@ func drawLimits(s *simulation) limits {
 			HeadersPerFetch: uint64(draw(1, 4)), TailsPerRequest: draw(1, 2),
 		},
 		retainedEntries: drawElement(s, []uint64{0, 4, 50}),
+		recentFeedBytes: 8 << 10, blockBytes: math.MaxInt, callTimeout: 300 * time.Millisecond,
 	}
 	drawn.logServer.UnflushedBytes[0], drawn.logServer.BufferedBytes[0] = draw(2000, 10_000), draw(1, 2000)
 	drawTimeout := func(milliseconds ...int) time.Duration {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -55,17 +56,30 @@ var mutations = []mutation{
 // TestMutations shows that the simulator catches each broken rule. Without
 // -mutations it only checks that each one still applies.
 func TestMutations(t *testing.T) {
+	// A build uses few processors, and a search all of them. So several mutants run at once.
+	permits := make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1))
+	runMutations(t, permits,
+		slices.Concat(mutations, historyMutations, hashMutations, operationMutations, coordinatorMutations, readMutations),
+		"-run", "^TestSeeds$", "-seeds", "20000")
+	// An overload seed takes up to 500 MB.
+	runMutations(t, permits, overloadMutations, "-run", "^TestOverload$", "-overload-seeds", "20", "-cpu", "4")
+}
+
+func runMutations(t *testing.T, permits chan struct{}, rows []mutation, arguments ...string) {
 	editsByName := map[string][]mutationtest.Mutation{}
-	for _, row := range slices.Concat(mutations, historyMutations, hashMutations, operationMutations, coordinatorMutations, readMutations) {
+	for _, row := range rows {
 		edit := mutationtest.Mutation{Path: filepath.Join("..", "..", row.file), Original: row.original, Replacement: row.replacement}
 		editsByName[row.name] = append(editsByName[row.name], edit)
 	}
 	for _, name := range slices.Sorted(maps.Keys(editsByName)) {
 		t.Run(name, func(t *testing.T) {
-			command := mutationtest.NewCommand(t, editsByName[name], "-run", "^TestSeeds$", "-seeds", "20000")
+			command := mutationtest.NewCommand(t, editsByName[name], arguments...)
 			if !*shouldRunMutations {
 				return
 			}
+			t.Parallel()
+			permits <- struct{}{}
+			defer func() { <-permits }()
 			output, err := command.CombinedOutput()
 			require.Error(t, err, "no seed failed")
 			failure := regexp.MustCompile(`seed \d+: .*`).Find(output)

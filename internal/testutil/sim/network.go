@@ -42,8 +42,8 @@ func (n *network) isBlocked(from, to *process) bool {
 
 func (n *network) isConnected(a, b *process) bool { return !n.isBlocked(a, b) && !n.isBlocked(b, a) }
 
-// Send implements protocol.Sender. Messages pass through the real codec, and
-// each has its own delay, so they overtake each other.
+// Send implements protocol.Sender. Messages pass through the real codec. Without
+// a processor each has its own delay, so they overtake each other.
 func (p *process) Send(to protocol.Address, message protocol.Message) bool {
 	s, network := p.simulation, &p.simulation.network
 	encoded := protocol.AppendMessage(nil, s.falsifyEnd(message))
@@ -61,9 +61,13 @@ func (p *process) Send(to protocol.Address, message protocol.Message) bool {
 	if network.recordMessage != nil {
 		network.recordMessage(sentMessage{s.now, p.address, to, historyID, encoded})
 	}
+	deliver := func() { target.receive(p, historyID, encoded) }
+	if p.processor != nil {
+		return p.processor.sendFrame(target, newFrame(message, encoded, deliver))
+	}
 	for isCopied := true; isCopied; isCopied = s.drawChance(network.duplicationRate) {
 		// A late message may reach a later boot of its target.
-		s.schedule(s.drawMessageDelay(), func() { target.execute(func() { target.receive(p, historyID, encoded) }) })
+		s.schedule(s.drawMessageDelay(), func() { target.execute(deliver) })
 	}
 	return true
 }

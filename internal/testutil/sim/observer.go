@@ -66,6 +66,8 @@ type observer struct {
 	viewPosition uint64
 	// model is a naive twin of the resolver.
 	model *resolvertest.Model
+	// recordOutcome may be nil.
+	recordOutcome func(*save)
 }
 
 func newObserver(s *simulation) observer {
@@ -160,6 +162,9 @@ func (o *observer) observeAcknowledgement(acknowledged *save, segment protocol.S
 }
 
 func (o *observer) observeOutcome(resolved *save, outcome change.Outcome) {
+	if o.recordOutcome != nil {
+		o.recordOutcome(resolved)
+	}
 	if outcome.Status == change.StatusApplied {
 		o.simulation.cache.NameByVersion(resolved.deltaBases, outcome.Position)
 	}

@@ -10,7 +10,7 @@ import (
 
 // compareSlot returns the first difference between the model and a slot's files and receipts at position.
 func (o *observer) compareSlot(slot cluster.Slot, stored *storedSlot, position uint64) error {
-	for _, path := range filePaths {
+	for _, path := range o.simulation.scenario.paths {
 		if cluster.GetPathSlot(path) != slot {
 			continue
 		}

@@ -72,6 +72,8 @@ type process struct {
 	// backlog holds the events that arrive while pauseCount is above 0.
 	pauseCount int
 	backlog    []func()
+	// processor is nil for a process that is infinitely fast, and whose messages overtake each other.
+	processor *processor
 }
 
 func (p *process) getClock() time.Duration {
@@ -86,11 +88,16 @@ func (p *process) execute(run func()) {
 	case p.machine == nil:
 	case p.pauseCount > 0:
 		p.backlog = append(p.backlog, run)
+	case p.processor != nil:
+		p.processor.addTask(mainQueue, func() { p.runEvent(run) })
 	default:
-		run()
-		if p.machine != nil {
-			p.scheduleTick(p.machine.finishEvent(p.getClock()))
-		}
+		p.runEvent(run)
+	}
+}
+
+func (p *process) runEvent(run func()) {
+	if run(); p.machine != nil {
+		p.scheduleTick(p.machine.finishEvent(p.getClock()))
 	}
 }
 

@@ -66,7 +66,7 @@ func (p *process) readSlot(view *cluster.View, slot cluster.Slot, at protocol.Po
 // listUsedSlots returns the slots of the files, and of the agents for which the clients compete.
 func (s *simulation) listUsedSlots() []cluster.Slot {
 	var used cluster.SlotSet
-	for _, path := range filePaths {
+	for _, path := range s.scenario.paths {
 		used.Add(cluster.GetPathSlot(path))
 	}
 	for index := range s.scenario.agentCount {

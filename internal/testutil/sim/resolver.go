@@ -16,8 +16,6 @@ func (s historyStorage) clone() storage { return historyStorage{s.Clone()} }
 // resolverMachine runs on a resolver node, or inside an indexer.
 type resolverMachine struct {
 	*memoryResolver
-	process       *process
-	store         *memoryStore
 	observedCount int
 }
 
@@ -32,8 +30,8 @@ func startResolver(p *process, store *memoryStore) *resolverMachine {
 	config := p.simulation.scenario.limits.ordering
 	config.Self = p.address.GetNode()
 	config.Sender, config.Views, config.Random = refusingSender{p}, p.views, p.simulation.newRandom()
-	resolver := newMemoryResolver(config, store, p.simulation.scenario.limits.recentOutcomeCount)
-	return &resolverMachine{memoryResolver: resolver, process: p, store: store}
+	resolver := newMemoryResolver(p, config, store)
+	return &resolverMachine{memoryResolver: resolver}
 }
 
 // getResolver returns nil unless p is resolving.

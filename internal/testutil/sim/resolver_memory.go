@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math"
 	"slices"
 	"sort"
 	"time"
@@ -16,8 +15,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 )
 
-// A simulated feed keeps few batches and reads few blocks at a time, so that short runs use every path.
-const memoryRecentBytes, memoryReadBlockCount = 8 << 10, 8
+// A simulated feed reads few blocks at a time, so that short runs use every path.
+const memoryReadBlockCount = 8
 
 // memoryStore is a resolver's disk in a simulation. The zero value is an empty disk.
 type memoryStore struct {
@@ -44,6 +43,7 @@ type memoryResolver struct {
 	// Records holds the same changes, with their logs and their headers as sent.
 	Records []block.Record
 
+	process  *process
 	store    *memoryStore
 	pipeline pipeline.Pipeline
 	batches  feedsource.BatchBuilder
@@ -54,8 +54,8 @@ type memoryResolver struct {
 }
 
 // newMemoryResolver starts a resolver on store. It sets config.Cursor.
-func newMemoryResolver(config ordering.Config, store *memoryStore, recentOutcomeCount uint64) *memoryResolver {
-	m := &memoryResolver{store: store, pipeline: pipeline.Pipeline{State: rule.New(rule.Seed{})}}
+func newMemoryResolver(p *process, config ordering.Config, store *memoryStore) *memoryResolver {
+	m := &memoryResolver{process: p, store: store, pipeline: pipeline.Pipeline{State: rule.New(rule.Seed{})}}
 	var last block.Encoded
 	for _, last = range store.blocks {
 		page, err := pipeline.DecodePage([]block.Encoded{last}, 0)
@@ -65,10 +65,11 @@ func newMemoryResolver(config ordering.Config, store *memoryStore, recentOutcome
 	}
 	config.Cursor = m.pipeline.MakeCursor(last.Bounds)
 	m.Machine = ordering.New(config)
-	m.outcomes = recent.NewTable(m.pipeline.State, recentOutcomeCount)
+	m.outcomes = recent.NewTable(m.pipeline.State, p.simulation.scenario.limits.recentOutcomeCount)
 	m.source = feedsource.New(feedsource.Config{
-		Sender: config.Sender, Head: last.Through, RecentBytes: memoryRecentBytes,
-		StartRead: func(read *feedsource.Read) { m.reads = append(m.reads, read) },
+		Sender: config.Sender, Head: last.Through, RecentBytes: p.simulation.scenario.limits.recentFeedBytes,
+		MessageBytes: p.simulation.scenario.limits.feedMessageBytes,
+		StartRead:    func(read *feedsource.Read) { m.reads = append(m.reads, read) },
 	})
 	return m
 }
@@ -107,11 +108,13 @@ func (m *memoryResolver) IsBusy() bool {
 }
 
 func (m *memoryResolver) makeProgress(now time.Duration) {
-	if panicOnError(m.Machine.GetError()); m.Machine.HasChanges() {
-		m.pipeline.ResolveSerially(pipeline.SplitIntoBlocks(nil, m.Machine.TakeChanges(now, nil, math.MaxInt)), func(resolved *block.Block) {
+	for panicOnError(m.Machine.GetError()); m.Machine.HasChanges(); {
+		changes := m.Machine.TakeChanges(now, nil, m.process.simulation.scenario.limits.blockBytes)
+		m.pipeline.ResolveSerially(pipeline.SplitIntoBlocks(nil, changes), func(resolved *block.Block) {
 			encoded := resolved.Encode()
 			m.store.blocks = append(m.store.blocks, encoded)
 			m.addToHistory(encoded)
+			m.process.chargeBytes("resolving", len(encoded.Data))
 			m.outcomes.AddBlock(resolved)
 			m.source.Append(m.batches.BuildBatch(resolved))
 		})
@@ -133,9 +136,17 @@ func (m *memoryResolver) finishReads() {
 	m.reads = nil
 	for _, read := range reads {
 		first, last := m.findBlockIndex(read.After+1), m.findBlockIndex(read.Through)
-		messages, err := read.BuildMessages(m.store.blocks[first:min(last+1, first+memoryReadBlockCount)])
+		blocks := m.store.blocks[first:min(last+1, first+memoryReadBlockCount)]
+		m.chargeRead(blocks)
+		messages, err := read.BuildMessages(blocks)
 		panicOnError(err)
 		m.source.FinishRead(read, messages)
+	}
+}
+
+func (m *memoryResolver) chargeRead(blocks []block.Encoded) {
+	for _, encoded := range blocks {
+		m.process.chargeBytes("history", historyReadFactor*len(encoded.Data))
 	}
 }
 

@@ -40,7 +40,11 @@ func (s *simulation) startWorkload() {
 
 // Run simulates one seed: a period of load and faults, some single failures, and then convergence.
 // An error names the seed and the broken promise. trace may be nil.
-func Run(seed uint64, trace io.Writer) (summary Summary, err error) {
+func Run(seed uint64, trace io.Writer) (Summary, error) {
+	return runSeed(seed, trace, (*simulation).runFaultPhases)
+}
+
+func runSeed(seed uint64, trace io.Writer, runPhases func(*simulation)) (summary Summary, err error) {
 	s := newSimulation(rand.New(rand.NewPCG(seed, 0)), trace)
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -51,6 +55,11 @@ func Run(seed uint64, trace io.Writer) (summary Summary, err error) {
 			err = fmt.Errorf("seed %d: %w", seed, s.failure)
 		}
 	}()
+	runPhases(s)
+	return
+}
+
+func (s *simulation) runFaultPhases() {
 	s.scenario = drawScenario(s)
 	s.log("%+v", s.scenario)
 	if s.failure = s.createCluster(); s.failure != nil {
@@ -82,5 +91,4 @@ func Run(seed uint64, trace io.Writer) (summary Summary, err error) {
 		s.checkSaves, s.checkUndisturbed, s.restoreRedundancy, s.checkProblems, s.checkRetirement, s.checkNodes, s.checkSlots, s.checkContents)
 	s.requireHeadReads(cluster.AllSlots, "at the end")
 	s.replaceBrokenWriters()
-	return
 }

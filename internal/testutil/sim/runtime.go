@@ -79,13 +79,13 @@ func (p *process) startRuntime() {
 
 // handleMessage keeps the runtime's own messages from the machine.
 func (p *process) handleMessage(from *process, message protocol.Message) {
+	p.heartbeats.RecordMessage(from.address.GetNode())
 	switch message := message.(type) {
 	case *protocol.UpdateView:
 		if p.views.Offer(from.address.GetNode(), &message.View); p.role == cluster.Sequencer {
 			p.machine.Step(p.getClock(), from.address, message)
 		}
 	case *protocol.AcknowledgeHeartbeat:
-		p.heartbeats.HandleAcknowledgement(from.address.GetNode())
 		p.relay.MarkConnected(from.address.GetNode())
 	case *protocol.RelayRequest:
 		if from.role == clientRole {

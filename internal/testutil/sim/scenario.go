@@ -32,6 +32,9 @@ type scenario struct {
 	clockSpread, disconnectRate float64
 	limits                      limits
 	hasOperator, hasDeltas      bool
+	paths                       []string
+	// paddingBytes random bytes end each file.
+	paddingBytes int
 	// replaceAfter is 0 in a scenario without automatic replacement.
 	replaceAfter time.Duration
 }
@@ -42,7 +45,7 @@ func drawScenario(s *simulation) scenario {
 			LogServers: drawElement(s, []int{3, 3, 6}), Sequencers: drawElement(s, []int{3, 3, 3, 5}),
 			Aggregators: drawElement(s, []int{0, 2}), Indexers: 2, Gateways: 1,
 		},
-		agentCount: 1 + s.random.IntN(maxAgentCount), clientCount: 2 + s.random.IntN(2),
+		paths: collidingPaths, agentCount: 1 + s.random.IntN(maxAgentCount), clientCount: 2 + s.random.IntN(2),
 		saveGap: s.drawDuration(20*time.Millisecond, 500*time.Millisecond), faultGap: s.drawDuration(200*time.Millisecond, 4*time.Second),
 		faultPeriod: s.drawDuration(2*time.Second, 12*time.Second), reopenRate: drawElement(s, []float64{0.002, 0.02, 0.1}),
 		maxFlushLatency: drawElement(s, []time.Duration{time.Millisecond, 10 * time.Millisecond, 30 * time.Millisecond}),

@@ -13,27 +13,21 @@ import (
 )
 
 var (
-	firstSeed       = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
+	firstSeed       = flag.Uint64("first-seed", 1, "the first seed")
 	seedCount       = flag.Uint64("seeds", 300, "the number of seeds of TestSeeds")
-	maxFailureCount = flag.Uint64("max-failures", 1, "TestSeeds stops after this many failures")
-	tracedSeed      = flag.Uint64("trace-seed", 0, "print every event of this seed, in place of TestSeeds")
+	maxFailureCount = flag.Uint64("max-failures", 1, "a test stops after this many failures")
+	tracedSeed      = flag.Uint64("trace-seed", 0, "run only this seed, and print its trace")
 )
 
-func TestSeeds(t *testing.T) {
-	if *tracedSeed != 0 {
-		_, err := Run(*tracedSeed, os.Stdout)
-		require.NoError(t, err)
-		return
-	}
-	defer debug.SetGCPercent(debug.SetGCPercent(800))
-	var startedCount, failureCount, acknowledgedCount atomic.Uint64
+// runSeeds calls run for count seeds, on all processors.
+func runSeeds(t *testing.T, count uint64, gcPercent int, run func(seed uint64) error) {
+	defer debug.SetGCPercent(debug.SetGCPercent(gcPercent))
+	var startedCount, failureCount atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for index := startedCount.Add(1) - 1; index < *seedCount && failureCount.Load() < *maxFailureCount; index = startedCount.Add(1) - 1 {
-				summary, err := Run(*firstSeed+index, nil)
-				acknowledgedCount.Add(uint64(summary.AcknowledgedCount))
-				if err != nil {
+			for index := startedCount.Add(1) - 1; index < count && failureCount.Load() < *maxFailureCount; index = startedCount.Add(1) - 1 {
+				if err := run(*firstSeed + index); err != nil {
 					failureCount.Add(1)
 					t.Errorf("%v (replay it with -trace-seed)", err)
 				}
@@ -41,6 +35,20 @@ func TestSeeds(t *testing.T) {
 		})
 	}
 	workers.Wait()
+}
+
+func TestSeeds(t *testing.T) {
+	if *tracedSeed != 0 {
+		_, err := Run(*tracedSeed, os.Stdout)
+		require.NoError(t, err)
+		return
+	}
+	var acknowledgedCount atomic.Uint64
+	runSeeds(t, *seedCount, 800, func(seed uint64) error {
+		summary, err := Run(seed, nil)
+		acknowledgedCount.Add(uint64(summary.AcknowledgedCount))
+		return err
+	})
 	t.Logf("%d saves were acknowledged", acknowledgedCount.Load())
 	if !t.Failed() {
 		require.Greater(t, acknowledgedCount.Load(), *seedCount, "the workload made too little progress to test anything")

@@ -1,6 +1,7 @@
 package feedsource
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
@@ -119,13 +120,16 @@ func (s *itemSelector) takeParts() (parts [][]byte) {
 
 // messageBuilder joins consecutive batches into one message.
 type messageBuilder struct {
+	targetBytes int
 	Selection
 	message        *protocol.Feed
 	rows, outcomes itemSelector
 	byteCount      int
 }
 
-func (b *messageBuilder) isFull() bool { return b.byteCount >= targetMessageBytes }
+func (b *messageBuilder) isFull() bool {
+	return b.byteCount >= cmp.Or(b.targetBytes, targetMessageBytes)
+}
 
 func (b *messageBuilder) addBatch(batch *Batch) {
 	if b.message == nil {

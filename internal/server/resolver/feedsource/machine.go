@@ -32,6 +32,8 @@ type Config struct {
 	StartRead func(*Read)
 	// RecentBytes bounds the batches in memory; 0 means 128 MiB.
 	RecentBytes int
+	// MessageBytes replaces targetMessageBytes for those batches, unless it is 0.
+	MessageBytes int
 }
 
 type sentMessage struct {
@@ -91,7 +93,7 @@ type Machine struct {
 // New returns a machine without streams.
 func New(config Config) *Machine {
 	config.RecentBytes = cmp.Or(config.RecentBytes, defaultRecentBytes)
-	return &Machine{config: config, head: config.Head}
+	return &Machine{config: config, head: config.Head, builder: messageBuilder{targetBytes: config.MessageBytes}}
 }
 
 // MarkCaughtUp sets FeedStatus.HasCaughtUp.
