@@ -44,19 +44,24 @@ type Coder struct {
 // A Coder escapes through the Value interface; the pool avoids that allocation.
 var coderPool = sync.Pool{New: func() any { return new(Coder) }}
 
-func runCoder(initial Coder, value Value) Coder {
+// acquireCoder sets each field by itself. Copying a whole Coder costs more than coding a small value.
+func acquireCoder(buffer []byte, decoding bool) *Coder {
 	c := coderPool.Get().(*Coder)
-	*c = initial
-	value.Code(c)
-	final := *c
-	c.buffer = nil
+	c.buffer, c.decoding, c.aliasesStrings, c.maxPosition = buffer, decoding, false, 0
+	return c
+}
+
+func releaseCoder(c *Coder) {
+	c.buffer, c.err = nil, nil
 	coderPool.Put(c)
-	return final
 }
 
 // Append appends the encoding of value to buffer.
 func Append(buffer []byte, value Value) []byte {
-	return runCoder(Coder{buffer: buffer}, value).buffer // only decoding fails
+	c := acquireCoder(buffer, false)
+	defer releaseCoder(c)
+	value.Code(c)
+	return c.buffer // only decoding fails
 }
 
 // Decode decodes all of data into value. Byte slices in value alias data.
@@ -67,27 +72,31 @@ func Decode(data []byte, value Value) error {
 
 // DecodeWithMaxPosition is Decode, and returns the highest field that value codes with Coder.Position, or 0.
 func DecodeWithMaxPosition(data []byte, value Value) (uint64, error) {
-	return decodeAll(Coder{buffer: data, decoding: true}, value)
+	return decodeAll(acquireCoder(data, true), value)
 }
 
 // DecodeImmutable is Decode for data that is never modified again. The strings in value alias data too.
 func DecodeImmutable(data []byte, value Value) error {
-	_, err := decodeAll(Coder{buffer: data, decoding: true, aliasesStrings: true}, value)
+	c := acquireCoder(data, true)
+	c.aliasesStrings = true
+	_, err := decodeAll(c, value)
 	return err
 }
 
-func decodeAll(initial Coder, value Value) (maxPosition uint64, _ error) {
-	final := runCoder(initial, value)
-	if len(final.buffer) > 0 {
-		final.Fail("%d trailing bytes", len(final.buffer))
+func decodeAll(c *Coder, value Value) (maxPosition uint64, _ error) {
+	defer releaseCoder(c)
+	if value.Code(c); len(c.buffer) > 0 {
+		c.Fail("%d trailing bytes", len(c.buffer))
 	}
-	return final.maxPosition, final.err
+	return c.maxPosition, c.err
 }
 
 // DecodePrefix decodes value from the start of data and returns the remainder.
 func DecodePrefix(data []byte, value Value) ([]byte, error) {
-	final := runCoder(Coder{buffer: data, decoding: true}, value)
-	return final.buffer, final.err
+	c := acquireCoder(data, true)
+	defer releaseCoder(c)
+	value.Code(c)
+	return c.buffer, c.err
 }
 
 // IsDecoding reports whether c writes to the fields.
