@@ -64,14 +64,11 @@ func (m *Machine) refetchMismatchedRun(now time.Duration) {
 	}
 }
 
-// prefetchRuns loads the segment of a later run, and the header list of a nearer one.
+// prefetchRuns loads the segment of a later run.
 func (q *cutQueue) prefetchRuns() {
-	const distance = 6
-	if len(q.runs) > 2*distance {
-		prefetch.Object(q.runs[2*distance].segment)
-	}
+	const distance = 12
 	if len(q.runs) > distance {
-		prefetch.Element(q.runs[distance].segment.headers, 0)
+		prefetch.Object(q.runs[distance].segment)
 	}
 }
 

@@ -49,6 +49,8 @@ type segment struct {
 	held    uint64
 	headers []recordHeader
 	early   map[uint64]recordHeader
+	// inlineHeaders backs headers while it suffices, which saves a cache miss.
+	inlineHeaders [2]recordHeader
 	// prepared has the handles of large headers; unprepared lists those still in work, ascending.
 	prepared   map[uint64]any
 	unprepared []uint64
@@ -175,7 +177,13 @@ func (t *segmentTable) addHeader(state *segment, sequence uint64, header []byte,
 		return
 	}
 	for next := added; next.data != nil; next = state.early[state.held+1] {
-		state.headers = append(state.headers, next)
+		if len(state.headers) == 0 {
+			state.headers = state.inlineHeaders[:0]
+		}
+		previous := state.headers
+		if state.headers = append(previous, next); len(previous) == cap(previous) {
+			clear(previous) // it may be inlineHeaders, which would retain receive buffers
+		}
 		state.held++
 		delete(state.early, state.held)
 		if len(next.data) >= largeHeaderBytes && t.prepare != nil {
@@ -193,11 +201,7 @@ func (t *segmentTable) takeHeader(state *segment) (header recordHeader, prepared
 	header, prepared = state.headers[0], state.prepared[state.taken+1]
 	delete(state.prepared, state.taken+1)
 	state.headers[0] = recordHeader{}
-	if len(state.headers) == 1 {
-		state.headers = state.headers[:0] // keeps the capacity for the next header
-	} else {
-		state.headers = state.headers[1:]
-	}
+	state.headers = state.headers[1:]
 	state.taken, state.takenHash = state.taken+1, header.hash
 	t.headerBytes -= len(header.data) + headerOverheadBytes
 	return header, prepared
@@ -211,6 +215,7 @@ func (t *segmentTable) dropHeaders(state *segment) {
 	for _, header := range state.early {
 		t.headerBytes -= len(header.data) + headerOverheadBytes
 	}
+	clear(state.headers)
 	state.held, state.headers, state.early, state.prepared, state.unprepared = state.taken, nil, nil, nil, nil
 }
 
