@@ -36,7 +36,13 @@ func TestFollowPrefersTheHistoryResolverUnlessItLags(t *testing.T) {
 				})
 		}
 		const pageCount = 40 * pagesPerSample
-		client, historyPageCount := NewClient(calltest.NewDialer(t, cluster.Resolver, nodes...), nil), 0
+		dialer := calltest.NewDialer(t, cluster.Resolver, nodes...)
+		// Unlike a node's dialer, this one prefers the nodes to which it is connected.
+		for _, id := range dialer.Views.Get().ListResolvers() {
+			_, err := transport.CallNode(t.Context(), dialer, id, protocol.FollowBlocksCall, &protocol.FollowBlocks{})
+			require.NoError(t, err)
+		}
+		client, historyPageCount := NewClient(dialer, nil), 0
 		for after := range uint64(pageCount) {
 			if client.chooseResolver(after) == 4 {
 				historyPageCount++
