@@ -25,7 +25,7 @@ const maxCursorsPerGroup, maxSplitBytes = 4, 48 << 20
 
 var splitBudget = semaphore.NewWeighted(maxSplitBytes)
 
-// ComputeScanBytes returns the encoded size of one page of each of view's groups. A scan holds two.
+// ComputeScanBytes returns the encoded size of one page of each of view's groups. A scan holds two, besides its part of splitBudget.
 func ComputeScanBytes(view *cluster.View) int {
 	return min(len(view.ListGroups())*protocol.MaxScanPageBytes, maxScanBytes)
 }
@@ -75,7 +75,8 @@ func (s scan[T]) startCursor(fetches prefetcher[T], cursor *scanCursor[T]) *scan
 // openCursors requests the first page from each owner of slots.
 func (s scan[T]) openCursors(fetches prefetcher[T], slots cluster.SlotSet, after string) (cursors []*scanCursor[T]) {
 	for _, destination := range s.client.planRoutes(slots) {
-		cursors = append(cursors, s.startCursor(fetches, &scanCursor[T]{route: destination, pageBytes: destination.computePageBytes(), after: after}))
+		cursor := &scanCursor[T]{route: destination, pageBytes: destination.computePageBytes(), after: after}
+		cursors = append(cursors, s.startCursor(fetches, cursor))
 	}
 	return cursors
 }
