@@ -91,6 +91,8 @@ type GateResponse struct {
 	// Membership is committed. Pending lists later ones in the log, which may be.
 	Membership Membership
 	Pending    []Membership
+	// BootstrapVersion is that of the view at Applied.
+	BootstrapVersion uint32
 }
 
 // Code implements codec.Value.
@@ -102,6 +104,7 @@ func (m *GateResponse) Code(c *codec.Coder) {
 	c.Bool(&m.IsCurrent)
 	m.Membership.Code(c)
 	codec.Values(c, &m.Pending)
+	codec.Uint(c, &m.BootstrapVersion)
 }
 
 // Row is a key and value of the sequencers' store.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -154,8 +155,8 @@ func TestRestartedStaleNodesServeNoClient(t *testing.T) {
 	requireRefusal()
 }
 
-func TestDirectoryOfAReleaseWithoutHistoryIDsJoinsNoNewHistory(t *testing.T) {
-	t.Parallel()
+// startWithReleasedDirectory bootstraps a cluster in which one node has a directory of a release without history IDs.
+func startWithReleasedDirectory(t *testing.T, name string) (_ *testcluster.Cluster, stale *testcluster.Node) {
 	const archivePath = "../upgrade/testdata/1a5332c.zip"
 	c := testcluster.StartFromArchive(t, archivePath)
 	c.Stop()
@@ -163,12 +164,41 @@ func TestDirectoryOfAReleaseWithoutHistoryIDsJoinsNoNewHistory(t *testing.T) {
 	archive, err := zip.OpenReader(archivePath)
 	require.NoError(t, err)
 	defer archive.Close()
-	stale := c.GetNode("logserver-1")
-	released, err := fs.Sub(archive, stale.Name)
+	stale = c.GetNode(name)
+	released, err := fs.Sub(archive, name)
 	require.NoError(t, err)
+	stale.Wipe()
 	require.NoError(t, os.CopyFS(stale.DataDirectory, released))
 	startNodes(slices.Concat(sequencers, others))
+	return c, stale
+}
+
+func TestDirectoryOfAReleaseWithoutHistoryIDsJoinsNoNewHistory(t *testing.T) {
+	t.Parallel()
+	c, stale := startWithReleasedDirectory(t, "logserver-1")
 	waitUntilSuperseded(t, stale)
+	requireOnlyNewHistory(t, c.Servers[0])
+}
+
+func TestVoterOfAReleaseWithoutHistoryIDsFormsNoClusterAndIsNamed(t *testing.T) {
+	t.Parallel()
+	c, stale := startWithReleasedDirectory(t, "sequencer-1")
+	time.Sleep(exposureTime)
+	for _, route := range []string{"/v1/tags", "/v1/head"} {
+		statusCode, body, err := sendRequest(t, http.MethodGet, c.Servers[0]+route+"?timeout=1s", "")
+		require.NoError(t, err)
+		require.Equal(t, http.StatusServiceUnavailable, statusCode, body)
+	}
+	testcluster.WaitUntil(t, func() error {
+		result := c.Invoke(testcluster.Invocation{Arguments: []string{"status"}})
+		if !strings.Contains(result.Stdout, "it waits for sequencer-1") || !strings.Contains(result.Stdout, "empty its data directory") {
+			return fmt.Errorf("the status lacks the remedy: %s%s", result.Stdout, result.Stderr)
+		}
+		return nil
+	})
+	stale.Kill()
+	stale.Wipe()
+	stale.Start()
 	requireOnlyNewHistory(t, c.Servers[0])
 }
 

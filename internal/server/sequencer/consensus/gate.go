@@ -126,7 +126,7 @@ func (g *gate) observeLeader() { g.leaderContact = g.clocks.now }
 func (g *gate) mayCampaign() bool { return g.isCurrent }
 
 func (g *gate) handleResponse(peer cluster.NodeID, response *protocol.GateResponse) {
-	if g.query.Nonce == 0 || response.Query != g.query {
+	if g.query.Nonce == 0 || response.Query != g.query || g.isOfAnotherBootstrap(response) {
 		return
 	}
 	g.responses[peer], g.needsEvaluation = response, true

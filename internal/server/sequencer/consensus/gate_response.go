@@ -32,12 +32,25 @@ func (g *gate) respondToQueries() {
 
 func (g *gate) buildResponse(query protocol.QueryGate) *protocol.GateResponse {
 	return &protocol.GateResponse{
-		Query:      query,
-		Term:       g.log.state.Term,
-		Last:       g.log.flushedLast,
-		Applied:    g.applied.Entry,
-		IsCurrent:  g.isCurrent,
-		Membership: g.applied.Membership,
-		Pending:    g.host.listPendingMemberships(),
+		Query:            query,
+		Term:             g.log.state.Term,
+		Last:             g.log.flushedLast,
+		Applied:          g.applied.Entry,
+		IsCurrent:        g.isCurrent,
+		Membership:       g.applied.Membership,
+		Pending:          g.host.listPendingMemberships(),
+		BootstrapVersion: g.getBootstrapVersion(),
 	}
+}
+
+func (g *gate) getBootstrapVersion() uint32 {
+	if g.config.GetBootstrapVersion == nil {
+		return 0
+	}
+	return g.config.GetBootstrapVersion()
+}
+
+// isOfAnotherBootstrap tells a new bootstrap from the state of a release without history IDs. Raft would merge their logs.
+func (g *gate) isOfAnotherBootstrap(response *protocol.GateResponse) bool {
+	return response.Applied.Index != 0 && g.applied.Entry.Index != 0 && response.BootstrapVersion != g.getBootstrapVersion()
 }

@@ -38,6 +38,8 @@ type Config struct {
 	// ListSequencers returns the sequencers in the process's newest view, spares
 	// included. An empty node asks them for the membership.
 	ListSequencers func() []cluster.NodeID
+	// GetBootstrapVersion returns cluster.View.BootstrapVersion of the applied state. It is optional.
+	GetBootstrapVersion func() uint32
 	// GetNodeName names a node in Status.Waiting. It is optional.
 	GetNodeName func(cluster.NodeID) string
 	// Logger is optional.

@@ -102,7 +102,8 @@ func NewMachine(config Config) *Machine {
 	m.node = consensus.NewNode(consensus.Config{
 		Self: config.Self, Storage: config.Storage, Application: (*application)(m), Sender: config.Sender,
 		Random: config.Random, Logger: config.Logger, RetainedEntries: config.RetainedEntries, GetNodeName: m.getNodeName,
-		ListSequencers: func() []cluster.NodeID { return config.Views.Get().ListNodes(cluster.Sequencer) },
+		GetBootstrapVersion: func() uint32 { return m.state.view.BootstrapVersion },
+		ListSequencers:      func() []cluster.NodeID { return config.Views.Get().ListNodes(cluster.Sequencer) },
 	})
 	return m
 }

@@ -34,6 +34,9 @@ func (m *Machine) GetHealth() cluster.Health {
 	if health.Ready && !self.Spare && !slices.Contains(status.Membership.Voters, self.ID) {
 		health.Ready, health.Detail = false, "it is catching up, and does not vote yet"
 	}
+	if status.Waiting != "" && m.state.view.BootstrapVersion != 0 && m.config.Views.Get().HistoryID == "" {
+		health.Detail += "; if a voter still holds a history that this bootstrap was meant to discard, stop it and empty its data directory"
+	}
 	return health
 }
 
