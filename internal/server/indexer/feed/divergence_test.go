@@ -16,6 +16,7 @@ import (
 func runDivergences(t *testing.T, histories [resolverCount]byte, slotHead change.Head, check func(*testing.T, *simulation)) {
 	for seed := range 12 * resolverCount {
 		t.Run(fmt.Sprint(slotHead.Position, slotHead.HistoryHash[0], seed), func(t *testing.T) {
+			t.Parallel()
 			heads := map[cluster.Slot]change.Head{}
 			for slot := range fourSlots.All() {
 				heads[slot] = slotHead

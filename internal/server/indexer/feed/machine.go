@@ -147,18 +147,23 @@ func (m *Machine) handleStatus(now time.Duration, from cluster.NodeID, status *p
 	m.sources.recordStatus(now, sender, status)
 	for lane, progress := range status.Streams {
 		switch current := &m.streams[lane]; {
-		case current.source != from:
-		case progress.ID == current.id:
-			current.expectPosition(now, progress.SentPosition)
-		case m.sources.isStopping(lane):
+		case !current.isRequestedFrom(from):
+		case progress.ID != current.id && from == current.source && m.sources.isStopping(lane):
 			m.sources.lag.hasStopped = true
 			m.planStreams(now)
-		default:
+		case progress.ID != current.id:
 			sender.isWatchCurrent = false
+		case progress.SentPosition > current.head.Position:
+			current.expectPosition(now, progress.SentPosition)
+		case from == current.source && status.Position > current.head.Position:
+			m.recordStall(now, current)
 		}
 	}
 	m.compareHeads(now, from, status.Head)
 	live := &m.streams[protocol.LiveLane]
+	if source := m.sources.find(live.source); source != nil && source != sender && m.sources.lag != nil && live.hedge.stalledAt != 0 {
+		source.isWatchCurrent = false // no Feed will refute the lag in time, so a response must
+	}
 	// An emptied indexer usually hears first from its own resolver, which is empty too.
 	hasStartedEarly := isFirstCurrent && status.Position >= live.head.Position+m.config.MinCopyLag
 	if !m.isStarted || hasStartedEarly || from == live.source && status.Position > live.head.Position+m.config.MaxLiveLag {

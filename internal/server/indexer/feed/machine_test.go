@@ -23,6 +23,7 @@ func startCurrentSimulation(t *testing.T) *simulation {
 func TestSlotsGetEachPositionOnceUnderRandomFaults(t *testing.T) {
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			s := newSimulation(t, seed, 5000, fourSlots, map[cluster.Slot]change.Head{0: makeHead(4000, 0), 1: makeHead(4500, 0), 2: makeHead(9, 0)})
 			for range 60 {
 				switch resolver := &s.resolvers[s.random.IntN(resolverCount)]; s.random.IntN(8) {
@@ -77,6 +78,53 @@ func TestNoStreamMovesWhileAllResolversAreLate(t *testing.T) {
 		require.Equal(t, streamID, s.machine.streams[protocol.LiveLane].id, s.latency)
 		require.InDelta(t, s.position, s.outcomeHead.Position, float64(s.latency.Milliseconds()+10))
 	}
+}
+
+func TestStreamsLeaveResolversWhoseHistoryReadsHang(t *testing.T) {
+	for changesPerStep := range uint64(2) {
+		for hungCount := 1; hungCount < resolverCount; hungCount++ {
+			for lane := range protocol.LaneCount {
+				s := startCurrentSimulation(t)
+				for _, hung := range s.machine.sources.resolvers[:hungCount] {
+					s.resolvers[hung.id-1].readTime = time.Hour
+				}
+				if s.changesPerStep = changesPerStep; lane == protocol.LiveLane {
+					s.position += 100
+				} else {
+					s.doCopiesFail = true
+					s.machine.DiscardSlots(s.now, fourSlots)
+				}
+				faultPosition := s.position
+				s.runFor(2500 * time.Millisecond)
+				require.GreaterOrEqual(t, s.heads[0].Position, faultPosition, "lane %d, %d hung resolvers", lane, hungCount)
+				s.requireConvergence()
+				require.Equal(t, 1, s.resetCount)
+			}
+		}
+	}
+}
+
+func TestNoStreamMovesWhileAllHistoryReadsAreSlow(t *testing.T) {
+	const readTime = 3 * time.Second
+	s := startCurrentSimulation(t)
+	s.changesPerStep, s.machine.config.MinCopyLag = 0, 2*s.position
+	s.runFor(time.Second)
+	for index := range s.resolvers {
+		s.resolvers[index].readTime = readTime
+	}
+	s.machine.DiscardSlots(s.now, fourSlots)
+	s.runFor(readTime / 2)
+	catchUp := &s.machine.streams[protocol.CatchUpLane]
+	streamID := catchUp.id
+	s.runFor(readTime)
+	for range 100 {
+		s.runFor(readTime / 10)
+		for index, resolver := range s.resolvers {
+			require.Equal(t, cluster.NodeID(index+1) == catchUp.source, resolver.streams[protocol.CatchUpLane].ID != 0, "only the source reads")
+		}
+	}
+	require.Equal(t, streamID, catchUp.id)
+	require.Greater(t, catchUp.head.Position, uint64(10))
 }
 
 func TestEachResolverGetsOneWatchPerSecondWithAndWithoutLoad(t *testing.T) {

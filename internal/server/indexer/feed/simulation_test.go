@@ -33,6 +33,9 @@ type fakeResolver struct {
 	history  byte
 	// A paused resolver handles no message. A stalled one responds, but resolves nothing.
 	isPaused, isStalled bool
+	// readTime is how long a read of the history takes, which a stream needs unless it is at position.
+	readTime   time.Duration
+	readStarts [protocol.LaneCount]time.Duration
 	// Each stream's After is its last sent position.
 	streams [protocol.LaneCount]protocol.FeedStream
 }
@@ -111,7 +114,7 @@ func (s *simulation) Send(to protocol.Address, message protocol.Message) bool {
 		}
 		for lane, requested := range message.(*protocol.WatchFeed).Streams {
 			if requested.ID != resolver.streams[lane].ID {
-				resolver.streams[lane] = requested
+				resolver.streams[lane], resolver.readStarts[lane] = requested, s.now
 			}
 		}
 		s.sendStatus(int(to - 1))
@@ -143,7 +146,9 @@ func (s *simulation) stepResolver(index int) {
 		if stream.Through != 0 {
 			through = min(through, stream.Through)
 		}
-		if stream.ID != 0 && through > stream.After {
+		isReading := stream.After+s.changesPerStep < resolver.position && s.now < resolver.readStarts[lane]+resolver.readTime
+		if stream.ID != 0 && through > stream.After && !isReading {
+			resolver.readStarts[lane] = s.now
 			s.sendToMachine(index, &protocol.Feed{
 				Stream: stream.ID, After: makeHead(stream.After, resolver.history), Through: makeHead(through, resolver.history),
 				Rows: [][]byte{encodeSlots(stream.Slots)}, Outcomes: [][]byte{encodeSlots(stream.OutcomeSlots)},

@@ -27,7 +27,7 @@ type source struct {
 	heardAt     time.Duration
 	// isCurrent means that its last response had every position that the live stream had at the time of the probe.
 	isCurrent bool
-	// stableTime is returnDelay after the live stream left it, or was last behind.
+	// stableTime is returnDelay after the live stream left it, or was last behind, or hedgeReturnDelay after it lost a hedge.
 	stableTime time.Duration
 	// isDiverged is set from evidence that it has another history than the live stream, until it shows the live stream's head.
 	isDiverged bool
@@ -123,7 +123,7 @@ func (t *sourceTable) checkLag(now time.Duration) bool {
 		return false
 	}
 	for _, resolver := range t.resolvers {
-		resolver.stableTime = now + returnDelay
+		resolver.stableTime = max(resolver.stableTime, now+returnDelay)
 	}
 	if now < t.lag.deadline {
 		return false

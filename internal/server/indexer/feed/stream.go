@@ -43,6 +43,7 @@ type stream struct {
 	unacknowledgedBytes int
 	// lossDeadline is 0 unless the source has sent positions after head.
 	lossDeadline, lossTimeout time.Duration
+	hedge                     hedge
 }
 
 // expectPosition takes evidence that the source has sent position.
@@ -77,6 +78,7 @@ func (m *Machine) restartStream(restarted *stream, source cluster.NodeID) {
 			affected.isWatchCurrent = false
 		}
 	}
+	m.cancelHedge(&restarted.hedge)
 	restarted.id++
 	restarted.source, restarted.waiting, restarted.lossDeadline = source, nil, 0
 }
@@ -124,6 +126,7 @@ func (m *Machine) consumeMessages(now time.Duration, lane int) {
 			m.planStreams(now)
 		case next.After == current.head:
 			m.sources.setDiverged(next.sender, false)
+			m.finishHedge(now, current, next.sender)
 			m.consumeMessage(now, lane, next.Feed)
 		case next.After.Position == current.head.Position:
 			m.handleDisagreement(now, next.sender, current.head, next.After)

@@ -67,7 +67,8 @@ func (m *Machine) sendWatch(now time.Duration, recipient *source) {
 	recipient.probedPosition = m.streams[protocol.LiveLane].head.Position
 	watch := new(protocol.WatchFeed)
 	for lane := range m.streams {
-		if current := &m.streams[lane]; current.source == recipient.id && !m.sources.isStopping(lane) {
+		current := &m.streams[lane]
+		if isStopping := current.source == recipient.id && m.sources.isStopping(lane); current.isRequestedFrom(recipient.id) && !isStopping {
 			watch.Streams[lane] = protocol.FeedStream{
 				ID: current.id, Slots: current.slots, OutcomeSlots: current.outcomeSlots, After: current.head.Position, Through: current.through,
 			}
