@@ -23,6 +23,9 @@ const (
 	batchTimeout            = 30 * time.Second
 )
 
+// ErrNoCopy accompanies apierror.Unavailable if every server of the shard has responded without the record.
+var ErrNoCopy = errors.New("every replica lacks the record or holds it damaged")
+
 // Client reads from the log servers. It is safe for concurrent use.
 type Client struct{ dialer *transport.Dialer }
 
@@ -64,7 +67,7 @@ func (c *Client) readBatch(ctx context.Context, pending []contentRange) error {
 		servers := view.ListShardServers(pending[0].Shard)
 		return slices.DeleteFunc(servers, func(server cluster.NodeID) bool { return slices.Contains(lacking, server) })
 	}}
-	for {
+	for len(target.ListNodes(c.dialer.Views.Get())) > 0 {
 		request := protocol.ContentRequest{Locators: make([]change.Locator, len(pending))}
 		for index := range pending {
 			request.Locators[index] = pending[index].Locator
@@ -78,11 +81,10 @@ func (c *Client) readBatch(ctx context.Context, pending []contentRange) error {
 		if pending, err = copyItems(pending, response.Items); err != nil || len(pending) == 0 {
 			return err
 		}
-		if lacking = append(lacking, server); len(target.ListNodes(c.dialer.Views.Get())) == 0 {
-			c.dialer.RefreshView()
-			return newUnavailableError(pending[0].Locator, "every replica lacks the record or holds it damaged")
-		}
+		lacking = append(lacking, server)
 	}
+	c.dialer.RefreshView()
+	return errors.Join(newUnavailableError(pending[0].Locator, ErrNoCopy.Error()), ErrNoCopy)
 }
 
 // copyItems returns the ranges that remain, in the memory of ranges.

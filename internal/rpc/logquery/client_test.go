@@ -115,12 +115,22 @@ func TestErrorsNameTheirCause(t *testing.T) {
 	}
 }
 
+func TestRecordOfNoReplicaOrOfNoShardHasNoCopy(t *testing.T) {
+	replica := mockReplica(holdNone)
+	client := startClient(t, replica, replica, replica)
+	for _, shard := range []uint32{1, 9} {
+		_, err := client.ReadContent(t.Context(), []change.Locator{{Shard: shard, Length: 1}})
+		require.ErrorIs(t, err, ErrNoCopy)
+	}
+}
+
 func TestTwoReplicasThatLackAnItemDoNotEndTheRead(t *testing.T) {
 	client := startClient(t, mockReplica(holdNone), mockReplica(holdNone), hang)
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
 	_, err := client.ReadContent(ctx, makeLocators(2, 1))
 	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.NotErrorIs(t, err, ErrNoCopy)
 	require.ErrorIs(t, err, apierror.Unavailable)
 }
 

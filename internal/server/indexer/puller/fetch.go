@@ -9,6 +9,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/content"
+	"github.com/civet-labs/cutlog/internal/rpc/logquery"
 )
 
 // maxParallelChainCount chains of one batch are fetched and decoded at a time.
@@ -39,6 +40,8 @@ func (p *Puller) fetchParts(ctx context.Context, puts []change.Entry, addPart fu
 		chains.Go(func() (err error) {
 			if *part, err = p.resolveDelta(ctx, put, *part); err == nil {
 				addPart(put.Path, put.Version, *part)
+			} else if errors.Is(err, logquery.ErrNoCopy) {
+				return nil // the delta does not decode, but is not stored, because a restored disk may have its base
 			}
 			return err
 		})

@@ -14,7 +14,9 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/model/content"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/logquery"
 )
 
 // fixture is the log servers and the store. The content of a put is its sequence, which is also its position.
@@ -137,4 +139,26 @@ func TestPutThatLostIsNotPulled(t *testing.T) {
 		f.enqueuePuts(1, 1)
 		f.inspectAfter(time.Second, func() { require.Len(t, f.stored, 1) })
 	})
+}
+
+// deltaOnlyLogs holds one record, a change.EncodingDelta.
+type deltaOnlyLogs []byte
+
+func (stored deltaOnlyLogs) ReadContent(_ context.Context, locators []change.Locator) ([][]byte, error) {
+	if locators[0].Encoding != change.EncodingDelta {
+		return nil, logquery.ErrNoCopy
+	}
+	return [][]byte{stored}, nil
+}
+
+func TestDeltaOfAMissingRecordIsReturnedAsItIsAndNotStored(t *testing.T) {
+	const size = 10
+	// One locator, the size, no compression, and an instruction that copies the base.
+	stored := append(codec.Append([]byte{1}, &change.Locator{Shard: 1, Sequence: 99, Length: size}), size, 0, 3, 0, size, 0)
+	f := newFixture(t)
+	f.logs = deltaOnlyLogs(stored)
+	parts, err := f.Fetch(t.Context(), []change.Entry{{Version: 1, Size: size, Locator: change.Locator{Encoding: change.EncodingDelta}}})
+	require.NoError(t, err)
+	require.Equal(t, []content.Part{{Encoding: change.EncodingDelta, Data: stored}}, parts)
+	require.Empty(t, f.stored, "a restored disk may have the record")
 }
