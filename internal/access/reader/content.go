@@ -138,7 +138,7 @@ func (r *Reader) queryFiles(ctx context.Context, at protocol.PositionSelector, q
 		}
 		decoded, err := decodeFile(source, cached[index])
 		if err != nil {
-			if decoded, err = r.readFromEachMember(ctx, &file.Entry, err); err != nil {
+			if decoded, err = r.readFromEachMember(ctx, file.Entry, err); err != nil {
 				return 0, nil, err
 			}
 		}
@@ -163,25 +163,44 @@ func decodeFile(stored *protocol.StoredFile, cached content.Base) (decoded conte
 }
 
 // readFromEachMember looks for an indexer whose bytes decode to the content of entry.
-// The error is permanent only if every member of the group confirms that its bytes do not.
-func (r *Reader) readFromEachMember(ctx context.Context, entry *change.Entry, cause error) (content.Base, error) {
-	at, queries := protocol.PositionSelector{Position: entry.Version}, []protocol.FileQuery{{Path: entry.Path, Version: entry.Version}}
-	members, confirmedCount := r.dialer.Views.Get().GetSlotOwner(cluster.GetPathSlot(entry.Path)).Members, 0
+// It asks all members of the group at once, so that one that hangs delays nothing.
+func (r *Reader) readFromEachMember(ctx context.Context, entry change.Entry, cause error) (content.Base, error) {
+	type result struct {
+		decoded content.Base
+		err     error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	members := r.dialer.Views.Get().GetSlotOwner(cluster.GetPathSlot(entry.Path)).Members
+	results := make(chan result, len(members))
 	for _, member := range members {
-		_, stored, err := indexquery.NewNodeClient(r.dialer, member).ReadFiles(ctx, at, queries, true)
-		if err != nil {
-			continue
-		}
-		if decoded, err := decodeFile(&protocol.StoredFile{Entry: *entry, Parts: stored[0].Parts}, content.Base{}); err == nil {
-			return decoded, nil
-		}
-		request := &protocol.VerifyContent{Path: entry.Path, Version: entry.Version}
-		if _, err := transport.CallNode(ctx, r.dialer, member, protocol.VerifyContentCall, request); errors.Is(err, apierror.UndecodableContent) {
-			if cause, confirmedCount = err, confirmedCount+1; confirmedCount == len(members) {
-				return content.Base{}, err
-			}
+		go func() {
+			decoded, err := r.readFromMember(ctx, member, entry)
+			results <- result{decoded, err}
+		}()
+	}
+	for range members {
+		if next := <-results; next.err == nil || errors.Is(next.err, apierror.UndecodableContent) {
+			return next.decoded, next.err
 		}
 	}
 	return content.Base{}, apierror.New(apierror.Unavailable, "no reachable indexer has valid content for %q at version %d: %s",
 		entry.Path, entry.Version, apierror.From(cause).Message)
+}
+
+// readFromMember fails as UndecodableContent if the member confirms that the bytes in the logs do not decode either.
+func (r *Reader) readFromMember(ctx context.Context, member cluster.NodeID, entry change.Entry) (content.Base, error) {
+	at, queries := protocol.PositionSelector{Position: entry.Version}, []protocol.FileQuery{{Path: entry.Path, Version: entry.Version}}
+	_, stored, err := indexquery.NewNodeClient(r.dialer, member).ReadFiles(ctx, at, queries, true)
+	if err != nil {
+		return content.Base{}, err
+	}
+	decoded, err := decodeFile(&protocol.StoredFile{Entry: entry, Parts: stored[0].Parts}, content.Base{})
+	if err != nil {
+		request := &protocol.VerifyContent{Path: entry.Path, Version: entry.Version}
+		if _, err := transport.CallNode(ctx, r.dialer, member, protocol.VerifyContentCall, request); errors.Is(err, apierror.UndecodableContent) {
+			return content.Base{}, err
+		}
+	}
+	return decoded, err
 }

@@ -10,10 +10,12 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/retry"
+	"github.com/civet-labs/cutlog/internal/server/indexer/slotstore"
 )
 
 const (
@@ -24,6 +26,7 @@ const (
 
 // contentVerifier decodes a version that a client could not, so that neither
 // the client's error nor the status depends on what one client claims.
+// It reads the logs, not this indexer's copy, so its verdict needs no other member of the group.
 type contentVerifier struct {
 	*slotReader
 
@@ -37,6 +40,9 @@ func newContentVerifier(reader *slotReader) *contentVerifier {
 }
 
 func (v *contentVerifier) verifyContent(ctx context.Context, request *protocol.VerifyContent) (*protocol.Empty, error) {
+	if problem, isKnown := v.copyProblems()[*request]; isKnown {
+		return nil, apierror.New(apierror.UndecodableContent, "%s", problem)
+	}
 	found, err := v.readFiles(ctx, &protocol.ReadFiles{
 		At: protocol.PositionSelector{Position: request.Version}, Files: []protocol.FileQuery{{Path: request.Path, Version: request.Version}},
 	})
@@ -48,14 +54,7 @@ func (v *contentVerifier) verifyContent(ctx context.Context, request *protocol.V
 		return nil, apierror.New(apierror.NotFound, "the change at position %d does not put %q", request.Version, request.Path)
 	}
 	response, err := runWithChainPermit(ctx, entry.Path, func() (*protocol.Empty, error) {
-		var decoder content.ChainDecoder
-		if err := v.decodeChain(ctx, entry, &decoder); err != nil {
-			return nil, err
-		}
-		if err := decoder.VerifyContent(entry); err != nil {
-			return nil, fmt.Errorf("%w: %w", errUndecodable, err)
-		}
-		return &protocol.Empty{}, nil
+		return &protocol.Empty{}, v.decodeFromLogs(ctx, entry)
 	})
 	if !errors.Is(err, errUndecodable) {
 		return response, err
@@ -70,6 +69,31 @@ func (v *contentVerifier) verifyContent(ctx context.Context, request *protocol.V
 		}
 	}
 	return nil, apierror.New(apierror.UndecodableContent, "%s", problem)
+}
+
+func (v *contentVerifier) decodeFromLogs(ctx context.Context, entry *change.Entry) error {
+	puts, err := v.store.ListChainEntries(ctx, entry.Path, entry.Version)
+	if err != nil {
+		return err
+	}
+	var decoder content.ChainDecoder
+	maxSize := entry.Size
+	if len(puts) > 1 {
+		maxSize = content.MaxDeltaFileBytes
+	}
+	for _, put := range slices.DeleteFunc(puts, func(put change.Entry) bool { return put.Size == 0 }) {
+		fetched := []protocol.StoredFile{{Parts: make([]content.Part, 1)}}
+		if err := v.fetchParts(ctx, fetched, []slotstore.Missing{{Entry: put}}); err != nil {
+			return err
+		}
+		if err := decoder.ApplyParts(fetched[0].Parts, maxSize); err != nil {
+			return fmt.Errorf("%w: %w", errUndecodable, err)
+		}
+	}
+	if err := decoder.VerifyContent(entry); err != nil {
+		return fmt.Errorf("%w: %w", errUndecodable, err)
+	}
+	return nil
 }
 
 // describeAgent omits the name if no resolver supplies it.

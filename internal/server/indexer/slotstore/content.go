@@ -114,6 +114,27 @@ func (q *query) findBaseVersion(set *tableSet, put protocol.SlotRow) uint64 {
 	return 0
 }
 
+// ListChainEntries returns the puts that the put of path at version is decoded from, oldest first. It reads no stored content.
+func (s *Store) ListChainEntries(ctx context.Context, path string, version uint64) (puts []change.Entry, _ error) {
+	q := s.newQuery(ctx)
+	defer q.close()
+	set, err := q.acquireSlot(cluster.GetPathSlot(path), version)
+	if err != nil {
+		return nil, err
+	}
+	for version != 0 && q.checkContext() {
+		row := q.findPut(set, path, version)
+		if row == nil {
+			break
+		}
+		if puts, version = append(puts, row.GetEntry()), 0; row.Size > 0 && row.Locator.Encoding == change.EncodingBaseDelta {
+			version = q.findBaseVersion(set, *row)
+		}
+	}
+	slices.Reverse(puts)
+	return puts, q.err
+}
+
 // link is one version of a chain.
 type link struct {
 	contentValue
