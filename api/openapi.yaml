@@ -141,6 +141,7 @@ paths:
         - $ref: "#/components/parameters/minPosition"
         - $ref: "#/components/parameters/prefix"
         - $ref: "#/components/parameters/mtime"
+        - $ref: "#/components/parameters/skipUndecodable"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200": {$ref: "#/components/responses/Archive"}
@@ -148,7 +149,12 @@ paths:
     post:
       operationId: archiveFiles
       summary: Read the named files, which must all exist, as a tar archive
-      parameters: [{$ref: "#/components/parameters/at"}, {$ref: "#/components/parameters/minPosition"}, {$ref: "#/components/parameters/mtime"}, {$ref: "#/components/parameters/timeout"}]
+      parameters:
+        - $ref: "#/components/parameters/at"
+        - $ref: "#/components/parameters/minPosition"
+        - $ref: "#/components/parameters/mtime"
+        - $ref: "#/components/parameters/skipUndecodable"
+        - $ref: "#/components/parameters/timeout"
       requestBody:
         required: true
         content:
@@ -412,6 +418,7 @@ components:
     minPosition: {name: min_position, in: query, description: "With at=latest, the lowest position to read.", schema: {type: integer, minimum: 0}}
     prefix: {name: prefix, in: query, description: "A directory: src/a matches src/a/x, not src/ab.", schema: {type: string}}
     mtime: {name: mtime, in: query, description: The time of every member in Unix seconds; the default is now., schema: {type: integer, minimum: 0, maximum: 4294967295}}
+    skipUndecodable: {name: skip_undecodable, in: query, description: Omit the files that would fail with undecodable_content., schema: {type: boolean, default: false}}
     timeout: {name: timeout, in: query, description: "How long to wait, such as 500ms; at most 1h.", schema: {type: string, default: 10s}}
   headers:
     Position: {description: The position that was read., schema: {$ref: "#/components/schemas/Position"}}

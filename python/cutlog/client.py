@@ -163,9 +163,19 @@ class Client:
             for line in self._stream_fixed("/v1/tree", query, self._transport.read_json_lines)
         )
 
-    def read_tree(self, prefix: str = "", at: At = None) -> Iterator[tuple[str, bytes]]:
-        """Yield the path and content of each regular file under a directory, from one archive."""
-        query: Query = {"prefix": prefix, "at": self._resolve_position(at), "mtime": 0}
+    def read_tree(
+        self, prefix: str = "", at: At = None, *, skip_undecodable: bool = False
+    ) -> Iterator[tuple[str, bytes]]:
+        """Yield the path and content of each regular file under a directory, from one archive.
+
+        skip_undecodable omits the files that would raise undecodable_content.
+        """
+        query: Query = {
+            "prefix": prefix,
+            "at": self._resolve_position(at),
+            "mtime": 0,
+            "skip_undecodable": "true" if skip_undecodable else None,
+        }
         return self._stream_fixed("/v1/archive", query, read_archive)
 
     def list_differences(self, old: At, new: At = None, prefix: str = "") -> Iterator[Difference]:

@@ -1,7 +1,9 @@
 package deltas
 
 import (
+	"archive/tar"
 	"errors"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -58,6 +60,41 @@ func TestUndecodableVersionIsNamedUntilItIsRepaired(t *testing.T) {
 	f.WaitUntilHealthy()
 }
 
+func TestUndecodableVersionIsNamedWithoutAMemberOfItsGroup(t *testing.T) {
+	f, _, _ := startWithUndecodableFile(t)
+	indexers := f.ListNodes(cluster.Indexer)
+	for _, injectFault := range []func(){indexers[0].Pause, func() { indexers[0].Resume(); indexers[1].Kill() }} {
+		injectFault()
+		_, err := f.uncached.ReadFile(f.ctx, "z")
+		require.ErrorContains(t, err, "undecodable_content: "+undecodableMessage)
+	}
+}
+
+func TestHTTPArchiveOmitsUndecodableFilesOnRequest(t *testing.T) {
+	f, _, _ := startWithUndecodableFile(t)
+	// The gateway loads a large file apart from its page.
+	f.SaveStored("broken", testcluster.NewStoredPut("large", 0, generateRandomBytes(2, 2<<20), wrongPart))
+	f.putFile(f.openAgent(f.uncached, "correct"), "zz", []byte("last"), 0)
+	for method, body := range map[string]string{http.MethodGet: "", http.MethodPost: `{"paths":["a","large","z","zz"]}`} {
+		request, err := http.NewRequestWithContext(f.ctx, method, f.Servers[0]+"/v1/archive?skip_undecodable=true", strings.NewReader(body))
+		require.NoError(t, err)
+		request.Header.Set("Content-Type", "application/json")
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		archive := tar.NewReader(response.Body)
+		for _, expectedName := range []string{"a", "zz"} {
+			header, err := archive.Next()
+			require.NoError(t, err)
+			require.Equal(t, expectedName, header.Name)
+		}
+		_, err = archive.Next()
+		require.ErrorIs(t, err, io.EOF)
+	}
+	statusCode, _ := f.getRoute("/v1/archive?skip_undecodable=maybe")
+	require.Equal(t, http.StatusBadRequest, statusCode)
+}
+
 func TestEmptyFileWithAnotherHashIsUndecodable(t *testing.T) {
 	f := startFixture(t)
 	empty := testcluster.NewStoredPut("empty", 0, nil, content.Part{})
@@ -76,11 +113,13 @@ func TestEmptyFileWithAnotherHashIsUndecodable(t *testing.T) {
 func TestPythonGetsTheErrorInTheMiddleOfAnArchive(t *testing.T) {
 	python := testcluster.FindProgram(t, "python3")
 	f, _, _ := startWithUndecodableFile(t)
-	command := exec.CommandContext(f.ctx, python, "-B", "-c", "import cutlog\nfor path, _ in cutlog.Client().read_tree(): print('read', path)")
+	command := exec.CommandContext(f.ctx, python, "-B", "-c", `import cutlog
+print([path for path, _ in cutlog.Client().read_tree(skip_undecodable=True)])
+for path, _ in cutlog.Client().read_tree(): print('read', path)`)
 	command.Dir, command.Env = filepath.Join(testcluster.GetModuleRoot(), "python"), append(os.Environ(), f.GetEnvironment()...)
 	output, err := command.CombinedOutput()
 	require.Error(t, err)
-	require.Contains(t, string(output), "read a\n")
+	require.Contains(t, string(output), "['a']\nread a\n")
 	require.Contains(t, string(output), "CutlogError: undecodable_content: "+undecodableMessage)
 }
 

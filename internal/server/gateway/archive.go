@@ -7,6 +7,7 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"strconv"
 
 	"github.com/civet-labs/cutlog/internal/access/reader"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
@@ -27,8 +28,8 @@ func (c *call) serveTreeArchive() error {
 	if err != nil {
 		return err
 	}
-	return c.sendArchive(c.getScanMemory(), func(after string) iter.Seq2[reader.File, error] {
-		return c.reader.WithoutLargeValues().WithStartAfter(after).ReadTree(c.request.Context(), position, c.query.Get("prefix"))
+	return c.sendArchive(c.getScanMemory(), func(source *reader.Reader, after string) iter.Seq2[reader.File, error] {
+		return source.WithStartAfter(after).ReadTree(c.request.Context(), position, c.query.Get("prefix"))
 	})
 }
 
@@ -39,9 +40,9 @@ func (c *call) servePathArchive() error {
 		return err
 	}
 	needed := streamMemory{c.getPageShare(cluster.AllSlots), streamBytesPerGroup}
-	return c.sendArchive(needed, func(after string) iter.Seq2[reader.File, error] {
+	return c.sendArchive(needed, func(source *reader.Reader, after string) iter.Seq2[reader.File, error] {
 		return func(yield func(reader.File, error) bool) {
-			for file, err := range c.reader.WithoutLargeValues().ReadEntries(c.request.Context(), list.listEntriesAfter(after)) {
+			for file, err := range source.ReadEntries(c.request.Context(), list.listEntriesAfter(after)) {
 				if !yield(file, err) {
 					return
 				}
@@ -139,10 +140,15 @@ func (l *entryList) listEntriesAfter(after string) iter.Seq[change.Entry] {
 }
 
 // sendArchive responds with the files that listFiles yields after the path "".
-func (c *call) sendArchive(needed streamMemory, listFiles func(after string) iter.Seq2[reader.File, error]) error {
-	fixedTime, err := reader.ParseArchiveTime(c.query.Get("mtime"))
-	if err != nil {
+func (c *call) sendArchive(needed streamMemory, listFiles func(source *reader.Reader, after string) iter.Seq2[reader.File, error]) error {
+	fixedTime, timeError := reader.ParseArchiveTime(c.query.Get("mtime"))
+	skipsUndecodable, skipError := parseParameter(c.query, "skip_undecodable", "true or false", strconv.ParseBool)
+	if err := cmp.Or(timeError, skipError); err != nil {
 		return err
+	}
+	source := c.reader.WithoutLargeValues()
+	if skipsUndecodable {
+		source = source.WithUndecodableSkipped(func(change.Entry, error) {})
 	}
 	forbidActiveContent(c.writer.Header())
 	output := c.newStream("application/x-tar")
@@ -151,7 +157,8 @@ func (c *call) sendArchive(needed streamMemory, listFiles func(after string) ite
 		return err
 	}
 	var lastPath string
-	err = streamElements(output, needed, func() iter.Seq2[reader.File, error] { return listFiles(lastPath) }, func(file reader.File) error {
+	listRemaining := func() iter.Seq2[reader.File, error] { return listFiles(source, lastPath) }
+	err = streamElements(output, needed, listRemaining, func(file reader.File) error {
 		lastPath = file.Path
 		if file.Content != nil || file.Size == 0 {
 			_, err := archive.WriteFile(file)
@@ -159,7 +166,9 @@ func (c *call) sendArchive(needed streamMemory, listFiles func(after string) ite
 		}
 		// The content is loaded first, so that a failure falls between two members.
 		item, err := c.openContent(file.Entry)
-		if err != nil {
+		if skipsUndecodable && errors.Is(err, apierror.UndecodableContent) {
+			return nil
+		} else if err != nil {
 			return err
 		}
 		if lacksContent, err := archive.WriteFile(file); err != nil || !lacksContent {
