@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"iter"
+	"slices"
 
 	"github.com/civet-labs/cutlog/internal/access/reader"
 )
@@ -116,4 +117,15 @@ func (c *Client) ReadEntries(ctx context.Context, entries iter.Seq[Entry]) iter.
 // goes to skip, in order and on the caller's goroutine, and the iteration continues.
 func (c *Client) ReadDecodableEntries(ctx context.Context, entries iter.Seq[Entry], skip func(Entry, error)) iter.Seq2[File, error] {
 	return c.reader.WithUndecodableSkipped(skip).ReadEntries(ctx, entries)
+}
+
+// FindUndecodablePaths reads entries, and returns the paths of those that fail with ErrUndecodableContent.
+// An entry's SHA256 is only what its writer declared, so an equal hash does not show that the store has the content.
+func (c *Client) FindUndecodablePaths(ctx context.Context, entries []Entry) (paths []string, _ error) {
+	for _, err := range c.ReadDecodableEntries(ctx, slices.Values(entries), func(entry Entry, _ error) { paths = append(paths, entry.Path) }) {
+		if err != nil {
+			return nil, err
+		}
+	}
+	return paths, nil
 }

@@ -34,6 +34,32 @@ func TestRevertRepairsAVersionThatDeclaresThePreviousHash(t *testing.T) {
 	require.Contains(t, f.Run("revert", "2"), "nothing was reverted")
 }
 
+func TestImportRepairsAVersionThatDeclaresTheSourceHash(t *testing.T) {
+	f, directory := startFixture(t), t.TempDir()
+	gittest.WriteFile(t, directory, "z", originalText)
+	var version uint64
+	for _, arguments := range [][]string{{"import", directory, "--replace"}, {"import", directory}} {
+		falseVersion := f.saveFalseCopy("z", version)
+		f.Run(arguments...)
+		f.Run(arguments...)
+		version = f.requireContent(f.uncached, "z", []byte(originalText)).Version
+		require.Equal(t, falseVersion+1, version, "only the first import saves the file")
+	}
+}
+
+func TestSaveRepairsANamedFileThatDeclaresTheLocalHash(t *testing.T) {
+	f, directory := startFixture(t), t.TempDir()
+	version := f.putFile(f.openAgent(f.uncached, "correct"), "z", []byte(originalText), 0)
+	f.Run("checkout", directory)
+	version = f.saveFalseCopy("z", version)
+	for _, arguments := range [][]string{{"sync"}, {"save", "-m", "repair", "z", "z"}} {
+		result := f.Invoke(testcluster.Invocation{Arguments: arguments, Directory: directory})
+		require.Zero(t, result.ExitCode, result.Stderr)
+	}
+	f.Invoke(testcluster.Invocation{Arguments: []string{"save", "-m", "no edit", "z"}, Directory: directory})
+	require.Equal(t, version+1, f.requireContent(f.uncached, "z", []byte(originalText)).Version)
+}
+
 func TestRevertUndoesARenameToUndecodableContent(t *testing.T) {
 	f := startFixture(t)
 	agent := f.openAgent(f.uncached, "correct")

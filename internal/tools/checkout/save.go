@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
@@ -20,6 +21,7 @@ type SaveOptions struct {
 	Agent   string
 	Message string
 	// Paths limit the save to these files and directories. None means every edit.
+	// A file among them that has no edit is saved if its stored version does not decode.
 	Paths []string
 	// ResolvedPaths are files and directories whose conflicts are resolved by their local state.
 	ResolvedPaths []string
@@ -75,7 +77,12 @@ func (c *Checkout) Save(ctx context.Context, store *client.Client, options SaveO
 	if err := c.releaseWithheldPaths(options.IncludedPaths, options.Paths); err != nil {
 		return nil, err
 	}
-	edits := changes.Files
+	repairs, err := c.findRepairs(ctx, store, options.Paths, changes)
+	if err != nil {
+		return nil, err
+	}
+	edits := slices.Concat(changes.Files, repairs)
+	slices.SortFunc(edits, func(left, right LocalChange) int { return cmp.Compare(left.Path, right.Path) })
 	result.Skipped, result.FileCount = changes.Skipped, len(edits)
 	for _, edit := range edits {
 		if edit.Conflict != "" && !isSelected(edit.Path, options.ResolvedPaths) {

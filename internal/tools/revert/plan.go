@@ -182,14 +182,10 @@ func (p *planner) selectChangedPaths(ctx context.Context, paths []string) (chang
 			equalPuts = append(equalPuts, file.Current)
 		}
 	}
-	addUndecodable := func(entry client.Entry, _ error) { changed = append(changed, entry.Path) }
-	for _, err := range p.store.ReadDecodableEntries(ctx, slices.Values(equalPuts), addUndecodable) {
-		if err != nil {
-			return nil, err
-		}
-	}
+	undecodable, err := p.store.FindUndecodablePaths(ctx, equalPuts)
+	changed = append(changed, undecodable...)
 	slices.Sort(changed)
-	return changed, nil
+	return changed, err
 }
 
 func (p *planner) buildPlan(ctx context.Context) (*Plan, error) {

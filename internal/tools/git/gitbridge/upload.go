@@ -228,16 +228,27 @@ func (r *importRun) putBatch(ctx context.Context, agent *client.Agent, reader co
 	}
 	var operations []client.Operation
 	var digest client.Hash
+	var equalEntries []client.Entry
+	repairs := map[string]client.Operation{}
 	for index, file := range batch.files {
 		hash, existing := sha256.Sum256(contents[index]), entries[index]
 		digest = digest.Add(change.HashEntry(file.path, file.mode, hash))
+		put := client.Put(file.path, contents[index], client.BaseVersion(existing.Version)).WithMode(file.mode)
 		if existing.Mode == file.mode && existing.SHA256 == hash {
+			equalEntries, repairs[file.path] = append(equalEntries, existing), put
 			continue
 		}
 		if existing.Version != 0 && !r.options.Replace {
 			return fmt.Errorf("%q changed during the import", file.path)
 		}
-		operations = append(operations, client.Put(file.path, contents[index], client.BaseVersion(existing.Version)).WithMode(file.mode))
+		operations = append(operations, put)
+	}
+	undecodablePaths, err := r.store.FindUndecodablePaths(ctx, equalEntries)
+	if err != nil {
+		return err
+	}
+	for _, path := range undecodablePaths {
+		operations = append(operations, repairs[path])
 	}
 	return r.saveOperations(ctx, agent, operations, func() {
 		r.sourceDigest = r.sourceDigest.Add(digest)
