@@ -12,8 +12,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 )
 
-// messagesPerTurn is enough for the responses of a turn to share their packets.
-const messagesPerTurn = 16
+// messagesPerTurn is enough for the responses of a turn to share their packets. Each payloadBytesPerMessage count as a further message.
+const messagesPerTurn, payloadBytesPerMessage = 16, 4 << 10
 
 // ErrMessageDropped is the error with which Endpoint.CheckAccess refuses one message, and keeps its stream open.
 var ErrMessageDropped = errors.New("the two nodes do not know yet that they have the same history ID")
@@ -115,6 +115,9 @@ func (s *inboundStream) deliverMessages(messages []protocol.Message) error {
 				continue
 			}
 			others = append(others, message)
+			if sized, hasPayload := message.(protocol.Sized); hasPayload {
+				s.turnMessageCount += sized.GetPayloadSize() / payloadBytesPerMessage
+			}
 		}
 		if err != nil {
 			return err
