@@ -17,10 +17,21 @@ type lagWindow struct {
 // observeLag takes the time from the last published record's admission to its outcome.
 func (w *lagWindow) observeLag(records *recordQueue, lag, target time.Duration) {
 	if lag > target && records.published > w.halvedThrough {
-		w.size, w.halvedThrough = max((records.admitted-records.published)/2, minLagWindow), records.admitted
+		w.halveSize(records)
 	} else if lag <= target && w.size != 0 {
 		w.size++
 	}
+}
+
+// observeAcknowledgement does not wait for an outcome that is late already: the log would send seconds of its load meanwhile.
+func (w *lagWindow) observeAcknowledgement(records *recordQueue, lag, target time.Duration) {
+	if lag > target && records.published >= w.halvedThrough {
+		w.halveSize(records)
+	}
+}
+
+func (w *lagWindow) halveSize(records *recordQueue) {
+	w.size, w.halvedThrough = max((records.admitted-records.published)/2, minLagWindow), records.admitted
 }
 
 // admitRecords sends the records that the window allows. A log that is being released has a timeout to meet, and sends all.

@@ -121,6 +121,7 @@ func (l *Log) markDurable(now time.Duration, sequence uint64) {
 	}
 	for l.records.durable < sequence {
 		record := l.records.markNextDurable(now)
+		l.lagWindow.observeAcknowledgement(&l.records, now-record.admittedAt, l.client.config.LagTarget)
 		l.emitEvent(Event{Kind: Durable, Sequence: l.records.durable, Attachment: record.attachment, Segment: l.segment.ID})
 	}
 	l.publishOutcomes(now)

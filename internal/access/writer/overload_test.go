@@ -82,6 +82,19 @@ func TestAdmissionFollowsLogServersThatLag(t *testing.T) {
 	require.Less(t, log.records.admitted-log.records.durable, uint64(100), "the backlog must wait in the writer")
 }
 
+func TestLateAcknowledgementRestrictsAdmissionUntilAnOutageIsKnown(t *testing.T) {
+	h := newHarness(t, Config{})
+	log := h.openLog()
+	h.appendRecords(log, 100)
+	h.advance(time.Second)
+	h.acknowledgeSentRecords()
+	h.appendRecords(log, 100)
+	require.Empty(t, h.takeAppends())
+
+	h.runLoad(log, 2*time.Second, 0)
+	require.Equal(t, log.records.getLast(), log.GetDurableSequence())
+}
+
 func TestAcknowledgementsContinueWhileOrderingIsDown(t *testing.T) {
 	for name, test := range map[string]struct {
 		earlierOrderedCount uint64
