@@ -15,7 +15,7 @@ var overloadMutations = []mutation{
 		"getSilence(now) >= slownessFactor*timeout", "getSilence(now) >= timeout/slownessFactor"},
 	{"overload: a writer leaves an indexer that is late", "access/writer/indexers.go",
 		"if w.indexer.isWorseThan(", "if candidate != w.indexer || w.indexer.isWorseThan("},
-	{"overload: late outcomes cause no backpressure", "access/writer/admission.go", "if lag > target &&", "if false &&"},
+	{"overload: late outcomes cause no backpressure", "access/writer/admission.go", "if l.lagWindow.size != 0 &&", "if false &&"},
 	{"overload: a late aggregator's standby sends headers", standbyFile, " && m.isPrimarySilent(now, probe.segment.shard)", ""},
 	{"overload: headers that are on the way are fetched", standbyFile, "return m.computeLateness(now, id)", "return 0"},
 }
