@@ -2,6 +2,7 @@ package sim
 
 import (
 	"flag"
+	"fmt"
 	"maps"
 	"path/filepath"
 	"regexp"
@@ -61,8 +62,13 @@ func TestMutations(t *testing.T) {
 	runMutations(t, permits,
 		slices.Concat(mutations, historyMutations, hashMutations, operationMutations, coordinatorMutations, readMutations),
 		"-run", "^TestSeeds$", "-seeds", "20000")
-	// An overload seed takes up to 500 MB.
-	runMutations(t, permits, overloadMutations, "-run", "^TestOverload$", "-overload-seeds", "20", "-cpu", "4")
+	for seed := uint64(1); seed <= 10; seed++ {
+		if selected := selectBottleneck(seed); !selected.isSingleNode {
+			// Few seeds run at once, because each takes up to 500 MB.
+			runMutations(t, permits, overloadMutations[selected.role],
+				"-run", "^TestOverload$", "-first-seed", fmt.Sprint(seed), "-seed-step", "10", "-overload-seeds", "20", "-cpu", "4")
+		}
+	}
 }
 
 func runMutations(t *testing.T, permits chan struct{}, rows []mutation, arguments ...string) {

@@ -1,3 +1,6 @@
+// A seed has one goroutine, so the race detector would only multiply its memory.
+//go:build !race
+
 package sim
 
 import (

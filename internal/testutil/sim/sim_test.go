@@ -14,6 +14,7 @@ import (
 
 var (
 	firstSeed       = flag.Uint64("first-seed", 1, "the first seed")
+	seedStep        = flag.Uint64("seed-step", 1, "the distance between seeds; 10 keeps the bottleneck of TestOverload")
 	seedCount       = flag.Uint64("seeds", 300, "the number of seeds of TestSeeds")
 	maxFailureCount = flag.Uint64("max-failures", 1, "a test stops after this many failures")
 	tracedSeed      = flag.Uint64("trace-seed", 0, "run only this seed, and print its trace")
@@ -27,7 +28,7 @@ func runSeeds(t *testing.T, count uint64, gcPercent int, run func(seed uint64) e
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for index := startedCount.Add(1) - 1; index < count && failureCount.Load() < *maxFailureCount; index = startedCount.Add(1) - 1 {
-				if err := run(*firstSeed + index); err != nil {
+				if err := run(*firstSeed + *seedStep*index); err != nil {
 					failureCount.Add(1)
 					t.Errorf("%v (replay it with -trace-seed)", err)
 				}
