@@ -44,7 +44,7 @@ Outcomes a second. 85212ec ran the same scenario, and continued past failed chec
 | aggregators | 3 | 160 | 172 | 278 | 284 | 565 | 977 |
 
 85212ec failed all ten seeds with slow resolvers or indexers, and eight of them had not finished after 400 s. With slow log servers it starved an agent in three seeds of five.
-With slow aggregators it passed all five. The new code passed 99 of seeds 1 to 100.
+With slow aggregators it passed all five. The new code passed 99 of seeds 1 to 100. It was measured just before the last changes to probes and reports; any change of a message gives each seed other figures.
 
 ## What it found in the new code
 
@@ -53,7 +53,7 @@ The rules of [late-is-not-dead.md](late-is-not-dead.md) and [rounds.md](rounds.m
 | Reaction | Why it was wrong | Effect | Fix |
 | --- | --- | --- | --- |
 | An indexer moves to a resolver that is ahead | A probe overtakes a backlog, so the other one always looks better to a slow indexer. Each move sent the backlog again. | an agent starves | The source stops first. |
-| A writer rolls when no replica responds to its query in 100 ms | The query waits behind the records. Each roll sent them again. | an agent starves | 1.6 s, unless one replica is clearly faster |
+| A writer rolls when no replica responds to its query in 100 ms | The query waits behind the records. Each roll sent them again. | needless rolls; in one seed an agent starved | 1.6 s, unless one replica is clearly faster |
 | A resolver subscribes to a standby aggregator that is ahead | Of two overloaded aggregators, one always is. | 123/s of 150 | only while the primary is silent |
 | A resolver fetches a header that is 40 ms late | It was still unread, in that resolver's own queue. | 243/s of 279 | The delay follows that of recent fetches. |
 | A writer compares indexers only while it gets no outcome | One that is seconds behind still sends them steadily. | seed 67 kept a backlog for 8 s | also when outcomes are 1 s late |

@@ -25,6 +25,7 @@ const (
 	// A backlog ends with that of the busiest shard or group, while the others are idle.
 	minDrainShare = 0.5
 	maxOutcomeGap = 5 * time.Second
+	maxRollCount  = overloadAgentCount / 10
 	recoveryDelay = 2 * time.Second
 	// The queues count as empty once no save has waited for maxEmptyQueueAge.
 	maxEmptyQueueAge = 500 * time.Millisecond
@@ -91,6 +92,9 @@ func (r *overloadRun) runPhases(selected bottleneck) {
 			r.checkGoodput(capacity, factor)
 			r.checkRecovery(capacity, maxNormalLatency)
 		}
+	}
+	if rollCount := len(r.observer.segmentShards) - overloadAgentCount; rollCount > maxRollCount && !selected.isSingleNode {
+		r.fail("the writers rolled %d times, although all log servers are equally fast", rollCount)
 	}
 	r.waitUntil("convergence", r.computeConvergenceTimeout(), r.checkSaves, r.checkProblems, r.checkNodes, r.checkSlots, r.checkContents)
 	r.requireHeadReads(cluster.AllSlots, "at the end")
