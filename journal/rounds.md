@@ -10,7 +10,7 @@ When cuts were late, all tails were repeated to the node that was slow.
 
 [The ledger](../docs/internals/messages.md#rounds) has the formulas.
 
-- **Only the cut takes a whole round.** A report takes half and a merge a quarter, unless their receivers need more. Log servers space their flushes instead of their reports,
+- **Only the cut takes a whole round.** A report takes half and a merge a quarter ([later half](resolver-cpu.md)), unless their receivers need more. Log servers space their flushes instead of their reports,
   so a record waits once, and the flushes are saved too. The spacing for a [light load](light-load.md) stays, because it has its own measured gain.
 - **Tails go to both aggregators, and headers to one.** The [earlier failover](aggregator-failover.md) needed probes and an absolute timeout.
   With both streams of tails, a resolver compares the two aggregators, so nothing happens when both are late. A wrong decision costs a second of duplicate headers.
