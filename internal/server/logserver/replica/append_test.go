@@ -231,6 +231,18 @@ func TestReportsArePacedInALargeCluster(t *testing.T) {
 	report := takeMessages[protocol.ReportTails](shard)[0].Segments[0]
 	require.EqualValues(t, 2, report.HeadersFirst)
 	require.Equal(t, [][]byte{makeRecord(2, 10).Header, makeRecord(3, 10).Header}, report.Headers)
+
+	// One flush takes a whole interval, and the next no time.
+	for _, sequence := range []uint64{4, 5} {
+		shard.now += 12 * time.Millisecond
+		a.flush()
+		a.sendRecords(segment, sequence, sequence)
+	}
+	a.flush()
+	require.Len(t, takeMessages[protocol.ReportTails](shard), 1)
+	require.Equal(t, shard.now+9*time.Millisecond, a.GetDeadline())
+	a.Tick(a.GetDeadline())
+	require.EqualValues(t, 5, takeMessages[protocol.ReportTails](shard)[0].Segments[0].Tail)
 }
 
 func TestStandbyAggregatorGetsHeadersOnlyAfterItAsks(t *testing.T) {
