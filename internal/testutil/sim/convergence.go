@@ -15,7 +15,7 @@ import (
 
 const (
 	pollInterval = 100 * time.Millisecond
-	// statusDelay is the time that a status gets to reflect the last disturbance.
+	// statusDelay, times the control stride, is the time that a status gets to reflect the last disturbance.
 	statusDelay = 3 * node.HeartbeatInterval
 )
 
@@ -69,7 +69,7 @@ func (s *simulation) checkSaves() error {
 }
 
 func (s *simulation) checkUndisturbed() error {
-	if s.now < s.disturbedUntil+statusDelay {
+	if s.now < s.disturbedUntil+statusDelay*time.Duration(s.newestView.ComputeControlStride()) {
 		return errors.Join(errors.New("a fault or an operator's command has not ended"), s.checkProblems())
 	}
 	return nil

@@ -64,6 +64,8 @@ type observer struct {
 	// slotMaps holds the committed views, and viewPosition was the head at the commit of the last.
 	slotMaps     []*cluster.View
 	viewPosition uint64
+	// standbyHeaderCount counts the headers that aggregators have sent as standbys.
+	standbyHeaderCount int
 	// model is a naive twin of the resolver.
 	model *resolvertest.Model
 	// recordOutcome may be nil.
@@ -94,6 +96,11 @@ func (o *observer) observeMessage(from *process, message protocol.Message) {
 	}
 	if heartbeat, ok := message.(*protocol.Heartbeat); ok && from.role == cluster.LogServer {
 		from.machine.(*logServerMachine).checkHealth(heartbeat.Health)
+	}
+	if report, ok := message.(*protocol.ReportDurable); ok {
+		for index := range report.StandbySegments {
+			o.standbyHeaderCount += len(report.StandbySegments[index].Headers)
+		}
 	}
 	if cuts, ok := message.(*protocol.Cuts); ok {
 		for index := range cuts.Cuts {

@@ -81,6 +81,9 @@ func (s *simulation) runFaultPhases() {
 	if s.scenario.hasIndexerOutage {
 		s.injectIndexerOutage()
 	}
+	if s.hasStandbyAggregators() && s.drawChance(0.3) {
+		s.injectAggregatorOutage()
+	}
 	if s.scenario.hasOperator && s.drawChance(0.2) {
 		s.injectReadTierLoss()
 	}

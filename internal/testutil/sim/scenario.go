@@ -66,5 +66,8 @@ func drawScenario(s *simulation) scenario {
 	drawn.addCallers(s)
 	drawn.addGroups(s)
 	drawn.hasStaleNodes = s.drawChance(0.15)
+	if s.drawChance(0.03) {
+		drawn.counts.Gateways += 100 // the cheapest members that raise the control stride to 3
+	}
 	return drawn
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"flag"
+	"fmt"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -58,8 +59,11 @@ func TestSeeds(t *testing.T) {
 
 func TestASeedRepeatsExactly(t *testing.T) {
 	for seed := range uint64(20) {
-		first, _ := Run(seed, nil)
-		second, _ := Run(seed, nil)
-		require.Equal(t, first, second, "seed %d", seed)
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			first, _ := Run(seed, nil)
+			second, _ := Run(seed, nil)
+			require.Equal(t, first, second)
+		})
 	}
 }
