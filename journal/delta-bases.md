@@ -93,6 +93,7 @@ Five kinds of broken content were tried on a cluster, four of them through the G
 | --- | --- | --- |
 | The version declares its predecessor's hash | `revert`, which the error advises, printed "nothing was reverted". | It reads such a put. |
 | An empty version with a wrong hash | Two HTTP requests returned 200. | 422 |
-| A delta of the first releases' encoding, which names a missing record | A read waited until its timeout of 12 s. | Log servers refuse that encoding in new records. A stored one is unchanged. |
-| One indexer of the group is paused or down | `unavailable`, because every member must confirm. | Unchanged. |
-| A checkout already has the declared content | `sync` does not read the version. A later save repairs it. | Unchanged: the checkout has the right bytes. |
+| A delta of the first releases' encoding, which names a missing record | A read waited until its timeout of 12 s. | Log servers refuse that encoding in new records. A stored one is undecodable once every server of the shard has responded without that record. The indexer does not store it, because a restored disk may have the record. |
+| One indexer of the group is paused or down | `unavailable`, because every member must confirm. | A paused member made the read wait for over 40 s. Members are now asked at once, and one verdict is final, because it comes from the bytes in the logs. Trusting one member's own copy would let its damage remove a good file from an export. |
+| A checkout already has the declared content | `sync` does not read the version. A later save repairs it. | `save FILE` reads an unedited file, and repairs it. `sync` and a plain `save` do not: they would read the whole tree, or need more state. |
+| An import's source has the declared content | It was skipped as stored. | An import reads every file that it skips. That cost was not measured. |

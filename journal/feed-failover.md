@@ -43,3 +43,14 @@ On 50 servers of 2 cores, with 26 indexers and slots still by directory; one run
 | feed and hedges (54a7b4c) | 213 | 128 | 3,770 | 2,980 | 5,151 |
 
 At 15,000/s one group was saturated in the second run, which [the slot function](slot-function.md) addresses.
+
+## A source whose reads hang
+
+A resolver whose reads of the history hang still reports a current position, so nothing spoke against it. In the package's simulation an idle stream never advanced. Under load it
+moved back and forth between two such resolvers every 200 to 700 ms, because a keep-alive comes later than a lag check ends.
+
+| Option | Verdict |
+| --- | --- |
+| Compare the sent position with another resolver's head | Rejected on paper: a head says nothing about reads, so every catch-up would move. |
+| A timeout that doubles | Rejected on paper: it moves streams when all reads are slow, and discards the read in progress. |
+| Request the stream from a second resolver too | Chosen. Only a Feed is evidence, and the source has a lead of 500 ms. With reads of 3 s everywhere, no stream moves, and only the first read is repeated. |

@@ -47,10 +47,12 @@ What cannot be told apart:
 - Running nodes whose sequencers were emptied, from those whose sequencers are down. They serve reads until the new ones have an ID.
 - One voter with an ID beside two bootstrapped ones, from a voter restored to its bootstrap while the third never received the entry (3 of 1,600 such seeds). We refuse both. An empty directory in its place recovers.
   The simulator then stopped restoring any disk from before the ID. A review found that too broad: it now omits that fault only while a majority of the voters may lack the ID.
-- A sequencer's directory from a release without history IDs, from one that is being upgraded. In one trial its old state prevailed over two bootstrapped voters, and reads were unavailable.
 
-The same was true of every role, and it gave wrong answers. With one log server's directory from 1a5332c, and a restart of that server, recoveries published 57 of its old records in the new history.
+A directory from a release without history IDs looked like one that is being upgraded, and that gave wrong answers. With one log server's directory from 1a5332c, and a restart of that server, recoveries published 57 of its old records in the new history.
 The view now records the release of its bootstrap, and a node whose saved view has no ID refuses a history that began in a later release.
+
+That poll came too late for a voter: Raft had merged its log with those of two bootstrapped voters, and the new cluster served an old tag. The start gate now ignores a response whose state has
+another bootstrap version, so no cluster forms. The old voter may refuse everything before it has responded once, so the new ones cannot tell it from one that is down. Their status gives the remedy with that condition.
 
 ## One refusal is no verdict
 

@@ -77,3 +77,11 @@ Two rules have a second defence, so their mutations break both: voters offer the
 | 617d3cd, before the slot tier | 80,000 seeds passed. The other 20,000 did not finish, on an overloaded machine. |
 | b772812 | Seed 68,830 of 100,000 stalled a resolver. A log server that reached no sequencer repeated a tail that was already cut, so the headers past that segment's end never expired, and filled the budget. |
 | 5ae2926, with the fix | All 100,000 passed. |
+
+## Standbys and the control stride
+
+Seeds with two shards already had standbys, but resolvers fetch the headers that a standby aggregator omits, so saves complete without it. A new phase counts its headers.
+3% of the seeds have a stride of 3; 100 seeds that all had it passed. The first failing seeds of the new mutants were 8 (no standby requests a cut), 37 (no standby gets or sends headers) and 99 (timeouts ignore the stride).
+
+Two changed tests were reviewed. `TestGroupThatIsCutOffServesNothingStale` is as strict, given that `TestLatestIsNoOlderThanAnyPositionShown` now covers listings.
+`TestReportsArePacedInALargeCluster` had come to check the interval of the flushes instead of that of the reports, and now checks both.
