@@ -45,6 +45,7 @@ func submitCreation(t *testing.T, agent *client.Agent, path string) *client.Pend
 }
 
 func TestClient(t *testing.T) {
+	t.Parallel()
 	c := testcluster.Start(t)
 	ctx := testcluster.NewContext(t)
 
@@ -200,6 +201,7 @@ func TestClient(t *testing.T) {
 }
 
 func TestSavesAndQueriesContinueWithoutSequencers(t *testing.T) {
+	t.Parallel()
 	c := testcluster.Start(t, "--gateways", "2")
 	ctx := testcluster.NewContext(t)
 	agent, observer := openAgent(t, c.Dial(), "go"), c.Dial()
@@ -242,6 +244,7 @@ func TestSavesAndQueriesContinueWithoutSequencers(t *testing.T) {
 }
 
 func TestAgentSurvivesRestartsOfEveryNode(t *testing.T) {
+	t.Parallel()
 	c := testcluster.Start(t)
 	agent := openAgent(t, c.Dial(), "agent")
 	for index, node := range c.Nodes {
@@ -254,6 +257,7 @@ func TestAgentSurvivesRestartsOfEveryNode(t *testing.T) {
 }
 
 func TestAgentLeavesASilentShard(t *testing.T) {
+	t.Parallel()
 	c := testcluster.Start(t, "--log-servers", "6")
 	agent := openAgent(t, c.Dial(), "agent")
 	logServers := c.ListNodes(cluster.LogServer)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestCloseReportsAbandonedChanges(t *testing.T) {
+	t.Parallel()
 	c := testcluster.Start(t)
 	idle, busy := c.Dial(), c.Dial()
 	createFile(t, openAgent(t, idle, "idle"), "idle")
@@ -30,6 +31,7 @@ func TestCloseReportsAbandonedChanges(t *testing.T) {
 }
 
 func TestAgentCloseReportsAChangeThatFailsMeanwhile(t *testing.T) {
+	t.Parallel()
 	c, ctx := testcluster.Start(t), testcluster.NewContext(t)
 	store := c.Dial()
 	agent := openAgent(t, store, "agent")

@@ -12,6 +12,7 @@ import (
 )
 
 func TestWriteCommands(t *testing.T) {
+	t.Parallel()
 	c := testcluster.Start(t)
 	for _, step := range []struct {
 		arguments      []string

@@ -11,6 +11,7 @@ import (
 )
 
 func TestPutWithABaseVersionStoresASmallDelta(t *testing.T) {
+	t.Parallel()
 	c := testcluster.Start(t, "--sequencers", "1", "--indexers", "1")
 	data := make([]byte, 500_000)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data) // it never fails

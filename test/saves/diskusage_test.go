@@ -60,6 +60,7 @@ func sumFileSizes(t *testing.T, directory string) (byteCount int) {
 }
 
 func TestSmallEditsTakeUnder3KBOfEachReplica(t *testing.T) {
+	t.Parallel()
 	// The versions of a file span four chains of deltas.
 	const fileCount, versionCount = 20, 52
 	histories := contenttest.GenerateVersions(contenttest.LoadSourceFiles(t, fileCount), versionCount-1)

@@ -84,6 +84,7 @@ func requireRefusal(t *testing.T, expected apierror.Code, result response) {
 }
 
 func TestGatewayRetriesAndFencing(t *testing.T) {
+	t.Parallel()
 	c := testcluster.Start(t, "--gateways", "2")
 	gateways := []gateway{{t, c.Servers[0]}, {t, c.Servers[1]}}
 	oldEpoch := gateways[0].openAgent("a").Epoch
@@ -113,6 +114,7 @@ func TestGatewayRetriesAndFencing(t *testing.T) {
 }
 
 func TestEpochSurvivesGatewayFailover(t *testing.T) {
+	t.Parallel()
 	c := testcluster.Start(t, "--gateways", "2")
 	first, second := gateway{t, c.Servers[0]}, gateway{t, c.Servers[1]}
 	firstNode, secondNode := c.GetNode("gateway-1"), c.GetNode("gateway-2")
@@ -153,6 +155,7 @@ func TestEpochSurvivesGatewayFailover(t *testing.T) {
 }
 
 func TestGatewayRefusesBadInput(t *testing.T) {
+	t.Parallel()
 	c := testcluster.Start(t)
 	g := gateway{t, c.Servers[0]}
 	epoch := g.openAgent("a").Epoch

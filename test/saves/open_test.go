@@ -30,6 +30,7 @@ func (g gateway) queueOpen(path string) (readStatusCode func() int) {
 }
 
 func TestConditionalOpenThatAPausedGatewayExecutesLateFencesNobody(t *testing.T) {
+	t.Parallel()
 	c := testcluster.Start(t, "--gateways", "2")
 	paused, live, pausedNode := gateway{t, c.Servers[0]}, gateway{t, c.Servers[1]}, c.GetNode("gateway-1")
 	for previousEpoch := range uint64(3) {

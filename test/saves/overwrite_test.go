@@ -9,6 +9,7 @@ import (
 )
 
 func TestReplacingOrDeletingAFileNeedsABaseOrForce(t *testing.T) {
+	t.Parallel()
 	c := testcluster.Start(t, "--sequencers", "1", "--indexers", "1")
 	runCommand := func(expectedExitCode int, input string, arguments ...string) string {
 		t.Helper()

@@ -11,6 +11,7 @@ import (
 )
 
 func TestEqualChangeOfLaterEpochIsNoRetry(t *testing.T) {
+	t.Parallel()
 	c := testcluster.Start(t, "--gateways", "2")
 	gateways := []gateway{{t, c.Servers[0]}, {t, c.Servers[1]}}
 	checkRivals := func(agent string) {
