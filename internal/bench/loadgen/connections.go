@@ -116,7 +116,9 @@ func (c *connections) openConnection(ctx context.Context, options connectionOpti
 }
 
 func (c *connections) openHTTPConnection(options connectionOptions) *httpConnection {
-	opened := &httpConnection{pool: c.gateways, isSerial: options.isSerial, clientID: rand.Text(), reads: newHTTPQueue(), saves: newHTTPQueue()}
+	opened := &httpConnection{
+		pool: c.gateways, isSerial: options.isSerial, clientID: rand.Text(), reads: newHTTPQueue(), saves: newHTTPQueue(),
+	}
 	opened.gatewayIndex.Store(int64(options.index))
 	switch {
 	case options.isShared:

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-"runtime"
+	"runtime"
 
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/protocol"
