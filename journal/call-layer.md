@@ -28,7 +28,7 @@ All runs shared a 32-core machine with other work, at a load average of 65 to 23
 All 11 nodes shared two cores, with TLS. 200 agents offered 200 edits/s, and 4,000/s from second 4 to 8. The four variants ran at the same time, three times, on rotating cores.
 
 ```sh
-SHARED_CORES=2 scripts/bench-overload.sh ./cutlog --agents 200 --rate 200 --burst-rate 4000 --burst-start 4s --burst-duration 4s \
+BOTTLENECK_CORES=0,1 scripts/bench-overload.sh ./cutlog --agents 200 --rate 200 --burst-rate 4000 --burst-start 4s --burst-duration 4s \
   --duration 28s --files 20000 --build-files 500 --followers 2 --churn 0 --drain-timeout 2s
 ```
 
