@@ -290,7 +290,8 @@ func (c *hedgedCall) recordWinner(now time.Time, winner *attempt, isCharged bool
 				if loser.startedAt.Before(winner.startedAt) {
 					peer.slowUntil, peer.isSuspect = now.Add(slowPeriod), peer.receivedAt.Before(loser.startedAt)
 				}
-				if age := now.Sub(loser.startedAt); winner.startedAt.Before(loser.startedAt) && isPointRead && age > peer.getLatency(now, hedgeHalfLife) {
+				age := now.Sub(loser.startedAt)
+				if winner.startedAt.Before(loser.startedAt) && isPointRead && age > peer.getLatency(now, hedgeHalfLife) {
 					peer.latency, peer.latencyAt = age, now // a hedge that lost delays the next one
 				}
 				hasDuplicatedWork = hasDuplicatedWork || !peer.isSuspect

@@ -19,7 +19,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
-// While requests wait for a processor, or connections are refused, each slot computes backlogBurst handshakes, and then
+// While requests wait for a processor, or connections are refused,
+// each slot computes backlogBurst handshakes, and then
 // backlogRate a second. The burst fills bounded pools, and takes over the agents of a failed gateway. A client without a bound opens
 // a connection for each waiting request, and serving those would take most of the processors (journal/overload.md).
 const backlogBurst, backlogRate = 4096, 100

@@ -61,8 +61,8 @@ func TestMutations(t *testing.T) {
 	permits := make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1))
 	runMutations(t, permits,
 		slices.Concat(
-		mutations, historyMutations, hashMutations, operationMutations, coordinatorMutations, readMutations, roundMutations,
-	),
+			mutations, historyMutations, hashMutations, operationMutations, coordinatorMutations, readMutations, roundMutations,
+		),
 		"-run", "^TestSeeds$", "-seeds", "20000")
 	for seed := uint64(1); seed <= 10; seed++ {
 		if selected := selectBottleneck(seed); !selected.isSingleNode {
