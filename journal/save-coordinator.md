@@ -45,3 +45,6 @@ Fourteen mutants fail by seed 1,073. "The leader skips ReadIndex" first needed 2
 Three others were never caught: a refusal after a repeated forward and the overtaken description (3,000 seeds each), and a forward that any generation may append (a shorter search).
 Delaying 30% of those messages did not catch them in a few more minutes of seeds. Each needs several rare events in one call, so each has a script in
 `coordinator/machine_test.go`, and a mutant that shows the script failing.
+
+One of 100,000 seeds found a livelock at a full table of writers. Two agents' saves each waited for a missing predecessor, and each takeover evicted the other's writer,
+which restarted that wait: 2,725 generations in 48 s, and no refusal. A writer with blocked saves is no longer evicted. The requests in flight bound the excess.

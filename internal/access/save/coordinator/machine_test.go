@@ -88,11 +88,15 @@ func (h *harness) describeLog(description protocol.LogDescription) {
 
 // openWriter gives the gateway a writer of epoch 1.
 func (h *harness) openWriter(generation uint64) *Writer {
-	open := &Call{Kind: Open, Agent: "agent"}
+	return h.openWriterOf(openSegment, generation)
+}
+
+func (h *harness) openWriterOf(segment protocol.Segment, generation uint64) *Writer {
+	open := &Call{Kind: Open, Agent: segment.Agent}
 	h.Start(h.now, open)
 	state := &protocol.LogState{
-		Writer: findLastSent[*protocol.AcquireLog](h).Writer, Log: 1, Epoch: 1, Generation: generation, Owned: true,
-		Grant: protocol.SignGrant(nil, &openSegment),
+		Writer: findLastSent[*protocol.AcquireLog](h).Writer, Log: segment.Log, Epoch: 1, Generation: generation, Owned: true,
+		Grant: protocol.SignGrant(nil, &segment),
 	}
 	h.deliverMessage(leaderNode, state)
 	h.deliverMessage(leaderNode, state)
@@ -112,6 +116,27 @@ func TestSaveWaitsForALatePredecessorAtABackloggedGateway(t *testing.T) {
 		h.advanceTime(4 * time.Second)
 		require.ErrorIs(t, h.events[0].Err, apierror.SequenceGap)
 	}
+}
+
+func TestWriterIsNotEvictedWhileASaveWaitsForItsPredecessor(t *testing.T) {
+	h := newHarness()
+	h.gatewayState = newGatewayState(1)
+	openOther := func(agent string, log protocol.LogID) *Writer {
+		return h.openWriterOf(protocol.Segment{Agent: agent, ID: protocol.SegmentID(log), Log: log, First: 1, Replicas: openSegment.Replicas}, 1)
+	}
+	first := h.openWriter(1)
+	h.routeSave(2)
+	second := openOther("second", 2)
+	require.True(t, first.Log.IsWritable())
+
+	h.advanceTime(ownershipCheckDelay)
+	h.describeLog(protocol.LogDescription{Owner: protocol.LogOwner{Gateway: ownGateway, Epoch: 1, Generation: 1}})
+	h.advanceTime(gapTimeout)
+	require.ErrorIs(t, h.events[0].Err, apierror.SequenceGap)
+
+	require.True(t, openOther("third", 3).Log.IsWritable())
+	require.False(t, first.Log.IsWritable())
+	require.False(t, second.Log.IsWritable())
 }
 
 func TestGapIsUnknownWhileAnEarlierForwardMayArrive(t *testing.T) {

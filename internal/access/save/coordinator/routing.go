@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -26,7 +27,7 @@ var errNotOwner = apierror.New(apierror.Unavailable, "this gateway does not have
 // gatewayState holds the tables with which a gateway routes saves.
 type gatewayState struct {
 	maxCachedAgents int
-	// recentWriters orders Machine.writers by use.
+	// recentWriters orders Machine.writers by use. trackWriter bounds it.
 	recentWriters *simplelru.LRU[string, *Writer]
 	// owners may be stale.
 	owners *simplelru.LRU[string, protocol.LogOwner]
@@ -47,23 +48,27 @@ func newCache[K comparable, V any](capacity int) *simplelru.LRU[K, V] {
 func newGatewayState(maxCachedAgents int) gatewayState {
 	capacity := cmp.Or(maxCachedAgents, defaultMaxCachedAgents)
 	return gatewayState{
-		maxCachedAgents: capacity, recentWriters: newCache[string, *Writer](capacity),
+		maxCachedAgents: capacity, recentWriters: newCache[string, *Writer](math.MaxInt),
 		owners: newCache[string, protocol.LogOwner](capacity), announced: newCache[string, uint64](capacity),
 		delayedForwards: newCache[uint64, struct{}](maxDelayedForwards), takeovers: map[string]*Call{}, forwardedSaves: map[uint64]*Call{},
 	}
 }
 
 // trackWriter makes room for a gateway's new writer. An evicted one releases its log, and the agent's next save takes the log over again.
+// A writer with blocked saves stays, beyond maxCachedAgents: they would take the log over at once, evict another, and restart their wait.
 func (m *Machine) trackWriter(now time.Duration, w *Writer) {
 	if m.config.Gateway == 0 {
 		return
 	}
 	agent := w.Log.GetAgent()
-	if !m.recentWriters.Contains(agent) && m.recentWriters.Len() == m.maxCachedAgents {
-		_, evicted, _ := m.recentWriters.RemoveOldest()
-		evicted.Log.Release(now)
-	}
 	m.recentWriters.Add(agent, w)
+	for range m.recentWriters.Len() - m.maxCachedAgents {
+		if oldestAgent, oldest, _ := m.recentWriters.RemoveOldest(); len(oldest.blocked) > 0 {
+			m.recentWriters.Add(oldestAgent, oldest)
+		} else {
+			oldest.Log.Release(now)
+		}
+	}
 	m.owners.Remove(agent)
 }
 
