@@ -67,3 +67,6 @@ The first three indexers resolve, dead or not. New ones waited for a resolver, a
 The plan of groups ignores health, so a lost group's slots then moved to another lost group. The first fix redirected only those moves, and the simulator
 found three more stalls: a receiver with one lost member, a lost triple that still counted as redundant, and a leader that considered its groups settled during a drain.
 Now all slots of a lost group with a draining member go to groups with a running indexer. Each of the three rules has a mutant, caught at seeds 56 and 67.
+
+Three of 100,000 seeds found that a regrouping can stop the only current resolver: a fourth indexer resolves only while the first three share a group.
+Each proposed view now keeps a displaced resolver as a substitute, unless the regular ones have proved their history.

@@ -120,6 +120,7 @@ func (l *leader) proposeView(proposed *command, done func(error)) (err error) {
 	if l.isViewProposed {
 		return errViewChanged
 	}
+	l.retainResolvers(proposed.view)
 	finish := func(result error) {
 		l.isViewProposed = false
 		done(result)

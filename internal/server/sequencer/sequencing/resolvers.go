@@ -33,7 +33,7 @@ func (l *leader) reconcileSubstitutes() {
 	var substitutes []cluster.NodeID
 	if added := l.chooseSubstitute(); added != 0 {
 		substitutes = append(slices.Clone(current.SubstituteResolvers), added)
-	} else if len(current.SubstituteResolvers) == 0 || !l.haveRegularResolversRecovered() {
+	} else if len(current.SubstituteResolvers) == 0 || !l.haveRegularResolversProved(current) {
 		return
 	}
 	view := l.cloneNextView()
@@ -55,8 +55,21 @@ func (l *leader) chooseSubstitute() cluster.NodeID {
 	return 0
 }
 
-func (l *leader) haveRegularResolversRecovered() bool {
-	regular := l.excludeDraining(l.state.view.ListRegularResolvers())
+// retainResolvers makes substitutes of the indexers that would stop resolving in next without proofs from the others.
+// The embedded resolvers depend on the groups and the drains, so any change of the view can displace one.
+func (l *leader) retainResolvers(next *cluster.View) {
+	remaining := next.ListResolvers()
+	displaced := slices.DeleteFunc(l.state.view.ListResolvers(), func(id cluster.NodeID) bool {
+		node, _ := next.FindNode(id)
+		return node.Removed || slices.Contains(remaining, id)
+	})
+	if len(displaced) > 0 && !l.haveRegularResolversProved(next) {
+		next.SubstituteResolvers = slices.Concat(next.SubstituteResolvers, displaced)
+	}
+}
+
+func (l *leader) haveRegularResolversProved(view *cluster.View) bool {
+	regular := l.excludeDraining(view.ListRegularResolvers())
 	proved, _ := partitionNodes(regular, l.hasProvedHistory)
 	return len(proved) > 0 && l.areAsRedundant(proved, regular)
 }

@@ -75,3 +75,28 @@ func TestSubstituteResolvesUntilTheResolversProveTheirHistory(t *testing.T) {
 	}
 	requireSubstitutesAfter(time.Second)
 }
+
+func TestResolverThatAViewDisplacesContinuesUntilTheOthersProveTheirHistory(t *testing.T) {
+	h := startIndexers(t, 5)
+	h.requestCut(h.openAgent("a").ID, 3)
+	h.advanceTime(time.Second)
+	l := h.waitForLeader().leader
+	indexers := l.state.view.ListNodes(cluster.Indexer)
+	splitGroups := func(firstGroupSize int) {
+		view := l.cloneNextView()
+		view.Groups[0].Members, view.Groups[1].Members = indexers[:firstGroupSize], indexers[firstGroupSize:]
+		require.NoError(t, l.proposeView(&command{kind: commandSetView, view: view}, func(error) {}))
+		h.advanceTime(time.Second)
+	}
+	splitGroups(3)
+	require.Equal(t, indexers[:4], h.views.Get().ListRegularResolvers())
+	splitGroups(2)
+	require.Equal(t, indexers[:3], h.views.Get().ListRegularResolvers())
+	require.Equal(t, indexers[:4], h.views.Get().ListResolvers())
+
+	for _, id := range indexers[:3] {
+		h.heartbeats[id].Health.Position = 3
+	}
+	h.advanceTime(time.Second)
+	require.Equal(t, indexers[:3], h.views.Get().ListResolvers())
+}
