@@ -10,14 +10,17 @@ import (
 func (s *simulation) injectAggregatorOutage() {
 	const saveCount = 30
 	s.waitUntil("a status without problems", s.computeConvergenceTimeout(), s.checkUndisturbed, s.restoreRedundancy, s.checkProblems)
+	s.waitUntil("earlier opens", s.computeConvergenceTimeout(), s.checkSaves) // a late one would fence the new writer
 	s.reopenEveryAgent()
 	s.waitUntil("opens", s.computeConvergenceTimeout(), s.checkSaves)
 	failed := s.getNode(drawElement(s, s.newestView.ListNodes(cluster.Aggregator)))
 	undo := drawElement(s, []func(*process) func(){pause, func(p *process) func() { return crashProcesses(p) }})(failed)
 	acknowledgedCount, headerCount := len(s.observer.acknowledged), s.observer.standbyHeaderCount
+	hasStandbys := s.hasStandbyAggregators() // the promotion of a resolver can end the rounds, and with them the standbys
 	for range saveCount {
 		s.saveOnEveryLog()
 		s.runUntil(s.now + round.HedgeDelay)
+		hasStandbys = hasStandbys && s.hasStandbyAggregators()
 	}
 	affectedCount := 0
 	for _, acknowledged := range s.observer.acknowledged[acknowledgedCount:] {
@@ -26,7 +29,8 @@ func (s *simulation) injectAggregatorOutage() {
 		}
 	}
 	s.waitUntil("saves while "+failed.name+" has failed", failoverTimeout, s.checkSaves)
-	if affectedCount >= saveCount && s.scenario.limits.logServer.ReportedHeaderBytes == 0 && s.observer.standbyHeaderCount == headerCount {
+	expectsHeaders := hasStandbys && affectedCount >= saveCount && s.scenario.limits.logServer.ReportedHeaderBytes == 0
+	if expectsHeaders && s.observer.standbyHeaderCount == headerCount {
 		s.fail("no standby sent a header of the %d saves on the shards of %s", affectedCount, failed.name)
 	}
 	s.scheduleDisturbance(0, undo)
