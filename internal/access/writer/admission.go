@@ -2,7 +2,11 @@ package writer
 
 import "time"
 
-const minLagWindow = 2
+const (
+	minLagWindow = 2
+	// A late record was in no queue if the whole cluster ordered fewer than minQueuedPositions while it waited.
+	minQueuedPositions = 32
+)
 
 // lagWindow is the writer's backpressure. Sockets and log servers accept more than an overloaded cluster orders. So a log whose
 // outcomes arrive late bounds the records that it has sent ahead of them, as TCP bounds the bytes in flight. The others wait
@@ -12,20 +16,26 @@ type lagWindow struct {
 	size uint64
 	// The records through halvedThrough were admitted under an earlier window, so their delays say nothing about this one.
 	halvedThrough uint64
+	// position is that of the log's last outcome.
+	position uint64
+	// isLagFixed means that the last outcome was late without a queue, so a smaller window would only lower the throughput.
+	isLagFixed bool
 }
 
-// observeLag takes the time from the last published record's admission to its outcome.
-func (w *lagWindow) observeLag(records *recordQueue, lag, target time.Duration) {
-	if lag > target && records.published > w.halvedThrough {
+// observeLag takes the last published record, and the time from its admission to its outcome.
+func (w *lagWindow) observeLag(records *recordQueue, record *entry, lag, target time.Duration) {
+	w.position = record.outcome.Position
+	w.isLagFixed = lag > target && w.position < record.admittedAtPosition+minQueuedPositions
+	if wasQueued := lag > target && !w.isLagFixed; wasQueued && records.published > w.halvedThrough {
 		w.halveSize(records)
-	} else if lag <= target && w.size != 0 {
+	} else if !wasQueued && w.size != 0 {
 		w.size++
 	}
 }
 
 // observeAcknowledgement does not wait for an outcome that is late already: the log would send seconds of its load meanwhile.
 func (w *lagWindow) observeAcknowledgement(records *recordQueue, lag, target time.Duration) {
-	if lag > target && records.published >= w.halvedThrough {
+	if lag > target && !w.isLagFixed && records.published >= w.halvedThrough {
 		w.halveSize(records)
 	}
 }
@@ -44,7 +54,8 @@ func (l *Log) admitRecords(now time.Duration) {
 		return
 	}
 	for sequence := l.records.admitted + 1; sequence <= limit; sequence++ {
-		l.records.getEntry(sequence).admittedAt = now
+		record := l.records.getEntry(sequence)
+		record.admittedAt, record.admittedAtPosition = now, l.lagWindow.position
 	}
 	wasDrained := l.records.admitted == l.records.durable
 	if l.records.admitted = limit; l.phase == appending {

@@ -34,7 +34,7 @@ func TestGoodputStaysAtCapacityUnderTenTimesTheLoad(t *testing.T) {
 					if h.acknowledge(1, message.Record.Sequence, to); to == firstShard[0] {
 						queue = append(queue, func() {
 							position++
-							h.publish(log.watch.indexer.node, message.Record.Sequence)
+							h.publishAt(log.watch.indexer.node, message.Record.Sequence, position)
 						})
 					}
 				case *protocol.QueryOutcomes:

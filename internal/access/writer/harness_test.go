@@ -162,9 +162,13 @@ func (h *harness) refuse(segment protocol.SegmentID, reason protocol.RefusalReas
 
 func (h *harness) publish(indexer cluster.NodeID, sequences ...uint64) {
 	for _, sequence := range sequences {
-		outcome := change.Outcome{Status: change.StatusApplied, Position: sequence}
-		h.deliver(indexer, &protocol.Outcomes{Outcomes: []protocol.LogOutcome{{Log: 1, Sequence: sequence, Outcome: outcome}}})
+		h.publishAt(indexer, sequence, sequence)
 	}
+}
+
+func (h *harness) publishAt(indexer cluster.NodeID, sequence, position uint64) {
+	outcome := change.Outcome{Status: change.StatusApplied, Position: position}
+	h.deliver(indexer, &protocol.Outcomes{Outcomes: []protocol.LogOutcome{{Log: 1, Sequence: sequence, Outcome: outcome}}})
 }
 
 // saveFor appends a record every 100 ms, which nodes acknowledge and an indexer publishes at once.

@@ -25,10 +25,12 @@ func (c *Client) queryIndexer(now time.Duration, indexer *peer, interval time.Du
 }
 
 // isWorseThan compares two indexers that were queried together. It holds if only other has responded, or if
-// p lacks a position that other had at the query before.
+// p lacks a position that other had at the query before. At that position itself it holds if only p is lagging:
+// p then reaches no resolver, from which it may need outcomes, and an idle history shows no other difference.
 func (p *peer) isWorseThan(other *peer, now, minSilence time.Duration) bool {
 	if p.silentSince == Never {
-		return p.hasNewStatus && other.hasNewStatus && p.position < min(other.previousPosition, other.position)
+		reached := min(other.previousPosition, other.position)
+		return p.hasNewStatus && other.hasNewStatus && (p.position < reached || p.position == reached && p.isLagging && !other.isLagging)
 	}
 	// A delay from before an outage of other says nothing about its speed now.
 	delay := min(other.responseDelay, other.heardAt-p.silentSince)

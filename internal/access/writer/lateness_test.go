@@ -201,3 +201,17 @@ func TestIndexerThatSendsOutcomesSteadilyButFarBehindIsLeft(t *testing.T) {
 	}
 	require.Equal(t, []cluster.NodeID{second}, h.takeSubscriptions())
 }
+
+func TestIndexerWithoutAFeedIsLeftWhileTheHistoryIsIdle(t *testing.T) {
+	for isPeerLagging, expectedCount := range map[bool]int{false: 1, true: 0} {
+		h := newHarness(t, Config{})
+		_, first, second := h.openWaitingLog()
+		for range 500 {
+			h.advance(time.Millisecond)
+			for _, query := range takeSent[*protocol.QueryOutcomes](h) {
+				h.deliver(query.to, &protocol.OutcomeStatus{Position: 7, IsLagging: query.to == first || isPeerLagging})
+			}
+		}
+		require.ElementsMatch(t, slices.Repeat([]cluster.NodeID{second}, expectedCount), h.takeSubscriptions())
+	}
+}

@@ -123,7 +123,7 @@ func (l *Log) publishOutcomes(now time.Duration) {
 	for l.records.canPublish() {
 		record := l.records.popPublished()
 		l.client.outcomeDelay.addSample(now, now-record.acknowledgedAt)
-		l.lagWindow.observeLag(&l.records, now-record.admittedAt, l.client.config.LagTarget)
+		l.lagWindow.observeLag(&l.records, &record, now-record.admittedAt, l.client.config.LagTarget)
 		l.emitEvent(Event{Kind: Published, Sequence: l.records.published, Attachment: record.attachment, Outcome: record.outcome})
 	}
 	if l.records.published < l.records.durable {

@@ -150,3 +150,34 @@ func TestSearchSlowsDownWhileFollowersConfirmABusyLeader(t *testing.T) {
 	}
 	require.Less(t, requestCount, 16)
 }
+
+func TestFixedLatencyShrinksTheWindowOnlyInABusyCluster(t *testing.T) {
+	// Each round takes a second, and publishes positionStep positions for each record of the log.
+	measureWindow := func(positionStep uint64) uint64 {
+		h := newHarness(t, Config{})
+		log := h.openLog()
+		h.appendRecords(log, 1)
+		for range 8 {
+			h.now += time.Second
+			h.acknowledgeSentRecords()
+			h.appendRecords(log, 100)
+			for range log.records.durable - log.records.published {
+				sequence := log.records.published + 1
+				h.publishAt(log.watch.indexer.node, sequence, sequence*positionStep)
+			}
+		}
+		return log.records.admitted - log.records.published
+	}
+	require.GreaterOrEqual(t, measureWindow(1), uint64(16))
+	require.EqualValues(t, minLagWindow, measureWindow(1000))
+}
+
+func TestOverloadedReplicaGetsOneRecordAsSoonAsItAcknowledges(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.appendRecords(h.openLog(), 10)
+	h.refuse(1, protocol.RefusedOverloaded, 4)
+	h.takeAppends()
+	h.advance(time.Millisecond)
+	h.acknowledge(1, 1, 4)
+	require.Equal(t, []uint64{2}, h.takeAppends()[4])
+}

@@ -24,6 +24,7 @@ type entry struct {
 	message                    *protocol.Append
 	attachment                 any
 	admittedAt, acknowledgedAt time.Duration
+	admittedAtPosition         uint64
 	// signatures belong to the segment of message.
 	signatures signatures
 	// outcome may arrive before the acknowledgement. It is reported only after

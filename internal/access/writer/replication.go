@@ -27,8 +27,8 @@ type replica struct {
 	resendWindow uint64
 	// refusal is set once the replica will acknowledge nothing more.
 	refusal protocol.RefusalReason
-	// pausedUntil suspends sending after RefusedOverloaded.
-	pausedUntil time.Duration
+	// RefusedOverloaded suspends sending from pausedAt to pausedUntil.
+	pausedAt, pausedUntil time.Duration
 	// If acknowledged < lagSequence, the replica has lacked that durable sequence since lagSince.
 	lagSequence uint64
 	lagSince    time.Duration
@@ -105,7 +105,8 @@ func (r *replicator) sendToReplicas(now time.Duration) {
 // sendToReplica queues the unacknowledged records that target lacks. Durable
 // records are gone from the writer: a replica gets those from its peers.
 func (r *replicator) sendToReplica(now time.Duration, target *replica) {
-	if target.refusal != 0 || now < target.pausedUntil {
+	isPaused := now < target.pausedUntil
+	if target.refusal != 0 || isPaused && target.acknowledgedAt <= target.pausedAt {
 		return
 	}
 	if target.connection != target.peer.connection {
@@ -113,7 +114,9 @@ func (r *replicator) sendToReplica(now time.Duration, target *replica) {
 		r.restartSending(target)
 	}
 	held, last := max(target.acknowledged, r.records.durable), r.records.admitted
-	if target.resendWindow != 0 {
+	if isPaused { // a log server has a reserve for one record of each segment
+		last = min(last, held+1)
+	} else if target.resendWindow != 0 {
 		last = min(last, held+target.resendWindow)
 	}
 	target.sent = max(target.sent, held)
@@ -207,7 +210,7 @@ func (l *Log) handleRefusal(now time.Duration, node cluster.NodeID, message *pro
 	l.replicator.lastRefusal = message.Detail
 	if message.Reason == protocol.RefusedOverloaded {
 		l.replicator.restartSending(source)
-		source.pausedUntil = now + computeCheckDelay(now-l.replicator.waitingSince)
+		source.pausedAt, source.pausedUntil = now, now+computeCheckDelay(now-l.replicator.waitingSince)
 		return
 	}
 	source.refusal = message.Reason
