@@ -100,6 +100,7 @@ func OmitHeaders(reports []SegmentReport) []SegmentReport {
 
 // WatchHeaders subscribes for one second to the headers that a standby aggregator does not normally carry.
 // A resolver sends it to that aggregator, which sends it on to the log servers.
+// While both aggregators are silent, it sends it to a log server, which then reports to the resolvers too.
 type WatchHeaders struct{}
 
 // Code implements codec.Value.

@@ -34,7 +34,7 @@ var operationMutations = []mutation{
 		"return view.HasVoterMajority(", "return true || view.HasVoterMajority("},
 	{"a node hears only from the sequencers that it knows", "server/sequencer/sequencing/view_delivery.go",
 		"view.Version == 0 || self.Spare", "true || self.Spare"},
-	{"log servers never bypass the aggregators", "server/logserver/replica/report.go", "if !repeated || ", "if true || !repeated || "},
+	{"log servers never bypass the aggregators", "server/logserver/replica/report.go", "if !isOverdue ", "if true || !isOverdue "},
 	{"base_sequence matches another agent's change", "server/resolver/rule/parsed.go", "current.getLog() == log && ", ""},
 	{"requires_previous is ignored", "server/resolver/rule/resolver.go", "case parsed.Header.RequiresPrevious &&", "case false &&"},
 	{"a file may replace a directory", "server/resolver/rule/directories.go", "isDirectory || parent.isBlocked", "parent.isBlocked"},

@@ -265,6 +265,25 @@ func TestStandbyAggregatorGetsHeadersOnlyAfterItAsks(t *testing.T) {
 	}
 }
 
+func TestSubscribedResolverGetsReportsUntilItsLeaseEnds(t *testing.T) {
+	const resolver = 9
+	shard, a, _, _ := newTestShard(t, 1)
+	view := shard.views.Get().Clone()
+	view.Version++
+	view.Nodes = append(view.Nodes, cluster.Node{ID: 7, Role: cluster.Aggregator}, cluster.Node{ID: 8, Role: cluster.Aggregator},
+		cluster.Node{ID: resolver, Role: cluster.Resolver})
+	shard.views.Update(view)
+	a.Tick(shard.now)
+	segment := shard.openSegment()
+	a.Step(shard.now, resolver, &protocol.WatchHeaders{})
+	for index, expectedCount := range []int{3, 2} {
+		a.sendRecords(segment, uint64(index+1), uint64(index+1))
+		a.flush()
+		require.Len(t, takeMessages[protocol.ReportTails](shard), expectedCount)
+		shard.now += time.Second
+	}
+}
+
 func TestFetchHeadersReturnsUndamagedPrefixes(t *testing.T) {
 	shard, a, _, _ := newTestShard(t, 1)
 	segment := shard.openSegment()

@@ -105,7 +105,7 @@ func (r *Replica) handleMessage(now time.Duration, from protocol.Address, messag
 	case *protocol.RenewSegment:
 		r.handleRenewal(now, from, message)
 	case *protocol.WatchHeaders:
-		r.reporter.handleWatchHeaders(now)
+		r.reporter.handleWatchHeaders(now, from.GetNode())
 	case *protocol.Seal:
 		r.handleSeal(from, message)
 	case *protocol.RequestProof:

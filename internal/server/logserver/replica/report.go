@@ -41,6 +41,8 @@ type reporter struct {
 	reportInterval time.Duration
 	nextReportAt   time.Duration
 	unreported     []*segment
+	// Until bypassExpiry the resolvers get every report, because one of them hears from no aggregator.
+	bypassExpiry time.Duration
 }
 
 func (r *Replica) applyRound(view *cluster.View) {
@@ -50,7 +52,13 @@ func (r *Replica) applyRound(view *cluster.View) {
 	r.batcher.minInterval, r.reporter.reportInterval = max(intervals.Report, r.Limits.MinBatchInterval), intervals.Report*3/4
 }
 
-func (r *reporter) handleWatchHeaders(now time.Duration) { r.standbyExpiry = now + round.Lease }
+func (r *reporter) handleWatchHeaders(now time.Duration, from cluster.NodeID) {
+	if slices.Contains(r.aggregators, from) {
+		r.standbyExpiry = now + round.Lease
+	} else if slices.Contains(r.config.Views.Get().ListResolvers(), from) {
+		r.bypassExpiry = now + round.Lease
+	}
+}
 
 func (r *reporter) queueReport(s *segment) {
 	if !s.reportDue {
@@ -97,7 +105,8 @@ func (r *reporter) repeatTails(now time.Duration, due []*segment) {
 
 // listRecipients adds the resolvers once a tail is long overdue, because both of the shard's aggregators may be down or cut off.
 func (r *reporter) listRecipients(now time.Duration, segments []*segment, repeated bool) []cluster.NodeID {
-	if !repeated || !slices.ContainsFunc(segments, func(s *segment) bool { return now-s.advancedAt >= round.Lease }) {
+	isOverdue := repeated && slices.ContainsFunc(segments, func(s *segment) bool { return now-s.advancedAt >= round.Lease })
+	if !isOverdue && now >= r.bypassExpiry {
 		return r.aggregators
 	}
 	recipients := slices.Concat(r.aggregators, r.config.Views.Get().ListResolvers())

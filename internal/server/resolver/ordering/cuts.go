@@ -24,6 +24,8 @@ type cutQueue struct {
 	runs []run
 	// spareRuns is empty, and has the memory that runs uses again once it is empty too.
 	spareRuns []run
+	// earlyCuts has, by number, the cuts that came before their predecessors.
+	earlyCuts map[uint64]*protocol.Cut
 	// nextNumber is the first cut that has not been received.
 	nextNumber       uint64
 	takenPosition    uint64
@@ -41,10 +43,20 @@ func newCutQueue(cursor Cursor) cutQueue {
 		takenPosition:    cursor.Position,
 		receivedPosition: cursor.Position,
 		recentCutSize:    64,
+		earlyCuts:        map[uint64]*protocol.Cut{},
 	}
 }
 
 func (q *cutQueue) getBacklog() uint64 { return q.receivedPosition - q.takenPosition }
+
+// keepEarlyCut copies cut if it starts within windowPositions, so that a rewind only has to fill the gaps.
+func (q *cutQueue) keepEarlyCut(cut *protocol.Cut, windowPositions uint64) {
+	if cut.FirstPosition <= q.takenPosition+windowPositions && q.earlyCuts[cut.Number] == nil {
+		copied := *cut
+		copied.Entries = slices.Clone(cut.Entries)
+		q.earlyCuts[cut.Number] = &copied
+	}
+}
 
 // isVerified reports whether the run's headers are held, and lead to the hash that its cut fixed.
 func (r *run) isVerified() bool {

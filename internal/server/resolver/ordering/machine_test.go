@@ -154,3 +154,12 @@ func TestSlowResolverLimitsTheCuts(t *testing.T) {
 	sim.requireDrained(time.Second)
 	require.Zero(t, countSent[*protocol.FetchHeaders](sim), "an indexer that sets the pace keeps every reported header")
 }
+
+func TestCutThatOvertakesAnotherIsNotNeededAgain(t *testing.T) {
+	sim := newSimulation(t, 1, Config{WindowPositions: 2})
+	for _, number := range []uint64{3, 2, 4, 1} {
+		entries := []protocol.CutEntry{{Log: 1, Segment: 1, Shard: 1, First: number, Count: 1}}
+		sim.machine.Step(0, 1, &protocol.Cuts{Cuts: []protocol.Cut{{Number: number, FirstPosition: number, Entries: entries}}})
+	}
+	require.EqualValues(t, 2, sim.machine.cuts.receivedPosition, "only the cuts within WindowPositions are kept")
+}

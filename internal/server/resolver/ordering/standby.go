@@ -54,6 +54,19 @@ func (m *Machine) filterBypass(now time.Duration, message *protocol.ReportTails)
 	return &protocol.ReportTails{Segments: kept, Repeated: message.Repeated}
 }
 
+// watchLogServer subscribes to a log server's reports while every aggregator of its shard is silent.
+// Otherwise it sends only tails that have stalled for round.Lease, and a writer advances by one window in that time.
+func (m *Machine) watchLogServer(now time.Duration, server protocol.Address, message *protocol.ReportTails) {
+	if len(message.Segments) == 0 || now < m.probes[server].nextRenewal {
+		return
+	}
+	m.probes[server] = standbyProbe{nextRenewal: now + round.RenewInterval}
+	isAlive := func(id cluster.NodeID) bool { return id == m.config.Self || now < m.aliveUntil[id] }
+	if !slices.ContainsFunc(m.config.Views.Get().ListAggregators(message.Segments[0].Shard), isAlive) {
+		m.config.Sender.Send(server, &protocol.WatchHeaders{})
+	}
+}
+
 // getHeaderTimeout returns how long a header may trail the first news of its record: a standby's tail, or a cut.
 func (m *Machine) getHeaderTimeout() time.Duration {
 	return min(3*round.MinInterval+8*m.getIntervals().Cut, round.HedgeDelay)

@@ -120,3 +120,26 @@ func TestBypassCausesFetchesOnlyOnceTheAggregatorsAreSilent(t *testing.T) {
 	sim.deliver(14, bypass)
 	sim.requireDrained(round.HedgeDelay)
 }
+
+func TestLogServerIsWatchedOnlyWhileBothAggregatorsAreSilent(t *testing.T) {
+	sim := newSimulation(t, 1, Config{})
+	view := sim.config.Views.Get().Clone()
+	view.Version++
+	for _, id := range []cluster.NodeID{primaryAggregator, standbyAggregator} {
+		view.Nodes = append(view.Nodes, cluster.Node{ID: id, Role: cluster.Aggregator})
+	}
+	sim.config.Views.Update(view)
+	countWatches := func() int {
+		sim.sent = nil
+		for range 50 {
+			sim.durable[1]++
+			sim.deliver(14, &protocol.ReportTails{Segments: sim.buildReports(1, sim.durable[1])})
+			sim.advanceBy(10 * time.Millisecond)
+		}
+		return countSent[*protocol.WatchHeaders](sim)
+	}
+	require.InDelta(t, 5, countWatches(), 1)
+	sim.save(1)
+	sim.advanceBy(10 * time.Millisecond)
+	require.Zero(t, countWatches())
+}

@@ -37,7 +37,7 @@ type watcher struct {
 	nextRenewal, nextRewind time.Duration
 	// renewedNext and through are the values of the last renewal.
 	renewedNext, through uint64
-	// hasDropped means that cuts were discarded since the last rewind.
+	// hasDropped means that cuts could not be accepted since the last rewind.
 	hasDropped bool
 }
 
@@ -53,9 +53,11 @@ func (m *Machine) handleCuts(now time.Duration, from cluster.NodeID, message *pr
 		cut := &message.Cuts[index]
 		if cut.Number > m.cuts.nextNumber || cut.Number == m.cuts.nextNumber && m.cuts.getBacklog() >= 2*m.config.WindowPositions {
 			w.hasDropped = true
-			break
+			m.cuts.keepEarlyCut(cut, m.config.WindowPositions)
+			continue
 		}
-		if cut.Number == m.cuts.nextNumber && m.cuts.err == nil {
+		for ; cut != nil && cut.Number == m.cuts.nextNumber && m.cuts.err == nil; cut = m.cuts.earlyCuts[m.cuts.nextNumber] {
+			delete(m.cuts.earlyCuts, cut.Number)
 			m.acceptCut(now, cut)
 		}
 	}
