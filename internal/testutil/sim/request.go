@@ -11,6 +11,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
+const maxCallerTimeout = 2 * time.Second
+
 var errTimeout = errors.New("the request timed out")
 
 // request is one call to a coordinator, and its response.
@@ -30,6 +32,8 @@ type request struct {
 	isFinished bool
 	// onResponse is nil once the caller has stopped waiting.
 	onResponse func(*request)
+	// onGap, unless nil, runs at a SequenceGap response, also after that.
+	onGap func()
 }
 
 func (r *request) String() string {
@@ -92,7 +96,7 @@ func (r *request) sendToGateway(gateway *process) {
 	}
 	r.call.Timeout = s.drawDuration(250*time.Millisecond, 8*time.Second)
 	s.schedule(delay, func() { gateway.execute(func() { r.startCall(gateway) }) })
-	s.schedule(s.drawDuration(100*time.Millisecond, 2*time.Second), r.notifyCaller)
+	s.schedule(s.drawDuration(100*time.Millisecond, maxCallerTimeout), r.notifyCaller)
 }
 
 func (r *request) notifyCaller() {
@@ -117,6 +121,9 @@ func (r *request) handleEvent(p *process, event *coordinator.Event) {
 		return
 	default:
 		r.isFinished = true
+	}
+	if r.onGap != nil && r.getCode() == apierror.SequenceGap {
+		r.onGap()
 	}
 	if event.Segment != 0 {
 		s.observer.observeAcknowledgement(r.save, event.Segment)
