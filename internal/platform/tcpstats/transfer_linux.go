@@ -1,3 +1,6 @@
+// The race detector learns from syscall.Read and syscall.Write that a socket orders its two ends.
+//go:build !race
+
 package tcpstats
 
 import (
