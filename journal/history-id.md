@@ -53,6 +53,7 @@ The view now records the release of its bootstrap, and a node whose saved view h
 
 That poll came too late for a voter: Raft had merged its log with those of two bootstrapped voters, and the new cluster served an old tag. The start gate now ignores a response whose state has
 another bootstrap version, so no cluster forms. The old voter may refuse everything before it has responded once, so the new ones cannot tell it from one that is down. Their status gives the remedy with that condition.
+The test still failed in some runs: empty nodes had taken the old voter's view, and then refused the new bootstrap. Such a view now needs a majority of its voters.
 
 ## One refusal is no verdict
 

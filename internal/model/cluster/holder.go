@@ -81,14 +81,18 @@ func (h *ViewHolder) Offer(source NodeID, view *View) {
 
 // recordOffer reports whether a holder without a history ID may take view.
 func (h *ViewHolder) recordOffer(source NodeID, view *View) bool {
-	if view.HistoryID == "" {
+	// A view of a release without history IDs would keep an empty node out of a new bootstrap, so that needs a majority too.
+	if current := h.Get(); view.HistoryID == "" && (view.BootstrapVersion != 0 || current.Version != 0) {
 		member, _ := view.FindNode(source)
-		return member.Role == Sequencer
+		return member.Role == Sequencer && view.BootstrapVersion >= current.BootstrapVersion
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.offeredHistoryIDs[source] = view.HistoryID
-	return view.HasVoterMajority(func(voter NodeID) bool { return h.offeredHistoryIDs[voter] == view.HistoryID })
+	return view.HasVoterMajority(func(voter NodeID) bool {
+		offered, hasOffered := h.offeredHistoryIDs[voter]
+		return hasOffered && offered == view.HistoryID
+	})
 }
 
 // Update installs view if it is a newer version, of the same cluster and history. A holder without

@@ -7,7 +7,7 @@ var historyMutations = []mutation{
 	{"nodes of two histories exchange data", "server/node/history_rule.go",
 		"return senderHistoryID == receiverHistoryID\n", "return true\n"},
 	{"one voter gives a node its history ID", "model/cluster/holder.go",
-		"return h.offeredHistoryIDs[voter] == view.HistoryID",
+		"offered, hasOffered := h.offeredHistoryIDs[voter]\n\t\treturn hasOffered && offered == view.HistoryID",
 		"member, _ := view.FindNode(source); return member.Role == Sequencer && !member.Spare"},
 	{"a sequencer ignores the history ID in its log", "server/sequencer/sequencing/history.go",
 		"case m.hasUnappliedHistoryID(offered.HistoryID):", "case false:"},
