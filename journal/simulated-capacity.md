@@ -62,7 +62,7 @@ The rules of [late-is-not-dead.md](late-is-not-dead.md) and [rounds.md](rounds.m
 Without the writers' window, seed 1 gives 239/s of 279, and with timed resends seed 10 gives 173 of 210. These two, the first four rows, and an absolute lag timeout remain as mutants.
 
 The fixes cost time in rarer faults. A shard that is silent on all three replicas is left after about 2 s instead of 0.4 s.
-An indexer that was behind in the last 3 s takes 500 ms longer to leave a paused resolver.
+An indexer that was behind in the last 3 s leaves a paused resolver after 450 ms instead of about 200 ([feed-failover.md](feed-failover.md)).
 
 ## Tried and removed
 

@@ -70,6 +70,44 @@ func TestLiveStreamLeavesAFaultyResolverAndReturns(t *testing.T) {
 	}
 }
 
+func TestLiveStreamLeavesASecondPausedResolverAfterMaxBacklogGap(t *testing.T) {
+	s := startCurrentSimulation(t)
+	for range 2 {
+		s.resolvers[s.machine.sources.current-1].isPaused = true
+		faultPosition := s.position
+		s.runFor(maxBacklogGap + 3*TickInterval)
+		require.Greater(t, s.outcomeHead.Position, faultPosition)
+	}
+}
+
+func TestLiveStreamFindsAResolverThatCatchesUpAfterTheSourceFailed(t *testing.T) {
+	for _, isDisconnected := range []bool{false, true} {
+		t.Run(fmt.Sprint("isDisconnected=", isDisconnected), func(t *testing.T) {
+			for outage := 3 * time.Second; outage < 4*time.Second; outage += 100 * time.Millisecond {
+				s := startCurrentSimulation(t)
+				s.changesPerStep = 0
+				s.runFor(time.Second)
+				for index := range s.resolvers {
+					s.resolvers[index] = fakeResolver{isStalled: true}
+				}
+				failed, last := s.machine.sources.current, s.machine.sources.resolvers[resolverCount-1].id
+				if s.resolvers[failed-1].isPaused = true; isDisconnected {
+					s.runFor(5 * time.Millisecond)
+					s.machine.HandleDisconnect(s.now, protocol.AddressOf(failed))
+				}
+				s.runFor(outage)
+				s.watchCount = 0
+				s.runFor(time.Second)
+				require.LessOrEqual(t, s.watchCount, 4*resolverCount)
+				s.position++
+				s.resolvers[last-1].isStalled = false
+				s.runFor(400 * time.Millisecond)
+				require.Equal(t, s.position, s.outcomeHead.Position, "after an outage of %s", outage)
+			}
+		})
+	}
+}
+
 func TestNoStreamMovesWhileAllResolversAreLate(t *testing.T) {
 	s := startCurrentSimulation(t)
 	streamID := s.machine.streams[protocol.LiveLane].id

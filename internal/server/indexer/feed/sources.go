@@ -14,6 +14,8 @@ const (
 	silenceTimeout = 500 * time.Millisecond
 	// The live stream's source has lagAllowance, and three times the round trip of the probe, to match another resolver's response.
 	lagAllowance = 70 * time.Millisecond
+	// maxBacklogGap replaces lagAllowance as the silence that is allowed to the source of a stream that has recently been behind.
+	maxBacklogGap = 450 * time.Millisecond
 	// A resolver that a stream has left, or that has disagreed, is tried again after returnDelay. That spreads the indexers again.
 	returnDelay = 3 * time.Second
 )
@@ -47,8 +49,11 @@ type lagCheck struct {
 	position uint64
 	// deadline is later than overdueAt for a stream that has recently been behind: a backlog comes in large messages, with long gaps.
 	probedAt, overdueAt, deadline time.Duration
+	// From overdueAt on, the source is left if maxSilence has passed since its last message, and since lagMoveAt.
+	// It does not count from probedAt, so that a late probe does not prolong a failover.
+	maxSilence time.Duration
 	// A probe overtakes a backlog of the feed, so another resolver always looks better to an indexer that is slow itself. That backlog
-	// must not be sent twice: from the deadline on the source is told to stop, and it is left once it confirms that, or is silent.
+	// must not be sent twice: from the deadline on the source is told to stop, and it is left once it confirms that.
 	isStopping, hasStopped bool
 }
 
@@ -61,6 +66,8 @@ type sourceTable struct {
 	current cluster.NodeID
 	// lag is nil while nothing speaks against current.
 	lag *lagCheck
+	// lagMoveAt is when a lagCheck last moved the stream. Other moves do not restart maxSilence: their target may have failed too.
+	lagMoveAt time.Duration
 	// progressAt is when the live stream last advanced or moved. The probes of stalls are paid for by probeDebtEnd.
 	progressAt, probeDebtEnd time.Duration
 	disagreements            []disagreement
@@ -101,8 +108,9 @@ func (t *sourceTable) recordStatus(now time.Duration, sender *source, status *pr
 		isBetter := current != nil && (current.position < status.Position || current.isAwaited() && sender.isCurrent)
 		if isBetter && (t.lag == nil || !t.lag.isStopping && overdueAt < t.lag.overdueAt) {
 			t.lag = &lagCheck{position: status.Position, probedAt: sender.probedAt, overdueAt: overdueAt, deadline: overdueAt}
-			if now < current.stableTime {
+			if t.lag.maxSilence = overdueAt - sender.probedAt; now < current.stableTime {
 				t.lag.deadline += silenceTimeout
+				t.lag.maxSilence = maxBacklogGap + 3*(now-sender.probedAt)
 			}
 		}
 	}
@@ -125,13 +133,10 @@ func (t *sourceTable) checkLag(now time.Duration) bool {
 	for _, resolver := range t.resolvers {
 		resolver.stableTime = max(resolver.stableTime, now+returnDelay)
 	}
-	if now < t.lag.deadline {
-		return false
-	}
-	if !t.lag.isStopping {
+	if now >= t.lag.deadline && !t.lag.isStopping {
 		t.lag.isStopping, current.isWatchCurrent = true, false
 	}
-	return t.lag.hasStopped || now-current.heardAt >= t.lag.deadline-t.lag.probedAt
+	return t.lag.hasStopped || now-max(current.heardAt, t.lagMoveAt) >= t.lag.maxSilence
 }
 
 func (t *sourceTable) getBestPosition(now time.Duration) (position uint64) {
@@ -175,7 +180,9 @@ func (t *sourceTable) chooseSource(now time.Duration, lane int, head change.Head
 		if previous := t.find(t.current); previous != nil {
 			previous.stableTime, previous.isCurrent = now+returnDelay, false
 		}
-		t.current, t.lag, t.progressAt = chosen, nil, now
+		if t.current, t.lag, t.progressAt = chosen, nil, now; isLagging {
+			t.lagMoveAt = now
+		}
 	}
 	return chosen
 }

@@ -13,6 +13,9 @@ const minWatchInterval, maxWatchInterval = protocol.FeedKeepAlive / 2, protocol.
 
 const stallProbeBurst = 4
 
+// While the source cannot feed the stream, the intervals stop doubling at maxFailoverInterval: an alternative may catch up at any time.
+const maxFailoverInterval = maxWatchInterval / 4
+
 // watchState is a source's part of the schedule of WatchFeed.
 type watchState struct {
 	watchedAt time.Duration
@@ -43,18 +46,23 @@ func (m *Machine) sendWatches(now time.Duration) {
 	}
 }
 
-// takeStallProbe reports whether current and an alternative must be probed now. A silent source is exempt from the limit.
+// takeStallProbe reports whether current and an alternative must be probed now.
+// A source that is silent, or behind the stream, is exempt from the limit.
 func (t *sourceTable) takeStallProbe(now time.Duration, current *source) bool {
 	since, isSilent := t.progressAt, now >= current.heardAt+protocol.FeedKeepAlive+minWatchInterval
 	if isSilent {
 		since = max(since, current.heardAt+protocol.FeedKeepAlive)
+	}
+	interval, needsFailover := max(current.watchedAt-since, minWatchInterval), isSilent || !current.isCurrent
+	if needsFailover {
+		interval = min(interval, maxFailoverInterval)
 	} else if t.probeDebtEnd >= now+stallProbeBurst*maxWatchInterval {
 		return false
 	}
-	if now < max(current.watchedAt, since)+max(current.watchedAt-since, minWatchInterval) {
+	if now < max(current.watchedAt, since)+interval {
 		return false
 	}
-	if current.isWatchCurrent = false; !isSilent {
+	if current.isWatchCurrent = false; !needsFailover {
 		t.probeDebtEnd = max(t.probeDebtEnd, now) + maxWatchInterval
 	}
 	return true
