@@ -54,3 +54,15 @@ moved back and forth between two such resolvers every 200 to 700 ms, because a k
 | Compare the sent position with another resolver's head | Rejected on paper: a head says nothing about reads, so every catch-up would move. |
 | A timeout that doubles | Rejected on paper: it moves streams when all reads are slow, and discards the read in progress. |
 | Request the stream from a second resolver too | Chosen. Only a Feed is evidence, and the source has a lead of 500 ms. With reads of 3 s everywhere, no stream moves, and only the first read is repeated. |
+
+## Failovers of over 700 ms
+
+Of 100,000 simulator seeds at 9b99979, 134 left an indexer without a position for 700 ms after its source failed. Each was replayed with the fixes switched on from that failure, so that its history stayed the same.
+
+| Cause | Fix | Seeds that pass |
+| --- | --- | --- |
+| The 500 ms for a backlog counted from the probe, which comes 150 to 300 ms after the failure. | Silence counts from the source's last message. | 121 |
+| Probes backed off to one a second while no alternative was current, and missed one that caught up. | At most 250 ms apart while the source is silent or behind the stream. | all 134 |
+
+**Two wrong guesses.** Counting only from the last message failed 7 of 8 overload seeds with slow indexers, against 1 before: just after a move, that message is an old response to a probe, and the backlog is on its way.
+Restarting the count at every move failed one of the 134, in which two resolvers crashed together. So only a move for lag restarts it.
