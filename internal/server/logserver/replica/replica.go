@@ -129,9 +129,7 @@ func (r *Replica) handleMessage(now time.Duration, from protocol.Address, messag
 	case *protocol.QueryRecord:
 		r.respondFromStorage(from, func(reader logstore.RecordReader) protocol.Message { return readChangeState(reader, message) })
 	case *protocol.FetchHeaders:
-		r.respondFromStorage(from, func(reader logstore.RecordReader) protocol.Message {
-			return readHeaders(reader, message, r.Limits.ResponseBytes)
-		})
+		r.handleFetchHeaders(from, message)
 	}
 }
 

@@ -55,9 +55,28 @@ func readRecords(reader logstore.RecordReader, request *protocol.PullRecords, bu
 	return response
 }
 
-func readHeaders(reader logstore.RecordReader, request *protocol.FetchHeaders, budget int) *protocol.Headers {
+// handleFetchHeaders substitutes a segment's end for an anchor past it that this replica lacks. A resolver's anchor is a
+// durable tail, but a writer may close the segment below it, and the records past an end are never copied or repaired.
+func (r *Replica) handleFetchHeaders(from protocol.Address, request *protocol.FetchHeaders) {
+	ends := map[protocol.SegmentID]protocol.Prefix{}
+	for _, requested := range request.Ranges {
+		if s := r.segments.byID[requested.Segment]; s != nil && s.Closed && requested.Anchor.Last > s.End {
+			ends[s.ID] = s.GetCommitted()
+		}
+	}
+	r.respondFromStorage(from, func(reader logstore.RecordReader) protocol.Message {
+		return readHeaders(reader, request, ends, r.Limits.ResponseBytes)
+	})
+}
+
+func readHeaders(
+	reader logstore.RecordReader, request *protocol.FetchHeaders, ends map[protocol.SegmentID]protocol.Prefix, budget int,
+) *protocol.Headers {
 	response := &protocol.Headers{Nonce: request.Nonce}
 	for _, requested := range request.Ranges {
+		if end, isClosed := ends[requested.Segment]; isClosed && !holdsAnchor(reader, requested.Segment, requested.Anchor) {
+			requested.Last, requested.Anchor = min(requested.Last, end.Last), end
+		}
 		run := protocol.HeaderRun{Segment: requested.Segment, First: requested.First}
 		readPrefix(reader, requested, &budget, func(sequence uint64, link protocol.Link) (int, error) {
 			header, err := reader.ReadHeader(run.Segment, sequence)

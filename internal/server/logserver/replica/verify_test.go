@@ -76,6 +76,24 @@ func TestDifferingReplicaServesNothingOfACommittedPrefix(t *testing.T) {
 	}
 }
 
+func TestEndReplacesTheAnchorOfAHeaderFetchThatLiesPastIt(t *testing.T) {
+	shard, a, segment := splitSegment(t, 5)
+	segment.Closed, segment.End, segment.EndHash = true, 4, computeHash(segment, 4)
+	lostAnchor := protocol.Prefix{Last: 6, Hash: computeHash(segment, 6)}
+	ranges := []protocol.SegmentRange{{Segment: segment.ID, First: 1, Last: 6, Anchor: lostAnchor}}
+	for _, server := range shard.servers[:3] {
+		server.Step(shard.now, sequencerAddress, &protocol.SegmentStates{After: noPage, Known: []protocol.SegmentState{*segment}})
+		server.Step(shard.now, indexerAddress, &protocol.FetchHeaders{Ranges: ranges})
+		server.storage.CompleteReads(shard.now, server.Replica)
+		if runs := takeMessages[protocol.Headers](shard)[0].Runs; server == a {
+			require.Empty(t, runs, "its records contradict the end")
+		} else {
+			require.Len(t, runs, 1)
+			require.Equal(t, listHashes(segment, 4), runs[0].Hashes)
+		}
+	}
+}
+
 func TestEmptiedReplicaCannotAgreeWithBothOfItsPeers(t *testing.T) {
 	shard, _, segment := splitSegment(t, 8)
 	emptied := shard.servers[2]

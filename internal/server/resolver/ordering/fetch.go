@@ -136,9 +136,16 @@ func (b *fetchBuilder) isFull() bool {
 	return len(b.ranges) >= maxRangesPerFetch || b.headerCount >= b.headerLimit
 }
 
+// add anchors the cut records at the cut. The durable tail may lie past the segment's end, where no replica need hold it.
 func (b *fetchBuilder) add(state *segment, last uint64) {
 	last = min(last, state.held+b.headerLimit-b.headerCount)
-	b.ranges = append(b.ranges, protocol.SegmentRange{Segment: state.id, First: state.held + 1, Last: last, Anchor: state.getAnchor(last)})
+	first := state.held + 1
+	for _, anchor := range [...]protocol.Prefix{{Last: state.cut, Hash: state.cutHash}, {Last: state.durable, Hash: state.durableHash}} {
+		if rangeLast := min(last, anchor.Last); first <= rangeLast {
+			b.ranges = append(b.ranges, protocol.SegmentRange{Segment: state.id, First: first, Last: rangeLast, Anchor: anchor})
+			first = rangeLast + 1
+		}
+	}
 	b.segments, b.headerCount = append(b.segments, state), b.headerCount+last-state.held
 	state.isFetching = true
 }

@@ -73,14 +73,6 @@ func (s *segment) getHash(sequence uint64) change.RunningHash {
 	return s.headers[sequence-s.taken-1].hash
 }
 
-// getAnchor returns a durable prefix that includes sequence.
-func (s *segment) getAnchor(sequence uint64) protocol.Prefix {
-	if sequence <= s.cut {
-		return protocol.Prefix{Last: s.cut, Hash: s.cutHash}
-	}
-	return protocol.Prefix{Last: s.durable, Hash: s.durableHash}
-}
-
 type logState struct {
 	// cut is the log's last sequence in a received cut, and segment the one that holds it, if known.
 	cut     uint64

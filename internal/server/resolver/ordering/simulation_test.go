@@ -142,6 +142,9 @@ func (sim *simulation) respondToFetch(node cluster.NodeID, request *protocol.Fet
 	response, budget := &protocol.Headers{Nonce: request.Nonce}, headersPerResponse
 	for _, requested := range request.Ranges {
 		require.Equal(sim, getShard(requested.Segment), uint32(node-11)/3+1)
+		if requested.Anchor.Last > sim.durable[getLog(requested.Segment)] {
+			continue
+		}
 		headerRun := protocol.HeaderRun{
 			Segment: requested.Segment, First: requested.First, PreviousHash: getHash(requested.Segment, requested.First-1),
 		}
