@@ -30,6 +30,8 @@ type catalog struct {
 	// pagedAll means that the cursor has reached the last segment once; checkedAll,
 	// that all those segments have been compared with the disk too.
 	pagedAll, checkedAll bool
+	// hasNextPage means that the page that last moved the cursor was not the last one. A stale sequencer does not clear it.
+	hasNextPage bool
 }
 
 // isRetired reports whether a segment that is not in memory is known to be closed.
@@ -50,7 +52,7 @@ func (c *catalog) applyView(view *cluster.View, isNewShard bool) {
 		c.lastSegment = drain.LastSegment
 	}
 	if isNewShard {
-		c.pagedAll, c.checkedAll = false, false
+		c.pagedAll, c.checkedAll, c.hasNextPage = false, false, false
 	}
 }
 
@@ -58,6 +60,9 @@ func (c *catalog) restartPaging(shard cluster.ShardID) {
 	c.previousCursors[shard] = max(c.previousCursors[shard], c.cursors[shard])
 	c.cursors[shard], c.pagedAll, c.checkedAll = 0, false, false
 }
+
+// isPaging reports whether the next page is due as soon as there is memory for it, and not only at the next poll.
+func (c *catalog) isPaging() bool { return !c.pagedAll || c.hasNextPage }
 
 // isPollRound reports whether this round sends the queries that no stalled tail causes.
 func (r *Replica) isPollRound() bool { return r.roundNumber%(idleRounds*r.stride) == 0 }
@@ -89,7 +94,7 @@ func (c *catalog) buildPageQuery(shard cluster.ShardID) *protocol.QuerySegments 
 }
 
 func (r *Replica) sendQueries(ids []protocol.SegmentID) {
-	needsPage := r.shard != 0 && (!r.catalog.pagedAll || r.isPollRound()) && !r.isPagingPaused()
+	needsPage := r.shard != 0 && (r.catalog.isPaging() || r.isPollRound()) && !r.isPagingPaused()
 	r.catalog.querySequencers(r.shard, ids, needsPage)
 }
 
@@ -119,7 +124,7 @@ func (r *Replica) handleSegmentStates(from protocol.Address, message *protocol.S
 		state := &message.Page[index]
 		r.mergeState(state)
 		if state.ID > r.catalog.cursors[r.shard] {
-			r.catalog.cursors[r.shard], r.stalls.pagingRounds = state.ID, 0
+			r.catalog.cursors[r.shard], r.catalog.hasNextPage, r.stalls.pagingRounds = state.ID, !message.LastPage, 0
 			if state.Closed {
 				r.roundCounts.backlogCount++
 			}

@@ -88,3 +88,23 @@ func TestHealthReportsStalledCopying(t *testing.T) {
 	shard.runFor(15 * time.Second)
 	require.Empty(t, c.GetHealth().Detail)
 }
+
+func TestPagingResumesAfterAPauseWithoutWaitingForAPoll(t *testing.T) {
+	shard, a, b, c := newTestShard(t, 1)
+	shard.limits = Limits{PageSegments: 2, ClosedSegments: 2}
+	c.restart()
+	shard.runFor(time.Second)
+	require.False(t, c.GetHealth().Backfilling)
+
+	const pageCount = 20
+	shard.addClosedSegments(pageCount*shard.limits.PageSegments, a, b)
+	shard.runFor(pageCount / 2 * idleRounds * roundLength)
+	for _, segment := range shard.segments {
+		c.requireRecords(segment, 1)
+	}
+
+	const pollCount = 5
+	queryCount := c.catalog.queryCount
+	shard.runFor(pollCount * idleRounds * roundLength)
+	require.Equal(t, queryCount+pollCount, c.catalog.queryCount, "only polls follow the last page")
+}

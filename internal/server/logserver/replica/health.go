@@ -51,7 +51,7 @@ const reportedStallRounds = int(10 * time.Second / roundLength)
 // countStalls ends a round. Progress resets a count where it happens.
 func (r *Replica) countStalls() {
 	r.stalls.pagingRounds++
-	if r.shard == 0 || r.catalog.pagedAll && r.roundCounts.unlistedCount == 0 && !r.isPagingPaused() {
+	if r.shard == 0 || !r.catalog.isPaging() && r.roundCounts.unlistedCount == 0 && !r.isPagingPaused() {
 		r.stalls.pagingRounds = 0
 	}
 	r.stalls.copyingRounds++

@@ -169,7 +169,8 @@ func (r *Replica) countRoundsBeforeIdleWork() uint64 {
 
 // isIdle reports whether the round that has just run left nothing to retransmit or to wait for.
 func (r *Replica) isIdle() bool {
-	return r.roundCounts.unsettledCount == 0 && len(r.filler.fills) == 0 && (r.catalog.checkedAll || r.shard == 0) &&
+	return r.roundCounts.unsettledCount == 0 && len(r.filler.fills) == 0 &&
+		(r.catalog.checkedAll && !r.catalog.isPaging() || r.shard == 0) &&
 		!slices.ContainsFunc(r.peers.members, func(p peer) bool { return p.silent })
 }
 
