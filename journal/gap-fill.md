@@ -51,3 +51,6 @@ backfill or between two pages, the pause never ended. The simulator never had th
 A higher limit only moves the stall. Evicting segments ahead of the cursor would lose the fact that they are sealed. So the pause counts only segments behind the
 cursor. It also leaves out those whose records both peers lack, because 8,192 lost segments stopped the copying of every later one. Segments ahead of the cursor
 have no fixed bound: they grow with the closes during a backfill. So 10 s without a page now shows in the status.
+
+After the first complete pass, paused paging resumed only at the next poll. With a control stride of 3 and a limit of 2 segments, that was 2 segments in about 3 s,
+and 7 of 100,000 seeds did not converge in time. A server now remembers that its last page had a successor, and asks for it in the next round. An idle server polls as before.

@@ -65,5 +65,8 @@ On a log server, outside its mutex, `BenchmarkRunningHash` takes 0.16 µs for a 
 - The simulator found that a full disk left the last submitted hash ahead of the tail, so the replica could never fill again.
 - It also found that an agreed prefix below two different tails is not cut if its first reports are lost, because a repeat starts at the peers' tails.
   Repeating every hash would let a broken writer load the aggregators for ever, so such a prefix waits for its segment's close.
+- One seed in 100,000 never published acknowledged saves. A segment was durable through 134 and closed at 132, and no member still held 134, the anchor of every header fetch.
+  A log server now substitutes the end for such an anchor. It forgets the end at retirement, so a resolver also anchors cut records at the cut.
+  Fetching without an anchor could commit the records of a single replica, and forwarding the end would add a field to every report.
 - The simulator's disk is a map, so only real processes showed that reads of large records used the old offset of the block table.
 - The mutant without a check of the seal after a flush survived 400 seeds, because the response to a seal now waits for the flush. It now removes both rules.
