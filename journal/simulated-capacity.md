@@ -58,6 +58,7 @@ The rules of [late-is-not-dead.md](late-is-not-dead.md) and [rounds.md](rounds.m
 | A resolver fetches a header that is 40 ms late | It was still unread, in that resolver's own queue. | 243/s of 279 | The delay follows that of recent fetches. |
 | A writer compares indexers only while it gets no outcome | One that is seconds behind still sends them steadily. | seed 67 kept a backlog for 8 s | also when outcomes are 1 s late |
 | The leader yields when a node misses its acknowledgements | They waited behind the cuts to one slow resolver. | an election in one of three seeds, with an earlier model; none in 33 with the final one | Any message counts. |
+| While aggregators are late, a resolver accepts a segment's direct reports in one second of 8 | The aggregators' queues were longer still, so a segment waited up to 7 s. | an agent starves in 1 of 13 seeds | one second of 4 |
 
 Without the writers' window, seed 1 gives 239/s of 279, and with timed resends seed 10 gives 173 of 210. These two, the first four rows, and an absolute lag timeout remain as mutants.
 

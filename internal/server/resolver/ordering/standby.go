@@ -44,7 +44,7 @@ func (m *Machine) probePrimary(now time.Duration, standby protocol.Address, repo
 // filterBypass drops most tails that a log server sends past aggregators which are only late: their headers are
 // on the way, and would be fetched too. Every segment has its turn, in case a replica cannot reach those aggregators.
 func (m *Machine) filterBypass(now time.Duration, message *protocol.ReportTails) *protocol.ReportTails {
-	const turnCount = 8
+	const turnCount = 4
 	if len(message.Segments) == 0 || now >= m.aggregatedUntil[message.Segments[0].Shard] {
 		return message
 	}

@@ -121,6 +121,17 @@ func TestBypassCausesFetchesOnlyOnceTheAggregatorsAreSilent(t *testing.T) {
 	sim.requireDrained(round.HedgeDelay)
 }
 
+func TestBypassFilterDelaysNoSegmentBeyondThreeLeases(t *testing.T) {
+	sim := newSimulation(t, 1, Config{})
+	sim.machine.aggregatedUntil[1] = time.Hour
+	for segment := range protocol.SegmentID(16) {
+		bypass := &protocol.ReportTails{Segments: []protocol.SegmentReport{{Segment: segment, Shard: 1}}, Repeated: true}
+		for now := time.Duration(0); len(sim.machine.filterBypass(now, bypass).Segments) == 0; now += round.Lease {
+			require.Less(t, now, 3*round.Lease, "segment %d", segment)
+		}
+	}
+}
+
 func TestLogServerIsWatchedOnlyWhileBothAggregatorsAreSilent(t *testing.T) {
 	sim := newSimulation(t, 1, Config{})
 	view := sim.config.Views.Get().Clone()
