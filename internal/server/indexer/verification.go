@@ -61,7 +61,8 @@ func (v *contentVerifier) verifyContent(ctx context.Context, request *protocol.V
 	}
 	problem := fmt.Sprintf("the version of %q that %s saved at position %d %v; revert that change, or put the file with base version %[3]d",
 		entry.Path, v.describeAgent(ctx, entry.Version), entry.Version, err)
-	if v.isLive(ctx, *request) {
+	// Another member's verdict cancels this call, and problem may then lack the agent.
+	if ctx.Err() == nil && v.isLive(ctx, *request) {
 		v.mutex.Lock()
 		defer v.mutex.Unlock()
 		if len(v.problems) < maxReportedFileCount {
