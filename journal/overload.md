@@ -65,3 +65,53 @@ At 540 saves/s, turns by agent cut an agent's longest wait for an outcome from 2
 At ten times the capacity, the goodput is 65 to 80% of it, and an agent can still wait over 20 s. The machine was three to four times as loaded in those runs as in the one with 279, so the cost of turns by
 agent is not known. Dials that are never served take about a fifth of the processor. The likely cause of the wait is that a busy agent's saves queue in the client behind hundreds of its own reads,
 where the gateway cannot see them. Refusing requests early was not tried: the load generator retries after 20 ms.
+
+## Turns between clients
+
+After the changes above, an HTTP agent still waited 23 to 32 s at ten times the capacity, and a Go agent 8 to 13 s in `scripts/bench-writes.sh BINARY deep-overload`.
+The runs below had pinned cores and a high priority on a machine with a load average of 25 to 350. Rates vary by a third between equal runs. Each figure is one run.
+
+### HTTP
+
+`scripts/bench-overload.sh` with the gateway on one core, 100 agents, and 3,000 to 4,000 saves/s for 12 s. The rows are cumulative, except the two marked as rejected.
+
+| Change | Outcomes/s | Longest wait, s | New connections |
+| --- | --- | --- | --- |
+| before | 134 | 14, the whole run | 20,665 |
+| The generator has 32 connections for each agent, and sends saves in order | 500, 388, 439 | 7.5, 8.3, 3.2 | 3,130 |
+| Rejected: no limit on handshakes | 429 | 3.0 | 2,828 |
+| Rejected: the same, with the old generator | 71 | 16, the whole run | 16,800 |
+| 4,096 handshakes pass before the limit; a large file takes a turn for each MiB (measured together) | 316 | 5.0 | 2,747 |
+| Reads take turns by `Cutlog-Client-Id`, at the indexers too | 394 | 3.6 | 2,856 |
+| The generator has 16 connections (60 s) | 409 | 2.7 | 1,622 |
+
+Most of the collapse was the load generator's. Go's `http.Transport` dials for every waiting request, and keeps the dial when the request finds another connection. Each save was a goroutine,
+so later saves took all of an agent's connections, and waited on them for a predecessor that had none. The Python client has one save in flight, and the Go client two connections to a node.
+The `sequence_gap` refusals were the generator's too: it counted a response that it would have retried as a refusal if the run had just ended.
+Its caches of 3 MiB were too small for up to 256 edits in progress, and now grow with them; that gained nothing measurable (547 and 608, then 639 outcomes/s at slow log servers).
+
+The servers had three faults. A new connection waited behind every pool's growth, at 100 handshakes a second. A file of 2 MiB needed 32 bulk turns of 230 ms.
+And a connection that had carried no save was a flow of its own.
+
+### Saves
+
+`deep-overload` for 15 s: all servers on two cores, 1,000 clients, 60,000 saves/s. The median save waited 7.4 s for its acknowledgement, in the log servers' sockets. A connection's goroutine reads until its socket
+is empty or its 10 ms are over, so one round of the clients took seconds, and flushes and reports waited in that round. The writer's window saw none of it, because it measured from the acknowledgement.
+
+| Design | Outcomes/s | Longest wait, s |
+| --- | --- | --- |
+| before | 12,200 | 8.4 |
+| a log keeps one batch in flight (rejected) | 6,900 | 13.7 |
+| the window measures from admission | 6,200 | 11.0 |
+| clients take turns of 16 messages | 11,000 | 5.3 |
+| both | 9,800 | 3.0 |
+| and a turn ends after 64 KiB | 12,600, 17,900, 12,400, 9,500 | 16.4, 4.8, 5.2, 4.1 |
+| and a late acknowledgement halves the window (chosen) | 12,300, 14,700 | 2.6, 3.1 |
+
+One batch in flight bounds nothing, because the next batch holds everything that has waited. The byte bound is for the campaign's larger records: with slow log servers it gave 978 outcomes/s and 5.0 s,
+against 639 and 6.7 s. That run, and the one with the unexplained wait of 16.4 s, also kept windows for longer when the history stalled. The last two rows alternated in their last two runs.
+
+### Not solved
+
+- At the start of an overload, most Go clients connect to a gateway to announce their acknowledgements, as if ordering were down.
+- None of these runs had an election, so the consensus timeouts are unchanged. A leader that gets no processor for 130 ms is still replaced.
