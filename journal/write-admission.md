@@ -44,6 +44,24 @@ delays acknowledgements for up to 5 s, while the window reopens.
 None of these runs had an election. In alternating runs with 8 s bursts, two of six runs of the old code had 4 and 8, and none of the new code had any.
 Capacity is not one number: records that waited in a writer travel together, so goodput rises with the backlog. The first second of a burst reaches only 5,000 to 10,600.
 
+## Saves that outlasted a failover
+
+Of 100,000 simulator seeds, 23 did not finish their saves within 15 s of a single failure. A sample of their traces showed these causes.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| Indexers were compared only by position | One without a resolver kept its subscribers while the history was idle | At equal positions, the one that lags is worse |
+| The window shrank on any latency | 2 records in flight, and 60 saves/s, in an otherwise idle cluster | It shrinks only if 32 positions were ordered during the wait |
+| Without aggregators, only stalled tails reached a resolver | 2 records of a log in 1.2 s | The resolver subscribes to the log server |
+| A refusal paused a replica, even once it was idle | 1 or 2 records in 45 ms | An acknowledgement during the pause releases one record |
+| A cut that overtook another was discarded | A rewind for every few cuts | Cuts within the window are kept |
+| A simulated caller abandoned each gap response | 6 correct responses, each within 1 s | The check counts one that comes within the longest timeout |
+
+A larger minimum window was not tried: under overload, every agent would add it to the backlog.
+The scenarios of the 11 seeds with a backlog, with 605 other random streams, failed 35 times before these changes and 5 times after. The changes were not measured separately.
+The 5 have a header budget of 2,000 bytes and flushes of up to 30 ms, so they order fewer saves than they are offered. In one, the only
+reachable resolver was still rebuilding, although the status had listed no problem.
+
 ## Misses
 
 - The 34 s of starvation in one run is not explained.
