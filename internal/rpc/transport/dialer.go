@@ -42,14 +42,16 @@ const (
 	// unacknowledgedTimeout closes a connection across a silent partition. TCP's
 	// own backoff would keep it stalled long after the partition heals.
 	unacknowledgedTimeout = 4 * time.Second
-	maxIdleConnections    = 256
+	// keepAliveTime replaces Go's 15 s, which is less than the time between a slow agent's reads from one of many indexers.
+	keepAliveTime      = time.Minute
+	maxIdleConnections = 256
 )
 
-var tcpDialer = tcpstats.Dialer{Timeout: connectTimeout, Control: configureSocket}
+var tcpDialer = tcpstats.Dialer{Timeout: connectTimeout, KeepAlive: keepAliveTime, Control: configureSocket}
 
 // Listen opens a node's port.
 func Listen(ctx context.Context, address string) (net.Listener, error) {
-	config := net.ListenConfig{Control: configureSocket}
+	config := net.ListenConfig{KeepAlive: keepAliveTime, Control: configureSocket}
 	config.SetMultipathTCP(false)
 	listener, err := config.Listen(ctx, "tcp", address)
 	if err != nil {
