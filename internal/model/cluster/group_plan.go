@@ -8,6 +8,10 @@ import (
 // MinGroupHostCount hosts let a group, or the resolvers, tolerate the loss of one.
 const MinGroupHostCount = 2
 
+// Beyond maxPairCount groups, each has three indexers. Among so many, some pair has two slow
+// machines, and the survivor of a pair cannot carry a burst (journal/burst.md).
+const maxPairCount, largeGroupSize = 16, 3
+
 // LeaveRule reports whether an indexer may leave for another group. remainder is its group without it.
 type LeaveRule func(indexer NodeID, wasMember bool, remainder Group) bool
 
@@ -24,7 +28,7 @@ type groupPlanner struct {
 	unassigned []NodeID
 }
 
-// PlanGroups returns the next step from v.Groups toward as many redundant groups as the indexers allow, with equal shares of the slots.
+// PlanGroups returns the next step from v.Groups toward as many full groups as the indexers allow, with equal shares of the slots.
 // It changes no slot's owner, and gives no member to a group that owns slots: those steps need proofs.
 func (v *View) PlanGroups(mayLeave LeaveRule) []Group {
 	p := &groupPlanner{view: v, groups: cloneGroups(v.Groups), mayLeave: mayLeave}
@@ -74,7 +78,7 @@ func (p *groupPlanner) pruneGroups() {
 func (p *groupPlanner) repairGroups() {
 	for index := range p.groups {
 		for !p.isRedundant(p.groups[index]) {
-			taken := p.takeIndexer(p.listRemaining(p.groups[index]))
+			taken := p.takeIndexer(p.listRemaining(p.groups[index]), MinGroupHostCount)
 			if taken == 0 {
 				break
 			}
@@ -83,17 +87,31 @@ func (p *groupPlanner) repairGroups() {
 	}
 }
 
-// formGroup changes nothing unless it finds two indexers.
+// formGroup changes nothing unless it finds all the indexers of a new group.
 func (p *groupPlanner) formGroup() bool {
 	trial := *p
 	trial.groups, trial.unassigned = cloneGroups(p.groups), slices.Clone(p.unassigned)
-	first := trial.takeIndexer(nil)
-	second := trial.takeIndexer([]NodeID{first})
-	if first == 0 || second == 0 {
+	size, members := MinGroupHostCount, []NodeID(nil)
+	if len(p.groups) >= maxPairCount {
+		size = largeGroupSize
+	}
+	indexerCount := len(p.unassigned)
+	for _, group := range p.groups {
+		indexerCount += len(p.listRemaining(group))
+	}
+	if size == largeGroupSize && indexerCount < size*(len(p.groups)+1) {
 		return false
 	}
+	for range size {
+		taken := trial.takeIndexer(members, size)
+		if taken == 0 {
+			return false
+		}
+		members = append(members, taken)
+	}
 	*p = trial
-	p.appendGroup(min(first, second), max(first, second))
+	slices.Sort(members)
+	p.appendGroup(members...)
 	return true
 }
 
@@ -105,14 +123,18 @@ func (p *groupPlanner) appendGroup(members ...NodeID) {
 	p.groups = append(p.groups, Group{ID: id, Members: members})
 }
 
-// takeIndexer returns an indexer on another host than those of peers, or 0. It is unassigned, or leaves a group that stays redundant.
-func (p *groupPlanner) takeIndexer(peers []NodeID) NodeID {
+// takeIndexer returns an indexer on another host than those of peers, or 0.
+// It is unassigned, or leaves a group that stays redundant and keeps minSize indexers.
+func (p *groupPlanner) takeIndexer(peers []NodeID, minSize int) NodeID {
 	if chosen := p.chooseIndexer(p.unassigned, peers); chosen != 0 {
 		p.unassigned = deleteNode(p.unassigned, chosen)
 		return chosen
 	}
 	var surplus []NodeID
 	for _, group := range p.groups {
+		if len(p.listRemaining(group)) <= minSize {
+			continue
+		}
 		// The newest comes first, because it has the least data to lose.
 		for _, id := range slices.Backward(p.listRemaining(group)) {
 			remainder := group

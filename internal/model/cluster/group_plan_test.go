@@ -83,3 +83,21 @@ func TestEmbeddedResolversSpanHostsAndGroups(t *testing.T) {
 	view.Drains = []Drain{{Node: 1}, {Node: 6}}
 	require.Equal(t, []NodeID{1, 2, 3, 4, 5, 6, 7}, view.ListResolvers())
 }
+
+func TestLargeClusterHasGroupsOfThreeHoweverItGrew(t *testing.T) {
+	grown := new(View)
+	for indexerCount := 1; indexerCount <= 100; indexerCount++ {
+		addIndexer(grown, fmt.Sprint(indexerCount))
+		derived := (&View{Nodes: grown.Nodes}).ListGroups()
+		if grown.Groups = grown.ListGroups(); indexerCount == 1 {
+			continue
+		}
+		grown.Groups = grown.PlanGroups(AllowLeaving)
+		for _, groups := range [][]Group{derived, grown.Groups} {
+			require.Len(t, groups, max(min(indexerCount/2, 16), indexerCount/3))
+			for _, group := range groups {
+				require.InDelta(t, float64(indexerCount)/float64(len(groups)), len(group.ListIndexers()), 0.99, indexerCount)
+			}
+		}
+	}
+}

@@ -14,7 +14,11 @@ import (
 
 func makeView(groupCount int) *View {
 	view := &View{ClusterID: "c"}
-	for index := range 2 * groupCount {
+	size := MinGroupHostCount
+	if groupCount > maxPairCount {
+		size = largeGroupSize
+	}
+	for index := range size * groupCount {
 		addIndexer(view, fmt.Sprint(index))
 	}
 	view.Groups = view.ListGroups()
