@@ -114,7 +114,7 @@ against 639 and 6.7 s. That run, and the one with the unexplained wait of 16.4 s
 ### Not solved
 
 - In [the final runs](../docs/performance.md#overload), Go agents at slow indexers got 61 to 81% of a 12 s run's rate, and no less at ten times the capacity than at twice.
-  The likely cause is that reads cost more as delta chains grow.
+  The cause is unknown. The first guess was growing delta chains. But all nodes on one core carried 450 saves/s for 60 s, and only 354 and 375 in overload.
 - With the old generator for 20 s, the final servers gave 151 outcomes/s and the earlier ones 202, both with waits of 21 s. The burst of handshakes may be that difference.
 - `deep-overload` for 60 s gave 21,100 outcomes/s and a longest wait of 5.7 s. Its first two seconds had under 2,500 outcomes each.
 - At the start of an overload, most Go clients connect to a gateway to announce their acknowledgements, as if ordering were down.
