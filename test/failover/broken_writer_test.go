@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,70 +12,26 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
 // splitCount is large enough that a rebuild, which picks replicas at random, meets one that differs.
 const splitCount = 8 * cluster.ReplicaCount
 
-// brokenWriter owns one segment, and can send each of its replicas another record.
+// brokenWriter retries each request of a RawWriter.
 type brokenWriter struct {
-	t         *testing.T
-	endpoint  *transport.Endpoint
-	responses chan protocol.Message
-	segment   protocol.Segment
-	grant     protocol.Grant
-}
-
-func (w *brokenWriter) HandleMessages(_ protocol.Address, messages []protocol.Message) {
-	for _, message := range messages {
-		select {
-		case w.responses <- message:
-		default:
-		}
-	}
-}
-
-func (*brokenWriter) HandleDisconnect(protocol.Address) {}
-
-// exchangeMessage returns nil if node does not respond within a second.
-func (w *brokenWriter) exchangeMessage(node cluster.NodeID, message protocol.Message) protocol.Message {
-	w.endpoint.Send(protocol.AddressOf(node), message)
-	select {
-	case response := <-w.responses:
-		return response
-	case <-time.After(time.Second):
-		return nil
-	}
+	*testcluster.RawWriter
+	t *testing.T
 }
 
 func openBrokenWriter(t *testing.T, c *testcluster.Cluster, agent string) *brokenWriter {
-	w := &brokenWriter{t: t, responses: make(chan protocol.Message, 16)}
-	w.endpoint = transport.NewEndpoint(c.Connect(c.GetConfig().Token), w)
-	t.Cleanup(func() { w.endpoint.Close() })
-	testcluster.WaitUntil(t, func() (err error) {
-		leader := c.WaitForLeader().GetID()
-		w.exchangeMessage(leader, &protocol.AcquireLog{Agent: agent, Writer: 1})
-		if state, isState := w.exchangeMessage(leader, &protocol.OpenSegment{Agent: agent, Writer: 1}).(*protocol.LogState); isState {
-			w.grant = state.Grant
-		}
-		w.segment, err = w.grant.Decode()
-		return err
-	})
+	w := &brokenWriter{c.NewRawWriter(), t}
+	testcluster.WaitUntil(t, func() error { return w.OpenSegment(agent) })
 	return w
 }
 
-// sendRecord waits for the acknowledgement of the replica at replicaIndex, modulo their count.
 func (w *brokenWriter) sendRecord(replicaIndex int, record protocol.Record) {
-	testcluster.WaitUntil(w.t, func() error {
-		message := &protocol.Append{Segment: w.segment.ID, Grant: w.grant, Record: record}
-		response := w.exchangeMessage(w.segment.Replicas[replicaIndex%cluster.ReplicaCount].Node, message)
-		if _, isAcknowledged := response.(*protocol.Acknowledge); !isAcknowledged {
-			return fmt.Errorf("the response is %+v, expected an acknowledgement", response)
-		}
-		return nil
-	})
+	testcluster.WaitUntil(w.t, func() error { return w.SendRecord(replicaIndex, record) })
 }
 
 // makeFirstRecord returns a put whose content is its path.
@@ -95,7 +50,7 @@ func splitRecords(t *testing.T, c *testcluster.Cluster, send func(w *brokenWrite
 	for index := range splitCount {
 		w := openBrokenWriter(t, c, fmt.Sprint("broken-", index))
 		send(w, index)
-		receipt, err := store.WaitForOutcome(testcluster.NewContext(t), w.segment.Agent, 1)
+		receipt, err := store.WaitForOutcome(testcluster.NewContext(t), w.Segment.Agent, 1)
 		require.NoError(t, err)
 		require.Equal(t, client.StatusApplied, receipt.Status)
 	}

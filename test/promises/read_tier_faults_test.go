@@ -144,6 +144,7 @@ func (g *generator) overloadGateways() {
 // listMembershipFaults kills nodes during each change of the membership.
 func (g *generator) listMembershipFaults() []fault {
 	c, addedCount := g.run.cluster, 0
+	fullResolverCount := max(len(c.ListNodes(cluster.Resolver)), 3)
 	changeMembers := func(role cluster.Role, additionCount, removalCount int) {
 		c.WaitUntilHealthy()
 		leaving := g.selectNodes(role, removalCount)
@@ -174,7 +175,7 @@ func (g *generator) listMembershipFaults() []fault {
 		}},
 		{"add or remove all resolvers", func() {
 			resolverCount := len(c.ListNodes(cluster.Resolver))
-			changeMembers(cluster.Resolver, 3-resolverCount, resolverCount)
+			changeMembers(cluster.Resolver, fullResolverCount-resolverCount, resolverCount)
 		}},
 	}
 	for _, role := range []cluster.Role{cluster.LogServer, cluster.Sequencer, cluster.Resolver, cluster.Indexer} {
