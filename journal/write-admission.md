@@ -55,7 +55,7 @@ Of 100,000 simulator seeds, 23 did not finish their saves within 15 s of a singl
 | Without aggregators, only stalled tails reached a resolver | 2 records of a log in 1.2 s | The resolver subscribes to the log server |
 | A refusal paused a replica, even once it was idle | 1 or 2 records in 45 ms | An acknowledgement during the pause releases one record |
 | A cut that overtook another was discarded | A rewind for every few cuts | Cuts within the window are kept |
-| A simulated caller abandoned each gap response | 6 correct responses, each within 1 s | The check counts one that comes within the longest timeout |
+| A simulated caller abandoned each gap response | 6 correct responses, each within 1 s | Once the faults have ended, it repeats such a request with the longest timeout |
 
 A larger minimum window was not tried: under overload, every agent would add it to the backlog.
 The scenarios of the 11 seeds with a backlog, with 605 other random streams, failed 35 times before these changes and 5 times after. The changes were not measured separately.

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"sync"
 
 	"github.com/civet-labs/cutlog/internal/access/save/coordinator"
 	"github.com/civet-labs/cutlog/internal/access/writer"
@@ -58,8 +57,6 @@ type caller struct {
 	// requestCount is the number of requests without a definite response.
 	requestCount int
 	lastRequest  *request
-	// unansweredCount counts the requests of which no attempt has had a definite response.
-	unansweredCount int
 }
 
 func (s *simulation) startCallers() {
@@ -111,29 +108,21 @@ func (c *caller) drawSequenceNear(sequence uint64) uint64 {
 
 // sendRequest calls onResponse with the first definite response. An HTTP caller retries on a random gateway until then.
 func (c *caller) sendRequest(call coordinator.Call, attached *save, onResponse func(*request)) {
-	c.unansweredCount++
-	c.sendAttempt(call, attached, onResponse, sync.OnceFunc(func() { c.unansweredCount-- }))
+	c.sendAttempt(call, attached, onResponse, nil)
 }
 
-func (c *caller) sendAttempt(call coordinator.Call, attached *save, onResponse func(*request), markAnswered func()) {
+func (c *caller) sendAttempt(call coordinator.Call, attached *save, onResponse func(*request), previous *request) {
 	s := c.simulation
 	call.Agent = c.agent
 	r := s.newRequest(call, func(r *request) {
 		if c.requestCount--; r.getCode() != apierror.Unavailable {
-			markAnswered()
 			onResponse(r)
 			return
 		}
 		c.gatewayIndex = s.random.IntN(1 << 16)
-		c.sendAttempt(call, attached, onResponse, markAnswered)
+		c.sendAttempt(call, attached, onResponse, r)
 	})
-	// A gap is rightly reported only after a wait that exceeds most of the timeouts which a caller draws.
-	deadline := s.now + maxCallerTimeout
-	r.onGap = func() {
-		if s.now <= deadline {
-			markAnswered()
-		}
-	}
+	r.previous = previous
 	if c.requestCount++; attached != nil {
 		r.attachSave(attached)
 	}
@@ -227,8 +216,8 @@ func (s *simulation) saveAsEveryCaller() {
 // checkCallers requires a definite response to each request, and a position for each change that a response called durable.
 func (s *simulation) checkCallers() error {
 	for _, c := range s.callers {
-		if c.unansweredCount > 0 && (c.client == nil || c.client.machine != nil) {
-			return fmt.Errorf("a caller waits for %d responses; it last sent %s", c.unansweredCount, c.lastRequest)
+		if c.requestCount > 0 && (c.client == nil || c.client.machine != nil) {
+			return fmt.Errorf("a caller waits for %d responses; it last sent %s", c.requestCount, c.lastRequest)
 		}
 		if history := s.getAgentHistory(c.agent); history.durableSequence > uint64(len(history.published)) {
 			return fmt.Errorf("sequence %d of %s was called durable, but is not published", history.durableSequence, c.agent)

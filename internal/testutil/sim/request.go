@@ -32,8 +32,8 @@ type request struct {
 	isFinished bool
 	// onResponse is nil once the caller has stopped waiting.
 	onResponse func(*request)
-	// onGap, unless nil, runs at a SequenceGap response, also after that.
-	onGap func()
+	// previous is the attempt that this request repeats, or nil.
+	previous *request
 }
 
 func (r *request) String() string {
@@ -96,7 +96,16 @@ func (r *request) sendToGateway(gateway *process) {
 	}
 	r.call.Timeout = s.drawDuration(250*time.Millisecond, 8*time.Second)
 	s.schedule(delay, func() { gateway.execute(func() { r.startCall(gateway) }) })
-	s.schedule(s.drawDuration(100*time.Millisecond, maxCallerTimeout), r.notifyCaller)
+	timeout := s.drawDuration(100*time.Millisecond, maxCallerTimeout)
+	if s.isHealed && r.hasMissedGap() { // a gap is rightly reported only after a wait that exceeds most timeouts
+		timeout = maxCallerTimeout
+	}
+	s.schedule(timeout, r.notifyCaller)
+}
+
+// hasMissedGap reports whether an earlier attempt got SequenceGap after its caller's timeout.
+func (r *request) hasMissedGap() bool {
+	return r.previous != nil && (r.previous.getCode() == apierror.SequenceGap || r.previous.hasMissedGap())
 }
 
 func (r *request) notifyCaller() {
@@ -121,9 +130,6 @@ func (r *request) handleEvent(p *process, event *coordinator.Event) {
 		return
 	default:
 		r.isFinished = true
-	}
-	if r.onGap != nil && r.getCode() == apierror.SequenceGap {
-		r.onGap()
 	}
 	if event.Segment != 0 {
 		s.observer.observeAcknowledgement(r.save, event.Segment)
