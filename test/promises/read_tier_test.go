@@ -14,40 +14,62 @@ import (
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
+// saveAsManyAgents requires the outcome of each operation, as a change of its own below each agent's directory.
+func (r *run) saveAsManyAgents(drivers []recordedDriver, operations ...operation) {
+	var saves sync.WaitGroup
+	defer saves.Wait()
+	for index := range 16 {
+		agent := fmt.Sprint("agent-", index)
+		opened := r.openAgent(drivers[index%len(drivers)], agent)
+		saves.Go(func() {
+			for offset, saved := range operations {
+				proposed := r.recorder.newProposal(agent)
+				proposed.addOperation(saved, agent+"/"+saved.Text, []byte(agent))
+				received, err := opened.save(opened.NextSequence+uint64(offset), proposed, "outcome")
+				assert.NoError(r.t, err)
+				assert.NotZero(r.t, received.Position)
+			}
+		})
+	}
+}
+
 // The survivors restart, so they remember no outcome. Half of the agents and of the winners are in the lost group's slots.
 func TestEveryAgentGetsOutcomesAndWinnersWithoutAGroup(t *testing.T) {
 	t.Parallel()
-	r := startRun(t, "--indexers", "4")
-	drivers := []recordedDriver{r.recordHTTP(r.gateways[0]), r.recordDriver("go", r.dialGo(t.Context(), client.Config{}, testcluster.Timeout))}
-	saveForEachAgent := func(operations ...operation) {
-		var saves sync.WaitGroup
-		defer saves.Wait()
-		for index := range 16 {
-			agent := fmt.Sprint("agent-", index)
-			opened := r.openAgent(drivers[index%2], agent)
-			saves.Go(func() {
-				for offset, saved := range operations {
-					proposed := r.recorder.newProposal(agent)
-					proposed.addOperation(saved, agent+"/"+saved.Text, []byte(agent))
-					received, err := opened.save(opened.NextSequence+uint64(offset), proposed, "outcome")
-					assert.NoError(t, err)
-					assert.NotZero(t, received.Position)
-				}
-			})
-		}
-	}
 	newPut := func(path string, baseVersion uint64) operation {
 		return operation{Kind: "put", pathField: newPathField(path), BaseVersion: baseVersion}
 	}
-	saveForEachAgent(newPut("deleted", 0), operation{Kind: "delete", pathField: newPathField("deleted"), BaseSequence: 1}, newPut("a/b/c", 0))
-	indexers := r.cluster.ListNodes(cluster.Indexer)
-	for _, survivors := range [][]*testcluster.Node{indexers[:2], indexers[2:]} {
-		applyToNodes(indexers, (*testcluster.Node).Kill)
-		applyToNodes(survivors, (*testcluster.Node).Start)
-		saveForEachAgent(newPut("deleted", 1), newPut("a", 0), newPut("a/b/c/d", 0), newPut("absent", 1), newPut(survivors[0].Name, 0))
+	// A group without a feed still responds to pings.
+	for failureKind, resolverCount := range map[string]string{"killed": "0", "paused": "0", "without a feed": "1"} {
+		t.Run(failureKind, func(t *testing.T) {
+			t.Parallel()
+			r := startRun(t, "--indexers", "4", "--resolvers", resolverCount)
+			failGroup := func(members []*testcluster.Node) { applyToNodes(members, (*testcluster.Node).Kill) }
+			switch failureKind {
+			case "paused":
+				failGroup = func(members []*testcluster.Node) { applyToNodes(members, (*testcluster.Node).Pause) }
+			case "without a feed":
+				network := r.cluster.InterposeNetwork()
+				failGroup = func(members []*testcluster.Node) {
+					network.Heal()
+					network.Partition(members, r.cluster.ListNodes(cluster.Resolver))
+				}
+			}
+			drivers := []recordedDriver{r.recordHTTP(r.gateways[0]), r.recordDriver("go", r.dialGo(t.Context(), client.Config{}, testcluster.Timeout))}
+			r.saveAsManyAgents(drivers,
+				newPut("deleted", 0), operation{Kind: "delete", pathField: newPathField("deleted"), BaseSequence: 1}, newPut("a/b/c", 0))
+			indexers := r.cluster.ListNodes(cluster.Indexer)
+			groups := [][]*testcluster.Node{indexers[:2], indexers[2:]}
+			for index, survivors := range groups {
+				failGroup(groups[1-index])
+				applyToNodes(survivors, (*testcluster.Node).Kill, (*testcluster.Node).Start)
+				r.saveAsManyAgents(drivers, newPut("deleted", 1), newPut("a", 0), newPut("a/b/c/d", 0), newPut("absent", 1), newPut(survivors[0].Name, 0))
+			}
+			failGroup(nil)
+			applyToNodes(groups[0], (*testcluster.Node).Kill, (*testcluster.Node).Start)
+			r.verifyRun()
+		})
 	}
-	applyToNodes(indexers[:2], (*testcluster.Node).Start)
-	r.verifyRun()
 }
 
 // A group that is cut off from every other node still responds to clients, but never with what it last knew.

@@ -116,24 +116,26 @@ func TestAcknowledgementsContinueWhileOrderingIsDown(t *testing.T) {
 }
 
 func TestRecurringSlownessClosesNoConnectionTwice(t *testing.T) {
-	closeCounts := map[cluster.NodeID]int{}
-	h := newHarness(t, Config{CloseConnection: func(node cluster.NodeID) { closeCounts[node]++ }})
-	log := h.openLog()
-	for range 10 {
-		h.saveFor(log, 5*time.Second, firstShard[:]...)
-		h.appendRecords(log, 1)
-		h.acknowledge(1, log.records.getLast(), firstShard[0])
-		h.advance(600 * time.Millisecond)
-		require.NotEmpty(t, takeSent[*protocol.ProbeRoll](h))
-		h.deliver(leaderNode, &protocol.AdviseRoll{Writer: log.writer, Segment: 1})
-		h.acknowledgeSentRecords()
-		h.advance(300 * time.Millisecond)
-		h.publish(log.watch.indexer.node, log.records.getLast())
-	}
-	require.Equal(t, map[cluster.NodeID]int{1: 1, 2: 1, 3: 1}, closeCounts)
+	for promptCount, delay := range []time.Duration{2100 * time.Millisecond, 600 * time.Millisecond} {
+		closeCounts := map[cluster.NodeID]int{}
+		h := newHarness(t, Config{CloseConnection: func(node cluster.NodeID) { closeCounts[node]++ }})
+		log := h.openLog()
+		for range 10 {
+			h.saveFor(log, 5*time.Second, firstShard[:]...)
+			h.appendRecords(log, 1)
+			h.acknowledge(1, log.records.getLast(), firstShard[:promptCount]...)
+			h.advance(delay)
+			require.NotEmpty(t, takeSent[*protocol.ProbeRoll](h))
+			h.deliver(leaderNode, &protocol.AdviseRoll{Writer: log.writer, Segment: 1})
+			h.acknowledgeSentRecords()
+			h.advance(300 * time.Millisecond)
+			h.publish(log.watch.indexer.node, log.records.getLast())
+		}
+		require.Equal(t, map[cluster.NodeID]int{1: 1, 2: 1, 3: 1}, closeCounts)
 
-	h.advance(2 * time.Minute)
-	require.Equal(t, 2, closeCounts[leaderNode])
+		h.advance(2 * time.Minute)
+		require.Equal(t, 2, closeCounts[leaderNode])
+	}
 }
 
 func TestSearchSlowsDownWhileFollowersConfirmABusyLeader(t *testing.T) {

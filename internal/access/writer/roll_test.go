@@ -71,19 +71,25 @@ func TestSlowReplicaIsLeftOnlyOnAdvice(t *testing.T) {
 }
 
 func TestSilentQuorumIsLeftOnlyOnRecentAdvice(t *testing.T) {
-	h := newHarness(t, Config{})
-	log := h.openLog()
-	advice := &protocol.AdviseRoll{Writer: log.writer, Segment: 1, Roll: true}
-	h.appendRecords(log, 1)
-	h.deliver(leaderNode, advice)
-	h.advance(slownessFactor * failoverTimeout)
-	require.Empty(t, takeSent[*protocol.ProbeRoll](h))
-	require.Empty(t, takeSent[*protocol.OpenSegment](h))
+	for promptCount, probe := range []struct{ minDelay, window time.Duration }{
+		{slownessFactor * failoverTimeout, 500 * time.Millisecond},
+		{failoverTimeout - time.Millisecond, 250 * time.Millisecond},
+	} {
+		h := newHarness(t, Config{})
+		log := h.openLog()
+		advice := &protocol.AdviseRoll{Writer: log.writer, Segment: 1, Roll: true}
+		h.appendRecords(log, 1)
+		h.acknowledge(1, 1, firstShard[:promptCount]...)
+		h.deliver(leaderNode, advice)
+		h.advance(probe.minDelay)
+		require.Empty(t, takeSent[*protocol.ProbeRoll](h))
+		require.Empty(t, takeSent[*protocol.OpenSegment](h))
 
-	h.advance(500 * time.Millisecond)
-	require.NotEmpty(t, takeSent[*protocol.ProbeRoll](h))
-	h.deliver(leaderNode, advice)
-	require.Equal(t, firstShard[:], takeSent[*protocol.OpenSegment](h)[0].message.Avoid)
+		h.advance(probe.window)
+		require.NotEmpty(t, takeSent[*protocol.ProbeRoll](h))
+		h.deliver(leaderNode, advice)
+		require.Equal(t, firstShard[promptCount:], takeSent[*protocol.OpenSegment](h)[0].message.Avoid)
+	}
 }
 
 func TestProbeNamesAReplicaThatRefused(t *testing.T) {
