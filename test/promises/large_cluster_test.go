@@ -14,7 +14,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
-// The cluster has rounds, standby aggregators, one cut requester, a history resolver and a group of three. With -large, it has a control stride.
+// The cluster has rounds, standby aggregators, one cut requester, a history resolver and a group of three.
+// With -large, it has a control stride.
 func TestLargeClusterPromisesHoldUnderFaults(t *testing.T) {
 	indexerCount := map[bool]string{false: "7", true: "31"}[*testsLarge]
 	r := startRun(t, "--log-servers", "9", "--aggregators", "3", "--resolvers", "4", "--gateways", "3", "--indexers", indexerCount)

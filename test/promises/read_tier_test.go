@@ -55,7 +55,8 @@ func TestEveryAgentGetsOutcomesAndWinnersWithoutAGroup(t *testing.T) {
 					network.Partition(members, r.cluster.ListNodes(cluster.Resolver))
 				}
 			}
-			drivers := []recordedDriver{r.recordHTTP(r.gateways[0]), r.recordDriver("go", r.dialGo(t.Context(), client.Config{}, testcluster.Timeout))}
+			goClient := r.dialGo(t.Context(), client.Config{}, testcluster.Timeout)
+			drivers := []recordedDriver{r.recordHTTP(r.gateways[0]), r.recordDriver("go", goClient)}
 			r.saveAsManyAgents(drivers,
 				newPut("deleted", 0), operation{Kind: "delete", pathField: newPathField("deleted"), BaseSequence: 1}, newPut("a/b/c", 0))
 			indexers := r.cluster.ListNodes(cluster.Indexer)
@@ -63,7 +64,8 @@ func TestEveryAgentGetsOutcomesAndWinnersWithoutAGroup(t *testing.T) {
 			for index, survivors := range groups {
 				failGroup(groups[1-index])
 				applyToNodes(survivors, (*testcluster.Node).Kill, (*testcluster.Node).Start)
-				r.saveAsManyAgents(drivers, newPut("deleted", 1), newPut("a", 0), newPut("a/b/c/d", 0), newPut("absent", 1), newPut(survivors[0].Name, 0))
+				r.saveAsManyAgents(drivers,
+					newPut("deleted", 1), newPut("a", 0), newPut("a/b/c/d", 0), newPut("absent", 1), newPut(survivors[0].Name, 0))
 			}
 			failGroup(nil)
 			applyToNodes(groups[0], (*testcluster.Node).Kill, (*testcluster.Node).Start)

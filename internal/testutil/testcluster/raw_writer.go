@@ -51,8 +51,8 @@ func (c *Cluster) NewRawWriter() *RawWriter {
 	return w
 }
 
-// exchangeMessage sends request to nodes, and returns their first response for which isExpected holds.
-func exchangeMessage[T protocol.Message](w *RawWriter, nodes []cluster.NodeID, request protocol.Message, isExpected func(T) bool) (T, error) {
+// exchangeMessage sends request to nodes, and returns their first response for which matches holds.
+func exchangeMessage[T protocol.Message](w *RawWriter, nodes []cluster.NodeID, request protocol.Message, matches func(T) bool) (T, error) {
 	var addresses []protocol.Address
 	for _, node := range nodes {
 		addresses = append(addresses, protocol.AddressOf(node))
@@ -61,7 +61,7 @@ func exchangeMessage[T protocol.Message](w *RawWriter, nodes []cluster.NodeID, r
 	for timeout := time.After(rawResponseTimeout); ; {
 		select {
 		case received := <-w.responses:
-			if response, hasType := received.message.(T); hasType && slices.Contains(addresses, received.source) && isExpected(response) {
+			if response, hasType := received.message.(T); hasType && slices.Contains(addresses, received.source) && matches(response) {
 				return response, nil
 			}
 		case <-timeout:
