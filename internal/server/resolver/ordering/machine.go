@@ -222,7 +222,10 @@ func (m *Machine) handleReport(now time.Duration, from protocol.Address, message
 	if m.isFarBehind() {
 		return
 	}
-	m.addReports(now, from, message.Segments, true)
+	// Reports that bypassed the aggregators must not hide the silence of a primary that has a standby.
+	isPrimary := from != 0 ||
+		len(message.Segments) > 0 && m.getIntervals().FindStandbyAggregator(m.config.Views.Get(), message.Segments[0].Shard) == 0
+	m.addReports(now, from, message.Segments, isPrimary)
 	if len(message.StandbySegments) > 0 {
 		m.addReports(now, from, message.StandbySegments, false)
 		m.probePrimary(now, from, message.StandbySegments)

@@ -132,7 +132,7 @@ func TestBypassFilterDelaysNoSegmentBeyondThreeLeases(t *testing.T) {
 	}
 }
 
-func TestLogServerIsWatchedOnlyWhileBothAggregatorsAreSilent(t *testing.T) {
+func newSimulationWithAggregators(t *testing.T) *simulation {
 	sim := newSimulation(t, 1, Config{})
 	view := sim.config.Views.Get().Clone()
 	view.Version++
@@ -140,6 +140,11 @@ func TestLogServerIsWatchedOnlyWhileBothAggregatorsAreSilent(t *testing.T) {
 		view.Nodes = append(view.Nodes, cluster.Node{ID: id, Role: cluster.Aggregator})
 	}
 	sim.config.Views.Update(view)
+	return sim
+}
+
+func TestLogServerIsWatchedOnlyWhileBothAggregatorsAreSilent(t *testing.T) {
+	sim := newSimulationWithAggregators(t)
 	countWatches := func() int {
 		sim.sent = nil
 		for range 50 {
@@ -153,4 +158,17 @@ func TestLogServerIsWatchedOnlyWhileBothAggregatorsAreSilent(t *testing.T) {
 	sim.save(1)
 	sim.advanceBy(10 * time.Millisecond)
 	require.Zero(t, countWatches())
+}
+
+func TestDirectReportsDoNotHideASilentPrimary(t *testing.T) {
+	sim := newSimulationWithAggregators(t)
+	sim.advanceBy(100 * time.Millisecond)
+	for range 200 {
+		sim.durable[1]++
+		reports := sim.buildReports(1, sim.durable[1], sim.makeHeader(1, sim.durable[1]))
+		sim.machine.handleReport(sim.now, 0, &protocol.ReportDurable{Segments: reports})
+		sim.deliver(standbyAggregator, &protocol.ReportDurable{StandbySegments: protocol.OmitHeaders(reports)})
+		sim.advanceTime()
+	}
+	require.Positive(t, countSent[*protocol.WatchHeaders](sim))
 }
