@@ -13,7 +13,7 @@ type Health struct {
 	Ready bool `json:"ready"`
 	// Detail says in plain terms what is degraded or waiting, and for whom.
 	Detail string `json:"detail,omitempty"`
-	// Position is the last position that a sequencer or an indexer has applied.
+	// Position is the last position that a sequencer or an indexer, and its embedded resolver, has applied.
 	Position uint64 `json:"position,omitempty"`
 	// UnderReplicatedSegments counts segments with durable records that this log server lacks.
 	UnderReplicatedSegments uint64 `json:"under_replicated_segments,omitempty"`

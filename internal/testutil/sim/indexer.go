@@ -106,10 +106,11 @@ func (m *indexerMachine) getFeedStatus() *feed.Status {
 }
 
 func (m *indexerMachine) GetHealth() cluster.Health {
-	status := m.getFeedStatus()
-	group, _ := m.process.views.Get().FindGroupOf(m.process.address.GetNode())
-	cause := status.DescribeUnreadiness(group)
-	return cluster.Health{Ready: cause == "", Detail: cause, Position: status.Position}
+	var embedded cluster.Health
+	if m.resolver != nil {
+		embedded = m.resolver.GetHealth()
+	}
+	return m.getFeedStatus().BuildHealth(m.process.views.Get(), m.process.address.GetNode(), embedded)
 }
 
 func (m *indexerMachine) finishEvent(now time.Duration) time.Duration {

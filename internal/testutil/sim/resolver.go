@@ -61,7 +61,7 @@ func (m *resolverMachine) Tick(now time.Duration) {
 func (*resolverMachine) HandleDisconnect(time.Duration, protocol.Address) {}
 
 func (m *resolverMachine) GetHealth() cluster.Health {
-	return cluster.Health{Ready: true, Position: uint64(len(m.History))}
+	return m.Machine.GetStatus(m.process.getClock()).BuildHealth(m.process.views.Get())
 }
 
 func (m *resolverMachine) finishEvent(now time.Duration) time.Duration {

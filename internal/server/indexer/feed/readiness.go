@@ -2,6 +2,7 @@ package feed
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 )
@@ -14,8 +15,21 @@ func (s *Status) IsLagging() bool {
 	return !s.HasSource || s.Position < s.StartPosition || s.ResolverPosition > s.Position+maxReadyLag
 }
 
-// DescribeUnreadiness returns "" if an indexer of group is ready. It ignores incoming slots, because their owner still serves them.
-func (s *Status) DescribeUnreadiness(group cluster.Group) string {
+// BuildHealth returns the health of the indexer self. embedded is that of its resolver, and counts if view lists one.
+// The feed may come from another resolver, so only the lower position shows the sequencers that this one lags.
+func (s *Status) BuildHealth(view *cluster.View, self cluster.NodeID, embedded cluster.Health) cluster.Health {
+	if !slices.Contains(view.ListResolvers(), self) {
+		embedded = cluster.Health{Ready: true, Position: s.Position}
+	}
+	group, _ := view.FindGroupOf(self)
+	cause := s.describeUnreadiness(group)
+	return cluster.Health{
+		Ready: cause == "" && embedded.Ready, Detail: cluster.JoinDetails(embedded.Detail, cause), Position: min(s.Position, embedded.Position),
+	}
+}
+
+// describeUnreadiness returns "" if an indexer of group is ready. It ignores incoming slots, because their owner still serves them.
+func (s *Status) describeUnreadiness(group cluster.Group) string {
 	switch behind := group.Slots.Subtract(s.CurrentSlots); {
 	case !s.HasSource:
 		return "it waits for a resolver"

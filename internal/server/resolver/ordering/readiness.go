@@ -1,0 +1,43 @@
+package ordering
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+)
+
+// A resolver is not ready beyond maxReadyLag positions, or after maxReadyBlockedTime without a header.
+const (
+	maxReadyLag         = 100_000
+	maxReadyBlockedTime = time.Second
+)
+
+// BuildHealth reports a resolver as ready only if it could take over the ordering from the others.
+func (s Status) BuildHealth(view *cluster.View) cluster.Health {
+	health := cluster.Health{Position: s.Position}
+	switch {
+	case s.BlockedFor > maxReadyBlockedTime:
+		health.Detail = fmt.Sprintf("position %d waits for a header from shard %d (%s)",
+			s.Position+1, s.BlockedShard, formatMembers(view, s.BlockedShard))
+	case !s.HasCaughtUp && s.LatestPosition == s.Position:
+		health.Detail = "its resolver has not learned the head from the sequencers since it started"
+	case !s.HasCaughtUp || s.LatestPosition > s.Position+maxReadyLag:
+		health.Detail = fmt.Sprintf("catching up: it has resolved %d of %d positions", s.Position, s.LatestPosition)
+	default:
+		health.Ready = true
+	}
+	return health
+}
+
+func formatMembers(view *cluster.View, id cluster.ShardID) string {
+	shard, _ := view.FindShard(id)
+	var names []string
+	for _, member := range shard.Members {
+		if node, found := view.FindNode(member); found {
+			names = append(names, node.Name)
+		}
+	}
+	return strings.Join(names, ", ")
+}
