@@ -48,7 +48,8 @@ func (w *lagWindow) halveSize(records *recordQueue) {
 func (l *Log) admitRecords(now time.Duration) {
 	limit := l.records.getLast()
 	if l.lagWindow.size != 0 && !l.releaseRequested {
-		limit = min(limit, l.records.published+l.lagWindow.size)
+		// A window that advanced by single records would give each its own messages at every node.
+		limit = min(limit, (l.records.published+l.lagWindow.size)/minLagWindow*minLagWindow)
 	}
 	if limit <= l.records.admitted {
 		return

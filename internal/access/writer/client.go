@@ -53,8 +53,7 @@ type Client struct {
 	dormantLogs list.List
 	// acknowledgementDelay is the wait for a log's next acknowledgement, and outcomeDelay the time from there to the outcome.
 	acknowledgementDelay, outcomeDelay recentDelay
-	// position is the highest that an indexer has reported, first at advancedAt.
-	position   uint64
+	// advancedAt is when an indexer last reported a higher position than its own previous one.
 	advancedAt time.Duration
 
 	// The node lists are those of view.
@@ -153,7 +152,7 @@ func (c *Client) Step(now time.Duration, from protocol.Address, message protocol
 	case *protocol.Outcomes:
 		for index := range message.Outcomes {
 			if w := c.watches[message.Outcomes[index].Log]; w != nil {
-				w.handleOutcome(now, &message.Outcomes[index])
+				w.handleOutcome(now, source, &message.Outcomes[index])
 			}
 		}
 	case *protocol.LogState:

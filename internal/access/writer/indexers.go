@@ -34,7 +34,9 @@ func (p *peer) isWorseThan(other *peer, now, minSilence time.Duration) bool {
 	}
 	// A delay from before an outage of other says nothing about its speed now.
 	delay := min(other.responseDelay, other.heardAt-p.silentSince)
-	return delay > 0 && (p.disconnected || p.getSilence(now) >= max(slownessFactor*delay, minSilence))
+	// A response that came together with the last one of p may belong to an earlier query.
+	isHeardLater := other.heardAt >= p.heardAt+MinRetryInterval
+	return delay > 0 && (p.disconnected || isHeardLater && p.getSilence(now) >= max(slownessFactor*delay, minSilence))
 }
 
 // listCandidates returns the members of the agent's group, in the order of preference. It adds

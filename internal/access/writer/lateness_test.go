@@ -152,9 +152,24 @@ func TestMovedSubscriptionStartsAtTheNextOutcomeAndStopsTheFormerOne(t *testing.
 	h.acknowledge(1, 2, firstShard[:]...)
 	h.respondFor(101*time.Millisecond, responders{second: time.Millisecond}, 0)
 	require.Equal(t, []sentMessage[*protocol.WatchOutcomes]{
-		{first, &protocol.WatchOutcomes{Stop: []protocol.LogID{1}}},
 		{second, &protocol.WatchOutcomes{Start: []protocol.LogCursor{{Log: 1, Next: 2, Agent: "agent"}}}},
 	}, takeSent[*protocol.WatchOutcomes](h))
+	h.publish(first, 2)
+	require.Empty(t, takeSent[*protocol.WatchOutcomes](h), "the former subscription must last until the new one delivers")
+	h.publish(second, 2, 2)
+	require.Equal(t, []sentMessage[*protocol.WatchOutcomes]{
+		{first, &protocol.WatchOutcomes{Stop: []protocol.LogID{1}}},
+	}, takeSent[*protocol.WatchOutcomes](h))
+}
+
+func TestMoveBackBeforeAnyOutcomeKeepsTheFormerSubscription(t *testing.T) {
+	h := newHarness(t, Config{})
+	log, first, second := h.openWaitingLog()
+	h.respondFor(101*time.Millisecond, responders{second: time.Millisecond}, 0)
+	require.Equal(t, []cluster.NodeID{second}, h.takeSubscriptions())
+	h.respondFor(250*time.Millisecond, responders{first: time.Millisecond}, 0)
+	require.Equal(t, first, log.watch.indexer.node)
+	require.Empty(t, takeSent[*protocol.WatchOutcomes](h))
 }
 
 func TestIndexerThatLagsBehindItsPeerIsLeft(t *testing.T) {

@@ -27,10 +27,20 @@ type watch struct {
 	id     protocol.LogID
 	agent  string
 	logs   []*Log
-	// The last WatchOutcomes went to indexer, under this value of its connection.
+	subscription
+	// former lasts until the new indexer sends an outcome. That one first needs a lookup, which is slow under overload.
+	former     subscription
+	reviewedAt time.Duration
+}
+
+// subscription is a WatchOutcomes that went to indexer, under this value of its connection.
+type subscription struct {
 	indexer    *peer
 	connection uint64
-	reviewedAt time.Duration
+}
+
+func (s *subscription) isSubscribed() bool {
+	return s.indexer != nil && s.connection == s.indexer.connection
 }
 
 func (c *Client) addToWatch(log *Log) {
@@ -45,12 +55,11 @@ func (w *watch) remove(log *Log) {
 	// The copy keeps a loop over the previous slice valid.
 	w.logs = slices.DeleteFunc(slices.Clone(w.logs), func(other *Log) bool { return other == log })
 	if len(w.logs) == 0 {
-		w.unsubscribe()
+		w.unsubscribe(w.former)
+		w.unsubscribe(w.subscription)
 		delete(w.client.watches, w.id)
 	}
 }
-
-func (w *watch) isSubscribed() bool { return w.indexer != nil && w.connection == w.indexer.connection }
 
 // getNextSequence returns the first sequence whose outcome is not reported.
 func (w *watch) getNextSequence() uint64 {
@@ -64,20 +73,27 @@ func (w *watch) getNextSequence() uint64 {
 }
 
 func (w *watch) subscribe(now time.Duration, indexer *peer) {
-	if indexer != w.indexer {
-		w.unsubscribe()
+	if w.reviewedAt = now; indexer != w.indexer {
+		if w.subscription, w.former = w.former, w.subscription; indexer == w.indexer && w.isSubscribed() {
+			return
+		}
+		w.unsubscribe(w.subscription)
 	}
-	w.indexer, w.connection, w.reviewedAt = indexer, indexer.connection, now
+	w.subscription = subscription{indexer, indexer.connection}
 	w.client.send(indexer.node, &protocol.WatchOutcomes{Start: []protocol.LogCursor{{Log: w.id, Next: w.getNextSequence(), Agent: w.agent}}})
 }
 
-func (w *watch) unsubscribe() {
-	if w.isSubscribed() {
-		w.client.send(w.indexer.node, &protocol.WatchOutcomes{Stop: []protocol.LogID{w.id}})
+func (w *watch) unsubscribe(ended subscription) {
+	if ended.isSubscribed() {
+		w.client.send(ended.indexer.node, &protocol.WatchOutcomes{Stop: []protocol.LogID{w.id}})
 	}
 }
 
-func (w *watch) handleOutcome(now time.Duration, outcome *protocol.LogOutcome) {
+func (w *watch) handleOutcome(now time.Duration, source *peer, outcome *protocol.LogOutcome) {
+	if source == w.indexer {
+		w.unsubscribe(w.former)
+		w.former = subscription{}
+	}
 	for _, log := range w.logs {
 		if outcome.Sequence <= log.records.published || outcome.Sequence > log.records.getLast() {
 			continue
@@ -97,10 +113,10 @@ func (w *watch) handleOutcome(now time.Duration, outcome *protocol.LogOutcome) {
 
 // handleOutcomeStatus repairs a loss. The status follows the outcomes that the indexer has sent, so any that are missing are lost.
 func (c *Client) handleOutcomeStatus(now time.Duration, source *peer, status *protocol.OutcomeStatus) {
-	source.position, source.isLagging, source.hasNewStatus = status.Position, status.IsLagging, true
-	if status.Position > c.position {
-		c.position, c.advancedAt = status.Position, now
+	if status.Position > source.position {
+		c.advancedAt = now
 	}
+	source.position, source.isLagging, source.hasNewStatus = status.Position, status.IsLagging, true
 	w := c.watches[status.Log]
 	if w == nil || w.indexer != source {
 		return

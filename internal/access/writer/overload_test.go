@@ -183,3 +183,35 @@ func TestOverloadedReplicaGetsOneRecordAsSoonAsItAcknowledges(t *testing.T) {
 	h.acknowledge(1, 1, 4)
 	require.Equal(t, []uint64{2}, h.takeAppends()[4])
 }
+
+func TestIndexerThatAdvancesBehindItsPeerIsNoOutage(t *testing.T) {
+	h := newHarness(t, Config{})
+	log, first, second := h.openWaitingLog()
+	h.now += time.Second
+	h.publishAt(first, 1, 100)
+	h.appendRecords(log, 100)
+	h.acknowledgeSentRecords()
+	h.deliver(second, &protocol.OutcomeStatus{Position: 1000})
+	for position := uint64(101); position < 105; position++ {
+		h.now += failoverTimeout
+		h.deliver(first, &protocol.OutcomeStatus{Position: position, Log: 1, Next: 2})
+	}
+	require.Empty(t, h.takeAppends(), "the backlog must wait in the writer")
+}
+
+func TestSmallestWindowSendsItsRecordsTogether(t *testing.T) {
+	h := newHarness(t, Config{})
+	log, indexer, _ := h.openWaitingLog()
+	h.now += time.Second
+	h.publishAt(indexer, 1, 100)
+	h.appendRecords(log, 100)
+	h.acknowledgeSentRecords()
+	var batches [][]uint64
+	for sequence := uint64(2); sequence <= 5; sequence++ {
+		h.now += time.Second
+		h.publishAt(indexer, sequence, 100*sequence)
+		batches = append(batches, h.takeAppends()[4])
+		h.acknowledge(1, log.records.admitted, firstShard[:]...)
+	}
+	require.Equal(t, [][]uint64{{3, 4}, nil, {5, 6}, nil}, batches)
+}
