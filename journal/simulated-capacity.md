@@ -65,6 +65,20 @@ Without the writers' window, seed 1 gives 239/s of 279, and with timed resends s
 The fixes cost time in rarer faults. A shard that is silent on all three replicas is left after about 2 s instead of 0.4 s.
 An indexer that was behind in the last 3 s leaves a paused resolver after 450 ms instead of about 200 ([feed-failover.md](feed-failover.md)).
 
+## The seeds with slow indexers
+
+Later, 4 of the first 32 such seeds failed. A trace of each writer's window and subscriptions showed three causes. The changes were added in this order.
+
+| Cause | Evidence | Change | Seeds that then passed |
+| --- | --- | --- | --- |
+| An indexer that advanced behind its peer looked like a stopped history | Four writers removed their windows, each with up to 120 waiting saves | Any indexer's own advance counts | 12, 312 |
+| A move ended the old subscription, while the new one's lookup waited behind the feed's backlog | Two moves in a second, and then no outcome | The old subscription lasts until the new one delivers | 262 |
+| A window of 2 advanced by single records, each with its own messages | Saturated indexers gave 158/s of 178 | It advances by pairs | 222 |
+
+The pairs exposed a needless move in `TestGoodputStaysAtCapacityUnderTenTimesTheLoad`: the response to an earlier query made one indexer look far faster.
+A response now counts against another indexer only if it came 20 ms after that one's last message.
+With all four changes, 99 of the first 100 such seeds pass. A smaller feed window would merge a backlog's messages too; it was not tried, because its acknowledgements cost messages at every load.
+
 ## Tried and removed
 
 - **Staying 20 times as long as the last move took.** The first move alone repeated seconds of backlog: 63 to 89 outcomes/s at ten times a capacity of 166 to 191.
@@ -73,6 +87,8 @@ An indexer that was behind in the last 3 s leaves a paused resolver after 450 ms
 
 ## Misses
 
-- Seed 31 reaches 88%. One resolver ends up with more streams than the others, and stays about 400 ms behind: enough to shrink the writers' windows, and too little to move a stream.
+- Seed 92 reaches 88%. Its busiest indexers are saturated by the feed and the outcomes, and no writer moves. Saves that wait in a writer lose more often:
+  the conflicts in an outcome rise from 0.45 to 1.4, so each position costs more bytes than when the capacity was measured.
+- Seed 31 reached 88% in the table above, and passes now. One resolver ended up with more streams than the others, and stayed about 400 ms behind: enough to shrink the writers' windows, and too little to move a stream.
 - Slow sequencers, and most single slow nodes, never limit the rate. Those seeds check only elections, starvation and recovery.
 - Slow aggregators cause no backpressure, because resolvers fetch around them. Their queues take up to 50 s to drain, and meanwhile saves took up to 250 ms.

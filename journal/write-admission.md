@@ -61,6 +61,8 @@ A larger minimum window was not tried: under overload, every agent would add it 
 The scenarios of the 11 seeds with a backlog, with 605 other random streams, failed 35 times before these changes and 5 times after. The changes were not measured separately.
 The 5 have a header budget of 2,000 bytes and flushes of up to 30 ms, so they order fewer saves than they are offered. In one, the only
 reachable resolver was still rebuilding, although the status had listed no problem.
+The real roles had that defect too: a resolver was ready within 100,000 positions of the head, even before it knew one, and an indexer reported only its feed's position.
+A resolver is now ready only once it has caught up, an indexer reports the lower of its two positions, and the simulator calls the same two functions.
 
 ## Misses
 
