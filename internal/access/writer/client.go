@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/timerheap"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -45,7 +46,7 @@ type Client struct {
 	watches       map[protocol.LogID]*watch
 	peers         map[cluster.NodeID]*peer
 	leader        leaderTracker
-	timers        timerHeap
+	timers        timerheap.Heap[*Log]
 	usage         Window
 	events        []Event
 
@@ -101,7 +102,7 @@ func (c *Client) OpenAfter(now time.Duration, agent string, previousEpoch uint64
 // keeps its epoch. It ends unopened if either value is not current.
 func (c *Client) TakeOver(now time.Duration, agent string, epoch, generation uint64) *Log {
 	log := &Log{client: c, agent: agent, writer: c.config.Random.Uint64() | 1, epoch: epoch, generation: generation}
-	log.maxPreviousEpoch, log.timerIndex, log.request = anyEpoch, -1, LeaderRequest{Agent: agent, Build: log.buildRequest}
+	log.maxPreviousEpoch, log.timer.Owner, log.request = anyEpoch, log, LeaderRequest{Agent: agent, Build: log.buildRequest}
 	log.records.clientUsage, log.replicator = &c.usage, replicator{client: c, records: &log.records}
 	log.checkAt, log.probeAt, log.outcomeAt, log.renewAt = Never, Never, Never, Never
 	c.logsByWriter[log.writer] = log
@@ -191,14 +192,16 @@ func (c *Client) Disconnect(now time.Duration, address protocol.Address) {
 // Tick runs the timers that are due. Its cost is proportional to their number.
 func (c *Client) Tick(now time.Duration) {
 	c.leader.tick(now)
-	for log := c.timers.popDue(now); log != nil; log = c.timers.popDue(now) {
+	for c.timers.GetDeadline() <= now {
+		log := c.timers.GetFirstOwner()
+		c.timers.Remove(&log.timer)
 		log.tick(now)
 	}
 }
 
 // GetDeadline returns the time of the next useful Tick, or Never.
 func (c *Client) GetDeadline() time.Duration {
-	return min(c.timers.getDeadline(), c.leader.searchAt, c.leader.resendAt, c.leader.closeAt)
+	return min(c.timers.GetDeadline(), c.leader.searchAt, c.leader.resendAt, c.leader.closeAt)
 }
 
 func (c *Client) send(node cluster.NodeID, message protocol.Message) bool {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/platform/timerheap"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -54,8 +55,7 @@ type Log struct {
 
 	// checkAt is set while the log is appending and has unacknowledged records.
 	checkAt, probeAt time.Duration
-	wakeAt           time.Duration
-	timerIndex       int
+	timer            timerheap.Timer[*Log]
 }
 
 // GetAgent returns the agent's name.

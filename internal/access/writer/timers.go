@@ -1,7 +1,6 @@
 package writer
 
 import (
-	"container/heap"
 	"math"
 	"time"
 )
@@ -9,60 +8,16 @@ import (
 // Never is the deadline of an idle client.
 const Never = time.Duration(math.MaxInt64)
 
-// timerHeap orders logs by wakeAt. A log's wakeAt may be earlier than its real
-// deadline: progress never touches the heap, and an early wake-up does nothing.
-type timerHeap []*Log
-
-func (h timerHeap) Len() int           { return len(h) }
-func (h timerHeap) Less(i, j int) bool { return h[i].wakeAt < h[j].wakeAt }
-
-func (h timerHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].timerIndex, h[j].timerIndex = i, j
-}
-
-func (h *timerHeap) Push(element any) {
-	log := element.(*Log)
-	log.timerIndex = len(*h)
-	*h = append(*h, log)
-}
-
-func (h *timerHeap) Pop() any {
-	last := len(*h) - 1
-	log := (*h)[last]
-	(*h)[last], *h, log.timerIndex = nil, (*h)[:last], -1
-	return log
-}
-
-func (h timerHeap) getDeadline() time.Duration {
-	if len(h) == 0 {
-		return Never
-	}
-	return h[0].wakeAt
-}
-
-func (h *timerHeap) popDue(now time.Duration) *Log {
-	if h.getDeadline() > now {
-		return nil
-	}
-	return heap.Pop(h).(*Log)
-}
-
 // setTimer sets one of the log's deadlines.
 func (l *Log) setTimer(timer *time.Duration, deadline time.Duration) {
 	*timer = deadline
 	l.scheduleTimerBy(deadline)
 }
 
+// scheduleTimerBy only moves the log's timer earlier: progress never touches the heap, and an early tick does nothing.
 func (l *Log) scheduleTimerBy(deadline time.Duration) {
-	switch {
-	case deadline == Never:
-	case l.timerIndex < 0:
-		l.wakeAt = deadline
-		heap.Push(&l.client.timers, l)
-	case deadline < l.wakeAt:
-		l.wakeAt = deadline
-		heap.Fix(&l.client.timers, l.timerIndex)
+	if deadline < l.timer.GetDeadline() {
+		l.client.timers.Schedule(&l.timer, deadline)
 	}
 }
 

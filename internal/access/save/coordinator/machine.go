@@ -12,6 +12,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/access/writer"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/timerheap"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -43,7 +44,7 @@ type Machine struct {
 
 	// waiting and timers both hold every call that has a wait.
 	waiting   map[uint64]*Call
-	timers    timerHeap
+	timers    timerheap.Heap[*Call]
 	lastNonce uint64
 	// woken lists the calls whose wait has ended, and that have not resumed yet.
 	woken []*Call
@@ -123,14 +124,14 @@ func (m *Machine) Tick(now time.Duration) {
 	if m.probeAt <= now {
 		m.probePeers(now)
 	}
-	for m.timers.getDeadline() <= now {
-		m.timers[0].handleTimer(now)
+	for m.timers.GetDeadline() <= now {
+		m.timers.GetFirstOwner().handleTimer(now)
 	}
 }
 
 // GetDeadline returns the time of the next useful Tick, or writer.Never. It is valid after TakeEvents.
 func (m *Machine) GetDeadline() time.Duration {
-	return min(m.client.GetDeadline(), m.timers.getDeadline(), m.probeAt)
+	return min(m.client.GetDeadline(), m.timers.GetDeadline(), m.probeAt)
 }
 
 // TakeEvents finishes the work that the preceding calls made possible, and returns
@@ -193,7 +194,7 @@ var durableOutcome = change.Outcome{Status: change.StatusDurable}
 // Stop makes every later open fail with cause. It returns the writers, and the accepted saves that are not durable yet.
 func (m *Machine) Stop(cause error) (writers []*Writer, unacknowledged []*Call) {
 	m.stopCause = cause
-	unacknowledged = slices.Clone(m.timers)
+	unacknowledged = m.timers.ListOwners()
 	for _, log := range m.client.ListLogs() {
 		writers = append(writers, getWriter(log))
 		for sequence := log.GetDurableSequence() + 1; sequence < log.GetNextSequence(); sequence++ {
@@ -206,8 +207,8 @@ func (m *Machine) Stop(cause error) (writers []*Writer, unacknowledged []*Call) 
 // Abandon discards every writer without releasing its log. All calls, present and future, fail because of cause.
 func (m *Machine) Abandon(cause error) {
 	m.stopCause, m.isAbandoned = cause, true
-	for len(m.timers) > 0 {
-		m.timers[0].wake()
+	for m.timers.Len() > 0 {
+		m.timers.GetFirstOwner().wake()
 	}
 	for _, log := range m.client.ListLogs() {
 		log.Abandon()

@@ -88,9 +88,9 @@ func (c *Call) checkIdentity(state *protocol.ChangeState) error {
 	return nil
 }
 
-// blockage is the condition of a save that is ahead of the next sequence, or of the window. It ends in SequenceGap or Overloaded
+// blockedSave is the condition of a save that is ahead of the next sequence, or of the window. It ends in SequenceGap or Overloaded
 // only after the leader has confirmed the writer: one that was replaced would give them for sequences that its successor has saved.
-type blockage struct {
+type blockedSave struct {
 	call        *Call
 	writer      *Writer
 	refuseAt    time.Duration
@@ -100,13 +100,13 @@ type blockage struct {
 // block waits or refuses. overloadError is nil for a gap.
 func (c *Call) block(now time.Duration, w *Writer, overloadError error) {
 	if c.wait == nil {
-		c.startBlockage(now, w)
+		c.startBlockedWait(now, w)
 		if overloadError == nil {
 			c.setTimer(now + ownershipCheckDelay)
 			return
 		}
 	}
-	switch b := c.wait.condition.(*blockage); {
+	switch b := c.wait.condition.(*blockedSave); {
 	case !b.isConfirmed:
 		c.queryLeader(now)
 		c.setTimer(now + writer.RequestTimeout)
@@ -121,7 +121,7 @@ func (c *Call) block(now time.Duration, w *Writer, overloadError error) {
 	}
 }
 
-func (c *Call) startBlockage(now time.Duration, w *Writer) {
+func (c *Call) startBlockedWait(now time.Duration, w *Writer) {
 	if w.blocked == nil {
 		w.blocked = map[uint64]*waitList{}
 	}
@@ -132,10 +132,10 @@ func (c *Call) startBlockage(now time.Duration, w *Writer) {
 	if c.IsBacklogged {
 		timeout = c.deadline - now
 	}
-	c.startWait(&blockage{call: c, writer: w, refuseAt: c.limitWait(now, timeout)}, w.blocked[c.Sequence])
+	c.startWait(&blockedSave{call: c, writer: w, refuseAt: c.limitWait(now, timeout)}, w.blocked[c.Sequence])
 }
 
-func (b *blockage) handleTimeout(now time.Duration) {
+func (b *blockedSave) handleTimeout(now time.Duration) {
 	if b.writer.Log.IsWritable() {
 		b.call.submit(now, b.writer)
 	} else {
@@ -143,13 +143,13 @@ func (b *blockage) handleTimeout(now time.Duration) {
 	}
 }
 
-func (b *blockage) handleDescription(now time.Duration, description *protocol.LogDescription) {
+func (b *blockedSave) handleDescription(now time.Duration, description *protocol.LogDescription) {
 	b.writer.Log.ObserveOwner(description.Owner.Epoch, description.Owner.Generation)
 	b.isConfirmed = true
 	b.handleTimeout(now)
 }
 
-func (b *blockage) describeDelay() string {
+func (b *blockedSave) describeDelay() string {
 	if b.isConfirmed {
 		return "waiting for the preceding sequences"
 	}

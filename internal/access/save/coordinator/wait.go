@@ -1,12 +1,12 @@
 package coordinator
 
 import (
-	"container/heap"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/access/writer"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/timerheap"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -25,9 +25,8 @@ type leaderCondition interface {
 // wait is one period of waiting. Its queries carry its nonce, so every response describes a moment within it.
 type wait struct {
 	condition
-	nonce      uint64
-	wakeAt     time.Duration
-	timerIndex int
+	nonce uint64
+	timer timerheap.Timer[*Call]
 	// list, which may be nil, holds the call at listIndex.
 	list      *waitList
 	listIndex int
@@ -47,9 +46,8 @@ func (c *Call) startWait(awaited condition, list *waitList) *wait {
 	c.stopWait()
 	m := c.machine
 	m.lastNonce++
-	c.wait = &wait{condition: awaited, nonce: m.lastNonce, wakeAt: writer.Never, list: list}
+	c.wait = &wait{condition: awaited, nonce: m.lastNonce, timer: timerheap.Timer[*Call]{Owner: c}, list: list}
 	m.waiting[c.wait.nonce] = c
-	heap.Push(&m.timers, c)
 	c.setTimer(writer.Never)
 	if list != nil {
 		c.wait.listIndex, *list = len(*list), append(*list, c)
@@ -63,12 +61,12 @@ func (c *Call) stopWait() {
 		return
 	}
 	delete(m.waiting, w.nonce)
-	heap.Remove(&m.timers, w.timerIndex)
+	m.timers.Remove(&w.timer)
 	m.client.CancelLeaderRequest(&w.request)
 	if w.list != nil {
 		w.list.remove(w.listIndex)
 	}
-	if b, isBlocked := w.condition.(*blockage); isBlocked && len(*w.list) == 0 {
+	if b, isBlocked := w.condition.(*blockedSave); isBlocked && len(*w.list) == 0 {
 		delete(b.writer.blocked, c.Sequence)
 	}
 	c.wait = nil
@@ -84,8 +82,7 @@ func (c *Call) setTimer(wakeAt time.Duration) {
 	if c.isInternal() {
 		wakeAt = min(wakeAt, c.deadline)
 	}
-	c.wait.wakeAt = wakeAt
-	heap.Fix(&c.machine.timers, c.wait.timerIndex)
+	c.machine.timers.Schedule(&c.wait.timer, wakeAt)
 }
 
 func (c *Call) handleTimer(now time.Duration) {
@@ -139,34 +136,4 @@ func (l *waitList) wakeAll() {
 	for len(*l) > 0 {
 		(*l)[0].wake()
 	}
-}
-
-// timerHeap orders calls by wait.wakeAt.
-type timerHeap []*Call
-
-func (h timerHeap) Len() int           { return len(h) }
-func (h timerHeap) Less(i, j int) bool { return h[i].wait.wakeAt < h[j].wait.wakeAt }
-
-func (h timerHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].wait.timerIndex, h[j].wait.timerIndex = i, j
-}
-
-func (h *timerHeap) Push(element any) {
-	c := element.(*Call)
-	c.wait.timerIndex, *h = len(*h), append(*h, c)
-}
-
-// Pop returns nothing, because stopWait knows the call that it removes.
-func (h *timerHeap) Pop() any {
-	last := len(*h) - 1
-	(*h)[last], *h = nil, (*h)[:last]
-	return nil
-}
-
-func (h timerHeap) getDeadline() time.Duration {
-	if len(h) == 0 {
-		return writer.Never
-	}
-	return h[0].wait.wakeAt
 }
