@@ -8,10 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cenkalti/backoff/v5"
-
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/backoff"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/retry"
@@ -64,7 +63,7 @@ type candidate struct {
 	// failed is the last attempt that failed, or nil. The node is not tried again before retryAt.
 	failed  *attempt
 	retryAt time.Time
-	delays  backoff.BackOff
+	delays  retry.Backoff
 }
 
 // isAlternative reports whether a node that merely lags may refuse a call in favor of c.
@@ -108,7 +107,7 @@ func (c *hedgedCall) run(ctx context.Context) (*attempt, error) {
 		c.updateCandidates()
 		age := now.Sub(startTime)
 		c.refreshViewIfStalled(now, age)
-		interval := min(max(age/4, minCheckInterval), maxCheckInterval)
+		interval := backoff.ComputeDelay(age, minCheckInterval, maxCheckInterval, nil)
 		c.detectOutage(ctx, now)
 		if delay := c.startDueAttempts(ctx, now); delay > 0 {
 			interval = min(interval, delay)
