@@ -11,7 +11,7 @@ import (
 )
 
 func (s *service) registerCalls(lifetime context.Context, reader *slotReader) {
-	calls, history := s.environment.Calls, s.follower.history
+	calls, history := s.environment.Calls, s.feedHost.history
 	transport.HandleCall(calls, protocol.ReadFilesCall, auth.Reader, redirectIfNotHeld(reader, reader.readFiles))
 	transport.HandleCall(calls, protocol.ReadTreeCall, auth.Reader, redirectIfNotHeld(reader, reader.readTree))
 	transport.HandleCall(calls, protocol.ReadDifferencesCall, auth.Reader, redirectIfNotHeld(reader, reader.readDifferences))
@@ -22,7 +22,7 @@ func (s *service) registerCalls(lifetime context.Context, reader *slotReader) {
 	transport.HandleCall(calls, protocol.ReadStateCall, auth.Reader, reader.readState)
 	transport.HandleCall(calls, protocol.ListHistory, auth.Reader, history.ListHistory)
 	follow.RegisterCalls(s.environment, history)
-	transport.HandleCall(calls, protocol.FindChange, auth.Reader, s.follower.outcomes.FindChange)
+	transport.HandleCall(calls, protocol.FindChange, auth.Reader, s.feedHost.outcomes.FindChange)
 	transport.HandleCall(calls, protocol.GetStatistics, auth.Reader,
 		func(ctx context.Context, _ *protocol.Empty) (*protocol.Statistics, error) {
 			return history.GetStatistics(ctx)

@@ -10,6 +10,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/server/indexer/puller"
 	"github.com/civet-labs/cutlog/internal/server/indexer/slotstore"
 )
@@ -45,7 +46,7 @@ func (r *slotReader) fillContent(ctx context.Context, files []protocol.StoredFil
 	}
 	var acquiredBytes int64
 	defer func() { budget.Release(acquiredBytes) }()
-	_, err = runSuspended(ctx, func() (none struct{}, _ error) {
+	_, err = transport.RunSuspended(ctx, func(context.Context) (none struct{}, _ error) {
 		if err := budget.Acquire(ctx, byteCount); err != nil {
 			return none, err
 		}

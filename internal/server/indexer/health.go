@@ -6,7 +6,7 @@ import (
 
 // GetHealth implements node.Service.
 func (s *service) GetHealth() cluster.Health {
-	status, view, disagreement := s.follower.status.Load(), s.environment.Views.Get(), ""
+	status, view, disagreement := s.feedHost.status.Load(), s.environment.Views.Get(), ""
 	if other, found := view.FindNode(status.DisagreeingResolver); found {
 		disagreement = "the history of its slots differs from that of the resolver on " + other.Name
 	}

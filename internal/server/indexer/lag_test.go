@@ -31,13 +31,13 @@ func TestHeadReadKeepsItsPositionWhileTheIndexerAdvances(t *testing.T) {
 		views := cluster.NewViewHolder(&cluster.View{Nodes: []cluster.Node{{ID: 1, Role: cluster.Sequencer}}})
 		environment := &node.Environment{Views: views, Sender: leader}
 		leader.reader = newHeadReader(environment)
-		p := &positionResolver{environment, &follower{slotWriter: new(slotWriter)}, leader.reader}
-		p.follower.status.Store(&feed.Status{CurrentSlots: slots})
+		p := &positionWaiter{environment, &feedHost{slotWriter: new(slotWriter)}, leader.reader}
+		p.feedHost.status.Store(&feed.Status{CurrentSlots: slots})
 		go func() {
 			for position := range uint64(26) {
 				time.Sleep(lagTimeout / 20)
-				p.follower.livePosition.Advance(position + 1)
-				p.follower.positions[1].Advance(position)
+				p.feedHost.livePosition.Advance(position + 1)
+				p.feedHost.positions[1].Advance(position)
 			}
 		}()
 		position, err := p.resolvePosition(t.Context(), protocol.PositionSelector{Mode: protocol.AtHead}, slots)

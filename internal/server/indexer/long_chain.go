@@ -11,6 +11,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
 // errUndecodable wraps an error of the stored bytes, as opposed to a failure to get them.
@@ -24,7 +25,7 @@ var chainPermits = [...]*semaphore.Weighted{semaphore.NewWeighted(1), semaphore.
 func runWithChainPermit[T any](ctx context.Context, path string, work func() (T, error)) (T, error) {
 	permit, acquiredCount := chainPermits[xxhash.Sum64String(path)%uint64(len(chainPermits))], int64(0)
 	defer func() { permit.Release(acquiredCount) }()
-	return runSuspended(ctx, func() (result T, err error) {
+	return transport.RunSuspended(ctx, func(context.Context) (result T, err error) {
 		if err := permit.Acquire(ctx, 1); err != nil {
 			return result, err
 		}

@@ -15,7 +15,7 @@ type slotLookups struct {
 }
 
 func (l *slotLookups) areCurrent(slots cluster.SlotSet) bool {
-	return l.follower.status.Load().CurrentSlots.ContainsAll(slots)
+	return l.feedHost.status.Load().CurrentSlots.ContainsAll(slots)
 }
 
 // ListPositions implements history.Slots.

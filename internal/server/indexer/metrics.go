@@ -6,14 +6,14 @@ import (
 )
 
 func (s *service) registerMetrics(reader *slotReader) {
-	factory, status := promauto.With(s.environment.Metrics), &s.follower.status
+	factory, status := promauto.With(s.environment.Metrics), &s.feedHost.status
 	addGauge := func(name, help string, getValue func() uint64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
 	}
 	addCounter := func(name, help string, getValue func() uint64) {
 		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
 	}
-	addGauge("cutlog_indexer_position", "The last position whose outcomes this indexer has.", s.follower.livePosition.Get)
+	addGauge("cutlog_indexer_position", "The last position whose outcomes this indexer has.", s.feedHost.livePosition.Get)
 	addGauge("cutlog_indexer_lag_positions", "Resolved positions that this indexer has not received.", func() uint64 {
 		current := status.Load()
 		return max(current.ResolverPosition, current.Position) - current.Position
@@ -25,7 +25,7 @@ func (s *service) registerMetrics(reader *slotReader) {
 		return uint64(current.AssignedSlots.Subtract(current.CurrentSlots).Len())
 	})
 	addGauge("cutlog_indexer_queue_bytes", "Received rows that wait for the slot store.",
-		func() uint64 { return uint64(s.follower.queuedBytes.Load()) })
+		func() uint64 { return uint64(s.feedHost.queuedBytes.Load()) })
 	addGauge("cutlog_indexer_pending_pulls", "Puts whose content waits to be pulled from the log servers.",
 		func() uint64 { return uint64(s.puller.GetQueuedCount()) })
 	getStatistics := s.store.GetStatistics
@@ -36,7 +36,7 @@ func (s *service) registerMetrics(reader *slotReader) {
 	addCounter("cutlog_indexer_shortened_chains_total", "Whole copies stored for long delta chains.",
 		func() uint64 { return getStatistics().ShortenedChainCount })
 	addCounter("cutlog_indexer_content_misses_total", "Reads that fetched content from the log servers.", reader.missCount.Load)
-	addCounter("cutlog_indexer_slot_copies_total", "Slots copied from peers.", s.follower.copiedCount.Load)
+	addCounter("cutlog_indexer_slot_copies_total", "Slots copied from peers.", s.feedHost.copiedCount.Load)
 	addCounter("cutlog_indexer_rebuilds_total", "Slots discarded as damaged or diverged.",
 		func() uint64 { return status.Load().DiscardedCount })
 	addGauge("cutlog_indexer_diverged", "1 if this indexer's history differs from a resolver's.",

@@ -1,7 +1,6 @@
 package indexer
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -25,10 +24,10 @@ const (
 	maxAwaitedLag = 2000
 )
 
-// positionResolver turns a protocol.PositionSelector into a position that is readable here.
-type positionResolver struct {
+// positionWaiter turns a protocol.PositionSelector into a position that is readable here.
+type positionWaiter struct {
 	environment *node.Environment
-	follower    *follower
+	feedHost    *feedHost
 	heads       *headReader
 }
 
@@ -53,24 +52,18 @@ func waitWhileAdvancing(ctx context.Context, mark *wakeup.Watermark, target uint
 	return true
 }
 
-// runSuspended calls wait inside transport.Suspend.
-func runSuspended[T any](ctx context.Context, wait func() (T, error)) (result T, err error) {
-	suspendError := transport.Suspend(ctx, func() { result, err = wait() })
-	return result, cmp.Or(suspendError, err)
-}
-
 // getReadablePosition returns the last position that all of slots have or, without slots, that of the live stream.
-func (p *positionResolver) getReadablePosition(slots cluster.SlotSet) uint64 {
+func (p *positionWaiter) getReadablePosition(slots cluster.SlotSet) uint64 {
 	if slots.IsEmpty() {
-		return p.follower.livePosition.Get()
+		return p.feedHost.livePosition.Get()
 	}
-	return p.follower.getLowestPosition(slots)
+	return p.feedHost.getLowestPosition(slots)
 }
 
 // resolvePosition returns the position that at selects, once slots are complete through it.
-func (p *positionResolver) resolvePosition(ctx context.Context, at protocol.PositionSelector, slots cluster.SlotSet) (uint64, error) {
+func (p *positionWaiter) resolvePosition(ctx context.Context, at protocol.PositionSelector, slots cluster.SlotSet) (uint64, error) {
 	if at.Mode == protocol.AtLatest {
-		status := p.follower.status.Load()
+		status := p.feedHost.status.Load()
 		if !status.HasStartPosition {
 			return 0, apierror.New(apierror.Unavailable, "%s has not heard from a current resolver since it started", p.environment.Self.Name)
 		}
@@ -79,13 +72,13 @@ func (p *positionResolver) resolvePosition(ctx context.Context, at protocol.Posi
 			if transport.HasAlternative(ctx) {
 				return 0, apierror.New(apierror.Unavailable, "%s lags, at position %d", p.environment.Self.Name, p.getReadablePosition(slots))
 			}
-			at.Position = max(at.Position, p.follower.livePosition.Get())
+			at.Position = max(at.Position, p.feedHost.livePosition.Get())
 		}
 	}
 	if at.Mode != protocol.AtHead && p.getReadablePosition(slots) >= at.Position {
 		return at.Position, nil
 	}
-	return runSuspended(ctx, func() (uint64, error) {
+	return transport.RunSuspended(ctx, func(context.Context) (uint64, error) {
 		position, err := p.waitForPublication(ctx, at)
 		if err != nil {
 			return 0, err
@@ -95,8 +88,8 @@ func (p *positionResolver) resolvePosition(ctx context.Context, at protocol.Posi
 }
 
 // waitForPublication returns the position that at selects, once it is known to be published.
-func (p *positionResolver) waitForPublication(ctx context.Context, at protocol.PositionSelector) (uint64, error) {
-	if at.Mode != protocol.AtHead && waitForMark(ctx, &p.follower.livePosition, at.Position, max(at.Wait, lagGracePeriod)) {
+func (p *positionWaiter) waitForPublication(ctx context.Context, at protocol.PositionSelector) (uint64, error) {
+	if at.Mode != protocol.AtHead && waitForMark(ctx, &p.feedHost.livePosition, at.Position, max(at.Wait, lagGracePeriod)) {
 		return at.Position, nil
 	}
 	head, err := p.heads.queryHead(ctx)
@@ -110,15 +103,15 @@ func (p *positionResolver) waitForPublication(ctx context.Context, at protocol.P
 	return at.Position, nil
 }
 
-func (p *positionResolver) waitForSlots(ctx context.Context, position uint64, slots cluster.SlotSet) error {
+func (p *positionWaiter) waitForSlots(ctx context.Context, position uint64, slots cluster.SlotSet) error {
 	if p.getReadablePosition(slots) >= position {
 		return nil
 	}
 	defer load.Positions.ObserveSince(time.Now())
-	isReadable := waitWhileAdvancing(ctx, &p.follower.livePosition, position)
-	current := p.follower.status.Load().CurrentSlots
+	isReadable := waitWhileAdvancing(ctx, &p.feedHost.livePosition, position)
+	current := p.feedHost.status.Load().CurrentSlots
 	for slot := range slots.All() {
-		mark := &p.follower.positions[slot]
+		mark := &p.feedHost.positions[slot]
 		isNear := current.Contains(slot) || mark.Get()+maxAwaitedLag >= position
 		isReadable = isReadable && isNear && waitWhileAdvancing(ctx, mark, position)
 	}
@@ -130,18 +123,18 @@ func (p *positionResolver) waitForSlots(ctx context.Context, position uint64, sl
 }
 
 // ResolvePosition implements history.Slots.
-func (p *positionResolver) ResolvePosition(ctx context.Context, at protocol.PositionSelector) (uint64, error) {
+func (p *positionWaiter) ResolvePosition(ctx context.Context, at protocol.PositionSelector) (uint64, error) {
 	return p.resolvePosition(ctx, at, cluster.SlotSet{})
 }
 
 // IsLagging implements history.Slots.
-func (p *positionResolver) IsLagging() bool { return p.follower.status.Load().IsLagging() }
+func (p *positionWaiter) IsLagging() bool { return p.feedHost.status.Load().IsLagging() }
 
-func (p *positionResolver) readState(ctx context.Context, request *protocol.ReadState) (*protocol.State, error) {
+func (p *positionWaiter) readState(ctx context.Context, request *protocol.ReadState) (*protocol.State, error) {
 	position, err := p.ResolvePosition(ctx, request.At)
 	if err != nil {
 		return nil, err
 	}
-	head, err := p.follower.history.GetState(ctx, position)
+	head, err := p.feedHost.history.GetState(ctx, position)
 	return &protocol.State{Head: head}, err
 }

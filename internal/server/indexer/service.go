@@ -39,7 +39,7 @@ type service struct {
 	resolver node.Service
 	store    *slotstore.Store
 	puller   *puller.Puller
-	follower *follower
+	feedHost *feedHost
 	heads    *headReader
 	verifier *contentVerifier
 }
@@ -61,13 +61,13 @@ func Start(environment *node.Environment) (node.Service, error) {
 	lifetime, stop := context.WithCancel(context.Background())
 	s := &service{environment: environment, stop: stop, resolver: embedded, store: store, heads: newHeadReader(environment)}
 	s.puller = puller.New(lifetime, environment.Views, logquery.NewClient(environment.Dialer), store)
-	s.follower = newFollower(environment, newSlotWriter(environment, store, s.puller))
-	positions := &positionResolver{environment, s.follower, s.heads}
-	reader := &slotReader{positionResolver: positions, store: store, puller: s.puller}
+	s.feedHost = newFeedHost(environment, newSlotWriter(environment, store, s.puller))
+	positions := &positionWaiter{environment, s.feedHost, s.heads}
+	reader := &slotReader{positionWaiter: positions, store: store, puller: s.puller}
 	lookups := &slotLookups{reader, history.RemoteSlots{Owners: indexquery.NewClient(environment.Dialer)}}
-	resolvers := resolverquery.NewClient(environment.Dialer, func() cluster.NodeID { return s.follower.status.Load().Source })
-	s.follower.history = history.New(resolvers, lookups)
-	s.follower.outcomes = outcomes.New(environment, resolvers, lookups, s.follower.history)
+	resolvers := resolverquery.NewClient(environment.Dialer, func() cluster.NodeID { return s.feedHost.status.Load().Source })
+	s.feedHost.history = history.New(resolvers, lookups)
+	s.feedHost.outcomes = outcomes.New(environment, resolvers, lookups, s.feedHost.history)
 	s.verifier = newContentVerifier(reader)
 	s.registerCalls(lifetime, reader)
 	s.registerMetrics(reader)
@@ -94,11 +94,11 @@ func (s *service) HandleMessages(from protocol.Address, messages []protocol.Mess
 	for _, message := range messages {
 		switch message := message.(type) {
 		case *protocol.WatchOutcomes:
-			s.follower.outcomes.HandleWatch(from, message)
+			s.feedHost.outcomes.HandleWatch(from, message)
 		case *protocol.QueryOutcomes:
-			s.follower.outcomes.HandleQuery(from, message)
+			s.feedHost.outcomes.HandleQuery(from, message)
 		case *protocol.QueryChange:
-			s.follower.outcomes.HandleQueryChange(from, message)
+			s.feedHost.outcomes.HandleQueryChange(from, message)
 		default:
 			if isFromNode && !s.handleNodeMessage(from, message) {
 				forResolver = append(forResolver, message)
@@ -113,7 +113,7 @@ func (s *service) HandleMessages(from protocol.Address, messages []protocol.Mess
 func (s *service) handleNodeMessage(from protocol.Address, message protocol.Message) (isHandled bool) {
 	switch message.(type) {
 	case *protocol.Feed, *protocol.FeedStatus, *protocol.RequestSlotProof:
-		s.follower.handleMessage(from, message)
+		s.feedHost.handleMessage(from, message)
 	case *protocol.HeadResponse:
 		s.heads.handleMessage(from, message)
 	default:
@@ -124,8 +124,8 @@ func (s *service) handleNodeMessage(from protocol.Address, message protocol.Mess
 
 // HandleDisconnect implements transport.Handler.
 func (s *service) HandleDisconnect(peer protocol.Address) {
-	if s.follower.outcomes.HandleDisconnect(peer); peer.GetNode() != 0 {
-		s.follower.handleDisconnect(peer)
+	if s.feedHost.outcomes.HandleDisconnect(peer); peer.GetNode() != 0 {
+		s.feedHost.handleDisconnect(peer)
 		s.resolver.HandleDisconnect(peer)
 	}
 }
@@ -133,7 +133,7 @@ func (s *service) HandleDisconnect(peer protocol.Address) {
 // Run implements node.Service.
 func (s *service) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for _, run := range []func(context.Context) error{s.resolver.Run, s.store.Run, s.follower.outcomes.Run, s.follower.run, s.heads.run} {
+	for _, run := range []func(context.Context) error{s.resolver.Run, s.store.Run, s.feedHost.outcomes.Run, s.feedHost.run, s.heads.run} {
 		group.Go(func() error { return run(ctx) })
 	}
 	group.Go(func() error { return s.verifier.run(ctx) })

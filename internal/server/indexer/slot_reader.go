@@ -16,7 +16,7 @@ import (
 // slotReader has the handlers of the calls that are routed by slot. Each validates its request, waits for
 // its position and reads the store. Each fails with slotstore.ErrSlotNotHeld, which redirectIfNotHeld converts.
 type slotReader struct {
-	*positionResolver
+	*positionWaiter
 	store  *slotstore.Store
 	puller *puller.Puller
 	// missCount counts the reads that had to fetch content from the log servers.

@@ -100,7 +100,7 @@ func (v *contentVerifier) decodeFromLogs(ctx context.Context, entry *change.Entr
 // describeAgent omits the name if no resolver supplies it.
 func (v *contentVerifier) describeAgent(ctx context.Context, position uint64) string {
 	query := protocol.HistoryQuery{From: position, To: position}
-	page, err := v.follower.history.ListHistory(ctx, &query)
+	page, err := v.feedHost.history.ListHistory(ctx, &query)
 	if err != nil || len(page.Changes) == 0 {
 		return "an agent"
 	}

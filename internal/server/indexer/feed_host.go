@@ -20,9 +20,9 @@ import (
 
 const damageCheckInterval = 500 * time.Millisecond
 
-// follower runs the feed machine, and is its feed.Host. Outcomes go out on the
+// feedHost runs the feed machine, and is its feed.Host. Outcomes go out on the
 // goroutine that received them; everything about slots is queued for slotWriter.
-type follower struct {
+type feedHost struct {
 	*slotWriter
 	history  *history.History
 	outcomes *outcomes.Service
@@ -34,13 +34,13 @@ type follower struct {
 	machine      *feed.Machine
 }
 
-func newFollower(environment *node.Environment, writer *slotWriter) *follower {
+func newFeedHost(environment *node.Environment, writer *slotWriter) *feedHost {
 	heads := map[cluster.Slot]change.Head{}
 	for slot := range writer.store.GetSlots().All() {
 		heads[slot] = writer.store.GetHead(slot)
 		writer.positions[slot].Set(heads[slot].Position)
 	}
-	f := &follower{slotWriter: writer}
+	f := &feedHost{slotWriter: writer}
 	f.machine = feed.New(feed.Config{
 		Self: environment.Self.ID, Boot: environment.Boot, Sender: environment.Sender, Views: environment.Views,
 		Random: newRandom(), Host: f, Heads: heads,
@@ -49,7 +49,7 @@ func newFollower(environment *node.Environment, writer *slotWriter) *follower {
 	return f
 }
 
-func (f *follower) stepMachine(step func(now time.Duration)) {
+func (f *feedHost) stepMachine(step func(now time.Duration)) {
 	f.machineMutex.Lock()
 	defer f.machineMutex.Unlock()
 	now := f.environment.Now()
@@ -57,15 +57,15 @@ func (f *follower) stepMachine(step func(now time.Duration)) {
 	f.status.Store(new(f.machine.GetStatus(now)))
 }
 
-func (f *follower) handleMessage(from protocol.Address, message protocol.Message) {
+func (f *feedHost) handleMessage(from protocol.Address, message protocol.Message) {
 	f.stepMachine(func(now time.Duration) { f.machine.Step(now, from, message) })
 }
 
-func (f *follower) handleDisconnect(peer protocol.Address) {
+func (f *feedHost) handleDisconnect(peer protocol.Address) {
 	f.stepMachine(func(now time.Duration) { f.machine.HandleDisconnect(now, peer) })
 }
 
-func (f *follower) run(ctx context.Context) error {
+func (f *feedHost) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	tick := func() { f.stepMachine(f.machine.Tick) }
 	group.Go(func() error { return f.runTasks(ctx, tick) })
@@ -74,7 +74,7 @@ func (f *follower) run(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (f *follower) discardDamagedSlots() {
+func (f *feedHost) discardDamagedSlots() {
 	if damaged := f.store.GetDamagedSlots(); !damaged.IsEmpty() {
 		f.environment.Logger.Error("discarding damaged slots to rebuild them", "slot_count", damaged.Len())
 		f.stepMachine(func(now time.Duration) { f.machine.DiscardSlots(now, damaged) })
@@ -82,21 +82,21 @@ func (f *follower) discardDamagedSlots() {
 }
 
 // ResetOutcomes implements feed.Host.
-func (f *follower) ResetOutcomes(head change.Head) {
+func (f *feedHost) ResetOutcomes(head change.Head) {
 	f.history.Advance(head)
 	f.livePosition.Set(head.Position)
 	f.outcomes.Reset(head.Position)
 }
 
 // DeliverOutcomes implements feed.Host.
-func (f *follower) DeliverOutcomes(slots cluster.SlotSet, message *protocol.Feed) {
+func (f *feedHost) DeliverOutcomes(slots cluster.SlotSet, message *protocol.Feed) {
 	f.history.Advance(message.Through)
 	f.livePosition.Advance(message.Through.Position)
 	f.outcomes.HandleFeed(message, slots)
 }
 
 // StartCopy implements feed.Host. The copy starts after the slots' queued rows have been appended.
-func (f *follower) StartCopy(slots cluster.SlotSet, peer cluster.NodeID) {
+func (f *feedHost) StartCopy(slots cluster.SlotSet, peer cluster.NodeID) {
 	f.enqueueTask(func(ctx context.Context) error {
 		f.copies.Go(func() {
 			err := f.copySlots(ctx, slots, peer)
