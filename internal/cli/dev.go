@@ -30,7 +30,8 @@ func addCountFlags(command *cobra.Command, counts *clusterfile.Counts) {
 	flags.IntVar(&counts.SpareSequencers, "spare-sequencers", counts.SpareSequencers, "further sequencers that replace dead ones")
 	flags.IntVar(&counts.Aggregators, "aggregators", counts.Aggregators, "aggregators; with fewer than two, the resolvers aggregate")
 	flags.IntVar(&counts.Resolvers, "resolvers", counts.Resolvers, "resolvers; with none, the first three indexers resolve")
-	flags.IntVar(&counts.Indexers, "indexers", counts.Indexers, "indexers, in groups of two, or of three from 48 on; a remainder joins the groups")
+	flags.IntVar(&counts.Indexers, "indexers", counts.Indexers,
+		"indexers, in groups of two, or of three from 48 on; a remainder joins the groups")
 	flags.IntVar(&counts.Gateways, "gateways", counts.Gateways, "gateways")
 }
 
