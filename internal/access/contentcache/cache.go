@@ -4,8 +4,8 @@
 // buffer, so the cache is bounded without any eviction work, and an insertion
 // creates no inode (journal/content-cache.md):
 //
-//	| head: 8 bytes, padded to 4 KiB | buckets of 4 slots | ring |
-//	slot: | bytes 8 to 15 of the name's SHA-256 | logical ring offset plus 1 |
+//	| head: 8 bytes, padded to 4 KiB | buckets of 4 entries | ring |
+//	entry: | bytes 8 to 15 of the name's SHA-256 | logical ring offset plus 1 |
 //
 // Every hit is verified against its hash and is a private copy. Races between
 // processes, crashes, I/O errors and damage therefore cause only misses, and the
@@ -31,9 +31,9 @@ const (
 	formatVersion = 1
 	shardCount    = 16
 	headerBytes   = 4096
-	slotBytes     = 16
-	bucketBytes   = 4 * slotBytes
-	// tableFraction gives one slot to each KiB of capacity.
+	entryBytes    = 16
+	bucketBytes   = 4 * entryBytes
+	// tableFraction gives one entry to each KiB of capacity.
 	tableFraction = 64
 	// maxItemFraction keeps one item from evicting much of a ring.
 	maxItemFraction = 4
@@ -103,24 +103,24 @@ func (c *Cache) isCacheable(size uint64) bool {
 	return c != nil && size > 0 && size <= c.ringBytes/maxItemFraction
 }
 
-// findSlot returns the file offset of the slot for hash: the one that holds it,
+// findEntry returns the file offset of the entry for hash: the one that holds it,
 // with its logical ring offset, or else the oldest of its bucket.
-func (c *Cache) findSlot(file *os.File, hash *[sha256.Size]byte) (slotOffset int64, logicalOffset uint64, isFound bool) {
+func (c *Cache) findEntry(file *os.File, hash *[sha256.Size]byte) (entryOffset int64, logicalOffset uint64, isFound bool) {
 	var bucket [bucketBytes]byte
 	bucketOffset := int64(headerBytes + binary.BigEndian.Uint64(hash[16:])%c.bucketCount*bucketBytes)
 	_, _ = file.ReadAt(bucket[:], bucketOffset) // an unreadable bucket is empty
 	oldest := ^uint64(0)
-	slotOffset = bucketOffset
-	for start := int64(0); start < bucketBytes; start += slotBytes {
+	entryOffset = bucketOffset
+	for start := int64(0); start < bucketBytes; start += entryBytes {
 		stored := binary.BigEndian.Uint64(bucket[start+8:])
 		if stored != 0 && [8]byte(bucket[start:]) == [8]byte(hash[8:]) {
 			return bucketOffset + start, stored - 1, true
 		}
 		if stored < oldest {
-			oldest, slotOffset = stored, bucketOffset+start
+			oldest, entryOffset = stored, bucketOffset+start
 		}
 	}
-	return slotOffset, 0, false
+	return entryOffset, 0, false
 }
 
 // ReadContent returns the content with the given key and size, if the cache holds it intact.
@@ -129,7 +129,7 @@ func (c *Cache) ReadContent(key Key, size uint64) (content []byte, isFound bool)
 		return nil, false
 	}
 	file := c.shards[key.nameHash[0]%shardCount].file
-	_, logicalOffset, isFound := c.findSlot(file, &key.nameHash)
+	_, logicalOffset, isFound := c.findEntry(file, &key.nameHash)
 	if !isFound {
 		return nil, false
 	}
@@ -162,18 +162,18 @@ func (c *Cache) AddItems(items []Item) {
 	}
 }
 
-// appendToRing writes contents, the concatenated content of items, and then their slots.
+// appendToRing writes contents, the concatenated content of items, and then their entries.
 func (c *Cache) appendToRing(target *shard, items []Item, contents []byte) {
 	logicalOffset := c.reserveRange(target, uint64(len(contents)))
 	if _, err := target.file.WriteAt(contents, int64(c.getRingStart()+logicalOffset%c.ringBytes)); err != nil {
 		return
 	}
 	for _, item := range items {
-		var slot [slotBytes]byte
-		copy(slot[:8], item.Key.nameHash[8:])
-		binary.BigEndian.PutUint64(slot[8:], logicalOffset+1)
-		slotOffset, _, _ := c.findSlot(target.file, &item.Key.nameHash)
-		_, _ = target.file.WriteAt(slot[:], slotOffset) // a lost slot is a miss
+		var entry [entryBytes]byte
+		copy(entry[:8], item.Key.nameHash[8:])
+		binary.BigEndian.PutUint64(entry[8:], logicalOffset+1)
+		entryOffset, _, _ := c.findEntry(target.file, &item.Key.nameHash)
+		_, _ = target.file.WriteAt(entry[:], entryOffset) // a lost entry is a miss
 		logicalOffset += uint64(len(item.Content))
 	}
 }

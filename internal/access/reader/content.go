@@ -18,10 +18,10 @@ import (
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
-// decodeSlots bounds the batches that a process decodes at once. Without it, many
+// decodePermits bounds the batches that a process decodes at once. Without it, many
 // builds make thousands of goroutines runnable, and the saves and point reads of
-// the same process queue behind them (journal/read-path.md). A slot covers no I/O.
-var decodeSlots = make(chan struct{}, runtime.GOMAXPROCS(0)/2+1)
+// the same process queue behind them (journal/read-path.md). A permit covers no I/O.
+var decodePermits = make(chan struct{}, runtime.GOMAXPROCS(0)/2+1)
 
 // File is an entry and its content, which belongs to the caller.
 type File struct {
@@ -71,7 +71,7 @@ func (r *Reader) loadFiles(ctx context.Context, stored []protocol.StoredFile) ([
 	var queries []protocol.FileQuery
 	var missing []*File
 	var position uint64
-	releaseSlot := acquireDecodeSlot(len(stored))
+	releasePermit := acquireDecodePermit(len(stored))
 	for index := range stored {
 		file := &files[index]
 		if file.Entry = stored[index].Entry; r.omitsContent(&file.Entry) {
@@ -87,7 +87,7 @@ func (r *Reader) loadFiles(ctx context.Context, stored []protocol.StoredFile) ([
 			position = max(position, file.Version)
 		}
 	}
-	if releaseSlot(); len(missing) == 0 {
+	if releasePermit(); len(missing) == 0 {
 		return files, nil
 	}
 	_, fetched, err := r.queryFiles(transport.WithStep(ctx, 1), protocol.PositionSelector{Position: position}, queries)
@@ -113,12 +113,12 @@ func (r *Reader) readCached(entry *change.Entry) []byte {
 	return bytes.Clone(cached.Data)
 }
 
-func acquireDecodeSlot(fileCount int) (release func()) {
+func acquireDecodePermit(fileCount int) (release func()) {
 	if fileCount <= 1 {
 		return func() {}
 	}
-	decodeSlots <- struct{}{}
-	return func() { <-decodeSlots }
+	decodePermits <- struct{}{}
+	return func() { <-decodePermits }
 }
 
 // queryFiles reads entries with their verified content, in one round trip to each group. It receives only

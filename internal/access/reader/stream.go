@@ -45,8 +45,8 @@ type batch struct {
 type fileStream struct {
 	reader *Reader
 	queue  chan *batch
-	// ownSlot is full while a batch uses the stream's own entitlement.
-	ownSlot chan struct{}
+	// ownPermit is full while a batch uses the stream's own entitlement.
+	ownPermit chan struct{}
 }
 
 // ReadEntries yields the content of entries, in order. It iterates over entries
@@ -155,8 +155,8 @@ func (s *fileStream) startBatch(ctx context.Context, next *batch) error {
 	if readAheadBudget.TryAcquire(next.byteCount) {
 		next.release = func() { readAheadBudget.Release(next.byteCount) }
 	} else {
-		s.ownSlot <- struct{}{}
-		next.release = func() { <-s.ownSlot }
+		s.ownPermit <- struct{}{}
+		next.release = func() { <-s.ownPermit }
 	}
 	next.finished = make(chan struct{})
 	s.queue <- next

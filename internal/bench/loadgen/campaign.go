@@ -42,13 +42,13 @@ func newCampaign(stream *saveStream, firstAgent int) *campaign {
 	for index, agent := range stream.agents {
 		weight := agents.computePeakWeight(index)
 		peakRate := weight * stream.meter.schedule.getPeakRate() / float64(len(stream.agents))
-		slotCount := int(min(max(peakRate, minEditsInProgress), maxEditsInProgress))
+		permitCount := int(min(max(peakRate, minEditsInProgress), maxEditsInProgress))
 		e := &editor{
 			agent: agent, campaign: c, selectFile: c.tasks.newFileSelector(firstAgent + index),
-			slots: make(chan struct{}, slotCount), lostTasks: make(chan task, slotCount),
+			permits: make(chan struct{}, permitCount), lostTasks: make(chan task, permitCount),
 			options: connectionOptions{
 				index: firstAgent + index, isShared: b.config.Connections == ConnectionsShared,
-				cacheBytes: max(int(weight*agentCacheBytes), slotCount*agentCacheBytes/minEditsInProgress),
+				cacheBytes: max(int(weight*agentCacheBytes), permitCount*agentCacheBytes/minEditsInProgress),
 			},
 		}
 		name := b.formatAgentName(stream.name, index)

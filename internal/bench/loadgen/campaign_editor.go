@@ -19,10 +19,10 @@ type editor struct {
 	options  connectionOptions
 	// Only the agent's sender calls selectFile.
 	selectFile func() int
-	// slots has an element for each edit between its read and its outcome.
-	slots   chan struct{}
+	// permits has an element for each edit between its read and its outcome.
+	permits chan struct{}
 	process atomic.Pointer[agentProcess]
-	// lostTasks holds the tasks to redo. With those in progress they never exceed the slots, because a new task needs it empty.
+	// lostTasks holds the tasks to redo. With those in progress they never exceed the permits, because a new task needs it empty.
 	lostTasks chan task
 }
 
@@ -32,7 +32,7 @@ func (e *editor) startEdit(due arrival) {
 		e.countUnsent(lifetime, due.intendedTime, lifetime.Err())
 		return
 	}
-	e.slots <- struct{}{}
+	e.permits <- struct{}{}
 	var next task
 	select {
 	case next = <-e.lostTasks:
@@ -46,7 +46,7 @@ func (e *editor) startEdit(due arrival) {
 		case change.StatusConflict:
 			e.lostTasks <- next
 		}
-		<-e.slots
+		<-e.permits
 	})
 }
 

@@ -50,14 +50,14 @@ type readLoads struct {
 }
 
 func (r *readLoads) startOpenLoop(name string, arrivals schedule, maxConcurrentCount int, read readFunction) {
-	meter, slots := r.addReadMeter(name), make(chan struct{}, maxConcurrentCount)
+	meter, permits := r.addReadMeter(name), make(chan struct{}, maxConcurrentCount)
 	dispatch := func(intendedTime time.Duration) {
 		select {
-		case slots <- struct{}{}:
+		case permits <- struct{}{}:
 			r.group.Go(func() error {
 				itemCount, err := read(r.drainContext)
 				meter.countRead(intendedTime, r.getElapsed(), itemCount, err)
-				<-slots
+				<-permits
 				return nil
 			})
 		default:

@@ -27,7 +27,7 @@ type blockTable struct {
 
 var blockTablePool = sync.Pool{New: func() any { return new(blockTable) }}
 
-func (t *blockTable) findSlot(block []byte) *uint32 {
+func (t *blockTable) findEntry(block []byte) *uint32 {
 	hash := binary.LittleEndian.Uint64(block)*0x9e3779b97f4a7c15 + binary.LittleEndian.Uint64(block[8:])
 	return &t.offsets[hash*0xff51afd7ed558ccd>>t.shift]
 }
@@ -35,14 +35,14 @@ func (t *blockTable) findSlot(block []byte) *uint32 {
 // indexBase indexes every block of base[start:end], which is the part that the target changes.
 // Elsewhere it indexes only enough to find a long run that the target repeats.
 func (t *blockTable) indexBase(base []byte, start, end int) {
-	slotBits := bits.Len(uint((end-start)/blockBytes+len(base)/compareBytes)) + 1
-	t.offsets, t.shift = slices.Grow(t.offsets[:0], 1<<slotBits)[:1<<slotBits], 64-slotBits
+	indexBits := bits.Len(uint((end-start)/blockBytes+len(base)/compareBytes)) + 1
+	t.offsets, t.shift = slices.Grow(t.offsets[:0], 1<<indexBits)[:1<<indexBits], 64-indexBits
 	clear(t.offsets)
 	for offset := 0; offset+blockBytes <= len(base); offset += compareBytes {
-		*t.findSlot(base[offset:]) = uint32(offset)
+		*t.findEntry(base[offset:]) = uint32(offset)
 	}
 	for offset := start; offset+blockBytes <= end; offset += blockBytes {
-		*t.findSlot(base[offset:]) = uint32(offset)
+		*t.findEntry(base[offset:]) = uint32(offset)
 	}
 }
 
@@ -90,7 +90,7 @@ func appendInstructions(output, base, target []byte, maxBytes int) []byte {
 		if len(output)+cursor-covered-compareBytes > maxBytes {
 			return nil
 		}
-		offset := int(*table.findSlot(target[cursor:]))
+		offset := int(*table.findEntry(target[cursor:]))
 		if [blockBytes]byte(base[offset:]) != [blockBytes]byte(target[cursor:]) {
 			cursor++
 			continue

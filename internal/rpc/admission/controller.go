@@ -26,8 +26,8 @@ var ErrOverloaded = apierror.New(apierror.Overloaded, "the node holds too many o
 
 // Limits bound one class.
 type Limits struct {
-	// SlotCount bounds the tasks that run at once.
-	SlotCount int
+	// PermitCount bounds the tasks that run at once.
+	PermitCount int
 	// RequestBytes bounds the memory of unfinished tasks, and ResponseBytes that of their responses until they are written.
 	RequestBytes, ResponseBytes int
 	// IsBacklogIgnored lets the lower classes start tasks while this one has a backlog.
@@ -36,14 +36,16 @@ type Limits struct {
 	Queue *load.Queue
 }
 
-// GetDefaultLimits returns the limits of a node. Point reads have more slots than processors, because they also wait for the disk.
+// GetDefaultLimits returns the limits of a node. Point reads have more permits than processors, because they also wait for the disk.
 // Control calls are too few to need the processors of the reads, and may be stuck behind a slow client.
 func GetDefaultLimits() [protocol.ClassCount]Limits {
 	processorCount := runtime.GOMAXPROCS(0)
 	return [...]Limits{
-		protocol.ControlClass: {SlotCount: 4, RequestBytes: 64 << 20, ResponseBytes: 64 << 20, IsBacklogIgnored: true, Queue: load.ControlCalls},
-		protocol.PointClass:   {SlotCount: max(processorCount, 8), RequestBytes: 256 << 20, ResponseBytes: 512 << 20, Queue: load.PointCalls},
-		protocol.BulkClass:    {SlotCount: max(processorCount/2, 2), RequestBytes: 128 << 20, ResponseBytes: 256 << 20, Queue: load.BulkCalls},
+		protocol.ControlClass: {
+			PermitCount: 4, RequestBytes: 64 << 20, ResponseBytes: 64 << 20, IsBacklogIgnored: true, Queue: load.ControlCalls,
+		},
+		protocol.PointClass: {PermitCount: max(processorCount, 8), RequestBytes: 256 << 20, ResponseBytes: 512 << 20, Queue: load.PointCalls},
+		protocol.BulkClass:  {PermitCount: max(processorCount/2, 2), RequestBytes: 128 << 20, ResponseBytes: 256 << 20, Queue: load.BulkCalls},
 	}
 }
 
@@ -63,7 +65,7 @@ type Task struct {
 	listPosition
 	flow          *flow
 	queuedAt      time.Time
-	hasSlot       bool
+	hasPermit     bool
 	chargedBytes  int
 	reservedBytes int
 	// keptBytes stay reserved while the task is suspended.
@@ -171,7 +173,7 @@ func (c *Controller) Cancel(task *Task) bool {
 	return true
 }
 
-// Suspend lets other tasks use the slot of a running task while it calls wait. After an error, the task must finish at once.
+// Suspend lets other tasks use the permit of a running task while it calls wait. After an error, the task must finish at once.
 func (c *Controller) Suspend(ctx context.Context, task *Task, wait func()) error {
 	c.mutex.Lock()
 	if task.resumed == nil {
@@ -181,7 +183,7 @@ func (c *Controller) Suspend(ctx context.Context, task *Task, wait func()) error
 		}
 		task.resumed = make(chan struct{}, 1)
 	}
-	c.releaseSlot(task, task.keptBytes)
+	c.releasePermit(task, task.keptBytes)
 	c.mutex.Unlock()
 	if wait(); ctx.Err() != nil {
 		return ctx.Err()
@@ -215,7 +217,7 @@ func (c *Controller) Finish(task *Task, responseBytes int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.releaseRequest(task)
-	c.releaseSlot(task, responseBytes)
+	c.releasePermit(task, responseBytes)
 }
 
 // chargeRequest lets a flow hold at most as many bytes as remain free. So n greedy flows
@@ -239,9 +241,9 @@ func (c *Controller) releaseRequest(task *Task) {
 	}
 }
 
-func (c *Controller) releaseSlot(task *Task, responseBytes int) {
-	if task.hasSlot {
-		task.hasSlot = false
+func (c *Controller) releasePermit(task *Task, responseBytes int) {
+	if task.hasPermit {
+		task.hasPermit = false
 		c.classes[task.Class].RunningCount--
 	}
 	c.reserveResponse(task, responseBytes)
@@ -277,12 +279,12 @@ func (c *Controller) startTasks() {
 	hasHigherBacklog := false
 	for index := range c.classes {
 		class := &c.classes[index]
-		for class.loadedTasks.Len() > 0 && class.RunningCount < class.limits.SlotCount {
+		for class.loadedTasks.Len() > 0 && class.RunningCount < class.limits.PermitCount {
 			task := class.loadedTasks.Front().Value.(*Task)
 			c.dequeueTask(task)
 			c.startTask(task)
 		}
-		for class.readyFlows.Len() > 0 && class.RunningCount < class.limits.SlotCount {
+		for class.readyFlows.Len() > 0 && class.RunningCount < class.limits.PermitCount {
 			mustYield := hasHigherBacklog && (class.RunningCount > 0 || class.overtakenCount < startsPerLowerClassStart)
 			if mustYield {
 				break
@@ -315,7 +317,7 @@ func (c *Controller) serveNextFlow(class *classState) {
 
 func (c *Controller) startTask(task *Task) {
 	class := &c.classes[task.Class]
-	task.hasSlot = true
+	task.hasPermit = true
 	class.RunningCount++
 	class.overtakenCount = 0
 	for lower := task.Class + 1; lower < protocol.ClassCount; lower++ {

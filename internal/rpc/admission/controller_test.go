@@ -12,7 +12,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// harness has one slot for each class, and finishes tasks only when told to.
+// harness has one permit for each class, and finishes tasks only when told to.
 type harness struct {
 	*Controller
 	t       *testing.T
@@ -21,7 +21,7 @@ type harness struct {
 
 func runHarness(t *testing.T, test func(*harness)) {
 	synctest.Test(t, func(t *testing.T) {
-		limits := Limits{SlotCount: 1, RequestBytes: 1 << 20, ResponseBytes: 3 * maxClientResponseBytes}
+		limits := Limits{PermitCount: 1, RequestBytes: 1 << 20, ResponseBytes: 3 * maxClientResponseBytes}
 		test(&harness{NewController([...]Limits{limits, limits, limits}), t, make(chan *Task, 1000)})
 	})
 }
@@ -187,7 +187,7 @@ func TestTaskThatHoldsContentResumesWhileItsClientIsBlocked(t *testing.T) {
 	})
 }
 
-func TestSuspendedTaskFreesItsSlotAndResumesFirst(t *testing.T) {
+func TestSuspendedTaskFreesItsPermitAndResumesFirst(t *testing.T) {
 	runHarness(t, func(h *harness) {
 		var client Client
 		waiter, second, third := h.submitTask(&client), h.submitTask(&client), h.submitTask(&client)

@@ -43,7 +43,7 @@ func NewCallServer() *CallServer {
 }
 
 // HandleCall registers the handler of a call that needs the given access. The handler's context carries the principal, and
-// ends with the caller's deadline, cancellation or connection. The handler holds a slot, so it waits only inside Suspend.
+// ends with the caller's deadline, cancellation or connection. The handler holds a permit, so it waits only inside Suspend.
 func HandleCall[Request, Response any](
 	server *CallServer, call protocol.Call[Request, Response], access auth.Access,
 	handle func(context.Context, *Request) (*Response, error),
@@ -72,7 +72,7 @@ func checkRequestSize(body []byte) error {
 
 type inboundCallKey struct{}
 
-// Suspend calls wait without holding the slot of the handler whose context is ctx. After an error,
+// Suspend calls wait without holding the permit of the handler whose context is ctx. After an error,
 // wait may not have run, and the handler must return. Outside a handler it only calls wait.
 func Suspend(ctx context.Context, wait func()) error {
 	call, found := ctx.Value(inboundCallKey{}).(*inboundCall)
@@ -87,7 +87,7 @@ func Suspend(ctx context.Context, wait func()) error {
 	})
 }
 
-// RunSuspended runs work outside a handler's admission slot. The context of work is not the handler's, so any goroutine may use it.
+// RunSuspended runs work outside a handler's admission permit. The context of work is not the handler's, so any goroutine may use it.
 func RunSuspended[Result any](ctx context.Context, work func(context.Context) (Result, error)) (result Result, err error) {
 	detached, cancel := context.WithCancel(WithOutageHandler(context.Background(), getOutageHandler(ctx)))
 	defer cancel()

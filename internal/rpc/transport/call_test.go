@@ -140,11 +140,11 @@ func TestExpiredCallNeverRuns(t *testing.T) {
 		<-release
 		return echoName(ctx, request)
 	})
-	dialer, slotCount := calltest.NewDialer(t, cluster.Indexer, node), admission.GetDefaultLimits()[protocol.PointClass].SlotCount
+	dialer, permitCount := calltest.NewDialer(t, cluster.Indexer, node), admission.GetDefaultLimits()[protocol.PointClass].PermitCount
 	var blockers sync.WaitGroup
-	blockers.Go(func() { requireEchoes(t, dialer, slotCount, 1) })
-	waitUntil(t, func() bool { return int(runCount.Load()) == slotCount })
-	for getLoad(node).SubmittedCount == slotCount {
+	blockers.Go(func() { requireEchoes(t, dialer, permitCount, 1) })
+	waitUntil(t, func() bool { return int(runCount.Load()) == permitCount })
+	for getLoad(node).SubmittedCount == permitCount {
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 		_, _, err := transport.Call(ctx, dialer, anyIndexer, pointCall, &protocol.ControlRequest{})
 		cancel()
@@ -155,7 +155,7 @@ func TestExpiredCallNeverRuns(t *testing.T) {
 	require.ErrorContains(t, err, "does not serve")
 	close(release)
 	blockers.Wait()
-	require.EqualValues(t, slotCount, runCount.Load())
+	require.EqualValues(t, permitCount, runCount.Load())
 }
 
 func TestFailedCallsNameTheirCauseAndKeepTheConnection(t *testing.T) {

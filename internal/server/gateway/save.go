@@ -138,9 +138,9 @@ func (s *saveService) encodeSave(ctx context.Context, target changeTarget, body 
 		return decoded.Validate(target.Sequence)
 	}
 	if body.pooled != nil {
-		err = s.scheduler.runInSlot(ctx, saveClass, target.Agent, target.timeout, decodeBody)
+		err = s.scheduler.runWithPermit(ctx, saveClass, target.Agent, target.timeout, decodeBody)
 	} else if err = s.scheduler.waitForTurn(ctx, saveClass, target.Agent, target.timeout); err == nil {
-		err = decodeBody() // a large body would hold a slot for too long
+		err = decodeBody() // a large body would hold a permit for too long
 	}
 	if err != nil {
 		return nil, err

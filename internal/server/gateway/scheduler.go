@@ -33,14 +33,16 @@ func newScheduler() *scheduler {
 	// The listener bounds the number of requests.
 	var limits [protocol.ClassCount]admission.Limits
 	for class, queue := range [...]*load.Queue{saveClass: load.HTTPSaves, pointClass: load.HTTPReads, bulkClass: load.HTTPBulk} {
-		limits[class] = admission.Limits{SlotCount: runtime.GOMAXPROCS(0), RequestBytes: math.MaxInt, Queue: queue}
+		limits[class] = admission.Limits{PermitCount: runtime.GOMAXPROCS(0), RequestBytes: math.MaxInt, Queue: queue}
 	}
 	return &scheduler{controller: admission.NewController(limits)}
 }
 
-// runInSlot calls compute, which must not block, in its turn. A flow is an agent or a connection.
+// runWithPermit calls compute, which must not block, in its turn. A flow is an agent or a connection.
 // A request that has spent half of its timeout in the queue would finish too late, and is dropped.
-func (s *scheduler) runInSlot(ctx context.Context, class protocol.Class, flow string, timeout time.Duration, compute func() error) error {
+func (s *scheduler) runWithPermit(
+	ctx context.Context, class protocol.Class, flow string, timeout time.Duration, compute func() error,
+) error {
 	task := &admission.Task{Client: &s.client, Flow: xxhash.Sum64String(flow), Profile: protocol.Profile{Class: class}, RequestBytes: 1}
 	timeout = max(timeout/2, minQueueTimeout)
 	if !s.controller.Acquire(ctx, task, timeout) {
@@ -50,10 +52,10 @@ func (s *scheduler) runInSlot(ctx context.Context, class protocol.Class, flow st
 	return compute()
 }
 
-// waitForTurn precedes work that blocks, and so cannot hold a slot. A turn yields to
+// waitForTurn precedes work that blocks, and so cannot hold a permit. A turn yields to
 // the runnable goroutines, so turns become rare while the admitted work fills the processors.
 func (s *scheduler) waitForTurn(ctx context.Context, class protocol.Class, flow string, timeout time.Duration) error {
-	return s.runInSlot(ctx, class, flow, timeout, ctx.Err)
+	return s.runWithPermit(ctx, class, flow, timeout, ctx.Err)
 }
 
 // waitForBulkTurn precedes each chunk of a long response.

@@ -18,7 +18,7 @@ func TestBacklogIsServedByClassAndAgentWithoutExpiredRequests(t *testing.T) {
 		s, started, errs, finished := newScheduler(), make(chan string, 10), make(chan error, 10), make(chan struct{})
 		submitRequest := func(class protocol.Class, flow string, timeout time.Duration) {
 			go func() {
-				errs <- s.runInSlot(t.Context(), class, flow, timeout, func() error {
+				errs <- s.runWithPermit(t.Context(), class, flow, timeout, func() error {
 					started <- flow
 					<-finished
 					return nil

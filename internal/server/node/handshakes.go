@@ -20,7 +20,7 @@ import (
 )
 
 // While requests wait for a processor, or connections are refused,
-// each slot computes backlogBurst handshakes, and then
+// each permit computes backlogBurst handshakes, and then
 // backlogRate a second. The burst fills bounded pools, and takes over the agents of a failed gateway. A client without a bound opens
 // a connection for each waiting request, and serving those would take most of the processors (journal/overload.md).
 const backlogBurst, backlogRate = 4096, 100
@@ -39,13 +39,13 @@ type handshakeQueue struct {
 // limitHandshakes returns a server configuration for a limitedListener.
 func limitHandshakes(config *tls.Config, isBacklogged func() bool) *tls.Config {
 	// The listener bounds the number of tasks.
-	limits := admission.Limits{SlotCount: max(runtime.GOMAXPROCS(0)/2, 1), RequestBytes: 1 << 30, Queue: load.Handshakes}
+	limits := admission.Limits{PermitCount: max(runtime.GOMAXPROCS(0)/2, 1), RequestBytes: 1 << 30, Queue: load.Handshakes}
 	queue := &handshakeQueue{
 		controller: admission.NewController([protocol.ClassCount]admission.Limits{limits}), isBacklogged: isBacklogged,
-		backlogLimit: rate.NewLimiter(rate.Limit(limits.SlotCount*backlogRate), limits.SlotCount*backlogBurst),
+		backlogLimit: rate.NewLimiter(rate.Limit(limits.PermitCount*backlogRate), limits.PermitCount*backlogBurst),
 	}
 	limited := config.Clone()
-	limited.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) { return config, queue.acquireSlot(hello) }
+	limited.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) { return config, queue.acquirePermit(hello) }
 	return limited
 }
 
@@ -58,8 +58,8 @@ func getHandshakeFlow(hello *tls.ClientHelloInfo) uint64 {
 	return flow
 }
 
-// acquireSlot takes a slot from a complete ClientHello to the next write, so a slot never waits for the peer.
-func (q *handshakeQueue) acquireSlot(hello *tls.ClientHelloInfo) error {
+// acquirePermit takes a permit from a complete ClientHello to the next write, so a permit never waits for the peer.
+func (q *handshakeQueue) acquirePermit(hello *tls.ClientHelloInfo) error {
 	connection := hello.Conn.(*limitedConnection)
 	ctx, cancel := context.WithCancel(hello.Context())
 	defer cancel()
@@ -71,7 +71,7 @@ func (q *handshakeQueue) acquireSlot(hello *tls.ClientHelloInfo) error {
 	}
 	connection.leaveHandshakeQueue.Store(new(func() { q.controller.Finish(task, 0) }))
 	if connection.hasEnded() {
-		connection.releaseHandshakeSlot()
+		connection.releaseHandshakePermit()
 		return errHandshakeDropped
 	}
 	if connection.markActive(); connection.listener.isRefusing() || q.isBacklogged() {
@@ -89,7 +89,7 @@ func (c *limitedConnection) hasEnded() (hasEnded bool) {
 	}) != nil || hasEnded
 }
 
-func (c *limitedConnection) releaseHandshakeSlot() {
+func (c *limitedConnection) releaseHandshakePermit() {
 	if leave := c.leaveHandshakeQueue.Swap(nil); leave != nil {
 		(*leave)()
 	}
@@ -97,6 +97,6 @@ func (c *limitedConnection) releaseHandshakeSlot() {
 
 // Write implements net.Conn.
 func (c *limitedConnection) Write(data []byte) (int, error) {
-	c.releaseHandshakeSlot()
+	c.releaseHandshakePermit()
 	return c.coalescer.WriteOrCollect(c.accepted, data)
 }

@@ -86,7 +86,7 @@ type limitedConnection struct {
 	activeAt atomic.Int64
 	// isBusy prevents eviction.
 	isAdmitted, isBusy atomic.Bool
-	// leaveHandshakeQueue is set while the connection waits for a slot or holds one.
+	// leaveHandshakeQueue is set while the connection waits for a permit or holds one.
 	leaveHandshakeQueue atomic.Pointer[func()]
 	coalescer           transport.WriteCoalescer
 }
@@ -101,7 +101,7 @@ func (c *limitedConnection) Read(buffer []byte) (int, error) {
 
 // Close implements net.Conn.
 func (c *limitedConnection) Close() error {
-	c.releaseHandshakeSlot()
+	c.releaseHandshakePermit()
 	err := c.accepted.Close()
 	c.listener.mutex.Lock()
 	defer c.listener.mutex.Unlock()

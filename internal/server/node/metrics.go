@@ -68,7 +68,7 @@ func registerCallMetrics(factory promauto.Factory, calls *transport.CallServer) 
 		}
 		addCounter("cutlog_calls_total", "Calls received.", func() int { return getLoad().SubmittedCount })
 		addCounter("cutlog_refused_calls_total", "Calls refused as overloaded.", func() int { return getLoad().RefusedCount })
-		addGauge("cutlog_queued_calls", "Calls that wait for a slot.", func() int { return getLoad().QueuedCount })
+		addGauge("cutlog_queued_calls", "Calls that wait for a permit.", func() int { return getLoad().QueuedCount })
 		addGauge("cutlog_call_request_bytes", "Memory charged for unfinished calls.", func() int { return getLoad().RequestBytes })
 		addGauge("cutlog_call_response_bytes", "Memory reserved for unwritten responses.", func() int { return getLoad().ResponseBytes })
 	}

@@ -186,8 +186,8 @@ func (r *reporter) findLowestPeerTail(s *segment) uint64 {
 // headerArena copies the headers of one batch with two allocations. Without a
 // copy, a report queued for a slow aggregator would pin the records' bodies.
 type headerArena struct {
-	data  []byte
-	slots [][]byte
+	data    []byte
+	headers [][]byte
 }
 
 func newHeaderArena(entries []logstore.Entry, maxHeaderBytes int) headerArena {
@@ -204,7 +204,7 @@ func (a *headerArena) appendHeader(headers [][]byte, header []byte) [][]byte {
 	start := len(a.data)
 	a.data = append(a.data, header...)
 	if len(headers) == 0 {
-		headers, a.slots = a.slots[:0:1], a.slots[1:]
+		headers, a.headers = a.headers[:0:1], a.headers[1:]
 	}
 	return append(headers, slices.Clip(a.data[start:]))
 }
