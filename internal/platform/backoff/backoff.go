@@ -18,10 +18,3 @@ func ComputeDelay(waited, minimum, maximum time.Duration, random *rand.Rand) tim
 	}
 	return delay*3/4 + time.Duration(random.Int64N(int64(delay/2)+1))
 }
-
-// SharedRandom is a source of jitter for callers that need no determinism. It is safe for concurrent use.
-var SharedRandom = rand.New(runtimeSource{})
-
-type runtimeSource struct{}
-
-func (runtimeSource) Uint64() uint64 { return rand.Uint64() }

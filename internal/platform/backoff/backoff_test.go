@@ -1,6 +1,7 @@
 package backoff
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -17,8 +18,8 @@ func TestDelayIsAQuarterOfTheWaitWithinBounds(t *testing.T) {
 
 func TestJitterStaysWithinAQuarter(t *testing.T) {
 	delays := map[time.Duration]bool{}
-	for range 100 {
-		delay := ComputeDelay(time.Hour, time.Millisecond, time.Second, SharedRandom)
+	for seed := range uint64(100) {
+		delay := ComputeDelay(time.Hour, time.Millisecond, time.Second, rand.New(rand.NewPCG(seed, 0)))
 		require.InDelta(t, time.Second, delay, float64(time.Second/4))
 		delays[delay] = true
 	}

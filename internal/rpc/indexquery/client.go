@@ -87,11 +87,6 @@ func (c *Client) fetchHistoryPage(ctx context.Context, request *protocol.History
 	return page, err
 }
 
-// GetHead returns a position no older than any that a client saw before the call.
-func (c *Client) GetHead(ctx context.Context) (change.Head, error) {
-	return c.GetState(ctx, protocol.PositionSelector{Mode: protocol.AtHead})
-}
-
 // GetState returns the hashes at a position. With at.Wait, it is also the way
 // to wait for a position before a query that has no Wait of its own.
 func (c *Client) GetState(ctx context.Context, at protocol.PositionSelector) (change.Head, error) {

@@ -30,8 +30,8 @@ type directory struct {
 	// Content has a block cache of its own, so that builds do not evict rows.
 	rowOptions, contentOptions sstable.ReaderOptions
 
-	lastNumber, writtenBytes           atomic.Uint64
-	rowBytes, contentBytes, tableCount atomic.Int64
+	lastNumber, writtenBytes atomic.Uint64
+	rowBytes, contentBytes   atomic.Int64
 
 	// openTables is a queue. Reopening a busy table once for each turn of it costs less than tracking use.
 	openTables    chan *table
@@ -68,7 +68,7 @@ func (d *directory) addTable(metadata tableMetadata) *table {
 }
 
 func (d *directory) countTable(table *table, sign int64) {
-	if d.tableCount.Add(sign); table.Kind.isContent() {
+	if table.Kind.isContent() {
 		d.contentBytes.Add(sign * int64(table.Size))
 	} else {
 		d.rowBytes.Add(sign * int64(table.Size))

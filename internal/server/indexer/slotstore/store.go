@@ -240,7 +240,7 @@ func (s *Store) HasCapacity() bool { return !s.exceedsMemory(100) }
 
 // Statistics describes a Store's use of memory and disk.
 type Statistics struct {
-	MemoryTableBytes, RowBytes, ContentBytes, TableCount uint64
+	MemoryTableBytes, RowBytes, ContentBytes uint64
 	// The counters start at Open.
 	WrittenBytes, ShortenedChainCount uint64
 }
@@ -248,8 +248,8 @@ type Statistics struct {
 // GetStatistics returns the current figures. It does no I/O.
 func (s *Store) GetStatistics() Statistics {
 	return Statistics{
-		MemoryTableBytes: uint64(s.memoryTableBytes.Load()), TableCount: uint64(s.files.tableCount.Load()),
-		RowBytes: uint64(s.files.rowBytes.Load()), ContentBytes: uint64(s.files.contentBytes.Load()),
+		MemoryTableBytes: uint64(s.memoryTableBytes.Load()),
+		RowBytes:         uint64(s.files.rowBytes.Load()), ContentBytes: uint64(s.files.contentBytes.Load()),
 		WrittenBytes: s.files.writtenBytes.Load(), ShortenedChainCount: s.shortener.shortenedCount.Load(),
 	}
 }

@@ -180,8 +180,6 @@ type Status struct {
 	Position, LatestPosition uint64
 	// HasCaughtUp means that Position has reached one that a sequencer reported as its last.
 	HasCaughtUp bool
-	// HasLeader means that a sequencer leader responds.
-	HasLeader bool
 	// BlockedShard, if not 0, is the shard whose header the next position has needed for BlockedFor.
 	BlockedShard cluster.ShardID
 	BlockedFor   time.Duration
@@ -194,7 +192,7 @@ type Status struct {
 func (m *Machine) GetStatus(now time.Duration) Status {
 	status := Status{
 		Position: m.cuts.takenPosition, LatestPosition: max(m.watcher.latestPosition, m.cuts.receivedPosition),
-		HasLeader: m.watcher.hasLeader(now), HeaderBytes: m.segments.headerBytes, OldestUncutAge: m.requests.oldestAge,
+		HeaderBytes: m.segments.headerBytes, OldestUncutAge: m.requests.oldestAge,
 		HasCaughtUp: m.watcher.hasReport && m.cuts.takenPosition >= m.watcher.firstReportedPosition,
 	}
 	if m.cuts.isBlocked() {
