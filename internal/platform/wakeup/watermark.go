@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // Watermark is a number that goroutines can wait for. Advancing it
@@ -75,4 +76,14 @@ func (w *Watermark) Wait(ctx context.Context, target uint64) error {
 		w.waiters = slices.DeleteFunc(w.waiters, func(other *waiter) bool { return other == self })
 		return context.Cause(ctx)
 	}
+}
+
+// WaitWithTimeout reports whether the value reaches target within timeout, and before ctx ends.
+func (w *Watermark) WaitWithTimeout(ctx context.Context, target uint64, timeout time.Duration) bool {
+	if w.Get() >= target {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return w.Wait(ctx, target) == nil
 }

@@ -110,9 +110,8 @@ func waitForPosition(ctx context.Context, source *stream, position uint64, deadl
 		return nil
 	}
 	return transport.Suspend(ctx, func() {
-		ctx, cancel := context.WithDeadline(ctx, deadline)
-		defer cancel()
-		_ = source.next.Wait(ctx, min(position, math.MaxUint64-1)+1) // the caller looks at the window in either case
+		// The caller looks at the window in either case.
+		source.next.WaitWithTimeout(ctx, min(position, math.MaxUint64-1)+1, time.Until(deadline))
 	})
 }
 

@@ -60,7 +60,7 @@ func (h *headReader) run(ctx context.Context) error {
 func (h *headReader) queryHead(ctx context.Context) (position uint64, err error) {
 	var round uint64
 	h.stepMachine(func(now time.Duration) { round = h.machine.RequestHead(now) })
-	if !waitForMark(ctx, &h.finishedRound, round, headTimeout) {
+	if !h.finishedRound.WaitWithTimeout(ctx, round, headTimeout) {
 		return 0, apierror.New(apierror.Unavailable,
 			"%s got no head position from a sequencer leader within %s", h.environment.Self.Name, headTimeout)
 	}

@@ -31,20 +31,10 @@ type positionWaiter struct {
 	heads       *headReader
 }
 
-// waitForMark reports whether mark reaches target within timeout.
-func waitForMark(ctx context.Context, mark *wakeup.Watermark, target uint64, timeout time.Duration) bool {
-	if mark.Get() >= target {
-		return true
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	return mark.Wait(ctx, target) == nil
-}
-
 // waitWhileAdvancing reports whether mark reaches target before it stalls. With a fixed
 // timeout, each retry of a read at the head would ask a lagging indexer for a later position.
 func waitWhileAdvancing(ctx context.Context, mark *wakeup.Watermark, target uint64) bool {
-	for previous := mark.Get(); !waitForMark(ctx, mark, target, lagTimeout); previous = mark.Get() {
+	for previous := mark.Get(); !mark.WaitWithTimeout(ctx, target, lagTimeout); previous = mark.Get() {
 		if ctx.Err() != nil || mark.Get() <= previous {
 			return false
 		}
@@ -89,7 +79,7 @@ func (p *positionWaiter) resolvePosition(ctx context.Context, at protocol.Positi
 
 // waitForPublication returns the position that at selects, once it is known to be published.
 func (p *positionWaiter) waitForPublication(ctx context.Context, at protocol.PositionSelector) (uint64, error) {
-	if at.Mode != protocol.AtHead && waitForMark(ctx, &p.feedHost.livePosition, at.Position, max(at.Wait, lagGracePeriod)) {
+	if at.Mode != protocol.AtHead && p.feedHost.livePosition.WaitWithTimeout(ctx, at.Position, max(at.Wait, lagGracePeriod)) {
 		return at.Position, nil
 	}
 	head, err := p.heads.queryHead(ctx)

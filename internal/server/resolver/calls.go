@@ -51,9 +51,7 @@ func (r *instance) waitForPosition(ctx context.Context, position uint64, timeout
 		return nil
 	}
 	return transport.Suspend(ctx, func() {
-		ctx, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		_ = r.feed.position.Wait(ctx, position) // after a timeout, the caller refuses what it lacks
+		r.feed.position.WaitWithTimeout(ctx, position, timeout) // after a timeout, the caller refuses what it lacks
 	})
 }
 
