@@ -17,9 +17,8 @@ import (
 )
 
 const (
-	// statusTimeout is the wait for a sequencer, and probeTimeout that for a node's /readyz.
+	// statusTimeout is the wait for one source of the status: a sequencer, or a node's /readyz.
 	statusTimeout       = time.Second
-	probeTimeout        = time.Second
 	maxConcurrentProbes = 256
 )
 
@@ -57,7 +56,7 @@ func (c *Client) probeStatus(ctx context.Context) *cluster.Status {
 }
 
 func (c *Client) probeNode(ctx context.Context, id cluster.NodeID) (observation cluster.Observation) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	response, err := c.dialer.Do(ctx, id, transport.Request{Method: http.MethodGet, Path: "/readyz"})
 	if err == nil {

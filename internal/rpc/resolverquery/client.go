@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -15,8 +14,6 @@ import (
 )
 
 const (
-	// callTimeout allows for a block of 16 MiB on a slow network.
-	callTimeout = 10 * time.Second
 	// One in pagesPerSample pages of a follow comes from any resolver, because the history resolver cannot tell that it lags.
 	pagesPerSample = 16
 )
@@ -67,11 +64,11 @@ func (c *Client) getTarget(isNearHead bool) transport.Target {
 func callResolvers[Request, Response any](
 	ctx context.Context, c *Client, target transport.Target, call protocol.Call[Request, Response], request *Request,
 ) (*Response, cluster.NodeID, error) {
-	callContext, cancel := context.WithTimeout(ctx, callTimeout)
+	callContext, cancel := context.WithTimeout(ctx, transport.PageTimeout)
 	defer cancel()
 	response, resolver, err := transport.Call(callContext, c.dialer, target, call, request)
 	if err != nil && callContext.Err() != nil && ctx.Err() == nil {
-		return nil, 0, apierror.New(apierror.Unavailable, "no resolver completed %s within %s: %v", call.Name, callTimeout, err)
+		return nil, 0, apierror.New(apierror.Unavailable, "no resolver completed %s within %s: %v", call.Name, transport.PageTimeout, err)
 	}
 	return response, resolver, err
 }

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"sync"
-	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -19,7 +18,6 @@ const (
 	// ConfirmedHeader is set in a response at PeerViewPath if the node has confirmed its view since it started.
 	ConfirmedHeader = "Cutlog-View-Confirmed"
 
-	pollTimeout = time.Second
 	// Unless the sequencers suffice, a poll also asks a random sample of the other nodes.
 	pollSampleCount = 16
 )
@@ -68,7 +66,7 @@ func splitMembers(view *cluster.View) (sequencers, others []cluster.Node) {
 
 // pollNodes returns the newest of the views that it received, or nil.
 func (d *Dialer) pollNodes(ctx context.Context, members []cluster.Node, poll *ViewPoll) (newest *cluster.View) {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	ctx, cancel := context.WithTimeout(ctx, nodeViewTimeout)
 	defer cancel()
 	known := d.Views.Get()
 	var mutex sync.Mutex

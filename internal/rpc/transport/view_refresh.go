@@ -19,7 +19,7 @@ const (
 	minRefreshInterval = time.Second
 	maxRefreshInterval = 30 * time.Second
 	refreshTimeout     = 5 * time.Second
-	// nodeViewTimeout is how long a refresh asks the nodes before it asks the configured gateways.
+	// nodeViewTimeout is how long a poll or a refresh asks the nodes. A refresh then asks the configured gateways.
 	nodeViewTimeout = time.Second
 	// A client leaves the gateway of its tunnels after gatewaySwitchDelay without a response.
 	gatewaySwitchDelay = 500 * time.Millisecond

@@ -23,8 +23,6 @@ const (
 	peerTimeout  = 2 * time.Second
 	// minCopyLag is the lag behind a peer from which its history is a better source than the log servers, which also serve saves.
 	minCopyLag = 500_000
-	// copyPageTimeout allows for a block of 16 MiB on a slow network.
-	copyPageTimeout = 10 * time.Second
 )
 
 // peer is another resolver, with its last response.
@@ -130,7 +128,7 @@ func (r *instance) copyHistory(source peer) {
 		if err := r.store.WaitForCapacity(ctx); err != nil {
 			return nil, err
 		}
-		ctx, cancel := context.WithTimeout(ctx, copyPageTimeout)
+		ctx, cancel := context.WithTimeout(ctx, transport.PageTimeout)
 		defer cancel()
 		response, err := transport.CallNode(ctx, r.environment.Dialer, source.ID, protocol.ReadBlocksCall, request)
 		if err != nil {

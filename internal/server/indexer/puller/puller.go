@@ -17,6 +17,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/retry"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
 // journal/read-tier.md has the reasons for these values.
@@ -29,7 +30,6 @@ const (
 	maxPutBytes = content.MaxDeltaFileBytes
 	// maxBytesInFlight is shared by the batches of all shards that respond.
 	maxBytesInFlight = 4 * maxPutBytes
-	batchTimeout     = 10 * time.Second
 	// maxQueuedCount bounds the puts that wait for shards that respond, and separately those for failing shards.
 	maxQueuedCount = 1 << 18
 )
@@ -180,7 +180,7 @@ func (p *Puller) fetchBatch(batch []change.Entry, byteCount int64) error {
 		return err
 	}
 	defer p.bytesInFlight.Release(byteCount)
-	ctx, cancel := context.WithTimeout(p.lifetime, batchTimeout)
+	ctx, cancel := context.WithTimeout(p.lifetime, transport.PageTimeout)
 	defer cancel()
 	_, err := p.fetchParts(ctx, batch, p.store.AddContent)
 	return err

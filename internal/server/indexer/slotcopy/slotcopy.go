@@ -1,4 +1,5 @@
 // Package slotcopy carries the export of slots from one indexer to another, as a series of calls.
+// Either side ends a transfer in which no chunk moves for transport.PageTimeout.
 package slotcopy
 
 import (
@@ -17,9 +18,7 @@ import (
 )
 
 const (
-	chunkBytes = 1 << 20
-	// stallTimeout ends a transfer, on either side, in which no chunk moves.
-	stallTimeout     = 10 * time.Second
+	chunkBytes       = 1 << 20
 	maxTransferCount = 64
 )
 
@@ -60,7 +59,7 @@ func (s *Server) ReadChunk(ctx context.Context, request *protocol.ReadSlotChunk)
 		return nil, err
 	}
 	if err == nil {
-		current.expiry.Reset(stallTimeout)
+		current.expiry.Reset(transport.PageTimeout)
 		return &protocol.SlotChunk{Data: data}, nil
 	}
 	if current.expiry.Reset(0); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
@@ -101,7 +100,7 @@ func (s *Server) openTransfer(request *protocol.ReadSlotChunk) (transfer, error)
 		defer s.mutex.Unlock()
 		delete(s.transfers, request.Transfer)
 	})
-	s.transfers[request.Transfer] = transfer{reader, time.AfterFunc(stallTimeout, cancel)}
+	s.transfers[request.Transfer] = transfer{reader, time.AfterFunc(transport.PageTimeout, cancel)}
 	return s.transfers[request.Transfer], nil
 }
 
@@ -125,7 +124,7 @@ func (r *reader) Read(buffer []byte) (int, error) {
 		if r.chunk.IsLast {
 			return 0, io.EOF
 		}
-		ctx, cancel := context.WithTimeout(r.ctx, stallTimeout)
+		ctx, cancel := context.WithTimeout(r.ctx, transport.PageTimeout)
 		defer cancel()
 		chunk, err := r.call(ctx, new(r.request))
 		if err != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
 // fakeExporter is at position 10. It writes data, and then returns err.
@@ -61,7 +62,7 @@ func TestAbandonedTransfersAreBoundedAndExpire(t *testing.T) {
 		}
 		_, err = startTransfer()
 		require.ErrorIs(t, err, apierror.Overloaded)
-		time.Sleep(2 * stallTimeout)
+		time.Sleep(2 * transport.PageTimeout)
 		_, err = io.ReadAll(abandoned)
 		require.ErrorContains(t, err, "has expired")
 		_, err = startTransfer()
