@@ -1,7 +1,6 @@
 package outcomes
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -54,12 +53,10 @@ func (s *Service) findPosition(ctx context.Context, cursor protocol.ReceiptCurso
 		return 0, nil
 	}
 	if !isLive {
-		var found *protocol.FoundOutcomes
-		var callError error
-		err := transport.Suspend(ctx, func() {
-			found, callError = s.resolvers.ReadOutcomes(ctx, &protocol.ReadOutcomes{Through: through, Cursors: []protocol.ReceiptCursor{cursor}})
+		found, err := transport.RunSuspended(ctx, func(context.Context) (*protocol.FoundOutcomes, error) {
+			return s.resolvers.ReadOutcomes(ctx, &protocol.ReadOutcomes{Through: through, Cursors: []protocol.ReceiptCursor{cursor}})
 		})
-		switch err = cmp.Or(err, callError); {
+		switch {
 		case err != nil || cursor.Next > found.Runs[0].LastSequence:
 			return 0, err
 		case len(found.Runs[0].Outcomes) > 0:
