@@ -290,3 +290,56 @@ other programs' writes made the status predict a full disk. All later runs had t
 ## The repeat after the last fixes
 
 The same five runs, with seeds 401 to 405, passed at 50c9981 with 433 faults. Their data was in memory, so they exercised no real flush.
+
+## The fifth check, at commit 0e601d3
+
+A model that wrote none of the product checked what changed since the third release (85212ec). These three runs take 4.5 minutes together on 12 cores:
+
+```sh
+go test ./test/promises -v -timeout 20m -rounds 9 -seed 511 -run LargeCluster -duration 150s
+go test ./test/promises -v -timeout 20m -rounds 9 -seed 512 -run LargeCluster -large -duration 120s
+go test ./test/promises -v -timeout 20m -rounds 9 -seed 513 -run '^Test(ReadTier)?PromisesHold' -duration 30s
+```
+
+`TestLargeClusterPromisesHoldUnderFaults` has three shards, three aggregators, four resolvers and seven indexers, and so rounds, standbys, one cut requester,
+a history resolver and a group of three. With `-large` it has 31 indexers and a control stride. Each round has a third of the earlier faults, and nine new ones.
+
+| Promise | Check |
+| --- | --- |
+| All of the earlier checks', including `latest`, with requests relayed through indexers | the same clients and model |
+| Outcomes continue when a standby or a substitute must take over | 100 new outcomes while these are killed or paused: two or all aggregators; the first, the last, the first three or all resolvers; a group and the leader; one node of each role |
+| All resolvers can be replaced at once | four are added and four drained, while random nodes are killed |
+| Followers get the exact history through gateways | three more Go followers, whose streams last a minute and so span faults |
+| A broken writer harms only its own changes, and a position keeps its meaning in a rebuild | three writers send replicas two or three different changes to the contended paths; the first file of each published one is read back. It caught a running hash that ignores the record |
+
+### Runs
+
+No record had a violation, and no run stopped early. Only seed 506 had its data on a disk.
+
+| Commit | Seeds | Faults | Published changes |
+| --- | --- | --- | --- |
+| 8ca16cd to c0a3b2b | 501 to 507 | 535 | 617,453 |
+| 0e601d3 | 511 to 513 | 198 | 136,956 |
+
+They hold 1,246,119 save requests, 535,304 answered reads, 9,484 follow streams and 30,681 records of broken writers.
+
+**One slowdown is open.** With a group and the leader down, new HTTP outcomes fell from about 110 a second at position 10,000 to about 10 at 110,000.
+Go clients, whose saves mostly applied, kept 750 to 1,200. The likely cause is the scan of the history for a conflict's winner; that was not confirmed.
+
+### Replaced checks
+
+| Change | Verdict |
+| --- | --- |
+| 5ffa83e: two preconditions of the simulated aggregator outage | As strict. One only adds a wait, and the other exempts a view that has no standby. Both mutants of the standby still fail, at seed 37. |
+| 1e82801: a gap response that the caller abandoned counts as received | **Weaker, and restored.** The caller's retry could then hang unnoticed. The caller must receive each response again, and repeats that request with its longest timeout. Seed 19347 fails without that timeout, and passes with it. |
+| `TestSilentQuorumIsLeftOnlyOnRecentAdvice`: 2 s instead of 0.4 s | It follows a documented change. **The 0.4 s bound is restored** for two silent replicas, where it still applies. |
+| `TestRecurringSlownessClosesNoConnectionTwice`: one replica responds | **Narrower, and restored.** It runs with three slow replicas too. |
+| The slot mocks report an outage to start the scan for winners | **Weaker, and strengthened.** They assume that the transport reports it. `TestEveryAgentGetsOutcomesAndWinnersWithoutAGroup` now also pauses the group, or cuts it off from its resolver. |
+| The simulator's other changes since 9b99979 | They follow edited code in the mutants, and use the product's own readiness. They were only read. |
+
+### Not checked by the fifth check
+
+- Power loss, every duration, and behaviour past capacity.
+- Partitions in the large cluster, more than 15 groups, and the upgrade.
+- That a broken writer's change is published if two replicas share it: the record treats each as unknown.
+- Content that does not decode, nodes of another history, and stalling clients.
