@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
@@ -141,6 +142,29 @@ func TestSilentIndexerIsLeftUntilItRecovers(t *testing.T) {
 		}
 		require.Equal(t, expected, h.takeSubscriptions())
 		alive[first] = time.Millisecond
+	}
+}
+
+// Under a light load, the logs of one client notice a paused indexer one after another.
+func TestFailoverOfOneLogDoesNotDelayThatOfTheNext(t *testing.T) {
+	const runningIndexer cluster.NodeID = 11
+	h, failoverCount := newHarness(t, Config{}), 0
+	for id := protocol.LogID(1); failoverCount < 10; id++ {
+		log := h.client.Open(h.now, fmt.Sprint("agent-", id))
+		owned := newOwnedState(log)
+		owned.Log = id
+		h.deliver(leaderNode, owned)
+		h.deliver(leaderNode, newGrantState(log, protocol.SegmentID(id), 1, firstShard))
+		h.appendRecords(log, 1)
+		h.acknowledge(log.segment.ID, 1, firstShard[:]...)
+		if log.watch.indexer.node != runningIndexer {
+			failoverCount++
+			h.respondFor(101*time.Millisecond, responders{runningIndexer: time.Millisecond}, 0)
+			require.Equal(t, runningIndexer, log.watch.indexer.node, "failover %d", failoverCount)
+		}
+		outcome := change.Outcome{Status: change.StatusApplied, Position: uint64(id)}
+		h.deliver(runningIndexer, &protocol.Outcomes{Outcomes: []protocol.LogOutcome{{Log: id, Sequence: 1, Outcome: outcome}}})
+		require.Equal(t, []uint64{1}, h.takeSequences()[Published])
 	}
 }
 

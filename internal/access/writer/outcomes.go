@@ -29,8 +29,8 @@ type watch struct {
 	logs   []*Log
 	subscription
 	// former lasts until the new indexer sends an outcome. That one first needs a lookup, which is slow under overload.
-	former     subscription
-	reviewedAt time.Duration
+	former              subscription
+	movedAt, reviewedAt time.Duration
 }
 
 // subscription is a WatchOutcomes that went to indexer, under this value of its connection.
@@ -74,6 +74,7 @@ func (w *watch) getNextSequence() uint64 {
 
 func (w *watch) subscribe(now time.Duration, indexer *peer) {
 	if w.reviewedAt = now; indexer != w.indexer {
+		w.movedAt = now
 		if w.subscription, w.former = w.former, w.subscription; indexer == w.indexer && w.isSubscribed() {
 			return
 		}
@@ -138,7 +139,8 @@ func (l *Log) publishOutcomes(now time.Duration) {
 	}
 	for l.records.canPublish() {
 		record := l.records.popPublished()
-		l.client.outcomeDelay.addSample(now, now-record.acknowledgedAt)
+		// The wait before a move was the timeout itself. As a sample, it would double the timeout of the next log.
+		l.client.outcomeDelay.addSample(now, now-max(record.acknowledgedAt, l.watch.movedAt))
 		l.lagWindow.observeLag(&l.records, &record, now-record.admittedAt, l.client.config.LagTarget)
 		l.emitEvent(Event{Kind: Published, Sequence: l.records.published, Attachment: record.attachment, Outcome: record.outcome})
 	}
