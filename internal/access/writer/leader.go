@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// searchInterval is the least time between two steps of a search.
+	// searchInterval is the least time between two steps of a search, times the control stride: thousands of clients may search at once.
 	searchInterval = 40 * time.Millisecond
 	// leaseTimeout exceeds the time for which a follower still names a leader that has stopped.
 	leaseTimeout = 200 * time.Millisecond
@@ -130,7 +130,11 @@ func (t *leaderTracker) closeIfIdle(now time.Duration) {
 }
 
 func (t *leaderTracker) restartSearch(now time.Duration) {
-	t.silentSince, t.searchedAt, t.searchAt, t.searched = now, now, now+searchInterval, t.presumed
+	t.silentSince, t.searchedAt, t.searchAt, t.searched = now, now, now+t.computeSearchInterval(), t.presumed
+}
+
+func (t *leaderTracker) computeSearchInterval() time.Duration {
+	return min(searchInterval*time.Duration(t.client.view.ComputeControlStride()), MaxRetryInterval)
 }
 
 func (t *leaderTracker) handleResponse(now time.Duration, leader cluster.NodeID, request *LeaderRequest) {
@@ -208,5 +212,5 @@ func (t *leaderTracker) tick(now time.Duration) {
 	t.searchedAt = now
 	// The first second covers an election; the backoff is for an outage.
 	waited := now - t.silentSince - MaxRetryInterval
-	t.searchAt = now + backoff.ComputeDelay(waited, searchInterval, MaxRetryInterval, t.client.config.Random)
+	t.searchAt = now + backoff.ComputeDelay(waited, t.computeSearchInterval(), MaxRetryInterval, t.client.config.Random)
 }

@@ -57,12 +57,12 @@ func (t *leaderTracker) sendSearchCopy(request protocol.Message) {
 }
 
 // getRelayDeadline returns when the client gives up on relays, which may all be cut off from the leader.
-// The handshakes of a larger cluster's clients would cost the leader more, so they wait longer.
+// The handshakes of a larger cluster's clients would cost the leader more, so they wait longer than it needs to open them all.
 func (t *leaderTracker) getRelayDeadline() time.Duration {
 	if t.relay == 0 || t.unansweredSince == Never {
 		return Never
 	}
-	return t.unansweredSince + failoverTimeout*time.Duration(t.client.view.ComputeControlStride())
+	return t.unansweredSince + failoverTimeout*time.Duration(3*t.client.view.ComputeControlStride()-2)
 }
 
 func (t *leaderTracker) switchRelay(now time.Duration, relay cluster.NodeID) {

@@ -2,6 +2,7 @@ package writer
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -82,4 +83,26 @@ func TestRequestsThatExpireEarlyStillBypassSilentRelays(t *testing.T) {
 		h.client.CancelLeaderRequest(request)
 	}
 	require.NotEmpty(t, takeSent[*protocol.QueryLog](h))
+}
+
+func TestBusyLeaderOfALargeClusterGetsFewCopiesAndNoConnection(t *testing.T) {
+	h := newHarness(t, Config{UsesRelays: true})
+	view := h.client.config.Views.Get().Clone()
+	for view.Version++; len(view.Nodes) < 200; {
+		view.Nodes = append(view.Nodes, cluster.Node{ID: cluster.NodeID(100 + len(view.Nodes)), Role: cluster.LogServer, Spare: true})
+	}
+	h.client.config.Views.Update(view)
+	h.client.Open(h.now, "agent")
+	copyCount := 0
+	for end := h.now + 3*time.Second; h.now < end; h.advance(10 * time.Millisecond) {
+		for _, sent := range h.sent {
+			require.NotEqual(t, leaderNode, sent.to, "%T", sent.message)
+		}
+		for _, route := range h.takeRelayRoutes() {
+			if route[1] == leaderNode {
+				copyCount++
+			}
+		}
+	}
+	require.LessOrEqual(t, copyCount, 20)
 }

@@ -71,8 +71,9 @@ func Connect(ctx context.Context, config ClientConfig) (*Dialer, error) {
 	defer cancel()
 	start := time.Now()
 	// Clients that start together have the same list.
+	// If two gateways are late, all probably are, and a third handshake would only add to that.
 	first := rand.IntN(len(dialer.gateways))
-	view, offset, err := raceAddresses(ctx, len(dialer.gateways), gatewayRaceDelay,
+	view, offset, err := raceAddresses(ctx, len(dialer.gateways), gatewayRaceDelay, connectTimeout,
 		func(ctx context.Context, offset int) (*cluster.View, error) {
 			return decodeView(dialer.requestFirstView(ctx, dialer.gateways[(first+offset)%len(dialer.gateways)], config.HistoryID))
 		})

@@ -9,10 +9,13 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 )
 
-// raceAddresses tries each of count addresses once, the next after delay or after a retryable failure, and returns the first
-// definite result and its index, or else the last failure. It finds a way into the cluster, before there is a stream for calls.
+// raceAddresses tries each of count addresses once, the next after a retryable failure or a delay: firstDelay once, then laterDelay.
+// It returns the first definite result and its index, or else the last failure.
+// It finds a way into the cluster, before there is a stream for calls.
 // An address of another history decides the result only if all the others fail too.
-func raceAddresses[T any](ctx context.Context, count int, delay time.Duration, try func(context.Context, int) (T, error)) (T, int, error) {
+func raceAddresses[T any](
+	ctx context.Context, count int, firstDelay, laterDelay time.Duration, try func(context.Context, int) (T, error),
+) (T, int, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {
@@ -23,7 +26,7 @@ func raceAddresses[T any](ctx context.Context, count int, delay time.Duration, t
 	results := make(chan result, count)
 	var last result
 	var mismatch error
-	for startedCount, failedCount := 0, 0; failedCount < count; {
+	for startedCount, failedCount, delay := 0, 0, firstDelay; failedCount < count; {
 		if index := startedCount; index < count {
 			startedCount++
 			go func() {
@@ -33,6 +36,7 @@ func raceAddresses[T any](ctx context.Context, count int, delay time.Duration, t
 		}
 		select {
 		case <-time.After(delay):
+			delay = laterDelay
 		case last = <-results:
 			if failedCount++; errors.Is(last.err, apierror.HistoryMismatch) {
 				mismatch = last.err

@@ -86,7 +86,7 @@ func (d *Dialer) fetchViewFromGateways(ctx context.Context) error {
 	fetch := func(ctx context.Context, offset int) (*cluster.View, error) {
 		return decodeView(d.requestView(ctx, d.gateways[(first+offset)%len(d.gateways)].String(), newViewRequest(ViewPath), known))
 	}
-	view, offset, err := raceAddresses(ctx, len(d.gateways), gatewaySwitchDelay, fetch)
+	view, offset, err := raceAddresses(ctx, len(d.gateways), gatewaySwitchDelay, gatewaySwitchDelay, fetch)
 	if err != nil {
 		return err
 	}
@@ -162,7 +162,7 @@ func (d *Dialer) probeLogServers(ctx context.Context, probe func(context.Context
 	view := d.Views.Get()
 	nodes := selectRandomNodes(view.ListNodes(cluster.LogServer), probeCount)
 	delay := max(probeRaceDelay, d.connectDuration)
-	_, _, err := raceAddresses(ctx, len(nodes), delay, func(ctx context.Context, index int) (struct{}, error) {
+	_, _, err := raceAddresses(ctx, len(nodes), delay, delay, func(ctx context.Context, index int) (struct{}, error) {
 		node, _ := view.FindNode(nodes[index])
 		opened, err := probe(ctx, node)
 		if err == nil {

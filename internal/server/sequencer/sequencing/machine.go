@@ -70,6 +70,8 @@ type Machine struct {
 	liveness liveness
 	feed     cutFeed
 	totals   Totals
+	// countedTerm is the last term in totals.LeaderChanges. A follower can lose and regain its leader within one.
+	countedTerm uint64
 
 	yield         yieldState
 	nextViewOffer time.Duration
@@ -282,7 +284,8 @@ func (a *application) ObserveLeadership(leadership consensus.Leadership) {
 	}
 	if leadership.Leader != previous.Leader || leadership.Term != previous.Term {
 		m.announceLeader()
-		if leadership.Leader != 0 {
+		if leadership.Leader != 0 && leadership.Term != m.countedTerm {
+			m.countedTerm = leadership.Term
 			m.totals.LeaderChanges++
 		}
 	}
