@@ -134,7 +134,7 @@ func (t *leaderTracker) restartSearch(now time.Duration) {
 }
 
 func (t *leaderTracker) computeSearchInterval() time.Duration {
-	return min(searchInterval*time.Duration(t.client.view.ComputeControlStride()), MaxRetryInterval)
+	return min(searchInterval*time.Duration(t.client.config.Views.Get().ComputeControlStride()), MaxRetryInterval)
 }
 
 func (t *leaderTracker) handleResponse(now time.Duration, leader cluster.NodeID, request *LeaderRequest) {

@@ -62,7 +62,7 @@ func (t *leaderTracker) getRelayDeadline() time.Duration {
 	if t.relay == 0 || t.unansweredSince == Never {
 		return Never
 	}
-	return t.unansweredSince + failoverTimeout*time.Duration(3*t.client.view.ComputeControlStride()-2)
+	return t.unansweredSince + failoverTimeout*time.Duration(3*t.client.config.Views.Get().ComputeControlStride()-2)
 }
 
 func (t *leaderTracker) switchRelay(now time.Duration, relay cluster.NodeID) {
