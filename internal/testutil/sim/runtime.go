@@ -17,13 +17,16 @@ import (
 func (p *process) resetView() {
 	s := p.simulation
 	_, isListed := s.initialView.FindNode(p.address.GetNode())
-	isUsable := slices.ContainsFunc(s.initialView.Nodes, func(listed cluster.Node) bool {
+	if p.views = cluster.NewViewHolder(s.initialView); !s.isClusterFileUsable() || !isListed && p.role != clientRole {
+		p.views.Update(s.newestView)
+	}
+}
+
+func (s *simulation) isClusterFileUsable() bool {
+	return slices.ContainsFunc(s.initialView.Nodes, func(listed cluster.Node) bool {
 		member, _ := s.newestView.FindNode(listed.ID)
 		return !member.Removed && member.Role != cluster.Gateway && member.Role != cluster.Aggregator
 	})
-	if p.views = cluster.NewViewHolder(s.initialView); !isUsable || !isListed && p.role != clientRole {
-		p.views.Update(s.newestView)
-	}
 }
 
 // pollViews adopts the views of the nodes that p knows and can reach. A node does so only while the voters do not respond.
@@ -32,6 +35,9 @@ func (p *process) pollViews() {
 	p.scheduleLocal(s.drawDuration(400*time.Millisecond, 2*time.Second), p.pollViews)
 	if p.role != clientRole && p.heartbeats.AreAcknowledged(view) {
 		return
+	}
+	if p.role == clientRole && view.Version == s.initialView.Version && !s.isClusterFileUsable() {
+		p.views.Update(s.newestView) // the last listed node was removed before this client had reached any
 	}
 	if newest := p.pollMembers(view); p.views.Get().HistoryID == "" {
 		p.pollMembers(newest)
