@@ -100,7 +100,7 @@ func TestRollingRestartUnderLoadLosesAndRefusesNothing(t *testing.T) {
 	for _, name := range []string{"go", "http"} {
 		bench := testcluster.NewCommand(t, testcluster.Invocation{Directory: d.directory, Environment: d.environment, Arguments: []string{
 			"bench", "--interface", name, "--prefix", name, "--agents", "20", "--rate", "100", "--files",
-			"500", "--file-size", "300", "--duration", "20s", "--json",
+			"500", "--file-size", "300", "--duration", "20s", "--drain-timeout", testcluster.Timeout.String(), "--json",
 		}})
 		bench.Stdout, bench.Stderr = new(bytes.Buffer), new(bytes.Buffer)
 		require.NoError(t, bench.Start())
@@ -122,7 +122,7 @@ func TestRollingRestartUnderLoadLosesAndRefusesNothing(t *testing.T) {
 		var report loadgen.Report
 		require.NoError(t, json.Unmarshal(bench.Stdout.(*bytes.Buffer).Bytes(), &report))
 		require.True(t, report.Verified)
-		require.Equal(t, report.Offered, report.Applied+report.Conflicts, report.FirstError)
+		require.Equal(t, report.Offered, report.Applied+report.Conflicts, "%q: %s", bench.Args, report.FirstError)
 		require.Positive(t, report.Applied)
 	}
 }

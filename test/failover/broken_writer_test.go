@@ -2,6 +2,7 @@ package failover
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"testing"
 
@@ -32,6 +33,16 @@ func openBrokenWriter(t *testing.T, c *testcluster.Cluster, agent string) *broke
 
 func (w *brokenWriter) sendRecord(replicaIndex int, record protocol.Record) {
 	testcluster.WaitUntil(w.t, func() error { return w.SendRecord(replicaIndex, record) })
+}
+
+// sendLateRecord follows a quorum's acknowledgements. The replica refuses it if it detects the difference before it has acknowledged.
+func (w *brokenWriter) sendLateRecord(replicaIndex int, record protocol.Record) {
+	testcluster.WaitUntil(w.t, func() error {
+		if err := w.SendRecord(replicaIndex, record); !errors.Is(err, testcluster.ErrAppendRefused) {
+			return err
+		}
+		return nil
+	})
 }
 
 // makeFirstRecord returns a put whose content is its path.
@@ -102,7 +113,7 @@ func TestPositionHasOneHistoryHashWhicheverReplicaDiffers(t *testing.T) {
 	splitRecords(t, c, func(w *brokenWriter, index int) {
 		w.sendRecord(index+1, makeFirstRecord(fmt.Sprint("shared", index)))
 		w.sendRecord(index+2, makeFirstRecord(fmt.Sprint("shared", index)))
-		w.sendRecord(index, makeFirstRecord(fmt.Sprint("other", index)))
+		w.sendLateRecord(index, makeFirstRecord(fmt.Sprint("other", index)))
 	})
 	expected, err := c.Dial().GetHead(ctx)
 	require.NoError(t, err)
@@ -125,7 +136,7 @@ func TestOneBadBodyOfThreeLeavesAFileReadable(t *testing.T) {
 			bad.Body[offset] ^= term
 		}
 		require.Equal(t, bad.Checksum, bad.ComputeChecksum())
-		w.sendRecord(index, bad)
+		w.sendLateRecord(index, bad)
 	})
 	requireFiles := func(store *client.Client) {
 		for index := range splitCount {

@@ -1,6 +1,7 @@
 package testcluster
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -11,6 +12,9 @@ import (
 )
 
 const rawResponseTimeout = time.Second
+
+// ErrAppendRefused is in the error of SendRecord if the replica responds with a refusal.
+var ErrAppendRefused = errors.New("the append was refused")
 
 // RawWriter owns one segment at a time, and can send each of its replicas another record.
 // It never retries. One goroutine, which need not be the test's, may use it.
@@ -67,7 +71,7 @@ func exchangeMessage[T protocol.Message](w *RawWriter, nodes []cluster.NodeID, r
 		case <-timeout:
 			w.dialer.RefreshView()
 			var missing T
-			return missing, fmt.Errorf("nodes %v sent no expected %T for %T within %s", nodes, missing, request, rawResponseTimeout)
+			return missing, fmt.Errorf("nodes %v sent no expected response to %T within %s", nodes, request, rawResponseTimeout)
 		}
 	}
 }
@@ -100,10 +104,19 @@ func (w *RawWriter) OpenSegment(agent string) error {
 func (w *RawWriter) SendRecord(replicaIndex int, record protocol.Record) error {
 	replica := w.Segment.Replicas[replicaIndex%cluster.ReplicaCount].Node
 	request := &protocol.Append{Segment: w.Segment.ID, Grant: w.grant, Record: record}
-	_, err := exchangeMessage(w, []cluster.NodeID{replica}, request, func(response *protocol.Acknowledge) bool {
-		return slices.ContainsFunc(response.Tails, func(tail protocol.SignedTail) bool {
-			return tail.Segment == w.Segment.ID && tail.Tail >= record.Sequence
-		})
+	response, err := exchangeMessage(w, []cluster.NodeID{replica}, request, func(response protocol.Message) bool {
+		switch response := response.(type) {
+		case *protocol.Acknowledge:
+			return slices.ContainsFunc(response.Tails, func(tail protocol.SignedTail) bool {
+				return tail.Segment == w.Segment.ID && tail.Tail >= record.Sequence
+			})
+		case *protocol.RefuseAppend:
+			return response.Segment == w.Segment.ID
+		}
+		return false
 	})
+	if refusal, isRefusal := response.(*protocol.RefuseAppend); isRefusal {
+		return fmt.Errorf("%w by node %d with reason %v", ErrAppendRefused, replica, refusal.Reason)
+	}
 	return err
 }
