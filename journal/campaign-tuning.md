@@ -1,7 +1,7 @@
 # The campaign load on small machines
 
 The [baseline](campaign-baseline.md) held 500 saves/s on 30 servers of 2 cores. The goal was 20,000/s, with bursts of 60,000/s, on 48.
-**The goal is missed. The largest cost is the packets, on a tunnelled network.** [docs/performance-campaign.md](../docs/performance-campaign.md) has the current figures.
+**The goal is missed. The largest cost is the packets, on a tunnelled network.** [campaign-85212ec.md](campaign-85212ec.md) has the final figures, and [burst.md](burst.md) what followed.
 
 Every figure is a single run. The hosts' other tenants stole up to a tenth of a machine in some runs, which alone moved a p99 from 100 to 300 ms (runs 3 and 4).
 The code of a run is given by the numbered changes below, because its commits were rebased afterwards.

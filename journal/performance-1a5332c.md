@@ -4,7 +4,7 @@ These were the three performance pages before the call layer and the read tier. 
 
 ## Performance of saves
 
-See also [reads and isolation](../docs/performance-reads.md), [faults](../docs/performance-faults.md), [checkouts and git](../docs/performance-checkouts.md) and [many machines](../docs/scale.md).
+See also [reads and isolation](../docs/performance-reads.md), [faults](../docs/performance-faults.md), [checkouts and git](../docs/performance-checkouts.md) and [many machines](scale-f114ce4.md).
 
 Unless noted, the figures are from one Firecracker virtual machine that ran nothing else: 32 AMD EPYC cores, 125 GB, one virtio disk with ext4, loopback without TLS. The default `cutlog dev` cluster
 has cores 0 to 15 and the load generator the rest. Three figures in a cell are three rounds, in which cutlog alternated with the peers. Every cutlog run verified.
@@ -81,7 +81,7 @@ Both keep 24 of the 32 cores busy. With 8 to 10 cores stolen, both fell seconds 
 ### Disk
 
 Edits of about 1 KB to real source files of 52 KB take **1,875 bytes per save and replica** (goal: 3,000), through Go and through HTTP. That is a log server's whole directory after
-52 versions of each of 20 files: `go test ./test/saves -run SmallEdits -v`. [Indexers and sequencers](../docs/scale.md#a-long-history) add to that.
+52 versions of each of 20 files: `go test ./test/saves -run SmallEdits -v`. [Indexers and sequencers](scale-f114ce4.md#a-long-history) add to that.
 
 ### Distance to the roofline
 
@@ -164,7 +164,7 @@ The burst's rate is held for the whole run. Misses are bold.
 ### On separate machines
 
 One verified run of commit 0952ecf, with TLS: six machines of 2 cores ran 9 log servers and 5 sequencers, under 2,000 Go and 200 HTTP saves/s. No save was refused.
-[scale.md](../docs/scale.md#faults) has faults with 300 log servers.
+[scale-f114ce4.md](scale-f114ce4.md#faults) has faults with 300 log servers.
 
 | Fault | Longest acknowledgement | Longest outcome |
 | --- | --- | --- |
@@ -241,7 +241,7 @@ Stolen cores flatten the ratios, so the runs are sorted by the most that a case 
 
 ### A long history
 
-[scale.md](../docs/scale.md#a-long-history) compares 10 and 101 million changes. A log server's first read of a record takes 8 to 10 µs among 3 million records and 15 to 16 µs among 33 million, where its index exceeds the cache.
+[scale-f114ce4.md](scale-f114ce4.md#a-long-history) compares 10 and 101 million changes. A log server's first read of a record takes 8 to 10 µs among 3 million records and 15 to 16 µs among 33 million, where its index exceeds the cache.
 Reads that are mostly repeated take 4 to 5 and 6 to 7 µs, and a read from this disk 60 to 70 µs. [The journal](long-history.md) has the method.
 
 ### Each feature in each interface

@@ -1,6 +1,6 @@
 # Runs on many machines
 
-[docs/scale.md](../docs/scale.md) has the machines, the commands and the current figures. The goal was an outcome p99 of 50 ms with 300 log servers and 4 ms flushes. It was missed in every run, at best by 0.7 ms.
+[scale-f114ce4.md](scale-f114ce4.md) has the machines, the commands and the final figures. The goal was an outcome p99 of 50 ms with 300 log servers and 4 ms flushes. It was missed in every run, at best by 0.7 ms.
 
 ## The way to 51 ms
 

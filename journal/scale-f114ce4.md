@@ -1,8 +1,8 @@
-# Many machines
+# Many machines, before the read tier
 
 All runs used virtual machines with 4 GiB of memory a core, and TLS. Their network is tunnelled: a round trip takes 2 to 5 ms, a packet costs about 100 µs of CPU,
-and processors differ by up to a factor of two. Every history was verified. Figures are from commit f114ce4 unless noted, when indexers also resolved, and the agents did not read. [The campaign load](performance-campaign.md) has those of the present read tier.
-[The journal](../journal/scale-runs.md) has the earlier runs and what was tried.
+and processors differ by up to a factor of two. Every history was verified. Figures are from commit f114ce4 unless noted, when indexers also resolved, and the agents did not read. [The campaign load](../docs/performance-campaign.md) has those of the present read tier.
+[The journal](scale-runs.md) has the earlier runs and what was tried.
 
 ## 300 log servers
 
@@ -15,7 +15,7 @@ and processors differ by up to a factor of two. Every history was verified. Figu
 | 1 | 8 | the gateway, two builds and 100 point reads a second |
 | 48 | 4 | 4,000 agents in all |
 
-Write one line for each server machine into `hosts.txt`, such as `log1.example zone=1 roles=logserver`, and [set the cluster up](operations.md#set-up-a-cluster):
+Write one line for each server machine into `hosts.txt`, such as `log1.example zone=1 roles=logserver`, and [set the cluster up](../docs/operations.md#set-up-a-cluster):
 
 ```sh
 cutlog cluster init big --hosts-file hosts.txt --log-servers 300 --spare-log-servers 6 --aggregators 20 --sequencers 5 --indexers 3 --gateways 1
@@ -106,7 +106,7 @@ One run, with 105 million changes in the end. The goal is growth by less than ha
 | Restart after a kill, in the same order | 0.27, 0.26, 0.69, 1.8 s | 0.28, 0.26, 0.86, 1.8 s | at most 24% |
 
 Reads are medians of five directories, and restarts of three. **Reading at the head misses the goal.** A preloaded tree lies in a few large records, and by the end nearly
-every file has a record of its own, in a log whose index exceeds its cache ([details](../journal/long-history.md#content-reads)).
+every file has a record of its own, in a log whose index exceeds its cache ([details](long-history.md#content-reads)).
 
 | Role | Disk bytes for each change |
 | --- | --- |
