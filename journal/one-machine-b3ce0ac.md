@@ -1,6 +1,6 @@
 # b3ce0ac against 85212ec on one machine
 
-Did the work for large clusters slow a small one down? The commits ran alternately. No machine was quiet, so counts and timeouts mean more here than latencies.
+Did the work for large clusters slow a small one down? The commits ran alternately. Only the last series had a quiet machine; in the others, counts and timeouts mean more than latencies.
 
 ## Failover under a light load
 
@@ -73,4 +73,16 @@ No run with 128 indexers held the rate: the best had 4,050 outcomes/s, and 2,500
 | Median build, s | 0.60 (0), 0.71 (0.1), 0.78 (0.2), 0.75 (3.3), 0.91 (5.7) | 0.60 (0.8), 0.76 (1.4), 0.75 (2.3), 0.69 (3.2) |
 | Agents' p99 beside it, ms | 15, 15, 16, 24, 30 | 15, 21, 20, 25 |
 
-At equal steal no row is clearly worse, and an edit costs the servers about a fifth less. These runs cannot show a small regression: b3ce0ac had no quiet run of the burst or the edits.
+These suggested that an edit had become a fifth cheaper, which a quiet host did not confirm. In that last series, at most 0.25 cores were stolen.
+The first run of each commit reached the series' timeout after it had printed its verified results.
+
+| Measure | b3ce0ac | 85212ec |
+| --- | --- | --- |
+| p99 at 20,000 saves/s, ms | 8.3, 8.6, 8.2 | 18.4, 9.5, 9.1 |
+| Servers' CPU for a save, µs | 321, 320, 330 | 424, 287, 286 |
+| p99 in a burst of 60,000, ms | 52.7, 21.2, 20.5 | 73.7, 17.7, 21.0 |
+| Edits applied a second, of 30,000 offered for 10 s | 29,200; 29,400; 29,500 | 29,100; 29,400; 29,400 |
+| Their p99, ms | 120, 52, 54 | 154, 50, 50 |
+| Servers' CPU for an edit, µs | 373, 374, 370 | 366, 358, 361 |
+
+A save without a read costs the servers about 13% more CPU than in the two better runs of 85212ec. That was not profiled.
