@@ -343,3 +343,8 @@ Go clients, whose saves mostly applied, kept 750 to 1,200. The likely cause is t
 - Partitions in the large cluster, more than 15 groups, and the upgrade.
 - That a broken writer's change is published if two replicas share it: the record treats each as unknown.
 - Content that does not decode, nodes of another history, and stalling clients.
+
+## The fifth check repeated, at commit 4d63116
+
+After the last changes to the writer's failover and its search for the leader, the same three commands ran with seeds 521 to 523, beside the mutation tests.
+They injected 153 faults, and no record had a violation. The list above still applies.
