@@ -348,3 +348,6 @@ Go clients, whose saves mostly applied, kept 750 to 1,200. The likely cause is t
 
 After the last changes to the writer's failover and its search for the leader, the same three commands ran with seeds 521 to 523, beside the mutation tests.
 They injected 153 faults, and no record had a violation. The list above still applies.
+
+Power loss was run apart from this check, at commit 88f49a5. All 18 machines of a cluster lost their unflushed writes three times, under 200 campaign agents at 1,000 saves/s.
+All 70,367 changes verified, and no save was refused or unanswered. Recovery was slow: the outcome p99 was 49 s. The one load machine, which also ran the backlog of builds, was 98% busy.
