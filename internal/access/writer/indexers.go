@@ -83,15 +83,11 @@ func (w *watch) ensureSubscribed(now time.Duration) {
 	}
 	c := w.client
 	var next *peer
-	for members := range c.config.Views.Get().OrderIndexers(w.agent) {
-		next = c.getPeer(members[0])
-		for _, node := range members {
-			// Each failed attempt advances a member's connection, so disconnected members take turns.
-			if member := c.getPeer(node); next.disconnected && (!member.disconnected || member.connection < next.connection) {
-				next = member
-			}
+	for _, node := range c.config.Views.Get().ListPreferredIndexers(w.agent) {
+		// Each failed attempt advances a member's connection, so disconnected members take turns.
+		if member := c.getPeer(node); next == nil || next.disconnected && (!member.disconnected || member.connection < next.connection) {
+			next = member
 		}
-		break
 	}
 	if next == nil {
 		next = c.getPeer(0)

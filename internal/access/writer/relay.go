@@ -27,9 +27,7 @@ func (t *leaderTracker) selectRelay(now time.Duration, agent string) {
 	if t.relay = 0; !c.config.UsesRelays || now < t.directUntil {
 		return
 	}
-	for t.candidates = range c.config.Views.Get().OrderIndexers(agent) {
-		break
-	}
+	t.candidates = c.config.Views.Get().ListPreferredIndexers(agent)
 	for _, node := range t.candidates {
 		if member := c.getPeer(node); !member.disconnected && member.getSilence(now) < failoverTimeout && (t.relay == 0 || node == previous) {
 			t.relay = node

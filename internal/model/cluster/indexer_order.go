@@ -24,3 +24,11 @@ func (v *View) OrderIndexers(agent string) iter.Seq[[]NodeID] {
 		}
 	}
 }
+
+// ListPreferredIndexers returns the first group of OrderIndexers, or nil.
+func (v *View) ListPreferredIndexers(agent string) []NodeID {
+	for members := range v.OrderIndexers(agent) {
+		return members
+	}
+	return nil
+}

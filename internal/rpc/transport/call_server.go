@@ -12,6 +12,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/admission"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
@@ -94,6 +95,14 @@ func RunSuspended[Result any](ctx context.Context, work func(context.Context) (R
 	defer context.AfterFunc(ctx, cancel)()
 	suspendError := Suspend(ctx, func() { result, err = work(detached) })
 	return result, cmp.Or(suspendError, err)
+}
+
+// WaitForWatermark suspends a handler until mark reaches target. The end of timeout is no error, so the caller checks mark again.
+func WaitForWatermark(ctx context.Context, mark *wakeup.Watermark, target uint64, timeout time.Duration) error {
+	if mark.Get() >= target {
+		return nil
+	}
+	return Suspend(ctx, func() { mark.WaitWithTimeout(ctx, target, timeout) })
 }
 
 // HasAlternative returns CallRequest.HasAlternative of the handler whose context is ctx, and false outside a handler.

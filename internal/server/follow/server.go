@@ -106,13 +106,7 @@ func (s *server) renewStream() *stream {
 
 // waitForPosition returns once source has had a response and has reached position, or at deadline.
 func waitForPosition(ctx context.Context, source *stream, position uint64, deadline time.Time) error {
-	if source.next.Get() > position {
-		return nil
-	}
-	return transport.Suspend(ctx, func() {
-		// The caller looks at the window in either case.
-		source.next.WaitWithTimeout(ctx, min(position, math.MaxUint64-1)+1, time.Until(deadline))
-	})
+	return transport.WaitForWatermark(ctx, &source.next, min(position, math.MaxUint64-1)+1, time.Until(deadline))
 }
 
 func (s *server) followHistory(ctx context.Context, request *protocol.FollowHistory) (*protocol.FollowPage, error) {

@@ -47,12 +47,7 @@ func handleCall[Request, Response any](
 
 // waitForPosition returns after timeout even if the history still lacks position.
 func (r *instance) waitForPosition(ctx context.Context, position uint64, timeout time.Duration) error {
-	if r.feed.position.Get() >= position {
-		return nil
-	}
-	return transport.Suspend(ctx, func() {
-		r.feed.position.WaitWithTimeout(ctx, position, timeout) // after a timeout, the caller refuses what it lacks
-	})
+	return transport.WaitForWatermark(ctx, &r.feed.position, position, timeout)
 }
 
 func (r *instance) readBlocks(ctx context.Context, request *protocol.ReadBlocks) (*protocol.Blocks, error) {

@@ -2,7 +2,6 @@ package gitbridge
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -87,12 +86,6 @@ func (r *exportRun) replacesUndecodableVersion(ctx context.Context, oldPosition,
 			replaced = append(replaced, *difference.Old)
 		}
 	}
-	for _, err := range r.store.ReadEntries(ctx, slices.Values(replaced)) {
-		if errors.Is(err, client.ErrUndecodableContent) {
-			return true, nil
-		} else if err != nil {
-			return false, err
-		}
-	}
-	return false, nil
+	undecodablePaths, err := r.store.FindUndecodablePaths(ctx, replaced)
+	return len(undecodablePaths) > 0, err
 }
