@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/tools/revert"
 )
@@ -45,7 +46,11 @@ func newRevertCommand() *cobra.Command {
 			return err
 		}
 		defer store.Close()
-		return flags.revertChanges(command.Context(), store, positions[0])
+		err = flags.revertChanges(command.Context(), store, positions[0])
+		if oldest := apierror.GetOldestPosition(err); oldest != 0 {
+			return fmt.Errorf("%w; only the changes after position %d can be reverted", err, oldest)
+		}
+		return err
 	}
 	return command
 }

@@ -98,13 +98,16 @@ func OmitHeaders(reports []SegmentReport) []SegmentReport {
 	return reports
 }
 
-// WatchHeaders subscribes for one second to the headers that a standby aggregator does not normally carry.
+// WatchHeaders subscribes for a limited time to the headers that a standby aggregator does not normally carry.
 // A resolver sends it to that aggregator, which sends it on to the log servers.
 // While both aggregators are silent, it sends it to a log server, which then reports to the resolvers too.
-type WatchHeaders struct{}
+type WatchHeaders struct {
+	// UsesStandby is set in the copy for the primary aggregator, which then omits the headers that the standby carries.
+	UsesStandby bool
+}
 
 // Code implements codec.Value.
-func (*WatchHeaders) Code(*codec.Coder) {}
+func (m *WatchHeaders) Code(c *codec.Coder) { c.Bool(&m.UsesStandby) }
 
 // RequestCut goes from an indexer to the leader. It lists durable tails whose
 // headers the indexer holds, and is repeated until they are cut.
@@ -194,6 +197,8 @@ type Cuts struct {
 	// LastNumber and LastPosition describe the sender's last applied cut.
 	LastNumber   uint64
 	LastPosition uint64
+	// TrimmedNumber and TrimmedPosition describe the last cut that the sender has deleted. A committed checkpoint covers it.
+	TrimmedNumber, TrimmedPosition uint64
 	// Requester, if the leader sets it, is the only resolver that requests new tails at once: the last that requested one first.
 	Requester cluster.NodeID
 }
@@ -205,6 +210,8 @@ func (m *Cuts) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Term)
 	codec.Uint(c, &m.LastNumber)
 	codec.Uint(c, &m.LastPosition)
+	codec.Uint(c, &m.TrimmedNumber)
+	codec.Uint(c, &m.TrimmedPosition)
 	codec.Uint(c, &m.Requester)
 }
 
@@ -265,12 +272,15 @@ func (m *HeaderRun) Code(c *codec.Coder) {
 type Headers struct {
 	Nonce uint64
 	Runs  []HeaderRun
+	// IsTrimmed means that a committed checkpoint covers a requested record which the server no longer holds.
+	IsTrimmed bool
 }
 
 // Code implements codec.Value.
 func (m *Headers) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Nonce)
 	codec.Values(c, &m.Runs)
+	c.Bool(&m.IsTrimmed)
 }
 
 func sumLengths(headers [][]byte) (size int) {

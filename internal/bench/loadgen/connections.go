@@ -117,7 +117,8 @@ func (c *connections) openConnection(ctx context.Context, options connectionOpti
 
 func (c *connections) openHTTPConnection(options connectionOptions) *httpConnection {
 	opened := &httpConnection{
-		pool: c.gateways, isSerial: options.isSerial, clientID: rand.Text(), reads: newHTTPQueue(), saves: newHTTPQueue(),
+		pool: c.gateways, isSerial: options.isSerial, clientID: rand.Text(),
+		reads: newHTTPQueue(c.config.HTTPPoolSize), saves: newHTTPQueue(c.config.HTTPPoolSize),
 	}
 	opened.gatewayIndex.Store(int64(options.index))
 	switch {
@@ -128,7 +129,7 @@ func (c *connections) openHTTPConnection(options connectionOptions) *httpConnect
 		opened.transport, opened.closeTransport = transport, transport.close
 	default:
 		transport := c.gateways.newTransport()
-		transport.MaxConnsPerHost = maxHTTPConnections
+		transport.MaxConnsPerHost = c.config.HTTPPoolSize
 		opened.transport, opened.closeTransport = transport, transport.CloseIdleConnections
 	}
 	return opened

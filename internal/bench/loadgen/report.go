@@ -131,6 +131,7 @@ func (r *Report) RemoveBuckets() {
 	}
 	for _, phase := range r.Phases {
 		phase.removeBuckets()
+		phase.Stages.Buckets = nil
 	}
 	r.Agents.Start.Buckets = nil
 }

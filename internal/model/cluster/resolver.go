@@ -60,24 +60,28 @@ func (v *View) GetHistoryResolver() NodeID {
 
 // OrderResolvers returns the resolvers in an indexer's order of preference for its feed.
 func (v *View) OrderResolvers(indexer NodeID) []NodeID {
-	resolvers, last := v.ListResolvers(), v.GetHistoryResolver()
-	if last == 0 {
-		return rotateResolvers(indexer, resolvers)
+	resolvers, last, rotation := v.ListResolvers(), v.GetHistoryResolver(), int(indexer)
+	// Consecutive rotations give the members of a group different resolvers, so a read always has a member whose feed advances.
+	if group, _ := v.FindGroupOf(indexer); slices.Contains(group.Members, indexer) {
+		rotation = int(group.ID)*len(group.Members) + slices.Index(group.Members, indexer)
 	}
-	return append(rotateResolvers(indexer, slices.DeleteFunc(resolvers, func(id NodeID) bool { return id == last })), last)
+	if last == 0 {
+		return rotateResolvers(indexer, rotation, resolvers)
+	}
+	return append(rotateResolvers(indexer, rotation, deleteNode(resolvers, last)), last)
 }
 
-// rotateResolvers puts first the indexer's own resolver, and otherwise one that depends on its ID.
+// rotateResolvers puts first the indexer's own resolver, and otherwise one that depends on rotation.
 // The second choices of one resolver's indexers are spread over all the others.
-func rotateResolvers(indexer NodeID, resolvers []NodeID) []NodeID {
+func rotateResolvers(indexer NodeID, rotation int, resolvers []NodeID) []NodeID {
 	if len(resolvers) < 2 {
 		return slices.Clone(resolvers)
 	}
 	first := slices.Index(resolvers, indexer)
 	if first < 0 {
-		first = int(indexer) % len(resolvers)
+		first = rotation % len(resolvers)
 	}
 	others := slices.Concat(resolvers[first+1:], resolvers[:first])
-	second := int(indexer) / len(resolvers) % len(others)
+	second := rotation / len(resolvers) % len(others)
 	return slices.Concat(resolvers[first:first+1], others[second:], others[:second])
 }

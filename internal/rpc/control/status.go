@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,15 +15,11 @@ import (
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
-const (
-	// statusTimeout is the wait for one source of the status: a sequencer, or a node's /readyz.
-	statusTimeout       = time.Second
-	maxConcurrentProbes = 256
-)
+const maxConcurrentProbes = 256
 
 // GetStatus returns the cluster's status. If no sequencer responds, it asks every node.
 func (c *Client) GetStatus(ctx context.Context) (*cluster.Status, error) {
-	sequencerContext, cancel := context.WithTimeout(ctx, statusTimeout)
+	sequencerContext, cancel := context.WithTimeout(ctx, transport.QueryTimeout)
 	defer cancel()
 	status, err := callLeader(sequencerContext, c, protocol.GetStatus, &protocol.StatusRequest{})
 	switch {
@@ -56,7 +51,7 @@ func (c *Client) probeStatus(ctx context.Context) *cluster.Status {
 }
 
 func (c *Client) probeNode(ctx context.Context, id cluster.NodeID) (observation cluster.Observation) {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	ctx, cancel := context.WithTimeout(ctx, transport.QueryTimeout)
 	defer cancel()
 	response, err := c.dialer.Do(ctx, id, transport.Request{Method: http.MethodGet, Path: "/readyz"})
 	if err == nil {

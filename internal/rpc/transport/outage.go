@@ -9,12 +9,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-const (
-	// A node is silent if it has sent nothing for pingTimeout after a ping.
-	pingTimeout = 300 * time.Millisecond
-	// hangTimeout covers a node that responds to pings while its handlers are blocked, as by a failed disk.
-	hangTimeout = 5 * time.Second
-)
+// outageDelay is how long a node may keep failing a call, or leave a ping unanswered, before the call looks for other nodes.
+const outageDelay = 300 * time.Millisecond
 
 type outageHandlerKey struct{}
 
@@ -55,21 +51,22 @@ func (c *hedgedCall) isUnavailable(now time.Time, checked *candidate) bool {
 	}
 	var age time.Duration
 	if running := checked.running; running != nil && running.link != nil {
-		if age = now.Sub(running.startedAt); age >= c.profile.UnhedgedWait+classPolicies[c.profile.Class].minHedgeDelay {
+		if age = now.Sub(running.startedAt); age >= c.profile.UnhedgedWait+c.getMinHedgeDelay() {
 			running.link.sendPing(now)
 		}
 	}
 	state := c.findLink(checked.node).getState()
-	return state.isDown || age >= hangTimeout || state.isPinged() && now.Sub(state.pingedAt) >= pingTimeout
+	// A node whose handlers are blocked, as by a failed disk, still responds to pings.
+	return state.isDown || age >= silenceTimeout || state.isPinged() && now.Sub(state.pingedAt) >= outageDelay
 }
 
 func (s *linkState) isPinged() bool { return s.pingedAt.After(s.receivedAt) }
 
-// sendPing requests call 0, which a node refuses without queueing it. A link has at most one ping in each pingTimeout.
+// sendPing requests call 0, which a node refuses without queueing it. A link has at most one ping in each outageDelay.
 func (l *link) sendPing(now time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isPinged() || now.Sub(l.pingedAt) < pingTimeout {
+	if l.isPinged() || now.Sub(l.pingedAt) < outageDelay {
 		return
 	}
 	if l.lastNumber++; l.queue.push(&protocol.CallRequest{Number: l.lastNumber}, 0) {

@@ -33,7 +33,8 @@ type fixture struct {
 }
 
 func startFixture(t *testing.T) *fixture {
-	f := &fixture{Cluster: testcluster.Start(t), t: t}
+	// With an archive, a record that a checkpoint covers would be neither repaired nor copied.
+	f := &fixture{Cluster: testcluster.Start(t, "--archive", "none"), t: t}
 	f.dialer, f.client = f.Connect(""), f.Dial()
 	var err error
 	f.agent, err = f.client.OpenAgent(testcluster.NewContext(t), "writer")

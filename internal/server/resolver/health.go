@@ -4,6 +4,12 @@ import "github.com/civet-labs/cutlog/internal/model/cluster"
 
 // GetHealth implements node.Service.
 func (s *service) GetHealth() cluster.Health {
+	health := s.getRoleHealth()
+	health.PurgedGeneration = s.purgedGeneration.Load()
+	return health
+}
+
+func (s *service) getRoleHealth() cluster.Health {
 	if !s.mustResolve(s.environment.Views.Get()) {
 		return cluster.Health{Ready: true}
 	}
@@ -14,10 +20,12 @@ func (s *service) GetHealth() cluster.Health {
 	health := current.getStatus().BuildHealth(s.environment.Views.Get())
 	details := []string{health.Detail}
 	if source := current.copySource.Load(); source != nil {
-		details = append(details, "copying the history of "+source.Name)
+		details = append(details, "copying the history of "+source.name)
 	}
-	if disagreement := current.disagreement.Load(); disagreement != nil {
-		details = append(details, *disagreement)
+	for _, problem := range []*string{current.disagreement.Load(), current.loadFailure.Load()} {
+		if problem != nil {
+			details = append(details, *problem)
+		}
 	}
 	hasCapacity := current.store.HasCapacity()
 	switch {

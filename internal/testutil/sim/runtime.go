@@ -70,7 +70,12 @@ func (p *process) sendHeartbeat() {
 		p.isHeldDown = true
 		return
 	}
-	p.heartbeats.Send(p, view, p.boot, p.machine.GetHealth())
+	health := p.machine.GetHealth()
+	if view.ArchiveURL != "" {
+		health.PurgedGeneration = p.maintainDisk()
+		health.CheckpointNumber, health.IsShortOfSpace = p.checkpoint.Number, p.isShortOfSpace
+	}
+	p.heartbeats.Send(p, view, p.boot, health)
 	p.scheduleLocal(node.HeartbeatInterval, p.sendHeartbeat)
 }
 
@@ -91,6 +96,10 @@ func (p *process) handleMessage(from *process, message protocol.Message) {
 		if p.views.Offer(from.address.GetNode(), &message.View); p.role == cluster.Sequencer {
 			p.machine.Step(p.getClock(), from.address, message)
 		}
+	case *protocol.UpdateCheckpoint:
+		p.offerCheckpoint(message.Checkpoint)
+	case *protocol.ArchiveJob:
+		p.handleJob(from.address, message)
 	case *protocol.AcknowledgeHeartbeat:
 		p.relay.MarkConnected(from.address.GetNode())
 	case *protocol.RelayRequest:

@@ -186,7 +186,8 @@ func (r *syncRun) mergeFile(ctx context.Context, u *update, local *localFile, ta
 		content = targetContent
 	} else if u.target.SHA256 != u.base.sha256 && u.target.SHA256 != local.sha256 {
 		var err error
-		if content, err = r.mergeContents(ctx, u, local.content, targetContent); err != nil || u.conflict == ConflictUnmergeable {
+		content, err = r.mergeContents(ctx, u, local.content, targetContent)
+		if err != nil || u.conflict == ConflictUnmergeable || u.conflict == ConflictBaseExpired {
 			return err
 		}
 	}
@@ -205,10 +206,14 @@ func (r *syncRun) mergeContents(ctx context.Context, u *update, localContent, ta
 	}
 	var base client.File
 	if !u.base.isAbsent() {
-		if base, err = r.store.NewSnapshot(u.base.version).ReadFile(ctx, u.target.Path); errors.Is(err, client.ErrUndecodableContent) {
+		switch base, err = r.store.ReadVersion(ctx, u.target.Path, u.base.version); {
+		case errors.Is(err, client.ErrUndecodableContent):
 			u.conflict = ConflictUnmergeable
 			return nil, nil
-		} else if err != nil {
+		case errors.Is(err, client.ErrPositionExpired):
+			u.conflict = ConflictBaseExpired
+			return nil, nil
+		case err != nil:
 			return nil, err
 		}
 	}

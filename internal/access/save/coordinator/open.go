@@ -126,7 +126,7 @@ type epochQuery struct{ call *Call }
 
 func (q epochQuery) handleTimeout(now time.Duration) {
 	q.call.queryLeader(now)
-	q.call.setTimer(now + writer.RequestTimeout)
+	q.call.setTimer(now + writer.FailoverTimeout)
 }
 
 func (q epochQuery) handleDescription(_ time.Duration, description *protocol.LogDescription) {

@@ -9,15 +9,12 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/model/round"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-const (
-	// repeatInterval passes before an outstanding query goes to every voter.
-	repeatInterval = 50 * time.Millisecond
-	// Rounds start intervalPerIndexer times the number of indexers apart, so the leader gets at most 4,000 a second.
-	intervalPerIndexer = 250 * time.Microsecond
-)
+// Rounds start intervalPerIndexer times the number of indexers apart, so the leader gets at most 4,000 a second.
+const intervalPerIndexer = 250 * time.Microsecond
 
 // Machine is not safe for concurrent use.
 type Machine struct {
@@ -81,7 +78,7 @@ func (m *Machine) Tick(now time.Duration) {
 	if m.leader == 0 {
 		recipients = view.ListVoters()
 	}
-	m.nextRepeat = now + repeatInterval
+	m.nextRepeat = now + round.HedgeDelay // an outstanding query then goes to every voter
 	for _, recipient := range recipients {
 		m.sender.Send(protocol.AddressOf(recipient), &protocol.QueryHead{Nonce: m.nonceBase + m.started})
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/model/round"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -35,12 +36,12 @@ func TestReadNeverJoinsTheQueryInFlight(t *testing.T) {
 	m.Tick(due)
 	require.Equal(t, recorder{2: firstResponse.Nonce + 1}, nonces)
 	m.Step(due, 2, firstResponse)
-	round, position := m.GetResponse()
-	require.Equal(t, []uint64{firstRound, 7}, []uint64{round, position})
+	lastRound, position := m.GetResponse()
+	require.Equal(t, []uint64{firstRound, 7}, []uint64{lastRound, position})
 
-	m.Tick(due + repeatInterval)
+	m.Tick(due + round.HedgeDelay)
 	m.Step(time.Second, 1, &protocol.HeadResponse{Nonce: nonces[1], Position: 9})
-	round, position = m.GetResponse()
-	require.Equal(t, []uint64{secondRound, 9}, []uint64{round, position})
+	lastRound, position = m.GetResponse()
+	require.Equal(t, []uint64{secondRound, 9}, []uint64{lastRound, position})
 	require.Greater(t, secondRound, firstRound)
 }

@@ -5,6 +5,8 @@
 package sequencing
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -13,6 +15,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/archive"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/consensus"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/raftstore"
 )
@@ -44,6 +47,11 @@ type Config struct {
 	// mutex, and then finish as it would Step. It returns false if it is too busy.
 	// By default both run at once.
 	ReadInBackground func(read func() error, finish func()) bool
+	// StartArchiveTask, which a view with an archive needs, calls run outside the owner's mutex, and later finish, with the
+	// result, as it would Step. run only uses the archive and reads Storage. A leader has at most two tasks at a time.
+	StartArchiveTask func(run func(context.Context, archive.Store) error, finish func(error))
+	// GetUnixMilliseconds serves only the age of a checkpoint in the status.
+	GetUnixMilliseconds func() uint64
 	// ObserveCut receives, on the leader, the time from a request to its applied cut.
 	ObserveCut func(lag time.Duration)
 	Logger     *slog.Logger
@@ -73,8 +81,11 @@ type Machine struct {
 	// countedTerm is the last term in totals.LeaderChanges. A follower can lose and regain its leader within one.
 	countedTerm uint64
 
-	yield         yieldState
-	nextViewOffer time.Duration
+	yield          yieldState
+	nextViewOffer  time.Duration
+	isShortOfSpace bool
+	// failure is the permanent error of Process.
+	failure error
 }
 
 type envelope struct {
@@ -90,6 +101,9 @@ func NewMachine(config Config) *Machine {
 	config.Sender = relaySender{config.Sender, config.Self}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.GetUnixMilliseconds == nil {
+		config.GetUnixMilliseconds = func() uint64 { return 0 }
 	}
 	if config.ReadInBackground == nil {
 		config.ReadInBackground = func(read func() error, finish func()) bool {
@@ -119,26 +133,13 @@ func (m *Machine) Step(now time.Duration, from protocol.Address, message protoco
 		m.routeToLeader(from, message)
 	case *protocol.RelayRequest:
 		m.handleRelayRequest(from.GetNode(), message)
-	case *protocol.Sealed:
+	case *protocol.Sealed, *protocol.ReportReach, *protocol.ReportAbandoned, *protocol.Proof,
+		*protocol.SlotProof, *protocol.HistoryProof, *protocol.ArchiveResult:
 		if m.leader != nil {
-			m.leader.handleSealed(from.GetNode(), message)
+			m.leader.handleReport(from.GetNode(), message)
 		}
-	case *protocol.ReportReach:
-		if m.leader != nil {
-			m.leader.handleReachReport(from.GetNode(), message)
-		}
-	case *protocol.ReportAbandoned:
-		if m.leader != nil {
-			m.leader.handleAbandoned(from.GetNode(), message)
-		}
-	case *protocol.Proof:
-		if m.leader != nil {
-			m.leader.handleProof(from.GetNode(), message)
-		}
-	case *protocol.SlotProof, *protocol.HistoryProof:
-		if m.leader != nil {
-			m.leader.handleReadProof(from.GetNode(), message)
-		}
+	case *protocol.QueryFloors:
+		m.handleQueryFloors(from, message)
 	case *protocol.WatchCuts:
 		m.handleWatchCuts(from, message)
 	case *protocol.QuerySegments:
@@ -189,8 +190,8 @@ func (m *Machine) Tick(now time.Duration) {
 func (m *Machine) Process(now time.Duration) error {
 	m.now = now
 	for {
-		if err := m.node.Process(now); err != nil {
-			return err
+		if err := m.node.Process(now); err != nil || m.failure != nil {
+			return errors.Join(err, m.failure)
 		}
 		m.feedWatchers()
 		if m.leader == nil || !m.leader.proposeCut() {
@@ -237,6 +238,9 @@ func (a *application) Apply(entry consensus.Entry, store raftstore.Transaction) 
 		return fmt.Errorf("the command at Raft index %d: %w", entry.Index, err)
 	}
 	m.state.raiseFormatVersion(store)
+	if applied.kind != commandCommitCheckpoint && applied.kind != commandTrim {
+		m.state.recordChange(store)
+	}
 	var closed *segment
 	var result error
 	switch applied.kind {
@@ -256,6 +260,12 @@ func (a *application) Apply(entry consensus.Entry, store raftstore.Transaction) 
 		previous := m.state.view
 		result = m.state.applyRequest(store, &applied)
 		m.observeView(previous)
+	case commandBeginAttempt:
+		m.state.beginAttempt(store)
+	case commandCommitCheckpoint:
+		m.state.commitCheckpoint(store, *applied.checkpoint)
+	case commandTrim:
+		m.state.trimRows(store, &applied)
 	}
 	if m.leader == nil {
 		return nil
