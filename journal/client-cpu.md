@@ -51,6 +51,6 @@ That collections cause the scheduler's delay is a guess, which this machine coul
 | Larger pages | Not built: point reads would wait longer behind one, and a page ends after 3 ms anyway. |
 | **Four cursors for each group, over disjoint slots** | With 64 stub groups, of which one responds in 100 ms: 0.74 s three times, against 2.23, 2.17 and 2.18 s, for 7% more requests. |
 
-The scan has since changed to [two cursors with queues](read-path.md#a-build-on-42-groups). The split follows the first page, so a small listing still costs one request to each group.
+The split follows the first page, so a small listing still costs one request to each group.
 With real indexers and too little CPU, builds of 25,000 files had medians of 5.77, 1.80 and 2.62 s, against 5.96, 1.88 and 2.85 s for the old client beside it; that includes the changes to content.
 The process took 0.67 to 1 GB instead of 0.60 to 0.66. An indexer's bulk slots still bound the pages that run at once; the effect on its point reads was not measured.

@@ -104,8 +104,6 @@ Builds mostly read what the last build read, so a direct-mapped cache of 16 MiB 
 | with the filters | 9.0, 8.3, 8.1 | 18.1, 16.3, 16.2 | 7.5, 7.0, 6.4 | 16.0, 17.7, 17.5 |
 | **and the location cache** | 9.9, 7.7, 9.6 | 16.4, 14.8, 14.7 | 4.0, 4.7, 4.9 | 6.3, 7.2, 5.8 |
 
-The cache was removed once builds read from the indexers, which keep what they fetch. A log server now reads a record about once for each member of a group, spread over three replicas.
-
 A history that exceeds the page cache adds a disk read for each file, and a batch made them one after another. Now two slow reads in a row start the reads of the next 256 records.
 With the log files evicted, two runs each:
 

@@ -45,5 +45,5 @@ of an order of magnitude mean anything. Every run verified.
 ## Finding the leader
 
 A retry timer for each log would be simplest, but 4,000 waiting logs at 40 ms are 100,000 requests a second. A client instead sends
-one request for each step of its search, whatever the number of logs. In simulated time, a client with one waiting log sends 56
+one request for each step of its search, whatever the number of logs. In simulated time, a client with one waiting log sends 59
 requests in the first 10 s of an outage and 1.5 a second after that (`TestRequestsBackOffDuringAnOutage`).

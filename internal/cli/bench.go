@@ -25,13 +25,11 @@ func addLoadFlags(flags *pflag.FlagSet, config *loadgen.Config) {
 	flags.DurationVar(&config.BurstDuration, "burst-duration", config.BurstDuration, "length of a burst")
 	flags.DurationVar(&config.BurstStart, "burst-start", -time.Second, "start of the first burst; a negative value centres it")
 	flags.DurationVar(&config.BurstPeriod, "burst-period", 0, "time between the starts of bursts (default: one burst)")
-	flags.BoolVar(&config.DiscardsBacklog, "discard-backlog", false, "refuse the saves that have not begun at the end of their burst")
 	flags.DurationVar(&config.DrainTimeout, "drain-timeout", config.DrainTimeout,
 		"wait for responses after the load; later saves count as unanswered")
 	flags.StringVar(&config.Interface, "interface", config.Interface, "how agents save: go or http")
 	flags.StringVar(&config.Connections, "connections", config.Connections, "shared or per-agent")
 	flags.IntVar(&config.ClientCount, "clients", 0, "Go clients that the agents share (default: one for each 100,000 saves/s)")
-	flags.IntVar(&config.HTTPPoolSize, "http-pool", config.HTTPPoolSize, "campaign: connections of an HTTP agent; 0 for no limit")
 	flags.StringVar(&config.AgentPrefix, "agent-prefix", config.AgentPrefix,
 		"start of every agent's name, for a token that is bound to a prefix")
 }
@@ -68,7 +66,6 @@ func addCampaignFlags(flags *pflag.FlagSet, config *loadgen.CampaignConfig) {
 	flags.BoolVar(&config.IsColdStart, "cold-start", false, "campaign: all agents connect, open and save in the first second of the load")
 	flags.BoolVar(&config.ReadsAtHead, "read-at-head", false, "campaign: agents read at the head, not at latest")
 	flags.IntVar(&config.ReaderWorkerCount, "reader-workers", 0, "campaign: the last `N` workers run only builds and followers")
-	flags.IntVar(&config.FollowerWorkerCount, "follower-workers", 0, "campaign: the last `N` reader workers run all followers, and no builds")
 }
 
 func newBenchCommand() *cobra.Command {

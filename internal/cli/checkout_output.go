@@ -15,7 +15,6 @@ var conflictDescriptions = map[checkout.ConflictKind]string{
 	checkout.ConflictUnmergeable:    "changed on both sides and not mergeable; your file is kept",
 	checkout.ConflictDeletedLocally: "deleted here but changed in the store; it stays deleted",
 	checkout.ConflictDeletedInStore: "changed here but deleted in the store; your file is kept",
-	checkout.ConflictBaseExpired:    "changed on both sides, and its base was collected; your file is kept: merge it with `cutlog cat PATH`",
 }
 
 // jsonPathNote is a path in a checkout command's JSON output.

@@ -1,10 +1,7 @@
 package cli
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,14 +13,12 @@ import (
 	"github.com/civet-labs/cutlog/internal/deploy/launcher"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
-	"github.com/civet-labs/cutlog/internal/rpc/transport"
-	"github.com/civet-labs/cutlog/internal/server/archive"
 )
 
 func init() {
 	registerCommand(groupRun, func() *cobra.Command {
 		return newParentCommand("cluster", "Set up a cluster on many machines",
-			newClusterInitCommand(), newClusterBootstrapCommand(), newClusterAddHostCommand(), newClusterSetArchiveCommand())
+			newClusterInitCommand(), newClusterBootstrapCommand(), newClusterAddHostCommand())
 	})
 }
 
@@ -40,8 +35,6 @@ func newClusterInitCommand() *cobra.Command {
 	hostLines := command.Flags().StringArray("host", nil, "a `host`, as \"NAME [zone=ZONE] [roles=ROLE,ROLE]\"; repeatable")
 	hostsFile := command.Flags().String("hosts-file", "", "a `file` with one such host on each line")
 	basePort := command.Flags().Uint16("base-port", 7420, "the first port on each host")
-	var archiveURL string
-	addArchiveFlag(command, &archiveURL, "none, so nothing is backed up or trimmed")
 	command.MarkFlagsOneRequired("host", "hosts-file")
 	command.MarkFlagsMutuallyExclusive("host", "hosts-file")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
@@ -60,7 +53,7 @@ func newClusterInitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		file.TLS, file.Archive = true, archiveURL
+		file.TLS = true
 		if err := file.Place(hosts, int(*basePort)); err != nil {
 			return err
 		}
@@ -143,15 +136,12 @@ func newClusterAddHostCommand() *cobra.Command {
 func newClusterBootstrapCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "bootstrap", Short: "Write the initial state of this host's sequencers", Args: refuseArguments,
-		Long: "Run it once on each host of a new cluster, before the first `cutlog serve`, with the same --archive and --restore.\n" +
+		Long: "Run it once on each host of a new cluster, before the first `cutlog serve`.\n" +
 			"Never run it on a replacement machine: an empty sequencer copies its state from the others.",
 	}
 	host := addHostFlags(command)
-	var archiveURL, restoreURL string
-	addArchiveFlag(command, &archiveURL, "that of the cluster file")
-	addRestoreFlag(command, &restoreURL)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		file, credentials, err := host.loadClusterFile()
+		file, _, err := host.loadClusterFile()
 		if err != nil {
 			return err
 		}
@@ -161,19 +151,7 @@ func newClusterBootstrapCommand() *cobra.Command {
 		if !slices.ContainsFunc(file.Nodes, func(member clusterfile.Node) bool { return member.Host == host.host }) {
 			return fmt.Errorf("%s places no node on host %q; a host that is added later needs no bootstrap", host.clusterFile, host.host)
 		}
-		file.Archive = cmp.Or(archiveURL, file.Archive)
-		bootstrap := launcher.Bootstrap{
-			File: file, DataDirectory: host.dataDirectory, Host: host.host, RestoreURL: restoreURL,
-			Logger: slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)),
-		}
-		names, err := bootstrap.Run(command.Context())
-		if errors.Is(err, archive.ErrForeign) {
-			dialer := transport.NewDialer(cluster.NewNodeViewHolder(file.GetView()), 0, credentials.NewNodeTLS())
-			defer dialer.Close()
-			if bootstrap.IsClusterRunning(command.Context(), dialer) {
-				return printText(command, "the cluster is running already; the sequencers on %s will copy their state from it\n", host.host)
-			}
-		}
+		names, err := launcher.BootstrapSequencers(file, host.dataDirectory, func(member cluster.Node) bool { return member.Host == host.host })
 		if err != nil {
 			return err
 		}

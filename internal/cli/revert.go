@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/civet-labs/cutlog/client"
-	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/tools/revert"
 )
@@ -46,11 +45,7 @@ func newRevertCommand() *cobra.Command {
 			return err
 		}
 		defer store.Close()
-		err = flags.revertChanges(command.Context(), store, positions[0])
-		if oldest := apierror.GetOldestPosition(err); oldest != 0 {
-			return fmt.Errorf("%w; only the changes after position %d can be reverted", err, oldest)
-		}
-		return err
+		return flags.revertChanges(command.Context(), store, positions[0])
 	}
 	return command
 }

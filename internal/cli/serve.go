@@ -13,7 +13,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/deploy/clusterfile"
 	"github.com/civet-labs/cutlog/internal/deploy/launcher"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/platform/disk"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/server/node"
@@ -28,7 +27,6 @@ type nodeFlags struct {
 	set          *pflag.FlagSet
 	flushLatency time.Duration
 	replaceAfter time.Duration
-	diskLimit    byteSize
 	debug        bool
 }
 
@@ -38,19 +36,15 @@ func addNodeFlags(command *cobra.Command) *nodeFlags {
 		"emulate a slow disk: every flush takes at least this long, one at a time per node")
 	flags.set.DurationVar(&flags.replaceAfter, "replace-after", 30*time.Second,
 		"how long a log server or sequencer may be dead before a spare replaces it")
-	flags.set.Var(&flags.diskLimit, "disk-limit", "cap each node's data directory, such as 20GiB, as if its disk were that small")
 	flags.set.BoolVar(&flags.debug, "debug", false, "serve /debug/pprof/ and PUT /debug/flush-latency to admins")
 	command.Flags().AddFlagSet(flags.set)
 	return flags
 }
 
-func (f *nodeFlags) validateValues() error {
+func (f *nodeFlags) validateDurations() error {
 	if f.flushLatency < 0 || f.replaceAfter < 0 {
 		return newUsageError("--flush-latency is %s and --replace-after is %s, expected durations of at least 0",
 			f.flushLatency, f.replaceAfter)
-	}
-	if f.diskLimit != 0 && f.diskLimit < disk.MinLimitBytes {
-		return newUsageError("--disk-limit is %d bytes, expected at least %dMiB", f.diskLimit, disk.MinLimitBytes>>20)
 	}
 	return nil
 }
@@ -102,7 +96,7 @@ func newServeCommand() *cobra.Command {
 	name := command.Flags().String("node", "", "run only the node with this `name`, in this process")
 	command.MarkFlagsMutuallyExclusive("host", "node")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if err := settings.validateValues(); err != nil {
+		if err := settings.validateDurations(); err != nil {
 			return err
 		}
 		file, credentials, err := host.loadClusterFile()
@@ -116,7 +110,7 @@ func newServeCommand() *cobra.Command {
 			return node.Run(ctx, node.Options{
 				ClusterFile: file.GetView(), Name: *name, DataDirectory: host.dataDirectory, Credentials: credentials,
 				FlushLatency: settings.flushLatency, ReplaceAfter: settings.replaceAfter, Debug: settings.debug,
-				DiskLimitBytes: int64(settings.diskLimit), Logger: logger, Roles: roleStartFuncs,
+				Logger: logger, Roles: roleStartFuncs,
 			})
 		}
 		dialer := transport.NewDialer(cluster.NewNodeViewHolder(file.GetView()), 0, credentials.NewNodeTLS())

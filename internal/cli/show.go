@@ -28,7 +28,7 @@ func newShowCommand() *cobra.Command {
 		}
 		patches := []patch.FilePatch{}
 		differences := store.ListChangeDifferences(command.Context(), published)
-		err = patch.VisitChangePatches(command.Context(), store, differences, func(file patch.FilePatch) error {
+		err = patch.VisitPatches(command.Context(), store, differences, func(file patch.FilePatch) error {
 			patches = append(patches, file)
 			return nil
 		})

@@ -2,12 +2,10 @@ package cli
 
 import (
 	"cmp"
-	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"github.com/civet-labs/cutlog/internal/access/reader"
-	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 func init() { registerCommand(groupRead, newTagCommand) }
@@ -20,7 +18,6 @@ func newTagCommand() *cobra.Command {
 	}
 	at, asJSON := addAtFlag(command), addJSONFlag(command)
 	isDelete := command.Flags().BoolP("delete", "d", false, "delete the tag NAME")
-	isForced := command.Flags().Bool("force", false, "with --delete: also delete the record of an import, which exports descend from")
 	command.MarkFlagsMutuallyExclusive("at", "delete")
 	printTags := func(tags ...reader.Tag) (err error) {
 		for _, tag := range tags {
@@ -40,10 +37,6 @@ func newTagCommand() *cobra.Command {
 		switch {
 		case (*isDelete || *at != "") && len(arguments) != 1:
 			return newUsageError("--delete and --at need NAME and no other argument")
-		case *isForced && !*isDelete:
-			return newUsageError("--force needs --delete")
-		case *isDelete && !*isForced && protocol.IsImportRecordName(arguments[0]):
-			return fmt.Errorf("tag %s is reserved; an admin can delete it with --force, and exports then need --parent", arguments[0])
 		case *isDelete:
 			return session.DeleteTag(ctx, arguments[0])
 		case len(arguments) == 0:

@@ -128,9 +128,9 @@ type CallResponse struct {
 	WaitTime time.Duration
 	// ErrorCode is empty after a success. Otherwise Body is the error's message.
 	ErrorCode apierror.Code
-	// ErrorPosition and ErrorOldestPosition are those fields of the error.
-	ErrorPosition, ErrorOldestPosition uint64
-	Body                               []byte
+	// ErrorPosition is the error's Position.
+	ErrorPosition uint64
+	Body          []byte
 }
 
 // Code implements codec.Value. Body is last, so that the transport can write it without a copy.
@@ -139,9 +139,7 @@ func (m *CallResponse) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Call)
 	codeMilliseconds(c, &m.WaitTime)
 	c.String((*string)(&m.ErrorCode))
-	if codec.Uint(c, &m.ErrorPosition); m.ErrorCode == apierror.PositionExpired {
-		codec.Uint(c, &m.ErrorOldestPosition)
-	}
+	codec.Uint(c, &m.ErrorPosition)
 	c.Bytes(&m.Body)
 }
 

@@ -60,8 +60,6 @@ type ChangeState struct {
 	Epoch  uint64
 	// Segment holds the record. It is 0 from a writer, which has the digest only of a record that it appended.
 	Segment SegmentID
-	// IsExpired means instead that the change was published, and has been collected.
-	IsExpired bool
 }
 
 // NewChangeState returns the state of the change whose record, in segment, has header.
@@ -76,7 +74,6 @@ func (m *ChangeState) Code(c *codec.Coder) {
 	c.Fixed(m.Digest[:])
 	codec.Uint(c, &m.Epoch)
 	codec.Uint(c, &m.Segment)
-	c.Bool(&m.IsExpired)
 }
 
 // GetPayloadSize implements Sized.

@@ -20,10 +20,6 @@ type PositionQuery struct {
 	Agent, Path, Prefix string
 	// OnlyDeletions, with Path, selects the changes that deleted an existing file.
 	OnlyDeletions bool
-	// WinnerOf, with OnlyDeletions, is the position of the losing change. While that is retained, so is the last deletion before it.
-	WinnerOf uint64
-	// WithLog, with Path and a range of one position, asks for the log that wrote the file there. It serves for a collected winner.
-	WithLog bool
 	// From is at least 1, and To is published.
 	From, To    uint64
 	NewestFirst bool
@@ -57,8 +53,6 @@ func (m *ReadPositions) Code(c *codec.Coder) {
 	c.String(&m.Path)
 	c.String(&m.Prefix)
 	c.Bool(&m.OnlyDeletions)
-	codec.Uint(c, &m.WinnerOf)
-	c.Bool(&m.WithLog)
 	codec.Uint(c, &m.From)
 	codec.Uint(c, &m.To)
 	c.Bool(&m.NewestFirst)
@@ -71,8 +65,6 @@ type PositionPage struct {
 	Positions []uint64
 	// Next is the first position, in the direction of the query, that the page does not cover.
 	Next uint64
-	// Log responds to WithLog. It is 0 without such a row.
-	Log LogID
 }
 
 // Code implements codec.Value.
@@ -80,7 +72,6 @@ func (m *PositionPage) Code(c *codec.Coder) {
 	codec.Optional(c, &m.NewView)
 	codec.Slice(c, &m.Positions, (*codec.Coder).Position)
 	codec.Uint(c, &m.Next)
-	codec.Uint(c, &m.Log)
 }
 
 // ReceiptCursor selects up to Limit receipts of an agent, from the sequence Next on.

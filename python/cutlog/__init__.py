@@ -3,7 +3,7 @@
 from .agent import Agent
 from .client import Client
 from .errors import CutlogError, UnknownOutcomeError
-from .model import Change, Conflict, Difference, Directory, Entry, File, Head, Mode, Operation, Receipt, Retention
+from .model import Change, Conflict, Difference, Directory, Entry, File, Head, Mode, Operation, Receipt
 
 __all__ = [
     "Agent",
@@ -19,6 +19,5 @@ __all__ = [
     "Mode",
     "Operation",
     "Receipt",
-    "Retention",
     "UnknownOutcomeError",
 ]

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import hashlib
 import json
-import math
 import os
 from collections.abc import Callable, Iterator, Sequence
 from functools import cached_property
@@ -16,13 +15,12 @@ from urllib.parse import quote
 from .agent import Agent
 from .archive import read_archive
 from .errors import CutlogError
-from .model import JSON, Change, Difference, Directory, Entry, File, Head, Mode, Receipt, Retention, encode_text
+from .model import JSON, Change, Difference, Directory, Entry, File, Head, Mode, Receipt, encode_text
 from .transport import Query, Request, Transport, trim_token
 
 DEFAULT_SERVER = "http://127.0.0.1:7420"
 # A delayed tag write could undo a later one, so it fails over later than other requests.
 WRITE_ATTEMPT_SECONDS = 10.0
-ARCHIVE_TIMEOUT_SECONDS = 3600.0
 
 # A position, a tag, "latest", or None for the head.
 At = int | str | None
@@ -189,7 +187,7 @@ class Client:
 
     def list_history(
         self,
-        first: int = 0,
+        first: int = 1,
         last: At = None,
         *,
         agent: str | None = None,
@@ -197,14 +195,11 @@ class Client:
         prefix: str | None = None,
         follow: bool = False,
     ) -> Iterator[Change]:
-        """Yield changes from first through last, each exactly once. With follow, wait for new ones.
-
-        If first is 0, start at the oldest retained change.
-        """
+        """Yield changes from first through last, each exactly once. With follow, wait for new ones."""
         end = None if follow and last is None else self._resolve_position(last)
         query: dict[str, str | int | None] = {"from": first, "to": end, "agent": agent, "path": path, "prefix": prefix}
         query["follow"] = "true" if follow else None
-        if end is not None and max(first, 1) > end:
+        if end is not None and first > end:
             return
         for line in self._transport.stream(Request("GET", "/v1/history", query), self._transport.read_json_lines):
             position = line["progress"] if "progress" in line else line["position"]
@@ -226,23 +221,3 @@ class Client:
 
     def get_status(self) -> JSON:
         return self._get_json("/v1/status")
-
-    def get_retention(self) -> Retention:
-        """Return the positions that are readable. Any other raises "position_expired"."""
-        return Retention.from_json(self._get_json("/v1/retention"))
-
-    def _wait_for_archive(self, path: str, query: Query | None, timeout: float) -> JSON:
-        return self._transport.fetch_json(Request("POST", path, query, attempt_seconds=math.inf, timeout=timeout))
-
-    def backup(self, *, timeout: float = ARCHIVE_TIMEOUT_SECONDS) -> int:
-        """Wait until a checkpoint in the archive covers the head, and return its position. It needs an admin."""
-        return int(self._wait_for_archive("/v1/backup", None, timeout)["position"])
-
-    def collect_history(
-        self, before: int | str, *, dry_run: bool = False, timeout: float = ARCHIVE_TIMEOUT_SECONDS
-    ) -> Retention:
-        """Permanently remove everything before a position or a tag, except the tagged trees. It needs an admin."""
-        if before in (None, ""):
-            raise ValueError(f"before is {before!r}, expected a position or a tag")
-        query: Query = {"before": self._resolve_position(before), "dry_run": "true" if dry_run else None}
-        return Retention.from_json(self._wait_for_archive("/v1/gc", query, timeout))

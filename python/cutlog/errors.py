@@ -2,16 +2,12 @@
 
 
 class CutlogError(Exception):
-    """A failed request. `code` is one of the HTTP API's error codes, such as "fenced".
+    """A failed request. `code` is one of the HTTP API's error codes, such as "fenced"."""
 
-    `oldest_position` is set for "position_expired".
-    """
-
-    def __init__(self, code: str, message: str, *, oldest_position: int | None = None) -> None:
+    def __init__(self, code: str, message: str) -> None:
         super().__init__(code, message)
         self.code = code
         self.message = message
-        self.oldest_position = oldest_position
 
     def __str__(self) -> str:
         return f"{self.code}: {self.message}"

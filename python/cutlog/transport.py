@@ -42,8 +42,6 @@ class Request:
     query: Query | None = None
     body: bytes | None = None
     attempt_seconds: float = FIRST_ATTEMPT_SECONDS
-    # Replaces the transport's timeout. The wait at the gateway then doubles with each attempt.
-    timeout: float | None = None
     # Replaces query before each attempt of a conditional request. Such a request is also retried when it is fenced.
     fetch_condition: Callable[[], Query] | None = None
     # Set once an attempt may have taken effect without a response.
@@ -53,8 +51,7 @@ class Request:
 
 
 def parse_error(fields: JSON) -> CutlogError:
-    error = fields["error"]
-    return CutlogError(error["code"], error["message"], oldest_position=error.get("oldest_position"))
+    return CutlogError(fields["error"]["code"], fields["error"]["message"])
 
 
 def trim_token(text: str) -> str:
@@ -216,21 +213,19 @@ class Transport:
 
         The timeout runs from the last progress.
         """
-        timeout = self.timeout if request.timeout is None else request.timeout
-        deadline, failure_count = time.monotonic() + timeout, 0
+        deadline, failure_count = time.monotonic() + self.timeout, 0
         process_id = os.getpid()
         while True:
             if request.fetch_condition:
                 request.query = request.fetch_condition()
             remaining = max(deadline - time.monotonic(), 0.001)
-            wait_factor = 1 if request.timeout is None else 2 ** min(failure_count, 8)
-            wait_seconds = min(remaining, MAX_SERVER_WAIT_SECONDS * wait_factor)
+            wait_seconds = min(remaining, MAX_SERVER_WAIT_SECONDS)
             try:
                 with self._attempt(request, wait_seconds, failure_count) as response:
                     for item in read(response):
                         yield item
                         check_process(process_id, "this iterator")
-                        deadline, failure_count = time.monotonic() + timeout, 0
+                        deadline, failure_count = time.monotonic() + self.timeout, 0
                 return
             except CutlogError as error:
                 request.is_ambiguous |= error.code == "unavailable"

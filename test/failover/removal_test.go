@@ -108,7 +108,7 @@ func TestNoProblemsAfterRestartMeansAnotherFailureIsTolerated(t *testing.T) {
 
 func TestRemoveCommandReportsWhatItWaitsFor(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, "--spare-log-servers", "1", "--archive", "none") // a removal copies no record that a checkpoint covers
+	c := testcluster.Start(t, "--spare-log-servers", "1")
 	network := c.InterposeNetwork()
 	openHTTPAgent(t, c.Servers[0], "a").saveAndRead(c.Servers[0])
 	network.Partition([]*testcluster.Node{c.GetNode("logserver-4")}, c.ListNodes(cluster.LogServer))

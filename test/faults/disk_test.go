@@ -2,7 +2,6 @@ package faults
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -24,13 +23,13 @@ import (
 // prepareDiskLoss is called on a running node. Its result is called later, when the node is down.
 type prepareDiskLoss func(*testBed, *testcluster.Node) (loseDisk func())
 
-func runWithDiskLosses(t *testing.T, test func(*testBed, prepareDiskLoss), arguments ...string) {
+func runWithDiskLosses(t *testing.T, test func(*testBed, prepareDiskLoss)) {
 	t.Parallel()
 	t.Run("empty disk", func(t *testing.T) {
-		test(startTestBed(t, arguments...), func(_ *testBed, node *testcluster.Node) func() { return node.Wipe })
+		test(startTestBed(t), func(_ *testBed, node *testcluster.Node) func() { return node.Wipe })
 	})
 	t.Run("old disk", func(t *testing.T) {
-		test(startTestBed(t, arguments...), func(bed *testBed, node *testcluster.Node) func() {
+		test(startTestBed(t), func(bed *testBed, node *testcluster.Node) func() {
 			node.Kill()
 			oldDisk := node.CopyDisk()
 			node.Start()
@@ -40,17 +39,10 @@ func runWithDiskLosses(t *testing.T, test func(*testBed, prepareDiskLoss), argum
 	})
 }
 
-// runWithLogDiskLosses also runs test without an archive, because a log server repairs no record that a checkpoint covers.
-func runWithLogDiskLosses(t *testing.T, test func(*testBed, prepareDiskLoss)) {
-	t.Parallel()
-	t.Run("archive", func(t *testing.T) { runWithDiskLosses(t, test) })
-	t.Run("no archive", func(t *testing.T) { runWithDiskLosses(t, test, "--archive", "none") })
-}
-
 // The last saves are uncut, their agents are dead, and only the paused server
 // still has them. The other two form a majority that has never seen them.
 func TestLogServerLosesDiskWhileOnlyOtherCopyIsUnreachable(t *testing.T) {
-	runWithLogDiskLosses(t, func(bed *testBed, prepare prepareDiskLoss) {
+	runWithDiskLosses(t, func(bed *testBed, prepare prepareDiskLoss) {
 		servers := bed.ListNodes(cluster.LogServer)
 		faultyNode, holder, lagging := servers[0], servers[1], servers[2]
 		bed.startLoad().finish()
@@ -82,7 +74,7 @@ func TestLogServerLosesDiskWhileOnlyOtherCopyIsUnreachable(t *testing.T) {
 }
 
 func TestLogServerLosesDiskUnderLiveAgents(t *testing.T) {
-	runWithLogDiskLosses(t, func(bed *testBed, prepare prepareDiskLoss) {
+	runWithDiskLosses(t, func(bed *testBed, prepare prepareDiskLoss) {
 		servers := bed.ListNodes(cluster.LogServer)
 		faultyNode, holder, lagging := servers[0], servers[1], servers[2]
 		load := bed.startLoad()
@@ -158,7 +150,7 @@ func TestIndexerIsRebuiltBesidePeer(t *testing.T) {
 }
 
 func TestIndexersAreRebuiltFromLogsAlone(t *testing.T) {
-	bed := startTestBed(t, "--archive", "none")
+	bed := startTestBed(t)
 	bed.startLoad().finish()
 	load := bed.startLoad()
 	bed.applyToRoles((*testcluster.Node).Kill, cluster.Indexer, cluster.Aggregator)
@@ -192,18 +184,10 @@ func flipBits(t testing.TB, node *testcluster.Node) {
 
 func TestFlippedBitsAreRepaired(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct {
-		role      cluster.Role
-		arguments []string
-	}{
-		"logserver":                    {role: cluster.LogServer},
-		"logserver without an archive": {cluster.LogServer, []string{"--archive", "none"}},
-		"sequencer":                    {role: cluster.Sequencer},
-		"indexer":                      {role: cluster.Indexer},
-	} {
-		t.Run(name, func(t *testing.T) {
-			bed := startTestBed(t, test.arguments...)
-			load, nodes := bed.startLoad(), bed.ListNodes(test.role)
+	for _, role := range []cluster.Role{cluster.LogServer, cluster.Sequencer, cluster.Indexer} {
+		t.Run(string(role), func(t *testing.T) {
+			bed := startTestBed(t)
+			load, nodes := bed.startLoad(), bed.ListNodes(role)
 			load.waitForOffers()
 			oldPosition := bed.getHeadPosition()
 			nodes[0].Stop()
@@ -215,7 +199,7 @@ func TestFlippedBitsAreRepaired(t *testing.T) {
 			nodes[1].Kill()
 			load.finish()
 			bed.verify()
-			if test.role == cluster.LogServer {
+			if role == cluster.LogServer {
 				bed.requireAllContentOn(nodes[0], oldPosition)
 			}
 		})
@@ -230,7 +214,6 @@ func (b *testBed) getHeadPosition() uint64 {
 
 // requireAllContentOn reads from a healthy survivor alone what every change put, losing ones included.
 // It must hold the changes through oldPosition already, so no read can trigger their repair.
-// Only with an archive may it lack trimmed records, which the indexers must then read from there.
 func (b *testBed) requireAllContentOn(survivor *testcluster.Node, oldPosition uint64) {
 	b.t.Helper()
 	ctx, connected := testcluster.NewContext(b.t), b.dialUncached()
@@ -261,9 +244,7 @@ func (b *testBed) requireAllContentOn(survivor *testcluster.Node, oldPosition ui
 	defer dialer.Close()
 	readLocators := func(locators []change.Locator) {
 		_, err := logquery.NewClient(dialer).ReadContent(ctx, locators)
-		if view.ArchiveURL == "" || !errors.Is(err, logquery.ErrTrimmed) {
-			require.NoError(b.t, err)
-		}
+		require.NoError(b.t, err)
 	}
 	applyToPeers((*testcluster.Node).Pause)
 	readLocators(locators[:oldEntryCount])

@@ -18,8 +18,8 @@ const (
 	maxBatchFiles = 512
 	maxBatchBytes = 1 << 20
 	entryBytes    = 128
-	// maxQueuedBatches bounds the read-ahead of one stream, which hides the round trip for a large file.
-	maxQueuedBatches = 48
+	// maxQueuedBatches bounds the read-ahead of one stream.
+	maxQueuedBatches = 16
 	// sharedReadAheadBytes bounds the content that all streams of a process read
 	// ahead, beyond the one batch to which each stream is entitled.
 	sharedReadAheadBytes = 128 << 20

@@ -120,11 +120,10 @@ func (p *Pending) encodeRequest(r *Request) error {
 	}
 	bodySize := len(buffer)
 	buffer = codec.Append(buffer, header)
-	if *pooled = nil; cap(buffer) <= maxPooledRecordBytes {
-		*pooled = buffer
-	}
-	if len(buffer) <= maxPooledRecordBytes { // a delta must not keep a buffer of the file's size
-		buffer = append([]byte(nil), buffer...)
+	if cap(buffer) <= maxPooledRecordBytes {
+		*pooled, buffer = buffer, append([]byte(nil), buffer...)
+	} else {
+		*pooled = nil
 	}
 	call.Record = protocol.Record{Body: buffer[:bodySize:bodySize], Header: buffer[bodySize:]}
 	call.Record.Checksum, call.Digest = call.Record.ComputeChecksum(), header.ComputeRequestDigest()

@@ -70,11 +70,11 @@ func NewClient(config Config) *Client {
 	if config.ClientWindow == (Window{}) {
 		config.ClientWindow = DefaultClientWindow
 	}
-	config.RenewalInterval = cmp.Or(config.RenewalInterval, idleInterval)
-	config.LagTarget = cmp.Or(config.LagTarget, FailoverTimeout)
+	config.RenewalInterval = cmp.Or(config.RenewalInterval, defaultRenewalInterval)
+	config.LagTarget = cmp.Or(config.LagTarget, failoverTimeout)
 	config.MaxDormantLogs = cmp.Or(config.MaxDormantLogs, defaultMaxDormantLogs)
 	c := &Client{
-		acknowledgementDelay: recentDelay{minTimeout: FailoverTimeout, maxTimeout: slowReplicaTimeout},
+		acknowledgementDelay: recentDelay{minTimeout: failoverTimeout, maxTimeout: slowReplicaTimeout},
 		outcomeDelay:         recentDelay{minTimeout: outcomeTimeout, maxTimeout: MaxRetryInterval},
 		config:               config,
 		logsByWriter:         map[protocol.WriterID]*Log{},
@@ -82,7 +82,7 @@ func NewClient(config Config) *Client {
 		watches:              map[protocol.LogID]*watch{},
 		peers:                map[cluster.NodeID]*peer{},
 	}
-	c.leader = leaderTracker{client: c, searchAt: Never, resendAt: Never, leaderRoute: leaderRoute{unansweredSince: Never, closeAt: Never}}
+	c.leader = leaderTracker{client: c, searchAt: Never, resendAt: Never, closeAt: Never, leaderRoute: leaderRoute{unansweredSince: Never}}
 	return c
 }
 
@@ -206,6 +206,11 @@ func (c *Client) GetDeadline() time.Duration {
 
 func (c *Client) send(node cluster.NodeID, message protocol.Message) bool {
 	return node != 0 && c.config.Sender.Send(protocol.AddressOf(node), message)
+}
+
+func (c *Client) closeConnection(node cluster.NodeID) {
+	c.getPeer(node).connection++
+	c.config.CloseConnection(node)
 }
 
 func (c *Client) refreshView() {

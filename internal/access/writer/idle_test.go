@@ -11,7 +11,7 @@ import (
 
 func (h *harness) listRenewedSegments() (segments []protocol.SegmentID) {
 	h.sent = nil
-	h.advance(idleInterval)
+	h.advance(defaultRenewalInterval)
 	for _, sent := range takeSent[*protocol.RenewSegment](h) {
 		if sent.to == firstShard[0] {
 			segments = append(segments, sent.message.Segment)
@@ -49,7 +49,7 @@ func TestOnlyTheNewestDormantLogsAreRenewed(t *testing.T) {
 		h.advance(time.Second)
 	}
 	require.Len(t, h.listRenewedSegments(), 3)
-	h.advance(dormancyRenewalCount * idleInterval)
+	h.advance(dormancyRenewalCount * defaultRenewalInterval)
 	require.ElementsMatch(t, []protocol.SegmentID{2, 3}, h.listRenewedSegments())
 
 	h.saveFor(logs[0], time.Second, firstShard[:]...)

@@ -36,7 +36,7 @@ func (p *peer) isWorseThan(other *peer, now, minSilence time.Duration) bool {
 	delay := min(other.responseDelay, other.heardAt-p.silentSince)
 	// A response that came together with the last one of p may belong to an earlier query.
 	isHeardLater := other.heardAt >= p.heardAt+MinRetryInterval
-	return delay > 0 && (p.disconnected || isHeardLater && isOvertaken(p.getSilence(now), minSilence, delay))
+	return delay > 0 && (p.disconnected || isHeardLater && p.getSilence(now) >= max(slownessFactor*delay, minSilence))
 }
 
 // listCandidates returns the members of the agent's group, in the order of preference. It adds

@@ -221,7 +221,7 @@ func TestOnlyAReportedLossRepeatsASubscription(t *testing.T) {
 	for next, expectedCount := range map[uint64]int{0: 1, 1: 0, 2: 1} {
 		h := newHarness(t, Config{})
 		_, first, _ := h.openWaitingLog()
-		h.advance(FailoverTimeout)
+		h.advance(failoverTimeout)
 		h.deliver(first, &protocol.OutcomeStatus{Log: 1, Next: next})
 		require.Len(t, h.takeSubscriptions(), expectedCount)
 	}

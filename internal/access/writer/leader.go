@@ -8,12 +8,23 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
+const (
+	// searchInterval is the least time between two steps of a search, times the control stride: thousands of clients may search at once.
+	searchInterval = 40 * time.Millisecond
+	// leaseTimeout exceeds the time for which a follower still names a leader that has stopped.
+	leaseTimeout = 200 * time.Millisecond
+	// idleTimeout closes the connections to the sequencers, which a healthy log never needs. A client that needs
+	// them again within maxIdleTimeout keeps them that long, so that repeated probes cause no handshakes.
+	idleTimeout    = 200 * time.Millisecond
+	maxIdleTimeout = time.Minute
+)
+
 // LeaderRequest is a request that follows the sequencer leader until it has a response.
 type LeaderRequest struct {
 	Agent string
 	Build func() protocol.Message
 
-	isOutstanding bool
+	isActive, isOutstanding bool
 	// index is the request's index in leaderTracker.outstanding, while isOutstanding.
 	index int
 }
@@ -29,7 +40,7 @@ func (c *Client) RecordLeaderResponse(now time.Duration, leader cluster.NodeID, 
 }
 
 // CancelLeaderRequest forgets request. It accepts one that was never sent.
-func (c *Client) CancelLeaderRequest(request *LeaderRequest) { c.leader.remove(request) }
+func (c *Client) CancelLeaderRequest(request *LeaderRequest) { c.leader.cancel(request) }
 
 // leaderTracker sends a client's requests to the sequencer leader. While the
 // presumed leader is silent, it sends a copy of just one request to each
@@ -51,6 +62,12 @@ type leaderTracker struct {
 
 	// resendAllowedAt stops sequencers that name each other from multiplying the requests.
 	resendAt, resendAllowedAt time.Duration
+
+	// requestCount includes the requests that have a response, but are not yet served.
+	requestCount int
+	closeAt      time.Duration
+	// A request before keepUntil follows a recent close.
+	keepUntil time.Duration
 }
 
 func (t *leaderTracker) submit(now time.Duration, request *LeaderRequest) {
@@ -58,8 +75,17 @@ func (t *leaderTracker) submit(now time.Duration, request *LeaderRequest) {
 		t.client.refreshView()
 		t.presumed = t.client.selectNext(t.client.sequencers, 0)
 	}
-	if t.unansweredSince = min(t.unansweredSince, now); len(t.outstanding) == 0 {
+	if t.unansweredSince = min(t.unansweredSince, now); t.requestCount == 0 {
 		t.selectRelay(now, request.Agent)
+	}
+	if !request.isActive {
+		request.isActive = true
+		t.requestCount++
+	}
+	if t.client.config.CloseConnection != nil {
+		if t.closeAt = now + idleTimeout; now < t.keepUntil {
+			t.closeAt, t.keepUntil = now+maxIdleTimeout, now+maxIdleTimeout
+		}
 	}
 	if !request.isOutstanding {
 		request.isOutstanding, request.index = true, len(t.outstanding)
@@ -68,7 +94,7 @@ func (t *leaderTracker) submit(now time.Duration, request *LeaderRequest) {
 	if t.searchAt == Never {
 		t.restartSearch(now)
 	}
-	t.sendThrough(now, t.relay, t.presumed, request.Build())
+	t.sendThrough(t.relay, t.presumed, request.Build())
 }
 
 func (t *leaderTracker) remove(request *LeaderRequest) {
@@ -84,13 +110,31 @@ func (t *leaderTracker) remove(request *LeaderRequest) {
 	}
 }
 
+func (t *leaderTracker) cancel(request *LeaderRequest) {
+	t.remove(request)
+	if request.isActive {
+		request.isActive = false
+		t.requestCount--
+	}
+}
+
+func (t *leaderTracker) closeIfIdle(now time.Duration) {
+	if t.requestCount > 0 {
+		t.closeAt = now + idleTimeout
+		return
+	}
+	t.closeAt, t.keepUntil = Never, now+maxIdleTimeout
+	for _, node := range t.client.sequencers {
+		t.client.closeConnection(node)
+	}
+}
+
 func (t *leaderTracker) restartSearch(now time.Duration) {
 	t.silentSince, t.searchedAt, t.searchAt, t.searched = now, now, now+t.computeSearchInterval(), t.presumed
 }
 
-// computeSearchInterval grows with the cluster, because thousands of clients may search at once.
 func (t *leaderTracker) computeSearchInterval() time.Duration {
-	return min(HedgeDelay*time.Duration(t.client.config.Views.Get().ComputeControlStride()), MaxRetryInterval)
+	return min(searchInterval*time.Duration(t.client.config.Views.Get().ComputeControlStride()), MaxRetryInterval)
 }
 
 func (t *leaderTracker) handleResponse(now time.Duration, leader cluster.NodeID, request *LeaderRequest) {
@@ -106,10 +150,9 @@ func (t *leaderTracker) handleRedirect(now time.Duration, from, leader cluster.N
 	if from == t.presumed {
 		t.requestsLost = true
 	}
-	if waited := now - t.silentSince; leader == t.presumed && !t.requestsLost && t.searchAt != Never {
-		// The leader is busy, or has only just stopped. Searching at full rate would multiply its load.
-		delay := backoff.ComputeDelay(waited, waited/2, MaxRetryInterval, t.client.config.Random)
-		t.searchAt = min(max(t.searchAt, now+delay), t.getRelayDeadline())
+	if waited := now - t.silentSince; leader == t.presumed && !t.requestsLost && t.searchAt != Never && waited >= leaseTimeout {
+		// The leader is busy, not gone. Searching at full rate would multiply its load.
+		t.searchAt = min(now+backoff.ComputeDelay(waited, waited, MaxRetryInterval, t.client.config.Random), t.getRelayDeadline())
 	}
 	if leader != 0 && leader != from {
 		t.setLeader(now, leader)
@@ -124,7 +167,7 @@ func (t *leaderTracker) handleDisconnect(now time.Duration, node cluster.NodeID)
 		return
 	}
 	t.requestsLost = true
-	if len(t.outstanding) > 0 && now-t.silentSince < HedgeDelay {
+	if len(t.outstanding) > 0 && now-t.silentSince < searchInterval {
 		t.searchAt = now
 	}
 }
@@ -146,24 +189,26 @@ func (t *leaderTracker) resendIfDue(now time.Duration) {
 	}
 	t.resendAt, t.resendAllowedAt = Never, now+MinRetryInterval
 	for _, request := range t.outstanding {
-		t.sendThrough(now, t.relay, t.presumed, request.Build())
+		t.sendThrough(t.relay, t.presumed, request.Build())
 	}
 }
 
 func (t *leaderTracker) tick(now time.Duration) {
 	t.resendIfDue(now)
-	t.closeIfIdle(now)
+	if t.closeAt <= now {
+		t.closeIfIdle(now)
+	}
 	if t.searchAt > now {
 		return
 	}
 	t.client.refreshView()
 	if now >= t.getRelayDeadline() {
-		t.directUntil = now + idleInterval
+		t.directUntil = now + maxProbeInterval
 		t.switchRelay(now, 0)
 	}
 	t.searched = t.client.selectNext(t.client.sequencers, t.searched)
 	t.searchCount++
-	t.sendSearchCopy(now, t.outstanding[t.searchCount%len(t.outstanding)].Build())
+	t.sendSearchCopy(t.outstanding[t.searchCount%len(t.outstanding)].Build())
 	t.searchedAt = now
 	// The first second covers an election; the backoff is for an outage.
 	waited := now - t.silentSince - MaxRetryInterval

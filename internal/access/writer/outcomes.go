@@ -122,7 +122,7 @@ func (c *Client) handleOutcomeStatus(now time.Duration, source *peer, status *pr
 	if w == nil || w.indexer != source {
 		return
 	}
-	if c.isHistoryStopped(now) {
+	if now-c.advancedAt >= failoverTimeout {
 		w.removeLagWindows(now)
 	}
 	if status.Next == 0 || slices.ContainsFunc(w.logs, func(log *Log) bool {
@@ -131,8 +131,6 @@ func (c *Client) handleOutcomeStatus(now time.Duration, source *peer, status *pr
 		w.subscribe(now, source)
 	}
 }
-
-func (c *Client) isHistoryStopped(now time.Duration) bool { return now-c.advancedAt >= FailoverTimeout }
 
 // publishOutcomes reports, in order, the outcomes of durable records.
 func (l *Log) publishOutcomes(now time.Duration) {
@@ -161,7 +159,7 @@ func (l *Log) restartOutcomeTimer(now time.Duration) {
 }
 
 func (l *Log) computeOutageTimeout() time.Duration {
-	return max(2*l.client.outcomeDelay.computeTimeout(l.outcomeWaitingSince), FailoverTimeout)
+	return max(2*l.client.outcomeDelay.computeTimeout(l.outcomeWaitingSince), failoverTimeout)
 }
 
 func (l *Log) handleLateOutcome(now time.Duration) {
@@ -170,7 +168,7 @@ func (l *Log) handleLateOutcome(now time.Duration) {
 		l.watch.leaveIfWorse(now, waited, timeout)
 	}
 	if now >= l.outageCheckAt {
-		l.outageCheckAt = now + backoff.ComputeDelay(waited, FailoverTimeout, MaxRetryInterval, nil)
+		l.outageCheckAt = now + backoff.ComputeDelay(waited, RequestTimeout, MaxRetryInterval, nil)
 		l.checkForOutage(now)
 	}
 	l.outcomeAt = min(now+computeCheckDelay(waited), l.outageCheckAt)
@@ -182,8 +180,7 @@ func (l *Log) checkForOutage(now time.Duration) {
 	if indexer.silentSince >= now {
 		l.client.sendQuery(now, indexer, &protocol.QueryOutcomes{Log: l.id})
 	}
-	// An announcement costs two handshakes, so outcomes that are merely late must not make every client send one.
-	if l.client.config.Gateway == 0 && (l.client.isHistoryStopped(now) || now-l.outcomeWaitingSince >= slowReplicaTimeout) {
+	if l.client.config.Gateway == 0 {
 		l.announceDurable()
 	}
 	if indexer.getSilence(now) >= l.computeOutageTimeout() {

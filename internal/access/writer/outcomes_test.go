@@ -2,7 +2,6 @@ package writer
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -54,17 +53,7 @@ func TestOverdueOutcomeIsAnnouncedToAGateway(t *testing.T) {
 	h := newHarness(t, Config{})
 	h.appendRecords(h.openLog(), 2)
 	h.acknowledge(1, 1, 4, 5)
-	h.advance(FailoverTimeout)
+	h.advance(failoverTimeout)
 	expected := &protocol.AnnounceDurable{Agent: "agent", Sequence: 1}
 	require.Equal(t, []sentMessage[*protocol.AnnounceDurable]{{gatewayNode, expected}}, takeSent[*protocol.AnnounceDurable](h))
-}
-
-func TestLateOutcomeIsNotAnnouncedWhileTheHistoryAdvances(t *testing.T) {
-	h := newHarness(t, Config{})
-	h.openWaitingLog()
-	alive := responders{10: time.Millisecond, 11: time.Millisecond}
-	h.respondFor(slowReplicaTimeout/2, alive, 0)
-	require.Empty(t, takeSent[*protocol.AnnounceDurable](h))
-	h.respondFor(slowReplicaTimeout, alive, 0)
-	require.NotEmpty(t, takeSent[*protocol.AnnounceDurable](h), "only this log's shard may be cut off")
 }

@@ -115,7 +115,7 @@ func TestAcknowledgementsContinueWhileOrderingIsDown(t *testing.T) {
 	}
 }
 
-func TestRecurringSlownessClosesNoConnection(t *testing.T) {
+func TestRecurringSlownessClosesNoConnectionTwice(t *testing.T) {
 	for promptCount, delay := range []time.Duration{2100 * time.Millisecond, 600 * time.Millisecond} {
 		closeCounts := map[cluster.NodeID]int{}
 		h := newHarness(t, Config{CloseConnection: func(node cluster.NodeID) { closeCounts[node]++ }})
@@ -131,10 +131,10 @@ func TestRecurringSlownessClosesNoConnection(t *testing.T) {
 			h.advance(300 * time.Millisecond)
 			h.publish(log.watch.indexer.node, log.records.getLast())
 		}
-		require.Empty(t, closeCounts)
+		require.Equal(t, map[cluster.NodeID]int{1: 1, 2: 1, 3: 1}, closeCounts)
 
 		h.advance(2 * time.Minute)
-		require.Equal(t, map[cluster.NodeID]int{1: 1, 2: 1, 3: 1}, closeCounts)
+		require.Equal(t, 2, closeCounts[leaderNode])
 	}
 }
 
@@ -193,7 +193,7 @@ func TestIndexerThatAdvancesBehindItsPeerIsNoOutage(t *testing.T) {
 	h.acknowledgeSentRecords()
 	h.deliver(second, &protocol.OutcomeStatus{Position: 1000})
 	for position := uint64(101); position < 105; position++ {
-		h.now += FailoverTimeout
+		h.now += failoverTimeout
 		h.deliver(first, &protocol.OutcomeStatus{Position: position, Log: 1, Next: 2})
 	}
 	require.Empty(t, h.takeAppends(), "the backlog must wait in the writer")

@@ -15,8 +15,6 @@ type requestState struct {
 	// requestAt is the time of the next retry, or of a probe's expiry.
 	requestAt  time.Duration
 	waitingFor string
-	// isOutOfSpace is from the response that set waitingFor.
-	isOutOfSpace bool
 }
 
 // DescribeDelay says what the log is waiting for, for error messages.
@@ -61,19 +59,19 @@ func (l *Log) buildRequest() protocol.Message {
 }
 
 func (l *Log) startRequest(now time.Duration) {
-	l.requestedAt, l.waitingFor, l.isOutOfSpace = now, "", false
+	l.requestedAt, l.waitingFor = now, ""
 	l.sendRequest(now)
 }
 
 func (l *Log) sendRequest(now time.Duration) {
-	// The leaderTracker finds a lost leader sooner, and its search repeats a lost request.
-	l.setTimer(&l.requestAt, now+backoff.ComputeDelay(now-l.requestedAt, MaxRetryInterval, 2*MaxRetryInterval, l.client.config.Random))
+	// A lost leader is found sooner, by the leaderTracker.
+	l.setTimer(&l.requestAt, now+backoff.ComputeDelay(now-l.requestedAt, RequestTimeout, 2*MaxRetryInterval, l.client.config.Random))
 	l.client.leader.submit(now, &l.request)
 }
 
 func (l *Log) cancelRequest() {
 	l.requestAt = Never
-	l.client.leader.remove(&l.request)
+	l.client.leader.cancel(&l.request)
 }
 
 func (l *Log) retryRequest(now time.Duration) {
@@ -91,7 +89,7 @@ func (l *Log) handleState(now time.Duration, state *protocol.LogState) {
 		return
 	}
 	if state.Waiting != "" {
-		l.waitingFor, l.isOutOfSpace = state.Waiting, state.IsOutOfSpace
+		l.waitingFor = state.Waiting
 	}
 	l.setTimer(&l.requestAt, min(l.requestAt, max(now, l.requestedAt)+l.client.computeRetryDelay(now-l.requestedAt)))
 }

@@ -146,13 +146,13 @@ func TestConnectionsToSequencersCloseOnlyWhenNoRequestWaits(t *testing.T) {
 	var closed []cluster.NodeID
 	h := newHarness(t, Config{CloseConnection: func(node cluster.NodeID) { closed = append(closed, node) }})
 	log := h.client.Open(h.now, "agent")
-	for range 2 * idleInterval / time.Second {
+	for range 10 {
 		h.deliver(leaderNode, newOwnedState(log))
 		h.advance(time.Second)
 	}
 	require.Empty(t, closed)
 	h.deliver(leaderNode, newGrantState(log, 1, 1, firstShard))
-	h.advance(idleInterval)
+	h.advance(MaxRetryInterval)
 	require.Equal(t, []cluster.NodeID{1, 2, 3}, closed)
 	require.Equal(t, log.renewAt, h.client.GetDeadline())
 }

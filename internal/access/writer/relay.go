@@ -17,8 +17,8 @@ type leaderRoute struct {
 	relayedAt time.Duration
 	// unansweredSince is the time of the first request after the leader's last response, or Never. Cancelling a request keeps it.
 	unansweredSince time.Duration
-	// No relay is tried before directUntil. The direct connections, which a healthy log never needs, close at closeAt.
-	directUntil, closeAt time.Duration
+	// No relay is tried before directUntil.
+	directUntil time.Duration
 }
 
 // selectRelay prefers the member from which the agent gets its outcomes.
@@ -29,38 +29,28 @@ func (t *leaderTracker) selectRelay(now time.Duration, agent string) {
 	}
 	t.candidates = c.config.Views.Get().ListPreferredIndexers(agent)
 	for _, node := range t.candidates {
-		if member := c.getPeer(node); !member.disconnected && member.getSilence(now) < FailoverTimeout && (t.relay == 0 || node == previous) {
+		if member := c.getPeer(node); !member.disconnected && member.getSilence(now) < failoverTimeout && (t.relay == 0 || node == previous) {
 			t.relay = node
 		}
 	}
 }
 
-func (t *leaderTracker) sendThrough(now time.Duration, relay, sequencer cluster.NodeID, request protocol.Message) {
-	if relay != 0 {
+func (t *leaderTracker) sendThrough(relay, sequencer cluster.NodeID, request protocol.Message) {
+	if relay == 0 {
+		t.client.send(sequencer, request)
+	} else {
 		t.client.send(relay, &protocol.RelayRequest{Sequencer: sequencer, Request: request})
-	} else if t.client.send(sequencer, request); t.client.config.CloseConnection != nil {
-		t.closeAt = now + idleInterval
-	}
-}
-
-// closeIfIdle never ends a request's wait: one that has no response is repeated before closeAt.
-func (t *leaderTracker) closeIfIdle(now time.Duration) {
-	if now >= t.closeAt {
-		t.closeAt = Never
-		for _, node := range t.client.sequencers {
-			t.client.config.CloseConnection(node)
-		}
 	}
 }
 
 // sendSearchCopy also searches for a relay while the current one delivers nothing, because either may have failed.
-func (t *leaderTracker) sendSearchCopy(now time.Duration, request protocol.Message) {
+func (t *leaderTracker) sendSearchCopy(request protocol.Message) {
 	if t.relay == 0 || t.relayedAt > t.searchedAt {
-		t.sendThrough(now, t.relay, t.searched, request)
+		t.sendThrough(t.relay, t.searched, request)
 		return
 	}
 	for _, relay := range t.candidates {
-		t.sendThrough(now, relay, t.searched, request)
+		t.sendThrough(relay, t.searched, request)
 	}
 }
 
@@ -70,7 +60,7 @@ func (t *leaderTracker) getRelayDeadline() time.Duration {
 	if t.relay == 0 || t.unansweredSince == Never {
 		return Never
 	}
-	return t.unansweredSince + FailoverTimeout*time.Duration(3*t.client.config.Views.Get().ComputeControlStride()-2)
+	return t.unansweredSince + failoverTimeout*time.Duration(3*t.client.config.Views.Get().ComputeControlStride()-2)
 }
 
 func (t *leaderTracker) switchRelay(now time.Duration, relay cluster.NodeID) {
@@ -96,7 +86,7 @@ func (c *Client) UnwrapResponse(
 		t.handleDisconnect(now, response.Sequencer)
 		return relay, nil
 	}
-	if t.relay != 0 && source != t.relay && now-t.relayedAt >= HedgeDelay && slices.Contains(t.candidates, source) {
+	if t.relay != 0 && source != t.relay && now-t.relayedAt >= searchInterval && slices.Contains(t.candidates, source) {
 		t.relay, t.requestsLost = source, true // the response names the leader, which then gets the requests again
 	}
 	if source == t.relay {

@@ -50,7 +50,7 @@ func TestADisconnectedRelayIsReplacedAtOnce(t *testing.T) {
 
 func TestOneSearchStepPassesASilentRelayAndASilentLeader(t *testing.T) {
 	h, _, relay, other := startRelayedOpen(t)
-	h.advance(HedgeDelay)
+	h.advance(searchInterval)
 	require.Equal(t, [][2]cluster.NodeID{{relay, 2}, {other, 2}}, h.takeRelayRoutes())
 	h.deliver(other, &protocol.RelayResponse{Sequencer: 2, Response: &protocol.Redirect{Leader: 3}})
 	require.Equal(t, [][2]cluster.NodeID{{other, 3}}, h.takeRelayRoutes())
@@ -58,7 +58,7 @@ func TestOneSearchStepPassesASilentRelayAndASilentLeader(t *testing.T) {
 
 func TestARelaysLostConnectionStartsTheSearchAtOnce(t *testing.T) {
 	h, _, relay, _ := startRelayedOpen(t)
-	h.advance(HedgeDelay / 10)
+	h.advance(searchInterval / 10)
 	h.deliver(relay, &protocol.RelayResponse{Sequencer: leaderNode})
 	h.advance(0)
 	require.Contains(t, h.takeRelayRoutes(), [2]cluster.NodeID{relay, 2})
@@ -66,10 +66,10 @@ func TestARelaysLostConnectionStartsTheSearchAtOnce(t *testing.T) {
 
 func TestRelaysThatReachOnlyFollowersAreBypassed(t *testing.T) {
 	h, _, relay, _ := startRelayedOpen(t)
-	for end := h.now + FailoverTimeout; h.now < end; {
+	for end := h.now + failoverTimeout; h.now < end; {
 		require.Empty(t, takeSent[*protocol.AcquireLog](h))
 		h.deliver(relay, &protocol.RelayResponse{Sequencer: 2, Response: &protocol.Redirect{Leader: leaderNode}})
-		h.advance(HedgeDelay)
+		h.advance(searchInterval)
 	}
 	require.Equal(t, leaderNode, takeSent[*protocol.AcquireLog](h)[0].to)
 }
@@ -79,7 +79,7 @@ func TestRequestsThatExpireEarlyStillBypassSilentRelays(t *testing.T) {
 	request := &LeaderRequest{Agent: "agent", Build: func() protocol.Message { return &protocol.QueryLog{} }}
 	for range 3 {
 		h.client.SendToLeader(h.now, request)
-		h.advance(FailoverTimeout / 2)
+		h.advance(failoverTimeout / 2)
 		h.client.CancelLeaderRequest(request)
 	}
 	require.NotEmpty(t, takeSent[*protocol.QueryLog](h))

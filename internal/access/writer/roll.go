@@ -10,6 +10,9 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
+// maxProbeInterval bounds the backoff between the probes of a segment that is degraded, but works.
+const maxProbeInterval = 8 * time.Second
+
 // rollPolicy paces a log's probes and rolls. A roll cannot be undone, and acknowledgements wait until a leader
 // serves it. So only a quorum that is permanently lost forces one; in every other case the writer keeps its
 // segment until a leader has advised a roll (journal/roll-policy.md).
@@ -33,7 +36,7 @@ func (r *replicator) computeTimeout() time.Duration {
 
 // isSlow reports whether member has long lacked a record that the other two have acknowledged.
 func (r *replicator) isSlow(now time.Duration, member *replica) bool {
-	return member.acknowledged < member.lagSequence && isOvertaken(now-member.lagSince, slowReplicaTimeout, r.computeTimeout())
+	return member.acknowledged < member.lagSequence && now-member.lagSince >= max(slowReplicaTimeout, slownessFactor*r.computeTimeout())
 }
 
 func (r *replicator) countRefusals() (count int) {
@@ -66,14 +69,14 @@ func (r *replicator) isStalled(now time.Duration, member *replica) bool {
 		return true
 	case r.countRefusals() > 0: // the segment needs a roll anyway
 		return waited >= MinRetryInterval
-	case isOvertaken(waited, slowReplicaTimeout, timeout): // its disk is silent, even if its process responds
+	case waited >= max(slowReplicaTimeout, slownessFactor*timeout): // its disk is silent, even if its process responds
 		return true
 	case waited < timeout || len(r.client.config.Views.Get().Shards) == 1: // with one shard, a roll would return to it
 		return false
 	}
 	// A query waits in the same queues as the record. So while all three are silent, they are more often overloaded than gone.
-	return isOvertaken(member.peer.getSilence(now), 0, timeout) || slices.ContainsFunc(r.replicas[:], func(other replica) bool {
-		return other.acknowledged > r.records.durable && isOvertaken(waited, timeout, other.acknowledgedAt-r.waitingSince)
+	return member.peer.getSilence(now) >= slownessFactor*timeout || slices.ContainsFunc(r.replicas[:], func(other replica) bool {
+		return other.acknowledged > r.records.durable && other.acknowledgedAt-r.waitingSince <= waited/slownessFactor
 	})
 }
 
@@ -111,7 +114,7 @@ func (l *Log) scheduleProbeIfDegraded(now time.Duration) {
 		l.rolls.degradedSince = cmp.Or(l.rolls.degradedSince, now)
 		// All the agents of a shard see a fault at once.
 		jitter := time.Duration(l.client.config.Random.Int64N(int64(MaxRetryInterval)))
-		l.setTimer(&l.probeAt, now+jitter+backoff.ComputeDelay(now-l.rolls.degradedSince, 0, idleInterval, nil))
+		l.setTimer(&l.probeAt, now+jitter+backoff.ComputeDelay(now-l.rolls.degradedSince, 0, maxProbeInterval, nil))
 	}
 }
 
@@ -123,7 +126,7 @@ func (l *Log) probeIfDegraded(now time.Duration) {
 }
 
 func (l *Log) probeIfStalled(now time.Duration) {
-	interval := backoff.ComputeDelay(now-l.replicator.waitingSince, HedgeDelay, MaxRetryInterval, nil)
+	interval := backoff.ComputeDelay(now-l.replicator.waitingSince, searchInterval, MaxRetryInterval, nil)
 	if now-l.rolls.probedAt >= interval &&
 		cluster.ReplicaCount-l.replicator.countRefusals()-len(l.replicator.listSuspects(now)) < cluster.Quorum {
 		l.sendProbe(now)

@@ -72,8 +72,8 @@ func TestSlowReplicaIsLeftOnlyOnAdvice(t *testing.T) {
 
 func TestSilentQuorumIsLeftOnlyOnRecentAdvice(t *testing.T) {
 	for promptCount, probe := range []struct{ minDelay, window time.Duration }{
-		{slownessFactor * FailoverTimeout, 500 * time.Millisecond},
-		{FailoverTimeout - time.Millisecond, 250 * time.Millisecond},
+		{slownessFactor * failoverTimeout, 500 * time.Millisecond},
+		{failoverTimeout - time.Millisecond, 250 * time.Millisecond},
 	} {
 		h := newHarness(t, Config{})
 		log := h.openLog()

@@ -12,28 +12,20 @@ const (
 	// MinRetryInterval and MaxRetryInterval bound every backoff.
 	MinRetryInterval = 20 * time.Millisecond
 	MaxRetryInterval = time.Second
-	// HedgeDelay is the least time that one source has to respond before the next is asked too.
-	HedgeDelay = 40 * time.Millisecond
+	// RequestTimeout repairs a lost query or response.
+	RequestTimeout = 500 * time.Millisecond
 	// outcomeTimeout is how long a durable record waits for its outcome before the indexers are compared.
 	outcomeTimeout = 80 * time.Millisecond
-	// FailoverTimeout exceeds the failover of any one node. Only a longer wait shows an outage, an overload or a lost message.
-	FailoverTimeout = 400 * time.Millisecond
+	// failoverTimeout exceeds the failover of any one node. Only a longer wait shows an outage or an overload.
+	failoverTimeout = 400 * time.Millisecond
 	// slowReplicaTimeout exceeds the pauses that the cluster is expected to tolerate.
 	slowReplicaTimeout = 3 * time.Second
-	// idleInterval paces what a log does while no save waits for it: renewals, probes of a
-	// segment that is degraded but works, and the return from direct connections to the relays.
-	idleInterval = 15 * time.Second
 	// transferTimePerByte, 10 MB/s, extends timeouts while large records are in flight.
 	transferTimePerByte = 100 * time.Nanosecond
 
+	// A peer is clearly worse than another if it takes slownessFactor times as long.
 	slownessFactor = 4
 )
-
-// isOvertaken is the failover rule for replicas and indexers alike. A peer is left once it has kept the
-// client waiting for minWait, and slownessFactor times as long as an alternative takes.
-func isOvertaken(waited, minWait, alternativeDelay time.Duration) bool {
-	return waited >= max(minWait, slownessFactor*alternativeDelay)
-}
 
 // computeRetryDelay is the backoff of anything that sends a message.
 func (c *Client) computeRetryDelay(waited time.Duration) time.Duration {
@@ -42,7 +34,7 @@ func (c *Client) computeRetryDelay(waited time.Duration) time.Duration {
 
 // computeCheckDelay is the interval at which a log examines a wait. That alone sends nothing.
 func computeCheckDelay(waited time.Duration) time.Duration {
-	return backoff.ComputeDelay(waited, MinRetryInterval, FailoverTimeout/2, nil)
+	return backoff.ComputeDelay(waited, MinRetryInterval, failoverTimeout/2, nil)
 }
 
 // recentDelay is the peak of a delay, halved in each MaxRetryInterval. Timeouts follow it, so that a slow cluster gets few queries.

@@ -76,22 +76,6 @@ func TestEverySaveIsCountedOnce(t *testing.T) {
 	require.GreaterOrEqual(t, report.Outcome.Max, 100.0, "an unanswered save counts with its wait so far")
 }
 
-func TestBacklogOfABurstIsDiscardedAtItsEnd(t *testing.T) {
-	config := NewConfig()
-	config.AgentCount, config.Rate, config.Duration = 1, 2000, 200*time.Millisecond
-	config.BurstRate, config.BurstStart, config.BurstDuration, config.DiscardsBacklog = 2000, 0, config.Duration/2, true
-	report := runScripted(t, config, func(ordinal uint64, observer client.Observer) error {
-		if ordinal == 1 {
-			time.Sleep(config.BurstDuration)
-		}
-		return respondApplied(ordinal, observer)
-	})
-	require.Positive(t, report.Refused)
-	require.Equal(t, map[apierror.Code]uint64{apierror.LimitExceeded: report.Refused}, report.ErrorCounts)
-	require.Greater(t, report.Applied, uint64(1), "the saves after the burst are sent")
-	require.Equal(t, report.Offered, report.Applied+report.Refused)
-}
-
 func TestStalledAgentDelaysItsLaterSaves(t *testing.T) {
 	config := NewConfig()
 	config.AgentCount, config.Rate, config.Duration = 1, 2000, 100*time.Millisecond

@@ -41,7 +41,6 @@ type save struct {
 	// The agent's mutex guards the remaining fields.
 	sequence       uint64
 	isAcknowledged bool
-	stages         stageDurations
 }
 
 // agent sends the saves of one stream in order, and accounts for each exactly once.
@@ -72,10 +71,8 @@ func (a *agent) startSave(ctx context.Context, intendedTime time.Duration) {
 	defer current.releaseContents()
 	err := ctx.Err()
 	if err == nil {
-		sendDelay := a.getWait(intendedTime)
-		a.stream.meter.sendDelay.add(sendDelay)
+		a.stream.meter.sendDelay.add(a.getWait(intendedTime))
 		err = a.stream.generate(ctx, a, &current.request)
-		current.stages[editStage] = a.getWait(intendedTime) - sendDelay
 	}
 	if err != nil {
 		a.countUnsent(ctx, intendedTime, err)
@@ -105,7 +102,6 @@ func (a *agent) sendSave(ctx context.Context, current *save) uint64 {
 	current.fingerprint, current.seenPosition = checker.FingerprintRequest(&current.Header), a.stream.benchmark.seenPosition.Load()
 	a.mutex.Lock()
 	a.inFlight[current] = struct{}{}
-	current.stages.endStage(agentStage, a.getWait(current.intendedTime))
 	a.mutex.Unlock()
 	observer := func(receipt client.Receipt, err error) { a.observe(current, &receipt, err) }
 	sequence, err := current.session.writer.submit(ctx, &current.request, observer)
@@ -140,8 +136,8 @@ func (a *agent) observe(current *save, receipt *client.Receipt, err error) {
 		return
 	}
 	if err != nil {
-		if code := apierror.From(err).Code; current.isAcknowledged || code == apierror.Unavailable || code == apierror.SequenceExpired {
-			meter.errors.add(err) // the change may be in the history, so it ends as unanswered
+		if current.isAcknowledged || apierror.From(err).Code == apierror.Unavailable {
+			meter.errors.add(err) // the change may still appear, so it ends as unanswered
 		} else {
 			a.finishSave(current, 0)
 			a.countRefusal(current.intendedTime, err)
@@ -150,7 +146,6 @@ func (a *agent) observe(current *save, receipt *client.Receipt, err error) {
 	}
 	if !current.isAcknowledged {
 		current.isAcknowledged = true
-		current.stages.endStage(ackStage, wait)
 		meter.countAck(current.intendedTime, wait)
 	}
 	if receipt.Status != change.StatusDurable {
@@ -158,8 +153,6 @@ func (a *agent) observe(current *save, receipt *client.Receipt, err error) {
 		storeMaximum(&current.session.seenPosition, receipt.Position)
 		a.finishSave(current, receipt.Status)
 		a.service.countOutcome(current.intendedTime+wait, meter)
-		current.stages.endStage(outcomeStage, wait)
-		meter.getPhase(current.intendedTime).stages.addSave(&current.stages)
 		meter.countOutcome(current.intendedTime, wait, receipt.Status)
 	}
 }

@@ -7,13 +7,12 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/civet-labs/cutlog/internal/model/content"
 )
 
 const (
 	// agentCacheBytes is the cache of an agent of median rate. A process would have
 	// 256 MiB, which thousands of agents cannot; a smaller cache makes reads larger.
+	// It grows with the edits in progress, whose bases it must hold, or their saves would be whole files.
 	agentCacheBytes = 3 << 20
 	// An agent has up to one second of its peak rate in progress, within these bounds. Later edits wait in
 	// its queue, where they hold no content, and their latency still runs from their intended times.
@@ -40,10 +39,6 @@ func newCampaign(stream *saveStream, firstAgent int) *campaign {
 	b, random, agents := stream.benchmark, rand.New(globalSource{}), newPopulation(firstAgent, len(stream.agents))
 	c := &campaign{stream: stream, tasks: newTaskGenerator(&b.config, b.corpus, random), starts: newReadMeter(&b.config)}
 	c.lifetime, c.stop = context.WithCancel(context.Background())
-	if b.config.Connections != ConnectionsShared {
-		// With one process's limit, overloaded agents would evict each other's delta bases. The permits bound what they retain.
-		content.RaiseRetentionLimit(len(stream.agents))
-	}
 	for index, agent := range stream.agents {
 		weight := agents.computePeakWeight(index)
 		peakRate := weight * stream.meter.schedule.getPeakRate() / float64(len(stream.agents))
@@ -53,7 +48,7 @@ func newCampaign(stream *saveStream, firstAgent int) *campaign {
 			permits: make(chan struct{}, permitCount), lostTasks: make(chan task, permitCount),
 			options: connectionOptions{
 				index: firstAgent + index, isShared: b.config.Connections == ConnectionsShared,
-				cacheBytes: int(weight * agentCacheBytes),
+				cacheBytes: max(int(weight*agentCacheBytes), permitCount*agentCacheBytes/minEditsInProgress),
 			},
 		}
 		name := b.formatAgentName(stream.name, index)

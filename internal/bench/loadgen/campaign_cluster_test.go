@@ -54,11 +54,11 @@ func TestCampaignRunsOnWorkersOverEachInterface(t *testing.T) {
 	for _, name := range []string{InterfaceGo, InterfaceHTTP} {
 		t.Run(name, func(t *testing.T) {
 			var workers errgroup.Group
-			reports := make([]*Report, 4)
+			reports := make([]*Report, 3)
 			for index := range reports {
 				config := newSmallCampaign(servers)
 				config.Interface, config.RunID, config.IsColdStart, config.ChurnPerMinute = name, name, name == InterfaceGo, 120
-				config.WorkerIndex, config.WorkerCount, config.ReaderWorkerCount, config.FollowerWorkerCount = index, len(reports), 2, 1
+				config.WorkerIndex, config.WorkerCount, config.ReaderWorkerCount = index, len(reports), 1
 				workers.Go(func() (err error) {
 					reports[index], err = runAndVerify(ctx, config)
 					return err
@@ -74,14 +74,10 @@ func TestCampaignRunsOnWorkersOverEachInterface(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, merged.Offered, merged.GetOutcomeCount(), merged.Format())
 			require.Equal(t, merged.Offered, merged.Acknowledged)
-			for _, name := range []string{"reads", "edit", "send_to_ack"} {
-				require.Positive(t, merged.Phases[0].Stages.All[name], name)
-			}
-			require.Zero(t, reports[2].Offered+reports[3].Offered)
-			require.EqualValues(t, 2, reports[2].Reads[buildName].Completed)
+			require.Zero(t, reports[2].Offered)
 			require.EqualValues(t, 2, merged.Reads[buildName].Completed)
-			require.Equal(t, merged.Reads[liveFollowerName].Completed, reports[3].Verification.FollowedCount)
-			require.NotZero(t, reports[3].Verification.FollowedCount)
+			require.Equal(t, merged.Reads[liveFollowerName].Completed, reports[2].Verification.FollowedCount)
+			require.NotZero(t, reports[2].Verification.FollowedCount)
 			require.NotZero(t, merged.Agents.StartCount)
 			for _, role := range []string{"logserver", "indexer", clientUsageName} {
 				require.Positive(t, merged.UsagePerSave[role].CPUMicroseconds, role)

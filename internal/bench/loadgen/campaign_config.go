@@ -27,8 +27,6 @@ type CampaignConfig struct {
 	ReadsAtHead     bool
 	// ReaderWorkerCount 0 spreads the builds and followers over all workers.
 	ReaderWorkerCount int
-	// FollowerWorkerCount of the reader workers run the followers, and no builds. With 0, all run both.
-	FollowerWorkerCount int
 }
 
 // ApplyProfile gives the profile's default to each field whose flag is not set.
@@ -69,7 +67,6 @@ func (c *Config) validateCampaign() error {
 	}
 	return cmp.Or(
 		checkRange("reader-workers", c.ReaderWorkerCount, 0, c.WorkerCount-1),
-		checkRange("follower-workers", c.FollowerWorkerCount, 0, max(c.ReaderWorkerCount-1, 0)),
 		checkRange("files", c.FileCount, minCampaignFileCount, maxCount),
 		checkRange("edit-size", c.EditSize, 1, maxCampaignFileBytes),
 		checkRange("followers", c.FollowerCount, 0, maxConcurrentReads*c.WorkerCount),

@@ -57,12 +57,9 @@ func (e *editor) runEdit(due arrival, planned *task) change.Status {
 	for ; ; readTime, thinkTime = e.stream.benchmark.getElapsed(), 0 {
 		current := &save{intendedTime: due.intendedTime, finished: make(chan change.Status, 1)}
 		var sender *agentProcess
-		readStart := time.Now()
 		files, err := e.readTargets(*planned, readTime)
 		if err == nil {
-			current.stages[readStage] = time.Since(readStart)
 			sleepFor(lifetime, thinkTime)
-			current.stages[editStage] = time.Since(readStart) - current.stages[readStage] - thinkTime
 			err = e.callOnProcess(func(process *agentProcess) error {
 				sender = process
 				return e.sendEdit(process, planned, files, current)
@@ -134,10 +131,8 @@ func (e *editor) sendEdit(process *agentProcess, planned *task, files []client.F
 		}
 		*planned, files = task{editTask, []target{continued.target}}, []client.File{{Content: continued.content}}
 	}
-	sendDelay := e.getWait(current.intendedTime)
-	e.stream.meter.sendDelay.add(sendDelay)
+	e.stream.meter.sendDelay.add(e.getWait(current.intendedTime))
 	e.campaign.tasks.fillRequest(&current.request, *planned, files)
-	current.stages[editStage] += e.getWait(current.intendedTime) - sendDelay
 	current.session, current.Operations[0].BaseSequence = &process.session, continued.sequence
 	sequence := e.sendSave(process.lifetime, current)
 	// Nothing continues a rename or a create, whose file the next delete may take.

@@ -12,7 +12,6 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -95,27 +94,6 @@ func TestOverloadedCampaignIsBoundedAndOpenLoop(t *testing.T) {
 	require.Len(t, source.headers, minEditsInProgress)
 	require.LessOrEqual(t, source.readCount.Load(), uint64(minEditsInProgress*maxEditedFiles))
 	require.Equal(t, SaveCounts{Offered: offerCount, Unanswered: offerCount}, e.stream.meter.getCounts())
-}
-
-func TestAgentsDoNotEvictEachOthersDeltaBases(t *testing.T) {
-	// Each agent stays below the 256 MiB of a process, and together they exceed it. Their versions share one copy of data.
-	const agentCount, readCount, fileBytes = 2, 200, 1 << 20
-	b := newScriptedEditor(t, &scriptedConnection{}).stream.benchmark
-	newCampaign(b.addStream("other", agentCount, b.config.getSchedule(), nil), 0)
-	caches, data := make([]content.Cache, agentCount), make([]byte, fileBytes)
-	for index := range caches {
-		caches[index] = content.NewCache(agentCacheBytes)
-		for version := uint64(1); version <= readCount; version++ {
-			caches[index].AddFile("file", content.Base{Description: content.Description{Version: version}, Data: data})
-		}
-	}
-	for _, cache := range caches {
-		for hash := range byte(agentCacheBytes / fileBytes) { // evicts data from the cache
-			cache.AddFile("other", content.Base{Description: content.Description{SHA256: change.Hash{hash + 1}}, Data: data})
-		}
-		require.Nil(t, cache.FindCached(content.Name{Path: "file", Version: 1}).Data)
-		require.NotNil(t, cache.FindBase(content.Name{Path: "file", Version: 1}).Data)
-	}
 }
 
 func waitUntilInFlight(t *testing.T, e *editor, saveCount int) {

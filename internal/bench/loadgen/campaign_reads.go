@@ -1,7 +1,6 @@
 package loadgen
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -74,16 +73,15 @@ func (b *Benchmark) readCurrentFile(process *agentProcess, path string) (file cl
 // startCampaignReaders starts this worker's builds and followers. The workers take the builds in turn.
 func (r *readLoads) startCampaignReaders() {
 	index, readerCount := r.config.getReaderIndex()
-	builderCount, followerWorkerCount := readerCount-r.config.FollowerWorkerCount, cmp.Or(r.config.FollowerWorkerCount, readerCount)
-	if rate := r.config.BuildCount; index >= 0 && index < builderCount && rate > 0 {
+	if rate := r.config.BuildCount; index >= 0 && rate > 0 {
 		arrivals := schedule{
-			rate: float64(rate) / float64(builderCount), duration: r.config.Duration,
+			rate: float64(rate) / float64(readerCount), duration: r.config.Duration,
 			isPeriodic: true, firstArrival: time.Duration(index) * time.Second / time.Duration(rate),
 		}
 		maxConcurrentCount := min(int(math.Ceil(arrivals.rate*buildBacklogSeconds)), maxConcurrentReads)
 		r.startOpenLoop(buildName, arrivals, maxConcurrentCount, r.runCampaignBuild)
 	}
-	first, end := computeShare(r.config.FollowerCount, index-(readerCount-followerWorkerCount), followerWorkerCount)
+	first, end := computeShare(r.config.FollowerCount, index, readerCount)
 	for range end - first {
 		meter := r.addReadMeter(liveFollowerName)
 		r.group.Go(func() error {
@@ -134,9 +132,6 @@ func (r *readLoads) followUntilDrained(meter *readMeter) {
 		err := r.runReader(ctx, func(source connection) error { return r.runFollower(ctx, source, follower, visit) })
 		if err == nil {
 			return
-		}
-		if oldest := apierror.GetOldestPosition(err); oldest != 0 {
-			follower = checker.NewFollower(oldest - 1)
 		}
 		if meter.errors.add(err); !sleepFor(ctx, retryDelay) {
 			return

@@ -15,20 +15,18 @@ const (
 	ballastBytesPerRate = 24 << 10
 	maxBallastBytes     = 1 << 30
 	// A campaign's save allocates 700 KB, and a collection also scans each agent's connections to a large cluster (journal/client-cpu.md).
-	campaignBallastBytesPerRate = 5 << 20
-	maxBallastBytesPerProcessor = 512 << 20
-	// ballastSizeCount successive workers have different ballasts, so that those of one machine do not collect at the same time.
-	ballastSizeCount = 8
+	ballastBytesPerRateAndAgent = 64 << 10
+	maxBallastBytesPerProcessor = 1 << 30
 )
 
-// computeBallastBytes assumes that each of a campaign's several workers has 2 GiB for each of its processors.
+// computeBallastBytes assumes that each of a campaign's several workers has its own processors, with 2 GiB each.
 func (c *Config) computeBallastBytes() int {
 	arrivals := c.getSchedule()
 	if c.Profile != ProfileCampaign || c.WorkerCount == 1 {
 		return int(min(arrivals.getPeakRate()*ballastBytesPerRate, maxBallastBytes))
 	}
-	limit := int(min(arrivals.getPeakRate()*campaignBallastBytesPerRate, float64(runtime.GOMAXPROCS(0))*maxBallastBytesPerProcessor))
-	return limit - limit*(c.WorkerIndex%ballastSizeCount)/(2*ballastSizeCount)
+	agentCount := float64(c.AgentCount) / float64(c.countAgentWorkers())
+	return int(min(arrivals.getPeakRate()*agentCount*ballastBytesPerRateAndAgent, float64(runtime.GOMAXPROCS(0))*maxBallastBytesPerProcessor))
 }
 
 // collectGarbageEarly starts each collection well before the heap goal, until ctx ends. The runtime

@@ -30,10 +30,8 @@ type Config struct {
 	Connections string
 	// ClientCount is the number of clients that the agents share; 0 derives it from the rate.
 	ClientCount int
-	// HTTPPoolSize bounds the connections of an HTTP agent in a campaign. With 0, it opens one for each request that finds none idle.
-	HTTPPoolSize int
-	AgentPrefix  string
-	AgentCount   int
+	AgentPrefix string
+	AgentCount  int
 
 	Rate     float64
 	Duration time.Duration
@@ -43,8 +41,6 @@ type Config struct {
 	BurstStart    time.Duration
 	BurstDuration time.Duration
 	BurstPeriod   time.Duration
-	// DiscardsBacklog refuses the saves of a burst that have not begun at its end, so that the recovery from any overload fits in a run.
-	DiscardsBacklog bool
 	// DrainTimeout bounds the wait for responses after the last save was offered.
 	DrainTimeout time.Duration
 	// MaxAgentBacklog, if not 0, skips an arrival while that many wait for its agent, so that a
@@ -91,7 +87,7 @@ func NewConfig() Config {
 		Rate: 20_000, Duration: time.Minute, BurstStart: -1, BurstDuration: 10 * time.Second, DrainTimeout: 30 * time.Second,
 		TreePrefix: "bench", FileCount: 200_000, FilesPerChange: 1,
 		BuildFileCount: filesPerModule, LargeSaveInterval: 5 * time.Second,
-		HTTPPoolSize: 16, WorkerCount: 1, WindowDuration: 100 * time.Millisecond,
+		WorkerCount: 1, WindowDuration: 100 * time.Millisecond,
 	}
 }
 
@@ -123,7 +119,6 @@ func (c *Config) Validate() error {
 		c.validateCampaign(),
 		checkRange("agents", c.AgentCount, c.countAgentWorkers(), maxCount),
 		checkRange("clients", c.ClientCount, 0, c.AgentCount),
-		checkRange("http-pool", c.HTTPPoolSize, 0, maxCount),
 		checkRange("files", c.FileCount, c.WorkerCount, maxCount),
 		checkRange("files-per-change", c.FilesPerChange, 1, min(c.FileCount/max(c.WorkerCount, 1), maxFilesPerChange)),
 		checkRange("rate", c.Rate, 0, maxRate),

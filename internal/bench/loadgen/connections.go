@@ -117,8 +117,7 @@ func (c *connections) openConnection(ctx context.Context, options connectionOpti
 
 func (c *connections) openHTTPConnection(options connectionOptions) *httpConnection {
 	opened := &httpConnection{
-		pool: c.gateways, isSerial: options.isSerial, clientID: rand.Text(),
-		reads: newHTTPQueue(c.config.HTTPPoolSize), saves: newHTTPQueue(c.config.HTTPPoolSize),
+		pool: c.gateways, isSerial: options.isSerial, clientID: rand.Text(), reads: newHTTPQueue(), saves: newHTTPQueue(),
 	}
 	opened.gatewayIndex.Store(int64(options.index))
 	switch {
@@ -129,7 +128,7 @@ func (c *connections) openHTTPConnection(options connectionOptions) *httpConnect
 		opened.transport, opened.closeTransport = transport, transport.close
 	default:
 		transport := c.gateways.newTransport()
-		transport.MaxConnsPerHost = c.config.HTTPPoolSize
+		transport.MaxConnsPerHost = maxHTTPConnections
 		opened.transport, opened.closeTransport = transport, transport.CloseIdleConnections
 	}
 	return opened

@@ -86,8 +86,7 @@ func (p *Phase) format() string {
 	for _, process := range p.Processes {
 		roles[process.Role] = append(roles[process.Role], process)
 	}
-	text += formatTable(latencies) + p.Stages.format()
-	return text + formatRoles(roles) + formatQueues(roles) + formatCostsPerSave(roles, outcomeRate)
+	return text + formatTable(latencies) + formatRoles(roles) + formatQueues(roles) + formatCostsPerSave(roles, outcomeRate)
 }
 
 func (l Latency) formatRow(label string) []string {

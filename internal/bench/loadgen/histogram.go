@@ -26,15 +26,12 @@ func (h *histogram) getLatency() Latency {
 	return collectLatency(h.counts[:], significantBits, &h.maxMicroseconds)
 }
 
-const (
-	// coarseBits gives buckets a relative width under 6.3%.
-	coarseBits        = 5
-	coarseBucketCount = (40 - coarseBits + 1) << coarseBits
-)
+// coarseBits gives buckets a relative width under 6.3%.
+const coarseBits = 5
 
 // coarseHistogram is a histogram that is small enough to have one for each second. It covers 12 days.
 type coarseHistogram struct {
-	counts          [coarseBucketCount]atomic.Uint64
+	counts          [(40 - coarseBits + 1) << coarseBits]atomic.Uint64
 	maxMicroseconds atomic.Uint64
 }
 
@@ -47,35 +44,22 @@ func (h *coarseHistogram) getLatency() Latency {
 }
 
 func countDuration(counts []atomic.Uint64, bitCount int, maxMicroseconds *atomic.Uint64, duration time.Duration) {
-	microseconds := convertToMicroseconds(duration)
-	counts[min(computeBucketIndex(microseconds, bitCount), len(counts)-1)].Add(1)
-	storeMaximum(maxMicroseconds, microseconds)
-}
-
-func computeBucketIndex(microseconds uint64, bitCount int) int {
+	microseconds := uint64(max(duration.Microseconds(), 0))
 	shift := max(bits.Len64(microseconds)-bitCount, 0)
-	return shift<<bitCount | int(microseconds>>shift)
-}
-
-// computeBucketBound returns the most microseconds that the bucket at index counts.
-func computeBucketBound(index, bitCount int) uint64 {
-	shift, leadingBits := index>>bitCount, uint64(index)%(1<<bitCount)
-	return (leadingBits+1)<<shift - 1
+	counts[min(shift<<bitCount|int(microseconds>>shift), len(counts)-1)].Add(1)
+	storeMaximum(maxMicroseconds, microseconds)
 }
 
 func collectLatency(counts []atomic.Uint64, bitCount int, maxMicroseconds *atomic.Uint64) Latency {
 	latency := Latency{Max: convertToMilliseconds(maxMicroseconds.Load()), Buckets: map[uint64]uint64{}}
 	for index := range counts {
 		if count := counts[index].Load(); count > 0 {
-			latency.Buckets[computeBucketBound(index, bitCount)] = count
+			shift, leadingBits := index>>bitCount, uint64(index)%(1<<bitCount)
+			latency.Buckets[(leadingBits+1)<<shift-1] = count
 		}
 	}
 	latency.computePercentiles()
 	return latency
-}
-
-func convertToMicroseconds(duration time.Duration) uint64 {
-	return uint64(max(duration.Microseconds(), 0))
 }
 
 func convertToMilliseconds(microseconds uint64) float64 { return float64(microseconds) / 1000 }

@@ -6,6 +6,9 @@ import (
 	"sync"
 )
 
+// maxHTTPConnections is the pool of a process. No more saves are in flight, so one that is sent again finds a connection.
+const maxHTTPConnections = 16
+
 // httpQueue gives connections to one kind of a process's requests, in order. Left alone, http.Transport dials for every waiting
 // request, and lets a save overtake its predecessor and hold the connection that the predecessor needs (journal/overload.md).
 type httpQueue struct {
@@ -16,22 +19,14 @@ type httpQueue struct {
 	lastConnected chan struct{}
 }
 
-// newHTTPQueue allows no more requests in flight than the pool has connections, so a save that is sent again finds one.
-// With a poolSize of 0 it returns nil, which sends every request at once.
-func newHTTPQueue(poolSize int) *httpQueue {
-	if poolSize == 0 {
-		return nil
-	}
-	q := &httpQueue{inFlight: make(chan struct{}, poolSize), lastConnected: make(chan struct{})}
+func newHTTPQueue() *httpQueue {
+	q := &httpQueue{inFlight: make(chan struct{}, maxHTTPConnections), lastConnected: make(chan struct{})}
 	close(q.lastConnected)
 	return q
 }
 
 // enqueueRequest fixes the order of a request. The caller must call run, which calls send in its turn.
 func (q *httpQueue) enqueueRequest(ctx context.Context, send func(context.Context)) (run func()) {
-	if q == nil {
-		return func() { send(ctx) }
-	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	previousConnected, connected := q.lastConnected, make(chan struct{})

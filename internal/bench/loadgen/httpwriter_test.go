@@ -19,7 +19,7 @@ import (
 )
 
 func TestBacklogOfHTTPSavesCompletesOnABoundedPool(t *testing.T) {
-	const saveCount, poolSize = 300, 16
+	const saveCount = 300
 	var saved [saveCount + 1]chan struct{}
 	for index := range saved {
 		saved[index] = make(chan struct{})
@@ -32,7 +32,7 @@ func TestBacklogOfHTTPSavesCompletesOnABoundedPool(t *testing.T) {
 	}))
 	var connectionCount atomic.Int32
 	server.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
-		if connectionCount.Add(1) == poolSize {
+		if connectionCount.Add(1) == maxHTTPConnections {
 			close(saved[0])
 		}
 		return ctx
@@ -43,8 +43,7 @@ func TestBacklogOfHTTPSavesCompletesOnABoundedPool(t *testing.T) {
 	require.NoError(t, err)
 	defer pool.close()
 
-	opener := &connections{config: &Config{HTTPPoolSize: poolSize}, gateways: pool}
-	writer := &httpWriter{connection: opener.openHTTPConnection(connectionOptions{}), name: "agent", NextSequence: 1}
+	writer := &httpWriter{connection: (&connections{gateways: pool}).openHTTPConnection(connectionOptions{}), name: "agent", NextSequence: 1}
 	results := make(chan error, saveCount)
 	for range saveCount {
 		_, err := writer.submit(t.Context(), new(request), func(_ client.Receipt, err error) { results <- err })
@@ -53,7 +52,7 @@ func TestBacklogOfHTTPSavesCompletesOnABoundedPool(t *testing.T) {
 	for range saveCount {
 		require.NoError(t, <-results)
 	}
-	require.EqualValues(t, poolSize, connectionCount.Load())
+	require.EqualValues(t, maxHTTPConnections, connectionCount.Load())
 }
 
 // gapTransport ends the run, and responds with sequence_gap.

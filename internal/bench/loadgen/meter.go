@@ -79,12 +79,12 @@ func (m *saveMeter) getPhase(offset time.Duration) *phaseMeter {
 
 func (m *saveMeter) addAckWait(intendedTime, wait time.Duration) {
 	m.getPhase(intendedTime).ack.add(wait)
-	storeMaximum(&m.getWindow(intendedTime).maxAckMicroseconds, convertToMicroseconds(wait))
+	storeMaximum(&m.getWindow(intendedTime).maxAckMicroseconds, uint64(max(wait.Microseconds(), 0)))
 }
 
 func (m *saveMeter) addOutcomeWait(intendedTime, wait time.Duration) {
 	m.getPhase(intendedTime).outcome.add(wait)
-	storeMaximum(&m.getWindow(intendedTime).maxOutcomeMicroseconds, convertToMicroseconds(wait))
+	storeMaximum(&m.getWindow(intendedTime).maxOutcomeMicroseconds, uint64(max(wait.Microseconds(), 0)))
 	m.getSecond(intendedTime).outcome.add(wait)
 }
 

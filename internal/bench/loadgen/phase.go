@@ -27,7 +27,6 @@ type Phase struct {
 	Name    string  `json:"name"`
 	Seconds float64 `json:"seconds"`
 	Interval
-	Stages Breakdown `json:"stages_ms"`
 	// RecordBytes is the mean size of a save in a log server's files.
 	RecordBytes float64       `json:"record_bytes"`
 	Processes   []ProcessLoad `json:"processes"`
@@ -77,7 +76,6 @@ type QueueLoad struct {
 func (p *Phase) merge(other *Phase) {
 	p.Name, p.Seconds, p.RecordBytes = other.Name, max(p.Seconds, other.Seconds), max(p.RecordBytes, other.RecordBytes)
 	p.Interval.merge(other.Interval)
-	p.Stages.merge(other.Stages)
 	p.Processes, p.UnsampledNodes = append(p.Processes, other.Processes...), append(p.UnsampledNodes, other.UnsampledNodes...)
 	p.Messages = mergeMaps(p.Messages, other.Messages, MessageRate.add)
 }
@@ -119,7 +117,6 @@ func (p *Phase) addProcess(name, role string, growth sample) {
 type phaseMeter struct {
 	offered, applied, conflicts atomic.Uint64
 	ack, outcome                histogram
-	stages                      breakdownMeter
 }
 
 // phaseSamples has the length of a phase, and the growth of the metrics in it by process name.
@@ -169,7 +166,6 @@ func (b *Benchmark) listPhases(samples [phaseCount]phaseSamples) (phases []*Phas
 			Offered: saves.offered.Load(), Applied: saves.applied.Load(), Conflicts: saves.conflicts.Load(),
 			Outcome: saves.outcome.getLatency(), Reads: b.collectReads(func(meter *readMeter) Latency { return meter.phases[index].getLatency() }),
 		}
-		phase.Stages = saves.stages.getBreakdown()
 		var recordBytes, recordCount float64
 		for _, node := range b.usage.listNodes() {
 			if growth, found := sampled.growths[node.Name]; found {

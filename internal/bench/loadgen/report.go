@@ -131,7 +131,6 @@ func (r *Report) RemoveBuckets() {
 	}
 	for _, phase := range r.Phases {
 		phase.removeBuckets()
-		phase.Stages.Buckets = nil
 	}
 	r.Agents.Start.Buckets = nil
 }

@@ -96,12 +96,7 @@ func (b *Benchmark) generateLargeChange(_ context.Context, _ *agent, request *re
 // addEdit reads file and puts it back with one range replaced, as an agent does.
 func (b *Benchmark) addEdit(ctx context.Context, request *request, file int) error {
 	start := b.getElapsed()
-	var entry change.Entry
-	var content []byte
-	_, err := b.runRead(ctx, func(ctx context.Context) (_ int, err error) {
-		entry, content, err = b.readFile(ctx, b.editSource, b.seenPosition.Load(), file)
-		return 1, err
-	})
+	entry, content, err := b.readFile(ctx, b.editSource, b.seenPosition.Load(), file)
 	b.reads[editReadName].countRead(start, b.getElapsed(), 1, err)
 	if err != nil {
 		return err

@@ -24,11 +24,7 @@ const (
 	drainPollInterval   = time.Millisecond
 )
 
-var (
-	errQueueFull = apierror.New(apierror.Overloaded, "the load generator's queue for an agent is full")
-	// No server refuses a campaign's save with this code, so a report tells the two apart.
-	errBacklogDiscarded = apierror.New(apierror.LimitExceeded, "--discard-backlog refused a save that had not begun at the end of its burst")
-)
+var errQueueFull = apierror.New(apierror.Overloaded, "the load generator's queue for an agent is full")
 
 // requestGenerator fills a request with an agent's next change.
 type requestGenerator func(context.Context, *agent, *request) error
@@ -150,19 +146,10 @@ func (s *saveStream) startAgents(ctx context.Context) {
 		s.queues[index] = queue
 		s.senders.Go(func() {
 			for due := range queue {
-				if s.isDiscarded(due) {
-					s.agents[due.agentIndex].countRefusal(due.intendedTime, errBacklogDiscarded)
-				} else {
-					s.startSave(ctx, due)
-				}
+				s.startSave(ctx, due)
 			}
 		})
 	}
-}
-
-func (s *saveStream) isDiscarded(due arrival) bool {
-	isBurst, end := s.meter.schedule.getPhase(due.intendedTime - due.thinkTime)
-	return s.benchmark.config.DiscardsBacklog && isBurst && s.benchmark.getElapsed() > end
 }
 
 // countSenders gives each agent its own goroutine if sending a save waits for the network. Otherwise

@@ -40,16 +40,13 @@ type NodeProcess struct {
 	LogFile       string       `json:"log_file"`
 }
 
-// DevOptions describe a loopback cluster. Counts, TLS and RestoreURL apply only to a new one.
+// DevOptions describe a loopback cluster. Counts and TLS apply only to a new one.
 type DevOptions struct {
 	DataDirectory string
 	// Listen is the first gateway's address; port 0 picks a free one.
 	Listen string
 	Counts clusterfile.Counts
 	TLS    bool
-	// Archive is a value for clusterfile.File.Archive. Empty means the cluster's archive, or a directory in DataDirectory.
-	Archive    string
-	RestoreURL string
 	// NodeArguments are further flags of `cutlog serve`.
 	NodeArguments []string
 	Logger        *slog.Logger
@@ -88,7 +85,7 @@ func (d *DevCluster) start(ctx, childContext context.Context, options DevOptions
 		return err
 	}
 	path := filepath.Join(options.DataDirectory, clusterfile.Name)
-	if d.File, d.Resumed, err = prepareClusterFile(ctx, path, options); err != nil {
+	if d.File, d.Resumed, err = prepareClusterFile(path, options); err != nil {
 		return err
 	}
 	credentials, err := d.File.LoadCredentials(path)
@@ -97,9 +94,6 @@ func (d *DevCluster) start(ctx, childContext context.Context, options DevOptions
 	}
 	views := cluster.NewNodeViewHolder(d.File.GetView())
 	node.RestoreViews(options.DataDirectory, views)
-	if err := checkResumedArchive(views.Get(), options); err != nil {
-		return err
-	}
 	nodeOptions := NodeOptions{ClusterFile: path, DataDirectory: options.DataDirectory, Arguments: options.NodeArguments}
 	for _, member := range views.Get().Nodes {
 		if !member.Removed {
@@ -117,10 +111,7 @@ func (d *DevCluster) start(ctx, childContext context.Context, options DevOptions
 	}
 	dialer := transport.NewDialer(views, 0, credentials.NewNodeTLS())
 	defer dialer.Close()
-	if err := d.waitUntilReady(ctx, control.NewClient(dialer)); err != nil || !d.Resumed {
-		return err
-	}
-	return d.setResumedArchive(ctx, dialer, options)
+	return d.waitUntilReady(ctx, control.NewClient(dialer))
 }
 
 func (d *DevCluster) startNode(ctx context.Context, member cluster.Node, options NodeOptions) error {

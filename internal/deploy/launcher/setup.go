@@ -1,8 +1,6 @@
 package launcher
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,10 +10,13 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/civet-labs/cutlog/internal/deploy/clusterfile"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
-	"github.com/civet-labs/cutlog/internal/server/archive"
+	"github.com/civet-labs/cutlog/internal/server/node"
+	"github.com/civet-labs/cutlog/internal/server/sequencer"
 )
 
 // AdminTokenFile holds the first admin token of a cluster with TLS.
@@ -41,18 +42,43 @@ func CreateAuthority(directory, clusterID string) (*auth.Authority, error) {
 	return authority, os.WriteFile(filepath.Join(directory, AdminTokenFile), []byte(token.Token+"\n"), 0o600)
 }
 
+// BootstrapSequencers writes the initial state of the voting sequencers that
+// isSelected accepts, and returns their names.
+func BootstrapSequencers(file *clusterfile.File, dataDirectory string, isSelected func(cluster.Node) bool) ([]string, error) {
+	view := file.GetView()
+	view.Version = 1
+	var names []string
+	for _, member := range view.Nodes {
+		if member.Role != cluster.Sequencer || member.Spare || !isSelected(member) {
+			continue
+		}
+		directory := filepath.Join(dataDirectory, member.Name)
+		if entries, _ := os.ReadDir(directory); len(entries) > 0 {
+			return nil, fmt.Errorf("%s is not empty: a cluster is bootstrapped once, before its first start", directory)
+		}
+		if err := os.MkdirAll(directory, 0o700); err != nil {
+			return nil, err
+		}
+		if err := sequencer.Bootstrap(directory, view, member.ID); err != nil {
+			return nil, fmt.Errorf("bootstrap %s: %w", member.Name, err)
+		}
+		if err := node.ClaimDirectory(vfs.Default, directory, view.ClusterID, member.ID); err != nil {
+			return nil, err
+		}
+		names = append(names, member.Name)
+	}
+	return names, nil
+}
+
 // prepareClusterFile loads the cluster file at path, or creates a new cluster,
 // and gives every node a free address.
-func prepareClusterFile(ctx context.Context, path string, options DevOptions) (file *clusterfile.File, resumed bool, err error) {
+func prepareClusterFile(path string, options DevOptions) (file *clusterfile.File, resumed bool, err error) {
 	file, err = clusterfile.Load(path)
 	if resumed = !errors.Is(err, fs.ErrNotExist); !resumed {
 		file, err = clusterfile.Plan(options.Counts)
 	}
 	if err != nil {
 		return nil, false, err
-	}
-	if resumed && options.RestoreURL != "" {
-		return nil, false, fmt.Errorf("%s is not empty: it holds a cluster, which resumes without --restore", options.DataDirectory)
 	}
 	host, port, err := net.SplitHostPort(options.Listen)
 	if err != nil || !cluster.IsLoopbackAddress(options.Listen) {
@@ -62,7 +88,7 @@ func prepareClusterFile(ctx context.Context, path string, options DevOptions) (f
 		return nil, false, err
 	}
 	if !resumed {
-		if err := createDevCluster(ctx, file, path, options); err != nil {
+		if err := createDevCluster(file, options); err != nil {
 			return nil, false, err
 		}
 	}
@@ -79,33 +105,19 @@ func prepareClusterFile(ctx context.Context, path string, options DevOptions) (f
 	return file, resumed, file.Save(path)
 }
 
-func createDevCluster(ctx context.Context, file *clusterfile.File, path string, options DevOptions) error {
+func createDevCluster(file *clusterfile.File, options DevOptions) error {
 	for index := range file.Nodes {
 		// Each process counts as a failure domain of its own.
 		file.Nodes[index].Host = file.Nodes[index].Name
 	}
-	file.TLS, file.Archive = options.TLS, options.Archive
-	// The archive is reserved for the cluster's ID, so that ID must outlive an interrupted restore.
-	pendingPath := path + ".new"
-	if pending, err := clusterfile.Load(pendingPath); err == nil {
-		file.ClusterID = pending.ClusterID
-	}
-	if err := file.Save(pendingPath); err != nil {
+	if _, err := BootstrapSequencers(file, options.DataDirectory, func(cluster.Node) bool { return true }); err != nil {
 		return err
 	}
-	// The saved file omits the default archive, which a later `cutlog cluster bootstrap` could not reserve again.
-	effective := *file
-	effective.Archive = cmp.Or(file.Archive, archive.DevURL)
-	bootstrap := Bootstrap{File: &effective, DataDirectory: options.DataDirectory, RestoreURL: options.RestoreURL, Logger: options.Logger}
-	if _, err := bootstrap.Run(ctx); err != nil {
-		return err
+	if file.TLS = options.TLS; !file.TLS {
+		return nil
 	}
-	if file.TLS {
-		if _, err := CreateAuthority(options.DataDirectory, file.ClusterID); err != nil {
-			return err
-		}
-	}
-	return os.Rename(pendingPath, path)
+	_, err := CreateAuthority(options.DataDirectory, file.ClusterID)
+	return err
 }
 
 // assignAddresses puts every node on host, and keeps each port that is still

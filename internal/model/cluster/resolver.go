@@ -60,28 +60,24 @@ func (v *View) GetHistoryResolver() NodeID {
 
 // OrderResolvers returns the resolvers in an indexer's order of preference for its feed.
 func (v *View) OrderResolvers(indexer NodeID) []NodeID {
-	resolvers, last, rotation := v.ListResolvers(), v.GetHistoryResolver(), int(indexer)
-	// Consecutive rotations give the members of a group different resolvers, so a read always has a member whose feed advances.
-	if group, _ := v.FindGroupOf(indexer); slices.Contains(group.Members, indexer) {
-		rotation = int(group.ID)*len(group.Members) + slices.Index(group.Members, indexer)
-	}
+	resolvers, last := v.ListResolvers(), v.GetHistoryResolver()
 	if last == 0 {
-		return rotateResolvers(indexer, rotation, resolvers)
+		return rotateResolvers(indexer, resolvers)
 	}
-	return append(rotateResolvers(indexer, rotation, deleteNode(resolvers, last)), last)
+	return append(rotateResolvers(indexer, slices.DeleteFunc(resolvers, func(id NodeID) bool { return id == last })), last)
 }
 
-// rotateResolvers puts first the indexer's own resolver, and otherwise one that depends on rotation.
+// rotateResolvers puts first the indexer's own resolver, and otherwise one that depends on its ID.
 // The second choices of one resolver's indexers are spread over all the others.
-func rotateResolvers(indexer NodeID, rotation int, resolvers []NodeID) []NodeID {
+func rotateResolvers(indexer NodeID, resolvers []NodeID) []NodeID {
 	if len(resolvers) < 2 {
 		return slices.Clone(resolvers)
 	}
 	first := slices.Index(resolvers, indexer)
 	if first < 0 {
-		first = rotation % len(resolvers)
+		first = int(indexer) % len(resolvers)
 	}
 	others := slices.Concat(resolvers[first+1:], resolvers[:first])
-	second := rotation / len(resolvers) % len(others)
+	second := int(indexer) / len(resolvers) % len(others)
 	return slices.Concat(resolvers[first:first+1], others[second:], others[:second])
 }

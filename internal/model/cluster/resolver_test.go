@@ -1,10 +1,8 @@
 package cluster
 
 import (
-	"strconv"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -23,27 +21,4 @@ func TestLastOfFourResolversIsEveryIndexersLastChoice(t *testing.T) {
 		indexerCounts[order[0]]++
 	}
 	require.Equal(t, map[NodeID]int{1: 10, 2: 10, 3: 10}, indexerCounts)
-}
-
-func TestMembersOfAGroupPreferDifferentResolvers(t *testing.T) {
-	const resolverCount, indexerCount = 5, 60
-	view := new(View)
-	for id := NodeID(1); id <= resolverCount+indexerCount; id++ {
-		view.Nodes = append(view.Nodes, Node{ID: id, Role: Indexer, Host: strconv.Itoa(int(id))})
-		if id <= resolverCount {
-			view.Nodes[id-1].Role = Resolver
-		}
-	}
-	view.Groups = view.ListGroups()
-	indexerCounts := map[NodeID]int{}
-	for _, group := range view.Groups {
-		sources := map[NodeID]bool{}
-		for _, member := range group.Members {
-			source := view.OrderResolvers(member)[0]
-			sources[source] = true
-			indexerCounts[source]++
-		}
-		assert.Len(t, sources, largeGroupSize, "members %v", group.Members)
-	}
-	require.Equal(t, map[NodeID]int{1: 15, 2: 15, 3: 15, 4: 15}, indexerCounts)
 }

@@ -9,8 +9,6 @@ const (
 	SupportedVersion uint32 = 3
 	// MinPeerVersion is the lowest SupportedVersion of a node or Go client that this release communicates with.
 	MinPeerVersion uint32 = 3
-	// ArchiveVersion adds checkpoints, trimming and collection.
-	ArchiveVersion uint32 = 3
 )
 
 // CheckClusterVersion returns an error, with the remedy, unless this release can read the committed clusterVersion.

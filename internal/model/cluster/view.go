@@ -101,9 +101,6 @@ type View struct {
 	ClusterVersion uint32 `json:"cluster_version,omitempty"`
 	// BootstrapVersion is the SupportedVersion of the release that bootstrapped the history, or 0 if that was below 3.
 	BootstrapVersion uint32 `json:"bootstrap_version,omitempty"`
-	// ArchiveURL holds the checkpoints, and has no credentials. Without it nothing is trimmed.
-	ArchiveURL string    `json:"archive_url,omitempty"`
-	Retention  Retention `json:"retention,omitzero"`
 }
 
 // PredatesBootstrap reports whether v is left from a release without history IDs, and other's history began in a later release.
@@ -151,8 +148,6 @@ func (v *View) Code(c *codec.Coder) {
 	codec.Values(c, &v.Groups)
 	codec.Slice(c, &v.SubstituteResolvers, codec.Uint)
 	codec.Uint(c, &v.BootstrapVersion)
-	c.String(&v.ArchiveURL)
-	v.Retention.Code(c)
 }
 
 // Clone returns a copy that the caller may modify.

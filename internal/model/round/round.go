@@ -22,7 +22,7 @@ const (
 
 	// messageSpacing gives a node 5,000 small messages a second for one stage. Merged reports and the feed count twice.
 	messageSpacing = 200 * time.Microsecond
-	maxCutInterval = 10 * time.Millisecond
+	maxCutInterval = 15 * time.Millisecond
 	// Resolvers beyond maxCountedResolvers lower the load of each. A shorter round would raise the message rate of every node.
 	maxCountedResolvers = 3
 )

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,11 +16,15 @@ import (
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
-const maxConcurrentProbes = 256
+const (
+	// statusTimeout is the wait for one source of the status: a sequencer, or a node's /readyz.
+	statusTimeout       = time.Second
+	maxConcurrentProbes = 256
+)
 
 // GetStatus returns the cluster's status. If no sequencer responds, it asks every node.
 func (c *Client) GetStatus(ctx context.Context) (*cluster.Status, error) {
-	sequencerContext, cancel := context.WithTimeout(ctx, transport.QueryTimeout)
+	sequencerContext, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	status, err := callLeader(sequencerContext, c, protocol.GetStatus, &protocol.StatusRequest{})
 	switch {
@@ -51,7 +56,7 @@ func (c *Client) probeStatus(ctx context.Context) *cluster.Status {
 }
 
 func (c *Client) probeNode(ctx context.Context, id cluster.NodeID) (observation cluster.Observation) {
-	ctx, cancel := context.WithTimeout(ctx, transport.QueryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	response, err := c.dialer.Do(ctx, id, transport.Request{Method: http.MethodGet, Path: "/readyz"})
 	if err == nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"iter"
 
-	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
@@ -19,7 +18,7 @@ type fetchedPage[T any] struct {
 	err      error
 }
 
-// prefetcher runs sequences of fetches ahead of their consumers.
+// prefetcher runs sequences of fetches, each one page ahead of its consumer.
 type prefetcher[T any] struct {
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -37,9 +36,9 @@ func (p prefetcher[T]) stop() {
 	close(p.stopped)
 }
 
-// startFetching sends the successive pages of fetch, through the last one or the first error. It runs 1+queuedPageCount pages ahead.
-func (p prefetcher[T]) startFetching(queuedPageCount int, fetch fetchPage[T]) <-chan fetchedPage[T] {
-	pages := make(chan fetchedPage[T], queuedPageCount)
+// startFetching sends the successive pages of fetch, through the last one or the first error.
+func (p prefetcher[T]) startFetching(fetch fetchPage[T]) <-chan fetchedPage[T] {
+	pages := make(chan fetchedPage[T])
 	go func() {
 		for page := (fetchedPage[T]{hasMore: true}); page.hasMore && page.err == nil; {
 			page.elements, page.hasMore, page.err = fetch(p.ctx)
@@ -58,7 +57,7 @@ func iteratePages[T any](ctx context.Context, openCursor func() fetchPage[T]) it
 	return func(yield func(T, error) bool) {
 		fetches := newPrefetcher[T](ctx)
 		defer fetches.stop()
-		for page := range fetches.startFetching(0, openCursor()) {
+		for page := range fetches.startFetching(openCursor()) {
 			if page.err != nil {
 				yield(*new(T), page.err)
 				return
@@ -77,15 +76,11 @@ func iteratePages[T any](ctx context.Context, openCursor func() fetchPage[T]) it
 
 // ListHistory yields the changes that query selects.
 func (c *Client) ListHistory(ctx context.Context, query protocol.HistoryQuery) iter.Seq2[*change.Published, error] {
+	query.From = max(query.From, 1)
 	return iteratePages(ctx, func() fetchPage[*change.Published] {
-		request, startsAtOldest := query, query.From == 0
-		request.From = max(request.From, 1)
+		request := query
 		return func(ctx context.Context) ([]*change.Published, bool, error) {
 			page, err := c.fetchHistoryPage(ctx, &request)
-			for startsAtOldest && skipExpired(&request.From, err) && request.From <= request.To {
-				page, err = c.fetchHistoryPage(ctx, &request)
-			}
-			startsAtOldest = false
 			changes := make([]*change.Published, len(page.Changes))
 			for index := range changes {
 				changes[index] = &page.Changes[index]
@@ -101,15 +96,4 @@ func (c *Client) ListHistory(ctx context.Context, query protocol.HistoryQuery) i
 			return changes, request.From <= request.To && (query.Limit == 0 || request.Limit > 0), err
 		}
 	})
-}
-
-// skipExpired raises from to the oldest position that err names, and reports whether it did.
-// It is only for the first page of a history without a start: later, it would leave a gap.
-func skipExpired(from *uint64, err error) bool {
-	oldest := apierror.GetOldestPosition(err)
-	if oldest <= *from {
-		return false
-	}
-	*from = oldest
-	return true
 }

@@ -58,7 +58,7 @@ func mergePositionPages(query protocol.PositionQuery, pages []*protocol.Position
 	if query.NewestFirst {
 		compare = func(left, right uint64) int { return cmp.Compare(right, left) }
 	}
-	merged := &protocol.PositionPage{Next: pages[0].Next, Log: pages[0].Log}
+	merged := &protocol.PositionPage{Next: pages[0].Next}
 	for _, page := range pages {
 		if merged.Positions = append(merged.Positions, page.Positions...); compare(page.Next, merged.Next) < 0 {
 			merged.Next = page.Next

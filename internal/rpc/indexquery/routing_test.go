@@ -7,7 +7,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -137,30 +136,6 @@ func TestScanSplitsGroupsOnlyWithinTheBudget(t *testing.T) {
 	c := startMovingCluster(t, 32, listPaths())
 	c.requireCompleteScan(t)
 	require.Zero(t, c.splitCount.Load())
-}
-
-func TestCursorsFillTheirQueuesWhileTheConsumerWaits(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const groupCount = 32
-		view := new(cluster.View)
-		for index := range groupCount {
-			slots := cluster.NewSlotRange(index*cluster.SlotCount/groupCount, (index+1)*cluster.SlotCount/groupCount)
-			view.Groups = append(view.Groups, cluster.Group{ID: cluster.GroupID(index + 1), Slots: slots})
-		}
-		dialer := transport.NewDialer(cluster.NewViewHolder(view), 0, nil)
-		defer dialer.Close()
-		var requestCount atomic.Int64
-		fetchPage := func(_ context.Context, _ route, after string, _ uint32) ([]string, string, error) {
-			requestCount.Add(1)
-			return []string{after + "a"}, after + "a", nil
-		}
-		for _, err := range (scan[string]{NewClient(dialer), fetchPage, func(path *string) string { return *path }}).iterate(t.Context()) {
-			require.NoError(t, err)
-			synctest.Wait()
-			break
-		}
-		require.EqualValues(t, groupCount*(1+maxCursorsPerGroup*(1+queuedPagesPerCursor)), requestCount.Load())
-	})
 }
 
 func TestManyLongPathsAreReadAtOnePositionWhileSlotsMove(t *testing.T) {

@@ -19,10 +19,9 @@ import (
 // the cluster, and in a large one a page occupies an indexer for about a millisecond.
 const maxScanBytes = 8 << 20
 
-// After its first page, a scan splits a group's slots among concurrent cursors, which saves sequential round trips. Each has a
-// queue of pages, without which every round of pages would take as long as its slowest response (journal/read-path.md).
-// That needs the additional pages of all scans in the process to fit in maxSplitBytes. Nobody waits for it.
-const maxCursorsPerGroup, queuedPagesPerCursor, maxSplitBytes = 2, 4, 160 << 20
+// Small pages would need many sequential round trips. So after its first page, a scan splits a group's slots among
+// concurrent cursors, while one page of each additional cursor in the process fits in maxSplitBytes. Nobody waits for it.
+const maxCursorsPerGroup, maxSplitBytes = 4, 48 << 20
 
 var splitBudget = semaphore.NewWeighted(maxSplitBytes)
 
@@ -33,7 +32,7 @@ func ComputeScanBytes(view *cluster.View) int {
 
 // computePageBytes returns r's share of maxScanBytes.
 func (r route) computePageBytes() uint32 {
-	return uint32(min(r.slots.Len()*(maxScanBytes/cluster.SlotCount), protocol.MaxScanPageBytes))
+	return uint32(r.slots.Len() * (maxScanBytes / cluster.SlotCount))
 }
 
 // scan reads all groups in parallel, and merges their pages in byte order of the paths.
@@ -58,8 +57,8 @@ type scanCursor[T any] struct {
 	after string
 }
 
-func (s scan[T]) startCursor(fetches prefetcher[T], cursor *scanCursor[T], queuedPageCount int) *scanCursor[T] {
-	cursor.pages = fetches.startFetching(queuedPageCount, func(ctx context.Context) (elements []T, _ bool, err error) {
+func (s scan[T]) startCursor(fetches prefetcher[T], cursor *scanCursor[T]) *scanCursor[T] {
+	cursor.pages = fetches.startFetching(func(ctx context.Context) (elements []T, _ bool, err error) {
 		var through string
 		err = s.client.runWithPageTimeout(ctx, func(ctx context.Context) (err error) {
 			elements, through, err = s.fetchPage(ctx, cursor.route, cursor.after, cursor.pageBytes)
@@ -77,7 +76,7 @@ func (s scan[T]) startCursor(fetches prefetcher[T], cursor *scanCursor[T], queue
 func (s scan[T]) openCursors(fetches prefetcher[T], slots cluster.SlotSet, after string) (cursors []*scanCursor[T]) {
 	for _, destination := range s.client.planRoutes(slots) {
 		cursor := &scanCursor[T]{route: destination, pageBytes: destination.computePageBytes(), after: after}
-		cursors = append(cursors, s.startCursor(fetches, cursor, 0))
+		cursors = append(cursors, s.startCursor(fetches, cursor))
 	}
 	return cursors
 }
@@ -85,15 +84,13 @@ func (s scan[T]) openCursors(fetches prefetcher[T], slots cluster.SlotSet, after
 // openSuccessors continues after the page of first. It returns the bytes that it has acquired from splitBudget.
 func (s scan[T]) openSuccessors(fetches prefetcher[T], first *scanCursor[T]) (acquiredBytes int64) {
 	count := max(min(maxCursorsPerGroup, protocol.MaxScanPageBytes/int(first.pageBytes), first.slots.Len()), 1)
-	queuedPageCount, additionalPageCount := queuedPagesPerCursor, count*(2+queuedPagesPerCursor)-2
-	if acquiredBytes = int64(additionalPageCount) * int64(first.pageBytes); !splitBudget.TryAcquire(acquiredBytes) {
-		count, queuedPageCount, acquiredBytes = 1, 0, 0
+	if acquiredBytes = int64(count-1) * int64(first.pageBytes); !splitBudget.TryAcquire(acquiredBytes) {
+		count, acquiredBytes = 1, 0
 	}
 	for remaining := first.slots; count > 0; count-- {
 		part := route{remaining.TakeFirst(remaining.Len() / count), first.viewVersion}
 		successor := &scanCursor[T]{route: part, pageBytes: first.pageBytes, isContinued: true, after: first.after}
-		first.successors = append(first.successors, s.startCursor(fetches, successor, queuedPageCount))
-		remaining = remaining.Subtract(part.slots)
+		first.successors, remaining = append(first.successors, s.startCursor(fetches, successor)), remaining.Subtract(part.slots)
 	}
 	return acquiredBytes
 }

@@ -28,10 +28,7 @@ type attempt struct {
 
 func (a *attempt) complete(response *protocol.CallResponse, err error) {
 	if response != nil && response.ErrorCode != "" {
-		err = &apierror.Error{
-			Code: response.ErrorCode, Message: string(response.Body),
-			Position: response.ErrorPosition, OldestPosition: response.ErrorOldestPosition,
-		}
+		err = &apierror.Error{Code: response.ErrorCode, Message: string(response.Body), Position: response.ErrorPosition}
 	}
 	a.response, a.err = response, err
 	a.isComplete.Store(true)

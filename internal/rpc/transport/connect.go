@@ -21,8 +21,11 @@ import (
 // ?newer_than=VERSION the response is 204 unless the view is newer.
 const ViewPath = "/v1/cluster"
 
-// viewTimeout bounds Connect.
-const viewTimeout = 30 * time.Second
+const (
+	gatewayRaceDelay   = 150 * time.Millisecond
+	maxConnectDuration = 500 * time.Millisecond
+	viewTimeout        = 30 * time.Second
+)
 
 func newClientDialer(config ClientConfig) (*Dialer, error) {
 	gateways, err := ParseServers(config.Servers)
@@ -70,7 +73,7 @@ func Connect(ctx context.Context, config ClientConfig) (*Dialer, error) {
 	// Clients that start together have the same list.
 	// If two gateways are late, all probably are, and a third handshake would only add to that.
 	first := rand.IntN(len(dialer.gateways))
-	view, offset, err := raceAddresses(ctx, len(dialer.gateways), minDialTime, connectTimeout,
+	view, offset, err := raceAddresses(ctx, len(dialer.gateways), gatewayRaceDelay, connectTimeout,
 		func(ctx context.Context, offset int) (*cluster.View, error) {
 			return decodeView(dialer.requestFirstView(ctx, dialer.gateways[(first+offset)%len(dialer.gateways)], config.HistoryID))
 		})
@@ -80,7 +83,7 @@ func Connect(ctx context.Context, config ClientConfig) (*Dialer, error) {
 		return nil, apierror.New(cause.Code, "connect to %s: %s", strings.Join(config.Servers, ","), cause.Message)
 	}
 	dialer.Views = cluster.NewViewHolder(view)
-	dialer.dialTime = min(max(time.Since(start), minDialTime), maxRetryInterval)
+	dialer.connectDuration = min(time.Since(start), maxConnectDuration)
 	dialer.gatewayIndex.Store(uint32(first + offset))
 	dialer.tunnelling.Store(config.Tunnel || !dialer.canReachNodes(ctx))
 	dialer.refreshRequest = make(chan struct{}, 1)

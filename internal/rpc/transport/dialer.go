@@ -37,6 +37,11 @@ const (
 )
 
 const (
+	connectTimeout   = 2 * time.Second
+	handshakeTimeout = 10 * time.Second
+	// unacknowledgedTimeout closes a connection across a silent partition. TCP's
+	// own backoff would keep it stalled long after the partition heals.
+	unacknowledgedTimeout = 4 * time.Second
 	// keepAliveTime replaces Go's 15 s, which is less than the time between a slow agent's reads from one of many indexers.
 	keepAliveTime      = time.Minute
 	maxIdleConnections = 256
@@ -73,16 +78,16 @@ type Dialer struct {
 	endpoint  atomic.Pointer[Endpoint]
 	budget    retry.Budget
 	latencies sync.Map // latencyKey to *retry.Latency
-	// dialTime is the time to allow for a new connection. A client's is longer if its first one was slow, as when many start at once.
-	dialTime time.Duration
 
 	// The remaining fields are for clients that Connect made.
-	gateways       []*url.URL
-	gatewayIndex   atomic.Uint32
-	tunnelling     atomic.Bool
-	denial         atomic.Pointer[apierror.Error]
-	refreshRequest chan struct{}
-	directFailures directFailures
+	gateways []*url.URL
+	// connectDuration is how long the first view took. It is long when many clients connect at once.
+	connectDuration time.Duration
+	gatewayIndex    atomic.Uint32
+	tunnelling      atomic.Bool
+	denial          atomic.Pointer[apierror.Error]
+	refreshRequest  chan struct{}
+	directFailures  directFailures
 	// gatewayFetchTime belongs to the goroutine of refreshViews.
 	gatewayFetchTime time.Time
 }
@@ -92,7 +97,7 @@ type Dialer struct {
 func NewDialer(views *cluster.ViewHolder, self cluster.NodeID, tlsConfig *tls.Config) *Dialer {
 	lifetime, stop := context.WithCancel(context.Background())
 	return &Dialer{
-		Views: views, self: self, tlsConfig: tlsConfig, lifetime: lifetime, stop: stop, dialTime: minDialTime,
+		Views: views, self: self, tlsConfig: tlsConfig, lifetime: lifetime, stop: stop,
 		principal: auth.Principal{Access: auth.Node},
 		http:      newHTTPTransport(tlsConfig),
 	}

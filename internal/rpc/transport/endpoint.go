@@ -111,13 +111,19 @@ func (e *Endpoint) Preconnect(to protocol.Address) {
 // CloseConnection closes the connection that carries small messages to a node, and drops
 // its queue, unless a call is using it. The handler is not told. The next Send dials again.
 func (e *Endpoint) CloseConnection(node cluster.NodeID) {
-	key := linkKey{address: protocol.AddressOf(node)}
+	e.closeLinkIf(linkKey{address: protocol.AddressOf(node)}, func(peer *link) bool {
+		peer.carriesMessages.Store(false)
+		return true
+	})
+}
+
+// closeLinkIf calls shouldClose under the link's mutex. It never closes a link with a call in flight.
+func (e *Endpoint) closeLinkIf(key linkKey, shouldClose func(*link) bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if peer := e.links[key]; peer != nil {
-		peer.carriesMessages.Store(false)
 		peer.updateState(func() {
-			if len(peer.calls) == 0 {
+			if shouldClose(peer) && len(peer.calls) == 0 {
 				peer.isClosed = true
 				peer.cancel()
 				delete(e.links, key)

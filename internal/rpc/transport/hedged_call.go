@@ -12,15 +12,46 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/backoff"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/retry"
 )
 
 const (
-	// slowPeriod is how long a sign of slowness counts: a node that failed or was overtaken is tried last for that time.
-	slowPeriod = 4 * time.Second
+	// A call is hedged once it has taken hedgeFactor times as long as the alternative is expected to.
+	hedgeFactor = 3
+	// minDialTime is the least time that a hedge allows for a new connection.
+	minDialTime = 60 * time.Millisecond
+	// slowPeriod is how long a node that failed or was overtaken is tried last.
+	slowPeriod = 2 * time.Second
+	// A client reads from each of many groups only every few seconds, and must not forget meanwhile that a whole group is late.
+	hedgeHalfLife = 5 * slowPeriod
 	// After standbyCallCount point reads on one connection, a client connects to the rest of a group of up to maxStandbyGroupSize.
 	standbyCallCount, maxStandbyGroupSize = 3, 3
+	// A call looks at the view and the budget again after a quarter of its age, within these bounds.
+	minCheckInterval = 20 * time.Millisecond
+	maxCheckInterval = 500 * time.Millisecond
+	// A client fetches the view once a call with a failed attempt has lasted refreshDelayAfterFailure,
+	// or once its nodes have been silent for refreshDelay, which exceeds the long poll of a follow.
+	refreshDelayAfterFailure = 400 * time.Millisecond
+	refreshDelay             = 2 * time.Second
 )
+
+var classPolicies = [protocol.ClassCount]struct {
+	minHedgeDelay time.Duration
+	// A client connects to another node rather than exceed this many calls in flight on one connection.
+	callsPerConnection int
+}{
+	protocol.ControlClass: {100 * time.Millisecond, 1024},
+	protocol.PointClass:   {20 * time.Millisecond, 1024},
+	protocol.BulkClass:    {80 * time.Millisecond, 2},
+}
+
+// latencyKey identifies calls of similar latency.
+type latencyKey struct {
+	call       protocol.CallID
+	class      protocol.Class
+	isLongPoll bool
+}
 
 // candidate is a node that can serve a hedgedCall.
 type candidate struct {
@@ -60,7 +91,7 @@ func (c *hedgedCall) run(ctx context.Context) (*attempt, error) {
 	}
 	c.latency = c.dialer.getLatency(latencyKey{c.request.Call, c.profile.Class, c.profile.IsLongPoll})
 	defer c.cancelAttempts()
-	timer := time.NewTimer(maxRetryInterval)
+	timer := time.NewTimer(maxCheckInterval)
 	defer timer.Stop()
 	startTime := time.Now()
 	for now := startTime; ; now = time.Now() {
@@ -76,7 +107,7 @@ func (c *hedgedCall) run(ctx context.Context) (*attempt, error) {
 		c.updateCandidates()
 		age := now.Sub(startTime)
 		c.refreshViewIfStalled(now, age)
-		interval := backoff.ComputeDelay(age, c.getMinHedgeDelay(), maxRetryInterval, nil)
+		interval := backoff.ComputeDelay(age, minCheckInterval, maxCheckInterval, nil)
 		c.detectOutage(ctx, now)
 		if delay := c.startDueAttempts(ctx, now); delay > 0 {
 			interval = min(interval, delay)
@@ -123,18 +154,16 @@ func (c *hedgedCall) updateCandidates() {
 
 // rankNode returns a lower number for a better node: within each tier, the expected wait.
 func (c *hedgedCall) rankNode(now time.Time, ranked *candidate) time.Duration {
-	const connectedTier, unconnectedTier, fullTier, fallbackTier, slowTier, silentTier = 0, 1 << 60, 2 << 60, 3 << 60, 4 << 60, 5 << 60
+	const connectedTier, unconnectedTier, fullTier, fallbackTier, slowTier = 0, 1 << 60, 2 << 60, 3 << 60, 4 << 60
 	if c.target.IsOrdered {
 		return 0
 	}
 	peer := c.findLink(ranked.node)
 	state := peer.getState()
 	// Differences below a millisecond are noise, and must not outweigh the number of calls.
-	switch wait := time.Duration(state.callCount+1) * max(state.getLatency(now), time.Millisecond); {
-	case now.Before(state.slowUntil) && (state.isSuspect || state.isDown):
-		return silentTier + wait
+	switch wait := time.Duration(state.callCount+1) * max(state.getLatency(now, slowPeriod), time.Millisecond); {
 	case now.Before(state.slowUntil):
-		return slowTier + wait
+		return slowTier
 	case ranked.isFallback:
 		return fallbackTier
 	case ranked.node == c.target.Preferred:
@@ -193,10 +222,29 @@ func (c *hedgedCall) planAttempt(now time.Time, next *candidate) (_ time.Duratio
 	case !c.newest.isComplete.Load():
 		return c.planHedge(now, next)
 	case c.newest.err == nil || !IsRetryable(c.newest.err):
-		return maxRetryInterval, false // the result has just arrived, and ends the call
+		return minCheckInterval, false // the result has just arrived, and ends the call
 	default:
 		return 0, errors.Is(c.newest.err, apierror.Overloaded)
 	}
+}
+
+// planHedge compares the newest attempt with what next is expected to take. When all nodes are late, so is that.
+func (c *hedgedCall) planHedge(now time.Time, next *candidate) (_ time.Duration, isCharged bool) {
+	state, age := c.newest.link.getState(), now.Sub(c.newest.startedAt)
+	delay := classPolicies[c.profile.Class].minHedgeDelay
+	if state.isDown {
+		return 0, false
+	} else if state.isSuspect {
+		return delay - age, false
+	}
+	alternative := c.findLink(next.node).getState()
+	delay = max(delay, hedgeFactor*max(c.latency.GetEstimate(), alternative.getLatency(now, hedgeHalfLife)))
+	for _, isConnected := range [...]bool{c.newest.wasConnected, alternative.isConnected} {
+		if !isConnected {
+			delay += max(minDialTime, c.dialer.connectDuration)
+		}
+	}
+	return c.profile.UnhedgedWait + delay - age, !c.profile.IsLongPoll
 }
 
 // collectResults returns an attempt with a definite result, or nil.
@@ -223,8 +271,15 @@ func (c *hedgedCall) collectResults(now time.Time) *attempt {
 }
 
 func (c *hedgedCall) recordWinner(now time.Time, winner *attempt, isCharged bool) {
-	if winner.err == nil {
-		c.recordLatency(now, winner)
+	isPointRead := c.profile.Class == protocol.PointClass && !c.profile.IsLongPoll
+	if latency := now.Sub(winner.startedAt); winner.err == nil && c.profile.IsLongPoll {
+		c.latency.AddSample(latency - winner.response.WaitTime)
+	} else if winner.err == nil {
+		c.latency.AddSample(latency)
+		if winner.wasConnected && isPointRead {
+			winner.link.updateState(func() { winner.link.latency, winner.link.latencyAt = latency, now })
+			c.connectStandby(winner, latency)
+		}
 	}
 	hasDuplicatedWork := false
 	for _, other := range c.candidates {
@@ -233,6 +288,10 @@ func (c *hedgedCall) recordWinner(now time.Time, winner *attempt, isCharged bool
 			peer.updateState(func() {
 				if loser.startedAt.Before(winner.startedAt) {
 					peer.slowUntil, peer.isSuspect = now.Add(slowPeriod), peer.receivedAt.Before(loser.startedAt)
+				}
+				age := now.Sub(loser.startedAt)
+				if winner.startedAt.Before(loser.startedAt) && isPointRead && age > peer.getLatency(now, hedgeHalfLife) {
+					peer.latency, peer.latencyAt = age, now // a hedge that lost delays the next one
 				}
 				hasDuplicatedWork = hasDuplicatedWork || !peer.isSuspect
 			})
@@ -246,7 +305,7 @@ func (c *hedgedCall) recordWinner(now time.Time, winner *attempt, isCharged bool
 // connectStandby connects a steady caller to the other members of a small group while that is cheap. Otherwise every
 // client would make the handshake at once, when one member has just failed or all are overloaded.
 func (c *hedgedCall) connectStandby(winner *attempt, latency time.Duration) {
-	if winner.number < standbyCallCount || len(c.candidates) > maxStandbyGroupSize || latency > c.getMinHedgeDelay() {
+	if winner.number < standbyCallCount || len(c.candidates) > maxStandbyGroupSize || latency > classPolicies[c.profile.Class].minHedgeDelay {
 		return
 	}
 	for _, other := range c.candidates {
@@ -259,7 +318,8 @@ func (c *hedgedCall) connectStandby(winner *attempt, latency time.Duration) {
 // refreshViewIfStalled covers nodes that were replaced. A node that is merely busy is no reason.
 func (c *hedgedCall) refreshViewIfStalled(now time.Time, age time.Duration) {
 	hasFailure := c.lastError != nil && !errors.Is(c.lastError, apierror.Overloaded)
-	if hasFailure && age >= outageDelay || age >= QueryTimeout && now.Sub(c.newest.link.getState().receivedAt) >= QueryTimeout {
+	if hasFailure && age >= refreshDelayAfterFailure ||
+		age >= refreshDelay && now.Sub(c.newest.link.getState().receivedAt) >= refreshDelay {
 		c.dialer.RefreshView()
 	}
 }

@@ -14,8 +14,8 @@ import (
 const (
 	// keepaliveHeader, in the upgrade request, asks the node to do its part.
 	keepaliveHeader   = "Cutlog-Keepalive"
-	keepaliveInterval = 2 * time.Second
-	keepaliveTimeout  = keepaliveInterval + silenceTimeout
+	keepaliveInterval = unacknowledgedTimeout / 2
+	keepaliveTimeout  = keepaliveInterval + unacknowledgedTimeout
 )
 
 var errKeepaliveTimeout = errors.New("the tunnel received nothing for " + keepaliveTimeout.String())

@@ -13,6 +13,13 @@ import (
 	"github.com/civet-labs/cutlog/internal/rpc/retry"
 )
 
+const (
+	// A connection that lasted this long resets the dial backoff.
+	stableConnectionAge = time.Second
+	// A link that carries only calls is closed after one to two idleIntervals without any.
+	idleInterval = 2 * time.Minute
+)
+
 var errQueueFull = apierror.New(apierror.Overloaded, "the connection's send queue is full")
 
 // errHistoryIDReceived ends a stream whose handshake named no history, because the peer accepts no data on it.
@@ -56,9 +63,9 @@ type linkState struct {
 	latencyAt time.Time
 }
 
-// getLatency returns the node's last latency, halved for each slowPeriod of its age, so that a node that was slow is tried again.
-func (s *linkState) getLatency(now time.Time) time.Duration {
-	return time.Duration(float64(s.latency) * math.Exp2(-float64(now.Sub(s.latencyAt))/float64(slowPeriod)))
+// getLatency returns the node's last latency, halved for each halfLife of its age, so that a node that was slow is tried again.
+func (s *linkState) getLatency(now time.Time, halfLife time.Duration) time.Duration {
+	return time.Duration(float64(s.latency) * math.Exp2(-float64(now.Sub(s.latencyAt))/float64(halfLife)))
 }
 
 // getState returns the zero state for a nil link.
@@ -140,6 +147,7 @@ func (l *link) recordFailure(err error) {
 func (e *Endpoint) maintainLink(ctx context.Context, key linkKey, peer *link) {
 	defer peer.recordFailure(ErrClosed)
 	defer peer.updateState(func() { peer.isClosed = true })
+	defer e.startIdleTimer(key, peer).Stop()
 	delays := retry.NewNetworkBackoff()
 	for failureCount := 0; ; failureCount++ {
 		select {
@@ -153,7 +161,7 @@ func (e *Endpoint) maintainLink(ctx context.Context, key linkKey, peer *link) {
 		}
 		if connectedAt.IsZero() {
 			e.dialer.RefreshView()
-		} else if time.Since(connectedAt) > maxRetryInterval {
+		} else if time.Since(connectedAt) > stableConnectionAge {
 			failureCount = 0
 			delays.Reset()
 		}
@@ -205,4 +213,22 @@ func (e *Endpoint) runConnection(ctx context.Context, address protocol.Address, 
 		}
 		return nil
 	})
+}
+
+func (e *Endpoint) startIdleTimer(key linkKey, peer *link) (timer *time.Timer) {
+	var checkedNumber uint64
+	peer.mutex.Lock()
+	defer peer.mutex.Unlock()
+	timer = time.AfterFunc(idleInterval, func() {
+		e.closeLinkIf(key, func(current *link) bool {
+			if current != peer || peer.isClosed || peer.carriesMessages.Load() {
+				return false
+			}
+			isIdle := peer.lastNumber == checkedNumber
+			checkedNumber = peer.lastNumber
+			timer.Reset(idleInterval)
+			return isIdle
+		})
+	})
+	return timer
 }

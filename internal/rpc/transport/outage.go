@@ -9,8 +9,12 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// outageDelay is how long a node may keep failing a call, or leave a ping unanswered, before the call looks for other nodes.
-const outageDelay = 300 * time.Millisecond
+const (
+	// A node is silent if it has sent nothing for pingTimeout after a ping.
+	pingTimeout = 300 * time.Millisecond
+	// hangTimeout covers a node that responds to pings while its handlers are blocked, as by a failed disk.
+	hangTimeout = 5 * time.Second
+)
 
 type outageHandlerKey struct{}
 
@@ -51,22 +55,21 @@ func (c *hedgedCall) isUnavailable(now time.Time, checked *candidate) bool {
 	}
 	var age time.Duration
 	if running := checked.running; running != nil && running.link != nil {
-		if age = now.Sub(running.startedAt); age >= c.profile.UnhedgedWait+c.getMinHedgeDelay() {
+		if age = now.Sub(running.startedAt); age >= c.profile.UnhedgedWait+classPolicies[c.profile.Class].minHedgeDelay {
 			running.link.sendPing(now)
 		}
 	}
 	state := c.findLink(checked.node).getState()
-	// A node whose handlers are blocked, as by a failed disk, still responds to pings.
-	return state.isDown || age >= silenceTimeout || state.isPinged() && now.Sub(state.pingedAt) >= outageDelay
+	return state.isDown || age >= hangTimeout || state.isPinged() && now.Sub(state.pingedAt) >= pingTimeout
 }
 
 func (s *linkState) isPinged() bool { return s.pingedAt.After(s.receivedAt) }
 
-// sendPing requests call 0, which a node refuses without queueing it. A link has at most one ping in each outageDelay.
+// sendPing requests call 0, which a node refuses without queueing it. A link has at most one ping in each pingTimeout.
 func (l *link) sendPing(now time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isPinged() || now.Sub(l.pingedAt) < outageDelay {
+	if l.isPinged() || now.Sub(l.pingedAt) < pingTimeout {
 		return
 	}
 	if l.lastNumber++; l.queue.push(&protocol.CallRequest{Number: l.lastNumber}, 0) {

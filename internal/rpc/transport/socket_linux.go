@@ -9,12 +9,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// configureSocket sets silenceTimeout. Accepted sockets inherit it.
+// configureSocket sets unacknowledgedTimeout. Accepted sockets inherit it.
 func configureSocket(_, _ string, socket syscall.RawConn) error {
-	return setUserTimeout(socket, silenceTimeout)
+	return setUserTimeout(socket, unacknowledgedTimeout)
 }
 
-// AllowSlowReader replaces silenceTimeout on a TCP or TLS connection, which the kernel also applies to a peer that
+// AllowSlowReader replaces unacknowledgedTimeout on a TCP or TLS connection, which the kernel also applies to a peer that
 // is reachable but does not read. It also bounds the unsent bytes: by default, each such peer holds 4 MiB of the kernel's memory.
 func AllowSlowReader(connection net.Conn, timeout time.Duration) {
 	const maxUnsentBytes = 128 << 10

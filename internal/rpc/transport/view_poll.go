@@ -66,7 +66,7 @@ func splitMembers(view *cluster.View) (sequencers, others []cluster.Node) {
 
 // pollNodes returns the newest of the views that it received, or nil.
 func (d *Dialer) pollNodes(ctx context.Context, members []cluster.Node, poll *ViewPoll) (newest *cluster.View) {
-	ctx, cancel := context.WithTimeout(ctx, QueryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, nodeViewTimeout)
 	defer cancel()
 	known := d.Views.Get()
 	var mutex sync.Mutex

@@ -13,10 +13,19 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/rpc/retry"
 )
 
-const probeCount = 2 * cluster.ReplicaCount
+const (
+	minRefreshInterval = time.Second
+	maxRefreshInterval = 30 * time.Second
+	refreshTimeout     = 5 * time.Second
+	// nodeViewTimeout is how long a poll or a refresh asks the nodes. A refresh then asks the configured gateways.
+	nodeViewTimeout = time.Second
+	// A client leaves the gateway of its tunnels after gatewaySwitchDelay without a response.
+	gatewaySwitchDelay = 500 * time.Millisecond
+	probeRaceDelay     = 10 * time.Millisecond
+	probeCount         = 2 * cluster.ReplicaCount
+)
 
 func selectRandomNodes(nodes []cluster.NodeID, maxCount int) []cluster.NodeID {
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
@@ -52,7 +61,7 @@ func (d *Dialer) listUnreachableNodes() (nodes []cluster.Node) {
 
 // fetchViewFromNodes also reports whether the node that responded is cut off from the sequencers.
 func (d *Dialer) fetchViewFromNodes(ctx context.Context, listNodes func(*cluster.View) []cluster.NodeID) (isIsolated bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, QueryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, nodeViewTimeout)
 	defer cancel()
 	request := protocol.NewViewRequest(d.Views.Get())
 	request.UnreachableNodes = d.listUnreachableNodes()
@@ -71,13 +80,13 @@ var errGatewayReplaced = errors.New("the gateway of the tunnel does not respond"
 
 // fetchViewFromGateways also moves the tunnels to the gateway that responds, because a paused one keeps its connections open.
 func (d *Dialer) fetchViewFromGateways(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	known, first := d.Views.Get(), int(d.gatewayIndex.Load())
 	fetch := func(ctx context.Context, offset int) (*cluster.View, error) {
 		return decodeView(d.requestView(ctx, d.gateways[(first+offset)%len(d.gateways)].String(), newViewRequest(ViewPath), known))
 	}
-	view, offset, err := raceAddresses(ctx, len(d.gateways), d.dialTime, QueryTimeout, fetch)
+	view, offset, err := raceAddresses(ctx, len(d.gateways), gatewaySwitchDelay, gatewaySwitchDelay, fetch)
 	if err != nil {
 		return err
 	}
@@ -95,12 +104,10 @@ func (d *Dialer) fetchViewFromGateways(ctx context.Context) error {
 	return nil
 }
 
-// hasDirectContact reports whether a connected node of role, or of any if role is empty, has sent something within period.
-func (d *Dialer) hasDirectContact(role cluster.Role, period time.Duration) bool {
-	for key, peer := range d.getEndpoint().listLinks() {
-		node, _ := d.Views.Get().FindNode(key.address.GetNode())
-		state := peer.getState()
-		if (role == "" || node.Role == role) && state.isConnected && state.tunnelHost == "" && time.Since(state.receivedAt) < period {
+// hasReceivedWithin tells a cluster that is slow from one that is gone. More connections would only slow it further.
+func (d *Dialer) hasReceivedWithin(period time.Duration) bool {
+	for _, peer := range d.getEndpoint().listLinks() {
+		if state := peer.getState(); state.tunnelHost == "" && time.Since(state.receivedAt) < period {
 			return true
 		}
 	}
@@ -111,8 +118,7 @@ func (d *Dialer) hasDirectContact(role cluster.Role, period time.Duration) bool 
 // been replaced. After a failure the old view stays usable, and the next refresh tries again.
 func (d *Dialer) fetchView(ctx context.Context) {
 	switch isIsolated, err := d.fetchViewFromNodes(ctx, d.listViewSources); {
-	// More connections would only add to the load of a cluster that is slow, and not gone.
-	case err != nil && !d.hasDirectContact("", QueryTimeout):
+	case err != nil && !d.hasReceivedWithin(nodeViewTimeout):
 		var fetch sync.WaitGroup
 		fetch.Go(func() { _, err = d.fetchViewFromNodes(ctx, listFallbackViewSources) })
 		gatewayErr := d.fetchViewFromGateways(ctx)
@@ -120,7 +126,7 @@ func (d *Dialer) fetchView(ctx context.Context) {
 			d.denial.CompareAndSwap(nil, apierror.From(gatewayErr))
 		}
 	// Every node is isolated while the sequencers are down or overloaded, so this asks none of them, and is rate-limited.
-	case (isIsolated || d.Views.Get().HistoryID == "") && time.Since(d.gatewayFetchTime) >= silenceTimeout:
+	case (isIsolated || d.Views.Get().HistoryID == "") && time.Since(d.gatewayFetchTime) >= refreshTimeout:
 		if d.gatewayFetchTime = time.Now(); !d.tunnelling.Load() {
 			d.gatewayIndex.Add(1) // the last gateway may be isolated too
 		}
@@ -128,7 +134,6 @@ func (d *Dialer) fetchView(ctx context.Context) {
 	}
 }
 
-// refreshViews starts at most one refresh in each QueryTimeout.
 func (d *Dialer) refreshViews(ctx context.Context, alwaysTunnel bool) {
 	for ctx.Err() == nil {
 		hasFailed := false
@@ -137,23 +142,27 @@ func (d *Dialer) refreshViews(ctx context.Context, alwaysTunnel bool) {
 			return
 		case <-d.refreshRequest:
 			hasFailed = true
-		case <-time.After(refreshInterval/2 + rand.N(refreshInterval)):
+		case <-time.After(maxRefreshInterval/2 + rand.N(maxRefreshInterval)):
 		}
 		d.fetchView(ctx)
 		if isTunnelling := d.tunnelling.Load(); !alwaysTunnel && (isTunnelling || hasFailed) {
 			d.tunnelling.Store(!d.canReachNodes(ctx) && (isTunnelling || d.canReachNodesByTunnel(ctx)))
 		}
-		retry.Sleep(ctx, QueryTimeout)
+		select {
+		case <-ctx.Done():
+		case <-time.After(minRefreshInterval):
+		}
 	}
 }
 
 // probeLogServers reports whether probe succeeds for any of a few log servers.
 func (d *Dialer) probeLogServers(ctx context.Context, probe func(context.Context, cluster.Node) (io.Closer, error)) bool {
-	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	view := d.Views.Get()
 	nodes := selectRandomNodes(view.ListNodes(cluster.LogServer), probeCount)
-	_, _, err := raceAddresses(ctx, len(nodes), d.dialTime, d.dialTime, func(ctx context.Context, index int) (struct{}, error) {
+	delay := max(probeRaceDelay, d.connectDuration)
+	_, _, err := raceAddresses(ctx, len(nodes), delay, delay, func(ctx context.Context, index int) (struct{}, error) {
 		node, _ := view.FindNode(nodes[index])
 		opened, err := probe(ctx, node)
 		if err == nil {
@@ -164,12 +173,20 @@ func (d *Dialer) probeLogServers(ctx context.Context, probe func(context.Context
 	return err == nil
 }
 
-// canReachNodes spares a busy client the connection of a probe.
-func (d *Dialer) canReachNodes(ctx context.Context) bool {
-	if d.hasDirectContact(cluster.LogServer, silenceTimeout) {
-		return true
+// hasRecentDirectContact spares a busy client the connection of a probe.
+func (d *Dialer) hasRecentDirectContact() bool {
+	for key, peer := range d.getEndpoint().listLinks() {
+		node, _ := d.Views.Get().FindNode(key.address.GetNode())
+		state := peer.getState()
+		if node.Role == cluster.LogServer && state.isConnected && state.tunnelHost == "" && time.Since(state.receivedAt) < refreshTimeout {
+			return true
+		}
 	}
-	return d.probeLogServers(ctx, func(ctx context.Context, node cluster.Node) (io.Closer, error) {
+	return false
+}
+
+func (d *Dialer) canReachNodes(ctx context.Context) bool {
+	return d.hasRecentDirectContact() || d.probeLogServers(ctx, func(ctx context.Context, node cluster.Node) (io.Closer, error) {
 		return tcpDialer.DialContext(ctx, "tcp", node.Address)
 	})
 }

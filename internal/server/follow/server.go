@@ -3,7 +3,6 @@
 package follow
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -25,11 +24,10 @@ import (
 )
 
 const (
-	// windowBytes hold about 9 s of pages at 60,000 changes/s.
+	// windowBytes hold about 6 s of pages at 60,000 changes/s.
 	windowBytes = 128 << 20
-	// A response ends once it covers responseBytes of compressed pages. A follower gets one in each round
-	// trip, so at 60,000 changes/s it keeps up while that takes less than 280 ms, as it does beside a build.
-	responseBytes = 4 << 20
+	// A response ends once it covers responseBytes of compressed pages.
+	responseBytes = 1 << 20
 	// A follower with a filter that is within maxScanLength positions of the head needs no group of indexers.
 	maxScanLength = 1 << 14
 	// oldPageFetchCount bounds the load that all followers behind one node's window put on the resolvers.
@@ -49,7 +47,6 @@ type History interface {
 
 type server struct {
 	self           cluster.Node
-	views          *cluster.ViewHolder
 	relay          relayFunc
 	resolvers      Resolvers
 	history        History
@@ -62,16 +59,15 @@ type server struct {
 
 // RegisterCalls makes a node serve followers.
 func RegisterCalls(environment *node.Environment, history History) {
-	dialer := environment.Dialer
-	s := newServer(environment.Self, environment.Views, newRelayFunc(dialer), resolverquery.NewClient(dialer, nil), history)
+	s := newServer(environment.Self, newRelayFunc(environment.Dialer), resolverquery.NewClient(environment.Dialer, nil), history)
 	transport.HandleCall(environment.Calls, protocol.FollowHistoryCall, auth.Reader, s.followHistory)
 	transport.HandleCall(environment.Calls, protocol.GetFollowLoad, auth.Reader, s.getLoad)
 	transport.HandleCall(environment.Calls, protocol.RelayBlocksCall, auth.Node, s.relayBlocks)
 }
 
-func newServer(self cluster.Node, views *cluster.ViewHolder, relay relayFunc, resolvers Resolvers, history History) *server {
+func newServer(self cluster.Node, relay relayFunc, resolvers Resolvers, history History) *server {
 	return &server{
-		self: self, views: views, relay: relay, resolvers: resolvers, history: history,
+		self: self, relay: relay, resolvers: resolvers, history: history,
 		windowBytes: windowBytes, oldPagePermits: semaphore.NewWeighted(oldPageFetchCount),
 	}
 }
@@ -102,12 +98,8 @@ func (s *server) stopDamagedStream(source *stream, cause error) error {
 func (s *server) renewStream() *stream {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	oldestPosition := s.views.Get().Retention.Oldest
-	if s.stream != nil && s.stream.oldestPosition != oldestPosition {
-		s.stream.stop() // its pages may hold expired changes
-	}
 	if s.stream == nil || s.stream.lifetime.Err() != nil || !s.stream.idleTimer.Reset(idleTimeout) {
-		s.stream = startStream(s.relay, s.resolvers, s.windowBytes, oldestPosition)
+		s.stream = startStream(s.relay, s.resolvers, s.windowBytes)
 	}
 	return s.stream
 }
@@ -121,11 +113,7 @@ func (s *server) followHistory(ctx context.Context, request *protocol.FollowHist
 	if err := request.Normalize(); err != nil {
 		return nil, err
 	}
-	retention := &s.views.Get().Retention
-	request.From = cmp.Or(request.From, retention.Oldest, 1)
-	if err := retention.CheckChange(request.From); err != nil {
-		return nil, err
-	}
+	request.From = max(request.From, 1)
 	source := s.renewStream()
 	if first, _ := source.findPage(request.From); first == nil && source.isDisconnected() {
 		return nil, s.newDisconnectedError()
@@ -219,10 +207,7 @@ func (s *server) fetchOldPage(ctx context.Context, after uint64) (*protocol.Bloc
 		if err := s.oldPagePermits.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}
-		// A fetch that waits for an unreachable archive is no load, and must not block the followers whose pages are on a resolver's disk.
-		releasePermit := sync.OnceFunc(func() { s.oldPagePermits.Release(1) })
-		defer releasePermit()
-		defer time.AfterFunc(protocol.FollowWait, releasePermit).Stop()
+		defer s.oldPagePermits.Release(1)
 		return s.resolvers.FollowBlocks(ctx, &protocol.FollowBlocks{After: after})
 	})
 }

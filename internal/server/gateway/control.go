@@ -38,7 +38,7 @@ func (c *call) serveTagPut() error {
 }
 
 func (c *call) serveTagDelete() error {
-	if err := control.CheckTagDeletion(c.request.Context(), c.request.PathValue("name")); err != nil {
+	if err := control.CheckTagChange(c.request.Context(), c.request.PathValue("name")); err != nil {
 		return err
 	}
 	if err := c.reader.DeleteTag(c.queryContext, c.request.PathValue("name")); err != nil {

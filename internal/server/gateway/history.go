@@ -25,9 +25,6 @@ func (c *call) serveChange() error {
 	if position == 0 {
 		return apierror.New(apierror.NotFound, "position 0 has no change")
 	}
-	if err := c.getRetention().CheckChange(position); err != nil {
-		return err // an earlier response may still hold the change in the spool
-	}
 	// Most changes are small, and need not queue with the large loads.
 	item, err := c.openSharedItem(position, maxMediumBytes/lineMemoryFactor, lineMemoryFactor, 0, func(ctx context.Context) ([]byte, error) {
 		for published, err := range c.reader.WithoutLargeValues().ListHistory(ctx, reader.HistoryFilter{From: position, To: position}) {
@@ -137,9 +134,7 @@ func (c *call) streamHistory(lines lineStream, remaining *reader.HistoryFilter) 
 		return c.reader.WithoutLargeValues().ListHistory(c.request.Context(), *remaining)
 	}
 	return streamElements(lines.stream, c.getHistoryMemory(remaining), listRemaining, func(published *change.Published) error {
-		if remaining.Limit--; remaining.NewestFirst && published.Position == cmp.Or(remaining.From, c.getRetention().Oldest) {
-			remaining.To = 0
-		} else if remaining.NewestFirst {
+		if remaining.Limit--; remaining.NewestFirst {
 			remaining.To = published.Position - 1
 		} else {
 			remaining.From = published.Position + 1

@@ -102,19 +102,11 @@ func (b *budget) hasWaiters() bool {
 	return b != nil && (b.waiterCount.Load() > 0 || b.parent.hasWaiters())
 }
 
-// shrinkTo releases whatever exceeds amount.
-func (r *reservation) shrinkTo(amount int64) {
-	excess := max(r.amount-amount, 0)
-	for charged := r.budget; charged != nil; charged = charged.parent {
-		charged.semaphore.Release(excess)
-	}
-	r.amount -= excess
-}
-
 // release may be called more than once.
 func (r *reservation) release() {
-	r.shrinkTo(0)
-	r.budget = nil
+	for ; r.budget != nil; r.budget = r.budget.parent {
+		r.budget.semaphore.Release(r.amount)
+	}
 }
 
 type tieredBudget struct{ medium, large *budget }

@@ -118,8 +118,6 @@ func (s *saveService) runSave(writer http.ResponseWriter, request *http.Request)
 	if body.releaseData(); err != nil {
 		return receipt, err
 	}
-	// A delta is far smaller than its body. Saves that wait for a predecessor would otherwise fill the budget, and keep it out.
-	body.reservation.shrinkTo(memoryFactor * int64(pending.GetRecordBytes()))
 	var onDurable func()
 	if body.reservation.budget != nil {
 		onDurable = body.release

@@ -10,7 +10,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/rpc/logquery"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/server/indexer/puller"
 	"github.com/civet-labs/cutlog/internal/server/indexer/slotstore"
@@ -68,10 +67,6 @@ func (r *slotReader) fetchParts(ctx context.Context, files []protocol.StoredFile
 		puts[index] = missing[index].Entry
 	}
 	parts, err := r.puller.Fetch(ctx, puts)
-	isUncovered := func(put change.Entry) bool { return put.Version > r.environment.Archive.GetCheckpoint().Head.Position }
-	if errors.Is(err, logquery.ErrTrimmed) || errors.Is(err, logquery.ErrNoCopy) && !slices.ContainsFunc(puts, isUncovered) {
-		return slotstore.ErrNeedsArchive
-	}
 	if errors.Is(err, apierror.NotFound) {
 		// A bad locator must not look like an absent file.
 		return apierror.New(apierror.Unavailable, "stored content is unreadable: %s", apierror.From(err).Message)

@@ -18,6 +18,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
+const damageCheckInterval = 500 * time.Millisecond
+
 // feedHost runs the feed machine, and is its feed.Host. Outcomes go out on the
 // goroutine that received them; everything about slots is queued for slotWriter.
 type feedHost struct {
@@ -42,7 +44,6 @@ func newFeedHost(environment *node.Environment, writer *slotWriter) *feedHost {
 	f.machine = feed.New(feed.Config{
 		Self: environment.Self.ID, Boot: environment.Boot, Sender: environment.Sender, Views: environment.Views,
 		Random: newRandom(), Host: f, Heads: heads,
-		GetCheckpointPosition: func() uint64 { return environment.Archive.GetCheckpoint().Head.Position },
 	})
 	f.status.Store(new(feed.Status))
 	return f
@@ -66,21 +67,15 @@ func (f *feedHost) handleDisconnect(peer protocol.Address) {
 
 func (f *feedHost) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return f.runTasks(ctx, f.finishTasks) })
-	node.RunPeriodically(ctx, feed.TickInterval, func() {
-		f.stepMachine(f.machine.Tick)
-		f.outcomes.Tick()
-		wakeup.Notify(f.hasTasks) // a read may have found damage
-	})
+	tick := func() { f.stepMachine(f.machine.Tick) }
+	group.Go(func() error { return f.runTasks(ctx, tick) })
+	go node.RunPeriodically(ctx, damageCheckInterval, f.discardDamagedSlots)
+	node.RunPeriodically(ctx, feed.TickInterval, tick)
 	return group.Wait()
 }
 
-// finishTasks runs on the goroutine of the tasks, so a slot that it has discarded is dropped before the next check.
-func (f *feedHost) finishTasks(wasFull bool) {
-	if wasFull {
-		f.stepMachine(f.machine.Tick)
-	}
-	if damaged := f.store.GetDamagedSlots().Subtract(f.status.Load().CopyingSlots); !damaged.IsEmpty() {
+func (f *feedHost) discardDamagedSlots() {
+	if damaged := f.store.GetDamagedSlots(); !damaged.IsEmpty() {
 		f.environment.Logger.Error("discarding damaged slots to rebuild them", "slot_count", damaged.Len())
 		f.stepMachine(func(now time.Duration) { f.machine.DiscardSlots(now, damaged) })
 	}

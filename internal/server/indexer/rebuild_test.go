@@ -101,7 +101,7 @@ func (f *fixture) waitForMetric(indexer *testcluster.Node, line string) {
 
 func TestEmptyIndexerCopiesALongHistoryWithItsContent(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, "--archive", "none")
+	f := startFixture(t)
 	f.save(makeCreation("directory/file"))
 	filler := client.Change{Files: []client.Operation{client.Assert("absent", client.BaseVersion(0))}}
 	for range 101 {

@@ -10,14 +10,12 @@ import (
 	"strings"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
 	"github.com/civet-labs/cutlog/internal/rpc/logquery"
 	"github.com/civet-labs/cutlog/internal/rpc/resolverquery"
-	"github.com/civet-labs/cutlog/internal/server/archive"
 	"github.com/civet-labs/cutlog/internal/server/indexer/history"
 	"github.com/civet-labs/cutlog/internal/server/indexer/outcomes"
 	"github.com/civet-labs/cutlog/internal/server/indexer/puller"
@@ -44,7 +42,6 @@ type service struct {
 	feedHost *feedHost
 	heads    *headReader
 	verifier *contentVerifier
-	jobs     *archive.JobRunner
 }
 
 // Start starts an indexer node.
@@ -57,9 +54,7 @@ func Start(environment *node.Environment) (node.Service, error) {
 		return nil, err
 	}
 	directory := filepath.Join(environment.DataDirectory, slotDirectory)
-	store, err := slotstore.Open(slotstore.Options{
-		FS: environment.FS, Directory: directory, Logger: environment.Logger, Archive: environment.Archive, Views: environment.Views,
-	})
+	store, err := slotstore.Open(slotstore.Options{FS: environment.FS, Directory: directory, Logger: environment.Logger})
 	if err != nil {
 		return nil, err
 	}
@@ -69,13 +64,11 @@ func Start(environment *node.Environment) (node.Service, error) {
 	s.feedHost = newFeedHost(environment, newSlotWriter(environment, store, s.puller))
 	positions := &positionWaiter{environment, s.feedHost, s.heads}
 	reader := &slotReader{positionWaiter: positions, store: store, puller: s.puller}
-	reader.archivePermits = semaphore.NewWeighted(maxArchiveReadCount)
-	s.jobs = &archive.JobRunner{Tracker: environment.Archive, Sender: environment.Sender, Handle: reader.runSlotJob}
 	lookups := &slotLookups{reader, history.RemoteSlots{Owners: indexquery.NewClient(environment.Dialer)}}
 	resolvers := resolverquery.NewClient(environment.Dialer, func() cluster.NodeID { return s.feedHost.status.Load().Source })
 	s.feedHost.history = history.New(resolvers, lookups)
-	s.feedHost.outcomes = outcomes.New(lifetime, environment, resolvers, lookups, s.feedHost.history)
-	s.verifier = newContentVerifier(lifetime, reader)
+	s.feedHost.outcomes = outcomes.New(environment, resolvers, lookups, s.feedHost.history)
+	s.verifier = newContentVerifier(reader)
 	s.registerCalls(lifetime, reader)
 	s.registerMetrics(reader)
 	return s, nil
@@ -118,12 +111,7 @@ func (s *service) HandleMessages(from protocol.Address, messages []protocol.Mess
 }
 
 func (s *service) handleNodeMessage(from protocol.Address, message protocol.Message) (isHandled bool) {
-	switch message := message.(type) {
-	case *protocol.ArchiveJob:
-		if message.Kind != protocol.SlotJob {
-			return false
-		}
-		s.jobs.HandleJob(from, message)
+	switch message.(type) {
 	case *protocol.Feed, *protocol.FeedStatus, *protocol.RequestSlotProof:
 		s.feedHost.handleMessage(from, message)
 	case *protocol.HeadResponse:
@@ -145,14 +133,13 @@ func (s *service) HandleDisconnect(peer protocol.Address) {
 // Run implements node.Service.
 func (s *service) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for _, run := range []func(context.Context) error{s.resolver.Run, s.store.Run, s.feedHost.run, s.heads.run} {
+	for _, run := range []func(context.Context) error{s.resolver.Run, s.store.Run, s.feedHost.outcomes.Run, s.feedHost.run, s.heads.run} {
 		group.Go(func() error { return run(ctx) })
 	}
+	group.Go(func() error { return s.verifier.run(ctx) })
 	err := group.Wait()
 	s.stop()
-	s.jobs.Close()
 	s.puller.Wait()
-	s.verifier.repairCheck.Lock() // no check may read the closed store
 	if closeError := s.store.Close(); closeError != nil {
 		s.environment.Logger.Warn("cannot write the slots' last rows; they are fed again at the next start", "error", closeError)
 	}

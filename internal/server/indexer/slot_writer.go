@@ -13,7 +13,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
-	"github.com/civet-labs/cutlog/internal/server/indexer/feed"
 	"github.com/civet-labs/cutlog/internal/server/indexer/puller"
 	"github.com/civet-labs/cutlog/internal/server/indexer/slotcopy"
 	"github.com/civet-labs/cutlog/internal/server/indexer/slotstore"
@@ -62,8 +61,8 @@ func (w *slotWriter) enqueueTask(task func(context.Context) error) {
 	wakeup.Notify(w.hasTasks)
 }
 
-// runTasks calls finish after it has drained the queue. wasFull means that the queue was long enough to stop the catch-up stream.
-func (w *slotWriter) runTasks(ctx context.Context, finish func(wasFull bool)) error {
+// runTasks calls onCapacity when it has drained a queue that was long enough to stop the catch-up stream.
+func (w *slotWriter) runTasks(ctx context.Context, onCapacity func()) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer w.copies.Wait()
 	defer cancel()
@@ -87,7 +86,9 @@ func (w *slotWriter) runTasks(ctx context.Context, finish func(wasFull bool)) er
 		if len(tasks) > 0 {
 			load.SlotWrites.ObserveSince(firstTaskTime)
 		}
-		finish(wasFull)
+		if wasFull {
+			onCapacity()
+		}
 	}
 }
 
@@ -140,9 +141,9 @@ func (w *slotWriter) HasCapacity(lane int) bool {
 	return w.queuedBytes.Load() < maxQueuedBytes && w.store.HasCapacity()
 }
 
-// GetReadableSlots implements feed.Host. No slot moves here while each of its reads would wait for the archive.
+// GetReadableSlots implements feed.Host.
 func (w *slotWriter) GetReadableSlots(position uint64) (readable cluster.SlotSet) {
-	for slot := range w.store.GetSlots().Subtract(w.store.GetDamagedSlots()).Subtract(w.store.GetArchiveOnlySlots()).All() {
+	for slot := range w.store.GetSlots().Subtract(w.store.GetDamagedSlots()).All() {
 		if w.positions[slot].Get() >= position {
 			readable.Add(slot)
 		}
@@ -150,20 +151,11 @@ func (w *slotWriter) GetReadableSlots(position uint64) (readable cluster.SlotSet
 	return readable
 }
 
-func (w *slotWriter) importSlots(ctx context.Context, slots cluster.SlotSet, peer cluster.NodeID) error {
-	if peer == feed.FromCheckpoint {
-		ctx, cancel := context.WithTimeout(ctx, transport.PageTimeout)
-		defer cancel()
-		return w.store.LoadCheckpoint(ctx, slots)
-	}
+func (w *slotWriter) copySlots(ctx context.Context, slots cluster.SlotSet, peer cluster.NodeID) error {
 	call := func(ctx context.Context, request *protocol.ReadSlotChunk) (*protocol.SlotChunk, error) {
 		return transport.CallNode(ctx, w.environment.Dialer, peer, protocol.ReadSlotChunkCall, request)
 	}
-	return w.store.Import(ctx, slots, slotcopy.NewReader(ctx, call, slots, w.getLowestPosition(slots)))
-}
-
-func (w *slotWriter) copySlots(ctx context.Context, slots cluster.SlotSet, peer cluster.NodeID) error {
-	err := w.importSlots(ctx, slots, peer)
+	err := w.store.Import(ctx, slots, slotcopy.NewReader(ctx, call, slots, w.getLowestPosition(slots)))
 	for slot := range slots.All() {
 		w.positions[slot].Advance(w.store.GetHead(slot).Position)
 	}

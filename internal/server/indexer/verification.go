@@ -7,34 +7,36 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/retry"
 	"github.com/civet-labs/cutlog/internal/server/indexer/slotstore"
 )
 
-// maxReportedFileCount undecodable files are remembered for the status. Others are found again by their next read.
-const maxReportedFileCount = 64
+const (
+	// maxReportedFileCount undecodable files are remembered for the status. Others are found again by their next read.
+	maxReportedFileCount = 64
+	repairCheckInterval  = time.Second
+)
 
 // contentVerifier decodes a version that a client could not, so that neither
 // the client's error nor the status depends on what one client claims.
 // It reads the logs, not this indexer's copy, so its verdict needs no other member of the group.
 type contentVerifier struct {
 	*slotReader
-	lifetime context.Context
-	// repairCheck is held while removeRepairedFiles runs.
-	repairCheck sync.Mutex
 
 	mutex sync.Mutex
 	// problems describes the live versions that do not decode.
 	problems map[protocol.VerifyContent]string
 }
 
-func newContentVerifier(lifetime context.Context, reader *slotReader) *contentVerifier {
-	return &contentVerifier{slotReader: reader, lifetime: lifetime, problems: map[protocol.VerifyContent]string{}}
+func newContentVerifier(reader *slotReader) *contentVerifier {
+	return &contentVerifier{slotReader: reader, problems: map[protocol.VerifyContent]string{}}
 }
 
 func (v *contentVerifier) verifyContent(ctx context.Context, request *protocol.VerifyContent) (*protocol.Empty, error) {
@@ -51,8 +53,8 @@ func (v *contentVerifier) verifyContent(ctx context.Context, request *protocol.V
 	if entry.Version == 0 {
 		return nil, apierror.New(apierror.NotFound, "the change at position %d does not put %q", request.Version, request.Path)
 	}
-	response, err := runRead(ctx, v.slotReader, func(ctx context.Context) (*protocol.Empty, error) {
-		return runWithChainPermit(ctx, entry.Path, func() (*protocol.Empty, error) { return &protocol.Empty{}, v.decodeVersion(ctx, entry) })
+	response, err := runWithChainPermit(ctx, entry.Path, func() (*protocol.Empty, error) {
+		return &protocol.Empty{}, v.decodeFromLogs(ctx, entry)
 	})
 	if !errors.Is(err, errUndecodable) {
 		return response, err
@@ -70,30 +72,12 @@ func (v *contentVerifier) verifyContent(ctx context.Context, request *protocol.V
 	return nil, apierror.New(apierror.UndecodableContent, "%s", problem)
 }
 
-// decodeVersion uses the slots' copy of a chain that the logs have trimmed.
-func (v *contentVerifier) decodeVersion(ctx context.Context, entry *change.Entry) error {
-	var decoder content.ChainDecoder
-	err := v.decodeFromLogs(ctx, entry, &decoder)
-	if errors.Is(err, slotstore.ErrNeedsArchive) {
-		err = v.decodeChain(ctx, entry, &decoder)
-	}
-	if err != nil {
-		return err
-	}
-	if err := decoder.VerifyContent(entry); err != nil {
-		return fmt.Errorf("%w: %w", errUndecodable, err)
-	}
-	return nil
-}
-
-func (v *contentVerifier) decodeFromLogs(ctx context.Context, entry *change.Entry, decoder *content.ChainDecoder) error {
+func (v *contentVerifier) decodeFromLogs(ctx context.Context, entry *change.Entry) error {
 	puts, err := v.store.ListChainEntries(ctx, entry.Path, entry.Version)
 	if err != nil {
 		return err
 	}
-	if len(puts) > 0 && puts[0].Locator.Encoding == change.EncodingBaseDelta && v.GetRetention().Oldest > 1 {
-		return slotstore.ErrNeedsArchive // the row of its base may have been collected
-	}
+	var decoder content.ChainDecoder
 	maxSize := entry.Size
 	if len(puts) > 1 {
 		maxSize = content.MaxDeltaFileBytes
@@ -106,6 +90,9 @@ func (v *contentVerifier) decodeFromLogs(ctx context.Context, entry *change.Entr
 		if err := decoder.ApplyParts(fetched[0].Parts, maxSize); err != nil {
 			return fmt.Errorf("%w: %w", errUndecodable, err)
 		}
+	}
+	if err := decoder.VerifyContent(entry); err != nil {
+		return fmt.Errorf("%w: %w", errUndecodable, err)
 	}
 	return nil
 }
@@ -133,25 +120,23 @@ func (v *contentVerifier) copyProblems() map[protocol.VerifyContent]string {
 	return maps.Clone(v.problems)
 }
 
-// removeRepairedFiles has its own goroutine, because a health check must not wait for the disk.
-func (v *contentVerifier) removeRepairedFiles() {
-	defer v.repairCheck.Unlock()
-	for file := range v.copyProblems() {
-		if !v.isLive(v.lifetime, file) {
-			v.mutex.Lock()
-			delete(v.problems, file)
-			v.mutex.Unlock()
+// run forgets the versions that were replaced. A health check cannot, because it must not wait for the disk.
+func (v *contentVerifier) run(ctx context.Context) error {
+	for retry.Sleep(ctx, repairCheckInterval) {
+		for file := range v.copyProblems() {
+			if !v.isLive(ctx, file) {
+				v.mutex.Lock()
+				delete(v.problems, file)
+				v.mutex.Unlock()
+			}
 		}
 	}
+	return nil
 }
 
 // describeProblems returns "" if no live version is known to be undecodable.
 func (v *contentVerifier) describeProblems() string {
-	problems := slices.Sorted(maps.Values(v.copyProblems()))
-	if len(problems) > 0 && v.repairCheck.TryLock() {
-		go v.removeRepairedFiles()
-	}
-	switch len(problems) {
+	switch problems := slices.Sorted(maps.Values(v.copyProblems())); len(problems) {
 	case 0:
 		return ""
 	case 1:

@@ -33,8 +33,7 @@ type fixture struct {
 }
 
 func startFixture(t *testing.T) *fixture {
-	// With an archive, a record that a checkpoint covers would be neither repaired nor copied.
-	f := &fixture{Cluster: testcluster.Start(t, "--archive", "none"), t: t}
+	f := &fixture{Cluster: testcluster.Start(t), t: t}
 	f.dialer, f.client = f.Connect(""), f.Dial()
 	var err error
 	f.agent, err = f.client.OpenAgent(testcluster.NewContext(t), "writer")

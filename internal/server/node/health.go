@@ -6,7 +6,6 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/cputime"
-	"github.com/civet-labs/cutlog/internal/platform/disk"
 	"github.com/civet-labs/cutlog/internal/platform/version"
 )
 
@@ -19,13 +18,10 @@ func (p *process) getHealth() cluster.Health {
 	health := p.getService().GetHealth()
 	space, pendingTime := p.diskSpace.Load(), p.flusher.GetPendingTime()
 	health.DiskFreeBytes, health.DiskBytesPerSecond = space.freeBytes, space.bytesPerSecond
-	health.DiskFullSeconds = space.getFullSeconds()
-	health.DiskNearlyFull = p.storesData() && disk.Space{FreeBytes: space.freeBytes, TotalBytes: space.totalBytes}.IsNearlyFull()
 	health.DiskUnusable = health.DiskUnusable || p.storesData() && pendingTime >= hungDiskTime
 	health.ResourceDetail = cluster.JoinDetails(describePendingTime(pendingTime), space.describeProblem(), p.listener.describeProblem())
 	health.SetRoleState(health.Ready, health.Detail)
 	health.CPUMicroseconds = uint64(cputime.GetProcessTime().Microseconds())
-	health.CheckpointNumber = p.Archive.GetCheckpoint().Number
 	health.Load = *p.load.Load()
 	health.Release, health.SupportedVersion = release, cluster.SupportedVersion
 	if health.Ready && !p.hasJoined() || p.isSuperseded.Load() {

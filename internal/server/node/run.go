@@ -23,7 +23,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
-	"github.com/civet-labs/cutlog/internal/server/archive"
 )
 
 // ErrRemoved is Run's error for a node that is no longer a member.
@@ -39,8 +38,6 @@ type Options struct {
 	// Name selects the node, in the cluster file or else in the committed view.
 	Name          string
 	DataDirectory string
-	// DiskLimitBytes, unless it is 0, caps DataDirectory as if its disk were that small.
-	DiskLimitBytes int64
 	// Credentials is nil for a loopback cluster without TLS.
 	Credentials  *auth.Credentials
 	FlushLatency time.Duration
@@ -56,7 +53,6 @@ type process struct {
 	confirmation
 	options       Options
 	flusher       disk.Flusher
-	limitedFS     *disk.LimitedFS // nil without a limit
 	tlsConfig     *tls.Config
 	registry      *prometheus.Registry
 	authenticator *auth.Authenticator
@@ -130,16 +126,11 @@ func newProcess(ctx context.Context, options Options) (*process, error) {
 		Views: cluster.NewNodeViewHolder(&firstView), ReplaceAfter: options.ReplaceAfter,
 		GrantKey: []byte(options.ClusterFile.ClusterID), startTime: time.Now(), mux: http.NewServeMux(),
 	}
-	p.Archive = archive.NewTracker(p.Views, p.openBucket)
 	p.relayLimiter = rate.NewLimiter(relayedRequestsPerSecond, relayedRequestBurst)
 	p.diskSpace.Store(new(diskSpace))
 	p.load.Store(new(cluster.Load))
 	p.flusher.SetLatency(options.FlushLatency)
 	p.FS = disk.WrapFS(vfs.Default, &p.flusher)
-	if options.DiskLimitBytes > 0 {
-		p.limitedFS = disk.NewLimitedFS(options.DataDirectory, options.DiskLimitBytes)
-		p.FS = disk.WrapFS(p.limitedFS, &p.flusher)
-	}
 	if options.Credentials != nil {
 		p.tlsConfig, p.GrantKey = options.Credentials.NewNodeTLS(), options.Credentials.Key
 		p.RevokedTokens = options.Credentials.RevokedTokens
@@ -202,7 +193,6 @@ func (p *process) serve(ctx context.Context, listener net.Listener) error {
 	go p.authenticator.Run(background)
 	go p.sampleDisk(background)
 	go p.probeDisk(background)
-	go p.registerInArchive(background)
 	go p.monitorLoad(background)
 	go tuneCollector(background, p.Self.Role)
 	if p.Self.Role == cluster.Gateway {
@@ -257,8 +247,6 @@ func (p *process) HandleMessages(from protocol.Address, messages []protocol.Mess
 			if p.Views.Offer(from.GetNode(), &message.View); p.Self.Role == cluster.Sequencer {
 				forService = append(forService, message)
 			}
-		case *protocol.UpdateCheckpoint:
-			p.Archive.Offer(message.Checkpoint)
 		case *protocol.AcknowledgeHeartbeat:
 			p.relay.MarkConnected(from.GetNode())
 		case *protocol.RelayRequest:

@@ -4,12 +4,6 @@ import "github.com/civet-labs/cutlog/internal/model/cluster"
 
 // GetHealth implements node.Service.
 func (s *service) GetHealth() cluster.Health {
-	health := s.getRoleHealth()
-	health.PurgedGeneration = s.purgedGeneration.Load()
-	return health
-}
-
-func (s *service) getRoleHealth() cluster.Health {
 	if !s.mustResolve(s.environment.Views.Get()) {
 		return cluster.Health{Ready: true}
 	}
@@ -20,12 +14,10 @@ func (s *service) getRoleHealth() cluster.Health {
 	health := current.getStatus().BuildHealth(s.environment.Views.Get())
 	details := []string{health.Detail}
 	if source := current.copySource.Load(); source != nil {
-		details = append(details, "copying the history of "+source.name)
+		details = append(details, "copying the history of "+source.Name)
 	}
-	for _, problem := range []*string{current.disagreement.Load(), current.loadFailure.Load()} {
-		if problem != nil {
-			details = append(details, *problem)
-		}
+	if disagreement := current.disagreement.Load(); disagreement != nil {
+		details = append(details, *disagreement)
 	}
 	hasCapacity := current.store.HasCapacity()
 	switch {

@@ -1,17 +1,13 @@
 package sequencer
 
 import (
-	"context"
 	"fmt"
 	"path/filepath"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/civet-labs/cutlog/internal/model/checkpoint"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/server/archive"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/raftstore"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/sequencing"
 )
@@ -20,21 +16,6 @@ import (
 // of the sequencer self. Every initial voter needs it once, with the same view.
 // A spare needs no state, so for a spare it does nothing.
 func Bootstrap(dataDirectory string, view *cluster.View, self cluster.NodeID) error {
-	return writeInitialRows(dataDirectory, view, self, sequencing.MakeInitialRows(view))
-}
-
-// BootstrapRestored is Bootstrap for a cluster that continues the checkpoint of catalog, whose files are in store.
-func BootstrapRestored(
-	ctx context.Context, dataDirectory string, view *cluster.View, self cluster.NodeID, store archive.Store, catalog *checkpoint.Catalog,
-) error {
-	rows, err := sequencing.MakeRestoredRows(ctx, view, store, catalog)
-	if err != nil {
-		return err
-	}
-	return writeInitialRows(dataDirectory, view, self, rows)
-}
-
-func writeInitialRows(dataDirectory string, view *cluster.View, self cluster.NodeID, rows []protocol.Row) error {
 	if !slices.Contains(view.ListNodes(cluster.Sequencer), self) {
 		return fmt.Errorf("node %d is not a sequencer of cluster %s", self, view.ClusterID)
 	}
@@ -42,7 +23,7 @@ func writeInitialRows(dataDirectory string, view *cluster.View, self cluster.Nod
 	if !slices.Contains(voters, self) {
 		return nil
 	}
-	return raftstore.Bootstrap(vfs.Default, getStorageDirectory(dataDirectory), voters, rows)
+	return raftstore.Bootstrap(vfs.Default, getStorageDirectory(dataDirectory), voters, sequencing.MakeInitialRows(view))
 }
 
 func getStorageDirectory(dataDirectory string) string { return filepath.Join(dataDirectory, "raft") }

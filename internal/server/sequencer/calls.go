@@ -25,16 +25,13 @@ func (s *service) registerCalls() {
 	transport.HandleCall(calls, protocol.GetTag, auth.Reader, s.serveTag)
 	transport.HandleCall(calls, protocol.ListTags, auth.Reader, s.serveTags)
 	transport.HandleCall(calls, protocol.GetCommittedView, auth.Node, s.serveCommittedView)
-	transport.HandleCall(calls, protocol.PutTag, auth.Writer,
-		refuseReservedTags(control.CheckTagChange, s.newRequestHandler(s.machine.PutTag)))
-	transport.HandleCall(calls, protocol.DeleteTag, auth.Writer,
-		refuseReservedTags(control.CheckTagDeletion, s.newRequestHandler(s.machine.DeleteTag)))
+	transport.HandleCall(calls, protocol.PutTag, auth.Writer, refuseReservedTags(s.newRequestHandler(s.machine.PutTag)))
+	transport.HandleCall(calls, protocol.DeleteTag, auth.Writer, refuseReservedTags(s.newRequestHandler(s.machine.DeleteTag)))
 	transport.HandleCall(calls, protocol.PutImportTag, auth.Writer, s.newRequestHandler(s.machine.PutImportTag))
 	transport.HandleCall(calls, protocol.OverrideGate, auth.Admin, s.serveOverrideGate)
 	s.handleViewChange(protocol.AddNodes, s.machine.AddNodes)
 	s.handleViewChange(protocol.RemoveNode, s.machine.RemoveNode)
 	s.handleViewChange(protocol.RevokeToken, s.revokeToken)
-	s.registerArchiveCalls()
 }
 
 // waitForCompletion calls start under the mutex, and waits for it to call done.
@@ -96,7 +93,6 @@ func (s *service) serveTag(ctx context.Context, request *protocol.ControlRequest
 type (
 	submitFunc     func(request *protocol.ControlRequest, done func(error))
 	requestHandler = func(context.Context, *protocol.ControlRequest) (*protocol.Empty, error)
-	viewHandler    = func(context.Context, *protocol.ControlRequest) (*cluster.View, error)
 )
 
 func (s *service) newRequestHandler(submit submitFunc) requestHandler {
@@ -106,9 +102,9 @@ func (s *service) newRequestHandler(submit submitFunc) requestHandler {
 }
 
 // refuseReservedTags protects the tags that only an import sets.
-func refuseReservedTags(checkName func(context.Context, string) error, handle requestHandler) requestHandler {
+func refuseReservedTags(handle requestHandler) requestHandler {
 	return func(ctx context.Context, request *protocol.ControlRequest) (*protocol.Empty, error) {
-		if err := checkName(ctx, request.Name); err != nil {
+		if err := control.CheckTagChange(ctx, request.Name); err != nil {
 			return nil, err
 		}
 		return handle(ctx, request)
@@ -117,11 +113,7 @@ func refuseReservedTags(checkName func(context.Context, string) error, handle re
 
 // handleViewChange registers an admin's call, whose response is the resulting view.
 func (s *service) handleViewChange(call protocol.Call[protocol.ControlRequest, cluster.View], submit submitFunc) {
-	transport.HandleCall(s.environment.Calls, call, auth.Admin, s.newViewHandler(call, submit))
-}
-
-func (s *service) newViewHandler(call protocol.Call[protocol.ControlRequest, cluster.View], submit submitFunc) viewHandler {
-	return func(ctx context.Context, request *protocol.ControlRequest) (*cluster.View, error) {
+	handle := func(ctx context.Context, request *protocol.ControlRequest) (*cluster.View, error) {
 		if _, err := s.newRequestHandler(submit)(ctx, request); err != nil {
 			return nil, err
 		}
@@ -130,6 +122,7 @@ func (s *service) newViewHandler(call protocol.Call[protocol.ControlRequest, clu
 			"token", auth.GetPrincipal(ctx).TokenID)
 		return view, nil
 	}
+	transport.HandleCall(s.environment.Calls, call, auth.Admin, handle)
 }
 
 func (s *service) serveOverrideGate(context.Context, *protocol.Empty) (*protocol.Empty, error) {

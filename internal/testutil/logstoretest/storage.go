@@ -35,20 +35,15 @@ type MemoryStorage struct {
 
 	records   map[recordKey]storedRecord
 	sequences map[protocol.SegmentID]logstore.SequenceSet
-	// floors is durable, and offeredFloors is nil or waits for Flush.
-	floors, offeredFloors *logstore.Floors
-	purgedGeneration      uint64
-	unflushed             []logstore.Entry
-	jobs                  []logstore.ReadJob
+	unflushed []logstore.Entry
+	jobs      []logstore.ReadJob
 	// foundDamage is what reads have found since the last CompleteReads.
 	foundDamage []protocol.SegmentRange
 }
 
 // NewMemoryStorage returns an empty disk.
 func NewMemoryStorage() *MemoryStorage {
-	return &MemoryStorage{
-		records: map[recordKey]storedRecord{}, sequences: map[protocol.SegmentID]logstore.SequenceSet{}, floors: new(logstore.Floors),
-	}
+	return &MemoryStorage{records: map[recordKey]storedRecord{}, sequences: map[protocol.SegmentID]logstore.SequenceSet{}}
 }
 
 // Append implements Storage.
@@ -61,16 +56,13 @@ func (m *MemoryStorage) StartRead(job logstore.ReadJob) bool {
 }
 
 // HasUnflushed reports whether Flush has work.
-func (m *MemoryStorage) HasUnflushed() bool {
-	return len(m.unflushed) > 0 || m.offeredFloors != nil || m.purgedGeneration < m.floors.CollectedGeneration
-}
+func (m *MemoryStorage) HasUnflushed() bool { return len(m.unflushed) > 0 }
 
 // HasPendingReads reports whether CompleteReads has work.
 func (m *MemoryStorage) HasPendingReads() bool { return len(m.jobs)+len(m.foundDamage) > 0 }
 
-// Flush makes every appended entry durable and tells listener. It also takes one step of flushFloors.
+// Flush makes every appended entry durable and tells listener.
 func (m *MemoryStorage) Flush(now time.Duration, listener Listener) {
-	m.flushFloors()
 	batch := logstore.Batch{Entries: m.unflushed, DiskFull: m.DiskFull}
 	if m.unflushed = nil; len(batch.Entries) == 0 {
 		return
@@ -82,7 +74,7 @@ func (m *MemoryStorage) Flush(now time.Duration, listener Listener) {
 }
 
 func (m *MemoryStorage) storeEntries(entries []logstore.Entry) {
-	for _, entry := range logstore.OmitCovered(entries, m.floors) {
+	for _, entry := range entries {
 		m.records[recordKey{entry.Segment, entry.Record.Sequence}] = storedRecord{Record: entry.Record}
 		sequences := m.sequences[entry.Segment]
 		sequences.Add(entry.Record.Sequence, entry.Record.Sequence)
@@ -109,14 +101,12 @@ func (m *MemoryStorage) Crash(random *rand.Rand) {
 	if !m.DiskFull {
 		m.storeEntries(m.unflushed[:random.IntN(len(m.unflushed)+1)])
 	}
-	m.unflushed, m.jobs, m.foundDamage, m.offeredFloors = nil, nil, nil, nil
+	m.unflushed, m.jobs, m.foundDamage = nil, nil, nil
 }
 
 // Clone returns a copy of what has been flushed.
 func (m *MemoryStorage) Clone() *MemoryStorage {
-	clone := &MemoryStorage{
-		records: maps.Clone(m.records), sequences: maps.Clone(m.sequences), floors: m.floors, purgedGeneration: m.purgedGeneration,
-	}
+	clone := &MemoryStorage{records: maps.Clone(m.records), sequences: maps.Clone(m.sequences)}
 	for segment, sequences := range clone.sequences {
 		clone.sequences[segment] = slices.Clone(sequences)
 	}
@@ -148,9 +138,6 @@ func (m *MemoryStorage) ListSequences(segment protocol.SegmentID) (logstore.Sequ
 // ReadRecord implements RecordReader.
 func (m *MemoryStorage) ReadRecord(segment protocol.SegmentID, sequence uint64) (protocol.Record, error) {
 	stored, held := m.records[recordKey{segment, sequence}]
-	if (!held || stored.damaged) && m.floors.CoversRecord(segment, sequence) {
-		return protocol.Record{}, logstore.ErrTrimmed
-	}
 	if !held {
 		return protocol.Record{}, logstore.ErrNotHeld
 	}

@@ -45,7 +45,6 @@ func newIndexer(p *process) machine {
 	for slot := range m.GetReadableSlots(0).All() {
 		config.Heads[slot] = m.storage.slots[slot].head
 	}
-	config.GetCheckpointPosition = func() uint64 { return p.checkpoint.Head.Position }
 	m.feed = feed.New(config)
 	m.outcomes = delivery.NewMachine(delivery.Config{Sender: refusingSender{p}, StartLookup: m.startLookup})
 	return m

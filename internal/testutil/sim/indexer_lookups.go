@@ -77,11 +77,6 @@ func (m *indexerMachine) completeReceipts(lookup *delivery.Lookup, runs [][]prot
 			} else {
 				outcomes = scanHistory(history, cursor)
 			}
-			for index, outcome := range outcomes {
-				if outcome.Position < m.process.views.Get().Retention.Oldest {
-					outcomes[index] = change.Outcome{Status: protocol.StatusExpired}
-				}
-			}
 			found.Runs = append(found.Runs, protocol.OutcomeRun{Outcomes: outcomes[:min(len(outcomes), int(cursor.Limit))]})
 		}
 		m.outcomes.FinishLookup(lookup, found)
@@ -103,10 +98,6 @@ func (m *indexerMachine) handleQueryChange(from protocol.Address, query *protoco
 			if err == nil && !m.getFeedStatus().IsLagging() {
 				m.process.Send(from, &protocol.ChangeState{Nonce: query.Nonce})
 			}
-			return
-		}
-		if receipts[0].Position < m.process.views.Get().Retention.Oldest {
-			m.process.Send(from, &protocol.ChangeState{Nonce: query.Nonce, IsExpired: true})
 			return
 		}
 		m.process.fetchHistory(receipts[0].Position, func(history []change.Published, err error) {

@@ -2,7 +2,6 @@ package sim
 
 const (
 	feedDirectory     = "server/indexer/feed/"
-	feedFailoverFile  = feedDirectory + "failover.go"
 	outcomesDirectory = "server/indexer/outcomes/delivery/"
 	feedSourceFile    = "server/resolver/feedsource/machine.go"
 	headQueryFile     = "server/indexer/headquery/machine.go"
@@ -14,7 +13,7 @@ var readMutations = []mutation{
 		"(slot), change.Head{})", "(slot), m.streams[protocol.LiveLane].head)"},
 	{"feed: a repeated message is appended again", feedDirectory + "stream.go",
 		"case next.After == current.head:", "case next.Through.Position >= current.head.Position:"},
-	{"feed: a lost message is not requested again", feedFailoverFile, "} else if hasLoss {", "} else if false {"},
+	{"feed: a lost message is not requested again", feedDirectory + "stream.go", "return s.lossDeadline != 0 &&", "return false &&"},
 	{"feed: a copy counts as current", feedDirectory + "copies.go",
 		"getHead(slot))", "m.streams[protocol.LiveLane].head)"},
 	{"feed: a message of an earlier slot set is accepted", feedDirectory + "stream.go", "current.firstID <= message.Stream &&",
@@ -22,12 +21,11 @@ var readMutations = []mutation{
 	{"feed: a source omits rows for an indexer that is behind", feedSourceFile,
 		"m.builder.addBatch(m.recent[index])",
 		"m.builder.addBatch(m.recent[index]); if len(s.unacknowledged) > 2 { m.builder.rows.selected = nil }"},
-	{"feed: a resolver waits out a lost indexer's lease", feedSourceFile, "\tend :=",
+	{"feed: a resolver waits out a lost indexer's lease", feedSourceFile, "s := &w.streams[lane]\n\tend :=",
 		"for _, other := range m.watchers { if gap := w.expiry - other.expiry; gap > time.Second/10 && gap < time.Second { return } }\n" +
-			"\tend :="},
+			"s := &w.streams[lane]\n\tend :="},
 	{"feed: outcomes wait for a slow disk", feedDirectory + "stream.go", "(lane == protocol.LiveLane || m.config", "(m.config"},
-	{"feed: a stream stays with a silent resolver", feedFailoverFile,
-		"m.moveStream(now, s, next.id, cmp.Or(s.former, s.source))", "_ = cmp.Or(s.former)"},
+	{"feed: a stream stays with a silent resolver", feedDirectory + "sources.go", "rank = 2", "rank = 5"},
 	{"move: an old owner advances a slot without its rows", feedDirectory + "watches.go",
 		"Slots: current.slots,", "Slots: current.slots.Intersect(m.slots.assigned),"},
 	{"move: an old owner keeps its slots", feedDirectory + "slots.go", "if now < m.slots.dropTime {", "if now >= 0 {"},

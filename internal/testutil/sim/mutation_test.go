@@ -64,8 +64,6 @@ func TestMutations(t *testing.T) {
 			mutations, historyMutations, hashMutations, operationMutations, coordinatorMutations, readMutations, roundMutations,
 		),
 		"-run", "^TestSeeds$", "-seeds", "20000")
-	runMutations(t, permits, archiveMutations, "-run", "^TestArchive$", "-archive-seeds", "5000")
-	runMutations(t, permits, aggregatorPauseMutations, "-run", "^TestPauseOfAnAggregator$", "-cpu", "4")
 	for seed := uint64(1); seed <= 10; seed++ {
 		if selected := selectBottleneck(seed); !selected.isSingleNode {
 			// Few seeds run at once, because each takes up to 500 MB.

@@ -5,30 +5,23 @@ package sim
 
 import (
 	"flag"
-	"io"
 	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-var overloadSeedCount = flag.Uint64("overload-seeds", 10, "the number of seeds of each test with finite capacities")
+var overloadSeedCount = flag.Uint64("overload-seeds", 10, "the number of seeds of TestOverload")
 
-func runCapacitySeeds(t *testing.T, run func(seed uint64, ledger io.Writer) (string, error)) {
+func TestOverload(t *testing.T) {
 	if *tracedSeed != 0 {
-		report, err := run(*tracedSeed, os.Stdout)
+		report, err := RunOverload(*tracedSeed, os.Stdout)
 		require.NoError(t, err, report)
 		return
 	}
 	runSeeds(t, *overloadSeedCount, 100, func(seed uint64) error {
-		report, err := run(seed, nil)
+		report, err := RunOverload(seed, nil)
 		t.Logf("%d, %s", seed, report)
 		return err
 	})
 }
-
-func TestOverload(t *testing.T) { runCapacitySeeds(t, RunOverload) }
-
-func TestPauseOfABusyLogServer(t *testing.T) { runCapacitySeeds(t, RunPause) }
-
-func TestPauseOfAnAggregator(t *testing.T) { runCapacitySeeds(t, RunAggregatorPause) }

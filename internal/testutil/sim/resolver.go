@@ -17,7 +17,6 @@ func (s historyStorage) clone() storage { return historyStorage{s.Clone()} }
 type resolverMachine struct {
 	*memoryResolver
 	observedCount int
-	isLoading     bool
 }
 
 func newResolver(p *process) machine {
@@ -32,7 +31,7 @@ func startResolver(p *process, store *memoryStore) *resolverMachine {
 	config.Self = p.address.GetNode()
 	config.Sender, config.Views, config.Random = refusingSender{p}, p.views, p.simulation.newRandom()
 	resolver := newMemoryResolver(p, config, store)
-	return &resolverMachine{memoryResolver: resolver, observedCount: int(store.base.head.Position)}
+	return &resolverMachine{memoryResolver: resolver}
 }
 
 // getResolver returns nil unless p is resolving.

@@ -70,12 +70,7 @@ func (p *process) sendHeartbeat() {
 		p.isHeldDown = true
 		return
 	}
-	health := p.machine.GetHealth()
-	if view.ArchiveURL != "" {
-		health.PurgedGeneration = p.maintainDisk()
-		health.CheckpointNumber, health.IsShortOfSpace = p.checkpoint.Number, p.isShortOfSpace
-	}
-	p.heartbeats.Send(p, view, p.boot, health)
+	p.heartbeats.Send(p, view, p.boot, p.machine.GetHealth())
 	p.scheduleLocal(node.HeartbeatInterval, p.sendHeartbeat)
 }
 
@@ -96,10 +91,6 @@ func (p *process) handleMessage(from *process, message protocol.Message) {
 		if p.views.Offer(from.address.GetNode(), &message.View); p.role == cluster.Sequencer {
 			p.machine.Step(p.getClock(), from.address, message)
 		}
-	case *protocol.UpdateCheckpoint:
-		p.offerCheckpoint(message.Checkpoint)
-	case *protocol.ArchiveJob:
-		p.handleJob(from.address, message)
 	case *protocol.AcknowledgeHeartbeat:
 		p.relay.MarkConnected(from.address.GetNode())
 	case *protocol.RelayRequest:

@@ -29,15 +29,10 @@ func (c *Checkout) VerifyHistory(ctx context.Context, store *client.Client) erro
 		return err
 	}
 	if c.metadata.HistoryID != "" {
-		// A cluster that was restarted from an old copy of its disks has the same ID. After a collection, only the ID remains to compare.
-		if err := verifyHead(ctx, store, *cmp.Or(c.metadata.SyncTarget, &c.metadata.Head)); !errors.Is(err, client.ErrPositionExpired) {
-			return err
-		}
-		return nil
+		// A cluster that was restarted from an old copy of its disks has the same ID.
+		return verifyHead(ctx, store, *cmp.Or(c.metadata.SyncTarget, &c.metadata.Head))
 	}
-	if err := c.verifyBases(ctx, store); errors.Is(err, client.ErrPositionExpired) {
-		return newCollectedError("the checkout has no history ID, and its versions cannot be verified", err)
-	} else if err != nil {
+	if err := c.verifyBases(ctx, store); err != nil {
 		return err
 	}
 	if err := c.updateState(func(state *transaction) error { state.HistoryID = store.GetHistoryID(); return nil }); err != nil {

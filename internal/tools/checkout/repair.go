@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/civet-labs/cutlog/client"
-	"github.com/civet-labs/cutlog/internal/model/apierror"
 )
 
 // findRepairs returns an edit for each of paths that is an unedited file whose base version does not decode.
@@ -29,11 +28,7 @@ func (c *Checkout) findRepairs(ctx context.Context, store *client.Client, paths 
 	if err != nil || len(bases) == 0 {
 		return nil, err
 	}
-	basePaths := slices.Sorted(maps.Keys(bases))
-	entries, err := store.NewSnapshot(position).StatFiles(ctx, basePaths)
-	if oldest := apierror.GetOldestPosition(err); oldest != 0 {
-		entries, err = store.NewSnapshot(oldest).StatFiles(ctx, basePaths)
-	}
+	entries, err := store.NewSnapshot(position).StatFiles(ctx, slices.Sorted(maps.Keys(bases)))
 	if err != nil {
 		return nil, err
 	}

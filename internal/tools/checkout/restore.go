@@ -2,7 +2,6 @@ package checkout
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -92,10 +91,8 @@ func (c *Checkout) stageBases(ctx context.Context, store *client.Client, updates
 		}
 		stagedPaths = append(stagedPaths, getStagedBasePath(index))
 		group.Go(func() error {
-			file, err := store.ReadVersion(ctx, current.target.Path, current.base.version)
-			if errors.Is(err, client.ErrPositionExpired) {
-				return fmt.Errorf("read the base of %q: %w; run `cutlog sync`, and then restore again", current.target.Path, err)
-			} else if err != nil {
+			file, err := store.NewSnapshot(current.base.version).ReadFile(ctx, current.target.Path)
+			if err != nil {
 				return err
 			}
 			return localfs.CreateFile(c.root, getStagedBasePath(index), file.Mode, file.Content)

@@ -206,7 +206,7 @@ func (c *Checkout) finishPendingSave(outcome client.Outcome) error {
 func (c *Checkout) HasPendingSave() bool { return c.metadata.PendingSave != nil }
 
 // ResolvePendingSave finds the outcome of an interrupted save and records it. It
-// returns nil if there was none, if that change can never appear, or if it was collected.
+// returns nil if there was none, or if that change can never appear.
 func (c *Checkout) ResolvePendingSave(ctx context.Context, store *client.Client) (*client.Receipt, error) {
 	pending := c.metadata.PendingSave
 	if pending == nil {
@@ -216,8 +216,7 @@ func (c *Checkout) ResolvePendingSave(ctx context.Context, store *client.Client)
 		return nil, err
 	}
 	receipt, err := findReceipt(ctx, store, pending)
-	// A collected change counts as not applied. If it did apply, the next sync finds that its edits equal the store's files.
-	if err != nil && !errors.Is(err, client.ErrSequenceExpired) && !errors.Is(err, client.ErrPositionExpired) {
+	if err != nil {
 		return nil, fmt.Errorf("find the outcome of the interrupted save (agent %s, sequence %d): %w", pending.Agent, pending.Sequence, err)
 	}
 	if receipt == nil {

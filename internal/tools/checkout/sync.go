@@ -2,7 +2,6 @@ package checkout
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -28,7 +27,6 @@ const (
 	ConflictUnmergeable    ConflictKind = "unmergeable"
 	ConflictDeletedLocally ConflictKind = "deleted_locally"
 	ConflictDeletedInStore ConflictKind = "deleted_in_store"
-	ConflictBaseExpired    ConflictKind = "base_expired"
 )
 
 // Conflict is a path at which a sync met an incompatible local edit.
@@ -113,10 +111,7 @@ func (r *syncRun) resumeAndMove(ctx context.Context, target client.Head) error {
 			return err
 		}
 		r.target, r.isResumed = *interrupted, true
-		if err := r.moveToTarget(ctx); errors.Is(err, client.ErrPositionExpired) {
-			// Without that target, the files that the sync had created or deleted would pass for local edits.
-			return newCollectedError("the interrupted sync cannot be finished", err)
-		} else if err != nil {
+		if err := r.moveToTarget(ctx); err != nil {
 			return err
 		}
 	}
@@ -156,27 +151,22 @@ func (r *syncRun) moveToTarget(ctx context.Context) (err error) {
 
 // applyDifferences lists the next batch while it applies the current one.
 func (r *syncRun) applyDifferences(ctx context.Context) error {
-	group, groupContext := errgroup.WithContext(ctx)
-	applying, hasStarted := make(chan []update), false
+	group, ctx := errgroup.WithContext(ctx)
+	applying := make(chan []update)
 	source, prefixes := r.store.NewSnapshot(r.GetPosition()), r.GetSettings().Prefixes
 	group.Go(func() error {
 		defer close(applying)
-		return listUpdates(groupContext, source, r.target.Position, prefixes, applying)
+		return listUpdates(ctx, source, r.target.Position, prefixes, applying)
 	})
 	group.Go(func() error {
 		for batch := range applying {
-			hasStarted = true
-			if err := r.applyBatch(groupContext, batch); err != nil {
+			if err := r.applyBatch(ctx, batch); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
-	// A batch that was cancelled needs the recovery of the next sync.
-	if err := group.Wait(); hasStarted || !errors.Is(err, client.ErrPositionExpired) {
-		return err
-	}
-	return r.applyListing(ctx)
+	return group.Wait()
 }
 
 func listUpdates(ctx context.Context, source client.Snapshot, target uint64, prefixes []string, batches chan<- []update) error {

@@ -186,8 +186,7 @@ func (r *syncRun) mergeFile(ctx context.Context, u *update, local *localFile, ta
 		content = targetContent
 	} else if u.target.SHA256 != u.base.sha256 && u.target.SHA256 != local.sha256 {
 		var err error
-		content, err = r.mergeContents(ctx, u, local.content, targetContent)
-		if err != nil || u.conflict == ConflictUnmergeable || u.conflict == ConflictBaseExpired {
+		if content, err = r.mergeContents(ctx, u, local.content, targetContent); err != nil || u.conflict == ConflictUnmergeable {
 			return err
 		}
 	}
@@ -206,14 +205,10 @@ func (r *syncRun) mergeContents(ctx context.Context, u *update, localContent, ta
 	}
 	var base client.File
 	if !u.base.isAbsent() {
-		switch base, err = r.store.ReadVersion(ctx, u.target.Path, u.base.version); {
-		case errors.Is(err, client.ErrUndecodableContent):
+		if base, err = r.store.NewSnapshot(u.base.version).ReadFile(ctx, u.target.Path); errors.Is(err, client.ErrUndecodableContent) {
 			u.conflict = ConflictUnmergeable
 			return nil, nil
-		case errors.Is(err, client.ErrPositionExpired):
-			u.conflict = ConflictBaseExpired
-			return nil, nil
-		case err != nil:
+		} else if err != nil {
 			return nil, err
 		}
 	}

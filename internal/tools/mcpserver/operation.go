@@ -80,12 +80,9 @@ func (t *tools) readBase(ctx context.Context, file fileInput) (base client.File,
 	if file.Op == "put" && file.BaseVersion == 0 {
 		return base, nil
 	}
-	base.Entry, err = t.store.StatVersion(ctx, file.Path, file.BaseVersion)
+	base.Entry, err = t.store.NewSnapshot(file.BaseVersion).StatFile(ctx, file.Path)
 	if file.Op == "put" && errors.Is(err, client.ErrNotFound) {
 		return client.File{}, nil // the outcome is a conflict
-	}
-	if errors.Is(err, client.ErrPositionExpired) {
-		return base, fmt.Errorf("base_version is not the current version; read the file again: %w", err)
 	}
 	if err == nil && file.ContentBase64 == nil {
 		base.Content, err = t.store.ReadContent(ctx, base.Entry)

@@ -108,7 +108,7 @@ type readHistoryInput struct {
 	Agent  string `json:"agent,omitempty"`
 	Path   string `json:"path,omitempty" jsonschema:"only changes to this file"`
 	Prefix string `json:"prefix,omitempty" jsonschema:"only changes under this directory"`
-	From   uint64 `json:"from,omitempty" jsonschema:"the lowest position; the default is the oldest that is retained"`
+	From   uint64 `json:"from,omitempty" jsonschema:"the lowest position"`
 	To     uint64 `json:"to,omitempty" jsonschema:"the highest position, or 0 for the newest; the next_to of the previous call continues it"`
 	Limit  uint64 `json:"limit,omitempty" jsonschema:"the most changes to return; 200 by default, at most 2000"`
 }
@@ -154,7 +154,7 @@ func (t *tools) showChange(ctx context.Context, input showChangeInput) (any, err
 		return nil, err
 	}
 	var text []byte
-	err = patch.VisitChangePatches(ctx, t.store, t.store.ListChangeDifferences(ctx, published), func(file patch.FilePatch) error {
+	err = patch.VisitPatches(ctx, t.store, t.store.ListChangeDifferences(ctx, published), func(file patch.FilePatch) error {
 		text = append(text, file.Text...)
 		return nil
 	})

@@ -40,7 +40,7 @@ func (p *peer) hasFailed(now time.Duration) bool { return now < p.failedUntil }
 
 // markFailed holds for a while, so that a paused gateway's other agents do not each wait for a check.
 func (p *peer) markFailed(now time.Duration) {
-	p.failedUntil = now + writer.FailoverTimeout
+	p.failedUntil = now + writer.RequestTimeout
 	p.forwards.wakeAll()
 }
 

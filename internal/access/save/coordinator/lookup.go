@@ -13,6 +13,9 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
+// roundInterval is the least time between two rounds of queries.
+const roundInterval = 50 * time.Millisecond
+
 // lookup is the search for the change at a call's sequence. Each source can prove that
 // the change is durable; only the leader, with the replicas, can prove that it is not.
 type lookup struct {
@@ -36,9 +39,9 @@ type lookup struct {
 }
 
 func (c *Call) newLookup(now time.Duration) *lookup {
-	l := &lookup{Call: c, startTime: now, graceEnd: c.limitWait(now, writer.FailoverTimeout), isDurable: c.status != 0}
+	l := &lookup{Call: c, startTime: now, graceEnd: c.limitWait(now, writer.RequestTimeout), isDurable: c.status != 0}
 	c.startWait(l, nil)
-	c.setTimer(now + writer.HedgeDelay)
+	c.setTimer(now + roundInterval)
 	return l
 }
 
@@ -108,7 +111,7 @@ func (l *lookup) handleTimeout(now time.Duration) {
 		return
 	}
 	elapsed := now - l.startTime
-	l.setTimer(now + backoff.ComputeDelay(elapsed, writer.HedgeDelay, writer.MaxRetryInterval, nil))
+	l.setTimer(now + backoff.ComputeDelay(elapsed, roundInterval, writer.MaxRetryInterval, nil))
 	if l.indexer != 0 && !l.hasIndexerResponded {
 		l.indexerRank++
 	}
@@ -118,7 +121,7 @@ func (l *lookup) handleTimeout(now time.Duration) {
 		return
 	}
 	l.queryLeader(now)
-	if elapsed >= 2*writer.HedgeDelay { // a healthy lookup stays away from the gateways
+	if elapsed >= 2*roundInterval { // a healthy lookup stays away from the gateways
 		for _, gateway := range l.machine.listOtherGateways() {
 			l.machine.send(gateway, &protocol.QueryChange{Nonce: l.wait.nonce, Agent: l.Agent, Sequence: l.Sequence})
 		}
@@ -139,8 +142,6 @@ func (l *lookup) handleChangeState(now time.Duration, from cluster.NodeID, state
 	}
 	l.isDurable = l.isDurable || state.Outcome.Status != 0
 	switch {
-	case state.IsExpired:
-		l.finish(protocol.NewSequenceExpiredError(l.Agent, l.Sequence))
 	case state.Digest != (change.Hash{}):
 		l.acceptChange(state)
 	case l.isDurable:

@@ -109,7 +109,7 @@ func TestSaveWaitsForALatePredecessorAtABackloggedGateway(t *testing.T) {
 		h := newHarness()
 		h.openWriter(1)
 		h.Start(h.now, &Call{Kind: Route, Agent: "agent", Epoch: 1, Sequence: 2, Timeout: 10 * time.Second, IsBacklogged: isBacklogged})
-		h.advanceTime(writer.MinRetryInterval)
+		h.advanceTime(ownershipCheckDelay)
 		h.describeLog(protocol.LogDescription{Owner: protocol.LogOwner{Gateway: ownGateway, Epoch: 1, Generation: 1}})
 		h.advanceTime(2 * gapTimeout)
 		require.Len(t, h.events, expectedRefusalCount)
@@ -129,7 +129,7 @@ func TestWriterIsNotEvictedWhileASaveWaitsForItsPredecessor(t *testing.T) {
 	second := openOther("second", 2)
 	require.True(t, first.Log.IsWritable())
 
-	h.advanceTime(writer.MinRetryInterval)
+	h.advanceTime(ownershipCheckDelay)
 	h.describeLog(protocol.LogDescription{Owner: protocol.LogOwner{Gateway: ownGateway, Epoch: 1, Generation: 1}})
 	h.advanceTime(gapTimeout)
 	require.ErrorIs(t, h.events[0].Err, apierror.SequenceGap)

@@ -126,7 +126,7 @@ type epochQuery struct{ call *Call }
 
 func (q epochQuery) handleTimeout(now time.Duration) {
 	q.call.queryLeader(now)
-	q.call.setTimer(now + writer.FailoverTimeout)
+	q.call.setTimer(now + writer.RequestTimeout)
 }
 
 func (q epochQuery) handleDescription(_ time.Duration, description *protocol.LogDescription) {

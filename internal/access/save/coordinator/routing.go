@@ -8,7 +8,6 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
-	"github.com/civet-labs/cutlog/internal/access/writer"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -17,6 +16,8 @@ import (
 
 const (
 	defaultMaxCachedAgents = 100_000
+	// takeoverWait bounds a save's wait for a takeover, so that it still reaches a live owner while the sequencers are down.
+	takeoverWait = 300 * time.Millisecond
 	// takeoverTimeout covers the recovery of a segment that holds a large change.
 	takeoverTimeout = 30 * time.Second
 )
@@ -109,7 +110,7 @@ func (c *Call) takeOver(now time.Duration, owner protocol.LogOwner) {
 		m.Start(now, m.takeovers[c.Agent])
 	}
 	c.follow(m.takeovers[c.Agent])
-	c.setTimer(now + writer.FailoverTimeout) // while the sequencers are down, the save may still reach a live owner
+	c.setTimer(now + takeoverWait)
 }
 
 func (m *Machine) endTakeover(event *Event) {

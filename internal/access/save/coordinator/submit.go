@@ -11,8 +11,12 @@ import (
 // This file holds the rules for a save at one writer. An error other than Unavailable says that the
 // change will never appear, so each one depends on a committed fact, never on the writer's memory alone.
 
-// gapTimeout is how long a save waits for its pipelined predecessors.
-const gapTimeout = time.Second
+const (
+	// gapTimeout is how long a save waits for its pipelined predecessors.
+	gapTimeout = time.Second
+	// After ownershipCheckDelay, a gap more likely means that another gateway has written the predecessors.
+	ownershipCheckDelay = 10 * time.Millisecond
+)
 
 // Append starts c as a save at the next sequence, and sets c.Sequence. An error consumes no sequence, and c gets no event.
 func (w *Writer) Append(now time.Duration, c *Call) error {
@@ -98,14 +102,14 @@ func (c *Call) block(now time.Duration, w *Writer, overloadError error) {
 	if c.wait == nil {
 		c.startBlockedWait(now, w)
 		if overloadError == nil {
-			c.setTimer(now + writer.MinRetryInterval) // a longer gap more likely means that another gateway has written the predecessors
+			c.setTimer(now + ownershipCheckDelay)
 			return
 		}
 	}
 	switch b := c.wait.condition.(*blockedSave); {
 	case !b.isConfirmed:
 		c.queryLeader(now)
-		c.setTimer(now + writer.FailoverTimeout)
+		c.setTimer(now + writer.RequestTimeout)
 	case overloadError != nil:
 		c.finish(overloadError)
 	case now < b.refuseAt:

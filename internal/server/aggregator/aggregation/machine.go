@@ -21,19 +21,14 @@ type Machine struct {
 	resolvers []cluster.NodeID
 	// isStandby has the shards whose headers normally pass through their other aggregator.
 	isStandby map[cluster.ShardID]bool
-	// subscribedUntil has the resolvers that get those shards' headers from this one.
-	subscribedUntil map[cluster.NodeID]time.Duration
-	// unsubscribedUntil has those that get the other shards' headers from the standby instead.
-	unsubscribedUntil       map[cluster.NodeID]time.Duration
+	// subscribedUntil has the resolvers that get those shards' headers from this one too.
+	subscribedUntil         map[cluster.NodeID]time.Duration
 	nextReport, nextRenewal time.Duration
 }
 
 // NewMachine returns the machine of the aggregator self.
 func NewMachine(self cluster.NodeID, views *cluster.ViewHolder, sender protocol.Sender) *Machine {
-	return &Machine{
-		self: self, views: views, sender: sender, aggregator: New(),
-		subscribedUntil: map[cluster.NodeID]time.Duration{}, unsubscribedUntil: map[cluster.NodeID]time.Duration{},
-	}
+	return &Machine{self: self, views: views, sender: sender, aggregator: New(), subscribedUntil: map[cluster.NodeID]time.Duration{}}
 }
 
 // Step handles one message. The owner calls SendReport after each batch of them.
@@ -44,13 +39,8 @@ func (m *Machine) Step(now time.Duration, from protocol.Address, message protoco
 		m.aggregator.Tick(now)
 		m.aggregator.Add(from.GetNode(), message)
 	case *protocol.WatchHeaders:
-		// A resolver renews both leases together. The primary's ends first, so that the return to it leaves no gap to fetch.
-		if message.UsesStandby {
-			m.unsubscribedUntil[from.GetNode()] = now + round.Lease/4
-		} else {
-			m.subscribedUntil[from.GetNode()] = now + round.Lease/2
-			m.watchLogServers(now)
-		}
+		m.subscribedUntil[from.GetNode()] = now + round.Lease
+		m.watchLogServers(now)
 	}
 }
 
@@ -100,30 +90,23 @@ func (m *Machine) SendReport(now time.Duration) bool {
 		}
 		return isStandby
 	})
-	// Resolvers with equal subscriptions share one report, which is compressed once.
-	reports := map[headerSelection]*protocol.ReportDurable{}
+	reduced := omitStandbyHeaders(full)
 	for _, resolver := range m.resolvers {
-		selection := headerSelection{hasPrimary: now >= m.unsubscribedUntil[resolver], hasStandby: now < m.subscribedUntil[resolver]}
-		if reports[selection] == nil {
-			reports[selection] = &protocol.ReportDurable{
-				Segments:        selectHeaders(full.Segments, selection.hasPrimary),
-				StandbySegments: selectHeaders(full.StandbySegments, selection.hasStandby),
-			}
-			if m.interval > 0 { // a cluster without rounds has too few resolvers to repay it
-				reports[selection].Compress()
-			}
+		report := reduced
+		if now < m.subscribedUntil[resolver] {
+			report = full
 		}
-		m.sender.Send(protocol.AddressOf(resolver), reports[selection])
+		if m.interval > 0 { // a cluster without rounds has too few resolvers to repay it
+			report.Compress()
+		}
+		m.sender.Send(protocol.AddressOf(resolver), report)
 	}
 	return true
 }
 
-// headerSelection says which parts of a report have headers.
-type headerSelection struct{ hasPrimary, hasStandby bool }
-
-func selectHeaders(reports []protocol.SegmentReport, isIncluded bool) []protocol.SegmentReport {
-	if isIncluded || !slices.ContainsFunc(reports, func(report protocol.SegmentReport) bool { return len(report.Headers) > 0 }) {
-		return reports
+func omitStandbyHeaders(full *protocol.ReportDurable) *protocol.ReportDurable {
+	if !slices.ContainsFunc(full.StandbySegments, func(report protocol.SegmentReport) bool { return len(report.Headers) > 0 }) {
+		return full
 	}
-	return protocol.OmitHeaders(reports)
+	return &protocol.ReportDurable{Segments: full.Segments, StandbySegments: protocol.OmitHeaders(full.StandbySegments)}
 }

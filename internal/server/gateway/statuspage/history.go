@@ -94,7 +94,7 @@ func (p *page) formatPatch(ctx context.Context, published *change.Published) (st
 			}
 		}
 	}
-	err := patch.VisitChangePatches(ctx, p.reader, listShown, func(file patch.FilePatch) error {
+	err := patch.VisitPatches(ctx, p.reader, listShown, func(file patch.FilePatch) error {
 		text.Write(file.Text)
 		return nil
 	})

@@ -12,8 +12,8 @@ import (
 const (
 	maxConcurrentCopyCount = 2
 	// A copy transfers the whole slot, so it is used only if at least 1/copySpeedup of the history is missing.
-	copySpeedup    = 5
-	maxCopyBackoff = time.Minute
+	copySpeedup                    = 5
+	minCopyBackoff, maxCopyBackoff = 2 * time.Second, time.Minute
 )
 
 type copyFailure struct{ backoff, retryTime time.Duration }
@@ -56,7 +56,8 @@ func (m *Machine) startCopies(now time.Duration, behind cluster.SlotSet) (reserv
 			failure, hasFailed := m.copies.failures[peer]
 			canStart := now >= failure.retryTime && len(m.copies.peers) < maxConcurrentCopyCount
 			if canStart {
-				m.startCopy(slots, peer)
+				m.copies.slots, m.copies.peers[first] = m.copies.slots.Union(slots), peer
+				m.config.Host.StartCopy(slots, peer)
 			}
 			if canStart || !hasFailed {
 				reserved = reserved.Union(slots)
@@ -65,11 +66,6 @@ func (m *Machine) startCopies(now time.Duration, behind cluster.SlotSet) (reserv
 		}
 	}
 	return reserved
-}
-
-func (m *Machine) startCopy(slots cluster.SlotSet, peer cluster.NodeID) {
-	m.copies.slots, m.copies.peers[slots.GetFirst()] = m.copies.slots.Union(slots), peer
-	m.config.Host.StartCopy(slots, peer)
 }
 
 // selectCopy returns the first of candidates, and as many others of its owner as leave work for the concurrent copies.
@@ -89,10 +85,10 @@ func (m *Machine) FinishCopy(now time.Duration, slots cluster.SlotSet, getHead f
 	}
 	peer := m.copies.peers[slots.GetFirst()]
 	delete(m.copies.peers, slots.GetFirst())
-	if failure := m.copies.failures[peer]; err == nil && (peer == FromCheckpoint || m.selectWorthCopying(slots).IsEmpty()) {
+	if failure := m.copies.failures[peer]; err == nil && m.selectWorthCopying(slots).IsEmpty() {
 		delete(m.copies.failures, peer)
 	} else if now >= failure.retryTime {
-		backoff := min(max(2*failure.backoff, returnDelay), maxCopyBackoff)
+		backoff := min(max(2*failure.backoff, minCopyBackoff), maxCopyBackoff)
 		m.copies.failures[peer] = copyFailure{backoff, now + backoff}
 	}
 	m.Tick(now)

@@ -40,7 +40,7 @@ type Host interface {
 	HasCapacity(lane int) bool
 	// GetReadableSlots returns the slots that a query could read at position now.
 	GetReadableSlots(position uint64) cluster.SlotSet
-	// StartCopy replaces slots with those of a peer, which may be FromCheckpoint. Machine.FinishCopy must follow.
+	// StartCopy replaces slots with a peer's. Machine.FinishCopy must follow.
 	StartCopy(slots cluster.SlotSet, peer cluster.NodeID)
 }
 
@@ -54,8 +54,6 @@ type Config struct {
 	Host   Host
 	// Heads has the slots on the disk.
 	Heads map[cluster.Slot]change.Head
-	// GetCheckpointPosition returns that of the last committed checkpoint that the node knows, or 0. It may be nil.
-	GetCheckpointPosition func() uint64
 	// MinCopyLag is the least number of missing positions for which a slot is copied; 0 means 100,000.
 	MinCopyLag uint64
 	// MaxLiveLag is the lag at which the live stream skips to the resolver's head; 0 means 500,000.
@@ -71,18 +69,13 @@ type Machine struct {
 	copies  copyTable
 	streams [protocol.LaneCount]stream
 	// isStarted is set once the live stream has a head.
-	isStarted        bool
-	startPosition    uint64
-	hasStartPosition bool
-	discardedCount   uint64
+	isStarted      bool
+	discardedCount uint64
 }
 
 // New returns a machine that resumes from config.Heads.
 func New(config Config) *Machine {
 	config.MinCopyLag, config.MaxLiveLag = cmp.Or(config.MinCopyLag, defaultMinCopyLag), cmp.Or(config.MaxLiveLag, defaultMaxLiveLag)
-	if config.GetCheckpointPosition == nil {
-		config.GetCheckpointPosition = func() uint64 { return 0 }
-	}
 	m := &Machine{config: config, copies: copyTable{peers: map[cluster.Slot]cluster.NodeID{}, failures: map[cluster.NodeID]copyFailure{}}}
 	for slot := range config.Heads {
 		m.slots.held.Add(slot)
@@ -92,7 +85,7 @@ func New(config Config) *Machine {
 	}
 	for lane := range m.streams {
 		// Random IDs keep the streams of an earlier process from matching.
-		m.streams[lane].lane, m.streams[lane].id = lane, config.Random.Uint64()>>2
+		m.streams[lane].id = config.Random.Uint64() >> 2
 	}
 	return m
 }
@@ -100,16 +93,11 @@ func New(config Config) *Machine {
 // Step handles one message.
 func (m *Machine) Step(now time.Duration, from protocol.Address, message protocol.Message) {
 	m.followView(now)
-	sender := m.sources.find(from.GetNode())
 	switch message := message.(type) {
 	case *protocol.Feed:
-		if sender != nil {
-			m.handleFeed(now, sender, message)
-		}
+		m.handleFeed(now, from.GetNode(), message)
 	case *protocol.FeedStatus:
-		if sender != nil {
-			m.handleStatus(now, sender, message)
-		}
+		m.handleStatus(now, from.GetNode(), message)
 	case *protocol.RequestSlotProof:
 		slots := m.config.Host.GetReadableSlots(message.Position).Intersect(m.slots.assigned)
 		m.config.Sender.Send(from, &protocol.SlotProof{Nonce: message.Nonce, Boot: m.config.Boot, ViewVersion: m.view.Version, Slots: slots})
@@ -123,6 +111,10 @@ func (m *Machine) Tick(now time.Duration) {
 	m.sources.expireDisagreements(now)
 	for lane := range m.streams {
 		m.consumeMessages(now, lane)
+		if current := &m.streams[lane]; current.hasLostMessage(now) {
+			current.lossTimeout = min(2*current.lossTimeout, maxLossTimeout)
+			m.restartStream(current, current.source)
+		}
 	}
 	m.dropUnassignedSlots(now)
 	m.planStreams(now)
@@ -146,31 +138,38 @@ func (m *Machine) followView(now time.Duration) {
 	}
 }
 
-func (m *Machine) handleStatus(now time.Duration, sender *source, status *protocol.FeedStatus) {
-	isFirstCurrent := status.HasCaughtUp && !m.hasStartPosition
-	if sender.recordStatus(now, status); isFirstCurrent {
-		m.startPosition, m.hasStartPosition = status.Position, true
+func (m *Machine) handleStatus(now time.Duration, from cluster.NodeID, status *protocol.FeedStatus) {
+	isFirstCurrent := status.HasCaughtUp && !m.sources.hasStartPosition
+	sender := m.sources.find(from)
+	if sender == nil {
+		return
 	}
+	m.sources.recordStatus(now, sender, status)
 	for lane, progress := range status.Streams {
 		switch current := &m.streams[lane]; {
-		case !current.isRequestedFrom(sender.id):
+		case !current.isRequestedFrom(from):
+		case progress.ID != current.id && from == current.source && m.sources.isStopping(lane):
+			m.sources.lag.hasStopped = true
+			m.planStreams(now)
 		case progress.ID != current.id:
 			sender.isWatchCurrent = false
-		case status.Position <= current.head.Position && current.stalledAt == 0:
-			current.usualDelay /= 2
-		default:
-			current.sentPosition = max(current.sentPosition, progress.SentPosition)
+		case progress.SentPosition > current.head.Position:
+			current.expectPosition(now, progress.SentPosition)
+		case from == current.source && status.Position > current.head.Position:
+			m.recordStall(now, current)
 		}
 	}
-	m.compareHeads(now, sender.id, status.Head)
+	m.compareHeads(now, from, status.Head)
 	live := &m.streams[protocol.LiveLane]
+	if source := m.sources.find(live.source); source != nil && source != sender && m.sources.lag != nil && live.hedge.stalledAt != 0 {
+		source.isWatchCurrent = false // no Feed will refute the lag in time, so a response must
+	}
 	// An emptied indexer usually hears first from its own resolver, which is empty too.
 	hasStartedEarly := isFirstCurrent && status.Position >= live.head.Position+m.config.MinCopyLag
-	isExpired := m.isExpired(&live.head) && !m.isExpired(&status.Head)
-	if !m.isStarted || hasStartedEarly || isExpired || sender.id == live.source && status.Position > live.head.Position+m.config.MaxLiveLag {
+	if !m.isStarted || hasStartedEarly || from == live.source && status.Position > live.head.Position+m.config.MaxLiveLag {
 		m.resetLiveStream(status.Head)
+		m.planStreams(now)
 	}
-	m.planStreams(now)
 }
 
 func (m *Machine) resetLiveStream(head change.Head) {
@@ -207,7 +206,7 @@ func (m *Machine) GetStatus(now time.Duration) Status {
 	source := m.sources.find(live.source)
 	status := Status{
 		Position: live.head.Position, ResolverPosition: m.sources.getBestPosition(now), HasSource: source != nil && source.isResponsive(now),
-		StartPosition: m.startPosition, HasStartPosition: m.hasStartPosition, HasAssignment: m.view != nil && m.view.Version > 0,
+		StartPosition: m.sources.startPosition, HasStartPosition: m.sources.hasStartPosition, HasAssignment: m.view != nil && m.view.Version > 0,
 		AssignedSlots: m.slots.assigned, CurrentSlots: m.slots.current.Intersect(m.slots.assigned), CopyingSlots: m.copies.slots,
 		DiscardedCount: m.discardedCount, Source: live.source,
 	}

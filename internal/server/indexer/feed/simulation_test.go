@@ -35,7 +35,6 @@ type fakeResolver struct {
 	isPaused, isStalled bool
 	// readTime is how long a read of the history takes, which a stream needs unless it is at position.
 	readTime   time.Duration
-	watchTime  uint64
 	readStarts [protocol.LaneCount]time.Duration
 	// Each stream's After is its last sent position.
 	streams [protocol.LaneCount]protocol.FeedStream
@@ -52,14 +51,13 @@ type simulation struct {
 	resolvers [resolverCount]fakeResolver
 
 	position, changesPerStep uint64
-	checkpointPosition       uint64
 	lossPercent              int
 	// latency is added to every event.
 	latency              time.Duration
 	isFull, doCopiesFail bool
 
 	heads                             map[cluster.Slot]change.Head
-	copying, loadedSlots              cluster.SlotSet
+	copying                           cluster.SlotSet
 	outcomeHead                       change.Head
 	resetCount, copyCount, watchCount int
 }
@@ -78,7 +76,6 @@ func newSimulation(t *testing.T, seed, position uint64, slots cluster.SlotSet, h
 	s.assignSlots(slots)
 	s.machine = New(Config{
 		Self: selfID, Sender: s, Views: s.views, Random: s.random, Host: s, Heads: heads, MinCopyLag: 2000, MaxLiveLag: 3000,
-		GetCheckpointPosition: func() uint64 { return s.checkpointPosition },
 	})
 	return s
 }
@@ -115,7 +112,6 @@ func (s *simulation) Send(to protocol.Address, message protocol.Message) bool {
 		if resolver.isPaused {
 			return
 		}
-		resolver.watchTime = message.(*protocol.WatchFeed).Time
 		for lane, requested := range message.(*protocol.WatchFeed).Streams {
 			if requested.ID != resolver.streams[lane].ID {
 				resolver.streams[lane], resolver.readStarts[lane] = requested, s.now
@@ -129,7 +125,7 @@ func (s *simulation) Send(to protocol.Address, message protocol.Message) bool {
 
 func (s *simulation) sendStatus(index int) {
 	resolver := &s.resolvers[index]
-	status := &protocol.FeedStatus{Head: makeHead(resolver.position, resolver.history), HasCaughtUp: true, WatchTime: resolver.watchTime}
+	status := &protocol.FeedStatus{Head: makeHead(resolver.position, resolver.history), HasCaughtUp: true}
 	for lane, stream := range resolver.streams {
 		status.Streams[lane] = protocol.StreamProgress{ID: stream.ID, SentPosition: stream.After}
 	}
@@ -242,14 +238,10 @@ func (s *simulation) HasCapacity(int) bool { return !s.isFull }
 func (s *simulation) GetReadableSlots(uint64) cluster.SlotSet { return cluster.SlotSet{} }
 
 func (s *simulation) StartCopy(slots cluster.SlotSet, peer cluster.NodeID) {
+	require.Equal(s.t, peerID, peer)
 	require.Zero(s.t, s.copying.Intersect(slots))
 	s.copying = s.copying.Union(slots)
 	copied := makeHead(s.position, 0)
-	if peer == FromCheckpoint {
-		copied, s.loadedSlots = makeHead(s.checkpointPosition, 0), s.loadedSlots.Union(slots)
-	} else {
-		require.Equal(s.t, peerID, peer)
-	}
 	s.scheduleEvent(200, func() {
 		err := errors.New("the peer is down")
 		if !s.doCopiesFail {

@@ -5,13 +5,17 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/model/round"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// One catch-up pass serves the slots whose lag is within maxLagRatio of the least.
-// So a slot that is rebuilt from position 0 does not delay those that lack a few seconds.
-const maxLagRatio = 8
+const (
+	// A slot is dropped dropDelay after its assignment ends. A starting node may
+	// get an old committed view first, which must not cost it a slot that it owns.
+	dropDelay = 2 * time.Second
+	// One catch-up pass serves the slots whose lag is within maxLagRatio of the least.
+	// So a slot that is rebuilt from position 0 does not delay those that lack a few seconds.
+	maxLagRatio = 8
+)
 
 type slotTable struct {
 	// held includes assigned, and the slots that are about to be dropped.
@@ -20,7 +24,6 @@ type slotTable struct {
 	current cluster.SlotSet
 	// The heads are those that the held slots have once the host has performed all effects.
 	headTable
-	// Unassigned slots stay until dropTime. A starting node may get an old committed view first, which must not cost it a slot that it owns.
 	dropTime time.Duration
 }
 
@@ -42,7 +45,7 @@ func (m *Machine) assignSlots(now time.Duration) {
 		assigned = m.view.GetAssignedSlots(m.config.Self)
 	}
 	if assigned != m.slots.assigned || m.slots.dropTime == 0 {
-		m.slots.assigned, m.slots.dropTime = assigned, now+round.Retention
+		m.slots.assigned, m.slots.dropTime = assigned, now+dropDelay
 	}
 	for slot := range assigned.Subtract(m.slots.held).All() {
 		m.createSlot(slot)
@@ -114,7 +117,7 @@ func (m *Machine) handleDisagreement(now time.Duration, resolver cluster.NodeID,
 // planStreams distributes the held slots over the live stream, the catch-up stream and the copies.
 func (m *Machine) planStreams(now time.Duration) {
 	live, catchUp := &m.streams[protocol.LiveLane], &m.streams[protocol.CatchUpLane]
-	if m.startCheckpointLoad(now); !m.isStarted {
+	if !m.isStarted {
 		m.slots.current = cluster.SlotSet{}
 		m.stopStream(live)
 		m.stopStream(catchUp)
@@ -125,13 +128,13 @@ func (m *Machine) planStreams(now time.Duration) {
 	})
 	plan := m.slots.planFrom(m.slots.current, live.head)
 	plan.outcomeSlots = m.slots.assigned
-	m.runStream(now, live, plan)
+	m.runStream(now, protocol.LiveLane, plan)
 	behind := m.getIdleSlots().Subtract(m.slots.current)
 	if behind = behind.Subtract(m.startCopies(now, behind)); behind.IsEmpty() {
 		m.stopStream(catchUp)
 		return
 	}
-	m.runStream(now, catchUp, m.slots.planFrom(behind, m.chooseCatchUpStart(behind)))
+	m.runStream(now, protocol.CatchUpLane, m.slots.planFrom(behind, m.chooseCatchUpStart(behind)))
 }
 
 // chooseCatchUpStart returns the lowest head of the slots that are within maxLagRatio of the least lag.

@@ -9,12 +9,15 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/model/round"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// Rounds start intervalPerIndexer times the number of indexers apart, so the leader gets at most 4,000 a second.
-const intervalPerIndexer = 250 * time.Microsecond
+const (
+	// repeatInterval passes before an outstanding query goes to every voter.
+	repeatInterval = 50 * time.Millisecond
+	// Rounds start intervalPerIndexer times the number of indexers apart, so the leader gets at most 4,000 a second.
+	intervalPerIndexer = 250 * time.Microsecond
+)
 
 // Machine is not safe for concurrent use.
 type Machine struct {
@@ -78,7 +81,7 @@ func (m *Machine) Tick(now time.Duration) {
 	if m.leader == 0 {
 		recipients = view.ListVoters()
 	}
-	m.nextRepeat = now + round.HedgeDelay // an outstanding query then goes to every voter
+	m.nextRepeat = now + repeatInterval
 	for _, recipient := range recipients {
 		m.sender.Send(protocol.AddressOf(recipient), &protocol.QueryHead{Nonce: m.nonceBase + m.started})
 	}

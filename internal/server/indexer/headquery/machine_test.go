@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/model/round"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -36,12 +35,12 @@ func TestReadNeverJoinsTheQueryInFlight(t *testing.T) {
 	m.Tick(due)
 	require.Equal(t, recorder{2: firstResponse.Nonce + 1}, nonces)
 	m.Step(due, 2, firstResponse)
-	lastRound, position := m.GetResponse()
-	require.Equal(t, []uint64{firstRound, 7}, []uint64{lastRound, position})
+	round, position := m.GetResponse()
+	require.Equal(t, []uint64{firstRound, 7}, []uint64{round, position})
 
-	m.Tick(due + round.HedgeDelay)
+	m.Tick(due + repeatInterval)
 	m.Step(time.Second, 1, &protocol.HeadResponse{Nonce: nonces[1], Position: 9})
-	lastRound, position = m.GetResponse()
-	require.Equal(t, []uint64{secondRound, 9}, []uint64{lastRound, position})
+	round, position = m.GetResponse()
+	require.Equal(t, []uint64{secondRound, 9}, []uint64{round, position})
 	require.Greater(t, secondRound, firstRound)
 }

@@ -26,9 +26,9 @@ type directoryCursor struct {
 	first  atomic.Pointer[firstFile]
 }
 
-func (c *pathCaches) getDirectoryCursor(directory string) *directoryCursor {
+func (h *History) getDirectoryCursor(directory string) *directoryCursor {
 	created := &directoryCursor{permit: semaphore.NewWeighted(1)}
-	if existing, found, _ := c.directoryCursors.PeekOrAdd(directory, created); found {
+	if existing, found, _ := h.directoryCursors.PeekOrAdd(directory, created); found {
 		return existing
 	}
 	return created
@@ -36,18 +36,18 @@ func (c *pathCaches) getDirectoryCursor(directory string) *directoryCursor {
 
 // findFirstFile returns the version of the first file below directory that the query's change does not delete, or 0.
 func (h *History) findFirstFile(ctx context.Context, query *winnerQuery, directory string) (uint64, error) {
-	cursor := h.pathCaches.Load().getDirectoryCursor(directory)
+	cursor := h.getDirectoryCursor(directory)
 	if err := cursor.permit.Acquire(ctx, 1); err != nil {
 		return 0, err
 	}
 	defer cursor.permit.Release(1)
-	isFirst, position := true, h.selectTree(query)
-	for entry, err := range h.listFiles(ctx, position, directory, cursor.first.Load()) {
+	isFirst := true
+	for entry, err := range h.listFiles(ctx, query.position, directory, cursor.first.Load()) {
 		if err != nil {
 			return 0, err
 		}
 		if isFirst {
-			cursor.first.Store(&firstFile{position, entry.Version, entry.Path})
+			cursor.first.Store(&firstFile{query.position, entry.Version, entry.Path})
 		}
 		if isFirst = false; !query.deletedPaths[entry.Path] {
 			return entry.Version, nil
@@ -59,7 +59,7 @@ func (h *History) findFirstFile(ctx context.Context, query *winnerQuery, directo
 // listFiles yields the paths and versions below directory in byte order. Those
 // through known.path follow from the differences between known.position and position.
 func (h *History) listFiles(ctx context.Context, position uint64, directory string, known *firstFile) iter.Seq2[change.Entry, error] {
-	if known == nil || known.position < h.slots.GetRetention().Oldest {
+	if known == nil {
 		return h.slots.ListFiles(ctx, position, directory, "")
 	}
 	return func(yield func(change.Entry, error) bool) {

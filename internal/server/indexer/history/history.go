@@ -5,18 +5,14 @@ package history
 import (
 	"cmp"
 	"context"
-	"errors"
 	"iter"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
@@ -38,18 +34,12 @@ type Slots interface {
 	ResolvePosition(ctx context.Context, selector protocol.PositionSelector) (uint64, error)
 	// IsLagging reports whether the live feed is silent or far behind.
 	IsLagging() bool
-	// GetRetention returns that of the node's view. A resolver or another indexer may already have a later one.
-	GetRetention() *cluster.Retention
-	// GetCheckpointPosition returns that of the last committed checkpoint that the node knows.
-	GetCheckpointPosition() uint64
 }
 
 // Resolvers is implemented by resolverquery.Client.
 type Resolvers interface {
 	ReadBlocks(ctx context.Context, request *protocol.ReadBlocks) (*protocol.Blocks, error)
 	GetStatistics(ctx context.Context) (*protocol.Statistics, error)
-	ReadHead(ctx context.Context, position uint64) (*change.Head, error)
-	ReadAgents(ctx context.Context, through uint64, logs []protocol.LogID) ([]string, error)
 }
 
 // History is safe for concurrent use. Its methods call transport.Suspend by themselves.
@@ -58,36 +48,22 @@ type History struct {
 	slots     Slots
 	cache     blockCache
 	// winners holds the complete conflicts of changes with deferred winners, by the history hash after them.
-	winners                                                      *lru.Cache[change.Hash, []change.Conflict]
-	pathCaches                                                   atomic.Pointer[pathCaches]
-	fetchPermits, oldFetchPermits, oldWinnerPermits, scanPermits *semaphore.Weighted
+	winners                   *lru.Cache[change.Hash, []change.Conflict]
+	directoryCursors          *lru.Cache[string, *directoryCursor]
+	fetchPermits, scanPermits *semaphore.Weighted
 
 	headMutex   sync.Mutex
 	recentHeads []change.Head
-}
-
-// pathCaches is replaced as a whole, so that a search that has read a diverged history cannot leave its result in the new one.
-type pathCaches struct {
-	directoryCursors *lru.Cache[string, *directoryCursor]
-	scanResults      *lru.Cache[scanKey, scanResult]
-}
-
-func newPathCaches() *pathCaches {
-	var caches pathCaches
-	caches.directoryCursors, _ = lru.New[string, *directoryCursor](cachedDirectoryCount)
-	caches.scanResults, _ = lru.New[scanKey, scanResult](cachedDirectoryCount)
-	return &caches
 }
 
 // New returns the history of an indexer whose feed is at position 0.
 func New(resolvers Resolvers, slots Slots) *History {
 	h := &History{
 		resolvers: resolvers, slots: slots, fetchPermits: semaphore.NewWeighted(maxFetchCount), scanPermits: semaphore.NewWeighted(1),
-		oldFetchPermits: semaphore.NewWeighted(maxFetchCount), oldWinnerPermits: semaphore.NewWeighted(maxFetchCount),
 		recentHeads: make([]change.Head, 1),
 	}
 	h.winners, _ = lru.New[change.Hash, []change.Conflict](cachedOutcomeCount) // fails only for a size below 1
-	h.pathCaches.Store(newPathCaches())
+	h.directoryCursors, _ = lru.New[string, *directoryCursor](cachedDirectoryCount)
 	h.cache.removeAll()
 	return h
 }
@@ -104,27 +80,20 @@ func (h *History) Advance(head change.Head) {
 
 // ClearCaches is for a feed that has jumped, possibly from a diverged history to the right one.
 func (h *History) ClearCaches() {
-	h.pathCaches.Store(newPathCaches())
+	h.directoryCursors.Purge()
 	h.cache.removeAll()
 	h.headMutex.Lock()
 	defer h.headMutex.Unlock()
 	h.recentHeads = nil
 }
 
-// GetState returns the hashes at a published position. That before the oldest has them too, so that a history can be verified.
+// GetState returns the hashes at a published position.
 func (h *History) GetState(ctx context.Context, position uint64) (change.Head, error) {
-	if retention := h.slots.GetRetention(); position+1 < retention.Oldest {
-		if err := retention.CheckTree(position); err != nil {
-			return change.Head{}, err
-		}
-	}
 	if head, found := h.findRecentHead(position); found || position == 0 {
 		return head, nil
 	}
 	source, err := h.loadBlock(ctx, position)
-	if errors.Is(err, apierror.PositionExpired) {
-		return h.readRetainedHead(ctx, position)
-	} else if err != nil {
+	if err != nil {
 		return change.Head{}, err
 	}
 	return source.GetHead(position), nil

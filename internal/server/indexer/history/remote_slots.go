@@ -5,7 +5,6 @@ import (
 	"iter"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
 	"github.com/civet-labs/cutlog/internal/rpc/resolverquery"
@@ -56,15 +55,11 @@ func iterateSuspended[T any](ctx context.Context, elements iter.Seq2[T, error]) 
 }
 
 // slotsWithoutFeed implements Slots on a node that is not an indexer.
-type slotsWithoutFeed struct {
-	RemoteSlots
-	environment *node.Environment
-}
+type slotsWithoutFeed struct{ RemoteSlots }
 
 // NewWithoutSlots returns the history of a node that is not an indexer.
 func NewWithoutSlots(environment *node.Environment) *History {
-	slots := slotsWithoutFeed{RemoteSlots{indexquery.NewClient(environment.Dialer)}, environment}
-	return New(resolverquery.NewClient(environment.Dialer, nil), slots)
+	return New(resolverquery.NewClient(environment.Dialer, nil), slotsWithoutFeed{RemoteSlots{indexquery.NewClient(environment.Dialer)}})
 }
 
 // ResolvePosition implements Slots, by an indexer's feed.
@@ -75,13 +70,3 @@ func (s slotsWithoutFeed) ResolvePosition(ctx context.Context, selector protocol
 
 // IsLagging implements Slots.
 func (slotsWithoutFeed) IsLagging() bool { return false }
-
-// GetRetention implements Slots.
-func (s slotsWithoutFeed) GetRetention() *cluster.Retention {
-	return &s.environment.Views.Get().Retention
-}
-
-// GetCheckpointPosition implements Slots.
-func (s slotsWithoutFeed) GetCheckpointPosition() uint64 {
-	return s.environment.Archive.GetCheckpoint().Head.Position
-}

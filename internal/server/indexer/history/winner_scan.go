@@ -9,30 +9,15 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-const (
-	// scanStepLength positions are scanned in one turn. Scans take turns on one processor, so a short one never waits for a long one.
-	scanStepLength = 4096
-	// The result for a directory is kept only if its files take at most maxCachedResultBytes, at fileWriteBytes and the path for each.
-	maxCachedResultBytes, fileWriteBytes = 128 << 10, 64
-)
-
-// scanResult ends later scans for the same path at position. It has the last deletion of an absent path, or the files below a directory.
-type scanResult struct {
-	position, deletion uint64
-	files              map[string]fileWrite
-}
-
-type scanKey struct {
-	path        string
-	isDirectory bool
-}
+// scanStepLength positions are scanned in one turn. Scans take turns on one processor, so a short one never waits for a long one.
+const scanStepLength = 4096
 
 // winnerScan finds the winners of a query without the slots, by reading the history backwards.
 type winnerScan struct {
 	*winnerQuery
 	winners winnerPositions
-	// unfinished holds the absent paths whose deletion has not been seen, and the directories whose creation has not, with any earlier result.
-	unfinished map[scanKey]scanResult
+	// finished holds the absent paths whose deletion has been seen, and the directories whose creation has.
+	finished map[string]bool
 	// files holds the last write of each path below the directories.
 	files map[string]fileWrite
 }
@@ -43,79 +28,32 @@ type fileWrite struct {
 }
 
 func (h *History) scanForWinners(ctx context.Context, query *winnerQuery) (winnerPositions, error) {
-	caches := h.pathCaches.Load()
-	scan := winnerScan{query, winnerPositions{}, map[scanKey]scanResult{}, map[string]fileWrite{}}
-	for index, paths := range []map[string]bool{query.absentPaths, query.directories} {
-		for path := range paths {
-			key := scanKey{path, index == 1}
-			if scan.unfinished[key], _ = caches.scanResults.Get(key); scan.unfinished[key].position > query.position {
-				scan.unfinished[key] = scanResult{}
-			}
-		}
-	}
-	earlierResults := maps.Clone(scan.unfinished)
-	for through := query.position; scan.mergeResults(through); {
+	scan := winnerScan{query, winnerPositions{}, map[string]bool{}, map[string]fileWrite{}}
+	for through := query.position; through > 0 && len(scan.finished) < len(query.absentPaths)+len(query.directories); {
 		after := through - min(through, scanStepLength)
-		if oldest := h.slots.GetRetention().Oldest; after < oldest && oldest <= through {
-			after = oldest - 1 // only the slots have an earlier winner
-		}
-		for _, earlier := range scan.unfinished {
-			after = max(after, earlier.position)
-		}
 		if err := h.scanRange(ctx, &scan, protocol.ReadBlocks{From: after + 1, To: through}); err != nil {
 			return nil, err
 		}
 		through = after
 	}
-	filesBelow := map[string]map[string]fileWrite{}
+	firstFiles := map[string]*firstFile{}
 	for _, path := range slices.Sorted(maps.Keys(scan.files)) {
 		write := scan.files[path]
 		if !write.isPut {
 			continue
 		}
 		for directory := range scan.listDirectoriesAbove(path) {
-			if filesBelow[directory] == nil {
+			if firstFiles[directory] == nil {
 				// This result cancels the lookup in the slots, which would otherwise start again for each collision.
-				caches.getDirectoryCursor(directory).first.Store(&firstFile{query.position, write.position, path})
-				filesBelow[directory] = map[string]fileWrite{}
+				firstFiles[directory] = &firstFile{query.position, write.position, path}
+				h.getDirectoryCursor(directory).first.Store(firstFiles[directory])
 			}
-			if filesBelow[directory][path] = write; scan.winners[directory] == 0 && !query.deletedPaths[path] {
+			if scan.winners[directory] == 0 && !query.deletedPaths[path] {
 				scan.winners[directory] = write.position
 			}
 		}
 	}
-	// A result is replaced rarely, because concurrent queries come out of order, and cannot use that of a later position.
-	for key, earlier := range earlierResults {
-		if query.position >= earlier.position+scanStepLength && computeFileBytes(filesBelow[key.path]) <= maxCachedResultBytes {
-			caches.scanResults.Add(key, scanResult{query.position, scan.winners[key.path], filesBelow[key.path]})
-		}
-	}
 	return scan.winners, nil
-}
-
-func computeFileBytes(files map[string]fileWrite) (byteCount int) {
-	for path := range files {
-		byteCount += fileWriteBytes + len(path)
-	}
-	return byteCount
-}
-
-// mergeResults finishes the paths whose earlier result covers the positions through through. It reports whether others remain.
-func (s *winnerScan) mergeResults(through uint64) bool {
-	for key, earlier := range s.unfinished {
-		if earlier.position < through {
-			continue
-		}
-		if delete(s.unfinished, key); !key.isDirectory && earlier.deletion != 0 {
-			s.winners[key.path] = earlier.deletion
-		}
-		for path, write := range earlier.files {
-			if write.position > s.files[path].position {
-				s.files[path] = write
-			}
-		}
-	}
-	return len(s.unfinished) > 0
 }
 
 func (h *History) scanRange(ctx context.Context, scan *winnerScan, request protocol.ReadBlocks) error {
@@ -123,7 +61,7 @@ func (h *History) scanRange(ctx context.Context, scan *winnerScan, request proto
 		return err
 	}
 	defer h.scanPermits.Release(1)
-	for reader := (blockReader{history: h, remaining: request, isForWinners: true}); !reader.remaining.IsEmpty(); {
+	for reader := (blockReader{history: h, remaining: request}); !reader.remaining.IsEmpty(); {
 		source, err := reader.readBlock(ctx)
 		if err != nil {
 			return err
@@ -140,14 +78,13 @@ func (h *History) scanRange(ctx context.Context, scan *winnerScan, request proto
 // addRow does not depend on the order of the rows.
 func (s *winnerScan) addRow(row *protocol.SlotRow) {
 	if row.Kind == protocol.CreateDirectoryRow && s.directories[row.Key] {
-		delete(s.unfinished, scanKey{row.Key, true})
+		s.finished[row.Key] = true
 	}
 	if !row.WritesFile() {
 		return
 	}
 	if row.Kind == protocol.DeleteRow && s.absentPaths[row.Key] {
-		delete(s.unfinished, scanKey{row.Key, false})
-		s.winners[row.Key] = max(s.winners[row.Key], row.Position)
+		s.finished[row.Key], s.winners[row.Key] = true, max(s.winners[row.Key], row.Position)
 	}
 	for range s.listDirectoriesAbove(row.Key) {
 		if row.Position > s.files[row.Key].position {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,8 +17,10 @@ import (
 
 const (
 	cachedOutcomeCount = 16
-	// concurrentLookupCount winners of one change, or cursors of one query, are looked up in the slots at a time.
+	// concurrentLookupCount winners of one change are looked up in the slots at a time.
 	concurrentLookupCount = 16
+	// The slots have scanDelay to recover from an outage before a scan of the history starts too.
+	scanDelay = 250 * time.Millisecond
 )
 
 // winnerQuery asks for the winners that a resolver has deferred. They depend only on the history before the change, so they never vary.
@@ -61,16 +64,15 @@ func (h *History) ExpandChange(ctx context.Context, source *block.Block, positio
 		published.Conflicts = conflicts
 		return published, nil
 	}
-	query := newWinnerQuery(position, record)
 	winners, err := transport.RunSuspended(ctx, func(ctx context.Context) (winnerPositions, error) {
-		return lookUpOrScan(ctx, query, h.lookUpWinners, h.scanForWinners)
+		return h.findWinners(ctx, newWinnerQuery(position, record))
 	})
 	if err != nil {
-		return change.Published{}, convertWinnerError(position, err)
+		return change.Published{}, err
 	}
-	agents, err := h.readAgents(ctx, query, winners)
+	agents, err := h.readAgents(ctx, slices.Compact(slices.Sorted(maps.Values(winners))))
 	if err != nil {
-		return change.Published{}, convertWinnerError(position, err)
+		return change.Published{}, err
 	}
 	for index := range published.Conflicts {
 		if conflict := &published.Conflicts[index]; record.Conflicts[index].Deferred {
@@ -81,15 +83,8 @@ func (h *History) ExpandChange(ctx context.Context, source *block.Block, positio
 	return published, nil
 }
 
-func (h *History) readAgents(ctx context.Context, query *winnerQuery, winners winnerPositions) (map[uint64]string, error) {
-	agents, err := h.readCollectedAgents(ctx, query, winners)
-	if err != nil {
-		return nil, err
-	}
-	positions := slices.Compact(slices.Sorted(maps.Values(winners)))
-	positions = slices.DeleteFunc(positions, func(position uint64) bool { return agents[position] != "" })
-	blocks := h.openPositions(positions)
-	blocks.isForWinners = true
+func (h *History) readAgents(ctx context.Context, positions []uint64) (map[uint64]string, error) {
+	agents, blocks := map[uint64]string{}, h.openPositions(positions)
 	for _, position := range positions {
 		source, err := blocks.seekPosition(ctx, position)
 		if err != nil {
@@ -98,6 +93,40 @@ func (h *History) readAgents(ctx context.Context, query *winnerQuery, winners wi
 		agents[position] = source.GetRecord(position).Agent
 	}
 	return agents, nil
+}
+
+// findWinners takes the result of the slots or of a scan, whichever is first. The scan keeps outcomes independent of any group of indexers.
+// It loads the resolvers, so it does not start for slots that are merely late.
+func (h *History) findWinners(ctx context.Context, query *winnerQuery) (winnerPositions, error) {
+	type result struct {
+		winners winnerPositions
+		err     error
+	}
+	results := make(chan result, 2)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	scanTime := time.Now().Add(scanDelay)
+	startScan := sync.OnceFunc(func() {
+		go func() {
+			select {
+			case <-time.After(time.Until(scanTime)):
+				winners, err := h.scanForWinners(ctx, query)
+				results <- result{winners, err}
+			case <-ctx.Done():
+				results <- result{nil, ctx.Err()}
+			}
+		}()
+	})
+	go func() {
+		winners, err := h.lookUpWinners(transport.WithOutageHandler(ctx, startScan), query)
+		results <- result{winners, err}
+	}()
+	first := <-results
+	if first.err != nil && ctx.Err() == nil {
+		startScan()
+		first = <-results
+	}
+	return first.winners, first.err
 }
 
 func (h *History) lookUpWinners(ctx context.Context, query *winnerQuery) (winnerPositions, error) {
@@ -128,7 +157,7 @@ func (h *History) lookUpWinners(ctx context.Context, query *winnerQuery) (winner
 
 func (h *History) findLastDeletion(ctx context.Context, query *winnerQuery, path string) (uint64, error) {
 	remaining := protocol.PositionQuery{Path: path, OnlyDeletions: true, From: 1, To: query.position, NewestFirst: true, Limit: 1}
-	for remaining.WinnerOf = query.position + 1; remaining.To > 0; {
+	for remaining.To > 0 {
 		page, err := h.slots.ListPositions(ctx, remaining)
 		if err != nil {
 			return 0, err

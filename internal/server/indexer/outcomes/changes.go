@@ -3,6 +3,7 @@ package outcomes
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
@@ -10,8 +11,11 @@ import (
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
-// maxChangeQueryCount bounds the queries in progress. The sender repeats one that is dropped.
-const maxChangeQueryCount = 1 << 15
+const (
+	// maxChangeQueryCount bounds the queries in progress. The sender repeats one that is dropped.
+	maxChangeQueryCount = 1 << 15
+	changeQueryTimeout  = 30 * time.Second
+)
 
 // FindChange is the handler of a ChangeQuery. Its NotFound is linearizable, and so needs a sequencer leader.
 func (s *Service) FindChange(ctx context.Context, query *protocol.ChangeQuery) (*change.Published, error) {
@@ -37,11 +41,7 @@ func (s *Service) findPublished(ctx context.Context, agent string, sequence, min
 	if position == 0 {
 		return nil, apierror.New(apierror.NotFound, "change %d of agent %s is not published", sequence, agent)
 	}
-	published, err := s.history.GetChange(ctx, position)
-	if errors.Is(err, apierror.PositionExpired) {
-		return nil, protocol.NewSequenceExpiredError(agent, sequence)
-	}
-	return published, err
+	return s.history.GetChange(ctx, position)
 }
 
 // findPosition returns 0 for a change that is not published. It needs another group only for one that no resolver remembers.
@@ -67,9 +67,6 @@ func (s *Service) findPosition(ctx context.Context, cursor protocol.ReceiptCurso
 	if err != nil || len(receipts) == 0 {
 		return 0, err
 	}
-	if receipts[0].Status == protocol.StatusExpired {
-		return 0, protocol.NewSequenceExpiredError(cursor.Agent, cursor.Next)
-	}
 	return receipts[0].Position, nil
 }
 
@@ -81,13 +78,11 @@ func (s *Service) HandleQueryChange(from protocol.Address, query *protocol.Query
 	}
 	go func() {
 		defer s.queryPermits.Release(1)
-		ctx, cancel := context.WithTimeout(s.lifetime, transport.PageTimeout)
+		ctx, cancel := context.WithTimeout(s.lifetime, changeQueryTimeout)
 		defer cancel()
 		switch published, err := s.findPublished(ctx, query.Agent, query.Sequence, 0); {
 		case err == nil:
 			s.sender.Send(from, protocol.NewChangeState(query.Nonce, published.Outcome, &published.Header, published.Segment))
-		case errors.Is(err, apierror.SequenceExpired):
-			s.sender.Send(from, &protocol.ChangeState{Nonce: query.Nonce, IsExpired: true})
 		case errors.Is(err, apierror.NotFound) && !s.slots.IsLagging():
 			s.sender.Send(from, &protocol.ChangeState{Nonce: query.Nonce})
 		}

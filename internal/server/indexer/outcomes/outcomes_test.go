@@ -25,9 +25,9 @@ import (
 	"github.com/civet-labs/cutlog/internal/testutil/resolvertest"
 )
 
-func newService(t *testing.T, source *resolvertest.History, send resolvertest.SenderFunc) *Service {
+func newService(source *resolvertest.History, send resolvertest.SenderFunc) *Service {
 	environment := &node.Environment{Sender: send, Logger: slog.New(slog.DiscardHandler)}
-	return New(t.Context(), environment, source, source, history.New(source, source))
+	return New(environment, source, source, history.New(source, source))
 }
 
 func makeFeed(t *testing.T, source *resolvertest.History, blockIndex int, slots cluster.SlotSet) (*protocol.Feed, cluster.SlotSet) {
@@ -64,7 +64,7 @@ func TestEveryOutcomeIsSentOnceAndInOrder(t *testing.T) {
 		random, source := rand.New(rand.NewPCG(seed, 1)), sources[seed%uint64(len(sources))]
 		var next [clientCount][logCount]uint64
 		var lookups []*delivery.Lookup
-		s := newService(t, source, func(to protocol.Address, message protocol.Message) bool {
+		s := newService(source, func(to protocol.Address, message protocol.Message) bool {
 			if random.IntN(4) == 0 {
 				return false
 			}
@@ -141,11 +141,11 @@ func TestEveryOutcomeIsSentOnceAndInOrder(t *testing.T) {
 // startService runs a service whose feed starts after the blocks that source has so far.
 func startService(t *testing.T, source *resolvertest.History) (*Service, chan protocol.Message) {
 	sent := make(chan protocol.Message, 100)
-	s := newService(t, source, func(_ protocol.Address, message protocol.Message) bool {
+	s := newService(source, func(_ protocol.Address, message protocol.Message) bool {
 		sent <- message
 		return true
 	})
-	go node.RunPeriodically(t.Context(), 20*time.Millisecond, s.Tick)
+	go func() { _ = s.Run(t.Context()) }() // it never fails
 	s.Reset(uint64(len(source.Changes)))
 	return s, sent
 }

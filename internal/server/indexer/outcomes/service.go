@@ -27,8 +27,9 @@ type Service struct {
 	resolvers Resolvers
 	slots     history.Slots
 	history   *history.History
-	// lifetime ends the lookups.
+	// lifetime ends when Run returns.
 	lifetime     context.Context
+	stop         context.CancelFunc
 	queryPermits *semaphore.Weighted
 
 	mutex   sync.Mutex
@@ -36,24 +37,27 @@ type Service struct {
 }
 
 // New returns a service that sends nothing before the first Reset.
-func New(
-	lifetime context.Context, environment *node.Environment, resolvers Resolvers, slots history.Slots, source *history.History,
-) *Service {
+func New(environment *node.Environment, resolvers Resolvers, slots history.Slots, source *history.History) *Service {
 	s := &Service{
 		sender: environment.Sender, logger: environment.Logger, resolvers: resolvers, slots: slots, history: source,
-		lifetime: lifetime, queryPermits: semaphore.NewWeighted(maxChangeQueryCount),
+		queryPermits: semaphore.NewWeighted(maxChangeQueryCount),
 	}
+	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.machine = delivery.NewMachine(delivery.Config{
 		Sender: environment.Sender, StartLookup: func(lookup *delivery.Lookup) { go s.runLookup(lookup) },
 	})
 	return s
 }
 
-// Tick retries after a full connection or a failed lookup.
-func (s *Service) Tick() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.machine.Tick()
+// Run works until ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	defer s.stop()
+	node.RunPeriodically(ctx, delivery.TickInterval, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.machine.Tick()
+	})
+	return nil
 }
 
 // HandleWatch starts, moves and stops a client's subscriptions.

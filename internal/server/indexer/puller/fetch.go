@@ -1,7 +1,6 @@
 package puller
 
 import (
-	"cmp"
 	"context"
 	"errors"
 
@@ -17,14 +16,8 @@ import (
 const maxParallelChainCount = 4
 
 // Fetch reads the content of puts from the log servers at once, offers it to the store, and returns it in the same order.
-// With logquery.ErrTrimmed, the other puts are still offered.
 func (p *Puller) Fetch(ctx context.Context, puts []change.Entry) ([]content.Part, error) {
 	return p.fetchParts(ctx, puts, p.store.OfferContent)
-}
-
-// FetchUncached is Fetch without the offer.
-func (p *Puller) FetchUncached(ctx context.Context, puts []change.Entry) ([]content.Part, error) {
-	return p.fetchParts(ctx, puts, func(string, uint64, content.Part) {})
 }
 
 func (p *Puller) fetchParts(ctx context.Context, puts []change.Entry, addPart func(string, uint64, content.Part)) ([]content.Part, error) {
@@ -33,16 +26,13 @@ func (p *Puller) fetchParts(ctx context.Context, puts []change.Entry, addPart fu
 		locators[index] = puts[index].Locator
 	}
 	parts, err := p.readParts(ctx, locators)
-	if err != nil && !errors.Is(err, logquery.ErrTrimmed) {
+	if err != nil {
 		return nil, err
 	}
 	var chains errgroup.Group
 	chains.SetLimit(maxParallelChainCount)
-	for index := range parts {
+	for index := range puts {
 		put, part := &puts[index], &parts[index]
-		if err != nil && part.Data == nil {
-			continue
-		}
 		if part.Encoding != change.EncodingDelta {
 			addPart(put.Path, put.Version, *part)
 			continue
@@ -56,7 +46,7 @@ func (p *Puller) fetchParts(ctx context.Context, puts []change.Entry, addPart fu
 			return err
 		})
 	}
-	return parts, cmp.Or(chains.Wait(), err)
+	return parts, chains.Wait()
 }
 
 func (p *Puller) readParts(ctx context.Context, locators []change.Locator) ([]content.Part, error) {

@@ -6,7 +6,6 @@ package puller
 
 import (
 	"context"
-	"errors"
 	"math"
 	"sync"
 	"time"
@@ -17,7 +16,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/rpc/logquery"
 	"github.com/civet-labs/cutlog/internal/rpc/retry"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
@@ -184,10 +182,8 @@ func (p *Puller) fetchBatch(batch []change.Entry, byteCount int64) error {
 	defer p.bytesInFlight.Release(byteCount)
 	ctx, cancel := context.WithTimeout(p.lifetime, transport.PageTimeout)
 	defer cancel()
-	if _, err := p.fetchParts(ctx, batch, p.store.AddContent); !errors.Is(err, logquery.ErrTrimmed) {
-		return err
-	}
-	return nil // a read finds the trimmed puts in the archive
+	_, err := p.fetchParts(ctx, batch, p.store.AddContent)
+	return err
 }
 
 func (p *Puller) finishBatch(queue *shardQueue, batch []change.Entry, err error) {

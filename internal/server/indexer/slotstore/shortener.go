@@ -19,7 +19,8 @@ const (
 	maxQueuedChainCount = 16 << 10
 	// maxCountedPathCount takes about 35 MB. A chain whose count is lost is counted anew, and a read may find it too long.
 	maxCountedPathCount = 1 << 19
-	// Content arrives out of order from different shards, so a chain with a gap is tried again after each pollInterval.
+	// Content arrives out of order from different shards, so a chain with a gap is tried again.
+	chainRetryInterval = 250 * time.Millisecond
 	maxChainRetryCount = 8
 )
 
@@ -120,7 +121,7 @@ func (s *shortener) reportLongChain(entry *change.Entry, hasMissingParts bool) {
 }
 
 func (s *shortener) run(ctx context.Context) {
-	ticker := time.NewTicker(pollInterval)
+	ticker := time.NewTicker(chainRetryInterval)
 	defer ticker.Stop()
 	pacer := newPacer(ctx, func() bool { return len(s.requests) < maxQueuedChainCount/16 })
 	for pacer.addWork(clockIntervalBytes) == nil {

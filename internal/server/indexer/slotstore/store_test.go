@@ -62,9 +62,7 @@ func runRandomOperation(h *harness) {
 		h.disk.failWrite.Store(nil)
 	case choice < 94:
 		crashDuringBackgroundWork(h)
-		if err := h.checkQueries(); h.archiveTracker == nil || !errors.Is(err, ErrNeedsArchive) {
-			require.NoError(h.t, err)
-		}
+		require.NoError(h.t, h.checkQueries())
 		h.appendThrough(head, 90)
 	case choice < 95:
 		h.close()

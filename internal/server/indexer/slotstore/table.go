@@ -16,7 +16,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/civet-labs/cutlog/internal/model/checkpoint"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 )
 
@@ -30,10 +29,6 @@ var filterKey = []byte{0xff}
 type table struct {
 	tableMetadata
 	directory *directory
-	// archived is zero for a local table.
-	archived checkpoint.File
-	// generation is that of its checkpoint.Entry.
-	generation uint64
 	// referenceCount counts table sets and manifests. Store.mutex guards it.
 	referenceCount int
 	// manifestNumber is that of the last manifest that names the table, or 0. Store.manifestMutex guards it.
@@ -57,8 +52,6 @@ func (t *table) getRange() positionRange { return t.positionRange }
 
 func (t *table) getSlots() *cluster.SlotSet { return &t.Slots }
 
-func (t *table) isArchived() bool { return t != nil && t.archived.Size > 0 }
-
 // setNumber assigns to a field whose type Pebble does not export.
 func setNumber[T ~uint64](field *T, number uint64) { *field = T(number) }
 
@@ -71,29 +64,15 @@ func (t *table) makeReaderOptions() sstable.ReaderOptions {
 	return options
 }
 
-func (t *table) loadReader(q *query) (*tableReader, error) {
+func (t *table) loadReader() (*tableReader, error) {
 	if reader := t.reader.Load(); reader != nil {
 		return reader, nil
 	}
-	if t.isArchived() {
-		if q.err != nil {
-			return nil, q.err // each further request could wait for its timeout
-		}
-		return t.directory.archiveCache.loadReader(q.ctx, q.archive.store, t)
-	}
-	reader, err := t.openReader(context.Background(), tableReadable{t})
-	if err == nil {
-		t.reader.Store(reader)
-	}
-	return reader, err
-}
-
-func (t *table) openReader(ctx context.Context, readable objstorage.Readable) (*tableReader, error) {
-	reader, err := sstable.NewReader(ctx, readable, t.makeReaderOptions())
+	reader, err := sstable.NewReader(context.Background(), tableReadable{t}, t.makeReaderOptions())
 	if err != nil {
 		return nil, err
 	}
-	iterator, err := reader.NewPointIter(ctx, sstable.IterOptions{})
+	iterator, err := reader.NewPointIter(context.Background(), sstable.IterOptions{})
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +81,9 @@ func (t *table) openReader(ctx context.Context, readable objstorage.Readable) (*
 	if pair == nil {
 		return nil, cmp.Or(iterator.Error(), errors.New("the table has no filter"))
 	}
-	return &tableReader{reader, bytes.Clone(pair.InPlaceValue())}, nil
+	loaded := &tableReader{reader, bytes.Clone(pair.InPlaceValue())}
+	t.reader.Store(loaded)
+	return loaded, nil
 }
 
 // ReadAt implements io.ReaderAt.
@@ -155,7 +136,7 @@ func (r tableReadable) NewReadHandle(objstorage.ReadBeforeSize) objstorage.ReadH
 }
 
 func (t *table) mayContain(q *query, element []byte) bool {
-	reader, err := t.loadReader(q)
+	reader, err := t.loadReader()
 	if err != nil {
 		q.reportError(t, err)
 		return false
@@ -188,17 +169,13 @@ type tableCursor struct {
 
 func (c *tableCursor) seek(name []byte, position uint64) *record {
 	if c.iterator == nil {
-		reader, err := c.table.loadReader(c.query)
+		reader, err := c.table.loadReader()
 		if err != nil {
 			return c.stop(err)
 		}
 		options := sstable.IterOptions{Upper: filterKey}
 		options.Env.Block.BufferPool = c.query.selectBufferPool(c.table)
-		ctx := context.Background() // any error of a local table counts as damage
-		if c.table.isArchived() {
-			ctx = c.query.ctx
-		}
-		iterator, err := reader.NewPointIter(ctx, options)
+		iterator, err := reader.NewPointIter(context.Background(), options)
 		if err != nil {
 			return c.stop(err)
 		}

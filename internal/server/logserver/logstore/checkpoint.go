@@ -7,10 +7,8 @@ import (
 	"io/fs"
 	"slices"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"golang.org/x/time/rate"
 
 	"github.com/civet-labs/cutlog/internal/platform/disk"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
@@ -25,17 +23,11 @@ func (s *Store) queueCheckpoint(table *fileTable) {
 
 // runCheckpoints is the only writer of the index.
 func (s *Store) runCheckpoints(ctx context.Context) (err error) {
-	trimLog := rate.Sometimes{Interval: time.Minute}
 	for err == nil {
 		select {
 		case <-s.checkpointReady:
 			if !s.diskFull.Load() {
 				err = s.writeCheckpoints()
-			}
-		case <-s.trimReady:
-			// A failure keeps data, and the next CheckDiskFull repeats the work.
-			if err := s.applyFloors(ctx); err != nil && ctx.Err() == nil {
-				trimLog.Do(func() { s.options.Logger.Warn("cannot trim the log", "error", err) })
 			}
 		case <-s.indexDamaged:
 			err = s.rebuildIndex(ctx)
@@ -85,10 +77,6 @@ func (s *Store) indexFile(table *fileTable) error {
 		} else if err == nil && info.Size() == 0 {
 			return s.options.FS.Remove(path)
 		}
-	}
-	// A rewritten file still has the rows of its earlier version.
-	if err := s.index.removeFile(table.file.number, s.GetFloors()); err != nil {
-		return err
 	}
 	if err := s.index.addFile(table); err != nil {
 		return err
@@ -146,7 +134,7 @@ func (s *Store) rebuildIndex(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return nil //nolint:nilerr // the next start indexes the remaining files
 		}
-		if file.length.Load() == 0 || slices.ContainsFunc(tables, file.hasTable) {
+		if file.length.Load() == 0 || slices.ContainsFunc(tables, func(table *fileTable) bool { return table.file == file }) {
 			continue
 		}
 		table, err := s.recoverFile(file)

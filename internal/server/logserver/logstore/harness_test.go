@@ -165,7 +165,7 @@ func flipBit(t testing.TB, fs vfs.FS, path string, offset int64) {
 func (s *testStore) locateEntry(entry Entry) (string, extent) {
 	reader := s.NewReader()
 	defer reader.Close()
-	found, err := reader.locateRecord(entry.Segment, entry.Record.Sequence)
+	found, err := reader.locateRecord(recordID{entry.Segment, entry.Record.Sequence})
 	require.NoError(s.t, err)
 	return s.getFilePath(found.file.fileID), found.extent
 }

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -19,7 +21,6 @@ import (
 
 // The index is a Pebble database with these rows. Key integers are big-endian.
 //
-//	'e' file                      -> the fileSummary
 //	'f' file                      -> salt (4), length (4): the file is indexed
 //	'r' segment, bucket, ^file    -> for each record: sequence % bucketSize (1), offset (4), length (varint)
 //	's' segment                   -> the SequenceSet that the indexed files hold
@@ -27,7 +28,6 @@ import (
 //
 // The file number is inverted so that a repaired record's newest copy comes first.
 const (
-	summaryRowTag  = 'e'
 	fileRowTag     = 'f'
 	recordRowTag   = 'r'
 	segmentRowTag  = 's'
@@ -145,10 +145,7 @@ func (x *index) addFile(table *fileTable) error {
 	defer batch.Close()
 	setRow := func(key, value []byte) { _ = batch.Set(key, value, nil) } // only an indexed batch can fail
 	var key, value []byte
-	summary := table.buildSummary()
-	setRow(makeFileKey(summaryRowTag, table.file.number), codec.Append(nil, &summary))
-	for _, interval := range summary {
-		segment := interval.segment
+	for _, segment := range slices.Sorted(maps.Keys(table.segments)) {
 		held, err := readSequences(iterator, segment)
 		if err != nil {
 			return err
@@ -162,7 +159,7 @@ func (x *index) addFile(table *fileTable) error {
 		}
 	}
 	value = bigEndian.AppendUint32(bigEndian.AppendUint32(value[:0], table.file.salt), uint32(table.file.length.Load()))
-	setRow(makeFileKey(fileRowTag, table.file.number), value)
+	setRow(bigEndian.AppendUint32([]byte{fileRowTag}, table.file.number), value)
 	setRow([]byte{versionRowTag}, []byte{formatVersion})
 	return batch.Commit(pebble.NoSync)
 }

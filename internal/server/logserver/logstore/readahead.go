@@ -30,7 +30,7 @@ func (r *Reader) PrefetchIfCold(locators []change.Locator) int {
 
 // prefetchBody leaves errors to the read that follows.
 func (r *Reader) prefetchBody(locator *change.Locator) {
-	found, err := r.locateRecord(locator.Segment, locator.Sequence)
+	found, err := r.locateThroughCache(recordID{locator.Segment, locator.Sequence})
 	if err != nil || found.length > maxPrefetchBytes {
 		return
 	}

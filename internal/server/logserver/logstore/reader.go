@@ -17,6 +17,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
+var errStaleLocation = errors.New("the record is unreadable at its cached location")
+
 // Reader reads at least the records that were flushed before it was made. Every
 // read checks checksums, and reports damage to the Listener. A Reader is for one
 // goroutine and a short time; reads in key order are fastest.
@@ -36,6 +38,7 @@ type Reader struct {
 	offset       int64
 	payload      []byte
 	payloadStart int64
+	isCached     bool // its location came from the cache
 	buffer       []byte
 }
 
@@ -69,9 +72,6 @@ func (r *Reader) releaseEntry() {
 	r.input, r.payload, r.payloadStart = nil, nil, 0
 }
 
-// GetFloors implements RecordReader.
-func (r *Reader) GetFloors() *Floors { return r.store.GetFloors() }
-
 // ListSequences returns the sequences that the store holds of segment, some of which may be damaged.
 func (r *Reader) ListSequences(segment protocol.SegmentID) (SequenceSet, error) {
 	if r.iterator == nil || r.indexIncomplete {
@@ -86,7 +86,7 @@ func (r *Reader) ListSequences(segment protocol.SegmentID) (SequenceSet, error) 
 
 // ReadRecord returns a record in new memory.
 func (r *Reader) ReadRecord(segment protocol.SegmentID, sequence uint64) (protocol.Record, error) {
-	if err := r.seekRecord(segment, sequence); err != nil {
+	if err := r.seekRecord(recordID{segment, sequence}, r.locateRecord); err != nil {
 		return protocol.Record{}, err
 	}
 	payload, err := r.readPayload(0, r.prefix.getPayloadLength())
@@ -104,7 +104,7 @@ func (r *Reader) ReadRecord(segment protocol.SegmentID, sequence uint64) (protoc
 
 // ReadHeader returns a record's change header in new memory.
 func (r *Reader) ReadHeader(segment protocol.SegmentID, sequence uint64) ([]byte, error) {
-	if err := r.seekRecord(segment, sequence); err != nil {
+	if err := r.seekRecord(recordID{segment, sequence}, r.locateRecord); err != nil {
 		return nil, err
 	}
 	header, err := r.readPayload(0, int64(r.prefix.headerLength))
@@ -113,7 +113,7 @@ func (r *Reader) ReadHeader(segment protocol.SegmentID, sequence uint64) ([]byte
 
 // ReadLink returns the running hashes before and after a record.
 func (r *Reader) ReadLink(segment protocol.SegmentID, sequence uint64) (protocol.Link, error) {
-	if err := r.seekRecord(segment, sequence); err != nil {
+	if err := r.seekRecord(recordID{segment, sequence}, r.locateRecord); err != nil {
 		return protocol.Link{}, err
 	}
 	return r.prefix.link, nil
@@ -121,7 +121,16 @@ func (r *Reader) ReadLink(segment protocol.SegmentID, sequence uint64) (protocol
 
 // ReadBody returns the bytes that locator addresses. They are valid until the next call.
 func (r *Reader) ReadBody(locator change.Locator) ([]byte, error) {
-	if err := r.seekRecord(locator.Segment, locator.Sequence); err != nil {
+	data, err := r.readBodyRange(&locator)
+	if errors.Is(err, errStaleLocation) {
+		r.store.locations.setLocation(cachedLocation{id: recordID{locator.Segment, locator.Sequence}})
+		return r.readBodyRange(&locator)
+	}
+	return data, err
+}
+
+func (r *Reader) readBodyRange(locator *change.Locator) ([]byte, error) {
+	if err := r.seekRecord(recordID{locator.Segment, locator.Sequence}, r.locateThroughCache); err != nil {
 		return nil, err
 	}
 	if !r.prefix.link.Hash.Matches(locator.RecordHash) {
@@ -137,31 +146,46 @@ func (r *Reader) ReadBody(locator change.Locator) ([]byte, error) {
 type recordLocation struct {
 	file *logFile
 	extent
+	isCached bool
+}
+
+// locateThroughCache may return a copy that a repair has replaced.
+func (r *Reader) locateThroughCache(id recordID) (recordLocation, error) {
+	if cached, isCached := r.store.locations.findLocation(id); isCached {
+		if file := findFile(r.files, cached.fileNumber); file != nil {
+			return recordLocation{file, cached.extent, true}, nil
+		}
+	}
+	found, err := r.locateRecord(id)
+	if err == nil {
+		r.store.locations.setLocation(cachedLocation{id, found.file.number, found.extent})
+	}
+	return found, err
 }
 
 // locateRecord returns the copy in the highest file.
-func (r *Reader) locateRecord(segment protocol.SegmentID, sequence uint64) (recordLocation, error) {
+func (r *Reader) locateRecord(id recordID) (recordLocation, error) {
 	for _, table := range slices.Backward(r.tables) {
-		found, held := table.findRecord(segment, sequence)
+		found, held := table.findRecord(id.segment, id.sequence)
 		if !held {
 			continue
 		}
 		// The other appender's file may be higher, and yet be indexed first.
 		if table.file.number < r.store.lastReplacingFile.Load() {
-			if indexed, err := r.locateInIndex(segment, sequence); err == nil && indexed.file.number > table.file.number {
+			if indexed, err := r.locateInIndex(id); err == nil && indexed.file.number > table.file.number {
 				return indexed, nil
 			}
 		}
 		return recordLocation{file: table.file, extent: found}, nil
 	}
-	return r.locateInIndex(segment, sequence)
+	return r.locateInIndex(id)
 }
 
-func (r *Reader) locateInIndex(segment protocol.SegmentID, sequence uint64) (recordLocation, error) {
+func (r *Reader) locateInIndex(id recordID) (recordLocation, error) {
 	if r.iterator == nil {
 		return recordLocation{}, ErrIndexUnavailable
 	}
-	number, found, err := findRecord(r.iterator, segment, sequence)
+	number, found, err := findRecord(r.iterator, id.segment, id.sequence)
 	if file := findFile(r.files, number); file != nil || err != nil {
 		return recordLocation{file: file, extent: found}, err
 	}
@@ -178,18 +202,17 @@ func (r *Reader) openFile(file *logFile) (*sharedFile, error) {
 }
 
 // seekRecord makes a record the current entry. An entry without a block table is read whole.
-func (r *Reader) seekRecord(segment protocol.SegmentID, sequence uint64) error {
+func (r *Reader) seekRecord(id recordID, locate func(recordID) (recordLocation, error)) error {
+	segment, sequence := id.segment, id.sequence
 	if r.input != nil && r.prefix.segment == segment && r.prefix.sequence == sequence {
 		return nil
 	}
 	r.releaseEntry()
-	found, err := r.locateRecord(segment, sequence)
-	if floors := r.GetFloors(); err != nil && floors.Checkpoint != 0 && floors.CoversRecord(segment, sequence) {
-		return ErrTrimmed
-	} else if err != nil {
+	found, err := locate(id)
+	if err != nil {
 		return err
 	}
-	r.prefix, r.offset = entryPrefix{segment: segment, sequence: sequence}, int64(found.offset)
+	r.prefix, r.offset, r.isCached = entryPrefix{segment: segment, sequence: sequence}, int64(found.offset), found.isCached
 	if r.input, err = r.openFile(found.file); err != nil {
 		return r.failRead(err)
 	}
@@ -248,14 +271,14 @@ func (r *Reader) readPayload(start, length int64) ([]byte, error) {
 
 // failRead abandons the current entry, and reports it if err shows that its stored copy is lost.
 func (r *Reader) failRead(err error) error {
-	r.releaseEntry()
+	if r.releaseEntry(); r.isCached {
+		return errStaleLocation
+	}
 	segment, sequence := r.prefix.segment, r.prefix.sequence
 	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
 		err = errors.Join(ErrDamaged, err)
 	}
-	if r.GetFloors().CoversRecord(segment, sequence) {
-		err = ErrTrimmed // nobody repairs it
-	} else if errors.Is(err, ErrDamaged) {
+	if errors.Is(err, ErrDamaged) {
 		r.store.options.Listener.HandleDamage(protocol.SegmentRange{Segment: segment, First: sequence, Last: sequence})
 	}
 	return fmt.Errorf("read record %d of segment %d: %w", sequence, segment, err)

@@ -12,7 +12,7 @@ import (
 
 // recoverFiles opens the index and scans the files that it does not cover.
 func (s *Store) recoverFiles() error {
-	if err := errors.Join(s.loadFileList(), s.loadFloors()); err != nil {
+	if err := s.loadFileList(); err != nil {
 		return err
 	}
 	indexedLengths, err := s.loadIndex()
@@ -21,7 +21,7 @@ func (s *Store) recoverFiles() error {
 		return err
 	} else if err != nil {
 		s.options.Logger.Warn("rebuilding the record index from the log files", "error", err)
-		indexedLengths, s.deletedFiles = nil, nil
+		indexedLengths = nil
 		if err := s.resetIndex(); err != nil {
 			return err
 		}
@@ -81,12 +81,12 @@ func (s *Store) loadFileList() error {
 		if findFile(s.files, id.number) != nil {
 			return fmt.Errorf("two log files have the number %d, so the directory mixes two copies of the store", id.number)
 		}
-		s.files, s.lastFileNumber = append(s.files, &logFile{fileID: id}), id.number
+		s.files = append(s.files, &logFile{fileID: id})
 	}
 	return err
 }
 
-// loadIndex opens the index, and checks that every file that it covers is still there, or was trimmed.
+// loadIndex opens the index, and checks that every file that it covers is still there.
 func (s *Store) loadIndex() (map[fileID]int64, error) {
 	if err := s.reopenIndex(); err != nil {
 		return nil, err
@@ -97,10 +97,6 @@ func (s *Store) loadIndex() (map[fileID]int64, error) {
 	}
 	for id, length := range lengths {
 		info, err := s.options.FS.Stat(s.getFilePath(id))
-		if errors.Is(err, os.ErrNotExist) && s.wasTrimmed(id.number) {
-			s.deletedFiles, s.lastFileNumber = append(s.deletedFiles, id.number), max(s.lastFileNumber, id.number)
-			continue
-		}
 		if err != nil {
 			return nil, err
 		}
@@ -109,11 +105,6 @@ func (s *Store) loadIndex() (map[fileID]int64, error) {
 		}
 	}
 	return lengths, nil
-}
-
-func (s *Store) wasTrimmed(fileNumber uint32) bool {
-	summary, err := s.index.readSummary(fileNumber)
-	return err == nil && summary.isCoveredBy(s.GetFloors()) && findFile(s.files, fileNumber) == nil
 }
 
 // recoverFile scans a file that no appender is writing.

@@ -62,7 +62,7 @@ func (s *Store) runScrub(ctx context.Context) error {
 			if ctx.Err() != nil {
 				return nil //nolint:nilerr // the end of ctx is a graceful stop
 			}
-			if current, _ := s.listFiles(); len(gaps) > 0 && slices.Contains(current, files[index]) {
+			if len(gaps) > 0 {
 				// An open descriptor would still read a file that was deleted or replaced.
 				s.descriptors.dropFile(files[index].fileID)
 				s.verifyRecords(files[index], gaps)
@@ -105,7 +105,7 @@ func (s *Store) verifyRecords(file *logFile, gaps []extent) {
 	}
 	reader := s.NewReader()
 	defer reader.Close()
-	if index := slices.IndexFunc(reader.tables, file.hasTable); index >= 0 {
+	if index := slices.IndexFunc(reader.tables, func(table *fileTable) bool { return table.file == file }); index >= 0 {
 		reader.tables[index].visitLocations(collectSuspect)
 	} else if s.index != nil {
 		err := s.index.visitRows(recordRowTag, func(key, row []byte) error {

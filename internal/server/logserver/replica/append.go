@@ -25,6 +25,8 @@ const (
 	// recordOverhead is charged for each record, on top of its payload.
 	recordOverhead       = 256
 	reservedShareDivisor = 4
+	// bufferTimeout frees the records behind a gap that nobody fills.
+	bufferTimeout = 5 * time.Second
 )
 
 // admission accounts for the records in memory.
@@ -52,9 +54,6 @@ func (r *Replica) handleAppend(now time.Duration, from protocol.Address, message
 	r.batcher.countRecord(s)
 	s.writer, s.usedAt = from, now
 	record, validationError := &message.Record, validation.err
-	if s.submitted < record.Sequence && record.Sequence <= s.overdueTarget {
-		r.hasLateAppend, r.stalls.copyingRounds = true, 0
-	}
 	if validationError == nil && record.Sequence < s.First {
 		validationError = fmt.Errorf("sequence %d is below the segment's first sequence %d", record.Sequence, s.First)
 	}
@@ -242,6 +241,7 @@ func (a *admission) dropBuffered(s *segment) {
 // HandleBatch takes the result of appended entries: flushed, or refused by a full disk.
 func (r *Replica) HandleBatch(now time.Duration, batch logstore.Batch) {
 	r.diskFull = r.diskFull || batch.DiskFull
+	headers := newHeaderArena(batch.Entries, r.Limits.ReportedHeaderBytes)
 	for index := range batch.Entries {
 		entry := &batch.Entries[index]
 		r.admission.releaseRecord(&entry.Record)
@@ -254,13 +254,13 @@ func (r *Replica) HandleBatch(now time.Duration, batch logstore.Batch) {
 		case batch.DiskFull:
 			r.failSubmitted(s)
 		case entry.Record.Sequence == s.tail+1:
-			r.advanceTail(now, s, &entry.Record)
+			r.advanceTail(now, s, &headers, &entry.Record)
 		}
 	}
 	r.finishStep(now)
 }
 
-func (r *Replica) advanceTail(now time.Duration, s *segment, record *protocol.Record) {
+func (r *Replica) advanceTail(now time.Duration, s *segment, headers *headerArena, record *protocol.Record) {
 	header := record.Header
 	s.tail++
 	s.hashes.AppendHashes(record.Link.Hash)
@@ -272,8 +272,7 @@ func (r *Replica) advanceTail(now time.Duration, s *segment, record *protocol.Re
 		s.unreportedHeaders = nil
 		r.reporter.queueReport(s)
 	} else if s.tail > s.Cut || len(s.unreportedHeaders) > 0 {
-		// Without a copy, a report queued for a slow aggregator would pin the record's body.
-		s.unreportedHeaders = append(s.unreportedHeaders, slices.Clone(header))
+		s.unreportedHeaders = headers.appendHeader(s.unreportedHeaders, header)
 		r.reporter.queueReport(s)
 	}
 	r.acknowledger.queueAcknowledgement(s, s.tail)

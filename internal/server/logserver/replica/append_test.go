@@ -114,7 +114,7 @@ func TestAdmissionIsBounded(t *testing.T) {
 	require.Equal(t, makeTail(inOrder, 69), listTails(takeMessages[protocol.Acknowledge](shard)[1])[0])
 
 	shard.servers[1].down, shard.servers[2].down = true, true
-	shard.runFor(stallTimeout + time.Second)
+	shard.runFor(bufferTimeout + time.Second)
 	require.Zero(t, a.admission.bufferedBytes)
 }
 

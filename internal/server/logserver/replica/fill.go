@@ -52,12 +52,6 @@ func (r *Replica) fillIfRequired(s *segment) {
 	}
 }
 
-// isOnTheWay reports whether the records that s lacks are probably in this server's own sockets, as after a pause. Pulling
-// them would double the input of a server that is behind, and load the two peers that every acknowledgement then needs.
-func (r *Replica) isOnTheWay(now time.Duration, s *segment) bool {
-	return r.hasLateAppend && s.refusal == 0 && len(s.buffered) == 0 && now-s.usedAt < stallTimeout
-}
-
 func (l *filler) requestFill(id protocol.SegmentID) *fill {
 	f := l.fills[id]
 	if f == nil {
@@ -84,7 +78,7 @@ func (l *filler) scheduleFill(f *fill) {
 func (l *filler) restartFills(now time.Duration) (damaged []protocol.SegmentID) {
 	for index := range l.peers.members {
 		if p := &l.peers.members[index]; p.pull != nil && now-p.pull.sentAt >= p.pullTimeout {
-			p.pullTimeout = min(2*p.pullTimeout, stallTimeout)
+			p.pullTimeout = min(2*p.pullTimeout, maxPullTimeout)
 			l.abortPull(p)
 		}
 	}
@@ -151,8 +145,6 @@ func (r *Replica) HandleDamage(now time.Duration, records protocol.SegmentRange)
 }
 
 func (l *filler) addDamage(records protocol.SegmentRange) {
-	floor := l.config.Storage.GetFloors().FindFloor(records.Segment).Last
-	records.First = max(records.First, min(floor, records.Last)+1)
 	if s := l.segments.byID[records.Segment]; s != nil {
 		if records.Last = s.clampToEnd(records.Last); s.loaded {
 			records.Last = min(records.Last, s.tail)

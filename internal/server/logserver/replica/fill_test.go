@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -195,7 +194,7 @@ func TestShardConvergesAfterRandomFaults(t *testing.T) {
 			shard.runFor(tickLength)
 		}
 		shard.lossPercent, shard.sequencerDown, faultyServer.down = 0, false, false
-		shard.runFor(stallTimeout + 2*time.Second)
+		shard.runFor(maxPullTimeout + 2*time.Second)
 		for _, segment := range shard.segments {
 			for sequence := range tails[segment.ID] { // as the scrub does
 				_, _ = faultyServer.storage.ReadRecord(segment.ID, sequence+1)
@@ -255,58 +254,4 @@ func BenchmarkRound(b *testing.B) {
 		a.Tick(a.GetDeadline())
 		shard.inFlight = nil
 	}
-}
-
-func TestReplicaThatResumesPullsOnlyWhatItsWritersDoNotSend(t *testing.T) {
-	const recordCount = 200
-	shard, a, b, c := newTestShard(t, 1)
-	draining, queued := shard.openSegment(), shard.openSegment()
-	for _, segment := range shard.segments {
-		a.sendRecords(segment, 1, recordCount)
-		b.sendRecords(segment, 1, recordCount)
-	}
-	for sequence := uint64(1); sequence <= recordCount; sequence++ {
-		c.sendRecords(draining, sequence, sequence)
-		shard.runFor(tickLength)
-	}
-	require.Zero(t, c.GetStatistics().PulledCount)
-	shard.runFor(time.Second)
-	c.requireRecords(queued, recordCount)
-}
-
-func TestSlowPullsAreRarelyRepeated(t *testing.T) {
-	const recordCount, responseDelay = 20, 2 * time.Second
-	shard, a, b, c := newTestShard(t, 1)
-	shard.limits.ResponseBytes, b.down = 1, true
-	a.restart()
-	segment := shard.openSegment()
-	a.sendRecords(segment, 1, recordCount)
-	// Each response has one record, and waits on the bulk connection for those before it.
-	var responses []envelope
-	responseCount, sentAt := 0, shard.now
-	for tail := uint64(0); tail < recordCount; tail, _ = c.GetTail(segment.ID) {
-		a.storage.CompleteReads(shard.now, a.Replica)
-		shard.inFlight = slices.DeleteFunc(shard.inFlight, func(sent envelope) bool {
-			_, isResponse := sent.message.(*protocol.PulledRecords)
-			if isResponse {
-				responses, responseCount = append(responses, sent), responseCount+1
-			}
-			return isResponse
-		})
-		if len(responses) == 0 {
-			sentAt = shard.now
-		} else if shard.now-sentAt >= responseDelay {
-			c.Step(shard.now, responses[0].from, responses[0].message)
-			responses, sentAt = responses[1:], shard.now
-		}
-		shard.deliverMessages()
-		shard.now += tickLength
-		for _, server := range []*testServer{a, c} {
-			server.Tick(shard.now)
-			server.flush()
-		}
-		require.Less(t, shard.now, time.Hour, "%d responses, tail %d", responseCount, tail)
-	}
-	t.Logf("%d responses in %s", responseCount, shard.now)
-	require.Less(t, responseCount, recordCount*3/2)
 }

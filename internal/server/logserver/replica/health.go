@@ -46,7 +46,7 @@ func (c *roundCounts) addSegment(s *segment, isListed bool, allPeers peerSet) {
 type stalls struct{ pagingRounds, copyingRounds int }
 
 // reportedStallRounds is the length from which a stall is part of the health.
-const reportedStallRounds = int(stallTimeout / roundLength)
+const reportedStallRounds = int(10 * time.Second / roundLength)
 
 // countStalls ends a round. Progress resets a count where it happens.
 func (r *Replica) countStalls() {
@@ -69,10 +69,7 @@ func (r *Replica) GetHealth() cluster.Health {
 	r.applyView() // a heartbeat with a new view version must not carry the old view's health
 	health := cluster.Health{
 		Ready: !r.stopping && !r.removed, DiskFull: r.diskFull, Backfilling: r.shard != 0 && !r.catalog.checkedAll,
-		UnderReplicatedSegments: r.roundCounts.behindCount + r.roundCounts.damagedCount, PurgedGeneration: r.Storage.GetPurgedGeneration(),
-	}
-	if r.shard == 0 {
-		health.PurgedGeneration = r.view.Retention.Generation // a spare holds no records
+		UnderReplicatedSegments: r.roundCounts.behindCount + r.roundCounts.damagedCount,
 	}
 	var details []string
 	addDetail := func(applies bool, format string, arguments ...any) {

@@ -9,6 +9,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
+const announceRounds = 3
+
 // peerSet has one bit for each index in peerGroup.members.
 type peerSet uint8
 
@@ -22,9 +24,8 @@ type peer struct {
 	// silent means that the peer has not responded to the last PeerTails. It then gets only empty ones.
 	silent bool
 	// stalled means that a pull failed and no PeerTails has arrived since.
-	stalled bool
-	pull    *pull
-	// pullTimeout doubles with each failure, and otherwise follows the last pull, because one record can take seconds to arrive.
+	stalled     bool
+	pull        *pull
 	pullTimeout time.Duration
 }
 
@@ -58,7 +59,7 @@ func (r *Replica) setPeers(members []cluster.NodeID) {
 func (g *peerGroup) replaceMembers(members []cluster.NodeID) {
 	g.members, g.all = nil, 1<<len(members)-1
 	for index, member := range members {
-		g.members = append(g.members, peer{address: protocol.AddressOf(member), index: index, silent: true, pullTimeout: retransmissionDelay})
+		g.members = append(g.members, peer{address: protocol.AddressOf(member), index: index, silent: true, pullTimeout: minPullTimeout})
 	}
 }
 

@@ -8,8 +8,13 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/logserver/logstore"
 )
 
-// Pulls have 1/pullShareDivisor of the admission limits, however much the writers use: replication goes before saves.
-const pullShareDivisor = 8
+const (
+	// The timeout doubles with each failure, because one record can take seconds to arrive.
+	minPullTimeout = 3 * roundLength
+	maxPullTimeout = 10 * time.Second
+	// Pulls have 1/pullShareDivisor of the admission limits, however much the writers use: replication goes before saves.
+	pullShareDivisor = 8
+)
 
 // pull is the one outstanding PullRecords to a peer.
 type pull struct {
@@ -100,7 +105,7 @@ func (r *Replica) handlePulledRecords(now time.Duration, from protocol.Address, 
 	r.admission.markPulled(previousBytes)
 	if p.pull != nil && p.pull.nonce == message.Nonce {
 		parts := p.pull.parts
-		p.pull, p.pullTimeout = nil, max(retransmissionDelay, min(4*(now-p.pull.sentAt), stallTimeout))
+		p.pull, p.pullTimeout = nil, max(minPullTimeout, min(4*(now-p.pull.sentAt), maxPullTimeout))
 		r.finishPull(p, parts, runs)
 	}
 }

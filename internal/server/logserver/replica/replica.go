@@ -10,15 +10,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/logserver/logstore"
 )
 
-const (
-	// roundLength is the period of all retransmission and background work.
-	roundLength = 100 * time.Millisecond
-	// A message without a response is sent again after retransmissionRounds: an announcement, a pull or an uncut tail.
-	retransmissionRounds = 3
-	retransmissionDelay  = retransmissionRounds * roundLength
-	// After stallTimeout without progress, the records that a replica waits for are no longer on their way.
-	stallTimeout = 10 * time.Second
-)
+// roundLength is the period of all retransmission and background work.
+const roundLength = 100 * time.Millisecond
 
 // Storage is a Replica's disk. No method blocks or calls back.
 type Storage interface {
@@ -26,11 +19,6 @@ type Storage interface {
 	Append(entry logstore.Entry)
 	// StartRead queues job, or returns false if too many are queued.
 	StartRead(job logstore.ReadJob) bool
-	// SaveFloors queues committed floors. Once they are durable GetFloors returns them, and the storage may delete what they cover.
-	SaveFloors(floors *logstore.Floors)
-	GetFloors() *logstore.Floors
-	// GetPurgedGeneration returns the last CollectedGeneration for which the storage has removed every covered record.
-	GetPurgedGeneration() uint64
 }
 
 // Config is what a Replica needs.
@@ -64,8 +52,6 @@ type Replica struct {
 	roundCounts roundCounts
 	stalls      stalls
 	rewindCount uint64
-	// hasLateAppend means that a record has come from its writer in this round, after it was overdue.
-	hasLateAppend bool
 	// skippableRounds is how many rounds would find no work, unless a step comes first.
 	skippableRounds uint64
 
@@ -77,7 +63,6 @@ type Replica struct {
 	reporter     reporter
 	catalog      catalog
 	filler       filler
-	floorFetcher floorFetcher
 }
 
 // NewReplica returns a Replica that knows no segment yet.
@@ -96,7 +81,6 @@ func NewReplica(config Config) *Replica {
 	r.filler = filler{config: &r.Config, segments: &r.segments, peers: &r.peers, fills: map[protocol.SegmentID]*fill{}}
 	r.reporter = reporter{config: &r.Config, getIntactTail: r.filler.getIntactTail, peers: &r.peers}
 	r.applyView()
-	r.applyFloors()
 	return r
 }
 
@@ -128,8 +112,6 @@ func (r *Replica) handleMessage(now time.Duration, from protocol.Address, messag
 		r.handleRequestProof(from, message)
 	case *protocol.SegmentStates:
 		r.handleSegmentStates(from, message)
-	case *protocol.Floors:
-		r.handleFloors(from, message)
 	case *protocol.PeerTails:
 		r.handlePeerTails(from, message)
 	case *protocol.PulledRecords:
@@ -154,7 +136,6 @@ func (r *Replica) handleMessage(now time.Duration, from protocol.Address, messag
 // finishStep starts the work that the preceding steps made possible, in batches.
 func (r *Replica) finishStep(now time.Duration) {
 	r.skippableRounds = 0
-	r.applyFloors()
 	r.acknowledger.sendAcknowledgements()
 	r.reporter.sendReports(now)
 	r.startLoad()
@@ -222,11 +203,9 @@ func (r *Replica) runRound(now time.Duration) {
 			repeated = append(repeated, s)
 		}
 	}
-	r.hasLateAppend = false
 	if r.isPollRound() {
 		queried = r.segments.idle.appendNextIDs(queried, r.Limits.IdleQueries)
 		r.reportAbandoned(now, queried)
-		r.pollFloors()
 	}
 	r.batcher.sampleLoad(now, len(r.view.Shards))
 	r.catalog.checkedAll = r.catalog.checkedAll || r.catalog.pagedAll && r.roundCounts.unloadedCount == 0
@@ -238,7 +217,7 @@ func (r *Replica) runRound(now time.Duration) {
 		}
 	}
 	r.sendQueries(queried)
-	if r.roundNumber%retransmissionRounds == 0 {
+	if r.roundNumber%announceRounds == 0 {
 		r.peers.announceTails(r.segments.active)
 	}
 	r.countStalls()

@@ -10,6 +10,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/round"
 	"github.com/civet-labs/cutlog/internal/platform/backoff"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/logserver/logstore"
 )
 
 const (
@@ -18,8 +19,10 @@ const (
 	hashBytes          = 8
 
 	// A tail that has not moved is queried after one round and, if it is still
-	// not cut, repeated after two. Most are cut by then and are never repeated. Both back off to retransmissionDelay.
+	// not cut, repeated after two. Most are cut by then and are never repeated.
 	repeatDelay = 2 * roundLength
+	// Both then back off to maxRepeatInterval.
+	maxRepeatInterval = 3 * roundLength
 	// When cuts are late, every tail is due. All shards together then repeat clusterRepeatCount tails at a time.
 	clusterRepeatCount = 4096
 )
@@ -80,7 +83,7 @@ func (r *reporter) sendReports(now time.Duration) {
 // The turns of two delays are as far apart as the delays, so at any stride a repeat follows a query by one round.
 func (r *Replica) isStalled(now time.Duration, s *segment, delay time.Duration) bool {
 	age := now - s.advancedAt
-	stride := max(r.stride, uint64(backoff.ComputeDelay(age, roundLength, retransmissionDelay, nil)/roundLength))
+	stride := max(r.stride, uint64(backoff.ComputeDelay(age, roundLength, maxRepeatInterval, nil)/roundLength))
 	return s.isUncut() && age >= delay && r.roundNumber%stride == uint64(delay/roundLength-1)%stride
 }
 
@@ -178,4 +181,30 @@ func (r *reporter) findLowestPeerTail(s *segment) uint64 {
 		return s.Cut + 1 // a peer may still reach the aggregator
 	}
 	return max(lowest, s.Cut+1)
+}
+
+// headerArena copies the headers of one batch with two allocations. Without a
+// copy, a report queued for a slow aggregator would pin the records' bodies.
+type headerArena struct {
+	data    []byte
+	headers [][]byte
+}
+
+func newHeaderArena(entries []logstore.Entry, maxHeaderBytes int) headerArena {
+	size := 0
+	for index := range entries {
+		if length := len(entries[index].Record.Header); length <= maxHeaderBytes {
+			size += length
+		}
+	}
+	return headerArena{make([]byte, 0, size), make([][]byte, len(entries))}
+}
+
+func (a *headerArena) appendHeader(headers [][]byte, header []byte) [][]byte {
+	start := len(a.data)
+	a.data = append(a.data, header...)
+	if len(headers) == 0 {
+		headers, a.headers = a.headers[:0:1], a.headers[1:]
+	}
+	return append(headers, slices.Clip(a.data[start:]))
 }

@@ -71,17 +71,15 @@ type watcher struct {
 	indexer cluster.NodeID
 	// keepAliveAt is when a FeedStatus is due, unless hasSentFeed.
 	expiry, keepAliveAt time.Duration
-	watchTime           uint64
 	hasSentFeed         bool
 	streams             [protocol.LaneCount]stream
 }
 
 // Machine is the state machine. It is not safe for concurrent use.
 type Machine struct {
-	config         Config
-	head           change.Head
-	hasCaughtUp    bool
-	oldestPosition uint64
+	config      Config
+	head        change.Head
+	hasCaughtUp bool
 	// recent holds consecutive batches that end at head.
 	recent      []*Batch
 	recentBytes int
@@ -100,11 +98,6 @@ func New(config Config) *Machine {
 
 // MarkCaughtUp sets FeedStatus.HasCaughtUp.
 func (m *Machine) MarkCaughtUp() { m.hasCaughtUp = true }
-
-// SetRetention stops the streams that need an expired position, once a checkpoint at checkpointPosition can replace that.
-func (m *Machine) SetRetention(oldestPosition, checkpointPosition uint64) {
-	m.oldestPosition = min(oldestPosition, checkpointPosition+1)
-}
 
 // Append adds the next batch, whose block the history already has. Flush sends it.
 func (m *Machine) Append(batch *Batch) {
@@ -157,7 +150,7 @@ func (m *Machine) HandleWatch(now time.Duration, indexer cluster.NodeID, watch *
 		w = &watcher{indexer: indexer}
 		m.watchers = append(m.watchers, w)
 	}
-	w.expiry, w.watchTime = now+protocol.FeedLease, watch.Time
+	w.expiry = now + protocol.FeedLease
 	for lane := range w.streams {
 		w.streams[lane].update(watch.Streams[lane])
 	}
@@ -166,7 +159,7 @@ func (m *Machine) HandleWatch(now time.Duration, indexer cluster.NodeID, watch *
 
 func (m *Machine) sendStatus(now time.Duration, w *watcher) {
 	w.keepAliveAt = now + protocol.FeedKeepAlive
-	status := &protocol.FeedStatus{Head: m.head, HasCaughtUp: m.hasCaughtUp, WatchTime: w.watchTime}
+	status := &protocol.FeedStatus{Head: m.head, HasCaughtUp: m.hasCaughtUp}
 	for lane := range w.streams {
 		s := &w.streams[lane]
 		s.isRefused = false
@@ -212,9 +205,6 @@ func (m *Machine) findWatcher(indexer cluster.NodeID) *watcher {
 // advanceStream sends whole batches from memory. A start or an end inside one needs the history hashes there, and so a read.
 func (m *Machine) advanceStream(w *watcher, lane int) {
 	s := &w.streams[lane]
-	if s.sentPosition+1 < m.oldestPosition {
-		return
-	}
 	end := min(m.head.Position, cmp.Or(s.Through, m.head.Position))
 	m.builder.Selection = Selection{lane, s.ID, s.Slots, s.OutcomeSlots}
 	for s.canSend() && s.sentPosition < end {

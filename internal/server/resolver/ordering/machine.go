@@ -86,8 +86,8 @@ type Machine struct {
 	requests   cutRequests
 	fetcher    fetcher
 	probes     map[protocol.Address]standbyProbe
-	// lastReportAt has the aggregators that have sent any report.
-	lastReportAt map[cluster.NodeID]time.Duration
+	// aliveUntil has the aggregators that have recently sent any report.
+	aliveUntil map[cluster.NodeID]time.Duration
 	// aggregatedUntil has the shards of which an aggregator has recently reported a new tail.
 	aggregatedUntil map[cluster.ShardID]time.Duration
 	// primaryUntil has those of which the primary aggregator has recently sent a header.
@@ -105,9 +105,9 @@ func New(config Config) *Machine {
 	return &Machine{
 		config: config, aggregator: aggregation.New(), probes: map[protocol.Address]standbyProbe{},
 		aggregatedUntil: map[cluster.ShardID]time.Duration{}, primaryUntil: map[cluster.ShardID]time.Duration{},
-		lastReportAt: map[cluster.NodeID]time.Duration{},
-		segments:     newSegmentTable(config.Cursor.Sequences, config.Prepare),
-		cuts:         newCutQueue(config.Cursor),
+		aliveUntil: map[cluster.NodeID]time.Duration{},
+		segments:   newSegmentTable(config.Cursor.Sequences, config.Prepare),
+		cuts:       newCutQueue(config.Cursor),
 		// Random nonces keep responses to an earlier process from matching.
 		fetcher: fetcher{nonce: config.Random.Uint64()},
 	}
@@ -126,7 +126,7 @@ func (m *Machine) StepBatch(now time.Duration, from protocol.Address, messages [
 			m.aggregator.Add(from.GetNode(), m.filterBypass(now, message))
 			m.watchLogServer(now, from, message)
 		case *protocol.ReportDurable:
-			m.lastReportAt[from.GetNode()] = now
+			m.aliveUntil[from.GetNode()] = now + round.Lease
 			m.handleReport(now, from, message)
 		case *protocol.Headers:
 			m.handleHeaders(now, from.GetNode(), message)

@@ -72,14 +72,6 @@ func NewTable(state *rule.Resolver, capacity uint64) *Table {
 	return t
 }
 
-// GetAgent returns "" for a log that has no change.
-func (t *Table) GetAgent(log protocol.LogID) string {
-	if int(log) >= len(t.logs) {
-		return ""
-	}
-	return t.logs[log].Agent
-}
-
 // AddBlock takes the next positions. It keeps no memory of source.
 func (t *Table) AddBlock(source *block.Block) {
 	for index := range source.Records {
@@ -97,7 +89,7 @@ func (t *Table) addRecord(record *block.Record) {
 		t.logIDs[log.Agent] = record.Log
 	}
 	if t.position++; uint64(len(t.entries)) < t.capacity {
-		t.entries = append(reserveRing(t.entries, int(t.capacity)), entry{})
+		t.entries = append(t.entries, entry{})
 	}
 	added := t.getEntry(t.position)
 	*added = entry{
@@ -117,20 +109,9 @@ func (t *Table) addConflicts(record *block.Record) (offset uint64) {
 	if start+len(t.encoded) > maxConflictBytes {
 		start, t.conflictEnd = 0, t.conflictEnd+uint64(maxConflictBytes-start)
 	}
-	t.conflicts = reserveRing(t.conflicts, maxConflictBytes)
 	t.conflicts = append(t.conflicts, t.encoded[copy(t.conflicts[start:], t.encoded):]...)
 	offset, t.conflictEnd = t.conflictEnd, t.conflictEnd+uint64(len(t.encoded))
 	return offset
-}
-
-// reserveRing gives a ring that is no longer small its final capacity, whose pages are then touched one at a time.
-// Growing by append copies megabytes into new pages at once, which stalled every resolver for up to 300 ms (journal/burst.md).
-func reserveRing[T any](ring []T, capacity int) []T {
-	const smallLength = 1 << 14
-	if len(ring) < smallLength || cap(ring) >= capacity {
-		return ring
-	}
-	return append(make([]T, 0, capacity), ring...)
 }
 
 func (t *Table) getEntry(position uint64) *entry { return &t.entries[(position-t.start-1)%t.capacity] }

@@ -11,7 +11,6 @@ import (
 	"syscall"
 
 	"github.com/civet-labs/cutlog/internal/platform/codec"
-	"github.com/civet-labs/cutlog/internal/platform/disk"
 )
 
 // Every file is a sequence of frames: a 32-bit length, the CRC-32C of that length and the payload, and the payload.
@@ -62,15 +61,12 @@ func makeFileHeader() []byte {
 type frameReader struct {
 	source      io.Reader
 	offset, end int64
-	// version is set by readHeader.
+	// version is set by readFile.
 	version byte
 }
 
 func newFrameReader(file io.ReaderAt, offset, end int64) *frameReader {
-	return newBufferedFrameReader(file, offset, end, 256<<10)
-}
-
-func newBufferedFrameReader(file io.ReaderAt, offset, end, maxBufferBytes int64) *frameReader {
+	const maxBufferBytes = 256 << 10
 	return &frameReader{
 		source: bufio.NewReaderSize(io.NewSectionReader(file, offset, end-offset), int(min(end-offset, maxBufferBytes))),
 		offset: offset, end: end,
@@ -111,38 +107,16 @@ func (s *Store) readFile(name string, read func(*frameReader) error) (err error)
 		return err
 	}
 	frames := newFrameReader(file, 0, information.Size())
-	if err := frames.readHeader(s.getPath(name)); err != nil {
-		return err
-	}
-	return read(frames)
-}
-
-func (r *frameReader) readHeader(path string) error {
-	switch header, err := r.readFrame(); {
+	switch header, err := frames.readFrame(); {
 	case err != nil:
 		return err
 	case len(header) <= len(fileMagic) || string(header[:len(fileMagic)]) != fileMagic:
 		return fmt.Errorf("%w: the file header", codec.ErrMalformed)
 	case header[len(fileMagic)] < minFormatVersion || header[len(fileMagic)] > formatVersion:
 		return fmt.Errorf("%w: %s has version %d, expected %d; use the release that wrote it, or delete the directory to recompute it",
-			ErrUnknownFormat, path, header[len(fileMagic)], formatVersion)
+			ErrUnknownFormat, s.getPath(name), header[len(fileMagic)], formatVersion)
 	default:
-		r.version = header[len(fileMagic)]
+		frames.version = header[len(fileMagic)]
 	}
-	return nil
-}
-
-// writeValue replaces a file with one that has value as its only frame.
-func (s *Store) writeValue(name string, value codec.Value) error {
-	return disk.ReplaceFile(s.options.FS, s.getPath(name), appendFrame(makeFileHeader(), codec.Append(nil, value)))
-}
-
-func (s *Store) readValue(name string, value codec.Value) error {
-	return s.readFile(name, func(frames *frameReader) error {
-		data, err := frames.readFrame()
-		if err != nil {
-			return err
-		}
-		return codec.Decode(data, value)
-	})
+	return read(frames)
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,22 +22,15 @@ type reader struct {
 	blocks   []block.Encoded
 }
 
-// ReadBlocks returns the first of the requested blocks, in the order of the request, until they reach maxBytes or the base.
+// ReadBlocks returns the first of the requested blocks, in the order of the request, until they reach maxBytes.
 func (s *Store) ReadBlocks(request *protocol.ReadBlocks, maxBytes int) (blocks []block.Encoded, _ error) {
 	r := reader{Store: s}
 	defer r.closeFile()
 	remaining := *request
 	for byteCount := 0; byteCount < maxBytes && !remaining.IsEmpty(); {
 		next, err := r.readBlock(remaining.GetFirstPosition())
-		// The base is read after the failure, because a chunk can be evicted during the read.
-		switch {
-		case err == nil:
-		case remaining.GetFirstPosition() == 0 || remaining.GetFirstPosition() > s.GetBase().Position:
+		if err != nil {
 			return nil, err
-		case len(blocks) == 0:
-			return nil, ErrEvicted
-		default:
-			return blocks, nil
 		}
 		blocks, byteCount = append(blocks, next), byteCount+len(next.Data)
 		remaining.SkipRange(next.After.Position+1, next.Through.Position)
@@ -49,9 +43,6 @@ func (s *Store) ReadHead(position uint64) (change.Head, error) {
 	if last := s.GetLastBounds(); position == last.Through.Position {
 		return last.Through, nil
 	}
-	if base := s.GetBase(); position == base.Position {
-		return base.Head, nil
-	}
 	blocks, err := s.ReadBlocks(&protocol.ReadBlocks{From: max(position, 1), To: position}, 1)
 	if len(blocks) == 0 {
 		return change.Head{}, err
@@ -63,8 +54,16 @@ func (s *Store) ReadHead(position uint64) (change.Head, error) {
 	return decoded.Through, nil
 }
 
+func findBlock(blocks []block.Encoded, position uint64) (_ block.Encoded, found bool) {
+	index := sort.Search(len(blocks), func(index int) bool { return blocks[index].Through.Position >= position })
+	if index == len(blocks) {
+		return block.Encoded{}, false
+	}
+	return blocks[index], blocks[index].Contains(position)
+}
+
 func (r *reader) readBlock(position uint64) (block.Encoded, error) {
-	if recent, found := block.Find(r.blocks, position); found {
+	if recent, found := findBlock(r.blocks, position); found {
 		return recent, nil
 	}
 	if last := r.GetLastBounds().Through.Position; position == 0 || position > last {
@@ -76,7 +75,7 @@ func (r *reader) readBlock(position uint64) (block.Encoded, error) {
 		)
 	}
 	r.mutex.Lock()
-	queued, isQueued := block.Find(r.queue, position)
+	queued, isQueued := findBlock(r.queue, position)
 	chunks := r.chunks
 	offset, end := r.lastIndex.findSpan(position)
 	r.mutex.Unlock()
@@ -96,7 +95,7 @@ func (r *reader) readBlock(position uint64) (block.Encoded, error) {
 	}
 	name := formatName(chunks[laterChunk-1], chunkSuffix)
 	err := r.readSpan(name, offset, end)
-	stored, found := block.Find(r.blocks, position)
+	stored, found := findBlock(r.blocks, position)
 	if err == nil && !found {
 		err = fmt.Errorf("%w: position %d is missing", codec.ErrMalformed, position)
 	}

@@ -10,7 +10,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io/fs"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,8 +25,7 @@ import (
 )
 
 const (
-	// MaxChunkBytes is the default of Options.ChunkBytes.
-	MaxChunkBytes     = 64 << 20
+	defaultChunkBytes = 64 << 20
 	defaultQueueBytes = 96 << 20
 	cachedIndexCount  = 256
 	temporarySuffix   = ".tmp"
@@ -53,14 +51,9 @@ type Store struct {
 	flushTarget atomic.Uint64
 	isDiskFull  atomic.Bool
 	hasWork     chan struct{}
-	writer      writer
-	// snapshotMutex makes the snapshot's file and position change together. The position is 0 if there is no usable one.
-	snapshotMutex    sync.Mutex
-	snapshotPosition atomic.Uint64
 
 	// mutex is held only for short operations in memory.
 	mutex sync.Mutex
-	base  Base
 	last  block.Bounds
 	// queue holds the positions after those of the chunks.
 	queue      []block.Encoded
@@ -72,24 +65,16 @@ type Store struct {
 
 // Open finds the end of the history. It reads only the last chunk.
 func Open(options Options) (*Store, error) {
-	options.ChunkBytes, options.QueueBytes = cmp.Or(options.ChunkBytes, MaxChunkBytes), cmp.Or(options.QueueBytes, defaultQueueBytes)
+	options.ChunkBytes, options.QueueBytes = cmp.Or(options.ChunkBytes, defaultChunkBytes), cmp.Or(options.QueueBytes, defaultQueueBytes)
 	s := &Store{options: options, hasWork: make(chan struct{}, 1)}
 	s.indexes, _ = lru.New[uint64, chunkIndex](cachedIndexCount) // fails only for a size below 1
-	s.writer.Store = s
-	err := cmp.Or(s.listChunks(), s.readBase())
-	for ; len(s.chunks) > 0 && s.chunks[0] <= s.base.Position && err == nil; s.chunks = s.chunks[1:] {
-		err = s.removeChunk(s.chunks[0])
-	}
+	err := s.listChunks()
 	for len(s.chunks) > 0 && len(s.lastIndex) == 0 && err == nil {
 		firstPosition := s.chunks[len(s.chunks)-1]
 		if s.lastIndex, s.last, err = s.scanChunk(firstPosition); len(s.lastIndex) == 0 && err == nil {
 			s.chunks, err = s.chunks[:len(s.chunks)-1], options.FS.Remove(s.getPath(formatName(firstPosition, chunkSuffix)))
 		}
 	}
-	if len(s.chunks) == 0 {
-		s.last = block.Bounds{Through: s.base.Head, CutNumber: s.base.CutNumber}
-	}
-	s.flushed.Advance(s.base.Position)
 	s.written.Advance(s.last.Through.Position)
 	return s, err
 }
@@ -114,11 +99,10 @@ func (s *Store) listChunks() error {
 
 // Discard deletes a store that is not running. A crash leaves all of it or nothing.
 func Discard(options Options) error {
-	files, temporaryPath := options.FS, options.Directory+temporarySuffix
-	if err := files.Rename(options.Directory, temporaryPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := options.FS.Rename(options.Directory, options.Directory+temporarySuffix); err != nil {
 		return err
 	}
-	return errors.Join(files.RemoveAll(temporaryPath), disk.SyncDirectory(files, files.PathDir(options.Directory)))
+	return options.FS.RemoveAll(options.Directory + temporarySuffix)
 }
 
 func (s *Store) getPath(name string) string { return s.options.FS.PathJoin(s.options.Directory, name) }
@@ -131,7 +115,7 @@ func (s *Store) Append(next block.Encoded) {
 	wakeup.Notify(s.hasWork)
 }
 
-// GetLastBounds returns the bounds of the last block, or those of the base if there is none.
+// GetLastBounds returns the bounds of the last block, which are zero in an empty history.
 func (s *Store) GetLastBounds() block.Bounds {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,11 +19,10 @@ const (
 	maxWriteBytes = 1 << 20
 )
 
-// Only the holder of the writer's lock modifies Store.chunks and Store.lastIndex, so it reads them without Store.mutex.
+// writer is the only goroutine that modifies Store.chunks and Store.lastIndex, so it reads them without the mutex.
 // Each of its steps can be repeated after a failure.
 type writer struct {
 	*Store
-	sync.Mutex
 	// file is the last chunk, or nil if the next block starts a new one. A chunk
 	// from before a restart is never continued, because it may end in a torn write.
 	file            vfs.File
@@ -34,12 +32,8 @@ type writer struct {
 
 // Run writes the queue until ctx ends. It waits while the disk is full.
 func (s *Store) Run(ctx context.Context) (err error) {
-	w := &s.writer
-	defer func() {
-		w.Lock()
-		defer w.Unlock()
-		err = errors.Join(err, w.closeFile())
-	}()
+	w := writer{Store: s}
+	defer func() { err = errors.Join(err, w.closeFile()) }()
 	for isLastPass := false; !isLastPass; {
 		delay := fullDiskDelay
 		if !s.IsDiskFull() {
@@ -54,9 +48,7 @@ func (s *Store) Run(ctx context.Context) (err error) {
 		case <-ctx.Done():
 			isLastPass = true // it spares the next start a replay
 		}
-		w.Lock()
 		err := w.writeQueue()
-		w.Unlock()
 		if s.isDiskFull.Store(disk.IsFullError(err)); err != nil && !s.IsDiskFull() {
 			return err
 		}
@@ -128,7 +120,7 @@ func (w *writer) startChunk(firstPosition uint64) error {
 		if err := w.flushLastChunk(); err != nil {
 			return err
 		}
-		if err := w.writeValue(formatName(w.chunks[len(w.chunks)-1], indexSuffix), new(w.lastIndex)); err != nil {
+		if err := w.writeIndex(w.chunks[len(w.chunks)-1], w.lastIndex); err != nil {
 			return err
 		}
 	}

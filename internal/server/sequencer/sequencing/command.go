@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/model/checkpoint"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -23,9 +22,6 @@ const (
 	commandSetView
 	commandPutTag
 	commandDeleteTag
-	commandBeginAttempt
-	commandCommitCheckpoint
-	commandTrim
 )
 
 // hashesFlag is added to the kind of a command whose tails or end have running hashes. Format version 1 has none.
@@ -55,11 +51,6 @@ type command struct {
 	view      *cluster.View
 	tagName   string
 	position  uint64
-
-	checkpoint *checkpoint.Checkpoint
-	// cut, which ends at position, is the last that commandTrim deletes, or 0.
-	cut         uint64
-	segmentKeys []segmentKey
 }
 
 // Code implements codec.Value.
@@ -88,7 +79,7 @@ func (m *command) hasHashes() bool {
 
 func (m *command) codeFields(c *codec.Coder) {
 	switch m.kind {
-	case commandNothing, commandBeginAttempt:
+	case commandNothing:
 	case commandCut:
 		codec.Slice(c, &m.tails, func(c *codec.Coder, tail *protocol.SegmentTail) {
 			codec.Uint(c, &tail.Segment)
@@ -121,15 +112,6 @@ func (m *command) codeFields(c *codec.Coder) {
 		codec.Uint(c, &m.requestID)
 		c.String(&m.tagName)
 		codec.Uint(c, &m.position)
-	case commandCommitCheckpoint:
-		if c.IsDecoding() {
-			m.checkpoint = new(checkpoint.Checkpoint)
-		}
-		m.checkpoint.Code(c)
-	case commandTrim:
-		codec.Uint(c, &m.cut)
-		codec.Uint(c, &m.position)
-		codec.Values(c, &m.segmentKeys)
 	default:
 		c.Fail("unknown command kind %d; a newer release may have written it", m.kind)
 	}

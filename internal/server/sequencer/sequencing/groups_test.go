@@ -59,15 +59,11 @@ func (h *harness) requireGroups(expected ...string) {
 
 func startIndexers(t *testing.T, count int) *harness {
 	h := newHarness(t, 1)
-	h.addIndexers(2, count)
-	return h
-}
-
-func (h *harness) addIndexers(firstNumber, lastNumber int) {
-	for number := firstNumber; number <= lastNumber; number++ {
+	for number := 2; number <= count; number++ {
 		h.addNode(fmt.Sprint("indexer-", number), nil)
 	}
 	h.advanceTime(time.Second)
+	return h
 }
 
 func TestLeaderCommitsGroupsAndThenRequestsNoProof(t *testing.T) {

@@ -5,8 +5,6 @@
 package sequencing
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -15,7 +13,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/server/archive"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/consensus"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/raftstore"
 )
@@ -47,11 +44,6 @@ type Config struct {
 	// mutex, and then finish as it would Step. It returns false if it is too busy.
 	// By default both run at once.
 	ReadInBackground func(read func() error, finish func()) bool
-	// StartArchiveTask, which a view with an archive needs, calls run outside the owner's mutex, and later finish, with the
-	// result, as it would Step. run only uses the archive and reads Storage. A leader has at most two tasks at a time.
-	StartArchiveTask func(run func(context.Context, archive.Store) error, finish func(error))
-	// GetUnixMilliseconds serves only the age of a checkpoint in the status.
-	GetUnixMilliseconds func() uint64
 	// ObserveCut receives, on the leader, the time from a request to its applied cut.
 	ObserveCut func(lag time.Duration)
 	Logger     *slog.Logger
@@ -81,11 +73,8 @@ type Machine struct {
 	// countedTerm is the last term in totals.LeaderChanges. A follower can lose and regain its leader within one.
 	countedTerm uint64
 
-	yield          yieldState
-	nextViewOffer  time.Duration
-	isShortOfSpace bool
-	// failure is the permanent error of Process.
-	failure error
+	yield         yieldState
+	nextViewOffer time.Duration
 }
 
 type envelope struct {
@@ -101,9 +90,6 @@ func NewMachine(config Config) *Machine {
 	config.Sender = relaySender{config.Sender, config.Self}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
-	}
-	if config.GetUnixMilliseconds == nil {
-		config.GetUnixMilliseconds = func() uint64 { return 0 }
 	}
 	if config.ReadInBackground == nil {
 		config.ReadInBackground = func(read func() error, finish func()) bool {
@@ -133,13 +119,26 @@ func (m *Machine) Step(now time.Duration, from protocol.Address, message protoco
 		m.routeToLeader(from, message)
 	case *protocol.RelayRequest:
 		m.handleRelayRequest(from.GetNode(), message)
-	case *protocol.Sealed, *protocol.ReportReach, *protocol.ReportAbandoned, *protocol.Proof,
-		*protocol.SlotProof, *protocol.HistoryProof, *protocol.ArchiveResult:
+	case *protocol.Sealed:
 		if m.leader != nil {
-			m.leader.handleReport(from.GetNode(), message)
+			m.leader.handleSealed(from.GetNode(), message)
 		}
-	case *protocol.QueryFloors:
-		m.handleQueryFloors(from, message)
+	case *protocol.ReportReach:
+		if m.leader != nil {
+			m.leader.handleReachReport(from.GetNode(), message)
+		}
+	case *protocol.ReportAbandoned:
+		if m.leader != nil {
+			m.leader.handleAbandoned(from.GetNode(), message)
+		}
+	case *protocol.Proof:
+		if m.leader != nil {
+			m.leader.handleProof(from.GetNode(), message)
+		}
+	case *protocol.SlotProof, *protocol.HistoryProof:
+		if m.leader != nil {
+			m.leader.handleReadProof(from.GetNode(), message)
+		}
 	case *protocol.WatchCuts:
 		m.handleWatchCuts(from, message)
 	case *protocol.QuerySegments:
@@ -190,8 +189,8 @@ func (m *Machine) Tick(now time.Duration) {
 func (m *Machine) Process(now time.Duration) error {
 	m.now = now
 	for {
-		if err := m.node.Process(now); err != nil || m.failure != nil {
-			return errors.Join(err, m.failure)
+		if err := m.node.Process(now); err != nil {
+			return err
 		}
 		m.feedWatchers()
 		if m.leader == nil || !m.leader.proposeCut() {
@@ -238,9 +237,6 @@ func (a *application) Apply(entry consensus.Entry, store raftstore.Transaction) 
 		return fmt.Errorf("the command at Raft index %d: %w", entry.Index, err)
 	}
 	m.state.raiseFormatVersion(store)
-	if applied.kind != commandCommitCheckpoint && applied.kind != commandTrim {
-		m.state.recordChange(store)
-	}
 	var closed *segment
 	var result error
 	switch applied.kind {
@@ -260,12 +256,6 @@ func (a *application) Apply(entry consensus.Entry, store raftstore.Transaction) 
 		previous := m.state.view
 		result = m.state.applyRequest(store, &applied)
 		m.observeView(previous)
-	case commandBeginAttempt:
-		m.state.beginAttempt(store)
-	case commandCommitCheckpoint:
-		m.state.commitCheckpoint(store, *applied.checkpoint)
-	case commandTrim:
-		m.state.trimRows(store, &applied)
 	}
 	if m.leader == nil {
 		return nil

@@ -28,9 +28,6 @@ type placement struct {
 // choosePlacement returns the least loaded of the shards with the most trusted
 // replicas. Suspicion is only a preference: a shard with a usable quorum is a candidate.
 func (l *leader) choosePlacement(avoided []cluster.NodeID) (best placement, found bool) {
-	if len(l.sweep.blockingDisks) > 0 {
-		return best, false
-	}
 	for _, shard := range l.state.view.Shards {
 		candidate := placement{shard: shard.ID, load: l.weights.weighCount(shard.ID, l.state.openCounts[shard.ID]+l.placedCounts[shard.ID])}
 		if best.trustedCount == cluster.ReplicaCount && candidate.load >= best.load {
@@ -106,9 +103,6 @@ func (l *leader) filterAvoidList(avoided []cluster.NodeID, current *segment) []c
 }
 
 func (l *leader) describeMissingPlacement() string {
-	if len(l.sweep.blockingDisks) > 0 {
-		return "checkpoints are stalled, and these disks are nearly full: " + l.formatNodeNames(l.sweep.blockingDisks)
-	}
 	var unusable []cluster.NodeID
 	for _, shard := range l.state.view.Shards {
 		for _, member := range shard.Members {

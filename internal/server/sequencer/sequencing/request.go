@@ -68,7 +68,7 @@ func (m *Machine) submitRequest(request *protocol.ControlRequest, done func(erro
 		return
 	}
 	if result, found := m.state.results.byID[request.ID]; found {
-		done(m.state.convertResult(result))
+		done(result.getError(m.state.lastPosition))
 		return
 	}
 	planned, err := plan(l)

@@ -31,15 +31,11 @@ func (r *requestResult) Code(c *codec.Coder) {
 	c.String(&r.message)
 }
 
-func (s *state) convertResult(result requestResult) error {
-	if result.code == "" {
+func (r *requestResult) getError(head uint64) error {
+	if r.code == "" {
 		return nil
 	}
-	err := &apierror.Error{Code: result.code, Message: result.message, Position: s.lastPosition}
-	if result.code == apierror.PositionExpired {
-		err.OldestPosition = s.view.Retention.Oldest
-	}
-	return err
+	return &apierror.Error{Code: r.code, Message: r.message, Position: head}
 }
 
 // requestResults holds the newest retainedResultCount results.
@@ -60,7 +56,7 @@ func (r *requestResults) insert(result requestResult) {
 // applyRequest executes a tag or view command once, and returns its result.
 func (s *state) applyRequest(store raftstore.Transaction, request *command) error {
 	if result, found := s.results.byID[request.requestID]; found {
-		return s.convertResult(result)
+		return result.getError(s.lastPosition)
 	}
 	var refusal *apierror.Error
 	switch request.kind {
@@ -72,7 +68,14 @@ func (s *state) applyRequest(store raftstore.Transaction, request *command) erro
 		if request.view.Version != s.view.Version+1 {
 			return errViewChanged
 		}
-		refusal = s.setView(store, request.view)
+		// Segments may have been opened since the view was proposed.
+		for index := range request.view.Drains {
+			if drain := &request.view.Drains[index]; !s.view.IsDraining(drain.Node) {
+				drain.LastSegment = s.newestSegments[drain.Shard]
+			}
+		}
+		s.view = request.view
+		s.writeRow(store, []byte{prefixView}, s.view)
 	}
 	result := requestResult{ordinal: s.results.lastOrdinal + 1, requestID: request.requestID}
 	if refusal != nil {
@@ -82,15 +85,12 @@ func (s *state) applyRequest(store raftstore.Transaction, request *command) erro
 		s.results.insert(result)
 		s.writeRow(store, makeKey(prefixResult, result.ordinal%retainedResultCount), &result)
 	}
-	return s.convertResult(result)
+	return result.getError(s.lastPosition)
 }
 
 func (s *state) putTag(store raftstore.Transaction, name string, position uint64) *apierror.Error {
 	if position > s.lastPosition {
-		return s.newUnpublishedError(position)
-	}
-	if err := s.view.Retention.CheckTree(position); err != nil {
-		return apierror.From(err)
+		return apierror.New(apierror.PositionNotPublished, "position %d is not published; the head is %d", position, s.lastPosition)
 	}
 	if _, exists := s.tags[name]; !exists && len(s.tags) >= protocol.MaxTagCount {
 		return apierror.New(apierror.LimitExceeded, "the store has %d tags, which is the limit; delete one first", len(s.tags))
@@ -110,10 +110,6 @@ func (s *state) deleteTag(store raftstore.Transaction, name string) *apierror.Er
 	delete(s.tags, name)
 	store.Delete(makeTagKey(name))
 	return nil
-}
-
-func (s *state) newUnpublishedError(position uint64) *apierror.Error {
-	return apierror.New(apierror.PositionNotPublished, "position %d is not published; the head is %d", position, s.lastPosition)
 }
 
 func newTagNotFoundError(name string) *apierror.Error {

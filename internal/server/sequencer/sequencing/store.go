@@ -12,18 +12,16 @@ import (
 )
 
 // formatVersion covers the rows and the commands; see docs/formats/sequencer.md.
-// Version 2 added the running hashes, and version 3 the checkpoints. The rows and commands of all are decoded.
-const minFormatVersion, formatVersion = 1, 3
+// Version 2 added the running hashes, and still decodes the rows and commands of version 1.
+const minFormatVersion, formatVersion = 1, 2
 
 // The first byte of each key. Integers in keys are big-endian.
 const (
-	prefixCheckpoint    = 'a' // checkpointState
 	prefixCut           = 'c' // cut number: protocol.Cut
 	prefixFormat        = 'f' // formatVersion
 	prefixNewestSegment = 'h' // shard: its highest segment ID
 	prefixLog           = 'l' // log ID: agentLog
 	prefixCounters      = 'n' // counters
-	prefixFloors        = 'o' // attempt number, shard: floorList
 	prefixResult        = 'r' // ring index: requestResult
 	prefixSegment       = 's' // shard, segment ID: protocol.SegmentState
 	prefixTag           = 't' // name: position
@@ -130,9 +128,7 @@ func loadState(store raftstore.Reader) (*state, error) {
 	}
 	_, viewErr := readRow(store, []byte{prefixView}, s.view)
 	_, countersErr := readRow(store, []byte{prefixCounters}, &s.counters)
-	_, checkpointErr := readRow(store, []byte{prefixCheckpoint}, &s.checkpointState)
-	err := errors.Join(viewErr, countersErr, checkpointErr,
-		scanPrefix(store, prefixFloors, s.addLoadedFloors),
+	err := errors.Join(viewErr, countersErr,
 		scanPrefix(store, prefixLog, func(_ []byte, log *agentLog) { s.addLoadedLog(log) }),
 		scanPrefix(store, prefixTag, func(name []byte, position *integerRow) { s.tags[string(name)] = uint64(*position) }),
 		scanPrefix(store, prefixResult, func(_ []byte, result *requestResult) { s.results.insert(*result) }),

@@ -3,18 +3,13 @@ package patch
 import (
 	"context"
 	"encoding/json"
-	"errors"
-	"fmt"
 	"iter"
 	"runtime"
-	"slices"
 	"sync"
 	"unicode/utf8"
 
 	"github.com/civet-labs/cutlog/internal/access/reader"
-	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 )
 
 const (
@@ -55,49 +50,19 @@ type ContentReader interface {
 func VisitPatches(
 	ctx context.Context, store ContentReader, differences iter.Seq2[change.Difference, error], visit func(FilePatch) error,
 ) error {
-	return splitDifferences(differences, func(batch []change.Difference) error { return visitBatch(ctx, store, batch, visit) })
-}
-
-// VisitChangePatches is VisitPatches for the differences of one change. A retained change can have
-// a base that was collected. The Text of such a file is a note, which git apply ignores.
-func VisitChangePatches(
-	ctx context.Context, store ContentReader, differences iter.Seq2[change.Difference, error], visit func(FilePatch) error,
-) error {
-	return splitDifferences(differences, func(batch []change.Difference) error { return visitChangeBatch(ctx, store, batch, visit) })
-}
-
-func visitChangeBatch(ctx context.Context, store ContentReader, batch []change.Difference, visit func(FilePatch) error) error {
-	visitedCount := 0
-	err := visitBatch(ctx, store, batch, func(file FilePatch) error { visitedCount++; return visit(file) })
-	if !errors.Is(err, apierror.PositionExpired) {
-		return err
-	}
-	if len(batch) == 1 {
-		note := fmt.Appendf(nil, "No patch for %s: its base was collected\n", gitformat.QuotePath(batch[0].Path))
-		return visit(FilePatch{batch[0].Path, batch[0].Old, batch[0].New, note})
-	}
-	for single := range slices.Chunk(batch[visitedCount:], 1) {
-		if err := visitChangeBatch(ctx, store, single, visit); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func splitDifferences(differences iter.Seq2[change.Difference, error], processBatch func([]change.Difference) error) error {
 	var batch []change.Difference
 	for difference, err := range differences {
 		if err != nil {
 			return err
 		}
 		if batch = append(batch, difference); len(batch) == maxBatchDifferences {
-			if err := processBatch(batch); err != nil {
+			if err := visitBatch(ctx, store, batch, visit); err != nil {
 				return err
 			}
 			batch = batch[:0]
 		}
 	}
-	return processBatch(batch)
+	return visitBatch(ctx, store, batch, visit)
 }
 
 func visitBatch(ctx context.Context, store ContentReader, batch []change.Difference, visit func(FilePatch) error) error {

@@ -62,8 +62,6 @@ func (r *exportRun) inspectBranch(ctx context.Context) (*branchState, error) {
 	case tip != "" && base.Commit != branchBase.Commit:
 		branch.secondParent, err = r.selectSecondParent(ctx, checkpoint{tip, tipHead}, base)
 		branch.needsCommit = branch.needsCommit || branch.secondParent != ""
-	case newest != nil && r.isCollected(newest.position):
-		branch.parent, branch.position, branch.needsCommit = checkpoint{commit: tip}, max(tipHead.Position, base.Position), true
 	case newest != nil:
 		branch.parent, branch.position, branch.needsCommit = checkpoint{tip, tipHead}, max(tipHead.Position, base.Position), false
 	}
@@ -103,9 +101,6 @@ func (r *exportRun) selectSecondParent(ctx context.Context, tip checkpoint, base
 	mergeBase, err := r.findMergeBase(ctx, tip.commit, base.Commit)
 	if err != nil || mergeBase == tip.commit {
 		return "", err
-	}
-	if r.isCollected(tip.head.Position) {
-		return "", r.newBranchError("is not merged into commit %s, and its position %d was collected", base.Commit, tip.head.Position)
 	}
 	removed, added, err := r.listTreeDifferences(ctx, cmp.Or(mergeBase, r.emptyTree), tip.commit)
 	if err != nil {
@@ -160,10 +155,6 @@ func (r *exportRun) newBranchError(format string, arguments ...any) error {
 }
 
 func (r *exportRun) verifyPosition(ctx context.Context, exported *exportedCommit) (client.Head, error) {
-	if r.isCollected(exported.position) {
-		r.addWarning("branch %s is at position %d, which was collected, so its history hash was not checked", r.options.Branch, exported.position)
-		return client.Head{Position: exported.position}, nil
-	}
 	head, err := r.store.NewSnapshot(exported.position).GetHead(ctx)
 	if err == nil && head.HistoryHash.String() != exported.historyHash {
 		err = r.newBranchError("was exported from another cluster: the history differs at position %d", exported.position)

@@ -54,12 +54,11 @@ type plannedCommit struct {
 
 type exportRun struct {
 	*repository
-	store     *client.Client
-	options   ExportOptions
-	tags      []client.Tag
-	lineage   lineage
-	retention client.Retention
-	warnings  []string
+	store    *client.Client
+	options  ExportOptions
+	tags     []client.Tag
+	lineage  lineage
+	warnings []string
 	// emptyTree is the id of the empty tree in the repository's hash algorithm.
 	emptyTree string
 }
@@ -69,8 +68,6 @@ func (r *exportRun) addWarning(format string, arguments ...any) {
 		r.warnings = append(r.warnings, warning)
 	}
 }
-
-func (r *exportRun) isCollected(position uint64) bool { return r.retention.CheckTree(position) != nil }
 
 // Export advances a branch to the tree at a position. The branch moves only after the
 // new commits are verified, and only if it holds nothing but an import and earlier exports.
@@ -84,12 +81,6 @@ func Export(ctx context.Context, store *client.Client, options ExportOptions) (*
 		return nil, err
 	}
 	if run.tags, err = store.ListTags(ctx); err != nil {
-		return nil, err
-	}
-	if run.retention, err = store.GetRetention(ctx); err != nil {
-		return nil, err
-	}
-	if err := run.retention.CheckTree(options.Position); err != nil {
 		return nil, err
 	}
 	if run.lineage, err = run.loadLineage(ctx); err != nil {
@@ -133,9 +124,7 @@ func (r *exportRun) planCommits(ctx context.Context, branch *branchState) (plan 
 	positions := slices.Collect(maps.Keys(tagNames))
 	if step := r.options.PositionsPerCommit; step > 0 {
 		for multiple := branch.position/step + 1; multiple <= r.options.Position/step; multiple++ {
-			if !r.isCollected(multiple * step) {
-				positions = append(positions, multiple*step)
-			}
+			positions = append(positions, multiple*step)
 		}
 	}
 	slices.Sort(positions)

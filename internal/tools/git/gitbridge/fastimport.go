@@ -63,8 +63,7 @@ func (r *exportRun) runFastImport(ctx context.Context, parent checkpoint, plan [
 func (r *exportRun) writeCommit(ctx context.Context, stream *bufio.Writer, parent checkpoint, planned plannedCommit) error {
 	var unixSeconds int64
 	if planned.head.Position > 0 {
-		// A tagged tree outlives its change, and then gets the time of the oldest one.
-		last, err := r.store.GetChange(ctx, max(planned.head.Position, r.retention.Oldest))
+		last, err := r.store.GetChange(ctx, planned.head.Position)
 		if err != nil {
 			return err
 		}

@@ -110,7 +110,7 @@ func (r *exportRun) checkLineage(ctx context.Context) error {
 	if r.lineage.newest.Commit != "" {
 		agentNames = append(listAgentNames(DefaultImportAgent, DefaultJobCount), DefaultImportAgent)
 	}
-	filter := client.HistoryFilter{From: max(r.lineage.newest.Position+1, r.retention.Oldest), To: r.options.Position}
+	filter := client.HistoryFilter{From: r.lineage.newest.Position + 1, To: r.options.Position}
 	if filter.From > filter.To {
 		return nil
 	}

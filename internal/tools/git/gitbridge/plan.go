@@ -3,7 +3,6 @@ package gitbridge
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -181,10 +180,7 @@ func (p *importPlan) checkOverwrite(ctx context.Context, stored storedFile) (err
 	position, action := stored.current.Version, "saved"
 	if position == 0 && (stored.preserved.Version != 0 || stored.imported.Version != 0) {
 		action = "deleted"
-		if position, err = p.findDeletion(ctx, stored.current.Path); err == nil && position == 0 {
-			p.refusals.add(stored.current.Path, errors.New("deleted by a change that was collected"))
-			return nil
-		}
+		position, err = p.findDeletion(ctx, stored.current.Path)
 	} else if stored.current.Mode == stored.preserved.Mode && stored.current.SHA256 == stored.preserved.SHA256 {
 		return nil
 	}
@@ -198,7 +194,7 @@ func (p *importPlan) checkOverwrite(ctx context.Context, stored storedFile) (err
 	return err
 }
 
-// findDeletion returns the position of the change that deleted path, which is absent, or 0 if that change was collected.
+// findDeletion returns the position of the change that deleted path, which is absent.
 func (p *importPlan) findDeletion(ctx context.Context, path string) (uint64, error) {
 	for published, err := range p.store.ListHistory(ctx, client.HistoryFilter{To: p.existing.Position(), Path: path, NewestFirst: true}) {
 		if err != nil {
@@ -210,19 +206,16 @@ func (p *importPlan) findDeletion(ctx context.Context, path string) (uint64, err
 			}
 		}
 	}
-	return 0, nil
+	return 0, fmt.Errorf("the history has no change that deleted %q", path)
 }
 
-// getMessage returns "" for a change that was collected, which therefore counts as an agent's work.
 func (p *importPlan) getMessage(ctx context.Context, position uint64) (string, error) {
 	cached, _ := p.messages.Load(position)
 	if message, isCached := cached.(string); isCached {
 		return message, nil
 	}
 	published, err := p.store.GetChange(ctx, position)
-	if errors.Is(err, client.ErrPositionExpired) {
-		published = new(client.PublishedChange)
-	} else if err != nil {
+	if err != nil {
 		return "", err
 	}
 	p.messages.Store(position, published.Message)

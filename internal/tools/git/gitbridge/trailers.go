@@ -3,14 +3,10 @@ package gitbridge
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/civet-labs/cutlog/client"
 )
 
 const (
@@ -73,12 +69,7 @@ func (r *importRun) findExportedPosition(ctx context.Context, source *repository
 	slices.SortFunc(exports, func(left, right *exportedCommit) int { return cmp.Compare(right.position, left.position) })
 	for _, exported := range exports {
 		head, err := r.store.NewSnapshot(exported.position).GetHead(ctx)
-		if errors.Is(err, client.ErrPositionExpired) {
-			if exported == exports[0] {
-				r.result.Warnings = append(r.result.Warnings,
-					fmt.Sprintf("position %d was collected, so its export in the source was not recognized", exported.position))
-			}
-		} else if err != nil || head.HistoryHash.String() == exported.historyHash {
+		if err != nil || head.HistoryHash.String() == exported.historyHash {
 			return exported.position, err
 		}
 	}

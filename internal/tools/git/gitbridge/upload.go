@@ -3,7 +3,6 @@ package gitbridge
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"iter"
 	"path/filepath"
@@ -116,9 +115,6 @@ func (r *importRun) openAgents(ctx context.Context) error {
 		group.Go(func() (err error) {
 			if r.agents[index], err = r.store.OpenAgent(ctx, name); err == nil && r.agents[index].NextSequence() > 1 {
 				_, err = r.store.WaitForOutcome(ctx, name, r.agents[index].NextSequence()-1)
-			}
-			if errors.Is(err, client.ErrSequenceExpired) {
-				return nil // only a published change is collected
 			}
 			return err
 		})

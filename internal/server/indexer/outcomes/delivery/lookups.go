@@ -1,9 +1,14 @@
 package delivery
 
 import (
+	"time"
+
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
+
+// TickInterval is the period of Machine.Tick.
+const TickInterval = 20 * time.Millisecond
 
 // Source is where a lookup reads. Each has its own queue, so one that is slow delays only the subscriptions that need it.
 type Source uint8

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestRepeatedReadFindsDamageAndItsRepair(t *testing.T) {
+func TestCachedLocationHidesNeitherDamageNorItsRepair(t *testing.T) {
 	for _, bodyLength := range []uint32{100, 2 * maxUnblockedBytes} {
 		store, entry := startStore(t, Options{FS: vfs.Default, Directory: t.TempDir()}), makeEntry(1, 1, int(bodyLength))
 		readBody := func() ([]byte, error) {
