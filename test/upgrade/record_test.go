@@ -40,6 +40,7 @@ var releases = map[string]release{
 	"e4d9ce4": {submoduleContent: "not hex", tagName: "latest"},
 	"1a5332c": {submoduleContent: "not hex", tagName: "latest"},
 	"85212ec": {submoduleContent: strings.Repeat("ab", 20), tagName: "stable", devArguments: []string{"--indexers", "4", "--resolvers", "3"}},
+	"f23ab09": {submoduleContent: strings.Repeat("ab", 20), tagName: "stable", devArguments: []string{"--indexers", "4", "--resolvers", "3"}},
 }
 
 func formatArchivePath(commit string) string { return "testdata/" + commit + ".zip" }
