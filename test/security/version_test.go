@@ -15,7 +15,7 @@ import (
 )
 
 // olderVersionValues are the version headers of earlier releases. Version 1 sent none.
-var olderVersionValues = [][]string{nil, {"2"}}
+var olderVersionValues = [][]string{nil, {"2"}, {"3"}}
 
 func TestOlderPeersAreRefusedWithTheRemedy(t *testing.T) {
 	t.Parallel()
@@ -46,7 +46,7 @@ func TestOlderPeersAreRefusedWithTheRemedy(t *testing.T) {
 			require.ErrorContains(t, sendRequest(node, transport.StreamPath, header), "restart the node")
 		}
 	}
-	require.Regexp(t, `(?s)\(version 3\)\n.*\ncluster version: 3\n`, c.Run("status"))
+	require.Regexp(t, `(?s)\(version 4\)\n.*\ncluster version: 4\n`, c.Run("status"))
 }
 
 func TestClientRefusesAnOlderClusterWithTheRemedy(t *testing.T) {
