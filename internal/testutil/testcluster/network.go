@@ -10,7 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/deploy/clusterfile"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 )
 
 // Network carries the traffic between nodes through one TCP proxy for each ordered pair, so partitions need no privileges.
@@ -28,18 +30,13 @@ type link struct{ source, target string }
 // A client that connects afterwards gets its gateway's addresses, and so shares that gateway's partitions.
 func (c *Cluster) InterposeNetwork() *Network {
 	c.t.Helper()
-	network := &Network{ctx: c.t.Context(), changed: sync.NewCond(new(sync.Mutex)), blocked: map[link]bool{}}
-	c.t.Cleanup(network.Heal)
+	network := c.newNetwork()
 	for _, source := range c.Nodes {
 		file, err := clusterfile.Load(filepath.Join(c.Directory, clusterfile.Name))
 		require.NoError(c.t, err)
 		for index, target := range file.Nodes {
 			if target.Name != source.Name {
-				listener, err := net.Listen("tcp", c.Host+":0")
-				require.NoError(c.t, err)
-				c.t.Cleanup(func() { listener.Close() })
-				go network.acceptConnections(listener, link{source.Name, target.Name}, target.Address)
-				file.Nodes[index].Address = listener.Addr().String()
+				file.Nodes[index].Address = c.startProxy(network, link{source.Name, target.Name}, target.Address)
 			}
 		}
 		path := filepath.Join(c.Directory, source.Name+".toml")
@@ -52,6 +49,39 @@ func (c *Cluster) InterposeNetwork() *Network {
 	}
 	c.WaitUntilHealthy()
 	return network
+}
+
+// DialThroughProxy returns a client whose traffic all passes through one proxy, and a function that blocks or unblocks that proxy.
+func (c *Cluster) DialThroughProxy() (store *client.Client, setBlocked func(isBlocked bool)) {
+	c.t.Helper()
+	network, source, gateway := c.newNetwork(), &Node{}, c.ListNodes(cluster.Gateway)[0]
+	config := c.GetConfig()
+	config.Servers, config.Tunnel = []string{"http://" + c.startProxy(network, link{source.Name, gateway.Name}, gateway.Address)}, true
+	store, err := client.Dial(NewContext(c.t), config)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { store.Close() })
+	return store, func(isBlocked bool) {
+		if isBlocked {
+			network.BlockDials([]*Node{source}, []*Node{gateway})
+		} else {
+			network.Heal()
+		}
+	}
+}
+
+func (c *Cluster) newNetwork() *Network {
+	network := &Network{ctx: c.t.Context(), changed: sync.NewCond(new(sync.Mutex)), blocked: map[link]bool{}}
+	c.t.Cleanup(network.Heal)
+	return network
+}
+
+// startProxy returns the proxy's address.
+func (c *Cluster) startProxy(network *Network, path link, targetAddress string) string {
+	listener, err := net.Listen("tcp", c.Host+":0")
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { listener.Close() })
+	go network.acceptConnections(listener, path, targetAddress)
+	return listener.Addr().String()
 }
 
 // BlockDials stops the connections that any of sources dials to any of targets.
