@@ -19,6 +19,7 @@ func (p *Plan) Apply(ctx context.Context, store *client.Client, agent *client.Ag
 		if err := p.loadGroups(ctx, store); err != nil {
 			return nil, err
 		}
+		p.joinPossibleMoves()
 		p.sortByGroup(pending)
 	}
 	for len(pending) > 0 {

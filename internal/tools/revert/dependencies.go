@@ -27,49 +27,110 @@ func (g pathGroups) joinPaths(left, right string) {
 	}
 }
 
+// possibleMove is the paths of one change between which content may have moved with edits, which the history does not record.
+// If one of causes is left out, so are all dependents.
+type possibleMove struct {
+	causes, dependents []string
+}
+
 // loadGroups reads content, so it runs only once a plan has to be divided.
 func (p *Plan) loadGroups(ctx context.Context, store *client.Client) error {
 	if p.groups != nil {
 		return nil
 	}
 	p.groups = pathGroups{}
-	p.joinExactMoves()
-	for _, edit := range p.LaterEdits {
-		if edit.DependsOn != "" {
-			p.groups.joinPaths(edit.Current.Path, edit.DependsOn)
-		}
-	}
-	var deleted, written []client.Entry
-	for _, path := range slices.Sorted(maps.Keys(p.files)) {
-		switch file := p.files[path]; {
-		case isSameFile(file.Previous, file.result):
-		case file.result.Version == 0:
-			deleted = append(deleted, file.Previous)
-		default:
-			written = append(written, file.result)
-		}
-	}
 	p.visitTypeChanges(p.groups.joinPaths)
-	return joinSimilarFiles(ctx, store, deleted, written, p.groups)
+	sources, targets := p.listEditedVersions()
+	hasLostText, err := joinSimilarFiles(ctx, store, sources, targets, p.groups)
+	p.possibleMoves = p.listPossibleMoves(p.joinExactMoves(), hasLostText)
+	return err
+}
+
+// listPossibleMoves relates the files that one change created to those that it deleted or removed text from.
+// Exact moves are exempt, and so is a created file that is a copy of one that the same change rewrote.
+func (p *Plan) listPossibleMoves(moves exactMoves, hasLostText map[string]bool) (possibleMoves []possibleMove) {
+	type contentKey struct {
+		position uint64
+		hash     client.Hash
+	}
+	isCopy := map[contentKey]bool{}
+	for _, file := range p.files {
+		for _, edit := range file.edits {
+			if edit.before.Version != 0 && edit.after.Size > 0 {
+				isCopy[contentKey{edit.position, edit.after.SHA256}] = true
+			}
+		}
+	}
+	created, deleted, rewritten := map[uint64][]string{}, map[uint64][]string{}, map[uint64][]string{}
+	for _, path := range slices.Sorted(maps.Keys(p.files)) {
+		for _, edit := range p.files[path].edits {
+			switch {
+			case edit.before.Version == 0:
+				if !moves.isTarget(edit.after) && !isCopy[contentKey{edit.position, edit.after.SHA256}] {
+					created[edit.position] = append(created[edit.position], path)
+				}
+			case moves.isSource(edit.before):
+			case edit.after.Version == 0:
+				deleted[edit.position] = append(deleted[edit.position], path)
+			case hasLostText[path]:
+				rewritten[edit.position] = append(rewritten[edit.position], path)
+			}
+		}
+	}
+	for _, position := range slices.Sorted(maps.Keys(created)) {
+		possibleMoves = append(possibleMoves,
+			possibleMove{slices.Concat(deleted[position], rewritten[position]), created[position]},
+			possibleMove{created[position], deleted[position]})
+	}
+	return slices.DeleteFunc(possibleMoves, func(move possibleMove) bool { return len(move.causes) == 0 || len(move.dependents) == 0 })
+}
+
+// joinPossibleMoves keeps each possible move in one change of a divided revert.
+func (p *Plan) joinPossibleMoves() {
+	for _, move := range p.possibleMoves {
+		for _, path := range slices.Concat(move.causes, move.dependents) {
+			p.groups.joinPaths(path, move.causes[0])
+		}
+	}
+}
+
+type versionKey struct {
+	path    string
+	version uint64
+}
+
+// exactMoves is the versions whose content went to another path, and those whose content came from one.
+type exactMoves struct {
+	sources, targets map[versionKey]bool
+}
+
+func (m exactMoves) isSource(entry client.Entry) bool {
+	return m.sources[versionKey{entry.Path, entry.Version}]
+}
+
+func (m exactMoves) isTarget(entry client.Entry) bool {
+	return m.targets[versionKey{entry.Path, entry.Version}]
 }
 
 // joinExactMoves joins each path that lost some content with the paths that got it later than that path did.
-func (p *Plan) joinExactMoves() {
+func (p *Plan) joinExactMoves() exactMoves {
 	sources, targets := map[client.Hash][]client.Entry{}, map[client.Hash][]client.Entry{}
 	for _, file := range p.files {
-		for index, version := range append([]client.Entry{file.Previous}, file.puts...) {
-			// Equal empty files are rarely related, and no content is lost with one.
-			if version.Size > 0 && version.SHA256 != file.result.SHA256 {
-				sources[version.SHA256] = append(sources[version.SHA256], version)
+		for _, edit := range file.edits {
+			// Equal empty files are rarely related, so their moves count as possible ones.
+			if edit.before.Size > 0 && edit.before.SHA256 != file.result.SHA256 {
+				sources[edit.before.SHA256] = append(sources[edit.before.SHA256], edit.before)
 			}
-			if index > 0 {
-				targets[version.SHA256] = append(targets[version.SHA256], version)
+			if edit.after.Size > 0 {
+				targets[edit.after.SHA256] = append(targets[edit.after.SHA256], edit.after)
 			}
 		}
 	}
+	moves := exactMoves{map[versionKey]bool{}, map[versionKey]bool{}}
 	joinMove := func(source, target client.Entry) {
 		if source.Version < target.Version && source.Path != target.Path {
 			p.groups.joinPaths(source.Path, target.Path)
+			moves.sources[versionKey{source.Path, source.Version}], moves.targets[versionKey{target.Path, target.Version}] = true, true
 		}
 	}
 	compareVersions := func(left, right client.Entry) int { return cmp.Compare(left.Version, right.Version) }
@@ -86,6 +147,7 @@ func (p *Plan) joinExactMoves() {
 			joinMove(firstSource, target)
 		}
 	}
+	return moves
 }
 
 // visitTypeChanges visits each pair of a creation and a deletion that frees its path, when a file became a directory or the reverse.
@@ -100,18 +162,47 @@ func (p *Plan) visitTypeChanges(visit func(path, ancestor string)) {
 	}
 }
 
-// excludeDependents moves to LaterEdits those of pending that share a group with a later edit, and returns the others.
+// findCauses maps each group that must be left out to the later edit that causes it.
+func (p *Plan) findCauses() map[string]LaterEdit {
+	movesByGroup := map[string][]int{}
+	for index, move := range p.possibleMoves {
+		for _, path := range move.causes {
+			group := p.groups.findGroup(path)
+			movesByGroup[group] = append(movesByGroup[group], index)
+		}
+	}
+	causes, isVisited := map[string]LaterEdit{}, make([]bool, len(p.possibleMoves))
+	var queue []string
+	addCause := func(path string, cause LaterEdit) {
+		if group := p.groups.findGroup(path); causes[group].Current.Path == "" {
+			causes[group], queue = cause, append(queue, group)
+		}
+	}
+	for _, edit := range slices.Concat(p.LaterEdits, p.unlistedEdits) {
+		addCause(edit.Current.Path, edit)
+	}
+	for ; len(queue) > 0 && !p.isForced; queue = queue[1:] {
+		for _, index := range movesByGroup[queue[0]] {
+			if !isVisited[index] {
+				isVisited[index] = true
+				for _, path := range p.possibleMoves[index].dependents {
+					addCause(path, causes[queue[0]])
+				}
+			}
+		}
+	}
+	return causes
+}
+
+// excludeDependents moves to LaterEdits those of pending that depend on a later edit, and returns the others.
 func (p *Plan) excludeDependents(ctx context.Context, store *client.Client, pending []Restoration) ([]Restoration, error) {
-	if len(p.LaterEdits) == 0 || len(pending) == 0 {
+	if len(p.LaterEdits)+len(p.unlistedEdits) == 0 || len(pending) == 0 {
 		return pending, nil
 	}
 	if err := p.loadGroups(ctx, store); err != nil {
 		return nil, err
 	}
-	causes := map[string]LaterEdit{}
-	for _, edit := range slices.Backward(p.LaterEdits) {
-		causes[p.groups.findGroup(edit.Current.Path)] = edit
-	}
+	causes := p.findCauses()
 	edits := map[string]LaterEdit{}
 	for _, restoration := range pending {
 		if cause, isExcluded := causes[p.groups.findGroup(restoration.Current.Path)]; isExcluded {

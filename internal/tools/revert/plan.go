@@ -2,11 +2,11 @@
 package revert
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -38,8 +38,12 @@ type Plan struct {
 	LaterEdits []LaterEdit
 
 	files map[string]*fileHistory
-	// groups is nil until loadGroups has run.
-	groups pathGroups
+	// unlistedEdits are later edits of paths that need no restoration. Files that depend on them are left out.
+	unlistedEdits []LaterEdit
+	isForced      bool
+	// groups and possibleMoves are nil until loadGroups has run.
+	groups        pathGroups
+	possibleMoves []possibleMove
 }
 
 // fileHistory is what the reverted changes did to one path.
@@ -50,10 +54,20 @@ type fileHistory struct {
 	version uint64
 	// result is the file's entry after lastPosition.
 	result client.Entry
-	// puts have the path, version, size and hash of each reverted put.
-	puts []client.Entry
-	// foreignVersions are the bases that another change had left between two reverted changes. 0 is a deletion.
-	foreignVersions []uint64
+	// edits are the reverted operations, oldest first.
+	edits []fileEdit
+}
+
+// fileEdit is one reverted operation. An absent side has version 0.
+type fileEdit struct {
+	position      uint64
+	before, after client.Entry
+	// hasForeignBase means that another change wrote before, between two reverted changes.
+	hasForeignBase bool
+}
+
+func (f *fileHistory) hasForeignBase() bool {
+	return slices.ContainsFunc(f.edits, func(edit fileEdit) bool { return edit.hasForeignBase })
 }
 
 type planner struct {
@@ -117,19 +131,18 @@ func (p *planner) addChange(published *client.PublishedChange) {
 		if published.Status != client.StatusApplied || !isEdit(operation) {
 			continue
 		}
-		file := p.files[operation.Path]
+		file, edit := p.files[operation.Path], fileEdit{position: published.Position}
 		if file == nil {
 			file = &fileHistory{firstPosition: published.Position}
 			p.files[operation.Path] = file
-		} else if operation.BaseSequence == 0 && operation.BaseVersion != file.version {
-			file.foreignVersions = append(file.foreignVersions, operation.BaseVersion)
+		} else {
+			edit.before = file.edits[len(file.edits)-1].after
+			edit.hasForeignBase = operation.BaseSequence == 0 && operation.BaseVersion != file.version
 		}
-		file.lastPosition, file.version = published.Position, 0
 		if operation.Kind == client.KindPut {
-			file.version = published.Position
-			put := client.Entry{Path: operation.Path, Version: file.version, Size: operation.Size, SHA256: operation.SHA256}
-			file.puts = append(file.puts, put)
+			edit.after = client.Entry{Path: operation.Path, Version: published.Position, Size: operation.Size, SHA256: operation.SHA256}
 		}
+		file.lastPosition, file.version, file.edits = published.Position, edit.after.Version, append(file.edits, edit)
 	}
 }
 
@@ -137,21 +150,24 @@ func isSameFile(left, right client.Entry) bool {
 	return left.Mode == right.Mode && left.SHA256 == right.SHA256
 }
 
-// statFiles sets the entry that selectEntry returns for each path, from the tree at the position that it returns.
-func (p *planner) statFiles(ctx context.Context, paths []string, selectEntry func(*fileHistory) (uint64, *client.Entry)) error {
-	pathsByPosition := map[uint64][]string{}
-	for _, path := range paths {
-		position, _ := selectEntry(p.files[path])
-		pathsByPosition[position] = append(pathsByPosition[position], path)
+// entryRequests maps a position and a path to the entry that is to be set from that tree.
+type entryRequests map[uint64]map[string]*client.Entry
+
+func (r entryRequests) addRequest(position uint64, path string, destination *client.Entry) {
+	if r[position] == nil {
+		r[position] = map[string]*client.Entry{}
 	}
+	r[position][path] = destination
+}
+
+func (p *planner) statFiles(ctx context.Context, requests entryRequests) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(requestParallelism)
-	for position, paths := range pathsByPosition {
+	for position, destinations := range requests {
 		group.Go(func() error {
-			entries, err := p.store.NewSnapshot(position).StatFiles(ctx, paths)
+			entries, err := p.store.NewSnapshot(position).StatFiles(ctx, slices.Sorted(maps.Keys(destinations)))
 			for _, entry := range entries {
-				_, destination := selectEntry(p.files[entry.Path])
-				*destination = entry
+				*destinations[entry.Path] = entry
 			}
 			return err
 		})
@@ -159,17 +175,25 @@ func (p *planner) statFiles(ctx context.Context, paths []string, selectEntry fun
 	return group.Wait()
 }
 
-func (p *planner) loadEntries(ctx context.Context, paths []string) error {
-	return cmp.Or(
-		p.statFiles(ctx, paths, func(file *fileHistory) (uint64, *client.Entry) { return p.head, &file.Current }),
-		p.statFiles(ctx, paths, func(file *fileHistory) (uint64, *client.Entry) { return file.firstPosition - 1, &file.Previous }),
-		p.statFiles(ctx, paths, func(file *fileHistory) (uint64, *client.Entry) {
-			if file.Current.Version == file.version {
-				return p.head, &file.result // the same entry, in fewer requests
+func (p *planner) loadEntries(ctx context.Context) error {
+	requests, resultRequests := entryRequests{}, entryRequests{}
+	for path, file := range p.files {
+		requests.addRequest(p.head, path, &file.Current)
+		for index, edit := range file.edits {
+			if index == 0 || edit.hasForeignBase {
+				requests.addRequest(edit.position-1, path, &file.edits[index].before)
 			}
-			return file.lastPosition, &file.result
-		}),
-	)
+		}
+	}
+	if err := p.statFiles(ctx, requests); err != nil {
+		return err
+	}
+	for path, file := range p.files {
+		if file.Previous, file.result = file.edits[0].before, file.Current; file.Current.Version != file.version {
+			resultRequests.addRequest(file.lastPosition, path, &file.result)
+		}
+	}
+	return p.statFiles(ctx, resultRequests)
 }
 
 // selectChangedPaths reads each reverted put that declares the previous hash, because one that does not decode must be restored too.
@@ -189,85 +213,76 @@ func (p *planner) selectChangedPaths(ctx context.Context, paths []string) (chang
 }
 
 func (p *planner) buildPlan(ctx context.Context) (*Plan, error) {
-	paths := slices.Sorted(maps.Keys(p.files))
-	if err := p.loadEntries(ctx, paths); err != nil {
+	if err := p.loadEntries(ctx); err != nil {
 		return nil, err
 	}
-	paths, err := p.selectChangedPaths(ctx, paths)
+	paths := slices.Sorted(maps.Keys(p.files))
+	changedPaths, err := p.selectChangedPaths(ctx, paths)
 	if err != nil {
 		return nil, err
 	}
-
-	laterEdits := make([]*LaterEdit, len(paths))
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(requestParallelism)
-	for index, path := range paths {
-		group.Go(func() (err error) {
-			laterEdits[index], err = p.findLaterEdit(groupContext, p.files[path])
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
 	plan := &Plan{head: p.head, files: p.files}
-	for index, path := range paths {
-		if laterEdits[index] != nil {
-			plan.LaterEdits = append(plan.LaterEdits, *laterEdits[index])
-		} else {
-			plan.Restorations = append(plan.Restorations, p.files[path].Restoration)
+	for _, path := range paths {
+		file := p.files[path]
+		_, isChanged := slices.BinarySearch(changedPaths, path)
+		switch {
+		// Later edits that cancel out do not count, so changes can be reverted one by one, newest first.
+		case !file.hasForeignBase() && isSameFile(file.result, file.Current):
+			if isChanged {
+				plan.Restorations = append(plan.Restorations, file.Restoration)
+			}
+		case isChanged:
+			plan.LaterEdits = append(plan.LaterEdits, LaterEdit{Restoration: file.Restoration})
+		// A path that is as it was still matters if another change removed the content that it got, or edited it in between.
+		case len(changedPaths) > 0 && (file.Previous.Version == 0 || file.hasForeignBase()):
+			plan.unlistedEdits = append(plan.unlistedEdits, LaterEdit{Restoration: file.Restoration})
 		}
 	}
-	movedEdits, err := p.findMovedEdits(ctx)
-	plan.excludePaths(slices.Clone(plan.Restorations), movedEdits)
-	return plan, err
+	return plan, p.attributeEdits(ctx, plan.LaterEdits, plan.unlistedEdits)
 }
 
-// findMovedEdits finds the paths to which a reverted change moved another change's edit. Restoring them would undo that edit.
-func (p *planner) findMovedEdits(ctx context.Context) (map[string]LaterEdit, error) {
-	editsByHash := map[client.Hash]LaterEdit{}
-	for path, file := range p.files {
-		for _, version := range file.foreignVersions {
-			if version == 0 || file.version != 0 {
-				continue
-			}
-			entry, statErr := p.store.NewSnapshot(version).StatFile(ctx, path)
-			published, err := p.store.GetChange(ctx, version)
-			if err := cmp.Or(statErr, err); err != nil {
-				return nil, err
-			}
-			editsByHash[entry.SHA256] = LaterEdit{Position: version, Agent: published.Agent, DependsOn: path}
+// attributeEdits sets the Position and the Agent of each edit.
+func (p *planner) attributeEdits(ctx context.Context, lists ...[]LaterEdit) error {
+	var editors sync.Map
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(requestParallelism)
+	for _, edits := range lists {
+		for index := range edits {
+			group.Go(func() error {
+				receipt, err := p.findEditor(ctx, edits[index].Current.Path, &editors)
+				edits[index].Position, edits[index].Agent = receipt.Position, receipt.Agent
+				return err
+			})
 		}
 	}
-	edits := map[string]LaterEdit{}
-	for path, file := range p.files {
-		for _, put := range file.puts {
-			if edit, isMoved := editsByHash[put.SHA256]; isMoved && put.Size > 0 && put.Version > edit.Position {
-				edits[path] = edit
-			}
-		}
-	}
-	return edits, nil
+	return group.Wait()
 }
 
-// findLaterEdit returns nil if restoring file undoes only the reverted changes.
-// Later edits that cancel out do not count, so changes can be reverted one by one, newest first.
-func (p *planner) findLaterEdit(ctx context.Context, file *fileHistory) (*LaterEdit, error) {
-	path := file.Current.Path
-	if len(file.foreignVersions) == 0 && isSameFile(file.result, file.Current) {
-		return nil, nil
+// findEditor returns the last other change that edited path. editors maps a path to that receipt, so that a large change is read once.
+func (p *planner) findEditor(ctx context.Context, path string, editors *sync.Map) (client.Receipt, error) {
+	cached, _ := editors.Load(path)
+	if receipt, isCached := cached.(client.Receipt); isCached {
+		return receipt, nil
 	}
-	edit := &LaterEdit{Restoration: file.Restoration}
 	editsPath := func(operation client.PublishedOperation) bool { return operation.Path == path && isEdit(operation) }
-	for published, err := range p.store.ListHistory(ctx, client.HistoryFilter{From: file.firstPosition, To: p.head, Path: path}) {
+	filter := client.HistoryFilter{From: p.files[path].firstPosition, To: p.head, Path: path, NewestFirst: true}
+	for published, err := range p.store.ListHistory(ctx, filter) {
 		if err != nil {
-			return nil, err
+			return client.Receipt{}, err
 		}
-		if published.Status == client.StatusApplied && !p.isReverted(published) && slices.ContainsFunc(published.Operations, editsPath) {
-			edit.Position, edit.Agent = published.Position, published.Agent
+		if published.Status != client.StatusApplied || p.isReverted(published) || !slices.ContainsFunc(published.Operations, editsPath) {
+			continue
 		}
+		for _, operation := range published.Operations {
+			file := p.files[operation.Path]
+			if file != nil && isEdit(operation) && published.Position > file.lastPosition &&
+				(file.Current.Version == published.Position || file.Current.Version == 0 && operation.Kind == client.KindDelete) {
+				editors.Store(operation.Path, published.Receipt)
+			}
+		}
+		return published.Receipt, nil
 	}
-	return edit, nil
+	return client.Receipt{}, nil
 }
 
 // IncludeLaterEdits makes the plan restore the files that others have edited too.
@@ -275,5 +290,5 @@ func (p *Plan) IncludeLaterEdits() {
 	for _, edit := range p.LaterEdits {
 		p.Restorations = append(p.Restorations, edit.Restoration)
 	}
-	p.LaterEdits = nil
+	p.LaterEdits, p.unlistedEdits, p.isForced = nil, nil, true
 }

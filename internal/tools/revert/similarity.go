@@ -2,93 +2,170 @@ package revert
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"hash/maphash"
+	"iter"
+	"maps"
 	"path"
 	"slices"
 
 	"github.com/civet-labs/cutlog/client"
 )
 
-// Above these limits no content is compared, and any deleted file may have moved to any written one.
-const (
-	maxComparedPairs = 250_000
-	maxComparedBytes = 64 << 20
-)
+// Text that moved between two existing files, or in two changes, shows only in the content.
+// This comparison only adds dependencies to those of the history, so a wrong match only leaves more files as they are.
 
-// minSimilarity is the share of common words from which a deletion and a put count as a move with an edit.
-const minSimilarity = 0.5
+// maxTokenSources is the number of files that may lose a token before it counts as boilerplate. It keeps the comparison linear.
+const maxTokenSources = 16
 
-// joinSimilarFiles joins each deleted file with the most similar written file, and with those that have its name and a common word.
-// A change does not record moves. A wrong join only leaves more files as they are.
-func joinSimilarFiles(ctx context.Context, store *client.Client, deleted, written []client.Entry, groups pathGroups) error {
-	if len(deleted) == 0 || len(written) == 0 {
-		return nil
-	}
-	entries := slices.Concat(deleted, written)
-	var totalBytes uint64
-	for _, entry := range entries {
-		totalBytes += entry.Size
-	}
-	if len(deleted)*len(written) > maxComparedPairs || totalBytes > maxComparedBytes {
-		for _, entry := range entries {
-			groups.joinPaths(entry.Path, entries[0].Path)
+// tokenizers split content into lines and into words. Each is compared separately.
+var tokenizers = [...]func([]byte) iter.Seq[[]byte]{bytes.Lines, bytes.FieldsSeq}
+
+// tokenSets holds sorted, distinct hashes for each of tokenizers.
+type tokenSets [len(tokenizers)][]uint64
+
+// versionPair selects the text that entry has and other, a version of the same path, lacks.
+type versionPair struct {
+	entry, other client.Entry
+}
+
+// listEditedVersions returns what each path lost and gained through the reverted changes, apart from whole contents that moved.
+func (p *Plan) listEditedVersions() (sources, targets []versionPair) {
+	isLost, isGained := map[client.Hash]bool{}, map[client.Hash]bool{}
+	for _, filePath := range slices.Sorted(maps.Keys(p.files)) {
+		file := p.files[filePath]
+		for index, edit := range file.edits {
+			if (index == 0 || edit.hasForeignBase) && edit.before.Size > 0 && edit.before.SHA256 != file.result.SHA256 {
+				sources, isLost[edit.before.SHA256] = append(sources, versionPair{edit.before, file.result}), true
+			}
 		}
-		return nil
+		if file.result.Size > 0 && file.result.SHA256 != file.Previous.SHA256 {
+			targets, isGained[file.result.SHA256] = append(targets, versionPair{file.result, file.Previous}), true
+		}
 	}
-	words, seed := map[string][]uint64{}, maphash.MakeSeed()
-	for file, err := range store.ReadDecodableEntries(ctx, slices.Values(entries), func(client.Entry, error) {}) {
+	return slices.DeleteFunc(sources, func(source versionPair) bool { return isGained[source.entry.SHA256] }),
+		slices.DeleteFunc(targets, func(target versionPair) bool { return isLost[target.entry.SHA256] })
+}
+
+// joinSimilarFiles joins two paths if the tokens that one lost and the other gained are half of either's, or if there
+// are any and the files have one name. It returns the paths of sources that lost a token which a target may hold.
+func joinSimilarFiles(
+	ctx context.Context, store *client.Client, sources, targets []versionPair, groups pathGroups,
+) (hasLostText map[string]bool, err error) {
+	if len(sources) == 0 || len(targets) == 0 {
+		return nil, nil
+	}
+	hasLostText = map[string]bool{}
+	var indexes [len(tokenizers)]tokenIndex
+	seed := maphash.MakeSeed()
+	err = visitTokenDifferences(ctx, store, seed, sources, func(sourcePath string, lost tokenSets) {
+		for kind, hashes := range lost {
+			indexes[kind].addSource(sourcePath, hashes)
+			hasLostText[sourcePath] = hasLostText[sourcePath] || len(hashes) > 0
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, index := range indexes {
+		slices.SortFunc(index.postings, func(left, right tokenPosting) int { return cmp.Compare(left.hash, right.hash) })
+	}
+	return hasLostText, visitTokenDifferences(ctx, store, seed, targets, func(targetPath string, gained tokenSets) {
+		for kind, hashes := range gained {
+			for source, commonCount := range indexes[kind].countCommonTokens(hashes) {
+				if 2*commonCount >= min(source.tokenCount, len(hashes)) || path.Base(source.path) == path.Base(targetPath) {
+					groups.joinPaths(source.path, targetPath)
+				}
+			}
+		}
+	})
+}
+
+type tokenSource struct {
+	path       string
+	tokenCount int
+}
+
+type tokenPosting struct {
+	hash   uint64
+	source *tokenSource
+}
+
+// tokenIndex is an inverted index of lost tokens. Queries need postings sorted by hash.
+type tokenIndex struct {
+	postings []tokenPosting
+}
+
+func (i *tokenIndex) addSource(sourcePath string, hashes []uint64) {
+	source := &tokenSource{sourcePath, len(hashes)}
+	for _, hash := range hashes {
+		i.postings = append(i.postings, tokenPosting{hash, source})
+	}
+}
+
+func (i *tokenIndex) countCommonTokens(hashes []uint64) map[*tokenSource]int {
+	counts := map[*tokenSource]int{}
+	for _, hash := range hashes {
+		start, _ := slices.BinarySearchFunc(i.postings, hash, func(posting tokenPosting, hash uint64) int {
+			return cmp.Compare(posting.hash, hash)
+		})
+		matches := i.postings[start:]
+		if len(matches) > maxTokenSources && matches[maxTokenSources].hash == hash {
+			continue
+		}
+		for ; len(matches) > 0 && matches[0].hash == hash; matches = matches[1:] {
+			counts[matches[0].source]++
+		}
+	}
+	return counts
+}
+
+// visitTokenDifferences calls visit once for each path, with the tokens that its pairs select.
+// The pairs of a path are adjacent, and have the same other. A version that does not decode has no tokens.
+func visitTokenDifferences(
+	ctx context.Context, store *client.Client, seed maphash.Seed, pairs []versionPair, visit func(path string, tokens tokenSets),
+) error {
+	var entries []client.Entry
+	var isOther []bool
+	for index, pair := range pairs {
+		if pair.other.Size > 0 && (index == 0 || pairs[index-1].entry.Path != pair.entry.Path) {
+			entries, isOther = append(entries, pair.other), append(isOther, true)
+		}
+		entries, isOther = append(entries, pair.entry), append(isOther, false)
+	}
+	var excluded, selected tokenSets
+	var index int
+	addContent := func(content []byte) {
+		destination := &selected
+		if isOther[index] {
+			destination = &excluded
+		}
+		destination.addTokens(seed, content, excluded)
+		if index++; index == len(entries) || entries[index].Path != entries[index-1].Path {
+			visit(entries[index-1].Path, selected)
+			excluded, selected = tokenSets{}, tokenSets{}
+		}
+	}
+	for file, err := range store.ReadDecodableEntries(ctx, slices.Values(entries), func(client.Entry, error) { addContent(nil) }) {
 		if err != nil {
 			return err
 		}
-		words[file.Path] = hashWords(seed, file.Content)
-	}
-	for _, source := range deleted {
-		for _, target := range selectMoveTargets(source.Path, written, words) {
-			groups.joinPaths(source.Path, target)
-		}
+		addContent(file.Content)
 	}
 	return nil
 }
 
-func selectMoveTargets(source string, written []client.Entry, words map[string][]uint64) []string {
-	var equallyNamed, mostSimilar []string
-	maxSimilarity := minSimilarity
-	for _, target := range written {
-		similarity := computeSimilarity(words[source], words[target.Path])
-		if similarity > 0 && path.Base(source) == path.Base(target.Path) {
-			equallyNamed = append(equallyNamed, target.Path)
+func (s *tokenSets) addTokens(seed maphash.Seed, content []byte, excluded tokenSets) {
+	for kind, splitContent := range tokenizers {
+		for token := range splitContent(content) {
+			token = bytes.TrimSpace(token)
+			hash := maphash.Bytes(seed, token)
+			if _, isExcluded := slices.BinarySearch(excluded[kind], hash); !isExcluded && len(token) > 0 {
+				s[kind] = append(s[kind], hash)
+			}
 		}
-		if similarity > maxSimilarity {
-			maxSimilarity, mostSimilar = similarity, []string{target.Path}
-		} else if similarity == maxSimilarity {
-			mostSimilar = append(mostSimilar, target.Path)
-		}
+		slices.Sort(s[kind])
+		s[kind] = slices.Compact(s[kind])
 	}
-	return append(equallyNamed, mostSimilar...)
-}
-
-// hashWords returns sorted hashes.
-func hashWords(seed maphash.Seed, content []byte) (hashes []uint64) {
-	for word := range bytes.FieldsSeq(content) {
-		hashes = append(hashes, maphash.Bytes(seed, word))
-	}
-	slices.Sort(hashes)
-	return hashes
-}
-
-// computeSimilarity returns the Dice coefficient of two sorted multisets.
-func computeSimilarity(left, right []uint64) float64 {
-	totalCount, commonCount := len(left)+len(right), 0
-	for len(left) > 0 && len(right) > 0 {
-		switch {
-		case left[0] < right[0]:
-			left = left[1:]
-		case left[0] > right[0]:
-			right = right[1:]
-		default:
-			left, right, commonCount = left[1:], right[1:], commonCount+2
-		}
-	}
-	return float64(commonCount) / float64(max(totalCount, 1))
 }

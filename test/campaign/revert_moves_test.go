@@ -1,0 +1,76 @@
+package campaign
+
+import (
+	"fmt"
+	"maps"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+)
+
+func generateLines(prefix string, lineCount int) string {
+	var text strings.Builder
+	for index := range lineCount {
+		fmt.Fprintf(&text, "%s%d\n", prefix, index)
+	}
+	return text.String()
+}
+
+func TestRevertNeverUndoesHalfOfAMove(t *testing.T) {
+	f, first, second := startFixture(t), generateLines("first", 11), generateLines("second", 9)
+	text, unrelated := first+second, generateLines("unrelated", 50)
+	move := tree{"old": absent, "new": text}
+	// The reverted agent and another one alternate.
+	for name, changes := range map[string][]tree{
+		"edit-moved-with-an-edit":  {move, {"new": text + "fix\n"}, {"new": absent, "last": "header\n" + text + "fix\n"}},
+		"edit-moved-in-two-steps":  {{"new": "a\n"}, {"new": "a\nfix\n"}, {"last": "a\nfix\nb\n"}, nil, {"new": absent}},
+		"target-moved":             {move, {"new": absent, "last": text}},
+		"target-deleted":           {move, {"new": absent}},
+		"stub-edited":              {{"old": "stub\n", "new": "header\n" + text}, {"old": "stub\nfix\n"}},
+		"stub-with-target-edited":  {{"old": "stub\n", "new": "header\n" + text}, {"new": text + "fix\n"}},
+		"divided":                  {{"old": absent, "first": first, "second": second}, {"old": "other"}},
+		"rewritten-source-reused":  {{"old": absent, "new": "rewritten"}, {"old": "other"}},
+		"rewritten-target-edited":  {{"old": absent, "new": "rewritten"}, {"new": "other"}},
+		"empty":                    {{"empty": absent, "new": ""}, {"new": "other"}},
+		"part-into-existing-file":  {{"old": first, "existing": unrelated + second}, {"old": first + "fix\n"}},
+		"whole-into-existing-file": {{"old": absent, "existing": unrelated + text}, {"old": "other"}},
+		"edited-in-two-changes":    {{"new": "header\n" + text}, nil, {"old": absent}, {"old": "other"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := &fixture{f.Cluster, t, f.store}
+			since := f.saveFiles("setup", prependDirectory(name, tree{"old": text, "existing": unrelated, "empty": "", "independent": "before"}))
+			for index, files := range changes {
+				if files != nil {
+					f.saveFiles([]string{"reverted", "other"}[index%2], prependDirectory(name, files))
+				}
+			}
+			readFiles := func() tree { return gittest.ReadTree(t, filepath.Join(f.createCheckout("--prefix", name), name)) }
+			expected := readFiles()
+			f.saveFiles("reverted", prependDirectory(name, tree{"independent": "after", "created": "created"}))
+			require.Contains(t, f.runIn("", exitConflict, "revert", "--agent", "reverted", "--since", since).Stdout, ": depends on "+name)
+			require.Equal(t, expected, readFiles())
+			f.Run("revert", "--agent", "reverted", "--since", since, "--force")
+			require.Equal(t, text, f.Run("cat", name+"/old"))
+		})
+	}
+}
+
+func TestRevertRestoresWhatCannotDependOnALaterEdit(t *testing.T) {
+	f, files := startFixture(t), generateManyFiles(510, "content")
+	original, edits := prependDirectory("old", files), prependDirectory("new", files)
+	for path := range original {
+		edits[path] = absent
+	}
+	maps.Copy(edits, tree{"list": "a\nb\n", "created": "created\n"})
+	original["list"] = "a\n"
+	f.saveFiles("setup", original)
+	position := f.saveFiles("reverted", edits)
+	original["list"] = "a\nb\nc\n"
+	f.saveFiles("other", tree{"list": original["list"]})
+	f.runIn("", exitConflict, "revert", position)
+	require.Equal(t, original, gittest.ReadTree(t, f.createCheckout()))
+}
