@@ -93,6 +93,10 @@ type GateResponse struct {
 	Pending    []Membership
 	// BootstrapVersion is that of the view at Applied.
 	BootstrapVersion uint32
+	// BootstrapIDs are those of the same view.
+	BootstrapIDs []string
+	// IsOverridden means that the operator has overridden the sender's gate, and that the sender has heard no leader since.
+	IsOverridden bool
 }
 
 // Code implements codec.Value.
@@ -105,6 +109,8 @@ func (m *GateResponse) Code(c *codec.Coder) {
 	m.Membership.Code(c)
 	codec.Values(c, &m.Pending)
 	codec.Uint(c, &m.BootstrapVersion)
+	codec.Slice(c, &m.BootstrapIDs, (*codec.Coder).String)
+	c.Bool(&m.IsOverridden)
 }
 
 // Row is a key and value of the sequencers' store.

@@ -101,6 +101,10 @@ type View struct {
 	ClusterVersion uint32 `json:"cluster_version,omitempty"`
 	// BootstrapVersion is the SupportedVersion of the release that bootstrapped the history, or 0 if that was below 3.
 	BootstrapVersion uint32 `json:"bootstrap_version,omitempty"`
+	// BootstrapIDs identify the bootstrapped directories from which the history began. Until it has an ID, a voter lists only its own.
+	BootstrapIDs []string `json:"bootstrap_ids,omitempty"`
+	// JoiningVoters are the nodes of ListVoters that the Raft group has not promoted. They may never have run.
+	JoiningVoters []NodeID `json:"joining_voters,omitempty"`
 }
 
 // PredatesBootstrap reports whether v is left from a release without history IDs, and other's history began in a later release.
@@ -109,7 +113,7 @@ func (v *View) PredatesBootstrap(other *View) bool {
 }
 
 // viewFormatVersion is the layout that Code writes; see docs/formats/sequencer.md.
-const viewFormatVersion = 3
+const viewFormatVersion = 4
 
 // codeFormat codes the format version and the cluster ID. Version 1 begins with the
 // cluster ID, which is never empty, so an empty string marks the later versions.
@@ -147,7 +151,11 @@ func (v *View) Code(c *codec.Coder) {
 	}
 	codec.Values(c, &v.Groups)
 	codec.Slice(c, &v.SubstituteResolvers, codec.Uint)
-	codec.Uint(c, &v.BootstrapVersion)
+	if codec.Uint(c, &v.BootstrapVersion); formatVersion == 3 {
+		return
+	}
+	codec.Slice(c, &v.BootstrapIDs, (*codec.Coder).String)
+	codec.Slice(c, &v.JoiningVoters, codec.Uint)
 }
 
 // Clone returns a copy that the caller may modify.
@@ -155,6 +163,7 @@ func (v *View) Clone() *View {
 	clone := *v
 	clone.Nodes, clone.Shards, clone.RevokedTokens = slices.Clone(v.Nodes), slices.Clone(v.Shards), slices.Clone(v.RevokedTokens)
 	clone.Drains, clone.Groups, clone.SubstituteResolvers = slices.Clone(v.Drains), cloneGroups(v.Groups), slices.Clone(v.SubstituteResolvers)
+	clone.BootstrapIDs, clone.JoiningVoters = slices.Clone(v.BootstrapIDs), slices.Clone(v.JoiningVoters)
 	return &clone
 }
 
@@ -227,9 +236,9 @@ func (v *View) ListNodes(role Role) []NodeID {
 // ListVoters returns the sequencers that vote once the Raft membership matches v, draining ones included.
 func (v *View) ListVoters() []NodeID { return v.listActiveNodes(Sequencer) }
 
-// HasVoterMajority reports whether isIncluded holds for a majority of the voters.
+// HasVoterMajority reports whether isIncluded holds for a majority of the voters. JoiningVoters do not count.
 func (v *View) HasVoterMajority(isIncluded func(NodeID) bool) bool {
-	voters := v.ListVoters()
+	voters := slices.DeleteFunc(v.ListVoters(), func(id NodeID) bool { return slices.Contains(v.JoiningVoters, id) })
 	voterCount := len(voters)
 	return 2*len(slices.DeleteFunc(voters, isIncluded)) < voterCount
 }

@@ -48,9 +48,16 @@ func (c *call) serveTagDelete() error {
 }
 
 func (c *call) serveStatus() error {
+	hasHistoryID := c.views.Get().HistoryID != ""
 	status, err := c.reader.GetStatus(c.queryContext)
 	if err != nil {
 		return err
+	}
+	if !hasHistoryID { // the nodes that responded may be of any history, and a client takes each position as published
+		status.Position = 0
+		for index := range status.Nodes {
+			status.Nodes[index].Position = 0
+		}
 	}
 	return node.WriteJSON(c.writer, status)
 }

@@ -113,6 +113,11 @@ func (p *process) authenticateRequest(request *http.Request) (*auth.Session, err
 	return nil, p.newUnconfirmedError()
 }
 
+func (p *process) hasReaderToken(request *http.Request) bool {
+	session, err := p.authenticator.Authenticate(request)
+	return err == nil && session.Check(auth.Reader) == nil
+}
+
 func (p *process) newUnconfirmedError() error {
 	return apierror.New(apierror.Unavailable, "%s cannot tell which tokens are revoked; %s", p.Self.Name, p.describeUnconfirmedView())
 }

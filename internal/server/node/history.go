@@ -18,6 +18,8 @@ import (
 // historyTimeout bounds a request's wait for a starting node to verify its history ID.
 const historyTimeout = 3 * time.Second
 
+const supersededRemedy = "if the cluster was bootstrapped again, stop the node and empty that directory"
+
 // probePaths describe the process, and hold nothing of a history.
 var probePaths = []string{"/healthz", "/readyz", "/metrics"}
 
@@ -32,8 +34,8 @@ func (p *process) newUnverifiedError() error {
 }
 
 func (p *process) describeSupersededHistory() string {
-	return fmt.Sprintf("its data directory holds history %q, but the other members hold another; "+
-		"if the cluster was bootstrapped again, stop the node and empty that directory", p.Views.Get().HistoryID)
+	return fmt.Sprintf("its data directory holds history %q, but the other members hold another; %s",
+		p.Views.Get().HistoryID, supersededRemedy)
 }
 
 // setHistoryHeader never lets a client learn an unverified ID, because the client would keep to it.

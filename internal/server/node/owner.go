@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,31 +20,6 @@ import (
 // ownerNameFormat names an empty file after a node ID and a cluster ID. No damage
 // to a file's content can reach a name, and a full disk still has room for one.
 const ownerNameFormat = "node.owner-%d-%s"
-
-// historyNamePrefix, followed by the history ID, names an empty file for the same reasons.
-const historyNamePrefix = "node.history-"
-
-// loadHistoryID returns "" if directory is not marked with a history.
-func loadHistoryID(directory string) (string, error) {
-	entries, err := os.ReadDir(directory)
-	for _, entry := range entries {
-		if escaped, found := strings.CutPrefix(entry.Name(), historyNamePrefix); found {
-			return url.PathUnescape(escaped)
-		}
-	}
-	return "", err
-}
-
-// saveHistoryID keeps the data in directory out of any other history, even if the state file is lost.
-func saveHistoryID(files vfs.FS, directory, historyID string) error {
-	if saved, err := loadHistoryID(directory); err != nil || saved == historyID {
-		return err
-	}
-	if err := os.WriteFile(filepath.Join(directory, historyNamePrefix+url.PathEscape(historyID)), nil, 0o600); err != nil {
-		return err
-	}
-	return disk.SyncDirectory(files, directory)
-}
 
 // owner identifies the node to which a data directory belongs.
 type owner struct {

@@ -124,7 +124,10 @@ func (p *process) serveReadiness(writer http.ResponseWriter, request *http.Reque
 	}
 	body.Health = p.getHealth()
 	if auth.GetPrincipal(request.Context()).Check(auth.Reader) != nil {
-		body.Health = cluster.Health{Ready: body.Ready}
+		// A superseded node never learns the current revocations. A token that it does not know to be revoked gets only this fixed text.
+		if body.Health = (cluster.Health{Ready: body.Ready}); p.isSuperseded.Load() && p.hasReaderToken(request) {
+			body.Detail = "its data directory holds another history than the other members'; " + supersededRemedy
+		}
 	}
 	if !body.Ready {
 		body.Error = apierror.New(apierror.Unavailable, "%s", strings.TrimSuffix("not ready: "+body.Detail, ": "))

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"crypto/rand"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -23,6 +24,8 @@ func Bootstrap(dataDirectory string, view *cluster.View, self cluster.NodeID) er
 	if !slices.Contains(voters, self) {
 		return nil
 	}
+	view = view.Clone()
+	view.BootstrapIDs = []string{rand.Text()}
 	return raftstore.Bootstrap(vfs.Default, getStorageDirectory(dataDirectory), voters, sequencing.MakeInitialRows(view))
 }
 

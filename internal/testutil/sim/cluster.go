@@ -38,7 +38,9 @@ func (s *simulation) createCluster() error {
 	s.observeView(bootstrapView)
 	for _, id := range bootstrapView.ListVoters() {
 		storage := raftstoretest.NewMemoryStorage()
-		storage.Bootstrap(bootstrapView.ListVoters(), sequencing.MakeInitialRows(bootstrapView))
+		initial := bootstrapView.Clone()
+		initial.BootstrapIDs = []string{fmt.Sprint(s.random.Uint64())}
+		storage.Bootstrap(bootstrapView.ListVoters(), sequencing.MakeInitialRows(initial))
 		s.getNode(id).storage = raftStorage{storage, s.random}
 	}
 	s.selectDiskFaultTargets()
@@ -54,6 +56,10 @@ func (s *simulation) addProcess(name string, address protocol.Address, role clus
 
 // observeView takes each view that a sequencer applies. It starts the nodes that are new, as `cutlog serve` does.
 func (s *simulation) observeView(view *cluster.View) {
+	if view.Version == 1 { // each voter's has its own bootstrap ID
+		view = view.Clone()
+		view.BootstrapIDs = nil
+	}
 	encoded := codec.Append(nil, view)
 	if first, seen := s.observer.views[view.Version]; seen && !bytes.Equal(first, encoded) {
 		s.fail("view %d changed to %+v", view.Version, *view)

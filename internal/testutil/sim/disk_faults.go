@@ -67,21 +67,12 @@ func (s *simulation) drawDiskFaultTargetWithPeers() (target *process, peers []*p
 func replaceDisk(p *process) func() {
 	restart := crashProcesses(p)
 	p.storage, p.hasLostDisk = nil, true
-	if p.oldStorage != nil && p.simulation.drawChance(0.5) && (!p.isOldStorageBootstrap || p.simulation.isHistoryIDSafe()) {
+	if p.oldStorage != nil && p.simulation.drawChance(0.5) {
 		p.storage = p.oldStorage.clone()
 	}
 	p.simulation.log("replace the disk of %s, empty %t", p.name, p.storage == nil)
 	p.resetView()
 	return restart
-}
-
-// isHistoryIDSafe reports whether a majority of the voters keeps the history ID through every disk fault.
-// Otherwise a restored bootstrap disk looks like a second bootstrap, after which the cluster must not form.
-func (s *simulation) isHistoryIDSafe() bool {
-	return s.newestView.HasVoterMajority(func(id cluster.NodeID) bool {
-		voter := s.getNode(id)
-		return !voter.mayLoseDisk && voter.views.Get().HistoryID != ""
-	})
 }
 
 func loseDisk(s *simulation) func() { return replaceDisk(s.drawDiskFaultTarget()) }

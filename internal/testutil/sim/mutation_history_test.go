@@ -11,4 +11,8 @@ var historyMutations = []mutation{
 		"member, _ := view.FindNode(source); return member.Role == Sequencer && !member.Spare"},
 	{"a sequencer ignores the history ID in its log", "server/sequencer/sequencing/history.go",
 		"case m.hasUnappliedHistoryID(offered.HistoryID):", "case false:"},
+	{"a history does not record its voters' bootstrap IDs", "server/sequencer/sequencing/history.go",
+		"view.BootstrapIDs = mergeSorted(view.BootstrapIDs, l.peerBootstrapIDs)", "view.BootstrapIDs = nil"},
+	{"a joining voter counts in the majority that gives a node its view", "server/sequencer/sequencing/membership.go",
+		"proposed.view.JoiningVoters = l.listJoiningVoters(proposed.view)", ""},
 }

@@ -40,8 +40,6 @@ type process struct {
 	newMachine func(*process) machine
 
 	storage, oldStorage storage
-	// isOldStorageBootstrap means that oldStorage is a sequencer's disk from before the history ID.
-	isOldStorageBootstrap bool
 	// mayLoseDisk is set for the one member of a group whose loss the group tolerates.
 	mayLoseDisk bool
 	// hasLostDisk is set from a loss or damage until the status lists no problem.

@@ -67,6 +67,9 @@ func (s *simulation) runFaultPhases() {
 	}
 	if s.scenario.hasStaleNodes {
 		s.runWithStaleNodes()
+	} else if s.drawChance(0.1) {
+		s.restoreBootstrapDisk()
+		s.scenario.faultPeriod += s.now
 	}
 	s.startWorkload()
 	s.startBrokenWriters()
@@ -86,6 +89,9 @@ func (s *simulation) runFaultPhases() {
 	}
 	if s.scenario.hasOperator && s.drawChance(0.2) {
 		s.injectReadTierLoss()
+	}
+	if s.scenario.hasOperator && s.drawChance(0.1) {
+		s.injectVoterAddition()
 	}
 	// First with no further client action: saves of vanished agents must be published unaided.
 	s.waitUntil("convergence", s.computeConvergenceTimeout(), s.checkSaves, s.checkNodes)

@@ -82,6 +82,8 @@ type gate struct {
 	// isIdle is set while the node is in none of those memberships.
 	isIdle       bool
 	isOverridden bool
+	// sharesOverride is set from the operator's command on this node until a leader is heard. The voters that still wait adopt it.
+	sharesOverride bool
 	// waitReason says what the last evaluation after a full retry interval lacked.
 	waitReason string
 
@@ -89,14 +91,14 @@ type gate struct {
 	outstanding []peerQuery
 }
 
-// OverrideGate makes the node pass the start gate with the voters that respond.
+// OverrideGate makes the node, and the voters that query it before there is a leader, pass the start gate with the voters that respond.
 // Committed entries that only the others hold may be lost. It has no effect on a current node.
 func (n *Node) OverrideGate() { n.gate.overrideQuorum() }
 
 func (g *gate) overrideQuorum() {
 	if !g.isCurrent {
 		g.config.Logger.Warn("the operator overrides the start gate")
-		g.isOverridden = true
+		g.isOverridden, g.sharesOverride = true, true
 		g.attemptTimeout = 0
 		g.startAttempt()
 	}
@@ -121,7 +123,7 @@ func (g *gate) admitMessage(message *raftpb.Message) bool {
 	}
 }
 
-func (g *gate) observeLeader() { g.leaderContact = g.clocks.now }
+func (g *gate) observeLeader() { g.leaderContact, g.sharesOverride = g.clocks.now, false }
 
 func (g *gate) mayCampaign() bool { return g.isCurrent }
 
@@ -130,6 +132,7 @@ func (g *gate) handleResponse(peer cluster.NodeID, response *protocol.GateRespon
 		return
 	}
 	g.responses[peer], g.needsEvaluation = response, true
+	g.isOverridden = g.isOverridden || response.IsOverridden
 	if g.learnMemberships(response) {
 		if g.query.FenceTerm != 0 {
 			g.startRound(0) // the terms of the new voters are unknown
@@ -266,7 +269,7 @@ func (g *gate) completeRound() bool {
 
 func (g *gate) passGate(floor protocol.EntryID) {
 	passed := gate{hasPassed: true, floor: floor, leaderContact: g.clocks.now, committed: g.committed, outstanding: g.outstanding}
-	passed.gateInputs, passed.host = g.gateInputs, g.host
+	passed.gateInputs, passed.host, passed.sharesOverride = g.gateInputs, g.host, g.sharesOverride
 	if g.hasPassed {
 		passed.floorBackoff = min(g.floorBackoff+1, maxFloorBackoff)
 	}

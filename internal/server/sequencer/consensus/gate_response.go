@@ -40,6 +40,8 @@ func (g *gate) buildResponse(query protocol.QueryGate) *protocol.GateResponse {
 		Membership:       g.applied.Membership,
 		Pending:          g.host.listPendingMemberships(),
 		BootstrapVersion: g.getBootstrapVersion(),
+		BootstrapIDs:     g.config.ListBootstrapIDs(),
+		IsOverridden:     g.sharesOverride,
 	}
 }
 

@@ -40,6 +40,8 @@ type Config struct {
 	ListSequencers func() []cluster.NodeID
 	// GetBootstrapVersion returns cluster.View.BootstrapVersion of the applied state. It is optional.
 	GetBootstrapVersion func() uint32
+	// ListBootstrapIDs returns cluster.View.BootstrapIDs of the applied state. It is optional.
+	ListBootstrapIDs func() []string
 	// GetNodeName names a node in Status.Waiting. It is optional.
 	GetNodeName func(cluster.NodeID) string
 	// Logger is optional.
@@ -81,6 +83,9 @@ func NewNode(config Config) *Node {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.RetainedEntries = cmp.Or(config.RetainedEntries, defaultRetainedEntries)
 	config.chunkBytes = cmp.Or(config.chunkBytes, defaultChunkBytes)
+	if config.ListBootstrapIDs == nil {
+		config.ListBootstrapIDs = func() []string { return nil }
+	}
 	if config.GetNodeName == nil {
 		config.GetNodeName = func(id cluster.NodeID) string { return fmt.Sprintf("sequencer %d", id) }
 	}

@@ -2,6 +2,7 @@ package sequencing
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
@@ -16,6 +17,7 @@ func (l *leader) proposeHistoryID() {
 	}
 	view := l.cloneNextView()
 	view.HistoryID = fmt.Sprintf("%016x%016x", l.config.Random.Uint64(), l.config.Random.Uint64())
+	view.BootstrapIDs = mergeSorted(view.BootstrapIDs, l.peerBootstrapIDs)
 	view.ClusterVersion = max(view.ClusterVersion, l.findCommonVersion())
 	_, view.HasLatestTag = l.state.tags[protocol.LatestName]
 	for _, tokenID := range l.config.RevokedTokens {
@@ -34,6 +36,8 @@ func (m *Machine) recognizeHistory(offered *cluster.View) {
 	case views.Get().HistoryID != "" || offered.HistoryID == "":
 	case m.hasUnappliedHistoryID(offered.HistoryID):
 		views.Update(offered)
+	case slices.ContainsFunc(m.state.view.BootstrapIDs, func(id string) bool { return slices.Contains(offered.BootstrapIDs, id) }):
+		views.Update(offered) // this disk is from the start of that history, not from a later bootstrap
 	case m.state.view.Version == 0:
 		for _, empty := range m.node.ListEmptySequencers() {
 			views.Offer(empty, offered) // an empty disk, unlike a bootstrapped one, may have held the ID
@@ -49,4 +53,28 @@ func (m *Machine) hasUnappliedHistoryID(historyID string) bool {
 		}
 	}
 	return false
+}
+
+// mergeSorted returns the distinct elements of both slices, in ascending order.
+func mergeSorted(first, second []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
+}
+
+// checkHistoryID refuses a state of another history than the process's, whose ID is all that the peers can check.
+func (m *Machine) checkHistoryID() error {
+	stored, expected := m.state.view.HistoryID, m.config.Views.Get().HistoryID
+	if stored == "" || expected == "" || stored == expected {
+		return nil
+	}
+	return fmt.Errorf("the Raft state is of history %s, but the data directory is marked with history %s; empty that directory",
+		stored, expected)
+}
+
+// getBootstrapVersion lets a voter that was bootstrapped by mistake join a history that an earlier release began, once
+// the voters have given it that history's ID. Its state is only the first Raft entry, which every history shares.
+func (m *Machine) getBootstrapVersion() uint32 {
+	if known := m.config.Views.Get(); known.HistoryID != "" && m.state.view.HistoryID == "" {
+		return min(known.BootstrapVersion, m.state.view.BootstrapVersion)
+	}
+	return m.state.view.BootstrapVersion
 }

@@ -75,6 +75,8 @@ type Machine struct {
 
 	yield         yieldState
 	nextViewOffer time.Duration
+	// peerBootstrapIDs are those in the responses to this sequencer's start gate.
+	peerBootstrapIDs []string
 }
 
 type envelope struct {
@@ -104,7 +106,8 @@ func NewMachine(config Config) *Machine {
 	m.node = consensus.NewNode(consensus.Config{
 		Self: config.Self, Storage: config.Storage, Application: (*application)(m), Sender: config.Sender,
 		Random: config.Random, Logger: config.Logger, RetainedEntries: config.RetainedEntries, GetNodeName: m.getNodeName,
-		GetBootstrapVersion: func() uint32 { return m.state.view.BootstrapVersion },
+		GetBootstrapVersion: m.getBootstrapVersion,
+		ListBootstrapIDs:    func() []string { return m.state.view.BootstrapIDs },
 		ListSequencers:      func() []cluster.NodeID { return config.Views.Get().ListNodes(cluster.Sequencer) },
 	})
 	return m
@@ -147,6 +150,9 @@ func (m *Machine) Step(now time.Duration, from protocol.Address, message protoco
 		m.handleHeartbeat(from, message)
 	case *protocol.UpdateView:
 		m.recognizeHistory(&message.View)
+	case *protocol.GateResponse:
+		m.peerBootstrapIDs = mergeSorted(m.peerBootstrapIDs, message.BootstrapIDs)
+		m.node.Step(now, from, message)
 	default:
 		m.node.Step(now, from, message)
 	}
@@ -225,8 +231,7 @@ func (a *application) Restore(store raftstore.Reader) error {
 	previous := m.state.view
 	m.state, loaded.replayedCutLimit = loaded, uint64(m.config.Limits.ReplayedCuts)
 	m.feed.clearRecentCuts()
-	m.observeView(previous)
-	return nil
+	return m.observeView(previous)
 }
 
 // Apply implements consensus.Application. The attachment, if any, is a func(error).
@@ -255,7 +260,9 @@ func (a *application) Apply(entry consensus.Entry, store raftstore.Transaction) 
 	case commandSetView, commandPutTag, commandDeleteTag:
 		previous := m.state.view
 		result = m.state.applyRequest(store, &applied)
-		m.observeView(previous)
+		if err := m.observeView(previous); err != nil {
+			return err
+		}
 	}
 	if m.leader == nil {
 		return nil
@@ -297,11 +304,15 @@ func (a *application) ObserveLeadership(leadership consensus.Leadership) {
 }
 
 // observeView publishes the applied view if it is not previous.
-func (m *Machine) observeView(previous *cluster.View) {
+func (m *Machine) observeView(previous *cluster.View) error {
 	view := m.state.view
 	if view == previous {
-		return
+		return nil
+	}
+	if err := m.checkHistoryID(); err != nil {
+		return err
 	}
 	m.config.Views.Update(view)
 	m.trackShardMembers(previous)
+	return nil
 }

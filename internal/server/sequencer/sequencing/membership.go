@@ -25,6 +25,7 @@ func (l *leader) tickMembership() {
 		l.nextMembershipCheck = l.now + membershipCheckInterval
 		l.advanceDrains()
 		l.reconcileVoters()
+		l.reconcileJoiningVoters()
 		l.raiseClusterVersion()
 		l.reconcileGroups()
 		l.promoteResolvers()
@@ -121,6 +122,7 @@ func (l *leader) proposeView(proposed *command, done func(error)) (err error) {
 		return errViewChanged
 	}
 	l.retainResolvers(proposed.view)
+	proposed.view.JoiningVoters = l.listJoiningVoters(proposed.view)
 	finish := func(result error) {
 		l.isViewProposed = false
 		done(result)

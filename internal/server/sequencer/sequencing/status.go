@@ -35,7 +35,8 @@ func (m *Machine) GetHealth() cluster.Health {
 		health.Ready, health.Detail = false, "it is catching up, and does not vote yet"
 	}
 	if status.Waiting != "" && m.state.view.BootstrapVersion != 0 && m.config.Views.Get().HistoryID == "" {
-		health.Detail += "; if a voter still holds a history that this bootstrap was meant to discard, stop it and empty its data directory"
+		health.Detail += "; it has only the state of a bootstrap, so to keep a history that another voter holds, empty this node's directory; " +
+			"only to discard that history, stop that voter and empty its data directory"
 	}
 	return health
 }
