@@ -12,6 +12,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/deploy/clusterfile"
 	"github.com/civet-labs/cutlog/internal/deploy/launcher"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/durable"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 )
 
@@ -81,7 +82,7 @@ func writeClusterDirectory(directory string, file *clusterfile.File, hosts []clu
 	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
 		return fmt.Errorf("%s is not empty; init would replace the keys of the cluster in it", directory)
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := durable.CreateDirectory(directory); err != nil {
 		return err
 	}
 	if err := file.Save(filepath.Join(directory, clusterfile.Name)); err != nil {

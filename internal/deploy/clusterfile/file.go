@@ -14,6 +14,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/durable"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 )
 
@@ -105,7 +106,7 @@ func (f *File) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, data, 0o644)
+	return durable.WriteFile(path, data, 0o644)
 }
 
 // LoadCredentials reads the credentials beside the cluster file at path. It

@@ -14,6 +14,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/deploy/clusterfile"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/durable"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 	"github.com/civet-labs/cutlog/internal/server/node"
 	"github.com/civet-labs/cutlog/internal/server/sequencer"
@@ -39,7 +40,7 @@ func CreateAuthority(directory, clusterID string) (*auth.Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return authority, os.WriteFile(filepath.Join(directory, AdminTokenFile), []byte(token.Token+"\n"), 0o600)
+	return authority, durable.WriteFile(filepath.Join(directory, AdminTokenFile), []byte(token.Token+"\n"), 0o600)
 }
 
 // BootstrapSequencers writes the initial state of the voting sequencers that
@@ -56,7 +57,7 @@ func BootstrapSequencers(file *clusterfile.File, dataDirectory string, isSelecte
 		if entries, _ := os.ReadDir(directory); len(entries) > 0 {
 			return nil, fmt.Errorf("%s is not empty: a cluster is bootstrapped once, before its first start", directory)
 		}
-		if err := os.MkdirAll(directory, 0o700); err != nil {
+		if err := durable.CreateDirectory(directory); err != nil {
 			return nil, err
 		}
 		if err := sequencer.Bootstrap(directory, view, member.ID); err != nil {

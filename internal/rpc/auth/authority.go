@@ -11,9 +11,10 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/civet-labs/cutlog/internal/platform/durable"
 )
 
 const (
@@ -103,8 +104,8 @@ func writeCertificate(directory, certificateFile, keyFile string, template *x509
 }
 
 func writePEM(directory, name, blockType string, data []byte) error {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := durable.CreateDirectory(directory); err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(directory, name), pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: data}), 0o600)
+	return durable.WriteFile(filepath.Join(directory, name), pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: data}), 0o600)
 }

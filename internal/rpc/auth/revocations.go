@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/durable"
 )
 
 // RevocationsDirectory, in a credentials directory, holds one empty file for each revoked token, named by its ID.
@@ -39,7 +40,7 @@ func RecordRevocations(directory string, tokenIDs []string) error {
 		return err
 	}
 	path := filepath.Join(directory, RevocationsDirectory)
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := durable.CreateDirectory(path); err != nil {
 		return err
 	}
 	for _, id := range newIDs {
@@ -47,14 +48,5 @@ func RecordRevocations(directory string, tokenIDs []string) error {
 			return err
 		}
 	}
-	return errors.Join(syncDirectory(path), syncDirectory(directory))
-}
-
-// syncDirectory does not use package disk, which would link Pebble into every client.
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return errors.Join(durable.SyncDirectory(path), durable.SyncDirectory(directory))
 }
