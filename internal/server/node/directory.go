@@ -13,6 +13,8 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/platform/disk"
+	"github.com/civet-labs/cutlog/internal/platform/durable"
 )
 
 const (
@@ -21,7 +23,7 @@ const (
 	stateFormatVersion = 1
 )
 
-var errDamagedState = errors.New("checksum mismatch")
+var errDamagedState = errors.New("read error or checksum mismatch")
 
 // savedState ties a data directory to one node, and keeps the newest view, so
 // that the node finds sequencers that the cluster file does not list.
@@ -47,6 +49,8 @@ func loadState(directory string) (*savedState, error) {
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
+	} else if disk.IsDamageError(err) {
+		return nil, fmt.Errorf("%w: %w", errDamagedState, err)
 	} else if err != nil {
 		return nil, err
 	}
@@ -74,7 +78,7 @@ func RestoreViews(parentDirectory string, views *cluster.ViewHolder) {
 
 // LockDirectory creates directory and locks it until the returned file is closed.
 func LockDirectory(directory string) (*os.File, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := durable.CreateDirectory(directory); err != nil {
 		return nil, err
 	}
 	file, err := os.OpenFile(filepath.Join(directory, lockFileName), os.O_CREATE|os.O_RDWR, 0o600)

@@ -1,8 +1,12 @@
 package logstore
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
 
-func dropCachedPages(file vfs.File) { dropCachedRange(file, 0, 0) }
+	"github.com/civet-labs/cutlog/internal/platform/disk"
+)
+
+func dropCachedPages(file vfs.File) { disk.DropCachedRange(file, 0, 0) }
 
 // limitPageCache counts a finished file as cached, and drops the oldest ones beyond Options.CachedBytes.
 // Each is dropped once, so the pages that readers then load stay until the kernel evicts them.

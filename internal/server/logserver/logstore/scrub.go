@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
+
+	"github.com/civet-labs/cutlog/internal/platform/disk"
 )
 
 const (
@@ -37,7 +39,7 @@ func (r *scrubReader) Read(buffer []byte) (int, error) {
 		return 0, err
 	}
 	if windowOffset == 0 {
-		dropCachedRange(r.source, r.offset, uncachedWindowBytes)
+		disk.DropCachedRange(r.source, r.offset, uncachedWindowBytes)
 	}
 	count, err := r.source.Read(buffer)
 	r.offset += int64(count)

@@ -1,10 +1,13 @@
 package raftstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/civet-labs/cutlog/internal/platform/disk"
 )
 
 // diskLog appends frames to the log files. One goroutine uses it.
@@ -34,12 +37,8 @@ func openDiskLog(d directory, recovered *recoveredLog) (*diskLog, error) {
 		}
 	}
 	if len(l.files) > 0 {
-		// The previous process may have died between its last write and the flush.
-		file, err := d.fs.OpenReadWrite(d.getPath(logFilePrefix, l.getLastNumber()), vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return nil, err
-		}
-		if err := errors.Join(file.SyncData(), file.Close()); err != nil {
+		// The last frame may be only in the page cache. A flush does not suffice: after a failed one, Linux marks the pages clean.
+		if err := disk.ReplaceFile(d.fs, d.getPath(logFilePrefix, l.getLastNumber()), recovered.lastFileData); err != nil {
 			return nil, err
 		}
 	}
@@ -96,6 +95,12 @@ func (l *diskLog) writeFrame(records []queuedRecord) error {
 	}
 	if err := l.file.SyncData(); err != nil {
 		return fmt.Errorf("flush the Raft log: %w", err)
+	}
+	previous := *current
+	current.lastHeader, current.lastOffset = [frameHeaderBytes]byte(l.buffer), l.offset
+	// An older copy that was written over the file has the same inode, but lacks the previous frame.
+	if err := cmp.Or(l.checkCurrentFile(), previous.checkLastFrame(l.file)); err != nil {
+		return err
 	}
 	l.offset += int64(len(l.buffer))
 	if l.offset >= logFileBytes/2 && l.next == nil {

@@ -21,6 +21,9 @@ import (
 // damageMarker names the file that tells the next start about damage found while running.
 const damageMarker = "DAMAGED"
 
+// readErrorMarker names the file that makes the next start read the whole state.
+const readErrorMarker = "READ_ERROR"
+
 // DiskConfig locates a DiskStorage.
 type DiskConfig struct {
 	// FS is Environment.FS.
@@ -87,7 +90,7 @@ func (s *DiskStorage) writeFirstState(voters []cluster.NodeID, rows []protocol.R
 // aside and starts empty; the start gate then restores the node from its peers.
 func OpenDiskStorage(config DiskConfig) (*DiskStorage, error) {
 	s := newDiskStorage(config)
-	err := s.openFiles()
+	err := s.openAndVerifyFiles()
 	if errors.Is(err, errDamaged) {
 		if err = errors.Join(s.Close(), s.renameDamagedDirectory(err)); err != nil {
 			return nil, err
@@ -105,13 +108,39 @@ func OpenDiskStorage(config DiskConfig) (*DiskStorage, error) {
 	return s, nil
 }
 
-func (s *DiskStorage) openFiles() error {
+// openAndVerifyFiles treats a read error as damage only if it repeats, so that a transient one costs no state.
+func (s *DiskStorage) openAndVerifyFiles() error {
+	files := s.directory.fs
+	markerPath := files.PathJoin(s.directory.path, readErrorMarker)
+	_, markerError := files.Stat(markerPath)
+	err := s.openFiles()
+	if markerError != nil {
+		if disk.IsUnreadableError(err) {
+			return errors.Join(err, s.writeMarker(err))
+		}
+		return err
+	}
+	if err == nil {
+		err = s.current.scanRows(nil, nil, func(_, _ []byte) bool { return true })
+	}
+	if disk.IsUnreadableError(err) {
+		return fmt.Errorf("%w: a read failed again: %w", errDamaged, err)
+	} else if err != nil {
+		return err
+	}
+	return files.Remove(markerPath)
+}
+
+func (s *DiskStorage) openFiles() (err error) {
 	d := s.directory
 	if err := errors.Join(d.fs.MkdirAll(d.path, 0o700), d.getParent().sync()); err != nil {
 		return err
 	}
+	if s.openedDirectory, err = d.fs.Stat(d.path); err != nil {
+		return err
+	}
 	if _, err := d.fs.Stat(d.fs.PathJoin(d.path, damageMarker)); err == nil {
-		return fmt.Errorf("%w: the previous process found a wrong checksum", errDamaged)
+		return fmt.Errorf("%w: the previous process found a wrong checksum or a lost frame", errDamaged)
 	}
 	recovered, err := d.readLog()
 	if err != nil {
@@ -172,6 +201,17 @@ func (s *DiskStorage) renameDamagedDirectory(cause error) error {
 	return s.directory.fs.Rename(s.directory.path, destination)
 }
 
-func (s *DiskStorage) markDamaged() error {
-	return disk.ReplaceFile(s.directory.fs, s.directory.fs.PathJoin(s.directory.path, damageMarker), nil)
+// writeMarker tells the next start about cause, if cause concerns the stored data.
+func (s *DiskStorage) writeMarker(cause error) error {
+	d, name := s.directory, damageMarker
+	if !errors.Is(cause, errDamaged) {
+		if name = readErrorMarker; !disk.IsUnreadableError(cause) {
+			return nil
+		}
+	}
+	// A new bootstrap or a restored copy may have taken the path.
+	if s.openedDirectory == nil || disk.CheckOpenFile(d.fs, d.path, s.openedDirectory, 0) != nil {
+		return nil //nolint:nilerr // cause is not about that directory
+	}
+	return disk.ReplaceFile(d.fs, d.fs.PathJoin(d.path, name), nil)
 }

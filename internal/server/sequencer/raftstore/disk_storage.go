@@ -3,13 +3,16 @@ package raftstore
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/civet-labs/cutlog/internal/platform/disk"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 )
 
@@ -24,15 +27,17 @@ const (
 // DiskStorage is the production Storage. Get and Scan are safe for concurrent
 // use, without the mutex of the Node's owner.
 type DiskStorage struct {
-	directory    directory
-	logger       *slog.Logger
-	flushSeconds prometheus.Histogram
-	image        LogImage // until LoadLog
-	log          *diskLog // belongs to the goroutine that writes records
+	directory       directory
+	openedDirectory fs.FileInfo
+	logger          *slog.Logger
+	flushSeconds    prometheus.Histogram
+	image           LogImage // until LoadLog
+	log             *diskLog // belongs to the goroutine that writes records
 	// lastGeneration belongs to the goroutine that runs tasks.
 	lastGeneration uint64
 	// stores holds the open stores, as keys.
-	stores sync.Map
+	stores         sync.Map
+	isFileCheckDue atomic.Bool
 
 	recordsQueued, tasksQueued chan struct{}
 	failed                     chan struct{}
@@ -52,6 +57,9 @@ func (s *DiskStorage) Run(ctx context.Context, notify func()) error {
 	var group sync.WaitGroup
 	group.Go(func() { runOnSignal(ctx, s, s.recordsQueued, func() error { return s.writeRecords(notify) }) })
 	group.Go(func() { runOnSignal(ctx, s, s.tasksQueued, func() error { return s.runTasks(notify) }) })
+	ticker := time.NewTicker(disk.FileCheckInterval)
+	defer ticker.Stop()
+	group.Go(func() { runOnSignal(ctx, s, ticker.C, s.requestFileCheck) })
 	timer := time.NewTimer(scrubStepInterval)
 	defer timer.Stop()
 	var scrubKey []byte
@@ -79,8 +87,19 @@ func runOnSignal[T any](ctx context.Context, s *DiskStorage, signals <-chan T, w
 	}
 }
 
+func (s *DiskStorage) requestFileCheck() error {
+	s.isFileCheckDue.Store(true)
+	wakeup.Notify(s.recordsQueued)
+	return nil
+}
+
 // writeRecords flushes, as one frame, whatever arrived during the previous flush.
 func (s *DiskStorage) writeRecords(notify func()) error {
+	if s.isFileCheckDue.Swap(false) {
+		if err := s.startFileCheck(); err != nil {
+			return err
+		}
+	}
 	s.mutex.Lock()
 	records, truncateIndex := s.records, s.truncateIndex
 	s.records = nil
@@ -146,10 +165,7 @@ func (s *DiskStorage) recordFailure(err error) {
 	defer s.mutex.Unlock()
 	if s.failure == nil {
 		// The marker precedes the error, which ends the process.
-		if errors.Is(err, errDamaged) {
-			err = errors.Join(err, s.markDamaged())
-		}
-		s.failure = err
+		s.failure = errors.Join(err, s.writeMarker(err))
 		close(s.failed)
 	}
 }

@@ -25,6 +25,7 @@ const (
 type diskStore struct {
 	pebbleReader
 	database   *pebble.DB
+	files      *disk.DatabaseFiles
 	storage    *DiskStorage
 	generation uint64
 	// readers counts the storage's Get and Scan calls in progress.
@@ -34,7 +35,8 @@ type diskStore struct {
 }
 
 func (s *DiskStorage) openStore(generation uint64) (*diskStore, error) {
-	database, err := pebble.Open(s.directory.getPath(storePrefix, generation), &pebble.Options{
+	files := &disk.DatabaseFiles{FS: s.directory.fs, Directory: s.directory.getPath(storePrefix, generation)}
+	database, err := pebble.Open(files.Directory, &pebble.Options{
 		FS:                          s.directory.fs,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		DisableWAL:                  true,
@@ -48,18 +50,25 @@ func (s *DiskStorage) openStore(generation uint64) (*diskStore, error) {
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				s.recordFailure(fmt.Errorf("%w: %s: %w", errDamaged, info.Path, info.Details))
 			},
-			// Pebble retries a failed flush for ever, and writes then stall.
+			// Pebble retries a failed flush or compaction for ever, and writes then stall.
+			BackgroundError: disk.NewBackgroundErrorHandler(s.logger, func(err error) {
+				if !disk.IsFullError(err) && !disk.IsProcessLimitError(err) {
+					s.recordFailure(fmt.Errorf("write the sequencer's store: %w", err))
+				}
+			}),
+			// Only a compaction can wait for space or descriptors.
 			FlushEnd: func(info pebble.FlushInfo) {
 				if isSystemError(info.Err) {
 					s.recordFailure(fmt.Errorf("flush the sequencer's store: %w", info.Err))
 				}
 			},
+			ManifestCreated: files.RecordManifest,
 		},
 	})
 	if err != nil {
 		return nil, err
 	}
-	opened := &diskStore{pebbleReader: pebbleReader{database, s}, database: database, storage: s, generation: generation}
+	opened := &diskStore{pebbleReader: pebbleReader{database, s}, database: database, files: files, storage: s, generation: generation}
 	s.stores.Store(opened, nil)
 	return opened, nil
 }

@@ -77,6 +77,9 @@ type logFile struct {
 	number uint64
 	// highestIndex is the highest entry that a record in the file has written.
 	highestIndex uint64
+	// lastHeader starts the file's last frame, at lastOffset. It is zero in a file without frames.
+	lastHeader [frameHeaderBytes]byte
+	lastOffset int64
 }
 
 // recoveredLog is what the log files contain.
@@ -86,10 +89,12 @@ type recoveredLog struct {
 	lastSequence uint64
 	// usedFileCount is the number of files up to the last that has a frame.
 	usedFileCount int
+	// lastFileData is the content of that last file.
+	lastFileData []byte
 }
 
 func (r *recoveredLog) replayFile(number uint64, data []byte) error {
-	file := logFile{number: number}
+	file, fileData := logFile{number: number}, data
 	for {
 		decoded, isValid := decodeFrame(data)
 		if !isValid {
@@ -98,8 +103,9 @@ func (r *recoveredLog) replayFile(number uint64, data []byte) error {
 		if err := r.replayFrame(decoded, &file); err != nil {
 			return err
 		}
+		file.lastHeader, file.lastOffset = [frameHeaderBytes]byte(data), int64(len(fileData)-len(data))
 		data = data[frameHeaderBytes+len(decoded.payload):]
-		r.usedFileCount = len(r.files) + 1
+		r.usedFileCount, r.lastFileData = len(r.files)+1, fileData
 	}
 	if containsFrame(data) {
 		return fmt.Errorf("%w: the frame after sequence %d has a wrong checksum", errDamaged, r.lastSequence)

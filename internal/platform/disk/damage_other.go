@@ -1,0 +1,7 @@
+//go:build !linux
+
+package disk
+
+import "syscall"
+
+var damageErrors = []error{syscall.EIO}
