@@ -15,7 +15,11 @@ import (
 // extractVersion1Checkout returns a checkout that commit 1a5332c made of the history of replayVersion1History.
 // It is at position 4, with a displaced file, an edit of main.go and a conflict in logo, and has saved position 5.
 func extractVersion1Checkout(t *testing.T) string {
-	archive, err := zip.OpenReader("testdata/checkout-v1.zip")
+	return extractCheckout(t, "testdata/checkout-v1.zip")
+}
+
+func extractCheckout(t *testing.T, archivePath string) string {
+	archive, err := zip.OpenReader(archivePath)
 	require.NoError(t, err)
 	defer archive.Close()
 	directory := t.TempDir()
@@ -55,4 +59,47 @@ func TestVersion1CheckoutOpensAndAdoptsOnlyItsOwnHistory(t *testing.T) {
 	require.Equal(t, expected, gittest.ReadTree(t, directory))
 	require.Equal(t, expected, gittest.ReadTree(t, f.createCheckout()))
 	f.runIn(extractVersion1Checkout(t), 0, "sync")
+}
+
+func (f *fixture) replayVersion2History() {
+	directory := f.createCheckout()
+	for _, files := range []tree{
+		{".gitignore": ".env\n", "main.go": "one\n", "web/page": "base\n", "logo": "\x00base"},
+		{".gitignore": "*.o\n", "web/page": "theirs\n", "logo": "\x00theirs"}, {"saved": "saved\n"},
+	} {
+		editFiles(f.t, directory, files)
+		f.runIn(directory, 0, "save", "--agent", "setup")
+	}
+}
+
+// extractVersion2Checkout returns a checkout that commit f23ab09 made of the history of replayVersion2History.
+// Only its history ID, which is random, is replaced.
+func (f *fixture) extractVersion2Checkout(archivePath string) string {
+	directory := extractCheckout(f.t, archivePath)
+	state := gittest.ReadTree(f.t, directory+"/.cutlog")
+	historyID := decodeJSON(f.t, state["origin"])["history_id"].(string)
+	for _, name := range []string{"origin", "state.db"} {
+		gittest.WriteFile(f.t, directory, ".cutlog/"+name, strings.ReplaceAll(state[name], historyID, f.store.GetHistoryID()))
+	}
+	return directory
+}
+
+// The checkout is at position 2, with an edit of main.go, conflicts in web/page and logo and the withheld web/.env. It saved position 3.
+func TestVersion2CheckoutKeepsItsEditsConflictsAndWithheldFiles(t *testing.T) {
+	f := startFixture(t)
+	f.replayVersion2History()
+	directory := f.extractVersion2Checkout("testdata/checkout-v2.zip")
+	changes := f.runIn(directory, 0, "changes")
+	require.Regexp(t, "^conflict logo .*\nmodified main.go\nconflict web/page .*markers.*\n$", changes.Stdout)
+	require.Contains(t, changes.Stderr, "skipped web/.env")
+	f.runIn(directory, exitConflict, "save")
+
+	editFiles(t, directory, tree{"web/page": "both\n"})
+	for _, line := range []string{"restore logo", "save", "sync"} {
+		f.runIn(directory, 0, strings.Fields(line)...)
+	}
+	expected := tree{".gitignore": "*.o\n", "main.go": "edit\n", "logo": "\x00theirs", "saved": "saved\n", "web/page": "both\n"}
+	require.Equal(t, expected, gittest.ReadTree(t, f.createCheckout()))
+	expected["web/.env"] = secret
+	require.Equal(t, expected, gittest.ReadTree(t, directory))
 }
