@@ -124,13 +124,14 @@ func (p *Pending) WaitForOutcome(ctx context.Context) (Receipt, error) {
 
 // GetReceipt returns the current receipt of any agent's change. NotFound means
 // that the change is not durable; that is final only after a later OpenAgent
-// has a NextSequence at or below sequence.
+// has a NextSequence at or below sequence. StatusDurable means that no client
+// had the outcome when the call began.
 func (c *Client) GetReceipt(ctx context.Context, agent string, sequence uint64) (Receipt, error) {
 	return c.saver.GetReceipt(ctx, save.Target{Agent: agent, Sequence: sequence})
 }
 
 // WaitForOutcome is GetReceipt, but waits until a durable change is published.
-// If ctx ends first, the receipt has StatusDurable and the error is Unavailable.
+// If ctx ends first, the error is Unavailable, and the receipt has StatusDurable if GetReceipt would have returned that.
 func (c *Client) WaitForOutcome(ctx context.Context, agent string, sequence uint64) (Receipt, error) {
 	return c.saver.GetReceipt(ctx, save.Target{Agent: agent, Sequence: sequence, WaitsForOutcome: true})
 }

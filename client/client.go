@@ -106,7 +106,8 @@ func (c *Client) GetHistoryID() string { return c.dialer.Views.Get().HistoryID }
 
 // Close gives submitted changes up to two seconds to become durable, releases the
 // open agents and closes the connections. Reads in progress fail with ErrUnavailable.
-// The error counts the changes that did not become durable; with ErrUnavailable, they may still appear.
+// The error counts the changes that did not become durable, except those whose error an earlier call has returned.
+// With ErrUnavailable, they may still appear.
 func (c *Client) Close() error {
 	defer c.dialer.Close()
 	return c.saver.Close()

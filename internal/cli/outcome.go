@@ -15,7 +15,8 @@ func newOutcomeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "outcome AGENT SEQUENCE", Short: "Print the receipt of a change", Args: cobra.ExactArgs(2),
 		Long: "Print the receipt of a change. If it is durable but not published within --timeout, the\n" +
-			"status is durable. The exit code is 3 for a change that lost, and 1 for one that is not durable.",
+			"status is durable. The exit code is 3 for a change that lost, and 1 for one that is not durable\n" +
+			"or whose outcome no indexer can supply.",
 		Example: "  cutlog outcome a17 42 --json",
 	}
 	flags, asJSON := addClientFlags(command), addJSONFlag(command)

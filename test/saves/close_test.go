@@ -50,3 +50,21 @@ func TestAgentCloseReportsAChangeThatFailsMeanwhile(t *testing.T) {
 	_ = store.Close() // TestCloseReportsAbandonedChanges covers its error
 	require.ErrorIs(t, <-closeResult, client.ErrUnavailable)
 }
+
+func TestCloseReportsChangesThatWereFencedEarlier(t *testing.T) {
+	t.Parallel()
+	c, ctx := testcluster.Start(t), testcluster.NewContext(t)
+	store, rival := c.Dial(), c.Dial()
+	var agent *client.Agent
+	results := make(chan error, 2)
+	// A late response of the sequencers can report the fence before the submission, which then fails.
+	testcluster.WaitUntil(t, func() error {
+		agent = openAgent(t, store, "agent")
+		openAgent(t, rival, "agent")
+		_, err := agent.SubmitObserved(newCreation("file"), func(_ client.Receipt, err error) { results <- err })
+		return err
+	})
+	require.ErrorIs(t, <-results, client.ErrFenced)
+	require.ErrorIs(t, agent.Close(ctx), client.ErrFenced)
+	require.ErrorIs(t, store.Close(), client.ErrFenced)
+}

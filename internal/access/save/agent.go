@@ -127,7 +127,7 @@ func (a *Agent) SubmitAt(ctx context.Context, sequence uint64, request *Request)
 }
 
 // Close refuses new changes, waits until the submitted ones are durable, and closes the segment.
-// If one of those fails instead, Close returns its error.
+// If one of those has failed, before or during the call, Close returns its error.
 func (a *Agent) Close(ctx context.Context) error {
 	var last *coordinator.Call
 	release := a.newPending(coordinator.Release, 0)
@@ -137,7 +137,7 @@ func (a *Agent) Close(ctx context.Context) error {
 	})
 	_, err := release.waitOrCancel(ctx, stageAccepted)
 	if err == nil && last != nil {
-		_, err = getPending(last).WaitUntilDurable(ctx)
+		_, err = getPending(last).waitForResult(ctx, stageDurable)
 	}
 	return err
 }

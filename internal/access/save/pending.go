@@ -2,6 +2,7 @@ package save
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -161,8 +162,17 @@ func (p *Pending) waitForStage(done <-chan struct{}, target stage) bool {
 	}
 }
 
-// waitForReceipt leaves the call running if ctx ends.
+// waitForReceipt is waitForResult for the change's caller. Saver.Close does not repeat a failure that it returns.
 func (p *Pending) waitForReceipt(ctx context.Context, target stage) (change.Receipt, error) {
+	receipt, err := p.waitForResult(ctx, target)
+	if _, isTimeout := errors.AsType[timeoutError](err); err != nil && !isTimeout {
+		p.saver.step(func(time.Duration) { p.saver.machine.ForgetFailure(&p.call) })
+	}
+	return receipt, err
+}
+
+// waitForResult leaves the call running if ctx ends.
+func (p *Pending) waitForResult(ctx context.Context, target stage) (change.Receipt, error) {
 	if p.waitForStage(ctx.Done(), target) {
 		return p.getResult(target, nil)
 	}

@@ -16,6 +16,8 @@ var coordinatorMutations = []mutation{
 	{"lookup: an unacknowledged record is durable", coordinatorDirectory + "lookup.go",
 		"sequence <= w.Log.GetDurableSequence()", "sequence < w.Log.GetNextSequence()"},
 	{"lookup: a closed segment has no end", coordinatorDirectory + "lookup.go", " && (!state.Closed || l.Sequence <= state.End)", ""},
+	{"lookup: a cut change is reported as durable", coordinatorDirectory + "lookup.go", " && !l.isCut && (", " && ("},
+	{"lookup: a durable receipt needs no proof", coordinatorDirectory + "lookup.go", "len(l.listUncheckedIndexers()) == 0", "true"},
 	{"lookup: the leader skips ReadIndex", "server/sequencer/sequencing/log_query.go",
 		"m.node.ReadIndex(", "func(done func(error)) { done(nil) }("},
 	{"routing: a duplicate overturns a refusal", coordinatorDirectory + "forwarding.go",

@@ -28,6 +28,8 @@ type indexerMachine struct {
 	// resolver is nil unless the view lists this node as one.
 	resolver  *resolverMachine
 	headWaits []headWait
+	// startHead is the head at the start of this process. It models outcomes.Service.confirmedHead.
+	startHead uint64
 	// writes are the feed's effects that have not reached storage.
 	writes           []func()
 	isWriteScheduled bool
@@ -45,7 +47,7 @@ func newIndexer(p *process) machine {
 	for slot := range m.GetReadableSlots(0).All() {
 		config.Heads[slot] = m.storage.slots[slot].head
 	}
-	m.feed = feed.New(config)
+	m.feed, m.startHead = feed.New(config), s.observer.getHead()
 	m.outcomes = delivery.NewMachine(delivery.Config{Sender: refusingSender{p}, StartLookup: m.startLookup})
 	return m
 }

@@ -93,9 +93,10 @@ func scanHistory(history []change.Published, cursor protocol.ReceiptCursor) (out
 }
 
 func (m *indexerMachine) handleQueryChange(from protocol.Address, query *protocol.QueryChange) {
+	position := m.outcomes.GetPosition()
 	respond := func(receipts []protocol.StoredReceipt, err error) {
 		if len(receipts) == 0 || receipts[0].Position == 0 {
-			if err == nil && !m.getFeedStatus().IsLagging() {
+			if err == nil && position >= m.startHead && !m.getFeedStatus().IsLagging() {
 				m.process.Send(from, &protocol.ChangeState{Nonce: query.Nonce})
 			}
 			return
@@ -107,7 +108,6 @@ func (m *indexerMachine) handleQueryChange(from protocol.Address, query *protoco
 			}
 		})
 	}
-	position := m.outcomes.GetPosition()
 	if m.outcomes.IsLive(query.Agent) {
 		m.fetchReceipts(query.Agent, query.Sequence, position, respond)
 		return

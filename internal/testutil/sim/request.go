@@ -26,6 +26,8 @@ type request struct {
 	save *save
 	// durableSequence is the agent's highest sequence that was known to be durable when the request began.
 	durableSequence uint64
+	// decidedSequence is the highest whose outcome a response had carried by then.
+	decidedSequence uint64
 
 	outcome    change.Outcome
 	err        *apierror.Error
@@ -75,7 +77,8 @@ func (r *request) getCode() apierror.Code {
 // startCall runs in an event of p.
 func (r *request) startCall(p *process) {
 	m := p.machine.(*coordinatorMachine)
-	r.durableSequence = p.simulation.getAgentHistory(r.call.Agent).durableSequence
+	history := p.simulation.getAgentHistory(r.call.Agent)
+	r.durableSequence, r.decidedSequence = history.durableSequence, history.decidedSequence
 	p.simulation.log("%s starts %s", p.name, r)
 	if !r.isImplicit() {
 		m.Start(p.getClock(), &r.call)

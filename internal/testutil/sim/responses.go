@@ -16,6 +16,8 @@ type agentHistory struct {
 	published []change.Published
 	// durableSequence is the highest sequence that is published, or that a response has called durable.
 	durableSequence uint64
+	// decidedSequence is the highest sequence whose outcome a response has carried.
+	decidedSequence uint64
 	// undecided holds, by sequence, the responses about changes that are not published yet.
 	undecided map[uint64][]*request
 	opens     []*request
@@ -32,6 +34,11 @@ func (s *simulation) getAgentHistory(agent string) *agentHistory {
 
 func (h *agentHistory) observeResponse(r *request) {
 	fail, sequence := h.simulation.fail, r.call.Sequence
+	if r.outcome.Status > change.StatusDurable {
+		h.decidedSequence = max(h.decidedSequence, sequence)
+	} else if r.outcome.Status == change.StatusDurable && r.call.Kind == coordinator.GetReceipt && sequence <= r.decidedSequence {
+		fail("%s got a durable receipt, but the outcome of sequence %d was reported before it began", r, r.decidedSequence)
+	}
 	switch kind, code := r.call.Kind, r.getCode(); {
 	case code == apierror.Unavailable, kind == coordinator.Release, kind == coordinator.GetEpoch:
 	case kind == coordinator.Open && code != "":

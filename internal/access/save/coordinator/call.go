@@ -156,6 +156,9 @@ func (c *Call) deliver(event Event) {
 
 // finish ends the call without an outcome.
 func (c *Call) finish(err error) {
+	if c.isUnacknowledged() {
+		c.machine.failedSaves[c] = struct{}{}
+	}
 	if !c.isFinished {
 		c.discard()
 		c.emitEvent(Event{Err: err})

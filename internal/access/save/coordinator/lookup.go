@@ -18,9 +18,10 @@ const roundInterval = 50 * time.Millisecond
 
 // lookup is the search for the change at a call's sequence. Each source can prove that
 // the change is durable; only the leader, with the replicas, can prove that it is not.
+// A query reports StatusDurable only with proof that no client had the outcome when it began.
 type lookup struct {
 	*Call
-	// Until graceEnd, the indexers may supply the outcome of a change that may be published.
+	// After graceEnd, a query without a response from the leader asks every indexer.
 	startTime, graceEnd time.Duration
 	// indexer got the last query. indexerRank is its index in the agent's order, which each round without its response advances.
 	indexer             cluster.NodeID
@@ -30,30 +31,35 @@ type lookup struct {
 	seeksOwner bool
 
 	// log is the leader's description, or nil.
-	log *protocol.LogDescription
-	// isUnindexed means that a current indexer lacked the change.
-	isDurable, isCut, isUnindexed bool
+	log              *protocol.LogDescription
+	isDurable, isCut bool
+	// lackingIndexers have each responded, with a current feed, that the change is not published.
+	lackingIndexers []cluster.NodeID
 	// unflushedReplicas has a bit for each replica of openSegment that lacked the record.
 	openSegment       protocol.Segment
 	unflushedReplicas uint
 }
 
-func (c *Call) newLookup(now time.Duration) *lookup {
+// newLookup starts the wait of a lookup. list may be nil.
+func (c *Call) newLookup(now time.Duration, list *waitList) *lookup {
 	l := &lookup{Call: c, startTime: now, graceEnd: c.limitWait(now, writer.RequestTimeout), isDurable: c.status != 0}
-	c.startWait(l, nil)
+	c.startWait(l, list)
 	c.setTimer(now + roundInterval)
 	return l
 }
 
 func (c *Call) startLookup(now time.Duration) {
-	if l := c.newLookup(now); !l.searchLocally() {
+	if _, tracked := c.machine.findLocalChange(c.Agent, c.Sequence); tracked != nil && c.Kind == GetReceipt && c.WaitsForOutcome {
+		// The local writer normally gets the outcome before graceEnd, so the query costs the leader nothing.
+		c.setTimer(c.newLookup(now, &tracked.followers).graceEnd)
+	} else if l := c.newLookup(now, nil); !l.searchLocally() {
 		l.queryIndexer()
 	}
 }
 
 // startOwnerLookup asks the leader first, because most saves that lack a writer are new.
 func (c *Call) startOwnerLookup(now time.Duration) {
-	c.newLookup(now).seeksOwner = true
+	c.newLookup(now, nil).seeksOwner = true
 	c.queryLeader(now)
 }
 
@@ -75,7 +81,7 @@ func (m *Machine) findLocalChange(agent string, sequence uint64) (state *protoco
 func (l *lookup) searchLocally() bool {
 	state, tracked := l.machine.findLocalChange(l.Agent, l.Sequence)
 	l.isDurable = l.isDurable || state.Outcome.Status != 0
-	if tracked == nil {
+	if tracked == nil || l.Kind == GetReceipt && l.status == 0 {
 		return false
 	}
 	if l.acceptChange(state); !l.isFinished {
@@ -95,11 +101,20 @@ func (l *lookup) acceptChange(state *protocol.ChangeState) {
 	l.deliver(Event{Outcome: state.Outcome})
 }
 
-// reportIfDurable gives a GetReceipt the durable receipt, unless an indexer may be about to supply the outcome.
-func (l *lookup) reportIfDurable(now time.Duration) {
-	if l.isDurable && !l.isSave() && (l.WaitsForOutcome || l.isUnindexed && !l.isCut || now >= l.graceEnd) {
+// reportIfDurable gives a GetReceipt the durable receipt, if the change was unpublished at some moment of the search.
+// The leader proves that alone. Without it, any indexer that has not responded may have given a client the outcome.
+func (l *lookup) reportIfDurable() {
+	if l.isDurable && !l.isSave() && !l.isCut && (l.log != nil || len(l.listUncheckedIndexers()) == 0) {
 		l.deliver(Event{Outcome: durableOutcome})
 	}
+}
+
+func (l *lookup) listIndexers() []cluster.NodeID {
+	return slices.Concat(slices.Collect(l.machine.config.Views.Get().OrderIndexers(l.Agent))...)
+}
+
+func (l *lookup) listUncheckedIndexers() []cluster.NodeID {
+	return slices.DeleteFunc(l.listIndexers(), func(node cluster.NodeID) bool { return slices.Contains(l.lackingIndexers, node) })
 }
 
 // handleTimeout makes a round. It asks each source that can still help, so that one that is down hides no other.
@@ -107,7 +122,7 @@ func (l *lookup) handleTimeout(now time.Duration) {
 	if l.searchLocally() {
 		return
 	}
-	if l.reportIfDurable(now); l.isFinished {
+	if l.reportIfDurable(); l.isFinished {
 		return
 	}
 	elapsed := now - l.startTime
@@ -122,31 +137,35 @@ func (l *lookup) handleTimeout(now time.Duration) {
 	}
 	l.queryLeader(now)
 	if elapsed >= 2*roundInterval { // a healthy lookup stays away from the gateways
-		for _, gateway := range l.machine.listOtherGateways() {
-			l.machine.send(gateway, &protocol.QueryChange{Nonce: l.wait.nonce, Agent: l.Agent, Sequence: l.Sequence})
-		}
+		l.queryNodes(l.machine.listOtherGateways()...)
+	}
+	if l.isDurable && !l.isSave() && now >= l.graceEnd {
+		l.queryNodes(l.listUncheckedIndexers()...)
+	}
+}
+
+func (l *lookup) queryNodes(nodes ...cluster.NodeID) {
+	for _, node := range nodes {
+		l.machine.send(node, &protocol.QueryChange{Nonce: l.wait.nonce, Agent: l.Agent, Sequence: l.Sequence})
 	}
 }
 
 func (l *lookup) queryIndexer() {
-	if indexers := slices.Concat(slices.Collect(l.machine.config.Views.Get().OrderIndexers(l.Agent))...); len(indexers) > 0 {
+	if indexers := l.listIndexers(); len(indexers) > 0 {
 		l.indexer = indexers[l.indexerRank%len(indexers)]
-		l.machine.send(l.indexer, &protocol.QueryChange{Nonce: l.wait.nonce, Agent: l.Agent, Sequence: l.Sequence})
+		l.queryNodes(l.indexer)
 	}
 }
 
 func (l *lookup) handleChangeState(now time.Duration, from cluster.NodeID, state *protocol.ChangeState) {
-	if from == l.indexer {
-		// A change that was known to be durable may have had its outcome from another indexer.
-		l.hasIndexerResponded, l.isUnindexed = true, l.isUnindexed || !l.isDurable && state.Outcome.Status == 0
+	l.hasIndexerResponded = l.hasIndexerResponded || from == l.indexer
+	if state.Outcome.Status == 0 && !slices.Contains(l.lackingIndexers, from) {
+		l.lackingIndexers = append(l.lackingIndexers, from)
 	}
 	l.isDurable = l.isDurable || state.Outcome.Status != 0
-	switch {
-	case state.Digest != (change.Hash{}):
+	if state.Digest != (change.Hash{}) && (l.isSave() || state.Outcome.Status != change.StatusDurable) {
 		l.acceptChange(state)
-	case l.isDurable:
-		l.reportIfDurable(now)
-	case l.log == nil:
+	} else if l.reportIfDurable(); l.status == 0 && l.log == nil {
 		l.queryLeader(now)
 	}
 }
@@ -178,7 +197,7 @@ func (l *lookup) handleDescription(now time.Duration, log *protocol.LogDescripti
 	default:
 		l.queryTails(&log.Segments[index].Segment)
 	}
-	if l.reportIfDurable(now); !l.isFinished {
+	if l.reportIfDurable(); !l.isFinished {
 		l.queryIndexer()
 	}
 }
@@ -236,6 +255,8 @@ func (l *lookup) describeDelay() string {
 	switch {
 	case l.isCut:
 		return "it is published, but no indexer has it"
+	case l.log == nil && l.isDurable && !l.isSave():
+		return "it is durable and may be published: neither a sequencer leader nor every indexer has responded"
 	case l.log == nil:
 		return "no indexer has it, and no sequencer leader has responded"
 	case l.isDurable:

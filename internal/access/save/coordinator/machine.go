@@ -6,6 +6,7 @@
 package coordinator
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -48,6 +49,8 @@ type Machine struct {
 	lastNonce uint64
 	// woken lists the calls whose wait has ended, and that have not resumed yet.
 	woken []*Call
+	// failedSaves holds the accepted saves that failed before their acknowledgement, until ForgetFailure.
+	failedSaves map[*Call]struct{}
 
 	// stopCause is set once no writer can be opened any more. With isAbandoned, every call fails.
 	stopCause   error
@@ -62,7 +65,7 @@ type Machine struct {
 func New(config Config) *Machine {
 	return &Machine{
 		config: config, client: writer.NewClient(config.Config), writers: map[string]*Writer{}, waiting: map[uint64]*Call{},
-		gatewayState: newGatewayState(config.MaxCachedAgents), liveness: liveness{probeAt: writer.Never},
+		gatewayState: newGatewayState(config.MaxCachedAgents), liveness: liveness{probeAt: writer.Never}, failedSaves: map[*Call]struct{}{},
 		// A random start keeps a response to an earlier process from matching.
 		lastNonce: config.Random.Uint64(),
 	}
@@ -191,7 +194,7 @@ func (m *Machine) handleWriterEvent(now time.Duration, event *writer.Event) {
 
 var durableOutcome = change.Outcome{Status: change.StatusDurable}
 
-// Stop makes every later open fail with cause. It returns the writers, and the accepted saves that are not durable yet.
+// Stop makes every later open fail with cause. It returns the writers, and the accepted saves that are in flight or have failed.
 func (m *Machine) Stop(cause error) (writers []*Writer, unacknowledged []*Call) {
 	m.stopCause = cause
 	unacknowledged = m.timers.ListOwners()
@@ -201,8 +204,12 @@ func (m *Machine) Stop(cause error) (writers []*Writer, unacknowledged []*Call) 
 			unacknowledged = append(unacknowledged, log.FindAttachment(sequence).(*Call))
 		}
 	}
-	return writers, slices.DeleteFunc(unacknowledged, func(c *Call) bool { return !c.isUnacknowledged() })
+	unacknowledged = slices.DeleteFunc(unacknowledged, func(c *Call) bool { return !c.isUnacknowledged() })
+	return writers, slices.AppendSeq(unacknowledged, maps.Keys(m.failedSaves))
 }
+
+// ForgetFailure excludes a save from the result of Stop, because its caller has received its error.
+func (m *Machine) ForgetFailure(c *Call) { delete(m.failedSaves, c) }
 
 // Abandon discards every writer without releasing its log. All calls, present and future, fail because of cause.
 func (m *Machine) Abandon(cause error) {

@@ -103,10 +103,10 @@ func (w *Writer) newEndError() error {
 	}
 }
 
-// FindUnacknowledged returns the writer's last save if that is neither durable nor failed, or nil.
+// FindUnacknowledged returns the writer's last save if that is in flight or has failed, or nil.
 // Once it is durable, so are all before it.
 func (w *Writer) FindUnacknowledged() *Call {
-	if c := w.lastAppended; c != nil && c.isUnacknowledged() {
+	if c := w.lastAppended; c != nil && c.status == 0 {
 		return c
 	}
 	return nil

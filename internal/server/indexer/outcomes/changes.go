@@ -15,6 +15,9 @@ const (
 	// maxChangeQueryCount bounds the queries in progress. The sender repeats one that is dropped.
 	maxChangeQueryCount = 1 << 15
 	changeQueryTimeout  = 30 * time.Second
+
+	confirmationTimeout       = time.Second
+	confirmationRetryInterval = 50 * time.Millisecond
 )
 
 // FindChange is the handler of a ChangeQuery. Its NotFound is linearizable, and so needs a sequencer leader.
@@ -70,6 +73,33 @@ func (s *Service) findPosition(ctx context.Context, cursor protocol.ReceiptCurso
 	return receipts[0].Position, nil
 }
 
+// confirmHead sets confirmedHead, or returns an error.
+func (s *Service) confirmHead(ctx context.Context) error {
+	if s.confirmedHead.Load() != nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	head, err := s.slots.ResolvePosition(ctx, protocol.PositionSelector{Mode: protocol.AtHead})
+	if err == nil {
+		s.confirmedHead.Store(&head)
+	}
+	return err
+}
+
+// findServedChange returns NotFound only for a change whose outcome this indexer has never served, even before a restart.
+func (s *Service) findServedChange(ctx context.Context, query *protocol.QueryChange) (*change.Published, error) {
+	if s.confirmedHead.Load() == nil {
+		if published, err := s.findPublished(ctx, query.Agent, query.Sequence, 0); !errors.Is(err, apierror.NotFound) {
+			return published, err
+		}
+		if err := s.confirmHead(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return s.findPublished(ctx, query.Agent, query.Sequence, *s.confirmedHead.Load())
+}
+
 // HandleQueryChange responds with a ChangeState, from another goroutine. If the indexer
 // lacks the change but lags, there is no response, so that the sender asks another.
 func (s *Service) HandleQueryChange(from protocol.Address, query *protocol.QueryChange) {
@@ -80,7 +110,7 @@ func (s *Service) HandleQueryChange(from protocol.Address, query *protocol.Query
 		defer s.queryPermits.Release(1)
 		ctx, cancel := context.WithTimeout(s.lifetime, changeQueryTimeout)
 		defer cancel()
-		switch published, err := s.findPublished(ctx, query.Agent, query.Sequence, 0); {
+		switch published, err := s.findServedChange(ctx, query); {
 		case err == nil:
 			s.sender.Send(from, protocol.NewChangeState(query.Nonce, published.Outcome, &published.Header, published.Segment))
 		case errors.Is(err, apierror.NotFound) && !s.slots.IsLagging():

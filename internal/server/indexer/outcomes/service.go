@@ -5,11 +5,13 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/retry"
 	"github.com/civet-labs/cutlog/internal/server/indexer/history"
 	"github.com/civet-labs/cutlog/internal/server/indexer/outcomes/delivery"
 	"github.com/civet-labs/cutlog/internal/server/node"
@@ -31,6 +33,8 @@ type Service struct {
 	lifetime     context.Context
 	stop         context.CancelFunc
 	queryPermits *semaphore.Weighted
+	// confirmedHead, unless nil, is a head that the leader gave this process. No earlier process has served a later position.
+	confirmedHead atomic.Pointer[uint64]
 
 	mutex   sync.Mutex
 	machine *delivery.Machine
@@ -52,6 +56,13 @@ func New(environment *node.Environment, resolvers Resolvers, slots history.Slots
 // Run works until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
 	defer s.stop()
+	go func() {
+		for s.confirmHead(ctx) != nil {
+			if !retry.Sleep(ctx, confirmationRetryInterval) {
+				return
+			}
+		}
+	}()
 	node.RunPeriodically(ctx, delivery.TickInterval, func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
