@@ -128,9 +128,9 @@ type CallResponse struct {
 	WaitTime time.Duration
 	// ErrorCode is empty after a success. Otherwise Body is the error's message.
 	ErrorCode apierror.Code
-	// ErrorPosition is the error's Position.
-	ErrorPosition uint64
-	Body          []byte
+	// ErrorPosition and ErrorNextSequence are the error's Position and NextSequence.
+	ErrorPosition, ErrorNextSequence uint64
+	Body                             []byte
 }
 
 // Code implements codec.Value. Body is last, so that the transport can write it without a copy.
@@ -140,6 +140,7 @@ func (m *CallResponse) Code(c *codec.Coder) {
 	codeMilliseconds(c, &m.WaitTime)
 	c.String((*string)(&m.ErrorCode))
 	codec.Uint(c, &m.ErrorPosition)
+	codec.Uint(c, &m.ErrorNextSequence)
 	c.Bytes(&m.Body)
 }
 

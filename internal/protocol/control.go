@@ -80,6 +80,9 @@ func (r *StatusRequest) Code(c *codec.Coder) {
 type ControlRequest struct {
 	// ID is random, and equal in all retries, so that a request takes effect once.
 	ID uint64
+	// Sequence is a count of executed requests from before the first attempt. The leader keeps only the newest results, so it
+	// refuses a request whose result it may have dropped, with apierror.SequenceGap and the current count.
+	Sequence uint64
 	// Name is a tag name, a node name or a token ID.
 	Name     string
 	Position uint64
@@ -94,6 +97,7 @@ type ControlRequest struct {
 // Code implements codec.Value.
 func (r *ControlRequest) Code(c *codec.Coder) {
 	codec.Uint(c, &r.ID)
+	codec.Uint(c, &r.Sequence)
 	c.String(&r.Name)
 	codec.Uint(c, &r.Position)
 	c.Bool(&r.Force)

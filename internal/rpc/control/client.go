@@ -3,7 +3,6 @@ package control
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 
@@ -18,6 +17,8 @@ type Client struct {
 	dialer *transport.Dialer
 	// leader is the sequencer that responded last.
 	leader atomic.Uint32
+	// requestSequence is the last protocol.ControlRequest.Sequence that a leader asked for.
+	requestSequence atomic.Uint64
 }
 
 // NewClient returns a client that uses dialer.
@@ -42,12 +43,10 @@ func callLeader[Request, Response any](
 	return response, err
 }
 
-func newRequestID() uint64 { return rand.Uint64() | 1 }
-
 func (c *Client) changeTag(
 	ctx context.Context, call protocol.Call[protocol.ControlRequest, protocol.Empty], name string, position uint64,
 ) error {
-	_, err := callLeader(ctx, c, call, &protocol.ControlRequest{ID: newRequestID(), Name: name, Position: position})
+	_, err := submitRequest(ctx, c, call, protocol.ControlRequest{Name: name, Position: position})
 	return err
 }
 
@@ -125,8 +124,7 @@ func (c *Client) RevokeToken(ctx context.Context, tokenID string) error {
 func (c *Client) changeView(
 	ctx context.Context, call protocol.Call[protocol.ControlRequest, cluster.View], request protocol.ControlRequest,
 ) (*cluster.View, error) {
-	request.ID = newRequestID()
-	view, err := callLeader(ctx, c, call, &request)
+	view, err := submitRequest(ctx, c, call, request)
 	if err == nil {
 		c.dialer.Views.Update(view)
 	}

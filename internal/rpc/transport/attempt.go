@@ -28,7 +28,9 @@ type attempt struct {
 
 func (a *attempt) complete(response *protocol.CallResponse, err error) {
 	if response != nil && response.ErrorCode != "" {
-		err = &apierror.Error{Code: response.ErrorCode, Message: string(response.Body), Position: response.ErrorPosition}
+		err = &apierror.Error{
+			Code: response.ErrorCode, Message: string(response.Body), Position: response.ErrorPosition, NextSequence: response.ErrorNextSequence,
+		}
 	}
 	a.response, a.err = response, err
 	a.isComplete.Store(true)

@@ -171,7 +171,9 @@ func (s *callSession) startCall(request *protocol.CallRequest) error {
 
 func newErrorResponse(number uint64, err error) *protocol.CallResponse {
 	coded := apierror.From(err)
-	return &protocol.CallResponse{Number: number, ErrorCode: coded.Code, ErrorPosition: coded.Position, Body: []byte(coded.Message)}
+	return &protocol.CallResponse{
+		Number: number, ErrorCode: coded.Code, ErrorPosition: coded.Position, ErrorNextSequence: coded.NextSequence, Body: []byte(coded.Message),
+	}
 }
 
 // refuseCall fails if the client has stopped reading. Dropping the refusal would leave its call waiting.

@@ -71,6 +71,14 @@ func (m *Machine) submitRequest(request *protocol.ControlRequest, done func(erro
 		done(result.getError(m.state.lastPosition))
 		return
 	}
+	// The commands that are not applied yet will drop further results before this one is applied.
+	if last := m.state.results.lastOrdinal; request.Sequence > last ||
+		last-request.Sequence+uint64(len(l.operatorCallbacks)) >= retainedResultCount {
+		refusal := apierror.New(apierror.SequenceGap, "the request has sequence %d; send it again with sequence %d", request.Sequence, last)
+		refusal.NextSequence = last
+		done(refusal)
+		return
+	}
 	planned, err := plan(l)
 	if err == nil {
 		planned.requestID = request.ID

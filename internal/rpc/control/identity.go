@@ -1,0 +1,41 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+type (
+	requestIdentity    struct{ id, sequence uint64 }
+	requestIdentityKey struct{}
+)
+
+// WithRequestIdentity is for a caller that retries by itself: the write under the returned context
+// gets these values of protocol.ControlRequest, and the caller gets its apierror.SequenceGap.
+func WithRequestIdentity(ctx context.Context, id, sequence uint64) context.Context {
+	return context.WithValue(ctx, requestIdentityKey{}, requestIdentity{id, sequence})
+}
+
+// submitRequest sends a write whose attempts have no effect after it has succeeded.
+func submitRequest[Response any](
+	ctx context.Context, c *Client, call protocol.Call[protocol.ControlRequest, Response], request protocol.ControlRequest,
+) (*Response, error) {
+	identity, isGiven := ctx.Value(requestIdentityKey{}).(requestIdentity)
+	if !isGiven {
+		identity = requestIdentity{rand.Uint64(), c.requestSequence.Load()}
+	}
+	for {
+		attempt := request
+		attempt.ID, attempt.Sequence = identity.id|1, identity.sequence
+		response, err := callLeader(ctx, c, call, &attempt)
+		if isGiven || !errors.Is(err, apierror.SequenceGap) {
+			return response, err
+		}
+		identity.sequence = apierror.From(err).NextSequence
+		c.requestSequence.Store(identity.sequence)
+	}
+}
