@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Literal
 
 from .errors import CutlogError, UnknownOutcomeError
 from .model import JSON, Operation, Receipt, encode_text, format_bytes_field
-from .transport import Request, Transport, check_process, sleep_backoff
+from .transport import ProxyLimitError, Request, Transport, check_process, sleep_backoff
 
 if TYPE_CHECKING:
     from .client import Client
@@ -86,7 +86,7 @@ class Agent:
         except CutlogError as error:
             # Only these responses also rule out that an earlier attempt took effect.
             is_final = error.code in ("fenced", "sequence_reused", "invalid_argument", "limit_exceeded")
-            if request.is_ambiguous and not is_final:
+            if request.is_ambiguous and (not is_final or isinstance(error, ProxyLimitError)):
                 raise UnknownOutcomeError(self.next_sequence, f"sequence {self.next_sequence}: {error}") from error
             self._unresolved_request = None
             raise

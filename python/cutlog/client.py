@@ -5,8 +5,8 @@ from __future__ import annotations
 import hashlib
 import json
 import os
+import time
 from collections.abc import Callable, Iterator, Sequence
-from functools import cached_property
 from http.client import HTTPResponse
 from itertools import islice
 from typing import TypeVar, cast
@@ -19,8 +19,6 @@ from .model import JSON, Change, Difference, Directory, Entry, File, Head, Mode,
 from .transport import Query, Request, Transport, trim_token
 
 DEFAULT_SERVER = "http://127.0.0.1:7420"
-# A delayed tag write could undo a later one, so it fails over later than other requests.
-WRITE_ATTEMPT_SECONDS = 10.0
 
 # A position, a tag, "latest", or None for the head.
 At = int | str | None
@@ -68,6 +66,9 @@ class Client:
             timeout,
             history_id or os.environ.get("CUTLOG_HISTORY"),
         )
+        # No lock guards these, because a fork would copy it while another thread holds it.
+        self._has_latest_tag: bool | None = None
+        self._tag_sequence = 0
 
     def close(self) -> None:
         self._transport.close()
@@ -80,13 +81,11 @@ class Client:
 
     def _format_at(self, at: At) -> Query:
         """A history with a tag named "latest", from an earlier release, keeps that meaning."""
+        if at == "latest" and self._has_latest_tag is None:
+            self._has_latest_tag = "has_latest_tag" in self._get_json("/v1/cluster")
         if at != "latest" or self._has_latest_tag:
             return {"at": at}
         return {"at": at, "min_position": self._transport.positions.seen_position}
-
-    @cached_property
-    def _has_latest_tag(self) -> bool:
-        return "has_latest_tag" in self._get_json("/v1/cluster")
 
     def _get_json(self, path: str, query: Query | None = None) -> JSON:
         return self._transport.fetch_json(Request("GET", path, query))
@@ -96,8 +95,8 @@ class Client:
         route = format_agent_route(name)
 
         # With this condition, an attempt that a paused gateway executes late cannot fence the one that succeeded.
-        def fetch_condition() -> Query:
-            return {"previous_epoch": self._transport.fetch_json(Request("GET", route))["epoch"]}
+        def fetch_condition(deadline: float) -> Query:
+            return {"previous_epoch": self._transport.fetch_json(Request("GET", route), deadline)["epoch"]}
 
         opened = self._transport.fetch_json(Request("POST", route + "/open", fetch_condition=fetch_condition))
         return Agent(self, self._transport, route, name, opened["epoch"], opened["next_sequence"])
@@ -118,12 +117,15 @@ class Client:
         return at if isinstance(at, int) else self.get_head(at).position
 
     def _fetch_file(self, path: str, request: Request) -> File:
-        headers, content = self._transport.fetch(request)
-        sha256 = hashlib.sha256(content).hexdigest()
-        if headers["ETag"] != f'"{sha256}"':
-            raise CutlogError("unavailable", f"{path!r} arrived with SHA-256 {sha256}, expected {headers['ETag']}")
-        version, mode = int(headers["Cutlog-Version"]), cast(Mode, headers["Cutlog-Mode"])
-        return File(path, version, mode, len(content), sha256, content)
+        def parse_file(response: HTTPResponse) -> File:
+            headers, content = response.headers, response.read()
+            sha256 = hashlib.sha256(content).hexdigest()
+            if headers["ETag"] != f'"{sha256}"':
+                raise CutlogError("unavailable", f"{path!r} arrived with SHA-256 {sha256}, expected {headers['ETag']}")
+            version, mode = int(headers["Cutlog-Version"]), cast(Mode, headers["Cutlog-Mode"])
+            return File(path, version, mode, len(content), sha256, content)
+
+        return self._transport.fetch(request, parse_file)
 
     def read_file(self, path: str, at: At = None) -> File:
         """Return a file, or raise CutlogError with the code "not_found"."""
@@ -212,12 +214,31 @@ class Client:
     def list_tags(self) -> dict[str, int]:
         return {tag["name"]: tag["position"] for tag in self._get_json("/v1/tags")["tags"]}
 
+    def _write_tag(self, method: str, name: str, body: bytes | None) -> None:
+        """All attempts have one request_id, so one that a paused gateway executes late changes nothing."""
+        request, request_id = Request(method, "/v1/tags/" + quote_path(name), None, body), os.urandom(16).hex()
+        deadline = time.monotonic() + self._transport.timeout
+        while True:
+            request.query = {"request_id": request_id, "sequence": self._tag_sequence}
+            try:
+                self._transport.fetch_json(request, deadline)
+                return
+            except CutlogError as error:
+                if error.code == "sequence_gap":
+                    self._tag_sequence = error.next_sequence
+                    if time.monotonic() < deadline:
+                        continue
+                # Only these responses are also the result of every earlier attempt.
+                is_final = error.code in ("not_found", "invalid_argument", "limit_exceeded", "permission_denied")
+                if request.is_ambiguous and not is_final or error.code == "sequence_gap":
+                    raise CutlogError("unavailable", f"tag {name!r} may have changed: {error}") from error
+                raise
+
     def set_tag(self, name: str, position: int) -> None:
-        body = json.dumps({"position": position}).encode()
-        self._transport.fetch_json(Request("PUT", "/v1/tags/" + quote_path(name), None, body, WRITE_ATTEMPT_SECONDS))
+        self._write_tag("PUT", name, json.dumps({"position": position}).encode())
 
     def delete_tag(self, name: str) -> None:
-        self._transport.fetch(Request("DELETE", "/v1/tags/" + quote_path(name), None, None, WRITE_ATTEMPT_SECONDS))
+        self._write_tag("DELETE", name, None)
 
     def get_status(self) -> JSON:
         return self._get_json("/v1/status")

@@ -6,6 +6,7 @@ package's behalf, and TLS sockets wait for the network outside OpenSSL.
 """
 
 import http.client
+import io
 import os
 import selectors
 import socket
@@ -17,6 +18,9 @@ from collections.abc import Callable
 from typing import Any, TypeVar
 
 T = TypeVar("T")
+
+# The socket's timeout applies to each chunk of a request's body.
+UPLOAD_CHUNK_BYTES = 1 << 16
 
 _Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
 
@@ -109,8 +113,25 @@ def create_tls_context(ca_file: str | None) -> ssl.SSLContext:
     return context
 
 
+class _LineReader(io.BufferedReader):
+    def readline(self, size: int | None = -1, /) -> bytes:
+        """Raise at the end of the connection, which http.client would take for the end of the header."""
+        line = super().readline(size)
+        if not line.endswith(b"\n") and len(line) != size:
+            raise http.client.IncompleteRead(line)
+        return line
+
+
+class _Response(http.client.HTTPResponse):
+    def begin(self) -> None:
+        self.fp = _LineReader(self.fp.detach())
+        super().begin()
+
+
 class Connection(http.client.HTTPConnection):
     """Uses TLS unless context is None."""
+
+    response_class = _Response
 
     def __init__(self, address: str, context: ssl.SSLContext | None) -> None:
         self.default_port = http.client.HTTPS_PORT if context else http.client.HTTP_PORT
@@ -132,6 +153,8 @@ class Connection(http.client.HTTPConnection):
                 if index == len(addresses) - 1:
                     raise
         self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if sys.platform in ("linux", "darwin"):  # otherwise the kernel accepts megabytes, which hides their progress
+            self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, 2 * UPLOAD_CHUNK_BYTES)
         if context := self._tls_context:
             with _fork_guard.get_lock():
                 self.sock = context.wrap_socket(self.sock, server_hostname=self.host, do_handshake_on_connect=False)

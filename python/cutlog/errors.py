@@ -4,6 +4,9 @@
 class CutlogError(Exception):
     """A failed request. `code` is one of the HTTP API's error codes, such as "fenced"."""
 
+    # Set for "sequence_gap".
+    next_sequence = 0
+
     def __init__(self, code: str, message: str) -> None:
         super().__init__(code, message)
         self.code = code

@@ -7,11 +7,16 @@ appear as surrogate escapes, as in os.fsdecode.
 from __future__ import annotations
 
 import base64
+import contextlib
 from dataclasses import dataclass
 from typing import Any, Literal
 
 JSON = dict[str, Any]
 Mode = Literal["file", "executable", "symlink", "submodule"]
+
+# JSON writes each of these bytes as two, and each other control character as six.
+SHORT_ESCAPES = b'"\\\b\f\n\r\t'
+LONG_ESCAPES = bytes(range(32)).translate(None, SHORT_ESCAPES)
 
 
 def encode_text(text: str) -> bytes:
@@ -19,10 +24,12 @@ def encode_text(text: str) -> bytes:
 
 
 def format_bytes_field(name: str, value: bytes) -> JSON:
-    try:
-        return {name: value.decode()}
-    except UnicodeDecodeError:
-        return {f"{name}_base64": base64.b64encode(value).decode()}
+    """Use base64 if it is shorter than the escaped text. The limit of a request's body allows only for base64."""
+    short_count, long_count = (len(value) - len(value.translate(None, kind)) for kind in (SHORT_ESCAPES, LONG_ESCAPES))
+    if short_count + 5 * long_count <= len(value) // 3:
+        with contextlib.suppress(UnicodeDecodeError):
+            return {name: value.decode()}
+    return {f"{name}_base64": base64.b64encode(value).decode()}
 
 
 def parse_text_field(name: str, fields: JSON) -> str:

@@ -12,17 +12,19 @@ import weakref
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from json import JSONDecodeError
 from typing import TypeVar
 from urllib.parse import urlencode, urlsplit
 
-from .connections import Connection, create_tls_context
+from .connections import UPLOAD_CHUNK_BYTES, Connection, create_tls_context
 from .errors import CutlogError
 from .model import JSON
 from .positions import PositionTracker
 
 # A gateway that does not respond within an attempt's timeout is skipped. The timeout doubles with each attempt.
 FIRST_ATTEMPT_SECONDS = 0.3
-SLOWEST_BYTES_PER_SECOND = 10e6
+# A gateway needs time for each byte of a body that it has received. This allowance doubles too.
+FIRST_ATTEMPT_SECONDS_PER_BYTE = 1e-7
 MAX_BACKOFF_SECONDS = 0.5
 MAX_IDLE_CONNECTIONS = 64
 # The longest wait that one request asks of a gateway; a longer one is made of several.
@@ -41,17 +43,39 @@ class Request:
     path: str
     query: Query | None = None
     body: bytes | None = None
-    attempt_seconds: float = FIRST_ATTEMPT_SECONDS
-    # Replaces query before each attempt of a conditional request. Such a request is also retried when it is fenced.
-    fetch_condition: Callable[[], Query] | None = None
+    # Gets the deadline, and replaces query before each attempt. Such a request is also retried when it is fenced.
+    fetch_condition: Callable[[float], Query] | None = None
     # Set once an attempt may have taken effect without a response.
     is_ambiguous: bool = False
-    # The indexes of the servers that responded with one of DENIAL_CODES.
+    # The indexes of the servers that responded with a denial.
     denying_servers: set[int] = field(default_factory=set)
+    # The call's timeout runs from progress_time. An upload progresses when it gets further than the earlier attempts.
+    progress_time: float = 0
+    uploaded_bytes: int = 0
+
+    def split_body(self, body: bytes) -> Iterator[bytes]:
+        for offset in range(0, len(body), UPLOAD_CHUNK_BYTES):
+            if offset > self.uploaded_bytes:
+                self.uploaded_bytes, self.progress_time = offset, time.monotonic()
+            yield body[offset : offset + UPLOAD_CHUNK_BYTES]
+
+
+class ProxyLimitError(CutlogError):
+    """A proxy refused the size of a body. Another server's proxy may accept it, or may have accepted it."""
+
+
+def is_denial(error: CutlogError) -> bool:
+    return error.code in DENIAL_CODES or isinstance(error, ProxyLimitError)
+
+
+def is_from_gateway(response: http.client.HTTPResponse) -> bool:
+    return "Cutlog-Request-Id" in response.headers or "Cutlog-History" in response.headers
 
 
 def parse_error(fields: JSON) -> CutlogError:
-    return CutlogError(fields["error"]["code"], fields["error"]["message"])
+    error = CutlogError(fields["error"]["code"], fields["error"]["message"])
+    error.next_sequence = fields["error"].get("next_sequence", 0)
+    return error
 
 
 def trim_token(text: str) -> str:
@@ -119,13 +143,16 @@ class Transport:
         return Connection(url.netloc, self._tls if url.scheme == "https" else None)
 
     def _read_error(self, response: http.client.HTTPResponse, address: str) -> CutlogError:
-        """Any body but a gateway's is a proxy's error page, which may also be JSON."""
-        body = response.read()
-        with contextlib.suppress(ValueError, LookupError, TypeError):
-            error = parse_error(self.positions.parse_json(body))
-            if response.status < 500 or error.code == "unavailable":
-                return error
-        return CutlogError("unavailable", f"{address} responded {response.status} {response.reason}")
+        """Any body but a gateway's is a proxy's page, which may also be JSON. A refused connection gets a bare 429."""
+        body, description = response.read(), f"{address} responded {response.status} {response.reason}"
+        if is_from_gateway(response) or response.status == 429:
+            with contextlib.suppress(ValueError, LookupError, TypeError):
+                error = parse_error(self.positions.parse_json(body))
+                if response.status < 500 or error.code == "unavailable":
+                    return error
+        if response.status == 413:
+            return ProxyLimitError("limit_exceeded", f"{description}; raise the proxy's limit for request bodies")
+        return CutlogError("unavailable", f"{description}, which is not a gateway's response")
 
     def _select_timeouts(
         self, request: Request, wait_seconds: float, failure_count: int, *, is_reused: bool
@@ -137,15 +164,16 @@ class Transport:
         factor = 2 ** min(failure_count, 10)
         header_seconds = wait_seconds + RESPONSE_GRACE_SECONDS
         if len(self._urls) > 1:
-            header_seconds = min(header_seconds, request.attempt_seconds * factor)
+            header_seconds = min(header_seconds, FIRST_ATTEMPT_SECONDS * factor)
         elif is_reused and failure_count == 0:
-            header_seconds = min(header_seconds, max(request.attempt_seconds, wait_seconds / 2))
-        header_seconds += len(request.body or b"") / SLOWEST_BYTES_PER_SECOND
+            header_seconds = min(header_seconds, max(FIRST_ATTEMPT_SECONDS, wait_seconds / 2))
+        size_seconds = len(request.body or b"") * FIRST_ATTEMPT_SECONDS_PER_BYTE
+        remaining_seconds = request.progress_time + self.timeout - time.monotonic()
+        header_seconds += max(size_seconds, min(size_seconds * factor, remaining_seconds - header_seconds))
         body_seconds = min(self.timeout / 2, (MAX_SERVER_WAIT_SECONDS + RESPONSE_GRACE_SECONDS) * factor)
         return header_seconds, max(body_seconds, min(self.timeout, RESPONSE_GRACE_SECONDS))
 
     def _check_identity(self, response: http.client.HTTPResponse, request_id: str) -> None:
-        """An error page of a proxy has neither header."""
         if (echoed_id := response.getheader("Cutlog-Request-Id", request_id)) != request_id:
             raise http.client.HTTPException(f"the response is for request {echoed_id}, expected {request_id}")
         if history_id := response.getheader("Cutlog-History"):
@@ -154,11 +182,12 @@ class Transport:
                 cause = f"the cluster holds history {history_id}, expected {self.history_id}; it was re-created"
                 raise CutlogError("history_mismatch", cause)
 
-    def _record_failure(self, request: Request, index: int, code: str) -> None:
-        if code in DENIAL_CODES:
+    def _record_failure(self, request: Request, index: int, error: CutlogError) -> CutlogError:
+        if is_denial(error):
             request.denying_servers.add(index)
-        if code in (*DENIAL_CODES, "unavailable"):
+        if is_denial(error) or error.code in ("unavailable", "overloaded"):
             self._server_index = (index + 1) % len(self._urls)
+        return error
 
     @contextlib.contextmanager
     def _attempt(self, request: Request, wait_seconds: float, failure_count: int) -> Iterator[http.client.HTTPResponse]:
@@ -179,12 +208,18 @@ class Transport:
             connection.timeout = header_seconds
             if connection.sock:
                 connection.sock.settimeout(header_seconds)
-            connection.request(request.method, target, request.body, headers)
+            else:
+                connection.connect()
+            if request.body:
+                headers["Content-Length"] = str(len(request.body))
+            # A server that refuses a request responds and closes the connection, without reading the body.
+            with contextlib.suppress(ConnectionError, ssl.SSLEOFError, ssl.SSLZeroReturnError):
+                connection.request(request.method, target, request.body and request.split_body(request.body), headers)
             socket, response = connection.sock, connection.getresponse()
             self._check_identity(response, request_id)
             for name in ("Cutlog-Position", "Cutlog-Version"):
                 self.positions.observe_position(int(response.getheader(name, 0)))
-            if response.status >= 400:
+            if response.status != 200 or not is_from_gateway(response):
                 failure, is_reusable = self._read_error(response, url.netloc), True
                 raise failure
             if not response.isclosed():
@@ -192,59 +227,67 @@ class Transport:
             yield response
             is_reusable = response.isclosed()
         except ssl.SSLCertVerificationError as error:
-            self._record_failure(request, index, "unauthenticated")
-            raise CutlogError("unauthenticated", f"{url.netloc}: {error}; check ca_file") from error
+            failure = CutlogError("unauthenticated", f"{url.netloc}: {error}; check ca_file")
+            raise self._record_failure(request, index, failure) from error
         except CutlogError as error:
-            self._record_failure(request, index, error.code)
+            self._record_failure(request, index, error)
             raise
-        except (OSError, http.client.HTTPException) as error:
+        except (OSError, http.client.HTTPException, JSONDecodeError, UnicodeDecodeError) as error:
             if is_reused:  # the other idle connections are older, and each would cost another timeout
                 self._close_idle_connections(index)
-            self._record_failure(request, index, "unavailable")
-            raise CutlogError("unavailable", f"{url.netloc}: {error!r}") from error
+            raise self._record_failure(
+                request, index, CutlogError("unavailable", f"{url.netloc}: {error!r}")
+            ) from error
         finally:
             if is_reusable and len(self._idle[index]) < MAX_IDLE_CONNECTIONS:
                 self._idle[index].append(connection)
             else:
                 connection.close()
 
-    def stream(self, request: Request, read: Callable[[http.client.HTTPResponse], Iterator[T]]) -> Iterator[T]:
+    def stream(
+        self, request: Request, read: Callable[[http.client.HTTPResponse], Iterator[T]], deadline: float | None = None
+    ) -> Iterator[T]:
         """Yield from read(response). After a retryable failure, repeat the request as it then is.
 
-        The timeout runs from the last progress.
+        The timeout runs from the last progress. Until the first, deadline replaces it.
         """
-        deadline, failure_count = time.monotonic() + self.timeout, 0
-        process_id = os.getpid()
+        request.progress_time = time.monotonic() if deadline is None else deadline - self.timeout
+        request.uploaded_bytes, request.denying_servers = 0, set()
+        process_id, failure_count = os.getpid(), 0
         while True:
             if request.fetch_condition:
-                request.query = request.fetch_condition()
-            remaining = max(deadline - time.monotonic(), 0.001)
+                request.query = request.fetch_condition(request.progress_time + self.timeout)
+            remaining = max(request.progress_time + self.timeout - time.monotonic(), 0.001)
             wait_seconds = min(remaining, MAX_SERVER_WAIT_SECONDS)
             try:
                 with self._attempt(request, wait_seconds, failure_count) as response:
                     for item in read(response):
                         yield item
                         check_process(process_id, "this iterator")
-                        deadline, failure_count = time.monotonic() + self.timeout, 0
+                        request.progress_time, failure_count = time.monotonic(), 0
                 return
             except CutlogError as error:
                 request.is_ambiguous |= error.code == "unavailable"
+                is_expired = time.monotonic() >= request.progress_time + self.timeout
                 is_retryable = error.code in ("unavailable", "overloaded", "position_not_published")
-                is_retryable |= error.code in DENIAL_CODES and len(request.denying_servers) < len(self._urls)
+                is_retryable |= is_denial(error) and len(request.denying_servers) < len(self._urls)
                 if error.code == "fenced" and request.fetch_condition:
-                    if time.monotonic() >= deadline:
+                    if is_expired:
                         raise CutlogError("unavailable", "concurrent opens contend for the log") from error
-                elif not is_retryable or time.monotonic() >= deadline:
+                elif not is_retryable or is_expired:
                     raise
             sleep_backoff(failure_count)
             failure_count += 1
 
-    def fetch(self, request: Request) -> tuple[http.client.HTTPMessage, bytes]:
-        (result,) = self.stream(request, lambda response: iter([(response.headers, response.read())]))
+    def fetch(
+        self, request: Request, parse: Callable[[http.client.HTTPResponse], T], deadline: float | None = None
+    ) -> T:
+        """parse is part of the attempt, so a truncated body is retried."""
+        (result,) = self.stream(request, lambda response: iter([parse(response)]), deadline)
         return result
 
-    def fetch_json(self, request: Request) -> JSON:
-        return self.positions.parse_json(self.fetch(request)[1])
+    def fetch_json(self, request: Request, deadline: float | None = None) -> JSON:
+        return self.fetch(request, lambda response: self.positions.parse_json(response.read()), deadline)
 
     def read_json_lines(self, response: http.client.HTTPResponse) -> Iterator[JSON]:
         """Yield the lines of a stream, and raise if it fails or is truncated."""

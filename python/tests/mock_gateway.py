@@ -7,6 +7,10 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 
 def send_response(handler: BaseHTTPRequestHandler, status: int, body: str, **headers: str) -> None:
+    send_proxy_page(handler, status, body, **{"Cutlog-Request-Id": handler.headers["Cutlog-Request-Id"]}, **headers)
+
+
+def send_proxy_page(handler: BaseHTTPRequestHandler, status: int, body: str, **headers: str) -> None:
     handler.send_response_only(status)
     content_type = "application/json" if body.startswith("{") else "text/html"
     for name, value in ({"Content-Type": content_type, "Content-Length": str(len(body))} | headers).items():
@@ -23,6 +27,8 @@ def start_gateway(test: unittest.TestCase, respond: Callable[[BaseHTTPRequestHan
 
         def do_GET(self) -> None:
             respond(self)
+
+        do_PUT = do_DELETE = do_GET
 
     server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
     server.socket.listen(64)

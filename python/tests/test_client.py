@@ -139,7 +139,7 @@ class ClientTest(unittest.TestCase):
         with mock.patch.object(transport, "_attempt", delay_first_open):
             agent = self.client.open_agent(self.name)
         with self.assertRaisesRegex(CutlogError, "fenced"):
-            transport.fetch(delayed_requests[0])
+            transport.fetch_json(delayed_requests[0])
         self.assertEqual(agent.save([self.create_file("a")]).status, "applied")
 
     def test_open_that_is_overtaken_until_its_timeout_is_unavailable(self) -> None:

@@ -12,6 +12,8 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
+from mock_gateway import send_response, start_gateway
+
 from cutlog import Client, CutlogError, Operation
 
 
@@ -43,6 +45,26 @@ class ForkTest(unittest.TestCase):
 
         self.assertEqual(run_in_forks(update_file, 4), [0] * 4)
         self.assertEqual([content for _, content in self.client.read_tree(self.name)], [b"00", b"11", b"22", b"33"])
+
+    def test_fork_during_the_first_read_at_latest(self) -> None:
+        has_started, has_forked = threading.Event(), threading.Event()
+
+        def respond(handler: BaseHTTPRequestHandler) -> None:
+            if not has_started.is_set():
+                has_started.set()
+                has_forked.wait()
+            send_response(handler, 200, '{"position":1,"history_hash":"","tree_digest":""}')
+
+        def read_head(_: int) -> None:
+            signal.alarm(60)
+            client.get_head("latest")
+
+        with Client(start_gateway(self, respond), timeout=120) as client, ThreadPoolExecutor(1) as pool:
+            pool.submit(client.get_head, "latest")
+            has_started.wait()
+            exit_codes = run_in_forks(read_head, 1)
+            has_forked.set()
+        self.assertEqual(exit_codes, [0])
 
     def test_agents_and_started_iterators_stay_with_the_parent(self) -> None:
         entries = self.client.list_files(self.name)

@@ -8,9 +8,9 @@ from functools import partial
 from http.server import BaseHTTPRequestHandler
 from unittest import mock
 
-from mock_gateway import send_response, start_gateway
+from mock_gateway import send_proxy_page, send_response, start_gateway
 
-from cutlog import Client
+from cutlog import Client, CutlogError
 
 UNAVAILABLE = '{"error":{"code":"unavailable","message":"no indexer responded"}}\n'
 ENTRY = '{"path":"a","version":1,"mode":"file","size":0,"sha256":""}\n'
@@ -30,12 +30,43 @@ class ProxyTest(unittest.TestCase):
             (409, UNAVAILABLE.replace("unavailable", "history_mismatch")),
             (401, UNAVAILABLE.replace("unavailable", "unauthenticated")),
             (200, UNAVAILABLE),
+            (200, "<html>\n"),
+            (429, UNAVAILABLE.replace("unavailable", "overloaded")),
         ]:
             failing = start_gateway(self, partial(send_response, status=status, body=body))
             with mock.patch("random.randrange", return_value=0):
                 client = Client([failing, healthy], timeout=5)
             with self.subTest(status=status, body=body), client:
                 self.assertEqual([entry.path for entry in client.list_files(at=1)], ["a"])
+
+    def test_page_of_a_proxy_is_no_result(self) -> None:
+        not_found = UNAVAILABLE.replace("unavailable", "not_found")
+        pages = [(302, "<html>"), (200, "<html>"), (200, "{}"), (202, "{}"), (404, not_found)]
+
+        def respond(handler: BaseHTTPRequestHandler) -> None:
+            if pages:
+                send_proxy_page(handler, *pages.pop(0))
+            else:
+                send_response(handler, 200, "{}")
+
+        with Client(start_gateway(self, respond)) as client:
+            client.delete_tag("nightly")
+        self.assertEqual(pages, [])
+
+    def test_open_has_one_deadline(self) -> None:
+        request_times: list[float] = []
+
+        def respond(handler: BaseHTTPRequestHandler) -> None:
+            is_first = not request_times
+            request_times.append(now := clock.return_value)
+            clock.return_value = now + 25
+            send_response(handler, *((200, '{"epoch":0}') if is_first else (503, UNAVAILABLE)))
+
+        with Client(start_gateway(self, respond), timeout=60) as client, mock.patch("cutlog.transport.time") as module:
+            clock = module.monotonic
+            clock.return_value = 0
+            self.assertRaisesRegex(CutlogError, "unavailable", client.open_agent, "a")
+        self.assertLess(max(request_times), 60)
 
     def test_blackholed_idle_connections_are_replaced(self) -> None:
         connection_count = 8

@@ -20,6 +20,8 @@ func TestPythonClient(t *testing.T) {
 // With TLS, a socket that two processes share fails instead of mixing their responses.
 func TestPythonProcessesWithoutTLS(t *testing.T) { runPythonTests(t, "test_processes.py") }
 
+func TestPythonTruncationWithoutTLS(t *testing.T) { runPythonTests(t, "test_truncation.py") }
+
 func runPythonTests(t *testing.T, pattern string, clusterArguments ...string) {
 	t.Parallel()
 	python := testcluster.FindProgram(t, "python3")
