@@ -90,6 +90,7 @@ paths:
       responses:
         "200":
           description: The head is never older than a position that any client has seen.
+          headers: {Cutlog-Position: {$ref: "#/components/headers/Position"}}
           content:
             application/json:
               schema:
@@ -135,7 +136,7 @@ paths:
   /v1/archive:
     get:
       operationId: archiveTree
-      summary: Read a directory as a tar archive
+      summary: Read a directory, which must exist, as a tar archive
       parameters:
         - $ref: "#/components/parameters/at"
         - $ref: "#/components/parameters/minPosition"
@@ -198,7 +199,7 @@ paths:
         - $ref: "#/components/parameters/prefix"
         - {name: follow, in: query, description: Wait for new changes., schema: {type: boolean, default: false}}
         - {name: reverse, in: query, description: Newest first. Not with follow., schema: {type: boolean, default: false}}
-        - {name: limit, in: query, description: The highest number of changes; 0 means no limit., schema: {type: integer, minimum: 0}}
+        - {name: limit, in: query, description: The highest number of changes., schema: {type: integer, minimum: 1}}
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -255,6 +256,14 @@ paths:
   /v1/tags/{name}:
     parameters:
       - {name: name, in: path, required: true, schema: {type: string, maxLength: 255, pattern: "^[A-Za-z][A-Za-z0-9._/-]*$"}}
+      - name: request_id
+        in: query
+        description: A random value that is equal in all attempts of one write. Once one has succeeded, no other has an effect.
+        schema: {type: string, minLength: 1}
+      - name: sequence
+        in: query
+        description: With request_id. After sequence_gap, send the write again with that error's next_sequence here.
+        schema: {type: integer, minimum: 0, default: 0}
       - $ref: "#/components/parameters/timeout"
     put:
       operationId: setTag
@@ -425,8 +434,8 @@ components:
   responses:
     Error:
       description: |
-        400 invalid_argument; 401 unauthenticated; 403 permission_denied; 404 not_found, position_not_published;
-        409 fenced, sequence_gap, sequence_reused, history_mismatch; 413 limit_exceeded; 422 undecodable_content;
+        400, 412 and 416 invalid_argument; 401 unauthenticated; 403 permission_denied; 404 not_found, position_not_published;
+        409 fenced, sequence_gap, sequence_reused, history_mismatch; 413 and 431 limit_exceeded; 422 undecodable_content;
         429 overloaded, with Retry-After; 503 unavailable.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     Receipt:

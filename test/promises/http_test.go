@@ -205,6 +205,13 @@ func (d httpDriver) runQuery(q query) (received response, err error) {
 	if position, parseError := strconv.ParseUint(header.Get("Cutlog-Position"), 10, 64); parseError == nil {
 		received.position = &position
 	}
+	if q.Kind == "archive" && len(q.Prefix) > 0 {
+		if getCode(err) == "not_found" {
+			return received, nil // the model must have no file there either
+		} else if err == nil && len(received.Entries) == 0 {
+			return received, &failure{Code: "empty_archive", Message: "expected not_found"}
+		}
+	}
 	return received, q.acceptAbsence(err)
 }
 

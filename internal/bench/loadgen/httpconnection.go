@@ -113,6 +113,9 @@ func (c *httpConnection) readTree(ctx context.Context, position uint64, director
 			listing.AddFile(change.Entry{Path: header.Name, Mode: archiveModes[header.FileInfo().Mode()]}, content.Bytes())
 		}
 	})
+	if errors.Is(err, apierror.NotFound) { // the directory has no file at position
+		return checker.Listing{IsArchive: true}, nil
+	}
 	return listing, err
 }
 

@@ -99,16 +99,26 @@ type envelope struct {
 
 // WriteResponse responds to an HTTP request with err.
 func WriteResponse(writer http.ResponseWriter, err error) {
-	coded := From(err)
+	WriteResponseWithStatus(writer, From(err).Code.HTTPStatus(), err)
+}
+
+// WriteResponseWithStatus is for a failure whose status HTTP prescribes.
+func WriteResponseWithStatus(writer http.ResponseWriter, statusCode int, err error) {
 	writer.Header().Set("Content-Type", "application/json")
-	switch coded.Code {
+	switch From(err).Code {
 	case Overloaded:
 		writer.Header().Set("Retry-After", "1")
 	case Unauthenticated:
 		writer.Header().Set("WWW-Authenticate", "Bearer")
 	}
-	writer.WriteHeader(coded.Code.HTTPStatus())
-	_ = json.NewEncoder(writer).Encode(envelope{coded}) // fails only if the client is gone
+	writer.WriteHeader(statusCode)
+	_, _ = writer.Write(EncodeBody(err)) // fails only if the client is gone
+}
+
+// EncodeBody returns err as one line of JSON.
+func EncodeBody(err error) []byte {
+	body, _ := json.Marshal(envelope{From(err)}) // strings and integers always encode
+	return append(body, '\n')
 }
 
 // ReadResponse returns the error in a failed HTTP response. The caller closes the body.

@@ -34,6 +34,7 @@ func (r *Relay) ForwardRequest(writer http.ResponseWriter, request *http.Request
 	proxy := &httputil.ReverseProxy{
 		Rewrite: func(proxied *httputil.ProxyRequest) {
 			proxied.SetURL(r.dialer.getNodeURL(target))
+			proxied.Out.URL.RawQuery = proxied.In.URL.RawQuery // the proxy has dropped malformed parameters, which the target must refuse
 			if proxied.Out.Body != nil {
 				proxied.Out.Body = NewTimedBody(writer, proxied.Out.Body)
 			}

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"slices"
 	"strconv"
+	"sync/atomic"
 
 	"github.com/civet-labs/cutlog/internal/access/reader"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
@@ -146,9 +147,10 @@ func (c *call) sendArchive(needed streamMemory, listFiles func(source *reader.Re
 	if err := cmp.Or(timeError, skipError); err != nil {
 		return err
 	}
+	var hasFiles atomic.Bool
 	source := c.reader.WithoutLargeValues()
 	if skipsUndecodable {
-		source = source.WithUndecodableSkipped(func(change.Entry, error) {})
+		source = source.WithUndecodableSkipped(func(change.Entry, error) { hasFiles.Store(true) })
 	}
 	forbidActiveContent(c.writer.Header())
 	output := c.newStream("application/x-tar")
@@ -160,6 +162,7 @@ func (c *call) sendArchive(needed streamMemory, listFiles func(source *reader.Re
 	listRemaining := func() iter.Seq2[reader.File, error] { return listFiles(source, lastPath) }
 	err = streamElements(output, needed, listRemaining, func(file reader.File) error {
 		lastPath = file.Path
+		hasFiles.Store(true)
 		if file.Content != nil || file.Size == 0 {
 			_, err := archive.WriteFile(file)
 			return err
@@ -177,12 +180,17 @@ func (c *call) sendArchive(needed streamMemory, listFiles func(source *reader.Re
 		}
 		return output.writeItem(item)
 	})
-	if err == nil {
-		err = cmp.Or(archive.Close(), output.flush())
-	} else if errors.Is(err, apierror.UndecodableContent) && output.hasStarted() {
+	switch prefix := c.query.Get("prefix"); {
+	case err == nil && prefix != "" && !hasFiles.Load():
+		err = apierror.New(apierror.NotFound, "there is no directory %q at position %s", prefix, c.writer.Header().Get("Cutlog-Position"))
+	case err == nil:
+		err = cmp.Or(archive.Close(), output.flush(), output.body.flushToClient())
+	case errors.Is(err, apierror.UndecodableContent) && output.hasStarted():
 		// The client would retry a connection that is only aborted.
-		line, _ := encodeLine(map[string]*apierror.Error{"error": apierror.From(err)}) // strings always encode
-		err = cmp.Or(archive.WriteFailure(line), output.flush(), output.body.flushToClient(), err)
+		writeError := cmp.Or(archive.WriteFailure(apierror.EncodeBody(err)), output.flush(), output.body.flushToClient())
+		if writeError == nil && !c.request.ProtoAtLeast(1, 1) {
+			return nil // the abort is a reset here, which would discard the unsent error
+		}
 	}
 	return output.body.abortIfStarted(cmp.Or(output.waitForWrite(), err))
 }

@@ -1,6 +1,12 @@
 package gateway
 
 import (
+	"context"
+	"fmt"
+	"strconv"
+
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/civet-labs/cutlog/internal/access/reader"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
@@ -8,6 +14,24 @@ import (
 )
 
 const maxTagBodyBytes = 4 << 10
+
+var tagWriteParameters = []string{"request_id", "sequence"}
+
+// identifyTagWrite returns a context that gives all attempts of a write one identity, whichever gateway they reach.
+func (c *call) identifyTagWrite(position uint64) (context.Context, error) {
+	if !c.query.Has("request_id") {
+		if c.query.Has("sequence") {
+			return nil, apierror.New(apierror.InvalidArgument, "query parameter sequence needs request_id")
+		}
+		return c.queryContext, nil
+	}
+	sequence, err := parseParameter(c.query, "sequence", "an integer from 0", func(text string) (uint64, error) {
+		return strconv.ParseUint(text, 10, 64)
+	})
+	// An ID that a client reuses for a different write must not suppress that write.
+	id := xxhash.Sum64String(fmt.Sprintf("%s %q %d %q", c.request.Method, c.request.PathValue("name"), position, c.query.Get("request_id")))
+	return control.WithRequestIdentity(c.queryContext, id, sequence), err
+}
 
 func (c *call) serveTags() error {
 	return c.sendLargeJSON(c.writer, c.request.WithContext(c.queryContext), c.tagLists, 1, func() (any, error) {
@@ -31,7 +55,11 @@ func (c *call) serveTagPut() error {
 		return apierror.New(apierror.InvalidArgument, "the body needs position")
 	}
 	tag := reader.Tag{Name: c.request.PathValue("name"), Position: *body.Position}
-	if err := c.reader.SetTag(c.queryContext, tag.Name, tag.Position); err != nil {
+	ctx, err := c.identifyTagWrite(tag.Position)
+	if err != nil {
+		return err
+	}
+	if err := c.reader.SetTag(ctx, tag.Name, tag.Position); err != nil {
 		return err
 	}
 	return node.WriteJSON(c.writer, tag)
@@ -41,7 +69,11 @@ func (c *call) serveTagDelete() error {
 	if err := control.CheckTagChange(c.request.Context(), c.request.PathValue("name")); err != nil {
 		return err
 	}
-	if err := c.reader.DeleteTag(c.queryContext, c.request.PathValue("name")); err != nil {
+	ctx, err := c.identifyTagWrite(0)
+	if err != nil {
+		return err
+	}
+	if err := c.reader.DeleteTag(ctx, c.request.PathValue("name")); err != nil {
 		return err
 	}
 	return node.WriteJSON(c.writer, struct{}{})

@@ -5,7 +5,6 @@ import (
 	"context"
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/access/reader"
@@ -61,14 +60,7 @@ func (c *call) serveChangeFile() error {
 // sendFile reads the content if data is nil.
 func (c *call) sendFile(entry change.Entry, data []byte) error {
 	entityTag := `"` + entry.SHA256.String() + `"`
-	if strings.Contains(c.request.Header.Get("If-None-Match"), entityTag) {
-		c.setFileHeaders(entry, entityTag)
-		c.writer.WriteHeader(http.StatusNotModified)
-		return nil
-	}
-	if c.request.Method == http.MethodHead {
-		c.setFileHeaders(entry, entityTag)
-		c.writer.Header().Set("Content-Length", strconv.FormatUint(entry.Size, 10))
+	if c.respondWithoutContent(entry, entityTag) {
 		return nil
 	}
 	held := c.spool.NewBuffer()

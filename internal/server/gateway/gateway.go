@@ -59,8 +59,8 @@ var routes = []route{
 	{"GET /v1/history/{position}", auth.Reader, pointClass, nil, (*call).serveChange},
 	{"GET /v1/history/{position}/files/{path...}", auth.Reader, pointClass, nil, (*call).serveChangeFile},
 	{"GET /v1/tags", auth.Reader, saveClass, nil, (*call).serveTags},
-	{"PUT /v1/tags/{name...}", auth.Writer, saveClass, nil, (*call).serveTagPut},
-	{"DELETE /v1/tags/{name...}", auth.Writer, saveClass, nil, (*call).serveTagDelete},
+	{"PUT /v1/tags/{name...}", auth.Writer, saveClass, tagWriteParameters, (*call).serveTagPut},
+	{"DELETE /v1/tags/{name...}", auth.Writer, saveClass, tagWriteParameters, (*call).serveTagDelete},
 	{"GET /v1/status", auth.Reader, saveClass, nil, (*call).serveStatus},
 }
 

@@ -88,6 +88,9 @@ func (c *call) parseHistoryFilter() (filter reader.HistoryFilter, follow bool, e
 	if err := errors.Join(followError, reverseError, limitError, filter.Validate()); err != nil {
 		return filter, follow, err
 	}
+	if c.query.Has("limit") && limit == 0 {
+		return filter, follow, apierror.New(apierror.InvalidArgument, "limit is 0, expected at least 1; omit it to list every change")
+	}
 	if follow && reverse {
 		return filter, follow, apierror.New(apierror.InvalidArgument, "follow and reverse cannot be combined")
 	}

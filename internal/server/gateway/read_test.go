@@ -169,7 +169,7 @@ func (f readFixture) testTreeAndDiff(t *testing.T) {
 	two := client.Entry{Path: "src/a/x", Version: 2, Mode: client.ModeFile, Size: 3, SHA256: sha256.Sum256([]byte("two"))}
 	require.Equal(t, []client.Entry{one}, getLines[client.Entry](t, f, "/v1/tree?at=1&prefix=src/a"))
 	require.Equal(t, awkwardPath, getLines[client.Entry](t, f, "/v1/tree?prefix=odd/")[0].Path)
-	require.Len(t, getLines[client.Entry](t, f, "/v1/tree?at=&prefix="), 7)
+	require.Len(t, getLines[client.Entry](t, f, "/v1/tree?prefix="), 7)
 	require.Empty(t, getLines[client.Entry](t, f, "/v1/tree?at=0"))
 	require.Equal(t, "3", f.getOK(t, "/v1/tree").header.Get("Cutlog-Position"))
 
@@ -321,7 +321,11 @@ func TestOnlyWritersAndAdminsChangeTags(t *testing.T) {
 	require.NoError(t, err)
 	httpClient := &http.Client{Transport: testcluster.CheckResponses(&http.Transport{TLSClientConfig: auth.NewClientTLS(roots)})}
 	sendRequest := func(token, method, target string) (int, []byte) {
-		request, err := http.NewRequestWithContext(ctx, method, secured.Servers[0]+target, strings.NewReader(`{"position":0}`))
+		var requestBody io.Reader
+		if method == http.MethodPut {
+			requestBody = strings.NewReader(`{"position":0}`)
+		}
+		request, err := http.NewRequestWithContext(ctx, method, secured.Servers[0]+target, requestBody)
 		require.NoError(t, err)
 		if token != "" {
 			request.Header.Set("Authorization", "Bearer "+token)

@@ -58,21 +58,11 @@ func (s *service) serveRoute(route route, writer http.ResponseWriter, request *h
 	return route.serve(&call{s, writer, request, query, source, timeout, ctx})
 }
 
-// parseQuery also returns the timeout, which every route takes. It refuses unknown and
-// repeated parameters: a misspelled "at" must not read the head.
+// parseQuery also returns the timeout, which every route takes.
 func parseQuery(request *http.Request, parameters []string) (url.Values, time.Duration, error) {
-	query, err := url.ParseQuery(request.URL.RawQuery)
+	query, err := node.ParseQuery(request, slices.Concat(parameters, []string{"timeout"}))
 	if err != nil {
-		return nil, 0, apierror.New(apierror.InvalidArgument, "malformed query: %v", err)
-	}
-	for name, values := range query {
-		if name != "timeout" && !slices.Contains(parameters, name) {
-			return nil, 0, apierror.New(apierror.InvalidArgument, "unknown query parameter %.64q, expected one of %q",
-				name, slices.Concat(parameters, []string{"timeout"}))
-		}
-		if len(values) > 1 {
-			return nil, 0, apierror.New(apierror.InvalidArgument, "query parameter %s is given %d times", name, len(values))
-		}
+		return nil, 0, err
 	}
 	timeout, err := parseTimeout(query.Get("timeout"))
 	return query, timeout, err
@@ -89,7 +79,7 @@ func parseTimeout(value string) (time.Duration, error) {
 	return timeout, nil
 }
 
-// parseParameter returns the zero value for a parameter that is absent or empty.
+// parseParameter returns the zero value for a parameter that is absent.
 func parseParameter[T any](query url.Values, name, expected string, parse func(string) (T, error)) (value T, err error) {
 	if text := query.Get(name); text != "" {
 		if value, err = parse(text); err != nil {

@@ -2,14 +2,15 @@ package gateway
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
-	"os"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/server/gateway/spool"
+	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
 const bodyLimitName = "request body length in bytes"
@@ -115,12 +116,8 @@ func fillBuffer(body io.Reader, buffer []byte, offset int64) (byteCount int, err
 		readCount, err = body.Read(buffer[byteCount:])
 		byteCount += readCount
 	}
-	switch offset += int64(byteCount); {
-	case errors.Is(err, os.ErrDeadlineExceeded):
-		// A pause of a gateway causes this too, and the body may be a retry of a change that exists.
-		return 0, apierror.New(apierror.Unavailable, "the request body timed out after %d bytes", offset)
-	case err != nil && !errors.Is(err, io.EOF):
-		return 0, apierror.New(apierror.InvalidArgument, "the request body ended after %d bytes: %v", offset, err)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return 0, node.NewTruncatedRequestError(fmt.Errorf("after %d bytes of the body: %w", offset+int64(byteCount), err))
 	}
 	return byteCount, nil
 }

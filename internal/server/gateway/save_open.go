@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strconv"
@@ -36,7 +37,7 @@ func (s *saveService) serveOpen(writer http.ResponseWriter, request *http.Reques
 	}
 	node.SetCaller(request, name)
 	query, timeout, err := parseSaveQuery(request, []string{previousEpochParameter})
-	if err != nil {
+	if err = cmp.Or(err, node.RefuseBody(request)); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), timeout)

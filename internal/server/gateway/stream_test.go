@@ -75,7 +75,8 @@ func TestStreamThatGivesUpItsMemoryResumesExactly(t *testing.T) {
 			getBody := func(budgets ...*budget) []byte {
 				method, target, _ := strings.Cut(requestLine, " ")
 				writer := stallingWriter{httptest.NewRecorder(), t, budgets}
-				mux.ServeHTTP(writer, httptest.NewRequestWithContext(t.Context(), method, target, bytes.NewReader(pathList)))
+				requestBody := map[string][]byte{http.MethodPost: pathList}[method]
+				mux.ServeHTTP(writer, httptest.NewRequestWithContext(t.Context(), method, target, bytes.NewReader(requestBody)))
 				return progressLines.ReplaceAll(writer.Body.Bytes(), nil)
 			}
 			expected := getBody()

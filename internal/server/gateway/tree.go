@@ -14,6 +14,7 @@ func (c *call) serveHead() error {
 	if err != nil {
 		return err
 	}
+	c.setPositionHeader(state.Position)
 	return node.WriteJSON(c.writer, state)
 }
 

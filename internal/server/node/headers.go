@@ -9,13 +9,16 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 )
 
 // maxHeaderLineCount bounds the memory of a request's header, which net/http limits only
 // in bytes. A short field takes 20 times its length there, before any token is checked.
 const maxHeaderLineCount = 200
 
-var errTooManyHeaderLines = fmt.Errorf("the request's header has more than %d lines", maxHeaderLineCount)
+var errTooManyHeaderLines = apierror.New(apierror.LimitExceeded, "the request's header has more than %d lines", maxHeaderLineCount)
 
 // httpListener returns each connection as an httpConnection.
 type httpListener struct {
@@ -29,6 +32,7 @@ type httpConnection interface {
 	// Unwrap returns the TLS connection, or else the socket.
 	Unwrap() net.Conn
 	setState(state http.ConnState)
+	getLimiter() *headerLimiter
 }
 
 // Accept implements net.Listener.
@@ -48,7 +52,13 @@ type headerLimiter struct {
 	net.Conn
 	isInHeader bool
 	lineCount  int
+	// isHandled is set from the start of a request's handler until the connection is idle.
+	isHandled                    atomic.Bool
+	hasInputEnded, resetsOnClose atomic.Bool
+	getHistoryID                 func() string
 }
+
+func (c *headerLimiter) getLimiter() *headerLimiter { return c }
 
 // Unwrap implements httpConnection.
 func (c *headerLimiter) Unwrap() net.Conn { return c.Conn }
@@ -57,14 +67,21 @@ func (c *headerLimiter) setState(state http.ConnState) {
 	if state != http.StateClosed { // a read may still be running
 		c.isInHeader, c.lineCount = state == http.StateNew || state == http.StateIdle, 0
 	}
+	if state == http.StateIdle {
+		c.isHandled.Store(false)
+	}
 }
 
 // Read implements net.Conn. The lines of a read may belong to a body, unless the server then needs more of the header.
 func (c *headerLimiter) Read(buffer []byte) (int, error) {
 	if c.lineCount > maxHeaderLineCount {
-		return 0, c.refuseConnection(http.StatusRequestHeaderFieldsTooLarge, errTooManyHeaderLines)
+		writeError := c.writeError(http.StatusRequestHeaderFieldsTooLarge, errTooManyHeaderLines)
+		return 0, errors.Join(errTooManyHeaderLines, writeError, c.CloseWrite())
 	}
 	byteCount, err := c.Conn.Read(buffer)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || err != nil && c.isInHeader {
+		c.hasInputEnded.Store(true)
+	}
 	if c.isInHeader {
 		c.lineCount += bytes.Count(buffer[:byteCount], []byte{'\n'})
 	}
@@ -74,11 +91,6 @@ func (c *headerLimiter) Read(buffer []byte) (int, error) {
 // CloseWrite lets the server end a response before it drops an unread body.
 func (c *headerLimiter) CloseWrite() error {
 	return c.Conn.(interface{ CloseWrite() error }).CloseWrite()
-}
-
-func (c *headerLimiter) refuseConnection(statusCode int, cause error) error {
-	writeRefusal(c.Conn, statusCode, cause.Error())
-	return errors.Join(cause, c.CloseWrite())
 }
 
 func writeRefusal(connection io.Writer, statusCode int, reason string) {

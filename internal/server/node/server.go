@@ -37,6 +37,7 @@ const requestIDHeader = "Cutlog-Request-Id"
 type (
 	connectionKey struct{}
 	callerKey     struct{}
+	limiterKey    struct{}
 )
 
 // WriteJSON responds to a request with value.
@@ -154,6 +155,9 @@ func (p *process) newHTTPServer() *http.Server {
 		ErrorLog: slog.NewLogLogger(p.Logger.Handler(), slog.LevelDebug),
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
 			ctx = context.WithValue(ctx, connectionKey{}, connection.(httpConnection).Unwrap())
+			limiter := connection.(httpConnection).getLimiter()
+			limiter.getHistoryID = func() string { return p.getClientView().HistoryID }
+			ctx = context.WithValue(ctx, limiterKey{}, limiter)
 			ctx = context.WithValue(ctx, callerKey{}, new(string))
 			return transport.WithFlow(ctx, connectionCount.Add(1))
 		},
@@ -187,8 +191,20 @@ func AllowSlowReader(request *http.Request, timeout time.Duration) {
 	}
 }
 
-// ServeHTTP authenticates every request to the node's port, then routes it.
+// ServeHTTP implements http.Handler.
 func (p *process) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	limiter := request.Context().Value(limiterKey{}).(*headerLimiter)
+	if limiter.isHandled.Store(true); request.ProtoAtLeast(1, 1) {
+		p.routeRequest(writer, request)
+		return
+	}
+	limiter.setResetOnClose(request, true)
+	p.routeRequest(writer, request) // a route aborts its response by a panic
+	limiter.setResetOnClose(request, false)
+}
+
+// routeRequest authenticates every request to the node's port, then routes it.
+func (p *process) routeRequest(writer http.ResponseWriter, request *http.Request) {
 	defer p.logRoutePanic(request)
 	writer.Header()["X-Content-Type-Options"] = noSniff
 	if requestID := request.Header[requestIDHeader]; requestID != nil {

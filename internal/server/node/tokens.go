@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -12,7 +13,10 @@ import (
 )
 
 func (p *process) serveNewToken(writer http.ResponseWriter, request *http.Request) error {
-	query := request.URL.Query()
+	query, err := ParseQuery(request, []string{"role", "agent"})
+	if err = cmp.Or(err, RefuseBody(request)); err != nil {
+		return err
+	}
 	token, err := p.createToken(request.Context(), &protocol.TokenRequest{Role: query.Get("role"), Agent: query.Get("agent")})
 	if err != nil {
 		return err
