@@ -208,7 +208,7 @@ func (d httpDriver) runQuery(q query) (received response, err error) {
 	if q.Kind == "archive" && len(q.Prefix) > 0 {
 		if getCode(err) == "not_found" {
 			return received, nil // the model must have no file there either
-		} else if err == nil && len(received.Entries) == 0 {
+		} else if err == nil && len(received.Archive) == 0 {
 			return received, &failure{Code: "empty_archive", Message: "expected not_found"}
 		}
 	}
