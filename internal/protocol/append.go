@@ -39,6 +39,12 @@ func (m *Acknowledge) Code(c *codec.Coder) {
 	codec.Values(c, &m.Tails)
 }
 
+// GetPayloadSize implements Sized.
+func (m *Acknowledge) GetPayloadSize() int {
+	const signedTailBytes = 32
+	return len(m.Tails) * signedTailBytes
+}
+
 // RefuseAppend says that a replica will not acknowledge a record.
 type RefuseAppend struct {
 	Segment SegmentID

@@ -56,6 +56,10 @@ type Client struct {
 	acknowledgementDelay, outcomeDelay recentDelay
 	// advancedAt is when an indexer last reported a higher position than its own previous one.
 	advancedAt time.Duration
+	// slowFlush is the last wait above slowReplicaTimeout that a roll did not avoid. It counts until slowFlushExpiry.
+	slowFlush, slowFlushExpiry time.Duration
+	// registerAt is the time of the next registerIdleLogs, or Never.
+	registerAt time.Duration
 
 	// The node lists are those of view.
 	view                 *cluster.View
@@ -77,6 +81,7 @@ func NewClient(config Config) *Client {
 		acknowledgementDelay: recentDelay{minTimeout: failoverTimeout, maxTimeout: slowReplicaTimeout},
 		outcomeDelay:         recentDelay{minTimeout: outcomeTimeout, maxTimeout: MaxRetryInterval},
 		config:               config,
+		registerAt:           Never,
 		logsByWriter:         map[protocol.WriterID]*Log{},
 		logsBySegment:        map[protocol.SegmentID]*Log{},
 		watches:              map[protocol.LogID]*watch{},
@@ -140,6 +145,8 @@ func (c *Client) Step(now time.Duration, from protocol.Address, message protocol
 				log.handleAcknowledgement(now, source.node, tail)
 			}
 		}
+	case *protocol.ReceiveProgress:
+		source.receivingAt = now
 	case *protocol.RefuseAppend:
 		if log := c.logsBySegment[message.Segment]; log != nil {
 			log.handleRefusal(now, source.node, message)
@@ -187,11 +194,17 @@ func (c *Client) Disconnect(now time.Duration, address protocol.Address) {
 	target.connection++
 	target.disconnected, target.silentSince = true, min(target.silentSince, now)
 	c.leader.handleDisconnect(now, target.node)
+	if node, _ := c.config.Views.Get().FindNode(target.node); node.Role == cluster.LogServer {
+		c.scheduleRegistration(now)
+	}
 }
 
 // Tick runs the timers that are due. Its cost is proportional to their number.
 func (c *Client) Tick(now time.Duration) {
 	c.leader.tick(now)
+	if c.registerAt <= now {
+		c.registerIdleLogs()
+	}
 	for c.timers.GetDeadline() <= now {
 		log := c.timers.GetFirstOwner()
 		c.timers.Remove(&log.timer)
@@ -201,7 +214,7 @@ func (c *Client) Tick(now time.Duration) {
 
 // GetDeadline returns the time of the next useful Tick, or Never.
 func (c *Client) GetDeadline() time.Duration {
-	return min(c.timers.GetDeadline(), c.leader.searchAt, c.leader.resendAt, c.leader.closeAt)
+	return min(c.timers.GetDeadline(), c.leader.searchAt, c.leader.resendAt, c.leader.closeAt, c.registerAt)
 }
 
 func (c *Client) send(node cluster.NodeID, message protocol.Message) bool {

@@ -1,7 +1,9 @@
 package writer
 
 import (
+	"cmp"
 	"container/list"
+	"slices"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -17,6 +19,8 @@ const (
 	defaultMaxDormantLogs = 4096
 	// The renewals of an interval fall on renewalTickCount instants, so that they share packets.
 	renewalTickCount = 256
+	// registrationDelay lets a log's first record register it, and paces the attempts while a replica is down.
+	registrationDelay = time.Second
 )
 
 type idleState struct {
@@ -49,7 +53,7 @@ func (l *Log) renewSegment(now time.Duration) {
 	l.scheduleRenewal(now)
 	c := l.client
 	if l.phase == appending {
-		if l.records.durable == l.records.getLast() {
+		if l.isIdle() {
 			l.rolls.unacknowledgedRollCount = 0 // the segment has refused no record
 		}
 		renewal := &protocol.RenewSegment{Agent: l.agent, Segment: l.segment.ID}
@@ -62,6 +66,37 @@ func (l *Log) renewSegment(now time.Duration) {
 	if l.renewalCount++; l.renewalCount == dormancyRenewalCount {
 		if l.dormantElement = c.dormantLogs.PushBack(l); c.dormantLogs.Len() > c.config.MaxDormantLogs {
 			c.dormantLogs.Front().Value.(*Log).stopRenewals()
+		}
+	}
+}
+
+func (l *Log) isIdle() bool { return l.phase == appending && l.records.durable == l.records.getLast() }
+
+func needsRegistration(r replica) bool {
+	return r.refusal == 0 && (!r.isRegistered || r.connection != r.peer.connection)
+}
+
+func (c *Client) scheduleRegistration(now time.Duration) {
+	c.registerAt = min(c.registerAt, now+registrationDelay)
+}
+
+// registerIdleLogs presents each idle log's grant on the connections that have not carried it. A replica then sends
+// its refusal as soon as it has restarted or the segment is closed, so that the log rolls while there is a leader.
+func (c *Client) registerIdleLogs() {
+	c.registerAt = Never
+	var logs []*Log
+	for _, log := range c.logsBySegment {
+		if log.isIdle() && log.renewAt != Never && slices.ContainsFunc(log.replicator.replicas[:], needsRegistration) {
+			logs = append(logs, log)
+		}
+	}
+	slices.SortFunc(logs, func(a, b *Log) int { return cmp.Compare(a.segment.ID, b.segment.ID) })
+	for _, log := range logs {
+		query := &protocol.QueryAppend{Segment: log.segment.ID, Grant: log.grant, Sequence: log.GetNextSequence()}
+		for index := range log.replicator.replicas {
+			if target := &log.replicator.replicas[index]; needsRegistration(*target) {
+				target.connection, target.isRegistered = target.peer.connection, c.send(target.peer.node, query)
+			}
 		}
 	}
 }

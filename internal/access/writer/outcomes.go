@@ -183,7 +183,9 @@ func (l *Log) checkForOutage(now time.Duration) {
 	if l.client.config.Gateway == 0 {
 		l.announceDurable()
 	}
-	if indexer.getSilence(now) >= l.computeOutageTimeout() {
+	// The outcomes of a shard that the log has left may never come, however fast the history advances.
+	awaitsFormerSegment := l.records.published+1 < l.segment.First && now-l.outcomeWaitingSince >= slowReplicaTimeout
+	if awaitsFormerSegment || indexer.getSilence(now) >= l.computeOutageTimeout() {
 		l.watch.removeLagWindows(now)
 	}
 }

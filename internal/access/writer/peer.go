@@ -19,8 +19,8 @@ type peer struct {
 	silentSince time.Duration
 	// responseDelay is the length of the last silence.
 	responseDelay time.Duration
-	// acknowledgedAt is the time of a log server's last acknowledgement, for any log.
-	acknowledgedAt time.Duration
+	// acknowledgedAt is the time of a log server's last acknowledgement, for any log, and receivingAt that of its last ReceiveProgress.
+	acknowledgedAt, receivingAt time.Duration
 	indexerState
 }
 

@@ -23,6 +23,8 @@ type replica struct {
 	sent, connection uint64
 	acknowledged     uint64
 	acknowledgedAt   time.Duration
+	// isRegistered means that the grant was sent under connection.
+	isRegistered bool
 	// resendWindow bounds the records in flight, unless it is 0.
 	resendWindow uint64
 	// refusal is set once the replica will acknowledge nothing more.
@@ -57,6 +59,8 @@ type replicator struct {
 	// waitingSince is when sequence durable+1 became the oldest unacknowledged one.
 	waitingSince time.Duration
 	queriedAt    time.Duration
+	// flushTimeoutShift doubles the flush timeout for each roll that was advised since the last acknowledgement.
+	flushTimeoutShift int
 	// checkedView is the last view that hasRemovedReplica compared with the segment.
 	checkedView *cluster.View
 }
@@ -68,6 +72,9 @@ func (l *Log) enterSegment(now time.Duration) {
 	l.replicator.setReplicas(&l.segment)
 	l.records.moveToSegment(l.segment.ID, l.grant)
 	l.restartReplicationTimers(now)
+	if l.isIdle() {
+		l.client.scheduleRegistration(now)
+	}
 }
 
 func (r *replicator) setReplicas(segment *protocol.Segment) {
@@ -110,7 +117,7 @@ func (r *replicator) sendToReplica(now time.Duration, target *replica) {
 		return
 	}
 	if target.connection != target.peer.connection {
-		target.connection = target.peer.connection
+		target.connection, target.isRegistered = target.peer.connection, false
 		r.restartSending(target)
 	}
 	held, last := max(target.acknowledged, r.records.durable), r.records.admitted
@@ -121,7 +128,7 @@ func (r *replicator) sendToReplica(now time.Duration, target *replica) {
 	}
 	target.sent = max(target.sent, held)
 	for target.sent < last && r.client.send(target.peer.node, r.records.getEntry(target.sent+1).message) {
-		target.sent++
+		target.sent, target.isRegistered = target.sent+1, true
 	}
 }
 
@@ -160,7 +167,7 @@ func (l *Log) handleAcknowledgement(now time.Duration, node cluster.NodeID, sign
 		l.replicator.proof = l.records.getEntry(quorumTail).signatures
 		l.client.acknowledgementDelay.addSample(now, now-l.replicator.waitingSince-l.replicator.computeTransferTime())
 		l.markDurable(now, quorumTail)
-		l.rolls.unacknowledgedRollCount = 0
+		l.resetRollBackoff(now)
 		l.restartReplicationTimers(now)
 		l.admitRecords(now)
 		l.scheduleProbeIfDegraded(now)
@@ -204,7 +211,8 @@ func (r *replicator) computeQuorumTail() uint64 {
 
 func (l *Log) handleRefusal(now time.Duration, node cluster.NodeID, message *protocol.RefuseAppend) {
 	source := l.findReplica(node)
-	if source == nil || source.refusal != 0 || message.Reason == 0 {
+	// A log that has stopped its renewals needs no segment before its next record.
+	if source == nil || source.refusal != 0 || message.Reason == 0 || l.isIdle() && l.renewAt == Never {
 		return
 	}
 	l.replicator.lastRefusal = message.Detail

@@ -10,8 +10,12 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// maxProbeInterval bounds the backoff between the probes of a segment that is degraded, but works.
-const maxProbeInterval = 8 * time.Second
+const (
+	// maxProbeInterval bounds the backoff between the probes of a segment that is degraded, but works.
+	maxProbeInterval     = 8 * time.Second
+	maxFlushTimeoutShift = 6
+	slowFlushRetention   = time.Minute
+)
 
 // rollPolicy paces a log's probes and rolls. A roll cannot be undone, and acknowledgements wait until a leader
 // serves it. So only a quorum that is permanently lost forces one; in every other case the writer keeps its
@@ -24,6 +28,8 @@ type rollPolicy struct {
 	degradedSince time.Duration
 	// avoid is the list sent with the current probe or roll.
 	avoid []cluster.NodeID
+	// failedNodes has the nodes that the rolls since the last acknowledgement have left, newest first.
+	failedNodes []cluster.NodeID
 	// unacknowledgedRollCount counts the rolls since the last acknowledgement, of which the first was at firstRollAt.
 	unacknowledgedRollCount int
 	firstRollAt             time.Duration
@@ -34,9 +40,27 @@ func (r *replicator) computeTimeout() time.Duration {
 	return r.client.acknowledgementDelay.computeTimeout(r.waitingSince)
 }
 
+// computeFlushTimeout returns how long that record may wait for a replica that responds. It grows while no shard is faster.
+func (r *replicator) computeFlushTimeout(now time.Duration) time.Duration {
+	timeout := max(slowReplicaTimeout<<r.flushTimeoutShift, slownessFactor*r.computeTimeout())
+	if now < r.client.slowFlushExpiry {
+		return max(timeout, 2*r.client.slowFlush)
+	}
+	return timeout
+}
+
+// resetRollBackoff runs when a record becomes durable.
+func (l *Log) resetRollBackoff(now time.Duration) {
+	if waited := now - l.replicator.waitingSince; l.replicator.flushTimeoutShift > 0 && waited >= slowReplicaTimeout {
+		l.client.slowFlush, l.client.slowFlushExpiry = waited, now+slowFlushRetention
+	}
+	l.rolls.unacknowledgedRollCount, l.rolls.failedNodes, l.replicator.flushTimeoutShift = 0, nil, 0
+}
+
 // isSlow reports whether member has long lacked a record that the other two have acknowledged.
 func (r *replicator) isSlow(now time.Duration, member *replica) bool {
-	return member.acknowledged < member.lagSequence && now-member.lagSince >= max(slowReplicaTimeout, slownessFactor*r.computeTimeout())
+	lag := now - max(member.lagSince, member.peer.receivingAt)
+	return member.acknowledged < member.lagSequence && lag >= max(slowReplicaTimeout, slownessFactor*r.computeTimeout())
 }
 
 func (r *replicator) countRefusals() (count int) {
@@ -62,14 +86,17 @@ func (r *replicator) isStalled(now time.Duration, member *replica) bool {
 	if r.records.durable == r.records.admitted || member.acknowledged > r.computeQuorumTail() {
 		return false
 	}
-	// A replica that acknowledges for other logs is busy, not gone.
-	waited, timeout := now-r.computeTransferTime()-max(r.waitingSince, member.peer.acknowledgedAt), r.computeTimeout()
+	// A replica that acknowledges for other logs, or is still receiving a record, is busy, not gone.
+	progressAt := max(r.waitingSince, member.peer.acknowledgedAt, member.peer.receivingAt)
+	waited, timeout := now-r.computeTransferTime()-progressAt, r.computeTimeout()
 	switch {
 	case member.peer.disconnected:
 		return true
+	case member.peer.receivingAt > r.waitingSince: // a roll would discard the transfer, and a congested link pauses for seconds
+		return waited >= r.computeFlushTimeout(now)
 	case r.countRefusals() > 0: // the segment needs a roll anyway
 		return waited >= MinRetryInterval
-	case waited >= max(slowReplicaTimeout, slownessFactor*timeout): // its disk is silent, even if its process responds
+	case waited >= r.computeFlushTimeout(now): // its disk is silent, even if its process responds
 		return true
 	case waited < timeout || len(r.client.config.Views.Get().Shards) == 1: // with one shard, a roll would return to it
 		return false
@@ -135,7 +162,7 @@ func (l *Log) probeIfStalled(now time.Duration) {
 
 func (l *Log) sendProbe(now time.Duration) {
 	if !l.rolls.probing {
-		l.rolls.probing, l.rolls.probedAt, l.rolls.avoid = true, now, l.replicator.listSuspects(now)
+		l.rolls.probing, l.rolls.probedAt, l.rolls.avoid = true, now, l.rolls.addFailedNodes(l.replicator.listSuspects(now))
 		l.startRequest(now)
 	}
 }
@@ -146,9 +173,23 @@ func (l *Log) handleAdvice(now time.Duration, advice *protocol.AdviseRoll) {
 	}
 	l.rolls.probing = false
 	l.cancelRequest()
-	if advice.Roll && l.replicator.isDegraded(now) {
+	if !advice.Roll {
+		l.rolls.failedNodes = nil // every shard has failed once, and any may have recovered
+	} else if l.replicator.isDegraded(now) {
+		l.replicator.flushTimeoutShift = min(l.replicator.flushTimeoutShift+1, maxFlushTimeoutShift)
 		l.roll(now)
 	}
+}
+
+// addFailedNodes appends those of failedNodes that nodes lacks.
+func (p *rollPolicy) addFailedNodes(nodes []cluster.NodeID) []cluster.NodeID {
+	ownCount := len(nodes)
+	for _, node := range p.failedNodes {
+		if !slices.Contains(nodes[:ownCount], node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
 }
 
 func (l *Log) rollIfQuorumIsLost(now time.Duration) {
@@ -172,7 +213,10 @@ func (r *replicator) listNodesToAvoid(now time.Duration) []cluster.NodeID {
 
 // roll leaves the segment and asks for the next one.
 func (l *Log) roll(now time.Duration) {
-	l.rolls.avoid, l.rolls.degradedSince = l.replicator.listNodesToAvoid(now), 0
+	l.rolls.avoid, l.rolls.degradedSince = l.rolls.addFailedNodes(l.replicator.listNodesToAvoid(now)), 0
+	if !l.isIdle() {
+		l.rolls.failedNodes = l.rolls.avoid
+	}
 	l.leaveSegment()
 	l.cancelRequest()
 	l.phase = opening

@@ -211,7 +211,7 @@ func (d *Dialer) newNodeRequest(ctx context.Context, id cluster.NodeID, request 
 	}
 	target := strconv.FormatUint(uint64(id), 10)
 	baseURL := d.getNodeURL(node).String()
-	if d.tunnelling.Load() || node.Role == cluster.Sequencer && d.directFailures.isUnreachable(time.Now(), node.Address) {
+	if d.tunnelling.Load() || d.directFailures.needsTunnel(time.Now(), view, node) {
 		baseURL = d.getGateway().String() + tunnelPrefix + target
 	}
 	httpRequest, err := d.newHTTPRequest(ctx, baseURL, request)

@@ -2,8 +2,11 @@ package transport
 
 import (
 	"os"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 )
 
 const (
@@ -13,8 +16,7 @@ const (
 	failureRetention = 30 * time.Second
 )
 
-// directFailures tracks a client's failed connections to nodes. The client tunnels to
-// a sequencer that it cannot reach, because no other node can stand in for the leader.
+// directFailures tracks a client's failed connections to nodes.
 type directFailures struct {
 	byAddress sync.Map // host:port to addressFailures
 }
@@ -39,4 +41,18 @@ func (f *directFailures) addFailure(now time.Time, address string, err error) {
 
 func (f *directFailures) isUnreachable(now time.Time, address string) bool {
 	return f.getRecent(now, address).isUnreachable
+}
+
+// needsTunnel reports whether the client reaches neither node nor a substitute. The leader has none, and an indexer has its group.
+func (f *directFailures) needsTunnel(now time.Time, view *cluster.View, node cluster.Node) bool {
+	isReachable := func(id cluster.NodeID) bool {
+		member, _ := view.FindNode(id)
+		return !f.isUnreachable(now, member.Address)
+	}
+	if node.Role != cluster.Sequencer && node.Role != cluster.Indexer || isReachable(node.ID) {
+		return false
+	}
+	return !slices.ContainsFunc(view.Groups, func(group cluster.Group) bool {
+		return slices.Contains(group.Members, node.ID) && slices.ContainsFunc(group.Members, isReachable)
+	})
 }

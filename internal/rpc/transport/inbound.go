@@ -36,6 +36,7 @@ func (e *Endpoint) serveClient(connection stream, upgrade *http.Request) error {
 	e.links[key] = client
 	e.mutex.Unlock()
 
+	connection.progress.report = func() { client.queue.push(new(protocol.ReceiveProgress), 0) }
 	err := e.serveInbound(connection, key.address, upgrade, client.queue)
 
 	e.mutex.Lock()

@@ -47,5 +47,9 @@ func (s stream) Read(buffer []byte) (int, error) {
 		s.readTimer.Reset(keepaliveTimeout)
 		defer s.readTimer.Stop()
 	}
-	return s.Conn.Read(buffer)
+	byteCount, err := s.Conn.Read(buffer)
+	if byteCount > 0 {
+		s.progress.recordRead()
+	}
+	return byteCount, err
 }

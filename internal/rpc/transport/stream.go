@@ -35,6 +35,7 @@ type stream struct {
 	// hasKeepalives is set for a tunnel. readTimer is nil without it.
 	hasKeepalives bool
 	readTimer     *time.Timer
+	progress      *progressTracker
 }
 
 func newStream(connection net.Conn, reader *bufio.Reader, upgrade *http.Request) (stream, error) {
@@ -43,7 +44,11 @@ func newStream(connection net.Conn, reader *bufio.Reader, upgrade *http.Request)
 		return stream{}, err
 	}
 	hasKeepalives := upgrade.Header.Get(keepaliveHeader) != ""
-	return stream{Conn: connection, received: received, hasKeepalives: hasKeepalives}, connection.SetDeadline(time.Time{})
+	if hasKeepalives { // they detect a dead peer, and the next hop may be a proxy that forwards slowly
+		AllowSlowReader(connection, ChunkTimeout)
+	}
+	upgraded := stream{Conn: connection, received: received, hasKeepalives: hasKeepalives, progress: new(progressTracker)}
+	return upgraded, connection.SetDeadline(time.Time{})
 }
 
 // getSocket returns the TCP connection below connection, which may use TLS.
@@ -195,5 +200,6 @@ func receiveMessages(ctx context.Context, connection stream, policy framePolicy,
 			return err
 		}
 		reserved.release()
+		connection.progress.readCount = 0
 	}
 }

@@ -36,7 +36,7 @@ func selectRandomNodes(nodes []cluster.NodeID, maxCount int) []cluster.NodeID {
 func (d *Dialer) listViewSources(view *cluster.View) []cluster.NodeID {
 	nodes := view.ListNodes(cluster.Indexer)
 	for key, peer := range d.getEndpoint().listLinks() {
-		if node, _ := view.FindNode(key.address.GetNode()); !key.bulk && !node.Removed && peer.getState().isConnected {
+		if node, _ := view.FindNode(key.address.GetNode()); !node.Removed && peer.getState().isConnected {
 			nodes = append(nodes, node.ID)
 		}
 	}

@@ -57,7 +57,7 @@ func (s *service) HandleMessages(from protocol.Address, messages []protocol.Mess
 		case *protocol.RequestHistoryProof:
 			proof := &protocol.HistoryProof{Nonce: message.Nonce, Boot: s.environment.Boot, Position: current.feed.position.Get()}
 			s.environment.Sender.Send(from, proof)
-		case *protocol.ReportTails, *protocol.ReportDurable, *protocol.Headers, *protocol.Cuts:
+		case *protocol.ReportTails, *protocol.ReportDurable, *protocol.Headers, *protocol.Cuts, *protocol.RetiredSegments:
 			needsStep = true
 		}
 	}

@@ -148,6 +148,9 @@ func (r *Replica) mergeState(state *protocol.SegmentState) {
 	if state.Closed && !s.Closed {
 		s.Closed, s.End, s.EndHash = true, state.End, state.EndHash
 		s.stopAcknowledging(protocol.RefusedSealed)
+		if s.sealedWriter != 0 && s.writer == 0 { // an idle writer must open its next segment while there is a leader
+			r.acknowledger.sendRefusal(s.sealedWriter, s.ID, s.refusal, "")
+		}
 		r.reporter.queueReport(s)
 		r.fillIfRequired(s)
 	}

@@ -25,9 +25,10 @@ func (i *idleSegments) removeSegment(s *segment) {
 }
 
 // appendNextIDs continues the scan by one in idleQueryStride of the segments, but by at most maxCount.
+// It runs backwards, so that the segments that are appended meanwhile cannot postpone the older ones for ever.
 func (i *idleSegments) appendNextIDs(ids []protocol.SegmentID, maxCount int) []protocol.SegmentID {
 	for range min((len(i.list)+idleQueryStride-1)/idleQueryStride, maxCount) {
-		i.nextIndex = (i.nextIndex + 1) % len(i.list)
+		i.nextIndex = (min(i.nextIndex, len(i.list)) + len(i.list) - 1) % len(i.list)
 		ids = append(ids, i.list[i.nextIndex].ID)
 	}
 	return ids

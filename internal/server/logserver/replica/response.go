@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -37,18 +38,27 @@ func readPrefix(
 	}
 }
 
-func readRecords(reader logstore.RecordReader, request *protocol.PullRecords, budget int) *protocol.PulledRecords {
-	response := &protocol.PulledRecords{Nonce: request.Nonce}
+var errRecordDeferred = errors.New("the record is left to the next response")
+
+// readRecords sends a record above maxBytes alone, because the largest fills a frame.
+func readRecords(reader logstore.RecordReader, request *protocol.PullRecords, maxBytes int) *protocol.PulledRecords {
+	response, budget, isDeferred := &protocol.PulledRecords{Nonce: request.Nonce}, maxBytes, false
 	for _, requested := range request.Ranges {
 		run := protocol.RecordRun{Segment: requested.Segment, Anchor: requested.Anchor}
 		readPrefix(reader, requested, &budget, func(sequence uint64, _ protocol.Link) (int, error) {
 			record, err := reader.ReadRecord(run.Segment, sequence)
+			if isDeferred = budget < maxBytes && record.GetPayloadSize() > maxBytes; isDeferred {
+				return 0, errRecordDeferred
+			}
 			if err == nil {
 				run.Records = append(run.Records, record)
 			}
 			return record.GetPayloadSize(), err
 		})
-		if response.Runs = append(response.Runs, run); budget <= 0 {
+		if hasRecords(run) || !isDeferred { // an empty run says that this replica lacks the records
+			response.Runs = append(response.Runs, run)
+		}
+		if budget <= 0 || isDeferred {
 			break
 		}
 	}

@@ -21,6 +21,7 @@ func (r *Replica) handleSeal(from protocol.Address, message *protocol.Seal) {
 	s.stopAcknowledging(protocol.RefusedSealed)
 	if s.seal == nil {
 		r.admission.dropBuffered(s)
+		s.sealedWriter, s.writer = s.writer, 0
 	}
 	s.seal = &sealRequest{from: from, attempt: message.Attempt, probes: message.Probes}
 	if message.FillBoot == r.Boot {

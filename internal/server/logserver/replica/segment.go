@@ -50,6 +50,8 @@ type segment struct {
 	// grant is the verified grant, and writer the connection that last presented it.
 	grant  protocol.Grant
 	writer protocol.Address
+	// sealedWriter is the value that the first seal took from writer. Any later writer has had a refusal.
+	sealedWriter protocol.Address
 	// acknowledged is the last record that needs no new acknowledgement.
 	acknowledged       uint64
 	acknowledgementDue bool

@@ -102,14 +102,14 @@ func (r *Replica) verifySegment(s *segment) {
 		r.finishVerification(s, committed, held.Hash)
 		return
 	}
-	id, isEmpty, isClosed := s.ID, committed.Last < s.First, s.Closed
+	id, isEmpty := s.ID, committed.Last < s.First
 	s.isVerifying = r.Storage.StartRead(func(reader logstore.RecordReader) func(time.Duration) {
 		held, err := protocol.Prefix{Last: committed.Last}, error(nil)
 		if !isEmpty {
 			held.Hash, err = readHash(reader, id, committed.Last)
 		}
-		if isClosed && isRecordLost(err) {
-			err = nil // a mismatch: nothing after the end is needed, so the segment can be copied again
+		if isRecordLost(err) {
+			err = nil // a mismatch: the next record is lost too, so no later one can be linked to the committed prefix
 		}
 		chain, isBroken, chainError := readChain(reader, id, held, last)
 		return func(now time.Duration) {

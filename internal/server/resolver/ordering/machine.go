@@ -94,6 +94,8 @@ type Machine struct {
 	primaryUntil map[cluster.ShardID]time.Duration
 	intervals    round.Cache
 	nextSweep    time.Duration
+	// pendingRetirement, unless nil, has overtaken one of its cuts. A repeated request replaces any other that does.
+	pendingRetirement *protocol.RetiredSegments
 }
 
 // New returns a machine that resumes at config.Cursor, and takes over its slice.
@@ -130,11 +132,21 @@ func (m *Machine) StepBatch(now time.Duration, from protocol.Address, messages [
 			m.handleReport(now, from, message)
 		case *protocol.Headers:
 			m.handleHeaders(now, from.GetNode(), message)
+		case *protocol.RetiredSegments:
+			if message.LastNumber < m.cuts.nextNumber {
+				m.segments.retireSegments(message.Segments)
+			} else if m.pendingRetirement == nil {
+				m.pendingRetirement = message
+			}
 		case *protocol.Cuts:
 			if m.getIntervals().Request == 0 {
 				m.requests.nextRequest = 0 // without a request interval, the cuts clock the requests
 			}
 			m.handleCuts(now, from.GetNode(), message)
+			if retired := m.pendingRetirement; retired != nil && retired.LastNumber < m.cuts.nextNumber {
+				m.pendingRetirement = nil
+				m.segments.retireSegments(retired.Segments)
+			}
 		}
 	}
 	if report := m.aggregator.TakeReport(); report != nil {
@@ -237,7 +249,7 @@ func (m *Machine) addReports(now time.Duration, from protocol.Address, reports [
 	for index := range reports {
 		report := &reports[index]
 		state := m.segments.findReported(report)
-		if state == nil {
+		if state == nil || state.isRetired {
 			continue
 		}
 		if isPrimary {

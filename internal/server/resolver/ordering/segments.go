@@ -1,6 +1,7 @@
 package ordering
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -57,6 +58,8 @@ type segment struct {
 
 	lastUsed  time.Duration
 	isEvicted bool
+	// isRetired means that the segment ends at cut.
+	isRetired bool
 	requestState
 	fetchState
 }
@@ -200,15 +203,21 @@ func (t *segmentTable) takeHeader(state *segment) (header recordHeader, prepared
 }
 
 // dropHeaders forgets every header that has not been handed out.
-func (t *segmentTable) dropHeaders(state *segment) {
-	for _, header := range state.headers {
+func (t *segmentTable) dropHeaders(state *segment) { t.dropHeadersAfter(state, state.taken) }
+
+// dropHeadersAfter takes a sequence from taken through held.
+func (t *segmentTable) dropHeadersAfter(state *segment, last uint64) {
+	keptCount := last - state.taken
+	for _, header := range state.headers[keptCount:] {
 		t.headerBytes -= len(header.data) + headerOverheadBytes
 	}
 	for _, header := range state.early {
 		t.headerBytes -= len(header.data) + headerOverheadBytes
 	}
-	clear(state.headers)
-	state.held, state.headers, state.early, state.prepared, state.unprepared = state.taken, nil, nil, nil, nil
+	clear(state.headers[keptCount:])
+	state.held, state.headers, state.early = last, state.headers[:keptCount], nil
+	maps.DeleteFunc(state.prepared, func(sequence uint64, _ any) bool { return sequence > last })
+	state.unprepared = slices.DeleteFunc(state.unprepared, func(sequence uint64) bool { return sequence > last })
 }
 
 // detachHeaders copies the headers that are still held. Most are handed out before that, and are never copied.
@@ -224,11 +233,22 @@ func (t *segmentTable) detachHeaders() {
 	}
 }
 
+// retireSegments drops the headers past the ends of fully cut segments, which a writer has closed below their durable tails.
+func (t *segmentTable) retireSegments(ids []protocol.SegmentID) {
+	for _, id := range ids {
+		if state := t.byID[id]; state != nil {
+			state.isRetired, state.durable, state.durableHash, state.requested = true, state.cut, state.cutHash, state.cut
+			t.dropHeadersAfter(state, min(state.held, state.cut))
+		}
+	}
+}
+
 // evictIdleSegments drops the segments that no received cut needs and that nobody reports.
-// A tail that the log servers stop repeating lies past its segment's end.
+// A requested tail stays: the leader may cut it at any time, even while no log server can supply its headers.
 func (t *segmentTable) evictIdleSegments(now time.Duration) {
 	t.list = slices.DeleteFunc(t.list, func(state *segment) bool {
-		if state.taken < state.cut || now-state.lastUsed < round.Retention && !t.isSuperseded(state) {
+		isActive := now-state.lastUsed < round.Retention || state.requested > state.cut
+		if state.taken < state.cut || isActive && !t.isSuperseded(state) {
 			return false
 		}
 		t.dropHeaders(state)

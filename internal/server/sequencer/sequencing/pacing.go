@@ -29,13 +29,19 @@ type cutQueue struct {
 }
 
 func (l *leader) handleRequestCut(from cluster.NodeID, request *protocol.RequestCut) {
+	var retired []protocol.SegmentID
 	for _, requested := range request.Tails {
 		if live := l.state.segments[requested.Segment]; live != nil {
 			if requested.Tail > live.leader.requestedTail.Last {
 				live.leader.requestedTail, l.cuts.requester = requested.GetPrefix(), from
 			}
 			l.enqueueSegment(live)
+		} else if requested.Segment <= l.state.lastSegment {
+			retired = append(retired, requested.Segment)
 		}
+	}
+	if len(retired) > 0 {
+		l.config.Sender.Send(protocol.AddressOf(from), &protocol.RetiredSegments{Segments: retired, LastNumber: l.state.lastCut})
 	}
 }
 

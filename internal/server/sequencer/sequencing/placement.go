@@ -10,7 +10,7 @@ import (
 
 const (
 	// maxAvoidCount bounds the work and memory that one request can cause.
-	maxAvoidCount = 16
+	maxAvoidCount = 512
 	// maxListedNameCount bounds the node names in one message.
 	maxListedNameCount = 6
 )

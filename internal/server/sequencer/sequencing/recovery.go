@@ -29,6 +29,8 @@ type recovery struct {
 	since   time.Duration
 	// waiter is the OpenSegment to serve after the close, or nil.
 	waiter *envelope
+	// hasFillExpired means that an earlier attempt could not copy its end to a majority.
+	hasFillExpired bool
 	attempt
 }
 
@@ -118,6 +120,9 @@ func (l *leader) advanceRecovery(r *recovery) {
 	if r.phase == phaseComparing {
 		l.advanceComparison(r)
 	}
+	if r.phase == phaseFilling && r.hasFillExpired && !l.isFilled(r) {
+		r.dropUnacknowledgedTail()
+	}
 	if r.phase == phaseFilling && l.isFilled(r) &&
 		l.propose(&command{kind: commandClose, segment: r.segment.ID, end: r.end.Last, endHash: r.end.Hash}, nil) == nil {
 		r.phase = phaseClosing
@@ -137,6 +142,21 @@ func (l *leader) advanceComparison(r *recovery) {
 			l.sendSeals(r)
 		}
 	}
+}
+
+// dropUnacknowledgedTail lowers the end to the shared prefix if at most one replica can have acknowledged a later record.
+// A full disk, or a partition between the replicas, then does not block the agent.
+func (r *recovery) dropUnacknowledgedTail() {
+	result, signerCount := compareResponses(r.cut, &r.responses), 0
+	for index, response := range r.responses {
+		if r.segment.Replicas[index].Boot != 0 && (!response.hasMatchingBoot || response.tail.Last > result.shared.Last) {
+			signerCount++
+		}
+	}
+	if len(result.probes) == 0 && signerCount < cluster.Quorum {
+		r.end = result.shared
+	}
+	r.probes = append(result.probes, r.end.Last)
 }
 
 // mayReturn is false for a server that is down and being replaced. Waiting for it would let a broken writer block that drain.
@@ -172,6 +192,7 @@ func (l *leader) tickRecoveries() {
 		if r.phase == phaseClosing || l.now < r.nextRetry {
 			continue
 		}
+		r.hasFillExpired = r.hasFillExpired || r.phase == phaseFilling && l.now >= r.fillDeadline
 		// A removal, a cut or free capacity in the proposal queue may have unblocked it.
 		l.advanceRecovery(r)
 		switch {

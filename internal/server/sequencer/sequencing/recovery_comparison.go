@@ -61,7 +61,8 @@ func findSharedPrefix(known protocol.Prefix, a, b *sealResponse) (shared protoco
 // comparison is the result of compareResponses. The other fields are valid only if probes is empty.
 type comparison struct {
 	probes []uint64
-	end    protocol.Prefix
+	// shared is the part of end that two replicas hold.
+	end, shared protocol.Prefix
 	// isAmbiguous means that replicas hold different records after end. One that has not responded may share either.
 	isAmbiguous bool
 }
@@ -84,7 +85,7 @@ func compareResponses(cut protocol.Prefix, responses *[cluster.ReplicaCount]seal
 			continuations = append(continuations, response.tail)
 		}
 	}
-	if result.end, result.isAmbiguous = shared, len(continuations) > 1; len(continuations) == 1 {
+	if result.end, result.shared, result.isAmbiguous = shared, shared, len(continuations) > 1; len(continuations) == 1 {
 		result.end = continuations[0]
 	}
 	return result
