@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 	"syscall"
@@ -42,8 +43,9 @@ type appender struct {
 	queuedAt time.Time
 
 	// The remaining fields belong to the goroutine of run.
-	output vfs.File
-	table  *fileTable
+	output     vfs.File
+	outputInfo fs.FileInfo
+	table      *fileTable
 	// offset is the end of the file, counting buffer; allocated is the end of its preallocation.
 	offset, allocated int64
 	buffer            []byte
@@ -87,7 +89,11 @@ func (a *appender) run(ctx context.Context) error {
 		if batch.Entries, queuedAt = a.takeQueue(batch.Entries); len(batch.Entries) == 0 {
 			continue
 		}
-		if err := a.commitBatch(&batch); err != nil {
+		err := a.commitBatch(&batch)
+		if errors.Is(err, disk.ErrFileLost) {
+			err = a.commitBatch(&batch) // into a new file
+		}
+		if err != nil {
 			return err
 		}
 		batch.Latency = time.Since(queuedAt)
@@ -106,6 +112,9 @@ func (a *appender) commitBatch(batch *Batch) error {
 	if a.store.diskFull.Load() {
 		return nil
 	}
+	if err := a.abandonLostFile(); err != nil {
+		return err
+	}
 	err := a.writeEntries(batch.Entries)
 	if disk.IsFullError(err) {
 		a.store.diskFull.Store(true)
@@ -121,12 +130,32 @@ func (a *appender) commitBatch(batch *Batch) error {
 	if err := a.output.SyncData(); err != nil {
 		return fmt.Errorf("flush log file %s: %w", a.table.file.getName(), err)
 	}
+	if err := a.abandonLostFile(); err != nil {
+		return err
+	} else if a.output == nil {
+		return fmt.Errorf("flush the log: %w", disk.ErrFileLost)
+	}
 	batch.DiskFull, batch.FlushDuration, batch.ByteCount = false, time.Since(start), a.offset-int64(a.locations[0].offset)
 	a.table.addLocations(a.locations)
 	if a.offset >= a.getFileLimit() {
 		a.finishFile()
 	}
 	return nil
+}
+
+// abandonLostFile finishes the current file if a restart would not find all that was written to it.
+// runFileChecks reports its records.
+func (a *appender) abandonLostFile() error {
+	if a.output == nil {
+		return nil
+	}
+	err := disk.CheckOpenFile(a.store.options.FS, a.store.getFilePath(a.table.file.fileID), a.outputInfo, a.offset-int64(len(a.buffer)))
+	if errors.Is(err, disk.ErrFileLost) {
+		a.store.options.Logger.Error("continuing in a new log file", "error", err)
+		a.finishFile()
+		return nil
+	}
+	return err
 }
 
 // getFileLimit returns the size at which the current file is finished. It is random, because a
@@ -139,7 +168,11 @@ func (a *appender) getFileLimit() int64 {
 func (a *appender) writeEntries(entries []Entry) error {
 	// The copy in the highest file wins, and the other appender may have written the one to replace.
 	hasReplacement := slices.ContainsFunc(entries, func(entry Entry) bool { return entry.IsReplacement })
-	if hasReplacement && a.table != nil && a.table.file.number < a.store.markReplacingFile() {
+	if hasReplacement {
+		a.store.markReplacingFile()
+	}
+	// The records after a replacement must not precede it either, or linkChecker would miss its loss.
+	if a.table != nil && a.table.file.number < a.store.lastReplacingFile.Load() {
 		a.finishFile()
 	}
 	if a.output == nil {
@@ -222,6 +255,7 @@ func (a *appender) startFile() (err error) {
 	if a.output, a.table, err = a.store.createFile(); err == nil {
 		a.buffer = appendFileHeader(a.buffer[:0], formatVersion)
 		a.offset, a.allocated = int64(len(a.buffer)), 0
+		a.outputInfo, err = a.output.Stat()
 	}
 	return err
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/platform/disk"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 )
@@ -31,11 +32,51 @@ func (s *Store) runCheckpoints(ctx context.Context) (err error) {
 			}
 		case <-s.indexDamaged:
 			err = s.rebuildIndex(ctx)
+		case failure := <-s.index.failures:
+			err = s.handleIndexFailure(failure)
 		case <-ctx.Done():
 			return nil
 		}
 	}
 	return fmt.Errorf("write the record index: %w", err)
+}
+
+func isIndexDamage(err error) bool {
+	return isLossError(err) || pebble.IsCorruptionError(err) || errors.Is(err, errMalformedRow) || errors.Is(err, codec.ErrMalformed)
+}
+
+// reportIndexError starts a rebuild if err, the result of a read of the index, shows damage.
+func (s *Store) reportIndexError(err error) {
+	if err != nil && isIndexDamage(err) {
+		s.indexErrorLog.Do(func() { s.options.Logger.Error("cannot read the record index", "error", err) })
+		wakeup.Notify(s.indexDamaged)
+	}
+}
+
+// handleIndexFailure takes the error of a flush or a compaction. It returns nil if a retry or a rebuild can help.
+func (s *Store) handleIndexFailure(err error) error {
+	switch {
+	case disk.IsFullError(err) || disk.IsProcessLimitError(err):
+		return nil
+	case errors.Is(err, fs.ErrNotExist) || disk.IsUnreadableError(err):
+		s.reportIndexError(err)
+		return nil
+	}
+	return err
+}
+
+// flushIndex waits for a flush or its failure. The next start scans the files whose rows are lost.
+func (s *Store) flushIndex() error {
+	flushed, err := s.index.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+		return nil
+	case err := <-s.index.failures:
+		return s.handleIndexFailure(err)
+	}
 }
 
 // writeCheckpoints moves the tables of finished files into the index.
@@ -53,8 +94,8 @@ func (s *Store) writeCheckpoints() error {
 			return nil
 		}
 		table := finished[0]
-		if err := s.indexFile(table); pebble.IsCorruptionError(err) {
-			wakeup.Notify(s.indexDamaged) // the table stays queued
+		if err := s.indexFile(table); isIndexDamage(err) {
+			s.reportIndexError(err) // the table stays queued
 			return nil
 		} else if err != nil {
 			return err
@@ -121,6 +162,9 @@ func (s *Store) resetIndex() error {
 // rebuildIndex recomputes a damaged index while appends continue.
 func (s *Store) rebuildIndex(ctx context.Context) error {
 	s.options.Logger.Warn("the record index is damaged; rebuilding it from the log files")
+	if _, err := s.options.FS.Stat(s.options.Directory); err != nil {
+		return err // Pebble would create the data directory, without its lock and its owner
+	}
 	s.indexIncomplete.Store(true)
 	if err := s.resetIndex(); err != nil {
 		return err
@@ -130,6 +174,7 @@ func (s *Store) rebuildIndex(ctx context.Context) error {
 	}
 	s.options.Listener.HandleIndexRebuild()
 	files, tables := s.listFiles()
+	links := newLinkChecker(s)
 	for _, file := range files {
 		if ctx.Err() != nil {
 			return nil //nolint:nilerr // the next start indexes the remaining files
@@ -137,7 +182,7 @@ func (s *Store) rebuildIndex(ctx context.Context) error {
 		if file.length.Load() == 0 || slices.ContainsFunc(tables, func(table *fileTable) bool { return table.file == file }) {
 			continue
 		}
-		table, err := s.recoverFile(file)
+		table, err := s.recoverFile(file, links)
 		if err == nil {
 			err = s.index.addFile(table)
 		}
@@ -147,7 +192,7 @@ func (s *Store) rebuildIndex(ctx context.Context) error {
 	}
 	s.indexIncomplete.Store(false)
 	wakeup.Notify(s.checkpointReady)
-	return s.index.db.Flush()
+	return s.flushIndex()
 }
 
 // IsRebuildingIndex reports whether older records are unreadable for now.

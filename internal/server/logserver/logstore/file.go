@@ -77,6 +77,9 @@ type fileTable struct {
 	mutex sync.RWMutex
 	// segments has each segment's locations, sorted by sequence.
 	segments map[protocol.SegmentID][]location
+	// isIncomplete means that the scan could not read all of the file.
+	isIncomplete bool
+	brokenLinks  []brokenLink
 }
 
 func newFileTable(file *logFile) *fileTable {

@@ -24,16 +24,20 @@ import (
 //	'f' file                      -> salt (4), length (4): the file is indexed
 //	'r' segment, bucket, ^file    -> for each record: sequence % bucketSize (1), offset (4), length (varint)
 //	's' segment                   -> the SequenceSet that the indexed files hold
+//	'u' file                      -> nothing: the scan could not read all of the file
 //	'v'                           -> the format version (1)
+//	'x' segment, file, offset     -> a brokenLink
 //
 // The file number is inverted so that a repaired record's newest copy comes first.
 const (
-	fileRowTag     = 'f'
-	recordRowTag   = 'r'
-	segmentRowTag  = 's'
-	versionRowTag  = 'v'
-	bucketSize     = 64
-	bucketKeyBytes = 17
+	fileRowTag       = 'f'
+	recordRowTag     = 'r'
+	segmentRowTag    = 's'
+	versionRowTag    = 'v'
+	unreadableRowTag = 'u'
+	brokenLinkRowTag = 'x'
+	bucketSize       = 64
+	bucketKeyBytes   = 17
 
 	indexCacheBytes  = 32 << 20
 	filterBitsPerKey = 10
@@ -49,7 +53,10 @@ var (
 // index locates the records of finished files. It has no write-ahead log: a
 // file whose rows were lost is scanned again.
 type index struct {
-	db *pebble.DB
+	db    *pebble.DB
+	files *disk.DatabaseFiles
+	// failures delivers the errors of flushes and compactions, which Pebble keeps repeating.
+	failures chan error
 	// isReadOnly is set on a full disk. The tables of unindexed files then stay in memory.
 	isReadOnly bool
 }
@@ -70,7 +77,9 @@ func makeIndexOptions(fs vfs.FS, logger *slog.Logger, onCorruption func()) *pebb
 	options := &pebble.Options{
 		FS: fs, Logger: disk.PebbleLogger{Logger: logger}, DisableWAL: true, DisableTableStats: true,
 		CacheSize: indexCacheBytes, FlushSplitBytes: indexTableBytes, L0CompactionThreshold: 8, L0StopWritesThreshold: 1000,
-		FormatMajorVersion: pebble.FormatMinSupported, Comparer: makeComparer(), MaxOpenFiles: disk.GetDescriptorBudget() / 4,
+		// A write that waited for a failing flush would never return.
+		MemTableStopWritesThreshold: 1 << 20,
+		FormatMajorVersion:          pebble.FormatMinSupported, Comparer: makeComparer(), MaxOpenFiles: disk.GetDescriptorBudget() / 4,
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) { onCorruption() }},
 	}
 	options.TargetFileSizes[0] = indexTableBytes
@@ -86,11 +95,19 @@ func openIndex(fs vfs.FS, directory string, logger *slog.Logger, onCorruption fu
 	} else {
 		options.ReadOnly = isReadOnly
 	}
+	files, failures := &disk.DatabaseFiles{FS: fs, Directory: directory}, make(chan error, 1)
+	options.EventListener.ManifestCreated = files.RecordManifest
+	options.EventListener.BackgroundError = disk.NewBackgroundErrorHandler(logger, func(err error) {
+		select {
+		case failures <- err:
+		default:
+		}
+	})
 	db, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, err
 	}
-	x := &index{db, isReadOnly}
+	x := &index{db, files, failures, isReadOnly}
 	err = x.visitRows(versionRowTag, func(_, value []byte) error {
 		if len(value) != 1 || !isKnownVersion(uint32(value[0])) {
 			return fmt.Errorf("%w: the index in %s has version %d, expected %d", ErrUnknownFormat, directory, value, formatVersion)
@@ -134,6 +151,22 @@ func makeSegmentKey(segment protocol.SegmentID) []byte {
 	return bigEndian.AppendUint64([]byte{segmentRowTag}, segment)
 }
 
+func makeUnreadableKey(file *logFile) []byte {
+	return bigEndian.AppendUint32([]byte{unreadableRowTag}, file.number)
+}
+
+// listUnreadableFiles returns the numbers of the files that were indexed after a read error.
+func (x *index) listUnreadableFiles() (numbers []uint32, err error) {
+	err = x.visitRows(unreadableRowTag, func(key, _ []byte) error {
+		if len(key) != 5 {
+			return errMalformedRow
+		}
+		numbers = append(numbers, bigEndian.Uint32(key[1:]))
+		return nil
+	})
+	return numbers, err
+}
+
 // addFile writes the rows of a finished file in one atomic batch.
 func (x *index) addFile(table *fileTable) error {
 	iterator, err := x.db.NewIter(nil)
@@ -160,6 +193,14 @@ func (x *index) addFile(table *fileTable) error {
 	}
 	value = bigEndian.AppendUint32(bigEndian.AppendUint32(value[:0], table.file.salt), uint32(table.file.length.Load()))
 	setRow(bigEndian.AppendUint32([]byte{fileRowTag}, table.file.number), value)
+	if table.isIncomplete {
+		setRow(makeUnreadableKey(table.file), nil)
+	} else {
+		_ = batch.Delete(makeUnreadableKey(table.file), nil) // only an indexed batch can fail
+	}
+	for _, link := range table.brokenLinks {
+		setRow(link.makeKey(), codec.Append(nil, &link))
+	}
 	setRow([]byte{versionRowTag}, []byte{formatVersion})
 	return batch.Commit(pebble.NoSync)
 }

@@ -6,7 +6,6 @@ import (
 	"io"
 	"io/fs"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/platform/disk"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -78,15 +78,19 @@ func (r *Reader) ListSequences(segment protocol.SegmentID) (SequenceSet, error) 
 		return nil, ErrIndexUnavailable
 	}
 	held, err := readSequences(r.iterator, segment)
+	r.store.reportIndexError(err)
 	for _, table := range r.tables {
 		table.addSequences(segment, &held)
+	}
+	if last := r.findLastSuperseded(segment); last > 0 {
+		held.Remove(1, last)
 	}
 	return held, err
 }
 
 // ReadRecord returns a record in new memory.
 func (r *Reader) ReadRecord(segment protocol.SegmentID, sequence uint64) (protocol.Record, error) {
-	if err := r.seekRecord(recordID{segment, sequence}, r.locateRecord); err != nil {
+	if err := r.seekRecord(recordID{segment, sequence}, r.locateChainedRecord); err != nil {
 		return protocol.Record{}, err
 	}
 	payload, err := r.readPayload(0, r.prefix.getPayloadLength())
@@ -104,7 +108,7 @@ func (r *Reader) ReadRecord(segment protocol.SegmentID, sequence uint64) (protoc
 
 // ReadHeader returns a record's change header in new memory.
 func (r *Reader) ReadHeader(segment protocol.SegmentID, sequence uint64) ([]byte, error) {
-	if err := r.seekRecord(recordID{segment, sequence}, r.locateRecord); err != nil {
+	if err := r.seekRecord(recordID{segment, sequence}, r.locateChainedRecord); err != nil {
 		return nil, err
 	}
 	header, err := r.readPayload(0, int64(r.prefix.headerLength))
@@ -113,7 +117,7 @@ func (r *Reader) ReadHeader(segment protocol.SegmentID, sequence uint64) ([]byte
 
 // ReadLink returns the running hashes before and after a record.
 func (r *Reader) ReadLink(segment protocol.SegmentID, sequence uint64) (protocol.Link, error) {
-	if err := r.seekRecord(recordID{segment, sequence}, r.locateRecord); err != nil {
+	if err := r.seekRecord(recordID{segment, sequence}, r.locateChainedRecord); err != nil {
 		return protocol.Link{}, err
 	}
 	return r.prefix.link, nil
@@ -186,6 +190,7 @@ func (r *Reader) locateInIndex(id recordID) (recordLocation, error) {
 		return recordLocation{}, ErrIndexUnavailable
 	}
 	number, found, err := findRecord(r.iterator, id.segment, id.sequence)
+	r.store.reportIndexError(err)
 	if file := findFile(r.files, number); file != nil || err != nil {
 		return recordLocation{file: file, extent: found}, err
 	}
@@ -269,13 +274,18 @@ func (r *Reader) readPayload(start, length int64) ([]byte, error) {
 	return r.payload[start-r.payloadStart:][:length], nil
 }
 
+// isLossError reports whether the error of a read shows that stored bytes are lost.
+func isLossError(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrFileLost) || disk.IsDamageError(err)
+}
+
 // failRead abandons the current entry, and reports it if err shows that its stored copy is lost.
 func (r *Reader) failRead(err error) error {
 	if r.releaseEntry(); r.isCached {
 		return errStaleLocation
 	}
 	segment, sequence := r.prefix.segment, r.prefix.sequence
-	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+	if isLossError(err) {
 		err = errors.Join(ErrDamaged, err)
 	}
 	if errors.Is(err, ErrDamaged) {

@@ -3,9 +3,11 @@ package logstore
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
-	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/civet-labs/cutlog/internal/platform/disk"
 )
@@ -17,7 +19,7 @@ func (s *Store) recoverFiles() error {
 	}
 	indexedLengths, err := s.loadIndex()
 	// Only damage justifies a rebuild, which reads the whole log.
-	if errors.Is(err, ErrUnknownFormat) || disk.IsFullError(err) || errors.Is(err, syscall.EMFILE) {
+	if errors.Is(err, ErrUnknownFormat) || disk.IsFullError(err) || disk.IsProcessLimitError(err) {
 		return err
 	} else if err != nil {
 		s.options.Logger.Warn("rebuilding the record index from the log files", "error", err)
@@ -26,12 +28,13 @@ func (s *Store) recoverFiles() error {
 			return err
 		}
 	}
+	links := newLinkChecker(s)
 	for _, file := range s.files {
 		if length, indexed := indexedLengths[file.fileID]; indexed {
 			file.length.Store(length)
 			continue
 		}
-		table, err := s.recoverFile(file)
+		table, err := s.recoverFile(file, links)
 		if err != nil {
 			return err
 		}
@@ -96,43 +99,90 @@ func (s *Store) loadIndex() (map[fileID]int64, error) {
 		return nil, err
 	}
 	for id, length := range lengths {
-		info, err := s.options.FS.Stat(s.getFilePath(id))
-		if err != nil {
+		if _, err := disk.CheckFile(s.options.FS, s.getFilePath(id), length); err != nil && length > 0 {
 			return nil, err
 		}
-		if info.Size() < length {
-			return nil, fmt.Errorf("log file %s has %d bytes, the index expects %d", id.getName(), info.Size(), length)
+	}
+	unreadable, err := s.index.listUnreadableFiles()
+	for _, number := range unreadable {
+		// A transient read error must not hide records for ever.
+		if file := findFile(s.files, number); file != nil && s.isReadable(file) {
+			delete(lengths, file.fileID)
 		}
 	}
-	return lengths, nil
+	return lengths, errors.Join(err, s.brokenLinks.loadRows(s.index))
+}
+
+func (s *Store) isReadable(file *logFile) bool {
+	input, err := s.options.FS.Open(s.getFilePath(file.fileID))
+	if err == nil {
+		defer input.Close()
+		_, err = io.Copy(io.Discard, input)
+	}
+	return err == nil
 }
 
 // recoverFile scans a file that no appender is writing.
-func (s *Store) recoverFile(file *logFile) (*fileTable, error) {
-	input, err := s.options.FS.OpenReadWrite(s.getFilePath(file.fileID), "")
-	if err != nil {
-		return nil, err
-	}
-	defer input.Close()
-	// After a process kill, the page cache may hold entries that were never flushed.
-	if err := input.SyncData(); err != nil {
-		return nil, fmt.Errorf("flush log file %s: %w", file.getName(), err)
-	}
-	// After a failed flush, it may hold clean pages that the disk lacks.
-	dropCachedPages(input)
-	info, err := input.Stat()
-	if err != nil {
-		return nil, err
-	}
-	result, err := scanFile(input, file.salt, info.Size())
+func (s *Store) recoverFile(file *logFile, links *linkChecker) (*fileTable, error) {
+	result, err := s.scanStoredFile(file)
 	if err != nil {
 		return nil, fmt.Errorf("scan log file %s: %w", file.getName(), err)
 	}
-	if result.dropTornTail(); len(result.gaps) > 0 {
+	if result.dropTornTail(); len(result.gaps) > 0 || result.readError != nil {
 		s.options.Logger.Warn("a log file is damaged; peers will supply its missing records",
-			"file", file.getName(), "offset", result.gaps[0].offset)
+			"file", file.getName(), "gap_count", len(result.gaps), "read_error", result.readError)
 	}
 	table := newFileTable(file)
+	file.length.Store(0) // a rebuild may find no entry in a file that had some
 	table.addLocations(result.entries)
+	table.isIncomplete = result.readError != nil
+	links.checkFile(table, &result)
 	return table, nil
+}
+
+func (s *Store) scanStoredFile(file *logFile) (scanResult, error) {
+	path := s.getFilePath(file.fileID)
+	info, err := s.options.FS.Stat(path)
+	var input vfs.File
+	if err == nil {
+		input, err = s.options.FS.OpenReadWrite(path, "")
+	}
+	if isLossError(err) {
+		return scanResult{readError: err}, nil
+	} else if err != nil {
+		return scanResult{}, err
+	}
+	defer input.Close()
+	if err := disk.FlushAndDropCache(input); err != nil {
+		return scanResult{}, fmt.Errorf("flush: %w", err)
+	}
+	source := &zeroFillingReader{source: input}
+	result, err := scanFile(io.NewSectionReader(source, 0, info.Size()), file.salt, info.Size())
+	result.readError = source.readError
+	return result, err
+}
+
+// zeroFillingReader returns zeros for each unreadable block, which a scan then treats like any other damage.
+type zeroFillingReader struct {
+	source    io.ReaderAt
+	readError error
+}
+
+func (r *zeroFillingReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := r.source.ReadAt(buffer, offset)
+	if !disk.IsDamageError(err) {
+		return count, err
+	}
+	for count < len(buffer) {
+		blockOffset := offset + int64(count)
+		block := buffer[count:min(len(buffer), count+blockBytes-int(blockOffset%blockBytes))]
+		if _, err := r.source.ReadAt(block, blockOffset); disk.IsDamageError(err) {
+			clear(block)
+			r.readError = err
+		} else if err != nil {
+			return count, err
+		}
+		count += len(block)
+	}
+	return count, nil
 }

@@ -5,6 +5,8 @@ import (
 	"bytes"
 	"io"
 	"slices"
+
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 const scanBufferBytes = 256 << 10
@@ -13,6 +15,10 @@ const scanBufferBytes = 256 << 10
 type scanResult struct {
 	// entries are the intact entries, in file order.
 	entries []segmentLocation
+	// links has the link of each of entries, at the same index.
+	links []protocol.Link
+	// readError is set if some of the file was unreadable.
+	readError error
 	// gaps are the ranges, in file order, that hold no intact entry.
 	gaps []extent
 	// lastBatchOffset is the start of the last batch that has an intact prefix.
@@ -85,6 +91,7 @@ func (s *scanner) scanEntry() error {
 	scanned := extent{uint32(start), uint32(s.offset - start)}
 	if intact {
 		s.result.entries = append(s.result.entries, segmentLocation{prefix.segment, location{prefix.sequence, scanned}})
+		s.result.links = append(s.result.links, prefix.link)
 	} else {
 		s.result.gaps = append(s.result.gaps, scanned)
 	}

@@ -3,7 +3,6 @@ package logstore
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"sort"
 	"time"
 
@@ -67,7 +66,7 @@ func (s *Store) runScrub(ctx context.Context) error {
 			if len(gaps) > 0 {
 				// An open descriptor would still read a file that was deleted or replaced.
 				s.descriptors.dropFile(files[index].fileID)
-				s.verifyRecords(files[index], gaps)
+				s.verifyRecords(map[uint32][]extent{files[index].number: gaps})
 			}
 		}
 		passDuration = time.Since(start)
@@ -97,34 +96,35 @@ func (s *Store) findGaps(ctx context.Context, file *logFile, limiter *rate.Limit
 // verifyRecords reads the records that were stored in gaps, which reports those
 // that have no repaired copy. Damage can hide an entry's identity, so it
 // searches the index.
-func (s *Store) verifyRecords(file *logFile, gaps []extent) {
+func (s *Store) verifyRecords(gapsByFile map[uint32][]extent) {
 	var suspects []segmentLocation
-	collectSuspect := func(entry segmentLocation) {
+	collectSuspect := func(fileNumber uint32, entry segmentLocation) bool {
+		gaps := gapsByFile[fileNumber]
 		index := sort.Search(len(gaps), func(index int) bool { return gaps[index].getEnd() > int64(entry.offset) })
 		if index < len(gaps) && int64(gaps[index].offset) < entry.getEnd() {
 			suspects = append(suspects, entry)
 		}
+		return len(gaps) > 0
 	}
 	reader := s.NewReader()
 	defer reader.Close()
-	if index := slices.IndexFunc(reader.tables, func(table *fileTable) bool { return table.file == file }); index >= 0 {
-		reader.tables[index].visitLocations(collectSuspect)
-	} else if s.index != nil {
-		err := s.index.visitRows(recordRowTag, func(key, row []byte) error {
-			return visitBucketRow(key, row, func(fileNumber uint32, entry segmentLocation) bool {
-				if fileNumber == file.number {
-					collectSuspect(entry)
-				}
-				return fileNumber == file.number
-			})
-		})
+	indexedCount := len(gapsByFile)
+	for _, table := range reader.tables {
+		if len(gapsByFile[table.file.number]) > 0 {
+			table.visitLocations(func(entry segmentLocation) { collectSuspect(table.file.number, entry) })
+			indexedCount--
+		}
+	}
+	if indexedCount > 0 && s.index != nil {
+		err := s.index.visitRows(recordRowTag, func(key, row []byte) error { return visitBucketRow(key, row, collectSuspect) })
+		s.reportIndexError(err)
 		if err != nil {
 			s.options.Logger.Warn("the scrub cannot read the record index", "error", err)
 		}
 	}
 	for _, suspect := range suspects {
 		if _, err := reader.ReadRecord(suspect.segment, suspect.sequence); err != nil {
-			s.options.Logger.Debug("the scrub found a damaged record", "file", file.getName(), "error", err)
+			s.options.Logger.Debug("the scrub found a damaged record", "error", err)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"slices"
 	"sync"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/civet-labs/cutlog/internal/platform/disk"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
@@ -105,6 +107,7 @@ type Store struct {
 	small, large *appender
 	descriptors  *descriptorCache
 	locations    locationCache
+	brokenLinks  brokenLinks
 	// pendingCount is the number of appended entries whose HandleBatch has not returned.
 	pendingCount atomic.Int64
 	// While diskFull is set every batch fails, so that a segment gets no gap.
@@ -120,6 +123,7 @@ type Store struct {
 
 	checkpointReady chan struct{}
 	indexDamaged    chan struct{}
+	indexErrorLog   rate.Sometimes
 
 	// A Reader holds indexMutex shared; replacing or closing index holds it
 	// exclusively. Appends never take it.
@@ -146,7 +150,7 @@ func Open(options Options) (*Store, error) {
 	options.ScrubPause = cmp.Or(options.ScrubPause, defaultScrubPause)
 	s := &Store{
 		options: options, descriptors: newDescriptorCache(min(maxOpenFiles, disk.GetDescriptorBudget()/2)),
-		checkpointReady: make(chan struct{}, 1), indexDamaged: make(chan struct{}, 1),
+		checkpointReady: make(chan struct{}, 1), indexDamaged: make(chan struct{}, 1), indexErrorLog: rate.Sometimes{Interval: time.Second},
 	}
 	s.small, s.large = newAppender(s, false), newAppender(s, true)
 	if err := s.recoverFiles(); err != nil {
@@ -160,14 +164,14 @@ func Open(options Options) (*Store, error) {
 // closes the store. Entries that are still queued are dropped.
 func (s *Store) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for _, run := range []func(context.Context) error{s.small.run, s.large.run, s.runCheckpoints, s.runScrub} {
+	for _, run := range []func(context.Context) error{s.small.run, s.large.run, s.runCheckpoints, s.runScrub, s.runFileChecks} {
 		group.Go(func() error { return run(ctx) })
 	}
 	err := group.Wait()
 	if err == nil && !s.diskFull.Load() {
 		// With every file indexed, the next start scans nothing.
 		if err = s.writeCheckpoints(); err == nil && !s.index.isReadOnly {
-			err = s.index.db.Flush()
+			err = s.flushIndex()
 		}
 	}
 	return errors.Join(err, s.replaceIndex(nil))
@@ -232,6 +236,9 @@ func (s *Store) createFile() (vfs.File, *fileTable, error) {
 	s.mutex.Unlock()
 
 	output, err := s.options.FS.Create(s.getFilePath(table.file.fileID), vfs.WriteCategoryUnspecified)
+	if errors.Is(err, fs.ErrNotExist) && s.restoreLogDirectory() == nil {
+		output, err = s.options.FS.Create(s.getFilePath(table.file.fileID), vfs.WriteCategoryUnspecified)
+	}
 	if err == nil {
 		if err = disk.SyncDirectory(s.options.FS, s.getLogDirectory()); err == nil {
 			return output, table, nil
@@ -240,6 +247,15 @@ func (s *Store) createFile() (vfs.File, *fileTable, error) {
 	}
 	s.queueCheckpoint(table)
 	return nil, nil, err
+}
+
+// restoreLogDirectory creates a deleted log directory, but not a deleted data directory, which has lost its lock and its owner.
+func (s *Store) restoreLogDirectory() error {
+	if _, err := s.options.FS.Stat(s.options.Directory); err != nil {
+		return err
+	}
+	s.hasLogDirectory.Store(false)
+	return s.createLogDirectory()
 }
 
 func (s *Store) listFiles() ([]*logFile, []*fileTable) {

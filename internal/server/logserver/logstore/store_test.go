@@ -58,7 +58,7 @@ func TestRestartScansNoIndexedFile(t *testing.T) {
 
 	var readCount atomic.Int64
 	startStore(t, Options{FS: interceptLogFiles(fs, func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileRead {
+		if operation.Kind == errorfs.OpFileRead || operation.Kind == errorfs.OpFileReadAt {
 			readCount.Add(1)
 		}
 		return nil
