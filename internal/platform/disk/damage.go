@@ -3,8 +3,10 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -24,6 +26,11 @@ func matchesAnyError(err error, targets ...error) bool {
 // IsDamageError reports whether err is a failure of the device or of the file system's metadata.
 func IsDamageError(err error) bool { return matchesAnyError(err, damageErrors...) }
 
+// IsLossError reports whether the error of a read shows that stored bytes are missing or unreadable.
+func IsLossError(err error) bool {
+	return IsDamageError(err) || matchesAnyError(err, io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist, ErrFileLost)
+}
+
 // IsUnreadableError is IsDamageError for the error of an operation that also writes.
 // It excludes failed writes and flushes, which say nothing about the stored data.
 func IsUnreadableError(err error) bool {
@@ -34,6 +41,12 @@ func IsUnreadableError(err error) bool {
 // IsProcessLimitError reports whether err was caused by a lack of descriptors or memory.
 func IsProcessLimitError(err error) bool {
 	return matchesAnyError(err, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM)
+}
+
+// DescribeError returns the first line of err, for a node's health.
+func DescribeError(err error) string {
+	line, _, _ := strings.Cut(err.Error(), "\n")
+	return line
 }
 
 // CheckFile returns ErrFileLost unless path exists and has at least minSize bytes.

@@ -11,6 +11,6 @@ func (s *service) GetHealth() cluster.Health {
 		disagreement = "the history of its slots differs from that of the resolver on " + other.Name
 	}
 	health := status.BuildHealth(view, s.environment.Self.ID, s.resolver.GetHealth())
-	health.Detail = cluster.JoinDetails(health.Detail, disagreement, s.verifier.describeProblems())
+	health.Detail = cluster.JoinDetails(health.Detail, disagreement, s.verifier.describeProblems(), s.store.DescribeProblem())
 	return health
 }

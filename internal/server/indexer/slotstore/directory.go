@@ -56,6 +56,10 @@ func newDirectory(options Options, openTableCount int) *directory {
 	return d
 }
 
+func (d *directory) createDirectory() error {
+	return errors.Join(d.fs.MkdirAll(d.path, 0o755), disk.SyncDirectory(d.fs, d.fs.PathDir(d.path)))
+}
+
 func (d *directory) getTablePath(number uint64) string {
 	return d.fs.PathJoin(d.path, fmt.Sprintf("%08d%s", number, tableExtension))
 }

@@ -94,7 +94,9 @@ func (s *Store) runFlushes(ctx context.Context) {
 			}
 			err = errors.Join(s.flushPartition(pacer, selected[0]), flushes.Wait())
 		}
-		return errors.Join(err, s.commitManifest())
+		err = errors.Join(err, s.commitManifest())
+		s.flushError.Store(new(err))
+		return err
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -191,10 +192,10 @@ func (s *Store) recoverSlots() error {
 	stored, err := d.readManifest()
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		if err := errors.Join(d.fs.MkdirAll(d.path, 0o755), disk.SyncDirectory(d.fs, d.fs.PathDir(d.path))); err != nil {
+		if err := d.createDirectory(); err != nil {
 			return err
 		}
-	case errors.Is(err, codec.ErrMalformed):
+	case errors.Is(err, codec.ErrMalformed) || disk.IsDamageError(err):
 		d.logger.Error("the manifest is damaged, so all slots are deleted", "directory", d.path, "error", err)
 		s.isManifestStale = true
 	case errors.Is(err, errObsoleteFormat):
@@ -209,6 +210,7 @@ func (s *Store) recoverSlots() error {
 	for index := range stored {
 		s.recoverPartition(&stored[index], tablesByPath)
 	}
+	d.lastNumber.Add(rand.Uint64N(maxNumberGap))
 	// Only now, because a later partition may share tables with a damaged one.
 	s.removeSlots(s.damaged)
 	names, err := d.fs.List(d.path)
@@ -226,7 +228,7 @@ func (s *Store) recoverPartition(stored *partitionManifest, tablesByPath map[str
 	var damage error
 	for _, metadata := range stored.Tables {
 		d.lastNumber.Store(max(d.lastNumber.Load(), metadata.Number))
-		if err := d.checkSize(metadata); err == nil {
+		if _, err := d.statTable(metadata); err == nil {
 			path := d.getTablePath(metadata.Number)
 			if tablesByPath[path] == nil {
 				tablesByPath[path] = d.addTable(metadata)
@@ -240,13 +242,4 @@ func (s *Store) recoverPartition(stored *partitionManifest, tablesByPath map[str
 		d.logger.Error("damaged slots are deleted", "slot_count", stored.Slots.Len(), "error", damage)
 		s.markDamaged(stored.Slots)
 	}
-}
-
-func (d *directory) checkSize(metadata tableMetadata) error {
-	path := d.getTablePath(metadata.Number)
-	info, err := d.fs.Stat(path)
-	if err == nil && uint64(info.Size()) != metadata.Size {
-		return fmt.Errorf("%s has %d bytes, expected %d", path, info.Size(), metadata.Size)
-	}
-	return err
 }

@@ -3,12 +3,10 @@ package slotstore
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/sstable/block"
@@ -17,6 +15,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/platform/disk"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -152,7 +151,7 @@ func (q *query) getCursor(table *table) cursor {
 // reportError handles a failed read of table. Damaged content is evicted, and the query continues without it.
 func (q *query) reportError(table *table, err error) {
 	err = fmt.Errorf("%s: %w", table.directory.getTablePath(table.Number), err)
-	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) {
+	if disk.IsProcessLimitError(err) {
 		q.err = apierror.New(apierror.Unavailable, "read %v", err)
 		return
 	}

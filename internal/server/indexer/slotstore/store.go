@@ -67,6 +67,7 @@ type Store struct {
 	flushSignal, compactionSignal chan struct{}
 	// firstWaitTime is when content first waited for memory since the last flush.
 	firstWaitTime atomic.Pointer[time.Time]
+	flushError    atomic.Pointer[error]
 
 	// appendMutex keeps a memory table from being frozen between a partition's rows and its head. It precedes mutex.
 	appendMutex sync.Mutex
@@ -111,7 +112,7 @@ func openWithLimits(options Options, limits limits) (*Store, error) {
 // Run does the background work until ctx ends. It logs and retries failed writes; meanwhile HasCapacity turns false.
 func (s *Store) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
-	for _, run := range []func(context.Context){s.runFlushes, s.runCompactions, s.shortener.run, s.files.runRemovals} {
+	for _, run := range []func(context.Context){s.runFlushes, s.runCompactions, s.shortener.run, s.files.runRemovals, s.runFileChecks} {
 		workers.Go(func() { run(ctx) })
 	}
 	workers.Wait()
@@ -237,6 +238,14 @@ func (s *Store) Append(slots cluster.SlotSet, after, through change.Head, rows [
 
 // HasCapacity reports whether the memory tables are within their budget. The caller appends only while they are.
 func (s *Store) HasCapacity() bool { return !s.exceedsMemory(100) }
+
+// DescribeProblem returns "" unless the last flush failed.
+func (s *Store) DescribeProblem() string {
+	if err := s.flushError.Load(); err != nil && *err != nil {
+		return "it cannot write its slots: " + disk.DescribeError(*err)
+	}
+	return ""
+}
 
 // Statistics describes a Store's use of memory and disk.
 type Statistics struct {

@@ -10,6 +10,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/objstorage"
@@ -36,6 +37,10 @@ type table struct {
 	// isDamaged makes the queries that still hold an evicted content table skip it.
 	isDamaged   atomic.Bool
 	cursorCount atomic.Uint32
+
+	// verifiedTime is the file's modification time when it was written or last matched Checksum.
+	verifiedTime      atomic.Pointer[time.Time]
+	verificationMutex sync.Mutex
 
 	reader    atomic.Pointer[tableReader]
 	fileMutex sync.RWMutex
@@ -67,6 +72,9 @@ func (t *table) makeReaderOptions() sstable.ReaderOptions {
 func (t *table) loadReader() (*tableReader, error) {
 	if reader := t.reader.Load(); reader != nil {
 		return reader, nil
+	}
+	if err := t.verifyFile(); err != nil {
+		return nil, err
 	}
 	reader, err := sstable.NewReader(context.Background(), tableReadable{t}, t.makeReaderOptions())
 	if err != nil {

@@ -44,7 +44,11 @@ func (d *directory) createTable(metadata *tableMetadata, write func(io.Writer) e
 	}
 	metadata.Size, metadata.Checksum = output.size, output.digest.Sum64()
 	d.writtenBytes.Add(output.size)
-	return d.addTable(*metadata), nil
+	created := d.addTable(*metadata)
+	if info, err := d.statTable(*metadata); err == nil {
+		created.verifiedTime.Store(new(info.ModTime()))
+	}
+	return created, nil
 }
 
 type checksumWriter struct {

@@ -74,8 +74,6 @@ func (s *Store) flushForExport(ctx context.Context, id cluster.Slot) error {
 	return s.flushPartition(newPacer(ctx, s.hasSlack), set.partition)
 }
 
-var errTableChecksum = errors.New("the table does not match its checksum")
-
 func (q *query) exportTable(table *table, output io.Writer, buffer []byte) error {
 	digest := xxhash.New()
 	for offset := uint64(0); offset < table.Size && q.checkContext(); {

@@ -42,7 +42,7 @@ func (s *Store) runCheckpoints(ctx context.Context) (err error) {
 }
 
 func isIndexDamage(err error) bool {
-	return isLossError(err) || pebble.IsCorruptionError(err) || errors.Is(err, errMalformedRow) || errors.Is(err, codec.ErrMalformed)
+	return disk.IsLossError(err) || pebble.IsCorruptionError(err) || errors.Is(err, errMalformedRow) || errors.Is(err, codec.ErrMalformed)
 }
 
 // reportIndexError starts a rebuild if err, the result of a read of the index, shows damage.

@@ -29,7 +29,7 @@ func (s *Store) checkLogFiles(reportedSizes map[*logFile]int64) {
 		length, size := file.length.Load(), int64(0)
 		if info, err := s.options.FS.Stat(s.getFilePath(file.fileID)); err == nil {
 			size = info.Size()
-		} else if !isLossError(err) {
+		} else if !disk.IsLossError(err) {
 			continue
 		}
 		if reportedSize, isReported := reportedSizes[file]; size < length && (!isReported || size < reportedSize) {

@@ -3,8 +3,6 @@ package logstore
 import (
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"slices"
 	"time"
 
@@ -274,18 +272,13 @@ func (r *Reader) readPayload(start, length int64) ([]byte, error) {
 	return r.payload[start-r.payloadStart:][:length], nil
 }
 
-// isLossError reports whether the error of a read shows that stored bytes are lost.
-func isLossError(err error) bool {
-	return errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrFileLost) || disk.IsDamageError(err)
-}
-
 // failRead abandons the current entry, and reports it if err shows that its stored copy is lost.
 func (r *Reader) failRead(err error) error {
 	if r.releaseEntry(); r.isCached {
 		return errStaleLocation
 	}
 	segment, sequence := r.prefix.segment, r.prefix.sequence
-	if isLossError(err) {
+	if disk.IsLossError(err) {
 		err = errors.Join(ErrDamaged, err)
 	}
 	if errors.Is(err, ErrDamaged) {

@@ -147,7 +147,7 @@ func (s *Store) scanStoredFile(file *logFile) (scanResult, error) {
 	if err == nil {
 		input, err = s.options.FS.OpenReadWrite(path, "")
 	}
-	if isLossError(err) {
+	if disk.IsLossError(err) {
 		return scanResult{readError: err}, nil
 	} else if err != nil {
 		return scanResult{}, err

@@ -1,0 +1,87 @@
+package slotstore
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/testutil/disktest"
+)
+
+// writeTwinTables gives two slots one table each, of equal size. It returns the path of the first slot's file, and the tables' paths.
+func (h *harness) writeTwinTables() (filePath string, tablePaths [2]string) {
+	for index, path := range []string{"a", "b"} {
+		slots := cluster.NewSlotSet(cluster.GetPathSlot(path))
+		row := protocol.SlotRow{Kind: protocol.PutRow, Key: path, Position: 1, Status: change.StatusApplied, Log: 1, Sequence: 1}
+		require.Equal(h.t, slots, h.store.Append(slots, change.Head{}, makeHead(1), []protocol.SlotRow{row}))
+		require.NoError(h.t, h.flushSlots(slots))
+		tablePaths[index] = h.store.files.getTablePath(h.store.partitionsBySlot[slots.GetFirst()].tables.tables[0].Number)
+	}
+	tables := h.listTables()
+	require.Equal(h.t, tables[0].Size, tables[1].Size)
+	return "a", tablePaths
+}
+
+func TestReplacedTableOfEqualSizeIsDamage(t *testing.T) {
+	for _, isRunning := range []bool{false, true} {
+		h := newHarness(t, generateModel(1, 20))
+		filePath, tablePaths := h.writeTwinTables()
+		readFile := func() error {
+			_, _, err := h.store.ReadFiles(t.Context(), 1, []protocol.FileQuery{{Path: filePath}}, false)
+			return err
+		}
+		require.NoError(t, readFile())
+		other, err := h.disk.memory.UnsafeGetFileDataBuffer(tablePaths[1])
+		require.NoError(t, err)
+		h.modifyFile(tablePaths[0], func([]byte) []byte { return other })
+		if isRunning {
+			h.store.checkPartitionFiles(t.Context(), cluster.GetPathSlot(filePath))
+		} else {
+			h.close()
+			h.open()
+		}
+		require.ErrorIs(t, readFile(), apierror.Unavailable)
+		require.Equal(t, cluster.NewSlotSet(cluster.GetPathSlot(filePath)), h.store.GetDamagedSlots())
+	}
+}
+
+func TestRebuildReusesNoTableName(t *testing.T) {
+	_, firstPaths := newHarness(t, generateModel(1, 20)).writeTwinTables()
+	_, secondPaths := newHarness(t, generateModel(1, 20)).writeTwinTables()
+	require.NotContains(t, firstPaths, secondPaths[0])
+}
+
+func TestUnreadableManifestDeletesSlots(t *testing.T) {
+	h := newHarness(t, generateModel(6, 100))
+	h.writeHistory(50)
+	h.close()
+	h.disk.FS = disktest.FailReads(h.disk.FS, syscall.EIO, func(path string, _ int64) bool { return strings.HasSuffix(path, manifestName) })
+	require.Zero(t, h.open())
+	h.writeHistory(50)
+	h.checkManyQueries()
+}
+
+func TestDirectoryThatIsDeletedWhileOpenIsDamage(t *testing.T) {
+	h := newHarness(t, generateModel(1, 20))
+	h.writeTwinTables()
+	require.NoError(t, h.disk.RemoveAll(testDirectory))
+	stop := startStore(t, h.store)
+	waitUntil(t, func() bool { return h.store.GetDamagedSlots().Len() == 2 })
+	stop()
+	require.NoError(t, h.store.commitManifest())
+}
+
+func TestFailingFlushIsAProblemWhileItLasts(t *testing.T) {
+	h := newHarness(t, generateModel(1, 20))
+	h.disk.failWrite.Store(new(func() error { return syscall.EACCES }))
+	defer startStore(t, h.store)()
+	waitUntil(t, func() bool { return h.store.DescribeProblem() == "it cannot write its slots: permission denied" })
+	h.disk.failWrite.Store(nil)
+	waitUntil(t, func() bool { return h.store.DescribeProblem() == "" })
+}
