@@ -7,10 +7,9 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"io/fs"
-	"syscall"
 
 	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/platform/disk"
 )
 
 // Every file is a sequence of frames: a 32-bit length, the CRC-32C of that length and the payload, and the payload.
@@ -35,10 +34,8 @@ var (
 
 // classifyReadError marks the errors that are due to the file, and not to the process's limits or permissions.
 func classifyReadError(name string, err error) error {
-	for _, cause := range []error{codec.ErrMalformed, io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist, syscall.EIO} {
-		if errors.Is(err, cause) {
-			return fmt.Errorf("%w: %s: %w", ErrDamaged, name, err)
-		}
+	if disk.IsLossError(err) || errors.Is(err, codec.ErrMalformed) {
+		return fmt.Errorf("%w: %s: %w", ErrDamaged, name, err)
 	}
 	return err
 }

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"slices"
 	"strconv"
 	"strings"
@@ -69,6 +70,9 @@ func Open(options Options) (*Store, error) {
 	s := &Store{options: options, hasWork: make(chan struct{}, 1)}
 	s.indexes, _ = lru.New[uint64, chunkIndex](cachedIndexCount) // fails only for a size below 1
 	err := s.listChunks()
+	if err == nil && len(s.chunks) > 0 {
+		err = s.dropUnwrittenPages(s.chunks[len(s.chunks)-1])
+	}
 	for len(s.chunks) > 0 && len(s.lastIndex) == 0 && err == nil {
 		firstPosition := s.chunks[len(s.chunks)-1]
 		if s.lastIndex, s.last, err = s.scanChunk(firstPosition); len(s.lastIndex) == 0 && err == nil {
@@ -77,6 +81,16 @@ func Open(options Options) (*Store, error) {
 	}
 	s.written.Advance(s.last.Through.Position)
 	return s, err
+}
+
+// dropUnwrittenPages keeps a scan from finding blocks whose flush has failed.
+func (s *Store) dropUnwrittenPages(firstPosition uint64) error {
+	name := formatName(firstPosition, chunkSuffix)
+	file, err := s.options.FS.OpenReadWrite(s.getPath(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return classifyReadError(name, err)
+	}
+	return errors.Join(disk.FlushAndDropCache(file), file.Close())
 }
 
 func (s *Store) listChunks() error {
@@ -99,7 +113,7 @@ func (s *Store) listChunks() error {
 
 // Discard deletes a store that is not running. A crash leaves all of it or nothing.
 func Discard(options Options) error {
-	if err := options.FS.Rename(options.Directory, options.Directory+temporarySuffix); err != nil {
+	if err := options.FS.Rename(options.Directory, options.Directory+temporarySuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return options.FS.RemoveAll(options.Directory + temporarySuffix)

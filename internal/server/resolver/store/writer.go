@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,6 +27,7 @@ type writer struct {
 	// file is the last chunk, or nil if the next block starts a new one. A chunk
 	// from before a restart is never continued, because it may end in a torn write.
 	file            vfs.File
+	fileInfo        fs.FileInfo
 	buffer          []byte
 	writebackOffset int64
 }
@@ -84,6 +86,9 @@ func (w *writer) writeBlocks(blocks []block.Encoded) error {
 			return err
 		}
 	}
+	if err := w.checkLastChunk(); err != nil {
+		return err
+	}
 	w.buffer = w.buffer[:0]
 	for _, next := range blocks {
 		w.buffer = appendFrame(w.buffer, next.Data)
@@ -98,7 +103,7 @@ func (w *writer) writeBlocks(blocks []block.Encoded) error {
 	case size >= w.writebackOffset+maxWriteBytes:
 		w.writebackOffset = size - size%maxWriteBytes
 		_, err := w.file.SyncTo(w.writebackOffset)
-		return err
+		return wrapFlushError(err)
 	}
 	return nil
 }
@@ -128,7 +133,10 @@ func (w *writer) startChunk(firstPosition uint64) error {
 	if err != nil {
 		return err
 	}
-	if _, err := file.Write(makeFileHeader()); err != nil {
+	if _, err = file.Write(makeFileHeader()); err == nil {
+		w.fileInfo, err = file.Stat()
+	}
+	if err != nil {
 		return errors.Join(err, file.Close())
 	}
 	w.mutex.Lock()
@@ -137,13 +145,35 @@ func (w *writer) startChunk(firstPosition uint64) error {
 	return nil
 }
 
+// checkLastChunk returns ErrDamaged if another process has deleted, replaced or truncated the last chunk.
+func (w *writer) checkLastChunk() (err error) {
+	name := formatName(w.chunks[len(w.chunks)-1], chunkSuffix)
+	if w.file != nil {
+		err = disk.CheckOpenFile(w.options.FS, w.getPath(name), w.fileInfo, w.lastIndex.getEndOffset())
+	} else {
+		_, err = disk.CheckFile(w.options.FS, w.getPath(name), w.lastIndex.getEndOffset())
+	}
+	return classifyReadError(name, err)
+}
+
+// wrapFlushError hides a full disk from Run: a repeated flush would succeed without writing the pages of the failed one.
+func wrapFlushError(err error) error {
+	if disk.IsFullError(err) {
+		return errors.New("flush the resolver's history: " + err.Error())
+	}
+	return err
+}
+
 func (w *writer) flushLastChunk() error {
+	if err := w.checkLastChunk(); err != nil {
+		return err
+	}
 	files := w.options.FS
 	file, err := files.OpenReadWrite(w.getPath(formatName(w.chunks[len(w.chunks)-1], chunkSuffix)), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(file.Sync(), file.Close(), disk.SyncDirectory(files, w.options.Directory)); err == nil {
+	if err = errors.Join(wrapFlushError(file.Sync()), file.Close(), disk.SyncDirectory(files, w.options.Directory)); err == nil {
 		w.flushed.Advance(w.written.Get())
 	}
 	return err
