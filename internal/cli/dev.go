@@ -77,7 +77,7 @@ func newDevCommand() *cobra.Command {
 			return err
 		}
 		options.NodeArguments = settings.listArguments()
-		options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+		options.Logger = slog.New(slog.NewTextHandler(detachErrorOutput(command), nil))
 		dev, err := launcher.StartDev(command.Context(), options)
 		if err != nil {
 			return err

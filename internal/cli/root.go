@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/civet-labs/cutlog/internal/deploy/launcher"
+	"github.com/civet-labs/cutlog/internal/platform/stderr"
 	"github.com/civet-labs/cutlog/internal/platform/version"
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
@@ -82,6 +83,7 @@ func newRootCommand() *cobra.Command {
 
 // Run executes a command line and returns its exit code.
 func Run(arguments []string) int {
+	defer stderr.Output.Flush()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal kills the process
@@ -101,10 +103,10 @@ func Run(arguments []string) int {
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintln(os.Stderr, "cutlog:", err)
+	root.PrintErrln("cutlog:", err)
 	switch {
 	case !isParsed || errors.Is(err, errUsage):
-		fmt.Fprintf(os.Stderr, "Usage: %s\nRun '%s --help' for details.\n", command.UseLine(), command.CommandPath())
+		root.PrintErrf("Usage: %s\nRun '%s --help' for details.\n", command.UseLine(), command.CommandPath())
 		return exitUsage
 	case errors.Is(err, errConflict):
 		return exitConflict

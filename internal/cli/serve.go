@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -103,7 +102,7 @@ func newServeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		logger := slog.New(slog.NewJSONHandler(os.Stderr, nil))
+		logger := slog.New(slog.NewJSONHandler(detachErrorOutput(command), nil))
 		if *name != "" {
 			ctx, cancel := launcher.WatchLauncher(command.Context())
 			defer cancel()

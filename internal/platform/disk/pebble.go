@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
+
+	"github.com/civet-labs/cutlog/internal/platform/stderr"
 )
 
 // PebbleLogger implements pebble.Logger.
@@ -33,6 +35,7 @@ func (l PebbleLogger) Errorf(format string, arguments ...any) {
 // goroutine of net/http, which would recover a panic.
 func (l PebbleLogger) Fatalf(format string, arguments ...any) {
 	l.Errorf(format, arguments...)
+	stderr.Output.Flush()
 	os.Exit(1)
 }
 

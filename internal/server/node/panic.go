@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"os"
 	"runtime/debug"
+
+	"github.com/civet-labs/cutlog/internal/platform/stderr"
 )
 
 // exitPanic is the Go runtime's exit code after a panic.
@@ -15,7 +17,8 @@ const exitPanic = 2
 // so the node would otherwise continue with a half-applied step.
 func ExitOnPanic() {
 	if cause := recover(); cause != nil {
-		fmt.Fprintf(os.Stderr, "panic: %v\n\n%s", cause, debug.Stack())
+		_, _ = fmt.Fprintf(stderr.Output, "panic: %v\n\n%s", cause, debug.Stack()) // never fails
+		stderr.Output.Flush()
 		os.Exit(exitPanic)
 	}
 }
