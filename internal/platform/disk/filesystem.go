@@ -44,6 +44,15 @@ func (fs flushingFS) Rename(oldName, newName string) error {
 
 func (fs flushingFS) OpenDir(name string) (vfs.File, error) { return fs.wrapFile(fs.FS.OpenDir(name)) }
 
+// GetDiskUsage reports no available bytes if no file can be created for them.
+func (fs flushingFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := fs.FS.GetDiskUsage(path)
+	if LacksInodes(path) {
+		usage.AvailBytes = 0
+	}
+	return usage, err
+}
+
 func (fs flushingFS) Unwrap() vfs.FS { return fs.FS }
 
 type flushingFile struct {

@@ -41,13 +41,16 @@ func (f *Flusher) Flush(flush func() error) error {
 	start := f.beginOperation()
 	defer f.endOperation(start)
 	err := flush()
+	if err != nil {
+		f.flushCount.Add(^uint64(0))
+	}
 	for slept := time.Duration(0); isEmulated && slept < time.Duration(f.latency.Load()); slept += latencyPollInterval {
 		SleepUntil(start.Add(min(slept+latencyPollInterval, time.Duration(f.latency.Load()))))
 	}
 	return err
 }
 
-// GetFlushCount returns how many flushes have been requested.
+// GetFlushCount returns how many flushes have been requested and have not failed.
 func (f *Flusher) GetFlushCount() uint64 { return f.flushCount.Load() }
 
 func (f *Flusher) beginOperation() time.Time {

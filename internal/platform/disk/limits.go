@@ -12,6 +12,18 @@ import (
 // ends the process if it cannot write its manifest, and retries a failed flush for ever.
 const MinWorkingBytes = 8 << 20
 
+// minFreeInodes suffice to open a database and to write its first tables.
+const minFreeInodes = 32
+
+// statFileSystem is replaced in tests.
+var statFileSystem = syscall.Statfs
+
+// LacksInodes reports whether the file system of path has too few free inodes. One without a limit reports a total of 0.
+func LacksInodes(path string) bool {
+	var status syscall.Statfs_t
+	return statFileSystem(path, &status) == nil && status.Files > 0 && status.Ffree < minFreeInodes
+}
+
 // IsFullError reports whether err was caused by a lack of space.
 func IsFullError(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)

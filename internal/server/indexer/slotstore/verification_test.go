@@ -16,7 +16,7 @@ import (
 
 // writeTwinTables gives two slots one table each, of equal size. It returns the path of the first slot's file, and the tables' paths.
 func (h *harness) writeTwinTables() (filePath string, tablePaths [2]string) {
-	for index, path := range []string{"a", "b"} {
+	for index, path := range []string{"file-1", "file-9"} {
 		slots := cluster.NewSlotSet(cluster.GetPathSlot(path))
 		row := protocol.SlotRow{Kind: protocol.PutRow, Key: path, Position: 1, Status: change.StatusApplied, Log: 1, Sequence: 1}
 		require.Equal(h.t, slots, h.store.Append(slots, change.Head{}, makeHead(1), []protocol.SlotRow{row}))
@@ -25,7 +25,7 @@ func (h *harness) writeTwinTables() (filePath string, tablePaths [2]string) {
 	}
 	tables := h.listTables()
 	require.Equal(h.t, tables[0].Size, tables[1].Size)
-	return "a", tablePaths
+	return "file-1", tablePaths
 }
 
 func TestReplacedTableOfEqualSizeIsDamage(t *testing.T) {
