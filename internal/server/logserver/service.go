@@ -160,8 +160,11 @@ func (s *service) runTimers(ctx context.Context) error {
 				s.replica.Tick(now)
 			})
 		case <-diskTicker.C:
-			full := s.store.CheckDiskFull()
-			s.stepReplica(func(time.Duration) { s.replica.SetDiskFull(full) })
+			full, maxRecordBytes := s.store.CheckDiskFull(), s.store.GetMaxRecordBytes()
+			s.stepReplica(func(time.Duration) {
+				s.replica.SetDiskFull(full)
+				s.replica.SetMaxRecordBytes(maxRecordBytes)
+			})
 		case <-ctx.Done():
 			return nil
 		}

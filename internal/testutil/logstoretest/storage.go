@@ -32,6 +32,8 @@ type storedRecord struct {
 type MemoryStorage struct {
 	// DiskFull makes Flush fail. The caller also tells Replica.SetDiskFull when it ends.
 	DiskFull bool
+	// IsOversized makes that failure one of the records only. The caller tells Replica.SetMaxRecordBytes when it ends.
+	IsOversized bool
 
 	records   map[recordKey]storedRecord
 	sequences map[protocol.SegmentID]logstore.SequenceSet
@@ -63,7 +65,7 @@ func (m *MemoryStorage) HasPendingReads() bool { return len(m.jobs)+len(m.foundD
 
 // Flush makes every appended entry durable and tells listener.
 func (m *MemoryStorage) Flush(now time.Duration, listener Listener) {
-	batch := logstore.Batch{Entries: m.unflushed, DiskFull: m.DiskFull}
+	batch := logstore.Batch{Entries: m.unflushed, DiskFull: m.DiskFull, IsOversized: m.IsOversized}
 	if m.unflushed = nil; len(batch.Entries) == 0 {
 		return
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/platform/disk"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 const (
@@ -50,6 +51,8 @@ type appender struct {
 	offset, allocated int64
 	buffer            []byte
 	locations         []segmentLocation
+	// refusedSegments may have entries in the queue from before the Listener saw their refusal.
+	refusedSegments map[protocol.SegmentID]bool
 }
 
 func newAppender(store *Store, large bool) *appender {
@@ -86,7 +89,10 @@ func (a *appender) run(ctx context.Context) error {
 			return nil
 		}
 		var queuedAt time.Time
-		if batch.Entries, queuedAt = a.takeQueue(batch.Entries); len(batch.Entries) == 0 {
+		if batch.Entries, queuedAt = a.takeQueue(batch.Entries); a.large {
+			batch.Entries = a.refuseOversized(batch.Entries)
+		}
+		if len(batch.Entries) == 0 {
 			continue
 		}
 		err := a.commitBatch(&batch)

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -70,8 +71,10 @@ type Batch struct {
 	// Entries are in the order of Append. The slice is reused after HandleBatch.
 	Entries []Entry
 	// DiskFull means that the entries were not stored.
-	DiskFull  bool
-	ByteCount int64
+	DiskFull bool
+	// IsOversized limits DiskFull to the segments of these entries: the store still takes smaller records.
+	IsOversized bool
+	ByteCount   int64
 	// Latency runs from the Append of the first entry to the end of the flush.
 	Latency, FlushDuration time.Duration
 }
@@ -203,10 +206,15 @@ func (s *Store) CheckDiskFull() bool {
 	return s.diskFull.Load()
 }
 
-// hasSpace is true on a file system that cannot tell: a write then reports ENOSPC.
-func (s *Store) hasSpace(byteCount int64) bool {
+func (s *Store) hasSpace(byteCount int64) bool { return s.getFreeBytes() >= byteCount }
+
+// getFreeBytes returns the space above the reserve. It is unlimited on a file system that cannot tell: a write then reports ENOSPC.
+func (s *Store) getFreeBytes() int64 {
 	usage, err := s.options.FS.GetDiskUsage(s.options.Directory)
-	return err != nil || usage.AvailBytes >= uint64(byteCount)+min(usage.TotalBytes/reserveDivisor, maxReserveBytes)
+	if err != nil {
+		return math.MaxInt64
+	}
+	return int64(min(usage.AvailBytes, math.MaxInt64)) - int64(min(usage.TotalBytes/reserveDivisor, maxReserveBytes))
 }
 
 func (s *Store) getLogDirectory() string { return s.options.FS.PathJoin(s.options.Directory, "log") }

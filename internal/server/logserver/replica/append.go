@@ -240,7 +240,9 @@ func (a *admission) dropBuffered(s *segment) {
 
 // HandleBatch takes the result of appended entries: flushed, or refused by a full disk.
 func (r *Replica) HandleBatch(now time.Duration, batch logstore.Batch) {
-	r.diskFull = r.diskFull || batch.DiskFull
+	if batch.DiskFull {
+		r.noteRefusedBatch(batch)
+	}
 	headers := newHeaderArena(batch.Entries, r.Limits.ReportedHeaderBytes)
 	for index := range batch.Entries {
 		entry := &batch.Entries[index]

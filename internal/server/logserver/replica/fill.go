@@ -40,6 +40,7 @@ type filler struct {
 	// idlePeers has the peers that can serve nothing in fillQueues.
 	idlePeers peerSet
 	pullCount uint64
+	oversized map[protocol.SegmentID]oversizedRecord
 
 	pulledCount, damagedCount, repairedCount uint64
 }

@@ -79,6 +79,7 @@ func (r *Replica) GetHealth() cluster.Health {
 	}
 	addDetail(r.removed, "it was removed from the cluster")
 	addDetail(r.diskFull, "its disk is full, so it refuses appends")
+	addDetail(len(r.filler.oversized) > 0, "its disk is too full for a record of %d MiB", r.filler.getOversizedBytes()>>20)
 	addDetail(health.Backfilling, "it is comparing its disk with the sequencers' list of the segments of shard %d", r.shard)
 	addDetail(r.roundCounts.inheritedCount > 0,
 		"it waits for the ends of %d segments that were opened without it", r.roundCounts.inheritedCount)

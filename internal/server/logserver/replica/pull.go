@@ -55,6 +55,10 @@ func (l *filler) startPull(now time.Duration, p *peer) {
 			if len(ranges) >= l.config.Limits.PullRanges || len(parts) == partLimit || f.exhausted&p.getBit() != 0 {
 				return false
 			}
+			if l.isWaitingForSpace(f.segment) {
+				f.scheduled = false
+				return true
+			}
 			start := len(ranges)
 			ranges = l.appendDamagedRanges(ranges, f)
 			damageCount := len(ranges) - start

@@ -1,0 +1,39 @@
+package logstore
+
+import (
+	"slices"
+
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// largeRecordMarginBytes stay free after a large record: for its file's preallocation, and for small records.
+const largeRecordMarginBytes = maxPreallocationBytes + resumeBytes
+
+// GetMaxRecordBytes returns the payload size of the largest record for which the disk has space.
+func (s *Store) GetMaxRecordBytes() int64 { return s.getFreeBytes() - largeRecordMarginBytes }
+
+// refuseOversized reports the entries that do not fit the disk to the Listener, and returns the others.
+// It also refuses the later entries of their segments, so that a segment gets no gap.
+func (a *appender) refuseOversized(entries []Entry) []Entry {
+	refused, freeBytes := Batch{DiskFull: true, IsOversized: true}, a.store.GetMaxRecordBytes()
+	segments := map[protocol.SegmentID]bool{}
+	entries = slices.DeleteFunc(entries, func(entry Entry) bool {
+		size := int64(entry.Record.GetPayloadSize())
+		if size <= freeBytes && !segments[entry.Segment] && !a.refusedSegments[entry.Segment] {
+			freeBytes -= size
+			return false
+		}
+		segments[entry.Segment], refused.Entries = true, append(refused.Entries, entry)
+		return true
+	})
+	if a.refusedSegments = nil; len(segments) > 0 {
+		a.store.options.Listener.HandleBatch(refused)
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		if len(a.queue) > 0 {
+			a.refusedSegments = segments
+		}
+		a.store.pendingCount.Add(-int64(len(refused.Entries)))
+	}
+	return entries
+}

@@ -1,0 +1,40 @@
+package logstore
+
+import (
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// appendingListener appends entry during the first refusal, as a replica may before it sees that refusal.
+type appendingListener struct {
+	*testStore
+	once  sync.Once
+	entry Entry
+}
+
+func (l *appendingListener) HandleBatch(batch Batch) {
+	l.once.Do(func() { l.Append(l.entry) })
+	l.testStore.HandleBatch(batch)
+}
+
+func TestOversizedRecordStopsOnlyItsSegment(t *testing.T) {
+	const freeBytes = maxReserveBytes + largeRecordMarginBytes + 5*largeRecordBytes
+	files := vfs.NewMem()
+	files.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: freeBytes})
+	refused := []Entry{makeEntry(1, 1, 24*largeRecordBytes), makeEntry(1, 2, 2*largeRecordBytes)}
+	listener := &appendingListener{entry: refused[1]}
+	store := startStore(t, Options{FS: files, Listener: listener})
+	listener.testStore = store
+	store.appendAndWait(refused[0])
+	others := []Entry{makeEntry(2, 1, 100), makeEntry(3, 1, 2*largeRecordBytes)}
+	store.appendAndWait(others...)
+	store.requireEntries(others...)
+	require.Empty(t, store.listSequences(1))
+
+	files.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 30})
+	store.appendAndWait(refused...)
+	require.Equal(t, SequenceSet{{1, 2}}, store.listSequences(1))
+}
