@@ -32,8 +32,14 @@ func (t *table) verifyFile() error {
 	if err != nil || t.isVerifiedAt(info) {
 		return err
 	}
+	// The table's own descriptor may be that of a replaced file.
+	file, err := t.directory.fs.Open(t.directory.getTablePath(t.Number))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
 	digest := xxhash.New()
-	if _, err := io.CopyBuffer(digest, io.NewSectionReader(t, 0, int64(t.Size)), make([]byte, copyBufferBytes)); err != nil {
+	if _, err := io.CopyBuffer(digest, io.NewSectionReader(file, 0, int64(t.Size)), make([]byte, copyBufferBytes)); err != nil {
 		return err
 	}
 	if digest.Sum64() != t.Checksum {

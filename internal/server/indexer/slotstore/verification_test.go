@@ -1,6 +1,7 @@
 package slotstore
 
 import (
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -14,24 +15,28 @@ import (
 	"github.com/civet-labs/cutlog/internal/testutil/disktest"
 )
 
-// writeTwinTables gives two slots one table each, of equal size. It returns the path of the first slot's file, and the tables' paths.
-func (h *harness) writeTwinTables() (filePath string, tablePaths [2]string) {
-	for index, path := range []string{"file-1", "file-9"} {
-		slots := cluster.NewSlotSet(cluster.GetPathSlot(path))
-		row := protocol.SlotRow{Kind: protocol.PutRow, Key: path, Position: 1, Status: change.StatusApplied, Log: 1, Sequence: 1}
+// writeEqualSizeTables writes one table for each of a series of files, until two have the same size.
+// It returns the last file's path, and the paths of its table and of the other one.
+func (h *harness) writeEqualSizeTables() (filePath string, tablePaths [2]string) {
+	pathsBySize := map[uint64]string{}
+	for index := 0; ; index++ {
+		filePath = fmt.Sprint("file-", index)
+		slots := cluster.NewSlotSet(cluster.GetPathSlot(filePath))
+		row := protocol.SlotRow{Kind: protocol.PutRow, Key: filePath, Position: 1, Status: change.StatusApplied, Log: 1, Sequence: 1}
 		require.Equal(h.t, slots, h.store.Append(slots, change.Head{}, makeHead(1), []protocol.SlotRow{row}))
 		require.NoError(h.t, h.flushSlots(slots))
-		tablePaths[index] = h.store.files.getTablePath(h.store.partitionsBySlot[slots.GetFirst()].tables.tables[0].Number)
+		table := h.store.partitionsBySlot[slots.GetFirst()].tables.tables[0]
+		if tablePaths = [2]string{h.store.files.getTablePath(table.Number), pathsBySize[table.Size]}; tablePaths[1] != "" {
+			return filePath, tablePaths
+		}
+		pathsBySize[table.Size] = tablePaths[0]
 	}
-	tables := h.listTables()
-	require.Equal(h.t, tables[0].Size, tables[1].Size)
-	return "file-1", tablePaths
 }
 
 func TestReplacedTableOfEqualSizeIsDamage(t *testing.T) {
 	for _, isRunning := range []bool{false, true} {
 		h := newHarness(t, generateModel(1, 20))
-		filePath, tablePaths := h.writeTwinTables()
+		filePath, tablePaths := h.writeEqualSizeTables()
 		readFile := func() error {
 			_, _, err := h.store.ReadFiles(t.Context(), 1, []protocol.FileQuery{{Path: filePath}}, false)
 			return err
@@ -52,8 +57,8 @@ func TestReplacedTableOfEqualSizeIsDamage(t *testing.T) {
 }
 
 func TestRebuildReusesNoTableName(t *testing.T) {
-	_, firstPaths := newHarness(t, generateModel(1, 20)).writeTwinTables()
-	_, secondPaths := newHarness(t, generateModel(1, 20)).writeTwinTables()
+	_, firstPaths := newHarness(t, generateModel(1, 20)).writeEqualSizeTables()
+	_, secondPaths := newHarness(t, generateModel(1, 20)).writeEqualSizeTables()
 	require.NotContains(t, firstPaths, secondPaths[0])
 }
 
@@ -69,10 +74,11 @@ func TestUnreadableManifestDeletesSlots(t *testing.T) {
 
 func TestDirectoryThatIsDeletedWhileOpenIsDamage(t *testing.T) {
 	h := newHarness(t, generateModel(1, 20))
-	h.writeTwinTables()
+	h.writeEqualSizeTables()
+	tableCount := len(h.listTables())
 	require.NoError(t, h.disk.RemoveAll(testDirectory))
 	stop := startStore(t, h.store)
-	waitUntil(t, func() bool { return h.store.GetDamagedSlots().Len() == 2 })
+	waitUntil(t, func() bool { return h.store.GetDamagedSlots().Len() == tableCount })
 	stop()
 	require.NoError(t, h.store.commitManifest())
 }
