@@ -272,15 +272,13 @@ func (s *Store) listFiles() ([]*logFile, []*fileTable) {
 	return s.files, s.tables
 }
 
-// markReplacingFile notes that the highest file may have a replacement, and returns its number.
-func (s *Store) markReplacingFile() (number uint32) {
+// markReplacingFile notes that the highest file may have a replacement.
+func (s *Store) markReplacingFile() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.files) > 0 {
-		number = s.files[len(s.files)-1].number
+		s.lastReplacingFile.Store(s.files[len(s.files)-1].number)
 	}
-	s.lastReplacingFile.Store(number)
-	return number
 }
 
 func findFile(files []*logFile, number uint32) *logFile {
