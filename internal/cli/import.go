@@ -69,7 +69,12 @@ func newImportCommand() *cobra.Command {
 		if term.IsTerminal(int(os.Stderr.Fd())) {
 			options.ReportProgress = bar.drawProgress
 		}
-		result, err := gitbridge.Import(command.Context(), store, control.NewClient(dialer), options)
+		var result *gitbridge.ImportResult
+		err = flags.runUntilOutage(store, func(ctx context.Context, markProgress func()) (err error) {
+			options.MarkProgress = markProgress
+			result, err = gitbridge.Import(ctx, store, control.NewClient(dialer), options)
+			return err
+		})
 		bar.endLine()
 		if err != nil {
 			return err

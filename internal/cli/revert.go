@@ -45,7 +45,7 @@ func newRevertCommand() *cobra.Command {
 			return err
 		}
 		defer store.Close()
-		return flags.revertChanges(command.Context(), store, positions[0])
+		return flags.runUntilOutage(store, func(ctx context.Context, _ func()) error { return flags.revertChanges(ctx, store, positions[0]) })
 	}
 	return command
 }

@@ -15,28 +15,38 @@ type ImportState string
 
 // The states of an ImportRecord.
 const (
-	// ImportExact means that the tree at the position is the commit's.
+	// ImportExact means that the tree at the position is the commit's, or that a directory's import is complete.
 	ImportExact ImportState = ""
 	// ImportMixed means that the tree also has other files or edits.
 	ImportMixed ImportState = "-mixed"
-	// ImportStarted means that later positions hold a part of the commit, until the next record.
+	// ImportStarted means that later positions hold a part of the source, until a record completes it.
 	ImportStarted ImportState = "-started"
 )
 
-var importTagPattern = regexp.MustCompile(`^git-([0-9a-f]{40}|[0-9a-f]{64})(-mixed|-started)?(?:\.([1-9]\d{0,8}))?$`)
+var importTagPattern = regexp.MustCompile(`^(?:git-([0-9a-f]{40}|[0-9a-f]{64})|import-directory-([0-9a-f]{16}))` +
+	`(?:(-mixed)|(-started)(?:-([0-9a-f]{16}))?)?(?:\.([1-9]\d{0,8}))?$`)
 
-// ImportRecord ties a position to a git commit. It is stored as a tag that nobody can move or delete.
+// ImportRecord ties a position to the import of a git commit or a directory. It is stored as a tag that nobody can move or delete.
 type ImportRecord struct {
-	Commit   string
-	Position uint64
-	State    ImportState
+	// Either Commit or Directory, which identifies a path on a host, is set.
+	Commit, Directory string
+	Position          uint64
+	State             ImportState
+	// Writer identifies the agent and the message of a started import's changes. It is empty in format version 1.
+	Writer string
 	// Ordinal, if not 0, makes the name unique and orders the records of one position.
 	Ordinal int
 }
 
-// FormatTagName returns git-COMMIT[-STATE][.ORDINAL].
+// FormatTagName returns git-COMMIT or import-directory-DIRECTORY, followed by [-STATE][-WRITER][.ORDINAL].
 func (r ImportRecord) FormatTagName() string {
 	name := "git-" + r.Commit + string(r.State)
+	if r.Directory != "" {
+		name = "import-directory-" + r.Directory + string(r.State)
+	}
+	if r.Writer != "" {
+		name += "-" + r.Writer
+	}
 	if r.Ordinal > 0 {
 		name += "." + strconv.Itoa(r.Ordinal)
 	}
@@ -50,8 +60,8 @@ func IsImportRecordName(name string) bool { return importTagPattern.MatchString(
 func ParseImportRecords(tags []Tag) (records []ImportRecord) {
 	for _, tag := range tags {
 		if match := importTagPattern.FindStringSubmatch(tag.Name); match != nil {
-			ordinal, _ := strconv.Atoi(match[3]) // 0 if the name has none
-			records = append(records, ImportRecord{match[1], tag.Position, ImportState(match[2]), ordinal})
+			ordinal, _ := strconv.Atoi(match[6]) // 0 if the name has none
+			records = append(records, ImportRecord{match[1], match[2], tag.Position, ImportState(match[3] + match[4]), match[5], ordinal})
 		}
 	}
 	slices.SortStableFunc(records, func(left, right ImportRecord) int {

@@ -10,6 +10,8 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/access/reader"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/tools/diff/linediff"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 )
 
 const (
@@ -44,6 +46,7 @@ func (p FilePatch) MarshalJSON() ([]byte, error) {
 // ContentReader is a client.Client or a reader.Reader.
 type ContentReader interface {
 	ReadEntries(ctx context.Context, entries iter.Seq[change.Entry]) iter.Seq2[reader.File, error]
+	ListTags(ctx context.Context) ([]reader.Tag, error)
 }
 
 // VisitPatches reads the contents of differences, and calls visit with each patch, in order.
@@ -76,6 +79,7 @@ func visitBatch(ctx context.Context, store ContentReader, batch []change.Differe
 	defer stopReading()
 	var pending []fileVersions
 	byteCount := 0
+	getFormat := sync.OnceValue(func() gitformat.ObjectFormat { return findObjectFormat(ctx, store) })
 	for _, difference := range batch {
 		var versions [2]Version
 		for index, entry := range []*change.Entry{difference.Old, difference.New} {
@@ -89,7 +93,11 @@ func visitBatch(ctx context.Context, store ContentReader, batch []change.Differe
 			versions[index] = Version{entry.Mode, file.Content}
 			byteCount += len(file.Content)
 		}
-		if pending = append(pending, fileVersions{difference, versions}); byteCount >= maxPendingBytes {
+		format := gitformat.SHA1 // git checks the ids only in a binary patch
+		if linediff.IsBinary(versions[0].Content) || linediff.IsBinary(versions[1].Content) {
+			format = getFormat()
+		}
+		if pending = append(pending, fileVersions{difference, versions, format}); byteCount >= maxPendingBytes {
 			if err := visitInOrder(pending, visit); err != nil {
 				return err
 			}
@@ -102,6 +110,7 @@ func visitBatch(ctx context.Context, store ContentReader, batch []change.Differe
 type fileVersions struct {
 	change.Difference
 	versions [2]Version
+	format   gitformat.ObjectFormat
 }
 
 // visitInOrder formats the patches on all processors.
@@ -112,7 +121,7 @@ func visitInOrder(files []fileVersions, visit func(FilePatch) error) error {
 		workers.Go(func() {
 			for index := worker; index < len(files); index += workerCount {
 				file := &files[index]
-				patches[index] = FilePatch{file.Path, file.Old, file.New, FormatFile(file.Path, file.versions[0], file.versions[1])}
+				patches[index] = FilePatch{file.Path, file.Old, file.New, FormatFile(file.Path, file.versions[0], file.versions[1], file.format)}
 			}
 		})
 	}

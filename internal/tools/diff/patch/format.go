@@ -3,7 +3,6 @@ package patch
 
 import (
 	"bytes"
-	"crypto/sha1"
 	"fmt"
 	"strings"
 
@@ -25,18 +24,15 @@ func (v Version) isRegular() bool {
 	return v.Mode == change.ModeFile || v.Mode == change.ModeExecutable
 }
 
-// computeObjectID returns the side's id in a SHA-1 repository. A binary patch does not apply without it.
-func (v Version) computeObjectID() string {
+// computeObjectID returns the side's id. A binary patch does not apply without it.
+func (v Version) computeObjectID(format gitformat.ObjectFormat) string {
 	switch {
 	case v.Mode == 0:
-		return strings.Repeat("0", 2*sha1.Size)
+		return strings.Repeat("0", int(format))
 	case v.Mode == change.ModeSubmodule && gitrules.IsObjectID(string(v.Content)):
 		return string(v.Content)
 	}
-	hasher := sha1.New()
-	fmt.Fprintf(hasher, "blob %d\x00", len(v.Content))
-	hasher.Write(v.Content)
-	return fmt.Sprintf("%x", hasher.Sum(nil))
+	return format.ComputeObjectID("blob", v.Content)
 }
 
 func (v Version) splitLines() []string {
@@ -46,8 +42,8 @@ func (v Version) splitLines() []string {
 	return linediff.SplitLines(v.Content)
 }
 
-// FormatFile returns the patch of one file, which is empty if the versions are equal.
-func FormatFile(path string, oldVersion, newVersion Version) []byte {
+// FormatFile returns the patch of one file for a repository of format. It is empty if the versions are equal.
+func FormatFile(path string, oldVersion, newVersion Version, format gitformat.ObjectFormat) []byte {
 	isSameContent := bytes.Equal(oldVersion.Content, newVersion.Content)
 	if oldVersion.Mode == newVersion.Mode && isSameContent {
 		return nil
@@ -55,7 +51,7 @@ func FormatFile(path string, oldVersion, newVersion Version) []byte {
 	existsOnBothSides := oldVersion.Mode != 0 && newVersion.Mode != 0
 	if existsOnBothSides && oldVersion.Mode != newVersion.Mode && (!oldVersion.isRegular() || !newVersion.isRegular()) {
 		// Git expresses a change of type as a deletion and a creation.
-		return append(FormatFile(path, oldVersion, Version{}), FormatFile(path, Version{}, newVersion)...)
+		return append(FormatFile(path, oldVersion, Version{}, format), FormatFile(path, Version{}, newVersion, format)...)
 	}
 
 	var output bytes.Buffer
@@ -76,7 +72,7 @@ func FormatFile(path string, oldVersion, newVersion Version) []byte {
 		indexSuffix = " " + newMode
 	}
 	if !existsOnBothSides || !isSameContent {
-		fmt.Fprintf(&output, "index %s..%s%s\n", oldVersion.computeObjectID(), newVersion.computeObjectID(), indexSuffix)
+		fmt.Fprintf(&output, "index %s..%s%s\n", oldVersion.computeObjectID(format), newVersion.computeObjectID(format), indexSuffix)
 	}
 	switch {
 	case isSameContent:

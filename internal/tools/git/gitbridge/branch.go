@@ -26,27 +26,46 @@ type branchState struct {
 	trusted checkpoint
 }
 
-func (r *exportRun) getBranchRef() string { return "refs/heads/" + r.options.Branch }
+func (r *exportRun) getBranchRef() string { return branchRefPrefix + r.options.Branch }
+
+// loadLineage returns the imports that the exported tree derives from. options.Parent replaces the recorded ones.
+func (r *exportRun) loadLineage(ctx context.Context) (lineage, error) {
+	if r.options.Parent == "" {
+		return parseLineage(r.tags, r.options.Position), nil
+	}
+	commit, err := r.resolveCommit(ctx, r.options.Parent)
+	if err == nil && commit == "" {
+		err = fmt.Errorf("--parent %q names no commit in %s", r.options.Parent, r.options.Repository)
+	}
+	record := protocol.ImportRecord{Commit: commit, State: protocol.ImportMixed}
+	return lineage{imports: []protocol.ImportRecord{record}, newest: record}, err
+}
 
 func (r *exportRun) inspectBranch(ctx context.Context) (*branchState, error) {
 	_, err := r.runGit(ctx, "check-ref-format", r.getBranchRef())
 	if err != nil || r.options.Branch == "HEAD" || strings.HasPrefix(r.options.Branch, "-") {
 		return nil, fmt.Errorf("%q is not a valid branch name", r.options.Branch)
 	}
-	tip, err := r.resolveCommit(ctx, r.getBranchRef())
-	if err != nil {
+	if r.branches, err = r.listBranches(ctx); err != nil {
 		return nil, err
 	}
+	if target, err := r.queryGit(ctx, "symbolic-ref", "--quiet", r.getBranchRef()); err != nil {
+		return nil, err
+	} else if target != "" {
+		return nil, r.newBranchError("is a symbolic ref to %s", target)
+	}
+	tip := r.branches[r.options.Branch]
 	branchBase, newest, err := r.walkBranch(ctx, tip)
 	if err != nil {
 		return nil, err
 	}
-	tipHead := client.Head{Position: branchBase.Position}
+	tipTree := &exportedTree{head: client.Head{Position: branchBase.Position}}
 	if newest != nil {
-		if tipHead, err = r.verifyPosition(ctx, newest); err != nil {
+		if tipTree, err = r.verifyPosition(ctx, newest); err != nil {
 			return nil, err
 		}
 	}
+	tipHead := tipTree.head
 	base, err := r.selectBase(ctx, checkpoint{tip, tipHead}, branchBase)
 	if err != nil {
 		return nil, err
@@ -60,10 +79,13 @@ func (r *exportRun) inspectBranch(ctx context.Context) (*branchState, error) {
 	}
 	switch {
 	case tip != "" && base.Commit != branchBase.Commit:
-		branch.secondParent, err = r.selectSecondParent(ctx, checkpoint{tip, tipHead}, base)
+		branch.secondParent, err = r.selectSecondParent(ctx, tip, tipTree, branchBase, base)
 		branch.needsCommit = branch.needsCommit || branch.secondParent != ""
 	case newest != nil:
 		branch.parent, branch.position, branch.needsCommit = checkpoint{tip, tipHead}, max(tipHead.Position, base.Position), false
+		if base.Position > tipHead.Position { // the same commit was imported again
+			_, err = r.selectSecondParent(ctx, tip, tipTree, branchBase, base)
+		}
 	}
 	return branch, err
 }
@@ -75,11 +97,14 @@ func (r *exportRun) selectBase(
 	if r.options.AsRoot && branchBase.Commit != "" {
 		return none, fmt.Errorf("--root does not apply to branch %s, which descends from commit %s", r.options.Branch, branchBase.Commit)
 	}
-	if anyCommit, err := r.runGit(ctx, "rev-list", "--all", "--max-count=1"); err != nil || anyCommit == "" || r.options.AsRoot {
-		return none, err
+	if r.options.AsRoot {
+		return none, nil
 	}
 	newest := r.lineage.newest
-	if err := r.checkLineage(ctx); err != nil || newest.Commit == "" {
+	if err := r.checkLegacyImports(ctx); err != nil || newest.Commit == "" {
+		return none, err
+	}
+	if anyCommit, err := r.runGit(ctx, "rev-list", "--all", "--max-count=1"); err != nil || anyCommit == "" {
 		return none, err
 	}
 	// A branch that was exported without a parent although the store had one stays a history of its own.
@@ -97,27 +122,66 @@ func (r *exportRun) selectBase(
 
 // selectSecondParent continues a branch on a later import. If that commit does not descend from
 // tip, tip becomes a second parent, provided that the import kept all of the branch's changes.
-func (r *exportRun) selectSecondParent(ctx context.Context, tip checkpoint, base protocol.ImportRecord) (string, error) {
-	mergeBase, err := r.findMergeBase(ctx, tip.commit, base.Commit)
-	if err != nil || mergeBase == tip.commit {
+func (r *exportRun) selectSecondParent(
+	ctx context.Context, tip string, tipTree *exportedTree, branchBase, base protocol.ImportRecord,
+) (string, error) {
+	mergeBase, err := r.findMergeBase(ctx, tip, base.Commit)
+	if err != nil || mergeBase == tip {
 		return "", err
 	}
-	removed, added, err := r.listTreeDifferences(ctx, cmp.Or(mergeBase, r.emptyTree), tip.commit)
+	changedFiles, err := r.listUnmergedFiles(ctx, checkpoint{tip, tipTree.head}, branchBase.Commit, mergeBase)
 	if err != nil {
 		return "", err
 	}
-	changedFiles := slices.Concat(removed, added)
-	exported, exportedErr := statFiles(ctx, r.store.NewSnapshot(tip.head.Position), changedFiles)
+	exported, exportedErr := statFiles(ctx, r.store.NewSnapshot(tipTree.head.Position), changedFiles)
 	imported, importedErr := statFiles(ctx, r.store.NewSnapshot(base.Position), changedFiles)
 	if err := cmp.Or(exportedErr, importedErr); err != nil {
 		return "", err
 	}
-	for index, file := range changedFiles {
-		if exported[index].Mode != imported[index].Mode || exported[index].SHA256 != imported[index].SHA256 {
-			return "", r.newBranchError("is not merged into commit %s, whose import replaced its change to %q", base.Commit, file.path)
+	for index, entry := range exported {
+		if restored, isRestored := tipTree.restored[entry.Path]; isRestored {
+			entry = restored
+		}
+		if !isSameFile(entry, imported[index]) {
+			return "", r.newBranchError("is not merged into commit %s, whose import replaced its change to %q", base.Commit, entry.Path)
 		}
 	}
-	return tip.commit, nil
+	return tip, nil
+}
+
+// listUnmergedFiles returns every path that the branch changed after mergeBase. The net difference is not
+// enough: upstream may have taken one change by a squash merge or a cherry-pick, and not the one that undoes it.
+func (r *exportRun) listUnmergedFiles(ctx context.Context, tip checkpoint, branchBase, mergeBase string) ([]sourceFile, error) {
+	removed, added, err := r.listTreeDifferences(ctx, cmp.Or(mergeBase, r.emptyTree), tip.commit)
+	if err != nil {
+		return nil, err
+	}
+	files, revisions := slices.Concat(removed, added), []string{"--first-parent", tip.commit}
+	if mergeBase != "" {
+		revisions = append(revisions, "^"+mergeBase)
+	}
+	for file, err := range r.listCommittedFiles(ctx, revisions) {
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, file)
+	}
+	// The first commit after a mixed import also undoes changes of its second parent, which its first parent never had.
+	start := r.lineage.findImport(func(record protocol.ImportRecord) bool {
+		return record.Commit == branchBase && record.Position <= tip.head.Position
+	})
+	if start.State == protocol.ImportMixed && mergeBase == branchBase {
+		for difference, err := range r.store.NewSnapshot(start.Position).ListDifferences(ctx, tip.head.Position, "") {
+			if err != nil {
+				return nil, err
+			}
+			if hashEntry(difference.Old) != hashEntry(difference.New) {
+				files = append(files, sourceFile{path: difference.Path})
+			}
+		}
+	}
+	slices.SortFunc(files, func(left, right sourceFile) int { return strings.Compare(left.path, right.path) })
+	return slices.CompactFunc(files, func(left, right sourceFile) bool { return left.path == right.path }), nil
 }
 
 // walkBranch follows the first parents of exported commits from tip down to an import or to the root, and returns the newest export.
@@ -151,15 +215,16 @@ func (r *exportRun) walkBranch(ctx context.Context, tip string) (base protocol.I
 }
 
 func (r *exportRun) newBranchError(format string, arguments ...any) error {
-	return fmt.Errorf("branch %s %s; export to another branch", r.options.Branch, fmt.Sprintf(format, arguments...))
+	return fmt.Errorf("branch %s %s; repeat the export with --branch %s", r.options.Branch, fmt.Sprintf(format, arguments...),
+		selectUnusedBranch(r.branches, r.options.Position))
 }
 
-func (r *exportRun) verifyPosition(ctx context.Context, exported *exportedCommit) (client.Head, error) {
-	head, err := r.store.NewSnapshot(exported.position).GetHead(ctx)
-	if err == nil && head.HistoryHash.String() != exported.historyHash {
+func (r *exportRun) verifyPosition(ctx context.Context, exported *exportedCommit) (*exportedTree, error) {
+	tree, err := r.loadTree(ctx, exported.position)
+	if err == nil && tree.head.HistoryHash.String() != exported.historyHash {
 		err = r.newBranchError("was exported from another cluster: the history differs at position %d", exported.position)
 	}
-	return head, err
+	return tree, err
 }
 
 // moveBranch is a compare-and-swap, so a commit that was added in the meantime is never lost.
@@ -167,13 +232,12 @@ func (r *exportRun) moveBranch(ctx context.Context, oldCommit, newCommit string)
 	if oldCommit == newCommit {
 		return nil
 	}
-	workingTrees, err := r.runGit(ctx, "worktree", "list", "--porcelain")
+	isInUse, err := r.isBranchInUse(ctx, r.options.Branch)
 	if err != nil {
 		return err
 	}
-	if oldCommit != "" && slices.Contains(strings.Split(workingTrees, "\n"), "branch "+r.getBranchRef()) {
-		return fmt.Errorf("branch %s is checked out, and its files would no longer match it; switch to another branch first",
-			r.options.Branch)
+	if isInUse {
+		return r.newBranchError("is checked out or being rebased, and its working tree would no longer match it")
 	}
 	_, err = r.runGit(ctx, "update-ref", "--no-deref", "-m", "cutlog export", r.getBranchRef(), newCommit, oldCommit)
 	return err

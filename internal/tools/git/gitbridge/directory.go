@@ -1,23 +1,28 @@
 package gitbridge
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io/fs"
 	"iter"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
+	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
-// directorySource is the regular files and symlinks below a plain directory.
+// directorySource is the regular files, symlinks and tracked submodules below a plain directory.
 type directorySource struct {
 	root            *os.Root
 	includesIgnored bool
 	// ignoredPaths are the files and directories that the last listing left out.
 	ignoredPaths []string
+	// sparsePaths are the tracked files that the last listing found to be outside a sparse working tree.
+	sparsePaths map[string]bool
 }
 
 type directoryChild struct {
@@ -28,7 +33,7 @@ type directoryChild struct {
 
 func (s *directorySource) listFiles(ctx context.Context) iter.Seq2[sourceFile, error] {
 	return func(yield func(sourceFile, error) bool) {
-		s.ignoredPaths = nil
+		s.ignoredPaths, s.sparsePaths = nil, map[string]bool{}
 		s.walkDirectory(ctx, s.root, "", ignoreFilter{}, yield)
 	}
 }
@@ -38,26 +43,38 @@ func (s *directorySource) walkDirectory(
 	ctx context.Context, directory *os.Root, path string, filter ignoreFilter, yield func(sourceFile, error) bool,
 ) bool {
 	fail := func(path string, err error) bool {
-		yield(sourceFile{}, fmt.Errorf("read %q: %w", path, err))
+		yield(sourceFile{}, fmt.Errorf("read %q: %w", cmp.Or(path, "."), err))
 		return false
 	}
 	children, err := listChildren(directory)
 	if err != nil {
 		return fail(path, err)
 	}
-	if !s.includesIgnored {
-		if filter, err = s.extendFilter(ctx, filter, directory, path); err != nil {
-			return fail(path, err)
+	if filter, err = s.extendFilter(ctx, filter, directory, path); err != nil {
+		return fail(path, err)
+	}
+	for index, child := range children {
+		if filter.submodules[localfs.JoinPath(path, child.info.Name())] != "" {
+			children[index].sortKey = child.info.Name()
 		}
 	}
+	slices.SortFunc(children, func(left, right directoryChild) int { return strings.Compare(left.sortKey, right.sortKey) })
 	for _, child := range children {
 		childPath := localfs.JoinPath(path, child.info.Name())
 		if filter.isIgnored(childPath, child.info.IsDir()) {
 			s.ignoredPaths = append(s.ignoredPaths, localfs.JoinPath(path, child.sortKey))
 			continue
 		}
-		if !child.info.IsDir() {
-			if !yield(sourceFile{path: childPath, mode: localfs.GetMode(child.info), size: uint64(child.info.Size())}, nil) {
+		delete(s.sparsePaths, childPath)
+		if indexCommit := filter.submodules[childPath]; !child.info.IsDir() || indexCommit != "" {
+			file := sourceFile{path: childPath, mode: localfs.GetMode(child.info), size: uint64(child.info.Size())}
+			if child.info.IsDir() {
+				if file.objectID, err = getSubmoduleCommit(ctx, filepath.Join(s.root.Name(), childPath), indexCommit); err != nil {
+					return fail(childPath, err)
+				}
+				file.mode, file.size = client.ModeSubmodule, uint64(len(file.objectID))
+			}
+			if !yield(file, nil) {
 				return false
 			}
 			continue
@@ -93,7 +110,6 @@ func listChildren(directory *os.Root) (children []directoryChild, err error) {
 			children = append(children, directoryChild{name, info})
 		}
 	}
-	slices.SortFunc(children, func(left, right directoryChild) int { return strings.Compare(left.sortKey, right.sortKey) })
 	return children, nil
 }
 
@@ -107,6 +123,10 @@ func (s *directorySource) openContentReader(context.Context) (contentReader, err
 
 func (r directoryReader) readContents(files []sourceFile, visit func(index int, content []byte)) error {
 	for index, file := range files {
+		if file.mode == client.ModeSubmodule {
+			visit(index, []byte(file.objectID))
+			continue
+		}
 		info, content, err := r.ReadFile(file.path)
 		if err != nil {
 			return fmt.Errorf("read %q: %w", file.path, err)

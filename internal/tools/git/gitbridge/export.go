@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 // ExportOptions are the parameters of Export.
@@ -54,11 +55,17 @@ type plannedCommit struct {
 
 type exportRun struct {
 	*repository
-	store    *client.Client
-	options  ExportOptions
-	tags     []client.Tag
-	lineage  lineage
-	warnings []string
+	store   *client.Client
+	options ExportOptions
+	tags    []client.Tag
+	lineage lineage
+	// tree is the tree of options.Position.
+	tree *exportedTree
+	// branches maps each branch to its commit before the export.
+	branches map[string]string
+	// undecodable lists the omitted versions that do not decode.
+	undecodable []client.Entry
+	warnings    []string
 	// emptyTree is the id of the empty tree in the repository's hash algorithm.
 	emptyTree string
 }
@@ -86,6 +93,12 @@ func Export(ctx context.Context, store *client.Client, options ExportOptions) (*
 	if run.lineage, err = run.loadLineage(ctx); err != nil {
 		return nil, err
 	}
+	if run.tree, err = run.loadTree(ctx, options.Position); err != nil {
+		return nil, err
+	}
+	if err := run.checkUnfinishedImport(); err != nil {
+		return nil, err
+	}
 	branch, err := run.inspectBranch(ctx)
 	if err != nil {
 		return nil, err
@@ -107,14 +120,31 @@ func Export(ctx context.Context, store *client.Client, options ExportOptions) (*
 	if err := run.verifyCommits(ctx, branch.trusted, written); err != nil {
 		return nil, err
 	}
-	return &ExportResult{options.Branch, options.Position, tip.commit, len(plan), run.warnings}, run.moveBranch(ctx, branch.tip, tip.commit)
+	if err := run.checkUndecodableFiles(ctx, tip.commit); err != nil {
+		return nil, err
+	}
+	if err := run.moveBranch(ctx, branch.tip, tip.commit); err != nil {
+		return nil, err
+	}
+	if tip.head.Position < options.Position {
+		if err := run.recordExport(ctx, tip.commit, run.tree.head); err != nil {
+			run.addWarning("an import will not know that position %d is exported: %v", options.Position, err)
+		}
+	}
+	return &ExportResult{options.Branch, options.Position, tip.commit, len(plan), run.warnings}, nil
 }
 
-// planCommits leaves out the commits that would not change the tree.
+// isBookkeepingTag reports whether tag only delimits the changes of an import.
+func isBookkeepingTag(tag client.Tag) bool {
+	records := protocol.ParseImportRecords([]client.Tag{tag})
+	return len(records) > 0 && (records[0].Directory != "" || records[0].State == protocol.ImportStarted)
+}
+
+// planCommits leaves out the commits that would not change the tree, and those within an import.
 func (r *exportRun) planCommits(ctx context.Context, branch *branchState) (plan []plannedCommit, err error) {
 	tagNames := map[uint64][]string{r.options.Position: nil}
 	for _, tag := range r.tags {
-		if r.options.PerTag && branch.position < tag.Position && tag.Position <= r.options.Position {
+		if r.options.PerTag && branch.position < tag.Position && tag.Position <= r.options.Position && !isBookkeepingTag(tag) {
 			tagNames[tag.Position] = append(tagNames[tag.Position], tag.Name)
 		}
 	}
@@ -127,12 +157,18 @@ func (r *exportRun) planCommits(ctx context.Context, branch *branchState) (plan 
 			positions = append(positions, multiple*step)
 		}
 	}
+	positions = slices.DeleteFunc(positions, func(position uint64) bool {
+		return position < r.options.Position && r.lineage.isPartial(position)
+	})
 	slices.Sort(positions)
 	previous, unchangedPosition := branch.parent.head, uint64(0)
 	for _, position := range slices.Compact(positions) {
 		head, err := r.store.NewSnapshot(position).GetHead(ctx)
 		if err != nil {
 			return nil, err
+		}
+		if position == r.options.Position {
+			head = r.tree.head
 		}
 		// A root commit, or one that discards its parent's tree, is needed even for an empty tree.
 		if head.TreeDigest == previous.TreeDigest && (len(plan) > 0 || !branch.needsCommit || position < r.options.Position) {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"math"
 	"strings"
 
@@ -79,17 +80,53 @@ func (r *exportRun) writeCommit(ctx context.Context, stream *bufio.Writer, paren
 		fmt.Fprintf(stream, "merge %s\n", planned.secondParent)
 	}
 	source := r.store.NewSnapshot(parent.head.Position)
-	if source.Position() == 0 {
+	if source.Position() == 0 || r.lineage.isPartial(source.Position()) || r.lineage.isPartial(planned.head.Position) {
+		source = r.store.NewSnapshot(0)
 		fmt.Fprint(stream, "deleteall\n")
-	} else if err := writeDeletions(ctx, stream, source, planned.head.Position); err != nil {
+	}
+	differences := r.listExportedDifferences(ctx, source, planned.head.Position)
+	if source.Position() > 0 {
+		if err := writeDeletions(stream, differences); err != nil {
+			return err
+		}
+	}
+	omitted, err := r.writeFiles(ctx, stream, differences)
+	if err != nil || source.Position() > 0 || parent.commit == "" {
 		return err
 	}
-	return r.writeFiles(ctx, stream, source, planned.head.Position)
+	// deleteall also removed the parent's versions of the omitted files.
+	parentFiles, err := commitSource{r.repository, parent.commit}.findFiles(ctx, omitted)
+	for _, file := range parentFiles {
+		fmt.Fprintf(stream, "M %s %s %s\n", gitformat.FormatMode(file.mode), file.objectID, gitformat.QuotePath(file.path))
+	}
+	return err
+}
+
+// listExportedDifferences is ListDifferences without the changes of unfinished imports. If there are any, source is the empty tree.
+func (r *exportRun) listExportedDifferences(
+	ctx context.Context, source client.Snapshot, position uint64,
+) iter.Seq2[client.Difference, error] {
+	differences := source.ListDifferences(ctx, position, "")
+	if position < r.options.Position || len(r.tree.restored) == 0 {
+		return differences
+	}
+	return func(yield func(client.Difference, error) bool) {
+		for difference, err := range differences {
+			if _, isRestored := r.tree.restored[difference.Path]; !isRestored && !yield(difference, err) || err != nil {
+				return
+			}
+		}
+		for path, entry := range r.tree.restored {
+			if entry.Version != 0 && !yield(client.Difference{Path: path, New: &entry}, nil) {
+				return
+			}
+		}
+	}
 }
 
 // writeDeletions runs before writeFiles: deleting the file a after adding a/b would silently drop a/b.
-func writeDeletions(ctx context.Context, stream *bufio.Writer, source client.Snapshot, position uint64) error {
-	for difference, err := range source.ListDifferences(ctx, position, "") {
+func writeDeletions(stream *bufio.Writer, differences iter.Seq2[client.Difference, error]) error {
+	for difference, err := range differences {
 		if err != nil {
 			return err
 		}
@@ -100,22 +137,26 @@ func writeDeletions(ctx context.Context, stream *bufio.Writer, source client.Sna
 	return nil
 }
 
-func (r *exportRun) writeFiles(ctx context.Context, stream *bufio.Writer, source client.Snapshot, position uint64) error {
+func (r *exportRun) writeFiles(
+	ctx context.Context, stream *bufio.Writer, differences iter.Seq2[client.Difference, error],
+) (omitted []client.Entry, _ error) {
 	var listErr error
 	entries := func(yield func(client.Entry) bool) {
-		for difference, err := range source.ListDifferences(ctx, position, "") {
+		for difference, err := range differences {
 			if listErr = err; err != nil || difference.New != nil && !yield(*difference.New) {
 				return
 			}
 		}
 	}
-	for file, err := range r.store.ReadDecodableEntries(ctx, entries, func(client.Entry, error) {}) { // listOmissions warns
+	omitEntry := func(entry client.Entry, _ error) { omitted = append(omitted, entry) } // listOmissions warns
+	for file, err := range r.store.ReadDecodableEntries(ctx, entries, omitEntry) {
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if reason, err := r.findOmissionReason(ctx, file); err != nil {
-			return err
+			return nil, err
 		} else if reason != "" {
+			omitEntry(file.Entry, nil)
 			continue
 		}
 		mode, path := gitformat.FormatMode(file.Mode), gitformat.QuotePath(file.Path)
@@ -129,5 +170,5 @@ func (r *exportRun) writeFiles(ctx context.Context, stream *bufio.Writer, source
 		}
 		fmt.Fprintln(stream)
 	}
-	return listErr
+	return omitted, listErr
 }

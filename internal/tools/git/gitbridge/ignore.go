@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"path"
 	"path/filepath"
-	"strings"
 
 	"github.com/civet-labs/cutlog/internal/tools/checkout"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitignore"
@@ -19,6 +17,8 @@ type ignoreFilter struct {
 	// includedPaths, inside a git working tree, is what `git add .` would include, with its directories.
 	// Only git knows the tracked files, and the rules from outside the source.
 	includedPaths map[string]bool
+	// submodules, inside a git working tree, maps a path to its commit in the index.
+	submodules map[string]string
 	// rules apply outside a working tree.
 	rules *gitignore.Rules
 	// excludedPaths, inside a checkout, is what it ignores or withholds. Its rules are not all in the source.
@@ -39,7 +39,7 @@ func (f ignoreFilter) isIgnored(childPath string, isDirectory bool) bool {
 func (s *directorySource) extendFilter(
 	ctx context.Context, filter ignoreFilter, directory *os.Root, directoryPath string,
 ) (ignoreFilter, error) {
-	if _, err := directory.Lstat(localfs.StateDirectory); err == nil || directoryPath == "" {
+	if _, err := directory.Lstat(localfs.StateDirectory); !s.includesIgnored && (err == nil || directoryPath == "") {
 		names, err := checkout.ListExcludedPaths(filepath.Join(s.root.Name(), directoryPath))
 		if err != nil {
 			return filter, fmt.Errorf("find the checkout's ignored files: %w", err)
@@ -52,10 +52,20 @@ func (s *directorySource) extendFilter(
 		filter.excludedPaths = excludedPaths
 	}
 	if _, err := directory.Lstat(".git"); err == nil || directoryPath == "" {
-		includedPaths, err := listIncludedPaths(ctx, s.root.Name(), directoryPath)
-		if err != nil || includedPaths != nil {
-			return ignoreFilter{includedPaths: includedPaths, excludedPaths: filter.excludedPaths}, err
+		listing, err := listWorkingTree(ctx, s.root.Name(), directoryPath)
+		if err != nil && !s.includesIgnored {
+			return filter, err
 		}
+		if listing != nil {
+			maps.Copy(s.sparsePaths, listing.sparsePaths)
+			if s.includesIgnored {
+				return ignoreFilter{submodules: listing.submodules}, nil
+			}
+			return ignoreFilter{includedPaths: listing.includedPaths, submodules: listing.submodules, excludedPaths: filter.excludedPaths}, nil
+		}
+	}
+	if s.includesIgnored {
+		return filter, nil
 	}
 	content, err := localfs.ReadRegularFile(directory, gitignore.FileName)
 	if err != nil {
@@ -63,33 +73,4 @@ func (s *directorySource) extendFilter(
 	}
 	filter.rules = filter.rules.Extend(directoryPath, content)
 	return filter, nil
-}
-
-// listIncludedPaths returns paths relative to root, or nil if directoryPath is not in a git working tree.
-func listIncludedPaths(ctx context.Context, root, directoryPath string) (map[string]bool, error) {
-	top, err := resolveDirectory(filepath.Join(root, directoryPath))
-	if err != nil {
-		return nil, err
-	}
-	var prefix string
-	for !isExistingPath(top, ".git") {
-		if top == filepath.Dir(top) {
-			return nil, nil
-		}
-		top, prefix = filepath.Dir(top), filepath.Base(top)+"/"+prefix
-	}
-	includedPaths, workingTree := map[string]bool{}, repository{top}
-	names := workingTree.streamFields(ctx, "ls-files", "-z", "--cached", "--others", "--exclude-standard", ":(literal)"+prefix)
-	for name, err := range names {
-		if err != nil && (strings.Contains(err.Error(), "not a git repository") || strings.Contains(err.Error(), "invalid gitfile")) {
-			return nil, nil
-		} else if err != nil {
-			return nil, fmt.Errorf("find the ignored files: %w", err)
-		}
-		name = path.Join(directoryPath, strings.TrimPrefix(name, prefix))
-		for ; name != "." && !includedPaths[name]; name = path.Dir(name) {
-			includedPaths[name] = true
-		}
-	}
-	return includedPaths, nil
 }

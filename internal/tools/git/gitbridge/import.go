@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"math"
 	"os"
 
 	"github.com/civet-labs/cutlog/client"
@@ -45,6 +44,8 @@ type ImportOptions struct {
 	Tag string
 	// ReportProgress, if set, is called after each change, by one goroutine at a time.
 	ReportProgress func(ImportProgress)
+	// MarkProgress is called, by any goroutine, whenever some files have been checked or saved.
+	MarkProgress func()
 }
 
 // SelectsCommit reports whether the source is a commit, and not the files on disk.
@@ -76,8 +77,8 @@ type ImportResult struct {
 	Warnings []string `json:"warnings,omitempty"`
 }
 
-// Import saves a tree, and tags the position at which it is complete. It keeps no
-// state of its own: running it again skips the files that the store holds already.
+// Import saves a tree, and tags the position at which it is complete.
+// Running it again skips the files that the store holds already.
 func Import(ctx context.Context, store *client.Client, sequencers *control.Client, options ImportOptions) (*ImportResult, error) {
 	options.Agent, options.Tag = cmp.Or(options.Agent, DefaultImportAgent), cmp.Or(options.Tag, DefaultImportTag)
 	options.JobCount = cmp.Or(options.JobCount, DefaultJobCount)
@@ -94,16 +95,23 @@ func Import(ctx context.Context, store *client.Client, sequencers *control.Clien
 	defer root.Close()
 	directory := &directorySource{root: root, includesIgnored: options.IncludeIgnored}
 	run := &importRun{store: store, sequencers: sequencers, options: options, source: directory, result: ImportResult{Tag: options.Tag}}
-	if options.SelectsCommit() {
-		if err := run.selectCommit(ctx); err != nil {
-			return nil, err
-		}
+	if run.sourceID, err = computeSourceID(options.Source); err != nil {
+		return nil, err
+	}
+	if !options.SelectsCommit() {
+		run.directoryID = run.sourceID
+	} else if err := run.selectCommit(ctx); err != nil {
+		return nil, err
 	}
 	if err := run.validateSource(ctx); err != nil {
 		return nil, err
 	}
 	if err := run.reportIgnoredPaths(directory.ignoredPaths); err != nil {
 		return nil, err
+	}
+	if run.sparsePaths = directory.sparsePaths; len(run.sparsePaths) > 0 {
+		run.result.Warnings = append(run.result.Warnings,
+			fmt.Sprintf("%d tracked files are outside the sparse working tree, and stay as the store has them", len(run.sparsePaths)))
 	}
 	if isImported, err := run.findEarlierImport(ctx); err != nil {
 		return nil, err
@@ -113,6 +121,12 @@ func Import(ctx context.Context, store *client.Client, sequencers *control.Clien
 		}
 	}
 	return &run.result, sequencers.PutImportTag(ctx, options.Tag, run.result.Position)
+}
+
+func computeSourceID(source string) (string, error) {
+	hostName, hostErr := os.Hostname()
+	directory, err := resolveDirectory(source)
+	return computeID(hostName, directory), cmp.Or(hostErr, err)
 }
 
 func (r *importRun) selectCommit(ctx context.Context) error {
@@ -137,27 +151,42 @@ func (r *importRun) validateSource(ctx context.Context) error {
 	defer reader.Close()
 	var refusals refusalList
 	var previousPath string
+	source, isCommit := r.source.(commitSource)
+	hasher := newTreeHasher(gitformat.ObjectFormat(len(source.commit)))
 	for file, err := range r.source.listFiles(ctx) {
 		if err != nil {
 			return err
 		}
+		r.options.MarkProgress()
 		header := change.Header{Operations: []change.Operation{{Kind: change.Put, Path: file.path, Mode: file.mode, Size: file.size}}}
 		refusal := header.Validate(1)
 		if refusal == nil && file.path <= previousPath {
 			refusal = errors.New("the git tree has duplicate or unsorted entries")
 		}
-		if refusal == nil && gitrules.NeedsValidation(file.path, file.mode) {
+		// Only reading a file on disk shows that it can be read.
+		if refusal == nil && (!isCommit || gitrules.NeedsValidation(file.path, file.mode)) {
 			validateContent := func(_ int, content []byte) { refusal = gitrules.ValidateFile(file.path, file.mode, content) }
 			if err := reader.readContents([]sourceFile{file}, validateContent); err != nil {
-				return err
+				return fmt.Errorf("nothing was imported: %w", err)
 			}
+		}
+		if isCommit {
+			hasher.addFile(file)
 		}
 		if refusal != nil {
 			refusals.add(file.path, refusal)
 		}
 		previousPath, r.result.FileCount, r.result.ByteCount = file.path, r.result.FileCount+1, r.result.ByteCount+file.size
 	}
-	return refusals.buildError("cutlog refuses %d of the files")
+	if err := refusals.buildError("cutlog refuses %d of the files"); err != nil || !isCommit {
+		return err
+	}
+	treeID, err := source.describeObject(ctx, source.commit+"^{tree}", "%(objectname)")
+	if exportedID := hasher.computeTreeID(); exportedID != treeID {
+		r.result.Warnings = append(r.result.Warnings, fmt.Sprintf("tree %s has an empty directory or a nonstandard mode, such as 100664, "+
+			"which the store cannot hold; an export of the same files has tree %s", treeID, exportedID))
+	}
+	return err
 }
 
 func (r *importRun) reportIgnoredPaths(paths []string) error {
@@ -181,8 +210,8 @@ func (r *importRun) findEarlierImport(ctx context.Context) (isImported bool, err
 		return false, nil
 	}
 	tags, err := r.store.ListTags(ctx)
-	current := parseLineage(tags, math.MaxUint64)
-	if err != nil || current.newest.Commit != r.result.Commit || current.unfinished.Commit != "" {
+	current := parseLineage(tags, unboundedPosition)
+	if err != nil || current.newest.Commit != r.result.Commit || current.hasUnfinishedCommit() {
 		return false, err
 	}
 	r.result.Position, r.result.IsExact = current.newest.Position, isExactImport(current.newest)
@@ -204,7 +233,7 @@ func (r *importRun) listSurplusFiles(ctx context.Context) iter.Seq2[sourceFile, 
 				yield(sourceFile{}, err)
 				return
 			}
-			if (!hasFile || file.path != entry.Path) && !yield(sourceFile{path: entry.Path}, nil) {
+			if (!hasFile || file.path != entry.Path) && !r.sparsePaths[entry.Path] && !yield(sourceFile{path: entry.Path}, nil) {
 				return
 			}
 		}

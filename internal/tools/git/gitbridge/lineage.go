@@ -2,7 +2,10 @@ package gitbridge
 
 import (
 	"context"
-	"fmt"
+	"crypto/sha256"
+	"encoding/hex"
+	"math"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -17,23 +20,79 @@ const (
 	directoryMessagePrefix = "Import directory "
 )
 
-const lineageRemedy = "name the commit that the tree is based on with --parent, or use --root for a branch without a parent"
+// unboundedPosition is after every position.
+const unboundedPosition = math.MaxUint64
+
+var jobSuffixPattern = regexp.MustCompile(`-\d+$`)
+
+// importAttempt is a start record, and the position of the record that completes it, or unboundedPosition.
+type importAttempt struct {
+	protocol.ImportRecord
+	endPosition uint64
+}
+
+func (a importAttempt) isUnfinished() bool { return a.endPosition == unboundedPosition }
+
+func (a importAttempt) containsChange(position uint64) bool {
+	return a.Position < position && position <= a.endPosition
+}
+
+// isWriterOf reports whether the attempt saved published.
+func (a importAttempt) isWriterOf(published *client.PublishedChange) bool {
+	if !a.containsChange(published.Position) {
+		return false
+	}
+	if a.Writer == "" {
+		return parseLegacyMessage(published.Message) == a.Commit
+	}
+	return a.Writer == computeID(published.Agent, published.Message) ||
+		a.Writer == computeID(jobSuffixPattern.ReplaceAllString(published.Agent, ""), published.Message)
+}
+
+// computeID returns the form of parts that an import record holds.
+func computeID(parts ...string) string {
+	digest := sha256.Sum256([]byte(strings.Join(parts, "\x00")))
+	return hex.EncodeToString(digest[:8])
+}
+
+// parseLegacyMessage returns the commit that message names, or "". Only lineage.legacyEnd bounds where that is evidence.
+func parseLegacyMessage(message string) string {
+	if commit, hasPrefix := strings.CutPrefix(message, commitMessagePrefix); hasPrefix && gitrules.IsObjectID(commit) {
+		return commit
+	}
+	return ""
+}
 
 // lineage is the imports up to one position.
 type lineage struct {
-	// imports are the complete ones, oldest first, and newest is the last of them or zero.
+	// imports are the complete ones of commits, oldest first, and newest is the last of them or zero.
 	imports []protocol.ImportRecord
 	newest  protocol.ImportRecord
-	// unfinished is the import that began after newest, or zero.
-	unfinished protocol.ImportRecord
+	// attempts are the runs that began to save, oldest first.
+	attempts []importAttempt
+	// legacyEnd is the last position that an import may have saved without recording its writer.
+	legacyEnd uint64
 }
 
-func parseLineage(tags []client.Tag, position uint64) (parsed lineage) {
+func parseLineage(tags []client.Tag, position uint64) lineage {
+	parsed := lineage{legacyEnd: unboundedPosition}
+	// All commits share the key "": the import of one deletes or refuses what remains of another.
+	openAttempts := map[string][]int{}
 	for _, record := range protocol.ParseImportRecords(tags) {
-		if record.State != protocol.ImportStarted && record.Position <= position {
-			parsed = lineage{imports: append(parsed.imports, record), newest: record}
-		} else if record.Position < position {
-			parsed.unfinished = record
+		if record.Writer != "" {
+			parsed.legacyEnd = min(parsed.legacyEnd, record.Position)
+		}
+		if record.State == protocol.ImportStarted && record.Position < position {
+			openAttempts[record.Directory] = append(openAttempts[record.Directory], len(parsed.attempts))
+			parsed.attempts = append(parsed.attempts, importAttempt{record, unboundedPosition})
+		} else if record.State != protocol.ImportStarted && record.Position <= position {
+			for _, index := range openAttempts[record.Directory] {
+				parsed.attempts[index].endPosition = record.Position
+			}
+			delete(openAttempts, record.Directory)
+			if record.Commit != "" {
+				parsed.imports, parsed.newest = append(parsed.imports, record), record
+			}
 		}
 	}
 	return parsed
@@ -49,81 +108,68 @@ func (l lineage) findImport(matches func(protocol.ImportRecord) bool) protocol.I
 	return protocol.ImportRecord{}
 }
 
+// listUnfinished returns the attempts that no record completes, oldest first.
+func (l lineage) listUnfinished() []importAttempt {
+	return slices.DeleteFunc(slices.Clone(l.attempts), func(attempt importAttempt) bool { return !attempt.isUnfinished() })
+}
+
+// isPartial reports whether the tree at position may hold a part of an import.
+func (l lineage) isPartial(position uint64) bool {
+	return slices.ContainsFunc(l.attempts, func(attempt importAttempt) bool {
+		return attempt.Position < position && position < attempt.endPosition
+	})
+}
+
 func isExactImport(record protocol.ImportRecord) bool {
 	return record.Commit != "" && record.State == protocol.ImportExact
 }
 
-// recordImport adds a record of the source commit. The name has an ordinal only where it needs
-// one, and the first complete import of a commit always gets the name without it too.
-func (r *importRun) recordImport(ctx context.Context, state protocol.ImportState, position uint64) error {
+// addRecord gives the name an ordinal only where it needs one. The first complete import of a commit gets the name without it too.
+func (r *importRun) addRecord(ctx context.Context, record protocol.ImportRecord) error {
 	tags, err := r.store.ListTags(ctx)
 	if err != nil {
 		return err
 	}
-	records := protocol.ParseImportRecords(tags)
-	var last protocol.ImportRecord
-	if len(records) > 0 {
-		last = records[len(records)-1]
-	}
-	record := protocol.ImportRecord{Commit: r.result.Commit, Position: position, State: state}
-	if last.Ordinal = 0; last == record {
-		return nil
-	}
-	plainName := record.FormatTagName()
+	records, plainName := protocol.ParseImportRecords(tags), record.FormatTagName()
 	isNameUsed := slices.ContainsFunc(tags, func(tag client.Tag) bool { return tag.Name == plainName })
-	if isNameUsed || len(records) > 0 && last.Position >= position {
+	if isNameUsed || len(records) > 0 && records[len(records)-1].Position >= record.Position {
 		record.Ordinal = len(records) + 1
-		if err := r.sequencers.PutImportTag(ctx, record.FormatTagName(), position); err != nil || isNameUsed {
+		err := r.sequencers.PutImportTag(ctx, record.FormatTagName(), record.Position)
+		if err != nil || isNameUsed || record.Commit == "" || record.State == protocol.ImportStarted {
 			return err
 		}
 	}
-	return r.sequencers.PutImportTag(ctx, plainName, position)
+	return r.sequencers.PutImportTag(ctx, plainName, record.Position)
 }
 
-// loadLineage returns the imports that the exported tree derives from. options.Parent replaces the recorded ones.
-func (r *exportRun) loadLineage(ctx context.Context) (lineage, error) {
-	if r.options.Parent == "" {
-		return parseLineage(r.tags, r.options.Position), nil
+// recordCompletion completes this import, and the interrupted imports of supersededDirectories.
+func (r *importRun) recordCompletion(ctx context.Context, supersededDirectories []string) error {
+	if r.directoryID != "" && r.result.Position > r.existing.Position() {
+		supersededDirectories = append(supersededDirectories, r.directoryID)
 	}
-	commit, err := r.resolveCommit(ctx, r.options.Parent)
-	if err == nil && commit == "" {
-		err = fmt.Errorf("--parent %q names no commit in %s", r.options.Parent, r.options.Repository)
-	}
-	record := protocol.ImportRecord{Commit: commit, State: protocol.ImportMixed}
-	return lineage{imports: []protocol.ImportRecord{record}, newest: record}, err
-}
-
-// checkLineage fails if the exported tree has files of a later commit than the newest
-// recorded one, because the export would carry them as its own changes.
-func (r *exportRun) checkLineage(ctx context.Context) error {
-	const format = "position %d has changes from the import of commit %s, which is not recorded as complete there; " +
-		"run that import again and export a later position, or " + lineageRemedy
-	if r.options.Parent != "" {
-		return nil
-	}
-	if r.lineage.unfinished.Commit != "" {
-		return fmt.Errorf(format, r.options.Position, r.lineage.unfinished.Commit)
-	}
-	// Earlier releases recorded no start, and let writers delete a record. Without any record the whole
-	// history is searched. Otherwise only the default agents' changes are, so that the cost stays small.
-	agentNames := []string{""}
-	if r.lineage.newest.Commit != "" {
-		agentNames = append(listAgentNames(DefaultImportAgent, DefaultJobCount), DefaultImportAgent)
-	}
-	filter := client.HistoryFilter{From: r.lineage.newest.Position + 1, To: r.options.Position}
-	if filter.From > filter.To {
-		return nil
-	}
-	for _, filter.Agent = range agentNames {
-		for published, err := range r.store.ListHistory(ctx, filter) {
-			if err != nil {
-				return err
-			}
-			commit, isImport := strings.CutPrefix(published.Message, commitMessagePrefix)
-			if isImport && gitrules.IsObjectID(commit) && published.Status == client.StatusApplied {
-				return fmt.Errorf(format, r.options.Position, commit)
-			}
+	slices.Sort(supersededDirectories)
+	for _, directory := range slices.Compact(supersededDirectories) {
+		if err := r.addRecord(ctx, protocol.ImportRecord{Directory: directory, Position: r.result.Position}); err != nil {
+			return err
 		}
 	}
-	return nil
+	record := protocol.ImportRecord{Commit: r.result.Commit, Position: r.result.Position, State: protocol.ImportMixed}
+	if r.result.IsExact {
+		record.State = protocol.ImportExact
+	}
+	newest := r.lineage.newest
+	if newest.Ordinal = 0; record.Commit == "" || record == newest && !r.lineage.hasUnfinishedCommit() {
+		return nil
+	}
+	if r.lineage.legacyEnd == unboundedPosition {
+		// Even an import that saved nothing ends the positions whose messages are evidence.
+		if err := r.recordStart(); err != nil {
+			return err
+		}
+	}
+	return r.addRecord(ctx, record)
+}
+
+func (l lineage) hasUnfinishedCommit() bool {
+	return slices.ContainsFunc(l.listUnfinished(), func(attempt importAttempt) bool { return attempt.Commit != "" })
 }

@@ -62,7 +62,10 @@ func (r *exportRun) listOmissions(
 			r.addWarning("omitted the version of position %d: %s", entry.Version, reason)
 		}
 	}
-	skipEntry := func(entry client.Entry, err error) { omitEntry(entry, apierror.From(err).Message) }
+	skipEntry := func(entry client.Entry, err error) {
+		r.undecodable = append(r.undecodable, entry)
+		omitEntry(entry, apierror.From(err).Message)
+	}
 	for file, err := range r.store.ReadDecodableEntries(ctx, slices.Values(entries), skipEntry) {
 		if err != nil {
 			return nil, err
@@ -74,6 +77,25 @@ func (r *exportRun) listOmissions(
 		}
 	}
 	return omissions, nil
+}
+
+// checkUndecodableFiles fails if commit has no version at all of a file whose exported version does not decode.
+func (r *exportRun) checkUndecodableFiles(ctx context.Context, commit string) error {
+	if len(r.undecodable) == 0 {
+		return nil
+	}
+	committed, err := commitSource{r.repository, commit}.findFiles(ctx, r.undecodable)
+	if err != nil {
+		return err
+	}
+	stored, err := r.store.NewSnapshot(r.options.Position).StatFiles(ctx, listPaths(r.undecodable))
+	for index, entry := range stored {
+		if entry.Version == r.undecodable[index].Version && committed[entry.Path].mode == 0 {
+			return fmt.Errorf("the branch was not moved, because it would lack %q, whose version of position %d does not decode; "+
+				"run `cutlog revert %[2]d` or save the file again, and export a later position", entry.Path, entry.Version)
+		}
+	}
+	return err
 }
 
 // replacesUndecodableVersion finds a repair that keeps the declared hash, and so changes git's tree but not the tree digest.

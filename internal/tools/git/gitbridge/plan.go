@@ -2,222 +2,226 @@ package gitbridge
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"iter"
+	"path"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/civet-labs/cutlog/client"
-	"github.com/civet-labs/cutlog/internal/model/change"
 )
 
 // importPlan compares the source with a store that already has a history. It finds
-// every refusal before anything is saved, and the files that upstream has deleted.
+// every refusal before anything is saved, and the paths to write and to delete.
 type importPlan struct {
 	*importRun
-	// preservedPosition is the newest position whose tree git has, so that overwriting that tree loses nothing.
-	preservedPosition uint64
-	// mergedPosition is the newest position whose export the source commit contains, or 0.
-	mergedPosition uint64
-	// importedPosition is where the previous import was complete, if that is after preservedPosition.
-	importedPosition uint64
-	// isDescendant means that the source descends from the previous import. upstreamDeletions is known only then.
-	isDescendant      bool
+	unfinished []importAttempt
+	// exactPosition is the newest position whose whole tree is an imported commit's, or 0.
+	exactPosition uint64
+	// copies are the commits that may hold files of later positions, newest first.
+	copies []treeCopy
+	// hasPreviousCommit means that the repository has the last imported commit, and isDescendant that the source descends from it.
+	hasPreviousCommit, isDescendant bool
+	// upstreamDeletions are the paths that git shows to be deleted since an imported commit.
 	upstreamDeletions map[string]bool
 	// sharesPath is set if the source has a path that the store had after the previous import.
 	sharesPath atomic.Bool
-	// messages maps a position to its change's message.
-	messages sync.Map
-	refusals refusalList
-	// deletions is guarded by the run's mutex.
-	deletions []sourceFile
+	// origins maps a position to its changeOrigin, and knownDeletions a path to a position that deleted it.
+	origins, knownDeletions sync.Map
+	knowsAllDeletions       bool
+	refusals                refusalList
+
+	// The run's mutex guards the remaining fields.
+	deletions                        []sourceFile
+	writtenPaths, writtenDirectories map[string]bool
+	// keptPaths differ from the source because of edits that stay.
+	keptPaths map[string]bool
+	canceled  map[string]canceledEdits
+	// isSuperseded says, for an interrupted import of a directory, whether the source has every file that remains of it.
+	isSuperseded map[string]bool
 }
 
-// planDeletions returns the stored files to delete, or an error if the import would lose work that git does not have.
-func (r *importRun) planDeletions(ctx context.Context) (iter.Seq2[sourceFile, error], error) {
-	plan := &importPlan{importRun: r}
-	if r.existing.Position() > 0 && !r.options.Force {
-		if err := plan.compareTrees(ctx); err != nil {
-			return nil, err
-		}
+// buildPlan returns nil if the import may change any path, or an error if it would lose work that git does not have.
+func (r *importRun) buildPlan(ctx context.Context) (*importPlan, error) {
+	if r.existing.Position() == 0 || r.options.Force {
+		return nil, nil
 	}
-	if r.options.Replace {
-		return r.listSurplusFiles(ctx), plan.refusals.buildError(
-			"it would discard work on %d files that is in no export in the source; export and merge it first, or add --force")
+	plan := &importPlan{
+		importRun: r, unfinished: r.lineage.listUnfinished(), exactPosition: r.lineage.findImport(isExactImport).Position,
+		upstreamDeletions: map[string]bool{}, writtenPaths: map[string]bool{}, writtenDirectories: map[string]bool{},
+		keptPaths: map[string]bool{}, canceled: map[string]canceledEdits{}, isSuperseded: map[string]bool{},
 	}
-	deletions := func(yield func(sourceFile, error) bool) {
-		for _, file := range plan.deletions {
+	if err := plan.compareTrees(ctx); err != nil {
+		return nil, err
+	}
+	if len(plan.keptPaths) > 0 {
+		r.result.Warnings = append(r.result.Warnings,
+			fmt.Sprintf("%d files keep the edits that agents saved after the interrupted import began", len(plan.keptPaths)))
+	}
+	return plan, plan.describeRefusals(ctx)
+}
+
+func (r *importRun) listDeletions(ctx context.Context) iter.Seq2[sourceFile, error] {
+	if r.plan == nil {
+		return r.listSurplusFiles(ctx)
+	}
+	return func(yield func(sourceFile, error) bool) {
+		for _, file := range r.plan.deletions {
 			if !yield(file, nil) {
 				return
 			}
 		}
 	}
-	return deletions, plan.refusals.buildError("the store differs in %d files; --replace makes the store's tree equal to the source")
+}
+
+// listSupersededDirectories returns the interrupted imports of directories of which this import leaves no part.
+func (r *importRun) listSupersededDirectories() (directories []string) {
+	for _, attempt := range r.lineage.listUnfinished() {
+		isSuperseded := r.options.Replace || attempt.Directory == r.directoryID || r.plan != nil && r.plan.isSuperseded[attempt.Directory]
+		if attempt.Directory != "" && isSuperseded {
+			directories = append(directories, attempt.Directory)
+		}
+	}
+	return directories
 }
 
 func (p *importPlan) compareTrees(ctx context.Context) error {
-	p.preservedPosition = p.lineage.findImport(isExactImport).Position
-	if source, isCommit := p.source.(commitSource); isCommit {
+	if err := p.loadDeletions(ctx); err != nil {
+		return err
+	}
+	source, isCommit := p.source.(commitSource)
+	if isCommit {
 		if err := p.inspectRepository(ctx, source); err != nil {
 			return err
-		}
-	}
-	p.importedPosition = max(p.preservedPosition, p.lineage.newest.Position)
-	for _, tag := range p.tags {
-		if tag.Name == p.options.Tag || tag.Name == DefaultImportTag {
-			p.importedPosition = max(p.importedPosition, min(tag.Position, p.existing.Position()))
 		}
 	}
 	if err := p.runJobs(ctx, p.source.listFiles(ctx), p.checkSourceFiles); err != nil {
 		return err
 	}
-	if p.result.Commit == "" && !p.options.Replace {
-		return nil
+	if err := p.runJobs(ctx, p.listSurplusFiles(ctx), p.checkSurplusFiles); err != nil || !isCommit {
+		return err
 	}
-	return p.runJobs(ctx, p.listSurplusFiles(ctx), p.checkSurplusFiles)
+	return p.checkCanceledEdits(ctx, source)
 }
 
-func (p *importPlan) inspectRepository(ctx context.Context, source commitSource) (err error) {
-	if p.options.Replace {
-		exportedPosition, err := p.findExportedPosition(ctx, source.repository, source.commit, "--all")
-		p.preservedPosition = max(p.preservedPosition, exportedPosition)
+func (p *importPlan) inspectRepository(ctx context.Context, source commitSource) error {
+	previous, err := source.resolveCommit(ctx, p.lineage.newest.Commit)
+	if p.hasPreviousCommit = previous != ""; err != nil {
 		return err
 	}
-	// Without Replace the store also keeps the exports that are not merged yet.
-	if p.mergedPosition, err = p.findExportedPosition(ctx, source.repository, source.commit); err != nil {
+	if p.copies, err = p.listTreeCopies(ctx, source); err != nil || p.options.Replace {
 		return err
 	}
-	p.preservedPosition = max(p.preservedPosition, p.mergedPosition)
-	previous := p.lineage.newest.Commit
-	mergeBase, err := source.findMergeBase(ctx, source.commit, previous)
-	if p.isDescendant = previous != "" && mergeBase == previous; err != nil || !p.isDescendant {
-		return err
+	importedCommits := []string{previous}
+	for _, attempt := range p.unfinished {
+		importedCommits = append(importedCommits, attempt.Commit)
 	}
-	p.upstreamDeletions = map[string]bool{}
-	for path, err := range source.streamFields(ctx, "log", "--format=", "--no-show-signature", "-m", "-z", "--name-only", "--no-renames",
-		"--ignore-submodules=none", "--diff-filter=D", previous+".."+source.commit, "--") {
-		if err != nil {
+	for _, commit := range slices.Compact(importedCommits) {
+		if mergeBase, err := source.findMergeBase(ctx, source.commit, commit); err != nil {
 			return err
+		} else if commit == "" || mergeBase != commit {
+			continue
 		}
-		p.upstreamDeletions[path] = true
+		p.isDescendant = p.isDescendant || commit == previous
+		for file, err := range source.listCommittedFiles(ctx, []string{source.commit, "^" + commit}, "-m", "--diff-filter=D") {
+			if err != nil {
+				return err
+			}
+			p.upstreamDeletions[file.path] = true
+		}
 	}
 	return nil
 }
 
-// storedFile is a path's entry before the import, at preservedPosition and at importedPosition.
-type storedFile struct {
-	current, preserved, imported client.Entry
+func (p *importPlan) checkSourceFiles(ctx context.Context, _ *client.Agent, reader contentReader, batch fileBatch) error {
+	stored, err := statFiles(ctx, p.existing, batch.files)
+	if err != nil {
+		return err
+	}
+	targets, err := hashFiles(reader, batch.files)
+	if err != nil {
+		return err
+	}
+	if !p.sharesPath.Load() {
+		imported, err := statFiles(ctx, p.store.NewSnapshot(p.lineage.newest.Position), batch.files)
+		if err != nil {
+			return err
+		}
+		p.sharesPath.CompareAndSwap(false, slices.ContainsFunc(imported, func(entry client.Entry) bool { return entry.Version != 0 }))
+	}
+	if err := p.updateSuperseded(ctx, stored, true); err != nil {
+		return err
+	}
+	stored = slices.DeleteFunc(stored, func(current client.Entry) bool { return isSameFile(current, targets[current.Path]) })
+	writes, err := p.planOverwrites(ctx, stored, targets)
+	if err != nil {
+		return err
+	}
+	return p.checkOverwrites(ctx, reader, writes)
 }
 
-func (p *importPlan) statStoredFiles(ctx context.Context, files []sourceFile) ([]storedFile, error) {
-	entries := map[uint64][]client.Entry{}
-	for _, position := range slices.Compact([]uint64{p.preservedPosition, p.importedPosition, p.existing.Position()}) {
-		var err error
-		if entries[position], err = statFiles(ctx, p.store.NewSnapshot(position), files); err != nil {
+// planOverwrites plans to give each of stored its state in targets, unless an agent's edit stays.
+func (p *importPlan) planOverwrites(ctx context.Context, stored []client.Entry, targets map[string]client.Entry) ([]overwrite, error) {
+	var writes []overwrite
+	for _, current := range stored {
+		lastEdit, err := p.findLastEdit(ctx, current)
+		if err != nil {
 			return nil, err
 		}
-	}
-	stored := make([]storedFile, len(files))
-	for index, current := range entries[p.existing.Position()] {
-		stored[index] = storedFile{current, entries[p.preservedPosition][index], entries[p.importedPosition][index]}
-	}
-	return stored, nil
-}
-
-func (p *importPlan) checkSourceFiles(ctx context.Context, _ *client.Agent, reader contentReader, batch fileBatch) error {
-	storedFiles, err := p.statStoredFiles(ctx, batch.files)
-	if err != nil {
-		return err
-	}
-	isEqual := make([]bool, len(batch.files))
-	err = reader.readContents(batch.files, func(index int, content []byte) {
-		current := storedFiles[index].current
-		isEqual[index] = current.Mode == batch.files[index].mode && current.SHA256 == sha256.Sum256(content)
-	})
-	for index, stored := range storedFiles {
-		if stored.imported.Version != 0 {
-			p.sharesPath.Store(true)
-		}
-		switch {
-		case err != nil, isEqual[index]:
-		case stored.current.Version != 0 && !p.options.Replace:
-			p.refusals.add(stored.current.Path, fmt.Errorf("differs from the file stored at position %d", stored.current.Version))
-		default:
-			err = p.checkOverwrite(ctx, stored)
-		}
-	}
-	return err
-}
-
-func (p *importPlan) checkSurplusFiles(ctx context.Context, _ *client.Agent, _ contentReader, batch fileBatch) error {
-	storedFiles, err := p.statStoredFiles(ctx, batch.files)
-	for _, stored := range storedFiles {
-		switch path, version := stored.current.Path, stored.current.Version; {
-		case err != nil:
-		case p.options.Replace:
-			err = p.checkOverwrite(ctx, stored)
-		case p.upstreamDeletions[path] || version <= p.mergedPosition:
-			err = p.checkOverwrite(ctx, stored)
-			p.mutex.Lock()
-			p.deletions = append(p.deletions, sourceFile{path: path})
-			p.mutex.Unlock()
-		case p.sharesPath.Load() && (!p.isDescendant || version > p.lineage.newest.Position):
-			// The source is another version of the same project, and git cannot say whether it deleted the file.
-			var message string
-			if message, err = p.getMessage(ctx, version); strings.HasPrefix(message, commitMessagePrefix) {
-				p.refusals.add(path, fmt.Errorf("imported from another commit at position %d, and absent from the source", version))
-			}
-		}
-	}
-	return err
-}
-
-// checkOverwrite adds a refusal if an agent has changed the file since preservedPosition.
-func (p *importPlan) checkOverwrite(ctx context.Context, stored storedFile) (err error) {
-	position, action := stored.current.Version, "saved"
-	if position == 0 && (stored.preserved.Version != 0 || stored.imported.Version != 0) {
-		action = "deleted"
-		position, err = p.findDeletion(ctx, stored.current.Path)
-	} else if stored.current.Mode == stored.preserved.Mode && stored.current.SHA256 == stored.preserved.SHA256 {
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	message, err := p.getMessage(ctx, position)
-	if !strings.HasPrefix(message, commitMessagePrefix) && !strings.HasPrefix(message, directoryMessagePrefix) {
-		p.refusals.add(stored.current.Path, fmt.Errorf("%s at position %d", action, position))
-	}
-	return err
-}
-
-// findDeletion returns the position of the change that deleted path, which is absent.
-func (p *importPlan) findDeletion(ctx context.Context, path string) (uint64, error) {
-	for published, err := range p.store.ListHistory(ctx, client.HistoryFilter{To: p.existing.Position(), Path: path, NewestFirst: true}) {
+		write := overwrite{current, targets[current.Path], lastEdit}
+		isKept, err := p.isEditOfSource(ctx, write)
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
-		for _, operation := range published.Operations {
-			if published.Status == client.StatusApplied && operation.Kind == change.Delete && operation.Path == path {
-				return published.Position, nil
-			}
+		p.mutex.Lock()
+		switch {
+		case isKept && (write.target.Mode != 0 || !hasCollision(current.Path, p.writtenPaths, p.writtenDirectories)):
+			p.keptPaths[current.Path] = true
+		case write.target.Mode == 0:
+			p.deletions, writes = append(p.deletions, sourceFile{path: current.Path}), append(writes, write)
+		case current.Version != 0 && !p.options.Replace:
+			p.refusals.add(current.Path, fmt.Errorf("differs from the file stored at position %d", current.Version))
+		default:
+			p.writtenPaths[current.Path], writes = true, append(writes, write)
+			addAncestors(p.writtenDirectories, current.Path)
 		}
+		p.mutex.Unlock()
 	}
-	return 0, fmt.Errorf("the history has no change that deleted %q", path)
+	return writes, nil
 }
 
-func (p *importPlan) getMessage(ctx context.Context, position uint64) (string, error) {
-	cached, _ := p.messages.Load(position)
-	if message, isCached := cached.(string); isCached {
-		return message, nil
+func addAncestors(directories map[string]bool, filePath string) {
+	for directory := path.Dir(filePath); directory != "." && !directories[directory]; directory = path.Dir(directory) {
+		directories[directory] = true
 	}
-	published, err := p.store.GetChange(ctx, position)
-	if err != nil {
-		return "", err
+}
+
+// hasCollision reports whether filePath is one of directories, or is below one of files.
+func hasCollision(filePath string, files, directories map[string]bool) bool {
+	for index := range len(filePath) {
+		if filePath[index] == '/' && files[filePath[:index]] {
+			return true
+		}
 	}
-	p.messages.Store(position, published.Message)
-	return published.Message, nil
+	return directories[filePath]
+}
+
+// updateSuperseded runs for the source's paths before it runs for the others.
+func (p *importPlan) updateSuperseded(ctx context.Context, stored []client.Entry, isInSource bool) error {
+	for _, current := range stored {
+		if len(p.unfinished) == 0 || current.Version <= p.unfinished[0].Position {
+			continue
+		}
+		origin, err := p.findOrigin(ctx, current.Version)
+		if err != nil {
+			return err
+		}
+		if origin.isUnfinished {
+			p.mutex.Lock()
+			p.isSuperseded[origin.directory] = isInSource
+			p.mutex.Unlock()
+		}
+	}
+	return nil
 }

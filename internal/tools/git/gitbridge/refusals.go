@@ -1,16 +1,26 @@
 package gitbridge
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
 
+	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 )
 
 // maxReportedPaths bounds the paths that one error or warning names.
 const maxReportedPaths = 20
+
+var (
+	errUnknownDeletion = errors.New("imported from another commit or stored with one, and absent from the source, " +
+		"whose history lacks that commit (in a shallow clone, run `git fetch --unshallow`)")
+	shellWordPattern = regexp.MustCompile(`^[\w./-]+$`)
+)
 
 // refusalList collects the files that keep an import from starting. It is safe for concurrent use.
 type refusalList struct {
@@ -34,4 +44,57 @@ func (l *refusalList) buildError(causeFormat string) error {
 	}
 	slices.Sort(l.lines)
 	return fmt.Errorf("nothing was imported, because "+causeFormat+":%s", l.count, strings.Join(l.lines, ""))
+}
+
+func (p *importPlan) describeRefusals(ctx context.Context) error {
+	cause := "the store differs in %d files; --replace makes the store's tree equal to the source"
+	if p.options.Replace {
+		cause = "it would discard work on %d files that is in no export in the source; export and merge it first, or add --force"
+	}
+	if refusal := p.refusals.buildError(cause); refusal != nil {
+		tree, err := loadExportedTree(ctx, p.store, p.unfinished, p.existing.Position())
+		if err != nil {
+			return errors.Join(refusal, err)
+		}
+		var exportFlags string
+		if tree.unfinished != nil && !tree.hasOtherChanges {
+			exportFlags = fmt.Sprintf(" --at %d", tree.unfinished.Position)
+		}
+		return p.appendRemedy(ctx, refusal, exportFlags)
+	}
+	return nil
+}
+
+func (r *importRun) describeLoss(ctx context.Context, receipt client.Receipt) error {
+	if len(receipt.Conflicts) == 0 {
+		return fmt.Errorf("the change at position %d has status %s", receipt.Position, receipt.Status)
+	}
+	conflict := receipt.Conflicts[0]
+	return r.appendRemedy(ctx, fmt.Errorf("the import is incomplete, because %q conflicts (%s) with the change of agent %s at position %d",
+		conflict.Path, conflict.Reason, conflict.Agent, conflict.Position), "")
+}
+
+// appendRemedy names the commands after which the import succeeds.
+func (r *importRun) appendRemedy(ctx context.Context, refusal error, exportFlags string) error {
+	source, isCommit := r.source.(commitSource)
+	if !isCommit {
+		return fmt.Errorf("%w\ncopy the work that must stay into the directory, and repeat the import with --replace --force", refusal)
+	}
+	branches, branchesErr := source.listBranches(ctx)
+	previous, err := source.resolveCommit(ctx, r.lineage.newest.Commit)
+	if branchesErr != nil || err != nil {
+		return errors.Join(refusal, branchesErr, err)
+	}
+	if previous != r.lineage.newest.Commit {
+		exportFlags += " --root"
+	}
+	return fmt.Errorf("%w\nto keep the store's work on a branch, run `cutlog export %s --branch %s%s`, and repeat the import with --replace",
+		refusal, quoteShellWord(source.directory), selectUnusedBranch(branches, r.existing.Position()), exportFlags)
+}
+
+func quoteShellWord(word string) string {
+	if shellWordPattern.MatchString(word) {
+		return word
+	}
+	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
 }

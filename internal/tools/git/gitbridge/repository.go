@@ -20,9 +20,11 @@ import (
 
 const pipeBufferBytes = 256 << 10
 
-// locationVariables would make git use another repository than the one that the user named.
+// locationVariables would make git use another repository than the one that the user named, or other paths in it.
 var locationVariables = []string{
 	"GIT_DIR", "GIT_WORK_TREE", "GIT_COMMON_DIR", "GIT_INDEX_FILE", "GIT_OBJECT_DIRECTORY", "GIT_NAMESPACE", "GIT_CEILING_DIRECTORIES",
+	"GIT_GRAFT_FILE", "GIT_SHALLOW_FILE", "GIT_QUARANTINE_PATH",
+	"GIT_LITERAL_PATHSPECS", "GIT_GLOB_PATHSPECS", "GIT_NOGLOB_PATHSPECS", "GIT_ICASE_PATHSPECS",
 }
 
 // globalOptions keep path bytes as they are, start no monitor program, and
@@ -33,7 +35,7 @@ var globalOptions = []string{
 }
 
 // repository runs git in one repository. User text reaches git only as the working
-// directory, on standard input, or behind a fixed prefix, so it is never an option.
+// directory, on standard input, or behind "--" or a fixed prefix, so it is never an option.
 type repository struct {
 	directory string
 }
@@ -82,7 +84,7 @@ func (r *repository) startGit(ctx context.Context, arguments ...string) (*proces
 	command.Env = append(slices.DeleteFunc(os.Environ(), func(variable string) bool {
 		name, _, _ := strings.Cut(variable, "=")
 		return slices.Contains(locationVariables, name)
-	}), "GIT_CEILING_DIRECTORIES="+filepath.Dir(r.directory), "LC_ALL=C")
+	}), "GIT_CEILING_DIRECTORIES="+filepath.Dir(r.directory), "GIT_LITERAL_PATHSPECS=1", "LC_ALL=C")
 	started := &process{name: "git " + arguments[0], command: command, cancel: cancel}
 	command.Stderr = &started.stderr
 	stdin, stdinErr := command.StdinPipe()
@@ -124,8 +126,8 @@ func (r *repository) runGit(ctx context.Context, arguments ...string) (string, e
 	return started.waitForExit()
 }
 
-// streamFields runs git and yields the NUL-terminated fields of its output.
-func (r *repository) streamFields(ctx context.Context, arguments ...string) iter.Seq2[string, error] {
+// streamFields runs git with input, and yields the NUL-terminated fields of its output.
+func (r *repository) streamFields(ctx context.Context, input string, arguments ...string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		started, err := r.startGit(ctx, arguments...)
 		if err != nil {
@@ -133,6 +135,10 @@ func (r *repository) streamFields(ctx context.Context, arguments ...string) iter
 			return
 		}
 		defer started.Close()
+		go func() {
+			_, _ = io.WriteString(started.stdin, input) // waitForExit reports a dead process
+			started.stdin.Close()
+		}()
 		for field, err := started.stdout.ReadString(0); err == nil; field, err = started.stdout.ReadString(0) {
 			if !yield(field[:len(field)-1], nil) {
 				return
@@ -171,11 +177,16 @@ func (r *repository) findMergeBase(ctx context.Context, commit, otherCommit stri
 	if resolved, err := r.resolveCommit(ctx, otherCommit); err != nil || resolved == "" {
 		return "", err
 	}
-	mergeBase, err := r.runGit(ctx, "merge-base", commit, otherCommit)
+	return r.queryGit(ctx, "merge-base", commit, otherCommit)
+}
+
+// queryGit is runGit for a command whose exit code 1 means that there is no result.
+func (r *repository) queryGit(ctx context.Context, arguments ...string) (string, error) {
+	output, err := r.runGit(ctx, arguments...)
 	if exitError := new(exec.ExitError); errors.As(err, &exitError) && exitError.ExitCode() == 1 {
 		return "", nil
 	}
-	return mergeBase, err
+	return output, err
 }
 
 // objectReader reads objects from one `git cat-file` process. It is not safe for concurrent use.

@@ -2,14 +2,19 @@ package gitbridge
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"iter"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 )
+
+// maxPathArguments paths of the greatest length fit one command line.
+const maxPathArguments = 128
 
 // sourceFile is a file to import.
 type sourceFile struct {
@@ -40,8 +45,14 @@ type commitSource struct {
 }
 
 func (s commitSource) listFiles(ctx context.Context) iter.Seq2[sourceFile, error] {
+	return s.listFilesAt(ctx, nil)
+}
+
+// listFilesAt yields the files at or below paths, or all if there are none.
+func (s commitSource) listFilesAt(ctx context.Context, paths []string) iter.Seq2[sourceFile, error] {
 	return func(yield func(sourceFile, error) bool) {
-		for line, err := range s.streamFields(ctx, "ls-tree", "-r", "-z", "--long", "--full-tree", s.commit) {
+		arguments := append([]string{"ls-tree", "-r", "-z", "--long", "--full-tree", s.commit, "--"}, paths...)
+		for line, err := range s.streamFields(ctx, "", arguments...) {
 			var file sourceFile
 			if err == nil {
 				file, err = parseTreeLine(line)
@@ -51,6 +62,38 @@ func (s commitSource) listFiles(ctx context.Context) iter.Seq2[sourceFile, error
 			}
 		}
 	}
+}
+
+func listPaths(entries []client.Entry) (paths []string) {
+	for _, entry := range entries {
+		paths = append(paths, entry.Path)
+	}
+	return paths
+}
+
+// findFiles returns the commit's files at the paths of entries.
+func (s commitSource) findFiles(ctx context.Context, entries []client.Entry) (map[string]sourceFile, error) {
+	files := map[string]sourceFile{}
+	for paths := range slices.Chunk(listPaths(entries), maxPathArguments) {
+		for file, err := range s.listFilesAt(ctx, paths) {
+			if err != nil {
+				return nil, err
+			}
+			if slices.Contains(paths, file.path) {
+				files[file.path] = file
+			}
+		}
+	}
+	return files, nil
+}
+
+// hashFiles maps the path of each file to an entry with its mode and hash. It leaves out those with mode 0.
+func hashFiles(reader contentReader, files []sourceFile) (map[string]client.Entry, error) {
+	entries := map[string]client.Entry{}
+	files = slices.DeleteFunc(slices.Clone(files), func(file sourceFile) bool { return file.mode == 0 })
+	return entries, reader.readContents(files, func(index int, content []byte) {
+		entries[files[index].path] = client.Entry{Path: files[index].path, Mode: files[index].mode, SHA256: sha256.Sum256(content)}
+	})
 }
 
 // parseTreeLine parses "MODE TYPE OBJECT SIZE\tPATH".

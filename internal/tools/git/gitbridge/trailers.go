@@ -1,12 +1,8 @@
 package gitbridge
 
 import (
-	"cmp"
-	"context"
 	"regexp"
-	"slices"
 	"strconv"
-	"strings"
 )
 
 const (
@@ -42,36 +38,4 @@ func parseExportedCommit(content []byte) *exportedCommit {
 		return nil
 	}
 	return newExportedCommit(match[1], match[2], match[3])
-}
-
-// findExportedPosition returns the highest position of this history that was exported to one of revisions, or 0.
-func (r *importRun) findExportedPosition(ctx context.Context, source *repository, revisions ...string) (uint64, error) {
-	commits, err := source.runGit(ctx, slices.Concat([]string{"rev-list", "--grep=Cutlog-Position: "}, revisions, []string{"--"})...)
-	if err != nil {
-		return 0, err
-	}
-	reader, err := source.openObjectReader(ctx)
-	if err != nil {
-		return 0, err
-	}
-	defer reader.Close()
-	var exports []*exportedCommit
-	err = reader.readObjects(strings.Fields(commits), func(_ int, content []byte) {
-		for _, match := range copiedTrailersPattern.FindAllSubmatch(content, -1) {
-			if exported := newExportedCommit(nil, match[1], match[2]); exported.position <= r.existing.Position() {
-				exports = append(exports, exported)
-			}
-		}
-	})
-	if err != nil {
-		return 0, err
-	}
-	slices.SortFunc(exports, func(left, right *exportedCommit) int { return cmp.Compare(right.position, left.position) })
-	for _, exported := range exports {
-		head, err := r.store.NewSnapshot(exported.position).GetHead(ctx)
-		if err != nil || head.HistoryHash.String() == exported.historyHash {
-			return exported.position, err
-		}
-	}
-	return 0, nil
 }

@@ -35,9 +35,14 @@ type importRun struct {
 	agents     []*client.Agent
 	// existing is the store before this run. It includes every change of an interrupted run.
 	existing client.Snapshot
-	tags     []client.Tag
 	lineage  lineage
-	pacer    *pacer
+	// sourceID identifies the source's path on this host. directoryID is sourceID, or "" if the source is a commit.
+	sourceID, directoryID string
+	// sparsePaths are absent from a directory without being deleted.
+	sparsePaths map[string]bool
+	// plan is nil if the import may change any path.
+	plan  *importPlan
+	pacer *pacer
 	// recordStart runs before each save, and takes effect once.
 	recordStart func() error
 
@@ -60,41 +65,39 @@ func (r *importRun) saveTree(ctx context.Context) error {
 	if err := r.openAgents(ctx); err != nil {
 		return err
 	}
+	// The records are read before the head, so that none is after it.
+	tags, err := r.store.ListTags(ctx)
+	if err != nil {
+		return err
+	}
 	head, err := r.store.GetHead(ctx)
 	if err != nil {
 		return err
 	}
 	r.existing, r.result.Position = r.store.NewSnapshot(head.Position), head.Position
 	r.pacer = &pacer{jobCount: len(r.agents), startPosition: head.Position}
-	if r.tags, err = r.store.ListTags(ctx); err != nil {
-		return err
-	}
-	r.lineage = parseLineage(r.tags, head.Position)
+	r.lineage = parseLineage(tags, unboundedPosition)
 	r.recordStart = sync.OnceValue(func() error {
-		// Before the first record, an export finds an unfinished import in the history.
-		if r.result.Commit == "" || r.lineage.newest.Commit == "" {
-			return nil
-		}
-		return r.recordImport(ctx, protocol.ImportStarted, head.Position)
+		return r.addRecord(ctx, protocol.ImportRecord{
+			Commit: r.result.Commit, Directory: r.directoryID, Position: head.Position,
+			State: protocol.ImportStarted, Writer: computeID(r.options.Agent, r.formatMessage()),
+		})
 	})
-	deletions, err := r.planDeletions(ctx)
-	if err != nil {
+	if r.plan, err = r.buildPlan(ctx); err != nil {
 		return err
 	}
-	if err := r.runJobs(ctx, deletions, r.deleteBatch); err != nil {
+	if err := r.runJobs(ctx, r.listDeletions(ctx), r.deleteBatch); err != nil {
 		return err
 	}
 	if err := r.runJobs(ctx, r.source.listFiles(ctx), r.putBatch); err != nil {
 		return err
 	}
 	complete, err := r.store.NewSnapshot(r.result.Position).GetHead(ctx)
-	if r.result.IsExact = complete.TreeDigest == r.sourceDigest; err != nil || r.result.Commit == "" {
+	if err != nil {
 		return err
 	}
-	if r.result.IsExact {
-		return r.recordImport(ctx, protocol.ImportExact, r.result.Position)
-	}
-	return r.recordImport(ctx, protocol.ImportMixed, r.result.Position)
+	r.result.IsExact = complete.TreeDigest == r.sourceDigest
+	return r.recordCompletion(ctx, r.listSupersededDirectories())
 }
 
 func listAgentNames(agent string, jobCount int) (names []string) {
@@ -156,6 +159,7 @@ func (r *importRun) runJobs(ctx context.Context, files iter.Seq2[sourceFile, err
 					return err
 				}
 				byteBudget.Release(weight)
+				r.options.MarkProgress()
 			}
 			return nil
 		})
@@ -195,12 +199,12 @@ func sendBatches(ctx context.Context, files iter.Seq2[sourceFile, error], batche
 }
 
 func statFiles(ctx context.Context, snapshot client.Snapshot, files []sourceFile) ([]client.Entry, error) {
-	if snapshot.Position() == 0 {
-		return make([]client.Entry, len(files)), nil
-	}
-	paths := make([]string, len(files))
+	paths, absent := make([]string, len(files)), make([]client.Entry, len(files))
 	for index, file := range files {
-		paths[index] = file.path
+		paths[index], absent[index].Path = file.path, file.path
+	}
+	if snapshot.Position() == 0 || len(files) == 0 {
+		return absent, nil
 	}
 	return snapshot.StatFiles(ctx, paths)
 }
@@ -238,10 +242,11 @@ func (r *importRun) putBatch(ctx context.Context, agent *client.Agent, reader co
 			equalEntries, repairs[file.path] = append(equalEntries, existing), put
 			continue
 		}
-		if existing.Version != 0 && !r.options.Replace {
-			return fmt.Errorf("%q changed during the import", file.path)
+		if r.plan == nil || r.plan.writtenPaths[file.path] {
+			operations = append(operations, put)
+		} else if !r.plan.keptPaths[file.path] {
+			return fmt.Errorf("%q changed during the import; run the import again", file.path)
 		}
-		operations = append(operations, put)
 	}
 	undecodablePaths, err := r.store.FindUndecodablePaths(ctx, equalEntries)
 	if err != nil {
@@ -272,7 +277,7 @@ func (r *importRun) saveOperations(
 			return err
 		}
 		if receipt.Status != client.StatusApplied {
-			return describeLoss(receipt)
+			return r.describeLoss(ctx, receipt)
 		}
 		time.Sleep(r.pacer.computePause(time.Now(), receipt.Position, time.Since(start)))
 	}
@@ -291,13 +296,4 @@ func (r *importRun) formatMessage() string {
 		return commitMessagePrefix + r.result.Commit
 	}
 	return directoryMessagePrefix + filepath.Base(r.options.Source)
-}
-
-func describeLoss(receipt client.Receipt) error {
-	if len(receipt.Conflicts) == 0 {
-		return fmt.Errorf("the change at position %d has status %s", receipt.Position, receipt.Status)
-	}
-	conflict := receipt.Conflicts[0]
-	return fmt.Errorf("%q conflicts (%s) with the change of agent %s at position %d; run the import again",
-		conflict.Path, conflict.Reason, conflict.Agent, conflict.Position)
 }

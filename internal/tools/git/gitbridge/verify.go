@@ -8,14 +8,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 )
 
 // A difference of more than filesPerVerifier files is hashed by several git processes.
@@ -67,9 +65,9 @@ func (r *exportRun) verifyCommit(ctx context.Context, previous, current checkpoi
 	return fmt.Errorf("commit %s does not have the tree of position %d; the branch was not moved", current.commit, current.head.Position)
 }
 
-// hashEntry returns the term of entry in the tree digest, which is zero for nil.
+// hashEntry returns the term of entry in the tree digest, which is zero for nil or an absent file.
 func hashEntry(entry *client.Entry) client.Hash {
-	if entry == nil {
+	if entry == nil || entry.Version == 0 {
 		return client.Hash{}
 	}
 	return change.HashEntry(entry.Path, entry.Mode, entry.SHA256)
@@ -112,32 +110,6 @@ func (r *repository) computeDigestChange(ctx context.Context, removed, added []s
 	removedDigest, removedErr := r.computeDigest(ctx, removed)
 	addedDigest, addedErr := r.computeDigest(ctx, added)
 	return addedDigest.Subtract(removedDigest), cmp.Or(removedErr, addedErr)
-}
-
-func (r *repository) listTreeDifferences(ctx context.Context, oldTree, newTree string) (removed, added []sourceFile, err error) {
-	// Each difference is ":OLD_MODE NEW_MODE OLD_ID NEW_ID STATUS", then its path.
-	var attributes []string
-	for field, err := range r.streamFields(ctx, "diff-tree", "-r", "-z", "--raw", "--no-renames",
-		"--ignore-submodules=none", oldTree, newTree) {
-		if err != nil {
-			return nil, nil, err
-		}
-		if attributes == nil {
-			if attributes = strings.Fields(strings.TrimPrefix(field, ":")); len(attributes) != 5 {
-				return nil, nil, fmt.Errorf("git diff-tree printed %q, expected 5 fields", field)
-			}
-			continue
-		}
-		for side, files := range []*[]sourceFile{&removed, &added} {
-			if mode, err := gitformat.ParseMode(attributes[side]); err != nil {
-				return nil, nil, err
-			} else if mode != 0 {
-				*files = append(*files, sourceFile{path: field, mode: mode, objectID: strings.Clone(attributes[2+side])})
-			}
-		}
-		attributes = nil
-	}
-	return removed, added, nil
 }
 
 func (r *repository) computeDigest(ctx context.Context, files []sourceFile) (digest client.Hash, err error) {

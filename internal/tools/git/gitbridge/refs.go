@@ -1,0 +1,83 @@
+package gitbridge
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
+)
+
+const branchRefPrefix = "refs/heads/"
+
+// branchStateFiles, in a working tree's git directory, name the branches that a rebase or a bisection will reset or return to.
+var branchStateFiles = []string{"rebase-merge/head-name", "rebase-merge/update-refs", "rebase-apply/head-name", "BISECT_START"}
+
+// listBranches maps each branch to its commit. Resolving a name as a revision would also accept tags and the output of `git describe`.
+func (r *repository) listBranches(ctx context.Context) (map[string]string, error) {
+	output, err := r.runGit(ctx, "for-each-ref", "--format=%(objectname) %(refname)", branchRefPrefix)
+	branches := map[string]string{}
+	for line := range strings.Lines(output) {
+		commit, name, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " "+branchRefPrefix)
+		branches[name] = commit
+	}
+	return branches, err
+}
+
+// selectUnusedBranch returns a name that can be created next to branches.
+func selectUnusedBranch(branches map[string]string, position uint64) string {
+	isUsed := map[string]bool{}
+	for name := range branches {
+		firstComponent, _, _ := strings.Cut(name, "/")
+		isUsed[firstComponent] = true
+	}
+	name := fmt.Sprintf("cutlog-%d", position)
+	for ordinal := 2; isUsed[name]; ordinal++ {
+		name = fmt.Sprintf("cutlog-%d-%d", position, ordinal)
+	}
+	return name
+}
+
+// getCommonDirectory returns the git directory that all working trees share.
+func (r *repository) getCommonDirectory(ctx context.Context) (string, error) {
+	directory, err := r.runGit(ctx, "rev-parse", "--git-common-dir")
+	if !filepath.IsAbs(directory) {
+		directory = filepath.Join(r.directory, directory)
+	}
+	return directory, err
+}
+
+// isBranchInUse reports whether a working tree has the branch checked out, even before its first commit, or is rebasing or bisecting it.
+func (r *repository) isBranchInUse(ctx context.Context, branch string) (bool, error) {
+	workingTrees, err := r.runGit(ctx, "worktree", "list", "--porcelain")
+	if err != nil || slices.Contains(strings.Split(workingTrees, "\n"), "branch "+branchRefPrefix+branch) {
+		return true, err
+	}
+	commonDirectory, err := r.getCommonDirectory(ctx)
+	if err != nil {
+		return false, err
+	}
+	linked, err := os.ReadDir(filepath.Join(commonDirectory, "worktrees"))
+	if err != nil && !localfs.IsAbsent(err) {
+		return false, err
+	}
+	gitDirectories := []string{commonDirectory}
+	for _, entry := range linked {
+		gitDirectories = append(gitDirectories, filepath.Join(commonDirectory, "worktrees", entry.Name()))
+	}
+	for _, directory := range gitDirectories {
+		for _, name := range branchStateFiles {
+			content, err := os.ReadFile(filepath.Join(directory, name))
+			if err != nil && !localfs.IsAbsent(err) {
+				return false, err
+			}
+			if lines := strings.Split(string(content), "\n"); slices.Contains(lines, branch) || slices.Contains(lines, branchRefPrefix+branch) {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
+}

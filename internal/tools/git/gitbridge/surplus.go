@@ -1,0 +1,125 @@
+package gitbridge
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/civet-labs/cutlog/client"
+)
+
+// checkSurplusFiles deletes, keeps or refuses each stored file that the source lacks.
+func (p *importPlan) checkSurplusFiles(ctx context.Context, _ *client.Agent, reader contentReader, batch fileBatch) error {
+	stored, err := statFiles(ctx, p.existing, batch.files)
+	if err != nil {
+		return err
+	}
+	var deleted []client.Entry
+	if source, isCommit := p.source.(commitSource); p.options.Replace {
+		deleted = stored
+	} else if isCommit {
+		if deleted, err = p.selectUpstreamDeletions(ctx, source, stored); err != nil {
+			return err
+		}
+	}
+	writes, err := p.planOverwrites(ctx, deleted, nil)
+	if err != nil {
+		return err
+	}
+	remaining := slices.DeleteFunc(stored, func(current client.Entry) bool {
+		return slices.ContainsFunc(writes, func(write overwrite) bool { return write.current.Path == current.Path })
+	})
+	for _, current := range remaining {
+		if hasCollision(current.Path, p.writtenPaths, p.writtenDirectories) {
+			p.refusals.add(current.Path, fmt.Errorf("saved at position %d, and collides with a file or directory of the source", current.Version))
+		}
+	}
+	if err := p.updateSuperseded(ctx, remaining, false); err != nil {
+		return err
+	}
+	return p.checkOverwrites(ctx, reader, writes)
+}
+
+// selectUpstreamDeletions returns those of stored that an ancestor of the source has.
+func (p *importPlan) selectUpstreamDeletions(ctx context.Context, source commitSource, stored []client.Entry) ([]client.Entry, error) {
+	var deleted []client.Entry
+	remaining := slices.Clone(stored)
+	selectEntries := func(isDeleted func(client.Entry) bool) {
+		for _, current := range remaining {
+			if isDeleted(current) {
+				deleted = append(deleted, current)
+			}
+		}
+		remaining = slices.DeleteFunc(remaining, isDeleted)
+	}
+	selectEntries(func(current client.Entry) bool { return p.upstreamDeletions[current.Path] })
+	for _, copied := range p.copies {
+		if copied.isImport {
+			continue
+		}
+		committed, err := copied.findFiles(ctx,
+			slices.DeleteFunc(slices.Clone(remaining), func(current client.Entry) bool { return current.Version > copied.position }))
+		if err != nil {
+			return nil, err
+		}
+		selectEntries(func(current client.Entry) bool { return committed[current.Path].mode != 0 })
+	}
+	return deleted, p.checkImportedFiles(ctx, source, remaining)
+}
+
+// checkImportedFiles refuses those of stored that another commit brought, if git cannot say whether the source deleted them.
+func (p *importPlan) checkImportedFiles(ctx context.Context, source commitSource, stored []client.Entry) (err error) {
+	// Without a shared path the source is another project, which is added to the tree.
+	isOtherVersion := p.sharesPath.Load() && !p.isDescendant
+	var previousFiles map[string]sourceFile
+	if isOtherVersion {
+		if previousFiles, err = p.findPreviousFiles(ctx, source, stored); err != nil {
+			return err
+		}
+	}
+	for _, current := range stored {
+		isImported := previousFiles[current.Path].mode != 0
+		if !isImported {
+			if isImported, err = p.isFromOtherCommit(ctx, current, isOtherVersion); err != nil {
+				return err
+			}
+		}
+		if isImported {
+			p.refusals.add(current.Path, errUnknownDeletion)
+		}
+	}
+	return nil
+}
+
+// findPreviousFiles returns those of stored that the last imported commit has or, if the repository lacks it, may have.
+func (p *importPlan) findPreviousFiles(ctx context.Context, source commitSource, stored []client.Entry) (map[string]sourceFile, error) {
+	if p.hasPreviousCommit {
+		return commitSource{source.repository, p.lineage.newest.Commit}.findFiles(ctx, stored)
+	}
+	files := map[string]sourceFile{}
+	if len(stored) == 0 {
+		return files, nil
+	}
+	entries, err := p.store.NewSnapshot(p.lineage.newest.Position).StatFiles(ctx, listPaths(stored))
+	for _, entry := range entries {
+		files[entry.Path] = sourceFile{path: entry.Path, mode: entry.Mode}
+	}
+	return files, err
+}
+
+// isFromOtherCommit reports whether an unfinished import of a commit wrote the path or, with includesComplete, any wrote its version.
+func (p *importPlan) isFromOtherCommit(ctx context.Context, current client.Entry, includesComplete bool) (bool, error) {
+	if !includesComplete && current.Version <= p.lineage.newest.Position {
+		return false, nil
+	}
+	origin, err := p.findOrigin(ctx, current.Version)
+	if err != nil || origin.commit != "" || len(p.unfinished) == 0 {
+		return origin.commit != "", err
+	}
+	for edit, err := range p.listEdits(ctx, current.Path, max(p.unfinished[0].Position, p.lineage.newest.Position), current.Version-1) {
+		if err != nil || edit.entry.Version == 0 || p.classifyChange(edit.published).commit != "" {
+			return edit.entry.Version != 0, err
+		}
+	}
+	return false, nil
+}

@@ -1,0 +1,121 @@
+package gitbridge
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
+)
+
+// unreadablePattern matches the warnings with which git skips a directory or a file of rules, and still exits with 0.
+var unreadablePattern = regexp.MustCompile(`(?m)^warning: (could not open directory|unable to access) .*`)
+
+// workingTreeListing is what git knows of a directory in a working tree. Its paths are relative to the import's source.
+type workingTreeListing struct {
+	// includedPaths is what `git add .` would include, with its directories.
+	includedPaths map[string]bool
+	// submodules maps a path to its commit in the index.
+	submodules map[string]string
+	// sparsePaths have the skip-worktree bit, so their absence on disk is no deletion.
+	sparsePaths map[string]bool
+}
+
+// mayBeGitDirectory is false only if gitPath is absent or an empty directory. Git reports one that cannot be read.
+func mayBeGitDirectory(gitPath string) bool {
+	_, statErr := os.Lstat(gitPath)
+	children, listErr := os.ReadDir(gitPath)
+	return !localfs.IsAbsent(statErr) && (listErr != nil || len(children) > 0)
+}
+
+// findWorkingTree returns the top of the working tree around directory and the path from there, or "" if there is none.
+func findWorkingTree(directory string) (top, prefix string, err error) {
+	if top, err = resolveDirectory(directory); err != nil {
+		return "", "", err
+	}
+	for {
+		if mayBeGitDirectory(filepath.Join(top, ".git")) {
+			return top, prefix, nil
+		}
+		if top == filepath.Dir(top) {
+			return "", "", nil
+		}
+		top, prefix = filepath.Dir(top), filepath.Base(top)+"/"+prefix
+	}
+}
+
+// isCopiedSubmodule reports whether directory has the dangling relative link that a copy of a submodule's files keeps.
+func isCopiedSubmodule(directory string) bool {
+	content, _ := os.ReadFile(filepath.Join(directory, ".git")) // git reports a .git that cannot be read
+	target, isLink := strings.CutPrefix(strings.TrimSpace(string(content)), "gitdir: ")
+	_, err := os.Lstat(filepath.Join(directory, target))
+	return isLink && !filepath.IsAbs(target) && path.Base(path.Dir(target)) != "worktrees" && localfs.IsAbsent(err)
+}
+
+// listWorkingTree returns nil if directoryPath, below root, is not in a git working tree.
+// It fails if git cannot read everything, because only git knows the tracked files and the rules from outside the source.
+func listWorkingTree(ctx context.Context, root, directoryPath string) (*workingTreeListing, error) {
+	top, prefix, err := findWorkingTree(filepath.Join(root, directoryPath))
+	if err != nil || top == "" || directoryPath != "" && isCopiedSubmodule(top) {
+		return nil, err
+	}
+	output, err := (&repository{top}).listIndex(ctx, cmp.Or(prefix, "."))
+	if err != nil {
+		return nil, fmt.Errorf("nothing was imported, because git cannot list the working tree %s: %w\n"+
+			"make it readable, or run `git worktree repair` in a repository that has moved; --gitignore=false imports ignored files too", top, err)
+	}
+	listing := &workingTreeListing{map[string]bool{}, map[string]string{}, map[string]bool{}}
+	// Each line is "? PATH", or "TAG MODE OBJECT STAGE\tPATH" for a tracked file.
+	for line := range strings.FieldsFuncSeq(output, func(character rune) bool { return character == 0 }) {
+		var attributes string
+		name, isUntracked := strings.CutPrefix(line, "? ")
+		if !isUntracked {
+			attributes, name, _ = strings.Cut(line, "\t")
+		}
+		name = path.Join(directoryPath, strings.TrimPrefix(name, prefix))
+		listing.includedPaths[name] = true
+		addAncestors(listing.includedPaths, name)
+		if fields := strings.Fields(attributes); len(fields) == 4 && fields[1] == gitformat.FormatMode(client.ModeSubmodule) {
+			listing.submodules[name] = fields[2]
+		}
+		if strings.HasPrefix(attributes, "S ") {
+			listing.sparsePaths[name] = true
+		}
+	}
+	return listing, nil
+}
+
+func (r *repository) listIndex(ctx context.Context, prefix string) (string, error) {
+	started, err := r.startGit(ctx, "ls-files", "-z", "-t", "--stage", "--cached", "--others", "--exclude-standard", "--", prefix)
+	if err != nil {
+		return "", err
+	}
+	output, err := started.waitForExit()
+	for _, warning := range unreadablePattern.FindAllString(started.stderr.String(), -1) {
+		// Git never follows a .gitignore that is a symlink, so no rule is missing then.
+		if !strings.Contains(strings.ToLower(warning), "symbolic link") {
+			return "", fmt.Errorf("%s: %s", started.name, warning)
+		}
+	}
+	return output, err
+}
+
+// getSubmoduleCommit returns the commit that is checked out in directory or, if none is, indexCommit.
+func getSubmoduleCommit(ctx context.Context, directory, indexCommit string) (string, error) {
+	if !isExistingPath(directory, ".git") || isCopiedSubmodule(directory) {
+		return indexCommit, nil
+	}
+	submodule, err := openRepository(directory)
+	if err != nil {
+		return "", err
+	}
+	commit, err := submodule.resolveCommit(ctx, "HEAD")
+	return cmp.Or(commit, indexCommit), err
+}

@@ -1,0 +1,23 @@
+# Import kept a file that upstream had deleted
+
+Found by an independent tester (a model) of the tools, who also suspected `log.diffMerges`.
+
+## Symptoms
+
+The file stayed after an import from a shallow clone, after the rerun of a killed first import, or with `log.diffMerges=off`. The next export added it back.
+
+## Cause
+
+Only a version that an import had written counted as imported, although an import skips equal files. A first import recorded no start. `git log -m` obeys the user's settings.
+
+## Fix
+
+The import asks whether the previous commit had the path, and refuses if it cannot tell. It also follows upstream's history from unfinished imports, and reads it with `git diff-tree`.
+
+## Cost
+
+A plain import from a clone that lacks the previous commit also refuses agents' files that are older than that import. `git fetch --unshallow` resolves it.
+
+## Tests
+
+`TestImportFromAShallowCloneDoesNotKeepADeletedFile`, `TestResumedFirstImportAppliesUpstreamDeletions`, `TestImportFindsDeletionsInMergesWithAnyLogSettings`.

@@ -1,0 +1,113 @@
+package campaign
+
+import (
+	"encoding/hex"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/content"
+	"github.com/civet-labs/cutlog/internal/rpc/control"
+	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+)
+
+func TestExportKeepsAChangeThatUndoesASquashedOne(t *testing.T) {
+	for name, importsInBetween := range map[string]bool{"one-import": false, "mixed-import": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startGitFixture(t, tree{"a": "1"})
+			f.saveFiles("agent", tree{"debug": "1"})
+			f.runCommand(0, "export . --branch night")
+			if importsInBetween {
+				f.commitEdits(tree{"b": "1"})
+				f.runCommand(0, "import .")
+			}
+			f.commitEdits(tree{"debug": "1"})
+			f.saveFiles("agent", tree{"debug": absent})
+			f.runCommand(0, "export . --branch night")
+			f.runCommand(0, "import . --replace")
+			require.Contains(t, f.runCommand(1, "export . --branch night"), `replaced its change to "debug"`)
+		})
+	}
+}
+
+func TestExportKeepsWorkThatARepeatedImportReplaced(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "1"})
+	f.saveFiles("agent", tree{"first": "1"})
+	f.runCommand(0, "export . --branch night")
+	f.runCommand(0, "import . --replace")
+	require.Contains(t, f.runCommand(1, "export . --branch night"), `"first"; repeat the export with --branch cutlog-3`)
+	f.runCommand(0, "export . --branch cutlog-3")
+}
+
+func TestExportRefusesBranchesThatAreInUse(t *testing.T) {
+	f, linked := startGitFixture(t, tree{"a": "1"}), t.TempDir()
+	f.saveFiles("agent", tree{"a": "2"})
+	f.runCommand(0, "export . --branch night")
+	f.commitEdits(tree{"a": "3"})
+	f.runGit("worktree", "add", linked, "night")
+	require.Error(t, gittest.NewGitCommand(linked, "rebase", "main").Run())
+	f.runGit("symbolic-ref", "refs/heads/alias", "refs/heads/night")
+	f.saveFiles("agent", tree{"b": "1"})
+	require.Contains(t, f.runCommand(1, "export . --branch night"), "being rebased")
+	require.Contains(t, f.runCommand(1, "export . --branch alias"), "symbolic ref")
+	require.Contains(t, f.runCommand(1, "export "+gittest.InitRepository(t)+" --branch main"), "checked out")
+}
+
+func TestExportCreatesABranchNamedLikeGitDescribe(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "1"})
+	name := "v1-3-g" + f.runGit("rev-parse", "--short", "HEAD")
+	f.runCommand(0, "export . --branch "+name)
+	f.runGit("show-ref", "--verify", "refs/heads/"+name)
+}
+
+func TestExportNeverLacksAFileThatDoesNotDecode(t *testing.T) {
+	f := startGitFixture(t, tree{"imported": "1"})
+	wrongPart := content.Part{Data: []byte("wrong")}
+	f.SaveStored("broken", testcluster.NewStoredPut("imported", 1, []byte("right"), wrongPart),
+		testcluster.NewStoredPut("created", 0, []byte("right"), wrongPart))
+	refusal := f.runCommand(1, "export . --branch night --parent main")
+	require.Empty(t, f.runGit("branch", "--list", "night"))
+	f.runCommand(0, advisedCommandPattern.FindStringSubmatch(refusal)[1])
+	require.Contains(t, f.runCommand(0, "export . --branch night --parent main"), "does not decode")
+	require.Equal(t, "1", f.runGit("show", "night:imported"))
+}
+
+func TestExportFindsAnUnrecordedImportOfAnyAgent(t *testing.T) {
+	f, ctx := &gitFixture{startFixture(t), gittest.InitRepository(t)}, testcluster.NewContext(t)
+	agent, err := f.store.OpenAgent(ctx, "nightly")
+	require.NoError(t, err)
+	for _, path := range []string{"a", "b"} {
+		files := []client.Operation{client.Put(path, []byte("1"), client.Base{})}
+		_, err := agent.Save(ctx, client.Change{Message: "Import git commit " + f.commitEdits(tree{path: "1"}), Files: files})
+		require.NoError(t, err)
+	}
+	require.NoError(t, control.NewClient(f.Connect("")).PutImportTag(ctx, "git-"+f.runGit("rev-parse", "main^"), 1))
+	require.Contains(t, f.runCommand(1, "export . --branch night"), "not recorded as complete")
+	f.runCommand(0, "import .")
+	f.runCommand(0, "export . --branch night")
+	require.Equal(t, f.runGit("rev-parse", "main"), f.runGit("rev-parse", "night"))
+}
+
+func TestImportWarnsIfAnExportWouldHaveAnotherTreeID(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "1"})
+	f.commitEdits(tree{"b/c/d": "1", "b/c.e": "executable:1", "b/f/g": "1", "b0": "symlink:a"})
+	require.Empty(t, f.runCommand(0, "import ."))
+	blobID, err := hex.DecodeString(f.runGit("rev-parse", "HEAD:a"))
+	require.NoError(t, err)
+	treeID := gittest.RunGitWithInput(t, f.repository, "100664 a\x00"+string(blobID),
+		"hash-object", "-w", "-t", "tree", "--literally", "--stdin")
+	require.Contains(t, f.runCommand(0, "import . --replace --ref "+f.runGit("commit-tree", "-m", "Legacy", treeID)),
+		"has tree "+getTreeID(t, f.repository, "main^"))
+}
+
+func TestBinaryPatchAppliesInASHA256Repository(t *testing.T) {
+	f := &gitFixture{startFixture(t), t.TempDir()}
+	f.runGit("init", "--quiet", "--object-format=sha256")
+	f.commitEdits(tree{"image": "\x00old"})
+	require.Empty(t, f.runCommand(0, "import ."))
+	expected := tree{"image": "\x00new", "created": "\x00"}
+	gittest.RunGitWithInput(t, f.repository, f.Run("show", f.saveFiles("agent", expected)), "apply")
+	require.Equal(t, expected, gittest.ReadTree(t, f.repository))
+}

@@ -1,0 +1,223 @@
+package campaign
+
+import (
+	"context"
+	"maps"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/rpc/control"
+	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitbridge"
+)
+
+var advisedCommandPattern = regexp.MustCompile("run `cutlog ([^`]+)`")
+
+func (f *fixture) readStore() tree {
+	files := tree{}
+	for file, err := range f.store.NewSnapshot(f.getHead()).ReadTree(testcluster.NewContext(f.t), "") {
+		require.NoError(f.t, err)
+		files[file.Path] = string(file.Content)
+	}
+	return files
+}
+
+// interruptImport runs an import with one job, and ends it after its first change.
+func (f *fixture) interruptImport(options gitbridge.ImportOptions) error {
+	ctx, cancel := context.WithCancel(testcluster.NewContext(f.t))
+	defer cancel()
+	store := f.Dial()
+	options.JobCount, options.MarkProgress = 1, func() {}
+	options.ReportProgress = func(gitbridge.ImportProgress) { cancel(); store.Abort() }
+	_, err := gitbridge.Import(ctx, store, control.NewClient(f.Connect("")), options)
+	return err
+}
+
+// requireRefusedImport requires that an import saves nothing, and that its remedy succeeds.
+func (f *gitFixture) requireRefusedImport(commandLine, expectedReason string) {
+	f.t.Helper()
+	head := f.getHead()
+	refusal := f.runCommand(1, commandLine)
+	require.Contains(f.t, refusal, expectedReason)
+	require.Equal(f.t, head, f.getHead())
+	require.Regexp(f.t, advisedCommandPattern, refusal)
+	f.runCommand(0, advisedCommandPattern.FindStringSubmatch(refusal)[1])
+	f.runCommand(0, commandLine+" --replace")
+}
+
+func TestImportDoesNotTrustMessages(t *testing.T) {
+	f, ctx := startGitFixture(t, tree{"a": "1"}), testcluster.NewContext(t)
+	for _, message := range []string{"Import directory helpers", "Import git commit " + f.runGit("rev-parse", "HEAD")} {
+		agent, err := f.store.OpenAgent(ctx, "import-1")
+		require.NoError(t, err)
+		_, err = agent.Save(ctx, client.Change{Message: message, Files: []client.Operation{client.Put("own", []byte(message), client.Base{})}})
+		require.NoError(t, err)
+		f.requireRefusedImport("import . --replace", "own: saved at")
+	}
+	directory := t.TempDir()
+	editFiles(t, directory, tree{"generated": "1"})
+	f.Run("import", directory)
+	f.requireRefusedImport("import . --replace", "generated: saved at")
+}
+
+func TestImportKeepsUndoneWorkThatUpstreamSquashed(t *testing.T) {
+	f := startGitFixture(t, tree{"edited": "1"})
+	f.saveFiles("agent", tree{"created": "2", "edited": "2"})
+	f.commitEdits(tree{"created": "2", "edited": "2"})
+	f.commitEdits(tree{"edited": "3"})
+	f.saveFiles("agent", tree{"created": absent, "edited": "1"})
+	require.Contains(t, f.runCommand(1, "import ."), "created: deleted at position 3")
+	f.requireRefusedImport("import . --replace", "created: deleted at position 3\n  edited: saved at position 3")
+}
+
+func TestImportKeepsWorkThatAMergedCommitLacks(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "1"})
+	f.saveFiles("agent", tree{"feature": "1", strings.Repeat(strings.Repeat("d", 127)+"/", 31) + strings.Repeat("f", 128): "omitted"})
+	f.saveFiles("agent", tree{"fix": "1"})
+	expected := f.readStore()
+	f.runCommand(0, "export . --branch night --every 1")
+	for _, command := range []string{"cherry-pick", "merge"} {
+		f.runGit(command, "--no-edit", "night")
+		f.runCommand(0, "import .")
+		f.runCommand(1, "import . --replace")
+		require.Equal(t, expected, f.readStore())
+	}
+}
+
+func TestImportAcceptsASquashMergeThatCombinedEdits(t *testing.T) {
+	text := generateLines("line", 20)
+	f := startGitFixture(t, tree{"a": text})
+	f.saveFiles("agent", tree{"a": text + "agent\n"})
+	f.runCommand(0, "export . --branch night")
+	f.commitEdits(tree{"a": "upstream\n" + text})
+	f.runGit("merge", "--squash", "night")
+	f.runGit("commit", "--no-edit")
+	f.runGit("branch", "-D", "night")
+	f.runGit("config", "i18n.logOutputEncoding", "UTF-16")
+	f.runCommand(0, "import . --replace")
+	require.Equal(t, tree{"a": "upstream\n" + text + "agent\n"}, f.readStore())
+}
+
+func TestImportKeepsWorkBetweenDirectoryImports(t *testing.T) {
+	f, other := startGitFixture(t, tree{"edited": "1"}), t.TempDir()
+	editFiles(t, f.repository, tree{"edited": "2", "deleted": "2"})
+	f.runCommand(0, "import . --directory --replace")
+	f.saveFiles("agent", tree{"edited": "1", "deleted": absent})
+	editFiles(t, other, tree{"library": "1"})
+	f.Run("import", other)
+	require.Contains(t, f.runCommand(1, "import . --directory --replace"), "deleted: deleted at position 3\n  edited: saved at position 3")
+}
+
+func TestImportFromAShallowCloneDoesNotKeepADeletedFile(t *testing.T) {
+	f, clone := startGitFixture(t, tree{"a": "1", "b": "1"}), t.TempDir()
+	f.saveFiles("agent", tree{"b": "2"})
+	f.commitEdits(tree{"b": "2"})
+	f.runCommand(0, "import .")
+	f.commitEdits(tree{"b": absent})
+	f.runGit("clone", "--quiet", "--depth=1", "file://"+f.repository, clone)
+	f.requireRefusedImport("import "+clone, "b: imported from another commit")
+}
+
+func TestImportFindsDeletionsInMergesWithAnyLogSettings(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "1", "b": "1"})
+	f.runGit("config", "log.diffMerges", "off")
+	side := f.runGit("commit-tree", "-p", "main", "-m", "Side", "main^{tree}")
+	f.runGit("merge", "--no-ff", "--no-commit", side)
+	f.commitEdits(tree{"b": absent})
+	f.runCommand(0, "import .")
+	require.Equal(t, tree{"a": "1"}, f.readStore())
+}
+
+func TestResumedFirstImportAppliesUpstreamDeletions(t *testing.T) {
+	f, files := &gitFixture{startFixture(t), gittest.InitRepository(t)}, generateManyFiles(300, "")
+	f.commitEdits(files)
+	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository}))
+	require.Contains(t, f.runCommand(1, "export "+gittest.InitRepository(t)+" --branch night"), "--at 0")
+	f.commitEdits(tree{"d00/f0000": absent})
+	f.runCommand(0, "import .")
+	f.requireRoundTrip(f.repository)
+}
+
+func TestImportRefusesCollisionsBeforeSaving(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "1", "b": "1"})
+	f.saveFiles("agent", tree{"build/run": "1", "docs": "1"})
+	f.commitEdits(tree{"b": absent, "build": "1", "docs/index": "1"})
+	f.requireRefusedImport("import .", "build/run: saved at position 2, and collides with a file or directory of the source\n  docs: ")
+}
+
+func TestInterruptedImportResumesAndKeepsLaterEdits(t *testing.T) {
+	f := startGitFixture(t, tree{"deleted": "1", "same": "1", "upstream": "1"})
+	f.commitEdits(tree{"deleted": absent, "upstream": "2"})
+	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository, Replace: true}))
+	f.saveFiles("agent", tree{"same": "agent", "created": "agent"})
+	f.runCommand(0, "import . --replace")
+	require.Equal(t, tree{"same": "agent", "created": "agent", "upstream": "2"}, f.readStore())
+}
+
+func TestCollisionAfterAnInterruptedImportHasARemedy(t *testing.T) {
+	f := startGitFixture(t, tree{"deleted": "1"})
+	f.commitEdits(tree{"deleted": absent, "build": "1"})
+	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository}))
+	f.saveFiles("agent", tree{"build/run": "1"})
+	f.requireRefusedImport("import .", "build/run: saved at position 3, and collides")
+}
+
+func TestImportReplacesADirectoryImportOfAnEarlierRelease(t *testing.T) {
+	f, ctx := &gitFixture{startFixture(t), t.TempDir()}, testcluster.NewContext(t)
+	agent, err := f.store.OpenAgent(ctx, "import-3")
+	require.NoError(t, err)
+	_, err = agent.Save(ctx, client.Change{Message: "Import directory .", Files: []client.Operation{client.Put("a", nil, client.Base{})}})
+	require.NoError(t, err)
+	editFiles(t, f.repository, tree{"b": "1"})
+	f.runCommand(0, "import . --replace")
+	require.Equal(t, tree{"b": "1"}, f.readStore())
+}
+
+func TestEditThatBlocksAnInterruptedImportCanBeExported(t *testing.T) {
+	f := startGitFixture(t, tree{"deleted": "1", "replaced": "1", "both": "1"})
+	f.commitEdits(tree{"deleted": absent, "replaced": absent, "both": "2"})
+	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository, Replace: true}))
+	for _, content := range []string{"first", "second"} {
+		f.saveFiles("agent", tree{"both": content, "replaced/file": content})
+		require.Contains(t, f.runCommand(0, "export . --branch night"), "left out")
+		require.Equal(t, "both\nreplaced\nreplaced/file", f.runGit("diff", "--name-only", "main^", "night"))
+	}
+	f.runGit("branch", "-D", "night")
+	f.requireRefusedImport("import . --replace", "both: saved at")
+}
+
+func TestExportRefusesAPartOfADirectoryImport(t *testing.T) {
+	f, first, second := startGitFixture(t, tree{"a": "1"}), t.TempDir(), t.TempDir()
+	files := generateManyFiles(300, "")
+	editFiles(t, first, files)
+	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: first}))
+	editFiles(t, second, tree{"other": "1"})
+	f.Run("import", second)
+	require.Contains(t, f.runCommand(1, "export . --branch night --at 2"), "--at 1")
+	f.runCommand(0, "export . --branch night")
+	require.Equal(t, "other", f.runGit("diff", "--name-only", "main", "night"))
+
+	editFiles(t, second, files)
+	f.Run("import", second)
+	f.runCommand(0, "export . --branch night")
+	f.runGit("checkout", "--quiet", "night")
+	maps.Copy(files, tree{"a": "1", "other": "1"})
+	require.Equal(t, files, gittest.ReadTree(t, f.repository))
+}
+
+func TestRevertAndImportEndDuringAnOutage(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "1"})
+	f.commitEdits(tree{"b": "1"})
+	for _, node := range f.ListNodes(cluster.LogServer) {
+		node.Kill()
+	}
+	for _, commandLine := range []string{"revert 1", "import ."} {
+		require.Contains(t, f.runCommand(1, commandLine+" --timeout 2s"), "unavailable")
+	}
+}

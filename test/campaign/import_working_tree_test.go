@@ -1,0 +1,97 @@
+package campaign
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+)
+
+func TestDirectoryImportKeepsWhatGitAddKeeps(t *testing.T) {
+	f := &gitFixture{startFixture(t), gittest.InitRepository(t)}
+	populated := filepath.Join(f.repository, "populated")
+	f.runGit("init", "--quiet", populated)
+	commitFiles(t, populated, tree{"inner": "1"})
+	gittest.RunGit(t, populated, "checkout", "--", ".")
+	commitFiles(t, f.repository, tree{"inside/a": "1", "outside/a": "1", "module": submodule, "module.txt": "1", "populated": submodule})
+	f.runGit("checkout", "--", ".")
+	f.runCommand(0, "import .")
+	f.runGit("update-index", "--skip-worktree", "outside/a")
+	editFiles(t, f.repository, tree{"outside": absent})
+	expected := f.readStore()
+	expected["populated"] = gittest.RunGit(t, populated, "rev-parse", "HEAD")
+	for variable, flag := range map[string]string{"GIT_LITERAL_PATHSPECS=1": "--gitignore", "GIT_ICASE_PATHSPECS=1": "--gitignore=false"} {
+		result := f.Invoke(testcluster.Invocation{
+			Arguments: []string{"import", f.repository, "--directory", "--replace", flag}, Environment: []string{variable},
+		})
+		require.Zero(t, result.ExitCode, result.Stderr)
+		require.Equal(t, expected, f.readStore())
+	}
+}
+
+func TestDirectoryImportRefusesAWorkingTreeWhoseRepositoryMoved(t *testing.T) {
+	f, linked, moved := startGitFixture(t, tree{"a": "1"}), t.TempDir(), filepath.Join(t.TempDir(), "moved")
+	f.runGit("worktree", "add", "--detach", linked)
+	editFiles(t, f.repository, tree{".git/info/exclude": "private\n"})
+	editFiles(t, linked, tree{"private": "secret"})
+	require.NoError(t, os.Rename(f.repository, moved))
+	require.Contains(t, f.runIn(linked, 1, "import", ".", "--directory").Stderr, "git worktree repair")
+	gittest.RunGit(t, moved, "worktree", "repair")
+	f.runIn(linked, 0, "import", ".", "--directory")
+	require.Equal(t, tree{"a": "1"}, f.readStore())
+}
+
+func TestDirectoryImportSavesNothingIfAPathIsUnreadable(t *testing.T) {
+	const unprivilegedUserID = 65534
+	f, home := startFixture(t), t.TempDir()
+	source, binary := filepath.Join(home, "source"), filepath.Join(home, "cutlog")
+	gittest.RunGit(t, home, "init", "--quiet", source)
+	editFiles(t, source, tree{".git/info/exclude": "private\n", "private": "secret", "directory/a": "1", "file": "1"})
+	f.saveFiles("agent", tree{"stored": "1"})
+	program, err := os.ReadFile(testcluster.GetBinary(t))
+	require.NoError(t, err)
+	// A child that is forked while the copy is open for writing would make it fail to start with ETXTBSY.
+	syscall.ForkLock.RLock()
+	err = os.WriteFile(binary, program, 0o755)
+	syscall.ForkLock.RUnlock()
+	require.NoError(t, err)
+	var credential *syscall.Credential
+	if os.Geteuid() == 0 { // root reads everything
+		credential = &syscall.Credential{Uid: unprivilegedUserID, Gid: unprivilegedUserID}
+		require.NoError(t, os.Chmod(filepath.Dir(home), 0o755))
+		changeOwner := func(path string, _ os.DirEntry, _ error) error {
+			return os.Lchown(path, unprivilegedUserID, unprivilegedUserID)
+		}
+		if err := filepath.WalkDir(home, changeOwner); err != nil {
+			t.Skipf("user %d cannot own files: %v", unprivilegedUserID, err)
+		}
+	}
+	runImport := func() (string, error) {
+		command := testcluster.NewCommand(t, testcluster.Invocation{
+			Arguments: strings.Fields("import source --directory --replace --force"), Directory: home,
+			Environment: append(f.GetEnvironment(), "HOME="+home, "XDG_CONFIG_HOME="+home),
+		})
+		command.Path, command.SysProcAttr = binary, &syscall.SysProcAttr{Credential: credential}
+		output, err := command.CombinedOutput()
+		return string(output), err
+	}
+	for _, path := range []string{".git", ".git/info/exclude", "directory", "file"} {
+		require.NoError(t, os.Chmod(filepath.Join(source, path), 0))
+		output, err := runImport()
+		require.NoError(t, os.Chmod(filepath.Join(source, path), 0o755))
+		if credential != nil && os.IsPermission(err) {
+			t.Skipf("user %d cannot run a program in %s: %v", unprivilegedUserID, home, err)
+		}
+		require.Contains(t, output, "nothing was imported", path)
+		require.EqualValues(t, 1, f.getHead(), path)
+	}
+	output, err := runImport()
+	require.NoError(t, err, output)
+	require.Equal(t, tree{"directory/a": "1", "file": "1"}, f.readStore())
+}
