@@ -59,7 +59,7 @@ type replicator struct {
 	// waitingSince is when sequence durable+1 became the oldest unacknowledged one.
 	waitingSince time.Duration
 	queriedAt    time.Duration
-	// flushTimeoutShift doubles the flush timeout for each roll that was advised since the last acknowledgement.
+	// flushTimeoutShift quadruples the flush timeout for each roll that was advised since the last acknowledgement.
 	flushTimeoutShift int
 	// checkedView is the last view that hasRemovedReplica compared with the segment.
 	checkedView *cluster.View

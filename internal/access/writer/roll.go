@@ -40,18 +40,25 @@ func (r *replicator) computeTimeout() time.Duration {
 	return r.client.acknowledgementDelay.computeTimeout(r.waitingSince)
 }
 
-// computeFlushTimeout returns how long that record may wait for a replica that responds. It grows while no shard is faster.
-func (r *replicator) computeFlushTimeout(now time.Duration) time.Duration {
-	timeout := max(slowReplicaTimeout<<r.flushTimeoutShift, slownessFactor*r.computeTimeout())
-	if now < r.client.slowFlushExpiry {
-		return max(timeout, 2*r.client.slowFlush)
+// computeFlushTimeout returns how long that record may wait for a replica that responds. It is relative
+// to the fastest replica, and grows while no shard is faster.
+func (r *replicator) computeFlushTimeout() time.Duration {
+	expected := r.computeTimeout()
+	if r.waitingSince < r.client.slowFlushExpiry {
+		expected = max(expected, r.client.slowFlush)
 	}
-	return timeout
+	for index := range r.replicas {
+		if member := &r.replicas[index]; member.acknowledged > r.records.durable {
+			expected = max(expected, min(member.acknowledgedAt-r.waitingSince, slowReplicaTimeout))
+		}
+	}
+	return max(slowReplicaTimeout<<r.flushTimeoutShift, slownessFactor*expected)
 }
 
 // resetRollBackoff runs when a record becomes durable.
 func (l *Log) resetRollBackoff(now time.Duration) {
-	if waited := now - l.replicator.waitingSince; l.replicator.flushTimeoutShift > 0 && waited >= slowReplicaTimeout {
+	waited := now - l.replicator.waitingSince
+	if waited >= slowReplicaTimeout && (l.replicator.flushTimeoutShift > 0 || now < l.client.slowFlushExpiry) {
 		l.client.slowFlush, l.client.slowFlushExpiry = waited, now+slowFlushRetention
 	}
 	l.rolls.unacknowledgedRollCount, l.rolls.failedNodes, l.replicator.flushTimeoutShift = 0, nil, 0
@@ -93,10 +100,10 @@ func (r *replicator) isStalled(now time.Duration, member *replica) bool {
 	case member.peer.disconnected:
 		return true
 	case member.peer.receivingAt > r.waitingSince: // a roll would discard the transfer, and a congested link pauses for seconds
-		return waited >= r.computeFlushTimeout(now)
+		return waited >= r.computeFlushTimeout()
 	case r.countRefusals() > 0: // the segment needs a roll anyway
 		return waited >= MinRetryInterval
-	case waited >= r.computeFlushTimeout(now): // its disk is silent, even if its process responds
+	case waited >= r.computeFlushTimeout(): // its disk is silent, even if its process responds
 		return true
 	case waited < timeout || len(r.client.config.Views.Get().Shards) == 1: // with one shard, a roll would return to it
 		return false
@@ -176,7 +183,7 @@ func (l *Log) handleAdvice(now time.Duration, advice *protocol.AdviseRoll) {
 	if !advice.Roll {
 		l.rolls.failedNodes = nil // every shard has failed once, and any may have recovered
 	} else if l.replicator.isDegraded(now) {
-		l.replicator.flushTimeoutShift = min(l.replicator.flushTimeoutShift+1, maxFlushTimeoutShift)
+		l.replicator.flushTimeoutShift = min(l.replicator.flushTimeoutShift+2, maxFlushTimeoutShift)
 		l.roll(now)
 	}
 }

@@ -42,8 +42,7 @@ func TestSlowTransferCausesNoRollUntilItStops(t *testing.T) {
 	h.appendRecords(log, 1)
 	h.repeatMessage(log, time.Minute, new(protocol.ReceiveProgress))
 	require.Empty(t, takeSent[*protocol.ProbeRoll](h))
-	h.advance(2 * slowReplicaTimeout)
-	require.NotEmpty(t, takeSent[*protocol.ProbeRoll](h))
+	require.Equal(t, firstShard[:], h.waitForProbe(log).Avoid)
 }
 
 func TestSlowFlushesOfEveryShardCauseOneRoll(t *testing.T) {
@@ -52,8 +51,11 @@ func TestSlowFlushesOfEveryShardCauseOneRoll(t *testing.T) {
 	h.appendRecords(log, 1)
 	h.moveToShard(log, secondShard)
 	for sequence := uint64(1); sequence <= 3; sequence++ {
-		h.repeatMessage(log, 5*time.Second, &protocol.AppendStatus{Segment: 2, Sequence: sequence})
-		h.acknowledge(2, sequence, secondShard[:]...)
+		for _, node := range secondShard[:2] {
+			h.repeatMessage(log, 4*time.Second, &protocol.AppendStatus{Segment: 2, Sequence: sequence})
+			h.acknowledge(2, sequence, node)
+		}
+		h.acknowledge(2, sequence, secondShard[2])
 		h.publish(log.watch.indexer.node, sequence)
 		h.advance(10 * time.Second)
 		h.appendRecords(log, 1)

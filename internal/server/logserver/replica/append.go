@@ -27,6 +27,8 @@ const (
 	reservedShareDivisor = 4
 	// bufferTimeout frees the records behind a gap that nobody fills.
 	bufferTimeout = 5 * time.Second
+	// maxAcknowledgedTails bounds the signatures that one query can cause. A correct writer has no more records in flight.
+	maxAcknowledgedTails = 8192
 )
 
 // admission accounts for the records in memory.
@@ -326,7 +328,8 @@ func (a *acknowledger) sendAcknowledgements() {
 			message = new(protocol.Acknowledge)
 			a.acknowledgements[s.writer] = message
 		}
-		for sequence := max(s.acknowledged+1, s.hashes.GetFirst(), s.First); sequence <= s.tail; sequence++ {
+		first := max(s.acknowledged, s.tail-min(s.tail, maxAcknowledgedTails)) + 1
+		for sequence := max(first, s.hashes.GetFirst(), s.First); sequence <= s.tail; sequence++ {
 			hash, _ := s.hashes.FindHash(sequence)
 			message.Tails = append(message.Tails, a.signer.SignTail(s.ID, sequence, hash))
 		}

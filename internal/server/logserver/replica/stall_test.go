@@ -72,3 +72,15 @@ func TestNewIdleSegmentsDoNotStarveTheScan(t *testing.T) {
 	}
 	require.Contains(t, queried, protocol.SegmentID(1))
 }
+
+func TestRepeatedAcknowledgementIsBoundedAndCountsInTheSendQueue(t *testing.T) {
+	shard, a, _, _ := newTestShard(t, 1)
+	segment := shard.openSegment()
+	a.sendRecords(segment, 1, maxAcknowledgedTails+10)
+	a.flush()
+	takeMessages[protocol.Acknowledge](shard)
+	a.sendRecords(segment, 1, 1)
+	repeated := takeMessages[protocol.Acknowledge](shard)[0]
+	require.Len(t, repeated.Tails, maxAcknowledgedTails)
+	require.GreaterOrEqual(t, repeated.GetPayloadSize(), len(protocol.AppendMessage(nil, &repeated)))
+}

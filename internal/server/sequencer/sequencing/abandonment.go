@@ -13,10 +13,17 @@ const maxAbandonedRecoveries = 64
 // handleAbandoned only marks segments; the sweep closes them at its own pace. A wrong report costs the writer one roll.
 func (l *leader) handleAbandoned(from cluster.NodeID, report *protocol.ReportAbandoned) {
 	for _, id := range report.Segments {
-		if open := l.state.segments[id]; open != nil && open.FindReplica(from) >= 0 {
+		if open := l.state.segments[id]; open != nil && open.FindReplica(from) >= 0 && !l.mayResume(open.log.gateway) {
 			open.leader.abandonedOn |= 1 << open.FindReplica(from)
 		}
 	}
+}
+
+// mayResume reports whether gateway, which is 0 for a Go client, may only be paused or cut off. Its
+// writers then keep their segments until it is heard from or removed, so that they need no leader when it resumes.
+func (l *leader) mayResume(gateway cluster.NodeID) bool {
+	node, found := l.state.view.FindNode(gateway)
+	return found && node.Role == cluster.Gateway && !node.Removed && l.isDown(gateway)
 }
 
 // isAbandoned needs a quorum of reports, because one replica may be cut off from a writer that still runs.

@@ -26,3 +26,22 @@ func TestAbandonedSegmentIsClosedAndItsWriterCanContinue(t *testing.T) {
 	require.Empty(t, h.waitForLeader().state.liveSegments)
 	require.EqualValues(t, 4, h.rollSegment(opened, 3).First)
 }
+
+func TestSegmentsOfASilentGatewayStayOpen(t *testing.T) {
+	h := newHarness(t, 1)
+	gateway := h.addNode("gateway-9", nil)
+	h.requestLogState(&protocol.AcquireLog{Agent: "a", Writer: 1, Gateway: gateway})
+	opened := h.verifyGrant(h.requestLogState(&protocol.OpenSegment{Agent: "a", Writer: 1}))
+	reportAbandonment := func() []*protocol.Seal {
+		h.advanceTime(2 * DownTimeout)
+		for _, replica := range opened.Replicas {
+			h.sendToLeader(protocol.AddressOf(replica.Node), &protocol.ReportAbandoned{Segments: []protocol.SegmentID{opened.ID}})
+		}
+		h.advanceTime(time.Second)
+		return h.takeSeals(serverA)
+	}
+	h.stopNode(gateway)
+	require.Empty(t, reportAbandonment())
+	h.startNode(gateway)
+	require.NotEmpty(t, reportAbandonment())
+}
