@@ -32,7 +32,10 @@ func newChangesCommand() *cobra.Command {
 			return err
 		}
 		changes, err := local.ListChanges(command.Context())
-		if err != nil {
+		if err == nil {
+			err = sweepAndListPreserved(command, local)
+		}
+		if err := releaseCheckout(local, err); err != nil {
 			return err
 		}
 		warnAboutSkipped(command, changes.Skipped)
@@ -41,7 +44,7 @@ func newChangesCommand() *cobra.Command {
 				return err
 			}
 		}
-		return sweepAndListPreserved(command, local)
+		return nil
 	}
 	return command
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -52,6 +53,10 @@ func (f *storeFlags) openCheckout() (*checkout.Checkout, error) {
 	f.verifiesOwnCheckout = true
 	return checkout.Open(".")
 }
+
+// releaseCheckout closes local after an operation that returned err. It must precede
+// the output, whose reader may wait for another command in the same checkout.
+func releaseCheckout(local *checkout.Checkout, err error) error { return cmp.Or(err, local.Close()) }
 
 func warnAboutPreserved(command *cobra.Command, preserved []checkout.Omission) {
 	for _, file := range preserved {

@@ -104,6 +104,11 @@ func Run(arguments []string) int {
 		return 0
 	}
 	root.PrintErrln("cutlog:", err)
+	if printed, ok := errors.AsType[*acknowledgedError](err); ok {
+		if err := printed.acknowledge(); err != nil {
+			root.PrintErrln("cutlog:", err)
+		}
+	}
 	switch {
 	case !isParsed || errors.Is(err, errUsage):
 		root.PrintErrf("Usage: %s\nRun '%s --help' for details.\n", command.UseLine(), command.CommandPath())

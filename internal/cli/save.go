@@ -57,7 +57,7 @@ func newSaveCommand() *cobra.Command {
 		ctx, cancel := context.WithTimeout(command.Context(), max(flags.timeout, defaultWriteTimeout))
 		defer cancel()
 		result, err := local.Save(ctx, store, options)
-		if err != nil {
+		if err := releaseCheckout(local, err); err != nil {
 			return err
 		}
 		return printSaveResult(command, result, *flags.asJSON)

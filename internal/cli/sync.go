@@ -87,7 +87,7 @@ func (f *storeFlags) syncCheckout(local *checkout.Checkout, store *client.Client
 	}
 	defer cache.Close()
 	result, err := local.Sync(f.command.Context(), store, cache, position)
-	if err != nil {
+	if err := releaseCheckout(local, err); err != nil {
 		return err
 	}
 	warnAboutSkipped(f.command, result.Skipped)
@@ -106,13 +106,36 @@ func (f *storeFlags) syncCheckout(local *checkout.Checkout, store *client.Client
 		err = printText(f.command, "at position %d: %d written, %d deleted, %d merged\n",
 			result.To, result.WrittenCount, result.DeletedCount, len(result.MergedPaths))
 	}
-	if err == nil {
-		err = local.MarkPreservedFilesReported()
+	if err != nil {
+		return err
 	}
-	err = cmp.Or(err, newCheckoutConflictError("every other file is up to date", result.Conflicts, result.Blocked))
+	err = newCheckoutConflictError("every other file is up to date", result.Conflicts, result.Blocked)
 	if err == nil && len(result.Undecodable) > 0 {
-		return apierror.New(apierror.UndecodableContent,
+		err = apierror.New(apierror.UndecodableContent,
 			"files that do not decode were not written (%d); every other file is up to date", len(result.Undecodable))
 	}
-	return err
+	if len(result.Conflicts)+len(result.Preserved) == 0 {
+		return err
+	}
+	if err == nil {
+		return markSyncReported(local.GetDirectory(), result)
+	}
+	return &acknowledgedError{err, func() error { return markSyncReported(local.GetDirectory(), result) }}
 }
+
+// markSyncReported must follow the output, so that a kill can repeat a report but not lose it.
+func markSyncReported(directory string, result *checkout.SyncResult) error {
+	local, err := checkout.Open(directory)
+	if err != nil {
+		return err
+	}
+	return releaseCheckout(local, local.MarkReported(result))
+}
+
+// acknowledgedError is an error for which Run calls acknowledge after it has printed it.
+type acknowledgedError struct {
+	error
+	acknowledge func() error
+}
+
+func (e *acknowledgedError) Unwrap() error { return e.error }

@@ -52,7 +52,12 @@ func TestSaveRepairsANamedFileThatDeclaresTheLocalHash(t *testing.T) {
 	version := f.putFile(f.openAgent(f.uncached, "correct"), "z", []byte(originalText), 0)
 	f.Run("checkout", directory)
 	version = f.saveFalseCopy("z", version)
-	for _, arguments := range [][]string{{"sync"}, {"save", "-m", "repair", "z", "z"}} {
+	for range 2 {
+		result := f.Invoke(testcluster.Invocation{Arguments: []string{"sync"}, Directory: directory})
+		require.Equal(t, 1, result.ExitCode)
+		require.Regexp(t, "skipped z: .*`cutlog save PATH`", result.Stderr)
+	}
+	for _, arguments := range [][]string{{"save", "-m", "repair", "z", "z"}, {"sync"}} {
 		result := f.Invoke(testcluster.Invocation{Arguments: arguments, Directory: directory})
 		require.Zero(t, result.ExitCode, result.Stderr)
 	}
@@ -104,7 +109,7 @@ func TestSyncKeepsALocalEditWhoseBaseAndRuleFilesDoNotDecode(t *testing.T) {
 	f.saveFalseCopy(".gitattributes", 0)
 	f.saveFalseCopy(".gitignore", 0)
 	version = f.saveFalseCopy("source/z", version)
-	require.Zero(t, runSync().ExitCode, "the checkout has the declared content")
+	require.Contains(t, runSync().Stderr, "files that do not decode were not written (1)")
 
 	gittest.WriteFile(t, directory, "source/z", originalText+"local\n")
 	f.putFile(agent, "source/z", []byte("remote\n"+originalText), version)

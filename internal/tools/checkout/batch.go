@@ -2,6 +2,7 @@ package checkout
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -32,6 +33,8 @@ const (
 	actionSkip
 	// actionAwaitRepair leaves a path whose target does not decode.
 	actionAwaitRepair
+	// actionDeferDeletion remembers the local deletion of a version that is newer than the target position.
+	actionDeferDeletion
 )
 
 // update moves one path from its base to its target.
@@ -39,6 +42,8 @@ type update struct {
 	// target has version 0 if the file is absent.
 	target client.Entry
 	base   record
+	// deletedBase is the path's entry in deletionsBucket.
+	deletedBase fileState
 
 	action action
 	// signature is set only if the local file now equals the target.
@@ -46,17 +51,20 @@ type update struct {
 	conflict  ConflictKind
 	// blockReason, if set, says why the base has to stay as it is.
 	blockReason string
-	// replacement is set if a staged file is to replace the local file, which had replacedSignature.
-	replacement       *replacement
-	replacedSignature signature
+	// replacement is set if the tree has to change. The signatures are those of its two files.
+	replacement                        *replacement
+	stagedSignature, replacedSignature signature
 }
+
+// keepsState reports whether the update changes at most the version.
+func (u *update) keepsState() bool { return u.base.fileState == getEntryState(&u.target) }
 
 func (u *update) buildRecord() record {
 	return record{getEntryState(&u.target), u.target.Version, u.signature}
 }
 
 // applyBatch applies updates, which are sorted by path, and records the results.
-func (r *syncRun) applyBatch(ctx context.Context, updates []update) error {
+func (r *syncRun) applyBatch(ctx context.Context, updates []update) (err error) {
 	if len(updates) == 0 {
 		return nil
 	}
@@ -64,20 +72,8 @@ func (r *syncRun) applyBatch(ctx context.Context, updates []update) error {
 	if err != nil {
 		return err
 	}
-	if r.metadata.SyncTarget == nil {
-		if err := r.updateState(func(state *transaction) error { state.SyncTarget = &r.target; return nil }); err != nil {
-			return err
-		}
-	}
-	if err := r.resetStagingDirectory(); err != nil {
-		return err
-	}
-	if r.isResumed {
-		if err := r.recoverRemovedFiles(updates); err != nil {
-			return err
-		}
-	}
-	changed := slices.Concat(deletions, writes)
+	defer func() { err = errors.Join(err, r.discardUnusedStagedFiles()) }()
+	changed := slices.DeleteFunc(slices.Concat(deletions, writes), (*update).keepsState)
 	if !r.wasEmpty {
 		if err := r.recordFormerRules(changed); err != nil {
 			return err
@@ -90,7 +86,7 @@ func (r *syncRun) applyBatch(ctx context.Context, updates []update) error {
 	if err := r.processUpdates(ctx, deletions, r.deleteFile); err != nil {
 		return err
 	}
-	if err := r.pruneDirectories(deletions); err != nil {
+	if err := r.installStagedFiles(ctx, deletions); err != nil {
 		return err
 	}
 	if err := r.processChunks(ctx, writes, r.writeChunk); err != nil {
@@ -99,10 +95,27 @@ func (r *syncRun) applyBatch(ctx context.Context, updates []update) error {
 	if err := r.installStagedFiles(ctx, writes); err != nil {
 		return err
 	}
+	// Pruning comes last, so that a directory whose only file is renamed keeps its inode.
+	if err := r.pruneAfterUpdates(changed); err != nil {
+		return err
+	}
 	if err := r.flushUpdates(changed); err != nil {
 		return err
 	}
 	return r.commitBatch(updates)
+}
+
+func (r *syncRun) pruneAfterUpdates(updates []*update) error {
+	var deletedPaths []string
+	newSubmodules := map[string]bool{}
+	for _, current := range updates {
+		if target := getEntryState(&current.target); target.isAbsent() {
+			deletedPaths = append(deletedPaths, current.target.Path)
+		} else if target.mode == client.ModeSubmodule {
+			newSubmodules[current.target.Path] = true
+		}
+	}
+	return r.pruneDirectories(deletedPaths, newSubmodules)
 }
 
 // flushUpdates must precede the commit of the updates' records. A file that is less
@@ -128,9 +141,19 @@ func (r *syncRun) classifyUpdates(updates []update) (deletions, writes []*update
 			if current.base, err = state.getRecord(current.target.Path); err != nil {
 				return err
 			}
+			key := []byte(current.target.Path)
+			deleted, err := decodeRecord(state.Bucket(deletionsBucket).Get(key))
+			if err != nil {
+				return err
+			}
+			current.deletedBase = deleted.fileState
 			switch target := getEntryState(&current.target); {
-			case target == current.base.fileState:
+			case current.keepsState():
 				current.signature = current.base.signature
+				// The hash is only what the writer declared, so the version is read to show that it decodes.
+				if current.target.Version != current.base.version || string(state.Bucket(unalignedBucket).Get(key)) == undecodableBase {
+					writes = append(writes, current)
+				}
 			case isReservedPath(current.target.Path):
 				current.action, current.blockReason = actionSkip, "the name "+localfs.StateDirectory+" is reserved for a checkout's state"
 			case target.isAbsent():
@@ -187,7 +210,7 @@ func (r *syncRun) writeChunk(ctx context.Context, cursor *localfs.Cursor, chunk 
 		return err
 	}
 	for index, current := range chunk {
-		if current.action == actionAwaitRepair {
+		if current.action == actionAwaitRepair || current.keepsState() {
 			continue
 		}
 		if err := r.writeFile(ctx, cursor, current, contents[index]); err != nil {
@@ -235,11 +258,12 @@ func (r *syncRun) commitBatch(updates []update) error {
 		return err
 	}
 	return r.updateState(func(state *transaction) error {
+		state.SyncTarget = new(r.target)
 		unaligned := state.Bucket(unalignedBucket)
 		for index := range updates {
 			current := &updates[index]
 			if current.blockReason != "" {
-				if err := state.markUnaligned(current.target.Path); err != nil {
+				if err := state.commitBlockedUpdate(current); err != nil {
 					return err
 				}
 				continue
@@ -256,12 +280,24 @@ func (r *syncRun) commitBatch(updates []update) error {
 	})
 }
 
+func (t *transaction) commitBlockedUpdate(blocked *update) error {
+	path := blocked.target.Path
+	if !blocked.keepsState() {
+		return t.markUnaligned(path)
+	}
+	// The base has the content that the undecodable version declares. With that version, a save can repair it.
+	return errors.Join(t.replaceRecord(path, new(blocked.buildRecord())), t.Bucket(unalignedBucket).Put([]byte(path), []byte(undecodableBase)))
+}
+
 func (r *syncRun) commitUpdate(state *transaction, applied *update) error {
 	path := applied.target.Path
 	switch {
 	case applied.conflict != "":
-		r.result.Conflicts = append(r.result.Conflicts, Conflict{path, applied.conflict})
-		if err := state.setConflict(path, applied.conflict); err != nil {
+		if err := state.addUnreportedConflict(path, applied.conflict, applied.target.Version); err != nil {
+			return err
+		}
+	case applied.action == actionDeferDeletion:
+		if err := state.deferDeletion(path, applied.base); err != nil {
 			return err
 		}
 	case applied.action == actionWrite:

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
 // EditKind says how a local file differs from its base.
@@ -31,13 +32,15 @@ type LocalChange struct {
 
 	baseVersion uint64
 	size        int64
-	hasMarkers  bool
 }
 
 // LocalChanges are a checkout's edits, and the untracked paths that are neither ignored nor savable. Both are sorted.
 type LocalChanges struct {
 	Files   []LocalChange
 	Skipped []Omission
+
+	// newlyIgnoredFiles are the files of newlyIgnoredBucket that are selected and not included.
+	newlyIgnoredFiles []string
 }
 
 // ListChanges finds the local edits, without the network. It reads only files whose signature has changed.
@@ -48,7 +51,8 @@ func (c *Checkout) ListChanges(ctx context.Context) (*LocalChanges, error) {
 // scanPaths is ListChanges with the scanner's selectedPaths and includedPaths.
 func (c *Checkout) scanPaths(ctx context.Context, selectedPaths, includedPaths []string) (*LocalChanges, error) {
 	if target := c.metadata.SyncTarget; target != nil {
-		return nil, fmt.Errorf("the sync to position %d was interrupted; finish it with `cutlog sync --at %[1]d`", target.Position)
+		return nil, fmt.Errorf("the sync to position %d was interrupted; finish it with `cutlog sync --at %[1]d`, "+
+			"or return with `cutlog sync --at %d`", target.Position, c.GetPosition())
 	}
 	// An interrupted command may have changed the rules already.
 	if _, err := c.withholdExposedPaths(); err != nil {
@@ -64,12 +68,21 @@ func (c *Checkout) scanPaths(ctx context.Context, selectedPaths, includedPaths [
 	}
 	err = c.viewState(func(state *transaction) error {
 		scan.conflicts, scan.ancestorRules = state.readBucket(conflictsBucket), state.readBucket(ancestorRulesBucket)
-		scan.withheld = state.readBucket(withheldBucket)
+		scan.withheld, scan.markerLabels = c.newWithheldSet(state), state.readBucket(markersBucket)
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
+	newlyIgnoredFiles, err := c.refreshNewlyIgnoredFiles()
+	if err != nil {
+		return nil, err
+	}
+	scan.conflictPaths, scan.movedConflictNames = localfs.AddAncestors(maps.Keys(scan.conflicts)), scan.listMovedConflictNames()
+	scan.newlyIgnoredPaths = localfs.AddAncestors(slices.Values(newlyIgnoredFiles))
+	scan.changes.newlyIgnoredFiles = slices.DeleteFunc(newlyIgnoredFiles, func(path string) bool {
+		return !scan.isPathSelected(path) || isSelected(path, includedPaths)
+	})
 	if err := scan.scanCheckout(ctx); err != nil {
 		return nil, err
 	}
@@ -78,14 +91,26 @@ func (c *Checkout) scanPaths(ctx context.Context, selectedPaths, includedPaths [
 	return &scan.changes, scan.storeFindings()
 }
 
-// storeFindings records the new signatures, and forgets the conflicts at paths that no longer have an edit.
+// storeFindings records the new signatures and the new paths of conflicts and withheld files.
+// It forgets the conflicts at paths that no longer have an edit.
 func (s *scanner) storeFindings() error {
-	maps.DeleteFunc(s.conflicts, func(path, _ string) bool { return !s.isPathSelected(path) })
-	for _, edit := range s.changes.Files {
-		delete(s.conflicts, edit.Path)
+	changedConflicts := map[string]ConflictKind{}
+	for path := range s.conflicts {
+		if s.isPathSelected(path) {
+			changedConflicts[path] = ""
+		}
 	}
-	if len(s.refreshed)+len(s.conflicts) == 0 {
-		return nil
+	for _, edit := range s.changes.Files {
+		if delete(changedConflicts, edit.Path); edit.Conflict != "" && s.conflicts[edit.Path] == "" {
+			changedConflicts[edit.Path] = edit.Conflict
+		}
+	}
+	withheldEntries, err := s.withheld.listChangedEntries()
+	if len(s.selectedPaths) > 0 {
+		withheldEntries = s.withheld.matches // a file that has left its path may be outside the selection
+	}
+	if err != nil || len(s.refreshed)+len(changedConflicts)+len(withheldEntries) == 0 {
+		return err
 	}
 	return s.updateState(func(state *transaction) error {
 		for _, path := range slices.Sorted(maps.Keys(s.refreshed)) {
@@ -94,11 +119,11 @@ func (s *scanner) storeFindings() error {
 				return err
 			}
 		}
-		for path := range s.conflicts {
-			if err := state.setConflict(path, ""); err != nil {
+		for path, kind := range changedConflicts {
+			if err := state.setConflict(path, kind); err != nil {
 				return err
 			}
 		}
-		return nil
+		return state.putWithheldEntries(withheldEntries)
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -36,6 +37,8 @@ type Checkout struct {
 	root     *os.Root
 	database *bbolt.DB
 	metadata metadata
+	// stateFileInfo identifies the file that database has open.
+	stateFileInfo fs.FileInfo
 }
 
 // Settings are what a checkout remembers from its creation.
@@ -87,6 +90,9 @@ func (c *Checkout) setServers(settings Settings) error {
 		return err
 	}
 	if err := c.updateState(func(state *transaction) error { state.Servers = settings.Servers; return nil }); err != nil {
+		return err
+	}
+	if err := localfs.FlushPaths(c.root, []string{stateFile, localfs.StateDirectory + "/" + gitignore.FileName}); err != nil {
 		return err
 	}
 	return c.writeOrigin()
@@ -177,7 +183,10 @@ func Open(directory string) (*Checkout, error) {
 	return checkout, nil
 }
 
-// Close releases the lock.
+// GetDirectory returns the checkout's root.
+func (c *Checkout) GetDirectory() string { return c.root.Name() }
+
+// Close releases the lock. It may be called again.
 func (c *Checkout) Close() error { return errors.Join(c.database.Close(), c.root.Close()) }
 
 // GetPosition returns the position of the last complete sync.

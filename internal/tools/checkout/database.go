@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path"
 	"path/filepath"
 	"runtime/debug"
 	"syscall"
@@ -23,7 +22,10 @@ func openDatabase(directory string) (*Checkout, error) {
 		return nil, err
 	}
 	checkout := &Checkout{root: root}
-	if err = checkout.checkDatabaseSize(); err == nil {
+	if err = checkout.checkDatabaseSize(); err != nil && checkout.isUninitialized() {
+		err = root.Remove(stateFile)
+	}
+	if err == nil {
 		checkout.database, err = checkout.openStateFile(bbolt.Options{})
 	}
 	if err != nil {
@@ -33,9 +35,26 @@ func openDatabase(directory string) (*Checkout, error) {
 	return checkout, nil
 }
 
+// isUninitialized reports whether bbolt's first write, of four pages, was short, and nothing has happened since.
+func (c *Checkout) isUninitialized() bool {
+	info, statErr := c.root.Stat(stateFile)
+	isEmpty, listErr := c.isEmpty()
+	return statErr == nil && listErr == nil && info.Size() < int64(4*os.Getpagesize()) && isEmpty && !c.hasPath(originFile)
+}
+
 func (c *Checkout) openStateFile(options bbolt.Options) (_ *bbolt.DB, err error) {
 	defer c.recoverFromDamage(debug.SetPanicOnFault(true), &err)
-	options.Timeout, options.OpenFile = lockTimeout, c.root.OpenFile
+	options.Timeout = lockTimeout
+	options.OpenFile = func(name string, flag int, permissions fs.FileMode) (*os.File, error) {
+		file, err := c.root.OpenFile(name, flag, permissions)
+		if err != nil {
+			return nil, err
+		}
+		if c.stateFileInfo, err = file.Stat(); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+		return file, nil
+	}
 	database, err := bbolt.Open(stateFile, 0o666, &options)
 	if err == nil {
 		return database, nil
@@ -48,7 +67,7 @@ func (c *Checkout) openStateFile(options bbolt.Options) (_ *bbolt.DB, err error)
 	return nil, fmt.Errorf("open %s: %w", filepath.Join(c.root.Name(), stateFile), err)
 }
 
-// checkDatabaseSize refuses a truncated file. A read-only open reads no page but the two meta pages.
+// checkDatabaseSize refuses a truncated file, and one whose pages are no tree. A read-only open reads no page but the two meta pages.
 func (c *Checkout) checkDatabaseSize() error {
 	if info, err := c.root.Stat(stateFile); localfs.IsAbsent(err) || err == nil && info.Size() == 0 {
 		return nil
@@ -58,12 +77,14 @@ func (c *Checkout) checkDatabaseSize() error {
 		return err
 	}
 	defer database.Close()
-	return database.View(func(tx *bbolt.Tx) error {
+	return c.runTransaction(database.View, func(tx *bbolt.Tx) error {
 		info, err := c.root.Stat(stateFile) // under the lock, so no other command is growing the file
-		if err == nil && info.Size() < tx.Size() {
+		if err != nil {
+			return err
+		} else if info.Size() < tx.Size() {
 			return c.newDamageError(fmt.Sprintf("it has %d bytes, expected at least %d", info.Size(), tx.Size()))
 		}
-		return err
+		return c.verifyPages(tx)
 	})
 }
 
@@ -108,24 +129,19 @@ func (c *Checkout) loadMetadata() error {
 		} else if err != nil || version < 1 {
 			return c.newDamageError("its metadata is invalid")
 		}
-		return nil
+		// A checksum beside an older version means that the version is damaged.
+		if c.metadata.FormatVersion == stateFormatVersion || bucket.Get(checksumKey) != nil {
+			if err := c.verifyState(tx); err != nil {
+				return err
+			}
+		}
+		return c.verifyGeneration(tx.ID())
 	})
 	if err == nil && c.metadata.FormatVersion == 1 {
-		return c.migrateFromVersion1()
+		err = c.migrateFromVersion1()
+	}
+	if err == nil && c.metadata.FormatVersion < stateFormatVersion {
+		err = c.updateState(c.migrateFromVersion2)
 	}
 	return err
-}
-
-// migrateFromVersion1 renames the displaced files, and adds the new buckets. It can be repeated after a kill.
-func (c *Checkout) migrateFromVersion1() error {
-	displacedPaths, err := fs.Glob(c.root.FS(), displacedDirectory+"/*/*")
-	for _, displacedPath := range displacedPaths {
-		if name, ok := parseDisplacedName(path.Base(displacedPath)); ok && err == nil {
-			err = c.root.Rename(displacedPath, path.Join(path.Dir(displacedPath), name.String()))
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return c.updateState(func(state *transaction) error { state.FormatVersion = stateFormatVersion; return nil })
 }

@@ -73,7 +73,7 @@ func (r *syncRun) createDisplacedPath(path string, expected fileState) (string, 
 	r.displacedCount.Add(1)
 	directory := fmt.Sprintf("%s/%d", displacedDirectory, time.Now().Unix())
 	name := displacedName{hex.EncodeToString(expected.sha256[:]), rand.Text(), path}
-	return directory + "/" + name.String(), r.root.MkdirAll(directory, 0o777)
+	return directory + "/" + name.String(), localfs.CreateDirectories(r.root, directory)
 }
 
 // retireFile disposes of the former file of path, which is at currentPath and had the state expected.

@@ -35,8 +35,8 @@ func ListExcludedPaths(directory string) (excludedPaths []string, err error) {
 			}
 			if !isRepositoryName(entry.Name()) {
 				path := trimDirectory(localPath, location.Root)
-				isIgnored, err := rules.isIgnored(path, entry.IsDir())
-				if err != nil || !isIgnored && !isWithheld(path, rules.withheld) || state.hasPathAtOrBelow(recordsBucket, path) {
+				isExcluded, err := rules.isIgnoredOrWithheld(path, entry.IsDir())
+				if err != nil || !isExcluded || state.hasPathAtOrBelow(recordsBucket, path) {
 					return err
 				}
 				excludedPaths = append(excludedPaths, trimDirectory(localPath, location.directory))

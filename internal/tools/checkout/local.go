@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
@@ -45,6 +46,32 @@ func inspectFile(directory *os.Root, name string, base *record) (localFile, erro
 		}
 	}
 	return local, err
+}
+
+// inspectPath is inspectFile for a path whose parent may be absent.
+func inspectPath(cursor *localfs.Cursor, path string, base *record) (localFile, error) {
+	directory, name, err := cursor.OpenParent(path)
+	if localfs.IsAbsent(err) {
+		return localFile{}, nil
+	} else if err != nil {
+		return localFile{}, err
+	}
+	return inspectFile(directory, name, base)
+}
+
+// listEntries returns nothing if path is not a directory.
+func listEntries(cursor *localfs.Cursor, path string) ([]fs.DirEntry, error) {
+	directory, err := cursor.OpenDirectory(path)
+	if localfs.IsAbsent(err) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return fs.ReadDir(directory.FS(), ".")
+}
+
+func hasRepository(entries []fs.DirEntry) bool {
+	return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return isRepositoryName(entry.Name()) })
 }
 
 // isUnchangedSince reports whether the child name of directory still has the signature expected.

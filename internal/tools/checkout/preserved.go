@@ -23,7 +23,8 @@ const (
 
 // preserveFile moves a local version of path from currentPath to preservedPath, and queues a warning.
 func (r *syncRun) preserveFile(path, currentPath, preservedPath, reason string) error {
-	if err := errors.Join(r.root.MkdirAll(preservedDirectory, 0o777), r.root.MkdirAll(unreportedDirectory, 0o777)); err != nil {
+	err := errors.Join(localfs.CreateDirectories(r.root, preservedDirectory), localfs.CreateDirectories(r.root, unreportedDirectory))
+	if err != nil {
 		return err
 	}
 	warningPath := unreportedDirectory + strings.TrimPrefix(preservedPath, preservedDirectory)
@@ -75,7 +76,8 @@ func (c *Checkout) MarkPreservedFilesReported() error {
 	entries, err := c.listDirectory(unreportedDirectory)
 	for _, entry := range entries {
 		name := "/" + entry.Name()
-		err = errors.Join(err, c.root.MkdirAll(reportedDirectory, 0o777), c.root.Rename(unreportedDirectory+name, reportedDirectory+name))
+		err = errors.Join(err, localfs.CreateDirectories(c.root, reportedDirectory),
+			c.root.Rename(unreportedDirectory+name, reportedDirectory+name))
 	}
 	return err
 }

@@ -57,7 +57,7 @@ func (r *syncRun) restoreRemovedFile(path string) error {
 func (r *syncRun) recoverRemovedFiles(updates []update) error {
 	for index := range updates {
 		path := updates[index].target.Path
-		if _, err := r.root.Lstat(getRemovalPath(path)); err != nil {
+		if _, err := r.root.Lstat(getRemovalPath(path)); localfs.IsAbsent(err) {
 			continue
 		}
 		if err := r.restoreRemovedFile(path); err != nil {

@@ -95,7 +95,8 @@ func (c *Checkout) stageBases(ctx context.Context, store *client.Client, updates
 			if err != nil {
 				return err
 			}
-			return localfs.CreateFile(c.root, getStagedBasePath(index), file.Mode, file.Content)
+			replaced, _ := c.root.Lstat(current.target.Path) // nil for a deleted file
+			return localfs.CreateReplacement(c.root, getStagedBasePath(index), file.Mode, file.Content, replaced)
 		})
 	}
 	if err := group.Wait(); err != nil {

@@ -77,10 +77,10 @@ func readStoredRuleFiles(ctx context.Context, store *client.Client, position uin
 type localRules struct {
 	ignores    *ruleLoader[scanScope]
 	attributes *attributeLoader
-	withheld   map[string]string
+	withheld   *withheldSet
 }
 
-func newLocalRules(readFile ruleFileReader, excludes []byte, withheld map[string]string) *localRules {
+func newLocalRules(readFile ruleFileReader, excludes []byte, withheld *withheldSet) *localRules {
 	extendScope := func(parent scanScope, directory string) (scanScope, error) {
 		if directory == "" {
 			parent.rules = parent.rules.Extend("", excludes)
@@ -97,10 +97,11 @@ func (c *Checkout) loadLocalRules() (former, current *localRules, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	var formerFiles, ancestorFiles, withheld map[string]string
+	var formerFiles, ancestorFiles map[string]string
+	var withheld *withheldSet
 	err = c.viewState(func(state *transaction) error {
 		formerFiles, ancestorFiles = state.readBucket(formerRulesBucket), state.readBucket(ancestorRulesBucket)
-		withheld = state.readBucket(withheldBucket)
+		withheld = c.newWithheldSet(state)
 		return nil
 	})
 	readCurrentFile := func(path string) ([]byte, error) { return c.readRuleFile(path, ancestorFiles[path]) }
@@ -137,9 +138,11 @@ func (r *localRules) isIgnored(path string, isDirectory bool) (bool, error) {
 	return scope.isChildIgnored(path, isDirectory), err
 }
 
-func (r *localRules) isIgnoredOrWithheld(filePath string) (bool, error) {
-	isIgnored, err := r.isIgnored(filePath, false)
-	return isIgnored || isWithheld(filePath, r.withheld), err
+func (r *localRules) isIgnoredOrWithheld(path string, isDirectory bool) (bool, error) {
+	if isIgnored, err := r.isIgnored(path, isDirectory); err != nil || isIgnored {
+		return isIgnored, err
+	}
+	return r.withheld.containsPath(path)
 }
 
 // selectMergeDriver obeys the local attributes, as git does, and also those that arrive with the same sync.
@@ -151,15 +154,7 @@ func (r *syncRun) selectMergeDriver(path string) (gitattributes.MergeDriver, err
 
 // updateAncestorRules stores the rule files that apply to a sparse checkout but are not part of it.
 func (r *syncRun) updateAncestorRules(ctx context.Context) error {
-	paths := map[string]bool{}
-	for _, prefix := range r.GetSettings().Prefixes {
-		for prefix != "" {
-			prefix = getParentPath(prefix)
-			for _, name := range ruleFileNames {
-				paths[localfs.JoinPath(prefix, name)] = true
-			}
-		}
-	}
+	paths := r.listAncestorFiles(ruleFileNames...)
 	if len(paths) == 0 {
 		return nil
 	}
@@ -167,7 +162,7 @@ func (r *syncRun) updateAncestorRules(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	next, err := readStoredRuleFiles(ctx, r.store, r.target.Position, slices.Collect(maps.Keys(paths)))
+	next, err := readStoredRuleFiles(ctx, r.store, r.target.Position, paths)
 	maps.DeleteFunc(next, func(path, content string) bool { return content == previous[path] })
 	if err != nil || len(next) == 0 {
 		return err

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"github.com/civet-labs/cutlog/client"
@@ -55,6 +56,8 @@ type preparedSave struct {
 	change  client.Change
 	header  change.Header
 	records []record
+	// markerLabels are in the files whose conflicts the user has declared resolved.
+	markerLabels []string
 }
 
 // Save publishes the local edits as one atomic change. If the change loses, the edits and their bases stay as they are.
@@ -71,7 +74,8 @@ func (c *Checkout) Save(ctx context.Context, store *client.Client, options SaveO
 	if err != nil {
 		return nil, err
 	}
-	if err := c.checkSaveOptions(options, changes); err != nil {
+	err = cmp.Or(c.checkSaveOptions(options, changes), c.checkMovesAreComplete(changes), c.checkWithheldMoves(changes))
+	if err != nil {
 		return result, fmt.Errorf("nothing was saved: %w", err)
 	}
 	if err := c.releaseWithheldPaths(options.IncludedPaths, options.Paths); err != nil {
@@ -97,6 +101,9 @@ func (c *Checkout) Save(ctx context.Context, store *client.Client, options SaveO
 		return nil, err
 	}
 	result.Receipt, err = c.sendChange(ctx, store, cmp.Or(options.Agent, c.metadata.Agent), prepared)
+	if err == nil && result.Receipt.Status == client.StatusApplied {
+		err = c.forgetSavedMarkers(prepared.markerLabels)
+	}
 	return result, err
 }
 
@@ -122,10 +129,6 @@ func (c *Checkout) prepareSave(edits []LocalChange, message string) (*preparedSa
 	if err := checkLimits(edits); err != nil {
 		return nil, err
 	}
-	startTime, err := c.readFileSystemClock()
-	if err != nil {
-		return nil, err
-	}
 	cursor := localfs.NewCursor(c.root)
 	defer cursor.Close()
 	prepared := &preparedSave{change: client.Change{Message: message}, header: change.Header{Message: message}}
@@ -133,11 +136,14 @@ func (c *Checkout) prepareSave(edits []LocalChange, message string) (*preparedSa
 		operation, kind := client.Delete(edit.Path, client.BaseVersion(edit.baseVersion)), change.Delete
 		var saved record
 		if edit.Kind != Deleted {
-			info, content, err := cursor.ReadFile(edit.Path)
+			info, content, err := readStableFile(cursor, edit.Path)
 			if err != nil {
 				return nil, fmt.Errorf("read %q: %w", edit.Path, err)
 			}
-			saved = record{fileState{localfs.GetMode(info), sha256.Sum256(content)}, 0, computeSignature(info).discardIfRacy(startTime)}
+			saved.fileState = fileState{localfs.GetMode(info), sha256.Sum256(content)} // the next scan takes the signature
+			if edit.Conflict != "" {
+				prepared.markerLabels = append(prepared.markerLabels, findMarkerLabels(content)...)
+			}
 			operation, kind = client.Put(edit.Path, content, client.BaseVersion(edit.baseVersion)).WithMode(saved.mode), change.Put
 		}
 		prepared.change.Files, prepared.records = append(prepared.change.Files, operation), append(prepared.records, saved)
@@ -145,6 +151,21 @@ func (c *Checkout) prepareSave(edits []LocalChange, message string) (*preparedSa
 			change.Operation{Kind: kind, Path: edit.Path, BaseVersion: edit.baseVersion, Mode: saved.mode, SHA256: saved.sha256})
 	}
 	return prepared, nil
+}
+
+// readStableFile reads again if a write began during the read.
+// A file that is written continuously, such as a log, is returned as last read.
+func readStableFile(cursor *localfs.Cursor, path string) (info fs.FileInfo, content []byte, err error) {
+	const maxReadCount = 4
+	for range maxReadCount {
+		if info, content, err = cursor.ReadFile(path); err != nil {
+			break
+		}
+		if directory, name, err := cursor.OpenParent(path); err == nil && isUnchangedSince(directory, name, computeSignature(info)) {
+			break
+		}
+	}
+	return info, content, err
 }
 
 func (c *Checkout) sendChange(

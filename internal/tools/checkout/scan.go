@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"slices"
 	"strings"
@@ -14,7 +15,6 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/tools/diff/linediff"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitignore"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
@@ -31,9 +31,13 @@ type scanner struct {
 	selectedPaths []string
 	// includedPaths are files and directories that are scanned even if they are withheld.
 	includedPaths []string
-	// conflicts, ancestorRules and withheld are their buckets, by path.
-	conflicts, ancestorRules, withheld map[string]string
-	startTime                          uint64
+	// conflicts, ancestorRules and markerLabels are their buckets.
+	conflicts, ancestorRules, markerLabels map[string]string
+	// conflictPaths and newlyIgnoredPaths include the directories above their files.
+	conflictPaths, newlyIgnoredPaths map[string]bool
+	movedConflictNames               map[string]bool
+	withheld                         *withheldSet
+	startTime                        uint64
 
 	mutex   sync.Mutex
 	changes LocalChanges
@@ -66,10 +70,26 @@ func (s *scanner) scanCheckout(ctx context.Context) error {
 	}
 	s.group, ctx = errgroup.WithContext(ctx)
 	s.group.SetLimit(workerCount)
-	s.group.Go(func() error {
-		return s.scanDirectory(ctx, s.root, scanScope{rules: (*gitignore.Rules)(nil).Extend("", excludes)})
-	})
+	s.group.Go(func() error { return s.scanTree(ctx, scanScope{rules: (*gitignore.Rules)(nil).Extend("", excludes)}) })
 	return s.group.Wait()
+}
+
+// scanTree passes subdirectories to idle workers. It does not recurse, so its descriptors do not grow with the depth.
+func (s *scanner) scanTree(ctx context.Context, root scanScope) error {
+	cursor := localfs.NewCursor(s.root)
+	defer cursor.Close()
+	for pending := []scanScope{root}; len(pending) > 0; {
+		subdirectories, err := s.scanDirectory(ctx, cursor, pending[len(pending)-1])
+		if err != nil {
+			return err
+		}
+		for pending = append(pending[:len(pending)-1], subdirectories...); len(pending) > 1; pending = pending[1:] {
+			if scope := pending[0]; !s.group.TryGo(func() error { return s.scanTree(ctx, scope) }) {
+				break
+			}
+		}
+	}
+	return nil
 }
 
 func (c *Checkout) listTrackedChildren(directory string) (trackedChildren, error) {
@@ -91,39 +111,47 @@ func (c *Checkout) listTrackedChildren(directory string) (trackedChildren, error
 	})
 }
 
-func (s *scanner) scanDirectory(ctx context.Context, directory *os.Root, scope scanScope) error {
+// scanDirectory returns the subdirectories that have to be scanned.
+func (s *scanner) scanDirectory(ctx context.Context, cursor *localfs.Cursor, scope scanScope) (subdirectories []scanScope, _ error) {
 	tracked, err := s.listTrackedChildren(scope.path)
 	if err := errors.Join(err, ctx.Err()); err != nil {
-		return err
+		return nil, err
+	}
+	directory, err := cursor.OpenDirectory(scope.path)
+	if err != nil {
+		return nil, fmt.Errorf("open %q: %w", scope.path, err)
 	}
 	names, err := localfs.ListNames(directory)
 	if err != nil {
-		return fmt.Errorf("list %q: %w", scope.path, err)
+		return nil, fmt.Errorf("list %q: %w", scope.path, err)
 	}
 	if scope.path != "" && len(tracked.files)+len(tracked.directories) == 0 && slices.ContainsFunc(names, isRepositoryName) {
 		s.addSkipped(scope.path, "it is a nested git repository or checkout")
-		return nil
+		return nil, nil
 	}
 	if err := s.loadIgnoreFile(directory, &scope); err != nil {
-		return err
+		return nil, err
 	}
 	for _, name := range names {
-		if isRepositoryName(name) || len(s.selectedPaths) > 0 && !overlapsSelection(localfs.JoinPath(scope.path, name), s.selectedPaths) {
+		path := localfs.JoinPath(scope.path, name)
+		if isRepositoryName(name) || len(s.selectedPaths) > 0 && !overlapsSelection(path, s.selectedPaths) {
 			continue
 		}
-		if err := s.scanChild(ctx, directory, name, &scope, tracked); err != nil {
-			return err
+		if shouldEnter, err := s.scanChild(directory, name, &scope, tracked); err != nil {
+			return nil, fmt.Errorf("read %q: %w", path, err)
+		} else if shouldEnter {
+			subdirectories = append(subdirectories, scanScope{path, scope.rules, scope.isChildIgnored(path, true)})
 		}
 	}
 	for name, base := range tracked.files {
-		s.addChange(LocalChange{Path: localfs.JoinPath(scope.path, name), Kind: Deleted, baseVersion: base.version})
+		s.addChange(LocalChange{Path: localfs.JoinPath(scope.path, name), Kind: Deleted, baseVersion: base.version}, nil)
 	}
 	for name := range tracked.directories {
 		if err := s.addDeletedDirectory(localfs.JoinPath(scope.path, name)); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return subdirectories, nil
 }
 
 // repositoryNames are the entries that make their directory a git repository or a checkout.
@@ -145,48 +173,58 @@ func (s *scanner) loadIgnoreFile(directory *os.Root, scope *scanScope) error {
 }
 
 // scanChild removes from tracked what it finds to exist.
-func (s *scanner) scanChild(ctx context.Context, directory *os.Root, name string, scope *scanScope, tracked trackedChildren) error {
+func (s *scanner) scanChild(directory *os.Root, name string, scope *scanScope, tracked trackedChildren) (shouldEnter bool, _ error) {
 	path := localfs.JoinPath(scope.path, name)
-	if base, isTracked := tracked.files[name]; isTracked {
-		local, err := inspectFile(directory, name, &base)
-		if err != nil {
-			return fmt.Errorf("read %q: %w", path, err)
-		}
-		if !local.isAbsent() {
-			delete(tracked.files, name)
-			s.compareFile(path, &base, &local)
-			return nil
-		}
-	}
 	info, err := directory.Lstat(name)
-	if localfs.IsAbsent(err) {
-		return nil
+	if localfs.IsAbsent(err) || err == nil && !info.IsDir() && localfs.GetMode(info) == 0 {
+		return false, nil
 	} else if err != nil {
-		return fmt.Errorf("read %q: %w", path, err)
+		return false, err
+	}
+	if base, isTracked := tracked.files[name]; isTracked && (!info.IsDir() || base.mode == client.ModeSubmodule) {
+		delete(tracked.files, name)
+		return false, s.compareFile(directory, path, info, &base)
 	}
 	isIgnored := scope.isChildIgnored(path, info.IsDir())
 	switch {
-	case info.IsDir() && tracked.directories[name]:
+	case info.IsDir() && (tracked.directories[name] || s.conflictPaths[path]):
 		delete(tracked.directories, name)
-		return s.scanSubdirectory(ctx, directory, name, scanScope{path, scope.rules, isIgnored})
-	case !info.IsDir() && localfs.GetMode(info) == 0, isIgnored && s.conflicts[path] == "":
-		return nil
+		return true, nil
+	case s.conflicts[path] != "":
+		s.addNewFile(directory, path, info)
+	case isIgnored && !s.newlyIgnoredPaths[path]:
 	case isReservedPath(name) || change.ValidatePath(name) != nil:
 		s.addSkipped(path, "its name is reserved")
 	case !s.isInsidePrefixes(path, info.IsDir()):
 		s.addSkipped(path, "it is outside the checkout's prefixes")
-	case s.conflicts[path] == "" && isWithheld(path, s.withheld) && !overlapsSelection(path, s.includedPaths):
+	case isIgnored && !overlapsSelection(path, s.includedPaths):
+		s.addSkipped(path, reasonNewlyIgnored)
+	default:
+		return s.scanUntrackedChild(directory, path, info)
+	}
+	return false, nil
+}
+
+func (s *scanner) scanUntrackedChild(directory *os.Root, path string, info fs.FileInfo) (shouldEnter bool, _ error) {
+	switch isWithheld, err := s.withheld.containsPath(path); {
+	case err != nil:
+		return false, err
+	case isWithheld && !overlapsSelection(path, s.includedPaths):
 		s.addSkipped(path, reasonWithheld)
 	case info.IsDir():
-		return s.scanSubdirectory(ctx, directory, name, scanScope{path, scope.rules, isIgnored})
-	case s.conflicts[path] != "":
-		local, err := inspectFile(directory, name, &record{})
-		s.compareFile(path, &record{}, &local)
-		return err
+		return true, nil
 	default:
-		s.addChange(LocalChange{Path: path, Kind: Added, Mode: localfs.GetMode(info), size: info.Size()})
+		s.addNewFile(directory, path, info)
 	}
-	return nil
+	return false, nil
+}
+
+func (s *scanner) addNewFile(directory *os.Root, path string, info fs.FileInfo) {
+	var content []byte
+	if len(s.markerLabels) > 0 || s.conflicts[path] != "" {
+		content, _ = localfs.ReadContent(directory, info.Name(), info) // a file that cannot be read cannot be saved either
+	}
+	s.addChange(LocalChange{Path: path, Kind: Added, Mode: localfs.GetMode(info), size: info.Size()}, content)
 }
 
 // isInsidePrefixes also accepts the directories on the way to a prefix.
@@ -196,36 +234,31 @@ func (s *scanner) isInsidePrefixes(path string, isDirectory bool) bool {
 	})
 }
 
-func (s *scanner) scanSubdirectory(ctx context.Context, parent *os.Root, name string, scope scanScope) error {
-	directory, err := localfs.OpenDirectory(parent, name)
-	if err != nil {
-		return fmt.Errorf("open %q: %w", scope.path, err)
-	}
-	scan := func() error {
-		defer directory.Close()
-		return s.scanDirectory(ctx, directory, scope)
-	}
-	if s.group.TryGo(scan) {
+// compareFile compares the tracked file at path, which is the child of directory with the metadata info, with its base.
+func (s *scanner) compareFile(directory *os.Root, path string, info fs.FileInfo, base *record) error {
+	current := computeSignature(info)
+	if info.IsDir() || localfs.GetMode(info) == base.mode && current == base.signature {
 		return nil
 	}
-	return scan()
-}
-
-func (s *scanner) compareFile(path string, base *record, local *localFile) {
-	if local.fileState != base.fileState {
-		edit := LocalChange{Path: path, Kind: Modified, Mode: local.mode, baseVersion: base.version, size: local.info.Size()}
-		if base.isAbsent() {
-			edit.Kind = Added
-		}
-		edit.hasMarkers = s.conflicts[path] != "" && linediff.HasConflictMarkers(local.content)
-		s.addChange(edit)
-		return
+	// Writers are checked before the content: one that closes in between has then left its edit.
+	current = current.discardIfRacy(s.startTime)
+	if current != (signature{}) && info.Mode().IsRegular() && !localfs.WillWritesUpdateTimestamps(directory, info.Name()) {
+		current = signature{}
 	}
-	if current := computeSignature(local.info).discardIfRacy(s.startTime); current != base.signature && base.mode != client.ModeSubmodule {
+	local, err := inspectFile(directory, info.Name(), base)
+	switch {
+	case err != nil:
+		return err
+	case local.isAbsent():
+		return errChangedDuringRead
+	case local.fileState != base.fileState:
+		s.addChange(LocalChange{Path: path, Kind: Modified, Mode: local.mode, baseVersion: base.version, size: local.info.Size()}, local.content)
+	case current != base.signature:
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.refreshed[path] = record{base.fileState, base.version, current}
 	}
+	return nil
 }
 
 func (s *scanner) addDeletedDirectory(directory string) error {
@@ -240,7 +273,7 @@ func (s *scanner) addDeletedDirectory(directory string) error {
 			if err != nil {
 				return err
 			}
-			s.addChange(LocalChange{Path: string(key), Kind: Deleted, baseVersion: base.version})
+			s.addChange(LocalChange{Path: string(key), Kind: Deleted, baseVersion: base.version}, nil)
 		}
 		return nil
 	})
@@ -250,13 +283,11 @@ func (s *scanner) isPathSelected(path string) bool {
 	return len(s.selectedPaths) == 0 || isSelected(path, s.selectedPaths)
 }
 
-func (s *scanner) addChange(edit LocalChange) {
+func (s *scanner) addChange(edit LocalChange, content []byte) {
 	if !s.isPathSelected(edit.Path) {
 		return
 	}
-	if kind := ConflictKind(s.conflicts[edit.Path]); kind != ConflictMarkers || edit.hasMarkers {
-		edit.Conflict = kind
-	}
+	edit.Conflict = s.findConflict(&edit, content)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.changes.Files = append(s.changes.Files, edit)

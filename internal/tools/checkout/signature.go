@@ -30,9 +30,22 @@ func (s signature) discardIfRacy(now uint64) signature {
 	return s
 }
 
+// discardUnlessRenamedFrom returns the zero signature unless only a rename, in a later tick, has changed the file since it had previous.
+func (s signature) discardUnlessRenamedFrom(previous signature) signature {
+	previous.changedNanoseconds = s.changedNanoseconds
+	if s != previous || s.modifiedNanoseconds >= s.changedNanoseconds {
+		return signature{}
+	}
+	return s
+}
+
 // readFileSystemClock returns the timestamp that a file written now gets. It
 // can lag the process's clock, and on a network file system it is the server's.
+// It is 0, which makes every signature racy, if timestamps do not show every write.
 func (c *Checkout) readFileSystemClock() (uint64, error) {
+	if isTracked, err := localfs.TracksMappedWrites(c.root); err != nil || !isTracked {
+		return 0, err
+	}
 	if err := c.root.WriteFile(clockFile, nil, 0o666); err != nil {
 		return 0, err
 	}

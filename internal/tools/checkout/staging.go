@@ -5,30 +5,43 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
+	"fmt"
+	"os"
+	"path"
 	"slices"
-	"strings"
+	"syscall"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
+// Every change of the tree has a committed intent, and every file enters the tree complete and flushed.
 // An existing file is replaced in four steps: write the new file in the staging
 // directory, commit the intent, exchange the two files, and check the displaced one.
 // The exchange is undone unless that is what the sync had read, and has no writer.
 // After a kill, the staging directory shows how far each intent got. That is exact
 // even if the user has edited the file since, so no merge is ever applied twice.
-const stagingDirectory = localfs.StateDirectory + "/staging"
+const (
+	stagingDirectory = localfs.StateDirectory + "/staging"
+	// installLog has a line for each staged path whose file is in the tree. An absent staged file may also have been deleted.
+	installLog = stagingDirectory + "/installed"
+)
 
-// replacement is a staged file, and the local file that it is to replace.
+// replacement is a staged file, and the local file that it is to replace. Either may be absent.
 type replacement struct {
+	// stagedPath is empty unless staged has content.
 	stagedPath       string
 	stagedInode      uint64
 	staged, replaced fileState
 }
 
+func (p *replacement) isExchange() bool { return p.staged.hasContent() && p.replaced.hasContent() }
+
 func (p *replacement) getPreservedPath() string {
-	return preservedDirectory + strings.TrimPrefix(p.stagedPath, stagingDirectory)
+	return preservedDirectory + "/" + path.Base(p.stagedPath)
 }
 
 type intent struct {
@@ -51,25 +64,49 @@ func (i *intent) Code(c *codec.Coder) {
 func (c *Checkout) resetStagingDirectory() error {
 	// NFS and FUSE keep a hidden name for a deleted file while it is open. That does no harm here.
 	_ = c.root.RemoveAll(stagingDirectory)
-	return errors.Join(c.root.MkdirAll(stagingDirectory, 0o777), c.root.MkdirAll(removalDirectory, 0o777))
+	return errors.Join(localfs.CreateDirectories(c.root, stagingDirectory), localfs.CreateDirectories(c.root, removalDirectory))
+}
+
+// discardUnusedStagedFiles frees the space of the staging directory, unless committed intents need it.
+func (c *Checkout) discardUnusedStagedFiles() error {
+	return c.viewState(func(state *transaction) error {
+		if key, _ := state.Bucket(stagedBucket).Cursor().First(); key != nil {
+			return nil
+		}
+		return c.resetStagingDirectory()
+	})
 }
 
 func (r *syncRun) stageFile(u *update, local *localFile, mode client.Mode, content []byte) error {
-	stagedPath := stagingDirectory + "/" + rand.Text()
-	if err := localfs.CreateFile(r.root, stagedPath, mode, content); err != nil {
+	if mode == client.ModeSubmodule {
+		u.replacement = &replacement{staged: getEntryState(&u.target), replaced: local.fileState}
+		return nil
+	}
+	// The kernel serializes the creations in one directory.
+	stagedPath := fmt.Sprintf("%s/%d/%s", stagingDirectory, xxhash.Sum64String(getParentPath(u.target.Path))%workerCount, rand.Text())
+	cursor := localfs.NewCursor(r.root)
+	defer cursor.Close()
+	directory, name, err := cursor.CreateParent(stagedPath)
+	if err == nil {
+		err = localfs.CreateReplacement(directory, name, mode, content, local.info)
+	}
+	if err != nil {
 		return err
 	}
-	info, err := r.root.Lstat(stagedPath)
+	info, err := directory.Lstat(name)
 	if err != nil {
 		return err
 	}
 	u.replacement = &replacement{stagedPath, localfs.GetInode(info), fileState{mode, sha256.Sum256(content)}, local.fileState}
-	u.replacedSignature = computeSignature(local.info)
+	u.stagedSignature = computeSignature(info)
+	if local.hasContent() {
+		u.replacedSignature = computeSignature(local.info)
+	}
 	return nil
 }
 
-func (r *syncRun) installStagedFiles(ctx context.Context, writes []*update) error {
-	staged := slices.DeleteFunc(writes, func(u *update) bool { return u.replacement == nil })
+func (r *syncRun) installStagedFiles(ctx context.Context, updates []*update) error {
+	staged := slices.DeleteFunc(slices.Clone(updates), func(u *update) bool { return u.replacement == nil })
 	if len(staged) == 0 {
 		return nil
 	}
@@ -81,14 +118,17 @@ func (r *syncRun) installStagedFiles(ctx context.Context, writes []*update) erro
 
 func (r *syncRun) commitIntents(staged []*update) error {
 	// Otherwise a power loss could keep an exchange, but not the content that it installed.
-	stagedPaths := make([]string, len(staged))
-	for index, u := range staged {
-		stagedPaths[index] = u.replacement.stagedPath
+	var stagedPaths []string
+	for _, u := range staged {
+		if u.replacement.staged.hasContent() {
+			stagedPaths = append(stagedPaths, u.replacement.stagedPath)
+		}
 	}
 	if err := localfs.FlushPaths(r.root, stagedPaths); err != nil {
 		return err
 	}
 	return r.updateState(func(state *transaction) error {
+		state.SyncTarget = new(r.target)
 		for _, u := range staged {
 			encoded := codec.Append(nil, &intent{*u.replacement, u.buildRecord(), string(u.conflict)})
 			if err := state.Bucket(stagedBucket).Put([]byte(u.target.Path), encoded); err != nil {
@@ -100,6 +140,9 @@ func (r *syncRun) commitIntents(staged []*update) error {
 }
 
 func (r *syncRun) installStagedFile(cursor *localfs.Cursor, u *update) error {
+	if !u.replacement.isExchange() {
+		return r.removeAndCreateFile(cursor, u)
+	}
 	directory, name, err := cursor.OpenParent(u.target.Path)
 	if err != nil && !localfs.IsAbsent(err) {
 		return err
@@ -128,12 +171,13 @@ func (r *syncRun) finishReplacement(cursor *localfs.Cursor, path string, pending
 		return "", err
 	case found.info == nil:
 		if _, err := r.root.Lstat(pending.getPreservedPath()); localfs.IsAbsent(err) {
-			return "", nil
+			return reasonStagedFileMissing, nil
 		}
 		return reasonConcurrentEdit, nil
 	case localfs.GetInode(found.info) == pending.stagedInode || found.fileState == pending.staged:
 		return reasonConcurrentEdit, r.abandonStagedFile(path, pending)
 	case blockReason == "":
+		r.logInstallation(pending)
 		return "", r.retireFile(path, pending.stagedPath, pending.replaced)
 	}
 	if err := r.exchangeStagedFile(cursor, path, pending.stagedPath); err != nil && !localfs.IsAbsent(err) {
@@ -158,31 +202,10 @@ func (r *syncRun) abandonStagedFile(path string, pending *replacement) error {
 	return r.preserveFile(path, pending.stagedPath, pending.getPreservedPath(), reasonWrittenTwice)
 }
 
-// recoverStagedFiles records the replacements that an interrupted sync made, and forgets the others.
-func (r *syncRun) recoverStagedFiles() error {
-	cursor := localfs.NewCursor(r.root)
-	defer cursor.Close()
-	return r.updateState(func(state *transaction) error {
-		var installedPaths []string
-		err := state.drainBucket(stagedBucket, func(path string, encoded []byte) error {
-			var committed intent
-			if err := codec.Decode(encoded, &committed); err != nil {
-				return err
-			}
-			if err := r.recoverExchange(path, committed.stagedPath); err != nil {
-				return err
-			}
-			if blockReason, err := r.finishReplacement(cursor, path, &committed.replacement); err != nil || blockReason != "" {
-				return err
-			}
-			if committed.conflict != "" {
-				if err := state.setConflict(path, ConflictKind(committed.conflict)); err != nil {
-					return err
-				}
-			}
-			installedPaths = append(installedPaths, path)
-			return state.replaceRecord(path, &committed.record)
-		})
-		return errors.Join(err, localfs.FlushPaths(r.root, installedPaths))
-	})
+// logInstallation ignores errors, and does not flush: without the line, a recovery compares contents.
+func (r *syncRun) logInstallation(installed *replacement) {
+	if file, err := r.root.OpenFile(installLog, os.O_WRONLY|os.O_CREATE|os.O_APPEND|syscall.O_NONBLOCK, 0o666); err == nil {
+		_, _ = file.WriteString(installed.stagedPath + "\n")
+		file.Close()
+	}
 }

@@ -12,9 +12,12 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
-const stateFormatVersion = 2
+const stateFormatVersion = 3
 
-// The buckets of the state database. All but the first are keyed by path; docs/formats/checkout.md has the layouts.
+// undecodableBase, as a value in unalignedBucket, says that the path's base version does not decode.
+const undecodableBase = "undecodable"
+
+// The buckets of the state database. Most are keyed by path; docs/formats/checkout.md has the layouts.
 var (
 	metadataBucket = []byte("metadata")
 	// recordsBucket holds the base of every tracked file.
@@ -23,7 +26,11 @@ var (
 	// metadata.Head: those saved since, and those that a sync could not write.
 	unalignedBucket = []byte("unaligned")
 	conflictsBucket = []byte("conflicts")
-	// stagedBucket holds the replacements that a sync is about to move into the directory.
+	// unreportedBucket holds the paths of the conflicts that no sync has printed.
+	unreportedBucket = []byte("unreported")
+	// deletionsBucket holds the former record of each locally deleted file that is newer than metadata.Head.
+	deletionsBucket = []byte("deletions")
+	// stagedBucket holds the changes that a sync is about to make in the directory.
 	stagedBucket = []byte("staged")
 	// savingBucket holds the records that result if metadata.PendingSave applies.
 	savingBucket = []byte("saving")
@@ -33,10 +40,14 @@ var (
 	formerRulesBucket = []byte("former_rules")
 	// withheldBucket holds the untracked paths that were ignored until a sync or a restore changed the rules.
 	withheldBucket = []byte("withheld")
+	// newlyIgnoredBucket holds the untracked files that were edits until a sync or a restore changed the rules.
+	newlyIgnoredBucket = []byte("newly_ignored")
+	// markersBucket is keyed by the label of each closing conflict marker that a sync has written.
+	markersBucket = []byte("markers")
 
 	allBuckets = [][]byte{
 		metadataBucket, recordsBucket, unalignedBucket, conflictsBucket, stagedBucket, savingBucket,
-		ancestorRulesBucket, formerRulesBucket, withheldBucket,
+		ancestorRulesBucket, formerRulesBucket, withheldBucket, unreportedBucket, deletionsBucket, newlyIgnoredBucket, markersBucket,
 	}
 	metadataKey = []byte("metadata")
 )
@@ -53,8 +64,12 @@ type metadata struct {
 	Prefixes [][]byte `json:"prefixes"`
 	// Head is the position of the last complete sync.
 	Head client.Head `json:"head"`
-	// SyncTarget is set while a sync is unfinished. Each record is then at Head or at SyncTarget.
+	// SyncTarget is set while a sync is unfinished. Each aligned record is then at Head or at SyncTarget.
 	SyncTarget *client.Head `json:"sync_target,omitempty"`
+	// LacksIntents means that the unfinished sync is of format version 1 or 2, which has no intents for creations and deletions.
+	LacksIntents bool `json:"lacks_intents,omitempty"`
+	// RecordsChecksum is the sum of the checksums of the entries of recordsBucket.
+	RecordsChecksum uint64 `json:"records_checksum"`
 	// RecordsDigest is the tree digest of recordsBucket.
 	RecordsDigest client.Hash  `json:"records_digest"`
 	PendingSave   *pendingSave `json:"pending_save,omitempty"`
@@ -123,13 +138,14 @@ func (c *Checkout) viewState(read func(*transaction) error) error {
 // updateState runs write as one atomic, flushed transaction.
 func (c *Checkout) updateState(write func(*transaction) error) error {
 	var state *transaction
+	var transactionID int
 	err := c.runTransaction(c.database.Update, func(tx *bbolt.Tx) error {
 		for _, name := range allBuckets {
 			if _, err := tx.CreateBucketIfNotExists(name); err != nil {
 				return err
 			}
 		}
-		state = c.newTransaction(tx)
+		state, transactionID = c.newTransaction(tx), tx.ID()
 		state.records.FillPercent = 0.9 // most insertions are in key order
 		if err := write(state); err != nil {
 			return err
@@ -138,12 +154,16 @@ func (c *Checkout) updateState(write func(*transaction) error) error {
 		if err != nil {
 			return err
 		}
-		return tx.Bucket(metadataBucket).Put(metadataKey, encoded)
+		if err := tx.Bucket(metadataBucket).Put(metadataKey, encoded); err != nil {
+			return err
+		}
+		return tx.Bucket(metadataBucket).Put(checksumKey, computeStateChecksum(tx))
 	})
-	if err == nil {
-		c.metadata = state.metadata
+	if err != nil {
+		return err
 	}
-	return err
+	c.metadata = state.metadata
+	return c.recordGeneration(transactionID)
 }
 
 // decodeRecord returns the zero record for nil.
@@ -163,10 +183,16 @@ func (t *transaction) setRecord(path string, previous fileState, next *record) e
 	if previous != next.fileState {
 		t.RecordsDigest = t.RecordsDigest.Subtract(previous.computeDigestTerm(path)).Add(next.computeDigestTerm(path))
 	}
-	if next.isAbsent() {
-		return t.records.Delete([]byte(path))
+	key := []byte(path)
+	if encoded := t.records.Get(key); encoded != nil {
+		t.RecordsChecksum -= computeEntryChecksum(recordsBucket, key, encoded)
 	}
-	return t.records.Put([]byte(path), codec.Append(make([]byte, 0, 80), next))
+	if next.isAbsent() {
+		return t.records.Delete(key)
+	}
+	encoded := codec.Append(make([]byte, 0, 80), next)
+	t.RecordsChecksum += computeEntryChecksum(recordsBucket, key, encoded)
+	return errors.Join(t.records.Put(key, encoded), t.Bucket(deletionsBucket).Delete(key))
 }
 
 // replaceRecord is setRecord for a caller that does not know the previous base.
@@ -178,14 +204,18 @@ func (t *transaction) replaceRecord(path string, next *record) error {
 	return t.setRecord(path, previous.fileState, next)
 }
 
+// markUnaligned keeps the value undecodableBase, which at worst makes the next sync read the file again.
 func (t *transaction) markUnaligned(path string) error {
+	if t.Bucket(unalignedBucket).Get([]byte(path)) != nil {
+		return nil
+	}
 	return t.Bucket(unalignedBucket).Put([]byte(path), []byte{})
 }
 
 // setConflict records kind for path, or clears its conflict if kind is empty.
 func (t *transaction) setConflict(path string, kind ConflictKind) error {
 	if kind == "" {
-		return t.Bucket(conflictsBucket).Delete([]byte(path))
+		return errors.Join(t.Bucket(conflictsBucket).Delete([]byte(path)), t.Bucket(unreportedBucket).Delete([]byte(path)))
 	}
 	return t.Bucket(conflictsBucket).Put([]byte(path), []byte(kind))
 }

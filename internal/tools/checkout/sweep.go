@@ -1,11 +1,13 @@
 package checkout
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -49,6 +51,7 @@ func (r *syncRun) sweepDuring(now time.Time, action func() error) error {
 
 // sweepDisplacedFiles inspects the files whose grace period had ended at now, oldest first, while shouldContinue.
 func (r *syncRun) sweepDisplacedFiles(now time.Time, shouldContinue func() bool) error {
+	defer r.referenceProbe.Close()
 	directories, err := r.listDirectory(displacedDirectory)
 	listOpenInodes := sync.OnceValues(localfs.ListOpenInodes)
 	for _, directory := range directories {
@@ -57,6 +60,9 @@ func (r *syncRun) sweepDisplacedFiles(now time.Time, shouldContinue func() bool)
 		isExpired := parseErr == nil && now.Sub(time.Unix(seconds+1, 0)).Abs() > displacedGracePeriod
 		if err == nil && isExpired && shouldContinue() {
 			err = r.sweepDirectory(displacedDirectory+"/"+directory.Name(), shouldContinue, listOpenInodes)
+		}
+		if errors.Is(err, fs.ErrPermission) {
+			err = nil // the directory is from another user's sync, and waits for that user's next sweep
 		}
 	}
 	return err
@@ -110,13 +116,17 @@ func (r *syncRun) sweepDisplacedFile(directory, name string, listOpenInodes inod
 	path, displacedPath, preservedPath := parsed.path, directory+"/"+name, preservedDirectory+"/"+parsed.id
 	// Writers are checked before the content: one that closes in between has then left its edit.
 	mayHaveWriter, err := localfs.IsOpenForWriting(r.root, displacedPath)
-	var openInodes map[uint64]bool
+	hasInvisibleReference := false
 	if errors.Is(err, localfs.ErrOtherOwner) {
 		return r.preserveFile(path, displacedPath, preservedPath+"-"+parsed.expectedSHA256, reasonOtherOwner)
 	} else if errors.Is(err, errors.ErrUnsupported) {
-		openInodes, err = listOpenInodes()
+		mayHaveWriter, hasInvisibleReference, err = r.findReferences(displacedPath, listOpenInodes)
 	}
-	if err != nil {
+	if hasInvisibleReference {
+		return r.preserveFile(path, displacedPath, preservedPath, reasonInvisibleProcess)
+	} else if errors.Is(err, localfs.ErrProbeUnavailable) {
+		return errFileKept
+	} else if err != nil {
 		return fmt.Errorf("check whether %s is open: %w", displacedPath, err)
 	}
 	found, err := inspectFile(r.root, displacedPath, &record{})
@@ -125,8 +135,21 @@ func (r *syncRun) sweepDisplacedFile(directory, name string, listOpenInodes inod
 		return err
 	case hex.EncodeToString(found.sha256[:]) != parsed.expectedSHA256:
 		return r.preserveFile(path, displacedPath, preservedPath, reasonLateWrite)
-	case mayHaveWriter || openInodes[localfs.GetInode(found.info)]:
+	case mayHaveWriter:
 		return errFileKept
 	}
 	return r.root.Remove(displacedPath)
+}
+
+// findReferences is for a file system whose leases do not show every writer.
+func (r *syncRun) findReferences(displacedPath string, listOpenInodes inodeLister) (isVisible, isInvisible bool, _ error) {
+	openInodes, listErr := listOpenInodes()
+	info, err := r.root.Lstat(displacedPath)
+	if err := cmp.Or(listErr, err); err != nil || openInodes[localfs.GetInode(info)] {
+		return true, false, err
+	}
+	// The name is a time before 1970, so a later sweep visits the directory if this one is killed.
+	scratchPath := fmt.Sprintf("%s/-%d", displacedDirectory, rand.Int64N(1<<48))
+	isInvisible, err = r.referenceProbe.IsReferenced(r.root, displacedPath, scratchPath)
+	return false, isInvisible, err
 }

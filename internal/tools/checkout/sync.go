@@ -2,6 +2,7 @@ package checkout
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/access/contentcache"
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
 // maxBatchPaths bounds the memory of a sync, and the work that a kill makes it repeat.
@@ -46,7 +48,8 @@ type SyncResult struct {
 	WrittenCount, DeletedCount int
 	// MergedPaths had local edits that merged cleanly.
 	MergedPaths []string
-	Conflicts   []Conflict
+	// Conflicts include those of earlier syncs, until MarkReported is called.
+	Conflicts []Conflict
 	// Blocked paths collide with a local file. Every later sync tries them again.
 	Blocked []Omission
 	// Skipped paths cannot exist in any checkout.
@@ -56,7 +59,7 @@ type SyncResult struct {
 	// Withheld paths were ignored before this sync changed the rules. Save leaves them out.
 	Withheld []Omission
 	// Preserved paths have a second local version in the state directory. Every
-	// sync lists them until MarkPreservedFilesReported is called.
+	// sync lists them until MarkReported is called.
 	Preserved []Omission
 }
 
@@ -66,11 +69,7 @@ type syncRun struct {
 	store  *client.Client
 	cache  *contentcache.Cache
 	target client.Head
-	// isResumed means that the directory may hold partly written files.
-	isResumed bool
-	// startTime is the file system's clock before the run read any file.
-	startTime uint64
-	result    *SyncResult
+	result *SyncResult
 	// wasEmpty means that the directory had no local file to protect when the run started.
 	wasEmpty bool
 	// formerRules are the local rules from before the move to target, and targetAttributes are the stored ones there.
@@ -78,11 +77,12 @@ type syncRun struct {
 	targetAttributes *attributeLoader
 
 	displacedCount, sweptCount atomic.Int64
+	referenceProbe             localfs.ReferenceProbe
 	lacksAtomicExchange        atomic.Bool
 }
 
 // Sync moves the checkout to position, forwards or backwards, and keeps local
-// edits. It first finishes an interrupted sync or save. cache may be nil.
+// edits. It first recovers from an interrupted sync or save. cache may be nil.
 func (c *Checkout) Sync(ctx context.Context, store *client.Client, cache *contentcache.Cache, position uint64) (*SyncResult, error) {
 	if err := c.VerifyHistory(ctx, store); err != nil {
 		return nil, err
@@ -101,33 +101,38 @@ func (c *Checkout) Sync(ctx context.Context, store *client.Client, cache *conten
 	if err := c.prunePreservedFiles(time.Now()); err != nil {
 		return nil, err
 	}
+	if run.result.Conflicts, err = c.listUnreportedConflicts(); err != nil {
+		return nil, err
+	}
 	run.result.Preserved, err = c.listUnreportedFiles()
 	return run.result, err
 }
 
 func (r *syncRun) resumeAndMove(ctx context.Context, target client.Head) error {
-	if interrupted := r.metadata.SyncTarget; interrupted != nil {
-		if err := r.recoverStagedFiles(); err != nil {
-			return err
-		}
-		r.target, r.isResumed = *interrupted, true
-		if err := r.moveToTarget(ctx); err != nil {
+	if err := r.discardUnusedStagedFiles(); err != nil {
+		return err
+	}
+	if r.metadata.SyncTarget != nil {
+		if err := r.recoverInterruptedSync(ctx); err != nil {
 			return err
 		}
 	}
-	r.target, r.isResumed = target, false
-	return r.moveToTarget(ctx)
+	if err := r.loadMissingAncestorAttributes(ctx); err != nil {
+		return err
+	}
+	r.target = target
+	if err := r.moveToTarget(ctx); err != nil {
+		return err
+	}
+	return r.reportBlockedAncestors(ctx)
 }
 
 func (r *syncRun) moveToTarget(ctx context.Context) (err error) {
-	if r.startTime, err = r.readFileSystemClock(); err != nil {
-		return err
-	}
 	if r.wasEmpty, err = r.isEmpty(); err != nil {
 		return err
 	}
 	r.targetAttributes = newStoredAttributeLoader(ctx, r.store, r.target.Position)
-	if err := r.applyDifferences(ctx); err != nil {
+	if err := r.processDifferences(ctx, r.target.Position, r.applyBatch); err != nil {
 		return err
 	}
 	// Unaligned paths come last, because a deletion may have unblocked them.
@@ -145,22 +150,22 @@ func (r *syncRun) moveToTarget(ctx context.Context) (err error) {
 	r.result.Withheld = append(r.result.Withheld, withheld...)
 	return r.updateState(func(state *transaction) error {
 		state.Head, state.SyncTarget = r.target, nil
-		return r.verifyDigest(state, unwritten)
+		return errors.Join(state.pruneDeferredDeletions(), r.verifyDigest(state, unwritten))
 	})
 }
 
-// applyDifferences lists the next batch while it applies the current one.
-func (r *syncRun) applyDifferences(ctx context.Context) error {
+// processDifferences lists the next batch of differences between Head and position while it processes the current one.
+func (r *syncRun) processDifferences(ctx context.Context, position uint64, process func(context.Context, []update) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	applying := make(chan []update)
 	source, prefixes := r.store.NewSnapshot(r.GetPosition()), r.GetSettings().Prefixes
 	group.Go(func() error {
 		defer close(applying)
-		return listUpdates(ctx, source, r.target.Position, prefixes, applying)
+		return listUpdates(ctx, source, position, prefixes, applying)
 	})
 	group.Go(func() error {
 		for batch := range applying {
-			if err := r.applyBatch(ctx, batch); err != nil {
+			if err := process(ctx, batch); err != nil {
 				return err
 			}
 		}
@@ -197,8 +202,7 @@ func listUpdates(ctx context.Context, source client.Snapshot, target uint64, pre
 	return sendBatch()
 }
 
-// applyUnalignedPaths returns the updates that it could not apply.
-func (r *syncRun) applyUnalignedPaths(ctx context.Context) ([]update, error) {
+func (r *syncRun) listUnalignedUpdates(ctx context.Context, position uint64) ([]update, error) {
 	var paths []string
 	err := r.viewState(func(state *transaction) error {
 		paths = slices.Sorted(maps.Keys(state.readBucket(unalignedBucket)))
@@ -207,7 +211,7 @@ func (r *syncRun) applyUnalignedPaths(ctx context.Context) ([]update, error) {
 	if err != nil || len(paths) == 0 {
 		return nil, err
 	}
-	entries, err := r.store.NewSnapshot(r.target.Position).StatFiles(ctx, paths)
+	entries, err := r.store.NewSnapshot(position).StatFiles(ctx, paths)
 	if err != nil {
 		return nil, err
 	}
@@ -215,11 +219,19 @@ func (r *syncRun) applyUnalignedPaths(ctx context.Context) ([]update, error) {
 	for index, entry := range entries {
 		updates[index].target = entry
 	}
+	return updates, nil
+}
+
+// applyUnalignedPaths returns the updates that it could not apply.
+func (r *syncRun) applyUnalignedPaths(ctx context.Context) ([]update, error) {
+	updates, err := r.listUnalignedUpdates(ctx, r.target.Position)
+	if err != nil {
+		return nil, err
+	}
 	if err := r.applyBatch(ctx, updates); err != nil {
 		return nil, err
 	}
 	updates = slices.DeleteFunc(updates, func(applied update) bool { return applied.blockReason == "" })
-	r.result.Blocked, r.result.Skipped, r.result.Undecodable = nil, nil, nil
 	for _, unwritten := range updates {
 		omissions := &r.result.Blocked
 		switch unwritten.action {
@@ -227,6 +239,9 @@ func (r *syncRun) applyUnalignedPaths(ctx context.Context) ([]update, error) {
 			omissions = &r.result.Skipped
 		case actionAwaitRepair:
 			omissions = &r.result.Undecodable
+			if unwritten.keepsState() {
+				unwritten.blockReason += "; `cutlog save PATH` replaces it with your file"
+			}
 		}
 		*omissions = append(*omissions, Omission{unwritten.target.Path, unwritten.blockReason})
 	}

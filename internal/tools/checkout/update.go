@@ -2,10 +2,10 @@ package checkout
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 
 	"github.com/civet-labs/cutlog/client"
@@ -23,47 +23,47 @@ const (
 	reasonOtherOwner     = "the old file belongs to another user, who may still have it open"
 	reasonLocalFiles     = "a local directory or special file has its path"
 	reasonIgnoredFile    = "an ignored local file has its path"
+
+	reasonInvisibleProcess  = "an unknown process still had the old file open or mapped, and may write to it"
+	reasonStagedFileMissing = "its directory or its file in " + stagingDirectory + " was deleted during the sync"
 )
 
-// deleteFile applies an update whose target is absent.
+// deleteFile plans an update whose target is absent.
 func (r *syncRun) deleteFile(cursor *localfs.Cursor, u *update) error {
-	directory, name, err := cursor.OpenParent(u.target.Path)
-	if localfs.IsAbsent(err) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	local, err := inspectFile(directory, name, &u.base)
+	local, err := inspectPath(cursor, u.target.Path, &u.base)
 	switch {
 	case errors.Is(err, errChangedDuringRead):
 		u.blockReason = reasonConcurrentEdit
-	case err != nil || local.isAbsent():
+	case err != nil:
 		return err
+	case local.isAbsent():
+		if r.target.Position < u.base.version {
+			u.action = actionDeferDeletion
+		}
 	case local.fileState != u.base.fileState:
 		u.conflict = ConflictDeletedInStore
-	case local.isDirectory():
-		removeEmptyDirectory(directory, name) // files that the user put in a submodule's directory stay
-		u.action = actionDelete
 	default:
-		u.action = actionDelete
-		return r.removeUneditedFile(u)
+		u.action, u.replacement = actionDelete, &replacement{replaced: local.fileState}
 	}
 	return nil
 }
 
-// pruneDirectories removes the directories that deletions left empty.
-func (r *syncRun) pruneDirectories(deletions []*update) error {
+// pruneDirectories removes the empty directories above paths, which are sorted, except submodules and the working directory.
+func (r *syncRun) pruneDirectories(paths []string, newSubmodules map[string]bool) error {
 	cursor := localfs.NewCursor(r.root)
 	defer cursor.Close()
+	workingDirectory, _ := os.Stat(".") // nil matches no directory
 	return r.viewState(func(state *transaction) error {
-		for index, deleted := range deletions {
-			for path := getParentPath(deleted.target.Path); path != ""; path = getParentPath(path) {
+		for index := range paths {
+			for path := getParentPath(paths[index]); path != ""; path = getParentPath(path) {
 				// A directory waits for the last deletion inside it. A tracked one is a submodule.
-				if index+1 < len(deletions) && change.HasPrefix(deletions[index+1].target.Path, path) || state.records.Get([]byte(path)) != nil {
+				if index+1 < len(paths) && change.HasPrefix(paths[index+1], path) || state.records.Get([]byte(path)) != nil || newSubmodules[path] {
 					break
 				}
-				if parent, name, err := cursor.OpenParent(path); err == nil && !removeEmptyDirectory(parent, name) {
-					break
+				if parent, name, err := cursor.OpenParent(path); err == nil {
+					if info, _ := parent.Lstat(name); os.SameFile(info, workingDirectory) || !removeEmptyDirectory(parent, name) {
+						break
+					}
 				}
 			}
 		}
@@ -71,81 +71,27 @@ func (r *syncRun) pruneDirectories(deletions []*update) error {
 	})
 }
 
-// writeFile applies an update whose target exists and has the given content.
+// writeFile plans an update whose target exists and has the given content, and stages the resulting file.
 func (r *syncRun) writeFile(ctx context.Context, cursor *localfs.Cursor, u *update, content []byte) error {
 	if u.target.Mode == client.ModeSymlink && !change.IsSymlinkTarget(content) {
 		u.action, u.blockReason = actionSkip, fmt.Sprintf("a symlink's target must be 1 to %d bytes without NUL", change.MaxSymlinkBytes)
 		return nil
 	}
-	// Removing a submodule's empty directory loses nothing, so its absence is not an edit to protect.
-	mayCreate := u.base.isAbsent() || u.base.mode == client.ModeSubmodule || u.target.Mode == client.ModeSubmodule
-	openParent := cursor.OpenParent
-	if mayCreate {
-		openParent = cursor.CreateParent
-	}
-	directory, name, err := openParent(u.target.Path)
-	switch {
-	case localfs.IsAbsent(err) && mayCreate:
-		u.blockReason = err.Error()
-		return nil
-	case localfs.IsAbsent(err):
-		u.conflict = ConflictDeletedLocally
-		return nil
+	local, err := inspectPath(cursor, u.target.Path, &u.base)
+	switch target := getEntryState(&u.target); {
+	case errors.Is(err, errChangedDuringRead):
+		u.blockReason = reasonConcurrentEdit
 	case err != nil:
 		return err
-	}
-	if mayCreate {
-		if err := r.createFile(directory, name, u, content); !errors.Is(err, fs.ErrExist) {
-			return err
-		}
-	}
-	return r.updateExistingFile(ctx, directory, name, u, content)
-}
-
-func (r *syncRun) createFile(directory *os.Root, name string, u *update, content []byte) error {
-	if err := localfs.CreateFile(directory, name, u.target.Mode, content); err != nil {
-		return err
-	}
-	u.action = actionWrite
-	// A signature taken now would hide an edit of the same size made since the write. Only the
-	// first sync accepts that, because the next scan would otherwise read the whole tree.
-	if r.GetPosition() != 0 {
-		return nil
-	}
-	if info, err := directory.Lstat(name); err == nil && uint64(info.Size()) == u.target.Size {
-		u.signature = computeSignature(info)
-	}
-	return nil
-}
-
-func (r *syncRun) updateExistingFile(ctx context.Context, directory *os.Root, name string, u *update, content []byte) error {
-	local, err := inspectFile(directory, name, &u.base)
-	if errors.Is(err, errChangedDuringRead) {
-		u.blockReason = reasonConcurrentEdit
-		return nil
-	} else if err != nil {
-		return err
-	}
-	isUnedited := local.fileState == u.base.fileState
-	isPartial := r.isResumed && (u.base.isAbsent() || u.base.mode == client.ModeSubmodule) &&
-		local.isRegular() && local.content != nil && isPartialWrite(local.content, content)
-	switch {
-	case local.info == nil:
+	case local.fileState == target, local.isAbsent() && u.deletedBase == target:
+		// The path needs no change.
+	case local.info == nil && (!u.base.isAbsent() || !u.deletedBase.isAbsent()):
 		u.conflict = ConflictDeletedLocally
-	case local.isDirectory() && u.target.Mode == client.ModeSubmodule:
-		// The directory is all that a checkout has of a submodule.
-	case local.isDirectory() && isUnedited && removeEmptyTree(directory, name):
-		return r.createFile(directory, name, u, content)
-	case local.isDirectory() || local.isAbsent():
+	case local.isDirectory() && target.mode == client.ModeSubmodule:
+		return r.adoptSubmoduleDirectory(u)
+	case local.info != nil && local.isAbsent() && (!local.isDirectory() || !u.base.isAbsent()):
 		u.blockReason = reasonLocalFiles
-	case local.fileState == getEntryState(&u.target):
-		u.signature = computeSignature(local.info).discardIfRacy(r.startTime)
-	case isUnedited && u.target.Mode == client.ModeSubmodule:
-		if err := r.removeUneditedFile(u); err != nil || u.blockReason != "" {
-			return err
-		}
-		return r.createFile(directory, name, u, content)
-	case isUnedited || isPartial:
+	case local.isAbsent() || local.fileState == u.base.fileState:
 		u.action = actionWrite
 		return r.stageFile(u, &local, u.target.Mode, content)
 	default:
@@ -154,22 +100,23 @@ func (r *syncRun) updateExistingFile(ctx context.Context, directory *os.Root, na
 	return nil
 }
 
-// isPartialWrite reports whether an interrupted write of content can leave found, so that replacing it
-// loses nothing. A kill leaves a prefix, and a power loss can also leave zeros in unwritten blocks.
-func isPartialWrite(found, content []byte) bool {
-	for index, value := range found {
-		if index == len(content) || value != 0 && value != content[index] {
-			return false
-		}
+// adoptSubmoduleDirectory blocks u if its directory has unsaved files, because no scan enters a submodule.
+func (r *syncRun) adoptSubmoduleDirectory(u *update) error {
+	if u.base.mode == client.ModeSubmodule {
+		return nil
 	}
-	return true
+	hasUnsavedFile, err := r.hasUnsavedFile(u.target.Path)
+	if hasUnsavedFile {
+		u.blockReason = reasonLocalFiles
+	}
+	return err
 }
 
 // mergeFile combines a local edit with the target, by mode and by content separately.
 func (r *syncRun) mergeFile(ctx context.Context, u *update, local *localFile, targetContent []byte) error {
 	if u.base.isAbsent() {
 		// A merge would make the file tracked, and the next save would publish it.
-		if isPrivate, err := r.formerRules.isIgnoredOrWithheld(u.target.Path); err != nil || isPrivate {
+		if isPrivate, err := r.formerRules.isIgnoredOrWithheld(u.target.Path, false); err != nil || isPrivate {
 			u.blockReason = reasonIgnoredFile
 			return err
 		}
@@ -179,7 +126,7 @@ func (r *syncRun) mergeFile(ctx context.Context, u *update, local *localFile, ta
 		return nil
 	}
 	mode, content := local.mode, local.content
-	if mode == u.base.mode {
+	if mode == cmp.Or(u.base.mode, client.ModeFile) { // of two added files, the executable one has changed the mode
 		mode = u.target.Mode
 	}
 	if local.sha256 == u.base.sha256 {
@@ -219,8 +166,7 @@ func (r *syncRun) mergeContents(ctx context.Context, u *update, localContent, ta
 	if driver == gitattributes.MergeUnion {
 		return linediff.MergeUnion(base.Content, localContent, targetContent), nil
 	}
-	merged, conflictCount := linediff.MergeTexts(base.Content, localContent, targetContent,
-		"local", fmt.Sprintf("position %d", u.target.Version))
+	merged, conflictCount := linediff.MergeTexts(base.Content, localContent, targetContent, "local", formatMarkerLabel(u.target.Version))
 	if conflictCount > 0 {
 		u.conflict = ConflictMarkers
 	}

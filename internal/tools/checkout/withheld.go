@@ -2,12 +2,14 @@ package checkout
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"path"
 	"slices"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitignore"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
@@ -80,7 +82,8 @@ func (c *Checkout) listNestedRepositories(updates []*update) (directories []stri
 	return directories, err
 }
 
-// withholdExposedPaths withholds the paths that only the former rules ignore, and forgets those rules.
+// withholdExposedPaths withholds the paths that only the former rules ignore, records the files
+// that only the current rules ignore, and forgets the former rules.
 func (c *Checkout) withholdExposedPaths() (withheld []Omission, err error) {
 	formerFiles, err := c.loadBucket(formerRulesBucket)
 	if err != nil || len(formerFiles) == 0 {
@@ -88,6 +91,11 @@ func (c *Checkout) withholdExposedPaths() (withheld []Omission, err error) {
 	}
 	finder := exposureFinder{Checkout: c, cursor: localfs.NewCursor(c.root), isVisited: map[string]bool{}}
 	defer finder.cursor.Close()
+	newlyIgnored, err := c.loadBucket(newlyIgnoredBucket)
+	if err != nil {
+		return nil, err
+	}
+	finder.wasEdit = localfs.AddAncestors(maps.Keys(newlyIgnored))
 	finder.former, finder.current, err = c.loadLocalRules()
 	for changedPath := range formerFiles {
 		if err == nil && path.Base(changedPath) == gitignore.FileName {
@@ -98,25 +106,32 @@ func (c *Checkout) withholdExposedPaths() (withheld []Omission, err error) {
 		return nil, err
 	}
 	slices.Sort(finder.exposedPaths)
-	err = c.updateState(func(state *transaction) error {
-		for _, path := range finder.exposedPaths {
-			withheld = append(withheld, Omission{path, reasonWithheld})
-			if err := state.Bucket(withheldBucket).Put([]byte(path), []byte{}); err != nil {
-				return err
-			}
+	entries := map[string]withheldEntry{}
+	for _, path := range finder.exposedPaths {
+		withheld = append(withheld, Omission{path, reasonWithheld})
+		if entries[path], err = c.describePath(path, true); err != nil {
+			return nil, err
 		}
-		return state.clearBucket(formerRulesBucket)
+	}
+	slices.Sort(finder.newlyIgnoredFiles)
+	err = c.updateState(func(state *transaction) (err error) {
+		for _, path := range finder.newlyIgnoredFiles {
+			err = errors.Join(err, state.Bucket(newlyIgnoredBucket).Put([]byte(path), []byte{}))
+		}
+		return errors.Join(err, state.putWithheldEntries(entries), state.clearBucket(formerRulesBucket))
 	})
-	return withheld, err
+	return append(withheld, describeNewlyIgnoredFiles(finder.newlyIgnoredFiles, finder.current)...), err
 }
 
-// exposureFinder finds the untracked paths that former ignores and current does not. It reads only rule files.
+// exposureFinder finds the untracked paths that only one of former and current ignores.
 type exposureFinder struct {
 	*Checkout
 	cursor          *localfs.Cursor
 	former, current *localRules
 	isVisited       map[string]bool
-	exposedPaths    []string
+	// wasEdit holds the files of newlyIgnoredBucket, and their directories.
+	wasEdit                         map[string]bool
+	exposedPaths, newlyIgnoredFiles []string
 }
 
 func (f *exposureFinder) searchDirectory(directory string) error {
@@ -124,14 +139,8 @@ func (f *exposureFinder) searchDirectory(directory string) error {
 		return nil
 	}
 	f.isVisited[directory] = true
-	var entries []fs.DirEntry
-	opened, _, err := f.cursor.OpenParent(localfs.JoinPath(directory, "."))
-	if err == nil {
-		entries, err = fs.ReadDir(opened.FS(), ".")
-	}
+	entries, err := listEntries(f.cursor, directory)
 	switch {
-	case localfs.IsAbsent(err):
-		return nil
 	case errors.Is(err, fs.ErrPermission) && directory != "":
 		f.exposedPaths = append(f.exposedPaths, directory) // it may hold ignored files
 		return nil
@@ -139,10 +148,14 @@ func (f *exposureFinder) searchDirectory(directory string) error {
 		return err
 	}
 	tracked, err := f.listTrackedChildren(directory)
+	previousCount := len(f.newlyIgnoredFiles)
 	for _, entry := range entries {
 		if err == nil {
 			err = f.searchChild(localfs.JoinPath(directory, entry.Name()), entry, tracked)
 		}
+	}
+	if directory != "" && len(tracked.files)+len(tracked.directories) == 0 && hasRepository(entries) {
+		f.newlyIgnoredFiles = f.newlyIgnoredFiles[:previousCount] // the files of a nested repository were no edits
 	}
 	return err
 }
@@ -158,12 +171,26 @@ func (f *exposureFinder) searchChild(path string, entry fs.DirEntry, tracked tra
 	wasIgnored, formerErr := f.former.isIgnored(path, entry.IsDir())
 	isIgnored, currentErr := f.current.isIgnored(path, entry.IsDir())
 	switch err := errors.Join(formerErr, currentErr); {
-	case err != nil || isIgnored:
+	case err != nil || wasIgnored && isIgnored:
 		return err
-	case wasIgnored:
+	case wasIgnored && !f.wasEdit[path]:
 		f.exposedPaths = append(f.exposedPaths, path)
+	case isIgnored:
+		return f.searchNewlyIgnoredChild(path, entry)
 	case entry.IsDir():
 		return f.searchDirectory(path)
+	}
+	return nil
+}
+
+func (f *exposureFinder) searchNewlyIgnoredChild(path string, entry fs.DirEntry) error {
+	switch isWithheld, err := f.former.withheld.containsPath(path); {
+	case err != nil || isWithheld:
+		return err
+	case entry.IsDir():
+		return f.searchDirectory(path)
+	case entry.Type()&^fs.ModeSymlink == 0:
+		f.newlyIgnoredFiles = append(f.newlyIgnoredFiles, path)
 	}
 	return nil
 }
@@ -181,4 +208,20 @@ func (c *Checkout) releaseWithheldPaths(includedPaths, selectedPaths []string) e
 		}
 		return err
 	})
+}
+
+// checkWithheldMoves refuses to delete a tracked file that has moved along with a withheld directory.
+func (c *Checkout) checkWithheldMoves(changes *LocalChanges) error {
+	withheld, err := c.loadBucket(withheldBucket)
+	for _, edit := range changes.Files {
+		for directory := getParentPath(edit.Path); edit.Kind == Deleted && isWithheld(directory, withheld); directory = getParentPath(directory) {
+			for _, skipped := range changes.Skipped {
+				if movedPath := skipped.Path + edit.Path[len(directory):]; skipped.Reason == reasonWithheld && c.hasPath(movedPath) {
+					return fmt.Errorf("%s may have moved to %s, whose directory is withheld; use `cutlog save --include` for that file, or delete it",
+						gitformat.QuotePath(edit.Path), gitformat.QuotePath(movedPath))
+				}
+			}
+		}
+	}
+	return err
 }

@@ -2,6 +2,8 @@ package localfs
 
 import "golang.org/x/sys/unix"
 
-func exchangeEntries(leftDirectory int, leftName string, rightDirectory int, rightName string) error {
-	return unix.RenameatxNp(leftDirectory, leftName, rightDirectory, rightName, unix.RENAME_SWAP)
+const renameExchange, renameNoReplace = unix.RENAME_SWAP, unix.RENAME_EXCL
+
+func renameEntry(leftDirectory int, leftName string, rightDirectory int, rightName string, flags uint32) error {
+	return unix.RenameatxNp(leftDirectory, leftName, rightDirectory, rightName, flags)
 }

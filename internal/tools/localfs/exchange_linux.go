@@ -2,6 +2,8 @@ package localfs
 
 import "golang.org/x/sys/unix"
 
-func exchangeEntries(leftDirectory int, leftName string, rightDirectory int, rightName string) error {
-	return unix.Renameat2(leftDirectory, leftName, rightDirectory, rightName, unix.RENAME_EXCHANGE)
+const renameExchange, renameNoReplace = unix.RENAME_EXCHANGE, unix.RENAME_NOREPLACE
+
+func renameEntry(leftDirectory int, leftName string, rightDirectory int, rightName string, flags uint32) error {
+	return unix.Renameat2(leftDirectory, leftName, rightDirectory, rightName, uint(flags))
 }

@@ -1,6 +1,7 @@
 package localfs
 
 import (
+	"errors"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -19,5 +20,9 @@ func FlushPaths(root *os.Root, paths []string) error {
 		return err
 	}
 	defer directory.Close()
-	return os.NewSyscallError("syncfs", unix.Syncfs(int(directory.Fd())))
+	if err := unix.Syncfs(int(directory.Fd())); err != nil {
+		// Only fsync tells which files have pages that must become dirty again.
+		return errors.Join(os.NewSyscallError("syncfs", err), flushEachPath(root, paths))
+	}
+	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 	"os"
 	"path"
 	"strings"
@@ -44,6 +45,17 @@ func JoinPath(directory, name string) string {
 		return name
 	}
 	return directory + "/" + name
+}
+
+// AddAncestors returns the set of paths and of the directories above them, up to ".".
+func AddAncestors(paths iter.Seq[string]) map[string]bool {
+	isListed := map[string]bool{}
+	for current := range paths {
+		for ; !isListed[current]; current = path.Dir(current) {
+			isListed[current] = true
+		}
+	}
+	return isListed
 }
 
 // GetMode returns the mode of a regular file or a symlink, and 0 for anything else.
@@ -117,8 +129,9 @@ func ReadContent(directory *os.Root, name string, info fs.FileInfo) ([]byte, err
 	if err := checkSameFile(name, info, opened, err); err != nil {
 		return nil, err
 	}
+	waitForWrite(file)
 	content := bytes.NewBuffer(make([]byte, 0, info.Size()+bytes.MinRead))
-	_, err = content.ReadFrom(io.LimitReader(file, change.MaxFileBytes+1))
+	_, err = content.ReadFrom(io.NewSectionReader(file, 0, change.MaxFileBytes+1))
 	return content.Bytes(), err
 }
 
@@ -136,23 +149,42 @@ func ReadRegularFile(directory *os.Root, name string) ([]byte, error) {
 // CreateFile creates a regular file, a symlink, or a submodule's empty directory.
 // It fails with fs.ErrExist if name exists, even as a dangling symlink.
 func CreateFile(directory *os.Root, name string, mode change.Mode, content []byte) error {
+	return CreateReplacement(directory, name, mode, content, nil)
+}
+
+// CreateReplacement is CreateFile, but keeps the permissions and the owner of replaced if both files are regular. replaced may be nil.
+func CreateReplacement(directory *os.Root, name string, mode change.Mode, content []byte, replaced fs.FileInfo) error {
 	permissions := fs.FileMode(0o666)
 	switch mode {
 	case change.ModeSymlink:
-		return directory.Symlink(string(content), name)
+		return inheritOwner(directory, name, directory.Symlink(string(content), name))
 	case change.ModeSubmodule:
-		return directory.Mkdir(name, 0o777)
+		return inheritOwner(directory, name, directory.Mkdir(name, 0o777))
 	case change.ModeExecutable:
 		permissions = 0o777
 	}
+	keepsPermissions := replaced != nil && replaced.Mode().IsRegular()
+	if keepsPermissions {
+		permissions &= 0o700
+	}
 	// O_NONBLOCK has no effect on a regular file, and saves the runtime four fcntl calls.
-	// O_APPEND keeps the bytes of a process that writes the new file first.
-	file, err := directory.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL|os.O_APPEND|syscall.O_NONBLOCK, permissions)
-	if err != nil {
+	file, err := directory.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL|syscall.O_NONBLOCK, permissions)
+	if err := inheritOwner(directory, name, err); err != nil {
 		return err
+	}
+	if keepsPermissions {
+		copyPermissions(file, mode, replaced)
 	}
 	_, err = file.Write(content)
 	return errors.Join(err, file.Close())
+}
+
+// CreateDirectories creates the directory at path below root, and its missing parents.
+func CreateDirectories(root *os.Root, path string) error {
+	cursor := NewCursor(root)
+	defer cursor.Close()
+	_, _, err := cursor.CreateParent(path + "/.")
+	return err
 }
 
 // RemoveDirectory removes an empty directory below root. Unlike root.Remove, it never removes a file.
@@ -165,10 +197,13 @@ func RemoveDirectory(root *os.Root, directoryPath string) error {
 	return os.NewSyscallError("rmdir", unix.Unlinkat(int(parent.Fd()), path.Base(directoryPath), unix.AT_REMOVEDIR))
 }
 
+// maxOpenDirectories bounds the descriptors of a Cursor. A path can have 2,048 components.
+const maxOpenDirectories = 16
+
 // Cursor keeps the parents of the last path open, so that sorted paths cost few
 // system calls. It is not safe for concurrent use.
 type Cursor struct {
-	// directories[0] is the root, and directories[index+1] is its descendant names[:index+1].
+	// directories[0] is the root, and directories[index+1] is its descendant names[:index+1], or nil if that has been closed.
 	directories []*os.Root
 	names       []string
 }
@@ -181,7 +216,9 @@ func (c *Cursor) Close() { c.closeBelow(0) }
 
 func (c *Cursor) closeBelow(depth int) {
 	for _, directory := range c.directories[depth+1:] {
-		directory.Close()
+		if directory != nil {
+			directory.Close()
+		}
 	}
 	c.directories, c.names = c.directories[:depth+1], c.names[:depth]
 }
@@ -198,7 +235,7 @@ func (c *Cursor) CreateParent(path string) (*os.Root, string, error) {
 		if !errors.Is(err, fs.ErrNotExist) {
 			return directory, err
 		}
-		if err := parent.Mkdir(name, 0o777); err != nil && !errors.Is(err, fs.ErrExist) {
+		if err := inheritOwner(parent, name, parent.Mkdir(name, 0o777)); err != nil && !errors.Is(err, fs.ErrExist) {
 			return nil, err
 		}
 		return OpenDirectory(parent, name)
@@ -206,21 +243,33 @@ func (c *Cursor) CreateParent(path string) (*os.Root, string, error) {
 }
 
 func (c *Cursor) walkToParent(path string, openDirectory func(*os.Root, string) (*os.Root, error)) (*os.Root, string, error) {
-	for depth := 0; ; depth++ {
-		name, rest, hasRest := strings.Cut(path, "/")
-		if !hasRest {
-			return c.directories[depth], name, nil
-		}
-		if depth == len(c.names) || c.names[depth] != name {
-			c.closeBelow(depth)
-			directory, err := openDirectory(c.directories[depth], name)
-			if err != nil {
-				return nil, "", err
-			}
-			c.directories, c.names = append(c.directories, directory), append(c.names, name)
-		}
-		path = rest
+	components := strings.Split(path, "/")
+	parentDepth, depth := len(components)-1, 0
+	for depth < min(parentDepth, len(c.names)) && c.names[depth] == components[depth] {
+		depth++
 	}
+	if c.directories[depth] == nil {
+		depth = 0
+	}
+	for ; depth < parentDepth; depth++ {
+		c.closeBelow(depth)
+		directory, err := openDirectory(c.directories[depth], components[depth])
+		if err != nil {
+			return nil, "", err
+		}
+		c.directories, c.names = append(c.directories, directory), append(c.names, components[depth])
+		if index := depth + 1 - maxOpenDirectories; index > 0 && c.directories[index] != nil {
+			c.directories[index].Close()
+			c.directories[index] = nil
+		}
+	}
+	return c.directories[parentDepth], components[parentDepth], nil
+}
+
+// OpenDirectory returns the directory at path, which is "" for the root. It is valid until the next call.
+func (c *Cursor) OpenDirectory(path string) (*os.Root, error) {
+	directory, _, err := c.OpenParent(JoinPath(path, "."))
+	return directory, err
 }
 
 // ReadRegularFile returns nil if path is absent or is not a regular file.

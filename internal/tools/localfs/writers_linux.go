@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// hasWriter takes a read lease, which the kernel refuses while the file has a writer. Closing descriptor releases it.
+// hasWriter takes a read lease, which the kernel refuses while the file has a writer.
 func hasWriter(descriptor int) (bool, error) {
 	var status unix.Statfs_t
 	if err := unix.Fstatfs(descriptor, &status); err != nil {
@@ -22,6 +22,9 @@ func hasWriter(descriptor int) (bool, error) {
 		return false, errors.ErrUnsupported
 	}
 	_, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, unix.F_RDLCK)
+	if err == nil {
+		_, err = unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, unix.F_UNLCK)
+	}
 	switch {
 	case errors.Is(err, unix.EAGAIN):
 		return true, nil

@@ -1,0 +1,82 @@
+package checkout
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
+)
+
+// removeAndCreateFile carries out an intent that is no exchange: a deletion, a creation, or a change to or from a submodule.
+func (r *syncRun) removeAndCreateFile(cursor *localfs.Cursor, u *update) error {
+	if u.replacement.replaced.hasContent() {
+		if err := r.removeUneditedFile(u); err != nil || u.blockReason != "" {
+			return err
+		}
+	}
+	if u.replacement.staged.isAbsent() {
+		if u.base.mode == client.ModeSubmodule {
+			removeEmptyDirectory(r.root, u.target.Path) // files that the user put in a submodule's directory stay
+		}
+		return nil
+	}
+	directory, name, err := cursor.CreateParent(u.target.Path)
+	if localfs.IsAbsent(err) {
+		u.blockReason = err.Error()
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if u.target.Mode != client.ModeSubmodule {
+		return r.createFile(directory, name, u)
+	}
+	if err := localfs.CreateFile(directory, name, client.ModeSubmodule, nil); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if !r.isDirectory(u.target.Path) {
+		u.blockReason = reasonConcurrentEdit
+	}
+	return nil
+}
+
+func (r *syncRun) createFile(directory *os.Root, name string, u *update) error {
+	err := r.moveStagedFile(directory, name, u)
+	if errors.Is(err, fs.ErrExist) && removeEmptyTree(directory, name) {
+		err = r.moveStagedFile(directory, name, u)
+	}
+	switch {
+	case errors.Is(err, fs.ErrExist) && r.isDirectory(u.target.Path):
+		u.blockReason = reasonLocalFiles
+	case errors.Is(err, fs.ErrExist):
+		u.blockReason = reasonConcurrentEdit
+	case localfs.IsAbsent(err):
+		u.blockReason = reasonStagedFileMissing
+	case err != nil:
+		return err
+	case r.GetPosition() == 0:
+		// Only the first sync takes signatures, because the next scan would otherwise read the whole tree.
+		if info, err := directory.Lstat(name); err == nil {
+			u.signature = computeSignature(info).discardUnlessRenamedFrom(u.stagedSignature)
+		}
+	}
+	return nil
+}
+
+// moveStagedFile fails with fs.ErrExist if name exists.
+func (r *syncRun) moveStagedFile(directory *os.Root, name string, u *update) error {
+	err := errors.ErrUnsupported
+	if !r.lacksAtomicExchange.Load() {
+		err = localfs.RenameExclusive(r.root, u.replacement.stagedPath, directory, name)
+	}
+	if errors.Is(err, errors.ErrUnsupported) {
+		if err = r.root.Link(u.replacement.stagedPath, u.target.Path); err == nil {
+			err = r.root.Remove(u.replacement.stagedPath)
+		}
+	}
+	if err == nil {
+		r.logInstallation(u.replacement)
+	}
+	return err
+}

@@ -1,0 +1,28 @@
+package checkout
+
+import (
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+)
+
+// deferDeletion keeps an unsaved deletion while the checkout is at a position before the deleted version, where the path has no base.
+func (t *transaction) deferDeletion(path string, deleted record) error {
+	if kind := ConflictKind(t.Bucket(conflictsBucket).Get([]byte(path))); kind != "" && kind != ConflictMarkers {
+		deleted.sha256 = client.Hash{} // equal to no target, so that the conflict returns with the file
+	}
+	return t.Bucket(deletionsBucket).Put([]byte(path), codec.Append(nil, &deleted))
+}
+
+// pruneDeferredDeletions forgets the deletions that the store has made too, up to the position of Head.
+func (t *transaction) pruneDeferredDeletions() error {
+	for path, encoded := range t.readBucket(deletionsBucket) {
+		deleted, err := decodeRecord([]byte(encoded))
+		if err == nil && deleted.version <= t.Head.Position && !t.hasPathAtOrBelow(unalignedBucket, path) {
+			err = t.Bucket(deletionsBucket).Delete([]byte(path))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

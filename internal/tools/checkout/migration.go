@@ -1,0 +1,140 @@
+package checkout
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"path"
+	"slices"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
+)
+
+const reasonPartialFile = "an interrupted sync left it incomplete, or it was shortened afterwards"
+
+// migrateFromVersion1 renames the displaced files. It can be repeated after a kill.
+func (c *Checkout) migrateFromVersion1() error {
+	displacedPaths, err := fs.Glob(c.root.FS(), displacedDirectory+"/*/*")
+	for _, displacedPath := range displacedPaths {
+		if name, ok := parseDisplacedName(path.Base(displacedPath)); ok && err == nil {
+			err = c.root.Rename(displacedPath, path.Join(path.Dir(displacedPath), name.String()))
+		}
+	}
+	return err
+}
+
+// migrateFromVersion2 verifies the records and gives them a checksum. It drops the signatures, which were taken regardless of writers.
+func (c *Checkout) migrateFromVersion2(state *transaction) error {
+	state.FormatVersion, state.LacksIntents = stateFormatVersion, state.SyncTarget != nil
+	state.RecordsChecksum = computeBucketChecksum(state.Tx, recordsBucket)
+	var digest client.Hash
+	for path, encoded := range state.readBucket(recordsBucket) {
+		base, err := decodeRecord([]byte(encoded))
+		if err != nil {
+			return c.newDamageError(err)
+		}
+		digest, base.signature = digest.Add(base.computeDigestTerm(path)), signature{}
+		if err := state.setRecord(path, base.fileState, &base); err != nil {
+			return err
+		}
+	}
+	if digest != state.RecordsDigest {
+		return c.newDamageError("its records do not have their digest")
+	}
+	for path, kind := range state.readBucket(conflictsBucket) {
+		if err := c.migrateConflict(state, path, ConflictKind(kind)); err != nil {
+			return err
+		}
+	}
+	withheldEntries, err := c.newWithheldSet(state).listChangedEntries()
+	return errors.Join(err, state.putWithheldEntries(withheldEntries))
+}
+
+// migrateConflict takes the marker labels from the base's version too, because the file may have moved.
+func (c *Checkout) migrateConflict(state *transaction, path string, kind ConflictKind) error {
+	base, err := state.getRecord(path)
+	content, _ := c.readRuleFile(path, "") // an unreadable file keeps its conflict by its path
+	labels := findMarkerLabels(content)
+	if kind == ConflictMarkers {
+		labels = append(labels, formatMarkerLabel(base.version))
+	}
+	for _, label := range labels {
+		err = errors.Join(err, state.addMarkerLabel(label))
+	}
+	if state.LacksIntents {
+		err = errors.Join(err, state.addUnreportedConflict(path, kind, base.version))
+	}
+	return err
+}
+
+// recoverWithoutIntents records the creations and deletions that an interrupted sync of format version 1 or 2 had made.
+func (r *syncRun) recoverWithoutIntents(ctx context.Context) error {
+	position := r.metadata.SyncTarget.Position
+	if err := r.processDifferences(ctx, position, r.inferRecords); err != nil {
+		return err
+	}
+	unaligned, err := r.listUnalignedUpdates(ctx, position)
+	if err == nil {
+		err = r.inferRecords(ctx, unaligned)
+	}
+	if err != nil {
+		return err
+	}
+	return r.updateState(func(state *transaction) error { state.LacksIntents = false; return nil })
+}
+
+func (r *syncRun) inferRecords(ctx context.Context, updates []update) error {
+	if err := r.recoverRemovedFiles(updates); err != nil {
+		return err
+	}
+	deletions, writes, err := r.classifyUpdates(updates)
+	if err != nil {
+		return err
+	}
+	cursor := localfs.NewCursor(r.root)
+	defer cursor.Close()
+	records := map[string]record{}
+	for _, u := range slices.Concat(deletions, writes) {
+		path, target := u.target.Path, u.buildRecord()
+		if u.base.hasContent() && target.hasContent() {
+			continue
+		}
+		local, err := inspectPath(cursor, path, &target)
+		switch {
+		case err != nil:
+		case local.info == nil:
+			records[path] = record{}
+		case local.fileState == target.fileState && !target.isAbsent():
+			records[path] = target
+		case local.isRegular() && target.isRegular():
+			err = r.preservePartialFile(ctx, &u.target, local.content)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return r.commitRecoveredRecords(records, nil)
+}
+
+func (r *syncRun) preservePartialFile(ctx context.Context, target *client.Entry, found []byte) error {
+	stored, err := r.store.NewSnapshot(target.Version).ReadFile(ctx, target.Path)
+	if errors.Is(err, client.ErrUndecodableContent) {
+		return nil
+	} else if err != nil || found == nil || !isPartialWrite(found, stored.Content) {
+		return err
+	}
+	return r.preserveFile(target.Path, target.Path, preservedDirectory+"/"+rand.Text(), reasonPartialFile)
+}
+
+// isPartialWrite reports whether an interrupted write of content can leave found.
+// A kill leaves a prefix, and a power loss can also leave zeros in unwritten blocks.
+func isPartialWrite(found, content []byte) bool {
+	for index, value := range found {
+		if index == len(content) || value != 0 && value != content[index] {
+			return false
+		}
+	}
+	return true
+}

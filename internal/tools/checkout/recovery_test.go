@@ -1,0 +1,76 @@
+package checkout
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// requireRecovered runs the recovery, and compares the base version and the conflict of path.
+func (f *raceFixture) requireRecovered(path string, expectedVersion uint64, expectedConflict ConflictKind) {
+	f.t.Helper()
+	require.NoError(f.t, f.recoverStagedFiles())
+	require.NoError(f.t, f.viewState(func(state *transaction) error {
+		base, err := state.getRecord(path)
+		require.Equal(f.t, expectedVersion, base.version)
+		require.EqualValues(f.t, expectedConflict, state.readBucket(conflictsBucket)[path])
+		return err
+	}))
+}
+
+func TestRecoveryNeedsEvidenceOfAnInstallation(t *testing.T) {
+	for _, test := range []struct {
+		path, steps      string
+		expectedVersion  uint64
+		expectedConflict ConflictKind
+	}{
+		{racedPath, "unstage", 0, ""},
+		{racedPath, "unstage install", 0, ""},
+		{racedPath, "unstage delete", 0, ""},
+		{racedPath, "install unstage", 2, ""},
+		{racedPath, "install delete", 2, ""},
+		{racedPath, "unstage edit", 2, ConflictUnmergeable},
+		{racedPath, "install unstage edit", 2, ConflictUnmergeable},
+		{"created", "", 0, ""},
+		{"created", "edit", 0, ""},
+		{"created", "unstage", 0, ""},
+		{"created", "install edit", 2, ""},
+		{"created", "install delete", 2, ""},
+		{"created", "install unstage", 2, ""},
+		{"created", "link edit", 2, ""},
+	} {
+		for _, lacksAtomicExchange := range []bool{false, true} {
+			t.Run(fmt.Sprint(test.path, " ", test.steps, " ", lacksAtomicExchange), func(t *testing.T) {
+				f := newRaceFixture(t)
+				f.lacksAtomicExchange.Store(lacksAtomicExchange)
+				if test.path != racedPath {
+					f.update = &update{target: f.update.target}
+					f.update.target.Path = test.path
+					require.NoError(t, f.writeFile(t.Context(), f.cursor, f.update, []byte("new")))
+					require.False(t, f.hasPath(test.path), "the file is in the tree before it is flushed")
+					require.NoError(t, f.commitIntents([]*update{f.update}))
+				}
+				for step := range strings.FieldsSeq(test.steps) {
+					require.NoError(t, map[string]func() error{
+						"install": func() error { return f.installStagedFile(f.cursor, f.update) },
+						"link":    func() error { return f.root.Link(f.update.replacement.stagedPath, test.path) },
+						"unstage": func() error { return f.root.RemoveAll(stagingDirectory) },
+						"edit":    func() error { return f.root.WriteFile(test.path, []byte("n"), 0o666) },
+						"delete":  func() error { return f.root.Remove(test.path) },
+					}[step]())
+				}
+				f.requireRecovered(test.path, test.expectedVersion, test.expectedConflict)
+			})
+		}
+	}
+}
+
+func TestStagedFileThatIsDeletedDuringTheSyncBlocksItsPath(t *testing.T) {
+	f := newRaceFixture(t)
+	require.NoError(t, f.root.RemoveAll(stagingDirectory))
+	require.NoError(t, f.installStagedFile(f.cursor, f.update))
+	require.Equal(t, reasonStagedFileMissing, f.update.blockReason)
+	f.requireContents("old")
+}

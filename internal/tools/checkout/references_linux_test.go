@@ -1,0 +1,41 @@
+package checkout
+
+import (
+	"fmt"
+	"path"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestFileThatAnInvisibleProcessMapsOnOverlayFSIsPreserved(t *testing.T) {
+	mountPoint, options := t.TempDir(), fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s", t.TempDir(), t.TempDir(), t.TempDir())
+	if err := unix.Mount("overlay", mountPoint, "overlay", 0, options); err != nil {
+		t.Skipf("cannot mount overlayfs: %v", err)
+	}
+	defer func() { require.NoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH)) }()
+	t.Setenv("GOTMPDIR", mountPoint) // the parent of the subtests' TempDir
+	sweepWithoutProcesses := func(f *raceFixture) {
+		displacedPath := f.listDisplacedFiles()[0][len(f.root.Name())+1:]
+		listNoInodes := func() (map[uint64]bool, error) { return nil, nil }
+		require.NoError(f.t, f.sweepDisplacedFile(path.Dir(displacedPath), path.Base(displacedPath), listNoInodes))
+		f.referenceProbe.Close()
+		require.Empty(f.t, f.listDisplacedFiles())
+	}
+	t.Run("mapped", func(t *testing.T) {
+		f := newRaceFixture(t)
+		mapping := f.displaceAndMapFile()
+		sweepWithoutProcesses(f)
+		copy(mapping, "own")
+		require.NoError(t, syscall.Munmap(mapping))
+		f.requireContents("new", "own")
+	})
+	t.Run("unmapped", func(t *testing.T) {
+		f := newRaceFixture(t)
+		require.NoError(t, syscall.Munmap(f.displaceAndMapFile()))
+		sweepWithoutProcesses(f)
+		f.requireContents("new")
+	})
+}

@@ -1,0 +1,37 @@
+package localfs
+
+import (
+	"io/fs"
+	"os"
+	"syscall"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+)
+
+// inheritOwner returns creationErr. If root has created name, it first gives it the owner of directory, who could not replace it otherwise.
+func inheritOwner(directory *os.Root, name string, creationErr error) error {
+	if creationErr != nil || os.Geteuid() != 0 {
+		return creationErr
+	}
+	if info, err := directory.Lstat("."); err == nil {
+		if status := info.Sys().(*syscall.Stat_t); status.Uid != 0 {
+			_ = directory.Lchown(name, int(status.Uid), int(status.Gid)) // a file system that maps owners refuses
+		}
+	}
+	return nil
+}
+
+// copyPermissions gives file the owner and the permissions of replaced, with the execute bits of mode.
+// It ignores errors, because some file systems store neither, and file then stays private.
+func copyPermissions(file *os.File, mode change.Mode, replaced fs.FileInfo) {
+	permissions, status := replaced.Mode().Perm(), replaced.Sys().(*syscall.Stat_t)
+	if mode != GetMode(replaced) {
+		if permissions &^= 0o111; mode == change.ModeExecutable {
+			permissions |= 0o100 | permissions&0o044>>2
+		}
+	}
+	if file.Chown(int(status.Uid), int(status.Gid)) != nil && file.Chown(-1, int(status.Gid)) != nil {
+		permissions &= 0o707 | permissions&0o007<<3 // another group gets no more access than everybody
+	}
+	_ = file.Chmod(permissions)
+}

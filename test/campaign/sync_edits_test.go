@@ -1,0 +1,161 @@
+package campaign
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+)
+
+func TestSyncKeepsTheExecuteBitOfEitherAddition(t *testing.T) {
+	f := startFixture(t)
+	directory := f.createCheckout()
+	f.saveFiles("other", tree{"theirs": "executable:1", "ours": "1"})
+	editFiles(t, directory, tree{"theirs": "1", "ours": "executable:1"})
+	f.runIn(directory, 0, "sync")
+	require.Equal(t, tree{"theirs": "executable:1", "ours": "executable:1"}, gittest.ReadTree(t, directory))
+}
+
+func TestSubmoduleDoesNotHideUnsavedFiles(t *testing.T) {
+	f := startFixture(t)
+	f.saveFiles("setup", tree{".gitignore": "*.o\n", "edited/file.o": "1", "built/file": "1"})
+	directory := f.createCheckout()
+	editFiles(t, directory, tree{"added/a/file": "2", "edited/file.o": "2", "built/file.o": "2", "cloned/.git/HEAD": "", "cloned/file": "2"})
+	f.saveFiles("other", tree{
+		"edited/file.o": absent, "built/file": absent, "added": submodule, "edited": submodule, "built": submodule, "cloned": submodule,
+	})
+	for range 2 {
+		stderr := f.runIn(directory, exitConflict, "sync").Stderr
+		require.Regexp(t, "added: not written.*\n  edited: not written", stderr)
+		require.Equal(t, 2, strings.Count(stderr, "not written"))
+	}
+	require.Regexp(t, "^added    added/a/file\nconflict edited/file.o", f.runIn(directory, 0, "changes").Stdout)
+	editFiles(t, directory, tree{"added": absent, "edited": absent})
+	f.runIn(directory, 0, "sync")
+	require.Empty(t, f.runIn(directory, 0, "changes").Stdout)
+}
+
+func TestArrivingIgnoreRuleDoesNotHideUnsavedFiles(t *testing.T) {
+	f := startFixture(t)
+	f.saveFiles("setup", tree{".gitignore": ".env\n", "plan": "1"})
+	directory := f.createCheckout()
+	editFiles(t, directory, tree{"plan": absent, "build/moved": "1", "build/.env": secret, "cache/a": "2", "cache/b": "2"})
+	f.saveFiles("other", tree{".gitignore": "build/\ncache/\n"})
+	require.Regexp(t, "^cutlog: skipped build: .*\ncutlog: skipped cache: .*\n$", f.runIn(directory, 0, "sync").Stderr)
+	f.runIn(directory, 0, "sync", "--at", "1")
+	require.Contains(t, f.runIn(directory, 0, "changes").Stdout, "build/moved")
+	f.runIn(directory, 0, "sync")
+
+	require.Contains(t, f.runIn(directory, 1, "save").Stderr, "plan may have moved to build/moved")
+	require.Contains(t, f.runIn(directory, 0, "save", "--include", "build").Stderr, "skipped cache")
+	require.Equal(t, ".gitignore\nbuild/moved\n", f.Run("ls"))
+	editFiles(t, directory, tree{".cutlog/exclude": "cache\n"})
+	require.Empty(t, f.runIn(directory, 0, "changes").Stderr)
+}
+
+func TestUnsavedDeletionSurvivesAPositionBeforeItsFile(t *testing.T) {
+	f := startFixture(t)
+	f.saveFiles("setup", tree{"a/kept": "1", "changed": "1", "recreated": "1"})
+	directory := f.createCheckout()
+	editFiles(t, directory, tree{"a": absent, "changed": absent, "recreated": absent})
+	f.saveFiles("other", tree{"changed": "2", "recreated": absent})
+	f.runIn(directory, 0, "sync", "--at", "0")
+	require.Empty(t, f.runIn(directory, 0, "changes").Stdout)
+	require.Contains(t, f.runIn(directory, exitConflict, "sync").Stderr, "changed: deleted here but changed in the store")
+	f.saveFiles("other", tree{"recreated": "1"})
+	f.runIn(directory, 0, "sync")
+	require.Regexp(t, "^deleted  a/kept\nconflict changed .*\n$", f.runIn(directory, 0, "changes").Stdout)
+}
+
+func TestSyncAndRestoreKeepPermissions(t *testing.T) {
+	f := startFixture(t)
+	f.saveFiles("setup", tree{"merged": "a\nb\nc\n", "replaced": "1", "script": "1", "restored": "1"})
+	directory := f.createCheckout()
+	editFiles(t, directory, tree{"merged": "A\nb\nc\n", "restored": "2"})
+	runShell(t, directory, "chmod 600 *; chmod 640 script")
+	f.saveFiles("other", tree{"merged": "a\nb\nC\n", "replaced": "2", "script": "executable:1"})
+	f.runIn(directory, 0, "sync")
+	f.runIn(directory, 0, "restore", "restored")
+	for path, expected := range map[string]fs.FileMode{"merged": 0o600, "replaced": 0o600, "script": 0o750, "restored": 0o600} {
+		info, err := os.Stat(filepath.Join(directory, path))
+		require.NoError(t, err)
+		require.Equal(t, expected, info.Mode(), path)
+	}
+}
+
+func TestSyncByRootLeavesEveryFileToTheOwnerOfTheCheckout(t *testing.T) {
+	if os.Getuid() != 0 {
+		t.Skip("only root can give a file to another user")
+	}
+	f := startFixture(t)
+	f.saveFiles("setup", tree{"replaced": "1"})
+	directory := f.createCheckout()
+	runShell(t, directory, "chown -R 1:1 .")
+	f.saveFiles("other", tree{"replaced": "2", "new/file": "1", "link": "symlink:new"})
+	f.runIn(directory, 0, "sync")
+	runShell(t, directory, "! find . -user 0 | grep .")
+}
+
+func TestSparseSyncNamesAFileAboveItsPrefix(t *testing.T) {
+	f := startFixture(t)
+	f.saveFiles("setup", tree{"lib/net/a": "1"})
+	directory := f.createCheckout("--prefix", "lib/net")
+	editFiles(t, directory, tree{"lib/net/new": "1"})
+	f.saveFiles("other", tree{"lib/net/a": absent, "lib": "symlink:src"})
+	for range 2 {
+		require.Contains(t, f.runIn(directory, exitConflict, "sync").Stderr, "lib: not written")
+	}
+	editFiles(t, directory, tree{"lib/net/new": absent})
+	f.runIn(directory, 0, "sync")
+}
+
+func TestSyncKeepsTheWorkingDirectory(t *testing.T) {
+	f := startFixture(t)
+	f.saveFiles("setup", tree{"renamed/old": "1", "emptied/file": "1"})
+	directory := f.createCheckout()
+	opened, err := os.OpenRoot(filepath.Join(directory, "renamed"))
+	require.NoError(t, err)
+	defer opened.Close()
+	f.saveFiles("other", tree{"renamed/old": absent, "renamed/new": "1", "emptied/file": absent})
+	f.runIn(filepath.Join(directory, "emptied"), 0, "sync")
+	require.Equal(t, tree{"renamed/new": "1", "emptied": "directory:"}, gittest.ReadTree(t, directory))
+	_, err = opened.Stat("new")
+	require.NoError(t, err)
+}
+
+func TestSaveRunsWhileTheOutputOfChangesIsUnread(t *testing.T) {
+	f := startFixture(t)
+	directory := f.createCheckout()
+	editFiles(t, directory, prependDirectory(strings.Repeat("x", 250), generateManyFiles(600, "")))
+	changes := testcluster.NewCommand(t, testcluster.Invocation{Arguments: []string{"changes"}, Directory: directory})
+	stdout, err := changes.StdoutPipe()
+	require.NoError(t, errors.Join(err, changes.Start()))
+	_, err = stdout.Read(make([]byte, 1))
+	require.NoError(t, err)
+	f.runIn(directory, 0, "save")
+	_, err = io.Copy(io.Discard, stdout)
+	require.NoError(t, errors.Join(err, changes.Wait()))
+}
+
+func TestOlderOrForeignStateFileIsRefused(t *testing.T) {
+	f := startFixture(t)
+	f.saveFiles("setup", tree{"file": "1"})
+	directory, other := f.createCheckout(), f.createCheckout()
+	readState := func(directory string) string { return gittest.ReadTree(t, directory+"/.cutlog")["state.db"] }
+	states := map[string]string{"it ends at transaction": readState(directory), "another checkout": readState(other)}
+	f.runIn(directory, 0, "sync", "--at", "0")
+	for expected, state := range states {
+		editFiles(t, directory, tree{".cutlog/state.db": state})
+		require.Contains(t, f.runIn(directory, 1, "save").Stderr, expected)
+	}
+	editFiles(t, directory, tree{"file": "1", ".cutlog/generation": absent})
+	require.Equal(t, "nothing to save\n", f.runIn(directory, 0, "save").Stdout)
+}
