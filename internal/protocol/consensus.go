@@ -71,12 +71,15 @@ type QueryGate struct {
 	// FenceTerm is 0 in the first round. In the second, the receiver flushes a
 	// term of at least FenceTerm before it responds.
 	FenceTerm uint64
+	// Applied is what the sender has applied.
+	Applied CommitPoint
 }
 
 // Code implements codec.Value.
 func (m *QueryGate) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Nonce)
 	codec.Uint(c, &m.FenceTerm)
+	m.Applied.Code(c)
 }
 
 // GateResponse describes a sequencer to one that is at the start gate.

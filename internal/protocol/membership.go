@@ -28,6 +28,9 @@ type Heartbeat struct {
 	Health      cluster.Health
 	// UnacknowledgedCount counts the heartbeats to this sequencer since its last AcknowledgeHeartbeat.
 	UnacknowledgedCount uint32
+	Witness             WitnessReport
+	// RecordedRevocations are the token IDs that the node's host records as revoked, and that its view lacks.
+	RecordedRevocations []string
 }
 
 // Code implements codec.Value.
@@ -36,6 +39,8 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Uint(c, &m.ViewVersion)
 	m.Health.Code(c)
 	codec.Uint(c, &m.UnacknowledgedCount)
+	m.Witness.Code(c)
+	codec.Slice(c, &m.RecordedRevocations, (*codec.Coder).String)
 }
 
 // AcknowledgeHeartbeat shows a node that a sequencer's messages reach it.

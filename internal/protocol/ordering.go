@@ -196,6 +196,8 @@ type Cuts struct {
 	LastPosition uint64
 	// Requester, if the leader sets it, is the only resolver that requests new tails at once: the last that requested one first.
 	Requester cluster.NodeID
+	// Progress is the sender's, and covers Cuts.
+	Progress CommitProgress
 }
 
 // Code implements codec.Value.
@@ -206,6 +208,7 @@ func (m *Cuts) Code(c *codec.Coder) {
 	codec.Uint(c, &m.LastNumber)
 	codec.Uint(c, &m.LastPosition)
 	codec.Uint(c, &m.Requester)
+	m.Progress.Code(c)
 }
 
 // QueryHead asks the leader for a linearizable head position.

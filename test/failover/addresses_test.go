@@ -103,6 +103,7 @@ func TestClientContinuesWhenItsHistoryReturns(t *testing.T) {
 	for _, node := range c.Nodes {
 		node.RestoreDisk(disks[node.Name])
 	}
+	declareMove(t, c)
 	c.Resume()
 	var agent *client.Agent
 	testcluster.WaitUntil(t, func() (err error) {

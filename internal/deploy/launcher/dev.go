@@ -111,6 +111,10 @@ func (d *DevCluster) start(ctx, childContext context.Context, options DevOptions
 	}
 	dialer := transport.NewDialer(views, 0, credentials.NewNodeTLS())
 	defer dialer.Close()
+	// The saved views have another history ID than the cluster if the directory is a restored copy.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go node.RunPeriodically(ctx, time.Second, func() { dialer.PollViews(ctx) })
 	return d.waitUntilReady(ctx, control.NewClient(dialer))
 }
 

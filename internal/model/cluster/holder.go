@@ -8,6 +8,10 @@ import (
 
 // ViewHolder holds the newest view that a process knows. It is safe for concurrent use.
 type ViewHolder struct {
+	// AcceptRestoredView decides on a newer view whose history has the same root and another ID. If it is nil, as for a client, the
+	// holder keeps its history. It is set before the holder is shared, and must neither block nor call the holder.
+	AcceptRestoredView func(*View) bool
+
 	view    atomic.Pointer[View]
 	mutex   sync.Mutex
 	changed chan struct{}
@@ -21,7 +25,7 @@ type ViewHolder struct {
 // cluster file, so that an operator can change one by editing that file.
 func NewNodeViewHolder(clusterFile *View) *ViewHolder {
 	holder := NewViewHolder(clusterFile)
-	holder.clusterFile = clusterFile
+	holder.clusterFile, holder.AcceptRestoredView = clusterFile, func(*View) bool { return true }
 	return holder
 }
 
@@ -58,22 +62,31 @@ func (h *ViewHolder) Follow(ctx context.Context, observe func(*View)) {
 
 // WaitForHistoryID returns the history ID, or "" if ctx ends before a view has one.
 func (h *ViewHolder) WaitForHistoryID(ctx context.Context) string {
+	return h.WaitForOtherHistoryID(ctx, "")
+}
+
+// WaitForOtherHistoryID returns the history ID once it differs from knownID, or knownID if ctx ends first.
+func (h *ViewHolder) WaitForOtherHistoryID(ctx context.Context, knownID string) string {
 	for {
 		view, changed := h.Watch()
-		if view.HistoryID != "" {
+		if view.HistoryID != knownID {
 			return view.HistoryID
 		}
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			return ""
+			return knownID
 		}
 	}
 }
 
 // Offer is Update for the view of another node, which may be left from an earlier bootstrap.
-// A holder takes its first history ID only once a majority of that view's voters have offered it.
+// A holder takes its first history ID only once a majority of that view's voters have offered it,
+// and the ID of a restored history only from a sequencer.
 func (h *ViewHolder) Offer(source NodeID, view *View) {
+	if member, _ := view.FindNode(source); member.Role != Sequencer && h.Get().HistoryID != "" && h.Get().HistoryID != view.HistoryID {
+		return
+	}
 	if h.Get().HistoryID != "" || h.recordOffer(source, view) {
 		h.Update(view)
 	}
@@ -103,7 +116,9 @@ func (h *ViewHolder) Update(view *View) {
 	current := h.view.Load()
 	isNewer := view.HistoryID == current.HistoryID && view.Version > current.Version
 	addsHistoryID := current.HistoryID == "" && view.HistoryID != "" && view.Version >= current.Version
-	if view.ClusterID == current.ClusterID && (isNewer || addsHistoryID) && !current.PredatesBootstrap(view) {
+	isRestored := view.HistoryID != current.HistoryID && HaveSameRoot(view.HistoryID, current.HistoryID) &&
+		view.Version > current.Version && h.AcceptRestoredView != nil && h.AcceptRestoredView(view)
+	if view.ClusterID == current.ClusterID && (isNewer || addsHistoryID || isRestored) && !current.PredatesBootstrap(view) {
 		if h.clusterFile != nil {
 			view = overrideAddresses(view, h.clusterFile.Nodes)
 		}

@@ -82,7 +82,7 @@ func (s *Shard) Code(c *codec.Coder) {
 // immutable once shared. Nodes and Shards are sorted by ID.
 type View struct {
 	ClusterID string `json:"cluster_id"`
-	// HistoryID is drawn anew after each bootstrap. It is empty until the first leader commits it.
+	// HistoryID is drawn anew after each bootstrap and each restore. It is empty until the first leader commits it.
 	HistoryID string `json:"history_id,omitempty"`
 	// Version is 0 in a view made from the cluster file, and 1 at bootstrap.
 	Version       uint64   `json:"version"`
@@ -165,6 +165,15 @@ func (v *View) Clone() *View {
 	clone.Drains, clone.Groups, clone.SubstituteResolvers = slices.Clone(v.Drains), cloneGroups(v.Groups), slices.Clone(v.SubstituteResolvers)
 	clone.BootstrapIDs, clone.JoiningVoters = slices.Clone(v.BootstrapIDs), slices.Clone(v.JoiningVoters)
 	return &clone
+}
+
+// ListUnrevokedTokens returns the elements of tokenIDs that v does not revoke.
+func (v *View) ListUnrevokedTokens(tokenIDs []string) []string {
+	revoked := slices.Sorted(slices.Values(v.RevokedTokens))
+	return slices.DeleteFunc(slices.Clone(tokenIDs), func(id string) bool {
+		_, isRevoked := slices.BinarySearch(revoked, id)
+		return isRevoked
+	})
 }
 
 func (v *View) findNodeIndex(id NodeID) (int, bool) {

@@ -34,9 +34,9 @@ func computeTokenMAC(key []byte, claims string) string {
 	return base64.RawURLEncoding.EncodeToString(mac.Sum(nil))
 }
 
-// DeriveHistoryKey returns the key of the tokens that end with one history.
+// DeriveHistoryKey returns the key of the tokens that end with the next bootstrap.
 func DeriveHistoryKey(clusterKey []byte, historyID string) []byte {
-	return []byte(computeTokenMAC(clusterKey, "history:"+historyID))
+	return []byte(computeTokenMAC(clusterKey, "history:"+cluster.GetHistoryRoot(historyID)))
 }
 
 // TokenRequest describes a token to create.

@@ -22,7 +22,7 @@ const (
 
 var errQueueFull = apierror.New(apierror.Overloaded, "the connection's send queue is full")
 
-// errHistoryIDReceived ends a stream whose handshake named no history, because the peer accepts no data on it.
+// errHistoryIDReceived ends a stream whose handshake named no history or an earlier one, because the peer accepts no data on it.
 var errHistoryIDReceived = apierror.New(apierror.Unavailable, "the handshake must be repeated with the history ID")
 
 // link is the sending side of one connection. A link to a node outlives its connections.
@@ -194,9 +194,9 @@ func (e *Endpoint) runConnection(ctx context.Context, address protocol.Address, 
 			peer.tunnelHost = request.URL.Host
 		}
 	})
-	if request.Header.Get(HistoryHeader) == "" {
+	if historyID := request.Header.Get(HistoryHeader); historyID == "" || e.dialer.self != 0 {
 		go func() {
-			e.dialer.Views.WaitForHistoryID(ctx)
+			e.dialer.Views.WaitForOtherHistoryID(ctx, historyID)
 			disconnect(errHistoryIDReceived)
 		}()
 	}

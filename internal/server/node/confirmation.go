@@ -18,6 +18,8 @@ const (
 	// leaderViewTimeout is how long a node asks for the leader's view before it polls other nodes.
 	leaderViewTimeout = 500 * time.Millisecond
 	viewPollInterval  = 2 * time.Second
+	// minPollInterval bounds the polls that connections from another history cause.
+	minPollInterval = 100 * time.Millisecond
 	// confirmationTimeout bounds a request's wait for a starting node to confirm its view.
 	confirmationTimeout = 3 * time.Second
 )
@@ -78,6 +80,9 @@ func (p *process) hasJoined() bool {
 func (p *process) describeUnconfirmedView() string {
 	if p.isSuperseded.Load() {
 		return p.describeSupersededHistory()
+	}
+	if p.heartbeats.Witness.IsHistoryLost() {
+		return lostHistoryDetail
 	}
 	if p.polled.Err() != nil {
 		return "it has not confirmed its view of the cluster since it started: it waits for a sequencer leader"

@@ -57,6 +57,8 @@ type Environment struct {
 	GrantKey []byte
 	// RevokedTokens are those that the host's credentials recorded when the process started.
 	RevokedTokens []string
+	// Origin is that of DataDirectory when the process started.
+	Origin protocol.DirectoryOrigin
 	// ReplaceAfter is how long a member may be dead before a spare replaces it.
 	ReplaceAfter time.Duration
 	// Intercept, if the role sets it, gets each authenticated request, and the handler of its route.

@@ -24,7 +24,8 @@ func (p *process) getHealth() cluster.Health {
 	health.CPUMicroseconds = uint64(cputime.GetProcessTime().Microseconds())
 	health.Load = *p.load.Load()
 	health.Release, health.SupportedVersion = release, cluster.SupportedVersion
-	if health.Ready && !p.hasJoined() || p.isSuperseded.Load() {
+	reportsLoss := p.heartbeats.Witness.IsHistoryLost() && p.Self.Role != cluster.Sequencer // a sequencer's own detail names the witness
+	if health.Ready && !p.hasJoined() || p.isSuperseded.Load() || reportsLoss {
 		health.Ready, health.Detail = false, p.describeUnconfirmedView()
 	}
 	if p.stopping.Load() {

@@ -10,6 +10,10 @@ import (
 // Heartbeats counts the heartbeats to each sequencer since its last message.
 // It is safe for concurrent use, and does no I/O of its own, so the simulator runs it too.
 type Heartbeats struct {
+	Witness Witness
+	// RecordedRevocations starts as the token IDs that the host records as revoked. Send removes those that the view has.
+	RecordedRevocations []string
+
 	mutex  sync.Mutex
 	counts map[cluster.NodeID]uint32
 	// reported is the state in the last heartbeat, and skippedCount the number of calls to Send since then.
@@ -30,11 +34,22 @@ func (h *Heartbeats) Send(sender protocol.Sender, view *cluster.View, boot proto
 	if !h.advanceStride(view.ComputeControlStride(), urgentState{boot, view.Version, health.Ready, health.Stopping, health.DiskFull}) {
 		return
 	}
+	report, revocations := h.Witness.buildReport(view.HistoryID), h.listMissingRevocations(view)
 	for _, sequencer := range view.ListNodes(cluster.Sequencer) {
 		sender.Send(protocol.AddressOf(sequencer), &protocol.Heartbeat{
 			Boot: boot, ViewVersion: view.Version, Health: health, UnacknowledgedCount: h.countHeartbeat(sequencer),
+			Witness: report, RecordedRevocations: revocations,
 		})
 	}
+}
+
+func (h *Heartbeats) listMissingRevocations(view *cluster.View) []string {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if len(h.RecordedRevocations) > 0 {
+		h.RecordedRevocations = view.ListUnrevokedTokens(h.RecordedRevocations)
+	}
+	return h.RecordedRevocations
 }
 
 // advanceStride reports whether a heartbeat is due.

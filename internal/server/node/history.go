@@ -11,14 +11,19 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/retry"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
 // historyTimeout bounds a request's wait for a starting node to verify its history ID.
 const historyTimeout = 3 * time.Second
 
-const supersededRemedy = "if the cluster was bootstrapped again, stop the node and empty that directory"
+const (
+	supersededRemedy  = "if the cluster was bootstrapped again, stop the node and empty that directory"
+	lostHistoryDetail = `the sequencers have lost commits; see "Lost commits" in docs/backup.md`
+)
 
 // probePaths describe the process, and hold nothing of a history.
 var probePaths = []string{"/healthz", "/readyz", "/metrics"}
@@ -26,10 +31,13 @@ var probePaths = []string{"/healthz", "/readyz", "/metrics"}
 // isHistoryVerified reports whether the cluster has the node's history ID, as far as the node has heard since it started.
 // The ID on its disk may be that of an earlier bootstrap.
 func (p *process) isHistoryVerified() bool {
-	return p.polled.Err() != nil && p.Views.Get().HistoryID != "" && !p.isSuperseded.Load()
+	return p.polled.Err() != nil && p.Views.Get().HistoryID != "" && !p.isSuperseded.Load() && !p.heartbeats.Witness.IsHistoryLost()
 }
 
 func (p *process) newUnverifiedError() error {
+	if p.heartbeats.Witness.IsHistoryLost() {
+		return apierror.New(apierror.Unavailable, "%s serves no client: %s", p.Self.Name, lostHistoryDetail)
+	}
 	return apierror.New(apierror.Unavailable, "%s has no history ID that the sequencers confirm; %s", p.Self.Name, p.describeUnconfirmedView())
 }
 
@@ -61,6 +69,14 @@ func (p *process) checkHistory(request *http.Request) error {
 	}
 	isVerified, actual := p.isHistoryVerified(), p.Views.Get().HistoryID
 	isMismatch := expected != "" && actual != "" && expected != actual
+	if isMismatch && (transport.IsNodeStream(request) || path == transport.PeerViewPath) {
+		if cluster.HaveSameRoot(expected, actual) {
+			return nil // one of the two nodes has yet to join a restored history
+		}
+		if transport.IsNodeStream(request) {
+			wakeup.Notify(p.foreignNodeSeen)
+		}
+	}
 	// The view and the status tell an operator why the cluster has not formed.
 	needsData := isPublicRoute && path != transport.ViewPath && path != "/v1/status"
 	switch {
@@ -118,6 +134,17 @@ func (p *process) checkStream(upgrade *http.Request, message protocol.Message) (
 	}
 	isTrusted, err = p.checkStreamAccess(upgrade, message)
 	return isTrusted && hasSameHistory, err
+}
+
+// pollOnForeignNodes notices a new bootstrap as soon as its sequencers connect. Their first leader leaves time for that before it serves.
+func (p *process) pollOnForeignNodes(ctx context.Context) {
+	for retry.Sleep(ctx, minPollInterval) {
+		select {
+		case <-p.foreignNodeSeen:
+			p.pollHistory(ctx)
+		case <-ctx.Done():
+		}
+	}
 }
 
 // pollHistory polls for the view, and records whether the cluster still has the node's history.

@@ -82,3 +82,12 @@ func saveHistoryID(files vfs.FS, directory, historyID string) error {
 	}
 	return nil
 }
+
+func removeHistoryMarkers(files vfs.FS, directory string) error {
+	markers, err := listHistoryMarkers(directory)
+	for _, marker := range markers {
+		path := filepath.Join(directory, marker.path)
+		err = errors.Join(err, os.Remove(path), disk.SyncDirectory(files, filepath.Dir(path)))
+	}
+	return err
+}

@@ -96,15 +96,35 @@ func (p *process) pollMembersKnownToSiblings(ctx context.Context) {
 	}
 }
 
+// saveState is not safe for concurrent use.
 func (p *process) saveState(view *cluster.View) error {
+	// A restored history replaces the ID. At no step do two files name different ones.
+	if p.savedHistoryID != "" && p.savedHistoryID != view.HistoryID {
+		if err := removeHistoryMarkers(p.FS, p.DataDirectory); err != nil {
+			return err
+		}
+		if err := p.writeStateFile(view); err != nil {
+			return err
+		}
+	}
+	p.savedHistoryID = view.HistoryID
 	if err := saveHistoryID(p.FS, p.DataDirectory, view.HistoryID); err != nil {
 		return err
 	}
+	return p.writeStateFile(view)
+}
+
+func (p *process) writeStateFile(view *cluster.View) error {
 	return disk.ReplaceFile(p.FS, filepath.Join(p.DataDirectory, stateFileName), encodeState(&savedState{p.Self.ID, *view}))
 }
 
 func (p *process) watchViews(ctx context.Context, stop context.CancelCauseFunc) {
+	historyID := p.savedHistoryID
 	p.Views.Follow(ctx, func(view *cluster.View) {
+		if historyID != "" && historyID != view.HistoryID {
+			p.listener.closeConnections() // their handshakes named the history before the restore
+		}
+		historyID = view.HistoryID
 		err := cluster.CheckClusterVersion(view.ClusterVersion)
 		if err != nil {
 			stop(err)

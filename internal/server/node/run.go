@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/disk"
+	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
@@ -66,6 +68,10 @@ type process struct {
 	relayLimiter *rate.Limiter
 	// isSuperseded means that the last conclusive poll found the cluster in another history.
 	isSuperseded atomic.Bool
+	// savedHistoryID is the one in the data directory.
+	savedHistoryID                  string
+	restoredViews                   chan *cluster.View
+	witnessChanged, foreignNodeSeen chan struct{}
 
 	compressedView atomic.Pointer[compressedView]
 
@@ -82,7 +88,9 @@ func Run(ctx context.Context, options Options) error {
 	}
 	defer lock.Close()
 	for {
-		if err := runBoot(ctx, options); !errors.Is(err, errSpaceAvailable) {
+		if err := runBoot(ctx, options); errors.Is(err, errRestored) {
+			return restartProcess()
+		} else if !errors.Is(err, errSpaceAvailable) {
 			return err
 		}
 	}
@@ -117,6 +125,10 @@ func newProcess(ctx context.Context, options Options) (*process, error) {
 	if err != nil {
 		return nil, err
 	}
+	witnessRecord, err := loadWitnessRecord(options.DataDirectory, historyID)
+	if err != nil {
+		return nil, err
+	}
 	firstView := *options.ClusterFile
 	firstView.HistoryID = historyID
 	p := &process{options: options, confirmation: newConfirmation(), registry: prometheus.NewRegistry()}
@@ -126,6 +138,9 @@ func newProcess(ctx context.Context, options Options) (*process, error) {
 		Views: cluster.NewNodeViewHolder(&firstView), ReplaceAfter: options.ReplaceAfter,
 		GrantKey: []byte(options.ClusterFile.ClusterID), startTime: time.Now(), mux: http.NewServeMux(),
 	}
+	p.savedHistoryID, p.Origin, p.Views.AcceptRestoredView = historyID, witnessRecord.Origin, p.acceptRestoredView
+	p.restoredViews, p.witnessChanged, p.foreignNodeSeen = make(chan *cluster.View, 1), make(chan struct{}, 1), make(chan struct{}, 1)
+	p.heartbeats.Witness.SetRecord(witnessRecord)
 	p.relayLimiter = rate.NewLimiter(relayedRequestsPerSecond, relayedRequestBurst)
 	p.diskSpace.Store(new(diskSpace))
 	p.load.Store(new(cluster.Load))
@@ -133,7 +148,7 @@ func newProcess(ctx context.Context, options Options) (*process, error) {
 	p.FS = disk.WrapFS(vfs.Default, &p.flusher)
 	if options.Credentials != nil {
 		p.tlsConfig, p.GrantKey = options.Credentials.NewNodeTLS(), options.Credentials.Key
-		p.RevokedTokens = options.Credentials.RevokedTokens
+		p.RevokedTokens, p.heartbeats.RecordedRevocations = options.Credentials.RevokedTokens, options.Credentials.RevokedTokens
 	}
 	p.ClientDialer = transport.NewDialer(p.Views, 0, p.tlsConfig)
 	if err := p.establishIdentity(ctx); err != nil {
@@ -201,7 +216,11 @@ func (p *process) serve(ctx context.Context, listener net.Listener) error {
 	go tuneProcessors(background, p.Self.Role)
 	go RunPeriodically(background, HeartbeatInterval, p.sendHeartbeat)
 	go p.synchronizeView(background)
-	go p.watchViews(background, stop)
+	go p.pollOnForeignNodes(background)
+	go p.stopOnRestore(background, stop)
+	var fileWriters sync.WaitGroup
+	fileWriters.Go(func() { p.watchViews(background, stop) })
+	fileWriters.Go(func() { p.storeWitness(background) })
 	serviceContext, stopService := context.WithCancel(background)
 	defer stopService()
 	context.AfterFunc(stopContext, func() {
@@ -220,6 +239,11 @@ func (p *process) serve(ctx context.Context, listener net.Listener) error {
 	p.Logger.Info("node stopped")
 	if ctx.Err() != nil {
 		return nil
+	}
+	if restored, isRestored := errors.AsType[restoredError](context.Cause(stopContext)); isRestored {
+		cancelBackground()
+		fileWriters.Wait()
+		return p.joinRestoredHistory(restored.view)
 	}
 	return context.Cause(stopContext)
 }
@@ -249,6 +273,13 @@ func (p *process) HandleMessages(from protocol.Address, messages []protocol.Mess
 			}
 		case *protocol.AcknowledgeHeartbeat:
 			p.relay.MarkConnected(from.GetNode())
+		case *protocol.HistoryVerdict:
+			p.handleVerdict(message)
+		case *protocol.Cuts:
+			if p.heartbeats.Witness.AdmitCuts(message) {
+				forService = append(forService, message)
+				wakeup.Notify(p.witnessChanged)
+			}
 		case *protocol.RelayRequest:
 			if from.GetNode() != 0 {
 				forService = append(forService, message)

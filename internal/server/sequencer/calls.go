@@ -57,7 +57,7 @@ func (s *service) waitForCompletion(ctx context.Context, start func(done func(er
 // readLinearizably calls read, under the mutex, on a state that reflects every earlier commit.
 func (s *service) readLinearizably(ctx context.Context, read func() error) error {
 	return s.waitForCompletion(ctx, func(done func(error)) {
-		s.machine.GetRaftNode().ReadIndex(func(err error) {
+		s.machine.ReadIndex(func(err error) {
 			if err == nil {
 				err = read()
 			}
@@ -126,7 +126,7 @@ func (s *service) handleViewChange(call protocol.Call[protocol.ControlRequest, c
 }
 
 func (s *service) serveOverrideGate(context.Context, *protocol.Empty) (*protocol.Empty, error) {
-	if !s.stepMachine(func(time.Duration) { s.machine.GetRaftNode().OverrideGate() }) {
+	if !s.stepMachine(func(time.Duration) { s.machine.OverrideGate() }) {
 		return nil, errStopped
 	}
 	return &protocol.Empty{}, nil

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
 func slowDisk(s *simulation) func() {
@@ -66,9 +68,9 @@ func (s *simulation) drawDiskFaultTargetWithPeers() (target *process, peers []*p
 // replaceDisk brings p back with an empty disk, or with an old copy of its disk.
 func replaceDisk(p *process) func() {
 	restart := crashProcesses(p)
-	p.storage, p.hasLostDisk = nil, true
+	p.storage, p.hasLostDisk, p.witness = nil, true, node.WitnessRecord{Origin: protocol.OriginEmpty}
 	if p.oldStorage != nil && p.simulation.drawChance(0.5) {
-		p.storage = p.oldStorage.clone()
+		p.restoreOldDisk(p.simulation.drawChance(0.5))
 	}
 	p.simulation.log("replace the disk of %s, empty %t", p.name, p.storage == nil)
 	p.resetView()

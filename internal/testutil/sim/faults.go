@@ -28,7 +28,7 @@ func (s *simulation) injectFaults() {
 	}
 	for _, p := range s.nodes {
 		if p.mayLoseDisk && p.storage != nil && s.drawChance(0.2) {
-			p.oldStorage = p.storage.clone()
+			p.oldStorage, p.oldWitness = p.storage.clone(), p.witness
 		}
 	}
 	if undo := drawElement(s, s.scenario.faults)(s); undo != nil {

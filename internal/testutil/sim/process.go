@@ -40,6 +40,8 @@ type process struct {
 	newMachine func(*process) machine
 
 	storage, oldStorage storage
+	// witness is the content of the witness file, and oldWitness that in oldStorage.
+	witness, oldWitness node.WitnessRecord
 	// mayLoseDisk is set for the one member of a group whose loss the group tolerates.
 	mayLoseDisk bool
 	// hasLostDisk is set from a loss or damage until the status lists no problem.

@@ -100,4 +100,9 @@ func (s *simulation) runFaultPhases() {
 		s.checkSaves, s.checkUndisturbed, s.restoreRedundancy, s.checkProblems, s.checkRetirement, s.checkNodes, s.checkSlots, s.checkContents)
 	s.requireHeadReads(cluster.AllSlots, "at the end")
 	s.replaceBrokenWriters()
+	if s.drawChance(0.2) {
+		s.injectCommitLoss()
+	} else if s.drawChance(0.1) {
+		s.injectFormerVoters()
+	}
 }

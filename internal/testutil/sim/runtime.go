@@ -70,6 +70,7 @@ func (p *process) sendHeartbeat() {
 		p.isHeldDown = true
 		return
 	}
+	p.witness = p.heartbeats.Witness.GetRecord()
 	p.heartbeats.Send(p, view, p.boot, p.machine.GetHealth())
 	p.scheduleLocal(node.HeartbeatInterval, p.sendHeartbeat)
 }
@@ -77,6 +78,7 @@ func (p *process) sendHeartbeat() {
 func (p *process) startRuntime() {
 	p.heartbeats, p.blockedSince = new(node.Heartbeats), map[protocol.Address]time.Duration{}
 	p.relay, p.hasFailedCall = new(node.Relay), map[cluster.NodeID]bool{}
+	p.heartbeats.Witness.SetRecord(p.witness)
 	p.pollViews()
 	if p.role != clientRole {
 		p.sendHeartbeat()
@@ -93,6 +95,13 @@ func (p *process) handleMessage(from *process, message protocol.Message) {
 		}
 	case *protocol.AcknowledgeHeartbeat:
 		p.relay.MarkConnected(from.address.GetNode())
+	case *protocol.HistoryVerdict:
+		p.heartbeats.Witness.HandleVerdict(p.boot, message)
+		p.witness.Origin = p.heartbeats.Witness.GetRecord().Origin
+	case *protocol.Cuts:
+		if p.heartbeats.Witness.AdmitCuts(message) {
+			p.machine.Step(p.getClock(), from.address, message)
+		}
 	case *protocol.RelayRequest:
 		if from.role == clientRole {
 			p.relay.ForwardRequest(p, p.views.Get(), from.address, message)

@@ -124,6 +124,8 @@ func (r *Replica) handleMessage(now time.Duration, from protocol.Address, messag
 		})
 	case *protocol.QueryAppend:
 		r.handleQueryAppend(now, from, message)
+	case *protocol.QueryStoredTails:
+		r.handleQueryStoredTails(from, message)
 	case *protocol.QueryTail:
 		r.handleQueryTail(from, message)
 	case *protocol.QueryRecord:

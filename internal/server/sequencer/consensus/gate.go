@@ -176,7 +176,7 @@ func (g *gate) startAttempt() {
 }
 
 func (g *gate) startRound(fenceTerm uint64) {
-	g.query = protocol.QueryGate{Nonce: g.config.Random.Uint64() | 1, FenceTerm: fenceTerm}
+	g.query = protocol.QueryGate{Nonce: g.config.Random.Uint64() | 1, FenceTerm: fenceTerm, Applied: g.config.GetCommitPoint()}
 	g.responses = map[cluster.NodeID]*protocol.GateResponse{}
 	g.roundStart, g.sendTime, g.needsEvaluation = g.clocks.now, g.clocks.now, true
 }

@@ -42,6 +42,8 @@ type Config struct {
 	GetBootstrapVersion func() uint32
 	// ListBootstrapIDs returns cluster.View.BootstrapIDs of the applied state. It is optional.
 	ListBootstrapIDs func() []string
+	// GetCommitPoint returns protocol.QueryGate.Applied. It is optional.
+	GetCommitPoint func() protocol.CommitPoint
 	// GetNodeName names a node in Status.Waiting. It is optional.
 	GetNodeName func(cluster.NodeID) string
 	// Logger is optional.
@@ -85,6 +87,9 @@ func NewNode(config Config) *Node {
 	config.chunkBytes = cmp.Or(config.chunkBytes, defaultChunkBytes)
 	if config.ListBootstrapIDs == nil {
 		config.ListBootstrapIDs = func() []string { return nil }
+	}
+	if config.GetCommitPoint == nil {
+		config.GetCommitPoint = func() protocol.CommitPoint { return protocol.CommitPoint{} }
 	}
 	if config.GetNodeName == nil {
 		config.GetNodeName = func(id cluster.NodeID) string { return fmt.Sprintf("sequencer %d", id) }

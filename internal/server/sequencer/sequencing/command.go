@@ -22,6 +22,9 @@ const (
 	commandSetView
 	commandPutTag
 	commandDeleteTag
+	commandBeginTerm
+	commandRecordLoss
+	commandRestore
 )
 
 // hashesFlag is added to the kind of a command whose tails or end have running hashes. Format version 1 has none.
@@ -51,6 +54,13 @@ type command struct {
 	view      *cluster.View
 	tagName   string
 	position  uint64
+
+	termID uint64
+	loss   string
+	// In commandRestore, segment is the last ID to skip. If dropsUncut is set, the history ends before the first
+	// cut that passes a tail of shortSegments, and the changes without a position are dropped.
+	dropsUncut    bool
+	shortSegments []protocol.SegmentTail
 }
 
 // Code implements codec.Value.
@@ -81,10 +91,7 @@ func (m *command) codeFields(c *codec.Coder) {
 	switch m.kind {
 	case commandNothing:
 	case commandCut:
-		codec.Slice(c, &m.tails, func(c *codec.Coder, tail *protocol.SegmentTail) {
-			codec.Uint(c, &tail.Segment)
-			codec.Uint(c, &tail.Tail)
-		})
+		codec.Slice(c, &m.tails, codeTailWithoutHash)
 	case commandAcquire:
 		m.codeWriter(c)
 		codec.Uint(c, &m.gateway)
@@ -104,17 +111,35 @@ func (m *command) codeFields(c *codec.Coder) {
 		m.codeEnd(c)
 	case commandSetView:
 		codec.Uint(c, &m.requestID)
-		if c.IsDecoding() {
-			m.view = new(cluster.View)
-		}
-		m.view.Code(c)
+		m.codeView(c)
 	case commandPutTag, commandDeleteTag:
 		codec.Uint(c, &m.requestID)
 		c.String(&m.tagName)
 		codec.Uint(c, &m.position)
+	case commandBeginTerm:
+		c.Fixed64(&m.termID)
+	case commandRecordLoss:
+		c.String(&m.loss)
+	case commandRestore:
+		m.codeView(c)
+		codec.Uint(c, &m.segment)
+		c.Bool(&m.dropsUncut)
+		codec.Slice(c, &m.shortSegments, codeTailWithoutHash)
 	default:
 		c.Fail("unknown command kind %d; a newer release may have written it", m.kind)
 	}
+}
+
+func codeTailWithoutHash(c *codec.Coder, tail *protocol.SegmentTail) {
+	codec.Uint(c, &tail.Segment)
+	codec.Uint(c, &tail.Tail)
+}
+
+func (m *command) codeView(c *codec.Coder) {
+	if c.IsDecoding() {
+		m.view = new(cluster.View)
+	}
+	m.view.Code(c)
 }
 
 func (m *command) codeWriter(c *codec.Coder) {

@@ -12,20 +12,12 @@ import (
 // proposeHistoryID names a history that has no ID yet. The sequencers are bootstrapped
 // separately, so only a leader can draw a value on which all of them agree.
 func (l *leader) proposeHistoryID() {
-	if l.state.view.HistoryID != "" || l.isViewProposed {
-		return
-	}
 	view := l.cloneNextView()
 	view.HistoryID = fmt.Sprintf("%016x%016x", l.config.Random.Uint64(), l.config.Random.Uint64())
 	view.BootstrapIDs = mergeSorted(view.BootstrapIDs, l.peerBootstrapIDs)
 	view.ClusterVersion = max(view.ClusterVersion, l.findCommonVersion())
 	_, view.HasLatestTag = l.state.tags[protocol.LatestName]
-	for _, tokenID := range l.config.RevokedTokens {
-		if err := revokeToken(view, tokenID); err != nil {
-			l.config.Logger.Error("only the hosts that recorded the remaining earlier revocations enforce them", "error", err)
-			break
-		}
-	}
+	view.RevokedTokens = append(view.RevokedTokens, l.listMissingRevocations()...)
 	_ = l.proposeView(&command{kind: commandSetView, view: view}, func(error) {}) // the next tick repeats a refused proposal
 }
 
@@ -60,10 +52,10 @@ func mergeSorted(first, second []string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
 }
 
-// checkHistoryID refuses a state of another history than the process's, whose ID is all that the peers can check.
+// checkHistoryID refuses a state of another bootstrap than the process's, whose ID is all that the peers can check.
 func (m *Machine) checkHistoryID() error {
 	stored, expected := m.state.view.HistoryID, m.config.Views.Get().HistoryID
-	if stored == "" || expected == "" || stored == expected {
+	if stored == "" || expected == "" || cluster.HaveSameRoot(stored, expected) {
 		return nil
 	}
 	return fmt.Errorf("the Raft state is of history %s, but the data directory is marked with history %s; empty that directory",

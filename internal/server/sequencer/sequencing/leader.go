@@ -92,7 +92,7 @@ func (l *leader) handleRequest(from protocol.Address, message protocol.Message) 
 }
 
 func (l *leader) tick() {
-	l.proposeHistoryID()
+	l.proposeRevocations()
 	l.tickRecoveries()
 	l.weighShards()
 	l.sweepSegments()

@@ -44,6 +44,9 @@ type peer struct {
 	// boot is 0 before the first heartbeat.
 	boot   protocol.BootID
 	health cluster.Health
+	report protocol.WitnessReport
+	// gatePoint is what a sequencer had applied at its last start gate.
+	gatePoint protocol.CommitPoint
 	// lastSeen is the time of the last heartbeat, or that at which tracking began.
 	lastSeen       time.Duration
 	isDisconnected bool
@@ -81,7 +84,12 @@ func (m *Machine) handleHeartbeat(from protocol.Address, heartbeat *protocol.Hea
 		sender.diskUnusableSince = m.now
 	}
 	sender.boot, sender.health, sender.lastSeen, sender.isDisconnected = heartbeat.Boot, heartbeat.Health, m.now, false
+	sender.report = heartbeat.Witness
+	if len(heartbeat.RecordedRevocations) > 0 {
+		m.recordedRevocations = mergeSorted(m.recordedRevocations, heartbeat.RecordedRevocations)
+	}
 	m.respondToHeartbeat(from, heartbeat)
+	m.checkWitness(from.GetNode())
 }
 
 // trackShardMembers resets the completeness of log servers that joined a shard after previous.

@@ -35,8 +35,10 @@ type Config struct {
 	// ReplaceAfter is how long a log server or sequencer is down before a spare
 	// replaces it. 0 disables replacement.
 	ReplaceAfter time.Duration
-	// RevokedTokens were revoked in earlier histories with the same credentials. A new history starts with them.
+	// RevokedTokens are those that the host's credentials record. The leader adds them to the view.
 	RevokedTokens []string
+	// Origin is that of the data directory at the start of the process.
+	Origin protocol.DirectoryOrigin
 	// RetainedEntries is passed to consensus.Config.
 	RetainedEntries uint64
 	Limits          Limits
@@ -60,9 +62,18 @@ type Machine struct {
 	lastTick time.Duration
 
 	leadership consensus.Leadership
-	// leader is nil unless leadership.IsLeading.
-	leader *leader
-	// deferred holds requests that arrived between this node's election and IsLeading.
+	// Exactly one of leader and takeover is set while leadership.IsLeading.
+	leader   *leader
+	takeover *takeover
+	// historyStartTime is when this process loaded or applied the state's history ID.
+	historyStartTime time.Duration
+	// origin is that of this node's directory, until its own heartbeat arrives.
+	origin protocol.DirectoryOrigin
+	// isOverridden is set from an override of the gate until a leader has begun its term.
+	isOverridden bool
+	// recordedRevocations are the sorted token IDs that some host records as revoked, and that the view may lack.
+	recordedRevocations []string
+	// deferred holds requests that arrived between this node's election and the end of its takeover.
 	deferred []envelope
 	// logQueryCount is the number of QueryLog requests that wait for a read index.
 	logQueryCount int
@@ -103,11 +114,13 @@ func NewMachine(config Config) *Machine {
 		}
 	}
 	m := &Machine{config: config, state: newState(), liveness: liveness{peers: map[cluster.NodeID]*peer{}, stride: 1}}
+	m.origin, m.recordedRevocations = config.Origin, config.RevokedTokens
 	m.node = consensus.NewNode(consensus.Config{
 		Self: config.Self, Storage: config.Storage, Application: (*application)(m), Sender: config.Sender,
 		Random: config.Random, Logger: config.Logger, RetainedEntries: config.RetainedEntries, GetNodeName: m.getNodeName,
 		GetBootstrapVersion: m.getBootstrapVersion,
 		ListBootstrapIDs:    func() []string { return m.state.view.BootstrapIDs },
+		GetCommitPoint:      func() protocol.CommitPoint { return m.state.terms.progress.Last },
 		ListSequencers:      func() []cluster.NodeID { return config.Views.Get().ListNodes(cluster.Sequencer) },
 	})
 	return m
@@ -143,9 +156,23 @@ func (m *Machine) Step(now time.Duration, from protocol.Address, message protoco
 			m.leader.handleReadProof(from.GetNode(), message)
 		}
 	case *protocol.WatchCuts:
-		m.handleWatchCuts(from, message)
+		if m.isStateServable() {
+			m.handleWatchCuts(from, message)
+		}
 	case *protocol.QuerySegments:
-		m.handleQuerySegments(from, message)
+		if m.isStateServable() {
+			m.handleQuerySegments(from, message)
+		}
+	case *protocol.StoredTails:
+		m.handleStoredTails(from.GetNode(), message)
+	case *protocol.QueryGate:
+		if m.getPeer(from.GetNode()).gatePoint = message.Applied; m.mayRespondToGate(message) {
+			m.node.Step(now, from, message)
+		}
+	case *protocol.RaftMessage:
+		if !m.isLostPoint(m.getPeer(from.GetNode()).gatePoint) { // an override passes the gate without a response
+			m.node.Step(now, from, message)
+		}
 	case *protocol.Heartbeat:
 		m.handleHeartbeat(from, message)
 	case *protocol.UpdateView:
@@ -186,6 +213,7 @@ func (m *Machine) Tick(now time.Duration) {
 	m.expireWatchers()
 	m.offerViewToSilentNodes()
 	m.reportReach()
+	m.advanceTakeover()
 	if m.leader != nil {
 		m.leader.tick()
 	}
@@ -242,6 +270,7 @@ func (a *application) Apply(entry consensus.Entry, store raftstore.Transaction) 
 		return fmt.Errorf("the command at Raft index %d: %w", entry.Index, err)
 	}
 	m.state.raiseFormatVersion(store)
+	m.state.countCommand(store, &applied)
 	var closed *segment
 	var result error
 	switch applied.kind {
@@ -257,6 +286,17 @@ func (a *application) Apply(entry consensus.Entry, store raftstore.Transaction) 
 		closed = m.state.releaseSegment(store, &applied)
 	case commandClose:
 		closed = m.state.closeSegment(store, applied.segment, applied.getEnd())
+	case commandBeginTerm:
+		m.isOverridden = false
+	case commandRecordLoss:
+		m.state.setLoss(store, applied.loss)
+	case commandRestore:
+		previous, previousPosition := m.state.view, m.state.lastPosition
+		if err := m.state.applyRestore(store, &applied); err != nil {
+			return err
+		}
+		m.observeRestore(&applied, previousPosition)
+		return m.observeView(previous)
 	case commandSetView, commandPutTag, commandDeleteTag:
 		previous := m.state.view
 		result = m.state.applyRequest(store, &applied)
@@ -281,13 +321,12 @@ func (a *application) ObserveLeadership(leadership consensus.Leadership) {
 	m := (*Machine)(a)
 	previous := m.leadership
 	m.leadership = leadership
-	if m.leader != nil && (!leadership.IsLeading || leadership.Term != previous.Term) {
-		deposed := m.leader
-		m.leader = nil
-		deposed.stop()
+	if !leadership.IsLeading || leadership.Term != previous.Term {
+		m.stopLeading()
 	}
-	if m.leader == nil && leadership.IsLeading {
-		m.leader = newLeader(m)
+	if m.leader == nil && m.takeover == nil && leadership.IsLeading {
+		m.takeover = &takeover{}
+		m.advanceTakeover()
 	}
 	if leadership.Leader != previous.Leader || leadership.Term != previous.Term {
 		m.announceLeader()
@@ -296,6 +335,10 @@ func (a *application) ObserveLeadership(leadership consensus.Leadership) {
 			m.totals.LeaderChanges++
 		}
 	}
+	m.routeDeferredRequests()
+}
+
+func (m *Machine) routeDeferredRequests() {
 	deferred := m.deferred
 	m.deferred = nil
 	for _, request := range deferred {
@@ -311,6 +354,9 @@ func (m *Machine) observeView(previous *cluster.View) error {
 	}
 	if err := m.checkHistoryID(); err != nil {
 		return err
+	}
+	if view.HistoryID != previous.HistoryID {
+		m.historyStartTime, m.nextViewOffer = m.now, m.now
 	}
 	m.config.Views.Update(view)
 	m.trackShardMembers(previous)

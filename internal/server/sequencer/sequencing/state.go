@@ -17,6 +17,10 @@ type state struct {
 	logs map[string]*agentLog
 	tags map[string]uint64
 
+	terms termTable
+	// loss, unless empty, describes commits that the state lacks. Nothing is served until a restore clears it.
+	loss string
+
 	segments map[protocol.SegmentID]*segment
 	// liveSegments holds the values of segments. Its order differs between
 	// sequencers, so only the leader's logic may depend on it.
@@ -147,6 +151,7 @@ func newState() *state {
 	return &state{
 		replayedCutLimit: maxReplayedCuts,
 		view:             &cluster.View{},
+		terms:            termTable{commandCounts: map[uint64]uint64{}},
 		logs:             map[string]*agentLog{},
 		tags:             map[string]uint64{},
 		segments:         map[protocol.SegmentID]*segment{},

@@ -142,7 +142,7 @@ func TestNoLogAlwaysWinsTies(t *testing.T) {
 
 func TestUnknownFormatIsRefused(t *testing.T) {
 	_, err := loadState(mapStore{string(prefixFormat): {formatVersion + 1}})
-	require.ErrorContains(t, err, "format version 3")
+	require.ErrorContains(t, err, "format version 4")
 }
 
 func TestOldResultsAreForgotten(t *testing.T) {

@@ -38,6 +38,9 @@ func (m *Machine) GetHealth() cluster.Health {
 		health.Detail += "; it has only the state of a bootstrap, so to keep a history that another voter holds, empty this node's directory; " +
 			"only to discard that history, stop that voter and empty its data directory"
 	}
+	if wait := m.describeHistoryWait(); wait != "" {
+		health.Ready, health.Detail = false, cluster.JoinDetails(wait, health.Detail)
+	}
 	return health
 }
 
@@ -61,7 +64,7 @@ func (m *Machine) GetStatus() *cluster.Status {
 			describeReducedResolvers(view),
 			m.leader.describeWaitingLogs(), m.leader.describeDrains(status.Nodes), m.leader.describeBlockedReplacements())...)
 		m.leader.describeAcquisitions(view, status.Groups)
-	} else if leader := m.leadership.Leader; leader != 0 {
+	} else if leader := m.leadership.Leader; leader != 0 && m.takeover == nil {
 		status.Problems = append(status.Problems,
 			fmt.Sprintf("this list is incomplete: the leader, %s, gave no status", m.getNodeName(leader)))
 	}

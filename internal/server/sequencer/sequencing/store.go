@@ -12,12 +12,13 @@ import (
 )
 
 // formatVersion covers the rows and the commands; see docs/formats/sequencer.md.
-// Version 2 added the running hashes, and still decodes the rows and commands of version 1.
-const minFormatVersion, formatVersion = 1, 2
+// Version 2 added the running hashes, and version 3 the term IDs. The rows and commands of earlier versions still decode.
+const minFormatVersion, formatVersion = 1, 3
 
 // The first byte of each key. Integers in keys are big-endian.
 const (
 	prefixCut           = 'c' // cut number: protocol.Cut
+	prefixTerm          = 'e' // term ID: the number of commands at its end
 	prefixFormat        = 'f' // formatVersion
 	prefixNewestSegment = 'h' // shard: its highest segment ID
 	prefixLog           = 'l' // log ID: agentLog
@@ -26,6 +27,7 @@ const (
 	prefixSegment       = 's' // shard, segment ID: protocol.SegmentState
 	prefixTag           = 't' // name: position
 	prefixView          = 'v' // cluster.View
+	prefixLoss          = 'x' // state.loss, as its bytes
 )
 
 // integerRow is a row that holds one integer.
@@ -128,7 +130,12 @@ func loadState(store raftstore.Reader) (*state, error) {
 	}
 	_, viewErr := readRow(store, []byte{prefixView}, s.view)
 	_, countersErr := readRow(store, []byte{prefixCounters}, &s.counters)
-	err := errors.Join(viewErr, countersErr,
+	loss, _, lossErr := store.Get([]byte{prefixLoss})
+	s.loss = string(loss)
+	err := errors.Join(viewErr, countersErr, lossErr,
+		scanPrefix(store, prefixTerm, func(termID []byte, count *integerRow) {
+			s.terms.setTermEnd(protocol.CommitPoint{TermID: binary.BigEndian.Uint64(termID), CommandCount: uint64(*count)})
+		}),
 		scanPrefix(store, prefixLog, func(_ []byte, log *agentLog) { s.addLoadedLog(log) }),
 		scanPrefix(store, prefixTag, func(name []byte, position *integerRow) { s.tags[string(name)] = uint64(*position) }),
 		scanPrefix(store, prefixResult, func(_ []byte, result *requestResult) { s.results.insert(*result) }),

@@ -34,7 +34,8 @@ func (m *Machine) offerViewToSilentNodes() {
 	}
 	update := &protocol.UpdateView{View: *view}
 	for _, member := range view.Nodes {
-		if !member.Removed && member.ID != m.config.Self && m.getPeer(member.ID).isSilent(m.now, suspectTimeout) {
+		isSilent := m.getPeer(member.ID).isSilent(m.now, suspectTimeout) || m.leadership.Leader != 0 && m.isUnreported(member.ID)
+		if !member.Removed && member.ID != m.config.Self && isSilent {
 			m.config.Sender.Send(protocol.AddressOf(member.ID), update)
 		}
 	}

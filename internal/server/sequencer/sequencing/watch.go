@@ -127,7 +127,7 @@ func (m *Machine) sendCuts(w *watcher, cuts []protocol.Cut) bool {
 	w.needsResponse = false
 	isSent := m.config.Sender.Send(w.address, &protocol.Cuts{
 		Cuts: cuts, Leader: m.leadership.Leader, Term: m.leadership.Term,
-		LastNumber: m.state.lastCut, LastPosition: m.state.lastPosition, Requester: m.getRequester(),
+		LastNumber: m.state.lastCut, LastPosition: m.state.lastPosition, Requester: m.getRequester(), Progress: m.state.terms.progress,
 	})
 	if isSent {
 		w.next += uint64(len(cuts))

@@ -1,0 +1,87 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/disk"
+	"github.com/civet-labs/cutlog/internal/platform/wakeup"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// errRestored ends a boot once the data directory has joined a restored history.
+var errRestored = errors.New("the cluster was restored from a copy")
+
+// derivedFiles may hold positions that a restored history lacks. They are recomputed from the logs and the cuts.
+var derivedFiles = []string{"resolver", "slots", witnessFileName}
+
+// acceptRestoredView implements cluster.ViewHolder.AcceptRestoredView. Only a sequencer continues, because its Raft log does.
+func (p *process) acceptRestoredView(view *cluster.View) bool {
+	if p.Self.Role == cluster.Sequencer {
+		p.heartbeats.Witness.SetRecord(WitnessRecord{HistoryID: view.HistoryID})
+		wakeup.Notify(p.witnessChanged)
+		return true
+	}
+	select {
+	case p.restoredViews <- view:
+	default:
+	}
+	return false
+}
+
+// restoredError stops a node that must join the history of view.
+type restoredError struct {
+	error
+	view *cluster.View
+}
+
+func (p *process) stopOnRestore(ctx context.Context, stop context.CancelCauseFunc) {
+	select {
+	case view := <-p.restoredViews:
+		p.isSuperseded.Store(true)
+		p.listener.closeConnections()
+		stop(restoredError{errRestored, view})
+	case <-ctx.Done():
+	}
+}
+
+// joinRestoredHistory needs a stopped role. After a crash the directory still has its old ID, and the steps repeat.
+func (p *process) joinRestoredHistory(view *cluster.View) error {
+	p.Logger.Warn("joining a restored history", "history_id", view.HistoryID, "previous_history_id", p.savedHistoryID)
+	for _, name := range derivedFiles {
+		if err := os.RemoveAll(filepath.Join(p.DataDirectory, name)); err != nil {
+			return err
+		}
+	}
+	if err := disk.SyncDirectory(p.FS, p.DataDirectory); err != nil {
+		return err
+	}
+	if err := p.saveState(view); err != nil {
+		return err
+	}
+	return errRestored
+}
+
+// restartProcess discards the caches and connections, which hold positions of the history before a restore.
+// It keeps the process ID and the standard streams, so it needs no supervisor.
+func restartProcess() error {
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	return syscall.Exec(executable, os.Args, os.Environ())
+}
+
+func (p *process) handleVerdict(verdict *protocol.HistoryVerdict) {
+	witness := &p.heartbeats.Witness
+	wasLost := witness.IsHistoryLost()
+	witness.HandleVerdict(p.Boot, verdict)
+	if wakeup.Notify(p.witnessChanged); witness.IsHistoryLost() && !wasLost {
+		p.Logger.Error("refusing all clients", "cause", lostHistoryDetail)
+		p.listener.closeConnections()
+	}
+}

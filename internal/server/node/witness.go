@@ -1,0 +1,82 @@
+package node
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// WitnessRecord is the part of a Witness that outlives a boot. An outdated record is still true.
+type WitnessRecord struct {
+	HistoryID string
+	Progress  protocol.CommitProgress
+	Origin    protocol.DirectoryOrigin
+}
+
+// Witness holds the newest commit that a node has seen, and accepts only what continues it (journal/bug-lost-commits-renumbered.md).
+// It is safe for concurrent use, and does no I/O, so the simulator runs it too.
+type Witness struct {
+	mutex       sync.Mutex
+	record      WitnessRecord
+	isConfirmed bool
+	// isLost is read for every request.
+	isLost atomic.Bool
+}
+
+// SetRecord starts a boot, or another history, with record.
+func (w *Witness) SetRecord(record WitnessRecord) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.record, w.isConfirmed = record, false
+	w.isLost.Store(false)
+}
+
+// GetRecord returns what to store.
+func (w *Witness) GetRecord() WitnessRecord {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.record
+}
+
+// IsHistoryLost reports whether the sequencers are known to lack commits. The node must then serve no client.
+func (w *Witness) IsHistoryLost() bool { return w.isLost.Load() }
+
+// buildReport gives the record its first history ID, which is historyID.
+func (w *Witness) buildReport(historyID string) protocol.WitnessReport {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.record.HistoryID == "" {
+		w.record.HistoryID = historyID
+	}
+	return protocol.WitnessReport{
+		HistoryID: w.record.HistoryID, Point: w.record.Progress.Last, Origin: w.record.Origin, IsConfirmed: w.isConfirmed,
+	}
+}
+
+// AdmitCuts reports whether the sender of cuts is known to agree with what this node has seen. If not, a verdict decides.
+func (w *Witness) AdmitCuts(cuts *protocol.Cuts) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if cuts.Progress.Includes(w.record.Progress.Last) {
+		w.record.Progress = cuts.Progress
+	}
+	return w.record.Progress.Includes(cuts.Progress.Last)
+}
+
+// HandleVerdict ignores a verdict for another boot or history.
+func (w *Witness) HandleVerdict(boot protocol.BootID, verdict *protocol.HistoryVerdict) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if verdict.Boot != boot || verdict.HistoryID != w.record.HistoryID {
+		return
+	}
+	w.isLost.Store(verdict.IsLost)
+	if w.isConfirmed = !verdict.IsLost; verdict.IsLost {
+		return
+	}
+	w.record.Origin = protocol.OriginInPlace
+	if seen := w.record.Progress.Last; seen == verdict.Checked || verdict.Progress.Includes(seen) {
+		w.record.Progress = verdict.Progress
+	}
+}

@@ -1,0 +1,145 @@
+package sequencing
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+const surveyRetryInterval = 500 * time.Millisecond
+
+// tailSurvey compares each segment with what the restored log servers hold, a page at a time.
+// Copies from different moments may have cuts of records that none of them has.
+type tailSurvey struct {
+	// nextKey is that of the first segment row after page.
+	nextKey []byte
+	// page has segments of one shard.
+	page      []protocol.SegmentState
+	nonce     uint64
+	responses map[cluster.NodeID][]uint64
+	nextQuery time.Duration
+	// shortSegments has each log's first segment that lacks cut records.
+	shortSegments map[protocol.LogID]protocol.SegmentTail
+	lacksRecords  bool
+}
+
+// advanceRestore surveys the log servers, and then proposes the restored history. It says what it waits for.
+func (m *Machine) advanceRestore() (waitReason string) {
+	const prefix = "the cluster was restored from copies, and "
+	if m.takeover.survey == nil {
+		m.takeover.survey = &tailSurvey{nextKey: []byte{prefixSegment}, shortSegments: map[protocol.LogID]protocol.SegmentTail{}}
+	}
+	survey := m.takeover.survey
+	if len(survey.page) > 0 {
+		if waitReason := m.completeSurveyPage(survey); waitReason != "" {
+			return prefix + waitReason
+		}
+	}
+	if err := m.readSurveyPage(survey); err != nil {
+		return prefix + "it cannot read its segments: " + err.Error()
+	}
+	if len(survey.page) == 0 && m.beginTerm() {
+		m.proposeInTakeover(func(l *leader) { l.proposeRestore(survey) })
+	}
+	return prefix + "it is beginning a new history"
+}
+
+func (m *Machine) readSurveyPage(survey *tailSurvey) error {
+	survey.page, survey.nonce, survey.responses, survey.nextQuery = nil, m.config.Random.Uint64(), map[cluster.NodeID][]uint64{}, 0
+	return scanRows(m.config.Storage, survey.nextKey, []byte{prefixSegment + 1}, func(_ []byte, stored *protocol.SegmentState) bool {
+		if len(survey.page) > 0 && stored.Shard != survey.page[0].Shard {
+			return false
+		}
+		if live := m.state.segments[stored.ID]; live != nil {
+			stored = &live.SegmentState
+		}
+		survey.page, survey.nextKey = append(survey.page, *stored), makeSegmentKey(stored.Shard, stored.ID+1)
+		return len(survey.page) < m.config.Limits.PageSegmentCount
+	})
+}
+
+func (m *Machine) handleStoredTails(from cluster.NodeID, response *protocol.StoredTails) {
+	if t := m.takeover; t != nil && t.survey != nil && t.survey.nonce == response.Nonce && len(response.Tails) == len(t.survey.page) {
+		t.survey.responses[from] = response.Tails
+	}
+}
+
+// getLongestTail returns the last record of survey.page[index] that any response has.
+func (s *tailSurvey) getLongestTail(index int) uint64 {
+	longest := s.page[index].First - 1
+	for _, tails := range s.responses {
+		longest = max(longest, tails[index])
+	}
+	return longest
+}
+
+// completeSurveyPage returns "" once the page's records are found, or every server of its shard has responded without some of them.
+func (m *Machine) completeSurveyPage(survey *tailSurvey) (waitReason string) {
+	var shortIndexes []int
+	query, shard := &protocol.QueryStoredTails{Nonce: survey.nonce}, survey.page[0].Shard
+	for index := range survey.page {
+		query.Segments = append(query.Segments, survey.page[index].ID)
+		if survey.getLongestTail(index) < survey.page[index].GetCommitted().Last {
+			shortIndexes = append(shortIndexes, index)
+		}
+	}
+	servers := m.state.view.ListShardServers(shard)
+	awaited := slices.DeleteFunc(slices.Clone(servers), func(id cluster.NodeID) bool { return survey.responses[id] != nil })
+	isEmpty := !slices.ContainsFunc(servers, func(id cluster.NodeID) bool { return !m.hasOrigin(id, protocol.OriginEmpty) })
+	if len(shortIndexes) == 0 || len(awaited) == 0 && !isEmpty {
+		for _, index := range shortIndexes {
+			survey.addShortSegment(index)
+		}
+		return ""
+	}
+	if isEmpty {
+		clear(survey.responses)
+		return fmt.Sprintf("no log server of shard %d has data; restore the directory of one of %s", shard, m.formatNodeNames(servers))
+	}
+	if m.now >= survey.nextQuery {
+		survey.nextQuery = m.now + surveyRetryInterval
+		for _, id := range awaited {
+			m.config.Sender.Send(protocol.AddressOf(id), query)
+		}
+	}
+	return fmt.Sprintf("it waits for %s to report the records of shard %d", m.formatNodeNames(awaited), shard)
+}
+
+func (s *tailSurvey) addShortSegment(index int) {
+	short, tail := &s.page[index], s.getLongestTail(index)
+	s.lacksRecords = true
+	if earlier, found := s.shortSegments[short.Log]; tail < short.Cut && (!found || short.ID < earlier.Segment) {
+		s.shortSegments[short.Log] = protocol.SegmentTail{Segment: short.ID, Tail: tail}
+	}
+}
+
+// proposeRestore keeps the changes without a position only if all copies are of one moment. Otherwise their bases may be lost positions.
+func (l *leader) proposeRestore(survey *tailSurvey) {
+	view := l.cloneNextView()
+	for _, witness := range l.liveness.peers {
+		view.Version = max(view.Version, witness.viewVersion)
+	}
+	view.Version += restoreViewGap
+	view.HistoryID = cluster.MakeRestoredHistoryID(view.HistoryID, l.config.Random.Uint64())
+	restore := &command{
+		kind: commandRestore, view: view, dropsUncut: survey.lacksRecords || l.state.loss != "" || l.findMissingCommits(true) != "",
+		// The random part separates two restores of one copy.
+		segment: l.state.lastSegment + restoreSegmentGap + l.config.Random.Uint64N(restoreSegmentGap),
+		shortSegments: slices.SortedFunc(maps.Values(survey.shortSegments), func(a, b protocol.SegmentTail) int {
+			return cmp.Compare(a.Segment, b.Segment)
+		}),
+	}
+	l.isViewProposed = l.propose(restore, nil) == nil
+}
+
+// observeRestore drops the soft state that names positions of the history that ended at previousPosition.
+func (m *Machine) observeRestore(restore *command, previousPosition uint64) {
+	m.config.Logger.Warn("began a new history from restored copies", "history_id", restore.view.HistoryID, "position", m.state.lastPosition,
+		"dropped_position_count", previousPosition-m.state.lastPosition, "drops_unpublished_changes", restore.dropsUncut)
+	m.feed, m.liveness.oldPosition, m.liveness.sampledPosition, m.origin = cutFeed{}, 0, 0, protocol.OriginInPlace
+}

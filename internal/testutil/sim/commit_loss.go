@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/node"
+)
+
+// restoreOldDisk models a copy of the files, which the node notices, or else a rollback of the device, which it does not.
+func (p *process) restoreOldDisk(isFileCopy bool) {
+	if p.storage, p.witness = p.oldStorage.clone(), p.oldWitness; isFileCopy {
+		p.witness.Origin = protocol.OriginCopy
+	}
+}
+
+// injectCommitLoss exceeds what the cluster tolerates: every sequencer returns to an old disk. No cut may change, so
+// every node must stop serving. The run ends when the operator has declared a restore, and the history has a new ID.
+func (s *simulation) injectCommitLoss() {
+	s.waitUntil("a clean status", s.computeConvergenceTimeout(), s.checkUndisturbed, s.checkProblems)
+	sequencers := filterProcesses(s.listMembers(), func(p *process) bool { return p.role == cluster.Sequencer })
+	for _, p := range sequencers {
+		p.oldStorage, p.oldWitness = p.storage.clone(), p.witness
+	}
+	s.reopenEveryAgent()
+	s.waitUntil("saves after the copy", s.computeConvergenceTimeout(), s.checkSaves, s.checkNodes)
+	for _, open := range s.finalOpens {
+		open.isFinal = false
+	}
+	// A crash takes what a witness has seen since its last heartbeat.
+	s.runUntil(s.now + statusDelay*time.Duration(s.newestView.ComputeControlStride()))
+	restart, isFileCopy := crashProcesses(drawElement(s, [][]*process{sequencers, s.listMembers()})...), s.drawChance(0.5)
+	s.log("roll back every sequencer, as a file copy %t", isFileCopy)
+	for _, p := range sequencers {
+		p.restoreOldDisk(isFileCopy)
+		p.resetView()
+		p.views.AcceptRestoredView = func(*cluster.View) bool { return true }
+	}
+	restart()
+	s.reopenEveryAgent()
+	s.waitUntil("every node to notice the loss", s.computeConvergenceTimeout(), func() error {
+		for _, p := range s.listMembers() {
+			if p.machine == nil || !p.heartbeats.Witness.IsHistoryLost() {
+				return fmt.Errorf("%s still serves", p.name)
+			}
+		}
+		if err := s.checkProblems(); err == nil || !strings.Contains(err.Error(), "the sequencers have lost commits") {
+			return errors.Join(errors.New("the status does not list the loss"), err)
+		}
+		return nil
+	})
+	s.runUntil(s.now + time.Second)
+
+	historyID, restart := s.newestView.HistoryID, crashProcesses(s.nodes...)
+	for _, p := range s.nodes {
+		p.witness = node.WitnessRecord{Origin: protocol.OriginCopy}
+	}
+	restart()
+	s.waitUntil("a restored history", s.computeConvergenceTimeout(), func() error {
+		if s.newestView.HistoryID == historyID {
+			return errors.Join(errors.New("the history ID is unchanged"), s.checkProblems())
+		}
+		return nil
+	})
+}
+
+// injectFormerVoters replaces every voter, and then starts the removed ones on copies of their
+// old disks, cut off from the members. They elect a Raft leader, which must commit no command.
+func (s *simulation) injectFormerVoters() {
+	s.waitUntil("a clean status", s.computeConvergenceTimeout(), s.checkUndisturbed, s.checkProblems)
+	formerIDs := s.newestView.ListVoters()
+	formerVoters := filterProcesses(s.nodes, func(p *process) bool { return slices.Contains(formerIDs, p.address.GetNode()) })
+	for _, p := range formerVoters {
+		p.oldStorage, p.oldWitness = p.storage.clone(), p.witness
+	}
+	oldView := s.newestView
+	for _, p := range formerVoters {
+		s.replaceNode(p, func() bool { return false }, nil)
+		s.waitForRemoval(p, "of every voter")
+	}
+	others := filterProcesses(s.listProcesses(), func(p *process) bool { return !slices.Contains(formerVoters, p) })
+	s.blockRoutes(formerVoters, others, true)
+	restart := crashProcesses(formerVoters...)
+	s.runUntil(s.now + time.Second)
+	for _, p := range formerVoters {
+		p.restoreOldDisk(true)
+		p.isHeldDown, p.views = false, cluster.NewViewHolder(oldView)
+	}
+	restart()
+	for range 50 {
+		s.runUntil(s.now + pollInterval)
+		for _, p := range formerVoters {
+			p.execute(func() {
+				p.machine.(*sequencerMachine).PutTag(&protocol.ControlRequest{Name: "former"}, func(err error) {
+					if err == nil {
+						s.fail("%s was removed, but has committed a tag", p.name)
+					}
+				})
+			})
+		}
+	}
+}

@@ -1,0 +1,283 @@
+package failover
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+)
+
+const lossProblem = "the sequencers have lost commits"
+
+// copyDisks returns the copies of stopped nodes, by name.
+func copyDisks(nodes []*testcluster.Node) map[string]string {
+	copies := map[string]string{}
+	for _, node := range nodes {
+		copies[node.Name] = node.CopyDisk()
+	}
+	return copies
+}
+
+func restoreDisks(c *testcluster.Cluster, copies map[string]string) {
+	for name, path := range copies {
+		c.GetNode(name).RestoreDisk(path)
+	}
+}
+
+// declareRestore follows docs/backup.md on a stopped cluster.
+func declareRestore(t *testing.T, c *testcluster.Cluster) {
+	for _, node := range c.Nodes {
+		require.NoError(t, os.WriteFile(filepath.Join(node.DataDirectory, "node.witness"), nil, 0o600))
+	}
+}
+
+// declareMove states that the cluster has not run since its directories were copied.
+func declareMove(t *testing.T, c *testcluster.Cluster) {
+	for _, node := range c.Nodes {
+		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "node.witness")))
+	}
+}
+
+func createFiles(t *testing.T, c *testcluster.Cluster, agentName string, paths ...string) {
+	t.Helper()
+	store := c.Dial()
+	defer store.Close()
+	agent := openAgent(t, store, agentName)
+	for _, path := range paths {
+		createFile(t, agent, path, path)
+	}
+}
+
+// requireHistory requires one applied change for each of expectedPaths, in that order.
+func requireHistory(t *testing.T, c *testcluster.Cluster, expectedPaths ...string) {
+	t.Helper()
+	waitForResponse(t, http.MethodGet, c.Servers[0]+"/v1/head", "", http.StatusOK, fmt.Sprintf(`"position":%d,`, len(expectedPaths)))
+	for index, path := range expectedPaths {
+		url := fmt.Sprint(c.Servers[0], "/v1/files/", path, "?at=")
+		require.Equal(t, path, waitForResponse(t, http.MethodGet, fmt.Sprint(url, index+1), "", http.StatusOK, ""))
+		waitForResponse(t, http.MethodGet, fmt.Sprint(url, index), "", http.StatusNotFound, "not_found")
+	}
+}
+
+func waitUntilEveryNodeRefuses(t *testing.T, c *testcluster.Cluster) {
+	t.Helper()
+	waitForProblem(c, lossProblem)
+	for _, node := range c.Nodes {
+		if node.Role != cluster.Sequencer {
+			waitForResponse(t, http.MethodGet, "http://"+node.Address+"/readyz", "", http.StatusServiceUnavailable, lossProblem)
+		}
+	}
+	waitForResponse(t, http.MethodGet, c.Servers[0]+"/v1/tree?at=1", "", http.StatusServiceUnavailable, lossProblem)
+	waitForResponse(t, http.MethodPost, c.Servers[0]+"/v1/agents/late/open", "", http.StatusServiceUnavailable, lossProblem)
+	testcluster.WaitUntil(t, func() error {
+		if result := c.Invoke(testcluster.Invocation{Arguments: []string{"status"}}); !strings.Contains(result.Stdout, "has seen") {
+			return fmt.Errorf("the status names no witness: %s%s", result.Stdout, result.Stderr)
+		}
+		return nil
+	})
+}
+
+func TestRestoredCopyBeginsANewHistory(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t)
+	createFiles(t, c, "a", "first")
+	c.Run("tag", "kept")
+	c.Stop()
+	copies := copyDisks(c.Nodes)
+	c.Resume()
+	for _, path := range []string{"second", "third"} {
+		oldStore := c.Dial()
+		oldAgent := openHTTPAgent(t, c.Servers[0], "a")
+		createFiles(t, c, "b", "lost")
+		c.Stop()
+		restoreDisks(c, copies)
+		c.Resume()
+		createFiles(t, c, "b", path)
+		requireHistory(t, c, "first", path)
+		require.Contains(t, c.Run("tag"), "kept")
+
+		_, err := oldStore.ReadFile(testcluster.NewContext(t), "first")
+		require.ErrorIs(t, err, client.ErrHistoryMismatch)
+		body := fmt.Sprintf(`{"epoch":%d,"files":[{"op":"put","path":%q,"base_version":2,"content":"stale"}]}`, oldAgent.Epoch, path)
+		waitForResponse(t, http.MethodPut, c.Servers[0]+"/v1/agents/a/changes/2", body, http.StatusConflict, "fenced")
+	}
+
+	c.WaitUntilHealthy()
+	historyID := c.Dial().GetHistoryID()
+	c.Stop()
+	c.Resume()
+	require.Equal(t, historyID, c.Dial().GetHistoryID(), "a restart keeps the restored history")
+}
+
+func TestCopiesOfDifferentMomentsRestoreACommonPrefix(t *testing.T) {
+	t.Parallel()
+	for _, earlierRole := range []cluster.Role{cluster.LogServer, cluster.Sequencer} {
+		t.Run(string(earlierRole), func(t *testing.T) {
+			t.Parallel()
+			c := testcluster.Start(t)
+			agent := openAgent(t, c.Dial(), "a")
+			createFile(t, agent, "first", "first")
+			for _, node := range c.ListNodes(earlierRole) {
+				node.Pause()
+			}
+			earlierCopies := copyDisks(c.ListNodes(earlierRole))
+			for _, node := range c.ListNodes(earlierRole) {
+				node.Resume()
+			}
+			createFile(t, agent, "lost", "lost")
+			createFiles(t, c, "a", "lost-in-later-segment")
+			createFiles(t, c, "b", "lost-of-new-agent")
+			c.Run("tag", "lost")
+			c.Stop()
+			restoreDisks(c, copyDisks(c.Nodes))
+			restoreDisks(c, earlierCopies)
+			c.Resume()
+			createFiles(t, c, "a", "second")
+			createFiles(t, c, "b", "third")
+			requireHistory(t, c, "first", "second", "third")
+			require.NotContains(t, c.Run("tag"), "lost")
+			c.WaitUntilHealthy()
+		})
+	}
+}
+
+func TestMovedDirectoriesKeepTheHistory(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t)
+	createFiles(t, c, "a", "first")
+	historyID := c.Dial().GetHistoryID()
+	c.WaitUntilHealthy()
+	c.Stop()
+	restoreDisks(c, copyDisks(c.ListNodes(cluster.Sequencer)))
+	c.Resume()
+	createFiles(t, c, "a", "second")
+
+	c.Stop()
+	restoreDisks(c, copyDisks(c.Nodes))
+	declareMove(t, c)
+	c.Resume()
+	requireHistory(t, c, "first", "second")
+	require.Equal(t, historyID, c.Dial().GetHistoryID())
+}
+
+func TestSoleVoterOnAnOldDiskStopsTheClusterUntilARestoreIsDeclared(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, "--sequencers", "1")
+	createFiles(t, c, "a", "first")
+	historyID, voter := c.Dial().GetHistoryID(), c.GetNode("sequencer-1")
+	voter.Kill()
+	oldDisk := voter.CopyDisk()
+	voter.Start()
+	createFiles(t, c, "b", "lost")
+
+	// Only the Raft state goes back, so the node cannot tell that it is a copy.
+	voter.Kill()
+	require.NoError(t, os.RemoveAll(filepath.Join(voter.DataDirectory, "raft")))
+	overlayDirectory(t, filepath.Join(oldDisk, "raft"), filepath.Join(voter.DataDirectory, "raft"))
+	voter.Start()
+	waitUntilEveryNodeRefuses(t, c)
+
+	c.Stop()
+	for _, node := range c.ListNodes(cluster.Indexer) {
+		node.Wipe()
+	}
+	startNodes(c.Nodes)
+	waitUntilEveryNodeRefuses(t, c)
+
+	c.KillAll()
+	declareRestore(t, c)
+	c.Resume()
+	createFiles(t, c, "c", "second")
+	requireHistory(t, c, "first", "second")
+	require.NotEqual(t, historyID, c.Dial().GetHistoryID())
+}
+
+func TestSoleVoterWithAFlippedBitInItsLastFrameStopsTheCluster(t *testing.T) {
+	t.Parallel()
+	const frameMagic, frameHeaderBytes = "cRft", 21
+	c := testcluster.Start(t, "--sequencers", "1")
+	c.WaitUntilHealthy()
+	// No agent is open, so this view is the last commit. A save's cut could be followed by a roll.
+	c.Run("node", "add", "gateway-9", "--role", "gateway", "--address", c.Host+":9")
+	waitForResponse(t, http.MethodGet, c.Servers[0]+"/v1/cluster", "", http.StatusOK, "gateway-9")
+	voter := c.GetNode("sequencer-1")
+	voter.Kill()
+	paths, err := filepath.Glob(filepath.Join(voter.DataDirectory, "raft", "log-*"))
+	require.NoError(t, err)
+	for _, path := range slices.Backward(paths) {
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		if offset := bytes.LastIndex(data, []byte(frameMagic)); offset >= 0 {
+			data[offset+frameHeaderBytes] ^= 1
+			require.NoError(t, os.WriteFile(path, data, 0o600))
+			break
+		}
+	}
+	voter.Start()
+	waitUntilEveryNodeRefuses(t, c)
+}
+
+func TestOverrideOnALaggingVoterStopsTheClusterUntilTheCurrentDiskReturns(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t)
+	current, emptied, lagging := c.GetNode("sequencer-1"), c.GetNode("sequencer-2"), c.GetNode("sequencer-3")
+	overrideGate := func(voter *testcluster.Node) {
+		testcluster.WaitUntil(t, func() error {
+			result := c.Invoke(testcluster.Invocation{Arguments: []string{"node", "override-gate", voter.Name, "--force"}})
+			if result.ExitCode != 0 {
+				return fmt.Errorf("override-gate: %s", result.Stderr)
+			}
+			return nil
+		})
+	}
+	createFiles(t, c, "a", "first")
+	lagging.Kill()
+	createFiles(t, c, "b", "second")
+	current.Kill()
+	emptied.Kill()
+	emptied.Wipe()
+	startNodes([]*testcluster.Node{emptied, lagging})
+	overrideGate(lagging)
+	waitUntilEveryNodeRefuses(t, c)
+
+	current.Start()
+	waitUntilEveryNodeRefuses(t, c)
+	for _, voter := range []*testcluster.Node{emptied, lagging} {
+		voter.Kill()
+		voter.Wipe()
+	}
+	startNodes([]*testcluster.Node{emptied, lagging})
+	overrideGate(current)
+	c.WaitUntilHealthy()
+	createFiles(t, c, "c", "third")
+	requireHistory(t, c, "first", "second", "third")
+}
+
+func TestVotersOnCopiesWaitForEveryMember(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t)
+	createFiles(t, c, "a", "first")
+	c.WaitUntilHealthy()
+	c.Stop()
+	restoreDisks(c, copyDisks(getNodes(c, "sequencer-1", "sequencer-2")))
+	absent := c.GetNode("indexer-2")
+	startNodes(slices.DeleteFunc(slices.Clone(c.Nodes), func(node *testcluster.Node) bool { return node == absent }))
+	waitForProblem(c, "it waits for indexer-2, which may have seen later commits")
+	statusCode, body, err := sendRequest(t, http.MethodPost, c.Servers[0]+"/v1/agents/b/open?timeout=1s", "")
+	require.NoError(t, err)
+	require.Equal(t, http.StatusServiceUnavailable, statusCode, body)
+	absent.Start()
+	c.WaitUntilHealthy()
+	createFiles(t, c, "c", "second")
+	requireHistory(t, c, "first", "second")
+}
