@@ -79,6 +79,7 @@ paths:
       description: A 404 is final only after a later open returns a next_sequence at or below the sequence.
       parameters:
         - {name: wait, in: query, schema: {enum: [outcome, durable], default: durable}}
+        - {name: epoch, in: query, description: "Only a change of this epoch; fenced means that it never appears.", schema: {type: integer, minimum: 1}}
       responses:
         "200": {$ref: "#/components/responses/Receipt"}
         default: {$ref: "#/components/responses/Error"}

@@ -127,11 +127,22 @@ func (p *Pending) WaitForOutcome(ctx context.Context) (Receipt, error) {
 // has a NextSequence at or below sequence. StatusDurable means that no client
 // had the outcome when the call began.
 func (c *Client) GetReceipt(ctx context.Context, agent string, sequence uint64) (Receipt, error) {
-	return c.saver.GetReceipt(ctx, save.Target{Agent: agent, Sequence: sequence})
+	return c.GetReceiptInEpoch(ctx, agent, 0, sequence)
+}
+
+// GetReceiptInEpoch is GetReceipt for a save with an unknown outcome, whose sequence another writer may have taken.
+// Fenced means that epoch has not saved the sequence, and never will. Epoch 0 matches any.
+func (c *Client) GetReceiptInEpoch(ctx context.Context, agent string, epoch, sequence uint64) (Receipt, error) {
+	return c.saver.GetReceipt(ctx, save.Target{Agent: agent, Sequence: sequence, QueriedEpoch: epoch})
 }
 
 // WaitForOutcome is GetReceipt, but waits until a durable change is published.
 // If ctx ends first, the error is Unavailable, and the receipt has StatusDurable if GetReceipt would have returned that.
 func (c *Client) WaitForOutcome(ctx context.Context, agent string, sequence uint64) (Receipt, error) {
-	return c.saver.GetReceipt(ctx, save.Target{Agent: agent, Sequence: sequence, WaitsForOutcome: true})
+	return c.WaitForOutcomeInEpoch(ctx, agent, 0, sequence)
+}
+
+// WaitForOutcomeInEpoch is WaitForOutcome with the epoch of GetReceiptInEpoch.
+func (c *Client) WaitForOutcomeInEpoch(ctx context.Context, agent string, epoch, sequence uint64) (Receipt, error) {
+	return c.saver.GetReceipt(ctx, save.Target{Agent: agent, Sequence: sequence, QueriedEpoch: epoch, WaitsForOutcome: true})
 }

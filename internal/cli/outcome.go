@@ -21,10 +21,14 @@ func newOutcomeCommand() *cobra.Command {
 	}
 	flags, asJSON := addClientFlags(command), addJSONFlag(command)
 	timeout := command.Flags().Duration("timeout", defaultStoreTimeout, "how long to wait for the outcome")
+	epoch := command.Flags().Uint64("epoch", 0, "only a change that this `epoch` saved, since another writer may have taken the sequence")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		sequence, err := strconv.ParseUint(arguments[1], 10, 64)
 		if err != nil || sequence == 0 {
 			return newUsageError("SEQUENCE is %q, expected an integer from 1", arguments[1])
+		}
+		if *epoch == 0 && command.Flags().Changed("epoch") {
+			return newUsageError("--epoch is 0, but epochs start at 1")
 		}
 		if err := validateTimeout(*timeout); err != nil {
 			return err
@@ -36,7 +40,7 @@ func newOutcomeCommand() *cobra.Command {
 			return err
 		}
 		defer store.Close()
-		receipt, err := store.WaitForOutcome(ctx, arguments[0], sequence)
+		receipt, err := store.WaitForOutcomeInEpoch(ctx, arguments[0], *epoch, sequence)
 		if err != nil && receipt.Status != client.StatusDurable {
 			return err
 		}

@@ -65,9 +65,7 @@ func (f *writeFlags) saveChange(command *cobra.Command, build buildOperations) e
 		// sequencers' state with every command.
 		receipt, err = f.saveAsAgent(ctx, store, appendRandomSuffix(name), change)
 	}
-	if err != nil && receipt.Sequence != 0 && errors.Is(err, client.ErrUnavailable) {
-		return fmt.Errorf("%w; check it with: cutlog outcome %s %d", err, receipt.Agent, receipt.Sequence)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	return printReceipt(command, receipt, *f.asJSON)
@@ -83,8 +81,13 @@ func (f *writeFlags) saveAsAgent(ctx context.Context, store *client.Client, name
 	if err != nil {
 		return client.Receipt{}, err
 	}
+	waitForReceipt := pending.WaitForOutcome
 	if f.wait == "durable" {
-		return pending.WaitUntilDurable(ctx)
+		waitForReceipt = pending.WaitUntilDurable
 	}
-	return pending.WaitForOutcome(ctx)
+	receipt, err := waitForReceipt(ctx)
+	if errors.Is(err, client.ErrUnavailable) {
+		err = fmt.Errorf("%w; check it with: cutlog outcome %s %d --epoch %d", err, name, pending.Sequence(), agent.Epoch())
+	}
+	return receipt, err
 }

@@ -101,9 +101,12 @@ class Client:
         opened = self._transport.fetch_json(Request("POST", route + "/open", fetch_condition=fetch_condition))
         return Agent(self, self._transport, route, name, opened["epoch"], opened["next_sequence"])
 
-    def get_receipt(self, agent: str, sequence: int, *, wait: bool = False) -> Receipt:
-        """Return a change's state. With wait, it is "durable" only if no outcome came within 10 seconds."""
-        query = {"wait": "outcome" if wait else None}
+    def get_receipt(self, agent: str, sequence: int, *, wait: bool = False, epoch: int | None = None) -> Receipt:
+        """Return a change's state. With wait, it is "durable" only if no outcome came within 10 seconds.
+
+        With epoch, it raises "fenced" if that epoch's save never appears, whoever has taken the sequence.
+        """
+        query: Query = {"wait": "outcome" if wait else None, "epoch": epoch}
         return Receipt.from_json(self._get_json(f"{format_agent_route(agent)}/changes/{sequence}", query))
 
     def get_history_id(self) -> str:

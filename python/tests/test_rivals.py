@@ -32,5 +32,6 @@ class RivalTest(unittest.TestCase):
         self.interrupt_save(current)
         self.assertEqual(current.retry_save(), self.client.get_receipt(self.name, 1, wait=True))
         self.assertIsNone(current.retry_save())
+        self.assertRaisesRegex(CutlogError, "fenced", self.client.get_receipt, self.name, 1, epoch=fenced.epoch)
         with self.assertRaisesRegex(CutlogError, "fenced"):
             fenced.retry_save()

@@ -3,6 +3,7 @@ package reader
 import (
 	"archive/tar"
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"iter"
@@ -31,7 +32,7 @@ func ParseArchiveTime(text string) (time.Time, error) {
 
 // WriteArchive writes files as a tar archive. A submodule is an empty directory,
 // as in git archive, and a symlink with an impossible target is a regular file.
-// After an error the archive has no end marker.
+// After an error the archive ends with an invalid header, so that tar fails too.
 //
 // If fixedTime is zero, the members get the current time, so that they are newer than the outputs
 // of any earlier build. The time of a file's change would not do: a build may have run since.
@@ -41,10 +42,10 @@ func WriteArchive(output io.Writer, files iter.Seq2[File, error], fixedTime time
 		return err
 	}
 	for file, err := range files {
-		if err == nil {
-			_, err = archive.WriteFile(file)
-		}
 		if err != nil {
+			return cmp.Or(err, archive.WriteFailure(apierror.EncodeBody(err)))
+		}
+		if _, err := archive.WriteFile(file); err != nil {
 			return err
 		}
 	}

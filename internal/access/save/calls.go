@@ -16,6 +16,8 @@ type Target struct {
 	Agent           string
 	Sequence        uint64
 	WaitsForOutcome bool
+	// QueriedEpoch, if not 0, restricts GetReceipt to a change of that epoch.
+	QueriedEpoch uint64
 	// IsBacklogged means that other requests wait at this gateway.
 	IsBacklogged bool
 }
@@ -56,7 +58,7 @@ func (s *Saver) GetReceipt(ctx context.Context, target Target) (change.Receipt, 
 	if err := cmp.Or(change.ValidateAgentName(target.Agent), validateSequence(target.Sequence)); err != nil {
 		return change.Receipt{}, err
 	}
-	return s.newPending(target.newCall(coordinator.GetReceipt, 0)).runCall(ctx, target.getLastStage())
+	return s.newPending(target.newCall(coordinator.GetReceipt, target.QueriedEpoch)).runCall(ctx, target.getLastStage())
 }
 
 // EncodeSave returns the argument of RouteSave. It keeps no reference to request. The caller has validated target.

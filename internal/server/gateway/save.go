@@ -50,14 +50,14 @@ type changeTarget struct {
 	timeout time.Duration
 }
 
-var waitParameter = []string{"wait"}
+var saveParameters, receiptParameters = []string{"wait"}, []string{"wait", "epoch"}
 
-func parseSequence(text string) (uint64, error) {
-	sequence, err := strconv.ParseUint(text, 10, 64)
-	if err != nil || sequence == 0 {
-		return 0, apierror.New(apierror.InvalidArgument, "sequence is %.32q, expected an integer from 1", text)
+func parseOrdinal(name, text string) (uint64, error) {
+	ordinal, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || ordinal == 0 {
+		return 0, apierror.New(apierror.InvalidArgument, "%s is %.32q, expected an integer from 1", name, text)
 	}
-	return sequence, nil
+	return ordinal, nil
 }
 
 // parseSaveQuery is parseQuery with a timeout of at least minSaveTimeout.
@@ -71,10 +71,17 @@ func parseChangeTarget(request *http.Request) (target changeTarget, err error) {
 	if err = change.ValidateAgentName(target.Agent); err != nil {
 		return target, err
 	}
-	if target.Sequence, err = parseSequence(request.PathValue("sequence")); err != nil || request.URL.RawQuery == "" {
+	if target.Sequence, err = parseOrdinal("sequence", request.PathValue("sequence")); err != nil || request.URL.RawQuery == "" {
 		return target, err
 	}
-	query, timeout, err := parseSaveQuery(request, waitParameter)
+	parameters := receiptParameters
+	if request.Method == http.MethodPut {
+		parameters = saveParameters
+	}
+	query, timeout, err := parseSaveQuery(request, parameters)
+	if err == nil && query.Has("epoch") {
+		target.QueriedEpoch, err = parseOrdinal("epoch", query.Get("epoch"))
+	}
 	if err != nil {
 		return target, err
 	}

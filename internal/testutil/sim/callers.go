@@ -141,6 +141,9 @@ func (c *caller) queryReceipt() {
 	s := c.simulation
 	sequence := c.drawSequenceNear(s.getAgentHistory(c.agent).durableSequence)
 	call := coordinator.Call{Kind: coordinator.GetReceipt, Sequence: sequence, WaitsForOutcome: s.drawChance(0.3)}
+	if s.drawChance(0.5) {
+		call.Epoch = c.epoch - min(c.epoch, s.random.Uint64N(2))
+	}
 	c.sendRequest(call, nil, func(*request) {})
 }
 

@@ -103,6 +103,8 @@ func (h *agentHistory) checkResponse(r *request, published *change.Published) {
 	switch code := r.getCode(); {
 	case code == "" && r.save != nil && !isOwnChange:
 		violation = "the receipt of another's change"
+	case r.call.Kind == coordinator.GetReceipt && r.epoch != 0 && code != apierror.NotFound && (code == "") != (published.Epoch == r.epoch):
+		violation = fmt.Sprintf("the result %q for its epoch", code)
 	case r.outcome.Status > change.StatusDurable && !matchesOutcome(r.outcome, published.Outcome):
 		violation = fmt.Sprintf("the outcome %+v", r.outcome)
 	case code != "" && isOwnRecord,

@@ -23,7 +23,7 @@ const (
 	Release
 	// GetEpoch sets Epoch to the current one of Agent.
 	GetEpoch
-	// GetReceipt looks up change Sequence of Agent.
+	// GetReceipt looks up change Sequence of Agent. With an Epoch, the result is Fenced if that epoch never saves it.
 	GetReceipt
 	// SaveAt appends Record at Sequence through Writer, or finds the same change there.
 	SaveAt

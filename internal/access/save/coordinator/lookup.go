@@ -81,13 +81,28 @@ func (m *Machine) findLocalChange(agent string, sequence uint64) (state *protoco
 func (l *lookup) searchLocally() bool {
 	state, tracked := l.machine.findLocalChange(l.Agent, l.Sequence)
 	l.isDurable = l.isDurable || state.Outcome.Status != 0
-	if tracked == nil || l.Kind == GetReceipt && l.status == 0 {
-		return false
+	if l.verifyEpoch(state); tracked == nil || l.Kind == GetReceipt && l.status == 0 {
+		return l.isFinished
 	}
 	if l.acceptChange(state); !l.isFinished {
 		l.follow(tracked)
 	}
 	return true
+}
+
+// needsHeader reports whether the result still depends on whose change has the sequence.
+func (l *lookup) needsHeader() bool { return l.isSave() || l.Epoch != 0 }
+
+// verifyEpoch ends a query for another epoch's change. A durable change never changes, so a match makes it a query for any epoch.
+func (l *lookup) verifyEpoch(state *protocol.ChangeState) {
+	switch {
+	case l.isSave() || l.Epoch == 0 || state.Digest == (change.Hash{}):
+	case state.Epoch == l.Epoch:
+		l.Epoch = 0
+	default:
+		l.finish(apierror.New(apierror.Fenced, "agent %s: the save of epoch %d never appears, because epoch %d saved sequence %d",
+			l.Agent, l.Epoch, state.Epoch, l.Sequence))
+	}
 }
 
 // acceptChange takes a state that has a digest.
@@ -104,7 +119,7 @@ func (l *lookup) acceptChange(state *protocol.ChangeState) {
 // reportIfDurable gives a GetReceipt the durable receipt, if the change was unpublished at some moment of the search.
 // The leader proves that alone. Without it, any indexer that has not responded may have given a client the outcome.
 func (l *lookup) reportIfDurable() {
-	if l.isDurable && !l.isSave() && !l.isCut && (l.log != nil || len(l.listUncheckedIndexers()) == 0) {
+	if l.isDurable && !l.needsHeader() && !l.isCut && (l.log != nil || len(l.listUncheckedIndexers()) == 0) {
 		l.deliver(Event{Outcome: durableOutcome})
 	}
 }
@@ -163,6 +178,9 @@ func (l *lookup) handleChangeState(now time.Duration, from cluster.NodeID, state
 		l.lackingIndexers = append(l.lackingIndexers, from)
 	}
 	l.isDurable = l.isDurable || state.Outcome.Status != 0
+	if l.verifyEpoch(state); l.isFinished {
+		return
+	}
 	if state.Digest != (change.Hash{}) && (l.isSave() || state.Outcome.Status != change.StatusDurable) {
 		l.acceptChange(state)
 	} else if l.reportIfDurable(); l.status == 0 && l.log == nil {
@@ -192,7 +210,7 @@ func (l *lookup) handleDescription(now time.Duration, log *protocol.LogDescripti
 	case log.Segments[index].Closed:
 		l.isDurable = true
 		l.queryRecord(&log.Segments[index])
-	case l.isSave() && log.Recovering:
+	case l.needsHeader() && log.Recovering:
 		// A save's refusal is final, and the replaced writer's record may yet reach a replica.
 	default:
 		l.queryTails(&log.Segments[index].Segment)
@@ -204,7 +222,7 @@ func (l *lookup) handleDescription(now time.Duration, log *protocol.LogDescripti
 
 // queryRecord gets a save the digest of a change that is durable, but not published.
 func (l *lookup) queryRecord(segment *protocol.SegmentState) {
-	if shard, found := l.machine.config.Views.Get().FindShard(segment.Shard); found && l.isSave() {
+	if shard, found := l.machine.config.Views.Get().FindShard(segment.Shard); found && l.needsHeader() {
 		for _, member := range shard.Members {
 			l.machine.send(member, &protocol.QueryRecord{
 				Nonce: l.wait.nonce, Segment: segment.ID, Sequence: l.Sequence, Anchor: segment.GetCommitted(),
@@ -244,6 +262,12 @@ func (l *lookup) reportAbsence() {
 		l.finish(apierror.New(apierror.Fenced, "agent %s has no epoch %d: it was never opened", l.Agent, l.Epoch))
 	case l.isSave():
 		l.finish(apierror.New(apierror.Fenced, "agent %s: got epoch %d, but the current epoch is %d", l.Agent, l.Epoch, current))
+	case l.Epoch != 0 && current > l.Epoch:
+		l.finish(apierror.New(apierror.Fenced, "agent %s: sequence %d of epoch %d never appears, because the current epoch is %d",
+			l.Agent, l.Sequence, l.Epoch, current))
+	case l.Epoch != 0 && current == l.Epoch:
+		l.finish(apierror.New(apierror.NotFound, "agent %s has no durable change %d; that is final once the agent is opened again",
+			l.Agent, l.Sequence))
 	case current == 0:
 		l.finish(apierror.New(apierror.NotFound, "agent %q was never opened", l.Agent))
 	default:
