@@ -1,6 +1,7 @@
 package statuspage
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net/url"
@@ -18,6 +19,7 @@ const (
 	pageChangeCount     = 15
 	maxPatchedFileCount = 20
 	maxPatchedFileBytes = 512 << 10
+	maxPatchLineCount   = 5000
 )
 
 type changeSummary struct {
@@ -25,11 +27,14 @@ type changeSummary struct {
 	Message   string         `json:"message"`
 	FirstPath string         `json:"first_path"`
 	FileCount int            `json:"file_count"`
-	Patch     string         `json:"patch,omitempty"`
+	// ConflictCount includes those that Receipt omits.
+	ConflictCount int    `json:"conflict_count"`
+	Patch         string `json:"patch,omitempty"`
 }
 
 func summarizeChange(published *change.Published) changeSummary {
 	summary := changeSummary{Receipt: published.Receipt, Message: published.Message, FileCount: len(published.Operations)}
+	summary.ConflictCount = len(published.Conflicts)
 	summary.Receipt.Conflicts = summary.Receipt.Conflicts[:min(len(summary.Receipt.Conflicts), maxPatchedFileCount)]
 	if summary.FileCount > 0 {
 		summary.FirstPath = published.Operations[0].Path
@@ -50,7 +55,7 @@ func (p *page) listChanges(ctx context.Context, query url.Values) (summaries []c
 		Agent: query.Get("agent"), Path: query.Get("path"), Prefix: query.Get("prefix"), NewestFirst: true, Limit: pageChangeCount,
 	}
 	if text := query.Get("to"); text != "" {
-		if filter.To, err = parsePosition(text); err != nil {
+		if filter.To, err = parsePosition(text); err != nil || filter.To == 0 {
 			return nil, err
 		}
 	}
@@ -94,10 +99,18 @@ func (p *page) formatPatch(ctx context.Context, published *change.Published) (st
 			}
 		}
 	}
+	lineCount := 0
 	err := patch.VisitPatches(ctx, p.reader, listShown, func(file patch.FilePatch) error {
-		text.Write(file.Text)
+		for line := range bytes.Lines(file.Text) {
+			if lineCount++; lineCount <= maxPatchLineCount {
+				text.Write(line)
+			}
+		}
 		return nil
 	})
+	if lineCount > maxPatchLineCount {
+		fmt.Fprintf(&text, "The patch has %d more lines: run cutlog show %d\n", lineCount-maxPatchLineCount, published.Position)
+	}
 	return text.String() + omissions.String(), err
 }
 

@@ -1,7 +1,10 @@
 // Text from the cluster reaches the page only through text nodes, never as markup.
 
 const SAMPLE_INTERVAL_MILLISECONDS = 1000;
-const PLOT_POINT_COUNT = 60;
+const STALE_MILLISECONDS = 2000;
+const PLOT_MILLISECONDS = 60000;
+const HISTORY_INTERVAL_MILLISECONDS = 5000;
+const NO_RESPONSE = "The gateway has not responded, so the figures below are outdated.";
 const ROLES = ["gateway", "sequencer", "indexer", "resolver", "aggregator", "logserver"];
 
 const getElement = (id) => document.getElementById(id);
@@ -25,7 +28,7 @@ const createRow = (...cells) => createElement("tr", {}, ...cells.map((cell) => c
 
 async function fetchJSON(route, query = {}) {
   const token = sessionStorage.getItem("token");
-  const headers = token ? { Authorization: `Bearer ${token}` } : {};
+  const headers = token ? { Authorization: `Bearer ${token.replace(/[^ -~]/g, "?")}` } : {}; // fetch throws on other characters
   const response = await fetch(`page/${route}?${new URLSearchParams(query)}`, { headers, signal: AbortSignal.timeout(10000) });
   getElement("sign-in").hidden = response.status !== 401;
   const body = await response.json();
@@ -36,16 +39,17 @@ async function fetchJSON(route, query = {}) {
 const series = new Map();
 
 // A null value leaves a gap.
-function addPoint(id, value, format) {
-  const values = [...(series.get(id) ?? []), value].slice(-PLOT_POINT_COUNT);
-  series.set(id, values);
+function addPoint(id, time, value, format) {
+  const points = [...(series.get(id) ?? []), { time, value }].filter((point) => time - point.time <= PLOT_MILLISECONDS);
+  series.set(id, points);
+  const values = points.map((point) => point.value);
   const plot = getElement(id);
   const { clientWidth: width, clientHeight: height } = plot;
   const maximum = Math.max(...values);
   const [top, bottom] = [20, height - 16];
   const path = values.map((point, index) => {
     if (point === null) return "";
-    const x = width - ((values.length - 1 - index) * width) / (PLOT_POINT_COUNT - 1);
+    const x = width - ((time - points[index].time) * width) / PLOT_MILLISECONDS;
     return `${(values[index - 1] ?? null) === null ? "M" : "L"}${x},${bottom - ((bottom - top) * point) / (maximum || 1)}`;
   });
   plot.replaceChildren(
@@ -93,17 +97,19 @@ function renderDiskLeft(nodes) {
 }
 
 function renderBusiestNode({ nodes, busiest_node }) {
-  const { load } = nodes.find((node) => node.name === busiest_node);
-  const wait = load.local_wait ? `, ${load.local_wait.milliseconds} ms in ${load.local_wait.queue}` : "";
-  getElement("busiest-node").textContent = busiest_node;
-  getElement("busiest-load").textContent = `busiest node: ${load.machine_cpu_percent}% CPU${wait}`;
+  const load = nodes.find((node) => node.name === busiest_node)?.load;
+  const wait = load?.local_wait ? `, ${load.local_wait.milliseconds} ms in ${load.local_wait.queue}` : "";
+  getElement("busiest-node").textContent = busiest_node ?? "–";
+  getElement("busiest-load").textContent =
+    load ? `busiest node: ${load.process_cpu_percent}% CPU, machine ${load.machine_cpu_percent}%${wait}` : "busiest node";
 }
 
-function renderStatistics({ file_count, applied_count, conflict_count, contended_files }) {
+function renderStatistics({ file_count, applied_count, conflict_count, contended_files, window_milliseconds }) {
+  getElement("conflict-window").textContent = `conflicts, last ${Math.round(window_milliseconds / 1000)} s`;
   getElement("file-count").textContent = formatCount(file_count);
   getElement("conflict-rate").textContent = `${((100 * conflict_count) / (applied_count + conflict_count || 1)).toFixed(1)}%`;
   const rows = (contended_files ?? []).slice(0, 6).map(({ path, conflict_count }) =>
-    createRow(formatCount(conflict_count), createElement("button", { onclick: () => setFilter("path", path) }, path)));
+    createRow(formatCount(conflict_count), createElement("button", { onclick: () => searchHistory({ path }) }, path)));
   getElement("contended").replaceChildren(...(rows.length ? rows : [createRow("none")]));
 }
 
@@ -120,66 +126,114 @@ function renderSample(current, previous) {
   renderDiskLeft(nodes);
   renderBusiestNode(current.status);
   if (current.statistics) renderStatistics(current.statistics);
-  if (!previous) return;
-  const rate = (1000 * (position - previous.status.position)) / (current.time - previous.time);
-  addPoint("rate-plot", previous.status.position > 0 && rate >= 0 ? rate : null, formatCount);
-  for (const role of ["logserver", "sequencer"]) addPoint(`${role}-plot`, computeP99(role, current, previous), formatMilliseconds);
+  // A sample's position was read at an unknown moment of its request.
+  const isComparable = previous && current.duration + previous.duration < current.time - previous.time;
+  const rate = isComparable && previous.status.position > 0 ? (1000 * (position - previous.status.position)) / (current.time - previous.time) : -1;
+  addPoint("rate-plot", current.time, rate >= 0 ? rate : null, formatCount);
+  for (const role of ["logserver", "sequencer"]) {
+    addPoint(`${role}-plot`, current.time, previous ? computeP99(role, current, previous) : null, formatMilliseconds);
+  }
+}
+
+function markStale(problem) {
+  renderState([problem]);
+  document.body.classList.add("stale");
 }
 
 async function pollSamples(previous) {
   const time = performance.now();
+  const staleTimer = setTimeout(markStale, STALE_MILLISECONDS, NO_RESPONSE);
   let current;
   try {
-    current = { ...(await fetchJSON("sample")), time };
+    current = { ...(await fetchJSON("sample")), time, duration: performance.now() - time };
     renderSample(current, previous);
+    document.body.classList.remove("stale");
   } catch (error) {
-    renderState([error.message]);
+    markStale(error.name === "TimeoutError" ? NO_RESPONSE : error.message);
   }
+  clearTimeout(staleTimer);
   setTimeout(pollSamples, time + SAMPLE_INTERVAL_MILLISECONDS - performance.now(), current);
 }
 
-async function showChange(position) {
+const newestRequests = new Map();
+
+// Renders only the result of the route's newest request.
+async function loadPanel(route, query, renderResult, renderError) {
+  const request = fetchJSON(route, query);
+  newestRequests.set(route, request);
+  const [{ status, value, reason }] = await Promise.allSettled([request]);
+  if (newestRequests.get(route) !== request) return;
+  newestRequests.delete(route);
+  if (status === "fulfilled") renderResult(value);
+  else renderError(reason.message);
+}
+
+function describeConflict({ reason, path, path_base64, agent, position }) {
+  if (reason === "previous_not_applied") return `${reason}: the agent's change at position ${position} did not apply\n`;
+  return `${reason} ${path ?? `base64:${path_base64}`}${position ? `: lost to ${agent} at position ${position}` : ""}\n`;
+}
+
+function renderChange({ receipt, conflict_count, message, patch = "" }) {
+  const causes = (receipt.conflicts ?? []).map(describeConflict);
+  if (conflict_count > causes.length) causes.push(`${conflict_count - causes.length} more conflicts: run cutlog show ${receipt.position}\n`);
+  const lines = patch.split("\n").map((line) => createElement("span", { className: { "+": "added", "-": "deleted" }[line[0]] ?? "" }, `${line}\n`));
+  const title = `${receipt.agent}, sequence ${receipt.sequence}: ${receipt.status}\n`;
+  getElement("change").replaceChildren(title, ...causes, message ? `${message}\n\n` : "\n", ...lines);
+}
+
+function showChange(position) {
+  const renderText = (text) => getElement("change").replaceChildren(text);
   getElement("change-title").textContent = `Change ${position}`;
-  try {
-    const { receipt, message, patch = "" } = await fetchJSON("change", { position });
-    const causes = (receipt.conflicts ?? []).map((cause) =>
-      `${cause.reason} ${cause.path ?? ""}${cause.position ? `: lost to ${cause.agent} at position ${cause.position}` : ""}\n`);
-    const lines = patch.split("\n").map((line) => createElement("span", { className: { "+": "added", "-": "deleted" }[line[0]] ?? "" }, `${line}\n`));
-    getElement("change").replaceChildren(`${receipt.agent}, sequence ${receipt.sequence}: ${receipt.status}\n`, ...causes, message ? `${message}\n\n` : "\n");
-    lines.forEach((line) => getElement("change").append(line));
-  } catch (error) {
-    getElement("change").textContent = error.message;
-  }
+  renderText("Loading…");
+  loadPanel("change", { position }, renderChange, renderText);
 }
 
-async function showHistory() {
-  try {
-    const changes = (await fetchJSON("history", new FormData(getElement("filter")))) ?? [];
-    const rows = changes.map(({ receipt, message, first_path, file_count }) => createRow(
-      createElement("button", { onclick: () => showChange(receipt.position) }, `${receipt.position}`),
-      createElement("span", { className: receipt.status }, receipt.status),
-      receipt.agent, first_path + (file_count > 1 ? ` +${file_count - 1}` : ""), message));
-    getElement("history").replaceChildren(...(rows.length ? rows : [createRow("none")]));
-    const oldest = changes.at(-1)?.receipt.position ?? 1;
-    Object.assign(getElement("older"), { disabled: oldest === 1, onclick: () => setFilter("to", oldest - 1) });
-  } catch (error) {
-    getElement("history").replaceChildren(createElement("tr", {}, createElement("td", { colSpan: 5, className: "degraded" }, error.message)));
-  }
+// The submitted filter. Older changes its bound, and leaves the form alone.
+let historyQuery = {};
+
+function renderHistory(changes) {
+  const rows = changes.map(({ receipt, message, first_path, file_count }) => createRow(
+    createElement("button", { onclick: () => showChange(receipt.position) }, `${receipt.position}`),
+    createElement("span", { className: receipt.status }, receipt.status),
+    receipt.agent, first_path + (file_count > 1 ? ` +${file_count - 1}` : ""), message));
+  const body = createElement("tbody", { id: "history" }, ...(rows.length ? rows : [createRow("none")]));
+  if (!body.isEqualNode(getElement("history"))) getElement("history").replaceWith(body); // a refresh keeps the focus and the selection
+  const oldest = changes.at(-1)?.receipt.position ?? 1;
+  Object.assign(getElement("older"), { disabled: oldest === 1, onclick: () => showHistory({ ...historyQuery, to: oldest - 1 }) });
 }
 
-function setFilter(name, value) {
-  getElement("filter").elements[name].value = value;
-  showHistory();
+function renderHistoryMessage(text, className = "degraded") {
+  getElement("history").replaceChildren(createElement("tr", {}, createElement("td", { colSpan: 5, className }, text)));
+  getElement("older").disabled = true;
+}
+
+const loadHistory = () => loadPanel("history", historyQuery, (changes) => renderHistory(changes ?? []), renderHistoryMessage);
+
+function showHistory(query) {
+  historyQuery = query;
+  renderHistoryMessage("Loading…", "");
+  loadHistory();
+}
+
+function searchHistory(fields = {}) {
+  Object.entries(fields).forEach(([name, value]) => (getElement("filter").elements[name].value = value));
+  showHistory(Object.fromEntries(new FormData(getElement("filter"))));
+}
+
+// Rows do not move under the pointer.
+function refreshHistory() {
+  if (!historyQuery.to && !newestRequests.has("history") && !getElement("history").matches(":hover")) loadHistory();
 }
 
 getElement("filter").onsubmit = (event) => {
   event.preventDefault();
-  showHistory();
+  searchHistory();
 };
 getElement("sign-in").onsubmit = (event) => {
   event.preventDefault();
   sessionStorage.setItem("token", getElement("token").value.trim());
-  showHistory();
+  searchHistory();
 };
 pollSamples();
-showHistory();
+searchHistory();
+setInterval(refreshHistory, HISTORY_INTERVAL_MILLISECONDS);
