@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"github.com/modelcontextprotocol/go-sdk/mcp"
 	"github.com/spf13/cobra"
 
 	"github.com/civet-labs/cutlog/client"
@@ -34,7 +33,7 @@ func newMCPCommand() *cobra.Command {
 			return err
 		}
 		defer store.Close()
-		if err := mcpserver.New(store, name).Run(command.Context(), &mcp.StdioTransport{}); command.Context().Err() == nil {
+		if err := mcpserver.Serve(command.Context(), store, name, command.InOrStdin(), command.OutOrStdout()); command.Context().Err() == nil {
 			return err
 		}
 		return nil

@@ -104,6 +104,8 @@ func (t *tools) buildContent(ctx context.Context, file fileInput, mode client.Mo
 		err = fmt.Errorf("it is a %s; pass mode %[1]s to change its target, or mode file to replace it with a file", base.Mode)
 	case file.ContentBase64 != nil:
 		return base64.StdEncoding.DecodeString(*file.ContentBase64)
+	case file.Content != nil && (mode == client.ModeSymlink || mode == client.ModeSubmodule):
+		text = *file.Content // a target has no format to keep
 	case file.Content != nil:
 		text, err = replaceContent(string(base.Content), *file.Content)
 	default:

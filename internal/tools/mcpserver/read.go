@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
+	"errors"
 	"iter"
 	"unicode/utf8"
 
@@ -38,8 +39,29 @@ func getPage(content []byte, offset uint64) (map[string]any, error) {
 	return result, nil
 }
 
+// continuation identifies a page of a file or of a listing.
+type continuation struct {
+	path          string
+	isListing     bool
+	depth, offset uint64
+}
+
+func (t *tools) openPageSnapshot(ctx context.Context, at string, page continuation) (client.Snapshot, error) {
+	if position, isContinued := t.continuations.Get(page); isContinued && at == "" {
+		return t.store.NewSnapshot(position), nil
+	}
+	return t.store.OpenSnapshot(ctx, at)
+}
+
+func (t *tools) recordContinuation(page continuation, snapshot client.Snapshot, result map[string]any) {
+	if page.offset, _ = result["next_offset"].(uint64); page.offset != 0 {
+		t.continuations.Add(page, snapshot.Position())
+	}
+}
+
 func (t *tools) readFile(ctx context.Context, input readFileInput) (any, error) {
-	snapshot, err := t.store.OpenSnapshot(ctx, input.At)
+	page := continuation{path: input.Path, offset: input.Offset}
+	snapshot, err := t.openPageSnapshot(ctx, input.At, page)
 	if err != nil {
 		return nil, err
 	}
@@ -52,6 +74,7 @@ func (t *tools) readFile(ctx context.Context, input readFileInput) (any, error) 
 		return nil, err
 	}
 	result["position"], result["version"], result["mode"], result["size"] = snapshot.Position(), file.Version, file.Mode, file.Size
+	t.recordContinuation(page, snapshot, result)
 	return result, nil
 }
 
@@ -68,20 +91,27 @@ func getItemLimit(requested uint64) uint64 {
 }
 
 func (t *tools) listFiles(ctx context.Context, input listFilesInput) (any, error) {
-	snapshot, err := t.store.OpenSnapshot(ctx, input.At)
+	page := continuation{path: input.Prefix, isListing: true, depth: input.Depth, offset: input.Offset}
+	snapshot, err := t.openPageSnapshot(ctx, input.At, page)
 	if err != nil {
 		return nil, err
 	}
+	var result map[string]any
 	switch input.Depth {
 	case 0:
-		return listPage(ctx, snapshot, input, snapshot.ListFiles(ctx, input.Prefix))
+		result, err = listPage(ctx, snapshot, input, snapshot.ListFiles(ctx, input.Prefix))
 	case 1:
-		return listPage(ctx, snapshot, input, snapshot.ListDirectory(ctx, input.Prefix))
+		result, err = listPage(ctx, snapshot, input, snapshot.ListDirectory(ctx, input.Prefix))
+	default:
+		err = apierror.New(apierror.InvalidArgument, "depth is %d, expected 1, or 0 for no limit", input.Depth)
 	}
-	return nil, apierror.New(apierror.InvalidArgument, "depth is %d, expected 1, or 0 for no limit", input.Depth)
+	t.recordContinuation(page, snapshot, result)
+	return result, err
 }
 
-func listPage[Entry any](ctx context.Context, snapshot client.Snapshot, input listFilesInput, all iter.Seq2[Entry, error]) (any, error) {
+func listPage[Entry any](
+	ctx context.Context, snapshot client.Snapshot, input listFilesInput, all iter.Seq2[Entry, error],
+) (map[string]any, error) {
 	result, files, index := map[string]any{"position": snapshot.Position()}, []Entry{}, uint64(0)
 	for entry, err := range all {
 		if err != nil {
@@ -99,6 +129,9 @@ func listPage[Entry any](ctx context.Context, snapshot client.Snapshot, input li
 		if _, err := snapshot.StatFile(ctx, input.Prefix); err == nil {
 			return nil, apierror.New(apierror.InvalidArgument, "prefix %q is a file, expected a directory", input.Prefix)
 		}
+	}
+	if index < input.Offset {
+		return nil, apierror.New(apierror.InvalidArgument, "offset is %d, but there are %d entries", input.Offset, index)
 	}
 	result["files"] = files
 	return result, nil
@@ -148,6 +181,8 @@ type showChangeInput struct {
 	Offset   uint64 `json:"offset,omitempty" jsonschema:"the next_offset of the previous call, to continue a large patch"`
 }
 
+var errPageIsFull = errors.New("the page is full")
+
 func (t *tools) showChange(ctx context.Context, input showChangeInput) (any, error) {
 	published, err := t.store.GetChange(ctx, input.Position)
 	if err != nil {
@@ -155,16 +190,18 @@ func (t *tools) showChange(ctx context.Context, input showChangeInput) (any, err
 	}
 	var text []byte
 	err = patch.VisitPatches(ctx, t.store, t.store.ListChangeDifferences(ctx, published), func(file patch.FilePatch) error {
-		text = append(text, file.Text...)
+		if text = append(text, file.Text...); len(text) > maxTextBytes && uint64(len(text)-maxTextBytes) > input.Offset {
+			return errPageIsFull
+		}
 		return nil
 	})
-	if err != nil {
+	if err != nil && !errors.Is(err, errPageIsFull) {
 		return nil, err
 	}
 	result, err := getPage(text, input.Offset)
 	if err != nil {
 		return nil, err
 	}
-	result["receipt"], result["message"] = published.Receipt, published.Message
+	result["receipt"], result["message"] = newReceiptPage(published.Receipt, 0), published.Message
 	return result, nil
 }

@@ -26,8 +26,12 @@ func TestOutcomeOfTimedOutSaveIsNotThatOfAnotherWriter(t *testing.T) {
 	cancelled, cancel := context.WithCancel(ctx)
 	cancel()
 	_, err = server.saveChange(cancelled, saveChangeInput{Files: []fileInput{{Op: "put", Path: "lock", Content: new("locked")}}})
-	require.ErrorContains(t, err, "get_outcome with sequence 1")
+	require.ErrorContains(t, err, `get_outcome with agent "model", epoch 1 and sequence 1`)
 	setBlocked(false)
 	_, err = server.getOutcome(ctx, getOutcomeInput{Sequence: 1})
+	require.ErrorIs(t, err, client.ErrFenced)
+
+	restarted := &tools{store: c.Dial(), agentName: "model"}
+	_, err = restarted.getOutcome(ctx, getOutcomeInput{Agent: "model", Epoch: 1, Sequence: 1})
 	require.ErrorIs(t, err, client.ErrFenced)
 }

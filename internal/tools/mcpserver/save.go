@@ -3,10 +3,12 @@ package mcpserver
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/change"
 )
 
 type saveChangeInput struct {
@@ -17,10 +19,11 @@ type saveChangeInput struct {
 func (t *tools) getAgent(ctx context.Context) (agent *client.Agent, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.agent == nil {
-		t.agent, err = t.store.OpenAgent(ctx, t.agentName)
+	if agent = t.agent.Load(); agent == nil {
+		agent, err = t.store.OpenAgent(ctx, t.agentName)
+		t.agent.Store(agent)
 	}
-	return t.agent, err
+	return agent, err
 }
 
 func (t *tools) saveChange(ctx context.Context, input saveChangeInput) (any, error) {
@@ -32,37 +35,82 @@ func (t *tools) saveChange(ctx context.Context, input saveChangeInput) (any, err
 		}
 		change.Files = append(change.Files, operation)
 	}
+	ticket, _ := ctx.Value(saveTicketKey{}).(*saveTicket)
+	if err := ticket.waitForPrevious(ctx); err != nil {
+		return nil, fmt.Errorf("nothing was saved: waiting for an earlier save_change: %w", err)
+	}
 	agent, err := t.getAgent(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("nothing was saved: %w", err)
 	}
 	agent.LoadDeltaBases(ctx, change)
 	pending, err := agent.Submit(change)
-	if err != nil {
-		return nil, fmt.Errorf("nothing was saved: %w", err)
+	if ticket.release(); err != nil {
+		return nil, t.reportRefusal(agent, err)
 	}
 	receipt, err := pending.WaitForOutcome(ctx)
 	if err != nil && apierror.From(err).Code == apierror.Unavailable {
-		t.unresolvedSaves.Store(pending.Sequence(), pending)
-		return nil, fmt.Errorf("the change may still apply; do not save it again, but call get_outcome with sequence %d: %w",
-			pending.Sequence(), err)
+		t.unresolvedSaves.Store(pending.Sequence(), unresolvedSave{pending, agent.Epoch()})
+		return nil, fmt.Errorf("the change may still apply; do not save it again, "+
+			"but call get_outcome with agent %q, epoch %d and sequence %d: %w",
+			t.agentName, agent.Epoch(), pending.Sequence(), err)
+	} else if err != nil {
+		return nil, t.reportRefusal(agent, err)
 	}
-	return receipt, err
+	return newReceiptPage(receipt, 0), nil
+}
+
+// reportRefusal lets the next save open the agent again if another writer has fenced it.
+func (t *tools) reportRefusal(agent *client.Agent, refusal error) error {
+	if !errors.Is(refusal, client.ErrFenced) {
+		return fmt.Errorf("nothing was saved: %w", refusal)
+	}
+	t.agent.CompareAndSwap(agent, nil)
+	return fmt.Errorf("nothing was saved, because another writer opened agent %s; save the change again: %w", t.agentName, refusal)
+}
+
+// receiptPage is a receipt with at most defaultItemCount of its conflicts.
+type receiptPage struct {
+	change.JSONReceipt
+	ConflictCount uint64 `json:"conflict_count,omitempty"`
+	NextOffset    uint64 `json:"next_offset,omitempty"`
+}
+
+func newReceiptPage(receipt client.Receipt, offset uint64) receiptPage {
+	page, conflictCount := receiptPage{JSONReceipt: change.NewJSONReceipt(receipt)}, uint64(len(receipt.Conflicts))
+	if page.Conflicts = page.Conflicts[offset:]; len(page.Conflicts) > defaultItemCount {
+		page.Conflicts, page.ConflictCount, page.NextOffset = page.Conflicts[:defaultItemCount], conflictCount, offset+defaultItemCount
+	}
+	return page
+}
+
+type unresolvedSave struct {
+	*client.Pending
+	epoch uint64
 }
 
 type getOutcomeInput struct {
 	Agent    string `json:"agent,omitempty" jsonschema:"the default is this server's own agent"`
 	Sequence uint64 `json:"sequence"`
+	Epoch    uint64 `json:"epoch,omitempty" jsonschema:"needed for a save that timed out, because another change may have taken its sequence"`
+	Offset   uint64 `json:"offset,omitempty" jsonschema:"the next_offset of a receipt, to continue its conflicts"`
 }
 
 func (t *tools) getOutcome(ctx context.Context, input getOutcomeInput) (any, error) {
 	agent := cmp.Or(input.Agent, t.agentName)
-	// Another writer of the agent may have taken the sequence, and its receipt would pass for this server's.
-	if pending, isUnresolved := t.unresolvedSaves.Load(input.Sequence); isUnresolved && agent == t.agentName {
-		if _, err := pending.(*client.Pending).WaitUntilDurable(ctx); err != nil {
+	// This server is still sending a save that timed out, so its absence would not be final.
+	value, _ := t.unresolvedSaves.Load(input.Sequence)
+	if own, isUnresolved := value.(unresolvedSave); isUnresolved && agent == t.agentName && cmp.Or(input.Epoch, own.epoch) == own.epoch {
+		if _, err := own.WaitUntilDurable(ctx); err != nil {
 			return nil, err
 		}
-		t.unresolvedSaves.Delete(input.Sequence)
+		t.unresolvedSaves.CompareAndDelete(input.Sequence, own)
 	}
-	return t.store.GetReceipt(ctx, agent, input.Sequence)
+	receipt, err := t.store.GetReceiptInEpoch(ctx, agent, input.Epoch, input.Sequence)
+	if err != nil {
+		return nil, err
+	} else if input.Offset > uint64(len(receipt.Conflicts)) {
+		return nil, apierror.New(apierror.InvalidArgument, "offset is %d, but there are %d conflicts", input.Offset, len(receipt.Conflicts))
+	}
+	return newReceiptPage(receipt, input.Offset), nil
 }

@@ -60,6 +60,11 @@ func TestSavesKeepTheFormatOrAreRefused(t *testing.T) {
 		"put over mixed":        {base: "a\nb\r\n", fields: formatPut("a\nc\n"), refusal: "mixed"},
 		"put over a BOM":        {base: "\ufeffa\n", fields: formatPut("b\n"), expected: "\ufeffb\n"},
 		"exact bytes":           {base: "\ufeffa\r\n", fields: `"op":"put","content_base64":"Ygo="`, expected: "b\n"},
+		"edit over a mark":      {base: "\ufeffa\n", fields: formatEdit("\ufeffa", "b"), expected: "\ufeffb\n"},
+		"edit before a mark":    {base: "\ufeffa\n", fields: formatEdit("\ufeffa", "b\n\ufeffa"), expected: "\ufeffb\na\n"},
+		"edit of only a mark":   {base: "\ufeffa\n", fields: formatEdit("\ufeff", ""), refusal: "byte order mark"},
+		"edit that adds a mark": {base: "a\n", fields: formatEdit("a", "\ufeffb"), refusal: "byte order mark"},
+		"target over a mark":    {base: "\ufeffa", mode: client.ModeSymlink, fields: formatPut("b") + `,"mode":"symlink"`, expected: "b"},
 
 		"ASCII into Latin-1": {base: "\xe9 a\n", fields: formatEdit("a", "b"), expected: "\xe9 b\n"},
 		"UTF-8 into Latin-1": {base: "\xe9 a\n", fields: formatEdit("a", "é"), refusal: "not UTF-8"},

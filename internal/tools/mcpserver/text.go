@@ -130,8 +130,13 @@ func editContent(base, oldText, newText string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	if hasMark := strings.HasPrefix(base, byteOrderMark); hasMark && start <= len(byteOrderMark) {
+		start, replacement = len(byteOrderMark), strings.Replace(replacement, byteOrderMark, "", 1)
+	} else if start == 0 && strings.HasPrefix(replacement, byteOrderMark) {
+		return "", newFormatError("new_text would add a byte order mark")
+	}
 	if replacement == base[start:end] && oldText != newText {
-		return "", newFormatError("old_text and new_text differ only in line endings, which an edit keeps")
+		return "", newFormatError("old_text and new_text differ only in line endings or the byte order mark, which an edit keeps")
 	}
 	if strings.HasSuffix(replacement, "\r") && strings.HasPrefix(convertToLF(base[end:min(end+2, len(base))]), "\n") {
 		return "", errors.New("new_text ends with a CR, which would change the ending of its line")

@@ -13,6 +13,10 @@ const (
 	// maxSearchCost bounds the edit distance that one bisection explores. Beyond
 	// it the result is still correct, but no longer minimal.
 	maxSearchCost = 1024
+	// A search takes time in proportion to its cost for each line that it passes. So after
+	// maxExhaustedCount searches have reached their bound, the texts are unrelated enough for reducedSearchCost.
+	maxExhaustedCount = 64
+	reducedSearchCost = 16
 )
 
 // Edit replaces the old lines [OldStart, OldEnd) by the new lines [NewStart, NewEnd).
@@ -122,7 +126,8 @@ type subsequence struct {
 
 // bisection is the linear-space form of Myers' O(ND) algorithm.
 type bisection struct {
-	old, new subsequence
+	old, new       subsequence
+	exhaustedCount int
 }
 
 func (b *bisection) markPair(oldIndex, newIndex int) {
@@ -141,7 +146,7 @@ func (b *bisection) markCommonLines(oldStart, oldEnd, newStart, newEnd int) {
 		if oldStart == oldEnd || newStart == newEnd {
 			return
 		}
-		oldCount, newCount := findSplit(b.old.ids[oldStart:oldEnd], b.new.ids[newStart:newEnd])
+		oldCount, newCount := b.findSplit(b.old.ids[oldStart:oldEnd], b.new.ids[newStart:newEnd])
 		b.markCommonLines(oldStart, oldStart+oldCount, newStart, newStart+newCount)
 		oldStart, newStart = oldStart+oldCount, newStart+newCount
 	}
@@ -191,8 +196,11 @@ func (f frontier) advanceDiagonal(diagonal int, oldIDs, newIDs []int) int {
 
 // findSplit returns an interior point of a shortest edit path or, past maxSearchCost,
 // the furthest point reached. The inputs differ in their first and in their last elements.
-func findSplit(oldIDs, newIDs []int) (oldCount, newCount int) {
+func (b *bisection) findSplit(oldIDs, newIDs []int) (oldCount, newCount int) {
 	maxCost := min(maxSearchCost, (len(oldIDs)+len(newIDs)+1)/2)
+	if b.exhaustedCount >= maxExhaustedCount {
+		maxCost = min(maxCost, reducedSearchCost)
+	}
 	forward, backward := newFrontier(maxCost, false), newFrontier(maxCost, true)
 	lengthDifference := len(oldIDs) - len(newIDs)
 	for cost := 1; cost <= maxCost; cost++ {
@@ -215,5 +223,6 @@ func findSplit(oldIDs, newIDs []int) (oldCount, newCount int) {
 			}
 		}
 	}
+	b.exhaustedCount++
 	return oldCount, newCount
 }

@@ -3,6 +3,7 @@ package patch
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"iter"
 	"runtime"
 	"sync"
@@ -98,13 +99,13 @@ func visitBatch(ctx context.Context, store ContentReader, batch []change.Differe
 			format = getFormat()
 		}
 		if pending = append(pending, fileVersions{difference, versions, format}); byteCount >= maxPendingBytes {
-			if err := visitInOrder(pending, visit); err != nil {
+			if err := visitInOrder(ctx, pending, visit); err != nil {
 				return err
 			}
 			pending, byteCount = nil, 0
 		}
 	}
-	return visitInOrder(pending, visit)
+	return visitInOrder(ctx, pending, visit)
 }
 
 type fileVersions struct {
@@ -113,19 +114,26 @@ type fileVersions struct {
 	format   gitformat.ObjectFormat
 }
 
-// visitInOrder formats the patches on all processors.
-func visitInOrder(files []fileVersions, visit func(FilePatch) error) error {
+// visitInOrder formats the patches on all processors. When ctx ends, it does not wait for those that have begun.
+func visitInOrder(ctx context.Context, files []fileVersions, visit func(FilePatch) error) error {
 	patches, workerCount := make([]FilePatch, len(files)), min(runtime.GOMAXPROCS(0), len(files))
 	var workers sync.WaitGroup
 	for worker := range workerCount {
 		workers.Go(func() {
-			for index := worker; index < len(files); index += workerCount {
+			for index := worker; index < len(files) && ctx.Err() == nil; index += workerCount {
 				file := &files[index]
 				patches[index] = FilePatch{file.Path, file.Old, file.New, FormatFile(file.Path, file.versions[0], file.versions[1], file.format)}
 			}
 		})
 	}
-	workers.Wait()
+	formatting, finish := context.WithCancel(ctx)
+	go func() {
+		workers.Wait()
+		finish()
+	}()
+	if <-formatting.Done(); ctx.Err() != nil {
+		return fmt.Errorf("compare the files' versions: %w", ctx.Err())
+	}
 	for _, patch := range patches {
 		if err := visit(patch); err != nil {
 			return err
