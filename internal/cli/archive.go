@@ -2,7 +2,7 @@ package cli
 
 import (
 	"cmp"
-	"os"
+	"io"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -55,12 +55,10 @@ func newArchiveCommand() *cobra.Command {
 		if *outputPath == "" {
 			return reader.WriteArchive(session.output, files, fixedTime)
 		}
-		file, err := os.Create(*outputPath)
-		if err != nil {
-			return err
-		}
-		session.output.Reset(file)
-		return cmp.Or(reader.WriteArchive(session.output, files, fixedTime), session.output.Flush(), file.Close())
+		return writeOutputFile(*outputPath, func(file io.Writer) error {
+			session.output.Reset(file)
+			return cmp.Or(reader.WriteArchive(session.output, files, fixedTime), session.output.Flush())
+		})
 	})
 	return command
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"math/big"
 	"slices"
 	"strings"
 	"time"
@@ -47,6 +48,13 @@ func (v *checkedValue) Set(value string) error {
 	if strings.TrimSpace(value) == "" && !v.allowsEmpty {
 		return errors.New("the value is empty; omit the flag to use its default")
 	}
+	if kind := v.Type(); strings.HasPrefix(kind, "int") || strings.HasPrefix(kind, "uint") {
+		number, isDecimal := new(big.Int).SetString(value, 10)
+		if !isDecimal {
+			return errors.New("expected a decimal integer")
+		}
+		value = number.String() // pflag reads a leading 0 as octal
+	}
 	if v.previous != nil && value != *v.previous && !v.allowsRepetition {
 		return fmt.Errorf("the flag takes one value, and already has %q", *v.previous)
 	}
@@ -62,8 +70,8 @@ func addValueChecks(command *cobra.Command) {
 		if isList && flag.DefValue == "[]" {
 			flag.DefValue = "" // pflag hides an empty default only for its own list types
 		}
-		if kind := flag.Value.Type(); isList || kind == "string" || kind == "uint64" {
-			isSetting := command.GroupID == groupRun || command.GroupID == groupMeasure
+		if kind := flag.Value.Type(); kind != "bool" && kind != "duration" {
+			isSetting := kind == "int" || command.GroupID == groupRun || command.GroupID == groupMeasure
 			_, allowsEmpty := flag.Annotations[allowsEmptyAnnotation]
 			flag.Value = &checkedValue{Value: flag.Value, allowsEmpty: allowsEmpty, allowsRepetition: isList || isSetting}
 		}

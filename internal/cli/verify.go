@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -25,20 +26,24 @@ func newVerifyCommand() *cobra.Command {
 	command.Flags().IntVar(&options.SampleCount, "samples", options.SampleCount, "number of reads at random positions")
 	command.Flags().DurationVar(&options.PublishTimeout, "publish-timeout", options.PublishTimeout,
 		"wait for acknowledged saves to be published")
+	timeout := command.Flags().Duration("timeout", time.Minute, "how long to wait for each response of the cluster")
 	isJSON, connection := addJSONFlag(command), addClientFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if options.SampleCount < 0 {
 			return newUsageError("--samples is %d, expected 0 or more", options.SampleCount)
 		}
+		if err := validateTimeout(*timeout); err != nil {
+			return err
+		}
 		if options.RecordPaths, err = loadgen.FindOutputFiles(arguments, loadgen.RecordExtension); err != nil {
 			return err
 		}
-		connected, err := connection.dialClient(command.Context(), client.Config{})
+		connected, err := connection.dialClient(command.Context(), client.Config{StreamTimeout: *timeout})
 		if err != nil {
 			return err
 		}
 		defer connected.Close()
-		result, err := checker.Verify(command.Context(), checker.ClientSource{Client: connected}, options)
+		result, err := checker.Verify(command.Context(), checker.ClientSource{Client: connected, Timeout: *timeout}, options)
 		if err != nil {
 			return err
 		}

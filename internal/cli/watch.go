@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"errors"
+
 	"github.com/spf13/cobra"
 
 	"github.com/civet-labs/cutlog/internal/access/reader"
@@ -17,10 +19,12 @@ func newWatchCommand() *cobra.Command {
 	flags := addHistoryFlags(command, "the one after the head", "none")
 	setReadAction(command, func(session *readSession, _ []string) error {
 		err := session.watchHistory(flags)
-		if command.Context().Err() != nil {
-			err = nil // a signal is the normal way to stop
+		if err == nil || command.Context().Err() == nil {
+			return err
+		} else if flags.to != "" || flags.filter.Limit != 0 {
+			return errors.New("a signal ended the watch before it reached --to or --limit")
 		}
-		return err
+		return nil // without a bound, a signal is the normal way to stop
 	})
 	return command
 }

@@ -86,10 +86,11 @@ func (m *model) checkOutcome(published *change.Published, agent *agentState) {
 	// The contract fixes the base conflicts exactly. It leaves open which of
 	// several collisions are named, so each named one is checked by itself.
 	var baseConflicts []change.Conflict
+	collisions := collisionChecker{model: m, published: published}
 	isCorrect := (len(published.Conflicts) > 0) == (expectedStatus == change.StatusConflict)
 	for _, conflict := range published.Conflicts {
 		if conflict.Reason == change.PathCollision {
-			isCorrect = isCorrect && collidingPaths[conflict.Path] && m.isCollisionWinner(conflict, published)
+			isCorrect = isCorrect && collidingPaths[conflict.Path] && collisions.isWinner(conflict)
 		} else {
 			baseConflicts = append(baseConflicts, conflict)
 		}
@@ -176,25 +177,4 @@ func (m *model) isColliding(path string, existsAfter map[string]bool, descendant
 		}
 	}
 	return descendantCount > 0
-}
-
-// isCollisionWinner reports whether conflict names a change that put a file
-// which is an ancestor or a descendant of conflict.Path. It names no change if
-// the other file is in the losing change itself.
-func (m *model) isCollisionWinner(conflict change.Conflict, published *change.Published) bool {
-	isRelated := func(path string) bool {
-		return strings.HasPrefix(path, conflict.Path+"/") || strings.HasPrefix(conflict.Path, path+"/")
-	}
-	if conflict.Position == 0 {
-		return conflict.Agent == "" && slices.ContainsFunc(published.Operations, func(operation change.Operation) bool {
-			return operation.Kind == change.Put && isRelated(operation.Path)
-		})
-	}
-	// A scan of all files is slow, but collisions are rare.
-	for path, file := range m.files {
-		if file.exists && file.position == conflict.Position && file.writer.name == conflict.Agent && isRelated(path) {
-			return true
-		}
-	}
-	return false
 }

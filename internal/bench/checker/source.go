@@ -4,16 +4,32 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"time"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
 )
 
 // ClientSource is a cluster as a Source, through the public client.
-type ClientSource struct{ Client *client.Client }
+type ClientSource struct {
+	Client *client.Client
+	// Timeout, if positive, bounds each call that is not a stream.
+	Timeout time.Duration
+}
+
+func (s ClientSource) limitCall(ctx context.Context) (context.Context, context.CancelFunc) {
+	if s.Timeout <= 0 {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, s.Timeout)
+}
 
 // GetHead implements Source.
-func (s ClientSource) GetHead(ctx context.Context) (change.Head, error) { return s.Client.GetHead(ctx) }
+func (s ClientSource) GetHead(ctx context.Context) (change.Head, error) {
+	ctx, cancel := s.limitCall(ctx)
+	defer cancel()
+	return s.Client.GetHead(ctx)
+}
 
 // One stream of history is slower than the replay, so several ranges are read ahead.
 // A range is delivered in batches, which bounds the memory of large changes.
@@ -85,6 +101,8 @@ func (s ClientSource) readRange(ctx context.Context, filter client.HistoryFilter
 
 // ReadFile implements Source.
 func (s ClientSource) ReadFile(ctx context.Context, position uint64, path string) (change.Entry, []byte, error) {
+	ctx, cancel := s.limitCall(ctx)
+	defer cancel()
 	file, err := s.Client.NewSnapshot(position).ReadFile(ctx, path)
 	if errors.Is(err, client.ErrNotFound) {
 		return change.Entry{}, nil, nil
