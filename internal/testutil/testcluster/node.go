@@ -66,10 +66,11 @@ func (n *Node) Stop() { n.endProcess(syscall.SIGTERM) }
 // releases its lock before its port.
 func (n *Node) endProcess(signal syscall.Signal) {
 	pid := node.FindLockHolder(n.DataDirectory)
+	process, _ := os.FindProcess(pid) // never fails on Unix; on Linux the handle outlives a reuse of the ID
 	n.sendSignal(signal)
 	n.waitForExit()
 	WaitUntil(n.cluster.t, func() error {
-		if pid != 0 && syscall.Kill(pid, 0) == nil {
+		if pid != 0 && process.Signal(syscall.Signal(0)) == nil {
 			return fmt.Errorf("process %d of %s has not been reaped", pid, n.Name)
 		}
 		return nil
