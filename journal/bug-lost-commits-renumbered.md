@@ -25,5 +25,5 @@ Likewise a commit is lost unnoticed if the voters lose it and a power loss takes
 **Cost.** One Raft entry and one row for each election, one row update for each command, up to 22 bytes in each `Cuts`, and under load one response from the leader to each heartbeat. A resolver rewrites 256 bytes
 up to 50 times a second. A loss that used to pass now stops the cluster.
 
-**Tests.** `TestSoleVoterOnAnOldDisk…`, `TestOverrideOnALaggingVoter…`, `TestVotersOnCopiesWaitForEveryMember`, `TestWitnessThatReturnsLateStopsTheLeaderForGood`,
+**Tests.** `TestSoleVoterOnAnOldDisk…`, `TestSoleVoterWithAFlippedBit…`, `TestOverrideOnALaggingVoter…`, `TestVotersOnCopiesWaitForEveryMember`, `TestWitnessThatReturnsLateStopsTheLeaderForGood`,
 and `injectCommitLoss` and `injectFormerVoters` in the simulator.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -151,6 +152,76 @@ func TestCopiesOfDifferentMomentsRestoreACommonPrefix(t *testing.T) {
 	}
 }
 
+func TestNodesThatMissedARestoreServeNothingOfTheLostPart(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t)
+	createFiles(t, c, "a", "first")
+	c.Stop()
+	copies := copyDisks(c.Nodes)
+	c.Resume()
+	createFiles(t, c, "b", "lost-1", "lost-2", "lost-3")
+	c.Stop()
+	lateNodes := getNodes(c, "indexer-2", "logserver-3")
+	lateCopies := copyDisks(lateNodes)
+	restoreDisks(c, copies)
+	c.Resume()
+	createFiles(t, c, "b", "second")
+	for _, node := range lateNodes {
+		node.Kill()
+	}
+	restoreDisks(c, lateCopies)
+	startNodes(lateNodes)
+	c.WaitUntilHealthy()
+	c.GetNode("indexer-1").Kill()
+	c.GetNode("logserver-1").Kill()
+	createFiles(t, c, "c", "third")
+	requireHistory(t, c, "first", "second", "third")
+}
+
+func TestRestoreKeepsTokensAndLaterRevocations(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, "--tls")
+	createToken := func() string { return strings.TrimSpace(c.Run("token", "create", "--role", "reader")) }
+	valid, revoked := createToken(), createToken()
+	c.Stop()
+	copies := copyDisks(c.Nodes)
+	c.Resume()
+	c.Run("token", "revoke", strings.Split(revoked, ":")[1])
+	c.Stop()
+	restoreDisks(c, copies)
+	c.Resume()
+
+	// The view has adopted the record, for the hosts that lack it.
+	c.Stop()
+	require.NoError(t, os.RemoveAll(filepath.Join(c.Directory, "revoked-tokens-v1")))
+	c.Resume()
+	readHead := func(token string) testcluster.Result {
+		return c.Invoke(testcluster.Invocation{Arguments: []string{"head", "--timeout", "2m"}, Environment: []string{"CUTLOG_TOKEN=" + token}})
+	}
+	require.Zero(t, readHead(valid).ExitCode)
+	require.Contains(t, readHead(revoked).Stderr, "is revoked")
+}
+
+func TestKnownIssueUndeclaredSnapshotRestoreKeepsTheHistoryID(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t)
+	c.Stop()
+	copies, linkDirectory := copyDisks(c.Nodes), t.TempDir()
+	for _, node := range c.Nodes { // a hard link keeps the file's identity, as a snapshot of the volume does
+		require.NoError(t, os.Link(filepath.Join(node.DataDirectory, "node.witness"), filepath.Join(linkDirectory, node.Name)))
+	}
+	c.Resume()
+	createFiles(t, c, "a", "lost")
+	historyID := c.Dial().GetHistoryID()
+	c.Stop()
+	restoreDisks(c, copies)
+	for _, node := range c.Nodes {
+		require.NoError(t, os.Rename(filepath.Join(linkDirectory, node.Name), filepath.Join(node.DataDirectory, "node.witness")))
+	}
+	c.Resume()
+	knownissue.ExpectFailure(t, c.Dial().GetHistoryID() != historyID, "a history that lost position 1 has a new ID", historyID)
+}
+
 func TestMovedDirectoriesKeepTheHistory(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t)
@@ -225,6 +296,13 @@ func TestSoleVoterWithAFlippedBitInItsLastFrameStopsTheCluster(t *testing.T) {
 	}
 	voter.Start()
 	waitUntilEveryNodeRefuses(t, c)
+
+	// The other nodes have a newer view than the voter.
+	c.Stop()
+	declareRestore(t, c)
+	startNodes(c.Nodes)
+	openHTTPAgent(t, c.Servers[0], "a").saveAndRead(c.Servers[0])
+	require.NotContains(t, waitForResponse(t, http.MethodGet, c.Servers[0]+"/v1/cluster", "", http.StatusOK, ""), "gateway-9")
 }
 
 func TestOverrideOnALaggingVoterStopsTheClusterUntilTheCurrentDiskReturns(t *testing.T) {

@@ -24,10 +24,15 @@ var markedDirectories = []string{".", "raft", "log", "index", "resolver", "slots
 // historyMarker is a file that names a history. Its path is relative to the data directory.
 type historyMarker struct{ path, historyID string }
 
+// isAbsentStore accepts a store that the role does not have, and a damaged one, which the role repairs or refuses.
+func isAbsentStore(marked string, err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || marked != "." && disk.IsDamageError(err)
+}
+
 func listHistoryMarkers(directory string) (markers []historyMarker, _ error) {
 	for _, marked := range markedDirectories {
 		entries, err := os.ReadDir(filepath.Join(directory, marked))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err != nil && !isAbsentStore(marked, err) {
 			return nil, err
 		}
 		for _, entry := range entries {
@@ -76,7 +81,7 @@ func saveHistoryID(files vfs.FS, directory, historyID string) error {
 		if err = os.WriteFile(filepath.Join(directory, path), nil, 0o600); err == nil {
 			err = disk.SyncDirectory(files, filepath.Join(directory, marked))
 		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) { // a role has only some of the stores
+		if err != nil && !isAbsentStore(marked, err) {
 			return err
 		}
 	}

@@ -58,6 +58,9 @@ func loadWitnessRecord(directory, historyID string) (WitnessRecord, error) {
 		}
 		return record, err
 	}
+	if disk.IsDamageError(err) {
+		return record, nil
+	}
 	end := len(data) - crc32.Size
 	if err != nil || end < 1 || crc32.ChecksumIEEE(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
 		return record, err

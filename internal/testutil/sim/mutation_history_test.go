@@ -11,6 +11,9 @@ var historyMutations = []mutation{
 		"member, _ := view.FindNode(source); return member.Role == Sequencer && !member.Spare"},
 	{"a sequencer ignores the history ID in its log", "server/sequencer/sequencing/history.go",
 		"case m.hasUnappliedHistoryID(offered.HistoryID):", "case false:"},
+	// Either rule suffices after a bootstrap. Only the state of an earlier release has no bootstrap IDs.
+	{"a sequencer ignores the history ID in its log", "server/sequencer/sequencing/history.go",
+		"return slices.Contains(offered.BootstrapIDs, id)", "return false"},
 	{"voters on copies wait for no member", "server/sequencer/sequencing/takeover.go", "if !hasCopy ||", "if true || !hasCopy ||"},
 	{"the leader ignores what the other nodes have seen", "server/sequencer/sequencing/witnesses.go",
 		"var missing string\n", "var missing string; if id != 0 { return missing }\n"},
