@@ -1,0 +1,57 @@
+package disktest
+
+import (
+	"flag"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/mutationtest"
+)
+
+var shouldRunMutations = flag.Bool("mutations", false, "run each mutant, instead of only checking that its text matches")
+
+// The simulator's stores are in memory, so the rules of the stores on disk are checked by their own fault tests.
+var mutants = []struct{ path, original, replacement, failingTest string }{
+	{"sequencer/raftstore/disk_log.go", "if len(l.files) > 0 {", "if false {", "TestFrameOfAFailedFlushSurvivesRestartAndReboot"},
+	{"sequencer/raftstore/disk_log.go", "cmp.Or(l.checkCurrentFile(), ", "cmp.Or(", "TestLostLogFileStopsTheStorage"},
+	{"sequencer/raftstore/disk_log.go", "previous := *current", "previous := logFile{}", "TestLostLogFileStopsTheStorage"},
+	{"sequencer/raftstore/disk_storage.go", "isFileCheckDue.Store(true)", "isFileCheckDue.Store(false)",
+		"TestChangedDirectoryStopsTheStorage"},
+	{"sequencer/raftstore/disk_open.go", "if markerError != nil {", "if markerError != nil || true {", "TestReadErrorIsDamageOnlyIfItRepeats"},
+	{"logserver/logstore/appender.go", "if a.output == nil {\n\t\treturn nil", "if true {\n\t\treturn nil",
+		"TestBatchIsWrittenAgainIfItsFileIsDeletedDuringTheFlush"},
+	{"logserver/logstore/appender.go", "; a.large {", "; false {", "TestOversizedRecordStopsOnlyItsSegment"},
+	{"logserver/logstore/oversized.go", "a.refusedSegments = segments", "", "TestOversizedRecordStopsOnlyItsSegment"},
+	{"logserver/logstore/appender.go", "if a.table != nil && a.table.file", "if hasReplacement && a.table != nil && a.table.file",
+		"TestReplacedRecordsDoNotReturnWhenTheirReplacementsAreLost"},
+	{"logserver/logstore/recovery.go", "links.checkFile(table, &result)", "", "TestReplacedRecordsDoNotReturnWhenTheirReplacementsAreLost"},
+	{"logserver/logstore/recovery.go", "delete(lengths, file.fileID)", "", "TestReadErrorInAScanCostsOnlyItsRecordsWhileItLasts"},
+	{"logserver/logstore/store.go", ", s.runFileChecks}", "}", "TestDeletedIndexedFilesAreReportedWithoutTheScrub"},
+	{"logserver/logstore/checkpoint.go", "return disk.IsLossError(err) || ", "return ", "TestReadErrorInTheIndexStartsARebuild"},
+	{"logserver/replica/pull.go", "if l.isWaitingForSpace(f.segment) {", "if false {", "TestOversizedRecordIsNotPulledAgainUntilItFits"},
+	{"indexer/slotstore/verification.go", "digest.Sum64() != t.Checksum", "false", "TestReplacedTableOfEqualSizeIsDamage"},
+	{"indexer/slotstore/manifest.go", "rand.Uint64N(maxNumberGap)", "rand.Uint64N(1)", "TestRebuildReusesNoTableName"},
+	{"indexer/slotstore/manifest.go", " || disk.IsDamageError(err)", "", "TestUnreadableManifestDeletesSlots"},
+	{"resolver/store/store.go", "disk.FlushAndDropCache(file), ", "", "TestBlocksOfAFailedFlushAreResolvedAgain"},
+	{"resolver/store/writer.go", "return classifyReadError(name, err)", "return nil", "TestChunkThatIsLostWhileOpenIsDamage/replaced"},
+}
+
+func TestMutations(t *testing.T) {
+	const serverDirectory = "../../server/"
+	for _, mutant := range mutants {
+		t.Run(mutant.failingTest, func(t *testing.T) {
+			role, _, _ := strings.Cut(mutant.path, "/")
+			edit := mutationtest.Mutation{Path: serverDirectory + mutant.path, Original: mutant.original, Replacement: mutant.replacement}
+			command := mutationtest.NewCommand(t, []mutationtest.Mutation{edit},
+				serverDirectory+role, filepath.Dir(edit.Path), "-run", "^"+mutant.failingTest+"$")
+			if *shouldRunMutations {
+				t.Parallel()
+				output, _ := command.CombinedOutput() // the output tells a failed test from a failed build
+				require.Contains(t, string(output), "--- FAIL: "+mutant.failingTest)
+			}
+		})
+	}
+}
