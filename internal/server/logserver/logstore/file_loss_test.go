@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"errors"
 	"log/slog"
 	"maps"
 	"os"
@@ -17,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/platform/disk"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/testutil/disktest"
 )
@@ -134,4 +136,15 @@ func TestRecordOfAFailedFlushIsNotClaimed(t *testing.T) {
 	store.Append(entries[1])
 	require.ErrorIs(t, store.Run(t.Context()), syscall.EIO)
 	require.Equal(t, SequenceSet{{1, 1}}, startStore(t, options).listSequences(1))
+}
+
+func TestMixedCopiesAreRefusedWithARemedy(t *testing.T) {
+	options := Options{FS: vfs.NewMem()}
+	store := startStore(t, options)
+	store.appendAndWait(makeEntry(1, 1, 100))
+	require.NoError(t, errors.Join(store.stop(), disk.ReplaceFile(options.FS, store.getFilePath(fileID{1, 2}), nil)))
+	_, err := Open(store.options)
+	require.ErrorContains(t, err, "move log away")
+	require.NoError(t, options.FS.Rename("log", "log.mixed"))
+	require.Empty(t, startStore(t, options).listSequences(1))
 }

@@ -82,7 +82,8 @@ func (s *Store) loadFileList() error {
 			continue
 		}
 		if findFile(s.files, id.number) != nil {
-			return fmt.Errorf("two log files have the number %d, so the directory mixes two copies of the store", id.number)
+			return fmt.Errorf("two log files have the number %d, so the directory mixes two copies of the store; "+
+				"move %s away and start the server again, so that it copies the records from its peers", id.number, s.getLogDirectory())
 		}
 		s.files = append(s.files, &logFile{fileID: id})
 	}
