@@ -17,6 +17,7 @@ The import asks whether the previous commit had the path, and refuses if it cann
 ## Cost
 
 A plain import from a clone that lacks the previous commit also refuses agents' files that are older than that import. `git fetch --unshallow` resolves it.
+A file that an agent created after that import, and that upstream merged and deleted, still stays: such a clone has no trace of it, and refusing would refuse every new file.
 
 ## Tests
 

@@ -12,14 +12,14 @@ Three guesses. A message said who wrote a version. A trailer said that git had t
 
 ## Fix
 
-Every import records its start, with its agent and message, and its end. For each path that it would change, it finds the last edit, and looks the path up in the trees of the exports. Edits that cancel out are compared with upstream's history. An export without a commit leaves a file in the git directory.
+Every import records its start, with its agent and message, and its end. For each path that it would change, it finds the last edit, and looks the path up in the trees of the exports. Edits that cancel out are compared with upstream's history, and merged into its file to see whether it has them. An export without a commit leaves a file in the git directory.
 
 Requiring equal content in a squashed export was rejected, because it refuses the usual squash merge in which both sides edited one file. Such a commit also counts for the files that it changes.
 
 ## Cost
 
 Up to two permanent tags for each import, of 100,000. The import reads the history since the last exact one or, if that is long, queries it for each new file.
-One case cannot be detected: an edit is squash-merged together with upstream's edit of that file, without trailers, its branch is deleted, and an agent then undoes it exactly. Neither git nor the store then shows that it was exported.
+If an agent created and deleted a path that upstream then adds independently, the import asks for an export.
 
 ## Tests
 

@@ -76,6 +76,15 @@ func TestImportKeepsUndoneWorkThatUpstreamSquashed(t *testing.T) {
 	f.requireRefusedImport("import . --replace", "created: deleted at position 3\n  edited: saved at position 3")
 }
 
+func TestImportKeepsUndoneWorkThatUpstreamSquashedWithItsOwnEdits(t *testing.T) {
+	text := generateLines("line", 20)
+	f := startGitFixture(t, tree{"edited": text, "rejected": text})
+	f.saveFiles("agent", tree{"created": "draft", "edited": text + "agent\n", "rejected": text + "agent\n"})
+	f.commitEdits(tree{"created": "reviewed", "edited": "upstream\n" + text + "agent\n", "rejected": "upstream\n" + text})
+	f.Run("revert", "2")
+	f.requireRefusedImport("import . --replace", "created: deleted at position 3\n  edited: saved at position 3\nto keep")
+}
+
 func TestImportKeepsWorkThatAMergedCommitLacks(t *testing.T) {
 	f := startGitFixture(t, tree{"a": "1"})
 	f.saveFiles("agent", tree{"feature": "1", strings.Repeat(strings.Repeat("d", 127)+"/", 31) + strings.Repeat("f", 128): "omitted"})

@@ -1,24 +1,30 @@
 package gitbridge
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/tools/diff/linediff"
 )
 
 // overwrite changes a path from its stored state to the source's. An absent state has mode 0.
 type overwrite struct {
 	current, target client.Entry
 	lastEdit        uint64
+	// file is the source's file, or zero for a deletion.
+	file sourceFile
 }
 
-// canceledEdits is a path whose unexported edits ended where they began, and the hashes that it had in between.
-// The zero hash is a deletion.
+// canceledEdits is a path whose unexported edits ended where they began.
 type canceledEdits struct {
 	overwrite
-	hashes []client.Hash
+	// versions maps each hash that the path had in between to a version. A deletion has the zero hash and version 0.
+	versions map[client.Hash]uint64
 }
 
 func isSameFile(left, right client.Entry) bool {
@@ -71,7 +77,7 @@ func (p *importPlan) checkOverwrites(ctx context.Context, reader contentReader, 
 	}
 	for _, write := range pending {
 		if position := max(positions[write.current.Path], p.exactPosition); position < write.lastEdit {
-			if err := p.checkUnexportedEdits(ctx, write, position); err != nil {
+			if err := p.checkUnexportedEdits(ctx, reader, write, position); err != nil {
 				return err
 			}
 		}
@@ -103,8 +109,8 @@ func (p *importPlan) findPreservedPositions(ctx context.Context, reader contentR
 }
 
 // checkUnexportedEdits refuses write unless the edits since basePosition, or since a later import wrote the path, cancel out.
-func (p *importPlan) checkUnexportedEdits(ctx context.Context, write overwrite, basePosition uint64) error {
-	var hashes []client.Hash
+func (p *importPlan) checkUnexportedEdits(ctx context.Context, reader contentReader, write overwrite, basePosition uint64) error {
+	edits := canceledEdits{write, map[client.Hash]uint64{}}
 	for edit, err := range p.listEdits(ctx, write.current.Path, basePosition, write.lastEdit-1) {
 		if err != nil {
 			return err
@@ -114,18 +120,55 @@ func (p *importPlan) checkUnexportedEdits(ctx context.Context, write overwrite, 
 			break
 		}
 		if edit.entry.SHA256 != write.current.SHA256 {
-			hashes = append(hashes, edit.entry.SHA256)
+			edits.versions[edit.entry.SHA256] = edit.entry.Version
 		}
 	}
 	base, err := p.statPath(ctx, basePosition, write.current.Path)
-	if !isSameFile(base, write.current) || slices.Contains(hashes, write.target.SHA256) {
+	isUndone := !isSameFile(base, write.current)
+	if err == nil && !isUndone {
+		isUndone, err = p.sourceHasCanceledEdit(ctx, reader, edits)
+	}
+	if isUndone {
 		p.refuseOverwrite(write)
-	} else if len(hashes) > 0 {
+	} else if len(edits.versions) > 0 {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		p.canceled[write.current.Path] = canceledEdits{write, hashes}
+		p.canceled[write.current.Path] = edits
 	}
 	return err
+}
+
+// sourceHasCanceledEdit reports whether the source creates or deletes the path as one of edits did, or
+// whether merging one of them into the source's file would change nothing.
+func (p *importPlan) sourceHasCanceledEdit(ctx context.Context, reader contentReader, edits canceledEdits) (bool, error) {
+	_, hasEqualVersion := edits.versions[edits.target.SHA256]
+	if hasEqualVersion || len(edits.versions) == 0 || edits.target.Mode == 0 {
+		return hasEqualVersion, nil
+	} else if edits.current.Mode == 0 {
+		return true, nil
+	}
+	var target, base []byte
+	if err := reader.readContents([]sourceFile{edits.file}, func(_ int, content []byte) { target = content }); err != nil {
+		return false, err
+	}
+	for index, version := range append([]uint64{edits.current.Version}, slices.Sorted(maps.Values(edits.versions))...) {
+		if version == 0 {
+			continue
+		}
+		file, err := p.store.NewSnapshot(version).ReadFile(ctx, edits.current.Path)
+		switch {
+		case errors.Is(err, client.ErrUndecodableContent): // no export has such a version
+		case err != nil:
+			return false, err
+		case index == 0:
+			base = file.Content
+		default:
+			if merged, conflictCount := linediff.MergeTexts(base, target, file.Content, "", ""); conflictCount == 0 && bytes.Equal(merged, target) {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
 }
 
 // checkCanceledEdits refuses the paths of which upstream has had an intermediate version, as after
@@ -155,7 +198,7 @@ func (p *importPlan) checkCanceledEdits(ctx context.Context, source commitSource
 		if err != nil {
 			return err
 		}
-		if slices.Contains(edits.hashes, entries[file.path].SHA256) {
+		if _, isIntermediate := edits.versions[entries[file.path].SHA256]; isIntermediate {
 			p.refuseOverwrite(edits.overwrite)
 			delete(p.canceled, file.path)
 		}

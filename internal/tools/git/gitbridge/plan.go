@@ -158,6 +158,9 @@ func (p *importPlan) checkSourceFiles(ctx context.Context, _ *client.Agent, read
 	if err != nil {
 		return err
 	}
+	for index, write := range writes {
+		writes[index].file = batch.files[slices.IndexFunc(batch.files, func(file sourceFile) bool { return file.path == write.current.Path })]
+	}
 	return p.checkOverwrites(ctx, reader, writes)
 }
 
@@ -169,7 +172,7 @@ func (p *importPlan) planOverwrites(ctx context.Context, stored []client.Entry, 
 		if err != nil {
 			return nil, err
 		}
-		write := overwrite{current, targets[current.Path], lastEdit}
+		write := overwrite{current: current, target: targets[current.Path], lastEdit: lastEdit}
 		isKept, err := p.isEditOfSource(ctx, write)
 		if err != nil {
 			return nil, err

@@ -1,0 +1,30 @@
+package campaign
+
+import (
+	"testing"
+
+	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
+)
+
+func TestKnownIssueRevertSplitsARewrittenMoveOfTwoChanges(t *testing.T) {
+	f := startFixture(t)
+	f.saveFiles("setup", tree{"user.conf": "user=1\n"})
+	f.saveFiles("reverted", tree{"account.conf": "account=1\n"})
+	f.saveFiles("reverted", tree{"user.conf": absent})
+	f.saveFiles("other", tree{"user.conf": "other\n"})
+	f.runIn("", exitConflict, "revert", "--agent", "reverted", "--since", "1")
+	files := f.readStore()
+	knownissue.ExpectFailure(t, files["account.conf"] != "", "account.conf stays", files)
+}
+
+func TestKnownIssueShallowImportKeepsAFileThatWasMergedAndDeleted(t *testing.T) {
+	f, clone := startGitFixture(t, tree{"a": "1"}), t.TempDir()
+	f.saveFiles("agent", tree{"b": "1"})
+	f.runCommand(0, "export . --branch night")
+	f.runGit("merge", "night")
+	f.commitEdits(tree{"b": absent})
+	f.runGit("clone", "--quiet", "--depth=1", "file://"+f.repository, clone)
+	f.Run("import", clone)
+	files := f.readStore()
+	knownissue.ExpectFailure(t, files["b"] == "", "b is deleted", files)
+}
