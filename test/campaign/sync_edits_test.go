@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
@@ -158,4 +159,29 @@ func TestOlderOrForeignStateFileIsRefused(t *testing.T) {
 	}
 	editFiles(t, directory, tree{"file": "1", ".cutlog/generation": absent})
 	require.Equal(t, "nothing to save\n", f.runIn(directory, 0, "save").Stdout)
+}
+
+func TestReplacedStateDirectoryIsNotSavedAsEdits(t *testing.T) {
+	if err := unix.Setxattr(t.TempDir(), "user.test", []byte("1"), 0); err != nil {
+		t.Skipf("the file system has no extended attributes: %v", err)
+	}
+	f, backup := startFixture(t), t.TempDir()
+	f.saveFiles("setup", tree{"file": "1"})
+	directory := f.createCheckout()
+	runShell(t, directory, "cp -R .cutlog "+backup)
+	for _, source := range []string{backup, f.createCheckout()} {
+		f.runIn(directory, 0, "sync", "--at", "0")
+		runShell(t, directory, "rm -r .cutlog; cp -R "+source+"/.cutlog .")
+		for range 8 {
+			require.Contains(t, f.runIn(directory, 1, "save").Stderr, ".cutlog was replaced")
+			f.saveFiles("other", tree{"other": "1"})
+			f.runIn(directory, 0, "sync")
+		}
+		f.runIn(directory, 0, "restore", "file")
+		require.Equal(t, "nothing to save\n", f.runIn(directory, 0, "save").Stdout)
+	}
+	runShell(t, directory, "rm -r .cutlog other; cp -R "+backup+"/.cutlog .; echo edit >file")
+	f.runIn(directory, 1, "save")
+	editFiles(t, directory, tree{".cutlog/generation": absent})
+	f.runIn(directory, 0, "save")
 }

@@ -2,6 +2,7 @@ package checkout
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -88,7 +89,10 @@ func (c *Checkout) scanPaths(ctx context.Context, selectedPaths, includedPaths [
 	}
 	slices.SortFunc(scan.changes.Files, func(left, right LocalChange) int { return strings.Compare(left.Path, right.Path) })
 	slices.SortFunc(scan.changes.Skipped, func(left, right Omission) int { return strings.Compare(left.Path, right.Path) })
-	return &scan.changes, scan.storeFindings()
+	if len(selectedPaths) == 0 {
+		err = c.acceptMatchingState(&scan.changes)
+	}
+	return &scan.changes, errors.Join(err, scan.storeFindings())
 }
 
 // storeFindings records the new signatures and the new paths of conflicts and withheld files.

@@ -39,6 +39,8 @@ type Checkout struct {
 	metadata metadata
 	// stateFileInfo identifies the file that database has open.
 	stateFileInfo fs.FileInfo
+	// isStateReplaced means that the state directory does not agree with generationAttribute.
+	isStateReplaced bool
 }
 
 // Settings are what a checkout remembers from its creation.

@@ -74,7 +74,8 @@ func (c *Checkout) Save(ctx context.Context, store *client.Client, options SaveO
 	if err != nil {
 		return nil, err
 	}
-	err = cmp.Or(c.checkSaveOptions(options, changes), c.checkMovesAreComplete(changes), c.checkWithheldMoves(changes))
+	err = cmp.Or(c.checkStateIsOwn(changes), c.checkSaveOptions(options, changes),
+		c.checkMovesAreComplete(changes), c.checkWithheldMoves(changes))
 	if err != nil {
 		return result, fmt.Errorf("nothing was saved: %w", err)
 	}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"syscall"
 
 	"go.etcd.io/bbolt"
 
@@ -159,7 +161,9 @@ func (c *Checkout) updateState(write func(*transaction) error) error {
 		}
 		return tx.Bucket(metadataBucket).Put(checksumKey, computeStateChecksum(tx))
 	})
-	if err != nil {
+	if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError {
+		return fmt.Errorf("update %s: %w", stateFile, err)
+	} else if err != nil {
 		return err
 	}
 	c.metadata = state.metadata
