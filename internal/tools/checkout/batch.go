@@ -107,15 +107,16 @@ func (r *syncRun) applyBatch(ctx context.Context, updates []update) (err error) 
 
 func (r *syncRun) pruneAfterUpdates(updates []*update) error {
 	var deletedPaths []string
-	newSubmodules := map[string]bool{}
+	newModes := map[string]client.Mode{}
 	for _, current := range updates {
-		if target := getEntryState(&current.target); target.isAbsent() {
+		if getEntryState(&current.target).isAbsent() {
 			deletedPaths = append(deletedPaths, current.target.Path)
-		} else if target.mode == client.ModeSubmodule {
-			newSubmodules[current.target.Path] = true
+		}
+		if current.blockReason == "" {
+			newModes[current.target.Path] = current.target.Mode
 		}
 	}
-	return r.pruneDirectories(deletedPaths, newSubmodules)
+	return r.pruneDirectories(deletedPaths, newModes)
 }
 
 // flushUpdates must precede the commit of the updates' records. A file that is less

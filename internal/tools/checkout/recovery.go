@@ -117,11 +117,11 @@ func (r *syncRun) recoverIntent(cursor *localfs.Cursor, path string, committed *
 
 // commitRecoveredRecords sets the bases of the paths in records, and forgets all intents.
 func (r *syncRun) commitRecoveredRecords(records map[string]record, conflicts map[string]ConflictKind) error {
-	paths, submodules := slices.Sorted(maps.Keys(records)), map[string]bool{}
+	paths, newModes := slices.Sorted(maps.Keys(records)), map[string]client.Mode{}
 	for path, recovered := range records {
-		submodules[path] = recovered.mode == client.ModeSubmodule
+		newModes[path] = recovered.mode
 	}
-	if err := errors.Join(r.pruneDirectories(paths, submodules), localfs.FlushPaths(r.root, paths)); err != nil {
+	if err := errors.Join(r.pruneDirectories(paths, newModes), localfs.FlushPaths(r.root, paths)); err != nil {
 		return err
 	}
 	err := r.updateState(func(state *transaction) (err error) {

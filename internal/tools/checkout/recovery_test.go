@@ -1,11 +1,14 @@
 package checkout
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/client"
 )
 
 // requireRecovered runs the recovery, and compares the base version and the conflict of path.
@@ -73,4 +76,15 @@ func TestStagedFileThatIsDeletedDuringTheSyncBlocksItsPath(t *testing.T) {
 	require.NoError(t, f.installStagedFile(f.cursor, f.update))
 	require.Equal(t, reasonStagedFileMissing, f.update.blockReason)
 	f.requireContents("old")
+}
+
+func TestRecoveryPrunesTheDirectoryOfAFileThatWasBecomingADirectory(t *testing.T) {
+	f := newRaceFixture(t)
+	require.NoError(t, f.updateState(func(state *transaction) error { return state.replaceRecord(racedPath, &f.update.base) }))
+	deletion, creation := &update{target: client.Entry{Path: racedPath}, base: f.update.base}, &update{target: f.update.target}
+	creation.target.Path += "/below"
+	require.NoError(t, errors.Join(f.deleteFile(f.cursor, deletion), f.installStagedFiles(t.Context(), []*update{deletion})))
+	require.NoError(t, errors.Join(f.writeFile(t.Context(), f.cursor, creation, []byte("new")), f.commitIntents([]*update{creation})))
+	f.requireRecovered(racedPath, 0, "")
+	require.False(t, f.hasPath(getParentPath(racedPath)))
 }

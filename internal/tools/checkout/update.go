@@ -49,15 +49,22 @@ func (r *syncRun) deleteFile(cursor *localfs.Cursor, u *update) error {
 }
 
 // pruneDirectories removes the empty directories above paths, which are sorted, except submodules and the working directory.
-func (r *syncRun) pruneDirectories(paths []string, newSubmodules map[string]bool) error {
+// newModes replace the modes of the records that are about to change.
+func (r *syncRun) pruneDirectories(paths []string, newModes map[string]client.Mode) error {
 	cursor := localfs.NewCursor(r.root)
 	defer cursor.Close()
 	workingDirectory, _ := os.Stat(".") // nil matches no directory
 	return r.viewState(func(state *transaction) error {
 		for index := range paths {
 			for path := getParentPath(paths[index]); path != ""; path = getParentPath(path) {
-				// A directory waits for the last deletion inside it. A tracked one is a submodule.
-				if index+1 < len(paths) && change.HasPrefix(paths[index+1], path) || state.records.Get([]byte(path)) != nil || newSubmodules[path] {
+				base, err := state.getRecord(path)
+				if err != nil {
+					return err
+				} else if mode, isChanged := newModes[path]; isChanged {
+					base.mode = mode
+				}
+				// A directory waits for the last path inside it.
+				if index+1 < len(paths) && change.HasPrefix(paths[index+1], path) || base.mode == client.ModeSubmodule {
 					break
 				}
 				if parent, name, err := cursor.OpenParent(path); err == nil {
