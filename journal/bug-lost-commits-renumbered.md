@@ -18,6 +18,9 @@
 Rejected designs: a finding in memory ends when the witness is emptied. One in the view would outrank the views on the disk that repairs the loss. Positions alone miss lost segments, epochs and tags,
 and prove nothing once the new log is longer.
 
+Repeating the test of the returned disk showed one more stall. The stopped group and the repaired one had elected different leaders in the same term, and the resolvers kept to the first.
+They now follow any leader while theirs is silent (`TestAnotherLeaderOfTheSameTermIsFoundAfterARollback`).
+
 **What cannot be prevented.** Suppose that a majority of some past voters return on block-level snapshots, and reach only nodes that saw nothing later. Every byte that this side reads and receives
 is the same as after a plain restart, in which it must serve. So no rule stops it before a witness is reachable. It stops then. Copied *files* differ from a restart, and such voters wait for every member.
 Likewise a commit is lost unnoticed if the voters lose it and a power loss takes it from every witness, whose records are not flushed.

@@ -70,7 +70,8 @@ func (m *Machine) handleCuts(now time.Duration, from cluster.NodeID, message *pr
 func (m *Machine) observeLeader(now time.Duration, from cluster.NodeID, message *protocol.Cuts) {
 	w := &m.watcher
 	// A lower term counts only from a node that claims to lead while the known leader is silent.
-	isNewLeader := message.Term > w.term || from == message.Leader && !w.hasLeader(now) && message.Term < w.term
+	// So does the same term: sequencers that continue from another disk may elect a second leader in it.
+	isNewLeader := message.Term > w.term || from == message.Leader && !w.hasLeader(now) && (message.Term < w.term || from != w.leader)
 	if message.Leader != 0 && isNewLeader {
 		w.leader, w.term = message.Leader, message.Term
 		if m.requests.isStandby = m.isLastStandby(); !m.requests.isStandby {
