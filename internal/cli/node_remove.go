@@ -27,7 +27,8 @@ func newNodeRemoveCommand() *cobra.Command {
 			"The command waits for that, and prints the progress. If it ends earlier the drain continues: run it again to wait.",
 	}
 	flags := addClientFlags(command)
-	isForced := command.Flags().Bool("force", false, "remove a log server that is down even if it holds the only copy of acknowledged saves")
+	isForced := command.Flags().Bool("force", false, "remove a log server that is down at once, without a drain")
+	acceptsLoss := command.Flags().Bool("accept-data-loss", false, "with --force, even if it may hold the only copy of acknowledged saves")
 	skipsWait := command.Flags().Bool("no-wait", false, "return as soon as the node is draining")
 	timeout := command.Flags().Duration("progress-timeout", defaultDrainTimeout, "fail if the drain makes no progress for this `duration`")
 	command.MarkFlagsMutuallyExclusive("no-wait", "progress-timeout")
@@ -35,11 +36,16 @@ func newNodeRemoveCommand() *cobra.Command {
 		if *timeout <= 0 {
 			return newUsageError("--progress-timeout is %s, expected a positive duration", *timeout)
 		}
+		if *acceptsLoss && !*isForced {
+			return newUsageError("--accept-data-loss needs --force")
+		}
 		return runAdminRequest(command, flags, func(ctx context.Context, dialer *transport.Dialer) error {
 			name, sequencers := arguments[0], control.NewClient(dialer)
 			removeNode := sequencers.RemoveNode
 			if *isForced {
-				removeNode = sequencers.ForceRemoveNode
+				removeNode = func(ctx context.Context, name string) (*cluster.View, error) {
+					return sequencers.ForceRemoveNode(ctx, name, *acceptsLoss)
+				}
 			}
 			view, err := removeNode(ctx, name)
 			if err != nil {

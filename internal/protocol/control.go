@@ -88,6 +88,8 @@ type ControlRequest struct {
 	Position uint64
 	// Force removes a log server that is down even if acknowledged saves may be lost with it.
 	Force bool
+	// RefusesLoss limits Force to a log server whose records the running ones are known to hold.
+	RefusesLoss bool
 	// Nodes are the nodes to add, with ID 0.
 	Nodes []cluster.Node
 	// ShardMembers names three log servers, spares or entries of Nodes, that form a new shard.
@@ -101,6 +103,7 @@ func (r *ControlRequest) Code(c *codec.Coder) {
 	c.String(&r.Name)
 	codec.Uint(c, &r.Position)
 	c.Bool(&r.Force)
+	c.Bool(&r.RefusesLoss)
 	codec.Values(c, &r.Nodes)
 	codec.Slice(c, &r.ShardMembers, (*codec.Coder).String)
 }

@@ -25,7 +25,12 @@ func (m *RenewSegment) Code(c *codec.Coder) {
 // The leader recovers a segment that two replicas have reported. Other sequencers ignore the message.
 type ReportAbandoned struct {
 	Segments []SegmentID
+	// Lost lists closed, uncut segments whose ends neither the sender nor any of its peers holds.
+	Lost []SegmentID
 }
 
 // Code implements codec.Value.
-func (m *ReportAbandoned) Code(c *codec.Coder) { codec.Slice(c, &m.Segments, codec.Uint) }
+func (m *ReportAbandoned) Code(c *codec.Coder) {
+	codec.Slice(c, &m.Segments, codec.Uint)
+	codec.Slice(c, &m.Lost, codec.Uint)
+}

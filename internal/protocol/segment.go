@@ -72,6 +72,8 @@ type SegmentState struct {
 	// Cut is the last sequence of this segment that has a position, or First-1.
 	Cut    uint64
 	Closed bool
+	// IsFrozen means that only a recovery chooses the segment's further cuts and its end.
+	IsFrozen bool
 	// End is the last sequence of a closed segment. Cut <= End.
 	End uint64
 	// CutHash and EndHash are the running hashes at Cut and End. All that a segment ever commits lie on one chain of records.
@@ -82,6 +84,7 @@ type SegmentState struct {
 const (
 	closedFlag uint8 = 1 << iota
 	hashesFlag
+	frozenFlag
 )
 
 // Code implements codec.Value.
@@ -92,10 +95,13 @@ func (s *SegmentState) Code(c *codec.Coder) {
 	if s.Closed {
 		flags |= closedFlag
 	}
-	if codec.Uint(c, &flags); flags > closedFlag|hashesFlag {
+	if s.IsFrozen {
+		flags |= frozenFlag
+	}
+	if codec.Uint(c, &flags); flags > closedFlag|hashesFlag|frozenFlag {
 		c.Fail("segment state has flags %#x", flags)
 	} else if c.IsDecoding() {
-		s.Closed, s.CutHash, s.EndHash = flags&closedFlag != 0, 0, 0
+		s.Closed, s.IsFrozen, s.CutHash, s.EndHash = flags&closedFlag != 0, flags&frozenFlag != 0, 0, 0
 	}
 	if codec.Uint(c, &s.End); flags&hashesFlag != 0 {
 		s.CutHash.Code(c)

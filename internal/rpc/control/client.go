@@ -94,10 +94,10 @@ func (c *Client) RemoveNode(ctx context.Context, name string) (*cluster.View, er
 	return c.changeView(ctx, protocol.RemoveNode, protocol.ControlRequest{Name: name})
 }
 
-// ForceRemoveNode is RemoveNode, but gives up the acknowledged saves that only
-// a log server that is down may hold.
-func (c *Client) ForceRemoveNode(ctx context.Context, name string) (*cluster.View, error) {
-	return c.changeView(ctx, protocol.RemoveNode, protocol.ControlRequest{Name: name, Force: true})
+// ForceRemoveNode is RemoveNode, but does not drain a log server that is down.
+// With acceptsLoss, it gives up the acknowledged saves that only that server may hold.
+func (c *Client) ForceRemoveNode(ctx context.Context, name string, acceptsLoss bool) (*cluster.View, error) {
+	return c.changeView(ctx, protocol.RemoveNode, protocol.ControlRequest{Name: name, Force: true, RefusesLoss: !acceptsLoss})
 }
 
 // OverrideGate makes one sequencer pass its start gate without the voters that do not respond.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
@@ -113,12 +114,14 @@ func (c *Client) GetStatistics(ctx context.Context) (protocol.Statistics, error)
 }
 
 // withRunningTimeout counts timeout in ticks, so the time for which this process is stopped counts as one tick at most.
+// The count restarts while a response is arriving.
 func withRunningTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	const tickCount = 8
 	ctx, cancel := context.WithCancelCause(ctx)
+	var elapsedTickCount atomic.Int32
 	go func() {
 		ticks := time.Tick(timeout/tickCount + 1)
-		for range tickCount {
+		for ; elapsedTickCount.Load() < tickCount; elapsedTickCount.Add(1) {
 			select {
 			case <-ticks:
 			case <-ctx.Done():
@@ -127,5 +130,5 @@ func withRunningTimeout(ctx context.Context, timeout time.Duration) (context.Con
 		}
 		cancel(context.DeadlineExceeded)
 	}()
-	return ctx, func() { cancel(nil) }
+	return transport.WithProgressHandler(ctx, func() { elapsedTickCount.Store(0) }), func() { cancel(nil) }
 }

@@ -70,6 +70,8 @@ type Dialer struct {
 	principal    auth.Principal
 	http         *http.Transport
 	seenPosition atomic.Uint64
+	// announcedAddresses maps a node's address in the view to the one that it last gave for itself.
+	announcedAddresses *sync.Map
 	// lifetime ends with Close.
 	lifetime context.Context
 	stop     context.CancelFunc
@@ -98,8 +100,8 @@ func NewDialer(views *cluster.ViewHolder, self cluster.NodeID, tlsConfig *tls.Co
 	lifetime, stop := context.WithCancel(context.Background())
 	return &Dialer{
 		Views: views, self: self, tlsConfig: tlsConfig, lifetime: lifetime, stop: stop,
-		principal: auth.Principal{Access: auth.Node},
-		http:      newHTTPTransport(tlsConfig),
+		principal: auth.Principal{Access: auth.Node}, announcedAddresses: new(sync.Map),
+		http: newHTTPTransport(tlsConfig),
 	}
 }
 

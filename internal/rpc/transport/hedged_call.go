@@ -61,13 +61,18 @@ type candidate struct {
 	running   *attempt
 	isCharged bool
 	// failed is the last attempt that failed, or nil. The node is not tried again before retryAt.
-	failed  *attempt
-	retryAt time.Time
-	delays  retry.Backoff
+	failed            *attempt
+	failedAt, retryAt time.Time
+	delays            retry.Backoff
 }
 
 // isAlternative reports whether a node that merely lags may refuse a call in favor of c.
 func (c *candidate) isAlternative() bool { return c.failed == nil && !c.isFallback }
+
+// hasRecovered reports whether a node that was unavailable has since served a retry. The other retries then need no budget.
+func (c *candidate) hasRecovered() bool {
+	return !errors.Is(c.failed.err, apierror.Overloaded) && c.failed.link.getState().recoveredAt.After(c.failedAt)
+}
 
 // hedgedCall is the retry and hedge policy of every call. docs/internals/rpc.md has its rules as a table.
 type hedgedCall struct {
@@ -109,6 +114,7 @@ func (c *hedgedCall) run(ctx context.Context) (*attempt, error) {
 		c.refreshViewIfStalled(now, age)
 		interval := backoff.ComputeDelay(age, minCheckInterval, maxCheckInterval, nil)
 		c.detectOutage(ctx, now)
+		c.observeTransfers(ctx, now)
 		if delay := c.startDueAttempts(ctx, now); delay > 0 {
 			interval = min(interval, delay)
 		}
@@ -218,7 +224,7 @@ func (c *hedgedCall) planAttempt(now time.Time, next *candidate) (_ time.Duratio
 	case c.newest == nil:
 		return 0, false
 	case next.failed != nil:
-		return next.retryAt.Sub(now), next.failed.response != nil // the link paces its dials, however many calls wait
+		return next.retryAt.Sub(now), next.failed.response != nil && !next.hasRecovered() // the link paces its dials, however many calls wait
 	case !c.newest.isComplete.Load():
 		return c.planHedge(now, next)
 	case c.newest.err == nil || !IsRetryable(c.newest.err):
@@ -236,6 +242,9 @@ func (c *hedgedCall) planHedge(now time.Time, next *candidate) (_ time.Duration,
 		return 0, false
 	} else if state.isSuspect {
 		return delay - age, false
+	}
+	if c.newest.isReceiving(now) { // a second copy would halve the rate of a slow link
+		return minCheckInterval, false
 	}
 	alternative := c.findLink(next.node).getState()
 	delay = max(delay, hedgeFactor*max(c.latency.GetEstimate(), alternative.getLatency(now, hedgeHalfLife)))
@@ -263,6 +272,7 @@ func (c *hedgedCall) collectResults(now time.Time) *attempt {
 			current.delays = retry.NewNetworkBackoff()
 		}
 		current.failed, current.retryAt, c.lastError = completed, now.Add(current.delays.NextBackOff()), completed.err
+		current.failedAt = now
 		if peer := completed.link; peer != nil && !errors.Is(completed.err, apierror.Overloaded) {
 			peer.updateState(func() { peer.slowUntil = now.Add(slowPeriod) })
 		}
@@ -280,6 +290,9 @@ func (c *hedgedCall) recordWinner(now time.Time, winner *attempt, isCharged bool
 			winner.link.updateState(func() { winner.link.latency, winner.link.latencyAt = latency, now })
 			c.connectStandby(winner, latency)
 		}
+	}
+	if winner.err == nil && c.lastError != nil {
+		winner.link.updateState(func() { winner.link.recoveredAt = now })
 	}
 	hasDuplicatedWork := false
 	for _, other := range c.candidates {

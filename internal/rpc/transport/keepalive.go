@@ -49,7 +49,7 @@ func (s stream) Read(buffer []byte) (int, error) {
 	}
 	byteCount, err := s.Conn.Read(buffer)
 	if byteCount > 0 {
-		s.progress.recordRead()
+		s.progress.recordRead(byteCount)
 	}
 	return byteCount, err
 }

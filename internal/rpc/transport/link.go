@@ -52,6 +52,11 @@ type linkState struct {
 	isDown     bool
 	tunnelHost string
 	receivedAt time.Time
+	// receivingAt is when more bytes of an incomplete frame last arrived, which made receivedByteCount.
+	receivingAt       time.Time
+	receivedByteCount int
+	// recoveredAt is when the node last served a call that had failed before.
+	recoveredAt time.Time
 	// pingedAt is the time of the last ping on this connection.
 	pingedAt time.Time
 	// isSuspect means that another node overtook this one, which has been silent since that call began.
@@ -207,6 +212,12 @@ func (e *Endpoint) runConnection(ctx context.Context, address protocol.Address, 
 	e.dialer.clearHistoryMismatch()
 	connectedAt = time.Now()
 	peer.updateState(func() { peer.isConnected, peer.isDown, peer.isSuspect = true, false, false })
+	connection.progress.report = func() {
+		now := time.Now()
+		peer.updateState(func() {
+			peer.receivingAt, peer.receivedAt, peer.receivedByteCount = now, now, connection.progress.byteCount
+		})
+	}
 	return connectedAt, runStream(ctx, connection, framePolicy{budgets: e.nodeFrames}, peer.queue, func(messages []protocol.Message) error {
 		if messages = peer.takeResponses(messages); len(messages) > 0 && e.handler != nil {
 			e.handler.HandleMessages(address, messages)

@@ -53,6 +53,9 @@ func (c *hedgedCall) isUnavailable(now time.Time, checked *candidate) bool {
 	if checked.failed != nil && !errors.Is(checked.failed.err, apierror.Overloaded) {
 		return true
 	}
+	if checked.running.isReceiving(now) {
+		return false
+	}
 	var age time.Duration
 	if running := checked.running; running != nil && running.link != nil {
 		if age = now.Sub(running.startedAt); age >= c.profile.UnhedgedWait+classPolicies[c.profile.Class].minHedgeDelay {

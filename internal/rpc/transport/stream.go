@@ -66,6 +66,8 @@ func (d *Dialer) newStreamRequest(ctx context.Context, node cluster.NodeID) (*ht
 	header := http.Header{"Connection": {"Upgrade"}, "Upgrade": {StreamProtocol}}
 	if d.self != 0 {
 		header.Set(sourceHeader, strconv.FormatUint(uint64(d.self), 10))
+		self, _ := d.Views.Get().FindNode(d.self)
+		header.Set(sourceAddressHeader, self.Address)
 	}
 	return d.newNodeRequest(ctx, node, Request{Method: http.MethodGet, Path: StreamPath, Header: header})
 }
@@ -75,7 +77,7 @@ func (d *Dialer) dialStream(request *http.Request) (stream, error) {
 	if port == "" {
 		port = request.URL.Scheme
 	}
-	connection, err := tcpDialer.DialContext(ctx, "tcp", net.JoinHostPort(request.URL.Hostname(), port))
+	connection, err := d.dialAddress(ctx, net.JoinHostPort(request.URL.Hostname(), port))
 	if err != nil {
 		d.recordFailure(request, err)
 		return stream{}, err
@@ -134,6 +136,7 @@ func (e *Endpoint) ServeStream(writer http.ResponseWriter, request *http.Request
 		if source, err = strconv.ParseUint(text, 10, 32); err != nil {
 			return apierror.New(apierror.InvalidArgument, "%s is %.32q, expected a node ID", sourceHeader, text)
 		}
+		e.dialer.recordAnnouncedAddress(cluster.NodeID(source), request.Header.Get(sourceAddressHeader))
 	}
 	connection, buffered, err := http.NewResponseController(writer).Hijack()
 	if err != nil {
@@ -200,6 +203,6 @@ func receiveMessages(ctx context.Context, connection stream, policy framePolicy,
 			return err
 		}
 		reserved.release()
-		connection.progress.readCount = 0
+		connection.progress.readCount, connection.progress.byteCount = 0, 0
 	}
 }

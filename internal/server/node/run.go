@@ -154,7 +154,7 @@ func newProcess(ctx context.Context, options Options) (*process, error) {
 	if err := p.establishIdentity(ctx); err != nil {
 		return nil, err
 	}
-	p.Dialer = transport.NewDialer(p.Views, p.Self.ID, p.tlsConfig)
+	p.Dialer = p.ClientDialer.NewNodeDialer(p.Self.ID)
 	p.sequencers = control.NewClient(p.Dialer)
 	p.authenticator = auth.NewAuthenticator(options.Credentials, p.Views)
 	p.endpoint = transport.NewEndpoint(p.Dialer, p)

@@ -72,7 +72,11 @@ func (p *process) registerRoutes() {
 	})
 	p.Handle("GET /readyz", auth.Public, p.serveReadiness)
 	if p.Self.Role == cluster.Gateway {
-		p.Handle(transport.TunnelPattern, auth.Reader, p.Dialer.NewTunnel(p.Logger))
+		serveTunnel := p.Dialer.NewTunnel(p.Logger)
+		p.Handle(transport.TunnelPattern, auth.Reader, func(writer http.ResponseWriter, request *http.Request) error {
+			AllowSlowReader(request, transport.ChunkTimeout)
+			return serveTunnel(writer, request)
+		})
 		p.Handle("POST /v1/tokens", auth.Admin, p.serveNewToken)
 		transport.HandleCall(p.Calls, protocol.CreateToken, auth.Admin, p.createToken)
 	}

@@ -18,6 +18,7 @@ type fault func(s *simulation) (undo func())
 var allFaults = []fault{
 	crashNode, crashNode, crashLeader, crashRole, crashEveryNode, pauseProcess, pauseLeader, replaceClient,
 	partitionProcesses, partitionProcesses, partitionRoles, partitionNodeFromRoles, cutOneRoute, degradeNetwork,
+	separateLogServers, loseDiskWithUncutRecords,
 	slowDisk, fillDisk, loseDisk, loseDisk, loseDiskWhilePeerIsCutOff, damageRecord,
 }
 

@@ -23,7 +23,7 @@ type lookup struct {
 	*Call
 	// After graceEnd, a query without a response from the leader asks every indexer.
 	startTime, graceEnd time.Duration
-	// indexer got the last query. indexerRank is its index in the agent's order, which each round without its response advances.
+	// indexer got the last query. indexerRank is its index in the agent's order.
 	indexer             cluster.NodeID
 	indexerRank         int
 	hasIndexerResponded bool
@@ -142,7 +142,8 @@ func (l *lookup) handleTimeout(now time.Duration) {
 	}
 	elapsed := now - l.startTime
 	l.setTimer(now + backoff.ComputeDelay(elapsed, roundInterval, writer.MaxRetryInterval, nil))
-	if l.indexer != 0 && !l.hasIndexerResponded {
+	// An indexer that is cut off from the other nodes responds, but never gets the change.
+	if l.indexer != 0 && (!l.hasIndexerResponded || l.isDurable && now >= l.graceEnd) {
 		l.indexerRank++
 	}
 	l.hasIndexerResponded = false
@@ -188,7 +189,7 @@ func (l *lookup) handleChangeState(now time.Duration, from cluster.NodeID, state
 	}
 }
 
-func (l *lookup) handleDescription(now time.Duration, log *protocol.LogDescription) {
+func (l *lookup) handleDescription(_ time.Duration, log *protocol.LogDescription) {
 	// A description that was overtaken may show a replaced writer's segment as not recovering.
 	if l.status != 0 || l.log != nil && log.Owner.Generation < l.log.Owner.Generation {
 		return

@@ -68,17 +68,23 @@ func (r *Replica) handleRenewal(now time.Duration, from protocol.Address, renewa
 	}
 }
 
-// reportAbandoned tells the sequencers which of the queried segments have lost their writers. It does not know the leader.
+// reportAbandoned tells the sequencers which of the queried segments have lost their writers or their ends. It does not know the leader.
 func (r *Replica) reportAbandoned(now time.Duration, queried []protocol.SegmentID) {
-	var abandoned []protocol.SegmentID
-	for _, id := range queried {
-		if s := r.segments.byID[id]; s != nil && !s.Closed && s.usedAt != 0 && now-max(s.usedAt, s.advancedAt) >= r.Limits.AbandonmentTimeout {
-			abandoned = append(abandoned, id)
+	for ids := range slices.Chunk(queried, r.Limits.QueryIDs) {
+		report := new(protocol.ReportAbandoned)
+		for _, id := range ids {
+			switch s := r.segments.byID[id]; {
+			case s == nil:
+			case s.Closed && s.tail < s.End && s.lackedBy == r.peers.all:
+				report.Lost = append(report.Lost, id)
+			case !s.Closed && s.usedAt != 0 && now-max(s.usedAt, s.advancedAt) >= r.Limits.AbandonmentTimeout:
+				report.Segments = append(report.Segments, id)
+			}
 		}
-	}
-	for ids := range slices.Chunk(abandoned, r.Limits.QueryIDs) {
-		for _, sequencer := range r.catalog.sequencers {
-			r.Sender.Send(protocol.AddressOf(sequencer), &protocol.ReportAbandoned{Segments: ids})
+		if len(report.Segments)+len(report.Lost) > 0 {
+			for _, sequencer := range r.catalog.sequencers {
+				r.Sender.Send(protocol.AddressOf(sequencer), report)
+			}
 		}
 	}
 }

@@ -84,3 +84,18 @@ func TestRepeatedAcknowledgementIsBoundedAndCountsInTheSendQueue(t *testing.T) {
 	require.Len(t, repeated.Tails, maxAcknowledgedTails)
 	require.GreaterOrEqual(t, repeated.GetPayloadSize(), len(protocol.AppendMessage(nil, &repeated)))
 }
+
+func TestEndThatNoMemberHoldsIsReportedAsLost(t *testing.T) {
+	shard, a, _, _ := newTestShard(t, 1)
+	held, lost := shard.openSegment(), shard.openSegment()
+	a.sendRecords(held, 1, 1)
+	for _, segment := range shard.segments {
+		segment.Closed, segment.End, segment.EndHash = true, 1, computeHash(segment, 1)
+	}
+	shard.runFor(3 * time.Second)
+	reports := takeMessages[protocol.ReportAbandoned](shard)
+	require.NotEmpty(t, reports)
+	for _, report := range reports {
+		require.Equal(t, []protocol.SegmentID{lost.ID}, report.Lost)
+	}
+}

@@ -12,6 +12,7 @@ const maxAbandonedRecoveries = 64
 
 // handleAbandoned only marks segments; the sweep closes them at its own pace. A wrong report costs the writer one roll.
 func (l *leader) handleAbandoned(from cluster.NodeID, report *protocol.ReportAbandoned) {
+	l.markLostSegments(from, report.Lost)
 	for _, id := range report.Segments {
 		if open := l.state.segments[id]; open != nil && open.FindReplica(from) >= 0 && !l.mayResume(open.log.gateway) {
 			open.leader.abandonedOn |= 1 << open.FindReplica(from)

@@ -25,6 +25,7 @@ const (
 	commandBeginTerm
 	commandRecordLoss
 	commandRestore
+	commandFreeze
 )
 
 // hashesFlag is added to the kind of a command whose tails or end have running hashes. Format version 1 has none.
@@ -109,6 +110,8 @@ func (m *command) codeFields(c *codec.Coder) {
 		m.codeEnd(c)
 	case commandClose:
 		m.codeEnd(c)
+	case commandFreeze:
+		codec.Uint(c, &m.segment)
 	case commandSetView:
 		codec.Uint(c, &m.requestID)
 		m.codeView(c)

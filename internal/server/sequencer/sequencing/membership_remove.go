@@ -28,6 +28,9 @@ func (l *leader) removeNode(view *cluster.View, request *protocol.ControlRequest
 		return newRefusal("cannot force the removal of %s: it is running, so its data need not be given up", node.Name)
 	case node.Spare || node.Role == cluster.Aggregator:
 		markRemoved(view, node.ID)
+	case request.RefusesLoss && node.Role == cluster.LogServer && l.mayHoldLastCopy(node.ID):
+		return newRefusal("cannot remove %s: it may hold the only copy of acknowledged saves; "+
+			"start it, or add --accept-data-loss if its disk is gone for good", node.Name)
 	case request.Force && node.Role == cluster.LogServer:
 		if !view.IsDraining(node.ID) {
 			_, err = l.replaceShardMember(view, node.ID)
@@ -40,6 +43,17 @@ func (l *leader) removeNode(view *cluster.View, request *protocol.ControlRequest
 		return newRefusal("cannot remove %s: %v", node.Name, err)
 	}
 	return nil
+}
+
+// mayHoldLastCopy is false if a running member holds the shard's committed records, and the open segments can be recovered without leaving.
+func (l *leader) mayHoldLastCopy(leaving cluster.NodeID) bool {
+	shard, _ := l.state.view.FindShardOf(leaving)
+	isComplete := func(member cluster.NodeID) bool {
+		return l.isResponsive(member) && l.now < l.getPeer(member).completeUntil
+	}
+	return !slices.ContainsFunc(shard.Members[:], isComplete) || slices.ContainsFunc(l.state.liveSegments, func(live *segment) bool {
+		return !live.Closed && live.FindReplica(leaving) >= 0 && !l.assessSegment(live).isRecoverable
+	})
 }
 
 // planDrain marks node as draining in view, and returns the spare that takes over, if any.

@@ -100,6 +100,10 @@ func (l *leader) handleOpenSegment(from protocol.Address, message *protocol.Open
 	case openAfterRecovery:
 		l.waitForRecovery(log.last, request, envelope{from, message})
 	case openNow:
+		if log.hasLostSegment() {
+			l.sendLogState(from, request, lostSegmentCause)
+			return
+		}
 		chosen, found := l.choosePlacement(l.filterAvoidList(message.Avoid, log.last))
 		if !found {
 			l.sendLogState(from, request, l.describeMissingPlacement())

@@ -12,6 +12,9 @@ func (l *leader) proveEnd(last *segment, request *command, acknowledgements *pro
 	if last == nil || last.Closed || request.end <= last.Cut {
 		return true
 	}
+	if last.mayBeFrozen() {
+		return false
+	}
 	signedCounts := map[change.RunningHash]int{}
 	for index, signed := range acknowledgements {
 		if signed.Segment != last.ID || signed.Tail != request.end ||

@@ -35,6 +35,9 @@ func (l *leader) handleRequestCut(from cluster.NodeID, request *protocol.Request
 			if requested.Tail > live.leader.requestedTail.Last {
 				live.leader.requestedTail, l.cuts.requester = requested.GetPrefix(), from
 			}
+			if requested.Tail == live.leader.requestedTail.Last {
+				live.leader.requestedAt = l.now
+			}
 			l.enqueueSegment(live)
 		} else if requested.Segment <= l.state.lastSegment {
 			retired = append(retired, requested.Segment)
@@ -49,7 +52,7 @@ func (l *leader) handleRequestCut(from cluster.NodeID, request *protocol.Request
 func (s *segment) getProposedCut() uint64 { return max(s.Cut, s.clampTail(s.leader.proposedTail).Last) }
 
 func (l *leader) enqueueSegment(live *segment) {
-	if live.leader.isQueued || live.clampTail(live.leader.requestedTail).Last <= live.getProposedCut() {
+	if live.leader.isQueued || live.getCuttableTail().Last <= live.getProposedCut() {
 		return
 	}
 	if len(l.cuts.segments) == 0 {
@@ -127,7 +130,10 @@ func (l *leader) takeTails() []protocol.SegmentTail {
 		takenCount++
 		queued.leader.isQueued = false
 		for _, live := range queued.log.live {
-			if tail := live.clampTail(live.leader.requestedTail); tail.Last > live.getProposedCut() {
+			if live != queued && !live.leader.isQueued && l.now-live.leader.requestedAt >= round.Lease {
+				live.leader.requestedTail = protocol.Prefix{} // the resolvers that held its headers may have restarted
+			}
+			if tail := live.getCuttableTail(); tail.Last > live.getProposedCut() {
 				live.leader.proposedTail = tail
 				tails = append(tails, protocol.SegmentTail{Segment: live.ID, Tail: tail.Last, Hash: tail.Hash})
 			}

@@ -38,6 +38,8 @@ type attempt struct {
 	id        uint64
 	responses [cluster.ReplicaCount]sealResponse
 	phase     recoveryPhase
+	// followsFreeze means that the segment was frozen at the start. A partial attempt ends in a cut, not in a close.
+	followsFreeze, isPartial bool
 	// cut is the segment's at the start. Every tail above it in a response extends it.
 	cut protocol.Prefix
 	// probes are the sequences whose hashes the attempt waits for.
@@ -55,6 +57,7 @@ const (
 	phaseSealing recoveryPhase = iota
 	phaseComparing
 	phaseFilling
+	phaseCutting
 	phaseClosing
 )
 
@@ -72,6 +75,7 @@ func (l *leader) startRecovery(open *segment) *recovery {
 func (l *leader) startAttempt(r *recovery) {
 	// A random ID also rules out responses to the attempts of earlier leaders.
 	r.attempt = attempt{id: l.config.Random.Uint64(), cut: r.segment.GetCutPrefix(), retryInterval: minSealRetryInterval}
+	r.followsFreeze = r.segment.IsFrozen
 	l.sendSeals(r)
 }
 
@@ -116,6 +120,8 @@ func (l *leader) handleSealed(from cluster.NodeID, sealed *protocol.Sealed) {
 func (l *leader) advanceRecovery(r *recovery) {
 	if r.phase == phaseSealing && l.isSealed(r) {
 		r.phase, r.fillDeadline = phaseComparing, l.now+fillTimeout
+	} else if r.phase == phaseSealing {
+		l.beginPartialAttempt(r)
 	}
 	if r.phase == phaseComparing {
 		l.advanceComparison(r)
@@ -123,7 +129,11 @@ func (l *leader) advanceRecovery(r *recovery) {
 	if r.phase == phaseFilling && r.hasFillExpired && !l.isFilled(r) {
 		r.dropUnacknowledgedTail()
 	}
-	if r.phase == phaseFilling && l.isFilled(r) &&
+	if r.phase == phaseFilling && r.isPartial && l.isFilled(r) {
+		r.phase, r.fillDeadline = phaseCutting, l.now+fillTimeout
+		l.enqueueSegment(r.segment)
+	}
+	if r.phase == phaseFilling && l.isFilled(r) && r.canCommit() &&
 		l.propose(&command{kind: commandClose, segment: r.segment.ID, end: r.end.Last, endHash: r.end.Hash}, nil) == nil {
 		r.phase = phaseClosing
 	}
@@ -196,7 +206,7 @@ func (l *leader) tickRecoveries() {
 		// A removal, a cut or free capacity in the proposal queue may have unblocked it.
 		l.advanceRecovery(r)
 		switch {
-		case (r.phase == phaseComparing || r.phase == phaseFilling) && l.now >= r.fillDeadline:
+		case r.phase != phaseSealing && r.phase != phaseClosing && l.now >= r.fillDeadline:
 			l.startAttempt(r)
 		case r.phase != phaseClosing:
 			l.sendSeals(r)

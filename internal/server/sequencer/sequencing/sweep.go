@@ -57,7 +57,7 @@ func (l *leader) sweepSegments() {
 				l.announceEnd(swept)
 			}
 		case swept.leader.recovery != nil:
-		case swept.log.hasFencedSegment():
+		case swept.log.hasFencedSegment() || swept.log.hasLostSegment():
 			l.startRecovery(swept)
 		case l.sweep.runningCount < maxAbandonedRecoveries && l.isAbandoned(swept):
 			l.sweep.runningCount++
@@ -93,12 +93,14 @@ type segmentCondition struct {
 	hasQuorum bool
 	// isRecoverable: the replicas that are up meet a seal condition.
 	isRecoverable bool
+	// hasLiveMajority: they suffice for a partial attempt.
+	hasLiveMajority bool
 
 	hasDrainingReplica, hasRemovedReplica bool
 }
 
 func (m *Machine) assessSegment(open *segment) (condition segmentCondition) {
-	var eligibleCount, matchingUpCount, downCount int
+	var eligibleCount, matchingUpCount, upCount, downCount int
 	for _, replica := range open.Replicas {
 		server := m.getPeer(replica.Node)
 		if m.isRemoved(replica.Node) {
@@ -109,7 +111,9 @@ func (m *Machine) assessSegment(open *segment) (condition segmentCondition) {
 			condition.isDegraded, condition.hasDrainingReplica = true, true
 		}
 		isUp := server.isUp(m.now)
-		if !isUp {
+		if isUp {
+			upCount++
+		} else {
 			downCount++
 		}
 		switch {
@@ -127,11 +131,12 @@ func (m *Machine) assessSegment(open *segment) (condition segmentCondition) {
 	}
 	condition.hasQuorum = eligibleCount >= cluster.Quorum
 	condition.isRecoverable = matchingUpCount >= cluster.Quorum || downCount == 0
+	condition.hasLiveMajority = upCount >= cluster.Quorum
 	return condition
 }
 
 // checkOpenSegment recovers a degraded segment. It starts no recovery that
-// cannot finish, which would only stop a writer that reaches more than the leader does.
+// can publish nothing, which would only stop a writer that reaches more than the leader does.
 // After a forced removal that is the aim: the writer may still count the removed replica.
 func (l *leader) checkOpenSegment(open *segment) {
 	condition, progress := l.assessSegment(open), &open.leader
@@ -143,7 +148,8 @@ func (l *leader) checkOpenSegment(open *segment) {
 		progress.hasDeadline, progress.deadline = true, l.now+rollGracePeriod
 	}
 	isDue := !condition.hasQuorum || condition.hasDrainingReplica || l.now >= progress.deadline
-	if (isDue && condition.isRecoverable || condition.hasRemovedReplica) && l.sweep.runningCount < l.config.Limits.AutomaticRecoveries {
+	canProgress := condition.isRecoverable || condition.hasLiveMajority
+	if (isDue && canProgress || condition.hasRemovedReplica) && l.sweep.runningCount < l.config.Limits.AutomaticRecoveries {
 		l.sweep.runningCount++
 		l.startRecovery(open)
 	}

@@ -1,0 +1,62 @@
+package sequencing
+
+import (
+	"slices"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/raftstore"
+)
+
+// With one replica down and another restarted, a segment's end is unknown. A partial attempt still publishes what the two hold.
+//
+// It makes a restarted replica copy records from a single peer. If that replica has lost its disk, it may have agreed on
+// a broken writer's other records with the third, and resolvers or the writer may still present that agreement.
+// So the segment is first frozen: from then on, only prefixes that a recovery has compared with the cut are committed.
+
+func (s *state) freezeSegment(store raftstore.Transaction, id protocol.SegmentID) {
+	if open := s.segments[id]; open != nil && !open.Closed {
+		open.IsFrozen = true
+		s.writeSegment(store, open)
+		s.writeLog(store, open.log)
+	}
+}
+
+func (s *segment) mayBeFrozen() bool { return s.IsFrozen || s.leader.isFreezeProposed }
+
+// beginPartialAttempt runs while too few replicas have responded to prove the end.
+func (l *leader) beginPartialAttempt(r *recovery) {
+	var tails []uint64
+	for _, response := range r.responses {
+		if response.isReceived {
+			tails = append(tails, response.tail.Last)
+		}
+	}
+	switch open := r.segment; {
+	case len(tails) < cluster.Quorum || slices.Max(tails) <= open.Cut || l.now-r.since < fillTimeout:
+	case r.followsFreeze:
+		r.phase, r.isPartial, r.fillDeadline = phaseComparing, true, l.now+fillTimeout
+	case open.IsFrozen:
+		l.startAttempt(r)
+	case !open.leader.isFreezeProposed && slices.Min(tails) < slices.Max(tails):
+		open.leader.isFreezeProposed = l.propose(&command{kind: commandFreeze, segment: open.ID}, nil) == nil
+	}
+}
+
+// canCommit reports whether the attempt's end is known to continue every cut, including those in flight.
+func (r *recovery) canCommit() bool {
+	return !r.segment.IsFrozen || r.cut.Last == r.segment.getProposedCut()
+}
+
+// getCuttableTail returns the prefix that the requests for s may commit.
+func (s *segment) getCuttableTail() protocol.Prefix {
+	switch r := s.leader.recovery; {
+	case !s.mayBeFrozen() || s.leader.requestedTail.Last <= s.Cut:
+		return s.clampTail(s.leader.requestedTail)
+	case s.Closed:
+		return s.GetCommitted()
+	case r != nil && r.phase == phaseCutting && r.canCommit():
+		return r.end
+	}
+	return protocol.Prefix{}
+}

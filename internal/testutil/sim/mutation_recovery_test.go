@@ -1,0 +1,12 @@
+package sim
+
+const sequencingDirectory = "server/sequencer/sequencing/"
+
+// recoveryMutations break the rules under which a recovery proceeds without a copy on a majority, or without a replica.
+var recoveryMutations = []mutation{
+	{"recovery: a silent replica has acknowledged nothing", sequencingDirectory + "recovery.go",
+		"!response.hasMatchingBoot || response.tail", "response.tail"},
+	{"recovery: a partial attempt closes the segment", sequencingDirectory + "recovery.go", "&& r.isPartial &&", "&& false &&"},
+	{"recovery: a frozen segment is cut as requested", sequencingDirectory + "recovery_partial.go",
+		"return s.IsFrozen || s.leader.isFreezeProposed", "return false"},
+}

@@ -1,0 +1,30 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+)
+
+// separateLogServers leaves no route between log servers, so that no recovery can copy a record.
+func separateLogServers(s *simulation) func() {
+	logServers := s.listNodes(cluster.LogServer)
+	return s.blockRoutes(logServers, logServers, false)
+}
+
+// loseDiskWithUncutRecords forces partial recoveries: records stay uncut, and then one member loses its disk while another is cut off.
+func loseDiskWithUncutRecords(s *simulation) func() {
+	target, peers := s.drawDiskFaultTargetWithPeers()
+	if target.role != cluster.LogServer || len(peers) < 2 {
+		return nil
+	}
+	requesters := append(s.listNodes(cluster.Resolver), s.listNodes(cluster.Indexer)...)
+	s.scheduleDisturbance(s.drawDuration(2*time.Second, maxFaultDuration), s.blockRoutes(requesters, s.listNodes(cluster.Sequencer), false))
+	s.scheduleDisturbance(s.drawDuration(300*time.Millisecond, time.Second), func() {
+		if !s.isHealed {
+			s.scheduleDisturbance(maxFaultDuration, isolateProcess(peers[0]))
+			replaceDisk(target)()
+		}
+	})
+	return nil
+}
