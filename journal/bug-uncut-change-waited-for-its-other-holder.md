@@ -12,4 +12,4 @@
 
 **Cost.** A new Raft command and a flag in the segment's row. The change waits about 5 s. A writer that rolls a frozen segment waits until its last record is cut.
 
-**Tests.** `TestRecordIsCutWhileItsOtherHolderIsDownAndNoOtherChainFollows`; a fault and two mutants in the simulator.
+**Tests.** `TestRecordIsCutWhileItsOtherHolderIsDownAndNoOtherChainFollows`; a fault and a mutant in the simulator. A mutant that ignores the flag survived six minutes of seeds, so only the first test covers that rule.

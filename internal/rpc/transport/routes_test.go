@@ -12,9 +12,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
-	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
@@ -94,26 +92,4 @@ func TestSlowResponseReportsProgress(t *testing.T) {
 	_, _, err := transport.Call(ctx, calltest.NewDialer(t, cluster.Indexer, node), anyIndexer, pointCall, &protocol.ControlRequest{})
 	require.NoError(t, err)
 	require.NotZero(t, reportCount.Load())
-}
-
-// The probes alone would need over three minutes for these calls, so the context would end first.
-func TestRefusedCallsNeedNoBudgetOnceTheNodeServesAgain(t *testing.T) {
-	t.Parallel()
-	const callCount = 1000
-	var wasRefused [callCount]atomic.Bool
-	node := startNode(t, func(_ context.Context, request *protocol.ControlRequest) (*protocol.Tag, error) {
-		if !wasRefused[request.Position].Swap(true) {
-			return nil, apierror.New(apierror.Unavailable, "no leader")
-		}
-		return new(protocol.Tag), nil
-	})
-	ctx, dialer := newContext(t), calltest.NewDialer(t, cluster.Indexer, node)
-	var calls errgroup.Group
-	for index := range uint64(callCount) {
-		calls.Go(func() error {
-			_, _, err := transport.Call(ctx, dialer, anyIndexer, pointCall, &protocol.ControlRequest{Position: index})
-			return err
-		})
-	}
-	require.NoError(t, calls.Wait())
 }

@@ -9,7 +9,7 @@ var coordinatorMutations = []mutation{
 	{"retry: an implicit save claims an equal change", coordinatorDirectory + "submit.go",
 		"state.Segment == 0 || state.Segment > c.Writer.Log.GetSegmentID()", "state.Digest != c.Digest"},
 	{"retry: an unconfirmed writer refuses", coordinatorDirectory + "submit.go", "case !b.isConfirmed:", "case false:"},
-	{"retry: a refusal does not wait for recovery", coordinatorDirectory + "lookup.go", "l.isSave() && log.Recovering", "false"},
+	{"retry: a refusal does not wait for recovery", coordinatorDirectory + "lookup.go", "l.needsHeader() && log.Recovering", "false"},
 	{"lookup: one replica proves absence", coordinatorDirectory + "lookup.go", ">= cluster.Quorum", ">= 1"},
 	{"lookup: a restarted replica proves absence", coordinatorDirectory + "lookup.go",
 		" || tail.Boot != l.openSegment.Replicas[index].Boot", ""},

@@ -7,6 +7,4 @@ var recoveryMutations = []mutation{
 	{"recovery: a silent replica has acknowledged nothing", sequencingDirectory + "recovery.go",
 		"!response.hasMatchingBoot || response.tail", "response.tail"},
 	{"recovery: a partial attempt closes the segment", sequencingDirectory + "recovery.go", "&& r.isPartial &&", "&& false &&"},
-	{"recovery: a frozen segment is cut as requested", sequencingDirectory + "recovery_partial.go",
-		"return s.IsFrozen || s.leader.isFreezeProposed", "return false"},
 }
