@@ -88,3 +88,26 @@ func TestRecoveryPrunesTheDirectoryOfAFileThatWasBecomingADirectory(t *testing.T
 	f.requireRecovered(racedPath, 0, "")
 	require.False(t, f.hasPath(getParentPath(racedPath)))
 }
+
+// After an interruption, a later batch deletes the submodule. It would take an absent directory for the user's deletion.
+func TestNewFileWaitsForTheDeletionOfASubmoduleBelowIt(t *testing.T) {
+	f := newRaceFixture(t)
+	submodule := &record{fileState: fileState{mode: client.ModeSubmodule}, version: 1}
+	require.NoError(t, f.updateState(func(state *transaction) error { return state.replaceRecord("parent/module", submodule) }))
+	require.NoError(t, f.root.MkdirAll("parent/module", 0o777))
+	creation := &update{target: f.update.target}
+	creation.target.Path = "parent"
+	require.NoError(t, f.writeFile(t.Context(), f.cursor, creation, []byte("new")))
+	require.NoError(t, f.installStagedFiles(t.Context(), []*update{creation}))
+	require.True(t, f.isDirectory("parent/module"))
+	require.Equal(t, reasonLocalFiles, creation.blockReason)
+
+	// A deletion in the same batch suffices, even if it could not remove the directory.
+	deletion := &update{target: client.Entry{Path: "parent/module"}, base: *submodule}
+	creation = &update{target: creation.target}
+	require.NoError(t, f.root.Mkdir("parent/module/empty", 0o777))
+	require.NoError(t, errors.Join(f.deleteFile(f.cursor, deletion), f.installStagedFiles(t.Context(), []*update{deletion})))
+	require.NoError(t, f.writeFile(t.Context(), f.cursor, creation, []byte("new")))
+	require.NoError(t, f.installStagedFiles(t.Context(), []*update{creation}))
+	require.Empty(t, creation.blockReason)
+}

@@ -98,6 +98,13 @@ func (r *syncRun) writeFile(ctx context.Context, cursor *localfs.Cursor, u *upda
 		return r.adoptSubmoduleDirectory(u)
 	case local.info != nil && local.isAbsent() && (!local.isDirectory() || !u.base.isAbsent()):
 		u.blockReason = reasonLocalFiles
+	case local.isDirectory():
+		// The installation removes empty directories, and a submodule's must wait for its own intent.
+		if hasSubmodule, err := r.hasSubmoduleBelow(u.target.Path); err != nil || hasSubmodule {
+			u.blockReason = reasonLocalFiles
+			return err
+		}
+		fallthrough
 	case local.isAbsent() || local.fileState == u.base.fileState:
 		u.action = actionWrite
 		return r.stageFile(u, &local, u.target.Mode, content)
@@ -105,6 +112,22 @@ func (r *syncRun) writeFile(ctx context.Context, cursor *localfs.Cursor, u *upda
 		return r.mergeFile(ctx, u, &local, content)
 	}
 	return nil
+}
+
+// hasSubmoduleBelow ignores the submodules that the user or the current batch has deleted.
+func (r *syncRun) hasSubmoduleBelow(directory string) (isFound bool, err error) {
+	err = r.viewState(func(state *transaction) error {
+		cursor, prefix := state.records.Cursor(), []byte(directory+"/")
+		for key, value := cursor.Seek(prefix); !isFound && bytes.HasPrefix(key, prefix); key, value = cursor.Next() {
+			base, err := decodeRecord(value)
+			if err != nil {
+				return err
+			}
+			isFound = base.mode == client.ModeSubmodule && state.Bucket(stagedBucket).Get(key) == nil && r.isDirectory(string(key))
+		}
+		return nil
+	})
+	return isFound, err
 }
 
 // adoptSubmoduleDirectory blocks u if its directory has unsaved files, because no scan enters a submodule.
