@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -104,11 +105,15 @@ func newTokenRevokeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		var unconfirmedNodes []string
 		err = runAdminRequest(command, flags, func(ctx context.Context, dialer *transport.Dialer) error {
 			err := control.NewClient(dialer).RevokeToken(ctx, id)
 			// A token that revokes itself loses its connection before the response.
 			if caller, _ := auth.ParseToken(config.Token); caller.TokenID == id && errors.Is(err, apierror.Unauthenticated) {
-				return nil
+				err = nil
+			}
+			if err == nil {
+				unconfirmedNodes = deliverRevocation(ctx, dialer, config.Token, id)
 			}
 			return err
 		})
@@ -119,6 +124,13 @@ func newTokenRevokeCommand() *cobra.Command {
 			if err := auth.RecordRevocations(credentialDirectory, []string{id}); err != nil {
 				return fmt.Errorf("the cluster revoked token %s, but recording that with the credentials failed: %w", id, err)
 			}
+		}
+		if len(id) == 2*cluster.TokenIDBytes {
+			command.PrintErrf("cutlog: ID %s has no check digits, so a mistyped one is not noticed; check that the token is refused\n", id)
+		}
+		if len(unconfirmedNodes) > 0 {
+			return fmt.Errorf("the cluster revoked token %s, but these nodes did not respond, and may accept it until they reconnect: %s; "+
+				"stop, reconnect or remove them, and repeat this command to confirm", id, strings.Join(unconfirmedNodes, ", "))
 		}
 		return printText(command, "revoked token %s\n", id)
 	}

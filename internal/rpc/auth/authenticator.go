@@ -29,6 +29,8 @@ type Authenticator struct {
 	sessions map[string]*Session
 	// checkedView revokes none of sessions.
 	checkedView *cluster.View
+	// deliveredRevocations came from an operator, and may be missing from the view.
+	deliveredRevocations []string
 }
 
 // NewAuthenticator returns an Authenticator. Run must be running for revocation to work.
@@ -72,7 +74,7 @@ func (a *Authenticator) authenticateToken(token string) (*Session, error) {
 	defer a.mutex.Unlock()
 	a.endRevokedSessions()
 	switch {
-	case slices.Contains(a.checkedView.RevokedTokens, principal.TokenID), slices.Contains(a.credentials.RevokedTokens, principal.TokenID):
+	case a.isRevoked(principal.TokenID):
 		return nil, apierror.New(apierror.Unauthenticated, "token %s is revoked", principal.TokenID)
 	case a.sessions[token] == nil:
 		session = &Session{Principal: principal}
@@ -93,6 +95,22 @@ func (a *Authenticator) verifySignature(token string) (Principal, error) {
 	return verifyToken(DeriveHistoryKey(a.credentials.Key, historyID), token)
 }
 
+// isRevoked needs a.mutex.
+func (a *Authenticator) isRevoked(id string) bool {
+	return slices.Contains(a.checkedView.RevokedTokens, id) || slices.Contains(a.credentials.RevokedTokens, id) ||
+		slices.Contains(a.deliveredRevocations, id)
+}
+
+// RevokeToken makes this process refuse a token, whatever its view holds.
+func (a *Authenticator) RevokeToken(id string) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.endRevokedSessions(); !a.isRevoked(id) {
+		a.deliveredRevocations, a.checkedView = append(a.deliveredRevocations, id), nil
+		a.endRevokedSessions()
+	}
+}
+
 // endRevokedSessions needs a.mutex.
 func (a *Authenticator) endRevokedSessions() {
 	view := a.views.Get()
@@ -101,7 +119,7 @@ func (a *Authenticator) endRevokedSessions() {
 	}
 	a.checkedView = view
 	for token, session := range a.sessions {
-		if slices.Contains(view.RevokedTokens, session.TokenID) {
+		if a.isRevoked(session.TokenID) {
 			session.revoke()
 			delete(a.sessions, token)
 		}

@@ -10,6 +10,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"path/filepath"
 	"time"
@@ -107,5 +108,9 @@ func writePEM(directory, name, blockType string, data []byte) error {
 	if err := durable.CreateDirectory(directory); err != nil {
 		return err
 	}
-	return durable.WriteFile(filepath.Join(directory, name), pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: data}), 0o600)
+	mode := fs.FileMode(0o600)
+	if name == CAFile {
+		mode = 0o644
+	}
+	return durable.WriteFile(filepath.Join(directory, name), pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: data}), mode)
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
-	"encoding/hex"
 	"slices"
 	"strings"
 
@@ -73,7 +72,7 @@ func CreateToken(key []byte, request TokenRequest) (Token, error) {
 	if err := request.Validate(); err != nil {
 		return Token{}, err
 	}
-	id := hex.EncodeToString(generateRandomBytes(cluster.TokenIDBytes))
+	id := cluster.FormatTokenID(generateRandomBytes(cluster.TokenIDBytes))
 	claims := strings.Join([]string{tokenVersion, id, request.Role, request.Agent}, ":")
 	return Token{ID: id, Token: claims + ":" + computeTokenMAC(key, claims)}, nil
 }

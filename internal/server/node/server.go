@@ -70,6 +70,7 @@ func (p *process) registerRoutes() {
 	p.Handle("GET /healthz", auth.Public, func(writer http.ResponseWriter, _ *http.Request) error {
 		return WriteJSON(writer, map[string]bool{"alive": true})
 	})
+	p.Handle("PUT "+RevocationPath+"{id}", auth.Admin, p.serveRevocation)
 	p.Handle("GET /readyz", auth.Public, p.serveReadiness)
 	if p.Self.Role == cluster.Gateway {
 		serveTunnel := p.Dialer.NewTunnel(p.Logger)

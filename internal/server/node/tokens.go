@@ -7,10 +7,23 @@ import (
 	"slices"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
+
+// RevocationPath, followed by a token ID, takes the PUT with which `token revoke` reaches a node that the leader does not.
+const RevocationPath = "/internal/revocations/"
+
+func (p *process) serveRevocation(_ http.ResponseWriter, request *http.Request) error {
+	id := request.PathValue("id")
+	if err := cluster.ValidateTokenID(id); err != nil || p.options.Credentials == nil {
+		return err
+	}
+	p.authenticator.RevokeToken(id)
+	return auth.RecordRevocations(p.options.Credentials.Directory, []string{id})
+}
 
 func (p *process) serveNewToken(writer http.ResponseWriter, request *http.Request) error {
 	query, err := ParseQuery(request, []string{"role", "agent"})
