@@ -19,7 +19,7 @@ var allFaults = []fault{
 	crashNode, crashNode, crashLeader, crashRole, crashEveryNode, pauseProcess, pauseLeader, replaceClient,
 	partitionProcesses, partitionProcesses, partitionRoles, partitionNodeFromRoles, cutOneRoute, degradeNetwork,
 	separateLogServers, loseDiskWithUncutRecords,
-	slowDisk, fillDisk, loseDisk, loseDisk, loseDiskWhilePeerIsCutOff, damageRecord,
+	slowDisk, fillDisk, refuseRecords, loseDisk, loseDisk, loseDiskWhilePeerIsCutOff, damageRecord,
 }
 
 // injectFaults starts a fault, and schedules its end and the next one.

@@ -62,6 +62,7 @@ func TestMutations(t *testing.T) {
 	runMutations(t, permits,
 		slices.Concat(
 			mutations, historyMutations, hashMutations, operationMutations, coordinatorMutations, readMutations, roundMutations,
+			storeMutations,
 			recoveryMutations,
 		),
 		"-run", "^TestSeeds$", "-seeds", "20000")

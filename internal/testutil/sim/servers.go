@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -70,6 +71,7 @@ func (m *logServerMachine) finishEvent(time.Duration) time.Duration {
 	p := m.process
 	if !m.storage.DiskFull {
 		m.SetDiskFull(false)
+		m.SetMaxRecordBytes(math.MaxInt64)
 	}
 	if m.storage.HasUnflushed() {
 		p.scheduleDiskWork(&m.isFlushScheduled, func() { m.storage.Flush(p.getClock(), m.Replica) })
