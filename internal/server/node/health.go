@@ -18,8 +18,9 @@ func (p *process) getHealth() cluster.Health {
 	health := p.getService().GetHealth()
 	space, pendingTime := p.diskSpace.Load(), p.flusher.GetPendingTime()
 	health.DiskFreeBytes, health.DiskBytesPerSecond = space.freeBytes, space.bytesPerSecond
-	health.DiskUnusable = health.DiskUnusable || p.storesData() && pendingTime >= hungDiskTime
-	health.ResourceDetail = cluster.JoinDetails(describePendingTime(pendingTime), space.describeProblem(), p.listener.describeProblem())
+	health.DiskUnusable = health.DiskUnusable || p.storesData() && (pendingTime >= hungDiskTime || p.diskFaults.isUnwritable())
+	health.ResourceDetail = cluster.JoinDetails(
+		describePendingTime(pendingTime), p.diskFaults.describeProblem(), space.describeProblem(), p.listener.describeProblem())
 	health.SetRoleState(health.Ready, health.Detail)
 	health.CPUMicroseconds = uint64(cputime.GetProcessTime().Microseconds())
 	health.Load = *p.load.Load()

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"net"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -59,6 +62,24 @@ func (s *diskSpace) describeProblem() string {
 	return fmt.Sprintf("its disk will be full in %s at the current rate, with %d MiB free", remaining, s.freeBytes>>20)
 }
 
+// diskFaults holds the last results of sampleDisk and probeDisk.
+type diskFaults struct {
+	lacksInodes atomic.Bool
+	probeError  atomic.Pointer[error]
+}
+
+func (f *diskFaults) isUnwritable() bool { return f.probeError.Load() != nil }
+
+func (f *diskFaults) describeProblem() string {
+	if err := f.probeError.Load(); err != nil {
+		return "it cannot write to its data directory: " + disk.DescribeError(*err)
+	}
+	if f.lacksInodes.Load() {
+		return "its disk counts as full, because it has no free inodes"
+	}
+	return ""
+}
+
 func describePendingTime(pendingTime time.Duration) string {
 	if pendingTime < slowDiskTime {
 		return ""
@@ -75,6 +96,7 @@ func (p *process) sampleDisk(ctx context.Context) {
 			p.Logger.Warn("cannot read the free disk space", "error", err)
 			return
 		}
+		p.diskFaults.lacksInodes.Store(disk.LacksInodes(p.DataDirectory))
 		samples = append(samples[max(len(samples)-diskSampleCount, 0):], usage.AvailBytes)
 		consumedBytes := samples[0] - min(samples[0], usage.AvailBytes)
 		p.diskSpace.Store(&diskSpace{usage.AvailBytes, usage.TotalBytes, consumedBytes / uint64(max(len(samples)-1, 1)), len(samples)})
@@ -90,9 +112,11 @@ func (p *process) storesData() bool {
 func (p *process) probeDisk(ctx context.Context) {
 	var flushCount uint64
 	RunPeriodically(ctx, diskProbeInterval, func() {
-		if p.Now() >= diskProbeInterval && p.flusher.GetFlushCount() == flushCount {
-			if err := p.writeProbe(); err != nil && !disk.IsFullError(err) {
-				p.Logger.Warn("cannot write to the data directory", "error", err)
+		if p.Now() >= diskProbeInterval && (p.flusher.GetFlushCount() == flushCount || p.diskFaults.isUnwritable()) {
+			if err := p.writeProbe(); err == nil || disk.IsFullError(err) || disk.IsProcessLimitError(err) {
+				p.diskFaults.probeError.Store(nil)
+			} else if p.diskFaults.probeError.Swap(&err) == nil {
+				p.Logger.Error("cannot write to the data directory", "error", err)
 			}
 		}
 		flushCount = p.flusher.GetFlushCount()
@@ -106,4 +130,25 @@ func (p *process) writeProbe() error {
 	}
 	_, err = file.WriteAt([]byte{0}, 0)
 	return errors.Join(err, file.SyncData(), file.Close())
+}
+
+// serveWhileLocked is serve, but it also returns if the data directory no longer has the file that lock describes.
+// It then skips the graceful stop, which would write into whatever has taken the directory's path.
+func (p *process) serveWhileLocked(ctx context.Context, listener net.Listener, lock fs.FileInfo) error {
+	checkContext, finish := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer finish(nil)
+	result := make(chan error, 1)
+	go func() { result <- p.serve(ctx, listener) }()
+	go RunPeriodically(checkContext, disk.FileCheckInterval, func() {
+		err := disk.CheckOpenFile(p.FS, filepath.Join(p.DataDirectory, lockFileName), lock, 0)
+		if p.storesData() && errors.Is(err, disk.ErrFileLost) {
+			finish(fmt.Errorf("the data directory was deleted or replaced: %w", err))
+		}
+	})
+	select {
+	case err := <-result:
+		return err
+	case <-checkContext.Done():
+		return context.Cause(checkContext)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"math"
 	"math/rand/v2"
@@ -75,9 +76,10 @@ type process struct {
 
 	compressedView atomic.Pointer[compressedView]
 
-	stopping  atomic.Bool
-	diskSpace atomic.Pointer[diskSpace]
-	load      atomic.Pointer[cluster.Load]
+	stopping   atomic.Bool
+	diskSpace  atomic.Pointer[diskSpace]
+	diskFaults diskFaults
+	load       atomic.Pointer[cluster.Load]
 }
 
 // Run runs a node until ctx ends or the node fails.
@@ -87,8 +89,12 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	defer lock.Close()
+	lockInfo, err := lock.Stat()
+	if err != nil {
+		return err
+	}
 	for {
-		if err := runBoot(ctx, options); errors.Is(err, errRestored) {
+		if err := runBoot(ctx, options, lockInfo); errors.Is(err, errRestored) {
 			return restartProcess()
 		} else if !errors.Is(err, errSpaceAvailable) {
 			return err
@@ -97,7 +103,7 @@ func Run(ctx context.Context, options Options) error {
 }
 
 // runBoot runs the node under a new boot ID.
-func runBoot(ctx context.Context, options Options) error {
+func runBoot(ctx context.Context, options Options, lock fs.FileInfo) error {
 	p, err := newProcess(ctx, options)
 	if err != nil {
 		return err
@@ -117,7 +123,7 @@ func runBoot(ctx context.Context, options Options) error {
 	}
 	p.service.Store(&service)
 	p.mux.Handle("/", p.fallback)
-	return p.serve(ctx, listener)
+	return p.serveWhileLocked(ctx, listener, lock)
 }
 
 func newProcess(ctx context.Context, options Options) (*process, error) {
