@@ -200,6 +200,10 @@ paths:
         - $ref: "#/components/parameters/prefix"
         - {name: follow, in: query, description: Wait for new changes., schema: {type: boolean, default: false}}
         - {name: reverse, in: query, description: Newest first. Not with follow., schema: {type: boolean, default: false}}
+        - name: progress
+          in: query
+          description: Also send progress lines without follow, and while a follow waits for the position before from. Not with reverse.
+          schema: {type: boolean, default: false}
         - {name: limit, in: query, description: The highest number of changes., schema: {type: integer, minimum: 1}}
         - $ref: "#/components/parameters/timeout"
       responses:
@@ -211,7 +215,7 @@ paths:
                 oneOf:
                   - $ref: "#/components/schemas/PublishedChange"
                   - type: object
-                    description: With follow. Every selected change through this position has been delivered.
+                    description: With follow or progress. Every selected change through this position has been delivered.
                     required: [progress]
                     properties: {progress: {$ref: "#/components/schemas/Position"}}
                   - $ref: "#/components/schemas/LastLine"

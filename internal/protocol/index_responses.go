@@ -23,7 +23,7 @@ func (p *HistoryPage) GetPayloadSize() (size int) {
 	const changeBytes, operationBytes = 128, 56
 	for index := range p.Changes {
 		published := &p.Changes[index]
-		size += changeBytes + len(published.Agent) + estimateOutcomeSize(&published.Outcome)
+		size += changeBytes + len(published.Agent) + len(published.Message) + estimateOutcomeSize(&published.Outcome)
 		for offset := range published.Operations {
 			size += operationBytes + len(published.Operations[offset].Path)
 		}

@@ -203,7 +203,7 @@ class Client:
         """Yield changes from first through last, each exactly once. With follow, wait for new ones."""
         end = None if follow and last is None else self._resolve_position(last)
         query: dict[str, str | int | None] = {"from": first, "to": end, "agent": agent, "path": path, "prefix": prefix}
-        query["follow"] = "true" if follow else None
+        query |= {"follow": "true" if follow else None, "progress": "true"}
         if end is not None and first > end:
             return
         for line in self._transport.stream(Request("GET", "/v1/history", query), self._transport.read_json_lines):

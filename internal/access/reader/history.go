@@ -7,6 +7,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
 )
 
 // HistoryFilter selects changes. The zero value selects all of them.
@@ -44,7 +45,12 @@ func (f HistoryFilter) BuildIndexFilter() (protocol.Filter, error) {
 
 // ListHistory yields the selected changes. Without filter.To it ends at the head.
 func (r *Reader) ListHistory(ctx context.Context, filter HistoryFilter) iter.Seq2[*change.Published, error] {
-	return openLazily(func() (iter.Seq2[*change.Published, error], error) {
+	return indexquery.OmitProgress(r.ListHistoryEvents(ctx, filter))
+}
+
+// ListHistoryEvents is ListHistory with progress markers, unless filter.NewestFirst is set.
+func (r *Reader) ListHistoryEvents(ctx context.Context, filter HistoryFilter) iter.Seq2[indexquery.Event, error] {
+	return openLazily(func() (iter.Seq2[indexquery.Event, error], error) {
 		indexFilter, err := filter.BuildIndexFilter()
 		if err != nil {
 			return nil, err
@@ -58,7 +64,7 @@ func (r *Reader) ListHistory(ctx context.Context, filter HistoryFilter) iter.Seq
 		} else {
 			err = r.waitForPosition(ctx, query.To)
 		}
-		return r.indexers.ListHistory(ctx, query), err
+		return r.indexers.ListHistoryEvents(ctx, query), err
 	})
 }
 

@@ -56,6 +56,9 @@ func getPending(call *coordinator.Call) *Pending { return call.Attachment.(*Pend
 // Sequence returns the change's sequence.
 func (p *Pending) Sequence() uint64 { return p.call.Sequence }
 
+// GetRecordBytes returns the memory of the encoded change. The call must not have started.
+func (p *Pending) GetRecordBytes() int { return cap(p.call.Record.Body) + cap(p.call.Record.Header) }
+
 // getReceipt needs the mutex.
 func (p *Pending) getReceipt() change.Receipt {
 	return change.Receipt{Agent: p.call.Agent, Sequence: p.call.Sequence, Outcome: p.outcome}

@@ -20,9 +20,15 @@ func compressPage(blocks *protocol.Blocks) []byte {
 	return s2.Encode(nil, codec.Append(make([]byte, 0, blocks.GetPayloadSize()+lengthBytes*(len(blocks.Blocks)+1)), blocks))
 }
 
+// GetDecompressedSize returns the length of a page after decompression, or 0 if DecodePage reports it as malformed.
+func GetDecompressedSize(compressed []byte) int {
+	length, _ := s2.DecodedLen(compressed)
+	return length
+}
+
 // decompressPage reverses compressPage. The result has at least one block.
 func decompressPage(compressed []byte) (*protocol.Blocks, error) {
-	if length, _ := s2.DecodedLen(compressed); length > maxPageBytes { // s2.Decode reports a malformed length
+	if length := GetDecompressedSize(compressed); length > maxPageBytes {
 		return nil, fmt.Errorf("%w: a page of blocks has %d bytes, above the limit of %d", codec.ErrMalformed, length, maxPageBytes)
 	}
 	data, err := s2.Decode(nil, compressed)

@@ -74,16 +74,32 @@ func iteratePages[T any](ctx context.Context, openCursor func() fetchPage[T]) it
 	}
 }
 
+// OmitProgress yields the changes and the error of events.
+func OmitProgress(events iter.Seq2[Event, error]) iter.Seq2[*change.Published, error] {
+	return func(yield func(*change.Published, error) bool) {
+		for event, err := range events {
+			if (event.Change != nil || err != nil) && !yield(event.Change, err) {
+				return
+			}
+		}
+	}
+}
+
 // ListHistory yields the changes that query selects.
 func (c *Client) ListHistory(ctx context.Context, query protocol.HistoryQuery) iter.Seq2[*change.Published, error] {
+	return OmitProgress(c.ListHistoryEvents(ctx, query))
+}
+
+// ListHistoryEvents is ListHistory with a progress marker between two pages, unless query.NewestFirst is set.
+func (c *Client) ListHistoryEvents(ctx context.Context, query protocol.HistoryQuery) iter.Seq2[Event, error] {
 	query.From = max(query.From, 1)
-	return iteratePages(ctx, func() fetchPage[*change.Published] {
+	return iteratePages(ctx, func() fetchPage[Event] {
 		request := query
-		return func(ctx context.Context) ([]*change.Published, bool, error) {
+		return func(ctx context.Context) ([]Event, bool, error) {
 			page, err := c.fetchHistoryPage(ctx, &request)
-			changes := make([]*change.Published, len(page.Changes))
-			for index := range changes {
-				changes[index] = &page.Changes[index]
+			events := make([]Event, len(page.Changes), len(page.Changes)+1)
+			for index := range events {
+				events[index].Change = &page.Changes[index]
 			}
 			if query.NewestFirst {
 				request.To = page.Next
@@ -91,9 +107,13 @@ func (c *Client) ListHistory(ctx context.Context, query protocol.HistoryQuery) i
 				request.From = page.Next
 			}
 			if query.Limit != 0 {
-				request.Limit -= min(request.Limit, uint64(len(changes)))
+				request.Limit -= min(request.Limit, uint64(len(events)))
 			}
-			return changes, request.From <= request.To && (query.Limit == 0 || request.Limit > 0), err
+			hasMore := request.From <= request.To && (query.Limit == 0 || request.Limit > 0)
+			if hasMore && !query.NewestFirst {
+				events = append(events, Event{Progress: page.Next - 1})
+			}
+			return events, hasMore, err
 		}
 	})
 }

@@ -38,8 +38,18 @@ func (t *progressTracker) recordRead(byteCount int) {
 type progressHandlerKey struct{}
 
 // WithProgressHandler makes calls run handle, at least every maxCheckInterval, while a slow frame arrives on their connection.
+// They also run the handler that ctx already has.
 func WithProgressHandler(ctx context.Context, handle func()) context.Context {
-	return context.WithValue(ctx, progressHandlerKey{}, handle)
+	return context.WithValue(ctx, progressHandlerKey{}, func() {
+		handle()
+		reportProgress(ctx)
+	})
+}
+
+func reportProgress(ctx context.Context) {
+	if handle, isSet := ctx.Value(progressHandlerKey{}).(func()); isSet {
+		handle()
+	}
 }
 
 // isReceiving reports whether the response, or one that precedes it on the connection, is arriving. It accepts a nil attempt.
@@ -59,8 +69,8 @@ func (c *hedgedCall) observeTransfers(ctx context.Context, now time.Time) {
 			receivers = append(receivers, &c.candidates[index])
 		}
 	}
-	if handle, isSet := ctx.Value(progressHandlerKey{}).(func()); isSet && len(receivers) > 0 {
-		handle()
+	if len(receivers) > 0 {
+		reportProgress(ctx)
 	}
 	if len(receivers) < 2 || now.Sub(c.newest.startedAt) < transferTimeout {
 		return

@@ -28,6 +28,8 @@ const (
 	windowBytes = 128 << 20
 	// A response ends once it covers responseBytes of compressed pages.
 	responseBytes = 1 << 20
+	// The node or the follower decodes a whole response, so a page counts as if it had at most maxCompressionRatio.
+	maxCompressionRatio = 2
 	// A follower with a filter that is within maxScanLength positions of the head needs no group of indexers.
 	maxScanLength = 1 << 14
 	// oldPageFetchCount bounds the load that all followers behind one node's window put on the resolvers.
@@ -163,7 +165,8 @@ func (s *server) collectPages(
 		if len(response.Compressed) > 0 {
 			source.recordSend(next)
 		}
-		if byteCount += len(next.Compressed); !time.Now().Before(deadline) {
+		byteCount += max(len(next.Compressed), block.GetDecompressedSize(next.Compressed)/maxCompressionRatio)
+		if !time.Now().Before(deadline) {
 			break
 		}
 	}

@@ -12,9 +12,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/gateway/spool"
 )
 
-// contentTimeoutPerByte extends the request's timeout for the transfer from an indexer.
-const contentTimeoutPerByte = 200 * time.Nanosecond
-
 // forbidActiveContent keeps a browser from running what an agent stored.
 func forbidActiveContent(header http.Header) {
 	header.Set("Content-Security-Policy", "sandbox; default-src 'none'")
@@ -88,7 +85,7 @@ func (c *call) sendSharedContent(entry change.Entry, entityTag string) error {
 func (c *call) openContent(entry change.Entry) (*spool.Reader, error) {
 	// A writer may declare any hash, so only the version identifies the content.
 	key, size := change.Entry{Path: entry.Path, Version: entry.Version, SHA256: entry.SHA256}, int64(min(entry.Size, change.MaxFileBytes))
-	return c.openSharedItem(key, size, 2, time.Duration(size)*contentTimeoutPerByte, func(ctx context.Context) ([]byte, error) {
+	return c.openSharedItem(key, size, 2, func(ctx context.Context) ([]byte, error) {
 		return c.reader.ReadContent(ctx, entry)
 	})
 }

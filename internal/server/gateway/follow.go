@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 
 	"github.com/civet-labs/cutlog/internal/access/reader"
@@ -19,16 +18,18 @@ type followResponse struct {
 	follower *fanout.Follower
 	// filter.Limit is the number of changes that remain.
 	filter reader.HistoryFilter
+	// requestsProgress allows a progress line below the first position. Any other client would resume there.
+	requestsProgress bool
 }
 
-func (c *call) followHistory(filter reader.HistoryFilter) error {
+func (c *call) followHistory(filter reader.HistoryFilter, requestsProgress bool) error {
 	lines := c.newLineStream()
 	indexFilter, err := filter.BuildIndexFilter()
 	if err != nil || filter.To != 0 && filter.From > filter.To {
 		return lines.finish(err)
 	}
 	filter.Limit = cmp.Or(filter.Limit, math.MaxUint64)
-	f := followResponse{c, lines, c.hub.AddFollower(indexFilter, filter.From, filter.To), filter}
+	f := followResponse{c, lines, c.hub.AddFollower(indexFilter, filter.From, filter.To), filter, requestsProgress}
 	defer f.follower.Remove()
 	return lines.finish(f.sendEvents())
 }
@@ -45,8 +46,8 @@ func (f *followResponse) sendEvents() error {
 			return err
 		}
 		state := f.follower.GetState()
-		if state.IsPublished && (!state.IsFinished || f.filter.From <= state.Progress) {
-			if _, err := fmt.Fprintf(f.lines, "{\"progress\":%d}\n", state.Progress); err != nil {
+		if (state.IsPublished || f.requestsProgress) && (!state.IsFinished || f.filter.From <= state.Progress) {
+			if err := f.lines.writeProgress(min(state.Progress, state.HeadPosition)); err != nil {
 				return err
 			}
 		}
@@ -61,7 +62,7 @@ func (f *followResponse) sendChanges() error {
 	if state := f.follower.GetState(); state.CatchUpTo > state.Progress {
 		f.filter.From, f.filter.To = state.Progress+1, state.CatchUpTo
 		defer f.follower.Advance(state.CatchUpTo)
-		return f.streamHistory(f.lines, &f.filter)
+		return f.streamHistory(f.lines, &f.filter, true)
 	}
 	// A write that fits in the chunk cannot block.
 	space, err := f.lines.getFreeSpace()

@@ -44,7 +44,7 @@ type route struct {
 	serve      func(*call) error
 }
 
-var historyParameters = []string{"from", "to", "agent", "path", "prefix", "follow", "reverse", "limit"}
+var historyParameters = []string{"from", "to", "agent", "path", "prefix", "follow", "reverse", "limit", "progress"}
 
 // Whatever its class, a long response continues in bulkClass after its first chunk.
 var routes = []route{

@@ -7,15 +7,21 @@ import (
 	"iter"
 	"math"
 	"strconv"
+	"time"
 
 	"github.com/civet-labs/cutlog/internal/access/reader"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
+	"github.com/civet-labs/cutlog/internal/server/gateway/fanout"
 	"github.com/civet-labs/cutlog/internal/server/gateway/spool"
 )
 
 const lineMemoryFactor = 4 // the encoder's buffer doubles, and is then copied
+
+// scanProgressInterval is the least time between two progress lines of a scan.
+const scanProgressInterval = 100 * time.Millisecond
 
 func (c *call) serveChange() error {
 	position, err := c.resolveAt(c.request.PathValue("position"))
@@ -25,20 +31,7 @@ func (c *call) serveChange() error {
 	if position == 0 {
 		return apierror.New(apierror.NotFound, "position 0 has no change")
 	}
-	// Most changes are small, and need not queue with the large loads.
-	item, err := c.openSharedItem(position, maxMediumBytes/lineMemoryFactor, lineMemoryFactor, 0, func(ctx context.Context) ([]byte, error) {
-		for published, err := range c.reader.WithoutLargeValues().ListHistory(ctx, reader.HistoryFilter{From: position, To: position}) {
-			if err != nil {
-				return nil, err
-			} else if published.Status != 0 {
-				return encodeLine(change.NewJSONPublished(published))
-			}
-		}
-		return nil, errLargeChange
-	})
-	if errors.Is(err, errLargeChange) {
-		item, err = c.openLargeChange(position)
-	}
+	item, err := c.openChange(position)
 	if err != nil {
 		return err
 	}
@@ -46,29 +39,45 @@ func (c *call) serveChange() error {
 	return sendEncodedJSON(c.newBodyWriter(), item)
 }
 
-var errLargeChange = errors.New("the change is too large for a page")
-
-// openLargeChange returns the spool's copy of a line of the history.
-func (c *call) openLargeChange(position uint64) (*spool.Reader, error) {
-	const maxLineBytes = 32 << 20
-	recent, lineBytes := c.hub.FindChange(position), maxLineBytes
-	if recent != nil {
-		lineBytes = recent.EstimatedLineBytes
-	}
-	return c.openSharedItem(position, int64(lineBytes), lineMemoryFactor, 0, func(ctx context.Context) ([]byte, error) {
-		if recent := c.hub.FindChange(position); recent != nil { // the reader must not keep a reference
-			return encodeLine(change.NewJSONPublished(recent.Published))
-		}
-		published, err := c.reader.GetChange(ctx, position)
+// openChange reads a change that fits in a page without a reservation, like a small file.
+func (c *call) openChange(position uint64) (*spool.Reader, error) {
+	for published, err := range c.reader.WithoutLargeValues().ListHistory(c.queryContext, reader.HistoryFilter{From: position, To: position}) {
 		if err != nil {
 			return nil, err
+		} else if published.Status != 0 {
+			return c.openChangeLine(position, published)
+		}
+	}
+	return c.openChangeLine(position, nil)
+}
+
+// openChangeLine returns the spool's copy of a line of the history. fetched is the change, if the caller has it.
+func (c *call) openChangeLine(position uint64, fetched *change.Published) (*spool.Reader, error) {
+	const maxLineBytes = 32 << 20
+	defer func() { fetched = nil }() // the reader must not keep a reference to a change
+	findChange := func() *change.Published {
+		if recent := c.hub.FindChange(position); recent != nil {
+			return recent.Published
+		}
+		return fetched
+	}
+	lineBytes := maxLineBytes
+	if published := findChange(); published != nil {
+		lineBytes = fanout.EstimateLineBytes(published)
+	}
+	return c.openSharedItem(position, int64(lineBytes), lineMemoryFactor, func(ctx context.Context) (_ []byte, err error) {
+		published := findChange()
+		if published == nil {
+			if published, err = c.reader.GetChange(ctx, position); err != nil {
+				return nil, err
+			}
 		}
 		return encodeLine(change.NewJSONPublished(published))
 	})
 }
 
 func (c *call) writeLargeChange(lines lineStream, position uint64) error {
-	item, err := c.openLargeChange(position)
+	item, err := c.openChangeLine(position, nil)
 	if err != nil {
 		return err
 	}
@@ -105,10 +114,17 @@ func (c *call) serveHistory() error {
 	if err != nil {
 		return err
 	}
+	requestsProgress, err := parseParameter(c.query, "progress", "true or false", strconv.ParseBool)
+	if err != nil {
+		return err
+	}
+	if requestsProgress && filter.NewestFirst {
+		return apierror.New(apierror.InvalidArgument, "progress and reverse cannot be combined")
+	}
 	to := c.query.Get("to")
 	switch {
 	case follow && to == "":
-		return c.followHistory(filter)
+		return c.followHistory(filter, requestsProgress)
 	case follow:
 		filter.To, err = c.reader.ResolvePosition(c.queryContext, to)
 	default:
@@ -120,23 +136,35 @@ func (c *call) serveHistory() error {
 	case filter.To == 0: // here it is the empty history, not the absence of a bound
 		return c.newLineStream().finish(nil)
 	case follow:
-		return c.followHistory(filter)
+		return c.followHistory(filter, requestsProgress)
 	default:
 		lines := c.newLineStream()
-		return lines.finish(c.streamHistory(lines, &filter))
+		return lines.finish(c.streamHistory(lines, &filter, requestsProgress))
 	}
 }
 
 // streamHistory writes the changes of remaining, whose To is set, and removes them from it.
-func (c *call) streamHistory(lines lineStream, remaining *reader.HistoryFilter) error {
+func (c *call) streamHistory(lines lineStream, remaining *reader.HistoryFilter, sendsProgress bool) error {
 	remaining.Limit = cmp.Or(remaining.Limit, math.MaxUint64)
-	listRemaining := func() iter.Seq2[*change.Published, error] {
+	listRemaining := func() iter.Seq2[indexquery.Event, error] {
 		if remaining.To == 0 || remaining.Limit == 0 {
-			return func(func(*change.Published, error) bool) {}
+			return func(func(indexquery.Event, error) bool) {}
 		}
-		return c.reader.WithoutLargeValues().ListHistory(c.request.Context(), *remaining)
+		return c.reader.WithoutLargeValues().ListHistoryEvents(c.request.Context(), *remaining)
 	}
-	return streamElements(lines.stream, c.getHistoryMemory(remaining), listRemaining, func(published *change.Published) error {
+	var progressTime time.Time
+	return streamElements(lines.stream, c.getHistoryMemory(remaining), listRemaining, func(event indexquery.Event) error {
+		published := event.Change
+		if published == nil {
+			if remaining.From = event.Progress + 1; !sendsProgress || time.Since(progressTime) < scanProgressInterval {
+				return nil
+			}
+			progressTime = time.Now()
+			if err := lines.writeProgress(event.Progress); err != nil {
+				return err
+			}
+			return lines.sendChunk()
+		}
 		if remaining.Limit--; remaining.NewestFirst {
 			remaining.To = published.Position - 1
 		} else {

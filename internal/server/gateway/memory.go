@@ -65,6 +65,8 @@ type budget struct {
 	waiterCount atomic.Int64
 	// parent, if not nil, is charged too.
 	parent *budget
+	// The holders of a budget of loads record their progress, which keeps its waiters from timing out.
+	progress spool.Progress
 }
 
 func newBudget(capacity int64) *budget {
@@ -102,11 +104,19 @@ func (b *budget) hasWaiters() bool {
 	return b != nil && (b.waiterCount.Load() > 0 || b.parent.hasWaiters())
 }
 
+// shrinkTo releases whatever exceeds amount.
+func (r *reservation) shrinkTo(amount int64) {
+	excess := max(r.amount-amount, 0)
+	for charged := r.budget; charged != nil; charged = charged.parent {
+		charged.semaphore.Release(excess)
+	}
+	r.amount -= excess
+}
+
 // release may be called more than once.
 func (r *reservation) release() {
-	for ; r.budget != nil; r.budget = r.budget.parent {
-		r.budget.semaphore.Release(r.amount)
-	}
+	r.shrinkTo(0)
+	r.budget = nil
 }
 
 type tieredBudget struct{ medium, large *budget }

@@ -1,15 +1,12 @@
 package gateway
 
 import (
-	"context"
 	"encoding/json"
 	"io"
 	"net/http"
 	"slices"
 	"time"
 
-	"github.com/civet-labs/cutlog/internal/access/reader"
-	"github.com/civet-labs/cutlog/internal/server/gateway/spool"
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
@@ -115,28 +112,4 @@ func (w *bodyWriter) abortIfStarted(err error) error {
 		panic(http.ErrAbortHandler)
 	}
 	return err
-}
-
-// openSharedItem returns the spool's copy of the result of load, which has about size bytes.
-// load needs memoryFactor times as much memory, and extraTime beyond the request's timeout.
-func (c *call) openSharedItem(
-	key any, size, memoryFactor int64, extraTime time.Duration, load func(context.Context) ([]byte, error),
-) (*spool.Reader, error) {
-	return c.spool.OpenShared(c.request.Context(), key, func(ctx context.Context, output *spool.Buffer) error {
-		if err := output.WaitForSpace(ctx, size); err != nil {
-			return err
-		}
-		reserved, err := c.loads.reserve(ctx, memoryFactor*size)
-		if err != nil {
-			return err
-		}
-		defer reserved.release()
-		loadContext, cancel := context.WithTimeout(ctx, c.timeout+reader.QueryGrace+extraTime)
-		defer cancel()
-		data, err := load(loadContext)
-		if err != nil {
-			return err
-		}
-		return output.Append(data)
-	})
 }

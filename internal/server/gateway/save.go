@@ -125,6 +125,8 @@ func (s *saveService) runSave(writer http.ResponseWriter, request *http.Request)
 	if body.releaseData(); err != nil {
 		return receipt, err
 	}
+	// Only the record remains, which is compressed.
+	body.reservation.shrinkTo(memoryFactor * int64(pending.GetRecordBytes()))
 	var onDurable func()
 	if body.reservation.budget != nil {
 		onDurable = body.release

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"iter"
 	"time"
@@ -148,6 +149,7 @@ func (s *stream) getFreeSpace() ([]byte, error) {
 
 func (s *stream) extendChunk(byteCount int) { *s.chunk = (*s.chunk)[:len(*s.chunk)+byteCount] }
 
+// sendChunk starts to write the chunk. One that is not full is also flushed to the client.
 func (s *stream) sendChunk() error {
 	if !s.isYielding {
 		if err := s.waitForWrite(); err != nil {
@@ -170,7 +172,14 @@ func (s *stream) sendChunk() error {
 		}
 	}
 	s.chunk, s.isWriting, s.chunkCount = nil, true, s.chunkCount+1
-	go func() { s.writeResult <- s.writeChunk(chunk) }()
+	go func() {
+		isPartial := len(*chunk) < chunkBytes
+		err := s.writeChunk(chunk)
+		if err == nil && isPartial {
+			err = s.body.flushToClient()
+		}
+		s.writeResult <- err
+	}()
 	return s.body.waitForTurn()
 }
 
@@ -234,7 +243,13 @@ type lineStream struct {
 
 func (c *call) newLineStream() lineStream {
 	output := c.newStream("application/x-ndjson")
+	c.writer.Header().Set("X-Accel-Buffering", "no") // by default, nginx forwards only full buffers
 	return lineStream{output, json.NewEncoder(output)}
+}
+
+func (s lineStream) writeProgress(position uint64) error {
+	_, err := fmt.Fprintf(s, "{\"progress\":%d}\n", position)
+	return err
 }
 
 // finish ends the stream with the end marker, or with err. It returns err if the

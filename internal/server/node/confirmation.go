@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/access/reader"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
@@ -113,9 +114,18 @@ func (p *process) authenticateRequest(request *http.Request) (*auth.Session, err
 	case <-required.Done():
 		return p.authenticator.Authenticate(request)
 	case <-request.Context().Done():
-	case <-time.After(confirmationTimeout):
+	case <-time.After(getConfirmationTimeout(request)):
 	}
 	return nil, p.newUnconfirmedError()
+}
+
+// getConfirmationTimeout obeys the request's timeout parameter. Its route refuses a malformed one.
+func getConfirmationTimeout(request *http.Request) time.Duration {
+	timeout, err := time.ParseDuration(request.URL.Query().Get("timeout"))
+	if err != nil || timeout < 0 {
+		return confirmationTimeout
+	}
+	return min(timeout, confirmationTimeout-reader.QueryGrace) + reader.QueryGrace
 }
 
 func (p *process) hasReaderToken(request *http.Request) bool {

@@ -61,6 +61,8 @@ type State struct {
 	IsPublished, IsFinished bool
 	// If CatchUpTo exceeds Progress, the hub lacks the changes up to there. The caller reads them elsewhere, and calls Advance.
 	CatchUpTo uint64
+	// HeadPosition is the last position that the hub knows to be published.
+	HeadPosition uint64
 
 	hasChanges   bool
 	progressTime time.Time
@@ -73,7 +75,7 @@ func (f *Follower) GetState() State {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return State{
-		Progress: min(f.next-1, f.last), IsPublished: !h.progressTime.IsZero() && f.next-1 <= h.position, IsFinished: f.next > f.last,
+		Progress: min(f.next-1, f.last), IsPublished: f.next-1 <= h.position, IsFinished: f.next > f.last, HeadPosition: h.position,
 		CatchUpTo: min(h.start, f.last), hasChanges: f.next <= h.position, progressTime: h.progressTime, lastError: h.lastError,
 	}
 }
@@ -112,7 +114,7 @@ func (f *Follower) Wait(ctx context.Context, timeout time.Duration) error {
 	for state := initial; !state.hasChanges && !state.IsFinished; state = f.GetState() {
 		waitTime := time.Since(startTime)
 		isDue := waitTime >= idleInterval || waitTime >= progressInterval && state.Progress > initial.Progress
-		if isDue && state.IsPublished && state.progressTime.After(initial.progressTime) {
+		if isDue && state.progressTime.After(initial.progressTime) {
 			return nil
 		}
 		if min(waitTime, time.Since(state.progressTime)) >= timeout {

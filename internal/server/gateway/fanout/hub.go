@@ -37,11 +37,11 @@ type Hub struct {
 
 // window is the state of one run of the upstream.
 type window struct {
-	// pages cover the positions after start, through position. Both are valid unless progressTime is zero.
+	// pages cover the positions after start, through position. Both are 0 until the upstream has named a position.
 	pages           []*page
 	start, position uint64
 	memoryBytes     int
-	// progressTime is that of the upstream's last response.
+	// progressTime is that of the upstream's last page, or zero.
 	progressTime time.Time
 	lastError    error
 }
@@ -57,14 +57,14 @@ func (p *page) getLastPosition() uint64 { return p.changes[len(p.changes)-1].Pos
 // Change is a change that followers share.
 type Change struct {
 	*change.Published
-	// EstimatedLineBytes is the length of the change's JSON form, without escapes.
 	EstimatedLineBytes int
 
 	encodeOnce sync.Once
 	line       []byte
 }
 
-func newChange(published *change.Published) *Change {
+// EstimateLineBytes returns the length of a change's JSON form, without escapes.
+func EstimateLineBytes(published *change.Published) int {
 	const changeBytes, fileBytes = 300, 150
 	lineBytes := changeBytes + len(published.Agent) + len(published.Message)
 	for index := range published.Operations {
@@ -73,7 +73,7 @@ func newChange(published *change.Published) *Change {
 	for index := range published.Conflicts {
 		lineBytes += fileBytes + len(published.Conflicts[index].Path)
 	}
-	return &Change{Published: published, EstimatedLineBytes: lineBytes}
+	return lineBytes
 }
 
 // GetLine returns the change's line of JSON, which the first caller encodes.
@@ -112,6 +112,7 @@ func (h *Hub) runUpstream(ctx context.Context) {
 	h.updateWindow(ctx, func() {
 		h.start, h.position = position, position
 		h.appendPage(position, new(page))
+		h.progressTime = time.Time{} // a stale indexer also has a latest position
 	})
 	for ctx.Err() == nil {
 		next := new(page)
@@ -121,7 +122,7 @@ func (h *Hub) runUpstream(ctx context.Context) {
 				waitForRetry(err)
 			case event.Change != nil:
 				const memoryFactor = 3 // the line, the decoded change and its encoding
-				added := newChange(event.Change)
+				added := &Change{Published: event.Change, EstimatedLineBytes: EstimateLineBytes(event.Change)}
 				next.changes, next.memoryBytes = append(next.changes, added), next.memoryBytes+memoryFactor*added.EstimatedLineBytes
 			default:
 				h.updateWindow(ctx, func() { h.appendPage(event.Position, next) })

@@ -12,7 +12,7 @@ import (
 // For several ranges, http.ServeContent reads on a goroutine that can outlive the call.
 func TestReadThatOutlivesItsReaderLeaksNoMemory(t *testing.T) {
 	openItem := func(t *testing.T, store *Store) *Reader {
-		item, err := store.OpenShared(t.Context(), "key", func(_ context.Context, output *Buffer) error {
+		item, err := store.OpenShared(t.Context(), "key", time.Minute, func(_ context.Context, output *Buffer) error {
 			time.Sleep(time.Second)
 			return output.Append(newBytes('a', 100))
 		})

@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"os"
@@ -8,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 )
 
 // minIdleTime keeps the items of clients that still read from evicting each other.
@@ -25,6 +28,8 @@ type sharedItem struct {
 	isReleased  bool
 	// lastRead is nil unless buffer is loaded.
 	lastRead atomic.Pointer[time.Time]
+	// progress is that of buffer, for the readers that wait for lock.
+	progress *Progress
 }
 
 // Reader reads a shared item. It holds no reference to its bytes between reads, and loads them again after an eviction.
@@ -34,20 +39,23 @@ type Reader struct {
 }
 
 type itemSource struct {
-	ctx   context.Context
-	store *Store
-	key   any
-	item  *sharedItem
-	load  LoadFunc
+	ctx     context.Context
+	store   *Store
+	key     any
+	item    *sharedItem
+	load    LoadFunc
+	timeout time.Duration
 }
 
 // OpenShared returns a reader of the item with the given comparable key, which the caller must release.
-func (s *Store) OpenShared(ctx context.Context, key any, load LoadFunc) (*Reader, error) {
+// A wait for the item fails once its load, whichever reader runs that, has made no progress for timeout.
+func (s *Store) OpenShared(ctx context.Context, key any, timeout time.Duration, load LoadFunc) (*Reader, error) {
 	s.mutex.Lock()
 	if s.items[key] == nil {
-		s.items[key] = &sharedItem{lock: semaphore.NewWeighted(1), buffer: s.NewBuffer()}
+		buffer := s.NewBuffer()
+		s.items[key] = &sharedItem{lock: semaphore.NewWeighted(1), buffer: buffer, progress: buffer.Progress}
 	}
-	reader := &Reader{source: itemSource{ctx, s, key, s.items[key], load}}
+	reader := &Reader{source: itemSource{ctx, s, key, s.items[key], load, timeout}}
 	reader.source.item.readerCount++
 	s.mutex.Unlock()
 	if err := reader.source.lockLoadedItem(); err != nil {
@@ -78,15 +86,22 @@ func (r *Reader) Release() {
 }
 
 func (s *itemSource) lockLoadedItem() error {
-	if err := s.item.lock.Acquire(s.ctx, 1); err != nil {
-		return err
+	isLocked, ctx := s.item.lock.TryAcquire(1), s.ctx
+	if !isLocked || s.item.lastRead.Load() == nil {
+		var cancel context.CancelFunc
+		ctx, cancel = s.item.progress.withTimeout(ctx, s.timeout)
+		defer cancel()
+	}
+	if !isLocked && s.item.lock.Acquire(ctx, 1) != nil {
+		return cmp.Or[error](s.ctx.Err(),
+			apierror.New(apierror.Unavailable, "another request's load of the same data made no progress for %s", s.timeout))
 	}
 	if s.item.isReleased {
 		s.item.lock.Release(1)
 		return os.ErrClosed
 	}
 	if s.item.lastRead.Load() == nil {
-		if err := s.load(s.ctx, s.item.buffer); err != nil {
+		if err := s.load(ctx, s.item.buffer); err != nil {
 			s.item.buffer.Release()
 			s.item.lock.Release(1)
 			return err

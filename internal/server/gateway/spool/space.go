@@ -19,6 +19,7 @@ const (
 func (b *Buffer) WaitForSpace(ctx context.Context, byteCount int64) error {
 	s := b.store
 	for startTime := time.Now(); !b.tryExpect(byteCount, time.Since(startTime) >= expectationTimeout); {
+		b.Progress.RecordProgress() // this wait has its own timeout
 		exceedsEmptyStore := byteCount > s.getMemoryLimit(byteCount)+s.getDiskLimit()+s.diskBytes.Load()
 		if exceedsEmptyStore || !s.evictIdleItem() && (time.Since(startTime) >= s.options.Timeout || !retry.Sleep(ctx, spacePollInterval)) {
 			return newSpaceError(byteCount)

@@ -77,6 +77,9 @@ func tryAdd(counter *atomic.Int64, byteCount, limit int64) bool {
 
 // Buffer is a sequence of bytes. It is not safe for concurrent use.
 type Buffer struct {
+	// Progress is that of the load which fills the buffer.
+	Progress *Progress
+
 	store                        *Store
 	segments                     []segment
 	file                         *os.File
@@ -91,7 +94,7 @@ type segment struct {
 }
 
 // NewBuffer returns an empty Buffer, which the caller must release.
-func (s *Store) NewBuffer() *Buffer { return &Buffer{store: s} }
+func (s *Store) NewBuffer() *Buffer { return &Buffer{store: s, Progress: new(Progress)} }
 
 // GetSize returns the number of bytes appended.
 func (b *Buffer) GetSize() int64 { return b.size }
@@ -157,5 +160,5 @@ func (b *Buffer) Release() {
 	b.setExpectedBytes(0)
 	b.store.memoryBytes.Add(-b.memoryBytes)
 	b.store.diskBytes.Add(-b.diskBytes)
-	*b = Buffer{store: b.store}
+	*b = Buffer{store: b.store, Progress: b.Progress}
 }

@@ -45,7 +45,7 @@ func TestPausedReaderOfAnEvictedItemLoadsItAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var loadedKeys []byte
 		openItem := func(key byte) *Reader {
-			item, err := store.OpenShared(t.Context(), key, func(ctx context.Context, output *Buffer) error {
+			item, err := store.OpenShared(t.Context(), key, time.Hour, func(ctx context.Context, output *Buffer) error {
 				loadedKeys = append(loadedKeys, key)
 				require.NoError(t, output.WaitForSpace(ctx, 100))
 				return output.Append(newBytes(key, 100))

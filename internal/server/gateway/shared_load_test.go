@@ -1,0 +1,87 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/access/reader"
+	"github.com/civet-labs/cutlog/internal/rpc/retry"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+)
+
+const loadTimeout = time.Second + reader.QueryGrace
+
+// newItemLoader returns a function whose loads each take the whole budget.
+func newItemLoader(t *testing.T) func(key int, fetch fetchFunc) error {
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)
+	c := &call{service: &service{memory: newMemory(t.TempDir())}, request: request, timeout: loadTimeout - reader.QueryGrace}
+	return func(key int, fetch fetchFunc) error {
+		item, err := c.openSharedItem(key, 1, c.loads.large.capacity, fetch)
+		if err == nil {
+			item.Release()
+		}
+		return err
+	}
+}
+
+func fetchInOutage(ctx context.Context) ([]byte, error) {
+	for retry.Sleep(ctx, 20*time.Millisecond) {
+		transport.ReportOutage(ctx)
+	}
+	return nil, ctx.Err()
+}
+
+func TestStalledLoadsDoNotAddUpTheirTimeouts(t *testing.T) {
+	for _, keyCount := range []int{1, 6} {
+		synctest.Test(t, func(t *testing.T) {
+			loadItem, startTime := newItemLoader(t), time.Now()
+			var loads sync.WaitGroup
+			for index := range 6 {
+				loads.Go(func() {
+					assert.Error(t, loadItem(index%keyCount, func(ctx context.Context) ([]byte, error) {
+						<-ctx.Done()
+						return nil, ctx.Err()
+					}))
+				})
+			}
+			loads.Wait()
+			require.Equal(t, loadTimeout, time.Since(startTime))
+		})
+	}
+}
+
+func TestQueueThatAdvancesOutlastsTheTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loadItem := newItemLoader(t)
+		var loads sync.WaitGroup
+		for index := range 20 {
+			loads.Go(func() {
+				assert.NoError(t, loadItem(index/2, func(ctx context.Context) ([]byte, error) {
+					time.Sleep(2 * loadTimeout / 3)
+					return []byte("x"), ctx.Err()
+				}))
+			})
+		}
+		loads.Wait()
+	})
+}
+
+func TestLoadInAnOutageReleasesItsReservation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loadItem, startTime := newItemLoader(t), time.Now()
+		var loads sync.WaitGroup
+		defer loads.Wait()
+		loads.Go(func() { assert.Error(t, loadItem(1, fetchInOutage)) })
+		synctest.Wait()
+		require.NoError(t, loadItem(2, func(context.Context) ([]byte, error) { return []byte("x"), nil }))
+		require.Less(t, time.Since(startTime), loadTimeout/10)
+	})
+}
