@@ -34,6 +34,9 @@ type FollowLoad uint64
 // StreamLoad is the FollowLoad of sending every page once.
 const StreamLoad = 100
 
+// DegradedLoad is added by a node that is starved of processor time or isolated. It exceeds any other load.
+const DegradedLoad = 1_000_000 * StreamLoad
+
 // IsHigh reports whether l exceeds two streams. Fewer are not worth a further gateway's stream.
 func (l *FollowLoad) IsHigh() bool { return *l > 5*StreamLoad/2 }
 

@@ -39,9 +39,10 @@ func (g *gatewayChooser) fetchPage(ctx context.Context, c *Client, request *prot
 	return page, err
 }
 
-// balanceLoad runs in the background, so a silent gateway delays no page.
+// balanceLoad runs in the background, so a silent gateway delays no page. All followers leave a degraded gateway for a healthy one.
 func (g *gatewayChooser) balanceLoad(ctx context.Context, current cluster.NodeID, load protocol.FollowLoad) {
-	if !load.IsHigh() || rand.IntN(pagesPerComparison) != 0 {
+	isSampled := load.IsHigh() && rand.IntN(pagesPerComparison) == 0
+	if !isSampled && load < protocol.DegradedLoad {
 		return
 	}
 	others := slices.DeleteFunc(g.listGateways(g.dialer.Views.Get()), func(id cluster.NodeID) bool { return id == current })
@@ -54,7 +55,7 @@ func (g *gatewayChooser) balanceLoad(ctx context.Context, current cluster.NodeID
 		other := others[rand.IntN(len(others))]
 		otherLoad, err := transport.CallNode(ctx, g.dialer, other, protocol.GetFollowLoad, &protocol.Empty{})
 		// A difference of one stream would only be reversed by the move.
-		if err == nil && *otherLoad+3*protocol.StreamLoad/2 < load {
+		if err == nil && *otherLoad+3*protocol.StreamLoad/2 < load && (isSampled || *otherLoad < protocol.DegradedLoad) {
 			g.preferred.Store(uint64(other))
 		}
 	}()

@@ -34,7 +34,7 @@ func newRelayFunc(dialer *transport.Dialer) relayFunc {
 
 func (s *server) relayBlocks(ctx context.Context, request *protocol.FollowBlocks) (*protocol.RelayedPages, error) {
 	source, position := s.renewStream(), request.After+1
-	if source.isDisconnected() {
+	if source.mayBeStale() {
 		return nil, s.newDisconnectedError()
 	}
 	if request.OnlyHead {

@@ -18,6 +18,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/protocol/block"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/rpc/resolverquery"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/server/node"
@@ -54,6 +55,9 @@ type server struct {
 	history        History
 	windowBytes    int
 	oldPagePermits *semaphore.Weighted
+	prober         prober
+	// degradation outlasts a stream, so that followers do not return as soon as they have left.
+	degradation avoidance
 
 	mutex  sync.Mutex
 	stream *stream
@@ -61,15 +65,17 @@ type server struct {
 
 // RegisterCalls makes a node serve followers.
 func RegisterCalls(environment *node.Environment, history History) {
-	s := newServer(environment.Self, newRelayFunc(environment.Dialer), resolverquery.NewClient(environment.Dialer, nil), history)
+	dialer := environment.Dialer
+	prober := clusterProber{dialer, control.NewClient(dialer)}
+	s := newServer(environment.Self, newRelayFunc(dialer), resolverquery.NewClient(dialer, nil), history, prober)
 	transport.HandleCall(environment.Calls, protocol.FollowHistoryCall, auth.Reader, s.followHistory)
 	transport.HandleCall(environment.Calls, protocol.GetFollowLoad, auth.Reader, s.getLoad)
 	transport.HandleCall(environment.Calls, protocol.RelayBlocksCall, auth.Node, s.relayBlocks)
 }
 
-func newServer(self cluster.Node, relay relayFunc, resolvers Resolvers, history History) *server {
+func newServer(self cluster.Node, relay relayFunc, resolvers Resolvers, history History, prober prober) *server {
 	return &server{
-		self: self, relay: relay, resolvers: resolvers, history: history,
+		self: self, relay: relay, resolvers: resolvers, history: history, prober: prober,
 		windowBytes: windowBytes, oldPagePermits: semaphore.NewWeighted(oldPageFetchCount),
 	}
 }
@@ -80,15 +86,22 @@ func (s *server) getLoad(context.Context, *protocol.Empty) (*protocol.FollowLoad
 	defer s.mutex.Unlock()
 	switch {
 	case s.stream == nil || s.stream.lifetime.Err() != nil:
-		return new(protocol.FollowLoad), nil
-	case s.stream.isDisconnected():
+		return new(s.addDegradation(0)), nil
+	case s.stream.mayBeStale():
 		return nil, s.newDisconnectedError()
 	}
-	return new(s.stream.getLoad()), nil
+	return new(s.addDegradation(s.stream.getLoad())), nil
+}
+
+func (s *server) addDegradation(load protocol.FollowLoad) protocol.FollowLoad {
+	if s.degradation.isActive() {
+		load += protocol.DegradedLoad
+	}
+	return load
 }
 
 func (s *server) newDisconnectedError() error {
-	return apierror.New(apierror.Unavailable, "%s reaches no resolver", s.self.Name)
+	return apierror.New(apierror.Unavailable, "%s reaches no resolver that is known to be current", s.self.Name)
 }
 
 func (s *server) stopDamagedStream(source *stream, cause error) error {
@@ -102,6 +115,7 @@ func (s *server) renewStream() *stream {
 	defer s.mutex.Unlock()
 	if s.stream == nil || s.stream.lifetime.Err() != nil || !s.stream.idleTimer.Reset(idleTimeout) {
 		s.stream = startStream(s.relay, s.resolvers, s.windowBytes)
+		s.startMonitors(s.stream)
 	}
 	return s.stream
 }
@@ -130,10 +144,10 @@ func (s *server) followHistory(ctx context.Context, request *protocol.FollowHist
 		return nil, s.stopDamagedStream(source, err)
 	case err != nil:
 		return nil, err
-	case response.Next <= request.From && source.isDisconnected():
+	case response.Next <= request.From && source.mayBeStale():
 		return nil, s.newDisconnectedError()
 	}
-	response.Node, response.Load = s.self.ID, source.getLoad()
+	response.Node, response.Load = s.self.ID, s.addDegradation(source.getLoad())
 	return response, nil
 }
 

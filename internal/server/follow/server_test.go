@@ -29,10 +29,10 @@ import (
 
 // mockResolver serves source through position.
 type mockResolver struct {
-	source               atomic.Pointer[resolvertest.History]
-	position             wakeup.Watermark
-	isDown, isLate       atomic.Bool
-	pageCount, sentCount atomic.Uint64
+	source                   atomic.Pointer[resolvertest.History]
+	position                 wakeup.Watermark
+	isDown, isLate, isCutOff atomic.Bool
+	pageCount, sentCount     atomic.Uint64
 }
 
 func (r *mockResolver) FollowBlocks(ctx context.Context, request *protocol.FollowBlocks) (*protocol.BlockPage, error) {
@@ -81,7 +81,7 @@ func runFixture(t *testing.T, blockCount int, run func(*fixture)) {
 		f := &fixture{T: t, random: rand.New(rand.NewPCG(1, 0)), source: resolvertest.NewHistory()}
 		f.source.GenerateBlocks(f.random, blockCount)
 		f.resolver.source.Store(f.source)
-		f.server = newServer(cluster.Node{}, refuseRelay, &f.resolver, history.New(f.source, f.source))
+		f.server = newServer(cluster.Node{}, refuseRelay, &f.resolver, history.New(f.source, f.source), &f.resolver)
 		defer time.Sleep(2 * idleTimeout) // synctest fails unless the stream then ends
 		run(f)
 	})

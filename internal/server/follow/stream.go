@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -35,6 +36,10 @@ type stream struct {
 	maxBytes  int
 	// next is the position after the window, or 0 before the first response.
 	next wakeup.Watermark
+	// isRelayed describes the last response. isIsolated means that the head may be beyond the window, unknown to its source.
+	isRelayed, isIsolated atomic.Bool
+	// During relayBypass, the stream asks the resolvers although another gateway responds.
+	relayBypass avoidance
 
 	mutex sync.Mutex
 	// pages are consecutive, and end at end.
@@ -60,7 +65,7 @@ func (s *stream) fetchPages(relay relayFunc, resolvers Resolvers) {
 	for isPaced := true; !isPaced || limiter.Wait(s.lifetime) == nil; {
 		next := s.next.Get()
 		request := &protocol.FollowBlocks{After: max(next, 1) - 1, OnlyHead: next == 0}
-		if relayed, err := relay(s.lifetime, request); err == nil {
+		if relayed := s.fetchRelayedPages(relay, request); relayed != nil {
 			for _, response := range relayed.Pages {
 				s.addResponse(&response, true)
 			}
@@ -77,6 +82,16 @@ func (s *stream) fetchPages(relay relayFunc, resolvers Resolvers) {
 	s.pages = nil
 }
 
+// fetchRelayedPages returns nil if the resolvers must serve request.
+func (s *stream) fetchRelayedPages(relay relayFunc, request *protocol.FollowBlocks) *protocol.RelayedPages {
+	if !s.relayBypass.isActive() {
+		if relayed, err := relay(s.lifetime, request); err == nil {
+			return relayed
+		}
+	}
+	return nil
+}
+
 func (s *stream) addResponse(response *protocol.BlockPage, isRelayed bool) (isBehind bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -87,6 +102,9 @@ func (s *stream) addResponse(response *protocol.BlockPage, isRelayed bool) (isBe
 		s.pages, s.byteCount, s.end = nil, 0, head
 	} else if hasBlocks {
 		s.appendPage(response)
+	}
+	if s.isRelayed.Store(isRelayed); isRelayed || hasBlocks {
+		s.isIsolated.Store(false)
 	}
 	s.next.Set(s.end.Position + 1)
 	s.responseTime, s.hasOutage, isBehind = time.Now(), false, s.end.Position < head.Position
@@ -121,6 +139,9 @@ func (s *stream) recordOutage() {
 	defer s.mutex.Unlock()
 	s.hasOutage = true
 }
+
+// mayBeStale reports whether the absence of new pages says nothing about the head.
+func (s *stream) mayBeStale() bool { return s.isIsolated.Load() || s.isDisconnected() }
 
 // isDisconnected is false while the resolvers are merely late, because no other node would do better.
 func (s *stream) isDisconnected() bool {

@@ -1,6 +1,7 @@
 package connectivity
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -31,7 +32,9 @@ const (
 type Monitor struct {
 	environment *node.Environment
 	relay       *transport.Relay
-	route       atomic.Pointer[route]
+	routes      [requestKindCount]atomic.Pointer[route]
+	// drainingRoutes were replaced, but may still relay requests. Only updateRoutes uses them.
+	drainingRoutes []*route
 
 	mutex   sync.Mutex
 	streaks [dependencyCount]probeStreak
@@ -40,7 +43,9 @@ type Monitor struct {
 // NewMonitor returns a Monitor whose dependencies are all unsettled until Run has probed them.
 func NewMonitor(environment *node.Environment) *Monitor {
 	m := &Monitor{environment: environment}
-	m.route.Store(newRoute(0))
+	for kind := range m.routes {
+		m.routes[kind].Store(newRoute(0))
+	}
 	return m
 }
 
@@ -67,6 +72,7 @@ func (m *Monitor) Run(ctx context.Context) {
 			return slices.Collect(slices.Chunk(view.ListNodes(cluster.Indexer), 1))
 		}),
 		sequencerLeader: func(ctx context.Context) bool { return sequencers.FetchCommittedView(ctx) == nil },
+		everyGroup:      m.newEveryGroupProbe(),
 	}
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -77,7 +83,7 @@ func (m *Monitor) Run(ctx context.Context) {
 		}
 		group.Go(func() { runProbes(ctx, probeInterval, func() { m.runProbe(ctx, dependency, probe) }) })
 	}
-	node.RunPeriodically(ctx, probeInterval, func() { m.updateRoute(ctx) })
+	node.RunPeriodically(ctx, probeInterval, func() { m.updateRoutes(ctx) })
 }
 
 func (m *Monitor) runProbe(ctx context.Context, dependency int, probe func(context.Context) bool) {
@@ -101,6 +107,31 @@ func (m *Monitor) newGroupProbe(quorum int, listGroups func(*cluster.View) [][]c
 		}
 		lastReached = m.findReachableGroup(ctx, groups[:min(len(groups), maxProbedGroups)], quorum)
 		return lastReached != nil
+	}
+}
+
+// newEveryGroupProbe returns a probe of one batch of the groups of indexers, which keeps to that batch while it fails.
+// All batches take less than settleTime, so every gateway notices a group that is down before any counts it as unreachable.
+func (m *Monitor) newEveryGroupProbe() func(context.Context) bool {
+	const batchCount = 3
+	batchIndex := 0
+	return func(ctx context.Context) bool {
+		groups := m.environment.Views.Get().Groups
+		var hasFailed atomic.Bool
+		var probes sync.WaitGroup
+		for index := batchIndex; index < len(groups); index += batchCount {
+			probes.Go(func() {
+				group := &groups[index]
+				if group.Slots != (cluster.SlotSet{}) && m.findReachableGroup(ctx, [][]cluster.NodeID{group.Members}, 1) == nil {
+					hasFailed.Store(true)
+				}
+			})
+		}
+		if probes.Wait(); hasFailed.Load() {
+			return false
+		}
+		batchIndex = (batchIndex + 1) % batchCount
+		return true
 	}
 }
 
@@ -161,18 +192,26 @@ func (m *Monitor) EncodeReport() (encoded []byte) {
 	return encoded
 }
 
-// IsBetterThan implements coordinator.Connectivity.
+// IsBetterThan implements coordinator.Connectivity. A takeover needs the leader, so without that the owner must keep its logs.
 func (m *Monitor) IsBetterThan(encoded []byte) bool {
 	var peerReport report
 	for dependency := range min(len(encoded), dependencyCount) {
 		peerReport[dependency] = reachability(encoded[dependency])
 	}
-	return m.getReport().isBetterThan(peerReport)
+	own := m.getReport()
+	return own[sequencerLeader] == reachable && own.isBetterThan(peerReport, saveRequest)
 }
 
 // GetHealth names the unreachable dependencies. Without log servers a gateway can neither save nor read content, so it is not ready.
 func (m *Monitor) GetHealth() cluster.Health {
 	current := m.getReport()
+	var targetID cluster.NodeID
+	for kind := range m.routes {
+		targetID = cmp.Or(targetID, m.routes[kind].Load().gateway)
+	}
+	if targetID == 0 || current[indexers] == unreachable {
+		current[everyGroup] = unsettled // the status reports a group that is down for all gateways
+	}
 	var names []string
 	for dependency, state := range current {
 		if state == unreachable {
@@ -183,7 +222,7 @@ func (m *Monitor) GetHealth() cluster.Health {
 		return cluster.Health{Ready: true}
 	}
 	health := cluster.Health{Ready: current[logServers] != unreachable, Detail: "it cannot reach " + strings.Join(names, " or ")}
-	if target, found := m.environment.Views.Get().FindNode(m.route.Load().gateway); found {
+	if target, found := m.environment.Views.Get().FindNode(targetID); found {
 		health.Detail += "; it relays its requests to " + target.Name
 	}
 	return health

@@ -8,15 +8,35 @@ import "time"
 // failure or return of a whole role never shows as unreachable on one gateway while it shows as reachable on another.
 const settleTime = time.Second
 
-// The dependencies of a gateway, most important first.
+// The dependencies of a gateway.
 const (
 	logServers = iota
 	indexers
 	sequencerLeader
+	everyGroup
 	dependencyCount
 )
 
-var dependencyNames = [dependencyCount]string{"two log servers of any shard", "an indexer", "the sequencer leader"}
+var dependencyNames = [dependencyCount]string{
+	"two log servers of any shard", "an indexer", "the sequencer leader", "every group of indexers",
+}
+
+// requestKind names the requests that need the same dependencies, and so share a route.
+type requestKind int
+
+const (
+	saveRequest requestKind = iota
+	readRequest
+	leaderRequest
+	requestKindCount
+)
+
+// dependencyOrders lists the dependencies of each kind, most important first.
+var dependencyOrders = [requestKindCount][dependencyCount]int{
+	saveRequest:   {logServers, indexers, sequencerLeader, everyGroup},
+	readRequest:   {indexers, everyGroup, sequencerLeader, logServers},
+	leaderRequest: {sequencerLeader, logServers, indexers, everyGroup},
+}
 
 type reachability uint8
 
@@ -29,9 +49,9 @@ const (
 // report holds the reachability of each dependency.
 type report [dependencyCount]reachability
 
-// isBetterThan reports whether r reaches a dependency that other does not, and equals other in the more important ones.
-func (r report) isBetterThan(other report) bool {
-	for dependency := range r {
+// isBetterThan reports whether r reaches a dependency that other does not, and equals other in those that matter more to kind.
+func (r report) isBetterThan(other report, kind requestKind) bool {
+	for _, dependency := range dependencyOrders[kind] {
 		if r[dependency] != other[dependency] {
 			return r[dependency] == reachable && other[dependency] == unreachable
 		}

@@ -10,11 +10,11 @@ import (
 
 func TestMoreImportantDependencyDecides(t *testing.T) {
 	withoutLogServers, withoutLeader := report{unreachable, reachable, reachable}, report{reachable, reachable, unreachable}
-	require.True(t, withoutLeader.isBetterThan(withoutLogServers))
-	require.False(t, withoutLogServers.isBetterThan(withoutLeader))
-	require.False(t, withoutLeader.isBetterThan(withoutLeader))
-	require.False(t, report{}.isBetterThan(withoutLogServers))
-	require.False(t, withoutLeader.isBetterThan(report{}))
+	require.True(t, withoutLeader.isBetterThan(withoutLogServers, saveRequest))
+	require.False(t, withoutLogServers.isBetterThan(withoutLeader, saveRequest))
+	require.False(t, withoutLeader.isBetterThan(withoutLeader, saveRequest))
+	require.False(t, report{}.isBetterThan(withoutLogServers, saveRequest))
+	require.False(t, withoutLeader.isBetterThan(report{}, saveRequest))
 }
 
 // A takeover during an outage would fence a writer that needs fewer replicas to continue than its recovery does.
@@ -34,7 +34,7 @@ func TestOutageOfWholeRoleMakesNoGatewayBetter(t *testing.T) {
 				}
 			}
 			first, second := report{streaks[0].getReachability()}, report{streaks[1].getReachability()}
-			require.False(t, first.isBetterThan(second) || second.isBetterThan(first), "seed %d at %s", seed, now)
+			require.False(t, first.isBetterThan(second, saveRequest) || second.isBetterThan(first, saveRequest), "seed %d at %s", seed, now)
 		}
 	}
 }

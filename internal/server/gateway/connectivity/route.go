@@ -4,71 +4,139 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
+	"github.com/civet-labs/cutlog/internal/access/reader"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
-// relayedHeader limits a request to one relay.
-const relayedHeader = "Cutlog-Relayed"
+const (
+	// relayedHeader limits a request to one relay.
+	relayedHeader = "Cutlog-Relayed"
+	// drainTimeout is the shortest time for which any request waits for a node.
+	drainTimeout = reader.QueryGrace
+)
 
 var errRouteChanged = apierror.New(apierror.Unavailable, "this gateway is cut off from part of the cluster; a retry is relayed to another")
 
-// route says where requests are served.
+// route says where the requests of one kind are served.
 type route struct {
 	// gateway is 0 for this gateway.
 	gateway cluster.NodeID
 	// abandoned ends the requests in flight, so that their clients retry on the next route.
-	abandoned context.Context
-	abandon   context.CancelFunc
+	abandoned    context.Context
+	abandon      context.CancelFunc
+	requestCount atomic.Int64
+	// While the route drains, activeTime is when it last had both a request and a report from gateway.
+	activeTime time.Time
 }
 
 func newRoute(gateway cluster.NodeID) *route {
 	abandoned, abandon := context.WithCancel(context.Background())
-	return &route{gateway, abandoned, abandon}
+	return &route{gateway: gateway, abandoned: abandoned, abandon: abandon}
 }
 
-func (m *Monitor) updateRoute(ctx context.Context) {
-	own, previous := m.getReport(), m.route.Load()
-	isCutOff := slices.Contains(own[:], unreachable)
-	var target cluster.NodeID
-	if isCutOff {
-		target = m.findBetterGateway(ctx, previous.gateway)
+func (m *Monitor) updateRoutes(ctx context.Context) {
+	var peerReports map[cluster.NodeID]report
+	own := m.getReport()
+	if slices.Contains(own[:], unreachable) || len(m.drainingRoutes) > 0 {
+		peerReports = m.fetchPeerReports(ctx)
+		own = m.getReport()
 	}
-	if target == previous.gateway {
-		return
+	for kind := range requestKindCount {
+		previous := m.routes[kind].Load()
+		target := findBetterGateway(own, peerReports, kind, previous.gateway)
+		if target == previous.gateway {
+			continue
+		}
+		m.routes[kind].Store(newRoute(target))
+		m.environment.Logger.Warn("the gateway that serves this node's requests changed",
+			"relay_target_id", target, "requests_that_need", dependencyNames[dependencyOrders[kind][0]])
+		if previous.gateway == 0 {
+			previous.abandon()
+		} else {
+			previous.activeTime, m.drainingRoutes = time.Now(), append(m.drainingRoutes, previous)
+		}
 	}
-	m.route.Store(newRoute(target))
-	m.environment.Logger.Warn("the gateway that serves this node's requests changed", "relay_target_id", target)
-	if isCutOff {
-		previous.abandon()
-	}
+	m.drainingRoutes = slices.DeleteFunc(m.drainingRoutes, func(draining *route) bool {
+		_, hasResponded := peerReports[draining.gateway]
+		return draining.abandonIfInactive(hasResponded)
+	})
 }
 
-// findBetterGateway returns preferred if it reaches more than this gateway, else the first such gateway to respond, else 0.
-func (m *Monitor) findBetterGateway(ctx context.Context, preferred cluster.NodeID) (found cluster.NodeID) {
+// abandonIfInactive ends a draining route whose target is silent: only the target applies the timeouts of relayed requests.
+func (r *route) abandonIfInactive(hasResponded bool) bool {
+	if hasResponded && r.requestCount.Load() > 0 {
+		r.activeTime = time.Now()
+	} else if time.Since(r.activeTime) >= drainTimeout {
+		r.abandon()
+	}
+	return r.abandoned.Err() != nil
+}
+
+// findBetterGateway returns preferred if it is better than this gateway, else any such gateway, else 0.
+func findBetterGateway(
+	own report, peerReports map[cluster.NodeID]report, kind requestKind, preferred cluster.NodeID,
+) (found cluster.NodeID) {
+	for gateway, peerReport := range peerReports {
+		if peerReport.isBetterThan(own, kind) && (found == 0 || gateway == preferred) {
+			found = gateway
+		}
+	}
+	return found
+}
+
+// fetchPeerReports returns the reports of the other gateways that respond.
+func (m *Monitor) fetchPeerReports(ctx context.Context) map[cluster.NodeID]report {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	var mutex sync.Mutex
 	var requests sync.WaitGroup
+	peerReports := map[cluster.NodeID]report{}
 	for _, gateway := range m.environment.Views.Get().ListNodes(cluster.Gateway) {
 		if gateway == m.environment.Self.ID {
 			continue
 		}
 		requests.Go(func() {
-			peerReport, err := m.fetchReport(ctx, gateway)
-			mutex.Lock()
-			defer mutex.Unlock()
-			if err == nil && peerReport.isBetterThan(m.getReport()) && (found == 0 || gateway == preferred) {
-				found = gateway
+			if peerReport, err := m.fetchReport(ctx, gateway); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				peerReports[gateway] = peerReport
 			}
 		})
 	}
 	requests.Wait()
-	return found
+	return peerReports
+}
+
+func classifyRequest(request *http.Request, view *cluster.View) requestKind {
+	resource, remainder, _ := strings.Cut(strings.TrimPrefix(request.URL.Path, "/v1/"), "/")
+	switch resource {
+	case "tags", "status":
+		return leaderRequest
+	case "agents":
+		if !strings.Contains(remainder, "/changes/") {
+			return leaderRequest
+		} else if request.Method == http.MethodPut {
+			return saveRequest
+		}
+	case "tunnel":
+		nodeText, _, _ := strings.Cut(remainder, "/")
+		id, _ := strconv.ParseUint(nodeText, 10, 32) // the tunnel refuses an unknown node
+		if target, _ := view.FindNode(cluster.NodeID(id)); target.Role == cluster.LogServer {
+			return saveRequest
+		} else if target.Role == cluster.Sequencer {
+			return leaderRequest
+		}
+	}
+	return readRequest
 }
 
 // isRelayable accepts the public API, except requests for this node itself and those whose only credential is a certificate.
@@ -84,7 +152,7 @@ func (m *Monitor) routeRequest(writer http.ResponseWriter, request *http.Request
 		local.ServeHTTP(writer, request)
 		return
 	}
-	current := m.route.Load()
+	current := m.routes[classifyRequest(request, m.environment.Views.Get())].Load()
 	ctx, cancel := context.WithCancelCause(request.Context())
 	defer cancel(nil)
 	defer context.AfterFunc(current.abandoned, func() { cancel(errRouteChanged) })()
@@ -93,6 +161,9 @@ func (m *Monitor) routeRequest(writer http.ResponseWriter, request *http.Request
 		local.ServeHTTP(writer, request.WithContext(ctx))
 		return
 	}
+	current.requestCount.Add(1)
+	defer current.requestCount.Add(-1)
+	node.AllowSlowReader(request, transport.ChunkTimeout)
 	request = request.Clone(ctx)
 	request.Header.Set(relayedHeader, "1")
 	m.relay.ForwardRequest(writer, request, target)

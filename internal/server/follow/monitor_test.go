@@ -1,0 +1,65 @@
+package follow
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+func (r *mockResolver) readHead(context.Context) (uint64, error) { return r.position.Get(), nil }
+
+func (r *mockResolver) isIsolated(context.Context) bool { return r.isCutOff.Load() }
+
+// idleProber finds no fault.
+type idleProber struct{}
+
+func (idleProber) readHead(context.Context) (uint64, error) { return 0, nil }
+
+func (idleProber) isIsolated(context.Context) bool { return false }
+
+func TestIsolatedNodeServesOldChangesButNoProgress(t *testing.T) {
+	runFixture(t, 5, func(f *fixture) {
+		f.resolver.position.Advance(f.getEnd())
+		followHead := func() (err error) {
+			for startTime := time.Now(); time.Since(startTime) < 3*lagTimeout; {
+				_, err = f.server.followHistory(f.Context(), &protocol.FollowHistory{From: f.getEnd() + 1})
+			}
+			return err
+		}
+		require.NoError(f, followHead())
+		f.resolver.isCutOff.Store(true)
+		require.ErrorIs(f, followHead(), apierror.Unavailable)
+		f.checkFollower(protocol.FollowHistory{From: 1})
+		f.resolver.isCutOff.Store(false)
+		require.NoError(f, followHead())
+
+		time.Sleep(2 * idleTimeout)
+		for _, expectedLoad := range []protocol.FollowLoad{protocol.DegradedLoad, 0} {
+			load, err := f.server.getLoad(f.Context(), nil)
+			require.NoError(f, err)
+			require.Equal(f, expectedLoad, *load)
+			time.Sleep(avoidancePeriod)
+		}
+	})
+}
+
+func TestOnlyALateRelayIsBypassed(t *testing.T) {
+	for _, relayDelay := range []time.Duration{0, 300 * time.Millisecond} {
+		runFixture(t, 200, func(f *fixture) {
+			defer time.Sleep(idleTimeout)
+			first := f.addGateway()
+			f.server.prober = &f.resolver
+			f.server.relay = func(ctx context.Context, request *protocol.FollowBlocks) (*protocol.RelayedPages, error) {
+				defer time.Sleep(relayDelay)
+				return first.relayBlocks(ctx, request)
+			}
+			f.runFollowers([]protocol.FollowHistory{{From: 1}}, pageInterval/2, 0)
+			require.Equal(f, relayDelay == 0, f.server.renewStream().isRelayed.Load())
+		})
+	}
+}
