@@ -74,6 +74,8 @@ type Task struct {
 	resumed chan struct{}
 	// started is set by Acquire.
 	started chan struct{}
+	// spilledBytes of the response are charged only to Client.
+	spilledBytes int
 }
 
 // Statistics describe one class.

@@ -47,10 +47,22 @@ func (c *Controller) WaitForReservation(ctx context.Context, task *Task, byteCou
 	return err
 }
 
+// ShrinkResponse says that the response of a finished task keeps only byteCount bytes, at least 1, in memory.
+// Its client is still charged for all of it, and so gets no more turns than before.
+func (c *Controller) ShrinkResponse(task *Task, byteCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	task.spilledBytes = task.reservedBytes - byteCount
+	task.Client.responseBytes += task.spilledBytes
+	c.reserveResponse(task, byteCount)
+	c.startTasks()
+}
+
 // ReleaseResponse says that the response of a finished task was written or dropped.
 func (c *Controller) ReleaseResponse(task *Task) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	task.Client.responseBytes -= task.spilledBytes
 	c.reserveResponse(task, 0)
 	c.startTasks()
 }

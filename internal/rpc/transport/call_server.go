@@ -31,6 +31,8 @@ type CallServer struct {
 	UnservedError error
 	// DroppedCount counts the calls that expired or were cancelled before their handler ran.
 	DroppedCount atomic.Uint64
+	// NewSpillBuffer, if set, returns an empty buffer for a large response whose client is slow.
+	NewSpillBuffer func() SpillBuffer
 
 	decoders [256]func(auth.Principal, []byte) (protocol.Profile, boundHandler, error)
 }
@@ -243,6 +245,10 @@ func (c *inboundCall) run() {
 		return
 	}
 	controller.Finish(&c.Task, callOverheadBytes+cap(response.Body))
+	if len(response.Body) > maxUnspilledSize && session.server.NewSpillBuffer != nil {
+		c.sendLargeResponse(response)
+		return
+	}
 	session.queue.pushReserved(response, func() {
 		controller.ReleaseResponse(&c.Task)
 		releaseResponseBuffer(response.Body)

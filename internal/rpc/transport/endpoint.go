@@ -74,7 +74,7 @@ func newEndpoint(dialer *Dialer, handler Handler) *Endpoint {
 	return &Endpoint{
 		Logger: slog.New(slog.DiscardHandler),
 		dialer: dialer, handler: handler, ctx: ctx, cancel: cancel,
-		nodeFrames: newFrameBudgets(), clientFrames: newFrameBudgets(), clientTurn: make(chan struct{}, 1),
+		nodeFrames: newFrameBudgets(nodeChunkSize), clientFrames: newFrameBudgets(clientChunkSize), clientTurn: make(chan struct{}, 1),
 		links: map[linkKey]*link{}, nextClientAddress: protocol.FirstClientAddress,
 	}
 }

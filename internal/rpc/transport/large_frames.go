@@ -1,17 +1,14 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"os"
-	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -19,6 +16,8 @@ const (
 	maxMediumFrameSize = 16 << 20
 	// While other frames wait for memory, a sender has stallTimeout for each maxBufferSize of its frame, and ChunkTimeout for all of it.
 	stallTimeout = 2 * time.Second
+	// A client may be on any link, so its frame holds little more than what has arrived. A node's is one chunk, which saves a copy.
+	clientChunkSize, nodeChunkSize = 1 << 20, lengthPrefixSize + maxFrameSize
 )
 
 // framePolicy says which frames a peer may send, and which memory the large ones use.
@@ -28,22 +27,18 @@ type framePolicy struct {
 	tokenID string
 }
 
-// frameBudgets bounds the memory of frames above maxBufferSize until they are delivered.
-// A connection reserves one whole frame at a time, which is at most half of a budget.
-type frameBudgets struct{ medium, large frameBudget }
-
-type frameBudget struct {
-	bytes       *semaphore.Weighted
-	waiterCount atomic.Int64
-	// turns maps a token ID to a semaphore of size 1. A token has one frame in the queue of
-	// bytes, so its number of connections does not delay the frames of other tokens.
-	turns sync.Map
+// frameBudgets bounds the memory of frames above maxBufferSize until they are delivered. A frame is at most half of a budget.
+type frameBudgets struct {
+	medium, large frameBudget
+	// A frame reserves chunkSize bytes at a time, when it has filled the previous ones.
+	chunkSize int
 }
 
-func newFrameBudgets() *frameBudgets {
+func newFrameBudgets(chunkSize int) *frameBudgets {
 	return &frameBudgets{
-		medium: frameBudget{bytes: semaphore.NewWeighted(16 * maxMediumFrameSize)},
-		large:  frameBudget{bytes: semaphore.NewWeighted(2 * (lengthPrefixSize + maxFrameSize))},
+		medium:    frameBudget{freeBytes: 16 * maxMediumFrameSize},
+		large:     frameBudget{freeBytes: 2 * (lengthPrefixSize + maxFrameSize)},
+		chunkSize: chunkSize,
 	}
 }
 
@@ -53,58 +48,58 @@ type frameReservation struct {
 	size   int
 }
 
-func (b *frameBudgets) reserveFrame(ctx context.Context, tokenID string, frameSize int) (frameReservation, error) {
-	budget := &b.medium
-	if frameSize > maxMediumFrameSize {
-		budget = &b.large
-	}
-	if !budget.bytes.TryAcquire(int64(frameSize)) {
-		if err := budget.waitForBytes(ctx, tokenID, frameSize); err != nil {
-			return frameReservation{}, err
-		}
-	}
-	return frameReservation{budget, frameSize}, nil
-}
-
-func (b *frameBudget) waitForBytes(ctx context.Context, tokenID string, byteCount int) error {
-	b.waiterCount.Add(1)
-	defer b.waiterCount.Add(-1)
-	stored, _ := b.turns.LoadOrStore(tokenID, semaphore.NewWeighted(1))
-	turn := stored.(*semaphore.Weighted)
-	if err := turn.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer turn.Release(1)
-	return b.bytes.Acquire(ctx, int64(byteCount))
-}
-
 func (r *frameReservation) release() {
-	if r.budget != nil {
-		r.budget.bytes.Release(int64(r.size))
-		r.budget = nil
+	if r.size > 0 {
+		r.budget.releaseBytes(r.size)
+		r.size = 0
 	}
 }
 
-// receiveFrame returns the frame that begins with start. It gives up on a slow sender only in favour of other frames.
-func (r *frameReservation) receiveFrame(connection net.Conn, start []byte) ([]byte, error) {
-	frame, startTime := make([]byte, r.size), time.Now()
-	for offset, lastReadTime := copy(frame, start), startTime; offset < len(frame); {
-		if err := connection.SetReadDeadline(time.Now().Add(stallTimeout)); err != nil {
+// receiveFrame returns the frame that begins with start, and adds its memory to the empty reservation r.
+func (r *frameReservation) receiveFrame(
+	ctx context.Context, connection net.Conn, policy framePolicy, start []byte, frameSize int,
+) ([]byte, error) {
+	if r.budget = &policy.budgets.medium; frameSize > maxMediumFrameSize {
+		r.budget = &policy.budgets.large
+	}
+	var chunks [][]byte
+	var receiveDuration time.Duration
+	for ; r.size < frameSize; start = nil {
+		request := chunkRequest{byteCount: min(policy.budgets.chunkSize, frameSize-r.size), remainingBytes: frameSize - r.size}
+		if err := r.budget.reserveChunk(ctx, request, policy.tokenID, r.size == 0); err != nil {
 			return nil, err
 		}
-		byteCount, err := io.ReadFull(connection, frame[offset:min(offset+maxBufferSize, len(frame))])
+		r.size += request.byteCount
+		chunk, startTime := make([]byte, request.byteCount), time.Now().Add(-receiveDuration) // a wait for memory is not the sender's delay
+		if err := r.receiveBytes(connection, chunk[copy(chunk, start):], startTime); err != nil {
+			return nil, fmt.Errorf("receive a frame of %d bytes: %w", frameSize, err)
+		}
+		chunks, receiveDuration = append(chunks, chunk), time.Since(startTime)
+	}
+	if len(chunks) == 1 {
+		return chunks[0], nil
+	}
+	return bytes.Join(chunks, nil), nil
+}
+
+// receiveBytes fills output. It gives up on a slow sender only in favour of other frames.
+func (r *frameReservation) receiveBytes(connection net.Conn, output []byte, startTime time.Time) error {
+	for offset, lastReadTime := 0, time.Now(); offset < len(output); {
+		if err := connection.SetReadDeadline(time.Now().Add(stallTimeout)); err != nil {
+			return err
+		}
+		byteCount, err := io.ReadFull(connection, output[offset:min(offset+maxBufferSize, len(output))])
 		isStalled := errors.Is(err, os.ErrDeadlineExceeded)
 		if err != nil && !isStalled {
-			return nil, err
+			return err
 		}
 		if offset += byteCount; byteCount > 0 {
 			lastReadTime = time.Now()
 		}
-		isSlow := offset < len(frame) && (isStalled || time.Since(startTime) > ChunkTimeout)
+		isSlow := offset < len(output) && (isStalled || time.Since(startTime) > ChunkTimeout)
 		if waiterCount := r.budget.waiterCount.Load(); isSlow && waiterCount > 0 || time.Since(lastReadTime) > ChunkTimeout {
-			return nil, fmt.Errorf("only %d of a frame's %d bytes arrived in %s, and %d frames wait for its memory",
-				offset, len(frame), time.Since(startTime).Round(time.Second), waiterCount)
+			return fmt.Errorf("it is incomplete after %s, and %d frames wait for its memory", time.Since(startTime).Round(time.Second), waiterCount)
 		}
 	}
-	return frame, connection.SetReadDeadline(time.Time{})
+	return connection.SetReadDeadline(time.Time{})
 }

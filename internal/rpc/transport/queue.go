@@ -149,6 +149,13 @@ func writeMessages(destination io.Writer, messages []protocol.Message) error {
 	defer writeBufferPool.Put(pooled)
 	buffer := (*pooled)[:0]
 	for index, message := range messages {
+		if large, isLarge := message.(*largeResponse); isLarge {
+			if err := large.writeFrame(destination, buffer); err != nil {
+				return err
+			}
+			buffer = buffer[:0]
+			continue
+		}
 		var largeBody []byte // a copy would double the memory that a slow reader holds
 		if response, isResponse := message.(*protocol.CallResponse); isResponse && len(response.Body) > writeThreshold {
 			buffer, largeBody = appendResponseStart(buffer, *response), response.Body

@@ -185,11 +185,8 @@ func receiveMessages(ctx context.Context, connection stream, policy framePolicy,
 	var reserved frameReservation
 	defer reserved.release()
 	reader := frameReader{source: connection, unread: connection.received, limits: policy.limits}
-	reader.receiveLarge = func(start []byte, frameSize int) (_ []byte, err error) {
-		if reserved, err = policy.budgets.reserveFrame(ctx, policy.tokenID, frameSize); err != nil {
-			return nil, err
-		}
-		return reserved.receiveFrame(connection, start)
+	reader.receiveLarge = func(start []byte, frameSize int) ([]byte, error) {
+		return reserved.receiveFrame(ctx, connection, policy, start, frameSize)
 	}
 	for readCount := 0; ; readCount++ {
 		if readCount%delayRenewalReads == 0 {

@@ -16,6 +16,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
 	"github.com/civet-labs/cutlog/internal/rpc/logquery"
 	"github.com/civet-labs/cutlog/internal/rpc/resolverquery"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/server/gateway/spool"
 	"github.com/civet-labs/cutlog/internal/server/indexer/history"
 	"github.com/civet-labs/cutlog/internal/server/indexer/outcomes"
 	"github.com/civet-labs/cutlog/internal/server/indexer/puller"
@@ -46,6 +48,9 @@ type service struct {
 
 // Start starts an indexer node.
 func Start(environment *node.Environment) (node.Service, error) {
+	const maxSpilledBytes = 16 << 30
+	responses := spool.NewStore(spool.Options{Directory: environment.DataDirectory, DiskBytes: maxSpilledBytes})
+	environment.Calls.NewSpillBuffer = func() transport.SpillBuffer { return responses.NewBuffer() }
 	if err := removeObsoleteIndex(environment); err != nil {
 		return nil, err
 	}
