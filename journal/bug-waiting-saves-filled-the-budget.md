@@ -8,6 +8,8 @@
 
 **Fix.** The reservation shrinks to twice the record once that is encoded. Incompressible records can still fill the budget; those that wait for a predecessor then get `sequence_gap`.
 
-**Cost.** None.
+**Failed attempt.** Shrinking alone changed nothing: a large record kept a buffer as large as its content. One that fills at most a quarter of it is now copied.
+
+**Cost.** That copy.
 
 **Tests.** `TestWaitingSavesReserveOnlyTheirRecords`.

@@ -122,8 +122,8 @@ func (p *Pending) encodeRequest(r *Request) error {
 	buffer = codec.Append(buffer, header)
 	if cap(buffer) <= maxPooledRecordBytes {
 		*pooled, buffer = buffer, append([]byte(nil), buffer...)
-	} else {
-		*pooled = nil
+	} else if *pooled = nil; len(buffer) <= cap(buffer)/4 { // the record would keep the capacity for its uncompressed content
+		buffer = append([]byte(nil), buffer...)
 	}
 	call.Record = protocol.Record{Body: buffer[:bodySize:bodySize], Header: buffer[bodySize:]}
 	call.Record.Checksum, call.Digest = call.Record.ComputeChecksum(), header.ComputeRequestDigest()

@@ -33,7 +33,7 @@ func (p clusterProber) readHead(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return state.Head.Position, nil
+	return state.Position, nil
 }
 
 // isIsolated is false in an outage of the sequencers alone: every resolver then responds, and a stream samples them all.

@@ -29,7 +29,7 @@ func TestWaitingSavesReserveOnlyTheirRecords(t *testing.T) {
 	for sequence := 1; sequence <= saveCount; sequence++ {
 		body := fmt.Sprintf(`{"epoch":1,"files":[{"op":"put","path":"%d","base_version":0,"content":"%s"}]}`, sequence, content)
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPut,
-			fmt.Sprintf("%s/v1/agents/a/changes/%d?timeout=2m", f.Servers[0], sequence), strings.NewReader(body))
+			fmt.Sprintf("%s/v1/agents/a/changes/%d?timeout=1h", f.Servers[0], sequence), strings.NewReader(body))
 		require.NoError(t, err)
 		before := unacknowledgedBytesLine.FindString(f.getOK(t, "/metrics").body)
 		saves.Go(func() error {
