@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,17 +23,19 @@ const splitCount = 8 * cluster.ReplicaCount
 // brokenWriter retries each request of a RawWriter.
 type brokenWriter struct {
 	*testcluster.RawWriter
-	t *testing.T
+	t                  *testing.T
+	acknowledgedHashes map[change.RunningHash]bool
 }
 
 func openBrokenWriter(t *testing.T, c *testcluster.Cluster, agent string) *brokenWriter {
-	w := &brokenWriter{c.NewRawWriter(), t}
+	w := &brokenWriter{c.NewRawWriter(), t, map[change.RunningHash]bool{}}
 	testcluster.WaitUntil(t, func() error { return w.OpenSegment(agent) })
 	return w
 }
 
 func (w *brokenWriter) sendRecord(replicaIndex int, record protocol.Record) {
 	testcluster.WaitUntil(w.t, func() error { return w.SendRecord(replicaIndex, record) })
+	w.acknowledgedHashes[w.LastTail.Hash] = true
 }
 
 // sendLateRecord follows a quorum's acknowledgements. The replica refuses it if it detects the difference before it has acknowledged.
@@ -43,6 +46,7 @@ func (w *brokenWriter) sendLateRecord(replicaIndex int, record protocol.Record) 
 		}
 		return nil
 	})
+	w.acknowledgedHashes[w.LastTail.Hash] = true
 }
 
 // makeFirstRecord returns a put whose content is its path.
@@ -56,11 +60,16 @@ func makeFirstRecord(path string) protocol.Record {
 }
 
 // splitRecords gives each replica in turn, under an agent of its own, another record than the other two. It returns once all are published.
+// An attempt counts only if that replica has acknowledged the other record: it may refuse it, or copy the shared one first.
 func splitRecords(t *testing.T, c *testcluster.Cluster, send func(w *brokenWriter, replicaIndex int)) {
 	store := c.Dial()
-	for index := range splitCount {
+	splitCounts := make([]int, cluster.ReplicaCount)
+	for index := 0; slices.Min(splitCounts) < splitCount/cluster.ReplicaCount; index++ {
+		require.Less(t, index, 100*splitCount, "the replicas have acknowledged only %v differing records", splitCounts)
 		w := openBrokenWriter(t, c, fmt.Sprint("broken-", index))
-		send(w, index)
+		if send(w, index); len(w.acknowledgedHashes) > 1 {
+			splitCounts[index%cluster.ReplicaCount]++
+		}
 		receipt, err := store.WaitForOutcome(testcluster.NewContext(t), w.Segment.Agent, 1)
 		require.NoError(t, err)
 		require.Equal(t, client.StatusApplied, receipt.Status)

@@ -19,6 +19,8 @@ var ErrAppendRefused = errors.New("the append was refused")
 // RawWriter owns one segment at a time, and can send each of its replicas another record.
 // It never retries. One goroutine, which need not be the test's, may use it.
 type RawWriter struct {
+	// LastTail is the last acknowledgement that SendRecord has examined.
+	LastTail protocol.SignedTail
 	// Segment is the result of the last successful OpenSegment.
 	Segment protocol.Segment
 
@@ -108,6 +110,7 @@ func (w *RawWriter) SendRecord(replicaIndex int, record protocol.Record) error {
 		switch response := response.(type) {
 		case *protocol.Acknowledge:
 			return slices.ContainsFunc(response.Tails, func(tail protocol.SignedTail) bool {
+				w.LastTail = tail
 				return tail.Segment == w.Segment.ID && tail.Tail >= record.Sequence
 			})
 		case *protocol.RefuseAppend:

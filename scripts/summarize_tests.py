@@ -1,0 +1,25 @@
+"""Reads the events of `go test -json`. Prints each package's result, and the output of failed and skipped tests."""
+
+import json
+import sys
+from collections import defaultdict
+
+
+def main() -> None:
+    outputs: defaultdict[tuple[str, str], list[str]] = defaultdict(list)
+    for event in map(json.loads, sys.stdin):
+        key = event.get("Package", ""), event.get("Test", "")
+        if "Test" not in event:
+            print(event.get("Output", ""), end="", flush=True)
+        elif event["Action"] == "output":
+            outputs[key].append(event["Output"])
+        elif event["Action"] == "pass":
+            outputs.pop(key, None)
+        elif event["Action"] in ("fail", "skip"):
+            sys.stdout.writelines(outputs.pop(key, []))
+    for unfinished in outputs.values():  # a panic or a timeout ended these tests
+        sys.stdout.writelines(unfinished)
+
+
+if __name__ == "__main__":
+    main()
