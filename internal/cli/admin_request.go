@@ -15,7 +15,7 @@ func runAdminRequest(command *cobra.Command, flags *clientFlags, request func(co
 	ctx, cancel := context.WithTimeout(command.Context(), adminRequestTimeout)
 	defer cancel()
 	dialer, err := connectToCluster(ctx, flags, func(ctx context.Context, config transport.ClientConfig) (*transport.Dialer, error) {
-		config.IsOperator = true
+		config.IsOperator, config.FailsOnRefusal = true, flags.failsOnRefusal
 		return transport.Connect(ctx, config)
 	})
 	if err != nil {

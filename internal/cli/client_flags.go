@@ -14,6 +14,8 @@ type clientFlags struct {
 	tokenFile string
 	// verifiesOwnCheckout is set by a command that opens or creates a checkout, which then checks the history itself.
 	verifiesOwnCheckout bool
+	// failsOnRefusal sets transport.ClientConfig.FailsOnRefusal in runAdminRequest.
+	failsOnRefusal bool
 }
 
 func addClientFlags(command *cobra.Command) *clientFlags {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -149,12 +148,12 @@ func newClusterBootstrapCommand() *cobra.Command {
 		if host.host == "" {
 			return newUsageError("a cluster without credentials needs --host")
 		}
-		if !slices.ContainsFunc(file.Nodes, func(member clusterfile.Node) bool { return member.Host == host.host }) {
-			return fmt.Errorf("%s places no node on host %q; a host that is added later needs no bootstrap", host.clusterFile, host.host)
-		}
-		names, err := launcher.BootstrapSequencers(file, host.dataDirectory, func(member cluster.Node) bool { return member.Host == host.host })
+		names, isFileReplaced, err := launcher.BootstrapHost(host.clusterFile, file, host.dataDirectory, host.host)
 		if err != nil {
 			return err
+		}
+		if isFileReplaced {
+			command.PrintErrf("%s listed a removed voter or host, and now has the last membership that this host saw\n", host.clusterFile)
 		}
 		return printText(command, "bootstrapped %d sequencers on %s %v\n", len(names), host.host, names)
 	}

@@ -34,21 +34,22 @@ func newNodeAddCommand() *cobra.Command {
 	var added cluster.Node
 	command.Flags().StringVar((*string)(&added.Role), "role", "", "logserver, aggregator, sequencer, resolver, indexer or gateway")
 	command.Flags().StringVar(&added.Address, "address", "", "the node's `host:port`")
-	command.Flags().StringVar(&added.Host, "host", "", "the node's `machine` (default: the host of --address; on loopback, NAME)")
+	command.Flags().StringVar(&added.Host, "host", "", "the node's `machine` (default: the host of --address; under cutlog dev, NAME)")
 	command.Flags().StringVar(&added.Zone, "zone", "", "the machine's `zone`")
 	command.Flags().BoolVar(&added.Spare, "spare", false, "add a sequencer that votes only once it replaces another")
 	cobra.CheckErr(cmp.Or(command.MarkFlagRequired("role"), command.MarkFlagRequired("address")))
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		added.Name = arguments[0]
 		defaultHost, _, _ := net.SplitHostPort(added.Address) // Validate reports a bad address
-		if cluster.IsLoopbackAddress(added.Address) {
-			defaultHost = added.Name
-		}
+		isHostOmitted := added.Host == ""
 		added.Host = cmp.Or(added.Host, defaultHost)
 		if err := added.Validate(); err != nil {
 			return newUsageError("%v", err)
 		}
 		return runAdminRequest(command, flags, func(ctx context.Context, dialer *transport.Dialer) error {
+			if isHostOmitted && cluster.IsLoopbackAddress(added.Address) && !isHostInAddress(dialer.Views.Get().Nodes[0]) {
+				added.Host = added.Name // each process is a failure domain of its own
+			}
 			view, err := control.NewClient(dialer).AddNodes(ctx, []cluster.Node{added}, nil)
 			if err != nil {
 				return err
@@ -61,6 +62,11 @@ func newNodeAddCommand() *cobra.Command {
 		})
 	}
 	return command
+}
+
+func isHostInAddress(node cluster.Node) bool {
+	host, _, _ := net.SplitHostPort(node.Address)
+	return cluster.IsSameHost(host, node.Host)
 }
 
 func describeAddedNode(added cluster.Node) string {

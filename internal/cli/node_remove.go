@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -56,7 +57,7 @@ func newNodeRemoveCommand() *cobra.Command {
 				if *skipsWait {
 					return printText(command, "%s is draining; keep it running until `cutlog status` no longer lists it\n", name)
 				}
-				if err := waitForRemoval(command, sequencers, name, *timeout); err != nil {
+				if err := waitForRemoval(command, sequencers.GetStatus, name, *timeout); err != nil {
 					return err
 				}
 			}
@@ -66,21 +67,26 @@ func newNodeRemoveCommand() *cobra.Command {
 	return command
 }
 
-// waitForRemoval prints what a drain waits for, and fails if that stays the same for timeout.
-func waitForRemoval(command *cobra.Command, sequencers *control.Client, name string, timeout time.Duration) error {
+// waitForRemoval prints what a drain waits for, and fails if it has had no new value for timeout.
+func waitForRemoval(
+	command *cobra.Command, getStatus func(context.Context) (*cluster.Status, error), name string, timeout time.Duration,
+) error {
 	waitsFor, printed := "a sequencer leader", ""
 	changedAt, printedAt := time.Now(), time.Now()
+	seenWaits := map[string]bool{}
 	for ; time.Since(changedAt) < timeout; time.Sleep(drainPollInterval) {
-		status, err := sequencers.GetStatus(command.Context())
+		status, err := getStatus(command.Context())
 		if err != nil {
 			return fmt.Errorf("%s is still draining: %w", name, err)
 		}
 		index := slices.IndexFunc(status.Nodes, func(node cluster.NodeStatus) bool { return node.Name == name })
-		if index < 0 {
+		if index < 0 && status.HasLeader() {
 			return nil
+		} else if index < 0 {
+			continue // a sequencer that is cut off may have missed the node's addition
 		}
-		if current := status.Nodes[index].WaitsFor; current != "" && current != waitsFor {
-			waitsFor, changedAt = current, time.Now()
+		if waitsFor = cmp.Or(status.Nodes[index].WaitsFor, waitsFor); !seenWaits[waitsFor] {
+			seenWaits[waitsFor], changedAt = true, time.Now()
 		}
 		if waitsFor != printed && time.Since(printedAt) >= drainProgressInterval {
 			printed, printedAt = waitsFor, time.Now()

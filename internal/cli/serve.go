@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"log/slog"
 	"time"
 
@@ -11,9 +12,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/deploy/clusterfile"
 	"github.com/civet-labs/cutlog/internal/deploy/launcher"
-	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
-	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
@@ -112,14 +111,14 @@ func newServeCommand() *cobra.Command {
 				Logger: logger, Roles: roleStartFuncs,
 			})
 		}
-		dialer := transport.NewDialer(cluster.NewNodeViewHolder(file.GetView()), 0, credentials.NewNodeTLS())
-		defer dialer.Close()
-		return superviseHost(command.Context(), host, settings, dialer, logger)
+		return superviseHost(command.Context(), host, settings, file, credentials.NewNodeTLS(), logger)
 	}
 	return command
 }
 
-func superviseHost(ctx context.Context, host *hostFlags, settings *nodeFlags, dialer *transport.Dialer, logger *slog.Logger) error {
+func superviseHost(
+	ctx context.Context, host *hostFlags, settings *nodeFlags, file *clusterfile.File, tlsConfig *tls.Config, logger *slog.Logger,
+) error {
 	if host.host == "" {
 		return newUsageError("a cluster without credentials needs --host or --node")
 	}
@@ -129,6 +128,6 @@ func superviseHost(ctx context.Context, host *hostFlags, settings *nodeFlags, di
 	}
 	defer lock.Close()
 	options := launcher.NodeOptions{ClusterFile: host.clusterFile, DataDirectory: host.dataDirectory, Arguments: settings.listArguments()}
-	launcher.Supervise(ctx, host.host, options, dialer, logger)
+	launcher.Supervise(ctx, host.host, options, file, tlsConfig, logger)
 	return nil
 }

@@ -26,6 +26,7 @@ func newStatusCommand() *cobra.Command {
 			"and that no node is overloaded.",
 	}
 	flags, asJSON := addClientFlags(command), addJSONFlag(command)
+	flags.failsOnRefusal = true
 	clusterFile := command.Flags().String("cluster", defaultClusterFile, "cluster `file` whose sequencers are asked if the server is slow")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := addSequencerServers(flags, *clusterFile, command.Flags().Changed("cluster")); err != nil {
@@ -129,17 +130,18 @@ func writeGroups(text *strings.Builder, groups []cluster.GroupStatus) {
 	text.WriteString("\n")
 }
 
-// listUnreplicatedNodes returns the nodes of the roles that have too few nodes to tolerate a failure.
+// listUnreplicatedNodes returns the nodes of the roles that have too few hosts to tolerate a failure.
 func listUnreplicatedNodes(status *cluster.Status) (names []string) {
 	minCounts := map[cluster.Role]int{cluster.Sequencer: 3, cluster.Resolver: 2, cluster.Indexer: 2, cluster.Gateway: 2}
 	for _, role := range cluster.Roles {
 		var members []string
+		hosts := map[string]bool{}
 		for _, node := range status.Nodes {
 			if node.Role == role && !node.Spare {
-				members = append(members, node.Name)
+				members, hosts[cluster.NormalizeHost(node.Host)] = append(members, node.Name), true
 			}
 		}
-		if len(members) < minCounts[role] {
+		if len(hosts) < minCounts[role] {
 			names = append(names, members...)
 		}
 	}

@@ -31,7 +31,7 @@ func (f *File) validate() (nodeIndex int, err error) {
 		if node.Shard != 0 && groupSizes[group] != cluster.ReplicaCount {
 			return index, fmt.Errorf("shard %d has %d log servers, expected %d", node.Shard, groupSizes[group], cluster.ReplicaCount)
 		}
-		key := groupInDomain{group, node.Host}
+		key := groupInDomain{group, cluster.NormalizeHost(node.Host)}
 		if hostCounts[key]++; hostCounts[key] > group.getHostLimit(groupSizes[group]) {
 			return index, fmt.Errorf("node %q: host %s has too many of %s; its loss would take their majority", node.Name, node.Host, group)
 		}
@@ -58,7 +58,7 @@ func (f *File) validateNode(node *Node, owners map[string]string) error {
 	case !f.TLS && !cluster.IsLoopbackAddress(node.Address):
 		return fmt.Errorf("address %s is not loopback, which needs tls = true and credentials from `cutlog cluster init`", node.Address)
 	}
-	for _, value := range []string{fmt.Sprint("id ", node.ID), "name " + node.Name, "address " + node.Address} {
+	for _, value := range []string{fmt.Sprint("id ", node.ID), "name " + node.Name, "address " + cluster.NormalizeAddress(node.Address)} {
 		if owner, taken := owners[value]; taken {
 			return fmt.Errorf("%s is already used by node %q", value, owner)
 		}

@@ -155,10 +155,9 @@ func (d *DevCluster) waitUntilReady(ctx context.Context, client *control.Client)
 		status, err := client.GetStatus(attemptContext)
 		cancel()
 		if err == nil {
-			hasLeader := slices.ContainsFunc(status.Nodes, func(node cluster.NodeStatus) bool { return node.Leader })
 			// A new cluster has nothing to backfill, so `cutlog status` can succeed from the start.
 			isStarting := func(node cluster.NodeStatus) bool { return !node.Healthy || node.Backfilling && !d.Resumed }
-			if hasLeader && !slices.ContainsFunc(status.Nodes, isStarting) {
+			if status.HasLeader() && !slices.ContainsFunc(status.Nodes, isStarting) {
 				return nil
 			}
 			err = errors.New(strings.Join(status.Problems, "; "))

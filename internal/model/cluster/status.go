@@ -21,6 +21,8 @@ type Health struct {
 	Backfilling bool `json:"backfilling,omitempty"`
 	// DiskFull means that a log server refuses appends.
 	DiskFull bool `json:"disk_full,omitempty"`
+	// UnreachablePeers lists the nodes that this one may need, and has not reached for UnreachableTimeout.
+	UnreachablePeers []NodeID `json:"-"`
 
 	// The node runtime fills the remaining fields.
 
@@ -49,6 +51,7 @@ func (h *Health) Code(c *codec.Coder) {
 	codec.Uint(c, &h.UnderReplicatedSegments)
 	c.Bool(&h.Backfilling)
 	c.Bool(&h.DiskFull)
+	codec.Slice(c, &h.UnreachablePeers, codec.Uint)
 	c.Bool(&h.DiskUnusable)
 	c.String(&h.ResourceDetail)
 	codec.Uint(c, &h.DiskFreeBytes)
@@ -141,4 +144,9 @@ func (s *Status) Code(c *codec.Coder) {
 		s.Problems = []string{}
 	}
 	codec.Slice(c, &s.Problems, (*codec.Coder).String)
+}
+
+// HasLeader reports whether the source of s knows a sequencer leader.
+func (s *Status) HasLeader() bool {
+	return slices.ContainsFunc(s.Nodes, func(node NodeStatus) bool { return node.Leader })
 }

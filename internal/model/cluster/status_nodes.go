@@ -53,6 +53,7 @@ func BuildStatus(view *View, leader NodeID, observe func(index int) Observation)
 		}
 	}
 	status.Groups, status.Problems = listGroupStatuses(view), append(status.Problems, describeReadTier(view, observations)...)
+	status.Problems = append(status.Problems, describeBrokenLinks(view, observations)...)
 	status.BusiestNode = findBusiestNode(status.Nodes)
 	status.addLoadProblems()
 	return status

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -22,18 +23,58 @@ const (
 	maxConcurrentProbes = 256
 )
 
-// GetStatus returns the cluster's status. If no sequencer responds, it asks every node.
+// GetStatus returns the cluster's status. If no sequencer responds, it asks the gateway and every node.
 func (c *Client) GetStatus(ctx context.Context) (*cluster.Status, error) {
 	sequencerContext, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	status, err := callLeader(sequencerContext, c, protocol.GetStatus, &protocol.StatusRequest{})
 	switch {
-	case err == nil:
+	case err == nil && status.HasLeader():
 		return status, nil
+	case err == nil:
+		return cmp.Or(c.findLeaderStatus(sequencerContext), status), nil
 	case ctx.Err() != nil || !transport.IsRetryable(err):
 		return nil, err
 	}
-	return c.probeStatus(ctx), nil
+	probed := make(chan *cluster.Status, 1)
+	go func() { probed <- c.probeStatus(ctx) }()
+	if status, err = c.fetchGatewayStatus(ctx); err == nil && status.HasLeader() {
+		return status, nil
+	}
+	return <-probed, nil
+}
+
+// findLeaderStatus asks every voter, because one without a leader may only be cut off. It returns nil if none knows a leader.
+func (c *Client) findLeaderStatus(ctx context.Context) *cluster.Status {
+	voters := c.dialer.Views.Get().ListVoters()
+	statuses := make(chan *cluster.Status, len(voters))
+	for _, voter := range voters {
+		go func() {
+			status, _ := transport.CallNode(ctx, c.dialer, voter, protocol.GetStatus, &protocol.StatusRequest{})
+			statuses <- status
+		}()
+	}
+	for range voters {
+		if status := <-statuses; status != nil && status.HasLeader() {
+			return status
+		}
+	}
+	return nil
+}
+
+// fetchGatewayStatus serves a client whose own network blocks the sequencers.
+func (c *Client) fetchGatewayStatus(ctx context.Context) (*cluster.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	response, err := c.dialer.SendToGateway(ctx, transport.Request{Method: http.MethodGet, Path: "/v1/status"})
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	status := new(cluster.Status)
+	err = json.NewDecoder(response.Body).Decode(status)
+	c.dialer.ObservePosition(status.Position)
+	return status, err
 }
 
 func (c *Client) probeStatus(ctx context.Context) *cluster.Status {

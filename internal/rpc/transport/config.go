@@ -24,6 +24,8 @@ type ClientConfig struct {
 	HistoryID string
 	// IsOperator lets the TLS handshakes pass those that an overloaded node has queued.
 	IsOperator bool
+	// FailsOnRefusal makes Connect return the refusal of a server that waits for the sequencers, instead of asking it again.
+	FailsOnRefusal bool
 }
 
 // OperatorProtocol is the ALPN name that ClientConfig.IsOperator offers. No server selects it.

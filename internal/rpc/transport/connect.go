@@ -75,7 +75,7 @@ func Connect(ctx context.Context, config ClientConfig) (*Dialer, error) {
 	first := rand.IntN(len(dialer.gateways))
 	view, offset, err := raceAddresses(ctx, len(dialer.gateways), gatewayRaceDelay, connectTimeout,
 		func(ctx context.Context, offset int) (*cluster.View, error) {
-			return decodeView(dialer.requestFirstView(ctx, dialer.gateways[(first+offset)%len(dialer.gateways)], config.HistoryID))
+			return decodeView(dialer.requestFirstView(ctx, dialer.gateways[(first+offset)%len(dialer.gateways)], config))
 		})
 	if err != nil {
 		dialer.Close()
@@ -93,16 +93,17 @@ func Connect(ctx context.Context, config ClientConfig) (*Dialer, error) {
 
 // requestFirstView repeats an attempt that timed out, as one does after lost packets or a stall of
 // this process. A quick failure, such as a refused connection, is final, so a wrong URL fails at once.
-func (d *Dialer) requestFirstView(ctx context.Context, gateway *url.URL, historyID string) (*http.Response, error) {
+func (d *Dialer) requestFirstView(ctx context.Context, gateway *url.URL, config ClientConfig) (*http.Response, error) {
 	for {
 		request, err := d.newHTTPRequest(ctx, gateway.String(), newViewRequest(ViewPath))
 		if err != nil {
 			return nil, err
 		}
-		request.Header.Set(HistoryHeader, historyID)
+		request.Header.Set(HistoryHeader, config.HistoryID)
 		start := time.Now()
 		response, err := d.roundTrip(request)
-		if err == nil || ctx.Err() != nil || time.Since(start) < connectTimeout || apierror.From(err).Code != apierror.Unavailable {
+		if err == nil || ctx.Err() != nil || time.Since(start) < connectTimeout || apierror.From(err).Code != apierror.Unavailable ||
+			config.FailsOnRefusal && isRefusal(err) {
 			return response, err
 		}
 	}

@@ -26,7 +26,7 @@ func TestFirstViewIsRequestedAgainAfterATimeout(t *testing.T) {
 	dialer := NewDialer(nil, 0, nil)
 	defer dialer.Close()
 
-	response, err := dialer.requestFirstView(t.Context(), gateway, "")
+	response, err := dialer.requestFirstView(t.Context(), gateway, ClientConfig{})
 	require.NoError(t, err)
 	require.NoError(t, response.Body.Close())
 	require.EqualValues(t, 2, requestCount.Load())

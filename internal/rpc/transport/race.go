@@ -10,7 +10,7 @@ import (
 )
 
 // raceAddresses tries each of count addresses once, the next after a retryable failure or a delay: firstDelay once, then laterDelay.
-// It returns the first definite result and its index, or else the last failure.
+// It returns the first definite result and its index, or else the last refusal, or else the last failure.
 // It finds a way into the cluster, before there is a stream for calls.
 // An address of another history decides the result only if all the others fail too.
 func raceAddresses[T any](
@@ -25,7 +25,7 @@ func raceAddresses[T any](
 	}
 	results := make(chan result, count)
 	var last result
-	var mismatch error
+	var mismatch, refusal error
 	for startedCount, failedCount, delay := 0, 0, firstDelay; failedCount < count; {
 		if index := startedCount; index < count {
 			startedCount++
@@ -42,8 +42,16 @@ func raceAddresses[T any](
 				mismatch = last.err
 			} else if last.err == nil || !IsRetryable(last.err) {
 				return last.value, last.index, last.err
+			} else if isRefusal(last.err) {
+				refusal = last.err
 			}
 		}
 	}
-	return last.value, last.index, cmp.Or(mismatch, last.err)
+	return last.value, last.index, cmp.Or(mismatch, refusal, last.err)
+}
+
+// isRefusal reports whether err is the response of a server, and not a failed connection.
+func isRefusal(err error) bool {
+	_, isCoded := errors.AsType[*apierror.Error](err)
+	return isCoded
 }

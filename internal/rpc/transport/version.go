@@ -25,10 +25,12 @@ func parseVersion(header http.Header) uint32 {
 // CheckRequestVersion refuses a node or a Go client that is too old for a cluster that has committed clusterVersion.
 // Other programs send no ClusterHeader. The code is Unauthenticated, because a writer of version 1 retries after any other.
 func CheckRequestVersion(writer http.ResponseWriter, request *http.Request, clusterVersion uint32) error {
-	if request.Header[VersionHeader] != nil {
+	hasVersion := request.Header[VersionHeader] != nil
+	if hasVersion {
 		writer.Header()[VersionHeader] = supportedVersionValue
 	}
-	if request.Header[ClusterHeader] == nil {
+	// A client knows no cluster ID before its first view, which an old one cannot decode.
+	if isFirstRequest := hasVersion && request.URL.Path == ViewPath; !isFirstRequest && request.Header[ClusterHeader] == nil {
 		return nil
 	}
 	required, peer := cluster.MinPeerVersion, "client"

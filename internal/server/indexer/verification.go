@@ -30,13 +30,18 @@ const (
 type contentVerifier struct {
 	*slotReader
 
-	mutex sync.Mutex
+	// fileMutex orders the writes of the list. A health check takes only mutex, so it never waits for the disk.
+	fileMutex, mutex sync.Mutex
 	// problems describes the live versions that do not decode.
 	problems map[protocol.VerifyContent]string
 }
 
 func newContentVerifier(reader *slotReader) *contentVerifier {
-	return &contentVerifier{slotReader: reader, problems: map[protocol.VerifyContent]string{}}
+	problems, err := loadUndecodableFiles(reader.environment)
+	if err != nil {
+		reader.environment.Logger.Warn("cannot load the list of undecodable files; their next reads list them again", "error", err)
+	}
+	return &contentVerifier{slotReader: reader, problems: problems}
 }
 
 func (v *contentVerifier) verifyContent(ctx context.Context, request *protocol.VerifyContent) (*protocol.Empty, error) {
@@ -62,12 +67,12 @@ func (v *contentVerifier) verifyContent(ctx context.Context, request *protocol.V
 	problem := fmt.Sprintf("the version of %q that %s saved at position %d %v; revert that change, or put the file with base version %[3]d",
 		entry.Path, v.describeAgent(ctx, entry.Version), entry.Version, err)
 	// Another member's verdict cancels this call, and problem may then lack the agent.
-	if ctx.Err() == nil && v.isLive(ctx, *request) {
-		v.mutex.Lock()
-		defer v.mutex.Unlock()
-		if len(v.problems) < maxReportedFileCount {
-			v.problems[*request] = problem
-		}
+	if ctx.Err() == nil && !v.isObsolete(ctx, *request) {
+		v.updateProblems(func() {
+			if len(v.problems) < maxReportedFileCount {
+				v.problems[*request] = problem
+			}
+		})
 	}
 	return nil, apierror.New(apierror.UndecodableContent, "%s", problem)
 }
@@ -107,11 +112,27 @@ func (v *contentVerifier) describeAgent(ctx context.Context, position uint64) st
 	return "agent " + page.Changes[0].Agent
 }
 
-// isLive also returns false for a slot that has moved away.
-func (v *contentVerifier) isLive(ctx context.Context, file protocol.VerifyContent) bool {
-	position := v.getReadablePosition(cluster.NewSlotSet(cluster.GetPathSlot(file.Path)))
+// isObsolete reports whether file was replaced, or its slot has moved away. It is false while a restarted indexer catches up.
+func (v *contentVerifier) isObsolete(ctx context.Context, file protocol.VerifyContent) bool {
+	slots := cluster.NewSlotSet(cluster.GetPathSlot(file.Path))
+	if !v.environment.Views.Get().GetAssignedSlots(v.environment.Self.ID).ContainsAll(slots) {
+		return true
+	}
+	position := v.getReadablePosition(slots)
 	files, _, err := v.store.ReadFiles(ctx, position, []protocol.FileQuery{{Path: file.Path}}, false)
-	return err == nil && files[0].Version == file.Version
+	return err == nil && position >= file.Version && files[0].Version != file.Version
+}
+
+// updateProblems calls update under the mutex, and stores the result.
+func (v *contentVerifier) updateProblems(update func()) {
+	v.fileMutex.Lock()
+	defer v.fileMutex.Unlock()
+	v.mutex.Lock()
+	update()
+	v.mutex.Unlock()
+	if err := saveUndecodableFiles(v.environment, v.copyProblems()); err != nil {
+		v.environment.Logger.Warn("cannot save the list of undecodable files", "error", err)
+	}
 }
 
 func (v *contentVerifier) copyProblems() map[protocol.VerifyContent]string {
@@ -124,10 +145,8 @@ func (v *contentVerifier) copyProblems() map[protocol.VerifyContent]string {
 func (v *contentVerifier) run(ctx context.Context) error {
 	for retry.Sleep(ctx, repairCheckInterval) {
 		for file := range v.copyProblems() {
-			if !v.isLive(ctx, file) {
-				v.mutex.Lock()
-				delete(v.problems, file)
-				v.mutex.Unlock()
+			if v.isObsolete(ctx, file) {
+				v.updateProblems(func() { delete(v.problems, file) })
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -23,6 +24,7 @@ func (p *process) getHealth() cluster.Health {
 		describePendingTime(pendingTime), p.diskFaults.describeProblem(), space.describeProblem(), p.listener.describeProblem())
 	health.SetRoleState(health.Ready, health.Detail)
 	health.CPUMicroseconds = uint64(cputime.GetProcessTime().Microseconds())
+	health.UnreachablePeers = slices.Concat(health.UnreachablePeers, p.peerProbes.listUnreachable())
 	health.Load = *p.load.Load()
 	health.Release, health.SupportedVersion = release, cluster.SupportedVersion
 	reportsLoss := p.heartbeats.Witness.IsHistoryLost() && p.Self.Role != cluster.Sequencer // a sequencer's own detail names the witness

@@ -33,7 +33,11 @@ func (p *process) establishIdentity(ctx context.Context) error {
 		if err := claimant.checkMatch(p.DataDirectory, owner{saved.Node, saved.View.ClusterID}); err != nil {
 			return err
 		}
-		p.Views.Update(&saved.View)
+		if !p.isRemovalSuperseded(ctx, saved) {
+			p.Views.Update(&saved.View)
+		} else if _, isListed := p.Views.Get().FindNodeByName(p.options.Name); !isListed {
+			return errors.New(p.describeSupersededHistory()) // a listed node runs, and says the same on /readyz
+		}
 	}
 	if p.Self, err = p.findSelf(ctx); err != nil {
 		return err

@@ -65,6 +65,7 @@ type process struct {
 	sequencers    *control.Client
 
 	heartbeats   Heartbeats
+	peerProbes   peerProbes
 	relay        Relay
 	relayLimiter *rate.Limiter
 	// isSuperseded means that the last conclusive poll found the cluster in another history.
@@ -97,6 +98,9 @@ func Run(ctx context.Context, options Options) error {
 		if err := runBoot(ctx, options, lockInfo); errors.Is(err, errRestored) {
 			return restartProcess()
 		} else if !errors.Is(err, errSpaceAvailable) {
+			if _, isStartError := errors.AsType[startError](err); isStartError && !errors.Is(err, ErrRemoved) {
+				reportFailure(ctx, options, err.Error())
+			}
 			return err
 		}
 	}
@@ -106,20 +110,20 @@ func Run(ctx context.Context, options Options) error {
 func runBoot(ctx context.Context, options Options, lock fs.FileInfo) error {
 	p, err := newProcess(ctx, options)
 	if err != nil {
-		return err
+		return startError{err}
 	}
 	defer p.Dialer.Close()
 	defer p.ClientDialer.Close()
 	listener, err := p.listen(ctx)
 	if err != nil {
-		return err
+		return startError{err}
 	}
 	defer listener.Close()
 	p.registerMetrics()
 	p.registerRoutes()
 	service, err := p.selectService()(&p.Environment)
 	if err != nil {
-		return fmt.Errorf("start %s: %w", p.Self.Name, err)
+		return startError{fmt.Errorf("start %s: %w", p.Self.Name, err)}
 	}
 	p.service.Store(&service)
 	p.mux.Handle("/", p.fallback)
@@ -223,6 +227,8 @@ func (p *process) serve(ctx context.Context, listener net.Listener) error {
 	go RunPeriodically(background, HeartbeatInterval, p.sendHeartbeat)
 	go p.synchronizeView(background)
 	go p.pollOnForeignNodes(background)
+	go p.reportSupersededHistory(background)
+	go p.peerProbes.probeDependencies(background, p.Dialer, p.Self)
 	go p.stopOnRestore(background, stop)
 	var fileWriters sync.WaitGroup
 	fileWriters.Go(func() { p.watchViews(background, stop) })

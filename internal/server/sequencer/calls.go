@@ -22,6 +22,7 @@ const forwardTimeout = 300 * time.Millisecond
 func (s *service) registerCalls() {
 	calls := s.environment.Calls
 	transport.HandleCall(calls, protocol.GetStatus, auth.Reader, s.serveStatus)
+	transport.HandleCall(calls, protocol.ReportFailure, auth.Node, s.serveFailureReport)
 	transport.HandleCall(calls, protocol.GetTag, auth.Reader, s.serveTag)
 	transport.HandleCall(calls, protocol.ListTags, auth.Reader, s.serveTags)
 	transport.HandleCall(calls, protocol.GetCommittedView, auth.Node, s.serveCommittedView)
@@ -149,6 +150,11 @@ func (s *service) serveStatus(ctx context.Context, request *protocol.StatusReque
 		return nil, errStopped
 	}
 	return status, nil
+}
+
+func (s *service) serveFailureReport(_ context.Context, report *protocol.FailureReport) (*protocol.Empty, error) {
+	s.stepMachine(func(time.Duration) { s.machine.RecordFailure(report.Name, report.Cause) })
+	return &protocol.Empty{}, nil
 }
 
 // fetchStatus returns nil if the leader does not respond in time.

@@ -72,7 +72,7 @@ func (l *leader) describeDrainWait(drain cluster.Drain) string {
 func (l *leader) describeRoleWait(role cluster.Role) string {
 	// A heartbeat that names the current view was sent after the drain began.
 	if slices.ContainsFunc(listRemainingNodes(l.state.view, role), func(id cluster.NodeID) bool {
-		return l.isResponsive(id) && l.getPeer(id).viewVersion >= l.state.view.Version
+		return l.canTakeOver(id) && l.getPeer(id).hasReceivedMessage && l.getPeer(id).viewVersion >= l.state.view.Version
 	}) {
 		return ""
 	}

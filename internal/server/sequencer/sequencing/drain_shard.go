@@ -12,6 +12,8 @@ import (
 // A draining log server is removed once the sweep has closed the shard's segments through
 // Drain.LastSegment, and all three members have proved that they hold them.
 
+const proofWait = "prove that it holds the shard's records"
+
 func (l *leader) listOpenSegments(drain cluster.Drain) (open []*segment) {
 	for _, live := range l.state.liveSegments {
 		if !live.Closed && live.Shard == drain.Shard && live.ID <= drain.LastSegment {
@@ -48,12 +50,19 @@ func (l *leader) describeShardWait(drain cluster.Drain) string {
 	if open := l.listOpenSegments(drain); len(open) > 0 {
 		return l.describeOpenSegments(open)
 	}
-	var waits []string
+	var waits, renewals []string
 	shard, _ := l.state.view.FindShard(drain.Shard)
 	for _, member := range shard.Members {
-		if wait := l.describeProofWait(drain, member); wait != "" {
+		switch wait := l.describeProofWait(drain, member); {
+		case wait == proofWait && l.getProofRound(drain.Node).proofs[member] != nil:
+			renewals = append(renewals, l.getNodeName(member)+" to "+wait)
+		case wait != "":
 			waits = append(waits, l.getNodeName(member)+" to "+wait)
 		}
+	}
+	// Each round renews the proofs. That must not change the text of a stalled drain, because a change counts as progress.
+	if len(waits) == 0 {
+		waits = renewals
 	}
 	return strings.Join(waits, ", and for ")
 }
@@ -73,6 +82,8 @@ func (l *leader) describeProofWait(drain cluster.Drain, member cluster.NodeID) s
 	switch proof := round.proofs[member]; {
 	case !l.isResponsive(member):
 		return "be ready"
+	case l.getPeer(member).isDuplicated(l.now):
+		return "run as only one process"
 	case proof == nil || proof.Boot != l.getPeer(member).boot:
 	case !proof.IsComplete(drain.LastSegment):
 		return fmt.Sprintf("copy %d records of %d segments (checked through segment %d of %d)",
@@ -80,5 +91,5 @@ func (l *leader) describeProofWait(drain cluster.Drain, member cluster.NodeID) s
 	case proof.Nonce == round.nonce && l.now < round.deadline:
 		return ""
 	}
-	return "prove that it holds the shard's records"
+	return proofWait
 }

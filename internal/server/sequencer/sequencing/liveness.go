@@ -53,6 +53,14 @@ type peer struct {
 	// isUnacknowledged means that the node does not receive this sequencer's messages.
 	isUnacknowledged bool
 	viewVersion      uint64
+	// unacknowledgedCount is that of the last heartbeat. hasReceivedMessage means that the node has reset it in this boot.
+	unacknowledgedCount uint32
+	hasReceivedMessage  bool
+	// healthySince is the start of the current run of healthy heartbeats of one boot.
+	healthySince time.Duration
+	// failureCause is from the node's last protocol.FailureReport. It is dropped when the node is healthy again.
+	failureCause string
+	duplicateState
 	// diskUnusableSince is valid while health.DiskUnusable is set.
 	diskUnusableSince time.Duration
 	// completeUntil is the time until which a log server counts as holding all of its shard's records.
@@ -73,6 +81,10 @@ func (m *Machine) getPeer(id cluster.NodeID) *peer {
 
 func (m *Machine) handleHeartbeat(from protocol.Address, heartbeat *protocol.Heartbeat) {
 	sender := m.getPeer(from.GetNode())
+	if !sender.admitHeartbeat(m.now, heartbeat) {
+		return
+	}
+	sender.trackContinuity(m.now, heartbeat)
 	isInformed := heartbeat.ViewVersion >= sender.joinVersion
 	if sender.boot != heartbeat.Boot || heartbeat.Health.Backfilling {
 		sender.completeUntil = 0
@@ -90,6 +102,19 @@ func (m *Machine) handleHeartbeat(from protocol.Address, heartbeat *protocol.Hea
 	}
 	m.respondToHeartbeat(from, heartbeat)
 	m.checkWitness(from.GetNode())
+}
+
+// trackContinuity compares heartbeat with the previous one, which p still describes.
+func (p *peer) trackContinuity(now time.Duration, heartbeat *protocol.Heartbeat) {
+	isSameBoot, count := p.boot == heartbeat.Boot, heartbeat.UnacknowledgedCount
+	if !isSameBoot || !p.isHealthy(now) {
+		p.healthySince = now
+	}
+	if heartbeat.Health.Ready {
+		p.failureCause = ""
+	}
+	p.hasReceivedMessage = isSameBoot && count < protocol.MaxUnacknowledgedCount && (p.hasReceivedMessage || count <= p.unacknowledgedCount)
+	p.unacknowledgedCount = count
 }
 
 // trackShardMembers resets the completeness of log servers that joined a shard after previous.
@@ -163,4 +188,9 @@ func (m *Machine) isResponsive(id cluster.NodeID) bool {
 		return m.GetHealth().Ready
 	}
 	return m.getPeer(id).isHealthy(m.now) && !m.getPeer(id).isSuspect(m.now)
+}
+
+// canTakeOver reports whether a node may count as the successor of one that is being removed.
+func (m *Machine) canTakeOver(id cluster.NodeID) bool {
+	return m.isResponsive(id) && m.isReachable(id) && !m.getPeer(id).isDuplicated(m.now)
 }

@@ -89,7 +89,12 @@ func (l *leader) listDeadMembers() (dead []cluster.Node) {
 func (l *leader) planReplacement(dead cluster.Node) (*cluster.View, cluster.NodeID, error) {
 	view := l.cloneNextView()
 	spare, err := l.planDrain(view, dead)
-	if err == nil && spare == 0 {
+	if err != nil || spare != 0 {
+		return view, spare, err
+	}
+	// planDrain lets a group of even size shrink, but a replacement keeps the size.
+	spare, found := l.promoteSpare(view)
+	if !found {
 		err = errNoSpareSequencer
 	}
 	return view, spare, err

@@ -23,7 +23,8 @@ func findNodeIndex(view *cluster.View, id cluster.NodeID) int {
 }
 
 // addNodes adds nodes to view, and forms a shard of shardMembers unless that is empty.
-func addNodes(view *cluster.View, nodes []cluster.Node, shardMembers []string) error {
+// localView has the addresses of this host's cluster file, which override those of view.
+func addNodes(view, localView *cluster.View, nodes []cluster.Node, shardMembers []string) error {
 	if len(nodes) == 0 && len(shardMembers) == 0 {
 		return newRefusal("the request names no node to add")
 	}
@@ -32,8 +33,12 @@ func addNodes(view *cluster.View, nodes []cluster.Node, shardMembers []string) e
 			count, maxNodeCount)
 	}
 	for _, node := range nodes {
-		if err := checkNewNode(view, node); err != nil {
+		if err := checkNewNode(view, localView, node); err != nil {
 			return err
+		}
+		// A host has one spelling in the view, so that placement can compare strings.
+		if index := slices.IndexFunc(view.Nodes, func(other cluster.Node) bool { return cluster.IsSameHost(other.Host, node.Host) }); index >= 0 {
+			node.Host = view.Nodes[index].Host
 		}
 		node.ID, node.Removed = view.Nodes[len(view.Nodes)-1].ID+1, false
 		node.Spare = node.Spare || node.Role == cluster.LogServer || node.Role == cluster.Resolver
@@ -48,7 +53,7 @@ func addNodes(view *cluster.View, nodes []cluster.Node, shardMembers []string) e
 	return addShard(view, shardMembers)
 }
 
-func checkNewNode(view *cluster.View, node cluster.Node) error {
+func checkNewNode(view, localView *cluster.View, node cluster.Node) error {
 	if err := node.Validate(); err != nil {
 		return newRefusal("%v", err)
 	}
@@ -60,12 +65,15 @@ func checkNewNode(view *cluster.View, node cluster.Node) error {
 			node.Name, node.Address, first.Name, first.Address)
 	}
 	for _, other := range view.Nodes {
+		if local, found := localView.FindNode(other.ID); found {
+			other.Address = local.Address
+		}
 		switch {
 		case other.Name == node.Name && other.Removed:
 			return newRefusal("the name %s belonged to a removed node, and names are not reused", node.Name)
 		case other.Name == node.Name:
 			return newRefusal("the cluster already has a node named %s", node.Name)
-		case other.Address == node.Address && !other.Removed:
+		case cluster.NormalizeAddress(other.Address) == cluster.NormalizeAddress(node.Address) && !other.Removed:
 			return newRefusal("the address %s belongs to %s", node.Address, other.Name)
 		}
 	}
@@ -95,7 +103,7 @@ func addShard(view *cluster.View, names []string) error {
 // findNodeOnHost returns one of ids that is on host.
 func findNodeOnHost(view *cluster.View, ids []cluster.NodeID, host string) (cluster.Node, bool) {
 	for _, id := range ids {
-		if node, _ := view.FindNode(id); node.Host == host {
+		if node, _ := view.FindNode(id); cluster.IsSameHost(node.Host, host) {
 			return node, true
 		}
 	}
@@ -107,7 +115,7 @@ func hasHostMajority(view *cluster.View, host string) bool {
 	voters := listRemainingNodes(view, cluster.Sequencer)
 	hostedCount := 0
 	for _, id := range voters {
-		if node, _ := view.FindNode(id); node.Host == host {
+		if node, _ := view.FindNode(id); cluster.IsSameHost(node.Host, host) {
 			hostedCount++
 		}
 	}

@@ -69,7 +69,7 @@ func (l *leader) planDrain(view *cluster.View, node cluster.Node) (spare cluster
 	case node.Role == cluster.Resolver: // the indexers succeed the last one
 	case node.Role == cluster.Indexer && l.isDown(node.ID) && slices.ContainsFunc(listRemainingNodes(view, node.Role), l.isReachable):
 		// It serves nothing, so its successor need not have caught up yet.
-	case !slices.ContainsFunc(listRemainingNodes(view, node.Role), l.isResponsive):
+	case !slices.ContainsFunc(listRemainingNodes(view, node.Role), l.canTakeOver):
 		return 0, fmt.Errorf("no other %s is ready; add and start one first", node.Role)
 	}
 	return 0, nil

@@ -40,7 +40,7 @@ func (m *Machine) DeleteTag(request *protocol.ControlRequest, done func(error)) 
 // AddNodes adds request.Nodes, and forms a shard of request.ShardMembers.
 func (m *Machine) AddNodes(request *protocol.ControlRequest, done func(error)) {
 	m.submitViewChange(request, done, func(_ *leader, view *cluster.View) error {
-		return addNodes(view, request.Nodes, request.ShardMembers)
+		return addNodes(view, m.config.Views.Get(), request.Nodes, request.ShardMembers)
 	})
 }
 

@@ -41,6 +41,7 @@ func (m *Machine) GetHealth() cluster.Health {
 	if wait := m.describeHistoryWait(); wait != "" {
 		health.Ready, health.Detail = false, cluster.JoinDetails(wait, health.Detail)
 	}
+	health.UnreachablePeers = m.listUnreachablePeers()
 	return health
 }
 
@@ -49,7 +50,13 @@ func (m *Machine) GetHealth() cluster.Health {
 func (m *Machine) GetStatus() *cluster.Status {
 	view := m.config.Views.Get()
 	status := cluster.BuildStatus(view, m.leadership.Leader, func(index int) cluster.Observation {
-		return m.observeNode(view.Nodes[index].ID)
+		id := view.Nodes[index].ID
+		observation := m.observeNode(id)
+		observation.UnreachablePeers = m.filterUnreachablePeers(id, observation.UnreachablePeers)
+		if m.getPeer(id).isDuplicated(m.now) {
+			observation.Detail = cluster.JoinDetails(duplicateDetail, observation.Detail)
+		}
+		return observation
 	})
 	if m.leadership.Leader == 0 {
 		status.Problems = slices.Insert(status.Problems, 0, "the sequencers have no leader: "+cluster.NoLeaderEffect)
@@ -61,7 +68,7 @@ func (m *Machine) GetStatus() *cluster.Status {
 	}
 	if m.leader != nil {
 		status.Problems = append(status.Problems, slices.Concat(m.leader.describeDegradedSegments(), describeReducedVoters(view),
-			describeReducedResolvers(view),
+			describeReducedResolvers(view), describeColocatedRoles(view), describeColocatedShardMembers(view),
 			m.leader.describeWaitingLogs(), m.leader.describeDrains(status.Nodes), m.leader.describeBlockedReplacements())...)
 		m.leader.describeAcquisitions(view, status.Groups)
 	} else if leader := m.leadership.Leader; leader != 0 && m.takeover == nil {
@@ -69,6 +76,13 @@ func (m *Machine) GetStatus() *cluster.Status {
 			fmt.Sprintf("this list is incomplete: the leader, %s, gave no status", m.getNodeName(leader)))
 	}
 	return status
+}
+
+// RecordFailure makes the status give cause while the named node is down.
+func (m *Machine) RecordFailure(name, cause string) {
+	if node, found := m.config.Views.Get().FindNodeByName(name); found {
+		m.getPeer(node.ID).failureCause = fmt.Sprintf("it last reported: %.1000s", cause)
+	}
 }
 
 func (m *Machine) observeNode(id cluster.NodeID) cluster.Observation {
@@ -88,10 +102,10 @@ func (m *Machine) observeNode(id cluster.NodeID) cluster.Observation {
 		}
 		return cluster.Observation{Health: health}
 	case observed.boot == 0:
-		return cluster.Observation{Health: cluster.Health{Detail: "no heartbeat yet"}, IsDown: true}
+		return cluster.Observation{Health: cluster.Health{Detail: cluster.JoinDetails("no heartbeat yet", observed.failureCause)}, IsDown: true}
 	}
 	detail := fmt.Sprintf("no heartbeat for %s", (m.now - observed.lastSeen).Round(time.Second))
-	return cluster.Observation{Health: cluster.Health{Detail: detail}, IsDown: true}
+	return cluster.Observation{Health: cluster.Health{Detail: cluster.JoinDetails(detail, observed.failureCause)}, IsDown: true}
 }
 
 // waitKey groups logs that wait for the same thing.

@@ -61,6 +61,33 @@ func describeReducedResolvers(view *cluster.View) []string {
 	return []string{"the resolvers tolerate no further failure: outcomes depend on host " + hosts[0] + "; add one with `cutlog node add`"}
 }
 
+// describeColocatedRoles reports several indexers, or gateways, that removals have left on one host.
+func describeColocatedRoles(view *cluster.View) (problems []string) {
+	for _, role := range []cluster.Role{cluster.Indexer, cluster.Gateway} {
+		nodes := view.ListNodes(role)
+		if hosts := view.ListHosts(nodes); len(nodes) > 1 && len(hosts) == 1 &&
+			slices.ContainsFunc(view.Nodes, func(node cluster.Node) bool { return node.Role == role && node.Host != hosts[0] }) {
+			problems = append(problems,
+				fmt.Sprintf("the %ss tolerate no further failure: all are on host %s; add one with `cutlog node add`", role, hosts[0]))
+		}
+	}
+	return problems
+}
+
+// describeColocatedShardMembers reports shards that an earlier release formed from two spellings of one host.
+func describeColocatedShardMembers(view *cluster.View) (problems []string) {
+	for _, shard := range view.Shards {
+		for index, id := range shard.Members {
+			member, _ := view.FindNode(id)
+			if other, found := findNodeOnHost(view, shard.Members[:index], member.Host); found {
+				problems = append(problems,
+					fmt.Sprintf("shard %d tolerates no further failure: %s and %s are on host %s", shard.ID, other.Name, member.Name, other.Host))
+			}
+		}
+	}
+	return problems
+}
+
 // describeAcquisitions sets WaitsFor in statuses, which were built from view.
 func (l *leader) describeAcquisitions(view *cluster.View, statuses []cluster.GroupStatus) {
 	for index, group := range view.ListGroups() {

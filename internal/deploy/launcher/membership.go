@@ -1,0 +1,84 @@
+package launcher
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/civet-labs/cutlog/internal/deploy/clusterfile"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+)
+
+// A new history begins with empty data directories. If the cluster file lists a voter or a host that was removed, that history
+// would wait for it. So the supervisor records the membership beside the file, and the next bootstrap makes it the cluster file.
+
+// getMembershipPath depends on all of file but its addresses, so a record never overrides a membership that the operator has edited.
+func getMembershipPath(clusterFilePath string, file *clusterfile.File) string {
+	digest := sha256.New()
+	for _, member := range file.Nodes {
+		fmt.Fprintln(digest, file.ClusterID, member.ID, member.Name, member.Role, member.Host, member.Shard, member.Spare)
+	}
+	return filepath.Join(filepath.Dir(clusterFilePath), fmt.Sprintf("membership-%x.toml", digest.Sum(nil)[:8]))
+}
+
+// recordMembership writes nothing while view has every voter and host of file.
+func recordMembership(clusterFilePath string, file *clusterfile.File, view *cluster.View) error {
+	current := *file
+	current.Nodes = nil
+	names, hosts := map[string]bool{}, map[string]bool{}
+	for _, member := range view.Nodes {
+		if member.Removed || view.IsDraining(member.ID) {
+			continue
+		}
+		names[member.Name], hosts[member.Host] = true, true
+		shard, _ := view.FindShardOf(member.ID)
+		current.Nodes = append(current.Nodes, clusterfile.Node{
+			ID: member.ID, Name: member.Name, Role: member.Role, Address: member.Address, Host: member.Host, Zone: member.Zone,
+			Shard: shard.ID, Spare: member.Spare && member.Role != cluster.Resolver,
+		})
+	}
+	if !slices.ContainsFunc(file.Nodes, func(member clusterfile.Node) bool {
+		return !hosts[member.Host] || member.Role == cluster.Sequencer && !member.Spare && !names[member.Name]
+	}) {
+		return nil
+	}
+	return current.Save(getMembershipPath(clusterFilePath, file))
+}
+
+// BootstrapHost bootstraps the voters of host, and returns their names. isFileReplaced means that the recorded membership replaced file.
+func BootstrapHost(clusterFilePath string, file *clusterfile.File, dataDirectory, host string) (
+	names []string, isFileReplaced bool, err error,
+) {
+	membershipPath := getMembershipPath(clusterFilePath, file)
+	recorded, err := clusterfile.Load(membershipPath)
+	if err == nil {
+		copyAddresses(recorded, file.GetView())
+		file = recorded
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, false, err
+	}
+	isOnHost := func(member cluster.Node) bool { return cluster.IsSameHost(member.Host, host) }
+	if !slices.ContainsFunc(file.GetView().Nodes, isOnHost) {
+		return nil, false, fmt.Errorf("%s places no node on host %q; a host that is added later, or was removed, needs no bootstrap",
+			clusterFilePath, host)
+	}
+	if names, err = BootstrapSequencers(file, dataDirectory, isOnHost); err != nil || recorded == nil {
+		return names, false, err
+	}
+	if err := file.Save(clusterFilePath); err != nil {
+		return nil, false, err
+	}
+	return names, true, os.Remove(membershipPath)
+}
+
+func copyAddresses(destination *clusterfile.File, source *cluster.View) {
+	for index, member := range destination.Nodes {
+		if listed, found := source.FindNode(member.ID); found && listed.Name == member.Name {
+			destination.Nodes[index].Address = listed.Address
+		}
+	}
+}
