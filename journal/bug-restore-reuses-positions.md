@@ -9,6 +9,7 @@
 **Fix.** `node.witness` holds its own birth time, so a node knows that it runs on a copy. If a majority of the voters do, and most members do too or are empty, no [witness](bug-lost-commits-renumbered.md) remains.
 The leader then asks the log servers for their tails, deletes the cuts from the first that they cannot supply, fences every agent, skips the segment IDs that the lost part may have used, and commits a new history ID.
 The ID keeps its root, by which the nodes follow. They delete what they derived, and start again.
+At first the status could be clean for a moment before the new ID, and clients connected to the old history. So a node on a copy counts as not ready until a leader confirms it.
 
 | Rejected | Reason |
 | --- | --- |

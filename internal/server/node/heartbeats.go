@@ -31,6 +31,10 @@ type urgentState struct {
 // Send is called at each HeartbeatInterval. It sends a heartbeat to each sequencer of view
 // once in the view's control stride, and whenever the urgentState has changed.
 func (h *Heartbeats) Send(sender protocol.Sender, view *cluster.View, boot protocol.BootID, health cluster.Health) {
+	// A status without problems must not precede the new history ID of a restore.
+	if health.Ready && h.Witness.GetRecord().Origin == protocol.OriginCopy {
+		health.Ready, health.Detail = false, "its data directory is a copy, and it waits for a sequencer leader to confirm its history"
+	}
 	if !h.advanceStride(view.ComputeControlStride(), urgentState{boot, view.Version, health.Ready, health.Stopping, health.DiskFull}) {
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -73,4 +74,14 @@ func TestWitnessFileKeepsItsOriginOnlyInPlace(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, copied, 0o600))
 	expected.Origin = protocol.OriginCopy
 	requireRecord()
+}
+
+func TestNodeOnACopyIsReportedReadyOnlyAfterAVerdict(t *testing.T) {
+	view, sender, heartbeats := makeView(2), recordingSender{}, new(Heartbeats)
+	heartbeats.Witness.SetRecord(WitnessRecord{HistoryID: "history", Origin: protocol.OriginCopy})
+	for index, expected := range []bool{false, true} {
+		heartbeats.Send(sender, view, 1, cluster.Health{Ready: true})
+		require.Equal(t, expected, sender[1][index].(*protocol.Heartbeat).Health.Ready)
+		heartbeats.Witness.HandleVerdict(1, &protocol.HistoryVerdict{Boot: 1, HistoryID: "history"})
+	}
 }
