@@ -86,12 +86,12 @@ class Agent:
         except CutlogError as error:
             # Only these responses also rule out that an earlier attempt took effect.
             is_final = error.code in ("fenced", "sequence_reused", "invalid_argument", "limit_exceeded")
-            if request.is_ambiguous and (not is_final or isinstance(error, ProxyLimitError)):
+            if request.is_ambiguous and not is_final or request.may_have_arrived and isinstance(error, ProxyLimitError):
                 raise UnknownOutcomeError(self.next_sequence, f"sequence {self.next_sequence}: {error}") from error
             self._unresolved_request = None
             raise
         except BaseException:  # such as KeyboardInterrupt
-            request.is_ambiguous = True
+            request.is_ambiguous = request.may_have_arrived = True
             raise
         self._unresolved_request, self.next_sequence = None, receipt.sequence + 1
         return receipt

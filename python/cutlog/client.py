@@ -217,10 +217,9 @@ class Client:
     def list_tags(self) -> dict[str, int]:
         return {tag["name"]: tag["position"] for tag in self._get_json("/v1/tags")["tags"]}
 
-    def _write_tag(self, method: str, name: str, body: bytes | None) -> None:
+    def _write_tag(self, method: str, name: str, body: bytes | None, deadline: float) -> None:
         """All attempts have one request_id, so one that a paused gateway executes late changes nothing."""
         request, request_id = Request(method, "/v1/tags/" + quote_path(name), None, body), os.urandom(16).hex()
-        deadline = time.monotonic() + self._transport.timeout
         while True:
             request.query = {"request_id": request_id, "sequence": self._tag_sequence}
             try:
@@ -238,10 +237,14 @@ class Client:
                 raise
 
     def set_tag(self, name: str, position: int) -> None:
-        self._write_tag("PUT", name, json.dumps({"position": position}).encode())
+        deadline = time.monotonic() + self._transport.timeout
+        # A read waits for the position, because a write that timed out during that wait would have an unknown result.
+        if position > self._transport.positions.seen_position:
+            self._transport.fetch_json(Request("GET", "/v1/head", {"at": position}), deadline)
+        self._write_tag("PUT", name, json.dumps({"position": position}).encode(), deadline)
 
     def delete_tag(self, name: str) -> None:
-        self._write_tag("DELETE", name, None)
+        self._write_tag("DELETE", name, None, time.monotonic() + self._transport.timeout)
 
     def get_status(self) -> JSON:
         return self._get_json("/v1/status")

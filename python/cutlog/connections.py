@@ -138,6 +138,14 @@ class Connection(http.client.HTTPConnection):
         super().__init__(address)
         self._tls_context = context
 
+    def is_closed_by_peer(self) -> bool:
+        """An idle connection becomes readable only at its end."""
+        if self.sock is None:
+            return False
+        with _Selector() as selector:
+            selector.register(self.sock, selectors.EVENT_READ)
+            return bool(selector.select(0))
+
     def connect(self) -> None:
         with _fork_guard.get_lock():
             addresses = socket.getaddrinfo(self.host, self.port, type=socket.SOCK_STREAM)

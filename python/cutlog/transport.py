@@ -47,6 +47,9 @@ class Request:
     fetch_condition: Callable[[float], Query] | None = None
     # Set once an attempt may have taken effect without a response.
     is_ambiguous: bool = False
+    # is_sent: the last attempt wrote all of its bytes. may_have_arrived: so did an attempt that set is_ambiguous.
+    is_sent: bool = False
+    may_have_arrived: bool = False
     # The indexes of the servers that responded with a denial.
     denying_servers: set[int] = field(default_factory=set)
     # The call's timeout runs from progress_time. An upload progresses when it gets further than the earlier attempts.
@@ -138,7 +141,9 @@ class Transport:
 
     def _take_connection(self, index: int) -> Connection:
         with contextlib.suppress(IndexError):
-            return self._idle[index].pop()
+            while (connection := self._idle[index].pop()).is_closed_by_peer():
+                connection.close()
+            return connection
         url = self._urls[index]
         return Connection(url.netloc, self._tls if url.scheme == "https" else None)
 
@@ -203,7 +208,7 @@ class Transport:
             headers |= self._tls_headers
         is_reused = connection.sock is not None
         header_seconds, body_seconds = self._select_timeouts(request, wait_seconds, failure_count, is_reused=is_reused)
-        is_reusable = False
+        is_reusable = request.is_sent = False
         try:
             connection.timeout = header_seconds
             if connection.sock:
@@ -215,6 +220,7 @@ class Transport:
             # A server that refuses a request responds and closes the connection, without reading the body.
             with contextlib.suppress(ConnectionError, ssl.SSLEOFError, ssl.SSLZeroReturnError):
                 connection.request(request.method, target, request.body and request.split_body(request.body), headers)
+                request.is_sent = True
             socket, response = connection.sock, connection.getresponse()
             self._check_identity(response, request_id)
             for name in ("Cutlog-Position", "Cutlog-Version"):
@@ -268,6 +274,7 @@ class Transport:
                 return
             except CutlogError as error:
                 request.is_ambiguous |= error.code == "unavailable"
+                request.may_have_arrived |= error.code == "unavailable" and request.is_sent
                 is_expired = time.monotonic() >= request.progress_time + self.timeout
                 is_retryable = error.code in ("unavailable", "overloaded", "position_not_published")
                 is_retryable |= is_denial(error) and len(request.denying_servers) < len(self._urls)

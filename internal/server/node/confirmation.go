@@ -21,7 +21,7 @@ const (
 	viewPollInterval  = 2 * time.Second
 	// minPollInterval bounds the polls that connections from another history cause.
 	minPollInterval = 100 * time.Millisecond
-	// confirmationTimeout bounds a request's wait for a starting node to confirm its view.
+	// confirmationTimeout bounds a request's wait for a starting node to confirm its view or its history ID.
 	confirmationTimeout = 3 * time.Second
 )
 

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -13,7 +14,11 @@ func TestConfirmationTimeoutObeysTheRequest(t *testing.T) {
 	for timeout, expected := range map[string]time.Duration{
 		"100ms": 2100 * time.Millisecond, "1h": confirmationTimeout, "": confirmationTimeout, "-1h": confirmationTimeout,
 	} {
-		request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/head?timeout="+timeout, nil)
-		require.Equal(t, expected, getConfirmationTimeout(request), timeout)
+		synctest.Test(t, func(t *testing.T) {
+			p, startTime := &process{confirmation: newConfirmation()}, time.Now()
+			request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/head?timeout="+timeout, nil)
+			p.waitForVerifiedHistory(request)
+			require.Equal(t, expected, time.Since(startTime), timeout)
+		})
 	}
 }

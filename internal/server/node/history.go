@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -16,9 +15,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/rpc/retry"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
-
-// historyTimeout bounds a request's wait for a starting node to verify its history ID.
-const historyTimeout = 3 * time.Second
 
 const (
 	supersededRemedy  = "if the cluster was bootstrapped again, stop the node and empty that directory"
@@ -65,7 +61,7 @@ func (p *process) checkHistory(request *http.Request) error {
 	}
 	isPublicRoute := strings.HasPrefix(path, "/v1/") || strings.HasPrefix(path, "/page/")
 	if isPublicRoute && !p.isHistoryVerified() {
-		p.waitForVerifiedHistory(request.Context())
+		p.waitForVerifiedHistory(request)
 	}
 	isVerified, actual := p.isHistoryVerified(), p.Views.Get().HistoryID
 	isMismatch := expected != "" && actual != "" && expected != actual
@@ -94,8 +90,8 @@ func (p *process) checkHistory(request *http.Request) error {
 	return nil
 }
 
-func (p *process) waitForVerifiedHistory(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, historyTimeout)
+func (p *process) waitForVerifiedHistory(request *http.Request) {
+	ctx, cancel := context.WithTimeout(request.Context(), getConfirmationTimeout(request))
 	defer cancel()
 	select {
 	case <-p.polled.Done():
