@@ -28,7 +28,7 @@ func TestUnwritableOrDeletedDataDirectoryIsAProblem(t *testing.T) {
 			return fmt.Errorf("problems are %q, expected one with %q", status.Problems, parts)
 		})
 	}
-	node := running.ListNodes(cluster.LogServer)[0]
+	node := running.ListNodes(cluster.Indexer)[0]
 	// A link to a directory cannot be opened for writing, not even by root.
 	probePath := filepath.Join(node.DataDirectory, "node.probe")
 	require.NoError(t, errors.Join(os.Symlink(".", probePath+".new"), os.Rename(probePath+".new", probePath)))
@@ -37,7 +37,15 @@ func TestUnwritableOrDeletedDataDirectoryIsAProblem(t *testing.T) {
 	running.WaitUntilHealthy()
 
 	require.NoError(t, os.Rename(node.DataDirectory, node.DataDirectory+".deleted"))
+	testcluster.WaitUntil(t, func() error {
+		log, err := os.ReadFile(node.LogFile)
+		if err == nil && !strings.Contains(string(log), "cutlog: the data directory was deleted or replaced") {
+			return fmt.Errorf("%s has not noticed the loss of its data directory", node.Name)
+		}
+		return err
+	})
 	waitForProblem(node.Name + " is down")
+	node.Kill() // waits for the exit
 	node.Start()
 	running.WaitUntilHealthy()
 }
