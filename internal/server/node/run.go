@@ -248,13 +248,13 @@ func (p *process) serve(ctx context.Context, listener net.Listener) error {
 	if err := p.getService().Run(serviceContext); err != nil && !errors.Is(err, context.Canceled) {
 		return err
 	}
+	cancelBackground()
+	fileWriters.Wait() // a copy of the stopped node's directory needs the witness file
 	p.Logger.Info("node stopped")
 	if ctx.Err() != nil {
 		return nil
 	}
 	if restored, isRestored := errors.AsType[restoredError](context.Cause(stopContext)); isRestored {
-		cancelBackground()
-		fileWriters.Wait()
 		return p.joinRestoredHistory(restored.view)
 	}
 	return context.Cause(stopContext)
