@@ -4,8 +4,8 @@
 
 **Cause.** pflag parses integers with base 0, and the value checks covered a list of flag types instead of all but a few. The others are omissions.
 
-**Fix.** Integers are decimal. A bounded watch that a signal ends fails. `put` abandons the read. The archive is renamed into place; on standard output a failure ends it with an invalid header, so that `| tar -x` fails too.
+**Fix.** Integers are decimal. A bounded watch that a signal ends fails. `put` and the read commands abandon a blocked pipe. The archive is spooled, and then copied into FILE. The first fix renamed it, and a tester (a model) showed that this broke `/dev/stdout`, bind mounts and ownership. Also, on standard output a failure ends it with an invalid header, so that `| tar -x` fails too.
 
-**Cost.** `archive -o` needs space for both files. Hexadecimal flag values are refused.
+**Cost.** `archive -o` writes an archive twice if FILE exists. Hexadecimal flag values are refused.
 
 **Tests.** `TestCommandsObeyTheirFlagsAndSignals`.

@@ -9,7 +9,8 @@ An ID alone was not enough: the leader keeps 4,096 results, and 4,000 agents can
 If the leader may have dropped its result, it refuses with the current count. A live caller sends it again; an abandoned attempt has nobody to do so. The Go client and membership changes use the same code.
 Fetching the count before each write was rejected: a refusal would then be a failure, and a busy cluster would refuse writes that work today.
 
-What remains: a write can execute twice *within its own call*, if its response is lost and 4,096 others are executed before the retry. An HTTP client that retries without `request_id` sends two independent writes.
+A tester (a model) then made a Python write execute twice *within its own call*: its response was lost, and 4,096 others came before the retry. Python now fetches a count that is over 1 s old first,
+and reports a refusal after an attempt without a response as unknown. The Go client does not know which of its attempts were answered, so by reading the code it still has that case. An HTTP client that retries without `request_id` sends two independent writes.
 
 **Cost.** One more round trip when the cluster has executed 4,096 writes since the client last learned the count. Two fields on the wire; no stored format changes.
 

@@ -4,7 +4,7 @@
 
 **Cause.** Only `put` knew about the mark, and it treated a target as text.
 
-**Fix.** An edit at the start leaves the mark outside the replaced range. A target is saved as given.
+**Fix.** An edit at the start leaves the mark outside the replaced range. A target is saved as given. The first fix dropped a mark anywhere in `new_text`, as a tester (a model) showed. That tester also edited the second byte of a Shift-JIS character, and made a CRLF by a deletion; both are refused.
 
 **Cost.** None.
 

@@ -4,7 +4,7 @@
 
 **Cause.** Each page opened the head. `encoding/json` escapes HTML. Receipts were not paged. The line diff spent up to 1,024 steps on each line, and ignored the context.
 
-**Fix.** The server remembers the position of its last 1,024 continuations; requiring `at` would have refused calls that work. Conflicts are paged. After 64 searches that reach their bound, the diff uses a bound of 16, and the caller does not wait past its context.
+**Fix.** The server remembers the position of its last 1,024 continuations; requiring `at` would have refused calls that work. The first version kept an entry after its use, and a tester (a model) read stale content through it; each now serves once. Conflicts are paged. After 64 searches that reach their bound, the diff uses a bound of 16, and the caller does not wait past its context.
 
 **Cost.** The diff of two texts that differ in more than about 65,000 shared lines can be longer than before. It is still correct.
 

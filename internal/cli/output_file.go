@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"crypto/rand"
 	"errors"
 	"io"
 	"io/fs"
@@ -10,31 +9,43 @@ import (
 	"path/filepath"
 )
 
-// writeOutputFile replaces the regular file at path only once writeContent has succeeded. A device, a pipe,
-// and a file in a read-only directory cannot be replaced, so they are written directly.
+// writeOutputFile changes a regular file at path only once writeContent has succeeded.
+// It copies into that file, because a rename would lose its owner, its links, a mount and the caller's descriptor.
 func writeOutputFile(path string, writeContent func(io.Writer) error) error {
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
-	}
-	previous, err := os.Lstat(path)
-	if err != nil || previous.Mode().IsRegular() {
-		file, err := os.OpenFile(filepath.Join(filepath.Dir(path), ".cutlog-"+rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
-		if err == nil {
-			defer os.Remove(file.Name())
-			if previous != nil {
-				err = file.Chmod(previous.Mode().Perm())
+	if previous, err := os.Stat(path); err == nil && previous.Mode().IsRegular() && previous.Size() > 0 {
+		spooled, err := createSpoolFile(path)
+		if err != nil {
+			return err
+		}
+		defer spooled.Close()
+		if err := cmp.Or(os.Remove(spooled.Name()), writeContent(spooled)); err != nil {
+			return err
+		}
+		writeContent = func(output io.Writer) error {
+			_, err := spooled.Seek(0, io.SeekStart)
+			if err == nil {
+				_, err = io.Copy(output, spooled)
 			}
-			if err := cmp.Or(err, writeContent(file), file.Close()); err != nil {
-				return err
-			}
-			return os.Rename(file.Name(), path)
-		} else if !errors.Is(err, fs.ErrPermission) && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
+	_, statError := os.Lstat(path)
 	file, err := os.Create(path)
 	if err != nil {
 		return err
 	}
-	return cmp.Or(writeContent(file), file.Close())
+	if err = cmp.Or(writeContent(file), file.Close()); err != nil && errors.Is(statError, fs.ErrNotExist) {
+		return errors.Join(err, os.Remove(path))
+	}
+	return err
+}
+
+// createSpoolFile prefers the disk of outputPath, because the temporary directory may be small.
+func createSpoolFile(outputPath string) (*os.File, error) {
+	if target, err := filepath.EvalSymlinks(outputPath); err == nil {
+		if file, err := os.CreateTemp(filepath.Dir(target), ".cutlog-"); err == nil {
+			return file, nil
+		}
+	}
+	return os.CreateTemp("", "cutlog-")
 }

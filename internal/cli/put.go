@@ -32,7 +32,11 @@ func newPutCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		data, err := readInputUntilSignal(command, getOptionalArgument(arguments, 1))
+		var data []byte
+		err = runUntilSignal(command.Context(), func() (err error) {
+			data, err = readInput(command, getOptionalArgument(arguments, 1))
+			return err
+		})
 		if err != nil {
 			return err
 		}
@@ -51,23 +55,6 @@ func newPutCommand() *cobra.Command {
 		})
 	}
 	return command
-}
-
-// readInputUntilSignal abandons the read at a signal, because a terminal or a pipe may block for ever.
-func readInputUntilSignal(command *cobra.Command, name string) ([]byte, error) {
-	var data []byte
-	result := make(chan error, 1)
-	go func() {
-		var err error
-		data, err = readInput(command, name)
-		result <- err
-	}()
-	select {
-	case err := <-result:
-		return data, err
-	case <-command.Context().Done():
-		return nil, fmt.Errorf("nothing was saved: %w", context.Cause(command.Context()))
-	}
 }
 
 // readInput reads a file, or standard input for "" and "-", and stops at the size limit.

@@ -42,10 +42,12 @@ func setReadAction(command *cobra.Command, action func(session *readSession, arg
 		defer dialer.Close()
 		output := bufio.NewWriterSize(command.OutOrStdout(), outputBufferBytes)
 		command.SetOut(output)
-		err = action(&readSession{
-			reader.New(dialer).WithoutCache().WithPublishTimeout(*timeout).WithStreamTimeout(*timeout), command, output, ctx,
-		}, arguments)
-		return cmp.Or(err, output.Flush())
+		return runUntilSignal(command.Context(), func() error {
+			err := action(&readSession{
+				reader.New(dialer).WithoutCache().WithPublishTimeout(*timeout).WithStreamTimeout(*timeout), command, output, ctx,
+			}, arguments)
+			return cmp.Or(err, output.Flush())
+		})
 	}
 }
 

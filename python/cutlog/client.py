@@ -19,6 +19,9 @@ from .model import JSON, Change, Difference, Directory, Entry, File, Head, Mode,
 from .transport import Query, Request, Transport, trim_token
 
 DEFAULT_SERVER = "http://127.0.0.1:7420"
+# A tag write with this sequence is never executed, and its error has the current one, which is used for a while.
+REFUSED_TAG_SEQUENCE = 2**63
+TAG_SEQUENCE_SECONDS = 1.0
 
 # A position, a tag, "latest", or None for the head.
 At = int | str | None
@@ -68,7 +71,7 @@ class Client:
         )
         # No lock guards these, because a fork would copy it while another thread holds it.
         self._has_latest_tag: bool | None = None
-        self._tag_sequence = 0
+        self._tag_sequence, self._tag_sequence_expiry = 0, 0.0
 
     def close(self) -> None:
         self._transport.close()
@@ -220,14 +223,19 @@ class Client:
     def _write_tag(self, method: str, name: str, body: bytes | None, deadline: float) -> None:
         """All attempts have one request_id, so one that a paused gateway executes late changes nothing."""
         request, request_id = Request(method, "/v1/tags/" + quote_path(name), None, body), os.urandom(16).hex()
+        sequence = self._tag_sequence if time.monotonic() < self._tag_sequence_expiry else REFUSED_TAG_SEQUENCE
         while True:
-            request.query = {"request_id": request_id, "sequence": self._tag_sequence}
+            request.query = {"request_id": request_id, "sequence": sequence}
             try:
                 self._transport.fetch_json(request, deadline)
                 return
             except CutlogError as error:
-                if error.code == "sequence_gap":
-                    self._tag_sequence = error.next_sequence
+                if sequence == REFUSED_TAG_SEQUENCE:
+                    request.is_ambiguous = request.may_have_arrived = False
+                # If an attempt may have been executed, its result is gone, and another could execute it twice.
+                if error.code == "sequence_gap" and not request.may_have_arrived:
+                    sequence = self._tag_sequence = error.next_sequence
+                    self._tag_sequence_expiry = time.monotonic() + TAG_SEQUENCE_SECONDS
                     if time.monotonic() < deadline:
                         continue
                 # Only these responses are also the result of every earlier attempt.

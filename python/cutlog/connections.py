@@ -5,6 +5,7 @@ at a fork stays locked in the child. So a fork waits until no thread is inside e
 package's behalf, and TLS sockets wait for the network outside OpenSSL.
 """
 
+import contextlib
 import http.client
 import io
 import os
@@ -21,6 +22,8 @@ T = TypeVar("T")
 
 # The socket's timeout applies to each chunk of a request's body.
 UPLOAD_CHUNK_BYTES = 1 << 16
+# The socket module has this constant only if the headers of the interpreter's build had it.
+_TCP_NOTSENT_LOWAT = {"linux": 25, "darwin": 0x201}.get(sys.platform)
 
 _Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
 
@@ -161,8 +164,9 @@ class Connection(http.client.HTTPConnection):
                 if index == len(addresses) - 1:
                     raise
         self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        if sys.platform in ("linux", "darwin"):  # otherwise the kernel accepts megabytes, which hides their progress
-            self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, 2 * UPLOAD_CHUNK_BYTES)
+        if _TCP_NOTSENT_LOWAT:  # otherwise the kernel accepts megabytes, which hides their progress
+            with contextlib.suppress(OSError):  # some sandboxes lack the option
+                self.sock.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, 2 * UPLOAD_CHUNK_BYTES)
         if context := self._tls_context:
             with _fork_guard.get_lock():
                 self.sock = context.wrap_socket(self.sock, server_hostname=self.host, do_handshake_on_connect=False)

@@ -53,6 +53,12 @@ class ProxyTest(unittest.TestCase):
             client.delete_tag("nightly")
         self.assertEqual(pages, [])
 
+    def test_tag_write_whose_result_was_dropped_is_not_repeated(self) -> None:
+        gap = (409, '{"error":{"code":"sequence_gap","message":"","next_sequence":1}}')
+        responses = iter([gap, (503, UNAVAILABLE), gap, (200, "{}")])
+        with Client(start_gateway(self, lambda handler: send_response(handler, *next(responses)))) as client:
+            self.assertRaisesRegex(CutlogError, "may have changed", client.delete_tag, "nightly")
+
     def test_open_has_one_deadline(self) -> None:
         request_times: list[float] = []
 

@@ -15,6 +15,7 @@ from unittest import mock
 from urllib.parse import urlsplit
 
 from cutlog import Client, CutlogError, Operation
+from cutlog.client import REFUSED_TAG_SEQUENCE
 from cutlog.transport import Request
 
 
@@ -76,7 +77,7 @@ class TruncationTest(unittest.TestCase):
         start_attempt = transport._attempt
 
         def delay_first(request: Request, wait: float, failure_count: int) -> AbstractContextManager[HTTPResponse]:
-            if not delayed_requests:
+            if not delayed_requests and (request.query or {})["sequence"] != REFUSED_TAG_SEQUENCE:
                 delayed_requests.append(replace(request))
                 raise CutlogError("unavailable", "the attempt timed out")
             return start_attempt(request, wait, failure_count)
@@ -84,8 +85,9 @@ class TruncationTest(unittest.TestCase):
         with mock.patch.object(transport, "_attempt", delay_first):
             client.set_tag(tag, 0)
         for later_write_count in (1, 4096):  # the cluster keeps 4,096 results
+            writes = [Request("PUT", f"/v1/tags/{tag}", None, b'{"position":1}') for _ in range(later_write_count)]
             with ThreadPoolExecutor(32) as pool:
-                list(pool.map(client.set_tag, [tag] * later_write_count, [1] * later_write_count))
+                list(pool.map(transport.fetch_json, writes))
             with suppress(CutlogError):
                 transport.fetch_json(delayed_requests[0])
             self.assertEqual(client.list_tags()[tag], 1)

@@ -6,6 +6,7 @@ import time
 import unittest
 from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler
+from unittest import mock
 
 from mock_gateway import send_proxy_page, send_response, start_gateway
 
@@ -44,6 +45,12 @@ class UploadTest(unittest.TestCase):
             with self.subTest(expected_code), self.assertRaisesRegex(CutlogError, f"^{expected_code}"):
                 agent.save([Operation("put", "a", "x" * (20 << 20), base_version=0)])
             self.assertIsNone(agent.retry_save())
+
+    def test_socket_module_may_lack_the_option_for_progress(self) -> None:
+        with mock.patch.dict(socket.__dict__):
+            socket.__dict__.pop("TCP_NOTSENT_LOWAT", None)
+            agent = self.start_agent(lambda handler: send_response(handler, 200, "{}"), 60)
+            self.assertEqual(agent._client.get_status(), {})
 
     def test_encoded_content_is_at_most_a_third_larger(self) -> None:
         for byte in b'\0\n"\\a\xff':

@@ -47,14 +47,15 @@ type continuation struct {
 }
 
 func (t *tools) openPageSnapshot(ctx context.Context, at string, page continuation) (client.Snapshot, error) {
-	if position, isContinued := t.continuations.Get(page); isContinued && at == "" {
+	// A second read of the page is a new read, and expects the head.
+	if position, isContinued := t.continuations.Peek(page); isContinued && t.continuations.Remove(page) && at == "" {
 		return t.store.NewSnapshot(position), nil
 	}
 	return t.store.OpenSnapshot(ctx, at)
 }
 
-func (t *tools) recordContinuation(page continuation, snapshot client.Snapshot, result map[string]any) {
-	if page.offset, _ = result["next_offset"].(uint64); page.offset != 0 {
+func (t *tools) recordContinuation(at string, page continuation, snapshot client.Snapshot, result map[string]any) {
+	if page.offset, _ = result["next_offset"].(uint64); page.offset != 0 && at == "" {
 		t.continuations.Add(page, snapshot.Position())
 	}
 }
@@ -74,7 +75,7 @@ func (t *tools) readFile(ctx context.Context, input readFileInput) (any, error) 
 		return nil, err
 	}
 	result["position"], result["version"], result["mode"], result["size"] = snapshot.Position(), file.Version, file.Mode, file.Size
-	t.recordContinuation(page, snapshot, result)
+	t.recordContinuation(input.At, page, snapshot, result)
 	return result, nil
 }
 
@@ -105,7 +106,7 @@ func (t *tools) listFiles(ctx context.Context, input listFilesInput) (any, error
 	default:
 		err = apierror.New(apierror.InvalidArgument, "depth is %d, expected 1, or 0 for no limit", input.Depth)
 	}
-	t.recordContinuation(page, snapshot, result)
+	t.recordContinuation(input.At, page, snapshot, result)
 	return result, err
 }
 

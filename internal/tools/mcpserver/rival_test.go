@@ -31,6 +31,17 @@ func TestOutcomeOfTimedOutSaveIsNotThatOfAnotherWriter(t *testing.T) {
 	_, err = server.getOutcome(ctx, getOutcomeInput{Sequence: 1})
 	require.ErrorIs(t, err, client.ErrFenced)
 
+	for _, path := range []string{"refused", "accepted"} {
+		_, err = server.saveChange(ctx, saveChangeInput{Files: []fileInput{{Op: "put", Path: path, Content: new("")}}})
+		require.Equal(t, path == "refused", err != nil, err)
+		fenced, _ := server.unresolvedSaves.Load(uint64(1))
+		if path == "refused" {
+			server.unresolvedSaves.Store(uint64(2), fenced) // as if the next sequence had timed out too
+		}
+	}
+	_, err = server.getOutcome(ctx, getOutcomeInput{Sequence: 2})
+	require.NoError(t, err, "the server's own later save has the sequence")
+
 	restarted := &tools{store: c.Dial(), agentName: "model"}
 	_, err = restarted.getOutcome(ctx, getOutcomeInput{Agent: "model", Epoch: 1, Sequence: 1})
 	require.ErrorIs(t, err, client.ErrFenced)

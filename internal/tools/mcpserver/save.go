@@ -48,6 +48,7 @@ func (t *tools) saveChange(ctx context.Context, input saveChangeInput) (any, err
 	if ticket.release(); err != nil {
 		return nil, t.reportRefusal(agent, err)
 	}
+	t.unresolvedSaves.Delete(pending.Sequence()) // that save was fenced, and a query with its epoch still says so
 	receipt, err := pending.WaitForOutcome(ctx)
 	if err != nil && apierror.From(err).Code == apierror.Unavailable {
 		t.unresolvedSaves.Store(pending.Sequence(), unresolvedSave{pending, agent.Epoch()})

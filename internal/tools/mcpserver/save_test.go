@@ -66,10 +66,13 @@ func TestSavesKeepTheFormatOrAreRefused(t *testing.T) {
 		"edit that adds a mark": {base: "a\n", fields: formatEdit("a", "\ufeffb"), refusal: "byte order mark"},
 		"target over a mark":    {base: "\ufeffa", mode: client.ModeSymlink, fields: formatPut("b") + `,"mode":"symlink"`, expected: "b"},
 
-		"ASCII into Latin-1": {base: "\xe9 a\n", fields: formatEdit("a", "b"), expected: "\xe9 b\n"},
-		"UTF-8 into Latin-1": {base: "\xe9 a\n", fields: formatEdit("a", "é"), refusal: "not UTF-8"},
-		"UTF-8 over Latin-1": {base: "\xe9 a\n", fields: formatPut("é b\n"), refusal: "not UTF-8"},
-		"edit of UTF-16":     {base: "a\x00b\x00", fields: formatEdit("a", "cd"), refusal: "UTF-16"},
+		"ASCII into Latin-1":   {base: "\xe9 a\n", fields: formatEdit("a", "b"), expected: "\xe9 b\n"},
+		"UTF-8 into Latin-1":   {base: "\xe9 a\n", fields: formatEdit("a", "é"), refusal: "not UTF-8"},
+		"UTF-8 over Latin-1":   {base: "\xe9 a\n", fields: formatPut("é b\n"), refusal: "not UTF-8"},
+		"edit of Shift-JIS":    {base: "\x83A\n", fields: formatEdit("A", "B"), refusal: "inside a character"},
+		"deletion after CR":    {base: "a\rX\n", fields: formatEdit("X", ""), refusal: "CR"},
+		"mark inside new_text": {base: "\ufeffa\n", fields: formatEdit("a", "'\ufeff'"), expected: "\ufeff'\ufeff'\n"},
+		"edit of UTF-16":       {base: "a\x00b\x00", fields: formatEdit("a", "cd"), refusal: "UTF-16"},
 
 		"put over a symlink": {base: "a", mode: client.ModeSymlink, fields: formatPut("text"), refusal: "symlink"},
 		"edit of a symlink":  {base: "a", mode: client.ModeSymlink, fields: formatEdit("a", "b"), refusal: "symlink"},

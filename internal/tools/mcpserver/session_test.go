@@ -118,6 +118,7 @@ func TestSessions(t *testing.T) {
 		require.Contains(t, s.callTool("read_file", `{"path":"pages/a"}`), "a < b && c")
 		c.Run("rm", "pages/<b>", "--force")
 		require.Contains(t, s.callTool("list_files", `{"prefix":"pages","offset":1}`), `"pages/a"`)
+		require.NotContains(t, s.callTool("list_files", `{"prefix":"pages","offset":1}`), `"pages/a"`, "a repeated call reads the head")
 		require.Contains(t, s.callTool("list_files", `{"prefix":"pages","offset":9}`), "offset is 9")
 	})
 

@@ -1,6 +1,7 @@
 package mcpserver
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -121,6 +122,10 @@ func editContent(base, oldText, newText string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	// In Shift-JIS, GBK and Big5, the second byte of a character can be that of '@' or a later ASCII character.
+	if start > 0 && base[start-1] >= utf8.RuneSelf && base[start] >= '@' && !utf8.ValidString(base) {
+		return "", newFormatError("old_text may begin inside a character, because the file is not UTF-8")
+	}
 	firstLineStart, lastLineEnd := strings.LastIndexByte(base[:start], '\n')+1, end+max(strings.IndexByte(base[end-1:], '\n'), 0)
 	endings := findLineEndings(base[firstLineStart:lastLineEnd])
 	if endings == 0 {
@@ -131,15 +136,19 @@ func editContent(base, oldText, newText string) (string, error) {
 		return "", err
 	}
 	if hasMark := strings.HasPrefix(base, byteOrderMark); hasMark && start <= len(byteOrderMark) {
-		start, replacement = len(byteOrderMark), strings.Replace(replacement, byteOrderMark, "", 1)
+		// The model has copied the mark with the first line, which it may have moved down.
+		if start == 0 && !strings.HasPrefix(replacement, byteOrderMark) {
+			replacement = strings.Replace(replacement, "\n"+byteOrderMark, "\n", 1)
+		}
+		start, replacement = len(byteOrderMark), strings.TrimPrefix(replacement, byteOrderMark)
 	} else if start == 0 && strings.HasPrefix(replacement, byteOrderMark) {
 		return "", newFormatError("new_text would add a byte order mark")
 	}
 	if replacement == base[start:end] && oldText != newText {
 		return "", newFormatError("old_text and new_text differ only in line endings or the byte order mark, which an edit keeps")
 	}
-	if strings.HasSuffix(replacement, "\r") && strings.HasPrefix(convertToLF(base[end:min(end+2, len(base))]), "\n") {
-		return "", errors.New("new_text ends with a CR, which would change the ending of its line")
+	if strings.HasSuffix(cmp.Or(replacement, base[:start]), "\r") && strings.HasPrefix(convertToLF(base[end:min(end+2, len(base))]), "\n") {
+		return "", errors.New("the edit would leave a CR before the end of a line, which changes its ending")
 	}
 	return base[:start] + replacement + base[end:], nil
 }

@@ -55,21 +55,24 @@ func VisitPatches(
 	ctx context.Context, store ContentReader, differences iter.Seq2[change.Difference, error], visit func(FilePatch) error,
 ) error {
 	var batch []change.Difference
+	getFormat := sync.OnceValue(func() gitformat.ObjectFormat { return findObjectFormat(ctx, store) })
 	for difference, err := range differences {
 		if err != nil {
 			return err
 		}
 		if batch = append(batch, difference); len(batch) == maxBatchDifferences {
-			if err := visitBatch(ctx, store, batch, visit); err != nil {
+			if err := visitBatch(ctx, store, batch, getFormat, visit); err != nil {
 				return err
 			}
 			batch = batch[:0]
 		}
 	}
-	return visitBatch(ctx, store, batch, visit)
+	return visitBatch(ctx, store, batch, getFormat, visit)
 }
 
-func visitBatch(ctx context.Context, store ContentReader, batch []change.Difference, visit func(FilePatch) error) error {
+func visitBatch(
+	ctx context.Context, store ContentReader, batch []change.Difference, getFormat func() gitformat.ObjectFormat, visit func(FilePatch) error,
+) error {
 	readNextFile, stopReading := iter.Pull2(store.ReadEntries(ctx, func(yield func(change.Entry) bool) {
 		for _, difference := range batch {
 			if difference.Old != nil && !yield(*difference.Old) || difference.New != nil && !yield(*difference.New) {
@@ -80,7 +83,6 @@ func visitBatch(ctx context.Context, store ContentReader, batch []change.Differe
 	defer stopReading()
 	var pending []fileVersions
 	byteCount := 0
-	getFormat := sync.OnceValue(func() gitformat.ObjectFormat { return findObjectFormat(ctx, store) })
 	for _, difference := range batch {
 		var versions [2]Version
 		for index, entry := range []*change.Entry{difference.Old, difference.New} {
