@@ -6,13 +6,15 @@ var (
 	ReadFilesCall       = defineCall[ReadFiles, Files](41, "ReadFiles", getFilesProfile)
 	ReadTreeCall        = defineCall[ReadTree, TreePage](42, "ReadTree", getTreeProfile)
 	ReadDifferencesCall = defineCall[ReadDifferences, DifferencePage](43, "ReadDifferences", getPageProfile)
-	ReadPositionsCall   = defineCall[ReadPositions, PositionPage](44, "ReadPositions", getPositionsProfile)
+	ReadPositionsCall   = defineCall[ReadPositions, PositionPage](44, "ReadPositions", getPageProfile)
 	ReadReceiptsCall    = defineCall[ReadReceipts, Receipts](45, "ReadReceipts", getPointProfile)
 	VerifyContentCall   = defineCall[VerifyContent, Empty](49, "VerifyContent", getPageProfile)
+	ReadWinnersCall     = defineCall[ReadWinners, Winners](53, "ReadWinners", getWinnersProfile)
 )
 
+const maxPointFileCount = 16
+
 func getFilesProfile(request *ReadFiles) Profile {
-	const maxPointFileCount = 16
 	profile := getPointProfile(request)
 	if len(request.Files) > maxPointFileCount {
 		profile = getPageProfile(request)
@@ -27,9 +29,9 @@ func getTreeProfile(request *ReadTree) Profile {
 	return profile
 }
 
-// getPositionsProfile puts the lookup of a conflict's winner, for which an outcome waits, ahead of scans.
-func getPositionsProfile(request *ReadPositions) Profile {
-	if request.OnlyDeletions {
+// getWinnersProfile puts the lookup of a few winners, for which an outcome waits, ahead of scans.
+func getWinnersProfile(request *ReadWinners) Profile {
+	if len(request.Queries) <= maxPointFileCount {
 		return getPointProfile(request)
 	}
 	return getPageProfile(request)

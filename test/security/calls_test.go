@@ -39,6 +39,7 @@ var callRulesByRole = map[cluster.Role][]callRule{
 		newCallRule(protocol.ReadTreeCall, auth.Reader), newCallRule(protocol.ReadDifferencesCall, auth.Reader),
 		newCallRule(protocol.ListHistory, auth.Reader), newCallRule(protocol.FindChange, auth.Reader),
 		newCallRule(protocol.GetStatistics, auth.Reader), newCallRule(protocol.ReadSlotChunkCall, auth.Node),
+		newCallRule(protocol.ReadWinnersCall, auth.Node),
 		newCallRule(protocol.ReadPositionsCall, auth.Node), newCallRule(protocol.ReadReceiptsCall, auth.Node),
 		newCallRule(protocol.ReadOutcomesCall, auth.Node),
 		newCallRule(protocol.FollowHistoryCall, auth.Reader), newCallRule(protocol.FollowBlocksCall, auth.Node),

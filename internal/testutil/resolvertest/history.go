@@ -140,11 +140,7 @@ func (h *History) ListPositions(ctx context.Context, query protocol.PositionQuer
 		page.Next, step = query.To, -step
 	}
 	for query.From <= page.Next && page.Next <= query.To && uint64(len(page.Positions)) < min(query.Limit, 40) {
-		isMatch := h.MatchesFilter(protocol.Filter{Agent: query.Agent, Path: query.Path, Prefix: query.Prefix}, page.Next)
-		if query.OnlyDeletions {
-			isMatch = h.Trees[page.Next-1][query.Path].Version != 0 && h.Trees[page.Next][query.Path].Version == 0
-		}
-		if isMatch {
+		if h.MatchesFilter(protocol.Filter{Agent: query.Agent, Path: query.Path, Prefix: query.Prefix}, page.Next) {
 			page.Positions = append(page.Positions, page.Next)
 		}
 		if page.Next += step; page.Next == 700 {
@@ -152,6 +148,35 @@ func (h *History) ListPositions(ctx context.Context, query protocol.PositionQuer
 		}
 	}
 	return page, h.callSlots(ctx)
+}
+
+// FindWinners returns the result of each query.
+func (h *History) FindWinners(ctx context.Context, position uint64, queries []protocol.WinnerQuery) ([]protocol.Winner, error) {
+	if err := h.callSlots(ctx); err != nil {
+		return nil, err
+	}
+	winners := make([]protocol.Winner, len(queries))
+	for index, query := range queries {
+		if query.IsDirectory {
+			winners[index] = h.findFirstFile(position, query)
+			continue
+		}
+		for next := position; next > 0 && winners[index].Position == 0; next-- {
+			if h.Trees[next-1][query.Path].Version != 0 && h.Trees[next][query.Path].Version == 0 {
+				winners[index].Position = next
+			}
+		}
+	}
+	return winners, nil
+}
+
+func (h *History) findFirstFile(position uint64, query protocol.WinnerQuery) (first protocol.Winner) {
+	for path, entry := range h.Trees[position] {
+		if change.HasPrefix(path, query.Path) && path > query.After && (first.Position == 0 || path < first.Path) {
+			first = protocol.Winner{Path: path, Position: entry.Version}
+		}
+	}
+	return first
 }
 
 // ListReceipts returns the receipts that each cursor selects.

@@ -8,6 +8,8 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
@@ -26,6 +28,8 @@ type Slots interface {
 	ListPositions(ctx context.Context, query protocol.PositionQuery) (*protocol.PositionPage, error)
 	// ListReceipts returns the cursor's receipts through position.
 	ListReceipts(ctx context.Context, position uint64, cursor protocol.ReceiptCursor) ([]protocol.StoredReceipt, error)
+	// FindWinners returns the result of each query at position.
+	FindWinners(ctx context.Context, position uint64, queries []protocol.WinnerQuery) ([]protocol.Winner, error)
 	// ListFiles yields the files below the directory prefix whose paths exceed after, in byte order.
 	ListFiles(ctx context.Context, position uint64, prefix, after string) iter.Seq2[change.Entry, error]
 	// ListDifferences yields the net differences below the directory prefix, in byte order. from may exceed to.
@@ -44,11 +48,13 @@ type Resolvers interface {
 
 // History is safe for concurrent use. Its methods call transport.Suspend by themselves.
 type History struct {
-	resolvers Resolvers
-	slots     Slots
-	cache     blockCache
-	// winners holds the complete conflicts of changes with deferred winners, by the history hash after them.
-	winners                   *lru.Cache[change.Hash, []change.Conflict]
+	resolvers    Resolvers
+	slots        Slots
+	cache        blockCache
+	searches     searchTable
+	searchCaches atomic.Pointer[searchCaches]
+	// lastScanTime is when a scan last found winners before the slots, or nil.
+	lastScanTime              atomic.Pointer[time.Time]
 	directoryCursors          *lru.Cache[string, *directoryCursor]
 	fetchPermits, scanPermits *semaphore.Weighted
 
@@ -60,10 +66,10 @@ type History struct {
 func New(resolvers Resolvers, slots Slots) *History {
 	h := &History{
 		resolvers: resolvers, slots: slots, fetchPermits: semaphore.NewWeighted(maxFetchCount), scanPermits: semaphore.NewWeighted(1),
-		recentHeads: make([]change.Head, 1),
+		recentHeads: make([]change.Head, 1), searches: searchTable{running: map[change.Hash]*winnerSearch{}},
 	}
-	h.winners, _ = lru.New[change.Hash, []change.Conflict](cachedOutcomeCount) // fails only for a size below 1
-	h.directoryCursors, _ = lru.New[string, *directoryCursor](cachedDirectoryCount)
+	h.directoryCursors, _ = lru.New[string, *directoryCursor](cachedDirectoryCount) // fails only for a size below 1
+	h.searchCaches.Store(newSearchCaches())
 	h.cache.removeAll()
 	return h
 }
@@ -81,6 +87,7 @@ func (h *History) Advance(head change.Head) {
 // ClearCaches is for a feed that has jumped, possibly from a diverged history to the right one.
 func (h *History) ClearCaches() {
 	h.directoryCursors.Purge()
+	h.searchCaches.Store(newSearchCaches())
 	h.cache.removeAll()
 	h.headMutex.Lock()
 	defer h.headMutex.Unlock()

@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -14,6 +15,8 @@ const (
 	pageBytes        = 512 << 10
 	pageWork         = 1 << 14
 	positionPageWork = 512
+	// Deferred winners take any time, so a page also ends with the first that is found after pageDuration.
+	pageDuration = 250 * time.Millisecond
 	// shortRange positions are read from the blocks in less time than the slots take to list them.
 	shortRange = 256
 )
@@ -37,11 +40,14 @@ type pager struct {
 	query           protocol.HistoryQuery
 	changes         []change.Published
 	byteCount, work int
+	deadline        time.Time
+	// isLate means that the winners of the last change were found after deadline.
+	isLate bool
 }
 
 // readPage asks the slots for the positions of a filter only if more than shortRange remain.
 func (h *History) readPage(ctx context.Context, query protocol.HistoryQuery) (_ *protocol.HistoryPage, err error) {
-	p := pager{history: h, query: query}
+	p := pager{history: h, query: query, deadline: time.Now().Add(pageDuration)}
 	for !p.isDone() && err == nil {
 		if p.query.To-p.query.From < shortRange || query.Filter == (protocol.Filter{}) {
 			_, err = p.readBlocks(ctx, nil)
@@ -55,7 +61,7 @@ func (h *History) readPage(ctx context.Context, query protocol.HistoryQuery) (_ 
 func (p *pager) isDone() bool { return p.query.From > p.query.To || p.isFull() || p.work >= pageWork }
 
 func (p *pager) isFull() bool {
-	return p.byteCount >= pageBytes || p.query.Limit != 0 && uint64(len(p.changes)) >= p.query.Limit
+	return p.isLate || p.byteCount >= pageBytes || p.query.Limit != 0 && uint64(len(p.changes)) >= p.query.Limit
 }
 
 func (p *pager) getNext() uint64 {
@@ -155,6 +161,6 @@ func (p *pager) addChange(ctx context.Context, source *block.Block, position uin
 		published, err = p.history.ExpandChange(ctx, source, position)
 		p.byteCount += len(record.EncodedHeader) + len(record.Agent) + 2*len(change.Hash{})
 	}
-	p.changes = append(p.changes, published)
+	p.changes, p.isLate = append(p.changes, published), record.HasDeferredWinner() && time.Now().After(p.deadline)
 	return err
 }

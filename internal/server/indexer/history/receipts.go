@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -40,6 +43,40 @@ func (h *History) ListOutcomes(ctx context.Context, receipts [][]protocol.Stored
 		}
 	}
 	return runs, nil
+}
+
+// ReadReceipts returns the receipts of each cursor through a position. In an outage, one scan serves the cursors that the slots have not.
+// lastPositions is as for ScanForReceipts.
+func (h *History) ReadReceipts(
+	ctx context.Context, through uint64, cursors []protocol.ReceiptCursor, lastPositions []uint64,
+) ([][]protocol.StoredReceipt, error) {
+	var mutex sync.Mutex
+	receipts := make([][]protocol.StoredReceipt, len(cursors))
+	lookUp := func(ctx context.Context) ([][]protocol.StoredReceipt, error) {
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(concurrentLookupCount)
+		for index, cursor := range cursors {
+			group.Go(func() error {
+				if ctx.Err() != nil || through == 0 {
+					return ctx.Err()
+				}
+				found, err := h.slots.ListReceipts(ctx, through, cursor)
+				mutex.Lock()
+				defer mutex.Unlock()
+				if err == nil {
+					receipts[index] = found
+				}
+				return err
+			})
+		}
+		return receipts, group.Wait()
+	}
+	return lookUpOrScan(ctx, scanDelay, lookUp, func(ctx context.Context) ([][]protocol.StoredReceipt, error) {
+		mutex.Lock()
+		scanned := slices.Clone(receipts)
+		mutex.Unlock()
+		return scanned, h.ScanForReceipts(ctx, cursors, lastPositions, scanned)
+	})
 }
 
 // ScanForReceipts fills each empty element of receipts without the slots, by reading the history backwards.

@@ -29,6 +29,13 @@ func (r RemoteSlots) ListReceipts(ctx context.Context, position uint64, cursor p
 	})
 }
 
+// FindWinners implements Slots.
+func (r RemoteSlots) FindWinners(ctx context.Context, position uint64, queries []protocol.WinnerQuery) ([]protocol.Winner, error) {
+	return transport.RunSuspended(ctx, func(ctx context.Context) ([]protocol.Winner, error) {
+		return r.Owners.FindWinners(ctx, position, queries)
+	})
+}
+
 // ListFiles implements Slots.
 func (r RemoteSlots) ListFiles(ctx context.Context, position uint64, prefix, after string) iter.Seq2[change.Entry, error] {
 	return iterateSuspended(ctx, r.Owners.WithStartAfter(after).ListEntries(ctx, position, prefix))

@@ -16,7 +16,10 @@ const scanStepLength = 4096
 type winnerScan struct {
 	*winnerQuery
 	winners winnerPositions
-	// finished holds the absent paths whose deletion has been seen, and the directories whose creation has.
+	// pendingPaths holds the absent paths whose deletion has not been seen, and pendingDirectories
+	// the directories whose first file may be in earlier positions, each with its key in a summary.
+	pendingPaths, pendingDirectories map[string]pathHash
+	// finished holds the directories whose creation has been seen.
 	finished map[string]bool
 	// files holds the last write of each path below the directories.
 	files map[string]fileWrite
@@ -28,13 +31,30 @@ type fileWrite struct {
 }
 
 func (h *History) scanForWinners(ctx context.Context, query *winnerQuery) (winnerPositions, error) {
-	scan := winnerScan{query, winnerPositions{}, map[string]bool{}, map[string]fileWrite{}}
-	for through := query.position; through > 0 && len(scan.finished) < len(query.absentPaths)+len(query.directories); {
-		after := through - min(through, scanStepLength)
-		if err := h.scanRange(ctx, &scan, protocol.ReadBlocks{From: after + 1, To: through}); err != nil {
+	scan := winnerScan{
+		winnerQuery: query, winners: winnerPositions{}, pendingPaths: map[string]pathHash{}, pendingDirectories: map[string]pathHash{},
+		finished: map[string]bool{}, files: map[string]fileWrite{},
+	}
+	for path := range query.absentPaths {
+		scan.pendingPaths[path] = hashPath(path)
+	}
+	knownFiles := map[string]*firstFile{}
+	for directory := range query.directories {
+		scan.pendingDirectories[directory] = hashPath(truncateDirectory(directory))
+		if cursor, found := h.directoryCursors.Peek(directory); found {
+			knownFiles[directory] = cursor.first.Load()
+		}
+	}
+	for through := query.position; through > 0 && len(scan.pendingPaths)+len(scan.pendingDirectories) > 0; {
+		var err error
+		if through, err = h.scanRange(ctx, &scan, through); err != nil {
 			return nil, err
 		}
-		through = after
+		for directory := range scan.pendingDirectories {
+			if scan.finished[directory] || scan.addFirstFile(knownFiles[directory], through) {
+				delete(scan.pendingDirectories, directory)
+			}
+		}
 	}
 	firstFiles := map[string]*firstFile{}
 	for _, path := range slices.Sorted(maps.Keys(scan.files)) {
@@ -56,15 +76,34 @@ func (h *History) scanForWinners(ctx context.Context, query *winnerQuery) (winne
 	return scan.winners, nil
 }
 
-func (h *History) scanRange(ctx context.Context, scan *winnerScan, request protocol.ReadBlocks) error {
+// scanRange covers the range of one summary, up to through, and returns the position before it.
+// It reads blocks again only where they have writes below a pending directory.
+func (h *History) scanRange(ctx context.Context, scan *winnerScan, through uint64) (after uint64, _ error) {
 	if err := h.scanPermits.Acquire(ctx, 1); err != nil {
-		return err
+		return 0, err
 	}
 	defer h.scanPermits.Release(1)
+	summary, err := h.loadSummary(ctx, through)
+	if err != nil {
+		return 0, err
+	}
+	for path, hash := range scan.pendingPaths {
+		if position := summary.findDeletion(hash, through); position != 0 {
+			scan.winners[path] = position
+			delete(scan.pendingPaths, path)
+		}
+	}
+	request := protocol.ReadBlocks{From: through + 1}
+	for _, hash := range scan.pendingDirectories {
+		if writes, found := summary.directoryWrites[hash]; found {
+			request.From = min(request.From, summary.after+uint64(writes.first))
+			request.To = max(request.To, min(summary.after+uint64(writes.last), through))
+		}
+	}
 	for reader := (blockReader{history: h, remaining: request}); !reader.remaining.IsEmpty(); {
 		source, err := reader.readBlock(ctx)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		for row := range source.ListRows() {
 			if row.Position <= scan.position {
@@ -72,10 +111,22 @@ func (h *History) scanRange(ctx context.Context, scan *winnerScan, request proto
 			}
 		}
 	}
-	return nil
+	return summary.after, nil
 }
 
-// addRow does not depend on the order of the rows.
+// addFirstFile takes a directory's first file at an earlier position, if the scan, which has covered the
+// positions above after, has reached that. It reports whether the file is still a candidate: no earlier write can then be the winner.
+func (s *winnerScan) addFirstFile(known *firstFile, after uint64) bool {
+	if known == nil || known.position < after || known.position > s.position {
+		return false
+	}
+	if s.files[known.path].position <= known.version {
+		s.files[known.path] = fileWrite{known.version, true}
+	}
+	return s.files[known.path].isPut && !s.deletedPaths[known.path]
+}
+
+// addRow does not depend on the order of the rows. It ignores the directories that are not pending, whose later writes were skipped.
 func (s *winnerScan) addRow(row *protocol.SlotRow) {
 	if row.Kind == protocol.CreateDirectoryRow && s.directories[row.Key] {
 		s.finished[row.Key] = true
@@ -83,11 +134,8 @@ func (s *winnerScan) addRow(row *protocol.SlotRow) {
 	if !row.WritesFile() {
 		return
 	}
-	if row.Kind == protocol.DeleteRow && s.absentPaths[row.Key] {
-		s.finished[row.Key], s.winners[row.Key] = true, max(s.winners[row.Key], row.Position)
-	}
-	for range s.listDirectoriesAbove(row.Key) {
-		if row.Position > s.files[row.Key].position {
+	for directory := range s.listDirectoriesAbove(row.Key) {
+		if _, isPending := s.pendingDirectories[directory]; isPending && row.Position > s.files[row.Key].position {
 			s.files[row.Key] = fileWrite{row.Position, row.Kind == protocol.PutRow}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -16,12 +17,36 @@ import (
 )
 
 const (
-	cachedOutcomeCount = 16
-	// concurrentLookupCount winners of one change are looked up in the slots at a time.
-	concurrentLookupCount = 16
-	// The slots have scanDelay to recover from an outage before a scan of the history starts too.
-	scanDelay = 250 * time.Millisecond
+	// Up to maxListedDirectoryCount directories of one change get a listing each, concurrentLookupCount at a time. More are batched.
+	maxListedDirectoryCount, concurrentLookupCount = 256, 16
+	// For outageDuration after a scan has preceded the slots, an outage counts as the same one, and has had its scanDelay.
+	outageDuration = 5 * time.Second
+	// namedWinnerBytes is the memory of a namedWinner, without its agent's name.
+	namedWinnerBytes = 24
 )
+
+// searchCaches are replaced as a whole, so that a search in progress adds nothing of a diverged history to the new ones.
+type searchCaches struct {
+	// winners has an element for each conflict of a change with deferred winners, by the history hash after the change.
+	winners *boundedCache[change.Hash, []namedWinner]
+	// agents is keyed by a winner's position. A winner's block may be far larger than the losers'.
+	agents *boundedCache[uint64, string]
+	// summaries is keyed by rangeSummary.after.
+	summaries *boundedCache[uint64, *rangeSummary]
+}
+
+func newSearchCaches() *searchCaches {
+	return &searchCaches{
+		winners:   newBoundedCache[change.Hash, []namedWinner](32<<20, time.Hour),
+		agents:    newBoundedCache[uint64, string](8<<20, time.Minute),
+		summaries: newBoundedCache[uint64, *rangeSummary](128<<20, time.Hour),
+	}
+}
+
+type namedWinner struct {
+	position uint64
+	agent    string
+}
 
 // winnerQuery asks for the winners that a resolver has deferred. They depend only on the history before the change, so they never vary.
 type winnerQuery struct {
@@ -60,111 +85,144 @@ func (h *History) ExpandChange(ctx context.Context, source *block.Block, positio
 	if !record.HasDeferredWinner() || position == 1 {
 		return published, nil
 	}
-	if conflicts, found := h.winners.Get(published.HistoryHash); found {
-		published.Conflicts = conflicts
-		return published, nil
-	}
-	winners, err := transport.RunSuspended(ctx, func(ctx context.Context) (winnerPositions, error) {
-		return h.findWinners(ctx, newWinnerQuery(position, record))
-	})
-	if err != nil {
-		return change.Published{}, err
-	}
-	agents, err := h.readAgents(ctx, slices.Compact(slices.Sorted(maps.Values(winners))))
-	if err != nil {
-		return change.Published{}, err
-	}
-	for index := range published.Conflicts {
-		if conflict := &published.Conflicts[index]; record.Conflicts[index].Deferred {
-			conflict.Position, conflict.Agent = winners[conflict.Path], agents[winners[conflict.Path]]
+	cache := h.searchCaches.Load().winners
+	winners, found := cache.findValue(published.HistoryHash)
+	if !found {
+		key := published.HistoryHash
+		search := func(ctx context.Context) ([]namedWinner, error) {
+			winners, byteCount, err := h.findNamedWinners(ctx, position, record)
+			if err == nil {
+				cache.addValue(key, winners, byteCount)
+			}
+			return winners, err
+		}
+		var err error
+		winners, err = transport.RunSuspended(ctx, func(ctx context.Context) ([]namedWinner, error) {
+			return h.searches.runSearch(ctx, key, search)
+		})
+		if err != nil {
+			return change.Published{}, err
 		}
 	}
-	h.winners.Add(published.HistoryHash, published.Conflicts)
+	for index, winner := range winners {
+		if conflict := &published.Conflicts[index]; record.Conflicts[index].Deferred {
+			conflict.Position, conflict.Agent = winner.position, winner.agent
+		}
+	}
 	return published, nil
 }
 
+// findNamedWinners returns the winner of every conflict of record, since another resolver may defer others, and their memory.
+func (h *History) findNamedWinners(ctx context.Context, position uint64, record *block.Record) (_ []namedWinner, byteCount int, _ error) {
+	positions, err := h.findWinners(ctx, newWinnerQuery(position, record))
+	if err != nil {
+		return nil, 0, err
+	}
+	agents, err := h.readAgents(ctx, slices.Compact(slices.Sorted(maps.Values(positions))))
+	if err != nil {
+		return nil, 0, err
+	}
+	winners := make([]namedWinner, len(record.Conflicts))
+	for index, conflict := range record.AppendConflicts(nil) {
+		winners[index] = namedWinner{conflict.Position, strings.Clone(conflict.Agent)}
+		if record.Conflicts[index].Deferred {
+			winners[index] = namedWinner{positions[conflict.Path], agents[positions[conflict.Path]]}
+		}
+		byteCount += namedWinnerBytes + len(winners[index].agent)
+	}
+	return winners, byteCount, nil
+}
+
 func (h *History) readAgents(ctx context.Context, positions []uint64) (map[uint64]string, error) {
-	agents, blocks := map[uint64]string{}, h.openPositions(positions)
+	agents, cache := map[uint64]string{}, h.searchCaches.Load().agents
+	positions = slices.DeleteFunc(positions, func(position uint64) (found bool) {
+		agents[position], found = cache.findValue(position)
+		return found
+	})
+	blocks := h.openPositions(positions)
 	for _, position := range positions {
 		source, err := blocks.seekPosition(ctx, position)
 		if err != nil {
 			return nil, err
 		}
-		agents[position] = source.GetRecord(position).Agent
+		agents[position] = strings.Clone(source.GetRecord(position).Agent)
+		cache.addValue(position, agents[position], len(agents[position]))
 	}
 	return agents, nil
 }
 
-// findWinners takes the result of the slots or of a scan, whichever is first. The scan keeps outcomes independent of any group of indexers.
-// It loads the resolvers, so it does not start for slots that are merely late.
 func (h *History) findWinners(ctx context.Context, query *winnerQuery) (winnerPositions, error) {
-	type result struct {
-		winners winnerPositions
-		err     error
+	delay := scanDelay
+	if last := h.lastScanTime.Load(); last != nil && time.Since(*last) < outageDuration {
+		delay = 0
 	}
-	results := make(chan result, 2)
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	scanTime := time.Now().Add(scanDelay)
-	startScan := sync.OnceFunc(func() {
-		go func() {
-			select {
-			case <-time.After(time.Until(scanTime)):
-				winners, err := h.scanForWinners(ctx, query)
-				results <- result{winners, err}
-			case <-ctx.Done():
-				results <- result{nil, ctx.Err()}
-			}
-		}()
+	lookUp := func(ctx context.Context) (winnerPositions, error) { return h.lookUpWinners(ctx, query) }
+	return lookUpOrScan(ctx, delay, lookUp, func(ctx context.Context) (winnerPositions, error) {
+		winners, err := h.scanForWinners(ctx, query)
+		if err == nil && ctx.Err() == nil {
+			h.lastScanTime.Store(new(time.Now()))
+		}
+		return winners, err
 	})
-	go func() {
-		winners, err := h.lookUpWinners(transport.WithOutageHandler(ctx, startScan), query)
-		results <- result{winners, err}
-	}()
-	first := <-results
-	if first.err != nil && ctx.Err() == nil {
-		startScan()
-		first = <-results
-	}
-	return first.winners, first.err
 }
 
 func (h *History) lookUpWinners(ctx context.Context, query *winnerQuery) (winnerPositions, error) {
-	var mutex sync.Mutex
 	winners := winnerPositions{}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(concurrentLookupCount)
-	startLookups := func(paths map[string]bool, lookUp func(context.Context, *winnerQuery, string) (uint64, error)) {
-		for path := range paths {
-			group.Go(func() error {
-				if ctx.Err() != nil {
-					return ctx.Err()
-				}
-				position, err := lookUp(ctx, query, path)
-				mutex.Lock()
-				defer mutex.Unlock()
-				if position != 0 {
-					winners[path] = position
-				}
-				return err
-			})
+	if _, err := h.lookUpBatch(ctx, query, newSlotQueries(query.absentPaths, false), winners); err != nil {
+		return nil, err
+	}
+	directories := newSlotQueries(query.directories, true)
+	for len(directories) > maxListedDirectoryCount {
+		var err error
+		if directories, err = h.lookUpBatch(ctx, query, directories, winners); err != nil {
+			return nil, err
 		}
 	}
-	startLookups(query.absentPaths, h.findLastDeletion)
-	startLookups(query.directories, h.findFirstFile)
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrentLookupCount)
+	for _, directory := range directories {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			position, err := h.findFirstFile(ctx, query, directory.Path)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if position != 0 {
+				winners[directory.Path] = position
+			}
+			return err
+		})
+	}
 	return winners, group.Wait()
 }
 
-func (h *History) findLastDeletion(ctx context.Context, query *winnerQuery, path string) (uint64, error) {
-	remaining := protocol.PositionQuery{Path: path, OnlyDeletions: true, From: 1, To: query.position, NewestFirst: true, Limit: 1}
-	for remaining.To > 0 {
-		page, err := h.slots.ListPositions(ctx, remaining)
-		if err != nil {
-			return 0, err
-		}
-		if remaining.To = page.Next; len(page.Positions) > 0 {
-			return page.Positions[0], nil
+func newSlotQueries(paths map[string]bool, isDirectory bool) []protocol.WinnerQuery {
+	queries := make([]protocol.WinnerQuery, 0, len(paths))
+	for _, path := range slices.Sorted(maps.Keys(paths)) {
+		queries = append(queries, protocol.WinnerQuery{Path: path, IsDirectory: isDirectory})
+	}
+	return queries
+}
+
+// lookUpBatch adds to winners. For each file that it finds and that the change deletes, it returns the query for the next.
+func (h *History) lookUpBatch(
+	ctx context.Context, query *winnerQuery, batch []protocol.WinnerQuery, winners winnerPositions,
+) (remaining []protocol.WinnerQuery, _ error) {
+	if len(batch) == 0 {
+		return nil, nil
+	}
+	results, err := h.slots.FindWinners(ctx, query.position, batch)
+	if err != nil {
+		return nil, err
+	}
+	for index, winner := range results {
+		if query.deletedPaths[winner.Path] {
+			remaining = append(remaining, protocol.WinnerQuery{Path: batch[index].Path, IsDirectory: true, After: winner.Path})
+		} else if winner.Position != 0 {
+			winners[batch[index].Path] = winner.Position
 		}
 	}
-	return 0, nil
+	return remaining, nil
 }
