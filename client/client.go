@@ -42,6 +42,8 @@ type Config struct {
 	// StreamTimeout makes a listing or a follow fail with ErrUnavailable once no node
 	// has responded for that long, plus 2 seconds. By default it retries until its context ends.
 	StreamTimeout time.Duration
+	// ReadTimeout, if positive, replaces StreamTimeout, and also applies to every other read of files, changes, positions and tags.
+	ReadTimeout time.Duration
 	// DisableCache makes reads skip the content cache that the clients of a
 	// process share. It saves memory in a program that reads each file once and
 	// edits none: the cache also holds the bases of deltas (journal/read-path.md).
@@ -80,7 +82,9 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	}
 	c := &Client{dialer: dialer, deltaBaseTimeout: cmp.Or(config.DeltaBaseTimeout, reader.DefaultBaseTimeout)}
 	c.reader = reader.New(dialer).WithPublishTimeout(cmp.Or(max(config.PublishTimeout, 0), reader.DefaultPublishTimeout))
-	if config.StreamTimeout > 0 {
+	if config.ReadTimeout > 0 {
+		c.reader = c.reader.WithStreamTimeout(config.ReadTimeout).WithBoundedCalls()
+	} else if config.StreamTimeout > 0 {
 		c.reader = c.reader.WithStreamTimeout(config.StreamTimeout)
 	}
 	if config.CacheBytes > 0 {

@@ -20,6 +20,7 @@ const maxOutageCheckInterval = time.Second
 
 // runUntilOutage runs a command that can be repeated, and cancels it once the cluster has been unable to serve
 // it for the timeout. A deadline would instead end large transfers, which take any time on a slow link.
+// Reads have their own timeout, so this bounds the saves.
 // Calling markProgress restarts the timeout, so that a command which does not need the failed nodes goes on.
 func (f *storeFlags) runUntilOutage(store *client.Client, run func(ctx context.Context, markProgress func()) error) error {
 	var hasProgress atomic.Bool
@@ -28,7 +29,10 @@ func (f *storeFlags) runUntilOutage(store *client.Client, run func(ctx context.C
 	go func() { cancel(waitForOutage(ctx, store, f.timeout, &hasProgress)) }()
 	err := run(ctx, func() { hasProgress.Store(true) })
 	if outage := context.Cause(ctx); err != nil && errors.Is(outage, client.ErrUnavailable) {
-		return fmt.Errorf("%w; a part of the command may have taken effect, so run it again", outage)
+		err = outage
+	}
+	if errors.Is(err, client.ErrUnavailable) {
+		return fmt.Errorf("%w; a part of the command may have taken effect, so run it again", err)
 	}
 	return err
 }

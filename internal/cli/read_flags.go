@@ -44,7 +44,7 @@ func setReadAction(command *cobra.Command, action func(session *readSession, arg
 		command.SetOut(output)
 		return runUntilSignal(command.Context(), func() error {
 			err := action(&readSession{
-				reader.New(dialer).WithoutCache().WithPublishTimeout(*timeout).WithStreamTimeout(*timeout), command, output, ctx,
+				reader.New(dialer).WithoutCache().WithPublishTimeout(*timeout).WithStreamTimeout(*timeout).WithBoundedCalls(), command, output, ctx,
 			}, arguments)
 			return cmp.Or(err, output.Flush())
 		})

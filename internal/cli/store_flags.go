@@ -29,14 +29,14 @@ func addStoreFlags(command *cobra.Command) *storeFlags {
 }
 
 // openStore connects, and resolves each of positionNames: a position, a tag, or "" for the head.
-// The timeout bounds this, and then each page of a listing, but not the whole transfer.
+// The timeout bounds this, and then each request of a read, but not the whole transfer.
 func (f *storeFlags) openStore(positionNames ...string) (store *client.Client, positions []uint64, err error) {
 	if err := validateTimeout(f.timeout); err != nil {
 		return nil, nil, err
 	}
 	ctx, cancel := context.WithTimeout(f.command.Context(), f.timeout)
 	defer cancel()
-	store, err = f.dialClient(ctx, client.Config{PublishTimeout: f.timeout, StreamTimeout: f.timeout, DisableCache: !f.usesDeltas})
+	store, err = f.dialClient(ctx, client.Config{PublishTimeout: f.timeout, ReadTimeout: f.timeout, DisableCache: !f.usesDeltas})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -38,7 +38,7 @@ func newVerifyCommand() *cobra.Command {
 		if options.RecordPaths, err = loadgen.FindOutputFiles(arguments, loadgen.RecordExtension); err != nil {
 			return err
 		}
-		connected, err := connection.dialClient(command.Context(), client.Config{StreamTimeout: *timeout})
+		connected, err := connection.dialClient(command.Context(), client.Config{ReadTimeout: *timeout})
 		if err != nil {
 			return err
 		}

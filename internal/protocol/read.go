@@ -130,13 +130,18 @@ func (f *StoredFile) Code(c *codec.Coder) {
 // HasContent reports whether f, with the caller's cached content, can be decoded.
 func (f *StoredFile) HasContent() bool { return f.Size == 0 || f.UsesCached || len(f.Parts) > 0 }
 
+// CountPartBytes returns the size of f's encoded content.
+func (f *StoredFile) CountPartBytes() (byteCount int64) {
+	for _, part := range f.Parts {
+		byteCount += int64(len(part.Data))
+	}
+	return byteCount
+}
+
 func sumFileSizes(files []StoredFile) (size int) {
 	const entrySize, partSize = 64, 5
 	for index := range files {
-		size += entrySize + len(files[index].Path)
-		for _, part := range files[index].Parts {
-			size += partSize + len(part.Data)
-		}
+		size += entrySize + len(files[index].Path) + partSize*len(files[index].Parts) + int(files[index].CountPartBytes())
 	}
 	return size
 }

@@ -16,7 +16,7 @@ func (r *Reader) ListChangeDifferences(ctx context.Context, published *change.Pu
 		return r.ListDifferences(ctx, published.Position-1, published.Position, "")
 	}
 	return func(yield func(change.Difference, error) bool) {
-		finder := baseFinder{r, published, map[uint64]map[string]*change.Entry{}}
+		finder := baseFinder{r.WithBoundedCalls(), published, map[uint64]map[string]*change.Entry{}}
 		puts := collectPuts(published)
 		for _, operation := range published.Operations {
 			if operation.Kind == change.Assert {

@@ -129,23 +129,37 @@ func (r *Reader) queryFiles(ctx context.Context, at protocol.PositionSelector, q
 		cached[index] = r.cache.FindCached(content.Name{Path: queries[index].Path})
 		queries[index].CachedVersion = cached[index].Version
 	}
-	position, stored, err := r.indexers.ReadFiles(ctx, at, queries, true)
-	files := make([]File, len(stored))
-	for index := range stored {
-		source, file := &stored[index], &files[index]
-		if file.Entry = source.Entry; !NeedsDecoding(&file.Entry) || !source.HasContent() && queries[index].MaxContentBytes != 0 {
-			continue
-		}
-		decoded, err := decodeFile(source, cached[index])
-		if err != nil {
-			if decoded, err = r.readFromEachMember(ctx, file.Entry, err); err != nil {
-				return 0, nil, err
-			}
-		}
+	files, decodeErrors := make([]File, len(queries)), make([]error, len(queries))
+	setContent := func(file *File, decoded content.Base) {
 		file.Content = decoded.Data
 		r.cache.AddFile(file.Path, decoded)
 	}
-	return position, files, err
+	position, err := r.indexers.VisitFiles(ctx, at, queries, true, func(index int, source *protocol.StoredFile) {
+		file := &files[index]
+		if file.Entry = source.Entry; !NeedsDecoding(&file.Entry) || !source.HasContent() && queries[index].MaxContentBytes != 0 {
+			return
+		}
+		decoded, err := decodeFile(source, cached[index])
+		if decodeErrors[index] = err; err == nil {
+			setContent(file, decoded)
+		}
+	})
+	if err != nil {
+		return 0, nil, err
+	}
+	for index, cause := range decodeErrors {
+		if cause == nil {
+			continue
+		}
+		decoded, err := indexquery.RunWithCallTimeout(ctx, r.indexers, func(ctx context.Context) (content.Base, error) {
+			return r.readFromEachMember(ctx, files[index].Entry, cause)
+		})
+		if err != nil {
+			return 0, nil, err
+		}
+		setContent(&files[index], decoded)
+	}
+	return position, files, nil
 }
 
 // decodeFile uses cached only if the indexer found that version in the chain of stored. The result's Data belongs to the caller.

@@ -60,9 +60,9 @@ func (r *Reader) ListHistoryEvents(ctx context.Context, filter HistoryFilter) it
 			OmitsLargeChanges: r.omitsLargeValues,
 		}
 		if query.To == 0 {
-			query.To, err = r.ResolvePosition(ctx, "")
+			query.To, err = r.WithBoundedCalls().ResolvePosition(ctx, "")
 		} else {
-			err = r.waitForPosition(ctx, query.To)
+			err = r.WithBoundedCalls().waitForPosition(ctx, query.To)
 		}
 		return r.indexers.ListHistoryEvents(ctx, query), err
 	})

@@ -73,6 +73,13 @@ func (r *Reader) WithStreamTimeout(timeout time.Duration) *Reader {
 	return &copied
 }
 
+// WithBoundedCalls returns a copy of r whose stream timeout applies to every request of its reads.
+func (r *Reader) WithBoundedCalls() *Reader {
+	copied := *r
+	copied.indexers = r.indexers.WithBoundedCalls()
+	return &copied
+}
+
 // WithStartAfter returns a copy of r whose listings, trees and differences have only the paths after path.
 func (r *Reader) WithStartAfter(path string) *Reader {
 	copied := *r
@@ -142,7 +149,9 @@ func (r *Reader) parseAt(ctx context.Context, at string) (protocol.PositionSelec
 		if protocol.ValidateTagName(at) != nil {
 			return protocol.PositionSelector{}, apierror.New(apierror.InvalidArgument, "%.256q is neither a position nor a tag name", at)
 		}
-		position, err = r.sequencers.GetTag(ctx, at)
+		position, err = indexquery.RunWithCallTimeout(ctx, r.indexers, func(ctx context.Context) (uint64, error) {
+			return r.sequencers.GetTag(ctx, at)
+		})
 	}
 	return r.selectPosition(ctx, position), err
 }
@@ -185,7 +194,9 @@ func (r *Reader) waitForPosition(ctx context.Context, position uint64) error {
 }
 
 // ListTags returns every tag, sorted by name.
-func (r *Reader) ListTags(ctx context.Context) ([]Tag, error) { return r.sequencers.ListTags(ctx) }
+func (r *Reader) ListTags(ctx context.Context) ([]Tag, error) {
+	return indexquery.RunWithCallTimeout(ctx, r.indexers, r.sequencers.ListTags)
+}
 
 // SetTag waits for position, and then creates or moves a tag.
 func (r *Reader) SetTag(ctx context.Context, name string, position uint64) error {

@@ -52,6 +52,10 @@ type fileStream struct {
 // ReadEntries yields the content of entries, in order. It iterates over entries
 // on another goroutine, and ends that iteration before it returns.
 func (r *Reader) ReadEntries(ctx context.Context, entries iter.Seq[change.Entry]) iter.Seq2[File, error] {
+	return r.WithBoundedCalls().streamEntries(ctx, entries)
+}
+
+func (r *Reader) streamEntries(ctx context.Context, entries iter.Seq[change.Entry]) iter.Seq2[File, error] {
 	return r.streamFiles(ctx, func(context.Context) storedFiles {
 		return func(yield func(protocol.StoredFile, error) bool) {
 			entries(func(entry change.Entry) bool { return yield(protocol.StoredFile{Entry: entry}, nil) })
@@ -131,7 +135,7 @@ func (s *fileStream) queueBatches(ctx context.Context, entries storedFiles) erro
 		if err != nil {
 			return err
 		}
-		size := int64(entryBytes + len(entry.Path))
+		size := int64(entryBytes+len(entry.Path)) + entry.CountPartBytes()
 		if !s.reader.omitsContent(&entry.Entry) {
 			size += int64(min(entry.Size, change.MaxFileBytes))
 		}

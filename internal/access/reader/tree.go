@@ -111,7 +111,7 @@ func (r *Reader) ReadFiles(ctx context.Context, position uint64, paths []string)
 		return nil, err
 	}
 	files := make([]File, 0, len(entries))
-	for file, err := range r.ReadEntries(ctx, slices.Values(entries)) {
+	for file, err := range r.streamEntries(ctx, slices.Values(entries)) {
 		if err != nil {
 			return nil, err
 		}
@@ -129,7 +129,7 @@ func scanDirectory[T any](
 		if err != nil {
 			return nil, err
 		}
-		return scan(directory), r.waitForPosition(ctx, position)
+		return scan(directory), r.WithBoundedCalls().waitForPosition(ctx, position)
 	})
 }
 
@@ -153,7 +153,7 @@ func (r *Reader) ListDirectory(ctx context.Context, position uint64, prefix stri
 
 // ReadTree is ListFiles with content. Only its large files use the cache, which a build would otherwise flush.
 func (r *Reader) ReadTree(ctx context.Context, position uint64, prefix string) iter.Seq2[File, error] {
-	return r.streamFiles(ctx, func(ctx context.Context) storedFiles {
+	return r.WithBoundedCalls().streamFiles(ctx, func(ctx context.Context) storedFiles {
 		return scanDirectory(ctx, r, position, prefix, func(directory string) storedFiles {
 			return r.indexers.ReadTree(ctx, position, directory, true)
 		})

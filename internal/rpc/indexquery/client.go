@@ -24,6 +24,8 @@ type Client struct {
 	pageTimeout time.Duration
 	// startAfter is the path after which scans start.
 	startAfter string
+	// callTimeout, if not 0, bounds the wait for each other response.
+	callTimeout time.Duration
 }
 
 // NewClient returns a client of all the indexers in the dialer's view.
@@ -36,12 +38,12 @@ func NewNodeClient(dialer *transport.Dialer, node cluster.NodeID) *Client {
 
 // WithPageTimeout returns a copy of c whose streams fail as Unavailable when no indexer returns a page within timeout.
 func (c *Client) WithPageTimeout(timeout time.Duration) *Client {
-	return &Client{c.dialer, c.node, timeout, c.startAfter}
+	return &Client{c.dialer, c.node, timeout, c.startAfter, c.callTimeout}
 }
 
 // WithStartAfter returns a copy of c whose scans yield only the paths after path.
 func (c *Client) WithStartAfter(path string) *Client {
-	return &Client{c.dialer, c.node, c.pageTimeout, path}
+	return &Client{c.dialer, c.node, c.pageTimeout, path, c.callTimeout}
 }
 
 var anyIndexer = transport.TargetRole(cluster.Indexer)
@@ -91,7 +93,9 @@ func (c *Client) fetchHistoryPage(ctx context.Context, request *protocol.History
 // GetState returns the hashes at a position. With at.Wait, it is also the way
 // to wait for a position before a query that has no Wait of its own.
 func (c *Client) GetState(ctx context.Context, at protocol.PositionSelector) (change.Head, error) {
-	state, err := getValue(callTarget(ctx, c, anyIndexer, protocol.ReadStateCall, &protocol.ReadState{At: at}))
+	state, err := getValue(callAtPosition(ctx, c, &at, func(ctx context.Context) (*protocol.State, error) {
+		return callTarget(ctx, c, anyIndexer, protocol.ReadStateCall, &protocol.ReadState{At: at})
+	}))
 	return state.Head, err
 }
 
@@ -105,7 +109,9 @@ func (c *Client) GetChange(ctx context.Context, position uint64) (*change.Publis
 
 // FindChange returns a published change by its identity, or NotFound.
 func (c *Client) FindChange(ctx context.Context, query protocol.ChangeQuery) (*change.Published, error) {
-	return callTarget(ctx, c, anyIndexer, protocol.FindChange, &query)
+	return RunWithCallTimeout(ctx, c, func(ctx context.Context) (*change.Published, error) {
+		return callTarget(ctx, c, anyIndexer, protocol.FindChange, &query)
+	})
 }
 
 // GetStatistics returns one indexer's summary of recent activity. It needs no sequencer.

@@ -11,31 +11,44 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// fileRead is one ReadFiles. Its goroutines write disjoint elements of results.
+// fileRead is one VisitFiles.
 type fileRead struct {
 	client      *Client
 	queries     []protocol.FileQuery
 	withContent bool
-	results     []protocol.StoredFile
+	visitFile   func(index int, file *protocol.StoredFile)
 }
 
 // ReadFiles returns the results of any number of queries, all at the returned position.
 func (c *Client) ReadFiles(
 	ctx context.Context, at protocol.PositionSelector, queries []protocol.FileQuery, withContent bool,
 ) (uint64, []protocol.StoredFile, error) {
+	results := make([]protocol.StoredFile, len(queries))
+	position, err := c.VisitFiles(ctx, at, queries, withContent, func(index int, file *protocol.StoredFile) { results[index] = *file })
+	if err != nil {
+		return 0, nil, err
+	}
+	return position, results, nil
+}
+
+// VisitFiles is ReadFiles for a caller that keeps no response. It passes each result to visitFile when it arrives, on several goroutines.
+func (c *Client) VisitFiles(
+	ctx context.Context, at protocol.PositionSelector, queries []protocol.FileQuery, withContent bool,
+	visitFile func(index int, file *protocol.StoredFile),
+) (uint64, error) {
 	if len(queries) == 0 {
 		state, err := c.GetState(ctx, at)
-		return state.Position, nil, err
+		return state.Position, err
 	}
-	read := fileRead{c, queries, withContent, make([]protocol.StoredFile, len(queries))}
+	read := fileRead{c, queries, withContent, visitFile}
 	indexes := make([]int, len(queries))
 	for index := range indexes {
 		indexes[index] = index
 	}
 	if err := read.readFromOwners(ctx, &at, indexes); err != nil {
-		return 0, nil, err
+		return 0, err
 	}
-	return at.Position, read.results, nil
+	return at.Position, nil
 }
 
 // readFromOwners asks the groups in parallel, once the first response has turned at into an exact position.
@@ -68,7 +81,9 @@ func (r *fileRead) readFromOwners(ctx context.Context, at *protocol.PositionSele
 func (r *fileRead) readFromOwner(ctx context.Context, at *protocol.PositionSelector, destination route, indexes []int) error {
 	for len(indexes) > 0 {
 		request := protocol.ReadFiles{At: *at, Files: r.selectQueries(indexes), WithContent: r.withContent}
-		response, err := callOwner(ctx, r.client, destination, protocol.ReadFilesCall, &request)
+		response, err := callAtPosition(ctx, r.client, &request.At, func(ctx context.Context) (*protocol.Files, error) {
+			return callOwner(ctx, r.client, destination, protocol.ReadFilesCall, &request)
+		})
 		switch {
 		case errors.Is(err, errRedirected):
 			return r.readFromOwners(ctx, at, indexes)
@@ -80,9 +95,10 @@ func (r *fileRead) readFromOwner(ctx context.Context, at *protocol.PositionSelec
 		if at.Mode != protocol.AtPosition {
 			*at = protocol.PositionSelector{Position: response.Position}
 		}
-		for offset, file := range response.Files {
+		for offset := range response.Files {
+			file := &response.Files[offset]
 			file.Path = request.Files[offset].Path
-			r.results[indexes[offset]] = file
+			r.visitFile(indexes[offset], file)
 		}
 		indexes = indexes[len(response.Files):]
 	}

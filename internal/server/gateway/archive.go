@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"io"
 	"iter"
@@ -20,8 +19,8 @@ import (
 
 const (
 	maxArchiveBodyBytes = 16 << 20
-	// statBatchSize paths are looked up at a time.
-	statBatchSize = 16 << 10
+	// Paths are looked up in batches of statBatchBytes, at statEntryBytes and its length for each.
+	statBatchBytes, statEntryBytes = 1 << 20, 128
 )
 
 func (c *call) serveTreeArchive() error {
@@ -37,10 +36,10 @@ func (c *call) serveTreeArchive() error {
 func (c *call) servePathArchive() error {
 	list := entryList{buffer: c.spool.NewBuffer()}
 	defer list.buffer.Release()
-	if err := c.statRequestedFiles(&list); err != nil {
+	needed, err := c.statRequestedFiles(&list)
+	if err != nil {
 		return err
 	}
-	needed := streamMemory{c.getPageShare(cluster.AllSlots), streamBytesPerGroup}
 	return c.sendArchive(needed, func(source *reader.Reader, after string) iter.Seq2[reader.File, error] {
 		return func(yield func(reader.File, error) bool) {
 			for file, err := range source.ReadEntries(c.request.Context(), list.listEntriesAfter(after)) {
@@ -55,42 +54,86 @@ func (c *call) servePathArchive() error {
 	})
 }
 
-func (c *call) statRequestedFiles(list *entryList) error {
+// spoolRequestedPaths adds entries with only a Path to list, so that no memory for the body is held while the indexers are awaited.
+// It returns the memory for reading them.
+func (c *call) spoolRequestedPaths(list *entryList) (needed streamMemory, _ error) {
 	var body struct {
 		Paths       []string `json:"paths"`
 		PathsBase64 [][]byte `json:"paths_base64"`
 	}
 	reserved, err := c.readJSON(c.writer, c.request, maxArchiveBodyBytes, &body)
 	if err != nil {
-		return err
+		return needed, err
 	}
 	defer reserved.release()
 	if body.Paths == nil && body.PathsBase64 == nil {
-		return apierror.New(apierror.InvalidArgument, "the body needs paths or paths_base64")
+		return needed, apierror.New(apierror.InvalidArgument, "the body needs paths or paths_base64")
 	}
 	for _, path := range body.PathsBase64 {
 		body.Paths = append(body.Paths, string(path))
 	}
 	slices.Sort(body.Paths)
-	paths := slices.Compact(body.Paths)
-	for _, path := range paths {
-		if err := change.ValidatePath(path); err != nil {
-			return err
+	var slots cluster.SlotSet
+	for paths := range slices.Chunk(slices.Compact(body.Paths), statBatchBytes/statEntryBytes) {
+		entries := make([]change.Entry, len(paths))
+		for index, path := range paths {
+			if err := change.ValidatePath(path); err != nil {
+				return needed, err
+			}
+			entries[index].Path = path
+			slots.Add(cluster.GetPathSlot(path))
+		}
+		if err := list.appendEntries(entries); err != nil {
+			return needed, err
 		}
 	}
-	ctx, cancel := context.WithTimeout(c.request.Context(), c.timeout+reader.QueryGrace) // the body may have outlasted queryContext
-	defer cancel()
-	count := min(len(paths), statBatchSize)
-	position, entries, err := c.reader.StatFilesAt(ctx, c.query.Get("at"), paths[:count])
-	for err == nil {
-		c.setPositionHeader(position)
-		if err, paths = list.appendEntries(position, entries), paths[count:]; err != nil || len(paths) == 0 {
-			break
-		}
-		count = min(len(paths), statBatchSize)
-		entries, err = c.reader.StatFiles(ctx, position, paths[:count])
+	if !slots.IsEmpty() && c.views.Get().GetSlotOwner(slots.GetFirst()).Slots.ContainsAll(slots) {
+		return c.getPageMemory(slots.GetFirst()), nil
 	}
-	return err
+	return streamMemory{c.getPageShare(cluster.AllSlots), streamBytesPerGroup}, nil
+}
+
+// statRequestedFiles fills list, and returns the memory for reading its files.
+func (c *call) statRequestedFiles(list *entryList) (streamMemory, error) {
+	requested := entryList{buffer: c.spool.NewBuffer()}
+	defer requested.buffer.Release()
+	needed, err := c.spoolRequestedPaths(&requested)
+	if err != nil {
+		return needed, err
+	}
+	reserved, err := needed.budget.reserve(c.request.Context(), needed.byteCount)
+	if err != nil {
+		return needed, err
+	}
+	defer reserved.release()
+	var paths []string
+	at, byteCount := c.query.Get("at"), 0
+	for entry := range requested.listEntriesAfter("") {
+		if byteCount >= statBatchBytes {
+			if at, err = c.statBatch(list, at, paths); err != nil {
+				return needed, err
+			}
+			paths, byteCount = paths[:0], 0
+		}
+		paths, byteCount = append(paths, entry.Path), byteCount+statEntryBytes+len(entry.Path)
+	}
+	_, err = c.statBatch(list, at, paths)
+	return needed, cmp.Or(requested.err, err)
+}
+
+// statBatch adds the entries of paths to list, and returns the position that at names, in decimal.
+func (c *call) statBatch(list *entryList, at string, paths []string) (string, error) {
+	position, entries, err := c.reader.WithBoundedCalls().StatFilesAt(c.request.Context(), at, paths)
+	if err != nil {
+		return "", err
+	}
+	c.setPositionHeader(position)
+	for index := range entries {
+		if err := reader.RequirePresent(entries[index], position); err != nil {
+			return "", err
+		}
+	}
+	return strconv.FormatUint(position, 10), list.appendEntries(entries)
 }
 
 // entryList holds sorted entries in the spool, in blocks of about one chunk.
@@ -106,12 +149,9 @@ type entryBlock struct {
 	lastPath string
 }
 
-func (l *entryList) appendEntries(position uint64, entries []change.Entry) error {
+func (l *entryList) appendEntries(entries []change.Entry) error {
 	var encoded []byte
 	for index := range entries {
-		if err := reader.RequirePresent(entries[index], position); err != nil {
-			return err
-		}
 		if encoded = codec.Append(encoded, &entries[index]); len(encoded) >= chunkBytes || index == len(entries)-1 {
 			l.blocks = append(l.blocks, entryBlock{io.NewSectionReader(l.buffer, l.buffer.GetSize(), int64(len(encoded))), entries[index].Path})
 			if err := l.buffer.Append(encoded); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/server/indexer/puller"
@@ -24,8 +25,27 @@ const (
 
 var smallFetchBudget, largeFetchBudget = semaphore.NewWeighted(fetchBudgetBytes), semaphore.NewWeighted(fetchBudgetBytes)
 
-// fillContent completes the parts of files.
-func (r *slotReader) fillContent(ctx context.Context, files []protocol.StoredFile, missing []slotstore.Missing) (err error) {
+// A chain of at most twice its file's size plus chainSlackBytes is sent as it is.
+const chainSlackBytes = 512 << 10
+
+// fillContent completes the parts of files. Readers reserve memory by a file's size, so a whole copy replaces a far larger chain.
+func (r *slotReader) fillContent(ctx context.Context, files []protocol.StoredFile, missing []slotstore.Missing) error {
+	if err := r.fillMissingParts(ctx, files, missing); err != nil {
+		return err
+	}
+	for index := range files {
+		if file := &files[index]; !file.UsesCached && file.CountPartBytes() > 2*int64(min(file.Size, change.MaxFileBytes))+chainSlackBytes {
+			whole, err := content.Flatten(&file.Entry, file.Parts)
+			if file.Parts = nil; err == nil { // without parts, the reader asks for a verification
+				file.Parts = []content.Part{whole}
+				r.store.OfferContent(file.Path, file.Version, whole)
+			}
+		}
+	}
+	return nil
+}
+
+func (r *slotReader) fillMissingParts(ctx context.Context, files []protocol.StoredFile, missing []slotstore.Missing) (err error) {
 	for _, item := range missing {
 		if item.IsLongChain() {
 			if files[item.File].Parts, err = r.flattenLongChain(ctx, &files[item.File].Entry); err != nil {
@@ -56,7 +76,10 @@ func (r *slotReader) fillContent(ctx context.Context, files []protocol.StoredFil
 	return err
 }
 
-// fetchParts gets the missing parts of files from the log servers.
+var errShardUnavailable = apierror.New(apierror.Unavailable, "the log servers are down or do not respond")
+
+// fetchParts gets the missing parts of files from the log servers. It fails in an outage
+// of their shard, because its callers hold budgets that the reads of other shards need.
 func (r *slotReader) fetchParts(ctx context.Context, files []protocol.StoredFile, missing []slotstore.Missing) error {
 	if len(missing) == 0 {
 		return nil
@@ -66,7 +89,9 @@ func (r *slotReader) fetchParts(ctx context.Context, files []protocol.StoredFile
 	for index := range missing {
 		puts[index] = missing[index].Entry
 	}
-	parts, err := r.puller.Fetch(ctx, puts)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	parts, err := r.puller.Fetch(transport.WithOutageHandler(ctx, func() { cancel(errShardUnavailable) }), puts)
 	if errors.Is(err, apierror.NotFound) {
 		// A bad locator must not look like an absent file.
 		return apierror.New(apierror.Unavailable, "stored content is unreadable: %s", apierror.From(err).Message)
