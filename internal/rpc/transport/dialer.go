@@ -72,6 +72,8 @@ type Dialer struct {
 	seenPosition atomic.Uint64
 	// announcedAddresses maps a node's address in the view to the one that it last gave for itself.
 	announcedAddresses *sync.Map
+	// inboundProgress maps a node's ID to the time at which a slow frame from it last grew.
+	inboundProgress sync.Map
 	// lifetime ends with Close.
 	lifetime context.Context
 	stop     context.CancelFunc

@@ -25,6 +25,7 @@ func (e *Endpoint) serveNode(connection stream, source protocol.Address, upgrade
 			wakeup.Notify(peer.peerSeen)
 		}
 	}
+	connection.progress.report = func() { e.dialer.inboundProgress.Store(source.GetNode(), time.Now()) }
 	return e.serveInbound(connection, source, upgrade, newSendQueue(clientQueueLimit))
 }
 

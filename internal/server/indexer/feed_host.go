@@ -43,7 +43,7 @@ func newFeedHost(environment *node.Environment, writer *slotWriter) *feedHost {
 	f := &feedHost{slotWriter: writer}
 	f.machine = feed.New(feed.Config{
 		Self: environment.Self.ID, Boot: environment.Boot, Sender: environment.Sender, Views: environment.Views,
-		Random: newRandom(), Host: f, Heads: heads,
+		Random: newRandom(), Host: f, Heads: heads, IsReceivingFrom: environment.Dialer.IsReceivingFrom,
 	})
 	f.status.Store(new(feed.Status))
 	return f

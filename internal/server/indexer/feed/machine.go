@@ -52,6 +52,8 @@ type Config struct {
 	Views  *cluster.ViewHolder
 	Random *rand.Rand
 	Host   Host
+	// IsReceivingFrom, unless nil, reports whether a large message from a resolver is arriving.
+	IsReceivingFrom func(cluster.NodeID) bool
 	// Heads has the slots on the disk.
 	Heads map[cluster.Slot]change.Head
 	// MinCopyLag is the least number of missing positions for which a slot is copied; 0 means 100,000.
@@ -109,6 +111,7 @@ func (m *Machine) Step(now time.Duration, from protocol.Address, message protoco
 func (m *Machine) Tick(now time.Duration) {
 	m.followView(now)
 	m.sources.expireDisagreements(now)
+	m.observeTransfers(now)
 	for lane := range m.streams {
 		m.consumeMessages(now, lane)
 		if current := &m.streams[lane]; current.hasLostMessage(now) {

@@ -55,6 +55,7 @@ type simulation struct {
 	// latency is added to every event.
 	latency              time.Duration
 	isFull, doCopiesFail bool
+	slowLink             slowLink
 
 	heads                             map[cluster.Slot]change.Head
 	copying                           cluster.SlotSet
@@ -76,6 +77,7 @@ func newSimulation(t *testing.T, seed, position uint64, slots cluster.SlotSet, h
 	s.assignSlots(slots)
 	s.machine = New(Config{
 		Self: selfID, Sender: s, Views: s.views, Random: s.random, Host: s, Heads: heads, MinCopyLag: 2000, MaxLiveLag: 3000,
+		IsReceivingFrom: s.IsReceivingFrom,
 	})
 	return s
 }
@@ -103,7 +105,9 @@ func (s *simulation) transmitMessage(deliver func()) {
 }
 
 func (s *simulation) sendToMachine(resolverIndex int, message protocol.Message) {
-	s.transmitMessage(func() { s.machine.Step(s.now, protocol.Address(resolverIndex+1), message) })
+	if !s.transmitSlowly(cluster.NodeID(resolverIndex+1), message) {
+		s.transmitMessage(func() { s.machine.Step(s.now, protocol.Address(resolverIndex+1), message) })
+	}
 }
 
 func (s *simulation) Send(to protocol.Address, message protocol.Message) bool {

@@ -27,6 +27,8 @@ type source struct {
 	// isConnected is set by any message, and cleared by a disconnection.
 	isConnected bool
 	heardAt     time.Duration
+	// isReceiving means that a large message from it is arriving, which a move of its stream would discard.
+	isReceiving bool
 	// isCurrent means that its last response had every position that the live stream had at the time of the probe.
 	isCurrent bool
 	// stableTime is returnDelay after the live stream left it, or was last behind, or hedgeReturnDelay after it lost a hedge.
@@ -121,7 +123,11 @@ func (t *sourceTable) recordStatus(now time.Duration, sender *source, status *pr
 
 // isStopping reports whether the source of a lane should send nothing new.
 func (t *sourceTable) isStopping(lane int) bool {
-	return lane == protocol.LiveLane && t.lag != nil && t.lag.isStopping
+	if t.lag == nil || !t.lag.isStopping {
+		return false
+	}
+	current := t.find(t.current)
+	return lane == protocol.LiveLane || current != nil && current.isReceiving // the other lane's transfers would defer the move
 }
 
 // checkLag reports whether the live stream should leave its source now.
@@ -136,7 +142,7 @@ func (t *sourceTable) checkLag(now time.Duration) bool {
 	if now >= t.lag.deadline && !t.lag.isStopping {
 		t.lag.isStopping, current.isWatchCurrent = true, false
 	}
-	return t.lag.hasStopped || now-max(current.heardAt, t.lagMoveAt) >= t.lag.maxSilence
+	return !current.isReceiving && (t.lag.hasStopped || now-max(current.heardAt, t.lagMoveAt) >= t.lag.maxSilence)
 }
 
 func (t *sourceTable) getBestPosition(now time.Duration) (position uint64) {
@@ -163,6 +169,8 @@ func (t *sourceTable) chooseSource(now time.Duration, lane int, head change.Head
 		}
 		switch {
 		case t.disagrees(resolver.id, head), resolver.isDiverged && lane != protocol.LiveLane:
+		case resolver.id == t.current && resolver.isConnected && resolver.isReceiving:
+			rank = 5
 		case resolver.id == t.current && resolver.isConnected && !isLagging, isUsable && now >= resolver.stableTime && !resolver.isDiverged:
 			rank = 4
 		case isUsable:

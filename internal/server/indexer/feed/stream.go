@@ -11,7 +11,7 @@ import (
 
 const (
 	// A message that was sent and has not come within the loss timeout is requested again.
-	// The timeout doubles, because a large message on a slow network looks the same.
+	// The timeout doubles, because a message that is only late looks the same.
 	minLossTimeout, maxLossTimeout = 150 * time.Millisecond, 5 * time.Second
 	// maxWaitingCount messages wait for an earlier one, or for capacity. The flow control bounds their bytes.
 	maxWaitingCount = 4096
@@ -68,6 +68,21 @@ func (s *stream) addMessage(message waitingMessage) {
 	}
 	if s.waiting = slices.Insert(s.waiting, index, message); len(s.waiting) > maxWaitingCount {
 		s.waiting = slices.Delete(s.waiting, maxWaitingCount, len(s.waiting))
+	}
+}
+
+// observeTransfers counts a message that is arriving as a sign of life, and as no loss: a second copy would share the link with it.
+func (m *Machine) observeTransfers(now time.Duration) {
+	for _, resolver := range m.sources.resolvers {
+		if resolver.isReceiving = m.config.IsReceivingFrom != nil && m.config.IsReceivingFrom(resolver.id); !resolver.isReceiving {
+			continue
+		}
+		resolver.heardAt = now
+		for lane := range m.streams {
+			if current := &m.streams[lane]; current.isRequestedFrom(resolver.id) && current.lossDeadline != 0 {
+				current.lossDeadline = now + current.lossTimeout
+			}
+		}
 	}
 }
 
