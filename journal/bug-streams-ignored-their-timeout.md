@@ -8,6 +8,7 @@
 
 **Fix.** Every call of a stream has the timeout, which restarts while a response is arriving. `Config.ReadTimeout` extends it to all reads, and the commands set it from `--timeout`.
 A wait for an unpublished position is split into several calls, so that it keeps its own, longer timeout.
+The test showed that tag calls ended with a bare "context deadline exceeded"; their error names the sequencers.
 
 **Cost.** A command fails after `--timeout` in an outage that it used to outlast.
 

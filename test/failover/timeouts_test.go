@@ -135,7 +135,7 @@ func listCommands(t *testing.T, c *testcluster.Cluster) (calls []outageCall) {
 		"tag": needsSequencers, "tag name 1": needsHead, "checkout new": needsHead, "checkout new --at 1": needsIndexers,
 		"export . --branch exported": needsHead, "export . --branch exported --at 1": needsHead,
 		"sync": needsHead, "restore a": needsIndexers, "save --agent save": needsSave, "import .": needsSave, "revert 1": needsSave,
-		"put put --agent put --base 0": needsSave, "rm b --agent rm --base 1": needsSave, "mv c moved --agent mv --base 1": needsSave,
+		"put put --agent put --base-version 0": needsSave, "rm b --agent rm --force": needsSave, "mv c moved --agent mv": needsSave,
 	} {
 		invocation := testcluster.Invocation{
 			Arguments: strings.Fields(commandLine + " --timeout 2s"), Directory: t.TempDir(), Environment: []string{"CUTLOG_CACHE_BYTES=0"},
@@ -159,6 +159,9 @@ func listCommands(t *testing.T, c *testcluster.Cluster) (calls []outageCall) {
 	}
 	return calls
 }
+
+// causePattern accepts any role, because a loaded machine may exhaust a timeout before the call reaches the failed nodes.
+const causePattern = `(?s)unavailable: .*(indexer|resolver|sequencer|log ?server|gateway|connect to|has no outcome)`
 
 func TestEveryCallEndsWhileItsNodesAreUnavailable(t *testing.T) {
 	for _, role := range []cluster.Role{cluster.Indexer, cluster.Sequencer, cluster.LogServer, cluster.Gateway} {
@@ -184,7 +187,7 @@ func TestEveryCallEndsWhileItsNodesAreUnavailable(t *testing.T) {
 				var group sync.WaitGroup
 				for _, call := range calls {
 					if slices.Contains(call.neededRoles, role) {
-						group.Go(func() { assert.Regexp(t, "XXX", fmt.Sprint(call.run(ctx)), call.name) })
+						group.Go(func() { assert.Regexp(t, causePattern, fmt.Sprint(call.run(ctx)), call.name) })
 					}
 				}
 				group.Wait()

@@ -3,9 +3,12 @@ package control
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
@@ -39,6 +42,9 @@ func callLeader[Request, Response any](
 	response, leader, err := transport.Call(ctx, c.dialer, transport.Target{ListNodes: c.listSequencers, IsOrdered: true}, call, request)
 	if leader != 0 {
 		c.leader.Store(uint32(leader))
+	}
+	if _, isCoded := errors.AsType[*apierror.Error](err); !isCoded && errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("%w: %w", apierror.New(apierror.Unavailable, "no sequencer responded to %s", call.Name), err)
 	}
 	return response, err
 }
