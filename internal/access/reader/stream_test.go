@@ -28,7 +28,8 @@ func TestStreamChargesTheStoredParts(t *testing.T) {
 			listedCount++
 		}
 	}
-	for range reader.streamFiles(t.Context(), func(context.Context) storedFiles { return listFiles }) {
+	for _, err := range reader.streamFiles(t.Context(), func(context.Context) storedFiles { return listFiles }) {
+		require.NoError(t, err)
 		break
 	}
 	require.LessOrEqual(t, listedCount, maxQueuedBatches+3)

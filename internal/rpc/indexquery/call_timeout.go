@@ -30,7 +30,9 @@ func RunWithCallTimeout[T any](ctx context.Context, c *Client, call func(context
 }
 
 // callAtPosition runs call, which sends at. It splits at.Wait among several calls, so that a node that waits is not taken for a silent one.
-func callAtPosition[T any](ctx context.Context, c *Client, at *protocol.PositionSelector, call func(context.Context) (T, error)) (T, error) {
+func callAtPosition[T any](
+	ctx context.Context, c *Client, at *protocol.PositionSelector, call func(context.Context) (T, error),
+) (T, error) {
 	if c.callTimeout == 0 {
 		return call(ctx)
 	}

@@ -13,7 +13,7 @@ import (
 // The slots have scanDelay to recover from an outage before a scan of the history starts too.
 const scanDelay = 250 * time.Millisecond
 
-// lookUpOrScan takes the result of the slots or of a scan, whichever is first. The scan keeps outcomes independent of any group of indexers.
+// lookUpOrScan takes the result of the slots or of a scan, whichever is first. The scan keeps outcomes independent of any one group.
 // It loads the resolvers, so it does not start for slots that are merely late, nor before delay has passed.
 func lookUpOrScan[T any](ctx context.Context, delay time.Duration, lookUp, scan func(context.Context) (T, error)) (T, error) {
 	type result struct {
