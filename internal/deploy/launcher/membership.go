@@ -25,9 +25,12 @@ func getMembershipPath(clusterFilePath string, file *clusterfile.File) string {
 	return filepath.Join(filepath.Dir(clusterFilePath), fmt.Sprintf("membership-%x.toml", digest.Sum(nil)[:8]))
 }
 
-// recordMembership writes nothing while view has every voter and host of file.
+// recordMembership keeps no record while view has every voter and host of file.
 func recordMembership(clusterFilePath string, file *clusterfile.File, view *cluster.View) error {
-	current := *file
+	if view.Version == 0 {
+		return nil // a supervisor that starts on emptied directories must keep the record for the bootstrap
+	}
+	current, path := *file, getMembershipPath(clusterFilePath, file)
 	current.Nodes = nil
 	names, hosts := map[string]bool{}, map[string]bool{}
 	for _, member := range view.Nodes {
@@ -44,9 +47,12 @@ func recordMembership(clusterFilePath string, file *clusterfile.File, view *clus
 	if !slices.ContainsFunc(file.Nodes, func(member clusterfile.Node) bool {
 		return !hosts[member.Host] || member.Role == cluster.Sequencer && !member.Spare && !names[member.Name]
 	}) {
-		return nil
+		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+			return nil // on a read-only file system, os.Remove would fail with EROFS
+		}
+		return os.Remove(path) // a restore has undone the removals
 	}
-	return current.Save(getMembershipPath(clusterFilePath, file))
+	return current.Save(path)
 }
 
 // BootstrapHost bootstraps the voters of host, and returns their names. isFileReplaced means that the recorded membership replaced file.
