@@ -6,8 +6,8 @@
 
 **Cause.** Each proof round changed the text of the wait, and every change counted as progress.
 
-**Fix.** Renewed proofs are listed only if nothing else is awaited, and only a text that is new counts.
+**Fix.** Renewed proofs are listed only if nothing else is awaited, and only the end of a wait counts. A first attempt counted every new text, so on a loaded machine one late heartbeat restarted the timeout.
 
 **Cost.** None.
 
-**Tests.** `TestStalledDrainKeepsItsTextAcrossProofRounds`.
+**Tests.** `TestStalledDrainKeepsItsTextAcrossProofRounds`, `TestTransientWaitsAreNoDrainProgress`.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -67,13 +68,13 @@ func newNodeRemoveCommand() *cobra.Command {
 	return command
 }
 
-// waitForRemoval prints what a drain waits for, and fails if it has had no new value for timeout.
+// waitForRemoval prints what a drain waits for, and fails after timeout without progress.
 func waitForRemoval(
 	command *cobra.Command, getStatus func(context.Context) (*cluster.Status, error), name string, timeout time.Duration,
 ) error {
 	waitsFor, printed := "a sequencer leader", ""
 	changedAt, printedAt := time.Now(), time.Now()
-	seenWaits := map[string]bool{}
+	progress := drainProgress{seenTexts: map[string]bool{}}
 	for ; time.Since(changedAt) < timeout; time.Sleep(drainPollInterval) {
 		status, err := getStatus(command.Context())
 		if err != nil {
@@ -85,8 +86,8 @@ func waitForRemoval(
 		} else if index < 0 {
 			continue // a sequencer that is cut off may have missed the node's addition
 		}
-		if waitsFor = cmp.Or(status.Nodes[index].WaitsFor, waitsFor); !seenWaits[waitsFor] {
-			seenWaits[waitsFor], changedAt = true, time.Now()
+		if waitsFor = cmp.Or(status.Nodes[index].WaitsFor, waitsFor); progress.recordWait(waitsFor) {
+			changedAt = time.Now()
 		}
 		if waitsFor != printed && time.Since(printedAt) >= drainProgressInterval {
 			printed, printedAt = waitsFor, time.Now()
@@ -95,4 +96,22 @@ func waitForRemoval(
 	}
 	return fmt.Errorf("%s is not removed yet: for %s its drain has waited for %s. The drain continues, so keep the node and its disk",
 		name, timeout, waitsFor)
+}
+
+// drainProgress ignores the waits that come and go, such as one for a node whose heartbeat is late.
+type drainProgress struct {
+	// text is the cluster.NodeStatus.WaitsFor of the last progress.
+	text      string
+	seenTexts map[string]bool
+}
+
+// recordWait reports whether text is new, and lacks one of the waits of the last progress.
+func (p *drainProgress) recordWait(text string) bool {
+	waits := strings.Split(text, cluster.WaitSeparator)
+	hasEnded := func(wait string) bool { return !slices.Contains(waits, wait) }
+	if p.seenTexts[text] || !slices.ContainsFunc(strings.Split(p.text, cluster.WaitSeparator), hasEnded) {
+		return false
+	}
+	p.text, p.seenTexts[text] = text, true
+	return true
 }

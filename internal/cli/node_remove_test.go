@@ -20,3 +20,12 @@ func TestRemovalIsNotTakenFromASequencerWithoutALeader(t *testing.T) {
 	require.NoError(t, waitForRemoval(new(cobra.Command), getStatus, "logserver-4", time.Hour))
 	require.Empty(t, statuses)
 }
+
+func TestTransientWaitsAreNoDrainProgress(t *testing.T) {
+	progress := drainProgress{seenTexts: map[string]bool{}}
+	require.True(t, progress.recordWait("a to copy 9 records"))
+	require.False(t, progress.recordWait("a to copy 9 records, and for b to be ready"))
+	require.False(t, progress.recordWait("a to copy 9 records, and for c to be ready"))
+	require.True(t, progress.recordWait("a to copy 8 records"))
+	require.False(t, progress.recordWait("a to copy 9 records"))
+}

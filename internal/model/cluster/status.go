@@ -73,6 +73,9 @@ func JoinDetails(parts ...string) string {
 	return strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), "; ")
 }
 
+// WaitSeparator joins the independent waits in NodeStatus.WaitsFor.
+const WaitSeparator = ", and for "
+
 // NodeStatus is one node in Status.
 type NodeStatus struct {
 	Node

@@ -64,7 +64,7 @@ func (l *leader) describeShardWait(drain cluster.Drain) string {
 	if len(waits) == 0 {
 		waits = renewals
 	}
-	return strings.Join(waits, ", and for ")
+	return strings.Join(waits, cluster.WaitSeparator)
 }
 
 func (l *leader) describeOpenSegments(open []*segment) string {
