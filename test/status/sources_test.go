@@ -34,8 +34,10 @@ func TestIsolatedSequencerDoesNotSpeakForTheCluster(t *testing.T) {
 		if err != nil || status.HasLeader() {
 			return fmt.Errorf("the isolated sequencer returned %+v, %w", status, err)
 		}
-		if status, err = control.NewClient(dialer).GetStatus(ctx); err != nil || !status.HasLeader() {
-			return fmt.Errorf("GetStatus returned %+v, %w", status, err)
+		for range 20 { // a single call may be hedged to another sequencer
+			if status, err = control.NewClient(dialer).GetStatus(ctx); err != nil || !status.HasLeader() {
+				return fmt.Errorf("GetStatus returned %+v, %w", status, err)
+			}
 		}
 		return nil
 	})
