@@ -61,6 +61,8 @@ type replicator struct {
 	queriedAt    time.Duration
 	// flushTimeoutShift quadruples the flush timeout for each roll that was advised since the last acknowledgement.
 	flushTimeoutShift int
+	// absentCount counts the replicas that the segment was opened without.
+	absentCount int
 	// checkedView is the last view that hasRemovedReplica compared with the segment.
 	checkedView *cluster.View
 }
@@ -78,11 +80,12 @@ func (l *Log) enterSegment(now time.Duration) {
 }
 
 func (r *replicator) setReplicas(segment *protocol.Segment) {
-	r.checkedView, r.proof = nil, signatures{}
+	r.checkedView, r.proof, r.absentCount = nil, signatures{}, 0
 	for index, member := range segment.Replicas {
 		r.replicas[index] = replica{peer: r.client.getPeer(member.Node), acknowledged: r.records.durable}
 		if member.Boot == 0 {
 			r.replicas[index].refusal = protocol.RefusedRestarted
+			r.absentCount++
 		}
 	}
 }

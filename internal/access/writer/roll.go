@@ -101,7 +101,8 @@ func (r *replicator) isStalled(now time.Duration, member *replica) bool {
 		return true
 	case member.peer.receivingAt > r.waitingSince: // a roll would discard the transfer, and a congested link pauses for seconds
 		return waited >= r.computeFlushTimeout()
-	case r.countRefusals() > 0: // the segment needs a roll anyway
+	case r.countRefusals() > r.absentCount && r.flushTimeoutShift == 0:
+		// The segment needs a roll anyway. One that was degraded when the leader chose it does not: no shard was better.
 		return waited >= MinRetryInterval
 	case waited >= r.computeFlushTimeout(): // its disk is silent, even if its process responds
 		return true

@@ -102,3 +102,28 @@ func TestIdleLogPresentsItsGrantOnEachNewConnection(t *testing.T) {
 	h.advance(registrationDelay)
 	require.Len(t, takeSent[*protocol.QueryAppend](h), 1)
 }
+
+func TestSegmentOpenedWithTwoReplicasWaitsForTheirFlushes(t *testing.T) {
+	h := newHarness(t, Config{})
+	log := h.client.Open(h.now, "agent")
+	state := newOwnedState(log)
+	h.deliver(leaderNode, state)
+	state.Grant = protocol.SignGrant(nil, &protocol.Segment{
+		Agent: "agent", ID: 1, Log: 1, First: 1, Replicas: [...]protocol.Replica{{Node: 4, Boot: 1}, {Node: 5, Boot: 1}, {Node: 6}},
+	})
+	h.deliver(leaderNode, state)
+	h.appendRecords(log, 1)
+	h.advance(failoverTimeout / 2)
+	require.Empty(t, takeSent[*protocol.ProbeRoll](h))
+}
+
+func TestRefusalInEveryShardCausesOneRoll(t *testing.T) {
+	h := newHarness(t, Config{})
+	log := h.openLog()
+	h.appendRecords(log, 1)
+	h.refuse(1, protocol.RefusedDiskFull, firstShard[0])
+	h.moveToShard(log, secondShard)
+	h.refuse(2, protocol.RefusedDiskFull, secondShard[0])
+	h.advance(failoverTimeout / 2)
+	require.Empty(t, takeSent[*protocol.ProbeRoll](h))
+}
