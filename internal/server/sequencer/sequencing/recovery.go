@@ -31,6 +31,8 @@ type recovery struct {
 	waiter *envelope
 	// hasFillExpired means that an earlier attempt could not copy its end to a majority.
 	hasFillExpired bool
+	// respondedAt is the end of the last attempt in which every replica responded.
+	respondedAt time.Duration
 	attempt
 }
 
@@ -73,6 +75,9 @@ func (l *leader) startRecovery(open *segment) *recovery {
 }
 
 func (l *leader) startAttempt(r *recovery) {
+	if !slices.ContainsFunc(r.responses[:], func(response sealResponse) bool { return !response.isReceived }) {
+		r.respondedAt = l.now
+	}
 	// A random ID also rules out responses to the attempts of earlier leaders.
 	r.attempt = attempt{id: l.config.Random.Uint64(), cut: r.segment.GetCutPrefix(), retryInterval: minSealRetryInterval}
 	r.followsFreeze = r.segment.IsFrozen

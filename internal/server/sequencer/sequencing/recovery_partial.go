@@ -33,7 +33,7 @@ func (l *leader) beginPartialAttempt(r *recovery) {
 		}
 	}
 	switch open := r.segment; {
-	case len(tails) < cluster.Quorum || slices.Max(tails) <= open.Cut || l.now-r.since < fillTimeout:
+	case len(tails) < cluster.Quorum || slices.Max(tails) <= open.Cut || l.now-max(r.since, r.respondedAt) < fillTimeout:
 	case r.followsFreeze:
 		r.phase, r.isPartial, r.fillDeadline = phaseComparing, true, l.now+fillTimeout
 	case open.IsFrozen:

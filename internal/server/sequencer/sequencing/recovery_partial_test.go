@@ -55,3 +55,18 @@ func TestHeldTailThatNoResolverRepeatsIsNotCut(t *testing.T) {
 	h.requestCut(first.ID, 1)
 	require.EqualValues(t, 1, h.waitForLeader().state.lastPosition)
 }
+
+func TestFrozenSegmentWithThreeDifferentTailsIsClosed(t *testing.T) {
+	h := newHarness(t, 1)
+	h.openAgent("a")
+	h.stopNode(serverB)
+	h.startNode(serverC)
+	records := map[cluster.NodeID]string{serverA: "XX", serverC: "Y"}
+	h.serveSeals(records, rollGracePeriod+4*fillTimeout)
+	require.True(t, h.getLastSegment().IsFrozen)
+
+	h.startNode(serverB)
+	records[serverB] = "ZZZ"
+	h.serveSeals(records, 6*fillTimeout)
+	require.True(t, h.getLastSegment().Closed)
+}
