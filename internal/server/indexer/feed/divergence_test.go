@@ -39,7 +39,13 @@ func TestResolversThatAllDifferDiscardNoSlot(t *testing.T) {
 			s.runFor(time.Second)
 			status := s.machine.GetStatus(s.now)
 			require.Zero(t, status.DiscardedCount)
-			require.Equal(t, 1, s.resetCount)
+			if slotHead == makeHead(100, 1) { // one resolver has the stored history, so the live stream must be on it
+				require.Contains(t, []int{1, 2}, s.resetCount)
+				require.Equal(t, fourSlots, status.CurrentSlots)
+				require.Equal(t, makeHead(s.position, 1), s.outcomeHead)
+			} else {
+				require.Equal(t, 1, s.resetCount)
+			}
 			require.NotZero(t, status.DisagreeingResolver)
 			for _, head := range s.heads {
 				if head != s.outcomeHead {

@@ -25,6 +25,7 @@ type slotTable struct {
 	// The heads are those that the held slots have once the host has performed all effects.
 	headTable
 	dropTime time.Duration
+	disputed *disputedHead
 }
 
 // planFrom returns a stream of the candidates at head, which ends where the next ones are.
@@ -84,6 +85,7 @@ func (m *Machine) DiscardSlots(now time.Duration, slots cluster.SlotSet) {
 
 // compareHeads finds a disagreement while no change is published, and so no Feed arrives.
 func (m *Machine) compareHeads(now time.Duration, resolver cluster.NodeID, other change.Head) {
+	m.followStoredHistory(now, resolver, other)
 	differs := func(head *change.Head) bool { return head.Position == other.Position && *head != other }
 	if live := m.streams[protocol.LiveLane].head; m.isStarted && differs(&live) {
 		m.handleDisagreement(now, resolver, live, other)
@@ -101,11 +103,15 @@ func (m *Machine) handleDisagreement(now time.Duration, resolver cluster.NodeID,
 	isLive := head == m.streams[protocol.LiveLane].head
 	if isLive {
 		m.sources.setDiverged(resolver, true)
+	} else if resolver == m.streams[protocol.LiveLane].source && (m.slots.disputed == nil || m.slots.disputed.head != head) {
+		m.slots.disputed = &disputedHead{head: head, voteDeadline: now + returnDelay}
 	}
 	var diverged cluster.SlotSet
 	if m.sources.recordDisagreement(now, resolver, head, other) {
-		diverged = m.slots.planFrom(m.getIdleSlots(), head).slots
-		if isLive {
+		diverged, m.slots.disputed = m.slots.planFrom(m.getIdleSlots(), head).slots, nil
+		// A source that contradicts both the slots and the majority is outvoted too.
+		source := m.sources.find(m.streams[protocol.LiveLane].source)
+		if isLive || source != nil && source.isDiverged && m.sources.disagrees(source.id, head) {
 			m.resetLiveStream(other)
 		}
 	}
@@ -134,6 +140,7 @@ func (m *Machine) planStreams(now time.Duration) {
 		m.stopStream(catchUp)
 		return
 	}
+	m.sources.seeksStoredHistory = m.needsStoredHistory(now)
 	m.runStream(now, protocol.CatchUpLane, m.slots.planFrom(behind, m.chooseCatchUpStart(behind)))
 }
 

@@ -75,6 +75,8 @@ type sourceTable struct {
 	disagreements            []disagreement
 	startPosition            uint64
 	hasStartPosition         bool
+	// seeksStoredHistory lets the catch-up stream ask diverged resolvers. Their rows are not applied.
+	seeksStoredHistory bool
 }
 
 func (t *sourceTable) setResolvers(ids []cluster.NodeID) {
@@ -168,7 +170,7 @@ func (t *sourceTable) chooseSource(now time.Duration, lane int, head change.Head
 			isUsable = resolver.id != t.current && resolver.isConnected && resolver.heardAt > t.lag.probedAt && resolver.position >= t.lag.position
 		}
 		switch {
-		case t.disagrees(resolver.id, head), resolver.isDiverged && lane != protocol.LiveLane:
+		case t.disagrees(resolver.id, head), resolver.isDiverged && lane != protocol.LiveLane && !t.seeksStoredHistory:
 		case resolver.id == t.current && resolver.isConnected && resolver.isReceiving:
 			rank = 5
 		case resolver.id == t.current && resolver.isConnected && !isLagging, isUsable && now >= resolver.stableTime && !resolver.isDiverged:

@@ -135,6 +135,7 @@ func (m *Machine) consumeMessages(now time.Duration, lane int) {
 	for current.hasNextMessage() && (lane == protocol.LiveLane || m.config.Host.HasCapacity(lane)) {
 		next := current.waiting[0]
 		current.waiting = slices.Delete(current.waiting, 0, 1)
+		m.slots.disputed.recordHolder(next.sender, next.After)
 		switch {
 		case next.After == current.head && lane != protocol.LiveLane && m.hasOtherHistory(next.sender, current.head):
 			m.sources.setDiverged(next.sender, true)
