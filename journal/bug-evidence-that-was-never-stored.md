@@ -1,6 +1,6 @@
 # Three open bugs whose evidence was never stored
 
-An independent tester (a model) of the known limits showed each on real processes. The options below were reasoned about, not built.
+An independent tester (a model) of the known limits showed each on real processes.
 
 ## A broken writer and a lost disk
 
@@ -19,8 +19,9 @@ Responding `fenced` would tell the real author that an applied change will never
 
 ## Records that were split before cluster version 3
 
-A rebuild from the logs may read another replica's record than the one that was published, which changes outcomes. Resolvers that disagree so stop reads.
+A rebuild from the logs may read another replica's record than the one that was published, which changes outcomes.
 
 Those cuts have no hash. The old release published the first header that was reported, often the minority's, so a majority vote does not restore it.
-Only the resolvers' stored histories know, and they need not agree. A fix would compare every old position with three replicas, and overwrite records on a
-resolver's word, without a committed hash. That is possible but not built. Test: `TestKnownIssueCutWithoutAHashAcceptsAnyRecord`.
+Only the resolvers' stored histories know, and they need not agree. Each resolver therefore compares the header of every old position with the three replicas, and the status
+reports a difference (`TestAuditReportsAReplicaWithAnotherUnhashedRecord`). That costs three reads of the old headers at each start, and does not compare bodies.
+Repair is not built: it would overwrite the only copy of a published record on the word of a resolver, which cannot tell whether its own history is a rebuild. Test: `TestKnownIssueCutWithoutAHashAcceptsAnyRecord`.

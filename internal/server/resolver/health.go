@@ -19,6 +19,9 @@ func (s *service) GetHealth() cluster.Health {
 	if disagreement := current.disagreement.Load(); disagreement != nil {
 		details = append(details, *disagreement)
 	}
+	if mismatch := current.audit.mismatch.Load(); mismatch != nil {
+		details = append(details, *mismatch)
+	}
 	hasCapacity := current.store.HasCapacity()
 	switch {
 	case current.store.IsDiskFull():

@@ -45,6 +45,8 @@ type instance struct {
 	// copySource and disagreement are for GetHealth; nil if there is none.
 	copySource   atomic.Pointer[peer]
 	disagreement atomic.Pointer[string]
+	audit        audit
+	auditFetch   atomic.Pointer[auditFetch]
 	// preparePermits leaves processors for the save path while large headers are parsed.
 	preparePermits chan struct{}
 
@@ -85,6 +87,7 @@ func (r *instance) run() error {
 	group.Go(func() { r.stop(r.store.Run(r.lifetime)) })
 	group.Go(func() { node.RunPeriodically(r.lifetime, snapshotInterval, r.writeSnapshotIfDue) })
 	group.Go(r.monitorPeers)
+	group.Go(r.runAudit)
 	group.Go(r.runPipeline)
 	group.Go(r.runTicker)
 	group.Wait()
