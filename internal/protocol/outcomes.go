@@ -46,11 +46,14 @@ func (m *WatchOutcomes) Code(c *codec.Coder) {
 type LogOutcome struct {
 	Log      LogID
 	Sequence uint64
-	Outcome  change.Outcome
+	// Segment holds the change, and so identifies its writer.
+	Segment SegmentID
+	Outcome change.Outcome
 }
 
 // Code implements codec.Value.
 func (m *LogOutcome) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Segment)
 	codec.Uint(c, &m.Log)
 	codec.Uint(c, &m.Sequence)
 	m.Outcome.Code(c)

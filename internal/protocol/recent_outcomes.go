@@ -33,6 +33,8 @@ type OutcomeRun struct {
 	// Outcomes are those of consecutive sequences from the cursor's Next on.
 	// If there are none although Next <= LastSequence, that outcome has left the resolver's memory.
 	Outcomes []change.Outcome
+	// Segments has the segment of each outcome, or 0 if only the history has it.
+	Segments []SegmentID
 	// LastSequence and LastPosition are those of the log's last published change, or 0.
 	LastSequence, LastPosition uint64
 }
@@ -40,6 +42,7 @@ type OutcomeRun struct {
 // Code implements codec.Value.
 func (m *OutcomeRun) Code(c *codec.Coder) {
 	codec.Values(c, &m.Outcomes)
+	codec.Slice(c, &m.Segments, codec.Uint[SegmentID])
 	codec.Uint(c, &m.LastSequence)
 	c.Position(&m.LastPosition)
 }

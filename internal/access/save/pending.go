@@ -96,6 +96,9 @@ func (p *Pending) handleEvent(event *coordinator.Event) {
 		for _, channel := range p.reached[p.stage:] {
 			closeIfCreated(channel)
 		}
+		if errors.Is(p.err, apierror.Fenced) { // a forced removal can void a durable receipt
+			p.stage, p.outcome = min(p.stage, stageAccepted), change.Outcome{}
+		}
 		p.notifyObserver()
 	default:
 		p.enterStage(stageAccepted, change.Outcome{})

@@ -99,6 +99,12 @@ func (w *watch) handleOutcome(now time.Duration, source *peer, outcome *protocol
 		if outcome.Sequence <= log.records.published || outcome.Sequence > log.records.getLast() {
 			continue
 		}
+		if outcome.Segment > log.segment.ID { // a later writer has the sequence
+			if outcome.Sequence <= log.records.durable {
+				log.Abandon()
+			}
+			continue
+		}
 		if record := log.records.getEntry(outcome.Sequence); record.outcome.Status == 0 {
 			record.outcome = outcome.Outcome
 			// An indexer that is far behind still sends outcomes steadily, so no wait for the next one is long.
@@ -167,11 +173,15 @@ func (l *Log) handleLateOutcome(now time.Duration) {
 	if l.watch.ensureSubscribed(now); waited >= timeout {
 		l.watch.leaveIfWorse(now, waited, timeout)
 	}
-	if now >= l.outageCheckAt {
+	isOverdue := now >= l.outageCheckAt
+	if isOverdue {
 		l.outageCheckAt = now + backoff.ComputeDelay(waited, RequestTimeout, MaxRetryInterval, nil)
 		l.checkForOutage(now)
 	}
 	l.outcomeAt = min(now+computeCheckDelay(waited), l.outageCheckAt)
+	if isOverdue {
+		l.checkForRemovedReplica(now)
+	}
 }
 
 // checkForOutage asks whether an outcome was lost, or the history has stopped.

@@ -163,8 +163,11 @@ func (l *Log) adoptSegment(now time.Duration, segment protocol.Segment, state *p
 	isFirst := l.segment.ID == 0
 	if isFirst {
 		l.records.startAfter(segment.First - 1)
-	} else if segment.First <= l.records.durable || segment.First > l.GetNextSequence() {
-		// Continuing would overwrite or skip a record.
+	} else if segment.First <= l.records.durable { // a forced removal has dropped acknowledged records
+		l.Abandon()
+		return true
+	} else if segment.First > l.GetNextSequence() {
+		// Continuing would skip a record.
 		l.waitingFor = "the sequencer granted a segment that does not continue the log"
 		return false
 	}

@@ -27,8 +27,7 @@ type entry struct {
 	admittedAtPosition         uint64
 	// signatures belong to the segment of message.
 	signatures signatures
-	// outcome may arrive before the acknowledgement. It is reported only after
-	// it, because until then the sequence may hold a later writer's record.
+	// outcome may arrive before the acknowledgement. It is reported only after it.
 	outcome change.Outcome
 }
 

@@ -77,7 +77,11 @@ func (m *indexerMachine) completeReceipts(lookup *delivery.Lookup, runs [][]prot
 			} else {
 				outcomes = scanHistory(history, cursor)
 			}
-			found.Runs = append(found.Runs, protocol.OutcomeRun{Outcomes: outcomes[:min(len(outcomes), int(cursor.Limit))]})
+			run := protocol.OutcomeRun{Outcomes: outcomes[:min(len(outcomes), int(cursor.Limit))]}
+			for _, outcome := range run.Outcomes {
+				run.Segments = append(run.Segments, history[outcome.Position-1].Segment)
+			}
+			found.Runs = append(found.Runs, run)
 		}
 		m.outcomes.FinishLookup(lookup, found)
 	})
@@ -93,7 +97,7 @@ func scanHistory(history []change.Published, cursor protocol.ReceiptCursor) (out
 }
 
 func (m *indexerMachine) handleQueryChange(from protocol.Address, query *protocol.QueryChange) {
-	position := m.outcomes.GetPosition()
+	position := max(m.outcomes.GetPosition(), m.outcomes.GetServedPosition())
 	respond := func(receipts []protocol.StoredReceipt, err error) {
 		if len(receipts) == 0 || receipts[0].Position == 0 {
 			if err == nil && position >= m.startHead && !m.getFeedStatus().IsLagging() {
@@ -104,6 +108,7 @@ func (m *indexerMachine) handleQueryChange(from protocol.Address, query *protoco
 		m.process.fetchHistory(receipts[0].Position, func(history []change.Published, err error) {
 			if err == nil {
 				published := &history[receipts[0].Position-1]
+				m.outcomes.RecordServedPosition(published.Position)
 				m.process.Send(from, protocol.NewChangeState(query.Nonce, published.Outcome, &published.Header, published.Segment))
 			}
 		})

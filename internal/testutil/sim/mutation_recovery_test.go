@@ -7,4 +7,6 @@ var recoveryMutations = []mutation{
 	{"recovery: a silent replica has acknowledged nothing", sequencingDirectory + "recovery.go",
 		"!response.hasMatchingBoot || response.tail", "response.tail"},
 	{"recovery: a partial attempt closes the segment", sequencingDirectory + "recovery.go", "&& r.isPartial &&", "&& false &&"},
+	{"outcomes: an indexer denies a change whose outcome it has sent", "server/indexer/outcomes/delivery/machine.go",
+		"m.RecordServedPosition(outcome.Position)", ""},
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 // separateLogServers leaves no route between log servers, so that no recovery can copy a record.
@@ -27,4 +28,29 @@ func loseDiskWithUncutRecords(s *simulation) func() {
 		}
 	})
 	return nil
+}
+
+// delayTransfers models a slow link: nothing that a client sends arrives whole, and the log servers report progress meanwhile.
+func delayTransfers(s *simulation) func() {
+	client, logServers, isActive := drawElement(s, s.listProcesses()), s.listNodes(cluster.LogServer), true
+	if client.role != clientRole && client.role != cluster.Gateway {
+		return nil
+	}
+	var reportProgress func()
+	reportProgress = func() {
+		for _, server := range logServers {
+			if server.machine != nil {
+				server.execute(func() { server.Send(client.address, new(protocol.ReceiveProgress)) })
+			}
+		}
+		if isActive {
+			s.schedule(100*time.Millisecond, reportProgress)
+		}
+	}
+	reportProgress()
+	unblock := s.blockRoutes([]*process{client}, logServers, false)
+	return func() {
+		isActive = false
+		unblock()
+	}
 }

@@ -68,6 +68,8 @@ type Call struct {
 	// generation is the only one that may append a forwardedSave, the one that a takeover
 	// replaces, or the highest one to which a Route was forwarded.
 	generation uint64
+	// matchedEpoch replaces the Epoch of a GetReceipt once the change is known to have it.
+	matchedEpoch uint64
 
 	status                 change.Status
 	isAccepted, isFinished bool

@@ -29,6 +29,8 @@ type lookup struct {
 	hasIndexerResponded bool
 	// seeksOwner is set while a writer of the save's epoch may exist. The search then ends as soon as it finds that one.
 	seeksOwner bool
+	// checksLoss means that mayBeLost held at the start, so that a proof of absence is a proof of loss.
+	checksLoss bool
 
 	// log is the leader's description, or nil.
 	log              *protocol.LogDescription
@@ -43,6 +45,7 @@ type lookup struct {
 // newLookup starts the wait of a lookup. list may be nil.
 func (c *Call) newLookup(now time.Duration, list *waitList) *lookup {
 	l := &lookup{Call: c, startTime: now, graceEnd: c.limitWait(now, writer.RequestTimeout), isDurable: c.status != 0}
+	l.checksLoss = c.mayBeLost()
 	c.startWait(l, list)
 	c.setTimer(now + roundInterval)
 	return l
@@ -93,12 +96,15 @@ func (l *lookup) searchLocally() bool {
 // needsHeader reports whether the result still depends on whose change has the sequence.
 func (l *lookup) needsHeader() bool { return l.isSave() || l.Epoch != 0 }
 
-// verifyEpoch ends a query for another epoch's change. A durable change never changes, so a match makes it a query for any epoch.
+// verifyEpoch ends a query for another epoch's change. After a match, the query needs no further header.
 func (l *lookup) verifyEpoch(state *protocol.ChangeState) {
 	switch {
-	case l.isSave() || l.Epoch == 0 || state.Digest == (change.Hash{}):
+	case l.isSave() || state.Digest == (change.Hash{}):
+	case l.matchedEpoch != 0 && state.Epoch != l.matchedEpoch:
+		l.finish(l.newLossError())
+	case l.Epoch == 0:
 	case state.Epoch == l.Epoch:
-		l.Epoch = 0
+		l.Epoch, l.matchedEpoch = 0, l.Epoch
 	default:
 		l.finish(apierror.New(apierror.Fenced, "agent %s: the save of epoch %d never appears, because epoch %d saved sequence %d",
 			l.Agent, l.Epoch, state.Epoch, l.Sequence))
@@ -112,6 +118,9 @@ func (l *lookup) acceptChange(state *protocol.ChangeState) {
 			l.finish(err)
 			return
 		}
+	} else if l.isSave() && state.Outcome.Status > change.StatusDurable && l.checkIdentity(state) != nil {
+		l.finish(l.newLossError())
+		return
 	}
 	l.deliver(Event{Outcome: state.Outcome})
 }
@@ -140,6 +149,10 @@ func (l *lookup) handleTimeout(now time.Duration) {
 	if l.reportIfDurable(); l.isFinished {
 		return
 	}
+	if !l.checksLoss && l.mayBeLost() {
+		l.wake()
+		return
+	}
 	elapsed := now - l.startTime
 	l.setTimer(now + backoff.ComputeDelay(elapsed, roundInterval, writer.MaxRetryInterval, nil))
 	// An indexer that is cut off from the other nodes responds, but never gets the change.
@@ -148,7 +161,7 @@ func (l *lookup) handleTimeout(now time.Duration) {
 	}
 	l.hasIndexerResponded = false
 	l.queryIndexer()
-	if l.status != 0 || l.isCut {
+	if l.status != 0 && !l.checksLoss || l.isCut {
 		return
 	}
 	l.queryLeader(now)
@@ -191,7 +204,7 @@ func (l *lookup) handleChangeState(now time.Duration, from cluster.NodeID, state
 
 func (l *lookup) handleDescription(_ time.Duration, log *protocol.LogDescription) {
 	// A description that was overtaken may show a replaced writer's segment as not recovering.
-	if l.status != 0 || l.log != nil && log.Owner.Generation < l.log.Owner.Generation {
+	if l.status != 0 && !l.checksLoss || l.log != nil && log.Owner.Generation < l.log.Owner.Generation {
 		return
 	}
 	if l.seeksOwner && log.Owner.Epoch == l.Epoch {
@@ -256,6 +269,8 @@ func (l *lookup) handleTail(from cluster.NodeID, tail *protocol.ReplicaTail) {
 // reportAbsence ends a search that has proved the change not durable at some moment within it.
 func (l *lookup) reportAbsence() {
 	switch current := l.log.Owner.Epoch; {
+	case l.checksLoss:
+		l.finish(l.newLossError())
 	case l.isDurable: // it has become so since
 	case l.Kind == SaveAt || l.Kind == saveNext:
 		l.finish(l.Writer.newEndError())

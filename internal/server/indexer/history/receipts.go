@@ -18,28 +18,34 @@ const maxConflictBytes = 16 << 20
 // ListOutcomes turns runs of receipts into outcomes, and reads each block once for all of them.
 // It waits for no deferred winner, so an outcome may lack its conflicts.
 func (h *History) ListOutcomes(ctx context.Context, receipts [][]protocol.StoredReceipt) ([]protocol.OutcomeRun, error) {
-	var losers []*change.Outcome
+	type target struct {
+		outcome *change.Outcome
+		segment *protocol.SegmentID
+	}
+	var targets []target
 	var positions []uint64
 	runs := make([]protocol.OutcomeRun, len(receipts))
 	for index := range runs {
 		runs[index].Outcomes = make([]change.Outcome, len(receipts[index]))
+		runs[index].Segments = make([]protocol.SegmentID, len(receipts[index]))
 		for offset, receipt := range receipts[index] {
 			outcome := &runs[index].Outcomes[offset]
-			if outcome.Status, outcome.Position = receipt.Status, receipt.Position; receipt.Status == change.StatusConflict {
-				losers, positions = append(losers, outcome), append(positions, receipt.Position)
-			}
+			outcome.Status, outcome.Position = receipt.Status, receipt.Position
+			targets, positions = append(targets, target{outcome, &runs[index].Segments[offset]}), append(positions, receipt.Position)
 		}
 	}
 	slices.Sort(positions)
-	slices.SortFunc(losers, func(left, right *change.Outcome) int { return cmp.Compare(left.Position, right.Position) })
-	blocks := h.openPositions(slices.Compact(positions))
-	for byteCount := 0; len(losers) > 0 && byteCount < maxConflictBytes; losers = losers[1:] {
-		source, err := blocks.seekPosition(ctx, losers[0].Position)
+	slices.SortFunc(targets, func(left, right target) int { return cmp.Compare(left.outcome.Position, right.outcome.Position) })
+	blocks, byteCount := h.openPositions(slices.Compact(positions)), 0
+	for _, next := range targets {
+		source, err := blocks.seekPosition(ctx, next.outcome.Position)
 		if err != nil {
 			return nil, err
 		}
-		if record := source.GetRecord(losers[0].Position); !record.HasDeferredWinner() {
-			losers[0].Conflicts, byteCount = record.AppendConflicts(nil), byteCount+len(record.EncodedHeader)
+		record := source.GetRecord(next.outcome.Position)
+		*next.segment = record.Segment
+		if record.Status == change.StatusConflict && byteCount < maxConflictBytes && !record.HasDeferredWinner() {
+			next.outcome.Conflicts, byteCount = record.AppendConflicts(nil), byteCount+len(record.EncodedHeader)
 		}
 	}
 	return runs, nil

@@ -44,6 +44,9 @@ func (s *Service) findPublished(ctx context.Context, agent string, sequence, min
 	if position == 0 {
 		return nil, apierror.New(apierror.NotFound, "change %d of agent %s is not published", sequence, agent)
 	}
+	s.mutex.Lock()
+	s.machine.RecordServedPosition(position)
+	s.mutex.Unlock()
 	return s.history.GetChange(ctx, position)
 }
 
@@ -97,7 +100,10 @@ func (s *Service) findServedChange(ctx context.Context, query *protocol.QueryCha
 			return nil, err
 		}
 	}
-	return s.findPublished(ctx, query.Agent, query.Sequence, *s.confirmedHead.Load())
+	s.mutex.Lock()
+	served := s.machine.GetServedPosition()
+	s.mutex.Unlock()
+	return s.findPublished(ctx, query.Agent, query.Sequence, max(*s.confirmedHead.Load(), served))
 }
 
 // HandleQueryChange responds with a ChangeState, from another goroutine. If the indexer

@@ -33,7 +33,8 @@ func (s *Service) readOutcomes(lookup *delivery.Lookup) (*protocol.FoundOutcomes
 		if err != nil {
 			return nil, err
 		}
-		return &protocol.FoundOutcomes{Runs: []protocol.OutcomeRun{{Outcomes: []change.Outcome{published.Outcome}}}}, nil
+		run := protocol.OutcomeRun{Outcomes: []change.Outcome{published.Outcome}, Segments: []protocol.SegmentID{published.Segment}}
+		return &protocol.FoundOutcomes{Runs: []protocol.OutcomeRun{run}}, nil
 	default:
 		receipts, err := s.history.ReadReceipts(ctx, lookup.Through, lookup.Cursors, lookup.Positions)
 		if err != nil {

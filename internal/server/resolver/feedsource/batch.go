@@ -72,7 +72,7 @@ func (b *BatchBuilder) buildOutcome(position uint64, record *block.Record) *prot
 	if len(record.Conflicts) <= maxImmediateConflictCount && !record.HasDeferredWinner() {
 		outcome.Conflicts = record.AppendConflicts(outcome.Conflicts)
 	}
-	b.outcome = protocol.LogOutcome{Log: record.Log, Sequence: record.Sequence, Outcome: outcome}
+	b.outcome = protocol.LogOutcome{Log: record.Log, Sequence: record.Sequence, Segment: record.Segment, Outcome: outcome}
 	return &b.outcome
 }
 

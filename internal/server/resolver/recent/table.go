@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// defaultCapacity positions take 32 MiB, and last 17 s at 60,000 changes a second.
+	// defaultCapacity positions take 40 MiB, and last 17 s at 60,000 changes a second.
 	defaultCapacity = 1 << 20
 	// Only the history has the conflicts beyond these limits, for one change and for the table.
 	maxConflictCount, maxConflictBytes = 16, 32 << 20
@@ -36,6 +36,7 @@ type entry struct {
 	// The entry's conflictList, if it has one, starts conflictOffset-1 bytes after the first that the table ever held.
 	conflictOffset uint64
 	sequence       uint64
+	segment        protocol.SegmentID
 	log            protocol.LogID
 	// distance leads to the log's previous position. It is at most the capacity.
 	distance uint32
@@ -94,7 +95,7 @@ func (t *Table) addRecord(record *block.Record) {
 	added := t.getEntry(t.position)
 	*added = entry{
 		sequence: record.Sequence, log: record.Log, distance: uint32(min(t.position-log.Position, t.capacity)),
-		slot: cluster.GetAgentSlot(log.Agent), status: record.Status,
+		slot: cluster.GetAgentSlot(log.Agent), status: record.Status, segment: record.Segment,
 	}
 	if count := len(record.Conflicts); count > 0 && count <= maxConflictCount && !record.HasDeferredWinner() {
 		added.conflictOffset = t.addConflicts(record) + 1
@@ -161,7 +162,9 @@ func (s *search) readSlots(request *protocol.ReadOutcomes) (outcomes []protocol.
 			return nil, false
 		}
 		if source := s.getEntry(position); request.Slots.Contains(source.slot) {
-			outcomes = append(outcomes, protocol.LogOutcome{Log: source.log, Sequence: source.sequence, Outcome: s.readOutcome(position)})
+			outcomes = append(outcomes, protocol.LogOutcome{
+				Log: source.log, Sequence: source.sequence, Segment: source.segment, Outcome: s.readOutcome(position),
+			})
 		}
 	}
 	return outcomes, true
@@ -179,6 +182,7 @@ func (s *search) readRun(cursor protocol.ReceiptCursor) protocol.OutcomeRun {
 	case cursor.Next == 0 || cursor.Next > last.Sequence:
 		return run
 	case cursor.Next == last.Sequence && !s.hasPosition(last.Position):
+		run.Segments = []protocol.SegmentID{0}
 		if run.Outcomes = []change.Outcome{{Status: change.StatusConflict, Position: last.Position}}; last.Applied {
 			run.Outcomes[0].Status = change.StatusApplied
 		}
@@ -195,6 +199,7 @@ func (s *search) readRun(cursor protocol.ReceiptCursor) protocol.OutcomeRun {
 		position -= uint64(s.getEntry(position).distance)
 	}
 	for _, position := range slices.Backward(positions) {
+		run.Segments = append(run.Segments, s.getEntry(position).segment)
 		if run.Outcomes = append(run.Outcomes, s.readOutcome(position)); s.byteCount >= maxResponseBytes {
 			break
 		}

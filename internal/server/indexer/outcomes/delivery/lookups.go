@@ -202,8 +202,8 @@ func (m *Machine) FinishLookup(lookup *Lookup, found *protocol.FoundOutcomes) {
 }
 
 func (m *Machine) applyRun(source Source, served *subscription, firstSequence uint64, run *protocol.OutcomeRun) {
-	for offset := range run.Outcomes {
-		m.offerOutcome(served, firstSequence+uint64(offset), &run.Outcomes[offset])
+	for offset := range min(len(run.Outcomes), len(run.Segments)) {
+		m.offerOutcome(served, firstSequence+uint64(offset), run.Segments[offset], &run.Outcomes[offset])
 	}
 	switch {
 	case source != FromResolver:

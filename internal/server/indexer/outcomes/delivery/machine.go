@@ -53,6 +53,8 @@ type Machine struct {
 	hasFeed     bool
 	subscribers map[protocol.Address]*subscriber
 	byLog       map[protocol.LogID][]*subscription
+	// servedPosition exceeds position if a resolver has supplied an outcome before the feed.
+	servedPosition uint64
 	// watchedSlots has the slots whose element of subscriptionCounts is not 0.
 	watchedSlots       cluster.SlotSet
 	subscriptionCounts [cluster.SlotCount]int
@@ -68,6 +70,14 @@ func NewMachine(config Config) *Machine {
 
 // GetPosition returns the feed's last position.
 func (m *Machine) GetPosition() uint64 { return m.position }
+
+// GetServedPosition returns the highest position whose outcome a client may have from this process.
+func (m *Machine) GetServedPosition() uint64 { return m.servedPosition }
+
+// RecordServedPosition must precede each response with an outcome.
+func (m *Machine) RecordServedPosition(position uint64) {
+	m.servedPosition = max(m.servedPosition, position)
+}
 
 // IsLive reports whether the feed carries an agent's outcomes.
 func (m *Machine) IsLive(agent string) bool { return m.liveSlots.Contains(cluster.GetAgentSlot(agent)) }
@@ -170,16 +180,18 @@ func (m *Machine) HandleOutcomes(after, through uint64, slots cluster.SlotSet, o
 func (m *Machine) offerOutcomes(outcomes []protocol.LogOutcome) {
 	for index := range outcomes {
 		for _, receiver := range m.byLog[outcomes[index].Log] {
-			m.offerOutcome(receiver, outcomes[index].Sequence, &outcomes[index].Outcome)
+			m.offerOutcome(receiver, outcomes[index].Sequence, outcomes[index].Segment, &outcomes[index].Outcome)
 		}
 	}
 }
 
-func (m *Machine) offerOutcome(receiver *subscription, sequence uint64, outcome *change.Outcome) {
+func (m *Machine) offerOutcome(receiver *subscription, sequence uint64, segment protocol.SegmentID, outcome *change.Outcome) {
 	switch client := receiver.subscriber; {
 	case sequence < receiver.Next:
 	case sequence > receiver.Next || client.isBlocked:
 		m.markBehind(receiver)
+	case segment == 0:
+		fallthrough
 	case protocol.LacksConflicts(outcome):
 		receiver.source, receiver.sourcePosition = FromHistory, outcome.Position
 		m.markBehind(receiver)
@@ -187,7 +199,8 @@ func (m *Machine) offerOutcome(receiver *subscription, sequence uint64, outcome 
 		if len(client.batch) == 0 {
 			m.batching = append(m.batching, client)
 		}
-		client.batch = append(client.batch, protocol.LogOutcome{Log: receiver.Log, Sequence: sequence, Outcome: *outcome})
+		client.batch = append(client.batch, protocol.LogOutcome{Log: receiver.Log, Sequence: sequence, Segment: segment, Outcome: *outcome})
+		m.RecordServedPosition(outcome.Position)
 		receiver.Next, receiver.source = sequence+1, FromResolver
 	}
 }
