@@ -23,7 +23,8 @@ func newExportCommand() *cobra.Command {
 	command.Flags().Uint64Var(&options.PositionsPerCommit, "every", 0, "also commit at each multiple of `count` positions")
 	command.Flags().BoolVar(&options.AsRoot, "root", false, "start a new branch without the imported commit as its parent")
 	command.Flags().StringVar(&options.Parent, "parent", "", "the `commit` that the tree is based on, if the recorded import is unusable")
-	for _, name := range []string{"root", "per-tag", "every"} {
+	command.Flags().BoolVar(&options.SkipUnfinishedImport, "skip-unfinished-import", false, "leave out the changes of an unfinished import")
+	for _, name := range []string{"root", "per-tag", "every", "skip-unfinished-import"} {
 		command.MarkFlagsMutuallyExclusive("parent", name)
 	}
 	cobra.CheckErr(command.MarkFlagRequired("branch"))

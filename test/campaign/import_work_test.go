@@ -161,11 +161,11 @@ func TestImportRefusesCollisionsBeforeSaving(t *testing.T) {
 }
 
 func TestInterruptedImportResumesAndKeepsLaterEdits(t *testing.T) {
-	f := startGitFixture(t, tree{"deleted": "1", "same": "1", "upstream": "1"})
+	f := startGitFixture(t, tree{"deleted": "1", "same": "1"})
 	f.commitEdits(tree{"deleted": absent, "upstream": "2"})
-	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository, Replace: true}))
+	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository}))
 	f.saveFiles("agent", tree{"same": "agent", "created": "agent"})
-	f.runCommand(0, "import . --replace")
+	f.runCommand(0, "import .")
 	require.Equal(t, tree{"same": "agent", "created": "agent", "upstream": "2"}, f.readStore())
 }
 
@@ -194,7 +194,7 @@ func TestEditThatBlocksAnInterruptedImportCanBeExported(t *testing.T) {
 	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository, Replace: true}))
 	for _, content := range []string{"first", "second"} {
 		f.saveFiles("agent", tree{"both": content, "replaced/file": content})
-		require.Contains(t, f.runCommand(0, "export . --branch night"), "left out")
+		f.requireRefusedPartialExport()
 		require.Equal(t, "both\nreplaced\nreplaced/file", f.runGit("diff", "--name-only", "main^", "night"))
 	}
 	f.runGit("branch", "-D", "night")
@@ -209,7 +209,7 @@ func TestExportRefusesAPartOfADirectoryImport(t *testing.T) {
 	editFiles(t, second, tree{"other": "1"})
 	f.Run("import", second)
 	require.Contains(t, f.runCommand(1, "export . --branch night --at 2"), "--at 1")
-	f.runCommand(0, "export . --branch night")
+	f.requireRefusedPartialExport()
 	require.Equal(t, "other", f.runGit("diff", "--name-only", "main", "night"))
 
 	editFiles(t, second, files)

@@ -188,6 +188,10 @@ func (m *workModel) runWithRemedy(commandLine string) (advisedFlags string) {
 	}
 	require.Regexp(m.t, advisedFlagsPattern, result.Stderr)
 	advisedFlags = advisedFlagsPattern.FindStringSubmatch(result.Stderr)[1]
+	if advisedFlags == "--skip-unfinished-import" { // the branch may be refused independently
+		require.NotContains(m.t, commandLine, advisedFlags)
+		return m.runWithRemedy(commandLine + " " + advisedFlags)
+	}
 	replacedFlag := regexp.MustCompile(strings.Fields(advisedFlags)[0] + `=\S+`)
 	m.runCommand(0, replacedFlag.ReplaceAllString(commandLine, "")+" "+advisedFlags)
 	return advisedFlags

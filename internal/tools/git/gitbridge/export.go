@@ -26,6 +26,8 @@ type ExportOptions struct {
 	AsRoot bool
 	// Parent names the commit that the tree is based on, in place of the recorded imports.
 	Parent string
+	// SkipUnfinishedImport exports a position that holds a part of an import, without that import's changes.
+	SkipUnfinishedImport bool
 }
 
 // ExportResult describes the branch after an export.

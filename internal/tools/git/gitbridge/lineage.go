@@ -29,6 +29,8 @@ var jobSuffixPattern = regexp.MustCompile(`-\d+$`)
 type importAttempt struct {
 	protocol.ImportRecord
 	endPosition uint64
+	// partialEnd is endPosition, or an earlier position from which none of its changes remains.
+	partialEnd uint64
 }
 
 func (a importAttempt) isUnfinished() bool { return a.endPosition == unboundedPosition }
@@ -84,10 +86,10 @@ func parseLineage(tags []client.Tag, position uint64) lineage {
 		}
 		if record.State == protocol.ImportStarted && record.Position < position {
 			openAttempts[record.Directory] = append(openAttempts[record.Directory], len(parsed.attempts))
-			parsed.attempts = append(parsed.attempts, importAttempt{record, unboundedPosition})
+			parsed.attempts = append(parsed.attempts, importAttempt{record, unboundedPosition, unboundedPosition})
 		} else if record.State != protocol.ImportStarted && record.Position <= position {
 			for _, index := range openAttempts[record.Directory] {
-				parsed.attempts[index].endPosition = record.Position
+				parsed.attempts[index].endPosition, parsed.attempts[index].partialEnd = record.Position, record.Position
 			}
 			delete(openAttempts, record.Directory)
 			if record.Commit != "" {
@@ -116,7 +118,7 @@ func (l lineage) listUnfinished() []importAttempt {
 // isPartial reports whether the tree at position may hold a part of an import.
 func (l lineage) isPartial(position uint64) bool {
 	return slices.ContainsFunc(l.attempts, func(attempt importAttempt) bool {
-		return attempt.Position < position && position < attempt.endPosition
+		return attempt.Position < position && position < attempt.partialEnd
 	})
 }
 

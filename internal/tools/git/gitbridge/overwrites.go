@@ -40,21 +40,24 @@ func (p *importPlan) statPath(ctx context.Context, position uint64, path string)
 }
 
 // isEditOfSource reports whether an interrupted import of this source had finished with the path before an agent edited it.
-// Such an edit stays, as it would have without the interruption.
+// Such an edit stays, as it would have without the interruption, unless it undoes the import's change or options.Replace is set.
 func (p *importPlan) isEditOfSource(ctx context.Context, write overwrite) (bool, error) {
 	index := slices.IndexFunc(p.unfinished, func(attempt importAttempt) bool {
 		return attempt.Commit == p.result.Commit && (attempt.Commit != "" || attempt.Directory == p.directoryID)
 	})
-	if index < 0 || write.lastEdit <= p.unfinished[index].Position {
+	if index < 0 || p.options.Replace || write.lastEdit <= p.unfinished[index].Position {
 		return false, nil
+	}
+	initial, err := p.statPath(ctx, p.unfinished[index].Position, write.current.Path)
+	if err != nil || isSameFile(initial, write.current) {
+		return false, err
 	}
 	for edit, err := range p.listEdits(ctx, write.current.Path, p.unfinished[index].Position, write.lastEdit) {
 		if err != nil || p.classifyChange(edit.published) != (changeOrigin{}) {
 			return isSameFile(edit.entry, write.target), err
 		}
 	}
-	initial, err := p.statPath(ctx, p.unfinished[index].Position, write.current.Path)
-	return isSameFile(initial, write.target), err
+	return isSameFile(initial, write.target), nil
 }
 
 // checkOverwrites adds a refusal for each of writes that would undo work which git does not have.

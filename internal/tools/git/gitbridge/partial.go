@@ -11,49 +11,60 @@ import (
 
 const lineageRemedy = "name the commit that the tree is based on with --parent, or use --root for a branch without a parent"
 
-// exportedTree is the tree at a position without the changes of unfinished imports, so that no commit holds a part of one.
-// Refusing such a position instead would leave no way to export an edit that keeps the import from resuming.
+// skipImportFlag sets ExportOptions.SkipUnfinishedImport.
+const skipImportFlag = "--skip-unfinished-import"
+
+// exportedTree is the tree at a position without the changes of unfinished imports.
 type exportedTree struct {
 	// head has the digest of this tree.
 	head client.Head
-	// restored maps each path that an unfinished import changed last to its entry before that. An absent one has version 0.
-	restored map[string]client.Entry
-	// unfinished is the oldest unfinished import, if any has saved a change.
+	// restored maps each path that differs because of an unfinished import to its entry before that. An absent one has version 0.
+	// A path moves to edited when an agent writes it, because that version may derive from the import's.
+	restored, edited map[string]client.Entry
+	// unfinished is the oldest unfinished import, if restored or edited has a path.
 	unfinished *importAttempt
-	// hasOtherChanges means that agents have saved since it began.
+	// partialEnd is the last position that followed a partial tree, or 0.
+	partialEnd uint64
+	// hasOtherChanges means that agents have saved since the oldest unfinished import began.
 	hasOtherChanges bool
 }
 
-func loadExportedTree(ctx context.Context, store *client.Client, unfinished []importAttempt, position uint64) (*exportedTree, error) {
+func loadExportedTree(ctx context.Context, store *client.Client, imports lineage, position uint64) (*exportedTree, error) {
 	head, err := store.NewSnapshot(position).GetHead(ctx)
-	tree := &exportedTree{head: head, restored: map[string]client.Entry{}}
+	tree := &exportedTree{head: head, restored: map[string]client.Entry{}, edited: map[string]client.Entry{}}
+	unfinished := imports.listUnfinished()
 	if err != nil || len(unfinished) == 0 || unfinished[0].Position >= position {
 		return tree, err
 	}
 	otherFiles := map[string]bool{}
 	for published, err := range store.ListHistory(ctx, client.HistoryFilter{From: unfinished[0].Position + 1, To: position}) {
-		switch {
-		case err != nil:
+		if err != nil {
 			return nil, err
+		}
+		if tree.isPartial() {
+			tree.partialEnd = published.Position
+		}
+		isWriter := func(attempt importAttempt) bool { return attempt.isWriterOf(published) }
+		switch {
 		case published.Status != client.StatusApplied:
-		case slices.ContainsFunc(unfinished, func(attempt importAttempt) bool { return attempt.isWriterOf(published) }):
-			tree.unfinished = &unfinished[0]
+			continue
+		case slices.ContainsFunc(unfinished, isWriter):
 			if err := tree.undoChange(ctx, store, published); err != nil {
 				return nil, err
 			}
 		default:
-			tree.hasOtherChanges = true
-			for _, operation := range published.Operations {
-				if operation.Kind == client.KindPut || isDeletion(operation) {
-					otherFiles[operation.Path] = operation.Kind == client.KindPut
-					delete(tree.restored, operation.Path)
-				}
-			}
+			tree.keepChange(published, slices.ContainsFunc(imports.attempts, isWriter), otherFiles)
 		}
+		tree.dropRevertedPaths(published)
+	}
+	if tree.isPartial() {
+		tree.unfinished = &unfinished[0]
 	}
 	tree.dropCollisions(otherFiles)
 	return tree, tree.updateDigest(ctx, store)
 }
+
+func (t *exportedTree) isPartial() bool { return len(t.restored)+len(t.edited) > 0 }
 
 func (t *exportedTree) undoChange(ctx context.Context, store *client.Client, published *client.PublishedChange) error {
 	var files []sourceFile
@@ -67,6 +78,40 @@ func (t *exportedTree) undoChange(ctx context.Context, store *client.Client, pub
 		t.restored[entry.Path] = entry
 	}
 	return err
+}
+
+// keepChange applies the change of an agent or of a complete import, and records in otherFiles whether its paths exist.
+func (t *exportedTree) keepChange(published *client.PublishedChange, isImport bool, otherFiles map[string]bool) {
+	for _, operation := range published.Operations {
+		isPut := operation.Kind == client.KindPut
+		if !isPut && !isDeletion(operation) {
+			continue
+		}
+		if initial, isRestored := t.restored[operation.Path]; isImport || !isPut {
+			delete(t.edited, operation.Path)
+		} else if _, isEdited := t.edited[operation.Path]; isRestored && !isEdited {
+			t.edited[operation.Path] = initial
+		}
+		otherFiles[operation.Path] = isPut
+		delete(t.restored, operation.Path)
+	}
+}
+
+// dropRevertedPaths removes the paths that published returned to their state before the unfinished import.
+func (t *exportedTree) dropRevertedPaths(published *client.PublishedChange) {
+	for _, operation := range published.Operations {
+		var written client.Entry
+		if operation.Kind == client.KindPut {
+			written.Mode, written.SHA256 = operation.Mode, operation.SHA256
+		} else if !isDeletion(operation) {
+			continue
+		}
+		for _, initialEntries := range []map[string]client.Entry{t.restored, t.edited} {
+			if isSameFile(initialEntries[operation.Path], written) {
+				delete(initialEntries, operation.Path)
+			}
+		}
+	}
 }
 
 // dropCollisions leaves a file deleted if one of otherFiles needs its path.
@@ -95,31 +140,59 @@ func (t *exportedTree) updateDigest(ctx context.Context, store *client.Client) e
 
 // loadTree takes the tree as it is if options.Parent replaces the lineage.
 func (r *exportRun) loadTree(ctx context.Context, position uint64) (*exportedTree, error) {
-	var unfinished []importAttempt
+	var imports lineage
 	if r.lineage.isPartial(position) {
-		unfinished = parseLineage(r.tags, position).listUnfinished()
+		imports = parseLineage(r.tags, position)
 	}
-	return loadExportedTree(ctx, r.store, unfinished, position)
+	return loadExportedTree(ctx, r.store, imports, position)
 }
 
-// checkUnfinishedImport refuses a position that differs from an earlier one only by a part of an import.
+// formatExportFlags returns the flags that an export of the agents' changes needs, with a leading space.
+func (t *exportedTree) formatExportFlags() string {
+	switch {
+	case t.unfinished == nil:
+		return ""
+	case t.hasOtherChanges:
+		return " " + skipImportFlag
+	}
+	return fmt.Sprintf(" --at %d", t.unfinished.Position)
+}
+
+// checkUnfinishedImport refuses a position that holds a part of an import, unless options.SkipUnfinishedImport is set.
 func (r *exportRun) checkUnfinishedImport() error {
 	attempt, source := r.tree.unfinished, "a directory"
 	if attempt == nil {
-		// An import that has saved nothing makes no position partial.
-		r.lineage.attempts = slices.DeleteFunc(r.lineage.attempts, importAttempt.isUnfinished)
+		// An import of which nothing remains makes no later position partial.
+		for index, attempt := range r.lineage.attempts {
+			if attempt.isUnfinished() {
+				r.lineage.attempts[index].partialEnd = r.tree.partialEnd
+			}
+		}
 		return nil
 	}
 	if attempt.Commit != "" {
 		source = "commit " + attempt.Commit
 	}
-	if !r.tree.hasOtherChanges {
+	if !r.options.SkipUnfinishedImport {
 		return fmt.Errorf("position %d has changes from the import of %s, which is not recorded as complete there; "+
-			"run that import again and export a later position, or repeat the export with --at %d", r.options.Position, source, attempt.Position)
+			"run that import again and export a later position, or, to leave those changes out, repeat the export with%s",
+			r.options.Position, source, r.tree.formatExportFlags())
 	}
 	r.addWarning("left out the changes to %d files by the import of %s, which began after position %d and is not complete; run it again",
 		len(r.tree.restored), source, attempt.Position)
 	return nil
+}
+
+// listAdoptedFiles returns the paths that the unfinished imports of other sources changed last. This import saves
+// them even if they are equal, so that the history shows them as its own.
+func (r *importRun) listAdoptedFiles(ctx context.Context) (map[string]client.Entry, error) {
+	isCompleted := func(attempt importAttempt) bool { return attempt.Directory == r.directoryID }
+	others := lineage{attempts: slices.DeleteFunc(r.lineage.listUnfinished(), isCompleted)}
+	tree, err := loadExportedTree(ctx, r.store, others, r.existing.Position())
+	if err != nil {
+		return nil, err
+	}
+	return tree.restored, nil
 }
 
 // checkLegacyImports fails if the exported tree has files of a later commit than the newest recorded one, because the

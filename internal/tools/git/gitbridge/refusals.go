@@ -52,15 +52,11 @@ func (p *importPlan) describeRefusals(ctx context.Context) error {
 		cause = "it would discard work on %d files that is in no export in the source; export and merge it first, or add --force"
 	}
 	if refusal := p.refusals.buildError(cause); refusal != nil {
-		tree, err := loadExportedTree(ctx, p.store, p.unfinished, p.existing.Position())
+		tree, err := loadExportedTree(ctx, p.store, p.lineage, p.existing.Position())
 		if err != nil {
 			return errors.Join(refusal, err)
 		}
-		var exportFlags string
-		if tree.unfinished != nil && !tree.hasOtherChanges {
-			exportFlags = fmt.Sprintf(" --at %d", tree.unfinished.Position)
-		}
-		return p.appendRemedy(ctx, refusal, exportFlags)
+		return p.appendRemedy(ctx, refusal, tree.formatExportFlags())
 	}
 	return nil
 }
@@ -71,7 +67,7 @@ func (r *importRun) describeLoss(ctx context.Context, receipt client.Receipt) er
 	}
 	conflict := receipt.Conflicts[0]
 	return r.appendRemedy(ctx, fmt.Errorf("the import is incomplete, because %q conflicts (%s) with the change of agent %s at position %d",
-		conflict.Path, conflict.Reason, conflict.Agent, conflict.Position), "")
+		conflict.Path, conflict.Reason, conflict.Agent, conflict.Position), " "+skipImportFlag)
 }
 
 // appendRemedy names the commands after which the import succeeds.

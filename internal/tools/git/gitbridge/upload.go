@@ -40,6 +40,8 @@ type importRun struct {
 	sourceID, directoryID string
 	// sparsePaths are absent from a directory without being deleted.
 	sparsePaths map[string]bool
+	// adoptedFiles is the result of listAdoptedFiles.
+	adoptedFiles map[string]client.Entry
 	// plan is nil if the import may change any path.
 	plan  *importPlan
 	pacer *pacer
@@ -84,6 +86,9 @@ func (r *importRun) saveTree(ctx context.Context) error {
 		})
 	})
 	if r.plan, err = r.buildPlan(ctx); err != nil {
+		return err
+	}
+	if r.adoptedFiles, err = r.listAdoptedFiles(ctx); err != nil {
 		return err
 	}
 	if err := r.runJobs(ctx, r.listDeletions(ctx), r.deleteBatch); err != nil {
@@ -239,7 +244,11 @@ func (r *importRun) putBatch(ctx context.Context, agent *client.Agent, reader co
 		digest = digest.Add(change.HashEntry(file.path, file.mode, hash))
 		put := client.Put(file.path, contents[index], client.BaseVersion(existing.Version)).WithMode(file.mode)
 		if existing.Mode == file.mode && existing.SHA256 == hash {
-			equalEntries, repairs[file.path] = append(equalEntries, existing), put
+			if _, isAdopted := r.adoptedFiles[file.path]; isAdopted {
+				operations = append(operations, put)
+			} else {
+				equalEntries, repairs[file.path] = append(equalEntries, existing), put
+			}
 			continue
 		}
 		if r.plan == nil || r.plan.writtenPaths[file.path] {

@@ -1,0 +1,65 @@
+package campaign
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitbridge"
+)
+
+// requireRefusedPartialExport requires that an export to the branch night changes no ref, and that its remedy succeeds.
+func (f *gitFixture) requireRefusedPartialExport() {
+	f.t.Helper()
+	refs := f.runGit("for-each-ref")
+	require.Contains(f.t, f.runCommand(1, "export . --branch night"), "repeat the export with --skip-unfinished-import")
+	require.Equal(f.t, refs, f.runGit("for-each-ref"))
+	require.Contains(f.t, f.runCommand(0, "export . --branch night --skip-unfinished-import"), "left out")
+}
+
+func TestExportKeepsACommitImportedAfterAnInterruptedDirectory(t *testing.T) {
+	f := &gitFixture{startFixture(t), gittest.InitRepository(t)}
+	f.commitEdits(generateManyFiles(300, ""))
+	editFiles(t, f.repository, tree{"a-untracked": "1"})
+	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository, AsDirectory: true}))
+	f.runCommand(0, "import .")
+	f.saveFiles("agent", tree{"feature": "1"})
+	f.requireRefusedPartialExport()
+	require.Equal(t, "feature", f.runGit("diff", "--name-only", "main", "night"))
+	f.saveFiles("agent", tree{"a-untracked": absent, "fix": "1"})
+	f.runCommand(0, "export . --branch night --every 1")
+	require.Equal(t, "feature\nfix", f.runGit("diff", "--name-only", "main", "night"))
+}
+
+func TestExportKeepsADirectoryImportedAfterAnInterruptedCommit(t *testing.T) {
+	f := &gitFixture{startFixture(t), gittest.InitRepository(t)}
+	f.commitEdits(generateManyFiles(300, ""))
+	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository}))
+	f.runCommand(0, "import . --directory --replace")
+	f.runCommand(0, "export . --branch night --every 1")
+	require.Empty(t, f.runGit("diff", "--name-only", "main", "night"))
+	require.Equal(t, "1", f.runGit("rev-list", "--count", "night"))
+}
+
+func TestImportAfterARevertedInterruptionIsCompleteOrRefused(t *testing.T) {
+	for _, commandLine := range []string{"import .", "import . --replace"} {
+		t.Run(commandLine, func(t *testing.T) {
+			f, files := &gitFixture{startFixture(t), gittest.InitRepository(t)}, generateManyFiles(300, "")
+			f.commitEdits(files)
+			require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository}))
+			f.Run("revert", "--agent", "import", "--since", "0")
+			f.requireRefusedImport(commandLine, "deleted at position 2")
+			require.Equal(t, files, f.readStore())
+		})
+	}
+}
+
+func TestResumedReplaceMakesTheTreeEqualOrRefuses(t *testing.T) {
+	f := startGitFixture(t, tree{"deleted": "1", "same": "1", "upstream": "1"})
+	f.commitEdits(tree{"deleted": absent, "upstream": "2"})
+	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository, Replace: true}))
+	f.saveFiles("agent", tree{"same": "agent", "created": "agent"})
+	f.requireRefusedImport("import . --replace", "created: saved at position 3\n  same: saved at position 3")
+	require.Equal(t, tree{"same": "1", "upstream": "2"}, f.readStore())
+}
