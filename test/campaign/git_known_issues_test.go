@@ -1,6 +1,7 @@
 package campaign
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
@@ -27,4 +28,14 @@ func TestKnownIssueShallowImportKeepsAFileThatWasMergedAndDeleted(t *testing.T) 
 	f.Run("import", clone)
 	files := f.readStore()
 	knownissue.ExpectFailure(t, files["b"] == "", "b is deleted", files)
+}
+
+func TestKnownIssueRevertDropsASmallRewrittenPart(t *testing.T) {
+	f, text := startFixture(t), generateLines("line", 20)
+	f.saveFiles("setup", tree{"source": text + "old_limit=1\n", "target": "port=1\n"})
+	position := f.saveFiles("reverted", tree{"source": text, "target": "port=1\nnew_limit=1\n"})
+	f.saveFiles("other", tree{"source": text + "fix\n"})
+	f.runIn("", exitConflict, "revert", position)
+	files := f.readStore()
+	knownissue.ExpectFailure(t, strings.Contains(files["source"]+files["target"], "_limit"), "a file holds the limit", files)
 }

@@ -230,3 +230,29 @@ func TestRevertAndImportEndDuringAnOutage(t *testing.T) {
 		require.Contains(t, f.runCommand(1, commandLine+" --timeout 2s"), "unavailable")
 	}
 }
+
+func TestImportKeepsAnUndoneModeChangeThatUpstreamSquashed(t *testing.T) {
+	f, ctx := startGitFixture(t, tree{"script": "1"}), testcluster.NewContext(t)
+	agent, err := f.store.OpenAgent(ctx, "agent")
+	require.NoError(t, err)
+	for _, mode := range []client.Mode{client.ModeExecutable, client.ModeFile} {
+		put := client.Put("script", []byte("1"), client.BaseVersion(f.getHead())).WithMode(mode)
+		_, err = agent.Save(ctx, client.Change{Message: "Set the mode", Files: []client.Operation{put}})
+		require.NoError(t, err)
+	}
+	f.runGit("update-index", "--chmod=+x", "script")
+	f.runGit("commit", "-m", "Squash")
+	f.requireRefusedImport("import . --replace", "script: saved at position 3")
+}
+
+func TestImportUpdatesOneOfTwoRepositories(t *testing.T) {
+	f := startGitFixture(t, tree{"app/main": "1", "app/old": "1"})
+	library := &gitFixture{f.fixture, gittest.InitRepository(t)}
+	library.commitEdits(tree{"lib/main": "1"})
+	library.runCommand(0, "import .")
+	f.commitEdits(tree{"app/new": "1", "app/old": absent})
+	f.runCommand(0, "import .")
+	library.commitEdits(tree{"lib/new": "1"})
+	library.runCommand(0, "import .")
+	require.Equal(t, tree{"app/main": "1", "app/new": "1", "lib/main": "1", "lib/new": "1"}, f.readStore())
+}

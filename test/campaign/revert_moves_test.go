@@ -38,6 +38,7 @@ func TestRevertNeverUndoesHalfOfAMove(t *testing.T) {
 		"empty":                    {{"empty": absent, "new": ""}, {"new": "other"}},
 		"part-into-existing-file":  {{"old": first, "existing": unrelated + second}, {"old": first + "fix\n"}},
 		"whole-into-existing-file": {{"old": absent, "existing": unrelated + text}, {"old": "other"}},
+		"rewritten-into-existing":  {{"old": "stub\n", "existing": unrelated + strings.ToUpper(text)}, {"old": "other"}},
 		"edited-in-two-changes":    {{"new": "header\n" + text}, nil, {"old": absent}, {"old": "other"}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -47,6 +47,7 @@ func (p *Plan) loadGroups(ctx context.Context, store *client.Client) error {
 }
 
 // listPossibleMoves relates the files that one change created to those that it deleted or removed text from.
+// It also relates the existing files that grew to those that lost more than half of their size.
 // Exact moves are exempt, and so is a created file that is a copy of one that the same change rewrote.
 func (p *Plan) listPossibleMoves(moves exactMoves, hasLostText map[string]bool) (possibleMoves []possibleMove) {
 	type contentKey struct {
@@ -62,8 +63,14 @@ func (p *Plan) listPossibleMoves(moves exactMoves, hasLostText map[string]bool) 
 		}
 	}
 	created, deleted, rewritten := map[uint64][]string{}, map[uint64][]string{}, map[uint64][]string{}
+	grown, shrunk := map[uint64][]string{}, map[uint64][]string{}
 	for _, path := range slices.Sorted(maps.Keys(p.files)) {
 		for _, edit := range p.files[path].edits {
+			if edit.before.Version != 0 && edit.after.Size > edit.before.Size && !moves.isTarget(edit.after) {
+				grown[edit.position] = append(grown[edit.position], path)
+			} else if 2*edit.after.Size < edit.before.Size && !moves.isSource(edit.before) {
+				shrunk[edit.position] = append(shrunk[edit.position], path)
+			}
 			switch {
 			case edit.before.Version == 0:
 				if !moves.isTarget(edit.after) && !isCopy[contentKey{edit.position, edit.after.SHA256}] {
@@ -81,6 +88,9 @@ func (p *Plan) listPossibleMoves(moves exactMoves, hasLostText map[string]bool) 
 		possibleMoves = append(possibleMoves,
 			possibleMove{slices.Concat(deleted[position], rewritten[position]), created[position]},
 			possibleMove{created[position], deleted[position]})
+	}
+	for _, position := range slices.Sorted(maps.Keys(grown)) {
+		possibleMoves = append(possibleMoves, possibleMove{shrunk[position], grown[position]})
 	}
 	return slices.DeleteFunc(possibleMoves, func(move possibleMove) bool { return len(move.causes) == 0 || len(move.dependents) == 0 })
 }

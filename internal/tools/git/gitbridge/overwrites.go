@@ -114,6 +114,7 @@ func (p *importPlan) findPreservedPositions(ctx context.Context, reader contentR
 // checkUnexportedEdits refuses write unless the edits since basePosition, or since a later import wrote the path, cancel out.
 func (p *importPlan) checkUnexportedEdits(ctx context.Context, reader contentReader, write overwrite, basePosition uint64) error {
 	edits := canceledEdits{write, map[client.Hash]uint64{}}
+	var sourceHasCanceledMode bool
 	for edit, err := range p.listEdits(ctx, write.current.Path, basePosition, write.lastEdit-1) {
 		if err != nil {
 			return err
@@ -122,12 +123,15 @@ func (p *importPlan) checkUnexportedEdits(ctx context.Context, reader contentRea
 			basePosition = edit.published.Position
 			break
 		}
+		if mode := edit.entry.Mode; mode != 0 && mode != write.current.Mode && mode == write.target.Mode {
+			sourceHasCanceledMode = true
+		}
 		if edit.entry.SHA256 != write.current.SHA256 {
 			edits.versions[edit.entry.SHA256] = edit.entry.Version
 		}
 	}
 	base, err := p.statPath(ctx, basePosition, write.current.Path)
-	isUndone := !isSameFile(base, write.current)
+	isUndone := sourceHasCanceledMode || !isSameFile(base, write.current)
 	if err == nil && !isUndone {
 		isUndone, err = p.sourceHasCanceledEdit(ctx, reader, edits)
 	}

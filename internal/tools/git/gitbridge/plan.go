@@ -21,7 +21,8 @@ type importPlan struct {
 	exactPosition uint64
 	// copies are the commits that may hold files of later positions, newest first.
 	copies []treeCopy
-	// hasPreviousCommit means that the repository has the last imported commit, and isDescendant that the source descends from it.
+	// hasPreviousCommit means that the repository has the last imported commit, and isDescendant
+	// that the source descends from it, or else from the result of findOwnImport.
 	hasPreviousCommit, isDescendant bool
 	// upstreamDeletions are the paths that git shows to be deleted since an imported commit.
 	upstreamDeletions map[string]bool
@@ -113,6 +114,11 @@ func (p *importPlan) inspectRepository(ctx context.Context, source commitSource)
 	if p.copies, err = p.listTreeCopies(ctx, source); err != nil || p.options.Replace {
 		return err
 	}
+	if previous == "" {
+		if previous, err = p.findOwnImport(ctx, source); err != nil {
+			return err
+		}
+	}
 	importedCommits := []string{previous}
 	for _, attempt := range p.unfinished {
 		importedCommits = append(importedCommits, attempt.Commit)
@@ -132,6 +138,20 @@ func (p *importPlan) inspectRepository(ctx context.Context, source commitSource)
 		}
 	}
 	return nil
+}
+
+// findOwnImport returns the newest imported commit that the repository has, if the later ones were only added to its tree, or "".
+// In a shallow clone, a missing commit may be an ancestor of the source.
+func (p *importPlan) findOwnImport(ctx context.Context, source commitSource) (string, error) {
+	if isShallow, err := source.runGit(ctx, "rev-parse", "--is-shallow-repository"); err != nil || isShallow == "true" {
+		return "", err
+	}
+	for _, record := range slices.Backward(p.lineage.imports) {
+		if commit, err := source.resolveCommit(ctx, record.Commit); err != nil || commit != "" || isExactImport(record) {
+			return commit, err
+		}
+	}
+	return "", nil
 }
 
 func (p *importPlan) checkSourceFiles(ctx context.Context, _ *client.Agent, reader contentReader, batch fileBatch) error {
