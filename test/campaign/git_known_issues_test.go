@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
@@ -38,4 +39,15 @@ func TestKnownIssueRevertDropsASmallRewrittenPart(t *testing.T) {
 	f.runIn("", exitConflict, "revert", position)
 	files := f.readStore()
 	knownissue.ExpectFailure(t, strings.Contains(files["source"]+files["target"], "_limit"), "a file holds the limit", files)
+}
+
+func TestKnownIssueSHA256BinaryPatchIsRefusedInACheckout(t *testing.T) {
+	f := &gitFixture{startFixture(t), t.TempDir()}
+	f.runGit("init", "--quiet", "--object-format=sha256")
+	f.commitEdits(tree{"image": "\x00old"})
+	f.runCommand(0, "import .")
+	command := gittest.NewGitCommand(f.createCheckout(), "apply")
+	command.Stdin = strings.NewReader(f.Run("show", f.saveFiles("agent", tree{"image": "\x00new"})))
+	err := command.Run()
+	knownissue.ExpectFailure(t, err == nil, "git apply accepts the patch", err)
 }

@@ -82,6 +82,7 @@ func (t *exportedTree) undoChange(ctx context.Context, store *client.Client, pub
 
 // keepChange applies the change of an agent or of a complete import, and records in otherFiles whether its paths exist.
 func (t *exportedTree) keepChange(published *client.PublishedChange, isImport bool, otherFiles map[string]bool) {
+	t.hasOtherChanges = true
 	for _, operation := range published.Operations {
 		isPut := operation.Kind == client.KindPut
 		if !isPut && !isDeletion(operation) {
