@@ -4,7 +4,7 @@
 
 **Cause.** Every response was rendered, whenever it came. A rate used the start of a request as the time of its position. `fetch` throws on a header outside Latin-1, before any 401.
 
-**Fix.** Only a panel's newest request is rendered. After 2 s without a sample the page says so and turns grey. A slow sample leaves a gap in the rate, and points are placed by time. A patch has at most 5,000 lines.
+**Fix.** Only a panel's newest request is rendered. After 3 s without a sample the page says so and turns grey. A slow sample leaves a gap in the rate, and points are placed by time. A patch has at most 5,000 lines.
 
 **Cost.** An open page lists the history every 5 s.
 

@@ -141,7 +141,7 @@ class Connection(http.client.HTTPConnection):
         super().__init__(address)
         self._tls_context = context
 
-    def is_closed_by_peer(self) -> bool:
+    def is_readable(self) -> bool:
         """An idle connection becomes readable only at its end."""
         if self.sock is None:
             return False

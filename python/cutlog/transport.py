@@ -141,7 +141,7 @@ class Transport:
 
     def _take_connection(self, index: int) -> Connection:
         with contextlib.suppress(IndexError):
-            while (connection := self._idle[index].pop()).is_closed_by_peer():
+            while (connection := self._idle[index].pop()).is_readable():
                 connection.close()
             return connection
         url = self._urls[index]
@@ -218,15 +218,18 @@ class Transport:
             if request.body:
                 headers["Content-Length"] = str(len(request.body))
             # A server that refuses a request responds and closes the connection, without reading the body.
-            with contextlib.suppress(ConnectionError, ssl.SSLEOFError, ssl.SSLZeroReturnError):
+            try:
                 connection.request(request.method, target, request.body and request.split_body(request.body), headers)
                 request.is_sent = True
+            except OSError:
+                if not connection.is_readable():
+                    raise
             socket, response = connection.sock, connection.getresponse()
             self._check_identity(response, request_id)
             for name in ("Cutlog-Position", "Cutlog-Version"):
                 self.positions.observe_position(int(response.getheader(name, 0)))
             if response.status != 200 or not is_from_gateway(response):
-                failure, is_reusable = self._read_error(response, url.netloc), True
+                failure, is_reusable = self._read_error(response, url.netloc), request.is_sent
                 raise failure
             if not response.isclosed():
                 socket.settimeout(body_seconds)

@@ -41,7 +41,7 @@ class ProxyTest(unittest.TestCase):
 
     def test_page_of_a_proxy_is_no_result(self) -> None:
         not_found = UNAVAILABLE.replace("unavailable", "not_found")
-        pages = [(302, "<html>"), (200, "<html>"), (200, "{}"), (202, "{}"), (404, not_found)]
+        pages = [(302, "<html>"), (200, "<html>"), (200, "{}"), (202, "{}"), (404, not_found), (502, "<html>")]
 
         def respond(handler: BaseHTTPRequestHandler) -> None:
             if pages:

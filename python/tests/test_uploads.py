@@ -2,6 +2,7 @@
 
 import json
 import socket
+import threading
 import time
 import unittest
 from collections.abc import Callable
@@ -51,6 +52,18 @@ class UploadTest(unittest.TestCase):
             socket.__dict__.pop("TCP_NOTSENT_LOWAT", None)
             agent = self.start_agent(lambda handler: send_response(handler, 200, "{}"), 60)
             self.assertEqual(agent._client.get_status(), {})
+
+    def test_refusal_is_read_after_an_upload_has_stalled(self) -> None:
+        has_returned = threading.Event()
+
+        def refuse_token(handler: BaseHTTPRequestHandler) -> None:
+            send_response(handler, 401, '{"error":{"code":"unauthenticated","message":""}}', Connection="close")
+            has_returned.wait()
+
+        agent = self.start_agent(refuse_token, 1)
+        self.addCleanup(has_returned.set)
+        with self.assertRaisesRegex(CutlogError, "^unauthenticated"):
+            agent.save([Operation("put", "a", "x" * (8 << 20), base_version=0)])
 
     def test_encoded_content_is_at_most_a_third_larger(self) -> None:
         for byte in b'\0\n"\\a\xff':

@@ -67,6 +67,8 @@ func TestReleasedDataGivesTheSameResponses(t *testing.T) {
 
 			_, receipt := sendRequest(t, http.MethodPut, c.Servers[0]+"/v1/agents/other/changes/1", formatChange(recorded.formatFirstFiles()))
 			require.Contains(t, string(receipt), `"position":1`, "a retry across the upgrade")
+			_, err = store.GetReceiptInEpoch(ctx, "other", 1, 1)
+			require.NotErrorIs(t, err, client.ErrFenced, "the first two releases stored no epoch")
 			agent, err := store.OpenAgent(ctx, "editor-0")
 			require.NoError(t, err)
 			before := c.Run("cat", editedPath)

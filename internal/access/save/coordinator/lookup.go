@@ -105,6 +105,9 @@ func (l *lookup) verifyEpoch(state *protocol.ChangeState) {
 	case l.Epoch == 0:
 	case state.Epoch == l.Epoch:
 		l.Epoch, l.matchedEpoch = 0, l.Epoch
+	case state.Epoch == 0:
+		l.finish(apierror.New(apierror.InvalidArgument, "agent %s: sequence %d is from a release that stored no epoch; query it without one",
+			l.Agent, l.Sequence))
 	default:
 		l.finish(apierror.New(apierror.Fenced, "agent %s: the save of epoch %d never appears, because epoch %d saved sequence %d",
 			l.Agent, l.Epoch, state.Epoch, l.Sequence))

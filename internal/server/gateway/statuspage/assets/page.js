@@ -1,7 +1,7 @@
 // Text from the cluster reaches the page only through text nodes, never as markup.
 
 const SAMPLE_INTERVAL_MILLISECONDS = 1000;
-const STALE_MILLISECONDS = 2000;
+const STALE_MILLISECONDS = 3000; // without sequencers, a sample takes 2 s
 const PLOT_MILLISECONDS = 60000;
 const HISTORY_INTERVAL_MILLISECONDS = 5000;
 const NO_RESPONSE = "The gateway has not responded, so the figures below are outdated.";
