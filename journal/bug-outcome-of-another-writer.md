@@ -10,3 +10,6 @@ Refusing a query without an epoch was rejected: any client may ask about any age
 **Cost.** A query with an epoch needs the change's header, so it is `unavailable`, not `durable`, while a dead writer's change waits for its cut.
 
 **Tests.** `TestQueryWithAnEpochNeverReturnsAnotherWritersReceipt`, `TestTimedOutPutAdvisesAQueryWithItsEpoch`, `TestOutcomeOfTimedOutSaveIsNotThatOfAnotherWriter` with its restarted server, and the simulator's mutant "a query ignores its epoch".
+
+**A mistake.** One of 8,000 simulator seeds showed `fenced` for a save that then appeared: tails from before the fence had been combined with the epoch after it.
+A query now starts again when the epoch changes (`TestTailsFromBeforeAFenceDoNotProveThatASaveNeverAppears`).

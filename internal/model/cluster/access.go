@@ -25,7 +25,7 @@ func ValidateTokenID(id string) error {
 	decoded, _ := hex.DecodeString(id) // the comparisons cover its error
 	random := decoded[:min(len(decoded), TokenIDBytes)]
 	if len(random) < TokenIDBytes || id != hex.EncodeToString(random) && id != FormatTokenID(random) {
-		return apierror.New(apierror.InvalidArgument, "the token ID is mistyped: expected the second field of the token, in lower-case hex digits")
+		return apierror.New(apierror.InvalidArgument, "the token ID is mistyped: expected the second field of the token, in lower case")
 	}
 	return nil
 }

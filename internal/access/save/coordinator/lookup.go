@@ -215,6 +215,10 @@ func (l *lookup) handleDescription(_ time.Duration, log *protocol.LogDescription
 		l.wake()
 		return
 	}
+	if l.log != nil && log.Owner.Epoch != l.log.Owner.Epoch && !l.isSave() && l.Epoch != 0 {
+		l.wake() // the tails from before the fence, and those in flight, do not prove that the record never appears
+		return
+	}
 	l.log, l.seeksOwner = log, false
 	index := slices.IndexFunc(log.Segments, func(state protocol.SegmentState) bool {
 		return state.First <= l.Sequence && (!state.Closed || l.Sequence <= state.End)

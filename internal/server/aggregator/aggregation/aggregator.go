@@ -25,8 +25,9 @@ type segment struct {
 	durable protocol.Prefix
 	// nextRepeat is the earliest time to forward a repeated tail again.
 	nextRepeat time.Duration
-	// headersThrough is the highest sequence whose header was forwarded.
+	// headersThrough is the highest sequence whose header was forwarded, and headersHash the running hash there.
 	headersThrough uint64
+	headersHash    change.RunningHash
 	// pendingIndex locates the segment in the report numbered pendingNumber.
 	pendingIndex  int
 	pendingNumber uint64
@@ -94,6 +95,9 @@ func (a *Aggregator) addHeaders(state *segment, report *protocol.SegmentReport, 
 	}
 	// The capacities are clipped so that a later append cannot write into report.
 	start, end := first-report.HeadersFirst, limit-report.HeadersFirst
+	if start > 0 && report.Hashes[start-1] != state.headersHash {
+		return // a recovery has replaced a broken writer's records
+	}
 	headers, hashes := report.Headers[start:end:end], report.Hashes[start:end:end]
 	switch pending := a.updatePendingReport(state, report); {
 	case len(pending.Headers) == 0:
@@ -103,7 +107,7 @@ func (a *Aggregator) addHeaders(state *segment, report *protocol.SegmentReport, 
 	default:
 		return // a report holds one gap-free run of a segment's headers
 	}
-	state.headersThrough = limit - 1
+	state.headersThrough, state.headersHash = limit-1, hashes[len(hashes)-1]
 	for _, header := range headers {
 		a.pendingHeaderBytes += len(header)
 	}

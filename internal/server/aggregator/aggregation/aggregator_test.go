@@ -98,3 +98,13 @@ func TestForgetsIdleSegments(t *testing.T) {
 	aggregator.Tick(2 * round.Retention)
 	require.Zero(t, len(aggregator.current)+len(aggregator.previous))
 }
+
+func TestHeadersThatDoNotContinueTheForwardedOnesAreDropped(t *testing.T) {
+	aggregator := New()
+	aggregator.Add(1, newReportOfHashes(1, 2))
+	aggregator.Add(2, newReportOfHashes(1, 2))
+	aggregator.Add(3, newReportOfHashes(1, 12, 13))
+	require.Len(t, aggregator.TakeReport().Segments[0].Headers, 2)
+	aggregator.Add(2, newReportOfHashes(1, 12, 13)) // it has lost its disk, and has copied the third replica
+	require.Empty(t, aggregator.TakeReport().Segments[0].Headers)
+}

@@ -160,7 +160,8 @@ func (r *reporter) buildReport(s *segment, repeated bool) (report protocol.Segme
 		return report, segmentReportBytes
 	}
 	report.HeadersFirst, report.Hashes = first, slices.Clone(s.hashes.Hashes[first-s.hashes.GetFirst():][:last+1-first])
-	if !repeated {
+	// A recovery may fill a segment with other records than resolvers hold. They check the link only of headers that they fetch.
+	if !repeated && s.seal == nil {
 		report.Headers = s.unreportedHeaders[first-headersFirst:][:last+1-first]
 	}
 	for _, header := range report.Headers {
