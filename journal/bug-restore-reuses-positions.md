@@ -18,7 +18,7 @@ At first the status could be clean for a moment before the new ID, and clients c
 | Continue from the median voter's log | It fits three equal hosts only. |
 | Drop only the missing records | Later positions would shift, and a base version would name another change. |
 
-**What cannot be detected.** A snapshot of every volume restores every bit that the nodes can read, birth times too. The operator declares such a restore by emptying `node.witness`.
+**What cannot be detected.** A snapshot of every volume restores every bit that the nodes can read, birth times too. The operator declares such a restore by appending to `node.witness`.
 An HTTP client that omits `Cutlog-History` is fenced, but not if its agent is newer than the copy and another client opens that name to the same epoch.
 
 **Cost.** A restore rebuilds the indexers and resolvers. Moving all directories in one stop counts as a restore, unless `node.witness` is deleted.

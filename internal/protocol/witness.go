@@ -58,6 +58,8 @@ type WitnessReport struct {
 	Origin    DirectoryOrigin
 	// IsConfirmed means that the last HistoryVerdict of this boot reported no loss.
 	IsConfirmed bool
+	// IsFinal means that the directory is a copy of a node that had stopped, and had stored its last Point.
+	IsFinal bool
 }
 
 // Code implements codec.Value.
@@ -66,6 +68,7 @@ func (r *WitnessReport) Code(c *codec.Coder) {
 	r.Point.Code(c)
 	codec.Uint(c, &r.Origin)
 	c.Bool(&r.IsConfirmed)
+	c.Bool(&r.IsFinal)
 }
 
 // HistoryVerdict responds to the WitnessReport in a heartbeat.

@@ -2,6 +2,7 @@ package failover
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -38,7 +39,10 @@ func restoreDisks(c *testcluster.Cluster, copies map[string]string) {
 // declareRestore follows docs/backup.md on a stopped cluster.
 func declareRestore(t *testing.T, c *testcluster.Cluster) {
 	for _, node := range c.Nodes {
-		require.NoError(t, os.WriteFile(filepath.Join(node.DataDirectory, "node.witness"), nil, 0o600))
+		file, err := os.OpenFile(filepath.Join(node.DataDirectory, "node.witness"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+		require.NoError(t, err)
+		_, err = file.WriteString("\n")
+		require.NoError(t, errors.Join(err, file.Close()))
 	}
 }
 

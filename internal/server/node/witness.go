@@ -12,6 +12,8 @@ type WitnessRecord struct {
 	HistoryID string
 	Progress  protocol.CommitProgress
 	Origin    protocol.DirectoryOrigin
+	// IsFinal means that the node wrote Progress as it stopped. A copy keeps the value until a leader confirms it.
+	IsFinal bool
 }
 
 // Witness holds the newest commit that a node has seen, and accepts only what continues it (journal/bug-lost-commits-renumbered.md).
@@ -51,6 +53,7 @@ func (w *Witness) buildReport(historyID string) protocol.WitnessReport {
 	}
 	return protocol.WitnessReport{
 		HistoryID: w.record.HistoryID, Point: w.record.Progress.Last, Origin: w.record.Origin, IsConfirmed: w.isConfirmed,
+		IsFinal: w.record.IsFinal,
 	}
 }
 
@@ -75,7 +78,7 @@ func (w *Witness) HandleVerdict(boot protocol.BootID, verdict *protocol.HistoryV
 	if w.isConfirmed = !verdict.IsLost; verdict.IsLost {
 		return
 	}
-	w.record.Origin = protocol.OriginInPlace
+	w.record.Origin, w.record.IsFinal = protocol.OriginInPlace, false
 	if seen := w.record.Progress.Last; seen == verdict.Checked || verdict.Progress.Includes(seen) {
 		w.record.Progress = verdict.Progress
 	}

@@ -39,6 +39,7 @@ func (s *storedWitness) Code(c *codec.Coder) {
 	c.String(&s.HistoryID)
 	s.Progress.Code(c)
 	codec.Uint(c, &s.Origin)
+	c.Bool(&s.IsFinal)
 }
 
 func encodeWitness(stored *storedWitness) []byte {
@@ -47,7 +48,8 @@ func encodeWitness(stored *storedWitness) []byte {
 	return binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
 }
 
-// loadWitnessRecord must precede ClaimDirectory. A file that is empty or damaged counts as a copy, by which an operator declares a restore.
+// loadWitnessRecord must precede ClaimDirectory. A damaged file counts as a copy.
+// So does one with appended bytes, by which an operator declares a restore and keeps the commit point.
 func loadWitnessRecord(directory, historyID string) (WitnessRecord, error) {
 	path, record := filepath.Join(directory, witnessFileName), WitnessRecord{HistoryID: historyID, Origin: protocol.OriginCopy}
 	data, err := os.ReadFile(path)
@@ -61,7 +63,7 @@ func loadWitnessRecord(directory, historyID string) (WitnessRecord, error) {
 	if disk.IsDamageError(err) {
 		return record, nil
 	}
-	end := len(data) - crc32.Size
+	end := min(len(data), witnessFileBytes) - crc32.Size
 	if err != nil || end < 1 || crc32.ChecksumIEEE(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
 		return record, err
 	}
@@ -76,9 +78,10 @@ func loadWitnessRecord(directory, historyID string) (WitnessRecord, error) {
 		record.Progress = stored.Progress
 	}
 	fileID, err := disk.GetFileID(path)
-	if fileID == stored.fileID {
+	if fileID == stored.fileID && len(data) == witnessFileBytes {
 		record.Origin = stored.Origin
 	}
+	record.IsFinal = stored.IsFinal && stored.HistoryID == historyID && record.Origin == protocol.OriginCopy
 	return record, err
 }
 
@@ -120,6 +123,12 @@ func (f *witnessFile) writeRecord(record WitnessRecord) error {
 	return f.Sync()
 }
 
+// writeFinalRecord is the last write of a boot.
+func (f *witnessFile) writeFinalRecord(record WitnessRecord) error {
+	record.IsFinal = record.IsFinal || record.Origin != protocol.OriginCopy
+	return errors.Join(f.writeRecord(record), f.Sync())
+}
+
 // storeWitness keeps the witness file current until ctx ends. No message waits for it.
 func (p *process) storeWitness(ctx context.Context) {
 	for hasFailed := false; ctx.Err() == nil; hasFailed = true {
@@ -141,6 +150,9 @@ func (p *process) followWitness(ctx context.Context) error {
 		case <-ctx.Done():
 		}
 		err = file.writeRecord(p.heartbeats.Witness.GetRecord())
+	}
+	if err == nil {
+		err = file.writeFinalRecord(p.heartbeats.Witness.GetRecord())
 	}
 	return errors.Join(err, file.Close())
 }

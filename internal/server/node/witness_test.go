@@ -76,6 +76,24 @@ func TestWitnessFileKeepsItsOriginOnlyInPlace(t *testing.T) {
 	requireRecord()
 }
 
+func TestDeclaredRestoreKeepsTheFinalCommitPoint(t *testing.T) {
+	directory, expected := t.TempDir(), WitnessRecord{HistoryID: "history", Progress: makeProgress(1, 10, 2, 20)}
+	file, err := createWitnessFile(vfs.Default, directory, WitnessRecord{})
+	require.NoError(t, err)
+	defer file.Close()
+	require.NoError(t, file.writeFinalRecord(expected))
+	loaded, err := loadWitnessRecord(directory, expected.HistoryID)
+	require.NoError(t, err)
+	require.Equal(t, expected, loaded, "a node that continues in place will see later commits")
+
+	_, err = file.WriteAt([]byte("\n"), witnessFileBytes)
+	require.NoError(t, err)
+	expected.Origin, expected.IsFinal = protocol.OriginCopy, true
+	loaded, err = loadWitnessRecord(directory, expected.HistoryID)
+	require.NoError(t, err)
+	require.Equal(t, expected, loaded)
+}
+
 func TestNodeOnACopyIsReportedReadyOnlyAfterAVerdict(t *testing.T) {
 	view, sender, heartbeats := makeView(2), recordingSender{}, new(Heartbeats)
 	heartbeats.Witness.SetRecord(WitnessRecord{HistoryID: "history", Origin: protocol.OriginCopy})

@@ -79,7 +79,7 @@ func loadService(environment *node.Environment) (*service, error) {
 		Self: environment.Self.ID, Storage: storage, Sender: environment.Sender, Views: environment.Views,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), GrantKey: environment.GrantKey,
 		ReplaceAfter: environment.ReplaceAfter, RevokedTokens: environment.RevokedTokens, Logger: environment.Logger,
-		Origin: environment.Origin, ReadInBackground: s.readInBackground, ObserveCut: s.registerMetrics(registry),
+		Origin: environment.Origin, ReadInBackground: s.readInBackground, ObserveCut: s.registerMetrics(registry), GetWallTime: time.Now,
 	})
 	if err := s.machine.Process(environment.Now()); err != nil {
 		return nil, errors.Join(err, storage.Close())

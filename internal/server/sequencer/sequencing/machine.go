@@ -39,6 +39,8 @@ type Config struct {
 	RevokedTokens []string
 	// Origin is that of the data directory at the start of the process.
 	Origin protocol.DirectoryOrigin
+	// GetWallTime orders the restores of one copy, which share no stored state. The default is constant.
+	GetWallTime func() time.Time
 	// RetainedEntries is passed to consensus.Config.
 	RetainedEntries uint64
 	Limits          Limits
@@ -71,6 +73,8 @@ type Machine struct {
 	origin protocol.DirectoryOrigin
 	// isOverridden is set from an override of the gate until a leader has begun its term.
 	isOverridden bool
+	// isAbandoned is set once this sequencer has told a start gate that it has no data. It then handles no Raft message.
+	isAbandoned bool
 	// recordedRevocations are the sorted token IDs that some host records as revoked, and that the view may lack.
 	recordedRevocations []string
 	// deferred holds requests that arrived between this node's election and the end of its takeover.
@@ -103,6 +107,9 @@ func NewMachine(config Config) *Machine {
 	config.Sender = relaySender{config.Sender, config.Self}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.GetWallTime == nil {
+		config.GetWallTime = func() time.Time { return time.Unix(0, 0) }
 	}
 	if config.ReadInBackground == nil {
 		config.ReadInBackground = func(read func() error, finish func()) bool {
@@ -168,9 +175,11 @@ func (m *Machine) Step(now time.Duration, from protocol.Address, message protoco
 	case *protocol.QueryGate:
 		if m.getPeer(from.GetNode()).gatePoint = message.Applied; m.mayRespondToGate(message) {
 			m.node.Step(now, from, message)
+		} else {
+			m.respondIfAbandoned(from, message)
 		}
 	case *protocol.RaftMessage:
-		if !m.isLostPoint(m.getPeer(from.GetNode()).gatePoint) { // an override passes the gate without a response
+		if !m.isAbandoned && !m.isLostPoint(m.getPeer(from.GetNode()).gatePoint) { // an override passes the gate without a response
 			m.node.Step(now, from, message)
 		}
 	case *protocol.Heartbeat:

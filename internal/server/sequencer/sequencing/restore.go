@@ -23,16 +23,25 @@ type tailSurvey struct {
 	nonce     uint64
 	responses map[cluster.NodeID][]uint64
 	nextQuery time.Duration
+	// unreadable has the log servers that failed to read a tail.
+	unreadable map[cluster.NodeID]bool
 	// shortSegments has each log's first segment that lacks cut records.
 	shortSegments map[protocol.LogID]protocol.SegmentTail
 	lacksRecords  bool
+	// uncutHolders are the log servers that have records without a position, or have not said that they have none.
+	uncutHolders map[cluster.NodeID]bool
+	// mayHaveUncutSaves is false if the responses show that every acknowledged save has a position.
+	mayHaveUncutSaves bool
 }
 
 // advanceRestore surveys the log servers, and then proposes the restored history. It says what it waits for.
 func (m *Machine) advanceRestore() (waitReason string) {
 	const prefix = "the cluster was restored from copies, and "
 	if m.takeover.survey == nil {
-		m.takeover.survey = &tailSurvey{nextKey: []byte{prefixSegment}, shortSegments: map[protocol.LogID]protocol.SegmentTail{}}
+		m.takeover.survey = &tailSurvey{
+			nextKey: []byte{prefixSegment}, shortSegments: map[protocol.LogID]protocol.SegmentTail{},
+			unreadable: map[cluster.NodeID]bool{}, uncutHolders: map[cluster.NodeID]bool{},
+		}
 	}
 	survey := m.takeover.survey
 	if len(survey.page) > 0 {
@@ -42,6 +51,11 @@ func (m *Machine) advanceRestore() (waitReason string) {
 	}
 	if err := m.readSurveyPage(survey); err != nil {
 		return prefix + "it cannot read its segments: " + err.Error()
+	}
+	absent := m.listMembers(func(id cluster.NodeID) bool { return survey.uncutHolders[id] && m.getPeer(id).boot == 0 })
+	if len(survey.page) == 0 && survey.mayHaveUncutSaves && len(absent) > 0 && !m.isOverridden && !m.hasLostPositions(survey) {
+		return fmt.Sprintf("%sit waits for %s to report the saves without a position; start them, or override its gate to drop those saves",
+			prefix, m.formatNodeNames(absent))
 	}
 	if len(survey.page) == 0 && m.beginTerm() {
 		m.proposeInTakeover(func(l *leader) { l.proposeRestore(survey) })
@@ -64,8 +78,12 @@ func (m *Machine) readSurveyPage(survey *tailSurvey) error {
 }
 
 func (m *Machine) handleStoredTails(from cluster.NodeID, response *protocol.StoredTails) {
-	if t := m.takeover; t != nil && t.survey != nil && t.survey.nonce == response.Nonce && len(response.Tails) == len(t.survey.page) {
-		t.survey.responses[from] = response.Tails
+	if t := m.takeover; t != nil && t.survey != nil && t.survey.nonce == response.Nonce {
+		if len(response.Tails) == len(t.survey.page) {
+			t.survey.responses[from] = response.Tails
+		} else {
+			t.survey.unreadable[from] = true
+		}
 	}
 }
 
@@ -91,7 +109,11 @@ func (m *Machine) completeSurveyPage(survey *tailSurvey) (waitReason string) {
 	servers := m.state.view.ListShardServers(shard)
 	awaited := slices.DeleteFunc(slices.Clone(servers), func(id cluster.NodeID) bool { return survey.responses[id] != nil })
 	isEmpty := !slices.ContainsFunc(servers, func(id cluster.NodeID) bool { return !m.hasOrigin(id, protocol.OriginEmpty) })
-	if len(shortIndexes) == 0 || len(awaited) == 0 && !isEmpty {
+	expectsResponse := !m.isOverridden && slices.ContainsFunc(awaited, func(id cluster.NodeID) bool {
+		return m.getPeer(id).isUp(m.now) && !survey.unreadable[id]
+	})
+	if len(shortIndexes) == 0 && (isEmpty || !expectsResponse) || len(awaited) == 0 && !isEmpty {
+		m.recordUncutHolders(survey, servers)
 		for _, index := range shortIndexes {
 			survey.addShortSegment(index)
 		}
@@ -118,16 +140,50 @@ func (s *tailSurvey) addShortSegment(index int) {
 	}
 }
 
-// proposeRestore keeps the changes without a position only if all copies are of one moment. Otherwise their bases may be lost positions.
+// recordUncutHolders evaluates the responses of servers for the live segments of survey.page.
+func (m *Machine) recordUncutHolders(survey *tailSurvey, servers []cluster.NodeID) {
+	for index := range survey.page {
+		surveyed, fullyCutCount := &survey.page[index], 0
+		if m.state.segments[surveyed.ID] == nil {
+			continue
+		}
+		for _, id := range servers {
+			if tails := survey.responses[id]; tails == nil || tails[index] > surveyed.Cut {
+				survey.uncutHolders[id] = true
+			} else if !m.hasOrigin(id, protocol.OriginEmpty) {
+				fullyCutCount++
+			}
+		}
+		if survey.getLongestTail(index) > surveyed.Cut || fullyCutCount < getMajority(cluster.ReplicaCount) {
+			survey.mayHaveUncutSaves = true
+		}
+	}
+}
+
+func (m *Machine) hasLostPositions(survey *tailSurvey) bool {
+	return survey.lacksRecords || m.state.loss != "" || m.findMissingCommits(true) != ""
+}
+
+// mayHaveLaterRecords is false only if the log server id has shown that its directory is no newer than the state.
+func (m *Machine) mayHaveLaterRecords(id cluster.NodeID) bool {
+	seen := m.getEvidence(id)
+	hasLastPoint := seen.HistoryID == m.state.view.HistoryID && (seen.Origin == protocol.OriginInPlace || seen.IsFinal)
+	return seen.Origin != protocol.OriginEmpty && (!hasLastPoint || m.describeMissingCommits(id, seen) != "")
+}
+
+// proposeRestore keeps the changes without a position only if no copy of them is newer than the state.
+// Otherwise their bases may be lost positions.
 func (l *leader) proposeRestore(survey *tailSurvey) {
 	view := l.cloneNextView()
 	for _, witness := range l.liveness.peers {
 		view.Version = max(view.Version, witness.viewVersion)
 	}
-	view.Version += restoreViewGap
+	// Nodes follow the history with the higher view version. Only the clock knows of an earlier restore of the same copy.
+	view.Version = max(view.Version+restoreViewGap, uint64(max(l.config.GetWallTime().UnixMicro(), 0)))
+	dropsUncut := l.hasLostPositions(survey) || slices.ContainsFunc(slices.Sorted(maps.Keys(survey.uncutHolders)), l.mayHaveLaterRecords)
 	view.HistoryID = cluster.MakeRestoredHistoryID(view.HistoryID, l.config.Random.Uint64())
 	restore := &command{
-		kind: commandRestore, view: view, dropsUncut: survey.lacksRecords || l.state.loss != "" || l.findMissingCommits(true) != "",
+		kind: commandRestore, view: view, dropsUncut: dropsUncut,
 		// The random part separates two restores of one copy.
 		segment: l.state.lastSegment + restoreSegmentGap + l.config.Random.Uint64N(restoreSegmentGap),
 		shortSegments: slices.SortedFunc(maps.Values(survey.shortSegments), func(a, b protocol.SegmentTail) int {

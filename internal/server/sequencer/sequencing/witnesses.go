@@ -90,6 +90,15 @@ func (m *Machine) mayRespondToGate(query *protocol.QueryGate) bool {
 		!isStopped && !m.state.terms.excludesPoint(query.Applied) && (m.leadership.Leader == 0 || !m.node.GetStatus().IsCurrent)
 }
 
+// respondIfAbandoned responds as an empty voter if the state has commits that a restore has discarded.
+// After a full stop the other voters need a response from every voter.
+func (m *Machine) respondIfAbandoned(from protocol.Address, query *protocol.QueryGate) {
+	if m.state.view.HistoryID != m.config.Views.Get().HistoryID && m.state.terms.excludesPoint(query.Applied) {
+		m.isAbandoned = true
+		m.config.Sender.Send(from, &protocol.GateResponse{Query: *query, Term: query.FenceTerm})
+	}
+}
+
 // isLostPoint reports whether point is not in the state, and is not among the commands that may follow it either.
 func (m *Machine) isLostPoint(point protocol.CommitPoint) bool {
 	isStopped := m.state.loss != "" && m.takeover != nil && !m.takeover.isTermBegun

@@ -1,0 +1,100 @@
+package sequencing
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
+)
+
+// newRestoringHarness restarts every node on a copy of a stopped cluster, in which agent "a" has two positions.
+func newRestoringHarness(t *testing.T) *harness {
+	h := newHarness(t, 1)
+	h.requestCut(h.openAgent("a").ID, 2)
+	point := h.waitForLeader().state.terms.progress.Last
+	h.restartWithOrigin(func(cluster.Node) protocol.DirectoryOrigin { return protocol.OriginCopy })
+	for _, heartbeat := range h.heartbeats {
+		heartbeat.Witness.Point, heartbeat.Witness.IsFinal = point, true
+	}
+	return h
+}
+
+// runSurvey responds with tail from each running log server. It returns the restored state, or nil if the restore waits.
+func (h *harness) runSurvey(tail uint64) *state {
+	for end := h.now + 10*time.Second; h.now < end; h.advanceTime(TickInterval) {
+		for _, machine := range h.listMachines() {
+			if machine.state.view.Version > restoreViewGap {
+				return machine.state
+			}
+		}
+		for _, id := range []cluster.NodeID{serverA, serverB, serverC} {
+			for _, query := range takeMessages[*protocol.QueryStoredTails](h, protocol.AddressOf(id)) {
+				for _, machine := range h.listMachines() {
+					if h.heartbeats[id] != nil {
+						h.sendTo(machine, protocol.AddressOf(id), &protocol.StoredTails{Nonce: query.Nonce, Tails: []uint64{tail}})
+					}
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func TestRestoreKeepsUncutRecordsOnlyFromCopiesThatAreNoNewer(t *testing.T) {
+	for name, editReport := range map[string]func(*protocol.WitnessReport){
+		"same moment":     nil,
+		"later commit":    func(report *protocol.WitnessReport) { report.Point.CommandCount++ },
+		"running node":    func(report *protocol.WitnessReport) { report.IsFinal = false },
+		"damaged witness": func(report *protocol.WitnessReport) { report.Point, report.IsFinal = protocol.CommitPoint{}, false },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newRestoringHarness(t)
+			if editReport != nil {
+				editReport(&h.heartbeats[serverC].Witness)
+			}
+			restored := h.runSurvey(3)
+			require.NotNil(t, restored)
+			require.Equal(t, editReport != nil, restored.logs["a"].last.Closed)
+		})
+	}
+}
+
+func TestRestoreWaitsForAnAbsentLogServerOnlyWithUncutRecords(t *testing.T) {
+	h := newRestoringHarness(t)
+	h.stopNode(serverC)
+	require.True(t, h.runSurvey(2).logs["a"].last.Closed, "the absent server may have later records")
+
+	for _, isOverridden := range []bool{false, true} {
+		h = newRestoringHarness(t)
+		heartbeat := h.heartbeats[serverC]
+		h.stopNode(serverC)
+		require.Nil(t, h.runSurvey(3))
+		require.Contains(t, h.getTakeoverWait(), "it waits for logserver-3 to report the saves without a position")
+		if isOverridden {
+			for _, machine := range h.listMachines() {
+				machine.OverrideGate()
+			}
+		} else {
+			h.heartbeats[serverC] = heartbeat
+		}
+		require.Equal(t, isOverridden, h.runSurvey(3).logs["a"].last.Closed)
+	}
+}
+
+func TestKnownIssueRestoreWithAnEarlierClockRanksLower(t *testing.T) {
+	getRestoredVersion := func(unixSeconds int64) uint64 {
+		h := newRestoringHarness(t)
+		for _, machine := range h.listMachines() {
+			machine.config.GetWallTime = func() time.Time { return time.Unix(unixSeconds, 0) }
+		}
+		return h.runSurvey(2).view.Version
+	}
+	firstVersion := getRestoredVersion(1000)
+	require.Greater(t, getRestoredVersion(1001), firstVersion)
+	secondVersion := getRestoredVersion(999)
+	knownissue.ExpectFailure(t, secondVersion > firstVersion, "the second restore of a copy has the higher view version", secondVersion)
+}

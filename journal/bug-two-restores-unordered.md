@@ -1,0 +1,15 @@
+# A disk from between two restores stopped the cluster
+
+**Found by** an independent tester (a model) of restores.
+
+**Symptom.** One backup was restored twice. When a node returned with a directory from between the two, the cluster reported lost commits, or joined the abandoned history.
+
+**Cause.** Nodes order the histories of one bootstrap by view version, and both restores added the same constant to the copy's version.
+
+**Fix.** A restored view's version is at least the leader's time in microseconds. A counter cannot work: the second restore erases all that the first has stored.
+
+**Limit.** The bug remains if the clock at the second restore is behind the time of the first.
+
+**Cost.** View versions have 16 digits after a restore. They stay below 2^53, which JSON parsers hold exactly.
+
+**Test.** `TestDiskFromBetweenTwoRestoresJoinsTheSecond`. `TestKnownIssueRestoreWithAnEarlierClockRanksLower` shows the limit.

@@ -1,0 +1,107 @@
+package failover
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+)
+
+func TestRestoreOfAStoppedClusterPublishesItsDurableSaves(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t)
+	agent := openHTTPAgent(t, c.Servers[0], "a")
+	agent.saveAndRead(c.Servers[0])
+	for _, node := range c.Nodes { // no node remains that requests cuts
+		if node.Role != cluster.Sequencer && node.Role != cluster.LogServer && node.Role != cluster.Gateway {
+			node.Kill()
+		}
+	}
+	body := fmt.Sprintf(`{"epoch":%d,"files":[{"op":"put","path":"durable","base_version":0,"content":"durable"}]}`, agent.Epoch)
+	waitForResponse(t, http.MethodPut, c.Servers[0]+"/v1/agents/a/changes/2?wait=durable", body, http.StatusOK, `"durable"`)
+	c.Stop()
+	declareRestore(t, c)
+	c.Resume()
+	requireHistory(t, c, "a/1", "durable")
+}
+
+func TestDiskFromBetweenTwoRestoresJoinsTheSecond(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t)
+	createFiles(t, c, "a", "first")
+	c.Stop()
+	copies := copyDisks(c.Nodes)
+	restoreDisks(c, copies)
+	c.Resume()
+	createFiles(t, c, "b", "lost-1", "lost-2")
+	c.WaitUntilHealthy()
+	c.Stop()
+	oldDisk := c.GetNode("indexer-2").CopyDisk()
+	restoreDisks(c, copies)
+	c.Resume()
+	createFiles(t, c, "b", "second")
+
+	indexer := c.GetNode("indexer-2")
+	indexer.Kill()
+	indexer.RestoreDisk(oldDisk)
+	indexer.Start()
+	c.WaitUntilHealthy()
+	c.GetNode("indexer-1").Kill()
+	createFiles(t, c, "c", "third")
+	requireHistory(t, c, "first", "second", "third")
+}
+
+func TestVoterWithDiscardedCommitsDoesNotBlockAFullStart(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t)
+	createFiles(t, c, "a", "first")
+	c.Stop()
+	copies := copyDisks(c.Nodes)
+	c.Resume()
+	for index := range 10 { // more commands than the restored history will have
+		createFiles(t, c, "b", fmt.Sprint("lost-", index))
+	}
+	c.Stop()
+	oldDisks := copyDisks(getNodes(c, "sequencer-3"))
+	restoreDisks(c, copies)
+	c.Resume()
+	createFiles(t, c, "b", "second")
+	c.WaitUntilHealthy()
+	c.Stop()
+	restoreDisks(c, oldDisks)
+	startNodes(c.Nodes)
+	requireHistory(t, c, "first", "second")
+	openHTTPAgent(t, c.Servers[0], "c").saveAndRead(c.Servers[0])
+	waitForProblem(c, "its Raft state is from before the restore")
+}
+
+func TestKnownIssueMoveOfTheSoleVotersHostChangesTheHistoryID(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, "--sequencers", "1")
+	createFiles(t, c, "a", "first")
+	historyID := c.Dial().GetHistoryID()
+	remaining := getNodes(c, "logserver-2", "logserver-3")
+	moved := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *testcluster.Node) bool { return slices.Contains(remaining, node) })
+	require.Greater(t, len(moved), len(remaining))
+	for _, node := range moved {
+		testcluster.WaitUntil(t, func() error {
+			_, err := os.Stat(filepath.Join(node.DataDirectory, "node.witness"))
+			return err
+		})
+		node.Kill()
+	}
+	restoreDisks(c, copyDisks(moved))
+	startNodes(moved)
+	openHTTPAgent(t, c.Servers[0], "b") // succeeds once the gateway has the history ID of a serving leader
+	requireHistory(t, c, "first")
+	actualID := c.Dial().GetHistoryID()
+	knownissue.ExpectFailure(t, actualID == historyID, "a move of one host keeps the history ID", actualID)
+}
