@@ -185,3 +185,29 @@ func TestReplacedStateDirectoryIsNotSavedAsEdits(t *testing.T) {
 	editFiles(t, directory, tree{".cutlog/generation": absent})
 	f.runIn(directory, 0, "save")
 }
+
+func TestRestoreDiscardsADeferredDeletion(t *testing.T) {
+	f := startFixture(t)
+	f.saveFiles("setup", tree{"a/file": "1", "b": "2", "deleted": "3"})
+	directory := f.createCheckout()
+	runShell(t, directory, "rm -r a b deleted")
+	f.runIn(directory, 0, "sync", "--at", "0")
+	require.Contains(t, f.runIn(directory, 0, "changes").Stderr, "skipped b: its unsaved deletion")
+	f.runIn(directory, 0, "restore", "a", "b")
+	f.runIn(directory, 0, "sync")
+	require.Equal(t, tree{"a/file": "1", "b": "2"}, gittest.ReadTree(t, directory))
+}
+
+func TestNewFileInheritsTheGroupOfASetgidDirectory(t *testing.T) {
+	if os.Getuid() != 0 {
+		t.Skip("only root can give a directory to any group")
+	}
+	f := startFixture(t)
+	f.saveFiles("setup", tree{"shared/restored": "1"})
+	directory := f.createCheckout()
+	runShell(t, directory, "chgrp 1234 shared; chmod g+s shared; rm shared/restored")
+	f.saveFiles("other", tree{"shared/new": "2", "shared/deep/new": "3"})
+	f.runIn(directory, 0, "sync")
+	f.runIn(directory, 0, "restore", ".")
+	runShell(t, directory, "! find shared ! -group 1234 | grep .")
+}

@@ -109,7 +109,9 @@ func TestSyncKeepsALocalEditWhoseBaseAndRuleFilesDoNotDecode(t *testing.T) {
 	f.saveFalseCopy(".gitattributes", 0)
 	f.saveFalseCopy(".gitignore", 0)
 	version = f.saveFalseCopy("source/z", version)
-	require.Contains(t, runSync().Stderr, "files that do not decode were not written (1)")
+	failed := runSync()
+	require.Equal(t, 1, failed.ExitCode)
+	require.Contains(t, failed.Stderr, "files that do not decode were not written (1)")
 
 	gittest.WriteFile(t, directory, "source/z", originalText+"local\n")
 	f.putFile(agent, "source/z", []byte("remote\n"+originalText), version)

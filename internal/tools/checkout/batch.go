@@ -49,6 +49,8 @@ type update struct {
 	// signature is set only if the local file now equals the target.
 	signature signature
 	conflict  ConflictKind
+	// localHash is the SHA-256 of the local file if conflict is ConflictDeletedInStore.
+	localHash client.Hash
 	// blockReason, if set, says why the base has to stay as it is.
 	blockReason string
 	// replacement is set if the tree has to change. The signatures are those of its two files.
@@ -293,6 +295,11 @@ func (t *transaction) commitBlockedUpdate(blocked *update) error {
 func (r *syncRun) commitUpdate(state *transaction, applied *update) error {
 	path := applied.target.Path
 	switch {
+	case applied.conflict == ConflictDeletedInStore:
+		if err := state.addFileLabel(path, applied.localHash); err != nil {
+			return err
+		}
+		fallthrough
 	case applied.conflict != "":
 		if err := state.addUnreportedConflict(path, applied.conflict, applied.target.Version); err != nil {
 			return err

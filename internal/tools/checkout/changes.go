@@ -33,6 +33,8 @@ type LocalChange struct {
 
 	baseVersion uint64
 	size        int64
+	// isNewFile is false for an Added file that was tracked until the store deleted it.
+	isNewFile bool
 }
 
 // LocalChanges are a checkout's edits, and the untracked paths that are neither ignored nor savable. Both are sorted.
@@ -70,6 +72,9 @@ func (c *Checkout) scanPaths(ctx context.Context, selectedPaths, includedPaths [
 	err = c.viewState(func(state *transaction) error {
 		scan.conflicts, scan.ancestorRules = state.readBucket(conflictsBucket), state.readBucket(ancestorRulesBucket)
 		scan.withheld, scan.markerLabels = c.newWithheldSet(state), state.readBucket(markersBucket)
+		for _, path := range state.listDeferredDeletions(selectedPaths) {
+			scan.addSkipped(path, reasonDeferredDeletion)
+		}
 		return nil
 	})
 	if err != nil {
@@ -79,7 +84,7 @@ func (c *Checkout) scanPaths(ctx context.Context, selectedPaths, includedPaths [
 	if err != nil {
 		return nil, err
 	}
-	scan.conflictPaths, scan.movedConflictNames = localfs.AddAncestors(maps.Keys(scan.conflicts)), scan.listMovedConflictNames()
+	scan.conflictPaths = localfs.AddAncestors(maps.Keys(scan.conflicts))
 	scan.newlyIgnoredPaths = localfs.AddAncestors(slices.Values(newlyIgnoredFiles))
 	scan.changes.newlyIgnoredFiles = slices.DeleteFunc(newlyIgnoredFiles, func(path string) bool {
 		return !scan.isPathSelected(path) || isSelected(path, includedPaths)
@@ -105,7 +110,7 @@ func (s *scanner) storeFindings() error {
 		}
 	}
 	for _, edit := range s.changes.Files {
-		if delete(changedConflicts, edit.Path); edit.Conflict != "" && s.conflicts[edit.Path] == "" {
+		if delete(changedConflicts, edit.Path); edit.Conflict == ConflictMarkers && s.conflicts[edit.Path] == "" {
 			changedConflicts[edit.Path] = edit.Conflict
 		}
 	}

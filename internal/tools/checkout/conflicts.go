@@ -1,11 +1,13 @@
 package checkout
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"path"
 	"regexp"
 
+	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/tools/diff/linediff"
 )
 
@@ -25,6 +27,25 @@ func (t *transaction) addMarkerLabel(label string) error {
 	return t.Bucket(markersBucket).Put([]byte(label), []byte{})
 }
 
+// formatFileLabel identifies a file that has ConflictDeletedInStore, and so no marker, by its name and content.
+func formatFileLabel(filePath string, contentHash client.Hash) string {
+	return fmt.Sprintf("file %x %s", contentHash[:], path.Base(filePath))
+}
+
+func (t *transaction) addFileLabel(path string, contentHash client.Hash) error {
+	return t.Bucket(markersBucket).Put([]byte(formatFileLabel(path, contentHash)), []byte(path))
+}
+
+// deleteFileLabels deletes the labels of the conflicts that arose at the paths for which isResolved returns true.
+func (t *transaction) deleteFileLabels(isResolved func(path string) bool) (err error) {
+	for label, path := range t.readBucket(markersBucket) {
+		if path != "" && isResolved(path) {
+			err = errors.Join(err, t.Bucket(markersBucket).Delete([]byte(label)))
+		}
+	}
+	return err
+}
+
 // addUnreportedConflict records a conflict with a stored version. Every sync reports it until MarkReported is called.
 func (t *transaction) addUnreportedConflict(path string, kind ConflictKind, version uint64) (err error) {
 	if kind == ConflictMarkers {
@@ -41,29 +62,25 @@ func (s *scanner) findConflict(edit *LocalChange, content []byte) ConflictKind {
 	case kind != "":
 		return kind
 	}
-	if len(s.markerLabels) > 0 {
-		for _, label := range findMarkerLabels(content) {
-			if _, isWritten := s.markerLabels[label]; isWritten {
-				return ConflictMarkers
-			}
+	if len(s.markerLabels) == 0 {
+		return ""
+	}
+	for _, label := range findMarkerLabels(content) {
+		if _, isWritten := s.markerLabels[label]; isWritten {
+			return ConflictMarkers
 		}
 	}
-	if edit.Kind == Added && s.movedConflictNames[path.Base(edit.Path)] {
-		return ConflictDeletedInStore
+	if edit.Kind == Added && len(content) > 0 {
+		if originalPath := s.markerLabels[formatFileLabel(edit.Path, sha256.Sum256(content))]; originalPath != "" && !s.hasPath(originalPath) {
+			return ConflictDeletedInStore
+		}
 	}
 	return ""
 }
 
-// listMovedConflictNames returns the names of the untracked files that have a conflict and have left their paths.
-// A tracked one leaves a deletion, which keeps the conflict.
-func (s *scanner) listMovedConflictNames() map[string]bool {
-	names := map[string]bool{}
-	for conflictPath, kind := range s.conflicts {
-		if ConflictKind(kind) == ConflictDeletedInStore && !s.hasPath(conflictPath) {
-			names[path.Base(conflictPath)] = true
-		}
-	}
-	return names
+// isDeletedInStore reports whether ConflictDeletedInStore arose at path itself.
+func (s *scanner) isDeletedInStore(path string) bool {
+	return ConflictKind(s.conflicts[path]) == ConflictDeletedInStore
 }
 
 // forgetSavedMarkers makes ordinary text of the markers that the user has saved on purpose.

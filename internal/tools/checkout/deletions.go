@@ -1,9 +1,15 @@
 package checkout
 
 import (
+	"errors"
+	"maps"
+	"slices"
+
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
+
+const reasonDeferredDeletion = "its unsaved deletion applies after a sync to a position that has the file; `cutlog restore` discards it"
 
 // deferDeletion keeps an unsaved deletion while the checkout is at a position before the deleted version, where the path has no base.
 func (t *transaction) deferDeletion(path string, deleted record) error {
@@ -25,4 +31,19 @@ func (t *transaction) pruneDeferredDeletions() error {
 		}
 	}
 	return nil
+}
+
+// listDeferredDeletions returns the sorted paths of deletionsBucket that are in selectedPaths, or all if that is empty.
+func (t *transaction) listDeferredDeletions(selectedPaths []string) []string {
+	paths := slices.Sorted(maps.Keys(t.readBucket(deletionsBucket)))
+	return slices.DeleteFunc(paths, func(path string) bool { return len(selectedPaths) > 0 && !isSelected(path, selectedPaths) })
+}
+
+// discardDeferredDeletions deletes the entries of listDeferredDeletions, and returns their paths.
+func (t *transaction) discardDeferredDeletions(selectedPaths []string) (paths []string, err error) {
+	paths = t.listDeferredDeletions(selectedPaths)
+	for _, path := range paths {
+		err = errors.Join(err, t.Bucket(deletionsBucket).Delete([]byte(path)))
+	}
+	return paths, err
 }

@@ -3,6 +3,7 @@ package checkout
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"io/fs"
 	"path"
@@ -63,6 +64,9 @@ func (c *Checkout) migrateConflict(state *transaction, path string, kind Conflic
 	for _, label := range labels {
 		err = errors.Join(err, state.addMarkerLabel(label))
 	}
+	if kind == ConflictDeletedInStore {
+		err = errors.Join(err, state.addFileLabel(path, sha256.Sum256(content)))
+	}
 	if state.LacksIntents {
 		err = errors.Join(err, state.addUnreportedConflict(path, kind, base.version))
 	}
@@ -104,7 +108,7 @@ func (r *syncRun) inferRecords(ctx context.Context, updates []update) error {
 		local, err := inspectPath(cursor, path, &target)
 		switch {
 		case err != nil:
-		case local.info == nil:
+		case local.info == nil, local.isDirectory() && u.base.hasContent() && target.isAbsent():
 			records[path] = record{}
 		case local.fileState == target.fileState && !target.isAbsent():
 			records[path] = target

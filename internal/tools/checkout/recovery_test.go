@@ -111,3 +111,12 @@ func TestNewFileWaitsForTheDeletionOfASubmoduleBelowIt(t *testing.T) {
 	require.NoError(t, f.installStagedFiles(t.Context(), []*update{creation}))
 	require.Empty(t, creation.blockReason)
 }
+
+func TestRecoveryWithoutIntentsRecordsAFileThatBecameADirectory(t *testing.T) {
+	f := newRaceFixture(t)
+	base := &record{fileState: f.update.base.fileState, version: 1}
+	require.NoError(t, f.updateState(func(state *transaction) error { return state.replaceRecord("replaced", base) }))
+	require.NoError(t, f.root.MkdirAll("replaced/child", 0o777))
+	require.NoError(t, f.inferRecords(t.Context(), []update{{target: client.Entry{Path: "replaced"}}}))
+	f.requireRecovered("replaced", 0, "")
+}

@@ -2,7 +2,9 @@ package checkout
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 
@@ -40,6 +42,13 @@ func (c *Checkout) Restore(ctx context.Context, store *client.Client, paths []st
 	}
 	result, err := c.installBases(updates)
 	if err == nil {
+		err = c.updateState(func(state *transaction) error {
+			discardedPaths, err := state.discardDeferredDeletions(paths)
+			result.RestoredPaths = append(result.RestoredPaths, discardedPaths...)
+			return errors.Join(err, state.deleteFileLabels(func(path string) bool { return isSelected(path, paths) }))
+		})
+	}
+	if err == nil {
 		_, err = c.scanPaths(ctx, paths, nil) // forgets the conflicts at the restored paths
 	}
 	return result, err
@@ -51,10 +60,17 @@ func (c *Checkout) planRestore(ctx context.Context, paths []string) (updates []*
 	if err != nil {
 		return nil, err
 	}
+	deferredDeletions, err := c.loadBucket(deletionsBucket)
+	if err != nil {
+		return nil, err
+	}
+	// A deferred deletion has neither a record nor a file, so its path is exempt from validation.
+	hasDeferredDeletion := localfs.AddAncestors(maps.Keys(deferredDeletions))
+	paths = slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return hasDeferredDeletion[path] })
 	if err := c.checkPathsAreKnown(paths, changes); err != nil {
 		return nil, err
 	}
-	changes.Files = slices.DeleteFunc(changes.Files, func(edit LocalChange) bool { return edit.Kind == Added && edit.Conflict == "" })
+	changes.Files = slices.DeleteFunc(changes.Files, func(edit LocalChange) bool { return edit.isNewFile })
 	err = c.viewState(func(state *transaction) error {
 		for _, path := range paths {
 			if path != "" && !changes.hasEditAtOrBelow(path) && !state.hasPathAtOrBelow(recordsBucket, path) {
@@ -136,6 +152,9 @@ func (c *Checkout) installBase(cursor *localfs.Cursor, u *update, stagedPath str
 		return nil
 	}
 	if u.base.hasContent() {
+		if !c.hasPath(u.target.Path) {
+			localfs.InheritGroup(c.root, stagedPath, directory)
+		}
 		return c.root.Rename(stagedPath, u.target.Path)
 	}
 	if err := directory.Remove(name); err != nil && !localfs.IsAbsent(err) {

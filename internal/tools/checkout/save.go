@@ -75,7 +75,7 @@ func (c *Checkout) Save(ctx context.Context, store *client.Client, options SaveO
 		return nil, err
 	}
 	err = cmp.Or(c.checkStateIsOwn(changes), c.checkSaveOptions(options, changes),
-		c.checkMovesAreComplete(changes), c.checkWithheldMoves(changes))
+		c.checkMovesAreComplete(changes), c.checkWithheldMoves(changes), c.checkInferredCopies(changes))
 	if err != nil {
 		return result, fmt.Errorf("nothing was saved: %w", err)
 	}
@@ -144,6 +144,7 @@ func (c *Checkout) prepareSave(edits []LocalChange, message string) (*preparedSa
 			saved.fileState = fileState{localfs.GetMode(info), sha256.Sum256(content)} // the next scan takes the signature
 			if edit.Conflict != "" {
 				prepared.markerLabels = append(prepared.markerLabels, findMarkerLabels(content)...)
+				prepared.markerLabels = append(prepared.markerLabels, formatFileLabel(edit.Path, saved.sha256))
 			}
 			operation, kind = client.Put(edit.Path, content, client.BaseVersion(edit.baseVersion)).WithMode(saved.mode), change.Put
 		}
@@ -215,6 +216,9 @@ func (c *Checkout) finishPendingSave(outcome client.Outcome) error {
 		state.PendingSave = nil
 		if outcome.Status != client.StatusApplied {
 			return state.clearBucket(savingBucket)
+		}
+		if err := state.deleteFileLabels(func(path string) bool { return state.hasPathAtOrBelow(savingBucket, path) }); err != nil {
+			return err
 		}
 		return state.drainBucket(savingBucket, func(path string, encoded []byte) error {
 			saved, err := decodeRecord(encoded)

@@ -35,7 +35,6 @@ type scanner struct {
 	conflicts, ancestorRules, markerLabels map[string]string
 	// conflictPaths and newlyIgnoredPaths include the directories above their files.
 	conflictPaths, newlyIgnoredPaths map[string]bool
-	movedConflictNames               map[string]bool
 	withheld                         *withheldSet
 	startTime                        uint64
 
@@ -190,7 +189,7 @@ func (s *scanner) scanChild(directory *os.Root, name string, scope *scanScope, t
 	case info.IsDir() && (tracked.directories[name] || s.conflictPaths[path]):
 		delete(tracked.directories, name)
 		return true, nil
-	case s.conflicts[path] != "":
+	case s.isDeletedInStore(path):
 		s.addNewFile(directory, path, info)
 	case isIgnored && !s.newlyIgnoredPaths[path]:
 	case isReservedPath(name) || change.ValidatePath(name) != nil:
@@ -287,7 +286,7 @@ func (s *scanner) addChange(edit LocalChange, content []byte) {
 	if !s.isPathSelected(edit.Path) {
 		return
 	}
-	edit.Conflict = s.findConflict(&edit, content)
+	edit.Conflict, edit.isNewFile = s.findConflict(&edit, content), edit.Kind == Added && !s.isDeletedInStore(edit.Path)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.changes.Files = append(s.changes.Files, edit)

@@ -41,7 +41,7 @@ func (r *syncRun) deleteFile(cursor *localfs.Cursor, u *update) error {
 			u.action = actionDeferDeletion
 		}
 	case local.fileState != u.base.fileState:
-		u.conflict = ConflictDeletedInStore
+		u.conflict, u.localHash = ConflictDeletedInStore, local.sha256
 	default:
 		u.action, u.replacement = actionDelete, &replacement{replaced: local.fileState}
 	}

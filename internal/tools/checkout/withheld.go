@@ -109,7 +109,7 @@ func (c *Checkout) withholdExposedPaths() (withheld []Omission, err error) {
 	entries := map[string]withheldEntry{}
 	for _, path := range finder.exposedPaths {
 		withheld = append(withheld, Omission{path, reasonWithheld})
-		if entries[path], err = c.describePath(path, true); err != nil {
+		if entries[path], err = finder.describeExposedPath(path); err != nil {
 			return nil, err
 		}
 	}
@@ -132,6 +132,15 @@ type exposureFinder struct {
 	// wasEdit holds the files of newlyIgnoredBucket, and their directories.
 	wasEdit                         map[string]bool
 	exposedPaths, newlyIgnoredFiles []string
+}
+
+// describeExposedPath derives isNameIgnored from the former rules for that name in a hypothetical sibling directory.
+func (f *exposureFinder) describeExposedPath(exposedPath string) (withheldEntry, error) {
+	entry, describeErr := f.describePath(exposedPath, true)
+	scope, err := f.former.ignores.loadRules(getParentPath(exposedPath))
+	sibling := localfs.JoinPath(scope.path, "cutlog-probe")
+	entry.isNameIgnored = !scope.isChildIgnored(sibling, true) && scope.isChildIgnored(sibling+"/"+path.Base(exposedPath), entry.isDirectory)
+	return entry, errors.Join(describeErr, err)
 }
 
 func (f *exposureFinder) searchDirectory(directory string) error {

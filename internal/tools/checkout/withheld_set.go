@@ -27,6 +27,11 @@ type withheldEntry struct {
 	fingerprint client.Hash
 	// isAbsent means that a scan of the whole checkout has found nothing at the path.
 	isAbsent bool
+	// isNameIgnored means that the former rules ignored the last component of the path at any depth.
+	isNameIgnored bool
+	// isInferred means that only a name or a fingerprint relates the path to a withheld one.
+	isInferred  bool
+	isDirectory bool
 }
 
 // Code implements codec.Value.
@@ -35,6 +40,9 @@ func (e *withheldEntry) Code(c *codec.Coder) {
 	codec.Uint(c, &e.identity.birthNanoseconds)
 	c.Fixed(e.fingerprint[:])
 	c.Bool(&e.isAbsent)
+	c.Bool(&e.isNameIgnored)
+	c.Bool(&e.isInferred)
+	c.Bool(&e.isDirectory)
 }
 
 func (t *transaction) putWithheldEntries(entries map[string]withheldEntry) (err error) {
@@ -57,7 +65,7 @@ func (c *Checkout) describePath(path string, shouldRead bool) (entry withheldEnt
 		if birthTime := localfs.GetBirthTime(directory, name); birthTime != 0 {
 			entry.identity = fileIdentity{localfs.GetInode(info), birthTime}
 		}
-		if info.IsDir() {
+		if entry.isDirectory = info.IsDir(); entry.isDirectory {
 			entry.fingerprint, err = computeDirectoryFingerprint(cursor, path)
 		} else if shouldRead {
 			entry.fingerprint, err = computeFileFingerprint(directory, name)
@@ -109,6 +117,8 @@ type withheldSet struct {
 	// entries is withheldBucket.
 	entries   map[string]string
 	loadIndex func() (*withheldIndex, error)
+	// loadStoredHashes returns the content hashes of the records.
+	loadStoredHashes func() (map[client.Hash]bool, error)
 
 	mutex     sync.Mutex
 	isChecked map[string]bool
@@ -118,21 +128,33 @@ type withheldSet struct {
 
 // withheldIndex holds the recorded and the current properties of the withheld paths.
 type withheldIndex struct {
-	identities   map[fileIdentity]bool
+	identities   map[fileIdentity]withheldEntry
 	fingerprints map[client.Hash]bool
-	// hasMoved has the last component of every path. It is true if the file has left the path since it was last seen.
-	hasMoved map[string]bool
-	changed  map[string]withheldEntry
+	// knownNames has the last component of every path, and ignoredNames has those with isNameIgnored.
+	knownNames, ignoredNames map[string]bool
+	// matchingNames match regardless of content. They are those of the entries that
+	// the last scan found, and that have isNameIgnored or are files that have moved since.
+	matchingNames map[entryName]bool
+	changed       map[string]withheldEntry
+}
+
+type entryName struct {
+	name        string
+	isDirectory bool
 }
 
 func (c *Checkout) newWithheldSet(state *transaction) *withheldSet {
 	set := &withheldSet{checkout: c, entries: state.readBucket(withheldBucket), isChecked: map[string]bool{}}
 	set.loadIndex, set.matches = sync.OnceValues(set.buildIndex), map[string]withheldEntry{}
+	set.loadStoredHashes = sync.OnceValues(c.listStoredHashes)
 	return set
 }
 
 func (w *withheldSet) buildIndex() (*withheldIndex, error) {
-	index := &withheldIndex{map[fileIdentity]bool{}, map[client.Hash]bool{}, map[string]bool{}, map[string]withheldEntry{}}
+	index := &withheldIndex{
+		identities: map[fileIdentity]withheldEntry{}, fingerprints: map[client.Hash]bool{}, changed: map[string]withheldEntry{},
+		knownNames: map[string]bool{}, ignoredNames: map[string]bool{}, matchingNames: map[entryName]bool{},
+	}
 	for withheldPath, encoded := range w.entries {
 		var recorded withheldEntry
 		current, err := w.checkout.describePath(withheldPath, true)
@@ -144,15 +166,24 @@ func (w *withheldSet) buildIndex() (*withheldIndex, error) {
 		}
 		isReplaced := current.identity != recorded.identity && current.fingerprint != recorded.fingerprint
 		name := path.Base(withheldPath)
-		index.hasMoved[name] = index.hasMoved[name] || !recorded.isAbsent && (current.isAbsent || isReplaced)
+		index.knownNames[name] = true
+		if !recorded.isAbsent && (recorded.isNameIgnored || !recorded.isDirectory && (current.isAbsent || isReplaced)) {
+			index.matchingNames[entryName{name, recorded.isDirectory}] = true
+			if recorded == (withheldEntry{}) { // the path was absent at the migration, so its type is unknown
+				index.matchingNames[entryName{name, true}] = true
+			}
+		}
+		index.ignoredNames[name] = index.ignoredNames[name] || recorded.isNameIgnored
+		current.isNameIgnored, current.isInferred = recorded.isNameIgnored, recorded.isInferred
 		if current.isAbsent {
-			current = withheldEntry{recorded.identity, recorded.fingerprint, encoded != ""}
+			current = recorded
+			current.isAbsent = encoded != ""
 		}
 		if current != recorded || encoded == "" {
 			index.changed[withheldPath] = current
 		}
 		for _, entry := range []withheldEntry{recorded, current} {
-			index.identities[entry.identity], index.fingerprints[entry.fingerprint] = true, true
+			index.identities[entry.identity], index.fingerprints[entry.fingerprint] = entry, true
 		}
 	}
 	delete(index.identities, fileIdentity{})
@@ -174,6 +205,9 @@ func (w *withheldSet) containsPath(untrackedPath string) (bool, error) {
 			}
 			w.isChecked[current] = true
 		}
+	}
+	// The check of a directory can match single files below it.
+	for current := untrackedPath; current != ""; current = getParentPath(current) {
 		if _, isMatch := w.matches[current]; isMatch {
 			return true, nil
 		}
@@ -186,17 +220,27 @@ func (w *withheldSet) checkPath(candidatePath string) error {
 	if err != nil {
 		return err
 	}
-	hasMoved, isKnownName := index.hasMoved[path.Base(candidatePath)]
-	entry, err := w.checkout.describePath(candidatePath, isKnownName)
-	if err != nil || !hasMoved && !index.identities[entry.identity] && !index.fingerprints[entry.fingerprint] {
+	name := path.Base(candidatePath)
+	entry, err := w.checkout.describePath(candidatePath, index.knownNames[name])
+	original, isSameFile := index.identities[entry.identity]
+	entry.isNameIgnored, entry.isInferred = index.ignoredNames[name], !isSameFile || original.isInferred
+	isMatch := isSameFile || index.fingerprints[entry.fingerprint] || index.matchingNames[entryName{name, entry.isDirectory}]
+	if err != nil || !isMatch {
 		return err
 	}
-	return w.checkout.viewState(func(state *transaction) error {
-		if !state.hasPathAtOrBelow(recordsBucket, candidatePath) {
-			w.matches[candidatePath] = entry
-		}
+	var isTracked bool
+	err = w.checkout.viewState(func(state *transaction) error {
+		isTracked = state.hasPathAtOrBelow(recordsBucket, candidatePath)
 		return nil
 	})
+	switch {
+	case err != nil || isTracked:
+		return err
+	case !isSameFile:
+		return w.addInferredCopy(candidatePath, entry)
+	}
+	w.matches[candidatePath] = entry
+	return nil
 }
 
 // listChangedEntries returns the matches, and the entries whose files have changed.

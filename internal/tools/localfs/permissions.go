@@ -21,6 +21,13 @@ func inheritOwner(directory *os.Root, name string, creationErr error) error {
 	return nil
 }
 
+// InheritGroup gives the file at stagedPath the group of destination if that directory is setgid, which a rename does not do.
+func InheritGroup(root *os.Root, stagedPath string, destination *os.Root) {
+	if info, err := destination.Lstat("."); err == nil && info.Mode()&fs.ModeSetgid != 0 {
+		_ = root.Lchown(stagedPath, -1, int(info.Sys().(*syscall.Stat_t).Gid)) // fails for a user outside that group
+	}
+}
+
 // copyPermissions gives file the owner and the permissions of replaced, with the execute bits of mode.
 // It ignores errors, because some file systems store neither, and file then stays private.
 func copyPermissions(file *os.File, mode change.Mode, replaced fs.FileInfo) {
