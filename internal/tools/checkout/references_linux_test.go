@@ -1,22 +1,15 @@
 package checkout
 
 import (
-	"fmt"
 	"path"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 )
 
 func TestFileThatAnInvisibleProcessMapsOnOverlayFSIsPreserved(t *testing.T) {
-	mountPoint, options := t.TempDir(), fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s", t.TempDir(), t.TempDir(), t.TempDir())
-	if err := unix.Mount("overlay", mountPoint, "overlay", 0, options); err != nil {
-		t.Skipf("cannot mount overlayfs: %v", err)
-	}
-	defer func() { require.NoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH)) }()
-	t.Setenv("GOTMPDIR", mountPoint) // the parent of the subtests' TempDir
+	t.Setenv("GOTMPDIR", mountOverlay(t, t.TempDir())) // the parent of the subtests' TempDir
 	sweepWithoutProcesses := func(f *raceFixture) {
 		displacedPath := f.listDisplacedFiles()[0][len(f.root.Name())+1:]
 		listNoInodes := func() (map[uint64]bool, error) { return nil, nil }
