@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"errors"
 	"path/filepath"
 
@@ -100,7 +101,7 @@ func ReplaceFile(fs vfs.FS, path string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
+	_, err = file.Write(bytes.Clone(data)) // a vfs.File may modify its argument
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, fs.Remove(temporaryPath))
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -77,6 +78,8 @@ type fixture struct {
 }
 
 func runFixture(t *testing.T, blockCount int, run func(*fixture)) {
+	// The race detector crashes if two threads fire timers of one synctest bubble at the same time.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{T: t, random: rand.New(rand.NewPCG(1, 0)), source: resolvertest.NewHistory()}
 		f.source.GenerateBlocks(f.random, blockCount)

@@ -145,7 +145,8 @@ func startService(t *testing.T, source *resolvertest.History) (*Service, chan pr
 		sent <- message
 		return true
 	})
-	go func() { _ = s.Run(t.Context()) }() // it never fails
+	require.NoError(t, s.confirmHead(t.Context())) // otherwise Run reads source while the test appends to it
+	go func() { _ = s.Run(t.Context()) }()         // it never fails
 	s.Reset(uint64(len(source.Changes)))
 	return s, sent
 }
