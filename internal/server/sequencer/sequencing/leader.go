@@ -59,6 +59,8 @@ type segmentProgress struct {
 	deadline    time.Duration
 	// announcementCount is the number of announcements since the segment was closed.
 	announcementCount int
+	// proposedEndCount counts the writer's rolls and releases that are proposed and not yet applied.
+	proposedEndCount int
 }
 
 func newLeader(m *Machine) *leader {

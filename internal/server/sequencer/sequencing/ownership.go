@@ -57,12 +57,19 @@ func (l *leader) mergeRetry(from protocol.Address, request *command) bool {
 // proposal, it returns false and the writer's retry repeats it.
 func (l *leader) proposeRequest(from protocol.Address, request *command, respond func(to protocol.Address)) bool {
 	key, proposed := request.getRequestKey(), &from
+	closing := l.state.segments[request.segment]
 	err := l.propose(request, func(error) {
 		delete(l.proposedRequests, key)
+		if closing != nil {
+			closing.leader.proposedEndCount--
+		}
 		respond(*proposed)
 	})
 	if err == nil {
 		l.proposedRequests[key] = proposed
+		if closing != nil {
+			closing.leader.proposedEndCount++
+		}
 	}
 	return err == nil
 }

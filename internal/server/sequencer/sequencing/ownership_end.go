@@ -12,9 +12,6 @@ func (l *leader) proveEnd(last *segment, request *command, acknowledgements *pro
 	if last == nil || last.Closed || request.end <= last.Cut {
 		return true
 	}
-	if last.mayBeFrozen() {
-		return false
-	}
 	signedCounts := map[change.RunningHash]int{}
 	for index, signed := range acknowledgements {
 		if signed.Segment != last.ID || signed.Tail != request.end ||
@@ -23,7 +20,7 @@ func (l *leader) proveEnd(last *segment, request *command, acknowledgements *pro
 		}
 		if signedCounts[signed.Hash]++; signedCounts[signed.Hash] >= cluster.Quorum {
 			request.endHash = signed.Hash
-			return true
+			return !last.mayBeFrozen() || last.isComparedEnd(protocol.Prefix{Last: request.end, Hash: signed.Hash})
 		}
 	}
 	return false

@@ -171,6 +171,10 @@ func (r *recovery) dropUnacknowledgedTail() {
 	if len(result.probes) == 0 && signerCount < cluster.Quorum {
 		r.end = result.shared
 	}
+	// A partial attempt leaves the segment open, so a later attempt can still cut the longer tail.
+	if r.isPartial && len(result.probes) == 0 && result.shared.Last > r.cut.Last {
+		r.end = result.shared
+	}
 	r.probes = append(result.probes, r.end.Last)
 }
 

@@ -44,8 +44,15 @@ func (l *leader) beginPartialAttempt(r *recovery) {
 }
 
 // canCommit reports whether the attempt's end is known to continue every cut, including those in flight.
+// A writer's end in flight may belong to another chain, so it must be applied first.
 func (r *recovery) canCommit() bool {
-	return !r.segment.IsFrozen || r.cut.Last == r.segment.getProposedCut()
+	return !r.segment.IsFrozen || r.cut.Last == r.segment.getProposedCut() && r.segment.leader.proposedEndCount == 0
+}
+
+// isComparedEnd reports whether the current partial attempt has found that a majority holds end, and that end continues every cut.
+func (s *segment) isComparedEnd(end protocol.Prefix) bool {
+	r := s.leader.recovery
+	return r != nil && r.phase == phaseCutting && r.end == end && r.canCommit()
 }
 
 // getCuttableTail returns the prefix that the requests for s may commit.

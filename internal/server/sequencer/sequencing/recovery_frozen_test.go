@@ -1,0 +1,87 @@
+package sequencing
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// serveSealsWithoutFill responds as serverA with two records, and as serverC, which cannot copy the second.
+func (h *harness) serveSealsWithoutFill(duration time.Duration) {
+	for end := h.now + duration; h.now < end; {
+		h.advanceTime(TickInterval)
+		h.serveSealsOf(serverA, map[cluster.NodeID]string{serverA: "ab"})
+		h.serveSealsOf(serverC, map[cluster.NodeID]string{serverC: "a"})
+	}
+}
+
+func openFrozenSegment(t *testing.T) (*harness, protocol.Segment) {
+	h := newHarness(t, 1)
+	opened := h.openAgent("a")
+	h.stopNode(serverB)
+	h.startNode(serverC)
+	h.serveSealsWithoutFill(rollGracePeriod + 4*fillTimeout)
+	require.True(t, h.getLastSegment().IsFrozen)
+	return h, opened
+}
+
+// completeFill lets serverC copy the second record.
+func (h *harness) completeFill() {
+	records := map[cluster.NodeID]string{serverA: "ab", serverC: "a"}
+	h.waitUntil("two replicas hold the second record", func() bool {
+		h.serveSeals(records, TickInterval)
+		r := h.waitForLeader().state.segments[1].leader.recovery
+		return r.phase == phaseCutting && r.end == makePrefix("ab")
+	})
+}
+
+func makeSignedRoll(opened protocol.Segment, records string) *protocol.OpenSegment {
+	end := makePrefix(records)
+	roll := &protocol.OpenSegment{Agent: opened.Agent, Writer: 1, Previous: opened.ID, End: end.Last}
+	for index, replica := range opened.Replicas[:cluster.Quorum] {
+		roll.Acknowledgements[index] = protocol.NewTailSigner(testGrantKey, replica).SignTail(opened.ID, end.Last, end.Hash)
+	}
+	return roll
+}
+
+func TestWriterRollsFrozenSegmentOnlyAtTheComparedEnd(t *testing.T) {
+	h, opened := openFrozenSegment(t)
+	h.completeFill()
+	for _, records := range []string{"a", "aX", "abc"} {
+		h.sendToLeader(clientAddress, makeSignedRoll(opened, records))
+		require.False(t, h.waitForLeader().state.segments[opened.ID].Closed, records)
+	}
+	takeMessages[*protocol.LogState](h, clientAddress)
+	require.EqualValues(t, 3, h.verifyGrant(h.requestLogState(makeSignedRoll(opened, "ab"))).First)
+	closed := h.waitForLeader().state.segments[opened.ID]
+	require.Equal(t, makePrefix("ab"), closed.GetCommitted())
+	require.Zero(t, closed.Cut, "no resolver has requested a cut")
+}
+
+func TestFrozenSegmentIsNotCutWhileItsWritersEndIsProposed(t *testing.T) {
+	h, opened := openFrozenSegment(t)
+	h.completeFill()
+	machine := h.waitForLeader()
+	frozen := machine.state.segments[opened.ID]
+	require.True(t, frozen.leader.recovery.canCommit())
+	machine.Step(h.now, clientAddress, makeSignedRoll(opened, "ab"))
+	require.False(t, frozen.leader.recovery.canCommit())
+}
+
+func TestSharedPrefixOfFrozenSegmentIsCutWhenTheFillFails(t *testing.T) {
+	h, _ := openFrozenSegment(t)
+	h.requestPrefix("a")
+	h.serveSealsWithoutFill(3 * fillTimeout)
+	last := h.getLastSegment()
+	require.Equal(t, makePrefix("a"), last.GetCutPrefix())
+	require.False(t, last.Closed, "the second record may be acknowledged")
+
+	h.requestPrefix("ab")
+	h.serveSeals(map[cluster.NodeID]string{serverA: "ab", serverC: "a"}, 6*fillTimeout)
+	last = h.getLastSegment()
+	require.Equal(t, makePrefix("ab"), last.GetCutPrefix())
+}
