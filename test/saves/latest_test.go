@@ -64,7 +64,9 @@ func TestLatestIsNoOlderThanAnyPositionShown(t *testing.T) {
 	saveContent("1")
 	firstPosition := protocol.PositionSelector{Position: 1, Wait: testcluster.Timeout}
 	testcluster.WaitUntil(t, func() error {
-		_, err := indexquery.NewNodeClient(c.Connect(""), lagging.GetID()).GetState(ctx, firstPosition)
+		// The content arrives after the position, from the log servers.
+		_, _, err := indexquery.NewNodeClient(c.Connect(""), lagging.GetID()).
+			ReadFiles(ctx, firstPosition, []protocol.FileQuery{{Path: "file"}}, true)
 		return err
 	})
 	network.Partition(indexers[:1], slices.Concat(

@@ -168,7 +168,7 @@ func TestSlowReaderOfALargeFileDoesNotStopOtherReads(t *testing.T) {
 		go readSlowly(connection, 16*time.Millisecond)
 	}
 	for path, size := range sizes {
-		require.Len(t, c.Run("cat", path), size)
+		require.Len(t, c.Run("cat", path, "--timeout", testcluster.Timeout.String()), size)
 	}
 }
 

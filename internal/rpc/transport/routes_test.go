@@ -61,6 +61,37 @@ func TestClientRefreshesItsViewThroughABulkConnection(t *testing.T) {
 	})
 }
 
+func TestClientTakesNoAddressFromAnIsolatedNode(t *testing.T) {
+	t.Parallel()
+	isolated, stopped := startNode(t, respondWithName("isolated")), startNode(t, respondWithName("stopped"))
+	stopped.Kill()
+	view := &cluster.View{ClusterID: "test", HistoryID: "history", Version: 1, Nodes: []cluster.Node{
+		{ID: 1, Role: cluster.Indexer, Address: isolated.Address}, {ID: 2, Role: cluster.Resolver, Address: stopped.Address},
+	}}
+	outdated := view.Clone()
+	outdated.Nodes[1].Address = isolated.Address
+	gateway := startGateway(t, view, stopped)
+	var dialer atomic.Pointer[transport.Dialer]
+	var reportCount atomic.Int32
+	var isAddressTaken atomic.Bool
+	transport.HandleCall(isolated.Calls, protocol.GetView, auth.Reader,
+		func(_ context.Context, request *protocol.ViewRequest) (*protocol.NewerView, error) {
+			isAddressTaken.CompareAndSwap(false, dialer.Load().Views.Get().Nodes[1].Address != stopped.Address)
+			reportCount.Add(int32(len(request.UnreachableNodes)))
+			return &protocol.NewerView{View: outdated, IsIsolated: true}, nil
+		})
+	connected, err := transport.Connect(newContext(t), transport.ClientConfig{Servers: []string{gateway}})
+	require.NoError(t, err)
+	defer connected.Close()
+	dialer.Store(connected)
+	waitUntil(t, func() bool {
+		_, _ = transport.CallNode(t.Context(), connected, 2, pointCall, &protocol.ControlRequest{}) // its failure starts a refresh
+		connected.RefreshView()
+		return reportCount.Load() >= 3 || isAddressTaken.Load()
+	})
+	require.False(t, isAddressTaken.Load())
+}
+
 // startSlowProxy returns the address of a proxy that forwards 1 KiB of responses every 10 ms.
 func startSlowProxy(t *testing.T, targetAddress string) string {
 	listener, err := transport.Listen(t.Context(), "127.0.0.1:0")

@@ -71,7 +71,9 @@ func (d *Dialer) fetchViewFromNodes(ctx context.Context, listNodes func(*cluster
 	}
 	if d.clearHistoryMismatch(); newer.View != nil {
 		d.Views.Offer(source, newer.View)
-		d.Views.UpdateAddresses(newer.View, request.UnreachableNodes)
+		if !newer.IsIsolated { // it may have missed a move, and would undo the gateway's correction at each refresh
+			d.Views.UpdateAddresses(newer.View, request.UnreachableNodes)
+		}
 	}
 	return newer.IsIsolated, nil
 }
