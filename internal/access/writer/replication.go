@@ -169,8 +169,9 @@ func (l *Log) handleAcknowledgement(now time.Duration, node cluster.NodeID, sign
 	if quorumTail := signed.Tail; agreeingCount >= cluster.Quorum {
 		l.replicator.proof = l.records.getEntry(quorumTail).signatures
 		l.client.acknowledgementDelay.addSample(now, now-l.replicator.waitingSince-l.replicator.computeTransferTime())
+		latency := now - l.records.getEntry(quorumTail).admittedAt
 		l.markDurable(now, quorumTail)
-		l.resetRollBackoff(now)
+		l.resetRollBackoff(now, latency)
 		l.restartReplicationTimers(now)
 		l.admitRecords(now)
 		l.scheduleProbeIfDegraded(now)

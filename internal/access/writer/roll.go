@@ -55,12 +55,14 @@ func (r *replicator) computeFlushTimeout() time.Duration {
 	return max(slowReplicaTimeout<<r.flushTimeoutShift, slownessFactor*expected)
 }
 
-// resetRollBackoff runs when a record becomes durable.
-func (l *Log) resetRollBackoff(now time.Duration) {
+// resetRollBackoff runs when a record becomes durable. latency is the time since its admission.
+func (l *Log) resetRollBackoff(now, latency time.Duration) {
 	waited := now - l.replicator.waitingSince
 	if waited >= slowReplicaTimeout && (l.replicator.flushTimeoutShift > 0 || now < l.client.slowFlushExpiry) {
 		l.client.slowFlush, l.client.slowFlushExpiry = waited, now+slowFlushRetention
 	}
+	// waited is no measure of a fast flush: it is near 0 for each record of a slow batch but the first.
+	l.client.slowFlush = min(l.client.slowFlush, latency)
 	l.rolls.unacknowledgedRollCount, l.rolls.failedNodes, l.replicator.flushTimeoutShift = 0, nil, 0
 }
 
@@ -184,8 +186,8 @@ func (l *Log) handleAdvice(now time.Duration, advice *protocol.AdviseRoll) {
 	if !advice.Roll {
 		l.rolls.failedNodes = nil // every shard has failed once, and any may have recovered
 	} else if l.replicator.isDegraded(now) {
+		l.roll(now) // first, because no replica is a suspect under the longer flush timeout
 		l.replicator.flushTimeoutShift = min(l.replicator.flushTimeoutShift+2, maxFlushTimeoutShift)
-		l.roll(now)
 	}
 }
 

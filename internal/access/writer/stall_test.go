@@ -127,3 +127,31 @@ func TestRefusalInEveryShardCausesOneRoll(t *testing.T) {
 	h.advance(failoverTimeout / 2)
 	require.Empty(t, takeSent[*protocol.ProbeRoll](h))
 }
+
+func TestAdvisedRollAvoidsReplicasThatExceededTheFlushTimeout(t *testing.T) {
+	h := newHarness(t, Config{})
+	log := h.openLog()
+	h.appendRecords(log, 1)
+	h.repeatMessage(log, slowReplicaTimeout+failoverTimeout, &protocol.AppendStatus{Segment: 1, Sequence: 1})
+	require.Equal(t, firstShard[:], h.waitForProbe(log).Avoid)
+	h.deliver(leaderNode, &protocol.AdviseRoll{Writer: log.writer, Segment: 1, Roll: true})
+	requests := takeSent[*protocol.OpenSegment](h)
+	require.NotEmpty(t, requests)
+	require.Equal(t, firstShard[:], requests[0].message.Avoid)
+}
+
+func TestFlushTimeoutFallsWithTheLatencyOfALaterRecord(t *testing.T) {
+	const flushLatency = 10 * time.Second
+	h := newHarness(t, Config{})
+	log := h.openLog()
+	h.appendRecords(log, 2)
+	h.moveToShard(log, secondShard)
+	h.repeatMessage(log, flushLatency, &protocol.AppendStatus{Segment: 2, Sequence: 1})
+	h.acknowledge(2, 2, secondShard[:]...)
+	require.Equal(t, slownessFactor*flushLatency, log.replicator.computeFlushTimeout(), "record 2 waited for the same flush as record 1")
+	h.publish(log.watch.indexer.node, 1, 2)
+	h.saveFor(log, time.Second, secondShard[:]...)
+	h.advance(5 * time.Second) // acknowledgementDelay decays
+	h.appendRecords(log, 1)
+	require.Equal(t, slowReplicaTimeout, log.replicator.computeFlushTimeout())
+}
