@@ -13,4 +13,4 @@ In the second check, two rules first flagged 34 records. Both rules were wrong: 
 
 The runs found failures of availability only: lookups and followers that stayed on an isolated host, and rolls on every save.
 Scripts aimed at one mechanism found more than the random faults did, five of them in the fixes themselves.
-One script passed although its bug remained, because it checked the latency and not the number of segments.
+At eb538a5 one script passed although its bug remained, because it checked the latency and not the number of segments.
