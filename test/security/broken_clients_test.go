@@ -167,9 +167,9 @@ func TestSlowReaderOfALargeFileDoesNotStopOtherReads(t *testing.T) {
 		require.NoError(t, connection.SetDeadline(time.Time{}))
 		go readSlowly(connection, 16*time.Millisecond)
 	}
-	for path, size := range sizes {
-		require.Len(t, c.Run("cat", path, "--timeout", testcluster.Timeout.String()), size)
-	}
+	require.Len(t, c.Run("cat", "small"), sizes["small"])
+	// The slow reader needs 100 s for one response, so a read that waits for it fails.
+	require.Len(t, c.Run("cat", "large", "--timeout", "45s"), sizes["large"])
 }
 
 func TestRevocationStopsAWriterThatDoesNotRead(t *testing.T) {
