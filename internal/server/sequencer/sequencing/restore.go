@@ -32,6 +32,9 @@ type tailSurvey struct {
 	uncutHolders map[cluster.NodeID]bool
 	// mayHaveUncutSaves is false if the responses show that every acknowledged save has a position.
 	mayHaveUncutSaves bool
+	// awaitsFormerReplicas means that page lacks records which a replaced log server's copy may hold.
+	// Only an override during that wait sets skipsFormerReplicas, because an earlier one did not accept this loss.
+	awaitsFormerReplicas, skipsFormerReplicas bool
 }
 
 // advanceRestore surveys the log servers, and then proposes the restored history. It says what it waits for.
@@ -65,6 +68,7 @@ func (m *Machine) advanceRestore() (waitReason string) {
 
 func (m *Machine) readSurveyPage(survey *tailSurvey) error {
 	survey.page, survey.nonce, survey.responses, survey.nextQuery = nil, m.config.Random.Uint64(), map[cluster.NodeID][]uint64{}, 0
+	survey.awaitsFormerReplicas, survey.skipsFormerReplicas = false, false
 	return scanRows(m.config.Storage, survey.nextKey, []byte{prefixSegment + 1}, func(_ []byte, stored *protocol.SegmentState) bool {
 		if len(survey.page) > 0 && stored.Shard != survey.page[0].Shard {
 			return false
@@ -113,6 +117,13 @@ func (m *Machine) completeSurveyPage(survey *tailSurvey) (waitReason string) {
 		return m.getPeer(id).isUp(m.now) && !survey.unreadable[id]
 	})
 	if len(shortIndexes) == 0 && (isEmpty || !expectsResponse) || len(awaited) == 0 && !isEmpty {
+		// A successor may have been copied while it was a spare, so its response says nothing about its predecessor's records.
+		if former := survey.listFormerReplicas(shortIndexes, servers); len(former) > 0 && !survey.skipsFormerReplicas {
+			survey.awaitsFormerReplicas = true
+			return fmt.Sprintf("shard %d lacks records that were written to the replaced %s; stop every host, give each successor "+
+				"(among %s) log/ and index/ of a replaced server's copy, and start them; see \"Replaced log servers\" in docs/backup.md",
+				shard, m.formatNodeNames(former), m.formatNodeNames(servers))
+		}
 		m.recordUncutHolders(survey, servers)
 		for _, index := range shortIndexes {
 			survey.addShortSegment(index)
@@ -130,6 +141,19 @@ func (m *Machine) completeSurveyPage(survey *tailSurvey) (waitReason string) {
 		}
 	}
 	return fmt.Sprintf("it waits for %s to report the records of shard %d", m.formatNodeNames(awaited), shard)
+}
+
+// listFormerReplicas returns the replicas of the segments at indexes of s.page that are not among servers.
+func (s *tailSurvey) listFormerReplicas(indexes []int, servers []cluster.NodeID) (former []cluster.NodeID) {
+	for _, index := range indexes {
+		for _, replica := range s.page[index].Replicas {
+			if !slices.Contains(servers, replica.Node) {
+				former = append(former, replica.Node)
+			}
+		}
+	}
+	slices.Sort(former)
+	return slices.Compact(former)
 }
 
 func (s *tailSurvey) addShortSegment(index int) {

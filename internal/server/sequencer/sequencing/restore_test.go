@@ -15,12 +15,16 @@ import (
 func newRestoringHarness(t *testing.T) *harness {
 	h := newHarness(t, 1)
 	h.requestCut(h.openAgent("a").ID, 2)
+	h.restartOnCopies()
+	return h
+}
+
+func (h *harness) restartOnCopies() {
 	point := h.waitForLeader().state.terms.progress.Last
 	h.restartWithOrigin(func(cluster.Node) protocol.DirectoryOrigin { return protocol.OriginCopy })
 	for _, heartbeat := range h.heartbeats {
 		heartbeat.Witness.Point, heartbeat.Witness.IsFinal = point, true
 	}
-	return h
 }
 
 // runSurvey responds with tail from each running log server. It returns the restored state, or nil if the restore waits.
@@ -31,7 +35,7 @@ func (h *harness) runSurvey(tail uint64) *state {
 				return machine.state
 			}
 		}
-		for _, id := range []cluster.NodeID{serverA, serverB, serverC} {
+		for _, id := range h.views.Get().ListShardServers(1) {
 			for _, query := range takeMessages[*protocol.QueryStoredTails](h, protocol.AddressOf(id)) {
 				for _, machine := range h.listMachines() {
 					if h.heartbeats[id] != nil {
@@ -75,14 +79,58 @@ func TestRestoreWaitsForAnAbsentLogServerOnlyWithUncutRecords(t *testing.T) {
 		require.Nil(t, h.runSurvey(3))
 		require.Contains(t, h.getTakeoverWait(), "it waits for logserver-3 to report the saves without a position")
 		if isOverridden {
-			for _, machine := range h.listMachines() {
-				machine.OverrideGate()
-			}
+			h.overrideGates()
 		} else {
 			h.heartbeats[serverC] = heartbeat
 		}
 		require.Equal(t, isOverridden, h.runSurvey(3).logs["a"].last.Closed)
 	}
+}
+
+// newRestoringHarnessWithSuccessor is newRestoringHarness after a spare has replaced serverC.
+func newRestoringHarnessWithSuccessor(t *testing.T) *harness {
+	h, spare := startShardDrain(t)
+	h.closeAtTail(2)
+	h.requestCut(h.getLastSegment().ID, 2)
+	h.sendProofs(serverA, serverB, spare)
+	require.True(t, h.isRemoved(serverC))
+	h.restartOnCopies()
+	h.stopNode(serverC)
+	return h
+}
+
+func (h *harness) overrideGates() {
+	for _, machine := range h.listMachines() {
+		machine.OverrideGate()
+	}
+}
+
+func TestRestoreWaitsForTheRecordsOfReplacedLogServers(t *testing.T) {
+	h := newRestoringHarnessWithSuccessor(t)
+	h.overrideGates() // an override before the wait accepts no loss
+	require.Nil(t, h.runSurvey(0))
+	require.Contains(t, h.getTakeoverWait(), "shard 1 lacks records that were written to the replaced logserver-3")
+	h.overrideGates()
+	require.Zero(t, h.runSurvey(0).lastPosition)
+}
+
+func TestRestoreNeedsNoReplacedLogServerIfMembersHoldItsRecords(t *testing.T) {
+	require.EqualValues(t, 2, newRestoringHarnessWithSuccessor(t).runSurvey(2).lastPosition)
+}
+
+func TestFollowerSendsNoPositionsFromBeforeARestore(t *testing.T) {
+	h := newHarness(t, 1)
+	h.requestCut(h.openAgent("a").ID, 2)
+	follower, address := h.findFollower(), protocol.AddressOf(indexerID)
+	h.sendTo(follower, address, &protocol.WatchCuts{Next: 1, Through: 10})
+	require.NotEmpty(t, takeMessages[*protocol.Cuts](h, address))
+
+	restoredView := follower.GetView().Clone()
+	restoredView.HistoryID = cluster.MakeRestoredHistoryID(restoredView.HistoryID, 1)
+	follower.config.Views = cluster.NewViewHolder(restoredView)
+	follower.announceLeader()
+	h.runUntilIdle()
+	require.Empty(t, takeMessages[*protocol.Cuts](h, address))
 }
 
 func TestKnownIssueRestoreWithAnEarlierClockRanksLower(t *testing.T) {

@@ -32,9 +32,12 @@ func (m *Machine) ReadIndex(done func(error)) {
 	m.node.ReadIndex(done)
 }
 
-// OverrideGate also ends a takeover's wait for the members that are down.
+// OverrideGate also ends a takeover's wait for the members that are down, or for the records of replaced log servers.
 func (m *Machine) OverrideGate() {
 	m.isOverridden = m.takeover != nil || m.leadership.Leader == 0
+	if t := m.takeover; t != nil && t.survey != nil {
+		t.survey.skipsFormerReplicas = t.survey.awaitsFormerReplicas
+	}
 	m.node.OverrideGate()
 }
 

@@ -121,11 +121,11 @@ func (m *Machine) readCuts(w *watcher, first, last uint64) {
 	}
 }
 
-// sendCuts sends cuts that start at w.next. If the queue is full, it suspends
-// the subscription until its renewal.
+// sendCuts sends cuts that start at w.next. If the queue is full or the state is not servable,
+// it suspends the subscription until its renewal.
 func (m *Machine) sendCuts(w *watcher, cuts []protocol.Cut) bool {
 	w.needsResponse = false
-	isSent := m.config.Sender.Send(w.address, &protocol.Cuts{
+	isSent := m.isStateServable() && m.config.Sender.Send(w.address, &protocol.Cuts{
 		Cuts: cuts, Leader: m.leadership.Leader, Term: m.leadership.Term,
 		LastNumber: m.state.lastCut, LastPosition: m.state.lastPosition, Requester: m.getRequester(), Progress: m.state.terms.progress,
 	})

@@ -1,0 +1,13 @@
+# A restore from copies of spares deleted every position
+
+**Found by** an independent tester (a model) of restores.
+
+**Symptom.** In a host-by-host backup, three spares were copied and then replaced a shard's members. The restore ended at position 0 with a clean status, although the replaced servers' copies had every record.
+
+**Cause.** The survey asked the shard's newest members, and took their empty copies as proof that no copy had the records.
+
+**Fix.** If a segment lacks records and one of its replicas has left the shard, the restore waits. Status says to give the successors the replaced servers' `log/` and `index/`. Only an override during that wait accepts the loss.
+
+**Cost.** The operator moves the files, because a removed node serves no records. The restore also waits if the replaced server's copy has no more than the others.
+
+**Tests.** `TestRestoreWaitsForTheRecordsOfReplacedLogServers`, `TestRestoreNeedsNoReplacedLogServerIfMembersHoldItsRecords`. The simulator has no such fault.
