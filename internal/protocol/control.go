@@ -57,12 +57,15 @@ type NewerView struct {
 	View *cluster.View
 	// IsIsolated means that the sequencers do not respond to the node, so there may be a view that it lacks.
 	IsIsolated bool
+	// Head is the last published position. Only GetCommittedView sets it.
+	Head uint64
 }
 
 // Code implements codec.Value.
 func (v *NewerView) Code(c *codec.Coder) {
 	codec.Optional(c, &v.View)
 	c.Bool(&v.IsIsolated)
+	codec.Uint(c, &v.Head)
 }
 
 // StatusRequest asks for the cluster's status.

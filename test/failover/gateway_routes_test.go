@@ -125,6 +125,18 @@ func TestFollowOnAnIsolatedHostFails(t *testing.T) {
 	waitForResponse(t, http.MethodGet, c.Servers[0]+"/v1/history?follow=true&timeout=0s", "", http.StatusOK, `"unavailable"`)
 }
 
+func TestFollowFailsIfTheOnlyReachableResolverIsBehindTheLeader(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, "--gateways", "2", "--sequencers", "1")
+	network := c.InterposeNetwork()
+	pair := []*testcluster.Node{c.GetNode("gateway-1"), c.GetNode("indexer-1")}
+	others := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *testcluster.Node) bool { return slices.Contains(pair, node) })
+	network.Partition(pair[1:], others)
+	network.Partition(pair[:1], []*testcluster.Node{c.GetNode("indexer-2"), c.GetNode("gateway-2")})
+	c.Run("put", "file", "--force", "--wait", "durable", "--server", c.Servers[1])
+	waitForResponse(t, http.MethodGet, c.Servers[0]+"/v1/history?follow=true&timeout=0s", "", http.StatusOK, `"unavailable"`)
+}
+
 func TestStarvedGatewayReportsADegradedLoad(t *testing.T) {
 	t.Parallel()
 	c, ctx := testcluster.Start(t, "--sequencers", "1"), testcluster.NewContext(t)

@@ -114,11 +114,20 @@ func (c *Client) OverrideGate(ctx context.Context, sequencer cluster.NodeID) err
 
 // FetchCommittedView updates the dialer's view with a linearizable read. It needs a node's rights.
 func (c *Client) FetchCommittedView(ctx context.Context) error {
+	_, err := c.FetchCommittedHead(ctx)
+	return err
+}
+
+// FetchCommittedHead is FetchCommittedView, and returns the last published position.
+func (c *Client) FetchCommittedHead(ctx context.Context) (uint64, error) {
 	newer, err := callLeader(ctx, c, protocol.GetCommittedView, protocol.NewViewRequest(c.dialer.Views.Get()))
-	if err == nil && newer.View != nil {
+	if err != nil {
+		return 0, err
+	}
+	if newer.View != nil {
 		c.dialer.Views.Update(newer.View)
 	}
-	return err
+	return newer.Head, nil
 }
 
 // RevokeToken adds a token ID to the view's revoked tokens, and returns once the nodes that are up have that view.

@@ -42,7 +42,7 @@ func (s *server) detectIsolation(source *stream) {
 		isIdle := func() bool {
 			return !source.isRelayed.Load() && source.next.Get() == next && source.lifetime.Err() == nil
 		}
-		isIsolated := isIdle() && s.prober.isIsolated(source.lifetime) && isIdle()
+		isIsolated := isIdle() && s.prober.isIsolated(source.lifetime, next) && isIdle()
 		if source.isIsolated.Store(isIsolated); isIsolated {
 			s.degradation.extendPeriod()
 		}

@@ -16,8 +16,8 @@ import (
 type prober interface {
 	// readHead returns the last position of any resolver.
 	readHead(ctx context.Context) (uint64, error)
-	// isIsolated reports whether changes may be published without reaching this node.
-	isIsolated(ctx context.Context) bool
+	// isIsolated reports whether nextPosition may be published without reaching this node.
+	isIsolated(ctx context.Context, nextPosition uint64) bool
 }
 
 type clusterProber struct {
@@ -37,10 +37,10 @@ func (p clusterProber) readHead(ctx context.Context) (uint64, error) {
 }
 
 // isIsolated is false in an outage of the sequencers alone: every resolver then responds, and a stream samples them all.
-func (p clusterProber) isIsolated(ctx context.Context) bool {
+func (p clusterProber) isIsolated(ctx context.Context, nextPosition uint64) bool {
 	leaderContext, cancelLeader := context.WithTimeout(ctx, lagTimeout)
 	defer cancelLeader()
-	if p.sequencers.FetchCommittedView(leaderContext) == nil {
+	if head, err := p.sequencers.FetchCommittedHead(leaderContext); err == nil && head < nextPosition {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, lagTimeout)

@@ -15,8 +15,9 @@ const deliveryTimeout = 2 * sequencing.DownTimeout
 
 func (s *service) serveCommittedView(ctx context.Context, request *protocol.ViewRequest) (*protocol.NewerView, error) {
 	var view *cluster.View
+	var head uint64
 	err := s.readLinearizably(ctx, func() error {
-		if view = s.machine.GetAppliedView(); view.HistoryID == "" {
+		if view, head = s.machine.GetAppliedView(), s.machine.GetAppliedPosition(); view.HistoryID == "" {
 			return apierror.New(apierror.Unavailable, "the history ID is not committed yet")
 		}
 		if request.HistoryID != "" && request.HistoryID != view.HistoryID {
@@ -27,7 +28,9 @@ func (s *service) serveCommittedView(ctx context.Context, request *protocol.View
 	if err != nil {
 		return nil, err
 	}
-	return request.BuildResponse(view), nil
+	response := request.BuildResponse(view)
+	response.Head = head
+	return response, nil
 }
 
 // revokeToken is Machine.RevokeToken, but succeeds only once the nodes that are up refuse the token.

@@ -17,6 +17,9 @@ func (m *Machine) GetRaftNode() *consensus.Node { return m.node }
 // GetAppliedView returns the view in the replicated state.
 func (m *Machine) GetAppliedView() *cluster.View { return m.state.view }
 
+// GetAppliedPosition returns the last position in the replicated state.
+func (m *Machine) GetAppliedPosition() uint64 { return m.state.lastPosition }
+
 // FindTag returns the position of a tag.
 func (m *Machine) FindTag(name string) (uint64, error) {
 	position, found := m.state.tags[name]
