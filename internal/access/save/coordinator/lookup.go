@@ -23,6 +23,7 @@ type lookup struct {
 	*Call
 	// After graceEnd, a query without a response from the leader asks every indexer.
 	startTime, graceEnd time.Duration
+	hasGraceEnded       bool
 	// indexer got the last query. indexerRank is its index in the agent's order.
 	indexer             cluster.NodeID
 	indexerRank         int
@@ -130,8 +131,9 @@ func (l *lookup) acceptChange(state *protocol.ChangeState) {
 
 // reportIfDurable gives a GetReceipt the durable receipt, if the change was unpublished at some moment of the search.
 // The leader proves that alone. Without it, any indexer that has not responded may have given a client the outcome.
+// So may one that was just removed, which is why the leader has until graceEnd.
 func (l *lookup) reportIfDurable() {
-	if l.isDurable && !l.needsHeader() && !l.isCut && (l.log != nil || len(l.listUncheckedIndexers()) == 0) {
+	if l.isDurable && !l.needsHeader() && !l.isCut && (l.log != nil || l.hasGraceEnded && len(l.listUncheckedIndexers()) == 0) {
 		l.deliver(Event{Outcome: durableOutcome})
 	}
 }
@@ -149,6 +151,7 @@ func (l *lookup) handleTimeout(now time.Duration) {
 	if l.searchLocally() {
 		return
 	}
+	l.hasGraceEnded = now >= l.graceEnd
 	if l.reportIfDurable(); l.isFinished {
 		return
 	}
