@@ -8,6 +8,6 @@
 
 **Fix.** A member reports a closed segment whose end no peer holds. Once all three have, the leader closes the agent's open segment and grants no other, until the segment is cut.
 
-**Cost.** Saves in the second or two before the reports reach a leader are still acknowledged. The shard still drains only by force: a failed read looks like a missing record, so a drain that trusted these reports could remove the last copy.
+**Cost.** Saves in the second or two before the reports reach a leader are still acknowledged. Two gaps remained: [leader changes](bug-new-leader-forgot-a-lost-change.md) and [drains](bug-lost-change-blocked-a-drain.md).
 
 **Tests.** `TestAgentWithALostChangeCannotSaveUntilTheChangeReturns`, `TestEndThatNoMemberHoldsIsReportedAsLost`.

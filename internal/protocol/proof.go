@@ -36,6 +36,9 @@ type Proof struct {
 	// IncompleteSegments counts the requested segments that are not known to be closed and
 	// held intact to their end. MissingRecords counts the records that they are known to lack.
 	IncompleteSegments, MissingRecords uint64
+	// Lost has, ordered by ID, the cut of each segment that is marked as lost and whose end the sender lacks.
+	// The counts cover those segments only through their cuts.
+	Lost []SegmentTail
 }
 
 // Code implements codec.Value.
@@ -45,6 +48,7 @@ func (m *Proof) Code(c *codec.Coder) {
 	codec.Uint(c, &m.ListedThrough)
 	codec.Uint(c, &m.IncompleteSegments)
 	codec.Uint(c, &m.MissingRecords)
+	codec.Values(c, &m.Lost)
 }
 
 // IsComplete reports whether the sender holds every segment through lastSegment.

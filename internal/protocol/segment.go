@@ -74,6 +74,8 @@ type SegmentState struct {
 	Closed bool
 	// IsFrozen means that only a recovery chooses the segment's further cuts and its end.
 	IsFrozen bool
+	// IsLost means that, at some time, no member of the shard held the end of this closed segment. A holder may have returned since.
+	IsLost bool
 	// End is the last sequence of a closed segment. Cut <= End.
 	End uint64
 	// CutHash and EndHash are the running hashes at Cut and End. All that a segment ever commits lie on one chain of records.
@@ -85,6 +87,7 @@ const (
 	closedFlag uint8 = 1 << iota
 	hashesFlag
 	frozenFlag
+	lostFlag
 )
 
 // Code implements codec.Value.
@@ -98,10 +101,13 @@ func (s *SegmentState) Code(c *codec.Coder) {
 	if s.IsFrozen {
 		flags |= frozenFlag
 	}
-	if codec.Uint(c, &flags); flags > closedFlag|hashesFlag|frozenFlag {
+	if s.IsLost {
+		flags |= lostFlag
+	}
+	if codec.Uint(c, &flags); flags > closedFlag|hashesFlag|frozenFlag|lostFlag {
 		c.Fail("segment state has flags %#x", flags)
 	} else if c.IsDecoding() {
-		s.Closed, s.IsFrozen, s.CutHash, s.EndHash = flags&closedFlag != 0, flags&frozenFlag != 0, 0, 0
+		s.Closed, s.IsFrozen, s.IsLost, s.CutHash, s.EndHash = flags&closedFlag != 0, flags&frozenFlag != 0, flags&lostFlag != 0, 0, 0
 	}
 	if codec.Uint(c, &s.End); flags&hashesFlag != 0 {
 		s.CutHash.Code(c)

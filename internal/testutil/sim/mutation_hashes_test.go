@@ -17,6 +17,6 @@ var hashMutations = []mutation{
 		"if heldHash.Matches(", "if true || heldHash.Matches("},
 	{"hashes: a replica ignores anchors", "server/logserver/replica/verify.go", "if anchor.Hash == 0 {", "if true {"},
 	{"hashes: a replica is overwritten to match any peer", "server/logserver/replica/pull.go",
-		"run.Anchor.Hash != 0 && run.Anchor == s.GetCommitted() && ", ""},
+		"run.Anchor.Hash != 0 && (s.Closed || run.Anchor == s.GetCommitted()) && ", ""},
 	{"hashes: a replica waits for a differing peer's records", "server/logserver/replica/pull.go", "s.divergedPeers |= p.getBit()", ""},
 }

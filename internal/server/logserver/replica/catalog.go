@@ -145,6 +145,7 @@ func (r *Replica) mergeState(state *protocol.SegmentState) {
 	}
 	s := r.ensureSegment(&state.Segment)
 	s.mergeCut(state.GetCutPrefix())
+	s.IsLost = s.IsLost || state.IsLost
 	if state.Closed && !s.Closed {
 		s.Closed, s.End, s.EndHash = true, state.End, state.EndHash
 		s.stopAcknowledging(protocol.RefusedSealed)

@@ -29,7 +29,7 @@ func (c *roundCounts) addSegment(s *segment, isListed bool, allPeers peerSet) {
 	}
 	if s.Closed && !isListed {
 		c.unlistedCount++
-	} else if s.Closed && s.lackedBy != allPeers {
+	} else if s.Closed && s.lackedBy != allPeers && !s.lacksLostEnd() {
 		c.backlogCount++
 	}
 	if !s.Closed && s.refusal == protocol.RefusedRestarted {
@@ -37,7 +37,7 @@ func (c *roundCounts) addSegment(s *segment, isListed bool, allPeers peerSet) {
 	}
 	if !s.loaded || s.unverifiedTail > 0 || s.isVerificationPending() {
 		c.unloadedCount++
-	} else if s.tail < s.getDurable() || s.submitted < s.overdueTarget {
+	} else if s.tail < s.getDurable() || s.submitted < s.overdueTarget && !s.lacksLostEnd() {
 		c.behindCount++
 	}
 }

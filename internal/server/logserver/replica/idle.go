@@ -75,7 +75,7 @@ func (r *Replica) reportAbandoned(now time.Duration, queried []protocol.SegmentI
 		for _, id := range ids {
 			switch s := r.segments.byID[id]; {
 			case s == nil:
-			case s.Closed && s.tail < s.End && s.lackedBy == r.peers.all:
+			case s.Closed && r.filler.getIntactTail(s) < s.End && s.lackedBy == r.peers.all:
 				report.Lost = append(report.Lost, id)
 			case !s.Closed && s.usedAt != 0 && now-max(s.usedAt, s.advancedAt) >= r.Limits.AbandonmentTimeout:
 				report.Segments = append(report.Segments, id)

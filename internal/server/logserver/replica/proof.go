@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -16,6 +17,9 @@ func (r *Replica) handleRequestProof(from protocol.Address, request *protocol.Re
 	incomplete := map[protocol.SegmentID]bool{}
 	var open []protocol.SegmentID
 	for _, s := range slices.Concat(r.segments.active, r.segments.idle.list) {
+		if s.ID <= request.LastSegment && s.loaded && s.lacksLostEnd() {
+			proof.Lost = append(proof.Lost, protocol.SegmentTail{Segment: s.ID, Tail: s.Cut})
+		}
 		if s.ID > request.LastSegment || s.Closed && s.unverifiedTail == 0 && s.isVerified() {
 			continue
 		}
@@ -33,6 +37,7 @@ func (r *Replica) handleRequestProof(from protocol.Address, request *protocol.Re
 			}
 		}
 	}
+	slices.SortFunc(proof.Lost, func(a, b protocol.SegmentTail) int { return cmp.Compare(a.Segment, b.Segment) })
 	proof.IncompleteSegments = uint64(len(incomplete))
 	r.Sender.Send(from, proof)
 	r.sendQueries(open) // the leader requests a proof only after it has closed them

@@ -142,7 +142,7 @@ func (r *Replica) acceptContinuation(now time.Duration, p *peer, run *protocol.R
 		case record.Sequence <= s.submitted || record.Sequence > run.Anchor.Last && !s.acceptsAnyContinuation():
 		case record.Sequence == s.submitted+1 && record.Link.Previous != s.submittedHash:
 			s.divergedPeers |= p.getBit()
-			return run.Anchor.Hash != 0 && run.Anchor == s.GetCommitted() && r.rewindSegment(s, s.verified)
+			return run.Anchor.Hash != 0 && (s.Closed || run.Anchor == s.GetCommitted()) && r.rewindSegment(s, s.verified)
 		case r.acceptRecord(now, s, &pendingRecord{Record: record, isPulled: true}):
 			r.filler.pulledCount++
 			r.stalls.copyingRounds = 0

@@ -156,7 +156,7 @@ func (r *reporter) buildReport(s *segment, repeated bool) (report protocol.Segme
 		first = r.findLowestPeerTail(s)
 	}
 	first = max(first, s.hashes.GetFirst(), s.First)
-	if first > last || s.Closed && (repeated || !s.isVerified()) {
+	if first > last || s.Closed && (repeated || s.verified.Last < s.End) {
 		return report, segmentReportBytes
 	}
 	report.HeadersFirst, report.Hashes = first, slices.Clone(s.hashes.Hashes[first-s.hashes.GetFirst():][:last+1-first])

@@ -80,9 +80,20 @@ func (s *segment) clampToEnd(sequence uint64) uint64 {
 	return sequence
 }
 
+// lacksLostEnd reports whether s lacks uncut records that no member may ever supply. The pulls still ask for them.
+func (s *segment) lacksLostEnd() bool { return s.IsLost && max(s.tail, s.Cut) < s.End }
+
+// getRequired returns the committed prefix that a complete replica holds.
+func (s *segment) getRequired() protocol.Prefix {
+	if s.lacksLostEnd() {
+		return s.GetCutPrefix()
+	}
+	return s.GetCommitted()
+}
+
 // getDurable returns the last record that the sequencers know to be durable.
 func (s *segment) getDurable() uint64 {
-	return s.GetCommitted().Last
+	return s.getRequired().Last
 }
 
 func (s *segment) mergeCut(cut protocol.Prefix) {
@@ -103,6 +114,8 @@ func (s *segment) acceptsAnyContinuation() bool { return s.isInOwnBoot && s.seal
 func (s *segment) getAnchor() protocol.Prefix {
 	anchor := s.GetCommitted()
 	switch {
+	case s.IsLost && s.submitted < s.Cut: // a peer that lacks the anchor supplies nothing
+		return s.GetCutPrefix()
 	case s.Closed || s.submitted < anchor.Last:
 		return anchor
 	case s.acceptsAnyContinuation():

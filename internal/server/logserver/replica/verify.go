@@ -94,7 +94,7 @@ func (r *Replica) verifySegment(s *segment) {
 	if !s.isVerificationPending() || s.isVerifying || !s.hasState {
 		return
 	}
-	committed, last := s.GetCommitted(), s.getDurable()
+	committed, last := s.getRequired(), s.getDurable()
 	if s.hasUncheckedLinks && !s.Closed {
 		last = s.tail
 	}

@@ -26,6 +26,7 @@ const (
 	commandRecordLoss
 	commandRestore
 	commandFreeze
+	commandMarkLost
 )
 
 // hashesFlag is added to the kind of a command whose tails or end have running hashes. Format version 1 has none.
@@ -110,7 +111,7 @@ func (m *command) codeFields(c *codec.Coder) {
 		m.codeEnd(c)
 	case commandClose:
 		m.codeEnd(c)
-	case commandFreeze:
+	case commandFreeze, commandMarkLost:
 		codec.Uint(c, &m.segment)
 	case commandSetView:
 		codec.Uint(c, &m.requestID)

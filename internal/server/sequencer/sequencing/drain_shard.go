@@ -1,6 +1,7 @@
 package sequencing
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -33,8 +34,8 @@ func (l *leader) requestProofs(drain cluster.Drain) {
 	}
 	request := &protocol.RequestProof{Nonce: round.nonce, Shard: drain.Shard, LastSegment: drain.LastSegment}
 	shard, _ := l.state.view.FindShard(drain.Shard)
-	for _, member := range shard.Members {
-		l.config.Sender.Send(protocol.AddressOf(member), request)
+	for _, server := range append(shard.Members[:], drain.Node) {
+		l.config.Sender.Send(protocol.AddressOf(server), request)
 	}
 }
 
@@ -62,7 +63,7 @@ func (l *leader) describeShardWait(drain cluster.Drain) string {
 	}
 	// Each round renews the proofs. That must not change the text of a stalled drain, because a change counts as progress.
 	if len(waits) == 0 {
-		waits = renewals
+		return cmp.Or(l.describeLossWait(drain, shard.Members[:]), strings.Join(renewals, cluster.WaitSeparator))
 	}
 	return strings.Join(waits, cluster.WaitSeparator)
 }

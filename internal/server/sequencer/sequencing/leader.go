@@ -49,8 +49,8 @@ type segmentProgress struct {
 	// abandonedOn has a bit for each replica that has sent ReportAbandoned.
 	abandonedOn uint8
 	// lostOn has a bit for each member of the shard that has found the end of this closed segment on no peer.
-	lostOn           uint8
-	isFreezeProposed bool
+	lostOn                           uint8
+	isFreezeProposed, isLossProposed bool
 	// requestedAt is the time of a resolver's last request.
 	requestedAt time.Duration
 	// hasDeadline is set while the sweep has something to do at deadline: recover

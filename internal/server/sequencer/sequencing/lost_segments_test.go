@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -22,4 +23,72 @@ func TestAgentWithALostChangeCannotSaveUntilTheChangeReturns(t *testing.T) {
 	require.Equal(t, lostSegmentCause, h.requestLogState(&protocol.OpenSegment{Agent: "a", Writer: 1, Previous: next.ID}).Waiting)
 	h.requestCut(lost.ID, 1)
 	require.EqualValues(t, 2, h.rollSegment(next, 1).First)
+}
+
+// loseSegment loses the only record of agent "a", in segment 1. It returns the agent's next request.
+func (h *harness) loseSegment() *protocol.OpenSegment {
+	lost := h.openAgent("a")
+	request := &protocol.OpenSegment{Agent: "a", Writer: 1, Previous: h.rollSegment(lost, 1).ID}
+	for _, replica := range lost.Replicas {
+		h.sendToLeader(protocol.AddressOf(replica.Node), &protocol.ReportAbandoned{Lost: []protocol.SegmentID{lost.ID}})
+	}
+	return request
+}
+
+func TestNewLeaderOpensNoSegmentAfterALostChange(t *testing.T) {
+	h := newHarness(t, 1)
+	request := h.loseSegment()
+	require.Equal(t, lostSegmentCause, h.requestLogState(request).Waiting)
+	h.stopNode(h.waitForLeader().config.Self)
+	h.advanceTime(2 * time.Second)
+	require.Equal(t, lostSegmentCause, h.requestLogState(request).Waiting)
+
+	for _, voter := range h.views.Get().ListVoters() {
+		h.startNode(voter)
+	}
+	h.advanceTime(5 * time.Second)
+	require.Equal(t, lostSegmentCause, h.requestLogState(request).Waiting)
+	require.Contains(t, h.listProblems(), "shard 1 blocks 1 agents (a), whose saves may be lost")
+}
+
+func TestShardWithALostChangeDrainsUnlessTheChangeHasReturned(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		holder                               cluster.NodeID
+		isLeavingDown, isCut, expectsRemoval bool
+	}{
+		"no server holds it":           {expectsRemoval: true},
+		"the draining server is dead":  {isLeavingDown: true, expectsRemoval: true},
+		"the draining server holds it": {holder: serverC},
+		"one member holds it":          {holder: serverB},
+		"it has a position":            {isLeavingDown: true, isCut: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 1)
+			servers := []cluster.NodeID{serverA, serverB, h.addNode("logserver-4", nil), serverC}
+			h.loseSegment()
+			require.NoError(t, h.removeNode("logserver-3"))
+			h.advanceTime(time.Second)
+			h.closeAtTail(1)
+			if testCase.isCut {
+				h.requestCut(1, 1)
+			}
+			if testCase.isLeavingDown {
+				h.stopNode(serverC)
+				h.advanceTime(longDownTimeout)
+				servers = servers[:cluster.ReplicaCount]
+			}
+			for round := 0; round < 3 && !h.isRemoved(serverC); round++ {
+				h.advanceTime(membershipCheckInterval)
+				for _, server := range servers {
+					proof := h.buildProof(server)
+					if server != testCase.holder {
+						proof.Lost = []protocol.SegmentTail{{Segment: 1}}
+					}
+					h.sendToLeader(protocol.AddressOf(server), proof)
+				}
+				h.advanceTime(membershipCheckInterval)
+			}
+			require.Equal(t, testCase.expectsRemoval, h.isRemoved(serverC), h.listProblems())
+		})
+	}
 }

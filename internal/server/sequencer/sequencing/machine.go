@@ -295,6 +295,8 @@ func (a *application) Apply(entry consensus.Entry, store raftstore.Transaction) 
 		closed = m.state.releaseSegment(store, &applied)
 	case commandFreeze:
 		m.state.freezeSegment(store, applied.segment)
+	case commandMarkLost:
+		m.state.markSegmentLost(store, applied.segment)
 	case commandClose:
 		closed = m.state.closeSegment(store, applied.segment, applied.getEnd())
 	case commandBeginTerm:

@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
@@ -28,20 +26,6 @@ func TestKnownIssueBrokenWriterAndLostDiskDropAChange(t *testing.T) {
 	h.serveSeals(map[cluster.NodeID]string{serverA: "aX", serverB: "aY", serverC: ""}, 3*fillTimeout)
 	end := h.waitForLeader().state.segments[opened.ID].GetCommitted()
 	knownissue.ExpectFailure(t, end == makePrefix("aX"), "a change that two replicas acknowledged is published", end)
-}
-
-func TestKnownIssueNewLeaderOpensASegmentAfterALostChange(t *testing.T) {
-	h := newHarness(t, 1)
-	lost := h.openAgent("a")
-	request := &protocol.OpenSegment{Agent: "a", Writer: 1, Previous: h.rollSegment(lost, 1).ID}
-	for _, replica := range lost.Replicas {
-		h.sendToLeader(protocol.AddressOf(replica.Node), &protocol.ReportAbandoned{Lost: []protocol.SegmentID{lost.ID}})
-	}
-	require.Equal(t, lostSegmentCause, h.requestLogState(request).Waiting)
-	h.stopNode(h.waitForLeader().config.Self)
-	h.advanceTime(2 * time.Second) // the log servers do not repeat their reports yet
-	cause := h.requestLogState(request).Waiting
-	knownissue.ExpectFailure(t, cause == lostSegmentCause, "a new leader refuses an agent with a lost change", h.getLastSegment().ID)
 }
 
 func TestKnownIssueFailedFillBlocksTheRollOfAFrozenSegment(t *testing.T) {

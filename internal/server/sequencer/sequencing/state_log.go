@@ -64,7 +64,7 @@ func (l *agentLog) classifyOpen(writer protocol.WriterID, previous protocol.Segm
 // openSegment starts the log's next segment. It returns the segment that it closed, or nil.
 func (s *state) openSegment(store raftstore.Transaction, open *command) (closed *segment) {
 	log := s.logs[open.agent]
-	if log.classifyOpen(open.writer, open.segment) != openNow || !s.matchesShard(open) {
+	if log.classifyOpen(open.writer, open.segment) != openNow || !s.matchesShard(open) || log.hasLostSegment() {
 		return nil
 	}
 	first := uint64(1)

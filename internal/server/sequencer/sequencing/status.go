@@ -113,12 +113,16 @@ type waitKey struct {
 	shard cluster.ShardID
 	// awaited is padded with 0. It is empty if the logs wait for a cut.
 	awaited [cluster.ReplicaCount]cluster.NodeID
+	// isLost means that they wait for a segment of the shard that is marked as lost.
+	isLost bool
 }
 
 // findWait reports whether a live segment has been waiting for long, and for what.
 func (l *leader) findWait(live *segment) (key waitKey, isWaiting bool) {
 	key.shard = live.Shard
 	switch r := live.leader.recovery; {
+	case live.Closed && live.log.hasLostSegment():
+		return waitKey{shard: live.log.findLostSegment().Shard, isLost: true}, true
 	case live.Closed:
 		return key, live.leader.announcementCount >= slowAnnouncementCount
 	case r != nil:
@@ -148,7 +152,7 @@ func (l *leader) describeWaitingLogs() (problems []string) {
 	for key, names := range agents {
 		subject := fmt.Sprintf("%d segments on shard %d, such as one of agent %s,", len(names), key.shard, slices.Min(names))
 		awaited := slices.DeleteFunc(key.awaited[:], func(id cluster.NodeID) bool { return id == 0 })
-		if len(awaited) == 0 && l.isShardIncomplete(key.shard) {
+		if key.isLost || len(awaited) == 0 && l.isShardIncomplete(key.shard) {
 			problems = append(problems, describeBlockedAgents(key.shard, names))
 		} else if len(awaited) == 0 {
 			problems = append(problems, subject+" hold saves that have no position yet: they wait for the shard's log servers and a resolver")
@@ -174,7 +178,7 @@ func (l *leader) isShardIncomplete(id cluster.ShardID) bool {
 func describeBlockedAgents(shard cluster.ShardID, names []string) string {
 	slices.Sort(names)
 	names = slices.Compact(names)
-	return fmt.Sprintf("shard %d blocks %d agents (%s), whose saves may be lost: all its log servers run, and each lacks records; "+
+	return fmt.Sprintf("shard %d blocks %d agents (%s), whose saves may be lost: each of its log servers has reported missing records; "+
 		`see "Lost saves" in docs/operations.md`, shard, len(names), strings.Join(names[:min(len(names), maxListedAgents)], ", "))
 }
 
