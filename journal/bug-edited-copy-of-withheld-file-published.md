@@ -10,4 +10,4 @@
 
 **Cost.** An unrelated new file of that name needs `--include`.
 
-**Test.** `TestEditedCopyOfAWithheldFileIsWithheld`, `TestKnownIssueWithheldContentIsSavedFromAPathThatWasNeverIgnored`.
+**Test.** `TestEditedCopyOfAWithheldFileIsWithheld`, `TestWithheldContentIsNotSavedFromAPathThatWasNeverIgnored`. [A later fix](bug-save-guessed-about-withheld-copies.md) replaced this one.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,10 +41,14 @@ func TestWithheldFileStaysWithheldAtANewPath(t *testing.T) {
 			for index, script := range scripts {
 				runShell(t, directory, script)
 				editFiles(t, directory, tree{fmt.Sprint("source/", index): "public"})
+				if strings.HasPrefix(script, "cp ") {
+					f.excludeRefusedPaths(filepath.Dir(directory))
+				}
 				f.runIn(directory, 0, "save")
 				require.Equal(t, "public", f.Run("cat", fmt.Sprint(name, "/source/", index)))
 			}
 			require.NotContains(t, f.Run("diff", position), "SECRET")
+			editFiles(t, directory, tree{"../.cutlog/exclude": absent})
 			f.runIn(directory, 0, "save", "--include", ".")
 			require.Equal(t, gittest.ReadTree(t, directory), gittest.ReadTree(t, filepath.Join(f.createCheckout("--prefix", name), name)))
 		})

@@ -44,6 +44,7 @@ type LocalChanges struct {
 
 	// newlyIgnoredFiles are the files of newlyIgnoredBucket that are selected and not included.
 	newlyIgnoredFiles []string
+	withheld          *withheldSet
 }
 
 // ListChanges finds the local edits, without the network. It reads only files whose signature has changed.
@@ -84,6 +85,7 @@ func (c *Checkout) scanPaths(ctx context.Context, selectedPaths, includedPaths [
 	if err != nil {
 		return nil, err
 	}
+	scan.changes.withheld = scan.withheld
 	scan.conflictPaths = localfs.AddAncestors(maps.Keys(scan.conflicts))
 	scan.newlyIgnoredPaths = localfs.AddAncestors(slices.Values(newlyIgnoredFiles))
 	scan.changes.newlyIgnoredFiles = slices.DeleteFunc(newlyIgnoredFiles, func(path string) bool {

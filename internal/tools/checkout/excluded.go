@@ -8,7 +8,7 @@ import (
 )
 
 // ListExcludedPaths returns the untracked files and directories below directory that its checkout ignores
-// or withholds, relative to directory. Outside a checkout there are none.
+// or withholds, relative to directory. Outside a checkout there are none. Like a save, it refuses a possible copy of a withheld file.
 func ListExcludedPaths(directory string) (excludedPaths []string, err error) {
 	location, err := Locate(directory)
 	if errors.Is(err, ErrNoCheckout) {
@@ -28,6 +28,7 @@ func ListExcludedPaths(directory string) (excludedPaths []string, err error) {
 	if err != nil {
 		return nil, err
 	}
+	var possibleCopies []Omission
 	err = c.viewState(func(state *transaction) error {
 		return filepath.WalkDir(location.directory, func(localPath string, entry fs.DirEntry, err error) error {
 			if err != nil || localPath == location.directory {
@@ -35,8 +36,16 @@ func ListExcludedPaths(directory string) (excludedPaths []string, err error) {
 			}
 			if !isRepositoryName(entry.Name()) {
 				path := trimDirectory(localPath, location.Root)
-				isExcluded, err := rules.isIgnoredOrWithheld(path, entry.IsDir())
-				if err != nil || !isExcluded || state.hasPathAtOrBelow(recordsBucket, path) {
+				if state.hasPathAtOrBelow(recordsBucket, path) {
+					return nil
+				}
+				if isExcluded, err := rules.isIgnoredOrWithheld(path, entry.IsDir()); err != nil {
+					return err
+				} else if !isExcluded {
+					reason, err := rules.withheld.findOmissionReason(path)
+					if reason != "" {
+						possibleCopies = append(possibleCopies, Omission{path, reason})
+					}
 					return err
 				}
 				excludedPaths = append(excludedPaths, trimDirectory(localPath, location.directory))
@@ -47,7 +56,7 @@ func ListExcludedPaths(directory string) (excludedPaths []string, err error) {
 			return nil
 		})
 	})
-	return excludedPaths, err
+	return excludedPaths, errors.Join(err, checkPossibleCopies(possibleCopies, nil))
 }
 
 func trimDirectory(path, directory string) string {

@@ -49,8 +49,21 @@ func (c *Checkout) migrateFromVersion2(state *transaction) error {
 			return err
 		}
 	}
-	withheldEntries, err := c.newWithheldSet(state).listChangedEntries()
-	return errors.Join(err, state.putWithheldEntries(withheldEntries))
+	return c.migrateWithheldPaths(state)
+}
+
+func (c *Checkout) migrateWithheldPaths(state *transaction) error {
+	withheld, entries := c.newWithheldSet(state), map[string]withheldEntry{}
+	for path := range withheld.entries {
+		entry, err := withheld.describePath(path)
+		if err != nil {
+			return err
+		} else if entry.isAbsent {
+			entry = withheldEntry{isTypeUnknown: true} // it may have moved, so the next scan looks for its name
+		}
+		entries[path] = entry
+	}
+	return state.putWithheldEntries(entries)
 }
 
 // migrateConflict takes the marker labels from the base's version too, because the file may have moved.

@@ -1,23 +1,14 @@
 package checkout
 
 import (
-	"cmp"
 	"errors"
-	"fmt"
 	"maps"
-	"path"
 	"slices"
-
-	"github.com/civet-labs/cutlog/client"
-	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
-	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
 // An unsaved new file that an arriving rule ignores may be build output or half of an edit. So it is left out, but not silently.
-const (
-	adviceNewlyIgnored = "save it with `cutlog save --include`, or add it to " + excludeFile
-	reasonNewlyIgnored = "it was an unsaved edit until a sync or a restore brought a rule that ignores it; " + adviceNewlyIgnored
-)
+const reasonNewlyIgnored = "it was an unsaved edit until a sync or a restore brought a rule that ignores it; " +
+	"save it with `cutlog save --include`, or add it to " + excludeFile
 
 // describeNewlyIgnoredFiles names the topmost ignored path of each of paths, which are sorted.
 func describeNewlyIgnoredFiles(paths []string, rules *localRules) (omissions []Omission) {
@@ -62,39 +53,4 @@ func (c *Checkout) refreshNewlyIgnoredFiles() (remaining []string, err error) {
 		return nil
 	})
 	return remaining, err
-}
-
-// checkMovesAreComplete refuses to delete a file whose name or content is that of a newly ignored file.
-func (c *Checkout) checkMovesAreComplete(changes *LocalChanges) error {
-	if len(changes.newlyIgnoredFiles) == 0 {
-		return nil
-	}
-	deletedByName, deletedByHash := map[string]string{}, map[client.Hash]string{}
-	err := c.viewState(func(state *transaction) error {
-		for _, edit := range changes.Files {
-			base, err := state.getRecord(edit.Path)
-			if err != nil {
-				return err
-			} else if edit.Kind == Deleted {
-				deletedByName[path.Base(edit.Path)], deletedByHash[base.sha256] = edit.Path, edit.Path
-			}
-		}
-		return nil
-	})
-	if err != nil || len(deletedByName) == 0 {
-		return err
-	}
-	cursor := localfs.NewCursor(c.root)
-	defer cursor.Close()
-	for _, ignoredPath := range changes.newlyIgnoredFiles {
-		local, err := inspectPath(cursor, ignoredPath, &record{})
-		if err != nil {
-			return fmt.Errorf("read %q: %w", ignoredPath, err)
-		}
-		if deletedPath := cmp.Or(deletedByHash[local.sha256], deletedByName[path.Base(ignoredPath)]); deletedPath != "" {
-			return fmt.Errorf("%s may have moved to %s, which a new rule ignores; %s",
-				gitformat.QuotePath(deletedPath), gitformat.QuotePath(ignoredPath), adviceNewlyIgnored)
-		}
-	}
-	return nil
 }

@@ -75,7 +75,7 @@ func (c *Checkout) Save(ctx context.Context, store *client.Client, options SaveO
 		return nil, err
 	}
 	err = cmp.Or(c.checkStateIsOwn(changes), c.checkSaveOptions(options, changes),
-		c.checkMovesAreComplete(changes), c.checkWithheldMoves(changes), c.checkInferredCopies(changes))
+		c.checkMovesAreComplete(options, changes), checkPossibleCopies(changes.Skipped, options.IncludedPaths))
 	if err != nil {
 		return result, fmt.Errorf("nothing was saved: %w", err)
 	}

@@ -205,11 +205,11 @@ func (s *scanner) scanChild(directory *os.Root, name string, scope *scanScope, t
 }
 
 func (s *scanner) scanUntrackedChild(directory *os.Root, path string, info fs.FileInfo) (shouldEnter bool, _ error) {
-	switch isWithheld, err := s.withheld.containsPath(path); {
+	switch reason, err := s.withheld.findOmissionReason(path); {
 	case err != nil:
 		return false, err
-	case isWithheld && !overlapsSelection(path, s.includedPaths):
-		s.addSkipped(path, reasonWithheld)
+	case reason != "" && !overlapsSelection(path, s.includedPaths):
+		s.addSkipped(path, reason)
 	case info.IsDir():
 		return true, nil
 	default:

@@ -146,7 +146,9 @@ func (r *syncRun) adoptSubmoduleDirectory(u *update) error {
 func (r *syncRun) mergeFile(ctx context.Context, u *update, local *localFile, targetContent []byte) error {
 	if u.base.isAbsent() {
 		// A merge would make the file tracked, and the next save would publish it.
-		if isPrivate, err := r.formerRules.isIgnoredOrWithheld(u.target.Path, false); err != nil || isPrivate {
+		isIgnored, rulesErr := r.formerRules.isIgnored(u.target.Path, false)
+		reason, err := r.formerRules.withheld.findOmissionReason(u.target.Path)
+		if err := errors.Join(rulesErr, err); err != nil || isIgnored || reason != "" {
 			u.blockReason = reasonIgnoredFile
 			return err
 		}

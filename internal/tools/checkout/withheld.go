@@ -2,14 +2,12 @@ package checkout
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"maps"
 	"path"
 	"slices"
 
 	"github.com/civet-labs/cutlog/client"
-	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitignore"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
@@ -21,15 +19,6 @@ const reasonWithheld = "it was ignored until a sync or a restore changed the rul
 
 // ignoreAll stands for the former rules of a directory that was not scanned: a submodule or a nested repository.
 const ignoreAll = "*"
-
-func isWithheld(path string, withheld map[string]string) bool {
-	for ; path != "" && len(withheld) > 0; path = getParentPath(path) {
-		if _, isListed := withheld[path]; isListed {
-			return true
-		}
-	}
-	return false
-}
 
 // addFormerRules keeps an existing entry, because an interrupted run may have changed the file since.
 func (t *transaction) addFormerRules(path string, content []byte) error {
@@ -136,7 +125,7 @@ type exposureFinder struct {
 
 // describeExposedPath derives isNameIgnored from the former rules for that name in a hypothetical sibling directory.
 func (f *exposureFinder) describeExposedPath(exposedPath string) (withheldEntry, error) {
-	entry, describeErr := f.describePath(exposedPath, true)
+	entry, describeErr := f.current.withheld.describePath(exposedPath)
 	scope, err := f.former.ignores.loadRules(getParentPath(exposedPath))
 	sibling := localfs.JoinPath(scope.path, "cutlog-probe")
 	entry.isNameIgnored = !scope.isChildIgnored(sibling, true) && scope.isChildIgnored(sibling+"/"+path.Base(exposedPath), entry.isDirectory)
@@ -217,20 +206,4 @@ func (c *Checkout) releaseWithheldPaths(includedPaths, selectedPaths []string) e
 		}
 		return err
 	})
-}
-
-// checkWithheldMoves refuses to delete a tracked file that has moved along with a withheld directory.
-func (c *Checkout) checkWithheldMoves(changes *LocalChanges) error {
-	withheld, err := c.loadBucket(withheldBucket)
-	for _, edit := range changes.Files {
-		for directory := getParentPath(edit.Path); edit.Kind == Deleted && isWithheld(directory, withheld); directory = getParentPath(directory) {
-			for _, skipped := range changes.Skipped {
-				if movedPath := skipped.Path + edit.Path[len(directory):]; skipped.Reason == reasonWithheld && c.hasPath(movedPath) {
-					return fmt.Errorf("%s may have moved to %s, whose directory is withheld; use `cutlog save --include` for that file, or delete it",
-						gitformat.QuotePath(edit.Path), gitformat.QuotePath(movedPath))
-				}
-			}
-		}
-	}
-	return err
 }

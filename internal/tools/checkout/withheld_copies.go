@@ -1,99 +1,113 @@
 package checkout
 
 import (
-	"errors"
+	"bytes"
 	"fmt"
-	"io/fs"
 	"path"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/civet-labs/cutlog/client"
-	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
-	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
-func (c *Checkout) listStoredHashes() (map[client.Hash]bool, error) {
-	hashes := map[client.Hash]bool{}
-	return hashes, c.viewState(func(state *transaction) error {
-		return state.records.ForEach(func(_, encoded []byte) error {
-			base, err := decodeRecord(encoded)
-			hashes[base.sha256] = true
-			return err
-		})
-	})
-}
+// Resemblance is a guess, so it never decides what a save publishes: the save is refused until the user has decided.
+const reasonPossibleCopy = "it may be a copy of a withheld file; ignore it, or use `cutlog save --include`"
 
-// addInferredCopy withholds copyPath, except for the files with the content of a record, which may be moved tracked files.
-func (w *withheldSet) addInferredCopy(copyPath string, entry withheldEntry) error {
-	cursor := localfs.NewCursor(w.checkout.root)
-	defer cursor.Close()
-	unstored, _, err := w.findUnstoredPaths(cursor, copyPath)
-	for _, unstoredPath := range unstored {
-		if unstoredPath != copyPath {
-			if entry, err = w.checkout.describePath(unstoredPath, true); err != nil {
-				return err
-			}
-			entry.isInferred = true
+const (
+	maxSampledLines = 16
+	// minSampledLineBytes leaves out the lines that unrelated files share, such as "}".
+	minSampledLineBytes = 4
+)
+
+// lineSample holds the smallest hashes of a file's distinct lines, in ascending order. An edit of a few lines changes few of them.
+type lineSample = []uint64
+
+func sampleLines(content []byte) (sample lineSample) {
+	for line := range bytes.Lines(content) {
+		line = bytes.TrimSpace(line)
+		hash := xxhash.Sum64(line)
+		if index, isFound := slices.BinarySearch(sample, hash); !isFound && len(line) >= minSampledLineBytes {
+			sample = slices.Insert(sample, index, hash)
+			sample = sample[:min(len(sample), maxSampledLines)]
 		}
-		w.matches[unstoredPath] = entry
 	}
-	return err
+	return sample
 }
 
-// findUnstoredPaths returns the topmost paths at or below rootPath that hold no stored content. An empty or unreadable file holds none.
-func (w *withheldSet) findUnstoredPaths(cursor *localfs.Cursor, rootPath string) (unstored []string, hasStoredContent bool, _ error) {
-	storedHashes, err := w.loadStoredHashes()
-	if err != nil {
-		return nil, false, err
+// copyDetector finds the new files that resemble a withheld one by name or by content.
+type copyDetector struct {
+	// names holds the last components of files' paths, and the names of directories with a trailing slash.
+	names       map[string]bool
+	filesByLine map[uint64][]*withheldFile
+}
+
+// addNames adds the name of entry if the former rules ignored it at any depth, and the names of its files if it has left withheldPath.
+func (d *copyDetector) addNames(withheldPath string, entry *withheldEntry, hasMoved bool) {
+	name := path.Base(withheldPath)
+	switch {
+	case entry.isTypeUnknown:
+		d.names[name], d.names[name+"/"] = true, true
+	case entry.isNameIgnored && entry.isDirectory:
+		d.names[name+"/"] = true
+	case entry.isNameIgnored || hasMoved:
+		for _, file := range entry.files {
+			d.names[name+file.suffix] = true
+		}
 	}
-	var children []fs.DirEntry
-	local, err := inspectPath(cursor, rootPath, &record{})
-	if err == nil && local.isDirectory() {
-		children, err = listEntries(cursor, rootPath)
-	}
-	if err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, errChangedDuringRead) {
-		return nil, false, err
-	}
-	hasStoredContent = len(local.content) > 0 && storedHashes[local.sha256]
-	for _, child := range children {
-		if info, err := child.Info(); err == nil && info.Mode().IsRegular() && info.Size() == 0 {
+}
+
+// addContents leaves out the content of the records, which is published already.
+func (d *copyDetector) addContents(files []withheldFile, storedHashes map[client.Hash]bool) {
+	isAdded := map[client.Hash]bool{}
+	for index, file := range files {
+		if storedHashes[file.sha256] || isAdded[file.sha256] {
 			continue
 		}
-		childPaths, isStored, err := w.findUnstoredPaths(cursor, rootPath+"/"+child.Name())
-		if err != nil {
-			return nil, false, err
+		isAdded[file.sha256] = true
+		for _, hash := range file.sample {
+			d.filesByLine[hash] = append(d.filesByLine[hash], &files[index])
 		}
-		unstored = append(unstored, childPaths...)
-		hasStoredContent = hasStoredContent || isStored
 	}
-	if !hasStoredContent {
-		unstored = []string{rootPath}
-	}
-	return unstored, hasStoredContent, nil
 }
 
-// checkInferredCopies refuses to delete a tracked file that may have been moved, edited, and then matched as a copy of a withheld one.
-func (c *Checkout) checkInferredCopies(changes *LocalChanges) error {
-	withheld, err := c.loadBucket(withheldBucket)
-	copiesByName := map[string][]string{}
-	for _, skipped := range changes.Skipped {
-		var entry withheldEntry
-		if encoded := withheld[skipped.Path]; err == nil && encoded != "" {
-			err = codec.Decode([]byte(encoded), &entry)
+func (d *copyDetector) matchesName(filePath string) bool {
+	for filePath != "" {
+		component, remainder, isDirectory := strings.Cut(filePath, "/")
+		if d.names[filePath] || isDirectory && d.names[component+"/"] {
+			return true
 		}
-		if name := path.Base(skipped.Path); entry.isInferred {
-			copiesByName[name] = append(copiesByName[name], skipped.Path)
-		}
+		filePath = remainder
 	}
-	for _, edit := range changes.Files {
-		for prefix := edit.Path; edit.Kind == Deleted && prefix != ""; prefix = getParentPath(prefix) {
-			for _, copyPath := range copiesByName[path.Base(prefix)] {
-				if movedPath := copyPath + edit.Path[len(prefix):]; c.hasPath(movedPath) {
-					return fmt.Errorf("%s may have moved to %s, which is withheld; use `cutlog save --include` for that file, or ignore it",
-						gitformat.QuotePath(edit.Path), gitformat.QuotePath(movedPath))
-				}
+	return false
+}
+
+// matchesContent reports whether content and a withheld file share at least half of the sampled lines of each.
+func (d *copyDetector) matchesContent(content []byte) bool {
+	sample, sharedCounts := sampleLines(content), map[*withheldFile]int{}
+	for _, hash := range sample {
+		for _, file := range d.filesByLine[hash] {
+			if sharedCounts[file]++; 2*sharedCounts[file] >= max(len(sample), len(file.sample)) {
+				return true
 			}
 		}
 	}
-	return err
+	return false
+}
+
+// checkPossibleCopies refuses a save whose scan has skipped a possible copy.
+func checkPossibleCopies(skipped []Omission, includedPaths []string) error {
+	var copyPaths []string
+	for _, omission := range skipped {
+		if omission.Reason == reasonPossibleCopy {
+			copyPaths = append(copyPaths, omission.Path)
+		}
+	}
+	if len(copyPaths) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s has the name or much of the content of a withheld path, which was ignored until the rules changed; %s",
+		gitformat.QuotePath(copyPaths[0]), formatInclusionAdvice(copyPaths, includedPaths))
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -19,7 +18,6 @@ const maxReportedPaths = 20
 var (
 	errUnknownDeletion = errors.New("imported from another commit or stored with one, and absent from the source, " +
 		"whose history lacks that commit (in a shallow clone, run `git fetch --unshallow`)")
-	shellWordPattern = regexp.MustCompile(`^[\w./-]+$`)
 )
 
 // refusalList collects the files that keep an import from starting. It is safe for concurrent use.
@@ -85,12 +83,5 @@ func (r *importRun) appendRemedy(ctx context.Context, refusal error, exportFlags
 		exportFlags += " --root"
 	}
 	return fmt.Errorf("%w\nto keep the store's work on a branch, run `cutlog export %s --branch %s%s`, and repeat the import with --replace",
-		refusal, quoteShellWord(source.directory), selectUnusedBranch(branches, r.existing.Position()), exportFlags)
-}
-
-func quoteShellWord(word string) string {
-	if shellWordPattern.MatchString(word) {
-		return word
-	}
-	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+		refusal, gitformat.QuoteShellWord(source.directory), selectUnusedBranch(branches, r.existing.Position()), exportFlags)
 }
