@@ -1,10 +1,11 @@
 package content
 
 import (
-	"hash/maphash"
 	"slices"
 	"strings"
 	"sync"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 const namesPerBucket = 16
@@ -25,12 +26,14 @@ type nameEntry struct {
 	description Description
 }
 
-var nameSeed = maphash.MakeSeed()
-
 func newNameTable(nameCount int) nameTable { return make(nameTable, 1+nameCount/namesPerBucket) }
 
+// lockBucket hashes neither a random seed nor the scope, so that a simulation's evictions repeat.
 func (t nameTable) lockBucket(key nameKey) (_ *nameBucket, tag uint16) {
-	hash := maphash.Comparable(nameSeed, key)
+	var digest xxhash.Digest
+	digest.ResetWithSeed(xxhash.Sum64String(key.Writer) + key.Version + key.Sequence)
+	_, _ = digest.WriteString(key.Path)
+	hash := digest.Sum64()
 	bucket := &t[hash%uint64(len(t))]
 	bucket.mutex.Lock()
 	return bucket, uint16(hash >> 56)

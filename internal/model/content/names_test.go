@@ -25,3 +25,23 @@ func TestNameBucketEvictsTheLeastRecentlyUsed(t *testing.T) {
 		require.Equal(t, expected, actual)
 	}
 }
+
+// The simulator repeats a seed with a new cache, whose evictions decide which saves are deltas.
+func TestEqualOperationsEvictEqualNames(t *testing.T) {
+	const versionCount = 2000
+	listRetainedVersions := func(scope string) (versions []uint64) {
+		table := newNameTable(versionCount / 4)
+		for version := range uint64(versionCount) {
+			table.setDescription(nameKey{scope, Name{Path: "f", Version: version}}, Description{})
+		}
+		for version := range uint64(versionCount) {
+			if _, found := table.findDescription(nameKey{scope, Name{Path: "f", Version: version}}); found {
+				versions = append(versions, version)
+			}
+		}
+		return versions
+	}
+	retained := listRetainedVersions("first")
+	require.GreaterOrEqual(t, len(retained), versionCount/4)
+	require.Equal(t, retained, listRetainedVersions("second"))
+}
