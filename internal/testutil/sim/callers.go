@@ -134,7 +134,12 @@ func (c *caller) sendAttempt(call coordinator.Call, attached *save, onResponse f
 		c.gatewayIndex++
 	}
 	gateways := s.newestView.ListNodes(cluster.Gateway)
-	r.sendToGateway(s.getNode(gateways[c.gatewayIndex%len(gateways)]))
+	getGateway := func() *process { return s.getNode(gateways[c.gatewayIndex%len(gateways)]) }
+	// No timeout bounds a caller that draws a failed gateway repeatedly. The supplied clients move to the next.
+	if previous != nil && previous.gateway == s.failedNode && getGateway() == s.failedNode {
+		c.gatewayIndex++
+	}
+	r.sendToGateway(getGateway())
 }
 
 func (c *caller) queryReceipt() {

@@ -36,6 +36,8 @@ type request struct {
 	onResponse func(*request)
 	// previous is the attempt that this request repeats, or nil.
 	previous *request
+	// gateway is nil for the request of a Go client.
+	gateway *process
 }
 
 func (r *request) String() string {
@@ -93,6 +95,7 @@ func (r *request) startCall(p *process) {
 // sendToGateway models HTTP: the request may arrive after its caller has given up, but at most once.
 func (r *request) sendToGateway(gateway *process) {
 	s := gateway.simulation
+	r.gateway = gateway
 	delay := s.drawDuration(minMessageDelay, maxMessageDelay)
 	if s.drawChance(s.network.lateRate) {
 		delay = s.drawDuration(maxMessageDelay, maxLateDelay)
