@@ -4,12 +4,14 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"io/fs"
 	"path"
 	"slices"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
@@ -49,7 +51,28 @@ func (c *Checkout) migrateFromVersion2(state *transaction) error {
 			return err
 		}
 	}
-	return c.migrateWithheldPaths(state)
+	return errors.Join(c.migrateWithheldPaths(state), c.rebuildInstallLog(state))
+}
+
+// rebuildInstallLog logs each intent whose replaced file is in displacedDirectory, which is the last step of a replacement.
+func (c *Checkout) rebuildInstallLog(state *transaction) error {
+	displacedPaths, err := fs.Glob(c.root.FS(), displacedDirectory+"/*/*")
+	isDisplaced := map[string]bool{}
+	for _, displacedPath := range displacedPaths {
+		name, _ := parseDisplacedName(path.Base(displacedPath))
+		name.id = ""
+		isDisplaced[name.String()] = true
+	}
+	for path, encoded := range state.readBucket(stagedBucket) {
+		var committed intent
+		if err := codec.Decode([]byte(encoded), &committed); err != nil {
+			return c.newDamageError(err)
+		}
+		if isDisplaced[displacedName{hex.EncodeToString(committed.replaced.sha256[:]), "", path}.String()] {
+			c.logInstallation(&committed.replacement)
+		}
+	}
+	return err
 }
 
 func (c *Checkout) migrateWithheldPaths(state *transaction) error {

@@ -203,8 +203,8 @@ func (r *syncRun) abandonStagedFile(path string, pending *replacement) error {
 }
 
 // logInstallation ignores errors, and does not flush: without the line, a recovery compares contents.
-func (r *syncRun) logInstallation(installed *replacement) {
-	if file, err := r.root.OpenFile(installLog, os.O_WRONLY|os.O_CREATE|os.O_APPEND|syscall.O_NONBLOCK, 0o666); err == nil {
+func (c *Checkout) logInstallation(installed *replacement) {
+	if file, err := c.root.OpenFile(installLog, os.O_WRONLY|os.O_CREATE|os.O_APPEND|syscall.O_NONBLOCK, 0o666); err == nil {
 		_, _ = file.WriteString(installed.stagedPath + "\n")
 		file.Close()
 	}
