@@ -62,6 +62,9 @@ func (c *Checkout) scanPaths(ctx context.Context, selectedPaths, includedPaths [
 	if _, err := c.withholdExposedPaths(); err != nil {
 		return nil, err
 	}
+	if err := c.forgetDeletedConflicts(); err != nil {
+		return nil, err
+	}
 	startTime, err := c.readFileSystemClock()
 	if err != nil {
 		return nil, err

@@ -6,9 +6,13 @@ import (
 	"fmt"
 	"path"
 	"regexp"
+	"slices"
+	"strings"
+	"syscall"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/tools/diff/linediff"
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
 // closingMarker matches the last line of a conflict, and captures its label.
@@ -32,18 +36,65 @@ func formatFileLabel(filePath string, contentHash client.Hash) string {
 	return fmt.Sprintf("file %x %s", contentHash[:], path.Base(filePath))
 }
 
+// splitLabelPaths decodes a value of markersBucket. Equal files in several directories share a label.
+func splitLabelPaths(value string) []string {
+	return strings.FieldsFunc(value, func(character rune) bool { return character == 0 })
+}
+
+func (t *transaction) getLabelPaths(label string) []string {
+	return splitLabelPaths(string(t.Bucket(markersBucket).Get([]byte(label))))
+}
+
+// setLabelPaths deletes label if paths is empty.
+func (t *transaction) setLabelPaths(label string, paths []string) error {
+	if len(paths) == 0 {
+		return t.Bucket(markersBucket).Delete([]byte(label))
+	}
+	slices.Sort(paths)
+	return t.Bucket(markersBucket).Put([]byte(label), []byte(strings.Join(slices.Compact(paths), "\x00")))
+}
+
 func (t *transaction) addFileLabel(path string, contentHash client.Hash) error {
-	return t.Bucket(markersBucket).Put([]byte(formatFileLabel(path, contentHash)), []byte(path))
+	label := formatFileLabel(path, contentHash)
+	return t.setLabelPaths(label, append(t.getLabelPaths(label), path))
 }
 
 // deleteFileLabels deletes the labels of the conflicts that arose at the paths for which isResolved returns true.
 func (t *transaction) deleteFileLabels(isResolved func(path string) bool) (err error) {
-	for label, path := range t.readBucket(markersBucket) {
-		if path != "" && isResolved(path) {
-			err = errors.Join(err, t.Bucket(markersBucket).Delete([]byte(label)))
+	for label, value := range t.readBucket(markersBucket) {
+		if value != "" {
+			err = errors.Join(err, t.setLabelPaths(label, slices.DeleteFunc(splitLabelPaths(value), isResolved)))
 		}
 	}
 	return err
+}
+
+// lacksFile reports whether path is absent or a directory.
+func (c *Checkout) lacksFile(path string) bool {
+	info, err := c.root.Lstat(path)
+	return localfs.IsAbsent(err) || errors.Is(err, syscall.ENOTDIR) || err == nil && info.IsDir()
+}
+
+// forgetDeletedConflicts ends each conflict whose file both sides have deleted, so that a later file at its path is new.
+func (c *Checkout) forgetDeletedConflicts() error {
+	var resolvedPaths []string
+	err := c.viewState(func(state *transaction) error {
+		return state.Bucket(conflictsBucket).ForEach(func(path, _ []byte) error {
+			if state.records.Get(path) == nil && state.Bucket(deletionsBucket).Get(path) == nil && c.lacksFile(string(path)) {
+				resolvedPaths = append(resolvedPaths, string(path))
+			}
+			return nil
+		})
+	})
+	if err != nil || len(resolvedPaths) == 0 {
+		return err
+	}
+	return c.updateState(func(state *transaction) (err error) {
+		for _, path := range resolvedPaths {
+			err = errors.Join(err, state.setConflict(path, ""))
+		}
+		return err
+	})
 }
 
 // addUnreportedConflict records a conflict with a stored version. Every sync reports it until MarkReported is called.
@@ -71,7 +122,7 @@ func (s *scanner) findConflict(edit *LocalChange, content []byte) ConflictKind {
 		}
 	}
 	if edit.Kind == Added && len(content) > 0 {
-		if originalPath := s.markerLabels[formatFileLabel(edit.Path, sha256.Sum256(content))]; originalPath != "" && !s.hasPath(originalPath) {
+		if slices.ContainsFunc(splitLabelPaths(s.markerLabels[formatFileLabel(edit.Path, sha256.Sum256(content))]), s.lacksFile) {
 			return ConflictDeletedInStore
 		}
 	}
@@ -84,13 +135,18 @@ func (s *scanner) isDeletedInStore(path string) bool {
 }
 
 // forgetSavedMarkers makes ordinary text of the markers that the user has saved on purpose.
+// Each file label among labels ends the conflict of one file that has left its path.
 func (c *Checkout) forgetSavedMarkers(labels []string) error {
 	if len(labels) == 0 {
 		return nil
 	}
 	return c.updateState(func(state *transaction) (err error) {
 		for _, label := range labels {
-			err = errors.Join(err, state.Bucket(markersBucket).Delete([]byte(label)))
+			paths := state.getLabelPaths(label)
+			if index := slices.IndexFunc(paths, c.lacksFile); index >= 0 {
+				paths = slices.Delete(paths, index, index+1)
+			}
+			err = errors.Join(err, state.setLabelPaths(label, paths))
 		}
 		return err
 	})

@@ -144,6 +144,8 @@ func (c *Checkout) prepareSave(edits []LocalChange, message string) (*preparedSa
 			saved.fileState = fileState{localfs.GetMode(info), sha256.Sum256(content)} // the next scan takes the signature
 			if edit.Conflict != "" {
 				prepared.markerLabels = append(prepared.markerLabels, findMarkerLabels(content)...)
+			}
+			if edit.Conflict != "" && edit.isNewFile {
 				prepared.markerLabels = append(prepared.markerLabels, formatFileLabel(edit.Path, saved.sha256))
 			}
 			operation, kind = client.Put(edit.Path, content, client.BaseVersion(edit.baseVersion)).WithMode(saved.mode), change.Put

@@ -45,7 +45,7 @@ var (
 	// newlyIgnoredBucket holds the untracked files that were edits until a sync or a restore changed the rules.
 	newlyIgnoredBucket = []byte("newly_ignored")
 	// markersBucket is keyed by the label of each closing conflict marker that a sync has written.
-	// It also maps each label of formatFileLabel to the path at which that conflict arose.
+	// It also maps each label of formatFileLabel to the paths at which such a conflict arose.
 	markersBucket = []byte("markers")
 
 	allBuckets = [][]byte{

@@ -98,7 +98,7 @@ func (c *Checkout) Sync(ctx context.Context, store *client.Client, cache *conten
 	if err := run.sweepDuring(time.Now(), func() error { return run.resumeAndMove(ctx, target) }); err != nil {
 		return nil, err
 	}
-	if err := c.prunePreservedFiles(time.Now()); err != nil {
+	if err := errors.Join(c.forgetDeletedConflicts(), c.prunePreservedFiles(time.Now())); err != nil {
 		return nil, err
 	}
 	if run.result.Conflicts, err = c.listUnreportedConflicts(); err != nil {
@@ -117,7 +117,8 @@ func (r *syncRun) resumeAndMove(ctx context.Context, target client.Head) error {
 			return err
 		}
 	}
-	if err := r.loadMissingAncestorAttributes(ctx); err != nil {
+	// The move may return a file to the path of a resolved conflict.
+	if err := errors.Join(r.forgetDeletedConflicts(), r.loadMissingAncestorAttributes(ctx)); err != nil {
 		return err
 	}
 	r.target = target

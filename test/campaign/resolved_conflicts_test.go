@@ -1,0 +1,43 @@
+package campaign
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+)
+
+func TestRestoreKeepsANewFileAtThePathOfAResolvedConflict(t *testing.T) {
+	f := startFixture(t)
+	f.saveFiles("setup", tree{"a": "1", "b": "1"})
+	f.saveFiles("other", tree{"a": absent})
+	for _, line := range []string{"sync", "save b", "restore b"} {
+		directory := f.createCheckout("--at", "1")
+		editFiles(t, directory, tree{"a": "2"})
+		f.runIn(directory, exitConflict, "sync")
+		editFiles(t, directory, tree{"a": absent})
+		f.runIn(directory, 0, strings.Fields(line)...)
+		editFiles(t, directory, tree{"a": "new"})
+		f.runIn(directory, 0, "restore", ".")
+		require.Equal(t, tree{"a": "new", "b": "1"}, gittest.ReadTree(t, directory), line)
+	}
+}
+
+func TestConflictsWithEqualNameAndContentAreResolvedSeparately(t *testing.T) {
+	f := startFixture(t)
+	f.saveFiles("setup", tree{"a/file": "1", "b/file": "1"})
+	f.saveFiles("other", tree{"a/file": absent, "b/file": absent})
+	for _, test := range []struct{ script, line string }{
+		{"", "restore b"}, {"", "save b --resolved b"}, {"mv b c", "save c --resolved c"},
+	} {
+		directory := f.createCheckout("--at", "1")
+		editFiles(t, directory, tree{"a/file": "2", "b/file": "2"})
+		f.runIn(directory, exitConflict, "sync", "--at", "2")
+		runShell(t, directory, test.script)
+		f.runIn(directory, 0, strings.Fields(test.line)...)
+		runShell(t, directory, "mv a moved")
+		require.Contains(t, f.runIn(directory, exitConflict, "save").Stderr, "moved/file")
+	}
+}
