@@ -21,10 +21,17 @@ const (
 	ImportMixed ImportState = "-mixed"
 	// ImportStarted means that later positions hold a part of the source, until a record completes it.
 	ImportStarted ImportState = "-started"
+	// ImportSuperseded means that a directory's import replaced all that the unfinished imports of commits had saved.
+	ImportSuperseded ImportState = "-superseded"
 )
 
 var importTagPattern = regexp.MustCompile(`^(?:git-([0-9a-f]{40}|[0-9a-f]{64})|import-directory-([0-9a-f]{16}))` +
-	`(?:(-mixed)|(-started)(?:-([0-9a-f]{16}))?)?(?:\.([1-9]\d{0,8}))?$`)
+	`(?:(-mixed|-superseded)|(-started)(?:-([0-9a-f]{16}))?)?(?:\.([1-9]\d{0,8}))?$`)
+
+// rootPrefixLength keeps the name of a root record within the limit of a tag name.
+const rootPrefixLength = 40
+
+var rootTagPattern = regexp.MustCompile(`^git-([0-9a-f]{40}|[0-9a-f]{64})-root-([0-9a-f]{40})$`)
 
 // ImportRecord ties a position to the import of a git commit or a directory. It is stored as a tag that nobody can move or delete.
 type ImportRecord struct {
@@ -53,8 +60,26 @@ func (r ImportRecord) FormatTagName() string {
 	return name
 }
 
-// IsImportRecordName reports whether a tag name is reserved for an ImportRecord.
-func IsImportRecordName(name string) bool { return importTagPattern.MatchString(name) }
+// IsImportRecordName reports whether a tag name is reserved for an ImportRecord or a root record.
+func IsImportRecordName(name string) bool {
+	return importTagPattern.MatchString(name) || rootTagPattern.MatchString(name)
+}
+
+// FormatRootTagName returns the name of the root record which says that commit descends from rootCommit.
+func FormatRootTagName(commit, rootCommit string) string {
+	return "git-" + commit + "-root-" + rootCommit[:rootPrefixLength]
+}
+
+// ParseRootRecords maps each commit that has a root record among tags to a prefix of its root commit's id.
+func ParseRootRecords(tags []Tag) map[string]string {
+	rootCommits := map[string]string{}
+	for _, tag := range tags {
+		if match := rootTagPattern.FindStringSubmatch(tag.Name); match != nil {
+			rootCommits[match[1]] = match[2]
+		}
+	}
+	return rootCommits
+}
 
 // ParseImportRecords returns the records among tags, oldest first.
 func ParseImportRecords(tags []Tag) (records []ImportRecord) {

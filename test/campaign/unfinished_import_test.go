@@ -5,7 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitbridge"
 )
 
@@ -62,4 +64,61 @@ func TestResumedReplaceMakesTheTreeEqualOrRefuses(t *testing.T) {
 	f.saveFiles("agent", tree{"same": "agent", "created": "agent"})
 	f.requireRefusedImport("import . --replace", "created: saved at position 3\n  same: saved at position 3")
 	require.Equal(t, tree{"same": "1", "upstream": "2"}, f.readStore())
+}
+
+func TestExportContinuesAfterTheSkippedImportCompletesAtItsPosition(t *testing.T) {
+	f, directory := startGitFixture(t, tree{"a": "1"}), t.TempDir()
+	editFiles(t, directory, generateManyFiles(300, ""))
+	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: directory}))
+	f.saveFiles("agent", tree{"notes": "1"})
+	f.requireRefusedPartialExport()
+	head, stored := f.getHead(), f.readStore()
+	for path := range generateManyFiles(300, "") {
+		if _, isStored := stored[path]; !isStored {
+			editFiles(t, directory, tree{path: absent})
+		}
+	}
+	f.Run("import", directory)
+	require.Equal(t, head, f.getHead())
+	f.runGit("branch", "later", "night")
+	for _, branch := range []string{"night", "later"} {
+		f.runCommand(0, "export . --every 1 --branch "+branch)
+		require.Equal(t, f.readStore(), gittest.ReadTree(t, f.createClone("--branch", branch)))
+		f.saveFiles("agent", tree{"notes": branch})
+	}
+}
+
+func TestReplaceSupersedesTheDeletionsOfAnInterruptedCommit(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "1", "obsolete": "1"})
+	f.commitEdits(tree{"obsolete": absent, "b": "1"})
+	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository}))
+	f.runCommand(0, "import . --directory --replace")
+	f.saveFiles("agent", tree{"notes": "1"})
+	f.runCommand(0, "export . --branch night --per-tag")
+	require.Equal(t, "notes", f.runGit("diff", "--name-only", "main", "night"))
+	require.NotContains(t, f.runGit("log", "night"), "superseded")
+	f.runCommand(1, "export . --branch partial --at 2")
+}
+
+func TestPutWithoutAModeUndoesAnInterruptedImport(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "1", "obsolete": "1"})
+	f.commitEdits(tree{"obsolete": absent, "b": "1"})
+	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository}))
+	ctx := testcluster.NewContext(t)
+	agent, err := f.store.OpenAgent(ctx, "agent")
+	require.NoError(t, err)
+	_, err = agent.Save(ctx, client.Change{Files: []client.Operation{client.Put("obsolete", []byte("1"), client.BaseVersion(0))}})
+	require.NoError(t, err)
+	f.runCommand(0, "export . --branch night")
+	require.Equal(t, f.runGit("rev-parse", "main^"), f.runGit("rev-parse", "night"))
+}
+
+func TestImportAdoptsAnEditedFileOfAnInterruptedCommit(t *testing.T) {
+	f, directory := startGitFixture(t, tree{"a": "1", "obsolete": "1"}), t.TempDir()
+	f.commitEdits(tree{"obsolete": absent, "b": "1"})
+	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository}))
+	f.saveFiles("agent", tree{"obsolete": "2"})
+	editFiles(t, directory, tree{"obsolete": "2"})
+	f.Run("import", directory)
+	f.runCommand(0, "export . --branch night")
 }

@@ -220,7 +220,8 @@ func (r *exportRun) newBranchError(format string, arguments ...any) error {
 }
 
 func (r *exportRun) verifyPosition(ctx context.Context, exported *exportedCommit) (*exportedTree, error) {
-	tree, err := r.loadTree(ctx, exported.position)
+	r.tipSkipsImport = len(exported.skippedImports) > 0
+	tree, err := r.loadTree(ctx, exported.position, exported.skippedImports)
 	if err == nil && tree.head.HistoryHash.String() != exported.historyHash {
 		err = r.newBranchError("was exported from another cluster: the history differs at position %d", exported.position)
 	}

@@ -63,6 +63,8 @@ type exportRun struct {
 	lineage lineage
 	// tree is the tree of options.Position.
 	tree *exportedTree
+	// tipSkipsImport means that the branch's tip leaves out an import's changes, so it differs from the tree of its position.
+	tipSkipsImport bool
 	// branches maps each branch to its commit before the export.
 	branches map[string]string
 	// undecodable lists the omitted versions that do not decode.
@@ -95,7 +97,7 @@ func Export(ctx context.Context, store *client.Client, options ExportOptions) (*
 	if run.lineage, err = run.loadLineage(ctx); err != nil {
 		return nil, err
 	}
-	if run.tree, err = run.loadTree(ctx, options.Position); err != nil {
+	if run.tree, err = run.loadTree(ctx, options.Position, nil); err != nil {
 		return nil, err
 	}
 	if err := run.checkUnfinishedImport(); err != nil {
@@ -139,7 +141,7 @@ func Export(ctx context.Context, store *client.Client, options ExportOptions) (*
 // isBookkeepingTag reports whether tag only delimits the changes of an import.
 func isBookkeepingTag(tag client.Tag) bool {
 	records := protocol.ParseImportRecords([]client.Tag{tag})
-	return len(records) > 0 && (records[0].Directory != "" || records[0].State == protocol.ImportStarted)
+	return len(records) > 0 && !isCommitImport(records[0])
 }
 
 // planCommits leaves out the commits that would not change the tree, and those within an import.

@@ -70,7 +70,13 @@ func (r *exportRun) writeCommit(ctx context.Context, stream *bufio.Writer, paren
 		}
 		unixSeconds = min(max(last.GetTime().Unix(), 0), math.MaxUint32) // git refuses a time from a writer's wrong clock
 	}
-	message := planned.subject + "\n\n" + fmt.Sprintf(trailersFormat, planned.head.Position, planned.head.HistoryHash)
+	message := planned.subject + "\n\n"
+	if planned.head.Position == r.options.Position && len(r.tree.restored) > 0 {
+		for _, attempt := range r.lineage.listUnfinished() {
+			message += skippedImportTrailer + attempt.FormatTagName() + "\n"
+		}
+	}
+	message += fmt.Sprintf(trailersFormat, planned.head.Position, planned.head.HistoryHash)
 	fmt.Fprintf(stream, "commit %s\nmark :1\ncommitter %s %d +0000\ndata %d\n%s\n",
 		scratchRef, identity, unixSeconds, len(message), message)
 	if parent.commit != "" {
@@ -80,7 +86,8 @@ func (r *exportRun) writeCommit(ctx context.Context, stream *bufio.Writer, paren
 		fmt.Fprintf(stream, "merge %s\n", planned.secondParent)
 	}
 	source := r.store.NewSnapshot(parent.head.Position)
-	if source.Position() == 0 || r.lineage.isPartial(source.Position()) || r.lineage.isPartial(planned.head.Position) {
+	followsSkip := r.tipSkipsImport && parent.commit != ""
+	if source.Position() == 0 || followsSkip || r.lineage.isPartial(source.Position()) || r.lineage.isPartial(planned.head.Position) {
 		source = r.store.NewSnapshot(0)
 		fmt.Fprint(stream, "deleteall\n")
 	}

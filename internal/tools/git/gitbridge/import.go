@@ -211,7 +211,7 @@ func (r *importRun) findEarlierImport(ctx context.Context) (isImported bool, err
 	}
 	tags, err := r.store.ListTags(ctx)
 	current := parseLineage(tags, unboundedPosition)
-	if err != nil || current.newest.Commit != r.result.Commit || current.hasUnfinishedCommit() {
+	if err != nil || current.newest.Commit != r.result.Commit || current.findUnfinishedCommit() != "" {
 		return false, err
 	}
 	r.result.Position, r.result.IsExact = current.newest.Position, isExactImport(current.newest)

@@ -74,10 +74,12 @@ type lineage struct {
 	attempts []importAttempt
 	// legacyEnd is the last position that an import may have saved without recording its writer.
 	legacyEnd uint64
+	// rootCommits is the result of protocol.ParseRootRecords.
+	rootCommits map[string]string
 }
 
 func parseLineage(tags []client.Tag, position uint64) lineage {
-	parsed := lineage{legacyEnd: unboundedPosition}
+	parsed := lineage{legacyEnd: unboundedPosition, rootCommits: protocol.ParseRootRecords(tags)}
 	// All commits share the key "": the import of one deletes or refuses what remains of another.
 	openAttempts := map[string][]int{}
 	for _, record := range protocol.ParseImportRecords(tags) {
@@ -92,7 +94,7 @@ func parseLineage(tags []client.Tag, position uint64) lineage {
 				parsed.attempts[index].endPosition, parsed.attempts[index].partialEnd = record.Position, record.Position
 			}
 			delete(openAttempts, record.Directory)
-			if record.Commit != "" {
+			if isCommitImport(record) {
 				parsed.imports, parsed.newest = append(parsed.imports, record), record
 			}
 		}
@@ -122,6 +124,11 @@ func (l lineage) isPartial(position uint64) bool {
 	})
 }
 
+// isCommitImport reports whether record is the complete import of a commit.
+func isCommitImport(record protocol.ImportRecord) bool {
+	return isExactImport(record) || record.Commit != "" && record.State == protocol.ImportMixed
+}
+
 func isExactImport(record protocol.ImportRecord) bool {
 	return record.Commit != "" && record.State == protocol.ImportExact
 }
@@ -137,7 +144,7 @@ func (r *importRun) addRecord(ctx context.Context, record protocol.ImportRecord)
 	if isNameUsed || len(records) > 0 && records[len(records)-1].Position >= record.Position {
 		record.Ordinal = len(records) + 1
 		err := r.sequencers.PutImportTag(ctx, record.FormatTagName(), record.Position)
-		if err != nil || isNameUsed || record.Commit == "" || record.State == protocol.ImportStarted {
+		if err != nil || isNameUsed || !isCommitImport(record) {
 			return err
 		}
 	}
@@ -155,12 +162,18 @@ func (r *importRun) recordCompletion(ctx context.Context, supersededDirectories 
 			return err
 		}
 	}
+	if commit := r.lineage.findUnfinishedCommit(); commit != "" && r.directoryID != "" && r.options.Replace {
+		return r.addRecord(ctx, protocol.ImportRecord{Commit: commit, Position: r.result.Position, State: protocol.ImportSuperseded})
+	}
+	if err := r.recordRootCommit(ctx); err != nil {
+		return err
+	}
 	record := protocol.ImportRecord{Commit: r.result.Commit, Position: r.result.Position, State: protocol.ImportMixed}
 	if r.result.IsExact {
 		record.State = protocol.ImportExact
 	}
 	newest := r.lineage.newest
-	if newest.Ordinal = 0; record.Commit == "" || record == newest && !r.lineage.hasUnfinishedCommit() {
+	if newest.Ordinal = 0; record.Commit == "" || record == newest && r.lineage.findUnfinishedCommit() == "" {
 		return nil
 	}
 	if r.lineage.legacyEnd == unboundedPosition {
@@ -172,6 +185,12 @@ func (r *importRun) recordCompletion(ctx context.Context, supersededDirectories 
 	return r.addRecord(ctx, record)
 }
 
-func (l lineage) hasUnfinishedCommit() bool {
-	return slices.ContainsFunc(l.listUnfinished(), func(attempt importAttempt) bool { return attempt.Commit != "" })
+// findUnfinishedCommit returns the commit of an unfinished import, or "".
+func (l lineage) findUnfinishedCommit() string {
+	for _, attempt := range l.listUnfinished() {
+		if attempt.Commit != "" {
+			return attempt.Commit
+		}
+	}
+	return ""
 }

@@ -55,7 +55,9 @@ func loadExportedTree(ctx context.Context, store *client.Client, imports lineage
 		default:
 			tree.keepChange(published, slices.ContainsFunc(imports.attempts, isWriter), otherFiles)
 		}
-		tree.dropRevertedPaths(published)
+		if err := tree.dropRevertedPaths(ctx, store, published); err != nil {
+			return nil, err
+		}
 	}
 	if tree.isPartial() {
 		tree.unfinished = &unfinished[0]
@@ -99,20 +101,27 @@ func (t *exportedTree) keepChange(published *client.PublishedChange, isImport bo
 }
 
 // dropRevertedPaths removes the paths that published returned to their state before the unfinished import.
-func (t *exportedTree) dropRevertedPaths(published *client.PublishedChange) {
+func (t *exportedTree) dropRevertedPaths(ctx context.Context, store *client.Client, published *client.PublishedChange) error {
+	var candidates []sourceFile
 	for _, operation := range published.Operations {
-		var written client.Entry
-		if operation.Kind == client.KindPut {
-			written.Mode, written.SHA256 = operation.Mode, operation.SHA256
-		} else if !isDeletion(operation) {
-			continue
+		hasInitialHash := func(initialEntries map[string]client.Entry) bool {
+			initial, isListed := initialEntries[operation.Path]
+			return isListed && initial.SHA256 == operation.SHA256
 		}
+		if hasInitialHash(t.restored) || hasInitialHash(t.edited) {
+			candidates = append(candidates, sourceFile{path: operation.Path})
+		}
+	}
+	// A put may lack its mode, so only the tree has the result.
+	entries, err := statFiles(ctx, store.NewSnapshot(published.Position), candidates)
+	for _, written := range entries {
 		for _, initialEntries := range []map[string]client.Entry{t.restored, t.edited} {
-			if isSameFile(initialEntries[operation.Path], written) {
-				delete(initialEntries, operation.Path)
+			if isSameFile(initialEntries[written.Path], written) {
+				delete(initialEntries, written.Path)
 			}
 		}
 	}
+	return err
 }
 
 // dropCollisions leaves a file deleted if one of otherFiles needs its path.
@@ -140,10 +149,16 @@ func (t *exportedTree) updateDigest(ctx context.Context, store *client.Client) e
 }
 
 // loadTree takes the tree as it is if options.Parent replaces the lineage.
-func (r *exportRun) loadTree(ctx context.Context, position uint64) (*exportedTree, error) {
+// The imports whose start records are skippedImports count as unfinished, even if they were completed at position after an export of it.
+func (r *exportRun) loadTree(ctx context.Context, position uint64, skippedImports []string) (*exportedTree, error) {
 	var imports lineage
-	if r.lineage.isPartial(position) {
+	if r.lineage.isPartial(position) || len(skippedImports) > 0 {
 		imports = parseLineage(r.tags, position)
+	}
+	for index, attempt := range imports.attempts {
+		if slices.Contains(skippedImports, attempt.FormatTagName()) {
+			imports.attempts[index].endPosition = unboundedPosition
+		}
 	}
 	return loadExportedTree(ctx, r.store, imports, position)
 }
@@ -184,7 +199,7 @@ func (r *exportRun) checkUnfinishedImport() error {
 	return nil
 }
 
-// listAdoptedFiles returns the paths that the unfinished imports of other sources changed last. This import saves
+// listAdoptedFiles returns the paths that the unfinished imports of other sources keep partial. This import saves
 // them even if they are equal, so that the history shows them as its own.
 func (r *importRun) listAdoptedFiles(ctx context.Context) (map[string]client.Entry, error) {
 	isCompleted := func(attempt importAttempt) bool { return attempt.Directory == r.directoryID }
@@ -193,6 +208,7 @@ func (r *importRun) listAdoptedFiles(ctx context.Context) (map[string]client.Ent
 	if err != nil {
 		return nil, err
 	}
+	maps.Copy(tree.restored, tree.edited)
 	return tree.restored, nil
 }
 

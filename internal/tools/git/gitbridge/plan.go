@@ -140,20 +140,6 @@ func (p *importPlan) inspectRepository(ctx context.Context, source commitSource)
 	return nil
 }
 
-// findOwnImport returns the newest imported commit that the repository has, if the later ones were only added to its tree, or "".
-// In a shallow clone, a missing commit may be an ancestor of the source.
-func (p *importPlan) findOwnImport(ctx context.Context, source commitSource) (string, error) {
-	if isShallow, err := source.runGit(ctx, "rev-parse", "--is-shallow-repository"); err != nil || isShallow == "true" {
-		return "", err
-	}
-	for _, record := range slices.Backward(p.lineage.imports) {
-		if commit, err := source.resolveCommit(ctx, record.Commit); err != nil || commit != "" || isExactImport(record) {
-			return commit, err
-		}
-	}
-	return "", nil
-}
-
 func (p *importPlan) checkSourceFiles(ctx context.Context, _ *client.Agent, reader contentReader, batch fileBatch) error {
 	stored, err := statFiles(ctx, p.existing, batch.files)
 	if err != nil {

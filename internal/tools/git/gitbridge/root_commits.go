@@ -1,0 +1,50 @@
+package gitbridge
+
+import (
+	"context"
+	"slices"
+
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// A full clone lacks the commits of another repository, and also those that a force push removed. Their root commit tells them apart.
+
+func (r *repository) isShallow(ctx context.Context) (bool, error) {
+	output, err := r.runGit(ctx, "rev-parse", "--is-shallow-repository")
+	return output == "true", err
+}
+
+// recordRootCommit adds a root record if findOwnImport may have to skip this import.
+func (r *importRun) recordRootCommit(ctx context.Context) error {
+	source, isCommit := r.source.(commitSource)
+	if !isCommit || r.result.IsExact || r.options.Replace || r.plan == nil || len(r.lineage.imports) == 0 {
+		return nil
+	}
+	// A force push may remove a shallow clone's oldest commit, so that one identifies only a repository that is new to the tree.
+	if isShallow, err := source.isShallow(ctx); err != nil || isShallow && r.plan.sharesPath.Load() {
+		return err
+	}
+	rootCommit, err := source.runGit(ctx, "rev-list", "--first-parent", "--max-parents=0", source.commit, "--")
+	if err != nil {
+		return err
+	}
+	return r.sequencers.PutImportTag(ctx, protocol.FormatRootTagName(source.commit, rootCommit), 0)
+}
+
+// findOwnImport returns the newest imported commit that the repository has, if all later ones are of other repositories, or "".
+// In a shallow clone, any missing commit may be an ancestor of the source.
+func (p *importPlan) findOwnImport(ctx context.Context, source commitSource) (string, error) {
+	if isShallow, err := source.isShallow(ctx); err != nil || isShallow {
+		return "", err
+	}
+	for _, record := range slices.Backward(p.lineage.imports) {
+		rootCommit := p.lineage.rootCommits[record.Commit]
+		if commit, err := source.resolveCommit(ctx, record.Commit); err != nil || commit != "" || rootCommit == "" || isExactImport(record) {
+			return commit, err
+		}
+		if sharedRoot, err := source.resolveCommit(ctx, rootCommit); err != nil || sharedRoot != "" {
+			return "", err
+		}
+	}
+	return "", nil
+}
