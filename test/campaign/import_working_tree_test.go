@@ -95,3 +95,21 @@ func TestDirectoryImportSavesNothingIfAPathIsUnreadable(t *testing.T) {
 	require.NoError(t, err, output)
 	require.Equal(t, tree{"directory/a": "1", "file": "1"}, f.readStore())
 }
+
+func TestDirectoryImportAcceptsADotGitThatIsNoRepository(t *testing.T) {
+	f, parent := startFixture(t), t.TempDir()
+	editFiles(t, parent, tree{".git/hooks/pre-commit": "", "source/.git/description": ""})
+	expected := tree{".gitignore": "*.o\n", "fixture/a": "1", "copy/a": "1", "text/a": "1"}
+	for _, source := range []string{gittest.InitRepository(t), t.TempDir(), filepath.Join(parent, "source")} {
+		editFiles(t, source, expected)
+		editFiles(t, source, tree{"fixture/.git/HEAD": "text", "fixture/a.o": "1", "copy/.git/index": "", "text/.git": "text"})
+		f.Run("import", source, "--directory", "--replace")
+		require.Equal(t, expected, f.readStore())
+	}
+}
+
+func TestDirectoryImportRefusesItsOwnDamagedRepository(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "1"})
+	editFiles(t, f.repository, tree{".git/info/exclude": "private\n", "private": "secret", ".git/HEAD": absent})
+	require.Contains(t, f.runCommand(1, "import . --directory"), "git cannot list the working tree")
+}

@@ -8,12 +8,15 @@ import (
 	"path"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
+
+const gitLinkPrefix = "gitdir: "
 
 // unreadablePattern matches the warnings with which git skips a directory or a file of rules, and still exits with 0.
 var unreadablePattern = regexp.MustCompile(`(?m)^warning: (could not open directory|unable to access) .*`)
@@ -28,11 +31,20 @@ type workingTreeListing struct {
 	sparsePaths map[string]bool
 }
 
-// mayBeGitDirectory is false only if gitPath is absent or an empty directory. Git reports one that cannot be read.
+// mayBeGitDirectory is false only if gitPath is absent, or is readable and neither a repository nor a link to one.
+// Git reports one that cannot be read.
 func mayBeGitDirectory(gitPath string) bool {
-	_, statErr := os.Lstat(gitPath)
-	children, listErr := os.ReadDir(gitPath)
-	return !localfs.IsAbsent(statErr) && (listErr != nil || len(children) > 0)
+	if info, err := os.Lstat(gitPath); err != nil {
+		return !localfs.IsAbsent(err)
+	} else if info.Mode().IsRegular() {
+		content, err := os.ReadFile(gitPath)
+		return err != nil || strings.HasPrefix(string(content), gitLinkPrefix)
+	}
+	_, listErr := os.ReadDir(gitPath)
+	return listErr != nil || !slices.ContainsFunc([]string{"HEAD", "objects", "refs"}, func(name string) bool {
+		_, err := os.Lstat(filepath.Join(gitPath, name))
+		return localfs.IsAbsent(err)
+	})
 }
 
 // findWorkingTree returns the top of the working tree around directory and the path from there, or "" if there is none.
@@ -41,7 +53,8 @@ func findWorkingTree(directory string) (top, prefix string, err error) {
 		return "", "", err
 	}
 	for {
-		if mayBeGitDirectory(filepath.Join(top, ".git")) {
+		// With an index, it is a damaged repository, whose rules and tracked files must not be ignored.
+		if mayBeGitDirectory(filepath.Join(top, ".git")) || isExistingPath(top, ".git", "index") {
 			return top, prefix, nil
 		}
 		if top == filepath.Dir(top) {
@@ -54,16 +67,20 @@ func findWorkingTree(directory string) (top, prefix string, err error) {
 // isCopiedSubmodule reports whether directory has the dangling relative link that a copy of a submodule's files keeps.
 func isCopiedSubmodule(directory string) bool {
 	content, _ := os.ReadFile(filepath.Join(directory, ".git")) // git reports a .git that cannot be read
-	target, isLink := strings.CutPrefix(strings.TrimSpace(string(content)), "gitdir: ")
+	target, isLink := strings.CutPrefix(strings.TrimSpace(string(content)), gitLinkPrefix)
 	_, err := os.Lstat(filepath.Join(directory, target))
 	return isLink && !filepath.IsAbs(target) && path.Base(path.Dir(target)) != "worktrees" && localfs.IsAbsent(err)
 }
 
-// listWorkingTree returns nil if directoryPath, below root, is not in a git working tree.
+// listWorkingTree returns nil if root is not in a git working tree, or if directoryPath, below it, is not the top of one.
 // It fails if git cannot read everything, because only git knows the tracked files and the rules from outside the source.
 func listWorkingTree(ctx context.Context, root, directoryPath string) (*workingTreeListing, error) {
-	top, prefix, err := findWorkingTree(filepath.Join(root, directoryPath))
-	if err != nil || top == "" || directoryPath != "" && isCopiedSubmodule(top) {
+	directory := filepath.Join(root, directoryPath)
+	if directoryPath != "" && (!mayBeGitDirectory(filepath.Join(directory, ".git")) || isCopiedSubmodule(directory)) {
+		return nil, nil
+	}
+	top, prefix, err := findWorkingTree(directory)
+	if err != nil || top == "" {
 		return nil, err
 	}
 	output, err := (&repository{top}).listIndex(ctx, cmp.Or(prefix, "."))
