@@ -240,6 +240,11 @@ func (r *exportRun) moveBranch(ctx context.Context, oldCommit, newCommit string)
 	if isInUse {
 		return r.newBranchError("is checked out or being rebased, and its working tree would no longer match it")
 	}
-	_, err = r.runGit(ctx, "update-ref", "--no-deref", "-m", "cutlog export", r.getBranchRef(), newCommit, oldCommit)
-	return err
+	if _, err := r.runGit(ctx, "update-ref", "--no-deref", "-m", "cutlog export", r.getBranchRef(), newCommit, oldCommit); err != nil {
+		return err
+	}
+	if err := r.syncRef(ctx, r.getBranchRef()); err != nil {
+		r.addWarning("the branch was moved, but a power loss may undo that: %v", err)
+	}
+	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/civet-labs/cutlog/internal/platform/durable"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
@@ -48,6 +49,22 @@ func (r *repository) getCommonDirectory(ctx context.Context) (string, error) {
 		directory = filepath.Join(r.directory, directory)
 	}
 	return directory, err
+}
+
+// syncRef makes the rename with which git updated ref durable. Git flushes only the file's content.
+func (r *repository) syncRef(ctx context.Context, ref string) error {
+	commonDirectory, err := r.getCommonDirectory(ctx)
+	if err != nil {
+		return err
+	}
+	directories := map[string]bool{"reftable": true}
+	addAncestors(directories, ref)
+	for directory := range directories {
+		if err := durable.SyncDirectory(filepath.Join(commonDirectory, directory)); err != nil && !localfs.IsAbsent(err) {
+			return err
+		}
+	}
+	return nil
 }
 
 // isBranchInUse reports whether a working tree has the branch checked out, even before its first commit, or is rebasing or bisecting it.

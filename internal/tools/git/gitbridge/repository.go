@@ -27,11 +27,11 @@ var locationVariables = []string{
 	"GIT_LITERAL_PATHSPECS", "GIT_GLOB_PATHSPECS", "GIT_NOGLOB_PATHSPECS", "GIT_ICASE_PATHSPECS",
 }
 
-// globalOptions keep path bytes as they are, start no monitor program, and
+// globalOptions keep path bytes as they are, start no monitor program, flush the objects and refs that git writes, and
 // make git's memory independent of the size of the repository's packs.
 var globalOptions = []string{
 	"--no-replace-objects", "-c", "core.ignoreCase=false", "-c", "core.precomposeUnicode=false", "-c", "core.fsmonitor=",
-	"-c", "core.packedGitWindowSize=32m", "-c", "core.packedGitLimit=256m",
+	"-c", "core.packedGitWindowSize=32m", "-c", "core.packedGitLimit=256m", "-c", "core.fsync=objects,reference",
 }
 
 // repository runs git in one repository. User text reaches git only as the working
