@@ -16,8 +16,9 @@ It covers all agents, but only the positions before the first record that names 
 
 ## Cost
 
-Until the first import after the upgrade, an export reads the history since the last import.
+Until the first import after the upgrade, an export reads the history since the last export to that repository, whose git directory caches the searched position.
+Without the cache, as a tester noticed, every export read the whole history since the last import.
 
 ## Tests
 
-`TestExportFindsAnUnrecordedImportOfAnyAgent`.
+`TestExportFindsAnUnrecordedImportOfAnyAgent`, `TestExportSearchesEachPositionOnceForUnrecordedImports`.

@@ -28,10 +28,7 @@ const (
 var importTagPattern = regexp.MustCompile(`^(?:git-([0-9a-f]{40}|[0-9a-f]{64})|import-directory-([0-9a-f]{16}))` +
 	`(?:(-mixed|-superseded)|(-started)(?:-([0-9a-f]{16}))?)?(?:\.([1-9]\d{0,8}))?$`)
 
-// rootPrefixLength keeps the name of a root record within the limit of a tag name.
-const rootPrefixLength = 40
-
-var rootTagPattern = regexp.MustCompile(`^git-([0-9a-f]{40}|[0-9a-f]{64})-root-([0-9a-f]{40})$`)
+var rootTagPattern = regexp.MustCompile(`^git-([0-9a-f]{40}|[0-9a-f]{64})-root-([0-9a-f]{40}|[0-9a-f]{64})$`)
 
 // ImportRecord ties a position to the import of a git commit or a directory. It is stored as a tag that nobody can move or delete.
 type ImportRecord struct {
@@ -67,10 +64,10 @@ func IsImportRecordName(name string) bool {
 
 // FormatRootTagName returns the name of the root record which says that commit descends from rootCommit.
 func FormatRootTagName(commit, rootCommit string) string {
-	return "git-" + commit + "-root-" + rootCommit[:rootPrefixLength]
+	return "git-" + commit + "-root-" + rootCommit
 }
 
-// ParseRootRecords maps each commit that has a root record among tags to a prefix of its root commit's id.
+// ParseRootRecords maps each commit that has a root record among tags to its root commit.
 func ParseRootRecords(tags []Tag) map[string]string {
 	rootCommits := map[string]string{}
 	for _, tag := range tags {

@@ -2,6 +2,9 @@ package campaign
 
 import (
 	"encoding/hex"
+	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -90,15 +93,20 @@ func TestExportFindsAnUnrecordedImportOfAnyAgent(t *testing.T) {
 	require.Equal(t, f.runGit("rev-parse", "main"), f.runGit("rev-parse", "night"))
 }
 
+// commitLegacyMode returns a commit that has only the file a of HEAD, with mode 100664.
+func (f *gitFixture) commitLegacyMode() string {
+	blobID, err := hex.DecodeString(f.runGit("rev-parse", "HEAD:a"))
+	require.NoError(f.t, err)
+	treeID := gittest.RunGitWithInput(f.t, f.repository, "100664 a\x00"+string(blobID),
+		"hash-object", "-w", "-t", "tree", "--literally", "--stdin")
+	return f.runGit("commit-tree", "-m", "Legacy", treeID)
+}
+
 func TestImportWarnsIfAnExportWouldHaveAnotherTreeID(t *testing.T) {
 	f := startGitFixture(t, tree{"a": "1"})
 	f.commitEdits(tree{"b/c/d": "1", "b/c.e": "executable:1", "b/f/g": "1", "b0": "symlink:a"})
 	require.Empty(t, f.runCommand(0, "import ."))
-	blobID, err := hex.DecodeString(f.runGit("rev-parse", "HEAD:a"))
-	require.NoError(t, err)
-	treeID := gittest.RunGitWithInput(t, f.repository, "100664 a\x00"+string(blobID),
-		"hash-object", "-w", "-t", "tree", "--literally", "--stdin")
-	require.Contains(t, f.runCommand(0, "import . --replace --ref "+f.runGit("commit-tree", "-m", "Legacy", treeID)),
+	require.Contains(t, f.runCommand(0, "import . --replace --ref "+f.commitLegacyMode()),
 		"has tree "+getTreeID(t, f.repository, "main^"))
 }
 
@@ -110,4 +118,53 @@ func TestBinaryPatchAppliesInASHA256Repository(t *testing.T) {
 	expected := tree{"image": "\x00new", "created": "\x00"}
 	gittest.RunGitWithInput(t, f.repository, f.Run("show", f.saveFiles("agent", expected)), "apply")
 	require.Equal(t, expected, gittest.ReadTree(t, f.repository))
+}
+
+func TestBinaryPatchAppliesWithEitherObjectFormat(t *testing.T) {
+	for _, importLine := range []string{"import .", "import . --directory"} {
+		t.Run(importLine, func(t *testing.T) {
+			f, original := &gitFixture{startFixture(t), t.TempDir()}, tree{"image": "\x00old", "deleted": "\x00"}
+			f.runGit("init", "--quiet", "--object-format=sha256")
+			f.commitEdits(original)
+			f.runCommand(0, importLine)
+			sha1Repository := gittest.InitRepository(t)
+			editFiles(t, sha1Repository, original)
+			directories := []string{f.createCheckout(), sha1Repository, f.repository}
+			patch := f.Run("show", f.saveFiles("agent", tree{"image": "\x00new", "deleted": absent, "created": "\x00\x01"}))
+			for _, directory := range directories {
+				gittest.RunGitWithInput(t, directory, patch, "apply")
+				require.Equal(t, f.readStore(), gittest.ReadTree(t, directory))
+				gittest.RunGitWithInput(t, directory, patch, "apply", "--reverse")
+				require.Equal(t, original, gittest.ReadTree(t, directory))
+			}
+		})
+	}
+}
+
+func TestExportSearchesEachPositionOnceForUnrecordedImports(t *testing.T) {
+	f, ctx := &gitFixture{startFixture(t), gittest.InitRepository(t)}, testcluster.NewContext(t)
+	cachePath := filepath.Join(f.repository, ".git/cutlog/searched-history-v1/1")
+	formatHead := func() string {
+		head, err := f.store.GetHead(ctx)
+		require.NoError(t, err)
+		return fmt.Sprintf("%d %s", head.Position, head.HistoryHash)
+	}
+	f.saveFiles("agent", tree{"a": "1"})
+	f.runCommand(0, "export . --branch night")
+	cached, err := os.ReadFile(cachePath)
+	require.NoError(t, err)
+	require.Equal(t, formatHead(), string(cached))
+
+	agent, err := f.store.OpenAgent(ctx, "nightly")
+	require.NoError(t, err)
+	files := []client.Operation{client.Put("b", nil, client.Base{})}
+	_, err = agent.Save(ctx, client.Change{Message: "Import git commit " + f.runGit("rev-parse", "night"), Files: files})
+	require.NoError(t, err)
+	for _, content := range []string{string(cached), "", "2" + string(cached[1:]), "9" + string(cached[1:])} {
+		require.NoError(t, os.WriteFile(cachePath, []byte(content), 0o666))
+		require.Contains(t, f.runCommand(1, "export . --branch night"), "not recorded as complete")
+	}
+	// The export succeeds only if it does not read the positions that the cache covers.
+	require.NoError(t, os.WriteFile(cachePath, []byte(formatHead()), 0o666))
+	f.runCommand(0, "export . --branch night")
 }

@@ -41,13 +41,11 @@ func TestKnownIssueRevertDropsASmallRewrittenPart(t *testing.T) {
 	knownissue.ExpectFailure(t, strings.Contains(files["source"]+files["target"], "_limit"), "a file holds the limit", files)
 }
 
-func TestKnownIssueSHA256BinaryPatchIsRefusedInACheckout(t *testing.T) {
-	f := &gitFixture{startFixture(t), t.TempDir()}
-	f.runGit("init", "--quiet", "--object-format=sha256")
-	f.commitEdits(tree{"image": "\x00old"})
-	f.runCommand(0, "import .")
-	command := gittest.NewGitCommand(f.createCheckout(), "apply")
-	command.Stdin = strings.NewReader(f.Run("show", f.saveFiles("agent", tree{"image": "\x00new"})))
-	err := command.Run()
-	knownissue.ExpectFailure(t, err == nil, "git apply accepts the patch", err)
+func TestKnownIssueExportNormalizesMode100664(t *testing.T) {
+	f, destination := startGitFixture(t, tree{"a": "1"}), gittest.InitRepository(t)
+	commit := f.commitLegacyMode()
+	f.runCommand(0, "import . --replace --ref "+commit)
+	f.Run("export", destination, "--branch", "night")
+	treeID := getTreeID(t, destination, "night")
+	knownissue.ExpectFailure(t, treeID == getTreeID(t, f.repository, commit), "the tree id is kept", treeID)
 }

@@ -11,8 +11,6 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/access/reader"
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/tools/diff/linediff"
-	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 )
 
 const (
@@ -47,7 +45,6 @@ func (p FilePatch) MarshalJSON() ([]byte, error) {
 // ContentReader is a client.Client or a reader.Reader.
 type ContentReader interface {
 	ReadEntries(ctx context.Context, entries iter.Seq[change.Entry]) iter.Seq2[reader.File, error]
-	ListTags(ctx context.Context) ([]reader.Tag, error)
 }
 
 // VisitPatches reads the contents of differences, and calls visit with each patch, in order.
@@ -55,24 +52,21 @@ func VisitPatches(
 	ctx context.Context, store ContentReader, differences iter.Seq2[change.Difference, error], visit func(FilePatch) error,
 ) error {
 	var batch []change.Difference
-	getFormat := sync.OnceValue(func() gitformat.ObjectFormat { return findObjectFormat(ctx, store) })
 	for difference, err := range differences {
 		if err != nil {
 			return err
 		}
 		if batch = append(batch, difference); len(batch) == maxBatchDifferences {
-			if err := visitBatch(ctx, store, batch, getFormat, visit); err != nil {
+			if err := visitBatch(ctx, store, batch, visit); err != nil {
 				return err
 			}
 			batch = batch[:0]
 		}
 	}
-	return visitBatch(ctx, store, batch, getFormat, visit)
+	return visitBatch(ctx, store, batch, visit)
 }
 
-func visitBatch(
-	ctx context.Context, store ContentReader, batch []change.Difference, getFormat func() gitformat.ObjectFormat, visit func(FilePatch) error,
-) error {
+func visitBatch(ctx context.Context, store ContentReader, batch []change.Difference, visit func(FilePatch) error) error {
 	readNextFile, stopReading := iter.Pull2(store.ReadEntries(ctx, func(yield func(change.Entry) bool) {
 		for _, difference := range batch {
 			if difference.Old != nil && !yield(*difference.Old) || difference.New != nil && !yield(*difference.New) {
@@ -96,11 +90,7 @@ func visitBatch(
 			versions[index] = Version{entry.Mode, file.Content}
 			byteCount += len(file.Content)
 		}
-		format := gitformat.SHA1 // git checks the ids only in a binary patch
-		if linediff.IsBinary(versions[0].Content) || linediff.IsBinary(versions[1].Content) {
-			format = getFormat()
-		}
-		if pending = append(pending, fileVersions{difference, versions, format}); byteCount >= maxPendingBytes {
+		if pending = append(pending, fileVersions{difference, versions}); byteCount >= maxPendingBytes {
 			if err := visitInOrder(ctx, pending, visit); err != nil {
 				return err
 			}
@@ -113,7 +103,6 @@ func visitBatch(
 type fileVersions struct {
 	change.Difference
 	versions [2]Version
-	format   gitformat.ObjectFormat
 }
 
 // visitInOrder formats the patches on all processors. When ctx ends, it does not wait for those that have begun.
@@ -124,7 +113,7 @@ func visitInOrder(ctx context.Context, files []fileVersions, visit func(FilePatc
 		workers.Go(func() {
 			for index := worker; index < len(files) && ctx.Err() == nil; index += workerCount {
 				file := &files[index]
-				patches[index] = FilePatch{file.Path, file.Old, file.New, FormatFile(file.Path, file.versions[0], file.versions[1], file.format)}
+				patches[index] = FilePatch{file.Path, file.Old, file.New, FormatFile(file.Path, file.versions[0], file.versions[1])}
 			}
 		})
 	}

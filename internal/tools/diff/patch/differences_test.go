@@ -31,29 +31,3 @@ func TestComparisonEndsWithItsContext(t *testing.T) {
 	err := VisitPatches(ctx, cancellingReader{cancel: cancel}, differences, func(FilePatch) error { return nil })
 	require.ErrorIs(t, err, context.Canceled)
 }
-
-type binaryReader struct{ tagQueryCount int }
-
-func (*binaryReader) ReadEntries(context.Context, iter.Seq[change.Entry]) iter.Seq2[reader.File, error] {
-	return func(yield func(reader.File, error) bool) {
-		for yield(reader.File{Content: []byte{0}}, nil) {
-		}
-	}
-}
-
-func (r *binaryReader) ListTags(context.Context) ([]reader.Tag, error) {
-	r.tagQueryCount++
-	return nil, nil
-}
-
-// Without sequencers, each query waits for its timeout.
-func TestObjectFormatIsQueriedOnce(t *testing.T) {
-	differences := func(yield func(change.Difference, error) bool) {
-		for range maxBatchDifferences + 1 {
-			yield(change.Difference{Path: "a", New: &change.Entry{Path: "a", Mode: change.ModeFile}}, nil)
-		}
-	}
-	var store binaryReader
-	require.NoError(t, VisitPatches(t.Context(), &store, differences, func(FilePatch) error { return nil }))
-	require.Equal(t, 1, store.tagQueryCount)
-}

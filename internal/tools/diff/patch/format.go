@@ -42,8 +42,8 @@ func (v Version) splitLines() []string {
 	return linediff.SplitLines(v.Content)
 }
 
-// FormatFile returns the patch of one file for a repository of format. It is empty if the versions are equal.
-func FormatFile(path string, oldVersion, newVersion Version, format gitformat.ObjectFormat) []byte {
+// FormatFile returns the patch of one file. It is empty if the versions are equal.
+func FormatFile(path string, oldVersion, newVersion Version) []byte {
 	isSameContent := bytes.Equal(oldVersion.Content, newVersion.Content)
 	if oldVersion.Mode == newVersion.Mode && isSameContent {
 		return nil
@@ -51,7 +51,7 @@ func FormatFile(path string, oldVersion, newVersion Version, format gitformat.Ob
 	existsOnBothSides := oldVersion.Mode != 0 && newVersion.Mode != 0
 	if existsOnBothSides && oldVersion.Mode != newVersion.Mode && (!oldVersion.isRegular() || !newVersion.isRegular()) {
 		// Git expresses a change of type as a deletion and a creation.
-		return append(FormatFile(path, oldVersion, Version{}, format), FormatFile(path, Version{}, newVersion, format)...)
+		return append(FormatFile(path, oldVersion, Version{}), FormatFile(path, Version{}, newVersion)...)
 	}
 
 	var output bytes.Buffer
@@ -71,12 +71,17 @@ func FormatFile(path string, oldVersion, newVersion Version, format gitformat.Ob
 	default:
 		indexSuffix = " " + newMode
 	}
-	if !existsOnBothSides || !isSameContent {
+	writeIndexLine := func(format gitformat.ObjectFormat) {
 		fmt.Fprintf(&output, "index %s..%s%s\n", oldVersion.computeObjectID(format), newVersion.computeObjectID(format), indexSuffix)
+	}
+	if !existsOnBothSides || !isSameContent {
+		writeIndexLine(gitformat.SHA1)
 	}
 	switch {
 	case isSameContent:
 	case linediff.IsBinary(oldVersion.Content) || linediff.IsBinary(newVersion.Content):
+		// Git checks the ids of a binary patch. It takes the last index line whose ids are not too long for its object format.
+		writeIndexLine(gitformat.SHA256)
 		writeBinaryPatch(&output, oldVersion.Content, newVersion.Content)
 	default:
 		fmt.Fprintf(&output, "--- %s\n+++ %s\n", terminateName(oldName), terminateName(newName))

@@ -9,7 +9,6 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
-	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 )
 
 func TestGitAppliesPatchesWithManyHunks(t *testing.T) {
@@ -33,7 +32,7 @@ func TestGitAppliesPatchesWithManyHunks(t *testing.T) {
 		before[path], after[path] = string(contents[0]), string(contents[1])
 		gittest.WriteFile(t, repository, path, before[path])
 		oldVersion, newVersion := Version{client.ModeFile, contents[0]}, Version{client.ModeFile, contents[1]}
-		patches = append(patches, FormatFile(path, oldVersion, newVersion, gitformat.SHA1)...)
+		patches = append(patches, FormatFile(path, oldVersion, newVersion)...)
 	}
 	gittest.RunGitWithInput(t, repository, string(patches), "apply")
 	require.Equal(t, after, gittest.ReadTree(t, repository))

@@ -211,24 +211,3 @@ func (r *importRun) listAdoptedFiles(ctx context.Context) (map[string]client.Ent
 	maps.Copy(tree.restored, tree.edited)
 	return tree.restored, nil
 }
-
-// checkLegacyImports fails if the exported tree has files of a later commit than the newest recorded one, because the
-// export would carry them as its own changes. Earlier releases did not record every start, and let writers delete a record.
-func (r *exportRun) checkLegacyImports(ctx context.Context) error {
-	filter := client.HistoryFilter{From: r.lineage.newest.Position + 1, To: min(r.options.Position, r.lineage.legacyEnd)}
-	if filter.From > filter.To {
-		return nil
-	}
-	for published, err := range r.store.ListHistory(ctx, filter) {
-		if err != nil {
-			return err
-		}
-		isWriter := func(attempt importAttempt) bool { return attempt.isWriterOf(published) }
-		commit := parseLegacyMessage(published.Message)
-		if commit != "" && published.Status == client.StatusApplied && !slices.ContainsFunc(r.lineage.attempts, isWriter) {
-			return fmt.Errorf("position %d has changes from the import of commit %s, which is not recorded as complete there; "+
-				"run that import again and export a later position, or %s", r.options.Position, commit, lineageRemedy)
-		}
-	}
-	return nil
-}

@@ -100,10 +100,14 @@ func (r *exportRun) verifyImport(ctx context.Context, record protocol.ImportReco
 		return verified, fmt.Errorf("tag %s names position %d, which does not have that commit's tree; %s",
 			record.FormatTagName(), record.Position, lineageRemedy)
 	}
-	// A failed write only makes the next export compute the digest again.
-	_ = os.MkdirAll(filepath.Dir(cachePath), 0o777)
-	_ = os.WriteFile(cachePath, []byte(digest.String()), 0o666)
+	writeCacheFile(cachePath, digest.String())
 	return verified, nil
+}
+
+// writeCacheFile ignores errors: a failed write only makes the next export repeat the work.
+func writeCacheFile(path, content string) {
+	_ = os.MkdirAll(filepath.Dir(path), 0o777)
+	_ = os.WriteFile(path, []byte(content), 0o666)
 }
 
 func (r *repository) computeDigestChange(ctx context.Context, removed, added []sourceFile) (client.Hash, error) {
