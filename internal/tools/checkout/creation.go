@@ -42,7 +42,7 @@ func (r *syncRun) removeAndCreateFile(cursor *localfs.Cursor, u *update) error {
 }
 
 func (r *syncRun) createFile(directory *os.Root, name string, u *update) error {
-	localfs.InheritGroup(r.root, u.replacement.stagedPath, directory)
+	localfs.InheritPermissions(r.root, u.replacement.stagedPath, directory)
 	err := r.moveStagedFile(directory, name, u)
 	if errors.Is(err, fs.ErrExist) && removeEmptyTree(directory, name) {
 		err = r.moveStagedFile(directory, name, u)

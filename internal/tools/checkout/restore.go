@@ -152,8 +152,10 @@ func (c *Checkout) installBase(cursor *localfs.Cursor, u *update, stagedPath str
 		return nil
 	}
 	if u.base.hasContent() {
-		if !c.hasPath(u.target.Path) {
-			localfs.InheritGroup(c.root, stagedPath, directory)
+		if info, err := directory.Lstat(name); err != nil {
+			localfs.InheritPermissions(c.root, stagedPath, directory)
+		} else if info.Mode().IsRegular() {
+			localfs.CopyACL(c.root, u.target.Path, stagedPath)
 		}
 		return c.root.Rename(stagedPath, u.target.Path)
 	}

@@ -93,6 +93,9 @@ func (r *syncRun) stageFile(u *update, local *localFile, mode client.Mode, conte
 	if err != nil {
 		return err
 	}
+	if local.isRegular() {
+		localfs.CopyACL(r.root, u.target.Path, stagedPath)
+	}
 	info, err := directory.Lstat(name)
 	if err != nil {
 		return err

@@ -21,8 +21,9 @@ func inheritOwner(directory *os.Root, name string, creationErr error) error {
 	return nil
 }
 
-// InheritGroup gives the file at stagedPath the group of destination if that directory is setgid, which a rename does not do.
-func InheritGroup(root *os.Root, stagedPath string, destination *os.Root) {
+// InheritPermissions gives the file at stagedPath the default ACL of destination, and its group if it is setgid. A rename does neither.
+func InheritPermissions(root *os.Root, stagedPath string, destination *os.Root) {
+	inheritACL(root, stagedPath, destination)
 	if info, err := destination.Lstat("."); err == nil && info.Mode()&fs.ModeSetgid != 0 {
 		_ = root.Lchown(stagedPath, -1, int(info.Sys().(*syscall.Stat_t).Gid)) // fails for a user outside that group
 	}

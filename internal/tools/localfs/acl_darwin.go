@@ -1,0 +1,8 @@
+package localfs
+
+import "os"
+
+// CopyACL does nothing, because macOS has no POSIX ACLs.
+func CopyACL(*os.Root, string, string) {}
+
+func inheritACL(*os.Root, string, *os.Root) {}
