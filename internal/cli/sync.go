@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -69,13 +68,9 @@ func openContentCache() (*contentcache.Cache, error) {
 	if capacityBytes == 0 {
 		return nil, nil
 	}
-	directory := os.Getenv("CUTLOG_CACHE_DIR")
-	if directory == "" {
-		userDirectory, err := os.UserCacheDir()
-		if err != nil {
-			return nil, err
-		}
-		directory = filepath.Join(userDirectory, "cutlog")
+	directory, err := contentcache.GetDefaultDirectory()
+	if err != nil {
+		return nil, err
 	}
 	return contentcache.Open(directory, capacityBytes)
 }

@@ -7,7 +7,6 @@ import (
 	"os"
 
 	"github.com/cespare/xxhash/v2"
-	"golang.org/x/sys/unix"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
@@ -55,7 +54,7 @@ func (c *Checkout) writeGenerationAttribute(transactionID int) {
 	if c.isStateReplaced {
 		transactionID = math.MaxInt // later commits must not end the mismatch
 	}
-	_ = unix.Setxattr(c.root.Name(), generationAttribute, []byte(formatGeneration(c.getCheckoutID(), transactionID)), 0)
+	_ = c.writeGenerationCopy(formatGeneration(c.getCheckoutID(), transactionID))
 }
 
 // describeGenerationMismatch returns "" if the state agrees with generation, or if that is torn.
@@ -85,10 +84,7 @@ func (c *Checkout) verifyGeneration(transactionID int) error {
 	if mismatch := c.describeGenerationMismatch(string(content), transactionID); mismatch != "" {
 		return fmt.Errorf("%w; if you restored it together with all files, delete %s", c.newDamageError(mismatch), generationFile)
 	}
-	var attribute [64]byte
-	if length, err := unix.Getxattr(c.root.Name(), generationAttribute, attribute[:]); err == nil {
-		c.isStateReplaced = c.describeGenerationMismatch(string(attribute[:length]), transactionID) != ""
-	}
+	c.isStateReplaced = c.describeGenerationMismatch(c.readGenerationCopy(), transactionID) != ""
 	return nil
 }
 

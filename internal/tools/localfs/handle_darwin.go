@@ -1,0 +1,4 @@
+package localfs
+
+// GetFileHandle returns nil, because macOS gives file handles only to root.
+func GetFileHandle(string) []byte { return nil }
