@@ -8,7 +8,7 @@
 
 **Fix.** A reference to a file pins its directory, and inotify reports a directory's deletion only when nothing pins it. So the sweep moves the file into a new directory, links it back, and deletes that directory. Without the report, the file is preserved.
 
-A reference stays with the deleted link, so it is seen only once: a kill between the probe and the move to `preserved/` forgets it. NFS, SMB, FUSE and macOS keep the limit; nothing was tried there.
+A reference stays with the deleted link, so it is seen only once: [a later fix](bug-sweep-deleted-files-without-proof.md) covers a kill after the probe, and other file systems.
 
 **Cost.** About ten system calls for each swept file on overlayfs. A reader that holds an old file for over 10 s also gets it preserved.
 

@@ -43,7 +43,7 @@ func (s signature) discardUnlessRenamedFrom(previous signature) signature {
 // can lag the process's clock, and on a network file system it is the server's.
 // It is 0, which makes every signature racy, if timestamps do not show every write.
 func (c *Checkout) readFileSystemClock() (uint64, error) {
-	if isTracked, err := localfs.TracksMappedWrites(c.root); err != nil || !isTracked {
+	if isTracked, err := localfs.TracksMappedWrites(c.root, clockFile); err != nil || !isTracked {
 		return 0, err
 	}
 	if err := c.root.WriteFile(clockFile, nil, 0o666); err != nil {

@@ -1,13 +1,11 @@
 package checkout
 
 import (
-	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"math/rand/v2"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -27,10 +25,13 @@ var errFileKept = errors.New("the file is still open")
 
 type inodeLister = func() (map[uint64]bool, error)
 
+type sweeper = func(directory, name string, listOpenInodes inodeLister) error
+
 // SweepDisplacedFiles disposes of every displaced file whose grace period has ended, so that stale content does not wait for the next sync.
 func (c *Checkout) SweepDisplacedFiles() error {
 	run, now := syncRun{Checkout: c}, time.Now()
-	return errors.Join(run.sweepDisplacedFiles(now, func() bool { return true }), c.prunePreservedFiles(now))
+	return errors.Join(run.sweepOlderFiles(retainedDirectory, now, 0, continueAlways, run.preserveIfModified),
+		run.sweepDisplacedFiles(now, continueAlways), c.prunePreservedFiles(now))
 }
 
 // sweepDuring sweeps while action runs, because a deletion can take a millisecond, and then until the sync has done its share.
@@ -52,14 +53,23 @@ func (r *syncRun) sweepDuring(now time.Time, action func() error) error {
 // sweepDisplacedFiles inspects the files whose grace period had ended at now, oldest first, while shouldContinue.
 func (r *syncRun) sweepDisplacedFiles(now time.Time, shouldContinue func() bool) error {
 	defer r.referenceProbe.Close()
-	directories, err := r.listDirectory(displacedDirectory)
+	return errors.Join(r.sweepOlderFiles(displacedDirectory, now, displacedGracePeriod, shouldContinue, r.sweepDisplacedFile),
+		r.sweepOlderFiles(retainedDirectory, now, uneditedRetention+retainedInterval, continueAlways, r.sweepExpiredFile))
+}
+
+func continueAlways() bool { return true }
+
+// sweepOlderFiles calls sweepFile in the subdirectories of parent whose names are times more than minAge from now.
+func (r *syncRun) sweepOlderFiles(parent string, now time.Time, minAge time.Duration, shouldContinue func() bool, sweepFile sweeper) error {
+	directories, err := r.listDirectory(parent)
 	listOpenInodes := sync.OnceValues(localfs.ListOpenInodes)
 	for _, directory := range directories {
 		seconds, parseErr := strconv.ParseInt(directory.Name(), 10, 64)
 		// seconds is rounded down. The distance is absolute, so that a clock that was set back keeps nothing for ever.
-		isExpired := parseErr == nil && now.Sub(time.Unix(seconds+1, 0)).Abs() > displacedGracePeriod
+		isExpired := parseErr == nil && now.Sub(time.Unix(seconds+1, 0)).Abs() > minAge
 		if err == nil && isExpired && shouldContinue() {
-			err = r.sweepDirectory(displacedDirectory+"/"+directory.Name(), shouldContinue, listOpenInodes)
+			path := parent + "/" + directory.Name()
+			err = r.sweepDirectory(path, shouldContinue, func(name string) error { return sweepFile(path, name, listOpenInodes) })
 		}
 		if errors.Is(err, fs.ErrPermission) {
 			err = nil // the directory is from another user's sync, and waits for that user's next sweep
@@ -77,7 +87,7 @@ func (c *Checkout) listDirectory(path string) ([]fs.DirEntry, error) {
 	return entries, err
 }
 
-func (r *syncRun) sweepDirectory(path string, shouldContinue func() bool, listOpenInodes inodeLister) error {
+func (r *syncRun) sweepDirectory(path string, shouldContinue func() bool, sweepFile func(name string) error) error {
 	defer removeEmptyDirectory(r.root, path)
 	directory, err := r.root.Open(path)
 	if err != nil {
@@ -91,7 +101,7 @@ func (r *syncRun) sweepDirectory(path string, shouldContinue func() bool, listOp
 		for _, name := range names {
 			group.Go(func() error {
 				// Open files do not count, or a few old ones would use up every sync's share.
-				if err := r.sweepDisplacedFile(path, name, listOpenInodes); !errors.Is(err, errFileKept) {
+				if err := sweepFile(name); !errors.Is(err, errFileKept) {
 					r.sweptCount.Add(1)
 					return err
 				}
@@ -113,43 +123,29 @@ func (r *syncRun) sweepDisplacedFile(directory, name string, listOpenInodes inod
 	if !ok {
 		return errFileKept
 	}
-	path, displacedPath, preservedPath := parsed.path, directory+"/"+name, preservedDirectory+"/"+parsed.id
+	displacedPath := directory + "/" + name
 	// Writers are checked before the content: one that closes in between has then left its edit.
-	mayHaveWriter, err := localfs.IsOpenForWriting(r.root, displacedPath)
-	hasInvisibleReference := false
-	if errors.Is(err, localfs.ErrOtherOwner) {
-		return r.preserveFile(path, displacedPath, preservedPath+"-"+parsed.expectedSHA256, reasonOtherOwner)
-	} else if errors.Is(err, errors.ErrUnsupported) {
-		mayHaveWriter, hasInvisibleReference, err = r.findReferences(displacedPath, listOpenInodes)
-	}
-	if hasInvisibleReference {
-		return r.preserveFile(path, displacedPath, preservedPath, reasonInvisibleProcess)
-	} else if errors.Is(err, localfs.ErrProbeUnavailable) {
-		return errFileKept
-	} else if err != nil {
+	switch hasWriter, err := localfs.IsOpenForWriting(r.root, displacedPath); {
+	case errors.Is(err, localfs.ErrOtherOwner):
+		return r.preserveFile(parsed.path, displacedPath, preservedDirectory+"/"+parsed.id+"-"+parsed.expectedSHA256, reasonOtherOwner)
+	case errors.Is(err, errors.ErrUnsupported) || r.lacksLeases:
+		return r.sweepWithoutLease(displacedPath, parsed, listOpenInodes)
+	case err != nil:
 		return fmt.Errorf("check whether %s is open: %w", displacedPath, err)
+	default:
+		return r.disposeOfFile(displacedPath, parsed, hasWriter)
 	}
-	found, err := inspectFile(r.root, displacedPath, &record{})
-	switch {
+}
+
+// disposeOfFile preserves the file at currentPath if it lacks the content in name, and otherwise deletes it unless mayHaveWriter.
+func (r *syncRun) disposeOfFile(currentPath string, name displacedName, mayHaveWriter bool) error {
+	switch found, err := inspectFile(r.root, currentPath, &record{}); {
 	case err != nil:
 		return err
-	case hex.EncodeToString(found.sha256[:]) != parsed.expectedSHA256:
-		return r.preserveFile(path, displacedPath, preservedPath, reasonLateWrite)
+	case hex.EncodeToString(found.sha256[:]) != name.expectedSHA256:
+		return r.preserveFile(name.path, currentPath, preservedDirectory+"/"+name.id, reasonLateWrite)
 	case mayHaveWriter:
 		return errFileKept
 	}
-	return r.root.Remove(displacedPath)
-}
-
-// findReferences is for a file system whose leases do not show every writer.
-func (r *syncRun) findReferences(displacedPath string, listOpenInodes inodeLister) (isVisible, isInvisible bool, _ error) {
-	openInodes, listErr := listOpenInodes()
-	info, err := r.root.Lstat(displacedPath)
-	if err := cmp.Or(listErr, err); err != nil || openInodes[localfs.GetInode(info)] {
-		return true, false, err
-	}
-	// The name is a time before 1970, so a later sweep visits the directory if this one is killed.
-	scratchPath := fmt.Sprintf("%s/-%d", displacedDirectory, rand.Int64N(1<<48))
-	isInvisible, err = r.referenceProbe.IsReferenced(r.root, displacedPath, scratchPath)
-	return false, isInvisible, err
+	return r.root.Remove(currentPath)
 }

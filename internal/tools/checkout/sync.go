@@ -79,6 +79,8 @@ type syncRun struct {
 	displacedCount, sweptCount atomic.Int64
 	referenceProbe             localfs.ReferenceProbe
 	lacksAtomicExchange        atomic.Bool
+	// lacksLeases makes the sweep act as on a network file system, in tests.
+	lacksLeases bool
 }
 
 // Sync moves the checkout to position, forwards or backwards, and keeps local

@@ -1,6 +1,9 @@
 package localfs
 
-import "os"
+import (
+	"errors"
+	"os"
+)
 
 // ReferenceProbe applies only to overlayfs, which macOS does not have.
 type ReferenceProbe struct{}
@@ -8,5 +11,7 @@ type ReferenceProbe struct{}
 // Close does nothing.
 func (*ReferenceProbe) Close() {}
 
-// IsReferenced returns false.
-func (*ReferenceProbe) IsReferenced(*os.Root, string, string) (bool, error) { return false, nil }
+// IsReferenced fails with errors.ErrUnsupported.
+func (*ReferenceProbe) IsReferenced(*os.Root, string, string, string) (bool, error) {
+	return false, errors.ErrUnsupported
+}

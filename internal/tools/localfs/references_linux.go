@@ -30,11 +30,11 @@ func (p *ReferenceProbe) Close() {
 	}
 }
 
-// IsReferenced returns false on other file systems. It moves the file at filePath through the new directory scratchPath, and
-// back under a new link. A reference stays with the old link, so it is reported only once.
-func (p *ReferenceProbe) IsReferenced(root *os.Root, filePath, scratchPath string) (bool, error) {
+// IsReferenced fails with errors.ErrUnsupported on other file systems. It moves the file at filePath through the new
+// directory scratchPath to a new link at targetPath. A reference stays with the old link, so it is reported only once.
+func (p *ReferenceProbe) IsReferenced(root *os.Root, filePath, scratchPath, targetPath string) (bool, error) {
 	if fileSystemType, err := getFileSystemType(root); err != nil || fileSystemType != unix.OVERLAYFS_SUPER_MAGIC {
-		return false, err
+		return false, cmp.Or(err, errors.ErrUnsupported)
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -47,7 +47,7 @@ func (p *ReferenceProbe) IsReferenced(root *os.Root, filePath, scratchPath strin
 		err = root.Rename(filePath, movedPath)
 	}
 	if err == nil {
-		err = root.Link(movedPath, filePath)
+		err = root.Link(movedPath, targetPath)
 	}
 	if err == nil {
 		err = root.Remove(movedPath)

@@ -15,4 +15,4 @@ func GetBirthTime(directory *os.Root, name string) uint64 {
 }
 
 // TracksMappedWrites reports whether the file system of root updates timestamps for writes through a mapping.
-func TracksMappedWrites(*os.Root) (bool, error) { return true, nil }
+func TracksMappedWrites(*os.Root, string) (bool, error) { return true, nil }
