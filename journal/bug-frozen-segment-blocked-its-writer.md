@@ -10,6 +10,6 @@
 
 **Rejected.** Cutting at the writer's request, or accepting an end that one running replica holds: either can give a position to a record that no resolver can read, which stops every agent's outcomes.
 
-**Cost.** The writer still waits if the restarted replica cannot copy its last record (`TestKnownIssueFailedFillBlocksTheRollOfAFrozenSegment`).
+**Cost.** The writer still waited if the restarted replica could not copy its last record, until [a later fix](bug-failed-fill-blocked-a-roll.md).
 
 **Tests.** `TestWriterRollsFrozenSegmentOnlyAtTheComparedEnd`, `TestFrozenSegmentIsNotCutWhileItsWritersEndIsProposed`.

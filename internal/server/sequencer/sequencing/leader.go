@@ -51,6 +51,8 @@ type segmentProgress struct {
 	// lostOn has a bit for each member of the shard that has found the end of this closed segment on no peer.
 	lostOn                           uint8
 	isFreezeProposed, isLossProposed bool
+	// isEndReplicated, in a frozen and closed segment, means that a majority holds the end.
+	isEndReplicated bool
 	// requestedAt is the time of a resolver's last request.
 	requestedAt time.Duration
 	// hasDeadline is set while the sweep has something to do at deadline: recover
@@ -125,6 +127,7 @@ func (m *Machine) handleQueryHead(from protocol.Address, nonce uint64) {
 func (l *leader) observeClose(closed *segment) {
 	ended := closed.leader.recovery
 	closed.leader.recovery, closed.leader.hasDeadline = nil, false
+	closed.leader.isEndReplicated = ended != nil && ended.phase >= phaseCutting && ended.end == closed.GetCommitted()
 	l.announceEnd(closed) // a replica with many idle segments would take long to query this one
 	if ended != nil && ended.waiter != nil {
 		l.handleRequest(ended.waiter.from, ended.waiter.message)

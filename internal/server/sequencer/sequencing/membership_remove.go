@@ -45,13 +45,15 @@ func (l *leader) removeNode(view *cluster.View, request *protocol.ControlRequest
 	return nil
 }
 
+// isComplete reports whether a log server runs, and has recently reported that it holds its shard's committed records.
+func (l *leader) isComplete(member cluster.NodeID) bool {
+	return l.isResponsive(member) && l.now < l.getPeer(member).completeUntil
+}
+
 // mayHoldLastCopy is false if a running member holds the shard's committed records, and the open segments can be recovered without leaving.
 func (l *leader) mayHoldLastCopy(leaving cluster.NodeID) bool {
 	shard, _ := l.state.view.FindShardOf(leaving)
-	isComplete := func(member cluster.NodeID) bool {
-		return l.isResponsive(member) && l.now < l.getPeer(member).completeUntil
-	}
-	return !slices.ContainsFunc(shard.Members[:], isComplete) || slices.ContainsFunc(l.state.liveSegments, func(live *segment) bool {
+	return !slices.ContainsFunc(shard.Members[:], l.isComplete) || slices.ContainsFunc(l.state.liveSegments, func(live *segment) bool {
 		return !live.Closed && live.FindReplica(leaving) >= 0 && !l.assessSegment(live).isRecoverable
 	})
 }

@@ -20,7 +20,7 @@ func (l *leader) proveEnd(last *segment, request *command, acknowledgements *pro
 		}
 		if signedCounts[signed.Hash]++; signedCounts[signed.Hash] >= cluster.Quorum {
 			request.endHash = signed.Hash
-			return !last.mayBeFrozen() || last.isComparedEnd(protocol.Prefix{Last: request.end, Hash: signed.Hash})
+			return !last.mayBeFrozen() || l.compareWriterEnd(last, protocol.Prefix{Last: request.end, Hash: signed.Hash})
 		}
 	}
 	return false

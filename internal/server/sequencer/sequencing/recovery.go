@@ -33,6 +33,8 @@ type recovery struct {
 	hasFillExpired bool
 	// respondedAt is the end of the last attempt in which every replica responded.
 	respondedAt time.Duration
+	// writerEnd is 0, or the sequence at which the writer asks to close a frozen segment.
+	writerEnd uint64
 	attempt
 }
 
@@ -95,11 +97,14 @@ func (l *leader) listAwaitedReplicas(r *recovery) (awaited []cluster.NodeID) {
 }
 
 func (l *leader) sendSeals(r *recovery) {
-	awaited := l.listAwaitedReplicas(r)
+	awaited, probes := l.listAwaitedReplicas(r), r.probes
+	if r.writerEnd != 0 {
+		probes = append(slices.Clip(probes), r.writerEnd)
+	}
 	for index, replica := range r.segment.Replicas {
-		if response := &r.responses[index]; slices.Contains(awaited, replica.Node) || slices.ContainsFunc(r.probes, response.lacksHash) {
+		if response := &r.responses[index]; slices.Contains(awaited, replica.Node) || slices.ContainsFunc(probes, response.lacksHash) {
 			l.config.Sender.Send(protocol.AddressOf(replica.Node), &protocol.Seal{
-				Segment: r.segment.Segment, Attempt: r.id, Cut: r.cut, Probes: r.probes, Fill: r.end, FillBoot: response.boot,
+				Segment: r.segment.Segment, Attempt: r.id, Cut: r.cut, Probes: probes, Fill: r.end, FillBoot: response.boot,
 			})
 		}
 	}

@@ -51,7 +51,7 @@ func makeSignedRoll(opened protocol.Segment, records string) *protocol.OpenSegme
 func TestWriterRollsFrozenSegmentOnlyAtTheComparedEnd(t *testing.T) {
 	h, opened := openFrozenSegment(t)
 	h.completeFill()
-	for _, records := range []string{"a", "aX", "abc"} {
+	for _, records := range []string{"X", "aX", "abc"} {
 		h.sendToLeader(clientAddress, makeSignedRoll(opened, records))
 		require.False(t, h.waitForLeader().state.segments[opened.ID].Closed, records)
 	}
@@ -84,4 +84,46 @@ func TestSharedPrefixOfFrozenSegmentIsCutWhenTheFillFails(t *testing.T) {
 	h.serveSeals(map[cluster.NodeID]string{serverA: "ab", serverC: "a"}, 6*fillTimeout)
 	last = h.getLastSegment()
 	require.Equal(t, makePrefix("ab"), last.GetCutPrefix())
+}
+
+// rollFrozenSegment repeats the writer's request, as a writer does, while serve responds to the seals.
+func (h *harness) rollFrozenSegment(opened protocol.Segment, records string, serve func(time.Duration)) {
+	h.waitUntil("the writer has a new segment", func() bool {
+		h.sendToLeader(clientAddress, makeSignedRoll(opened, records))
+		serve(100 * time.Millisecond)
+		return h.getLastSegment().ID != opened.ID
+	})
+	h.requireEnd(records)
+}
+
+func TestWriterRollsFrozenSegmentBelowAnUnacknowledgedRecord(t *testing.T) {
+	h, opened := openFrozenSegment(t)
+	records := map[cluster.NodeID]string{serverA: "abcd", serverC: "a"}
+	h.serveSeals(records, 4*fillTimeout)
+	require.Equal(t, "abcd", records[serverC])
+	h.rollFrozenSegment(opened, "abc", func(duration time.Duration) { h.serveSeals(records, duration) })
+}
+
+func TestWriterRollsFrozenSegmentWhenTheFillFails(t *testing.T) {
+	for name, unblockCut := range map[string]func(h *harness){
+		"a resolver holds the end": func(h *harness) { h.requestPrefix("ab") },
+		"two members hold the end": func(h *harness) {
+			h.heartbeats[serverC].Health.UnderReplicatedSegments = 0
+			h.advanceTime(time.Second)
+			h.requestPrefix("a")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, opened := openFrozenSegment(t)
+			h.rollFrozenSegment(opened, "ab", h.serveSealsWithoutFill)
+			h.heartbeats[serverC].Health.UnderReplicatedSegments = 1
+			for range 20 {
+				h.requestPrefix("a")
+				h.advanceTime(300 * time.Millisecond)
+			}
+			require.Zero(t, h.waitForLeader().state.lastPosition, "no resolver may be able to read the second record")
+			unblockCut(h)
+			require.EqualValues(t, 2, h.waitForLeader().state.lastPosition)
+		})
+	}
 }

@@ -27,13 +27,3 @@ func TestKnownIssueBrokenWriterAndLostDiskDropAChange(t *testing.T) {
 	end := h.waitForLeader().state.segments[opened.ID].GetCommitted()
 	knownissue.ExpectFailure(t, end == makePrefix("aX"), "a change that two replicas acknowledged is published", end)
 }
-
-func TestKnownIssueFailedFillBlocksTheRollOfAFrozenSegment(t *testing.T) {
-	h, opened := openFrozenSegment(t)
-	for range 10 {
-		h.sendToLeader(clientAddress, makeSignedRoll(opened, "ab"))
-		h.serveSealsWithoutFill(fillTimeout)
-	}
-	last := h.getLastSegment()
-	knownissue.ExpectFailure(t, last.ID != opened.ID, "the writer continues in a new segment on the two running replicas", last.ID)
-}

@@ -49,10 +49,21 @@ func (r *recovery) canCommit() bool {
 	return !r.segment.IsFrozen || r.cut.Last == r.segment.getProposedCut() && r.segment.leader.proposedEndCount == 0
 }
 
-// isComparedEnd reports whether the current partial attempt has found that a majority holds end, and that end continues every cut.
-func (s *segment) isComparedEnd(end protocol.Prefix) bool {
-	r := s.leader.recovery
-	return r != nil && r.phase == phaseCutting && r.end == end && r.canCommit()
+// compareWriterEnd reports whether a writer's signed end continues every cut of a frozen segment. One replica that
+// holds it in the current attempt shows that. Until then the seals ask for the hash there, and the writer repeats its request.
+func (l *leader) compareWriterEnd(frozen *segment, end protocol.Prefix) bool {
+	r := l.startRecovery(frozen)
+	if r.writerEnd != end.Last {
+		r.writerEnd, r.nextRetry = end.Last, l.now
+	}
+	return r.canCommit() && slices.ContainsFunc(r.responses[:], func(response sealResponse) bool { return response.holdsPrefix(end) })
+}
+
+// isEndOnMajority reports whether two members are complete, long enough after the close to know the segment's end.
+func (l *leader) isEndOnMajority(closed *segment) bool {
+	shard, _ := l.state.view.FindShard(closed.Shard)
+	complete := slices.DeleteFunc(shard.Members[:], func(member cluster.NodeID) bool { return !l.isComplete(member) })
+	return closed.leader.announcementCount >= slowAnnouncementCount && len(complete) >= cluster.Quorum
 }
 
 // getCuttableTail returns the prefix that the requests for s may commit.
@@ -60,7 +71,9 @@ func (s *segment) getCuttableTail() protocol.Prefix {
 	switch r := s.leader.recovery; {
 	case !s.mayBeFrozen() || s.leader.requestedTail.Last <= s.Cut:
 		return s.clampTail(s.leader.requestedTail)
-	case s.Closed:
+	// A shorter request may belong to another chain, so the end replaces it. But a
+	// position whose header no resolver can fetch would stop the outcomes of every agent.
+	case s.Closed && (s.leader.requestedTail.Last >= s.End || s.leader.isEndReplicated):
 		return s.GetCommitted()
 	case r != nil && r.phase == phaseCutting && r.canCommit():
 		return r.end

@@ -53,6 +53,7 @@ func (l *leader) sweepSegments() {
 		swept := live[l.sweep.nextIndex]
 		switch {
 		case swept.Closed:
+			swept.leader.isEndReplicated = swept.leader.isEndReplicated || swept.mayBeFrozen() && l.isEndOnMajority(swept)
 			if !swept.leader.hasDeadline || l.now >= swept.leader.deadline {
 				l.announceEnd(swept)
 			}
