@@ -11,7 +11,7 @@ was tried again.
 **Fix.** A large record that does not fit is refused alone, with the queued records of its segment. The replica remembers its size, lists it
 as a problem, and pulls that segment again only when it fits.
 
-**Cost.** A record above 1 MiB needs 16 MiB more than its size. A quota that `statfs` does not show still sets the flag.
+**Cost.** A record above 1 MiB needed 16 MiB more than its size; [a later fix](bug-oversized-change-filled-the-third-disk.md) halved that. A quota that `statfs` does not show still sets the flag.
 
 **Tests.** `TestOversizedRecordStopsOnlyItsSegment`, `TestOversizedRecordIsNotPulledAgainUntilItFits`; the simulator's fault
 `refuseRecords`.

@@ -68,6 +68,8 @@ type OpenSegment struct {
 	Acknowledgements Acknowledgements
 	// Avoid lists log servers that Writer suspects. It is a preference.
 	Avoid []cluster.NodeID
+	// RecordBytes is the payload size of Writer's record after End, or 0 if it has none.
+	RecordBytes uint64
 }
 
 // Code implements codec.Value.
@@ -78,6 +80,7 @@ func (m *OpenSegment) Code(c *codec.Coder) {
 	codec.Uint(c, &m.End)
 	m.Acknowledgements.Code(c)
 	codec.Slice(c, &m.Avoid, codec.Uint)
+	codec.Uint(c, &m.RecordBytes)
 }
 
 // ReleaseSegment closes Writer's own segment as OpenSegment does, without a

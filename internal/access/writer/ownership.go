@@ -44,7 +44,7 @@ func (l *Log) buildRequest() protocol.Message {
 	case opening:
 		return &protocol.OpenSegment{
 			Agent: l.agent, Writer: l.writer, Previous: l.segment.ID, End: l.records.durable, Avoid: l.rolls.avoid,
-			Acknowledgements: l.replicator.listAcknowledgements(l.segment.ID),
+			Acknowledgements: l.replicator.listAcknowledgements(l.segment.ID), RecordBytes: l.records.getNextRecordBytes(),
 		}
 	case releasing:
 		return &protocol.ReleaseSegment{

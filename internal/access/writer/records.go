@@ -35,6 +35,14 @@ func (q *recordQueue) getLast() uint64 { return q.published + uint64(len(q.entri
 
 func (q *recordQueue) getEntry(sequence uint64) *entry { return &q.entries[sequence-q.published-1] }
 
+// getNextRecordBytes returns the payload size of the oldest unacknowledged record, or 0.
+func (q *recordQueue) getNextRecordBytes() uint64 {
+	if q.durable == q.getLast() {
+		return 0
+	}
+	return uint64(q.getEntry(q.durable + 1).message.Record.GetPayloadSize())
+}
+
 // startAfter positions an empty queue.
 func (q *recordQueue) startAfter(sequence uint64) {
 	q.published, q.durable, q.admitted = sequence, sequence, sequence

@@ -19,7 +19,7 @@ func TestLostQuorumForcesARoll(t *testing.T) {
 	h.takeAppends()
 	h.refuse(1, protocol.RefusedRestarted, 4)
 	h.refuse(1, protocol.RefusedDiskFull, 5)
-	expected := &protocol.OpenSegment{Agent: "agent", Writer: log.writer, Previous: 1, End: 1, Avoid: []cluster.NodeID{5}}
+	expected := &protocol.OpenSegment{Agent: "agent", Writer: log.writer, Previous: 1, End: 1, Avoid: []cluster.NodeID{5}, RecordBytes: 6}
 	expected.Acknowledgements = protocol.Acknowledgements{{Segment: 1, Tail: 1}, {Segment: 1, Tail: 1}, {Segment: 1}}
 	require.Equal(t, []sentMessage[*protocol.OpenSegment]{{leaderNode, expected}}, takeSent[*protocol.OpenSegment](h))
 
@@ -116,4 +116,16 @@ func TestRollsBackOffWhenEverySegmentRefuses(t *testing.T) {
 		h.sent = nil
 	}
 	require.InDelta(t, 38, log.segment.ID, 10)
+}
+
+func TestRollNamesTheSizeOfTheOldestUnacknowledgedRecord(t *testing.T) {
+	h := newHarness(t, Config{})
+	log := h.openLog()
+	h.appendRecords(log, 1)
+	large := protocol.Record{Body: make([]byte, 2<<20)}
+	_, err := log.Append(h.now, large, nil)
+	require.NoError(t, err)
+	h.acknowledge(1, 1, 4, 5)
+	h.refuse(1, protocol.RefusedDiskFull, 5, 6)
+	require.EqualValues(t, large.GetPayloadSize(), takeSent[*protocol.OpenSegment](h)[0].message.RecordBytes)
 }

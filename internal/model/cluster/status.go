@@ -21,6 +21,8 @@ type Health struct {
 	Backfilling bool `json:"backfilling,omitempty"`
 	// DiskFull means that a log server refuses appends.
 	DiskFull bool `json:"disk_full,omitempty"`
+	// MaxRecordBytes is the payload size of the largest record for which a log server has space, or 0 if that is unknown.
+	MaxRecordBytes uint64 `json:"-"`
 	// UnreachablePeers lists the nodes that this one may need, and has not reached for UnreachableTimeout.
 	UnreachablePeers []NodeID `json:"-"`
 
@@ -51,6 +53,7 @@ func (h *Health) Code(c *codec.Coder) {
 	codec.Uint(c, &h.UnderReplicatedSegments)
 	c.Bool(&h.Backfilling)
 	c.Bool(&h.DiskFull)
+	codec.Uint(c, &h.MaxRecordBytes)
 	codec.Slice(c, &h.UnreachablePeers, codec.Uint)
 	c.Bool(&h.DiskUnusable)
 	c.String(&h.ResourceDetail)

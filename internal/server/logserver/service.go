@@ -62,6 +62,7 @@ func Start(environment *node.Environment) (node.Service, error) {
 		GrantKey: environment.GrantKey, Sender: environment.Sender, Storage: s,
 	})
 	s.replica.SetDiskFull(s.store.CheckDiskFull())
+	s.replica.SetMaxRecordBytes(s.store.GetMaxRecordBytes())
 	s.registerMetrics()
 	transport.HandleCall(environment.Calls, protocol.ReadContent, auth.Reader, s.readContent)
 	return s, nil

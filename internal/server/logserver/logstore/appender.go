@@ -246,7 +246,11 @@ func (a *appender) preallocate(end int64) error {
 	if end <= a.allocated {
 		return nil
 	}
-	end += min(max(end, minPreallocationBytes), maxPreallocationBytes, max(a.getFileLimit()-end, 0))
+	extraBytes := min(max(end, minPreallocationBytes), maxPreallocationBytes, a.getFileLimit()-end)
+	if a.large {
+		extraBytes = min(extraBytes, a.store.GetMaxRecordBytes()-(end-a.allocated))
+	}
+	end += max(extraBytes, 0)
 	if !a.store.hasSpace(end - a.allocated) {
 		return syscall.ENOSPC
 	}

@@ -6,11 +6,14 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// largeRecordMarginBytes stay free after a large record: for its file's preallocation, and for small records.
-const largeRecordMarginBytes = maxPreallocationBytes + resumeBytes
+// largeRecordMarginBytes stay free after a large record and its file's preallocation, for small records.
+const largeRecordMarginBytes = resumeBytes
 
 // GetMaxRecordBytes returns the payload size of the largest record for which the disk has space.
-func (s *Store) GetMaxRecordBytes() int64 { return s.getFreeBytes() - largeRecordMarginBytes }
+// Only a full disk refuses a small one.
+func (s *Store) GetMaxRecordBytes() int64 {
+	return max(s.getFreeBytes()-largeRecordMarginBytes, largeRecordBytes)
+}
 
 // refuseOversized reports the entries that do not fit the disk to the Listener, and returns the others.
 // It also refuses the later entries of their segments, so that a segment gets no gap.

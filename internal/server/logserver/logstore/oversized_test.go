@@ -38,3 +38,15 @@ func TestOversizedRecordStopsOnlyItsSegment(t *testing.T) {
 	store.appendAndWait(refused...)
 	require.Equal(t, SequenceSet{{1, 2}}, store.listSequences(1))
 }
+
+func TestLargeRecordNeedsNoSpaceForPreallocation(t *testing.T) {
+	files, entry := vfs.NewMem(), makeEntry(1, 1, 2*largeRecordBytes)
+	files.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: maxReserveBytes + resumeBytes + 3*largeRecordBytes})
+	store := startStore(t, Options{FS: files})
+	store.appendAndWait(entry)
+	store.requireEntries(entry)
+	require.LessOrEqual(t, store.large.allocated, int64(3*largeRecordBytes), "resumeBytes must stay free for small records")
+
+	files.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: maxReserveBytes})
+	require.EqualValues(t, largeRecordBytes, store.GetMaxRecordBytes(), "only a full disk refuses small records")
+}

@@ -69,7 +69,7 @@ func (r *Replica) GetHealth() cluster.Health {
 	r.applyView() // a heartbeat with a new view version must not carry the old view's health
 	health := cluster.Health{
 		Ready: !r.stopping && !r.removed, DiskFull: r.diskFull, Backfilling: r.shard != 0 && !r.catalog.checkedAll,
-		UnderReplicatedSegments: r.roundCounts.behindCount + r.roundCounts.damagedCount,
+		UnderReplicatedSegments: r.roundCounts.behindCount + r.roundCounts.damagedCount, MaxRecordBytes: r.maxRecordBytes,
 	}
 	var details []string
 	addDetail := func(applies bool, format string, arguments ...any) {

@@ -32,6 +32,7 @@ func (r *Replica) noteRefusedBatch(batch logstore.Batch) {
 
 // SetMaxRecordBytes gives the payload size of the largest record for which the disk has space.
 func (r *Replica) SetMaxRecordBytes(maxBytes int64) {
+	r.maxRecordBytes = uint64(maxBytes)
 	maps.DeleteFunc(r.filler.oversized, func(id protocol.SegmentID, record oversizedRecord) bool {
 		return record.size <= maxBytes || !r.filler.isWaitingForSpace(id)
 	})

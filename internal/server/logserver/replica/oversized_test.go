@@ -29,6 +29,7 @@ func TestOversizedRecordIsNotPulledAgainUntilItFits(t *testing.T) {
 	shard.runFor(time.Second)
 	require.Zero(t, a.GetStatistics().PulledCount)
 	require.Contains(t, a.GetHealth().Detail, "its disk is too full for a record")
+	require.EqualValues(t, 1, a.GetHealth().MaxRecordBytes)
 	a.SetMaxRecordBytes(math.MaxInt64)
 	shard.runFor(time.Second)
 	a.requireRecords(segment, 2)

@@ -44,6 +44,8 @@ type Replica struct {
 	removed  bool
 	stopping bool
 	diskFull bool
+	// maxRecordBytes is 0 before the first SetMaxRecordBytes.
+	maxRecordBytes uint64
 
 	// stride is the view's control stride. Queries and repeats take one round in stride.
 	stride      uint64

@@ -111,9 +111,13 @@ func (l *leader) handleOpenSegment(from protocol.Address, message *protocol.Open
 			l.sendLogState(from, request, lostSegmentCause)
 			return
 		}
-		chosen, found := l.choosePlacement(l.filterAvoidList(message.Avoid, log.last))
+		recordBytes := message.RecordBytes
+		if log.last != nil && log.last.GetCommitted().Last > message.End {
+			recordBytes = 0 // the writer has only missed that record's acknowledgements
+		}
+		chosen, found := l.choosePlacement(l.filterAvoidList(message.Avoid, log.last), recordBytes)
 		if !found {
-			l.sendLogState(from, request, l.describeMissingPlacement())
+			l.sendLogState(from, request, l.describeMissingPlacement(recordBytes))
 			return
 		}
 		if !l.proveEnd(log.last, request, &message.Acknowledgements) {
@@ -168,7 +172,7 @@ func (l *leader) handleProbeRoll(from protocol.Address, probe *protocol.ProbeRol
 	// A closed or sealed segment has no usable replica.
 	if probed := l.state.segments[probe.Segment]; probed != nil && !probed.Closed && probed.leader.recovery == nil {
 		avoided := l.filterAvoidList(probe.Avoid, probed)
-		best, _ := l.choosePlacement(avoided)
+		best, _ := l.choosePlacement(avoided, 0)
 		advice.Roll = best.trustedCount > l.countTrustedReplicas(&probed.Replicas, slices.Concat(avoided, probe.Refused))
 	}
 	l.config.Sender.Send(from, advice)

@@ -1,6 +1,7 @@
 package sequencing
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -26,14 +27,14 @@ type placement struct {
 }
 
 // choosePlacement returns the least loaded of the shards with the most trusted
-// replicas. Suspicion is only a preference: a shard with a usable quorum is a candidate.
-func (l *leader) choosePlacement(avoided []cluster.NodeID) (best placement, found bool) {
+// replicas. Suspicion is only a preference: a shard is a candidate if a quorum is usable, and has space for recordBytes.
+func (l *leader) choosePlacement(avoided []cluster.NodeID, recordBytes uint64) (best placement, found bool) {
 	for _, shard := range l.state.view.Shards {
 		candidate := placement{shard: shard.ID, load: l.weights.weighCount(shard.ID, l.state.openCounts[shard.ID]+l.placedCounts[shard.ID])}
 		if best.trustedCount == cluster.ReplicaCount && candidate.load >= best.load {
 			continue
 		}
-		if !l.fillReplicas(&candidate, shard) {
+		if !l.fillReplicas(&candidate, shard, recordBytes) {
 			continue
 		}
 		candidate.trustedCount = l.countTrustedReplicas(&candidate.replicas, avoided)
@@ -47,7 +48,7 @@ func (l *leader) choosePlacement(avoided []cluster.NodeID) (best placement, foun
 
 // fillReplicas reports whether the shard can take a segment. It waits for a
 // member's first heartbeat, so that a starting cluster opens no degraded segments.
-func (l *leader) fillReplicas(candidate *placement, shard cluster.Shard) bool {
+func (l *leader) fillReplicas(candidate *placement, shard cluster.Shard, recordBytes uint64) bool {
 	usableCount := 0
 	for index, member := range shard.Members {
 		candidate.replicas[index].Node = member
@@ -57,10 +58,16 @@ func (l *leader) fillReplicas(candidate *placement, shard cluster.Shard) bool {
 		}
 		if server.isUsable(l.now) {
 			candidate.replicas[index].Boot = server.boot
-			usableCount++
+			if server.hasSpaceFor(recordBytes) {
+				usableCount++
+			}
 		}
 	}
 	return usableCount >= cluster.Quorum
+}
+
+func (p *peer) hasSpaceFor(recordBytes uint64) bool {
+	return p.health.MaxRecordBytes == 0 || recordBytes <= p.health.MaxRecordBytes
 }
 
 func (l *leader) countTrustedReplicas(replicas *[cluster.ReplicaCount]protocol.Replica, avoided []cluster.NodeID) (count int) {
@@ -102,16 +109,25 @@ func (l *leader) filterAvoidList(avoided []cluster.NodeID, current *segment) []c
 	})
 }
 
-func (l *leader) describeMissingPlacement() string {
-	var unusable []cluster.NodeID
+func (l *leader) describeMissingPlacement(recordBytes uint64) string {
+	var unusable, withoutSpace []cluster.NodeID
 	for _, shard := range l.state.view.Shards {
 		for _, member := range shard.Members {
 			if !l.getPeer(member).isUsable(l.now) {
 				unusable = append(unusable, member)
+			} else if !l.getPeer(member).hasSpaceFor(recordBytes) {
+				withoutSpace = append(withoutSpace, member)
 			}
 		}
 	}
-	return "no shard has two usable log servers; down, stopping or full: " + l.formatNodeNames(unusable)
+	cause := "no shard has two usable log servers"
+	if len(unusable) > 0 {
+		cause += "; down, stopping or full: " + l.formatNodeNames(unusable)
+	}
+	if len(withoutSpace) > 0 {
+		cause += fmt.Sprintf("; too full for a change of %.1f MiB: %s", float64(recordBytes)/(1<<20), l.formatNodeNames(withoutSpace))
+	}
+	return cause
 }
 
 func (m *Machine) formatNodeNames(ids []cluster.NodeID) string {

@@ -166,7 +166,7 @@ func (l *leader) findOverloadedShard() cluster.ShardID {
 			busiest, highestLoad = shard.ID, load
 		}
 	}
-	idlest, _ := l.choosePlacement(nil)
+	idlest, _ := l.choosePlacement(nil, 0)
 	tolerance := idlest.load / 2
 	if l.weights.slow[busiest] != 0 {
 		tolerance = idlest.load / 8
