@@ -8,8 +8,8 @@
 
 **Fix.** The leader ignores such reports while the owning gateway is silent and not removed.
 
-**Still open for a Go client.** It is no member, so nothing ever says that it is gone. Keeping the segments of every dead process would grow without bound, and block those agents whenever two replicas are down.
+A Go client is no member, and has [another fix](bug-paused-go-client-lost-its-segment.md).
 
 **Cost.** A dead gateway's segments stay open until it restarts or is removed.
 
-**Tests.** `TestSegmentsOfASilentGatewayStayOpen`; `TestKnownIssuePausedGoClientLosesItsSegment` for the rest.
+**Tests.** `TestSegmentsOfASilentGatewayStayOpen`.

@@ -54,7 +54,7 @@ func (r *Replica) handleAppend(now time.Duration, from protocol.Address, message
 		return
 	}
 	r.batcher.countRecord(s)
-	s.writer, s.usedAt = from, now
+	s.writer, s.usedBy, s.usedAt = from, from, now
 	record, validationError := &message.Record, validation.err
 	if validationError == nil && record.Sequence < s.First {
 		validationError = fmt.Errorf("sequence %d is below the segment's first sequence %d", record.Sequence, s.First)

@@ -64,8 +64,21 @@ func (r *Replica) handleRenewal(now time.Duration, from protocol.Address, renewa
 	case s.refusal != 0:
 		r.acknowledger.sendRefusal(from, s.ID, s.refusal, "")
 	default:
-		s.usedAt = now
+		s.usedBy, s.usedAt = from, now
 	}
+}
+
+func (r *Replica) recordClientMessage(now time.Duration, from protocol.Address) {
+	if from.GetNode() == 0 {
+		r.clientMessageTimes[from] = now
+	}
+}
+
+// mayBePaused reports whether a client's connection is open, but has missed two renewals. The kernel of a paused
+// process keeps its connections; those of a dead process or machine end, at the latest by TCP's keepalive.
+func (r *Replica) mayBePaused(now time.Duration, client protocol.Address) bool {
+	messageTime, isConnected := r.clientMessageTimes[client]
+	return isConnected && now-messageTime >= r.Limits.AbandonmentTimeout/2
 }
 
 // reportAbandoned tells the sequencers which of the queried segments have lost their writers or their ends. It does not know the leader.
@@ -77,7 +90,7 @@ func (r *Replica) reportAbandoned(now time.Duration, queried []protocol.SegmentI
 			case s == nil:
 			case s.Closed && r.filler.getIntactTail(s) < s.End && s.lackedBy == r.peers.all:
 				report.Lost = append(report.Lost, id)
-			case !s.Closed && s.usedAt != 0 && now-max(s.usedAt, s.advancedAt) >= r.Limits.AbandonmentTimeout:
+			case !s.Closed && s.usedAt != 0 && now-max(s.usedAt, s.advancedAt) >= r.Limits.AbandonmentTimeout && !r.mayBePaused(now, s.usedBy):
 				report.Segments = append(report.Segments, id)
 			}
 		}

@@ -53,3 +53,21 @@ func TestIdleSegmentCopiesTheRecordsThatItMissed(t *testing.T) {
 	h.runFor(5 * time.Second)
 	c.requireRecords(h.segments[0], 3)
 }
+
+func TestSegmentOfAPausedClientIsAbandonedOnlyAfterItsConnectionEndsOrResumes(t *testing.T) {
+	for name, endPause := range map[string]func(*testServer){
+		"the client dies":                func(s *testServer) { s.HandleDisconnect(s.shard.now, writerAddress) },
+		"it runs, and does not renew it": func(s *testServer) { s.renewSegment("other", 2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, a, b, c := newTestShard(t, 1)
+			b.down, c.down = true, true
+			a.sendRecords(h.openSegment(), 1, 1)
+			h.runFor(3 * a.Limits.AbandonmentTimeout)
+			require.Empty(t, takeMessages[protocol.ReportAbandoned](h))
+			endPause(a)
+			h.runFor(10 * time.Second)
+			require.NotEmpty(t, takeMessages[protocol.ReportAbandoned](h))
+		})
+	}
+}

@@ -29,7 +29,7 @@ func readChangeState(reader logstore.RecordReader, query *protocol.QueryRecord) 
 func (r *Replica) handleQueryAppend(now time.Duration, from protocol.Address, query *protocol.QueryAppend) {
 	s, reason, detail := r.authorizeAppend(&protocol.Append{Segment: query.Segment, Grant: query.Grant})
 	if s != nil {
-		s.writer, s.usedAt, reason = from, now, s.refusal
+		s.writer, s.usedBy, s.usedAt, reason = from, from, now, s.refusal
 	}
 	switch {
 	case reason != 0:

@@ -56,6 +56,8 @@ type Replica struct {
 	rewindCount uint64
 	// skippableRounds is how many rounds would find no work, unless a step comes first.
 	skippableRounds uint64
+	// clientMessageTimes has the time of the last message on each open connection of a client.
+	clientMessageTimes map[protocol.Address]time.Duration
 
 	segments     segmentTable
 	peers        peerGroup
@@ -70,7 +72,7 @@ type Replica struct {
 // NewReplica returns a Replica that knows no segment yet.
 func NewReplica(config Config) *Replica {
 	config.Limits.applyDefaults()
-	r := &Replica{Config: config, hashKey: deriveHashKey(config.GrantKey)}
+	r := &Replica{Config: config, hashKey: deriveHashKey(config.GrantKey), clientMessageTimes: map[protocol.Address]time.Duration{}}
 	r.segments.byID = map[protocol.SegmentID]*segment{}
 	r.peers.config, r.admission.config, r.batcher.config = &r.Config, &r.Config, &r.Config
 	r.catalog = catalog{
@@ -88,12 +90,14 @@ func NewReplica(config Config) *Replica {
 
 // Step handles one message.
 func (r *Replica) Step(now time.Duration, from protocol.Address, message protocol.Message) {
+	r.recordClientMessage(now, from)
 	r.handleMessage(now, from, message, r.validateMessage(message))
 	r.finishStep(now)
 }
 
 // StepBatch handles messages as one step. It takes the result of ValidateMessages.
 func (r *Replica) StepBatch(now time.Duration, from protocol.Address, messages []protocol.Message, validations []Validation) {
+	r.recordClientMessage(now, from)
 	for index, message := range messages {
 		r.handleMessage(now, from, message, validations[index])
 	}
@@ -244,6 +248,7 @@ func (r *Replica) applyView() {
 
 // HandleDisconnect notes that messages to or from peer may have been lost.
 func (r *Replica) HandleDisconnect(now time.Duration, from protocol.Address) {
+	delete(r.clientMessageTimes, from)
 	if peer := r.peers.findPeer(from); peer != nil && peer.pull != nil {
 		r.filler.abortPull(peer)
 		r.finishStep(now)

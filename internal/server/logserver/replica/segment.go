@@ -41,6 +41,8 @@ type segment struct {
 
 	// usedAt is the time of the writer's last record or renewal, or of the segment's first round.
 	usedAt time.Duration
+	// usedBy is the connection of that record or renewal, or 0.
+	usedBy protocol.Address
 	// idleIndex is the index in segmentTable.idle, while isIdle.
 	isIdle    bool
 	idleIndex int

@@ -9,7 +9,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
-func TestKnownIssuePausedGoClientLosesItsSegment(t *testing.T) {
+func TestKnownIssueDisconnectedGoClientLosesItsSegment(t *testing.T) {
 	h := newHarness(t, 1)
 	opened := h.openAgent("a")
 	for _, replica := range opened.Replicas {
@@ -17,7 +17,7 @@ func TestKnownIssuePausedGoClientLosesItsSegment(t *testing.T) {
 	}
 	h.advanceTime(time.Second)
 	seals := h.takeSeals(serverA)
-	knownissue.ExpectFailure(t, len(seals) == 0, "a paused client needs no leader for its next save", len(seals))
+	knownissue.ExpectFailure(t, len(seals) == 0, "a client that reconnects needs no leader for its next save", len(seals))
 }
 
 func TestKnownIssueBrokenWriterAndLostDiskDropAChange(t *testing.T) {
