@@ -91,6 +91,7 @@ func (r *syncRun) applyBatch(ctx context.Context, updates []update) (err error) 
 	if err := r.installStagedFiles(ctx, deletions); err != nil {
 		return err
 	}
+	r.aliases = r.newAliasDetector()
 	if err := r.processChunks(ctx, writes, r.writeChunk); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package checkout
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 
@@ -27,6 +28,11 @@ func (r *syncRun) removeAndCreateFile(cursor *localfs.Cursor, u *update) error {
 		u.blockReason = err.Error()
 		return nil
 	} else if err != nil {
+		return err
+	}
+	// Another worker may have created the other name since the path was planned.
+	if isAlias, err := r.aliases.isAlias(r.root, u.target.Path); err != nil || isAlias {
+		u.blockReason = reasonAlias
 		return err
 	}
 	if u.target.Mode != client.ModeSubmodule {
@@ -72,12 +78,28 @@ func (r *syncRun) moveStagedFile(directory *os.Root, name string, u *update) err
 		err = localfs.RenameExclusive(r.root, u.replacement.stagedPath, directory, name)
 	}
 	if errors.Is(err, errors.ErrUnsupported) {
-		if err = r.root.Link(u.replacement.stagedPath, u.target.Path); err == nil {
-			err = r.root.Remove(u.replacement.stagedPath)
-		}
+		err = r.linkStagedFile(u.replacement.stagedPath, u.target.Path)
 	}
 	if err == nil {
 		r.logInstallation(u.replacement)
 	}
 	return err
+}
+
+// linkStagedFile is for a file system without an exclusive rename.
+func (r *syncRun) linkStagedFile(stagedPath, path string) error {
+	err := r.injectedLinkError
+	if err == nil {
+		err = r.root.Link(stagedPath, path)
+	}
+	switch {
+	case err == nil:
+		return r.root.Remove(stagedPath)
+	case errors.Is(err, fs.ErrExist) || r.hasPath(path):
+		return fs.ErrExist
+	case r.GetPosition() == 0:
+		// A rename could replace a file that was created just now, so only the sync into an empty directory uses it.
+		return r.root.Rename(stagedPath, path)
+	}
+	return fmt.Errorf("the file system has no exclusive rename, so a new file needs hard links: %w", err)
 }

@@ -122,11 +122,11 @@ func (c *Checkout) stageBases(ctx context.Context, store *client.Client, updates
 }
 
 func (c *Checkout) installBases(updates []*update) (*RestoreResult, error) {
-	cursor, result := localfs.NewCursor(c.root), new(RestoreResult)
+	cursor, aliases, result := localfs.NewCursor(c.root), c.newAliasDetector(), new(RestoreResult)
 	defer cursor.Close()
 	for index, current := range updates {
 		path := current.target.Path
-		if err := c.installBase(cursor, current, getStagedBasePath(index)); err != nil {
+		if err := c.installBase(cursor, aliases, current, getStagedBasePath(index)); err != nil {
 			return nil, fmt.Errorf("restore %q: %w", path, err)
 		}
 		if current.blockReason == "" {
@@ -139,7 +139,11 @@ func (c *Checkout) installBases(updates []*update) (*RestoreResult, error) {
 }
 
 // installBase replaces a symlink itself, and never writes through one.
-func (c *Checkout) installBase(cursor *localfs.Cursor, u *update, stagedPath string) error {
+func (c *Checkout) installBase(cursor *localfs.Cursor, aliases *aliasDetector, u *update, stagedPath string) error {
+	if isAlias, err := aliases.isAlias(c.root, u.target.Path); err != nil || isAlias {
+		u.blockReason = reasonAlias
+		return err
+	}
 	directory, name, err := cursor.CreateParent(u.target.Path)
 	if localfs.IsAbsent(err) {
 		u.blockReason = err.Error()

@@ -75,12 +75,15 @@ type syncRun struct {
 	// formerRules are the local rules from before the move to target, and targetAttributes are the stored ones there.
 	formerRules      *localRules
 	targetAttributes *attributeLoader
+	aliases          *aliasDetector
 
 	displacedCount, sweptCount atomic.Int64
 	referenceProbe             localfs.ReferenceProbe
 	lacksAtomicExchange        atomic.Bool
 	// lacksLeases makes the sweep act as on a network file system, in tests.
 	lacksLeases bool
+	// injectedLinkError replaces the link of a new file, in tests.
+	injectedLinkError error
 }
 
 // Sync moves the checkout to position, forwards or backwards, and keeps local

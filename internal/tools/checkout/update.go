@@ -84,6 +84,12 @@ func (r *syncRun) writeFile(ctx context.Context, cursor *localfs.Cursor, u *upda
 		u.action, u.blockReason = actionSkip, fmt.Sprintf("a symlink's target must be 1 to %d bytes without NUL", change.MaxSymlinkBytes)
 		return nil
 	}
+	if u.base.isAbsent() {
+		if isAlias, err := r.aliases.isAlias(r.root, u.target.Path); err != nil || isAlias {
+			u.blockReason = reasonAlias
+			return err
+		}
+	}
 	local, err := inspectPath(cursor, u.target.Path, &u.base)
 	switch target := getEntryState(&u.target); {
 	case errors.Is(err, errChangedDuringRead):

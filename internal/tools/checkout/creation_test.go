@@ -1,0 +1,29 @@
+package checkout
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyTheFirstSyncCreatesFilesWithoutHardLinks(t *testing.T) {
+	for position := range uint64(2) {
+		f := newRaceFixture(t)
+		f.metadata.Head.Position, f.injectedLinkError = position, syscall.EPERM
+		f.lacksAtomicExchange.Store(true)
+		added, raced := &update{target: f.update.target}, &update{target: f.update.target}
+		added.target.Path = "added"
+		require.NoError(t, f.root.Remove(racedPath))
+		require.NoError(t, f.writeFile(t.Context(), f.cursor, added, []byte("new")))
+		require.NoError(t, f.writeFile(t.Context(), f.cursor, raced, []byte("new")))
+		f.writeContent("own")
+		if err := f.installStagedFiles(t.Context(), []*update{added, raced}); position == 0 {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "hard links")
+		}
+		require.Equal(t, position == 0, f.hasPath("added"))
+		f.requireContents("own")
+	}
+}
