@@ -51,6 +51,8 @@ type Sealed struct {
 	Hash    change.RunningHash
 	// Probed has the prefixes that end at those of Seal.Probes that the replica can read below Tail.
 	Probed []Prefix
+	// HasDroppedRecords withdraws the claim about past acknowledgements: damage has shortened the tail in this boot.
+	HasDroppedRecords bool
 }
 
 // Code implements codec.Value.
@@ -61,6 +63,7 @@ func (m *Sealed) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Tail)
 	m.Hash.Code(c)
 	codec.Values(c, &m.Probed)
+	c.Bool(&m.HasDroppedRecords)
 }
 
 // QuerySegments asks any sequencer for the states of the segments in IDs, and

@@ -49,7 +49,9 @@ func (r *Replica) respondToSealIfDue(s *segment) {
 	if s.seal == nil || !s.seal.isResponseDue || !s.loaded || s.submitted > s.tail || s.isVerificationPending() {
 		return
 	}
-	response := &protocol.Sealed{Segment: s.ID, Attempt: s.seal.attempt, Boot: r.Boot, Tail: r.filler.getIntactTail(s)}
+	response := &protocol.Sealed{
+		Segment: s.ID, Attempt: s.seal.attempt, Boot: r.Boot, Tail: r.filler.getIntactTail(s), HasDroppedRecords: s.hasDroppedRecords,
+	}
 	if response.Tail < s.tail {
 		if r.filler.fills[s.ID].unrepairableBy != r.peers.all {
 			return

@@ -34,6 +34,8 @@ type segment struct {
 	hasUncheckedLinks, isVerifying bool
 	// replacedTail is the last sequence at which the disk may hold a record that tail no longer covers.
 	replacedTail uint64
+	// hasDroppedRecords means that damage has caused a rewind. The replica then counts as one that has restarted and lost its disk.
+	hasDroppedRecords bool
 	// buffered holds, by sequence, records that cannot be submitted yet.
 	buffered []pendingRecord
 	// advancedAt is when tail last moved, and bufferedAt when buffered last became non-empty.
@@ -110,7 +112,9 @@ func (s *segment) resetTail(tail protocol.Prefix) {
 
 // acceptsAnyContinuation reports whether s may take records that only one peer holds. A seal must see all that the replica
 // will hold. And after a restart it may have lost its disk, so it could agree first with one peer and then with the other.
-func (s *segment) acceptsAnyContinuation() bool { return s.isInOwnBoot && s.seal == nil && !s.Closed }
+func (s *segment) acceptsAnyContinuation() bool {
+	return s.isInOwnBoot && s.seal == nil && !s.Closed && !s.hasDroppedRecords
+}
 
 // getAnchor returns the prefix that the next pulled records must belong to. It is empty if any continuation will do.
 func (s *segment) getAnchor() protocol.Prefix {

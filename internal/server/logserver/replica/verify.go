@@ -108,11 +108,13 @@ func (r *Replica) verifySegment(s *segment) {
 		if !isEmpty {
 			held.Hash, err = readHash(reader, id, committed.Last)
 		}
-		if isRecordLost(err) {
+		isHashLost := isRecordLost(err)
+		if isHashLost {
 			err = nil // a mismatch: the next record is lost too, so no later one can be linked to the committed prefix
 		}
 		chain, isBroken, chainError := readChain(reader, id, held, last)
 		return func(now time.Duration) {
+			s.hasDroppedRecords = s.hasDroppedRecords || isHashLost
 			if s.isVerifying = false; errors.Join(err, chainError) == nil && r.adoptChain(s, chain, isBroken) {
 				r.finishVerification(s, committed, held.Hash)
 			}
@@ -143,7 +145,8 @@ func (r *Replica) finishVerification(s *segment, committed protocol.Prefix, held
 }
 
 // rewindSegment makes the pulls overwrite the records after kept. They contradict a committed hash, so no two replicas
-// have ever agreed on them. It returns false while a write or a verification is in flight; the contradiction is then found again.
+// have ever agreed on them, or else s.hasDroppedRecords is set.
+// It returns false while a write or a verification is in flight; the contradiction is then found again.
 func (r *Replica) rewindSegment(s *segment, kept protocol.Prefix) bool {
 	s.stopAcknowledging(protocol.RefusedInvalid)
 	r.admission.dropBuffered(s)

@@ -35,6 +35,8 @@ type recovery struct {
 	respondedAt time.Duration
 	// writerEnd is 0, or the sequence at which the writer asks to close a frozen segment.
 	writerEnd uint64
+	// hasDroppedRecords has the replicas that have said so in any attempt. They count as restarted.
+	hasDroppedRecords [cluster.ReplicaCount]bool
 	attempt
 }
 
@@ -123,7 +125,9 @@ func (l *leader) handleSealed(from cluster.NodeID, sealed *protocol.Sealed) {
 	}
 	response := &open.leader.recovery.responses[index]
 	response.addMessage(sealed)
-	response.hasMatchingBoot = response.boot != 0 && response.boot == open.Replicas[index].Boot
+	hasDropped := &open.leader.recovery.hasDroppedRecords[index]
+	*hasDropped = *hasDropped || sealed.HasDroppedRecords
+	response.hasMatchingBoot = response.boot != 0 && response.boot == open.Replicas[index].Boot && !*hasDropped
 	l.advanceRecovery(open.leader.recovery)
 }
 

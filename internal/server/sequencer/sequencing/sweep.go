@@ -102,7 +102,7 @@ type segmentCondition struct {
 
 func (m *Machine) assessSegment(open *segment) (condition segmentCondition) {
 	var eligibleCount, matchingUpCount, upCount, downCount int
-	for _, replica := range open.Replicas {
+	for index, replica := range open.Replicas {
 		server := m.getPeer(replica.Node)
 		if m.isRemoved(replica.Node) {
 			condition.isDegraded, condition.hasRemovedReplica = true, true
@@ -117,10 +117,10 @@ func (m *Machine) assessSegment(open *segment) (condition segmentCondition) {
 		} else {
 			downCount++
 		}
-		switch {
+		switch r := open.leader.recovery; {
 		case replica.Boot == 0:
 			condition.isDegraded = condition.isDegraded || server.isUsable(m.now)
-		case server.hasRestarted(replica):
+		case server.hasRestarted(replica) || r != nil && r.hasDroppedRecords[index]:
 			condition.isDegraded = true
 		case isUp:
 			eligibleCount++
