@@ -2,10 +2,8 @@ package resolver
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -20,13 +18,10 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/resolver/store"
 )
 
-const (
-	auditInterval     = 2 * time.Second
-	auditFetchTimeout = 10 * time.Second
-)
+const auditInterval = 2 * time.Second
 
 // audit compares the changes that were cut without a running hash with every replica. Such a cut fixes no bytes,
-// so a rebuild from a replica with another header gives other outcomes.
+// so a rebuild needs an existing history if the replicas differ.
 type audit struct {
 	// readBlock returns the block that holds position, or nil if the history ends before it.
 	readBlock func(position uint64) *block.Block
@@ -74,8 +69,8 @@ func (a *audit) compareReplicas(view *cluster.View) {
 				delete(pending, server)
 			}
 			if member, _ := view.FindNode(server); differs && mismatch == nil {
-				mismatch = new(fmt.Sprintf("%s holds another change at position %d than this history, so a rebuild from the logs can "+
-					`change outcomes; see "Split records" in docs/operations.md`, member.Name, verified+1))
+				mismatch = new(fmt.Sprintf("%s holds another change at position %d than this history, so a rebuild from the logs "+
+					`would stop there; see "Split records" in docs/operations.md`, member.Name, verified+1))
 				a.mismatch.Store(mismatch)
 			}
 		}
@@ -114,18 +109,21 @@ func (a *audit) compareBlock(server cluster.NodeID, shard cluster.ShardID, sourc
 // matchesHeader accepts any invalid header for an invalid change, whose header the history omits.
 func matchesHeader(record *block.Record, header []byte) bool {
 	if record.Status == change.StatusInvalid {
-		return pipeline.ParseLargeHeader(rule.Seed{}, header, record.Sequence).RequestDigest == change.Hash{}
+		return isInvalidHeader(header, record.Sequence)
 	}
 	return bytes.Equal(record.EncodedHeader, header)
 }
 
-type auditFetch struct {
-	nonce uint64
-	runs  chan []protocol.HeaderRun
+func isInvalidHeader(header []byte, sequence uint64) bool {
+	return pipeline.ParseLargeHeader(rule.Seed{}, header, sequence).RequestDigest == change.Hash{}
 }
 
 func (r *instance) runAudit() {
-	r.audit.readBlock, r.audit.fetchHeaders = r.readAuditedBlock, r.fetchAuditedHeaders
+	r.audit.readBlock = r.readAuditedBlock
+	r.audit.fetchHeaders = func(server cluster.NodeID, ranges []protocol.SegmentRange) []protocol.HeaderRun {
+		runs, _ := r.headers.fetchHeaders(server, ranges)
+		return runs
+	}
 	r.audit.verifiedPositions = map[cluster.NodeID]uint64{}
 	node.RunPeriodically(r.lifetime, auditInterval, func() { r.audit.compareReplicas(r.environment.Views.Get()) })
 }
@@ -144,31 +142,4 @@ func (r *instance) readAuditedBlock(position uint64) *block.Block {
 		return nil
 	}
 	return decoded
-}
-
-func (r *instance) fetchAuditedHeaders(server cluster.NodeID, ranges []protocol.SegmentRange) []protocol.HeaderRun {
-	ctx, cancel := context.WithTimeout(r.lifetime, auditFetchTimeout)
-	defer cancel()
-	pending := &auditFetch{nonce: rand.Uint64(), runs: make(chan []protocol.HeaderRun, 1)}
-	r.auditFetch.Store(pending)
-	r.environment.Sender.Send(protocol.AddressOf(server), &protocol.FetchHeaders{Nonce: pending.nonce, Ranges: ranges})
-	select {
-	case runs := <-pending.runs:
-		return runs
-	case <-ctx.Done():
-		return nil
-	}
-}
-
-// takeAuditResponse returns the other messages. The ordering machine would take that one for a late response to its own fetch.
-func (r *instance) takeAuditResponse(messages []protocol.Message) []protocol.Message {
-	pending := r.auditFetch.Load()
-	for index, message := range messages {
-		response, isHeaders := message.(*protocol.Headers)
-		if isHeaders && pending != nil && response.Nonce == pending.nonce && r.auditFetch.CompareAndSwap(pending, nil) {
-			pending.runs <- response.Runs
-			return slices.Concat(messages[:index], messages[index+1:])
-		}
-	}
-	return messages
 }

@@ -12,6 +12,9 @@ func (s *service) GetHealth() cluster.Health {
 		return cluster.Health{Detail: "loading the resolver's state"}
 	}
 	health := current.getStatus().BuildHealth(s.environment.Views.Get())
+	if waitReason := current.verifier.waitReason.Load(); waitReason != nil {
+		health.Ready, health.Detail = false, *waitReason
+	}
 	details := []string{health.Detail}
 	if source := current.copySource.Load(); source != nil {
 		details = append(details, "copying the history of "+source.Name)

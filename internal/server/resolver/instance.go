@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,7 +48,10 @@ type instance struct {
 	copySource   atomic.Pointer[peer]
 	disagreement atomic.Pointer[string]
 	audit        audit
-	auditFetch   atomic.Pointer[auditFetch]
+	verifier     unhashedVerifier
+	headers      headerClient
+	// hasSoughtPeerHistory belongs to runPipeline.
+	hasSoughtPeerHistory bool
 	// preparePermits leaves processors for the save path while large headers are parsed.
 	preparePermits chan struct{}
 
@@ -57,6 +62,8 @@ type instance struct {
 	hasChanges, becameBusy chan struct{}
 	// backlogStart is the time since which the machine has had changes for the pipeline, or 0.
 	backlogStart time.Duration
+	// hasUnverifiedChanges means that the machine has handed out changes that the verifier may refuse.
+	hasUnverifiedChanges bool
 }
 
 func newInstance(ctx context.Context, s *service, opened *store.Store, restored *pipeline.Pipeline) *instance {
@@ -66,6 +73,7 @@ func newInstance(ctx context.Context, s *service, opened *store.Store, restored 
 		preparePermits: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
 	}
 	r.lifetime, r.stop = context.WithCancelCause(ctx)
+	r.headers.lifetime, r.headers.sender, r.verifier.headers = r.lifetime, s.environment.Sender, &r.headers
 	r.statistics.addBatch(s.getTime(), &batchCounts{}, restored.State.GetFileCount())
 	r.outcomes.table = recent.NewTable(restored.State, 0)
 	r.feed, r.machine = newFeedServer(r), r.newMachine()
@@ -78,6 +86,15 @@ func (r *instance) newMachine() *ordering.Machine {
 		Self:   r.environment.Self.ID,
 		Sender: r.environment.Sender, Views: r.environment.Views, Cursor: r.pipeline.MakeCursor(r.store.GetLastBounds()),
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Prepare: r.prepareHeader,
+	})
+}
+
+// restartMachine makes the ordering continue at the history's position.
+func (r *instance) restartMachine() {
+	machine := r.newMachine()
+	r.stepMachine(func(now time.Duration) {
+		r.machine, r.hasUnverifiedChanges = machine, false
+		machine.Tick(now)
 	})
 }
 
@@ -122,6 +139,7 @@ func (r *instance) stepMachine(step func(now time.Duration)) {
 func (r *instance) getStatus() ordering.Status {
 	r.machineMutex.Lock()
 	status := r.machine.GetStatus(r.getTime())
+	status.HasCaughtUp = status.HasCaughtUp && !r.hasUnverifiedChanges
 	r.machineMutex.Unlock()
 	status.Position = r.feed.position.Get()
 	status.LatestPosition = max(status.LatestPosition, status.Position)
@@ -148,7 +166,7 @@ func (r *instance) tickMachine() (interval time.Duration) {
 		if err := r.machine.GetError(); err != nil {
 			r.stop(fmt.Errorf("%w: %w", store.ErrDamaged, err))
 		}
-		hasCaughtUp, interval = r.machine.GetStatus(now).HasCaughtUp, ordering.BusyTickInterval
+		hasCaughtUp, interval = r.machine.GetStatus(now).HasCaughtUp && !r.hasUnverifiedChanges, ordering.BusyTickInterval
 		if r.isTickingSlowly = !r.machine.IsBusy(); r.isTickingSlowly {
 			interval = ordering.IdleTickInterval
 		}
@@ -180,14 +198,43 @@ func (r *instance) runPipeline() {
 			r.stepMachine(func(now time.Duration) {
 				load.Pipeline.ObserveWait(now - cmp.Or(r.backlogStart, now))
 				changes = r.machine.TakeChanges(now, changes[:0], takeBatchBytes)
+				r.hasUnverifiedChanges = slices.ContainsFunc(changes, isUnhashed)
 			})
-			r.publishChanges(changes)
+			if r.hasUnverifiedChanges { // only this goroutine writes it
+				r.publishVerifiedChanges(changes)
+			} else {
+				r.publishChanges(changes)
+			}
 			clear(changes)
 		case source := <-r.copyRequests:
 			r.copyHistory(source)
 		case <-r.lifetime.Done():
 		}
 	}
+}
+
+// publishVerifiedChanges has the other changes fetched again, because a repair may replace the headers that they have.
+func (r *instance) publishVerifiedChanges(changes []ordering.Change) {
+	if !r.hasSoughtPeerHistory { // the replicas may agree only because the one with the published record was replaced
+		r.hasSoughtPeerHistory = true
+		if sources := selectCopySources(r.queryPeers(r.listPeers(), math.MaxUint64), r.feed.position.Get()); len(sources) > 0 {
+			r.copyHistory(slices.MaxFunc(sources, func(a, b peer) int { return cmp.Compare(a.state.Position, b.state.Position) }))
+			r.restartMachine()
+			return
+		}
+	}
+	verified := r.verifier.selectVerifiedPrefix(r.environment.Views.Get(), changes)
+	if r.publishChanges(verified); len(verified) == len(changes) {
+		r.stepMachine(func(time.Duration) { r.hasUnverifiedChanges = false })
+		return
+	}
+	select {
+	case source := <-r.copyRequests:
+		r.copyHistory(source)
+	case <-time.After(copyRequestTimeout):
+	case <-r.lifetime.Done():
+	}
+	r.restartMachine()
 }
 
 // publishChanges sends the outcomes before a large change without waiting for that.

@@ -21,6 +21,8 @@ import (
 const (
 	peerInterval = time.Second
 	peerTimeout  = 2 * time.Second
+	// copyRequestTimeout covers the two rounds in which monitorPeers notices a stall.
+	copyRequestTimeout = 2 * (peerInterval + peerTimeout)
 	// minCopyLag is the lag behind a peer from which its history is a better source than the log servers, which also serve saves.
 	minCopyLag = 500_000
 )
@@ -54,24 +56,32 @@ func (r *instance) queryPeers(peers []peer, position uint64) []peer {
 	return slices.DeleteFunc(responsive, func(queried peer) bool { return queried.ID == 0 })
 }
 
+func (r *instance) listPeers() (peers []peer) {
+	view := r.environment.Views.Get()
+	for _, id := range view.ListResolvers() {
+		if member, _ := view.FindNode(id); id != r.environment.Self.ID {
+			peers = append(peers, peer{Node: member})
+		}
+	}
+	return peers
+}
+
+// selectCopySources omits a disputed history, because its copy would give it a second vote that proves little.
+func selectCopySources(peers []peer, position uint64) []peer {
+	return slices.DeleteFunc(peers, func(other peer) bool { return other.state.Position <= position || other.state.IsDisputed })
+}
+
 func (r *instance) monitorPeers() {
 	// stalledPosition is the resolver's position in the previous round, if a peer was ahead of it then.
 	stalledPosition := uint64(math.MaxUint64)
 	node.RunPeriodically(r.lifetime, peerInterval, func() {
-		view := r.environment.Views.Get()
-		var peers []peer
-		for _, id := range view.ListResolvers() {
-			if member, _ := view.FindNode(id); id != r.environment.Self.ID {
-				peers = append(peers, peer{Node: member})
-			}
-		}
+		peers := r.listPeers()
 		resolverCount := len(peers) + 1
 		peers = r.queryPeers(peers, math.MaxUint64)
 		r.compareHistories(peers, resolverCount)
 
-		// A copy of a disputed history would give it a second vote that proves little.
 		position := r.feed.position.Get()
-		peers = slices.DeleteFunc(peers, func(other peer) bool { return other.state.Position <= position || other.state.IsDisputed })
+		peers = selectCopySources(peers, position)
 		if len(peers) == 0 || r.disagreement.Load() != nil {
 			stalledPosition = math.MaxUint64
 			return
@@ -146,10 +156,7 @@ func (r *instance) copyHistory(source peer) {
 		logger.Warn("cannot copy a peer's history", "peer", source.Name, "error", err)
 	}
 	if r.feed.flushBatches(); r.feed.position.Get() > position {
-		machine := r.newMachine()
-		r.stepMachine(func(now time.Duration) {
-			r.machine = machine
-			machine.Tick(now)
-		})
+		r.verifier.waitReason.Store(nil)
+		r.restartMachine()
 	}
 }

@@ -49,7 +49,7 @@ func (s *service) HandleMessages(from protocol.Address, messages []protocol.Mess
 	if current == nil || from.GetNode() == 0 {
 		return
 	}
-	messages = current.takeAuditResponse(messages)
+	messages = current.headers.takeResponses(from.GetNode(), messages)
 	needsStep := false
 	for _, message := range messages {
 		switch message := message.(type) {

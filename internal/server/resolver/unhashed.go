@@ -1,0 +1,96 @@
+package resolver
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
+)
+
+const maxComparedRangeCount = 512
+
+// unhashedVerifier admits a change that was cut without a running hash only if all of its replicas have the same header.
+// If they differ, only an existing history can tell which one was published, so the resolver waits to copy a peer's.
+type unhashedVerifier struct {
+	headers *headerClient
+	// splitPosition, unless 0, has replicas that differ. A member that falls silent does not end that.
+	splitPosition uint64
+	// waitReason is for GetHealth; nil if there is none.
+	waitReason atomic.Pointer[string]
+}
+
+func isUnhashed(taken ordering.Change) bool { return taken.RecordHash == 0 }
+
+// selectVerifiedPrefix returns the changes, which are consecutive, up to the first that must wait.
+func (v *unhashedVerifier) selectVerifiedPrefix(view *cluster.View, changes []ordering.Change) []ordering.Change {
+	var waitReason *string
+	for _, shard := range view.Shards {
+		for _, server := range view.ListShardServers(shard.ID) {
+			position, differs := v.compareReplica(server, shard.ID, changes)
+			if position == 0 {
+				continue
+			}
+			member, _ := view.FindNode(server)
+			changes = changes[:position-changes[0].Position]
+			waitReason = new(fmt.Sprintf("position %d waits for a header from %s", position, member.Name))
+			if differs {
+				v.splitPosition = position
+				waitReason = new(fmt.Sprintf("it stops before position %d, where %s and another member of its shard hold different changes; "+
+					`see "Split records" in docs/operations.md`, position, member.Name))
+			}
+		}
+	}
+	v.waitReason.Store(waitReason)
+	return changes
+}
+
+// compareReplica returns 0, or the first position at which server differs or has not responded.
+// A silent server stops only one pass, which gives precedence to a peer's history, and still allows a rebuild without that server.
+func (v *unhashedVerifier) compareReplica(
+	server cluster.NodeID, shard cluster.ShardID, changes []ordering.Change,
+) (position uint64, differs bool) {
+	wasSilent := v.headers.isSilent(server)
+	var segments []protocol.SegmentID
+	pending := map[protocol.SegmentID][]*ordering.Change{}
+	for index := range changes {
+		if next := &changes[index]; isUnhashed(*next) && next.Shard == shard && (!wasSilent || next.Position == v.splitPosition) {
+			if pending[next.Segment] = append(pending[next.Segment], next); len(pending[next.Segment]) == 1 {
+				segments = append(segments, next.Segment)
+			}
+		}
+	}
+	if len(segments) == 0 {
+		return 0, false
+	}
+	for firstPosition := pending[segments[0]][0].Position; len(segments) > 0; {
+		var ranges []protocol.SegmentRange
+		for _, segment := range segments[:min(len(segments), maxComparedRangeCount)] {
+			records := pending[segment]
+			ranges = append(ranges, protocol.SegmentRange{Segment: segment, First: records[0].Sequence, Last: records[len(records)-1].Sequence})
+		}
+		runs, hasResponded := v.headers.fetchHeaders(server, ranges)
+		if !hasResponded {
+			return firstPosition, false
+		} else if len(runs) == 0 {
+			segments = segments[len(ranges):]
+		}
+		for _, run := range runs {
+			for offset, header := range run.Headers {
+				if compared := pending[run.Segment][offset]; (!differs || compared.Position < position) && !hasSameEffect(compared, header) {
+					position, differs = compared.Position, true
+				}
+			}
+			pending[run.Segment] = pending[run.Segment][len(run.Headers):]
+		}
+		segments = slices.DeleteFunc(segments, func(segment protocol.SegmentID) bool { return len(pending[segment]) == 0 })
+	}
+	return position, differs
+}
+
+func hasSameEffect(taken *ordering.Change, header []byte) bool {
+	return bytes.Equal(taken.Header, header) || isInvalidHeader(taken.Header, taken.Sequence) && isInvalidHeader(header, taken.Sequence)
+}

@@ -1,0 +1,19 @@
+# A rebuild chose another replica's record
+
+**Found by** an independent tester (a model) of the known limits.
+
+**Symptom.** Under 85212ec, a broken writer sent its replicas different records. After the upgrade, a rebuild of the indexers changed 16 of another agent's 24 outcomes.
+
+**Cause.** Those cuts have no hash, so a resolver took the header of whichever replica it asked.
+
+**Failed attempt.** An audit of each history against the replicas only reported the difference. It stays, as a warning.
+
+**Fix.** At its first change without a hash, a resolver copies the history of a peer that is ahead. Without one, it resolves such a change only if the replicas agree, and otherwise stops there.
+
+**Rejected.** A majority vote: the old release published the first header that was reported, often the minority's. Waiting for a dead log server: that would block the rebuild of every upgraded cluster, broken writer or not.
+
+**Still open.** If every resolver's history is lost, and the replicas with the published record are replaced or silent for 10 s, nothing shows the split. A history hash in the sequencers would, but only at the end of a rebuild, and with no record left to repair it.
+
+**Cost.** A rebuild from the logs reads the old headers four times, and waits 16 s for each log server that is down.
+
+**Tests.** `TestRebuildTakesASplitRecordFromAPeersHistory`, `TestRebuildStopsAtASplitRecordUntilItsReplicasAgree`, `TestUnhashedRecordsAreRebuiltWithoutOneLogServer`, `TestKnownIssueRebuildWithoutAnyCopyOfASplitRecordChangesOutcomes`.
