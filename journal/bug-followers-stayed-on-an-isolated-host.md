@@ -10,6 +10,6 @@
 
 **Rejected.** Refusing whenever no leader responds, which would end all follows in an outage of the sequencers alone.
 
-**Cost.** An idle follow also fails after its timeout when the sequencers and a resolver are all down: that looks the same.
+**Cost.** An outage of the sequencers and a resolver looks the same, which [ended idle follows](bug-followers-ended-without-a-leader.md).
 
 **Tests.** `TestFollowOnAnIsolatedHostFails`, `TestIsolatedNodeServesOldChangesButNoProgress`.

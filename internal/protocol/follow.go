@@ -24,6 +24,10 @@ var (
 	RelayBlocksCall = defineCall[FollowBlocks, RelayedPages](28, "RelayBlocks", func(*FollowBlocks) Profile {
 		return FollowHistoryCall.GetProfile(nil)
 	})
+	// ConfirmLeaderOutage succeeds on a node that refuses this FollowHistory only because neither the leader nor all resolvers respond.
+	ConfirmLeaderOutage = defineCall[FollowHistory, Empty](119, "ConfirmLeaderOutage", func(*FollowHistory) Profile {
+		return Profile{Class: BulkClass}
+	})
 	// GetFollowLoad goes to a gateway to which a follower might move.
 	GetFollowLoad = defineCall[Empty, FollowLoad](29, "GetFollowLoad", func(*Empty) Profile { return Profile{Class: BulkClass} })
 )
@@ -98,12 +102,15 @@ func (m *RelayedPages) GetPayloadSize() (size int) {
 type FollowHistory struct {
 	Filter
 	From uint64
+	// IsFromGateway marks the request of a gateway for its HTTP followers.
+	IsFromGateway bool
 }
 
 // Code implements codec.Value.
 func (m *FollowHistory) Code(c *codec.Coder) {
 	m.Filter.Code(c)
 	codec.Uint(c, &m.From)
+	c.Bool(&m.IsFromGateway)
 }
 
 // CompleteConflicts replaces the conflicts of a change whose block defers a winner.

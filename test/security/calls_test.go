@@ -33,6 +33,7 @@ var callRulesByRole = map[cluster.Role][]callRule{
 	cluster.Gateway: {
 		newCallRule(protocol.CreateToken, auth.Admin), newCallRule(protocol.FollowHistoryCall, auth.Reader),
 		newCallRule(protocol.GetFollowLoad, auth.Reader), newCallRule(protocol.RelayBlocksCall, auth.Node),
+		newCallRule(protocol.ConfirmLeaderOutage, auth.Reader),
 	},
 	cluster.Indexer: {
 		newCallRule(protocol.ReadStateCall, auth.Reader), newCallRule(protocol.ReadFilesCall, auth.Reader),

@@ -56,7 +56,11 @@ func callTarget[Request, Response any](
 	}
 	response, _, err := transport.Call(ctx, c.dialer, target, call, request)
 	if _, isCoded := errors.AsType[*apierror.Error](err); err != nil && !isCoded {
-		err = fmt.Errorf("%w: %w", apierror.New(apierror.Unavailable, "no indexer responded to %s", call.Name), err)
+		message := "no indexer responded to " + call.Name
+		if call.ID == protocol.FollowHistoryCall.ID {
+			message = "no gateway or indexer is both reachable and connected to a current resolver"
+		}
+		err = fmt.Errorf("%w: %w", apierror.New(apierror.Unavailable, "%s", message), err)
 	}
 	return response, err
 }

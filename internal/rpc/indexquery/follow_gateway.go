@@ -4,10 +4,12 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/retry"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
@@ -32,11 +34,24 @@ func (g *gatewayChooser) listGateways(view *cluster.View) []cluster.NodeID {
 func (g *gatewayChooser) fetchPage(ctx context.Context, c *Client, request *protocol.FollowHistory) (*protocol.FollowPage, error) {
 	preferred := g.preferred.Load()
 	target := transport.Target{ListNodes: g.listGateways, ListFallbacks: anyIndexer.ListNodes, Preferred: cluster.NodeID(preferred)}
-	page, err := callTarget(ctx, c, target, protocol.FollowHistoryCall, request)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	request.IsFromGateway = g.dialer.GetNodeID() != 0
+	handleOutage := sync.OnceFunc(func() { go extendTimeoutWithoutLeader(ctx, c, target, request.From) })
+	page, err := callTarget(transport.WithOutageHandler(ctx, handleOutage), c, target, protocol.FollowHistoryCall, request)
 	if err == nil {
 		g.preferred.CompareAndSwap(preferred, uint64(page.Node))
 	}
 	return page, err
+}
+
+// extendTimeoutWithoutLeader keeps a follow waiting while a node refuses it only so that it tries the others, which may reach the leader.
+func extendTimeoutWithoutLeader(ctx context.Context, c *Client, target transport.Target, from uint64) {
+	for retry.Sleep(ctx, 2*protocol.FollowWait) { // a fallback that serves the follow responds sooner
+		if _, err := callTarget(ctx, c, target, protocol.ConfirmLeaderOutage, &protocol.FollowHistory{From: from}); err == nil {
+			transport.ReportProgress(ctx)
+		}
+	}
 }
 
 // balanceLoad runs in the background, so a silent gateway delays no page. All followers leave a degraded gateway for a healthy one.

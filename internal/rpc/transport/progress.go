@@ -42,11 +42,12 @@ type progressHandlerKey struct{}
 func WithProgressHandler(ctx context.Context, handle func()) context.Context {
 	return context.WithValue(ctx, progressHandlerKey{}, func() {
 		handle()
-		reportProgress(ctx)
+		ReportProgress(ctx)
 	})
 }
 
-func reportProgress(ctx context.Context) {
+// ReportProgress runs the progress handler of ctx, if it has one.
+func ReportProgress(ctx context.Context) {
 	if handle, isSet := ctx.Value(progressHandlerKey{}).(func()); isSet {
 		handle()
 	}
@@ -70,7 +71,7 @@ func (c *hedgedCall) observeTransfers(ctx context.Context, now time.Time) {
 		}
 	}
 	if len(receivers) > 0 {
-		reportProgress(ctx)
+		ReportProgress(ctx)
 	}
 	if len(receivers) < 2 || now.Sub(c.newest.startedAt) < transferTimeout {
 		return

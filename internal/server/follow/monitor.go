@@ -42,8 +42,13 @@ func (s *server) detectIsolation(source *stream) {
 		isIdle := func() bool {
 			return !source.isRelayed.Load() && source.next.Get() == next && source.lifetime.Err() == nil
 		}
-		isIsolated := isIdle() && s.prober.isIsolated(source.lifetime, next) && isIdle()
-		if source.isIsolated.Store(isIsolated); isIsolated {
+		state := notIsolated
+		if isIdle() {
+			if probed := s.prober.probeIsolation(source.lifetime, next); isIdle() {
+				state = probed
+			}
+		}
+		if source.isolation.Store(state); state != notIsolated {
 			s.degradation.extendPeriod()
 		}
 	}

@@ -13,14 +13,19 @@ import (
 
 func (r *mockResolver) readHead(context.Context) (uint64, error) { return r.position.Get(), nil }
 
-func (r *mockResolver) isIsolated(context.Context, uint64) bool { return r.isCutOff.Load() }
+func (r *mockResolver) probeIsolation(context.Context, uint64) isolation {
+	if r.isCutOff.Load() {
+		return isolatedWithoutLeader
+	}
+	return notIsolated
+}
 
 // idleProber finds no fault.
 type idleProber struct{}
 
 func (idleProber) readHead(context.Context) (uint64, error) { return 0, nil }
 
-func (idleProber) isIsolated(context.Context, uint64) bool { return false }
+func (idleProber) probeIsolation(context.Context, uint64) isolation { return notIsolated }
 
 func TestIsolatedNodeServesOldChangesButNoProgress(t *testing.T) {
 	runFixture(t, 5, func(f *fixture) {

@@ -3,8 +3,9 @@ package follow
 import (
 	"context"
 	"math"
-
-	"golang.org/x/sync/errgroup"
+	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -12,12 +13,24 @@ import (
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
+// isolation describes an idle stream. In all states but the first, a resolver is silent, and may have later positions.
+type isolation = uint32
+
+const (
+	notIsolated isolation = iota
+	behindLeader
+	// Without a leader, a partition looks like an outage in which nothing is published.
+	isolatedWithoutLeader
+	// connectedWithoutLeader is a gateway that relays its HTTP requests if any other reaches the leader, so its HTTP followers may stay.
+	connectedWithoutLeader
+)
+
 // prober checks a stream against nodes other than its source.
 type prober interface {
 	// readHead returns the last position of any resolver.
 	readHead(ctx context.Context) (uint64, error)
-	// isIsolated reports whether nextPosition may be published without reaching this node.
-	isIsolated(ctx context.Context, nextPosition uint64) bool
+	// probeIsolation reports whether nextPosition may be published without reaching this node.
+	probeIsolation(ctx context.Context, nextPosition uint64) isolation
 }
 
 type clusterProber struct {
@@ -36,21 +49,44 @@ func (p clusterProber) readHead(ctx context.Context) (uint64, error) {
 	return state.Position, nil
 }
 
-// isIsolated is false in an outage of the sequencers alone: every resolver then responds, and a stream samples them all.
-func (p clusterProber) isIsolated(ctx context.Context, nextPosition uint64) bool {
-	leaderContext, cancelLeader := context.WithTimeout(ctx, lagTimeout)
-	defer cancelLeader()
-	if head, err := p.sequencers.FetchCommittedHead(leaderContext); err == nil && head < nextPosition {
-		return false
+// probeIsolation finds none in an outage of the sequencers alone: every resolver then responds, and a stream samples them all.
+func (p clusterProber) probeIsolation(ctx context.Context, nextPosition uint64) isolation {
+	leaderContext, cancel := context.WithTimeout(ctx, lagTimeout)
+	defer cancel()
+	head, err := p.sequencers.FetchCommittedHead(leaderContext)
+	switch view := p.dialer.Views.Get(); {
+	case err == nil && head < nextPosition,
+		countFailures(ctx, p.dialer, view.ListResolvers(), protocol.ReadResolverStateCall, headRequest) == 0:
+		return notIsolated
+	case err == nil:
+		return behindLeader
+	case p.isConnectedGateway(ctx, view):
+		return connectedWithoutLeader
 	}
+	return isolatedWithoutLeader
+}
+
+// isConnectedGateway reports whether this gateway reaches all others, and a quorum of one shard, which spans hosts.
+func (p clusterProber) isConnectedGateway(ctx context.Context, view *cluster.View) bool {
+	gateways, request := view.ListNodes(cluster.Gateway), protocol.NewViewRequest(view)
+	return slices.Contains(gateways, p.dialer.GetNodeID()) && countFailures(ctx, p.dialer, gateways, protocol.GetView, request) == 0 &&
+		countFailures(ctx, p.dialer, view.Shards[0].Members[:], protocol.GetView, request) <= cluster.ReplicaCount-cluster.Quorum
+}
+
+func countFailures[Request, Response any](
+	ctx context.Context, dialer *transport.Dialer, nodes []cluster.NodeID, call protocol.Call[Request, Response], request *Request,
+) int32 {
 	ctx, cancel := context.WithTimeout(ctx, lagTimeout)
 	defer cancel()
-	var calls errgroup.Group
-	for _, resolver := range p.dialer.Views.Get().ListResolvers() {
-		calls.Go(func() error {
-			_, err := transport.CallNode(ctx, p.dialer, resolver, protocol.ReadResolverStateCall, headRequest)
-			return err
+	var failureCount atomic.Int32
+	var calls sync.WaitGroup
+	for _, node := range nodes {
+		calls.Go(func() {
+			if _, err := transport.CallNode(ctx, dialer, node, call, request); err != nil {
+				failureCount.Add(1)
+			}
 		})
 	}
-	return calls.Wait() != nil
+	calls.Wait()
+	return failureCount.Load()
 }

@@ -35,7 +35,7 @@ func newRelayFunc(dialer *transport.Dialer) relayFunc {
 func (s *server) relayBlocks(ctx context.Context, request *protocol.FollowBlocks) (*protocol.RelayedPages, error) {
 	source, position := s.renewStream(), request.After+1
 	if source.mayBeStale() {
-		return nil, s.newDisconnectedError()
+		return nil, s.newDisconnectedError(source)
 	}
 	if request.OnlyHead {
 		position = 0

@@ -69,6 +69,7 @@ func RegisterCalls(environment *node.Environment, history History) {
 	prober := clusterProber{dialer, control.NewClient(dialer)}
 	s := newServer(environment.Self, newRelayFunc(dialer), resolverquery.NewClient(dialer, nil), history, prober)
 	transport.HandleCall(environment.Calls, protocol.FollowHistoryCall, auth.Reader, s.followHistory)
+	transport.HandleCall(environment.Calls, protocol.ConfirmLeaderOutage, auth.Reader, s.confirmLeaderOutage)
 	transport.HandleCall(environment.Calls, protocol.GetFollowLoad, auth.Reader, s.getLoad)
 	transport.HandleCall(environment.Calls, protocol.RelayBlocksCall, auth.Node, s.relayBlocks)
 }
@@ -88,7 +89,7 @@ func (s *server) getLoad(context.Context, *protocol.Empty) (*protocol.FollowLoad
 	case s.stream == nil || s.stream.lifetime.Err() != nil:
 		return new(s.addDegradation(0)), nil
 	case s.stream.mayBeStale():
-		return nil, s.newDisconnectedError()
+		return nil, s.newDisconnectedError(s.stream)
 	}
 	return new(s.addDegradation(s.stream.getLoad())), nil
 }
@@ -100,7 +101,17 @@ func (s *server) addDegradation(load protocol.FollowLoad) protocol.FollowLoad {
 	return load
 }
 
-func (s *server) newDisconnectedError() error {
+func (s *server) confirmLeaderOutage(_ context.Context, request *protocol.FollowHistory) (*protocol.Empty, error) {
+	if source := s.renewStream(); !source.lacksLeader() || request.From < source.next.Get() {
+		return nil, apierror.New(apierror.Unavailable, "%s does not wait for a sequencer leader at position %d", s.self.Name, request.From)
+	}
+	return &protocol.Empty{}, nil
+}
+
+func (s *server) newDisconnectedError(source *stream) error {
+	if source.lacksLeader() {
+		return apierror.New(apierror.Unavailable, "%s reaches neither a sequencer leader nor every resolver", s.self.Name)
+	}
 	return apierror.New(apierror.Unavailable, "%s reaches no resolver that is known to be current", s.self.Name)
 }
 
@@ -132,7 +143,7 @@ func (s *server) followHistory(ctx context.Context, request *protocol.FollowHist
 	request.From = max(request.From, 1)
 	source := s.renewStream()
 	if first, _ := source.findPage(request.From); first == nil && source.isDisconnected() {
-		return nil, s.newDisconnectedError()
+		return nil, s.newDisconnectedError(source)
 	}
 	startTime := time.Now()
 	if err := waitForPosition(ctx, source, 0, startTime.Add(lagTimeout)); err != nil {
@@ -144,8 +155,9 @@ func (s *server) followHistory(ctx context.Context, request *protocol.FollowHist
 		return nil, s.stopDamagedStream(source, err)
 	case err != nil:
 		return nil, err
+	case request.IsFromGateway && source.isolation.Load() == connectedWithoutLeader:
 	case response.Next <= request.From && source.mayBeStale():
-		return nil, s.newDisconnectedError()
+		return nil, s.newDisconnectedError(source)
 	}
 	response.Node, response.Load = s.self.ID, s.addDegradation(source.getLoad())
 	return response, nil

@@ -36,8 +36,9 @@ type stream struct {
 	maxBytes  int
 	// next is the position after the window, or 0 before the first response.
 	next wakeup.Watermark
-	// isRelayed describes the last response. isIsolated means that the head may be beyond the window, unknown to its source.
-	isRelayed, isIsolated atomic.Bool
+	// isRelayed describes the last response.
+	isRelayed atomic.Bool
+	isolation atomic.Uint32
 	// During relayBypass, the stream asks the resolvers although another gateway responds.
 	relayBypass avoidance
 
@@ -104,7 +105,7 @@ func (s *stream) addResponse(response *protocol.BlockPage, isRelayed bool) (isBe
 		s.appendPage(response)
 	}
 	if s.isRelayed.Store(isRelayed); isRelayed || hasBlocks {
-		s.isIsolated.Store(false)
+		s.isolation.Store(notIsolated)
 	}
 	s.next.Set(s.end.Position + 1)
 	s.responseTime, s.hasOutage, isBehind = time.Now(), false, s.end.Position < head.Position
@@ -141,7 +142,12 @@ func (s *stream) recordOutage() {
 }
 
 // mayBeStale reports whether the absence of new pages says nothing about the head.
-func (s *stream) mayBeStale() bool { return s.isIsolated.Load() || s.isDisconnected() }
+func (s *stream) mayBeStale() bool { return s.isolation.Load() != notIsolated || s.isDisconnected() }
+
+// lacksLeader reports whether a resolver responds, but no leader tells whether that one is current.
+func (s *stream) lacksLeader() bool {
+	return s.isolation.Load() >= isolatedWithoutLeader && !s.isDisconnected()
+}
 
 // isDisconnected is false while the resolvers are merely late, because no other node would do better.
 func (s *stream) isDisconnected() bool {

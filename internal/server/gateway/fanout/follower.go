@@ -119,7 +119,8 @@ func (f *Follower) Wait(ctx context.Context, timeout time.Duration) error {
 		}
 		if min(waitTime, time.Since(state.progressTime)) >= timeout {
 			return apierror.New(apierror.Unavailable,
-				"no indexer continued the stream within %s: %v", timeout, cmp.Or(state.lastError, context.DeadlineExceeded))
+				"this gateway has reached no resolver, or none that a sequencer leader shows to be current, for %s: %v",
+				timeout, cmp.Or(state.lastError, context.DeadlineExceeded))
 		}
 		select {
 		case <-f.wakeup:
