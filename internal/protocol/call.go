@@ -14,6 +14,7 @@ func init() {
 	register[CallRequest](200)
 	register[CallResponse](201)
 	register[CancelCall](202)
+	register[CallProgress](203)
 }
 
 // MaxRequestBytes bounds the encoding of a call's request.
@@ -105,7 +106,9 @@ type CallRequest struct {
 	Flow uint64
 	// HasAlternative means that the caller would ask another node at once, so a node that lags should refuse the call.
 	HasAlternative bool
-	Body           []byte
+	// NeedsProgress asks for CallProgress.
+	NeedsProgress bool
+	Body          []byte
 }
 
 // Code implements codec.Value.
@@ -116,8 +119,15 @@ func (m *CallRequest) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Step)
 	codec.Uint(c, &m.Flow)
 	c.Bool(&m.HasAlternative)
+	c.Bool(&m.NeedsProgress)
 	c.Bytes(&m.Body)
 }
+
+// CallProgress says that the handler of a call has come closer to its response.
+type CallProgress struct{ Number uint64 }
+
+// Code implements codec.Value.
+func (m *CallProgress) Code(c *codec.Coder) { codec.Uint(c, &m.Number) }
 
 // CallResponse ends a call. A call that was cancelled or has expired gets none.
 type CallResponse struct {

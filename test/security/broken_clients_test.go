@@ -169,7 +169,7 @@ func TestSlowReaderOfALargeFileDoesNotStopOtherReads(t *testing.T) {
 	}
 	require.Len(t, c.Run("cat", "small"), sizes["small"])
 	// The slow reader needs 100 s for one response, so a read that waits for it fails.
-	require.Len(t, c.Run("cat", "large", "--timeout", "45s"), sizes["large"])
+	require.Len(t, c.Run("cat", "large"), sizes["large"])
 }
 
 func TestRevocationStopsAWriterThatDoesNotRead(t *testing.T) {

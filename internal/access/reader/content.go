@@ -139,6 +139,7 @@ func (r *Reader) queryFiles(ctx context.Context, at protocol.PositionSelector, q
 		if file.Entry = source.Entry; !NeedsDecoding(&file.Entry) || !source.HasContent() && queries[index].MaxContentBytes != 0 {
 			return
 		}
+		defer transport.ReportComputation(ctx, file.Size)()
 		decoded, err := decodeFile(source, cached[index])
 		if decodeErrors[index] = err; err == nil {
 			setContent(file, decoded)

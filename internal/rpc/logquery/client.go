@@ -78,6 +78,7 @@ func (c *Client) readBatch(ctx context.Context, pending []contentRange) error {
 		} else if err != nil {
 			return err
 		}
+		transport.ReportProgress(ctx)
 		if pending, err = copyItems(pending, response.Items); err != nil || len(pending) == 0 {
 			return err
 		}

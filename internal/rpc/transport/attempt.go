@@ -19,6 +19,8 @@ type attempt struct {
 	// wasConnected means that the attempt did not wait for a handshake.
 	wasConnected bool
 	completed    chan<- struct{}
+	// progressTime is that of the last CallProgress, or nil.
+	progressTime atomic.Pointer[time.Time]
 
 	// response and err are valid once isComplete is set. response is nil unless the node responded.
 	isComplete atomic.Bool

@@ -109,6 +109,7 @@ func newOutboundCall[Request, Response any](
 	}
 	encoded := protocol.CallRequest{Call: call.ID, Body: codec.Append(nil, any(request).(codec.Value))}
 	encoded.Step, _ = ctx.Value(stepKey{}).(uint8)
+	encoded.NeedsProgress = ctx.Value(progressHandlerKey{}) != nil
 	encoded.Flow, _ = ctx.Value(flowKey{}).(uint64)
 	return outboundCall{dialer, call.Name, call.GetProfile(request), encoded, make(chan struct{}, 1)}, checkRequestSize(encoded.Body)
 }

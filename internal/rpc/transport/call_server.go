@@ -95,6 +95,9 @@ func RunSuspended[Result any](ctx context.Context, work func(context.Context) (R
 	detached, cancel := context.WithCancel(WithOutageHandler(context.Background(), getOutageHandler(ctx)))
 	defer cancel()
 	defer context.AfterFunc(ctx, cancel)()
+	if call, found := ctx.Value(inboundCallKey{}).(*inboundCall); found && call.needsProgress {
+		detached = WithProgressHandler(detached, call.sendProgress)
+	}
 	suspendError := Suspend(ctx, func() { result, err = work(detached) })
 	return result, cmp.Or(suspendError, err)
 }
@@ -133,11 +136,13 @@ type inboundCall struct {
 	number         uint64
 	callID         protocol.CallID
 	hasAlternative bool
+	needsProgress  bool
 	handle         boundHandler
 	waitTime       time.Duration
-	// The session's mutex guards isCancelled and cancel, which is nil until the call runs.
-	isCancelled bool
-	cancel      context.CancelFunc
+	// The session's mutex guards progressTime, isCancelled and cancel, which is nil until the call runs.
+	progressTime time.Time
+	isCancelled  bool
+	cancel       context.CancelFunc
 }
 
 func (s *callSession) startCall(request *protocol.CallRequest) error {
@@ -153,6 +158,7 @@ func (s *callSession) startCall(request *protocol.CallRequest) error {
 		return err
 	}
 	call := &inboundCall{session: s, number: request.Number, callID: request.Call, hasAlternative: request.HasAlternative, handle: handle}
+	call.needsProgress = request.NeedsProgress && profile.LoadsContent
 	call.Task = admission.Task{
 		Client: &s.client, Profile: profile, Step: request.Step, Run: call.run,
 		RequestBytes: callOverheadBytes + decodedBytesPerByte*len(request.Body),
@@ -216,7 +222,7 @@ func (c *inboundCall) newContext() context.Context {
 	ctx := context.WithValue(c.session.ctx, inboundCallKey{}, c)
 	c.session.mutex.Lock()
 	defer c.session.mutex.Unlock()
-	if c.Deadline.IsZero() {
+	if c.progressTime = time.Now(); c.Deadline.IsZero() {
 		ctx, c.cancel = context.WithCancel(ctx)
 	} else {
 		ctx, c.cancel = context.WithDeadline(ctx, c.Deadline)
@@ -284,7 +290,11 @@ func (c *inboundCall) computeResponse(ctx context.Context) (response *protocol.C
 	}
 	var body []byte
 	if sized, isSized := value.(protocol.Sized); isSized {
-		body = acquireResponseBuffer(sized.GetPayloadSize())
+		size := sized.GetPayloadSize()
+		if c.needsProgress && size > maxUnspilledSize {
+			defer ReportComputation(WithProgressHandler(ctx, c.sendProgress), uint64(size))()
+		}
+		body = acquireResponseBuffer(size)
 	}
 	return &protocol.CallResponse{Number: c.number, Call: c.callID, WaitTime: c.waitTime, Body: codec.Append(body, value)}
 }

@@ -126,7 +126,11 @@ func (l *link) takeResponses(messages []protocol.Message) []protocol.Message {
 		if isKeepalive(message) {
 			continue
 		}
-		if response, isResponse := message.(*protocol.CallResponse); !isResponse {
+		if progress, isProgress := message.(*protocol.CallProgress); isProgress {
+			if pending := l.calls[progress.Number]; pending != nil {
+				pending.progressTime.Store(new(l.receivedAt))
+			}
+		} else if response, isResponse := message.(*protocol.CallResponse); !isResponse {
 			others = append(others, message)
 		} else if pending := l.calls[response.Number]; pending != nil {
 			delete(l.calls, response.Number)

@@ -53,7 +53,7 @@ func (c *hedgedCall) isUnavailable(now time.Time, checked *candidate) bool {
 	if checked.failed != nil && !errors.Is(checked.failed.err, apierror.Overloaded) {
 		return true
 	}
-	if checked.running.isReceiving(now) {
+	if checked.running.isReceiving(now) || checked.isAdvancing(now, transferTimeout) {
 		return false
 	}
 	var age time.Duration
@@ -63,7 +63,8 @@ func (c *hedgedCall) isUnavailable(now time.Time, checked *candidate) bool {
 		}
 	}
 	state := c.findLink(checked.node).getState()
-	return state.isDown || age >= hangTimeout || state.isPinged() && now.Sub(state.pingedAt) >= pingTimeout
+	isHung := age >= hangTimeout && !checked.isAdvancing(now, hangTimeout)
+	return state.isDown || isHung || state.isPinged() && now.Sub(state.pingedAt) >= pingTimeout
 }
 
 func (s *linkState) isPinged() bool { return s.pingedAt.After(s.receivedAt) }

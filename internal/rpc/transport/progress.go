@@ -37,8 +37,8 @@ func (t *progressTracker) recordRead(byteCount int) {
 
 type progressHandlerKey struct{}
 
-// WithProgressHandler makes calls run handle, at least every maxCheckInterval, while a slow frame arrives on their connection.
-// They also run the handler that ctx already has.
+// WithProgressHandler makes calls run handle, at least every maxCheckInterval, while a slow frame arrives on their connection,
+// or their node reports progress. They also run the handler that ctx already has.
 func WithProgressHandler(ctx context.Context, handle func()) context.Context {
 	return context.WithValue(ctx, progressHandlerKey{}, func() {
 		handle()
@@ -68,6 +68,8 @@ func (c *hedgedCall) observeTransfers(ctx context.Context, now time.Time) {
 	for index := range c.candidates {
 		if c.candidates[index].running.isReceiving(now) {
 			receivers = append(receivers, &c.candidates[index])
+		} else if c.candidates[index].isAdvancing(now, transferTimeout) {
+			ReportProgress(ctx)
 		}
 	}
 	if len(receivers) > 0 {

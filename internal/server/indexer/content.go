@@ -23,7 +23,23 @@ const (
 	maxSmallFetchBytes = 256 << 10
 )
 
-var smallFetchBudget, largeFetchBudget = semaphore.NewWeighted(fetchBudgetBytes), semaphore.NewWeighted(fetchBudgetBytes)
+type fetchBudget struct {
+	*semaphore.Weighted
+	transport.QueueProgress
+}
+
+var (
+	smallFetchBudget = &fetchBudget{Weighted: semaphore.NewWeighted(fetchBudgetBytes)}
+	largeFetchBudget = &fetchBudget{Weighted: semaphore.NewWeighted(fetchBudgetBytes)}
+)
+
+func (b *fetchBudget) acquireBytes(ctx context.Context, byteCount int64) error {
+	if b.TryAcquire(byteCount) {
+		return nil
+	}
+	defer b.ForwardProgress(ctx)()
+	return b.Acquire(ctx, byteCount)
+}
 
 // A chain of at most twice its file's size plus chainSlackBytes is sent as it is.
 const chainSlackBytes = 512 << 10
@@ -66,12 +82,12 @@ func (r *slotReader) fillMissingParts(ctx context.Context, files []protocol.Stor
 	}
 	var acquiredBytes int64
 	defer func() { budget.Release(acquiredBytes) }()
-	_, err = transport.RunSuspended(ctx, func(context.Context) (none struct{}, _ error) {
-		if err := budget.Acquire(ctx, byteCount); err != nil {
+	_, err = transport.RunSuspended(ctx, func(ctx context.Context) (none struct{}, _ error) {
+		if err := budget.acquireBytes(ctx, byteCount); err != nil {
 			return none, err
 		}
 		acquiredBytes = byteCount
-		return none, r.fetchParts(ctx, files, missing)
+		return none, r.fetchParts(transport.WithProgressHandler(ctx, budget.RecordProgress), files, missing)
 	})
 	return err
 }

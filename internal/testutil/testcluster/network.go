@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,6 +22,8 @@ type Network struct {
 	ctx     context.Context
 	changed *sync.Cond
 	blocked map[link]bool
+	// byteDelays has the time that each byte takes on a link with a limited rate.
+	byteDelays map[link]time.Duration
 }
 
 // link stands for the connections that source dials to target.
@@ -71,6 +74,7 @@ func (c *Cluster) DialThroughProxy() (store *client.Client, setBlocked func(isBl
 
 func (c *Cluster) newNetwork() *Network {
 	network := &Network{ctx: c.t.Context(), changed: sync.NewCond(new(sync.Mutex)), blocked: map[link]bool{}}
+	network.byteDelays = map[link]time.Duration{}
 	c.t.Cleanup(network.Heal)
 	return network
 }
@@ -91,6 +95,17 @@ func (n *Network) BlockDials(sources, targets []*Node) {
 	for _, source := range sources {
 		for _, target := range targets {
 			n.blocked[link{source.Name, target.Name}] = true
+		}
+	}
+}
+
+// LimitRate slows down each connection that any of sources dials to any of targets.
+func (n *Network) LimitRate(sources, targets []*Node, bytesPerSecond int) {
+	n.changed.L.Lock()
+	defer n.changed.L.Unlock()
+	for _, source := range sources {
+		for _, target := range targets {
+			n.byteDelays[link{source.Name, target.Name}] = time.Second / time.Duration(bytesPerSecond)
 		}
 	}
 }
@@ -143,6 +158,8 @@ func (w linkWriter) Write(data []byte) (int, error) {
 	for w.network.blocked[w.path] {
 		w.network.changed.Wait()
 	}
+	delay := w.network.byteDelays[w.path] * time.Duration(len(data))
 	w.network.changed.L.Unlock()
+	time.Sleep(delay)
 	return w.destination.Write(data)
 }
