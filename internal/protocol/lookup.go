@@ -51,7 +51,7 @@ func (m *QueryRecord) Code(c *codec.Coder) {
 	m.Anchor.Code(c)
 }
 
-// ChangeState describes a durable change. Without a status it proves nothing: the sender does not know the change.
+// ChangeState describes a durable change. Without a status, the sender does not know the change.
 type ChangeState struct {
 	Nonce   uint64
 	Outcome change.Outcome
@@ -60,6 +60,11 @@ type ChangeState struct {
 	Epoch  uint64
 	// Segment holds the record. It is 0 from a writer, which has the digest only of a record that it appended.
 	Segment SegmentID
+
+	// An indexer's state without a status is a denial: it has not served the outcome, nor has one that was removed by IndexerGeneration.
+	IndexerGeneration uint32
+	// UnconfirmedBoot, unless 0, is the only process for which a denial speaks. That also sends it to the gateways unasked, without Nonce.
+	UnconfirmedBoot BootID
 }
 
 // NewChangeState returns the state of the change whose record, in segment, has header.
@@ -74,6 +79,8 @@ func (m *ChangeState) Code(c *codec.Coder) {
 	c.Fixed(m.Digest[:])
 	codec.Uint(c, &m.Epoch)
 	codec.Uint(c, &m.Segment)
+	codec.Uint(c, &m.IndexerGeneration)
+	codec.Uint(c, &m.UnconfirmedBoot)
 }
 
 // GetPayloadSize implements Sized.

@@ -28,8 +28,11 @@ type indexerMachine struct {
 	// resolver is nil unless the view lists this node as one.
 	resolver  *resolverMachine
 	headWaits []headWait
-	// startHead is the head at the start of this process. It models outcomes.Service.confirmedHead.
-	startHead uint64
+	// startHead is the head when this process first had a view of indexerGeneration. They model outcomes.Service.confirmedHead.
+	startHead         uint64
+	indexerGeneration uint32
+	// startGeneration is the indexer generation at the start of this process.
+	startGeneration uint32
 	// writes are the feed's effects that have not reached storage.
 	writes           []func()
 	isWriteScheduled bool
@@ -48,6 +51,8 @@ func newIndexer(p *process) machine {
 		config.Heads[slot] = m.storage.slots[slot].head
 	}
 	m.feed, m.startHead = feed.New(config), s.observer.getHead()
+	m.startGeneration = p.views.Get().ComputeIndexerGeneration()
+	m.indexerGeneration = m.startGeneration
 	m.outcomes = delivery.NewMachine(delivery.Config{Sender: refusingSender{p}, StartLookup: m.startLookup})
 	return m
 }
@@ -72,6 +77,9 @@ func (m *indexerMachine) Step(now time.Duration, from protocol.Address, message 
 }
 
 func (m *indexerMachine) Tick(now time.Duration) {
+	if generation := m.process.views.Get().ComputeIndexerGeneration(); generation != m.indexerGeneration {
+		m.indexerGeneration, m.startHead = generation, m.process.simulation.observer.getHead()
+	}
 	s := m.process.simulation
 	if len(m.headWaits) < 3 && s.drawChance(0.05) {
 		m.queryHead(func(uint64) {})

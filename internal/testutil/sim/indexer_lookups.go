@@ -100,8 +100,12 @@ func (m *indexerMachine) handleQueryChange(from protocol.Address, query *protoco
 	position := max(m.outcomes.GetPosition(), m.outcomes.GetServedPosition())
 	respond := func(receipts []protocol.StoredReceipt, err error) {
 		if len(receipts) == 0 || receipts[0].Position == 0 {
-			if err == nil && position >= m.startHead && !m.getFeedStatus().IsLagging() {
-				m.process.Send(from, &protocol.ChangeState{Nonce: query.Nonce})
+			if err == nil && !m.getFeedStatus().IsLagging() {
+				denial := &protocol.ChangeState{Nonce: query.Nonce, IndexerGeneration: m.indexerGeneration}
+				if position < m.startHead {
+					denial.IndexerGeneration, denial.UnconfirmedBoot = m.startGeneration, m.process.boot
+				}
+				m.process.Send(from, denial)
 			}
 			return
 		}

@@ -70,6 +70,8 @@ type Call struct {
 	generation uint64
 	// matchedEpoch replaces the Epoch of a GetReceipt once the change is known to have it.
 	matchedEpoch uint64
+	// appendTime is when a writer took the record.
+	appendTime time.Duration
 
 	status                 change.Status
 	isAccepted, isFinished bool

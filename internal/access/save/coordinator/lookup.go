@@ -36,17 +36,32 @@ type lookup struct {
 	// log is the leader's description, or nil.
 	log              *protocol.LogDescription
 	isDurable, isCut bool
-	// lackingIndexers have each responded, with a current feed, that the change is not published.
-	lackingIndexers []cluster.NodeID
+	// denials has the indexers that have responded, with a current feed, that the change is not published.
+	denials map[cluster.NodeID]protocol.ChangeState
+	// The change did not exist before minAppendTime.
+	minAppendTime time.Duration
 	// unflushedReplicas has a bit for each replica of openSegment that lacked the record.
 	openSegment       protocol.Segment
 	unflushedReplicas uint
+}
+
+// indexerBoot is a process of an indexer that was running at seenTime, so no earlier one has served a change that was appended later.
+type indexerBoot struct {
+	id       protocol.BootID
+	seenTime time.Duration
+}
+
+func (m *Machine) recordIndexerBoot(now time.Duration, indexer cluster.NodeID, id protocol.BootID) {
+	if id != 0 && m.indexerBoots[indexer].id != id {
+		m.indexerBoots[indexer] = indexerBoot{id, now}
+	}
 }
 
 // newLookup starts the wait of a lookup. list may be nil.
 func (c *Call) newLookup(now time.Duration, list *waitList) *lookup {
 	l := &lookup{Call: c, startTime: now, graceEnd: c.limitWait(now, writer.RequestTimeout), isDurable: c.status != 0}
 	l.checksLoss = c.mayBeLost()
+	l.denials = map[cluster.NodeID]protocol.ChangeState{}
 	c.startWait(l, list)
 	c.setTimer(now + roundInterval)
 	return l
@@ -84,6 +99,9 @@ func (m *Machine) findLocalChange(agent string, sequence uint64) (state *protoco
 // searchLocally reports whether a local writer has ended the search.
 func (l *lookup) searchLocally() bool {
 	state, tracked := l.machine.findLocalChange(l.Agent, l.Sequence)
+	if tracked != nil {
+		l.minAppendTime = tracked.appendTime
+	}
 	l.isDurable = l.isDurable || state.Outcome.Status != 0
 	if l.verifyEpoch(state); tracked == nil || l.Kind == GetReceipt && l.status == 0 {
 		return l.isFinished
@@ -131,7 +149,7 @@ func (l *lookup) acceptChange(state *protocol.ChangeState) {
 
 // reportIfDurable gives a GetReceipt the durable receipt, if the change was unpublished at some moment of the search.
 // The leader proves that alone. Without it, any indexer that has not responded may have given a client the outcome.
-// So may one that was just removed, which is why the leader has until graceEnd.
+// So may one that has yet to learn of its removal, which is why the leader has until graceEnd.
 func (l *lookup) reportIfDurable() {
 	if l.isDurable && !l.needsHeader() && !l.isCut && (l.log != nil || l.hasGraceEnded && len(l.listUncheckedIndexers()) == 0) {
 		l.deliver(Event{Outcome: durableOutcome})
@@ -143,7 +161,13 @@ func (l *lookup) listIndexers() []cluster.NodeID {
 }
 
 func (l *lookup) listUncheckedIndexers() []cluster.NodeID {
-	return slices.DeleteFunc(l.listIndexers(), func(node cluster.NodeID) bool { return slices.Contains(l.lackingIndexers, node) })
+	generation := l.machine.config.Views.Get().ComputeIndexerGeneration()
+	return slices.DeleteFunc(l.listIndexers(), func(node cluster.NodeID) bool {
+		denial, found := l.denials[node]
+		boot := l.machine.indexerBoots[node]
+		return found && denial.IndexerGeneration == generation &&
+			(denial.UnconfirmedBoot == 0 || denial.UnconfirmedBoot == boot.id && boot.seenTime < l.minAppendTime)
+	})
 }
 
 // handleTimeout makes a round. It asks each source that can still help, so that one that is down hides no other.
@@ -194,8 +218,8 @@ func (l *lookup) queryIndexer() {
 
 func (l *lookup) handleChangeState(now time.Duration, from cluster.NodeID, state *protocol.ChangeState) {
 	l.hasIndexerResponded = l.hasIndexerResponded || from == l.indexer
-	if state.Outcome.Status == 0 && !slices.Contains(l.lackingIndexers, from) {
-		l.lackingIndexers = append(l.lackingIndexers, from)
+	if state.Outcome.Status == 0 {
+		l.denials[from] = *state
 	}
 	l.isDurable = l.isDurable || state.Outcome.Status != 0
 	if l.verifyEpoch(state); l.isFinished {
@@ -306,7 +330,7 @@ func (l *lookup) describeDelay() string {
 	case l.isCut:
 		return "it is published, but no indexer has it"
 	case l.log == nil && l.isDurable && !l.isSave():
-		return "it is durable and may be published: neither a sequencer leader nor every indexer has responded"
+		return "it is durable and may be published: neither a sequencer leader nor every indexer has ruled that out"
 	case l.log == nil:
 		return "no indexer has it, and no sequencer leader has responded"
 	case l.isDurable:

@@ -50,7 +50,8 @@ type Machine struct {
 	// woken lists the calls whose wait has ended, and that have not resumed yet.
 	woken []*Call
 	// failedSaves holds the accepted saves that failed before their acknowledgement, until ForgetFailure.
-	failedSaves map[*Call]struct{}
+	failedSaves  map[*Call]struct{}
+	indexerBoots map[cluster.NodeID]indexerBoot
 
 	// stopCause is set once no writer can be opened any more. With isAbandoned, every call fails.
 	stopCause   error
@@ -66,6 +67,7 @@ func New(config Config) *Machine {
 	return &Machine{
 		config: config, client: writer.NewClient(config.Config), writers: map[string]*Writer{}, waiting: map[uint64]*Call{},
 		gatewayState: newGatewayState(config.MaxCachedAgents), liveness: liveness{probeAt: writer.Never}, failedSaves: map[*Call]struct{}{},
+		indexerBoots: map[cluster.NodeID]indexerBoot{},
 		// A random start keeps a response to an earlier process from matching.
 		lastNonce: config.Random.Uint64(),
 	}
@@ -82,6 +84,7 @@ func (m *Machine) Step(now time.Duration, from protocol.Address, message protoco
 			c.handleDescription(now, from.GetNode(), message)
 		}
 	case *protocol.ChangeState:
+		m.recordIndexerBoot(now, from.GetNode(), message.UnconfirmedBoot)
 		if l, found := findWait[*lookup](m, message.Nonce); found {
 			l.handleChangeState(now, from.GetNode(), message)
 		}

@@ -221,6 +221,10 @@ func TestMutations(t *testing.T) {
 		"TestGapIsUnknown": {Path: "forwarding.go", Original: "case f.isRepeat &&", Replacement: "case false &&"},
 		"TestForward":      {Path: "routing.go", Original: "w.Log.GetGeneration() == c.generation", Replacement: "true"},
 		"TestFencedSave":   {Path: "lookup.go", Original: "log.Owner.Generation < l.log.Owner.Generation", Replacement: "false"},
+		"TestQueryWaits":   {Path: "lookup.go", Original: "l.hasGraceEnded && ", Replacement: ""},
+		"TestDenialCounts": {Path: "lookup.go", Original: "IndexerGeneration == generation", Replacement: "IndexerGeneration <= generation"},
+		"TestDenialOf":     {Path: "lookup.go", Original: "boot.seenTime < l.minAppendTime", Replacement: "true"},
+		"TestLookupLeaves": {Path: "lookup.go", Original: " || l.isDurable && now >= l.graceEnd", Replacement: ""},
 	} {
 		output, _ := mutationtest.NewCommand(t, []mutationtest.Mutation{mutation}, "-run", test).CombinedOutput()
 		require.Contains(t, string(output), "--- FAIL: "+test)

@@ -9,34 +9,60 @@ import (
 	"github.com/civet-labs/cutlog/internal/access/writer"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
-// queryLaggingIndexer starts a query of a durable change, which the only indexer of the view denies.
-// An indexer that was just removed may have served its outcome.
-func queryLaggingIndexer() *harness {
-	const indexer cluster.NodeID = 7
+const laggingIndexer cluster.NodeID = 7
+
+// newRemovalHarness returns the generation of a view with laggingIndexer, and a removed indexer that may have served more.
+func newRemovalHarness() (_ *harness, indexerGeneration uint32) {
 	h := newHarness()
 	view := h.config.Views.Get().Clone()
-	view.Version, view.Nodes = 2, append(view.Nodes, cluster.Node{ID: indexer, Role: cluster.Indexer})
+	view.Version, view.Nodes = 2, append(view.Nodes,
+		cluster.Node{ID: laggingIndexer, Role: cluster.Indexer}, cluster.Node{ID: laggingIndexer + 1, Role: cluster.Indexer, Removed: true})
 	h.config.Views.Update(view)
+	return h, view.ComputeIndexerGeneration()
+}
+
+// queryDeniedChange starts a query of a change that the peer gateway reports as durable.
+func (h *harness) queryDeniedChange(denial protocol.ChangeState) {
 	h.Start(h.now, &Call{Kind: GetReceipt, Agent: "agent", Sequence: 1, Timeout: time.Minute})
-	nonce := findLastSent[*protocol.QueryChange](h).Nonce
-	h.deliverMessage(peerGateway, &protocol.ChangeState{Nonce: nonce, Outcome: durableOutcome})
-	h.deliverMessage(indexer, &protocol.ChangeState{Nonce: nonce})
-	return h
+	denial.Nonce = findLastSent[*protocol.QueryChange](h).Nonce
+	h.deliverMessage(peerGateway, &protocol.ChangeState{Nonce: denial.Nonce, Outcome: durableOutcome})
+	h.deliverMessage(laggingIndexer, &denial)
 }
 
 func TestQueryWaitsForTheLeaderAlthoughEveryIndexerLacksTheChange(t *testing.T) {
-	h := queryLaggingIndexer()
+	h, generation := newRemovalHarness()
+	h.queryDeniedChange(protocol.ChangeState{IndexerGeneration: generation})
 	require.Empty(t, h.events)
 	h.describeLog(protocol.LogDescription{Owner: protocol.LogOwner{Epoch: 1, Generation: 1}, Cut: 1})
 	h.advanceTime(4 * writer.RequestTimeout)
 	require.Empty(t, h.events)
 }
 
-func TestKnownIssueQueryWithoutALeaderIgnoresARemovedIndexer(t *testing.T) {
-	h := queryLaggingIndexer()
-	h.advanceTime(4 * writer.RequestTimeout)
-	knownissue.ExpectFailure(t, len(h.events) == 0, "a query waits until an indexer has reached the removed one's position", h.events)
+func TestDenialCountsOnlyForTheSameSetOfIndexers(t *testing.T) {
+	for offset, expectedEventCount := range map[int]int{-1: 0, 0: 1, 1: 0} {
+		h, generation := newRemovalHarness()
+		h.queryDeniedChange(protocol.ChangeState{IndexerGeneration: uint32(int(generation) + offset)})
+		h.advanceTime(4 * writer.RequestTimeout)
+		require.Len(t, h.events, expectedEventCount, offset)
+	}
+}
+
+func TestDenialOfARestartedIndexerCoversOnlyLaterChanges(t *testing.T) {
+	const currentBoot = 2
+	for bootBeforeSave, expectedEventCount := range map[protocol.BootID]int{0: 0, currentBoot - 1: 0, currentBoot: 1} {
+		h, generation := newRemovalHarness()
+		h.deliverMessage(laggingIndexer, &protocol.ChangeState{UnconfirmedBoot: bootBeforeSave})
+		h.advanceTime(time.Millisecond)
+		h.openWriter(1)
+		h.routeSave(1)
+		for _, replica := range openSegment.Replicas {
+			h.deliverMessage(replica.Node, &protocol.Acknowledge{Tails: []protocol.SignedTail{{Segment: 1, Tail: 1}}})
+		}
+		h.events = nil
+		h.queryDeniedChange(protocol.ChangeState{IndexerGeneration: generation, UnconfirmedBoot: currentBoot})
+		h.advanceTime(4 * writer.RequestTimeout)
+		require.Len(t, h.events, expectedEventCount, bootBeforeSave)
+	}
 }

@@ -32,7 +32,7 @@ func (w *Writer) appendRecord(now time.Duration, c *Call) error {
 		return err
 	}
 	c.stopWait()
-	c.Writer, w.lastAppended = w, c
+	c.Writer, c.appendTime, w.lastAppended = w, now, c
 	c.markAccepted()
 	if successors := w.blocked[c.Sequence+1]; successors != nil {
 		successors.wakeAll()

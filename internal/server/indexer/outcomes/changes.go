@@ -7,7 +7,9 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/retry"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
@@ -76,34 +78,55 @@ func (s *Service) findPosition(ctx context.Context, cursor protocol.ReceiptCurso
 	return receipts[0].Position, nil
 }
 
-// confirmHead sets confirmedHead, or returns an error.
+// confirmedHead is a head that the leader gave this process. No later position was served by an
+// earlier process, or by an indexer that was removed by indexerGeneration.
+type confirmedHead struct {
+	position          uint64
+	indexerGeneration uint32
+}
+
+// confirmHead brings confirmedHead to the generation of the view, or returns an error.
 func (s *Service) confirmHead(ctx context.Context) error {
-	if s.confirmedHead.Load() != nil {
+	generation := s.views.Get().ComputeIndexerGeneration()
+	if confirmed := s.confirmedHead.Load(); confirmed != nil && confirmed.indexerGeneration == generation {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
 	head, err := s.slots.ResolvePosition(ctx, protocol.PositionSelector{Mode: protocol.AtHead})
 	if err == nil {
-		s.confirmedHead.Store(&head)
+		s.confirmedHead.Store(&confirmedHead{head, generation})
 	}
 	return err
 }
 
-// findServedChange returns NotFound only for a change whose outcome this indexer has never served, even before a restart.
-func (s *Service) findServedChange(ctx context.Context, query *protocol.QueryChange) (*change.Published, error) {
-	if s.confirmedHead.Load() == nil {
-		if published, err := s.findPublished(ctx, query.Agent, query.Sequence, 0); !errors.Is(err, apierror.NotFound) {
-			return published, err
-		}
-		if err := s.confirmHead(ctx); err != nil {
-			return nil, err
+// waitForConfirmedHead meanwhile announces this process to the gateways, which then accept its denials of their later changes.
+func (s *Service) waitForConfirmedHead(ctx context.Context) {
+	for s.confirmHead(ctx) != nil && retry.Sleep(ctx, confirmationRetryInterval) {
+		if s.confirmedHead.Load() == nil {
+			for _, gateway := range s.views.Get().ListNodes(cluster.Gateway) {
+				s.sender.Send(protocol.AddressOf(gateway), &protocol.ChangeState{UnconfirmedBoot: s.boot})
+			}
 		}
 	}
+}
+
+// findServedChange returns NotFound only for a change that an earlier result of prepareDenial may deny.
+func (s *Service) findServedChange(ctx context.Context, query *protocol.QueryChange) (*change.Published, error) {
 	s.mutex.Lock()
 	served := s.machine.GetServedPosition()
 	s.mutex.Unlock()
-	return s.findPublished(ctx, query.Agent, query.Sequence, max(*s.confirmedHead.Load(), served))
+	if confirmed := s.confirmedHead.Load(); confirmed != nil {
+		served = max(served, confirmed.position)
+	}
+	return s.findPublished(ctx, query.Agent, query.Sequence, served)
+}
+
+func (s *Service) prepareDenial(nonce uint64) *protocol.ChangeState {
+	if confirmed := s.confirmedHead.Load(); confirmed != nil {
+		return &protocol.ChangeState{Nonce: nonce, IndexerGeneration: confirmed.indexerGeneration}
+	}
+	return &protocol.ChangeState{Nonce: nonce, IndexerGeneration: s.startGeneration, UnconfirmedBoot: s.boot}
 }
 
 // HandleQueryChange responds with a ChangeState, from another goroutine. If the indexer
@@ -116,11 +139,12 @@ func (s *Service) HandleQueryChange(from protocol.Address, query *protocol.Query
 		defer s.queryPermits.Release(1)
 		ctx, cancel := context.WithTimeout(s.lifetime, changeQueryTimeout)
 		defer cancel()
+		denial := s.prepareDenial(query.Nonce)
 		switch published, err := s.findServedChange(ctx, query); {
 		case err == nil:
 			s.sender.Send(from, protocol.NewChangeState(query.Nonce, published.Outcome, &published.Header, published.Segment))
 		case errors.Is(err, apierror.NotFound) && !s.slots.IsLagging():
-			s.sender.Send(from, &protocol.ChangeState{Nonce: query.Nonce})
+			s.sender.Send(from, denial)
 		}
 	}()
 }

@@ -26,7 +26,7 @@ import (
 )
 
 func newService(source *resolvertest.History, send resolvertest.SenderFunc) *Service {
-	environment := &node.Environment{Sender: send, Logger: slog.New(slog.DiscardHandler)}
+	environment := &node.Environment{Sender: send, Logger: slog.New(slog.DiscardHandler), Views: cluster.NewViewHolder(&cluster.View{})}
 	return New(environment, source, source, history.New(source, source))
 }
 

@@ -11,7 +11,6 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/rpc/retry"
 	"github.com/civet-labs/cutlog/internal/server/indexer/history"
 	"github.com/civet-labs/cutlog/internal/server/indexer/outcomes/delivery"
 	"github.com/civet-labs/cutlog/internal/server/node"
@@ -33,8 +32,12 @@ type Service struct {
 	lifetime     context.Context
 	stop         context.CancelFunc
 	queryPermits *semaphore.Weighted
-	// confirmedHead, unless nil, is a head that the leader gave this process. No earlier process has served a later position.
-	confirmedHead atomic.Pointer[uint64]
+	views        *cluster.ViewHolder
+	// startGeneration is the indexer generation of the view with which this process started.
+	startGeneration uint32
+	boot            protocol.BootID
+	// confirmedHead is nil until a leader has responded.
+	confirmedHead atomic.Pointer[confirmedHead]
 
 	mutex   sync.Mutex
 	machine *delivery.Machine
@@ -45,6 +48,7 @@ func New(environment *node.Environment, resolvers Resolvers, slots history.Slots
 	s := &Service{
 		sender: environment.Sender, logger: environment.Logger, resolvers: resolvers, slots: slots, history: source,
 		queryPermits: semaphore.NewWeighted(maxChangeQueryCount),
+		views:        environment.Views, startGeneration: environment.Views.Get().ComputeIndexerGeneration(), boot: environment.Boot,
 	}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.machine = delivery.NewMachine(delivery.Config{
@@ -56,13 +60,7 @@ func New(environment *node.Environment, resolvers Resolvers, slots history.Slots
 // Run works until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
 	defer s.stop()
-	go func() {
-		for s.confirmHead(ctx) != nil {
-			if !retry.Sleep(ctx, confirmationRetryInterval) {
-				return
-			}
-		}
-	}()
+	go s.views.Follow(ctx, func(*cluster.View) { s.waitForConfirmedHead(ctx) })
 	node.RunPeriodically(ctx, delivery.TickInterval, func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()

@@ -1,0 +1,33 @@
+package failover
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+)
+
+func TestDurableChangeIsQueryableAfterAnIndexerRestartedWithoutSequencers(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, "--sequencers", "1")
+	openHTTPAgent(t, c.Servers[0], "a").saveAndRead(c.Servers[0])
+	c.GetNode("sequencer-1").Kill()
+	c.GetNode("indexer-2").Kill()
+	c.GetNode("indexer-2").Start()
+	sequence := 1
+	testcluster.WaitUntil(t, func() error { // only a change that follows the indexer's announcement can be queried
+		sequence++
+		url := fmt.Sprint(c.Servers[0], "/v1/agents/a/changes/", sequence)
+		const body = `{"epoch":1,"files":[{"op":"put","path":"file","base_version":0,"content":"x"}]}`
+		waitForResponse(t, http.MethodPut, url+"?wait=durable", body, http.StatusOK, `"durable"`)
+		statusCode, response, err := sendRequest(t, http.MethodGet, url+"?timeout=2s", "")
+		require.NoError(t, err)
+		if statusCode != http.StatusOK {
+			return fmt.Errorf("the query returned %d %s, expected 200", statusCode, response)
+		}
+		return nil
+	})
+}
