@@ -27,6 +27,7 @@ func (l *leader) tickMembership() {
 		l.reconcileVoters()
 		l.reconcileJoiningVoters()
 		l.raiseClusterVersion()
+		l.reconcileLatestTag()
 		l.reconcileGroups()
 		l.promoteResolvers()
 		l.reconcileSubstitutes()

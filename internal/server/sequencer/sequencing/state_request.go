@@ -74,6 +74,9 @@ func (s *state) applyRequest(store raftstore.Transaction, request *command) erro
 				drain.LastSegment = s.newestSegments[drain.Shard]
 			}
 		}
+		if s.view.HasLatestTag && s.hasLatestTag() {
+			request.view.HasLatestTag = true // the tag may have been set again since the view was proposed
+		}
 		s.view = request.view
 		s.writeRow(store, []byte{prefixView}, s.view)
 	}
