@@ -44,9 +44,11 @@ func (p *process) describeSupersededHistory() string {
 
 // setHistoryHeader never lets a client learn an unverified ID, because the client would keep to it.
 func (p *process) setHistoryHeader(writer http.ResponseWriter, request *http.Request) {
-	if actual := p.Views.Get().HistoryID; actual != "" && (p.isHistoryVerified() || request.Header.Get(transport.HistoryHeader) == actual) {
-		writer.Header()[transport.HistoryHeader] = []string{actual}
+	historyID := p.Views.Get().HistoryID
+	if !p.isHistoryVerified() && request.Header.Get(transport.HistoryHeader) != historyID {
+		historyID = ""
 	}
+	writer.Header()[transport.HistoryHeader] = []string{historyID}
 }
 
 // checkHistory refuses a request that names another history, and a request for data while the node's own is unverified.

@@ -46,9 +46,7 @@ func (c *headerLimiter) writeError(statusCode int, cause error) error {
 		StatusCode: statusCode, ProtoMajor: 1, ProtoMinor: 1, Close: true, Header: http.Header{"Content-Type": {"application/json"}},
 		Body: io.NopCloser(bytes.NewReader(body)), ContentLength: int64(len(body)),
 	}
-	if historyID := c.getHistoryID(); historyID != "" {
-		response.Header.Set(transport.HistoryHeader, historyID)
-	}
+	response.Header.Set(transport.HistoryHeader, c.getHistoryID())
 	var encoded bytes.Buffer
 	encodingError := response.Write(&encoded)
 	_, err := encoded.WriteTo(c.Conn)
