@@ -47,7 +47,7 @@ func (g *gatewayChooser) fetchPage(ctx context.Context, c *Client, request *prot
 
 // extendTimeoutWithoutLeader keeps a follow waiting while a node refuses it only so that it tries the others, which may reach the leader.
 func extendTimeoutWithoutLeader(ctx context.Context, c *Client, target transport.Target, from uint64) {
-	for retry.Sleep(ctx, 2*protocol.FollowWait) { // a fallback that serves the follow responds sooner
+	for c.pageTimeout != 0 && retry.Sleep(ctx, 2*protocol.FollowWait) { // a fallback that serves the follow responds sooner
 		if _, err := callTarget(ctx, c, target, protocol.ConfirmLeaderOutage, &protocol.FollowHistory{From: from}); err == nil {
 			transport.ReportProgress(ctx)
 		}

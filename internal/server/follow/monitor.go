@@ -42,14 +42,13 @@ func (s *server) detectIsolation(source *stream) {
 		isIdle := func() bool {
 			return !source.isRelayed.Load() && source.next.Get() == next && source.lifetime.Err() == nil
 		}
-		state := notIsolated
-		if isIdle() {
-			if probed := s.prober.probeIsolation(source.lifetime, next); isIdle() {
-				state = probed
-			}
+		if !isIdle() {
+			continue
 		}
-		if source.isolation.Store(state); state != notIsolated {
-			s.degradation.extendPeriod()
+		if state := s.prober.probeIsolation(source.lifetime, next); isIdle() {
+			if source.isolation.Store(state); state != notIsolated {
+				s.degradation.extendPeriod()
+			}
 		}
 	}
 }

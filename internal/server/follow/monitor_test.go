@@ -68,3 +68,21 @@ func TestOnlyALateRelayIsBypassed(t *testing.T) {
 		})
 	}
 }
+
+func TestIsolationOutlastsAPauseBetweenRequests(t *testing.T) {
+	runFixture(t, 5, func(f *fixture) {
+		f.resolver.position.Advance(f.getEnd())
+		f.resolver.isCutOff.Store(true)
+		followHead := func() error {
+			_, err := f.server.followHistory(f.Context(), &protocol.FollowHistory{From: f.getEnd() + 1})
+			return err
+		}
+		for followHead() == nil {
+			continue
+		}
+		time.Sleep(2 * idleTimeout)
+		for range 4 * lagTimeout / protocol.FollowWait {
+			require.ErrorContains(f, followHead(), "neither a sequencer leader nor every resolver")
+		}
+	})
+}

@@ -125,7 +125,11 @@ func (s *server) renewStream() *stream {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.stream == nil || s.stream.lifetime.Err() != nil || !s.stream.idleTimer.Reset(idleTimeout) {
+		previous := s.stream
 		s.stream = startStream(s.relay, s.resolvers, s.windowBytes)
+		if previous != nil && s.degradation.isActive() { // refused followers may retry too rarely to keep a stream
+			s.stream.isolation.Store(previous.isolation.Load())
+		}
 		s.startMonitors(s.stream)
 	}
 	return s.stream
