@@ -19,9 +19,4 @@ Responding `fenced` would tell the real author that an applied change will never
 
 ## Records that were split before cluster version 3
 
-A rebuild from the logs may read another replica's record than the one that was published, which changes outcomes.
-
-Those cuts have no hash. The old release published the first header that was reported, often the minority's, so a majority vote does not restore it.
-Only the resolvers' stored histories know, and they need not agree. Each resolver therefore compares the header of every old position with the three replicas, and the status
-reports a difference (`TestAuditReportsAReplicaWithAnotherUnhashedRecord`). That costs three reads of the old headers at each start, and does not compare bodies.
-Repair is not built: it would overwrite the only copy of a published record on the word of a resolver, which cannot tell whether its own history is a rebuild. Test: `TestKnownIssueCutWithoutAHashAcceptsAnyRecord`.
+A rebuild [stops at a split that it can see](bug-rebuild-chose-another-split-record.md). Once no disk has the published record, nothing shows it.
