@@ -124,7 +124,7 @@ class Client:
 
     def _fetch_file(self, path: str, request: Request) -> File:
         def parse_file(response: HTTPResponse) -> File:
-            headers, content = response.headers, response.read()
+            headers, content = response.headers, request.download_body(response)
             sha256 = hashlib.sha256(content).hexdigest()
             if headers["ETag"] != f'"{sha256}"':
                 raise CutlogError("unavailable", f"{path!r} arrived with SHA-256 {sha256}, expected {headers['ETag']}")
@@ -211,7 +211,8 @@ class Client:
             return
         for line in self._transport.stream(Request("GET", "/v1/history", query), self._transport.read_json_lines):
             position = line["progress"] if "progress" in line else line["position"]
-            query["from"] = max(first, position + 1)  # where a retry resumes
+            # A retry resumes here. The progress of a gateway that lags is lower.
+            query["from"] = first = max(first, position + 1)
             if "progress" not in line:
                 yield Change.from_json(line)
             if position == end:

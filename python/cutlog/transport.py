@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import io
 import os
 import random
 import ssl
@@ -27,6 +28,7 @@ FIRST_ATTEMPT_SECONDS = 0.3
 FIRST_ATTEMPT_SECONDS_PER_BYTE = 1e-7
 MAX_BACKOFF_SECONDS = 0.5
 MAX_IDLE_CONNECTIONS = 64
+DOWNLOAD_CHUNK_BYTES = 1 << 18
 # The longest wait that one request asks of a gateway; a longer one is made of several.
 MAX_SERVER_WAIT_SECONDS = 10.0
 RESPONSE_GRACE_SECONDS = 3.0
@@ -52,15 +54,24 @@ class Request:
     may_have_arrived: bool = False
     # The indexes of the servers that responded with a denial.
     denying_servers: set[int] = field(default_factory=set)
-    # The call's timeout runs from progress_time. An upload progresses when it gets further than the earlier attempts.
+    # The call's timeout runs from progress_time. A transfer progresses when it gets further than earlier attempts.
     progress_time: float = 0
     uploaded_bytes: int = 0
+    downloaded_bytes: int = 0
 
     def split_body(self, body: bytes) -> Iterator[bytes]:
         for offset in range(0, len(body), UPLOAD_CHUNK_BYTES):
             if offset > self.uploaded_bytes:
                 self.uploaded_bytes, self.progress_time = offset, time.monotonic()
             yield body[offset : offset + UPLOAD_CHUNK_BYTES]
+
+    def download_body(self, response: http.client.HTTPResponse) -> bytes:
+        body = io.BytesIO()
+        while body.write(response.read1(DOWNLOAD_CHUNK_BYTES)):
+            if body.tell() > self.downloaded_bytes:
+                self.downloaded_bytes, self.progress_time = body.tell(), time.monotonic()
+        response.read()  # unlike read1, it raises if the body is truncated, and frees the connection
+        return body.getvalue()
 
 
 class ProxyLimitError(CutlogError):
