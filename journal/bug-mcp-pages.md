@@ -9,3 +9,6 @@
 **Cost.** The diff of two texts that differ in more than about 65,000 shared lines can be longer than before. It is still correct.
 
 **Tests.** `TestSessions`, `TestComparisonEndsWithItsContext`.
+
+**Two further cases**, from another tester (a model): a first page with `at` recorded no position, and a failed call for the second page forgot it. Every page now records its position, until the next one has been read.
+A read of the head keeps precedence over one with `at`, because a call without `at` more probably continues it. Test: `TestSessions/continue_a_listing_after_at,_and_after_a_failure`.

@@ -107,21 +107,31 @@ func (c *connection) filterLine(accepted io.Writer, line []byte) error {
 	} else if len(messages) == 0 {
 		return c.refuseLine(line, jsonrpc.CodeInvalidRequest, errors.New("it is an empty batch"))
 	}
+	// The SDK would wait for a response to a notification in a batch, so only the calls stay together.
+	var lines, batch [][]byte
 	callIDs := map[jsonrpc.ID]bool{}
 	for _, encoded := range messages {
 		message, err := jsonrpc.DecodeMessage(encoded)
-		if request, isRequest := message.(*jsonrpc.Request); isRequest {
-			if callIDs[request.ID] {
-				err = errors.New("two requests of the batch have the same id, or none")
-			}
-			callIDs[request.ID] = true
-		}
-		if err != nil {
+		switch request, isRequest := message.(*jsonrpc.Request); {
+		case err != nil:
 			return c.refuseLine(line, jsonrpc.CodeInvalidRequest, err)
+		case line[0] != '[' || !isRequest || !request.IsCall():
+			lines = append(lines, encoded)
+		case callIDs[request.ID]:
+			return c.refuseLine(line, jsonrpc.CodeInvalidRequest, errors.New("two requests of the batch have the same id"))
+		default:
+			batch, callIDs[request.ID] = append(batch, encoded), true
 		}
 	}
-	_, err := accepted.Write(append(line, '\n'))
-	return err
+	if batch != nil {
+		lines = append(lines, fmt.Appendf(nil, "[%s]", bytes.Join(batch, []byte(","))))
+	}
+	for _, line := range lines {
+		if _, err := accepted.Write(append(line, '\n')); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // A host waits for ever unless the error has its request's ID. These find one before or after the parameters.

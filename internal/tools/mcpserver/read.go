@@ -46,17 +46,27 @@ type continuation struct {
 	depth, offset uint64
 }
 
+type continuedPosition struct {
+	position uint64
+	// isOfHead means that the previous page's call had no at. A call without one continues such a read before any other.
+	isOfHead bool
+}
+
 func (t *tools) openPageSnapshot(ctx context.Context, at string, page continuation) (client.Snapshot, error) {
-	// A second read of the page is a new read, and expects the head.
-	if position, isContinued := t.continuations.Peek(page); isContinued && t.continuations.Remove(page) && at == "" {
-		return t.store.NewSnapshot(position), nil
+	if continued, isContinued := t.continuations.Peek(page); isContinued && at == "" {
+		return t.store.NewSnapshot(continued.position), nil
 	}
 	return t.store.OpenSnapshot(ctx, at)
 }
 
+// recordContinuation follows a successful read of page. A second read of it is a new one, and expects the head.
 func (t *tools) recordContinuation(at string, page continuation, snapshot client.Snapshot, result map[string]any) {
-	if page.offset, _ = result["next_offset"].(uint64); page.offset != 0 && at == "" {
-		t.continuations.Add(page, snapshot.Position())
+	if continued, _ := t.continuations.Peek(page); continued.position == snapshot.Position() {
+		t.continuations.Remove(page)
+	}
+	page.offset, _ = result["next_offset"].(uint64)
+	if other, _ := t.continuations.Peek(page); page.offset != 0 && (at == "" || !other.isOfHead) {
+		t.continuations.Add(page, continuedPosition{snapshot.Position(), at == ""})
 	}
 }
 
@@ -106,7 +116,9 @@ func (t *tools) listFiles(ctx context.Context, input listFilesInput) (any, error
 	default:
 		err = apierror.New(apierror.InvalidArgument, "depth is %d, expected 1, or 0 for no limit", input.Depth)
 	}
-	t.recordContinuation(input.At, page, snapshot, result)
+	if err == nil {
+		t.recordContinuation(input.At, page, snapshot, result)
+	}
 	return result, err
 }
 

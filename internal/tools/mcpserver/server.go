@@ -45,12 +45,12 @@ type tools struct {
 	unresolvedSaves sync.Map
 	order           *saveOrder
 	// continuations holds the position of each recent next_offset, so that a call without at continues in the same tree.
-	continuations *lru.Cache[continuation, uint64]
+	continuations *lru.Cache[continuation, continuedPosition]
 }
 
 // Serve runs one session, which saves as agentName, until input or ctx ends.
 func Serve(ctx context.Context, store *client.Client, agentName string, input io.Reader, output io.Writer) error {
-	continuations, err := lru.New[continuation, uint64](maxContinuationCount)
+	continuations, err := lru.New[continuation, continuedPosition](maxContinuationCount)
 	if err != nil {
 		return err
 	}

@@ -89,6 +89,17 @@ func TestSessions(t *testing.T) {
 		require.Contains(t, s.readResponse().Result.Content[0].Text, "applied")
 	})
 
+	t.Run("respond to a batch with notifications", func(t *testing.T) {
+		const notification = `{"jsonrpc":"2.0","method":"notifications/roots/list_changed"}`
+		s := startRawSession(t, c, "batches")
+		s.sendLine("[" + notification + "]")
+		s.sendLine("[" + notification + "," + notification + "," + formatCall(1, "list_files", "{}") + "]")
+		var responses []rawResponse
+		require.NoError(t, s.responses.Decode(&responses))
+		require.Len(t, responses, 1)
+		require.Contains(t, responses[0].Result.Content[0].Text, `"files"`)
+	})
+
 	t.Run("keep the order of saves", func(t *testing.T) {
 		const saveCount = 100
 		s := startRawSession(t, c, "order")
@@ -120,6 +131,16 @@ func TestSessions(t *testing.T) {
 		require.Contains(t, s.callTool("list_files", `{"prefix":"pages","offset":1}`), `"pages/a"`)
 		require.NotContains(t, s.callTool("list_files", `{"prefix":"pages","offset":1}`), `"pages/a"`, "a repeated call reads the head")
 		require.Contains(t, s.callTool("list_files", `{"prefix":"pages","offset":9}`), "offset is 9")
+	})
+
+	t.Run("continue a listing after at, and after a failure", func(t *testing.T) {
+		s := startRawSession(t, c, "tagged")
+		s.callTool("save_change", formatCreations("", "tagged/a", "tagged/b", "tagged/c"))
+		c.Run("tag", "listed")
+		c.Run("rm", "tagged/a", "--force")
+		require.Contains(t, s.callTool("list_files", `{"prefix":"tagged","limit":1,"at":"listed"}`), `"tagged/a"`)
+		require.Contains(t, s.callTool("list_files", `{"prefix":"tagged","offset":1,"at":"missing"}`), "not_found")
+		require.Contains(t, s.callTool("list_files", `{"prefix":"tagged","offset":1}`), `"tagged/b"`)
 	})
 
 	t.Run("page the conflicts of a receipt", func(t *testing.T) {
