@@ -60,8 +60,8 @@ func makeFirstRecord(path string) protocol.Record {
 }
 
 // splitRecords gives each replica in turn, under an agent of its own, another record than the other two. It returns once all are published.
-// An attempt counts only if that replica has acknowledged the other record: it may refuse it, or copy the shared one first.
-func splitRecords(t *testing.T, c *testcluster.Cluster, send func(w *brokenWriter, replicaIndex int)) {
+// splitIndexes has the attempts in which that replica acknowledged the other record: it may refuse it, or copy the shared one first.
+func splitRecords(t *testing.T, c *testcluster.Cluster, send func(w *brokenWriter, replicaIndex int)) (splitIndexes []int) {
 	store := c.Dial()
 	splitCounts := make([]int, cluster.ReplicaCount)
 	for index := 0; slices.Min(splitCounts) < splitCount/cluster.ReplicaCount; index++ {
@@ -69,11 +69,13 @@ func splitRecords(t *testing.T, c *testcluster.Cluster, send func(w *brokenWrite
 		w := openBrokenWriter(t, c, fmt.Sprint("broken-", index))
 		if send(w, index); len(w.acknowledgedHashes) > 1 {
 			splitCounts[index%cluster.ReplicaCount]++
+			splitIndexes = append(splitIndexes, index)
 		}
 		receipt, err := store.WaitForOutcome(testcluster.NewContext(t), w.Segment.Agent, 1)
 		require.NoError(t, err)
 		require.Equal(t, client.StatusApplied, receipt.Status)
 	}
+	return splitIndexes
 }
 
 func rebuildFromLogs(c *testcluster.Cluster) *client.Client {
@@ -97,14 +99,14 @@ func openAndCreateFile(t *testing.T, store *client.Client, agentName, path strin
 func TestBrokenWriterCannotChangeAnotherAgentsOutcomeInARebuild(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t)
-	splitRecords(t, c, func(w *brokenWriter, index int) {
+	splitIndexes := splitRecords(t, c, func(w *brokenWriter, index int) {
 		w.sendRecord(index, makeFirstRecord(fmt.Sprint("other", index)))
 		w.sendRecord(index+1, makeFirstRecord(fmt.Sprint("shared", index)))
 		w.sendRecord(index+2, makeFirstRecord(fmt.Sprint("shared", index)))
 	})
 	var expected []client.Receipt
 	store := c.Dial()
-	for index := range splitCount {
+	for _, index := range splitIndexes {
 		expected = append(expected, openAndCreateFile(t, store, "correct", fmt.Sprint("shared", index)))
 	}
 
@@ -135,7 +137,7 @@ func TestPositionHasOneHistoryHashWhicheverReplicaDiffers(t *testing.T) {
 func TestOneBadBodyOfThreeLeavesAFileReadable(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t)
-	splitRecords(t, c, func(w *brokenWriter, index int) {
+	splitIndexes := splitRecords(t, c, func(w *brokenWriter, index int) {
 		path := fmt.Sprint("shared", index)
 		w.sendRecord(index+1, makeFirstRecord(path))
 		w.sendRecord(index+2, makeFirstRecord(path))
@@ -148,7 +150,7 @@ func TestOneBadBodyOfThreeLeavesAFileReadable(t *testing.T) {
 		w.sendLateRecord(index, bad)
 	})
 	requireFiles := func(store *client.Client) {
-		for index := range splitCount {
+		for _, index := range splitIndexes {
 			file, err := store.ReadFile(testcluster.NewContext(t), fmt.Sprint("shared", index))
 			require.NoError(t, err)
 			require.Equal(t, file.Path, string(file.Content))
