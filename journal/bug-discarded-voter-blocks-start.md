@@ -6,7 +6,7 @@
 
 **Cause.** After a full stop the start gate needs every voter. That voter took the others' commits for lost ones, and did not respond.
 
-**Fix.** Once it knows the restored history, it responds as an empty voter, and handles no Raft message. Its disk is unchanged, and the status asks the operator to empty it.
-An ordinary response would not do: its discarded log could become the others' floor.
+**Fix.** Once it knows the restored history, it [discards its Raft state](bug-voter-from-before-restore-votes.md), and responds as an empty voter.
+A first fix only imitated that response, and only if commit points proved the state discarded. An ordinary response would not do: its discarded log could become the others' floor.
 
 **Test.** `TestVoterWithDiscardedCommitsDoesNotBlockAFullStart`.

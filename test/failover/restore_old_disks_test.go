@@ -80,7 +80,46 @@ func TestVoterWithDiscardedCommitsDoesNotBlockAFullStart(t *testing.T) {
 	startNodes(c.Nodes)
 	requireHistory(t, c, "first", "second")
 	openHTTPAgent(t, c.Servers[0], "c").saveAndRead(c.Servers[0])
-	waitForProblem(c, "its Raft state is from before the restore")
+	requireRejoinedVoter(t, c, "sequencer-3")
+}
+
+// requireRejoinedVoter requires that the voter name has kept its discarded Raft state aside, and completes a quorum.
+func requireRejoinedVoter(t *testing.T, c *testcluster.Cluster, name string) {
+	t.Helper()
+	c.WaitUntilHealthy()
+	discarded, err := filepath.Glob(filepath.Join(c.GetNode(name).DataDirectory, "raft.discarded-*"))
+	require.NoError(t, err)
+	require.NotEmpty(t, discarded)
+	c.GetNode("sequencer-1").Kill()
+	createFiles(t, c, "d", "last")
+}
+
+func TestVoterWithDiscardedCommitsRejoinsARunningCluster(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t)
+	createFiles(t, c, "a", "first")
+	c.Stop()
+	copies := copyDisks(c.Nodes)
+	for index := range 3 { // higher Raft terms and more commands than the restored history will have
+		c.Resume()
+		createFiles(t, c, "b", fmt.Sprint("lost-", index), fmt.Sprint("also-lost-", index))
+		c.Stop()
+	}
+	voter := c.GetNode("sequencer-3")
+	oldDisk := voter.CopyDisk()
+	restoreDisks(c, copies)
+	c.Resume()
+	createFiles(t, c, "b", "second")
+	voter.Kill()
+	voter.RestoreDisk(oldDisk)
+	voter.Start()
+	testcluster.WaitUntil(t, func() error {
+		_, err := os.Stat(filepath.Join(voter.DataDirectory, "raft.discarded-00000001"))
+		return err
+	})
+	waitForResponse(t, http.MethodGet, "http://"+voter.Address+"/readyz", "", http.StatusOK, "")
+	requireRejoinedVoter(t, c, voter.Name)
+	requireHistory(t, c, "first", "second", "last")
 }
 
 func TestKnownIssueMoveOfTheSoleVotersHostChangesTheHistoryID(t *testing.T) {

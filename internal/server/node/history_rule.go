@@ -22,7 +22,8 @@ func IsAdmissible(message protocol.Message, senderHistoryID, receiverHistoryID s
 	case *protocol.Heartbeat:
 		return senderHistoryID == "" || spansRestore
 	case *protocol.RaftMessage, *protocol.QueryGate, *protocol.GateResponse, *protocol.SnapshotChunk, *protocol.AcknowledgeChunk:
-		return senderHistoryID == receiverHistoryID || spansRestore // these elect the leader that draws the ID
+		// These elect the leader that draws the ID. They never span a restore, which reuses Raft terms and indexes.
+		return senderHistoryID == "" && receiverHistoryID == ""
 	}
 	return isCallOf(message, protocol.GetCommittedView.ID) || isCallOf(message, recoveryCalls...)
 }

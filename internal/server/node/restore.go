@@ -13,13 +13,13 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// errRestored ends a boot once the data directory has joined a restored history.
-var errRestored = errors.New("the cluster was restored from a copy")
+// ErrRestored ends a boot, and restarts the process, once the data directory has dropped what a restored history lacks.
+var ErrRestored = errors.New("the cluster was restored from a copy")
 
 // derivedFiles may hold positions that a restored history lacks. They are recomputed from the logs and the cuts.
 var derivedFiles = []string{"resolver", "slots", witnessFileName}
 
-// acceptRestoredView implements cluster.ViewHolder.AcceptRestoredView. Only a sequencer continues, because its Raft log does.
+// acceptRestoredView implements cluster.ViewHolder.AcceptRestoredView. Only a sequencer continues, because its Raft log may.
 func (p *process) acceptRestoredView(view *cluster.View) bool {
 	if p.Self.Role == cluster.Sequencer {
 		p.heartbeats.Witness.SetRecord(WitnessRecord{HistoryID: view.HistoryID})
@@ -44,7 +44,7 @@ func (p *process) stopOnRestore(ctx context.Context, stop context.CancelCauseFun
 	case view := <-p.restoredViews:
 		p.isSuperseded.Store(true)
 		p.listener.closeConnections()
-		stop(restoredError{errRestored, view})
+		stop(restoredError{ErrRestored, view})
 	case <-ctx.Done():
 	}
 }
@@ -63,14 +63,14 @@ func (p *process) joinRestoredHistory(view *cluster.View) error {
 	if err := p.saveState(view); err != nil {
 		return err
 	}
-	return errRestored
+	return ErrRestored
 }
 
 // restartProcess discards the caches and connections, which hold positions of the history before a restore.
 // It keeps the process ID and the standard streams, so it needs no supervisor.
-func restartProcess() error {
+func restartProcess(ctx context.Context) error {
 	executable, err := os.Executable()
-	if err != nil {
+	if err != nil || ctx.Err() != nil { // a restart would forget the signal that ended ctx
 		return err
 	}
 	return syscall.Exec(executable, os.Args, os.Environ())

@@ -95,8 +95,8 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	for {
-		if err := runBoot(ctx, options, lockInfo); errors.Is(err, errRestored) {
-			return restartProcess()
+		if err := runBoot(ctx, options, lockInfo); errors.Is(err, ErrRestored) {
+			return restartProcess(ctx)
 		} else if !errors.Is(err, errSpaceAvailable) {
 			if _, isStartError := errors.AsType[startError](err); isStartError && !errors.Is(err, ErrRemoved) {
 				reportFailure(ctx, options, err.Error())

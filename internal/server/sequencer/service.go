@@ -53,7 +53,7 @@ type service struct {
 func Start(environment *node.Environment) (node.Service, error) {
 	s, err := loadService(environment)
 	if err != nil {
-		// Loading the state may have found damage, for which the next open sets the directory aside.
+		// Loading the state may have found damage or discarded commits, for which the directory is set aside.
 		environment.Logger.Warn("loading the sequencer's state failed; trying once more", "error", err)
 		if s, err = loadService(environment); err != nil {
 			return nil, err
@@ -82,7 +82,7 @@ func loadService(environment *node.Environment) (*service, error) {
 		Origin: environment.Origin, ReadInBackground: s.readInBackground, ObserveCut: s.registerMetrics(registry), GetWallTime: time.Now,
 	})
 	if err := s.machine.Process(environment.Now()); err != nil {
-		return nil, errors.Join(err, storage.Close())
+		return nil, s.closeStorage(err)
 	}
 	s.health.Store(new(s.machine.GetHealth()))
 	environment.Metrics.MustRegister(registry)
@@ -197,7 +197,18 @@ func (s *service) Run(ctx context.Context) error {
 	s.mutex.Unlock()
 	stopWorkers()
 	workers.Wait()
-	return errors.Join(err, s.storage.Close())
+	return s.closeStorage(err)
+}
+
+// closeStorage takes the error that stopped the machine, or nil. It returns node.ErrRestored after it has discarded the Raft state.
+func (s *service) closeStorage(cause error) error {
+	if err := s.storage.Close(); err != nil || !errors.Is(cause, sequencing.ErrRestoreMissed) {
+		return errors.Join(cause, err)
+	}
+	if err := s.storage.DiscardDirectory(cause); err != nil {
+		return errors.Join(cause, err)
+	}
+	return node.ErrRestored
 }
 
 // resign waits until another sequencer leads, so that a planned stop costs no election timeout.

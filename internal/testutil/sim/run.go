@@ -104,5 +104,7 @@ func (s *simulation) runFaultPhases() {
 		s.injectCommitLoss()
 	} else if s.drawChance(0.1) {
 		s.injectFormerVoters()
+	} else if s.drawChance(0.25) {
+		s.injectRestores()
 	}
 }

@@ -110,6 +110,7 @@ func newSequencer(p *process) machine {
 	m := &sequencerMachine{process: p, storage: storage, Machine: sequencing.NewMachine(sequencing.Config{
 		Self: p.address.GetNode(), Storage: storage.MemoryStorage, Sender: p, Random: s.newRandom(), Views: p.views, GrantKey: grantKey,
 		ReplaceAfter: s.scenario.replaceAfter, RetainedEntries: s.scenario.limits.retainedEntries, Limits: s.scenario.limits.sequencer,
+		GetWallTime: func() time.Time { return time.Unix(1e9, 0).Add(s.now) },
 	})}
 	m.heartbeatTimes = map[cluster.NodeID]time.Duration{}
 	m.finishEvent(0)
@@ -117,7 +118,9 @@ func newSequencer(p *process) machine {
 }
 
 func (m *sequencerMachine) finishEvent(now time.Duration) time.Duration {
-	if err := m.Process(now); err != nil {
+	if err := m.Process(now); errors.Is(err, sequencing.ErrRestoreMissed) {
+		m.process.scheduleLocal(0, m.process.discardRaftState)
+	} else if err != nil {
 		m.process.simulation.fail("%s stopped: %v", m.process.name, err)
 	}
 	if view := m.GetView(); view.Version > m.observedViewVersion {

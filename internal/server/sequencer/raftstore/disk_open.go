@@ -191,7 +191,17 @@ func isSystemError(err error) bool {
 }
 
 func (s *DiskStorage) renameDamagedDirectory(cause error) error {
-	parent, prefix := s.directory.getParent(), s.directory.fs.PathBase(s.directory.path)+".damaged-"
+	return s.renameDirectory(".damaged-", cause)
+}
+
+// DiscardDirectory renames the directory of a closed storage, so that the next OpenDiskStorage starts empty.
+func (s *DiskStorage) DiscardDirectory(cause error) error {
+	return s.renameDirectory(".discarded-", cause)
+}
+
+// renameDirectory appends suffix and the next free number to the directory's name.
+func (s *DiskStorage) renameDirectory(suffix string, cause error) error {
+	parent, prefix := s.directory.getParent(), s.directory.fs.PathBase(s.directory.path)+suffix
 	numbers, err := parent.listNumbers(prefix)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package sequencing
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -40,7 +41,8 @@ func (m *Machine) recognizeHistory(offered *cluster.View) {
 func (m *Machine) hasUnappliedHistoryID(historyID string) bool {
 	for _, encoded := range m.node.ListUnappliedCommands() {
 		var logged command
-		if codec.Decode(encoded, &logged) == nil && logged.kind == commandSetView && logged.view.HistoryID == historyID {
+		hasView := codec.Decode(encoded, &logged) == nil && (logged.kind == commandSetView || logged.kind == commandRestore)
+		if hasView && logged.view.HistoryID == historyID {
 			return true
 		}
 	}
@@ -60,6 +62,24 @@ func (m *Machine) checkHistoryID() error {
 	}
 	return fmt.Errorf("the Raft state is of history %s, but the data directory is marked with history %s; empty that directory",
 		stored, expected)
+}
+
+// ErrRestoreMissed is the error of Machine.Process after which the owner must start the sequencer on an empty storage.
+var ErrRestoreMissed = errors.New("the Raft state may hold commits that a restore has discarded")
+
+// checkRestoreLogged fails if the process has joined a restored history, and the Raft log does not lead to it. Raft cannot
+// compare such a log with the others, because a restore reuses terms and indexes. It is not needed either: a majority of the
+// voters has logged the restore, and every entry before it.
+func (m *Machine) checkRestoreLogged() error {
+	stored, expected := m.state.view, m.config.Views.Get().HistoryID
+	if stored.HistoryID == expected || stored.Version == 0 || expected == cluster.GetHistoryRoot(expected) {
+		return nil
+	}
+	if expected != m.loggedHistoryID && !m.hasUnappliedHistoryID(expected) {
+		return fmt.Errorf("%w: it is of history %q, and the cluster has history %s", ErrRestoreMissed, stored.HistoryID, expected)
+	}
+	m.loggedHistoryID = expected
+	return nil
 }
 
 // getBootstrapVersion lets a voter that was bootstrapped by mistake join a history that an earlier release began, once

@@ -73,8 +73,8 @@ type Machine struct {
 	origin protocol.DirectoryOrigin
 	// isOverridden is set from an override of the gate until a leader has begun its term.
 	isOverridden bool
-	// isAbandoned is set once this sequencer has told a start gate that it has no data. It then handles no Raft message.
-	isAbandoned bool
+	// loggedHistoryID is the last restored history whose first command checkRestoreLogged has found in the Raft log.
+	loggedHistoryID string
 	// recordedRevocations are the sorted token IDs that some host records as revoked, and that the view may lack.
 	recordedRevocations []string
 	// deferred holds requests that arrived between this node's election and the end of its takeover.
@@ -135,7 +135,9 @@ func NewMachine(config Config) *Machine {
 
 // Step handles one message.
 func (m *Machine) Step(now time.Duration, from protocol.Address, message protocol.Message) {
-	m.now = now
+	if m.now = now; m.checkRestoreLogged() != nil {
+		return // Process returns the error
+	}
 	switch message := message.(type) {
 	case *protocol.RequestCut, *protocol.QueryHead, *protocol.AcquireLog, *protocol.OpenSegment,
 		*protocol.ReleaseSegment, *protocol.ProbeRoll, *protocol.QueryLog:
@@ -175,11 +177,9 @@ func (m *Machine) Step(now time.Duration, from protocol.Address, message protoco
 	case *protocol.QueryGate:
 		if m.getPeer(from.GetNode()).gatePoint = message.Applied; m.mayRespondToGate(message) {
 			m.node.Step(now, from, message)
-		} else {
-			m.respondIfAbandoned(from, message)
 		}
 	case *protocol.RaftMessage:
-		if !m.isAbandoned && !m.isLostPoint(m.getPeer(from.GetNode()).gatePoint) { // an override passes the gate without a response
+		if !m.isLostPoint(m.getPeer(from.GetNode()).gatePoint) { // an override passes the gate without a response
 			m.node.Step(now, from, message)
 		}
 	case *protocol.Heartbeat:
@@ -231,8 +231,14 @@ func (m *Machine) Tick(now time.Duration) {
 // Process performs all queued work. An error is permanent: the process must exit.
 func (m *Machine) Process(now time.Duration) error {
 	m.now = now
+	if err := m.checkRestoreLogged(); err != nil { // before Raft sends anything under the restored history's ID
+		return err
+	}
 	for {
 		if err := m.node.Process(now); err != nil {
+			return err
+		}
+		if err := m.checkRestoreLogged(); err != nil {
 			return err
 		}
 		m.feedWatchers()

@@ -127,7 +127,7 @@ func TestFollowerSendsNoPositionsFromBeforeARestore(t *testing.T) {
 
 	restoredView := follower.GetView().Clone()
 	restoredView.HistoryID = cluster.MakeRestoredHistoryID(restoredView.HistoryID, 1)
-	follower.config.Views = cluster.NewViewHolder(restoredView)
+	follower.config.Views, follower.loggedHistoryID = cluster.NewViewHolder(restoredView), restoredView.HistoryID
 	follower.announceLeader()
 	h.runUntilIdle()
 	require.Empty(t, takeMessages[*protocol.Cuts](h, address))

@@ -90,15 +90,6 @@ func (m *Machine) mayRespondToGate(query *protocol.QueryGate) bool {
 		!isStopped && !m.state.terms.excludesPoint(query.Applied) && (m.leadership.Leader == 0 || !m.node.GetStatus().IsCurrent)
 }
 
-// respondIfAbandoned responds as an empty voter if the state has commits that a restore has discarded.
-// After a full stop the other voters need a response from every voter.
-func (m *Machine) respondIfAbandoned(from protocol.Address, query *protocol.QueryGate) {
-	if m.state.view.HistoryID != m.config.Views.Get().HistoryID && m.state.terms.excludesPoint(query.Applied) {
-		m.isAbandoned = true
-		m.config.Sender.Send(from, &protocol.GateResponse{Query: *query, Term: query.FenceTerm})
-	}
-}
-
 // isLostPoint reports whether point is not in the state, and is not among the commands that may follow it either.
 func (m *Machine) isLostPoint(point protocol.CommitPoint) bool {
 	isStopped := m.state.loss != "" && m.takeover != nil && !m.takeover.isTermBegun
@@ -113,7 +104,7 @@ func (m *Machine) describeHistoryWait() string {
 	case m.state.loss != "":
 		return describeLoss(m.state.loss)
 	case !m.isStateServable():
-		return "its Raft state is from before the restore; if it does not catch up, stop it and empty its directory"
+		return "it has yet to apply the restore"
 	case m.state.terms.progress.Last.TermID == 0 && m.leadership.Leader != 0:
 		return "the first leader waits for the members to join the history"
 	}
