@@ -10,8 +10,8 @@ If the leader may have dropped its result, it refuses with the current count. A 
 Fetching the count before each write was rejected: a refusal would then be a failure, and a busy cluster would refuse writes that work today.
 
 A tester (a model) then made a Python write execute twice *within its own call*: its response was lost, and 4,096 others came before the retry. Python now fetches a count that is over 1 s old first,
-and reports a refusal after an attempt without a response as unknown. The Go client does not know which of its attempts were answered, so by reading the code it still has that case. An HTTP client that retries without `request_id` sends two independent writes.
+and reports a refusal after an attempt without a response as unknown. Another tester showed the same in the Go client, which now fetches the count before each write, and reports a refusal after several attempts as unknown. An HTTP client that retries without `request_id` sends two independent writes.
 
-**Cost.** One more round trip when the cluster has executed 4,096 writes since the client last learned the count. Two fields on the wire; no stored format changes.
+**Cost.** One more round trip for each write of a Go client, and for a Python client once a second. Two fields on the wire; no stored format changes.
 
-**Tests.** `TestLateAttemptOfATagWriteHasNoEffect`; `test_late_attempt_does_not_move_a_tag_back` and `test_tag_is_deleted_once_wherever_the_response_ends` in Python. The simulator has no tags.
+**Tests.** `TestLateAttemptOfATagWriteHasNoEffect`, `TestWriteWhoseResultWasDroppedIsNotRepeated`; `test_late_attempt_does_not_move_a_tag_back` and `test_tag_is_deleted_once_wherever_the_response_ends` in Python. The simulator has no tags.

@@ -20,8 +20,6 @@ type Client struct {
 	dialer *transport.Dialer
 	// leader is the sequencer that responded last.
 	leader atomic.Uint32
-	// requestSequence is the last protocol.ControlRequest.Sequence that a leader asked for.
-	requestSequence atomic.Uint64
 }
 
 // NewClient returns a client that uses dialer.
@@ -39,7 +37,14 @@ func (c *Client) listSequencers(view *cluster.View) []cluster.NodeID {
 func callLeader[Request, Response any](
 	ctx context.Context, c *Client, call protocol.Call[Request, Response], request *Request,
 ) (*Response, error) {
-	response, leader, err := transport.Call(ctx, c.dialer, transport.Target{ListNodes: c.listSequencers, IsOrdered: true}, call, request)
+	return callLeaderCountingAttempts(ctx, c, call, request, nil)
+}
+
+func callLeaderCountingAttempts[Request, Response any](
+	ctx context.Context, c *Client, call protocol.Call[Request, Response], request *Request, attemptCount *int,
+) (*Response, error) {
+	target := transport.Target{ListNodes: c.listSequencers, IsOrdered: true, AttemptCount: attemptCount}
+	response, leader, err := transport.Call(ctx, c.dialer, target, call, request)
 	if leader != 0 {
 		c.leader.Store(uint32(leader))
 	}

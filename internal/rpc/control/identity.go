@@ -9,6 +9,9 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
+// refusedSequence is never executed. The refusal has the current sequence.
+const refusedSequence = 1 << 63
+
 type (
 	requestIdentity    struct{ id, sequence uint64 }
 	requestIdentityKey struct{}
@@ -26,16 +29,18 @@ func submitRequest[Response any](
 ) (*Response, error) {
 	identity, isGiven := ctx.Value(requestIdentityKey{}).(requestIdentity)
 	if !isGiven {
-		identity = requestIdentity{rand.Uint64(), c.requestSequence.Load()}
+		identity = requestIdentity{rand.Uint64(), refusedSequence}
 	}
 	for {
-		attempt := request
+		attempt, attemptCount := request, 0
 		attempt.ID, attempt.Sequence = identity.id|1, identity.sequence
-		response, err := callLeader(ctx, c, call, &attempt)
+		response, err := callLeaderCountingAttempts(ctx, c, call, &attempt, &attemptCount)
 		if isGiven || !errors.Is(err, apierror.SequenceGap) {
 			return response, err
 		}
+		if attemptCount > 1 && identity.sequence != refusedSequence {
+			return nil, apierror.New(apierror.Unavailable, "%s may have taken effect: its response was lost, and its result has expired", call.Name)
+		}
 		identity.sequence = apierror.From(err).NextSequence
-		c.requestSequence.Store(identity.sequence)
 	}
 }

@@ -23,6 +23,8 @@ type Target struct {
 	IsOrdered bool
 	// Preferred, in a list that is not ordered, is tried first unless it has recently failed or been overtaken.
 	Preferred cluster.NodeID
+	// AttemptCount, if not nil, is incremented for each attempt.
+	AttemptCount *int
 }
 
 // TargetRole returns the Target of a call that any node of role can serve.

@@ -214,7 +214,9 @@ func (c *hedgedCall) startDueAttempts(ctx context.Context, now time.Time) time.D
 		c.request.HasAlternative = next.isAlternative() &&
 			slices.ContainsFunc(c.candidates, func(other candidate) bool { return other.node != next.node && other.isAlternative() })
 		next.running, next.isCharged = c.startAttempt(ctx, next.node), isCharged
-		c.newest = next.running
+		if c.newest = next.running; c.target.AttemptCount != nil {
+			*c.target.AttemptCount++
+		}
 	}
 }
 
