@@ -124,6 +124,8 @@ func TestRollingRestartUnderLoadLosesAndRefusesNothing(t *testing.T) {
 		require.True(t, report.Verified)
 		require.Equal(t, report.Offered, report.Applied+report.Conflicts, "%q: %s", bench.Args, report.FirstError)
 		require.Positive(t, report.Applied)
+		// A slow machine lengthens the drain, but only a stall leaves an agent without any outcome.
+		require.Less(t, report.Agents.MaxStarvation, 30_000.0, "%q: milliseconds without an outcome", bench.Args)
 	}
 }
 

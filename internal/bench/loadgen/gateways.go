@@ -20,15 +20,17 @@ import (
 // timeout on each save would also fire when the cluster is merely slow, and add
 // retries to an overload. A gateway fails only if it sends nothing, neither
 // probes nor saves, during maxSilentProbes probes. A stall of this process
-// costs just one of them.
+// costs just one of them. The timeout grows with the probes' latency, so that
+// a starved process or a distant gateway does not cancel every request.
 const (
 	probeInterval   = 20 * time.Millisecond
 	maxSilentProbes = 3
+	maxProbeTimeout = time.Second
 )
 
 // A gateway that streams archives can be silent for longer than the basic timeout allows. Failing
 // it makes thousands of agents reconnect, which silences the next (journal/campaign-baseline.md).
-var probeTimeouts = map[string]time.Duration{ProfileBasic: 40 * time.Millisecond, ProfileCampaign: time.Second}
+var probeTimeouts = map[string]time.Duration{ProfileBasic: 40 * time.Millisecond, ProfileCampaign: maxProbeTimeout}
 
 // gateway is one URL and its health.
 type gateway struct {
@@ -110,8 +112,16 @@ func (g *gateway) markHealthy() (markUnhealthy context.CancelFunc) {
 
 func (g *gateway) runProbes(ctx context.Context, probeTransport *http.Transport, markUnhealthy context.CancelFunc) {
 	defer probeTransport.CloseIdleConnections()
+	timeout := g.probeTimeout
 	for silentCount := 0; ctx.Err() == nil; time.Sleep(probeInterval) {
-		err := g.sendProbe(ctx, probeTransport)
+		timeout = min(max(timeout, g.probeTimeout), maxProbeTimeout)
+		start := time.Now()
+		err := g.sendProbe(ctx, probeTransport, timeout)
+		if err == nil {
+			timeout = max(4*time.Since(start), timeout-timeout/64)
+		} else if silentCount >= maxSilentProbes {
+			timeout *= 2
+		}
 		if hasResponded := g.hasResponded.Swap(false); !hasResponded && err != nil {
 			if silentCount++; silentCount == maxSilentProbes {
 				markUnhealthy()
@@ -125,8 +135,8 @@ func (g *gateway) runProbes(ctx context.Context, probeTransport *http.Transport,
 	}
 }
 
-func (g *gateway) sendProbe(ctx context.Context, probeTransport *http.Transport) error {
-	ctx, cancel := context.WithTimeout(ctx, g.probeTimeout)
+func (g *gateway) sendProbe(ctx context.Context, probeTransport *http.Transport, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, g.url+"/healthz", nil)
 	if err != nil {
