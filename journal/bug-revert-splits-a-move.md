@@ -21,7 +21,6 @@ Removing the comparison of content altogether was considered and rejected: text 
 ## Cost
 
 More files are left out, with exit code 3, when a change mixes unrelated creations and deletions. `--force` restores them.
-A move that spans two changes and also replaces the name and most of the words is not recognized.
 
 ## Test
 

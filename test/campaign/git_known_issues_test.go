@@ -8,17 +8,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
-func TestKnownIssueRevertSplitsARewrittenMoveOfTwoChanges(t *testing.T) {
-	f := startFixture(t)
-	f.saveFiles("setup", tree{"user.conf": "user=1\n"})
-	f.saveFiles("reverted", tree{"account.conf": "account=1\n"})
-	f.saveFiles("reverted", tree{"user.conf": absent})
-	f.saveFiles("other", tree{"user.conf": "other\n"})
-	f.runIn("", exitConflict, "revert", "--agent", "reverted", "--since", "1")
-	files := f.readStore()
-	knownissue.ExpectFailure(t, files["account.conf"] != "", "account.conf stays", files)
-}
-
 func TestKnownIssueShallowImportKeepsAFileThatWasMergedAndDeleted(t *testing.T) {
 	f, clone := startGitFixture(t, tree{"a": "1"}), t.TempDir()
 	f.saveFiles("agent", tree{"b": "1"})
@@ -31,11 +20,11 @@ func TestKnownIssueShallowImportKeepsAFileThatWasMergedAndDeleted(t *testing.T) 
 	knownissue.ExpectFailure(t, files["b"] == "", "b is deleted", files)
 }
 
-func TestKnownIssueRevertDropsASmallRewrittenPart(t *testing.T) {
-	f, text := startFixture(t), generateLines("line", 20)
-	f.saveFiles("setup", tree{"source": text + "old_limit=1\n", "target": "port=1\n"})
-	position := f.saveFiles("reverted", tree{"source": text, "target": "port=1\nnew_limit=1\n"})
-	f.saveFiles("other", tree{"source": text + "fix\n"})
+func TestKnownIssueRevertTakesARewrittenExchangeOfLinesForTwoEdits(t *testing.T) {
+	f := startFixture(t)
+	f.saveFiles("setup", tree{"source": "old_limit=1\n", "target": "port=1\n"})
+	position := f.saveFiles("reverted", tree{"source": "include target\n", "target": "port=1\nnew_limit=1\n"})
+	f.saveFiles("other", tree{"source": "include target\nfix\n"})
 	f.runIn("", exitConflict, "revert", position)
 	files := f.readStore()
 	knownissue.ExpectFailure(t, strings.Contains(files["source"]+files["target"], "_limit"), "a file holds the limit", files)

@@ -39,6 +39,9 @@ func TestRevertNeverUndoesHalfOfAMove(t *testing.T) {
 		"part-into-existing-file":  {{"old": first, "existing": unrelated + second}, {"old": first + "fix\n"}},
 		"whole-into-existing-file": {{"old": absent, "existing": unrelated + text}, {"old": "other"}},
 		"rewritten-into-existing":  {{"old": "stub\n", "existing": unrelated + strings.ToUpper(text)}, {"old": "other"}},
+		"rewritten-over-larger":    {{"old": "stub\n", "existing": strings.ToUpper(text)}, {"old": "other"}},
+		"rewritten-line":           {{"old": text[len("first0\n"):] + "a\nb\n", "existing": unrelated + "FIRST0\n"}, {"old": "other"}},
+		"merged-and-moved-on":      {{"old": absent, "existing": unrelated + text}, {"existing": unrelated, "last": text}},
 		"edited-in-two-changes":    {{"new": "header\n" + text}, nil, {"old": absent}, {"old": "other"}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -74,4 +77,44 @@ func TestRevertRestoresWhatCannotDependOnALaterEdit(t *testing.T) {
 	f.saveFiles("other", tree{"list": original["list"]})
 	f.runIn("", exitConflict, "revert", position)
 	require.Equal(t, original, gittest.ReadTree(t, f.createCheckout()))
+}
+
+func TestRevertKeepsARewrittenMoveOfTwoChanges(t *testing.T) {
+	f, text := startFixture(t), generateLines("line", 20)
+	for name, changes := range map[string][]tree{
+		"created-first": {{"new": "rewritten"}, {"old": absent}},
+		"deleted-first": {{"old": absent}, {"new": "rewritten"}},
+		"stub":          {{"new": "rewritten"}, {"old": "stub\n"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := &fixture{f.Cluster, t, f.store}
+			since := f.saveFiles("setup", prependDirectory(name, tree{"old": text, "independent": "before"}))
+			for _, files := range append(changes, tree{"independent": "after"}) {
+				f.saveFiles("reverted", prependDirectory(name, files))
+			}
+			f.saveFiles("other", tree{name + "/old": "other"})
+			f.runIn("", exitConflict, "revert", "--agent", "reverted", "--since", since)
+			require.Subset(t, f.readStore(), prependDirectory(name, tree{"old": "other", "new": "rewritten", "independent": "before"}))
+		})
+	}
+}
+
+func TestRevertRestoresTheRestOfAChangeThatEditedLinesInPlace(t *testing.T) {
+	f := startFixture(t)
+	f.saveFiles("setup", tree{"a": "original\n", "b": "limit=1\n"})
+	position := f.saveFiles("reverted", tree{"a": "new\n", "b": "limit=2\nport=1\n"})
+	f.saveFiles("other", tree{"a": "other\n"})
+	f.runIn("", exitConflict, "revert", position)
+	require.Equal(t, tree{"a": "other\n", "b": "limit=1\n"}, f.readStore())
+}
+
+func TestRevertCompletesAMoveThatAnotherAgentUndidInPart(t *testing.T) {
+	f, original := startFixture(t), tree{"a": "moved\n", "b": "own\n"}
+	f.saveFiles("setup", original)
+	for _, path := range []string{"a", "b"} {
+		position := f.saveFiles("reverted", tree{"a": absent, "b": "own\nmoved\n"})
+		f.saveFiles("other", tree{path: original[path]})
+		f.Run("revert", position)
+		require.Equal(t, original, f.readStore())
+	}
 }

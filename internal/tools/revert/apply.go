@@ -24,7 +24,7 @@ func (p *Plan) Apply(ctx context.Context, store *client.Client, agent *client.Ag
 	}
 	for len(pending) > 0 {
 		count := p.countNextChange(pending)
-		operations, err := buildOperations(ctx, store, pending[:count])
+		operations, err := BuildOperations(ctx, store, pending[:count])
 		if err != nil {
 			return positions, err
 		}
@@ -90,7 +90,8 @@ func countWithinLimits(restorations []Restoration) int {
 	return len(restorations)
 }
 
-func buildOperations(ctx context.Context, store *client.Client, restorations []Restoration) (operations []client.Operation, err error) {
+// BuildOperations returns the puts and deletions that make restorations.
+func BuildOperations(ctx context.Context, store *client.Client, restorations []Restoration) (operations []client.Operation, err error) {
 	var entries []client.Entry
 	bases := map[string]client.Base{}
 	for _, restoration := range restorations {

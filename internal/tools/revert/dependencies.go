@@ -3,7 +3,6 @@ package revert
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 
 	"github.com/civet-labs/cutlog/client"
@@ -27,12 +26,6 @@ func (g pathGroups) joinPaths(left, right string) {
 	}
 }
 
-// possibleMove is the paths of one change between which content may have moved with edits, which the history does not record.
-// If one of causes is left out, so are all dependents.
-type possibleMove struct {
-	causes, dependents []string
-}
-
 // loadGroups reads content, so it runs only once a plan has to be divided.
 func (p *Plan) loadGroups(ctx context.Context, store *client.Client) error {
 	if p.groups != nil {
@@ -42,66 +35,11 @@ func (p *Plan) loadGroups(ctx context.Context, store *client.Client) error {
 	p.visitTypeChanges(p.groups.joinPaths)
 	sources, targets := p.listEditedVersions()
 	hasLostText, err := joinSimilarFiles(ctx, store, sources, targets, p.groups)
-	p.possibleMoves = p.listPossibleMoves(p.joinExactMoves(), hasLostText)
+	if err != nil {
+		return err
+	}
+	p.possibleMoves, err = p.listPossibleMoves(ctx, store, p.joinExactMoves(), hasLostText)
 	return err
-}
-
-// listPossibleMoves relates the files that one change created to those that it deleted or removed text from.
-// It also relates the existing files that grew to those that lost more than half of their size.
-// Exact moves are exempt, and so is a created file that is a copy of one that the same change rewrote.
-func (p *Plan) listPossibleMoves(moves exactMoves, hasLostText map[string]bool) (possibleMoves []possibleMove) {
-	type contentKey struct {
-		position uint64
-		hash     client.Hash
-	}
-	isCopy := map[contentKey]bool{}
-	for _, file := range p.files {
-		for _, edit := range file.edits {
-			if edit.before.Version != 0 && edit.after.Size > 0 {
-				isCopy[contentKey{edit.position, edit.after.SHA256}] = true
-			}
-		}
-	}
-	created, deleted, rewritten := map[uint64][]string{}, map[uint64][]string{}, map[uint64][]string{}
-	grown, shrunk := map[uint64][]string{}, map[uint64][]string{}
-	for _, path := range slices.Sorted(maps.Keys(p.files)) {
-		for _, edit := range p.files[path].edits {
-			if edit.before.Version != 0 && edit.after.Size > edit.before.Size && !moves.isTarget(edit.after) {
-				grown[edit.position] = append(grown[edit.position], path)
-			} else if 2*edit.after.Size < edit.before.Size && !moves.isSource(edit.before) {
-				shrunk[edit.position] = append(shrunk[edit.position], path)
-			}
-			switch {
-			case edit.before.Version == 0:
-				if !moves.isTarget(edit.after) && !isCopy[contentKey{edit.position, edit.after.SHA256}] {
-					created[edit.position] = append(created[edit.position], path)
-				}
-			case moves.isSource(edit.before):
-			case edit.after.Version == 0:
-				deleted[edit.position] = append(deleted[edit.position], path)
-			case hasLostText[path]:
-				rewritten[edit.position] = append(rewritten[edit.position], path)
-			}
-		}
-	}
-	for _, position := range slices.Sorted(maps.Keys(created)) {
-		possibleMoves = append(possibleMoves,
-			possibleMove{slices.Concat(deleted[position], rewritten[position]), created[position]},
-			possibleMove{created[position], deleted[position]})
-	}
-	for _, position := range slices.Sorted(maps.Keys(grown)) {
-		possibleMoves = append(possibleMoves, possibleMove{shrunk[position], grown[position]})
-	}
-	return slices.DeleteFunc(possibleMoves, func(move possibleMove) bool { return len(move.causes) == 0 || len(move.dependents) == 0 })
-}
-
-// joinPossibleMoves keeps each possible move in one change of a divided revert.
-func (p *Plan) joinPossibleMoves() {
-	for _, move := range p.possibleMoves {
-		for _, path := range slices.Concat(move.causes, move.dependents) {
-			p.groups.joinPaths(path, move.causes[0])
-		}
-	}
 }
 
 type versionKey struct {
@@ -183,6 +121,7 @@ func (p *Plan) findCauses() map[string]LaterEdit {
 	}
 	causes, isVisited := map[string]LaterEdit{}, make([]bool, len(p.possibleMoves))
 	var queue []string
+	var visitedPrefixLength int
 	addCause := func(path string, cause LaterEdit) {
 		if group := p.groups.findGroup(path); causes[group].Current.Path == "" {
 			causes[group], queue = cause, append(queue, group)
@@ -195,7 +134,12 @@ func (p *Plan) findCauses() map[string]LaterEdit {
 		for _, index := range movesByGroup[queue[0]] {
 			if !isVisited[index] {
 				isVisited[index] = true
-				for _, path := range p.possibleMoves[index].dependents {
+				dependents := p.possibleMoves[index].dependents
+				if p.possibleMoves[index].spansChanges {
+					dependents = dependents[min(visitedPrefixLength, len(dependents)):]
+					visitedPrefixLength += len(dependents)
+				}
+				for _, path := range dependents {
 					addCause(path, causes[queue[0]])
 				}
 			}

@@ -27,6 +27,8 @@ type LaterEdit struct {
 	Agent    string
 	// DependsOn, if set, is the edited path. This file is left as it is because it must be restored with that one.
 	DependsOn string
+	// putsOtherPath means that the change also wrote a path that the reverted changes did not.
+	putsOtherPath bool
 }
 
 // Plan lists the files that differ from their state before the reverted changes, sorted by path.
@@ -222,6 +224,7 @@ func (p *planner) buildPlan(ctx context.Context) (*Plan, error) {
 		return nil, err
 	}
 	plan := &Plan{head: p.head, files: p.files}
+	var undoneEdits []LaterEdit
 	for _, path := range paths {
 		file := p.files[path]
 		_, isChanged := slices.BinarySearch(changedPaths, path)
@@ -236,12 +239,20 @@ func (p *planner) buildPlan(ctx context.Context) (*Plan, error) {
 		// A path that is as it was still matters if another change removed the content that it got, or edited it in between.
 		case len(changedPaths) > 0 && (file.Previous.Version == 0 || file.hasForeignBase()):
 			plan.unlistedEdits = append(plan.unlistedEdits, LaterEdit{Restoration: file.Restoration})
+		case len(changedPaths) > 0 && file.result.Size > 0:
+			undoneEdits = append(undoneEdits, LaterEdit{Restoration: file.Restoration})
 		}
 	}
-	return plan, p.attributeEdits(ctx, plan.LaterEdits, plan.unlistedEdits)
+	err = p.attributeEdits(ctx, plan.LaterEdits, plan.unlistedEdits, undoneEdits)
+	for _, edit := range undoneEdits {
+		if edit.putsOtherPath { // the change may have moved the file's new text on, instead of reverting it
+			plan.unlistedEdits = append(plan.unlistedEdits, edit)
+		}
+	}
+	return plan, err
 }
 
-// attributeEdits sets the Position and the Agent of each edit.
+// attributeEdits sets the fields of each edit that describe its change.
 func (p *planner) attributeEdits(ctx context.Context, lists ...[]LaterEdit) error {
 	var editors sync.Map
 	group, ctx := errgroup.WithContext(ctx)
@@ -249,8 +260,9 @@ func (p *planner) attributeEdits(ctx context.Context, lists ...[]LaterEdit) erro
 	for _, edits := range lists {
 		for index := range edits {
 			group.Go(func() error {
-				receipt, err := p.findEditor(ctx, edits[index].Current.Path, &editors)
-				edits[index].Position, edits[index].Agent = receipt.Position, receipt.Agent
+				edit, err := p.findEditor(ctx, edits[index].Current.Path, &editors)
+				edit.Restoration = edits[index].Restoration
+				edits[index] = edit
 				return err
 			})
 		}
@@ -258,31 +270,35 @@ func (p *planner) attributeEdits(ctx context.Context, lists ...[]LaterEdit) erro
 	return group.Wait()
 }
 
-// findEditor returns the last other change that edited path. editors maps a path to that receipt, so that a large change is read once.
-func (p *planner) findEditor(ctx context.Context, path string, editors *sync.Map) (client.Receipt, error) {
+// findEditor returns the last other change that edited path. editors maps a path to that result, so that a large change is read once.
+func (p *planner) findEditor(ctx context.Context, path string, editors *sync.Map) (LaterEdit, error) {
 	cached, _ := editors.Load(path)
-	if receipt, isCached := cached.(client.Receipt); isCached {
-		return receipt, nil
+	if edit, isCached := cached.(LaterEdit); isCached {
+		return edit, nil
 	}
 	editsPath := func(operation client.PublishedOperation) bool { return operation.Path == path && isEdit(operation) }
 	filter := client.HistoryFilter{From: p.files[path].firstPosition, To: p.head, Path: path, NewestFirst: true}
 	for published, err := range p.store.ListHistory(ctx, filter) {
 		if err != nil {
-			return client.Receipt{}, err
+			return LaterEdit{}, err
 		}
 		if published.Status != client.StatusApplied || p.isReverted(published) || !slices.ContainsFunc(published.Operations, editsPath) {
 			continue
 		}
+		edit := LaterEdit{Position: published.Position, Agent: published.Agent}
+		edit.putsOtherPath = slices.ContainsFunc(published.Operations, func(operation client.PublishedOperation) bool {
+			return operation.Kind == client.KindPut && p.files[operation.Path] == nil
+		})
 		for _, operation := range published.Operations {
 			file := p.files[operation.Path]
 			if file != nil && isEdit(operation) && published.Position > file.lastPosition &&
 				(file.Current.Version == published.Position || file.Current.Version == 0 && operation.Kind == client.KindDelete) {
-				editors.Store(operation.Path, published.Receipt)
+				editors.Store(operation.Path, edit)
 			}
 		}
-		return published.Receipt, nil
+		return edit, nil
 	}
-	return client.Receipt{}, nil
+	return LaterEdit{}, nil
 }
 
 // IncludeLaterEdits makes the plan restore the files that others have edited too.
