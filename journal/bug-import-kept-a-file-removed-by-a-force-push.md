@@ -9,4 +9,4 @@ Comparing the paths that the missing import wrote was rejected: an amend can rem
 
 The cost is one tag and one walk of the first parents for each mixed import. A second repository that an earlier release imported has no such record, so the next commit of the first is refused, as in that release.
 
-Tests: `TestImportDoesNotKeepAFileThatAnAmendRemoved`, `TestImportKeepsAnotherRepositoryFromAShallowClone`.
+Tests: `TestImportDoesNotKeepAFileThatAnAmendRemoved`, `TestImportKeepsAnotherRepositoryFromAShallowClone`, and the model test `TestToolsDropNoWorkAcrossForcePushes`.

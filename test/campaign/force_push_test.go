@@ -1,6 +1,7 @@
 package campaign
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,4 +40,32 @@ func TestImportKeepsAnotherRepositoryFromAShallowClone(t *testing.T) {
 	f.commitEdits(tree{"app/old": absent})
 	f.runCommand(0, "import .")
 	require.Equal(t, tree{"app/main": "1", "lib/main": "2"}, f.readStore())
+}
+
+func TestToolsDropNoWorkAcrossForcePushes(t *testing.T) {
+	runWorkModel(t, func(m *workModel) []func() { return []func(){m.rewriteUpstream} })
+}
+
+// rewriteUpstream imports a commit, amends or removes it, and imports the result from a repository that has pruned the commit.
+func (m *workModel) rewriteUpstream() {
+	path := fmt.Sprint("upstream", len(m.upstreamPaths))
+	m.upstreamPaths = append(m.upstreamPaths, path)
+	m.commitEdits(tree{path: path + "\n"})
+	m.importMain(m.random.IntN(4) == 0, m.random.IntN(4) == 0)
+	if m.random.IntN(2) == 0 {
+		m.saveEdits()
+	}
+	if m.random.IntN(2) == 0 {
+		m.runGit("reset", "--hard", "HEAD^")
+	} else {
+		edits, _ := m.generateEdit(gittest.ReadTree(m.t, m.repository))
+		edits[path] = absent
+		editFiles(m.t, m.repository, edits)
+		m.runGit("add", "--all")
+		m.runGit("commit", "--amend", "--allow-empty", "--no-edit")
+	}
+	m.t.Logf("upstream after the force push: %q", gittest.ReadTree(m.t, m.repository))
+	m.runGit("reflog", "expire", "--expire=now", "--all")
+	m.runGit("prune")
+	m.importMain(m.random.IntN(4) == 0, false)
 }

@@ -42,9 +42,16 @@ type workModel struct {
 	replacedLines []string
 	// lastPath is the path of the previous edit.
 	lastPath string
+	// upstreamPaths are the files that upstream adds and then removes by a force push. The only line of each is its path.
+	upstreamPaths []string
 }
 
 func TestToolsDropNoWork(t *testing.T) {
+	runWorkModel(t, func(*workModel) []func() { return nil })
+}
+
+// runWorkModel interleaves the basic steps with those of listExtraSteps.
+func runWorkModel(t *testing.T, listExtraSteps func(*workModel) []func()) {
 	t.Parallel()
 	for seed := range *modelSeedCount {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
@@ -57,6 +64,7 @@ func TestToolsDropNoWork(t *testing.T) {
 				m.saveEdits, m.saveEdits, m.saveEdits, m.saveFromCheckout, m.commitUpstream, m.mergeBranch, m.mergeBranch,
 				m.runImport, m.runImport, m.runExport, m.runExport, m.runRevert,
 			}
+			steps = append(steps, listExtraSteps(m)...)
 			for range 60 {
 				steps[m.random.IntN(len(steps))]()
 			}
@@ -203,9 +211,11 @@ func (m *workModel) listCommittedLines(revisions ...string) []string {
 	return strings.Fields(m.runGit(append([]string{"grep", "-h", "."}, commits...)...))
 }
 
-func (m *workModel) runImport() {
-	before, replaces := m.readStore(), m.random.IntN(2) == 0
-	if m.random.IntN(4) == 0 {
+func (m *workModel) runImport() { m.importMain(m.random.IntN(2) == 0, m.random.IntN(4) == 0) }
+
+func (m *workModel) importMain(replaces, isInterrupted bool) {
+	before := m.readStore()
+	if isInterrupted {
 		m.t.Log("interrupted import:", replaces, m.interruptImport(gitbridge.ImportOptions{Source: m.repository, Replace: replaces}))
 	} else if m.runWithRemedy(fmt.Sprint("import . --jobs 1 --replace=", replaces)) != "" {
 		replaces = true
@@ -215,7 +225,13 @@ func (m *workModel) runImport() {
 		revision = "--branches"
 	}
 	dropped := subtractLines(listLines(before), listLines(after))
-	require.Empty(m.t, subtractLines(dropped, m.listCommittedLines(revision)), "the import dropped lines that %s lacks", revision)
+	committed := append(m.listCommittedLines(revision), m.upstreamPaths...)
+	require.Empty(m.t, subtractLines(dropped, committed), "the import dropped lines that %s lacks", revision)
+	if source := gittest.ReadTree(m.t, m.repository); !isInterrupted {
+		for _, path := range m.upstreamPaths {
+			require.Equal(m.t, source[path], after[path], "the import did not apply upstream's change to %s", path)
+		}
+	}
 	m.replacedLines = subtractLines(append(m.replacedLines, dropped...), listLines(after))
 	for path, position := range m.deletedPaths {
 		isRestored := before[path] == "" && after[path] != ""
