@@ -1,11 +1,13 @@
 package campaign
 
 import (
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitbridge"
@@ -121,4 +123,44 @@ func TestImportAdoptsAnEditedFileOfAnInterruptedCommit(t *testing.T) {
 	editFiles(t, directory, tree{"obsolete": "2"})
 	f.Run("import", directory)
 	f.runCommand(0, "export . --branch night")
+}
+
+func TestPlainImportFinishesAnInterruptedReplaceAndKeepsLaterEdits(t *testing.T) {
+	f := startGitFixture(t, tree{"deleted": "1", "same": "1", "upstream": "1"})
+	f.commitEdits(tree{"deleted": absent, "upstream": "2"})
+	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository, Replace: true}))
+	f.saveFiles("agent", tree{"same": "agent", "created": "agent"})
+	require.Contains(t, f.runCommand(1, "import . --replace"), "without --replace")
+	otherCommit := f.runGit("commit-tree", "-p", "main", "-m", "Other", "main^{tree}")
+	require.Contains(t, f.runCommand(1, "import . --ref "+otherCommit), "upstream: differs")
+	f.runCommand(0, "import .")
+	require.Equal(t, tree{"same": "agent", "created": "agent", "upstream": "2"}, f.readStore())
+	require.Contains(t, f.runCommand(1, "import . --replace"), "same: saved at position 3")
+	f.runCommand(0, "export . --branch night")
+	require.Equal(t, "created\nsame", f.runGit("diff", "--name-only", "main", "night"))
+}
+
+func TestImportThatLosesAConflictIsRolledBack(t *testing.T) {
+	expected := tree{"deleted": "1", "directory/a": "1", "edited": "1", "file": "1", "shared": "1"}
+	f := startGitFixture(t, expected)
+	f.commitEdits(tree{"deleted": absent, "directory": absent, "file": absent})
+	f.commitEdits(tree{"created": "2", "directory": "2", "edited": "executable:2", "file/a": "2", "shared": "2"})
+	f.commitEdits(prependDirectory("generated", generateManyFiles(300, "")))
+	saveEdit := sync.OnceFunc(func() { f.saveFiles("agent", tree{"shared": "agent"}) })
+	_, err := gitbridge.Import(testcluster.NewContext(t), f.store, control.NewClient(f.Connect("")), gitbridge.ImportOptions{
+		Source: f.repository, Replace: true, JobCount: 1, MarkProgress: func() {},
+		ReportProgress: func(progress gitbridge.ImportProgress) {
+			if progress.DoneFileCount > 0 {
+				saveEdit()
+			}
+		},
+	})
+	require.ErrorContains(t, err, `"shared" conflicts`)
+	expected["shared"] = "agent"
+	require.Equal(t, expected, f.readStore())
+	require.Contains(t, f.runCommand(1, "import . --replace"), "work on 1 files")
+	f.runCommand(0, "export . --branch night --every 1")
+	require.Equal(t, "shared", f.runGit("log", "--format=", "--name-only", "main..night"))
+	f.runCommand(0, "import . --replace")
+	f.requireRoundTrip(f.repository)
 }

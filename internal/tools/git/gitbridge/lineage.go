@@ -47,8 +47,9 @@ func (a importAttempt) isWriterOf(published *client.PublishedChange) bool {
 	if a.Writer == "" {
 		return parseLegacyMessage(published.Message) == a.Commit
 	}
-	return a.Writer == computeID(published.Agent, published.Message) ||
-		a.Writer == computeID(jobSuffixPattern.ReplaceAllString(published.Agent, ""), published.Message)
+	message := strings.TrimPrefix(published.Message, rollbackMessagePrefix)
+	return a.Writer == computeID(published.Agent, message) ||
+		a.Writer == computeID(jobSuffixPattern.ReplaceAllString(published.Agent, ""), message)
 }
 
 // computeID returns the form of parts that an import record holds.

@@ -39,12 +39,23 @@ func (p *importPlan) statPath(ctx context.Context, position uint64, path string)
 	return entries[0], nil
 }
 
+func (r *importRun) hasSameSource(attempt importAttempt) bool {
+	return attempt.Commit == r.result.Commit && attempt.Directory == r.directoryID
+}
+
+// findResumedPosition returns the position at which the first unfinished import of the source's commit began, or 0.
+// If a version up to there differs from the commit's, that import had options.Replace, or it would not have begun.
+func (p *importPlan) findResumedPosition() uint64 {
+	if index := slices.IndexFunc(p.unfinished, p.hasSameSource); index >= 0 && p.result.Commit != "" {
+		return p.unfinished[index].Position
+	}
+	return 0
+}
+
 // isEditOfSource reports whether an interrupted import of this source had finished with the path before an agent edited it.
 // Such an edit stays, as it would have without the interruption, unless it undoes the import's change or options.Replace is set.
 func (p *importPlan) isEditOfSource(ctx context.Context, write overwrite) (bool, error) {
-	index := slices.IndexFunc(p.unfinished, func(attempt importAttempt) bool {
-		return attempt.Commit == p.result.Commit && (attempt.Commit != "" || attempt.Directory == p.directoryID)
-	})
+	index := slices.IndexFunc(p.unfinished, p.hasSameSource)
 	if index < 0 || p.options.Replace || write.lastEdit <= p.unfinished[index].Position {
 		return false, nil
 	}

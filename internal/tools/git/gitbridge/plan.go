@@ -189,7 +189,7 @@ func (p *importPlan) planOverwrites(ctx context.Context, stored []client.Entry, 
 			p.keptPaths[current.Path] = true
 		case write.target.Mode == 0:
 			p.deletions, writes = append(p.deletions, sourceFile{path: current.Path}), append(writes, write)
-		case current.Version != 0 && !p.options.Replace:
+		case current.Version > p.findResumedPosition() && !p.options.Replace:
 			p.refusals.add(current.Path, fmt.Errorf("differs from the file stored at position %d", current.Version))
 		default:
 			p.writtenPaths[current.Path], writes = true, append(writes, write)

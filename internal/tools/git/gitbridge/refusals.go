@@ -16,6 +16,7 @@ import (
 const maxReportedPaths = 20
 
 var (
+	errLostConflict    = errors.New("the import is incomplete")
 	errUnknownDeletion = errors.New("imported from another commit or stored with one, and absent from the source, " +
 		"whose history lacks that commit (in a shallow clone, run `git fetch --unshallow`)")
 )
@@ -54,18 +55,22 @@ func (p *importPlan) describeRefusals(ctx context.Context) error {
 		if err != nil {
 			return errors.Join(refusal, err)
 		}
+		if p.options.Replace && p.findResumedPosition() > 0 && tree.unfinished != nil {
+			refusal = fmt.Errorf("%w\nwithout --replace, the interrupted import resumes and keeps later edits, unless it must write their files",
+				refusal)
+		}
 		return p.appendRemedy(ctx, refusal, tree.formatExportFlags())
 	}
 	return nil
 }
 
-func (r *importRun) describeLoss(ctx context.Context, receipt client.Receipt) error {
+func describeLoss(receipt client.Receipt) error {
 	if len(receipt.Conflicts) == 0 {
 		return fmt.Errorf("the change at position %d has status %s", receipt.Position, receipt.Status)
 	}
 	conflict := receipt.Conflicts[0]
-	return r.appendRemedy(ctx, fmt.Errorf("the import is incomplete, because %q conflicts (%s) with the change of agent %s at position %d",
-		conflict.Path, conflict.Reason, conflict.Agent, conflict.Position), " "+skipImportFlag)
+	return fmt.Errorf("%w, because %q conflicts (%s) with the change of agent %s at position %d",
+		errLostConflict, conflict.Path, conflict.Reason, conflict.Agent, conflict.Position)
 }
 
 // appendRemedy names the commands after which the import succeeds.

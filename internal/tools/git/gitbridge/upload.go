@@ -3,6 +3,7 @@ package gitbridge
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"iter"
 	"path/filepath"
@@ -62,26 +63,19 @@ type fileBatch struct {
 	depthSum int
 }
 
-func (r *importRun) saveTree(ctx context.Context) error {
+func (r *importRun) saveTree(ctx context.Context) (err error) {
 	defer r.closeAgents(ctx)
 	if err := r.openAgents(ctx); err != nil {
 		return err
 	}
-	// The records are read before the head, so that none is after it.
-	tags, err := r.store.ListTags(ctx)
-	if err != nil {
+	if err := r.loadStoreState(ctx); err != nil {
 		return err
 	}
-	head, err := r.store.GetHead(ctx)
-	if err != nil {
-		return err
-	}
-	r.existing, r.result.Position = r.store.NewSnapshot(head.Position), head.Position
-	r.pacer = &pacer{jobCount: len(r.agents), startPosition: head.Position}
-	r.lineage = parseLineage(tags, unboundedPosition)
+	startPosition := r.existing.Position()
+	r.result.Position, r.pacer = startPosition, &pacer{jobCount: len(r.agents), startPosition: startPosition}
 	r.recordStart = sync.OnceValue(func() error {
 		return r.addRecord(ctx, protocol.ImportRecord{
-			Commit: r.result.Commit, Directory: r.directoryID, Position: head.Position,
+			Commit: r.result.Commit, Directory: r.directoryID, Position: startPosition,
 			State: protocol.ImportStarted, Writer: computeID(r.options.Agent, r.formatMessage()),
 		})
 	})
@@ -91,10 +85,12 @@ func (r *importRun) saveTree(ctx context.Context) error {
 	if r.adoptedFiles, err = r.listAdoptedFiles(ctx); err != nil {
 		return err
 	}
-	if err := r.runJobs(ctx, r.listDeletions(ctx), r.deleteBatch); err != nil {
-		return err
+	if err = r.runJobs(ctx, r.listDeletions(ctx), r.deleteBatch); err == nil {
+		err = r.runJobs(ctx, r.source.listFiles(ctx), r.putBatch)
 	}
-	if err := r.runJobs(ctx, r.source.listFiles(ctx), r.putBatch); err != nil {
+	if errors.Is(err, errLostConflict) {
+		return r.rollBackChanges(ctx, err)
+	} else if err != nil {
 		return err
 	}
 	complete, err := r.store.NewSnapshot(r.result.Position).GetHead(ctx)
@@ -103,6 +99,17 @@ func (r *importRun) saveTree(ctx context.Context) error {
 	}
 	r.result.IsExact = complete.TreeDigest == r.sourceDigest
 	return r.recordCompletion(ctx, r.listSupersededDirectories())
+}
+
+// loadStoreState reads the records before the head, so that none is after it.
+func (r *importRun) loadStoreState(ctx context.Context) error {
+	tags, err := r.store.ListTags(ctx)
+	if err != nil {
+		return err
+	}
+	head, err := r.store.GetHead(ctx)
+	r.existing, r.lineage = r.store.NewSnapshot(head.Position), parseLineage(tags, unboundedPosition)
+	return err
 }
 
 func listAgentNames(agent string, jobCount int) (names []string) {
@@ -286,7 +293,7 @@ func (r *importRun) saveOperations(
 			return err
 		}
 		if receipt.Status != client.StatusApplied {
-			return r.describeLoss(ctx, receipt)
+			return describeLoss(receipt)
 		}
 		time.Sleep(r.pacer.computePause(time.Now(), receipt.Position, time.Since(start)))
 	}
