@@ -17,7 +17,10 @@ The import asks whether the previous commit had the path, and refuses if it cann
 ## Cost
 
 A plain import from a clone that lacks the previous commit also refuses agents' files that are older than that import. `git fetch --unshallow` resolves it.
-A file that an agent created after that import, and that upstream merged and deleted, still stays: such a clone has no trace of it, and refusing would refuse every new file.
+A file that an agent created after that import is refused if the shallow clone's own history deletes it.
+
+If the deletion is older than that history, the file stays (`TestKnownIssueShallowImportKeepsAFileThatWasMergedAndDeleted`). The store and the clone's trees are then the same as if upstream had not merged the export yet,
+so a record of exports would not help. Refusing every such file was tried: it also refused the unmerged file of `TestShallowImportRefusesOnlyTheNewFilesThatItsHistoryDeleted`, a case that works today.
 
 ## Tests
 

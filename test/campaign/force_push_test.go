@@ -69,3 +69,16 @@ func (m *workModel) rewriteUpstream() {
 	m.runGit("prune")
 	m.importMain(m.random.IntN(4) == 0, false)
 }
+
+func TestShallowImportRefusesOnlyTheNewFilesThatItsHistoryDeleted(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "1"})
+	f.saveFiles("agent", tree{"squashed": "1", "unmerged": "1"})
+	f.runCommand(0, "export . --branch night")
+	f.commitEdits(tree{"squashed": "1"})
+	f.commitEdits(tree{"squashed": absent, "b": "1"})
+	clone := f.createClone("--depth=2")
+	require.Regexp(t, "differs in 1 files.*\n  squashed: .*--unshallow", f.runCommand(1, "import "+clone))
+	f.saveFiles("agent", tree{"squashed": absent})
+	f.Run("import", clone)
+	require.Equal(t, tree{"a": "1", "b": "1", "unmerged": "1"}, f.readStore())
+}

@@ -26,6 +26,8 @@ type importPlan struct {
 	hasPreviousCommit, isDescendant bool
 	// upstreamDeletions are the paths that git shows to be deleted since an imported commit.
 	upstreamDeletions map[string]bool
+	// possibleDeletions are those that the history of a shallow clone without the last imported commit shows.
+	possibleDeletions map[string]bool
 	// sharesPath is set if the source has a path that the store had after the previous import.
 	sharesPath atomic.Bool
 	// origins maps a position to its changeOrigin, and knownDeletions a path to a position that deleted it.
@@ -52,6 +54,7 @@ func (r *importRun) buildPlan(ctx context.Context) (*importPlan, error) {
 		importRun: r, unfinished: r.lineage.listUnfinished(), exactPosition: r.lineage.findImport(isExactImport).Position,
 		upstreamDeletions: map[string]bool{}, writtenPaths: map[string]bool{}, writtenDirectories: map[string]bool{},
 		keptPaths: map[string]bool{}, canceled: map[string]canceledEdits{}, isSuperseded: map[string]bool{},
+		possibleDeletions: map[string]bool{},
 	}
 	if err := plan.compareTrees(ctx); err != nil {
 		return nil, err
@@ -115,7 +118,14 @@ func (p *importPlan) inspectRepository(ctx context.Context, source commitSource)
 		return err
 	}
 	if previous == "" {
-		if previous, err = p.findOwnImport(ctx, source); err != nil {
+		// In a shallow clone, any missing commit may be an ancestor of the source.
+		isShallow, err := source.isShallow(ctx)
+		if isShallow {
+			err = source.collectDeletions(ctx, p.possibleDeletions)
+		} else if err == nil {
+			previous, err = p.findOwnImport(ctx, source)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -130,12 +140,20 @@ func (p *importPlan) inspectRepository(ctx context.Context, source commitSource)
 			continue
 		}
 		p.isDescendant = p.isDescendant || commit == previous
-		for file, err := range source.listCommittedFiles(ctx, []string{source.commit, "^" + commit}, "-m", "--diff-filter=D") {
-			if err != nil {
-				return err
-			}
-			p.upstreamDeletions[file.path] = true
+		if err := source.collectDeletions(ctx, p.upstreamDeletions, "^"+commit); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+// collectDeletions adds to paths those that the source's history deletes, within the limits of the `git rev-list` arguments.
+func (s commitSource) collectDeletions(ctx context.Context, paths map[string]bool, arguments ...string) error {
+	for file, err := range s.listCommittedFiles(ctx, append([]string{s.commit}, arguments...), "-m", "--diff-filter=D") {
+		if err != nil {
+			return err
+		}
+		paths[file.path] = true
 	}
 	return nil
 }

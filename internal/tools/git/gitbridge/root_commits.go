@@ -31,12 +31,8 @@ func (r *importRun) recordRootCommit(ctx context.Context) error {
 	return r.sequencers.PutImportTag(ctx, protocol.FormatRootTagName(source.commit, rootCommit), 0)
 }
 
-// findOwnImport returns the newest imported commit that the repository has, if all later ones are of other repositories, or "".
-// In a shallow clone, any missing commit may be an ancestor of the source.
+// findOwnImport returns the newest imported commit that a full clone has, if all later ones are of other repositories, or "".
 func (p *importPlan) findOwnImport(ctx context.Context, source commitSource) (string, error) {
-	if isShallow, err := source.isShallow(ctx); err != nil || isShallow {
-		return "", err
-	}
 	for _, record := range slices.Backward(p.lineage.imports) {
 		rootCommit := p.lineage.rootCommits[record.Commit]
 		if commit, err := source.resolveCommit(ctx, record.Commit); err != nil || commit != "" || rootCommit == "" || isExactImport(record) {

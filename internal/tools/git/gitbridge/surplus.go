@@ -78,7 +78,7 @@ func (p *importPlan) checkImportedFiles(ctx context.Context, source commitSource
 		}
 	}
 	for _, current := range stored {
-		isImported := previousFiles[current.Path].mode != 0
+		isImported := previousFiles[current.Path].mode != 0 || isOtherVersion && p.possibleDeletions[current.Path]
 		if !isImported {
 			if isImported, err = p.isFromOtherCommit(ctx, current, isOtherVersion); err != nil {
 				return err
