@@ -7,7 +7,7 @@
 **Fix.** New IDs have four check digits; an ID without them gets a warning. After the commit, the command sends the revocation to every node itself, and exits 1 with the names of those that neither confirm it nor are known to be stopped or healthy.
 A lease, after which an isolated node refuses all tokens, was rejected: reads at `latest` and acknowledgements are promised without sequencers.
 
-**What remains.** A firewall that *rejects* the command's connection to an isolated node looks like a stopped node.
+**What remains.** See [the nodes that it takes for stopped](bug-revoke-takes-a-running-node-for-stopped.md).
 
 **Cost.** One connection to each node for each revocation, and 15 s if one is silent. Exit code 1 while a host is powered off, although the revocation is committed.
 

@@ -105,7 +105,7 @@ func newTokenRevokeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		var unconfirmedNodes []string
+		var report deliveryReport
 		err = runAdminRequest(command, flags, func(ctx context.Context, dialer *transport.Dialer) error {
 			err := control.NewClient(dialer).RevokeToken(ctx, id)
 			// A token that revokes itself loses its connection before the response.
@@ -113,7 +113,7 @@ func newTokenRevokeCommand() *cobra.Command {
 				err = nil
 			}
 			if err == nil {
-				unconfirmedNodes = deliverRevocation(ctx, dialer, config.Token, id)
+				report = deliverRevocation(ctx, dialer, config.Token, id)
 			}
 			return err
 		})
@@ -128,13 +128,36 @@ func newTokenRevokeCommand() *cobra.Command {
 		if len(id) == 2*cluster.TokenIDBytes {
 			command.PrintErrf("cutlog: ID %s has no check digits, so a mistyped one is not noticed; check that the token is refused\n", id)
 		}
-		if len(unconfirmedNodes) > 0 {
-			return fmt.Errorf("the cluster revoked token %s, but these nodes did not respond, and may accept it until they reconnect: %s; "+
-				"stop, reconnect or remove them, and repeat this command to confirm", id, strings.Join(unconfirmedNodes, ", "))
+		if err := checkDelivery(command, report, id); err != nil {
+			return err
 		}
 		return printText(command, "revoked token %s\n", id)
 	}
 	return command
+}
+
+// checkDelivery prints the warnings of report, and returns an error if token id may be accepted now or after a restore.
+func checkDelivery(command *cobra.Command, report deliveryReport, id string) error {
+	if len(report.assumedStoppedNodes) > 0 {
+		command.PrintErrf("cutlog: these nodes are assumed to be stopped, because they refuse connections or were removed: %s\n",
+			strings.Join(report.assumedStoppedNodes, ", "))
+	}
+	var failures []string
+	if len(report.unconfirmedNodes) > 0 {
+		failures = append(failures, fmt.Sprintf("these nodes did not respond, and may accept it until they reconnect: %s; stop or reconnect them",
+			strings.Join(report.unconfirmedNodes, ", ")))
+	}
+	if report.recordError != nil && report.isRecorded {
+		command.PrintErrf("cutlog: only some hosts recorded the revocation (%v)\n", report.recordError)
+	} else if report.recordError != nil {
+		failures = append(failures, fmt.Sprintf("no host that responded could record that (%v), so a restore can make the token valid again; "+
+			"make the hosts' credentials directories writable, or create the empty file %s/%s in them",
+			report.recordError, auth.RevocationsDirectory, id))
+	}
+	if len(failures) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the cluster revoked token %s, but %s, and repeat this command to confirm", id, strings.Join(failures, "; also, "))
 }
 
 // listCredentialDirectories returns the operator's cluster directory and its hosts' directories,

@@ -59,6 +59,15 @@ func (a *Authenticator) Authenticate(request *http.Request) (*Session, error) {
 	return publicSession, nil
 }
 
+// RevokedError is Authenticate's error for a token that has a valid signature and is revoked.
+type RevokedError struct{ Principal Principal }
+
+func (e RevokedError) Error() string { return e.Unwrap().Error() }
+
+func (e RevokedError) Unwrap() error {
+	return apierror.New(apierror.Unauthenticated, "token %s is revoked", e.Principal.TokenID)
+}
+
 func (a *Authenticator) authenticateToken(token string) (*Session, error) {
 	a.mutex.RLock()
 	session, checkedView := a.sessions[token], a.checkedView
@@ -75,7 +84,7 @@ func (a *Authenticator) authenticateToken(token string) (*Session, error) {
 	a.endRevokedSessions()
 	switch {
 	case a.isRevoked(principal.TokenID):
-		return nil, apierror.New(apierror.Unauthenticated, "token %s is revoked", principal.TokenID)
+		return nil, RevokedError{principal}
 	case a.sessions[token] == nil:
 		session = &Session{Principal: principal}
 		session.Revoked, session.revoke = context.WithCancel(context.Background())

@@ -232,6 +232,9 @@ func (d *Dialer) getGateway() *url.URL {
 	return d.gateways[int(d.gatewayIndex.Load())%len(d.gateways)]
 }
 
+// GetGatewayAddress returns the host and port of the configured server that a client from Connect is using.
+func (d *Dialer) GetGatewayAddress() string { return d.getGateway().Host }
+
 func isTunnelled(request *http.Request) bool { return strings.Contains(request.URL.Path, tunnelPrefix) }
 
 // recordFailure reacts to a connection that failed.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -224,6 +225,10 @@ func (p *process) routeRequest(writer http.ResponseWriter, request *http.Request
 	}
 	if request.ContentLength != 0 && (err != nil || session.Access == auth.Public) {
 		writer.Header().Set("Connection", "close") // otherwise the response waits for the body
+	}
+	if revoked, isRevoked := errors.AsType[auth.RevokedError](err); isRevoked && isSelfRevocation(request, revoked.Principal) {
+		p.recordRevocation(writer, revoked.Principal.TokenID)
+		return
 	}
 	if err != nil {
 		apierror.WriteResponse(writer, err)

@@ -16,13 +16,26 @@ import (
 // RevocationPath, followed by a token ID, takes the PUT with which `token revoke` reaches a node that the leader does not.
 const RevocationPath = "/internal/revocations/"
 
-func (p *process) serveRevocation(_ http.ResponseWriter, request *http.Request) error {
+func (p *process) serveRevocation(writer http.ResponseWriter, request *http.Request) error {
 	id := request.PathValue("id")
 	if err := cluster.ValidateTokenID(id); err != nil || p.options.Credentials == nil {
 		return err
 	}
 	p.authenticator.RevokeToken(id)
-	return auth.RecordRevocations(p.options.Credentials.Directory, []string{id})
+	p.recordRevocation(writer, id)
+	return nil
+}
+
+// recordRevocation responds to a failure with 507, because 503 means that the node is starting.
+func (p *process) recordRevocation(writer http.ResponseWriter, id string) {
+	if err := auth.RecordRevocations(p.options.Credentials.Directory, []string{id}); err != nil {
+		apierror.WriteResponseWithStatus(writer, http.StatusInsufficientStorage, err)
+	}
+}
+
+// isSelfRevocation reports whether request delivers the revocation of caller's own admin token, which needs the result of the record too.
+func isSelfRevocation(request *http.Request, caller auth.Principal) bool {
+	return request.Method == http.MethodPut && request.URL.Path == RevocationPath+caller.TokenID && caller.Check(auth.Admin) == nil
 }
 
 func (p *process) serveNewToken(writer http.ResponseWriter, request *http.Request) error {
