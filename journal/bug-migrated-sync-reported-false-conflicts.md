@@ -8,6 +8,8 @@
 
 **Fix.** The migration writes the log from `displaced/`, which holds the old file of each finished replacement. Trusting every absent staged file was rejected: with an emptied staging directory, the next save would revert another agent's change. A replaced symlink leaves no such file, so its edit is still a conflict.
 
+The same kills showed an empty directory where an incomplete file had been preserved. Recovery prunes it.
+
 **Cost.** The migration lists `displaced/` once.
 
-**Test.** `TestMigrationRecognizesAnInstalledFileThatWasEditedSince`.
+**Test.** `TestMigrationRecognizesAnInstalledFileThatWasEditedSince`, `TestRecoveryWithoutIntentsPrunesTheDirectoryOfAnIncompleteFile`.

@@ -149,7 +149,9 @@ func (r *syncRun) inferRecords(ctx context.Context, updates []update) error {
 		case local.fileState == target.fileState && !target.isAbsent():
 			records[path] = target
 		case local.isRegular() && target.isRegular():
-			err = r.preservePartialFile(ctx, &u.target, local.content)
+			if err = r.preservePartialFile(ctx, &u.target, local.content); !r.hasPath(path) {
+				records[path] = record{} // the commit prunes its directory
+			}
 		}
 		if err != nil {
 			return err

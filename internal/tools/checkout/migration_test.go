@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
 func TestMigrationRecognizesAnInstalledFileThatWasEditedSince(t *testing.T) {
@@ -23,4 +25,17 @@ func TestMigrationRecognizesAnInstalledFileThatWasEditedSince(t *testing.T) {
 		}
 		f.requireRecovered(racedPath, 2, expectedConflict)
 	}
+}
+
+func TestRecoveryWithoutIntentsPrunesTheDirectoryOfAnIncompleteFile(t *testing.T) {
+	f, cluster := newRaceFixture(t), testcluster.Start(t, "--sequencers", "1", "--indexers", "1")
+	require.Zero(t, cluster.Invoke(testcluster.Invocation{Arguments: []string{"put", "deep/file"}, Stdin: "complete"}).ExitCode)
+	f.store = cluster.Dial()
+	ctx := testcluster.NewContext(t)
+	entries, err := f.store.NewSnapshot(1).StatFiles(ctx, []string{"deep/file"})
+	require.NoError(t, err)
+	require.NoError(t, f.root.Mkdir("deep", 0o777))
+	require.NoError(t, f.root.WriteFile("deep/file", []byte("comp"), 0o666))
+	require.NoError(t, f.inferRecords(ctx, []update{{target: entries[0]}}))
+	require.False(t, f.hasPath("deep"))
 }
