@@ -60,13 +60,14 @@ func (m *clientMachine) openAgent(agent string, request *openRequest) {
 	}
 }
 
-func (m *clientMachine) submitSave(log *writer.Log) {
+func (m *clientMachine) submitSave(log *writer.Log) *save {
 	s := m.process.simulation
 	submitted := s.drawSave(log.GetAgent(), log.GetNextSequence())
 	// A refused save is not registered, so the observer fails if it ever appears.
 	if _, err := log.Append(m.process.getClock(), submitted.record, submitted); err == nil {
 		s.observer.observeSubmission(submitted)
 	}
+	return submitted
 }
 
 func (m *clientMachine) finishEvent(time.Duration) time.Duration {

@@ -18,7 +18,7 @@ type fault func(s *simulation) (undo func())
 var allFaults = []fault{
 	crashNode, crashNode, crashLeader, crashRole, crashEveryNode, pauseProcess, pauseLeader, replaceClient,
 	partitionProcesses, partitionProcesses, partitionRoles, partitionNodeFromRoles, cutOneRoute, degradeNetwork,
-	separateLogServers, loseDiskWithUncutRecords, delayTransfers,
+	separateLogServers, loseDiskWithUncutRecords, delayTransfers, resetClientConnections,
 	slowDisk, fillDisk, refuseRecords, loseDisk, loseDisk, loseDiskWhilePeerIsCutOff, damageRecord,
 }
 

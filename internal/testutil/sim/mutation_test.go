@@ -63,9 +63,10 @@ func TestMutations(t *testing.T) {
 		slices.Concat(
 			mutations, historyMutations, hashMutations, operationMutations, coordinatorMutations, readMutations, roundMutations,
 			storeMutations,
-			recoveryMutations,
+			recoveryMutations, segmentMutations,
 		),
 		"-run", "^TestSeeds$", "-seeds", "20000")
+	runMutations(t, permits, damageMutations, "-run", "^TestDamageAtTheCutLosesNoUncutRecord$")
 	for seed := uint64(1); seed <= 10; seed++ {
 		if selected := selectBottleneck(seed); !selected.isSingleNode {
 			// Few seeds run at once, because each takes up to 500 MB.

@@ -31,6 +31,8 @@ type save struct {
 	position     uint64 // 0 until published
 	// isBroken means that replicas may have got other records for its sequence, or a body that does not decode.
 	isBroken bool
+	// isLost means that only removed replicas get it, so its acknowledgement promises nothing.
+	isLost bool
 }
 
 func (s *save) String() string {
@@ -161,7 +163,9 @@ func (o *observer) checkEveryCopyCount(occasion string) {
 }
 
 func (o *observer) observeAcknowledgement(acknowledged *save, segment protocol.SegmentID) {
-	acknowledged.segment = segment
+	if acknowledged.segment = segment; acknowledged.isLost {
+		return
+	}
 	o.checkCopyCount(acknowledged, "at that time")
 	o.simulation.cache.NameBySequence(acknowledged.deltaBases, acknowledged.agent, acknowledged.sequence)
 	o.acknowledged = append(o.acknowledged, acknowledged)

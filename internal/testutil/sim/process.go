@@ -48,7 +48,7 @@ type process struct {
 	hasLostDisk                     bool
 	isDiskLossScheduled, isDiskSlow bool
 	views                           *cluster.ViewHolder
-	// An indexer's slots take no write while hangCount is above 0.
+	// An indexer's slots take no write, and a log server completes no flush, while hangCount is above 0.
 	hangCount              int
 	wasSilentWhileDraining bool
 	// These are the highest positions that any boot has reached, on any disk.

@@ -19,7 +19,7 @@ func loseDiskWithUncutRecords(s *simulation) func() {
 	if target.role != cluster.LogServer || len(peers) < 2 {
 		return nil
 	}
-	requesters := append(s.listNodes(cluster.Resolver), s.listNodes(cluster.Indexer)...)
+	requesters := s.listResolvingNodes()
 	s.scheduleDisturbance(s.drawDuration(2*time.Second, maxFaultDuration), s.blockRoutes(requesters, s.listNodes(cluster.Sequencer), false))
 	s.scheduleDisturbance(s.drawDuration(300*time.Millisecond, time.Second), func() {
 		if !s.isHealed {

@@ -106,5 +106,7 @@ func (s *simulation) runFaultPhases() {
 		s.injectFormerVoters()
 	} else if s.drawChance(0.25) {
 		s.injectRestores()
+	} else if s.scenario.replaceAfter == 0 && s.drawChance(0.5) {
+		s.injectSegmentFault(drawElement(s, segmentFaults))
 	}
 }

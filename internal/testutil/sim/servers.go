@@ -73,7 +73,7 @@ func (m *logServerMachine) finishEvent(time.Duration) time.Duration {
 		m.SetDiskFull(false)
 		m.SetMaxRecordBytes(math.MaxInt64)
 	}
-	if m.storage.HasUnflushed() {
+	if m.storage.HasUnflushed() && p.hangCount == 0 {
 		p.scheduleDiskWork(&m.isFlushScheduled, func() { m.storage.Flush(p.getClock(), m.Replica) })
 	}
 	if m.storage.HasPendingReads() {

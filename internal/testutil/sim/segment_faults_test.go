@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/deploy/clusterfile"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
+)
+
+// runSegmentFault runs inject on an idle cluster with one shard, and the production limits.
+func runSegmentFault(t *testing.T, inject segmentFault) {
+	_, err := runSeed(1, nil, func(s *simulation) {
+		s.scenario = scenario{
+			counts: clusterfile.Counts{LogServers: 3, Sequencers: 3, Indexers: 2, Gateways: 1},
+			paths:  collidingPaths, maxFlushLatency: time.Millisecond,
+			limits: limits{
+				queuedWriteCount: 256, lookupReceiptCount: protocol.MaxReceiptsPerCursor,
+				recentFeedBytes: 128 << 20, blockBytes: 48 << 10, callTimeout: 5 * time.Second,
+			},
+		}
+		require.NoError(t, s.createCluster())
+		s.isHealed = true
+		s.injectSegmentFault(inject)
+	})
+	require.NoError(t, err)
+}
+
+// The seeds omit this sequence, because it needs more saves than a replica keeps hashes of.
+func TestDamageAtTheCutLosesNoUncutRecord(t *testing.T) {
+	runSegmentFault(t, func(s *simulation, agent scriptedAgent) {
+		replicas := agent.listReplicas()
+		damaged, lagging, holder := replicas[0], replicas[1], replicas[2]
+		revealCut := s.blockRoutes(s.listNodes(cluster.Sequencer), []*process{damaged}, false)
+		cut := agent.submitSave()
+		agent.waitForOutcome(cut)
+		defer s.blockReports(replicas...)()
+		reconnect := isolateProcess(lagging)
+		for range 2 {
+			for range protocol.MaxWindowHashes / 2 {
+				agent.submitSave()
+			}
+			agent.saveDurably("by two replicas", failoverTimeout)
+		}
+		for _, sequence := range []uint64{cut.sequence, cut.sequence + 1} {
+			damaged.hasLostDisk = damaged.storage.(logStorage).Damage(cut.segment, sequence)
+		}
+		defer crashProcesses(holder)()
+		agent.client.crash()
+		revealCut()
+		s.runUntil(s.now + time.Second)
+		reconnect()
+		s.startScriptedAgent(cut.agent)
+		s.runUntil(s.now + 3*time.Second)
+	})
+}
+
+func TestKnownIssueRemovedLogServersAcknowledgeBehindAPartition(t *testing.T) {
+	var submitted *save
+	runSegmentFault(t, func(s *simulation, agent scriptedAgent) { submitted = s.saveOnRemovedReplicas(agent) })
+	knownissue.ExpectFailure(t, submitted.segment == 0 || submitted.position != 0, "the save is refused or published", submitted)
+}
