@@ -85,7 +85,7 @@ func (c *call) sendSharedContent(entry change.Entry, entityTag string) error {
 func (c *call) openContent(entry change.Entry) (*spool.Reader, error) {
 	// A writer may declare any hash, so only the version identifies the content.
 	key, size := change.Entry{Path: entry.Path, Version: entry.Version, SHA256: entry.SHA256}, int64(min(entry.Size, change.MaxFileBytes))
-	return c.openSharedItem(key, size, 2, func(ctx context.Context) ([]byte, error) {
+	return c.openSharedFile(key, size, func(ctx context.Context) ([]byte, error) {
 		return c.reader.ReadContent(ctx, entry)
 	})
 }

@@ -3,12 +3,20 @@ package gateway
 import (
 	"context"
 	"errors"
+	"sync/atomic"
+	"time"
 
 	"github.com/civet-labs/cutlog/internal/access/reader"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/rpc/retry"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/server/gateway/spool"
+)
+
+const (
+	abandonedLoadInterval = 100 * time.Millisecond
+	// abandonedItemRetention covers a client's attempts on two other gateways.
+	abandonedItemRetention = 30 * time.Second
 )
 
 var errLoadPreempted = apierror.New(apierror.Unavailable, "no node that has the requested data responds")
@@ -29,6 +37,46 @@ func (c *call) openSharedItem(key any, size, memoryFactor int64, fetch fetchFunc
 		}
 	}
 	return c.spool.OpenShared(c.request.Context(), key, c.timeout+reader.QueryGrace, load)
+}
+
+// openSharedFile is openSharedItem, but a fetch that has begun outlives its request
+// while no other load needs its memory. So a client that times out and retries joins it.
+func (c *call) openSharedFile(key any, size int64, fetch fetchFunc) (*spool.Reader, error) {
+	const memoryFactor = 2
+	type result struct {
+		item *spool.Reader
+		err  error
+	}
+	requestContext, detached, results := c.request.Context(), *c, make(chan result)
+	ctx, cancel := context.WithCancel(context.WithoutCancel(requestContext))
+	detached.request = c.request.WithContext(ctx)
+	var isFetching atomic.Bool
+	context.AfterFunc(requestContext, func() {
+		defer cancel()
+		for isFetching.Load() && !c.loads.selectTier(memoryFactor*size).hasWaiters() {
+			time.Sleep(abandonedLoadInterval)
+		}
+	})
+	go func() {
+		item, err := detached.openSharedItem(key, size, memoryFactor, func(ctx context.Context) ([]byte, error) {
+			isFetching.Store(true)
+			defer isFetching.Store(false)
+			return fetch(ctx)
+		})
+		select {
+		case results <- result{item, err}:
+		case <-requestContext.Done():
+			if err == nil {
+				time.AfterFunc(abandonedItemRetention, item.Release)
+			}
+		}
+	}()
+	select {
+	case opened := <-results:
+		return opened.item, opened.err
+	case <-requestContext.Done():
+		return nil, context.Cause(requestContext)
+	}
 }
 
 // attemptLoad returns errLoadPreempted if the nodes that fetch needs are down while other loads wait for its reservation.

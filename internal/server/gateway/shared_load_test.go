@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/access/reader"
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/rpc/retry"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
@@ -84,4 +85,30 @@ func TestLoadInAnOutageReleasesItsReservation(t *testing.T) {
 		require.NoError(t, loadItem(2, func(context.Context) ([]byte, error) { return []byte("x"), nil }))
 		require.Less(t, time.Since(startTime), loadTimeout/10)
 	})
+}
+
+func TestAbandonedLoadServesItsRetryButYieldsToOthers(t *testing.T) {
+	for nextKey, expectedDuration := range map[int]time.Duration{1: time.Minute, 2: time.Second + time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			s, startTime := &service{memory: newMemory(t.TempDir())}, time.Now()
+			loadFile := func(key int, clientTimeout time.Duration) error {
+				ctx, cancel := context.WithTimeout(t.Context(), clientTimeout)
+				defer cancel()
+				c := &call{service: s, request: httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil), timeout: time.Hour}
+				item, err := c.openSharedFile(key, change.MaxFileBytes, func(ctx context.Context) ([]byte, error) {
+					retry.Sleep(ctx, time.Minute)
+					return []byte("x"), ctx.Err()
+				})
+				if err == nil {
+					item.Release()
+				}
+				return err
+			}
+			require.Error(t, loadFile(1, time.Second))
+			require.NoError(t, loadFile(nextKey, time.Hour))
+			require.InDelta(t, expectedDuration, time.Since(startTime), float64(abandonedLoadInterval))
+			time.Sleep(2 * abandonedItemRetention)
+			require.Zero(t, s.spool.GetMemoryBytes())
+		})
+	}
 }
