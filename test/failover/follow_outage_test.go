@@ -3,6 +3,7 @@ package failover
 import (
 	"bufio"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -63,4 +64,13 @@ func TestHTTPFollowerOutlastsAnOutageOfTheSequencersAndAResolver(t *testing.T) {
 		continue
 	}
 	require.Contains(t, lines.Text(), `"applied"`)
+}
+
+func TestFollowFailsBesideEveryResolverIfASilentIndexerMaySubstitute(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, "--gateways", "2", "--sequencers", "1", "--resolvers", "1")
+	isolated := []*testcluster.Node{c.GetNode("gateway-1"), c.GetNode("indexer-1"), c.GetNode("resolver-1")}
+	others := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *testcluster.Node) bool { return slices.Contains(isolated, node) })
+	c.InterposeNetwork().Partition(isolated, others)
+	waitForResponse(t, http.MethodGet, c.Servers[0]+"/v1/history?follow=true&timeout=0s", "", http.StatusOK, `"unavailable"`)
 }

@@ -55,8 +55,7 @@ func (p clusterProber) probeIsolation(ctx context.Context, nextPosition uint64) 
 	defer cancel()
 	head, err := p.sequencers.FetchCommittedHead(leaderContext)
 	switch view := p.dialer.Views.Get(); {
-	case err == nil && head < nextPosition,
-		countFailures(ctx, p.dialer, view.ListResolvers(), protocol.ReadResolverStateCall, headRequest) == 0:
+	case err == nil && head < nextPosition, p.reachesEveryResolver(ctx, view, err == nil):
 		return notIsolated
 	case err == nil:
 		return behindLeader
@@ -64,6 +63,12 @@ func (p clusterProber) probeIsolation(ctx context.Context, nextPosition uint64) 
 		return connectedWithoutLeader
 	}
 	return isolatedWithoutLeader
+}
+
+// reachesEveryResolver includes the indexers unless view is current, because any of them may have become a substitute.
+func (p clusterProber) reachesEveryResolver(ctx context.Context, view *cluster.View, isViewCurrent bool) bool {
+	return countFailures(ctx, p.dialer, view.ListResolvers(), protocol.ReadResolverStateCall, headRequest) == 0 &&
+		(isViewCurrent || countFailures(ctx, p.dialer, view.ListNodes(cluster.Indexer), protocol.GetView, protocol.NewViewRequest(view)) == 0)
 }
 
 // isConnectedGateway reports whether this gateway reaches all others, and a quorum of one shard, which spans hosts.
