@@ -24,6 +24,8 @@ type QueryChange struct {
 	Nonce    uint64
 	Agent    string
 	Sequence uint64
+	// NeedsDenial asks an indexer that lacks the change to check every resolver, and then to set IndexerGeneration.
+	NeedsDenial bool
 }
 
 // Code implements codec.Value.
@@ -31,6 +33,7 @@ func (m *QueryChange) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Nonce)
 	c.String(&m.Agent)
 	codec.Uint(c, &m.Sequence)
+	c.Bool(&m.NeedsDenial)
 }
 
 // QueryRecord asks a log server for the identity of a record that the sender knows to be durable.
@@ -61,7 +64,7 @@ type ChangeState struct {
 	// Segment holds the record. It is 0 from a writer, which has the digest only of a record that it appended.
 	Segment SegmentID
 
-	// An indexer's state without a status is a denial: it has not served the outcome, nor has one that was removed by IndexerGeneration.
+	// IndexerGeneration, unless 0, makes a denial: the sender, the resolvers and the indexers removed by then have not served the outcome.
 	IndexerGeneration uint32
 	// UnconfirmedBoot, unless 0, is the only process for which a denial speaks. That also sends it to the gateways unasked, without Nonce.
 	UnconfirmedBoot BootID

@@ -7,8 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
+
+const creationBody = `{"epoch":1,"files":[{"op":"put","path":"file","base_version":0,"content":"x"}]}`
 
 func TestDurableChangeIsQueryableAfterAnIndexerRestartedWithoutSequencers(t *testing.T) {
 	t.Parallel()
@@ -21,8 +24,7 @@ func TestDurableChangeIsQueryableAfterAnIndexerRestartedWithoutSequencers(t *tes
 	testcluster.WaitUntil(t, func() error { // only a change that follows the indexer's announcement can be queried
 		sequence++
 		url := fmt.Sprint(c.Servers[0], "/v1/agents/a/changes/", sequence)
-		const body = `{"epoch":1,"files":[{"op":"put","path":"file","base_version":0,"content":"x"}]}`
-		waitForResponse(t, http.MethodPut, url+"?wait=durable", body, http.StatusOK, `"durable"`)
+		waitForResponse(t, http.MethodPut, url+"?wait=durable", creationBody, http.StatusOK, `"durable"`)
 		statusCode, response, err := sendRequest(t, http.MethodGet, url+"?timeout=2s", "")
 		require.NoError(t, err)
 		if statusCode != http.StatusOK {
@@ -30,4 +32,19 @@ func TestDurableChangeIsQueryableAfterAnIndexerRestartedWithoutSequencers(t *tes
 		}
 		return nil
 	})
+}
+
+func TestQueryWithoutALeaderNeedsEveryResolver(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, "--sequencers", "1", "--resolvers", "2")
+	network := c.InterposeNetwork()
+	openHTTPAgent(t, c.Servers[0], "a").saveAndRead(c.Servers[0])
+	// These two still publish, and could serve another gateway's followers.
+	publishers := []*testcluster.Node{c.GetNode("sequencer-1"), c.GetNode("resolver-2")}
+	network.Partition(publishers, append(c.ListNodes(cluster.Indexer), c.GetNode("gateway-1"), c.GetNode("resolver-1")))
+	url := c.Servers[0] + "/v1/agents/a/changes/2"
+	waitForResponse(t, http.MethodPut, url+"?wait=durable", creationBody, http.StatusOK, `"durable"`)
+	statusCode, response, err := sendRequest(t, http.MethodGet, url+"?timeout=5s", "")
+	require.NoError(t, err)
+	require.Equal(t, http.StatusServiceUnavailable, statusCode, response)
 }

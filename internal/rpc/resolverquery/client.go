@@ -3,9 +3,11 @@ package resolverquery
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -111,4 +113,20 @@ func (c *Client) GetStatistics(ctx context.Context) (*protocol.Statistics, error
 // ReadOutcomes returns outcomes from one resolver's memory.
 func (c *Client) ReadOutcomes(ctx context.Context, request *protocol.ReadOutcomes) (*protocol.FoundOutcomes, error) {
 	return omitResolver(callResolvers(ctx, c, c.getTarget(true), protocol.ReadOutcomesCall, request))
+}
+
+// ReadMaxPosition returns the last position of the resolver that is furthest ahead. It fails unless all respond.
+func (c *Client) ReadMaxPosition(ctx context.Context) (position uint64, _ error) {
+	const timeout = 2 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	request := &protocol.ReadResolverState{Position: math.MaxUint64}
+	for _, resolver := range c.dialer.Views.Get().ListResolvers() {
+		state, err := transport.CallNode(ctx, c.dialer, resolver, protocol.ReadResolverStateCall, request)
+		if err != nil {
+			return 0, err
+		}
+		position = max(position, state.Position)
+	}
+	return position, nil
 }

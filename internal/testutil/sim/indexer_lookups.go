@@ -102,7 +102,9 @@ func (m *indexerMachine) handleQueryChange(from protocol.Address, query *protoco
 		if len(receipts) == 0 || receipts[0].Position == 0 {
 			if err == nil && !m.getFeedStatus().IsLagging() {
 				denial := &protocol.ChangeState{Nonce: query.Nonce, IndexerGeneration: m.indexerGeneration}
-				if position < m.startHead {
+				if !query.NeedsDenial {
+					denial.IndexerGeneration = 0
+				} else if position < m.startHead {
 					denial.IndexerGeneration, denial.UnconfirmedBoot = m.startGeneration, m.process.boot
 				}
 				m.process.Send(from, denial)

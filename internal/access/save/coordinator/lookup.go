@@ -204,8 +204,9 @@ func (l *lookup) handleTimeout(now time.Duration) {
 }
 
 func (l *lookup) queryNodes(nodes ...cluster.NodeID) {
+	needsDenial := l.log == nil && l.status == 0 && !l.isSave() && l.hasGraceEnded
 	for _, node := range nodes {
-		l.machine.send(node, &protocol.QueryChange{Nonce: l.wait.nonce, Agent: l.Agent, Sequence: l.Sequence})
+		l.machine.send(node, &protocol.QueryChange{Nonce: l.wait.nonce, Agent: l.Agent, Sequence: l.Sequence, NeedsDenial: needsDenial})
 	}
 }
 
@@ -218,7 +219,7 @@ func (l *lookup) queryIndexer() {
 
 func (l *lookup) handleChangeState(now time.Duration, from cluster.NodeID, state *protocol.ChangeState) {
 	l.hasIndexerResponded = l.hasIndexerResponded || from == l.indexer
-	if state.Outcome.Status == 0 {
+	if state.IndexerGeneration != 0 {
 		l.denials[from] = *state
 	}
 	l.isDurable = l.isDurable || state.Outcome.Status != 0

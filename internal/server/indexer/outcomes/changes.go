@@ -111,22 +111,27 @@ func (s *Service) waitForConfirmedHead(ctx context.Context) {
 	}
 }
 
-// findServedChange returns NotFound only for a change that an earlier result of prepareDenial may deny.
+// findServedChange returns NotFound only for a change whose outcome this process has not served.
 func (s *Service) findServedChange(ctx context.Context, query *protocol.QueryChange) (*change.Published, error) {
 	s.mutex.Lock()
 	served := s.machine.GetServedPosition()
 	s.mutex.Unlock()
-	if confirmed := s.confirmedHead.Load(); confirmed != nil {
-		served = max(served, confirmed.position)
-	}
 	return s.findPublished(ctx, query.Agent, query.Sequence, served)
 }
 
-func (s *Service) prepareDenial(nonce uint64) *protocol.ChangeState {
-	if confirmed := s.confirmedHead.Load(); confirmed != nil {
-		return &protocol.ChangeState{Nonce: nonce, IndexerGeneration: confirmed.indexerGeneration}
+// findUndeniedChange fills denial, and returns NotFound if that holds. Gateways serve their followers from any resolver.
+func (s *Service) findUndeniedChange(
+	ctx context.Context, query *protocol.QueryChange, denial *protocol.ChangeState,
+) (*change.Published, error) {
+	position, err := s.resolvers.ReadMaxPosition(ctx)
+	if err != nil {
+		return nil, err
 	}
-	return &protocol.ChangeState{Nonce: nonce, IndexerGeneration: s.startGeneration, UnconfirmedBoot: s.boot}
+	denial.IndexerGeneration, denial.UnconfirmedBoot = s.startGeneration, s.boot
+	if confirmed := s.confirmedHead.Load(); confirmed != nil {
+		denial.IndexerGeneration, denial.UnconfirmedBoot, position = confirmed.indexerGeneration, 0, max(position, confirmed.position)
+	}
+	return s.findPublished(ctx, query.Agent, query.Sequence, position)
 }
 
 // HandleQueryChange responds with a ChangeState, from another goroutine. If the indexer
@@ -139,8 +144,12 @@ func (s *Service) HandleQueryChange(from protocol.Address, query *protocol.Query
 		defer s.queryPermits.Release(1)
 		ctx, cancel := context.WithTimeout(s.lifetime, changeQueryTimeout)
 		defer cancel()
-		denial := s.prepareDenial(query.Nonce)
-		switch published, err := s.findServedChange(ctx, query); {
+		denial := &protocol.ChangeState{Nonce: query.Nonce}
+		published, err := s.findServedChange(ctx, query)
+		if query.NeedsDenial && errors.Is(err, apierror.NotFound) {
+			published, err = s.findUndeniedChange(ctx, query, denial)
+		}
+		switch {
 		case err == nil:
 			s.sender.Send(from, protocol.NewChangeState(query.Nonce, published.Outcome, &published.Header, published.Segment))
 		case errors.Is(err, apierror.NotFound) && !s.slots.IsLagging():

@@ -19,6 +19,7 @@ import (
 // Resolvers is implemented by resolverquery.Client.
 type Resolvers interface {
 	ReadOutcomes(ctx context.Context, request *protocol.ReadOutcomes) (*protocol.FoundOutcomes, error)
+	ReadMaxPosition(ctx context.Context) (uint64, error)
 }
 
 // Service runs a Machine and its lookups. It is safe for concurrent use.
