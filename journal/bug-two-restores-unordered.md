@@ -8,8 +8,15 @@
 
 **Fix.** A restored view's version is at least the leader's time in microseconds. A counter cannot work: the second restore erases all that the first has stored.
 
-**Limit.** The bug remains if the clock at the second restore is behind the time of the first.
+**Limit.** The bug remains if the clock at the second restore is behind the time of the first. A sequencer on a disk from between them then makes the others move their Raft state to `raft.discarded-*`.
+Three designs were examined, and none was built:
+
+| Design | Why it fails |
+| --- | --- |
+| Follow the history that most voters have | A minority from an earlier restore with a later clock looks the same as a majority that was rolled back to an earlier restore. That majority may lack commits of its own history, and must stop. |
+| Count restores in the ID | Two restores of one copy have the same count. |
+| Record the last restore beside the credentials | Clocks differ most when the hosts do, and new hosts lack the record. |
 
 **Cost.** View versions have 16 digits after a restore. They stay below 2^53, which JSON parsers hold exactly.
 
-**Test.** `TestDiskFromBetweenTwoRestoresJoinsTheSecond`. `TestKnownIssueRestoreWithAnEarlierClockRanksLower` shows the limit.
+**Test.** `TestDiskFromBetweenTwoRestoresJoinsTheSecond`, and `injectRestores` in the simulator. `TestKnownIssueRestoreWithAnEarlierClockRanksLower` shows the limit.

@@ -59,3 +59,9 @@ The last row was 0 of 1,000 until a fault was added that rolls a disk back to a 
 ## Limits
 
 A sole voter cannot detect an old disk. A flipped bit in the log's last frame looks like a torn write, and is handled as an old disk: the floor covers it.
+
+With one of five voters down, two others that restart together wait for it. Both may have old disks, which the gate tolerates, and then only the absent voter holds a commit of those three.
+Three voters were down at once, so no guarantee of availability applies. `override-gate` ends the wait.
+
+With five voters, a restarted follower that reaches every voter but the leader stays below its floor, and repeats the gate at intervals that grow to 10.4 s. A tester (a model) counted 9 elections in 60 s, and no save took over 0.12 s.
+That stays: without the repetition, a floor whose voter has lost its disk is never reached, and each election may yield a leader that the follower reaches.

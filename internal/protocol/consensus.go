@@ -73,6 +73,8 @@ type QueryGate struct {
 	FenceTerm uint64
 	// Applied is what the sender has applied.
 	Applied CommitPoint
+	// Origin is that of the sender's directory. Its vote may precede its first heartbeat.
+	Origin DirectoryOrigin
 }
 
 // Code implements codec.Value.
@@ -80,6 +82,7 @@ func (m *QueryGate) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Nonce)
 	codec.Uint(c, &m.FenceTerm)
 	m.Applied.Code(c)
+	codec.Uint(c, &m.Origin)
 }
 
 // GateResponse describes a sequencer to one that is at the start gate.

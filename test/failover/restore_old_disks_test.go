@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -122,7 +121,7 @@ func TestVoterWithDiscardedCommitsRejoinsARunningCluster(t *testing.T) {
 	requireHistory(t, c, "first", "second", "last")
 }
 
-func TestKnownIssueMoveOfTheSoleVotersHostChangesTheHistoryID(t *testing.T) {
+func TestMoveOfTheSoleVotersHostKeepsTheHistoryID(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, "--sequencers", "1")
 	createFiles(t, c, "a", "first")
@@ -130,17 +129,32 @@ func TestKnownIssueMoveOfTheSoleVotersHostChangesTheHistoryID(t *testing.T) {
 	remaining := getNodes(c, "logserver-2", "logserver-3")
 	moved := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *testcluster.Node) bool { return slices.Contains(remaining, node) })
 	require.Greater(t, len(moved), len(remaining))
+	for _, node := range append(getNodes(c, "sequencer-1"), remaining...) {
+		waitForWitnessedCommit(t, c, node)
+	}
 	for _, node := range moved {
-		testcluster.WaitUntil(t, func() error {
-			_, err := os.Stat(filepath.Join(node.DataDirectory, "node.witness"))
-			return err
-		})
-		node.Kill()
+		node.Stop()
 	}
 	restoreDisks(c, copyDisks(moved))
 	startNodes(moved)
 	openHTTPAgent(t, c.Servers[0], "b") // succeeds once the gateway has the history ID of a serving leader
 	requireHistory(t, c, "first")
-	actualID := c.Dial().GetHistoryID()
-	knownissue.ExpectFailure(t, actualID == historyID, "a move of one host keeps the history ID", actualID)
+	require.Equal(t, historyID, c.Dial().GetHistoryID())
+}
+
+// waitForWitnessedCommit opens an agent until the witness file of node has changed twice. The first change may only add the history ID.
+func waitForWitnessedCommit(t *testing.T, c *testcluster.Cluster, node *testcluster.Node) {
+	t.Helper()
+	contents := map[string]bool{}
+	testcluster.WaitUntil(t, func() error {
+		content, err := os.ReadFile(filepath.Join(node.DataDirectory, "node.witness"))
+		if err != nil {
+			return err
+		}
+		if contents[string(content)] = true; len(contents) < 3 {
+			openHTTPAgent(t, c.Servers[0], "witnessed")
+			return fmt.Errorf("the witness file of %s has had %d contents, expected 3", node.Name, len(contents))
+		}
+		return nil
+	})
 }

@@ -277,16 +277,20 @@ func TestSoleVoterOnAnOldDiskStopsTheClusterUntilARestoreIsDeclared(t *testing.T
 	require.NotEqual(t, historyID, c.Dial().GetHistoryID())
 }
 
-func TestSoleVoterWithAFlippedBitInItsLastFrameStopsTheCluster(t *testing.T) {
-	t.Parallel()
-	const frameMagic, frameHeaderBytes = "cRft", 21
-	c := testcluster.Start(t, "--sequencers", "1")
-	c.WaitUntilHealthy()
-	// No agent is open, so this view is the last commit. A save's cut could be followed by a roll.
-	c.Run("node", "add", "gateway-9", "--role", "gateway", "--address", c.Host+":9")
-	waitForResponse(t, http.MethodGet, c.Servers[0]+"/v1/cluster", "", http.StatusOK, "gateway-9")
-	voter := c.GetNode("sequencer-1")
-	voter.Kill()
+const frameMagic, frameHeaderBytes = "cRft", 21
+
+func countFrames(t *testing.T, directory string) (frameCount int) {
+	paths, err := filepath.Glob(filepath.Join(directory, "raft", "log-*"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		frameCount += bytes.Count(data, []byte(frameMagic))
+	}
+	return frameCount
+}
+
+func flipBitInLastFrame(t *testing.T, voter *testcluster.Node) {
 	paths, err := filepath.Glob(filepath.Join(voter.DataDirectory, "raft", "log-*"))
 	require.NoError(t, err)
 	for _, path := range slices.Backward(paths) {
@@ -298,6 +302,50 @@ func TestSoleVoterWithAFlippedBitInItsLastFrameStopsTheCluster(t *testing.T) {
 			break
 		}
 	}
+}
+
+func TestSoleVoterThatLosesItsLastCutInAFullStopReassignsNoPosition(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"flipped bit", "old disk"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			c := testcluster.Start(t, "--sequencers", "1")
+			voter, agent, oldDisk := c.GetNode("sequencer-1"), openHTTPAgent(t, c.Servers[0], "a"), ""
+			testcluster.WaitUntil(t, func() error { // a roll may add frames
+				voter.Pause()
+				oldDisk = voter.CopyDisk()
+				voter.Resume()
+				agent.saveAndRead(c.Servers[0])
+				voter.Pause()
+				if addedCount := countFrames(t, voter.DataDirectory) - countFrames(t, oldDisk); addedCount != 1 {
+					voter.Resume()
+					return fmt.Errorf("the save added %d frames, expected only its cut", addedCount)
+				}
+				return nil
+			})
+			voter.Kill()
+			c.Stop()
+			if fault == "old disk" {
+				voter.RestoreDisk(oldDisk)
+			} else {
+				flipBitInLastFrame(t, voter)
+			}
+			startNodes(c.Nodes)
+			waitUntilEveryNodeRefuses(t, c)
+		})
+	}
+}
+
+func TestSoleVoterWithAFlippedBitInItsLastFrameStopsTheCluster(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, "--sequencers", "1")
+	c.WaitUntilHealthy()
+	// No agent is open, so this view is the last commit. A save's cut could be followed by a roll.
+	c.Run("node", "add", "gateway-9", "--role", "gateway", "--address", c.Host+":9")
+	waitForResponse(t, http.MethodGet, c.Servers[0]+"/v1/cluster", "", http.StatusOK, "gateway-9")
+	voter := c.GetNode("sequencer-1")
+	voter.Kill()
+	flipBitInLastFrame(t, voter)
 	voter.Start()
 	waitUntilEveryNodeRefuses(t, c)
 

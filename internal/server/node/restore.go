@@ -33,6 +33,19 @@ func (p *process) acceptRestoredView(view *cluster.View) bool {
 	return false
 }
 
+// offerView takes a view that the node source has sent unasked. A copy of the cluster that was restored at other addresses
+// sends its view to the members whose addresses it has kept. Only the sequencers that such a member polls speak for its cluster.
+func (p *process) offerView(source cluster.NodeID, view *cluster.View) {
+	current := p.Views.Get()
+	known, isKnown := current.FindNode(source)
+	offered, _ := view.FindNode(source)
+	if isKnown && known.Address != offered.Address && current.HistoryID != "" && current.HistoryID != view.HistoryID {
+		wakeup.Notify(p.foreignNodeSeen)
+		return
+	}
+	p.Views.Offer(source, view)
+}
+
 // restoredError stops a node that must join the history of view.
 type restoredError struct {
 	error

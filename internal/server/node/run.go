@@ -280,7 +280,7 @@ func (p *process) HandleMessages(from protocol.Address, messages []protocol.Mess
 	for _, message := range messages {
 		switch message := message.(type) {
 		case *protocol.UpdateView:
-			if p.Views.Offer(from.GetNode(), &message.View); p.Self.Role == cluster.Sequencer {
+			if p.offerView(from.GetNode(), &message.View); p.Self.Role == cluster.Sequencer {
 				forService = append(forService, message)
 			}
 		case *protocol.AcknowledgeHeartbeat:

@@ -65,6 +65,9 @@ func loadWitnessRecord(directory, historyID string) (WitnessRecord, error) {
 	}
 	end := min(len(data), witnessFileBytes) - crc32.Size
 	if err != nil || end < 1 || crc32.ChecksumIEEE(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
+		if historyID == "" && !hasStore(directory) { // a restore was declared on an empty directory
+			record.Origin = protocol.OriginEmpty
+		}
 		return record, err
 	}
 	if data[0] != witnessFormatVersion {

@@ -10,6 +10,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/node"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/sequencing"
 )
 
 // restoreOldDisk models a copy of the files, which the node notices, or else a rollback of the device, which it does not.
@@ -69,6 +70,14 @@ func (s *simulation) injectCommitLoss() {
 	})
 }
 
+// setRoleBlocks with a count above 0 isolates p, also from the nodes that are added later.
+func (s *simulation) setRoleBlocks(p *process, count int) {
+	for _, role := range cluster.Roles {
+		s.network.roleBlockCounts[roleRoute{p.address, role, true}] = count
+		s.network.roleBlockCounts[roleRoute{p.address, role, false}] = count
+	}
+}
+
 // injectFormerVoters replaces every voter, and then starts the removed ones on copies of their
 // old disks, cut off from the members. They elect a Raft leader, which must commit no command.
 func (s *simulation) injectFormerVoters() {
@@ -78,16 +87,28 @@ func (s *simulation) injectFormerVoters() {
 	for _, p := range formerVoters {
 		p.oldStorage, p.oldWitness = p.storage.clone(), p.witness
 	}
-	oldView := s.newestView
+	oldView, copied := s.newestView, formerVoters
+	if len(formerVoters) >= minVoterCount && s.drawChance(0.5) { // one misses its removal, and keeps what the members had reported
+		copied = formerVoters[1:]
+		s.setRoleBlocks(formerVoters[0], 1)
+		s.runUntil(s.now + 2*sequencing.DownTimeout*time.Duration(oldView.ComputeControlStride()))
+	}
 	for _, p := range formerVoters {
 		s.replaceNode(p, func() bool { return false }, nil)
 		s.waitForRemoval(p, "of every voter")
+		if !slices.Contains(copied, p) { // the removal of a voter that is down waits for no successor
+			s.waitUntil("a complete group", s.computeConvergenceTimeout(), s.restoreRedundancy)
+		}
 	}
 	others := filterProcesses(s.listProcesses(), func(p *process) bool { return !slices.Contains(formerVoters, p) })
 	s.blockRoutes(formerVoters, others, true)
-	restart := crashProcesses(formerVoters...)
+	restart := crashProcesses(copied...)
+	if len(copied) < len(formerVoters) {
+		s.setRoleBlocks(formerVoters[0], 0)
+		s.network.lossRate = 0.2 // so that a vote can precede the first heartbeat
+	}
 	s.runUntil(s.now + time.Second)
-	for _, p := range formerVoters {
+	for _, p := range copied {
 		p.restoreOldDisk(true)
 		p.isHeldDown, p.views = false, cluster.NewViewHolder(oldView)
 	}

@@ -110,7 +110,7 @@ func newSequencer(p *process) machine {
 	m := &sequencerMachine{process: p, storage: storage, Machine: sequencing.NewMachine(sequencing.Config{
 		Self: p.address.GetNode(), Storage: storage.MemoryStorage, Sender: p, Random: s.newRandom(), Views: p.views, GrantKey: grantKey,
 		ReplaceAfter: s.scenario.replaceAfter, RetainedEntries: s.scenario.limits.retainedEntries, Limits: s.scenario.limits.sequencer,
-		GetWallTime: func() time.Time { return time.Unix(1e9, 0).Add(s.now) },
+		GetWallTime: func() time.Time { return time.Unix(1e9, 0).Add(s.now) }, Origin: p.witness.Origin,
 	})}
 	m.heartbeatTimes = map[cluster.NodeID]time.Duration{}
 	m.finishEvent(0)

@@ -177,6 +177,9 @@ func (g *gate) startAttempt() {
 
 func (g *gate) startRound(fenceTerm uint64) {
 	g.query = protocol.QueryGate{Nonce: g.config.Random.Uint64() | 1, FenceTerm: fenceTerm, Applied: g.config.GetCommitPoint()}
+	if g.config.GetOrigin != nil {
+		g.query.Origin = g.config.GetOrigin()
+	}
 	g.responses = map[cluster.NodeID]*protocol.GateResponse{}
 	g.roundStart, g.sendTime, g.needsEvaluation = g.clocks.now, g.clocks.now, true
 }

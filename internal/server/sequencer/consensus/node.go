@@ -44,6 +44,8 @@ type Config struct {
 	ListBootstrapIDs func() []string
 	// GetCommitPoint returns protocol.QueryGate.Applied. It is optional.
 	GetCommitPoint func() protocol.CommitPoint
+	// GetOrigin returns protocol.QueryGate.Origin. It is optional.
+	GetOrigin func() protocol.DirectoryOrigin
 	// GetNodeName names a node in Status.Waiting. It is optional.
 	GetNodeName func(cluster.NodeID) string
 	// Logger is optional.

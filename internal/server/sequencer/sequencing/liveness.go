@@ -85,6 +85,9 @@ func (m *Machine) handleHeartbeat(from protocol.Address, heartbeat *protocol.Hea
 		return
 	}
 	sender.trackContinuity(m.now, heartbeat)
+	if t := m.takeover; t != nil && t.survey != nil && sender.boot != heartbeat.Boot {
+		delete(t.survey.responses, from.GetNode()) // its directory may have been replaced
+	}
 	isInformed := heartbeat.ViewVersion >= sender.joinVersion
 	if sender.boot != heartbeat.Boot || heartbeat.Health.Backfilling {
 		sender.completeUntil = 0

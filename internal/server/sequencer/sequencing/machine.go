@@ -128,6 +128,7 @@ func NewMachine(config Config) *Machine {
 		GetBootstrapVersion: m.getBootstrapVersion,
 		ListBootstrapIDs:    func() []string { return m.state.view.BootstrapIDs },
 		GetCommitPoint:      func() protocol.CommitPoint { return m.state.terms.progress.Last },
+		GetOrigin:           m.getOwnOrigin,
 		ListSequencers:      func() []cluster.NodeID { return config.Views.Get().ListNodes(cluster.Sequencer) },
 	})
 	return m
@@ -175,6 +176,9 @@ func (m *Machine) Step(now time.Duration, from protocol.Address, message protoco
 	case *protocol.StoredTails:
 		m.handleStoredTails(from.GetNode(), message)
 	case *protocol.QueryGate:
+		if message.Origin != protocol.OriginInPlace {
+			m.getPeer(from.GetNode()).report.Origin = message.Origin
+		}
 		if m.getPeer(from.GetNode()).gatePoint = message.Applied; m.mayRespondToGate(message) {
 			m.node.Step(now, from, message)
 		}

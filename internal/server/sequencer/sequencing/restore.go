@@ -112,7 +112,12 @@ func (m *Machine) completeSurveyPage(survey *tailSurvey) (waitReason string) {
 	}
 	servers := m.state.view.ListShardServers(shard)
 	awaited := slices.DeleteFunc(slices.Clone(servers), func(id cluster.NodeID) bool { return survey.responses[id] != nil })
-	isEmpty := !slices.ContainsFunc(servers, func(id cluster.NodeID) bool { return !m.hasOrigin(id, protocol.OriginEmpty) })
+	isEmpty := !slices.ContainsFunc(servers, func(id cluster.NodeID) bool {
+		// A declared restore makes a copy of a directory that has only been started empty.
+		seen := m.getEvidence(id)
+		isUnused := len(awaited) == 0 && seen.IsFinal && seen.Point == protocol.CommitPoint{}
+		return !isUnused && !m.hasOrigin(id, protocol.OriginEmpty)
+	})
 	expectsResponse := !m.isOverridden && slices.ContainsFunc(awaited, func(id cluster.NodeID) bool {
 		return m.getPeer(id).isUp(m.now) && !survey.unreadable[id]
 	})
@@ -131,7 +136,6 @@ func (m *Machine) completeSurveyPage(survey *tailSurvey) (waitReason string) {
 		return ""
 	}
 	if isEmpty {
-		clear(survey.responses)
 		return fmt.Sprintf("no log server of shard %d has data; restore the directory of one of %s", shard, m.formatNodeNames(servers))
 	}
 	if m.now >= survey.nextQuery {

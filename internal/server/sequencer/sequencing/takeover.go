@@ -140,11 +140,34 @@ func (m *Machine) findMissingCommits(includesCopies bool) string {
 	return ""
 }
 
+func (m *Machine) getOwnOrigin() protocol.DirectoryOrigin {
+	if self := m.liveness.peers[m.config.Self]; self != nil && self.boot != 0 {
+		return self.report.Origin
+	}
+	return m.origin
+}
+
 func (m *Machine) hasOrigin(id cluster.NodeID, origin protocol.DirectoryOrigin) bool {
-	if m.getPeer(id).boot == 0 {
-		return id == m.config.Self && m.origin == origin
+	if witness := m.getPeer(id); witness.boot == 0 {
+		return id == m.config.Self && m.origin == origin || origin == protocol.OriginCopy && witness.report.Origin == origin
 	}
 	return m.getEvidence(id).Origin == origin
+}
+
+// isMove reports whether copiedVoters were copied after a clean stop, while a quorum of each shard kept running. Any later
+// commit would then follow a new term, which those log servers would have seen. The nodes in assumed count as such evidence.
+func (m *Machine) isMove(copiedVoters, assumed []cluster.NodeID) bool {
+	for _, shard := range m.state.view.Shards {
+		uninterrupted := slices.DeleteFunc(slices.Clone(shard.Members[:]), func(id cluster.NodeID) bool {
+			return !m.getEvidence(id).IsConfirmed && !slices.Contains(assumed, id)
+		})
+		if len(uninterrupted) < cluster.Quorum {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(copiedVoters, func(id cluster.NodeID) bool {
+		return !m.getEvidence(id).IsFinal && !slices.Contains(assumed, id)
+	})
 }
 
 // detectRestore reports whether the voters run on copies, and too few nodes remain that would have seen any later commit.
@@ -156,10 +179,19 @@ func (m *Machine) detectRestore() (isRestored bool, waitReason string) {
 	if !hasCopy || len(replaced) < getMajority(len(voters)) {
 		return false, ""
 	}
-	absent := m.listMembers(func(id cluster.NodeID) bool { return id != m.config.Self && m.getPeer(id).boot == 0 })
-	inPlaceCount := len(m.listMembers(isInPlace))
-	replacedCount := len(m.listMembers(func(id cluster.NodeID) bool { return !isInPlace(id) })) - len(absent)
-	if len(absent) > 0 && !m.isOverridden && replacedCount < inPlaceCount+len(absent) {
+	// A member may have seen any commit since its last heartbeat.
+	isAbsent := func(id cluster.NodeID) bool { return id != m.config.Self && !m.getPeer(id).isUp(m.now) }
+	absent := m.listMembers(isAbsent)
+	inPlaceCount := len(m.listMembers(func(id cluster.NodeID) bool { return !isAbsent(id) && isInPlace(id) }))
+	replacedCount := len(m.listMembers(func(id cluster.NodeID) bool { return !isAbsent(id) && !isInPlace(id) }))
+	if m.isMove(replaced, nil) {
+		return false, ""
+	}
+	isUndecided := replacedCount < inPlaceCount+len(absent)
+	if silent := m.listMembers(func(id cluster.NodeID) bool { return m.getPeer(id).boot == 0 }); m.isMove(replaced, silent) {
+		absent, isUndecided = silent, true
+	}
+	if len(absent) > 0 && !m.isOverridden && isUndecided {
 		return false, fmt.Sprintf("the sequencers run on copies of their directories, so it waits for %s, which may have seen later commits; "+
 			"start them, or override its gate", m.formatNodeNames(absent))
 	}

@@ -1,0 +1,38 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+func TestDeclaredRestoreLeavesAnEmptyDirectoryEmpty(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, witnessFileName), []byte("\n"), 0o600))
+	record, err := loadWitnessRecord(directory, "")
+	require.NoError(t, err)
+	require.Equal(t, protocol.OriginEmpty, record.Origin)
+}
+
+func TestNodeJoinsNoRestoreOfASequencerAtAnotherAddress(t *testing.T) {
+	known := &cluster.View{
+		HistoryID: "0123456789abcdef0123456789abcdef", Version: 2,
+		Nodes: []cluster.Node{{ID: 1, Name: "sequencer-1", Role: cluster.Sequencer, Address: "127.0.0.1:1"}},
+	}
+	p := &process{foreignNodeSeen: make(chan struct{}, 1)}
+	p.Views = cluster.NewNodeViewHolder(known)
+	restored := known.Clone()
+	restored.HistoryID, restored.Version, restored.Nodes[0].Address = cluster.MakeRestoredHistoryID(known.HistoryID, 1), 3, "127.0.0.2:1"
+	p.HandleMessages(protocol.AddressOf(1), []protocol.Message{&protocol.UpdateView{View: *restored}})
+	require.Equal(t, known.HistoryID, p.Views.Get().HistoryID)
+	require.Len(t, p.foreignNodeSeen, 1, "it polls the sequencers that it knows")
+
+	restored.Nodes[0].Address = known.Nodes[0].Address
+	p.HandleMessages(protocol.AddressOf(1), []protocol.Message{&protocol.UpdateView{View: *restored}})
+	require.Equal(t, restored.HistoryID, p.Views.Get().HistoryID)
+}
