@@ -11,6 +11,6 @@ The survey forgets a server's response when it restarts, because it may have bee
 
 Keeping the stored origin "empty" through a declaration was rejected: a node can store data before its first confirmation, and voters that all count as empty begin no restore.
 
-**Limit.** A log server that started empty and was killed looks like a copy of a running one.
+**Limit.** A log server that started empty and was killed looks like a copy of a running one (`TestKnownIssueKilledEmptyLogServersCountAsCopies`).
 
 **Tests.** `TestDeclaredRestoreLeavesAnEmptyDirectoryEmpty`, `TestRestoreDeletesNothingForLogServersThatOnlyStartedEmpty`.
