@@ -178,7 +178,7 @@ type ClusterStatus = cluster.Status
 //		Position, UnderReplicatedSegments uint64
 //		DiskFull, DiskUnusable            bool
 //		DiskFreeBytes, DiskBytesPerSecond uint64
-//		CPUMicroseconds                   uint64
+//		CPUMicroseconds, MaxRecordBytes   uint64
 //		Release                           string
 //		SupportedVersion                  uint32
 //		UnreachablePeers                  []NodeID // the IDs of the nodes that it may need, and cannot reach
