@@ -8,5 +8,8 @@
 The third voter still had every report from before the partition. Its reports of the other two were as old, and their votes could precede their first heartbeats.
 
 **Fix.** A member that is down counts as absent. A gate query says whether its sender runs on a copy or an empty directory.
+At first a silent voter still counted as being on its own disk. The simulator then elected the third voter with one copy, before the other had sent it anything.
 
-**Tests.** `TestLeaderThatCopiesElectBeforeTheirHeartbeatsWaitsForEveryMember`. The simulator's `injectFormerVoters` restarted every former voter, and now keeps one running in half of its runs.
+**Cost.** A leader that is elected while silent voters and unconfirmed copies form a majority waits for the absent members, or for an override.
+
+**Tests.** `TestSilentVoterMayRunOnACopy`, `TestLeaderThatCopiesElectBeforeTheirHeartbeatsWaitsForEveryMember`. The simulator's `injectFormerVoters` restarted every former voter, and now keeps one running in half of its runs.

@@ -89,3 +89,12 @@ func TestLeaderThatCopiesElectBeforeTheirHeartbeatsWaitsForEveryMember(t *testin
 	require.False(t, h.hasServingLeader())
 	require.Contains(t, h.getTakeoverWait(), "so it waits for logserver-1")
 }
+
+func TestSilentVoterMayRunOnACopy(t *testing.T) {
+	h := newHarness(t, 1)
+	h.stopNode(3)
+	h.advanceTime(5 * time.Second)
+	h.machines[1].getPeer(2).report.Origin = protocol.OriginCopy
+	_, waitReason := h.machines[1].detectRestore()
+	require.Contains(t, waitReason, "so it waits for sequencer-3")
+}

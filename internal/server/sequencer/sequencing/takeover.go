@@ -173,16 +173,16 @@ func (m *Machine) isMove(copiedVoters, assumed []cluster.NodeID) bool {
 // detectRestore reports whether the voters run on copies, and too few nodes remain that would have seen any later commit.
 func (m *Machine) detectRestore() (isRestored bool, waitReason string) {
 	voters := m.node.GetStatus().Membership.Voters
-	isInPlace := func(id cluster.NodeID) bool { return m.hasOrigin(id, protocol.OriginInPlace) }
+	// A member may have seen any commit, or changed its disk, since its last heartbeat.
+	isAbsent := func(id cluster.NodeID) bool { return id != m.config.Self && !m.getPeer(id).isUp(m.now) }
+	isInPlace := func(id cluster.NodeID) bool { return !isAbsent(id) && m.hasOrigin(id, protocol.OriginInPlace) }
 	replaced := slices.DeleteFunc(slices.Clone(voters), isInPlace)
 	hasCopy := slices.ContainsFunc(replaced, func(id cluster.NodeID) bool { return m.hasOrigin(id, protocol.OriginCopy) })
 	if !hasCopy || len(replaced) < getMajority(len(voters)) {
 		return false, ""
 	}
-	// A member may have seen any commit since its last heartbeat.
-	isAbsent := func(id cluster.NodeID) bool { return id != m.config.Self && !m.getPeer(id).isUp(m.now) }
 	absent := m.listMembers(isAbsent)
-	inPlaceCount := len(m.listMembers(func(id cluster.NodeID) bool { return !isAbsent(id) && isInPlace(id) }))
+	inPlaceCount := len(m.listMembers(isInPlace))
 	replacedCount := len(m.listMembers(func(id cluster.NodeID) bool { return !isAbsent(id) && !isInPlace(id) }))
 	if m.isMove(replaced, nil) {
 		return false, ""
