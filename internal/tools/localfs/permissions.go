@@ -32,14 +32,20 @@ func InheritPermissions(root *os.Root, stagedPath string, destination *os.Root) 
 // copyPermissions gives file the owner and the permissions of replaced, with the execute bits of mode.
 // It ignores errors, because some file systems store neither, and file then stays private.
 func copyPermissions(file *os.File, mode change.Mode, replaced fs.FileInfo) {
-	permissions, status := replaced.Mode().Perm(), replaced.Sys().(*syscall.Stat_t)
+	permissions, status := derivePermissions(replaced, mode), replaced.Sys().(*syscall.Stat_t)
+	if file.Chown(int(status.Uid), int(status.Gid)) != nil && file.Chown(-1, int(status.Gid)) != nil {
+		permissions &= 0o707 | permissions&0o007<<3 // another group gets no more access than everybody
+	}
+	_ = file.Chmod(permissions)
+}
+
+// derivePermissions returns the permissions of replaced, with the execute bits of mode.
+func derivePermissions(replaced fs.FileInfo, mode change.Mode) fs.FileMode {
+	permissions := replaced.Mode().Perm()
 	if mode != GetMode(replaced) {
 		if permissions &^= 0o111; mode == change.ModeExecutable {
 			permissions |= 0o100 | permissions&0o044>>2
 		}
 	}
-	if file.Chown(int(status.Uid), int(status.Gid)) != nil && file.Chown(-1, int(status.Gid)) != nil {
-		permissions &= 0o707 | permissions&0o007<<3 // another group gets no more access than everybody
-	}
-	_ = file.Chmod(permissions)
+	return permissions
 }
