@@ -65,11 +65,17 @@ func (r *syncRun) sweepWithoutLease(displacedPath string, name displacedName, li
 	return r.disposeOfFile(retainedPath, name, false)
 }
 
-// sweepExpiredFile keeps a retained file only if a visible process has it open.
+// sweepExpiredFile keeps a retained file only if a visible process has it open, or the reference probe may have found one.
 func (r *syncRun) sweepExpiredFile(directory, name string, listOpenInodes inodeLister) error {
 	parsed, ok := parseDisplacedName(name)
 	if !ok {
 		return errFileKept
+	}
+	// Where the probe works, a file stays retained only if a kill lost the probe's result.
+	if isSupported, err := localfs.SupportsReferenceProbe(r.root); err != nil {
+		return err
+	} else if isSupported {
+		return r.preserveFile(parsed.path, directory+"/"+name, preservedDirectory+"/"+parsed.id, reasonInvisibleProcess)
 	}
 	openInodes, listErr := listOpenInodes()
 	info, err := r.root.Lstat(directory + "/" + name)

@@ -15,3 +15,6 @@ func (*ReferenceProbe) Close() {}
 func (*ReferenceProbe) IsReferenced(*os.Root, string, string, string) (bool, error) {
 	return false, errors.ErrUnsupported
 }
+
+// SupportsReferenceProbe returns false, because macOS has no overlayfs.
+func SupportsReferenceProbe(*os.Root) (bool, error) { return false, nil }

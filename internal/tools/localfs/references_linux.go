@@ -30,10 +30,16 @@ func (p *ReferenceProbe) Close() {
 	}
 }
 
+// SupportsReferenceProbe reports whether root is on overlayfs.
+func SupportsReferenceProbe(root *os.Root) (bool, error) {
+	fileSystemType, err := getFileSystemType(root)
+	return fileSystemType == unix.OVERLAYFS_SUPER_MAGIC, err
+}
+
 // IsReferenced fails with errors.ErrUnsupported on other file systems. It moves the file at filePath through the new
 // directory scratchPath to a new link at targetPath. A reference stays with the old link, so it is reported only once.
 func (p *ReferenceProbe) IsReferenced(root *os.Root, filePath, scratchPath, targetPath string) (bool, error) {
-	if fileSystemType, err := getFileSystemType(root); err != nil || fileSystemType != unix.OVERLAYFS_SUPER_MAGIC {
+	if isSupported, err := SupportsReferenceProbe(root); err != nil || !isSupported {
 		return false, cmp.Or(err, errors.ErrUnsupported)
 	}
 	p.mutex.Lock()
