@@ -1,6 +1,7 @@
 package checkout
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -88,10 +89,7 @@ func (r *syncRun) moveStagedFile(directory *os.Root, name string, u *update) err
 
 // linkStagedFile is for a file system without an exclusive rename.
 func (r *syncRun) linkStagedFile(stagedPath, path string) error {
-	err := r.injectedLinkError
-	if err == nil {
-		err = r.root.Link(stagedPath, path)
-	}
+	err := r.createLink(stagedPath, path)
 	switch {
 	case err == nil:
 		return r.root.Remove(stagedPath)
@@ -101,5 +99,39 @@ func (r *syncRun) linkStagedFile(stagedPath, path string) error {
 		// A rename could replace a file that was created just now, so only the sync into an empty directory uses it.
 		return r.root.Rename(stagedPath, path)
 	}
-	return fmt.Errorf("the file system has no exclusive rename, so a new file needs hard links: %w", err)
+	return newLinkError(err)
+}
+
+func (r *syncRun) createLink(existingPath, newPath string) error {
+	if r.injectedLinkError != nil {
+		return r.injectedLinkError
+	}
+	return r.root.Link(existingPath, newPath)
+}
+
+func newLinkError(cause error) error {
+	return fmt.Errorf("the file system has no exclusive rename, so a new file needs hard links: %w; "+
+		"save your edits, and make a new checkout", cause)
+}
+
+// checkFileCreation fails if moveStagedFile cannot work. A sync that had deleted a file could then neither finish nor return.
+func (r *syncRun) checkFileCreation() error {
+	probePath := stagingDirectory + "/" + rand.Text()
+	// On a full disk the probe cannot be created, and the deletions may free space.
+	if isCreated := r.GetPosition() != 0 && r.root.WriteFile(probePath, nil, 0o600) == nil; !isCreated {
+		return nil
+	}
+	linkErr := r.createLink(probePath, probePath+".link")
+	if linkErr == nil {
+		return nil
+	}
+	directory, err := r.root.OpenRoot(stagingDirectory)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	if r.lacksAtomicExchange.Load() || errors.Is(localfs.RenameExclusive(r.root, probePath, directory, rand.Text()), errors.ErrUnsupported) {
+		return newLinkError(linkErr)
+	}
+	return nil
 }

@@ -27,3 +27,21 @@ func TestOnlyTheFirstSyncCreatesFilesWithoutHardLinks(t *testing.T) {
 		f.requireContents("own")
 	}
 }
+
+func TestSyncWithoutHardLinksIsRefusedBeforeItDeletes(t *testing.T) {
+	f := newRaceFixture(t)
+	require.NoError(t, f.updateState(func(state *transaction) error {
+		state.Head.Position, state.SyncTarget = 1, nil
+		return state.clearBucket(stagedBucket)
+	}))
+	f.injectedLinkError = syscall.EPERM
+	f.lacksAtomicExchange.Store(true)
+	require.NoError(t, f.updateState(func(state *transaction) error { return state.replaceRecord(racedPath, &f.update.base) }))
+	added, deleted := update{target: f.update.target}, update{}
+	added.target.Path, deleted.target.Path = "added", racedPath
+	require.ErrorContains(t, f.applyBatch(t.Context(), []update{added, deleted}), "hard links")
+	f.requireContents("old")
+	changes, err := f.ListChanges(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, changes.Files)
+}
