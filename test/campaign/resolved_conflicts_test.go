@@ -41,3 +41,22 @@ func TestConflictsWithEqualNameAndContentAreResolvedSeparately(t *testing.T) {
 		require.Contains(t, f.runIn(directory, exitConflict, "save").Stderr, "moved/file")
 	}
 }
+
+func TestConflictWithADeletionReturnsWithItsFile(t *testing.T) {
+	f := startFixture(t)
+	f.saveFiles("setup", tree{"old/a": "1", "b": "1"})
+	f.saveFiles("other", tree{"old/a": absent})
+	for _, line := range []string{"sync", "save b", "changes"} {
+		directory := f.createCheckout("--at", "1")
+		editFiles(t, directory, tree{"old/a": "2"})
+		f.runIn(directory, exitConflict, "sync")
+		runShell(t, directory, "mv old new")
+		f.runIn(directory, 0, strings.Fields(line)...)
+		runShell(t, directory, "mv new old")
+		f.runIn(directory, exitConflict, "save")
+		editFiles(t, directory, tree{"old/a": "3"})
+		f.runIn(directory, exitConflict, "save")
+		f.runIn(directory, 0, "restore", "old/a")
+		require.NoFileExists(t, directory+"/old/a")
+	}
+}

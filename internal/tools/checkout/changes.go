@@ -115,7 +115,8 @@ func (s *scanner) storeFindings() error {
 		}
 	}
 	for _, edit := range s.changes.Files {
-		if delete(changedConflicts, edit.Path); edit.Conflict == ConflictMarkers && s.conflicts[edit.Path] == "" {
+		isBoundToPath := edit.Conflict == ConflictMarkers || edit.Conflict == ConflictDeletedInStore && !edit.isNewFile
+		if delete(changedConflicts, edit.Path); isBoundToPath && s.conflicts[edit.Path] == "" {
 			changedConflicts[edit.Path] = edit.Conflict
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"os"
 	"path"
 	"regexp"
 	"slices"
@@ -70,12 +71,15 @@ func (t *transaction) deleteFileLabels(isResolved func(path string) bool) (err e
 }
 
 // lacksFile reports whether path is absent or a directory.
-func (c *Checkout) lacksFile(path string) bool {
-	info, err := c.root.Lstat(path)
+func (c *Checkout) lacksFile(path string) bool { return lacksFileIn(c.root, path) }
+
+func lacksFileIn(directory *os.Root, path string) bool {
+	info, err := directory.Lstat(path)
 	return localfs.IsAbsent(err) || errors.Is(err, syscall.ENOTDIR) || err == nil && info.IsDir()
 }
 
 // forgetDeletedConflicts ends each conflict whose file both sides have deleted, so that a later file at its path is new.
+// The label stays, so the conflict resumes if the same content returns.
 func (c *Checkout) forgetDeletedConflicts() error {
 	var resolvedPaths []string
 	err := c.viewState(func(state *transaction) error {
@@ -121,12 +125,18 @@ func (s *scanner) findConflict(edit *LocalChange, content []byte) ConflictKind {
 			return ConflictMarkers
 		}
 	}
-	if edit.Kind == Added && len(content) > 0 {
-		if slices.ContainsFunc(splitLabelPaths(s.markerLabels[formatFileLabel(edit.Path, sha256.Sum256(content))]), s.lacksFile) {
-			return ConflictDeletedInStore
-		}
+	if slices.ContainsFunc(s.listConflictOrigins(edit, content), func(path string) bool { return path == edit.Path || s.lacksFile(path) }) {
+		return ConflictDeletedInStore
 	}
 	return ""
+}
+
+// listConflictOrigins returns the paths at which a file with the name and content of an added one got ConflictDeletedInStore.
+func (s *scanner) listConflictOrigins(edit *LocalChange, content []byte) []string {
+	if edit.Kind != Added || len(content) == 0 {
+		return nil
+	}
+	return splitLabelPaths(s.markerLabels[formatFileLabel(edit.Path, sha256.Sum256(content))])
 }
 
 // isDeletedInStore reports whether ConflictDeletedInStore arose at path itself.

@@ -287,6 +287,9 @@ func (s *scanner) addChange(edit LocalChange, content []byte) {
 		return
 	}
 	edit.Conflict, edit.isNewFile = s.findConflict(&edit, content), edit.Kind == Added && !s.isDeletedInStore(edit.Path)
+	if edit.Conflict == ConflictDeletedInStore && slices.Contains(s.listConflictOrigins(&edit, content), edit.Path) {
+		edit.isNewFile = false
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.changes.Files = append(s.changes.Files, edit)
