@@ -1,6 +1,7 @@
 package checkout
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -13,21 +14,42 @@ const maxAdvisedPaths = 10
 
 var patternMetacharacter = regexp.MustCompile(`[\\*?[ ]`)
 
-// formatInclusionAdvice names the command that saves paths along with includedPaths, and the command that leaves them out.
-func formatInclusionAdvice(paths, includedPaths []string) string {
+// formatInclusionAdvice names the command that repeats the save of options with paths included, and the command that leaves them out.
+func formatInclusionAdvice(paths []string, options SaveOptions) string {
 	advisedPaths := paths[:min(len(paths), maxAdvisedPaths)]
-	var flags, patterns []string
-	for _, path := range slices.Concat(includedPaths, advisedPaths) {
-		flags = append(flags, "--include "+gitformat.QuoteShellWord(path))
-	}
+	options.IncludedPaths = slices.Concat(options.IncludedPaths, advisedPaths)
+	var patterns []string
 	lineBreaks := strings.NewReplacer("\n", "?", "\r", "?") // a pattern cannot contain them
 	for _, path := range advisedPaths {
 		patterns = append(patterns, gitformat.QuoteShellWord("/"+lineBreaks.Replace(patternMetacharacter.ReplaceAllString(path, `\$0`))))
 	}
 	advice := fmt.Sprintf("in the checkout's root, run `cutlog save %s` to publish, or `printf '%%s\\n' '' %s >> %s` to omit",
-		strings.Join(flags, " "), strings.Join(patterns, " "), excludeFile)
+		formatSaveArguments(options), strings.Join(patterns, " "), excludeFile)
 	if len(paths) > len(advisedPaths) {
 		advice += fmt.Sprintf("; these are %d of %d files, and both commands also take a directory", len(advisedPaths), len(paths))
 	}
 	return advice
+}
+
+// formatSaveArguments returns options as shell words for a `cutlog save` in the checkout's root.
+func formatSaveArguments(options SaveOptions) string {
+	var words []string
+	addPaths := func(prefix string, paths []string) {
+		for _, path := range paths {
+			words = append(words, prefix+gitformat.QuoteShellWord(cmp.Or(path, ".")))
+		}
+	}
+	addPaths("--include ", options.IncludedPaths)
+	addPaths("--resolved ", options.ResolvedPaths)
+	if options.Agent != "" {
+		words = append(words, "--agent", gitformat.QuoteShellWord(options.Agent))
+	}
+	if options.Message != "" {
+		words = append(words, "-m", gitformat.QuoteShellWord(options.Message))
+	}
+	if len(options.Paths) > 0 {
+		words = append(words, "--")
+	}
+	addPaths("", options.Paths)
+	return strings.Join(words, " ")
 }

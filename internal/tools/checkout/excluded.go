@@ -56,7 +56,7 @@ func ListExcludedPaths(directory string) (excludedPaths []string, err error) {
 			return nil
 		})
 	})
-	return excludedPaths, errors.Join(err, checkPossibleCopies(possibleCopies, nil))
+	return excludedPaths, errors.Join(err, rules.withheld.checkPossibleCopies(possibleCopies, SaveOptions{}))
 }
 
 func trimDirectory(path, directory string) string {

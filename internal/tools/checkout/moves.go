@@ -36,6 +36,25 @@ func (t moveTargets) findTarget(deleted *client.Entry) string {
 	return cmp.Or(t.byHash[deleted.SHA256], t.byName[path.Base(deleted.Path)])
 }
 
+// indexMissingFiles indexes the tracked files that are not empty and have left their paths.
+func (c *Checkout) indexMissingFiles() (moveTargets, error) {
+	missing, cursor := moveTargets{map[string]string{}, map[client.Hash]string{}}, localfs.NewCursor(c.root)
+	defer cursor.Close()
+	isMissing := func(filePath string) bool {
+		directory, name, err := cursor.OpenParent(filePath) // a file behind a symlink is missing too
+		return localfs.IsAbsent(err) || err == nil && lacksFileIn(directory, name)
+	}
+	return missing, c.viewState(func(state *transaction) error {
+		return state.records.ForEach(func(key, encoded []byte) error {
+			base, err := decodeRecord(encoded)
+			if filePath := string(key); base.hasContent() && base.sha256 != sha256.Sum256(nil) && isMissing(filePath) {
+				missing.byName[path.Base(filePath)], missing.byHash[base.sha256] = filePath, filePath
+			}
+			return err
+		})
+	})
+}
+
 // listDeletedContents returns the path and the hash of each deleted file that was not empty.
 func (c *Checkout) listDeletedContents(changes *LocalChanges) (deleted []client.Entry, err error) {
 	err = c.viewState(func(state *transaction) error {
@@ -93,5 +112,5 @@ func (c *Checkout) checkMovesAreComplete(options SaveOptions, changes *LocalChan
 		return nil
 	}
 	return fmt.Errorf("%s may have moved to %s, which is omitted since the ignore rules changed; %s",
-		gitformat.QuotePath(sources[0]), gitformat.QuotePath(targets[0]), formatInclusionAdvice(targets, options.IncludedPaths))
+		gitformat.QuotePath(sources[0]), gitformat.QuotePath(targets[0]), formatInclusionAdvice(targets, options))
 }

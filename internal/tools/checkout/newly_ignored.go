@@ -31,11 +31,10 @@ func (c *Checkout) refreshNewlyIgnoredFiles() (remaining []string, err error) {
 		return nil, err
 	}
 	_, rules, rulesErr := c.loadLocalRules()
-	excludes, excludesErr := c.readExcludeFile()
+	excludeRules, excludesErr := c.loadExcludeRules()
 	if err := errors.Join(rulesErr, excludesErr); err != nil {
 		return nil, err
 	}
-	excludeRules := newLocalRules(func(string) ([]byte, error) { return nil, nil }, excludes, nil)
 	err = c.updateState(func(state *transaction) error {
 		for _, path := range slices.Sorted(maps.Keys(listed)) {
 			isIgnored, err := rules.isIgnored(path, false)

@@ -114,6 +114,12 @@ func (c *Checkout) loadLocalRules() (former, current *localRules, err error) {
 	return newLocalRules(readFormerFile, excludes, withheld), newLocalRules(readCurrentFile, excludes, withheld), err
 }
 
+// loadExcludeRules returns the rules of excludeFile alone, which no negated pattern of a .gitignore overrides.
+func (c *Checkout) loadExcludeRules() (*localRules, error) {
+	excludes, err := c.readExcludeFile()
+	return newLocalRules(func(string) ([]byte, error) { return nil, nil }, excludes, nil), err
+}
+
 func (c *Checkout) readExcludeFile() ([]byte, error) {
 	excludes, err := c.root.ReadFile(excludeFile)
 	if localfs.IsAbsent(err) {

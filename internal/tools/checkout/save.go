@@ -74,8 +74,11 @@ func (c *Checkout) Save(ctx context.Context, store *client.Client, options SaveO
 	if err != nil {
 		return nil, err
 	}
+	if options.Agent == c.metadata.Agent {
+		options.Agent = "" // an advised command needs no flag for the default
+	}
 	err = cmp.Or(c.checkStateIsOwn(changes), c.checkSaveOptions(options, changes),
-		c.checkMovesAreComplete(options, changes), checkPossibleCopies(changes.Skipped, options.IncludedPaths))
+		c.checkMovesAreComplete(options, changes), changes.withheld.checkPossibleCopies(changes.Skipped, options))
 	if err != nil {
 		return result, fmt.Errorf("nothing was saved: %w", err)
 	}

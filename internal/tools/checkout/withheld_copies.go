@@ -3,6 +3,7 @@ package checkout
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -42,19 +43,29 @@ type copyDetector struct {
 	// names holds the last components of files' paths, and the names of directories with a trailing slash.
 	names       map[string]bool
 	filesByLine map[uint64][]*withheldFile
+	// absentPaths has the entry's path for each file of an entry that an earlier scan found absent.
+	absentPaths map[*withheldFile]string
+	published   publishedLines
 }
 
-// addNames adds the name of entry if the former rules ignored it at any depth, and the names of its files if it has left withheldPath.
-func (d *copyDetector) addNames(withheldPath string, entry *withheldEntry, hasMoved bool) {
+// addNames adds the name of entry if the former rules ignored it at any depth, and the names of the files that left withheldPath with it.
+func (d *copyDetector) addNames(withheldPath string, entry, current *withheldEntry) {
 	name := path.Base(withheldPath)
 	switch {
 	case entry.isTypeUnknown:
 		d.names[name], d.names[name+"/"] = true, true
 	case entry.isNameIgnored && entry.isDirectory:
 		d.names[name+"/"] = true
-	case entry.isNameIgnored || hasMoved:
+	case entry.isNameIgnored || current.isAbsent || current.identity != entry.identity:
+		// A copy of the whole checkout changes every identity, but leaves each file at its path.
+		currentHashes := map[string]client.Hash{}
+		for _, file := range current.files {
+			currentHashes[file.suffix] = file.sha256
+		}
 		for _, file := range entry.files {
-			d.names[name+file.suffix] = true
+			if entry.isNameIgnored || current.isAbsent || currentHashes[file.suffix] != file.sha256 {
+				d.names[name+file.suffix] = true
+			}
 		}
 	}
 }
@@ -84,21 +95,30 @@ func (d *copyDetector) matchesName(filePath string) bool {
 	return false
 }
 
-// matchesContent reports whether content and a withheld file share at least half of the sampled lines of each.
-func (d *copyDetector) matchesContent(content []byte) bool {
-	sample, sharedCounts := sampleLines(content), map[*withheldFile]int{}
+// matchesContent reports whether local and a withheld file share at least half of the sampled lines of each.
+// An absent file is compared indefinitely, so published lines alone, such as a license header, do not relate it to another name.
+func (d *copyDetector) matchesContent(name string, local *localFile) (bool, error) {
+	sample, sharedCounts := sampleLines(local.content), map[*withheldFile]int{}
+	var absentMatches []*withheldFile
 	for _, hash := range sample {
 		for _, file := range d.filesByLine[hash] {
-			if sharedCounts[file]++; 2*sharedCounts[file] >= max(len(sample), len(file.sample)) {
-				return true
+			if sharedCounts[file]++; 2*sharedCounts[file] < max(len(sample), len(file.sample)) {
+				continue
 			}
+			if entryPath, isAbsent := d.absentPaths[file]; !isAbsent || file.sha256 == local.sha256 || path.Base(entryPath+file.suffix) == name {
+				return true, nil
+			}
+			absentMatches = append(absentMatches, file)
 		}
 	}
-	return false
+	sharedLines := slices.DeleteFunc(sample, func(hash uint64) bool {
+		return !slices.ContainsFunc(absentMatches, func(file *withheldFile) bool { return slices.Contains(file.sample, hash) })
+	})
+	return d.published.lacksAnyLine(sharedLines, d.filesByLine)
 }
 
 // checkPossibleCopies refuses a save whose scan has skipped a possible copy.
-func checkPossibleCopies(skipped []Omission, includedPaths []string) error {
+func (w *withheldSet) checkPossibleCopies(skipped []Omission, options SaveOptions) error {
 	var copyPaths []string
 	for _, omission := range skipped {
 		if omission.Reason == reasonPossibleCopy {
@@ -108,6 +128,14 @@ func checkPossibleCopies(skipped []Omission, includedPaths []string) error {
 	if len(copyPaths) == 0 {
 		return nil
 	}
+	index, err := w.loadIndex()
+	if err != nil {
+		return err
+	}
+	advice := formatInclusionAdvice(copyPaths, options)
+	if paths := slices.Compact(slices.Sorted(maps.Values(index.absentPaths))); len(paths) > 0 {
+		advice += fmt.Sprintf("; the absent withheld paths %q count until they are ignored again", paths[:min(len(paths), maxAdvisedPaths)])
+	}
 	return fmt.Errorf("%s has the name or much of the content of a withheld path, which was ignored until the rules changed; %s",
-		gitformat.QuotePath(copyPaths[0]), formatInclusionAdvice(copyPaths, includedPaths))
+		gitformat.QuotePath(copyPaths[0]), advice)
 }

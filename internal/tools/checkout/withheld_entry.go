@@ -60,7 +60,8 @@ type withheldFile struct {
 	// record has no version. Its signature saves reading the file again.
 	record
 	sample lineSample
-	// isNew means that the file appeared, or got the content of a record, after its path was withheld. It may be a moved tracked file.
+	// isNew means that the file may be a moved tracked one. After its path was withheld, it appeared, got the
+	// content of a record, or was rewritten while a tracked file with its name or content was missing.
 	isNew bool
 }
 
@@ -167,6 +168,13 @@ func (l *withheldLister) addFile(suffix string) error {
 			return err
 		}
 		file.sample, file.isNew = sampleLines(local.content), file.isNew || !wasListed || storedHashes[local.sha256]
+	}
+	if !file.isNew && computeSignature(local.info) != file.signature {
+		missing, err := l.loadMissingFiles()
+		if err != nil {
+			return err
+		}
+		file.isNew = missing.findTarget(&client.Entry{Path: l.path + suffix, SHA256: local.sha256}) != ""
 	}
 	file.suffix, file.fileState, file.signature = suffix, local.fileState, computeSignature(local.info)
 	l.files = append(l.files, file)

@@ -22,6 +22,8 @@ type withheldSet struct {
 	loadRules func() (*localRules, error)
 	// loadStoredHashes returns the content hashes of the records.
 	loadStoredHashes func() (map[client.Hash]bool, error)
+	loadExcludeRules func() (*localRules, error)
+	loadMissingFiles func() (moveTargets, error)
 
 	mutex     sync.Mutex
 	isChecked map[string]bool
@@ -51,6 +53,7 @@ func (c *Checkout) newWithheldSet(state *transaction) *withheldSet {
 	set := &withheldSet{checkout: c, entries: state.readBucket(withheldBucket), isChecked: map[string]bool{}}
 	set.loadIndex, set.matches = sync.OnceValues(set.buildIndex), map[string]withheldEntry{}
 	set.loadStoredHashes = sync.OnceValues(c.listStoredHashes)
+	set.loadExcludeRules, set.loadMissingFiles = sync.OnceValues(c.loadExcludeRules), sync.OnceValues(c.indexMissingFiles)
 	set.loadRules = sync.OnceValues(func() (*localRules, error) {
 		_, current, err := c.loadLocalRules()
 		return current, err
@@ -66,8 +69,18 @@ func (w *withheldSet) isIgnored(path string, isDirectory bool) (bool, error) {
 	return rules.isIgnored(path, isDirectory)
 }
 
+// isExcluded reports whether the user has chosen to omit the file at path. A negated pattern may keep it from being ignored.
+func (w *withheldSet) isExcluded(path string) bool {
+	rules, _ := w.loadExcludeRules()              // loadRules reports an unreadable excludeFile
+	isExcluded, _ := rules.isIgnored(path, false) // it reads no file
+	return isExcluded
+}
+
 func (w *withheldSet) buildIndex() (*withheldIndex, error) {
-	detector := copyDetector{map[string]bool{}, map[uint64][]*withheldFile{}}
+	detector := copyDetector{
+		names: map[string]bool{}, filesByLine: map[uint64][]*withheldFile{},
+		absentPaths: map[*withheldFile]string{}, published: publishedLines{checkout: w.checkout, isFound: map[uint64]bool{}},
+	}
 	index := &withheldIndex{detector, map[renameKey]withheldEntry{}, map[string]withheldEntry{}}
 	for _, withheldPath := range slices.Sorted(maps.Keys(w.entries)) {
 		if err := w.indexEntry(index, withheldPath); err != nil {
@@ -96,8 +109,9 @@ func (w *withheldSet) indexEntry(index *withheldIndex, withheldPath string) erro
 		return err
 	}
 	current, err := w.refreshEntry(withheldPath, recorded)
-	if current.isAbsent && !current.isDirectory {
-		current.files = recorded.files // it may return from outside the checkout, and one sample is small
+	isIgnored, rulesErr := w.isIgnored(withheldPath, current.isDirectory)
+	if current.isAbsent && !isIgnored {
+		current.files = recorded.files // it may return from outside the checkout
 	}
 	current.isAbsent = current.isAbsent || current.isInferred && current.isDirectory
 	index.current[withheldPath] = current
@@ -107,15 +121,21 @@ func (w *withheldSet) indexEntry(index *withheldIndex, withheldPath string) erro
 		}
 	}
 	// The copies of a path that is ignored again are ordinary files, as in git.
-	isIgnored, rulesErr := w.isIgnored(withheldPath, current.isDirectory)
 	if err := errors.Join(err, ignoreUnreadable(rulesErr)); err != nil || isIgnored {
 		return err
 	}
 	if !recorded.isAbsent {
-		index.addNames(withheldPath, &recorded, current.isAbsent || current.identity != recorded.identity)
+		index.addNames(withheldPath, &recorded, &current)
 	}
 	storedHashes, err := w.loadStoredHashes()
-	index.addContents(slices.Concat(recorded.files, current.files), storedHashes)
+	files := slices.Concat(recorded.files, current.files)
+	if recorded.isAbsent && current.isAbsent {
+		files = recorded.files
+		for fileIndex := range files {
+			index.absentPaths[&files[fileIndex]] = withheldPath
+		}
+	}
+	index.addContents(files, storedHashes)
 	return err
 }
 
@@ -148,7 +168,7 @@ func (w *withheldSet) findOmissionReason(untrackedPath string) (string, error) {
 			}
 			entry, isFound = w.matches[prefix]
 		}
-		if isFound && !entry.isInferred {
+		if isFound && (!entry.isInferred || !entry.isAbsent && w.isExcluded(prefix)) {
 			return reasonWithheld, nil
 		} else if isFound && !entry.isAbsent {
 			return reasonPossibleCopy, nil
@@ -196,11 +216,16 @@ func (w *withheldSet) findOriginal(index *withheldIndex, candidatePath string) (
 		return nil, nil
 	}
 	local, err := inspectFile(directory, name, &record{})
-	if err := ignoreUnreadable(err); err != nil || local.isAbsent() || !hasName && !index.matchesContent(local.content) {
+	if err := ignoreUnreadable(err); err != nil || local.isAbsent() {
 		return nil, err
 	}
 	if storedHashes, err := w.loadStoredHashes(); err != nil || storedHashes[local.sha256] {
 		return nil, err
+	}
+	if !hasName {
+		if isMatch, err := index.matchesContent(name, &local); err != nil || !isMatch {
+			return nil, err
+		}
 	}
 	return &withheldEntry{isInferred: true}, nil
 }
@@ -230,7 +255,7 @@ func (w *withheldSet) listNewFiles() (paths []string, _ error) {
 	entries, err := w.listCurrentEntries()
 	for path, entry := range entries {
 		for _, file := range entry.files {
-			if file.isNew && !entry.isAbsent {
+			if file.isNew && !entry.isAbsent && !w.isExcluded(path+file.suffix) {
 				paths = append(paths, path+file.suffix)
 			}
 		}
