@@ -5,6 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
 func TestReplacedStateIsRefusedWithoutExtendedAttributes(t *testing.T) {
@@ -27,4 +30,18 @@ func TestReplacedStateIsRefusedWithoutExtendedAttributes(t *testing.T) {
 
 	runShell(t, mountPoint, "rm -r checkout; mv backup checkout; echo edit >checkout/file")
 	f.runIn(directory, 0, "save")
+}
+
+func TestKnownIssueReplacedStateIsTrustedAfterItsAttributeIsRemoved(t *testing.T) {
+	f, backup := startFixture(t), t.TempDir()
+	f.saveFiles("setup", tree{"file": "1"})
+	directory := f.createCheckout()
+	runShell(t, directory, "cp -R .cutlog "+backup)
+	f.runIn(directory, 0, "sync", "--at", "0")
+	runShell(t, directory, "rm -r .cutlog; cp -R "+backup+"/.cutlog .")
+	if err := unix.Removexattr(directory, "user.cutlog.generation"); err != nil {
+		t.Skipf("cannot remove the attribute: %v", err)
+	}
+	result := f.Invoke(testcluster.Invocation{Arguments: []string{"save"}, Directory: directory})
+	knownissue.ExpectFailure(t, f.Run("ls") == "file\n", "no false deletion is saved", result)
 }
