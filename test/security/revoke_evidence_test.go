@@ -88,6 +88,11 @@ func TestKnownIssueRevokeTakesAResetForAStoppedNode(t *testing.T) {
 		}
 		require.NoError(t, file.Save(path))
 		source.Stop()
+		markers, err := filepath.Glob(filepath.Join(source.DataDirectory, "node.moved-*")) // they would bypass the proxies
+		require.NoError(t, err)
+		for _, marker := range markers {
+			require.NoError(t, os.Remove(marker))
+		}
 		source.Start()
 		require.Equal(t, http.StatusOK, waitForDecision(t, c, source, revoked.Token))
 	}

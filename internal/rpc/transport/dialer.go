@@ -28,7 +28,7 @@ import (
 // Headers of requests to nodes.
 const (
 	// ClusterHeader and TargetHeader let a node refuse a request that was meant
-	// for another node that once had its address.
+	// for another node that once had its address. The refusal has TargetHeader too, with the own ID.
 	ClusterHeader = "Cutlog-Cluster"
 	TargetHeader  = "Cutlog-Target"
 	sourceHeader  = "Cutlog-Source"
@@ -70,8 +70,7 @@ type Dialer struct {
 	principal    auth.Principal
 	http         *http.Transport
 	seenPosition atomic.Uint64
-	// announcedAddresses maps a node's address in the view to the one that it last gave for itself.
-	announcedAddresses *sync.Map
+	*movedPorts
 	// inboundProgress maps a node's ID to the time at which a slow frame from it last grew.
 	inboundProgress sync.Map
 	// lifetime ends with Close.
@@ -102,7 +101,7 @@ func NewDialer(views *cluster.ViewHolder, self cluster.NodeID, tlsConfig *tls.Co
 	lifetime, stop := context.WithCancel(context.Background())
 	return &Dialer{
 		Views: views, self: self, tlsConfig: tlsConfig, lifetime: lifetime, stop: stop,
-		principal: auth.Principal{Access: auth.Node}, announcedAddresses: new(sync.Map),
+		principal: auth.Principal{Access: auth.Node}, movedPorts: new(movedPorts),
 		http: newHTTPTransport(tlsConfig),
 	}
 }

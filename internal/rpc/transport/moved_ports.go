@@ -4,39 +4,109 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http"
+	"slices"
+	"sync"
 	"syscall"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 )
 
 // While hosts restart in turn with an edited cluster file, they disagree about a node's port. So a node names its own in each handshake.
+// If both nodes move, neither dials the right port, so the one that has restarted also tries the port from before the edit.
 
 const sourceAddressHeader = "Cutlog-Source-Address"
+
+// movedPorts holds the addresses of nodes that differ from those in the view.
+type movedPorts struct {
+	// announcedAddresses maps a node's address in the view to the one that it last gave for itself.
+	announcedAddresses sync.Map
+	// formerAddresses maps a node's address in the view to its formerAddresses.
+	formerAddresses sync.Map
+	// connectedAddresses maps the request of each open stream to another port than the view's to that stream's address.
+	connectedAddresses sync.Map
+}
+
+// GetConnectedAddress returns the address at which d has a stream to the node that the view lists at address, or else address.
+func (d *Dialer) GetConnectedAddress(address string) string {
+	for request, connected := range d.connectedAddresses.Range {
+		if request.(*http.Request).URL.Host == address {
+			return connected.(string)
+		}
+	}
+	return address
+}
 
 // NewNodeDialer returns the dialer of node self, which shares the ports that it learns with d.
 func (d *Dialer) NewNodeDialer(self cluster.NodeID) *Dialer {
 	dialer := NewDialer(d.Views, self, d.tlsConfig)
-	dialer.announcedAddresses = d.announcedAddresses
+	dialer.movedPorts = d.movedPorts
 	return dialer
 }
 
 // recordAnnouncedAddress ignores an address on another host, which may be a machine that was replaced.
 func (d *Dialer) recordAnnouncedAddress(source cluster.NodeID, announced string) {
-	announcedHost, _, err := net.SplitHostPort(announced)
-	if err != nil || d.self == 0 {
-		return
-	}
-	node, _ := d.Views.Get().FindNode(source)
-	if host, _, _ := net.SplitHostPort(node.Address); host == announcedHost {
+	if node, _ := d.Views.Get().FindNode(source); d.self != 0 && haveSameHost(node.Address, announced) {
 		d.announcedAddresses.Store(node.Address, announced)
 	}
 }
 
-// dialAddress tries the port that the node at address has announced, if nothing listens at address.
-func (d *Dialer) dialAddress(ctx context.Context, address string) (net.Conn, error) {
-	connection, err := tcpDialer.DialContext(ctx, "tcp", address)
-	if announced, found := d.announcedAddresses.Load(address); found && announced != address && errors.Is(err, syscall.ECONNREFUSED) {
-		return tcpDialer.DialContext(ctx, "tcp", announced.(string))
+// formerAddresses are those that earlier cluster files gave a node. onMoved runs once the node has responded at its current one.
+type formerAddresses struct {
+	addresses []string
+	onMoved   func()
+}
+
+// SetFormerAddresses makes d also try addresses for node, until node has responded at its address in the view. It then calls onMoved.
+func (d *Dialer) SetFormerAddresses(node cluster.Node, addresses []string, onMoved func()) {
+	d.formerAddresses.Store(node.Address, formerAddresses{addresses, onMoved})
+}
+
+// listOtherPorts returns the other addresses at which the node with the given address in the view may listen.
+// It omits those on another host, which may be a machine that was replaced.
+func (d *Dialer) listOtherPorts(address string) (others []string) {
+	if announced, found := d.announcedAddresses.Load(address); found {
+		others = append(others, announced.(string))
 	}
-	return connection, err
+	if former, found := d.formerAddresses.Load(address); found {
+		others = append(others, former.(formerAddresses).addresses...)
+	}
+	return slices.DeleteFunc(slices.Compact(others), func(other string) bool { return other == address || !haveSameHost(other, address) })
+}
+
+func haveSameHost(address, otherAddress string) bool {
+	host, _, err := net.SplitHostPort(address)
+	otherHost, _, otherErr := net.SplitHostPort(otherAddress)
+	return err == nil && otherErr == nil && host == otherHost
+}
+
+// misdirectedError is the refusal of a handshake by another node than its target.
+type misdirectedError struct{ error }
+
+func (e misdirectedError) Unwrap() error { return e.error }
+
+func isWrongPortError(err error) bool {
+	_, isMisdirected := errors.AsType[misdirectedError](err)
+	return isMisdirected || errors.Is(err, syscall.ECONNREFUSED)
+}
+
+// dialAnyPort opens a stream at address or, if the target of request does not listen there, at one of its other ports.
+func (d *Dialer) dialAnyPort(request *http.Request, address string) (stream, error) {
+	upgraded, err := d.dialAddress(request, address)
+	if err == nil {
+		if former, found := d.formerAddresses.LoadAndDelete(address); found {
+			go former.(formerAddresses).onMoved() // it may wait for a disk
+		}
+	} else if isWrongPortError(err) {
+		for _, other := range d.listOtherPorts(address) {
+			if upgraded, err := d.dialAddress(request, other); err == nil {
+				d.connectedAddresses.Store(request, other)
+				context.AfterFunc(request.Context(), func() { d.connectedAddresses.Delete(request) })
+				return upgraded, nil
+			} else if !isWrongPortError(err) {
+				return stream{}, err
+			}
+		}
+	}
+	return upgraded, err
 }

@@ -31,6 +31,7 @@ func (d *Dialer) NewRelay(logger *slog.Logger) *Relay {
 
 // ForwardRequest serves request from target. A header of the target's response replaces the one that writer has.
 func (r *Relay) ForwardRequest(writer http.ResponseWriter, request *http.Request, target cluster.Node) {
+	target.Address = r.dialer.GetConnectedAddress(target.Address)
 	proxy := &httputil.ReverseProxy{
 		Rewrite: func(proxied *httputil.ProxyRequest) {
 			proxied.SetURL(r.dialer.getNodeURL(target))

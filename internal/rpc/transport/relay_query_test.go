@@ -19,6 +19,7 @@ func TestRelayKeepsAMalformedQuery(t *testing.T) {
 	defer target.Close()
 	const query = "prefix=a;b&path=100%&at=1"
 	response, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/v1/tree?"+query, nil)
-	new(Dialer).NewRelay(slog.Default()).ForwardRequest(response, request, cluster.Node{Address: target.Listener.Addr().String()})
+	relay := NewDialer(nil, 0, nil).NewRelay(slog.Default())
+	relay.ForwardRequest(response, request, cluster.Node{Address: target.Listener.Addr().String()})
 	require.Equal(t, query, response.Body.String())
 }

@@ -73,19 +73,26 @@ func (d *Dialer) newStreamRequest(ctx context.Context, node cluster.NodeID) (*ht
 }
 
 func (d *Dialer) dialStream(request *http.Request) (stream, error) {
-	ctx, port := request.Context(), request.URL.Port()
+	port := request.URL.Port()
 	if port == "" {
 		port = request.URL.Scheme
 	}
-	connection, err := d.dialAddress(ctx, net.JoinHostPort(request.URL.Hostname(), port))
+	upgraded, err := d.dialAnyPort(request, net.JoinHostPort(request.URL.Hostname(), port))
 	if err != nil {
 		d.recordFailure(request, err)
+	}
+	return upgraded, err
+}
+
+func (d *Dialer) dialAddress(request *http.Request, address string) (stream, error) {
+	ctx := request.Context()
+	connection, err := tcpDialer.DialContext(ctx, "tcp", address)
+	if err != nil {
 		return stream{}, err
 	}
 	defer context.AfterFunc(ctx, func() { connection.Close() })()
 	upgraded, err := d.upgradeConnection(connection, request)
 	if err != nil {
-		d.recordFailure(request, err)
 		connection.Close()
 	}
 	return upgraded, err
@@ -115,6 +122,9 @@ func (d *Dialer) upgradeConnection(connection net.Conn, request *http.Request) (
 		err := d.readFailure(response)
 		if response.StatusCode == http.StatusBadRequest { // how a node of version 1 refuses StreamProtocol
 			err = cmp.Or(checkResponseVersion(response), err)
+		}
+		if response.Header.Get(TargetHeader) != "" {
+			err = misdirectedError{err}
 		}
 		return stream{}, err
 	}

@@ -51,8 +51,14 @@ func (p *process) establishIdentity(ctx context.Context) error {
 	case p.Self.Removed:
 		return ErrRemoved
 	}
-	if err = ClaimDirectory(p.FS, p.DataDirectory, p.Views.Get().ClusterID, p.Self.ID); err != nil || saved != nil {
+	if err = ClaimDirectory(p.FS, p.DataDirectory, p.Views.Get().ClusterID, p.Self.ID); err != nil {
 		return err
+	}
+	if saved != nil {
+		if err := p.restoreFormerAddresses(&saved.View); err != nil {
+			p.Logger.Warn("cannot keep the former addresses of moved nodes", "error", err)
+		}
+		return nil
 	}
 	if err := p.saveState(p.Views.Get()); !disk.IsFullError(err) {
 		return err

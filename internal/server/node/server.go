@@ -101,6 +101,7 @@ func (p *process) getClientView() *cluster.View {
 
 func (p *process) getView(_ context.Context, request *protocol.ViewRequest) (*protocol.NewerView, error) {
 	view := p.getClientView()
+	p.applyConnectedAddresses(view)
 	response := request.BuildResponse(view)
 	response.IsIsolated = !p.heartbeats.AreAcknowledged(view)
 	return response, nil
@@ -218,7 +219,11 @@ func (p *process) routeRequest(writer http.ResponseWriter, request *http.Request
 	}
 	// A client takes a refusal of its version or token as permanent, so one that meant another cluster or history must not get it.
 	versionErr := transport.CheckRequestVersion(writer, request, p.Views.Get().ClusterVersion)
-	err := cmp.Or(p.checkHistory(request), p.checkDestination(request), versionErr)
+	destinationErr := p.checkDestination(request)
+	if destinationErr != nil {
+		writer.Header().Set(transport.TargetHeader, strconv.FormatUint(uint64(p.Self.ID), 10))
+	}
+	err := cmp.Or(p.checkHistory(request), destinationErr, versionErr)
 	var session *auth.Session
 	if p.setHistoryHeader(writer, request); err == nil {
 		session, err = p.authenticateRequest(request)

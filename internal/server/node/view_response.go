@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -18,9 +19,22 @@ type compressedView struct {
 	body      []byte
 }
 
+// applyConnectedAddresses gives a client's view the ports that work during a port move, and reports whether it changed any.
+func (p *process) applyConnectedAddresses(view *cluster.View) (isChanged bool) {
+	for index, member := range view.Nodes {
+		if address := p.Dialer.GetConnectedAddress(member.Address); address != member.Address {
+			if !isChanged {
+				view.Nodes, isChanged = slices.Clone(view.Nodes), true
+			}
+			view.Nodes[index].Address = address
+		}
+	}
+	return isChanged
+}
+
 func (p *process) serveView(writer http.ResponseWriter, request *http.Request) error {
 	source, view := p.Views.Get(), p.getClientView()
-	if request.Header.Get("Accept-Encoding") != "gzip" || request.URL.RawQuery != "" {
+	if p.applyConnectedAddresses(view) || request.Header.Get("Accept-Encoding") != "gzip" || request.URL.RawQuery != "" {
 		return writeNewerView(writer, request, view)
 	}
 	cached := p.compressedView.Load()
