@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -36,6 +37,19 @@ func IsLossError(err error) bool {
 func IsUnreadableError(err error) bool {
 	pathError, found := errors.AsType[*fs.PathError](err)
 	return found && IsDamageError(pathError) && slices.Contains([]string{"read", "open", "stat", "readdirent"}, pathError.Op)
+}
+
+// RemoveDirectory is files.RemoveAll, but renames a directory that holds a corrupt inode, which only fsck can delete.
+func RemoveDirectory(files vfs.FS, path string) error {
+	err := files.RemoveAll(path)
+	if !IsDamageError(err) {
+		return err
+	}
+	parent := files.PathDir(path)
+	if err := files.Rename(path, files.PathJoin(parent, "undeletable-"+rand.Text())); err != nil {
+		return err
+	}
+	return SyncDirectory(files, parent)
 }
 
 // IsProcessLimitError reports whether err was caused by a lack of descriptors or memory.

@@ -3,11 +3,14 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"errors"
+	"fmt"
 	"path/filepath"
 	"sync"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/disk"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
@@ -34,10 +37,24 @@ func FindSuccessorHistory(ctx context.Context, clusterFile, known *cluster.View,
 	return nil
 }
 
-// startError is a failure before the node served. Later ones are not reported, because that would delay the exit and the restart.
+// startError is a failure before the node served.
 type startError struct{ error }
 
 func (e startError) Unwrap() error { return e.error }
+
+// reportExit reports a failed start or a damaged disk, and returns err with the remedy for the latter.
+// Other errors are not reported, because that would delay the restart.
+func reportExit(ctx context.Context, options Options, err error) error {
+	isDamaged := disk.IsDamageError(err)
+	if isDamaged {
+		err = fmt.Errorf("its disk is damaged; if this repeats, repair or replace its file system, or rename %s "+
+			"so that the node rebuilds its data from its peers: %w", options.DataDirectory, err)
+	}
+	if _, isStartError := errors.AsType[startError](err); isDamaged || isStartError && !errors.Is(err, ErrRemoved) {
+		reportFailure(ctx, options, err.Error())
+	}
+	return err
+}
 
 // reportFailure tells the sequencers why the node sends no heartbeats. It ignores errors, because the node's log has the cause too.
 func reportFailure(ctx context.Context, options Options, cause string) {

@@ -108,6 +108,9 @@ func (p *process) pollMembersKnownToSiblings(ctx context.Context) {
 
 // saveState is not safe for concurrent use.
 func (p *process) saveState(view *cluster.View) error {
+	if err := p.checkDirectory(); err != nil { // the markers bypass p.FS
+		return err
+	}
 	// A restored history replaces the ID. At no step do two files name different ones.
 	if p.savedHistoryID != "" && p.savedHistoryID != view.HistoryID {
 		if err := removeHistoryMarkers(p.FS, p.DataDirectory); err != nil {

@@ -1,10 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net"
 	"path/filepath"
 	"sync/atomic"
@@ -132,22 +132,34 @@ func (p *process) writeProbe() error {
 	return errors.Join(err, file.SyncData(), file.Close())
 }
 
-// serveWhileLocked is serve, but it also returns if the data directory no longer has the file that lock describes.
+// checkDirectory returns an error if the data directory no longer has the locked file. A store would take that for
+// the loss of its files, and its repair would modify whatever has the directory's path, such as a volume that was mounted late.
+func (p *process) checkDirectory() error {
+	path := filepath.Join(p.DataDirectory, lockFileName)
+	if p.storesData() && errors.Is(disk.CheckOpenFile(p.FS, path, p.lockInfo, 0), disk.ErrFileLost) {
+		return fmt.Errorf("the data directory was deleted or replaced: %s is not the file that this process locked", path)
+	}
+	return nil
+}
+
+// serveWhileLocked is serve, but it also returns if checkDirectory fails.
 // It then skips the graceful stop, which would write into whatever has taken the directory's path.
-func (p *process) serveWhileLocked(ctx context.Context, listener net.Listener, lock fs.FileInfo) error {
+func (p *process) serveWhileLocked(ctx context.Context, listener net.Listener) error {
 	checkContext, finish := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer finish(nil)
 	result := make(chan error, 1)
 	go func() { result <- p.serve(ctx, listener) }()
 	go RunPeriodically(checkContext, disk.FileCheckInterval, func() {
-		err := disk.CheckOpenFile(p.FS, filepath.Join(p.DataDirectory, lockFileName), lock, 0)
-		if p.storesData() && errors.Is(err, disk.ErrFileLost) {
-			finish(fmt.Errorf("the data directory was deleted or replaced: %w", err))
+		if err := p.checkDirectory(); err != nil {
+			finish(err)
 		}
 	})
 	select {
 	case err := <-result:
-		return err
+		if err == nil || errors.Is(err, ErrRemoved) {
+			return err
+		}
+		return cmp.Or(p.checkDirectory(), err)
 	case <-checkContext.Done():
 		return context.Cause(checkContext)
 	}

@@ -55,6 +55,7 @@ type process struct {
 	Environment
 	confirmation
 	options       Options
+	lockInfo      fs.FileInfo
 	flusher       disk.Flusher
 	tlsConfig     *tls.Config
 	registry      *prometheus.Registry
@@ -98,17 +99,14 @@ func Run(ctx context.Context, options Options) error {
 		if err := runBoot(ctx, options, lockInfo); errors.Is(err, ErrRestored) {
 			return restartProcess(ctx)
 		} else if !errors.Is(err, errSpaceAvailable) {
-			if _, isStartError := errors.AsType[startError](err); isStartError && !errors.Is(err, ErrRemoved) {
-				reportFailure(ctx, options, err.Error())
-			}
-			return err
+			return reportExit(ctx, options, err)
 		}
 	}
 }
 
 // runBoot runs the node under a new boot ID.
 func runBoot(ctx context.Context, options Options, lock fs.FileInfo) error {
-	p, err := newProcess(ctx, options)
+	p, err := newProcess(ctx, options, lock)
 	if err != nil {
 		return startError{err}
 	}
@@ -127,10 +125,10 @@ func runBoot(ctx context.Context, options Options, lock fs.FileInfo) error {
 	}
 	p.service.Store(&service)
 	p.mux.Handle("/", p.fallback)
-	return p.serveWhileLocked(ctx, listener, lock)
+	return p.serveWhileLocked(ctx, listener)
 }
 
-func newProcess(ctx context.Context, options Options) (*process, error) {
+func newProcess(ctx context.Context, options Options, lock fs.FileInfo) (*process, error) {
 	historyID, err := loadHistoryID(options.DataDirectory)
 	if err != nil {
 		return nil, err
@@ -141,7 +139,7 @@ func newProcess(ctx context.Context, options Options) (*process, error) {
 	}
 	firstView := *options.ClusterFile
 	firstView.HistoryID = historyID
-	p := &process{options: options, confirmation: newConfirmation(), registry: prometheus.NewRegistry()}
+	p := &process{options: options, lockInfo: lock, confirmation: newConfirmation(), registry: prometheus.NewRegistry()}
 	p.Environment = Environment{
 		Boot: 1 + rand.Uint64N(math.MaxUint64), DataDirectory: options.DataDirectory,
 		Logger: options.Logger.With("node", options.Name), Metrics: p.registry,
@@ -155,7 +153,7 @@ func newProcess(ctx context.Context, options Options) (*process, error) {
 	p.diskSpace.Store(new(diskSpace))
 	p.load.Store(new(cluster.Load))
 	p.flusher.SetLatency(options.FlushLatency)
-	p.FS = disk.WrapFS(vfs.Default, &p.flusher)
+	p.FS = disk.WrapFS(disk.GuardFS(vfs.Default, p.checkDirectory), &p.flusher)
 	if options.Credentials != nil {
 		p.tlsConfig, p.GrantKey = options.Credentials.NewNodeTLS(), options.Credentials.Key
 		p.RevokedTokens, p.heartbeats.RecordedRevocations = options.Credentials.RevokedTokens, options.Credentials.RevokedTokens

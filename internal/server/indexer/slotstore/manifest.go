@@ -1,6 +1,7 @@
 package slotstore
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -198,6 +199,11 @@ func (s *Store) recoverSlots() error {
 	case errors.Is(err, codec.ErrMalformed) || disk.IsDamageError(err):
 		d.logger.Error("the manifest is damaged, so all slots are deleted", "directory", d.path, "error", err)
 		s.isManifestStale = true
+		if disk.IsDamageError(err) { // no rename can replace a corrupt inode
+			if err := cmp.Or(disk.RemoveDirectory(d.fs, d.path), d.createDirectory()); err != nil {
+				return err
+			}
+		}
 	case errors.Is(err, errObsoleteFormat):
 		d.logger.Info("removing the slots of an earlier release; they are rebuilt from the logs", "directory", d.path)
 		s.isManifestStale = true

@@ -91,3 +91,14 @@ func TestFailingFlushIsAProblemWhileItLasts(t *testing.T) {
 	h.disk.failWrite.Store(nil)
 	waitUntil(t, func() bool { return h.store.DescribeProblem() == "" })
 }
+
+func TestManifestWithACorruptInodeIsReplaced(t *testing.T) {
+	h := newHarness(t, generateModel(6, 100))
+	h.writeHistory(50)
+	h.close()
+	h.disk.FS = disktest.CorruptInode(h.disk.FS, h.disk.PathJoin(testDirectory, manifestName))
+	require.Zero(t, h.open())
+	require.NoError(t, h.store.commitManifest())
+	h.writeHistory(50)
+	h.checkManyQueries()
+}

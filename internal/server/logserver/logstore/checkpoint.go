@@ -153,7 +153,7 @@ func (s *Store) resetIndex() error {
 	case <-s.indexDamaged:
 	default:
 	}
-	if err := s.options.FS.RemoveAll(s.getIndexDirectory()); err != nil {
+	if err := disk.RemoveDirectory(s.options.FS, s.getIndexDirectory()); err != nil {
 		return err
 	}
 	return s.reopenIndex()

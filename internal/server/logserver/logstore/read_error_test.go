@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -8,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/disktest"
 )
 
 // badBlockFS fails the reads of reopened files that include the block at offset.
@@ -82,5 +85,23 @@ func TestReadErrorInTheIndexStartsARebuild(t *testing.T) {
 	_, err := store.readRecord(entries[1500])
 	require.ErrorIs(t, err, syscall.EIO)
 	store.waitUntil(func() bool { return !isFailing.Load() && !store.IsRebuildingIndex() })
+	store.requireEntries(entries...)
+}
+
+func TestIndexWithACorruptInodeIsRebuilt(t *testing.T) {
+	files := vfs.NewMem()
+	store, entries := startStore(t, Options{FS: files}), makeEntries(30, 1, 10)
+	store.appendAndWait(entries...)
+	require.NoError(t, store.stop())
+	names, err := files.List(store.getIndexDirectory())
+	require.NoError(t, err)
+	var corrupt vfs.FS = files
+	for _, name := range names {
+		if strings.HasPrefix(name, "MANIFEST") {
+			corrupt = disktest.CorruptInode(corrupt, files.PathJoin(store.getIndexDirectory(), name))
+		}
+	}
+	store = startStore(t, Options{FS: corrupt})
+	store.waitUntil(func() bool { return !store.IsRebuildingIndex() })
 	store.requireEntries(entries...)
 }

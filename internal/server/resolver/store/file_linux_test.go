@@ -18,3 +18,13 @@ func TestCorruptFileSystemMetadataIsDamage(t *testing.T) {
 		require.ErrorIs(t, err, ErrDamaged)
 	}
 }
+
+func TestStoreWithACorruptInodeIsDiscarded(t *testing.T) {
+	opened, err := openWithFile(t, snapshotName, makeFileHeader())
+	require.NoError(t, err)
+	options := opened.options
+	options.FS = disktest.CorruptInode(options.FS, opened.getPath(snapshotName))
+	require.NoError(t, Discard(options))
+	_, err = Open(options)
+	require.NoError(t, err)
+}

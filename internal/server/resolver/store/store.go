@@ -95,7 +95,7 @@ func (s *Store) dropUnwrittenPages(firstPosition uint64) error {
 
 func (s *Store) listChunks() error {
 	files, directory := s.options.FS, s.options.Directory
-	if err := errors.Join(files.RemoveAll(directory+temporarySuffix), files.MkdirAll(directory, 0o700)); err != nil {
+	if err := errors.Join(disk.RemoveDirectory(files, directory+temporarySuffix), files.MkdirAll(directory, 0o700)); err != nil {
 		return err
 	}
 	names, err := files.List(directory)
@@ -116,7 +116,7 @@ func Discard(options Options) error {
 	if err := options.FS.Rename(options.Directory, options.Directory+temporarySuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return options.FS.RemoveAll(options.Directory + temporarySuffix)
+	return disk.RemoveDirectory(options.FS, options.Directory+temporarySuffix)
 }
 
 func (s *Store) getPath(name string) string { return s.options.FS.PathJoin(s.options.Directory, name) }
