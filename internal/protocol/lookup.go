@@ -68,6 +68,9 @@ type ChangeState struct {
 	IndexerGeneration uint32
 	// UnconfirmedBoot, unless 0, is the only process for which a denial speaks. That also sends it to the gateways unasked, without Nonce.
 	UnconfirmedBoot BootID
+
+	// OtherNonces are further queries of the recipient that this message responds to.
+	OtherNonces []uint64
 }
 
 // NewChangeState returns the state of the change whose record, in segment, has header.
@@ -84,6 +87,7 @@ func (m *ChangeState) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Segment)
 	codec.Uint(c, &m.IndexerGeneration)
 	codec.Uint(c, &m.UnconfirmedBoot)
+	codec.Slice(c, &m.OtherNonces, codec.Uint)
 }
 
 // GetPayloadSize implements Sized.

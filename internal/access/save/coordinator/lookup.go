@@ -217,6 +217,18 @@ func (l *lookup) queryIndexer() {
 	}
 }
 
+// dispatchChangeState passes state to the lookup of each of its nonces.
+func (m *Machine) dispatchChangeState(now time.Duration, from cluster.NodeID, state protocol.ChangeState) {
+	for index, nonce := range append([]uint64{state.Nonce}, state.OtherNonces...) {
+		if l, found := findWait[*lookup](m, nonce); found {
+			if index > 0 && m.config.Gateway == 0 { // a Go program may modify its receipt, while a gateway only encodes it
+				state.Outcome.Conflicts = slices.Clone(state.Outcome.Conflicts)
+			}
+			l.handleChangeState(now, from, &state)
+		}
+	}
+}
+
 func (l *lookup) handleChangeState(now time.Duration, from cluster.NodeID, state *protocol.ChangeState) {
 	l.hasIndexerResponded = l.hasIndexerResponded || from == l.indexer
 	if state.IndexerGeneration != 0 {

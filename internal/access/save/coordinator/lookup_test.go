@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
@@ -28,4 +29,20 @@ func TestLookupLeavesAnIndexerThatKeepsLackingAPublishedChange(t *testing.T) {
 		h.deliverMessage(indexer, &protocol.ChangeState{Nonce: call.wait.nonce})
 	}
 	require.Len(t, queried, 2)
+}
+
+func TestOneChangeStateEndsTheLookupOfEachNonce(t *testing.T) {
+	h := newHarness()
+	outcome := change.Outcome{Status: change.StatusConflict, Position: 2, Conflicts: []change.Conflict{{Path: "file"}}}
+	state := &protocol.ChangeState{Outcome: outcome, Digest: change.Hash{1}} // Nonce matches no lookup
+	for range 3 {
+		call := &Call{Kind: GetReceipt, Agent: "agent", Sequence: 1}
+		h.Start(h.now, call)
+		state.OtherNonces = append(state.OtherNonces, call.wait.nonce)
+	}
+	h.deliverMessage(laggingIndexer, state)
+	require.Len(t, h.events, 3)
+	for _, event := range h.events {
+		require.Equal(t, outcome, event.Outcome)
+	}
 }

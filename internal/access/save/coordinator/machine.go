@@ -85,9 +85,7 @@ func (m *Machine) Step(now time.Duration, from protocol.Address, message protoco
 		}
 	case *protocol.ChangeState:
 		m.recordIndexerBoot(now, from.GetNode(), message.UnconfirmedBoot)
-		if l, found := findWait[*lookup](m, message.Nonce); found {
-			l.handleChangeState(now, from.GetNode(), message)
-		}
+		m.dispatchChangeState(now, from.GetNode(), *message)
 	case *protocol.ReplicaTail:
 		if l, found := findWait[*lookup](m, message.Nonce); found {
 			l.handleTail(from.GetNode(), message)

@@ -37,19 +37,27 @@ func (s *Service) FindChange(ctx context.Context, query *protocol.ChangeQuery) (
 	return s.findPublished(ctx, query.Agent, query.Sequence, head)
 }
 
-// findPublished looks at the feed's position, or at the published minPosition if that is later.
 func (s *Service) findPublished(ctx context.Context, agent string, sequence, minPosition uint64) (*change.Published, error) {
-	position, err := s.findPosition(ctx, protocol.ReceiptCursor{Agent: agent, Next: sequence, Limit: 1}, minPosition)
+	position, err := s.findPublishedPosition(ctx, agent, sequence, minPosition)
 	if err != nil {
 		return nil, err
 	}
+	return s.history.GetChange(ctx, position)
+}
+
+// findPublishedPosition looks at the feed's position, or at the published minPosition if that is later. Its result counts as served.
+func (s *Service) findPublishedPosition(ctx context.Context, agent string, sequence, minPosition uint64) (uint64, error) {
+	position, err := s.findPosition(ctx, protocol.ReceiptCursor{Agent: agent, Next: sequence, Limit: 1}, minPosition)
+	if err != nil {
+		return 0, err
+	}
 	if position == 0 {
-		return nil, apierror.New(apierror.NotFound, "change %d of agent %s is not published", sequence, agent)
+		return 0, apierror.New(apierror.NotFound, "change %d of agent %s is not published", sequence, agent)
 	}
 	s.mutex.Lock()
 	s.machine.RecordServedPosition(position)
 	s.mutex.Unlock()
-	return s.history.GetChange(ctx, position)
+	return position, nil
 }
 
 // findPosition returns 0 for a change that is not published. It needs another group only for one that no resolver remembers.
@@ -112,26 +120,26 @@ func (s *Service) waitForConfirmedHead(ctx context.Context) {
 }
 
 // findServedChange returns NotFound only for a change whose outcome this process has not served.
-func (s *Service) findServedChange(ctx context.Context, query *protocol.QueryChange) (*change.Published, error) {
+func (s *Service) findServedChange(ctx context.Context, query *protocol.QueryChange) (position uint64, _ error) {
 	s.mutex.Lock()
 	served := s.machine.GetServedPosition()
 	s.mutex.Unlock()
-	return s.findPublished(ctx, query.Agent, query.Sequence, served)
+	return s.findPublishedPosition(ctx, query.Agent, query.Sequence, served)
 }
 
 // findUndeniedChange fills denial, and returns NotFound if that holds. Gateways serve their followers from any resolver.
 func (s *Service) findUndeniedChange(
 	ctx context.Context, query *protocol.QueryChange, denial *protocol.ChangeState,
-) (*change.Published, error) {
+) (position uint64, _ error) {
 	position, err := s.resolvers.ReadMaxPosition(ctx)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	denial.IndexerGeneration, denial.UnconfirmedBoot = s.startGeneration, s.boot
 	if confirmed := s.confirmedHead.Load(); confirmed != nil {
 		denial.IndexerGeneration, denial.UnconfirmedBoot, position = confirmed.indexerGeneration, 0, max(position, confirmed.position)
 	}
-	return s.findPublished(ctx, query.Agent, query.Sequence, position)
+	return s.findPublishedPosition(ctx, query.Agent, query.Sequence, position)
 }
 
 // HandleQueryChange responds with a ChangeState, from another goroutine. If the indexer
@@ -145,13 +153,13 @@ func (s *Service) HandleQueryChange(from protocol.Address, query *protocol.Query
 		ctx, cancel := context.WithTimeout(s.lifetime, changeQueryTimeout)
 		defer cancel()
 		denial := &protocol.ChangeState{Nonce: query.Nonce}
-		published, err := s.findServedChange(ctx, query)
+		position, err := s.findServedChange(ctx, query)
 		if query.NeedsDenial && errors.Is(err, apierror.NotFound) {
-			published, err = s.findUndeniedChange(ctx, query, denial)
+			position, err = s.findUndeniedChange(ctx, query, denial)
 		}
 		switch {
 		case err == nil:
-			s.sender.Send(from, protocol.NewChangeState(query.Nonce, published.Outcome, &published.Header, published.Segment))
+			s.sendChangeState(ctx, position, queryID{from, query.Nonce})
 		case errors.Is(err, apierror.NotFound) && !s.slots.IsLagging():
 			s.sender.Send(from, denial)
 		}

@@ -22,7 +22,9 @@ func TestChangeWhoseOutcomePrecededTheFeedIsNotDenied(t *testing.T) {
 	source.AddBlock(1, makeCreation("second"))
 	s.HandleWatch(1, makeWatch(1, 2))
 	served := receiveOutcomes(t, sent, 1)
-	published, err := s.findServedChange(t.Context(), &protocol.QueryChange{Agent: resolvertest.FormatAgent(1), Sequence: 2})
+	position, err := s.findServedChange(t.Context(), &protocol.QueryChange{Agent: resolvertest.FormatAgent(1), Sequence: 2})
+	require.NoError(t, err)
+	published, err := s.history.GetChange(t.Context(), position)
 	require.NoError(t, err)
 	require.Equal(t, served[0], published.Outcome)
 }

@@ -33,6 +33,7 @@ type Service struct {
 	lifetime     context.Context
 	stop         context.CancelFunc
 	queryPermits *semaphore.Weighted
+	responses    responseBatches
 	views        *cluster.ViewHolder
 	// startGeneration is the indexer generation of the view with which this process started.
 	startGeneration uint32
@@ -49,6 +50,7 @@ func New(environment *node.Environment, resolvers Resolvers, slots history.Slots
 	s := &Service{
 		sender: environment.Sender, logger: environment.Logger, resolvers: resolvers, slots: slots, history: source,
 		queryPermits: semaphore.NewWeighted(maxChangeQueryCount),
+		responses:    responseBatches{byPosition: map[uint64]*responseBatch{}},
 		views:        environment.Views, startGeneration: environment.Views.Get().ComputeIndexerGeneration(), boot: environment.Boot,
 	}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
