@@ -14,4 +14,4 @@ Two other failures of the same run were in tests:
 
 - `outcomes`: the service's first query of the head read the mock history while the test appended to it. The test now makes that query first.
 - `follow`: the detector itself crashed in about one run of twelve. From the runtime's source, the timers of a `synctest` bubble share one detector context,
-  which two threads can use at once. That fixture now runs on one thread.
+  which two threads can use at once. Every test on a virtual clock now runs on one thread (`clocktest.Run`). Go issue 78156 reports a similar crash.

@@ -5,10 +5,11 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/clocktest"
 )
 
 func TestRequestSentWhileNoGatewayIsHealthyMovesToOneThatRecovers(t *testing.T) {
@@ -45,7 +46,7 @@ func (d *delayedTransport) RoundTrip(request *http.Request) (*http.Response, err
 }
 
 func TestProbeTimeoutFollowsTheLatencyOfTheGateway(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		target := &gateway{url: "delayed://gateway", probeTimeout: probeTimeouts[ProfileBasic]}
 		var delayed delayedTransport
 		probeTransport := &http.Transport{}

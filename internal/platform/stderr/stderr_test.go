@@ -9,10 +9,12 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/clocktest"
 )
 
 func TestStalledReaderCostsOnlyTheLinesBeyondTheQueue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		const lineBytes, droppedCount = 1024, 7
 		reader, target := io.Pipe()
 		writer, expected := NewWriter(target), []string(nil)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/testutil/clocktest"
 )
 
 // harness has one permit for each class, and finishes tasks only when told to.
@@ -20,7 +21,7 @@ type harness struct {
 }
 
 func runHarness(t *testing.T, test func(*harness)) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		limits := Limits{PermitCount: 1, RequestBytes: 1 << 20, ResponseBytes: 3 * maxClientResponseBytes}
 		test(&harness{NewController([...]Limits{limits, limits, limits}), t, make(chan *Task, 1000)})
 	})

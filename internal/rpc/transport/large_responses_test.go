@@ -15,6 +15,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/admission"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/testutil/clocktest"
 )
 
 type mockSpillBuffer struct {
@@ -31,7 +32,7 @@ func (b *mockSpillBuffer) TryAppend(data []byte) bool {
 func (b *mockSpillBuffer) Release() { b.openCount.Add(-1) }
 
 func TestPausedReadersDoNotStopAnotherLargeRead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		const readerCount = 6
 		page := &protocol.BlockPage{Compressed: bytes.Repeat([]byte("abc"), maxUnspilledSize/2)}
 		limits, principal := admission.GetDefaultLimits(), auth.Principal{Access: auth.Node}

@@ -11,10 +11,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/clocktest"
 )
 
 func TestSlowFramesHoldOnlyWhatHasArrived(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		const frameSize, capacity = 12 * clientChunkSize, 30 * clientChunkSize
 		policy := framePolicy{budgets: newFrameBudgets(clientChunkSize)}
 		policy.budgets.medium.freeBytes = capacity

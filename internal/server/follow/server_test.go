@@ -6,11 +6,9 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -25,6 +23,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol/block"
 	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
 	"github.com/civet-labs/cutlog/internal/server/indexer/history"
+	"github.com/civet-labs/cutlog/internal/testutil/clocktest"
 	"github.com/civet-labs/cutlog/internal/testutil/resolvertest"
 )
 
@@ -78,9 +77,7 @@ type fixture struct {
 }
 
 func runFixture(t *testing.T, blockCount int, run func(*fixture)) {
-	// The race detector crashes if two threads fire timers of one synctest bubble at the same time.
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		f := &fixture{T: t, random: rand.New(rand.NewPCG(1, 0)), source: resolvertest.NewHistory()}
 		f.source.GenerateBlocks(f.random, blockCount)
 		f.resolver.source.Store(f.source)

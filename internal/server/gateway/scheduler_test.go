@@ -10,11 +10,12 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/testutil/clocktest"
 )
 
 func TestBacklogIsServedByClassAndAgentWithoutExpiredRequests(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		s, started, errs, finished := newScheduler(), make(chan string, 10), make(chan error, 10), make(chan struct{})
 		submitRequest := func(class protocol.Class, flow string, timeout time.Duration) {
 			go func() {

@@ -16,6 +16,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/rpc/retry"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/testutil/clocktest"
 )
 
 const loadTimeout = time.Second + reader.QueryGrace
@@ -42,7 +43,7 @@ func fetchInOutage(ctx context.Context) ([]byte, error) {
 
 func TestStalledLoadsDoNotAddUpTheirTimeouts(t *testing.T) {
 	for _, keyCount := range []int{1, 6} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.Run(t, func(t *testing.T) {
 			loadItem, startTime := newItemLoader(t), time.Now()
 			var loads sync.WaitGroup
 			for index := range 6 {
@@ -60,7 +61,7 @@ func TestStalledLoadsDoNotAddUpTheirTimeouts(t *testing.T) {
 }
 
 func TestQueueThatAdvancesOutlastsTheTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		loadItem := newItemLoader(t)
 		var loads sync.WaitGroup
 		for index := range 20 {
@@ -76,7 +77,7 @@ func TestQueueThatAdvancesOutlastsTheTimeout(t *testing.T) {
 }
 
 func TestLoadInAnOutageReleasesItsReservation(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		loadItem, startTime := newItemLoader(t), time.Now()
 		var loads sync.WaitGroup
 		defer loads.Wait()
@@ -89,7 +90,7 @@ func TestLoadInAnOutageReleasesItsReservation(t *testing.T) {
 
 func TestAbandonedLoadServesItsRetryButYieldsToOthers(t *testing.T) {
 	for nextKey, expectedDuration := range map[int]time.Duration{1: time.Minute, 2: time.Second + time.Minute} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.Run(t, func(t *testing.T) {
 			s, startTime := &service{memory: newMemory(t.TempDir())}, time.Now()
 			loadFile := func(key int, clientTimeout time.Duration) error {
 				ctx, cancel := context.WithTimeout(t.Context(), clientTimeout)

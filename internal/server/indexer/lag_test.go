@@ -2,7 +2,6 @@ package indexer
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +11,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/indexer/feed"
 	"github.com/civet-labs/cutlog/internal/server/node"
+	"github.com/civet-labs/cutlog/internal/testutil/clocktest"
 )
 
 // mockLeader responds to every head query with head.
@@ -26,7 +26,7 @@ func (l *mockLeader) Send(to protocol.Address, message protocol.Message) bool {
 }
 
 func TestHeadReadKeepsItsPositionWhileTheIndexerAdvances(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		leader, slots := &mockLeader{head: 25}, cluster.NewSlotSet(1)
 		views := cluster.NewViewHolder(&cluster.View{Nodes: []cluster.Node{{ID: 1, Role: cluster.Sequencer}}})
 		environment := &node.Environment{Views: views, Sender: leader}

@@ -3,12 +3,12 @@ package saveretry
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/testutil/clocktest"
 )
 
 type refusingSaver struct {
@@ -24,7 +24,7 @@ func (s *refusingSaver) Save(context.Context, client.Change) (client.Receipt, er
 }
 
 func TestOnlyOverloadedSavesAreRepeatedWithBackoff(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		start := time.Now()
 		receipt, err := SaveChange(t.Context(), &refusingSaver{refusal: client.ErrOverloaded, refusalCount: 10}, client.Change{})
 		require.NoError(t, err)

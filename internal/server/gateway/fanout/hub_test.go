@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -18,6 +17,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/testutil/clocktest"
 )
 
 const initialPosition, finalPosition, agentCount = 50, 500, 20
@@ -47,7 +47,7 @@ func (u *mockUpstream) FollowHistory(ctx context.Context, filter reader.HistoryF
 }
 
 func TestFollowersOfAnySpeedGetTheirMatchesFromOneUpstream(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		const maxBytes = 20_000
 		upstream, random := new(mockUpstream), rand.New(rand.NewPCG(1, 2))
 		hub := NewHub(upstream, maxBytes)

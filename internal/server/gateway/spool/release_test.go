@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/clocktest"
 )
 
 // For several ranges, http.ServeContent reads on a goroutine that can outlive the call.
@@ -20,7 +22,7 @@ func TestReadThatOutlivesItsReaderLeaksNoMemory(t *testing.T) {
 		return item
 	}
 	t.Run("after the release", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.Run(t, func(t *testing.T) {
 			store := NewStore(Options{MemoryBytes: 100})
 			item := openItem(t, store)
 			item.Release()
@@ -30,7 +32,7 @@ func TestReadThatOutlivesItsReaderLeaksNoMemory(t *testing.T) {
 		})
 	})
 	t.Run("during the release", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.Run(t, func(t *testing.T) {
 			store := NewStore(Options{MemoryBytes: 100})
 			item := openItem(t, store)
 			require.True(t, item.source.item.tryEvict())

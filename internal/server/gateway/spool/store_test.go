@@ -7,13 +7,13 @@ import (
 	"os"
 	"testing"
 	"testing/iotest"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/testutil/clocktest"
 )
 
 func newBytes(value byte, size int) []byte { return bytes.Repeat([]byte{value}, size)[:size:size] }
@@ -42,7 +42,7 @@ func TestBufferSpansMemoryAndDisk(t *testing.T) {
 
 func TestPausedReaderOfAnEvictedItemLoadsItAgain(t *testing.T) {
 	store := NewStore(Options{Directory: t.TempDir(), MemoryBytes: 150, Timeout: time.Minute})
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		var loadedKeys []byte
 		openItem := func(key byte) *Reader {
 			item, err := store.OpenShared(t.Context(), key, time.Hour, func(ctx context.Context, output *Buffer) error {

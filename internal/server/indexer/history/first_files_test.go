@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/testutil/clocktest"
 	"github.com/civet-labs/cutlog/internal/testutil/resolvertest"
 )
 
@@ -65,7 +65,7 @@ func TestCollisionsPassADirectorysDeletedFilesOnce(t *testing.T) {
 				version := slots.Trees[len(slots.Changes)]["directory/last"].Version
 				slots.AddBlock(3, change.Operation{Kind: change.Put, Path: "directory/last", BaseVersion: version})
 			}
-			synctest.Test(t, func(t *testing.T) {
+			clocktest.Run(t, func(t *testing.T) {
 				history := New(slots, slots)
 				var group errgroup.Group
 				group.SetLimit(testCase.concurrency)
@@ -86,7 +86,7 @@ func TestCollisionsPassADirectorysDeletedFilesOnce(t *testing.T) {
 func TestLateSlotsStartNoScan(t *testing.T) {
 	slots := &tombstoneSlots{History: resolvertest.NewHistory(), deletedPaths: []string{"directory/deleted"}, rowDuration: 10 * scanDelay}
 	slots.AddBlock(1, change.Operation{Kind: change.Put, Path: "directory/file"})
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		winners, err := New(slots, slots).findWinners(t.Context(), &winnerQuery{position: 1, directories: map[string]bool{"directory": true}})
 		require.NoError(t, err)
 		require.Equal(t, winnerPositions{"directory": 1}, winners)

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -16,6 +15,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/testutil/clocktest"
 	"github.com/civet-labs/cutlog/internal/testutil/resolvertest"
 )
 
@@ -119,7 +119,7 @@ func TestBadQueriesAreRefusedWithTheirCause(t *testing.T) {
 }
 
 func TestWinnersAreFoundWhileTheSlotsAreDown(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		f := newFixture(t, 0, 60)
 		f.source.AreSlotsDown.Store(true)
 		f.checkHistory(protocol.HistoryQuery{To: f.getEnd()})

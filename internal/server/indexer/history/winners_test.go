@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -13,6 +12,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/retry"
+	"github.com/civet-labs/cutlog/internal/testutil/clocktest"
 	"github.com/civet-labs/cutlog/internal/testutil/resolvertest"
 )
 
@@ -62,7 +62,7 @@ func (f *fixture) addAssertions(count int) {
 }
 
 func TestLosersReadTheirWinnersBlockOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		f, edits := newDeletionFixture(t, 50)
 		for _, edit := range edits {
 			f.source.AddBlock(2, edit)
@@ -85,7 +85,7 @@ func TestWinnersOfALargeChangeAreLookedUpInBatches(t *testing.T) {
 }
 
 func TestSlowWinnersEndAPageEarly(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		f, edits := newDeletionFixture(t, 50)
 		for _, edit := range edits {
 			f.source.AddBlock(2, edit)
@@ -99,7 +99,7 @@ func TestSlowWinnersEndAPageEarly(t *testing.T) {
 }
 
 func TestRetryContinuesTheSearchOfACallerThatTimedOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		f, edits := newDeletionFixture(t, 1)
 		f.source.AddBlock(2, edits...)
 		f.history = New(delayedSource{f.source, 3 * time.Minute}, f.source)
@@ -118,7 +118,7 @@ func TestRetryContinuesTheSearchOfACallerThatTimedOut(t *testing.T) {
 }
 
 func TestOutageDelaysOnlyTheFirstScan(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		f, edits := newDeletionFixture(t, 50)
 		for _, edit := range edits {
 			f.source.AddBlock(2, edit)
@@ -131,7 +131,7 @@ func TestOutageDelaysOnlyTheFirstScan(t *testing.T) {
 }
 
 func TestScansDoNotGrowWithTheHistory(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		f, edits := newDeletionFixture(t, 4)
 		f.source.AddBlock(1, append(buildOperations(change.Put, "idle%d/a", 0, 4), change.Operation{Kind: change.Put, Path: "busy/a"})...)
 		f.source.AreSlotsDown.Store(true)
@@ -152,7 +152,7 @@ func TestScansDoNotGrowWithTheHistory(t *testing.T) {
 
 func TestScansInAnyOrderAgreeWithModel(t *testing.T) {
 	for seed := range uint64(2) {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.Run(t, func(t *testing.T) {
 			f := newFixture(t, seed, 0)
 			var positions []uint64
 			for range 3 { // the generated changes lie on both sides of the end of a summary
@@ -171,7 +171,7 @@ func TestScansInAnyOrderAgreeWithModel(t *testing.T) {
 }
 
 func TestScanIgnoresTheFilesOfARemovedDirectory(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		f := newFixture(t, 0, 0)
 		f.source.AddBlock(1, buildOperations(change.Put, "%d/a", 0, 2)...)
 		f.source.AddBlock(1, change.Operation{Kind: change.Delete, Path: "1/a", BaseVersion: 1})
@@ -184,7 +184,7 @@ func TestScanIgnoresTheFilesOfARemovedDirectory(t *testing.T) {
 }
 
 func TestLateReceiptsStartNoScan(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		f, _ := newDeletionFixture(t, 1)
 		cursors := []protocol.ReceiptCursor{{Agent: resolvertest.FormatAgent(1), Next: 2, Limit: 1}}
 		receipts, err := New(f.source, delayedSource{f.source, time.Minute}).ReadReceipts(t.Context(), 2, cursors, []uint64{2})

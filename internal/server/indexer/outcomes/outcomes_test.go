@@ -22,6 +22,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/indexer/outcomes/delivery"
 	"github.com/civet-labs/cutlog/internal/server/node"
 	"github.com/civet-labs/cutlog/internal/server/resolver/feedsource"
+	"github.com/civet-labs/cutlog/internal/testutil/clocktest"
 	"github.com/civet-labs/cutlog/internal/testutil/resolvertest"
 )
 
@@ -180,7 +181,7 @@ func requireAllOutcomes(t *testing.T, source *resolvertest.History, sent chan pr
 // The indexer has missed the first three changes, and the group with their receipts stays down.
 func TestOutcomesContinueWhileTheSlotsAreDown(t *testing.T) {
 	for _, hasResolverRestarted := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.Run(t, func(t *testing.T) {
 			source := resolvertest.NewHistory()
 			source.AreSlotsDown.Store(true)
 			source.AddBlock(1, makeCreation("directory/file"))
@@ -210,7 +211,7 @@ func TestOutcomesContinueWhileTheSlotsAreDown(t *testing.T) {
 func TestBacklogOfManyLogsTakesFewLookupsAtATime(t *testing.T) {
 	const logCount = 600
 	for _, recentCapacity := range []uint64{0, 1} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.Run(t, func(t *testing.T) {
 			source, watch := resolvertest.NewHistory(), new(protocol.WatchOutcomes)
 			source.RestartResolver(recentCapacity)
 			for index := range protocol.LogID(3 * logCount) {

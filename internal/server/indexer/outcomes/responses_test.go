@@ -10,6 +10,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/indexer/history"
+	"github.com/civet-labs/cutlog/internal/testutil/clocktest"
 	"github.com/civet-labs/cutlog/internal/testutil/resolvertest"
 )
 
@@ -27,7 +28,7 @@ func (r pausedResolvers) ReadBlocks(ctx context.Context, request *protocol.ReadB
 func TestConcurrentQueriesGetOneResponseForEachConnection(t *testing.T) {
 	source := resolvertest.NewHistory()
 	source.AddBlock(1, makeCreation("file"))
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		sent := []chan *protocol.ChangeState{make(chan *protocol.ChangeState, 100), make(chan *protocol.ChangeState, 100)}
 		s := newService(source, func(to protocol.Address, message protocol.Message) bool {
 			sent[to] <- message.(*protocol.ChangeState)

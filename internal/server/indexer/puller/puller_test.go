@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -17,6 +16,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/logquery"
+	"github.com/civet-labs/cutlog/internal/testutil/clocktest"
 )
 
 // fixture is the log servers and the store. The content of a put is its sequence, which is also its position.
@@ -79,7 +79,7 @@ func (f *fixture) inspectAfter(duration time.Duration, inspect func()) {
 }
 
 func TestSteadyPutsArePulledInFewBatches(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		f := newFixture(t)
 		for range 1000 {
 			f.enqueuePuts(1, 3)
@@ -94,7 +94,7 @@ func TestSteadyPutsArePulledInFewBatches(t *testing.T) {
 }
 
 func TestContentOfManyShardsWaitsHalfASecond(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.views = cluster.NewViewHolder(&cluster.View{Shards: make([]cluster.Shard, 100)})
 		f.enqueuePuts(1, 1)
@@ -106,7 +106,7 @@ func TestContentOfManyShardsWaitsHalfASecond(t *testing.T) {
 }
 
 func TestShardThatIsDownDelaysNoOtherAndIsPulledLater(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.downShard = 1
 		f.enqueuePuts(1, maxQueuedCount+1000)
@@ -122,7 +122,7 @@ func TestShardThatIsDownDelaysNoOtherAndIsPulledLater(t *testing.T) {
 }
 
 func TestUnreadablePutBlocksNoOther(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.damagedSequence = 77
 		f.enqueuePuts(1, 5000)
@@ -132,7 +132,7 @@ func TestUnreadablePutBlocksNoOther(t *testing.T) {
 }
 
 func TestPutThatLostIsNotPulled(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		f := newFixture(t)
 		locator := change.Locator{Shard: 1, Sequence: 9, Length: 1}
 		f.Enqueue([]protocol.SlotRow{{Kind: protocol.PutRow, Status: change.StatusConflict, Position: 9, Size: 1, Locator: locator}})

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,6 +14,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/testutil/clocktest"
 )
 
 // fakeExporter is at position 10. It writes data, and then returns err.
@@ -47,7 +47,7 @@ func TestExportArrivesWholeOrWithAnError(t *testing.T) {
 }
 
 func TestAbandonedTransfersAreBoundedAndExpire(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		server := NewServer(t.Context(), fakeExporter{data: make([]byte, 2*chunkBytes)})
 		startTransfer := func() (io.Reader, error) {
 			reader := NewReader(t.Context(), server.ReadChunk, cluster.NewSlotSet(1, 2), 0)
