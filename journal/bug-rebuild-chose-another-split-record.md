@@ -14,6 +14,6 @@
 
 **Still open.** If every resolver's history is lost, and the replicas with the published record are replaced or silent for 10 s, nothing shows the split. A history hash in the sequencers would, but only at the end of a rebuild, and with no record left to repair it.
 
-**Cost.** A rebuild from the logs reads the old headers four times, and waits 16 s for each log server that is down.
+**Cost.** A rebuild from the logs reads the old headers four times, and waits 10 s if any log server is down.
 
 **Tests.** `TestRebuildTakesASplitRecordFromAPeersHistory`, `TestRebuildStopsAtASplitRecordUntilItsReplicasAgree`, `TestUnhashedRecordsAreRebuiltWithoutOneLogServer`, `TestKnownIssueRebuildWithoutAnyCopyOfASplitRecordChangesOutcomes`.

@@ -228,6 +228,11 @@ func (r *instance) publishVerifiedChanges(changes []ordering.Change) {
 		r.stepMachine(func(time.Duration) { r.hasUnverifiedChanges = false })
 		return
 	}
+	if changes[len(verified)].Position != r.verifier.splitPosition { // a server has timed out, and the next pass omits it
+		r.hasSoughtPeerHistory = false
+		r.restartMachine()
+		return
+	}
 	select {
 	case source := <-r.copyRequests:
 		r.copyHistory(source)

@@ -2,8 +2,10 @@ package resolver
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -16,7 +18,8 @@ const maxComparedRangeCount = 512
 // unhashedVerifier admits a change that was cut without a running hash only if all of its replicas have the same header.
 // If they differ, only an existing history can tell which one was published, so the resolver waits to copy a peer's.
 type unhashedVerifier struct {
-	headers *headerClient
+	headers   *headerClient
+	probeOnce sync.Once
 	// splitPosition, unless 0, has replicas that differ. A member that falls silent does not end that.
 	splitPosition uint64
 	// waitReason is for GetHealth; nil if there is none.
@@ -27,25 +30,70 @@ func isUnhashed(taken ordering.Change) bool { return taken.RecordHash == 0 }
 
 // selectVerifiedPrefix returns the changes, which are consecutive, up to the first that must wait.
 func (v *unhashedVerifier) selectVerifiedPrefix(view *cluster.View, changes []ordering.Change) []ordering.Change {
-	var waitReason *string
-	for _, shard := range view.Shards {
-		for _, server := range view.ListShardServers(shard.ID) {
-			position, differs := v.compareReplica(server, shard.ID, changes)
-			if position == 0 {
-				continue
-			}
-			member, _ := view.FindNode(server)
-			changes = changes[:position-changes[0].Position]
-			waitReason = new(fmt.Sprintf("position %d waits for a header from %s", position, member.Name))
-			if differs {
-				v.splitPosition = position
-				waitReason = new(fmt.Sprintf("it stops before position %d, where %s and another member of its shard hold different changes; "+
-					`see "Split records" in docs/operations.md`, position, member.Name))
-			}
+	v.probeOnce.Do(func() { v.probeServers(view, &changes[0]) })
+	failures := v.compareReplicas(view, changes)
+	if len(failures) == 0 {
+		v.waitReason.Store(nil)
+		return changes
+	}
+	for _, failure := range failures {
+		if failure.differs || failure.position == v.splitPosition {
+			v.splitPosition = failure.position
+			break
 		}
 	}
-	v.waitReason.Store(waitReason)
-	return changes
+	first := failures[0]
+	for _, failure := range failures {
+		if failure.differs && failure.position == first.position {
+			first = failure
+			break
+		}
+	}
+	member, _ := view.FindNode(first.server)
+	waitReason := fmt.Sprintf("position %d waits for a header from %s", first.position, member.Name)
+	if first.differs {
+		waitReason = fmt.Sprintf("it stops before position %d, where %s and another member of its shard hold different changes; "+
+			`see "Split records" in docs/operations.md`, first.position, member.Name)
+	}
+	v.waitReason.Store(&waitReason)
+	return changes[:first.position-changes[0].Position]
+}
+
+// probeServers starts the timeout of every silent server, so that shards which first appear in later batches do not each add one.
+func (v *unhashedVerifier) probeServers(view *cluster.View, sample *ordering.Change) {
+	ranges := []protocol.SegmentRange{{Segment: sample.Segment, First: sample.Sequence, Last: sample.Sequence}}
+	for _, server := range view.ListNodes(cluster.LogServer) {
+		go v.headers.fetchHeaders(server, ranges)
+	}
+}
+
+// comparisonFailure is a result of compareReplica other than 0.
+type comparisonFailure struct {
+	server   cluster.NodeID
+	position uint64
+	differs  bool
+}
+
+// compareReplicas asks all servers concurrently, and returns the failures in position order.
+func (v *unhashedVerifier) compareReplicas(view *cluster.View, changes []ordering.Change) (failures []comparisonFailure) {
+	var group sync.WaitGroup
+	var mutex sync.Mutex
+	for _, shard := range view.Shards {
+		for _, server := range view.ListShardServers(shard.ID) {
+			group.Go(func() {
+				if position, differs := v.compareReplica(server, shard.ID, changes); position != 0 {
+					mutex.Lock()
+					defer mutex.Unlock()
+					failures = append(failures, comparisonFailure{server, position, differs})
+				}
+			})
+		}
+	}
+	group.Wait()
+	slices.SortFunc(failures, func(a, b comparisonFailure) int {
+		return cmp.Or(cmp.Compare(a.position, b.position), cmp.Compare(a.server, b.server))
+	})
+	return failures
 }
 
 // compareReplica returns 0, or the first position at which server differs or has not responded.
