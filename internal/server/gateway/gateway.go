@@ -106,7 +106,9 @@ func (s *service) registerLoadMetrics(registerer prometheus.Registerer) {
 	addGauge := func(name, help string, getValue func() int64) {
 		promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
 	}
-	addGauge("cutlog_gateway_spool_memory_bytes", "Bytes that wait for HTTP clients in memory.", s.spool.GetMemoryBytes)
+	addGauge("cutlog_gateway_spool_memory_bytes", "Bytes that wait for HTTP clients in memory.", func() int64 {
+		return s.spool.GetMemoryBytes() + s.overflowSpool.GetMemoryBytes()
+	})
 	addGauge("cutlog_gateway_spool_disk_bytes", "Bytes that wait for HTTP clients on disk.", s.spool.GetDiskBytes)
 	addGauge("cutlog_gateway_queued_requests", "HTTP requests that wait for a processor.", s.scheduler.countQueuedRequests)
 }

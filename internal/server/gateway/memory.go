@@ -30,6 +30,8 @@ const (
 // for memory that a client can hold up: whatever waits for a client is in the spool.
 type memory struct {
 	spool *spool.Store
+	// overflowSpool has memory for the largest body of a save, which spool can hold only with free disk.
+	overflowSpool *spool.Store
 	// saves is for changes between their last byte and their acknowledgement.
 	saves tieredBudget
 	// loads is for responses on their way into the spool.
@@ -48,6 +50,8 @@ func newMemory(directory string) *memory {
 		saves: tieredBudget{newBudget(128 << 20), newBudget(512 << 20)},
 		loads: tieredBudget{newBudget(32 << 20), newBudget(256 << 20)},
 		scans: newBudget(256 << 20), pages: newBudget(192 << 20), tagLists: newBudget(4), statusPage: newBudget(2),
+		// A large buffer gets three quarters of MemoryBytes.
+		overflowSpool: spool.NewStore(spool.Options{Directory: directory, MemoryBytes: maxSaveBodyBytes * 4 / 3, Timeout: memoryTimeout}),
 	}
 }
 

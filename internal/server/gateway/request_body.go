@@ -54,12 +54,23 @@ func (b *requestBody) allocateData(size int) {
 	b.data = (*b.pooled)[:size]
 }
 
+// selectUploadSpool returns a spool that can hold a body of contentLength bytes, or of maxBytes if contentLength is unknown.
+func (m *memory) selectUploadSpool(contentLength, maxBytes int64) *spool.Store {
+	if contentLength < 0 {
+		contentLength = maxBytes
+	}
+	if m.spool.HasCapacity(contentLength) {
+		return m.spool
+	}
+	return m.overflowSpool
+}
+
 // readBody reserves memoryFactor bytes of source for each byte of the body, but only
 // once all have arrived, so that nobody waits for the client. The caller releases the body.
 func (m *memory) readBody(
 	writer http.ResponseWriter, request *http.Request, maxBytes int64, source tieredBudget, memoryFactor int64,
 ) (*requestBody, error) {
-	body, received := new(requestBody), m.spool.NewBuffer()
+	body, received := new(requestBody), m.selectUploadSpool(request.ContentLength, maxBytes).NewBuffer()
 	defer received.Release()
 	err := body.receiveData(received, transport.NewTimedBody(writer, request.Body), request, maxBytes)
 	if size := received.GetSize(); err == nil && size > chunkBytes {
@@ -76,21 +87,21 @@ func (m *memory) readBody(
 	return body, nil
 }
 
-// receiveData reads a short body of known length into b.data, and any other only into received.
+// receiveData reads a body below chunkBytes into b.data, and any other into received, which is charged only for what has arrived.
 func (b *requestBody) receiveData(received *spool.Buffer, input io.Reader, request *http.Request, maxBytes int64) error {
 	length := request.ContentLength
 	if err := change.CheckLimit(bodyLimitName, length, maxBytes); err != nil {
 		return err
 	}
-	if length >= 0 && 2*length < maxPooledBytes {
-		if b.allocateData(int(length)); length < chunkBytes/2 || received.TryAppendInMemory(b.data) {
-			_, err := fillBuffer(input, b.data, 0)
+	if length >= 0 && length < chunkBytes/2 {
+		b.allocateData(int(length))
+		_, err := fillBuffer(input, b.data, 0)
+		return err
+	}
+	if length >= chunkBytes {
+		if err := received.WaitForSpace(request.Context(), length); err != nil {
 			return err
 		}
-		b.releaseData()
-	}
-	if err := received.WaitForSpace(request.Context(), max(length, 0)); err != nil {
-		return err
 	}
 	for {
 		chunk := make([]byte, chunkBytes)

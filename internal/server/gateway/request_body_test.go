@@ -90,6 +90,7 @@ func TestUploadsThatExceedTheSpoolDoNotWaitForEachOther(t *testing.T) {
 	for declaredSize, minSuccessCount := range map[int64]int32{size: uploadCount, -1: 1} {
 		synctest.Test(t, func(t *testing.T) {
 			m, startTime := newMemory(filepath.Join(t.TempDir(), "no-disk")), time.Now()
+			m.overflowSpool = m.spool // every upload competes for the same 192 MiB
 			var uploads sync.WaitGroup
 			var successCount atomic.Int32
 			for range uploadCount {
@@ -119,4 +120,28 @@ func TestStalledUploadDoesNotKeepTheSpaceThatItDeclared(t *testing.T) {
 		require.Empty(t, stalled)
 		require.NoError(t, <-stalled)
 	})
+}
+
+func TestStalledUploadsHoldOnlyTheBytesThatArrived(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, startTime := newMemory(filepath.Join(t.TempDir(), "no-disk")), time.Now()
+		var uploads sync.WaitGroup
+		defer uploads.Wait()
+		for range 130 {
+			uploads.Go(func() { assert.NoError(t, uploadBody(t, m, 1, 600_000, time.Hour)) })
+		}
+		synctest.Wait()
+		require.NoError(t, uploadBody(t, m, 40_000, 40_000, 0))
+		require.NoError(t, uploadBody(t, m, 600_000, 600_000, 0))
+		require.Zero(t, time.Since(startTime), "the clock is simulated")
+	})
+}
+
+func TestBodyThatExceedsTheSpoolNeedsNoDisk(t *testing.T) {
+	const size = 193 << 20
+	m := newMemory(filepath.Join(t.TempDir(), "no-disk"))
+	for _, declaredSize := range []int64{size, -1} {
+		require.NoError(t, uploadBody(t, m, size, declaredSize, 0))
+	}
+	require.NoError(t, uploadBody(t, m, 1, maxSaveBodyBytes, 0), "the largest Content-Length is admitted")
 }

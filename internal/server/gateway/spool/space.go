@@ -14,6 +14,12 @@ const (
 	expectationTimeout = 10 * time.Second
 )
 
+// HasCapacity reports whether one buffer can grow to byteCount bytes once the others are released.
+func (s *Store) HasCapacity(byteCount int64) bool {
+	diskBytes := byteCount - s.getMemoryLimit(byteCount)
+	return diskBytes <= 0 || diskBytes <= s.getDiskLimit()/2 // each byte written also lowers the limit
+}
+
 // WaitForSpace waits until the empty buffer b can take byteCount bytes, besides those that other buffers expect. So transfers
 // that do not fit together take turns. It is the only wait for space, and the caller must hold no reservation.
 func (b *Buffer) WaitForSpace(ctx context.Context, byteCount int64) error {
