@@ -3,6 +3,7 @@ package linediff
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"strings"
 )
@@ -30,15 +31,29 @@ func IsBinary(content []byte) bool {
 }
 
 // SplitLines returns the lines of content with their terminators.
-func SplitLines(content []byte) []string { return slices.Collect(strings.Lines(string(content))) }
+func SplitLines(content []byte) []string {
+	return slices.AppendSeq(make([]string, 0, bytes.Count(content, []byte{'\n'})+1), strings.Lines(string(content)))
+}
 
 // ComputeEdits returns the edits from oldLines to newLines, in order, with at
 // least one common line between two edits.
 func ComputeEdits(oldLines, newLines []string) []Edit {
+	edits, _ := ComputeEditsContext(context.Background(), oldLines, newLines) // fails only when its context ends
+	return edits
+}
+
+// ComputeEditsContext is ComputeEdits, but stops with the error of ctx when that ends.
+func ComputeEditsContext(ctx context.Context, oldLines, newLines []string) ([]Edit, error) {
 	lineIDs := make(map[string]int, len(oldLines))
 	oldSide, newSide := newSide(oldLines, lineIDs), newSide(newLines, lineIDs)
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
 	search := bisection{old: oldSide.selectShared(newSide, len(lineIDs)), new: newSide.selectShared(oldSide, len(lineIDs))}
-	search.markCommonLines(0, len(search.old.ids), 0, len(search.new.ids))
+	search.markCommonLines(ctx, 0, len(search.old.ids), 0, len(search.new.ids))
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
 	oldSide.slideChangesDown()
 	newSide.slideChangesDown()
 
@@ -50,7 +65,7 @@ func ComputeEdits(oldLines, newLines []string) []Edit {
 		}
 		oldIndex, newIndex = edit.OldEnd, edit.NewEnd
 	}
-	return edits
+	return edits, nil
 }
 
 // side is one text, with each distinct line as an integer.
@@ -78,7 +93,7 @@ func (s side) selectShared(other side, idCount int) subsequence {
 	for _, id := range other.ids {
 		isInOther[id] = true
 	}
-	shared := subsequence{source: s}
+	shared := subsequence{s, make([]int, 0, len(s.ids)), make([]int, 0, len(s.ids))}
 	for index, id := range s.ids {
 		if isInOther[id] {
 			shared.ids, shared.sourceIndexes = append(shared.ids, id), append(shared.sourceIndexes, index)
@@ -135,8 +150,8 @@ func (b *bisection) markPair(oldIndex, newIndex int) {
 	b.new.source.isCommon[b.new.sourceIndexes[newIndex]] = true
 }
 
-func (b *bisection) markCommonLines(oldStart, oldEnd, newStart, newEnd int) {
-	for {
+func (b *bisection) markCommonLines(ctx context.Context, oldStart, oldEnd, newStart, newEnd int) {
+	for ctx.Err() == nil {
 		for ; oldStart < oldEnd && newStart < newEnd && b.old.ids[oldStart] == b.new.ids[newStart]; oldStart, newStart = oldStart+1, newStart+1 {
 			b.markPair(oldStart, newStart)
 		}
@@ -147,7 +162,7 @@ func (b *bisection) markCommonLines(oldStart, oldEnd, newStart, newEnd int) {
 			return
 		}
 		oldCount, newCount := b.findSplit(b.old.ids[oldStart:oldEnd], b.new.ids[newStart:newEnd])
-		b.markCommonLines(oldStart, oldStart+oldCount, newStart, newStart+newCount)
+		b.markCommonLines(ctx, oldStart, oldStart+oldCount, newStart, newStart+newCount)
 		oldStart, newStart = oldStart+oldCount, newStart+newCount
 	}
 }

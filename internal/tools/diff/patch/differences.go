@@ -105,7 +105,7 @@ type fileVersions struct {
 	versions [2]Version
 }
 
-// visitInOrder formats the patches on all processors. When ctx ends, it does not wait for those that have begun.
+// visitInOrder formats the patches on all processors. When ctx ends, it does not wait for the workers to stop.
 func visitInOrder(ctx context.Context, files []fileVersions, visit func(FilePatch) error) error {
 	patches, workerCount := make([]FilePatch, len(files)), min(runtime.GOMAXPROCS(0), len(files))
 	var workers sync.WaitGroup
@@ -113,7 +113,8 @@ func visitInOrder(ctx context.Context, files []fileVersions, visit func(FilePatc
 		workers.Go(func() {
 			for index := worker; index < len(files) && ctx.Err() == nil; index += workerCount {
 				file := &files[index]
-				patches[index] = FilePatch{file.Path, file.Old, file.New, FormatFile(file.Path, file.versions[0], file.versions[1])}
+				text, _ := FormatFile(ctx, file.Path, file.versions[0], file.versions[1]) // ctx.Err is checked below
+				patches[index] = FilePatch{file.Path, file.Old, file.New, text}
 			}
 		})
 	}

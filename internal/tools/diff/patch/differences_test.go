@@ -2,7 +2,9 @@ package patch
 
 import (
 	"context"
+	"fmt"
 	"iter"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,4 +32,29 @@ func TestComparisonEndsWithItsContext(t *testing.T) {
 	}
 	err := VisitPatches(ctx, cancellingReader{cancel: cancel}, differences, func(FilePatch) error { return nil })
 	require.ErrorIs(t, err, context.Canceled)
+}
+
+// expiringContext is cancelled after remainingCheckCount calls of Err.
+type expiringContext struct {
+	context.Context
+	remainingCheckCount int
+}
+
+func (c *expiringContext) Err() error {
+	if c.remainingCheckCount--; c.remainingCheckCount < 0 {
+		return context.Canceled
+	}
+	return nil
+}
+
+func TestCancellationStopsTheSearchWithinAFile(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	versions := [2]Version{{Mode: change.ModeFile}, {Mode: change.ModeFile}}
+	for index := range 20_000 {
+		versions[index%2].Content = fmt.Appendln(versions[index%2].Content, random.IntN(50))
+	}
+	ctx := &expiringContext{t.Context(), 100}
+	_, err := FormatFile(ctx, "a", versions[0], versions[1])
+	require.ErrorIs(t, err, context.Canceled)
+	require.Greater(t, ctx.remainingCheckCount, -100, "a complete search has thousands of checks")
 }

@@ -3,6 +3,7 @@ package patch
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"strings"
 
@@ -42,16 +43,21 @@ func (v Version) splitLines() []string {
 	return linediff.SplitLines(v.Content)
 }
 
-// FormatFile returns the patch of one file. It is empty if the versions are equal.
-func FormatFile(path string, oldVersion, newVersion Version) []byte {
+// FormatFile returns the patch of one file. It is empty if the versions are equal. It fails only if ctx ends.
+func FormatFile(ctx context.Context, path string, oldVersion, newVersion Version) ([]byte, error) {
 	isSameContent := bytes.Equal(oldVersion.Content, newVersion.Content)
 	if oldVersion.Mode == newVersion.Mode && isSameContent {
-		return nil
+		return nil, nil
 	}
 	existsOnBothSides := oldVersion.Mode != 0 && newVersion.Mode != 0
 	if existsOnBothSides && oldVersion.Mode != newVersion.Mode && (!oldVersion.isRegular() || !newVersion.isRegular()) {
 		// Git expresses a change of type as a deletion and a creation.
-		return append(FormatFile(path, oldVersion, Version{}), FormatFile(path, Version{}, newVersion)...)
+		deletion, err := FormatFile(ctx, path, oldVersion, Version{})
+		if err != nil {
+			return nil, err
+		}
+		creation, err := FormatFile(ctx, path, Version{}, newVersion)
+		return append(deletion, creation...), err
 	}
 
 	var output bytes.Buffer
@@ -85,9 +91,14 @@ func FormatFile(path string, oldVersion, newVersion Version) []byte {
 		writeBinaryPatch(&output, oldVersion.Content, newVersion.Content)
 	default:
 		fmt.Fprintf(&output, "--- %s\n+++ %s\n", terminateName(oldName), terminateName(newName))
-		writeHunks(&output, oldVersion.splitLines(), newVersion.splitLines())
+		oldLines, newLines := oldVersion.splitLines(), newVersion.splitLines()
+		edits, err := linediff.ComputeEditsContext(ctx, oldLines, newLines)
+		if err != nil {
+			return nil, err
+		}
+		writeHunks(&output, oldLines, newLines, edits)
 	}
-	return output.Bytes()
+	return output.Bytes(), nil
 }
 
 // terminateName adds the tab that tells patch programs where a name with spaces ends.
@@ -98,8 +109,8 @@ func terminateName(name string) string {
 	return name
 }
 
-func writeHunks(output *bytes.Buffer, oldLines, newLines []string) {
-	for edits := linediff.ComputeEdits(oldLines, newLines); len(edits) > 0; {
+func writeHunks(output *bytes.Buffer, oldLines, newLines []string, edits []linediff.Edit) {
+	for len(edits) > 0 {
 		count := 1
 		for count < len(edits) && edits[count].OldStart-edits[count-1].OldEnd <= 2*contextLineCount {
 			count++

@@ -32,7 +32,9 @@ func TestGitAppliesPatchesWithManyHunks(t *testing.T) {
 		before[path], after[path] = string(contents[0]), string(contents[1])
 		gittest.WriteFile(t, repository, path, before[path])
 		oldVersion, newVersion := Version{client.ModeFile, contents[0]}, Version{client.ModeFile, contents[1]}
-		patches = append(patches, FormatFile(path, oldVersion, newVersion)...)
+		text, err := FormatFile(t.Context(), path, oldVersion, newVersion)
+		require.NoError(t, err)
+		patches = append(patches, text...)
 	}
 	gittest.RunGitWithInput(t, repository, string(patches), "apply")
 	require.Equal(t, after, gittest.ReadTree(t, repository))
