@@ -7,12 +7,11 @@ import (
 	"syscall"
 )
 
-// GetFileID returns a number that a file keeps through writes, renames and remounts, and that a copy of it does not have.
-// That is its inode number, because a copy on macOS can keep the birth time.
-func GetFileID(path string) (uint64, error) {
+// GetFileID returns the ID of the file at path. It has only the inode number, because a copy on macOS can keep the birth time.
+func GetFileID(path string) (FileID, error) {
 	info, err := os.Stat(path)
 	if err != nil {
-		return 0, err
+		return FileID{}, err
 	}
-	return info.Sys().(*syscall.Stat_t).Ino, nil
+	return FileID{Inode: info.Sys().(*syscall.Stat_t).Ino}, nil
 }

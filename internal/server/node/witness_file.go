@@ -30,16 +30,17 @@ const (
 // storedWitness is the content of the witness file, after a format version byte. Zeros and a CRC-32 follow.
 type storedWitness struct {
 	// fileID is that of the file itself. A copy of the file has another.
-	fileID uint64
+	fileID disk.FileID
 	WitnessRecord
 }
 
 func (s *storedWitness) Code(c *codec.Coder) {
-	codec.Uint(c, &s.fileID)
+	codec.Uint(c, &s.fileID.BirthTime)
 	c.String(&s.HistoryID)
 	s.Progress.Code(c)
 	codec.Uint(c, &s.Origin)
 	c.Bool(&s.IsFinal)
+	codec.Uint(c, &s.fileID.Inode)
 }
 
 func encodeWitness(stored *storedWitness) []byte {
@@ -81,7 +82,7 @@ func loadWitnessRecord(directory, historyID string) (WitnessRecord, error) {
 		record.Progress = stored.Progress
 	}
 	fileID, err := disk.GetFileID(path)
-	if fileID == stored.fileID && len(data) == witnessFileBytes {
+	if !fileID.IsOtherFile(stored.fileID) && len(data) == witnessFileBytes {
 		record.Origin = stored.Origin
 	}
 	record.IsFinal = stored.IsFinal && stored.HistoryID == historyID && record.Origin == protocol.OriginCopy

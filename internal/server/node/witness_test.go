@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/disk"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -48,7 +49,7 @@ func TestWitnessFileKeepsItsOriginOnlyInPlace(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, loaded)
 	}
-	createFile := func() (fileID uint64) {
+	createFile := func() disk.FileID {
 		file, err := createWitnessFile(vfs.Default, directory, WitnessRecord{})
 		require.NoError(t, err)
 		require.NoError(t, file.writeRecord(expected))
@@ -68,7 +69,7 @@ func TestWitnessFileKeepsItsOriginOnlyInPlace(t *testing.T) {
 	// Birth times have the resolution of the kernel's tick, which is shorter than any boot of a node.
 	copied, err := os.ReadFile(path)
 	require.NoError(t, err)
-	for fileID := firstID; fileID == firstID; {
+	for fileID := firstID; !fileID.IsOtherFile(firstID); {
 		fileID = createFile()
 	}
 	require.NoError(t, os.WriteFile(path, copied, 0o600))
@@ -101,5 +102,15 @@ func TestNodeOnACopyIsReportedReadyOnlyAfterAVerdict(t *testing.T) {
 		heartbeats.Send(sender, view, 1, cluster.Health{Ready: true})
 		require.Equal(t, expected, sender[1][index].(*protocol.Heartbeat).Health.Ready)
 		heartbeats.Witness.HandleVerdict(1, &protocol.HistoryVerdict{Boot: 1, HistoryID: "history"})
+	}
+}
+
+func TestWitnessFileWithoutAFileIDIsACopyOnlyIfDeclared(t *testing.T) {
+	directory, data := t.TempDir(), encodeWitness(&storedWitness{WitnessRecord: WitnessRecord{HistoryID: "history"}})
+	for suffix, expected := range map[string]protocol.DirectoryOrigin{"": protocol.OriginInPlace, "\n": protocol.OriginCopy} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, witnessFileName), []byte(string(data)+suffix), 0o600))
+		loaded, err := loadWitnessRecord(directory, "history")
+		require.NoError(t, err)
+		require.Equal(t, expected, loaded.Origin)
 	}
 }
