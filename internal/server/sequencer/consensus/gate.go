@@ -166,7 +166,10 @@ func (g *gate) listMemberships() []Membership {
 }
 
 func (g *gate) startAttempt() {
-	g.attemptTimeout = min(max(2*g.attemptTimeout, minAttemptTimeout), maxAttemptTimeout)
+	g.attemptTimeout = max(2*g.attemptTimeout, minAttemptTimeout)
+	if g.query.FenceTerm == 0 { // a fence round waits for flushes, whose duration has no bound
+		g.attemptTimeout = min(g.attemptTimeout, maxAttemptTimeout)
+	}
 	if g.isIdle {
 		g.attemptTimeout = idlePollInterval
 	}

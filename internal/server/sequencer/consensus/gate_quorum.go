@@ -41,7 +41,8 @@ func (g *gate) checkVoters(voters []cluster.NodeID) (waitReason string) {
 		return ""
 	}
 	if silent := g.listUnresponsive(voters); len(silent) > 0 {
-		return fmt.Sprintf("it waits for %s: after a start it needs %d up-to-date voters of %d (it has %d), or else every other voter",
+		return fmt.Sprintf("it waits for %s: after a start it needs %d up-to-date voters of %d (it has %d), or else every other voter; "+
+			"start them, or see `cutlog node override-gate --help` if they are gone for good",
 			g.config.joinNames(silent), majority, len(voters), currentCount)
 	}
 	if empty := g.listEmpty(voters); len(empty) >= majority {
