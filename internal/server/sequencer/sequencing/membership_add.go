@@ -43,14 +43,34 @@ func addNodes(view, localView *cluster.View, nodes []cluster.Node, shardMembers 
 		node.ID, node.Removed = view.Nodes[len(view.Nodes)-1].ID+1, false
 		node.Spare = node.Spare || node.Role == cluster.LogServer || node.Role == cluster.Resolver
 		view.Nodes = append(view.Nodes, node)
-		if node.Role == cluster.Sequencer && !node.Spare && hasHostMajority(view, node.Host) {
-			return newRefusal("cannot add %s: host %s would run a majority of the sequencers", node.Name, node.Host)
+		if err := checkVoterHost(view, node); err != nil {
+			return err
 		}
 	}
 	if len(shardMembers) == 0 {
 		return nil
 	}
 	return addShard(view, shardMembers)
+}
+
+// checkVoterHost refuses added, a node of view, if ordering could come to depend on its host.
+func checkVoterHost(view *cluster.View, added cluster.Node) error {
+	if added.Role != cluster.Sequencer || added.Spare {
+		return nil
+	}
+	if hasHostMajority(view, added.Host) {
+		return newRefusal("cannot add %s: host %s would run a majority of the sequencers", added.Name, added.Host)
+	}
+	// The joining voters of other hosts may never start.
+	voters := slices.DeleteFunc(listRemainingNodes(view, cluster.Sequencer), func(id cluster.NodeID) bool {
+		voter, _ := view.FindNode(id)
+		return slices.Contains(view.JoiningVoters, id) && !cluster.IsSameHost(voter.Host, added.Host)
+	})
+	if hasHostMajorityAmong(view, voters, added.Host) {
+		return newRefusal("cannot add %s yet: host %s would run a majority of the sequencers that vote; "+
+			"start the added sequencers first, and repeat this command when they are ready", added.Name, added.Host)
+	}
+	return nil
 }
 
 func checkNewNode(view, localView *cluster.View, node cluster.Node) error {
@@ -112,7 +132,10 @@ func findNodeOnHost(view *cluster.View, ids []cluster.NodeID, host string) (clus
 
 // hasHostMajority reports whether several voters share host, and its loss would stop ordering.
 func hasHostMajority(view *cluster.View, host string) bool {
-	voters := listRemainingNodes(view, cluster.Sequencer)
+	return hasHostMajorityAmong(view, listRemainingNodes(view, cluster.Sequencer), host)
+}
+
+func hasHostMajorityAmong(view *cluster.View, voters []cluster.NodeID, host string) bool {
 	hostedCount := 0
 	for _, id := range voters {
 		if node, _ := view.FindNode(id); cluster.IsSameHost(node.Host, host) {
