@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
@@ -50,6 +52,11 @@ func newNodeRemoveCommand() *cobra.Command {
 				}
 			}
 			view, err := removeNode(ctx, name)
+			if errors.Is(err, apierror.NotFound) && sequencers.FetchCommittedView(ctx) == nil {
+				if node, _ := dialer.Views.Get().FindNodeByName(name); node.Removed { // an earlier command's drain has finished
+					view, err = dialer.Views.Get(), nil
+				}
+			}
 			if err != nil {
 				return err
 			}

@@ -125,6 +125,8 @@ func TestRemoveCommandReportsWhatItWaitsFor(t *testing.T) {
 	network.Heal()
 	c.WaitUntilHealthy()
 	require.ErrorContains(t, beginRemoval(t, c, "logserver-3"), "already removed")
+	require.Equal(t, "removed logserver-3\n", c.Run("node", "remove", "logserver-3"))
+	require.Equal(t, 1, c.Invoke(testcluster.Invocation{Arguments: []string{"node", "remove", "logserver-9"}}).ExitCode)
 }
 
 func TestStatusExitCodeFollowsProblems(t *testing.T) {
