@@ -11,4 +11,4 @@
 **Limit.** Until its restore commits, the copy has the original's history ID and credentials, so an added voter accepts its Raft messages. Three runs with such a voter showed no harm, which proves no safety.
 Refusing every sender with another address would break a rolling edit of the cluster file. The manual says to rehearse on hosts that cannot reach the original.
 
-**Test.** `TestNodeJoinsNoRestoreOfASequencerAtAnotherAddress`. The simulator routes by node ID, so it has no such fault.
+**Test.** `TestNodeJoinsNoRestoreOfASequencerAtAnotherAddress`. `TestKnownIssueVoterAcceptsRaftMessagesOfARehearsedCopy` shows the limit. The simulator routes by node ID, so it has no such fault.

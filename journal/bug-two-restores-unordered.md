@@ -8,7 +8,7 @@
 
 **Fix.** A restored view's version is at least the leader's time in microseconds. A counter cannot work: the second restore erases all that the first has stored.
 
-**Limit.** The bug remains if the clock at the second restore is behind the time of the first. A sequencer on a disk from between them then makes the others move their Raft state to `raft.discarded-*`.
+**Limit.** The bug remains if the clock at the second restore is behind the time of the first. A disk from between them then stops the cluster with "lost commits", and [the voters keep their state](bug-one-sequencer-made-voters-discard-their-state.md).
 Three designs were examined, and none was built:
 
 | Design | Why it fails |

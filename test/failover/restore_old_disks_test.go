@@ -158,3 +158,34 @@ func waitForWitnessedCommit(t *testing.T, c *testcluster.Cluster, node *testclus
 		return nil
 	})
 }
+
+func TestVoterOfAnAbandonedRestoreCostsNoPosition(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t)
+	createFiles(t, c, "a", "first")
+	c.Stop()
+	originals := copyDisks(c.Nodes)
+	declareRestore(t, c)
+	c.Resume()
+	createFiles(t, c, "b", "abandoned")
+	c.WaitUntilHealthy()
+	c.Stop()
+	voter := c.GetNode("sequencer-3")
+	abandonedDisk := voter.CopyDisk()
+	restoreDisks(c, originals)
+	for _, node := range c.Nodes { // a move, which keeps the original history ID
+		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "node.witness")))
+	}
+	c.Resume()
+	createFiles(t, c, "b", "second")
+
+	voter.Kill()
+	voter.RestoreDisk(abandonedDisk)
+	voter.Start()
+	waitForProblem(c, "the sequencers have lost commits: they end at position 2, and sequencer-3 has seen")
+	c.Stop()
+	declareRestore(t, c)
+	voter.Wipe()
+	c.Resume()
+	requireHistory(t, c, "first", "second")
+}

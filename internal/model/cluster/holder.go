@@ -9,7 +9,7 @@ import (
 // ViewHolder holds the newest view that a process knows. It is safe for concurrent use.
 type ViewHolder struct {
 	// AcceptRestoredView decides on a newer view whose history has the same root and another ID. If it is nil, as for a client, the
-	// holder keeps its history. It is set before the holder is shared, and must neither block nor call the holder.
+	// holder keeps its history. It is set before the holder is shared, and must neither block nor update the holder.
 	AcceptRestoredView func(*View) bool
 
 	view    atomic.Pointer[View]
@@ -17,7 +17,7 @@ type ViewHolder struct {
 	changed chan struct{}
 	// clusterFile, if not nil, overrides the addresses in later views.
 	clusterFile *View
-	// offeredHistoryIDs has the last ID that each node offered while the holder had none.
+	// offeredHistoryIDs has the last ID that each node offered.
 	offeredHistoryIDs map[NodeID]string
 }
 
@@ -80,19 +80,15 @@ func (h *ViewHolder) WaitForOtherHistoryID(ctx context.Context, knownID string) 
 	}
 }
 
-// Offer is Update for the view of another node, which may be left from an earlier bootstrap.
-// A holder takes its first history ID only once a majority of that view's voters have offered it,
-// and the ID of a restored history only from a sequencer.
+// Offer is Update for the view of another node, which may be left from an earlier bootstrap or an abandoned restore.
+// A holder takes a history ID, its first or that of a restore, only once a majority of that view's voters have offered it.
 func (h *ViewHolder) Offer(source NodeID, view *View) {
-	if member, _ := view.FindNode(source); member.Role != Sequencer && h.Get().HistoryID != "" && h.Get().HistoryID != view.HistoryID {
-		return
-	}
-	if h.Get().HistoryID != "" || h.recordOffer(source, view) {
+	if h.recordOffer(source, view) || view.HistoryID != "" && view.HistoryID == h.Get().HistoryID {
 		h.Update(view)
 	}
 }
 
-// recordOffer reports whether a holder without a history ID may take view.
+// recordOffer reports whether a holder without the history ID of view may take view.
 func (h *ViewHolder) recordOffer(source NodeID, view *View) bool {
 	// A view of a release without history IDs would keep an empty node out of a new bootstrap, so that needs a majority too.
 	if current := h.Get(); view.HistoryID == "" && (view.BootstrapVersion != 0 || current.Version != 0) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -22,6 +23,9 @@ var derivedFiles = []string{"resolver", "slots", witnessFileName}
 // acceptRestoredView implements cluster.ViewHolder.AcceptRestoredView. Only a sequencer continues, because its Raft log may.
 func (p *process) acceptRestoredView(view *cluster.View) bool {
 	if p.Self.Role == cluster.Sequencer {
+		if isRestoreOfAnotherSoleVoter(p.Self.ID, p.Views.Get(), view) {
+			return false
+		}
 		p.heartbeats.Witness.SetRecord(WitnessRecord{HistoryID: view.HistoryID})
 		wakeup.Notify(p.witnessChanged)
 		return true
@@ -31,6 +35,15 @@ func (p *process) acceptRestoredView(view *cluster.View) bool {
 	default:
 	}
 	return false
+}
+
+// isRestoreOfAnotherSoleVoter reports whether self votes in current, and one other sequencer is the majority of restored.
+// That sequencer may run on a disk of an abandoned restore, so it must not make the voters discard their Raft state.
+func isRestoreOfAnotherSoleVoter(self cluster.NodeID, current, restored *cluster.View) bool {
+	isVoter := slices.Contains(current.ListVoters(), self) && !slices.Contains(current.JoiningVoters, self)
+	return isVoter && slices.ContainsFunc(restored.ListVoters(), func(voter cluster.NodeID) bool {
+		return voter != self && restored.HasVoterMajority(func(id cluster.NodeID) bool { return id == voter })
+	})
 }
 
 // offerView takes a view that the node source has sent unasked. A copy of the cluster that was restored at other addresses

@@ -36,3 +36,20 @@ func TestNodeJoinsNoRestoreOfASequencerAtAnotherAddress(t *testing.T) {
 	p.HandleMessages(protocol.AddressOf(1), []protocol.Message{&protocol.UpdateView{View: *restored}})
 	require.Equal(t, restored.HistoryID, p.Views.Get().HistoryID)
 }
+
+func TestVoterJoinsNoRestoreOfAnotherSoleVoter(t *testing.T) {
+	current := &cluster.View{HistoryID: "0123456789abcdef0123456789abcdef", Version: 2}
+	for id := range cluster.NodeID(4) {
+		current.Nodes = append(current.Nodes, cluster.Node{ID: id + 1, Role: cluster.Sequencer, Spare: id == 3})
+	}
+	restored := current.Clone()
+	restored.HistoryID, restored.Version = cluster.MakeRestoredHistoryID(current.HistoryID, 1), 3
+	restored.Nodes[1].Spare, restored.Nodes[2].Spare = true, true
+	for index, isAccepted := range []bool{true, false, false, true} {
+		p := &process{}
+		p.Self, p.Views = current.Nodes[index], cluster.NewNodeViewHolder(current)
+		p.Views.AcceptRestoredView = p.acceptRestoredView
+		p.Views.Offer(1, restored)
+		require.Equal(t, isAccepted, p.Views.Get().HistoryID == restored.HistoryID, "sequencer %d", p.Self.ID)
+	}
+}

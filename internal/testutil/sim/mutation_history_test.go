@@ -31,6 +31,8 @@ var historyMutations = []mutation{
 		"if expected != m.loggedHistoryID &&", "if false &&"},
 	{"a voter discards a Raft log that holds the restore", "server/sequencer/sequencing/history.go",
 		" || logged.kind == commandRestore", ""},
+	{"one voter moves a node to a restored history", "model/cluster/holder.go",
+		`view.HistoryID == h.Get().HistoryID {`, `HaveSameRoot(view.HistoryID, h.Get().HistoryID) {`},
 	{"Raft messages span a restore", "server/node/history_rule.go",
 		`return senderHistoryID == "" && receiverHistoryID == ""`, "return senderHistoryID == receiverHistoryID || spansRestore"},
 	{"two restores of one copy have no order", "server/sequencer/sequencing/restore.go", "l.config.GetWallTime().UnixMicro()", "0"},

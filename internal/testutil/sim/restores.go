@@ -84,6 +84,7 @@ func (s *simulation) injectRestores() {
 		oldDisks = copyDisks(members)
 		s.restoreBackup(backup)
 	}
+	s.offerAbandonedRestore()
 	expectedTags := s.commitTagsWithOldDisks(oldDisks)
 	s.waitUntil("the sequencers to agree after a restore", s.computeConvergenceTimeout(), s.checkRestoredNodes, func() error {
 		for _, id := range s.newestView.ListVoters() {
@@ -150,6 +151,18 @@ func (s *simulation) restoreBackup(backup map[*process]diskImage) {
 		}
 		return s.checkRestoredNodes()
 	})
+}
+
+// offerAbandonedRestore gives every member the view of one voter's disk from an earlier restore whose clock was ahead.
+func (s *simulation) offerAbandonedRestore() {
+	abandoned, source := s.newestView.Clone(), s.newestView.ListVoters()[0]
+	if abandoned.HasVoterMajority(func(id cluster.NodeID) bool { return id == source }) {
+		return
+	}
+	abandoned.HistoryID, abandoned.Version = cluster.MakeRestoredHistoryID(abandoned.HistoryID, 1), 2*abandoned.Version
+	for _, p := range s.listMembers() {
+		p.views.Offer(source, abandoned)
+	}
 }
 
 // commitTagsWithOldDisks returns one voter and one other node to oldDisks, and then isolates each voter in turn.

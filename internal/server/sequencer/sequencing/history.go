@@ -22,13 +22,14 @@ func (l *leader) proposeHistoryID() {
 	_ = l.proposeView(&command{kind: commandSetView, view: view}, func(error) {}) // the next tick repeats a refused proposal
 }
 
-// recognizeHistory adds this sequencer's own evidence to a view that another has offered. The first leader
-// applies the ID alone, and then exchanges Raft messages only with the sequencers that have taken it too.
+// recognizeHistory adds this sequencer's own evidence to a view that another has offered. The leader that draws a history ID
+// applies it alone, and then exchanges Raft messages only with the sequencers that have taken it too.
 func (m *Machine) recognizeHistory(offered *cluster.View) {
 	switch views := m.config.Views; {
-	case views.Get().HistoryID != "" || offered.HistoryID == "":
+	case views.Get().HistoryID == offered.HistoryID || offered.HistoryID == "":
 	case m.hasUnappliedHistoryID(offered.HistoryID):
 		views.Update(offered)
+	case views.Get().HistoryID != "":
 	case slices.ContainsFunc(m.state.view.BootstrapIDs, func(id string) bool { return slices.Contains(offered.BootstrapIDs, id) }):
 		views.Update(offered) // this disk is from the start of that history, not from a later bootstrap
 	case m.state.view.Version == 0:

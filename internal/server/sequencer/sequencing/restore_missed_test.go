@@ -35,6 +35,7 @@ func TestVoterWithDiscardedCommitsStopsWhenItJoinsTheRestoredHistory(t *testing.
 	require.NoError(t, voter.Process(h.now))
 	h.queue = nil
 	voter.config.Views.Offer(1, restoredView)
+	voter.config.Views.Offer(2, restoredView)
 	voter.Step(h.now, protocol.AddressOf(1), &protocol.QueryGate{Nonce: 1})
 	require.ErrorIs(t, voter.Process(h.now+time.Second), ErrRestoreMissed)
 	require.Empty(t, h.queue, "it sends no gate query and no gate response")
@@ -54,4 +55,20 @@ func TestVotersThatLoggedARestoreKeepTheirStateAfterAPowerLoss(t *testing.T) {
 	h.restartWithOrigin(func(cluster.Node) protocol.DirectoryOrigin { return protocol.OriginInPlace })
 	require.Equal(t, h.views.Get().HistoryID, h.machines[1].loggedHistoryID, "the restore is in the log, but not applied")
 	require.EqualValues(t, 2, h.waitForLeader().state.lastPosition)
+}
+
+func TestOneSequencerOfAnotherRestoreMakesNoVoterDiscardItsState(t *testing.T) {
+	h := newRestoringHarness(t)
+	currentView := h.runSurvey(2).view
+	h.requestCut(h.openAgent("published").ID, 2)
+	// An earlier restore of the same copy has the higher version if its clock was ahead.
+	abandonedView := currentView.Clone()
+	abandonedView.HistoryID, abandonedView.Version = cluster.MakeRestoredHistoryID(currentView.HistoryID, 1), currentView.Version+1_000_000
+
+	voter := h.newDetachedVoter(h.storages[3].Clone(), currentView)
+	require.NoError(t, voter.Process(h.now))
+	voter.config.Views.Offer(1, abandonedView)
+	voter.Step(h.now, protocol.AddressOf(1), &protocol.UpdateView{View: *abandonedView})
+	require.NoError(t, voter.Process(h.now+time.Second))
+	require.Equal(t, currentView.HistoryID, voter.config.Views.Get().HistoryID)
 }
