@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/testutil/clocktest"
 )
 
 // A pause of the gateway also causes this timeout, and the body may be a retry of a change that exists.
@@ -88,7 +89,7 @@ func uploadBody(t *testing.T, m *memory, size, declaredSize int64, interval time
 func TestUploadsThatExceedTheSpoolDoNotWaitForEachOther(t *testing.T) {
 	const size, uploadCount = 80 << 20, 4
 	for declaredSize, minSuccessCount := range map[int64]int32{size: uploadCount, -1: 1} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.Run(t, func(t *testing.T) {
 			m, startTime := newMemory(filepath.Join(t.TempDir(), "no-disk")), time.Now()
 			m.overflowSpool = m.spool // every upload competes for the same 192 MiB
 			var uploads sync.WaitGroup
@@ -112,7 +113,7 @@ func TestUploadsThatExceedTheSpoolDoNotWaitForEachOther(t *testing.T) {
 }
 
 func TestStalledUploadDoesNotKeepTheSpaceThatItDeclared(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		m, stalled := newMemory(filepath.Join(t.TempDir(), "no-disk")), make(chan error, 1)
 		go func() { stalled <- uploadBody(t, m, 1, 190<<20, time.Hour) }()
 		synctest.Wait()
@@ -123,7 +124,7 @@ func TestStalledUploadDoesNotKeepTheSpaceThatItDeclared(t *testing.T) {
 }
 
 func TestStalledUploadsHoldOnlyTheBytesThatArrived(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		m, startTime := newMemory(filepath.Join(t.TempDir(), "no-disk")), time.Now()
 		var uploads sync.WaitGroup
 		defer uploads.Wait()

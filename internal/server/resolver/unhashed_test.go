@@ -10,6 +10,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
+	"github.com/civet-labs/cutlog/internal/testutil/clocktest"
 )
 
 // partialSender responds without headers, except for one member of each shard, which is silent.
@@ -35,7 +36,7 @@ func TestSilentLogServersTimeOutTogether(t *testing.T) {
 		changes[index].Position, changes[index].Shard = uint64(index+1), shard.ID
 	}
 	for _, batchSize := range []int{shardCount, 1} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.Run(t, func(t *testing.T) {
 			verifier, startTime := unhashedVerifier{headers: &headerClient{lifetime: t.Context()}}, time.Now()
 			verifier.headers.sender = partialSender{verifier.headers}
 			require.Empty(t, verifier.selectVerifiedPrefix(view, changes[:batchSize]), "a peer's history has precedence")
