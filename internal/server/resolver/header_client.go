@@ -22,7 +22,7 @@ type headerClient struct {
 	sender   protocol.Sender
 	// responses maps the nonce of each fetch in flight to its channel.
 	responses sync.Map
-	// silentServers has the servers whose last fetch timed out, until they send headers.
+	// silentServers has the servers whose last fetch timed out, until a fetch gets its response in time.
 	silentServers sync.Map
 }
 
@@ -55,8 +55,8 @@ func (c *headerClient) isSilent(server cluster.NodeID) bool {
 func (c *headerClient) takeResponses(from cluster.NodeID, messages []protocol.Message) []protocol.Message {
 	for index, message := range slices.Backward(messages) {
 		if headers, isHeaders := message.(*protocol.Headers); isHeaders {
-			c.silentServers.Delete(from)
 			if response, found := c.responses.LoadAndDelete(headers.Nonce); found {
+				c.silentServers.Delete(from)
 				response.(chan []protocol.HeaderRun) <- headers.Runs
 				messages = slices.Concat(messages[:index], messages[index+1:])
 			}

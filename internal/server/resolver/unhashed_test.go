@@ -48,3 +48,18 @@ func TestSilentLogServersTimeOutTogether(t *testing.T) {
 		})
 	}
 }
+
+func TestLateResponseDoesNotRestartTheWaitForASlowServer(t *testing.T) {
+	const slowServer = cluster.ReplicaCount
+	clocktest.Run(t, func(t *testing.T) {
+		verifier := unhashedVerifier{headers: &headerClient{lifetime: t.Context()}}
+		verifier.headers.sender = partialSender{verifier.headers}
+		changes := make([]ordering.Change, 1)
+		changes[0].Position = 1
+		for _, expectedPosition := range []uint64{1, 0} {
+			position, _ := verifier.compareReplica(slowServer, 0, changes)
+			require.Equal(t, expectedPosition, position)
+			verifier.headers.takeResponses(slowServer, []protocol.Message{&protocol.Headers{}})
+		}
+	})
+}
