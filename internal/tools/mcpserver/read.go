@@ -48,7 +48,7 @@ type continuation struct {
 
 type continuedPosition struct {
 	position uint64
-	// isOfHead means that the previous page's call had no at. A call without one continues such a read before any other.
+	// isOfHead means that no previous page's call had at. A call without one continues such a read before any other.
 	isOfHead bool
 }
 
@@ -59,14 +59,25 @@ func (t *tools) openPageSnapshot(ctx context.Context, at string, page continuati
 	return t.store.OpenSnapshot(ctx, at)
 }
 
+// dropHistoricalContinuations follows a save, after which a call without at does not continue a read that had one.
+func (t *tools) dropHistoricalContinuations() {
+	for _, page := range t.continuations.Keys() {
+		if continued, _ := t.continuations.Peek(page); !continued.isOfHead {
+			t.continuations.Remove(page)
+		}
+	}
+}
+
 // recordContinuation follows a successful read of page. A second read of it is a new one, and expects the head.
 func (t *tools) recordContinuation(at string, page continuation, snapshot client.Snapshot, result map[string]any) {
-	if continued, _ := t.continuations.Peek(page); continued.position == snapshot.Position() {
+	continued, isContinued := t.continuations.Peek(page)
+	isOfHead := at == "" && (!isContinued || continued.isOfHead)
+	if continued.position == snapshot.Position() {
 		t.continuations.Remove(page)
 	}
 	page.offset, _ = result["next_offset"].(uint64)
-	if other, _ := t.continuations.Peek(page); page.offset != 0 && (at == "" || !other.isOfHead) {
-		t.continuations.Add(page, continuedPosition{snapshot.Position(), at == ""})
+	if other, _ := t.continuations.Peek(page); page.offset != 0 && (isOfHead || !other.isOfHead) {
+		t.continuations.Add(page, continuedPosition{snapshot.Position(), isOfHead})
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/client"
@@ -14,6 +15,7 @@ func TestOutcomeOfTimedOutSaveIsNotThatOfAnotherWriter(t *testing.T) {
 	c, ctx := testcluster.Start(t, "--sequencers", "1"), testcluster.NewContext(t)
 	store, setBlocked := c.DialThroughProxy()
 	server := &tools{store: store, agentName: "model"}
+	server.continuations, _ = lru.New[continuation, continuedPosition](maxContinuationCount) // fails only for a size below 1
 	_, err := server.getAgent(ctx)
 	require.NoError(t, err)
 	// Any message could tell the server of the fence, and it would then refuse the save instead of timing out.
@@ -43,6 +45,7 @@ func TestOutcomeOfTimedOutSaveIsNotThatOfAnotherWriter(t *testing.T) {
 	require.NoError(t, err, "the server's own later save has the sequence")
 
 	restarted := &tools{store: c.Dial(), agentName: "model"}
+	restarted.continuations, _ = lru.New[continuation, continuedPosition](maxContinuationCount) // fails only for a size below 1
 	_, err = restarted.getOutcome(ctx, getOutcomeInput{Agent: "model", Epoch: 1, Sequence: 1})
 	require.ErrorIs(t, err, client.ErrFenced)
 }

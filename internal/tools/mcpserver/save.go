@@ -27,6 +27,7 @@ func (t *tools) getAgent(ctx context.Context) (agent *client.Agent, err error) {
 }
 
 func (t *tools) saveChange(ctx context.Context, input saveChangeInput) (any, error) {
+	defer t.dropHistoricalContinuations()
 	change := client.Change{Message: input.Message}
 	for _, file := range input.Files {
 		operation, err := t.buildOperation(ctx, file)

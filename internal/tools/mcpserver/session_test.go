@@ -143,6 +143,15 @@ func TestSessions(t *testing.T) {
 		require.Contains(t, s.callTool("list_files", `{"prefix":"tagged","offset":1}`), `"tagged/b"`)
 	})
 
+	t.Run("read the head after a save, despite an unfinished listing with at", func(t *testing.T) {
+		s := startRawSession(t, c, "historical")
+		s.callTool("save_change", formatCreations("", "historical/a", "historical/b"))
+		c.Run("tag", "historical")
+		require.Contains(t, s.callTool("list_files", `{"prefix":"historical","limit":1,"at":"historical"}`), "next_offset")
+		s.callTool("save_change", formatCreations("", "historical/c"))
+		require.Contains(t, s.callTool("list_files", `{"prefix":"historical","offset":1}`), `"historical/c"`)
+	})
+
 	t.Run("page the conflicts of a receipt", func(t *testing.T) {
 		s := startRawSession(t, c, "conflicts")
 		var paths []string
