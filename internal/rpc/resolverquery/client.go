@@ -20,7 +20,7 @@ const (
 	pagesPerSample = 16
 )
 
-// backlog means that resolver has further blocks after position.
+// backlog means that resolver has the blocks through position.
 type backlog struct {
 	resolver cluster.NodeID
 	position uint64
@@ -89,7 +89,7 @@ func (c *Client) chooseResolver(after uint64) cluster.NodeID {
 	if rand.IntN(pagesPerSample) == 0 {
 		return 0
 	}
-	if last := c.lastBacklog.Load(); last != nil && last.position == after {
+	if last := c.lastBacklog.Load(); last != nil && last.position > after {
 		return last.resolver
 	}
 	return c.dialer.Views.Get().GetHistoryResolver()
@@ -100,7 +100,7 @@ func (c *Client) FollowBlocks(ctx context.Context, request *protocol.FollowBlock
 	target := transport.Target{ListNodes: (*cluster.View).ListResolvers, Preferred: c.chooseResolver(request.After)}
 	page, resolver, err := callResolvers(ctx, c, target, protocol.FollowBlocksCall, request)
 	if err == nil && page.Through.Position != 0 && page.Through.Position < page.Head.Position {
-		c.lastBacklog.Store(&backlog{resolver, page.Through.Position})
+		c.lastBacklog.Store(&backlog{resolver, page.Head.Position})
 	}
 	return page, err
 }
