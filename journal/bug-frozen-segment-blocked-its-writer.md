@@ -12,4 +12,4 @@
 
 **Cost.** The writer still waited if the restarted replica could not copy its last record, until [a later fix](bug-failed-fill-blocked-a-roll.md).
 
-**Tests.** `TestWriterRollsFrozenSegmentOnlyAtTheComparedEnd`, `TestFrozenSegmentIsNotCutWhileItsWritersEndIsProposed`.
+**Tests.** `TestWriterRollsFrozenSegmentOnlyAtAnEndThatAReplicaHolds`, `TestFrozenSegmentIsNotCutWhileItsWritersEndIsProposed`.

@@ -53,6 +53,8 @@ type segmentProgress struct {
 	isFreezeProposed, isLossProposed bool
 	// isEndReplicated, in a frozen and closed segment, means that a majority holds the end.
 	isEndReplicated bool
+	// comparedTail, in such a segment, is a requested tail that a replica has shown to be a prefix of the end.
+	comparedTail protocol.Prefix
 	// requestedAt is the time of a resolver's last request.
 	requestedAt time.Duration
 	// hasDeadline is set while the sweep has something to do at deadline: recover

@@ -116,6 +116,9 @@ func (l *leader) sendSeals(r *recovery) {
 
 func (l *leader) handleSealed(from cluster.NodeID, sealed *protocol.Sealed) {
 	open := l.state.segments[sealed.Segment]
+	if open != nil && open.Closed && sealed.Attempt == 0 {
+		l.compareRequestedTail(open, sealed)
+	}
 	if open == nil || open.leader.recovery == nil || open.leader.recovery.id != sealed.Attempt {
 		return
 	}

@@ -48,7 +48,7 @@ func makeSignedRoll(opened protocol.Segment, records string) *protocol.OpenSegme
 	return roll
 }
 
-func TestWriterRollsFrozenSegmentOnlyAtTheComparedEnd(t *testing.T) {
+func TestWriterRollsFrozenSegmentOnlyAtAnEndThatAReplicaHolds(t *testing.T) {
 	h, opened := openFrozenSegment(t)
 	h.completeFill()
 	for _, records := range []string{"X", "aX", "abc"} {
@@ -125,5 +125,20 @@ func TestWriterRollsFrozenSegmentWhenTheFillFails(t *testing.T) {
 			unblockCut(h)
 			require.EqualValues(t, 2, h.waitForLeader().state.lastPosition)
 		})
+	}
+}
+
+func TestClosedFrozenSegmentIsCutOnlyAtAPrefixOfItsEnd(t *testing.T) {
+	for requested, expectedPosition := range map[string]uint64{"a": 1, "X": 0} {
+		h, opened := openFrozenSegment(t)
+		h.heartbeats[serverC].Health.UnderReplicatedSegments = 1
+		h.rollFrozenSegment(opened, "ab", h.serveSealsWithoutFill)
+		for range 20 {
+			h.requestPrefix(requested)
+			h.serveSealsOf(serverA, map[cluster.NodeID]string{serverA: "ab"})
+			h.serveSealsOf(serverC, map[cluster.NodeID]string{serverC: "XYZ"})
+			h.advanceTime(300 * time.Millisecond)
+		}
+		require.Equal(t, expectedPosition, h.waitForLeader().state.lastPosition, requested)
 	}
 }

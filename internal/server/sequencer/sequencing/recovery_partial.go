@@ -66,6 +66,31 @@ func (l *leader) isEndOnMajority(closed *segment) bool {
 	return closed.leader.announcementCount >= slowAnnouncementCount && len(complete) >= cluster.Quorum
 }
 
+// probeRequestedTail asks the replicas of a frozen and closed segment whether its requested tail is a prefix of its end.
+// A resolver whose header budget is full requests no more until that tail is cut.
+func (l *leader) probeRequestedTail(closed *segment) {
+	requested := closed.leader.requestedTail.Last
+	if !closed.mayBeFrozen() || requested <= closed.Cut || requested >= closed.End {
+		return
+	}
+	// The end is read first: a replica that holds it never overwrites an earlier record.
+	seal := &protocol.Seal{Segment: closed.Segment, Cut: closed.GetCutPrefix(), Probes: []uint64{closed.End, requested}}
+	for _, server := range l.state.view.ListShardServers(closed.Shard) {
+		l.config.Sender.Send(protocol.AddressOf(server), seal)
+	}
+}
+
+// compareRequestedTail takes a response to probeRequestedTail.
+func (l *leader) compareRequestedTail(closed *segment, sealed *protocol.Sealed) {
+	var response sealResponse
+	response.addMessage(sealed)
+	requested := closed.leader.requestedTail
+	if requested.Last < closed.End && response.holdsPrefix(closed.GetCommitted()) && response.holdsPrefix(requested) {
+		closed.leader.comparedTail = requested
+		l.enqueueSegment(closed)
+	}
+}
+
 // getCuttableTail returns the prefix that the requests for s may commit.
 func (s *segment) getCuttableTail() protocol.Prefix {
 	switch r := s.leader.recovery; {
@@ -75,6 +100,8 @@ func (s *segment) getCuttableTail() protocol.Prefix {
 	// position whose header no resolver can fetch would stop the outcomes of every agent.
 	case s.Closed && (s.leader.requestedTail.Last >= s.End || s.leader.isEndReplicated):
 		return s.GetCommitted()
+	case s.Closed:
+		return s.leader.comparedTail
 	case r != nil && r.phase == phaseCutting && r.canCommit():
 		return r.end
 	}

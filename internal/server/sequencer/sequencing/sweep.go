@@ -56,6 +56,7 @@ func (l *leader) sweepSegments() {
 			swept.leader.isEndReplicated = swept.leader.isEndReplicated || swept.mayBeFrozen() && l.isEndOnMajority(swept)
 			if !swept.leader.hasDeadline || l.now >= swept.leader.deadline {
 				l.announceEnd(swept)
+				l.probeRequestedTail(swept)
 			}
 		case swept.leader.recovery != nil:
 		case swept.log.hasFencedSegment() || swept.log.hasLostSegment():
