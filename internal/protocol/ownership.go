@@ -140,6 +140,8 @@ type ProbeRoll struct {
 	Avoid   []cluster.NodeID
 	// Refused lists the replicas that acknowledge nothing more in Segment, but may serve a new one.
 	Refused []cluster.NodeID
+	// RecordBytes is the payload size of Writer's oldest unacknowledged record, or 0.
+	RecordBytes uint64
 }
 
 // Code implements codec.Value.
@@ -149,6 +151,7 @@ func (m *ProbeRoll) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Segment)
 	codec.Slice(c, &m.Avoid, codec.Uint)
 	codec.Slice(c, &m.Refused, codec.Uint)
+	codec.Uint(c, &m.RecordBytes)
 }
 
 // AdviseRoll responds to ProbeRoll. Roll is set if a new segment would have more

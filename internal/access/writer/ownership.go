@@ -54,6 +54,7 @@ func (l *Log) buildRequest() protocol.Message {
 	default:
 		return &protocol.ProbeRoll{
 			Agent: l.agent, Writer: l.writer, Segment: l.segment.ID, Avoid: l.rolls.avoid, Refused: l.replicator.listRefusers(),
+			RecordBytes: l.records.getNextRecordBytes(),
 		}
 	}
 }

@@ -172,7 +172,7 @@ func (l *leader) handleProbeRoll(from protocol.Address, probe *protocol.ProbeRol
 	// A closed or sealed segment has no usable replica.
 	if probed := l.state.segments[probe.Segment]; probed != nil && !probed.Closed && probed.leader.recovery == nil {
 		avoided := l.filterAvoidList(probe.Avoid, probed)
-		best, _ := l.choosePlacement(avoided, 0)
+		best, _ := l.choosePlacement(avoided, probe.RecordBytes)
 		advice.Roll = best.trustedCount > l.countTrustedReplicas(&probed.Replicas, slices.Concat(avoided, probe.Refused))
 	}
 	l.config.Sender.Send(from, advice)

@@ -37,7 +37,8 @@ func (l *leader) choosePlacement(avoided []cluster.NodeID, recordBytes uint64) (
 		if !l.fillReplicas(&candidate, shard, recordBytes) {
 			continue
 		}
-		candidate.trustedCount = l.countTrustedReplicas(&candidate.replicas, avoided)
+		withoutSpace := slices.DeleteFunc(shard.Members[:], func(id cluster.NodeID) bool { return l.getPeer(id).hasSpaceFor(recordBytes) })
+		candidate.trustedCount = l.countTrustedReplicas(&candidate.replicas, append(withoutSpace, avoided...))
 		if !found || candidate.trustedCount > best.trustedCount ||
 			candidate.trustedCount == best.trustedCount && candidate.load < best.load {
 			best, found = candidate, true
