@@ -54,7 +54,7 @@ func freezeSegmentWithoutFill(s *simulation, agent scriptedAgent) {
 func refuseRecordOnTwoDisks(s *simulation, agent scriptedAgent) {
 	for _, shard := range s.newestView.Shards {
 		for _, member := range shuffleElements(s, shard.Members[:])[:cluster.Quorum] {
-			defer refuseRecordsOn(s.getNode(member))()
+			defer refuseRecordsOn(s.getNode(member), true)()
 		}
 	}
 	submitted := agent.submitSave()
