@@ -39,6 +39,8 @@ type Proof struct {
 	// Lost has, ordered by ID, the cut of each segment that is marked as lost and whose end the sender lacks.
 	// The counts cover those segments only through their cuts.
 	Lost []SegmentTail
+	// UncutRecords counts the sender's undamaged records above those cuts. No peer can copy them, because no committed hash covers them.
+	UncutRecords uint64
 }
 
 // Code implements codec.Value.
@@ -49,6 +51,7 @@ func (m *Proof) Code(c *codec.Coder) {
 	codec.Uint(c, &m.IncompleteSegments)
 	codec.Uint(c, &m.MissingRecords)
 	codec.Values(c, &m.Lost)
+	codec.Uint(c, &m.UncutRecords)
 }
 
 // IsComplete reports whether the sender holds every segment through lastSegment.

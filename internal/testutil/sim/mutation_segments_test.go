@@ -7,7 +7,7 @@ var segmentMutations = []mutation{
 	{"loss: only the leader has the mark", sequencingDirectory + "lost_segments.go",
 		"closed.leader.isLossProposed = l.propose(&command{kind: commandMarkLost, segment: id}, nil) == nil", "closed.IsLost = true"},
 	{"loss: a log with a lost segment opens", sequencingDirectory + "lost_segments.go", "return l.findLostSegment() != nil", "return false"},
-	{"loss: a drain trusts the mark", sequencingDirectory + "lost_segments.go", "case len(lost) == 0 ||", "case true ||"},
+	{"loss: a drain trusts the mark", sequencingDirectory + "lost_segments.go", "case len(lost) == 0:", "case true:"},
 	{"loss: cut records are anchored at the lost end", replicaDirectory + "segment.go", "case s.IsLost &&", "case false &&"},
 	{"loss: a removed replica causes no roll", "access/writer/outcomes.go", "l.checkForRemovedReplica(now)", ""},
 	{"loss: a writer continues past a dropped record", "access/writer/ownership.go", "l.Abandon()\n\t\treturn true", "return false"},
@@ -23,4 +23,15 @@ var segmentMutations = []mutation{
 
 var damageMutations = []mutation{
 	{"recovery trusts a replica that damage has rewound", replicaDirectory + "verify.go", "|| isHashLost", "|| false"},
+}
+
+var lastCopyMutations = []mutation{
+	{"last copy: a drain drops an uncut prefix", sequencingDirectory + "lost_segments.go", "case proof.UncutRecords > 0:", "case false:"},
+	{"last copy: a drain skips a dead server", sequencingDirectory + "lost_segments.go",
+		"case len(lost) == 0:", "case len(lost) == 0 || !l.mayReturn(drain.Node):"},
+	{"last copy: force ignores a lost segment", sequencingDirectory + "membership_remove.go", "return live.IsLost &&", "return false &&"},
+	{"last copy: force precedes the recovery", sequencingDirectory + "membership_remove.go", "hasOpenSegment = true", ""},
+	{"last copy: damage in a lost end counts", replicaDirectory + "proof.go", "return s != nil && s.IsLost", "return false && s.IsLost"},
+	{"last copy: a frozen prefix is not cut", sequencingDirectory + "sweep.go", "l.probeRequestedTail(swept)", ""},
+	{"last copy: a probe ignores the record's size", sequencingDirectory + "ownership.go", "probe.RecordBytes", "0"},
 }

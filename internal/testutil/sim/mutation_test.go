@@ -66,6 +66,7 @@ func TestMutations(t *testing.T) {
 			recoveryMutations, segmentMutations,
 		),
 		"-run", "^TestSeeds$", "-seeds", "20000")
+	runMutations(t, permits, lastCopyMutations, "-run", "^TestLastCopy")
 	runMutations(t, permits, damageMutations, "-run", "^TestDamageAtTheCutLosesNoUncutRecord$")
 	for seed := uint64(1); seed <= 10; seed++ {
 		if selected := selectBottleneck(seed); !selected.isSingleNode {

@@ -219,7 +219,9 @@ func (r *Replica) runRound(now time.Duration) {
 	r.catalog.checkedAll = r.catalog.checkedAll || r.catalog.pagedAll && r.roundCounts.unloadedCount == 0
 	r.reporter.repeatTails(now, repeated)
 	for _, id := range r.filler.restartFills(now) {
-		r.roundCounts.damagedCount++
+		if !r.filler.isDamageInLostEnd(r.filler.fills[id]) {
+			r.roundCounts.damagedCount++
+		}
 		if r.segments.byID[id] == nil && (r.filler.fills[id].end.Last == 0 || r.roundNumber%idleRounds == 0) {
 			queried = append(queried, id) // the repair of a retired segment needs its end
 		}

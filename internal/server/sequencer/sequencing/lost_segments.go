@@ -1,6 +1,7 @@
 package sequencing
 
 import (
+	"fmt"
 	"math/bits"
 	"slices"
 
@@ -11,6 +12,8 @@ import (
 
 const lostSegmentCause = `no log server holds an earlier change of this agent, so later ones cannot be published; ` +
 	`use another agent name, and see "Lost saves" in docs/operations.md`
+
+const lossConsentWait = "to be removed with --force --accept-data-loss"
 
 // markLostSegments commits the mark once all members have reported a segment.
 // The mark needs no expiry: a segment whose records return is cut, and so leaves the log.
@@ -51,7 +54,8 @@ func (l *agentLog) findLostSegment() *segment {
 func (l *agentLog) hasLostSegment() bool { return l.findLostSegment() != nil }
 
 // describeLossWait returns "" if a drain may leave out the records that the proofs of members, which must all exist, list as lost.
-// The mark alone does not suffice, because a holder may have returned: every server that runs must lack the same uncut ends.
+// The mark alone does not suffice, because a holder may have returned: every server must lack the same uncut ends.
+// And the draining one must hold no other uncut record of those segments, because its copy may be the last.
 func (l *leader) describeLossWait(drain cluster.Drain, members []cluster.NodeID) string {
 	round := l.getProofRound(drain.Node)
 	lost := round.proofs[members[0]].Lost
@@ -63,9 +67,14 @@ func (l *leader) describeLossWait(drain cluster.Drain, members []cluster.NodeID)
 	switch proof := round.proofs[drain.Node]; {
 	case slices.ContainsFunc(members, isDifferent) || slices.ContainsFunc(lost, isOutdated):
 		return "the members to copy lost saves that have returned"
-	case len(lost) == 0 || !l.mayReturn(drain.Node):
+	case len(lost) == 0:
+	case l.isDown(drain.Node):
+		return l.getNodeName(drain.Node) + " to start, because it may hold the lost saves, or " + lossConsentWait
 	case proof == nil || proof.Nonce != round.nonce || proof.Boot != l.getPeer(drain.Node).boot || isDifferent(drain.Node):
 		return l.getNodeName(drain.Node) + " to supply the lost saves, or to prove that it lacks them"
+	case proof.UncutRecords > 0:
+		return fmt.Sprintf("%s, which holds %d unpublished saves of blocked agents, to be stopped and %s",
+			l.getNodeName(drain.Node), proof.UncutRecords, lossConsentWait)
 	}
 	return ""
 }

@@ -54,13 +54,15 @@ func TestNewLeaderOpensNoSegmentAfterALostChange(t *testing.T) {
 func TestShardWithALostChangeDrainsUnlessTheChangeHasReturned(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		holder                               cluster.NodeID
+		uncutRecordCount                     uint64
 		isLeavingDown, isCut, expectsRemoval bool
 	}{
-		"no server holds it":           {expectsRemoval: true},
-		"the draining server is dead":  {isLeavingDown: true, expectsRemoval: true},
-		"the draining server holds it": {holder: serverC},
-		"one member holds it":          {holder: serverB},
-		"it has a position":            {isLeavingDown: true, isCut: true},
+		"no server holds it":                 {expectsRemoval: true},
+		"the draining server is dead":        {isLeavingDown: true},
+		"the draining server holds a prefix": {uncutRecordCount: 1},
+		"the draining server holds it":       {holder: serverC},
+		"one member holds it":                {holder: serverB},
+		"it has a position":                  {isCut: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, 1)
@@ -82,7 +84,7 @@ func TestShardWithALostChangeDrainsUnlessTheChangeHasReturned(t *testing.T) {
 				for _, server := range servers {
 					proof := h.buildProof(server)
 					if server != testCase.holder {
-						proof.Lost = []protocol.SegmentTail{{Segment: 1}}
+						proof.Lost, proof.UncutRecords = []protocol.SegmentTail{{Segment: 1}}, testCase.uncutRecordCount
 					}
 					h.sendToLeader(protocol.AddressOf(server), proof)
 				}

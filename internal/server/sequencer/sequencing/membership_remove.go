@@ -13,6 +13,9 @@ import (
 // minVoterCount is the smallest group that tolerates a failure.
 const minVoterCount = 3
 
+// removalRecoveryTimeout is how long a forced removal waits for a recovery before it is refused.
+const removalRecoveryTimeout = 5 * fillTimeout
+
 // The first step of a removal; drain.go has the second. The checks of health in this
 // file refuse a drain that would stall or cost availability. No record depends on them.
 
@@ -35,6 +38,9 @@ func (l *leader) removeNode(view *cluster.View, request *protocol.ControlRequest
 		if !view.IsDraining(node.ID) {
 			_, err = l.replaceShardMember(view, node.ID)
 		}
+		if err == nil && request.RefusesLoss && l.recoverSegmentsOf(node.ID) {
+			return apierror.New(apierror.Unavailable, "the open segments of %s are being recovered", node.Name) // the client retries
+		}
 		markRemoved(view, node.ID)
 	case !view.IsDraining(node.ID):
 		_, err = l.planDrain(view, node)
@@ -50,12 +56,30 @@ func (l *leader) isComplete(member cluster.NodeID) bool {
 	return l.isResponsive(member) && l.now < l.getPeer(member).completeUntil
 }
 
-// mayHoldLastCopy is false if a running member holds the shard's committed records, and the open segments can be recovered without leaving.
+// mayHoldLastCopy is false if a running member holds the shard's committed records, and the open segments seem recoverable without leaving.
+// A member counts as complete without the end of a lost segment, so that segment counts here.
 func (l *leader) mayHoldLastCopy(leaving cluster.NodeID) bool {
 	shard, _ := l.state.view.FindShardOf(leaving)
 	return !slices.ContainsFunc(shard.Members[:], l.isComplete) || slices.ContainsFunc(l.state.liveSegments, func(live *segment) bool {
-		return !live.Closed && live.FindReplica(leaving) >= 0 && !l.assessSegment(live).isRecoverable
+		if live.Closed {
+			return live.IsLost && live.Shard == shard.ID
+		}
+		r := live.leader.recovery
+		isStalled := r != nil && l.now-r.since >= removalRecoveryTimeout
+		return live.FindReplica(leaving) >= 0 && (isStalled || !l.assessSegment(live).isRecoverable)
 	})
+}
+
+// recoverSegmentsOf starts the recovery of each open segment that has replica, and reports whether there is any.
+// Only a finished recovery shows that the other replicas hold the acknowledged records intact.
+func (l *leader) recoverSegmentsOf(replica cluster.NodeID) (hasOpenSegment bool) {
+	for _, live := range l.state.liveSegments {
+		if !live.Closed && live.FindReplica(replica) >= 0 {
+			l.startRecovery(live)
+			hasOpenSegment = true
+		}
+	}
+	return hasOpenSegment
 }
 
 // planDrain marks node as draining in view, and returns the spare that takes over, if any.
