@@ -30,6 +30,17 @@ func TestKnownIssueRevertTakesARewrittenExchangeOfLinesForTwoEdits(t *testing.T)
 	knownissue.ExpectFailure(t, strings.Contains(files["source"]+files["target"], "_limit"), "a file holds the limit", files)
 }
 
+func TestKnownIssueRevertSplitsAMoveThatReplacesItsWords(t *testing.T) {
+	f := startFixture(t)
+	f.saveFiles("setup", tree{"old": generateLines("line", 20)})
+	f.saveFiles("reverted", tree{"old": absent})
+	f.saveFiles("reverted", tree{"new": "rewritten"})
+	f.saveFiles("other", tree{"old": "other"})
+	f.runIn("", exitConflict, "revert", "--agent", "reverted", "--since", "1")
+	files := f.readStore()
+	knownissue.ExpectFailure(t, files["new"] != "", "new stays", files)
+}
+
 func TestKnownIssueExportNormalizesMode100664(t *testing.T) {
 	f, destination := startGitFixture(t, tree{"a": "1"}), gittest.InitRepository(t)
 	commit := f.commitLegacyMode()

@@ -81,10 +81,11 @@ func TestRevertRestoresWhatCannotDependOnALaterEdit(t *testing.T) {
 
 func TestRevertKeepsARewrittenMoveOfTwoChanges(t *testing.T) {
 	f, text := startFixture(t), generateLines("line", 20)
+	rewritten := generateLines("renamed_", 20)
 	for name, changes := range map[string][]tree{
-		"created-first": {{"new": "rewritten"}, {"old": absent}},
-		"deleted-first": {{"old": absent}, {"new": "rewritten"}},
-		"stub":          {{"new": "rewritten"}, {"old": "stub\n"}},
+		"created-first": {{"new": rewritten}, {"old": absent}},
+		"deleted-first": {{"old": absent}, {"new": rewritten}},
+		"stub":          {{"new": rewritten}, {"old": "stub\n"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := &fixture{f.Cluster, t, f.store}
@@ -94,7 +95,7 @@ func TestRevertKeepsARewrittenMoveOfTwoChanges(t *testing.T) {
 			}
 			f.saveFiles("other", tree{name + "/old": "other"})
 			f.runIn("", exitConflict, "revert", "--agent", "reverted", "--since", since)
-			require.Subset(t, f.readStore(), prependDirectory(name, tree{"old": "other", "new": "rewritten", "independent": "before"}))
+			require.Subset(t, f.readStore(), prependDirectory(name, tree{"old": "other", "new": rewritten, "independent": "before"}))
 		})
 	}
 }
@@ -116,5 +117,27 @@ func TestRevertCompletesAMoveThatAnotherAgentUndidInPart(t *testing.T) {
 		f.saveFiles("other", tree{path: original[path]})
 		f.Run("revert", position)
 		require.Equal(t, original, f.readStore())
+	}
+}
+
+func TestRevertRestoresFilesThatGainedNoneOfTheRemovedWords(t *testing.T) {
+	f, text := startFixture(t), generateLines("line", 20)
+	for name, changes := range map[string][]tree{
+		"blank-line":   {{"contested": "import os\n" + text + "new_log(0)\n", "caller": "new_log(1)\n"}},
+		"removed-line": {{"contested": "\n" + text + "new_log(0)\n", "caller": "new_log(1)\nflush()\n"}},
+		"deleted-file": {{"contested": absent}, {"created": "def parse(): pass\n"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := &fixture{f.Cluster, t, f.store}
+			since := f.saveFiles("setup", prependDirectory(name, tree{"contested": "import os\n\n" + text + "old_log(0)\n", "caller": "old_log(1)\n"}))
+			expected := f.readStore()
+			for _, files := range changes {
+				f.saveFiles("reverted", prependDirectory(name, files))
+			}
+			f.saveFiles("other", tree{name + "/contested": "other"})
+			expected[name+"/contested"] = "other"
+			f.runIn("", exitConflict, "revert", "--agent", "reverted", "--since", since)
+			require.Equal(t, expected, f.readStore())
+		})
 	}
 }

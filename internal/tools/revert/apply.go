@@ -77,6 +77,11 @@ func (p *Plan) countNextChange(pending []Restoration) int {
 	return cmp.Or(slices.IndexFunc(pending, isInDividedGroup), maxCount)
 }
 
+// FitsInOneChange reports whether one change can make all of restorations.
+func FitsInOneChange(restorations []Restoration) bool {
+	return countWithinLimits(restorations) == len(restorations)
+}
+
 func countWithinLimits(restorations []Restoration) int {
 	var contentBytes, pathBytes uint64
 	var directories change.DirectoryCounter

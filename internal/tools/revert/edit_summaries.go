@@ -12,14 +12,16 @@ import (
 // lineBytes is the shrinkage of a hunk that counts as a removed line, for files with few line breaks.
 const lineBytes = 80
 
-// editSummary describes the hunks of an edit of an existing file. A hunk that only replaces lines adds some, and removes none.
+// editSummary describes an edit. A hunk that only replaces lines adds some, and removes none.
 type editSummary struct {
 	addsLines, removesLines bool
+	lostWords, gainedWords  wordCounts
 }
 
 func (e *fileEdit) halvesFile() bool { return 2*e.after.Size < e.before.Size }
 
 func summarizeEdit(before, after []byte) (summary editSummary) {
+	summary.lostWords, summary.gainedWords = compareWords(before, after)
 	oldLines, newLines := linediff.SplitLines(before), linediff.SplitLines(after)
 	for _, hunk := range linediff.ComputeEdits(oldLines, newLines) {
 		removed, added := oldLines[hunk.OldStart:hunk.OldEnd], newLines[hunk.NewStart:hunk.NewEnd]
@@ -30,31 +32,49 @@ func summarizeEdit(before, after []byte) (summary editSummary) {
 	return summary
 }
 
-// summarizeEdits returns a summary for each edit of an existing file that may be a part of a move.
+// summarizeEdits returns a summary for each edit that may be a part of a move.
 // A version that does not decode counts as empty.
 func (p *Plan) summarizeEdits(ctx context.Context, store *client.Client) (map[versionKey]editSummary, error) {
 	pathCounts := map[uint64]int{}
+	var hasHalvedFile bool
 	for _, file := range p.files {
 		for _, edit := range file.edits {
 			pathCounts[edit.position]++
+			hasHalvedFile = hasHalvedFile || edit.halvesFile()
 		}
 	}
+	type editSide struct {
+		key             versionKey
+		isAfter, isLast bool
+	}
 	var entries []client.Entry
-	for _, file := range p.files {
+	var sides []editSide
+	for path, file := range p.files {
 		for _, edit := range file.edits {
-			if (pathCounts[edit.position] > 1 || edit.halvesFile()) && edit.before.Version != 0 && edit.after.Version != 0 {
-				entries = append(entries, edit.before, edit.after)
+			key, isCreation, isDeletion := versionKey{path, edit.position}, edit.before.Version == 0, edit.after.Version == 0
+			if isCreation && !hasHalvedFile || !isCreation && pathCounts[edit.position] == 1 && !edit.halvesFile() {
+				continue
+			}
+			if !isCreation {
+				entries, sides = append(entries, edit.before), append(sides, editSide{key, false, isDeletion})
+			}
+			if !isDeletion {
+				entries, sides = append(entries, edit.after), append(sides, editSide{key, true, true})
 			}
 		}
 	}
 	summaries := map[versionKey]editSummary{}
-	var previous []byte
-	var index int
+	var before, after []byte
 	addContent := func(content []byte) {
-		if index%2 == 1 {
-			summaries[versionKey{entries[index].Path, entries[index].Version}] = summarizeEdit(previous, content)
+		if sides[0].isAfter {
+			after = content
+		} else {
+			before = content
 		}
-		previous, index = content, index+1
+		if sides[0].isLast {
+			summaries[sides[0].key], before, after = summarizeEdit(before, after), nil, nil
+		}
+		sides = sides[1:]
 	}
 	for file, err := range store.ReadDecodableEntries(ctx, slices.Values(entries), func(client.Entry, error) { addContent(nil) }) {
 		if err != nil {

@@ -12,17 +12,17 @@ import (
 // If one of causes is left out, so are all dependents.
 type possibleMove struct {
 	causes, dependents []string
-	// spansChanges means that dependents is a prefix of all created files, in the order of their creation.
+	// spansChanges means that dependents is a prefix of one list of created files, in the order of their creation.
 	spansChanges bool
 }
 
 // changedPaths classifies the paths of one change, without those that an exact move or a copy explains.
 type changedPaths struct {
-	created, deleted []string
+	created, deleted []summarizedEdit
 	// Of the files that exist before and after, rewritten lost some text, and extended got new lines.
-	rewritten, extended []string
+	rewritten, extended []summarizedEdit
 	// shortened lost lines that nothing replaced, and vacated lost most of their content that way. Both include deleted files.
-	shortened, vacated []string
+	shortened, vacated []summarizedEdit
 }
 
 // listPossibleMoves relates the paths from which a change removed content to those that may have received it.
@@ -35,10 +35,11 @@ func (p *Plan) listPossibleMoves(
 	}
 	changes := p.classifyEdits(moves, hasLostText, summaries)
 	for _, paths := range changes {
+		created, deleted := listEditedPaths(paths.created), listEditedPaths(paths.deleted)
 		possibleMoves = append(possibleMoves,
-			possibleMove{causes: slices.Concat(paths.deleted, paths.rewritten), dependents: paths.created},
-			possibleMove{causes: paths.created, dependents: paths.deleted},
-			possibleMove{causes: paths.shortened, dependents: paths.extended})
+			possibleMove{causes: slices.Concat(deleted, listEditedPaths(paths.rewritten)), dependents: created},
+			possibleMove{causes: created, dependents: deleted},
+			possibleMove{causes: listEditedPaths(paths.shortened), dependents: mergeLostText(paths.shortened).selectTargets(paths.extended)})
 	}
 	return slices.DeleteFunc(append(possibleMoves, p.listMovesBetweenChanges(changes)...),
 		func(move possibleMove) bool { return len(move.causes) == 0 || len(move.dependents) == 0 }), nil
@@ -70,20 +71,20 @@ func (p *Plan) classifyEdits(moves exactMoves, hasLostText map[string]bool, summ
 	changes, isKept := map[uint64]changedPaths{}, p.listRewrittenContents()
 	for _, path := range slices.Sorted(maps.Keys(p.files)) {
 		file := p.files[path]
-		appendIf := func(list *[]string, condition bool) {
-			if condition {
-				*list = append(*list, path)
-			}
-		}
 		isRestored := isSameFile(file.Current, file.Previous) && file.Previous.Version != 0 && !file.hasForeignBase()
 		for _, edit := range file.edits {
 			paths, summary, isDeleted := changes[edit.position], summaries[versionKey{path, edit.position}], edit.after.Version == 0
+			appendIf := func(list *[]summarizedEdit, condition bool) {
+				if condition {
+					*list = append(*list, summarizedEdit{summary, path})
+				}
+			}
 			if hasKeptCopy, isCopy := isKept[contentKey{edit.position, edit.after.SHA256}]; !moves.isTarget(edit.after) {
 				appendIf(&paths.created, edit.before.Version == 0 && !isCopy)
-				appendIf(&paths.extended, summary.addsLines && !hasKeptCopy)
+				appendIf(&paths.extended, edit.before.Version != 0 && summary.addsLines && !hasKeptCopy)
 			}
 			if edit.before.Version != 0 && !moves.isSource(edit.before) && !isRestored {
-				isShortened := summary.removesLines || isDeleted && edit.before.Size > 0
+				isShortened := summary.removesLines && len(summary.lostWords) > 0
 				appendIf(&paths.deleted, isDeleted)
 				appendIf(&paths.rewritten, !isDeleted && hasLostText[path])
 				appendIf(&paths.shortened, isShortened)
@@ -98,25 +99,29 @@ func (p *Plan) classifyEdits(moves exactMoves, hasLostText map[string]bool, summ
 	return sorted
 }
 
-// listMovesBetweenChanges relates a vacated path that no group and no creation in its own change explains to the files
+// listMovesBetweenChanges relates a vacated path that no group and no creation in its own change explains to the files with its words
 // that were created before. If its change extended no file either, it is also related to those that were created later.
 func (p *Plan) listMovesBetweenChanges(changes []changedPaths) (possibleMoves []possibleMove) {
 	isGrouped := map[string]bool{}
 	for path, parent := range p.groups {
 		isGrouped[path], isGrouped[parent] = true, true
 	}
-	var created []string
-	for _, paths := range changes {
-		created = append(created, paths.created...)
-	}
-	var createdCount int
-	for _, paths := range changes {
-		if createdCount += len(paths.created); len(paths.created) > 0 {
-			continue
+	sources := make([][]summarizedEdit, len(changes))
+	for index, paths := range changes {
+		if len(paths.created) == 0 {
+			sources[index] = slices.DeleteFunc(paths.vacated, func(edit summarizedEdit) bool { return isGrouped[edit.path] })
 		}
-		move := possibleMove{slices.DeleteFunc(paths.vacated, func(path string) bool { return isGrouped[path] }), created, true}
+	}
+	lost, createdCounts := mergeLostText(slices.Concat(sources...)), make([]int, len(changes))
+	var created []string
+	for index, paths := range changes {
+		created = append(created, lost.selectTargets(paths.created)...)
+		createdCounts[index] = len(created)
+	}
+	for index, paths := range changes {
+		move := possibleMove{listEditedPaths(sources[index]), created, true}
 		if len(paths.extended) > 0 {
-			move.dependents = created[:createdCount]
+			move.dependents = created[:createdCounts[index]]
 		}
 		possibleMoves = append(possibleMoves, move)
 	}
