@@ -10,6 +10,9 @@ import (
 // DefaultImportTag names the position at which the newest import was complete.
 const DefaultImportTag = "import"
 
+// SHA256DirectoryTag, at position 0, says that a directory was imported from the working tree of a SHA-256 repository.
+const SHA256DirectoryTag = "import-directory-sha256"
+
 // ImportState says what the store holds of a commit. Its values are part of tag names.
 type ImportState string
 
@@ -29,6 +32,8 @@ var importTagPattern = regexp.MustCompile(`^(?:git-([0-9a-f]{40}|[0-9a-f]{64})|i
 	`(?:(-mixed|-superseded)|(-started)(?:-([0-9a-f]{16}))?)?(?:\.([1-9]\d{0,8}))?$`)
 
 var rootTagPattern = regexp.MustCompile(`^git-([0-9a-f]{40}|[0-9a-f]{64})-root-([0-9a-f]{40}|[0-9a-f]{64})$`)
+
+var reuseTagPattern = regexp.MustCompile(`^git-(?:[0-9a-f]{40}|[0-9a-f]{64})-reused-([1-9]\d{0,18})$`)
 
 // ImportRecord ties a position to the import of a git commit or a directory. It is stored as a tag that nobody can move or delete.
 type ImportRecord struct {
@@ -57,9 +62,10 @@ func (r ImportRecord) FormatTagName() string {
 	return name
 }
 
-// IsImportRecordName reports whether a tag name is reserved for an ImportRecord or a root record.
+// IsImportRecordName reports whether a tag name is reserved for an ImportRecord or another record of an import.
 func IsImportRecordName(name string) bool {
-	return importTagPattern.MatchString(name) || rootTagPattern.MatchString(name)
+	return importTagPattern.MatchString(name) || rootTagPattern.MatchString(name) || reuseTagPattern.MatchString(name) ||
+		name == SHA256DirectoryTag
 }
 
 // FormatRootTagName returns the name of the root record which says that commit descends from rootCommit.
@@ -67,15 +73,31 @@ func FormatRootTagName(commit, rootCommit string) string {
 	return "git-" + commit + "-root-" + rootCommit
 }
 
-// ParseRootRecords maps each commit that has a root record among tags to its root commit.
-func ParseRootRecords(tags []Tag) map[string]string {
-	rootCommits := map[string]string{}
+// ParseRootRecords maps each commit that has a root record among tags to its root commits.
+func ParseRootRecords(tags []Tag) map[string][]string {
+	rootCommits := map[string][]string{}
 	for _, tag := range tags {
 		if match := rootTagPattern.FindStringSubmatch(tag.Name); match != nil {
-			rootCommits[match[1]] = match[2]
+			rootCommits[match[1]] = append(rootCommits[match[1]], match[2])
 		}
 	}
 	return rootCommits
+}
+
+// FormatReuseTagName returns the name of the reuse record which says that the import of commit skipped agents' versions up to position.
+func FormatReuseTagName(commit string, position uint64) string {
+	return "git-" + commit + "-reused-" + strconv.FormatUint(position, 10)
+}
+
+// ParseReuseRecords returns the highest position that a reuse record among tags names, or 0.
+func ParseReuseRecords(tags []Tag) (maxPosition uint64) {
+	for _, tag := range tags {
+		if match := reuseTagPattern.FindStringSubmatch(tag.Name); match != nil {
+			position, _ := strconv.ParseUint(match[1], 10, 64) // 19 digits fit
+			maxPosition = max(maxPosition, position)
+		}
+	}
+	return maxPosition
 }
 
 // ParseImportRecords returns the records among tags, oldest first.

@@ -82,3 +82,30 @@ func TestShallowImportRefusesOnlyTheNewFilesThatItsHistoryDeleted(t *testing.T) 
 	f.Run("import", clone)
 	require.Equal(t, tree{"a": "1", "b": "1", "unmerged": "1"}, f.readStore())
 }
+
+func TestImportDoesNotKeepAFileOfARemovedMergeWithAnotherRoot(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "1"})
+	f.saveFiles("agent", tree{"notes": "1"})
+	initialCommit := f.runGit("rev-parse", "main")
+	f.commitEdits(tree{"vendored": "1"})
+	otherRoot := f.runGit("commit-tree", "-m", "Root", "main^{tree}")
+	f.runCommand(0, "import . --ref "+f.runGit("commit-tree", "-p", otherRoot, "-p", initialCommit, "-m", "Merge", "main^{tree}"))
+	f.runGit("reset", "--hard", initialCommit)
+	f.commitEdits(tree{"b": "1"})
+	f.requireRefusedImport("import "+f.createClone(), "vendored: imported from another commit")
+}
+
+func TestRepeatedShallowImportsKeepUnmergedFiles(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "1"})
+	f.saveFiles("agent", tree{"merged": "1"})
+	f.commitEdits(tree{"merged": "1"})
+	for night := range 4 {
+		f.saveFiles("agent", tree{fmt.Sprint("unmerged", night): "1"})
+		f.commitEdits(tree{fmt.Sprint("upstream", night): "1"})
+		f.Run("import", f.createClone("--depth=1"))
+	}
+	require.Len(t, f.readStore(), 10)
+	f.saveFiles("agent", tree{"a": "2", "merged": "2", "upstream1": "2"})
+	f.commitEdits(tree{"a": absent, "merged": absent, "upstream1": absent})
+	require.Regexp(t, "differs in 3 files.*\n  a: .*\n  merged: .*\n  upstream1: ", f.runCommand(1, "import "+f.createClone("--depth=1")))
+}

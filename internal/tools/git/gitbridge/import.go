@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"os"
+	"slices"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
@@ -211,8 +212,21 @@ func (r *importRun) findEarlierImport(ctx context.Context) (isImported bool, err
 	}
 	tags, err := r.store.ListTags(ctx)
 	current := parseLineage(tags, unboundedPosition)
-	if err != nil || current.newest.Commit != r.result.Commit || current.findUnfinishedCommit() != "" {
+	if err != nil || current.newest.Commit != r.result.Commit {
 		return false, err
+	}
+	// An unfinished import of which nothing remains, as after a rollback, does not count.
+	attempts := slices.DeleteFunc(current.listUnfinished(), func(attempt importAttempt) bool { return attempt.Commit == "" })
+	if len(attempts) > 0 {
+		head, err := r.store.GetHead(ctx)
+		if err != nil {
+			return false, err
+		}
+		// partialEnd is 0 while its first change may be in flight.
+		tree, err := loadExportedTree(ctx, r.store, lineage{attempts: attempts}, head.Position)
+		if err != nil || tree.isPartial() || tree.partialEnd == 0 {
+			return false, err
+		}
 	}
 	r.result.Position, r.result.IsExact = current.newest.Position, isExactImport(current.newest)
 	r.result.Warnings = append(r.result.Warnings, fmt.Sprintf("commit %s is imported already, so nothing was saved", r.result.Commit))

@@ -76,11 +76,13 @@ type lineage struct {
 	// legacyEnd is the last position that an import may have saved without recording its writer.
 	legacyEnd uint64
 	// rootCommits is the result of protocol.ParseRootRecords.
-	rootCommits map[string]string
+	rootCommits map[string][]string
+	// reusedPosition is the result of protocol.ParseReuseRecords.
+	reusedPosition uint64
 }
 
 func parseLineage(tags []client.Tag, position uint64) lineage {
-	parsed := lineage{legacyEnd: unboundedPosition, rootCommits: protocol.ParseRootRecords(tags)}
+	parsed := lineage{legacyEnd: unboundedPosition, rootCommits: protocol.ParseRootRecords(tags), reusedPosition: protocol.ParseReuseRecords(tags)}
 	// All commits share the key "": the import of one deletes or refuses what remains of another.
 	openAttempts := map[string][]int{}
 	for _, record := range protocol.ParseImportRecords(tags) {
@@ -154,6 +156,11 @@ func (r *importRun) addRecord(ctx context.Context, record protocol.ImportRecord)
 
 // recordCompletion completes this import, and the interrupted imports of supersededDirectories.
 func (r *importRun) recordCompletion(ctx context.Context, supersededDirectories []string) error {
+	if r.directoryID != "" && isInSHA256WorkingTree(ctx, r.options.Source) {
+		if err := r.sequencers.PutImportTag(ctx, protocol.SHA256DirectoryTag, 0); err != nil {
+			return err
+		}
+	}
 	if r.directoryID != "" && r.result.Position > r.existing.Position() {
 		supersededDirectories = append(supersededDirectories, r.directoryID)
 	}
@@ -167,6 +174,9 @@ func (r *importRun) recordCompletion(ctx context.Context, supersededDirectories 
 		return r.addRecord(ctx, protocol.ImportRecord{Commit: commit, Position: r.result.Position, State: protocol.ImportSuperseded})
 	}
 	if err := r.recordRootCommit(ctx); err != nil {
+		return err
+	}
+	if err := r.recordReusedPosition(ctx); err != nil {
 		return err
 	}
 	record := protocol.ImportRecord{Commit: r.result.Commit, Position: r.result.Position, State: protocol.ImportMixed}

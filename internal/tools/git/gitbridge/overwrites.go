@@ -79,9 +79,12 @@ func (p *importPlan) checkOverwrites(ctx context.Context, reader contentReader, 
 		if write.lastEdit <= p.exactPosition {
 			continue
 		}
-		if origin, err := p.findOrigin(ctx, write.lastEdit); err != nil {
+		origin, err := p.findOrigin(ctx, write.lastEdit)
+		if err != nil {
 			return err
-		} else if !origin.isReplaceable {
+		}
+		p.replacesWork.CompareAndSwap(false, origin.commit == "")
+		if !origin.isReplaceable {
 			pending, files = append(pending, write), append(files, sourceFile{path: write.current.Path})
 		}
 	}

@@ -30,6 +30,10 @@ type importPlan struct {
 	possibleDeletions map[string]bool
 	// sharesPath is set if the source has a path that the store had after the previous import.
 	sharesPath atomic.Bool
+	// replacesWork is set if the import changes a path whose state no import of a commit wrote.
+	replacesWork atomic.Bool
+	// resumesReplace is set if an import without options.Replace overwrites a file for an interrupted one that had it.
+	resumesReplace atomic.Bool
 	// origins maps a position to its changeOrigin, and knownDeletions a path to a position that deleted it.
 	origins, knownDeletions sync.Map
 	knowsAllDeletions       bool
@@ -43,6 +47,17 @@ type importPlan struct {
 	canceled  map[string]canceledEdits
 	// isSuperseded says, for an interrupted import of a directory, whether the source has every file that remains of it.
 	isSuperseded map[string]bool
+	// reusedPosition is at least the newest version that an agent gave to one of the source's paths.
+	reusedPosition uint64
+}
+
+func (r *importRun) newPlan() *importPlan {
+	return &importPlan{
+		importRun: r, unfinished: r.lineage.listUnfinished(), exactPosition: r.lineage.findImport(isExactImport).Position,
+		upstreamDeletions: map[string]bool{}, writtenPaths: map[string]bool{}, writtenDirectories: map[string]bool{},
+		keptPaths: map[string]bool{}, canceled: map[string]canceledEdits{}, isSuperseded: map[string]bool{},
+		possibleDeletions: map[string]bool{},
+	}
 }
 
 // buildPlan returns nil if the import may change any path, or an error if it would lose work that git does not have.
@@ -50,12 +65,7 @@ func (r *importRun) buildPlan(ctx context.Context) (*importPlan, error) {
 	if r.existing.Position() == 0 || r.options.Force {
 		return nil, nil
 	}
-	plan := &importPlan{
-		importRun: r, unfinished: r.lineage.listUnfinished(), exactPosition: r.lineage.findImport(isExactImport).Position,
-		upstreamDeletions: map[string]bool{}, writtenPaths: map[string]bool{}, writtenDirectories: map[string]bool{},
-		keptPaths: map[string]bool{}, canceled: map[string]canceledEdits{}, isSuperseded: map[string]bool{},
-		possibleDeletions: map[string]bool{},
-	}
+	plan := r.newPlan()
 	if err := plan.compareTrees(ctx); err != nil {
 		return nil, err
 	}
@@ -177,6 +187,9 @@ func (p *importPlan) checkSourceFiles(ctx context.Context, _ *client.Agent, read
 	if err := p.updateSuperseded(ctx, stored, true); err != nil {
 		return err
 	}
+	if err := p.updateReusedPosition(ctx, stored); err != nil {
+		return err
+	}
 	stored = slices.DeleteFunc(stored, func(current client.Entry) bool { return isSameFile(current, targets[current.Path]) })
 	writes, err := p.planOverwrites(ctx, stored, targets)
 	if err != nil {
@@ -210,6 +223,7 @@ func (p *importPlan) planOverwrites(ctx context.Context, stored []client.Entry, 
 		case current.Version > p.findResumedPosition() && !p.options.Replace:
 			p.refusals.add(current.Path, fmt.Errorf("differs from the file stored at position %d", current.Version))
 		default:
+			p.resumesReplace.CompareAndSwap(false, current.Version != 0 && !p.options.Replace)
 			p.writtenPaths[current.Path], writes = true, append(writes, write)
 			addAncestors(p.writtenDirectories, current.Path)
 		}

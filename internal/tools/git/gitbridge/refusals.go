@@ -55,13 +55,20 @@ func (p *importPlan) describeRefusals(ctx context.Context) error {
 		if err != nil {
 			return errors.Join(refusal, err)
 		}
-		if p.options.Replace && p.findResumedPosition() > 0 && tree.unfinished != nil {
-			refusal = fmt.Errorf("%w\nwithout --replace, the interrupted import resumes and keeps later edits, unless it must write their files",
-				refusal)
+		if p.options.Replace && p.findResumedPosition() > 0 && tree.unfinished != nil && p.canResumeWithoutReplace(ctx) {
+			refusal = fmt.Errorf("%w\nwithout --replace, the interrupted import resumes and keeps later edits", refusal)
 		}
 		return p.appendRemedy(ctx, refusal, tree.formatExportFlags())
 	}
 	return nil
+}
+
+// canResumeWithoutReplace plans the import again. No job may be running.
+func (r *importRun) canResumeWithoutReplace(ctx context.Context) bool {
+	defer func(options ImportOptions) { r.options = options }(r.options)
+	r.options.Replace = false
+	plan := r.newPlan()
+	return plan.compareTrees(ctx) == nil && plan.refusals.count == 0
 }
 
 func describeLoss(receipt client.Receipt) error {

@@ -8,92 +8,131 @@ import (
 	"slices"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/tools/revert"
 	"github.com/civet-labs/cutlog/internal/tools/saveretry"
 )
 
-// rollbackMessagePrefix precedes an import's message in the changes that undo it.
+// rollbackMessagePrefix precedes an import's message in the change that undoes it.
 const rollbackMessagePrefix = "Roll back: "
 
-// rollBackChanges undoes an import that lost a conflict, because it cannot finish before the agent's work is exported,
+var errRollbackTooLarge = errors.New("its files exceed the limits of one change")
+
+// rollBackChanges undoes a run that lost a conflict, because it cannot finish before the agent's work is exported,
 // and a partial import blocks exports. It returns conflictErr with the outcome and a remedy.
 func (r *importRun) rollBackChanges(ctx context.Context, conflictErr error) error {
 	if err := r.restoreInitialFiles(ctx); err != nil {
 		return r.appendRemedy(ctx, fmt.Errorf("%w; it was not rolled back: %w", conflictErr, err), " "+skipImportFlag)
 	}
-	var exportFlags string
-	if len(slices.DeleteFunc(r.lineage.listUnfinished(), r.hasSameSource)) > 0 {
-		exportFlags = " " + skipImportFlag
-	}
-	return r.appendRemedy(ctx, fmt.Errorf("%w; it was rolled back", conflictErr), exportFlags)
+	return r.appendRemedy(ctx, fmt.Errorf("%w; it was rolled back", conflictErr), "")
 }
 
-// loadInitialEntries maps each path that the unfinished imports of the source changed to its entry before them.
-// It fails if other work may rely on their versions.
-func (r *importRun) loadInitialEntries(ctx context.Context) (map[string]client.Entry, error) {
-	expectedAttemptCount := len(r.lineage.attempts) + 1
-	// The other jobs were canceled, so their last changes may be unpublished.
-	r.closeAgents(ctx)
-	if err := r.openAgents(ctx); err != nil {
-		return nil, err
-	}
-	if err := r.loadStoreState(ctx); err != nil {
-		return nil, err
-	}
-	if len(r.lineage.attempts) != expectedAttemptCount {
-		return nil, errors.New("another import has begun, and may have skipped the files that this one saved")
-	}
-	attempts := slices.DeleteFunc(r.lineage.listUnfinished(), func(attempt importAttempt) bool { return !r.hasSameSource(attempt) })
-	tree, err := loadExportedTree(ctx, r.store, lineage{attempts: attempts}, r.existing.Position())
-	if err != nil {
-		return nil, err
-	}
-	if len(tree.edited) > 0 {
-		return nil, fmt.Errorf("agents have edited %d of the files that it saved", len(tree.edited))
-	}
-	return tree.restored, nil
-}
-
+// restoreInitialFiles saves one change, which applies only if every path still has the version that this run gave it.
 func (r *importRun) restoreInitialFiles(ctx context.Context) error {
-	initialEntries, err := r.loadInitialEntries(ctx)
+	if r.saveErr != nil {
+		return r.saveErr
+	}
+	// Restored versions count as an import's, so an agent's would lose their protection.
+	if r.options.Force || r.plan != nil && r.plan.replacesWork.Load() {
+		return errors.New("it was allowed to replace work that no imported commit holds")
+	}
+	restorations, err := r.listRestorations(ctx)
 	if err != nil {
 		return err
 	}
-	restoreBatch := func(ctx context.Context, agent *client.Agent, _ contentReader, batch fileBatch) error {
-		return r.restoreBatch(ctx, agent, batch, initialEntries)
-	}
-	// Deletions come first, because they may free a path for a file or a directory.
-	for _, isDeletion := range []bool{true, false} {
-		files := func(yield func(sourceFile, error) bool) {
-			for _, path := range slices.Sorted(maps.Keys(initialEntries)) {
-				if initial := initialEntries[path]; (initial.Version == 0) == isDeletion && !yield(sourceFile{path: path, size: initial.Size}, nil) {
-					return
-				}
-			}
-		}
-		if err := r.runJobs(ctx, files, restoreBatch); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (r *importRun) restoreBatch(ctx context.Context, agent *client.Agent, batch fileBatch, initialEntries map[string]client.Entry) error {
-	stored, err := statFiles(ctx, r.existing, batch.files)
-	if err != nil {
-		return err
-	}
-	restorations := make([]revert.Restoration, len(stored))
-	for index, current := range stored {
-		restorations[index] = revert.Restoration{Current: current, Previous: initialEntries[current.Path]}
+	if !revert.FitsInOneChange(restorations) {
+		return errRollbackTooLarge
 	}
 	operations, err := revert.BuildOperations(ctx, r.store, restorations)
 	if err != nil {
 		return err
 	}
-	receipt, err := saveretry.SaveChange(ctx, agent, client.Change{Message: rollbackMessagePrefix + r.formatMessage(), Files: operations})
+	if err := r.checkOtherImports(ctx); err != nil || len(operations) == 0 {
+		return err
+	}
+	receipt, err := saveretry.SaveChange(ctx, r.agents[0], client.Change{Message: rollbackMessagePrefix + r.formatMessage(), Files: operations})
 	if err == nil && receipt.Status != client.StatusApplied {
 		err = fmt.Errorf("the change at position %d has status %s", receipt.Position, receipt.Status)
 	}
 	return err
+}
+
+func (r *importRun) checkOtherImports(ctx context.Context) error {
+	tags, err := r.store.ListTags(ctx)
+	if err != nil {
+		return err
+	}
+	current := parseLineage(tags, unboundedPosition)
+	if len(r.lineage.listUnfinished()) > 0 || len(current.attempts) != len(r.lineage.attempts)+1 || len(current.listUnfinished()) != 1 {
+		return errors.New("another import overlaps it, and may have skipped the files that this one saved")
+	}
+	return nil
+}
+
+// listRestorations covers the paths that this run changed. It fails if another change names one of them,
+// even in an assertion or without success, because that agent's work may rely on the imported version.
+func (r *importRun) listRestorations(ctx context.Context) (restorations []revert.Restoration, _ error) {
+	head, err := r.store.GetHead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	versions := map[string]uint64{}
+	for published, err := range r.store.ListHistory(ctx, client.HistoryFilter{From: r.existing.Position() + 1, To: head.Position}) {
+		if err != nil {
+			return nil, err
+		}
+		isOwn := r.savedPositions[published.Position]
+		for _, operation := range published.Operations {
+			switch _, isImported := versions[operation.Path]; {
+			case isImported && !isOwn:
+				return nil, fmt.Errorf("agent %s used the imported path %q at position %d", published.Agent, operation.Path, published.Position)
+			case isOwn && operation.Kind == client.KindPut:
+				versions[operation.Path] = published.Position
+			case isOwn:
+				versions[operation.Path] = 0
+			}
+		}
+		if len(versions) > change.MaxOperations {
+			return nil, errRollbackTooLarge
+		}
+	}
+	var files []sourceFile
+	for _, path := range slices.Sorted(maps.Keys(versions)) {
+		files = append(files, sourceFile{path: path})
+	}
+	initialEntries, err := statFiles(ctx, r.existing, files)
+	for _, initial := range initialEntries {
+		current := client.Entry{Path: initial.Path, Version: versions[initial.Path]}
+		restorations = append(restorations, revert.Restoration{Current: current, Previous: initial})
+	}
+	return restorations, err
+}
+
+// findRollbackGuard returns the first version of an import that may still be running, or zero. This run saves that version
+// again, so that either it or that import's rollback loses a conflict. Only the oldest unfinished import can roll back.
+func (r *importRun) findRollbackGuard(ctx context.Context) (client.Entry, error) {
+	unfinished := r.lineage.listUnfinished()
+	// If nothing is left to write, that import has no conflict to lose.
+	isComplete := r.plan != nil && len(r.plan.writtenPaths)+len(r.plan.deletions) == 0
+	if isComplete || len(unfinished) == 0 || unfinished[0].Writer == "" || unfinished[0].Position >= r.existing.Position() {
+		return client.Entry{}, nil
+	}
+	fencedAgents := listAgentNames(r.options.Agent, r.options.JobCount)
+	for published, err := range r.store.ListHistory(ctx, client.HistoryFilter{From: unfinished[0].Position + 1, To: r.existing.Position()}) {
+		if err != nil {
+			return client.Entry{}, err
+		}
+		if published.Status != client.StatusApplied || !unfinished[0].isWriterOf(published) {
+			continue
+		}
+		if slices.Contains(fencedAgents, published.Agent) {
+			break
+		}
+		for _, operation := range published.Operations {
+			if operation.Kind == client.KindPut {
+				return client.Entry{Path: operation.Path, Version: published.Position}, nil
+			}
+		}
+	}
+	return client.Entry{}, nil
 }

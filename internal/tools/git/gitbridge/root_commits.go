@@ -3,18 +3,19 @@ package gitbridge
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// A full clone lacks the commits of another repository, and also those that a force push removed. Their root commit tells them apart.
+// A full clone lacks the commits of another repository, and also those that a force push removed. Their root commits tell them apart.
 
 func (r *repository) isShallow(ctx context.Context) (bool, error) {
 	output, err := r.runGit(ctx, "rev-parse", "--is-shallow-repository")
 	return output == "true", err
 }
 
-// recordRootCommit adds a root record if findOwnImport may have to skip this import.
+// recordRootCommit adds a record for each root if findOwnImport may have to skip this import.
 func (r *importRun) recordRootCommit(ctx context.Context) error {
 	source, isCommit := r.source.(commitSource)
 	if !isCommit || r.result.IsExact || r.options.Replace || r.plan == nil || len(r.lineage.imports) == 0 {
@@ -24,22 +25,29 @@ func (r *importRun) recordRootCommit(ctx context.Context) error {
 	if isShallow, err := source.isShallow(ctx); err != nil || isShallow && r.plan.sharesPath.Load() {
 		return err
 	}
-	rootCommit, err := source.runGit(ctx, "rev-list", "--first-parent", "--max-parents=0", source.commit, "--")
+	rootCommits, err := source.runGit(ctx, "rev-list", "--max-parents=0", source.commit, "--")
 	if err != nil {
 		return err
 	}
-	return r.sequencers.PutImportTag(ctx, protocol.FormatRootTagName(source.commit, rootCommit), 0)
+	for rootCommit := range strings.FieldsSeq(rootCommits) {
+		if err := r.sequencers.PutImportTag(ctx, protocol.FormatRootTagName(source.commit, rootCommit), 0); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // findOwnImport returns the newest imported commit that a full clone has, if all later ones are of other repositories, or "".
 func (p *importPlan) findOwnImport(ctx context.Context, source commitSource) (string, error) {
 	for _, record := range slices.Backward(p.lineage.imports) {
-		rootCommit := p.lineage.rootCommits[record.Commit]
-		if commit, err := source.resolveCommit(ctx, record.Commit); err != nil || commit != "" || rootCommit == "" || isExactImport(record) {
+		rootCommits := p.lineage.rootCommits[record.Commit]
+		if commit, err := source.resolveCommit(ctx, record.Commit); err != nil || commit != "" || rootCommits == nil || isExactImport(record) {
 			return commit, err
 		}
-		if sharedRoot, err := source.resolveCommit(ctx, rootCommit); err != nil || sharedRoot != "" {
-			return "", err
+		for _, rootCommit := range rootCommits {
+			if sharedRoot, err := source.resolveCommit(ctx, rootCommit); err != nil || sharedRoot != "" {
+				return "", err
+			}
 		}
 	}
 	return "", nil

@@ -32,6 +32,8 @@ func (p *importPlan) checkSurplusFiles(ctx context.Context, _ *client.Agent, rea
 	for _, current := range remaining {
 		if hasCollision(current.Path, p.writtenPaths, p.writtenDirectories) {
 			p.refusals.add(current.Path, fmt.Errorf("saved at position %d, and collides with a file or directory of the source", current.Version))
+		} else if p.resumesReplace.Load() && current.Version <= p.findResumedPosition() {
+			p.refusals.add(current.Path, fmt.Errorf("saved at position %d, and the interrupted --replace had yet to delete it", current.Version))
 		}
 	}
 	if err := p.updateSuperseded(ctx, remaining, false); err != nil {
@@ -96,15 +98,14 @@ func (p *importPlan) findPreviousFiles(ctx context.Context, source commitSource,
 	if p.hasPreviousCommit {
 		return commitSource{source.repository, p.lineage.newest.Commit}.findFiles(ctx, stored)
 	}
-	files := map[string]sourceFile{}
 	if len(stored) == 0 {
-		return files, nil
+		return nil, nil
 	}
 	entries, err := p.store.NewSnapshot(p.lineage.newest.Position).StatFiles(ctx, listPaths(stored))
-	for _, entry := range entries {
-		files[entry.Path] = sourceFile{path: entry.Path, mode: entry.Mode}
+	if err != nil {
+		return nil, err
 	}
-	return files, err
+	return p.selectPossiblyImported(ctx, entries)
 }
 
 // isFromOtherCommit reports whether an unfinished import of a commit wrote the path or, with includesComplete, any wrote its version.

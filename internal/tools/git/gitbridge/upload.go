@@ -1,6 +1,7 @@
 package gitbridge
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -43,16 +44,23 @@ type importRun struct {
 	sparsePaths map[string]bool
 	// adoptedFiles is the result of listAdoptedFiles.
 	adoptedFiles map[string]client.Entry
+	// rollbackGuard is the result of findRollbackGuard.
+	rollbackGuard client.Entry
 	// plan is nil if the import may change any path.
 	plan  *importPlan
 	pacer *pacer
 	// recordStart runs before each save, and takes effect once.
 	recordStart func() error
+	// saveChange outlasts the failure of another job, because a rollback needs the outcome of every change.
+	saveChange func(*client.Agent, []client.Operation) (client.Receipt, error)
 
 	mutex  sync.Mutex
 	result ImportResult
 	// sourceDigest is the tree digest of the files done so far.
 	sourceDigest client.Hash
+	// savedPositions has this run's applied changes. It may be incomplete if saveErr is set.
+	savedPositions map[uint64]bool
+	saveErr        error
 }
 
 // fileBatch becomes one change. A file with mode 0 is deleted.
@@ -79,10 +87,21 @@ func (r *importRun) saveTree(ctx context.Context) (err error) {
 			State: protocol.ImportStarted, Writer: computeID(r.options.Agent, r.formatMessage()),
 		})
 	})
+	r.savedPositions = map[uint64]bool{}
+	r.saveChange = func(agent *client.Agent, operations []client.Operation) (client.Receipt, error) {
+		receipt, err := saveretry.SaveChange(ctx, agent, client.Change{Message: r.formatMessage(), Files: operations})
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.savedPositions[receipt.Position], r.saveErr = receipt.Status == client.StatusApplied, cmp.Or(r.saveErr, err)
+		return receipt, err
+	}
 	if r.plan, err = r.buildPlan(ctx); err != nil {
 		return err
 	}
 	if r.adoptedFiles, err = r.listAdoptedFiles(ctx); err != nil {
+		return err
+	}
+	if r.rollbackGuard, err = r.findRollbackGuard(ctx); err != nil {
 		return err
 	}
 	if err = r.runJobs(ctx, r.listDeletions(ctx), r.deleteBatch); err == nil {
@@ -230,7 +249,7 @@ func (r *importRun) deleteBatch(ctx context.Context, agent *client.Agent, _ cont
 	for index, entry := range entries {
 		operations[index] = client.Delete(entry.Path, client.BaseVersion(entry.Version))
 	}
-	return r.saveOperations(ctx, agent, operations, func() { r.result.DeletedCount += uint64(len(operations)) })
+	return r.saveOperations(agent, operations, func() { r.result.DeletedCount += uint64(len(operations)) })
 }
 
 func (r *importRun) putBatch(ctx context.Context, agent *client.Agent, reader contentReader, batch fileBatch) error {
@@ -251,7 +270,7 @@ func (r *importRun) putBatch(ctx context.Context, agent *client.Agent, reader co
 		digest = digest.Add(change.HashEntry(file.path, file.mode, hash))
 		put := client.Put(file.path, contents[index], client.BaseVersion(existing.Version)).WithMode(file.mode)
 		if existing.Mode == file.mode && existing.SHA256 == hash {
-			if _, isAdopted := r.adoptedFiles[file.path]; isAdopted {
+			if _, isAdopted := r.adoptedFiles[file.path]; isAdopted || file.path == r.rollbackGuard.Path && existing.Version == r.rollbackGuard.Version {
 				operations = append(operations, put)
 			} else {
 				equalEntries, repairs[file.path] = append(equalEntries, existing), put
@@ -271,7 +290,7 @@ func (r *importRun) putBatch(ctx context.Context, agent *client.Agent, reader co
 	for _, path := range undecodablePaths {
 		operations = append(operations, repairs[path])
 	}
-	return r.saveOperations(ctx, agent, operations, func() {
+	return r.saveOperations(agent, operations, func() {
 		r.sourceDigest = r.sourceDigest.Add(digest)
 		r.result.SavedCount += uint64(len(operations))
 		r.result.DoneFileCount += uint64(len(batch.files))
@@ -280,16 +299,14 @@ func (r *importRun) putBatch(ctx context.Context, agent *client.Agent, reader co
 }
 
 // saveOperations saves one change unless it is empty, and then calls countResult under the mutex.
-func (r *importRun) saveOperations(
-	ctx context.Context, agent *client.Agent, operations []client.Operation, countResult func(),
-) (err error) {
+func (r *importRun) saveOperations(agent *client.Agent, operations []client.Operation, countResult func()) (err error) {
 	var receipt client.Receipt
 	if len(operations) > 0 {
 		if err := r.recordStart(); err != nil {
 			return err
 		}
 		start := time.Now()
-		if receipt, err = saveretry.SaveChange(ctx, agent, client.Change{Message: r.formatMessage(), Files: operations}); err != nil {
+		if receipt, err = r.saveChange(agent, operations); err != nil {
 			return err
 		}
 		if receipt.Status != client.StatusApplied {

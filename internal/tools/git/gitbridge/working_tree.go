@@ -64,6 +64,16 @@ func findWorkingTree(directory string) (top, prefix string, err error) {
 	}
 }
 
+// isInSHA256WorkingTree is false if git cannot read the repository, which an import of ignored files allows.
+func isInSHA256WorkingTree(ctx context.Context, directory string) bool {
+	top, _, err := findWorkingTree(directory)
+	if err != nil || top == "" {
+		return false
+	}
+	format, err := (&repository{top}).runGit(ctx, "rev-parse", "--show-object-format")
+	return err == nil && format == "sha256"
+}
+
 // isCopiedSubmodule reports whether directory has the dangling relative link that a copy of a submodule's files keeps.
 func isCopiedSubmodule(directory string) bool {
 	content, _ := os.ReadFile(filepath.Join(directory, ".git")) // git reports a .git that cannot be read
