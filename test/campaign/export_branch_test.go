@@ -168,3 +168,8 @@ func TestExportSearchesEachPositionOnceForUnrecordedImports(t *testing.T) {
 	require.NoError(t, os.WriteFile(cachePath, []byte(formatHead()), 0o666))
 	f.runCommand(0, "export . --branch night")
 }
+
+func TestBinaryPatchHasOneIndexLineWithoutASHA256Import(t *testing.T) {
+	f := startGitFixture(t, tree{"image": "\x00old"})
+	require.Regexp(t, `b/image\nindex \w{40}\.\.\w{40} 100644\nGIT binary patch\n`, f.Run("show", f.saveFiles("agent", tree{"image": "\x00new"})))
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/access/reader"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/tools/diff/linediff"
 )
 
 const (
@@ -45,6 +46,7 @@ func (p FilePatch) MarshalJSON() ([]byte, error) {
 // ContentReader is a client.Client or a reader.Reader.
 type ContentReader interface {
 	ReadEntries(ctx context.Context, entries iter.Seq[change.Entry]) iter.Seq2[reader.File, error]
+	ListTags(ctx context.Context) ([]reader.Tag, error)
 }
 
 // VisitPatches reads the contents of differences, and calls visit with each patch, in order.
@@ -52,21 +54,24 @@ func VisitPatches(
 	ctx context.Context, store ContentReader, differences iter.Seq2[change.Difference, error], visit func(FilePatch) error,
 ) error {
 	var batch []change.Difference
+	needsSHA256 := sync.OnceValue(func() bool { return needsSHA256IDs(ctx, store) })
 	for difference, err := range differences {
 		if err != nil {
 			return err
 		}
 		if batch = append(batch, difference); len(batch) == maxBatchDifferences {
-			if err := visitBatch(ctx, store, batch, visit); err != nil {
+			if err := visitBatch(ctx, store, batch, needsSHA256, visit); err != nil {
 				return err
 			}
 			batch = batch[:0]
 		}
 	}
-	return visitBatch(ctx, store, batch, visit)
+	return visitBatch(ctx, store, batch, needsSHA256, visit)
 }
 
-func visitBatch(ctx context.Context, store ContentReader, batch []change.Difference, visit func(FilePatch) error) error {
+func visitBatch(
+	ctx context.Context, store ContentReader, batch []change.Difference, needsSHA256 func() bool, visit func(FilePatch) error,
+) error {
 	readNextFile, stopReading := iter.Pull2(store.ReadEntries(ctx, func(yield func(change.Entry) bool) {
 		for _, difference := range batch {
 			if difference.Old != nil && !yield(*difference.Old) || difference.New != nil && !yield(*difference.New) {
@@ -90,7 +95,8 @@ func visitBatch(ctx context.Context, store ContentReader, batch []change.Differe
 			versions[index] = Version{entry.Mode, file.Content}
 			byteCount += len(file.Content)
 		}
-		if pending = append(pending, fileVersions{difference, versions}); byteCount >= maxPendingBytes {
+		hasSHA256IDs := (linediff.IsBinary(versions[0].Content) || linediff.IsBinary(versions[1].Content)) && needsSHA256()
+		if pending = append(pending, fileVersions{difference, versions, hasSHA256IDs}); byteCount >= maxPendingBytes {
 			if err := visitInOrder(ctx, pending, visit); err != nil {
 				return err
 			}
@@ -102,7 +108,8 @@ func visitBatch(ctx context.Context, store ContentReader, batch []change.Differe
 
 type fileVersions struct {
 	change.Difference
-	versions [2]Version
+	versions     [2]Version
+	hasSHA256IDs bool
 }
 
 // visitInOrder formats the patches on all processors. When ctx ends, it does not wait for the workers to stop.
@@ -113,7 +120,7 @@ func visitInOrder(ctx context.Context, files []fileVersions, visit func(FilePatc
 		workers.Go(func() {
 			for index := worker; index < len(files) && ctx.Err() == nil; index += workerCount {
 				file := &files[index]
-				text, _ := FormatFile(ctx, file.Path, file.versions[0], file.versions[1]) // ctx.Err is checked below
+				text, _ := FormatFile(ctx, file.Path, file.versions[0], file.versions[1], file.hasSHA256IDs) // ctx.Err is checked below
 				patches[index] = FilePatch{file.Path, file.Old, file.New, text}
 			}
 		})

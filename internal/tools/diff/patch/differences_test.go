@@ -34,6 +34,35 @@ func TestComparisonEndsWithItsContext(t *testing.T) {
 	require.ErrorIs(t, err, context.Canceled)
 }
 
+// binaryReader has no sequencers, so each query for tags would wait for its timeout.
+type binaryReader struct{ tagQueryCount int }
+
+func (*binaryReader) ReadEntries(context.Context, iter.Seq[change.Entry]) iter.Seq2[reader.File, error] {
+	return func(yield func(reader.File, error) bool) {
+		for yield(reader.File{Content: []byte{0}}, nil) {
+		}
+	}
+}
+
+func (r *binaryReader) ListTags(context.Context) ([]reader.Tag, error) {
+	r.tagQueryCount++
+	return nil, context.DeadlineExceeded
+}
+
+func TestUnknownObjectFormatIsQueriedOnceAndGivesBothIndexLines(t *testing.T) {
+	differences := func(yield func(change.Difference, error) bool) {
+		for range maxBatchDifferences + 1 {
+			yield(change.Difference{Path: "a", New: &change.Entry{Path: "a", Mode: change.ModeFile}}, nil)
+		}
+	}
+	var store binaryReader
+	require.NoError(t, VisitPatches(t.Context(), &store, differences, func(file FilePatch) error {
+		require.Regexp(t, `index 0{40}\.\.\w{40}\nindex 0{64}\.\.\w{64}\n`, string(file.Text))
+		return nil
+	}))
+	require.Equal(t, 1, store.tagQueryCount)
+}
+
 // expiringContext is cancelled after remainingCheckCount calls of Err.
 type expiringContext struct {
 	context.Context
@@ -54,7 +83,7 @@ func TestCancellationStopsTheSearchWithinAFile(t *testing.T) {
 		versions[index%2].Content = fmt.Appendln(versions[index%2].Content, random.IntN(50))
 	}
 	ctx := &expiringContext{t.Context(), 100}
-	_, err := FormatFile(ctx, "a", versions[0], versions[1])
+	_, err := FormatFile(ctx, "a", versions[0], versions[1], false)
 	require.ErrorIs(t, err, context.Canceled)
 	require.Greater(t, ctx.remainingCheckCount, -100, "a complete search has thousands of checks")
 }

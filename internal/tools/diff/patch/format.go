@@ -44,7 +44,8 @@ func (v Version) splitLines() []string {
 }
 
 // FormatFile returns the patch of one file. It is empty if the versions are equal. It fails only if ctx ends.
-func FormatFile(ctx context.Context, path string, oldVersion, newVersion Version) ([]byte, error) {
+// With hasSHA256IDs, a binary patch has a second index line, which git accepts and libgit2 refuses.
+func FormatFile(ctx context.Context, path string, oldVersion, newVersion Version, hasSHA256IDs bool) ([]byte, error) {
 	isSameContent := bytes.Equal(oldVersion.Content, newVersion.Content)
 	if oldVersion.Mode == newVersion.Mode && isSameContent {
 		return nil, nil
@@ -52,11 +53,11 @@ func FormatFile(ctx context.Context, path string, oldVersion, newVersion Version
 	existsOnBothSides := oldVersion.Mode != 0 && newVersion.Mode != 0
 	if existsOnBothSides && oldVersion.Mode != newVersion.Mode && (!oldVersion.isRegular() || !newVersion.isRegular()) {
 		// Git expresses a change of type as a deletion and a creation.
-		deletion, err := FormatFile(ctx, path, oldVersion, Version{})
+		deletion, err := FormatFile(ctx, path, oldVersion, Version{}, hasSHA256IDs)
 		if err != nil {
 			return nil, err
 		}
-		creation, err := FormatFile(ctx, path, Version{}, newVersion)
+		creation, err := FormatFile(ctx, path, Version{}, newVersion, hasSHA256IDs)
 		return append(deletion, creation...), err
 	}
 
@@ -87,7 +88,9 @@ func FormatFile(ctx context.Context, path string, oldVersion, newVersion Version
 	case isSameContent:
 	case linediff.IsBinary(oldVersion.Content) || linediff.IsBinary(newVersion.Content):
 		// Git checks the ids of a binary patch. It takes the last index line whose ids are not too long for its object format.
-		writeIndexLine(gitformat.SHA256)
+		if hasSHA256IDs {
+			writeIndexLine(gitformat.SHA256)
+		}
 		writeBinaryPatch(&output, oldVersion.Content, newVersion.Content)
 	default:
 		fmt.Fprintf(&output, "--- %s\n+++ %s\n", terminateName(oldName), terminateName(newName))

@@ -32,7 +32,7 @@ func TestGitAppliesPatchesWithManyHunks(t *testing.T) {
 		before[path], after[path] = string(contents[0]), string(contents[1])
 		gittest.WriteFile(t, repository, path, before[path])
 		oldVersion, newVersion := Version{client.ModeFile, contents[0]}, Version{client.ModeFile, contents[1]}
-		text, err := FormatFile(t.Context(), path, oldVersion, newVersion)
+		text, err := FormatFile(t.Context(), path, oldVersion, newVersion, false)
 		require.NoError(t, err)
 		patches = append(patches, text...)
 	}
