@@ -171,5 +171,6 @@ func TestExportSearchesEachPositionOnceForUnrecordedImports(t *testing.T) {
 
 func TestBinaryPatchHasOneIndexLineWithoutASHA256Import(t *testing.T) {
 	f := startGitFixture(t, tree{"image": "\x00old"})
-	require.Regexp(t, `b/image\nindex \w{40}\.\.\w{40} 100644\nGIT binary patch\n`, f.Run("show", f.saveFiles("agent", tree{"image": "\x00new"})))
+	patch := f.Run("show", f.saveFiles("agent", tree{"image": "\x00new"}))
+	require.Regexp(t, `b/image\nindex \w{40}\.\.\w{40} 100644\nGIT binary patch\n`, patch)
 }

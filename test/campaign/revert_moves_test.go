@@ -129,7 +129,8 @@ func TestRevertRestoresFilesThatGainedNoneOfTheRemovedWords(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := &fixture{f.Cluster, t, f.store}
-			since := f.saveFiles("setup", prependDirectory(name, tree{"contested": "import os\n\n" + text + "old_log(0)\n", "caller": "old_log(1)\n"}))
+			original := tree{"contested": "import os\n\n" + text + "old_log(0)\n", "caller": "old_log(1)\n"}
+			since := f.saveFiles("setup", prependDirectory(name, original))
 			expected := f.readStore()
 			for _, files := range changes {
 				f.saveFiles("reverted", prependDirectory(name, files))

@@ -82,7 +82,8 @@ type lineage struct {
 }
 
 func parseLineage(tags []client.Tag, position uint64) lineage {
-	parsed := lineage{legacyEnd: unboundedPosition, rootCommits: protocol.ParseRootRecords(tags), reusedPosition: protocol.ParseReuseRecords(tags)}
+	parsed := lineage{legacyEnd: unboundedPosition, rootCommits: protocol.ParseRootRecords(tags)}
+	parsed.reusedPosition = protocol.ParseReuseRecords(tags)
 	// All commits share the key "": the import of one deletes or refuses what remains of another.
 	openAttempts := map[string][]int{}
 	for _, record := range protocol.ParseImportRecords(tags) {

@@ -50,7 +50,8 @@ func (r *importRun) restoreInitialFiles(ctx context.Context) error {
 	if err := r.checkOtherImports(ctx); err != nil || len(operations) == 0 {
 		return err
 	}
-	receipt, err := saveretry.SaveChange(ctx, r.agents[0], client.Change{Message: rollbackMessagePrefix + r.formatMessage(), Files: operations})
+	rollback := client.Change{Message: rollbackMessagePrefix + r.formatMessage(), Files: operations}
+	receipt, err := saveretry.SaveChange(ctx, r.agents[0], rollback)
 	if err == nil && receipt.Status != client.StatusApplied {
 		err = fmt.Errorf("the change at position %d has status %s", receipt.Position, receipt.Status)
 	}

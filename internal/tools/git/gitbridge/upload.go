@@ -270,7 +270,8 @@ func (r *importRun) putBatch(ctx context.Context, agent *client.Agent, reader co
 		digest = digest.Add(change.HashEntry(file.path, file.mode, hash))
 		put := client.Put(file.path, contents[index], client.BaseVersion(existing.Version)).WithMode(file.mode)
 		if existing.Mode == file.mode && existing.SHA256 == hash {
-			if _, isAdopted := r.adoptedFiles[file.path]; isAdopted || file.path == r.rollbackGuard.Path && existing.Version == r.rollbackGuard.Version {
+			isGuard := file.path == r.rollbackGuard.Path && existing.Version == r.rollbackGuard.Version
+			if _, isAdopted := r.adoptedFiles[file.path]; isAdopted || isGuard {
 				operations = append(operations, put)
 			} else {
 				equalEntries, repairs[file.path] = append(equalEntries, existing), put
