@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"crypto/tls"
 	"log/slog"
 	"net"
@@ -43,7 +44,10 @@ func TestHandshakesOfClosedConnectionsAreNotComputed(t *testing.T) {
 	socket, err := transport.Listen(t.Context(), "127.0.0.1:0")
 	require.NoError(t, err)
 	listener := newLimitedListener(socket, 1000, func() time.Duration { return 0 })
-	server := &http.Server{ReadHeaderTimeout: time.Minute}
+	server := &http.Server{ReadHeaderTimeout: time.Minute, ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+		connection.(*tlsHeaderLimiter).getHistoryID = func() string { return "" }
+		return ctx
+	}}
 	go func() { _ = server.Serve(httpListener{listener, limitHandshakes(config, func() bool { return true })}) }()
 	defer server.Close()
 
