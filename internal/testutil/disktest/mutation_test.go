@@ -37,6 +37,14 @@ var mutants = []struct{ path, original, replacement, failingTest string }{
 	{"indexer/slotstore/manifest.go", " || disk.IsDamageError(err)", "", "TestUnreadableManifestDeletesSlots"},
 	{"resolver/store/store.go", "disk.FlushAndDropCache(file), ", "", "TestBlocksOfAFailedFlushAreResolvedAgain"},
 	{"resolver/store/writer.go", "return classifyReadError(name, err)", "return nil", "TestChunkThatIsLostWhileOpenIsDamage/replaced"},
+	{"node/run.go", "disk.GuardFS(vfs.Default, p.checkDirectory)", "vfs.Default", "TestNodeDoesNotModifyADirectoryThatReplacesItsOwn"},
+	{"node/resources.go", "if p.storesData() && errors.Is(disk.CheckOpenFile(", "if false && errors.Is(disk.CheckOpenFile(",
+		"TestNodeDoesNotModifyADirectoryThatReplacesItsOwn"},
+	{"node/current_history.go", "isDamaged := disk.", "isDamaged := false && disk.", "TestStatusGivesTheRemedyForDamageThatStopsANode"},
+	{"logserver/logstore/checkpoint.go", "disk.RemoveDirectory(s.options.FS, ", "s.options.FS.RemoveAll(",
+		"TestIndexWithACorruptInodeIsRebuilt"},
+	{"indexer/slotstore/manifest.go", "if disk.IsDamageError(err) {", "if false {", "TestManifestWithACorruptInodeIsReplaced"},
+	{"resolver/store/store.go", "disk.RemoveDirectory(options.FS, ", "options.FS.RemoveAll(", "TestStoreWithACorruptInodeIsDiscarded"},
 }
 
 func TestMutations(t *testing.T) {
