@@ -11,4 +11,4 @@ Behind a proxy that ends every response at a fixed size, such a call ends with `
 
 **Cost.** One more copy of the content.
 
-**Test.** `test_download_that_outlasts_the_timeout_is_retried`.
+**Tests.** `test_download_that_outlasts_the_timeout_is_retried`; `test_known_issues.py` shows what remains for a listing and an archive.

@@ -12,4 +12,4 @@
 
 **Not automated.** Each replaced server's copy may say that it was removed, and its host then never starts it. To start it anyway, a removed node would have to serve records to members, which removal exists to prevent.
 
-**Tests.** `TestRestoreWaitsForTheRecordsOfReplacedLogServers`, `TestRestoreNeedsNoReplacedLogServerIfMembersHoldItsRecords`. The simulator has no such fault.
+**Tests.** `TestRestoreWaitsForTheRecordsOfReplacedLogServers`, `TestRestoreNeedsNoReplacedLogServerIfMembersHoldItsRecords`, and as an expected failure `TestKnownIssueRestoreDoesNotReadAReplacedLogServer`. The simulator has no such fault.

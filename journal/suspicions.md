@@ -31,6 +31,6 @@ These cases were suspected at f23ab09, but nobody had tried them, or they had no
 | An import with `log.diffMerges` set | [Bug](bug-import-keeps-a-deleted-file.md), fixed. |
 | **Growth** | |
 | Sequencers keep every agent | [Bug](bug-memory-grows-with-agent-names.md), open; resolvers do too. |
-| The memory of a backfill | Tried without a find by an independent tester (a model) of limits and scale: 383 MiB after 6 million saves. |
+| The memory of a backfill | Tried without a find by an independent tester (a model) of limits and scale: 383 MiB, and 281 MiB for 600,000 segments. |
 | Latency rises with the history's length | Tried without a find by that tester: a p99 of at most 51 ms over 6 million saves. |
 | HTTP clients with unbounded pools [collapse](overload.md) | It had not repeated, and was not tried again. |
