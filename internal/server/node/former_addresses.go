@@ -7,13 +7,17 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
+
+const movedNamePrefix = "node.moved-"
 
 // movedNameFormat names an empty file after a node ID and the address that an earlier cluster file gave that node.
 // The state file loses that address at the first start with the edited file, and a host may start again before the node has moved.
-const movedNameFormat = "node.moved-%d-%s"
+const movedNameFormat = movedNamePrefix + "%d-%s"
 
 func (p *process) getMovedPath(id cluster.NodeID, address string) string {
 	return filepath.Join(p.DataDirectory, fmt.Sprintf(movedNameFormat, id, url.QueryEscape(address)))
@@ -23,6 +27,14 @@ func (p *process) getMovedPath(id cluster.NodeID, address string) string {
 // The next write of the state file flushes the directory.
 func (p *process) restoreFormerAddresses(saved *cluster.View) error {
 	names, err := p.FS.List(p.DataDirectory)
+	if p.Origin == protocol.OriginCopy { // the original cluster may still listen at the addresses in a copy
+		for _, name := range names {
+			if strings.HasPrefix(name, movedNamePrefix) {
+				err = errors.Join(err, p.FS.Remove(filepath.Join(p.DataDirectory, name)))
+			}
+		}
+		return err
+	}
 	addresses := map[cluster.NodeID][]string{}
 	for _, former := range saved.ListMovedNodes(p.options.ClusterFile.Nodes) {
 		if former.ID != p.Self.ID && !former.Removed {
