@@ -10,6 +10,7 @@ The third voter still had every report from before the partition. Its reports of
 **Fix.** A member that is down counts as absent. A gate query says whether its sender runs on a copy or an empty directory.
 At first a silent voter still counted as being on its own disk. The simulator then elected the third voter with one copy, before the other had sent it anything.
 
-**Cost.** A leader that is elected while silent voters and unconfirmed copies form a majority waits for the absent members, or for an override.
+**Cost.** A leader that is elected while silent voters and unconfirmed copies form a majority waits for the absent members, or for an override,
+unless [a copy's gate has reached those voters](bug-silent-voter-began-a-restore.md).
 
 **Tests.** `TestSilentVoterMayRunOnACopy`, `TestLeaderThatCopiesElectBeforeTheirHeartbeatsWaitsForEveryMember`. The simulator's `injectFormerVoters` restarted every former voter, and now keeps one running in half of its runs.

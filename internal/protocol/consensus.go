@@ -75,6 +75,8 @@ type QueryGate struct {
 	Applied CommitPoint
 	// Origin is that of the sender's directory. Its vote may precede its first heartbeat.
 	Origin DirectoryOrigin
+	// IsMajorityInPlace means that a majority of the voters responded with OriginInPlace in the sender's last complete first round.
+	IsMajorityInPlace bool
 }
 
 // Code implements codec.Value.
@@ -83,6 +85,7 @@ func (m *QueryGate) Code(c *codec.Coder) {
 	codec.Uint(c, &m.FenceTerm)
 	m.Applied.Code(c)
 	codec.Uint(c, &m.Origin)
+	c.Bool(&m.IsMajorityInPlace)
 }
 
 // GateResponse describes a sequencer to one that is at the start gate.
@@ -103,6 +106,8 @@ type GateResponse struct {
 	BootstrapIDs []string
 	// IsOverridden means that the operator has overridden the sender's gate, and that the sender has heard no leader since.
 	IsOverridden bool
+	// Origin is that of the sender's directory.
+	Origin DirectoryOrigin
 }
 
 // Code implements codec.Value.
@@ -117,6 +122,7 @@ func (m *GateResponse) Code(c *codec.Coder) {
 	codec.Uint(c, &m.BootstrapVersion)
 	codec.Slice(c, &m.BootstrapIDs, (*codec.Coder).String)
 	c.Bool(&m.IsOverridden)
+	codec.Uint(c, &m.Origin)
 }
 
 // Row is a key and value of the sequencers' store.

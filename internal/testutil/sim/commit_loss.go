@@ -126,3 +126,37 @@ func (s *simulation) injectFormerVoters() {
 		}
 	}
 }
+
+// injectVoterMove restarts one voter, and in some runs the nodes of the other roles, on copies of their current disks, while two
+// other voters cannot reach each other. A leader must confirm the copies under the same history ID.
+func (s *simulation) injectVoterMove() {
+	s.waitUntil("a clean status", s.computeConvergenceTimeout(), s.checkUndisturbed, s.checkProblems)
+	historyID, voterIDs := s.newestView.HistoryID, s.newestView.ListVoters()
+	voters := shuffleElements(s, filterProcesses(s.nodes, func(p *process) bool { return slices.Contains(voterIDs, p.address.GetNode()) }))
+	if len(voters) < minVoterCount {
+		return
+	}
+	for _, open := range s.finalOpens {
+		open.isFinal = false
+	}
+	movesOtherRoles := s.drawChance(0.5)
+	moved := filterProcesses(s.listMembers(), func(p *process) bool {
+		return p == voters[0] || movesOtherRoles && p.role != cluster.Sequencer
+	})
+	restart := crashProcesses(moved...)
+	s.blockRoutes(voters[1:2], voters[2:3], true)
+	s.runUntil(s.now + 2*sequencing.DownTimeout*time.Duration(s.newestView.ComputeControlStride()))
+	for _, p := range moved {
+		p.witness.Origin = protocol.OriginCopy
+	}
+	restart()
+	s.waitUntil("the confirmation of the moved voter", s.computeConvergenceTimeout(), func() error {
+		if voters[0].machine == nil || voters[0].heartbeats.Witness.GetRecord().Origin != protocol.OriginInPlace {
+			return errors.Join(fmt.Errorf("%s is unconfirmed", voters[0].name), s.checkProblems())
+		}
+		return nil
+	})
+	if s.newestView.HistoryID != historyID {
+		s.fail("the move of %s changed the history ID from %s to %s", voters[0].name, historyID, s.newestView.HistoryID)
+	}
+}

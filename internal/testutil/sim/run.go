@@ -108,5 +108,7 @@ func (s *simulation) runFaultPhases() {
 		s.injectRestores()
 	} else if s.scenario.replaceAfter == 0 && s.drawChance(0.5) {
 		s.injectSegmentFault(drawElement(s, segmentFaults))
+	} else if s.drawChance(0.3) {
+		s.injectVoterMove()
 	}
 }

@@ -84,6 +84,8 @@ type gate struct {
 	isOverridden bool
 	// sharesOverride is set from the operator's command on this node until a leader is heard. The voters that still wait adopt it.
 	sharesOverride bool
+	// isMajorityInPlace is the value of protocol.QueryGate.IsMajorityInPlace.
+	isMajorityInPlace bool
 	// waitReason says what the last evaluation after a full retry interval lacked.
 	waitReason string
 
@@ -180,9 +182,7 @@ func (g *gate) startAttempt() {
 
 func (g *gate) startRound(fenceTerm uint64) {
 	g.query = protocol.QueryGate{Nonce: g.config.Random.Uint64() | 1, FenceTerm: fenceTerm, Applied: g.config.GetCommitPoint()}
-	if g.config.GetOrigin != nil {
-		g.query.Origin = g.config.GetOrigin()
-	}
+	g.query.Origin, g.query.IsMajorityInPlace = g.getOrigin(), g.isMajorityInPlace
 	g.responses = map[cluster.NodeID]*protocol.GateResponse{}
 	g.roundStart, g.sendTime, g.needsEvaluation = g.clocks.now, g.clocks.now, true
 }
@@ -254,6 +254,9 @@ func (g *gate) completeRound() bool {
 		}
 		return false
 	}
+	if g.query.FenceTerm == 0 {
+		g.isMajorityInPlace = !slices.ContainsFunc(g.listMemberships(), g.lacksInPlaceMajority)
+	}
 	highestTerm, floor := g.log.state.Term, g.committed.Entry
 	for peer, response := range g.responses { // maxima do not depend on the order
 		highestTerm = max(highestTerm, response.Term)
@@ -273,9 +276,23 @@ func (g *gate) completeRound() bool {
 	return true
 }
 
+func (g *gate) lacksInPlaceMajority(membership Membership) bool {
+	inPlaceCount := 0
+	for _, voter := range membership.Voters {
+		if response := g.responses[voter]; response != nil && response.Origin == protocol.OriginInPlace {
+			inPlaceCount++
+		}
+	}
+	return inPlaceCount <= len(membership.Voters)/2
+}
+
+// IsMajorityInPlace returns this node's protocol.QueryGate.IsMajorityInPlace.
+func (n *Node) IsMajorityInPlace() bool { return n.gate.isMajorityInPlace }
+
 func (g *gate) passGate(floor protocol.EntryID) {
 	passed := gate{hasPassed: true, floor: floor, leaderContact: g.clocks.now, committed: g.committed, outstanding: g.outstanding}
 	passed.gateInputs, passed.host, passed.sharesOverride = g.gateInputs, g.host, g.sharesOverride
+	passed.isMajorityInPlace = g.isMajorityInPlace
 	if g.hasPassed {
 		passed.floorBackoff = min(g.floorBackoff+1, maxFloorBackoff)
 	}

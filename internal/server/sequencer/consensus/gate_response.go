@@ -42,7 +42,15 @@ func (g *gate) buildResponse(query protocol.QueryGate) *protocol.GateResponse {
 		BootstrapVersion: g.getBootstrapVersion(),
 		BootstrapIDs:     g.config.ListBootstrapIDs(),
 		IsOverridden:     g.sharesOverride,
+		Origin:           g.getOrigin(),
 	}
+}
+
+func (g *gate) getOrigin() protocol.DirectoryOrigin {
+	if g.config.GetOrigin == nil {
+		return protocol.OriginInPlace
+	}
+	return g.config.GetOrigin()
 }
 
 func (g *gate) getBootstrapVersion() uint32 {

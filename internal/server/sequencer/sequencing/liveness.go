@@ -47,6 +47,8 @@ type peer struct {
 	report protocol.WitnessReport
 	// gatePoint is what a sequencer had applied at its last start gate.
 	gatePoint protocol.CommitPoint
+	// isMajorityInPlace is from a sequencer's last gate query. It is cleared when that sequencer reports OriginInPlace.
+	isMajorityInPlace bool
 	// lastSeen is the time of the last heartbeat, or that at which tracking began.
 	lastSeen       time.Duration
 	isDisconnected bool
@@ -100,6 +102,7 @@ func (m *Machine) handleHeartbeat(from protocol.Address, heartbeat *protocol.Hea
 	}
 	sender.boot, sender.health, sender.lastSeen, sender.isDisconnected = heartbeat.Boot, heartbeat.Health, m.now, false
 	sender.report = heartbeat.Witness
+	sender.isMajorityInPlace = sender.isMajorityInPlace && sender.report.Origin != protocol.OriginInPlace
 	if len(heartbeat.RecordedRevocations) > 0 {
 		m.recordedRevocations = mergeSorted(m.recordedRevocations, heartbeat.RecordedRevocations)
 	}

@@ -176,6 +176,7 @@ func (m *Machine) Step(now time.Duration, from protocol.Address, message protoco
 	case *protocol.StoredTails:
 		m.handleStoredTails(from.GetNode(), message)
 	case *protocol.QueryGate:
+		m.getPeer(from.GetNode()).isMajorityInPlace = message.IsMajorityInPlace
 		if message.Origin != protocol.OriginInPlace {
 			m.getPeer(from.GetNode()).report.Origin = message.Origin
 		}

@@ -98,3 +98,19 @@ func TestSilentVoterMayRunOnACopy(t *testing.T) {
 	_, waitReason := h.machines[1].detectRestore()
 	require.Contains(t, waitReason, "so it waits for sequencer-3")
 }
+
+func TestSilentVoterNeverCompletesTheMajorityOfARestore(t *testing.T) {
+	h := newHarness(t, 1)
+	h.stopNode(3)
+	h.advanceTime(5 * time.Second)
+	machine := h.machines[1]
+	for _, id := range machine.listMembers(func(id cluster.NodeID) bool { return id != 1 && id != 3 }) {
+		report := &machine.getPeer(id).report
+		report.Origin, report.IsConfirmed = protocol.OriginCopy, false
+	}
+	for _, machine.isOverridden = range []bool{false, true} {
+		isRestored, waitReason := machine.detectRestore()
+		require.False(t, isRestored)
+		require.Equal(t, machine.isOverridden, waitReason == "")
+	}
+}

@@ -149,7 +149,7 @@ func (m *Machine) getOwnOrigin() protocol.DirectoryOrigin {
 
 func (m *Machine) hasOrigin(id cluster.NodeID, origin protocol.DirectoryOrigin) bool {
 	if witness := m.getPeer(id); witness.boot == 0 {
-		return id == m.config.Self && m.origin == origin || origin == protocol.OriginCopy && witness.report.Origin == origin
+		return id == m.config.Self && m.origin == origin || origin != protocol.OriginInPlace && witness.report.Origin == origin
 	}
 	return m.getEvidence(id).Origin == origin
 }
@@ -170,6 +170,15 @@ func (m *Machine) isMove(copiedVoters, assumed []cluster.NodeID) bool {
 	})
 }
 
+// hasSeenInPlaceMajority reports whether the voter id is up, and found a majority of the voters on their own directories at its start gate.
+// That covers the voters that this node cannot reach.
+func (m *Machine) hasSeenInPlaceMajority(id cluster.NodeID) bool {
+	if id == m.config.Self {
+		return m.node.IsMajorityInPlace()
+	}
+	return m.getPeer(id).isUp(m.now) && m.getPeer(id).isMajorityInPlace
+}
+
 // detectRestore reports whether the voters run on copies, and too few nodes remain that would have seen any later commit.
 func (m *Machine) detectRestore() (isRestored bool, waitReason string) {
 	voters := m.node.GetStatus().Membership.Voters
@@ -186,6 +195,19 @@ func (m *Machine) detectRestore() (isRestored bool, waitReason string) {
 	replacedCount := len(m.listMembers(func(id cluster.NodeID) bool { return !isAbsent(id) && !isInPlace(id) }))
 	if m.isMove(replaced, nil) {
 		return false, ""
+	}
+	// A restore discards state, so silence can cause a wait, but never completes the majority.
+	isMajorityInPlace := slices.ContainsFunc(replaced, m.hasSeenInPlaceMajority)
+	unreported := slices.DeleteFunc(slices.Clone(replaced), func(id cluster.NodeID) bool {
+		isOutdated := isMajorityInPlace && isAbsent(id)
+		return !isOutdated && (m.hasOrigin(id, protocol.OriginCopy) || m.hasOrigin(id, protocol.OriginEmpty))
+	})
+	if len(replaced)-len(unreported) < getMajority(len(voters)) {
+		if isMajorityInPlace || m.isOverridden {
+			return false, ""
+		}
+		return false, fmt.Sprintf("a voter runs on a copy of its directory, so it waits for %s, which may run on copies too; "+
+			"start them, or override its gate", m.formatNodeNames(unreported))
 	}
 	isUndecided := replacedCount < inPlaceCount+len(absent)
 	if silent := m.listMembers(func(id cluster.NodeID) bool { return m.getPeer(id).boot == 0 }); m.isMove(replaced, silent) {
