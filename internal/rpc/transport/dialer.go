@@ -290,7 +290,10 @@ func (d *Dialer) roundTrip(request *http.Request) (*http.Response, error) {
 		return nil, fmt.Errorf("request to %s: %w", request.URL.Host, err)
 	}
 	if response.StatusCode/100 != 2 {
-		return nil, d.readFailure(response)
+		if err = d.readFailure(response); response.Header.Get(TargetHeader) != "" {
+			err = misdirectedError{err}
+		}
+		return nil, err
 	}
 	return response, nil
 }
@@ -302,6 +305,6 @@ func (d *Dialer) Do(ctx context.Context, node cluster.NodeID, request Request) (
 	if err != nil {
 		return nil, err
 	}
-	response, err := d.roundTrip(httpRequest)
+	response, err := d.roundTripAnyPort(httpRequest)
 	return response, convertHistoryMismatch(err)
 }

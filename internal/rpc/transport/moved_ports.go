@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 )
@@ -25,14 +26,28 @@ type movedPorts struct {
 	formerAddresses sync.Map
 	// connectedAddresses maps the request of each open stream to another port than the view's to that stream's address.
 	connectedAddresses sync.Map
+	// respondingAddresses maps a node's address in the view to a respondingAddress, if the last request succeeded at another port.
+	respondingAddresses sync.Map
 }
 
-// GetConnectedAddress returns the address at which d has a stream to the node that the view lists at address, or else address.
+// respondingAddressTTL bounds the use of an address that no periodic probe renews.
+const respondingAddressTTL = 10 * time.Second
+
+type respondingAddress struct {
+	address    string
+	expiryTime time.Time
+}
+
+// GetConnectedAddress returns the address at which d has a stream to, or a recent response from, the node that the view lists at address.
+// Without either, it returns address.
 func (d *Dialer) GetConnectedAddress(address string) string {
 	for request, connected := range d.connectedAddresses.Range {
 		if request.(*http.Request).URL.Host == address {
 			return connected.(string)
 		}
+	}
+	if responding, found := d.respondingAddresses.Load(address); found && time.Now().Before(responding.(respondingAddress).expiryTime) {
+		return responding.(respondingAddress).address
 	}
 	return address
 }
@@ -80,7 +95,7 @@ func haveSameHost(address, otherAddress string) bool {
 	return err == nil && otherErr == nil && host == otherHost
 }
 
-// misdirectedError is the refusal of a handshake by another node than its target.
+// misdirectedError is the refusal of a request by another node than its target.
 type misdirectedError struct{ error }
 
 func (e misdirectedError) Unwrap() error { return e.error }
@@ -90,10 +105,33 @@ func isWrongPortError(err error) bool {
 	return isMisdirected || errors.Is(err, syscall.ECONNREFUSED)
 }
 
+// roundTripAnyPort sends request to its URL or, if its target does not listen there, to one of the target's other ports.
+func (d *Dialer) roundTripAnyPort(request *http.Request) (*http.Response, error) {
+	address := request.URL.Host
+	response, err := d.roundTrip(request)
+	for _, other := range d.listOtherPorts(address) {
+		if !isWrongPortError(err) {
+			break
+		}
+		redirected := request.Clone(request.Context())
+		redirected.URL.Host = other
+		if redirected.Body, err = request.GetBody(); err != nil {
+			break
+		}
+		if response, err = d.roundTrip(redirected); err == nil {
+			d.respondingAddresses.Store(address, respondingAddress{other, time.Now().Add(respondingAddressTTL)})
+			return response, nil
+		}
+	}
+	d.respondingAddresses.Delete(address)
+	return response, err
+}
+
 // dialAnyPort opens a stream at address or, if the target of request does not listen there, at one of its other ports.
 func (d *Dialer) dialAnyPort(request *http.Request, address string) (stream, error) {
 	upgraded, err := d.dialAddress(request, address)
 	if err == nil {
+		d.respondingAddresses.Delete(address)
 		if former, found := d.formerAddresses.LoadAndDelete(address); found {
 			go former.(formerAddresses).onMoved() // it may wait for a disk
 		}
