@@ -4,8 +4,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitbridge"
 )
 
 func TestKnownIssueShallowImportKeepsAFileThatWasMergedAndDeleted(t *testing.T) {
@@ -48,4 +53,57 @@ func TestKnownIssueExportNormalizesMode100664(t *testing.T) {
 	f.Run("export", destination, "--branch", "night")
 	treeID := getTreeID(t, destination, "night")
 	knownissue.ExpectFailure(t, treeID == getTreeID(t, f.repository, commit), "the tree id is kept", treeID)
+}
+
+func TestKnownIssueRevertSplitsASmallMoveOfTwoChanges(t *testing.T) {
+	f, source, target := startFixture(t), generateLines("source", 200), generateLines("target", 200)
+	f.saveFiles("setup", tree{"a": source + movedFunction + generateLines("obsolete", 20), "b": target})
+	f.saveFiles("reverted", tree{"a": source})
+	f.saveFiles("reverted", tree{"b": target + movedFunction + strings.Join(strings.Split("ABCDEFGHIJKLMNOP", ""), "()\n")})
+	f.saveFiles("other", tree{"a": source + "other\n"})
+	f.runIn("", exitConflict, "revert", "--agent", "reverted", "--since", "1")
+	count := strings.Count(f.readStore()["b"], movedFunction)
+	knownissue.ExpectFailure(t, count == 1, "b has 1 copy of the moved function", count)
+}
+
+func TestKnownIssuePlainImportSkipsTheDeletionsOfAnInterruptedReplace(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "1"})
+	f.saveFiles("agent", generateManyFiles(300, ""))
+	f.runCommand(0, "export . --branch night")
+	f.commitEdits(tree{"b": "1"})
+	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository, Replace: true}))
+	f.runCommand(0, "import .")
+	fileCount := len(f.readStore())
+	knownissue.ExpectFailure(t, fileCount == 2, "a successful import leaves 2 files", fileCount)
+}
+
+func TestKnownIssueSecondConflictIsNotRolledBack(t *testing.T) {
+	f := startRollbackFixture(t)
+	f.commitEdits(tree{"y": "2"})
+	err := f.importWithAction(gitbridge.ImportOptions{}, func() { f.saveFiles("agent", tree{"z": "2"}) })
+	require.ErrorContains(t, err, "it was rolled back")
+	err = f.importWithAction(gitbridge.ImportOptions{}, func() { f.saveFiles("agent", tree{"y": "agent"}) })
+	require.ErrorContains(t, err, `"y" conflicts`)
+	f.runCommand(0, advisedCommandPattern.FindStringSubmatch(err.Error())[1])
+	f.runCommand(0, "import . --replace")
+	knownissue.ExpectFailure(t, strings.Contains(err.Error(), "it was rolled back"), "the second import is rolled back", err)
+}
+
+func TestKnownIssueShallowImportRefusesAnOldUnmergedFile(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "1"})
+	f.saveFiles("agent", tree{"unmerged": "1"})
+	f.saveFiles("agent", tree{"merged": "1"})
+	f.commitEdits(tree{"merged": "1"})
+	f.Run("import", f.createClone("--depth=1"))
+	f.commitEdits(tree{"upstream": "1"})
+	clone := f.createClone("--depth=1")
+	options := gitbridge.ImportOptions{Source: clone, MarkProgress: func() {}}
+	_, err := gitbridge.Import(testcluster.NewContext(t), f.store, control.NewClient(f.Connect("")), options)
+	if err != nil {
+		require.ErrorContains(t, err, "unmerged: imported from another commit")
+	}
+	f.runGit("-C", clone, "fetch", "--quiet", "--unshallow")
+	f.Run("import", clone)
+	require.Equal(t, "1", f.readStore()["unmerged"])
+	knownissue.ExpectFailure(t, err == nil, "the shallow import succeeds", err)
 }

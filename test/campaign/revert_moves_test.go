@@ -142,3 +142,35 @@ func TestRevertRestoresFilesThatGainedNoneOfTheRemovedWords(t *testing.T) {
 		})
 	}
 }
+
+// movedFunction shares no word with the results of generateLines.
+const movedFunction = "def check_quota(account):\n    return account.remaining\n"
+
+func TestRevertKeepsAVerbatimMoveAmongLargerEdits(t *testing.T) {
+	f := startFixture(t)
+	source, target := generateLines("source", 200)+"return err\n", generateLines("target", 200)
+	obsolete, added := generateLines("obsolete_legacy_markup_template_renderer", 20), generateLines("send_customer_invoice_by_email", 20)
+	for name, testCase := range map[string]struct {
+		replacement, gained string
+		isMove              bool
+	}{
+		"removed":     {"", movedFunction, true},
+		"replaced":    {generateLines("replacement", 40), movedFunction, true},
+		"crlf":        {"", strings.ReplaceAll(movedFunction, "\n", "\r\n"), true},
+		"boilerplate": {"", "return err\n}\n\n", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := &fixture{f.Cluster, t, f.store}
+			f.saveFiles("setup", prependDirectory(name, tree{"a": source + movedFunction + obsolete + "return err\n}\n\n", "b": target}))
+			expected, edited := f.readStore(), tree{"a": source + testCase.replacement, "b": target + testCase.gained + added}
+			position := f.saveFiles("reverted", prependDirectory(name, edited))
+			expected[name+"/a"] = edited["a"] + "other\n"
+			f.saveFiles("other", tree{name + "/a": expected[name+"/a"]})
+			if testCase.isMove {
+				expected[name+"/b"] = edited["b"]
+			}
+			f.runIn("", exitConflict, "revert", position)
+			require.Equal(t, expected, f.readStore())
+		})
+	}
+}

@@ -16,6 +16,7 @@ const lineBytes = 80
 type editSummary struct {
 	addsLines, removesLines bool
 	lostWords, gainedWords  wordCounts
+	lostLines, gainedLines  []uint64
 }
 
 func (e *fileEdit) halvesFile() bool { return 2*e.after.Size < e.before.Size }
@@ -23,6 +24,7 @@ func (e *fileEdit) halvesFile() bool { return 2*e.after.Size < e.before.Size }
 func summarizeEdit(before, after []byte) (summary editSummary) {
 	summary.lostWords, summary.gainedWords = compareWords(before, after)
 	oldLines, newLines := linediff.SplitLines(before), linediff.SplitLines(after)
+	summary.lostLines, summary.gainedLines = compareLines(oldLines, newLines)
 	for _, hunk := range linediff.ComputeEdits(oldLines, newLines) {
 		removed, added := oldLines[hunk.OldStart:hunk.OldEnd], newLines[hunk.NewStart:hunk.NewEnd]
 		summary.addsLines = summary.addsLines || len(added) > 0

@@ -23,6 +23,8 @@ type changedPaths struct {
 	rewritten, extended []summarizedEdit
 	// shortened lost lines that nothing replaced, and vacated lost most of their content that way. Both include deleted files.
 	shortened, vacated []summarizedEdit
+	// lineSources lost a line, even if another replaced it. They include deleted files.
+	lineSources []summarizedEdit
 }
 
 // listPossibleMoves relates the paths from which a change removed content to those that may have received it.
@@ -40,6 +42,7 @@ func (p *Plan) listPossibleMoves(
 			possibleMove{causes: slices.Concat(deleted, listEditedPaths(paths.rewritten)), dependents: created},
 			possibleMove{causes: created, dependents: deleted},
 			possibleMove{causes: listEditedPaths(paths.shortened), dependents: mergeLostText(paths.shortened).selectTargets(paths.extended)})
+		possibleMoves = append(possibleMoves, listLineMoves(paths.lineSources, paths.extended)...)
 	}
 	return slices.DeleteFunc(append(possibleMoves, p.listMovesBetweenChanges(changes)...),
 		func(move possibleMove) bool { return len(move.causes) == 0 || len(move.dependents) == 0 }), nil
@@ -87,6 +90,7 @@ func (p *Plan) classifyEdits(moves exactMoves, hasLostText map[string]bool, summ
 				isShortened := summary.removesLines && len(summary.lostWords) > 0
 				appendIf(&paths.deleted, isDeleted)
 				appendIf(&paths.rewritten, !isDeleted && hasLostText[path])
+				appendIf(&paths.lineSources, len(summary.lostLines) > 0)
 				appendIf(&paths.shortened, isShortened)
 				appendIf(&paths.vacated, isShortened && edit.halvesFile())
 			}

@@ -69,7 +69,7 @@ func joinSimilarFiles(
 		return nil, err
 	}
 	for _, index := range indexes {
-		slices.SortFunc(index.postings, func(left, right tokenPosting) int { return cmp.Compare(left.hash, right.hash) })
+		index.sortPostings()
 	}
 	return hasLostText, visitTokenDifferences(ctx, store, seed, targets, func(targetPath string, gained tokenSets) {
 		for kind, hashes := range gained {
@@ -102,6 +102,10 @@ func (i *tokenIndex) addSource(sourcePath string, hashes []uint64) {
 	for _, hash := range hashes {
 		i.postings = append(i.postings, tokenPosting{hash, source})
 	}
+}
+
+func (i *tokenIndex) sortPostings() {
+	slices.SortFunc(i.postings, func(left, right tokenPosting) int { return cmp.Compare(left.hash, right.hash) })
 }
 
 func (i *tokenIndex) countCommonTokens(hashes []uint64) map[*tokenSource]int {
