@@ -60,3 +60,24 @@ func TestConflictWithADeletionReturnsWithItsFile(t *testing.T) {
 		require.NoFileExists(t, directory+"/old/a")
 	}
 }
+
+func TestSyncToAnEqualFileEndsItsConflict(t *testing.T) {
+	for name, test := range map[string]struct{ storedContent, script string }{
+		"deletion, then edit": {absent, "echo 3 >a"},
+		"deletion, then move": {absent, "mkdir moved; mv a moved"},
+		"binary, then edit":   {"\x00", "echo 3 >a"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			f.saveFiles("setup", tree{"a": "1", "b": "1"})
+			directory := f.createCheckout()
+			editFiles(t, directory, tree{"a": "2"})
+			f.saveFiles("other", tree{"a": test.storedContent})
+			f.runIn(directory, exitConflict, "sync")
+			f.saveFiles("other", tree{"a": "2"})
+			f.runIn(directory, 0, "sync")
+			runShell(t, directory, test.script)
+			f.runIn(directory, 0, "save")
+		})
+	}
+}

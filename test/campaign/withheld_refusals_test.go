@@ -1,6 +1,8 @@
 package campaign
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -85,4 +87,30 @@ func TestCopyOfACheckoutDoesNotCountAsAMoveOfItsWithheldFiles(t *testing.T) {
 	editFiles(t, copyDirectory, tree{"package/config.json": "unrelated\n"})
 	f.runIn(copyDirectory, 0, "save")
 	require.Equal(t, ".gitignore\npackage/config.json\n", f.Run("ls"))
+}
+
+func formatNumberedLines(prefix string, lineCount int) string {
+	var lines strings.Builder
+	for index := range lineCount {
+		fmt.Fprintf(&lines, "%s_%d = default\n", prefix, index)
+	}
+	return lines.String()
+}
+
+// createCheckoutWithAbsentFile withholds a file of a tracked template and addedLines, and moves it to .cutlog/local.conf.
+// The template's lines keep secret out of the file's sample.
+func createCheckoutWithAbsentFile(t *testing.T, f *fixture, addedLines string) string {
+	template := formatNumberedLines("setting", 80)
+	directory := f.createWithheldCheckout("/local.conf\n", tree{"example.conf": template}, tree{"local.conf": template + addedLines})
+	runShell(t, directory, "mv local.conf .cutlog")
+	f.runIn(directory, 0, "changes")
+	return directory
+}
+
+func TestCopyOfAnAbsentFileWithOnlyPublishedSampledLinesIsRefused(t *testing.T) {
+	f := startFixture(t)
+	directory := createCheckoutWithAbsentFile(t, f, secret)
+	runShell(t, directory, "cp .cutlog/local.conf staging.conf; echo PORT=80 >>staging.conf")
+	require.Contains(t, f.runIn(directory, 1, "save").Stderr, "local.conf")
+	require.Equal(t, ".gitignore\nexample.conf\n", f.Run("ls"))
 }

@@ -51,6 +51,8 @@ type update struct {
 	conflict  ConflictKind
 	// localHash is the SHA-256 of the local file if conflict is ConflictDeletedInStore.
 	localHash client.Hash
+	// isLocalEqual means that the local file equaled the target before the sync.
+	isLocalEqual bool
 	// blockReason, if set, says why the base has to stay as it is.
 	blockReason string
 	// replacement is set if the tree has to change. The signatures are those of its two files.
@@ -309,6 +311,10 @@ func (r *syncRun) commitUpdate(state *transaction, applied *update) error {
 		fallthrough
 	case applied.conflict != "":
 		if err := state.addUnreportedConflict(path, applied.conflict, applied.target.Version); err != nil {
+			return err
+		}
+	case applied.isLocalEqual:
+		if err := state.resolveConflict(path, applied.target.SHA256); err != nil {
 			return err
 		}
 	case applied.action == actionDeferDeletion:

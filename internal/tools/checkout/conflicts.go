@@ -60,6 +60,13 @@ func (t *transaction) addFileLabel(path string, contentHash client.Hash) error {
 	return t.setLabelPaths(label, append(t.getLabelPaths(label), path))
 }
 
+// resolveConflict ends any conflict at path, whose local and stored files both have contentHash.
+func (t *transaction) resolveConflict(path string, contentHash client.Hash) error {
+	label := formatFileLabel(path, contentHash)
+	otherPaths := slices.DeleteFunc(t.getLabelPaths(label), func(origin string) bool { return origin == path })
+	return errors.Join(t.setConflict(path, ""), t.setLabelPaths(label, otherPaths))
+}
+
 // deleteFileLabels deletes the labels of the conflicts that arose at the paths for which isResolved returns true.
 func (t *transaction) deleteFileLabels(isResolved func(path string) bool) (err error) {
 	for label, value := range t.readBucket(markersBucket) {

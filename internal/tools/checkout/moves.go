@@ -111,6 +111,10 @@ func (c *Checkout) checkMovesAreComplete(options SaveOptions, changes *LocalChan
 	if len(sources) == 0 || len(targets) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%s may have moved to %s, which is omitted since the ignore rules changed; %s",
+	refusal := fmt.Errorf("%s may have moved to %s, which is omitted since the ignore rules changed; %s",
 		gitformat.QuotePath(sources[0]), gitformat.QuotePath(targets[0]), formatInclusionAdvice(targets, options))
+	if slices.Contains(changes.Skipped, Omission{targets[0], reasonPossibleCopy}) {
+		return changes.withheld.appendAbsentPaths(refusal)
+	}
+	return refusal
 }

@@ -96,7 +96,9 @@ func (r *syncRun) writeFile(ctx context.Context, cursor *localfs.Cursor, u *upda
 		u.blockReason = reasonConcurrentEdit
 	case err != nil:
 		return err
-	case local.fileState == target, local.isAbsent() && u.deletedBase == target:
+	case local.fileState == target:
+		u.isLocalEqual = true
+	case local.isAbsent() && u.deletedBase == target:
 		// The path needs no change.
 	case local.info == nil && (!u.base.isAbsent() || !u.deletedBase.isAbsent()):
 		u.conflict = ConflictDeletedLocally

@@ -99,7 +99,7 @@ func (d *copyDetector) matchesName(filePath string) bool {
 // An absent file is compared indefinitely, so published lines alone, such as a license header, do not relate it to another name.
 func (d *copyDetector) matchesContent(name string, local *localFile) (bool, error) {
 	sample, sharedCounts := sampleLines(local.content), map[*withheldFile]int{}
-	var absentMatches []*withheldFile
+	absentMatches := map[*withheldFile]bool{}
 	for _, hash := range sample {
 		for _, file := range d.filesByLine[hash] {
 			if sharedCounts[file]++; 2*sharedCounts[file] < max(len(sample), len(file.sample)) {
@@ -108,12 +108,35 @@ func (d *copyDetector) matchesContent(name string, local *localFile) (bool, erro
 			if entryPath, isAbsent := d.absentPaths[file]; !isAbsent || file.sha256 == local.sha256 || path.Base(entryPath+file.suffix) == name {
 				return true, nil
 			}
-			absentMatches = append(absentMatches, file)
+			absentMatches[file] = true
 		}
 	}
-	sharedLines := slices.DeleteFunc(sample, func(hash uint64) bool {
-		return !slices.ContainsFunc(absentMatches, func(file *withheldFile) bool { return slices.Contains(file.sample, hash) })
-	})
+	if len(absentMatches) == 0 {
+		return false, nil
+	}
+	return d.mayShareUnpublishedLine(local.content, absentMatches)
+}
+
+// mayShareUnpublishedLine reports whether content has an unpublished line of a sample of files, or a sample cannot tell:
+// a full sample of published lines omits whatever sets its file apart from the tracked ones.
+func (d *copyDetector) mayShareUnpublishedLine(content []byte, files map[*withheldFile]bool) (bool, error) {
+	isSampled := map[uint64]bool{}
+	for file := range files {
+		if len(file.sample) == maxSampledLines {
+			if hasUnpublishedLine, err := d.published.lacksAnyLine(file.sample, d.filesByLine); err != nil || !hasUnpublishedLine {
+				return true, err
+			}
+		}
+		for _, hash := range file.sample {
+			isSampled[hash] = true
+		}
+	}
+	var sharedLines []uint64
+	for line := range bytes.Lines(content) {
+		if hash := xxhash.Sum64(bytes.TrimSpace(line)); isSampled[hash] {
+			sharedLines, isSampled[hash] = append(sharedLines, hash), false
+		}
+	}
 	return d.published.lacksAnyLine(sharedLines, d.filesByLine)
 }
 
@@ -128,14 +151,20 @@ func (w *withheldSet) checkPossibleCopies(skipped []Omission, options SaveOption
 	if len(copyPaths) == 0 {
 		return nil
 	}
+	return w.appendAbsentPaths(fmt.Errorf(
+		"%s has the name or much of the content of a withheld path, which was ignored until the rules changed; %s",
+		gitformat.QuotePath(copyPaths[0]), formatInclusionAdvice(copyPaths, options)))
+}
+
+// appendAbsentPaths adds to the refusal of a possible copy the withheld paths that the user cannot see.
+func (w *withheldSet) appendAbsentPaths(refusal error) error {
 	index, err := w.loadIndex()
 	if err != nil {
 		return err
 	}
-	advice := formatInclusionAdvice(copyPaths, options)
 	if paths := slices.Compact(slices.Sorted(maps.Values(index.absentPaths))); len(paths) > 0 {
-		advice += fmt.Sprintf("; the absent withheld paths %q count until they are ignored again", paths[:min(len(paths), maxAdvisedPaths)])
+		return fmt.Errorf("%w; the absent withheld paths %q count until they are ignored again",
+			refusal, paths[:min(len(paths), maxAdvisedPaths)])
 	}
-	return fmt.Errorf("%s has the name or much of the content of a withheld path, which was ignored until the rules changed; %s",
-		gitformat.QuotePath(copyPaths[0]), advice)
+	return refusal
 }

@@ -1,0 +1,13 @@
+# A deleted withheld copy makes `save` refuse an edited move (open)
+
+**Found by** an independent tester (a model) of the checkout fixes.
+
+**Symptom.** A withheld `build/` with near copies of sources was deleted. An edited move of a source was then refused, and the message did not name `build`. Nothing is lost.
+
+**Cause.** The moved file has the name and most sampled lines of the absent one, as that file would if it returned with an edit.
+
+**Fix.** Only of the message, which names the absent paths. Its `--include` command saves the move.
+
+**Rejected, not tried.** An exemption for the name of a deleted tracked file would publish a secret that returns while its template is deleted.
+
+**Test.** `TestKnownIssueDeletedWithheldCopyRefusesAnEditedMove`.
