@@ -31,6 +31,7 @@ var lastCopyMutations = []mutation{
 		"case len(lost) == 0:", "case len(lost) == 0 || !l.mayReturn(drain.Node):"},
 	{"last copy: force ignores a lost segment", sequencingDirectory + "membership_remove.go", "return live.IsLost &&", "return false &&"},
 	{"last copy: force precedes the recovery", sequencingDirectory + "membership_remove.go", "hasOpenSegment = true", ""},
+	{"last copy: force waits for new segments", sequencingDirectory + "membership_remove.go", " && live.Replicas[index].Boot != 0", ""},
 	{"last copy: damage in a lost end counts", replicaDirectory + "proof.go", "return s != nil && s.IsLost", "return false && s.IsLost"},
 	{"last copy: a frozen prefix is not cut", sequencingDirectory + "sweep.go", "l.probeRequestedTail(swept)", ""},
 	{"last copy: a probe ignores the record's size", sequencingDirectory + "ownership.go", "probe.RecordBytes", "0"},

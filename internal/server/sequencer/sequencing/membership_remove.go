@@ -70,11 +70,12 @@ func (l *leader) mayHoldLastCopy(leaving cluster.NodeID) bool {
 	})
 }
 
-// recoverSegmentsOf starts the recovery of each open segment that has replica, and reports whether there is any.
+// recoverSegmentsOf starts the recovery of each open segment that replica may have acknowledged, and reports whether there is any.
 // Only a finished recovery shows that the other replicas hold the acknowledged records intact.
 func (l *leader) recoverSegmentsOf(replica cluster.NodeID) (hasOpenSegment bool) {
 	for _, live := range l.state.liveSegments {
-		if !live.Closed && live.FindReplica(replica) >= 0 {
+		// New segments list a member that is down with Boot 0. Waiting for those would not end while writers reopen.
+		if index := live.FindReplica(replica); !live.Closed && index >= 0 && live.Replicas[index].Boot != 0 {
 			l.startRecovery(live)
 			hasOpenSegment = true
 		}
