@@ -38,3 +38,8 @@ Other testers (models) tried the promises that a recorded load cannot check, mos
 | Checkouts | 83ffe32 | **broken** by withheld files and forgotten conflicts; most promises were not checked |
 | Import, export and revert | 99aab73 | **broken** by the rollback of an import; five of 15 promises were not checked |
 | Latency and throughput | | not checked |
+
+## The main job
+
+At 4184813, an independent tester (a model) imported 1,879 files into a cluster of 17 processes, and ran a small campaign load and checkouts while a node of each role was paused and killed.
+20,000 campaign saves, 63,542 reads and 592 saves of checkouts verified, and the export equalled the store's 6,916 files.
