@@ -85,3 +85,8 @@ Seeds with two shards already had standbys, but resolvers fetch the headers that
 
 Two changed tests were reviewed. `TestGroupThatIsCutOffServesNothingStale` is as strict, given that `TestLatestIsNoOlderThanAnyPositionShown` now covers listings.
 `TestReportsArePacedInALargeCluster` had come to check the interval of the flushes instead of that of the reports, and now checks both.
+
+## A mutant that the seeds rarely reach
+
+"An indexer denies a change whose outcome it has sent" needs a query without a leader, just after an outcome has overtaken the feed. It was the last of 149 mutants still searching, after 7 minutes,
+and each change of the draws can move its first failing seed past 20,000. `TestMutationOfTheServedPositionIsCaught` requires a scripted test to catch the same mutant.

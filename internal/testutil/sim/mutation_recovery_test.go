@@ -8,6 +8,4 @@ var recoveryMutations = []mutation{
 		"!response.hasMatchingBoot || response.tail", "response.tail"},
 	{"recovery: a partial attempt closes the segment", sequencingDirectory + "recovery.go", "&& r.isPartial &&", "&& false &&"},
 	{"recovery: resolvers keep the headers past an end", sequencingDirectory + "pacing.go", "Segments: retired,", "Segments: retired[:0],"},
-	{"outcomes: an indexer denies a change whose outcome it has sent", "server/indexer/outcomes/delivery/machine.go",
-		"m.RecordServedPosition(outcome.Position)", ""},
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/testutil/mutationtest"
 	"github.com/civet-labs/cutlog/internal/testutil/resolvertest"
 )
 
@@ -27,4 +28,11 @@ func TestChangeWhoseOutcomePrecededTheFeedIsNotDenied(t *testing.T) {
 	published, err := s.history.GetChange(t.Context(), position)
 	require.NoError(t, err)
 	require.Equal(t, served[0], published.Outcome)
+}
+
+func TestMutationOfTheServedPositionIsCaught(t *testing.T) {
+	const failingTest = "TestChangeWhoseOutcomePrecededTheFeedIsNotDenied"
+	mutation := mutationtest.Mutation{Path: "delivery/machine.go", Original: "m.RecordServedPosition(outcome.Position)"}
+	output, _ := mutationtest.NewCommand(t, []mutationtest.Mutation{mutation}, "-run", failingTest).CombinedOutput()
+	require.Contains(t, string(output), "--- FAIL: "+failingTest)
 }
