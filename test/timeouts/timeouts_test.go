@@ -1,4 +1,5 @@
-package failover
+// Package timeouts tests that every client call and command ends while the nodes that it needs are down or paused.
+package timeouts
 
 import (
 	"context"
@@ -173,7 +174,10 @@ func TestEveryCallEndsWhileItsNodesAreUnavailable(t *testing.T) {
 				for _, path := range []string{"a", "b", "c"} {
 					puts = append(puts, client.Put(path, []byte(path), client.Base{}))
 				}
-				saveOperations(t, c.Dial(), "first", puts...)
+				agent, err := c.Dial().OpenAgent(testcluster.NewContext(t), "first")
+				require.NoError(t, err)
+				_, err = agent.Save(testcluster.NewContext(t), client.Change{Files: puts})
+				require.NoError(t, err)
 				calls := append(listClientCalls(t, c), listCommands(t, c)...)
 				for _, node := range c.ListNodes(role) {
 					if isPaused {
