@@ -14,6 +14,6 @@ Otherwise it waits, and ends as `unavailable`. Every interface uses that one loo
 **Failed attempt.** The simulator showed restarted indexers denying a change that they had served. Waiting for any sequencer's head was not enough, because a restarted follower's is stale.
 An indexer denies a change only after the leader has confirmed a head to its process.
 
-**Cost.** A query of an unpublished change makes one round trip to the leader. With the sequencers and an indexer down at once, it is `unavailable`.
+**Cost.** A query of an unpublished change makes one round trip to the leader. With the sequencers and an indexer down at once, it is `unavailable`. f23ab09 promised `durable` there, so it is a known issue: by the argument above, no response is right in both cases.
 
 **Tests.** `TestPublishedChangeIsNotReportedAsDurable`. The simulator checks every query, and has two mutants.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -47,4 +48,20 @@ func TestQueryWithoutALeaderNeedsEveryResolver(t *testing.T) {
 	statusCode, response, err := sendRequest(t, http.MethodGet, url+"?timeout=5s", "")
 	require.NoError(t, err)
 	require.Equal(t, http.StatusServiceUnavailable, statusCode, response)
+}
+
+// To the gateway, the killed nodes look like nodes that publish the change behind a partition.
+func TestKnownIssueDurableChangeIsNotQueryableWithoutSequencersAndAnIndexer(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, "--sequencers", "1")
+	openHTTPAgent(t, c.Servers[0], "a").saveAndRead(c.Servers[0])
+	c.GetNode("sequencer-1").Kill()
+	c.GetNode("indexer-2").Kill()
+	url := c.Servers[0] + "/v1/agents/a/changes/2"
+	waitForResponse(t, http.MethodPut, url+"?wait=durable", creationBody, http.StatusOK, `"durable"`)
+	statusCode, response, err := sendRequest(t, http.MethodGet, url+"?timeout=2s", "")
+	require.NoError(t, err)
+	require.Contains(t, []int{http.StatusOK, http.StatusServiceUnavailable}, statusCode, response)
+	waitForResponse(t, http.MethodPut, url+"?wait=durable", creationBody, http.StatusOK, `"durable"`) // the way around
+	knownissue.ExpectFailure(t, statusCode == http.StatusOK, "the query returns durable", response)
 }
