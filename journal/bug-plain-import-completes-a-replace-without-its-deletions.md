@@ -1,9 +1,15 @@
-# A plain import completes a `--replace` without its deletions
+# A plain import completed a `--replace` without its deletions
 
-Open. Found by an independent tester (a model) of import. If a killed `--replace` had only deletions and creations left, a plain import of the commit reports success, and keeps the files that were yet to be deleted.
-The next export commits them. Repeating the import with `--replace` deletes them.
+**Found by** an independent tester (a model) of import.
 
-The start record does not say that the import had `--replace`, so [the refusal](bug-resumed-replace-skipped-deletions.md) infers it from a remaining overwrite.
-No fix was tried: it needs that flag in the stored record, because refusing every older surplus file would keep an interrupted plain import from resuming.
+**Symptom.** If a killed `--replace` had only deletions and creations left, a plain import reported success, and kept the files that were yet to be deleted. The next export committed them.
+The same held for a later commit, and for a directory.
 
-Test: `TestKnownIssuePlainImportSkipsTheDeletionsOfAnInterruptedReplace`.
+**Cause.** The start record did not say that the import had `--replace`, so [the refusal](bug-resumed-replace-skipped-deletions.md) inferred it from a remaining overwrite.
+
+**Fix.** The start record has the flag. While a change of such an import remains, a plain import that would complete it refuses the older surplus files.
+Deleting them was rejected again: a plain import removes no unmerged work. The inference stays for records without the flag.
+
+**Cost.** That plain import reads the history since the interruption once more. The user repeats it with `--replace`.
+
+**Tests.** `TestPlainImportDoesNotSkipTheDeletionsOfAnInterruptedReplace`, `TestPlainImportKeepsFilesAfterAnInterruptedReplaceIsReverted`.

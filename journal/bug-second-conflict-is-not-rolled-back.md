@@ -1,9 +1,14 @@
-# An import's second conflict is not rolled back
+# An import's second conflict was not rolled back
 
-Open. Found by an independent tester (a model) of import. If the import after a rolled-back one loses a conflict too, it stays partial, and wrongly says that another import overlaps it.
-Nothing is lost, and the export that the error names works.
+**Found by** an independent tester (a model) of import.
 
-No record ends a rolled-back attempt, so `checkOtherImports` counts it as unfinished. No fix was tried. Ignoring attempts of which nothing remains is not enough:
-`findRollbackGuard` protects a concurrent import only from the rollback of the oldest unfinished attempt, so a later one could delete files that such an import skipped.
+**Symptom.** If the import after a rolled-back one lost a conflict too, it stayed partial, and wrongly said that another import overlapped it.
 
-Test: `TestKnownIssueSecondConflictIsNotRolledBack`.
+**Cause.** No record ended a rolled-back attempt. For a directory, the restored versions also counted as work that no commit holds.
+
+**Fix.** A rollback adds a record. The overlap check and `findRollbackGuard` both skip such attempts, so a concurrent import still guards against the one attempt that can roll back.
+Ignoring every attempt of which nothing remains was rejected: one that has saved nothing yet may be running.
+
+**Cost.** One tag for each rollback. A process that dies between the rollback and its record counts as interrupted.
+
+**Tests.** `TestEachImportThatLosesAConflictIsRolledBack`, `TestImportInvalidatesTheRollbackOfAnImportThatFollowsARolledBackOne`.

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 )
 
 // DefaultImportTag names the position at which the newest import was complete.
@@ -29,7 +30,10 @@ const (
 )
 
 var importTagPattern = regexp.MustCompile(`^(?:git-([0-9a-f]{40}|[0-9a-f]{64})|import-directory-([0-9a-f]{16}))` +
-	`(?:(-mixed|-superseded)|(-started)(?:-([0-9a-f]{16}))?)?(?:\.([1-9]\d{0,8}))?$`)
+	`(?:(-mixed|-superseded)|(-started)(?:-([0-9a-f]{16})(-replace)?)?)?(?:\.([1-9]\d{0,8}))?$`)
+
+// rollbackTagSuffix follows the name of a start record in that of its rollback record.
+const rollbackTagSuffix = "-rolled-back"
 
 var rootTagPattern = regexp.MustCompile(`^git-([0-9a-f]{40}|[0-9a-f]{64})-root-([0-9a-f]{40}|[0-9a-f]{64})$`)
 
@@ -43,11 +47,13 @@ type ImportRecord struct {
 	State             ImportState
 	// Writer identifies the agent and the message of a started import's changes. It is empty in format version 1.
 	Writer string
+	// IsReplace means that a started import deletes the files that its source lacks. Earlier releases did not record it.
+	IsReplace bool
 	// Ordinal, if not 0, makes the name unique and orders the records of one position.
 	Ordinal int
 }
 
-// FormatTagName returns git-COMMIT or import-directory-DIRECTORY, followed by [-STATE][-WRITER][.ORDINAL].
+// FormatTagName returns git-COMMIT or import-directory-DIRECTORY, followed by [-STATE][-WRITER][-replace][.ORDINAL].
 func (r ImportRecord) FormatTagName() string {
 	name := "git-" + r.Commit + string(r.State)
 	if r.Directory != "" {
@@ -56,16 +62,22 @@ func (r ImportRecord) FormatTagName() string {
 	if r.Writer != "" {
 		name += "-" + r.Writer
 	}
+	if r.IsReplace {
+		name += "-replace"
+	}
 	if r.Ordinal > 0 {
 		name += "." + strconv.Itoa(r.Ordinal)
 	}
 	return name
 }
 
+// FormatRollbackTagName returns the name of the record which says that the started import r has undone its changes and ended.
+func (r ImportRecord) FormatRollbackTagName() string { return r.FormatTagName() + rollbackTagSuffix }
+
 // IsImportRecordName reports whether a tag name is reserved for an ImportRecord or another record of an import.
 func IsImportRecordName(name string) bool {
-	return importTagPattern.MatchString(name) || rootTagPattern.MatchString(name) || reuseTagPattern.MatchString(name) ||
-		name == SHA256DirectoryTag
+	return importTagPattern.MatchString(strings.TrimSuffix(name, rollbackTagSuffix)) || rootTagPattern.MatchString(name) ||
+		reuseTagPattern.MatchString(name) || name == SHA256DirectoryTag
 }
 
 // FormatRootTagName returns the name of the root record which says that commit descends from rootCommit.
@@ -104,8 +116,10 @@ func ParseReuseRecords(tags []Tag) (maxPosition uint64) {
 func ParseImportRecords(tags []Tag) (records []ImportRecord) {
 	for _, tag := range tags {
 		if match := importTagPattern.FindStringSubmatch(tag.Name); match != nil {
-			ordinal, _ := strconv.Atoi(match[6]) // 0 if the name has none
-			records = append(records, ImportRecord{match[1], match[2], tag.Position, ImportState(match[3] + match[4]), match[5], ordinal})
+			ordinal, _ := strconv.Atoi(match[7]) // 0 if the name has none
+			records = append(records, ImportRecord{
+				match[1], match[2], tag.Position, ImportState(match[3] + match[4]), match[5], match[6] != "", ordinal,
+			})
 		}
 	}
 	slices.SortStableFunc(records, func(left, right ImportRecord) int {

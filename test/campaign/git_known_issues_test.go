@@ -66,29 +66,6 @@ func TestKnownIssueRevertSplitsASmallMoveOfTwoChanges(t *testing.T) {
 	knownissue.ExpectFailure(t, count == 1, "b has 1 copy of the moved function", count)
 }
 
-func TestKnownIssuePlainImportSkipsTheDeletionsOfAnInterruptedReplace(t *testing.T) {
-	f := startGitFixture(t, tree{"a": "1"})
-	f.saveFiles("agent", generateManyFiles(300, ""))
-	f.runCommand(0, "export . --branch night")
-	f.commitEdits(tree{"b": "1"})
-	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository, Replace: true}))
-	f.runCommand(0, "import .")
-	fileCount := len(f.readStore())
-	knownissue.ExpectFailure(t, fileCount == 2, "a successful import leaves 2 files", fileCount)
-}
-
-func TestKnownIssueSecondConflictIsNotRolledBack(t *testing.T) {
-	f := startRollbackFixture(t)
-	f.commitEdits(tree{"y": "2"})
-	err := f.importWithAction(gitbridge.ImportOptions{}, func() { f.saveFiles("agent", tree{"z": "2"}) })
-	require.ErrorContains(t, err, "it was rolled back")
-	err = f.importWithAction(gitbridge.ImportOptions{}, func() { f.saveFiles("agent", tree{"y": "agent"}) })
-	require.ErrorContains(t, err, `"y" conflicts`)
-	f.runCommand(0, advisedCommandPattern.FindStringSubmatch(err.Error())[1])
-	f.runCommand(0, "import . --replace")
-	knownissue.ExpectFailure(t, strings.Contains(err.Error(), "it was rolled back"), "the second import is rolled back", err)
-}
-
 func TestKnownIssueShallowImportRefusesAnOldUnmergedFile(t *testing.T) {
 	f := startGitFixture(t, tree{"a": "1"})
 	f.saveFiles("agent", tree{"unmerged": "1"})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
+	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitbridge"
 )
@@ -105,4 +106,75 @@ func TestRefusalDoesNotAdviseAPlainImportThatFails(t *testing.T) {
 	f.saveFiles("agent", tree{"notes": "agent"})
 	f.runCommand(1, "import .")
 	require.NotContains(t, f.runCommand(1, "import . --replace"), "without --replace")
+}
+
+func TestPlainImportDoesNotSkipTheDeletionsOfAnInterruptedReplace(t *testing.T) {
+	for _, source := range []string{"same-commit", "later-commit", "directory"} {
+		t.Run(source, func(t *testing.T) {
+			f := startGitFixture(t, tree{"a": "1"})
+			f.saveFiles("agent", generateManyFiles(300, ""))
+			f.runCommand(0, "export . --branch night")
+			f.commitEdits(tree{"b": "1"})
+			isDirectory := source == "directory"
+			options := gitbridge.ImportOptions{Source: f.repository, Replace: true, AsDirectory: isDirectory, Force: isDirectory}
+			require.Error(t, f.interruptImport(options))
+			if source == "later-commit" {
+				f.commitEdits(tree{"c": "1"})
+			}
+			if isDirectory {
+				require.Contains(t, f.runCommand(1, "import . --directory"), "had yet to delete")
+				f.runCommand(0, "import . --directory --replace --force")
+			} else {
+				f.requireRefusedImport("import .", "had yet to delete")
+			}
+			require.Equal(t, gittest.ReadTree(t, f.repository), f.readStore())
+		})
+	}
+}
+
+func TestPlainImportKeepsFilesAfterAnInterruptedReplaceIsReverted(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "1"})
+	since := f.saveFiles("agent", generateManyFiles(300, ""))
+	f.runCommand(0, "export . --branch night")
+	f.commitEdits(tree{"b": "1"})
+	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository, Replace: true}))
+	f.Run("revert", "--agent", "import", "--since", since)
+	f.runCommand(0, "import .")
+	require.Len(t, f.readStore(), 302)
+}
+
+func TestEachImportThatLosesAConflictIsRolledBack(t *testing.T) {
+	for _, isDirectory := range []bool{false, true} {
+		t.Run(fmt.Sprint("directory=", isDirectory), func(t *testing.T) {
+			f, expected := startRollbackFixture(t), tree{"a": "1"}
+			f.commitEdits(tree{"x": "2", "y": "2"})
+			for _, path := range []string{"z", "y", "x"} {
+				expected[path] = "2"
+				err := f.importWithAction(gitbridge.ImportOptions{AsDirectory: isDirectory}, func() { f.saveFiles("agent", tree{path: "2"}) })
+				require.ErrorContains(t, err, "it was rolled back")
+				require.Equal(t, expected, f.readStore())
+			}
+			f.runCommand(0, "export . --branch night --per-tag")
+			require.Equal(t, "x\ny\nz", f.runGit("diff", "--name-only", "main~3", "night"))
+			f.runCommand(0, "import . --replace")
+			f.requireRoundTrip(f.repository)
+		})
+	}
+}
+
+func TestImportInvalidatesTheRollbackOfAnImportThatFollowsARolledBackOne(t *testing.T) {
+	f, ctx := startRollbackFixture(t), testcluster.NewContext(t)
+	err := f.importWithAction(gitbridge.ImportOptions{}, func() { f.saveFiles("agent", tree{"z": "2"}) })
+	require.ErrorContains(t, err, "it was rolled back")
+	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository, Replace: true, Agent: "nightly"}))
+	head, err := f.store.GetHead(ctx)
+	require.NoError(t, err)
+	f.runCommand(0, "import . --replace")
+	agent, err := f.store.OpenAgent(ctx, "nightly")
+	require.NoError(t, err)
+	receipt, err := agent.Save(ctx, client.Change{Message: "Delayed rollback", Files: []client.Operation{
+		client.Put("a", []byte("1"), client.BaseVersion(head.Position)), client.Delete("b", client.BaseVersion(head.Position)),
+	}})
+	require.NoError(t, err)
+	require.NotEqual(t, client.StatusApplied, receipt.Status)
 }

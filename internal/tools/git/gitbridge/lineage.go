@@ -31,6 +31,8 @@ type importAttempt struct {
 	endPosition uint64
 	// partialEnd is endPosition, or an earlier position from which none of its changes remains.
 	partialEnd uint64
+	// isRolledBack means that the run has undone its changes, and saves no more.
+	isRolledBack bool
 }
 
 func (a importAttempt) isUnfinished() bool { return a.endPosition == unboundedPosition }
@@ -84,6 +86,10 @@ type lineage struct {
 func parseLineage(tags []client.Tag, position uint64) lineage {
 	parsed := lineage{legacyEnd: unboundedPosition, rootCommits: protocol.ParseRootRecords(tags)}
 	parsed.reusedPosition = protocol.ParseReuseRecords(tags)
+	tagNames := map[string]bool{}
+	for _, tag := range tags {
+		tagNames[tag.Name] = true
+	}
 	// All commits share the key "": the import of one deletes or refuses what remains of another.
 	openAttempts := map[string][]int{}
 	for _, record := range protocol.ParseImportRecords(tags) {
@@ -92,7 +98,8 @@ func parseLineage(tags []client.Tag, position uint64) lineage {
 		}
 		if record.State == protocol.ImportStarted && record.Position < position {
 			openAttempts[record.Directory] = append(openAttempts[record.Directory], len(parsed.attempts))
-			parsed.attempts = append(parsed.attempts, importAttempt{record, unboundedPosition, unboundedPosition})
+			isRolledBack := tagNames[record.FormatRollbackTagName()]
+			parsed.attempts = append(parsed.attempts, importAttempt{record, unboundedPosition, unboundedPosition, isRolledBack})
 		} else if record.State != protocol.ImportStarted && record.Position <= position {
 			for _, index := range openAttempts[record.Directory] {
 				parsed.attempts[index].endPosition, parsed.attempts[index].partialEnd = record.Position, record.Position
@@ -119,6 +126,11 @@ func (l lineage) findImport(matches func(protocol.ImportRecord) bool) protocol.I
 // listUnfinished returns the attempts that no record completes, oldest first.
 func (l lineage) listUnfinished() []importAttempt {
 	return slices.DeleteFunc(slices.Clone(l.attempts), func(attempt importAttempt) bool { return !attempt.isUnfinished() })
+}
+
+// listActive returns the unfinished attempts that may be running or may have left changes, oldest first.
+func (l lineage) listActive() []importAttempt {
+	return slices.DeleteFunc(l.listUnfinished(), func(attempt importAttempt) bool { return attempt.isRolledBack })
 }
 
 // isPartial reports whether the tree at position may hold a part of an import.

@@ -16,6 +16,8 @@ type changeOrigin struct {
 	isUnfinished      bool
 	// isReplaceable means that the running import may overwrite the change's versions.
 	isReplaceable bool
+	// isRolledBack means that the versions which remain of the import are those that it restored.
+	isRolledBack bool
 }
 
 func (p *importPlan) findOrigin(ctx context.Context, position uint64) (changeOrigin, error) {
@@ -45,7 +47,7 @@ func (p *importPlan) classifyChange(published *client.PublishedChange) changeOri
 		if attempt.isWriterOf(published) {
 			isUnfinished := attempt.isUnfinished()
 			return changeOrigin{attempt.Commit, attempt.Directory, isUnfinished,
-				isUnfinished || attempt.Commit != "" || attempt.Directory == p.sourceID || isOwnAgent && p.directoryID != ""}
+				isUnfinished || attempt.Commit != "" || attempt.Directory == p.sourceID || isOwnAgent && p.directoryID != "", attempt.isRolledBack}
 		}
 	}
 	if published.Position > p.lineage.legacyEnd {

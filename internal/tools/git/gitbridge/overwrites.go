@@ -83,7 +83,7 @@ func (p *importPlan) checkOverwrites(ctx context.Context, reader contentReader, 
 		if err != nil {
 			return err
 		}
-		p.replacesWork.CompareAndSwap(false, origin.commit == "")
+		p.replacesWork.CompareAndSwap(false, origin.commit == "" && !origin.isRolledBack)
 		if !origin.isReplaceable {
 			pending, files = append(pending, write), append(files, sourceFile{path: write.current.Path})
 		}

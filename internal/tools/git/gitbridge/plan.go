@@ -34,6 +34,8 @@ type importPlan struct {
 	replacesWork atomic.Bool
 	// resumesReplace is set if an import without options.Replace overwrites a file for an interrupted one that had it.
 	resumesReplace atomic.Bool
+	// replacePosition is the result of findReplacePosition.
+	replacePosition uint64
 	// origins maps a position to its changeOrigin, and knownDeletions a path to a position that deleted it.
 	origins, knownDeletions sync.Map
 	knowsAllDeletions       bool
@@ -100,7 +102,7 @@ func (r *importRun) listSupersededDirectories() (directories []string) {
 	return directories
 }
 
-func (p *importPlan) compareTrees(ctx context.Context) error {
+func (p *importPlan) compareTrees(ctx context.Context) (err error) {
 	if err := p.loadDeletions(ctx); err != nil {
 		return err
 	}
@@ -111,6 +113,9 @@ func (p *importPlan) compareTrees(ctx context.Context) error {
 		}
 	}
 	if err := p.runJobs(ctx, p.source.listFiles(ctx), p.checkSourceFiles); err != nil {
+		return err
+	}
+	if p.replacePosition, err = p.findReplacePosition(ctx); err != nil {
 		return err
 	}
 	if err := p.runJobs(ctx, p.listSurplusFiles(ctx), p.checkSurplusFiles); err != nil || !isCommit {

@@ -21,53 +21,58 @@ var errRollbackTooLarge = errors.New("its files exceed the limits of one change"
 // rollBackChanges undoes a run that lost a conflict, because it cannot finish before the agent's work is exported,
 // and a partial import blocks exports. It returns conflictErr with the outcome and a remedy.
 func (r *importRun) rollBackChanges(ctx context.Context, conflictErr error) error {
-	if err := r.restoreInitialFiles(ctx); err != nil {
+	attempt, err := r.restoreInitialFiles(ctx)
+	if err != nil {
 		return r.appendRemedy(ctx, fmt.Errorf("%w; it was not rolled back: %w", conflictErr, err), " "+skipImportFlag)
 	}
-	return r.appendRemedy(ctx, fmt.Errorf("%w; it was rolled back", conflictErr), "")
+	recordErr := r.sequencers.PutImportTag(ctx, attempt.FormatRollbackTagName(), 0)
+	return r.appendRemedy(ctx, errors.Join(fmt.Errorf("%w; it was rolled back", conflictErr), recordErr), "")
 }
 
 // restoreInitialFiles saves one change, which applies only if every path still has the version that this run gave it.
-func (r *importRun) restoreInitialFiles(ctx context.Context) error {
+// It returns this run's attempt.
+func (r *importRun) restoreInitialFiles(ctx context.Context) (attempt importAttempt, _ error) {
 	if r.saveErr != nil {
-		return r.saveErr
+		return attempt, r.saveErr
 	}
 	// Restored versions count as an import's, so an agent's would lose their protection.
 	if r.options.Force || r.plan != nil && r.plan.replacesWork.Load() {
-		return errors.New("it was allowed to replace work that no imported commit holds")
+		return attempt, errors.New("it was allowed to replace work that no imported commit holds")
 	}
 	restorations, err := r.listRestorations(ctx)
 	if err != nil {
-		return err
+		return attempt, err
 	}
 	if !revert.FitsInOneChange(restorations) {
-		return errRollbackTooLarge
+		return attempt, errRollbackTooLarge
 	}
 	operations, err := revert.BuildOperations(ctx, r.store, restorations)
 	if err != nil {
-		return err
+		return attempt, err
 	}
-	if err := r.checkOtherImports(ctx); err != nil || len(operations) == 0 {
-		return err
+	if attempt, err = r.findSoleAttempt(ctx); err != nil || len(operations) == 0 {
+		return attempt, err
 	}
 	rollback := client.Change{Message: rollbackMessagePrefix + r.formatMessage(), Files: operations}
 	receipt, err := saveretry.SaveChange(ctx, r.agents[0], rollback)
 	if err == nil && receipt.Status != client.StatusApplied {
 		err = fmt.Errorf("the change at position %d has status %s", receipt.Position, receipt.Status)
 	}
-	return err
+	return attempt, err
 }
 
-func (r *importRun) checkOtherImports(ctx context.Context) error {
+// findSoleAttempt returns this run's attempt, or an error if another import overlaps it.
+func (r *importRun) findSoleAttempt(ctx context.Context) (importAttempt, error) {
 	tags, err := r.store.ListTags(ctx)
 	if err != nil {
-		return err
+		return importAttempt{}, err
 	}
 	current := parseLineage(tags, unboundedPosition)
-	if len(r.lineage.listUnfinished()) > 0 || len(current.attempts) != len(r.lineage.attempts)+1 || len(current.listUnfinished()) != 1 {
-		return errors.New("another import overlaps it, and may have skipped the files that this one saved")
+	active := current.listActive()
+	if len(r.lineage.listActive()) > 0 || len(current.attempts) != len(r.lineage.attempts)+1 || len(active) != 1 {
+		return importAttempt{}, errors.New("another import is unfinished or overlaps it, and may have skipped the files that this one saved")
 	}
-	return nil
+	return active[0], nil
 }
 
 // listRestorations covers the paths that this run changed. It fails if another change names one of them,
@@ -110,9 +115,9 @@ func (r *importRun) listRestorations(ctx context.Context) (restorations []revert
 }
 
 // findRollbackGuard returns the first version of an import that may still be running, or zero. This run saves that version
-// again, so that either it or that import's rollback loses a conflict. Only the oldest unfinished import can roll back.
+// again, so that either it or that import's rollback loses a conflict. Only the oldest active import can roll back.
 func (r *importRun) findRollbackGuard(ctx context.Context) (client.Entry, error) {
-	unfinished := r.lineage.listUnfinished()
+	unfinished := r.lineage.listActive()
 	// If nothing is left to write, that import has no conflict to lose.
 	isComplete := r.plan != nil && len(r.plan.writtenPaths)+len(r.plan.deletions) == 0
 	if isComplete || len(unfinished) == 0 || unfinished[0].Writer == "" || unfinished[0].Position >= r.existing.Position() {

@@ -32,7 +32,7 @@ func (p *importPlan) checkSurplusFiles(ctx context.Context, _ *client.Agent, rea
 	for _, current := range remaining {
 		if hasCollision(current.Path, p.writtenPaths, p.writtenDirectories) {
 			p.refusals.add(current.Path, fmt.Errorf("saved at position %d, and collides with a file or directory of the source", current.Version))
-		} else if p.resumesReplace.Load() && current.Version <= p.findResumedPosition() {
+		} else if current.Version <= p.replacePosition {
 			p.refusals.add(current.Path, fmt.Errorf("saved at position %d, and the interrupted --replace had yet to delete it", current.Version))
 		}
 	}
@@ -40,6 +40,29 @@ func (p *importPlan) checkSurplusFiles(ctx context.Context, _ *client.Agent, rea
 		return err
 	}
 	return p.checkOverwrites(ctx, reader, writes)
+}
+
+// findReplacePosition returns the start of an interrupted --replace that this import would complete, or 0.
+// That run had yet to delete the surplus files up to there. It needs the results of checkSourceFiles.
+func (p *importPlan) findReplacePosition(ctx context.Context) (position uint64, _ error) {
+	if p.options.Replace {
+		return 0, nil
+	}
+	if p.resumesReplace.Load() {
+		position = p.findResumedPosition()
+	}
+	attempts := slices.DeleteFunc(p.lineage.listActive(), func(attempt importAttempt) bool {
+		isSameProject := p.hasSameSource(attempt) || attempt.Commit != "" && p.result.Commit != "" && p.sharesPath.Load()
+		return !attempt.IsReplace || !isSameProject
+	})
+	if len(attempts) == 0 {
+		return position, nil
+	}
+	tree, err := loadExportedTree(ctx, p.store, lineage{attempts: attempts}, p.existing.Position())
+	if err != nil || !tree.isPartial() {
+		return position, err
+	}
+	return attempts[len(attempts)-1].Position, nil
 }
 
 // selectUpstreamDeletions returns those of stored that an ancestor of the source has.

@@ -84,7 +84,7 @@ func (r *importRun) saveTree(ctx context.Context) (err error) {
 	r.recordStart = sync.OnceValue(func() error {
 		return r.addRecord(ctx, protocol.ImportRecord{
 			Commit: r.result.Commit, Directory: r.directoryID, Position: startPosition,
-			State: protocol.ImportStarted, Writer: computeID(r.options.Agent, r.formatMessage()),
+			State: protocol.ImportStarted, Writer: computeID(r.options.Agent, r.formatMessage()), IsReplace: r.options.Replace,
 		})
 	})
 	r.savedPositions = map[uint64]bool{}
