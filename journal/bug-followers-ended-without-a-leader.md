@@ -11,6 +11,6 @@ A gateway keeps its HTTP followers while it reaches every other gateway and two 
 
 **Rejected.** Taking a refused connection as proof that a process is dead: a firewall refuses too.
 
-**Cost.** If a gateway is down as well, an HTTP follow still ends with `unavailable`: only its client can try that gateway. A Go follower that reaches only an isolated host waits without an error.
+**Cost.** If a gateway is down as well, an HTTP follow still ends with `unavailable`: only its client can try that gateway. A Go follower that reached only an isolated host [waited without an error](bug-isolated-go-follower-ignores-its-timeout.md).
 
 **Tests.** `TestGoFollowerOutlastsAnOutageOfTheSequencersAndAResolver`, and the same for HTTP.

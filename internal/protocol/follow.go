@@ -24,7 +24,8 @@ var (
 	RelayBlocksCall = defineCall[FollowBlocks, RelayedPages](28, "RelayBlocks", func(*FollowBlocks) Profile {
 		return FollowHistoryCall.GetProfile(nil)
 	})
-	// ConfirmLeaderOutage succeeds on a node that refuses this FollowHistory only because neither the leader nor all resolvers respond.
+	// ConfirmLeaderOutage succeeds on a node that refuses this FollowHistory only because neither the leader nor all resolvers respond,
+	// if a quorum of every shard lacks the sequencers too.
 	ConfirmLeaderOutage = defineCall[FollowHistory, Empty](119, "ConfirmLeaderOutage", func(*FollowHistory) Profile {
 		return Profile{Class: BulkClass}
 	})

@@ -1,36 +1,41 @@
 package failover
 
 import (
-	"context"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/client"
-	"github.com/civet-labs/cutlog/internal/access/reader"
-	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
-// To the follower and its host, killed nodes look like nodes that keep publishing behind a partition.
-func TestKnownIssueGoFollowerOnAnIsolatedHostIgnoresItsTimeout(t *testing.T) {
+func TestGoFollowerFailsWhileOtherNodesCanPublish(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, "--sequencers", "1")
-	config := c.GetConfig()
-	config.StreamTimeout = reader.DefaultPublishTimeout
-	store, err := client.Dial(testcluster.NewContext(t), config)
-	require.NoError(t, err)
-	defer store.Close()
-	c.GetNode("sequencer-1").Kill()
-	c.GetNode("indexer-2").Kill()
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	time.AfterFunc(3*config.StreamTimeout, cancel)
-	for _, err = range store.FollowHistory(ctx, client.HistoryFilter{From: 1}) {
-		if err != nil {
-			break
-		}
+	for _, reachesLogServers := range []bool{false, true} {
+		t.Run(fmt.Sprintf("reachesLogServers=%t", reachesLogServers), func(t *testing.T) {
+			t.Parallel()
+			c, ctx := testcluster.Start(t, "--sequencers", "1"), testcluster.NewContext(t)
+			network := c.InterposeNetwork()
+			config := c.GetConfig()
+			config.StreamTimeout = 3 * time.Second
+			store, err := client.Dial(ctx, config)
+			require.NoError(t, err)
+			defer store.Close()
+			isolated := []*testcluster.Node{c.GetNode("gateway-1"), c.GetNode("indexer-1")}
+			network.Partition(isolated, slices.DeleteFunc(slices.Clone(c.Nodes), func(node *testcluster.Node) bool {
+				return slices.Contains(isolated, node) || reachesLogServers && slices.Contains(c.ListNodes(cluster.LogServer), node)
+			}))
+			for _, err = range store.FollowHistory(ctx, client.HistoryFilter{From: 1}) {
+				if err != nil {
+					break
+				}
+			}
+			require.ErrorIs(t, err, client.ErrUnavailable)
+			require.NoError(t, ctx.Err(), "StreamTimeout must end the follow before its context does")
+		})
 	}
-	knownissue.ExpectFailure(t, ctx.Err() == nil, "the follow fails after its StreamTimeout", err)
 }

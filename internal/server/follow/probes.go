@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -19,9 +18,11 @@ type isolation = uint32
 const (
 	notIsolated isolation = iota
 	behindLeader
-	// Without a leader, a partition looks like an outage in which nothing is published.
+	// isolatedWithoutLeader means that the silent nodes may be publishing behind a partition.
 	isolatedWithoutLeader
-	// connectedWithoutLeader is a gateway that relays its HTTP requests if any other reaches the leader, so its HTTP followers may stay.
+	// leaderOutage means that a quorum of every shard lacks the sequencers too, so followers may wait for them.
+	leaderOutage
+	// connectedWithoutLeader is leaderOutage on a gateway that relays its HTTP requests if any other reaches the leader, so its HTTP followers may stay.
 	connectedWithoutLeader
 )
 
@@ -59,39 +60,61 @@ func (p clusterProber) probeIsolation(ctx context.Context, nextPosition uint64) 
 		return notIsolated
 	case err == nil:
 		return behindLeader
+	case !p.confirmOutageWithShards(ctx, view):
+		return isolatedWithoutLeader
 	case p.isConnectedGateway(ctx, view):
 		return connectedWithoutLeader
 	}
-	return isolatedWithoutLeader
+	return leaderOutage
 }
 
 // reachesEveryResolver includes the indexers unless view is current, because any of them may have become a substitute.
 func (p clusterProber) reachesEveryResolver(ctx context.Context, view *cluster.View, isViewCurrent bool) bool {
-	return countFailures(ctx, p.dialer, view.ListResolvers(), protocol.ReadResolverStateCall, headRequest) == 0 &&
-		(isViewCurrent || countFailures(ctx, p.dialer, view.ListNodes(cluster.Indexer), protocol.GetView, protocol.NewViewRequest(view)) == 0)
+	return reachesAllNodes(ctx, p.dialer, view.ListResolvers(), protocol.ReadResolverStateCall, headRequest) &&
+		(isViewCurrent || reachesAllNodes(ctx, p.dialer, view.ListNodes(cluster.Indexer), protocol.GetView, protocol.NewViewRequest(view)))
 }
 
-// isConnectedGateway reports whether this gateway reaches all others, and a quorum of one shard, which spans hosts.
+// confirmOutageWithShards reports whether a quorum of every shard responds that it reaches no majority of the voters.
+// The other side of a partition then has no shard that can make a change durable.
+func (p clusterProber) confirmOutageWithShards(ctx context.Context, view *cluster.View) bool {
+	var members []cluster.NodeID
+	for _, shard := range view.Shards {
+		members = append(members, shard.Members[:]...)
+	}
+	responses := collectResponses(ctx, p.dialer, members, protocol.GetView, protocol.NewViewRequest(view))
+	isUnconfirmed := func(response *protocol.NewerView) bool { return response == nil || !response.IsIsolated }
+	for shardResponses := range slices.Chunk(responses, cluster.ReplicaCount) {
+		if len(slices.DeleteFunc(shardResponses, isUnconfirmed)) < cluster.Quorum {
+			return false
+		}
+	}
+	return true
+}
+
+// isConnectedGateway reports whether this node is a gateway that reaches all others.
 func (p clusterProber) isConnectedGateway(ctx context.Context, view *cluster.View) bool {
-	gateways, request := view.ListNodes(cluster.Gateway), protocol.NewViewRequest(view)
-	return slices.Contains(gateways, p.dialer.GetNodeID()) && countFailures(ctx, p.dialer, gateways, protocol.GetView, request) == 0 &&
-		countFailures(ctx, p.dialer, view.Shards[0].Members[:], protocol.GetView, request) <= cluster.ReplicaCount-cluster.Quorum
+	gateways := view.ListNodes(cluster.Gateway)
+	return slices.Contains(gateways, p.dialer.GetNodeID()) &&
+		reachesAllNodes(ctx, p.dialer, gateways, protocol.GetView, protocol.NewViewRequest(view))
 }
 
-func countFailures[Request, Response any](
+func reachesAllNodes[Request, Response any](
 	ctx context.Context, dialer *transport.Dialer, nodes []cluster.NodeID, call protocol.Call[Request, Response], request *Request,
-) int32 {
+) bool {
+	return !slices.Contains(collectResponses(ctx, dialer, nodes, call, request), nil)
+}
+
+// collectResponses returns the response of each of nodes, or nil for one that failed.
+func collectResponses[Request, Response any](
+	ctx context.Context, dialer *transport.Dialer, nodes []cluster.NodeID, call protocol.Call[Request, Response], request *Request,
+) []*Response {
 	ctx, cancel := context.WithTimeout(ctx, lagTimeout)
 	defer cancel()
-	var failureCount atomic.Int32
+	responses := make([]*Response, len(nodes))
 	var calls sync.WaitGroup
-	for _, node := range nodes {
-		calls.Go(func() {
-			if _, err := transport.CallNode(ctx, dialer, node, call, request); err != nil {
-				failureCount.Add(1)
-			}
-		})
+	for index, node := range nodes {
+		calls.Go(func() { responses[index], _ = transport.CallNode(ctx, dialer, node, call, request) })
 	}
 	calls.Wait()
-	return failureCount.Load()
+	return responses
 }

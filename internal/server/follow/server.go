@@ -102,7 +102,8 @@ func (s *server) addDegradation(load protocol.FollowLoad) protocol.FollowLoad {
 }
 
 func (s *server) confirmLeaderOutage(_ context.Context, request *protocol.FollowHistory) (*protocol.Empty, error) {
-	if source := s.renewStream(); !source.lacksLeader() || request.From < source.next.Get() {
+	source := s.renewStream()
+	if source.isolation.Load() < leaderOutage || source.isDisconnected() || request.From < source.next.Get() {
 		return nil, apierror.New(apierror.Unavailable, "%s does not wait for a sequencer leader at position %d", s.self.Name, request.From)
 	}
 	return &protocol.Empty{}, nil
