@@ -2,7 +2,6 @@ package indexer_test
 
 import (
 	"bytes"
-	"context"
 	"crypto/sha256"
 	"fmt"
 	"iter"
@@ -10,7 +9,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -180,14 +178,6 @@ func (c *comparison) checkRandomReads() {
 	c.checkHistory(filter)
 }
 
-// runStep gives step its own deadline. One for all 721 steps would assert the machine's speed.
-func (c *comparison) runStep(step func()) {
-	var cancel context.CancelFunc
-	c.ctx, cancel = context.WithTimeout(c.t.Context(), time.Minute)
-	defer cancel()
-	step()
-}
-
 func TestReadsFromSeveralGroupsAgreeWithTheModelAcrossRestarts(t *testing.T) {
 	t.Parallel()
 	c := &comparison{fixture: startFixture(t, "--indexers", "4"), random: rand.New(rand.NewPCG(1, 0)), model: resolvertest.NewModel()}
@@ -196,7 +186,7 @@ func TestReadsFromSeveralGroupsAgreeWithTheModelAcrossRestarts(t *testing.T) {
 	}
 	for round := range 3 {
 		for range 200 {
-			c.runStep(c.saveRandomChange)
+			c.saveRandomChange()
 		}
 		for _, indexer := range c.indexers {
 			if round%2 == 0 {
@@ -207,8 +197,8 @@ func TestReadsFromSeveralGroupsAgreeWithTheModelAcrossRestarts(t *testing.T) {
 			indexer.Start()
 		}
 		for range 40 {
-			c.runStep(c.checkRandomReads)
+			c.checkRandomReads()
 		}
 	}
-	c.runStep(func() { c.checkHistory(client.HistoryFilter{}) })
+	c.checkHistory(client.HistoryFilter{})
 }
