@@ -87,27 +87,32 @@ func uploadBody(t *testing.T, m *memory, size, declaredSize int64, interval time
 }
 
 func TestUploadsThatExceedTheSpoolDoNotWaitForEachOther(t *testing.T) {
-	const size, uploadCount = 80 << 20, 4
-	for declaredSize, minSuccessCount := range map[int64]int32{size: uploadCount, -1: 1} {
+	// Without a disk, the spool holds 192 MiB. The overflow spool holds 400 MiB, of larger bodies and those of unknown size.
+	for _, testCase := range []struct {
+		size, declaredSize           int64
+		uploadCount, minSuccessCount int32
+	}{{80 << 20, 80 << 20, 4, 4}, {210 << 20, 210 << 20, 2, 2}, {80 << 20, -1, 4, 4}, {80 << 20, -1, 6, 1}} {
 		clocktest.Run(t, func(t *testing.T) {
 			m, startTime := newMemory(filepath.Join(t.TempDir(), "no-disk")), time.Now()
-			m.overflowSpool = m.spool // every upload competes for the same 192 MiB
 			var uploads sync.WaitGroup
 			var successCount atomic.Int32
-			for range uploadCount {
+			for range testCase.uploadCount {
 				uploads.Go(func() {
-					if err := uploadBody(t, m, size, declaredSize, time.Millisecond); err == nil {
+					if err := uploadBody(t, m, testCase.size, testCase.declaredSize, time.Millisecond); err == nil {
 						successCount.Add(1)
 					} else {
 						assert.ErrorIs(t, err, apierror.Unavailable)
+						assert.ErrorContains(t, err, "disk")
 					}
 				})
 			}
 			uploads.Wait()
-			require.ErrorContains(t, uploadBody(t, m, 300<<20, 300<<20, 0), "disk")
+			require.ErrorContains(t, m.spool.NewBuffer().WaitForSpace(t.Context(), 300<<20), "disk")
+			require.NoError(t, uploadBody(t, m, 1, maxSaveBodyBytes, 0), "the whole overflow spool is free again")
 			require.Less(t, time.Since(startTime), memoryTimeout, "the clock is simulated")
-			require.GreaterOrEqual(t, successCount.Load(), minSuccessCount)
+			require.GreaterOrEqual(t, successCount.Load(), testCase.minSuccessCount, "%+v", testCase)
 			require.Zero(t, m.spool.GetMemoryBytes())
+			require.Zero(t, m.overflowSpool.GetMemoryBytes())
 		})
 	}
 }
