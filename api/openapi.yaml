@@ -125,6 +125,7 @@ paths:
         - $ref: "#/components/parameters/at"
         - $ref: "#/components/parameters/minPosition"
         - $ref: "#/components/parameters/prefix"
+        - $ref: "#/components/parameters/startAfter"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -142,6 +143,7 @@ paths:
         - $ref: "#/components/parameters/at"
         - $ref: "#/components/parameters/minPosition"
         - $ref: "#/components/parameters/prefix"
+        - $ref: "#/components/parameters/startAfter"
         - $ref: "#/components/parameters/mtime"
         - $ref: "#/components/parameters/skipUndecodable"
         - $ref: "#/components/parameters/timeout"
@@ -179,6 +181,7 @@ paths:
         - {name: from, in: query, required: true, description: A position or a tag. It may be later than to., schema: {type: string}}
         - {name: to, in: query, description: A position or a tag; the default is the head., schema: {type: string}}
         - $ref: "#/components/parameters/prefix"
+        - $ref: "#/components/parameters/startAfter"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -431,6 +434,7 @@ components:
     at: {name: at, in: query, description: "A position, a tag, head or latest; the default is the head.", schema: {type: string}}
     minPosition: {name: min_position, in: query, description: "With at=latest, the lowest position to read.", schema: {type: integer, minimum: 0}}
     prefix: {name: prefix, in: query, description: "A directory: src/a matches src/a/x, not src/ab.", schema: {type: string}}
+    startAfter: {name: start_after, in: query, description: "Return only the paths after this one in byte order, to resume a response.", schema: {type: string}}
     mtime: {name: mtime, in: query, description: The time of every member in Unix seconds; the default is now., schema: {type: integer, minimum: 0, maximum: 4294967295}}
     skipUndecodable: {name: skip_undecodable, in: query, description: Omit the files that would fail with undecodable_content., schema: {type: boolean, default: false}}
     timeout: {name: timeout, in: query, description: "How long to wait, such as 500ms; at most 1h.", schema: {type: string, default: 10s}}

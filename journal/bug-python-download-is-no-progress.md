@@ -6,9 +6,8 @@
 
 **Fix.** A file's download progresses when it gets further than the earlier attempts.
 
-**What remains.** A retry of a file, a listing or an archive downloads its first bytes again, because HTTP has no parameter that starts a listing after a path.
-Behind a proxy that ends every response at a fixed size, such a call ends with `unavailable`.
+A retry still [downloaded the first bytes again](bug-python-reads-restarted-at-their-first-byte.md).
 
 **Cost.** One more copy of the content.
 
-**Tests.** `test_download_that_outlasts_the_timeout_is_retried`; `test_known_issues.py` shows what remains for a listing and an archive.
+**Tests.** `test_download_that_outlasts_the_timeout_is_retried`.

@@ -12,8 +12,16 @@ BLOCK_BYTES = 512
 BUFFER_BYTES = 1 << 16
 END_BLOCK = bytes(BLOCK_BYTES)
 NAME_FIELD, SIZE_FIELD, TYPE_OFFSET = slice(0, 100), slice(124, 135), 156
-REGULAR_TYPE, LONG_NAME_TYPE = b"0L"
+REGULAR_TYPE, DIRECTORY_TYPE, LONG_NAME_TYPE, LONG_LINK_TYPE = b"05LK"
 ERROR_PREFIX = b'{"error":'
+
+
+class TruncatedFileError(IncompleteRead):
+    """The archive ended inside the content of the regular file at path."""
+
+    def __init__(self, path: str) -> None:
+        super().__init__(b"")
+        self.path = path
 
 
 class ResponseStream(RawIOBase):
@@ -43,18 +51,28 @@ def parse_failure(line: bytes) -> Exception:
         return IncompleteRead(line)
 
 
-def read_archive(response: HTTPResponse) -> Iterator[tuple[str, bytes]]:
-    """Yield the path and content of each regular file, and raise if the archive is truncated."""
+def read_archive(response: HTTPResponse) -> Iterator[tuple[str, bytes | None]]:
+    """Yield the path of each member, with its content if it is a regular file. Raise if the archive is truncated."""
     source, long_name = BufferedReader(ResponseStream(response), BUFFER_BYTES), b""
     while (header := read_exactly(source, BLOCK_BYTES)) != END_BLOCK:
         if header.startswith(ERROR_PREFIX) and 0 not in header:  # a member's header has zero bytes
             raise parse_failure(header + source.readline(BUFFER_BYTES))
         if header[SIZE_FIELD].strip(b"01234567"):
             raise HTTPException(f"an archive member's size is {header[SIZE_FIELD]!r}, expected octal digits")
-        size = int(header[SIZE_FIELD], 8)
-        content = read_exactly(source, size)
-        read_exactly(source, -size % BLOCK_BYTES)
-        if header[TYPE_OFFSET] == REGULAR_TYPE:
-            yield (long_name or header[NAME_FIELD]).rstrip(b"\0").decode("utf-8", "surrogateescape"), content
-        long_name = content if header[TYPE_OFFSET] == LONG_NAME_TYPE else b""
+        size, member_type = int(header[SIZE_FIELD], 8), header[TYPE_OFFSET]
+        path = (long_name or header[NAME_FIELD]).rstrip(b"\0").decode("utf-8", "surrogateescape")
+        try:
+            content = read_exactly(source, size)
+            read_exactly(source, -size % BLOCK_BYTES)
+        except (OSError, HTTPException) as error:
+            if member_type == REGULAR_TYPE:
+                raise TruncatedFileError(path) from error
+            raise
+        if member_type == LONG_NAME_TYPE:
+            long_name = content
+        elif member_type != LONG_LINK_TYPE:
+            long_name = b""
+            if member_type == DIRECTORY_TYPE:
+                path = path.removesuffix("/")
+            yield path, content if member_type == REGULAR_TYPE else None
     response.read()  # only a response that was read to its end frees the connection for reuse

@@ -6,16 +6,15 @@ import hashlib
 import json
 import os
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from http.client import HTTPResponse
-from itertools import islice
-from typing import TypeVar, cast
+from typing import cast
 from urllib.parse import quote
 
 from .agent import Agent
-from .archive import read_archive
+from .archive import TruncatedFileError, read_archive
 from .errors import CutlogError
-from .model import JSON, Change, Difference, Directory, Entry, File, Head, Mode, Receipt, encode_text
+from .model import JSON, Change, Difference, Directory, Entry, File, Head, Mode, Receipt, encode_text, parse_text_field
 from .transport import Query, Request, Transport, trim_token
 
 DEFAULT_SERVER = "http://127.0.0.1:7420"
@@ -25,7 +24,6 @@ TAG_SEQUENCE_SECONDS = 1.0
 
 # A position, a tag, "latest", or None for the head.
 At = int | str | None
-T = TypeVar("T")
 
 
 def quote_path(path: str) -> str:
@@ -124,7 +122,10 @@ class Client:
 
     def _fetch_file(self, path: str, request: Request) -> File:
         def parse_file(response: HTTPResponse) -> File:
-            headers, content = response.headers, request.download_body(response)
+            headers = response.headers
+            if request.query and "Cutlog-Position" in headers:  # a retry continues the same version
+                request.query = {"at": headers["Cutlog-Position"]}
+            content = request.download_body(response)
             sha256 = hashlib.sha256(content).hexdigest()
             if headers["ETag"] != f'"{sha256}"':
                 raise CutlogError("unavailable", f"{path!r} arrived with SHA-256 {sha256}, expected {headers['ETag']}")
@@ -146,29 +147,24 @@ class Client:
         """Return the content that a change put, even if it lost."""
         return self._fetch_file(path, Request("GET", f"/v1/history/{position}/files/{quote_path(path)}"))
 
-    def _stream_fixed(self, path: str, query: Query, read: Callable[[HTTPResponse], Iterator[T]]) -> Iterator[T]:
-        """Resume a response that cannot change by skipping what was delivered."""
-        delivered_count = 0
-
-        def read_remainder(response: HTTPResponse) -> Iterator[T]:
-            nonlocal delivered_count
-            for item in islice(read(response), delivered_count, None):
-                delivered_count += 1
-                yield item
-
-        return self._transport.stream(Request("GET", path, query), read_remainder)
+    def _stream_listing(self, route: str, query: Query) -> Iterator[JSON]:
+        """query has fixed positions, so a retry resumes after the last path."""
+        request = Request("GET", route, query)
+        for line in self._transport.stream(request, self._transport.read_json_lines):
+            request.query = {**query, "start_after": parse_text_field("path", line)}
+            yield line
 
     def list_files(self, prefix: str = "", at: At = None) -> Iterator[Entry]:
         """Yield the files under a directory, in byte order."""
         query: Query = {"prefix": prefix, "at": self._resolve_position(at)}
-        return map(Entry.from_json, self._stream_fixed("/v1/tree", query, self._transport.read_json_lines))
+        return map(Entry.from_json, self._stream_listing("/v1/tree", query))
 
     def list_directory(self, prefix: str = "", at: At = None) -> Iterator[Entry | Directory]:
         """Yield the files and subdirectories directly inside a directory, in byte order."""
         query: Query = {"prefix": prefix, "at": self._resolve_position(at), "depth": 1}
         return (
             Directory.from_json(line) if line["mode"] == "directory" else Entry.from_json(line)
-            for line in self._stream_fixed("/v1/tree", query, self._transport.read_json_lines)
+            for line in self._stream_listing("/v1/tree", query)
         )
 
     def read_tree(
@@ -178,17 +174,30 @@ class Client:
 
         skip_undecodable omits the files that would raise undecodable_content.
         """
-        query: Query = {
-            "prefix": prefix,
-            "at": self._resolve_position(at),
-            "mtime": 0,
-            "skip_undecodable": "true" if skip_undecodable else None,
-        }
-        return self._stream_fixed("/v1/archive", query, read_archive)
+        position = self._resolve_position(at)
+        query: dict[str, str | int | None] = {"prefix": prefix, "at": position, "mtime": 0, "start_after": None}
+        query["skip_undecodable"] = "true" if skip_undecodable else None
+
+        def read_members(response: HTTPResponse) -> Iterator[tuple[str, bytes | None]]:
+            start_after = query["start_after"]
+            try:
+                for path, content in read_archive(response):
+                    query["start_after"] = path
+                    yield path, content
+            except TruncatedFileError as error:
+                # The first member may exceed every response, and only the read of a file resumes inside it.
+                if query["start_after"] == start_after:
+                    content = self.read_file(error.path, position).content
+                    query["start_after"] = error.path
+                    yield error.path, content
+                raise
+
+        members = self._transport.stream(Request("GET", "/v1/archive", query), read_members)
+        return ((path, content) for path, content in members if content is not None)
 
     def list_differences(self, old: At, new: At = None, prefix: str = "") -> Iterator[Difference]:
         query: Query = {"from": self._resolve_position(old), "to": self._resolve_position(new), "prefix": prefix}
-        return map(Difference.from_json, self._stream_fixed("/v1/diff", query, self._transport.read_json_lines))
+        return map(Difference.from_json, self._stream_listing("/v1/diff", query))
 
     def get_change(self, position: int) -> Change:
         return Change.from_json(self._get_json(f"/v1/history/{position}"))

@@ -58,6 +58,8 @@ class Request:
     progress_time: float = 0
     uploaded_bytes: int = 0
     downloaded_bytes: int = 0
+    # The start of a response body that an attempt failed to complete. The next attempt requests the remaining range.
+    partial_body: io.BytesIO = field(default_factory=io.BytesIO)
 
     def split_body(self, body: bytes) -> Iterator[bytes]:
         for offset in range(0, len(body), UPLOAD_CHUNK_BYTES):
@@ -65,12 +67,20 @@ class Request:
                 self.uploaded_bytes, self.progress_time = offset, time.monotonic()
             yield body[offset : offset + UPLOAD_CHUNK_BYTES]
 
+    def get_range_start(self) -> int:
+        """Repeat the last byte, because a server refuses the empty range after a complete body."""
+        return max(self.partial_body.tell() - 1, 0)
+
     def download_body(self, response: http.client.HTTPResponse) -> bytes:
-        body = io.BytesIO()
+        body = self.partial_body
+        body.truncate(body.seek(self.get_range_start() if response.status == 206 else 0))
         while body.write(response.read1(DOWNLOAD_CHUNK_BYTES)):
             if body.tell() > self.downloaded_bytes:
                 self.downloaded_bytes, self.progress_time = body.tell(), time.monotonic()
-        response.read()  # unlike read1, it raises if the body is truncated, and frees the connection
+        if response.length:  # read1 raises only for a truncated chunk
+            raise http.client.IncompleteRead(b"", response.length)
+        response.read()  # frees the connection
+        self.partial_body = io.BytesIO()
         return body.getvalue()
 
 
@@ -215,6 +225,8 @@ class Transport:
         request_id = os.urandom(8).hex()
         headers = {"Cutlog-Request-Id": request_id, "Cutlog-History": self.history_id or ""}
         headers["Cutlog-Client-Id"] = f"{self._client_id}-{os.getpid()}"
+        if range_start := request.get_range_start():
+            headers["Range"] = f"bytes={range_start}-"
         if url.scheme == "https":  # a token never travels without TLS
             headers |= self._tls_headers
         is_reused = connection.sock is not None
@@ -239,7 +251,8 @@ class Transport:
             self._check_identity(response, request_id)
             for name in ("Cutlog-Position", "Cutlog-Version"):
                 self.positions.observe_position(int(response.getheader(name, 0)))
-            if response.status != 200 or not is_from_gateway(response):
+            is_success = response.status == 200 or response.status == 206 and range_start > 0
+            if not is_success or not is_from_gateway(response):
                 failure, is_reusable = self._read_error(response, url.netloc), request.is_sent
                 raise failure
             if not response.isclosed():

@@ -30,7 +30,8 @@ def generate_archive(generator: random.Random) -> tuple[bytes, Files]:
 
 
 def parse_archive(data: bytes) -> Files:
-    return list(read_archive(cast(HTTPResponse, io.BytesIO(data))))
+    members = read_archive(cast(HTTPResponse, io.BytesIO(data)))
+    return [(path, content) for path, content in members if content is not None]
 
 
 class ArchiveTest(unittest.TestCase):

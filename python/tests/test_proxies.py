@@ -1,6 +1,5 @@
 """Gateways and proxies that respond with errors, or discard the bytes of a connection."""
 
-import itertools
 import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
@@ -92,10 +91,11 @@ class ProxyTest(unittest.TestCase):
             self.assertEqual(client.get_status(), {})
 
     def test_blackholed_stream_resumes(self) -> None:
-        bodies = itertools.chain([ENTRY], itertools.repeat(ENTRY + END))
-
         def respond(handler: BaseHTTPRequestHandler) -> None:
-            send_response(handler, 200, next(bodies), **{"Content-Length": str(len(ENTRY + END))})
+            if "&start_after=a&" in handler.path:
+                send_response(handler, 200, END)
+            else:
+                send_response(handler, 200, ENTRY, **{"Content-Length": str(len(ENTRY + END))})
 
         with Client(start_gateway(self, respond), timeout=6) as client:
             self.assertEqual([entry.path for entry in client.list_files(at=1)], ["a"])

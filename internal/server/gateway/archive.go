@@ -180,7 +180,7 @@ func (l *entryList) listEntriesAfter(after string) iter.Seq[change.Entry] {
 	}
 }
 
-// sendArchive responds with the files that listFiles yields after the path "".
+// sendArchive responds with the files that listFiles yields after the parameter start_after.
 func (c *call) sendArchive(needed streamMemory, listFiles func(source *reader.Reader, after string) iter.Seq2[reader.File, error]) error {
 	fixedTime, timeError := reader.ParseArchiveTime(c.query.Get("mtime"))
 	skipsUndecodable, skipError := parseParameter(c.query, "skip_undecodable", "true or false", strconv.ParseBool)
@@ -198,7 +198,7 @@ func (c *call) sendArchive(needed streamMemory, listFiles func(source *reader.Re
 	if err != nil {
 		return err
 	}
-	var lastPath string
+	lastPath := c.query.Get("start_after")
 	listRemaining := func() iter.Seq2[reader.File, error] { return listFiles(source, lastPath) }
 	err = streamElements(output, needed, listRemaining, func(file reader.File) error {
 		lastPath = file.Path
@@ -221,7 +221,7 @@ func (c *call) sendArchive(needed streamMemory, listFiles func(source *reader.Re
 		return output.writeItem(item)
 	})
 	switch prefix := c.query.Get("prefix"); {
-	case err == nil && prefix != "" && !hasFiles.Load():
+	case err == nil && prefix != "" && !hasFiles.Load() && !c.query.Has("start_after"):
 		err = apierror.New(apierror.NotFound, "there is no directory %q at position %s", prefix, c.writer.Header().Get("Cutlog-Position"))
 	case err == nil:
 		err = cmp.Or(archive.Close(), output.flush(), output.body.flushToClient())

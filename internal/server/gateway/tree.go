@@ -46,8 +46,7 @@ func (c *call) serveTree() error {
 func streamScan[T any](
 	c *call, needed streamMemory, startScan func(*reader.Reader) iter.Seq2[T, error], describeElement func(T) (path string, form any),
 ) error {
-	var lastPath string
-	lines := c.newLineStream()
+	lastPath, lines := c.query.Get("start_after"), c.newLineStream()
 	listRemaining := func() iter.Seq2[T, error] { return startScan(c.reader.WithStartAfter(lastPath)) }
 	return lines.finish(streamElements(lines.stream, needed, listRemaining, func(element T) error {
 		var form any
