@@ -44,27 +44,3 @@ func TestKnownIssueSavePublishesUnrecognizedWithheldContent(t *testing.T) {
 		})
 	}
 }
-
-func TestKnownIssueSavePublishesAnUnsampledLineOfAnAbsentFile(t *testing.T) {
-	f := startFixture(t)
-	directory := createCheckoutWithAbsentFile(t, f, secret+formatNumberedLines("override", 20))
-	runShell(t, directory, "sed /override/d .cutlog/local.conf >staging.conf")
-	f.runIn(directory, 0, "save")
-	paths := f.Run("ls")
-	knownissue.ExpectFailure(t, !strings.Contains(paths, "staging.conf"), "no stored file has the withheld line", paths)
-}
-
-func TestKnownIssueDeletedWithheldCopyRefusesAnEditedMove(t *testing.T) {
-	f, source := startFixture(t), formatNumberedLines("setting", 30)
-	directory := f.createWithheldCheckout("/build/\n", tree{"src/m.py": source}, tree{"build/m.py": source + "# built\n"})
-	runShell(t, directory, "rm -r build")
-	f.runIn(directory, 0, "changes")
-	runShell(t, directory, "mv src lib; echo import os >>lib/m.py")
-	changes := f.runIn(directory, 0, "changes").Stdout
-	knownissue.ExpectFailure(t, strings.Contains(changes, "lib/m.py"), "the move's target is an ordinary new file", changes)
-	refusal := f.runIn(directory, 1, "save").Stderr
-	require.Contains(t, refusal, `absent withheld paths ["build"]`)
-	arguments, _ := findAdvisedCommands(t, refusal)
-	f.runIn(directory, 0, arguments...)
-	require.Equal(t, ".gitignore\nlib/m.py\n", f.Run("ls"))
-}

@@ -60,6 +60,10 @@ type withheldFile struct {
 	// record has no version. Its signature saves reading the file again.
 	record
 	sample lineSample
+	// uniqueLines are the lines that no tracked file had when the file was read. They are recorded, with hasUniqueLines,
+	// only if tracked files had at least half of sample. Otherwise each similar file has a unique line of sample.
+	uniqueLines    lineSet
+	hasUniqueLines bool
 	// isNew means that the file may be a moved tracked one. After its path was withheld, it appeared, got the
 	// content of a record, or was rewritten while a tracked file with its name or content was missing.
 	isNew bool
@@ -70,7 +74,24 @@ func (f *withheldFile) Code(c *codec.Coder) {
 	c.String(&f.suffix)
 	f.record.Code(c)
 	codec.Slice(c, &f.sample, (*codec.Coder).Fixed64)
-	c.Bool(&f.isNew)
+	codeFlags(c, &f.isNew, &f.hasUniqueLines)
+	if f.hasUniqueLines {
+		codec.Slice(c, (*[]uint64)(&f.uniqueLines), (*codec.Coder).Fixed64)
+	}
+}
+
+// codeFlags codes flags as the bits of one integer, starting at the lowest.
+func codeFlags(c *codec.Coder, flags ...*bool) {
+	var bits uint8
+	for index, flag := range flags {
+		if *flag {
+			bits |= 1 << index
+		}
+	}
+	codec.Uint(c, &bits)
+	for index, flag := range flags {
+		*flag = bits&(1<<index) != 0
+	}
 }
 
 func (t *transaction) putWithheldEntries(entries map[string]withheldEntry) (err error) {
@@ -164,10 +185,13 @@ func (l *withheldLister) addFile(suffix string) error {
 	}
 	if !wasListed || local.sha256 != file.sha256 {
 		storedHashes, err := l.loadStoredHashes()
+		if err == nil {
+			err = l.describeLines(&file, local.content, storedHashes[local.sha256])
+		}
 		if err != nil {
 			return err
 		}
-		file.sample, file.isNew = sampleLines(local.content), file.isNew || !wasListed || storedHashes[local.sha256]
+		file.isNew = file.isNew || !wasListed || storedHashes[local.sha256]
 	}
 	if !file.isNew && computeSignature(local.info) != file.signature {
 		missing, err := l.loadMissingFiles()

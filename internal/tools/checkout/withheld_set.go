@@ -24,6 +24,7 @@ type withheldSet struct {
 	loadStoredHashes func() (map[client.Hash]bool, error)
 	loadExcludeRules func() (*localRules, error)
 	loadMissingFiles func() (moveTargets, error)
+	loadTrackedLines func() (trackedLines, error)
 
 	mutex     sync.Mutex
 	isChecked map[string]bool
@@ -52,7 +53,7 @@ func listRenameKeys(identity, parentIdentity fileIdentity, name string) []rename
 func (c *Checkout) newWithheldSet(state *transaction) *withheldSet {
 	set := &withheldSet{checkout: c, entries: state.readBucket(withheldBucket), isChecked: map[string]bool{}}
 	set.loadIndex, set.matches = sync.OnceValues(set.buildIndex), map[string]withheldEntry{}
-	set.loadStoredHashes = sync.OnceValues(c.listStoredHashes)
+	set.loadStoredHashes, set.loadTrackedLines = sync.OnceValues(c.listStoredHashes), sync.OnceValues(c.readTrackedLines)
 	set.loadExcludeRules, set.loadMissingFiles = sync.OnceValues(c.loadExcludeRules), sync.OnceValues(c.indexMissingFiles)
 	set.loadRules = sync.OnceValues(func() (*localRules, error) {
 		_, current, err := c.loadLocalRules()
@@ -77,10 +78,7 @@ func (w *withheldSet) isExcluded(path string) bool {
 }
 
 func (w *withheldSet) buildIndex() (*withheldIndex, error) {
-	detector := copyDetector{
-		names: map[string]bool{}, filesByLine: map[uint64][]*withheldFile{},
-		absentPaths: map[*withheldFile]string{}, published: publishedLines{checkout: w.checkout, isFound: map[uint64]bool{}},
-	}
+	detector := copyDetector{names: map[string]bool{}, filesByLine: sampleIndex{}}
 	index := &withheldIndex{detector, map[renameKey]withheldEntry{}, map[string]withheldEntry{}}
 	for _, withheldPath := range slices.Sorted(maps.Keys(w.entries)) {
 		if err := w.indexEntry(index, withheldPath); err != nil {
@@ -125,17 +123,15 @@ func (w *withheldSet) indexEntry(index *withheldIndex, withheldPath string) erro
 		return err
 	}
 	if !recorded.isAbsent {
-		index.addNames(withheldPath, &recorded, &current)
-	}
-	storedHashes, err := w.loadStoredHashes()
-	files := slices.Concat(recorded.files, current.files)
-	if recorded.isAbsent && current.isAbsent {
-		files = recorded.files
-		for fileIndex := range files {
-			index.absentPaths[&files[fileIndex]] = withheldPath
+		if err := w.addNames(index.names, withheldPath, &recorded, &current); err != nil {
+			return err
 		}
 	}
-	index.addContents(files, storedHashes)
+	storedHashes, err := w.loadStoredHashes()
+	if recorded.isAbsent && current.isAbsent && len(recorded.files) > 0 {
+		index.absentPaths = append(index.absentPaths, withheldPath)
+	}
+	index.addContents(slices.Concat(recorded.files, current.files), storedHashes)
 	return err
 }
 
@@ -223,7 +219,7 @@ func (w *withheldSet) findOriginal(index *withheldIndex, candidatePath string) (
 		return nil, err
 	}
 	if !hasName {
-		if isMatch, err := index.matchesContent(name, &local); err != nil || !isMatch {
+		if isMatch, err := w.matchesContent(index.filesByLine, &local); err != nil || !isMatch {
 			return nil, err
 		}
 	}
