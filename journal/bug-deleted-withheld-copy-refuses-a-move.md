@@ -12,6 +12,6 @@ Any other withheld file needs no list, because a match then includes one of its 
 **Rejected.** An exemption for the name of a deleted tracked file, alone, would publish a secret that returns while its template is deleted.
 
 **Cost.** A scan that finds a new or changed withheld file reads all tracked files, and holds 8 bytes for each line. A copy in which every line of the withheld file's own was changed is a new file.
-Unsaved lines of tracked files do not count as the withheld file's own, because a build copies them. If the source had already moved when its copy was read, the move is still refused, with the `--include` command.
+Unsaved lines of tracked files do not count as the withheld file's own, because a build copies them. If the source had already moved when its copy was read, the move is still refused, with the `--include` command. So it is beside a file that was recorded before this fix and has not changed.
 
 **Test.** `TestWithheldNearCopyDoesNotRefuseAnEditedMoveOfItsSource`.

@@ -10,4 +10,4 @@
 
 **Cost.** One small file for each checkout path on such a file system.
 
-**Test.** As root, `TestReplacedStateIsRefusedWithoutExtendedAttributes`. A removed attribute is still undetected, and no fix was tried: `TestKnownIssueReplacedStateIsTrustedAfterItsAttributeIsRemoved`.
+**Test.** As root, `TestReplacedStateIsRefusedWithoutExtendedAttributes`.

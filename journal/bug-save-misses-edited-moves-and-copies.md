@@ -1,14 +1,16 @@
-# `save` misses some moves into omitted paths, and copies out of them (open)
+# `save` misses rewritten moves into omitted paths, and some copies out of them (open)
 
 **Found by** a developer (a model), as the cases that [the rule for withheld files](bug-save-guessed-about-withheld-copies.md) does not recognize. `save` exits with 0 in each.
+Every release has promised only that a withheld *path* stays out. With the former rule still in force, `save` and git publish the same as below.
 
-| Case | Published | Cause |
-| --- | --- | --- |
-| A tracked file is edited, and moved over a withheld file of another name. | Only the deletion, with the usual warning about the target | The target has neither its name nor its content. |
-| It is edited and renamed, and an arriving rule ignores the new name. | The same | The same |
-| A withheld file is copied over a tracked file. | Its content | Only new files are compared with withheld ones. |
-| Some of its lines go to a file with a new name, a new inode and mostly new lines. | Those lines | A resemblance needs about half of the lines. |
+**A move that keeps no name, inode or half of the lines.** Only the deletion is published, with the usual warning about the target.
+`sed s/80/81/ source >new; mv new source; mv source .env` leaves the same files as `sed s/80/81/ source >new; rm source; mv new .env`, a plain deletion beside an edit of `.env`. No check can refuse only the first.
+The same holds if the withheld file was already a near copy of the source, and the inode is not kept: that is an edit of `.env` beside the deletion of its template. [Other edited moves](bug-save-published-half-of-an-edited-move.md) are refused.
 
-**Not fixed.** Refusing every deletion while a path is withheld was rejected, because it stops plain work beside an untouched `.env`. No other fix was tried.
+**Some withheld lines in a new file with another name and mostly new lines.** They are published. The only fact is a shared line that no tracked file has.
+A password and `import os` in a withheld `vendor/` are both such lines, and nothing records which is secret. A refusal for one shared line would therefore refuse most new source files beside a withheld directory.
 
-**Tests**, as expected failures: `TestKnownIssueSavePublishesHalfOfAnEditedMove`, `TestKnownIssueSavePublishesUnrecognizedWithheldContent`.
+**A withheld file copied over a tracked file.** Its content is published. The copy can be detected by its hash, but the intent cannot: `cp .env config` and `cp dist/app.js docs/app.js` leave the same state.
+The second works in every release, so a refusal was not added.
+
+**Tests**, as expected failures: `TestKnownIssueSavePublishesHalfOfARewrittenMove`, `TestKnownIssueSavePublishesUnrecognizedWithheldContent`.

@@ -5,9 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
-	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
 func TestReplacedStateIsRefusedWithoutExtendedAttributes(t *testing.T) {
@@ -32,16 +29,43 @@ func TestReplacedStateIsRefusedWithoutExtendedAttributes(t *testing.T) {
 	f.runIn(directory, 0, "save")
 }
 
-func TestKnownIssueReplacedStateIsTrustedAfterItsAttributeIsRemoved(t *testing.T) {
-	f, backup := startFixture(t), t.TempDir()
-	f.saveFiles("setup", tree{"file": "1"})
-	directory := f.createCheckout()
-	runShell(t, directory, "cp -R .cutlog "+backup)
-	f.runIn(directory, 0, "sync", "--at", "0")
-	runShell(t, directory, "rm -r .cutlog; cp -R "+backup+"/.cutlog .")
+func removeGenerationAttribute(t *testing.T, directory string) {
 	if err := unix.Removexattr(directory, "user.cutlog.generation"); err != nil {
 		t.Skipf("cannot remove the attribute: %v", err)
 	}
-	result := f.Invoke(testcluster.Invocation{Arguments: []string{"save"}, Directory: directory})
-	knownissue.ExpectFailure(t, f.Run("ls") == "file\n", "no false deletion is saved", result)
+}
+
+func TestReplacedStateIsRefusedAfterItsAttributeIsRemoved(t *testing.T) {
+	f := startFixture(t)
+	f.saveFiles("setup", tree{"file": "1"})
+	for _, script := range []string{`rm -r .cutlog; cp -R "$backup/.cutlog" .`, `cp -Rp "$backup/.cutlog" .`} {
+		directory, backup := f.createCheckout("--at", "1"), t.TempDir()
+		runShell(t, directory, "cp -Rp .cutlog "+backup)
+		f.runIn(directory, 0, "sync", "--at", "0")
+		runShell(t, directory, "backup="+backup+"; "+script)
+		for range 2 {
+			removeGenerationAttribute(t, directory)
+			require.Contains(t, f.runIn(directory, 1, "save").Stderr, ".cutlog was replaced")
+			f.runIn(directory, 0, "sync", "--at", "1")
+			f.runIn(directory, 0, "restore", "file")
+			runShell(t, directory, "rm file")
+		}
+		require.Contains(t, f.Run("ls"), "file\n")
+		removeGenerationAttribute(t, directory)
+		runShell(t, directory, "echo -n 1 >file; mktemp newXXXXXX; rm .cutlog/generation")
+		f.runIn(directory, 0, "save")
+	}
+}
+
+func TestOwnStateIsTrustedWithoutItsAttribute(t *testing.T) {
+	f, parent := startFixture(t), t.TempDir()
+	directory := parent + "/checkout"
+	f.Run("checkout", directory)
+	for _, script := range []string{"true", "cp -R checkout copy; rm -r checkout; cp -R copy checkout", "mv checkout new; mv new checkout"} {
+		removeGenerationAttribute(t, directory)
+		runShell(t, parent, script+"; echo edit >>checkout/file")
+		require.NotContains(t, f.runIn(directory, 0, "save").Stdout, "nothing to save")
+	}
+	runShell(t, directory, "chmod -R g+w .; echo edit >>file")
+	f.runIn(directory, 0, "save")
 }

@@ -11,21 +11,14 @@ import (
 
 // A fix may refuse these saves instead, which fails the check of their exit code.
 
-func TestKnownIssueSavePublishesHalfOfAnEditedMove(t *testing.T) {
-	for name, target := range map[string]string{"over a withheld file": ".env", "into a newly ignored path": "renamed.log"} {
-		t.Run(name, func(t *testing.T) {
-			f := startFixture(t)
-			directory := f.createWithheldCheckout(".env\n", tree{"source": "PORT=80\n"}, tree{".env": secret})
-			runShell(t, directory, "echo HOST=a >>source && mv source "+target)
-			f.saveFiles("other", tree{".gitignore": "*.log\n"})
-			f.runIn(directory, 0, "sync")
-			require.Equal(t, ".gitignore\nsource\n", f.Run("ls"))
-			warning := f.runIn(directory, 0, "save").Stderr
-			paths := f.Run("ls")
-			knownissue.ExpectFailure(t, paths != ".gitignore\n", "the store has the move's source or its target", paths)
-			require.Contains(t, warning, target)
-		})
-	}
+func TestKnownIssueSavePublishesHalfOfARewrittenMove(t *testing.T) {
+	f := startFixture(t)
+	directory := f.createWithheldCheckout(".env\n", tree{"source": "PORT=80\n"}, tree{".env": secret})
+	runShell(t, directory, "sed s/80/81/ source >new; mv new source; mv source .env")
+	warning := f.runIn(directory, 0, "save").Stderr
+	paths := f.Run("ls")
+	knownissue.ExpectFailure(t, paths != ".gitignore\n", "the store has the move's source or its target", paths)
+	require.Contains(t, warning, ".env")
 }
 
 func TestKnownIssueSavePublishesUnrecognizedWithheldContent(t *testing.T) {

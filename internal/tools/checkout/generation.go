@@ -37,11 +37,14 @@ func (c *Checkout) recordGeneration(transactionID int) error {
 		return fmt.Errorf("%s was deleted or replaced while the command ran; make a new checkout, and repeat your unsaved edits there", stateFile)
 	}
 	c.writeGenerationAttribute(transactionID)
-	// The length is constant, so only the first write needs free space.
-	file, err := c.root.OpenFile(generationFile, os.O_WRONLY, 0)
-	content := []byte(formatGeneration(c.getCheckoutID(), transactionID))
+	return c.overwriteFile(generationFile, []byte(formatGeneration(c.getCheckoutID(), transactionID)))
+}
+
+// overwriteFile does not truncate the file, so only the first write of a constant length needs free space.
+func (c *Checkout) overwriteFile(path string, content []byte) error {
+	file, err := c.root.OpenFile(path, os.O_WRONLY, 0)
 	if localfs.IsAbsent(err) {
-		return localfs.CreateFile(c.root, generationFile, client.ModeFile, content)
+		return localfs.CreateFile(c.root, path, client.ModeFile, content)
 	} else if err != nil {
 		return err
 	}
@@ -49,7 +52,7 @@ func (c *Checkout) recordGeneration(transactionID int) error {
 	return errors.Join(err, file.Close())
 }
 
-// writeGenerationAttribute ignores errors, because an attribute that lags or is absent refuses nothing.
+// writeGenerationAttribute ignores errors, because an attribute that lags or was never written refuses nothing.
 func (c *Checkout) writeGenerationAttribute(transactionID int) {
 	if c.isStateReplaced {
 		transactionID = math.MaxInt // later commits must not end the mismatch
@@ -84,7 +87,8 @@ func (c *Checkout) verifyGeneration(transactionID int) error {
 	if mismatch := c.describeGenerationMismatch(string(content), transactionID); mismatch != "" {
 		return fmt.Errorf("%w; if you restored it together with all files, delete %s", c.newDamageError(mismatch), generationFile)
 	}
-	c.isStateReplaced = c.describeGenerationMismatch(c.readGenerationCopy(), transactionID) != ""
+	generation := c.readGenerationCopy()
+	c.isStateReplaced = c.describeGenerationMismatch(generation, transactionID) != "" || generation == "" && c.isStampOutdated()
 	return nil
 }
 

@@ -2,6 +2,7 @@ package checkout
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -19,26 +20,59 @@ type moveTargets struct {
 	byHash map[client.Hash]string
 }
 
-func (c *Checkout) indexMoveTargets(paths []string) (moveTargets, error) {
-	targets, cursor := moveTargets{map[string]string{}, map[client.Hash]string{}}, localfs.NewCursor(c.root)
+// visitFiles passes a file that is absent or unreadable to visit without content.
+func (c *Checkout) visitFiles(paths []string, visit func(*localfs.Cursor, string, *localFile)) error {
+	cursor := localfs.NewCursor(c.root)
 	defer cursor.Close()
-	for _, targetPath := range paths {
-		local, err := inspectPath(cursor, targetPath, &record{})
+	for _, filePath := range paths {
+		local, err := inspectPath(cursor, filePath, &record{})
 		if err := ignoreUnreadable(err); err != nil {
-			return targets, fmt.Errorf("read %q: %w", targetPath, err)
+			return fmt.Errorf("read %q: %w", filePath, err)
 		}
-		targets.byName[path.Base(targetPath)], targets.byHash[local.sha256] = targetPath, targetPath
+		visit(cursor, filePath, &local)
 	}
-	return targets, nil
+	return nil
+}
+
+func (c *Checkout) indexMoveTargets(paths []string) (moveTargets, error) {
+	targets := moveTargets{map[string]string{}, map[client.Hash]string{}}
+	return targets, c.visitFiles(paths, func(_ *localfs.Cursor, targetPath string, local *localFile) {
+		targets.byName[path.Base(targetPath)], targets.byHash[local.sha256] = targetPath, targetPath
+	})
 }
 
 func (t moveTargets) findTarget(deleted *client.Entry) string {
 	return cmp.Or(t.byHash[deleted.SHA256], t.byName[path.Base(deleted.Path)])
 }
 
-// indexMissingFiles indexes the tracked files that are not empty and have left their paths.
-func (c *Checkout) indexMissingFiles() (moveTargets, error) {
-	missing, cursor := moveTargets{map[string]string{}, map[client.Hash]string{}}, localfs.NewCursor(c.root)
+// missingFiles indexes the tracked files that are not empty and have left their paths.
+type missingFiles struct {
+	moveTargets
+	byInode map[uint64]missingFile
+}
+
+type missingFile struct {
+	path string
+	signature
+}
+
+// findRenameSource returns the path of the missing file that is now at filePath, or "".
+// A file that has reused its inode was born after the recorded change time.
+func (m missingFiles) findRenameSource(cursor *localfs.Cursor, filePath string) string {
+	directory, name, err := cursor.OpenParent(filePath)
+	if err != nil || len(m.byInode) == 0 {
+		return ""
+	}
+	identity := getFileIdentity(directory, name)
+	if source := m.byInode[identity.inode]; identity != (fileIdentity{}) && identity.birthNanoseconds <= source.changedNanoseconds {
+		return source.path
+	}
+	return ""
+}
+
+func (c *Checkout) indexMissingFiles() (missingFiles, error) {
+	missing := missingFiles{moveTargets{map[string]string{}, map[client.Hash]string{}}, map[uint64]missingFile{}}
+	cursor := localfs.NewCursor(c.root)
 	defer cursor.Close()
 	isMissing := func(filePath string) bool {
 		directory, name, err := cursor.OpenParent(filePath) // a file behind a symlink is missing too
@@ -49,13 +83,14 @@ func (c *Checkout) indexMissingFiles() (moveTargets, error) {
 			base, err := decodeRecord(encoded)
 			if filePath := string(key); base.hasContent() && base.sha256 != sha256.Sum256(nil) && isMissing(filePath) {
 				missing.byName[path.Base(filePath)], missing.byHash[base.sha256] = filePath, filePath
+				missing.byInode[base.signature.inode] = missingFile{filePath, base.signature}
 			}
 			return err
 		})
 	})
 }
 
-// listDeletedContents returns the path and the hash of each deleted file that was not empty.
+// listDeletedContents returns the path, the version and the hash of each deleted file that was not empty.
 func (c *Checkout) listDeletedContents(changes *LocalChanges) (deleted []client.Entry, err error) {
 	err = c.viewState(func(state *transaction) error {
 		for _, edit := range changes.Files {
@@ -63,7 +98,7 @@ func (c *Checkout) listDeletedContents(changes *LocalChanges) (deleted []client.
 			if err != nil {
 				return err
 			} else if edit.Kind == Deleted && base.sha256 != sha256.Sum256(nil) {
-				deleted = append(deleted, client.Entry{Path: edit.Path, SHA256: base.sha256})
+				deleted = append(deleted, client.Entry{Path: edit.Path, Version: base.version, SHA256: base.sha256})
 			}
 		}
 		return nil
@@ -73,17 +108,19 @@ func (c *Checkout) listDeletedContents(changes *LocalChanges) (deleted []client.
 
 // checkMovesAreComplete refuses to delete a file that may have moved to one that the save omits. That is a newly ignored or
 // new withheld file with its name or content or, unless the save adds a file with either, any new withheld file.
-func (c *Checkout) checkMovesAreComplete(options SaveOptions, changes *LocalChanges) error {
+// Otherwise it is a newly ignored or replaced withheld file that findEditedMoves relates to it.
+func (c *Checkout) checkMovesAreComplete(ctx context.Context, store *client.Client, options SaveOptions, changes *LocalChanges) error {
 	deletions, err := c.listDeletedContents(changes)
 	if err != nil || len(deletions) == 0 {
 		return err
 	}
-	withheldPaths, err := changes.withheld.listNewFiles()
-	withheldPaths = slices.DeleteFunc(withheldPaths, func(path string) bool {
+	isIrrelevant := func(path string) bool {
 		return len(options.Paths) > 0 && !isSelected(path, options.Paths) || isSelected(path, options.IncludedPaths) ||
 			changes.hasEditAtOrBelow(path)
-	})
-	if err != nil || len(withheldPaths)+len(changes.newlyIgnoredFiles) == 0 {
+	}
+	withheldPaths, replacedPaths, err := changes.withheld.listNewFiles()
+	withheldPaths, replacedPaths = slices.DeleteFunc(withheldPaths, isIrrelevant), slices.DeleteFunc(replacedPaths, isIrrelevant)
+	if err != nil || len(withheldPaths)+len(replacedPaths)+len(changes.newlyIgnoredFiles) == 0 {
 		return err
 	}
 	var addedPaths []string
@@ -109,7 +146,18 @@ func (c *Checkout) checkMovesAreComplete(options SaveOptions, changes *LocalChan
 		sources, targets = unexplainedPaths, withheldPaths
 	}
 	if len(sources) == 0 || len(targets) == 0 {
-		return nil
+		deletions = slices.DeleteFunc(deletions, func(deleted client.Entry) bool { return added.byHash[deleted.SHA256] != "" })
+		values, err := c.loadBucket(newlyIgnoredBucket)
+		if err != nil {
+			return err
+		}
+		omittedPaths := slices.DeleteFunc(slices.Clone(changes.newlyIgnoredFiles), func(path string) bool {
+			return values[path] != possibleMoveTarget
+		})
+		omittedPaths = append(omittedPaths, replacedPaths...)
+		if sources, targets, err = changes.withheld.findEditedMoves(ctx, store, deletions, omittedPaths, addedPaths); len(sources) == 0 {
+			return err
+		}
 	}
 	refusal := fmt.Errorf("%s may have moved to %s, which is omitted since the ignore rules changed; %s",
 		gitformat.QuotePath(sources[0]), gitformat.QuotePath(targets[0]), formatInclusionAdvice(targets, options))

@@ -10,6 +10,9 @@ import (
 const reasonNewlyIgnored = "it was an unsaved edit until a sync or a restore brought a rule that ignores it; " +
 	"save it with `cutlog save --include`, or add it to " + excludeFile
 
+// possibleMoveTarget, as a value in newlyIgnoredBucket, says that a tracked file was missing when the rule arrived.
+const possibleMoveTarget = "possible_move"
+
 // describeNewlyIgnoredFiles names the topmost ignored path of each of paths, which are sorted.
 func describeNewlyIgnoredFiles(paths []string, rules *localRules) (omissions []Omission) {
 	for _, path := range paths {

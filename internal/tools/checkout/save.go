@@ -78,7 +78,7 @@ func (c *Checkout) Save(ctx context.Context, store *client.Client, options SaveO
 		options.Agent = "" // an advised command needs no flag for the default
 	}
 	err = cmp.Or(c.checkStateIsOwn(changes), c.checkSaveOptions(options, changes),
-		c.checkMovesAreComplete(options, changes), changes.withheld.checkPossibleCopies(changes.Skipped, options))
+		c.checkMovesAreComplete(ctx, store, options, changes), changes.withheld.checkPossibleCopies(changes.Skipped, options))
 	if err != nil {
 		return result, fmt.Errorf("nothing was saved: %w", err)
 	}

@@ -103,9 +103,17 @@ func (c *Checkout) withholdExposedPaths() (withheld []Omission, err error) {
 		}
 	}
 	slices.Sort(finder.newlyIgnoredFiles)
+	newlyIgnoredValue := []byte{}
+	if len(finder.newlyIgnoredFiles) > 0 {
+		if missing, err := c.indexMissingFiles(); err != nil {
+			return nil, err
+		} else if len(missing.byName) > 0 {
+			newlyIgnoredValue = []byte(possibleMoveTarget)
+		}
+	}
 	err = c.updateState(func(state *transaction) (err error) {
 		for _, path := range finder.newlyIgnoredFiles {
-			err = errors.Join(err, state.Bucket(newlyIgnoredBucket).Put([]byte(path), []byte{}))
+			err = errors.Join(err, state.Bucket(newlyIgnoredBucket).Put([]byte(path), newlyIgnoredValue))
 		}
 		return errors.Join(err, state.putWithheldEntries(entries), state.clearBucket(formerRulesBucket))
 	})

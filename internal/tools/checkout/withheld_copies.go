@@ -37,12 +37,20 @@ func (i sampleIndex) addFile(file *withheldFile) {
 	}
 }
 
-// findSimilarFiles returns the files that share with sample at least half of the sampled lines of each.
+// countRequiredLines returns how many lines similar files share: half of each sample.
+func countRequiredLines(left, right lineSample) int { return (max(len(left), len(right), 1) + 1) / 2 }
+
+func isSimilar(left, right lineSample) bool {
+	sharedLines := slices.DeleteFunc(slices.Clone(left), func(hash uint64) bool { return !slices.Contains(right, hash) })
+	return len(sharedLines) >= countRequiredLines(left, right)
+}
+
+// findSimilarFiles returns the files for which isSimilar holds with sample.
 func (i sampleIndex) findSimilarFiles(sample lineSample) (files []*withheldFile) {
 	sharedCounts := map[*withheldFile]int{}
 	for _, hash := range sample {
 		for _, file := range i[hash] {
-			if sharedCounts[file]++; sharedCounts[file] == (max(len(sample), len(file.sample))+1)/2 {
+			if sharedCounts[file]++; sharedCounts[file] == countRequiredLines(sample, file.sample) {
 				files = append(files, file)
 			}
 		}

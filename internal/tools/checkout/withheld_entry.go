@@ -65,8 +65,10 @@ type withheldFile struct {
 	uniqueLines    lineSet
 	hasUniqueLines bool
 	// isNew means that the file may be a moved tracked one. After its path was withheld, it appeared, got the
-	// content of a record, or was rewritten while a tracked file with its name or content was missing.
+	// content of a record, or was rewritten while a tracked file with its name, content or inode was missing.
 	isNew bool
+	// isReplaced means that the file lost its similarity to its previous content while any tracked file was missing.
+	isReplaced bool
 }
 
 // Code implements codec.Value.
@@ -74,7 +76,7 @@ func (f *withheldFile) Code(c *codec.Coder) {
 	c.String(&f.suffix)
 	f.record.Code(c)
 	codec.Slice(c, &f.sample, (*codec.Coder).Fixed64)
-	codeFlags(c, &f.isNew, &f.hasUniqueLines)
+	codeFlags(c, &f.isNew, &f.hasUniqueLines, &f.isReplaced)
 	if f.hasUniqueLines {
 		codec.Slice(c, (*[]uint64)(&f.uniqueLines), (*codec.Coder).Fixed64)
 	}
@@ -183,6 +185,7 @@ func (l *withheldLister) addFile(suffix string) error {
 	if err := ignoreUnreadable(err); err != nil || local.isAbsent() {
 		return err
 	}
+	previousSample := file.sample
 	if !wasListed || local.sha256 != file.sha256 {
 		storedHashes, err := l.loadStoredHashes()
 		if err == nil {
@@ -198,7 +201,9 @@ func (l *withheldLister) addFile(suffix string) error {
 		if err != nil {
 			return err
 		}
-		file.isNew = missing.findTarget(&client.Entry{Path: l.path + suffix, SHA256: local.sha256}) != ""
+		file.isNew = missing.findTarget(&client.Entry{Path: l.path + suffix, SHA256: local.sha256}) != "" ||
+			localfs.GetInode(local.info) != file.signature.inode && missing.findRenameSource(l.cursor, l.path+suffix) != ""
+		file.isReplaced = file.isReplaced || len(missing.byName) > 0 && local.sha256 != file.sha256 && !isSimilar(previousSample, file.sample)
 	}
 	file.suffix, file.fileState, file.signature = suffix, local.fileState, computeSignature(local.info)
 	l.files = append(l.files, file)

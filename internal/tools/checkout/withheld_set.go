@@ -23,7 +23,7 @@ type withheldSet struct {
 	// loadStoredHashes returns the content hashes of the records.
 	loadStoredHashes func() (map[client.Hash]bool, error)
 	loadExcludeRules func() (*localRules, error)
-	loadMissingFiles func() (moveTargets, error)
+	loadMissingFiles func() (missingFiles, error)
 	loadTrackedLines func() (trackedLines, error)
 
 	mutex     sync.Mutex
@@ -246,16 +246,21 @@ func (w *withheldSet) listChangedEntries() (map[string]withheldEntry, error) {
 	return entries, err
 }
 
-// listNewFiles returns the sorted paths of the withheld files that have isNew.
-func (w *withheldSet) listNewFiles() (paths []string, _ error) {
+// listNewFiles returns the sorted paths of the withheld files that have isNew, and of those that have isReplaced.
+func (w *withheldSet) listNewFiles() (newPaths, replacedPaths []string, _ error) {
 	entries, err := w.listCurrentEntries()
 	for path, entry := range entries {
 		for _, file := range entry.files {
-			if file.isNew && !entry.isAbsent && !w.isExcluded(path+file.suffix) {
-				paths = append(paths, path+file.suffix)
+			switch {
+			case !file.isNew && !file.isReplaced || entry.isAbsent || w.isExcluded(path+file.suffix):
+			case file.isNew:
+				newPaths = append(newPaths, path+file.suffix)
+			default:
+				replacedPaths = append(replacedPaths, path+file.suffix)
 			}
 		}
 	}
-	slices.Sort(paths)
-	return paths, err
+	slices.Sort(newPaths)
+	slices.Sort(replacedPaths)
+	return newPaths, replacedPaths, err
 }
