@@ -12,12 +12,12 @@ A tree with mode 100664 came back with another id and no warning. `git apply` re
 
 ## Fix
 
-The import computes the tree id of the files that it stores, and warns if it differs; the store has no such mode, so the id cannot be kept.
+The import computes the tree id of the files that it stores, and warns if it differs. [Obsolete file modes](bug-export-normalized-obsolete-modes.md) are kept.
 
 After a SHA-256 import, a binary patch has two index lines, with SHA-1 and then SHA-256 ids. Git's `gitdiff_index` ignores a line whose ids are too long, and otherwise takes the last one.
 The first fix used the format of the newest imported commit. Testers found that git then refused the patch in a checkout, and that without sequencers the lookup waited and chose the wrong format.
 
-Keeping mode 100664 needs a new mode in the change format, in every client and in checkouts, and trees that are written without `git fast-import`, which refuses that mode. That was not built.
+Empty directories and zero-padded modes are still lost. No fix was tried: `git fast-import` drops them from every tree that it rewrites, so the export would have to write its own trees.
 An export of the unchanged tree to the source repository is the imported commit, so it has the same id.
 
 ## Cost
@@ -26,4 +26,4 @@ Such a patch hashes each side twice, and has one more header line than git write
 
 ## Tests
 
-`TestImportWarnsIfAnExportWouldHaveAnotherTreeID`, `TestBinaryPatchAppliesInASHA256Repository`, `TestBinaryPatchAppliesWithEitherObjectFormat`, `TestKnownIssueExportNormalizesMode100664`.
+`TestImportWarnsIfAnExportWouldHaveAnotherTreeID`, `TestBinaryPatchAppliesInASHA256Repository`, `TestBinaryPatchAppliesWithEitherObjectFormat`, `TestKnownIssueExportDropsAnEmptyDirectory`.

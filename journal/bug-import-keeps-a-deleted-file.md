@@ -22,6 +22,10 @@ A file that an agent created after that import is refused if the shallow clone's
 If the deletion is older than that history, the file stays (`TestKnownIssueShallowImportKeepsAFileThatWasMergedAndDeleted`). The store and the clone's trees are then the same as if upstream had not merged the export yet,
 so a record of exports would not help. Refusing every such file was tried: it also refused the unmerged file of `TestShallowImportRefusesOnlyTheNewFilesThatItsHistoryDeleted`, a case that works today.
 
+No record can decide it. Take one store and one export of it with a new file, and two upstreams: one squashes the export and then deletes the file, the other makes two empty commits.
+After one more commit in each, their clones of depth 1 have the same tree and message. They differ only in the ID of a parent that neither the clone nor the store has, and a hash reveals no ancestors.
+Upstream acted after cutlog's last command, so nothing that cutlog wrote differs. The first needs the file deleted and the second needs it kept; only a refusal of both, or a fetch from the remote, is right for both.
+
 ## Tests
 
 `TestImportFromAShallowCloneDoesNotKeepADeletedFile`, `TestResumedFirstImportAppliesUpstreamDeletions`, `TestImportFindsDeletionsInMergesWithAnyLogSettings`.

@@ -1,9 +1,17 @@
-# A shallow import refuses an old unmerged file
+# A shallow import refused an old unmerged file
 
-Open. It remains of [a bug](bug-shallow-import-refused-unmerged-files.md) that an independent tester (a model) of import found. A plain import from a clone without the last imported commit
-refuses an agent's unmerged file that is older than a merged edit, or than an import by an earlier release. `git fetch --unshallow` resolves it.
+**Found by** an independent tester (a model) of import. It remained of [another bug](bug-shallow-import-refused-unmerged-files.md), and was a regression against f23ab09.
 
-The reuse record is one position, so every older file may have been in the missing commit. f23ab09 accepts such a file, but accepting it would also keep a merged file that upstream deleted.
-No fix was tried: it needs a stored list of the paths that each import skipped.
+**Symptom.** A plain import from a clone without the last imported commit refused an agent's unmerged file that was older than a merged edit.
 
-Test: `TestKnownIssueShallowImportRefusesAnOldUnmergedFile`.
+**Cause.** The reuse record is one position, so every older file might have been in the missing commit.
+
+**Fix.** An import lists the older files that its commit lacks. Tags cannot hold paths, so it saves them as assertions, which give no file a new version, and a tag names those changes.
+Listing the skipped files was rejected: every merge has many, while this list is empty if upstream merges whole exports.
+Beside another repository no list is written, because it would hide that repository's deletions.
+
+An earlier release wrote no list, and its store is the same whether or not the commit had an agent's file. So one import after the upgrade may need that commit.
+
+**Cost.** One tag, and one position for each 97 such files, in every import while they stay unmerged. An import holds the entries of its surplus files in memory.
+
+**Tests.** `TestShallowImportKeepsUnmergedFilesThatAreOlderThanAMergedOne`, `TestShallowImportKeepsFilesThatAreOlderThanTheFirstImport`, `TestAnotherRepositoryDoesNotHideADeletionFromAShallowImport`.

@@ -77,7 +77,7 @@ func (r ImportRecord) FormatRollbackTagName() string { return r.FormatTagName() 
 // IsImportRecordName reports whether a tag name is reserved for an ImportRecord or another record of an import.
 func IsImportRecordName(name string) bool {
 	return importTagPattern.MatchString(strings.TrimSuffix(name, rollbackTagSuffix)) || rootTagPattern.MatchString(name) ||
-		reuseTagPattern.MatchString(name) || name == SHA256DirectoryTag
+		reuseTagPattern.MatchString(name) || pathListTagPattern.MatchString(name) || name == SHA256DirectoryTag
 }
 
 // FormatRootTagName returns the name of the root record which says that commit descends from rootCommit.

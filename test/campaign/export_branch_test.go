@@ -1,7 +1,6 @@
 package campaign
 
 import (
-	"encoding/hex"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -93,20 +92,17 @@ func TestExportFindsAnUnrecordedImportOfAnyAgent(t *testing.T) {
 	require.Equal(t, f.runGit("rev-parse", "main"), f.runGit("rev-parse", "night"))
 }
 
-// commitLegacyMode returns a commit that has only the file a of HEAD, with mode 100664.
-func (f *gitFixture) commitLegacyMode() string {
-	blobID, err := hex.DecodeString(f.runGit("rev-parse", "HEAD:a"))
-	require.NoError(f.t, err)
-	treeID := gittest.RunGitWithInput(f.t, f.repository, "100664 a\x00"+string(blobID),
-		"hash-object", "-w", "-t", "tree", "--literally", "--stdin")
-	return f.runGit("commit-tree", "-m", "Legacy", treeID)
+// commitEmptyDirectory returns a commit that has only the file a of HEAD, and an empty directory.
+func (f *gitFixture) commitEmptyDirectory() string {
+	treeID := f.writeTree("100644 blob "+f.runGit("rev-parse", "HEAD:a")+"\ta", "040000 tree "+f.writeTree()+"\tempty")
+	return f.runGit("commit-tree", "-m", "Empty directory", treeID)
 }
 
 func TestImportWarnsIfAnExportWouldHaveAnotherTreeID(t *testing.T) {
 	f := startGitFixture(t, tree{"a": "1"})
 	f.commitEdits(tree{"b/c/d": "1", "b/c.e": "executable:1", "b/f/g": "1", "b0": "symlink:a"})
 	require.Empty(t, f.runCommand(0, "import ."))
-	require.Contains(t, f.runCommand(0, "import . --replace --ref "+f.commitLegacyMode()),
+	require.Contains(t, f.runCommand(0, "import . --replace --ref "+f.commitEmptyDirectory()),
 		"has tree "+getTreeID(t, f.repository, "main^"))
 }
 

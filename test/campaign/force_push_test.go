@@ -109,3 +109,41 @@ func TestRepeatedShallowImportsKeepUnmergedFiles(t *testing.T) {
 	f.commitEdits(tree{"a": absent, "merged": absent, "upstream1": absent})
 	require.Regexp(t, "differs in 3 files.*\n  a: .*\n  merged: .*\n  upstream1: ", f.runCommand(1, "import "+f.createClone("--depth=1")))
 }
+
+func TestShallowImportKeepsUnmergedFilesThatAreOlderThanAMergedOne(t *testing.T) {
+	f, expected := startGitFixture(t, tree{"a": "1"}), generateManyFiles(300, "")
+	f.saveFiles("agent", expected)
+	f.saveFiles("agent", tree{"merged": "1", "merged-later": "1"})
+	expected["a"], expected["merged"], expected["merged-later"] = "1", "1", "1"
+	for _, path := range []string{"merged", "upstream", "merged-later"} {
+		expected[path] = "1"
+		f.commitEdits(tree{path: "1"})
+		f.Run("import", f.createClone("--depth=1"))
+	}
+	require.Equal(t, expected, f.readStore())
+	f.commitEdits(tree{"merged": absent, "merged-later": absent})
+	require.Regexp(t, "differs in 2 files.*\n  merged-later: .*\n  merged: ", f.runCommand(1, "import "+f.createClone("--depth=1")))
+}
+
+func TestShallowImportKeepsFilesThatAreOlderThanTheFirstImport(t *testing.T) {
+	f := &gitFixture{startFixture(t), gittest.InitRepository(t)}
+	f.saveFiles("agent", tree{"merged": "1"})
+	f.saveFiles("agent", tree{"unmerged": "1"})
+	for _, path := range []string{"merged", "upstream"} {
+		f.commitEdits(tree{path: "1"})
+		f.Run("import", f.createClone("--depth=1"))
+	}
+	require.Equal(t, tree{"merged": "1", "unmerged": "1", "upstream": "1"}, f.readStore())
+}
+
+func TestAnotherRepositoryDoesNotHideADeletionFromAShallowImport(t *testing.T) {
+	f := startGitFixture(t, tree{"app/main": "1", "app/old": "1"})
+	library := &gitFixture{f.fixture, gittest.InitRepository(t)}
+	f.saveFiles("agent", tree{"app/old": "2"})
+	for _, content := range []string{"1", "2"} {
+		library.commitEdits(tree{"lib/" + content: content})
+		f.Run("import", library.repository)
+	}
+	f.commitEdits(tree{"app/old": absent})
+	require.Contains(t, f.runCommand(1, "import "+f.createClone("--depth=1")), "app/old: imported from another commit")
+}

@@ -4,13 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
-	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
-	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
-	"github.com/civet-labs/cutlog/internal/tools/git/gitbridge"
 )
 
 func TestKnownIssueShallowImportKeepsAFileThatWasMergedAndDeleted(t *testing.T) {
@@ -46,15 +41,6 @@ func TestKnownIssueRevertSplitsAMoveThatReplacesItsWords(t *testing.T) {
 	knownissue.ExpectFailure(t, files["new"] != "", "new stays", files)
 }
 
-func TestKnownIssueExportNormalizesMode100664(t *testing.T) {
-	f, destination := startGitFixture(t, tree{"a": "1"}), gittest.InitRepository(t)
-	commit := f.commitLegacyMode()
-	f.runCommand(0, "import . --replace --ref "+commit)
-	f.Run("export", destination, "--branch", "night")
-	treeID := getTreeID(t, destination, "night")
-	knownissue.ExpectFailure(t, treeID == getTreeID(t, f.repository, commit), "the tree id is kept", treeID)
-}
-
 func TestKnownIssueRevertSplitsASmallMoveOfTwoChanges(t *testing.T) {
 	f, source, target := startFixture(t), generateLines("source", 200), generateLines("target", 200)
 	f.saveFiles("setup", tree{"a": source + movedFunction + generateLines("obsolete", 20), "b": target})
@@ -66,21 +52,11 @@ func TestKnownIssueRevertSplitsASmallMoveOfTwoChanges(t *testing.T) {
 	knownissue.ExpectFailure(t, count == 1, "b has 1 copy of the moved function", count)
 }
 
-func TestKnownIssueShallowImportRefusesAnOldUnmergedFile(t *testing.T) {
-	f := startGitFixture(t, tree{"a": "1"})
-	f.saveFiles("agent", tree{"unmerged": "1"})
-	f.saveFiles("agent", tree{"merged": "1"})
-	f.commitEdits(tree{"merged": "1"})
-	f.Run("import", f.createClone("--depth=1"))
-	f.commitEdits(tree{"upstream": "1"})
-	clone := f.createClone("--depth=1")
-	options := gitbridge.ImportOptions{Source: clone, MarkProgress: func() {}}
-	_, err := gitbridge.Import(testcluster.NewContext(t), f.store, control.NewClient(f.Connect("")), options)
-	if err != nil {
-		require.ErrorContains(t, err, "unmerged: imported from another commit")
-	}
-	f.runGit("-C", clone, "fetch", "--quiet", "--unshallow")
-	f.Run("import", clone)
-	require.Equal(t, "1", f.readStore()["unmerged"])
-	knownissue.ExpectFailure(t, err == nil, "the shallow import succeeds", err)
+func TestKnownIssueExportDropsAnEmptyDirectory(t *testing.T) {
+	f, destination := startGitFixture(t, tree{"a": "1"}), gittest.InitRepository(t)
+	commit := f.commitEmptyDirectory()
+	f.runCommand(0, "import . --replace --ref "+commit)
+	f.Run("export", destination, "--branch", "night")
+	treeID := getTreeID(t, destination, "night")
+	knownissue.ExpectFailure(t, treeID == getTreeID(t, f.repository, commit), "the tree id is kept", treeID)
 }

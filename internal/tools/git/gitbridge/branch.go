@@ -24,6 +24,8 @@ type branchState struct {
 	needsCommit bool
 	// trusted is an exact import, from which verification starts, or the zero checkpoint.
 	trusted checkpoint
+	// modes is the result of loadTipModes, or nil.
+	modes map[string]string
 }
 
 func (r *exportRun) getBranchRef() string { return branchRefPrefix + r.options.Branch }
@@ -76,6 +78,10 @@ func (r *exportRun) inspectBranch(ctx context.Context) (*branchState, error) {
 			return nil, err
 		}
 		branch.parent = branch.trusted
+	} else if base.Commit == "" {
+		if branch.modes, err = r.loadTipModes(ctx, tip); err != nil {
+			return nil, err
+		}
 	}
 	switch {
 	case tip != "" && base.Commit != branchBase.Commit:

@@ -53,6 +53,8 @@ type plannedCommit struct {
 	subject string
 	// secondParent is set only in the first commit.
 	secondParent string
+	// modeChanges is the result of advanceModes.
+	modeChanges []client.Entry
 }
 
 type exportRun struct {
@@ -72,6 +74,8 @@ type exportRun struct {
 	warnings    []string
 	// emptyTree is the id of the empty tree in the repository's hash algorithm.
 	emptyTree string
+	// modesByImport caches the results of loadImportedModes.
+	modesByImport map[protocol.ImportRecord]importedModes
 }
 
 func (r *exportRun) addWarning(format string, arguments ...any) {
@@ -87,7 +91,7 @@ func Export(ctx context.Context, store *client.Client, options ExportOptions) (*
 	if err != nil {
 		return nil, err
 	}
-	run := &exportRun{repository: opened, store: store, options: options}
+	run := &exportRun{repository: opened, store: store, options: options, modesByImport: map[protocol.ImportRecord]importedModes{}}
 	if run.emptyTree, err = opened.runGit(ctx, "hash-object", "-t", "tree", "--stdin"); err != nil {
 		return nil, err
 	}
@@ -174,8 +178,13 @@ func (r *exportRun) planCommits(ctx context.Context, branch *branchState) (plan 
 		if position == r.options.Position {
 			head = r.tree.head
 		}
+		modeChanges, err := r.advanceModes(ctx, branch.modes, position)
+		if err != nil {
+			return nil, err
+		}
 		// A root commit, or one that discards its parent's tree, is needed even for an empty tree.
-		if head.TreeDigest == previous.TreeDigest && (len(plan) > 0 || !branch.needsCommit || position < r.options.Position) {
+		isUnchanged := head.TreeDigest == previous.TreeDigest && len(modeChanges) == 0
+		if isUnchanged && (len(plan) > 0 || !branch.needsCommit || position < r.options.Position) {
 			if isRepair, err := r.replacesUndecodableVersion(ctx, max(previous.Position, unchangedPosition), position); err != nil {
 				return nil, err
 			} else if !isRepair {
@@ -187,7 +196,7 @@ func (r *exportRun) planCommits(ctx context.Context, branch *branchState) (plan 
 		if names := tagNames[position]; len(names) > 0 {
 			subject = fmt.Sprintf("Export tag %s at position %d", strings.Join(names, ", "), position)
 		}
-		plan, previous = append(plan, plannedCommit{head: head, subject: subject}), head
+		plan, previous = append(plan, plannedCommit{head: head, subject: subject, modeChanges: modeChanges}), head
 	}
 	if len(plan) > 0 {
 		last := &plan[len(plan)-1]

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/civet-labs/cutlog/client"
@@ -92,12 +93,14 @@ func (r *exportRun) writeCommit(ctx context.Context, stream *bufio.Writer, paren
 		fmt.Fprint(stream, "deleteall\n")
 	}
 	differences := r.listExportedDifferences(ctx, source, planned.head.Position)
+	var extraEntries []client.Entry
 	if source.Position() > 0 {
 		if err := writeDeletions(stream, differences); err != nil {
 			return err
 		}
+		extraEntries = planned.modeChanges
 	}
-	omitted, err := r.writeFiles(ctx, stream, differences)
+	omitted, err := r.writeFiles(ctx, stream, differences, extraEntries, planned.head.Position)
 	if err != nil || source.Position() > 0 || parent.commit == "" {
 		return err
 	}
@@ -145,8 +148,13 @@ func writeDeletions(stream *bufio.Writer, differences iter.Seq2[client.Differenc
 }
 
 func (r *exportRun) writeFiles(
-	ctx context.Context, stream *bufio.Writer, differences iter.Seq2[client.Difference, error],
+	ctx context.Context, stream *bufio.Writer, differences iter.Seq2[client.Difference, error], extraEntries []client.Entry, position uint64,
 ) (omitted []client.Entry, _ error) {
+	imported, err := r.loadImportedModes(ctx, position)
+	if err != nil {
+		return nil, err
+	}
+	var overrides []modeOverride
 	var listErr error
 	entries := func(yield func(client.Entry) bool) {
 		for difference, err := range differences {
@@ -154,6 +162,7 @@ func (r *exportRun) writeFiles(
 				return
 			}
 		}
+		slices.Values(extraEntries)(yield)
 	}
 	omitEntry := func(entry client.Entry, _ error) { omitted = append(omitted, entry) } // listOmissions warns
 	for file, err := range r.store.ReadDecodableEntries(ctx, entries, omitEntry) {
@@ -176,6 +185,10 @@ func (r *exportRun) writeFiles(
 			break // writeCommits reports git's own error
 		}
 		fmt.Fprintln(stream)
+		if mode := imported.findMode(file.Entry); mode != "" {
+			blobID := gitformat.ObjectFormat(len(r.emptyTree)).ComputeObjectID("blob", file.Content)
+			overrides = append(overrides, modeOverride{file.Path, mode, blobID})
+		}
 	}
-	return omitted, listErr
+	return omitted, cmp.Or(listErr, r.writeModeOverrides(ctx, stream, overrides))
 }

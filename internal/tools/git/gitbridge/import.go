@@ -153,7 +153,7 @@ func (r *importRun) validateSource(ctx context.Context) error {
 	var refusals refusalList
 	var previousPath string
 	source, isCommit := r.source.(commitSource)
-	hasher := newTreeHasher(gitformat.ObjectFormat(len(source.commit)))
+	hasher := newTreeHasher(gitformat.ObjectFormat(len(source.commit)), nil)
 	for file, err := range r.source.listFiles(ctx) {
 		if err != nil {
 			return err
@@ -182,12 +182,7 @@ func (r *importRun) validateSource(ctx context.Context) error {
 	if err := refusals.buildError("cutlog refuses %d of the files"); err != nil || !isCommit {
 		return err
 	}
-	treeID, err := source.describeObject(ctx, source.commit+"^{tree}", "%(objectname)")
-	if exportedID := hasher.computeTreeID(); exportedID != treeID {
-		r.result.Warnings = append(r.result.Warnings, fmt.Sprintf("tree %s has an empty directory or a nonstandard mode, such as 100664, "+
-			"which the store cannot hold; an export of the same files has tree %s", treeID, exportedID))
-	}
-	return err
+	return r.checkTreeID(ctx, source, hasher.computeTreeID())
 }
 
 func (r *importRun) reportIgnoredPaths(paths []string) error {

@@ -81,11 +81,13 @@ type lineage struct {
 	rootCommits map[string][]string
 	// reusedPosition is the result of protocol.ParseReuseRecords.
 	reusedPosition uint64
+	// pathLists is the result of protocol.ParsePathListRecords.
+	pathLists map[string][]protocol.PathListRecord
 }
 
 func parseLineage(tags []client.Tag, position uint64) lineage {
 	parsed := lineage{legacyEnd: unboundedPosition, rootCommits: protocol.ParseRootRecords(tags)}
-	parsed.reusedPosition = protocol.ParseReuseRecords(tags)
+	parsed.reusedPosition, parsed.pathLists = protocol.ParseReuseRecords(tags), protocol.ParsePathListRecords(tags)
 	tagNames := map[string]bool{}
 	for _, tag := range tags {
 		tagNames[tag.Name] = true
@@ -190,6 +192,12 @@ func (r *importRun) recordCompletion(ctx context.Context, supersededDirectories 
 		return err
 	}
 	if err := r.recordReusedPosition(ctx); err != nil {
+		return err
+	}
+	if err := r.recordAbsentPaths(ctx); err != nil {
+		return err
+	}
+	if err := r.recordNonstandardModes(ctx); err != nil {
 		return err
 	}
 	record := protocol.ImportRecord{Commit: r.result.Commit, Position: r.result.Position, State: protocol.ImportMixed}

@@ -28,6 +28,8 @@ type importPlan struct {
 	upstreamDeletions map[string]bool
 	// possibleDeletions are those that the history of a shallow clone without the last imported commit shows.
 	possibleDeletions map[string]bool
+	// absentPaths are the stored files that the last imported commit lacked, if the repository does not have that commit.
+	absentPaths map[string]string
 	// sharesPath is set if the source has a path that the store had after the previous import.
 	sharesPath atomic.Bool
 	// replacesWork is set if the import changes a path whose state no import of a commit wrote.
@@ -51,6 +53,8 @@ type importPlan struct {
 	isSuperseded map[string]bool
 	// reusedPosition is at least the newest version that an agent gave to one of the source's paths.
 	reusedPosition uint64
+	// surplusFiles are the stored files that the source lacks, and that stay.
+	surplusFiles []client.Entry
 }
 
 func (r *importRun) newPlan() *importPlan {
@@ -133,6 +137,9 @@ func (p *importPlan) inspectRepository(ctx context.Context, source commitSource)
 		return err
 	}
 	if previous == "" {
+		if p.absentPaths, err = p.lineage.loadPathLists(ctx, p.store, p.lineage.newest.Commit, isAbsentKind); err != nil {
+			return err
+		}
 		// In a shallow clone, any missing commit may be an ancestor of the source.
 		isShallow, err := source.isShallow(ctx)
 		if isShallow {

@@ -2,6 +2,8 @@ package gitbridge
 
 import (
 	"context"
+	"slices"
+	"strings"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -9,6 +11,7 @@ import (
 
 // An import skips an agent's file that equals the commit's, so the history does not show that the commit has it.
 // A reuse record bounds the versions of such files, for a later import from a clone that lacks the commit.
+// A path list record names the files within that bound which the commit does not have.
 
 // updateReusedPosition takes the stored entries of the source's paths.
 func (p *importPlan) updateReusedPosition(ctx context.Context, stored []client.Entry) error {
@@ -51,13 +54,49 @@ func (r *importRun) recordReusedPosition(ctx context.Context) error {
 	return r.sequencers.PutImportTag(ctx, protocol.FormatReuseTagName(r.result.Commit, position), 0)
 }
 
+// recordAbsentPaths lists the surplus files that selectPossiblyImported would otherwise take for this commit's.
+// It lists none beside another repository, whose next import must not take its own deleted files for unmerged ones.
+func (r *importRun) recordAbsentPaths(ctx context.Context) error {
+	if r.plan == nil || len(r.lineage.imports) > 0 && !r.plan.sharesPath.Load() {
+		return nil
+	}
+	bound := max(r.plan.reusedPosition, r.lineage.findReuseBound())
+	if r.result.Position <= min(r.lineage.legacyEnd, r.existing.Position()) {
+		bound = r.result.Position // findReuseBound will take this import for an earlier release's
+	}
+	slices.SortFunc(r.plan.surplusFiles, func(left, right client.Entry) int { return strings.Compare(left.Path, right.Path) })
+	var files []sourceFile
+	for entries := range slices.Chunk(r.plan.surplusFiles, maxChangeFiles) {
+		boundEntries, err := r.store.NewSnapshot(bound).StatFiles(ctx, listPaths(entries))
+		if err != nil {
+			return err
+		}
+		for _, entry := range boundEntries {
+			if entry.Version != 0 {
+				files = append(files, sourceFile{path: entry.Path})
+			}
+		}
+		r.options.MarkProgress()
+	}
+	if len(files) == 0 {
+		return nil
+	}
+	for _, entry := range r.plan.surplusFiles {
+		if origin, err := r.plan.findOrigin(ctx, entry.Version); err != nil || origin.commit != "" {
+			return err
+		}
+		r.options.MarkProgress()
+	}
+	return r.recordPathList(ctx, protocol.PathsAbsent, files)
+}
+
 // selectPossiblyImported returns those of entries, which are of the last import's position, that its commit may have:
-// the paths that existed at findReuseBound or that an import has written since.
+// the paths that existed at findReuseBound or that an import has written since, unless the commit's record lists them as absent.
 func (p *importPlan) selectPossiblyImported(ctx context.Context, entries []client.Entry) (map[string]sourceFile, error) {
 	bound := min(p.lineage.findReuseBound(), p.lineage.newest.Position)
 	var candidates []sourceFile
 	for _, entry := range entries {
-		if entry.Version != 0 {
+		if entry.Version != 0 && p.absentPaths[entry.Path] == "" {
 			candidates = append(candidates, sourceFile{path: entry.Path, mode: entry.Mode})
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/civet-labs/cutlog/client"
@@ -102,11 +101,7 @@ func (r *importRun) listRestorations(ctx context.Context) (restorations []revert
 			return nil, errRollbackTooLarge
 		}
 	}
-	var files []sourceFile
-	for _, path := range slices.Sorted(maps.Keys(versions)) {
-		files = append(files, sourceFile{path: path})
-	}
-	initialEntries, err := statFiles(ctx, r.existing, files)
+	initialEntries, err := statFiles(ctx, r.existing, listSortedFiles(versions))
 	for _, initial := range initialEntries {
 		current := client.Entry{Path: initial.Path, Version: versions[initial.Path]}
 		restorations = append(restorations, revert.Restoration{Current: current, Previous: initial})

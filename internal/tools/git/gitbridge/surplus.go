@@ -36,6 +36,11 @@ func (p *importPlan) checkSurplusFiles(ctx context.Context, _ *client.Agent, rea
 			p.refusals.add(current.Path, fmt.Errorf("saved at position %d, and the interrupted --replace had yet to delete it", current.Version))
 		}
 	}
+	if p.result.Commit != "" {
+		p.mutex.Lock()
+		p.surplusFiles = append(p.surplusFiles, remaining...)
+		p.mutex.Unlock()
+	}
 	if err := p.updateSuperseded(ctx, remaining, false); err != nil {
 		return err
 	}

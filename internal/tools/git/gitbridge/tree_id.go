@@ -1,6 +1,7 @@
 package gitbridge
 
 import (
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"strings"
@@ -11,13 +12,15 @@ import (
 // treeHasher computes the id of the tree that an export of some files has. It needs them in byte order of their paths.
 type treeHasher struct {
 	format gitformat.ObjectFormat
+	// nonstandardModes maps paths to the octal modes that replace their files'.
+	nonstandardModes map[string]string
 	// names is the path of the open directory. contents holds the entries of the root, and of each of names.
 	names    []string
 	contents [][]byte
 }
 
-func newTreeHasher(format gitformat.ObjectFormat) *treeHasher {
-	return &treeHasher{format: format, contents: [][]byte{nil}}
+func newTreeHasher(format gitformat.ObjectFormat, nonstandardModes map[string]string) *treeHasher {
+	return &treeHasher{format: format, nonstandardModes: nonstandardModes, contents: [][]byte{nil}}
 }
 
 func (h *treeHasher) addFile(file sourceFile) {
@@ -30,7 +33,7 @@ func (h *treeHasher) addFile(file sourceFile) {
 	for _, name := range directories[depth:] {
 		h.names, h.contents = append(h.names, name), append(h.contents, nil)
 	}
-	h.addEntry(gitformat.FormatMode(file.mode), components[len(directories)], file.objectID)
+	h.addEntry(cmp.Or(h.nonstandardModes[file.path], gitformat.FormatMode(file.mode)), components[len(directories)], file.objectID)
 }
 
 func (h *treeHasher) addEntry(mode, name, objectID string) {

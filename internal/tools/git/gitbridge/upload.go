@@ -42,6 +42,8 @@ type importRun struct {
 	sourceID, directoryID string
 	// sparsePaths are absent from a directory without being deleted.
 	sparsePaths map[string]bool
+	// nonstandardModes is the result of listNonstandardModes.
+	nonstandardModes map[string]string
 	// adoptedFiles is the result of listAdoptedFiles.
 	adoptedFiles map[string]client.Entry
 	// rollbackGuard is the result of findRollbackGuard.
