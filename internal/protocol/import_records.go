@@ -14,6 +14,9 @@ const DefaultImportTag = "import"
 // SHA256DirectoryTag, at position 0, says that a directory was imported from the working tree of a SHA-256 repository.
 const SHA256DirectoryTag = "import-directory-sha256"
 
+// SHA256MarkerPath is asserted by the first import from a SHA-256 repository, so that the history shows it without the tags.
+const SHA256MarkerPath = ".cutlog-import-sha256"
+
 // ImportState says what the store holds of a commit. Its values are part of tag names.
 type ImportState string
 

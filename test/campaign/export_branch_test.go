@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -169,4 +170,22 @@ func TestBinaryPatchHasOneIndexLineWithoutASHA256Import(t *testing.T) {
 	f := startGitFixture(t, tree{"image": "\x00old"})
 	patch := f.Run("show", f.saveFiles("agent", tree{"image": "\x00new"}))
 	require.Regexp(t, `b/image\nindex \w{40}\.\.\w{40} 100644\nGIT binary patch\n`, patch)
+}
+
+func TestBinaryPatchIsTheSameWithoutSequencers(t *testing.T) {
+	for format, indexLineCount := range map[string]int{"sha1": 1, "sha256": 2} {
+		for _, importLine := range []string{"import .", "import . --directory"} {
+			t.Run(format+" "+importLine, func(t *testing.T) {
+				f := &gitFixture{startFixture(t), t.TempDir()}
+				f.runGit("init", "--quiet", "--object-format="+format)
+				f.commitEdits(tree{"image": "\x00old"})
+				f.runCommand(0, importLine)
+				position := f.saveFiles("agent", tree{"image": "\x00new"})
+				patch := f.Run("show", position)
+				require.Equal(t, indexLineCount, strings.Count(patch, "\nindex "))
+				f.GetNode("sequencer-1").Kill()
+				require.Equal(t, patch, f.Run("show", position))
+			})
+		}
+	}
 }

@@ -47,6 +47,8 @@ func (p FilePatch) MarshalJSON() ([]byte, error) {
 type ContentReader interface {
 	ReadEntries(ctx context.Context, entries iter.Seq[change.Entry]) iter.Seq2[reader.File, error]
 	ListTags(ctx context.Context) ([]reader.Tag, error)
+	ResolvePosition(ctx context.Context, at string) (uint64, error)
+	ListHistory(ctx context.Context, filter reader.HistoryFilter) iter.Seq2[*change.Published, error]
 }
 
 // VisitPatches reads the contents of differences, and calls visit with each patch, in order.
@@ -54,7 +56,7 @@ func VisitPatches(
 	ctx context.Context, store ContentReader, differences iter.Seq2[change.Difference, error], visit func(FilePatch) error,
 ) error {
 	var batch []change.Difference
-	needsSHA256 := sync.OnceValue(func() bool { return needsSHA256IDs(ctx, store) })
+	needsSHA256 := sync.OnceValues(func() (bool, error) { return needsSHA256IDs(ctx, store) })
 	for difference, err := range differences {
 		if err != nil {
 			return err
@@ -70,7 +72,7 @@ func VisitPatches(
 }
 
 func visitBatch(
-	ctx context.Context, store ContentReader, batch []change.Difference, needsSHA256 func() bool, visit func(FilePatch) error,
+	ctx context.Context, store ContentReader, batch []change.Difference, needsSHA256 func() (bool, error), visit func(FilePatch) error,
 ) error {
 	readNextFile, stopReading := iter.Pull2(store.ReadEntries(ctx, func(yield func(change.Entry) bool) {
 		for _, difference := range batch {
@@ -95,7 +97,13 @@ func visitBatch(
 			versions[index] = Version{entry.Mode, file.Content}
 			byteCount += len(file.Content)
 		}
-		hasSHA256IDs := (linediff.IsBinary(versions[0].Content) || linediff.IsBinary(versions[1].Content)) && needsSHA256()
+		var hasSHA256IDs bool
+		if linediff.IsBinary(versions[0].Content) || linediff.IsBinary(versions[1].Content) {
+			var err error
+			if hasSHA256IDs, err = needsSHA256(); err != nil {
+				return fmt.Errorf("find the object format for the binary patch of %q: %w", difference.Path, err)
+			}
+		}
 		if pending = append(pending, fileVersions{difference, versions, hasSHA256IDs}); byteCount >= maxPendingBytes {
 			if err := visitInOrder(ctx, pending, visit); err != nil {
 				return err

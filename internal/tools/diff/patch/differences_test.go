@@ -34,7 +34,7 @@ func TestComparisonEndsWithItsContext(t *testing.T) {
 	require.ErrorIs(t, err, context.Canceled)
 }
 
-// binaryReader has no sequencers, so each query for tags would wait for its timeout.
+// binaryReader has no sequencers, so each query for tags would wait for its timeout. Its history has the SHA-256 marker.
 type binaryReader struct{ tagQueryCount int }
 
 func (*binaryReader) ReadEntries(context.Context, iter.Seq[change.Entry]) iter.Seq2[reader.File, error] {
@@ -49,7 +49,13 @@ func (r *binaryReader) ListTags(context.Context) ([]reader.Tag, error) {
 	return nil, context.DeadlineExceeded
 }
 
-func TestUnknownObjectFormatIsQueriedOnceAndGivesBothIndexLines(t *testing.T) {
+func (*binaryReader) ResolvePosition(context.Context, string) (uint64, error) { return 1, nil }
+
+func (*binaryReader) ListHistory(context.Context, reader.HistoryFilter) iter.Seq2[*change.Published, error] {
+	return func(yield func(*change.Published, error) bool) { yield(&change.Published{}, nil) }
+}
+
+func TestObjectFormatIsQueriedOnceAndTheMarkerGivesBothIndexLines(t *testing.T) {
 	differences := func(yield func(change.Difference, error) bool) {
 		for range maxBatchDifferences + 1 {
 			yield(change.Difference{Path: "a", New: &change.Entry{Path: "a", Mode: change.ModeFile}}, nil)

@@ -12,6 +12,8 @@ import (
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/gitrules"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/tools/diff/patch"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 )
 
 // The messages of an import's changes start with one of these.
@@ -171,10 +173,8 @@ func (r *importRun) addRecord(ctx context.Context, record protocol.ImportRecord)
 
 // recordCompletion completes this import, and the interrupted imports of supersededDirectories.
 func (r *importRun) recordCompletion(ctx context.Context, supersededDirectories []string) error {
-	if r.directoryID != "" && isInSHA256WorkingTree(ctx, r.options.Source) {
-		if err := r.sequencers.PutImportTag(ctx, protocol.SHA256DirectoryTag, 0); err != nil {
-			return err
-		}
+	if err := r.recordObjectFormat(ctx); err != nil {
+		return err
 	}
 	if r.directoryID != "" && r.result.Position > r.existing.Position() {
 		supersededDirectories = append(supersededDirectories, r.directoryID)
@@ -215,6 +215,22 @@ func (r *importRun) recordCompletion(ctx context.Context, supersededDirectories 
 		}
 	}
 	return r.addRecord(ctx, record)
+}
+
+// recordObjectFormat lets binary patches apply in a SHA-256 repository.
+func (r *importRun) recordObjectFormat(ctx context.Context) error {
+	if r.directoryID != "" && isInSHA256WorkingTree(ctx, r.options.Source) {
+		if err := r.sequencers.PutImportTag(ctx, protocol.SHA256DirectoryTag, 0); err != nil {
+			return err
+		}
+	} else if gitformat.ObjectFormat(len(r.result.Commit)) != gitformat.SHA256 {
+		return nil
+	}
+	hasMarker, err := patch.HasSHA256Marker(ctx, r.store)
+	if err == nil && !hasMarker {
+		_, err = r.saveAssertions(ctx, "Record an import from a SHA-256 repository", []sourceFile{{path: protocol.SHA256MarkerPath}})
+	}
+	return err
 }
 
 // findUnfinishedCommit returns the commit of an unfinished import, or "".

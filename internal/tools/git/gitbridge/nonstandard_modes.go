@@ -155,7 +155,9 @@ func listSortedFiles[Value any](valuesByPath map[string]Value) (files []sourceFi
 // Only such a branch spans imports, which may change a mode and leave the store's tree as it is.
 func (r *exportRun) loadTipModes(ctx context.Context, tip string) (map[string]string, error) {
 	isModeList := func(record protocol.PathListRecord) bool { return !isAbsentKind(record.Kind) }
-	hasModes := func(record protocol.ImportRecord) bool { return slices.ContainsFunc(r.lineage.pathLists[record.Commit], isModeList) }
+	hasModes := func(record protocol.ImportRecord) bool {
+		return slices.ContainsFunc(r.lineage.pathLists[record.Commit], isModeList)
+	}
 	if r.lineage.findImport(hasModes).Commit == "" {
 		return nil, nil
 	}
