@@ -10,6 +10,9 @@
 
 **Rejected.** Omitting a server whose port refuses connections: it may be starting, with the only published copy of a split record.
 
-**Cost.** One timeout remains, so that case takes 20 s.
+Omitting one that the leader has missed for 10 s already is unsafe too. When a host returns after a long outage, its emptied resolver can start before its log server, which the timeout now includes.
+Comparing it after the rebuild is too late, because other outcomes are then published.
+
+**Cost.** One timeout remains, so that case takes 20 s, which is 10 s more than at f23ab09. The changelog and the operations page state it.
 
 **Test.** `TestSilentLogServersTimeOutTogether`.
