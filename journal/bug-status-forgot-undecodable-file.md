@@ -8,6 +8,6 @@
 
 **Fix.** It is stored, and an entry is dropped only once its file is seen to be replaced, or its slot has moved.
 
-**Cost.** One small file. A rebuilt indexer, or a new owner of the slot, still learns it only from the next read.
+**Cost.** One small file. A rebuilt indexer, or a new owner of the slot, [still lacked it](bug-rebuilt-indexer-omitted-an-undecodable-file.md).
 
 **Tests.** `TestUndecodableVersionStaysListedAfterIndexersRestart`.

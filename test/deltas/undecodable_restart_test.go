@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
 func (f *fixture) waitForProblem(expected string) {
@@ -20,11 +19,15 @@ func (f *fixture) waitForProblem(expected string) {
 	})
 }
 
-func restartIndexersAfterUndecodableRead(t *testing.T, wipesDisks bool) *fixture {
+func startWithListedFile(t *testing.T) *fixture {
 	f, _, _ := startWithUndecodableFile(t)
 	_, err := f.uncached.ReadFile(f.ctx, "z")
 	require.ErrorContains(t, err, undecodableMessage)
 	f.waitForProblem(undecodableMessage)
+	return f
+}
+
+func (f *fixture) restartIndexers(wipesDisks bool) {
 	for _, indexer := range f.ListNodes(cluster.Indexer) {
 		if indexer.Kill(); wipesDisks {
 			indexer.Wipe()
@@ -34,26 +37,38 @@ func restartIndexersAfterUndecodableRead(t *testing.T, wipesDisks bool) *fixture
 	for _, indexer := range f.ListNodes(cluster.Indexer) {
 		indexer.Start()
 	}
-	return f
 }
 
 func TestUndecodableVersionStaysListedAfterIndexersRestart(t *testing.T) {
-	f := restartIndexersAfterUndecodableRead(t, false)
+	f := startWithListedFile(t)
+	f.restartIndexers(false)
 	f.waitForProblem(undecodableMessage)
 	f.Run("revert", "3")
 	f.WaitUntilHealthy()
 }
 
-func TestKnownIssueRebuiltIndexersDoNotListAnUndecodableVersion(t *testing.T) {
-	f := restartIndexersAfterUndecodableRead(t, true)
-	var failure error
-	f.WaitForStatus(func(status *cluster.Status) error {
-		if strings.Contains(strings.Join(status.Problems, "\n"), undecodableMessage) {
-			failure = nil
-			return nil
-		}
-		failure = fmt.Errorf("problems are %q, expected %q", status.Problems, undecodableMessage)
-		return f.CheckHealth()
-	})
-	knownissue.ExpectFailure(t, failure == nil, "the status lists the version", failure)
+func TestUndecodableVersionStaysListedAfterIndexersAreRebuilt(t *testing.T) {
+	f := startWithListedFile(t)
+	f.GetNode("sequencer-1").Kill()
+	f.GetNode("sequencer-1").Start()
+	f.restartIndexers(true)
+	f.waitForProblem(undecodableMessage)
+	f.Run("revert", "3")
+	f.WaitUntilHealthy()
+	f.restartIndexers(true)
+	f.WaitUntilHealthy()
+}
+
+func TestUndecodableVersionStaysListedAfterItsSlotMoves(t *testing.T) {
+	f := startWithListedFile(t)
+	formerOwners := f.ListNodes(cluster.Indexer)
+	f.AddNode("indexer-3", cluster.Indexer)
+	f.AddNode("indexer-4", cluster.Indexer)
+	for _, indexer := range formerOwners {
+		f.DrainNode(indexer)
+		f.WaitForRemoval(indexer)
+	}
+	f.waitForProblem(undecodableMessage)
+	f.Run("revert", "3")
+	f.WaitUntilHealthy()
 }

@@ -22,7 +22,7 @@ const (
 	isolatedWithoutLeader
 	// leaderOutage means that a quorum of every shard lacks the sequencers too, so followers may wait for them.
 	leaderOutage
-	// connectedWithoutLeader is leaderOutage on a gateway that relays its HTTP requests if any other reaches the leader, so its HTTP followers may stay.
+	// connectedWithoutLeader is leaderOutage on a gateway that can relay to any other that reaches the leader, so its HTTP followers may stay.
 	connectedWithoutLeader
 )
 

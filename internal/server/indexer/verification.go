@@ -15,7 +15,9 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/retry"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/server/indexer/slotstore"
+	"github.com/civet-labs/cutlog/internal/server/indexer/undecodable"
 )
 
 const (
@@ -33,14 +35,11 @@ type contentVerifier struct {
 	// fileMutex orders the writes of the list. A health check takes only mutex, so it never waits for the disk.
 	fileMutex, mutex sync.Mutex
 	// problems describes the live versions that do not decode.
-	problems map[protocol.VerifyContent]string
+	problems undecodable.Problems
 }
 
 func newContentVerifier(reader *slotReader) *contentVerifier {
-	problems, err := loadUndecodableFiles(reader.environment)
-	if err != nil {
-		reader.environment.Logger.Warn("cannot load the list of undecodable files; their next reads list them again", "error", err)
-	}
+	problems := undecodable.LoadProblems(reader.environment, reader.environment.Views.Get().HistoryID)
 	return &contentVerifier{slotReader: reader, problems: problems}
 }
 
@@ -67,11 +66,13 @@ func (v *contentVerifier) verifyContent(ctx context.Context, request *protocol.V
 	problem := fmt.Sprintf("the version of %q that %s saved at position %d %v; revert that change, or put the file with base version %[3]d",
 		entry.Path, v.describeAgent(ctx, entry.Version), entry.Version, err)
 	// Another member's verdict cancels this call, and problem may then lack the agent.
-	if ctx.Err() == nil && !v.isObsolete(ctx, *request) {
-		v.updateProblems(func() {
-			if len(v.problems) < maxReportedFileCount {
-				v.problems[*request] = problem
-			}
+	if ctx.Err() == nil && len(v.copyProblems()) < maxReportedFileCount && !v.isObsolete(ctx, *request) {
+		added := []protocol.UndecodableFile{{Version: *request, Problem: problem}}
+		_ = transport.Suspend(ctx, func() { // the verdict stands even if the call was cancelled
+			// The copies come first, so that a version in the status outlasts this disk.
+			sequencers := v.environment.Views.Get().ListNodes(cluster.Sequencer)
+			v.updateCopies(context.WithoutCancel(ctx), sequencers, &protocol.UpdateUndecodableFiles{Added: added})
+			v.updateProblems(func() { v.problems.AddFiles(added, maxReportedFileCount) })
 		})
 	}
 	return nil, apierror.New(apierror.UndecodableContent, "%s", problem)
@@ -112,13 +113,15 @@ func (v *contentVerifier) describeAgent(ctx context.Context, position uint64) st
 	return "agent " + page.Changes[0].Agent
 }
 
-// isObsolete reports whether file was replaced, or its slot has moved away. It is false while a restarted indexer catches up.
+// isObsolete reports whether file was replaced, or its slot has moved away.
 func (v *contentVerifier) isObsolete(ctx context.Context, file protocol.VerifyContent) bool {
-	slots := cluster.NewSlotSet(cluster.GetPathSlot(file.Path))
-	if !v.environment.Views.Get().GetAssignedSlots(v.environment.Self.ID).ContainsAll(slots) {
-		return true
-	}
-	position := v.getReadablePosition(slots)
+	assigned := v.environment.Views.Get().GetAssignedSlots(v.environment.Self.ID)
+	return !assigned.Contains(cluster.GetPathSlot(file.Path)) || v.isReplaced(ctx, file)
+}
+
+// isReplaced is false while a restarted indexer catches up.
+func (v *contentVerifier) isReplaced(ctx context.Context, file protocol.VerifyContent) bool {
+	position := v.getReadablePosition(cluster.NewSlotSet(cluster.GetPathSlot(file.Path)))
 	files, _, err := v.store.ReadFiles(ctx, position, []protocol.FileQuery{{Path: file.Path}}, false)
 	return err == nil && position >= file.Version && files[0].Version != file.Version
 }
@@ -130,25 +133,31 @@ func (v *contentVerifier) updateProblems(update func()) {
 	v.mutex.Lock()
 	update()
 	v.mutex.Unlock()
-	if err := saveUndecodableFiles(v.environment, v.copyProblems()); err != nil {
-		v.environment.Logger.Warn("cannot save the list of undecodable files", "error", err)
-	}
+	undecodable.SaveProblems(v.environment, v.environment.Views.Get().HistoryID, v.copyProblems())
 }
 
-func (v *contentVerifier) copyProblems() map[protocol.VerifyContent]string {
+func (v *contentVerifier) copyProblems() undecodable.Problems {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	return maps.Clone(v.problems)
 }
 
 // run forgets the versions that were replaced. A health check cannot, because it must not wait for the disk.
+// It asks the sequencers only after a new view, which may assign other slots, and while some list has a file.
 func (v *contentVerifier) run(ctx context.Context) error {
-	for retry.Sleep(ctx, repairCheckInterval) {
+	var previousView *cluster.View
+	var pending []cluster.NodeID
+	for isRunning := true; isRunning; isRunning = retry.Sleep(ctx, repairCheckInterval) {
+		view := v.environment.Views.Get()
+		if view != previousView || len(v.copyProblems()) > 0 {
+			previousView, pending = view, view.ListNodes(cluster.Sequencer)
+		}
 		for file := range v.copyProblems() {
 			if v.isObsolete(ctx, file) {
 				v.updateProblems(func() { delete(v.problems, file) })
 			}
 		}
+		pending = v.reconcileCopies(ctx, view, pending)
 	}
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/server/indexer/undecodable"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/consensus"
 )
 
@@ -20,6 +21,7 @@ import (
 const forwardTimeout = 300 * time.Millisecond
 
 func (s *service) registerCalls() {
+	undecodable.RegisterCalls(s.environment)
 	calls := s.environment.Calls
 	transport.HandleCall(calls, protocol.GetStatus, auth.Reader, s.serveStatus)
 	transport.HandleCall(calls, protocol.ReportFailure, auth.Node, s.serveFailureReport)
