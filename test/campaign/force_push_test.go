@@ -147,3 +147,19 @@ func TestAnotherRepositoryDoesNotHideADeletionFromAShallowImport(t *testing.T) {
 	f.commitEdits(tree{"app/old": absent})
 	require.Contains(t, f.runCommand(1, "import "+f.createClone("--depth=1")), "app/old: imported from another commit")
 }
+
+func TestImportDeletesOnlyWhatItsRepositoryDeletedSinceTheLastImport(t *testing.T) {
+	f := &gitFixture{startFixture(t), gittest.InitRepository(t)}
+	forkPoint := f.commitEdits(tree{"app": "1", "lib/split": "1", "notes": "1", "obsolete": "1"})
+	f.commitEdits(tree{"lib/split": absent, "notes": absent})
+	f.runCommand(0, "import .")
+	library := &gitFixture{f.fixture, gittest.InitRepository(t)}
+	library.commitEdits(tree{"lib/split": "1", "lib/temporary": "1"})
+	f.Run("import", library.repository)
+	f.saveFiles("agent", tree{"notes": "agent"})
+	f.commitEdits(tree{"lib/temporary": "app"})
+	f.commitEdits(tree{"lib/temporary": absent, "obsolete": absent})
+	f.runGit("merge", "--no-ff", "--no-edit", f.runGit("commit-tree", "-p", forkPoint, "-m", "Old branch", forkPoint+"^{tree}"))
+	f.runCommand(0, "import .")
+	require.Equal(t, tree{"app": "1", "lib/split": "1", "lib/temporary": "1", "notes": "agent"}, f.readStore())
+}

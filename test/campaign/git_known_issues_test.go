@@ -31,14 +31,9 @@ func TestKnownIssueRevertTakesARewrittenExchangeOfLinesForTwoEdits(t *testing.T)
 }
 
 func TestKnownIssueRevertSplitsAMoveThatReplacesItsWords(t *testing.T) {
-	f := startFixture(t)
-	f.saveFiles("setup", tree{"old": generateLines("line", 20)})
-	f.saveFiles("reverted", tree{"old": absent})
-	f.saveFiles("reverted", tree{"new": "rewritten"})
-	f.saveFiles("other", tree{"old": "other"})
-	f.runIn("", exitConflict, "revert", "--agent", "reverted", "--since", "1")
-	files := f.readStore()
-	knownissue.ExpectFailure(t, files["new"] != "", "new stays", files)
+	revertMovesOfTwoChanges(t, "rewritten", func(t *testing.T, remaining string) {
+		knownissue.ExpectFailure(t, remaining == "rewritten", "new stays", remaining)
+	})
 }
 
 func TestKnownIssueRevertSplitsASmallMoveOfTwoChanges(t *testing.T) {

@@ -113,3 +113,22 @@ func TestDirectoryImportRefusesItsOwnDamagedRepository(t *testing.T) {
 	editFiles(t, f.repository, tree{".git/info/exclude": "private\n", "private": "secret", ".git/HEAD": absent})
 	require.Contains(t, f.runCommand(1, "import . --directory"), "git cannot list the working tree")
 }
+
+func TestDirectoryImportTakesTheIndexVersionOfFlaggedFiles(t *testing.T) {
+	for _, flag := range []string{"--skip-worktree", "--assume-unchanged"} {
+		t.Run(flag, func(t *testing.T) {
+			f := &gitFixture{startFixture(t), gittest.InitRepository(t)}
+			f.commitEdits(tree{"app/config": "CHANGEME"})
+			f.commitEdits(tree{"app/link": "symlink:config", "app/plain": "1", "app/same": "executable:1"})
+			f.runGit("update-index", flag, "app/config", "app/link", "app/same")
+			editFiles(t, f.repository, tree{"app/link": absent})
+			editFiles(t, f.repository, tree{"app/config": "local password", "app/link": "local", "app/plain": "2"})
+			expected := tree{"config": "CHANGEME", "link": "symlink:config", "plain": "2", "same": "executable:1"}
+			require.Contains(t, f.runCommand(0, "import app"), "config")
+			require.Equal(t, expected, gittest.ReadTree(t, f.createCheckout()))
+			editFiles(t, f.repository, tree{"app/same": absent})
+			f.runCommand(0, "import app --replace")
+			require.Equal(t, expected, gittest.ReadTree(t, f.createCheckout()))
+		})
+	}
+}

@@ -79,9 +79,9 @@ func TestRevertRestoresWhatCannotDependOnALaterEdit(t *testing.T) {
 	require.Equal(t, original, gittest.ReadTree(t, f.createCheckout()))
 }
 
-func TestRevertKeepsARewrittenMoveOfTwoChanges(t *testing.T) {
+// revertMovesOfTwoChanges moves a file to one with the content rewritten in each order, and calls check with what a revert leaves of that.
+func revertMovesOfTwoChanges(t *testing.T, rewritten string, check func(t *testing.T, remaining string)) {
 	f, text := startFixture(t), generateLines("line", 20)
-	rewritten := generateLines("renamed_", 20)
 	for name, changes := range map[string][]tree{
 		"created-first": {{"new": rewritten}, {"old": absent}},
 		"deleted-first": {{"old": absent}, {"new": rewritten}},
@@ -95,9 +95,17 @@ func TestRevertKeepsARewrittenMoveOfTwoChanges(t *testing.T) {
 			}
 			f.saveFiles("other", tree{name + "/old": "other"})
 			f.runIn("", exitConflict, "revert", "--agent", "reverted", "--since", since)
-			require.Subset(t, f.readStore(), prependDirectory(name, tree{"old": "other", "new": rewritten, "independent": "before"}))
+			files := f.readStore()
+			require.Subset(t, files, prependDirectory(name, tree{"old": "other", "independent": "before"}))
+			check(t, files[name+"/new"])
 		})
 	}
+}
+
+// TestKnownIssueRevertSplitsAMoveThatReplacesItsWords has the same cases without a shared word.
+func TestRevertKeepsARewrittenMoveOfTwoChanges(t *testing.T) {
+	rewritten := generateLines("renamed_", 20)
+	revertMovesOfTwoChanges(t, rewritten, func(t *testing.T, remaining string) { require.Equal(t, rewritten, remaining) })
 }
 
 func TestRevertRestoresTheRestOfAChangeThatEditedLinesInPlace(t *testing.T) {
@@ -170,6 +178,35 @@ func TestRevertKeepsAVerbatimMoveAmongLargerEdits(t *testing.T) {
 				expected[name+"/b"] = edited["b"]
 			}
 			f.runIn("", exitConflict, "revert", position)
+			require.Equal(t, expected, f.readStore())
+		})
+	}
+}
+
+func TestRevertListsACreatedFileThatAnotherAgentMoved(t *testing.T) {
+	f := startFixture(t)
+	for name, testCase := range map[string]struct {
+		edits    tree
+		exitCode int
+	}{
+		"renamed":       {tree{"created": absent, "moved": "text\n"}, exitConflict},
+		"rewritten":     {tree{"created": absent, "moved": "other\n"}, exitConflict},
+		"over-existing": {tree{"created": absent, "existing": "text\n"}, exitConflict},
+		"deleted":       {tree{"created": absent, "existing": "2"}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := &fixture{f.Cluster, t, f.store}
+			since := f.saveFiles("setup", prependDirectory(name, tree{"existing": "1", "independent": "before"}))
+			position := f.saveFiles("reverted", tree{name + "/created": "text\n"})
+			otherPosition := f.saveFiles("other", prependDirectory(name, testCase.edits))
+			expected := f.readStore()
+			f.saveFiles("reverted", tree{name + "/independent": "after"})
+			for _, arguments := range [][]string{{"revert", position}, {"revert", "--agent", "reverted", "--since", since}} {
+				listing := f.runIn("", testCase.exitCode, arguments...).Stdout
+				isListed := strings.Contains(listing, "keep   "+name+"/created: edited by agent other at position "+otherPosition)
+				require.Equal(t, testCase.exitCode != 0, isListed, listing)
+			}
+			require.Equal(t, "nothing was reverted\n", f.Run("revert", position, "--force"))
 			require.Equal(t, expected, f.readStore())
 		})
 	}

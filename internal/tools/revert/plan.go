@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -29,6 +30,14 @@ type LaterEdit struct {
 	DependsOn string
 	// putsOtherPath means that the change also wrote a path that the reverted changes did not.
 	putsOtherPath bool
+	// createsOtherPath means that it created such a path, and otherHashes has the contents that it gave to them.
+	createsOtherPath bool
+	otherHashes      map[client.Hash]bool
+}
+
+// mayMoveContent reports whether the change, which deleted a file with content hash, may have moved it.
+func (e LaterEdit) mayMoveContent(hash client.Hash) bool {
+	return e.createsOtherPath || e.otherHashes[hash]
 }
 
 // Plan lists the files that differ from their state before the reverted changes, sorted by path.
@@ -70,6 +79,11 @@ type fileEdit struct {
 
 func (f *fileHistory) hasForeignBase() bool {
 	return slices.ContainsFunc(f.edits, func(edit fileEdit) bool { return edit.hasForeignBase })
+}
+
+// isCreatedAndRemoved reports whether the reverted changes created the file, and another change deleted or moved it.
+func (f *fileHistory) isCreatedAndRemoved() bool {
+	return f.Previous.Version == 0 && f.result.Version != 0 && f.Current.Version == 0
 }
 
 type planner struct {
@@ -237,13 +251,20 @@ func (p *planner) buildPlan(ctx context.Context) (*Plan, error) {
 		case isChanged:
 			plan.LaterEdits = append(plan.LaterEdits, LaterEdit{Restoration: file.Restoration})
 		// A path that is as it was still matters if another change removed the content that it got, or edited it in between.
-		case len(changedPaths) > 0 && (file.Previous.Version == 0 || file.hasForeignBase()):
+		case file.isCreatedAndRemoved() || len(changedPaths) > 0 && (file.Previous.Version == 0 || file.hasForeignBase()):
 			plan.unlistedEdits = append(plan.unlistedEdits, LaterEdit{Restoration: file.Restoration})
 		case len(changedPaths) > 0 && file.result.Size > 0:
 			undoneEdits = append(undoneEdits, LaterEdit{Restoration: file.Restoration})
 		}
 	}
 	err = p.attributeEdits(ctx, plan.LaterEdits, plan.unlistedEdits, undoneEdits)
+	for _, edit := range plan.unlistedEdits {
+		// The created content may remain at a path that the revert does not cover.
+		if file := p.files[edit.Current.Path]; file.isCreatedAndRemoved() && edit.mayMoveContent(file.result.SHA256) {
+			plan.LaterEdits = append(plan.LaterEdits, edit)
+		}
+	}
+	slices.SortFunc(plan.LaterEdits, func(left, right LaterEdit) int { return strings.Compare(left.Current.Path, right.Current.Path) })
 	for _, edit := range undoneEdits {
 		if edit.putsOtherPath { // the change may have moved the file's new text on, instead of reverting it
 			plan.unlistedEdits = append(plan.unlistedEdits, edit)
@@ -285,10 +306,13 @@ func (p *planner) findEditor(ctx context.Context, path string, editors *sync.Map
 		if published.Status != client.StatusApplied || p.isReverted(published) || !slices.ContainsFunc(published.Operations, editsPath) {
 			continue
 		}
-		edit := LaterEdit{Position: published.Position, Agent: published.Agent}
-		edit.putsOtherPath = slices.ContainsFunc(published.Operations, func(operation client.PublishedOperation) bool {
-			return operation.Kind == client.KindPut && p.files[operation.Path] == nil
-		})
+		edit := LaterEdit{Position: published.Position, Agent: published.Agent, otherHashes: map[client.Hash]bool{}}
+		for _, operation := range published.Operations {
+			if operation.Kind == client.KindPut && p.files[operation.Path] == nil {
+				edit.putsOtherPath, edit.otherHashes[operation.SHA256] = true, true
+				edit.createsOtherPath = edit.createsOtherPath || operation.BaseVersion == 0 && operation.BaseSequence == 0
+			}
+		}
 		for _, operation := range published.Operations {
 			file := p.files[operation.Path]
 			if file != nil && isEdit(operation) && published.Position > file.lastPosition &&
@@ -304,7 +328,9 @@ func (p *planner) findEditor(ctx context.Context, path string, editors *sync.Map
 // IncludeLaterEdits makes the plan restore the files that others have edited too.
 func (p *Plan) IncludeLaterEdits() {
 	for _, edit := range p.LaterEdits {
-		p.Restorations = append(p.Restorations, edit.Restoration)
+		if !p.files[edit.Current.Path].isCreatedAndRemoved() {
+			p.Restorations = append(p.Restorations, edit.Restoration)
+		}
 	}
 	p.LaterEdits, p.unlistedEdits, p.isForced = nil, nil, true
 }

@@ -21,6 +21,8 @@ type directorySource struct {
 	includesIgnored bool
 	// ignoredPaths are the files and directories that the last listing left out.
 	ignoredPaths []string
+	// indexPaths are the files for which the last listing took the version of git's index.
+	indexPaths []string
 	// sparsePaths are the tracked files that the last listing found to be outside a sparse working tree.
 	sparsePaths map[string]bool
 }
@@ -33,7 +35,7 @@ type directoryChild struct {
 
 func (s *directorySource) listFiles(ctx context.Context) iter.Seq2[sourceFile, error] {
 	return func(yield func(sourceFile, error) bool) {
-		s.ignoredPaths, s.sparsePaths = nil, map[string]bool{}
+		s.ignoredPaths, s.indexPaths, s.sparsePaths = nil, nil, map[string]bool{}
 		s.walkDirectory(ctx, s.root, "", ignoreFilter{}, yield)
 	}
 }
@@ -73,6 +75,8 @@ func (s *directorySource) walkDirectory(
 					return fail(childPath, err)
 				}
 				file.mode, file.size = client.ModeSubmodule, uint64(len(file.objectID))
+			} else if indexVersion, isListed := filter.indexVersions[childPath]; isListed {
+				file, s.indexPaths = indexVersion, append(s.indexPaths, childPath)
 			}
 			if !yield(file, nil) {
 				return false
@@ -125,6 +129,10 @@ func (r directoryReader) readContents(files []sourceFile, visit func(index int, 
 	for index, file := range files {
 		if file.mode == client.ModeSubmodule {
 			visit(index, []byte(file.objectID))
+			continue
+		}
+		if file.indexContent != nil {
+			visit(index, *file.indexContent)
 			continue
 		}
 		info, content, err := r.ReadFile(file.path)

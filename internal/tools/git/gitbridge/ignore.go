@@ -19,6 +19,8 @@ type ignoreFilter struct {
 	includedPaths map[string]bool
 	// submodules, inside a git working tree, maps a path to its commit in the index.
 	submodules map[string]string
+	// indexVersions is the result of loadIndexVersions.
+	indexVersions map[string]sourceFile
 	// rules apply outside a working tree.
 	rules *gitignore.Rules
 	// excludedPaths, inside a checkout, is what it ignores or withholds. Its rules are not all in the source.
@@ -61,7 +63,9 @@ func (s *directorySource) extendFilter(
 			if s.includesIgnored {
 				return ignoreFilter{submodules: listing.submodules}, nil
 			}
-			return ignoreFilter{includedPaths: listing.includedPaths, submodules: listing.submodules, excludedPaths: filter.excludedPaths}, nil
+			filter = ignoreFilter{includedPaths: listing.includedPaths, submodules: listing.submodules, excludedPaths: filter.excludedPaths}
+			filter.indexVersions, err = listing.loadIndexVersions(ctx, s.root)
+			return filter, err
 		}
 	}
 	if s.includesIgnored {

@@ -110,6 +110,7 @@ func Import(ctx context.Context, store *client.Client, sequencers *control.Clien
 	if err := run.reportIgnoredPaths(directory.ignoredPaths); err != nil {
 		return nil, err
 	}
+	run.reportIndexVersions(directory.indexPaths)
 	if run.sparsePaths = directory.sparsePaths; len(run.sparsePaths) > 0 {
 		run.result.Warnings = append(run.result.Warnings,
 			fmt.Sprintf("%d tracked files are outside the sparse working tree, and stay as the store has them", len(run.sparsePaths)))
@@ -185,14 +186,18 @@ func (r *importRun) validateSource(ctx context.Context) error {
 	return r.checkTreeID(ctx, source, hasher.computeTreeID())
 }
 
+func formatPathList(paths []string) (list string) {
+	for _, path := range paths[:min(len(paths), maxReportedPaths)] {
+		list += "\n  " + gitformat.QuotePath(path)
+	}
+	return list
+}
+
 func (r *importRun) reportIgnoredPaths(paths []string) error {
 	if len(paths) == 0 {
 		return nil
 	}
-	report := fmt.Sprintf("%d paths are ignored, which --gitignore=false would include:", len(paths))
-	for _, path := range paths[:min(len(paths), maxReportedPaths)] {
-		report += "\n  " + gitformat.QuotePath(path)
-	}
+	report := fmt.Sprintf("%d paths are ignored, which --gitignore=false would include:%s", len(paths), formatPathList(paths))
 	if r.result.FileCount == 0 {
 		return errors.New("nothing was imported, because " + report)
 	}

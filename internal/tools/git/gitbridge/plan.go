@@ -24,8 +24,9 @@ type importPlan struct {
 	// hasPreviousCommit means that the repository has the last imported commit, and isDescendant
 	// that the source descends from it, or else from the result of findOwnImport.
 	hasPreviousCommit, isDescendant bool
-	// upstreamDeletions are the paths that git shows to be deleted since an imported commit.
-	upstreamDeletions map[string]bool
+	// upstreamDeletions are the paths that an imported commit has and the source lacks.
+	// upstreamEdits are those that a commit in between changed.
+	upstreamDeletions, upstreamEdits map[string]bool
 	// possibleDeletions are those that the history of a shallow clone without the last imported commit shows.
 	possibleDeletions map[string]bool
 	// absentPaths are the stored files that the last imported commit lacked, if the repository does not have that commit.
@@ -62,7 +63,7 @@ func (r *importRun) newPlan() *importPlan {
 		importRun: r, unfinished: r.lineage.listUnfinished(), exactPosition: r.lineage.findImport(isExactImport).Position,
 		upstreamDeletions: map[string]bool{}, writtenPaths: map[string]bool{}, writtenDirectories: map[string]bool{},
 		keptPaths: map[string]bool{}, canceled: map[string]canceledEdits{}, isSuperseded: map[string]bool{},
-		possibleDeletions: map[string]bool{},
+		possibleDeletions: map[string]bool{}, upstreamEdits: map[string]bool{},
 	}
 }
 
@@ -143,7 +144,7 @@ func (p *importPlan) inspectRepository(ctx context.Context, source commitSource)
 		// In a shallow clone, any missing commit may be an ancestor of the source.
 		isShallow, err := source.isShallow(ctx)
 		if isShallow {
-			err = source.collectDeletions(ctx, p.possibleDeletions)
+			err = source.collectPaths(ctx, p.possibleDeletions, []string{source.commit}, "-m", "--diff-filter=D")
 		} else if err == nil {
 			previous, err = p.findOwnImport(ctx, source)
 		}
@@ -162,16 +163,27 @@ func (p *importPlan) inspectRepository(ctx context.Context, source commitSource)
 			continue
 		}
 		p.isDescendant = p.isDescendant || commit == previous
-		if err := source.collectDeletions(ctx, p.upstreamDeletions, "^"+commit); err != nil {
+		if err := p.collectUpstreamChanges(ctx, source, commit); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// collectDeletions adds to paths those that the source's history deletes, within the limits of the `git rev-list` arguments.
-func (s commitSource) collectDeletions(ctx context.Context, paths map[string]bool, arguments ...string) error {
-	for file, err := range s.listCommittedFiles(ctx, append([]string{s.commit}, arguments...), "-m", "--diff-filter=D") {
+// collectUpstreamChanges compares no merge with its parents: the merge of an old branch repeats deletions from before importedCommit.
+func (p *importPlan) collectUpstreamChanges(ctx context.Context, source commitSource, importedCommit string) error {
+	for sides, err := range source.streamDifferences(ctx, "", "--diff-filter=D", importedCommit, source.commit, "--") {
+		if err != nil {
+			return err
+		}
+		p.upstreamDeletions[sides[0].path] = true
+	}
+	return source.collectPaths(ctx, p.upstreamEdits, []string{source.commit, "^" + importedCommit})
+}
+
+// collectPaths adds to paths those that listCommittedFiles yields.
+func (r *repository) collectPaths(ctx context.Context, paths map[string]bool, revisions []string, options ...string) error {
+	for file, err := range r.listCommittedFiles(ctx, revisions, options...) {
 		if err != nil {
 			return err
 		}

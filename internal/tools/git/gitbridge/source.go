@@ -23,6 +23,8 @@ type sourceFile struct {
 	size uint64
 	// objectID is set for a file in git. It is a submodule's content.
 	objectID string
+	// indexContent, if set, replaces the content of a file on disk.
+	indexContent *[]byte
 }
 
 // source is a tree to import.

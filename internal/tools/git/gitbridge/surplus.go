@@ -82,7 +82,18 @@ func (p *importPlan) selectUpstreamDeletions(ctx context.Context, source commitS
 		}
 		remaining = slices.DeleteFunc(remaining, isDeleted)
 	}
-	selectEntries(func(current client.Entry) bool { return p.upstreamDeletions[current.Path] })
+	// A path that upstream had only between two imports may be an agent's merged file. If an import wrote it, it is another repository's.
+	isTransient := map[string]bool{}
+	for _, current := range stored {
+		if p.upstreamEdits[current.Path] && !p.upstreamDeletions[current.Path] {
+			origin, err := p.findOrigin(ctx, current.Version)
+			if err != nil {
+				return nil, err
+			}
+			isTransient[current.Path] = origin.commit == ""
+		}
+	}
+	selectEntries(func(current client.Entry) bool { return p.upstreamDeletions[current.Path] || isTransient[current.Path] })
 	for _, copied := range p.copies {
 		if copied.isImport {
 			continue

@@ -23,12 +23,15 @@ var unreadablePattern = regexp.MustCompile(`(?m)^warning: (could not open direct
 
 // workingTreeListing is what git knows of a directory in a working tree. Its paths are relative to the import's source.
 type workingTreeListing struct {
+	repository *repository
 	// includedPaths is what `git add .` would include, with its directories.
 	includedPaths map[string]bool
 	// submodules maps a path to its commit in the index.
 	submodules map[string]string
-	// sparsePaths have the skip-worktree bit, so their absence on disk is no deletion.
+	// sparsePaths have the skip-worktree or the assume-unchanged bit, so their absence on disk is no deletion.
 	sparsePaths map[string]bool
+	// flaggedFiles are the index entries of sparsePaths, without submodules.
+	flaggedFiles []sourceFile
 }
 
 // mayBeGitDirectory is false only if gitPath is absent, or is readable and neither a repository nor a link to one.
@@ -98,7 +101,7 @@ func listWorkingTree(ctx context.Context, root, directoryPath string) (*workingT
 		return nil, fmt.Errorf("nothing was imported, because git cannot list the working tree %s: %w\n"+
 			"make it readable, or run `git worktree repair` in a repository that has moved; --gitignore=false imports ignored files too", top, err)
 	}
-	listing := &workingTreeListing{map[string]bool{}, map[string]string{}, map[string]bool{}}
+	listing := &workingTreeListing{&repository{top}, map[string]bool{}, map[string]string{}, map[string]bool{}, nil}
 	// Each line is "? PATH", or "TAG MODE OBJECT STAGE\tPATH" for a tracked file.
 	for line := range strings.FieldsFuncSeq(output, func(character rune) bool { return character == 0 }) {
 		var attributes string
@@ -109,18 +112,26 @@ func listWorkingTree(ctx context.Context, root, directoryPath string) (*workingT
 		name = path.Join(directoryPath, strings.TrimPrefix(name, prefix))
 		listing.includedPaths[name] = true
 		addAncestors(listing.includedPaths, name)
-		if fields := strings.Fields(attributes); len(fields) == 4 && fields[1] == gitformat.FormatMode(client.ModeSubmodule) {
-			listing.submodules[name] = fields[2]
+		fields := strings.Fields(attributes)
+		if len(fields) != 4 {
+			continue
 		}
-		if strings.HasPrefix(attributes, "S ") {
+		// S is the skip-worktree bit, and lower case is the assume-unchanged bit.
+		isFlagged := slices.Contains([]string{"S", "s", "h"}, fields[0])
+		if isFlagged {
 			listing.sparsePaths[name] = true
+		}
+		if mode, err := gitformat.ParseMode(fields[1]); mode == client.ModeSubmodule {
+			listing.submodules[name] = fields[2]
+		} else if isFlagged && err == nil {
+			listing.flaggedFiles = append(listing.flaggedFiles, sourceFile{path: name, mode: mode, objectID: fields[2]})
 		}
 	}
 	return listing, nil
 }
 
 func (r *repository) listIndex(ctx context.Context, prefix string) (string, error) {
-	started, err := r.startGit(ctx, "ls-files", "-z", "-t", "--stage", "--cached", "--others", "--exclude-standard", "--", prefix)
+	started, err := r.startGit(ctx, "ls-files", "-z", "-v", "--stage", "--cached", "--others", "--exclude-standard", "--", prefix)
 	if err != nil {
 		return "", err
 	}
