@@ -81,3 +81,18 @@ func TestSyncToAnEqualFileEndsItsConflict(t *testing.T) {
 		})
 	}
 }
+
+func TestExclusionEndsTheConflictOfAFileThatTheStoreDeleted(t *testing.T) {
+	f := startFixture(t)
+	f.saveFiles("setup", tree{".env": "SECRET=\n"})
+	directory := f.createCheckout()
+	editFiles(t, directory, tree{".env": secret, "source": "1"})
+	f.saveFiles("other", tree{".env": absent, ".gitignore": ".env\n"})
+	f.runIn(directory, exitConflict, "sync")
+	f.runIn(directory, exitConflict, "save")
+	editFiles(t, directory, tree{".cutlog/exclude": "/.env\n"})
+	f.runIn(directory, 0, "save")
+	f.runIn(directory, 0, "restore", ".")
+	require.Equal(t, ".gitignore\nsource\n", f.Run("ls"))
+	require.FileExists(t, directory+"/.env")
+}

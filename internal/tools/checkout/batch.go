@@ -35,6 +35,8 @@ const (
 	actionAwaitRepair
 	// actionDeferDeletion remembers the local deletion of a version that is newer than the target position.
 	actionDeferDeletion
+	// actionKeepUndoingEdit keeps the base of a file that needs no change. See reasonUndoingEdit.
+	actionKeepUndoingEdit
 )
 
 // update moves one path from its base to its target.
@@ -44,6 +46,8 @@ type update struct {
 	base   record
 	// deletedBase is the path's entry in deletionsBucket.
 	deletedBase fileState
+	// basePosition is the result of getBasePosition.
+	basePosition uint64
 
 	action action
 	// signature is set only if the local file now equals the target.
@@ -53,6 +57,8 @@ type update struct {
 	localHash client.Hash
 	// isLocalEqual means that the local file equaled the target before the sync.
 	isLocalEqual bool
+	// hasCommonEdit means that the local file and the target make the same edit to the base's content.
+	hasCommonEdit bool
 	// blockReason, if set, says why the base has to stay as it is.
 	blockReason string
 	// replacement is set if the tree has to change. The signatures are those of its two files.
@@ -158,7 +164,7 @@ func (r *syncRun) classifyUpdates(updates []update) (deletions, writes []*update
 			if err != nil {
 				return err
 			}
-			current.deletedBase = deleted.fileState
+			current.deletedBase, current.basePosition = deleted.fileState, state.getBasePosition(key, &current.base)
 			switch target := getEntryState(&current.target); {
 			case current.keepsState():
 				current.signature = current.base.signature
@@ -294,7 +300,9 @@ func (r *syncRun) commitBatch(updates []update) error {
 
 func (t *transaction) commitBlockedUpdate(blocked *update) error {
 	path := blocked.target.Path
-	if !blocked.keepsState() {
+	if blocked.blockReason == reasonUndoingEdit && blocked.base.isAbsent() {
+		return t.markAbsentBase(blocked)
+	} else if !blocked.keepsState() {
 		return t.markUnaligned(path)
 	}
 	// The base has the content that the undecodable version declares. With that version, a save can repair it.

@@ -241,6 +241,8 @@ func (r *syncRun) applyUnalignedPaths(ctx context.Context) ([]update, error) {
 	for _, unwritten := range updates {
 		omissions := &r.result.Blocked
 		switch unwritten.action {
+		case actionKeepUndoingEdit:
+			continue
 		case actionSkip:
 			omissions = &r.result.Skipped
 		case actionAwaitRepair:

@@ -97,7 +97,7 @@ func (r *syncRun) writeFile(ctx context.Context, cursor *localfs.Cursor, u *upda
 	case err != nil:
 		return err
 	case local.fileState == target:
-		u.isLocalEqual = true
+		u.isLocalEqual = !r.keepBaseOfUndoingEdit(u, true)
 	case local.isAbsent() && u.deletedBase == target:
 		// The path needs no change.
 	case local.info == nil && (!u.base.isAbsent() || !u.deletedBase.isAbsent()):
@@ -177,8 +177,13 @@ func (r *syncRun) mergeFile(ctx context.Context, u *update, local *localFile, ta
 			return err
 		}
 	}
-	u.action = actionMerge
-	if mode == local.mode && bytes.Equal(content, local.content) {
+	isFileUnchanged := mode == local.mode && bytes.Equal(content, local.content)
+	hasCommonContent := u.hasCommonEdit || local.sha256 != u.base.sha256 && local.sha256 == u.target.SHA256
+	hasCommonMode := !u.base.isAbsent() && local.mode != u.base.mode && local.mode == u.target.Mode
+	if (hasCommonContent || hasCommonMode) && r.keepBaseOfUndoingEdit(u, isFileUnchanged) {
+		return nil
+	}
+	if u.action = actionMerge; isFileUnchanged {
 		return nil
 	}
 	return r.stageFile(u, local, mode, content)
@@ -203,6 +208,7 @@ func (r *syncRun) mergeContents(ctx context.Context, u *update, localContent, ta
 		u.conflict = ConflictUnmergeable
 		return nil, nil
 	}
+	u.hasCommonEdit = r.target.Position < u.basePosition && linediff.HasCommonEdit(base.Content, localContent, targetContent)
 	if driver == gitattributes.MergeUnion {
 		return linediff.MergeUnion(base.Content, localContent, targetContent), nil
 	}

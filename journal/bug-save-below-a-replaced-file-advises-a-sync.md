@@ -1,0 +1,9 @@
+# `save` below a replaced file advises a sync that does not help (open)
+
+**Found by** an independent tester (a model) of checkouts and tools.
+
+**Symptom.** A directory replaced the tracked file `x`. `save x/new` loses with `path_collision`, and advises `sync`, each time. `save x` works.
+
+**Cause.** The selection leaves out the deletion of `x`, and the advice assumes another agent's change. No fix was tried.
+
+**Test**, as an expected failure: `TestKnownIssueSaveBelowAReplacedFileAdvisesASync`.
