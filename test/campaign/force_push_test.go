@@ -163,3 +163,14 @@ func TestImportDeletesOnlyWhatItsRepositoryDeletedSinceTheLastImport(t *testing.
 	f.runCommand(0, "import .")
 	require.Equal(t, tree{"app": "1", "lib/split": "1", "lib/temporary": "1", "notes": "agent"}, f.readStore())
 }
+
+func TestImportKeepsAnotherRepositoryWhoseCommitWasFetched(t *testing.T) {
+	f := startGitFixture(t, tree{"app/main": "1", "app/old": "1"})
+	library := &gitFixture{f.fixture, gittest.InitRepository(t)}
+	library.commitEdits(tree{"lib/main": "1"})
+	f.Run("import", library.repository)
+	f.runGit("fetch", "--quiet", library.repository, "main:library")
+	f.commitEdits(tree{"app/old": absent})
+	f.runCommand(0, "import .")
+	require.Equal(t, tree{"app/main": "1", "lib/main": "1"}, f.readStore())
+}

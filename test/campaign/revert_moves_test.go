@@ -211,3 +211,33 @@ func TestRevertListsACreatedFileThatAnotherAgentMoved(t *testing.T) {
 		})
 	}
 }
+
+func TestRevertDoesNotDuplicateAVerbatimMoveWhoseTargetWasEdited(t *testing.T) {
+	f, source := startFixture(t), generateLines("source", 200)
+	obsolete, added := generateLines("obsolete_legacy_markup_template_renderer", 20), generateLines("send_customer_invoice_by_email", 20)
+	for _, target := range []string{"existing", "created"} {
+		t.Run(target, func(t *testing.T) {
+			f := &fixture{f.Cluster, t, f.store}
+			f.saveFiles("setup", prependDirectory(target, tree{"a": source + movedFunction + obsolete, "existing": "", "independent": "before"}))
+			position := f.saveFiles("reverted", prependDirectory(target, tree{"a": source, target: movedFunction + added, "independent": "after"}))
+			expected := prependDirectory(target, tree{"a": source, target: movedFunction + added + "other\n", "independent": "before"})
+			f.saveFiles("other", prependDirectory(target, tree{target: movedFunction + added + "other\n"}))
+			listing := f.runIn("", exitConflict, "revert", position).Stdout
+			require.Subset(t, f.readStore(), expected, listing)
+		})
+	}
+}
+
+func TestRevertListsWorkThatTheRevertedAgentOverwrote(t *testing.T) {
+	f, original := startFixture(t), tree{"edited": "original", "undone": "original"}
+	since := f.saveFiles("setup", original)
+	f.saveFiles("reverted", tree{"edited": "experiment", "created": "experiment", "undone": "experiment"})
+	position := f.saveFiles("other", tree{"edited": "work", "created": "work", "undone": "original"})
+	f.saveFiles("reverted", tree{"edited": "original", "created": absent, "undone": "original"})
+	expected := fmt.Sprintf("keep   created: edited by agent other at position %s\nkeep   edited: edited by agent other at position %[1]s\n",
+		position)
+	require.Equal(t, expected+"nothing was reverted\n", f.runIn("", exitConflict, "revert", "--agent", "reverted", "--since", since).Stdout)
+	require.Equal(t, "nothing was reverted\n", f.Run("revert", "--agent", "reverted", "--since", since, "--force"))
+	f.Run("revert", "--agent", "reverted", "--since", position)
+	require.Equal(t, tree{"edited": "work", "created": "work", "undone": "original"}, f.readStore())
+}

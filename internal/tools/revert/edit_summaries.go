@@ -54,7 +54,7 @@ func (p *Plan) summarizeEdits(ctx context.Context, store *client.Client) (map[ve
 	for path, file := range p.files {
 		for _, edit := range file.edits {
 			key, isCreation, isDeletion := versionKey{path, edit.position}, edit.before.Version == 0, edit.after.Version == 0
-			if isCreation && !hasHalvedFile || !isCreation && pathCounts[edit.position] == 1 && !edit.halvesFile() {
+			if pathCounts[edit.position] == 1 && (isCreation && !hasHalvedFile || !isCreation && !edit.halvesFile()) {
 				continue
 			}
 			if !isCreation {

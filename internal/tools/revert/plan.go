@@ -28,6 +28,8 @@ type LaterEdit struct {
 	Agent    string
 	// DependsOn, if set, is the edited path. This file is left as it is because it must be restored with that one.
 	DependsOn string
+	// isUnchanged means that the file has its previous state, so not even a forced revert writes it.
+	isUnchanged bool
 	// putsOtherPath means that the change also wrote a path that the reverted changes did not.
 	putsOtherPath bool
 	// createsOtherPath means that it created such a path, and otherHashes has the contents that it gave to them.
@@ -84,6 +86,13 @@ func (f *fileHistory) hasForeignBase() bool {
 // isCreatedAndRemoved reports whether the reverted changes created the file, and another change deleted or moved it.
 func (f *fileHistory) isCreatedAndRemoved() bool {
 	return f.Previous.Version == 0 && f.result.Version != 0 && f.Current.Version == 0
+}
+
+// overwritesForeignEdit reports whether the file is as the reverted changes left it, and one of them replaced another change's new content.
+func (f *fileHistory) overwritesForeignEdit() bool {
+	return f.Current.Version == f.version && slices.ContainsFunc(f.edits, func(edit fileEdit) bool {
+		return edit.hasForeignBase && edit.before.SHA256 != f.Previous.SHA256
+	})
 }
 
 type planner struct {
@@ -251,7 +260,8 @@ func (p *planner) buildPlan(ctx context.Context) (*Plan, error) {
 		case isChanged:
 			plan.LaterEdits = append(plan.LaterEdits, LaterEdit{Restoration: file.Restoration})
 		// A path that is as it was still matters if another change removed the content that it got, or edited it in between.
-		case file.isCreatedAndRemoved() || len(changedPaths) > 0 && (file.Previous.Version == 0 || file.hasForeignBase()):
+		case file.isCreatedAndRemoved(), file.overwritesForeignEdit(),
+			len(changedPaths) > 0 && (file.Previous.Version == 0 || file.hasForeignBase()):
 			plan.unlistedEdits = append(plan.unlistedEdits, LaterEdit{Restoration: file.Restoration})
 		case len(changedPaths) > 0 && file.result.Size > 0:
 			undoneEdits = append(undoneEdits, LaterEdit{Restoration: file.Restoration})
@@ -259,8 +269,10 @@ func (p *planner) buildPlan(ctx context.Context) (*Plan, error) {
 	}
 	err = p.attributeEdits(ctx, plan.LaterEdits, plan.unlistedEdits, undoneEdits)
 	for _, edit := range plan.unlistedEdits {
-		// The created content may remain at a path that the revert does not cover.
-		if file := p.files[edit.Current.Path]; file.isCreatedAndRemoved() && edit.mayMoveContent(file.result.SHA256) {
+		// Created content may remain at a path that the revert does not cover, and overwritten work stays lost.
+		file := p.files[edit.Current.Path]
+		if file.isCreatedAndRemoved() && edit.mayMoveContent(file.result.SHA256) || file.overwritesForeignEdit() {
+			edit.isUnchanged = true
 			plan.LaterEdits = append(plan.LaterEdits, edit)
 		}
 	}
@@ -328,7 +340,7 @@ func (p *planner) findEditor(ctx context.Context, path string, editors *sync.Map
 // IncludeLaterEdits makes the plan restore the files that others have edited too.
 func (p *Plan) IncludeLaterEdits() {
 	for _, edit := range p.LaterEdits {
-		if !p.files[edit.Current.Path].isCreatedAndRemoved() {
+		if !edit.isUnchanged {
 			p.Restorations = append(p.Restorations, edit.Restoration)
 		}
 	}

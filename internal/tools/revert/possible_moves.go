@@ -25,6 +25,8 @@ type changedPaths struct {
 	shortened, vacated []summarizedEdit
 	// lineSources lost a line, even if another replaced it. They include deleted files.
 	lineSources []summarizedEdit
+	// lineTargets gained a line. They include created files and copies.
+	lineTargets []summarizedEdit
 }
 
 // listPossibleMoves relates the paths from which a change removed content to those that may have received it.
@@ -43,6 +45,10 @@ func (p *Plan) listPossibleMoves(
 			possibleMove{causes: created, dependents: deleted},
 			possibleMove{causes: listEditedPaths(paths.shortened), dependents: mergeLostText(paths.shortened).selectTargets(paths.extended)})
 		possibleMoves = append(possibleMoves, listLineMoves(paths.lineSources, paths.extended)...)
+		// Restoring the source of a line while its target stays would duplicate it.
+		for _, move := range listLineMoves(paths.lineSources, paths.lineTargets) {
+			possibleMoves = append(possibleMoves, possibleMove{causes: move.dependents, dependents: move.causes})
+		}
 	}
 	return slices.DeleteFunc(append(possibleMoves, p.listMovesBetweenChanges(changes)...),
 		func(move possibleMove) bool { return len(move.causes) == 0 || len(move.dependents) == 0 }), nil
@@ -85,6 +91,7 @@ func (p *Plan) classifyEdits(moves exactMoves, hasLostText map[string]bool, summ
 			if hasKeptCopy, isCopy := isKept[contentKey{edit.position, edit.after.SHA256}]; !moves.isTarget(edit.after) {
 				appendIf(&paths.created, edit.before.Version == 0 && !isCopy)
 				appendIf(&paths.extended, edit.before.Version != 0 && summary.addsLines && !hasKeptCopy)
+				appendIf(&paths.lineTargets, len(summary.gainedLines) > 0)
 			}
 			if edit.before.Version != 0 && !moves.isSource(edit.before) && !isRestored {
 				isShortened := summary.removesLines && len(summary.lostWords) > 0

@@ -141,16 +141,16 @@ func (p *importPlan) inspectRepository(ctx context.Context, source commitSource)
 		if p.absentPaths, err = p.lineage.loadPathLists(ctx, p.store, p.lineage.newest.Commit, isAbsentKind); err != nil {
 			return err
 		}
-		// In a shallow clone, any missing commit may be an ancestor of the source.
-		isShallow, err := source.isShallow(ctx)
-		if isShallow {
-			err = source.collectPaths(ctx, p.possibleDeletions, []string{source.commit}, "-m", "--diff-filter=D")
-		} else if err == nil {
-			previous, err = p.findOwnImport(ctx, source)
-		}
-		if err != nil {
-			return err
-		}
+	}
+	// In a shallow clone, any missing commit may be an ancestor of the source.
+	isShallow, err := source.isShallow(ctx)
+	if isShallow && previous == "" {
+		err = source.collectPaths(ctx, p.possibleDeletions, []string{source.commit}, "-m", "--diff-filter=D")
+	} else if err == nil && !isShallow {
+		previous, err = p.findOwnImport(ctx, source)
+	}
+	if err != nil {
+		return err
 	}
 	importedCommits := []string{previous}
 	for _, attempt := range p.unfinished {

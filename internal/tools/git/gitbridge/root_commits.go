@@ -37,15 +37,19 @@ func (r *importRun) recordRootCommit(ctx context.Context) error {
 	return nil
 }
 
-// findOwnImport returns the newest imported commit that a full clone has, if all later ones are of other repositories, or "".
+// findOwnImport returns the newest imported commit that shares history with a full clone's source, if all later ones
+// are of other repositories, or "". The clone may have fetched those too.
 func (p *importPlan) findOwnImport(ctx context.Context, source commitSource) (string, error) {
 	for _, record := range slices.Backward(p.lineage.imports) {
 		rootCommits := p.lineage.rootCommits[record.Commit]
-		if commit, err := source.resolveCommit(ctx, record.Commit); err != nil || commit != "" || rootCommits == nil || isExactImport(record) {
-			return commit, err
+		if mergeBase, err := source.findMergeBase(ctx, source.commit, record.Commit); err != nil || mergeBase != "" {
+			return record.Commit, err
+		}
+		if rootCommits == nil || isExactImport(record) {
+			return "", nil
 		}
 		for _, rootCommit := range rootCommits {
-			if sharedRoot, err := source.resolveCommit(ctx, rootCommit); err != nil || sharedRoot != "" {
+			if sharedRoot, err := source.findMergeBase(ctx, source.commit, rootCommit); err != nil || sharedRoot != "" {
 				return "", err
 			}
 		}
