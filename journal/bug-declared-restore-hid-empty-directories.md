@@ -11,6 +11,11 @@ The survey forgets a server's response when it restarts, because it may have bee
 
 Keeping the stored origin "empty" through a declaration was rejected: a node can store data before its first confirmation, and voters that all count as empty begin no restore.
 
-**Limit.** A log server that started empty and was killed looks like a copy of a running one (`TestKnownIssueKilledEmptyLogServersCountAsCopies`).
+**Second fix.** A log server that started empty and was killed still looked like a copy of a running one. Its witness file has the origin "empty", which a confirmation replaces with a flush.
+So a copy of such a file counts as final, as after a clean stop. The restore still asks those servers for their records, and waits only if some are missing.
+Reading the code showed a race with the same effect: the survey counted a response that preceded the sender's first heartbeat, and so its origin. It now ignores that response.
 
-**Tests.** `TestDeclaredRestoreLeavesAnEmptyDirectoryEmpty`, `TestRestoreDeletesNothingForLogServersThatOnlyStartedEmpty`.
+Waiting whenever a shard's stores are empty was rejected: copies that precede a shard's first record are empty too, and restore without help.
+
+**Tests.** `TestDeclaredRestoreWaitsForLogServersThatStartedEmptyAndWereKilled`, `TestDeclaredRestoreOfAKilledNodeIsFinalOnlyIfItWasEmpty`, `TestRestoreIgnoresTailsThatPrecedeTheFirstHeartbeat`,
+`TestDeclaredRestoreLeavesAnEmptyDirectoryEmpty`, `TestRestoreDeletesNothingForLogServersThatOnlyStartedEmpty`. The simulator has no witness files.

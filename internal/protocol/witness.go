@@ -58,7 +58,7 @@ type WitnessReport struct {
 	Origin    DirectoryOrigin
 	// IsConfirmed means that the last HistoryVerdict of this boot reported no loss.
 	IsConfirmed bool
-	// IsFinal means that the directory is a copy of a node that had stopped, and had stored its last Point.
+	// IsFinal means that the directory is a copy of a node that had stored its last Point: it had stopped, or was still empty.
 	IsFinal bool
 }
 

@@ -12,7 +12,8 @@ type WitnessRecord struct {
 	HistoryID string
 	Progress  protocol.CommitProgress
 	Origin    protocol.DirectoryOrigin
-	// IsFinal means that the node wrote Progress as it stopped. A copy keeps the value until a leader confirms it.
+	// IsFinal means that the node wrote Progress as it stopped, or that no leader has confirmed it since it started empty.
+	// A copy keeps the value until a leader confirms it.
 	IsFinal bool
 }
 

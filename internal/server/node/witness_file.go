@@ -85,7 +85,9 @@ func loadWitnessRecord(directory, historyID string) (WitnessRecord, error) {
 	if !fileID.IsOtherFile(stored.fileID) && len(data) == witnessFileBytes {
 		record.Origin = stored.Origin
 	}
-	record.IsFinal = stored.IsFinal && stored.HistoryID == historyID && record.Origin == protocol.OriginCopy
+	// A node that started empty sees no commit before a leader confirms it, so its Progress is final even if it was killed.
+	isFinal := (stored.IsFinal || stored.Origin == protocol.OriginEmpty) && (stored.HistoryID == historyID || stored.HistoryID == "")
+	record.IsFinal = isFinal && record.Origin == protocol.OriginCopy
 	return record, err
 }
 

@@ -95,6 +95,18 @@ func TestDeclaredRestoreKeepsTheFinalCommitPoint(t *testing.T) {
 	require.Equal(t, expected, loaded)
 }
 
+func TestDeclaredRestoreOfAKilledNodeIsFinalOnlyIfItWasEmpty(t *testing.T) {
+	for _, storedHistoryID := range []string{"", "history"} {
+		for _, origin := range []protocol.DirectoryOrigin{protocol.OriginInPlace, protocol.OriginEmpty, protocol.OriginCopy} {
+			directory, data := t.TempDir(), encodeWitness(&storedWitness{WitnessRecord: WitnessRecord{HistoryID: storedHistoryID, Origin: origin}})
+			require.NoError(t, os.WriteFile(filepath.Join(directory, witnessFileName), append(data, '\n'), 0o600))
+			loaded, err := loadWitnessRecord(directory, "history")
+			require.NoError(t, err)
+			require.Equal(t, WitnessRecord{HistoryID: "history", Origin: protocol.OriginCopy, IsFinal: origin == protocol.OriginEmpty}, loaded)
+		}
+	}
+}
+
 func TestNodeOnACopyIsReportedReadyOnlyAfterAVerdict(t *testing.T) {
 	view, sender, heartbeats := makeView(2), recordingSender{}, new(Heartbeats)
 	heartbeats.Witness.SetRecord(WitnessRecord{HistoryID: "history", Origin: protocol.OriginCopy})

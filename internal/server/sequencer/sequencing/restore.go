@@ -82,7 +82,8 @@ func (m *Machine) readSurveyPage(survey *tailSurvey) error {
 }
 
 func (m *Machine) handleStoredTails(from cluster.NodeID, response *protocol.StoredTails) {
-	if t := m.takeover; t != nil && t.survey != nil && t.survey.nonce == response.Nonce {
+	// Only a heartbeat says whether the sender's directory is a copy or empty.
+	if t := m.takeover; t != nil && t.survey != nil && t.survey.nonce == response.Nonce && m.getPeer(from).boot != 0 {
 		if len(response.Tails) == len(t.survey.page) {
 			t.survey.responses[from] = response.Tails
 		} else {
@@ -114,7 +115,7 @@ func (m *Machine) completeSurveyPage(survey *tailSurvey) (waitReason string) {
 	awaited := slices.DeleteFunc(slices.Clone(servers), func(id cluster.NodeID) bool { return survey.responses[id] != nil })
 	isEmpty := !slices.ContainsFunc(servers, func(id cluster.NodeID) bool {
 		// A declared restore makes a copy of a directory that has only been started empty.
-		seen := m.getEvidence(id)
+		seen := m.getPeer(id).report
 		isUnused := len(awaited) == 0 && seen.IsFinal && seen.Point == protocol.CommitPoint{}
 		return !isUnused && !m.hasOrigin(id, protocol.OriginEmpty)
 	})

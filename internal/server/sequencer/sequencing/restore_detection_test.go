@@ -67,6 +67,19 @@ func TestRestoreDeletesNothingForLogServersThatOnlyStartedEmpty(t *testing.T) {
 	require.EqualValues(t, 2, h.runSurvey(2).lastPosition)
 }
 
+func TestRestoreIgnoresTailsThatPrecedeTheFirstHeartbeat(t *testing.T) {
+	h := newRestoringHarness(t)
+	h.stopNode(serverC)
+	require.Nil(t, h.runSurvey(0))
+	for _, machine := range h.listMachines() {
+		if takeover := machine.takeover; takeover != nil {
+			h.sendTo(machine, protocol.AddressOf(serverC), &protocol.StoredTails{Nonce: takeover.survey.nonce, Tails: []uint64{0}})
+		}
+	}
+	require.Nil(t, h.runSurvey(0))
+	require.Contains(t, h.getTakeoverWait(), "it waits for logserver-3 to report the records of shard 1")
+}
+
 func TestLeaderThatCopiesElectBeforeTheirHeartbeatsWaitsForEveryMember(t *testing.T) {
 	h := newHarness(t, 1)
 	h.stopNode(serverA)
