@@ -31,10 +31,10 @@ func newNodeRemoveCommand() *cobra.Command {
 			"The command waits for that, and prints the progress. If it ends earlier the drain continues: run it again to wait.",
 	}
 	flags := addClientFlags(command)
-	isForced := command.Flags().Bool("force", false, "remove a log server that is down at once, without a drain")
+	isForced := command.Flags().Bool("force", false, "remove a log server that is down without a drain, if the others hold its records")
 	acceptsLoss := command.Flags().Bool("accept-data-loss", false, "with --force, even if it may hold the only copy of acknowledged saves")
 	skipsWait := command.Flags().Bool("no-wait", false, "return as soon as the node is draining")
-	timeout := command.Flags().Duration("progress-timeout", defaultDrainTimeout, "fail if the drain makes no progress for this `duration`")
+	timeout := command.Flags().Duration("progress-timeout", defaultDrainTimeout, "fail if the removal makes no progress for this `duration`")
 	command.MarkFlagsMutuallyExclusive("no-wait", "progress-timeout")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if *timeout <= 0 {
@@ -47,12 +47,14 @@ func newNodeRemoveCommand() *cobra.Command {
 			name, sequencers := arguments[0], control.NewClient(dialer)
 			removeNode := sequencers.RemoveNode
 			if *isForced {
-				removeNode = func(ctx context.Context, name string) (*cluster.View, error) {
-					return sequencers.ForceRemoveNode(ctx, name, *acceptsLoss)
+				removeNode = func(_ context.Context, name string) (*cluster.View, error) {
+					return forceRemoval(command, sequencers, name, *acceptsLoss, *timeout)
 				}
 			}
 			view, err := removeNode(ctx, name)
-			if errors.Is(err, apierror.NotFound) && sequencers.FetchCommittedView(ctx) == nil {
+			viewContext, cancel := context.WithTimeout(command.Context(), adminRequestTimeout) // a forced removal can outlast ctx
+			defer cancel()
+			if errors.Is(err, apierror.NotFound) && sequencers.FetchCommittedView(viewContext) == nil {
 				if node, _ := dialer.Views.Get().FindNodeByName(name); node.Removed { // an earlier command's drain has finished
 					view, err = dialer.Views.Get(), nil
 				}

@@ -5,11 +5,12 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
-// Messages between the sequencer leader and the members of a shard from which a log server drains.
+// Messages between the sequencer leader and the members of a shard that a log server leaves.
 
 func init() {
 	register[RequestProof](24)
 	register[Proof](25)
+	register[VerifyRecords](26)
 }
 
 // RequestProof asks whether a member of Shard holds each of its segments
@@ -25,6 +26,28 @@ func (m *RequestProof) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Nonce)
 	codec.Uint(c, &m.Shard)
 	codec.Uint(c, &m.LastSegment)
+}
+
+// VerifyRecords asks a log server to read Ranges, none of which is empty, in order. The response is a Proof whose
+// MissingRecords counts the requested records from the first that it has not read intact. The server may stop early,
+// but counts them all only if it cannot read the first.
+type VerifyRecords struct {
+	Nonce  uint64
+	Ranges []SegmentRange
+}
+
+// Code implements codec.Value.
+func (m *VerifyRecords) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Nonce)
+	codec.Values(c, &m.Ranges)
+}
+
+// CountRecords returns the number of records in ranges.
+func CountRecords(ranges []SegmentRange) (recordCount uint64) {
+	for _, counted := range ranges {
+		recordCount += counted.Last - counted.First + 1
+	}
+	return recordCount
 }
 
 // Proof describes the disk of a log server, as found in the boot Boot.

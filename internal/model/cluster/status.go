@@ -87,7 +87,7 @@ type NodeStatus struct {
 	Healthy bool    `json:"healthy"`
 	Leader  bool    `json:"leader"`
 	Shard   ShardID `json:"shard,omitempty"`
-	// Draining means that the node is being removed. WaitsFor, which only the leader knows, says what that needs.
+	// Draining means that the node is being removed. WaitsFor, which only the leader knows, says what that, or a forced removal, needs.
 	Draining bool   `json:"draining,omitempty"`
 	WaitsFor string `json:"waits_for,omitempty"`
 }

@@ -161,3 +161,6 @@ func (m *MemoryStorage) ReadLink(segment protocol.SegmentID, sequence uint64) (p
 	record, err := m.ReadRecord(segment, sequence)
 	return record.Link, err
 }
+
+// ReopenFiles implements RecordReader. A MemoryStorage has no files.
+func (m *MemoryStorage) ReopenFiles() {}

@@ -17,7 +17,7 @@ func TestLastCopyCheckFinishesWhileAWriterReopens(t *testing.T) {
 		leaving.crash()
 		s.runUntil(s.now + 2*sequencing.DownTimeout)
 		request := &protocol.ControlRequest{ID: 1, Name: leaving.name, Force: true, RefusesLoss: true}
-		for range 2 {
+		for range 3 { // the recovery, the verification and the removal
 			leader := s.findLeader()
 			leader.execute(func() { leader.machine.(*sequencerMachine).RemoveNode(request, func(error) {}) })
 			s.runUntil(s.now + 500*time.Millisecond)

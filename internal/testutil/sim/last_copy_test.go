@@ -102,6 +102,22 @@ func TestLastCopyInAnOpenSegmentIsNotRemovedByForce(t *testing.T) {
 	})
 }
 
+func TestLastCopyInAClosedSegmentIsNotRemovedByForce(t *testing.T) {
+	runSegmentFault(t, func(s *simulation, agent scriptedAgent) {
+		replicas := agent.listReplicas()
+		damaged := agent.submitSave()
+		agent.waitForOutcome(damaged)
+		agent.waitForOutcome(agent.submitSave())
+		agent.client.execute(func() { agent.log.Release(agent.client.getClock()) })
+		s.runUntil(s.now + 5*time.Second)
+		defer crashProcesses(replicas[2])()
+		for _, p := range replicas[:2] { // nothing reads the record, so health omits the damage
+			p.hasLostDisk = p.storage.(logStorage).Damage(damaged.segment, damaged.sequence)
+		}
+		s.requireNoRemoval(replicas[2], true)
+	})
+}
+
 func TestLastCopyOfAFrozenEndDelaysNoEarlierRecord(t *testing.T) {
 	runSegmentFault(t, func(s *simulation, agent scriptedAgent) {
 		shared := len(s.observer.acknowledged)

@@ -36,6 +36,20 @@ func (s *testStore) waitUntilIndexed() {
 	s.waitUntil(func() bool { _, tables := s.listFiles(); return len(tables) == 0 })
 }
 
+func TestReopenedFileThatWasDeletedIsUnreadable(t *testing.T) {
+	t.Parallel()
+	store, entry := startStore(t, Options{FS: vfs.Default, Directory: t.TempDir(), ScrubPause: time.Hour}), makeEntry(1, 1, 100)
+	store.appendAndWait(entry)
+	store.requireEntries(entry)
+	path, _ := store.locateEntry(entry)
+	require.NoError(t, os.Remove(path))
+	reader := store.NewReader()
+	defer reader.Close()
+	reader.ReopenFiles()
+	_, err := reader.ReadRecord(entry.Segment, entry.Record.Sequence)
+	require.ErrorIs(t, err, ErrDamaged)
+}
+
 func TestLostCurrentFileTakesNoMoreRecords(t *testing.T) {
 	t.Parallel()
 	losses := maps.Clone(disktest.FileLosses)

@@ -14,6 +14,8 @@ type RecordReader interface {
 	ReadRecord(segment protocol.SegmentID, sequence uint64) (protocol.Record, error)
 	ReadHeader(segment protocol.SegmentID, sequence uint64) ([]byte, error)
 	ReadLink(segment protocol.SegmentID, sequence uint64) (protocol.Link, error)
+	// ReopenFiles makes later reads open each file by its name, so that they fail if it was deleted or replaced.
+	ReopenFiles()
 }
 
 // ReadJob runs outside the state machine and must not touch it. The completion that it

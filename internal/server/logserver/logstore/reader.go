@@ -63,6 +63,12 @@ func (r *Reader) Close() {
 	r.store.indexMutex.RUnlock()
 }
 
+// ReopenFiles implements RecordReader.
+func (r *Reader) ReopenFiles() {
+	r.releaseEntry()
+	r.store.descriptors.dropAllFiles()
+}
+
 func (r *Reader) releaseEntry() {
 	if r.input != nil {
 		r.input.release()

@@ -116,6 +116,8 @@ func (r *Replica) handleMessage(now time.Duration, from protocol.Address, messag
 		r.handleSeal(from, message)
 	case *protocol.RequestProof:
 		r.handleRequestProof(from, message)
+	case *protocol.VerifyRecords:
+		r.handleVerifyRecords(from, message)
 	case *protocol.SegmentStates:
 		r.handleSegmentStates(from, message)
 	case *protocol.PeerTails:

@@ -40,6 +40,7 @@ func (l *leader) requestProofs(drain cluster.Drain) {
 }
 
 func (l *leader) handleProof(from cluster.NodeID, proof *protocol.Proof) {
+	l.handleVerificationProof(from, proof)
 	for _, round := range l.proofRounds {
 		if round.nonce == proof.Nonce {
 			round.proofs[from] = proof

@@ -29,6 +29,8 @@ type leader struct {
 	// proofRounds is keyed by the draining node.
 	proofRounds map[cluster.NodeID]*proofRound
 	readProofs  readProofs
+	// verifications has one entry for each forced removal under way.
+	verifications []*recordVerification
 	// settledGroupsVersion is that of a view whose groups need no further step.
 	settledGroupsVersion uint64
 
@@ -108,6 +110,7 @@ func (l *leader) tick() {
 	l.weighShards()
 	l.sweepSegments()
 	l.tickMembership()
+	l.tickVerifications()
 }
 
 // propose calls done, which may be nil, when proposed is applied in this term.

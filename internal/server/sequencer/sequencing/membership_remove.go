@@ -32,14 +32,18 @@ func (l *leader) removeNode(view *cluster.View, request *protocol.ControlRequest
 	case node.Spare || node.Role == cluster.Aggregator:
 		markRemoved(view, node.ID)
 	case request.RefusesLoss && node.Role == cluster.LogServer && l.mayHoldLastCopy(node.ID):
-		return newRefusal("cannot remove %s: it may hold the only copy of acknowledged saves; "+
-			"start it, or add --accept-data-loss if its disk is gone for good", node.Name)
+		return newLastCopyRefusal(node.Name, "an open segment cannot be recovered without it")
 	case request.Force && node.Role == cluster.LogServer:
 		if !view.IsDraining(node.ID) {
 			_, err = l.replaceShardMember(view, node.ID)
 		}
-		if err == nil && request.RefusesLoss && l.recoverSegmentsOf(node.ID) {
-			return apierror.New(apierror.Unavailable, "the open segments of %s are being recovered", node.Name) // the client retries
+		if err == nil && request.RefusesLoss {
+			if l.recoverSegmentsOf(node.ID) {
+				return apierror.New(apierror.Unavailable, "the open segments of %s are being recovered", node.Name) // the client retries
+			}
+			if err := l.verifyRemainingCopies(node); err != nil {
+				return err
+			}
 		}
 		markRemoved(view, node.ID)
 	case !view.IsDraining(node.ID):
@@ -51,22 +55,22 @@ func (l *leader) removeNode(view *cluster.View, request *protocol.ControlRequest
 	return nil
 }
 
+func newLastCopyRefusal(name, cause string) error {
+	return newRefusal("cannot remove %s: it may hold the only copy of acknowledged saves, because %s; "+
+		"start it, or add --accept-data-loss if its disk is gone for good", name, cause)
+}
+
 // isComplete reports whether a log server runs, and has recently reported that it holds its shard's committed records.
 func (l *leader) isComplete(member cluster.NodeID) bool {
 	return l.isResponsive(member) && l.now < l.getPeer(member).completeUntil
 }
 
-// mayHoldLastCopy is false if a running member holds the shard's committed records, and the open segments seem recoverable without leaving.
-// A member counts as complete without the end of a lost segment, so that segment counts here.
+// mayHoldLastCopy is false if the open segments seem recoverable without leaving. verifyRemainingCopies covers the committed records.
 func (l *leader) mayHoldLastCopy(leaving cluster.NodeID) bool {
-	shard, _ := l.state.view.FindShardOf(leaving)
-	return !slices.ContainsFunc(shard.Members[:], l.isComplete) || slices.ContainsFunc(l.state.liveSegments, func(live *segment) bool {
-		if live.Closed {
-			return live.IsLost && live.Shard == shard.ID
-		}
+	return slices.ContainsFunc(l.state.liveSegments, func(live *segment) bool {
 		r := live.leader.recovery
 		isStalled := r != nil && l.now-r.since >= removalRecoveryTimeout
-		return live.FindReplica(leaving) >= 0 && (isStalled || !l.assessSegment(live).isRecoverable)
+		return !live.Closed && live.FindReplica(leaving) >= 0 && (isStalled || !l.assessSegment(live).isRecoverable)
 	})
 }
 

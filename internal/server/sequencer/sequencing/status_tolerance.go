@@ -95,7 +95,7 @@ func (l *leader) describeAcquisitions(view *cluster.View, statuses []cluster.Gro
 	}
 }
 
-// describeDrains also sets WaitsFor in the draining ones of nodes.
+// describeDrains also sets WaitsFor in those of nodes that are draining, or whose forced removal is under way.
 func (l *leader) describeDrains(nodes []cluster.NodeStatus) (problems []string) {
 	for index := range nodes {
 		node := &nodes[index]
@@ -104,6 +104,9 @@ func (l *leader) describeDrains(nodes []cluster.NodeStatus) (problems []string) 
 				node.WaitsFor = "the sequencers to commit it"
 			}
 			problems = append(problems, fmt.Sprintf("%s is draining: its removal waits for %s", node.Name, node.WaitsFor))
+		}
+		if v := l.findVerification(node.ID); v != nil {
+			node.WaitsFor = l.describeVerificationWait(v)
 		}
 	}
 	return problems
