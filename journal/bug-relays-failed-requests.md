@@ -14,7 +14,6 @@
 
 **Fix.** Saves, reads and requests to the leader each have a route. A fourth probe covers every group. A gateway takes over from a responding owner only while it reaches the leader. Relayed responses allow a slow reader. A replaced route drains, and ends after 2 s without a report from its target.
 
-**Cost.** Each gateway probes each indexer about twice a second. Two gateways that each miss another group do not relay to each other.
-A tunnel cannot carry their calls, because it drops the node's certificate. A relay of single calls was not built: its refusals would use up the retry budget whenever a group is really down.
+**Cost.** Each gateway probes each indexer about twice a second. Two gateways that each missed another group [did not relay to each other](bug-gateways-missed-different-groups.md).
 
 **Tests.** The first five in `test/failover/gateway_routes_test.go`. The simulator has no relay.

@@ -33,7 +33,8 @@ var callRulesByRole = map[cluster.Role][]callRule{
 	cluster.Gateway: {
 		newCallRule(protocol.CreateToken, auth.Admin), newCallRule(protocol.FollowHistoryCall, auth.Reader),
 		newCallRule(protocol.GetFollowLoad, auth.Reader), newCallRule(protocol.RelayBlocksCall, auth.Node),
-		newCallRule(protocol.ConfirmLeaderOutage, auth.Reader),
+		newCallRule(protocol.ConfirmLeaderOutage, auth.Reader), newCallRule(protocol.ReadFilesCall, auth.Node),
+		newCallRule(protocol.ReadTreeCall, auth.Node), newCallRule(protocol.ReadDifferencesCall, auth.Node),
 	},
 	cluster.Indexer: {
 		newCallRule(protocol.ReadStateCall, auth.Reader), newCallRule(protocol.ReadFilesCall, auth.Reader),

@@ -80,6 +80,13 @@ func (r *Reader) WithBoundedCalls() *Reader {
 	return &copied
 }
 
+// WithRelays returns a copy of r that reads the slots which its node cannot reach through the gateway that findRelay names.
+func (r *Reader) WithRelays(findRelay indexquery.FindRelayFunc) *Reader {
+	copied := *r
+	copied.indexers = r.indexers.WithRelays(findRelay)
+	return &copied
+}
+
 // WithStartAfter returns a copy of r whose listings, trees and differences have only the paths after path.
 func (r *Reader) WithStartAfter(path string) *Reader {
 	copied := *r

@@ -26,6 +26,8 @@ type Client struct {
 	startAfter string
 	// callTimeout, if not 0, bounds the wait for each other response.
 	callTimeout time.Duration
+	// findRelay is nil outside a gateway.
+	findRelay FindRelayFunc
 }
 
 // NewClient returns a client of all the indexers in the dialer's view.
@@ -38,12 +40,12 @@ func NewNodeClient(dialer *transport.Dialer, node cluster.NodeID) *Client {
 
 // WithPageTimeout returns a copy of c whose streams fail as Unavailable when no indexer returns a page within timeout.
 func (c *Client) WithPageTimeout(timeout time.Duration) *Client {
-	return &Client{c.dialer, c.node, timeout, c.startAfter, c.callTimeout}
+	return &Client{c.dialer, c.node, timeout, c.startAfter, c.callTimeout, c.findRelay}
 }
 
 // WithStartAfter returns a copy of c whose scans yield only the paths after path.
 func (c *Client) WithStartAfter(path string) *Client {
-	return &Client{c.dialer, c.node, c.pageTimeout, path, c.callTimeout}
+	return &Client{c.dialer, c.node, c.pageTimeout, path, c.callTimeout, c.findRelay}
 }
 
 var anyIndexer = transport.TargetRole(cluster.Indexer)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
 // errRedirected means that the dialer has a newer view, by which the caller must route again.
@@ -46,7 +45,7 @@ func callOwner[Request, Response any, RequestPointer interface {
 	GetSlotResponse() *protocol.SlotResponse
 }](ctx context.Context, c *Client, destination route, call protocol.Call[Request, Response], request RequestPointer) (*Response, error) {
 	request.GetSlotRequest().ViewVersion = destination.viewVersion
-	response, err := callTarget(ctx, c, transport.Target{ListNodes: destination.listMembers}, call, request)
+	response, err := callTarget(ctx, c, c.selectTarget(destination), call, request)
 	if err != nil {
 		return nil, err
 	}

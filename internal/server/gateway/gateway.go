@@ -15,6 +15,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
 	"github.com/civet-labs/cutlog/internal/server/follow"
 	"github.com/civet-labs/cutlog/internal/server/gateway/connectivity"
 	"github.com/civet-labs/cutlog/internal/server/gateway/fanout"
@@ -67,13 +68,15 @@ var routes = []route{
 // Start implements node.StartFunc.
 func Start(environment *node.Environment) (node.Service, error) {
 	s := &service{
-		memory: newMemory(environment.DataDirectory), scheduler: newScheduler(), views: environment.Views, reader: reader.New(environment.Dialer),
+		memory: newMemory(environment.DataDirectory), scheduler: newScheduler(), views: environment.Views,
+		connectivity: connectivity.NewMonitor(environment),
 	}
+	s.reader = reader.New(environment.Dialer).WithRelays(s.connectivity.FindSlotRelay)
+	indexquery.RegisterRelayCalls(environment.Calls, environment.Dialer)
 	follow.RegisterCalls(environment, history.NewWithoutSlots(environment))
 	s.hub = fanout.NewHub(s.reader.WithMinPosition(0), followWindowBytes)
 	environment.IsBacklogged = s.scheduler.isBacklogged
 	s.registerLoadMetrics(environment.Metrics)
-	s.connectivity = connectivity.NewMonitor(environment)
 	s.agents = newSaveService(environment, s)
 	s.agents.registerRoutes(environment)
 	s.connectivity.RegisterRoutes()

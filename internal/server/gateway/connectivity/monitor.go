@@ -35,9 +35,11 @@ type Monitor struct {
 	routes      [requestKindCount]atomic.Pointer[route]
 	// drainingRoutes were replaced, but may still relay requests. Only updateRoutes uses them.
 	drainingRoutes []*route
+	slotRelays     atomic.Pointer[slotRelays]
 
-	mutex   sync.Mutex
-	streaks [dependencyCount]probeStreak
+	mutex       sync.Mutex
+	streaks     [dependencyCount]probeStreak
+	missedSlots cluster.SlotSet
 }
 
 // NewMonitor returns a Monitor whose dependencies are all unsettled until Run has probed them.
@@ -55,6 +57,9 @@ func (m *Monitor) RegisterRoutes() {
 	m.environment.Intercept = m.routeRequest
 	m.environment.Handle("GET "+reportPath, auth.Node, func(writer http.ResponseWriter, _ *http.Request) error {
 		return node.WriteJSON(writer, m.getReport())
+	})
+	m.environment.Handle("GET "+missedSlotsPath, auth.Node, func(writer http.ResponseWriter, _ *http.Request) error {
+		return node.WriteJSON(writer, m.getMissedSlots())
 	})
 }
 
@@ -83,6 +88,7 @@ func (m *Monitor) Run(ctx context.Context) {
 		}
 		group.Go(func() { runProbes(ctx, probeInterval, func() { m.runProbe(ctx, dependency, probe) }) })
 	}
+	group.Go(func() { node.RunPeriodically(ctx, probeInterval, func() { m.updateSlotRelays(ctx) }) })
 	node.RunPeriodically(ctx, probeInterval, func() { m.updateRoutes(ctx) })
 }
 
@@ -110,28 +116,32 @@ func (m *Monitor) newGroupProbe(quorum int, listGroups func(*cluster.View) [][]c
 	}
 }
 
-// newEveryGroupProbe returns a probe of one batch of the groups of indexers, which keeps to that batch while it fails.
+// newEveryGroupProbe returns a probe of one batch of the groups of indexers, or of all groups after a failure. It sets missedSlots.
 // All batches take less than settleTime, so every gateway notices a group that is down before any counts it as unreachable.
 func (m *Monitor) newEveryGroupProbe() func(context.Context) bool {
 	const batchCount = 3
 	batchIndex := 0
 	return func(ctx context.Context) bool {
-		groups := m.environment.Views.Get().Groups
-		var hasFailed atomic.Bool
+		groups, probesAll := m.environment.Views.Get().Groups, !m.getMissedSlots().IsEmpty()
+		isMissed := make([]bool, len(groups))
 		var probes sync.WaitGroup
-		for index := batchIndex; index < len(groups); index += batchCount {
-			probes.Go(func() {
-				group := &groups[index]
-				if group.Slots != (cluster.SlotSet{}) && m.findReachableGroup(ctx, [][]cluster.NodeID{group.Members}, 1) == nil {
-					hasFailed.Store(true)
-				}
-			})
+		for index := range groups {
+			if group := &groups[index]; !group.Slots.IsEmpty() && (probesAll || index%batchCount == batchIndex) {
+				probes.Go(func() { isMissed[index] = m.findReachableGroup(ctx, [][]cluster.NodeID{group.Members}, 1) == nil })
+			}
 		}
-		if probes.Wait(); hasFailed.Load() {
-			return false
-		}
+		probes.Wait()
 		batchIndex = (batchIndex + 1) % batchCount
-		return true
+		var missed cluster.SlotSet
+		for index := range groups {
+			if isMissed[index] {
+				missed = missed.Union(groups[index].Slots)
+			}
+		}
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.missedSlots = missed
+		return missed.IsEmpty()
 	}
 }
 
@@ -171,8 +181,8 @@ func (m *Monitor) getReport() (current report) {
 	return current
 }
 
-func (m *Monitor) fetchReport(ctx context.Context, gateway cluster.NodeID) (fetched report, err error) {
-	response, err := m.environment.Dialer.Do(ctx, gateway, transport.Request{Method: http.MethodGet, Path: reportPath})
+func fetchFromPeer[T any](ctx context.Context, m *Monitor, gateway cluster.NodeID, path string) (fetched T, err error) {
+	response, err := m.environment.Dialer.Do(ctx, gateway, transport.Request{Method: http.MethodGet, Path: path})
 	if err != nil {
 		return fetched, err
 	}

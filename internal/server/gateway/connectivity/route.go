@@ -47,7 +47,7 @@ func (m *Monitor) updateRoutes(ctx context.Context) {
 	var peerReports map[cluster.NodeID]report
 	own := m.getReport()
 	if slices.Contains(own[:], unreachable) || len(m.drainingRoutes) > 0 {
-		peerReports = m.fetchPeerReports(ctx)
+		peerReports = fetchFromPeers[report](ctx, m, reportPath)
 		own = m.getReport()
 	}
 	for kind := range requestKindCount {
@@ -93,19 +93,19 @@ func findBetterGateway(
 	return found
 }
 
-// fetchPeerReports returns the reports of the other gateways that respond.
-func (m *Monitor) fetchPeerReports(ctx context.Context) map[cluster.NodeID]report {
+// fetchFromPeers returns the reports at path of the other gateways that respond.
+func fetchFromPeers[T any](ctx context.Context, m *Monitor, path string) map[cluster.NodeID]T {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	var mutex sync.Mutex
 	var requests sync.WaitGroup
-	peerReports := map[cluster.NodeID]report{}
+	peerReports := map[cluster.NodeID]T{}
 	for _, gateway := range m.environment.Views.Get().ListNodes(cluster.Gateway) {
 		if gateway == m.environment.Self.ID {
 			continue
 		}
 		requests.Go(func() {
-			if peerReport, err := m.fetchReport(ctx, gateway); err == nil {
+			if peerReport, err := fetchFromPeer[T](ctx, m, gateway, path); err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				peerReports[gateway] = peerReport

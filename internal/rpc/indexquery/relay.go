@@ -1,0 +1,61 @@
+package indexquery
+
+import (
+	"context"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+)
+
+// FindRelayFunc returns a gateway that reaches the owner of slot while this node does not, or else 0.
+type FindRelayFunc func(slot cluster.Slot) cluster.NodeID
+
+// WithRelays returns a copy of c whose reads of files, trees and differences also go to the gateway that findRelay names.
+func (c *Client) WithRelays(findRelay FindRelayFunc) *Client {
+	copied := *c
+	copied.findRelay = findRelay
+	return &copied
+}
+
+// selectTarget keeps the members beside a relay, which may fail or become unnecessary.
+func (c *Client) selectTarget(destination route) transport.Target {
+	if c.findRelay != nil {
+		if gateway := c.findRelay(destination.slots.GetFirst()); gateway != 0 {
+			listNodes := func(view *cluster.View) []cluster.NodeID { return append(destination.listMembers(view), gateway) }
+			return transport.Target{ListNodes: listNodes, Preferred: gateway}
+		}
+	}
+	return transport.Target{ListNodes: destination.listMembers}
+}
+
+// RegisterRelayCalls makes a gateway forward the reads of other gateways. It sends them only to indexers, so none can loop.
+func RegisterRelayCalls(calls *transport.CallServer, dialer *transport.Dialer) {
+	registerRelayCall(calls, dialer, protocol.ReadTreeCall, func(request *protocol.ReadTree) cluster.SlotSet { return request.Slots })
+	registerRelayCall(calls, dialer, protocol.ReadDifferencesCall, func(request *protocol.ReadDifferences) cluster.SlotSet {
+		return request.Slots
+	})
+	registerRelayCall(calls, dialer, protocol.ReadFilesCall, func(request *protocol.ReadFiles) (slots cluster.SlotSet) {
+		for _, file := range request.Files {
+			slots.Add(cluster.GetPathSlot(file.Path))
+		}
+		return slots
+	})
+}
+
+func registerRelayCall[Request, Response any](
+	calls *transport.CallServer, dialer *transport.Dialer, call protocol.Call[Request, Response], getSlots func(*Request) cluster.SlotSet,
+) {
+	transport.HandleCall(calls, call, auth.Node, func(ctx context.Context, request *Request) (*Response, error) {
+		destination := route{slots: getSlots(request)}
+		if destination.slots.IsEmpty() {
+			return nil, apierror.New(apierror.InvalidArgument, "a relayed %s names no slot", call.Name)
+		}
+		return transport.RunSuspended(ctx, func(ctx context.Context) (*Response, error) {
+			response, _, err := transport.Call(ctx, dialer, transport.Target{ListNodes: destination.listMembers}, call, request)
+			return response, err
+		})
+	})
+}

@@ -1,0 +1,42 @@
+package connectivity
+
+import (
+	"context"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+)
+
+// missedSlotsPath serves the slots whose owners did not respond to a gateway's last probe.
+const missedSlotsPath = "/internal/connectivity/missed-slots"
+
+// slotRelays names, for each slot that this gateway misses, another that reaches its owner. The other entries are 0.
+type slotRelays [cluster.SlotCount]cluster.NodeID
+
+// FindSlotRelay implements indexquery.FindRelayFunc.
+func (m *Monitor) FindSlotRelay(slot cluster.Slot) cluster.NodeID {
+	if relays := m.slotRelays.Load(); relays != nil {
+		return relays[slot]
+	}
+	return 0
+}
+
+func (m *Monitor) getMissedSlots() cluster.SlotSet {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.missedSlots
+}
+
+// updateSlotRelays covers the partitions in which no gateway reaches every group. A group that is down for all of them gets no relay.
+func (m *Monitor) updateSlotRelays(ctx context.Context) {
+	if m.getReport()[everyGroup] != unreachable {
+		m.slotRelays.Store(nil)
+		return
+	}
+	relays, missed := new(slotRelays), m.getMissedSlots()
+	for gateway, missedByPeer := range fetchFromPeers[cluster.SlotSet](ctx, m, missedSlotsPath) {
+		for slot := range missed.Subtract(missedByPeer).All() {
+			relays[slot] = max(relays[slot], gateway)
+		}
+	}
+	m.slotRelays.Store(relays)
+}
