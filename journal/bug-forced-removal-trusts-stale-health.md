@@ -13,7 +13,7 @@ The last segment is fixed at the start, so the scan [ends while agents save](bug
 **Rejected.** The response to a drain's `RequestProof` describes the state in memory, so it misses undetected damage too, and it needs every segment closed. A drain can rely on it, because the successor has read and copied each record.
 Dropping the page cache before each read would slow the shard's readers; the successor copies from the same cache.
 
-**Cost.** One read of the shard before the spare joins it, and one new message. `--accept-data-loss` skips that.
+**Cost.** One read of the shard before the spare joins it, and one new message. Under load on a busy machine, with the files in memory, the command took 0.7 s instead of 0.1 s for 146 MiB, and 7.7 s for 1.4 GiB. `--accept-data-loss` skips that.
 
 **Tests.** `TestForcedRemovalIgnoresStaleHealth` and the others in its file; `TestForcedRemovalReadsTheRemainingCopies` with real processes;
 the simulator's `TestLastCopyInAClosedSegmentIsNotRemovedByForce`, with two mutants.
