@@ -95,6 +95,9 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	if err := flushDataDirectory(vfs.Default, options.DataDirectory); err != nil {
+		return reportExit(ctx, options, startError{err})
+	}
 	for {
 		if err := runBoot(ctx, options, lockInfo); errors.Is(err, ErrRestored) {
 			return restartProcess(ctx)

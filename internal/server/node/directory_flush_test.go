@@ -1,0 +1,58 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+)
+
+// flushObserverFS returns the error of onFlush from each flush of a file that it opened.
+type flushObserverFS struct {
+	vfs.FS
+	onFlush func(path string) error
+}
+
+type flushObserverFile struct {
+	vfs.File
+	flush func() error
+}
+
+func (f flushObserverFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(path, options...)
+	return flushObserverFile{file, func() error { return f.onFlush(path) }}, err
+}
+
+func (f flushObserverFile) Sync() error { return f.flush() }
+
+func TestStartFlushesEveryFileExceptTheLock(t *testing.T) {
+	parent, err := filepath.EvalSymlinks(t.TempDir())
+	require.NoError(t, err)
+	directory, link := filepath.Join(parent, "data"), filepath.Join(parent, "link")
+	tablePath, lockPath := filepath.Join(directory, "index", "1.sst"), filepath.Join(directory, lockFileName)
+	require.NoError(t, os.MkdirAll(filepath.Dir(tablePath), 0o700))
+	require.NoError(t, os.WriteFile(tablePath, nil, 0o600))
+	require.NoError(t, os.WriteFile(lockPath, nil, 0o600))
+	require.NoError(t, os.Symlink(directory, link))
+
+	var mutex sync.Mutex
+	var flushedPaths []string
+	require.NoError(t, flushDataDirectory(flushObserverFS{vfs.Default, func(path string) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		flushedPaths = append(flushedPaths, path)
+		return nil
+	}}, link))
+	require.Subset(t, flushedPaths, []string{tablePath, filepath.Dir(tablePath), directory, parent})
+	require.NotContains(t, flushedPaths, lockPath)
+
+	failFlushes := flushObserverFS{vfs.Default, func(string) error { return syscall.EIO }}
+	require.ErrorIs(t, flushDataDirectory(failFlushes, directory), syscall.EIO)
+	failOpens := errorfs.Wrap(failFlushes, errorfs.ErrInjected)
+	require.NoError(t, flushDataDirectory(failOpens, directory), "the stores repair files that do not open")
+}
