@@ -1,4 +1,4 @@
-# `save` below a replaced file advises a sync that does not help (open)
+# `save` below a replaced file advises a sync that does not help
 
 **Found by** an independent tester (a model) of checkouts and tools.
 
@@ -6,4 +6,8 @@
 
 **Cause.** The selection leaves out the deletion of `x`, and the advice assumes another agent's change. No fix was tried.
 
-**Test**, as an expected failure: `TestKnownIssueSaveBelowAReplacedFileAdvisesASync`.
+**Fix.** A selected new file takes the deletion of a tracked file above it into the change, as `git add` does.
+
+**Cost.** None.
+
+**Test.** `TestSaveOfAPathDeletesTheFileThatItsDirectoryReplaced`.

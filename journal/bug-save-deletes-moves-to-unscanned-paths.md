@@ -1,4 +1,4 @@
-# `save` deletes a moved submodule, and a file moved outside the prefixes (open)
+# `save` deleted a moved submodule, and a file moved outside the prefixes
 
 **Found by** an independent tester (a model) of checkouts and tools.
 
@@ -6,6 +6,13 @@
 
 **Cause.** The scan lists neither empty directories nor files outside the prefixes, so the check for split moves sees no target.
 
-**Not tried.** A refusal for equal content outside the prefixes would also stop a plain deletion beside a backup copy. The inode and birth time would decide both cases, if records always had them.
+**Fix.** `save` refuses, and names the commands for the move and for the deletion alone. A deleted submodule counts as moved if an untracked directory with its name is empty or a nested repository.
+A deleted file counts as moved if a file outside the prefixes has its inode or its content, and no added file has that content.
 
-**Tests**, as expected failures: `TestKnownIssueSaveDeletesAMovedSubmodule`, `TestKnownIssueSaveDeletesAFileMovedOutsideThePrefixes`.
+**Rejected.** Equal names outside the prefixes, which unrelated files such as `README.md` share. The inode alone, which records lack on tmpfs and just after a write.
+
+**Not covered.** A submodule that gets another name looks like its deletion beside a new empty directory.
+
+**Cost.** A deletion beside an equal, unignored copy outside the prefixes has to be named. A save with deletions reads the unignored files outside the prefixes.
+
+**Tests.** `TestSaveRefusesToDropAMovedSubmodule`, `TestSaveRefusesHalfOfAMoveBeyondThePrefixes`.

@@ -45,6 +45,19 @@ type LocalChanges struct {
 	// newlyIgnoredFiles are the files of newlyIgnoredBucket that are selected and not included.
 	newlyIgnoredFiles []string
 	withheld          *withheldSet
+	// possibleSubmodules are the untracked directories that are empty or nested repositories, sorted.
+	possibleSubmodules []string
+	// replacedFiles are the deletions of tracked files above a selected path, which are not selected themselves.
+	replacedFiles []LocalChange
+}
+
+func (c *LocalChanges) listAddedPaths() (paths []string) {
+	for _, edit := range c.Files {
+		if edit.Kind == Added {
+			paths = append(paths, edit.Path)
+		}
+	}
+	return paths
 }
 
 // ListChanges finds the local edits, without the network. It reads only files whose signature has changed.
@@ -99,6 +112,7 @@ func (c *Checkout) scanPaths(ctx context.Context, selectedPaths, includedPaths [
 	}
 	slices.SortFunc(scan.changes.Files, func(left, right LocalChange) int { return strings.Compare(left.Path, right.Path) })
 	slices.SortFunc(scan.changes.Skipped, func(left, right Omission) int { return strings.Compare(left.Path, right.Path) })
+	slices.Sort(scan.changes.possibleSubmodules)
 	if len(selectedPaths) == 0 {
 		err = c.acceptMatchingState(&scan.changes)
 	}

@@ -90,7 +90,7 @@ func (c *Checkout) indexMissingFiles() (missingFiles, error) {
 	})
 }
 
-// listDeletedContents returns the path, the version and the hash of each deleted file that was not empty.
+// listDeletedContents returns the path, the version, the mode and the hash of each deleted file that was not empty.
 func (c *Checkout) listDeletedContents(changes *LocalChanges) (deleted []client.Entry, err error) {
 	err = c.viewState(func(state *transaction) error {
 		for _, edit := range changes.Files {
@@ -98,7 +98,7 @@ func (c *Checkout) listDeletedContents(changes *LocalChanges) (deleted []client.
 			if err != nil {
 				return err
 			} else if edit.Kind == Deleted && base.sha256 != sha256.Sum256(nil) {
-				deleted = append(deleted, client.Entry{Path: edit.Path, Version: base.version, SHA256: base.sha256})
+				deleted = append(deleted, client.Entry{Path: edit.Path, Version: base.version, Mode: base.mode, SHA256: base.sha256})
 			}
 		}
 		return nil
@@ -123,12 +123,7 @@ func (c *Checkout) checkMovesAreComplete(ctx context.Context, store *client.Clie
 	if err != nil || len(withheldPaths)+len(replacedPaths)+len(changes.newlyIgnoredFiles) == 0 {
 		return err
 	}
-	var addedPaths []string
-	for _, edit := range changes.Files {
-		if edit.Kind == Added {
-			addedPaths = append(addedPaths, edit.Path)
-		}
-	}
+	addedPaths := changes.listAddedPaths()
 	added, addedErr := c.indexMoveTargets(addedPaths)
 	omitted, omittedErr := c.indexMoveTargets(slices.Concat(withheldPaths, changes.newlyIgnoredFiles))
 	if err := errors.Join(addedErr, omittedErr); err != nil {

@@ -77,7 +77,7 @@ func (c *Checkout) Save(ctx context.Context, store *client.Client, options SaveO
 	if options.Agent == c.metadata.Agent {
 		options.Agent = "" // an advised command needs no flag for the default
 	}
-	err = cmp.Or(c.checkStateIsOwn(changes), c.checkSaveOptions(options, changes),
+	err = cmp.Or(c.checkStateIsOwn(changes), c.checkSaveOptions(options, changes), c.checkMoveTargetsAreSavable(changes),
 		c.checkMovesAreComplete(ctx, store, options, changes), changes.withheld.checkPossibleCopies(changes.Skipped, options))
 	if err != nil {
 		return result, fmt.Errorf("nothing was saved: %w", err)
@@ -89,7 +89,9 @@ func (c *Checkout) Save(ctx context.Context, store *client.Client, options SaveO
 	if err != nil {
 		return nil, err
 	}
-	edits := slices.Concat(changes.Files, repairs)
+	// A new file cannot be stored below a file, so it takes that file's deletion with it.
+	replaced := slices.DeleteFunc(changes.replacedFiles, func(deletion LocalChange) bool { return !changes.hasEditAtOrBelow(deletion.Path) })
+	edits := slices.Concat(changes.Files, replaced, repairs)
 	slices.SortFunc(edits, func(left, right LocalChange) int { return cmp.Compare(left.Path, right.Path) })
 	result.Skipped, result.FileCount = changes.Skipped, len(edits)
 	for _, edit := range edits {

@@ -124,8 +124,14 @@ func (s *scanner) scanDirectory(ctx context.Context, cursor *localfs.Cursor, sco
 	if err != nil {
 		return nil, fmt.Errorf("list %q: %w", scope.path, err)
 	}
-	if scope.path != "" && len(tracked.files)+len(tracked.directories) == 0 && slices.ContainsFunc(names, isRepositoryName) {
-		s.addSkipped(scope.path, "it is a nested git repository or checkout")
+	isUntracked, isRepository := scope.path != "" && len(tracked.files)+len(tracked.directories) == 0, slices.ContainsFunc(names, isRepositoryName)
+	if isUntracked && (isRepository || len(names) == 0) {
+		if isRepository {
+			s.addSkipped(scope.path, "it is a nested git repository or checkout")
+		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.changes.possibleSubmodules = append(s.changes.possibleSubmodules, scope.path)
 		return nil, nil
 	}
 	if err := s.loadIgnoreFile(directory, &scope); err != nil {
@@ -195,7 +201,7 @@ func (s *scanner) scanChild(directory *os.Root, name string, scope *scanScope, t
 	case isReservedPath(name) || change.ValidatePath(name) != nil:
 		s.addSkipped(path, "its name is reserved")
 	case !s.isInsidePrefixes(path, info.IsDir()):
-		s.addSkipped(path, "it is outside the checkout's prefixes")
+		s.addSkipped(path, reasonOutsidePrefixes)
 	case isIgnored && !overlapsSelection(path, s.includedPaths):
 		s.addSkipped(path, reasonNewlyIgnored)
 	default:
@@ -283,7 +289,7 @@ func (s *scanner) isPathSelected(path string) bool {
 }
 
 func (s *scanner) addChange(edit LocalChange, content []byte) {
-	if !s.isPathSelected(edit.Path) {
+	if !s.isPathSelected(edit.Path) && (edit.Kind != Deleted || !overlapsSelection(edit.Path, s.selectedPaths)) {
 		return
 	}
 	edit.Conflict, edit.isNewFile = s.findConflict(&edit, content), edit.Kind == Added && !s.isDeletedInStore(edit.Path)
@@ -292,7 +298,11 @@ func (s *scanner) addChange(edit LocalChange, content []byte) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.changes.Files = append(s.changes.Files, edit)
+	if s.isPathSelected(edit.Path) {
+		s.changes.Files = append(s.changes.Files, edit)
+	} else {
+		s.changes.replacedFiles = append(s.changes.replacedFiles, edit)
+	}
 }
 
 func (s *scanner) addSkipped(path, reason string) {

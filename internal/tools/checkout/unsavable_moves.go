@@ -1,0 +1,86 @@
+package checkout
+
+import (
+	"cmp"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
+)
+
+const reasonOutsidePrefixes = "it is outside the checkout's prefixes"
+
+func quoteRootPath(path string) string { return gitformat.QuoteShellWord(":/" + path) }
+
+// checkMoveTargetsAreSavable refuses to delete a file or a submodule that has moved to a path that no save can add.
+func (c *Checkout) checkMoveTargetsAreSavable(changes *LocalChanges) error {
+	deletions, err := c.listDeletedContents(changes)
+	if err != nil || len(deletions) == 0 {
+		return err
+	}
+	for _, deleted := range deletions {
+		hasSameName := func(directory string) bool { return path.Base(directory) == path.Base(deleted.Path) }
+		if deleted.Mode == client.ModeSubmodule && slices.ContainsFunc(changes.possibleSubmodules, hasSameName) {
+			target := changes.possibleSubmodules[slices.IndexFunc(changes.possibleSubmodules, hasSameName)]
+			return fmt.Errorf("the submodule %s may have moved to %s, where `save` cannot add it; "+
+				"run `cutlog mv %s %s && cutlog sync` to move it, or `cutlog save %[3]s` to delete it",
+				gitformat.QuotePath(deleted.Path), gitformat.QuotePath(target), quoteRootPath(deleted.Path), quoteRootPath(target))
+		}
+	}
+	source, target, err := c.findMoveBeyondPrefixes(deletions, changes)
+	if source != "" {
+		return fmt.Errorf("%s has moved to %s, which is outside the checkout's prefixes; "+
+			"make the move in a checkout that has both paths, or run `cutlog save %s` to publish only the deletion",
+			gitformat.QuotePath(source), gitformat.QuotePath(target), quoteRootPath(source))
+	}
+	return err
+}
+
+// findMoveBeyondPrefixes returns a deletion whose inode or content is in a file outside the prefixes, and in no added file.
+func (c *Checkout) findMoveBeyondPrefixes(deletions []client.Entry, changes *LocalChanges) (source, target string, _ error) {
+	outsidePaths := c.listFilesBeyondPrefixes(changes.Skipped)
+	if len(outsidePaths) == 0 {
+		return "", "", nil
+	}
+	added, err := c.indexMoveTargets(changes.listAddedPaths())
+	if err != nil {
+		return "", "", err
+	}
+	missing, err := c.indexMissingFiles()
+	if err != nil {
+		return "", "", err
+	}
+	targetsByHash, targetsBySource := map[client.Hash]string{}, map[string]string{}
+	err = c.visitFiles(outsidePaths, func(cursor *localfs.Cursor, outsidePath string, local *localFile) {
+		targetsByHash[local.sha256], targetsBySource[missing.findRenameSource(cursor, outsidePath)] = outsidePath, outsidePath
+	})
+	for _, deleted := range deletions {
+		if target = cmp.Or(targetsBySource[deleted.Path], targetsByHash[deleted.SHA256]); target != "" && added.byHash[deleted.SHA256] == "" {
+			return deleted.Path, target, nil
+		}
+	}
+	return "", "", err
+}
+
+func (c *Checkout) listFilesBeyondPrefixes(skipped []Omission) (paths []string) {
+	for _, omission := range skipped {
+		if omission.Reason != reasonOutsidePrefixes {
+			continue
+		} else if info, err := c.root.Lstat(omission.Path); err != nil || !info.IsDir() {
+			paths = append(paths, omission.Path)
+			continue
+		}
+		// An unreadable directory is no reason to refuse a save that does not include it.
+		_ = fs.WalkDir(c.root.FS(), omission.Path, func(filePath string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() {
+				paths = append(paths, filePath)
+			}
+			return nil
+		})
+	}
+	return paths
+}

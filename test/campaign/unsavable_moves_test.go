@@ -1,0 +1,48 @@
+package campaign
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSaveRefusesToDropAMovedSubmodule(t *testing.T) {
+	for name, script := range map[string]string{"empty": "true", "cloned": "git init --quiet third_party/zlib"} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			f.saveFiles("setup", tree{"third_party/README": "readme\n", "third_party/zlib": submodule, "obsolete": submodule})
+			directory := f.createCheckout()
+			runShell(t, directory, script+"; mv third_party vendor; rmdir obsolete; mkdir unrelated")
+			require.Contains(t, f.runIn(directory, 1, "save").Stderr, "`cutlog mv ':/third_party/zlib' ':/vendor/zlib' && cutlog sync`")
+			f.runIn(directory, 0, "mv", ":/third_party/zlib", ":/vendor/zlib")
+			f.runIn(directory, 0, "sync")
+			f.runIn(directory, 0, "save")
+			require.Equal(t, "vendor/README\nvendor/zlib\n", f.Run("ls"))
+		})
+	}
+}
+
+func TestSaveRefusesHalfOfAMoveBeyondThePrefixes(t *testing.T) {
+	f := startFixture(t)
+	f.saveFiles("setup", tree{"src/moved": "moved\n", "src/deleted": "deleted\n", "src/renamed": "renamed\n"})
+	directory := f.createCheckout("--prefix", "src")
+	runShell(t, directory, "mkdir -p pkg/a; echo other >pkg/deleted; rm src/deleted; cp src/renamed pkg; mv src/renamed src/new")
+	f.runIn(directory, 0, "save")
+
+	runShell(t, directory, "mv src/moved pkg/a/target")
+	refusal := f.runIn(directory, 1, "save").Stderr
+	require.Contains(t, refusal, "src/moved has moved to pkg/a/target")
+	require.Contains(t, refusal, "`cutlog save ':/src/moved'`")
+	require.Equal(t, "src/moved\nsrc/new\n", f.Run("ls"))
+	f.runIn(directory, 0, "save", ":/src/moved")
+	require.Equal(t, "src/new\n", f.Run("ls"))
+}
+
+func TestSaveOfAPathDeletesTheFileThatItsDirectoryReplaced(t *testing.T) {
+	f := startFixture(t)
+	f.saveFiles("setup", tree{"x": "file\n", "y": "file\n"})
+	directory := f.createCheckout()
+	runShell(t, directory, "rm x y; mkdir -p x/a; echo new >x/a/new; echo other >x/other")
+	f.runIn(directory, 0, "save", "x/a/new")
+	require.Equal(t, "x/a/new\ny\n", f.Run("ls"))
+}
