@@ -44,7 +44,7 @@ func flushDataDirectory(files vfs.FS, directory string) error {
 func flushPath(files vfs.FS, path string) error {
 	file, err := files.Open(path)
 	if err != nil {
-		return nil //nolint:nilerr // no store can read it either
+		return nil // no store can read it either
 	}
 	defer file.Close()
 	err = file.Sync()

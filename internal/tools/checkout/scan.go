@@ -124,8 +124,8 @@ func (s *scanner) scanDirectory(ctx context.Context, cursor *localfs.Cursor, sco
 	if err != nil {
 		return nil, fmt.Errorf("list %q: %w", scope.path, err)
 	}
-	isUntracked, isRepository := scope.path != "" && len(tracked.files)+len(tracked.directories) == 0, slices.ContainsFunc(names, isRepositoryName)
-	if isUntracked && (isRepository || len(names) == 0) {
+	isRepository := slices.ContainsFunc(names, isRepositoryName)
+	if scope.path != "" && len(tracked.files)+len(tracked.directories) == 0 && (isRepository || len(names) == 0) {
 		if isRepository {
 			s.addSkipped(scope.path, "it is a nested git repository or checkout")
 		}
