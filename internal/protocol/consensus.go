@@ -21,13 +21,33 @@ func init() {
 // RaftMessage carries one encoded raftpb.Message.
 type RaftMessage struct {
 	Data []byte
+	// Incarnations are the newest that the sender knows.
+	Incarnations []Incarnation
 }
 
 // Code implements codec.Value.
-func (m *RaftMessage) Code(c *codec.Coder) { c.Bytes(&m.Data) }
+func (m *RaftMessage) Code(c *codec.Coder) {
+	c.Bytes(&m.Data)
+	codec.Values(c, &m.Incarnations)
+}
 
 // GetPayloadSize implements Sized.
 func (m *RaftMessage) GetPayloadSize() int { return len(m.Data) }
+
+// Incarnation says which process was the sequencer Node when a start gate moved the voters to Term.
+type Incarnation struct {
+	Node cluster.NodeID
+	Term uint64
+	// Process is random, and not 0.
+	Process uint64
+}
+
+// Code implements codec.Value.
+func (i *Incarnation) Code(c *codec.Coder) {
+	codec.Uint(c, &i.Node)
+	codec.Uint(c, &i.Term)
+	codec.Uint(c, &i.Process)
+}
 
 // EntryID identifies an entry of the Raft log.
 type EntryID struct {
@@ -71,6 +91,8 @@ type QueryGate struct {
 	// FenceTerm is 0 in the first round. In the second, the receiver flushes a
 	// term of at least FenceTerm before it responds.
 	FenceTerm uint64
+	// Process is the sender's Incarnation.Process.
+	Process uint64
 	// Applied is what the sender has applied.
 	Applied CommitPoint
 	// Origin is that of the sender's directory. Its vote may precede its first heartbeat.
@@ -83,6 +105,7 @@ type QueryGate struct {
 func (m *QueryGate) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Nonce)
 	codec.Uint(c, &m.FenceTerm)
+	codec.Uint(c, &m.Process)
 	m.Applied.Code(c)
 	codec.Uint(c, &m.Origin)
 	c.Bool(&m.IsMajorityInPlace)
@@ -108,6 +131,8 @@ type GateResponse struct {
 	IsOverridden bool
 	// Origin is that of the sender's directory.
 	Origin DirectoryOrigin
+	// Incarnations are the newest that the sender knows.
+	Incarnations []Incarnation
 }
 
 // Code implements codec.Value.
@@ -123,6 +148,7 @@ func (m *GateResponse) Code(c *codec.Coder) {
 	codec.Slice(c, &m.BootstrapIDs, (*codec.Coder).String)
 	c.Bool(&m.IsOverridden)
 	codec.Uint(c, &m.Origin)
+	codec.Values(c, &m.Incarnations)
 }
 
 // Row is a key and value of the sequencers' store.

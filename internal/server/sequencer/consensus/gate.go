@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -43,6 +44,7 @@ type gateHost interface {
 	raiseTerm(term uint64)
 	listPendingMemberships() []Membership
 	handleGatePassed()
+	observeIncarnations(incarnations []protocol.Incarnation)
 }
 
 // gateInputs is what the gate reads, and never changes.
@@ -53,10 +55,14 @@ type gateInputs struct {
 	applied *raftstore.AppliedState
 }
 
-// gate is the start gate. isCurrent implies hasPassed, and neither is ever cleared.
+// gate is the start gate. isCurrent implies hasPassed, and only observeIncarnations clears them.
 type gate struct {
 	gateInputs
 	host gateHost
+
+	// processID is the nonce of this process's first round.
+	processID    uint64
+	incarnations incarnationTable
 
 	hasPassed    bool
 	floorBackoff int
@@ -133,6 +139,9 @@ func (g *gate) handleResponse(peer cluster.NodeID, response *protocol.GateRespon
 	if g.query.Nonce == 0 || response.Query != g.query || g.isOfAnotherBootstrap(response) {
 		return
 	}
+	if g.host.observeIncarnations(response.Incarnations); g.query.Nonce == 0 {
+		return
+	}
 	g.responses[peer], g.needsEvaluation = response, true
 	g.isOverridden = g.isOverridden || response.IsOverridden
 	if g.learnMemberships(response) {
@@ -182,7 +191,8 @@ func (g *gate) startAttempt() {
 
 func (g *gate) startRound(fenceTerm uint64) {
 	g.query = protocol.QueryGate{Nonce: g.config.Random.Uint64() | 1, FenceTerm: fenceTerm, Applied: g.config.GetCommitPoint()}
-	g.query.Origin, g.query.IsMajorityInPlace = g.getOrigin(), g.isMajorityInPlace
+	g.processID = cmp.Or(g.processID, g.query.Nonce)
+	g.query.Process, g.query.Origin, g.query.IsMajorityInPlace = g.processID, g.getOrigin(), g.isMajorityInPlace
 	g.responses = map[cluster.NodeID]*protocol.GateResponse{}
 	g.roundStart, g.sendTime, g.needsEvaluation = g.clocks.now, g.clocks.now, true
 }
@@ -232,7 +242,7 @@ func (g *gate) sendQueries() {
 	slices.Sort(peers)
 	query := g.query
 	for _, peer := range slices.Compact(peers) {
-		if response := g.responses[peer]; peer != g.config.Self && (response == nil || !response.IsCurrent) {
+		if peer != g.config.Self && !g.hasCurrentResponse(peer) {
 			g.config.send(peer, &query)
 		}
 	}
@@ -257,7 +267,7 @@ func (g *gate) completeRound() bool {
 	if g.query.FenceTerm == 0 {
 		g.isMajorityInPlace = !slices.ContainsFunc(g.listMemberships(), g.lacksInPlaceMajority)
 	}
-	highestTerm, floor := g.log.state.Term, g.committed.Entry
+	highestTerm, floor := max(g.log.state.Term, g.incarnations.getIncarnation(g.config.Self).Term), g.committed.Entry
 	for peer, response := range g.responses { // maxima do not depend on the order
 		highestTerm = max(highestTerm, response.Term)
 		// A node that does not know of its promotion cannot campaign, so a floor from
@@ -270,7 +280,11 @@ func (g *gate) completeRound() bool {
 	if g.query.FenceTerm == 0 {
 		g.host.raiseTerm(highestTerm + fenceTermDistance)
 		g.startRound(highestTerm + fenceTermDistance)
+		g.mergeIncarnations(protocol.Incarnation{Node: g.config.Self, Term: g.query.FenceTerm, Process: g.processID})
+	} else if g.isSuperseded() {
+		g.startRound(0)
 	} else {
+		g.renewIncarnations()
 		g.passGate(floor)
 	}
 	return true
@@ -292,7 +306,7 @@ func (n *Node) IsMajorityInPlace() bool { return n.gate.isMajorityInPlace }
 func (g *gate) passGate(floor protocol.EntryID) {
 	passed := gate{hasPassed: true, floor: floor, leaderContact: g.clocks.now, committed: g.committed, outstanding: g.outstanding}
 	passed.gateInputs, passed.host, passed.sharesOverride = g.gateInputs, g.host, g.sharesOverride
-	passed.isMajorityInPlace = g.isMajorityInPlace
+	passed.isMajorityInPlace, passed.processID, passed.incarnations = g.isMajorityInPlace, g.processID, g.incarnations
 	if g.hasPassed {
 		passed.floorBackoff = min(g.floorBackoff+1, maxFloorBackoff)
 	}

@@ -33,7 +33,7 @@ func (g *gate) isWithinStragglerTimeout() bool {
 func (g *gate) checkVoters(voters []cluster.NodeID) (waitReason string) {
 	majority, currentCount := len(voters)/2+1, 0
 	for _, voter := range voters {
-		if response := g.responses[voter]; response != nil && response.IsCurrent {
+		if g.hasCurrentResponse(voter) {
 			currentCount++
 		}
 	}

@@ -13,6 +13,9 @@ type peerQuery struct {
 }
 
 func (g *gate) handleQuery(peer cluster.NodeID, query *protocol.QueryGate) {
+	if query.FenceTerm != 0 {
+		g.mergeIncarnations(protocol.Incarnation{Node: peer, Term: query.FenceTerm, Process: query.Process})
+	}
 	g.host.raiseTerm(query.FenceTerm)
 	others := slices.DeleteFunc(g.outstanding, func(other peerQuery) bool { return other.peer == peer })
 	g.outstanding = append(others, peerQuery{peer, *query})
@@ -43,6 +46,7 @@ func (g *gate) buildResponse(query protocol.QueryGate) *protocol.GateResponse {
 		BootstrapIDs:     g.config.ListBootstrapIDs(),
 		IsOverridden:     g.sharesOverride,
 		Origin:           g.getOrigin(),
+		Incarnations:     g.incarnations,
 	}
 }
 

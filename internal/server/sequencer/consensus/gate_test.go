@@ -122,6 +122,9 @@ var gateScenarios = []gateScenario{
 	{ruleNewestMembership, 3, rollBackToOldMembership},
 	{ruleFloorVote, 3, loseLeaderAfterGate(false)},
 	{ruleFloorCampaign, 3, loseLeaderAfterGate(true)},
+	{ruleIncarnation, 3, returnAddressAfterLaggingVoterRestarts},
+	{ruleRenewal, 3, returnAddressTwice},
+	{ruleSupersededResponse, 5, returnAddressAndWipeVoter},
 }
 
 func (s gateScenario) requireConvergence(t *testing.T) {

@@ -75,6 +75,8 @@ type member struct {
 	isFlushing bool
 	// hasLostData is set from a wipe or rollback until the node is current again.
 	hasLostData bool
+	// rival is another machine with this node's ID. Only the one in group.members receives messages.
+	rival *member
 	// isDead keeps the node from starting.
 	isDead   bool
 	oldDisks []*raftstoretest.MemoryStorage

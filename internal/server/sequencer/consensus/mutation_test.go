@@ -20,6 +20,10 @@ const (
 	ruleNewestMembership gateRule = "newest membership"
 	ruleFloorVote        gateRule = "floor vote"
 	ruleFloorCampaign    gateRule = "floor campaign"
+
+	ruleIncarnation        gateRule = "incarnation"
+	ruleRenewal            gateRule = "renewal of incarnations"
+	ruleSupersededResponse gateRule = "superseded response"
 )
 
 const mutatedBuildVariable = "CUTLOG_TEST_MUTATED_GATE"
@@ -32,8 +36,15 @@ var gateMutations = []mutationtest.Mutation{
 		Path: "gate.go", Original: "g.checkFloor()\n\tg.respondToQueries()",
 		Replacement: "if !g.hasPassed && omittedRule == ruleGate { g.passGate(protocol.EntryID{}) }; g.checkFloor(); g.respondToQueries()",
 	},
-	{Path: "gate_quorum.go", Original: "&& response.IsCurrent {",
-		Replacement: "&& (response.IsCurrent || omittedRule == ruleCurrentMajority) {"},
+	{Path: "gate_quorum.go", Original: "if g.hasCurrentResponse(voter) {",
+		Replacement: "if g.hasCurrentResponse(voter) || g.responses[voter] != nil && omittedRule == ruleCurrentMajority {"},
+	{Path: "incarnations.go", Original: ".Process != g.processID", // only a fence records an incarnation
+		Replacement: ".Process != g.processID && omittedRule != ruleIncarnation && omittedRule != ruleFence && omittedRule != ruleGate"},
+	{Path: "incarnations.go", Original: "if g.hasCurrentResponse(known.Node) {",
+		Replacement: "if g.hasCurrentResponse(known.Node) && omittedRule != ruleRenewal {"},
+	{Path: "incarnations.go", Original: "return response != nil && response.IsCurrent &&",
+		Replacement: "return response != nil && response.IsCurrent && omittedRule == ruleSupersededResponse || " +
+			"response != nil && response.IsCurrent &&"},
 	{
 		Path: "gate.go", Original: "FenceTerm == 0 {\n\t\tg.host.raiseTerm(",
 		Replacement: "FenceTerm == 0 && omittedRule != ruleFence { g.host.raiseTerm(",

@@ -158,6 +158,7 @@ func (n *Node) Step(now time.Duration, from protocol.Address, message protocol.M
 }
 
 func (n *Node) handleRaftMessage(peer cluster.NodeID, encoded *protocol.RaftMessage) {
+	n.observeIncarnations(encoded.Incarnations)
 	message := new(raftpb.Message)
 	if proto.Unmarshal(encoded.Data, message) != nil || message.GetFrom() != uint64(peer) ||
 		message.GetTo() != uint64(n.config.Self) || message.GetTerm() == 0 || !n.gate.admitMessage(message) {
@@ -208,7 +209,7 @@ func (n *Node) deliverMessage(message *raftpb.Message) {
 	}
 	data, err := proto.Marshal(message)
 	n.recordError(err)
-	if !n.config.send(to, &protocol.RaftMessage{Data: data}) {
+	if !n.config.send(to, &protocol.RaftMessage{Data: data, Incarnations: n.gate.incarnations}) {
 		n.raw.ReportUnreachable(message.GetTo())
 	}
 }

@@ -63,7 +63,7 @@ func (s *simulation) injectFaults() {
 	var faults []func(*member)
 	for _, fault := range []func(*member){
 		s.restartMember, s.restartAll, s.pauseMember, s.slowDisk, s.loseData, s.loseDataAndLeader, s.rollBackAfterLag,
-		s.isolateMember, s.blockLinks, s.splitGroup, s.replaceVoter, s.transferLeadership,
+		s.isolateMember, s.blockLinks, s.splitGroup, s.replaceVoter, s.transferLeadership, s.moveAddress,
 	} {
 		for range pickElement(s, 0, 1, 1, 4) {
 			faults = append(faults, fault)
@@ -107,19 +107,36 @@ func (s *simulation) copyDisks(*member) {
 	}
 }
 
-// loseData wipes or rolls back a disk, unless a majority of a present or past
-// membership would then lack data. No protocol survives that.
-func (s *simulation) loseData(m *member) {
+// mayLoseData is false if a majority of a present or past membership would then lack data. No protocol survives that.
+func (s *simulation) mayLoseData(m *member) bool {
 	for _, membership := range append(s.pastMemberships, s.membership) {
 		lostCount := 0
 		for _, other := range s.members {
-			if (other.hasLostData || other == m) && membership.Contains(other.id) {
+			if (other.hasLostData || other.rival != nil || other == m) && membership.Contains(other.id) {
 				lostCount++
 			}
 		}
 		if lostCount > s.voterCount/2 {
-			return
+			return false
 		}
+	}
+	return true
+}
+
+// moveAddress gives the address of m to another machine with its ID, and both keep running.
+func (s *simulation) moveAddress(m *member) {
+	if m.rival != nil {
+		s.assignAddress(m.rival)
+	} else if !m.isDead && s.mayLoseData(m) {
+		m.rival = s.startReplacement(m)
+		m.rival.rival = m
+	}
+}
+
+// loseData wipes or rolls back a disk.
+func (s *simulation) loseData(m *member) {
+	if !s.mayLoseData(m) {
+		return
 	}
 	if len(m.oldDisks) == 0 || s.random.IntN(3) == 0 {
 		m.replaceDisk(raftstoretest.NewMemoryStorage())
@@ -223,6 +240,10 @@ func (s *simulation) stopFaults() {
 	s.lossRate, s.delayRate, s.duplicationRate = 0, 0, 0
 	for _, m := range s.members {
 		m.flushTime, m.isDead = time.Millisecond, false
+		if m.rival != nil {
+			m.rival.isDead = true
+			m.rival.crash()
+		}
 	}
 	s.startAll()
 }
