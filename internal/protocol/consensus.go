@@ -131,6 +131,8 @@ type GateResponse struct {
 	IsOverridden bool
 	// Origin is that of the sender's directory.
 	Origin DirectoryOrigin
+	// WasSpare means that the view in the sender's directory listed it as a spare or a joining voter when it started.
+	WasSpare bool
 	// Incarnations are the newest that the sender knows.
 	Incarnations []Incarnation
 }
@@ -148,6 +150,7 @@ func (m *GateResponse) Code(c *codec.Coder) {
 	codec.Slice(c, &m.BootstrapIDs, (*codec.Coder).String)
 	c.Bool(&m.IsOverridden)
 	codec.Uint(c, &m.Origin)
+	c.Bool(&m.WasSpare)
 	codec.Values(c, &m.Incarnations)
 }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 // findWaitReason says why the responses of this round do not suffice, or returns "".
@@ -17,7 +18,7 @@ func (g *gate) findWaitReason() string {
 		return ""
 	}
 	for _, membership := range g.listMemberships() {
-		if waitReason := g.checkVoters(membership.Voters); waitReason != "" {
+		if waitReason := g.checkVoters(membership); waitReason != "" {
 			return waitReason
 		}
 	}
@@ -30,7 +31,8 @@ func (g *gate) isWithinStragglerTimeout() bool {
 
 // checkVoters requires responses from a majority of voters that are current, which
 // excludes this node, or else from every other voter, with fewer than a majority empty.
-func (g *gate) checkVoters(voters []cluster.NodeID) (waitReason string) {
+func (g *gate) checkVoters(membership Membership) (waitReason string) {
+	voters := membership.Voters
 	majority, currentCount := len(voters)/2+1, 0
 	for _, voter := range voters {
 		if g.hasCurrentResponse(voter) {
@@ -45,7 +47,7 @@ func (g *gate) checkVoters(voters []cluster.NodeID) (waitReason string) {
 			"start them, or see `cutlog node override-gate --help` if they are gone for good",
 			g.config.joinNames(silent), majority, len(voters), currentCount)
 	}
-	if empty := g.listEmpty(voters); len(empty) >= majority {
+	if empty := g.listEmpty(voters); len(empty)-g.countCopiedSpares(membership) >= majority {
 		return fmt.Sprintf("%s, a majority of the voters, have no data, so history may be lost; restore a disk or override the gate",
 			g.config.joinNames(empty))
 	}
@@ -54,6 +56,30 @@ func (g *gate) checkVoters(voters []cluster.NodeID) (waitReason string) {
 		return "it waits briefly for " + g.config.joinNames(silent)
 	}
 	return ""
+}
+
+// countCopiedSpares counts the empty voters that have lost nothing, because they were copied before they joined membership.
+// Like any older copy, they leave it to the leader's takeover to detect the restore. It returns 0 if a voter runs in place, or if
+// no voter's log has membership: only that log is known to be newer than the copies of the replaced voters. All voters must have responded.
+func (g *gate) countCopiedSpares(membership Membership) (spareCount int) {
+	isLogged := false
+	for _, voter := range membership.Voters {
+		response := g.responses[voter]
+		if voter == g.config.Self {
+			response = g.buildResponse(g.query)
+		}
+		if response.Origin == protocol.OriginInPlace {
+			return 0
+		}
+		if response.Origin == protocol.OriginCopy && response.WasSpare && response.Last.Index == 0 {
+			spareCount++
+		}
+		isLogged = isLogged || response.Last.Index >= membership.Index
+	}
+	if !isLogged {
+		return 0
+	}
+	return spareCount
 }
 
 // ListEmptySequencers returns the sequencers that are known to have no data, from the start gate's current round.

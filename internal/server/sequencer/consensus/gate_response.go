@@ -46,6 +46,7 @@ func (g *gate) buildResponse(query protocol.QueryGate) *protocol.GateResponse {
 		BootstrapIDs:     g.config.ListBootstrapIDs(),
 		IsOverridden:     g.sharesOverride,
 		Origin:           g.getOrigin(),
+		WasSpare:         g.config.WasSpare,
 		Incarnations:     g.incarnations,
 	}
 }

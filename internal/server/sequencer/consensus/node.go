@@ -46,6 +46,8 @@ type Config struct {
 	GetCommitPoint func() protocol.CommitPoint
 	// GetOrigin returns protocol.QueryGate.Origin. It is optional.
 	GetOrigin func() protocol.DirectoryOrigin
+	// WasSpare is protocol.GateResponse.WasSpare.
+	WasSpare bool
 	// GetNodeName names a node in Status.Waiting. It is optional.
 	GetNodeName func(cluster.NodeID) string
 	// Logger is optional.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -122,6 +123,8 @@ func NewMachine(config Config) *Machine {
 	}
 	m := &Machine{config: config, state: newState(), liveness: liveness{peers: map[cluster.NodeID]*peer{}, stride: 1}}
 	m.origin, m.recordedRevocations = config.Origin, config.RevokedTokens
+	savedView := config.Views.Get()
+	self, _ := savedView.FindNode(config.Self)
 	m.node = consensus.NewNode(consensus.Config{
 		Self: config.Self, Storage: config.Storage, Application: (*application)(m), Sender: config.Sender,
 		Random: config.Random, Logger: config.Logger, RetainedEntries: config.RetainedEntries, GetNodeName: m.getNodeName,
@@ -129,6 +132,7 @@ func NewMachine(config Config) *Machine {
 		ListBootstrapIDs:    func() []string { return m.state.view.BootstrapIDs },
 		GetCommitPoint:      func() protocol.CommitPoint { return m.state.terms.progress.Last },
 		GetOrigin:           m.getOwnOrigin,
+		WasSpare:            savedView.Version > 0 && (self.Spare || slices.Contains(savedView.JoiningVoters, config.Self)),
 		ListSequencers:      func() []cluster.NodeID { return config.Views.Get().ListNodes(cluster.Sequencer) },
 	})
 	return m

@@ -1,0 +1,65 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/testutil/raftstoretest"
+)
+
+// restoreCopiesOfSpares copies two spares, which then replace two voters, and copies the third voter last.
+// It puts every copy in place, and starts no node.
+func restoreCopiesOfSpares(t *testing.T, g *group) (survivor *member, spares []*member) {
+	survivor, replacedVoters := startLoadedGroup(t, g)
+	copies := map[*member]*raftstoretest.MemoryStorage{}
+	for _, replaced := range replacedVoters {
+		spare := g.addMember()
+		replaced.crash()
+		copies[spare], copies[replaced] = spare.storage.Clone(), replaced.storage.Clone()
+		spare.wasSpare, spares = true, append(spares, spare)
+		spare.start()
+		changeMembership(t, g, AddLearner, spare)
+		changeMembership(t, g, PromoteLearner, spare)
+		changeMembership(t, g, RemoveMember, replaced)
+	}
+	require.True(t, g.waitForConvergence(time.Minute), g.describeMembers())
+	survivor.crash()
+	copies[survivor] = survivor.storage.Clone()
+	for _, m := range g.members {
+		m.replaceDisk(copies[m])
+		m.origin = protocol.OriginCopy
+	}
+	return survivor, spares
+}
+
+func TestCopiesOfSpareSequencersPassTheGate(t *testing.T) {
+	g := newGroup(1, 3)
+	restoreCopiesOfSpares(t, g)
+	g.startAll()
+	require.True(t, g.waitForConvergence(10*time.Second), g.describeMembers())
+}
+
+func TestEmptyMajorityWaitsUnlessItIsCopiesOfSpares(t *testing.T) {
+	for name, alter := range map[string]func(survivor, spare *member){
+		"the voter with data runs in place": func(survivor, _ *member) { survivor.origin = protocol.OriginInPlace },
+		"the directories are empty":         func(_, spare *member) { spare.origin = protocol.OriginEmpty },
+		"the copies were voters":            func(_, spare *member) { spare.wasSpare = false },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(1, 3)
+			survivor, spares := restoreCopiesOfSpares(t, g)
+			for _, spare := range spares {
+				alter(survivor, spare)
+			}
+			g.startAll()
+			g.runFor(10 * time.Second)
+			require.Nil(t, g.findLeader())
+			require.Contains(t, survivor.node.GetStatus().Waiting, "a majority of the voters, have no data")
+			survivor.node.OverrideGate()
+			require.True(t, g.waitForConvergence(time.Minute), g.describeMembers())
+		})
+	}
+}
