@@ -8,7 +8,14 @@
 
 **Fix.** A node takes another history's view unasked only from a sender whose address in that view is the one that it knows, or whom it does not know. Otherwise it polls its own sequencers.
 
-**Limit.** Until its restore commits, the copy has the original's history ID and credentials, so an added voter accepts its Raft messages. Three runs with such a voter showed no harm, which proves no safety.
-Refusing every sender with another address would break a rolling edit of the cluster file. The manual says to rehearse on hosts that cannot reach the original.
+That left the copy's other messages. Until its restore commits, it has the original's history ID and credentials, so an added voter accepted its fences and Raft messages.
+Refusing every sender with another address would break a rolling edit of the cluster file, and hosts that know each other by different addresses.
 
-**Test.** `TestNodeJoinsNoRestoreOfASequencerAtAnotherAddress`. `TestKnownIssueVoterAcceptsRaftMessagesOfARehearsedCopy` shows the limit. The simulator routes by node ID, so it has no such fault.
+So a handshake now names the sender's boot ID, and says whether it runs on an unconfirmed copy. For a copy, or an address that differs, the receiver asks for the boot ID at the address that it knows.
+It refuses another process. If nothing responds there and the address differs, it refuses a sequencer or a copy. The port that a copy announces is not followed, or the copy would stand in for an original that is down.
+
+**Limit.** A snapshot whose restore is not [declared](../docs/backup.md#restore-a-copy) does not know that it is a copy. On other ports of the same host, while the original node is down, it looks like a port move.
+
+**Cost.** One request for each such peer and boot. If that request gets no response, a handshake waits 2 s.
+
+**Tests.** `TestNodeJoinsNoRestoreOfASequencerAtAnotherAddress`, `TestAddedVoterAcceptsNoMessageOfARehearsedCopy`, `TestStreamIsAcceptedOnlyFromTheProcessAtTheKnownAddress`. The simulator routes by node ID, so it has no such fault.

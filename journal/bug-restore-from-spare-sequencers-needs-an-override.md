@@ -1,4 +1,4 @@
-# A restore from copies of spare sequencers needs an override (open)
+# A restore from copies of spare sequencers needed an override
 
 **Found by** an independent tester (a model) of the operator's procedures.
 
@@ -6,6 +6,14 @@
 
 **Cause.** The newest copy's membership names both as voters, and their copies are empty. The [start gate](start-gate.md) sees the same after the loss of two voters' disks.
 
-**Not fixed.** `override-gate` completes the restore, and lost nothing in the tester's run. [The procedure](../docs/backup.md#restore-a-copy) gives that step. Spare log servers [need manual steps too](bug-restore-trusted-copies-of-spares.md).
+**Fix.** A gate response says whether the sender's saved view listed it as a spare. Such a copy has lost nothing, so it counts as an old disk, not as an empty one, and the takeover detects the restore as usual.
+That needs no voter to run in place, and one voter's log to hold the membership. That log was copied after the replacements, so it has everything that the backup promises.
 
-**Test**, as an expected failure: `TestKnownIssueRestoreFromCopiesOfSpareSequencersNeedsAnOverride`.
+**Rejected.** Excusing every empty copy: a declared restore also makes a copy of a voter's directory that was left empty by mistake, and the wait protects that voter's real copy.
+
+**Limit.** A spare saves the newer view while it waits. If it is restarted before the gate passes, the restore needs `override-gate`, as [the procedure](../docs/backup.md#restore-a-copy) says.
+Spare log servers [need manual steps](bug-restore-trusted-copies-of-spares.md).
+
+**Cost.** One byte in a gate response.
+
+**Tests.** `TestCopiesOfSpareSequencersAreRestoredWithoutAnOverride` on real processes, `TestCopiesOfSpareSequencersPassTheGate`, `TestEmptyMajorityWaitsUnlessItIsCopiesOfSpares`.

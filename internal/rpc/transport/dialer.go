@@ -63,6 +63,10 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 // Dialer reaches nodes by ID. It is safe for concurrent use.
 type Dialer struct {
 	Views *cluster.ViewHolder
+	// Boot identifies the process of a node. IsUnconfirmedCopy, which is optional, reports whether it runs on
+	// a copied directory that no leader has confirmed. Both are set before the first use.
+	Boot              string
+	IsUnconfirmedCopy func() bool
 
 	self         cluster.NodeID // 0 for a client
 	tlsConfig    *tls.Config    // nil in a cluster without credentials
@@ -73,6 +77,8 @@ type Dialer struct {
 	*movedPorts
 	// inboundProgress maps a node's ID to the time at which a slow frame from it last grew.
 	inboundProgress sync.Map
+	// verifiedBoots maps a node's ID to the last Boot that checkSource found at that node's address.
+	verifiedBoots sync.Map
 	// lifetime ends with Close.
 	lifetime context.Context
 	stop     context.CancelFunc

@@ -66,8 +66,7 @@ func (d *Dialer) newStreamRequest(ctx context.Context, node cluster.NodeID) (*ht
 	header := http.Header{"Connection": {"Upgrade"}, "Upgrade": {StreamProtocol}}
 	if d.self != 0 {
 		header.Set(sourceHeader, strconv.FormatUint(uint64(d.self), 10))
-		self, _ := d.Views.Get().FindNode(d.self)
-		header.Set(sourceAddressHeader, self.Address)
+		d.setSourceHeaders(header)
 	}
 	return d.newNodeRequest(ctx, node, Request{Method: http.MethodGet, Path: StreamPath, Header: header})
 }
@@ -146,7 +145,9 @@ func (e *Endpoint) ServeStream(writer http.ResponseWriter, request *http.Request
 		if source, err = strconv.ParseUint(text, 10, 32); err != nil {
 			return apierror.New(apierror.InvalidArgument, "%s is %.32q, expected a node ID", sourceHeader, text)
 		}
-		e.dialer.recordAnnouncedAddress(cluster.NodeID(source), request.Header.Get(sourceAddressHeader))
+		if err := e.dialer.checkSource(request, cluster.NodeID(source)); err != nil {
+			return err
+		}
 	}
 	connection, buffered, err := http.NewResponseController(writer).Hijack()
 	if err != nil {

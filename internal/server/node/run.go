@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -166,6 +167,8 @@ func newProcess(ctx context.Context, options Options, lock fs.FileInfo) (*proces
 		return nil, err
 	}
 	p.Dialer = p.ClientDialer.NewNodeDialer(p.Self.ID)
+	p.Dialer.Boot = strconv.FormatUint(p.Boot, 10)
+	p.Dialer.IsUnconfirmedCopy = func() bool { return p.heartbeats.Witness.GetRecord().Origin == protocol.OriginCopy }
 	p.sequencers = control.NewClient(p.Dialer)
 	p.authenticator = auth.NewAuthenticator(options.Credentials, p.Views)
 	p.endpoint = transport.NewEndpoint(p.Dialer, p)

@@ -68,7 +68,10 @@ func (p *process) registerRoutes() {
 	p.Handle("GET "+transport.PeerViewPath, auth.Node, p.servePeerView)
 	transport.HandleCall(p.Calls, protocol.GetView, auth.Reader, p.getView)
 	p.Handle("GET /metrics", auth.Reader, ignoreError(promhttp.HandlerFor(p.registry, promhttp.HandlerOpts{})))
-	p.Handle("GET /healthz", auth.Public, func(writer http.ResponseWriter, _ *http.Request) error {
+	p.Handle("GET "+transport.HealthPath, auth.Public, func(writer http.ResponseWriter, request *http.Request) error {
+		if request.Header[transport.TargetHeader] != nil && auth.GetPrincipal(request.Context()).Access == auth.Node {
+			writer.Header().Set(transport.BootHeader, p.Dialer.Boot)
+		}
 		return WriteJSON(writer, map[string]bool{"alive": true})
 	})
 	p.Handle("PUT "+RevocationPath+"{id}", auth.Admin, p.serveRevocation)

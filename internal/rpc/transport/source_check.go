@@ -1,0 +1,72 @@
+package transport
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+)
+
+// A backup that is started elsewhere has the original's credentials, node IDs and history ID, and dials the members that its
+// cluster file does not list. Its address does not identify it, because hosts may know one node by different addresses.
+// So the receiver asks which process responds at the address that it has for the node.
+
+const (
+	// BootHeader carries Dialer.Boot in a node's handshake, and in its response to another node's request for HealthPath.
+	BootHeader = "Cutlog-Boot"
+	// sourceCopyHeader is present if Dialer.IsUnconfirmedCopy returns true.
+	sourceCopyHeader = "Cutlog-Source-Copy"
+	// HealthPath is the route at which every running node responds.
+	HealthPath = "/healthz"
+)
+
+func (d *Dialer) setSourceHeaders(header http.Header) {
+	self, _ := d.Views.Get().FindNode(d.self)
+	header.Set(sourceAddressHeader, self.Address)
+	header.Set(BootHeader, d.Boot)
+	if d.IsUnconfirmedCopy != nil && d.IsUnconfirmedCopy() {
+		header.Set(sourceCopyHeader, "true")
+	}
+}
+
+// checkSource refuses a stream from another process than the one that this node reaches as source.
+func (d *Dialer) checkSource(upgrade *http.Request, source cluster.NodeID) error {
+	announced, boot := upgrade.Header.Get(sourceAddressHeader), upgrade.Header.Get(BootHeader)
+	isCopy := upgrade.Header.Get(sourceCopyHeader) != ""
+	if !isCopy { // a copy on another port would otherwise stand in for an original that is down
+		d.recordAnnouncedAddress(source, announced)
+	}
+	member, isKnown := d.Views.Get().FindNode(source)
+	hasOtherAddress := announced != member.Address
+	if verifiedBoot, _ := d.verifiedBoots.Load(source); !isKnown || !hasOtherAddress && !isCopy || verifiedBoot == boot {
+		return nil
+	}
+	switch respondingBoot, err := d.fetchBoot(upgrade.Context(), source); {
+	case err == nil && respondingBoot == boot:
+		d.verifiedBoots.Store(source, boot)
+	case err == nil:
+		return apierror.New(apierror.Unavailable, "the stream is from %s at %.256q, but another process runs as that node at %s",
+			member.Name, announced, member.Address)
+	// The messages of the other roles are useful in one direction too, and none of them changes the Raft log.
+	case hasOtherAddress && (isCopy || member.Role == cluster.Sequencer):
+		return apierror.New(apierror.Unavailable, "the stream is from %s at %.256q, but that node does not respond at %s: %v",
+			member.Name, announced, member.Address, err)
+	}
+	return nil
+}
+
+func (d *Dialer) fetchBoot(ctx context.Context, node cluster.NodeID) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	request, err := d.newNodeRequest(ctx, node, Request{Method: http.MethodHead, Path: HealthPath, Header: http.Header{"Connection": {"close"}}})
+	if err != nil {
+		return "", err
+	}
+	request.Header.Del(HistoryHeader) // the two nodes may be on either side of a restore
+	response, err := d.roundTripAnyPort(request)
+	if err != nil {
+		return "", err
+	}
+	return response.Header.Get(BootHeader), response.Body.Close()
+}

@@ -1,0 +1,123 @@
+package deploy
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/deploy/clusterfile"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+)
+
+func TestCopiesOfSpareSequencersAreRestoredWithoutAnOverride(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, "--spare-sequencers", "2", "--replace-after", "1s")
+	c.Run("tag", "before-backup")
+	sequencers, copies := c.ListNodes(cluster.Sequencer), map[*testcluster.Node]string{}
+	for _, spare := range sequencers[3:] {
+		spare.Stop()
+		copies[spare] = spare.CopyDisk()
+		spare.Start()
+	}
+	for _, replaced := range sequencers[:2] {
+		c.WaitUntilHealthy()
+		replaced.Stop()
+		c.WaitForRemoval(replaced)
+	}
+	c.WaitUntilHealthy()
+	historyID := c.Connect("").Views.Get().HistoryID
+	c.Stop()
+	for _, node := range c.Nodes {
+		if copies[node] == "" {
+			copies[node] = node.CopyDisk()
+		}
+		node.RestoreDisk(copies[node])
+	}
+	c.Resume()
+	require.NotEqual(t, historyID, c.Connect("").Views.Get().HistoryID)
+	require.Contains(t, c.Run("tag"), "before-backup")
+}
+
+// startCopy starts the copies of the nodes in the cluster file, at the addresses that moveAddress returns. It returns a gateway's URL.
+func startCopy(t *testing.T, c *testcluster.Cluster, copies map[string]string, moveAddress func(index int) string) (gatewayURL string) {
+	file, err := clusterfile.Load(filepath.Join(c.Directory, clusterfile.Name))
+	require.NoError(t, err)
+	for index := range file.Nodes {
+		file.Nodes[index].Address = moveAddress(index)
+	}
+	path := filepath.Join(t.TempDir(), clusterfile.Name)
+	require.NoError(t, file.Save(path))
+	for _, listed := range file.Nodes {
+		copied := *c.GetNode(listed.Name)
+		copied.DataDirectory, copied.LogFile = copies[listed.Name], filepath.Join(c.Directory, "copy-"+listed.Name+".log")
+		copied.Command = slices.Clone(copied.Command)
+		copied.Command[slices.Index(copied.Command, "--cluster")+1] = path
+		copied.Command[slices.Index(copied.Command, "--data-dir")+1] = copied.DataDirectory
+		copied.Start()
+		t.Cleanup(copied.Kill)
+	}
+	return file.ListGatewayURLs()[0]
+}
+
+func getSequencerTerm(t *testing.T, sequencer *testcluster.Node) (term int) {
+	log, err := os.ReadFile(sequencer.LogFile)
+	require.NoError(t, err)
+	matches := regexp.MustCompile(`Raft leadership changed.*term\D+(\d+)`).FindAllSubmatch(log, -1)
+	require.NotEmpty(t, matches)
+	term, err = strconv.Atoi(string(matches[len(matches)-1][1]))
+	require.NoError(t, err)
+	return term
+}
+
+func TestAddedVoterAcceptsNoMessageOfARehearsedCopy(t *testing.T) {
+	t.Parallel()
+	for name, isOnSameHost := range map[string]bool{"on another host": false, "on other ports": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := testcluster.Start(t)
+			added := c.AddNode("sequencer-4", cluster.Sequencer)
+			c.WaitForStatus(func(*cluster.Status) error {
+				if view := c.Connect("").Views.Get(); len(view.ListVoters())-len(view.JoiningVoters) < 4 {
+					return fmt.Errorf("the voters %v are still joining", view.JoiningVoters)
+				}
+				return nil
+			})
+			c.WaitUntilHealthy()
+			copies := map[string]string{}
+			for _, node := range c.Nodes {
+				node.Stop()
+			}
+			for _, node := range c.Nodes {
+				copies[node.Name] = node.CopyDisk()
+				node.Start()
+			}
+			c.WaitUntilHealthy()
+			c.GetNode("sequencer-1").Stop() // nothing contradicts its copy
+			c.Run("tag", "before-rehearsal")
+			term, host := getSequencerTerm(t, added), testcluster.PickLoopbackHost()
+			if isOnSameHost {
+				host = c.Host
+			}
+
+			gatewayURL := startCopy(t, c, copies, func(index int) string { return fmt.Sprint(host, ":", 7420+index) })
+			testcluster.WaitUntil(t, func() error {
+				c.Invoke(testcluster.Invocation{Arguments: []string{"node", "override-gate", "sequencer-2", "--force", "--server", gatewayURL}})
+				result := c.Invoke(testcluster.Invocation{Arguments: []string{"tag", "in-copy", "--timeout", "1s", "--server", gatewayURL}})
+				if result.ExitCode != 0 {
+					return fmt.Errorf("the copy does not commit: %s", result.Stderr)
+				}
+				return nil
+			})
+			c.Run("tag", "after-rehearsal")
+			require.NotContains(t, c.Run("tag"), "in-copy")
+			require.Less(t, getSequencerTerm(t, added), term+512, "a start gate raises the term by 1,024")
+		})
+	}
+}
