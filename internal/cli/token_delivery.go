@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -26,16 +27,27 @@ const (
 	removedNodeConnectTimeout = 2 * time.Second
 )
 
-// deliveryState is what one node's response shows.
+// deliveryState is what one node's response shows. Of the states at a node's ports, the greatest counts.
 type deliveryState int
 
 const (
-	deliveryUnconfirmed deliveryState = iota
-	deliveryPortClosed
+	// deliveryPortClosed includes a port at which another node responds.
+	deliveryPortClosed deliveryState = iota
+	deliveryUnconfirmed
 	// deliveryConfirmed means that the node refuses the token, and deliveryRecorded that its host also has the record.
 	deliveryConfirmed
 	deliveryRecorded
 )
+
+// delivery is the result of one request.
+type delivery struct {
+	target cluster.Node
+	state  deliveryState
+	// recordError is set if target failed to record the revocation.
+	recordError error
+	// nodeAddresses are the values of node.NodeAddressHeader.
+	nodeAddresses []string
+}
 
 // deliveryReport is the result of deliverRevocation.
 type deliveryReport struct {
@@ -55,17 +67,18 @@ func deliverRevocation(ctx context.Context, dialer *transport.Dialer, callerToke
 	nodes := dialer.Views.Get().Nodes
 	// The last target gives evidence of the record if this client reaches only a load balancer.
 	targets := append(slices.Clone(nodes), cluster.Node{Name: "the gateway", Address: dialer.GetGatewayAddress()})
-	states, recordErrors := make([]deliveryState, len(targets)), make([]error, len(targets))
-	var requests sync.WaitGroup
-	for index, target := range targets {
-		requests.Go(func() { states[index], recordErrors[index] = confirmRevocation(ctx, dialer, target, callerToken, id) })
+	deliveries := sendRevocations(ctx, dialer, targets, callerToken, id)
+	deliveries = append(deliveries, sendRevocations(ctx, dialer, listOtherPorts(deliveries), callerToken, id)...)
+	states := map[cluster.NodeID]deliveryState{}
+	for _, sent := range deliveries {
+		states[sent.target.ID] = max(states[sent.target.ID], sent.state)
+		report.recordError = cmp.Or(report.recordError, sent.recordError)
+		report.isRecorded = report.isRecorded || sent.state == deliveryRecorded
 	}
-	requests.Wait()
-	report.recordError, report.isRecorded = cmp.Or(recordErrors...), slices.Contains(states, deliveryRecorded)
-	for index, member := range nodes {
-		if states[index] == deliveryUnconfirmed && !member.Removed {
+	for _, member := range nodes {
+		if states[member.ID] == deliveryUnconfirmed && !member.Removed {
 			report.unconfirmedNodes = append(report.unconfirmedNodes, member.Name)
-		} else if states[index] < deliveryConfirmed {
+		} else if states[member.ID] < deliveryConfirmed {
 			report.assumedStoppedNodes = append(report.assumedStoppedNodes, member.Name)
 		}
 	}
@@ -81,8 +94,41 @@ func deliverRevocation(ctx context.Context, dialer *transport.Dialer, callerToke
 	return report
 }
 
-// confirmRevocation returns an error only if target failed to record the revocation.
-func confirmRevocation(ctx context.Context, dialer *transport.Dialer, target cluster.Node, callerToken, id string) (deliveryState, error) {
+func sendRevocations(ctx context.Context, dialer *transport.Dialer, targets []cluster.Node, callerToken, id string) []delivery {
+	deliveries := make([]delivery, len(targets))
+	var requests sync.WaitGroup
+	for index, target := range targets {
+		requests.Go(func() { deliveries[index] = confirmRevocation(ctx, dialer, target, callerToken, id) })
+	}
+	requests.Wait()
+	return deliveries
+}
+
+// listOtherPorts returns each target whose port was closed, once for each other port of its host that a response gives it.
+func listOtherPorts(deliveries []delivery) (targets []cluster.Node) {
+	var nodeAddresses []string
+	for _, sent := range deliveries {
+		nodeAddresses = append(nodeAddresses, sent.nodeAddresses...)
+	}
+	slices.Sort(nodeAddresses)
+	nodeAddresses = slices.Compact(nodeAddresses)
+	for _, sent := range deliveries {
+		if sent.state != deliveryPortClosed {
+			continue
+		}
+		for _, value := range nodeAddresses {
+			address, isTarget := strings.CutPrefix(value, fmt.Sprint(sent.target.ID, " "))
+			if moved := sent.target; isTarget && address != moved.Address && transport.HaveSameHost(address, moved.Address) {
+				moved.Address = address
+				targets = append(targets, moved)
+			}
+		}
+	}
+	return targets
+}
+
+func confirmRevocation(ctx context.Context, dialer *transport.Dialer, target cluster.Node, callerToken, id string) delivery {
+	result := delivery{target: target, state: deliveryUnconfirmed}
 	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
 	defer cancel()
 	connectTimeout := deliveryTimeout
@@ -97,28 +143,35 @@ func confirmRevocation(ctx context.Context, dialer *transport.Dialer, target clu
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPut, "https://"+target.Address+node.RevocationPath+id, nil)
 	if err != nil {
-		return deliveryUnconfirmed, nil
+		return result
 	}
 	request.Header.Set("Authorization", "Bearer "+callerToken)
+	if target.ID != 0 {
+		request.Header.Set(transport.TargetHeader, fmt.Sprint(target.ID))
+	}
 	response, err := connections.RoundTrip(request)
 	if err != nil { // a token that revokes itself loses its connection before the response
 		response, err = connections.RoundTrip(request)
 	}
 	if errors.Is(err, syscall.ECONNREFUSED) {
-		return deliveryPortClosed, nil
-	} else if err != nil {
-		return deliveryUnconfirmed, nil
+		result.state = deliveryPortClosed
+	}
+	if err != nil {
+		return result
 	}
 	defer response.Body.Close()
+	result.nodeAddresses = response.Header.Values(node.NodeAddressHeader)
 	caller, _ := auth.ParseToken(callerToken) // the cluster has accepted it
 	switch code := response.StatusCode; {
+	case response.Header.Get(transport.TargetHeader) != "":
+		result.state = deliveryPortClosed
 	case code == http.StatusOK:
-		return deliveryRecorded, nil
+		result.state = deliveryRecorded
 	case code == http.StatusInsufficientStorage:
-		return deliveryConfirmed, fmt.Errorf("%s: %s", target.Name, apierror.ReadResponse(response).Message)
+		result.state, result.recordError = deliveryConfirmed, fmt.Errorf("%s: %s", target.Name, apierror.ReadResponse(response).Message)
 	case code == http.StatusServiceUnavailable, // a starting node takes no token before it has the revocations
 		code == http.StatusUnauthorized && caller.TokenID == id:
-		return deliveryConfirmed, nil
+		result.state = deliveryConfirmed
 	}
-	return deliveryUnconfirmed, nil
+	return result
 }

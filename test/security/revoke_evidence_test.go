@@ -69,36 +69,82 @@ func TestRevokeReachesARemovedNodeThatStillRuns(t *testing.T) {
 	require.Equal(t, http.StatusUnauthorized, waitForDecision(t, c, isolated, revoked.Token))
 }
 
-func TestKnownIssueRevokeTakesAResetForAStoppedNode(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, "--tls")
-	network, isolated := c.InterposeNetwork(), c.GetNode("aggregator-1")
-	revoked := createToken(t, c, "--role", "admin")
-	network.BlockDials(c.Nodes, []*testcluster.Node{isolated})
-	isolateNode(c, network, isolated)
-	// The command takes its addresses from a gateway and the leader. A closed port responds like a firewall that sends resets.
-	for _, source := range slices.Concat(c.ListNodes(cluster.Sequencer), c.ListNodes(cluster.Gateway)) {
-		path := filepath.Join(c.Directory, source.Name+".toml")
-		file, err := clusterfile.Load(path)
-		require.NoError(t, err)
-		for index := range file.Nodes {
-			if file.Nodes[index].Name == isolated.Name {
-				file.Nodes[index].Address = net.JoinHostPort(c.Host, "1")
-			}
-		}
-		require.NoError(t, file.Save(path))
-		source.Stop()
-		markers, err := filepath.Glob(filepath.Join(source.DataDirectory, "node.moved-*")) // they would bypass the proxies
-		require.NoError(t, err)
-		for _, marker := range markers {
-			require.NoError(t, os.Remove(marker))
-		}
-		source.Start()
-		require.Equal(t, http.StatusOK, waitForDecision(t, c, source, revoked.Token))
+// restartWithAddress restarts source, which has a cluster file of its own, with another address for the node moved.
+func restartWithAddress(t *testing.T, c *testcluster.Cluster, source, moved *testcluster.Node, address string, keepsFormerPort bool) {
+	path := filepath.Join(c.Directory, source.Name+".toml")
+	file, err := clusterfile.Load(path)
+	require.NoError(t, err)
+	file.Nodes[slices.IndexFunc(file.Nodes, func(node clusterfile.Node) bool { return node.Name == moved.Name })].Address = address
+	require.NoError(t, file.Save(path))
+	source.Stop()
+	markers, err := filepath.Glob(filepath.Join(source.DataDirectory, "node.moved-*")) // they would bypass the proxies
+	require.NoError(t, err)
+	for _, marker := range markers {
+		require.NoError(t, os.Remove(marker))
 	}
+	source.Start()
+	require.Equal(t, http.StatusOK, waitForDecision(t, c, source, c.Token))
+	if !keepsFormerPort {
+		restartWithAddress(t, c, source, moved, address, true)
+	}
+}
+
+// listAddressSources returns the nodes from which the command takes its addresses.
+func listAddressSources(c *testcluster.Cluster) []*testcluster.Node {
+	return slices.Concat(c.ListNodes(cluster.Sequencer), c.ListNodes(cluster.Gateway))
+}
+
+// startWithIsolatedNode returns a node that dials nobody, and that listAddressSources cannot dial, and a token that it accepts.
+func startWithIsolatedNode(t *testing.T) (c *testcluster.Cluster, isolated *testcluster.Node, token auth.Token) {
+	c = testcluster.Start(t, "--tls")
+	network, isolated := c.InterposeNetwork(), c.GetNode("aggregator-1")
+	token = createToken(t, c, "--role", "admin")
+	network.BlockDials(listAddressSources(c), []*testcluster.Node{isolated})
+	isolateNode(c, network, isolated)
+	return c, isolated, token
+}
+
+func TestRevokeFindsANodeThatHasYetToRestartInAPortMove(t *testing.T) {
+	t.Parallel()
+	for _, isPortReused := range []bool{false, true} {
+		t.Run(fmt.Sprint("isPortReused=", isPortReused), func(t *testing.T) {
+			t.Parallel()
+			c, isolated, revoked := startWithIsolatedNode(t)
+			newAddress := net.JoinHostPort(c.Host, "1")
+			if isPortReused {
+				newAddress = c.GetNode("logserver-1").Address
+			}
+			for _, source := range listAddressSources(c) {
+				restartWithAddress(t, c, source, isolated, newAddress, true)
+			}
+			c.Run("token", "revoke", revoked.ID)
+			require.Equal(t, http.StatusUnauthorized, waitForDecision(t, c, isolated, revoked.Token))
+		})
+	}
+}
+
+func requireKnownIssueOfRevoke(t *testing.T, c *testcluster.Cluster, isolated *testcluster.Node, revoked auth.Token) {
 	result := invokeRevoke(c, revoked.ID)
 	assert.Regexp(t, "assumed to be stopped.*"+isolated.Name, result.Stderr)
 	statusCode := waitForDecision(t, c, isolated, revoked.Token)
 	knownissue.ExpectFailure(t, result.ExitCode != 0 || statusCode == http.StatusUnauthorized,
 		"the command fails while a running node accepts the token", statusCode)
+}
+
+func TestKnownIssueRevokeTakesAResetForAStoppedNode(t *testing.T) {
+	t.Parallel()
+	c, isolated, revoked := startWithIsolatedNode(t)
+	for _, source := range c.Nodes { // a closed port responds like a firewall that sends resets
+		if source != isolated {
+			restartWithAddress(t, c, source, isolated, net.JoinHostPort(c.Host, "1"), false)
+		}
+	}
+	requireKnownIssueOfRevoke(t, c, isolated, revoked)
+}
+
+func TestKnownIssueRevokeTakesASilentRemovedNodeForStopped(t *testing.T) {
+	t.Parallel()
+	c, isolated, revoked := startWithIsolatedNode(t)
+	c.Run("node", "remove", isolated.Name)
+	requireKnownIssueOfRevoke(t, c, isolated, revoked)
 }

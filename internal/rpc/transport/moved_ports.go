@@ -61,7 +61,7 @@ func (d *Dialer) NewNodeDialer(self cluster.NodeID) *Dialer {
 
 // recordAnnouncedAddress ignores an address on another host, which may be a machine that was replaced.
 func (d *Dialer) recordAnnouncedAddress(source cluster.NodeID, announced string) {
-	if node, _ := d.Views.Get().FindNode(source); d.self != 0 && haveSameHost(node.Address, announced) {
+	if node, _ := d.Views.Get().FindNode(source); d.self != 0 && HaveSameHost(node.Address, announced) {
 		d.announcedAddresses.Store(node.Address, announced)
 	}
 }
@@ -86,10 +86,16 @@ func (d *Dialer) listOtherPorts(address string) (others []string) {
 	if former, found := d.formerAddresses.Load(address); found {
 		others = append(others, former.(formerAddresses).addresses...)
 	}
-	return slices.DeleteFunc(slices.Compact(others), func(other string) bool { return other == address || !haveSameHost(other, address) })
+	return slices.DeleteFunc(slices.Compact(others), func(other string) bool { return other == address || !HaveSameHost(other, address) })
 }
 
-func haveSameHost(address, otherAddress string) bool {
+// ListKnownAddresses returns address, which the view gives a node, and the other ports at which that node may listen during a port move.
+func (d *Dialer) ListKnownAddresses(address string) []string {
+	return append([]string{address}, d.listOtherPorts(address)...)
+}
+
+// HaveSameHost is false if either address is not of the form HOST:PORT.
+func HaveSameHost(address, otherAddress string) bool {
 	host, _, err := net.SplitHostPort(address)
 	otherHost, _, otherErr := net.SplitHostPort(otherAddress)
 	return err == nil && otherErr == nil && host == otherHost

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 
@@ -16,6 +17,10 @@ import (
 // RevocationPath, followed by a token ID, takes the PUT with which `token revoke` reaches a node that the leader does not.
 const RevocationPath = "/internal/revocations/"
 
+// NodeAddressHeader, in the response to that PUT, has a value "ID ADDRESS" for each address that the node knows for a member.
+// During a port move, the node that the command must reach may listen at another port than the gateway knows.
+const NodeAddressHeader = "Cutlog-Node-Address"
+
 func (p *process) serveRevocation(writer http.ResponseWriter, request *http.Request) error {
 	id := request.PathValue("id")
 	if err := cluster.ValidateTokenID(id); err != nil || p.options.Credentials == nil {
@@ -28,6 +33,11 @@ func (p *process) serveRevocation(writer http.ResponseWriter, request *http.Requ
 
 // recordRevocation responds to a failure with 507, because 503 means that the node is starting.
 func (p *process) recordRevocation(writer http.ResponseWriter, id string) {
+	for _, member := range p.Views.Get().Nodes {
+		for _, address := range p.Dialer.ListKnownAddresses(member.Address) {
+			writer.Header().Add(NodeAddressHeader, fmt.Sprint(member.ID, " ", address))
+		}
+	}
 	if err := auth.RecordRevocations(p.options.Credentials.Directory, []string{id}); err != nil {
 		apierror.WriteResponseWithStatus(writer, http.StatusInsufficientStorage, err)
 	}

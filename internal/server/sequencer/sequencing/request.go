@@ -103,7 +103,9 @@ func revokeToken(view *cluster.View, tokenID string) error {
 		return err
 	}
 	if len(view.RevokedTokens) >= protocol.MaxRevokedTokenCount {
-		return apierror.New(apierror.LimitExceeded, "%d tokens are revoked, which is the limit", len(view.RevokedTokens))
+		return apierror.New(apierror.LimitExceeded, "%d tokens are revoked, which is the limit; to revoke this one, create the empty file "+
+			"revoked-tokens-v1/%s beside the credentials of every host, and restart the hosts in turn; see docs/security.md",
+			len(view.RevokedTokens), tokenID)
 	}
 	view.RevokedTokens = append(view.RevokedTokens, tokenID)
 	return nil

@@ -1,0 +1,41 @@
+package security
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+)
+
+func TestTokenBeyondTheRevocationLimitIsRevokedOnTheHosts(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, "--tls")
+	revoked := createToken(t, c, "--role", "admin")
+	c.Stop()
+	earlierIDs := make([]string, protocol.MaxRevokedTokenCount)
+	for index := range earlierIDs {
+		earlierIDs[index] = fmt.Sprintf("%016x", index)
+	}
+	require.NoError(t, auth.RecordRevocations(c.Directory, earlierIDs))
+	c.Resume()
+
+	result, recordPath := invokeRevoke(c, revoked.ID), auth.RevocationsDirectory+"/"+revoked.ID
+	require.Equal(t, 1, result.ExitCode)
+	require.Contains(t, result.Stderr, "create the empty file "+recordPath)
+	require.NoError(t, os.WriteFile(filepath.Join(c.Directory, recordPath), nil, 0o600))
+	for _, node := range c.Nodes {
+		node.Stop()
+		node.Start()
+		require.Equal(t, http.StatusOK, waitForDecision(t, c, node, c.Token), node.Name)
+		require.Equal(t, http.StatusUnauthorized, waitForDecision(t, c, node, revoked.Token), node.Name)
+	}
+	c.WaitUntilHealthy()
+	c.Run("tag", "after-revocation")
+}
