@@ -16,6 +16,6 @@ It refuses another process. If nothing responds there and the address differs, i
 
 **Limit.** A snapshot whose restore is not [declared](../docs/backup.md#restore-a-copy) does not know that it is a copy. On other ports of the same host, while the original node is down, it looks like a port move.
 
-**Cost.** One request for each such peer and boot. If that request gets no response, a handshake waits 2 s.
+**Cost.** One request for each such peer and boot. If that request gets no response, a handshake waits 2 s, or 10 s before a refusal. With 2 s for both, a heavily overloaded machine refused its own sequencers.
 
 **Tests.** `TestNodeJoinsNoRestoreOfASequencerAtAnotherAddress`, `TestAddedVoterAcceptsNoMessageOfARehearsedCopy`, `TestStreamIsAcceptedOnlyFromTheProcessAtTheKnownAddress`. The simulator routes by node ID, so it has no such fault.

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -42,22 +43,26 @@ func (d *Dialer) checkSource(upgrade *http.Request, source cluster.NodeID) error
 	if verifiedBoot, _ := d.verifiedBoots.Load(source); !isKnown || !hasOtherAddress && !isCopy || verifiedBoot == boot {
 		return nil
 	}
-	switch respondingBoot, err := d.fetchBoot(upgrade.Context(), source); {
+	// The messages of the other roles are useful in one direction too, and none of them changes the Raft log.
+	needsResponse, timeout := hasOtherAddress && (isCopy || member.Role == cluster.Sequencer), connectTimeout
+	if needsResponse {
+		timeout = handshakeTimeout // a slow node must not be refused
+	}
+	switch respondingBoot, err := d.fetchBoot(upgrade.Context(), source, timeout); {
 	case err == nil && respondingBoot == boot:
 		d.verifiedBoots.Store(source, boot)
 	case err == nil:
 		return apierror.New(apierror.Unavailable, "the stream is from %s at %.256q, but another process runs as that node at %s",
 			member.Name, announced, member.Address)
-	// The messages of the other roles are useful in one direction too, and none of them changes the Raft log.
-	case hasOtherAddress && (isCopy || member.Role == cluster.Sequencer):
+	case needsResponse:
 		return apierror.New(apierror.Unavailable, "the stream is from %s at %.256q, but that node does not respond at %s: %v",
 			member.Name, announced, member.Address, err)
 	}
 	return nil
 }
 
-func (d *Dialer) fetchBoot(ctx context.Context, node cluster.NodeID) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+func (d *Dialer) fetchBoot(ctx context.Context, node cluster.NodeID, timeout time.Duration) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	request, err := d.newNodeRequest(ctx, node, Request{Method: http.MethodHead, Path: HealthPath, Header: http.Header{"Connection": {"close"}}})
 	if err != nil {
