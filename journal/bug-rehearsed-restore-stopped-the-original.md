@@ -8,7 +8,7 @@
 
 **Fix.** A node takes another history's view unasked only from a sender whose address in that view is the one that it knows, or whom it does not know. Otherwise it polls its own sequencers.
 
-That left the copy's other messages. Until its restore commits, it has the original's history ID and credentials, so an added voter accepted its fences and Raft messages.
+That left the copy's other messages. Until its restore commits, it has the original's history ID and credentials, so an added voter accepted its fences and Raft messages. On real processes, the original again stopped with lost commits.
 Refusing every sender with another address would break a rolling edit of the cluster file, and hosts that know each other by different addresses.
 
 So a handshake now names the sender's boot ID, and says whether it runs on an unconfirmed copy. For a copy, or an address that differs, the receiver asks for the boot ID at the address that it knows.

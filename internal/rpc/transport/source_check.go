@@ -64,7 +64,8 @@ func (d *Dialer) checkSource(upgrade *http.Request, source cluster.NodeID) error
 func (d *Dialer) fetchBoot(ctx context.Context, node cluster.NodeID, timeout time.Duration) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	request, err := d.newNodeRequest(ctx, node, Request{Method: http.MethodHead, Path: HealthPath, Header: http.Header{"Connection": {"close"}}})
+	probe := Request{Method: http.MethodHead, Path: HealthPath, Header: http.Header{"Connection": {"close"}}}
+	request, err := d.newNodeRequest(ctx, node, probe)
 	if err != nil {
 		return "", err
 	}
