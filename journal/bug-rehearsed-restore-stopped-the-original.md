@@ -13,6 +13,10 @@ Refusing every sender with another address would break a rolling edit of the clu
 
 So a handshake now names the sender's boot ID, and says whether it runs on an unconfirmed copy. For a copy, or an address that differs, the receiver asks for the boot ID at the address that it knows.
 It refuses another process. If nothing responds there and the address differs, it refuses a sequencer or a copy. The port that a copy announces is not followed, or the copy would stand in for an original that is down.
+A first version followed that port once the copy had committed its restore, and the original stopped in some runs. A port from another history is now ignored too.
+
+**Still open.** Before the restore commits, the copy's gateway gives its clients the original's history ID and the added nodes' addresses. A tag that such a client set appeared in the original.
+Withholding the view would also block `override-gate`. `TestKnownIssueClientOfAnUnrestoredCopyReachesTheOriginal` shows it.
 
 **Limit.** A snapshot whose restore is not [declared](../docs/backup.md#restore-a-copy) does not know that it is a copy. On other ports of the same host, while the original node is down, it looks like a port move.
 

@@ -13,6 +13,9 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/deploy/clusterfile"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -76,32 +79,65 @@ func getSequencerTerm(t *testing.T, sequencer *testcluster.Node) (term int) {
 	return term
 }
 
+// copyClusterWithAddedVoter returns a running cluster, its voter that the cluster file does not list, and the copies by node name.
+func copyClusterWithAddedVoter(t *testing.T) (*testcluster.Cluster, *testcluster.Node, map[string]string) {
+	c := testcluster.Start(t)
+	added := c.AddNode("sequencer-4", cluster.Sequencer)
+	c.WaitForStatus(func(*cluster.Status) error {
+		if view := c.Connect("").Views.Get(); len(view.ListVoters())-len(view.JoiningVoters) < 4 {
+			return fmt.Errorf("the voters %v are still joining", view.JoiningVoters)
+		}
+		return nil
+	})
+	c.WaitUntilHealthy()
+	copies := map[string]string{}
+	for _, node := range c.Nodes {
+		node.Stop()
+	}
+	for _, node := range c.Nodes {
+		copies[node.Name] = node.CopyDisk()
+		node.Start()
+	}
+	c.WaitUntilHealthy()
+	return c, added, copies
+}
+
+func connectToCopy(t *testing.T, gatewayURL string, isAccepted func(historyID string) bool) (dialer *transport.Dialer, err error) {
+	if dialer, err = transport.Connect(t.Context(), transport.ClientConfig{Servers: []string{gatewayURL}}); err != nil {
+		return nil, err
+	}
+	t.Cleanup(dialer.Close)
+	if historyID := dialer.Views.Get().HistoryID; historyID == "" || !isAccepted(historyID) {
+		return nil, fmt.Errorf("the copy has history ID %q", historyID)
+	}
+	return dialer, nil
+}
+
+func TestKnownIssueClientOfAnUnrestoredCopyReachesTheOriginal(t *testing.T) {
+	t.Parallel()
+	c, added, copies := copyClusterWithAddedVoter(t)
+	host := testcluster.PickLoopbackHost()
+	gatewayURL := startCopy(t, c, copies, func(index int) string { return fmt.Sprint(host, ":", 7420+index) })
+	var dialer *transport.Dialer
+	testcluster.WaitUntil(t, func() (err error) {
+		dialer, err = connectToCopy(t, gatewayURL, func(string) bool { return true })
+		return err
+	})
+	member, _ := dialer.Views.Get().FindNodeByName(added.Name)
+	_, err := transport.CallNode(testcluster.NewContext(t), dialer, member.ID, protocol.GetView, new(protocol.ViewRequest))
+	knownissue.ExpectFailure(t, err != nil, "the original's added voter refuses a client of the copy", err)
+}
+
 func TestAddedVoterAcceptsNoMessageOfARehearsedCopy(t *testing.T) {
 	t.Parallel()
 	for name, isOnSameHost := range map[string]bool{"on another host": false, "on other ports": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := testcluster.Start(t)
-			added := c.AddNode("sequencer-4", cluster.Sequencer)
-			c.WaitForStatus(func(*cluster.Status) error {
-				if view := c.Connect("").Views.Get(); len(view.ListVoters())-len(view.JoiningVoters) < 4 {
-					return fmt.Errorf("the voters %v are still joining", view.JoiningVoters)
-				}
-				return nil
-			})
-			c.WaitUntilHealthy()
-			copies := map[string]string{}
-			for _, node := range c.Nodes {
-				node.Stop()
-			}
-			for _, node := range c.Nodes {
-				copies[node.Name] = node.CopyDisk()
-				node.Start()
-			}
-			c.WaitUntilHealthy()
+			c, added, copies := copyClusterWithAddedVoter(t)
 			c.GetNode("sequencer-1").Stop() // nothing contradicts its copy
 			c.Run("tag", "before-rehearsal")
 			term, host := getSequencerTerm(t, added), testcluster.PickLoopbackHost()
+			originalID := c.Connect("").Views.Get().HistoryID
 			if isOnSameHost {
 				host = c.Host
 			}
@@ -109,12 +145,10 @@ func TestAddedVoterAcceptsNoMessageOfARehearsedCopy(t *testing.T) {
 			gatewayURL := startCopy(t, c, copies, func(index int) string { return fmt.Sprint(host, ":", 7420+index) })
 			testcluster.WaitUntil(t, func() error {
 				c.Invoke(testcluster.Invocation{Arguments: []string{"node", "override-gate", "sequencer-2", "--force", "--server", gatewayURL}})
-				result := c.Invoke(testcluster.Invocation{Arguments: []string{"tag", "in-copy", "--timeout", "1s", "--server", gatewayURL}})
-				if result.ExitCode != 0 {
-					return fmt.Errorf("the copy does not commit: %s", result.Stderr)
-				}
-				return nil
+				_, err := connectToCopy(t, gatewayURL, func(historyID string) bool { return historyID != originalID })
+				return err
 			})
+			c.Run("tag", "in-copy", "--server", gatewayURL)
 			c.Run("tag", "after-rehearsal")
 			require.NotContains(t, c.Run("tag"), "in-copy")
 			require.Less(t, getSequencerTerm(t, added), term+512, "a start gate raises the term by 1,024")

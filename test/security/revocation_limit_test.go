@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,13 +19,21 @@ func TestTokenBeyondTheRevocationLimitIsRevokedOnTheHosts(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, "--tls")
 	revoked := createToken(t, c, "--role", "admin")
-	c.Stop()
 	earlierIDs := make([]string, protocol.MaxRevokedTokenCount)
 	for index := range earlierIDs {
 		earlierIDs[index] = fmt.Sprintf("%016x", index)
 	}
 	require.NoError(t, auth.RecordRevocations(c.Directory, earlierIDs))
-	c.Resume()
+	reporter, probeCount := c.GetNode("aggregator-1"), 0
+	reporter.Stop()
+	reporter.Start() // it reports its host's record to the sequencers
+	testcluster.WaitUntil(t, func() error {
+		probeCount++
+		if result := invokeRevoke(c, fmt.Sprintf("f%015x", probeCount)); !strings.Contains(result.Stderr, "limit_exceeded") {
+			return fmt.Errorf("the cluster has not reached the limit: %s", result.Stderr)
+		}
+		return nil
+	})
 
 	result, recordPath := invokeRevoke(c, revoked.ID), auth.RevocationsDirectory+"/"+revoked.ID
 	require.Equal(t, 1, result.ExitCode)

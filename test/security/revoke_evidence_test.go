@@ -145,6 +145,12 @@ func TestKnownIssueRevokeTakesAResetForAStoppedNode(t *testing.T) {
 func TestKnownIssueRevokeTakesASilentRemovedNodeForStopped(t *testing.T) {
 	t.Parallel()
 	c, isolated, revoked := startWithIsolatedNode(t)
+	silent, err := net.Listen("tcp", net.JoinHostPort(c.Host, "0"))
+	require.NoError(t, err)
+	defer silent.Close()
+	for _, source := range listAddressSources(c) {
+		restartWithAddress(t, c, source, isolated, silent.Addr().String(), true)
+	}
 	c.Run("node", "remove", isolated.Name)
 	requireKnownIssueOfRevoke(t, c, isolated, revoked)
 }

@@ -35,7 +35,9 @@ func (d *Dialer) setSourceHeaders(header http.Header) {
 func (d *Dialer) checkSource(upgrade *http.Request, source cluster.NodeID) error {
 	announced, boot := upgrade.Header.Get(sourceAddressHeader), upgrade.Header.Get(BootHeader)
 	isCopy := upgrade.Header.Get(sourceCopyHeader) != ""
-	if !isCopy { // a copy on another port would otherwise stand in for an original that is down
+	// A copy on another port, before or after its restore, would otherwise stand in for an original that is down.
+	sourceHistoryID, ownHistoryID := upgrade.Header.Get(HistoryHeader), d.Views.Get().HistoryID
+	if !isCopy && (sourceHistoryID == ownHistoryID || sourceHistoryID == "" || ownHistoryID == "") {
 		d.recordAnnouncedAddress(source, announced)
 	}
 	member, isKnown := d.Views.Get().FindNode(source)
