@@ -15,7 +15,7 @@ const movedChunkBytes = 1 << 20
 // It writes into that file, because a rename would lose its owner, its links, a mount and the caller's descriptor.
 func writeOutputFile(path string, writeContent func(io.Writer) error) error {
 	_, statError := os.Lstat(path)
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o666)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o666) // with O_RDWR, a FIFO would not wait for its reader
 	if err != nil {
 		return err
 	}

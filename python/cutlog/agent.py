@@ -31,6 +31,8 @@ class Agent:
         self._lock = threading.Lock()
         # The request for next_sequence while its result is unknown. No other change may take that sequence.
         self._unresolved_request: Request | None = None
+        # The receipt of the last save, if that is durable and the wait for its outcome failed.
+        self._undecided_receipt: Receipt | None = None
 
     def save(
         self,
@@ -57,27 +59,37 @@ class Agent:
                 except CutlogError as error:
                     cause = f"this change was not sent, because the retry of the previous one failed: {error.message}"
                     raise CutlogError(error.code, cause) from error
-            route = f"{self._route}/changes/{self.next_sequence}"
+            route, self._undecided_receipt = f"{self._route}/changes/{self.next_sequence}", None
             receipt = self._send_change(Request("PUT", route, {"wait": wait}, body))
+        return self._wait_for_outcome(receipt) if wait == "outcome" else receipt
+
+    def _wait_for_outcome(self, receipt: Receipt) -> Receipt:
         deadline = time.monotonic() + self._transport.timeout
-        while wait == "outcome" and receipt.status == "durable":
+        while receipt.status == "durable":
             try:
                 if time.monotonic() >= deadline:
                     raise CutlogError("unavailable", "ordering is down")
-                receipt = self._client.get_receipt(self.name, receipt.sequence, wait=True)
+                # An operator may drop the change with its disks, and another writer then takes its sequence.
+                receipt = self._client.get_receipt(self.name, receipt.sequence, wait=True, epoch=self.epoch)
             except CutlogError as error:
+                if error.code == "fenced":
+                    raise
+                self._undecided_receipt = receipt
                 cause = f"sequence {receipt.sequence} is durable, but its outcome is unknown: {error.message}"
                 raise UnknownOutcomeError(receipt.sequence, cause) from error
         return receipt
 
     def retry_save(self) -> Receipt | None:
-        """Send the change again whose save raised UnknownOutcomeError before it was durable; None if there is none.
+        """Return the receipt of the last save that raised UnknownOutcomeError; None if a later call has resolved it.
 
         Unlike Client.get_receipt, this never returns the receipt of another writer's change at that sequence.
         """
         check_process(self._process_id, f"agent {self.name}")
         with self._lock:
-            return self._send_change(self._unresolved_request) if self._unresolved_request else None
+            if self._unresolved_request:
+                return self._send_change(self._unresolved_request)
+            receipt, self._undecided_receipt = self._undecided_receipt, None
+        return self._wait_for_outcome(receipt) if receipt else None
 
     def _send_change(self, request: Request) -> Receipt:
         self._unresolved_request = request

@@ -3,6 +3,7 @@ package reader
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 
@@ -153,8 +154,10 @@ func (s *fileStream) queueBatches(ctx context.Context, entries storedFiles) erro
 
 // startBatch blocks only on the consumer, which drains the queue when it stops.
 func (s *fileStream) startBatch(ctx context.Context, next *batch) error {
-	if err := ctx.Err(); err != nil || len(next.stored) == 0 {
-		return err
+	if err := ctx.Err(); err != nil {
+		return fmt.Errorf("%w: %w", apierror.New(apierror.Unavailable, "the read ended before its last file"), err)
+	} else if len(next.stored) == 0 {
+		return nil
 	}
 	if readAheadBudget.TryAcquire(next.byteCount) {
 		next.release = func() { readAheadBudget.Release(next.byteCount) }

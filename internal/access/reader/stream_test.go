@@ -61,3 +61,15 @@ func TestStreamTimeoutCoversEveryCall(t *testing.T) {
 	}
 	require.ErrorIs(t, err, apierror.PositionNotPublished)
 }
+
+func TestStreamIsUnavailableWhenItsContextEnds(t *testing.T) {
+	_, reader := newFakeGroup(t)
+	ctx, cancel := context.WithDeadline(t.Context(), time.Time{})
+	defer cancel()
+	var streamError error
+	for _, streamError = range reader.ReadEntries(ctx, slices.Values([]change.Entry{{Path: "a"}})) {
+		require.Error(t, streamError)
+	}
+	require.ErrorIs(t, streamError, apierror.Unavailable)
+	require.ErrorIs(t, streamError, context.DeadlineExceeded)
+}
