@@ -10,6 +10,6 @@ The error and [the manual](../docs/security.md#limits) now say to add the file o
 **Rejected.** A larger limit only postpones it. Not recording the tokens that a history binds would make a restore accept them again.
 The command could write the hosts' records itself, but its exit code 0 would then not cover a host that is later installed from older credentials.
 
-**Cost.** A rolling restart for each batch of further revocations. Each heartbeat carries the recorded IDs that the view lacks: with 10,000 of them on every node, a start on an overloaded machine did not finish in 3 minutes.
+**Cost.** A rolling restart for each batch of further revocations. Each heartbeat carried all recorded IDs that the view lacked: with 10,000 of them on every node, a start on an overloaded machine did not finish in 3 minutes. It now carries 500 (`TestHeartbeatsReportRecordedRevocationsInBatches`); that start was not repeated.
 
 **Test.** `TestTokenBeyondTheRevocationLimitIsRevokedOnTheHosts`.

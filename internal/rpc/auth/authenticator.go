@@ -120,6 +120,17 @@ func (a *Authenticator) RevokeToken(id string) {
 	}
 }
 
+// HasRevocationsBeyond reports whether this process refuses a token that view does not revoke.
+func (a *Authenticator) HasRevocationsBeyond(view *cluster.View) bool {
+	if a.credentials == nil {
+		return false
+	}
+	a.mutex.Lock()
+	knownIDs := slices.Concat(a.credentials.RevokedTokens, a.deliveredRevocations)
+	a.mutex.Unlock()
+	return len(view.ListUnrevokedTokens(knownIDs)) > 0
+}
+
 // endRevokedSessions needs a.mutex.
 func (a *Authenticator) endRevokedSessions() {
 	view := a.views.Get()

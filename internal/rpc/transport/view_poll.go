@@ -15,7 +15,8 @@ import (
 const (
 	// PeerViewPath is ViewPath for nodes: its view includes the revoked tokens.
 	PeerViewPath = "/internal/view"
-	// ConfirmedHeader is set in a response at PeerViewPath if the node has confirmed its view since it started.
+	// ConfirmedHeader is set in a response at PeerViewPath if the node has confirmed its view since it started,
+	// and knows of no revocation that the view lacks.
 	ConfirmedHeader = "Cutlog-View-Confirmed"
 
 	// Unless the sequencers suffice, a poll also asks a random sample of the other nodes.

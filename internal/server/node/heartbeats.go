@@ -7,6 +7,9 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
+// maxReportedRevocationCount keeps a heartbeat small. The further IDs follow once the view has these.
+const maxReportedRevocationCount = 500
+
 // Heartbeats counts the heartbeats to each sequencer since its last message.
 // It is safe for concurrent use, and does no I/O of its own, so the simulator runs it too.
 type Heartbeats struct {
@@ -53,7 +56,7 @@ func (h *Heartbeats) listMissingRevocations(view *cluster.View) []string {
 	if len(h.RecordedRevocations) > 0 {
 		h.RecordedRevocations = view.ListUnrevokedTokens(h.RecordedRevocations)
 	}
-	return h.RecordedRevocations
+	return h.RecordedRevocations[:min(len(h.RecordedRevocations), maxReportedRevocationCount)]
 }
 
 // advanceStride reports whether a heartbeat is due.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -44,4 +45,19 @@ func TestStateChangesDoNotWaitForTheStride(t *testing.T) {
 		heartbeats.Send(sender, view, 1, health)
 		require.Len(t, sender[1], index+1)
 	}
+}
+
+func TestHeartbeatsReportRecordedRevocationsInBatches(t *testing.T) {
+	var recordedIDs []string
+	for index := range protocol.MaxRevokedTokenCount {
+		recordedIDs = append(recordedIDs, fmt.Sprintf("%016x", index))
+	}
+	view, sender, heartbeats := makeView(3), recordingSender{}, &Heartbeats{RecordedRevocations: recordedIDs}
+	for index := range len(recordedIDs) / maxReportedRevocationCount {
+		heartbeats.Send(sender, view, 1, cluster.Health{})
+		reportedIDs := sender[1][index].(*protocol.Heartbeat).RecordedRevocations
+		require.Equal(t, maxReportedRevocationCount, len(reportedIDs))
+		view.RevokedTokens = append(view.RevokedTokens, reportedIDs...)
+	}
+	require.Equal(t, recordedIDs, view.RevokedTokens)
 }

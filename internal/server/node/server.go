@@ -111,10 +111,11 @@ func (p *process) getView(_ context.Context, request *protocol.ViewRequest) (*pr
 }
 
 func (p *process) servePeerView(writer http.ResponseWriter, request *http.Request) error {
-	if p.confirmed.Err() != nil {
+	view := p.Views.Get()
+	if p.confirmed.Err() != nil && !p.authenticator.HasRevocationsBeyond(view) {
 		writer.Header().Set(transport.ConfirmedHeader, "1")
 	}
-	return writeNewerView(writer, request, p.Views.Get())
+	return writeNewerView(writer, request, view)
 }
 
 // writeNewerView responds with view, or with 204 unless its version exceeds the parameter newer_than.
