@@ -1,17 +1,20 @@
-# A withheld near copy made `save` refuse an edited move
+# A deleted withheld copy makes `save` refuse an edited move (open)
 
 **Found by** an independent tester (a model) of the checkout fixes.
 
-**Symptom.** A withheld `build/` had near copies of sources. An edited move of a source was refused, also after `build/` was deleted. The previous release saved it.
+**Symptom.** A withheld `build/` with near copies of sources was deleted. An edited move of a source was then refused, and the message did not name `build`. Nothing is lost.
 
-**Cause.** The moved file has the name and most sampled lines of the withheld one. The sample did not say which lines were the withheld file's own, and after the move the source could no longer be read at its path.
+**Cause.** The moved file has the name and most sampled lines of the absent one, as that file would if it returned with an edit.
 
-**Fix.** When a withheld file is read, and tracked files have at least half of its sample, the hash of each line that they lack is recorded. A similar file is refused only if it has such a line.
-Any other withheld file needs no list, because a match then includes one of its own sampled lines. This replaces the separate rules for absent files, for their names and for samples of published lines.
+**Fix.** Only of the message, which names the absent paths. Its `--include` command saves the move.
 
-**Rejected.** An exemption for the name of a deleted tracked file, alone, would publish a secret that returns while its template is deleted.
+**Failed attempt.** Recording the lines of a near copy that no tracked file had, and refusing only a file with one of them, was undone. A tester found two faults:
 
-**Cost.** A scan that finds a new or changed withheld file reads all tracked files, and holds 8 bytes for each line. A copy in which every line of the withheld file's own was changed is a new file.
-Unsaved lines of tracked files do not count as the withheld file's own, because a build copies them. If the source had already moved when its copy was read, the move is still refused, with the `--include` command. So it is beside a file that was recorded before this fix and has not changed.
+- It published a secret whose line had gained a comma, and one that had also been an unsaved edit of a tracked file. That is worse than this refusal.
+- Each change of a withheld log made a scan read every tracked file: 3.8 s instead of 0.5 s for 34,426 files.
 
-**Test.** `TestWithheldNearCopyDoesNotRefuseAnEditedMoveOfItsSource`.
+`TestNearCopyIsRefusedIfItsSecretLineIsEdited` and `TestNearCopyIsRefusedIfItsSecretWasAnUnsavedEdit` cover the first.
+
+**Rejected, not tried.** An exemption for the name of a deleted tracked file would publish a secret that returns while its template is deleted.
+
+**Test.** `TestKnownIssueDeletedWithheldCopyRefusesAnEditedMove`.

@@ -6,8 +6,10 @@
 
 **Cause.** The scan listed such a conflict before it applied any ignore rule.
 
-**Fix.** The checkout's own exclusions end the conflict. A stored rule still does not, because it would hide an edit.
+**Fix.** A sync records that `.cutlog/exclude` did not match the path when the conflict arose. A later exclusion then ends the conflict. A stored rule does not, because it would hide an edit.
 
-**Cost.** If the path was excluded before the conflict, `save --resolved` needs its pattern removed.
+**Failed attempt.** Letting any exclusion end it hid the edit of a tracked file that an older pattern matched, and both advised commands failed.
 
-**Test.** `TestExclusionEndsTheConflictOfAFileThatTheStoreDeleted`.
+**Cost.** A file that an older pattern matches keeps its conflict, as in earlier releases.
+
+**Tests.** `TestExclusionEndsTheConflictOfAFileThatTheStoreDeleted`, `TestExclusionEndsTheConflictOfAFileThatWasIgnoredBeforeItsDeletion`, `TestOlderExclusionKeepsTheConflictOfAFileThatTheStoreDeleted`.

@@ -6,10 +6,10 @@
 
 **Cause.** The exemption for license headers asks for a shared line that no tracked file has, but sees only 16 sampled lines. All were the template's.
 
-**Fix.** A near copy of a tracked file [records all of its own lines](bug-deleted-withheld-copy-refuses-a-move.md), and each line of a similar file is compared with them.
+**Fix.** A full sample of published lines proves nothing, so it gets no exemption. Any other sample is compared with every line of the new file.
 
-**Failed attempt.** Denying the exemption to a full sample of published lines refused edited moves of the template. It also missed a copy that dropped the sampled unpublished lines and kept another.
+**Cost.** A deleted near copy of a tracked file refuses the new files that resemble it, as it did while it existed.
 
-**Cost.** 8 bytes of state for each such line.
+**Still open.** A copy that drops every sampled unpublished line, and keeps an unsampled one, is published. Storing the hash of every line would close that, but each scan decodes the samples of whole withheld directories. [Storing only a near copy's own lines](bug-deleted-withheld-copy-refuses-a-move.md) published other secrets, and was undone.
 
-**Test.** `TestCopyOfAnAbsentFileWithOnlyPublishedSampledLinesIsRefused`, `TestCopyOfAnAbsentFileWithOneUnsampledLineIsRefused`.
+**Test.** `TestCopyOfAnAbsentFileWithOnlyPublishedSampledLinesIsRefused`, `TestKnownIssueSavePublishesAnUnsampledLineOfAnAbsentFile`.

@@ -6,11 +6,12 @@
 
 **Cause.** A target was recognized only by the name or the hash of the deleted file.
 
-**Fix.** The state records whether a tracked file was missing when a file became ignored, or when a withheld one lost most of its lines. Such a file refuses a deletion if it has the deleted file's inode and was born before that was recorded.
-It also does if it shares half of the sampled lines of the stored version, including one that no tracked or added file has. The refusal prints the commands that include or exclude it.
+**Fix.** Such a file refuses a deletion if it has the deleted file's inode and was born before that was recorded. The refusal prints the commands that include or exclude it.
 
-**Rejected.** The inode alone: editors replace it, and records on tmpfs have none. Similarity alone: it refuses the deletion of a source beside its build output, or of a template beside an edited `.env`.
+**Failed attempt.** Also refusing a file that shared half of the sampled lines of the deleted one was undone. Build output resembles its source, so plain deletions were refused.
+Requiring that any tracked file was missing when the rule arrived did not prevent that, and requiring it of the deleted file would still refuse a deletion that precedes the rule.
+The comparison was also quadratic for files with one license header: 24 s instead of 0.5 s for 4,000 deletions.
 
-**Cost.** While such a file exists, `save` reads the deleted versions from the store. A deletion is refused if it came before the rule, and the newly ignored file is a near copy of the deleted one.
+**Cost.** A save with deletions looks up each tracked file while a newly ignored file exists.
 
-**Tests.** `test/campaign/withheld_moves_test.go`. [A move that keeps neither inode nor lines](bug-save-misses-edited-moves-and-copies.md) is open.
+**Tests.** `test/campaign/withheld_moves_test.go`. [A move without a recorded inode](bug-save-misses-edited-moves-and-copies.md) is open.

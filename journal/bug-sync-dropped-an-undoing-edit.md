@@ -1,4 +1,4 @@
-# A sync to an earlier position and back dropped an edit that undid a change
+# A sync to an earlier position and back silently dropped an edit that undid a change (partly open)
 
 **Found by** an independent tester (a model) of checkouts and tools.
 
@@ -6,10 +6,19 @@
 
 **Cause.** The merge took the edit for part of the older version, and moved the base there. The sync back then saw no edit.
 
-**Fix.** If a sync to a position before a file's base would absorb any of its edit, the base stays, as that of an unaligned path. If the file also needs other changes, it is left unwritten and reported.
+**Fix.** The state records the latest position that the checkout has synced or saved. A sync to any earlier one, in either direction, copies an edited file to `.cutlog/preserved` unless the reverse merge yields it again.
+The tree, the bases and the exit code are as before. Ignored and withheld files are no edits, and are not copied.
 
-**Rejected.** Storing the absorbed part, to apply it again on the way back, needs content in the state that survives kills, saves and restores.
+**Failed attempt.** Keeping the newer base of such a file was undone, after a tester found these faults:
 
-**Cost.** A file that undoes only part of its changes makes that sync exit with 3. A file that was set to its older version by hand stays an edit at that position, until it is restored and synced.
+- `restore .` at the earlier position wrote the later version, and `changes` did not list it.
+- A partly undone file, or ignored build output, stopped a bisection with exit code 3.
+- The edit was still lost in a forward step of a bisection, after a resolved conflict, and after the checkout's own deletion.
 
-**Tests.** `test/campaign/undoing_edits_test.go`.
+A recorded position would correct only the last. The first is inherent: a base must be the stored version at the checkout's position.
+
+**Still open.** The sync back does not reapply the copy. That needs a second merge, whose input must follow later edits, saves and restores. It was not tried.
+
+**Cost.** A second merge for each edited file in such a sync. A copy and its warning stay until the user deletes them, and a conflict with markers makes one too.
+
+**Tests.** `test/campaign/undoing_edits_test.go`, with the expected failure `TestKnownIssueSyncRoundTripDoesNotReapplyAnUndoingEdit`.

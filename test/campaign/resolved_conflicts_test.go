@@ -96,3 +96,29 @@ func TestExclusionEndsTheConflictOfAFileThatTheStoreDeleted(t *testing.T) {
 	require.Equal(t, ".gitignore\nsource\n", f.Run("ls"))
 	require.FileExists(t, directory+"/.env")
 }
+
+func TestOlderExclusionKeepsTheConflictOfAFileThatTheStoreDeleted(t *testing.T) {
+	f := startFixture(t)
+	f.saveFiles("setup", tree{"saved.log": "1", "restored.log": "2"})
+	directory := f.createCheckout()
+	editFiles(t, directory, tree{".cutlog/exclude": "*.log\n", "saved.log": "3", "restored.log": "4"})
+	f.saveFiles("other", tree{"saved.log": absent, "restored.log": absent})
+	f.runIn(directory, exitConflict, "sync")
+	f.runIn(directory, exitConflict, "save")
+	f.runIn(directory, 0, "restore", "restored.log")
+	f.runIn(directory, 0, "save", "--resolved", "saved.log")
+	require.Equal(t, "saved.log\n", f.Run("ls"))
+	require.NoFileExists(t, directory+"/restored.log")
+}
+
+func TestExclusionEndsTheConflictOfAFileThatWasIgnoredBeforeItsDeletion(t *testing.T) {
+	f := startFixture(t)
+	f.saveFiles("setup", tree{".env": "SECRET=\n", ".gitignore": ".env\n"})
+	directory := f.createCheckout()
+	editFiles(t, directory, tree{".env": secret})
+	f.saveFiles("other", tree{".env": absent})
+	f.runIn(directory, exitConflict, "sync")
+	editFiles(t, directory, tree{".cutlog/exclude": "/.env\n"})
+	require.Equal(t, "nothing to save\n", f.runIn(directory, 0, "save").Stdout)
+	require.FileExists(t, directory+"/.env")
+}

@@ -11,14 +11,21 @@ import (
 
 // A fix may refuse these saves instead, which fails the check of their exit code.
 
-func TestKnownIssueSavePublishesHalfOfARewrittenMove(t *testing.T) {
-	f := startFixture(t)
-	directory := f.createWithheldCheckout(".env\n", tree{"source": "PORT=80\n"}, tree{".env": secret})
-	runShell(t, directory, "sed s/80/81/ source >new; mv new source; mv source .env")
-	warning := f.runIn(directory, 0, "save").Stderr
-	paths := f.Run("ls")
-	knownissue.ExpectFailure(t, paths != ".gitignore\n", "the store has the move's source or its target", paths)
-	require.Contains(t, warning, ".env")
+func TestKnownIssueSavePublishesHalfOfAnEditedMove(t *testing.T) {
+	for name, target := range map[string]string{"over a withheld file": ".env", "into a newly ignored path": "renamed.log"} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			directory := f.createWithheldCheckout(".env\n", tree{"source": "PORT=80\n"}, tree{".env": secret})
+			runShell(t, directory, "cp source new && echo HOST=a >>new && mv new source && mv source "+target)
+			f.saveFiles("other", tree{".gitignore": "*.log\n"})
+			f.runIn(directory, 0, "sync")
+			require.Equal(t, ".gitignore\nsource\n", f.Run("ls"))
+			warning := f.runIn(directory, 0, "save").Stderr
+			paths := f.Run("ls")
+			knownissue.ExpectFailure(t, paths != ".gitignore\n", "the store has the move's source or its target", paths)
+			require.Contains(t, warning, target)
+		})
+	}
 }
 
 func TestKnownIssueSavePublishesUnrecognizedWithheldContent(t *testing.T) {
@@ -36,4 +43,28 @@ func TestKnownIssueSavePublishesUnrecognizedWithheldContent(t *testing.T) {
 			knownissue.ExpectFailure(t, !isPublished, "no stored file has the withheld line", test.path)
 		})
 	}
+}
+
+func TestKnownIssueSavePublishesAnUnsampledLineOfAnAbsentFile(t *testing.T) {
+	f := startFixture(t)
+	directory := createCheckoutWithAbsentFile(t, f, secret+formatNumberedLines("override", 20))
+	runShell(t, directory, "sed /override/d .cutlog/local.conf >staging.conf")
+	f.runIn(directory, 0, "save")
+	paths := f.Run("ls")
+	knownissue.ExpectFailure(t, !strings.Contains(paths, "staging.conf"), "no stored file has the withheld line", paths)
+}
+
+func TestKnownIssueDeletedWithheldCopyRefusesAnEditedMove(t *testing.T) {
+	f, source := startFixture(t), formatNumberedLines("setting", 30)
+	directory := f.createWithheldCheckout("/build/\n", tree{"src/m.py": source}, tree{"build/m.py": source + "# built\n"})
+	runShell(t, directory, "rm -r build")
+	f.runIn(directory, 0, "changes")
+	runShell(t, directory, "mv src lib; echo import os >>lib/m.py")
+	changes := f.runIn(directory, 0, "changes").Stdout
+	knownissue.ExpectFailure(t, strings.Contains(changes, "lib/m.py"), "the move's target is an ordinary new file", changes)
+	refusal := f.runIn(directory, 1, "save").Stderr
+	require.Contains(t, refusal, `absent withheld paths ["build"]`)
+	arguments, _ := findAdvisedCommands(t, refusal)
+	f.runIn(directory, 0, arguments...)
+	require.Equal(t, ".gitignore\nlib/m.py\n", f.Run("ls"))
 }

@@ -16,7 +16,7 @@ func requireMoveIsRefused(t *testing.T, editScript string) {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t)
 			directory := f.createWithheldCheckout(".env\n", tree{"source": "PORT=80\n"}, tree{".env": secret})
-			f.runIn(directory, 0, "changes")
+			f.runIn(directory, 0, "changes") // records the inode
 			runShell(t, directory, editScript+"; mv source "+target)
 			f.saveFiles("other", tree{".gitignore": "*.log\n"})
 			f.runIn(directory, 0, "sync")
@@ -29,14 +29,6 @@ func requireMoveIsRefused(t *testing.T, editScript string) {
 			require.ElementsMatch(t, []string{".gitignore", target}, strings.Fields(f.Run("ls")))
 		})
 	}
-}
-
-func TestSaveRefusesHalfOfAnEditedMove(t *testing.T) {
-	requireMoveIsRefused(t, "echo HOST=a >>source")
-}
-
-func TestSaveRefusesHalfOfAMoveWithANewInode(t *testing.T) {
-	requireMoveIsRefused(t, "cp source new; echo HOST=a >>new; mv new source")
 }
 
 func TestSaveRefusesHalfOfAMoveThatWasRewrittenInPlace(t *testing.T) {
@@ -68,4 +60,17 @@ func TestPlainDeletionsAreSavedBesideSimilarOmittedFiles(t *testing.T) {
 		rm unused log; echo second >log; mv old.ts new.ts; echo edit >>new.ts`)
 	f.runIn(directory, 0, "save")
 	require.Equal(t, ".gitignore\nmain.go\nnew.ts\n", f.Run("ls"))
+}
+
+func TestDeletionOfASourceIsSavedBesideItsNewlyIgnoredOutput(t *testing.T) {
+	f, early, late := startFixture(t), formatNumberedLines("early", 30), formatNumberedLines("late", 30)
+	f.saveFiles("setup", tree{"early.ts": early, "late.ts": late})
+	directory := f.createCheckout()
+	editFiles(t, directory, tree{"dist/early.js": early + "// built\n", "dist/late.js": late + "// built\n", "early.ts": absent})
+	f.saveFiles("other", tree{".gitignore": "dist/\n"})
+	f.runIn(directory, 0, "sync")
+	f.runIn(directory, 0, "save")
+	editFiles(t, directory, tree{"late.ts": absent})
+	f.runIn(directory, 0, "save")
+	require.Equal(t, ".gitignore\n", f.Run("ls"))
 }

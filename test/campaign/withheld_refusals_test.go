@@ -115,41 +115,22 @@ func TestCopyOfAnAbsentFileWithOnlyPublishedSampledLinesIsRefused(t *testing.T) 
 	require.Equal(t, ".gitignore\nexample.conf\n", f.Run("ls"))
 }
 
-func TestCopyOfAnAbsentFileWithOneUnsampledLineIsRefused(t *testing.T) {
-	f := startFixture(t)
-	directory := createCheckoutWithAbsentFile(t, f, secret+formatNumberedLines("override", 20))
-	runShell(t, directory, "sed /override/d .cutlog/local.conf >staging.conf")
-	require.Contains(t, f.runIn(directory, 1, "save").Stderr, `absent withheld paths ["local.conf"]`)
-	require.Equal(t, ".gitignore\nexample.conf\n", f.Run("ls"))
+func TestNearCopyIsRefusedIfItsSecretLineIsEdited(t *testing.T) {
+	f, template := startFixture(t), formatNumberedLines("setting", 10)
+	directory := f.createWithheldCheckout("/local\n", tree{"example": template}, tree{"local": template + "token = secret\n"})
+	editFiles(t, directory, tree{"staging": template + "token = secret,\ndebug = true\n"})
+	require.Contains(t, f.runIn(directory, 1, "save").Stderr, "staging")
+	require.Equal(t, ".gitignore\nexample\n", f.Run("ls"))
 }
 
-func TestWithheldNearCopyDoesNotRefuseAnEditedMoveOfItsSource(t *testing.T) {
-	f, source := startFixture(t), formatNumberedLines("setting", 30)
-	for name, scripts := range map[string][]string{
-		"present":               {"true"},
-		"deleted-before-a-scan": {"rm -r build m.py", "true"},
-		"deleted-with-the-move": {"rm -r build m.py"},
-		"rebuilt-from-an-edit":  {"echo import re | tee -a src/m.py build/m.py", "rm -r build m.py"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := &fixture{f.Cluster, t, f.store}
-			f.saveFiles("setup", prependDirectory(name, tree{".gitignore": "/build/\n/m.py\n", "src/m.py": source}))
-			directory := f.createCheckout("--prefix", name) + "/" + name
-			editFiles(t, directory, tree{"build/m.py": source + "# built\n", "m.py": source + secret})
-			f.saveFiles("other", tree{name + "/.gitignore": ""})
-			f.runIn(directory, 0, "sync")
-			for index, script := range scripts {
-				if index > 0 {
-					f.runIn(directory, 0, "changes")
-				}
-				runShell(t, directory, script)
-			}
-			runShell(t, directory, "mv src lib; echo import os >>lib/m.py")
-			f.runIn(directory, 0, "save")
-			require.Equal(t, name+"/.gitignore\n"+name+"/lib/m.py\n", f.Run("ls", name))
-
-			editFiles(t, directory, tree{"lib/m.py": absent, "app/m.py": source + secret + "import sys\n"})
-			require.Contains(t, f.runIn(directory, 1, "save").Stderr, "app/m.py")
-		})
-	}
+func TestNearCopyIsRefusedIfItsSecretWasAnUnsavedEdit(t *testing.T) {
+	f, template := startFixture(t), formatNumberedLines("setting", 10)
+	f.saveFiles("setup", tree{".gitignore": "/.env\n", "example": template})
+	directory := f.createCheckout()
+	editFiles(t, directory, tree{"example": template + secret, ".env": template + secret})
+	f.saveFiles("other", tree{".gitignore": ""})
+	f.runIn(directory, 0, "sync")
+	editFiles(t, directory, tree{"example": template, "staging": template + secret + "DEBUG=1\n"})
+	require.Contains(t, f.runIn(directory, 1, "save").Stderr, "staging")
+	require.Equal(t, ".gitignore\nexample\n", f.Run("ls"))
 }

@@ -35,8 +35,6 @@ const (
 	actionAwaitRepair
 	// actionDeferDeletion remembers the local deletion of a version that is newer than the target position.
 	actionDeferDeletion
-	// actionKeepUndoingEdit keeps the base of a file that needs no change. See reasonUndoingEdit.
-	actionKeepUndoingEdit
 )
 
 // update moves one path from its base to its target.
@@ -46,8 +44,8 @@ type update struct {
 	base   record
 	// deletedBase is the path's entry in deletionsBucket.
 	deletedBase fileState
-	// basePosition is the result of getBasePosition.
-	basePosition uint64
+	// isBeforeLatest means that the checkout has synced or saved a position after the target's.
+	isBeforeLatest bool
 
 	action action
 	// signature is set only if the local file now equals the target.
@@ -57,8 +55,8 @@ type update struct {
 	localHash client.Hash
 	// isLocalEqual means that the local file equaled the target before the sync.
 	isLocalEqual bool
-	// hasCommonEdit means that the local file and the target make the same edit to the base's content.
-	hasCommonEdit bool
+	// isMergeIrreversible means that a merge back to the base would not yield the local content. It is set only with isBeforeLatest.
+	isMergeIrreversible bool
 	// blockReason, if set, says why the base has to stay as it is.
 	blockReason string
 	// replacement is set if the tree has to change. The signatures are those of its two files.
@@ -164,7 +162,8 @@ func (r *syncRun) classifyUpdates(updates []update) (deletions, writes []*update
 			if err != nil {
 				return err
 			}
-			current.deletedBase, current.basePosition = deleted.fileState, state.getBasePosition(key, &current.base)
+			current.deletedBase = deleted.fileState
+			current.isBeforeLatest = r.target.Position < max(state.LatestPosition, state.Head.Position, current.base.version)
 			switch target := getEntryState(&current.target); {
 			case current.keepsState():
 				current.signature = current.base.signature
@@ -300,9 +299,7 @@ func (r *syncRun) commitBatch(updates []update) error {
 
 func (t *transaction) commitBlockedUpdate(blocked *update) error {
 	path := blocked.target.Path
-	if blocked.blockReason == reasonUndoingEdit && blocked.base.isAbsent() {
-		return t.markAbsentBase(blocked)
-	} else if !blocked.keepsState() {
+	if !blocked.keepsState() {
 		return t.markUnaligned(path)
 	}
 	// The base has the content that the undecodable version declares. With that version, a save can repair it.
@@ -313,7 +310,11 @@ func (r *syncRun) commitUpdate(state *transaction, applied *update) error {
 	path := applied.target.Path
 	switch {
 	case applied.conflict == ConflictDeletedInStore:
-		if err := state.addFileLabel(path, applied.localHash); err != nil {
+		err := state.addFileLabel(path, applied.localHash)
+		if !r.formerRules.withheld.isExcluded(path) {
+			err = errors.Join(err, state.Bucket(newlyIgnoredBucket).Put([]byte(path), []byte(excludableConflict)))
+		}
+		if err != nil {
 			return err
 		}
 		fallthrough

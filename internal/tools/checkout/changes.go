@@ -78,6 +78,10 @@ func (c *Checkout) scanPaths(ctx context.Context, selectedPaths, includedPaths [
 	if err := c.forgetDeletedConflicts(); err != nil {
 		return nil, err
 	}
+	newlyIgnoredFiles, err := c.refreshNewlyIgnoredFiles()
+	if err != nil {
+		return nil, err
+	}
 	startTime, err := c.readFileSystemClock()
 	if err != nil {
 		return nil, err
@@ -94,10 +98,6 @@ func (c *Checkout) scanPaths(ctx context.Context, selectedPaths, includedPaths [
 		}
 		return nil
 	})
-	if err != nil {
-		return nil, err
-	}
-	newlyIgnoredFiles, err := c.refreshNewlyIgnoredFiles()
 	if err != nil {
 		return nil, err
 	}

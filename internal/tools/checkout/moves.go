@@ -2,7 +2,6 @@ package checkout
 
 import (
 	"cmp"
-	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -90,7 +89,7 @@ func (c *Checkout) indexMissingFiles() (missingFiles, error) {
 	})
 }
 
-// listDeletedContents returns the path, the version, the mode and the hash of each deleted file that was not empty.
+// listDeletedContents returns the path, the mode and the hash of each deleted file that was not empty.
 func (c *Checkout) listDeletedContents(changes *LocalChanges) (deleted []client.Entry, err error) {
 	err = c.viewState(func(state *transaction) error {
 		for _, edit := range changes.Files {
@@ -98,7 +97,7 @@ func (c *Checkout) listDeletedContents(changes *LocalChanges) (deleted []client.
 			if err != nil {
 				return err
 			} else if edit.Kind == Deleted && base.sha256 != sha256.Sum256(nil) {
-				deleted = append(deleted, client.Entry{Path: edit.Path, Version: base.version, Mode: base.mode, SHA256: base.sha256})
+				deleted = append(deleted, client.Entry{Path: edit.Path, Mode: base.mode, SHA256: base.sha256})
 			}
 		}
 		return nil
@@ -106,10 +105,32 @@ func (c *Checkout) listDeletedContents(changes *LocalChanges) (deleted []client.
 	return deleted, err
 }
 
+// findRenames returns the deletions whose inodes are at candidatePaths, and those paths.
+func (w *withheldSet) findRenames(deletions []client.Entry, candidatePaths []string) (sources, targets []string, _ error) {
+	if len(deletions) == 0 || len(candidatePaths) == 0 {
+		return nil, nil, nil
+	}
+	missing, err := w.loadMissingFiles()
+	if err != nil {
+		return nil, nil, err
+	}
+	cursor, targetsBySource := localfs.NewCursor(w.checkout.root), map[string]string{}
+	defer cursor.Close()
+	for _, candidatePath := range candidatePaths {
+		targetsBySource[missing.findRenameSource(cursor, candidatePath)] = candidatePath
+	}
+	for _, deleted := range deletions {
+		if target := targetsBySource[deleted.Path]; target != "" {
+			sources, targets = append(sources, deleted.Path), append(targets, target)
+		}
+	}
+	return sources, targets, nil
+}
+
 // checkMovesAreComplete refuses to delete a file that may have moved to one that the save omits. That is a newly ignored or
 // new withheld file with its name or content or, unless the save adds a file with either, any new withheld file.
-// Otherwise it is a newly ignored or replaced withheld file that findEditedMoves relates to it.
-func (c *Checkout) checkMovesAreComplete(ctx context.Context, store *client.Client, options SaveOptions, changes *LocalChanges) error {
+// Otherwise it is a newly ignored file with its inode.
+func (c *Checkout) checkMovesAreComplete(options SaveOptions, changes *LocalChanges) error {
 	deletions, err := c.listDeletedContents(changes)
 	if err != nil || len(deletions) == 0 {
 		return err
@@ -118,9 +139,9 @@ func (c *Checkout) checkMovesAreComplete(ctx context.Context, store *client.Clie
 		return len(options.Paths) > 0 && !isSelected(path, options.Paths) || isSelected(path, options.IncludedPaths) ||
 			changes.hasEditAtOrBelow(path)
 	}
-	withheldPaths, replacedPaths, err := changes.withheld.listNewFiles()
-	withheldPaths, replacedPaths = slices.DeleteFunc(withheldPaths, isIrrelevant), slices.DeleteFunc(replacedPaths, isIrrelevant)
-	if err != nil || len(withheldPaths)+len(replacedPaths)+len(changes.newlyIgnoredFiles) == 0 {
+	withheldPaths, err := changes.withheld.listNewFiles()
+	withheldPaths = slices.DeleteFunc(withheldPaths, isIrrelevant)
+	if err != nil || len(withheldPaths)+len(changes.newlyIgnoredFiles) == 0 {
 		return err
 	}
 	addedPaths := changes.listAddedPaths()
@@ -142,15 +163,7 @@ func (c *Checkout) checkMovesAreComplete(ctx context.Context, store *client.Clie
 	}
 	if len(sources) == 0 || len(targets) == 0 {
 		deletions = slices.DeleteFunc(deletions, func(deleted client.Entry) bool { return added.byHash[deleted.SHA256] != "" })
-		values, err := c.loadBucket(newlyIgnoredBucket)
-		if err != nil {
-			return err
-		}
-		omittedPaths := slices.DeleteFunc(slices.Clone(changes.newlyIgnoredFiles), func(path string) bool {
-			return values[path] != possibleMoveTarget
-		})
-		omittedPaths = append(omittedPaths, replacedPaths...)
-		if sources, targets, err = changes.withheld.findEditedMoves(ctx, store, deletions, omittedPaths, addedPaths); len(sources) == 0 {
+		if sources, targets, err = changes.withheld.findRenames(deletions, changes.newlyIgnoredFiles); len(sources) == 0 {
 			return err
 		}
 	}

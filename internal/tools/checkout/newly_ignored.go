@@ -10,8 +10,9 @@ import (
 const reasonNewlyIgnored = "it was an unsaved edit until a sync or a restore brought a rule that ignores it; " +
 	"save it with `cutlog save --include`, or add it to " + excludeFile
 
-// possibleMoveTarget, as a value in newlyIgnoredBucket, says that a tracked file was missing when the rule arrived.
-const possibleMoveTarget = "possible_move"
+// excludableConflict, as a value in newlyIgnoredBucket, says that excludeFile did not match the path when it got ConflictDeletedInStore.
+// Only a pattern added since then is a decision to keep the file unsaved: an older one did not apply to the tracked file.
+const excludableConflict = "conflict"
 
 // describeNewlyIgnoredFiles names the topmost ignored path of each of paths, which are sorted.
 func describeNewlyIgnoredFiles(paths []string, rules *localRules) (omissions []Omission) {
@@ -27,7 +28,7 @@ func describeNewlyIgnoredFiles(paths []string, rules *localRules) (omissions []O
 }
 
 // refreshNewlyIgnoredFiles returns the files of newlyIgnoredBucket that still exist, are untracked
-// and ignored, and are not in excludeFile. It forgets the others.
+// and ignored, and are not in excludeFile. It forgets the others, except an excludableConflict, which ends once it is excluded.
 func (c *Checkout) refreshNewlyIgnoredFiles() (remaining []string, err error) {
 	listed, err := c.loadBucket(newlyIgnoredBucket)
 	if err != nil || len(listed) == 0 {
@@ -43,9 +44,14 @@ func (c *Checkout) refreshNewlyIgnoredFiles() (remaining []string, err error) {
 			isIgnored, err := rules.isIgnored(path, false)
 			isExcluded, _ := excludeRules.isIgnored(path, false) // it reads no file
 			isKnown := state.hasPathAtOrBelow(recordsBucket, path) || state.hasPathAtOrBelow(conflictsBucket, path)
-			if isIgnored && !isExcluded && !isKnown && c.hasPath(path) {
+			hasConflict := ConflictKind(state.Bucket(conflictsBucket).Get([]byte(path))) == ConflictDeletedInStore
+			switch {
+			case hasConflict && isIgnored && isExcluded:
+				err = errors.Join(err, state.setConflict(path, ""), state.Bucket(newlyIgnoredBucket).Delete([]byte(path)))
+			case hasConflict:
+			case listed[path] != excludableConflict && isIgnored && !isExcluded && !isKnown && c.hasPath(path):
 				remaining = append(remaining, path)
-			} else {
+			default:
 				err = errors.Join(err, state.Bucket(newlyIgnoredBucket).Delete([]byte(path)))
 			}
 			if err != nil {

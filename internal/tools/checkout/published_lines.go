@@ -3,7 +3,6 @@ package checkout
 import (
 	"bytes"
 	"errors"
-	"iter"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -11,64 +10,37 @@ import (
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
-// minSampledLineBytes leaves out the lines that unrelated files share, such as "}".
-const minSampledLineBytes = 4
+// publishedLines searches the unedited tracked files for the hashes of sampled lines. It reads each file at most once.
+type publishedLines struct {
+	checkout *Checkout
+	// nextPath is the lower bound of the records that have not been read.
+	nextPath string
+	isFound  map[uint64]bool
+}
 
-func hashLines(content []byte) iter.Seq[uint64] {
-	return func(yield func(uint64) bool) {
-		for line := range bytes.Lines(content) {
-			if line = bytes.TrimSpace(line); len(line) >= minSampledLineBytes && !yield(xxhash.Sum64(line)) {
-				return
+// lacksAnyLine reports whether one of hashes is in no such file. The keys of sampledLines are all hashes that any call may pass.
+func (p *publishedLines) lacksAnyLine(hashes []uint64, sampledLines map[uint64][]*withheldFile) (bool, error) {
+	isMissing := func(hash uint64) bool { return !p.isFound[hash] }
+	files := localfs.NewCursor(p.checkout.root)
+	defer files.Close()
+	err := p.checkout.viewState(func(state *transaction) error {
+		records := state.records.Cursor()
+		for key, value := records.Seek([]byte(p.nextPath)); key != nil && slices.ContainsFunc(hashes, isMissing); key, value = records.Next() {
+			base, decodeErr := decodeRecord(value)
+			local, err := inspectPath(files, string(key), &record{})
+			if err := errors.Join(decodeErr, ignoreUnreadable(err)); err != nil {
+				return err
+			}
+			if p.nextPath = string(key) + "\x00"; local.sha256 != base.sha256 {
+				continue
+			}
+			for line := range bytes.Lines(local.content) {
+				if hash := xxhash.Sum64(bytes.TrimSpace(line)); sampledLines[hash] != nil {
+					p.isFound[hash] = true
+				}
 			}
 		}
-	}
-}
-
-// lineSet holds distinct values of hashLines in ascending order.
-type lineSet []uint64
-
-func newLineSet(hashes []uint64) lineSet {
-	slices.Sort(hashes)
-	return slices.Compact(hashes)
-}
-
-func (s lineSet) containsLine(hash uint64) bool {
-	_, isFound := slices.BinarySearch(s, hash)
-	return isFound
-}
-
-// trackedLines holds the lines of the local tracked files. published has those of the files that equal their base.
-type trackedLines struct{ published, edited lineSet }
-
-func (c *Checkout) readTrackedLines() (trackedLines, error) {
-	var published, edited []uint64
-	files := localfs.NewCursor(c.root)
-	defer files.Close()
-	err := c.viewState(func(state *transaction) error {
-		return state.records.ForEach(func(key, encoded []byte) error {
-			base, decodeErr := decodeRecord(encoded)
-			local, err := inspectPath(files, string(key), &record{})
-			if local.sha256 == base.sha256 {
-				published = slices.AppendSeq(published, hashLines(local.content))
-			} else {
-				edited = slices.AppendSeq(edited, hashLines(local.content))
-			}
-			return errors.Join(decodeErr, ignoreUnreadable(err))
-		})
+		return nil
 	})
-	return trackedLines{newLineSet(published), newLineSet(edited)}, err
-}
-
-// dropTrackedLines deletes from hashes the lines that any tracked file has.
-func (t *trackedLines) dropTrackedLines(hashes []uint64) []uint64 {
-	return slices.DeleteFunc(hashes, func(hash uint64) bool { return t.published.containsLine(hash) || t.edited.containsLine(hash) })
-}
-
-// hasUnpublishedLine reports whether one of hashes is in no unedited tracked file.
-func (w *withheldSet) hasUnpublishedLine(hashes []uint64) (bool, error) {
-	if len(hashes) == 0 {
-		return false, nil
-	}
-	tracked, err := w.loadTrackedLines()
-	return slices.ContainsFunc(hashes, func(hash uint64) bool { return !tracked.published.containsLine(hash) }), err
+	return slices.ContainsFunc(hashes, isMissing), err
 }

@@ -151,6 +151,13 @@ func (r *localRules) isIgnoredOrWithheld(path string, isDirectory bool) (bool, e
 	return r.withheld.containsPath(path)
 }
 
+// isOmitted reports whether the untracked file at path is ignored, withheld or a possible copy of a withheld file.
+func (r *localRules) isOmitted(path string) (bool, error) {
+	isIgnored, rulesErr := r.isIgnored(path, false)
+	reason, err := r.withheld.findOmissionReason(path)
+	return isIgnored || reason != "", errors.Join(rulesErr, err)
+}
+
 // selectMergeDriver obeys the local attributes, as git does, and also those that arrive with the same sync.
 func (r *syncRun) selectMergeDriver(path string) (gitattributes.MergeDriver, error) {
 	local, localErr := r.formerRules.attributes.loadRules(getParentPath(path))

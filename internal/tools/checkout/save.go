@@ -78,7 +78,7 @@ func (c *Checkout) Save(ctx context.Context, store *client.Client, options SaveO
 		options.Agent = "" // an advised command needs no flag for the default
 	}
 	err = cmp.Or(c.checkStateIsOwn(changes), c.checkSaveOptions(options, changes), c.checkMoveTargetsAreSavable(changes),
-		c.checkMovesAreComplete(ctx, store, options, changes), changes.withheld.checkPossibleCopies(changes.Skipped, options))
+		c.checkMovesAreComplete(options, changes), changes.withheld.checkPossibleCopies(changes.Skipped, options))
 	if err != nil {
 		return result, fmt.Errorf("nothing was saved: %w", err)
 	}
@@ -227,6 +227,7 @@ func (c *Checkout) finishPendingSave(outcome client.Outcome) error {
 		if err := state.deleteFileLabels(func(path string) bool { return state.hasPathAtOrBelow(savingBucket, path) }); err != nil {
 			return err
 		}
+		state.LatestPosition = max(state.LatestPosition, outcome.Position)
 		return state.drainBucket(savingBucket, func(path string, encoded []byte) error {
 			saved, err := decodeRecord(encoded)
 			saved.version = outcome.Position

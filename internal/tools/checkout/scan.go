@@ -195,7 +195,7 @@ func (s *scanner) scanChild(directory *os.Root, name string, scope *scanScope, t
 	case info.IsDir() && (tracked.directories[name] || s.conflictPaths[path]):
 		delete(tracked.directories, name)
 		return true, nil
-	case s.isDeletedInStore(path) && !s.withheld.isExcluded(path):
+	case s.isDeletedInStore(path):
 		s.addNewFile(directory, path, info)
 	case isIgnored && !s.newlyIgnoredPaths[path]:
 	case isReservedPath(name) || change.ValidatePath(name) != nil:

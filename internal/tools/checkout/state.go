@@ -42,7 +42,7 @@ var (
 	formerRulesBucket = []byte("former_rules")
 	// withheldBucket holds the untracked paths that were ignored until a sync or a restore changed the rules.
 	withheldBucket = []byte("withheld")
-	// newlyIgnoredBucket holds the untracked files that were edits until a sync or a restore changed the rules.
+	// newlyIgnoredBucket holds the untracked files that were edits until a sync or a restore changed the rules. See also excludableConflict.
 	newlyIgnoredBucket = []byte("newly_ignored")
 	// markersBucket is keyed by the label of each closing conflict marker that a sync has written.
 	// It also maps each label of formatFileLabel to the paths at which such a conflict arose.
@@ -67,6 +67,8 @@ type metadata struct {
 	Prefixes [][]byte `json:"prefixes"`
 	// Head is the position of the last complete sync.
 	Head client.Head `json:"head"`
+	// LatestPosition is the highest position of a save or of a former Head.
+	LatestPosition uint64 `json:"latest_position,omitempty"`
 	// SyncTarget is set while a sync is unfinished. Each aligned record is then at Head or at SyncTarget.
 	SyncTarget *client.Head `json:"sync_target,omitempty"`
 	// LacksIntents means that the unfinished sync is of format version 1 or 2, which has no intents for creations and deletions.

@@ -155,6 +155,7 @@ func (r *syncRun) moveToTarget(ctx context.Context) (err error) {
 	}
 	r.result.Withheld = append(r.result.Withheld, withheld...)
 	return r.updateState(func(state *transaction) error {
+		state.LatestPosition = max(state.LatestPosition, state.Head.Position)
 		state.Head, state.SyncTarget = r.target, nil
 		return errors.Join(state.pruneDeferredDeletions(), r.verifyDigest(state, unwritten))
 	})
@@ -241,8 +242,6 @@ func (r *syncRun) applyUnalignedPaths(ctx context.Context) ([]update, error) {
 	for _, unwritten := range updates {
 		omissions := &r.result.Blocked
 		switch unwritten.action {
-		case actionKeepUndoingEdit:
-			continue
 		case actionSkip:
 			omissions = &r.result.Skipped
 		case actionAwaitRepair:

@@ -97,7 +97,8 @@ func (r *syncRun) writeFile(ctx context.Context, cursor *localfs.Cursor, u *upda
 	case err != nil:
 		return err
 	case local.fileState == target:
-		u.isLocalEqual = !r.keepBaseOfUndoingEdit(u, true)
+		u.isLocalEqual = true
+		return r.preserveUndoingEdit(u, &local)
 	case local.isAbsent() && u.deletedBase == target:
 		// The path needs no change.
 	case local.info == nil && (!u.base.isAbsent() || !u.deletedBase.isAbsent()):
@@ -154,9 +155,7 @@ func (r *syncRun) adoptSubmoduleDirectory(u *update) error {
 func (r *syncRun) mergeFile(ctx context.Context, u *update, local *localFile, targetContent []byte) error {
 	if u.base.isAbsent() {
 		// A merge would make the file tracked, and the next save would publish it.
-		isIgnored, rulesErr := r.formerRules.isIgnored(u.target.Path, false)
-		reason, err := r.formerRules.withheld.findOmissionReason(u.target.Path)
-		if err := errors.Join(rulesErr, err); err != nil || isIgnored || reason != "" {
+		if isOmitted, err := r.formerRules.isOmitted(u.target.Path); err != nil || isOmitted {
 			u.blockReason = reasonIgnoredFile
 			return err
 		}
@@ -177,13 +176,15 @@ func (r *syncRun) mergeFile(ctx context.Context, u *update, local *localFile, ta
 			return err
 		}
 	}
-	isFileUnchanged := mode == local.mode && bytes.Equal(content, local.content)
-	hasCommonContent := u.hasCommonEdit || local.sha256 != u.base.sha256 && local.sha256 == u.target.SHA256
+	hasCommonContent := local.sha256 != u.base.sha256 && local.sha256 == u.target.SHA256
 	hasCommonMode := !u.base.isAbsent() && local.mode != u.base.mode && local.mode == u.target.Mode
-	if (hasCommonContent || hasCommonMode) && r.keepBaseOfUndoingEdit(u, isFileUnchanged) {
-		return nil
+	if u.isMergeIrreversible || hasCommonContent || hasCommonMode {
+		if err := r.preserveUndoingEdit(u, local); err != nil {
+			return err
+		}
 	}
-	if u.action = actionMerge; isFileUnchanged {
+	u.action = actionMerge
+	if mode == local.mode && bytes.Equal(content, local.content) {
 		return nil
 	}
 	return r.stageFile(u, local, mode, content)
@@ -208,13 +209,19 @@ func (r *syncRun) mergeContents(ctx context.Context, u *update, localContent, ta
 		u.conflict = ConflictUnmergeable
 		return nil, nil
 	}
-	u.hasCommonEdit = r.target.Position < u.basePosition && linediff.HasCommonEdit(base.Content, localContent, targetContent)
-	if driver == gitattributes.MergeUnion {
-		return linediff.MergeUnion(base.Content, localContent, targetContent), nil
+	mergeTexts := func(from, ours, to []byte) (merged []byte, conflictCount int) {
+		if driver == gitattributes.MergeUnion {
+			return linediff.MergeUnion(from, ours, to), 0
+		}
+		return linediff.MergeTexts(from, ours, to, "local", formatMarkerLabel(u.target.Version))
 	}
-	merged, conflictCount := linediff.MergeTexts(base.Content, localContent, targetContent, "local", formatMarkerLabel(u.target.Version))
+	merged, conflictCount := mergeTexts(base.Content, localContent, targetContent)
 	if conflictCount > 0 {
 		u.conflict = ConflictMarkers
+	}
+	if u.isBeforeLatest {
+		reversed, _ := mergeTexts(targetContent, merged, base.Content)
+		u.isMergeIrreversible = !bytes.Equal(reversed, localContent)
 	}
 	return merged, nil
 }

@@ -84,6 +84,7 @@ func (c *Checkout) withholdExposedPaths() (withheld []Omission, err error) {
 	if err != nil {
 		return nil, err
 	}
+	maps.DeleteFunc(newlyIgnored, func(_, value string) bool { return value == excludableConflict })
 	finder.wasEdit = localfs.AddAncestors(maps.Keys(newlyIgnored))
 	finder.former, finder.current, err = c.loadLocalRules()
 	for changedPath := range formerFiles {
@@ -103,17 +104,9 @@ func (c *Checkout) withholdExposedPaths() (withheld []Omission, err error) {
 		}
 	}
 	slices.Sort(finder.newlyIgnoredFiles)
-	newlyIgnoredValue := []byte{}
-	if len(finder.newlyIgnoredFiles) > 0 {
-		if missing, err := c.indexMissingFiles(); err != nil {
-			return nil, err
-		} else if len(missing.byName) > 0 {
-			newlyIgnoredValue = []byte(possibleMoveTarget)
-		}
-	}
 	err = c.updateState(func(state *transaction) (err error) {
 		for _, path := range finder.newlyIgnoredFiles {
-			err = errors.Join(err, state.Bucket(newlyIgnoredBucket).Put([]byte(path), newlyIgnoredValue))
+			err = errors.Join(err, state.Bucket(newlyIgnoredBucket).Put([]byte(path), []byte{}))
 		}
 		return errors.Join(err, state.putWithheldEntries(entries), state.clearBucket(formerRulesBucket))
 	})

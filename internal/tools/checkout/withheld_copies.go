@@ -1,10 +1,14 @@
 package checkout
 
 import (
+	"bytes"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
@@ -13,14 +17,20 @@ import (
 // Resemblance is a guess, so it never decides what a save publishes: the save is refused until the user has decided.
 const reasonPossibleCopy = "it may be a copy of a withheld file; ignore it, or use `cutlog save --include`"
 
-const maxSampledLines = 16
+const (
+	maxSampledLines = 16
+	// minSampledLineBytes leaves out the lines that unrelated files share, such as "}".
+	minSampledLineBytes = 4
+)
 
 // lineSample holds the smallest hashes of a file's distinct lines, in ascending order. An edit of a few lines changes few of them.
 type lineSample = []uint64
 
 func sampleLines(content []byte) (sample lineSample) {
-	for hash := range hashLines(content) {
-		if index, isFound := slices.BinarySearch(sample, hash); !isFound {
+	for line := range bytes.Lines(content) {
+		line = bytes.TrimSpace(line)
+		hash := xxhash.Sum64(line)
+		if index, isFound := slices.BinarySearch(sample, hash); !isFound && len(line) >= minSampledLineBytes {
 			sample = slices.Insert(sample, index, hash)
 			sample = sample[:min(len(sample), maxSampledLines)]
 		}
@@ -28,89 +38,36 @@ func sampleLines(content []byte) (sample lineSample) {
 	return sample
 }
 
-// sampleIndex maps each sampled line to its files.
-type sampleIndex map[uint64][]*withheldFile
-
-func (i sampleIndex) addFile(file *withheldFile) {
-	for _, hash := range file.sample {
-		i[hash] = append(i[hash], file)
-	}
-}
-
-// countRequiredLines returns how many lines similar files share: half of each sample.
-func countRequiredLines(left, right lineSample) int { return (max(len(left), len(right), 1) + 1) / 2 }
-
-func isSimilar(left, right lineSample) bool {
-	sharedLines := slices.DeleteFunc(slices.Clone(left), func(hash uint64) bool { return !slices.Contains(right, hash) })
-	return len(sharedLines) >= countRequiredLines(left, right)
-}
-
-// findSimilarFiles returns the files for which isSimilar holds with sample.
-func (i sampleIndex) findSimilarFiles(sample lineSample) (files []*withheldFile) {
-	sharedCounts := map[*withheldFile]int{}
-	for _, hash := range sample {
-		for _, file := range i[hash] {
-			if sharedCounts[file]++; sharedCounts[file] == countRequiredLines(sample, file.sample) {
-				files = append(files, file)
-			}
-		}
-	}
-	return files
-}
-
-// describeLines sets the sample and the unique lines of file. isStored means that a record has the same content.
-func (w *withheldSet) describeLines(file *withheldFile, content []byte, isStored bool) error {
-	file.sample, file.uniqueLines, file.hasUniqueLines = sampleLines(content), nil, isStored
-	if isStored || len(file.sample) == 0 {
-		return nil
-	}
-	tracked, err := w.loadTrackedLines()
-	if file.hasUniqueLines = 2*len(tracked.dropTrackedLines(slices.Clone(file.sample))) <= len(file.sample); file.hasUniqueLines {
-		file.uniqueLines = newLineSet(tracked.dropTrackedLines(slices.Collect(hashLines(content))))
-	}
-	return err
-}
-
 // copyDetector finds the new files that resemble a withheld one by name or by content.
 type copyDetector struct {
 	// names holds the last components of files' paths, and the names of directories with a trailing slash.
 	names       map[string]bool
-	filesByLine sampleIndex
-	// absentPaths are the entries with files that an earlier scan found absent, in ascending order.
-	absentPaths []string
+	filesByLine map[uint64][]*withheldFile
+	// absentPaths has the entry's path for each file of an entry that an earlier scan found absent.
+	absentPaths map[*withheldFile]string
+	published   publishedLines
 }
 
 // addNames adds the name of entry if the former rules ignored it at any depth, and the names of the files that left withheldPath with it.
-// A near copy of a tracked file is left out if a tracked file of its name is missing. Either can have moved, so the content decides.
-func (w *withheldSet) addNames(names map[string]bool, withheldPath string, entry, current *withheldEntry) error {
+func (d *copyDetector) addNames(withheldPath string, entry, current *withheldEntry) {
 	name := path.Base(withheldPath)
 	switch {
 	case entry.isTypeUnknown:
-		names[name], names[name+"/"] = true, true
+		d.names[name], d.names[name+"/"] = true, true
 	case entry.isNameIgnored && entry.isDirectory:
-		names[name+"/"] = true
-	case entry.isNameIgnored:
-		for _, file := range entry.files {
-			names[name+file.suffix] = true
-		}
-	case current.isAbsent || current.identity != entry.identity:
-		missing, err := w.loadMissingFiles()
-		if err != nil {
-			return err
-		}
+		d.names[name+"/"] = true
+	case entry.isNameIgnored || current.isAbsent || current.identity != entry.identity:
 		// A copy of the whole checkout changes every identity, but leaves each file at its path.
 		currentHashes := map[string]client.Hash{}
 		for _, file := range current.files {
 			currentHashes[file.suffix] = file.sha256
 		}
 		for _, file := range entry.files {
-			hasLeft := current.isAbsent || currentHashes[file.suffix] != file.sha256
-			if hasLeft && (!file.hasUniqueLines || missing.byName[path.Base(name+file.suffix)] == "") {
-				names[name+file.suffix] = true
+			if entry.isNameIgnored || current.isAbsent || currentHashes[file.suffix] != file.sha256 {
+				d.names[name+file.suffix] = true
 			}
 		}
 	}
-	return nil
 }
 
 // addContents leaves out the content of the records, which is published already.
@@ -121,7 +78,9 @@ func (d *copyDetector) addContents(files []withheldFile, storedHashes map[client
 			continue
 		}
 		isAdded[file.sha256] = true
-		d.filesByLine.addFile(&files[index])
+		for _, hash := range file.sample {
+			d.filesByLine[hash] = append(d.filesByLine[hash], &files[index])
+		}
 	}
 }
 
@@ -136,25 +95,49 @@ func (d *copyDetector) matchesName(filePath string) bool {
 	return false
 }
 
-// matchesContent reports whether local is similar to a file of index, and has one of its lines that are not published.
-// So a tracked file that has moved, or a license header, does not match.
-func (w *withheldSet) matchesContent(index sampleIndex, local *localFile) (bool, error) {
-	var sharedLines []uint64
-	for _, file := range index.findSimilarFiles(sampleLines(local.content)) {
-		lines := file.uniqueLines
-		if !file.hasUniqueLines {
-			lines = file.sample
-		}
-		if file.sha256 == local.sha256 || !file.hasUniqueLines && len(lines) == maxSampledLines {
-			return true, nil
-		}
-		for hash := range hashLines(local.content) {
-			if lines.containsLine(hash) {
-				sharedLines = append(sharedLines, hash)
+// matchesContent reports whether local and a withheld file share at least half of the sampled lines of each.
+// An absent file is compared indefinitely, so published lines alone, such as a license header, do not relate it to another name.
+func (d *copyDetector) matchesContent(name string, local *localFile) (bool, error) {
+	sample, sharedCounts := sampleLines(local.content), map[*withheldFile]int{}
+	absentMatches := map[*withheldFile]bool{}
+	for _, hash := range sample {
+		for _, file := range d.filesByLine[hash] {
+			if sharedCounts[file]++; 2*sharedCounts[file] < max(len(sample), len(file.sample)) {
+				continue
 			}
+			if entryPath, isAbsent := d.absentPaths[file]; !isAbsent || file.sha256 == local.sha256 || path.Base(entryPath+file.suffix) == name {
+				return true, nil
+			}
+			absentMatches[file] = true
 		}
 	}
-	return w.hasUnpublishedLine(sharedLines)
+	if len(absentMatches) == 0 {
+		return false, nil
+	}
+	return d.mayShareUnpublishedLine(local.content, absentMatches)
+}
+
+// mayShareUnpublishedLine reports whether content has an unpublished line of a sample of files, or a sample cannot tell:
+// a full sample of published lines omits whatever sets its file apart from the tracked ones.
+func (d *copyDetector) mayShareUnpublishedLine(content []byte, files map[*withheldFile]bool) (bool, error) {
+	isSampled := map[uint64]bool{}
+	for file := range files {
+		if len(file.sample) == maxSampledLines {
+			if hasUnpublishedLine, err := d.published.lacksAnyLine(file.sample, d.filesByLine); err != nil || !hasUnpublishedLine {
+				return true, err
+			}
+		}
+		for _, hash := range file.sample {
+			isSampled[hash] = true
+		}
+	}
+	var sharedLines []uint64
+	for line := range bytes.Lines(content) {
+		if hash := xxhash.Sum64(bytes.TrimSpace(line)); isSampled[hash] {
+			sharedLines, isSampled[hash] = append(sharedLines, hash), false
+		}
+	}
+	return d.published.lacksAnyLine(sharedLines, d.filesByLine)
 }
 
 // checkPossibleCopies refuses a save whose scan has skipped a possible copy.
@@ -179,7 +162,7 @@ func (w *withheldSet) appendAbsentPaths(refusal error) error {
 	if err != nil {
 		return err
 	}
-	if paths := index.absentPaths; len(paths) > 0 {
+	if paths := slices.Compact(slices.Sorted(maps.Values(index.absentPaths))); len(paths) > 0 {
 		return fmt.Errorf("%w; the absent withheld paths %q count until they are ignored again",
 			refusal, paths[:min(len(paths), maxAdvisedPaths)])
 	}

@@ -60,15 +60,9 @@ type withheldFile struct {
 	// record has no version. Its signature saves reading the file again.
 	record
 	sample lineSample
-	// uniqueLines are the lines that no tracked file had when the file was read. They are recorded, with hasUniqueLines,
-	// only if tracked files had at least half of sample. Otherwise each similar file has a unique line of sample.
-	uniqueLines    lineSet
-	hasUniqueLines bool
 	// isNew means that the file may be a moved tracked one. After its path was withheld, it appeared, got the
 	// content of a record, or was rewritten while a tracked file with its name, content or inode was missing.
 	isNew bool
-	// isReplaced means that the file lost its similarity to its previous content while any tracked file was missing.
-	isReplaced bool
 }
 
 // Code implements codec.Value.
@@ -76,24 +70,7 @@ func (f *withheldFile) Code(c *codec.Coder) {
 	c.String(&f.suffix)
 	f.record.Code(c)
 	codec.Slice(c, &f.sample, (*codec.Coder).Fixed64)
-	codeFlags(c, &f.isNew, &f.hasUniqueLines, &f.isReplaced)
-	if f.hasUniqueLines {
-		codec.Slice(c, (*[]uint64)(&f.uniqueLines), (*codec.Coder).Fixed64)
-	}
-}
-
-// codeFlags codes flags as the bits of one integer, starting at the lowest.
-func codeFlags(c *codec.Coder, flags ...*bool) {
-	var bits uint8
-	for index, flag := range flags {
-		if *flag {
-			bits |= 1 << index
-		}
-	}
-	codec.Uint(c, &bits)
-	for index, flag := range flags {
-		*flag = bits&(1<<index) != 0
-	}
+	c.Bool(&f.isNew)
 }
 
 func (t *transaction) putWithheldEntries(entries map[string]withheldEntry) (err error) {
@@ -185,16 +162,12 @@ func (l *withheldLister) addFile(suffix string) error {
 	if err := ignoreUnreadable(err); err != nil || local.isAbsent() {
 		return err
 	}
-	previousSample := file.sample
 	if !wasListed || local.sha256 != file.sha256 {
 		storedHashes, err := l.loadStoredHashes()
-		if err == nil {
-			err = l.describeLines(&file, local.content, storedHashes[local.sha256])
-		}
 		if err != nil {
 			return err
 		}
-		file.isNew = file.isNew || !wasListed || storedHashes[local.sha256]
+		file.sample, file.isNew = sampleLines(local.content), file.isNew || !wasListed || storedHashes[local.sha256]
 	}
 	if !file.isNew && computeSignature(local.info) != file.signature {
 		missing, err := l.loadMissingFiles()
@@ -203,7 +176,6 @@ func (l *withheldLister) addFile(suffix string) error {
 		}
 		file.isNew = missing.findTarget(&client.Entry{Path: l.path + suffix, SHA256: local.sha256}) != "" ||
 			localfs.GetInode(local.info) != file.signature.inode && missing.findRenameSource(l.cursor, l.path+suffix) != ""
-		file.isReplaced = file.isReplaced || len(missing.byName) > 0 && local.sha256 != file.sha256 && !isSimilar(previousSample, file.sample)
 	}
 	file.suffix, file.fileState, file.signature = suffix, local.fileState, computeSignature(local.info)
 	l.files = append(l.files, file)

@@ -24,7 +24,6 @@ type withheldSet struct {
 	loadStoredHashes func() (map[client.Hash]bool, error)
 	loadExcludeRules func() (*localRules, error)
 	loadMissingFiles func() (missingFiles, error)
-	loadTrackedLines func() (trackedLines, error)
 
 	mutex     sync.Mutex
 	isChecked map[string]bool
@@ -53,7 +52,7 @@ func listRenameKeys(identity, parentIdentity fileIdentity, name string) []rename
 func (c *Checkout) newWithheldSet(state *transaction) *withheldSet {
 	set := &withheldSet{checkout: c, entries: state.readBucket(withheldBucket), isChecked: map[string]bool{}}
 	set.loadIndex, set.matches = sync.OnceValues(set.buildIndex), map[string]withheldEntry{}
-	set.loadStoredHashes, set.loadTrackedLines = sync.OnceValues(c.listStoredHashes), sync.OnceValues(c.readTrackedLines)
+	set.loadStoredHashes = sync.OnceValues(c.listStoredHashes)
 	set.loadExcludeRules, set.loadMissingFiles = sync.OnceValues(c.loadExcludeRules), sync.OnceValues(c.indexMissingFiles)
 	set.loadRules = sync.OnceValues(func() (*localRules, error) {
 		_, current, err := c.loadLocalRules()
@@ -78,7 +77,10 @@ func (w *withheldSet) isExcluded(path string) bool {
 }
 
 func (w *withheldSet) buildIndex() (*withheldIndex, error) {
-	detector := copyDetector{names: map[string]bool{}, filesByLine: sampleIndex{}}
+	detector := copyDetector{
+		names: map[string]bool{}, filesByLine: map[uint64][]*withheldFile{},
+		absentPaths: map[*withheldFile]string{}, published: publishedLines{checkout: w.checkout, isFound: map[uint64]bool{}},
+	}
 	index := &withheldIndex{detector, map[renameKey]withheldEntry{}, map[string]withheldEntry{}}
 	for _, withheldPath := range slices.Sorted(maps.Keys(w.entries)) {
 		if err := w.indexEntry(index, withheldPath); err != nil {
@@ -123,15 +125,17 @@ func (w *withheldSet) indexEntry(index *withheldIndex, withheldPath string) erro
 		return err
 	}
 	if !recorded.isAbsent {
-		if err := w.addNames(index.names, withheldPath, &recorded, &current); err != nil {
-			return err
-		}
+		index.addNames(withheldPath, &recorded, &current)
 	}
 	storedHashes, err := w.loadStoredHashes()
-	if recorded.isAbsent && current.isAbsent && len(recorded.files) > 0 {
-		index.absentPaths = append(index.absentPaths, withheldPath)
+	files := slices.Concat(recorded.files, current.files)
+	if recorded.isAbsent && current.isAbsent {
+		files = recorded.files
+		for fileIndex := range files {
+			index.absentPaths[&files[fileIndex]] = withheldPath
+		}
 	}
-	index.addContents(slices.Concat(recorded.files, current.files), storedHashes)
+	index.addContents(files, storedHashes)
 	return err
 }
 
@@ -219,7 +223,7 @@ func (w *withheldSet) findOriginal(index *withheldIndex, candidatePath string) (
 		return nil, err
 	}
 	if !hasName {
-		if isMatch, err := w.matchesContent(index.filesByLine, &local); err != nil || !isMatch {
+		if isMatch, err := index.matchesContent(name, &local); err != nil || !isMatch {
 			return nil, err
 		}
 	}
@@ -246,21 +250,16 @@ func (w *withheldSet) listChangedEntries() (map[string]withheldEntry, error) {
 	return entries, err
 }
 
-// listNewFiles returns the sorted paths of the withheld files that have isNew, and of those that have isReplaced.
-func (w *withheldSet) listNewFiles() (newPaths, replacedPaths []string, _ error) {
+// listNewFiles returns the sorted paths of the withheld files that have isNew.
+func (w *withheldSet) listNewFiles() (paths []string, _ error) {
 	entries, err := w.listCurrentEntries()
 	for path, entry := range entries {
 		for _, file := range entry.files {
-			switch {
-			case !file.isNew && !file.isReplaced || entry.isAbsent || w.isExcluded(path+file.suffix):
-			case file.isNew:
-				newPaths = append(newPaths, path+file.suffix)
-			default:
-				replacedPaths = append(replacedPaths, path+file.suffix)
+			if file.isNew && !entry.isAbsent && !w.isExcluded(path+file.suffix) {
+				paths = append(paths, path+file.suffix)
 			}
 		}
 	}
-	slices.Sort(newPaths)
-	slices.Sort(replacedPaths)
-	return newPaths, replacedPaths, err
+	slices.Sort(paths)
+	return paths, err
 }
