@@ -106,10 +106,13 @@ func (m *QueryStoredTails) Code(c *codec.Coder) {
 type StoredTails struct {
 	Nonce uint64
 	Tails []uint64
+	// Gaps has, in order, the sequences from 1 through each tail that are absent or whose header is damaged. They have no anchor.
+	Gaps []SegmentRange
 }
 
 // Code implements codec.Value.
 func (m *StoredTails) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Nonce)
 	codec.Slice(c, &m.Tails, codec.Uint)
+	codec.Values(c, &m.Gaps)
 }

@@ -43,6 +43,7 @@ var historyMutations = []mutation{
 	{"two restores of one copy have no order", "server/sequencer/sequencing/restore.go", "l.config.GetWallTime().UnixMicro()", "0"},
 	{"a restore keeps the cuts whose records no copy holds", "server/sequencer/sequencing/state_restore.go",
 		"s.truncateHistory(store, restore.shortSegments)", "s.truncateHistory(store, nil)"},
+	{"a restore counts a damaged record as held", "server/sequencer/sequencing/restore.go", "if gap.Last > after {", "if false {"},
 	{"a restore keeps the tags of deleted positions", "server/sequencer/sequencing/state_restore.go",
 		"if position > s.lastPosition {", "if false && position > s.lastPosition {"},
 }

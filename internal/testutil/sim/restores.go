@@ -114,16 +114,37 @@ func (s *simulation) takeRollingBackup() map[*process]diskImage {
 	}
 	backup := copyDisks(s.listMembers())
 	maps.Copy(backup, earlier)
+	s.damageBackup(backup)
 	return backup
 }
 
-// computeRestoredHead returns the last position before the first cut with a record that backup lacks.
+// damageBackup may damage one copy of one of the last records. It needs no override: another copy has it, or the others are older.
+func (s *simulation) damageBackup(backup map[*process]diskImage) {
+	const candidateCount = 8
+	history := s.observer.history
+	if len(history) == 0 || !s.drawChance(0.7) {
+		return
+	}
+	damaged := drawElement(s, history[max(len(history)-candidateCount, 0):])
+	for _, p := range shuffleElements(s, s.listMembers()) {
+		if copied, isLogServer := backup[p].storage.(logStorage); isLogServer && copied.Damage(damaged.Segment, damaged.Sequence) {
+			s.log("damage position %d in the copy of %s", damaged.Position, p.name)
+			return
+		}
+	}
+}
+
+// computeRestoredHead returns the last position before the first cut with a record that is not intact in backup.
 func (s *simulation) computeRestoredHead(backup map[*process]diskImage) (head uint64) {
 	members := s.listMembers()
 	heldCount := slices.IndexFunc(s.observer.history, func(published publishedChange) bool {
 		return !slices.ContainsFunc(members, func(p *process) bool {
 			copied, isLogServer := backup[p].storage.(logStorage)
-			return isLogServer && copied.holdsRecord(published.Segment, published.Sequence)
+			if !isLogServer {
+				return false
+			}
+			_, err := copied.ReadRecord(published.Segment, published.Sequence)
+			return err == nil
 		})
 	})
 	if heldCount < 0 {

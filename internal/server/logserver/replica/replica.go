@@ -67,6 +67,8 @@ type Replica struct {
 	reporter     reporter
 	catalog      catalog
 	filler       filler
+	// tailScan is nil unless a restore waits for this server's response.
+	tailScan *tailScan
 }
 
 // NewReplica returns a Replica that knows no segment yet.

@@ -11,7 +11,10 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-const surveyRetryInterval = 500 * time.Millisecond
+const (
+	surveyRetryInterval = 500 * time.Millisecond
+	lossRemedy          = "or override its gate to delete every position from the first missing record on"
+)
 
 // tailSurvey compares each segment with what the restored log servers hold, a page at a time.
 // Copies from different moments may have cuts of records that none of them has.
@@ -21,7 +24,7 @@ type tailSurvey struct {
 	// page has segments of one shard.
 	page      []protocol.SegmentState
 	nonce     uint64
-	responses map[cluster.NodeID][]uint64
+	responses map[cluster.NodeID][]storedRecords
 	nextQuery time.Duration
 	// unreadable has the log servers that failed to read a tail.
 	unreadable map[cluster.NodeID]bool
@@ -32,9 +35,26 @@ type tailSurvey struct {
 	uncutHolders map[cluster.NodeID]bool
 	// mayHaveUncutSaves is false if the responses show that every acknowledged save has a position.
 	mayHaveUncutSaves bool
-	// awaitsFormerReplicas means that page lacks records which a replaced log server's copy may hold.
-	// Only an override during that wait sets skipsFormerReplicas, because an earlier one did not accept this loss.
-	awaitsFormerReplicas, skipsFormerReplicas bool
+	// pendingLoss is the current wait reason, if ending that wait deletes records which some copy may hold.
+	// Only an override during that wait adds it to acceptedLosses, because an earlier one did not accept this loss.
+	pendingLoss    string
+	acceptedLosses map[string]bool
+}
+
+// storedRecords is what one log server can read of a segment: the records through tail, except those in gaps.
+type storedRecords struct {
+	tail uint64
+	gaps []protocol.SegmentRange
+}
+
+// findRunEnd returns the last of the consecutive readable records that follow after, or after if there is none.
+func (r storedRecords) findRunEnd(after uint64) uint64 {
+	for _, gap := range r.gaps {
+		if gap.Last > after {
+			return max(after, gap.First-1)
+		}
+	}
+	return max(after, r.tail)
 }
 
 // advanceRestore surveys the log servers, and then proposes the restored history. It says what it waits for.
@@ -43,11 +63,11 @@ func (m *Machine) advanceRestore() (waitReason string) {
 	if m.takeover.survey == nil {
 		m.takeover.survey = &tailSurvey{
 			nextKey: []byte{prefixSegment}, shortSegments: map[protocol.LogID]protocol.SegmentTail{},
-			unreadable: map[cluster.NodeID]bool{}, uncutHolders: map[cluster.NodeID]bool{},
+			unreadable: map[cluster.NodeID]bool{}, uncutHolders: map[cluster.NodeID]bool{}, acceptedLosses: map[string]bool{},
 		}
 	}
 	survey := m.takeover.survey
-	if len(survey.page) > 0 {
+	if survey.pendingLoss = ""; len(survey.page) > 0 {
 		if waitReason := m.completeSurveyPage(survey); waitReason != "" {
 			return prefix + waitReason
 		}
@@ -67,8 +87,7 @@ func (m *Machine) advanceRestore() (waitReason string) {
 }
 
 func (m *Machine) readSurveyPage(survey *tailSurvey) error {
-	survey.page, survey.nonce, survey.responses, survey.nextQuery = nil, m.config.Random.Uint64(), map[cluster.NodeID][]uint64{}, 0
-	survey.awaitsFormerReplicas, survey.skipsFormerReplicas = false, false
+	survey.page, survey.nonce, survey.responses, survey.nextQuery = nil, m.config.Random.Uint64(), map[cluster.NodeID][]storedRecords{}, 0
 	return scanRows(m.config.Storage, survey.nextKey, []byte{prefixSegment + 1}, func(_ []byte, stored *protocol.SegmentState) bool {
 		if len(survey.page) > 0 && stored.Shard != survey.page[0].Shard {
 			return false
@@ -85,20 +104,60 @@ func (m *Machine) handleStoredTails(from cluster.NodeID, response *protocol.Stor
 	// Only a heartbeat says whether the sender's directory is a copy or empty.
 	if t := m.takeover; t != nil && t.survey != nil && t.survey.nonce == response.Nonce && m.getPeer(from).boot != 0 {
 		if len(response.Tails) == len(t.survey.page) {
-			t.survey.responses[from] = response.Tails
+			t.survey.addResponse(from, response)
 		} else {
 			t.survey.unreadable[from] = true
 		}
 	}
 }
 
+func (s *tailSurvey) addResponse(from cluster.NodeID, response *protocol.StoredTails) {
+	gaps := map[protocol.SegmentID][]protocol.SegmentRange{}
+	for _, gap := range response.Gaps {
+		gaps[gap.Segment] = append(gaps[gap.Segment], gap)
+	}
+	s.responses[from] = make([]storedRecords, len(s.page))
+	for index, tail := range response.Tails {
+		s.responses[from][index] = storedRecords{tail, gaps[s.page[index].ID]}
+	}
+}
+
 // getLongestTail returns the last record of survey.page[index] that any response has.
 func (s *tailSurvey) getLongestTail(index int) uint64 {
 	longest := s.page[index].First - 1
-	for _, tails := range s.responses {
-		longest = max(longest, tails[index])
+	for _, stored := range s.responses {
+		longest = max(longest, stored[index].tail)
 	}
 	return longest
+}
+
+// getIntactTail returns the record of survey.page[index] before the first that no response has. Peers repair each other's gaps.
+func (s *tailSurvey) getIntactTail(index int) uint64 {
+	for tail := s.page[index].First - 1; ; {
+		previous := tail
+		for _, stored := range s.responses {
+			tail = stored[index].findRunEnd(tail)
+		}
+		if tail == previous {
+			return tail
+		}
+	}
+}
+
+// awaitOverride returns waitReason, or "" once an override has accepted the loss that it describes.
+func (s *tailSurvey) awaitOverride(waitReason string) string {
+	if s.acceptedLosses[waitReason] {
+		return ""
+	}
+	s.pendingLoss = waitReason
+	return waitReason
+}
+
+// hasNoData reports whether the directory of the log server id is empty. With includesUnused, it may also have only been started empty.
+func (m *Machine) hasNoData(id cluster.NodeID, includesUnused bool) bool {
+	// A declared restore makes a copy of a directory that has only been started empty.
+	seen := m.getPeer(id).report
+	return includesUnused && seen.IsFinal && seen.Point == protocol.CommitPoint{} || m.hasOrigin(id, protocol.OriginEmpty)
 }
 
 // completeSurveyPage returns "" once the page's records are found, or every server of its shard has responded without some of them.
@@ -107,45 +166,87 @@ func (m *Machine) completeSurveyPage(survey *tailSurvey) (waitReason string) {
 	query, shard := &protocol.QueryStoredTails{Nonce: survey.nonce}, survey.page[0].Shard
 	for index := range survey.page {
 		query.Segments = append(query.Segments, survey.page[index].ID)
-		if survey.getLongestTail(index) < survey.page[index].GetCommitted().Last {
+		if survey.getIntactTail(index) < survey.page[index].GetCommitted().Last {
 			shortIndexes = append(shortIndexes, index)
 		}
 	}
 	servers := m.state.view.ListShardServers(shard)
 	awaited := slices.DeleteFunc(slices.Clone(servers), func(id cluster.NodeID) bool { return survey.responses[id] != nil })
-	isEmpty := !slices.ContainsFunc(servers, func(id cluster.NodeID) bool {
-		// A declared restore makes a copy of a directory that has only been started empty.
-		seen := m.getPeer(id).report
-		isUnused := len(awaited) == 0 && seen.IsFinal && seen.Point == protocol.CommitPoint{}
-		return !isUnused && !m.hasOrigin(id, protocol.OriginEmpty)
-	})
-	expectsResponse := !m.isOverridden && slices.ContainsFunc(awaited, func(id cluster.NodeID) bool {
-		return m.getPeer(id).isUp(m.now) && !survey.unreadable[id]
-	})
-	if len(shortIndexes) == 0 && (isEmpty || !expectsResponse) || len(awaited) == 0 && !isEmpty {
-		// A successor may have been copied while it was a spare, so its response says nothing about its predecessor's records.
-		if former := survey.listFormerReplicas(shortIndexes, servers); len(former) > 0 && !survey.skipsFormerReplicas {
-			survey.awaitsFormerReplicas = true
-			return fmt.Sprintf("shard %d lacks records that were written to the replaced %s; stop every host, give each successor "+
-				"(among %s) log/ and index/ of a replaced server's copy, and start them; see \"Replaced log servers\" in docs/backup.md",
-				shard, m.formatNodeNames(former), m.formatNodeNames(servers))
+	isEmpty := !slices.ContainsFunc(servers, func(id cluster.NodeID) bool { return !m.hasNoData(id, len(awaited) == 0) })
+	if isEmpty && len(shortIndexes) > 0 {
+		if waitReason = survey.awaitOverride(fmt.Sprintf("no log server of shard %d has data; restore the directory of one of %s, %s",
+			shard, m.formatNodeNames(servers), lossRemedy)); waitReason != "" {
+			return waitReason
 		}
-		m.recordUncutHolders(survey, servers)
-		for _, index := range shortIndexes {
-			survey.addShortSegment(index)
+	}
+	if len(awaited) > 0 {
+		if waitReason = m.checkAwaitedServers(survey, awaited, len(shortIndexes) > 0, isEmpty); waitReason != "" {
+			m.sendSurveyQuery(survey, awaited, query)
+			return waitReason
 		}
-		return ""
 	}
-	if isEmpty {
-		return fmt.Sprintf("no log server of shard %d has data; restore the directory of one of %s", shard, m.formatNodeNames(servers))
+	if waitReason = m.checkShortSegments(survey, shortIndexes, servers); waitReason != "" {
+		m.sendSurveyQuery(survey, awaited, query)
+		return waitReason
 	}
+	m.recordUncutHolders(survey, servers)
+	for _, index := range shortIndexes {
+		survey.addShortSegment(index)
+	}
+	return ""
+}
+
+func (m *Machine) sendSurveyQuery(survey *tailSurvey, awaited []cluster.NodeID, query *protocol.QueryStoredTails) {
 	if m.now >= survey.nextQuery {
 		survey.nextQuery = m.now + surveyRetryInterval
 		for _, id := range awaited {
 			m.config.Sender.Send(protocol.AddressOf(id), query)
 		}
 	}
-	return fmt.Sprintf("it waits for %s to report the records of shard %d", m.formatNodeNames(awaited), shard)
+}
+
+// checkAwaitedServers returns "" if survey.page needs no response from awaited. While isShort, no override skips a running server.
+func (m *Machine) checkAwaitedServers(survey *tailSurvey, awaited []cluster.NodeID, isShort, isEmpty bool) (waitReason string) {
+	waitReason = fmt.Sprintf("it waits for %s to report the records of shard %d", m.formatNodeNames(awaited), survey.page[0].Shard)
+	isUp := func(id cluster.NodeID) bool { return m.getPeer(id).isUp(m.now) }
+	expectsResponse := !m.isOverridden && slices.ContainsFunc(awaited, func(id cluster.NodeID) bool { return isUp(id) && !survey.unreadable[id] })
+	switch {
+	case !isShort && (isEmpty || !expectsResponse):
+		return ""
+	case isShort && !slices.ContainsFunc(awaited, isUp):
+		return survey.awaitOverride(waitReason + "; start them, " + lossRemedy)
+	}
+	return waitReason
+}
+
+// checkShortSegments returns "" if the history may end at the first missing record of the segments at indexes of survey.page.
+func (m *Machine) checkShortSegments(survey *tailSurvey, indexes []int, servers []cluster.NodeID) (waitReason string) {
+	shard := survey.page[0].Shard
+	// A successor may have been copied while it was a spare, so its response says nothing about its predecessor's records.
+	if former := survey.listFormerReplicas(indexes, servers); len(former) > 0 {
+		waitReason = survey.awaitOverride(fmt.Sprintf("shard %d lacks records that were written to the replaced %s; "+
+			"stop every host, give each successor (among %s) log/ and index/ of a replaced server's copy, and start them; "+
+			`see "Replaced log servers" in docs/backup.md`, shard, m.formatNodeNames(former), m.formatNodeNames(servers)))
+	}
+	for _, index := range indexes {
+		if waitReason == "" && m.hasUnexpectedGap(survey, index, servers) {
+			waitReason = survey.awaitOverride(fmt.Sprintf("shard %d has no intact copy of record %d of segment %d; restore another copy of one of %s, %s",
+				shard, survey.getIntactTail(index)+1, survey.page[index].ID, m.formatNodeNames(servers), lossRemedy))
+		}
+	}
+	return waitReason
+}
+
+// hasUnexpectedGap reports whether survey.page[index] has records after a missing one that the backup should hold.
+// A record that follows the tails of a majority of the copies was committed after the first was taken, so no backup promises it.
+func (m *Machine) hasUnexpectedGap(survey *tailSurvey, index int, servers []cluster.NodeID) bool {
+	intactTail, olderCount := survey.getIntactTail(index), 0
+	for _, id := range servers {
+		if stored := survey.responses[id]; stored != nil && stored[index].tail <= intactTail && !m.hasNoData(id, true) {
+			olderCount++
+		}
+	}
+	return survey.getLongestTail(index) > intactTail && olderCount < getMajority(cluster.ReplicaCount)
 }
 
 // listFormerReplicas returns the replicas of the segments at indexes of s.page that are not among servers.
@@ -162,7 +263,7 @@ func (s *tailSurvey) listFormerReplicas(indexes []int, servers []cluster.NodeID)
 }
 
 func (s *tailSurvey) addShortSegment(index int) {
-	short, tail := &s.page[index], s.getLongestTail(index)
+	short, tail := &s.page[index], s.getIntactTail(index)
 	s.lacksRecords = true
 	if earlier, found := s.shortSegments[short.Log]; tail < short.Cut && (!found || short.ID < earlier.Segment) {
 		s.shortSegments[short.Log] = protocol.SegmentTail{Segment: short.ID, Tail: tail}
@@ -177,7 +278,7 @@ func (m *Machine) recordUncutHolders(survey *tailSurvey, servers []cluster.NodeI
 			continue
 		}
 		for _, id := range servers {
-			if tails := survey.responses[id]; tails == nil || tails[index] > surveyed.Cut {
+			if stored := survey.responses[id]; stored == nil || stored[index].tail > surveyed.Cut {
 				survey.uncutHolders[id] = true
 			} else if !m.hasOrigin(id, protocol.OriginEmpty) {
 				fullyCutCount++

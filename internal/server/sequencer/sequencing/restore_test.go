@@ -29,6 +29,12 @@ func (h *harness) restartOnCopies() {
 
 // runSurvey responds with tail from each running log server. It returns the restored state, or nil if the restore waits.
 func (h *harness) runSurvey(tail uint64) *state {
+	return h.serveSurvey(func(_ cluster.NodeID, query *protocol.QueryStoredTails) *protocol.StoredTails {
+		return &protocol.StoredTails{Nonce: query.Nonce, Tails: []uint64{tail}}
+	})
+}
+
+func (h *harness) serveSurvey(makeResponse func(cluster.NodeID, *protocol.QueryStoredTails) *protocol.StoredTails) *state {
 	for end := h.now + 10*time.Second; h.now < end; h.advanceTime(TickInterval) {
 		for _, machine := range h.listMachines() {
 			if machine.state.view.Version > restoreViewGap {
@@ -39,7 +45,7 @@ func (h *harness) runSurvey(tail uint64) *state {
 			for _, query := range takeMessages[*protocol.QueryStoredTails](h, protocol.AddressOf(id)) {
 				for _, machine := range h.listMachines() {
 					if h.heartbeats[id] != nil {
-						h.sendTo(machine, protocol.AddressOf(id), &protocol.StoredTails{Nonce: query.Nonce, Tails: []uint64{tail}})
+						h.sendTo(machine, protocol.AddressOf(id), makeResponse(id, query))
 					}
 				}
 			}

@@ -32,11 +32,11 @@ func (m *Machine) ReadIndex(done func(error)) {
 	m.node.ReadIndex(done)
 }
 
-// OverrideGate also ends a takeover's wait for the members that are down, or for the records of replaced log servers.
+// OverrideGate also ends a takeover's wait for the members that are down, and accepts the loss that a restore waits on.
 func (m *Machine) OverrideGate() {
 	m.isOverridden = m.takeover != nil || m.leadership.Leader == 0
-	if t := m.takeover; t != nil && t.survey != nil {
-		t.survey.skipsFormerReplicas = t.survey.awaitsFormerReplicas
+	if t := m.takeover; t != nil && t.survey != nil && t.survey.pendingLoss != "" {
+		t.survey.acceptedLosses[t.survey.pendingLoss] = true
 	}
 	m.node.OverrideGate()
 }
