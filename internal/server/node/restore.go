@@ -17,8 +17,13 @@ import (
 // ErrRestored ends a boot, and restarts the process, once the data directory has dropped what a restored history lacks.
 var ErrRestored = errors.New("the cluster was restored from a copy")
 
+const resolverDirectory = "resolver"
+
+// RetainedHistoryDirectory has a resolver's history from before a restore, until the resolver has rebuilt as many positions.
+const RetainedHistoryDirectory = "resolver.retained"
+
 // derivedFiles may hold positions that a restored history lacks. They are recomputed from the logs and the cuts.
-var derivedFiles = []string{"resolver", "slots", witnessFileName}
+var derivedFiles = []string{resolverDirectory, "slots", witnessFileName}
 
 // acceptRestoredView implements cluster.ViewHolder.AcceptRestoredView. Only a sequencer continues, because its Raft log may.
 func (p *process) acceptRestoredView(view *cluster.View) bool {
@@ -78,6 +83,11 @@ func (p *process) stopOnRestore(ctx context.Context, stop context.CancelCauseFun
 // joinRestoredHistory needs a stopped role. After a crash the directory still has its old ID, and the steps repeat.
 func (p *process) joinRestoredHistory(view *cluster.View) error {
 	p.Logger.Warn("joining a restored history", "history_id", view.HistoryID, "previous_history_id", p.savedHistoryID)
+	if view.BootstrapVersion == 0 { // only such a history can have changes without a running hash
+		if err := retainResolverHistory(p.DataDirectory); err != nil {
+			return err
+		}
+	}
 	for _, name := range derivedFiles {
 		if err := os.RemoveAll(filepath.Join(p.DataDirectory, name)); err != nil {
 			return err
@@ -90,6 +100,15 @@ func (p *process) joinRestoredHistory(view *cluster.View) error {
 		return err
 	}
 	return ErrRestored
+}
+
+// retainResolverHistory keeps one that is already retained, because the rebuild from it has not reached its end.
+func retainResolverHistory(dataDirectory string) error {
+	err := os.Rename(filepath.Join(dataDirectory, resolverDirectory), filepath.Join(dataDirectory, RetainedHistoryDirectory))
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, os.ErrExist) {
+		return nil
+	}
+	return err
 }
 
 // restartProcess discards the caches and connections, which hold positions of the history before a restore.

@@ -37,6 +37,8 @@ type instance struct {
 	lifetime context.Context
 	stop     context.CancelCauseFunc
 	store    *store.Store
+	// retained is the history from before a restore, or nil.
+	retained atomic.Pointer[store.Store]
 	// pipeline belongs to runPipeline.
 	pipeline   *pipeline.Pipeline
 	feed       *feedServer
@@ -72,6 +74,7 @@ func newInstance(ctx context.Context, s *service, opened *store.Store, restored 
 		hasChanges: make(chan struct{}, 1), becameBusy: make(chan struct{}, 1),
 		preparePermits: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
 	}
+	r.retained.Store(s.openRetainedHistory())
 	r.lifetime, r.stop = context.WithCancelCause(ctx)
 	r.headers.lifetime, r.headers.sender, r.verifier.headers = r.lifetime, s.environment.Sender, &r.headers
 	r.statistics.addBatch(s.getTime(), &batchCounts{}, restored.State.GetFileCount())
@@ -105,6 +108,7 @@ func (r *instance) run() error {
 	group.Go(func() { node.RunPeriodically(r.lifetime, snapshotInterval, r.writeSnapshotIfDue) })
 	group.Go(r.monitorPeers)
 	group.Go(r.runAudit)
+	group.Go(r.releaseRetainedHistory)
 	group.Go(r.runPipeline)
 	group.Go(r.runTicker)
 	group.Wait()
@@ -215,6 +219,13 @@ func (r *instance) runPipeline() {
 
 // publishVerifiedChanges has the other changes fetched again, because a repair may replace the headers that they have.
 func (r *instance) publishVerifiedChanges(changes []ordering.Change) {
+	retainedCount := r.applyRetainedHeaders(changes)
+	r.publishChanges(changes[:retainedCount])
+	if changes = changes[retainedCount:]; !slices.ContainsFunc(changes, isUnhashed) {
+		r.publishChanges(changes)
+		r.stepMachine(func(time.Duration) { r.hasUnverifiedChanges = false })
+		return
+	}
 	if !r.hasSoughtPeerHistory { // the replicas may agree only because the one with the published record was replaced
 		r.hasSoughtPeerHistory = true
 		if sources := selectCopySources(r.queryPeers(r.listPeers(), math.MaxUint64), r.feed.position.Get()); len(sources) > 0 {

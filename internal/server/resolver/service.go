@@ -101,6 +101,10 @@ func (s *service) runWhileNeeded(ctx context.Context) error {
 	case errors.Is(err, store.ErrDamaged) || errors.Is(err, errDiverged):
 		s.environment.Logger.Error("discarding the resolver's history to rebuild it", "cause", err)
 		s.metrics.rebuildCount.Inc()
+		if errors.Is(err, errDiverged) { // the rebuild would take the same headers from it again
+			err = store.Discard(s.getRetainedOptions())
+			return errors.Join(err, store.Discard(s.options))
+		}
 		return store.Discard(s.options)
 	case errors.Is(err, ctx.Err()):
 		return nil

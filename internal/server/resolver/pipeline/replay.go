@@ -19,6 +19,9 @@ type replayPage struct {
 	changes        []ordering.Change
 }
 
+// GetChanges returns the page's changes, in position order.
+func (p replayPage) GetChanges() []ordering.Change { return p.changes }
+
 // DecodePage returns the positions of consecutive blocks that follow after.
 func DecodePage(blocks []block.Encoded, after uint64) (page replayPage, _ error) {
 	if len(blocks) == 0 {

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/civet-labs/cutlog/internal/platform/disk"
-	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 )
 
@@ -39,9 +38,7 @@ func (s *Store) WriteSnapshot(ctx context.Context, state *rule.Resolver, lock sy
 		return errors.Join(err, ctx.Err())
 	})
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		s.flushTarget.Store(head.Position)
-		wakeup.Notify(s.hasWork)
-		err = s.flushed.Wait(ctx, head.Position)
+		err = s.FlushThrough(ctx, head.Position)
 	}
 	if err == nil {
 		err = files.Rename(temporaryPath, s.getPath(snapshotName))

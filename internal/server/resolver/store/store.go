@@ -49,7 +49,7 @@ type Store struct {
 	// written is the last position in a chunk, and flushed the last that is known to be durable.
 	written, flushed wakeup.Watermark
 	// flushTarget is the position that the writer has been asked to flush.
-	flushTarget atomic.Uint64
+	flushTarget wakeup.Watermark
 	isDiskFull  atomic.Bool
 	hasWork     chan struct{}
 
@@ -127,6 +127,16 @@ func (s *Store) Append(next block.Encoded) {
 	s.queue, s.queueBytes, s.last = append(s.queue, next), s.queueBytes+len(next.Data), next.Bounds
 	s.mutex.Unlock()
 	wakeup.Notify(s.hasWork)
+}
+
+// FlushThrough returns once the history is durable through position, which may be yet to be appended. It needs Run.
+func (s *Store) FlushThrough(ctx context.Context, position uint64) error {
+	if err := s.written.Wait(ctx, position); err != nil {
+		return err
+	}
+	s.flushTarget.Advance(position)
+	wakeup.Notify(s.hasWork)
+	return s.flushed.Wait(ctx, position)
 }
 
 // GetLastBounds returns the bounds of the last block, which are zero in an empty history.

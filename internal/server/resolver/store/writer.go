@@ -64,7 +64,7 @@ func (w *writer) writeQueue() error {
 			return err
 		}
 	}
-	if w.flushed.Get() < min(w.flushTarget.Load(), w.written.Get()) {
+	if w.flushed.Get() < min(w.flushTarget.Get(), w.written.Get()) {
 		return w.flushLastChunk()
 	}
 	return nil
