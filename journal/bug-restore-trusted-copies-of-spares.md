@@ -11,5 +11,6 @@
 **Cost.** The operator moves the files, because a removed node serves no records. The restore also waits if the replaced server's copy has no more than the others.
 
 **Not automated.** Each replaced server's copy may say that it was removed, and its host then never starts it. To start it anyway, a removed node would have to serve records to members, which removal exists to prevent.
+A query alone would not help: the restore would keep positions whose records no member can pull.
 
 **Tests.** `TestRestoreWaitsForTheRecordsOfReplacedLogServers`, `TestRestoreNeedsNoReplacedLogServerIfMembersHoldItsRecords`, and as an expected failure `TestKnownIssueRestoreDoesNotReadAReplacedLogServer`. The simulator has no such fault.

@@ -209,7 +209,8 @@ func (m *Machine) sendSurveyQuery(survey *tailSurvey, awaited []cluster.NodeID, 
 func (m *Machine) checkAwaitedServers(survey *tailSurvey, awaited []cluster.NodeID, isShort, isEmpty bool) (waitReason string) {
 	waitReason = fmt.Sprintf("it waits for %s to report the records of shard %d", m.formatNodeNames(awaited), survey.page[0].Shard)
 	isUp := func(id cluster.NodeID) bool { return m.getPeer(id).isUp(m.now) }
-	expectsResponse := !m.isOverridden && slices.ContainsFunc(awaited, func(id cluster.NodeID) bool { return isUp(id) && !survey.unreadable[id] })
+	expectsResponse := !m.isOverridden &&
+		slices.ContainsFunc(awaited, func(id cluster.NodeID) bool { return isUp(id) && !survey.unreadable[id] })
 	switch {
 	case !isShort && (isEmpty || !expectsResponse):
 		return ""
@@ -230,7 +231,8 @@ func (m *Machine) checkShortSegments(survey *tailSurvey, indexes []int, servers 
 	}
 	for _, index := range indexes {
 		if waitReason == "" && m.hasUnexpectedGap(survey, index, servers) {
-			waitReason = survey.awaitOverride(fmt.Sprintf("shard %d has no intact copy of record %d of segment %d; restore another copy of one of %s, %s",
+			waitReason = survey.awaitOverride(fmt.Sprintf(
+				"shard %d has no intact copy of record %d of segment %d; restore another copy of one of %s, %s",
 				shard, survey.getIntactTail(index)+1, survey.page[index].ID, m.formatNodeNames(servers), lossRemedy))
 		}
 	}
