@@ -102,6 +102,8 @@ func (s *simulation) takeRollingBackup() map[*process]diskImage {
 	earlier := copyDisks(filterProcesses(s.listMembers(), func(p *process) bool { return p.role == cluster.LogServer && s.drawChance(0.8) }))
 	s.reopenEveryAgent()
 	s.waitUntil("saves during the backup", s.computeConvergenceTimeout(), s.checkSaves, s.checkNodes)
+	agent := s.openScriptedAgent("scripted")
+	agent.waitForOutcome(agent.submitSave()) // so that damage to its first record leaves a gap
 	s.commitTag("last", s.observer.getHead())
 	crashProcesses(s.listProcesses()...)
 	s.runUntil(s.now + maxLateDelay) // no call may reach a replaced role
@@ -120,7 +122,7 @@ func (s *simulation) takeRollingBackup() map[*process]diskImage {
 
 // damageBackup may damage one copy of one of the last records. It needs no override: another copy has it, or the others are older.
 func (s *simulation) damageBackup(backup map[*process]diskImage) {
-	const candidateCount = 8
+	const candidateCount = 3
 	history := s.observer.history
 	if len(history) == 0 || !s.drawChance(0.7) {
 		return
