@@ -97,6 +97,8 @@ type Dialer struct {
 	denial          atomic.Pointer[apierror.Error]
 	refreshRequest  chan struct{}
 	directFailures  directFailures
+	// checkedHosts has the host of each gateway for which leaveSilentGateway is running.
+	checkedHosts sync.Map
 	// gatewayFetchTime belongs to the goroutine of refreshViews.
 	gatewayFetchTime time.Time
 }

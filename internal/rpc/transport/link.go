@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -203,6 +204,9 @@ func (e *Endpoint) runConnection(ctx context.Context, address protocol.Address, 
 			peer.tunnelHost = request.URL.Host
 		}
 	})
+	if isTunnelled(request) && len(e.dialer.gateways) > 1 {
+		go e.monitorTunnel(ctx, peer, request.URL.Host)
+	}
 	if historyID := request.Header.Get(HistoryHeader); historyID == "" || e.dialer.self != 0 {
 		go func() {
 			e.dialer.Views.WaitForOtherHistoryID(ctx, historyID)
@@ -211,7 +215,7 @@ func (e *Endpoint) runConnection(ctx context.Context, address protocol.Address, 
 	}
 	connection, err := e.dialer.dialStream(request)
 	if err != nil {
-		return connectedAt, convertHistoryMismatch(err)
+		return connectedAt, cmp.Or(context.Cause(ctx), convertHistoryMismatch(err))
 	}
 	e.dialer.clearHistoryMismatch()
 	connectedAt = time.Now()

@@ -80,15 +80,21 @@ func (d *Dialer) fetchViewFromNodes(ctx context.Context, listNodes func(*cluster
 
 var errGatewayReplaced = errors.New("the gateway of the tunnel does not respond")
 
-// fetchViewFromGateways also moves the tunnels to the gateway that responds, because a paused one keeps its connections open.
-func (d *Dialer) fetchViewFromGateways(ctx context.Context) error {
+// raceGateways returns the view of the first gateway that responds, starting at index first, and that gateway's offset from first.
+func (d *Dialer) raceGateways(ctx context.Context, first int) (*cluster.View, int, error) {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
-	known, first := d.Views.Get(), int(d.gatewayIndex.Load())
+	known := d.Views.Get()
 	fetch := func(ctx context.Context, offset int) (*cluster.View, error) {
 		return decodeView(d.requestView(ctx, d.gateways[(first+offset)%len(d.gateways)].String(), newViewRequest(ViewPath), known))
 	}
-	view, offset, err := raceAddresses(ctx, len(d.gateways), gatewaySwitchDelay, gatewaySwitchDelay, fetch)
+	return raceAddresses(ctx, len(d.gateways), gatewaySwitchDelay, gatewaySwitchDelay, fetch)
+}
+
+// fetchViewFromGateways also moves the tunnels to the gateway that responds, because a paused one keeps its connections open.
+func (d *Dialer) fetchViewFromGateways(ctx context.Context) error {
+	first := int(d.gatewayIndex.Load())
+	view, offset, err := d.raceGateways(ctx, first)
 	if err != nil {
 		return err
 	}
@@ -96,14 +102,18 @@ func (d *Dialer) fetchViewFromGateways(ctx context.Context) error {
 	d.Views.Update(view)
 	d.Views.UpdateAddresses(view, d.listUnreachableNodes())
 	d.gatewayIndex.Store(uint32(first + offset))
-	for _, peer := range d.getEndpoint().listLinks() {
+	d.getEndpoint().disconnectTunnels(func(host string) bool { return host != d.getGateway().Host })
+	return nil
+}
+
+func (e *Endpoint) disconnectTunnels(shouldDisconnect func(host string) bool) {
+	for _, peer := range e.listLinks() {
 		peer.updateState(func() {
-			if peer.tunnelHost != "" && peer.tunnelHost != d.getGateway().Host {
+			if peer.tunnelHost != "" && shouldDisconnect(peer.tunnelHost) {
 				peer.disconnect(errGatewayReplaced)
 			}
 		})
 	}
-	return nil
 }
 
 // hasReceivedWithin tells a cluster that is slow from one that is gone. More connections would only slow it further.

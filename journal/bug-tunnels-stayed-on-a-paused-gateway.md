@@ -1,0 +1,18 @@
+# Tunnels stayed on a paused gateway
+
+**Found by** an independent tester (a model) of the core, once, on a loaded machine.
+
+**Symptom.** With two of three gateways paused for 9 s, a tunnelling Go client got no outcome. In the record, most of its history reads and many tag writes succeeded meanwhile.
+
+**Cause.** Each failed tunnel advances the client's gateway, so its streams pass through several. They left a paused gateway only if a view refresh reached no node at all,
+and only a stalled call or a failed dial started a refresh. With one working tunnel, or with saves alone, a stream waited 6 s for its keepalive timeout,
+and a dial 10 s for its handshake. The record does not name each stream's gateway; the test reproduces both waits.
+
+**Fix.** Each tunnel has a timer. After 2.5 s without a byte on any tunnel through its gateway, the client requests the view from that gateway and then from the others.
+If another responds first, the silent gateway's tunnels move there.
+
+**Not chosen.** Shorter timeouts, which would close the streams of a slow link or of a busy gateway even when no other gateway is better.
+
+**Cost.** A goroutine for each tunnel of a client with several gateways. A client whose only tunnel through a gateway leads to a paused node fetches a view every 2.5 s.
+
+**Tests.** `TestMessageStreamLeavesAPausedGateway`.
