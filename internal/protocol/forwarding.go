@@ -100,7 +100,7 @@ func codeError(c *codec.Coder, field **apierror.Error) {
 }
 
 // WriterHint names a writer that the sender runs, and that may have been replaced.
-// It lets a save find its log's owner while the sequencers are down.
+// It lets a save find its log's owner while the sequencers are down, and tells a former writer of a late takeover.
 type WriterHint struct {
 	Nonce uint64
 	Agent string

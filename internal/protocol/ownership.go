@@ -84,7 +84,8 @@ func (m *OpenSegment) Code(c *codec.Coder) {
 }
 
 // ReleaseSegment closes Writer's own segment as OpenSegment does, without a
-// successor, so that the next writer needs no recovery. The response is LogState.
+// successor, so that the next writer needs no recovery. Writer may have been
+// replaced already. The response is LogState.
 type ReleaseSegment struct {
 	Agent            string
 	Writer           WriterID

@@ -100,11 +100,12 @@ func (l *Log) applyState(now time.Duration, state *protocol.LogState) bool {
 	if l.phase == acquiring {
 		return l.applyAcquisition(now, state)
 	}
-	if !state.Owned {
-		l.ObserveOwner(state.Epoch, state.Generation)
-		return l.phase == ended
-	}
 	segment, err := state.Grant.Decode()
+	if !state.Owned {
+		previous := l.phase
+		l.ObserveOwner(now, state.Epoch, state.Generation, err == nil && segment.ID == l.segment.ID && !state.Closed)
+		return l.phase != previous
+	}
 	switch {
 	case err != nil:
 		return false
@@ -126,7 +127,7 @@ func (l *Log) applyAcquisition(now time.Duration, state *protocol.LogState) bool
 		l.id, l.epoch, l.generation, l.phase = state.Log, state.Epoch, state.Generation, opening
 		l.client.addToWatch(l)
 		for _, other := range l.watch.logs {
-			other.ObserveOwner(l.epoch, l.generation)
+			other.ObserveOwner(now, l.epoch, l.generation, false)
 		}
 	case !state.Owned && (l.epoch != 0 || state.Epoch > l.maxPreviousEpoch):
 		l.endForEpoch(state.Epoch)
@@ -141,10 +142,15 @@ func (l *Log) applyAcquisition(now time.Duration, state *protocol.LogState) bool
 }
 
 // ObserveOwner ends an acquired log if the committed epoch and generation, which
-// the caller may have learned in any way, belong to a later writer.
-func (l *Log) ObserveOwner(epoch, generation uint64) {
-	if l.phase != acquiring && l.phase != ended && generation > l.generation {
+// the caller may have learned in any way, belong to a later writer. After a takeover, a log
+// whose segment may be open first releases it: the recovery would need a quorum of its replicas.
+func (l *Log) ObserveOwner(now time.Duration, epoch, generation uint64, mayHaveOpenSegment bool) {
+	switch {
+	case l.phase == acquiring || l.phase == ended || generation <= l.generation:
+	case !mayHaveOpenSegment || epoch != l.epoch || l.segment.ID == 0:
 		l.endForEpoch(epoch)
+	case l.phase != releasing:
+		l.startRelease(now)
 	}
 }
 
@@ -196,8 +202,12 @@ func (l *Log) adoptSegment(now time.Duration, segment protocol.Segment, state *p
 
 func (l *Log) releaseIfDrained(now time.Duration) {
 	if l.releaseRequested && l.phase == appending && l.records.durable == l.records.getLast() {
-		l.leaveSegment()
-		l.phase = releasing
-		l.startRequest(now)
+		l.startRelease(now)
 	}
+}
+
+func (l *Log) startRelease(now time.Duration) {
+	l.leaveSegment()
+	l.phase, l.releaseRequested = releasing, true
+	l.startRequest(now)
 }

@@ -23,6 +23,8 @@ var coordinatorMutations = []mutation{
 	{"routing: a duplicate overturns a refusal", coordinatorDirectory + "forwarding.go",
 		"m.delayedForwards.Contains(message.Nonce)", "false"},
 	{"routing: a later epoch appends a save", coordinatorDirectory + "routing.go", "GetEpoch() == c.Epoch", "GetEpoch() >= c.Epoch"},
+	{"routing: a superseded writer releases before its end", "server/sequencer/sequencing/ownership.go",
+		"request.kind = commandClose", "request.kind, request.end = commandClose, 0"},
 	{"routing: a silent owner keeps its logs", coordinatorDirectory + "liveness.go", "now-p.silentSince >= probeTimeout", "false"},
 	{"routing: an owner that is cut off keeps its logs", coordinatorDirectory + "liveness.go",
 		"m.config.Connectivity.IsBetterThan(report.Connectivity)", "false"},

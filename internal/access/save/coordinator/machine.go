@@ -95,7 +95,7 @@ func (m *Machine) Step(now time.Duration, from protocol.Address, message protoco
 			f.handleResult(message)
 		}
 	case *protocol.WriterHint:
-		m.handleWriterHint(message)
+		m.handleWriterHint(now, message)
 	case *protocol.GatewayReport:
 		m.handleGatewayReport(now, from.GetNode(), message)
 	case *protocol.ForwardSave:

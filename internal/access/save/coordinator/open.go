@@ -44,7 +44,12 @@ func (c *Call) openWriter(now time.Duration) {
 		w.Log = m.client.Open(now, c.Agent)
 	}
 	w.Log.Attachment, c.Writer = w, w
-	c.startWait(writerProgress{c, w}, nil)
+	if c.Kind == takeover {
+		c.startWait(takeoverProgress{writerProgress{c, w}}, nil)
+		c.setTimer(now + takeoverWait)
+	} else {
+		c.startWait(writerProgress{c, w}, nil)
+	}
 }
 
 func (w *Writer) handleOpened(now time.Duration) {

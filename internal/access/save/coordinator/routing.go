@@ -8,6 +8,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/civet-labs/cutlog/internal/access/writer"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -113,6 +114,26 @@ func (c *Call) takeOver(now time.Duration, owner protocol.LogOwner) {
 	c.setTimer(now + takeoverWait)
 }
 
+// takeoverProgress is the condition of a takeover. One that is late tells the other gateways, because the
+// former writer may be running and idle, and only it can close its segment while that shard is down.
+type takeoverProgress struct{ writerProgress }
+
+func (p takeoverProgress) handleTimeout(now time.Duration) {
+	c := p.call
+	if isAcquired := p.writer.Log.GetGeneration() > c.generation; isAcquired {
+		hint := p.writer.newHint(0)
+		for _, gateway := range c.machine.listOtherGateways() {
+			c.machine.send(gateway, hint)
+		}
+	}
+	c.setTimer(now + writer.MaxRetryInterval)
+}
+
+func (w *Writer) newHint(nonce uint64) *protocol.WriterHint {
+	owner := protocol.LogOwner{Gateway: w.machine.config.Gateway, Epoch: w.Log.GetEpoch(), Generation: w.Log.GetGeneration()}
+	return &protocol.WriterHint{Nonce: nonce, Agent: w.Log.GetAgent(), Owner: owner}
+}
+
 func (m *Machine) endTakeover(event *Event) {
 	delete(m.takeovers, event.Call.Agent)
 	if event.Err == nil {
@@ -126,8 +147,11 @@ func (m *Machine) cacheOwner(agent string, owner protocol.LogOwner) {
 	}
 }
 
-func (m *Machine) handleWriterHint(hint *protocol.WriterHint) {
+func (m *Machine) handleWriterHint(now time.Duration, hint *protocol.WriterHint) {
 	m.cacheOwner(hint.Agent, hint.Owner)
+	if w := m.writers[hint.Agent]; w != nil {
+		w.Log.ObserveOwner(now, hint.Owner.Epoch, hint.Owner.Generation, true)
+	}
 	if l, found := findWait[*lookup](m, hint.Nonce); found && l.seeksOwner {
 		if cached, _ := m.owners.Peek(l.Agent); cached.Epoch == l.Epoch {
 			l.wake()
@@ -141,8 +165,7 @@ func (m *Machine) handleQueryChange(from protocol.Address, query *protocol.Query
 		m.config.Sender.Send(from, state)
 	}
 	if w := m.writers[query.Agent]; w != nil && w.Log.IsWritable() {
-		owner := protocol.LogOwner{Gateway: m.config.Gateway, Epoch: w.Log.GetEpoch(), Generation: w.Log.GetGeneration()}
-		m.config.Sender.Send(from, &protocol.WriterHint{Nonce: query.Nonce, Agent: query.Agent, Owner: owner})
+		m.config.Sender.Send(from, w.newHint(query.Nonce))
 	}
 }
 

@@ -144,7 +144,7 @@ func (b *blockedSave) handleTimeout(now time.Duration) {
 }
 
 func (b *blockedSave) handleDescription(now time.Duration, description *protocol.LogDescription) {
-	b.writer.Log.ObserveOwner(description.Owner.Epoch, description.Owner.Generation)
+	b.writer.Log.ObserveOwner(now, description.Owner.Epoch, description.Owner.Generation, description.Recovering)
 	b.isConfirmed = true
 	b.handleTimeout(now)
 }

@@ -148,19 +148,25 @@ func (l *leader) waitForRecovery(open *segment, request *command, waiter envelop
 
 func (l *leader) handleReleaseSegment(from protocol.Address, message *protocol.ReleaseSegment) {
 	request := &command{kind: commandRelease, agent: message.Agent, writer: message.Writer, segment: message.Segment, end: message.End}
+	log := l.state.logs[request.agent]
+	isOwner := log.canRelease(request.writer, request.segment)
+	if !isOwner { // a replaced writer knows its end as well as before, but commandRelease applies only to the owner
+		request.kind = commandClose
+	}
 	if !l.checkRequest(from, request) || l.mergeRetry(from, request) {
 		return
 	}
 	respond := func(to protocol.Address) { l.sendLogState(to, request, "") }
-	if !l.state.logs[request.agent].canRelease(request.writer, request.segment) {
+	switch {
+	case !log.hasOpenSegmentOf(request.writer, request.segment):
 		respond(from)
-		return
+	case l.proveEnd(log.last, request, &message.Acknowledgements):
+		l.proposeRequest(from, request, respond)
+	case isOwner:
+		l.waitForRecovery(log.last, request, envelope{from, message})
+	default: // the recovery's waiter is the new owner
+		respond(from)
 	}
-	if last := l.state.logs[request.agent].last; !l.proveEnd(last, request, &message.Acknowledgements) {
-		l.waitForRecovery(last, request, envelope{from, message})
-		return
-	}
-	l.proposeRequest(from, request, respond)
 }
 
 func (l *leader) handleProbeRoll(from protocol.Address, probe *protocol.ProbeRoll) {

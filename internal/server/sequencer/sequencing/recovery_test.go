@@ -33,12 +33,25 @@ func TestRecoveryCopiesTheLongestTailToMajorityBeforeClosing(t *testing.T) {
 	requireGrantFrom(h, 8)
 }
 
-func TestFencedWriterCannotRollOrRelease(t *testing.T) {
+func TestFencedWriterCannotRollOrReleaseAtAnUnprovedEnd(t *testing.T) {
 	h, opened := fenceWriter(t)
 	require.False(t, h.requestLogState(&protocol.OpenSegment{Agent: "a", Writer: 1, Previous: opened.ID}).Owned)
-	require.False(t, h.requestLogState(&protocol.ReleaseSegment{Agent: "a", Writer: 1, Segment: opened.ID}).Owned)
+	require.False(t, h.requestLogState(&protocol.ReleaseSegment{Agent: "a", Writer: 1, Segment: opened.ID, End: 5}).Owned)
+	require.False(t, h.requestLogState(&protocol.ReleaseSegment{Agent: "a", Writer: 2, Segment: opened.ID}).Closed)
+	require.False(t, h.requestLogState(&protocol.ReleaseSegment{Agent: "a", Writer: 3, Segment: opened.ID}).Closed)
 	require.False(t, h.requestLogState(&protocol.ProbeRoll{Agent: "a", Writer: 1, Segment: opened.ID}).Owned)
 	require.True(t, h.waitForLeader().state.describeLog("a").Recovering)
+}
+
+func TestReplacedWriterReleasesItsSegmentWithoutAnyReplica(t *testing.T) {
+	h, opened := fenceWriter(t)
+	release := &protocol.ReleaseSegment{Agent: "a", Writer: 1, Segment: opened.ID, End: 5, Acknowledgements: signEnd(opened, 5)}
+	h.sendToLeader(clientAddress+1, release)
+	requireGrantFrom(h, 6)
+	require.False(t, takeOneMessage[*protocol.LogState](h, clientAddress+1).Owned)
+
+	release.Segment = h.getLastSegment().ID
+	require.False(t, h.requestLogState(release).Closed, "the segment of writer 2 stays open")
 }
 
 func TestResponseOfWipedReplicaNeverShortensLog(t *testing.T) {

@@ -98,9 +98,14 @@ func (s *state) matchesShard(open *command) bool {
 	return found
 }
 
+// hasOpenSegmentOf accepts a nil log.
+func (l *agentLog) hasOpenSegmentOf(writer protocol.WriterID, id protocol.SegmentID) bool {
+	return l != nil && l.last != nil && l.last.writer == writer && l.last.ID == id && !l.last.Closed
+}
+
 // canRelease accepts a nil log.
 func (l *agentLog) canRelease(writer protocol.WriterID, id protocol.SegmentID) bool {
-	return l != nil && l.owner == writer && l.last != nil && l.last.writer == writer && l.last.ID == id && !l.last.Closed
+	return l.hasOpenSegmentOf(writer, id) && l.owner == writer
 }
 
 // releaseSegment closes the owner's segment. It returns that segment, or nil.
