@@ -49,3 +49,24 @@ func TestOutcomeOfTimedOutSaveIsNotThatOfAnotherWriter(t *testing.T) {
 	_, err = restarted.getOutcome(ctx, getOutcomeInput{Agent: "model", Epoch: 1, Sequence: 1})
 	require.ErrorIs(t, err, client.ErrFenced)
 }
+
+func TestOutcomeOfOwnAcknowledgedSaveIsQueriedInItsEpoch(t *testing.T) {
+	c, ctx := testcluster.Start(t, "--sequencers", "1"), testcluster.NewContext(t)
+	server := &tools{store: c.Dial(), agentName: "model"}
+	var saves []*client.Pending
+	for range 2 {
+		agent, err := server.store.OpenAgent(ctx, "model")
+		require.NoError(t, err)
+		pending, err := agent.Submit(client.Change{Files: []client.Operation{client.Put("a", nil, client.Base{})}})
+		require.NoError(t, err)
+		_, err = pending.WaitForOutcome(ctx)
+		require.NoError(t, err)
+		saves = append(saves, pending)
+	}
+	// This is the state after a forced removal: epoch 1 has an acknowledgement of sequence 2, and epoch 2 has published it.
+	server.unresolvedSaves.Store(uint64(2), unresolvedSave{saves[0], 1})
+	for range 2 {
+		_, err := server.getOutcome(ctx, getOutcomeInput{Sequence: 2})
+		require.ErrorIs(t, err, client.ErrFenced)
+	}
+}

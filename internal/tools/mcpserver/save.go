@@ -102,13 +102,17 @@ func (t *tools) getOutcome(ctx context.Context, input getOutcomeInput) (any, err
 	agent := cmp.Or(input.Agent, t.agentName)
 	// This server is still sending a save that timed out, so its absence would not be final.
 	value, _ := t.unresolvedSaves.Load(input.Sequence)
-	if own, isUnresolved := value.(unresolvedSave); isUnresolved && agent == t.agentName && cmp.Or(input.Epoch, own.epoch) == own.epoch {
+	own, isUnresolved := value.(unresolvedSave)
+	if isUnresolved = isUnresolved && agent == t.agentName && cmp.Or(input.Epoch, own.epoch) == own.epoch; isUnresolved {
 		if _, err := own.WaitUntilDurable(ctx); err != nil {
 			return nil, err
 		}
-		t.unresolvedSaves.CompareAndDelete(input.Sequence, own)
+		input.Epoch = own.epoch // until the change is published, a forced removal can free its sequence
 	}
 	receipt, err := t.store.GetReceiptInEpoch(ctx, agent, input.Epoch, input.Sequence)
+	if isUnresolved && receipt.Position != 0 {
+		t.unresolvedSaves.CompareAndDelete(input.Sequence, own)
+	}
 	if err != nil {
 		return nil, err
 	} else if input.Offset > uint64(len(receipt.Conflicts)) {
