@@ -89,6 +89,19 @@ func TestHealthReportsStalledCopying(t *testing.T) {
 	require.Empty(t, c.GetHealth().Detail)
 }
 
+func TestHealthNamesAPublishedChangeThatNoServerHolds(t *testing.T) {
+	shard, a, _, c := newTestShard(t, 1)
+	shard.addClosedSegments(1, a)
+	a.down = true
+	shard.runFor(15 * time.Second)
+	require.NotContains(t, c.GetHealth().Detail, "Lost content", "a server that is down may hold the record")
+	a.down = false
+	shard.addClosedSegments(2)
+	shard.runFor(30 * time.Second)
+	require.Contains(t, c.GetHealth().Detail, "2 segments have published changes that no server of its shard holds, such as change 1 of agent")
+	require.Contains(t, c.GetHealth().Detail, "Lost content")
+}
+
 func TestPagingResumesAfterAPauseWithoutWaitingForAPoll(t *testing.T) {
 	shard, a, b, c := newTestShard(t, 1)
 	shard.limits = Limits{PageSegments: 2, ClosedSegments: 2}

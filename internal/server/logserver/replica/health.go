@@ -19,6 +19,10 @@ type roundCounts struct {
 	inheritedCount int
 	// behindCount counts segments that lack durable or overdue records; damagedCount, those with damaged ones.
 	behindCount, damagedCount uint64
+	// lostCount counts the segments with a cut record that this server and every peer lack. lostSequence of lostAgent is one of those records.
+	lostCount    int
+	lostAgent    string
+	lostSequence uint64
 	// loadFailed defers further loads to the next round.
 	loadFailed bool
 }
@@ -39,6 +43,9 @@ func (c *roundCounts) addSegment(s *segment, isListed bool, allPeers peerSet) {
 		c.unloadedCount++
 	} else if s.tail < s.getDurable() || s.submitted < s.overdueTarget && !s.lacksLostEnd() {
 		c.behindCount++
+	}
+	if s.loaded && s.tail < s.Cut && s.lackedBy == allPeers {
+		c.lostCount, c.lostAgent, c.lostSequence = c.lostCount+1, s.Agent, s.tail+1
 	}
 }
 
@@ -86,6 +93,10 @@ func (r *Replica) GetHealth() cluster.Health {
 	addDetail(r.roundCounts.behindCount > 0, "it is copying records of %d segments from its peers", r.roundCounts.behindCount)
 	addDetail(r.roundCounts.damagedCount > 0, "it is repairing damaged records of %d segments from its peers", r.roundCounts.damagedCount)
 	addDetail(r.stalls.copyingRounds >= reportedStallRounds, "no peer has supplied a record for %s", convertRounds(r.stalls.copyingRounds))
+	addDetail(r.stalls.copyingRounds >= reportedStallRounds && r.roundCounts.lostCount > 0,
+		`%d segments have published changes that no server of its shard holds, such as change %d of agent %s: `+
+			`see "Lost content" in docs/operations.md`,
+		r.roundCounts.lostCount, r.roundCounts.lostSequence, r.roundCounts.lostAgent)
 	addDetail(r.stalls.pagingRounds >= reportedStallRounds,
 		"its backfill and retirement are stalled: no page of the segment list for %s, with %d closed segments in memory",
 		convertRounds(r.stalls.pagingRounds), r.roundCounts.unlistedCount+r.roundCounts.backlogCount)
