@@ -15,6 +15,9 @@ the copied tables and logs were empty, and every sequencer discarded its state. 
 - Flushing only a directory that is recognized as a copy: a move deletes the file that tells.
 - One `syncfs`: a restart would wait for the writes of every other program on that file system, and macOS lacks it.
 
+**Incomplete at first.** The first fix flushed only the ancestors of the resolved path. A second tester (a model) replaced the old directory with a symlink to the new one. A power loss undid that,
+the nodes started on the old directories, and 23 acknowledged saves were gone without a problem in the status. Each directory that holds a symlink on the way is now flushed too.
+
 **Pitfall.** Closing any descriptor of `node.lock` releases the process's lock, so the walk skips it.
 
 **Cost.** One `fsync` for each file at a start, 16 at a time. After a copy, the start waits until it is on the disk.

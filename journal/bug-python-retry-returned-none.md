@@ -8,6 +8,8 @@
 
 **Fix.** It remembers both. For the second, `retry_save` waits for the outcome again.
 
+**Incomplete at first.** One remembered receipt served all threads, so another tester (a model) got `None` in one thread, and the wrong receipt in the other. Each thread's last save is now kept until it has its result.
+
 **Cost.** That call blocks while ordering is down, up to the timeout.
 
-**Test.** `test_retry_returns_the_outcome_of_a_durable_save`.
+**Tests.** `test_retry_returns_the_outcome_of_a_durable_save`, `test_each_thread_retries_its_own_save`.

@@ -22,3 +22,7 @@ A record of each clean stop would settle only graceful stops, so a crash or a di
 
 **Tests.** `TestICMPErrorIsDistinguishedFromAReset` (with a datagram, because a firewall rule needs root; the tester's script covers TCP with nftables), `TestRevokeReachesARemovedNodeThatStillRuns`, `TestRevokeFindsANodeThatHasYetToRestartInAPortMove`,
 and the expected failures `TestKnownIssueRevokeTakesAResetForAStoppedNode` and `TestKnownIssueRevokeTakesASilentRemovedNodeForStopped`.
+
+**A regression of the port-move fix.** A tester (a model) repeated the revocation of an admin token with that token, and got the addresses of all members, also of later ones.
+Giving it none would make a token that revokes itself depend on a race to find a moved port. It now gets only the ports of members that are moving:
+`TestRevokedTokenGetsNoAddressesFromItsOwnRevocation`, `TestTokenThatRevokesItselfFindsANodeInAPortMove`.

@@ -10,6 +10,11 @@
 
 **Rejected.** Passing the further IDs on. It would keep the starting node available, but needs a second list in the response, and a second path to the record.
 
-**Cost.** Such a starting node takes no token until it reaches the leader.
+**Two further finds**, by a tester (a model) of that fix:
 
-**Test.** `TestNodeThatMissedARevocationInItsViewConfirmsNoStartingNode`. Its first version blocked only the zone's own dials, and passed without the fix.
+- A node that started while the command ran was confirmed by one that had yet to get the delivery. The command now repeats its request to stopped and starting nodes after all others, until a round finds no further one running.
+- Beyond 10,000 revocations every node knows an ID that the view lacks, so none confirmed another. A full view is exempt.
+
+**Cost.** Such a starting node takes no token until it reaches the leader. A starting node delays the command by 3 s more.
+
+**Test.** `TestNodeThatMissedARevocationInItsViewConfirmsNoStartingNode`. `TestRevocationIsSentAgainToNodesThatMayHaveStarted` checks the rounds. The first test's first version blocked only the zone's own dials, and passed without the fix.

@@ -43,6 +43,8 @@ const (
 type delivery struct {
 	target cluster.Node
 	state  deliveryState
+	// isStarting means that target refuses every token, and has not stored the revocation.
+	isStarting bool
 	// recordError is set if target failed to record the revocation.
 	recordError error
 	// nodeAddresses are the values of node.NodeAddressHeader.
@@ -69,6 +71,9 @@ func deliverRevocation(ctx context.Context, dialer *transport.Dialer, callerToke
 	targets := append(slices.Clone(nodes), cluster.Node{Name: "the gateway", Address: dialer.GetGatewayAddress()})
 	deliveries := sendRevocations(ctx, dialer, targets, callerToken, id)
 	deliveries = append(deliveries, sendRevocations(ctx, dialer, listOtherPorts(deliveries), callerToken, id)...)
+	deliveries = repeatDeliveries(deliveries, func(targets []cluster.Node) []delivery {
+		return sendRevocations(ctx, dialer, targets, callerToken, id)
+	})
 	states := map[cluster.NodeID]deliveryState{}
 	for _, sent := range deliveries {
 		states[sent.target.ID] = max(states[sent.target.ID], sent.state)
@@ -92,6 +97,25 @@ func deliverRevocation(ctx context.Context, dialer *transport.Dialer, callerToke
 		})
 	}
 	return report
+}
+
+// repeatDeliveries returns deliveries with a newer one for each target that was stopped or starting. Such a node may since have
+// confirmed its view with one that had yet to get the revocation. The rounds end when one finds no further node that runs.
+func repeatDeliveries(deliveries []delivery, send func([]cluster.Node) []delivery) (final []delivery) {
+	for isFirstRound := true; ; isFirstRound = false {
+		var targets []cluster.Node
+		for _, sent := range deliveries {
+			if sent.state == deliveryPortClosed || sent.isStarting {
+				targets = append(targets, sent.target)
+			} else {
+				final = append(final, sent)
+			}
+		}
+		if !isFirstRound && len(targets) == len(deliveries) {
+			return append(final, deliveries...)
+		}
+		deliveries = send(targets)
+	}
 }
 
 func sendRevocations(ctx context.Context, dialer *transport.Dialer, targets []cluster.Node, callerToken, id string) []delivery {
@@ -171,7 +195,7 @@ func confirmRevocation(ctx context.Context, dialer *transport.Dialer, target clu
 		result.state, result.recordError = deliveryConfirmed, fmt.Errorf("%s: %s", target.Name, apierror.ReadResponse(response).Message)
 	case code == http.StatusServiceUnavailable, // a starting node takes no token before it has the revocations
 		code == http.StatusUnauthorized && caller.TokenID == id:
-		result.state = deliveryConfirmed
+		result.state, result.isStarting = deliveryConfirmed, code == http.StatusServiceUnavailable
 	}
 	return result
 }

@@ -7,6 +7,7 @@ import os
 import threading
 import time
 from collections.abc import Callable, Iterable
+from dataclasses import dataclass
 from typing import TYPE_CHECKING, Literal
 
 from .errors import CutlogError, UnknownOutcomeError
@@ -15,6 +16,13 @@ from .transport import ProxyLimitError, Request, Transport, check_process, sleep
 
 if TYPE_CHECKING:
     from .client import Client
+
+
+@dataclass
+class _Save:
+    request: Request
+    # Set once the change is durable.
+    receipt: Receipt | None = None
 
 
 class Agent:
@@ -29,10 +37,10 @@ class Agent:
         self._route = route
         self._process_id = os.getpid()
         self._lock = threading.Lock()
-        # The request for next_sequence while its result is unknown. No other change may take that sequence.
-        self._unresolved_request: Request | None = None
-        # The receipt of the last save, if that is durable and the wait for its outcome failed.
-        self._undecided_receipt: Receipt | None = None
+        # The save at next_sequence while its result is unknown. No other change may take that sequence.
+        self._unresolved_save: _Save | None = None
+        # The last save of each thread, until that has its result.
+        self._unfinished_saves: dict[int, _Save] = {}
 
     def save(
         self,
@@ -53,15 +61,22 @@ class Agent:
         change["files"] = [operation.to_json() for operation in files]
         body = json.dumps(change, ensure_ascii=False).encode()
         with self._lock:
-            if self._unresolved_request:
+            if self._unresolved_save:
                 try:
-                    self._send_change(self._unresolved_request)
+                    self._send_change(self._unresolved_save)
                 except CutlogError as error:
                     cause = f"this change was not sent, because the retry of the previous one failed: {error.message}"
                     raise CutlogError(error.code, cause) from error
-            route, self._undecided_receipt = f"{self._route}/changes/{self.next_sequence}", None
-            receipt = self._send_change(Request("PUT", route, {"wait": wait}, body))
-        return self._wait_for_outcome(receipt) if wait == "outcome" else receipt
+            save = _Save(Request("PUT", f"{self._route}/changes/{self.next_sequence}", {"wait": wait}, body))
+            self._unfinished_saves[threading.get_ident()] = save
+            receipt = self._send_change(save)
+        return self._finish_save(save, self._wait_for_outcome(receipt) if wait == "outcome" else receipt)
+
+    def _finish_save(self, save: _Save, receipt: Receipt) -> Receipt:
+        for thread_id, unfinished in self._unfinished_saves.copy().items():
+            if unfinished is save:
+                self._unfinished_saves.pop(thread_id, None)
+        return receipt
 
     def _wait_for_outcome(self, receipt: Receipt) -> Receipt:
         deadline = time.monotonic() + self._transport.timeout
@@ -74,25 +89,26 @@ class Agent:
             except CutlogError as error:
                 if error.code == "fenced":
                     raise
-                self._undecided_receipt = receipt
                 cause = f"sequence {receipt.sequence} is durable, but its outcome is unknown: {error.message}"
                 raise UnknownOutcomeError(receipt.sequence, cause) from error
         return receipt
 
     def retry_save(self) -> Receipt | None:
-        """Return the receipt of the last save that raised UnknownOutcomeError; None if a later call has resolved it.
+        """Return the receipt of the save that raised UnknownOutcomeError; None if there is none, or it was refused.
 
-        Unlike Client.get_receipt, this never returns the receipt of another writer's change at that sequence.
+        That is the last save of this thread, or else that of another thread. Unlike Client.get_receipt,
+        this never returns the receipt of another writer's change at that sequence.
         """
         check_process(self._process_id, f"agent {self.name}")
         with self._lock:
-            if self._unresolved_request:
-                return self._send_change(self._unresolved_request)
-            receipt, self._undecided_receipt = self._undecided_receipt, None
-        return self._wait_for_outcome(receipt) if receipt else None
+            saves = self._unfinished_saves.copy()
+            save = saves.get(threading.get_ident()) or self._unresolved_save or next(reversed(saves.values()), None)
+            if save and save is self._unresolved_save:
+                return self._finish_save(save, self._send_change(save))
+        return self._finish_save(save, self._wait_for_outcome(save.receipt)) if save and save.receipt else None
 
-    def _send_change(self, request: Request) -> Receipt:
-        self._unresolved_request = request
+    def _send_change(self, save: _Save) -> Receipt:
+        self._unresolved_save, request = save, save.request
         try:
             receipt = Receipt.from_json(self._transport.fetch_json(request))
         except CutlogError as error:
@@ -100,12 +116,12 @@ class Agent:
             is_final = error.code in ("fenced", "sequence_reused", "invalid_argument", "limit_exceeded")
             if request.is_ambiguous and not is_final or request.may_have_arrived and isinstance(error, ProxyLimitError):
                 raise UnknownOutcomeError(self.next_sequence, f"sequence {self.next_sequence}: {error}") from error
-            self._unresolved_request = None
+            self._unresolved_save = None
             raise
         except BaseException:  # such as KeyboardInterrupt
             request.is_ambiguous = request.may_have_arrived = True
             raise
-        self._unresolved_request, self.next_sequence = None, receipt.sequence + 1
+        self._unresolved_save, self.next_sequence, save.receipt = None, receipt.sequence + 1, receipt
         return receipt
 
     def update(self, path: str, edit: Callable[[bytes | None], bytes | str], message: str = "") -> Receipt:

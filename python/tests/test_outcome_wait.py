@@ -2,6 +2,7 @@
 
 import json
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler
 
 from mock_gateway import send_response, start_gateway
@@ -26,7 +27,8 @@ class OutcomeWaitTest(unittest.TestCase):
         elif status == "fenced" and "epoch=5" in handler.path:
             send_response(handler, 409, '{"error":{"code":"fenced","message":"acknowledged, but is lost"}}')
         else:
-            receipt = {"agent": "a", "sequence": 1, "status": status.replace("fenced", "applied")}
+            sequence = int(handler.path.partition("?")[0].rpartition("/")[2])
+            receipt = {"agent": "a", "sequence": sequence, "status": status.replace("fenced", "applied")}
             send_response(handler, 200, json.dumps(receipt))
 
     def test_dropped_save_does_not_get_another_writers_receipt(self) -> None:
@@ -41,3 +43,11 @@ class OutcomeWaitTest(unittest.TestCase):
         receipt = self.agent.retry_save()
         self.assertEqual(receipt and receipt.status, "applied")
         self.assertIsNone(self.agent.retry_save())
+
+    def test_each_thread_retries_its_own_save(self) -> None:
+        with ThreadPoolExecutor(1) as first, ThreadPoolExecutor(1) as second:
+            for thread in first, second:
+                self.assertRaises(UnknownOutcomeError, thread.submit(self.agent.save, self.files).result)
+            self.own_status = "applied"
+            receipts = [thread.submit(self.agent.retry_save).result() for thread in (first, second)]
+        self.assertEqual([receipt and receipt.sequence for receipt in receipts], [1, 2])

@@ -27,14 +27,16 @@ func TestSaveRefusesHalfOfAMoveBeyondThePrefixes(t *testing.T) {
 	f.saveFiles("setup", tree{"src/moved": "moved\n", "src/deleted": "deleted\n", "src/renamed": "renamed\n"})
 	directory := f.createCheckout("--prefix", "src")
 	runShell(t, directory, "mkdir -p pkg/a; echo other >pkg/deleted; rm src/deleted; cp src/renamed pkg; mv src/renamed src/new")
+	runShell(t, directory, "mkdir pkg/ignored; echo '*' >pkg/ignored/.gitignore; echo deleted >pkg/ignored/copy")
 	f.runIn(directory, 0, "save")
 
 	runShell(t, directory, "mv src/moved pkg/a/target")
 	refusal := f.runIn(directory, 1, "save").Stderr
 	require.Contains(t, refusal, "src/moved has moved to pkg/a/target")
-	require.Contains(t, refusal, "`cutlog save ':/src/moved'`")
+	require.Contains(t, refusal, "add it to .cutlog/exclude")
 	require.Equal(t, "src/moved\nsrc/new\n", f.Run("ls"))
-	f.runIn(directory, 0, "save", ":/src/moved")
+	runShell(t, directory, "echo /pkg/a/target >>.cutlog/exclude")
+	f.runIn(directory, 0, "save")
 	require.Equal(t, "src/new\n", f.Run("ls"))
 }
 

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"syscall"
 
@@ -19,11 +21,9 @@ const startFlushParallelism = 16
 // that they have flushed once, but a move or a restore replaces those with copies that may be only in memory.
 // It skips what cannot be listed or opened, because the stores handle their own damage.
 func flushDataDirectory(files vfs.FS, directory string) error {
-	root, err := filepath.Abs(directory)
-	if err == nil {
-		root, err = filepath.EvalSymlinks(root)
-	}
-	if err != nil {
+	absolutePath, absoluteError := filepath.Abs(directory)
+	root, err := filepath.EvalSymlinks(absolutePath)
+	if err = cmp.Or(absoluteError, err); err != nil {
 		return err
 	}
 	var group errgroup.Group
@@ -35,10 +35,28 @@ func flushDataDirectory(files vfs.FS, directory string) error {
 		}
 		return nil
 	})
-	for path := root; path != filepath.Dir(path); path = filepath.Dir(path) {
-		group.Go(func() error { return flushPath(files, filepath.Dir(path)) })
+	parents := map[string]string{}
+	addParents(parents, absolutePath)
+	for _, parent := range parents {
+		group.Go(func() error { return flushPath(files, parent) })
 	}
 	return group.Wait()
+}
+
+// addParents maps each entry on the way to path, also through symlinks, to the directory that holds it.
+func addParents(parents map[string]string, path string) {
+	for ; path != filepath.Dir(path) && parents[path] == ""; path = filepath.Dir(path) {
+		parent, err := filepath.EvalSymlinks(filepath.Dir(path))
+		if err != nil {
+			continue
+		}
+		parents[path] = parent
+		if target, err := os.Readlink(path); filepath.IsAbs(target) {
+			addParents(parents, filepath.Clean(target))
+		} else if err == nil {
+			addParents(parents, filepath.Join(parent, target))
+		}
+	}
 }
 
 func flushPath(files vfs.FS, path string) error {

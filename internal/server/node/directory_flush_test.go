@@ -33,12 +33,15 @@ func (f flushObserverFile) Sync() error { return f.flush() }
 func TestStartFlushesEveryFileExceptTheLock(t *testing.T) {
 	parent, err := filepath.EvalSymlinks(t.TempDir())
 	require.NoError(t, err)
-	directory, link := filepath.Join(parent, "data"), filepath.Join(parent, "link")
+	directory, link := filepath.Join(parent, "data"), filepath.Join(parent, "first", "link")
 	tablePath, lockPath := filepath.Join(directory, "index", "1.sst"), filepath.Join(directory, lockFileName)
 	require.NoError(t, os.MkdirAll(filepath.Dir(tablePath), 0o700))
 	require.NoError(t, os.WriteFile(tablePath, nil, 0o600))
 	require.NoError(t, os.WriteFile(lockPath, nil, 0o600))
-	require.NoError(t, os.Symlink(directory, link))
+	for name, target := range map[string]string{"first": "../second/link", "second": directory} {
+		require.NoError(t, os.Mkdir(filepath.Join(parent, name), 0o700))
+		require.NoError(t, os.Symlink(target, filepath.Join(parent, name, "link")))
+	}
 
 	var mutex sync.Mutex
 	var flushedPaths []string
@@ -49,6 +52,7 @@ func TestStartFlushesEveryFileExceptTheLock(t *testing.T) {
 		return nil
 	}}, link))
 	require.Subset(t, flushedPaths, []string{tablePath, filepath.Dir(tablePath), directory, parent})
+	require.Subset(t, flushedPaths, []string{filepath.Join(parent, "first"), filepath.Join(parent, "second")}, "a symlink may be new too")
 	require.NotContains(t, flushedPaths, lockPath)
 
 	failFlushes := flushObserverFS{vfs.Default, func(string) error { return syscall.EIO }}

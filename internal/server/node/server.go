@@ -112,7 +112,8 @@ func (p *process) getView(_ context.Context, request *protocol.ViewRequest) (*pr
 
 func (p *process) servePeerView(writer http.ResponseWriter, request *http.Request) error {
 	view := p.Views.Get()
-	if p.confirmed.Err() != nil && !p.authenticator.HasRevocationsBeyond(view) {
+	isFull := len(view.RevokedTokens) >= protocol.MaxRevokedTokenCount // the operator gives further ones to every host
+	if p.confirmed.Err() != nil && (isFull || !p.authenticator.HasRevocationsBeyond(view)) {
 		writer.Header().Set(transport.ConfirmedHeader, "1")
 	}
 	return writeNewerView(writer, request, view)
@@ -236,7 +237,7 @@ func (p *process) routeRequest(writer http.ResponseWriter, request *http.Request
 		writer.Header().Set("Connection", "close") // otherwise the response waits for the body
 	}
 	if revoked, isRevoked := errors.AsType[auth.RevokedError](err); isRevoked && isSelfRevocation(request, revoked.Principal) {
-		p.recordRevocation(writer, revoked.Principal.TokenID)
+		p.recordRevocation(writer, revoked.Principal.TokenID, revoked.Principal)
 		return
 	}
 	if err != nil {

@@ -27,14 +27,18 @@ func (p *process) serveRevocation(writer http.ResponseWriter, request *http.Requ
 		return err
 	}
 	p.authenticator.RevokeToken(id)
-	p.recordRevocation(writer, id)
+	p.recordRevocation(writer, id, auth.GetPrincipal(request.Context()))
 	return nil
 }
 
 // recordRevocation responds to a failure with 507, because 503 means that the node is starting.
-func (p *process) recordRevocation(writer http.ResponseWriter, id string) {
+func (p *process) recordRevocation(writer http.ResponseWriter, id string, caller auth.Principal) {
 	for _, member := range p.Views.Get().Nodes {
-		for _, address := range p.Dialer.ListKnownAddresses(member.Address) {
+		addresses := p.Dialer.ListKnownAddresses(member.Address)
+		if caller.TokenID == id && len(addresses) == 1 {
+			continue // a revoked token can repeat this request for ever, so it learns only of ports that are moving
+		}
+		for _, address := range addresses {
 			writer.Header().Add(NodeAddressHeader, fmt.Sprint(member.ID, " ", address))
 		}
 	}

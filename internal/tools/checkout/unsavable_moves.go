@@ -34,17 +34,17 @@ func (c *Checkout) checkMoveTargetsAreSavable(changes *LocalChanges) error {
 	source, target, err := c.findMoveBeyondPrefixes(deletions, changes)
 	if source != "" {
 		return fmt.Errorf("%s has moved to %s, which is outside the checkout's prefixes; "+
-			"make the move in a checkout that has both paths, or run `cutlog save %s` to publish only the deletion",
-			gitformat.QuotePath(source), gitformat.QuotePath(target), quoteRootPath(source))
+			"make the move in a checkout that has both paths, or add it to %s to publish only the deletion",
+			gitformat.QuotePath(source), gitformat.QuotePath(target), excludeFile)
 	}
 	return err
 }
 
 // findMoveBeyondPrefixes returns a deletion whose inode or content is in a file outside the prefixes, and in no added file.
 func (c *Checkout) findMoveBeyondPrefixes(deletions []client.Entry, changes *LocalChanges) (source, target string, _ error) {
-	outsidePaths := c.listFilesBeyondPrefixes(changes.Skipped)
+	outsidePaths, err := c.listFilesBeyondPrefixes(changes.Skipped)
 	if len(outsidePaths) == 0 {
-		return "", "", nil
+		return "", "", err
 	}
 	added, err := c.indexMoveTargets(changes.listAddedPaths())
 	if err != nil {
@@ -66,7 +66,12 @@ func (c *Checkout) findMoveBeyondPrefixes(deletions []client.Entry, changes *Loc
 	return "", "", err
 }
 
-func (c *Checkout) listFilesBeyondPrefixes(skipped []Omission) (paths []string) {
+// listFilesBeyondPrefixes leaves out ignored files, to which a move is a deletion in every checkout.
+func (c *Checkout) listFilesBeyondPrefixes(skipped []Omission) (paths []string, _ error) {
+	_, rules, err := c.loadLocalRules()
+	if err != nil {
+		return nil, err
+	}
 	for _, omission := range skipped {
 		if omission.Reason != reasonOutsidePrefixes {
 			continue
@@ -76,11 +81,17 @@ func (c *Checkout) listFilesBeyondPrefixes(skipped []Omission) (paths []string) 
 		}
 		// An unreadable directory is no reason to refuse a save that does not include it.
 		_ = fs.WalkDir(c.root.FS(), omission.Path, func(filePath string, entry fs.DirEntry, err error) error {
-			if err == nil && !entry.IsDir() {
+			if err != nil {
+				return fs.SkipDir
+			}
+			isIgnored, _ := rules.isIgnored(filePath, entry.IsDir())
+			if isIgnored = isIgnored || isRepositoryName(entry.Name()); isIgnored && entry.IsDir() {
+				return fs.SkipDir
+			} else if !isIgnored && !entry.IsDir() {
 				paths = append(paths, filePath)
 			}
 			return nil
 		})
 	}
-	return paths
+	return paths, nil
 }
