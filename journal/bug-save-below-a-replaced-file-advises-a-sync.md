@@ -6,8 +6,10 @@
 
 **Cause.** The selection leaves out the deletion of `x`, and the advice assumes another agent's change.
 
-**Fix.** A selected new file takes the deletion of a tracked file above it into the change, as `git add` does.
+**Fix.** `save` refuses before it sends anything, and prints the command that also selects `x`.
+
+**Failed attempt.** Adding the deletion of `x` by itself, as `git add` does. A tester (a model) moved `x` to `x/main.sh`, and `save x/README` then silently published half of that move.
 
 **Cost.** None.
 
-**Test.** `TestSaveOfAPathDeletesTheFileThatItsDirectoryReplaced`.
+**Test.** `TestSaveBelowAReplacedFileAdvisesItsDirectory`.

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
 func TestSaveRefusesToDropAMovedSubmodule(t *testing.T) {
@@ -40,11 +42,22 @@ func TestSaveRefusesHalfOfAMoveBeyondThePrefixes(t *testing.T) {
 	require.Equal(t, "src/new\n", f.Run("ls"))
 }
 
-func TestSaveOfAPathDeletesTheFileThatItsDirectoryReplaced(t *testing.T) {
+func TestSaveBelowAReplacedFileAdvisesItsDirectory(t *testing.T) {
 	f := startFixture(t)
 	f.saveFiles("setup", tree{"x": "file\n", "y": "file\n"})
 	directory := f.createCheckout()
 	runShell(t, directory, "rm x y; mkdir -p x/a; echo new >x/a/new; echo other >x/other")
-	f.runIn(directory, 0, "save", "x/a/new")
-	require.Equal(t, "x/a/new\ny\n", f.Run("ls"))
+	require.Contains(t, f.runIn(directory, 1, "save", "x/a/new").Stderr, "`cutlog save -- x/a/new x`")
+	f.runIn(directory, 0, "save", "--", "x/a/new", "x")
+	require.Equal(t, "x/a/new\nx/other\ny\n", f.Run("ls"))
+}
+
+func TestKnownIssueSaveDeletesARenamedSubmodule(t *testing.T) {
+	f := startFixture(t)
+	f.saveFiles("setup", tree{"file": "1", "old": submodule})
+	directory := f.createCheckout()
+	runShell(t, directory, "mv old new")
+	f.runIn(directory, 0, "save")
+	paths := f.Run("ls")
+	knownissue.ExpectFailure(t, paths != "file\n", "the store has the submodule at some path", paths)
 }

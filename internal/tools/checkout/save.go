@@ -89,9 +89,7 @@ func (c *Checkout) Save(ctx context.Context, store *client.Client, options SaveO
 	if err != nil {
 		return nil, err
 	}
-	// A new file cannot be stored below a file, so it takes that file's deletion with it.
-	replaced := slices.DeleteFunc(changes.replacedFiles, func(deletion LocalChange) bool { return !changes.hasEditAtOrBelow(deletion.Path) })
-	edits := slices.Concat(changes.Files, replaced, repairs)
+	edits := slices.Concat(changes.Files, repairs)
 	slices.SortFunc(edits, func(left, right LocalChange) int { return cmp.Compare(left.Path, right.Path) })
 	result.Skipped, result.FileCount = changes.Skipped, len(edits)
 	for _, edit := range edits {

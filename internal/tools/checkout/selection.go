@@ -34,6 +34,13 @@ func (c *Checkout) checkSaveOptions(options SaveOptions, changes *LocalChanges) 
 			return fmt.Errorf("%q is not among the paths to save", path)
 		}
 	}
+	for _, replaced := range changes.replacedFiles {
+		if changes.hasEditAtOrBelow(replaced.Path) {
+			options.Paths = append(slices.Clone(options.Paths), replaced.Path)
+			return fmt.Errorf("the directory %s replaces a stored file, whose deletion is not among the paths to save; "+
+				"in the checkout's root, run `cutlog save %s`", gitformat.QuotePath(replaced.Path), formatSaveArguments(options))
+		}
+	}
 	return c.checkPathsAreKnown(slices.Concat(options.Paths, flagPaths), changes)
 }
 
