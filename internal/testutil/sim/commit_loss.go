@@ -93,6 +93,11 @@ func (s *simulation) injectFormerVoters() {
 		s.setRoleBlocks(formerVoters[0], 1)
 		s.runUntil(s.now + 2*sequencing.DownTimeout*time.Duration(oldView.ComputeControlStride()))
 	}
+	s.restartFormerVoters(formerVoters, copied, oldView)
+}
+
+// restartFormerVoters replaces formerVoters, and starts those in copied on their old disks. If copied lacks one, it is the first.
+func (s *simulation) restartFormerVoters(formerVoters, copied []*process, oldView *cluster.View) {
 	for _, p := range formerVoters {
 		s.replaceNode(p, func() bool { return false }, nil)
 		s.waitForRemoval(p, "of every voter")

@@ -67,6 +67,8 @@ func TestMutations(t *testing.T) {
 		),
 		"-run", "^TestSeeds$", "-seeds", "20000")
 	runMutations(t, permits, lastCopyMutations, "-run", "^TestLastCopy")
+	runMutations(t, permits, formerVoterMutations, "-run", "^TestFormerVoters")
+	runMutations(t, permits, backlogMutations, "-run", "^TestNewLeaderListsABacklog$")
 	runMutations(t, permits, damageMutations, "-run", "^TestDamageAtTheCutLosesNoUncutRecord$")
 	for seed := uint64(1); seed <= 10; seed++ {
 		if selected := selectBottleneck(seed); !selected.isSingleNode {

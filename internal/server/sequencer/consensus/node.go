@@ -46,6 +46,9 @@ type Config struct {
 	GetCommitPoint func() protocol.CommitPoint
 	// GetOrigin returns protocol.QueryGate.Origin. It is optional.
 	GetOrigin func() protocol.DirectoryOrigin
+	// MayCommitInherited reports whether a new leader may commit the unapplied entries of earlier terms. It is optional.
+	// Step calls it until the node leads.
+	MayCommitInherited func() bool
 	// WasSpare is protocol.GateResponse.WasSpare.
 	WasSpare bool
 	// GetNodeName names a node in Status.Waiting. It is optional.
@@ -174,6 +177,9 @@ func (n *Node) handleRaftMessage(peer cluster.NodeID, encoded *protocol.RaftMess
 		}
 	case raftpb.MsgAppResp:
 		n.raiseTerm(message.GetTerm())
+		if n.mustDelayCommit(message) {
+			return
+		}
 	case raftpb.MsgPreVote:
 		// A majority then knows a term within 1 of any election's, so the first
 		// round of the gate bounds every term in which a node may have voted.

@@ -65,13 +65,15 @@ type segmentProgress struct {
 	deadline    time.Duration
 	// announcementCount is the number of announcements since the segment was closed.
 	announcementCount int
+	// wasClosedBeforeTerm means that this leader cannot know how long the end has waited for its cut.
+	wasClosedBeforeTerm bool
 	// proposedEndCount counts the writer's rolls and releases that are proposed and not yet applied.
 	proposedEndCount int
 }
 
 func newLeader(m *Machine) *leader {
 	for _, live := range m.state.liveSegments {
-		live.leader = segmentProgress{}
+		live.leader = segmentProgress{wasClosedBeforeTerm: live.Closed}
 	}
 	return &leader{
 		Machine: m, since: m.now, proofRounds: map[cluster.NodeID]*proofRound{}, readProofs: newReadProofs(),

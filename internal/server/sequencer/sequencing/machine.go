@@ -65,7 +65,7 @@ type Machine struct {
 	lastTick time.Duration
 
 	leadership consensus.Leadership
-	// Exactly one of leader and takeover is set while leadership.IsLeading.
+	// Exactly one of leader and takeover is set while leadership.IsLeading. Before that, mayCommitInherited may set takeover.
 	leader   *leader
 	takeover *takeover
 	// historyStartTime is when this process loaded or applied the state's history ID.
@@ -132,6 +132,7 @@ func NewMachine(config Config) *Machine {
 		ListBootstrapIDs:    func() []string { return m.state.view.BootstrapIDs },
 		GetCommitPoint:      func() protocol.CommitPoint { return m.state.terms.progress.Last },
 		GetOrigin:           m.getOwnOrigin,
+		MayCommitInherited:  m.mayCommitInherited,
 		WasSpare:            savedView.Version > 0 && (self.Spare || slices.Contains(savedView.JoiningVoters, config.Self)),
 		ListSequencers:      func() []cluster.NodeID { return config.Views.Get().ListNodes(cluster.Sequencer) },
 	})
@@ -231,7 +232,9 @@ func (m *Machine) Tick(now time.Duration) {
 	m.expireWatchers()
 	m.offerViewToSilentNodes()
 	m.reportReach()
-	m.advanceTakeover()
+	if m.leadership.IsLeading {
+		m.advanceTakeover()
+	}
 	if m.leader != nil {
 		m.leader.tick()
 	}

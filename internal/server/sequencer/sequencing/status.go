@@ -124,7 +124,8 @@ func (l *leader) findWait(live *segment) (key waitKey, isWaiting bool) {
 	case live.Closed && live.log.hasLostSegment():
 		return waitKey{shard: live.log.findLostSegment().Shard, isLost: true}, true
 	case live.Closed:
-		return key, live.leader.announcementCount >= slowAnnouncementCount
+		// The problem of an incomplete shard suggests a loss, so it always waits for the announcements.
+		return key, live.leader.announcementCount >= slowAnnouncementCount || live.leader.wasClosedBeforeTerm && !l.isShardIncomplete(live.Shard)
 	case r != nil:
 		return key, l.now-r.since >= slowRecoveryAge && copy(key.awaited[:], l.listAwaitedReplicas(r)) > 0
 	case live.leader.hasDeadline && l.now >= live.leader.deadline:
