@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 	"github.com/civet-labs/cutlog/internal/tools/revert"
 )
 
@@ -19,6 +21,7 @@ type revertFlags struct {
 	*storeFlags
 	agent, since, author, message string
 	isDryRun, isForced            bool
+	ignoresDependencies           bool
 }
 
 func newRevertCommand() *cobra.Command {
@@ -35,6 +38,8 @@ func newRevertCommand() *cobra.Command {
 	command.Flags().StringVarP(&flags.message, "message", "m", "", "the message of the new changes")
 	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "list the files, and save nothing")
 	command.Flags().BoolVar(&flags.isForced, "force", false, "also restore the files that others have edited since")
+	command.Flags().BoolVar(&flags.ignoresDependencies, "ignore-dependencies", false,
+		"leave only the edited files as they are, even if that splits a move")
 	command.MarkFlagsRequiredTogether("agent", "since")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if (len(arguments) == 1) == command.Flags().Changed("agent") {
@@ -62,14 +67,14 @@ func (f *revertFlags) revertChanges(ctx context.Context, store *client.Client, p
 	if err != nil {
 		return err
 	}
-	if f.isForced {
+	if plan.IgnoresDependencies = f.ignoresDependencies; f.isForced {
 		plan.IncludeLaterEdits()
 	}
 	if err := plan.ExcludeCollisions(ctx, store); err != nil {
 		return err
 	}
 	if f.isDryRun || len(plan.Restorations) == 0 {
-		return f.printPlan(plan, nil)
+		return f.printPlan(plan, position, nil)
 	}
 	name, _, err := f.selectAgentName(f.author, "revert")
 	if err != nil {
@@ -83,7 +88,7 @@ func (f *revertFlags) revertChanges(ctx context.Context, store *client.Client, p
 	if err != nil {
 		return err
 	}
-	return f.printPlan(plan, positions)
+	return f.printPlan(plan, position, positions)
 }
 
 func getRestorationKind(restoration revert.Restoration) client.Kind {
@@ -93,7 +98,7 @@ func getRestorationKind(restoration revert.Restoration) client.Kind {
 	return client.KindPut
 }
 
-func (f *revertFlags) printPlan(plan *revert.Plan, positions []uint64) (err error) {
+func (f *revertFlags) printPlan(plan *revert.Plan, position uint64, positions []uint64) (err error) {
 	if *f.asJSON {
 		err = printJSON(f.command, newJSONRevert(plan, positions, f.isDryRun))
 	} else {
@@ -106,8 +111,27 @@ func (f *revertFlags) printPlan(plan *revert.Plan, positions []uint64) (err erro
 		return fmt.Errorf("%w: %d of the files collide with a file or a directory, or changed during the revert",
 			errConflict, len(plan.LaterEdits))
 	}
-	return fmt.Errorf("%w: others have edited %d of the files since, or files that they depend on; "+
+	err = fmt.Errorf("%w: others have edited %d of the files since, or files that they depend on; "+
 		"--force restores those too, unless a file and a directory would collide", errConflict, len(plan.LaterEdits))
+	if slices.ContainsFunc(plan.LaterEdits, func(edit revert.LaterEdit) bool { return edit.DependsOn != "" }) {
+		return fmt.Errorf("%w\nto restore the dependent files and keep the others' edits, run `%s --ignore-dependencies`; "+
+			"text that moved between the listed files may then be in both, or in neither", err, f.formatCommand(position))
+	}
+	return err
+}
+
+// formatCommand returns the command line that repeats the revert, without --dry-run.
+func (f *revertFlags) formatCommand(position uint64) string {
+	command := fmt.Sprintf("cutlog revert %d", position)
+	if f.agent != "" {
+		command = fmt.Sprintf("cutlog revert --agent %s --since %d", gitformat.QuoteShellWord(f.agent), position)
+	}
+	for _, name := range []string{"server", "ca-file", "token-file", "as", "message"} {
+		if flag := f.command.Flags().Lookup(name); flag.Changed {
+			command += " --" + name + " " + gitformat.QuoteShellWord(flag.Value.String())
+		}
+	}
+	return command
 }
 
 func formatRevert(plan *revert.Plan, positions []uint64, isDryRun bool) string {

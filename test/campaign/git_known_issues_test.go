@@ -4,8 +4,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitbridge"
 )
 
 func TestKnownIssueShallowImportKeepsAFileThatWasMergedAndDeleted(t *testing.T) {
@@ -54,4 +58,28 @@ func TestKnownIssueExportDropsAnEmptyDirectory(t *testing.T) {
 	f.Run("export", destination, "--branch", "night")
 	treeID := getTreeID(t, destination, "night")
 	knownissue.ExpectFailure(t, treeID == getTreeID(t, f.repository, commit), "the tree id is kept", treeID)
+}
+
+func TestKnownIssueImportUndoesARevertOfAnUntraceableSquash(t *testing.T) {
+	f, _ := startUndoFixture(t, func(f *gitFixture, branch string) {
+		f.squashBranch(branch)
+		f.runGit("commit", "--amend", "-m", "Squash")
+		f.repository = f.createClone("--single-branch")
+	})
+	f.mergeBranch(f.runAdvisedExports(f.runCommand(1, "import . --replace")))
+	f.Invoke(testcluster.Invocation{Arguments: []string{"import", f.repository, "--replace"}})
+	files := f.readStore()
+	knownissue.ExpectFailure(t, files["created"] == "", "created stays deleted", files)
+}
+
+func TestKnownIssueShallowCloneOfAnotherRepositoryCompletesAnInterruptedImport(t *testing.T) {
+	f := startGitFixture(t, tree{"app/main": "1", "app/old": "1"})
+	library := &gitFixture{f.fixture, gittest.InitRepository(t)}
+	library.commitEdits(tree{"lib/a": "1"})
+	library.runCommand(0, "import .")
+	f.commitEdits(tree{"app/old": absent, "app/main": absent, "app/new": "1"})
+	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository}))
+	library.commitEdits(tree{"lib/b": "1"})
+	result := f.Invoke(testcluster.Invocation{Arguments: []string{"import", library.createClone("--depth=1")}})
+	knownissue.ExpectFailure(t, result.ExitCode == 1, "the import is refused", result.Stdout)
 }

@@ -57,3 +57,26 @@ func TestDirectoryImportLeavesOutWhatACheckoutExcludes(t *testing.T) {
 	f.runIn(checkout, 0, "import", "web", "--replace", "--force", "--gitignore=false")
 	require.Equal(t, "secret", f.Run("cat", ".env"))
 }
+
+func TestDirectoryImportKeepsWhatACheckoutTracks(t *testing.T) {
+	f, parent := startFixture(t), t.TempDir()
+	tracked := tree{".gitignore": "*.log\nout\n", "expected.log": "1", "out/kept": "1", "zlib": submodule, "zlib.txt": "1"}
+	f.saveFiles("setup", prependDirectory("web", tracked))
+	expected := f.readStore()
+	f.runIn(parent, 0, "checkout", "work")
+	editFiles(t, filepath.Join(parent, "work/web"), tree{"new.log": "secret", "out/new": "secret", "zlib/source": "1"})
+	f.runIn(parent, 0, "import", "work", "--replace")
+	require.Equal(t, expected, f.readStore())
+	for source, prefix := range map[string]string{".": "work/web/", "work/web": ""} {
+		f.runIn(parent, 0, "import", source, "--replace", "--force")
+		require.Len(t, f.readStore(), len(tracked))
+		require.Equal(t, expected["web/zlib"], f.Run("cat", prefix+"zlib"))
+	}
+	f.runIn(parent, 0, "import", "work", "--replace", "--force", "--gitignore=false")
+	require.Subset(t, f.readStore(), expected)
+
+	other := startCluster(t)
+	require.Contains(t, other.runIn(parent, 0, "import", "work").Stderr, "\n  web/zlib")
+	delete(expected, "web/zlib")
+	require.Equal(t, expected, other.readStore())
+}

@@ -162,6 +162,17 @@ func TestEachImportThatLosesAConflictIsRolledBack(t *testing.T) {
 	}
 }
 
+func TestRemedyOfASecondRolledBackImportSucceeds(t *testing.T) {
+	f := startRollbackFixture(t)
+	f.commitEdits(tree{"y": "2"})
+	err := f.importWithAction(gitbridge.ImportOptions{}, func() { f.saveFiles("agent", tree{"z": "2"}) })
+	require.ErrorContains(t, err, "it was rolled back")
+	err = f.importWithAction(gitbridge.ImportOptions{}, func() { f.saveFiles("agent", tree{"y": "agent"}) })
+	require.Regexp(t, `"y" conflicts.*it was rolled back`, err.Error())
+	require.Equal(t, "agent", f.runGit("show", f.runAdvisedExports(err.Error())+":y"))
+	f.requireTreeAfterReplace(gittest.ReadTree(t, f.repository))
+}
+
 func TestImportInvalidatesTheRollbackOfAnImportThatFollowsARolledBackOne(t *testing.T) {
 	f, ctx := startRollbackFixture(t), testcluster.NewContext(t)
 	err := f.importWithAction(gitbridge.ImportOptions{}, func() { f.saveFiles("agent", tree{"z": "2"}) })

@@ -241,3 +241,31 @@ func TestRevertListsWorkThatTheRevertedAgentOverwrote(t *testing.T) {
 	f.Run("revert", "--agent", "reverted", "--since", position)
 	require.Equal(t, tree{"edited": "work", "created": "work", "undone": "original"}, f.readStore())
 }
+
+func TestAdvisedRevertRestoresDependentsAndKeepsTheLaterEdit(t *testing.T) {
+	f, source := startFixture(t), generateLines("source", 200)
+	for _, selection := range []string{"position", "agent"} {
+		t.Run(selection, func(t *testing.T) {
+			f := &fixture{f.Cluster, t, f.store}
+			original := prependDirectory(selection, tree{"a": source + movedFunction, "b": "1\n", "deleted": "1", "independent": "before"})
+			since := f.saveFiles("setup", original)
+			expected := f.readStore()
+			arguments := []string{"revert", f.saveFiles("reverted", prependDirectory(selection,
+				tree{"a": source, "b": "1\n" + movedFunction, "deleted": absent, "created": "2", "independent": "after"}))}
+			if selection == "agent" {
+				arguments = []string{"revert", "--agent", "reverted", "--since", since}
+			}
+			expected[selection+"/a"] = source + "other\n"
+			f.saveFiles("other", tree{selection + "/a": source + "other\n"})
+			result := f.runIn("", exitConflict, append(arguments, "--as", "operator")...)
+			require.Equal(t, 3, strings.Count(result.Stdout, "depends on"), result.Stdout)
+			require.Regexp(t, advisedCommandPattern, result.Stderr)
+			command := advisedCommandPattern.FindStringSubmatch(result.Stderr)[1]
+			require.Contains(t, command, "--as operator")
+			result = f.runIn("", exitConflict, strings.Fields(command)...)
+			require.Equal(t, expected, f.readStore())
+			require.Equal(t, 1, strings.Count(result.Stdout, "keep "), result.Stdout)
+			require.NotRegexp(t, advisedCommandPattern, result.Stderr)
+		})
+	}
+}

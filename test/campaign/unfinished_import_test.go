@@ -164,3 +164,35 @@ func TestImportThatLosesAConflictIsRolledBack(t *testing.T) {
 	f.runCommand(0, "import . --replace")
 	f.requireRoundTrip(f.repository)
 }
+
+func TestAnotherRepositoryDoesNotCompleteAnInterruptedImport(t *testing.T) {
+	for name, isLibraryImported := range map[string]bool{"added": false, "updated": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startGitFixture(t, tree{"app/main": "1", "app/old": "1"})
+			library := &gitFixture{f.fixture, gittest.InitRepository(t)}
+			if library.commitEdits(tree{"lib/a": "1"}); isLibraryImported {
+				library.runCommand(0, "import .")
+			}
+			library.commitEdits(tree{"lib/b": "1"})
+			commit := f.commitEdits(tree{"app/old": absent, "app/new": "1"})
+			require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository}))
+			require.Regexp(t, "run that import again.*\n  app/old: .*"+commit, library.runCommand(1, "import ."))
+			f.runCommand(0, "import .")
+			library.runCommand(0, "import .")
+			require.Equal(t, tree{"app/main": "1", "app/new": "1", "lib/a": "1", "lib/b": "1"}, f.readStore())
+		})
+	}
+}
+
+func TestLaterCommitCompletesTheDeletionsOfAnInterruptedImport(t *testing.T) {
+	for _, cloneOption := range []string{"--depth=1", "--no-tags"} {
+		t.Run(cloneOption, func(t *testing.T) {
+			f := startGitFixture(t, tree{"main": "1", "old": "1"})
+			f.commitEdits(tree{"old": absent, "new": "1"})
+			require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository}))
+			f.commitEdits(tree{"later": "1"})
+			f.Run("import", f.createClone(cloneOption))
+			f.requireRoundTrip(f.repository)
+		})
+	}
+}

@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"path/filepath"
 	"strings"
+
+	"github.com/civet-labs/cutlog/client"
 )
 
 // ListExcludedPaths returns the untracked files and directories below directory that its checkout ignores
@@ -57,6 +59,33 @@ func ListExcludedPaths(directory string) (excludedPaths []string, err error) {
 		})
 	})
 	return excludedPaths, errors.Join(err, rules.withheld.checkPossibleCopies(possibleCopies, SaveOptions{}))
+}
+
+// ListTrackedFiles maps the paths below directory that its checkout tracks, relative to directory, to their entries.
+// Those have the path in the store, and no size. Outside a checkout there are none.
+func ListTrackedFiles(directory string) (map[string]client.Entry, error) {
+	location, err := Locate(directory)
+	if errors.Is(err, ErrNoCheckout) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	c, err := Open(location.Root)
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	entries := map[string]client.Entry{}
+	return entries, c.viewState(func(state *transaction) error {
+		return state.records.ForEach(func(key, _ []byte) error {
+			base, err := state.getRecord(string(key))
+			name, isBelow := strings.CutPrefix(filepath.Join(location.Root, string(key)), location.directory+"/")
+			if isBelow && !base.isAbsent() {
+				entries[name] = client.Entry{Path: string(key), Version: base.version, Mode: base.mode, SHA256: base.sha256}
+			}
+			return err
+		})
+	})
 }
 
 func trimDirectory(path, directory string) string {

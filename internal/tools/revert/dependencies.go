@@ -150,7 +150,7 @@ func (p *Plan) findCauses() map[string]LaterEdit {
 
 // excludeDependents moves to LaterEdits those of pending that depend on a later edit, and returns the others.
 func (p *Plan) excludeDependents(ctx context.Context, store *client.Client, pending []Restoration) ([]Restoration, error) {
-	if len(p.LaterEdits)+len(p.unlistedEdits) == 0 || len(pending) == 0 {
+	if p.IgnoresDependencies || len(p.LaterEdits)+len(p.unlistedEdits) == 0 || len(pending) == 0 {
 		return pending, nil
 	}
 	if err := p.loadGroups(ctx, store); err != nil {

@@ -54,6 +54,8 @@ type Plan struct {
 	// unlistedEdits are later edits of paths that need no restoration. Files that depend on them are left out.
 	unlistedEdits []LaterEdit
 	isForced      bool
+	// IgnoresDependencies restores the files that depend on a later edit, although that may split a move.
+	IgnoresDependencies bool
 	// groups and possibleMoves are nil until loadGroups has run.
 	groups        pathGroups
 	possibleMoves []possibleMove

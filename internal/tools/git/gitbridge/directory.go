@@ -18,6 +18,7 @@ import (
 // directorySource is the regular files, symlinks and tracked submodules below a plain directory.
 type directorySource struct {
 	root            *os.Root
+	store           *client.Client
 	includesIgnored bool
 	// ignoredPaths are the files and directories that the last listing left out.
 	ignoredPaths []string

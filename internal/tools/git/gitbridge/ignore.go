@@ -2,11 +2,13 @@ package gitbridge
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
 
+	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/tools/checkout"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitignore"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
@@ -17,7 +19,7 @@ type ignoreFilter struct {
 	// includedPaths, inside a git working tree, is what `git add .` would include, with its directories.
 	// Only git knows the tracked files, and the rules from outside the source.
 	includedPaths map[string]bool
-	// submodules, inside a git working tree, maps a path to its commit in the index.
+	// submodules maps a path to its commit in the index of a git working tree, or in a checkout.
 	submodules map[string]string
 	// indexVersions is the result of loadIndexVersions.
 	indexVersions map[string]sourceFile
@@ -25,11 +27,16 @@ type ignoreFilter struct {
 	rules *gitignore.Rules
 	// excludedPaths, inside a checkout, is what it ignores or withholds. Its rules are not all in the source.
 	excludedPaths map[string]bool
+	// trackedPaths, inside a checkout, is what it tracks, with its directories. No rule applies to them.
+	trackedPaths map[string]bool
 }
 
 func (f ignoreFilter) isIgnored(childPath string, isDirectory bool) bool {
 	if f.excludedPaths[childPath] {
 		return true
+	}
+	if f.trackedPaths[childPath] {
+		return false
 	}
 	if f.includedPaths != nil {
 		return !f.includedPaths[childPath]
@@ -41,17 +48,10 @@ func (f ignoreFilter) isIgnored(childPath string, isDirectory bool) bool {
 func (s *directorySource) extendFilter(
 	ctx context.Context, filter ignoreFilter, directory *os.Root, directoryPath string,
 ) (ignoreFilter, error) {
-	if _, err := directory.Lstat(localfs.StateDirectory); !s.includesIgnored && (err == nil || directoryPath == "") {
-		names, err := checkout.ListExcludedPaths(filepath.Join(s.root.Name(), directoryPath))
-		if err != nil {
-			return filter, fmt.Errorf("find the checkout's ignored files: %w", err)
+	if _, err := directory.Lstat(localfs.StateDirectory); err == nil || directoryPath == "" {
+		if filter, err = s.addCheckout(ctx, filter, directoryPath); err != nil {
+			return filter, err
 		}
-		excludedPaths := map[string]bool{}
-		maps.Copy(excludedPaths, filter.excludedPaths)
-		for _, name := range names {
-			excludedPaths[localfs.JoinPath(directoryPath, name)] = true
-		}
-		filter.excludedPaths = excludedPaths
 	}
 	if _, err := directory.Lstat(".git"); err == nil || directoryPath == "" {
 		listing, err := listWorkingTree(ctx, s.root.Name(), directoryPath)
@@ -60,10 +60,11 @@ func (s *directorySource) extendFilter(
 		}
 		if listing != nil {
 			maps.Copy(s.sparsePaths, listing.sparsePaths)
+			filter.submodules = mergeMaps(filter.submodules, listing.submodules)
 			if s.includesIgnored {
-				return ignoreFilter{submodules: listing.submodules}, nil
+				return filter, nil
 			}
-			filter = ignoreFilter{includedPaths: listing.includedPaths, submodules: listing.submodules, excludedPaths: filter.excludedPaths}
+			filter.includedPaths, filter.rules = listing.includedPaths, nil
 			filter.indexVersions, err = listing.loadIndexVersions(ctx, s.root)
 			return filter, err
 		}
@@ -77,4 +78,60 @@ func (s *directorySource) extendFilter(
 	}
 	filter.rules = filter.rules.Extend(directoryPath, content)
 	return filter, nil
+}
+
+func mergeMaps[Value any](first, second map[string]Value) map[string]Value {
+	merged := map[string]Value{}
+	maps.Copy(merged, first)
+	maps.Copy(merged, second)
+	return merged
+}
+
+// addCheckout extends filter by the state of the checkout that holds directoryPath, if there is one.
+func (s *directorySource) addCheckout(ctx context.Context, filter ignoreFilter, directoryPath string) (ignoreFilter, error) {
+	directory := filepath.Join(s.root.Name(), directoryPath)
+	excludedPaths, trackedPaths, submodules := map[string]bool{}, map[string]bool{}, map[string]string{}
+	if !s.includesIgnored {
+		names, err := checkout.ListExcludedPaths(directory)
+		if err != nil {
+			return filter, fmt.Errorf("find the checkout's ignored files: %w", err)
+		}
+		for _, name := range names {
+			excludedPaths[localfs.JoinPath(directoryPath, name)] = true
+		}
+	}
+	// With includesIgnored, a checkout whose state cannot be read is a plain directory.
+	entries, err := checkout.ListTrackedFiles(directory)
+	if err != nil && !s.includesIgnored {
+		return filter, fmt.Errorf("find the checkout's tracked files: %w", err)
+	}
+	for name, entry := range entries {
+		path := localfs.JoinPath(directoryPath, name)
+		trackedPaths[path] = true
+		addAncestors(trackedPaths, path)
+		if entry.Mode != client.ModeSubmodule {
+			continue
+		}
+		if submodules[path], err = s.readSubmoduleCommit(ctx, entry); err != nil {
+			return filter, err
+		} else if submodules[path] == "" && !s.includesIgnored {
+			excludedPaths[path] = true
+		}
+	}
+	filter.excludedPaths, filter.trackedPaths = mergeMaps(filter.excludedPaths, excludedPaths), mergeMaps(filter.trackedPaths, trackedPaths)
+	filter.submodules = mergeMaps(filter.submodules, submodules)
+	return filter, nil
+}
+
+// readSubmoduleCommit returns the content of entry, of which a checkout has only the hash, or "" if the checkout is of another cluster.
+func (s *directorySource) readSubmoduleCommit(ctx context.Context, entry client.Entry) (string, error) {
+	head, err := s.store.GetHead(ctx)
+	if err != nil || head.Position < entry.Version {
+		return "", err
+	}
+	file, err := s.store.NewSnapshot(entry.Version).ReadFile(ctx, entry.Path)
+	if errors.Is(err, client.ErrNotFound) || err == nil && file.SHA256 != entry.SHA256 {
+		return "", nil
+	}
+	return string(file.Content), err
 }

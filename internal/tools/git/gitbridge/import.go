@@ -94,7 +94,7 @@ func Import(ctx context.Context, store *client.Client, sequencers *control.Clien
 		return nil, fmt.Errorf("the source must be a local repository or directory: %w", err)
 	}
 	defer root.Close()
-	directory := &directorySource{root: root, includesIgnored: options.IncludeIgnored}
+	directory := &directorySource{root: root, store: store, includesIgnored: options.IncludeIgnored}
 	run := &importRun{store: store, sequencers: sequencers, options: options, source: directory, result: ImportResult{Tag: options.Tag}}
 	if run.sourceID, err = computeSourceID(options.Source); err != nil {
 		return nil, err

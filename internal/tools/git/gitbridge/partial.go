@@ -211,3 +211,40 @@ func (r *importRun) listAdoptedFiles(ctx context.Context) (map[string]client.Ent
 	maps.Copy(tree.restored, tree.edited)
 	return tree.restored, nil
 }
+
+// checkUnfinishedDeletions refuses a source that would complete the interrupted import of another repository, and not
+// account for the files that it deleted. checkImportedFiles does the same for those that it wrote.
+func (p *importPlan) checkUnfinishedDeletions(ctx context.Context, source commitSource) error {
+	isOtherVersion := p.sharesPath.Load() && !p.isDescendant
+	if p.options.Replace || isOtherVersion {
+		return nil
+	}
+	var refusals refusalList
+	for _, attempt := range p.lineage.listActive() {
+		if isAncestor, err := source.hasAncestor(ctx, attempt.Commit); err != nil {
+			return err
+		} else if isAncestor || attempt.Commit == "" {
+			continue
+		}
+		tree, err := loadExportedTree(ctx, p.store, lineage{attempts: []importAttempt{attempt}}, p.existing.Position())
+		if err != nil {
+			return err
+		}
+		var files []sourceFile
+		for path, initial := range tree.restored {
+			if initial.Version != 0 && !p.writtenPaths[path] && !p.upstreamDeletions[path] && !p.upstreamEdits[path] {
+				files = append(files, sourceFile{path: path})
+			}
+		}
+		stored, err := statFiles(ctx, p.existing, files)
+		if err != nil {
+			return err
+		}
+		for _, current := range stored {
+			if current.Version == 0 {
+				refusals.add(current.Path, fmt.Errorf("deleted by the import of commit %s", attempt.Commit))
+			}
+		}
+	}
+	return refusals.buildError("an interrupted import has deleted %d files that this source does not account for; run that import again first")
+}
