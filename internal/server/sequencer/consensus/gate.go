@@ -103,13 +103,18 @@ type gate struct {
 // Committed entries that only the others hold may be lost. It has no effect on a current node.
 func (n *Node) OverrideGate() { n.gate.overrideQuorum() }
 
+// overrideQuorum restarts only an attempt that lacks the override: each round waits for stragglers, and each fence voids an election,
+// so repeated calls would prevent progress. A node that has passed uses the override if it repeats the gate after floorTimeout.
 func (g *gate) overrideQuorum() {
-	if !g.isCurrent {
-		g.config.Logger.Warn("the operator overrides the start gate")
-		g.isOverridden, g.sharesOverride = true, true
+	if g.isCurrent {
+		return
+	}
+	g.config.Logger.Warn("the operator overrides the start gate")
+	if !g.isOverridden && g.query.Nonce != 0 {
 		g.attemptTimeout = 0
 		g.startAttempt()
 	}
+	g.isOverridden, g.sharesOverride = true, true
 }
 
 // admitMessage applies the gate to an incoming Raft message.
@@ -131,7 +136,9 @@ func (g *gate) admitMessage(message *raftpb.Message) bool {
 	}
 }
 
-func (g *gate) observeLeader() { g.leaderContact, g.sharesOverride = g.clocks.now, false }
+func (g *gate) observeLeader() {
+	g.leaderContact, g.isOverridden, g.sharesOverride = g.clocks.now, false, false
+}
 
 func (g *gate) mayCampaign() bool { return g.isCurrent }
 
