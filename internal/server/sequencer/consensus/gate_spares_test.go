@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -40,6 +41,20 @@ func TestCopiesOfSpareSequencersPassTheGate(t *testing.T) {
 	restoreCopiesOfSpares(t, g)
 	g.startAll()
 	require.True(t, g.waitForConvergence(10*time.Second), g.describeMembers())
+}
+
+func TestCopiesOfSparesWaitIfNoVoterHasLoggedTheMembership(t *testing.T) {
+	g := newGroup(1, 3)
+	survivor, spares := restoreCopiesOfSpares(t, g)
+	// Only a node that is no longer a voter has the log with the membership.
+	replaced := g.members[slices.IndexFunc(g.members, func(m *member) bool { return !g.membership.Contains(m.id) })]
+	survivor.storage, replaced.storage = replaced.storage, survivor.storage
+	g.startAll()
+	g.runFor(10 * time.Second)
+	require.Nil(t, g.findLeader())
+	for _, voter := range append(spares, survivor) {
+		require.Contains(t, voter.node.GetStatus().Waiting, "a majority of the voters, have no data")
+	}
 }
 
 func TestEmptyMajorityWaitsUnlessItIsCopiesOfSpares(t *testing.T) {

@@ -23,7 +23,7 @@ var (
 )
 
 const (
-	faultDuration      = 6 * time.Second
+	faultDuration      = 7 * time.Second
 	convergenceTimeout = time.Minute
 )
 
@@ -130,6 +130,25 @@ func (s *simulation) moveAddress(m *member) {
 	} else if !m.isDead && s.mayLoseData(m) {
 		m.rival = s.startReplacement(m)
 		m.rival.rival = m
+		s.schedule(s.drawDuration(pickElement(s, 300*time.Millisecond, time.Second, faultDuration)), func() { s.discardRival(m.id) })
+	}
+}
+
+// discardRival lets mayLoseData count the node as whole again once it is current. The machine with the address restarts,
+// because it lacks what its rival acknowledged, and may still believe that it is current.
+func (s *simulation) discardRival(id cluster.NodeID) {
+	if m := s.getMember(id); s.now < faultDuration {
+		m.stopRival()
+		m.crash()
+		m.rival, m.hasLostData = nil, true
+		m.start()
+	}
+}
+
+func (m *member) stopRival() {
+	if m.rival != nil {
+		m.rival.isDead = true
+		m.rival.crash()
 	}
 }
 
@@ -240,10 +259,7 @@ func (s *simulation) stopFaults() {
 	s.lossRate, s.delayRate, s.duplicationRate = 0, 0, 0
 	for _, m := range s.members {
 		m.flushTime, m.isDead = time.Millisecond, false
-		if m.rival != nil {
-			m.rival.isDead = true
-			m.rival.crash()
-		}
+		m.stopRival()
 	}
 	s.startAll()
 }
@@ -252,6 +268,7 @@ func (s *simulation) restartWithoutRemovedNodes() {
 	s.runFor(time.Second) // scheduled restarts end
 	for _, m := range s.members {
 		m.crash()
+		m.rival = nil // the group has converged without it
 	}
 	s.loseData(s.getMember(pickElement(s, s.membership.Voters...)))
 	for _, id := range slices.Concat(s.membership.Voters, s.membership.Learners) {
