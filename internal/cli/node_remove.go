@@ -54,7 +54,7 @@ func newNodeRemoveCommand() *cobra.Command {
 			view, err := removeNode(ctx, name)
 			viewContext, cancel := context.WithTimeout(command.Context(), adminRequestTimeout) // a forced removal can outlast ctx
 			defer cancel()
-			if errors.Is(err, apierror.NotFound) && sequencers.FetchCommittedView(viewContext) == nil {
+			if errors.Is(err, apierror.NotFound) && sequencers.FetchView(viewContext) == nil {
 				if node, _ := dialer.Views.Get().FindNodeByName(name); node.Removed { // an earlier command's drain has finished
 					view, err = dialer.Views.Get(), nil
 				}

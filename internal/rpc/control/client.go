@@ -135,6 +135,15 @@ func (c *Client) FetchCommittedHead(ctx context.Context) (uint64, error) {
 	return newer.Head, nil
 }
 
+// FetchView updates the dialer's view from a sequencer, at first the one that responded last. The read is not linearizable.
+func (c *Client) FetchView(ctx context.Context) error {
+	newer, err := callLeader(ctx, c, protocol.GetView, protocol.NewViewRequest(c.dialer.Views.Get()))
+	if err == nil && newer.View != nil {
+		c.dialer.Views.Update(newer.View)
+	}
+	return err
+}
+
 // RevokeToken adds a token ID to the view's revoked tokens, and returns once the nodes that are up have that view.
 func (c *Client) RevokeToken(ctx context.Context, tokenID string) error {
 	_, err := c.changeView(ctx, protocol.RevokeToken, protocol.ControlRequest{Name: tokenID})
