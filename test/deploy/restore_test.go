@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,6 +46,52 @@ func TestCopiesOfSpareSequencersAreRestoredWithoutAnOverride(t *testing.T) {
 	}
 	c.Resume()
 	require.NotEqual(t, historyID, c.Connect("").Views.Get().HistoryID)
+	require.Contains(t, c.Run("tag"), "before-backup")
+}
+
+func TestStatusNamesTheAddressThatStallsARestore(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t)
+	c.Run("tag", "before-backup")
+	c.Stop()
+	for _, node := range c.Nodes {
+		node.RestoreDisk(node.CopyDisk())
+	}
+	stale, staleAddress := c.GetNode("sequencer-2"), c.Host+":7399"
+	file, err := clusterfile.Load(filepath.Join(c.Directory, clusterfile.Name))
+	require.NoError(t, err)
+	file.Nodes[slices.IndexFunc(file.Nodes, func(node clusterfile.Node) bool { return node.Name == stale.Name })].Address = staleAddress
+	stalePath, pathIndex := filepath.Join(t.TempDir(), clusterfile.Name), slices.Index(stale.Command, "--cluster")+1
+	require.NoError(t, file.Save(stalePath))
+	currentPath := stale.Command[pathIndex]
+	stale.Command[pathIndex] = stalePath
+	for _, node := range c.Nodes {
+		node.Start()
+	}
+
+	expected := fmt.Sprintf("refuses sequencer-2, which runs at %s, because it expects that node at %s", staleAddress, stale.Address)
+	dialer := transport.NewDialer(cluster.NewViewHolder(file.GetView()), 0, nil)
+	t.Cleanup(dialer.Close)
+	for _, name := range []string{"sequencer-1", stale.Name} {
+		member, _ := dialer.Views.Get().FindNodeByName(name)
+		testcluster.WaitUntil(t, func() error {
+			status, err := transport.CallNode(testcluster.NewContext(t), dialer, member.ID, protocol.GetStatus, new(protocol.StatusRequest))
+			if err == nil && !strings.Contains(fmt.Sprint(status.Problems), expected) {
+				err = fmt.Errorf("%s gives the problems %q", name, status.Problems)
+			}
+			return err
+		})
+	}
+
+	stale.Stop()
+	stale.Command[pathIndex] = currentPath
+	stale.Start()
+	testcluster.WaitUntil(t, func() error { // the cluster's own dialer has the former history ID
+		if result := c.Invoke(testcluster.Invocation{Arguments: []string{"status"}}); result.ExitCode != 0 {
+			return fmt.Errorf("status: %s%s", result.Stdout, result.Stderr)
+		}
+		return nil
+	})
 	require.Contains(t, c.Run("tag"), "before-backup")
 }
 

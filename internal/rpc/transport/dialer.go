@@ -79,6 +79,8 @@ type Dialer struct {
 	inboundProgress sync.Map
 	// verifiedBoots maps a node's ID to the last Boot that checkSource found at that node's address.
 	verifiedBoots sync.Map
+	// addressConflicts maps a node's ID to the last addressConflict with that node.
+	addressConflicts sync.Map
 	// lifetime ends with Close.
 	lifetime context.Context
 	stop     context.CancelFunc

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
@@ -23,7 +24,11 @@ const (
 )
 
 func (d *Dialer) setSourceHeaders(header http.Header) {
+	if d.self == 0 {
+		return
+	}
 	self, _ := d.Views.Get().FindNode(d.self)
+	header.Set(sourceHeader, strconv.FormatUint(uint64(d.self), 10))
 	header.Set(sourceAddressHeader, self.Address)
 	header.Set(BootHeader, d.Boot)
 	if d.IsUnconfirmedCopy != nil && d.IsUnconfirmedCopy() {
@@ -31,15 +36,22 @@ func (d *Dialer) setSourceHeaders(header http.Header) {
 	}
 }
 
+// RecordSourceAddress records the port that a node announces in request, which must have a node's rights.
+func (d *Dialer) RecordSourceAddress(request *http.Request) {
+	source, err := strconv.ParseUint(request.Header.Get(sourceHeader), 10, 32)
+	// A copy on another port, before or after its restore, would otherwise stand in for an original that is down.
+	isCopy := request.Header.Get(sourceCopyHeader) != ""
+	sourceHistoryID, ownHistoryID := request.Header.Get(HistoryHeader), d.Views.Get().HistoryID
+	if err == nil && !isCopy && (sourceHistoryID == ownHistoryID || sourceHistoryID == "" || ownHistoryID == "") {
+		d.recordAnnouncedAddress(cluster.NodeID(source), request.Header.Get(sourceAddressHeader))
+	}
+}
+
 // checkSource refuses a stream from another process than the one that this node reaches as source.
 func (d *Dialer) checkSource(upgrade *http.Request, source cluster.NodeID) error {
 	announced, boot := upgrade.Header.Get(sourceAddressHeader), upgrade.Header.Get(BootHeader)
 	isCopy := upgrade.Header.Get(sourceCopyHeader) != ""
-	// A copy on another port, before or after its restore, would otherwise stand in for an original that is down.
-	sourceHistoryID, ownHistoryID := upgrade.Header.Get(HistoryHeader), d.Views.Get().HistoryID
-	if !isCopy && (sourceHistoryID == ownHistoryID || sourceHistoryID == "" || ownHistoryID == "") {
-		d.recordAnnouncedAddress(source, announced)
-	}
+	d.RecordSourceAddress(upgrade)
 	member, isKnown := d.Views.Get().FindNode(source)
 	hasOtherAddress := announced != member.Address
 	if verifiedBoot, _ := d.verifiedBoots.Load(source); !isKnown || !hasOtherAddress && !isCopy || verifiedBoot == boot {

@@ -64,10 +64,7 @@ func (s stream) abort() { getSocket(s.Conn).Close() }
 
 func (d *Dialer) newStreamRequest(ctx context.Context, node cluster.NodeID) (*http.Request, error) {
 	header := http.Header{"Connection": {"Upgrade"}, "Upgrade": {StreamProtocol}}
-	if d.self != 0 {
-		header.Set(sourceHeader, strconv.FormatUint(uint64(d.self), 10))
-		d.setSourceHeaders(header)
-	}
+	d.setSourceHeaders(header)
 	return d.newNodeRequest(ctx, node, Request{Method: http.MethodGet, Path: StreamPath, Header: header})
 }
 
@@ -118,6 +115,7 @@ func (d *Dialer) upgradeConnection(connection net.Conn, request *http.Request) (
 		return stream{}, err
 	}
 	if response.StatusCode != http.StatusSwitchingProtocols {
+		d.recordOutboundRefusal(request, response)
 		err := d.readFailure(response)
 		if response.StatusCode == http.StatusBadRequest { // how a node of version 1 refuses StreamProtocol
 			err = cmp.Or(checkResponseVersion(response), err)
@@ -145,7 +143,8 @@ func (e *Endpoint) ServeStream(writer http.ResponseWriter, request *http.Request
 		if source, err = strconv.ParseUint(text, 10, 32); err != nil {
 			return apierror.New(apierror.InvalidArgument, "%s is %.32q, expected a node ID", sourceHeader, text)
 		}
-		if err := e.dialer.checkSource(request, cluster.NodeID(source)); err != nil {
+		err = e.dialer.checkSource(request, cluster.NodeID(source))
+		if e.dialer.recordInboundResult(writer.Header(), request, cluster.NodeID(source), err); err != nil {
 			return err
 		}
 	}

@@ -151,7 +151,19 @@ func (s *service) serveStatus(ctx context.Context, request *protocol.StatusReque
 	if !s.stepMachine(func(time.Duration) { status = s.machine.GetStatus() }) {
 		return nil, errStopped
 	}
+	status.Problems = append(s.describeAddressConflicts(status), status.Problems...)
 	return status, nil
+}
+
+// describeAddressConflicts omits healthy nodes: a refused process with the ID of one is a copy, and does no harm.
+func (s *service) describeAddressConflicts(status *cluster.Status) (problems []string) {
+	problems = []string{}
+	for _, node := range status.Nodes {
+		if conflict := s.environment.Dialer.DescribeAddressConflict(node.ID); conflict != "" && !node.Healthy {
+			problems = append(problems, conflict)
+		}
+	}
+	return problems
 }
 
 func (s *service) serveFailureReport(_ context.Context, report *protocol.FailureReport) (*protocol.Empty, error) {
