@@ -7,7 +7,8 @@
 **Cause.** A retry repeated the request, and skipped the items that were delivered. It never got further than the first attempt.
 
 **Fix.** Trees, diffs and archives take `start_after`, which the gateway already used internally. Python sends the last path, also that of a symlink or submodule, at the position that it resolved first.
-A file resumes with `Range` at the first response's position, and its SHA-256 covers the joined parts. If an archive ends inside its first member, `read_tree` reads that file by itself.
+A file resumes with `Range` at the first response's position, and its SHA-256 covers the joined parts. If an archive ends inside a file, `read_tree` reads that file by itself, with a timeout from the last byte that arrived.
+At first it did so only for the first member of a response. Another tester found that a later one, which had arrived for longer than the timeout, failed without a retry.
 
 **Wrong guess.** That `HTTPResponse.read` raises after `read1` has met a truncated body. It returns nothing, so only the hash had detected the truncation.
 

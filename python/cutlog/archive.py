@@ -1,6 +1,7 @@
 """Reads the gateway's GNU tar archives. The tarfile module takes five times as long for small files."""
 
 import json
+import time
 from collections.abc import Iterator
 from http.client import HTTPException, HTTPResponse, IncompleteRead
 from io import BufferedIOBase, BufferedReader, RawIOBase
@@ -17,24 +18,26 @@ ERROR_PREFIX = b'{"error":'
 
 
 class TruncatedFileError(IncompleteRead):
-    """The archive ended inside the content of the regular file at path."""
+    """The archive ended inside the content of the regular file at path. Its last bytes arrived at receive_time."""
 
-    def __init__(self, path: str) -> None:
+    def __init__(self, path: str, receive_time: float) -> None:
         super().__init__(b"")
-        self.path = path
+        self.path, self.receive_time = path, receive_time
 
 
 class ResponseStream(RawIOBase):
     """Returns what has arrived. HTTPResponse.readinto discards that when the connection is aborted."""
 
     def __init__(self, response: HTTPResponse) -> None:
-        self._response = response
+        self._response, self.receive_time = response, time.monotonic()
 
     def readable(self) -> bool:
         return True
 
     def readinto(self, buffer: Any) -> int:
-        return self._response.readinto1(buffer)
+        if byte_count := self._response.readinto1(buffer):
+            self.receive_time = time.monotonic()
+        return byte_count
 
 
 def read_exactly(source: BufferedIOBase, byte_count: int) -> bytes:
@@ -53,7 +56,8 @@ def parse_failure(line: bytes) -> Exception:
 
 def read_archive(response: HTTPResponse) -> Iterator[tuple[str, bytes | None]]:
     """Yield the path of each member, with its content if it is a regular file. Raise if the archive is truncated."""
-    source, long_name = BufferedReader(ResponseStream(response), BUFFER_BYTES), b""
+    stream = ResponseStream(response)
+    source, long_name = BufferedReader(stream, BUFFER_BYTES), b""
     while (header := read_exactly(source, BLOCK_BYTES)) != END_BLOCK:
         if header.startswith(ERROR_PREFIX) and 0 not in header:  # a member's header has zero bytes
             raise parse_failure(header + source.readline(BUFFER_BYTES))
@@ -66,7 +70,7 @@ def read_archive(response: HTTPResponse) -> Iterator[tuple[str, bytes | None]]:
             read_exactly(source, -size % BLOCK_BYTES)
         except (OSError, HTTPException) as error:
             if member_type == REGULAR_TYPE:
-                raise TruncatedFileError(path) from error
+                raise TruncatedFileError(path, stream.receive_time) from error
             raise
         if member_type == LONG_NAME_TYPE:
             long_name = content

@@ -120,7 +120,7 @@ class Client:
     def _resolve_position(self, at: At) -> int:
         return at if isinstance(at, int) else self.get_head(at).position
 
-    def _fetch_file(self, path: str, request: Request) -> File:
+    def _fetch_file(self, path: str, request: Request, deadline: float | None = None) -> File:
         def parse_file(response: HTTPResponse) -> File:
             headers = response.headers
             if request.query and "Cutlog-Position" in headers:  # a retry continues the same version
@@ -132,7 +132,7 @@ class Client:
             version, mode = int(headers["Cutlog-Version"]), cast(Mode, headers["Cutlog-Mode"])
             return File(path, version, mode, len(content), sha256, content)
 
-        return self._transport.fetch(request, parse_file)
+        return self._transport.fetch(request, parse_file, deadline)
 
     def read_file(self, path: str, at: At = None) -> File:
         """Return a file, or raise CutlogError with the code "not_found"."""
@@ -177,22 +177,23 @@ class Client:
         position = self._resolve_position(at)
         query: dict[str, str | int | None] = {"prefix": prefix, "at": position, "mtime": 0, "start_after": None}
         query["skip_undecodable"] = "true" if skip_undecodable else None
+        request = Request("GET", "/v1/archive", query)
 
         def read_members(response: HTTPResponse) -> Iterator[tuple[str, bytes | None]]:
-            start_after = query["start_after"]
             try:
                 for path, content in read_archive(response):
                     query["start_after"] = path
                     yield path, content
             except TruncatedFileError as error:
-                # The first member may exceed every response, and only the read of a file resumes inside it.
-                if query["start_after"] == start_after:
-                    content = self.read_file(error.path, position).content
-                    query["start_after"] = error.path
-                    yield error.path, content
+                # The member may exceed every response, and only the read of a file resumes inside it.
+                deadline = max(request.progress_time, error.receive_time) + self._transport.timeout
+                file_request = Request("GET", "/v1/files/" + quote_path(error.path), {"at": position})
+                content = self._fetch_file(error.path, file_request, deadline).content
+                query["start_after"] = error.path
+                yield error.path, content
                 raise
 
-        members = self._transport.stream(Request("GET", "/v1/archive", query), read_members)
+        members = self._transport.stream(request, read_members)
         return ((path, content) for path, content in members if content is not None)
 
     def list_differences(self, old: At, new: At = None, prefix: str = "") -> Iterator[Difference]:

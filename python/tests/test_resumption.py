@@ -4,6 +4,7 @@ import http.client
 import os
 import random
 import ssl
+import time
 import unittest
 import uuid
 from http.server import BaseHTTPRequestHandler
@@ -22,6 +23,8 @@ class ResumptionTest(unittest.TestCase):
         self.addCleanup(self.direct.close)
         self.agent = self.direct.open_agent(self.prefix)
         self.byte_limit, self.truncation_count = MAX_RESPONSE_BYTES, 0
+        # The proxy pauses for this long after each 512 bytes of an archive.
+        self.block_seconds = 0.0
         # The proxy saves these operations when it first truncates a response.
         self.concurrent_operations: list[Operation] = []
         self.proxied = Client(start_gateway(self, self.forward_request))
@@ -48,7 +51,10 @@ class ResumptionTest(unittest.TestCase):
         handler.send_header("Content-Length", str(len(body)))
         handler.send_header("Connection", "close")
         handler.end_headers()
-        handler.wfile.write(body[: self.byte_limit])
+        body = body[: self.byte_limit]
+        for offset in range(0, len(body), 512):
+            handler.wfile.write(body[offset : offset + 512])
+            time.sleep(self.block_seconds if handler.path.startswith("/v1/archive") else 0)
 
     def save_tree(self) -> int:
         """Each kind of entry fills several responses. "d0.x" sorts between the directory "d0" and its files."""
@@ -102,3 +108,10 @@ class ResumptionTest(unittest.TestCase):
         self.assertEqual((file.version, file.content), (position, files[0][1]))
         self.assertEqual(self.proxied.read_change_file(position, files[0][0]), file)
         self.assertEqual(list(self.proxied.read_tree(self.prefix, position)), files)
+
+    def test_read_tree_resumes_a_later_file_that_arrived_for_longer_than_the_timeout(self) -> None:
+        files = [(f"{self.prefix}/a", b"a"), (f"{self.prefix}/b", random.Random(0).randbytes(20_000))]
+        position = self.agent.save([Operation("put", path, data, base_version=0) for path, data in files]).position
+        self.byte_limit, self.block_seconds = 32 * 512, 0.2
+        with Client(start_gateway(self, self.forward_request), timeout=5) as client:
+            self.assertEqual(list(client.read_tree(self.prefix, position)), files)
