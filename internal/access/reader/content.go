@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"runtime"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
@@ -178,7 +179,7 @@ func decodeFile(stored *protocol.StoredFile, cached content.Base) (decoded conte
 }
 
 // readFromEachMember looks for an indexer whose bytes decode to the content of entry.
-// It asks all members of the group at once, so that one that hangs delays nothing.
+// It asks all members of the group, and its relays, at once, so that one that hangs delays nothing.
 func (r *Reader) readFromEachMember(ctx context.Context, entry change.Entry, cause error) (content.Base, error) {
 	type result struct {
 		decoded content.Base
@@ -186,7 +187,8 @@ func (r *Reader) readFromEachMember(ctx context.Context, entry change.Entry, cau
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	members := r.dialer.Views.Get().GetSlotOwner(cluster.GetPathSlot(entry.Path)).Members
+	slot := cluster.GetPathSlot(entry.Path)
+	members := slices.Concat(r.dialer.Views.Get().GetSlotOwner(slot).Members, r.indexers.ListRelays(slot))
 	results := make(chan result, len(members))
 	for _, member := range members {
 		go func() {

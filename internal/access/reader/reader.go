@@ -80,7 +80,7 @@ func (r *Reader) WithBoundedCalls() *Reader {
 	return &copied
 }
 
-// WithRelays returns a copy of r that reads the slots which its node cannot reach through the gateway that findRelay names.
+// WithRelays returns a copy of r that reads the slots which its node cannot reach through the gateways that findRelay names.
 func (r *Reader) WithRelays(findRelay indexquery.FindRelayFunc) *Reader {
 	copied := *r
 	copied.indexers = r.indexers.WithRelays(findRelay)

@@ -2,6 +2,7 @@ package indexquery
 
 import (
 	"context"
+	"slices"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -10,23 +11,29 @@ import (
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
-// FindRelayFunc returns a gateway that reaches the owner of slot while this node does not, or else 0.
-type FindRelayFunc func(slot cluster.Slot) cluster.NodeID
+// FindRelayFunc returns the gateways that reach the owner of slot while this node does not. The caller must not modify the result.
+type FindRelayFunc func(slot cluster.Slot) []cluster.NodeID
 
-// WithRelays returns a copy of c whose reads of files, trees and differences also go to the gateway that findRelay names.
+// WithRelays returns a copy of c whose reads of files, trees and differences also go to the gateways that findRelay names.
 func (c *Client) WithRelays(findRelay FindRelayFunc) *Client {
 	copied := *c
 	copied.findRelay = findRelay
 	return &copied
 }
 
-// selectTarget keeps the members beside a relay, which may fail or become unnecessary.
+// ListRelays returns the result of c's FindRelayFunc, or nil if it has none.
+func (c *Client) ListRelays(slot cluster.Slot) []cluster.NodeID {
+	if c.findRelay == nil {
+		return nil
+	}
+	return c.findRelay(slot)
+}
+
+// selectTarget keeps the members and the other relays beside the preferred relay, which may fail or become unnecessary.
 func (c *Client) selectTarget(destination route) transport.Target {
-	if c.findRelay != nil {
-		if gateway := c.findRelay(destination.slots.GetFirst()); gateway != 0 {
-			listNodes := func(view *cluster.View) []cluster.NodeID { return append(destination.listMembers(view), gateway) }
-			return transport.Target{ListNodes: listNodes, Preferred: gateway}
-		}
+	if gateways := c.ListRelays(destination.slots.GetFirst()); len(gateways) > 0 {
+		listNodes := func(view *cluster.View) []cluster.NodeID { return append(destination.listMembers(view), gateways...) }
+		return transport.Target{ListNodes: listNodes, Preferred: slices.Max(gateways)}
 	}
 	return transport.Target{ListNodes: destination.listMembers}
 }
@@ -41,6 +48,10 @@ func RegisterRelayCalls(calls *transport.CallServer, dialer *transport.Dialer) {
 		for _, file := range request.Files {
 			slots.Add(cluster.GetPathSlot(file.Path))
 		}
+		return slots
+	})
+	registerRelayCall(calls, dialer, protocol.VerifyContentCall, func(request *protocol.VerifyContent) (slots cluster.SlotSet) {
+		slots.Add(cluster.GetPathSlot(request.Path))
 		return slots
 	})
 }

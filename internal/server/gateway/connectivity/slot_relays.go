@@ -9,15 +9,15 @@ import (
 // missedSlotsPath serves the slots whose owners did not respond to a gateway's last probe.
 const missedSlotsPath = "/internal/connectivity/missed-slots"
 
-// slotRelays names, for each slot that this gateway misses, another that reaches its owner. The other entries are 0.
-type slotRelays [cluster.SlotCount]cluster.NodeID
+// slotRelays names, for each slot that this gateway misses, the others that reach its owner.
+type slotRelays [cluster.SlotCount][]cluster.NodeID
 
 // FindSlotRelay implements indexquery.FindRelayFunc.
-func (m *Monitor) FindSlotRelay(slot cluster.Slot) cluster.NodeID {
+func (m *Monitor) FindSlotRelay(slot cluster.Slot) []cluster.NodeID {
 	if relays := m.slotRelays.Load(); relays != nil {
 		return relays[slot]
 	}
-	return 0
+	return nil
 }
 
 func (m *Monitor) getMissedSlots() cluster.SlotSet {
@@ -35,7 +35,7 @@ func (m *Monitor) updateSlotRelays(ctx context.Context) {
 	relays, missed := new(slotRelays), m.getMissedSlots()
 	for gateway, missedByPeer := range fetchFromPeers[cluster.SlotSet](ctx, m, missedSlotsPath) {
 		for slot := range missed.Subtract(missedByPeer).All() {
-			relays[slot] = max(relays[slot], gateway)
+			relays[slot] = append(relays[slot], gateway)
 		}
 	}
 	m.slotRelays.Store(relays)
