@@ -25,10 +25,12 @@ var (
 		return FollowHistoryCall.GetProfile(nil)
 	})
 	// ConfirmLeaderOutage succeeds on a node that refuses this FollowHistory only because neither the leader nor all resolvers respond,
-	// if a quorum of every shard lacks the sequencers too.
+	// if a quorum of every shard responds, and ProbeLeader succeeds on no log server.
 	ConfirmLeaderOutage = defineCall[FollowHistory, Empty](119, "ConfirmLeaderOutage", func(*FollowHistory) Profile {
 		return Profile{Class: BulkClass}
 	})
+	// ProbeLeader succeeds if a leader responds to the called node, or to a node to which it reports tails, directly or not.
+	ProbeLeader = defineCall[Empty, Empty](120, "ProbeLeader", func(*Empty) Profile { return Profile{Class: ControlClass} })
 	// GetFollowLoad goes to a gateway to which a follower might move.
 	GetFollowLoad = defineCall[Empty, FollowLoad](29, "GetFollowLoad", func(*Empty) Profile { return Profile{Class: BulkClass} })
 )

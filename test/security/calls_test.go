@@ -29,12 +29,15 @@ func newCallRule[Request, Response any](call protocol.Call[Request, Response], a
 }
 
 var callRulesByRole = map[cluster.Role][]callRule{
-	cluster.LogServer: {newCallRule(protocol.ReadContent, auth.Reader), newCallRule(protocol.GetView, auth.Reader)},
+	cluster.LogServer: {
+		newCallRule(protocol.ReadContent, auth.Reader), newCallRule(protocol.GetView, auth.Reader), newCallRule(protocol.ProbeLeader, auth.Node),
+	},
 	cluster.Gateway: {
 		newCallRule(protocol.CreateToken, auth.Admin), newCallRule(protocol.FollowHistoryCall, auth.Reader),
 		newCallRule(protocol.GetFollowLoad, auth.Reader), newCallRule(protocol.RelayBlocksCall, auth.Node),
 		newCallRule(protocol.ConfirmLeaderOutage, auth.Reader), newCallRule(protocol.ReadFilesCall, auth.Node),
 		newCallRule(protocol.ReadTreeCall, auth.Node), newCallRule(protocol.ReadDifferencesCall, auth.Node),
+		newCallRule(protocol.VerifyContentCall, auth.Node),
 	},
 	cluster.Indexer: {
 		newCallRule(protocol.ReadStateCall, auth.Reader), newCallRule(protocol.ReadFilesCall, auth.Reader),

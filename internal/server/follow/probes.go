@@ -10,6 +10,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
 // isolation describes an idle stream. In all states but the first, a resolver is silent, and may have later positions.
@@ -20,7 +21,7 @@ const (
 	behindLeader
 	// isolatedWithoutLeader means that the silent nodes may be publishing behind a partition.
 	isolatedWithoutLeader
-	// leaderOutage means that a quorum of every shard lacks the sequencers too, so followers may wait for them.
+	// leaderOutage means that a quorum of every shard responds, and no log server has a path to a leader, so followers may wait for one.
 	leaderOutage
 	// connectedWithoutLeader is leaderOutage on a gateway that can relay to any other that reaches the leader, so its HTTP followers may stay.
 	connectedWithoutLeader
@@ -50,22 +51,35 @@ func (p clusterProber) readHead(ctx context.Context) (uint64, error) {
 	return state.Position, nil
 }
 
-// probeIsolation finds none in an outage of the sequencers alone: every resolver then responds, and a stream samples them all.
 func (p clusterProber) probeIsolation(ctx context.Context, nextPosition uint64) isolation {
-	leaderContext, cancel := context.WithTimeout(ctx, lagTimeout)
-	defer cancel()
-	head, err := p.sequencers.FetchCommittedHead(leaderContext)
-	switch view := p.dialer.Views.Get(); {
-	case err == nil && head < nextPosition, p.reachesEveryResolver(ctx, view, err == nil):
-		return notIsolated
-	case err == nil:
-		return behindLeader
-	case !p.confirmOutageWithShards(ctx, view):
+	if state := p.probeLeaderAndResolvers(ctx, nextPosition); state != isolatedWithoutLeader {
+		return state
+	}
+	view := p.dialer.Views.Get()
+	switch logServers, hasQuorums := p.listRespondingLogServers(ctx, view); {
+	case !hasQuorums:
 		return isolatedWithoutLeader
+	case p.reachesLeaderThrough(ctx, logServers):
+		return p.probeLeaderAndResolvers(ctx, nextPosition) // that leader may have been elected since the first probe
 	case p.isConnectedGateway(ctx, view):
 		return connectedWithoutLeader
 	}
 	return leaderOutage
+}
+
+// probeLeaderAndResolvers finds no isolation in an outage of the sequencers alone:
+// every resolver then responds, and a stream samples them all.
+func (p clusterProber) probeLeaderAndResolvers(ctx context.Context, nextPosition uint64) isolation {
+	leaderContext, cancel := context.WithTimeout(ctx, lagTimeout)
+	defer cancel()
+	head, err := p.sequencers.FetchCommittedHead(leaderContext)
+	switch {
+	case err == nil && head < nextPosition, p.reachesEveryResolver(ctx, p.dialer.Views.Get(), err == nil):
+		return notIsolated
+	case err == nil:
+		return behindLeader
+	}
+	return isolatedWithoutLeader
 }
 
 // reachesEveryResolver includes the indexers unless view is current, because any of them may have become a substitute.
@@ -74,21 +88,27 @@ func (p clusterProber) reachesEveryResolver(ctx context.Context, view *cluster.V
 		(isViewCurrent || reachesAllNodes(ctx, p.dialer, view.ListNodes(cluster.Indexer), protocol.GetView, protocol.NewViewRequest(view)))
 }
 
-// confirmOutageWithShards reports whether a quorum of every shard responds that it reaches no majority of the voters.
-// The other side of a partition then has no shard that can make a change durable.
-func (p clusterProber) confirmOutageWithShards(ctx context.Context, view *cluster.View) bool {
+// listRespondingLogServers also reports whether they include a quorum of every shard. If so, a change needs one of them to be published.
+func (p clusterProber) listRespondingLogServers(ctx context.Context, view *cluster.View) (responding []cluster.NodeID, hasQuorums bool) {
 	var members []cluster.NodeID
 	for _, shard := range view.Shards {
 		members = append(members, shard.Members[:]...)
 	}
-	responses := collectResponses(ctx, p.dialer, members, protocol.GetView, protocol.NewViewRequest(view))
-	isUnconfirmed := func(response *protocol.NewerView) bool { return response == nil || !response.IsIsolated }
-	for shardResponses := range slices.Chunk(responses, cluster.ReplicaCount) {
-		if len(slices.DeleteFunc(shardResponses, isUnconfirmed)) < cluster.Quorum {
-			return false
+	shardCounts := make([]int, len(view.Shards))
+	for index, response := range collectResponses(ctx, p.dialer, members, protocol.GetView, protocol.NewViewRequest(view)) {
+		if response != nil {
+			responding = append(responding, members[index])
+			shardCounts[index/cluster.ReplicaCount]++
 		}
 	}
-	return true
+	return responding, !slices.ContainsFunc(shardCounts, func(count int) bool { return count < cluster.Quorum })
+}
+
+// reachesLeaderThrough does not use the log servers' heartbeats, whose timeout grows with the size of the cluster.
+func (p clusterProber) reachesLeaderThrough(ctx context.Context, logServers []cluster.NodeID) bool {
+	ctx, cancel := context.WithTimeout(ctx, lagTimeout)
+	defer cancel()
+	return node.ReachesLeaderThrough(ctx, p.dialer, logServers)
 }
 
 // isConnectedGateway reports whether this node is a gateway that reaches all others.

@@ -67,6 +67,7 @@ func (p *process) registerRoutes() {
 	p.Handle("GET "+transport.ViewPath, auth.Reader, p.serveView)
 	p.Handle("GET "+transport.PeerViewPath, auth.Node, p.servePeerView)
 	transport.HandleCall(p.Calls, protocol.GetView, auth.Reader, p.getView)
+	transport.HandleCall(p.Calls, protocol.ProbeLeader, auth.Node, (&leaderProber{self: p.Self, dialer: p.Dialer}).probeLeader)
 	p.Handle("GET /metrics", auth.Reader, ignoreError(promhttp.HandlerFor(p.registry, promhttp.HandlerOpts{})))
 	p.Handle("GET "+transport.HealthPath, auth.Public, func(writer http.ResponseWriter, request *http.Request) error {
 		if request.Header[transport.TargetHeader] != nil && auth.GetPrincipal(request.Context()).Access == auth.Node {
