@@ -11,8 +11,11 @@ and a dial 10 s for its handshake. The record does not name each stream's gatewa
 **Fix.** Each tunnel has a timer. After 2.5 s without a byte on any tunnel through its gateway, the client requests the view from that gateway and then from the others.
 If another responds first, the silent gateway's tunnels move there.
 
+**Regression.** A tester (a model) interrupted the client's own link for 2.5 s at a time. Whichever request came through first afterwards won, so healthy tunnels were closed, and a slow `put` never finished.
+The gateway must now lose two races in a row, with no byte on its tunnels meanwhile. That adds 500 ms to a move.
+
 **Not chosen.** Shorter timeouts, which would close the streams of a slow link or of a busy gateway even when no other gateway is better.
 
 **Cost.** A goroutine for each tunnel of a client with several gateways. A client whose only tunnel through a gateway leads to a paused node fetches a view every 2.5 s.
 
-**Tests.** `TestMessageStreamLeavesAPausedGateway`.
+**Tests.** `TestMessageStreamLeavesAPausedGateway`, `TestMessageStreamStaysOnAGatewayThatLosesOneRace`.

@@ -108,3 +108,28 @@ func TestKnownIssueSyncRoundTripDoesNotReapplyAnUndoingEdit(t *testing.T) {
 	content := gittest.ReadTree(t, directory)["file"]
 	knownissue.ExpectFailure(t, !strings.Contains(content, "bug"), "the file has its unsaved edit", content)
 }
+
+func TestSyncPreservesAnUndoingEditThatAnEarlierRuleIgnores(t *testing.T) {
+	f := startFixture(t)
+	f.saveFiles("setup", tree{".gitignore": "added\ntracked\n"})
+	edited := tree{"added": "good", "tracked": "good"}
+	f.saveFiles("setup", tree{".gitignore": "tracked\n", "added": "good", "tracked": "good"})
+	f.saveFiles("setup", tree{"added": absent, "tracked": "bug"})
+	directory := f.createCheckout()
+	editFiles(t, directory, edited)
+	f.runIn(directory, exitConflict, "sync", "--at", "1")
+	require.Equal(t, edited, f.syncAndReadPreservedFiles(directory, "2"))
+}
+
+func TestSaveRefusesHalfOfARenameWhoseTargetASyncPreserved(t *testing.T) {
+	f := startFixture(t)
+	f.saveFiles("setup", tree{"old": "content"})
+	f.saveFiles("setup", tree{"old": absent, "new": "content"})
+	directory := f.createCheckout()
+	runShell(t, directory, "mv new old")
+	require.Equal(t, tree{"old": "content"}, f.syncAndReadPreservedFiles(directory, "1", "2"))
+	require.Contains(t, f.runIn(directory, 1, "save").Stderr, "new may have moved to old")
+	runShell(t, directory, "mv .cutlog/preserved/* old")
+	f.runIn(directory, 0, "save")
+	require.Equal(t, "old\n", f.Run("ls"))
+}

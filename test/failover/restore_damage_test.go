@@ -2,13 +2,18 @@ package failover
 
 import (
 	"bytes"
+	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -48,4 +53,30 @@ func TestRestoreWaitsForAnIntactCopyOfADamagedRecord(t *testing.T) {
 	declareRestore(t, c)
 	c.Resume()
 	requireHistory(t, c, "first", "second", "third")
+}
+
+func TestKnownIssueRestoreDropsThePositionsAfterLostContent(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t)
+	createFiles(t, c, "a", "first", "lost")
+	createFiles(t, c, "b", "later")
+	c.Stop()
+	restoreDisks(c, copyDisks(c.Nodes))
+	declareRestore(t, c)
+	for _, server := range c.ListNodes(cluster.LogServer) {
+		damageStoredRecord(t, server, "lost")
+	}
+	startNodes(c.Nodes)
+	var head client.Head
+	waitsForOverride := false
+	testcluster.WaitUntil(t, func() error {
+		status := c.Invoke(testcluster.Invocation{Arguments: []string{"status"}})
+		if waitsForOverride = strings.Contains(status.Stdout, "delete every position"); waitsForOverride {
+			return nil
+		} else if status.ExitCode != 0 {
+			return fmt.Errorf("status: %s%s", status.Stdout, status.Stderr)
+		}
+		return json.Unmarshal([]byte(c.Run("head", "--json")), &head)
+	})
+	knownissue.ExpectFailure(t, waitsForOverride || head.Position == 3, "the restore keeps position 3, or waits for an override", head)
 }

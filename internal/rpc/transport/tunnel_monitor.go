@@ -44,7 +44,8 @@ func (e *Endpoint) findLastReceiveTime(host string) (last time.Time) {
 	return last
 }
 
-// leaveSilentGateway moves the tunnels away from host if another gateway responds before it.
+// leaveSilentGateway moves the tunnels away from host if another gateway responds before it, twice.
+// The first race may only end an outage of the client's own link, after which any request can win.
 func (e *Endpoint) leaveSilentGateway(host string) {
 	d := e.dialer
 	if _, isRunning := d.checkedHosts.LoadOrStore(host, struct{}{}); isRunning {
@@ -55,8 +56,14 @@ func (e *Endpoint) leaveSilentGateway(host string) {
 	if first < 0 {
 		return
 	}
-	if _, offset, err := d.raceGateways(e.ctx, first); err == nil && d.gateways[(first+offset)%len(d.gateways)].Host != host {
-		d.gatewayIndex.Store(uint32(first + offset))
-		e.disconnectTunnels(func(tunnelHost string) bool { return tunnelHost == host })
+	var winner int
+	for range 2 {
+		_, offset, err := d.raceGateways(e.ctx, first)
+		winner = (first + offset) % len(d.gateways)
+		if err != nil || d.gateways[winner].Host == host || time.Since(e.findLastReceiveTime(host)) < gatewaySilenceTimeout {
+			return
+		}
 	}
+	d.gatewayIndex.Store(uint32(winner))
+	e.disconnectTunnels(func(tunnelHost string) bool { return tunnelHost == host })
 }

@@ -81,3 +81,40 @@ func TestMessageStreamLeavesAPausedGateway(t *testing.T) {
 		})
 	}
 }
+
+// After an outage of the client's own link, any gateway may be the first to respond.
+func TestMessageStreamStaysOnAGatewayThatLosesOneRace(t *testing.T) {
+	t.Parallel()
+	view := &cluster.View{ClusterID: "test", Version: 1, Nodes: []cluster.Node{{ID: 1, Role: cluster.Indexer, Address: "127.0.0.1:1"}}}
+	var tunnelHost atomic.Value
+	var viewRequestCount atomic.Int32
+	gateway := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch {
+		case strings.HasSuffix(request.URL.Path, transport.StreamPath):
+			tunnelHost.CompareAndSwap(nil, request.Host)
+			<-request.Context().Done()
+		case tunnelHost.Load() == request.Host && viewRequestCount.Add(1) == 1:
+			<-request.Context().Done()
+		case tunnelHost.Load() != nil && viewRequestCount.Load() > 1 && tunnelHost.Load() != request.Host:
+			<-request.Context().Done() // a slow machine must not decide the later races
+		case transport.CheckRequestVersion(writer, request, 0) == nil:
+			_ = json.NewEncoder(writer).Encode(view)
+		}
+	})
+	first, second := httptest.NewServer(gateway), httptest.NewServer(gateway)
+	defer first.Close()
+	defer second.Close()
+	ctx := newContext(t)
+	dialer, err := transport.Connect(ctx, transport.ClientConfig{Servers: []string{first.URL, second.URL}, Tunnel: true})
+	require.NoError(t, err)
+	defer dialer.Close()
+	endpoint, lines := transport.NewEndpoint(dialer, discardingHandler{}), make(lineRecorder, 1)
+	endpoint.Logger = slog.New(slog.NewTextHandler(lines, nil))
+	endpoint.Preconnect(protocol.AddressOf(1))
+	select {
+	case line := <-lines:
+		require.NotContains(t, line, "the gateway of the tunnel does not respond", "only the handshake's own timeout may end it")
+	case <-ctx.Done():
+		require.Fail(t, "the stream is still open")
+	}
+}

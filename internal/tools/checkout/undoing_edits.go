@@ -2,6 +2,7 @@ package checkout
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
@@ -14,7 +15,14 @@ func (r *syncRun) preserveUndoingEdit(u *update, local *localFile) error {
 		return nil
 	}
 	if u.base.isAbsent() {
-		if isOmitted, err := r.formerRules.isOmitted(u.target.Path); err != nil || isOmitted {
+		isOmitted, err := r.formerRules.isOmitted(u.target.Path)
+		err = errors.Join(err, r.viewState(func(state *transaction) error {
+			// These buckets hold unsaved edits, whatever the rules of the current position say.
+			key := []byte(u.target.Path)
+			isOmitted = isOmitted && state.Bucket(newlyIgnoredBucket).Get(key) == nil && state.Bucket(conflictsBucket).Get(key) == nil
+			return nil
+		}))
+		if err != nil || isOmitted {
 			return err
 		}
 	}

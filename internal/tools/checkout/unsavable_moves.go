@@ -31,11 +31,40 @@ func (c *Checkout) checkMoveTargetsAreSavable(changes *LocalChanges) error {
 				gitformat.QuotePath(deleted.Path), gitformat.QuotePath(target), quoteRootPath(deleted.Path), quoteRootPath(target))
 		}
 	}
+	if err := c.checkMovesToPreservedFiles(deletions, changes); err != nil {
+		return err
+	}
 	source, target, err := c.findMoveBeyondPrefixes(deletions, changes)
 	if source != "" {
 		return fmt.Errorf("%s has moved to %s, which is outside the checkout's prefixes; "+
 			"make the move in a checkout that has both paths, or add it to %s to publish only the deletion",
 			gitformat.QuotePath(source), gitformat.QuotePath(target), excludeFile)
+	}
+	return err
+}
+
+// checkMovesToPreservedFiles refuses a deletion whose content a sync has taken from another path to preservedDirectory.
+func (c *Checkout) checkMovesToPreservedFiles(deletions []client.Entry, changes *LocalChanges) error {
+	entries, err := c.listDirectory(preservedDirectory)
+	if err != nil || len(entries) == 0 {
+		return err
+	}
+	namesByHash := map[client.Hash]string{}
+	for _, entry := range entries {
+		if found, err := inspectFile(c.root, preservedDirectory+"/"+entry.Name(), &record{}); err == nil {
+			namesByHash[found.sha256] = entry.Name()
+		}
+	}
+	added, err := c.indexMoveTargets(changes.listAddedPaths())
+	for _, deleted := range deletions {
+		name, isPreserved := namesByHash[deleted.SHA256]
+		if !isPreserved || added.byHash[deleted.SHA256] != "" || c.isPreservedFileUnedited(name) {
+			continue
+		}
+		if target := c.describePreservedFile(name).Path; target != deleted.Path && c.lacksFile(target) {
+			return fmt.Errorf("%s may have moved to %s, which a sync has set aside as %s/%s; move that file back, "+
+				"or delete it to publish only the deletion", gitformat.QuotePath(deleted.Path), gitformat.QuotePath(target), preservedDirectory, name)
+		}
 	}
 	return err
 }
