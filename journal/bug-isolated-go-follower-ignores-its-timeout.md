@@ -21,4 +21,4 @@ HTTP followers have the same condition. They needed only responses from the firs
 **Cost.** While a resolver or indexer is down and there is no leader, an idle follow also fails after its timeout if a shard has lost two members.
 In that state, each node with followers asks every log server twice in about 3 s, and those connect to the resolvers. Changes that were durable before a partition can still be published behind it while the follower waits.
 
-**Tests.** `TestFollowerOutlastsAnOutageInALargeCluster`, `TestFollowerFailsWhileLogServersReachTheLeaderOnlyThroughAResolver` and `TestGoFollowerFailsWhileOtherNodesCanPublish`. The last replaces an expected failure that killed the nodes, which is the outage that `TestGoFollowerOutlastsAnOutageOfTheSequencersAndAResolver` must outlast.
+**Tests.** `TestFollowerOutlastsAnOutageInALargeCluster`, `TestFollowerFailsWithoutAQuorumOfEveryShard`, `TestFollowerFailsWhileLogServersReachTheLeaderOnlyThroughAResolver` and `TestGoFollowerFailsWhileOtherNodesCanPublish`. The last replaces an expected failure that killed the nodes, which is the outage that `TestGoFollowerOutlastsAnOutageOfTheSequencersAndAResolver` must outlast.

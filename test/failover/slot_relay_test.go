@@ -43,6 +43,14 @@ func TestGatewaysThatMissDifferentGroupsReadThroughEachOther(t *testing.T) {
 	}
 	checkReads(c.Servers[0])
 	checkReads(c.Servers[1])
+	for _, server := range c.Servers { // once the relays are known, no read needs a repetition
+		for route, expected := range expectedBodies {
+			statusCode, body, err := sendRequest(t, http.MethodGet, server+route+"&timeout=30s", "")
+			require.NoError(t, err)
+			require.Equal(t, http.StatusOK, statusCode, body)
+			require.Equal(t, expected, body)
+		}
+	}
 	c.GetNode("gateway-2").Kill()
 	network.Heal()
 	checkReads(c.Servers[0])

@@ -91,3 +91,14 @@ func TestFollowerFailsWhileLogServersReachTheLeaderOnlyThroughAResolver(t *testi
 	network.Partition(isolated, slices.Concat(sequencers, resolver))
 	require.ErrorContains(t, <-result, "no indexer continued the stream within 5s")
 }
+
+// To the follower's node, the killed nodes look like a partition that has a leader, a resolver and a quorum of the second shard.
+func TestFollowerFailsWithoutAQuorumOfEveryShard(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, "--sequencers", "1", "--log-servers", "6")
+	result := startFollower(t, c, 3*time.Second)
+	for _, name := range []string{"logserver-5", "logserver-6", "sequencer-1", "indexer-2"} {
+		c.GetNode(name).Kill()
+	}
+	require.ErrorContains(t, <-result, "no indexer continued the stream within 5s")
+}
