@@ -10,8 +10,10 @@
 
 During a port move, the command dialed only the port that a gateway knew. That port was closed, or another node confirmed in the target's place.
 Each request now names its target, and each response lists the addresses that its node knows. For a closed port, the command tries the other ports of that host.
+A node that restarted on its new port inside a partition could get the revocations by a poll, which announced no port. A poll now announces it as a stream does, so the node that confirmed its view knows it.
 
 **Still open.** A firewall that forges resets sends the same segment as a closed port, and the leader hears neither an isolated node nor a stopped one, so no evidence separates them. Other systems than Linux have no error queue.
+Announced ports are only in memory, so a moved node is missed too if every node that it has contacted is stopped, or has restarted since.
 A silent removed node is assumed to be stopped too: the view lists it for good, so otherwise one discarded host would fail every later revocation.
 
 A lease would remove the guess: a node refuses tokens unless it has heard recently from the leader, and the command waits that long. But a node cannot tell its own isolation from an outage of the sequencers,
@@ -20,7 +22,7 @@ A record of each clean stop would settle only graceful stops, so a crash or a di
 
 **Cost.** During a port move, exit code 1 if another program has a stopped node's other port. Up to 4 s for each revocation if a removed node's host is silent. Exit code 1 for a stopped node behind a rejecting firewall.
 
-**Tests.** `TestICMPErrorIsDistinguishedFromAReset` (with a datagram, because a firewall rule needs root; the tester's script covers TCP with nftables), `TestRevokeReachesARemovedNodeThatStillRuns`, `TestRevokeFindsANodeThatHasYetToRestartInAPortMove`,
+**Tests.** `TestICMPErrorIsDistinguishedFromAReset` (with a datagram, because a firewall rule needs root; the tester's script covers TCP with nftables), `TestRevokeReachesARemovedNodeThatStillRuns`, `TestRevokeFindsANodeThatHasYetToRestartInAPortMove`, `TestRevokeFindsANodeThatRestartedOnItsNewPortInAPartition`,
 and the expected failures `TestKnownIssueRevokeTakesAResetForAStoppedNode` and `TestKnownIssueRevokeTakesASilentRemovedNodeForStopped`.
 
 **A regression of the port-move fix.** A tester (a model) repeated the revocation of an admin token with that token, and got the addresses of all members, also of later ones.

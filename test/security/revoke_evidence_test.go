@@ -123,6 +123,25 @@ func TestRevokeFindsANodeThatHasYetToRestartInAPortMove(t *testing.T) {
 	}
 }
 
+func TestRevokeFindsANodeThatRestartedOnItsNewPortInAPartition(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, "--tls")
+	// One aggregator opens no stream to another, so only its polls reach the peer.
+	network, moved, peer := c.InterposeNetwork(), c.GetNode("aggregator-1"), c.GetNode("aggregator-2")
+	revoked := createToken(t, c, "--role", "admin")
+	others := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *testcluster.Node) bool { return node == moved || node == peer })
+	network.BlockDials([]*testcluster.Node{moved}, others)
+	formerAddress := moved.Address
+	for _, source := range append(others, peer) { // unlike a proxy, the former port will refuse connections
+		restartWithAddress(t, c, source, moved, formerAddress, false)
+	}
+	moved.Address = net.JoinHostPort(c.Host, "7399")
+	restartWithAddress(t, c, moved, moved, moved.Address, true)
+	require.Equal(t, http.StatusOK, waitForDecision(t, c, moved, revoked.Token))
+	c.Run("token", "revoke", revoked.ID)
+	require.Equal(t, http.StatusUnauthorized, waitForDecision(t, c, moved, revoked.Token))
+}
+
 func requireKnownIssueOfRevoke(t *testing.T, c *testcluster.Cluster, isolated *testcluster.Node, revoked auth.Token) {
 	result := invokeRevoke(c, revoked.ID)
 	assert.Regexp(t, "assumed to be stopped.*"+isolated.Name, result.Stderr)

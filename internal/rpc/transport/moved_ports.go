@@ -13,7 +13,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 )
 
-// While hosts restart in turn with an edited cluster file, they disagree about a node's port. So a node names its own in each handshake.
+// While hosts restart in turn with an edited cluster file, they disagree about a node's port.
+// So a node names its own in each handshake and poll.
 // If both nodes move, neither dials the right port, so the one that has restarted also tries the port from before the edit.
 
 const sourceAddressHeader = "Cutlog-Source-Address"

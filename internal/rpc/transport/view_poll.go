@@ -107,7 +107,9 @@ func (d *Dialer) requestPeerView(ctx context.Context, member cluster.Node, known
 		version = 0 // versions are comparable only within a history
 	}
 	// Unlike newViewRequest, this keeps the connection, because a node's polls repeat.
-	request := Request{Method: http.MethodGet, Path: fmt.Sprintf("%s?newer_than=%d", PeerViewPath, version)}
+	request := Request{Method: http.MethodGet, Path: fmt.Sprintf("%s?newer_than=%d", PeerViewPath, version), Header: http.Header{}}
+	// The response can make this node accept tokens, so `token revoke` must be able to learn its port from the responder.
+	d.setSourceHeaders(request.Header)
 	response, err := d.requestView(ctx, d.getNodeURL(member).String(), request, known)
 	if err != nil {
 		return nil, false, err

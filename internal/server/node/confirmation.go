@@ -101,7 +101,11 @@ func (p *process) describeUnconfirmedView() string {
 // authenticateRequest accepts a token only once the view, and so the list of revoked tokens, is known to be current.
 func (p *process) authenticateRequest(request *http.Request) (*auth.Session, error) {
 	if !p.mayHaveRevokedToken(request) {
-		return p.authenticator.Authenticate(request)
+		session, err := p.authenticator.Authenticate(request)
+		if err == nil && session.Access == auth.Node && request.URL.Path == transport.PeerViewPath {
+			p.Dialer.RecordSourceAddress(request) // the response can confirm the source's view
+		}
+		return session, err
 	}
 	required := p.confirmed
 	if slices.Contains(recoveryPaths, transport.GetTargetPath(request)) {
