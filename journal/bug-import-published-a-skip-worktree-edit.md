@@ -8,6 +8,6 @@
 
 **Fix.** Such a file has the index's mode and content, and a warning names it if it differs on disk. Leaving it out was rejected: a first import would lack a tracked file.
 
-**Cost.** Each listing reads these files from git and from disk. The index's content has no filter applied, such as CRLF conversion.
+**Cost.** An edited file gets the index's content without any filter, such as CRLF conversion. The first fix [took unedited files for edited ones](bug-import-took-unedited-flagged-files-for-edits.md).
 
 **Tests.** `TestDirectoryImportTakesTheIndexVersionOfFlaggedFiles`.

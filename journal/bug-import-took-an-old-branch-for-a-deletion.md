@@ -7,7 +7,7 @@ An agent's new file at such a path was refused.
 
 **Cause.** The import compared each merge with every parent. Against an old branch, a merge repeats deletions from before the imported commit.
 
-**Fix.** A path is deleted if the imported commit has it and the source does not. One that a commit in between changed also counts, because upstream may have merged and deleted an agent's file, but not if an import wrote the stored version.
+**Fix.** A path is deleted if the imported commit has it and the source does not. One that a commit in between changed also counts, because upstream may have merged and deleted an agent's file, but [an imported version only if upstream had its content](bug-import-kept-a-file-of-a-merged-repository.md).
 
 **Cost.** The import holds every path that changed since the imported commit in memory.
 

@@ -9,6 +9,6 @@
 **Fix.** The source depends on the target too. Reversing the existing dependency changed nothing in the replay below: its targets omit created files, and files that are left out.
 
 **Cost.** In a replay of this project's commits with one later edit each (279 cases), duplicated functions fell from 7 cases to 0, and the other files that were left out rose from 1,225 to 1,325 of 2,514.
-A revert that leaves out a file also reads the created files.
+A revert that leaves out a file also [reads some created files](bug-revert-read-every-created-file.md).
 
 **Tests.** `TestRevertDoesNotDuplicateAVerbatimMoveWhoseTargetWasEdited`.

@@ -12,6 +12,6 @@ Beside another repository no list is written, because it would hide that reposit
 
 An earlier release wrote no list, and its store is the same whether or not the commit had an agent's file. So one import after the upgrade may need that commit.
 
-**Cost.** One tag, and one position for each 97 such files, in every import while they stay unmerged. An import holds the entries of its surplus files in memory.
+**Cost.** One tag in every import while such files stay unmerged, and [a change if their list differs](bug-import-repeated-its-path-list.md). An import holds the entries of its surplus files in memory.
 
 **Tests.** `TestShallowImportKeepsUnmergedFilesThatAreOlderThanAMergedOne`, `TestShallowImportKeepsFilesThatAreOlderThanTheFirstImport`, `TestAnotherRepositoryDoesNotHideADeletionFromAShallowImport`.

@@ -104,6 +104,7 @@ func (f *revertFlags) printPlan(plan *revert.Plan, position uint64, positions []
 	} else {
 		err = printText(f.command, "%s", formatRevert(plan, positions, f.isDryRun))
 	}
+	printWarnings(f.command, mapSlice(plan.UnchangedFiles, f.describeUnchangedFile))
 	if err != nil || len(plan.LaterEdits) == 0 {
 		return err
 	}
@@ -111,13 +112,25 @@ func (f *revertFlags) printPlan(plan *revert.Plan, position uint64, positions []
 		return fmt.Errorf("%w: %d of the files collide with a file or a directory, or changed during the revert",
 			errConflict, len(plan.LaterEdits))
 	}
-	err = fmt.Errorf("%w: others have edited %d of the files since, or files that they depend on; "+
-		"--force restores those too, unless a file and a directory would collide", errConflict, len(plan.LaterEdits))
+	err = fmt.Errorf("%w: others have edited %d of the files since, or files that they depend on", errConflict, len(plan.LaterEdits))
+	if len(plan.UnchangedFiles) == 0 {
+		err = fmt.Errorf("%w; --force restores those too, unless a file and a directory would collide", err)
+	} else if count := len(plan.LaterEdits) - len(plan.UnchangedFiles); count > 0 {
+		err = fmt.Errorf("%w; --force restores %d of those too, unless a file and a directory would collide", err, count)
+	}
 	if slices.ContainsFunc(plan.LaterEdits, func(edit revert.LaterEdit) bool { return edit.DependsOn != "" }) {
 		return fmt.Errorf("%w\nto restore the dependent files and keep the others' edits, run `%s --ignore-dependencies`; "+
 			"text that moved between the listed files may then be in both, or in neither", err, f.formatCommand(position))
 	}
 	return err
+}
+
+func (f *revertFlags) describeUnchangedFile(edit revert.LaterEdit) string {
+	remedy := fmt.Sprintf("to see where agent %s may have moved it, run `cutlog show %d`", edit.Agent, edit.Position)
+	if edit.IsOverwritten {
+		remedy = fmt.Sprintf("to restore the overwritten version of agent %s, run `%s`", edit.Agent, f.formatCommand(edit.Position))
+	}
+	return fmt.Sprintf("%s has its previous state, so --force does not change it; %s", quoteText(edit.Current.Path), remedy)
 }
 
 // formatCommand returns the command line that repeats the revert, without --dry-run.

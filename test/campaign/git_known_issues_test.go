@@ -83,3 +83,13 @@ func TestKnownIssueShallowCloneOfAnotherRepositoryCompletesAnInterruptedImport(t
 	result := f.Invoke(testcluster.Invocation{Arguments: []string{"import", library.createClone("--depth=1")}})
 	knownissue.ExpectFailure(t, result.ExitCode == 1, "the import is refused", result.Stdout)
 }
+
+func TestKnownIssueImportRefusesAnotherRepositorysPathThatUpstreamHadBriefly(t *testing.T) {
+	f := startTwoRepositoryFixture(t)
+	expected := f.readStore()
+	f.commitEdits(tree{"lib/old": "unrelated"})
+	f.commitEdits(tree{"lib/old": absent})
+	result := f.Invoke(testcluster.Invocation{Arguments: []string{"import", f.repository}})
+	require.Equal(t, expected, f.readStore())
+	knownissue.ExpectFailure(t, result.ExitCode == 0, "the import succeeds", result.Stderr)
+}

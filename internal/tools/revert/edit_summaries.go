@@ -49,12 +49,16 @@ func (p *Plan) summarizeEdits(ctx context.Context, store *client.Client) (map[ve
 		key             versionKey
 		isAfter, isLast bool
 	}
-	var entries []client.Entry
+	var entries, creations []client.Entry
 	var sides []editSide
 	for path, file := range p.files {
 		for _, edit := range file.edits {
 			key, isCreation, isDeletion := versionKey{path, edit.position}, edit.before.Version == 0, edit.after.Version == 0
-			if pathCounts[edit.position] == 1 && (isCreation && !hasHalvedFile || !isCreation && !edit.halvesFile()) {
+			if isCreation && !hasHalvedFile {
+				creations = append(creations, edit.after)
+				continue
+			}
+			if !isCreation && pathCounts[edit.position] == 1 && !edit.halvesFile() {
 				continue
 			}
 			if !isCreation {
@@ -84,5 +88,28 @@ func (p *Plan) summarizeEdits(ctx context.Context, store *client.Client) (map[ve
 		}
 		addContent(file.Content)
 	}
-	return summaries, nil
+	return summaries, summarizeCreations(ctx, store, creations, summaries)
+}
+
+// summarizeCreations adds to summaries only those lines of each of creations that its change removed from another file.
+// So memory does not grow with the created bytes, and a change that removed no line needs no read.
+func summarizeCreations(ctx context.Context, store *client.Client, creations []client.Entry, summaries map[versionKey]editSummary) error {
+	lostLinesByPosition := map[uint64]map[uint64]bool{}
+	for key, summary := range summaries {
+		for _, hash := range summary.lostLines {
+			if lostLinesByPosition[key.version] == nil {
+				lostLinesByPosition[key.version] = map[uint64]bool{}
+			}
+			lostLinesByPosition[key.version][hash] = true
+		}
+	}
+	creations = slices.DeleteFunc(creations, func(entry client.Entry) bool { return lostLinesByPosition[entry.Version] == nil })
+	for file, err := range store.ReadDecodableEntries(ctx, slices.Values(creations), func(client.Entry, error) {}) {
+		if err != nil {
+			return err
+		}
+		gainedLines := selectLines(string(file.Content), lostLinesByPosition[file.Version])
+		summaries[versionKey{file.Path, file.Version}] = editSummary{gainedLines: gainedLines}
+	}
+	return nil
 }

@@ -9,6 +9,21 @@ import (
 
 var lineSeed = maphash.MakeSeed()
 
+func hashLine(line string) uint64 {
+	return maphash.String(lineSeed, strings.TrimSpace(strings.TrimPrefix(line, "\uFEFF")))
+}
+
+// selectLines returns those of hashes that a line of text has.
+func selectLines(text string, hashes map[uint64]bool) (selected []uint64) {
+	for line := range strings.Lines(text) {
+		if hash := hashLine(line); hashes[hash] {
+			selected = append(selected, hash)
+		}
+	}
+	slices.Sort(selected)
+	return slices.Clone(slices.Compact(selected))
+}
+
 // compareLines returns the hashes of the lines that only oldLines has, and of those that only newLines has.
 // It compares sets, so boilerplate that occurs in both versions is no evidence of a move. Nor is a line without a letter or digit.
 func compareLines(oldLines, newLines []string) (lost, gained []uint64) {
@@ -17,7 +32,7 @@ func compareLines(oldLines, newLines []string) (lost, gained []uint64) {
 	addLines := func(lines []string, side uint8) {
 		for _, line := range lines {
 			if strings.ContainsFunc(line, unicode.IsLetter) || strings.ContainsFunc(line, unicode.IsDigit) {
-				sides[maphash.String(lineSeed, strings.TrimSpace(strings.TrimPrefix(line, "\uFEFF")))] |= side
+				sides[hashLine(line)] |= side
 			}
 		}
 	}

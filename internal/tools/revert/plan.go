@@ -28,7 +28,9 @@ type LaterEdit struct {
 	Agent    string
 	// DependsOn, if set, is the edited path. This file is left as it is because it must be restored with that one.
 	DependsOn string
-	// isUnchanged means that the file has its previous state, so not even a forced revert writes it.
+	// IsOverwritten, in Plan.UnchangedFiles, means that a reverted change replaced this edit. Otherwise this edit may have moved the file.
+	IsOverwritten bool
+	// isUnchanged is set for Plan.UnchangedFiles.
 	isUnchanged bool
 	// putsOtherPath means that the change also wrote a path that the reverted changes did not.
 	putsOtherPath bool
@@ -49,6 +51,8 @@ type Plan struct {
 	Restorations []Restoration
 	// LaterEdits are left as they are, because restoring them would also undo other work.
 	LaterEdits []LaterEdit
+	// UnchangedFiles are those of LaterEdits that have their previous state, so not even a forced revert writes them.
+	UnchangedFiles []LaterEdit
 
 	files map[string]*fileHistory
 	// unlistedEdits are later edits of paths that need no restoration. Files that depend on them are left out.
@@ -274,8 +278,8 @@ func (p *planner) buildPlan(ctx context.Context) (*Plan, error) {
 		// Created content may remain at a path that the revert does not cover, and overwritten work stays lost.
 		file := p.files[edit.Current.Path]
 		if file.isCreatedAndRemoved() && edit.mayMoveContent(file.result.SHA256) || file.overwritesForeignEdit() {
-			edit.isUnchanged = true
-			plan.LaterEdits = append(plan.LaterEdits, edit)
+			edit.isUnchanged, edit.IsOverwritten = true, file.overwritesForeignEdit()
+			plan.LaterEdits, plan.UnchangedFiles = append(plan.LaterEdits, edit), append(plan.UnchangedFiles, edit)
 		}
 	}
 	slices.SortFunc(plan.LaterEdits, func(left, right LaterEdit) int { return strings.Compare(left.Current.Path, right.Current.Path) })

@@ -24,7 +24,9 @@ type directorySource struct {
 	ignoredPaths []string
 	// indexPaths are the files for which the last listing took the version of git's index.
 	indexPaths []string
-	// sparsePaths are the tracked files that the last listing found to be outside a sparse working tree.
+	// indexVersions caches the result of loadIndexVersions for the directory of each working tree.
+	indexVersions map[string]map[string]sourceFile
+	// sparsePaths are the tracked files whose absence in the last listing is no deletion, because of a bit in git's index.
 	sparsePaths map[string]bool
 }
 

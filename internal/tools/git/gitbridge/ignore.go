@@ -65,7 +65,14 @@ func (s *directorySource) extendFilter(
 				return filter, nil
 			}
 			filter.includedPaths, filter.rules = listing.includedPaths, nil
-			filter.indexVersions, err = listing.loadIndexVersions(ctx, s.root)
+			for _, file := range listing.flaggedFiles {
+				s.sparsePaths[file.path] = true
+			}
+			var isCached bool
+			if filter.indexVersions, isCached = s.indexVersions[directoryPath]; !isCached {
+				filter.indexVersions, err = listing.loadIndexVersions(ctx, s.root)
+				s.indexVersions[directoryPath] = filter.indexVersions
+			}
 			return filter, err
 		}
 	}

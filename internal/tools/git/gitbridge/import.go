@@ -95,6 +95,7 @@ func Import(ctx context.Context, store *client.Client, sequencers *control.Clien
 	}
 	defer root.Close()
 	directory := &directorySource{root: root, store: store, includesIgnored: options.IncludeIgnored}
+	directory.indexVersions = map[string]map[string]sourceFile{}
 	run := &importRun{store: store, sequencers: sequencers, options: options, source: directory, result: ImportResult{Tag: options.Tag}}
 	if run.sourceID, err = computeSourceID(options.Source); err != nil {
 		return nil, err
@@ -113,7 +114,8 @@ func Import(ctx context.Context, store *client.Client, sequencers *control.Clien
 	run.reportIndexVersions(directory.indexPaths)
 	if run.sparsePaths = directory.sparsePaths; len(run.sparsePaths) > 0 {
 		run.result.Warnings = append(run.result.Warnings,
-			fmt.Sprintf("%d tracked files are outside the sparse working tree, and stay as the store has them", len(run.sparsePaths)))
+			fmt.Sprintf("%d tracked files are outside the sparse working tree, or absent and marked assume-unchanged, "+
+				"and stay as the store has them", len(run.sparsePaths)))
 	}
 	if isImported, err := run.findEarlierImport(ctx); err != nil {
 		return nil, err

@@ -4,41 +4,98 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
 
+	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
 // `git add .` leaves out the edits of a file that has the skip-worktree or the assume-unchanged bit.
 // Those bits commonly keep a local password out of a commit, so an import takes the index's version too.
 
-// loadIndexVersions returns the index's version of each of the listing's flagged files that differs on disk.
+// loadIndexVersions returns the index's version of each of the listing's flagged files that was edited on disk.
 func (l *workingTreeListing) loadIndexVersions(ctx context.Context, root *os.Root) (map[string]sourceFile, error) {
-	var files []sourceFile
-	for _, file := range l.flaggedFiles {
-		// A sparse clone may lack the objects of absent files.
-		if info, err := root.Lstat(file.path); err == nil && !info.IsDir() {
-			files = append(files, file)
-		}
-	}
-	if len(files) == 0 {
+	if len(l.flaggedFiles) == 0 {
 		return nil, nil
+	}
+	stats, err := l.repository.loadIndexStats(ctx)
+	if err != nil {
+		return nil, err
+	}
+	cursor := localfs.NewCursor(root)
+	defer cursor.Close()
+	var editedFiles []sourceFile
+	for _, indexPath := range slices.Sorted(maps.Keys(l.flaggedFiles)) {
+		file := l.flaggedFiles[indexPath]
+		info, err := os.Lstat(filepath.Join(root.Name(), file.path))
+		if err != nil || info.IsDir() { // a sparse clone may lack the objects of absent files
+			continue
+		}
+		// The cached stat data decides first, because a clean filter changes the content, and an import runs none.
+		hasCachedStat := stats[indexPath] == indexStat{info.ModTime().UnixNano(), uint32(info.Size())}
+		if localfs.GetMode(info) != file.mode || !hasCachedStat && !hasIndexContent(cursor, file) {
+			editedFiles = append(editedFiles, file)
+		}
 	}
 	reader, err := l.repository.openObjectReader(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer reader.Close()
-	cursor := localfs.NewCursor(root)
-	defer cursor.Close()
 	versions := map[string]sourceFile{}
-	return versions, reader.readContents(files, func(index int, content []byte) {
-		file := files[index]
-		if info, onDisk, err := cursor.ReadFile(file.path); err != nil || localfs.GetMode(info) != file.mode || !bytes.Equal(onDisk, content) {
-			file.size, file.indexContent = uint64(len(content)), &content
-			versions[file.path] = file
-		}
+	return versions, reader.readContents(editedFiles, func(index int, content []byte) {
+		file := editedFiles[index]
+		file.size, file.indexContent = uint64(len(content)), &content
+		versions[file.path] = file
 	})
+}
+
+// hasIndexContent reports whether the content on disk is that of file.objectID, apart from CRLF line endings.
+func hasIndexContent(cursor *localfs.Cursor, file sourceFile) bool {
+	_, content, err := cursor.ReadFile(file.path)
+	format := gitformat.ObjectFormat(len(file.objectID))
+	return err == nil && (format.ComputeObjectID("blob", content) == file.objectID ||
+		format.ComputeObjectID("blob", bytes.ReplaceAll(content, []byte("\r\n"), []byte("\n"))) == file.objectID)
+}
+
+// indexStat is the stat data that git cached when a file on disk last matched its index entry.
+type indexStat struct {
+	modificationNanoseconds int64
+	size                    uint32
+}
+
+// loadIndexStats omits an entry that does not parse, and one as new as the index: a later edit may have the same timestamp.
+func (r *repository) loadIndexStats(ctx context.Context) (map[string]indexStat, error) {
+	gitDirectory, err := r.runGit(ctx, "rev-parse", "--absolute-git-dir")
+	if err != nil {
+		return nil, err
+	}
+	indexInfo, err := os.Stat(filepath.Join(gitDirectory, "index"))
+	if err != nil {
+		return nil, err
+	}
+	output, err := r.runGit(ctx, "ls-files", "-z", "--debug")
+	stats := map[string]indexStat{}
+	// An entry is its path, a NUL, and five lines: ctime, mtime, device, owner and size.
+	for output += "\n"; ; {
+		path, remainder, _ := strings.Cut(output, "\x00")
+		lines := strings.SplitN(remainder, "\n", 6)
+		if len(lines) < 6 {
+			return stats, err
+		}
+		var seconds, nanoseconds int64
+		var size uint32
+		_, scanErr := fmt.Sscanf(lines[1]+lines[4], " mtime: %d:%d size: %d", &seconds, &nanoseconds, &size)
+		if modificationTime := time.Unix(seconds, nanoseconds); scanErr == nil && modificationTime.Before(indexInfo.ModTime()) {
+			stats[path] = indexStat{modificationTime.UnixNano(), size}
+		}
+		output = lines[5]
+	}
 }
 
 func (r *importRun) reportIndexVersions(paths []string) {

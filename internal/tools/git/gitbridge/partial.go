@@ -232,7 +232,7 @@ func (p *importPlan) checkUnfinishedDeletions(ctx context.Context, source commit
 		}
 		var files []sourceFile
 		for path, initial := range tree.restored {
-			if initial.Version != 0 && !p.writtenPaths[path] && !p.upstreamDeletions[path] && !p.upstreamEdits[path] {
+			if initial.Version != 0 && !p.writtenPaths[path] && !p.upstreamDeletions[path] && p.upstreamEdits[path] == nil {
 				files = append(files, sourceFile{path: path})
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
@@ -12,8 +13,14 @@ import (
 	"github.com/civet-labs/cutlog/internal/tools/saveretry"
 )
 
-// maxAssertions paths of the greatest depth stay within the directory limit of one change.
-const maxAssertions = change.MaxDirectories / (change.MaxPathBytes / 2)
+// computeMaxAssertions returns a number of files that stays within the limits of one change.
+func computeMaxAssertions(files []sourceFile) int {
+	count := change.MaxOperations
+	for _, file := range files {
+		count = min(count, change.MaxTotalPathBytes/len(file.path), change.MaxDirectories/max(1, strings.Count(file.path, "/")))
+	}
+	return count
+}
 
 // saveAssertions names files in the history without giving them new versions, so no agent loses a conflict.
 // Its own status does not matter, because the history keeps the operations of a change that lost.
@@ -31,11 +38,23 @@ func (r *importRun) saveAssertions(ctx context.Context, message string, files []
 	return receipt.Position, err
 }
 
-// recordPathList adds a record of kind. It needs at least one of files.
+// recordPathList adds a record of kind. It needs at least one of files, in byte order.
+// If the previous import has an equal list, the record names that one's changes.
 func (r *importRun) recordPathList(ctx context.Context, kind string, files []sourceFile) (err error) {
+	for _, record := range r.lineage.pathLists[r.lineage.newest.Commit] {
+		if record.Kind != kind {
+			continue
+		}
+		if paths, err := loadPathList(ctx, r.store, record); err != nil {
+			return err
+		} else if slices.EqualFunc(paths, files, func(path string, file sourceFile) bool { return path == file.path }) {
+			record.Commit = r.result.Commit
+			return r.sequencers.PutImportTag(ctx, record.FormatTagName(), 0)
+		}
+	}
 	record := protocol.PathListRecord{Commit: r.result.Commit, Kind: kind}
 	message := fmt.Sprintf("List the paths that are %s in git commit %s", kind, r.result.Commit)
-	for chunk := range slices.Chunk(files, maxAssertions) {
+	for chunk := range slices.Chunk(files, computeMaxAssertions(files)) {
 		if record.LastPosition, err = r.saveAssertions(ctx, message, chunk); err != nil {
 			return err
 		}
@@ -53,21 +72,32 @@ func (l lineage) loadPathLists(
 		if !matchesKind(record.Kind) {
 			continue
 		}
-		first, err := store.GetChange(ctx, record.FirstPosition)
+		paths, err := loadPathList(ctx, store, record)
 		if err != nil {
 			return nil, err
 		}
-		filter := client.HistoryFilter{From: record.FirstPosition, To: record.LastPosition, Agent: first.Agent}
-		for published, err := range store.ListHistory(ctx, filter) {
-			if err != nil {
-				return nil, err
-			}
-			for _, operation := range published.Operations {
-				kinds[operation.Path] = record.Kind
-			}
+		for _, path := range paths {
+			kinds[path] = record.Kind
 		}
 	}
 	return kinds, nil
+}
+
+func loadPathList(ctx context.Context, store *client.Client, record protocol.PathListRecord) (paths []string, _ error) {
+	first, err := store.GetChange(ctx, record.FirstPosition)
+	if err != nil {
+		return nil, err
+	}
+	filter := client.HistoryFilter{From: record.FirstPosition, To: record.LastPosition, Agent: first.Agent}
+	for published, err := range store.ListHistory(ctx, filter) {
+		if err != nil {
+			return nil, err
+		}
+		for _, operation := range published.Operations {
+			paths = append(paths, operation.Path)
+		}
+	}
+	return paths, nil
 }
 
 func isAbsentKind(kind string) bool { return kind == protocol.PathsAbsent }

@@ -27,8 +27,9 @@ type importPlan struct {
 	// that the source descends from it, or else from the result of findOwnImport.
 	hasPreviousCommit, isDescendant bool
 	// upstreamDeletions are the paths that an imported commit has and the source lacks.
-	// upstreamEdits are those that a commit in between changed.
-	upstreamDeletions, upstreamEdits map[string]bool
+	upstreamDeletions map[string]bool
+	// upstreamEdits maps each path that a commit in between changed to its versions in those commits.
+	upstreamEdits map[string][]sourceFile
 	// possibleDeletions are those that the history of a shallow clone without the last imported commit shows.
 	possibleDeletions map[string]bool
 	// absentPaths are the stored files that the last imported commit lacked, if the repository does not have that commit.
@@ -67,7 +68,7 @@ func (r *importRun) newPlan() *importPlan {
 		importRun: r, unfinished: r.lineage.listUnfinished(), exactPosition: r.lineage.findImport(isExactImport).Position,
 		upstreamDeletions: map[string]bool{}, writtenPaths: map[string]bool{}, writtenDirectories: map[string]bool{},
 		keptPaths: map[string]bool{}, canceled: map[string]canceledEdits{}, isSuperseded: map[string]bool{},
-		possibleDeletions: map[string]bool{}, upstreamEdits: map[string]bool{}, undonePositions: map[uint64]bool{},
+		possibleDeletions: map[string]bool{}, upstreamEdits: map[string][]sourceFile{}, undonePositions: map[uint64]bool{},
 	}
 }
 
@@ -172,23 +173,37 @@ func (p *importPlan) inspectRepository(ctx context.Context, source commitSource)
 		} else if commit == "" || mergeBase != commit {
 			continue
 		}
-		p.isDescendant = p.isDescendant || commit == previous
-		if err := p.collectUpstreamChanges(ctx, source, commit); err != nil {
+		baseCommits := []string{commit}
+		if commit == previous {
+			p.isDescendant = true
+			if baseCommits, err = p.listMergedImports(ctx, source, commit); err != nil {
+				return err
+			}
+		}
+		if err := p.collectUpstreamChanges(ctx, source, baseCommits); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// collectUpstreamChanges compares no merge with its parents: the merge of an old branch repeats deletions from before importedCommit.
-func (p *importPlan) collectUpstreamChanges(ctx context.Context, source commitSource, importedCommit string) error {
-	for sides, err := range source.streamDifferences(ctx, "", "--diff-filter=D", importedCommit, source.commit, "--") {
+// collectUpstreamChanges compares no merge with its parents: the merge of an old branch repeats deletions from before baseCommits.
+func (p *importPlan) collectUpstreamChanges(ctx context.Context, source commitSource, baseCommits []string) error {
+	for _, commit := range baseCommits {
+		for sides, err := range source.streamDifferences(ctx, "", "--diff-filter=D", commit, source.commit, "--") {
+			if err != nil {
+				return err
+			}
+			p.upstreamDeletions[sides[0].path] = true
+		}
+	}
+	for file, err := range source.listCommittedFiles(ctx, append([]string{source.commit, "--not"}, baseCommits...)) {
 		if err != nil {
 			return err
 		}
-		p.upstreamDeletions[sides[0].path] = true
+		p.upstreamEdits[file.path] = append(p.upstreamEdits[file.path], file)
 	}
-	return source.collectPaths(ctx, p.upstreamEdits, []string{source.commit, "^" + importedCommit})
+	return nil
 }
 
 // collectPaths adds to paths those that listCommittedFiles yields.

@@ -20,6 +20,8 @@ var (
 	errLostConflict    = errors.New("the import is incomplete")
 	errUnknownDeletion = errors.New("imported from another commit or stored with one, and absent from the source, " +
 		"whose history lacks that commit (in a shallow clone, run `git fetch --unshallow`)")
+	errAmbiguousDeletion = errors.New("imported from another repository, and the source has added and deleted other content at this path " +
+		"(delete it with `cutlog rm --force` and repeat the import; to keep it, then revert that deletion)")
 )
 
 // refusalList collects the files that keep an import from starting. It is safe for concurrent use.

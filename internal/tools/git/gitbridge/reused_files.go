@@ -56,7 +56,7 @@ func (r *importRun) recordReusedPosition(ctx context.Context) error {
 
 // recordAbsentPaths lists the surplus files that selectPossiblyImported would otherwise take for this commit's.
 // It lists none beside another repository, whose next import must not take its own deleted files for unmerged ones.
-func (r *importRun) recordAbsentPaths(ctx context.Context) error {
+func (r *importRun) recordAbsentPaths(ctx context.Context) (err error) {
 	if r.plan == nil || len(r.lineage.imports) > 0 && !r.plan.sharesPath.Load() {
 		return nil
 	}
@@ -67,11 +67,12 @@ func (r *importRun) recordAbsentPaths(ctx context.Context) error {
 	slices.SortFunc(r.plan.surplusFiles, func(left, right client.Entry) int { return strings.Compare(left.Path, right.Path) })
 	var files []sourceFile
 	for entries := range slices.Chunk(r.plan.surplusFiles, maxChangeFiles) {
-		boundEntries, err := r.store.NewSnapshot(bound).StatFiles(ctx, listPaths(entries))
-		if err != nil {
-			return err
+		if slices.ContainsFunc(entries, func(entry client.Entry) bool { return entry.Version > bound }) {
+			if entries, err = r.store.NewSnapshot(bound).StatFiles(ctx, listPaths(entries)); err != nil {
+				return err
+			}
 		}
-		for _, entry := range boundEntries {
+		for _, entry := range entries {
 			if entry.Version != 0 {
 				files = append(files, sourceFile{path: entry.Path})
 			}

@@ -56,3 +56,29 @@ func (p *importPlan) findOwnImport(ctx context.Context, source commitSource) (st
 	}
 	return "", nil
 }
+
+// listMergedImports returns ownImport, an ancestor of the source, and the newest import of each repository that was merged since.
+func (p *importPlan) listMergedImports(ctx context.Context, source commitSource, ownImport string) ([]string, error) {
+	imports := []string{ownImport}
+	newCommits, err := source.listNewCommits(ctx, imports)
+	for _, record := range slices.Backward(p.lineage.imports) {
+		if newCommits[record.Commit] {
+			imports = append(imports, record.Commit)
+			newCommits, err = source.listNewCommits(ctx, imports)
+		}
+		if isExactImport(record) { // no file of an earlier import remained
+			break
+		}
+	}
+	return imports, err
+}
+
+// listNewCommits returns the history of the source without that of baseCommits.
+func (s commitSource) listNewCommits(ctx context.Context, baseCommits []string) (map[string]bool, error) {
+	output, err := s.runGit(ctx, slices.Concat([]string{"rev-list", s.commit, "--not"}, baseCommits, []string{"--"})...)
+	commits := map[string]bool{}
+	for commit := range strings.FieldsSeq(output) {
+		commits[commit] = true
+	}
+	return commits, err
+}

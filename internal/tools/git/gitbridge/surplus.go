@@ -18,7 +18,7 @@ func (p *importPlan) checkSurplusFiles(ctx context.Context, _ *client.Agent, rea
 	if source, isCommit := p.source.(commitSource); p.options.Replace {
 		deleted = stored
 	} else if isCommit {
-		if deleted, err = p.selectUpstreamDeletions(ctx, source, stored); err != nil {
+		if deleted, err = p.selectUpstreamDeletions(ctx, source, reader, stored); err != nil {
 			return err
 		}
 	}
@@ -71,7 +71,9 @@ func (p *importPlan) findReplacePosition(ctx context.Context) (position uint64, 
 }
 
 // selectUpstreamDeletions returns those of stored that an ancestor of the source has.
-func (p *importPlan) selectUpstreamDeletions(ctx context.Context, source commitSource, stored []client.Entry) ([]client.Entry, error) {
+func (p *importPlan) selectUpstreamDeletions(
+	ctx context.Context, source commitSource, reader contentReader, stored []client.Entry,
+) ([]client.Entry, error) {
 	var deleted []client.Entry
 	remaining := slices.Clone(stored)
 	selectEntries := func(isDeleted func(client.Entry) bool) {
@@ -82,18 +84,14 @@ func (p *importPlan) selectUpstreamDeletions(ctx context.Context, source commitS
 		}
 		remaining = slices.DeleteFunc(remaining, isDeleted)
 	}
-	// A path that upstream had only between two imports may be an agent's merged file. If an import wrote it, it is another repository's.
-	isTransient := map[string]bool{}
+	isDeleted := map[string]bool{}
 	for _, current := range stored {
-		if p.upstreamEdits[current.Path] && !p.upstreamDeletions[current.Path] {
-			origin, err := p.findOrigin(ctx, current.Version)
-			if err != nil {
-				return nil, err
-			}
-			isTransient[current.Path] = origin.commit == ""
+		var err error
+		if isDeleted[current.Path], err = p.isDeletedUpstream(ctx, reader, current); err != nil {
+			return nil, err
 		}
 	}
-	selectEntries(func(current client.Entry) bool { return p.upstreamDeletions[current.Path] || isTransient[current.Path] })
+	selectEntries(func(current client.Entry) bool { return isDeleted[current.Path] })
 	for _, copied := range p.copies {
 		if copied.isImport {
 			continue
@@ -106,6 +104,23 @@ func (p *importPlan) selectUpstreamDeletions(ctx context.Context, source commitS
 		selectEntries(func(current client.Entry) bool { return committed[current.Path].mode != 0 })
 	}
 	return deleted, p.checkImportedFiles(ctx, source, remaining)
+}
+
+// isDeletedUpstream reports whether the commits since the last import deleted current. A path that upstream had only between
+// two imports counts too. If an import wrote it, it is another repository's, and counts only if upstream had that content.
+func (p *importPlan) isDeletedUpstream(ctx context.Context, reader contentReader, current client.Entry) (bool, error) {
+	if p.upstreamDeletions[current.Path] || p.upstreamEdits[current.Path] == nil {
+		return p.upstreamDeletions[current.Path], nil
+	}
+	if origin, err := p.findOrigin(ctx, current.Version); err != nil || origin.commit == "" {
+		return true, err
+	}
+	for _, file := range p.upstreamEdits[current.Path] {
+		if committed, err := hashFiles(reader, []sourceFile{file}); err != nil || committed[file.path].SHA256 == current.SHA256 {
+			return true, err
+		}
+	}
+	return false, nil
 }
 
 // checkImportedFiles refuses those of stored that another commit brought, if git cannot say whether the source deleted them.
@@ -127,6 +142,8 @@ func (p *importPlan) checkImportedFiles(ctx context.Context, source commitSource
 		}
 		if isImported {
 			p.refusals.add(current.Path, errUnknownDeletion)
+		} else if p.upstreamEdits[current.Path] != nil {
+			p.refusals.add(current.Path, errAmbiguousDeletion)
 		}
 	}
 	return nil

@@ -28,10 +28,10 @@ type workingTreeListing struct {
 	includedPaths map[string]bool
 	// submodules maps a path to its commit in the index.
 	submodules map[string]string
-	// sparsePaths have the skip-worktree or the assume-unchanged bit, so their absence on disk is no deletion.
+	// sparsePaths have the skip-worktree bit, so their absence on disk is no deletion.
 	sparsePaths map[string]bool
-	// flaggedFiles are the index entries of sparsePaths, without submodules.
-	flaggedFiles []sourceFile
+	// flaggedFiles maps the index's path of each file with that or the assume-unchanged bit to its entry.
+	flaggedFiles map[string]sourceFile
 }
 
 // mayBeGitDirectory is false only if gitPath is absent, or is readable and neither a repository nor a link to one.
@@ -101,15 +101,15 @@ func listWorkingTree(ctx context.Context, root, directoryPath string) (*workingT
 		return nil, fmt.Errorf("nothing was imported, because git cannot list the working tree %s: %w\n"+
 			"make it readable, or run `git worktree repair` in a repository that has moved; --gitignore=false imports ignored files too", top, err)
 	}
-	listing := &workingTreeListing{&repository{top}, map[string]bool{}, map[string]string{}, map[string]bool{}, nil}
+	listing := &workingTreeListing{&repository{top}, map[string]bool{}, map[string]string{}, map[string]bool{}, map[string]sourceFile{}}
 	// Each line is "? PATH", or "TAG MODE OBJECT STAGE\tPATH" for a tracked file.
 	for line := range strings.FieldsFuncSeq(output, func(character rune) bool { return character == 0 }) {
 		var attributes string
-		name, isUntracked := strings.CutPrefix(line, "? ")
+		indexPath, isUntracked := strings.CutPrefix(line, "? ")
 		if !isUntracked {
-			attributes, name, _ = strings.Cut(line, "\t")
+			attributes, indexPath, _ = strings.Cut(line, "\t")
 		}
-		name = path.Join(directoryPath, strings.TrimPrefix(name, prefix))
+		name := path.Join(directoryPath, strings.TrimPrefix(indexPath, prefix))
 		listing.includedPaths[name] = true
 		addAncestors(listing.includedPaths, name)
 		fields := strings.Fields(attributes)
@@ -117,14 +117,14 @@ func listWorkingTree(ctx context.Context, root, directoryPath string) (*workingT
 			continue
 		}
 		// S is the skip-worktree bit, and lower case is the assume-unchanged bit.
-		isFlagged := slices.Contains([]string{"S", "s", "h"}, fields[0])
-		if isFlagged {
+		isSparse := strings.EqualFold(fields[0], "S")
+		if isSparse {
 			listing.sparsePaths[name] = true
 		}
 		if mode, err := gitformat.ParseMode(fields[1]); mode == client.ModeSubmodule {
 			listing.submodules[name] = fields[2]
-		} else if isFlagged && err == nil {
-			listing.flaggedFiles = append(listing.flaggedFiles, sourceFile{path: name, mode: mode, objectID: fields[2]})
+		} else if (isSparse || fields[0] == "h") && err == nil {
+			listing.flaggedFiles[indexPath] = sourceFile{path: name, mode: mode, objectID: fields[2]}
 		}
 	}
 	return listing, nil

@@ -1,0 +1,40 @@
+package campaign
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+)
+
+func TestDirectoryImportTakesUneditedFlaggedFilesFromDisk(t *testing.T) {
+	f := &gitFixture{startFixture(t), gittest.InitRepository(t)}
+	expected := tree{".gitattributes": "*.bat text eol=crlf\n*.txt filter=upper\n", "touched.bat": "a\r\n", "a.txt": "a", "edited.txt": "b"}
+	setModificationTime := func(path string, age time.Duration) {
+		require.NoError(t, os.Chtimes(filepath.Join(f.repository, path), time.Time{}, time.Now().Add(-age)))
+	}
+	editFiles(t, f.repository, expected)
+	for path := range expected {
+		setModificationTime(path, time.Hour)
+	}
+	f.runGit("config", "filter.upper.clean", "tr a-z A-Z")
+	f.runGit("-c", "core.ignoreStat=true", "-c", "core.safecrlf=false", "add", ".")
+	setModificationTime("touched.bat", time.Minute)
+	editFiles(t, f.repository, tree{"edited.txt": "c"})
+	expected["edited.txt"] = "B"
+	require.Regexp(t, "1 files are marked .*\n  edited.txt\n", f.runCommand(0, "import . --directory"))
+	require.Equal(t, expected, f.readStore())
+}
+
+func TestDirectoryImportOfIgnoredFilesDeletesAnAssumeUnchangedFile(t *testing.T) {
+	f := startGitFixture(t, tree{"deleted": "1", "present": "1", "sparse": "1"})
+	f.runGit("update-index", "--assume-unchanged", "deleted")
+	f.runGit("update-index", "--skip-worktree", "sparse")
+	editFiles(t, f.repository, tree{"deleted": absent, "sparse": absent})
+	f.runCommand(0, "import . --directory --replace --gitignore=false")
+	require.Equal(t, tree{"present": "1", "sparse": "1"}, f.readStore())
+}

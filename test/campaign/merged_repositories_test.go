@@ -1,0 +1,55 @@
+package campaign
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+)
+
+// startTwoRepositoryFixture imports two repositories, and fetches the second into the first as the branch library.
+func startTwoRepositoryFixture(t *testing.T) *gitFixture {
+	t.Helper()
+	f := startGitFixture(t, tree{"app/main": "1", "app/old": "1"})
+	library := &gitFixture{f.fixture, gittest.InitRepository(t)}
+	library.commitEdits(tree{"lib/main": "1", "lib/old": "1", "notes": "1"})
+	library.commitEdits(tree{"notes": absent})
+	f.Run("import", library.repository)
+	f.runGit("fetch", "--quiet", library.repository, "main:library")
+	return f
+}
+
+func TestImportAppliesDeletionsAfterUpstreamMergedTwoRepositories(t *testing.T) {
+	for _, newestImport := range []string{"app", "library"} {
+		t.Run(newestImport, func(t *testing.T) {
+			f, expected := startTwoRepositoryFixture(t), tree{"app/main": "1", "lib/main": "1", "notes": "agent"}
+			if newestImport == "app" {
+				expected["app/new"] = "1"
+				f.commitEdits(tree{"app/new": "1"})
+				f.runCommand(0, "import .")
+			}
+			f.saveFiles("agent", tree{"notes": "agent"})
+			f.runGit("merge", "--no-edit", "--allow-unrelated-histories", "library")
+			f.commitEdits(tree{"app/old": absent, "lib/old": absent})
+			f.runCommand(0, "import .")
+			require.Equal(t, expected, f.readStore())
+		})
+	}
+}
+
+func TestImportDoesNotKeepAnotherRepositorysFileThatUpstreamSquashedAndDeleted(t *testing.T) {
+	for name, squashedContent := range map[string]string{"unedited": "1", "edited": "2"} {
+		t.Run(name, func(t *testing.T) {
+			f := startTwoRepositoryFixture(t)
+			f.commitEdits(tree{"lib/main": "1", "lib/old": squashedContent})
+			f.commitEdits(tree{"lib/old": absent})
+			if name == "edited" {
+				require.Contains(t, f.runCommand(1, "import ."), "lib/old: imported from another repository")
+				f.Run("rm", "lib/old", "--force", "--agent", "operator")
+			}
+			f.runCommand(0, "import .")
+			require.Equal(t, tree{"app/main": "1", "app/old": "1", "lib/main": "1"}, f.readStore())
+		})
+	}
+}
