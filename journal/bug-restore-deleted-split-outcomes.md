@@ -15,3 +15,7 @@ from the old history if that has the same segment and sequence at its position.
 **Cost.** Such a resolver needs up to twice its history's space during the rebuild. A full disk deletes the old history, so that the rebuild still ends.
 
 **Tests.** `TestRestoreKeepsThePublishedOutcomesOfASplitRecord`. The simulator has no resolver files.
+
+**Still open.** A later tester (a model) restored a backup in which one resolver had no copy. If the one with the copy started 3 s late, the other rebuilt from the logs, and the outcome changed.
+Started together, the two diverged in 2 of 7 runs. A resolver asks only peers whose position is ahead, and after a restore all are at 0; none announces its retained history. No fix was tried.
+`TestKnownIssueRestoreWithoutOneResolversCopyChangesASplitOutcome` shows it.

@@ -12,7 +12,7 @@ and a dial 10 s for its handshake. The record does not name each stream's gatewa
 If another responds first, the silent gateway's tunnels move there.
 
 **Regression.** A tester (a model) interrupted the client's own link for 2.5 s at a time. Whichever request came through first afterwards won, so healthy tunnels were closed, and a slow `put` never finished.
-The gateway must now lose two races in a row, with no byte on its tunnels meanwhile. That adds 500 ms to a move.
+The gateway must now lose two races in a row, with no byte on its tunnels meanwhile. That adds 500 ms to a move. In that script, 1 of 6 saves then failed, against 6 of 6 before; the tester had counted 1 of 6 without any of this.
 
 **Not chosen.** Shorter timeouts, which would close the streams of a slow link or of a busy gateway even when no other gateway is better.
 
