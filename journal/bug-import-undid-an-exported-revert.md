@@ -1,17 +1,46 @@
-# An import undid a revert that a merge had dropped
+# An import undoes a revert that a merge has dropped (open)
 
 **Found by** an independent tester (a model) of the tools.
 
-**Symptom.** A change was exported, merged and then reverted. After an export to a new branch, a merge and an import, the change was back in the store. Every step exited with 0. Two squashes of one branch had the same effect. After a cherry-pick of the second of two exports, `--replace` discarded the first edit.
+**Symptom.** A change is exported, merged and then reverted. After an export to a new branch, a merge and an import, the change is back in the store. Every step exits with 0, and the new branch is the one that the import advises. Two squashes of one branch have the same effect. After a cherry-pick of the second of two exports, `--replace` discards the first edit.
 
-**Cause.** A new branch started on the imported commit, where the undo is no difference, so git's merge kept the first export. The import counted the second export because its tree held the path's state.
+**Cause.** A new branch starts on the imported commit, where the undo is no difference, so git's merge keeps the first export. The import counts the second export because its tree holds the path's state. It counts a rewritten export for every file that it changes.
 
-**Fix.** A new branch continues the newest export that `HEAD` has merged, if one of its paths changed again. No parent helps after a squash, so the import also checks each exported version of a path: it repeats git's merge of that version with the current one, and refuses if the source has a hunk by which that merge differs from the store. A later export that descends from the first and lacks the hunk shows that upstream restored it on purpose. Every export leaves a record in the git directory, so this works after its branch is deleted. The error names exports whose last commits have the undo as a difference. A rewritten export counts for a file only if merging the stored version into it adds nothing, or conflicts.
+**Fix.** None. The README has a way around each case.
 
-**Failed attempts.** The model test found that advice insufficient twice: a plain import sees fewer exports than the `--replace` that it advises, and a path can have several undone versions.
+## Failed attempt: 5b43df0f, removed before any release
 
-**Cost.** A new branch's parent can depend on `HEAD`. A refused plain import compares the trees twice. A path that was edited after an export costs a history query and some reads.
+It had four parts.
 
-**Not covered.** An import that makes the tree equal to a commit ends the check, so the later merge of an older export counts as upstream's change. Nor does another clone know an export that was squashed without its trailers (`TestKnownIssueImportUndoesARevertOfAnUntraceableSquash`); checking every stored version instead would read the whole history of each path.
+1. A new branch continued the newest export in the history of `HEAD`, if one of that export's paths had changed again.
+2. The import repeated git's merge of each exported version of a path with the current one, and refused if the source had a hunk by which the result differed from the store. A later export that descended from the first and lacked the hunk lifted the refusal. The error advised exports with `--at`, and a cherry-pick.
+3. Every export left a record in `cutlog/exports-v1`, so that part 2 knew squashed exports whose branch was deleted.
+4. A rewritten export counted for a file only if merging the stored version into it added nothing, or conflicted.
 
-**Tests.** `TestNewBranchCarriesTheRevertOfAMergedExport`, `TestImportRefusesToUndoARevertThatAMergeDropped`, `TestPlainImportDoesNotRestoreARevertedFile`, `TestImportKeepsARevertThatIsOlderThanTheLastImport`, `TestImportKeepsAnEditThatACherryPickOmitted`.
+Its own tests and the model test passed. A second independent tester compared it with the two earlier binaries, and found these in plain use:
+
+| Workflow | Result | Cause |
+| --- | --- | --- |
+| Upstream reverts the merge of an export. The agent fixes one of its files, and exports to a new branch. | The merge brought only the fix, and `--replace` deleted the rest of the work, with exit 0. | Part 1 took ancestry to mean that `HEAD` has the export's changes. |
+| A reviewer has a rejected export checked out. | The new branch had that export, and its secret, in its history, even with `--parent`. | Part 1 took any `HEAD` for upstream. |
+| Upstream creates a file at the path of a rejected and deleted one. | The import was refused, also after the advised steps. | Parts 2 and 3 took any content at that path for the exported file. |
+| Upstream reverts one of three exports that it squashed without trailers. | The import was refused, and the advised cherry-pick applied the reverted change again. | Part 2 compared older exports with a newer import as their base. |
+| Upstream edits the line next to the undone one, after a squash. | The revert was still lost. | Part 2 needed an identical region. |
+| A merged `--every 1` export of 100 files and 200 changes. | The import had not finished after 160 s, against 0.3 s. | An ancestry query for each path and export. |
+| Two exports edit 2,000 to 4,000 files. | The import took 12 to 30 times as long. | Parts 2 and 4 ran git for each path. |
+
+All four parts were removed. Records that part 3 wrote have the old format and state a true fact, so they can stay.
+
+Advising the merged branch instead of a new one was considered and not tried. It has part 1's flaw: after upstream has reverted the merge, that branch delivers only the later edits.
+
+## What a sound fix needs
+
+- Ancestry does not show that upstream has a change (`git revert`, `merge -s ours`), and equal content does not show where it came from. The attempt guessed in both directions.
+- `HEAD` is not upstream. A parent other than the imported commit must be the user's choice, or follow from a named upstream ref, and the export must print it.
+- An export whose tree holds a state has not necessarily delivered it. One direction is to count it only if a commit in the source's history has the undo as a difference. Each export must be compared with its own base, not with the newest import.
+- A refusal's advice must end in a successful import, and must not change what upstream decided. Test it with upstream's own reverts, renames, adjacent edits and reused paths, which the attempt's tests mostly lacked.
+- Git must run once for each commit or batch, not for each path.
+- Another clone cannot know an export that was squashed without its trailers, except by checking every stored version of a path.
+
+**Tests.** Expected failures: `TestKnownIssueImportUndoesARevertOnANewBranch`, `TestKnownIssueImportUndoesARevertOfASquashedExport`, `TestKnownIssueImportDiscardsAnEditThatACherryPickOmitted`. Ways around: `TestMergedBranchCarriesTheRevertOfItsExport`, `TestCherryPickCarriesTheRevertOfASquashedExport`.
+The next attempt must also pass `TestNewBranchDeliversTheWorkOfARevertedMerge`, `TestNewBranchDoesNotContinueACheckedOutExport`, `TestImportAcceptsAnUpstreamFileAtThePathOfARejectedOne`, `TestImportAcceptsThatUpstreamRevertedASquashedExport` and `TestImportAcceptsThatUpstreamRevertedARevert`.

@@ -6,7 +6,7 @@
 
 **Cause.** The history does not record moves, so the dependencies are conservative, and no flag overrode only them.
 
-**Fix.** `--ignore-dependencies` leaves out only the edited files and collisions. The error prints the whole command.
+**Fix.** `--ignore-dependencies` leaves out only the edited files and collisions. The error prints the whole command. Its first version printed `--server` in brackets, as the flag library formats a list, so that command failed.
 
 **Cost.** The default leaves out as many files as before. With the flag, a real move can be split.
 

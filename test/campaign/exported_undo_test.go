@@ -49,64 +49,18 @@ func (f *gitFixture) requireTreeAfterReplace(expected tree) {
 	require.Equal(f.t, expected, gittest.ReadTree(f.t, f.createCheckout()))
 }
 
-func TestNewBranchCarriesTheRevertOfAMergedExport(t *testing.T) {
+func TestMergedBranchCarriesTheRevertOfItsExport(t *testing.T) {
 	f, expected := startUndoFixture(t, (*gitFixture).mergeBranch)
-	f.runGit("branch", "--delete", "first")
-	f.runCommand(0, "export . --branch second")
-	f.mergeBranch("second")
+	f.runCommand(0, "export . --branch first")
+	f.mergeBranch("first")
 	f.requireTreeAfterReplace(expected)
 }
 
-func TestImportRefusesToUndoARevertThatAMergeDropped(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		mergeFirst, mergeSecond func(*gitFixture, string)
-		branch                  string
-	}{
-		"two-squashes":        {(*gitFixture).squashBranch, (*gitFixture).squashBranch, "first"},
-		"squash-then-merge":   {(*gitFixture).squashBranch, (*gitFixture).mergeBranch, "first"},
-		"squash-then-nothing": {(*gitFixture).squashBranch, func(*gitFixture, string) {}, "second"},
-		"squash-without-trailers": {func(f *gitFixture, branch string) {
-			f.squashBranch(branch)
-			f.runGit("commit", "--amend", "-m", "Squash")
-			f.runGit("branch", "-D", branch)
-			f.runGit("reflog", "expire", "--expire=now", "--all")
-			f.runGit("gc", "--quiet", "--prune=now")
-		}, (*gitFixture).mergeBranch, "second"},
-		"merge-then-nothing": {(*gitFixture).mergeBranch, nil, ""},
-		"merged-after-both-exports": {func(*gitFixture, string) {}, func(f *gitFixture, branch string) {
-			f.mergeBranch("first")
-			f.mergeBranch(branch)
-		}, "second"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f, expected := startUndoFixture(t, testCase.mergeFirst)
-			if testCase.branch != "" {
-				f.runCommand(0, "export . --branch "+testCase.branch)
-				testCase.mergeSecond(f, testCase.branch)
-			}
-			plainRefusal, refusal := f.runCommand(1, "import ."), f.runCommand(1, "import . --replace")
-			require.Equal(t, advisedCommandPattern.FindAllString(refusal, -1), advisedCommandPattern.FindAllString(plainRefusal, -1))
-			for _, path := range []string{"created", "deleted", "edited", "script", "shared"} {
-				require.Regexp(t, "\n  "+path+": .* undoes an exported change", refusal)
-			}
-			f.runGit("cherry-pick", f.runAdvisedExports(refusal))
-			f.requireTreeAfterReplace(expected)
-		})
-	}
-}
-
-func TestPlainImportDoesNotRestoreARevertedFile(t *testing.T) {
-	f := startGitFixture(t, tree{"a": "1"})
-	f.saveFiles("reverted", tree{"created": "bad"})
+func TestCherryPickCarriesTheRevertOfASquashedExport(t *testing.T) {
+	f, expected := startUndoFixture(t, (*gitFixture).squashBranch)
 	f.runCommand(0, "export . --branch first")
-	f.squashBranch("first")
-	f.Run("revert", "2")
-	f.saveFiles("other", tree{"new": "1"})
-	f.runCommand(0, "export . --branch second")
-	f.mergeBranch("second")
-	f.runGit("cherry-pick", f.runAdvisedExports(f.runCommand(1, "import .")))
-	f.runCommand(0, "import .")
-	require.Equal(t, tree{"a": "1", "new": "1"}, f.readStore())
+	f.runGit("cherry-pick", "first")
+	f.requireTreeAfterReplace(expected)
 }
 
 func TestImportAcceptsThatUpstreamRevertedARevert(t *testing.T) {
@@ -129,27 +83,62 @@ func TestRevertOfARejectedExportChangesNoBranchAndBlocksNoImport(t *testing.T) {
 	f.requireTreeAfterReplace(expected)
 }
 
-func TestImportKeepsAnEditThatACherryPickOmitted(t *testing.T) {
+func TestNewBranchDeliversTheWorkOfARevertedMerge(t *testing.T) {
 	text := generateLines("line", 20)
-	f := startGitFixture(t, tree{"a": text})
-	for _, content := range []string{"first\n" + text, "first\n" + text + "second\n"} {
-		f.saveFiles("agent", tree{"a": content})
-		f.runCommand(0, "export . --branch night")
-	}
-	f.runGit("cherry-pick", "night")
-	f.runGit("branch", "-D", "night")
-	f.requireRefusedImport("import . --replace", "a: saved at position 3")
+	f := startGitFixture(t, tree{"api": text, "caller": text})
+	f.saveFiles("agent", tree{"api": "renamed\n" + text, "caller": "renamed\n" + text, "feature": "1"})
+	f.runCommand(0, "export . --branch first")
+	f.mergeBranch("first")
+	f.runGit("revert", "--no-edit", "-m", "1", "HEAD")
+	f.saveFiles("agent", tree{"api": "renamed\n" + text + "fix\n"})
+	expected := f.readStore()
+	f.runCommand(0, "export . --branch second")
+	f.mergeBranch("second")
+	f.requireTreeAfterReplace(expected)
 }
 
-func TestImportKeepsARevertThatIsOlderThanTheLastImport(t *testing.T) {
+func TestNewBranchDoesNotContinueACheckedOutExport(t *testing.T) {
 	f := startGitFixture(t, tree{"a": "1"})
-	f.saveFiles("reverted", tree{"created": "bad"})
-	f.runCommand(0, "export . --branch first")
-	f.Run("revert", "2")
-	f.saveFiles("other", tree{"new": "1"})
-	f.commitEdits(tree{"upstream": "1"})
-	f.runCommand(0, "import .")
-	f.mergeBranch("first")
-	f.runGit("cherry-pick", f.runAdvisedExports(f.runCommand(1, "import .")))
-	f.requireTreeAfterReplace(tree{"a": "1", "new": "1", "upstream": "1"})
+	f.saveFiles("agent", tree{"work": "1", "secret": "1"})
+	f.runCommand(0, "export . --branch rejected")
+	f.runGit("checkout", "--quiet", "rejected")
+	f.saveFiles("agent", tree{"secret": absent})
+	f.runCommand(0, "export . --branch second")
+	require.Equal(t, f.runGit("rev-parse", "main"), f.runGit("rev-parse", "second^@"))
+}
+
+func TestImportAcceptsAnUpstreamFileAtThePathOfARejectedOne(t *testing.T) {
+	for _, commandLine := range []string{"import .", "import . --replace"} {
+		t.Run(commandLine, func(t *testing.T) {
+			f := startGitFixture(t, tree{"a": "1"})
+			f.saveFiles("agent", tree{"util": "agent"})
+			f.runCommand(0, "export . --branch first")
+			f.runGit("branch", "-D", "first")
+			f.saveFiles("agent", tree{"util": absent, "b": "1"})
+			f.runCommand(0, "export . --branch second")
+			f.mergeBranch("second")
+			f.commitEdits(tree{"util": "upstream"})
+			f.runCommand(0, commandLine)
+			require.Equal(t, tree{"a": "1", "b": "1", "util": "upstream"}, f.readStore())
+		})
+	}
+}
+
+func TestImportAcceptsThatUpstreamRevertedASquashedExport(t *testing.T) {
+	text := "first\n1\n2\n3\nsecond\n4\n5\n6\nthird\n"
+	f := startGitFixture(t, tree{"a": text})
+	for _, branch := range []string{"first", "second", "third"} {
+		text = strings.Replace(text, branch, "edited "+branch, 1)
+		f.saveFiles("agent", tree{"a": text})
+		f.runCommand(0, "export . --branch "+branch)
+		f.runGit("merge", "--squash", branch)
+		f.runGit("commit", "-m", "Squash")
+		if f.saveFiles("other", tree{branch: "1"}); branch != "third" {
+			f.runCommand(0, "import .")
+		}
+	}
+	f.runGit("revert", "--no-edit", "HEAD~1")
+	f.runCommand(0, "export . --branch remainder")
+	f.runCommand(0, "import . --replace")
+	require.Equal(t, strings.Replace(text, "edited second", "second", 1), f.readStore()["a"])
 }

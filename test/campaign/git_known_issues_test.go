@@ -60,18 +60,6 @@ func TestKnownIssueExportDropsAnEmptyDirectory(t *testing.T) {
 	knownissue.ExpectFailure(t, treeID == getTreeID(t, f.repository, commit), "the tree id is kept", treeID)
 }
 
-func TestKnownIssueImportUndoesARevertOfAnUntraceableSquash(t *testing.T) {
-	f, _ := startUndoFixture(t, func(f *gitFixture, branch string) {
-		f.squashBranch(branch)
-		f.runGit("commit", "--amend", "-m", "Squash")
-		f.repository = f.createClone("--single-branch")
-	})
-	f.mergeBranch(f.runAdvisedExports(f.runCommand(1, "import . --replace")))
-	f.Invoke(testcluster.Invocation{Arguments: []string{"import", f.repository, "--replace"}})
-	files := f.readStore()
-	knownissue.ExpectFailure(t, files["created"] == "", "created stays deleted", files)
-}
-
 func TestKnownIssueShallowCloneOfAnotherRepositoryCompletesAnInterruptedImport(t *testing.T) {
 	f := startGitFixture(t, tree{"app/main": "1", "app/old": "1"})
 	library := &gitFixture{f.fixture, gittest.InitRepository(t)}

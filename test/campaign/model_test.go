@@ -190,7 +190,7 @@ func (m *workModel) runWithRemedy(commandLine string) (advisedFlags string) {
 	}
 	require.Equal(m.t, head, m.getHead())
 	require.Equal(m.t, refs, m.runGit("for-each-ref"))
-	for _, match := range advisedCommandPattern.FindAllStringSubmatch(result.Stderr, -1) {
+	if match := advisedCommandPattern.FindStringSubmatch(result.Stderr); match != nil {
 		m.runCommand(0, match[1])
 		m.exportedPosition = head
 	}

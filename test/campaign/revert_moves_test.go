@@ -257,11 +257,14 @@ func TestAdvisedRevertRestoresDependentsAndKeepsTheLaterEdit(t *testing.T) {
 			}
 			expected[selection+"/a"] = source + "other\n"
 			f.saveFiles("other", tree{selection + "/a": source + "other\n"})
-			result := f.runIn("", exitConflict, append(arguments, "--as", "operator")...)
+			servers, _ := strings.CutPrefix(f.GetEnvironment()[0], "CUTLOG_SERVER=")
+			result := f.runIn("", exitConflict, append(arguments, "--as", "operator", "--server", servers, "--server", servers)...)
 			require.Equal(t, 3, strings.Count(result.Stdout, "depends on"), result.Stdout)
 			require.Regexp(t, advisedCommandPattern, result.Stderr)
 			command := advisedCommandPattern.FindStringSubmatch(result.Stderr)[1]
 			require.Contains(t, command, "--as operator")
+			command = strings.ReplaceAll(command, "'", "")
+			require.Contains(t, command, "--server "+servers+","+servers+" ")
 			result = f.runIn("", exitConflict, strings.Fields(command)...)
 			require.Equal(t, expected, f.readStore())
 			require.Equal(t, 1, strings.Count(result.Stdout, "keep "), result.Stdout)

@@ -45,23 +45,16 @@ func (s *mergeSide) consumeEdit(end *int) bool {
 // MergeTexts combines the edits from base to ours and from base to theirs. As in git,
 // different edits that overlap or touch conflict, and appear between markers with the two labels.
 func MergeTexts(base, ours, theirs []byte, oursLabel, theirsLabel string) (merged []byte, conflictCount int) {
-	return mergeTexts(base, ours, theirs, &mergeOutput{oursLabel: oursLabel, theirsLabel: theirsLabel})
+	return mergeTexts(base, ours, theirs, mergeOutput{oursLabel: oursLabel, theirsLabel: theirsLabel})
 }
 
 // MergeUnion is MergeTexts, but keeps the lines of both sides of a conflict without markers, like git's union driver.
 func MergeUnion(base, ours, theirs []byte) []byte {
-	merged, _ := mergeTexts(base, ours, theirs, &mergeOutput{isUnion: true})
+	merged, _ := mergeTexts(base, ours, theirs, mergeOutput{isUnion: true})
 	return merged
 }
 
-// HasCommonEdit reports whether ours and theirs make the same edit to a region of base.
-func HasCommonEdit(base, ours, theirs []byte) bool {
-	var output mergeOutput
-	mergeTexts(base, ours, theirs, &output)
-	return output.hasCommonEdit
-}
-
-func mergeTexts(base, ours, theirs []byte, output *mergeOutput) (merged []byte, conflictCount int) {
+func mergeTexts(base, ours, theirs []byte, output mergeOutput) (merged []byte, conflictCount int) {
 	baseLines := SplitLines(base)
 	oursSide, theirsSide := newMergeSide(baseLines, ours), newMergeSide(baseLines, theirs)
 	output.newline = detectNewline(ours)
@@ -100,7 +93,7 @@ func detectNewline(content []byte) string {
 
 type mergeOutput struct {
 	oursLabel, theirsLabel, newline string
-	isUnion, hasCommonEdit          bool
+	isUnion                         bool
 	content                         []byte
 	conflictCount                   int
 }
@@ -115,11 +108,8 @@ func (o *mergeOutput) writeRegion(base, ours, theirs []string) {
 	switch {
 	case slices.Equal(ours, base):
 		o.writeLines(theirs)
-	case slices.Equal(theirs, base):
+	case slices.Equal(theirs, base), slices.Equal(ours, theirs):
 		o.writeLines(ours)
-	case slices.Equal(ours, theirs):
-		o.writeLines(ours)
-		o.hasCommonEdit = true
 	default:
 		o.writeConflict(ours, theirs)
 	}

@@ -3,7 +3,6 @@ package gitbridge
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -58,27 +57,6 @@ func (r *exportRun) inspectBranch(ctx context.Context) (*branchState, error) {
 		return nil, r.newBranchError("is a symbolic ref to %s", target)
 	}
 	tip := r.branches[r.options.Branch]
-	branch, err := r.inspectTip(ctx, tip)
-	if err != nil || tip != "" || branch.parent.commit == "" {
-		return branch, err
-	}
-	undoneTip, err := r.findUndoneTip(ctx, branch.parent.commit)
-	if err != nil || undoneTip == "" {
-		return branch, err
-	}
-	continued, err := r.inspectTip(ctx, undoneTip)
-	if errors.As(err, new(branchError)) {
-		r.tipSkipsImport = false
-		return branch, nil
-	} else if err != nil {
-		return nil, err
-	}
-	continued.tip = ""
-	return continued, nil
-}
-
-// inspectTip returns the state of a branch whose commit is tip, or of a new one if tip is "".
-func (r *exportRun) inspectTip(ctx context.Context, tip string) (*branchState, error) {
 	branchBase, newest, err := r.walkBranch(ctx, tip)
 	if err != nil {
 		return nil, err
@@ -242,12 +220,9 @@ func (r *exportRun) walkBranch(ctx context.Context, tip string) (base protocol.I
 	return base, newest, nil
 }
 
-// branchError means that an export cannot continue a branch.
-type branchError struct{ error }
-
 func (r *exportRun) newBranchError(format string, arguments ...any) error {
-	return branchError{fmt.Errorf("branch %s %s; repeat the export with --branch %s", r.options.Branch, fmt.Sprintf(format, arguments...),
-		selectUnusedBranch(r.branches, r.options.Position))}
+	return fmt.Errorf("branch %s %s; repeat the export with --branch %s", r.options.Branch, fmt.Sprintf(format, arguments...),
+		selectUnusedBranch(r.branches, r.options.Position))
 }
 
 func (r *exportRun) verifyPosition(ctx context.Context, exported *exportedCommit) (*exportedTree, error) {

@@ -1,7 +1,6 @@
 package gitbridge
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/gitrules"
-	"github.com/civet-labs/cutlog/internal/tools/diff/linediff"
 )
 
 const exportRecordDirectory = "cutlog/exports-v1"
@@ -28,16 +26,10 @@ type treeCopy struct {
 	isImport bool
 	// isRewritten is set for a squashed, rebased or cherry-picked export.
 	isRewritten bool
-	// isMerged means that the commit is an export in the source's history.
-	isMerged bool
-	// isUncounted is set for a recorded export that preserves nothing for this import, but that upstream may have squashed.
-	isUncounted bool
 }
 
 // selectPreservedPaths returns the paths of those of stored, the entries at c.position, whose state the commit holds.
-func (p *importPlan) selectPreservedPaths(
-	ctx context.Context, reader contentReader, c treeCopy, stored []client.Entry,
-) (paths []string, _ error) {
+func (c treeCopy) selectPreservedPaths(ctx context.Context, reader contentReader, stored []client.Entry) (paths []string, _ error) {
 	files, err := c.findFiles(ctx, stored)
 	if err != nil {
 		return nil, err
@@ -62,25 +54,11 @@ func (p *importPlan) selectPreservedPaths(
 		if err != nil {
 			return nil, err
 		}
-		if !isDifferent[file.path] {
-			continue
-		}
-		if isOmitted, err := p.omitsEdit(ctx, reader, c, file); err != nil {
-			return nil, err
-		} else if !isOmitted {
+		if isDifferent[file.path] {
 			paths = append(paths, file.path)
 		}
 	}
 	return paths, nil
-}
-
-// omitsEdit reports whether file, of the commit c, lacks an edit of c.position, as after a cherry-pick of the second of two exports.
-func (p *importPlan) omitsEdit(ctx context.Context, reader contentReader, c treeCopy, file sourceFile) (bool, error) {
-	base, baseErr := p.loadBaseFile(ctx, reader, c.commitSource, file.path)
-	stored, storedErr := p.loadStoredFile(ctx, c.position, file.path, base)
-	committed, err := loadSourceFile(reader, file)
-	merged, conflictCount := linediff.MergeTexts(base.content, committed.content, stored.content, "", "")
-	return conflictCount == 0 && !bytes.Equal(merged, committed.content), cmp.Or(baseErr, storedErr, err)
 }
 
 // listTreeCopies returns the copies of positions after exactPosition, newest first.
@@ -91,42 +69,20 @@ func (p *importPlan) listTreeCopies(ctx context.Context, source commitSource) (c
 		for _, match := range copiedTrailersPattern.FindAllSubmatch(text, -1) {
 			exported := newExportedCommit(nil, match[1], match[2])
 			if p.exactPosition < exported.position && exported.position <= p.existing.Position() {
-				copies = append(copies, treeCopy{
-					commitSource: commitSource{source.repository, commit}, position: exported.position, isRewritten: isRewritten,
-				})
+				copies = append(copies, treeCopy{commitSource{source.repository, commit}, exported.position, false, isRewritten})
 				historyHashes = append(historyHashes, exported.historyHash)
 			}
 		}
 	}
 	revision := source.commit
 	if p.options.Replace {
-		revision = "--all"
+		revision, err = "--all", source.visitExportRecords(ctx, p.exactPosition, addExports)
 	}
-	if err := source.visitExports(ctx, revision, addExports); err != nil {
-		return nil, err
-	}
-	listedCount := len(copies)
-	if err := source.visitExportRecords(ctx, p.exactPosition, addExports); err != nil {
-		return nil, err
-	}
-	isMerged := map[string]bool{}
-	if err := source.visitExports(ctx, source.commit, func(commit string, _ []byte, _ bool) { isMerged[commit] = true }); err != nil {
+	if err := cmp.Or(err, source.visitExports(ctx, revision, addExports)); err != nil {
 		return nil, err
 	}
 	var verified []treeCopy
 	for index, copied := range copies {
-		if index >= listedCount {
-			isListed := func(other treeCopy) bool { return other.commit == copied.commit && other.position == copied.position }
-			if slices.ContainsFunc(copies[:listedCount], isListed) {
-				continue
-			}
-			isReachable, err := source.isReachable(ctx, copied.commit)
-			if err != nil {
-				return nil, err
-			}
-			copied.isUncounted = !isReachable || !p.options.Replace
-		}
-		copied.isMerged = isMerged[copied.commit] && !copied.isUncounted
 		if head, err := p.store.NewSnapshot(copied.position).GetHead(ctx); err != nil {
 			return nil, err
 		} else if head.HistoryHash.String() == historyHashes[index] {
@@ -164,7 +120,7 @@ func (s commitSource) visitExports(ctx context.Context, revision string, visit e
 	return reader.readObjects(commits, func(index int, content []byte) { visit(commits[index], content, parseExportedCommit(content) == nil) })
 }
 
-// recordExport stores the trailers of an export, which may have needed no commit of its own, or may lose its branch.
+// recordExport stores the trailers of an export that needed no commit, because commit has its tree.
 func (r *repository) recordExport(ctx context.Context, commit string, head client.Head) error {
 	gitDirectory, err := r.getCommonDirectory(ctx)
 	if err != nil {
@@ -178,7 +134,7 @@ func (r *repository) recordExport(ctx context.Context, commit string, head clien
 	return os.WriteFile(filepath.Join(directory, fmt.Sprintf("%d-%s", head.Position, commit)), trailers, 0o666)
 }
 
-// visitExportRecords visits the records of positions after minPosition.
+// visitExportRecords visits the records of positions after minPosition whose commit some ref still contains.
 func (r *repository) visitExportRecords(ctx context.Context, minPosition uint64, visit exportVisitor) error {
 	gitDirectory, err := r.getCommonDirectory(ctx)
 	if err != nil {
@@ -195,11 +151,15 @@ func (r *repository) visitExportRecords(ctx context.Context, minPosition uint64,
 		if _, err := fmt.Sscanf(record.Name(), "%d-%s", &position, &commit); err != nil || position <= minPosition {
 			continue
 		}
-		trailers, err := os.ReadFile(filepath.Join(directory, record.Name()))
-		if err != nil {
+		if isReachable, err := r.isReachable(ctx, commit); err != nil {
 			return err
+		} else if isReachable {
+			trailers, err := os.ReadFile(filepath.Join(directory, record.Name()))
+			if err != nil {
+				return err
+			}
+			visit(commit, trailers, false)
 		}
-		visit(commit, trailers, false)
 	}
 	return err
 }

@@ -134,8 +134,10 @@ func Export(ctx context.Context, store *client.Client, options ExportOptions) (*
 	if err := run.moveBranch(ctx, branch.tip, tip.commit); err != nil {
 		return nil, err
 	}
-	if err := run.recordExport(ctx, tip.commit, run.tree.head); err != nil {
-		run.addWarning("an import may not know that position %d is exported: %v", options.Position, err)
+	if tip.head.Position < options.Position {
+		if err := run.recordExport(ctx, tip.commit, run.tree.head); err != nil {
+			run.addWarning("an import will not know that position %d is exported: %v", options.Position, err)
+		}
 	}
 	return &ExportResult{options.Branch, options.Position, tip.commit, len(plan), run.warnings}, nil
 }

@@ -93,16 +93,7 @@ func (p *importPlan) checkOverwrites(ctx context.Context, reader contentReader, 
 		return err
 	}
 	for _, write := range pending {
-		if undonePositions, err := p.listUndoneExports(ctx, reader, write); err != nil {
-			return err
-		} else if len(undonePositions) > 0 {
-			p.refuseOverwrite(write, ", which undoes an exported change that the source has")
-			p.mutex.Lock()
-			for _, position := range undonePositions {
-				p.undonePositions[position] = true
-			}
-			p.mutex.Unlock()
-		} else if position := max(positions[write.current.Path], p.exactPosition); position < write.lastEdit {
+		if position := max(positions[write.current.Path], p.exactPosition); position < write.lastEdit {
 			if err := p.checkUnexportedEdits(ctx, reader, write, position); err != nil {
 				return err
 			}
@@ -122,7 +113,7 @@ func (p *importPlan) findPreservedPositions(ctx context.Context, reader contentR
 		if err != nil {
 			return nil, err
 		}
-		paths, err := p.selectPreservedPaths(ctx, reader, copied, stored)
+		paths, err := copied.selectPreservedPaths(ctx, reader, stored)
 		if err != nil {
 			return nil, err
 		}
@@ -159,7 +150,7 @@ func (p *importPlan) checkUnexportedEdits(ctx context.Context, reader contentRea
 		isUndone, err = p.sourceHasCanceledEdit(ctx, reader, edits)
 	}
 	if isUndone {
-		p.refuseOverwrite(write, "")
+		p.refuseOverwrite(write)
 	} else if len(edits.versions) > 0 {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
@@ -229,17 +220,17 @@ func (p *importPlan) checkCanceledEdits(ctx context.Context, source commitSource
 			return err
 		}
 		if _, isIntermediate := edits.versions[entries[file.path].SHA256]; isIntermediate {
-			p.refuseOverwrite(edits.overwrite, "")
+			p.refuseOverwrite(edits.overwrite)
 			delete(p.canceled, file.path)
 		}
 	}
 	return nil
 }
 
-func (p *importPlan) refuseOverwrite(write overwrite, detail string) {
+func (p *importPlan) refuseOverwrite(write overwrite) {
 	action := "saved"
 	if write.current.Version == 0 {
 		action = "deleted"
 	}
-	p.refusals.add(write.current.Path, fmt.Errorf("%s at position %d%s", action, write.lastEdit, detail))
+	p.refusals.add(write.current.Path, fmt.Errorf("%s at position %d", action, write.lastEdit))
 }

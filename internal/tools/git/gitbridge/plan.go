@@ -21,8 +21,6 @@ type importPlan struct {
 	exactPosition uint64
 	// copies are the commits that may hold files of later positions, newest first.
 	copies []treeCopy
-	// exports are those of copies that are no import, and the uncounted ones, newest first.
-	exports []treeCopy
 	// hasPreviousCommit means that the repository has the last imported commit, and isDescendant
 	// that the source descends from it, or else from the result of findOwnImport.
 	hasPreviousCommit, isDescendant bool
@@ -53,8 +51,6 @@ type importPlan struct {
 	// keptPaths differ from the source because of edits that stay.
 	keptPaths map[string]bool
 	canceled  map[string]canceledEdits
-	// undonePositions are the results of listUndoneExports.
-	undonePositions map[uint64]bool
 	// isSuperseded says, for an interrupted import of a directory, whether the source has every file that remains of it.
 	isSuperseded map[string]bool
 	// reusedPosition is at least the newest version that an agent gave to one of the source's paths.
@@ -68,7 +64,7 @@ func (r *importRun) newPlan() *importPlan {
 		importRun: r, unfinished: r.lineage.listUnfinished(), exactPosition: r.lineage.findImport(isExactImport).Position,
 		upstreamDeletions: map[string]bool{}, writtenPaths: map[string]bool{}, writtenDirectories: map[string]bool{},
 		keptPaths: map[string]bool{}, canceled: map[string]canceledEdits{}, isSuperseded: map[string]bool{},
-		possibleDeletions: map[string]bool{}, upstreamEdits: map[string][]sourceFile{}, undonePositions: map[uint64]bool{},
+		possibleDeletions: map[string]bool{}, upstreamEdits: map[string][]sourceFile{},
 	}
 }
 
@@ -142,10 +138,7 @@ func (p *importPlan) inspectRepository(ctx context.Context, source commitSource)
 	if p.hasPreviousCommit = previous != ""; err != nil {
 		return err
 	}
-	copies, err := p.listTreeCopies(ctx, source)
-	p.exports = slices.DeleteFunc(slices.Clone(copies), func(copied treeCopy) bool { return copied.isImport })
-	p.copies = slices.DeleteFunc(copies, func(copied treeCopy) bool { return copied.isUncounted })
-	if err != nil || p.options.Replace {
+	if p.copies, err = p.listTreeCopies(ctx, source); err != nil || p.options.Replace {
 		return err
 	}
 	if previous == "" {

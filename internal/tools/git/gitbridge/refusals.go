@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -50,9 +49,7 @@ func (l *refusalList) buildError(causeFormat string) error {
 
 func (p *importPlan) describeRefusals(ctx context.Context) error {
 	cause := "the store differs in %d files; --replace makes the store's tree equal to the source"
-	if p.options.Replace && len(p.undonePositions) > 0 {
-		cause = "it would discard work on %d files that the source lacks; export it as shown below, or add --force"
-	} else if p.options.Replace {
+	if p.options.Replace {
 		cause = "it would discard work on %d files that is in no export in the source; export and merge it first, or add --force"
 	}
 	if refusal := p.refusals.buildError(cause); refusal != nil {
@@ -63,29 +60,17 @@ func (p *importPlan) describeRefusals(ctx context.Context) error {
 		if p.options.Replace && p.findResumedPosition() > 0 && tree.unfinished != nil && p.canResumeWithoutReplace(ctx) {
 			refusal = fmt.Errorf("%w\nwithout --replace, the interrupted import resumes and keeps later edits", refusal)
 		}
-		// The remedy ends with --replace, which changes more paths and sees more exports.
-		replacePlan := p
-		if !p.options.Replace && p.result.Commit != "" {
-			if replacePlan, err = p.replanImport(ctx, true); err != nil {
-				return errors.Join(refusal, err)
-			}
-		}
-		return p.appendRemedy(ctx, refusal, tree.formatExportFlags(), slices.Sorted(maps.Keys(replacePlan.undonePositions))...)
+		return p.appendRemedy(ctx, refusal, tree.formatExportFlags())
 	}
 	return nil
 }
 
-// replanImport plans the import again, with options.Replace set to isReplace. No job may be running.
-func (r *importRun) replanImport(ctx context.Context, isReplace bool) (*importPlan, error) {
-	defer func(options ImportOptions) { r.options = options }(r.options)
-	r.options.Replace = isReplace
-	plan := r.newPlan()
-	return plan, plan.compareTrees(ctx)
-}
-
+// canResumeWithoutReplace plans the import again. No job may be running.
 func (r *importRun) canResumeWithoutReplace(ctx context.Context) bool {
-	plan, err := r.replanImport(ctx, false)
-	return err == nil && plan.refusals.count == 0
+	defer func(options ImportOptions) { r.options = options }(r.options)
+	r.options.Replace = false
+	plan := r.newPlan()
+	return plan.compareTrees(ctx) == nil && plan.refusals.count == 0
 }
 
 func describeLoss(receipt client.Receipt) error {
@@ -98,8 +83,7 @@ func describeLoss(receipt client.Receipt) error {
 }
 
 // appendRemedy names the commands after which the import succeeds.
-// A commit at each of undonePositions makes the undo of its changes a difference.
-func (r *importRun) appendRemedy(ctx context.Context, refusal error, exportFlags string, undonePositions ...uint64) error {
+func (r *importRun) appendRemedy(ctx context.Context, refusal error, exportFlags string) error {
 	source, isCommit := r.source.(commitSource)
 	if !isCommit {
 		return fmt.Errorf("%w\ncopy the work that must stay into the directory, and repeat the import with --replace --force", refusal)
@@ -109,18 +93,9 @@ func (r *importRun) appendRemedy(ctx context.Context, refusal error, exportFlags
 	if branchesErr != nil || err != nil {
 		return errors.Join(refusal, branchesErr, err)
 	}
-	branch := selectUnusedBranch(branches, r.existing.Position())
-	command := fmt.Sprintf("cutlog export %s --branch %s", gitformat.QuoteShellWord(source.directory), branch)
 	if previous != r.lineage.newest.Commit {
-		command += " --root"
-	} else if len(undonePositions) > 0 && undonePositions[0] < r.lineage.newest.Position && exportFlags == "" {
-		command += " --parent " + previous // a branch cannot continue across an import that undid its change
+		exportFlags += " --root"
 	}
-	var earlierExports, mergeAdvice string
-	for _, position := range undonePositions {
-		earlierExports += fmt.Sprintf("run `%s --at %d`, ", command, position)
-		mergeAdvice = "cherry-pick the commits after position " + fmt.Sprint(undonePositions[0]) + " (a merge may drop an undo), "
-	}
-	return fmt.Errorf("%w\nto keep the store's work on a branch, %srun `%s%s`, %sand repeat the import with --replace",
-		refusal, earlierExports, command, exportFlags, mergeAdvice)
+	return fmt.Errorf("%w\nto keep the store's work on a branch, run `cutlog export %s --branch %s%s`, and repeat the import with --replace",
+		refusal, gitformat.QuoteShellWord(source.directory), selectUnusedBranch(branches, r.existing.Position()), exportFlags)
 }

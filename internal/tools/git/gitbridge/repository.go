@@ -180,6 +180,12 @@ func (r *repository) findMergeBase(ctx context.Context, commit, otherCommit stri
 	return r.queryGit(ctx, "merge-base", commit, otherCommit)
 }
 
+// hasAncestor is true for s.commit itself, and false for a commit that the repository lacks.
+func (s commitSource) hasAncestor(ctx context.Context, commit string) (bool, error) {
+	mergeBase, err := s.findMergeBase(ctx, s.commit, commit)
+	return mergeBase != "" && mergeBase == commit, err
+}
+
 // queryGit is runGit for a command whose exit code 1 means that there is no result.
 func (r *repository) queryGit(ctx context.Context, arguments ...string) (string, error) {
 	output, err := r.runGit(ctx, arguments...)
