@@ -139,7 +139,10 @@ func (f *revertFlags) formatCommand(position uint64) string {
 	if f.agent != "" {
 		command = fmt.Sprintf("cutlog revert --agent %s --since %d", gitformat.QuoteShellWord(f.agent), position)
 	}
-	for _, name := range []string{"server", "ca-file", "token-file", "as", "message"} {
+	if len(f.servers) > 0 {
+		command += " --server " + gitformat.QuoteShellWord(strings.Join(f.servers, ","))
+	}
+	for _, name := range []string{"ca-file", "token-file", "as", "message"} {
 		if flag := f.command.Flags().Lookup(name); flag.Changed {
 			command += " --" + name + " " + gitformat.QuoteShellWord(flag.Value.String())
 		}
