@@ -25,7 +25,7 @@ Its own tests and the model test passed. A second independent tester compared it
 | A reviewer has a rejected export checked out. | The new branch had that export, and its secret, in its history, even with `--parent`. | Part 1 took any `HEAD` for upstream. |
 | Upstream creates a file at the path of a rejected and deleted one. | The import was refused, also after the advised steps. | Parts 2 and 3 took any content at that path for the exported file. |
 | Upstream reverts one of three exports that it squashed without trailers. | The import was refused, and the advised cherry-pick applied the reverted change again. | Part 2 compared older exports with a newer import as their base. |
-| Upstream edits the line next to the undone one, after a squash. | The revert was still lost. | Part 2 needed an identical region. |
+| Upstream edits the line next to the undone one, or renames the file, after a squash. | The revert was still lost. | Part 2 needed an identical region at the same path. |
 | A merged `--every 1` export of 100 files and 200 changes. | The import had not finished after 160 s, against 0.3 s. | An ancestry query for each path and export. |
 | Two exports edit 2,000 to 4,000 files. | The import took 12 to 30 times as long. | Parts 2 and 4 ran git for each path. |
 
@@ -39,6 +39,7 @@ Advising the merged branch instead of a new one was considered and not tried. It
 - `HEAD` is not upstream. A parent other than the imported commit must be the user's choice, or follow from a named upstream ref, and the export must print it.
 - An export whose tree holds a state has not necessarily delivered it. One direction is to count it only if a commit in the source's history has the undo as a difference. Each export must be compared with its own base, not with the newest import.
 - A refusal's advice must end in a successful import, and must not change what upstream decided. Test it with upstream's own reverts, renames, adjacent edits and reused paths, which the attempt's tests mostly lacked.
+- The model test accepts any refusal whose remedy works, so it cannot see a false one. Compare random workflows with the previous binary too. That comparison also showed, by reading, one correct refusal by the attempt: of an edit that a rebase had dropped.
 - Git must run once for each commit or batch, not for each path.
 - Another clone cannot know an export that was squashed without its trailers, except by checking every stored version of a path.
 
