@@ -15,6 +15,7 @@ The leader accepts a proved end from the segment's writer, whoever owns the log.
 A longer probe timeout would slow every failover, and only make the stall rarer.
 
 **Remains.** If the former owner is dead too, nobody knows the end, and the agent waits for the shard. So does an open, as documented.
+So does a takeover that a partition between the two gateways caused, because the hint takes that link: a tester (a model) saw 6 of 12 agents wait 18 s. The promises allow that wait while a shard is down.
 
 **Cost.** One message a second to each gateway for each waiting takeover. Saves in flight at the former owner are resolved one commit later.
 

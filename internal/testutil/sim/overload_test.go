@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
 var overloadSeedCount = flag.Uint64("overload-seeds", 10, "the number of seeds of TestOverload")
@@ -24,4 +26,13 @@ func TestOverload(t *testing.T) {
 		t.Logf("%d, %s", seed, report)
 		return err
 	})
+}
+
+// Any change of a message gives each seed other figures, so -overload-seeds 100 may then name another seed.
+func TestKnownIssueOneOverloadSeedMissesItsRate(t *testing.T) {
+	_, err := RunOverload(37, nil)
+	if err != nil {
+		require.ErrorContains(t, err, "after the overload")
+	}
+	knownissue.ExpectFailure(t, err == nil, "the backlog drains at half the capacity", err)
 }
