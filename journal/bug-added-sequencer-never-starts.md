@@ -14,4 +14,4 @@ So an override now reaches the other waiting voters through the gate's responses
 
 **Cost.** View format 4, and one more view for each promotion.
 
-**Tests.** `TestSoleVoterGetsASecond`, `TestVoterIsAddedWhileAnotherIsDead`, `TestRepeatedOverrideDoesNotPreventProgress`, `TestOverrideEndsWhenALeaderIsHeard`, and `injectVoterAddition` in the simulator.
+**Tests.** `TestSoleVoterGetsASecond`, `TestVoterIsAddedWhileAnotherIsDead`, `TestOverrideReachesTheWaitingVotersAndEndsWithTheElection`, and `injectVoterAddition` in the simulator.
