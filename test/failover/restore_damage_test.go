@@ -2,18 +2,15 @@ package failover
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -55,28 +52,39 @@ func TestRestoreWaitsForAnIntactCopyOfADamagedRecord(t *testing.T) {
 	requireHistory(t, c, "first", "second", "third")
 }
 
-func TestKnownIssueRestoreDropsThePositionsAfterLostContent(t *testing.T) {
+func TestRestoreDropsThePositionsAfterLostContentOnlyAfterAnOverride(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t)
 	createFiles(t, c, "a", "first", "lost")
-	createFiles(t, c, "b", "later")
+	var laterPaths []string
+	for index := range 30 { // more cuts than the commands of the stop, which the log servers do not see
+		laterPaths = append(laterPaths, fmt.Sprint("later", index))
+	}
+	createFiles(t, c, "b", laterPaths...)
+	logServers := c.ListNodes(cluster.LogServer)
+	for _, server := range logServers { // a node on a copy is ready only once it has seen the leader's commit point
+		server.Stop()
+		server.RestoreDisk(server.CopyDisk())
+		server.Start()
+	}
+	c.WaitUntilHealthy()
 	c.Stop()
 	restoreDisks(c, copyDisks(c.Nodes))
 	declareRestore(t, c)
-	for _, server := range c.ListNodes(cluster.LogServer) {
+	for _, server := range logServers {
 		damageStoredRecord(t, server, "lost")
 	}
 	startNodes(c.Nodes)
-	var head client.Head
-	waitsForOverride := false
-	testcluster.WaitUntil(t, func() error {
+	waitForProblem(c, "shard 1 lacks record 2 of segment")
+	testcluster.WaitUntil(t, func() error { // an election repeats the survey, and its wait
 		status := c.Invoke(testcluster.Invocation{Arguments: []string{"status"}})
-		if waitsForOverride = strings.Contains(status.Stdout, "delete every position"); waitsForOverride {
-			return nil
-		} else if status.ExitCode != 0 {
+		if match := regexp.MustCompile(`(sequencer-\d+) is not ready.*lacks record 2`).FindStringSubmatch(status.Stdout); match != nil {
+			c.Invoke(testcluster.Invocation{Arguments: []string{"node", "override-gate", match[1], "--force"}})
+		}
+		if status.ExitCode != 0 {
 			return fmt.Errorf("status: %s%s", status.Stdout, status.Stderr)
 		}
-		return json.Unmarshal([]byte(c.Run("head", "--json")), &head)
+		return nil
 	})
-	knownissue.ExpectFailure(t, waitsForOverride || head.Position == 3, "the restore keeps position 3, or waits for an override", head)
+	requireHistory(t, c, "first")
 }

@@ -44,6 +44,12 @@ var historyMutations = []mutation{
 	{"a restore keeps the cuts whose records no copy holds", "server/sequencer/sequencing/state_restore.go",
 		"s.truncateHistory(store, restore.shortSegments)", "s.truncateHistory(store, nil)"},
 	{"a restore counts a damaged record as held", "server/sequencer/sequencing/restore.go", "if gap.Last > after {", "if false {"},
+	{"a restore waits for records that are newer than its copies", "server/sequencer/sequencing/restore_coverage.go",
+		"cut.Number > record.coveredCut &&", "false &&"},
 	{"a restore keeps the tags of deleted positions", "server/sequencer/sequencing/state_restore.go",
 		"if position > s.lastPosition {", "if false && position > s.lastPosition {"},
+}
+
+var lostContentMutations = []mutation{
+	{"a restore drops a record that its copies cover", "server/sequencer/sequencing/restore_coverage.go", "coveredCut > 0 {", "false {"},
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -74,6 +75,7 @@ func (witnessMachine) GetHealth() cluster.Health                              { 
 // The observer has one history, so after the backup only sequencers and log servers run their roles, and the commits are tags.
 func (s *simulation) injectRestores() {
 	backup := s.takeRollingBackup()
+	damaged := s.damageBackup(backup)
 	members, expectedHead := s.listMembers(), s.computeRestoredHead(backup)
 	var oldDisks map[*process]diskImage
 	for range 1 + s.random.IntN(2) {
@@ -82,7 +84,7 @@ func (s *simulation) injectRestores() {
 			s.commitTag("discarded", 0)
 		}
 		oldDisks = copyDisks(members)
-		s.restoreBackup(backup)
+		s.restoreBackup(backup, damaged)
 	}
 	s.offerAbandonedRestore()
 	expectedTags := s.commitTagsWithOldDisks(oldDisks)
@@ -116,24 +118,24 @@ func (s *simulation) takeRollingBackup() map[*process]diskImage {
 	}
 	backup := copyDisks(s.listMembers())
 	maps.Copy(backup, earlier)
-	s.damageBackup(backup)
 	return backup
 }
 
-// damageBackup may damage one copy of one of the last records. It needs no override: another copy has it, or the others are older.
-func (s *simulation) damageBackup(backup map[*process]diskImage) {
+// damageBackup may damage one copy of one of the last records, and returns that record.
+func (s *simulation) damageBackup(backup map[*process]diskImage) (damaged publishedChange) {
 	const candidateCount = 3
 	history := s.observer.history
 	if len(history) == 0 || !s.drawChance(0.7) {
-		return
+		return damaged
 	}
-	damaged := drawElement(s, history[max(len(history)-candidateCount, 0):])
+	damaged = drawElement(s, history[max(len(history)-candidateCount, 0):])
 	for _, p := range shuffleElements(s, s.listMembers()) {
 		if copied, isLogServer := backup[p].storage.(logStorage); isLogServer && copied.Damage(damaged.Segment, damaged.Sequence) {
 			s.log("damage position %d in the copy of %s", damaged.Position, p.name)
-			return
+			break
 		}
 	}
+	return damaged
 }
 
 // computeRestoredHead returns the last position before the first cut with a record that is not intact in backup.
@@ -160,7 +162,8 @@ func (s *simulation) computeRestoredHead(backup map[*process]diskImage) (head ui
 	return head
 }
 
-func (s *simulation) restoreBackup(backup map[*process]diskImage) {
+// restoreBackup overrides only a wait for the record damaged, and reports whether there was one.
+func (s *simulation) restoreBackup(backup map[*process]diskImage, damaged publishedChange) (isOverridden bool) {
 	s.log("restore the backup")
 	previousID := s.newestView.HistoryID
 	for _, p := range s.listMembers() {
@@ -170,10 +173,24 @@ func (s *simulation) restoreBackup(backup map[*process]diskImage) {
 	}
 	s.waitUntil("a restored history", s.computeConvergenceTimeout(), func() error {
 		if s.newestView.HistoryID == previousID {
+			isOverridden = s.acceptRecordLoss(damaged) || isOverridden
 			return errors.Join(errors.New("the history ID is unchanged"), s.checkProblems())
 		}
 		return s.checkRestoredNodes()
 	})
+	return isOverridden
+}
+
+// acceptRecordLoss overrides the gate of each sequencer whose restore waits for record, and reports whether there is one.
+func (s *simulation) acceptRecordLoss(record publishedChange) (isOverridden bool) {
+	problem := fmt.Sprintf("lacks record %d of segment %d,", record.Sequence, record.Segment)
+	for _, p := range s.listNodes(cluster.Sequencer) {
+		if m, isRunning := p.machine.(*sequencerMachine); isRunning && strings.Contains(m.GetHealth().Detail, problem) {
+			p.execute(m.OverrideGate)
+			isOverridden = true
+		}
+	}
+	return isOverridden
 }
 
 // offerAbandonedRestore gives every member the view of one voter's disk from an earlier restore whose clock was ahead.

@@ -12,8 +12,12 @@ import (
 	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
-// runSegmentFault runs inject on an idle cluster with one shard, and the production limits.
 func runSegmentFault(t *testing.T, inject segmentFault) {
+	runOnIdleCluster(t, func(s *simulation) { s.injectSegmentFault(inject) })
+}
+
+// runOnIdleCluster runs script on an idle cluster with one shard, and the production limits.
+func runOnIdleCluster(t *testing.T, script func(*simulation)) {
 	_, err := runSeed(1, nil, func(s *simulation) {
 		s.scenario = scenario{
 			counts: clusterfile.Counts{LogServers: 3, Sequencers: 3, Indexers: 2, Gateways: 1},
@@ -25,7 +29,7 @@ func runSegmentFault(t *testing.T, inject segmentFault) {
 		}
 		require.NoError(t, s.createCluster())
 		s.isHealed = true
-		s.injectSegmentFault(inject)
+		script(s)
 	})
 	require.NoError(t, err)
 }

@@ -31,6 +31,7 @@ type tailSurvey struct {
 	// shortSegments has each log's first segment that lacks cut records.
 	shortSegments map[protocol.LogID]protocol.SegmentTail
 	lacksRecords  bool
+	coverage      coverageScan
 	// uncutHolders are the log servers that have records without a position, or have not said that they have none.
 	uncutHolders map[cluster.NodeID]bool
 	// mayHaveUncutSaves is false if the responses show that every acknowledged save has a position.
@@ -64,6 +65,7 @@ func (m *Machine) advanceRestore() (waitReason string) {
 		m.takeover.survey = &tailSurvey{
 			nextKey: []byte{prefixSegment}, shortSegments: map[protocol.LogID]protocol.SegmentTail{},
 			unreadable: map[cluster.NodeID]bool{}, uncutHolders: map[cluster.NodeID]bool{}, acceptedLosses: map[string]bool{},
+			coverage: coverageScan{missing: map[protocol.SegmentID]missingRecord{}, scannedCut: m.state.lastCut},
 		}
 	}
 	survey := m.takeover.survey
@@ -74,6 +76,11 @@ func (m *Machine) advanceRestore() (waitReason string) {
 	}
 	if err := m.readSurveyPage(survey); err != nil {
 		return prefix + "it cannot read its segments: " + err.Error()
+	}
+	if len(survey.page) == 0 {
+		if waitReason := m.checkCoverage(survey); waitReason != "" {
+			return prefix + waitReason
+		}
 	}
 	absent := m.listMembers(func(id cluster.NodeID) bool { return survey.uncutHolders[id] && m.getPeer(id).boot == 0 })
 	if len(survey.page) == 0 && survey.mayHaveUncutSaves && len(absent) > 0 && !m.isOverridden && !m.hasLostPositions(survey) {
@@ -192,6 +199,7 @@ func (m *Machine) completeSurveyPage(survey *tailSurvey) (waitReason string) {
 	m.recordUncutHolders(survey, servers)
 	for _, index := range shortIndexes {
 		survey.addShortSegment(index)
+		m.addMissingRecord(survey, index, servers)
 	}
 	return ""
 }

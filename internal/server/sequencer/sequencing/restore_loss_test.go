@@ -23,6 +23,9 @@ func newHarnessWithFiveCuts(t *testing.T) *harness {
 // surveyCopies is runSurvey with the copies of serverA, serverB and serverC. Each character is a record, and "x" a damaged one.
 func (h *harness) surveyCopies(copyA, copyB, copyC string) *state {
 	copies := map[cluster.NodeID]string{serverA: copyA, serverB: copyB, serverC: copyC}
+	for id, records := range copies {
+		h.setWitnessedCut(id, uint64(len(records)))
+	}
 	return h.serveSurvey(func(id cluster.NodeID, query *protocol.QueryStoredTails) *protocol.StoredTails {
 		response := &protocol.StoredTails{Nonce: query.Nonce, Tails: []uint64{uint64(len(copies[id]))}}
 		for index, record := range copies[id] {
