@@ -25,10 +25,24 @@ type ResolverState struct {
 	change.Head
 	// IsDisputed means that the resolver's history differs from a peer's.
 	IsDisputed bool
+	// HasRetainedHistory means that the resolver is rebuilding with the headers of its history from before a restore.
+	HasRetainedHistory bool
 }
 
 // Code implements codec.Value.
 func (m *ResolverState) Code(c *codec.Coder) {
 	m.Head.Code(c)
-	c.Bool(&m.IsDisputed)
+	const disputedFlag, retainedFlag = 1, 2
+	var flags uint8
+	if m.IsDisputed {
+		flags |= disputedFlag
+	}
+	if m.HasRetainedHistory {
+		flags |= retainedFlag
+	}
+	if codec.Uint(c, &flags); flags > disputedFlag|retainedFlag {
+		c.Fail("resolver state has flags %#x", flags)
+	} else if c.IsDecoding() {
+		m.IsDisputed, m.HasRetainedHistory = flags&disputedFlag != 0, flags&retainedFlag != 0
+	}
 }

@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/server/node"
-	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -58,29 +58,65 @@ func TestRestoreKeepsThePublishedOutcomesOfASplitRecord(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRestoreWithoutOneResolversCopyChangesASplitOutcome(t *testing.T) {
+// restoreWithoutLastResolver restores c with every other derived node empty. It returns the last one, for which they then wait.
+func restoreWithoutLastResolver(t *testing.T, c *testcluster.Cluster) *testcluster.Node {
+	resolvers := c.Connect(c.Token).Views.Get().ListResolvers()
+	derivedNodes := listDerivedNodes(c)
+	holder := derivedNodes[slices.IndexFunc(derivedNodes, func(member *testcluster.Node) bool {
+		return member.GetID() == resolvers[len(resolvers)-1]
+	})]
+	c.Stop()
+	for _, member := range c.Nodes {
+		if restoreCopy(t, member); member != holder && slices.Contains(derivedNodes, member) {
+			member.Wipe()
+		}
+	}
+	for _, member := range c.Nodes {
+		if member != holder {
+			member.Start()
+		}
+	}
+	for _, member := range c.ListNodes(cluster.Sequencer) {
+		waitUntilReady(t, member)
+	}
+	testcluster.WaitUntil(t, func() error { // the connections of c have the history ID from before the restore
+		status := c.Invoke(testcluster.Invocation{Arguments: []string{"status"}})
+		if !strings.Contains(status.Stdout, "position 1 waits for the resolver history of "+holder.Name+",") {
+			return fmt.Errorf("status is %s%s, expected a wait for %s", status.Stdout, status.Stderr, holder.Name)
+		}
+		return nil
+	})
+	return holder
+}
+
+func TestRestoreTakesASplitRecordFromTheOnlyResolverWithACopy(t *testing.T) {
 	t.Parallel()
 	c := testcluster.StartFromArchive(t, formatArchivePath("85212ec"))
 	published := readHead(t, c)
 	replaceDisksInTurn(t, splitFirstChange(t, c))
-	c.Stop()
+	holder := restoreWithoutLastResolver(t, c)
+	holder.Start()
 	for _, member := range c.Nodes {
-		restoreCopy(t, member)
-	}
-	derivedNodes := listDerivedNodes(c)
-	lateHolder := derivedNodes[len(derivedNodes)-1]
-	for _, member := range derivedNodes[:len(derivedNodes)-1] {
-		member.Wipe()
-	}
-	running := slices.DeleteFunc(slices.Clone(c.Nodes), func(member *testcluster.Node) bool { return member == lateHolder })
-	for _, member := range running {
-		member.Start()
-	}
-	for _, member := range running {
 		waitUntilReady(t, member)
 	}
-	restored := readHead(t, c)
-	position, _, _ := strings.Cut(published, "history_hash")
-	require.Contains(t, restored, position)
-	knownissue.ExpectFailure(t, restored == published, "the restore serves only the published history", restored)
+	holder.Kill()
+	require.Equal(t, published, readHead(t, c))
+}
+
+func TestRestoreWithoutAnyResolversCopyRebuildsUnhashedRecords(t *testing.T) {
+	t.Parallel()
+	for name, endWait := range map[string]func(*testcluster.Cluster, *testcluster.Node){
+		"started empty": func(_ *testcluster.Cluster, absent *testcluster.Node) { rebuildNodes(absent) },
+		"removed": func(c *testcluster.Cluster, absent *testcluster.Node) {
+			c.Run("node", "remove", absent.Name, "--force")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := testcluster.StartFromArchive(t, formatArchivePath("85212ec"))
+			published := readHead(t, c)
+			endWait(c, restoreWithoutLastResolver(t, c))
+			require.Equal(t, published, readHead(t, c))
+		})
+	}
 }

@@ -59,6 +59,8 @@ type Environment struct {
 	RevokedTokens []string
 	// Origin is that of DataDirectory when the process started.
 	Origin protocol.DirectoryOrigin
+	// IsDirectoryUnconfirmed reports whether DataDirectory is a copy or began empty, and no leader has confirmed the node since.
+	IsDirectoryUnconfirmed func() bool
 	// ReplaceAfter is how long a member may be dead before a spare replaces it.
 	ReplaceAfter time.Duration
 	// Intercept, if the role sets it, gets each authenticated request, and the handler of its route.

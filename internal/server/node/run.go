@@ -169,6 +169,7 @@ func newProcess(ctx context.Context, options Options, lock fs.FileInfo) (*proces
 	p.Dialer = p.ClientDialer.NewNodeDialer(p.Self.ID)
 	p.Dialer.Boot = strconv.FormatUint(p.Boot, 10)
 	p.Dialer.IsUnconfirmedCopy = func() bool { return p.heartbeats.Witness.GetRecord().Origin == protocol.OriginCopy }
+	p.IsDirectoryUnconfirmed = func() bool { return p.heartbeats.Witness.GetRecord().Origin != protocol.OriginInPlace }
 	p.sequencers = control.NewClient(p.Dialer)
 	p.authenticator = auth.NewAuthenticator(options.Credentials, p.Views)
 	p.endpoint = transport.NewEndpoint(p.Dialer, p)

@@ -76,8 +76,10 @@ func (r *instance) followBlocks(ctx context.Context, request *protocol.FollowBlo
 }
 
 func (r *instance) readState(_ context.Context, request *protocol.ReadResolverState) (*protocol.ResolverState, error) {
+	// This precedes the read of the head, which then includes all that the retained history has supplied.
+	hasRetainedHistory := r.retained.Load() != nil && !r.isRetainedExhausted.Load()
 	head, err := r.store.ReadHead(min(request.Position, r.store.GetLastBounds().Through.Position))
-	return &protocol.ResolverState{Head: head, IsDisputed: r.disagreement.Load() != nil}, err
+	return &protocol.ResolverState{Head: head, IsDisputed: r.disagreement.Load() != nil, HasRetainedHistory: hasRetainedHistory}, err
 }
 
 func (r *instance) getStatistics(context.Context, *protocol.Empty) (*protocol.Statistics, error) {

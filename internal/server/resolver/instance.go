@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/model/round"
 	"github.com/civet-labs/cutlog/internal/platform/load"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
@@ -39,6 +40,8 @@ type instance struct {
 	store    *store.Store
 	// retained is the history from before a restore, or nil.
 	retained atomic.Pointer[store.Store]
+	// isRetainedExhausted means that an unhashed change has needed another source than retained.
+	isRetainedExhausted atomic.Bool
 	// pipeline belongs to runPipeline.
 	pipeline   *pipeline.Pipeline
 	feed       *feedServer
@@ -54,6 +57,8 @@ type instance struct {
 	headers      headerClient
 	// hasSoughtPeerHistory belongs to runPipeline.
 	hasSoughtPeerHistory bool
+	// exhaustedPeers can supply no header after a restore. It belongs to runPipeline.
+	exhaustedPeers map[cluster.NodeID]bool
 	// preparePermits leaves processors for the save path while large headers are parsed.
 	preparePermits chan struct{}
 
@@ -70,7 +75,7 @@ type instance struct {
 
 func newInstance(ctx context.Context, s *service, opened *store.Store, restored *pipeline.Pipeline) *instance {
 	r := &instance{
-		service: s, store: opened, pipeline: restored, copyRequests: make(chan peer, 1),
+		service: s, store: opened, pipeline: restored, copyRequests: make(chan peer, 1), exhaustedPeers: map[cluster.NodeID]bool{},
 		hasChanges: make(chan struct{}, 1), becameBusy: make(chan struct{}, 1),
 		preparePermits: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
 	}
@@ -226,10 +231,12 @@ func (r *instance) publishVerifiedChanges(changes []ordering.Change) {
 		r.stepMachine(func(time.Duration) { r.hasUnverifiedChanges = false })
 		return
 	}
+	if r.isRetainedExhausted.Store(true); r.copyAfterRestore() {
+		return
+	}
 	if !r.hasSoughtPeerHistory { // the replicas may agree only because the one with the published record was replaced
 		r.hasSoughtPeerHistory = true
-		if sources := selectCopySources(r.queryPeers(r.listPeers(), math.MaxUint64), r.feed.position.Get()); len(sources) > 0 {
-			r.copyHistory(slices.MaxFunc(sources, func(a, b peer) int { return cmp.Compare(a.state.Position, b.state.Position) }))
+		if r.copyLongestHistory(r.queryPeers(r.listPeers(), math.MaxUint64)) {
 			r.restartMachine()
 			return
 		}

@@ -1,0 +1,69 @@
+package resolver
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/rpc/retry"
+)
+
+const peerHistoryRetryInterval = 100 * time.Millisecond
+
+// A restore returns every resolver to position 0, so a peer that is not ahead may still have the only record of an unhashed change's header.
+
+// mayBeRestored includes a directory that no leader has confirmed: the sequencers' copies serve cuts before they commit the restore.
+func (r *instance) mayBeRestored() bool {
+	historyID := r.environment.Views.Get().HistoryID
+	return historyID != cluster.GetHistoryRoot(historyID) || r.environment.IsDirectoryUnconfirmed()
+}
+
+// copyAfterRestore reports whether it has copied a peer's history, or the instance has stopped.
+// Otherwise no peer can supply the next position, or the history is not a restored one.
+func (r *instance) copyAfterRestore() bool {
+	for position := r.feed.position.Get(); r.mayBeRestored(); {
+		queried, view := r.listPossibleSources(), r.environment.Views.Get()
+		responsive := r.queryPeers(queried, math.MaxUint64)
+		for _, other := range queried { // the removal of a silent resolver ends only once the others have resolved the history
+			r.exhaustedPeers[other.ID] = view.IsDraining(other.ID)
+		}
+		for _, other := range responsive {
+			isAhead := other.state.Position > position
+			r.exhaustedPeers[other.ID] = isAhead && other.state.IsDisputed || !isAhead && !other.state.HasRetainedHistory
+		}
+		if r.copyLongestHistory(responsive); r.feed.position.Get() > position {
+			return true
+		}
+		var names []string
+		for _, other := range r.listPossibleSources() {
+			names = append(names, other.Name)
+		}
+		if len(names) == 0 {
+			break
+		}
+		r.verifier.waitReason.Store(new(fmt.Sprintf("position %d waits for the resolver history of %s, because that change has no running hash; "+
+			`start them, with empty directories if they have no copy, or see "Split records" in docs/operations.md`,
+			position+1, strings.Join(names, ", "))))
+		if !retry.Sleep(r.lifetime, peerHistoryRetryInterval) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *instance) listPossibleSources() []peer {
+	return slices.DeleteFunc(r.listPeers(), func(other peer) bool { return r.exhaustedPeers[other.ID] })
+}
+
+// copyLongestHistory reports whether one of peers, whose elements it may clear, is a source.
+func (r *instance) copyLongestHistory(peers []peer) bool {
+	sources := selectCopySources(peers, r.feed.position.Get())
+	if len(sources) > 0 {
+		r.copyHistory(slices.MaxFunc(sources, func(a, b peer) int { return cmp.Compare(a.state.Position, b.state.Position) }))
+	}
+	return len(sources) > 0
+}
