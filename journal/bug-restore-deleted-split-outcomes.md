@@ -16,6 +16,4 @@ from the old history if that has the same segment and sequence at its position.
 
 **Tests.** `TestRestoreKeepsThePublishedOutcomesOfASplitRecord`. The simulator has no resolver files.
 
-**Still open.** A later tester (a model) restored a backup in which one resolver had no copy. If the one with the copy started 3 s late, the other rebuilt from the logs, and the outcome changed.
-Started together, the two diverged in 2 of 7 runs. A resolver asks only peers whose position is ahead, and after a restore all are at 0; none announces its retained history. No fix was tried.
-`TestKnownIssueRestoreWithoutOneResolversCopyChangesASplitOutcome` shows it.
+A restore [without one resolver's copy](bug-restore-without-one-resolvers-copy.md) needed a second fix.
