@@ -14,7 +14,8 @@ import (
 
 const peerHistoryRetryInterval = 100 * time.Millisecond
 
-// A restore returns every resolver to position 0, so a peer that is not ahead may still have the only record of an unhashed change's header.
+// A restore returns every resolver to position 0, so a peer that is not ahead may still have the only published header of an
+// unhashed change.
 
 // mayBeRestored includes a directory that no leader has confirmed: the sequencers' copies serve cuts before they commit the restore.
 func (r *instance) mayBeRestored() bool {
