@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/server/node"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
@@ -58,6 +60,23 @@ func TestRestoreKeepsThePublishedOutcomesOfASplitRecord(t *testing.T) {
 	}
 }
 
+// waitUntilRestored waits for the restart with which member joins a restored history.
+func waitUntilRestored(t *testing.T, member *testcluster.Node) {
+	testcluster.WaitUntil(t, func() error {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+member.Address+"/readyz", nil)
+		require.NoError(t, err)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return err
+		}
+		response.Body.Close()
+		if historyID := response.Header.Get(transport.HistoryHeader); historyID == cluster.GetHistoryRoot(historyID) {
+			return fmt.Errorf("%s has history ID %q, expected a restored one", member.Name, historyID)
+		}
+		return nil
+	})
+}
+
 // restoreWithoutLastResolver restores c with every other derived node empty. It returns the last one, for which they then wait.
 func restoreWithoutLastResolver(t *testing.T, c *testcluster.Cluster) *testcluster.Node {
 	resolvers := c.Connect(c.Token).Views.Get().ListResolvers()
@@ -76,8 +95,10 @@ func restoreWithoutLastResolver(t *testing.T, c *testcluster.Cluster) *testclust
 			member.Start()
 		}
 	}
-	for _, member := range c.ListNodes(cluster.Sequencer) {
-		waitUntilReady(t, member)
+	for _, member := range c.Nodes {
+		if member != holder {
+			waitUntilRestored(t, member)
+		}
 	}
 	testcluster.WaitUntil(t, func() error { // the connections of c have the history ID from before the restore
 		status := c.Invoke(testcluster.Invocation{Arguments: []string{"status"}})
