@@ -181,7 +181,7 @@ type ClusterStatus = cluster.Status
 //		CPUMicroseconds, MaxRecordBytes   uint64
 //		Release                           string
 //		SupportedVersion                  uint32
-//		UnreachablePeers                  []NodeID // the IDs of the nodes that it may need, and cannot reach
+//		UnreachablePeers                  NodeIDList // ToSlice returns the IDs of the nodes that it may need, and cannot reach
 //		Load                              struct {
 //			MachineCPUPercent, ProcessCPUPercent uint8
 //			LocalWait, RemoteWait                struct{ Queue string; Milliseconds uint32 } // for this node, and for others

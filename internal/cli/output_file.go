@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"io"
@@ -9,7 +10,10 @@ import (
 	"path/filepath"
 )
 
-const movedChunkBytes = 1 << 20
+const (
+	movedChunkBytes = 1 << 20
+	tarBlockBytes   = 512
+)
 
 // writeOutputFile changes a regular file at path only if writeContent succeeds.
 // It writes into that file, because a rename would lose its owner, its links, a mount and the caller's descriptor.
@@ -49,21 +53,43 @@ func replaceContent(file *os.File, previousSize int64, writeContent func(io.Writ
 		return err
 	}
 	size, err := spooled.Seek(0, io.SeekEnd)
-	for end := size; end > 0 && err == nil; {
-		start, isGrowing := max(end-movedChunkBytes, 0), end > previousSize
-		if isGrowing {
-			start = max(start, previousSize)
-		}
-		_, err = io.Copy(io.NewOffsetWriter(file, start), io.NewSectionReader(spooled, start, end-start))
-		if err = cmp.Or(err, spooled.Truncate(start)); err != nil && isGrowing {
-			return errors.Join(err, file.Truncate(previousSize))
-		}
-		end = start
-	}
 	if err != nil {
 		return err
 	}
-	return file.Truncate(size)
+	return moveContent(file, previousSize, spooled, size)
+}
+
+// truncatableWriter is the part of *os.File that moveContent modifies.
+type truncatableWriter interface {
+	io.WriterAt
+	Truncate(size int64) error
+}
+
+// moveContent keeps the first block of file invalid while file mixes two contents, so that tar rejects it after a kill.
+func moveContent(file truncatableWriter, previousSize int64, spooled *os.File, size int64) error {
+	moveRange := func(start, end int64) error {
+		for end > start {
+			offset := max(end-movedChunkBytes, start)
+			_, err := io.Copy(io.NewOffsetWriter(file, offset), io.NewSectionReader(spooled, offset, end-offset))
+			if err = cmp.Or(err, spooled.Truncate(offset)); err != nil {
+				return err
+			}
+			end = offset
+		}
+		return nil
+	}
+	if err := moveRange(previousSize, size); err != nil {
+		return errors.Join(err, file.Truncate(previousSize))
+	}
+	overlap := min(previousSize, size)
+	firstBlockBytes := min(overlap, tarBlockBytes)
+	if _, err := file.WriteAt(bytes.Repeat([]byte{0xff}, int(firstBlockBytes)), 0); err != nil {
+		return err
+	}
+	if err := cmp.Or(moveRange(firstBlockBytes, overlap), file.Truncate(size)); err != nil {
+		return err
+	}
+	return moveRange(0, firstBlockBytes)
 }
 
 // createSpoolFile prefers the disk of outputPath, because the temporary directory may be small.

@@ -126,7 +126,7 @@ func (f *revertFlags) printPlan(plan *revert.Plan, position uint64, positions []
 }
 
 func (f *revertFlags) describeUnchangedFile(edit revert.LaterEdit) string {
-	remedy := fmt.Sprintf("to see where agent %s may have moved it, run `cutlog show %d`", edit.Agent, edit.Position)
+	remedy := fmt.Sprintf("to see where agent %s may have moved it, run `cutlog show %d%s`", edit.Agent, edit.Position, f.formatConnectionFlags())
 	if edit.IsOverwritten {
 		remedy = fmt.Sprintf("to restore the overwritten version of agent %s, run `%s`", edit.Agent, f.formatCommand(edit.Position))
 	}
@@ -139,10 +139,8 @@ func (f *revertFlags) formatCommand(position uint64) string {
 	if f.agent != "" {
 		command = fmt.Sprintf("cutlog revert --agent %s --since %d", gitformat.QuoteShellWord(f.agent), position)
 	}
-	if len(f.servers) > 0 {
-		command += " --server " + gitformat.QuoteShellWord(strings.Join(f.servers, ","))
-	}
-	for _, name := range []string{"ca-file", "token-file", "as", "message"} {
+	command += f.formatConnectionFlags()
+	for _, name := range []string{"as", "message"} {
 		if flag := f.command.Flags().Lookup(name); flag.Changed {
 			command += " --" + name + " " + gitformat.QuoteShellWord(flag.Value.String())
 		}

@@ -87,7 +87,7 @@ func (f *writeFlags) saveAsAgent(ctx context.Context, store *client.Client, name
 	}
 	receipt, err := waitForReceipt(ctx)
 	if errors.Is(err, client.ErrUnavailable) {
-		err = fmt.Errorf("%w; check it with: cutlog outcome %s %d --epoch %d", err, name, pending.Sequence(), agent.Epoch())
+		err = fmt.Errorf("%w; check it with: cutlog outcome %s %d --epoch %d%s", err, name, pending.Sequence(), agent.Epoch(), f.formatConnectionFlags())
 	}
 	return receipt, err
 }

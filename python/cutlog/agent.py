@@ -69,7 +69,12 @@ class Agent:
                     raise CutlogError(error.code, cause) from error
             save = _Save(Request("PUT", f"{self._route}/changes/{self.next_sequence}", {"wait": wait}, body))
             self._unfinished_saves[threading.get_ident()] = save
-            receipt = self._send_change(save)
+            try:
+                receipt = self._send_change(save)
+            except CutlogError:
+                if save is not self._unresolved_save:  # the refusal is its result
+                    self._unfinished_saves.pop(threading.get_ident(), None)
+                raise
         return self._finish_save(save, self._wait_for_outcome(receipt) if wait == "outcome" else receipt)
 
     def _finish_save(self, save: _Save, receipt: Receipt) -> Receipt:

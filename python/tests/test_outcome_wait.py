@@ -24,6 +24,8 @@ class OutcomeWaitTest(unittest.TestCase):
         status = "durable" if handler.command == "PUT" else self.own_status
         if "/changes/" not in handler.path:
             send_response(handler, 200, '{"agent":"a","epoch":5,"next_sequence":1}')
+        elif self.own_status == "invalid":
+            send_response(handler, 400, '{"error":{"code":"invalid_argument","message":"invalid path"}}')
         elif status == "fenced" and "epoch=5" in handler.path:
             send_response(handler, 409, '{"error":{"code":"fenced","message":"acknowledged, but is lost"}}')
         else:
@@ -43,6 +45,16 @@ class OutcomeWaitTest(unittest.TestCase):
         receipt = self.agent.retry_save()
         self.assertEqual(receipt and receipt.status, "applied")
         self.assertIsNone(self.agent.retry_save())
+
+    def test_refused_save_does_not_hide_that_of_another_thread(self) -> None:
+        self.own_status = "invalid"
+        self.assertRaisesRegex(CutlogError, "invalid path", self.agent.save, self.files)
+        self.own_status = "durable"
+        with ThreadPoolExecutor(1) as worker:
+            self.assertRaises(UnknownOutcomeError, worker.submit(self.agent.save, self.files).result)
+        self.own_status = "applied"
+        receipt = self.agent.retry_save()
+        self.assertEqual(receipt and receipt.status, "applied")
 
     def test_each_thread_retries_its_own_save(self) -> None:
         with ThreadPoolExecutor(1) as first, ThreadPoolExecutor(1) as second:

@@ -3,6 +3,7 @@ package saves
 import (
 	"errors"
 	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -36,12 +37,14 @@ func TestTimedOutPutAdvisesAQueryWithItsEpoch(t *testing.T) {
 		node.Kill()
 	}
 	var advice string
+	server := c.Servers[0]
 	testcluster.WaitUntil(t, func() error {
-		result := c.Invoke(testcluster.Invocation{Arguments: strings.Fields("put file --base-version 0 --timeout 2s")})
+		result := c.Invoke(testcluster.Invocation{Arguments: strings.Fields("put file --base-version 0 --timeout 2s --server " + server)})
 		if _, advice, _ = strings.Cut(result.Stderr, "check it with: "); advice == "" {
 			return errors.New(result.Stderr) // the open has timed out
 		}
 		return nil
 	})
 	require.Regexp(t, `^cutlog outcome cli \d+ --epoch [1-9]`, advice)
+	require.Regexp(t, ` --server '?`+regexp.QuoteMeta(server), advice)
 }

@@ -24,7 +24,7 @@ type Health struct {
 	// MaxRecordBytes is the payload size of the largest record for which a log server has space, or 0 if that is unknown.
 	MaxRecordBytes uint64 `json:"-"`
 	// UnreachablePeers lists the nodes that this one may need, and has not reached for UnreachableTimeout.
-	UnreachablePeers []NodeID `json:"-"`
+	UnreachablePeers NodeIDList `json:"-"`
 
 	// The node runtime fills the remaining fields.
 
@@ -54,7 +54,7 @@ func (h *Health) Code(c *codec.Coder) {
 	c.Bool(&h.Backfilling)
 	c.Bool(&h.DiskFull)
 	codec.Uint(c, &h.MaxRecordBytes)
-	codec.Slice(c, &h.UnreachablePeers, codec.Uint)
+	h.UnreachablePeers.Code(c)
 	c.Bool(&h.DiskUnusable)
 	c.String(&h.ResourceDetail)
 	codec.Uint(c, &h.DiskFreeBytes)

@@ -51,7 +51,7 @@ func (v *View) ListDependencies(source Node) (targets []NodeID) {
 func describeBrokenLinks(view *View, observations map[NodeID]Observation) (problems []string) {
 	isUnhealthy := func(id NodeID) bool { return !observations[id].Ready || observations[id].IsDown }
 	for _, source := range view.Nodes {
-		targets := slices.DeleteFunc(slices.Clone(observations[source.ID].UnreachablePeers), isUnhealthy)
+		targets := slices.DeleteFunc(observations[source.ID].UnreachablePeers.ToSlice(), isUnhealthy)
 		if len(targets) == 0 || isUnhealthy(source.ID) {
 			continue
 		}

@@ -53,7 +53,7 @@ func LoadAuthority(directory string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, CAFile), filepath.Join(directory, CAKeyFile))
+	certificate, err := loadKeyPair(filepath.Join(directory, CAFile), filepath.Join(directory, CAKeyFile))
 	if err != nil {
 		return nil, fmt.Errorf("load the certificate authority in %s: %w", directory, err)
 	}

@@ -1,6 +1,8 @@
 package auth
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -45,7 +47,7 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, HostFile), filepath.Join(directory, HostKeyFile))
+	certificate, err := loadKeyPair(filepath.Join(directory, HostFile), filepath.Join(directory, HostKeyFile))
 	if err != nil {
 		return nil, fmt.Errorf("load the host certificate in %s: %w", directory, err)
 	}
@@ -56,10 +58,25 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	return &Credentials{Key: key, Directory: directory, RevokedTokens: revokedTokens, certificate: certificate, roots: roots}, nil
 }
 
+// readPEMFile drops a byte order mark, which would hide the first block from the decoder.
+func readPEMFile(path string) ([]byte, error) {
+	data, err := os.ReadFile(path)
+	return bytes.TrimPrefix(data, []byte("\uFEFF")), err
+}
+
+func loadKeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
+	certificate, certificateError := readPEMFile(certificatePath)
+	key, keyError := readPEMFile(keyPath)
+	if err := cmp.Or(certificateError, keyError); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(certificate, key)
+}
+
 // LoadClusterKey reads the cluster key in a credentials directory.
 func LoadClusterKey(directory string) ([]byte, error) {
 	path := filepath.Join(directory, ClusterKeyFile)
-	data, err := os.ReadFile(path)
+	data, err := readPEMFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +89,7 @@ func LoadClusterKey(directory string) ([]byte, error) {
 
 // LoadRoots reads PEM certificates to trust.
 func LoadRoots(path string) (*x509.CertPool, error) {
-	data, err := os.ReadFile(path)
+	data, err := readPEMFile(path)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"iter"
 	"math"
+	"net/http"
 	"strconv"
 	"time"
 
@@ -123,6 +124,8 @@ func (c *call) serveHistory() error {
 	}
 	to := c.query.Get("to")
 	switch {
+	case follow && c.request.Method == http.MethodHead: // a follow would occupy the connection after its headers
+		return c.newLineStream().finish(nil)
 	case follow && to == "":
 		return c.followHistory(filter, requestsProgress)
 	case follow:

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -24,7 +23,7 @@ func (p *process) getHealth() cluster.Health {
 		describePendingTime(pendingTime), p.diskFaults.describeProblem(), space.describeProblem(), p.listener.describeProblem())
 	health.SetRoleState(health.Ready, health.Detail)
 	health.CPUMicroseconds = uint64(cputime.GetProcessTime().Microseconds())
-	health.UnreachablePeers = slices.Concat(health.UnreachablePeers, p.peerProbes.listUnreachable())
+	health.UnreachablePeers += cluster.NewNodeIDList(p.peerProbes.listUnreachable()...)
 	health.Load = *p.load.Load()
 	health.Release, health.SupportedVersion = release, cluster.SupportedVersion
 	reportsLoss := p.heartbeats.Witness.IsHistoryLost() && p.Self.Role != cluster.Sequencer // a sequencer's own detail names the witness

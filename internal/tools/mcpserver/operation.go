@@ -9,10 +9,16 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/civet-labs/cutlog/client"
 )
 
-const noArgument = "no further argument"
+const (
+	noArgument = "no further argument"
+	// maxConcurrentBuilds overlaps the two round trips that each operation needs to read its base.
+	maxConcurrentBuilds = 64
+)
 
 type fileInput struct {
 	Op            string  `json:"op" jsonschema:"put or delete (the whole file), edit (replace old_text), or assert (it must be unchanged)"`
@@ -57,6 +63,26 @@ func (f *fileInput) checkArguments() error {
 		return fmt.Errorf("op %s has %s, expected %s; only op edit changes part of a file", f.Op, actual, strings.Join(expected, " or "))
 	}
 	return nil
+}
+
+// buildOperations returns the operations of files in their order, or the error of the first one that fails.
+func buildOperations(ctx context.Context, files []fileInput, build func(context.Context, fileInput) (client.Operation, error)) ([]client.Operation, error) {
+	operations, buildErrors := make([]client.Operation, len(files)), make([]error, len(files))
+	// A failure stops only the loop: a canceled build of an earlier file would hide the cause.
+	group, groupContext := errgroup.WithContext(context.WithoutCancel(ctx))
+	group.SetLimit(maxConcurrentBuilds)
+	for index := 0; index < len(files) && groupContext.Err() == nil; index++ {
+		group.Go(func() (err error) {
+			if operations[index], err = build(ctx, files[index]); err != nil {
+				buildErrors[index] = fmt.Errorf("path %q: %w", files[index].Path, err)
+			}
+			return err
+		})
+	}
+	if group.Wait() != nil {
+		return nil, cmp.Or(buildErrors...)
+	}
+	return operations, nil
 }
 
 func (t *tools) buildOperation(ctx context.Context, file fileInput) (client.Operation, error) {

@@ -28,14 +28,11 @@ func (t *tools) getAgent(ctx context.Context) (agent *client.Agent, err error) {
 
 func (t *tools) saveChange(ctx context.Context, input saveChangeInput) (any, error) {
 	defer t.dropHistoricalContinuations()
-	change := client.Change{Message: input.Message}
-	for _, file := range input.Files {
-		operation, err := t.buildOperation(ctx, file)
-		if err != nil {
-			return nil, fmt.Errorf("nothing was saved: path %q: %w", file.Path, err)
-		}
-		change.Files = append(change.Files, operation)
+	operations, err := buildOperations(ctx, input.Files, t.buildOperation)
+	if err != nil {
+		return nil, fmt.Errorf("nothing was saved: %w", err)
 	}
+	change := client.Change{Message: input.Message, Files: operations}
 	ticket, _ := ctx.Value(saveTicketKey{}).(*saveTicket)
 	if err := ticket.waitForPrevious(ctx); err != nil {
 		return nil, fmt.Errorf("nothing was saved: waiting for an earlier save_change: %w", err)

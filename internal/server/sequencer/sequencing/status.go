@@ -41,7 +41,7 @@ func (m *Machine) GetHealth() cluster.Health {
 	if wait := m.describeHistoryWait(); wait != "" {
 		health.Ready, health.Detail = false, cluster.JoinDetails(wait, health.Detail)
 	}
-	health.UnreachablePeers = m.listUnreachablePeers()
+	health.UnreachablePeers = cluster.NewNodeIDList(m.listUnreachablePeers()...)
 	return health
 }
 
@@ -52,7 +52,7 @@ func (m *Machine) GetStatus() *cluster.Status {
 	status := cluster.BuildStatus(view, m.leadership.Leader, func(index int) cluster.Observation {
 		id := view.Nodes[index].ID
 		observation := m.observeNode(id)
-		observation.UnreachablePeers = m.filterUnreachablePeers(id, observation.UnreachablePeers)
+		observation.UnreachablePeers = cluster.NewNodeIDList(m.filterUnreachablePeers(id, observation.UnreachablePeers.ToSlice())...)
 		if m.getPeer(id).isDuplicated(m.now) {
 			observation.Detail = cluster.JoinDetails(duplicateDetail, observation.Detail)
 		}

@@ -120,7 +120,7 @@ func TestStalledDrainKeepsItsTextAcrossProofRounds(t *testing.T) {
 
 func TestUnreachablePeerIsProblemOnlyIfBothNodesStayHealthy(t *testing.T) {
 	h := newHarness(t, 1)
-	h.heartbeats[indexerID].Health.UnreachablePeers = []cluster.NodeID{serverA}
+	h.heartbeats[indexerID].Health.UnreachablePeers = cluster.NewNodeIDList(serverA)
 	h.advanceTime(cluster.UnreachableTimeout)
 	require.Equal(t, "indexer-1 has no connection to logserver-1", h.listProblems())
 	h.stopNode(serverA)
