@@ -13,4 +13,8 @@
 **Not automated.** Each replaced server's copy may say that it was removed, and its host then never starts it. To start it anyway, a removed node would have to serve records to members, which removal exists to prevent.
 A query alone would not help: the restore would keep positions whose records no member can pull.
 
+**Failed attempt.** The waiting leader committed a view in which the replaced servers drain again, so that the survey and the repair would read them. The scripted test then passed.
+On real processes the restore completed in neither of two runs. The sequencers' copies spread the view with the removal before any leader can propose, and a server that has saved that view exits for good.
+Only a new history supersedes a removal, but the restore needs the survey before it commits one. The attempt would also have revived servers that were removed with `--accept-data-loss`, at addresses that may be reused.
+
 **Tests.** `TestRestoreWaitsForTheRecordsOfReplacedLogServers`, `TestRestoreNeedsNoReplacedLogServerIfMembersHoldItsRecords`, and as an expected failure `TestKnownIssueRestoreDoesNotReadAReplacedLogServer`. The simulator has no such fault.
