@@ -40,7 +40,9 @@ func TestAliasCommentsNameEveryField(t *testing.T) {
 }
 
 func TestReleasedComparableTypesStayComparable(t *testing.T) {
-	for _, value := range []any{Head{}, Entry{}, DirectoryEntry{}, Difference{}, Conflict{}, HistoryFilter{}, HistoryEvent{}, Tag{}, NodeStatus{}} {
+	for _, value := range []any{
+		Head{}, Entry{}, DirectoryEntry{}, Difference{}, Conflict{}, HistoryFilter{}, HistoryEvent{}, Tag{}, NodeStatus{},
+	} {
 		assert.True(t, reflect.TypeOf(value).Comparable(), "%T", value)
 	}
 }

@@ -79,7 +79,8 @@ func TestPartlyReplacedOutputIsNoValidArchive(t *testing.T) {
 			content, err = os.ReadFile(output.Name())
 			require.NoError(t, err)
 			_, err = tar.NewReader(bytes.NewReader(content)).Next()
-			require.True(t, errors.Is(err, tar.ErrHeader) || bytes.HasPrefix(content, previous) || bytes.Equal(content, next), "%d blocks", nextBlockCount)
+			isComplete := bytes.HasPrefix(content, previous) || bytes.Equal(content, next)
+			require.True(t, isComplete || errors.Is(err, tar.ErrHeader), "%d blocks", nextBlockCount)
 		}
 		require.NoError(t, moveContent(observedFile{output, observe}, int64(len(previous)), createFile(next), int64(len(next))))
 		require.Equal(t, next, content)

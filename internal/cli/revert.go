@@ -126,7 +126,8 @@ func (f *revertFlags) printPlan(plan *revert.Plan, position uint64, positions []
 }
 
 func (f *revertFlags) describeUnchangedFile(edit revert.LaterEdit) string {
-	remedy := fmt.Sprintf("to see where agent %s may have moved it, run `cutlog show %d%s`", edit.Agent, edit.Position, f.formatConnectionFlags())
+	remedy := fmt.Sprintf("to see where agent %s may have moved it, run `cutlog show %d%s`",
+		edit.Agent, edit.Position, f.formatConnectionFlags())
 	if edit.IsOverwritten {
 		remedy = fmt.Sprintf("to restore the overwritten version of agent %s, run `%s`", edit.Agent, f.formatCommand(edit.Position))
 	}

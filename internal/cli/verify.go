@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -38,7 +39,9 @@ func newVerifyCommand() *cobra.Command {
 		if options.RecordPaths, err = loadgen.FindOutputFiles(arguments, loadgen.RecordExtension); err != nil {
 			return err
 		}
-		connected, err := connection.dialClient(command.Context(), client.Config{ReadTimeout: *timeout})
+		dialContext, cancel := context.WithTimeout(command.Context(), *timeout)
+		defer cancel()
+		connected, err := connection.dialClient(dialContext, client.Config{ReadTimeout: *timeout})
 		if err != nil {
 			return err
 		}

@@ -87,7 +87,8 @@ func (f *writeFlags) saveAsAgent(ctx context.Context, store *client.Client, name
 	}
 	receipt, err := waitForReceipt(ctx)
 	if errors.Is(err, client.ErrUnavailable) {
-		err = fmt.Errorf("%w; check it with: cutlog outcome %s %d --epoch %d%s", err, name, pending.Sequence(), agent.Epoch(), f.formatConnectionFlags())
+		err = fmt.Errorf("%w; check it with: cutlog outcome %s %d --epoch %d%s",
+			err, name, pending.Sequence(), agent.Epoch(), f.formatConnectionFlags())
 	}
 	return receipt, err
 }

@@ -25,6 +25,8 @@ type connection struct {
 	input  io.Reader
 	output *lineWriter
 	order  *saveOrder
+	// batchCallIDs holds the calls of batches that have no response yet. The SDK ends the session if a batch repeats one.
+	batchCallIDs sync.Map
 }
 
 // lineWriter lets the SDK and the filter share an output. Each Write is one line.
@@ -62,6 +64,7 @@ func (c *connection) Read(ctx context.Context) (jsonrpc.Message, error) {
 func (c *connection) Write(ctx context.Context, message jsonrpc.Message) error {
 	if response, isResponse := message.(*jsonrpc.Response); isResponse {
 		c.order.removeRequest(response.ID)
+		c.batchCallIDs.Delete(response.ID)
 	}
 	return c.Connection.Write(ctx, message)
 }
@@ -120,8 +123,14 @@ func (c *connection) filterLine(accepted io.Writer, line []byte) error {
 		case callIDs[request.ID]:
 			return c.refuseLine(line, jsonrpc.CodeInvalidRequest, errors.New("two requests of the batch have the same id"))
 		default:
+			if _, isRunning := c.batchCallIDs.Load(request.ID); isRunning {
+				return c.refuseLine(line, jsonrpc.CodeInvalidRequest, fmt.Errorf("a running batch has the id %v", request.ID.Raw()))
+			}
 			batch, callIDs[request.ID] = append(batch, encoded), true
 		}
+	}
+	for id := range callIDs {
+		c.batchCallIDs.Store(id, true)
 	}
 	if batch != nil {
 		lines = append(lines, fmt.Appendf(nil, "[%s]", bytes.Join(batch, []byte(","))))

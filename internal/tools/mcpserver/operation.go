@@ -66,7 +66,9 @@ func (f *fileInput) checkArguments() error {
 }
 
 // buildOperations returns the operations of files in their order, or the error of the first one that fails.
-func buildOperations(ctx context.Context, files []fileInput, build func(context.Context, fileInput) (client.Operation, error)) ([]client.Operation, error) {
+func buildOperations(
+	ctx context.Context, files []fileInput, build func(context.Context, fileInput) (client.Operation, error),
+) ([]client.Operation, error) {
 	operations, buildErrors := make([]client.Operation, len(files)), make([]error, len(files))
 	// A failure stops only the loop: a canceled build of an earlier file would hide the cause.
 	group, groupContext := errgroup.WithContext(context.WithoutCancel(ctx))

@@ -41,7 +41,8 @@ func getPage(content []byte, offset uint64) (map[string]any, error) {
 
 // continuation identifies a page of a file or of a listing.
 type continuation struct {
-	path          string
+	// at is set for the calls that repeat it, because the head and a tag can move between pages.
+	path, at      string
 	isListing     bool
 	depth, offset uint64
 }
@@ -53,7 +54,8 @@ type continuedPosition struct {
 }
 
 func (t *tools) openPageSnapshot(ctx context.Context, at string, page continuation) (client.Snapshot, error) {
-	if continued, isContinued := t.continuations.Peek(page); isContinued && at == "" {
+	page.at = at
+	if continued, isContinued := t.continuations.Peek(page); isContinued {
 		return t.store.NewSnapshot(continued.position), nil
 	}
 	return t.store.OpenSnapshot(ctx, at)
@@ -62,7 +64,7 @@ func (t *tools) openPageSnapshot(ctx context.Context, at string, page continuati
 // dropHistoricalContinuations follows a save, after which a call without at does not continue a read that had one.
 func (t *tools) dropHistoricalContinuations() {
 	for _, page := range t.continuations.Keys() {
-		if continued, _ := t.continuations.Peek(page); !continued.isOfHead {
+		if continued, _ := t.continuations.Peek(page); !continued.isOfHead && page.at == "" {
 			t.continuations.Remove(page)
 		}
 	}
@@ -75,7 +77,15 @@ func (t *tools) recordContinuation(at string, page continuation, snapshot client
 	if continued.position == snapshot.Position() {
 		t.continuations.Remove(page)
 	}
-	page.offset, _ = result["next_offset"].(uint64)
+	nextOffset, _ := result["next_offset"].(uint64)
+	if repeated := page; at != "" {
+		repeated.at = at
+		t.continuations.Remove(repeated)
+		if repeated.offset = nextOffset; nextOffset != 0 {
+			t.continuations.Add(repeated, continuedPosition{position: snapshot.Position()})
+		}
+	}
+	page.offset = nextOffset
 	if other, _ := t.continuations.Peek(page); page.offset != 0 && (isOfHead || !other.isOfHead) {
 		t.continuations.Add(page, continuedPosition{snapshot.Position(), isOfHead})
 	}

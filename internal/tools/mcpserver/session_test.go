@@ -100,6 +100,25 @@ func TestSessions(t *testing.T) {
 		require.Contains(t, responses[0].Result.Content[0].Text, `"files"`)
 	})
 
+	t.Run("refuse the ID of a running batch", func(t *testing.T) {
+		s := startRawSession(t, c, "reuse")
+		batch := "[" + formatCall(7, "list_files", `{"at":"999999"}`) + "]"
+		s.sendLine(batch + "\n" + batch)
+		require.NotNil(t, s.readResponse().Error)
+		require.Contains(t, s.callTool("list_files", "{}"), `"files"`)
+	})
+
+	t.Run("continue a listing of the named head at its position", func(t *testing.T) {
+		s := startRawSession(t, c, "named")
+		s.callTool("save_change", formatCreations("", "named/a", "named/b", "named/c"))
+		s.callTool("list_files", `{"prefix":"named","limit":1,"at":"head"}`)
+		c.Run("rm", "named/a", "--force")
+		s.callTool("save_change", formatCreations("", "other"))
+		const secondPage = `{"prefix":"named","offset":1,"at":"head"}`
+		require.Contains(t, s.callTool("list_files", secondPage), `"named/b"`)
+		require.NotContains(t, s.callTool("list_files", secondPage), `"named/b"`, "a repeated call reads the head")
+	})
+
 	t.Run("keep the order of saves", func(t *testing.T) {
 		const saveCount = 100
 		s := startRawSession(t, c, "order")
