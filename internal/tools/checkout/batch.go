@@ -33,7 +33,7 @@ const (
 	actionSkip
 	// actionAwaitRepair leaves a path whose target does not decode.
 	actionAwaitRepair
-	// actionDeferDeletion remembers the local deletion of a version that is newer than the target position.
+	// actionDeferDeletion remembers a local deletion at a position that lacks the file, and is before the latest one.
 	actionDeferDeletion
 )
 
@@ -127,7 +127,8 @@ func (r *syncRun) pruneAfterUpdates(updates []*update) error {
 		if getEntryState(&current.target).isAbsent() {
 			deletedPaths = append(deletedPaths, current.target.Path)
 		}
-		if current.blockReason == "" {
+		// A submodule with a deferred deletion must not retain the directory that the batch has emptied.
+		if current.blockReason == "" && current.deletedBase.isAbsent() {
 			newModes[current.target.Path] = current.target.Mode
 		}
 	}

@@ -11,7 +11,7 @@ import (
 
 const reasonDeferredDeletion = "its unsaved deletion applies after a sync to a position that has the file; `cutlog restore` discards it"
 
-// deferDeletion keeps an unsaved deletion while the checkout is at a position before the deleted version, where the path has no base.
+// deferDeletion keeps an unsaved deletion while the checkout is at a position before the latest one, where the path has no base.
 func (t *transaction) deferDeletion(path string, deleted record) error {
 	if kind := ConflictKind(t.Bucket(conflictsBucket).Get([]byte(path))); kind != "" && kind != ConflictMarkers {
 		deleted.sha256 = client.Hash{} // equal to no target, so that the conflict returns with the file
@@ -20,7 +20,11 @@ func (t *transaction) deferDeletion(path string, deleted record) error {
 }
 
 // pruneDeferredDeletions forgets the deletions that the store has made too, up to the position of Head.
+// Before LatestPosition it forgets none, because the deleted file may be one that the store added again.
 func (t *transaction) pruneDeferredDeletions() error {
+	if t.Head.Position < t.LatestPosition {
+		return nil
+	}
 	for path, encoded := range t.readBucket(deletionsBucket) {
 		deleted, err := decodeRecord([]byte(encoded))
 		if err == nil && deleted.version <= t.Head.Position && !t.hasPathAtOrBelow(unalignedBucket, path) {

@@ -37,7 +37,7 @@ func (r *syncRun) deleteFile(cursor *localfs.Cursor, u *update) error {
 	case err != nil:
 		return err
 	case local.isAbsent():
-		if r.target.Position < u.base.version {
+		if u.isBeforeLatest {
 			u.action = actionDeferDeletion
 		}
 	case local.fileState != u.base.fileState:
@@ -105,6 +105,8 @@ func (r *syncRun) writeFile(ctx context.Context, cursor *localfs.Cursor, u *upda
 		u.conflict = ConflictDeletedLocally
 	case local.isDirectory() && target.mode == client.ModeSubmodule:
 		return r.adoptSubmoduleDirectory(u)
+	case local.isDirectory() && !u.deletedBase.isAbsent():
+		u.conflict = ConflictDeletedLocally // the directory of the former position does not cancel the deletion
 	case local.info != nil && local.isAbsent() && (!local.isDirectory() || !u.base.isAbsent()):
 		u.blockReason = reasonLocalFiles
 	case local.isDirectory():
@@ -147,6 +149,8 @@ func (r *syncRun) adoptSubmoduleDirectory(u *update) error {
 	hasUnsavedFile, err := r.hasUnsavedFile(u.target.Path)
 	if hasUnsavedFile {
 		u.blockReason = reasonLocalFiles
+	} else if !u.deletedBase.isAbsent() {
+		u.conflict = ConflictDeletedLocally
 	}
 	return err
 }
