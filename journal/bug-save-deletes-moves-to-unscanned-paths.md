@@ -13,7 +13,7 @@ A deleted file counts as moved if a file outside the prefixes has its inode or i
 
 **Regression.** The first version also searched ignored directories. A tester (a model) had a virtual environment with a copy of the sources there: a plain deletion was refused, and took 3.4 s instead of 0.06.
 
-**Not covered.** A submodule that gets another name looks like its deletion beside a new empty directory: `TestKnownIssueSaveDeletesARenamedSubmodule`.
+**Not covered.** A submodule that gets another name needed [its own fix](bug-save-deleted-a-renamed-submodule.md).
 
 **Cost.** A deletion beside an equal, unignored copy outside the prefixes needs an exclusion. A save with deletions reads the unignored files outside the prefixes.
 

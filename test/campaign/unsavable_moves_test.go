@@ -1,11 +1,13 @@
 package campaign
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
 func TestSaveRefusesToDropAMovedSubmodule(t *testing.T) {
@@ -52,11 +54,62 @@ func TestSaveBelowAReplacedFileAdvisesItsDirectory(t *testing.T) {
 	require.Equal(t, "x/a/new\nx/other\ny\n", f.Run("ls"))
 }
 
-func TestKnownIssueSaveDeletesARenamedSubmodule(t *testing.T) {
+func skipWithoutBirthTimes(t *testing.T) {
+	root, err := os.OpenRoot(t.TempDir())
+	require.NoError(t, err)
+	defer root.Close()
+	if localfs.GetBirthTime(root, ".") == 0 {
+		t.Skip("the file system of TMPDIR has no birth times")
+	}
+}
+
+func TestSaveRefusesToDropARenamedSubmodule(t *testing.T) {
+	skipWithoutBirthTimes(t)
+	for name, script := range map[string]string{"empty": "true", "cloned": "git init --quiet old", "ignored content": "touch old/a.log"} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			f.saveFiles("setup", tree{".gitignore": "*.log\n", "old": submodule})
+			directory := f.createCheckout()
+			runShell(t, directory, script+"; mv old new")
+			require.Contains(t, f.runIn(directory, 1, "save").Stderr, "`cutlog mv ':/old' ':/new' && cutlog sync`")
+			f.runIn(directory, 0, "mv", ":/old", ":/new")
+			f.runIn(directory, 0, "sync")
+			require.Equal(t, "nothing to save\n", f.runIn(directory, 0, "save").Stdout)
+			require.Equal(t, ".gitignore\nnew\n", f.Run("ls"))
+		})
+	}
+}
+
+func TestSaveDeletesARenamedSubmoduleOnlyIfItsPathIsGiven(t *testing.T) {
+	skipWithoutBirthTimes(t)
+	f := startFixture(t)
+	f.saveFiles("setup", tree{"src/file": "1"})
+	f.saveFiles("setup", tree{"src/old": submodule})
+	directory := f.createCheckout("--prefix", "src")
+	runShell(t, directory, "rmdir src/old")
+	f.runIn(directory, 0, "restore", "src/old")
+	runShell(t, directory, "mkdir outside; mv src/old outside/new")
+	f.runIn(directory, 0, "sync", "--at", "1")
+	f.runIn(directory, 0, "sync")
+	require.Contains(t, f.runIn(directory, 1, "save").Stderr, "`cutlog save ':/src/old'` to delete it")
+	f.runIn(directory, 0, "save", ":/src/old")
+	require.Equal(t, "src/file\n", f.Run("ls"))
+}
+
+func TestSaveReplacesARenamedSubmoduleWithItsFiles(t *testing.T) {
+	f := startFixture(t)
+	f.saveFiles("setup", tree{"old": submodule})
+	directory := f.createCheckout()
+	runShell(t, directory, "echo source >old/file; mv old vendored")
+	f.runIn(directory, 0, "save")
+	require.Equal(t, "vendored/file\n", f.Run("ls"))
+}
+
+func TestKnownIssueSaveDeletesARenamedSubmoduleWithoutARecordedInode(t *testing.T) {
 	f := startFixture(t)
 	f.saveFiles("setup", tree{"file": "1", "old": submodule})
 	directory := f.createCheckout()
-	runShell(t, directory, "mv old new")
+	runShell(t, directory, "cp -R old copy; rmdir old; mv copy new")
 	f.runIn(directory, 0, "save")
 	paths := f.Run("ls")
 	knownissue.ExpectFailure(t, paths != "file\n", "the store has the submodule at some path", paths)

@@ -338,6 +338,11 @@ func (r *syncRun) commitUpdate(state *transaction, applied *update) error {
 	case applied.action == actionMerge:
 		r.result.MergedPaths = append(r.result.MergedPaths, path)
 	}
+	if applied.target.Mode == client.ModeSubmodule {
+		if err := r.identifySubmodule(state, applied); err != nil {
+			return err
+		}
+	}
 	next := applied.buildRecord()
 	return state.setRecord(path, applied.base.fileState, &next)
 }

@@ -47,6 +47,8 @@ type LocalChanges struct {
 	withheld          *withheldSet
 	// possibleSubmodules are the untracked directories that are empty or nested repositories, sorted.
 	possibleSubmodules []string
+	// untrackedDirectories are the scanned directories that hold no record, in no order.
+	untrackedDirectories []string
 	// replacedFiles are the deletions of tracked files above a selected path, which are not selected themselves.
 	replacedFiles []LocalChange
 }

@@ -125,7 +125,13 @@ func (s *scanner) scanDirectory(ctx context.Context, cursor *localfs.Cursor, sco
 		return nil, fmt.Errorf("list %q: %w", scope.path, err)
 	}
 	isRepository := slices.ContainsFunc(names, isRepositoryName)
-	if scope.path != "" && len(tracked.files)+len(tracked.directories) == 0 && (isRepository || len(names) == 0) {
+	isUntracked := scope.path != "" && len(tracked.files)+len(tracked.directories) == 0
+	if isUntracked {
+		s.mutex.Lock()
+		s.changes.untrackedDirectories = append(s.changes.untrackedDirectories, scope.path)
+		s.mutex.Unlock()
+	}
+	if isUntracked && (isRepository || len(names) == 0) {
 		if isRepository {
 			s.addSkipped(scope.path, "it is a nested git repository or checkout")
 		}
@@ -241,8 +247,12 @@ func (s *scanner) isInsidePrefixes(path string, isDirectory bool) bool {
 
 // compareFile compares the tracked file at path, which is the child of directory with the metadata info, with its base.
 func (s *scanner) compareFile(directory *os.Root, path string, info fs.FileInfo, base *record) error {
+	if info.IsDir() {
+		s.refreshSignature(path, base, readSubmoduleSignature(directory, info.Name()))
+		return nil
+	}
 	current := computeSignature(info)
-	if info.IsDir() || localfs.GetMode(info) == base.mode && current == base.signature {
+	if localfs.GetMode(info) == base.mode && current == base.signature {
 		return nil
 	}
 	// Writers are checked before the content: one that closes in between has then left its edit.
@@ -258,12 +268,18 @@ func (s *scanner) compareFile(directory *os.Root, path string, info fs.FileInfo,
 		return errChangedDuringRead
 	case local.fileState != base.fileState:
 		s.addChange(LocalChange{Path: path, Kind: Modified, Mode: local.mode, baseVersion: base.version, size: local.info.Size()}, local.content)
-	case current != base.signature:
+	default:
+		s.refreshSignature(path, base, current)
+	}
+	return nil
+}
+
+func (s *scanner) refreshSignature(path string, base *record, current signature) {
+	if current != base.signature {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.refreshed[path] = record{base.fileState, base.version, current}
 	}
-	return nil
 }
 
 func (s *scanner) addDeletedDirectory(directory string) error {

@@ -108,7 +108,7 @@ func (s fileState) computeDigestTerm(path string) client.Hash {
 }
 
 // record is a file's base: the stored version that the local file derives from.
-// A local file that has the signature equals its base.
+// A local file that has the signature equals its base. For a submodule, see readSubmoduleSignature.
 type record struct {
 	fileState
 	version   uint64

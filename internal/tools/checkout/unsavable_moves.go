@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io/fs"
-	"path"
-	"slices"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
@@ -22,14 +20,8 @@ func (c *Checkout) checkMoveTargetsAreSavable(changes *LocalChanges) error {
 	if err != nil || len(deletions) == 0 {
 		return err
 	}
-	for _, deleted := range deletions {
-		hasSameName := func(directory string) bool { return path.Base(directory) == path.Base(deleted.Path) }
-		if deleted.Mode == client.ModeSubmodule && slices.ContainsFunc(changes.possibleSubmodules, hasSameName) {
-			target := changes.possibleSubmodules[slices.IndexFunc(changes.possibleSubmodules, hasSameName)]
-			return fmt.Errorf("the submodule %s may have moved to %s, where `save` cannot add it; "+
-				"run `cutlog mv %s %s && cutlog sync` to move it, or `cutlog save %[3]s` to delete it",
-				gitformat.QuotePath(deleted.Path), gitformat.QuotePath(target), quoteRootPath(deleted.Path), quoteRootPath(target))
-		}
+	if err := c.checkSubmoduleMoves(deletions, changes); err != nil {
+		return err
 	}
 	if err := c.checkMovesToPreservedFiles(deletions, changes); err != nil {
 		return err
@@ -71,7 +63,7 @@ func (c *Checkout) checkMovesToPreservedFiles(deletions []client.Entry, changes 
 
 // findMoveBeyondPrefixes returns a deletion whose inode or content is in a file outside the prefixes, and in no added file.
 func (c *Checkout) findMoveBeyondPrefixes(deletions []client.Entry, changes *LocalChanges) (source, target string, _ error) {
-	outsidePaths, err := c.listFilesBeyondPrefixes(changes.Skipped)
+	outsidePaths, _, err := c.listFilesBeyondPrefixes(changes.Skipped)
 	if len(outsidePaths) == 0 {
 		return "", "", err
 	}
@@ -96,10 +88,10 @@ func (c *Checkout) findMoveBeyondPrefixes(deletions []client.Entry, changes *Loc
 }
 
 // listFilesBeyondPrefixes leaves out ignored files, to which a move is a deletion in every checkout.
-func (c *Checkout) listFilesBeyondPrefixes(skipped []Omission) (paths []string, _ error) {
+func (c *Checkout) listFilesBeyondPrefixes(skipped []Omission) (paths, directories []string, _ error) {
 	_, rules, err := c.loadLocalRules()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, omission := range skipped {
 		if omission.Reason != reasonOutsidePrefixes {
@@ -116,11 +108,13 @@ func (c *Checkout) listFilesBeyondPrefixes(skipped []Omission) (paths []string, 
 			isIgnored, _ := rules.isIgnored(filePath, entry.IsDir())
 			if isIgnored = isIgnored || isRepositoryName(entry.Name()); isIgnored && entry.IsDir() {
 				return fs.SkipDir
-			} else if !isIgnored && !entry.IsDir() {
+			} else if entry.IsDir() {
+				directories = append(directories, filePath)
+			} else if !isIgnored {
 				paths = append(paths, filePath)
 			}
 			return nil
 		})
 	}
-	return paths, nil
+	return paths, directories, nil
 }
