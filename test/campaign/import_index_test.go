@@ -1,6 +1,8 @@
 package campaign
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
 func TestDirectoryImportTakesUneditedFlaggedFilesFromDisk(t *testing.T) {
@@ -37,4 +40,27 @@ func TestDirectoryImportOfIgnoredFilesDeletesAnAssumeUnchangedFile(t *testing.T)
 	editFiles(t, f.repository, tree{"deleted": absent, "sparse": absent})
 	f.runCommand(0, "import . --directory --replace --gitignore=false")
 	require.Equal(t, tree{"present": "1", "sparse": "1"}, f.readStore())
+}
+
+func TestDirectoryImportTakesAnUneditedFlaggedLFSFileFromDisk(t *testing.T) {
+	f := &gitFixture{startFixture(t), gittest.InitRepository(t)}
+	pointer := fmt.Sprintf("version https://git-lfs.github.com/spec/v1\noid sha256:%x\nsize 5\n", sha256.Sum256([]byte("model")))
+	editFiles(t, f.repository, tree{"unedited": pointer, "edited": pointer})
+	f.runGit("add", ".")
+	f.runGit("update-index", "--skip-worktree", "unedited", "edited")
+	editFiles(t, f.repository, tree{"unedited": "model", "edited": "local"})
+	require.Regexp(t, "1 files are marked .*\n  edited\n", f.runCommand(0, "import . --directory"))
+	require.Equal(t, tree{"unedited": "model", "edited": pointer}, f.readStore())
+}
+
+func TestKnownIssueImportStoresTheFilteredFormOfATouchedFlaggedFile(t *testing.T) {
+	f := &gitFixture{startFixture(t), gittest.InitRepository(t)}
+	editFiles(t, f.repository, tree{".gitattributes": "file filter=upper\n", "file": "a"})
+	f.runGit("config", "filter.upper.clean", "tr a-z A-Z")
+	f.runGit("add", ".")
+	f.runGit("update-index", "--skip-worktree", "file")
+	require.NoError(t, os.Chtimes(filepath.Join(f.repository, "file"), time.Time{}, time.Now().Add(-time.Hour)))
+	f.runCommand(0, "import . --directory")
+	content := f.readStore()["file"]
+	knownissue.ExpectFailure(t, content == "a", "the unedited file is stored as it is on disk", content)
 }

@@ -3,6 +3,7 @@ package gitbridge
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"os"
@@ -55,12 +56,18 @@ func (l *workingTreeListing) loadIndexVersions(ctx context.Context, root *os.Roo
 	})
 }
 
-// hasIndexContent reports whether the content on disk is that of file.objectID, apart from CRLF line endings.
+// hasIndexContent reports whether the content on disk is that of file.objectID, apart from CRLF line endings and Git LFS.
 func hasIndexContent(cursor *localfs.Cursor, file sourceFile) bool {
 	_, content, err := cursor.ReadFile(file.path)
 	format := gitformat.ObjectFormat(len(file.objectID))
 	return err == nil && (format.ComputeObjectID("blob", content) == file.objectID ||
-		format.ComputeObjectID("blob", bytes.ReplaceAll(content, []byte("\r\n"), []byte("\n"))) == file.objectID)
+		format.ComputeObjectID("blob", bytes.ReplaceAll(content, []byte("\r\n"), []byte("\n"))) == file.objectID ||
+		format.ComputeObjectID("blob", formatLFSPointer(content)) == file.objectID)
+}
+
+// formatLFSPointer returns what the clean filter of Git LFS makes of content.
+func formatLFSPointer(content []byte) []byte {
+	return fmt.Appendf(nil, "version https://git-lfs.github.com/spec/v1\noid sha256:%x\nsize %d\n", sha256.Sum256(content), len(content))
 }
 
 // indexStat is the stat data that git cached when a file on disk last matched its index entry.
