@@ -30,7 +30,7 @@ var (
 	conflictsBucket = []byte("conflicts")
 	// unreportedBucket holds the paths of the conflicts that no sync has printed.
 	unreportedBucket = []byte("unreported")
-	// deletionsBucket holds the former record of each locally deleted file that is absent at metadata.Head, until a sync reaches metadata.LatestPosition.
+	// deletionsBucket holds the former record of each locally deleted file that is absent at metadata.Head. See pruneDeferredDeletions.
 	deletionsBucket = []byte("deletions")
 	// stagedBucket holds the changes that a sync is about to make in the directory.
 	stagedBucket = []byte("staged")
