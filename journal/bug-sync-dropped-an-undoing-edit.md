@@ -18,6 +18,7 @@ The tree, the bases and the exit code are as before. Ignored and withheld files 
 A recorded position would correct only the last. The first is inherent: a base must be the stored version at the checkout's position.
 
 **Still open.** The sync back does not reapply the copy. That needs a second merge, whose input must follow later edits, saves and restores. It was not tried.
+Reapplying only to a file that is unedited at the earlier position was considered and not built: it misses partly undoing edits, and needs new state in the recovery of a killed sync.
 
 **Cost.** A second merge for each edited file in such a sync. A copy and its warning stay until the user deletes them, and a conflict with markers makes one too.
 
