@@ -65,5 +65,5 @@ func (e *Endpoint) leaveSilentGateway(host string) {
 		}
 	}
 	d.gatewayIndex.Store(uint32(winner))
-	e.disconnectTunnels(func(tunnelHost string) bool { return tunnelHost == host })
+	e.disconnectTunnels(func(tunnelHost string, _ bool) bool { return tunnelHost == host })
 }

@@ -102,14 +102,15 @@ func (d *Dialer) fetchViewFromGateways(ctx context.Context) error {
 	d.Views.Update(view)
 	d.Views.UpdateAddresses(view, d.listUnreachableNodes())
 	d.gatewayIndex.Store(uint32(first + offset))
-	d.getEndpoint().disconnectTunnels(func(host string) bool { return host != d.getGateway().Host })
+	// One race does not show that a gateway is silent, and an upload would restart at byte 0, so monitorTunnel decides for it.
+	d.getEndpoint().disconnectTunnels(func(host string, carriesUploads bool) bool { return host != d.getGateway().Host && !carriesUploads })
 	return nil
 }
 
-func (e *Endpoint) disconnectTunnels(shouldDisconnect func(host string) bool) {
-	for _, peer := range e.listLinks() {
+func (e *Endpoint) disconnectTunnels(shouldDisconnect func(host string, carriesUploads bool) bool) {
+	for key, peer := range e.listLinks() {
 		peer.updateState(func() {
-			if peer.tunnelHost != "" && shouldDisconnect(peer.tunnelHost) {
+			if peer.tunnelHost != "" && shouldDisconnect(peer.tunnelHost, key.bulk && peer.carriesMessages.Load()) {
 				peer.disconnect(errGatewayReplaced)
 			}
 		})
