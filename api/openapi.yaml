@@ -456,6 +456,7 @@ components:
         Cutlog-Position: {$ref: "#/components/headers/Position"}
         Cutlog-Version: {schema: {$ref: "#/components/schemas/Position"}}
         Cutlog-Mode: {schema: {$ref: "#/components/schemas/Mode"}}
+        Cutlog-Size: {description: The size of the whole file in bytes., schema: {type: integer}}
         ETag: {description: The SHA-256 of the content in quotes., schema: {type: string}}
       content: {application/octet-stream: {}}
     Archive:

@@ -12,6 +12,9 @@ At first it did so only for the first member of a response. Another tester found
 
 **Wrong guess.** That `HTTPResponse.read` raises after `read1` has met a truncated body. It returns nothing, so only the hash had detected the truncation.
 
-**Cost.** One query parameter. A resumed archive cannot tell a missing directory from an exhausted one, and is empty. One line of a listing must still fit in a response.
+**Without `Content-Length`.** A tester (a model) noted that a proxy can end a file cleanly and without that header. The hash then failed, and the download restarted at byte 0.
+The gateway now sends `Cutlog-Size`, and a shorter body resumes. Resuming after every hash mismatch needs no header, but a body that a proxy had lengthened would get a final 416.
+
+**Cost.** One query parameter, and one header. A resumed archive cannot tell a missing directory from an exhausted one, and is empty. One line of a listing must still fit in a response.
 
 **Tests.** `python/tests/test_resumption.py`.

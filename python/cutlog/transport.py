@@ -79,6 +79,8 @@ class Request:
                 self.downloaded_bytes, self.progress_time = body.tell(), time.monotonic()
         if response.length:  # read1 raises only for a truncated chunk
             raise http.client.IncompleteRead(b"", response.length)
+        if body.tell() < (size := int(response.getheader("Cutlog-Size", 0))):  # a proxy may remove Content-Length
+            raise http.client.IncompleteRead(b"", size - body.tell())
         response.read()  # frees the connection
         self.partial_body = io.BytesIO()
         return body.getvalue()

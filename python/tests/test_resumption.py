@@ -25,6 +25,10 @@ class ResumptionTest(unittest.TestCase):
         self.byte_limit, self.truncation_count = MAX_RESPONSE_BYTES, 0
         # The proxy pauses for this long after each 512 bytes of an archive.
         self.block_seconds = 0.0
+        # Without Content-Length, HTTP gives no sign of a truncation.
+        self.omits_content_length = False
+        # The proxy replaces the first byte of this many responses.
+        self.corruption_count = 0
         # The proxy saves these operations when it first truncates a response.
         self.concurrent_operations: list[Operation] = []
         self.proxied = Client(start_gateway(self, self.forward_request))
@@ -48,7 +52,10 @@ class ResumptionTest(unittest.TestCase):
         for name, value in response.getheaders():
             if name not in ("Content-Length", "Transfer-Encoding"):
                 handler.send_header(name, value)
-        handler.send_header("Content-Length", str(len(body)))
+        if self.corruption_count:
+            self.corruption_count, body = self.corruption_count - 1, bytes([body[0] ^ 1]) + body[1:]
+        if not self.omits_content_length:
+            handler.send_header("Content-Length", str(len(body)))
         handler.send_header("Connection", "close")
         handler.end_headers()
         body = body[: self.byte_limit]
@@ -115,3 +122,14 @@ class ResumptionTest(unittest.TestCase):
         self.byte_limit, self.block_seconds = 32 * 512, 0.2
         with Client(start_gateway(self, self.forward_request), timeout=5) as client:
             self.assertEqual(list(client.read_tree(self.prefix, position)), files)
+
+    def test_file_resumes_after_a_truncation_without_content_length(self) -> None:
+        path, content = f"{self.prefix}/a", random.Random(0).randbytes(5 * MAX_RESPONSE_BYTES)
+        position = self.agent.save([Operation("put", path, content, base_version=0)]).position
+        assert position is not None
+        self.omits_content_length = True
+        self.assertEqual(self.proxied.read_file(path).content, content)
+        self.assertEqual(self.proxied.read_change_file(position, path).content, content)
+        self.assertEqual(list(self.proxied.read_tree(self.prefix)), [(path, content)])
+        self.corruption_count = 1
+        self.assertEqual(self.proxied.read_file(path).content, content)

@@ -95,6 +95,7 @@ func (c *call) setFileHeaders(entry change.Entry, entityTag string) {
 	header.Set("Content-Type", "application/octet-stream")
 	header.Set("Cutlog-Version", strconv.FormatUint(entry.Version, 10))
 	header.Set("Cutlog-Mode", entry.Mode.String())
+	header.Set("Cutlog-Size", strconv.FormatUint(entry.Size, 10))
 	header.Set("ETag", entityTag)
 	header.Set("Cache-Control", "private, no-cache")
 	forbidActiveContent(header)

@@ -154,7 +154,7 @@ func (f readFixture) testFiles(t *testing.T) {
 	entityTag := fmt.Sprintf(`"%x"`, sha256.Sum256([]byte("<script>alert(1)</script>")))
 	for name, expected := range map[string]string{
 		"Cutlog-Position": "2", "Cutlog-Version": "1", "Cutlog-Mode": "file", "ETag": entityTag, "Content-Type": "application/octet-stream",
-		"X-Content-Type-Options": "nosniff", "Content-Security-Policy": "sandbox; default-src 'none'",
+		"X-Content-Type-Options": "nosniff", "Content-Security-Policy": "sandbox; default-src 'none'", "Cutlog-Size": "25",
 	} {
 		require.Equal(t, expected, header.Get(name), name)
 	}
