@@ -10,9 +10,14 @@ The status lists such segments after six announcements of their ends, about 3 s.
 
 **Fix.** A leader lists at once the uncut segments that were closed before its term. The simulator's check is unchanged.
 
-**Not changed.** The status does not list a backlog in open segments. While the header budget is full, the segment that was cut last tends to be fetched first again,
+**Still open.** The status does not list open segments whose saves wait for a cut. While the header budget is full, the segment that was cut last tends to be fetched first again,
 so one agent's backlog delays the others': here one segment got 69% of the fetched runs.
+The leader does not know an open segment's tail, and a log server rarely asks for the cut of a tail that moves. So a fix needs the age of the oldest uncut save from the resolvers,
+and a threshold that a healthy burst does not reach. It was not built. The case has been seen only in the simulator.
+
+A backlog of copying is a different case, and could not be reproduced: a replica that lacks records of an open, uncut segment is degraded within a second, from its peers' tails.
 
 **Cost.** After an election the status can list a recently closed segment until its cut.
 
 **Tests.** `TestNewLeaderListsUncutClosedSegmentsAtOnce`, and in the simulator `TestNewLeaderListsABacklog` with its mutant.
+For open segments, `TestHealthListsMissingRecordsOfAnOpenSegment` and the expected failure `TestKnownIssueStatusOmitsUncutSavesOfAnOpenSegment`.

@@ -23,7 +23,7 @@ A record of each clean stop would settle only graceful stops, so a crash or a di
 **Cost.** During a port move, exit code 1 if another program has a stopped node's other port. Up to 4 s for each revocation if a removed node's host is silent. Exit code 1 for a stopped node behind a rejecting firewall.
 
 **Tests.** `TestICMPErrorIsDistinguishedFromAReset` (with a datagram, because a firewall rule needs root; the tester's script covers TCP with nftables), `TestRevokeReachesARemovedNodeThatStillRuns`, `TestRevokeFindsANodeThatHasYetToRestartInAPortMove`, `TestRevokeFindsANodeThatRestartedOnItsNewPortInAPartition`,
-and the expected failures `TestKnownIssueRevokeTakesAResetForAStoppedNode` and `TestKnownIssueRevokeTakesASilentRemovedNodeForStopped`.
+and the expected failures `TestKnownIssueRevokeTakesAResetForAStoppedNode`, `TestKnownIssueRevokeMissesAPortThatNoRespondingNodeKnows` and `TestKnownIssueRevokeTakesASilentRemovedNodeForStopped`.
 
 **A regression of the port-move fix.** A tester (a model) repeated the revocation of an admin token with that token, and got the addresses of all members, also of later ones.
 Giving it none would make a token that revokes itself depend on a race to find a moved port. It now gets only the ports of members that are moving:

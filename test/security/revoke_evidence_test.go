@@ -123,12 +123,9 @@ func TestRevokeFindsANodeThatHasYetToRestartInAPortMove(t *testing.T) {
 	}
 }
 
-func TestRevokeFindsANodeThatRestartedOnItsNewPortInAPartition(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, "--tls")
-	// One aggregator opens no stream to another, so only its polls reach the peer.
-	network, moved, peer := c.InterposeNetwork(), c.GetNode("aggregator-1"), c.GetNode("aggregator-2")
-	revoked := createToken(t, c, "--role", "admin")
+// moveNodeInPartition restarts moved on a port that only peer learns, and returns a token that moved accepts.
+func moveNodeInPartition(t *testing.T, c *testcluster.Cluster, network *testcluster.Network, moved, peer *testcluster.Node) auth.Token {
+	token := createToken(t, c, "--role", "admin")
 	others := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *testcluster.Node) bool { return node == moved || node == peer })
 	network.BlockDials([]*testcluster.Node{moved}, others)
 	formerAddress := moved.Address
@@ -137,7 +134,16 @@ func TestRevokeFindsANodeThatRestartedOnItsNewPortInAPartition(t *testing.T) {
 	}
 	moved.Address = net.JoinHostPort(c.Host, "7399")
 	restartWithAddress(t, c, moved, moved, moved.Address, true)
-	require.Equal(t, http.StatusOK, waitForDecision(t, c, moved, revoked.Token))
+	require.Equal(t, http.StatusOK, waitForDecision(t, c, moved, token.Token))
+	return token
+}
+
+func TestRevokeFindsANodeThatRestartedOnItsNewPortInAPartition(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, "--tls")
+	// One aggregator opens no stream to another, so only its polls reach the peer.
+	network, moved, peer := c.InterposeNetwork(), c.GetNode("aggregator-1"), c.GetNode("aggregator-2")
+	revoked := moveNodeInPartition(t, c, network, moved, peer)
 	c.Run("token", "revoke", revoked.ID)
 	require.Equal(t, http.StatusUnauthorized, waitForDecision(t, c, moved, revoked.Token))
 }
@@ -159,6 +165,18 @@ func TestKnownIssueRevokeTakesAResetForAStoppedNode(t *testing.T) {
 		}
 	}
 	requireKnownIssueOfRevoke(t, c, isolated, revoked)
+}
+
+func TestKnownIssueRevokeMissesAPortThatNoRespondingNodeKnows(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, "--tls")
+	network, moved, peer := c.InterposeNetwork(), c.GetNode("aggregator-1"), c.GetNode("aggregator-2")
+	revoked := moveNodeInPartition(t, c, network, moved, peer)
+	network.BlockDials([]*testcluster.Node{moved}, []*testcluster.Node{peer})
+	peer.Stop() // announced ports are only in memory
+	peer.Start()
+	require.Equal(t, http.StatusOK, waitForDecision(t, c, peer, c.Token))
+	requireKnownIssueOfRevoke(t, c, moved, revoked)
 }
 
 func TestKnownIssueRevokeTakesASilentRemovedNodeForStopped(t *testing.T) {

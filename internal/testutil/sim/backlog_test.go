@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
 var backlogMutations = []mutation{
@@ -32,4 +34,18 @@ func TestNewLeaderListsABacklog(t *testing.T) {
 			s.fail("the status does not list the segment of %s: %v", uncut, err)
 		}
 	})
+}
+
+// The blocked reports stand in for slow fetches of headers. A real log server would list the broken link.
+func TestKnownIssueStatusOmitsUncutSavesOfAnOpenSegment(t *testing.T) {
+	var problems error
+	runSegmentFault(t, func(s *simulation, agent scriptedAgent) {
+		defer s.blockReports(agent.listReplicas()...)()
+		uncut := agent.saveDurably("without reports", failoverTimeout)
+		s.runUntil(s.now + 10*time.Second)
+		if problems = s.checkProblems(); uncut.position != 0 {
+			s.fail("%s has a position without reports", uncut)
+		}
+	})
+	knownissue.ExpectFailure(t, problems != nil, "the status lists the save that has had no position for 10 s", "no problem")
 }
