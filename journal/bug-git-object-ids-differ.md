@@ -18,6 +18,7 @@ After a SHA-256 import, a binary patch has two index lines, with SHA-1 and then 
 The first fix used the format of the newest imported commit. Testers found that git then refused the patch in a checkout, and that without sequencers the lookup waited and chose the wrong format.
 
 Empty directories and zero-padded modes are still lost. No fix was tried: `git fast-import` drops them from every tree that it rewrites, so the export would have to write its own trees.
+The import would also have to record them, since the store has no entry for a directory, and the export's verification would have to allow for them. That is a new format and a second tree writer for trees that `git add` never creates, and no content is lost.
 An export of the unchanged tree to the source repository is the imported commit, so it has the same id.
 
 ## Cost

@@ -1,4 +1,4 @@
-# An import undoes a revert that a merge has dropped (open)
+# An import undid a revert that a merge had dropped (partly open)
 
 **Found by** an independent tester (a model) of the tools.
 
@@ -6,7 +6,16 @@
 
 **Cause.** A new branch starts on the imported commit, where the undo is no difference, so git's merge keeps the first export. The import counts the second export because its tree holds the path's state. It counts a rewritten export for every file that it changes.
 
-**Fix.** None. The README has a way around each case.
+**Fix.** The export is unchanged, and nothing new is recorded. The import has two more checks.
+
+1. It takes the exports whose trailers entered the source's history since the last import, and compares each with its own imported commit. The parts at which the store equals that base again are reverted. It refuses a file if the source, the export's commit and every descendant of that commit have such a part. A descendant without it has the revert as a difference, which a merge applies, so whatever follows is upstream's decision. The way forward is to commit the revert in git, or `--discard-reverts`. This also covers an old export that is merged after an import.
+2. A rewritten export counts for a file only if it has all stored edits that do not conflict, since the import or since a state that an older commit holds. Otherwise the usual export is advised.
+
+A file that an import has changed since the export is exempt from the first check: `--replace` removes unmerged work, which must return after its merge.
+
+**Still open.** A squash without trailers leaves no fact that upstream took the export; guessing it from content caused two of the false refusals below. A hunk that upstream has edited inside, or a created file that it has renamed, no longer counts as the exported change. Neither is a file checked that an import has changed since the export. After a real merge and a later squash of one branch, a revert to the merged version is not seen, because only the imported commit is taken as a base.
+
+**Cost.** An operator who wants upstream's version of a reverted change needs the flag. A hunk that a reviewer dropped from a squash needs an export if its branch is gone. With upstream edits to every file, the import took 1.9 s against 0.5 s after a squash of 4,000 files, and 0.45 s against 0.36 s after a merge of 2,000 (one run each).
 
 ## Failed attempt: 5b43df0f, removed before any release
 
@@ -43,5 +52,5 @@ Advising the merged branch instead of a new one was considered and not tried. It
 - Git must run once for each commit or batch, not for each path.
 - Another clone cannot know an export that was squashed without its trailers, except by checking every stored version of a path.
 
-**Tests.** Expected failures: `TestKnownIssueImportUndoesARevertOnANewBranch`, `TestKnownIssueImportUndoesARevertOfASquashedExport`, `TestKnownIssueImportDiscardsAnEditThatACherryPickOmitted`. Ways around: `TestMergedBranchCarriesTheRevertOfItsExport`, `TestCherryPickCarriesTheRevertOfASquashedExport`.
-The next attempt must also pass `TestNewBranchDeliversTheWorkOfARevertedMerge`, `TestNewBranchDoesNotContinueACheckedOutExport`, `TestImportAcceptsAnUpstreamFileAtThePathOfARejectedOne`, `TestImportAcceptsThatUpstreamRevertedASquashedExport` and `TestImportAcceptsThatUpstreamRevertedARevert`.
+**Tests.** `test/campaign/dropped_reverts_test.go`. Expected failures: `TestKnownIssueImportUndoesARevertOfASquashWithoutTrailers`, `TestKnownIssueImportUndoesARevertOfAChangeThatUpstreamRewrote`. Ways around: `TestMergedBranchCarriesTheRevertOfItsExport`, `TestCherryPickCarriesTheRevertOfASquashedExport`.
+Against the failed attempt's regressions: `TestNewBranchDeliversTheWorkOfARevertedMerge`, `TestNewBranchDoesNotContinueACheckedOutExport`, `TestImportAcceptsAnUpstreamFileAtThePathOfARejectedOne`, `TestImportAcceptsThatUpstreamRevertedASquashedExport` and `TestImportAcceptsThatUpstreamRevertedARevert`.

@@ -34,6 +34,8 @@ func newImportCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.AsDirectory, "directory", false, "import the files on disk, even from a repository")
 	honorsGitignore := command.Flags().Bool("gitignore", true, "leave out a directory's ignored files; --gitignore=false imports them")
 	command.Flags().BoolVar(&options.Force, "force", false, "let --replace discard work that was not exported")
+	command.Flags().BoolVar(&options.DiscardReverts, "discard-reverts", false,
+		"import a merged export's changes that agents have since reverted")
 	command.Flags().BoolVar(&options.Replace, "replace", false,
 		"overwrite stored files that differ, and delete those that the source lacks")
 	command.Flags().IntVar(&options.JobCount, "jobs", gitbridge.DefaultJobCount, "`count` of logs to write in parallel")
@@ -49,6 +51,9 @@ func newImportCommand() *cobra.Command {
 		}
 		if command.Flags().Changed("gitignore") && options.SelectsCommit() {
 			return newUsageError("--gitignore does not apply to a commit; --directory imports the files on disk")
+		}
+		if options.DiscardReverts && !options.SelectsCommit() {
+			return newUsageError("--discard-reverts does not apply to a directory, which has no exports")
 		}
 		if options.Agent, _, err = flags.selectAgentName(*agent, gitbridge.DefaultImportAgent); err != nil {
 			return err

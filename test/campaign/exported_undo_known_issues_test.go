@@ -1,7 +1,6 @@
 package campaign
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
@@ -14,31 +13,25 @@ func (f *gitFixture) readStoreAfterReplace() tree {
 	return f.readStore()
 }
 
-func TestKnownIssueImportUndoesARevertOnANewBranch(t *testing.T) {
-	f, _ := startUndoFixture(t, (*gitFixture).mergeBranch)
-	f.runCommand(0, "export . --branch second")
-	f.mergeBranch("second")
-	content := f.readStoreAfterReplace()["created"]
-	knownissue.ExpectFailure(t, content == "", "created stays deleted", content)
-}
-
-func TestKnownIssueImportUndoesARevertOfASquashedExport(t *testing.T) {
-	f, _ := startUndoFixture(t, (*gitFixture).squashBranch)
+func TestKnownIssueImportUndoesARevertOfASquashWithoutTrailers(t *testing.T) {
+	f, _ := startUndoFixture(t, func(f *gitFixture, branch string) {
+		f.runGit("merge", "--squash", branch)
+		f.runGit("commit", "-m", "Squash")
+	})
 	f.runCommand(0, "export . --branch first")
 	f.squashBranch("first")
 	content := f.readStoreAfterReplace()["created"]
 	knownissue.ExpectFailure(t, content == "", "created stays deleted", content)
 }
 
-func TestKnownIssueImportDiscardsAnEditThatACherryPickOmitted(t *testing.T) {
-	text := generateLines("line", 20)
-	f := startGitFixture(t, tree{"a": text})
-	for _, content := range []string{"first\n" + text, "first\n" + text + "second\n"} {
-		f.saveFiles("agent", tree{"a": content})
-		f.runCommand(0, "export . --branch night")
-	}
-	f.runGit("cherry-pick", "night")
-	f.runGit("branch", "-D", "night")
+func TestKnownIssueImportUndoesARevertOfAChangeThatUpstreamRewrote(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "base\n"})
+	f.saveFiles("agent", tree{"a": "base\nbad\ntypo\n"})
+	f.runCommand(0, "export . --branch first")
+	f.mergeBranch("first")
+	f.commitEdits(tree{"a": "base\nbad\ncorrected\n"})
+	f.Run("revert", "2")
+	f.runCommand(0, "export . --branch second")
 	content := f.readStoreAfterReplace()["a"]
-	knownissue.ExpectFailure(t, strings.HasPrefix(content, "first\n"), "a keeps the first edit", content)
+	knownissue.ExpectFailure(t, content == "base\n", "a stays reverted", content)
 }

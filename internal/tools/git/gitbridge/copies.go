@@ -29,14 +29,17 @@ type treeCopy struct {
 }
 
 // selectPreservedPaths returns the paths of those of stored, the entries at c.position, whose state the commit holds.
-func (c treeCopy) selectPreservedPaths(ctx context.Context, reader contentReader, stored []client.Entry) (paths []string, _ error) {
+// merged has the other files that a rewritten export changed: git merged the exported edit with upstream's there.
+func (c treeCopy) selectPreservedPaths(
+	ctx context.Context, reader contentReader, stored []client.Entry,
+) (paths []string, merged []sourceFile, _ error) {
 	files, err := c.findFiles(ctx, stored)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	committed, err := hashFiles(reader, slices.Collect(maps.Values(files)))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	isDifferent := map[string]bool{}
 	for _, entry := range stored {
@@ -47,32 +50,58 @@ func (c treeCopy) selectPreservedPaths(ctx context.Context, reader contentReader
 		}
 	}
 	if !c.isRewritten || len(isDifferent) == 0 {
-		return paths, nil
+		return paths, nil, nil
 	}
-	// If the commit changed a file and still differs, git merged the exported edit with upstream's.
 	for file, err := range c.listCommittedFiles(ctx, []string{"--max-count=1", c.commit}) {
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if isDifferent[file.path] {
-			paths = append(paths, file.path)
+			merged = append(merged, file)
 		}
 	}
-	return paths, nil
+	return paths, merged, nil
+}
+
+// quotedExport is a copy whose trailers may be another cluster's.
+type quotedExport struct {
+	treeCopy
+	historyHash string
+}
+
+func (r *repository) parseQuotedExports(commit string, text []byte, isRewritten bool) (quoted []quotedExport) {
+	for _, match := range copiedTrailersPattern.FindAllSubmatch(text, -1) {
+		exported := newExportedCommit(nil, match[1], match[2])
+		quoted = append(quoted, quotedExport{treeCopy{commitSource{r, commit}, exported.position, false, isRewritten}, exported.historyHash})
+	}
+	return quoted
+}
+
+// verifyExports returns those of quoted whose trailers name a position of the store's history.
+func (p *importPlan) verifyExports(ctx context.Context, quoted []quotedExport) (verified []treeCopy, _ error) {
+	for _, export := range quoted {
+		if export.position == 0 || export.position > p.existing.Position() {
+			continue
+		}
+		if head, err := p.store.NewSnapshot(export.position).GetHead(ctx); err != nil {
+			return nil, err
+		} else if head.HistoryHash.String() == export.historyHash {
+			verified = append(verified, export.treeCopy)
+		}
+	}
+	return verified, nil
+}
+
+func sortNewestFirst(copies []treeCopy) {
+	slices.SortStableFunc(copies, func(left, right treeCopy) int { return cmp.Compare(right.position, left.position) })
 }
 
 // listTreeCopies returns the copies of positions after exactPosition, newest first.
 // Without Replace the store keeps the work that is not merged yet, so only the source's own history counts.
-func (p *importPlan) listTreeCopies(ctx context.Context, source commitSource) (copies []treeCopy, err error) {
-	var historyHashes []string
+func (p *importPlan) listTreeCopies(ctx context.Context, source commitSource) (_ []treeCopy, err error) {
+	var quoted []quotedExport
 	addExports := func(commit string, text []byte, isRewritten bool) {
-		for _, match := range copiedTrailersPattern.FindAllSubmatch(text, -1) {
-			exported := newExportedCommit(nil, match[1], match[2])
-			if p.exactPosition < exported.position && exported.position <= p.existing.Position() {
-				copies = append(copies, treeCopy{commitSource{source.repository, commit}, exported.position, false, isRewritten})
-				historyHashes = append(historyHashes, exported.historyHash)
-			}
-		}
+		quoted = append(quoted, source.parseQuotedExports(commit, text, isRewritten)...)
 	}
 	revision := source.commit
 	if p.options.Replace {
@@ -81,13 +110,10 @@ func (p *importPlan) listTreeCopies(ctx context.Context, source commitSource) (c
 	if err := cmp.Or(err, source.visitExports(ctx, revision, addExports)); err != nil {
 		return nil, err
 	}
-	var verified []treeCopy
-	for index, copied := range copies {
-		if head, err := p.store.NewSnapshot(copied.position).GetHead(ctx); err != nil {
-			return nil, err
-		} else if head.HistoryHash.String() == historyHashes[index] {
-			verified = append(verified, copied)
-		}
+	quoted = slices.DeleteFunc(quoted, func(export quotedExport) bool { return export.position <= p.exactPosition })
+	verified, err := p.verifyExports(ctx, quoted)
+	if err != nil {
+		return nil, err
 	}
 	for _, record := range p.lineage.imports {
 		if record.Position <= p.exactPosition {
@@ -99,7 +125,7 @@ func (p *importPlan) listTreeCopies(ctx context.Context, source commitSource) (c
 			verified = append(verified, treeCopy{commitSource: commitSource{source.repository, commit}, position: record.Position, isImport: true})
 		}
 	}
-	slices.SortStableFunc(verified, func(left, right treeCopy) int { return cmp.Compare(right.position, left.position) })
+	sortNewestFirst(verified)
 	return verified, nil
 }
 

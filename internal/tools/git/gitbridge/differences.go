@@ -61,6 +61,25 @@ func (r *repository) listTreeDifferences(ctx context.Context, oldTree, newTree s
 	return removed, added, nil
 }
 
+// findRenames maps each path that git takes for renamed from oldTree to newTree to its file in newTree.
+func (r *repository) findRenames(ctx context.Context, oldTree, newTree string) (map[string]sourceFile, error) {
+	renames := map[string]sourceFile{}
+	var fields []string // the attributes, the old path and the new path
+	for field, err := range r.streamFields(ctx, "", "diff-tree", "-r", "-z", "--raw", "-M", "--diff-filter=R", oldTree, newTree, "--") {
+		if err != nil {
+			return nil, err
+		}
+		if fields = append(fields, field); len(fields) == 3 {
+			sides, err := parseDifference(fields[0], fields[2])
+			if err != nil {
+				return nil, err
+			}
+			renames[fields[1]], fields = sides[1], nil
+		}
+	}
+	return renames, nil
+}
+
 // listCommittedFiles yields each version that one of the commits of `git rev-list REVISIONS` wrote. A deletion has mode 0.
 // A merge yields nothing unless options has -m.
 func (r *repository) listCommittedFiles(ctx context.Context, revisions []string, options ...string) iter.Seq2[sourceFile, error] {

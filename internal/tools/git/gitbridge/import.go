@@ -38,6 +38,8 @@ type ImportOptions struct {
 	Replace bool
 	// Force lets Replace discard work that was not exported.
 	Force bool
+	// DiscardReverts imports a merged export's change although agents have reverted it, and no commit has that revert.
+	DiscardReverts bool
 	// JobCount logs are written in parallel, by the agents Agent-1, Agent-2 and so on, or by Agent if there is one.
 	Agent    string
 	JobCount int

@@ -127,6 +127,11 @@ func (l lineage) findImport(matches func(protocol.ImportRecord) bool) protocol.I
 	return protocol.ImportRecord{}
 }
 
+// findImportAt returns the newest import at or before position, or the zero record.
+func (l lineage) findImportAt(position uint64) protocol.ImportRecord {
+	return l.findImport(func(record protocol.ImportRecord) bool { return record.Position <= position })
+}
+
 // listUnfinished returns the attempts that no record completes, oldest first.
 func (l lineage) listUnfinished() []importAttempt {
 	return slices.DeleteFunc(slices.Clone(l.attempts), func(attempt importAttempt) bool { return !attempt.isUnfinished() })

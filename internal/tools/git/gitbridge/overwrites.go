@@ -2,6 +2,7 @@ package gitbridge
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -88,7 +89,7 @@ func (p *importPlan) checkOverwrites(ctx context.Context, reader contentReader, 
 			pending, files = append(pending, write), append(files, sourceFile{path: write.current.Path})
 		}
 	}
-	positions, err := p.findPreservedPositions(ctx, reader, files)
+	positions, err := p.findPreservedPositions(ctx, reader, p.copies, files)
 	if err != nil {
 		return err
 	}
@@ -102,10 +103,12 @@ func (p *importPlan) checkOverwrites(ctx context.Context, reader contentReader, 
 	return nil
 }
 
-// findPreservedPositions maps each path to the newest position whose state of that path one of p.copies holds.
-func (p *importPlan) findPreservedPositions(ctx context.Context, reader contentReader, files []sourceFile) (map[string]uint64, error) {
+// findPreservedPositions maps each path to the newest position whose state of that path one of copies holds.
+func (p *importPlan) findPreservedPositions(
+	ctx context.Context, reader contentReader, copies []treeCopy, files []sourceFile,
+) (map[string]uint64, error) {
 	positions := map[string]uint64{}
-	for _, copied := range p.copies {
+	for index, copied := range copies {
 		if len(files) == 0 {
 			break
 		}
@@ -113,16 +116,65 @@ func (p *importPlan) findPreservedPositions(ctx context.Context, reader contentR
 		if err != nil {
 			return nil, err
 		}
-		paths, err := copied.selectPreservedPaths(ctx, reader, stored)
+		paths, merged, err := copied.selectPreservedPaths(ctx, reader, stored)
 		if err != nil {
 			return nil, err
 		}
 		for _, path := range paths {
 			positions[path] = copied.position
 		}
-		files = slices.DeleteFunc(files, func(file sourceFile) bool { return positions[file.path] != 0 })
+		mergedPositions, err := p.findMergedPositions(ctx, reader, copied, copies[index+1:], merged)
+		if err != nil {
+			return nil, err
+		}
+		maps.Copy(positions, mergedPositions)
+		files = slices.DeleteFunc(files, func(file sourceFile) bool { _, isFound := positions[file.path]; return isFound })
 	}
 	return positions, nil
+}
+
+// findMergedPositions is findPreservedPositions for the files that the rewritten export copied has merged with upstream's edits.
+// A cherry-pick takes one commit's edits, so copied counts only if it has those since the import, or since a state that olderCopies hold.
+func (p *importPlan) findMergedPositions(
+	ctx context.Context, reader contentReader, copied treeCopy, olderCopies []treeCopy, merged []sourceFile,
+) (map[string]uint64, error) {
+	var incomplete []sourceFile
+	positions, importPosition := map[string]uint64{}, p.lineage.findImportAt(copied.position).Position
+	for _, file := range merged {
+		positions[file.path] = copied.position
+		if isOmitted, err := p.omitsEdit(ctx, reader, file, importPosition, copied.position); err != nil {
+			return nil, err
+		} else if isOmitted {
+			incomplete = append(incomplete, file)
+		}
+	}
+	olderPositions, err := p.findPreservedPositions(ctx, reader, olderCopies, slices.Clone(incomplete))
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range incomplete {
+		if isOmitted, err := p.omitsEdit(ctx, reader, file, max(olderPositions[file.path], importPosition), copied.position); err != nil {
+			return nil, err
+		} else if isOmitted {
+			positions[file.path] = olderPositions[file.path]
+		}
+	}
+	return positions, nil
+}
+
+// omitsEdit reports whether the committed file lacks a part of the stored edit from position start to end, other than by a conflict.
+func (p *importPlan) omitsEdit(ctx context.Context, reader contentReader, file sourceFile, start, end uint64) (bool, error) {
+	before, beforeErr := p.statPath(ctx, start, file.path)
+	after, afterErr := p.statPath(ctx, end, file.path)
+	committed, readErr := readCommittedState(reader, file)
+	if err := cmp.Or(beforeErr, afterErr, readErr); err != nil {
+		return false, err
+	}
+	states, err := p.readStoredStates(ctx, before, after)
+	if errors.Is(err, client.ErrUndecodableContent) { // no export has such a version
+		return false, nil
+	}
+	return err == nil && !findRevertedChange(states[0], states[1], committed).isEmpty(), err
 }
 
 // checkUnexportedEdits refuses write unless the edits since basePosition, or since a later import wrote the path, cancel out.

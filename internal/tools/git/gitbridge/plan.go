@@ -21,6 +21,8 @@ type importPlan struct {
 	exactPosition uint64
 	// copies are the commits that may hold files of later positions, newest first.
 	copies []treeCopy
+	// mergedExports is the result of listMergedExports.
+	mergedExports []treeCopy
 	// hasPreviousCommit means that the repository has the last imported commit, and isDescendant
 	// that the source descends from it, or else from the result of findOwnImport.
 	hasPreviousCommit, isDescendant bool
@@ -44,6 +46,8 @@ type importPlan struct {
 	origins, knownDeletions sync.Map
 	knowsAllDeletions       bool
 	refusals                refusalList
+	// droppedReverts are the refusals of checkDroppedReverts, which no export to a new branch lifts.
+	droppedReverts refusalList
 
 	// The run's mutex guards the remaining fields.
 	deletions                        []sourceFile
@@ -130,12 +134,18 @@ func (p *importPlan) compareTrees(ctx context.Context) (err error) {
 	if err := p.checkUnfinishedDeletions(ctx, source); err != nil {
 		return err
 	}
-	return p.checkCanceledEdits(ctx, source)
+	if err := p.checkCanceledEdits(ctx, source); err != nil {
+		return err
+	}
+	return p.checkSurplusReverts(ctx, source)
 }
 
 func (p *importPlan) inspectRepository(ctx context.Context, source commitSource) error {
 	previous, err := source.resolveCommit(ctx, p.lineage.newest.Commit)
 	if p.hasPreviousCommit = previous != ""; err != nil {
+		return err
+	}
+	if p.mergedExports, err = p.listMergedExports(ctx, source); err != nil {
 		return err
 	}
 	if p.copies, err = p.listTreeCopies(ctx, source); err != nil || p.options.Replace {
@@ -239,6 +249,9 @@ func (p *importPlan) checkSourceFiles(ctx context.Context, _ *client.Agent, read
 	}
 	for index, write := range writes {
 		writes[index].file = batch.files[slices.IndexFunc(batch.files, func(file sourceFile) bool { return file.path == write.current.Path })]
+	}
+	if err := p.checkDroppedReverts(ctx, reader, stored); err != nil {
+		return err
 	}
 	return p.checkOverwrites(ctx, reader, writes)
 }

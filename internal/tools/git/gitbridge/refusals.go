@@ -60,9 +60,23 @@ func (p *importPlan) describeRefusals(ctx context.Context) error {
 		if p.options.Replace && p.findResumedPosition() > 0 && tree.unfinished != nil && p.canResumeWithoutReplace(ctx) {
 			refusal = fmt.Errorf("%w\nwithout --replace, the interrupted import resumes and keeps later edits", refusal)
 		}
-		return p.appendRemedy(ctx, refusal, tree.formatExportFlags())
+		return p.appendRemedy(ctx, refusal, tree.formatExportFlags(), p.describeDroppedReverts())
 	}
-	return nil
+	return p.describeDroppedReverts()
+}
+
+func (p *importPlan) describeDroppedReverts() error {
+	refusal := p.droppedReverts.buildError("it would restore changes to %d files that agents reverted after their export; " +
+		"git does not merge such a revert from a new branch or after a squash")
+	if refusal == nil {
+		return nil
+	}
+	keepRemedy, flags := "commit them in git, and import that commit", "--discard-reverts"
+	if p.refusals.count > 0 {
+		keepRemedy, flags = keepRemedy+" with --replace", "--replace "+flags
+	}
+	return fmt.Errorf("%w\nto keep the reverts, %s; `cutlog diff POSITION` shows the edits since an export"+
+		"\nto discard them, repeat the import with %s", refusal, keepRemedy, flags)
 }
 
 // canResumeWithoutReplace plans the import again. No job may be running.
@@ -70,7 +84,7 @@ func (r *importRun) canResumeWithoutReplace(ctx context.Context) bool {
 	defer func(options ImportOptions) { r.options = options }(r.options)
 	r.options.Replace = false
 	plan := r.newPlan()
-	return plan.compareTrees(ctx) == nil && plan.refusals.count == 0
+	return plan.compareTrees(ctx) == nil && plan.refusals.count == 0 && plan.droppedReverts.count == 0
 }
 
 func describeLoss(receipt client.Receipt) error {
@@ -82,8 +96,8 @@ func describeLoss(receipt client.Receipt) error {
 		errLostConflict, conflict.Path, conflict.Reason, conflict.Agent, conflict.Position)
 }
 
-// appendRemedy names the commands after which the import succeeds.
-func (r *importRun) appendRemedy(ctx context.Context, refusal error, exportFlags string) error {
+// appendRemedy names the commands after which the import succeeds. nextRefusal, if set, remains after the export, and has its own remedy.
+func (r *importRun) appendRemedy(ctx context.Context, refusal error, exportFlags string, nextRefusal error) error {
 	source, isCommit := r.source.(commitSource)
 	if !isCommit {
 		return fmt.Errorf("%w\ncopy the work that must stay into the directory, and repeat the import with --replace --force", refusal)
@@ -96,6 +110,10 @@ func (r *importRun) appendRemedy(ctx context.Context, refusal error, exportFlags
 	if previous != r.lineage.newest.Commit {
 		exportFlags += " --root"
 	}
-	return fmt.Errorf("%w\nto keep the store's work on a branch, run `cutlog export %s --branch %s%s`, and repeat the import with --replace",
+	refusal = fmt.Errorf("%w\nto keep the store's work on a branch, run `cutlog export %s --branch %s%s`",
 		refusal, gitformat.QuoteShellWord(source.directory), selectUnusedBranch(branches, r.existing.Position()), exportFlags)
+	if nextRefusal != nil {
+		return errors.Join(refusal, nextRefusal)
+	}
+	return fmt.Errorf("%w, and repeat the import with --replace", refusal)
 }

@@ -22,10 +22,10 @@ var errRollbackTooLarge = errors.New("its files exceed the limits of one change"
 func (r *importRun) rollBackChanges(ctx context.Context, conflictErr error) error {
 	attempt, err := r.restoreInitialFiles(ctx)
 	if err != nil {
-		return r.appendRemedy(ctx, fmt.Errorf("%w; it was not rolled back: %w", conflictErr, err), " "+skipImportFlag)
+		return r.appendRemedy(ctx, fmt.Errorf("%w; it was not rolled back: %w", conflictErr, err), " "+skipImportFlag, nil)
 	}
 	recordErr := r.sequencers.PutImportTag(ctx, attempt.FormatRollbackTagName(), 0)
-	return r.appendRemedy(ctx, errors.Join(fmt.Errorf("%w; it was rolled back", conflictErr), recordErr), "")
+	return r.appendRemedy(ctx, errors.Join(fmt.Errorf("%w; it was rolled back", conflictErr), recordErr), "", nil)
 }
 
 // restoreInitialFiles saves one change, which applies only if every path still has the version that this run gave it.

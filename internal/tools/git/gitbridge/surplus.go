@@ -26,6 +26,9 @@ func (p *importPlan) checkSurplusFiles(ctx context.Context, _ *client.Agent, rea
 	if err != nil {
 		return err
 	}
+	if err := p.checkDroppedReverts(ctx, reader, deleted); err != nil {
+		return err
+	}
 	remaining := slices.DeleteFunc(stored, func(current client.Entry) bool {
 		return slices.ContainsFunc(writes, func(write overwrite) bool { return write.current.Path == current.Path })
 	})

@@ -1,0 +1,63 @@
+package linediff
+
+import "slices"
+
+// EditSet is a subset of the edits from a base text to an edited one.
+type EditSet struct {
+	baseLines, editedLines []string
+	edits                  []Edit
+}
+
+// FindMissingEdits returns the edits from base to edited in whose region other equals base.
+// A merge of edited and other applies exactly these to other without a conflict.
+func FindMissingEdits(base, edited, other []byte) EditSet {
+	set, otherLines := EditSet{baseLines: SplitLines(base), editedLines: SplitLines(edited)}, SplitLines(other)
+	// Two diffs can align repeated or moved lines differently, so an edit must also show between edited and other.
+	fromBase, fromEdited := ComputeEdits(set.baseLines, otherLines), ComputeEdits(set.editedLines, otherLines)
+	set.edits = slices.DeleteFunc(ComputeEdits(set.baseLines, set.editedLines), func(edit Edit) bool {
+		return touchesRange(fromBase, edit.OldStart, edit.OldEnd) || !touchesRange(fromEdited, edit.NewStart, edit.NewEnd)
+	})
+	return set
+}
+
+// findFirstEdit returns the index of the first of edits whose old lines end at or after lineIndex.
+func findFirstEdit(edits []Edit, lineIndex int) int {
+	index, _ := slices.BinarySearchFunc(edits, lineIndex, func(edit Edit, lineIndex int) int { return edit.OldEnd - lineIndex })
+	return index
+}
+
+// touchesRange reports whether one of edits overlaps or adjoins the old lines [start, end).
+func touchesRange(edits []Edit, start, end int) bool {
+	index := findFirstEdit(edits, start)
+	return index < len(edits) && edits[index].OldStart <= end
+}
+
+// IsEmpty is true for the zero EditSet too.
+func (s EditSet) IsEmpty() bool { return len(s.edits) == 0 }
+
+// SelectContained returns the edits that content has, alone or within a larger edit of the base.
+func (s EditSet) SelectContained(content []byte) EditSet {
+	if s.IsEmpty() {
+		return s
+	}
+	lines := SplitLines(content)
+	contentEdits := ComputeEdits(s.baseLines, lines)
+	s.edits = slices.DeleteFunc(slices.Clone(s.edits), func(edit Edit) bool {
+		index := findFirstEdit(contentEdits, edit.OldEnd)
+		if index == len(contentEdits) || contentEdits[index].OldStart > edit.OldStart {
+			return true
+		}
+		outer := contentEdits[index]
+		return !containsSequence(lines[outer.NewStart:outer.NewEnd], s.editedLines[edit.NewStart:edit.NewEnd])
+	})
+	return s
+}
+
+func containsSequence(lines, sequence []string) bool {
+	for start := 0; start+len(sequence) <= len(lines); start++ {
+		if slices.Equal(lines[start:start+len(sequence)], sequence) {
+			return true
+		}
+	}
+	return false
+}
