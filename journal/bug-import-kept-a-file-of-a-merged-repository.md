@@ -14,3 +14,6 @@ Keeping it in that case was the failed attempt, and is undone: a squash that edi
 **Cost.** The unrelated file is refused, as in f23ab09. A temporary, equal copy of another repository's file counts as a squash. An import runs one more `git rev-list` for each merged repository.
 
 **Tests.** `TestImportAppliesDeletionsAfterUpstreamMergedTwoRepositories`, `TestImportDoesNotKeepAnotherRepositorysFileThatUpstreamSquashedAndDeleted`, `TestKnownIssueImportRefusesAnotherRepositorysPathThatUpstreamHadBriefly`.
+
+**Second reading of 858c0cb4.** `TestImportDeletesOnlyWhatItsRepositoryDeletedSinceTheLastImport` became weaker: it lost the path that upstream added and deleted, and keeps the merge of an old branch.
+The expected failure has that case, and still requires that the store is unchanged. The commit's other changes to tests are additions.

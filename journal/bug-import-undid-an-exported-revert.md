@@ -54,3 +54,7 @@ Advising the merged branch instead of a new one was considered and not tried. It
 
 **Tests.** `test/campaign/dropped_reverts_test.go`. Expected failures: `TestKnownIssueImportUndoesARevertOfASquashWithoutTrailers`, `TestKnownIssueImportUndoesARevertOfAChangeThatUpstreamRewrote`. Ways around: `TestMergedBranchCarriesTheRevertOfItsExport`, `TestCherryPickCarriesTheRevertOfASquashedExport`.
 Against the failed attempt's regressions: `TestNewBranchDeliversTheWorkOfARevertedMerge`, `TestNewBranchDoesNotContinueACheckedOutExport`, `TestImportAcceptsAnUpstreamFileAtThePathOfARejectedOne`, `TestImportAcceptsThatUpstreamRevertedASquashedExport` and `TestImportAcceptsThatUpstreamRevertedARevert`.
+
+**Second reading of 4c2c1644.** The tests became weaker, as the removal requires, and the expected failures have fewer cases than the removed tests. The two for reverts check one path instead of five, and only `--replace`.
+That commit left these without a test: a plain import; a squash followed by a merge; a squash without trailers, also from another clone; an undo that is never exported or never merged; a first export that is merged after the second one, or after an import.
+The next attempt can take them from 5b43df0f. The model test is again as before the attempt, and the test of revert's advice is stricter.

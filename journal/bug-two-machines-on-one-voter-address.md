@@ -18,3 +18,13 @@ The records are in memory, so a restart of all other voters forgets them; each g
 **Cost.** About 14 bytes in each Raft message for each sequencer that has passed a gate since the last stop of all. One election each time that the address changes machines.
 
 **Tests.** `TestReplacedMachineThatRegainsItsAddressLosesNoCommit`; a scenario and a mutant for each of the three rules in `TestEachGateRuleIsNeeded`; the fault `moveAddress` in the consensus simulation, with no failure in 3,000 seeds.
+
+**Second reading of 5c43fe59**, which discards a rival after a random time, and lengthens the faults from 6 s to 7 s. No assertion changed, and it detects every omitted rule that it did before.
+Rivals live for less time, which may be why the count for `incarnation` fell. Seeds 0 to 299 that fail with one rule omitted:
+
+| | gate | current majority | fence | newest membership | floor vote | floor campaign | incarnation |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 251 | 0 | 205 | 47 | 6 | 2 | 28 |
+| after | 266 | 1 | 211 | 57 | 10 | 1 | 21 |
+
+In 1,300 seeds, neither version detects the omission of `renewal of incarnations` or `superseded response`. Only their fixed scenarios do, so `TestSimulationCountsOmittedRules` fails for them at that seed count.
