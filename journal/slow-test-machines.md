@@ -42,3 +42,8 @@ which a starved machine makes possible. Such a request now ends when another gat
 
 One more run of the suite failed under such load, and its output was lost. Two of its tests had left a node running after `Kill`, with its lock held. `FindLockHolder` reports no holder if it cannot open the lock file,
 so we suspect that the test process ran out of descriptors. It peaked at 1,731, 2,361 and 7,507 of 20,000 in the three copies above, the last in the run that hung. That was not confirmed.
+
+## Two packages near Go's timeout
+
+The tests of later fixes took `test/campaign` to 554 s on two idle cores, and `test/failover` to 469 s. Go ends a package at 600 s, which the first reached when other work shared the cores.
+Both are bound by CPU, since each test starts a cluster, so more parallelism would not help. `test/checkouts` and `test/histories` now have part of their tests, unchanged but for the names of the helpers, which `campaigntest` and `failovertest` export.

@@ -14,8 +14,8 @@ var revertedPaths = []string{"created", "deleted", "edited", "script", "shared"}
 
 // requireDroppedReverts requires that commandLine saves nothing, and names exactly expectedPaths as dropped reverts. It returns the error.
 func (f *gitFixture) requireDroppedReverts(commandLine string, expectedPaths ...string) string {
-	f.t.Helper()
-	head := f.getHead()
+	f.T.Helper()
+	head := f.GetHead()
 	refusal := f.runCommand(1, commandLine)
 	var paths []string
 	for line := range strings.Lines(refusal) {
@@ -23,8 +23,8 @@ func (f *gitFixture) requireDroppedReverts(commandLine string, expectedPaths ...
 			paths = append(paths, strings.TrimSpace(path))
 		}
 	}
-	require.Equal(f.t, expectedPaths, paths, refusal)
-	require.Equal(f.t, head, f.getHead())
+	require.Equal(f.T, expectedPaths, paths, refusal)
+	require.Equal(f.T, head, f.GetHead())
 	return refusal
 }
 
@@ -61,18 +61,18 @@ func TestAdvisedExportAndFlagsDiscardADroppedRevert(t *testing.T) {
 	f.runAdvisedExports(refusal)
 	f.requireDroppedReverts("import . --replace", revertedPaths...)
 	f.runCommand(0, "import . "+advisedFlagsPattern.FindStringSubmatch(refusal)[1])
-	require.Equal(t, gittest.ReadTree(t, f.repository), gittest.ReadTree(t, f.createCheckout()))
+	require.Equal(t, gittest.ReadTree(t, f.repository), gittest.ReadTree(t, f.CreateCheckout()))
 	f.commitEdits(tree{"edited": "upstream"})
 	f.requireTreeAfterReplace(gittest.ReadTree(t, f.repository))
 }
 
 func TestRefusedPlainImportNamesTheDroppedRevertOfAFileThatItWouldKeep(t *testing.T) {
 	f := startGitFixture(t, tree{"a": "1", "restored": "1"})
-	f.saveFiles("agent", tree{"restored": absent})
+	f.SaveFiles("agent", tree{"restored": absent})
 	f.runCommand(0, "export . --branch first")
 	f.runGit("merge", "--squash", "first")
 	f.runGit("commit", "--amend", "--reuse-message=first") // the source no longer descends from the imported commit
-	f.saveFiles("agent", tree{"restored": "1"})
+	f.SaveFiles("agent", tree{"restored": "1"})
 	f.requireDroppedReverts("import .", "restored")
 }
 
@@ -96,11 +96,11 @@ func TestImportKeepsADroppedRevertAfterUpstreamEdits(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startGitFixture(t, tree{"a": text})
-			f.saveFiles("agent", tree{"a": test.exported})
+			f.SaveFiles("agent", tree{"a": test.exported})
 			f.runCommand(0, "export . --branch first")
 			f.squashBranch("first")
 			f.commitEdits(test.upstreamEdits)
-			f.saveFiles("agent", tree{"a": text, "b": "1"})
+			f.SaveFiles("agent", tree{"a": text, "b": "1"})
 			f.runCommand(0, "export . --branch second")
 			f.squashBranch("second")
 			f.requireDroppedReverts("import . --replace", "a")
@@ -120,7 +120,7 @@ func TestImportKeepsARevertOfAnExportThatIsMergedAfterAnImport(t *testing.T) {
 func TestImportRestoresMergedWorkThatAnImportRemoved(t *testing.T) {
 	text := generateLines("line", 20)
 	f := startGitFixture(t, tree{"edited": text, "deleted": "1"})
-	f.saveFiles("agent", tree{"edited": text + "work\n", "created": "1", "deleted": absent})
+	f.SaveFiles("agent", tree{"edited": text + "work\n", "created": "1", "deleted": absent})
 	f.runCommand(0, "export . --branch night")
 	f.runCommand(0, "import . --replace")
 	f.mergeBranch("night")
@@ -130,7 +130,7 @@ func TestImportRestoresMergedWorkThatAnImportRemoved(t *testing.T) {
 func TestImportAcceptsAConflictThatUpstreamResolvedForTheFirstExport(t *testing.T) {
 	f := startGitFixture(t, tree{"a": "base\n"})
 	for _, branch := range []string{"first", "second"} {
-		f.saveFiles("agent", tree{"a": branch + "\n"})
+		f.SaveFiles("agent", tree{"a": branch + "\n"})
 		f.runCommand(0, "export . --branch "+branch)
 		f.runGit("merge", "--no-edit", "-X", "ours", branch)
 	}
@@ -142,7 +142,7 @@ func startTwoEditFixture(t *testing.T) (*gitFixture, string) {
 	text := generateLines("line", 20)
 	f := startGitFixture(t, tree{"a": text})
 	for _, content := range []string{"first\n" + text, "first\n" + text + "second\n"} {
-		f.saveFiles("agent", tree{"a": content})
+		f.SaveFiles("agent", tree{"a": content})
 		f.runCommand(0, "export . --branch night")
 	}
 	return f, text

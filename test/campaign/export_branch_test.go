@@ -12,6 +12,7 @@ import (
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
+	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
@@ -20,14 +21,14 @@ func TestExportKeepsAChangeThatUndoesASquashedOne(t *testing.T) {
 	for name, importsInBetween := range map[string]bool{"one-import": false, "mixed-import": true} {
 		t.Run(name, func(t *testing.T) {
 			f := startGitFixture(t, tree{"a": "1"})
-			f.saveFiles("agent", tree{"debug": "1"})
+			f.SaveFiles("agent", tree{"debug": "1"})
 			f.runCommand(0, "export . --branch night")
 			if importsInBetween {
 				f.commitEdits(tree{"b": "1"})
 				f.runCommand(0, "import .")
 			}
 			f.commitEdits(tree{"debug": "1"})
-			f.saveFiles("agent", tree{"debug": absent})
+			f.SaveFiles("agent", tree{"debug": absent})
 			f.runCommand(0, "export . --branch night")
 			f.runCommand(0, "import . --replace")
 			require.Contains(t, f.runCommand(1, "export . --branch night"), `replaced its change to "debug"`)
@@ -37,7 +38,7 @@ func TestExportKeepsAChangeThatUndoesASquashedOne(t *testing.T) {
 
 func TestExportKeepsWorkThatARepeatedImportReplaced(t *testing.T) {
 	f := startGitFixture(t, tree{"a": "1"})
-	f.saveFiles("agent", tree{"first": "1"})
+	f.SaveFiles("agent", tree{"first": "1"})
 	f.runCommand(0, "export . --branch night")
 	f.runCommand(0, "import . --replace")
 	require.Contains(t, f.runCommand(1, "export . --branch night"), `"first"; repeat the export with --branch cutlog-3`)
@@ -46,13 +47,13 @@ func TestExportKeepsWorkThatARepeatedImportReplaced(t *testing.T) {
 
 func TestExportRefusesBranchesThatAreInUse(t *testing.T) {
 	f, linked := startGitFixture(t, tree{"a": "1"}), t.TempDir()
-	f.saveFiles("agent", tree{"a": "2"})
+	f.SaveFiles("agent", tree{"a": "2"})
 	f.runCommand(0, "export . --branch night")
 	f.commitEdits(tree{"a": "3"})
 	f.runGit("worktree", "add", linked, "night")
 	require.Error(t, gittest.NewGitCommand(linked, "rebase", "main").Run())
 	f.runGit("symbolic-ref", "refs/heads/alias", "refs/heads/night")
-	f.saveFiles("agent", tree{"b": "1"})
+	f.SaveFiles("agent", tree{"b": "1"})
 	require.Contains(t, f.runCommand(1, "export . --branch night"), "being rebased")
 	require.Contains(t, f.runCommand(1, "export . --branch alias"), "symbolic ref")
 	require.Contains(t, f.runCommand(1, "export "+gittest.InitRepository(t)+" --branch main"), "checked out")
@@ -79,7 +80,7 @@ func TestExportNeverLacksAFileThatDoesNotDecode(t *testing.T) {
 
 func TestExportFindsAnUnrecordedImportOfAnyAgent(t *testing.T) {
 	f, ctx := &gitFixture{startFixture(t), gittest.InitRepository(t)}, testcluster.NewContext(t)
-	agent, err := f.store.OpenAgent(ctx, "nightly")
+	agent, err := f.Store.OpenAgent(ctx, "nightly")
 	require.NoError(t, err)
 	for _, path := range []string{"a", "b"} {
 		files := []client.Operation{client.Put(path, []byte("1"), client.Base{})}
@@ -113,7 +114,7 @@ func TestBinaryPatchAppliesInASHA256Repository(t *testing.T) {
 	f.commitEdits(tree{"image": "\x00old"})
 	require.Empty(t, f.runCommand(0, "import ."))
 	expected := tree{"image": "\x00new", "created": "\x00"}
-	gittest.RunGitWithInput(t, f.repository, f.Run("show", f.saveFiles("agent", expected)), "apply")
+	gittest.RunGitWithInput(t, f.repository, f.Run("show", f.SaveFiles("agent", expected)), "apply")
 	require.Equal(t, expected, gittest.ReadTree(t, f.repository))
 }
 
@@ -125,9 +126,9 @@ func TestBinaryPatchAppliesWithEitherObjectFormat(t *testing.T) {
 			f.commitEdits(original)
 			f.runCommand(0, importLine)
 			sha1Repository := gittest.InitRepository(t)
-			editFiles(t, sha1Repository, original)
-			directories := []string{f.createCheckout(), sha1Repository, f.repository}
-			patch := f.Run("show", f.saveFiles("agent", tree{"image": "\x00new", "deleted": absent, "created": "\x00\x01"}))
+			campaigntest.EditFiles(t, sha1Repository, original)
+			directories := []string{f.CreateCheckout(), sha1Repository, f.repository}
+			patch := f.Run("show", f.SaveFiles("agent", tree{"image": "\x00new", "deleted": absent, "created": "\x00\x01"}))
 			for _, directory := range directories {
 				gittest.RunGitWithInput(t, directory, patch, "apply")
 				require.Equal(t, f.readStore(), gittest.ReadTree(t, directory))
@@ -142,17 +143,17 @@ func TestExportSearchesEachPositionOnceForUnrecordedImports(t *testing.T) {
 	f, ctx := &gitFixture{startFixture(t), gittest.InitRepository(t)}, testcluster.NewContext(t)
 	cachePath := filepath.Join(f.repository, ".git/cutlog/searched-history-v1/1")
 	formatHead := func() string {
-		head, err := f.store.GetHead(ctx)
+		head, err := f.Store.GetHead(ctx)
 		require.NoError(t, err)
 		return fmt.Sprintf("%d %s", head.Position, head.HistoryHash)
 	}
-	f.saveFiles("agent", tree{"a": "1"})
+	f.SaveFiles("agent", tree{"a": "1"})
 	f.runCommand(0, "export . --branch night")
 	cached, err := os.ReadFile(cachePath)
 	require.NoError(t, err)
 	require.Equal(t, formatHead(), string(cached))
 
-	agent, err := f.store.OpenAgent(ctx, "nightly")
+	agent, err := f.Store.OpenAgent(ctx, "nightly")
 	require.NoError(t, err)
 	files := []client.Operation{client.Put("b", nil, client.Base{})}
 	_, err = agent.Save(ctx, client.Change{Message: "Import git commit " + f.runGit("rev-parse", "night"), Files: files})
@@ -168,7 +169,7 @@ func TestExportSearchesEachPositionOnceForUnrecordedImports(t *testing.T) {
 
 func TestBinaryPatchHasOneIndexLineWithoutASHA256Import(t *testing.T) {
 	f := startGitFixture(t, tree{"image": "\x00old"})
-	patch := f.Run("show", f.saveFiles("agent", tree{"image": "\x00new"}))
+	patch := f.Run("show", f.SaveFiles("agent", tree{"image": "\x00new"}))
 	require.Regexp(t, `b/image\nindex \w{40}\.\.\w{40} 100644\nGIT binary patch\n`, patch)
 }
 
@@ -180,7 +181,7 @@ func TestBinaryPatchIsTheSameWithoutSequencers(t *testing.T) {
 				f.runGit("init", "--quiet", "--object-format="+format)
 				f.commitEdits(tree{"image": "\x00old"})
 				f.runCommand(0, importLine)
-				position := f.saveFiles("agent", tree{"image": "\x00new"})
+				position := f.SaveFiles("agent", tree{"image": "\x00new"})
 				patch := f.Run("show", position)
 				require.Equal(t, indexLineCount, strings.Count(patch, "\nindex "))
 				f.GetNode("sequencer-1").Kill()

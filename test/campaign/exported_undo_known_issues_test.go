@@ -26,7 +26,7 @@ func TestKnownIssueImportUndoesARevertOfASquashWithoutTrailers(t *testing.T) {
 
 func TestKnownIssueImportUndoesARevertOfAChangeThatUpstreamRewrote(t *testing.T) {
 	f := startGitFixture(t, tree{"a": "base\n"})
-	f.saveFiles("agent", tree{"a": "base\nbad\ntypo\n"})
+	f.SaveFiles("agent", tree{"a": "base\nbad\ntypo\n"})
 	f.runCommand(0, "export . --branch first")
 	f.mergeBranch("first")
 	f.commitEdits(tree{"a": "base\nbad\ncorrected\n"})

@@ -14,14 +14,14 @@ import (
 func startUndoFixture(t *testing.T, merge func(f *gitFixture, branch string)) (*gitFixture, tree) {
 	text := generateLines("line", 20)
 	f := startGitFixture(t, tree{"edited": text, "shared": text, "deleted": "1", "script": "1"})
-	f.saveFiles("reverted", tree{
+	f.SaveFiles("reverted", tree{
 		"edited": text + "bad\n", "shared": text + "bad\n", "created": "bad", "deleted": absent, "script": "executable:1",
 	})
 	f.runCommand(0, "export . --branch first -m Reviewed")
 	merge(f, "first")
 	f.Run("revert", "2")
-	f.saveFiles("other", tree{"shared": "other\n" + text})
-	return f, gittest.ReadTree(t, f.createCheckout())
+	f.SaveFiles("other", tree{"shared": "other\n" + text})
+	return f, gittest.ReadTree(t, f.CreateCheckout())
 }
 
 func (f *gitFixture) mergeBranch(branch string) { f.runGit("merge", "--no-ff", "--no-edit", branch) }
@@ -33,8 +33,8 @@ func (f *gitFixture) squashBranch(branch string) {
 
 // runAdvisedExports runs each command that refusal names, and returns the branch of the last one.
 func (f *gitFixture) runAdvisedExports(refusal string) (branch string) {
-	f.t.Helper()
-	require.Regexp(f.t, advisedCommandPattern, refusal)
+	f.T.Helper()
+	require.Regexp(f.T, advisedCommandPattern, refusal)
 	for _, match := range advisedCommandPattern.FindAllStringSubmatch(refusal, -1) {
 		f.runCommand(0, match[1])
 		_, flags, _ := strings.Cut(match[1], "--branch ")
@@ -44,9 +44,9 @@ func (f *gitFixture) runAdvisedExports(refusal string) (branch string) {
 }
 
 func (f *gitFixture) requireTreeAfterReplace(expected tree) {
-	f.t.Helper()
+	f.T.Helper()
 	f.runCommand(0, "import . --replace")
-	require.Equal(f.t, expected, gittest.ReadTree(f.t, f.createCheckout()))
+	require.Equal(f.T, expected, gittest.ReadTree(f.T, f.CreateCheckout()))
 }
 
 func TestMergedBranchCarriesTheRevertOfItsExport(t *testing.T) {
@@ -86,11 +86,11 @@ func TestRevertOfARejectedExportChangesNoBranchAndBlocksNoImport(t *testing.T) {
 func TestNewBranchDeliversTheWorkOfARevertedMerge(t *testing.T) {
 	text := generateLines("line", 20)
 	f := startGitFixture(t, tree{"api": text, "caller": text})
-	f.saveFiles("agent", tree{"api": "renamed\n" + text, "caller": "renamed\n" + text, "feature": "1"})
+	f.SaveFiles("agent", tree{"api": "renamed\n" + text, "caller": "renamed\n" + text, "feature": "1"})
 	f.runCommand(0, "export . --branch first")
 	f.mergeBranch("first")
 	f.runGit("revert", "--no-edit", "-m", "1", "HEAD")
-	f.saveFiles("agent", tree{"api": "renamed\n" + text + "fix\n"})
+	f.SaveFiles("agent", tree{"api": "renamed\n" + text + "fix\n"})
 	expected := f.readStore()
 	f.runCommand(0, "export . --branch second")
 	f.mergeBranch("second")
@@ -99,10 +99,10 @@ func TestNewBranchDeliversTheWorkOfARevertedMerge(t *testing.T) {
 
 func TestNewBranchDoesNotContinueACheckedOutExport(t *testing.T) {
 	f := startGitFixture(t, tree{"a": "1"})
-	f.saveFiles("agent", tree{"work": "1", "secret": "1"})
+	f.SaveFiles("agent", tree{"work": "1", "secret": "1"})
 	f.runCommand(0, "export . --branch rejected")
 	f.runGit("checkout", "--quiet", "rejected")
-	f.saveFiles("agent", tree{"secret": absent})
+	f.SaveFiles("agent", tree{"secret": absent})
 	f.runCommand(0, "export . --branch second")
 	require.Equal(t, f.runGit("rev-parse", "main"), f.runGit("rev-parse", "second^@"))
 }
@@ -111,10 +111,10 @@ func TestImportAcceptsAnUpstreamFileAtThePathOfARejectedOne(t *testing.T) {
 	for _, commandLine := range []string{"import .", "import . --replace"} {
 		t.Run(commandLine, func(t *testing.T) {
 			f := startGitFixture(t, tree{"a": "1"})
-			f.saveFiles("agent", tree{"util": "agent"})
+			f.SaveFiles("agent", tree{"util": "agent"})
 			f.runCommand(0, "export . --branch first")
 			f.runGit("branch", "-D", "first")
-			f.saveFiles("agent", tree{"util": absent, "b": "1"})
+			f.SaveFiles("agent", tree{"util": absent, "b": "1"})
 			f.runCommand(0, "export . --branch second")
 			f.mergeBranch("second")
 			f.commitEdits(tree{"util": "upstream"})
@@ -129,11 +129,11 @@ func TestImportAcceptsThatUpstreamRevertedASquashedExport(t *testing.T) {
 	f := startGitFixture(t, tree{"a": text})
 	for _, branch := range []string{"first", "second", "third"} {
 		text = strings.Replace(text, branch, "edited "+branch, 1)
-		f.saveFiles("agent", tree{"a": text})
+		f.SaveFiles("agent", tree{"a": text})
 		f.runCommand(0, "export . --branch "+branch)
 		f.runGit("merge", "--squash", branch)
 		f.runGit("commit", "-m", "Squash")
-		if f.saveFiles("other", tree{branch: "1"}); branch != "third" {
+		if f.SaveFiles("other", tree{branch: "1"}); branch != "third" {
 			f.runCommand(0, "import .")
 		}
 	}

@@ -6,12 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 )
 
 // createClone returns a clone that lacks the unreachable commits.
 func (f *gitFixture) createClone(options ...string) string {
-	directory := f.t.TempDir()
+	directory := f.T.TempDir()
 	f.runGit(append([]string{"clone", "--quiet", "file://" + f.repository, directory}, options...)...)
 	return directory
 }
@@ -20,7 +21,7 @@ func TestImportDoesNotKeepAFileThatAnAmendRemoved(t *testing.T) {
 	for name, options := range map[string][]string{"full": nil, "shallow": {"--depth=1"}} {
 		t.Run(name, func(t *testing.T) {
 			f := startGitFixture(t, tree{"a": "1"})
-			f.saveFiles("agent", tree{"notes": "1"})
+			f.SaveFiles("agent", tree{"notes": "1"})
 			f.commitEdits(tree{"secret": "1"})
 			f.Run("import", f.createClone(options...))
 			f.runGit("rm", "secret")
@@ -58,13 +59,13 @@ func (m *workModel) rewriteUpstream() {
 	if m.random.IntN(2) == 0 {
 		m.runGit("reset", "--hard", "HEAD^")
 	} else {
-		edits, _ := m.generateEdit(gittest.ReadTree(m.t, m.repository))
+		edits, _ := m.generateEdit(gittest.ReadTree(m.T, m.repository))
 		edits[path] = absent
-		editFiles(m.t, m.repository, edits)
+		campaigntest.EditFiles(m.T, m.repository, edits)
 		m.runGit("add", "--all")
 		m.runGit("commit", "--amend", "--allow-empty", "--no-edit")
 	}
-	m.t.Logf("upstream after the force push: %q", gittest.ReadTree(m.t, m.repository))
+	m.T.Logf("upstream after the force push: %q", gittest.ReadTree(m.T, m.repository))
 	m.runGit("reflog", "expire", "--expire=now", "--all")
 	m.runGit("prune")
 	m.importMain(m.random.IntN(4) == 0, false)
@@ -72,20 +73,20 @@ func (m *workModel) rewriteUpstream() {
 
 func TestShallowImportRefusesOnlyTheNewFilesThatItsHistoryDeleted(t *testing.T) {
 	f := startGitFixture(t, tree{"a": "1"})
-	f.saveFiles("agent", tree{"squashed": "1", "unmerged": "1"})
+	f.SaveFiles("agent", tree{"squashed": "1", "unmerged": "1"})
 	f.runCommand(0, "export . --branch night")
 	f.commitEdits(tree{"squashed": "1"})
 	f.commitEdits(tree{"squashed": absent, "b": "1"})
 	clone := f.createClone("--depth=2")
 	require.Regexp(t, "differs in 1 files.*\n  squashed: .*--unshallow", f.runCommand(1, "import "+clone))
-	f.saveFiles("agent", tree{"squashed": absent})
+	f.SaveFiles("agent", tree{"squashed": absent})
 	f.Run("import", clone)
 	require.Equal(t, tree{"a": "1", "b": "1", "unmerged": "1"}, f.readStore())
 }
 
 func TestImportDoesNotKeepAFileOfARemovedMergeWithAnotherRoot(t *testing.T) {
 	f := startGitFixture(t, tree{"a": "1"})
-	f.saveFiles("agent", tree{"notes": "1"})
+	f.SaveFiles("agent", tree{"notes": "1"})
 	initialCommit := f.runGit("rev-parse", "main")
 	f.commitEdits(tree{"vendored": "1"})
 	otherRoot := f.runGit("commit-tree", "-m", "Root", "main^{tree}")
@@ -97,23 +98,23 @@ func TestImportDoesNotKeepAFileOfARemovedMergeWithAnotherRoot(t *testing.T) {
 
 func TestRepeatedShallowImportsKeepUnmergedFiles(t *testing.T) {
 	f := startGitFixture(t, tree{"a": "1"})
-	f.saveFiles("agent", tree{"merged": "1"})
+	f.SaveFiles("agent", tree{"merged": "1"})
 	f.commitEdits(tree{"merged": "1"})
 	for night := range 4 {
-		f.saveFiles("agent", tree{fmt.Sprint("unmerged", night): "1"})
+		f.SaveFiles("agent", tree{fmt.Sprint("unmerged", night): "1"})
 		f.commitEdits(tree{fmt.Sprint("upstream", night): "1"})
 		f.Run("import", f.createClone("--depth=1"))
 	}
 	require.Len(t, f.readStore(), 10)
-	f.saveFiles("agent", tree{"a": "2", "merged": "2", "upstream1": "2"})
+	f.SaveFiles("agent", tree{"a": "2", "merged": "2", "upstream1": "2"})
 	f.commitEdits(tree{"a": absent, "merged": absent, "upstream1": absent})
 	require.Regexp(t, "differs in 3 files.*\n  a: .*\n  merged: .*\n  upstream1: ", f.runCommand(1, "import "+f.createClone("--depth=1")))
 }
 
 func TestShallowImportKeepsUnmergedFilesThatAreOlderThanAMergedOne(t *testing.T) {
-	f, expected := startGitFixture(t, tree{"a": "1"}), generateManyFiles(300, "")
-	f.saveFiles("agent", expected)
-	f.saveFiles("agent", tree{"merged": "1", "merged-later": "1"})
+	f, expected := startGitFixture(t, tree{"a": "1"}), campaigntest.GenerateManyFiles(300, "")
+	f.SaveFiles("agent", expected)
+	f.SaveFiles("agent", tree{"merged": "1", "merged-later": "1"})
 	expected["a"], expected["merged"], expected["merged-later"] = "1", "1", "1"
 	for _, path := range []string{"merged", "upstream", "merged-later"} {
 		expected[path] = "1"
@@ -127,8 +128,8 @@ func TestShallowImportKeepsUnmergedFilesThatAreOlderThanAMergedOne(t *testing.T)
 
 func TestShallowImportKeepsFilesThatAreOlderThanTheFirstImport(t *testing.T) {
 	f := &gitFixture{startFixture(t), gittest.InitRepository(t)}
-	f.saveFiles("agent", tree{"merged": "1"})
-	f.saveFiles("agent", tree{"unmerged": "1"})
+	f.SaveFiles("agent", tree{"merged": "1"})
+	f.SaveFiles("agent", tree{"unmerged": "1"})
 	for _, path := range []string{"merged", "upstream"} {
 		f.commitEdits(tree{path: "1"})
 		f.Run("import", f.createClone("--depth=1"))
@@ -139,7 +140,7 @@ func TestShallowImportKeepsFilesThatAreOlderThanTheFirstImport(t *testing.T) {
 func TestAnotherRepositoryDoesNotHideADeletionFromAShallowImport(t *testing.T) {
 	f := startGitFixture(t, tree{"app/main": "1", "app/old": "1"})
 	library := &gitFixture{f.fixture, gittest.InitRepository(t)}
-	f.saveFiles("agent", tree{"app/old": "2"})
+	f.SaveFiles("agent", tree{"app/old": "2"})
 	for _, content := range []string{"1", "2"} {
 		library.commitEdits(tree{"lib/" + content: content})
 		f.Run("import", library.repository)
@@ -156,7 +157,7 @@ func TestImportDeletesOnlyWhatItsRepositoryDeletedSinceTheLastImport(t *testing.
 	library := &gitFixture{f.fixture, gittest.InitRepository(t)}
 	library.commitEdits(tree{"lib/split": "1", "lib/temporary": "1"})
 	f.Run("import", library.repository)
-	f.saveFiles("agent", tree{"notes": "agent"})
+	f.SaveFiles("agent", tree{"notes": "agent"})
 	f.commitEdits(tree{"obsolete": absent})
 	f.runGit("merge", "--no-ff", "--no-edit", f.runGit("commit-tree", "-p", forkPoint, "-m", "Old branch", forkPoint+"^{tree}"))
 	f.runCommand(0, "import .")

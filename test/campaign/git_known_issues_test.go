@@ -14,7 +14,7 @@ import (
 
 func TestKnownIssueShallowImportKeepsAFileThatWasMergedAndDeleted(t *testing.T) {
 	f, clone := startGitFixture(t, tree{"a": "1"}), t.TempDir()
-	f.saveFiles("agent", tree{"b": "1"})
+	f.SaveFiles("agent", tree{"b": "1"})
 	f.runCommand(0, "export . --branch night")
 	f.runGit("merge", "night")
 	f.commitEdits(tree{"b": absent})
@@ -26,10 +26,10 @@ func TestKnownIssueShallowImportKeepsAFileThatWasMergedAndDeleted(t *testing.T) 
 
 func TestKnownIssueRevertTakesARewrittenExchangeOfLinesForTwoEdits(t *testing.T) {
 	f := startFixture(t)
-	f.saveFiles("setup", tree{"source": "old_limit=1\n", "target": "port=1\n"})
-	position := f.saveFiles("reverted", tree{"source": "include target\n", "target": "port=1\nnew_limit=1\n"})
-	f.saveFiles("other", tree{"source": "include target\nfix\n"})
-	f.runIn("", exitConflict, "revert", position)
+	f.SaveFiles("setup", tree{"source": "old_limit=1\n", "target": "port=1\n"})
+	position := f.SaveFiles("reverted", tree{"source": "include target\n", "target": "port=1\nnew_limit=1\n"})
+	f.SaveFiles("other", tree{"source": "include target\nfix\n"})
+	f.RunIn("", exitConflict, "revert", position)
 	files := f.readStore()
 	knownissue.ExpectFailure(t, strings.Contains(files["source"]+files["target"], "_limit"), "a file holds the limit", files)
 }
@@ -42,11 +42,11 @@ func TestKnownIssueRevertSplitsAMoveThatReplacesItsWords(t *testing.T) {
 
 func TestKnownIssueRevertSplitsASmallMoveOfTwoChanges(t *testing.T) {
 	f, source, target := startFixture(t), generateLines("source", 200), generateLines("target", 200)
-	f.saveFiles("setup", tree{"a": source + movedFunction + generateLines("obsolete", 20), "b": target})
-	f.saveFiles("reverted", tree{"a": source})
-	f.saveFiles("reverted", tree{"b": target + movedFunction + strings.Join(strings.Split("ABCDEFGHIJKLMNOP", ""), "()\n")})
-	f.saveFiles("other", tree{"a": source + "other\n"})
-	f.runIn("", exitConflict, "revert", "--agent", "reverted", "--since", "1")
+	f.SaveFiles("setup", tree{"a": source + movedFunction + generateLines("obsolete", 20), "b": target})
+	f.SaveFiles("reverted", tree{"a": source})
+	f.SaveFiles("reverted", tree{"b": target + movedFunction + strings.Join(strings.Split("ABCDEFGHIJKLMNOP", ""), "()\n")})
+	f.SaveFiles("other", tree{"a": source + "other\n"})
+	f.RunIn("", exitConflict, "revert", "--agent", "reverted", "--since", "1")
 	count := strings.Count(f.readStore()["b"], movedFunction)
 	knownissue.ExpectFailure(t, count == 1, "b has 1 copy of the moved function", count)
 }

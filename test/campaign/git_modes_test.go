@@ -11,7 +11,7 @@ import (
 
 // writeTree takes entries in the format of `git ls-tree`, and keeps their modes.
 func (f *gitFixture) writeTree(entries ...string) string {
-	return gittest.RunGitWithInput(f.t, f.repository, strings.Join(entries, "\n"), "mktree")
+	return gittest.RunGitWithInput(f.T, f.repository, strings.Join(entries, "\n"), "mktree")
 }
 
 // commitModes returns a commit whose files "a", "b c/d" and "b c/e" have the content of HEAD's a, and the given modes.
@@ -41,9 +41,9 @@ func TestExportNormalizesTheModesOfEditedFilesOnly(t *testing.T) {
 	f := &gitFixture{startFixture(t), gittest.InitRepository(t)}
 	f.commitEdits(tree{"a": "1"})
 	f.runCommand(0, "import . --ref "+f.commitModes("100664", "100664", "100775"))
-	f.saveFiles("agent", tree{"b c/d": "2"})
-	f.saveFiles("agent", tree{"b c/d": "1"})
-	f.saveFiles("agent", tree{"b c/e": "1"})
+	f.SaveFiles("agent", tree{"b c/d": "2"})
+	f.SaveFiles("agent", tree{"b c/d": "1"})
+	f.SaveFiles("agent", tree{"b c/e": "1"})
 	expected := getTreeID(t, f.repository, f.commitModes("100664", "100664", "100644"))
 	for branch, flags := range map[string]string{"child": "", "root": "--root"} {
 		f.runCommand(0, "export . --every 1 --branch "+branch+" "+flags)

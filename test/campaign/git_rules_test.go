@@ -2,7 +2,6 @@ package campaign
 
 import (
 	"encoding/json"
-	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -11,48 +10,38 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/access/save"
+	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
-func (f *fixture) sendToGateway(method, path, body string) (status int, responseBody string) {
-	request, err := http.NewRequestWithContext(testcluster.NewContext(f.t), method, f.Servers[0]+path, strings.NewReader(body))
-	require.NoError(f.t, err)
-	response, err := http.DefaultClient.Do(request)
-	require.NoError(f.t, err)
-	defer response.Body.Close()
-	data, err := io.ReadAll(response.Body)
-	require.NoError(f.t, err)
-	return response.StatusCode, string(data)
-}
-
 func TestSavesThatGitRefusesAreRefused(t *testing.T) {
 	f, ctx := startFixture(t), testcluster.NewContext(t)
-	agent, err := f.store.OpenAgent(ctx, "go")
+	agent, err := f.Store.OpenAgent(ctx, "go")
 	require.NoError(t, err)
-	f.sendToGateway(http.MethodPost, "/v1/agents/http/open", "")
+	f.SendToGateway(http.MethodPost, "/v1/agents/http/open", "")
 	for path, description := range (tree{
 		"module": "submodule:not hex", "gitmod~1": "symlink:a", ".gitmodules/x": "1", "GIT~1/config": "1", "link": "symlink:",
 		".gitmodules": "[submodule \"a\"]\nurl = -u\n", ".gitattributes": strings.Repeat("x", 2048),
 	}) {
-		mode, content := parseDescription(description)
+		mode, content := campaigntest.ParseDescription(description)
 		operation := client.Put(path, []byte(content), client.BaseVersion(0)).WithMode(mode)
 		_, err := agent.Save(ctx, client.Change{Files: []client.Operation{operation}})
 		require.ErrorIs(t, err, client.ErrInvalidArgument, path)
 
 		file, err := json.Marshal(map[string]any{"op": "put", "path": path, "base_version": 0, "mode": mode, "content": content})
 		require.NoError(t, err)
-		status, body := f.sendToGateway(http.MethodPut, "/v1/agents/http/changes/1", `{"epoch":1,"files":[`+string(file)+`]}`)
+		status, body := f.SendToGateway(http.MethodPut, "/v1/agents/http/changes/1", `{"epoch":1,"files":[`+string(file)+`]}`)
 		require.Equal(t, http.StatusBadRequest, status)
 		require.Regexp(t, `git|content must be`, body)
 	}
-	checkout := f.createCheckout()
-	editFiles(t, checkout, tree{"a": "1", ".gitmodules": "[unclosed"})
-	require.Contains(t, f.runIn(checkout, 1, "import", ".").Stderr, "nothing was imported")
-	require.Contains(t, f.runIn(checkout, 1, "save").Stderr, `".gitmodules": line 1`)
-	require.Zero(t, f.getHead())
-	editFiles(t, checkout, tree{".gitmodules": absent})
-	f.runIn(checkout, 0, "save")
+	checkout := f.CreateCheckout()
+	campaigntest.EditFiles(t, checkout, tree{"a": "1", ".gitmodules": "[unclosed"})
+	require.Contains(t, f.RunIn(checkout, 1, "import", ".").Stderr, "nothing was imported")
+	require.Contains(t, f.RunIn(checkout, 1, "save").Stderr, `".gitmodules": line 1`)
+	require.Zero(t, f.GetHead())
+	campaigntest.EditFiles(t, checkout, tree{".gitmodules": absent})
+	f.RunIn(checkout, 0, "save")
 }
 
 func TestFilesAboutWhichGitOnlyWarnsAreImported(t *testing.T) {
@@ -72,7 +61,7 @@ func TestExportOmitsStoredFilesThatGitRefuses(t *testing.T) {
 	f.runCommand(0, "import .")
 	f.SaveWithoutGitRules(save.File{Path: "link", BaseVersion: 1}, save.File{Path: "module", BaseVersion: 1, Content: []byte("not hex")})
 	blobID := gittest.RunGitWithInput(t, f.repository, "new", "hash-object", "--stdin")
-	f.saveFiles("agent", tree{
+	f.SaveFiles("agent", tree{
 		"a": "new", "blob": "submodule:" + blobID, "sha256": "submodule:" + strings.Repeat("ab", 32),
 		strings.Repeat(strings.Repeat("d", 127)+"/", 31) + strings.Repeat("f", 128): "1",
 	})
@@ -87,6 +76,6 @@ func TestExportOmitsStoredFilesThatGitRefuses(t *testing.T) {
 	}
 	requireExport(5, tree{"a": "new", "link": "symlink:a", "module": submodule})
 	requireExport(5, tree{"a": "new", "link": "symlink:a", "module": submodule})
-	f.saveFiles("agent", tree{"link": "symlink:b", "module": absent, "sha256": absent, "blob": "file"})
+	f.SaveFiles("agent", tree{"link": "symlink:b", "module": absent, "sha256": absent, "blob": "file"})
 	requireExport(1, tree{"a": "new", "link": "symlink:b", "blob": "file"})
 }

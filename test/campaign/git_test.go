@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 )
@@ -19,7 +20,7 @@ import (
 func writeGitTree(t *testing.T, repository string, files tree) string {
 	var indexInfo strings.Builder
 	for path, description := range files {
-		mode, objectID := parseDescription(description)
+		mode, objectID := campaigntest.ParseDescription(description)
 		if mode != change.ModeSubmodule {
 			objectID = gittest.RunGitWithInput(t, repository, objectID, "hash-object", "-w", "--stdin")
 		}
@@ -41,10 +42,10 @@ func getTreeID(t *testing.T, repository, revision string) string {
 
 // requireRoundTrip exports into an empty repository, so that every object comes from the store.
 func (f *fixture) requireRoundTrip(repository string) {
-	destination := gittest.InitRepository(f.t)
+	destination := gittest.InitRepository(f.T)
 	f.Run("export", destination, "--branch", "copy")
-	require.Equal(f.t, getTreeID(f.t, repository, "HEAD"), getTreeID(f.t, destination, "copy"))
-	gittest.RunGit(f.t, destination, "fsck", "--strict")
+	require.Equal(f.T, getTreeID(f.T, repository, "HEAD"), getTreeID(f.T, destination, "copy"))
+	gittest.RunGit(f.T, destination, "fsck", "--strict")
 }
 
 func TestAwkwardEntriesSurviveImportAndExport(t *testing.T) {
@@ -54,30 +55,30 @@ func TestAwkwardEntriesSurviveImportAndExport(t *testing.T) {
 		"\"quoted\"": "1", "new\nline": "1", " spaces ": "1", "back\\slash": "1", "Case": "1", "case": "2", "a.b": "1", "a/b": "crlf\r\n",
 		".gitattributes": "* text=auto ident\n", "binary": "\x00\xff", strings.Repeat("n", 255): "1", "é": "1", "e\u0301": "2", ".cutlog/x": "1",
 	})
-	imported := decodeJSON(t, f.Run("import", repository, "--json"))
+	imported := campaigntest.DecodeJSON(t, f.Run("import", repository, "--json"))
 	require.Equal(t, true, imported["exact"])
 	f.requireRoundTrip(repository)
-	require.Equal(t, imported["commit"], decodeJSON(t, f.Run("export", repository, "--branch", "same", "--json"))["commit"])
+	require.Equal(t, imported["commit"], campaigntest.DecodeJSON(t, f.Run("export", repository, "--branch", "same", "--json"))["commit"])
 
-	f.saveFiles("agent", tree{"empty": "filled", "surplus/file": "1", "a/b": absent, "a": "file"})
-	require.EqualValues(t, 0, decodeJSON(t, f.Run("import", repository, "--json"))["saved"])
+	f.SaveFiles("agent", tree{"empty": "filled", "surplus/file": "1", "a/b": absent, "a": "file"})
+	require.EqualValues(t, 0, campaigntest.DecodeJSON(t, f.Run("import", repository, "--json"))["saved"])
 	f.Run("import", repository, "--replace", "--force")
 	f.requireRoundTrip(repository)
-	require.Contains(t, f.runIn(repository, 1, "import", ".", "--ref=--all").Stderr, "names no commit")
+	require.Contains(t, f.RunIn(repository, 1, "import", ".", "--ref=--all").Stderr, "names no commit")
 }
 
 func TestPatchesAndExportsReproduceEveryTree(t *testing.T) {
 	f, random := startFixture(t), rand.New(rand.NewPCG(3, 3))
 	repository, scratch := gittest.InitRepository(t), gittest.InitRepository(t)
-	previous := generateTree(random)
+	previous := campaigntest.GenerateTree(random)
 	commitFiles(t, repository, previous)
 	f.Run("import", repository)
 	other := filepath.Join(t.TempDir(), "other")
 	gittest.RunGit(t, repository, "clone", "--quiet", "--bare", ".", other)
 	firstTreeID := writeGitTree(t, scratch, previous)
 	for range 15 {
-		next := generateTree(random)
-		position := f.replaceTree(previous, next)
+		next := campaigntest.GenerateTree(random)
+		position := f.ReplaceTree(previous, next)
 		gittest.RunGitWithInput(t, scratch, f.Run("show", position), "apply", "--cached")
 		patchedTreeID := gittest.RunGit(t, scratch, "write-tree")
 		expectedTreeID := writeGitTree(t, scratch, next)
@@ -88,7 +89,7 @@ func TestPatchesAndExportsReproduceEveryTree(t *testing.T) {
 	}
 	gittest.RunGitWithInput(t, scratch, f.Run("diff", "import"), "apply", "--cached", "--reverse")
 	require.Equal(t, firstTreeID, gittest.RunGit(t, scratch, "write-tree"))
-	require.Contains(t, decodeJSON(t, f.Run("show", "2", "--json")), "differences")
+	require.Contains(t, campaigntest.DecodeJSON(t, f.Run("show", "2", "--json")), "differences")
 
 	f.Run("export", other, "--branch", "night", "--every", "1")
 	require.Equal(t, gittest.RunGit(t, repository, "rev-parse", "night"),
@@ -103,10 +104,10 @@ func TestPatchesAndExportsReproduceEveryTree(t *testing.T) {
 
 func TestExportRefusesUnsafeBranches(t *testing.T) {
 	f, repository := startFixture(t), gittest.InitRepository(t)
-	f.saveFiles("earlier", tree{"existing": "1"})
+	f.SaveFiles("earlier", tree{"existing": "1"})
 	commitFiles(t, repository, tree{"file": "1"})
-	require.Equal(t, false, decodeJSON(t, f.Run("import", repository, "--json"))["exact"])
-	f.saveFiles("agent", tree{"file": "2"})
+	require.Equal(t, false, campaigntest.DecodeJSON(t, f.Run("import", repository, "--json"))["exact"])
+	f.SaveFiles("agent", tree{"file": "2"})
 	f.Run("export", repository, "--branch", "night")
 	require.Equal(t, "existing\nfile", gittest.RunGit(t, repository, "diff", "--name-only", "main", "night"))
 	gittest.RunGit(t, repository, "branch", "foreign",
@@ -116,65 +117,66 @@ func TestExportRefusesUnsafeBranches(t *testing.T) {
 		"neither an export": {"--branch=foreign"}, "checked out": {"--branch=main"}, "not a valid branch": {"--branch=--force"},
 		"after position 2": {"--branch=night", "--at=2"},
 	} {
-		require.Contains(t, f.runIn(repository, 1, append([]string{"export", "."}, arguments...)...).Stderr, expected)
+		require.Contains(t, f.RunIn(repository, 1, append([]string{"export", "."}, arguments...)...).Stderr, expected)
 	}
 	require.Equal(t, refs, gittest.RunGit(t, repository, "for-each-ref"))
 }
 
 func TestImportOfADirectoryNamesRefusedFiles(t *testing.T) {
 	f, directory := startFixture(t), t.TempDir()
-	editFiles(t, directory, tree{".GIT/x": "1", ".gitmodules": "symlink:x", "huge": "", "a.o": "1", ".gitignore": "*.o", "link": "symlink:/"})
+	campaigntest.EditFiles(t, directory,
+		tree{".GIT/x": "1", ".gitmodules": "symlink:x", "huge": "", "a.o": "1", ".gitignore": "*.o", "link": "symlink:/"})
 	require.NoError(t, os.Truncate(filepath.Join(directory, "huge"), change.MaxFileBytes+1))
-	refusal := f.runIn(directory, 1, "import", ".").Stderr
+	refusal := f.RunIn(directory, 1, "import", ".").Stderr
 	for _, path := range []string{".GIT/x", ".gitmodules", "huge"} {
 		require.Contains(t, refusal, "  "+path+": ")
 	}
-	require.Zero(t, f.getHead())
-	editFiles(t, directory, tree{".GIT": absent, ".gitmodules": absent, "huge": absent})
-	f.runIn(directory, 0, "import", ".", "--gitignore")
-	require.Equal(t, tree{".gitignore": "*.o", "link": "symlink:/"}, gittest.ReadTree(t, f.createCheckout()))
-	editFiles(t, directory, tree{"link": "changed"})
-	require.Contains(t, f.runIn(directory, 1, "import", ".").Stderr, "--replace")
+	require.Zero(t, f.GetHead())
+	campaigntest.EditFiles(t, directory, tree{".GIT": absent, ".gitmodules": absent, "huge": absent})
+	f.RunIn(directory, 0, "import", ".", "--gitignore")
+	require.Equal(t, tree{".gitignore": "*.o", "link": "symlink:/"}, gittest.ReadTree(t, f.CreateCheckout()))
+	campaigntest.EditFiles(t, directory, tree{"link": "changed"})
+	require.Contains(t, f.RunIn(directory, 1, "import", ".").Stderr, "--replace")
 }
 
 func TestRevertDryRunReportsTheCollisionsOfTheRealRun(t *testing.T) {
 	f := startFixture(t)
-	f.saveFiles("setup", tree{"now-directory": "1", "now-file/a/b": "1", "own-directory": "1", "own-file/a": "1", "twice": "1"})
-	f.saveFiles("reverted", tree{
+	f.SaveFiles("setup", tree{"now-directory": "1", "now-file/a/b": "1", "own-directory": "1", "own-file/a": "1", "twice": "1"})
+	f.SaveFiles("reverted", tree{
 		"now-directory": absent, "now-file/a/b": absent, "twice": absent,
 		"own-directory": absent, "own-directory/a": "2", "own-file/a": absent, "own-file": "2",
 	})
-	f.saveFiles("other", tree{"now-directory/a": "3", "now-file": "3", "twice/a": "3"})
-	f.saveFiles("reverted", tree{"twice/a": absent})
+	f.SaveFiles("other", tree{"now-directory/a": "3", "now-file": "3", "twice/a": "3"})
+	f.SaveFiles("reverted", tree{"twice/a": absent})
 
 	arguments := []string{"revert", "--agent", "reverted", "--since", "1", "--force"}
 	expected := "put    own-directory\ndelete own-directory/a\ndelete own-file\nput    own-file/a\nput    twice\n"
 	for _, path := range []string{"now-directory", "now-file/a/b", "twice/a"} {
 		expected += "keep   " + path + ": edited by agent other at position 3\n"
 	}
-	require.Equal(t, expected+"dry run: nothing was saved\n", f.runIn("", exitConflict, append(arguments, "--dry-run")...).Stdout)
-	require.Equal(t, expected+"applied at position 5\n", f.runIn("", exitConflict, arguments...).Stdout)
+	require.Equal(t, expected+"dry run: nothing was saved\n", f.RunIn("", exitConflict, append(arguments, "--dry-run")...).Stdout)
+	require.Equal(t, expected+"applied at position 5\n", f.RunIn("", exitConflict, arguments...).Stdout)
 }
 
 func TestRevert(t *testing.T) {
 	f := startFixture(t)
 	original := tree{"edited": "executable:1", "deleted": "1", "shared": "1", "interleaved": "1", "replaced": "1"}
-	f.saveFiles("setup", original)
-	f.saveFiles("reverted", tree{"edited": "2", "deleted": absent, "created": "2", "shared": "2", "interleaved": "2", "replaced": absent})
-	f.saveFiles("other", tree{"shared": "3", "interleaved": "3", "replaced/below": "3"})
-	f.saveFiles("reverted", tree{"edited": "4", "interleaved": "4"})
+	f.SaveFiles("setup", original)
+	f.SaveFiles("reverted", tree{"edited": "2", "deleted": absent, "created": "2", "shared": "2", "interleaved": "2", "replaced": absent})
+	f.SaveFiles("other", tree{"shared": "3", "interleaved": "3", "replaced/below": "3"})
+	f.SaveFiles("reverted", tree{"edited": "4", "interleaved": "4"})
 
-	require.Contains(t, f.runIn("", exitConflict, "revert", "--agent", "reverted", "--since", "1", "--dry-run").Stdout,
+	require.Contains(t, f.RunIn("", exitConflict, "revert", "--agent", "reverted", "--since", "1", "--dry-run").Stdout,
 		"shared: edited by agent other at position 3")
-	require.EqualValues(t, 4, f.getHead())
-	require.Len(t, decodeJSON(t, f.runIn("", exitConflict, "revert", "--agent", "reverted",
+	require.EqualValues(t, 4, f.GetHead())
+	require.Len(t, campaigntest.DecodeJSON(t, f.RunIn("", exitConflict, "revert", "--agent", "reverted",
 		"--since", "1", "--json").Stdout)["edited_since"], 3)
 	require.Equal(t, tree{"edited": "executable:1", "deleted": "1", "shared": "3", "interleaved": "4", "replaced/below": "3"},
-		gittest.ReadTree(t, f.createCheckout()))
+		gittest.ReadTree(t, f.CreateCheckout()))
 
 	f.Run("revert", "4", "--force")
 	f.Run("revert", "3")
 	f.Run("revert", "2")
-	require.Equal(t, original, gittest.ReadTree(t, f.createCheckout()))
+	require.Equal(t, original, gittest.ReadTree(t, f.CreateCheckout()))
 	require.Equal(t, "nothing was reverted\n", f.Run("revert", "2"))
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 )
 
@@ -13,16 +14,16 @@ func TestDirectoryImportLeavesOutIgnoredFiles(t *testing.T) {
 	f := &gitFixture{startFixture(t), t.TempDir()}
 	requireStored := func(expected tree) {
 		t.Helper()
-		require.Equal(t, expected, gittest.ReadTree(t, f.createCheckout()))
+		require.Equal(t, expected, gittest.ReadTree(t, f.CreateCheckout()))
 	}
-	editFiles(t, f.repository, tree{
+	campaigntest.EditFiles(t, f.repository, tree{
 		".gitignore": ".env\nout\n", "web/.env": "secret", "web/a": "1", "out/a": "1", "web/.git": "gitdir: gone",
 	})
 	require.Contains(t, f.runCommand(0, "import ."), "\n  out/\n  web/.env\n")
 	requireStored(tree{".gitignore": ".env\nout\n", "web/a": "1"})
 
 	f.runGit("init", "--quiet")
-	editFiles(t, f.repository, tree{
+	campaigntest.EditFiles(t, f.repository, tree{
 		"web/.git": absent, ".git/info/exclude": "*.key\n", "web/a.key": "secret", "web/tracked.key": "1",
 		"web/nested/.gitignore": "token", "web/nested/token": "secret",
 	})
@@ -40,43 +41,43 @@ func TestDirectoryImportLeavesOutIgnoredFiles(t *testing.T) {
 
 func TestDirectoryImportLeavesOutWhatACheckoutExcludes(t *testing.T) {
 	f, parent := startFixture(t), t.TempDir()
-	f.saveFiles("setup", tree{".gitignore": "*.key\nout\n", "web/.gitignore": ".env\n", "web/a": "1", "web/tracked.key": "1"})
-	f.runIn(parent, 0, "checkout", "work", "--prefix", "web")
+	f.SaveFiles("setup", tree{".gitignore": "*.key\nout\n", "web/.gitignore": ".env\n", "web/a": "1", "web/tracked.key": "1"})
+	f.RunIn(parent, 0, "checkout", "work", "--prefix", "web")
 	checkout := filepath.Join(parent, "work")
-	editFiles(t, checkout, tree{
+	campaigntest.EditFiles(t, checkout, tree{
 		".cutlog/exclude": "token\n", "web/token": "secret", "web/.env": "secret", "web/\xff/a.key": "secret", "web/out/a": "secret",
 		"web/new": "1",
 	})
-	f.saveFiles("other", tree{"web/.gitignore": absent})
-	f.runIn(checkout, 0, "sync")
+	f.SaveFiles("other", tree{"web/.gitignore": absent})
+	f.RunIn(checkout, 0, "sync")
 	for source, prefix := range map[string]string{".": "work/web/", "work": "web/", "work/web": ""} {
-		require.Contains(t, f.runIn(parent, 0, "import", source, "--replace", "--force").Stderr, "\n  "+prefix+".env\n")
+		require.Contains(t, f.RunIn(parent, 0, "import", source, "--replace", "--force").Stderr, "\n  "+prefix+".env\n")
 		require.Equal(t, prefix+"a\n"+prefix+"new\n"+prefix+"tracked.key\n", f.Run("ls"))
 	}
-	require.Contains(t, f.runIn(checkout, 1, "import", "web/out").Stderr, "--gitignore=false")
-	f.runIn(checkout, 0, "import", "web", "--replace", "--force", "--gitignore=false")
+	require.Contains(t, f.RunIn(checkout, 1, "import", "web/out").Stderr, "--gitignore=false")
+	f.RunIn(checkout, 0, "import", "web", "--replace", "--force", "--gitignore=false")
 	require.Equal(t, "secret", f.Run("cat", ".env"))
 }
 
 func TestDirectoryImportKeepsWhatACheckoutTracks(t *testing.T) {
 	f, parent := startFixture(t), t.TempDir()
 	tracked := tree{".gitignore": "*.log\nout\n", "expected.log": "1", "out/kept": "1", "zlib": submodule, "zlib.txt": "1"}
-	f.saveFiles("setup", prependDirectory("web", tracked))
+	f.SaveFiles("setup", campaigntest.PrependDirectory("web", tracked))
 	expected := f.readStore()
-	f.runIn(parent, 0, "checkout", "work")
-	editFiles(t, filepath.Join(parent, "work/web"), tree{"new.log": "secret", "out/new": "secret", "zlib/source": "1"})
-	f.runIn(parent, 0, "import", "work", "--replace")
+	f.RunIn(parent, 0, "checkout", "work")
+	campaigntest.EditFiles(t, filepath.Join(parent, "work/web"), tree{"new.log": "secret", "out/new": "secret", "zlib/source": "1"})
+	f.RunIn(parent, 0, "import", "work", "--replace")
 	require.Equal(t, expected, f.readStore())
 	for source, prefix := range map[string]string{".": "work/web/", "work/web": ""} {
-		f.runIn(parent, 0, "import", source, "--replace", "--force")
+		f.RunIn(parent, 0, "import", source, "--replace", "--force")
 		require.Len(t, f.readStore(), len(tracked))
 		require.Equal(t, expected["web/zlib"], f.Run("cat", prefix+"zlib"))
 	}
-	f.runIn(parent, 0, "import", "work", "--replace", "--force", "--gitignore=false")
+	f.RunIn(parent, 0, "import", "work", "--replace", "--force", "--gitignore=false")
 	require.Subset(t, f.readStore(), expected)
 
 	other := startCluster(t)
-	require.Contains(t, other.runIn(parent, 0, "import", "work").Stderr, "\n  web/zlib")
+	require.Contains(t, other.RunIn(parent, 0, "import", "work").Stderr, "\n  web/zlib")
 	delete(expected, "web/zlib")
 	require.Equal(t, expected, other.readStore())
 }

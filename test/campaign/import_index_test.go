@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
@@ -20,14 +21,14 @@ func TestDirectoryImportTakesUneditedFlaggedFilesFromDisk(t *testing.T) {
 	setModificationTime := func(path string, age time.Duration) {
 		require.NoError(t, os.Chtimes(filepath.Join(f.repository, path), time.Time{}, time.Now().Add(-age)))
 	}
-	editFiles(t, f.repository, expected)
+	campaigntest.EditFiles(t, f.repository, expected)
 	for path := range expected {
 		setModificationTime(path, time.Hour)
 	}
 	f.runGit("config", "filter.upper.clean", "tr a-z A-Z")
 	f.runGit("-c", "core.ignoreStat=true", "-c", "core.safecrlf=false", "add", ".")
 	setModificationTime("touched.bat", time.Minute)
-	editFiles(t, f.repository, tree{"edited.txt": "c"})
+	campaigntest.EditFiles(t, f.repository, tree{"edited.txt": "c"})
 	expected["edited.txt"] = "B"
 	require.Regexp(t, "1 files are marked .*\n  edited.txt\n", f.runCommand(0, "import . --directory"))
 	require.Equal(t, expected, f.readStore())
@@ -37,7 +38,7 @@ func TestDirectoryImportOfIgnoredFilesDeletesAnAssumeUnchangedFile(t *testing.T)
 	f := startGitFixture(t, tree{"deleted": "1", "present": "1", "sparse": "1"})
 	f.runGit("update-index", "--assume-unchanged", "deleted")
 	f.runGit("update-index", "--skip-worktree", "sparse")
-	editFiles(t, f.repository, tree{"deleted": absent, "sparse": absent})
+	campaigntest.EditFiles(t, f.repository, tree{"deleted": absent, "sparse": absent})
 	f.runCommand(0, "import . --directory --replace --gitignore=false")
 	require.Equal(t, tree{"present": "1", "sparse": "1"}, f.readStore())
 }
@@ -45,17 +46,17 @@ func TestDirectoryImportOfIgnoredFilesDeletesAnAssumeUnchangedFile(t *testing.T)
 func TestDirectoryImportTakesAnUneditedFlaggedLFSFileFromDisk(t *testing.T) {
 	f := &gitFixture{startFixture(t), gittest.InitRepository(t)}
 	pointer := fmt.Sprintf("version https://git-lfs.github.com/spec/v1\noid sha256:%x\nsize 5\n", sha256.Sum256([]byte("model")))
-	editFiles(t, f.repository, tree{"unedited": pointer, "edited": pointer})
+	campaigntest.EditFiles(t, f.repository, tree{"unedited": pointer, "edited": pointer})
 	f.runGit("add", ".")
 	f.runGit("update-index", "--skip-worktree", "unedited", "edited")
-	editFiles(t, f.repository, tree{"unedited": "model", "edited": "local"})
+	campaigntest.EditFiles(t, f.repository, tree{"unedited": "model", "edited": "local"})
 	require.Regexp(t, "1 files are marked .*\n  edited\n", f.runCommand(0, "import . --directory"))
 	require.Equal(t, tree{"unedited": "model", "edited": pointer}, f.readStore())
 }
 
 func TestKnownIssueImportStoresTheFilteredFormOfATouchedFlaggedFile(t *testing.T) {
 	f := &gitFixture{startFixture(t), gittest.InitRepository(t)}
-	editFiles(t, f.repository, tree{".gitattributes": "file filter=upper\n", "file": "a"})
+	campaigntest.EditFiles(t, f.repository, tree{".gitattributes": "file filter=upper\n", "file": "a"})
 	f.runGit("config", "filter.upper.clean", "tr a-z A-Z")
 	f.runGit("add", ".")
 	f.runGit("update-index", "--skip-worktree", "file")

@@ -9,6 +9,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
+	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitbridge"
@@ -17,7 +18,7 @@ import (
 // startRollbackFixture commits a tree whose import saves "a" and "b" in its first change, and "z" in its second.
 func startRollbackFixture(t *testing.T) *gitFixture {
 	f := startGitFixture(t, tree{"a": "1"})
-	f.commitEdits(prependDirectory("generated", generateManyFiles(300, "")))
+	f.commitEdits(campaigntest.PrependDirectory("generated", campaigntest.GenerateManyFiles(300, "")))
 	f.commitEdits(tree{"a": "2", "b": "2", "z": "2"})
 	return f
 }
@@ -31,14 +32,14 @@ func (f *gitFixture) importWithAction(options gitbridge.ImportOptions, action fu
 			action()
 		}
 	}
-	_, err := gitbridge.Import(testcluster.NewContext(f.t), f.store, control.NewClient(f.Connect("")), options)
+	_, err := gitbridge.Import(testcluster.NewContext(f.T), f.Store, control.NewClient(f.Connect("")), options)
 	return err
 }
 
 func TestRollbackKeepsTheFilesOfAnotherImport(t *testing.T) {
 	f := startRollbackFixture(t)
 	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository, Replace: true, Agent: "nightly"}))
-	require.Error(t, f.importWithAction(gitbridge.ImportOptions{}, func() { f.saveFiles("agent", tree{"z": "agent"}) }))
+	require.Error(t, f.importWithAction(gitbridge.ImportOptions{}, func() { f.SaveFiles("agent", tree{"z": "agent"}) }))
 	require.Equal(t, "2", f.readStore()["b"])
 }
 
@@ -46,7 +47,7 @@ func TestImportInvalidatesTheRollbackOfAnImportThatItDoesNotFence(t *testing.T) 
 	f, ctx := startRollbackFixture(t), testcluster.NewContext(t)
 	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository, Replace: true, Agent: "nightly"}))
 	f.runCommand(0, "import . --replace")
-	agent, err := f.store.OpenAgent(ctx, "nightly")
+	agent, err := f.Store.OpenAgent(ctx, "nightly")
 	require.NoError(t, err)
 	receipt, err := agent.Save(ctx, client.Change{Message: "Delayed rollback", Files: []client.Operation{
 		client.Put("a", []byte("1"), client.BaseVersion(2)), client.Delete("b", client.BaseVersion(2)),
@@ -57,7 +58,7 @@ func TestImportInvalidatesTheRollbackOfAnImportThatItDoesNotFence(t *testing.T) 
 
 func TestRollbackIsRefusedAfterAnAgentMovesAnImportedFile(t *testing.T) {
 	f := startRollbackFixture(t)
-	err := f.importWithAction(gitbridge.ImportOptions{}, func() { f.saveFiles("agent", tree{"b": absent, "c": "2", "z": "agent"}) })
+	err := f.importWithAction(gitbridge.ImportOptions{}, func() { f.SaveFiles("agent", tree{"b": absent, "c": "2", "z": "agent"}) })
 	require.ErrorContains(t, err, "it was not rolled back")
 	require.Equal(t, "2", f.readStore()["a"])
 	f.runCommand(1, "export . --branch night")
@@ -68,9 +69,9 @@ func TestRollbackDoesNotMakeAnAgentsFileReplaceable(t *testing.T) {
 	for _, isForced := range []bool{false, true} {
 		t.Run(fmt.Sprint("force=", isForced), func(t *testing.T) {
 			f := startRollbackFixture(t)
-			f.saveFiles("agent", tree{"a": "agent"})
+			f.SaveFiles("agent", tree{"a": "agent"})
 			f.runCommand(0, "export . --branch night")
-			err := f.importWithAction(gitbridge.ImportOptions{Force: isForced}, func() { f.saveFiles("agent", tree{"z": "agent"}) })
+			err := f.importWithAction(gitbridge.ImportOptions{Force: isForced}, func() { f.SaveFiles("agent", tree{"z": "agent"}) })
 			require.ErrorContains(t, err, "it was not rolled back")
 			require.Equal(t, "2", f.readStore()["a"])
 		})
@@ -79,10 +80,10 @@ func TestRollbackDoesNotMakeAnAgentsFileReplaceable(t *testing.T) {
 
 func TestRollbackIsOneChangeAndEndsTheImport(t *testing.T) {
 	f := startRollbackFixture(t)
-	require.Error(t, f.importWithAction(gitbridge.ImportOptions{}, func() { f.saveFiles("agent", tree{"z": "agent"}) }))
+	require.Error(t, f.importWithAction(gitbridge.ImportOptions{}, func() { f.SaveFiles("agent", tree{"z": "agent"}) }))
 	require.Contains(t, f.runCommand(0, "import . --ref main~2"), "imported already")
 	require.Equal(t, tree{"a": "1", "z": "agent"}, f.readStore())
-	require.Equal(t, "6", f.saveFiles("agent", tree{"z": absent}), "position 4 is the conflict, and 5 the rollback")
+	require.Equal(t, "6", f.SaveFiles("agent", tree{"z": absent}), "position 4 is the conflict, and 5 the rollback")
 	f.runCommand(0, "export . --branch night")
 	f.runCommand(0, "import . --replace")
 	f.requireRoundTrip(f.repository)
@@ -90,7 +91,7 @@ func TestRollbackIsOneChangeAndEndsTheImport(t *testing.T) {
 
 func TestPlainImportDoesNotFinishAReplaceThatHasDeletionsLeft(t *testing.T) {
 	f := startGitFixture(t, tree{"a": "1"})
-	f.saveFiles("agent", generateManyFiles(300, ""))
+	f.SaveFiles("agent", campaigntest.GenerateManyFiles(300, ""))
 	f.runCommand(0, "export . --branch night")
 	f.commitEdits(tree{"a": "2"})
 	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository, Replace: true}))
@@ -100,10 +101,10 @@ func TestPlainImportDoesNotFinishAReplaceThatHasDeletionsLeft(t *testing.T) {
 
 func TestRefusalDoesNotAdviseAPlainImportThatFails(t *testing.T) {
 	f := startRollbackFixture(t)
-	f.saveFiles("agent", tree{"z": "agent"})
+	f.SaveFiles("agent", tree{"z": "agent"})
 	f.runCommand(0, "export . --branch night")
 	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository, Replace: true}))
-	f.saveFiles("agent", tree{"notes": "agent"})
+	f.SaveFiles("agent", tree{"notes": "agent"})
 	f.runCommand(1, "import .")
 	require.NotContains(t, f.runCommand(1, "import . --replace"), "without --replace")
 }
@@ -112,7 +113,7 @@ func TestPlainImportDoesNotSkipTheDeletionsOfAnInterruptedReplace(t *testing.T) 
 	for _, source := range []string{"same-commit", "later-commit", "directory"} {
 		t.Run(source, func(t *testing.T) {
 			f := startGitFixture(t, tree{"a": "1"})
-			f.saveFiles("agent", generateManyFiles(300, ""))
+			f.SaveFiles("agent", campaigntest.GenerateManyFiles(300, ""))
 			f.runCommand(0, "export . --branch night")
 			f.commitEdits(tree{"b": "1"})
 			isDirectory := source == "directory"
@@ -134,7 +135,7 @@ func TestPlainImportDoesNotSkipTheDeletionsOfAnInterruptedReplace(t *testing.T) 
 
 func TestPlainImportKeepsFilesAfterAnInterruptedReplaceIsReverted(t *testing.T) {
 	f := startGitFixture(t, tree{"a": "1"})
-	since := f.saveFiles("agent", generateManyFiles(300, ""))
+	since := f.SaveFiles("agent", campaigntest.GenerateManyFiles(300, ""))
 	f.runCommand(0, "export . --branch night")
 	f.commitEdits(tree{"b": "1"})
 	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository, Replace: true}))
@@ -150,7 +151,7 @@ func TestEachImportThatLosesAConflictIsRolledBack(t *testing.T) {
 			f.commitEdits(tree{"x": "2", "y": "2"})
 			for _, path := range []string{"z", "y", "x"} {
 				expected[path] = "2"
-				err := f.importWithAction(gitbridge.ImportOptions{AsDirectory: isDirectory}, func() { f.saveFiles("agent", tree{path: "2"}) })
+				err := f.importWithAction(gitbridge.ImportOptions{AsDirectory: isDirectory}, func() { f.SaveFiles("agent", tree{path: "2"}) })
 				require.ErrorContains(t, err, "it was rolled back")
 				require.Equal(t, expected, f.readStore())
 			}
@@ -165,9 +166,9 @@ func TestEachImportThatLosesAConflictIsRolledBack(t *testing.T) {
 func TestRemedyOfASecondRolledBackImportSucceeds(t *testing.T) {
 	f := startRollbackFixture(t)
 	f.commitEdits(tree{"y": "2"})
-	err := f.importWithAction(gitbridge.ImportOptions{}, func() { f.saveFiles("agent", tree{"z": "2"}) })
+	err := f.importWithAction(gitbridge.ImportOptions{}, func() { f.SaveFiles("agent", tree{"z": "2"}) })
 	require.ErrorContains(t, err, "it was rolled back")
-	err = f.importWithAction(gitbridge.ImportOptions{}, func() { f.saveFiles("agent", tree{"y": "agent"}) })
+	err = f.importWithAction(gitbridge.ImportOptions{}, func() { f.SaveFiles("agent", tree{"y": "agent"}) })
 	require.Regexp(t, `"y" conflicts.*it was rolled back`, err.Error())
 	require.Equal(t, "agent", f.runGit("show", f.runAdvisedExports(err.Error())+":y"))
 	f.requireTreeAfterReplace(gittest.ReadTree(t, f.repository))
@@ -175,13 +176,13 @@ func TestRemedyOfASecondRolledBackImportSucceeds(t *testing.T) {
 
 func TestImportInvalidatesTheRollbackOfAnImportThatFollowsARolledBackOne(t *testing.T) {
 	f, ctx := startRollbackFixture(t), testcluster.NewContext(t)
-	err := f.importWithAction(gitbridge.ImportOptions{}, func() { f.saveFiles("agent", tree{"z": "2"}) })
+	err := f.importWithAction(gitbridge.ImportOptions{}, func() { f.SaveFiles("agent", tree{"z": "2"}) })
 	require.ErrorContains(t, err, "it was rolled back")
 	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository, Replace: true, Agent: "nightly"}))
-	head, err := f.store.GetHead(ctx)
+	head, err := f.Store.GetHead(ctx)
 	require.NoError(t, err)
 	f.runCommand(0, "import . --replace")
-	agent, err := f.store.OpenAgent(ctx, "nightly")
+	agent, err := f.Store.OpenAgent(ctx, "nightly")
 	require.NoError(t, err)
 	receipt, err := agent.Save(ctx, client.Change{Message: "Delayed rollback", Files: []client.Operation{
 		client.Put("a", []byte("1"), client.BaseVersion(head.Position)), client.Delete("b", client.BaseVersion(head.Position)),

@@ -12,6 +12,7 @@ import (
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
+	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitbridge"
@@ -21,8 +22,8 @@ var advisedCommandPattern = regexp.MustCompile("run `cutlog ([^`]+)`")
 
 func (f *fixture) readStore() tree {
 	files := tree{}
-	for file, err := range f.store.NewSnapshot(f.getHead()).ReadTree(testcluster.NewContext(f.t), "") {
-		require.NoError(f.t, err)
+	for file, err := range f.Store.NewSnapshot(f.GetHead()).ReadTree(testcluster.NewContext(f.T), "") {
+		require.NoError(f.T, err)
 		files[file.Path] = string(file.Content)
 	}
 	return files
@@ -30,7 +31,7 @@ func (f *fixture) readStore() tree {
 
 // interruptImport runs an import with one job, and ends it after its first change.
 func (f *fixture) interruptImport(options gitbridge.ImportOptions) error {
-	ctx, cancel := context.WithCancel(testcluster.NewContext(f.t))
+	ctx, cancel := context.WithCancel(testcluster.NewContext(f.T))
 	defer cancel()
 	store := f.Dial()
 	options.JobCount, options.MarkProgress = 1, func() {}
@@ -41,12 +42,12 @@ func (f *fixture) interruptImport(options gitbridge.ImportOptions) error {
 
 // requireRefusedImport requires that an import saves nothing, and that its remedy succeeds.
 func (f *gitFixture) requireRefusedImport(commandLine, expectedReason string) {
-	f.t.Helper()
-	head := f.getHead()
+	f.T.Helper()
+	head := f.GetHead()
 	refusal := f.runCommand(1, commandLine)
-	require.Contains(f.t, refusal, expectedReason)
-	require.Equal(f.t, head, f.getHead())
-	require.Regexp(f.t, advisedCommandPattern, refusal)
+	require.Contains(f.T, refusal, expectedReason)
+	require.Equal(f.T, head, f.GetHead())
+	require.Regexp(f.T, advisedCommandPattern, refusal)
 	f.runCommand(0, advisedCommandPattern.FindStringSubmatch(refusal)[1])
 	f.runCommand(0, commandLine+" --replace")
 }
@@ -54,24 +55,24 @@ func (f *gitFixture) requireRefusedImport(commandLine, expectedReason string) {
 func TestImportDoesNotTrustMessages(t *testing.T) {
 	f, ctx := startGitFixture(t, tree{"a": "1"}), testcluster.NewContext(t)
 	for _, message := range []string{"Import directory helpers", "Import git commit " + f.runGit("rev-parse", "HEAD")} {
-		agent, err := f.store.OpenAgent(ctx, "import-1")
+		agent, err := f.Store.OpenAgent(ctx, "import-1")
 		require.NoError(t, err)
 		_, err = agent.Save(ctx, client.Change{Message: message, Files: []client.Operation{client.Put("own", []byte(message), client.Base{})}})
 		require.NoError(t, err)
 		f.requireRefusedImport("import . --replace", "own: saved at")
 	}
 	directory := t.TempDir()
-	editFiles(t, directory, tree{"generated": "1"})
+	campaigntest.EditFiles(t, directory, tree{"generated": "1"})
 	f.Run("import", directory)
 	f.requireRefusedImport("import . --replace", "generated: saved at")
 }
 
 func TestImportKeepsUndoneWorkThatUpstreamSquashed(t *testing.T) {
 	f := startGitFixture(t, tree{"edited": "1"})
-	f.saveFiles("agent", tree{"created": "2", "edited": "2"})
+	f.SaveFiles("agent", tree{"created": "2", "edited": "2"})
 	f.commitEdits(tree{"created": "2", "edited": "2"})
 	f.commitEdits(tree{"edited": "3"})
-	f.saveFiles("agent", tree{"created": absent, "edited": "1"})
+	f.SaveFiles("agent", tree{"created": absent, "edited": "1"})
 	require.Contains(t, f.runCommand(1, "import ."), "created: deleted at position 3")
 	f.requireRefusedImport("import . --replace", "created: deleted at position 3\n  edited: saved at position 3")
 }
@@ -79,7 +80,7 @@ func TestImportKeepsUndoneWorkThatUpstreamSquashed(t *testing.T) {
 func TestImportKeepsUndoneWorkThatUpstreamSquashedWithItsOwnEdits(t *testing.T) {
 	text := generateLines("line", 20)
 	f := startGitFixture(t, tree{"edited": text, "rejected": text})
-	f.saveFiles("agent", tree{"created": "draft", "edited": text + "agent\n", "rejected": text + "agent\n"})
+	f.SaveFiles("agent", tree{"created": "draft", "edited": text + "agent\n", "rejected": text + "agent\n"})
 	f.commitEdits(tree{"created": "reviewed", "edited": "upstream\n" + text + "agent\n", "rejected": "upstream\n" + text})
 	f.Run("revert", "2")
 	f.requireRefusedImport("import . --replace", "created: deleted at position 3\n  edited: saved at position 3\nto keep")
@@ -87,8 +88,8 @@ func TestImportKeepsUndoneWorkThatUpstreamSquashedWithItsOwnEdits(t *testing.T) 
 
 func TestImportKeepsWorkThatAMergedCommitLacks(t *testing.T) {
 	f := startGitFixture(t, tree{"a": "1"})
-	f.saveFiles("agent", tree{"feature": "1", strings.Repeat(strings.Repeat("d", 127)+"/", 31) + strings.Repeat("f", 128): "omitted"})
-	f.saveFiles("agent", tree{"fix": "1"})
+	f.SaveFiles("agent", tree{"feature": "1", strings.Repeat(strings.Repeat("d", 127)+"/", 31) + strings.Repeat("f", 128): "omitted"})
+	f.SaveFiles("agent", tree{"fix": "1"})
 	expected := f.readStore()
 	f.runCommand(0, "export . --branch night --every 1")
 	for _, command := range []string{"cherry-pick", "merge"} {
@@ -102,7 +103,7 @@ func TestImportKeepsWorkThatAMergedCommitLacks(t *testing.T) {
 func TestImportAcceptsASquashMergeThatCombinedEdits(t *testing.T) {
 	text := generateLines("line", 20)
 	f := startGitFixture(t, tree{"a": text})
-	f.saveFiles("agent", tree{"a": text + "agent\n"})
+	f.SaveFiles("agent", tree{"a": text + "agent\n"})
 	f.runCommand(0, "export . --branch night")
 	f.commitEdits(tree{"a": "upstream\n" + text})
 	f.runGit("merge", "--squash", "night")
@@ -115,17 +116,17 @@ func TestImportAcceptsASquashMergeThatCombinedEdits(t *testing.T) {
 
 func TestImportKeepsWorkBetweenDirectoryImports(t *testing.T) {
 	f, other := startGitFixture(t, tree{"edited": "1"}), t.TempDir()
-	editFiles(t, f.repository, tree{"edited": "2", "deleted": "2"})
+	campaigntest.EditFiles(t, f.repository, tree{"edited": "2", "deleted": "2"})
 	f.runCommand(0, "import . --directory --replace")
-	f.saveFiles("agent", tree{"edited": "1", "deleted": absent})
-	editFiles(t, other, tree{"library": "1"})
+	f.SaveFiles("agent", tree{"edited": "1", "deleted": absent})
+	campaigntest.EditFiles(t, other, tree{"library": "1"})
 	f.Run("import", other)
 	require.Contains(t, f.runCommand(1, "import . --directory --replace"), "deleted: deleted at position 3\n  edited: saved at position 3")
 }
 
 func TestImportFromAShallowCloneDoesNotKeepADeletedFile(t *testing.T) {
 	f, clone := startGitFixture(t, tree{"a": "1", "b": "1"}), t.TempDir()
-	f.saveFiles("agent", tree{"b": "2"})
+	f.SaveFiles("agent", tree{"b": "2"})
 	f.commitEdits(tree{"b": "2"})
 	f.runCommand(0, "import .")
 	f.commitEdits(tree{"b": absent})
@@ -144,7 +145,7 @@ func TestImportFindsDeletionsInMergesWithAnyLogSettings(t *testing.T) {
 }
 
 func TestResumedFirstImportAppliesUpstreamDeletions(t *testing.T) {
-	f, files := &gitFixture{startFixture(t), gittest.InitRepository(t)}, generateManyFiles(300, "")
+	f, files := &gitFixture{startFixture(t), gittest.InitRepository(t)}, campaigntest.GenerateManyFiles(300, "")
 	f.commitEdits(files)
 	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository}))
 	require.Contains(t, f.runCommand(1, "export "+gittest.InitRepository(t)+" --branch night"), "--at 0")
@@ -155,7 +156,7 @@ func TestResumedFirstImportAppliesUpstreamDeletions(t *testing.T) {
 
 func TestImportRefusesCollisionsBeforeSaving(t *testing.T) {
 	f := startGitFixture(t, tree{"a": "1", "b": "1"})
-	f.saveFiles("agent", tree{"build/run": "1", "docs": "1"})
+	f.SaveFiles("agent", tree{"build/run": "1", "docs": "1"})
 	f.commitEdits(tree{"b": absent, "build": "1", "docs/index": "1"})
 	f.requireRefusedImport("import .", "build/run: saved at position 2, and collides with a file or directory of the source\n  docs: ")
 }
@@ -164,7 +165,7 @@ func TestInterruptedImportResumesAndKeepsLaterEdits(t *testing.T) {
 	f := startGitFixture(t, tree{"deleted": "1", "same": "1"})
 	f.commitEdits(tree{"deleted": absent, "upstream": "2"})
 	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository}))
-	f.saveFiles("agent", tree{"same": "agent", "created": "agent"})
+	f.SaveFiles("agent", tree{"same": "agent", "created": "agent"})
 	f.runCommand(0, "import .")
 	require.Equal(t, tree{"same": "agent", "created": "agent", "upstream": "2"}, f.readStore())
 }
@@ -173,17 +174,17 @@ func TestCollisionAfterAnInterruptedImportHasARemedy(t *testing.T) {
 	f := startGitFixture(t, tree{"deleted": "1"})
 	f.commitEdits(tree{"deleted": absent, "build": "1"})
 	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository}))
-	f.saveFiles("agent", tree{"build/run": "1"})
+	f.SaveFiles("agent", tree{"build/run": "1"})
 	f.requireRefusedImport("import .", "build/run: saved at position 3, and collides")
 }
 
 func TestImportReplacesADirectoryImportOfAnEarlierRelease(t *testing.T) {
 	f, ctx := &gitFixture{startFixture(t), t.TempDir()}, testcluster.NewContext(t)
-	agent, err := f.store.OpenAgent(ctx, "import-3")
+	agent, err := f.Store.OpenAgent(ctx, "import-3")
 	require.NoError(t, err)
 	_, err = agent.Save(ctx, client.Change{Message: "Import directory .", Files: []client.Operation{client.Put("a", nil, client.Base{})}})
 	require.NoError(t, err)
-	editFiles(t, f.repository, tree{"b": "1"})
+	campaigntest.EditFiles(t, f.repository, tree{"b": "1"})
 	f.runCommand(0, "import . --replace")
 	require.Equal(t, tree{"b": "1"}, f.readStore())
 }
@@ -193,7 +194,7 @@ func TestEditThatBlocksAnInterruptedImportCanBeExported(t *testing.T) {
 	f.commitEdits(tree{"deleted": absent, "replaced": absent, "both": "2"})
 	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository, Replace: true}))
 	for _, content := range []string{"first", "second"} {
-		f.saveFiles("agent", tree{"both": content, "replaced/file": content})
+		f.SaveFiles("agent", tree{"both": content, "replaced/file": content})
 		f.requireRefusedPartialExport()
 		require.Equal(t, "both\nreplaced\nreplaced/file", f.runGit("diff", "--name-only", "main^", "night"))
 	}
@@ -203,16 +204,16 @@ func TestEditThatBlocksAnInterruptedImportCanBeExported(t *testing.T) {
 
 func TestExportRefusesAPartOfADirectoryImport(t *testing.T) {
 	f, first, second := startGitFixture(t, tree{"a": "1"}), t.TempDir(), t.TempDir()
-	files := generateManyFiles(300, "")
-	editFiles(t, first, files)
+	files := campaigntest.GenerateManyFiles(300, "")
+	campaigntest.EditFiles(t, first, files)
 	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: first}))
-	editFiles(t, second, tree{"other": "1"})
+	campaigntest.EditFiles(t, second, tree{"other": "1"})
 	f.Run("import", second)
 	require.Contains(t, f.runCommand(1, "export . --branch night --at 2"), "--at 1")
 	f.requireRefusedPartialExport()
 	require.Equal(t, "other", f.runGit("diff", "--name-only", "main", "night"))
 
-	editFiles(t, second, files)
+	campaigntest.EditFiles(t, second, files)
 	f.Run("import", second)
 	f.runCommand(0, "export . --branch night")
 	f.runGit("checkout", "--quiet", "night")
@@ -233,10 +234,10 @@ func TestRevertAndImportEndDuringAnOutage(t *testing.T) {
 
 func TestImportKeepsAnUndoneModeChangeThatUpstreamSquashed(t *testing.T) {
 	f, ctx := startGitFixture(t, tree{"script": "1"}), testcluster.NewContext(t)
-	agent, err := f.store.OpenAgent(ctx, "agent")
+	agent, err := f.Store.OpenAgent(ctx, "agent")
 	require.NoError(t, err)
 	for _, mode := range []client.Mode{client.ModeExecutable, client.ModeFile} {
-		put := client.Put("script", []byte("1"), client.BaseVersion(f.getHead())).WithMode(mode)
+		put := client.Put("script", []byte("1"), client.BaseVersion(f.GetHead())).WithMode(mode)
 		_, err = agent.Save(ctx, client.Change{Message: "Set the mode", Files: []client.Operation{put}})
 		require.NoError(t, err)
 	}

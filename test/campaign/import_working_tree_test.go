@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
@@ -23,7 +24,7 @@ func TestDirectoryImportKeepsWhatGitAddKeeps(t *testing.T) {
 	f.runGit("checkout", "--", ".")
 	f.runCommand(0, "import .")
 	f.runGit("update-index", "--skip-worktree", "outside/a")
-	editFiles(t, f.repository, tree{"outside": absent})
+	campaigntest.EditFiles(t, f.repository, tree{"outside": absent})
 	expected := f.readStore()
 	expected["populated"] = gittest.RunGit(t, populated, "rev-parse", "HEAD")
 	for variable, flag := range map[string]string{"GIT_LITERAL_PATHSPECS=1": "--gitignore", "GIT_ICASE_PATHSPECS=1": "--gitignore=false"} {
@@ -38,12 +39,12 @@ func TestDirectoryImportKeepsWhatGitAddKeeps(t *testing.T) {
 func TestDirectoryImportRefusesAWorkingTreeWhoseRepositoryMoved(t *testing.T) {
 	f, linked, moved := startGitFixture(t, tree{"a": "1"}), t.TempDir(), filepath.Join(t.TempDir(), "moved")
 	f.runGit("worktree", "add", "--detach", linked)
-	editFiles(t, f.repository, tree{".git/info/exclude": "private\n"})
-	editFiles(t, linked, tree{"private": "secret"})
+	campaigntest.EditFiles(t, f.repository, tree{".git/info/exclude": "private\n"})
+	campaigntest.EditFiles(t, linked, tree{"private": "secret"})
 	require.NoError(t, os.Rename(f.repository, moved))
-	require.Contains(t, f.runIn(linked, 1, "import", ".", "--directory").Stderr, "git worktree repair")
+	require.Contains(t, f.RunIn(linked, 1, "import", ".", "--directory").Stderr, "git worktree repair")
 	gittest.RunGit(t, moved, "worktree", "repair")
-	f.runIn(linked, 0, "import", ".", "--directory")
+	f.RunIn(linked, 0, "import", ".", "--directory")
 	require.Equal(t, tree{"a": "1"}, f.readStore())
 }
 
@@ -52,8 +53,8 @@ func TestDirectoryImportSavesNothingIfAPathIsUnreadable(t *testing.T) {
 	f, home := startFixture(t), t.TempDir()
 	source, binary := filepath.Join(home, "source"), filepath.Join(home, "cutlog")
 	gittest.RunGit(t, home, "init", "--quiet", source)
-	editFiles(t, source, tree{".git/info/exclude": "private\n", "private": "secret", "directory/a": "1", "file": "1"})
-	f.saveFiles("agent", tree{"stored": "1"})
+	campaigntest.EditFiles(t, source, tree{".git/info/exclude": "private\n", "private": "secret", "directory/a": "1", "file": "1"})
+	f.SaveFiles("agent", tree{"stored": "1"})
 	program, err := os.ReadFile(testcluster.GetBinary(t))
 	require.NoError(t, err)
 	// A child that is forked while the copy is open for writing would make it fail to start with ETXTBSY.
@@ -89,7 +90,7 @@ func TestDirectoryImportSavesNothingIfAPathIsUnreadable(t *testing.T) {
 			t.Skipf("user %d cannot run a program in %s: %v", unprivilegedUserID, home, err)
 		}
 		require.Contains(t, output, "nothing was imported", path)
-		require.EqualValues(t, 1, f.getHead(), path)
+		require.EqualValues(t, 1, f.GetHead(), path)
 	}
 	output, err := runImport()
 	require.NoError(t, err, output)
@@ -98,11 +99,11 @@ func TestDirectoryImportSavesNothingIfAPathIsUnreadable(t *testing.T) {
 
 func TestDirectoryImportAcceptsADotGitThatIsNoRepository(t *testing.T) {
 	f, parent := startFixture(t), t.TempDir()
-	editFiles(t, parent, tree{".git/hooks/pre-commit": "", "source/.git/description": ""})
+	campaigntest.EditFiles(t, parent, tree{".git/hooks/pre-commit": "", "source/.git/description": ""})
 	expected := tree{".gitignore": "*.o\n", "fixture/a": "1", "copy/a": "1", "text/a": "1"}
 	for _, source := range []string{gittest.InitRepository(t), t.TempDir(), filepath.Join(parent, "source")} {
-		editFiles(t, source, expected)
-		editFiles(t, source, tree{"fixture/.git/HEAD": "text", "fixture/a.o": "1", "copy/.git/index": "", "text/.git": "text"})
+		campaigntest.EditFiles(t, source, expected)
+		campaigntest.EditFiles(t, source, tree{"fixture/.git/HEAD": "text", "fixture/a.o": "1", "copy/.git/index": "", "text/.git": "text"})
 		f.Run("import", source, "--directory", "--replace")
 		require.Equal(t, expected, f.readStore())
 	}
@@ -110,7 +111,7 @@ func TestDirectoryImportAcceptsADotGitThatIsNoRepository(t *testing.T) {
 
 func TestDirectoryImportRefusesItsOwnDamagedRepository(t *testing.T) {
 	f := startGitFixture(t, tree{"a": "1"})
-	editFiles(t, f.repository, tree{".git/info/exclude": "private\n", "private": "secret", ".git/HEAD": absent})
+	campaigntest.EditFiles(t, f.repository, tree{".git/info/exclude": "private\n", "private": "secret", ".git/HEAD": absent})
 	require.Contains(t, f.runCommand(1, "import . --directory"), "git cannot list the working tree")
 }
 
@@ -121,14 +122,14 @@ func TestDirectoryImportTakesTheIndexVersionOfFlaggedFiles(t *testing.T) {
 			f.commitEdits(tree{"app/config": "CHANGEME"})
 			f.commitEdits(tree{"app/link": "symlink:config", "app/plain": "1", "app/same": "executable:1"})
 			f.runGit("update-index", flag, "app/config", "app/link", "app/same")
-			editFiles(t, f.repository, tree{"app/link": absent})
-			editFiles(t, f.repository, tree{"app/config": "local password", "app/link": "local", "app/plain": "2"})
+			campaigntest.EditFiles(t, f.repository, tree{"app/link": absent})
+			campaigntest.EditFiles(t, f.repository, tree{"app/config": "local password", "app/link": "local", "app/plain": "2"})
 			expected := tree{"config": "CHANGEME", "link": "symlink:config", "plain": "2", "same": "executable:1"}
 			require.Contains(t, f.runCommand(0, "import app"), "config")
-			require.Equal(t, expected, gittest.ReadTree(t, f.createCheckout()))
-			editFiles(t, f.repository, tree{"app/same": absent})
+			require.Equal(t, expected, gittest.ReadTree(t, f.CreateCheckout()))
+			campaigntest.EditFiles(t, f.repository, tree{"app/same": absent})
 			f.runCommand(0, "import app --replace")
-			require.Equal(t, expected, gittest.ReadTree(t, f.createCheckout()))
+			require.Equal(t, expected, gittest.ReadTree(t, f.CreateCheckout()))
 		})
 	}
 }

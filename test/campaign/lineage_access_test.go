@@ -47,7 +47,7 @@ func TestWriterImportsButCannotChangeImportTags(t *testing.T) {
 func TestExportRefusesDamagedLineage(t *testing.T) {
 	f, ctx := &gitFixture{startFixture(t), gittest.InitRepository(t)}, testcluster.NewContext(t)
 	sequencers := control.NewClient(f.Connect(""))
-	agent, err := f.store.OpenAgent(ctx, "import-3")
+	agent, err := f.Store.OpenAgent(ctx, "import-3")
 	require.NoError(t, err)
 	importWithoutRecord := func(path string) (commit string) {
 		commit = f.commitEdits(tree{path: "1"})
@@ -59,13 +59,13 @@ func TestExportRefusesDamagedLineage(t *testing.T) {
 	}
 	require.NoError(t, sequencers.PutImportTag(ctx, "git-"+importWithoutRecord("a"), 1))
 	commit := importWithoutRecord("b")
-	f.saveFiles("agent", tree{"a": "2"})
+	f.SaveFiles("agent", tree{"a": "2"})
 	require.NoError(t, sequencers.PutImportTag(ctx, "git-"+commit, 3))
 	require.Contains(t, f.runCommand(1, "export . --branch night"), "does not have that commit's tree")
 	require.Empty(t, f.runGit("branch", "--list", "night"))
 
 	f.runCommand(0, "export . --branch night --parent main")
-	f.saveFiles("agent", tree{"b": "2"})
+	f.SaveFiles("agent", tree{"b": "2"})
 	f.runCommand(0, "export . --branch night --parent main")
 	require.Equal(t, commit, f.runGit("rev-parse", "night~2"))
 	require.Equal(t, "a\nb", f.runGit("diff", "--name-only", "main", "night"))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 )
 
@@ -27,12 +28,12 @@ func startGitFixture(t *testing.T, files tree) *gitFixture {
 }
 
 func (f *gitFixture) runGit(arguments ...string) string {
-	f.t.Helper()
-	return gittest.RunGit(f.t, f.repository, arguments...)
+	f.T.Helper()
+	return gittest.RunGit(f.T, f.repository, arguments...)
 }
 
 func (f *gitFixture) commitEdits(files tree) (commit string) {
-	editFiles(f.t, f.repository, files)
+	campaigntest.EditFiles(f.T, f.repository, files)
 	f.runGit("add", "--all")
 	f.runGit("commit", "--quiet", "--allow-empty", "-m", "Edit")
 	return f.runGit("rev-parse", "HEAD")
@@ -40,15 +41,15 @@ func (f *gitFixture) commitEdits(files tree) (commit string) {
 
 // runCommand runs a command line without quoting in the repository, and returns its standard error.
 func (f *gitFixture) runCommand(expectedExitCode int, commandLine string) string {
-	f.t.Helper()
-	return f.runIn(f.repository, expectedExitCode, strings.Fields(commandLine)...).Stderr
+	f.T.Helper()
+	return f.RunIn(f.repository, expectedExitCode, strings.Fields(commandLine)...).Stderr
 }
 
 func TestChangedTagsCannotSpoilAnExport(t *testing.T) {
 	f := startGitFixture(t, tree{"a": "1", "b": "1"})
 	commit := f.runGit("rev-parse", "HEAD")
-	position := f.saveFiles("agent", tree{"a": "2"})
-	f.saveFiles("agent", tree{"b": "2"})
+	position := f.SaveFiles("agent", tree{"a": "2"})
+	f.SaveFiles("agent", tree{"b": "2"})
 	require.Contains(t, f.runCommand(1, "tag git-"+commit+" "+position), "reserved")
 	f.runCommand(1, "tag --delete git-"+commit)
 	f.runCommand(1, "tag git-"+strings.Repeat("ab", 20)+"-mixed")
@@ -60,12 +61,12 @@ func TestChangedTagsCannotSpoilAnExport(t *testing.T) {
 
 func TestExportDoesNotUndoAnUpstreamRevert(t *testing.T) {
 	f := startGitFixture(t, tree{"flag": "off\n"})
-	f.saveFiles("agent", tree{"a": "1"})
+	f.SaveFiles("agent", tree{"a": "1"})
 	f.runCommand(0, "export . --branch night")
 	f.runGit("merge", "night")
 	commit := f.commitEdits(tree{"flag": "on\n"})
 	f.runCommand(0, "import . --replace")
-	f.saveFiles("agent", tree{"a": "2"})
+	f.SaveFiles("agent", tree{"a": "2"})
 	f.runCommand(0, "export . --branch night --every 1")
 	f.commitEdits(tree{"flag": "off\n"})
 	f.runGit("merge", "--no-edit", "night")
@@ -75,14 +76,14 @@ func TestExportDoesNotUndoAnUpstreamRevert(t *testing.T) {
 
 func TestImportAppliesUpstreamDeletions(t *testing.T) {
 	f := startGitFixture(t, tree{"a": "1", "b": "1", "c": "1"})
-	f.saveFiles("agent", tree{"c": "2", "own": "1"})
+	f.SaveFiles("agent", tree{"c": "2", "own": "1"})
 	f.commitEdits(tree{"b": absent, "c": absent})
 	require.Contains(t, f.runCommand(1, "import ."), "c: saved at position 2")
-	f.saveFiles("agent", tree{"c": "1"})
+	f.SaveFiles("agent", tree{"c": "1"})
 
 	clone := t.TempDir()
 	f.runGit("clone", "--quiet", "--depth=1", "file://"+f.repository, clone)
-	require.Contains(t, f.runIn(clone, 1, "import", ".").Stderr, "b: imported from another commit")
+	require.Contains(t, f.RunIn(clone, 1, "import", ".").Stderr, "b: imported from another commit")
 
 	f.runCommand(0, "import .")
 	f.runCommand(0, "export . --branch night")
@@ -91,20 +92,20 @@ func TestImportAppliesUpstreamDeletions(t *testing.T) {
 	unrelated := gittest.InitRepository(t)
 	commitFiles(t, unrelated, tree{"other": "1"})
 	f.Run("import", unrelated)
-	require.Equal(t, tree{"a": "1", "own": "1", "other": "1"}, gittest.ReadTree(t, f.createCheckout()))
+	require.Equal(t, tree{"a": "1", "own": "1", "other": "1"}, gittest.ReadTree(t, f.CreateCheckout()))
 }
 
 func TestEveryPositionKeepsItsParent(t *testing.T) {
 	f := startGitFixture(t, tree{"a": "1", "b": "1"})
 	first := f.runGit("rev-parse", "HEAD")
 	second, sameTree := f.commitEdits(tree{"a": "2", "b": absent}), f.commitEdits(nil)
-	parents := map[string]string{f.saveFiles("agent", tree{"own": "1"}): first}
+	parents := map[string]string{f.SaveFiles("agent", tree{"own": "1"}): first}
 	for _, commits := range [][]string{{first}, {second, sameTree}, {first}, {sameTree, second}} {
-		f.saveFiles("agent", tree{"own": absent})
+		f.SaveFiles("agent", tree{"own": absent})
 		for _, commit := range commits {
 			f.runCommand(0, "import . --replace --agent custom --ref "+commit)
 		}
-		parents[f.saveFiles("agent", tree{"own": "1"})] = commits[len(commits)-1]
+		parents[f.SaveFiles("agent", tree{"own": "1"})] = commits[len(commits)-1]
 	}
 	for position, parent := range parents {
 		f.runCommand(0, "export . --branch at"+position+" --at "+position)
@@ -118,25 +119,25 @@ func TestEveryPositionKeepsItsParent(t *testing.T) {
 func TestImportKeepsUnexportedWork(t *testing.T) {
 	f := startGitFixture(t, tree{"edited": "1", "deleted": "1"})
 	f.commitEdits(tree{"upstream": "1"})
-	f.saveFiles("agent", tree{"deleted": absent})
+	f.SaveFiles("agent", tree{"deleted": absent})
 	require.Contains(t, f.runCommand(1, "import ."), "deleted: deleted at position 2")
-	f.saveFiles("agent", tree{"edited": "2", "created": "1"})
+	f.SaveFiles("agent", tree{"edited": "2", "created": "1"})
 	for _, commandLine := range []string{"import . --replace", "import . --replace --directory"} {
 		require.Contains(t, f.runCommand(1, commandLine),
 			"--force:\n  created: saved at position 3\n  deleted: deleted at position 2\n  edited: saved at position 3\n")
 	}
-	require.EqualValues(t, 3, f.getHead())
+	require.EqualValues(t, 3, f.GetHead())
 
 	f.runCommand(0, "export . --branch night")
 	f.runCommand(0, "import . --replace")
 	require.Contains(t, f.runCommand(1, "export . --branch night"), "is not merged")
-	f.saveFiles("agent", tree{"edited": "3"})
+	f.SaveFiles("agent", tree{"edited": "3"})
 	f.runCommand(1, "import . --replace")
 	f.runCommand(0, "import . --replace --force")
 	f.requireRoundTrip(f.repository)
 
 	for _, files := range []tree{{"edited": "4", "deleted": absent}, {"edited": "5", "deleted": "5"}} {
-		editFiles(t, f.repository, files)
+		campaigntest.EditFiles(t, f.repository, files)
 		f.runCommand(0, "import . --replace --directory")
 	}
 }
@@ -167,19 +168,19 @@ func TestMergedExportsEqualMergedGitBranches(t *testing.T) {
 }
 
 func (f *gitFixture) compareNightWithGit(random *rand.Rand) {
-	previous, replaces := gittest.ReadTree(f.t, f.repository), random.IntN(2) == 0
+	previous, replaces := gittest.ReadTree(f.T, f.repository), random.IntN(2) == 0
 	upstreamEdits := generateEdits(random, previous, "upstream", replaces)
 	imported := f.commitEdits(upstreamEdits)
-	source := gittest.ReadTree(f.t, f.repository)
-	for path, content := range gittest.ReadTree(f.t, f.createCheckout()) {
+	source := gittest.ReadTree(f.T, f.repository)
+	for path, content := range gittest.ReadTree(f.T, f.CreateCheckout()) {
 		replaces = replaces || source[path] != "" && source[path] != content
 	}
 	f.runCommand(0, fmt.Sprint("import . --jobs 1 --replace=", replaces))
 
 	f.runGit("checkout", "--quiet", "-B", "expected")
 	for range 2 {
-		edits := generateEdits(random, gittest.ReadTree(f.t, f.repository), "agent", true)
-		f.saveFiles("agent", edits)
+		edits := generateEdits(random, gittest.ReadTree(f.T, f.repository), "agent", true)
+		f.SaveFiles("agent", edits)
 		f.commitEdits(edits)
 	}
 	f.runGit("checkout", "--quiet", "main")
@@ -192,13 +193,13 @@ func (f *gitFixture) compareNightWithGit(random *rand.Rand) {
 		}
 	}
 	morning := f.commitEdits([]tree{nil, reverts}[random.IntN(2)])
-	require.Equal(f.t, imported, f.runGit("merge-base", "--all", "main", "night"))
+	require.Equal(f.T, imported, f.runGit("merge-base", "--all", "main", "night"))
 	f.runGit("merge", "--no-edit", "expected")
-	expected := gittest.ReadTree(f.t, f.repository)
+	expected := gittest.ReadTree(f.T, f.repository)
 	f.runGit("reset", "--hard", morning)
 	f.runGit("merge", "--no-edit", []string{"--ff", "--no-ff", "--squash"}[random.IntN(3)], "night")
 	f.commitEdits(nil)
-	require.Equal(f.t, expected, gittest.ReadTree(f.t, f.repository))
+	require.Equal(f.T, expected, gittest.ReadTree(f.T, f.repository))
 }
 
 func TestImportAndExportReportIneffectiveArguments(t *testing.T) {
@@ -214,8 +215,8 @@ func TestImportAndExportReportIneffectiveArguments(t *testing.T) {
 	f.runCommand(0, "import . --replace")
 	require.Equal(t, tags, f.Run("tag"))
 	require.Contains(t, f.runCommand(0, "export . --branch night -m Subject"), "--message had no effect")
-	f.saveFiles("agent", tree{"a": "2"})
-	f.saveFiles("agent", tree{"a": "2"})
+	f.SaveFiles("agent", tree{"a": "2"})
+	f.SaveFiles("agent", tree{"a": "2"})
 	require.Contains(t, f.runCommand(1, "export . --branch night --root"), "--root does not apply")
 	require.Contains(t, f.runCommand(0, "export . --branch night --per-tag --every 1 -m Subject"), "--per-tag had no effect")
 	require.Equal(t, "Subject", f.runGit("log", "--format=%s", "main..night"))

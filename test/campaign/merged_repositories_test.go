@@ -29,7 +29,7 @@ func TestImportAppliesDeletionsAfterUpstreamMergedTwoRepositories(t *testing.T) 
 				f.commitEdits(tree{"app/new": "1"})
 				f.runCommand(0, "import .")
 			}
-			f.saveFiles("agent", tree{"notes": "agent"})
+			f.SaveFiles("agent", tree{"notes": "agent"})
 			f.runGit("merge", "--no-edit", "--allow-unrelated-histories", "library")
 			f.commitEdits(tree{"app/old": absent, "lib/old": absent})
 			f.runCommand(0, "import .")

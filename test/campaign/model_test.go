@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitbridge"
@@ -59,7 +60,7 @@ func runWorkModel(t *testing.T, listExtraSteps func(*workModel) []func()) {
 				gitFixture: startGitFixture(t, tree{"README": "readme\n", "f0": "first\n", "f1": "second\n"}), random: rand.New(rand.NewPCG(seed, 7)),
 				lines: map[string]string{}, branch: "night", deletedPaths: map[string]uint64{},
 			}
-			m.checkout = m.createCheckout()
+			m.checkout = m.CreateCheckout()
 			steps := []func(){
 				m.saveEdits, m.saveEdits, m.saveEdits, m.saveFromCheckout, m.commitUpstream, m.mergeBranch, m.mergeBranch,
 				m.runImport, m.runImport, m.runExport, m.runExport, m.runRevert,
@@ -109,12 +110,12 @@ func (m *workModel) generateEdit(files tree) (edits tree, line string) {
 
 func (m *workModel) saveEdits() {
 	edits, line := m.generateEdit(m.readStore())
-	position := m.saveFiles(fmt.Sprint("agent", m.random.IntN(2)), edits)
-	m.t.Logf("position %s: %q", position, edits)
+	position := m.SaveFiles(fmt.Sprint("agent", m.random.IntN(2)), edits)
+	m.T.Logf("position %s: %q", position, edits)
 	m.lines[line], m.positions = position, append(m.positions, position)
 	for path, content := range edits {
 		if content == absent {
-			m.deletedPaths[path] = m.getHead()
+			m.deletedPaths[path] = m.GetHead()
 		}
 	}
 }
@@ -124,19 +125,19 @@ func (m *workModel) saveFromCheckout() {
 	m.lineCount++
 	line, expected := fmt.Sprint("line", m.lineCount), m.readStore()
 	expected[line] = line + "\n"
-	editFiles(m.t, m.checkout, tree{line: expected[line]})
+	campaigntest.EditFiles(m.T, m.checkout, tree{line: expected[line]})
 	for _, arguments := range [][]string{{"sync"}, {"save", "-m", []string{"Add a file", "Import directory helpers"}[m.random.IntN(2)]}} {
 		result := m.runAfterKill(m.checkout, arguments...)
-		require.Zero(m.t, result.ExitCode, result.Stderr)
+		require.Zero(m.T, result.ExitCode, result.Stderr)
 	}
-	m.lines[line] = fmt.Sprint(m.getHead())
-	require.Equal(m.t, expected, m.readStore())
-	require.Equal(m.t, expected, gittest.ReadTree(m.t, m.checkout))
+	m.lines[line] = fmt.Sprint(m.GetHead())
+	require.Equal(m.T, expected, m.readStore())
+	require.Equal(m.T, expected, gittest.ReadTree(m.T, m.checkout))
 }
 
 func (m *workModel) commitUpstream() {
-	edits, _ := m.generateEdit(gittest.ReadTree(m.t, m.repository))
-	m.t.Logf("upstream: %q", edits)
+	edits, _ := m.generateEdit(gittest.ReadTree(m.T, m.repository))
+	m.T.Logf("upstream: %q", edits)
 	m.commitEdits(edits)
 }
 
@@ -148,7 +149,7 @@ func (m *workModel) mergeBranch() {
 	}[m.random.IntN(4)]
 	for _, command := range commands {
 		err := gittest.NewGitCommand(m.repository, strings.Fields(command)...).Run()
-		if m.t.Logf("git %s: %v", command, err); err != nil {
+		if m.T.Logf("git %s: %v", command, err); err != nil {
 			break
 		}
 	}
@@ -158,17 +159,17 @@ func (m *workModel) mergeBranch() {
 // killCommand returns once the git processes of the killed command have exited too, which closes the pipe that they inherit.
 func (m *workModel) killCommand(directory string, arguments []string) {
 	reader, writer, err := os.Pipe()
-	require.NoError(m.t, err)
+	require.NoError(m.T, err)
 	defer reader.Close()
-	command := testcluster.NewCommand(m.t, testcluster.Invocation{Arguments: arguments, Directory: directory, Environment: m.GetEnvironment()})
+	command := testcluster.NewCommand(m.T, testcluster.Invocation{Arguments: arguments, Directory: directory, Environment: m.GetEnvironment()})
 	command.ExtraFiles = []*os.File{writer}
-	require.NoError(m.t, command.Start())
+	require.NoError(m.T, command.Start())
 	writer.Close()
 	timer := time.AfterFunc(time.Duration(m.random.IntN(150))*time.Millisecond, func() { _ = command.Process.Kill() })
 	defer timer.Stop()
 	_ = command.Wait()
 	_, err = io.ReadAll(reader)
-	require.NoError(m.t, err)
+	require.NoError(m.T, err)
 }
 
 // runAfterKill runs a command, in half of the cases after a run that is killed at a random time.
@@ -177,27 +178,27 @@ func (m *workModel) runAfterKill(directory string, arguments ...string) testclus
 		m.killCommand(directory, arguments)
 	}
 	result := m.Invoke(testcluster.Invocation{Arguments: arguments, Directory: directory})
-	m.t.Logf("cutlog %s: exit code %d\n%s%s", arguments, result.ExitCode, result.Stdout, result.Stderr)
+	m.T.Logf("cutlog %s: exit code %d\n%s%s", arguments, result.ExitCode, result.Stdout, result.Stderr)
 	return result
 }
 
 // runWithRemedy requires that the command succeeds, or that it changes nothing and names what does. It returns the advised flags.
 func (m *workModel) runWithRemedy(commandLine string) (advisedFlags string) {
-	head, refs := m.getHead(), m.runGit("for-each-ref")
+	head, refs := m.GetHead(), m.runGit("for-each-ref")
 	result := m.runAfterKill(m.repository, strings.Fields(commandLine)...)
 	if result.ExitCode == 0 {
 		return ""
 	}
-	require.Equal(m.t, head, m.getHead())
-	require.Equal(m.t, refs, m.runGit("for-each-ref"))
+	require.Equal(m.T, head, m.GetHead())
+	require.Equal(m.T, refs, m.runGit("for-each-ref"))
 	if match := advisedCommandPattern.FindStringSubmatch(result.Stderr); match != nil {
 		m.runCommand(0, match[1])
 		m.exportedPosition = head
 	}
-	require.Regexp(m.t, advisedFlagsPattern, result.Stderr)
+	require.Regexp(m.T, advisedFlagsPattern, result.Stderr)
 	advisedFlags = advisedFlagsPattern.FindStringSubmatch(result.Stderr)[1]
 	if advisedFlags == "--skip-unfinished-import" { // the branch may be refused independently
-		require.NotContains(m.t, commandLine, advisedFlags)
+		require.NotContains(m.T, commandLine, advisedFlags)
 		return m.runWithRemedy(commandLine + " " + advisedFlags)
 	}
 	replacedFlag := regexp.MustCompile(strings.Fields(advisedFlags)[0] + `=\S+`)
@@ -216,7 +217,7 @@ func (m *workModel) runImport() { m.importMain(m.random.IntN(2) == 0, m.random.I
 func (m *workModel) importMain(replaces, isInterrupted bool) {
 	before := m.readStore()
 	if isInterrupted {
-		m.t.Log("interrupted import:", replaces, m.interruptImport(gitbridge.ImportOptions{Source: m.repository, Replace: replaces}))
+		m.T.Log("interrupted import:", replaces, m.interruptImport(gitbridge.ImportOptions{Source: m.repository, Replace: replaces}))
 	} else if m.runWithRemedy(fmt.Sprint("import . --jobs 1 --replace=", replaces)) != "" {
 		replaces = true
 	}
@@ -226,17 +227,17 @@ func (m *workModel) importMain(replaces, isInterrupted bool) {
 	}
 	dropped := subtractLines(listLines(before), listLines(after))
 	committed := append(m.listCommittedLines(revision), m.upstreamPaths...)
-	require.Empty(m.t, subtractLines(dropped, committed), "the import dropped lines that %s lacks", revision)
-	if source := gittest.ReadTree(m.t, m.repository); !isInterrupted {
+	require.Empty(m.T, subtractLines(dropped, committed), "the import dropped lines that %s lacks", revision)
+	if source := gittest.ReadTree(m.T, m.repository); !isInterrupted {
 		for _, path := range m.upstreamPaths {
-			require.Equal(m.t, source[path], after[path], "the import did not apply upstream's change to %s", path)
+			require.Equal(m.T, source[path], after[path], "the import did not apply upstream's change to %s", path)
 		}
 	}
 	m.replacedLines = subtractLines(append(m.replacedLines, dropped...), listLines(after))
 	for path, position := range m.deletedPaths {
 		isRestored := before[path] == "" && after[path] != ""
 		if isRestored && position > m.exportedPosition {
-			require.NotContains(m.t, m.Run("cat", path, "--at", fmt.Sprint(position-1)), after[path], "the import undid the deletion of %s", path)
+			require.NotContains(m.T, m.Run("cat", path, "--at", fmt.Sprint(position-1)), after[path], "the import undid the deletion of %s", path)
 		}
 	}
 	// The imported commit now holds each deletion that remains.
@@ -254,11 +255,11 @@ func (m *workModel) runExport() {
 	}
 	// An unfinished import may have brought lines of main.
 	preserved := append(m.listCommittedLines("--max-count=1", m.branch), m.listCommittedLines("main")...)
-	require.Empty(m.t, subtractLines(listLines(m.readStore()), preserved), "the export lacks stored lines")
+	require.Empty(m.T, subtractLines(listLines(m.readStore()), preserved), "the export lacks stored lines")
 	for _, line := range subtractLines(previous, preserved) {
-		require.NotContains(m.t, m.replacedLines, line, "the export dropped an unmerged line that no agent removed")
+		require.NotContains(m.T, m.replacedLines, line, "the export dropped an unmerged line that no agent removed")
 	}
-	m.exportedPosition, m.replacedLines = m.getHead(), nil
+	m.exportedPosition, m.replacedLines = m.GetHead(), nil
 }
 
 func (m *workModel) runRevert() {
@@ -267,15 +268,15 @@ func (m *workModel) runRevert() {
 	}
 	position, before := m.positions[max(len(m.positions)-1-m.random.IntN(3), 0)], m.readStore()
 	result := m.runAfterKill(m.repository, "revert", position)
-	require.Contains(m.t, []int{0, exitConflict}, result.ExitCode, result.Stderr)
+	require.Contains(m.T, []int{0, exitConflict}, result.ExitCode, result.Stderr)
 	after := listLines(m.readStore())
 	for _, line := range listLines(before) {
 		if m.lines[strings.TrimPrefix(line, "stub-")] != position {
-			require.Contains(m.t, after, line, "the revert dropped a line of another change")
+			require.Contains(m.T, after, line, "the revert dropped a line of another change")
 		}
 	}
 	if result.ExitCode == exitConflict && m.random.IntN(3) == 0 {
-		require.Contains(m.t, result.Stderr, "--force")
+		require.Contains(m.T, result.Stderr, "--force")
 		m.Run("revert", position, "--force")
 	}
 }

@@ -82,25 +82,25 @@ func TestAgentsEditAGoModuleWhileABuildFollows(t *testing.T) {
 	f, repository := startFixture(t), copyModule(t)
 	f.Run("import", repository)
 	f.requireRoundTrip(repository)
-	build, position := f.createCheckout(), f.getHead()
+	build, position := f.CreateCheckout(), f.GetHead()
 
 	agents, ctx := errgroup.WithContext(t.Context())
 	for agent := range agentCount {
-		directory, binary := f.createCheckout(), testcluster.GetBinary(t)
+		directory, binary := f.CreateCheckout(), testcluster.GetBinary(t)
 		agents.Go(func() error {
 			return runAgent(ctx, append(append(os.Environ(), "CUTLOG_AGENT="), f.GetEnvironment()...), binary, directory, agent)
 		})
 	}
 	finished := make(chan error, 1)
 	go func() { finished <- agents.Wait() }()
-	for len(finished) == 0 || position < f.getHead() {
-		if position == f.getHead() {
+	for len(finished) == 0 || position < f.GetHead() {
+		if position == f.GetHead() {
 			time.Sleep(pollInterval)
 			continue
 		}
 		position++
-		f.runIn(build, 0, "sync", "--at", fmt.Sprint(position))
-		require.Equal(t, gittest.ReadTree(t, f.createCheckout("--at", fmt.Sprint(position))), gittest.ReadTree(t, build))
+		f.RunIn(build, 0, "sync", "--at", fmt.Sprint(position))
+		require.Equal(t, gittest.ReadTree(t, f.CreateCheckout("--at", fmt.Sprint(position))), gittest.ReadTree(t, build))
 		compile := exec.Command("go", "build", "-trimpath", "./internal/tools/diff/linediff")
 		compile.Dir = build
 		output, err := compile.CombinedOutput()

@@ -9,12 +9,12 @@ import (
 
 func TestRevertAdvisesTheCommandThatRestoresOverwrittenWork(t *testing.T) {
 	f := startFixture(t)
-	since := f.saveFiles("setup", tree{"a": "original"})
-	f.saveFiles("reverted", tree{"a": "experiment"})
-	f.saveFiles("other", tree{"a": "work"})
-	f.saveFiles("reverted", tree{"a": "original"})
+	since := f.SaveFiles("setup", tree{"a": "original"})
+	f.SaveFiles("reverted", tree{"a": "experiment"})
+	f.SaveFiles("other", tree{"a": "work"})
+	f.SaveFiles("reverted", tree{"a": "original"})
 	arguments := []string{"revert", "--agent", "reverted", "--since", since}
-	refusal, warning := f.runIn("", exitConflict, arguments...).Stderr, f.runIn("", 0, append(arguments, "--force")...).Stderr
+	refusal, warning := f.RunIn("", exitConflict, arguments...).Stderr, f.RunIn("", 0, append(arguments, "--force")...).Stderr
 	require.NotContains(t, refusal, "--force restores")
 	require.Regexp(t, advisedCommandPattern, warning)
 	advice := advisedCommandPattern.FindStringSubmatch(warning)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 )
 
@@ -45,17 +46,18 @@ func TestRevertNeverUndoesHalfOfAMove(t *testing.T) {
 		"edited-in-two-changes":    {{"new": "header\n" + text}, nil, {"old": absent}, {"old": "other"}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := &fixture{f.Cluster, t, f.store}
-			since := f.saveFiles("setup", prependDirectory(name, tree{"old": text, "existing": unrelated, "empty": "", "independent": "before"}))
+			f := &fixture{f.WithTest(t)}
+			since := f.SaveFiles("setup",
+				campaigntest.PrependDirectory(name, tree{"old": text, "existing": unrelated, "empty": "", "independent": "before"}))
 			for index, files := range changes {
 				if files != nil {
-					f.saveFiles([]string{"reverted", "other"}[index%2], prependDirectory(name, files))
+					f.SaveFiles([]string{"reverted", "other"}[index%2], campaigntest.PrependDirectory(name, files))
 				}
 			}
-			readFiles := func() tree { return gittest.ReadTree(t, filepath.Join(f.createCheckout("--prefix", name), name)) }
+			readFiles := func() tree { return gittest.ReadTree(t, filepath.Join(f.CreateCheckout("--prefix", name), name)) }
 			expected := readFiles()
-			f.saveFiles("reverted", prependDirectory(name, tree{"independent": "after", "created": "created"}))
-			require.Contains(t, f.runIn("", exitConflict, "revert", "--agent", "reverted", "--since", since).Stdout, ": depends on "+name)
+			f.SaveFiles("reverted", campaigntest.PrependDirectory(name, tree{"independent": "after", "created": "created"}))
+			require.Contains(t, f.RunIn("", exitConflict, "revert", "--agent", "reverted", "--since", since).Stdout, ": depends on "+name)
 			require.Equal(t, expected, readFiles())
 			f.Run("revert", "--agent", "reverted", "--since", since, "--force")
 			require.Equal(t, text, f.Run("cat", name+"/old"))
@@ -64,19 +66,19 @@ func TestRevertNeverUndoesHalfOfAMove(t *testing.T) {
 }
 
 func TestRevertRestoresWhatCannotDependOnALaterEdit(t *testing.T) {
-	f, files := startFixture(t), generateManyFiles(510, "content")
-	original, edits := prependDirectory("old", files), prependDirectory("new", files)
+	f, files := startFixture(t), campaigntest.GenerateManyFiles(510, "content")
+	original, edits := campaigntest.PrependDirectory("old", files), campaigntest.PrependDirectory("new", files)
 	for path := range original {
 		edits[path] = absent
 	}
 	maps.Copy(edits, tree{"list": "a\nb\n", "created": "created\n"})
 	original["list"] = "a\n"
-	f.saveFiles("setup", original)
-	position := f.saveFiles("reverted", edits)
+	f.SaveFiles("setup", original)
+	position := f.SaveFiles("reverted", edits)
 	original["list"] = "a\nb\nc\n"
-	f.saveFiles("other", tree{"list": original["list"]})
-	f.runIn("", exitConflict, "revert", position)
-	require.Equal(t, original, gittest.ReadTree(t, f.createCheckout()))
+	f.SaveFiles("other", tree{"list": original["list"]})
+	f.RunIn("", exitConflict, "revert", position)
+	require.Equal(t, original, gittest.ReadTree(t, f.CreateCheckout()))
 }
 
 // revertMovesOfTwoChanges moves a file to one with the content rewritten in each order, and calls check with what a revert leaves of that.
@@ -88,15 +90,15 @@ func revertMovesOfTwoChanges(t *testing.T, rewritten string, check func(t *testi
 		"stub":          {{"new": rewritten}, {"old": "stub\n"}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := &fixture{f.Cluster, t, f.store}
-			since := f.saveFiles("setup", prependDirectory(name, tree{"old": text, "independent": "before"}))
+			f := &fixture{f.WithTest(t)}
+			since := f.SaveFiles("setup", campaigntest.PrependDirectory(name, tree{"old": text, "independent": "before"}))
 			for _, files := range append(changes, tree{"independent": "after"}) {
-				f.saveFiles("reverted", prependDirectory(name, files))
+				f.SaveFiles("reverted", campaigntest.PrependDirectory(name, files))
 			}
-			f.saveFiles("other", tree{name + "/old": "other"})
-			f.runIn("", exitConflict, "revert", "--agent", "reverted", "--since", since)
+			f.SaveFiles("other", tree{name + "/old": "other"})
+			f.RunIn("", exitConflict, "revert", "--agent", "reverted", "--since", since)
 			files := f.readStore()
-			require.Subset(t, files, prependDirectory(name, tree{"old": "other", "independent": "before"}))
+			require.Subset(t, files, campaigntest.PrependDirectory(name, tree{"old": "other", "independent": "before"}))
 			check(t, files[name+"/new"])
 		})
 	}
@@ -110,19 +112,19 @@ func TestRevertKeepsARewrittenMoveOfTwoChanges(t *testing.T) {
 
 func TestRevertRestoresTheRestOfAChangeThatEditedLinesInPlace(t *testing.T) {
 	f := startFixture(t)
-	f.saveFiles("setup", tree{"a": "original\n", "b": "limit=1\n"})
-	position := f.saveFiles("reverted", tree{"a": "new\n", "b": "limit=2\nport=1\n"})
-	f.saveFiles("other", tree{"a": "other\n"})
-	f.runIn("", exitConflict, "revert", position)
+	f.SaveFiles("setup", tree{"a": "original\n", "b": "limit=1\n"})
+	position := f.SaveFiles("reverted", tree{"a": "new\n", "b": "limit=2\nport=1\n"})
+	f.SaveFiles("other", tree{"a": "other\n"})
+	f.RunIn("", exitConflict, "revert", position)
 	require.Equal(t, tree{"a": "other\n", "b": "limit=1\n"}, f.readStore())
 }
 
 func TestRevertCompletesAMoveThatAnotherAgentUndidInPart(t *testing.T) {
 	f, original := startFixture(t), tree{"a": "moved\n", "b": "own\n"}
-	f.saveFiles("setup", original)
+	f.SaveFiles("setup", original)
 	for _, path := range []string{"a", "b"} {
-		position := f.saveFiles("reverted", tree{"a": absent, "b": "own\nmoved\n"})
-		f.saveFiles("other", tree{path: original[path]})
+		position := f.SaveFiles("reverted", tree{"a": absent, "b": "own\nmoved\n"})
+		f.SaveFiles("other", tree{path: original[path]})
 		f.Run("revert", position)
 		require.Equal(t, original, f.readStore())
 	}
@@ -136,16 +138,16 @@ func TestRevertRestoresFilesThatGainedNoneOfTheRemovedWords(t *testing.T) {
 		"deleted-file": {{"contested": absent}, {"created": "def parse(): pass\n"}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := &fixture{f.Cluster, t, f.store}
+			f := &fixture{f.WithTest(t)}
 			original := tree{"contested": "import os\n\n" + text + "old_log(0)\n", "caller": "old_log(1)\n"}
-			since := f.saveFiles("setup", prependDirectory(name, original))
+			since := f.SaveFiles("setup", campaigntest.PrependDirectory(name, original))
 			expected := f.readStore()
 			for _, files := range changes {
-				f.saveFiles("reverted", prependDirectory(name, files))
+				f.SaveFiles("reverted", campaigntest.PrependDirectory(name, files))
 			}
-			f.saveFiles("other", tree{name + "/contested": "other"})
+			f.SaveFiles("other", tree{name + "/contested": "other"})
 			expected[name+"/contested"] = "other"
-			f.runIn("", exitConflict, "revert", "--agent", "reverted", "--since", since)
+			f.RunIn("", exitConflict, "revert", "--agent", "reverted", "--since", since)
 			require.Equal(t, expected, f.readStore())
 		})
 	}
@@ -168,16 +170,17 @@ func TestRevertKeepsAVerbatimMoveAmongLargerEdits(t *testing.T) {
 		"boilerplate": {"", "return err\n}\n\n", false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := &fixture{f.Cluster, t, f.store}
-			f.saveFiles("setup", prependDirectory(name, tree{"a": source + movedFunction + obsolete + "return err\n}\n\n", "b": target}))
+			f := &fixture{f.WithTest(t)}
+			f.SaveFiles("setup", campaigntest.PrependDirectory(name,
+				tree{"a": source + movedFunction + obsolete + "return err\n}\n\n", "b": target}))
 			expected, edited := f.readStore(), tree{"a": source + testCase.replacement, "b": target + testCase.gained + added}
-			position := f.saveFiles("reverted", prependDirectory(name, edited))
+			position := f.SaveFiles("reverted", campaigntest.PrependDirectory(name, edited))
 			expected[name+"/a"] = edited["a"] + "other\n"
-			f.saveFiles("other", tree{name + "/a": expected[name+"/a"]})
+			f.SaveFiles("other", tree{name + "/a": expected[name+"/a"]})
 			if testCase.isMove {
 				expected[name+"/b"] = edited["b"]
 			}
-			f.runIn("", exitConflict, "revert", position)
+			f.RunIn("", exitConflict, "revert", position)
 			require.Equal(t, expected, f.readStore())
 		})
 	}
@@ -195,14 +198,14 @@ func TestRevertListsACreatedFileThatAnotherAgentMoved(t *testing.T) {
 		"deleted":       {tree{"created": absent, "existing": "2"}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := &fixture{f.Cluster, t, f.store}
-			since := f.saveFiles("setup", prependDirectory(name, tree{"existing": "1", "independent": "before"}))
-			position := f.saveFiles("reverted", tree{name + "/created": "text\n"})
-			otherPosition := f.saveFiles("other", prependDirectory(name, testCase.edits))
+			f := &fixture{f.WithTest(t)}
+			since := f.SaveFiles("setup", campaigntest.PrependDirectory(name, tree{"existing": "1", "independent": "before"}))
+			position := f.SaveFiles("reverted", tree{name + "/created": "text\n"})
+			otherPosition := f.SaveFiles("other", campaigntest.PrependDirectory(name, testCase.edits))
 			expected := f.readStore()
-			f.saveFiles("reverted", tree{name + "/independent": "after"})
+			f.SaveFiles("reverted", tree{name + "/independent": "after"})
 			for _, arguments := range [][]string{{"revert", position}, {"revert", "--agent", "reverted", "--since", since}} {
-				listing := f.runIn("", testCase.exitCode, arguments...).Stdout
+				listing := f.RunIn("", testCase.exitCode, arguments...).Stdout
 				isListed := strings.Contains(listing, "keep   "+name+"/created: edited by agent other at position "+otherPosition)
 				require.Equal(t, testCase.exitCode != 0, isListed, listing)
 			}
@@ -217,12 +220,14 @@ func TestRevertDoesNotDuplicateAVerbatimMoveWhoseTargetWasEdited(t *testing.T) {
 	obsolete, added := generateLines("obsolete_legacy_markup_template_renderer", 20), generateLines("send_customer_invoice_by_email", 20)
 	for _, target := range []string{"existing", "created"} {
 		t.Run(target, func(t *testing.T) {
-			f := &fixture{f.Cluster, t, f.store}
-			f.saveFiles("setup", prependDirectory(target, tree{"a": source + movedFunction + obsolete, "existing": "", "independent": "before"}))
-			position := f.saveFiles("reverted", prependDirectory(target, tree{"a": source, target: movedFunction + added, "independent": "after"}))
-			expected := prependDirectory(target, tree{"a": source, target: movedFunction + added + "other\n", "independent": "before"})
-			f.saveFiles("other", prependDirectory(target, tree{target: movedFunction + added + "other\n"}))
-			listing := f.runIn("", exitConflict, "revert", position).Stdout
+			f := &fixture{f.WithTest(t)}
+			f.SaveFiles("setup", campaigntest.PrependDirectory(target,
+				tree{"a": source + movedFunction + obsolete, "existing": "", "independent": "before"}))
+			position := f.SaveFiles("reverted",
+				campaigntest.PrependDirectory(target, tree{"a": source, target: movedFunction + added, "independent": "after"}))
+			expected := campaigntest.PrependDirectory(target, tree{"a": source, target: movedFunction + added + "other\n", "independent": "before"})
+			f.SaveFiles("other", campaigntest.PrependDirectory(target, tree{target: movedFunction + added + "other\n"}))
+			listing := f.RunIn("", exitConflict, "revert", position).Stdout
 			require.Subset(t, f.readStore(), expected, listing)
 		})
 	}
@@ -230,13 +235,13 @@ func TestRevertDoesNotDuplicateAVerbatimMoveWhoseTargetWasEdited(t *testing.T) {
 
 func TestRevertListsWorkThatTheRevertedAgentOverwrote(t *testing.T) {
 	f, original := startFixture(t), tree{"edited": "original", "undone": "original"}
-	since := f.saveFiles("setup", original)
-	f.saveFiles("reverted", tree{"edited": "experiment", "created": "experiment", "undone": "experiment"})
-	position := f.saveFiles("other", tree{"edited": "work", "created": "work", "undone": "original"})
-	f.saveFiles("reverted", tree{"edited": "original", "created": absent, "undone": "original"})
+	since := f.SaveFiles("setup", original)
+	f.SaveFiles("reverted", tree{"edited": "experiment", "created": "experiment", "undone": "experiment"})
+	position := f.SaveFiles("other", tree{"edited": "work", "created": "work", "undone": "original"})
+	f.SaveFiles("reverted", tree{"edited": "original", "created": absent, "undone": "original"})
 	expected := fmt.Sprintf("keep   created: edited by agent other at position %s\nkeep   edited: edited by agent other at position %[1]s\n",
 		position)
-	require.Equal(t, expected+"nothing was reverted\n", f.runIn("", exitConflict, "revert", "--agent", "reverted", "--since", since).Stdout)
+	require.Equal(t, expected+"nothing was reverted\n", f.RunIn("", exitConflict, "revert", "--agent", "reverted", "--since", since).Stdout)
 	require.Equal(t, "nothing was reverted\n", f.Run("revert", "--agent", "reverted", "--since", since, "--force"))
 	f.Run("revert", "--agent", "reverted", "--since", position)
 	require.Equal(t, tree{"edited": "work", "created": "work", "undone": "original"}, f.readStore())
@@ -246,26 +251,27 @@ func TestAdvisedRevertRestoresDependentsAndKeepsTheLaterEdit(t *testing.T) {
 	f, source := startFixture(t), generateLines("source", 200)
 	for _, selection := range []string{"position", "agent"} {
 		t.Run(selection, func(t *testing.T) {
-			f := &fixture{f.Cluster, t, f.store}
-			original := prependDirectory(selection, tree{"a": source + movedFunction, "b": "1\n", "deleted": "1", "independent": "before"})
-			since := f.saveFiles("setup", original)
+			f := &fixture{f.WithTest(t)}
+			original := campaigntest.PrependDirectory(selection,
+				tree{"a": source + movedFunction, "b": "1\n", "deleted": "1", "independent": "before"})
+			since := f.SaveFiles("setup", original)
 			expected := f.readStore()
-			arguments := []string{"revert", f.saveFiles("reverted", prependDirectory(selection,
+			arguments := []string{"revert", f.SaveFiles("reverted", campaigntest.PrependDirectory(selection,
 				tree{"a": source, "b": "1\n" + movedFunction, "deleted": absent, "created": "2", "independent": "after"}))}
 			if selection == "agent" {
 				arguments = []string{"revert", "--agent", "reverted", "--since", since}
 			}
 			expected[selection+"/a"] = source + "other\n"
-			f.saveFiles("other", tree{selection + "/a": source + "other\n"})
+			f.SaveFiles("other", tree{selection + "/a": source + "other\n"})
 			servers, _ := strings.CutPrefix(f.GetEnvironment()[0], "CUTLOG_SERVER=")
-			result := f.runIn("", exitConflict, append(arguments, "--as", "operator", "--server", servers, "--server", servers)...)
+			result := f.RunIn("", exitConflict, append(arguments, "--as", "operator", "--server", servers, "--server", servers)...)
 			require.Equal(t, 3, strings.Count(result.Stdout, "depends on"), result.Stdout)
 			require.Regexp(t, advisedCommandPattern, result.Stderr)
 			command := advisedCommandPattern.FindStringSubmatch(result.Stderr)[1]
 			require.Contains(t, command, "--as operator")
 			command = strings.ReplaceAll(command, "'", "")
 			require.Contains(t, command, "--server "+servers+","+servers+" ")
-			result = f.runIn("", exitConflict, strings.Fields(command)...)
+			result = f.RunIn("", exitConflict, strings.Fields(command)...)
 			require.Equal(t, expected, f.readStore())
 			require.Equal(t, 1, strings.Count(result.Stdout, "keep "), result.Stdout)
 			require.NotRegexp(t, advisedCommandPattern, result.Stderr)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 	"github.com/civet-labs/cutlog/internal/tools/revert"
@@ -29,16 +30,16 @@ func TestRevertKeepsDependentFilesTogether(t *testing.T) {
 		"type-change":         {{"old": absent, "old/part": "part"}, {"old/more": "other"}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := &fixture{f.Cluster, t, f.store}
-			since := f.saveFiles("setup", prependDirectory(name, tree{"old": text, "existing": "existing", "independent": "before"}))
+			f := &fixture{f.WithTest(t)}
+			since := f.SaveFiles("setup", campaigntest.PrependDirectory(name, tree{"old": text, "existing": "existing", "independent": "before"}))
 			for index, files := range changes {
 				if files != nil {
-					f.saveFiles([]string{"reverted", "other"}[index%2], prependDirectory(name, files))
+					f.SaveFiles([]string{"reverted", "other"}[index%2], campaigntest.PrependDirectory(name, files))
 				}
 			}
-			readFiles := func() tree { return gittest.ReadTree(t, filepath.Join(f.createCheckout("--prefix", name), name)) }
+			readFiles := func() tree { return gittest.ReadTree(t, filepath.Join(f.CreateCheckout("--prefix", name), name)) }
 			expected := readFiles()
-			f.saveFiles("reverted", tree{name + "/independent": "after"})
+			f.SaveFiles("reverted", tree{name + "/independent": "after"})
 			result := f.Invoke(testcluster.Invocation{Arguments: []string{"revert", "--agent", "reverted", "--since", since}})
 			require.Equal(t, expected, readFiles(), result.Stdout+result.Stderr)
 			require.Equal(t, exitConflict, result.ExitCode)
@@ -50,18 +51,18 @@ func TestRevertKeepsDependentFilesTogether(t *testing.T) {
 func TestRevertKeepsAMoveWholeAfterLosingAConflict(t *testing.T) {
 	f := startFixture(t)
 	ctx := testcluster.NewContext(t)
-	f.saveFiles("setup", tree{"old": "moved", "independent": "before"})
-	f.saveFiles("reverted", tree{"old": absent, "new": "moved", "independent": "after"})
-	plan, err := revert.PlanPosition(ctx, f.store, 2)
+	f.SaveFiles("setup", tree{"old": "moved", "independent": "before"})
+	f.SaveFiles("reverted", tree{"old": absent, "new": "moved", "independent": "after"})
+	plan, err := revert.PlanPosition(ctx, f.Store, 2)
 	require.NoError(t, err)
-	f.saveFiles("other", tree{"old": "other"})
-	agent, err := f.store.OpenAgent(ctx, "revert")
+	f.SaveFiles("other", tree{"old": "other"})
+	agent, err := f.Store.OpenAgent(ctx, "revert")
 	require.NoError(t, err)
-	_, err = plan.Apply(ctx, f.store, agent, "")
+	_, err = plan.Apply(ctx, f.Store, agent, "")
 	require.NoError(t, err)
-	require.Equal(t, tree{"old": "other", "new": "moved", "independent": "before"}, gittest.ReadTree(t, f.createCheckout()))
+	require.Equal(t, tree{"old": "other", "new": "moved", "independent": "before"}, gittest.ReadTree(t, f.CreateCheckout()))
 
-	f.runIn("", exitConflict, "revert", "2")
+	f.RunIn("", exitConflict, "revert", "2")
 	f.Run("revert", "2", "--force")
-	require.Equal(t, tree{"old": "moved", "independent": "before"}, gittest.ReadTree(t, f.createCheckout()))
+	require.Equal(t, tree{"old": "moved", "independent": "before"}, gittest.ReadTree(t, f.CreateCheckout()))
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
+	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitbridge"
@@ -15,30 +16,30 @@ import (
 
 // requireRefusedPartialExport requires that an export to the branch night changes no ref, and that its remedy succeeds.
 func (f *gitFixture) requireRefusedPartialExport() {
-	f.t.Helper()
+	f.T.Helper()
 	refs := f.runGit("for-each-ref")
-	require.Contains(f.t, f.runCommand(1, "export . --branch night"), "repeat the export with --skip-unfinished-import")
-	require.Equal(f.t, refs, f.runGit("for-each-ref"))
-	require.Contains(f.t, f.runCommand(0, "export . --branch night --skip-unfinished-import"), "left out")
+	require.Contains(f.T, f.runCommand(1, "export . --branch night"), "repeat the export with --skip-unfinished-import")
+	require.Equal(f.T, refs, f.runGit("for-each-ref"))
+	require.Contains(f.T, f.runCommand(0, "export . --branch night --skip-unfinished-import"), "left out")
 }
 
 func TestExportKeepsACommitImportedAfterAnInterruptedDirectory(t *testing.T) {
 	f := &gitFixture{startFixture(t), gittest.InitRepository(t)}
-	f.commitEdits(generateManyFiles(300, ""))
-	editFiles(t, f.repository, tree{"a-untracked": "1"})
+	f.commitEdits(campaigntest.GenerateManyFiles(300, ""))
+	campaigntest.EditFiles(t, f.repository, tree{"a-untracked": "1"})
 	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository, AsDirectory: true}))
 	f.runCommand(0, "import .")
-	f.saveFiles("agent", tree{"feature": "1"})
+	f.SaveFiles("agent", tree{"feature": "1"})
 	f.requireRefusedPartialExport()
 	require.Equal(t, "feature", f.runGit("diff", "--name-only", "main", "night"))
-	f.saveFiles("agent", tree{"a-untracked": absent, "fix": "1"})
+	f.SaveFiles("agent", tree{"a-untracked": absent, "fix": "1"})
 	f.runCommand(0, "export . --branch night --every 1")
 	require.Equal(t, "feature\nfix", f.runGit("diff", "--name-only", "main", "night"))
 }
 
 func TestExportKeepsADirectoryImportedAfterAnInterruptedCommit(t *testing.T) {
 	f := &gitFixture{startFixture(t), gittest.InitRepository(t)}
-	f.commitEdits(generateManyFiles(300, ""))
+	f.commitEdits(campaigntest.GenerateManyFiles(300, ""))
 	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository}))
 	f.runCommand(0, "import . --directory --replace")
 	f.runCommand(0, "export . --branch night --every 1")
@@ -49,7 +50,7 @@ func TestExportKeepsADirectoryImportedAfterAnInterruptedCommit(t *testing.T) {
 func TestImportAfterARevertedInterruptionIsCompleteOrRefused(t *testing.T) {
 	for _, commandLine := range []string{"import .", "import . --replace"} {
 		t.Run(commandLine, func(t *testing.T) {
-			f, files := &gitFixture{startFixture(t), gittest.InitRepository(t)}, generateManyFiles(300, "")
+			f, files := &gitFixture{startFixture(t), gittest.InitRepository(t)}, campaigntest.GenerateManyFiles(300, "")
 			f.commitEdits(files)
 			require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository}))
 			f.Run("revert", "--agent", "import", "--since", "0")
@@ -63,30 +64,30 @@ func TestResumedReplaceMakesTheTreeEqualOrRefuses(t *testing.T) {
 	f := startGitFixture(t, tree{"deleted": "1", "same": "1", "upstream": "1"})
 	f.commitEdits(tree{"deleted": absent, "upstream": "2"})
 	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository, Replace: true}))
-	f.saveFiles("agent", tree{"same": "agent", "created": "agent"})
+	f.SaveFiles("agent", tree{"same": "agent", "created": "agent"})
 	f.requireRefusedImport("import . --replace", "created: saved at position 3\n  same: saved at position 3")
 	require.Equal(t, tree{"same": "1", "upstream": "2"}, f.readStore())
 }
 
 func TestExportContinuesAfterTheSkippedImportCompletesAtItsPosition(t *testing.T) {
 	f, directory := startGitFixture(t, tree{"a": "1"}), t.TempDir()
-	editFiles(t, directory, generateManyFiles(300, ""))
+	campaigntest.EditFiles(t, directory, campaigntest.GenerateManyFiles(300, ""))
 	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: directory}))
-	f.saveFiles("agent", tree{"notes": "1"})
+	f.SaveFiles("agent", tree{"notes": "1"})
 	f.requireRefusedPartialExport()
-	head, stored := f.getHead(), f.readStore()
-	for path := range generateManyFiles(300, "") {
+	head, stored := f.GetHead(), f.readStore()
+	for path := range campaigntest.GenerateManyFiles(300, "") {
 		if _, isStored := stored[path]; !isStored {
-			editFiles(t, directory, tree{path: absent})
+			campaigntest.EditFiles(t, directory, tree{path: absent})
 		}
 	}
 	f.Run("import", directory)
-	require.Equal(t, head, f.getHead())
+	require.Equal(t, head, f.GetHead())
 	f.runGit("branch", "later", "night")
 	for _, branch := range []string{"night", "later"} {
 		f.runCommand(0, "export . --every 1 --branch "+branch)
 		require.Equal(t, f.readStore(), gittest.ReadTree(t, f.createClone("--branch", branch)))
-		f.saveFiles("agent", tree{"notes": branch})
+		f.SaveFiles("agent", tree{"notes": branch})
 	}
 }
 
@@ -95,7 +96,7 @@ func TestReplaceSupersedesTheDeletionsOfAnInterruptedCommit(t *testing.T) {
 	f.commitEdits(tree{"obsolete": absent, "b": "1"})
 	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository}))
 	f.runCommand(0, "import . --directory --replace")
-	f.saveFiles("agent", tree{"notes": "1"})
+	f.SaveFiles("agent", tree{"notes": "1"})
 	f.runCommand(0, "export . --branch night --per-tag")
 	require.Equal(t, "notes", f.runGit("diff", "--name-only", "main", "night"))
 	require.NotContains(t, f.runGit("log", "night"), "superseded")
@@ -107,7 +108,7 @@ func TestPutWithoutAModeUndoesAnInterruptedImport(t *testing.T) {
 	f.commitEdits(tree{"obsolete": absent, "b": "1"})
 	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository}))
 	ctx := testcluster.NewContext(t)
-	agent, err := f.store.OpenAgent(ctx, "agent")
+	agent, err := f.Store.OpenAgent(ctx, "agent")
 	require.NoError(t, err)
 	_, err = agent.Save(ctx, client.Change{Files: []client.Operation{client.Put("obsolete", []byte("1"), client.BaseVersion(0))}})
 	require.NoError(t, err)
@@ -119,8 +120,8 @@ func TestImportAdoptsAnEditedFileOfAnInterruptedCommit(t *testing.T) {
 	f, directory := startGitFixture(t, tree{"a": "1", "obsolete": "1"}), t.TempDir()
 	f.commitEdits(tree{"obsolete": absent, "b": "1"})
 	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository}))
-	f.saveFiles("agent", tree{"obsolete": "2"})
-	editFiles(t, directory, tree{"obsolete": "2"})
+	f.SaveFiles("agent", tree{"obsolete": "2"})
+	campaigntest.EditFiles(t, directory, tree{"obsolete": "2"})
 	f.Run("import", directory)
 	f.runCommand(0, "export . --branch night")
 }
@@ -129,7 +130,7 @@ func TestPlainImportFinishesAnInterruptedReplaceAndKeepsLaterEdits(t *testing.T)
 	f := startGitFixture(t, tree{"deleted": "1", "same": "1", "upstream": "1"})
 	f.commitEdits(tree{"deleted": absent, "upstream": "2"})
 	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository, Replace: true}))
-	f.saveFiles("agent", tree{"same": "agent", "created": "agent"})
+	f.SaveFiles("agent", tree{"same": "agent", "created": "agent"})
 	require.Contains(t, f.runCommand(1, "import . --replace"), "without --replace")
 	otherCommit := f.runGit("commit-tree", "-p", "main", "-m", "Other", "main^{tree}")
 	require.Contains(t, f.runCommand(1, "import . --ref "+otherCommit), "upstream: differs")
@@ -145,9 +146,9 @@ func TestImportThatLosesAConflictIsRolledBack(t *testing.T) {
 	f := startGitFixture(t, expected)
 	f.commitEdits(tree{"deleted": absent, "directory": absent, "file": absent})
 	f.commitEdits(tree{"created": "2", "directory": "2", "edited": "executable:2", "file/a": "2", "shared": "2"})
-	f.commitEdits(prependDirectory("generated", generateManyFiles(300, "")))
-	saveEdit := sync.OnceFunc(func() { f.saveFiles("agent", tree{"shared": "agent"}) })
-	_, err := gitbridge.Import(testcluster.NewContext(t), f.store, control.NewClient(f.Connect("")), gitbridge.ImportOptions{
+	f.commitEdits(campaigntest.PrependDirectory("generated", campaigntest.GenerateManyFiles(300, "")))
+	saveEdit := sync.OnceFunc(func() { f.SaveFiles("agent", tree{"shared": "agent"}) })
+	_, err := gitbridge.Import(testcluster.NewContext(t), f.Store, control.NewClient(f.Connect("")), gitbridge.ImportOptions{
 		Source: f.repository, Replace: true, JobCount: 1, MarkProgress: func() {},
 		ReportProgress: func(progress gitbridge.ImportProgress) {
 			if progress.DoneFileCount > 0 {

@@ -16,6 +16,7 @@ import (
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/deploy/clusterfile"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/testutil/failovertest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -38,7 +39,7 @@ func recreateCluster(c *testcluster.Cluster) map[string]string {
 	for _, node := range c.Nodes {
 		disks[node.Name] = node.CopyDisk()
 	}
-	bootstrapAgain(c, nil)
+	failovertest.BootstrapAgain(c, nil)
 	c.Resume()
 	return disks
 }
@@ -49,7 +50,7 @@ func restartWithDisk(t *testing.T, node *testcluster.Node, disk string) string {
 	previous := node.CopyDisk()
 	node.RestoreDisk(disk)
 	node.Start()
-	waitForResponse(t, http.MethodGet, "http://"+node.Address+"/healthz", "", http.StatusOK, "")
+	failovertest.WaitForResponse(t, http.MethodGet, "http://"+node.Address+"/healthz", "", http.StatusOK, "")
 	return previous
 }
 
@@ -63,29 +64,29 @@ func TestSavesContinueWhileForeignNodesHaveTheAddressesOfMembers(t *testing.T) {
 			restoreOwnFile := editClusterFile(t, c, func(*clusterfile.File) {})
 			disks := recreateCluster(c)
 			store := c.Dial()
-			goAgent, gatewayAgent := openAgent(t, store, "go"), openHTTPAgent(t, c.Servers[0], "http")
-			createFile(t, goAgent, "before", "before")
-			gatewayAgent.saveAndRead(c.Servers[0])
+			goAgent, gatewayAgent := failovertest.OpenAgent(t, store, "go"), failovertest.OpenHTTPAgent(t, c.Servers[0], "http")
+			failovertest.CreateFile(t, goAgent, "before", "before")
+			gatewayAgent.SaveAndRead(c.Servers[0])
 
 			// With their sole sequencer, the foreign nodes are a cluster that has confirmed its history.
 			swapDisks := func() {
-				for _, node := range getNodes(c, "sequencer-1", "logserver-1", "indexer-1") {
+				for _, node := range failovertest.GetNodes(c, "sequencer-1", "logserver-1", "indexer-1") {
 					disks[node.Name] = restartWithDisk(t, node, disks[node.Name])
 				}
 			}
 			restoreForeignFile()
 			swapDisks()
-			ctx, cancel := context.WithTimeout(t.Context(), exposureTime)
+			ctx, cancel := context.WithTimeout(t.Context(), failovertest.ExposureTime)
 			defer cancel()
 			_, err := store.OpenAgent(ctx, "during")
 			require.Error(t, err)
-			statusCode, body, err := sendRequest(t, http.MethodPost, c.Servers[0]+"/v1/agents/during/open?timeout=2s", "")
+			statusCode, body, err := failovertest.SendRequest(t, http.MethodPost, c.Servers[0]+"/v1/agents/during/open?timeout=2s", "")
 			require.NoError(t, err)
 			restoreOwnFile()
 			swapDisks()
 
-			createFile(t, goAgent, "after", "after")
-			gatewayAgent.saveAndRead(c.Servers[0])
+			failovertest.CreateFile(t, goAgent, "after", "after")
+			gatewayAgent.SaveAndRead(c.Servers[0])
 			require.Equal(t, http.StatusServiceUnavailable, statusCode, body)
 		})
 	}
@@ -95,7 +96,7 @@ func TestClientContinuesWhenItsHistoryReturns(t *testing.T) {
 	t.Parallel()
 	ctx, c := testcluster.NewContext(t), testcluster.Start(t)
 	store := c.Dial()
-	createFile(t, openAgent(t, store, "a"), "before", "before")
+	failovertest.CreateFile(t, failovertest.OpenAgent(t, store, "a"), "before", "before")
 	disks := recreateCluster(c)
 	_, err := store.OpenAgent(ctx, "a")
 	require.ErrorIs(t, err, client.ErrHistoryMismatch)
@@ -103,14 +104,14 @@ func TestClientContinuesWhenItsHistoryReturns(t *testing.T) {
 	for _, node := range c.Nodes {
 		node.RestoreDisk(disks[node.Name])
 	}
-	declareMove(t, c)
+	failovertest.DeclareMove(t, c)
 	c.Resume()
 	var agent *client.Agent
 	testcluster.WaitUntil(t, func() (err error) {
 		agent, err = store.OpenAgent(ctx, "a")
 		return err
 	})
-	createFile(t, agent, "after", "after")
+	failovertest.CreateFile(t, agent, "after", "after")
 }
 
 func TestClientsFollowNodesToNewPorts(t *testing.T) {
@@ -119,8 +120,8 @@ func TestClientsFollowNodesToNewPorts(t *testing.T) {
 		t.Run(fmt.Sprint(roles), func(t *testing.T) {
 			t.Parallel()
 			c := testcluster.Start(t)
-			reader, agent := c.Dial(), openAgent(t, c.Dial(), "a")
-			createFile(t, agent, "before", "before")
+			reader, agent := c.Dial(), failovertest.OpenAgent(t, c.Dial(), "a")
+			failovertest.CreateFile(t, agent, "before", "before")
 			waitForLatestFile(t, reader, "before")
 			editClusterFile(t, c, func(file *clusterfile.File) {
 				for index, node := range file.Nodes {
@@ -136,7 +137,7 @@ func TestClientsFollowNodesToNewPorts(t *testing.T) {
 				node.Stop()
 				node.Start()
 			}
-			createFile(t, agent, "after", "after")
+			failovertest.CreateFile(t, agent, "after", "after")
 			waitForLatestFile(t, reader, "after")
 		})
 	}
@@ -160,7 +161,7 @@ func TestReaderLeavesIsolatedIndexersThatWereReplaced(t *testing.T) {
 	// The reader connects before the proxies exist, so no partition affects it.
 	reader, isolated := c.Dial(), c.ListNodes(cluster.Indexer)
 	network := c.InterposeNetwork()
-	createFile(t, openAgent(t, c.Dial(), "a"), "before", "before")
+	failovertest.CreateFile(t, failovertest.OpenAgent(t, c.Dial(), "a"), "before", "before")
 	waitForLatestFile(t, reader, "before")
 	others := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *testcluster.Node) bool { return node.Role == cluster.Indexer })
 	network.Partition(isolated, others)
@@ -170,6 +171,6 @@ func TestReaderLeavesIsolatedIndexersThatWereReplaced(t *testing.T) {
 	for _, node := range isolated {
 		c.DrainNode(node)
 	}
-	createFile(t, openAgent(t, c.Dial(), "a"), "after", "after")
+	failovertest.CreateFile(t, failovertest.OpenAgent(t, c.Dial(), "a"), "after", "after")
 	waitForLatestFile(t, reader, "after")
 }

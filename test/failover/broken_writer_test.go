@@ -14,6 +14,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/testutil/failovertest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -83,7 +84,7 @@ func rebuildFromLogs(c *testcluster.Cluster) *client.Client {
 	for _, node := range append(c.ListNodes(cluster.Resolver), c.ListNodes(cluster.Indexer)...) {
 		names = append(names, node.Name)
 	}
-	restartEmpty(c, names...)
+	failovertest.RestartEmpty(c, names...)
 	return c.Dial()
 }
 
@@ -170,6 +171,6 @@ func TestThreeDifferentRecordsBlockNeitherTheNextWriterNorADrain(t *testing.T) {
 		}
 	}
 	require.Equal(t, client.StatusApplied, openAndCreateFile(t, c.Dial(), "reopened", "next").Status)
-	replaceNodes(c, c.GetNode("logserver-1"))
+	failovertest.ReplaceNodes(c, c.GetNode("logserver-1"))
 	require.Equal(t, client.StatusApplied, openAndCreateFile(t, c.Dial(), "drained", "last").Status)
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/testutil/failovertest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -80,7 +81,8 @@ func TestClientsContinueAfterEveryNodeButTheGatewayWasReplaced(t *testing.T) {
 
 	// The paused process sees none of the views between.
 	require.NoError(t, watch.Process.Signal(syscall.SIGSTOP))
-	replaceNodes(c, slices.Concat(c.ListNodes(cluster.Indexer), c.ListNodes(cluster.Sequencer), c.ListNodes(cluster.LogServer))...)
+	failovertest.ReplaceNodes(c, slices.Concat(c.ListNodes(cluster.Indexer), c.ListNodes(cluster.Sequencer),
+		c.ListNodes(cluster.LogServer))...)
 	require.NoError(t, watch.Process.Signal(syscall.SIGCONT))
 
 	saveAndFollow("second")

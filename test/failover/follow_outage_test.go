@@ -12,6 +12,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/access/reader"
+	"github.com/civet-labs/cutlog/internal/testutil/failovertest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -72,5 +73,5 @@ func TestFollowFailsBesideEveryResolverIfASilentIndexerMaySubstitute(t *testing.
 	isolated := []*testcluster.Node{c.GetNode("gateway-1"), c.GetNode("indexer-1"), c.GetNode("resolver-1")}
 	others := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *testcluster.Node) bool { return slices.Contains(isolated, node) })
 	c.InterposeNetwork().Partition(isolated, others)
-	waitForResponse(t, http.MethodGet, c.Servers[0]+"/v1/history?follow=true&timeout=0s", "", http.StatusOK, `"unavailable"`)
+	failovertest.WaitForResponse(t, http.MethodGet, c.Servers[0]+"/v1/history?follow=true&timeout=0s", "", http.StatusOK, `"unavailable"`)
 }

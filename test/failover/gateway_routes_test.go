@@ -16,11 +16,12 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/testutil/failovertest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
 func waitForRelay(t *testing.T, server string, expectedReadiness int) {
-	waitForResponse(t, http.MethodGet, server+"/readyz", "", expectedReadiness, "it relays its requests")
+	failovertest.WaitForResponse(t, http.MethodGet, server+"/readyz", "", expectedReadiness, "it relays its requests")
 }
 
 // openStream returns the body of a response that has begun with status 200.
@@ -45,16 +46,16 @@ func TestRelayedSavesAreAcknowledgedWithoutSequencers(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, "--gateways", "2", "--sequencers", "1")
 	network := c.InterposeNetwork()
-	agent := openHTTPAgent(t, c.Servers[0], "a")
-	agent.saveAndRead(c.Servers[0])
+	agent := failovertest.OpenHTTPAgent(t, c.Servers[0], "a")
+	agent.SaveAndRead(c.Servers[0])
 	c.GetNode("sequencer-1").Kill()
-	waitForResponse(t, http.MethodGet, c.Servers[1]+"/readyz", "", http.StatusOK, "the sequencer leader")
+	failovertest.WaitForResponse(t, http.MethodGet, c.Servers[1]+"/readyz", "", http.StatusOK, "the sequencer leader")
 	network.Partition(c.ListNodes(cluster.Gateway)[:1], c.ListNodes(cluster.Indexer))
 	waitForRelay(t, c.Servers[0], http.StatusOK)
 	for sequence := 2; sequence < 10; sequence++ {
 		url := fmt.Sprintf("%s/v1/agents/a/changes/%d?wait=durable", c.Servers[0], sequence)
 		body := fmt.Sprintf(`{"epoch":%d,"files":[{"op":"put","path":"%d","base_version":0,"content":""}]}`, agent.Epoch, sequence)
-		waitForResponse(t, http.MethodPut, url, body, http.StatusOK, `"durable"`)
+		failovertest.WaitForResponse(t, http.MethodPut, url, body, http.StatusOK, `"durable"`)
 	}
 }
 
@@ -62,12 +63,12 @@ func TestEachRequestIsServedByAGatewayThatReachesItsRole(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, "--gateways", "2", "--sequencers", "1")
 	network, gateways := c.InterposeNetwork(), c.ListNodes(cluster.Gateway)
-	openHTTPAgent(t, c.Servers[0], "a").saveAndRead(c.Servers[0])
+	failovertest.OpenHTTPAgent(t, c.Servers[0], "a").SaveAndRead(c.Servers[0])
 	network.Partition(gateways[:1], c.ListNodes(cluster.LogServer))
 	network.Partition(gateways[1:], c.ListNodes(cluster.Indexer))
 	waitForRelay(t, c.Servers[0], http.StatusServiceUnavailable)
 	for _, server := range c.Servers {
-		waitForResponse(t, http.MethodGet, server+"/v1/files/a/1", "", http.StatusOK, "a/1")
+		failovertest.WaitForResponse(t, http.MethodGet, server+"/v1/files/a/1", "", http.StatusOK, "a/1")
 	}
 }
 
@@ -75,18 +76,19 @@ func TestGatewayThatMissesOneGroupRelaysItsReads(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, "--gateways", "2", "--sequencers", "1", "--indexers", "4")
 	network := c.InterposeNetwork()
-	openHTTPAgent(t, c.Servers[0], "a").saveAndRead(c.Servers[0])
+	failovertest.OpenHTTPAgent(t, c.Servers[0], "a").SaveAndRead(c.Servers[0])
 	members := c.Connect(c.Token).Views.Get().Groups[1].Members
 	network.Partition(c.ListNodes(cluster.Gateway)[:1],
 		slices.DeleteFunc(c.ListNodes(cluster.Indexer), func(node *testcluster.Node) bool { return !slices.Contains(members, node.GetID()) }))
-	waitForResponse(t, http.MethodGet, c.Servers[0]+"/v1/tree", "", http.StatusOK, `{"end":true}`)
+	failovertest.WaitForResponse(t, http.MethodGet, c.Servers[0]+"/v1/tree", "", http.StatusOK, `{"end":true}`)
 }
 
 func TestRelayedDownloadSurvivesAPauseOfItsClient(t *testing.T) {
 	t.Parallel()
 	c, ctx := testcluster.Start(t, "--gateways", "2", "--sequencers", "1"), testcluster.NewContext(t)
 	network, content := c.InterposeNetwork(), make([]byte, 12<<20)
-	_, err := openAgent(t, c.Dial(), "a").Save(ctx, client.Change{Files: []client.Operation{client.Put("large", content, client.Base{})}})
+	_, err := failovertest.OpenAgent(t, c.Dial(), "a").Save(ctx,
+		client.Change{Files: []client.Operation{client.Put("large", content, client.Base{})}})
 	require.NoError(t, err)
 	network.Partition(c.ListNodes(cluster.Gateway)[:1], c.ListNodes(cluster.Indexer))
 	// A target that is starved for seconds also ends the download.
@@ -108,7 +110,7 @@ func TestRelayedFollowEndsWhenItsFormerTargetIsPaused(t *testing.T) {
 	network.Heal()
 	c.WaitUntilHealthy()
 	c.GetNode("gateway-2").Pause()
-	openHTTPAgent(t, c.Servers[0], "a").saveAndRead(c.Servers[0])
+	failovertest.OpenHTTPAgent(t, c.Servers[0], "a").SaveAndRead(c.Servers[0])
 	for lines := bufio.NewScanner(body); lines.Scan() && strings.Contains(lines.Text(), "progress"); {
 		continue
 	}
@@ -122,7 +124,7 @@ func TestFollowOnAnIsolatedHostFails(t *testing.T) {
 	isolated := []*testcluster.Node{c.GetNode("gateway-1"), c.GetNode("indexer-1")}
 	others := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *testcluster.Node) bool { return slices.Contains(isolated, node) })
 	network.Partition(isolated, others)
-	waitForResponse(t, http.MethodGet, c.Servers[0]+"/v1/history?follow=true&timeout=0s", "", http.StatusOK, `"unavailable"`)
+	failovertest.WaitForResponse(t, http.MethodGet, c.Servers[0]+"/v1/history?follow=true&timeout=0s", "", http.StatusOK, `"unavailable"`)
 }
 
 func TestFollowFailsIfTheOnlyReachableResolverIsBehindTheLeader(t *testing.T) {
@@ -134,7 +136,7 @@ func TestFollowFailsIfTheOnlyReachableResolverIsBehindTheLeader(t *testing.T) {
 	network.Partition(pair[1:], others)
 	network.Partition(pair[:1], []*testcluster.Node{c.GetNode("indexer-2"), c.GetNode("gateway-2")})
 	c.Run("put", "file", "--force", "--wait", "durable", "--server", c.Servers[1])
-	waitForResponse(t, http.MethodGet, c.Servers[0]+"/v1/history?follow=true&timeout=0s", "", http.StatusOK, `"unavailable"`)
+	failovertest.WaitForResponse(t, http.MethodGet, c.Servers[0]+"/v1/history?follow=true&timeout=0s", "", http.StatusOK, `"unavailable"`)
 }
 
 func TestStarvedGatewayReportsADegradedLoad(t *testing.T) {

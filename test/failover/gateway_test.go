@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/testutil/failovertest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -18,25 +19,25 @@ func TestGatewayThatIsCutOffFromRoleBlocksNoAgent(t *testing.T) {
 			c := testcluster.Start(t, "--gateways", "2")
 			network := c.InterposeNetwork()
 			cutOff, connected := c.Servers[0], c.Servers[1]
-			moving, staying := openHTTPAgent(t, cutOff, "moving"), openHTTPAgent(t, cutOff, "staying")
-			moving.saveAndRead(cutOff)
-			staying.saveAndRead(cutOff)
+			moving, staying := failovertest.OpenHTTPAgent(t, cutOff, "moving"), failovertest.OpenHTTPAgent(t, cutOff, "staying")
+			moving.SaveAndRead(cutOff)
+			staying.SaveAndRead(cutOff)
 
 			network.Partition(c.ListNodes(cluster.Gateway)[:1], c.ListNodes(role))
-			moving.saveAndRead(connected)
-			staying.saveAndRead(cutOff)
-			openHTTPAgent(t, cutOff, "new").saveAndRead(cutOff)
-			waitForResponse(t, http.MethodGet, cutOff+"/readyz", "", expectedReadiness, "it cannot reach")
+			moving.SaveAndRead(connected)
+			staying.SaveAndRead(cutOff)
+			failovertest.OpenHTTPAgent(t, cutOff, "new").SaveAndRead(cutOff)
+			failovertest.WaitForResponse(t, http.MethodGet, cutOff+"/readyz", "", expectedReadiness, "it cannot reach")
 			if role != cluster.Sequencer {
-				waitForProblem(c, "it relays its requests to gateway-2")
+				failovertest.WaitForProblem(c, "it relays its requests to gateway-2")
 			}
 
 			network.Heal()
 			c.WaitUntilHealthy()
 			c.GetNode("gateway-2").Kill()
-			moving.saveAndRead(cutOff)
-			staying.saveAndRead(cutOff)
-			waitForResponse(t, http.MethodGet, cutOff+"/v1/head", "", http.StatusOK, `"position":7,`)
+			moving.SaveAndRead(cutOff)
+			staying.SaveAndRead(cutOff)
+			failovertest.WaitForResponse(t, http.MethodGet, cutOff+"/v1/head", "", http.StatusOK, `"position":7,`)
 		})
 	}
 }

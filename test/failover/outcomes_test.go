@@ -9,6 +9,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/testutil/failovertest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -19,7 +20,7 @@ func TestOutcomesContinueAfterSavesThatNoIndexerSaw(t *testing.T) {
 	store, indexers := c.Dial(), c.ListNodes(cluster.Indexer)
 	var agents []*client.Agent
 	for index := range 16 {
-		agents = append(agents, openAgent(t, store, fmt.Sprint("agent-", index)))
+		agents = append(agents, failovertest.OpenAgent(t, store, fmt.Sprint("agent-", index)))
 	}
 	for _, node := range indexers {
 		node.Kill()
@@ -36,8 +37,8 @@ func TestOutcomesContinueAfterSavesThatNoIndexerSaw(t *testing.T) {
 		}
 		return nil
 	})
-	startNodes(indexers[2:])
+	failovertest.StartNodes(indexers[2:])
 	for _, agent := range agents {
-		createFile(t, agent, agent.Name(), "content")
+		failovertest.CreateFile(t, agent, agent.Name(), "content")
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
+	"github.com/civet-labs/cutlog/internal/testutil/failovertest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -126,6 +127,6 @@ func TestArchivesOfADeadGroupDelayNoOtherReads(t *testing.T) {
 	sent.Wait()
 	// The reads repeat because the gateway may not have parsed the bodies yet.
 	for end := time.Now().Add(time.Second); time.Now().Before(end); {
-		waitForResponse(t, http.MethodGet, server+"/v1/history/1", "", http.StatusOK, "applied")
+		failovertest.WaitForResponse(t, http.MethodGet, server+"/v1/history/1", "", http.StatusOK, "applied")
 	}
 }

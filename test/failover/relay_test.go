@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/testutil/failovertest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -17,7 +18,7 @@ func TestAgentsOpenWhileTheirRelaysAreDown(t *testing.T) {
 		for _, indexer := range c.ListNodes(cluster.Indexer) {
 			injectFault(indexer)
 			expectedEpoch++
-			require.Equal(t, expectedEpoch, openAgent(t, c.Dial(), "agent").Epoch())
+			require.Equal(t, expectedEpoch, failovertest.OpenAgent(t, c.Dial(), "agent").Epoch())
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/testutil/failovertest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -25,12 +26,12 @@ func TestGatewaysThatMissDifferentGroupsReadThroughEachOther(t *testing.T) {
 		files = append(files, client.Put(path, []byte(strings.Repeat(path, 100)), client.Base{}))
 		routes = append(routes, "/v1/files/"+path+"?at=1")
 	}
-	_, err := openAgent(t, c.Dial(), "a").Save(testcluster.NewContext(t), client.Change{Files: files})
+	_, err := failovertest.OpenAgent(t, c.Dial(), "a").Save(testcluster.NewContext(t), client.Change{Files: files})
 	require.NoError(t, err)
 	expectedBodies := map[string]string{}
 	for _, route := range routes {
-		waitForResponse(t, http.MethodGet, c.Servers[0]+route, "", http.StatusOK, "file")
-		_, expectedBodies[route], _ = sendRequest(t, http.MethodGet, c.Servers[0]+route, "")
+		failovertest.WaitForResponse(t, http.MethodGet, c.Servers[0]+route, "", http.StatusOK, "file")
+		_, expectedBodies[route], _ = failovertest.SendRequest(t, http.MethodGet, c.Servers[0]+route, "")
 	}
 	for index, group := range groups {
 		isOutsideGroup := func(node *testcluster.Node) bool { return !slices.Contains(group.Members, node.GetID()) }
@@ -38,14 +39,14 @@ func TestGatewaysThatMissDifferentGroupsReadThroughEachOther(t *testing.T) {
 	}
 	checkReads := func(server string) {
 		for route, expected := range expectedBodies {
-			waitForResponse(t, http.MethodGet, server+route+"&timeout=1s", "", http.StatusOK, expected)
+			failovertest.WaitForResponse(t, http.MethodGet, server+route+"&timeout=1s", "", http.StatusOK, expected)
 		}
 	}
 	checkReads(c.Servers[0])
 	checkReads(c.Servers[1])
 	for _, server := range c.Servers { // once the relays are known, no read needs a repetition
 		for route, expected := range expectedBodies {
-			statusCode, body, err := sendRequest(t, http.MethodGet, server+route+"&timeout=30s", "")
+			statusCode, body, err := failovertest.SendRequest(t, http.MethodGet, server+route+"&timeout=30s", "")
 			require.NoError(t, err)
 			require.Equal(t, http.StatusOK, statusCode, body)
 			require.Equal(t, expected, body)

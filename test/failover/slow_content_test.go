@@ -10,6 +10,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/testutil/failovertest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -24,7 +25,7 @@ func TestLargeReadOutlastsItsTimeoutWhileTheIndexerFetchesIt(t *testing.T) {
 	require.NoError(t, err)
 	// Three connections need 16 s for the file, and the default timeout is 12 s.
 	network.LimitRate(c.ListNodes(cluster.Indexer), c.ListNodes(cluster.LogServer), 512<<10)
-	statusCode, body, err := sendRequest(t, http.MethodGet, c.Servers[0]+"/v1/files/large", "")
+	statusCode, body, err := failovertest.SendRequest(t, http.MethodGet, c.Servers[0]+"/v1/files/large", "")
 	require.NoError(t, err)
 	require.Equal(t, http.StatusOK, statusCode, "%.200s", body)
 	for _, received := range []string{body, c.Run("cat", "large")} {

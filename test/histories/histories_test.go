@@ -1,0 +1,2 @@
+// Package histories tests real processes across new histories, restores, removals and emptied disks.
+package histories
