@@ -131,6 +131,20 @@ func (p *process) writeStateFile(view *cluster.View) error {
 	return disk.ReplaceFile(p.FS, filepath.Join(p.DataDirectory, stateFileName), encodeState(&savedState{p.Self.ID, *view}))
 }
 
+// awaitRemovalConfirmation returns false if ctx ends first. A log server on a copy may have view from a later copy of the same
+// backup, and be a member of the history that the restore begins.
+func (p *process) awaitRemovalConfirmation(ctx context.Context, view *cluster.View) bool {
+	if self, _ := view.FindNode(p.Self.ID); !self.Removed || self.Role != cluster.LogServer || !p.Dialer.IsUnconfirmedCopy() {
+		return true
+	}
+	for !p.Dialer.PollViews(ctx).IsConfirmed {
+		if !retry.Sleep(ctx, leaderViewTimeout) {
+			return false
+		}
+	}
+	return ctx.Err() == nil
+}
+
 func (p *process) watchViews(ctx context.Context, stop context.CancelCauseFunc) {
 	historyID := p.savedHistoryID
 	p.Views.Follow(ctx, func(view *cluster.View) {
@@ -141,6 +155,9 @@ func (p *process) watchViews(ctx context.Context, stop context.CancelCauseFunc) 
 		err := cluster.CheckClusterVersion(view.ClusterVersion)
 		if err != nil {
 			stop(err)
+			return
+		}
+		if !p.awaitRemovalConfirmation(ctx, view) {
 			return
 		}
 		if view.Version > 0 {
