@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,7 +18,7 @@ import (
 // startFlushParallelism lets the drive merge the flushes of many files.
 const startFlushParallelism = 16
 
-// flushDataDirectory makes directory and its content durable. The stores assume that of the files
+// flushDataDirectory makes directory and its content durable, also behind a store's symlinks. The stores assume that of the files
 // that they have flushed once, but a move or a restore replaces those with copies that may be only in memory.
 // It skips what cannot be listed or opened, because the stores handle their own damage.
 func flushDataDirectory(files vfs.FS, directory string) error {
@@ -28,15 +29,25 @@ func flushDataDirectory(files vfs.FS, directory string) error {
 	}
 	var group errgroup.Group
 	group.SetLimit(startFlushParallelism)
-	_ = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error { // the callback returns no error
-		// Closing any descriptor of the lock file would release the lock.
-		if err == nil && (entry.IsDir() || entry.Type().IsRegular()) && entry.Name() != lockFileName {
-			group.Go(func() error { return flushPath(files, path) })
-		}
-		return nil
-	})
 	parents := map[string]string{}
 	addParents(parents, absolutePath)
+	for roots := []string{root}; len(roots) > 0; roots = roots[1:] {
+		_ = filepath.WalkDir(roots[0], func(path string, entry fs.DirEntry, err error) error { // the callback returns no error
+			switch {
+			case err != nil || entry.Name() == lockFileName: // closing any descriptor of the lock file would release the lock
+			case entry.IsDir() || entry.Type().IsRegular():
+				group.Go(func() error { return flushPath(files, path) })
+			case entry.Type() == fs.ModeSymlink && parents[path] == "":
+				// Beside the stores, a symlink is the operator's, and may lead to a tree of any size.
+				isInStore := filepath.Dir(path) != root || slices.Contains(markedDirectories, entry.Name())
+				if target, err := filepath.EvalSymlinks(path); err == nil && isInStore {
+					addParents(parents, path) // this also ends a cycle
+					roots = append(roots, target)
+				}
+			}
+			return nil
+		})
+	}
 	for _, parent := range parents {
 		group.Go(func() error { return flushPath(files, parent) })
 	}

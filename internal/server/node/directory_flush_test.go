@@ -60,3 +60,33 @@ func TestStartFlushesEveryFileExceptTheLock(t *testing.T) {
 	failOpens := errorfs.Wrap(failFlushes, errorfs.ErrInjected)
 	require.NoError(t, flushDataDirectory(failOpens, directory), "the stores repair files that do not open")
 }
+
+func TestStartFlushesStoresBehindSymlinks(t *testing.T) {
+	root, err := filepath.EvalSymlinks(t.TempDir())
+	require.NoError(t, err)
+	getPath := func(name string) string { return filepath.Join(root, name) }
+	for _, name := range []string{"data/node.lock", "first/raft/wal", "second/log/1", "third/2", "unrelated/file"} {
+		require.NoError(t, os.MkdirAll(filepath.Dir(getPath(name)), 0o700))
+		require.NoError(t, os.WriteFile(getPath(name), nil, 0o600))
+	}
+	for link, target := range map[string]string{
+		"data/raft": getPath("first/raft"), "data/log": "../second/log", "second/log/2": getPath("third/2"),
+		"data/index": "absent", "data/notes": getPath("unrelated"),
+		"first/raft/cycle": getPath("data"), "first/raft/alias": getPath("data/node.lock"),
+	} {
+		require.NoError(t, os.Symlink(target, getPath(link)))
+	}
+
+	var flushedPaths sync.Map
+	require.NoError(t, flushDataDirectory(flushObserverFS{vfs.Default, func(path string) error {
+		flushedPaths.Store(path, nil)
+		return nil
+	}}, getPath("data")))
+	for name, expected := range map[string]bool{
+		"first": true, "first/raft": true, "first/raft/wal": true, "second": true, "second/log": true, "second/log/1": true,
+		"third": true, "third/2": true, "data/node.lock": false, "first/raft/alias": false, "unrelated/file": false,
+	} {
+		_, isFlushed := flushedPaths.Load(getPath(name))
+		require.Equal(t, expected, isFlushed, name)
+	}
+}

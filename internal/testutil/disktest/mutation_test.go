@@ -39,6 +39,7 @@ var mutants = []struct{ path, original, replacement, failingTest string }{
 	{"resolver/store/writer.go", "return classifyReadError(name, err)", "return nil", "TestChunkThatIsLostWhileOpenIsDamage/replaced"},
 	{"node/run.go", "disk.GuardFS(vfs.Default, p.checkDirectory)", "vfs.Default", "TestNodeDoesNotModifyADirectoryThatReplacesItsOwn"},
 	{"node/directory_flush.go", " || entry.Type().IsRegular()", "", "TestStartFlushesEveryFileExceptTheLock"},
+	{"node/directory_flush.go", "roots = append(roots, target)", "_ = target", "TestStartFlushesStoresBehindSymlinks"},
 	{"node/resources.go", "if p.storesData() && errors.Is(disk.CheckOpenFile(", "if false && errors.Is(disk.CheckOpenFile(",
 		"TestNodeDoesNotModifyADirectoryThatReplacesItsOwn"},
 	{"node/current_history.go", "isDamaged := disk.", "isDamaged := false && disk.", "TestStatusGivesTheRemedyForDamageThatStopsANode"},
