@@ -8,6 +8,8 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/disk"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
@@ -89,7 +91,7 @@ func (p *process) joinRestoredHistory(view *cluster.View) error {
 		}
 	}
 	for _, name := range derivedFiles {
-		if err := os.RemoveAll(filepath.Join(p.DataDirectory, name)); err != nil {
+		if err := removeDerivedFile(p.FS, filepath.Join(p.DataDirectory, name)); err != nil {
 			return err
 		}
 	}
@@ -100,6 +102,17 @@ func (p *process) joinRestoredHistory(view *cluster.View) error {
 		return err
 	}
 	return ErrRestored
+}
+
+// removeDerivedFile leaves an empty directory if path is a mount point.
+func removeDerivedFile(files vfs.FS, path string) error {
+	err := files.RemoveAll(path)
+	if errors.Is(err, syscall.EBUSY) {
+		if names, listError := files.List(path); listError == nil && len(names) == 0 {
+			return disk.SyncDirectory(files, path)
+		}
+	}
+	return err
 }
 
 // retainResolverHistory keeps one that is already retained, because the rebuild from it has not reached its end.

@@ -3,8 +3,10 @@ package node
 import (
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -52,4 +54,18 @@ func TestVoterJoinsNoRestoreOfAnotherSoleVoter(t *testing.T) {
 		p.Views.Offer(1, restored)
 		require.Equal(t, isAccepted, p.Views.Get().HistoryID == restored.HistoryID, "sequencer %d", p.Self.ID)
 	}
+}
+
+// mountPointFS fails like os.RemoveAll on a mount point, but deletes no entry.
+type mountPointFS struct{ vfs.FS }
+
+func (mountPointFS) RemoveAll(path string) error {
+	return &os.PathError{Op: "unlinkat", Path: path, Err: syscall.EBUSY}
+}
+
+func TestRestoreAcceptsAMountedStoreOnlyIfItIsEmpty(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, removeDerivedFile(mountPointFS{vfs.Default}, directory))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "chunk"), nil, 0o600))
+	require.ErrorIs(t, removeDerivedFile(mountPointFS{vfs.Default}, directory), syscall.EBUSY)
 }
