@@ -13,7 +13,8 @@ import (
 
 const (
 	surveyRetryInterval = 500 * time.Millisecond
-	lossRemedy          = "or override its gate to delete every position from the first missing record on"
+	overrideRemedy      = "override its gate to delete every position from the first missing record on"
+	lossRemedy          = "or " + overrideRemedy
 )
 
 // tailSurvey compares each segment with what the restored log servers hold, a page at a time.
@@ -235,7 +236,8 @@ func (m *Machine) checkShortSegments(survey *tailSurvey, indexes []int, servers 
 	if former := survey.listFormerReplicas(indexes, servers); len(former) > 0 {
 		waitReason = survey.awaitOverride(fmt.Sprintf("shard %d lacks records that were written to the replaced %s; "+
 			"stop every host, give each successor (among %s) log/ and index/ of a replaced server's copy, and start them; "+
-			`see "Replaced log servers" in docs/backup.md`, shard, m.formatNodeNames(former), m.formatNodeNames(servers)))
+			`see "Replaced log servers" in docs/backup.md; if no copy has the records, %s`,
+			shard, m.formatNodeNames(former), m.formatNodeNames(servers), overrideRemedy))
 	}
 	for _, index := range indexes {
 		if waitReason == "" && m.hasUnexpectedGap(survey, index, servers) {

@@ -17,4 +17,5 @@ func TestKnownIssueRestoreDoesNotReadAReplacedLogServer(t *testing.T) {
 	knownissue.ExpectFailure(t, len(queries) > 0, "the restore queries the replaced log server", queries)
 	require.Nil(t, restored)
 	require.Contains(t, h.getTakeoverWait(), "shard 1 lacks records that were written to the replaced logserver-3")
+	require.Contains(t, h.getTakeoverWait(), "if no copy has the records, override its gate")
 }
