@@ -23,6 +23,9 @@ import (
 // AdminTokenFile holds the first admin token of a cluster with TLS.
 const AdminTokenFile = "admin.token"
 
+// pendingSuffix marks the cluster file of a dev cluster whose bootstrap has not finished.
+const pendingSuffix = ".pending"
+
 const (
 	// Ports are picked below the kernel's ephemeral range, so that no outgoing
 	// connection takes the port of a node while that node is down.
@@ -54,8 +57,8 @@ func BootstrapSequencers(file *clusterfile.File, dataDirectory string, isSelecte
 			continue
 		}
 		directory := filepath.Join(dataDirectory, member.Name)
-		if entries, _ := os.ReadDir(directory); len(entries) > 0 {
-			return nil, fmt.Errorf("%s is not empty: a cluster is bootstrapped once, before its first start", directory)
+		if err := checkEmptyDirectory(directory); err != nil {
+			return nil, err
 		}
 		if err := durable.CreateDirectory(directory); err != nil {
 			return nil, err
@@ -69,6 +72,13 @@ func BootstrapSequencers(file *clusterfile.File, dataDirectory string, isSelecte
 		names = append(names, member.Name)
 	}
 	return names, nil
+}
+
+func checkEmptyDirectory(directory string) error {
+	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
+		return fmt.Errorf("%s is not empty: a cluster is bootstrapped once, before its first start", directory)
+	}
+	return nil
 }
 
 // prepareClusterFile loads the cluster file at path, or creates a new cluster,
@@ -106,19 +116,69 @@ func prepareClusterFile(path string, options DevOptions) (file *clusterfile.File
 	return file, resumed, file.Save(path)
 }
 
+// createDevCluster gives the cluster file its name last. Until then that file lists the directories that the bootstrap found empty.
 func createDevCluster(file *clusterfile.File, options DevOptions) error {
 	for index := range file.Nodes {
 		// Each process counts as a failure domain of its own.
 		file.Nodes[index].Host = file.Nodes[index].Name
 	}
+	file.TLS = options.TLS
+	path := filepath.Join(options.DataDirectory, clusterfile.Name)
+	pendingPath := path + pendingSuffix
+	if err := discardUnfinishedBootstrap(pendingPath, options.DataDirectory); err != nil {
+		return err
+	}
+	for _, directory := range listVoterDirectories(file, options.DataDirectory) {
+		if err := checkEmptyDirectory(directory); err != nil {
+			return err
+		}
+	}
+	if err := file.Save(pendingPath); err != nil {
+		return err
+	}
 	if _, err := BootstrapSequencers(file, options.DataDirectory, func(cluster.Node) bool { return true }); err != nil {
 		return err
 	}
-	if file.TLS = options.TLS; !file.TLS {
-		return nil
+	if file.TLS {
+		if _, err := CreateAuthority(options.DataDirectory, file.ClusterID); err != nil {
+			return err
+		}
 	}
-	_, err := CreateAuthority(options.DataDirectory, file.ClusterID)
+	if err := os.Rename(pendingPath, path); err != nil {
+		return err
+	}
+	return durable.SyncDirectory(options.DataDirectory)
+}
+
+// discardUnfinishedBootstrap empties the directories of the voters in the cluster file at pendingPath, if that exists.
+// It keeps a directory in which a node has run, which the operator may have put there since.
+func discardUnfinishedBootstrap(pendingPath, dataDirectory string) error {
+	pending, err := clusterfile.Load(pendingPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for _, directory := range listVoterDirectories(pending, dataDirectory) {
+		entries, _ := os.ReadDir(directory) // checkEmptyDirectory or the bootstrap refuses what remains
+		if len(entries) == 0 || node.HasNodeRun(directory) {
+			continue
+		}
+		for _, entry := range entries {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
+		}
+		err = errors.Join(err, durable.SyncDirectory(directory))
+	}
 	return err
+}
+
+func listVoterDirectories(file *clusterfile.File, dataDirectory string) (directories []string) {
+	for _, member := range file.Nodes {
+		if member.Role == cluster.Sequencer && !member.Spare {
+			directories = append(directories, filepath.Join(dataDirectory, member.Name))
+		}
+	}
+	return directories
 }
 
 // assignAddresses puts every node on host, and keeps each port that is still

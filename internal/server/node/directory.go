@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -74,6 +75,14 @@ func RestoreViews(parentDirectory string, views *cluster.ViewHolder) {
 			views.Update(&state.View)
 		}
 	}
+}
+
+// HasNodeRun is false only if directory has neither of the files that a node creates at its start.
+func HasNodeRun(directory string) bool {
+	return slices.ContainsFunc([]string{lockFileName, stateFileName}, func(name string) bool {
+		_, err := os.Lstat(filepath.Join(directory, name))
+		return !errors.Is(err, fs.ErrNotExist)
+	})
 }
 
 // LockDirectory creates directory and locks it until the returned file is closed.
