@@ -57,6 +57,18 @@ func (l *leader) proposeSuccessor() {
 	}
 }
 
+// completeReducedVoters promotes a spare that was not ready when a dead voter left without a successor.
+// It leaves a sole voter alone, because two voters tolerate no more failures than one.
+func (l *leader) completeReducedVoters() {
+	if hasRemovedVoter(l.state.view) && len(listRemainingNodes(l.state.view, cluster.Sequencer)) == minVoterCount-1 {
+		l.proposeSuccessor()
+	}
+}
+
+func hasRemovedVoter(view *cluster.View) bool {
+	return slices.ContainsFunc(view.Nodes, func(node cluster.Node) bool { return node.Role == cluster.Sequencer && node.Removed && !node.Spare })
+}
+
 func (l *leader) probeVoters(leaving cluster.NodeID) {
 	if l.now < l.getProofRound(leaving).deadline || l.describeSuccessorWait(leaving) != "" {
 		return

@@ -24,6 +24,7 @@ func (l *leader) tickMembership() {
 	if l.now >= l.nextMembershipCheck {
 		l.nextMembershipCheck = l.now + membershipCheckInterval
 		l.advanceDrains()
+		l.completeReducedVoters()
 		l.reconcileVoters()
 		l.reconcileJoiningVoters()
 		l.raiseClusterVersion()

@@ -36,8 +36,7 @@ func (l *leader) describeDegradedSegments() (problems []string) {
 // describeReducedVoters reports a group that removals have left unable to lose a host.
 // The size of a group that was created small is its operator's choice.
 func describeReducedVoters(view *cluster.View) []string {
-	isRemovedVoter := func(node cluster.Node) bool { return node.Role == cluster.Sequencer && node.Removed && !node.Spare }
-	if !slices.ContainsFunc(view.Nodes, isRemovedVoter) {
+	if !hasRemovedVoter(view) {
 		return nil
 	}
 	const format = "the sequencers tolerate no further failure: %s; add one with `cutlog node add`"
