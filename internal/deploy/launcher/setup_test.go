@@ -11,7 +11,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
-// interruptBootstrap returns the path of the cluster file, and the options of a dev cluster whose creation failed after the voters' bootstrap.
+// interruptBootstrap returns the cluster file's path and the options of a dev cluster whose creation failed after the voters' bootstrap.
 func interruptBootstrap(t *testing.T) (string, DevOptions) {
 	options := DevOptions{
 		DataDirectory: t.TempDir(), Listen: "127.0.0.1:0", TLS: true,

@@ -32,9 +32,9 @@ func flushDataDirectory(files vfs.FS, directory string) error {
 	parents := map[string]string{}
 	addParents(parents, absolutePath)
 	for roots := []string{root}; len(roots) > 0; roots = roots[1:] {
-		_ = filepath.WalkDir(roots[0], func(path string, entry fs.DirEntry, err error) error { // the callback returns no error
+		_ = filepath.WalkDir(roots[0], func(path string, entry fs.DirEntry, _ error) error { // the callback returns no error
 			switch {
-			case err != nil || entry.Name() == lockFileName: // closing any descriptor of the lock file would release the lock
+			case entry == nil || entry.Name() == lockFileName: // closing any descriptor of the lock file would release the lock
 			case entry.IsDir() || entry.Type().IsRegular():
 				group.Go(func() error { return flushPath(files, path) })
 			case entry.Type() == fs.ModeSymlink && parents[path] == "":

@@ -66,7 +66,9 @@ func (l *leader) completeReducedVoters() {
 }
 
 func hasRemovedVoter(view *cluster.View) bool {
-	return slices.ContainsFunc(view.Nodes, func(node cluster.Node) bool { return node.Role == cluster.Sequencer && node.Removed && !node.Spare })
+	return slices.ContainsFunc(view.Nodes, func(node cluster.Node) bool {
+		return node.Role == cluster.Sequencer && node.Removed && !node.Spare
+	})
 }
 
 func (l *leader) probeVoters(leaving cluster.NodeID) {
