@@ -97,7 +97,9 @@ func (c *Cluster) Resume() {
 	require.NoError(c.t, err)
 	require.NoError(c.t, json.Unmarshal(listing, &c.Nodes))
 	for _, node := range c.Nodes {
-		node.cluster = c
+		if node.cluster, node.process = c, nil; node.PID != 0 {
+			node.process, _ = os.FindProcess(node.PID) // never fails on Unix
+		}
 	}
 	if token, err := os.ReadFile(filepath.Join(c.Directory, launcher.AdminTokenFile)); err == nil {
 		c.Token, c.CAFile = strings.TrimSpace(string(token)), filepath.Join(c.Directory, auth.CAFile)

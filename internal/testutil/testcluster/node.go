@@ -23,6 +23,8 @@ import (
 type Node struct {
 	launcher.NodeProcess
 	cluster *Cluster
+	// process is nil while the node is known to be stopped. On Linux, it never signals a process that has reused PID.
+	process *os.Process
 }
 
 // StartAddedNode starts a node that `cutlog node add` has made a member.
@@ -32,17 +34,17 @@ func (c *Cluster) StartAddedNode(name string, role cluster.Role) *Node {
 	command := slices.Clone(c.Nodes[0].Command)
 	command[slices.Index(command, "--node")+1] = name
 	command[slices.Index(command, "--data-dir")+1] = directory
-	added := &Node{launcher.NodeProcess{Name: name, Role: role, DataDirectory: directory, Command: command, LogFile: directory + ".log"}, c}
+	description := launcher.NodeProcess{Name: name, Role: role, DataDirectory: directory, Command: command, LogFile: directory + ".log"}
+	added := &Node{NodeProcess: description, cluster: c}
 	c.Nodes = append(c.Nodes, added)
 	added.Start()
 	return added
 }
 
-// sendSignal does nothing if the node is not running. PID is then 0, so that a
-// reused process ID is never signalled.
+// sendSignal does not depend on the directory's lock, which a node releases while it restarts itself after a restore.
 func (n *Node) sendSignal(signal syscall.Signal) {
-	if n.PID != 0 && node.FindLockHolder(n.DataDirectory) == n.PID {
-		_ = syscall.Kill(n.PID, signal) // it may have exited meanwhile
+	if n.process != nil {
+		_ = n.process.Signal(signal) // it may have exited
 	}
 }
 
@@ -53,7 +55,7 @@ func (n *Node) waitForExit() {
 		}
 		return nil
 	})
-	n.PID = 0
+	n.PID, n.process = 0, nil
 }
 
 // Kill ends the process with SIGKILL and waits for it.
@@ -65,13 +67,12 @@ func (n *Node) Stop() { n.endProcess(syscall.SIGTERM) }
 // endProcess waits until the process is reaped, because an exiting process
 // releases its lock before its port.
 func (n *Node) endProcess(signal syscall.Signal) {
-	pid := node.FindLockHolder(n.DataDirectory)
-	process, _ := os.FindProcess(pid) // never fails on Unix; on Linux the handle outlives a reuse of the ID
+	process := n.process
 	n.sendSignal(signal)
 	n.waitForExit()
 	WaitUntil(n.cluster.t, func() error {
-		if pid != 0 && process.Signal(syscall.Signal(0)) == nil {
-			return fmt.Errorf("process %d of %s has not been reaped", pid, n.Name)
+		if process != nil && process.Signal(syscall.Signal(0)) == nil {
+			return fmt.Errorf("process %d of %s has not been reaped", process.Pid, n.Name)
 		}
 		return nil
 	})
@@ -105,7 +106,7 @@ func (n *Node) Start() {
 	KillOnExit(command)
 	command.Stdout, command.Stderr = logFile, logFile
 	require.NoError(t, command.Start())
-	n.PID = command.Process.Pid
+	n.PID, n.process = command.Process.Pid, command.Process
 	exited := make(chan error, 1)
 	go func() { exited <- command.Wait() }()
 	WaitUntil(t, func() error {
