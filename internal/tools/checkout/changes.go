@@ -49,6 +49,10 @@ type LocalChanges struct {
 	possibleSubmodules []string
 	// untrackedDirectories are the scanned directories that hold no record, in no order.
 	untrackedDirectories []string
+	// repositoryDirectories are the nested repositories and the submodules, which the scan does not enter, in no order.
+	repositoryDirectories []string
+	// ignoredMoves are the deletions whose files a directory rename has put at ignored paths that are not included.
+	ignoredMoves []fileMove
 	// replacedFiles are the deletions of tracked files above a selected path, which are not selected themselves.
 	replacedFiles []LocalChange
 }
@@ -110,6 +114,9 @@ func (c *Checkout) scanPaths(ctx context.Context, selectedPaths, includedPaths [
 		return !scan.isPathSelected(path) || isSelected(path, includedPaths)
 	})
 	if err := scan.scanCheckout(ctx); err != nil {
+		return nil, err
+	}
+	if err := scan.scanIgnoredMoves(); err != nil {
 		return nil, err
 	}
 	slices.SortFunc(scan.changes.Files, func(left, right LocalChange) int { return strings.Compare(left.Path, right.Path) })

@@ -77,8 +77,9 @@ func (c *Checkout) Save(ctx context.Context, store *client.Client, options SaveO
 	if options.Agent == c.metadata.Agent {
 		options.Agent = "" // an advised command needs no flag for the default
 	}
-	err = cmp.Or(c.checkStateIsOwn(changes), c.checkSaveOptions(options, changes), c.checkMoveTargetsAreSavable(changes),
-		c.checkMovesAreComplete(options, changes), changes.withheld.checkPossibleCopies(changes.Skipped, options))
+	err = cmp.Or(c.checkStateIsOwn(changes), c.checkSaveOptions(options, changes), c.checkMoveTargetsAreSavable(options, changes),
+		c.checkMovesAreComplete(options, changes), changes.withheld.checkPossibleCopies(changes.Skipped, options),
+		checkIgnoredMoves(options, changes))
 	if err != nil {
 		return result, fmt.Errorf("nothing was saved: %w", err)
 	}

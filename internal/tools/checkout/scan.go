@@ -134,6 +134,7 @@ func (s *scanner) scanDirectory(ctx context.Context, cursor *localfs.Cursor, sco
 	if isUntracked && (isRepository || len(names) == 0) {
 		if isRepository {
 			s.addSkipped(scope.path, "it is a nested git repository or checkout")
+			s.addRepositoryDirectory(scope.path)
 		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -248,6 +249,7 @@ func (s *scanner) isInsidePrefixes(path string, isDirectory bool) bool {
 // compareFile compares the tracked file at path, which is the child of directory with the metadata info, with its base.
 func (s *scanner) compareFile(directory *os.Root, path string, info fs.FileInfo, base *record) error {
 	if info.IsDir() {
+		s.addRepositoryDirectory(path)
 		s.refreshSignature(path, base, readSubmoduleSignature(directory, info.Name()))
 		return nil
 	}
@@ -319,6 +321,12 @@ func (s *scanner) addChange(edit LocalChange, content []byte) {
 	} else {
 		s.changes.replacedFiles = append(s.changes.replacedFiles, edit)
 	}
+}
+
+func (s *scanner) addRepositoryDirectory(path string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.changes.repositoryDirectories = append(s.changes.repositoryDirectories, path)
 }
 
 func (s *scanner) addSkipped(path, reason string) {

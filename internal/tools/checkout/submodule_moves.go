@@ -49,10 +49,7 @@ func (c *Checkout) checkSubmoduleMoves(deletions []client.Entry, changes *LocalC
 	if len(deletions) == 0 {
 		return nil
 	}
-	targets, err := c.indexUnsavedDirectories(changes)
-	if err != nil {
-		return err
-	}
+	targets := c.indexUnsavedDirectories(changes)
 	return c.viewState(func(state *transaction) error {
 		for _, deleted := range deletions {
 			base, err := state.getRecord(deleted.Path)
@@ -75,8 +72,8 @@ func (c *Checkout) checkSubmoduleMoves(deletions []client.Entry, changes *LocalC
 }
 
 // indexUnsavedDirectories maps the signature of each untracked directory that is not ignored, and holds no edit, to its path.
-func (c *Checkout) indexUnsavedDirectories(changes *LocalChanges) (map[signature]string, error) {
-	_, outsideDirectories, err := c.listFilesBeyondPrefixes(changes.Skipped)
+func (c *Checkout) indexUnsavedDirectories(changes *LocalChanges) map[signature]string {
+	_, outsideDirectories := c.listFilesBeyondPrefixes(changes)
 	cursor, paths := localfs.NewCursor(c.root), map[signature]string{}
 	defer cursor.Close()
 	for _, directoryPath := range slices.Concat(changes.untrackedDirectories, outsideDirectories) {
@@ -85,5 +82,5 @@ func (c *Checkout) indexUnsavedDirectories(changes *LocalChanges) (map[signature
 		}
 	}
 	delete(paths, signature{})
-	return paths, err
+	return paths
 }

@@ -15,7 +15,7 @@ const reasonOutsidePrefixes = "it is outside the checkout's prefixes"
 func quoteRootPath(path string) string { return gitformat.QuoteShellWord(":/" + path) }
 
 // checkMoveTargetsAreSavable refuses to delete a file or a submodule that has moved to a path that no save can add.
-func (c *Checkout) checkMoveTargetsAreSavable(changes *LocalChanges) error {
+func (c *Checkout) checkMoveTargetsAreSavable(options SaveOptions, changes *LocalChanges) error {
 	deletions, err := c.listDeletedContents(changes)
 	if err != nil || len(deletions) == 0 {
 		return err
@@ -24,6 +24,9 @@ func (c *Checkout) checkMoveTargetsAreSavable(changes *LocalChanges) error {
 		return err
 	}
 	if err := c.checkMovesToPreservedFiles(deletions, changes); err != nil {
+		return err
+	}
+	if err := c.checkMovesIntoRepositories(deletions, options, changes); err != nil {
 		return err
 	}
 	source, target, err := c.findMoveBeyondPrefixes(deletions, changes)
@@ -63,9 +66,9 @@ func (c *Checkout) checkMovesToPreservedFiles(deletions []client.Entry, changes 
 
 // findMoveBeyondPrefixes returns a deletion whose inode or content is in a file outside the prefixes, and in no added file.
 func (c *Checkout) findMoveBeyondPrefixes(deletions []client.Entry, changes *LocalChanges) (source, target string, _ error) {
-	outsidePaths, _, err := c.listFilesBeyondPrefixes(changes.Skipped)
+	outsidePaths, _ := c.listFilesBeyondPrefixes(changes)
 	if len(outsidePaths) == 0 {
-		return "", "", err
+		return "", "", nil
 	}
 	added, err := c.indexMoveTargets(changes.listAddedPaths())
 	if err != nil {
@@ -87,34 +90,39 @@ func (c *Checkout) findMoveBeyondPrefixes(deletions []client.Entry, changes *Loc
 	return "", "", err
 }
 
-// listFilesBeyondPrefixes leaves out ignored files, to which a move is a deletion in every checkout.
-func (c *Checkout) listFilesBeyondPrefixes(skipped []Omission) (paths, directories []string, _ error) {
-	_, rules, err := c.loadLocalRules()
-	if err != nil {
-		return nil, nil, err
-	}
-	for _, omission := range skipped {
-		if omission.Reason != reasonOutsidePrefixes {
-			continue
-		} else if info, err := c.root.Lstat(omission.Path); err != nil || !info.IsDir() {
-			paths = append(paths, omission.Path)
-			continue
+func (c *Checkout) listFilesBeyondPrefixes(changes *LocalChanges) (paths, directories []string) {
+	for _, omission := range changes.Skipped {
+		if omission.Reason == reasonOutsidePrefixes {
+			filesBelow, directoriesBelow := c.listUnignoredPaths(omission.Path, changes.withheld)
+			paths, directories = append(paths, filesBelow...), append(directories, directoriesBelow...)
 		}
-		// An unreadable directory is no reason to refuse a save that does not include it.
-		_ = fs.WalkDir(c.root.FS(), omission.Path, func(filePath string, entry fs.DirEntry, err error) error {
-			if err != nil {
-				return fs.SkipDir
-			}
-			isIgnored, _ := rules.isIgnored(filePath, entry.IsDir())
-			if isIgnored = isIgnored || isRepositoryName(entry.Name()); isIgnored && entry.IsDir() {
-				return fs.SkipDir
-			} else if entry.IsDir() {
-				directories = append(directories, filePath)
-			} else if !isIgnored {
-				paths = append(paths, filePath)
-			}
-			return nil
-		})
 	}
-	return paths, directories, nil
+	return paths, directories
+}
+
+// listUnignoredPaths returns the files and directories at or below root, except the ignored and excluded ones,
+// to which a move is a deletion in every checkout.
+func (c *Checkout) listUnignoredPaths(root string, withheld *withheldSet) (paths, directories []string) {
+	excludeRules, _ := withheld.loadExcludeRules() // the scan has read excludeFile
+	visitPath := func(filePath string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return fs.SkipDir // an unreadable directory is no reason to refuse a save that does not include it
+		}
+		isIgnored, _ := withheld.isIgnored(filePath, entry.IsDir())
+		isExcluded, _ := excludeRules.isIgnored(filePath, entry.IsDir())
+		if isIgnored = isIgnored || isExcluded || isRepositoryName(entry.Name()); isIgnored && entry.IsDir() {
+			return fs.SkipDir
+		} else if entry.IsDir() {
+			directories = append(directories, filePath)
+		} else if !isIgnored {
+			paths = append(paths, filePath)
+		}
+		return nil
+	}
+	if info, err := c.root.Lstat(root); err == nil && info.IsDir() {
+		_ = fs.WalkDir(c.root.FS(), root, visitPath)
+	} else if err == nil {
+		_ = visitPath(root, fs.FileInfoToDirEntry(info), nil)
+	}
+	return paths, directories
 }
