@@ -67,9 +67,10 @@ func (o *observer) checkHandovers(previous, next *cluster.View) {
 func (s *simulation) checkSlots() error {
 	view, head := s.newestView, s.observer.getHead()
 	indexers := view.ListNodes(cluster.Indexer)
+	groupCount := max(min(len(indexers)/2, 16), len(indexers)/3) // up to 16 pairs, then groups of three
 	for _, id := range indexers {
 		group, _ := view.FindGroupOf(id)
-		if len(view.Groups) != len(indexers)/2 || group.IsAcquiring() || group.Slots.Len() < cluster.SlotCount/len(view.Groups) {
+		if len(view.Groups) != groupCount || group.IsAcquiring() || group.Slots.Len() < cluster.SlotCount/len(view.Groups) {
 			return fmt.Errorf("the groups of %d indexers are %+v", len(indexers), view.Groups)
 		}
 		m, isRunning := s.getNode(id).machine.(*indexerMachine)

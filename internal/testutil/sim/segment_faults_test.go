@@ -18,10 +18,13 @@ func runSegmentFault(t *testing.T, inject segmentFault) {
 
 // runOnIdleCluster runs script on an idle cluster with one shard, and the production limits.
 func runOnIdleCluster(t *testing.T, script func(*simulation)) {
+	runWithNodeCounts(t, clusterfile.Counts{LogServers: 3, Sequencers: 3, Indexers: 2, Gateways: 1}, script)
+}
+
+func runWithNodeCounts(t *testing.T, counts clusterfile.Counts, script func(*simulation)) {
 	_, err := runSeed(1, nil, func(s *simulation) {
 		s.scenario = scenario{
-			counts: clusterfile.Counts{LogServers: 3, Sequencers: 3, Indexers: 2, Gateways: 1},
-			paths:  collidingPaths, maxFlushLatency: time.Millisecond,
+			counts: counts, paths: collidingPaths, maxFlushLatency: time.Millisecond,
 			limits: limits{
 				queuedWriteCount: 256, lookupReceiptCount: protocol.MaxReceiptsPerCursor,
 				recentFeedBytes: 128 << 20, blockBytes: 48 << 10, callTimeout: 5 * time.Second,
