@@ -67,10 +67,12 @@ func readRecords(reader logstore.RecordReader, request *protocol.PullRecords, ma
 
 // handleFetchHeaders substitutes a segment's end for an anchor past it that this replica lacks. A resolver's anchor is a
 // durable tail, but a writer may close the segment below it, and the records past an end are never copied or repaired.
+// It does the same for another hash at the end: after a lost disk, a recovery may choose a broken writer's other record.
 func (r *Replica) handleFetchHeaders(from protocol.Address, request *protocol.FetchHeaders) {
 	ends := map[protocol.SegmentID]protocol.Prefix{}
 	for _, requested := range request.Ranges {
-		if s := r.segments.byID[requested.Segment]; s != nil && s.Closed && requested.Anchor.Last > s.End {
+		s, anchor := r.segments.byID[requested.Segment], requested.Anchor
+		if s != nil && s.Closed && (anchor.Last > s.End || anchor.Last == s.End && !anchor.Hash.Matches(s.EndHash)) {
 			ends[s.ID] = s.GetCommitted()
 		}
 	}
