@@ -14,6 +14,17 @@ type indexerState struct {
 	isLagging                  bool
 	// hasNewStatus means that position is from after queriedAt.
 	hasNewStatus bool
+	// isStalled means that its statuses have repeated position for MaxRetryInterval, since positionChangedAt.
+	isStalled         bool
+	positionChangedAt time.Duration
+}
+
+func (s *indexerState) recordStatus(now time.Duration, status *protocol.OutcomeStatus) {
+	if status.Position != s.position {
+		s.positionChangedAt = now
+	}
+	s.position, s.isLagging, s.hasNewStatus = status.Position, status.IsLagging, true
+	s.isStalled = now-s.positionChangedAt >= MaxRetryInterval
 }
 
 // queryIndexer sends at most one query in an interval, whatever the number of logs that wait.
@@ -40,14 +51,15 @@ func (p *peer) isWorseThan(other *peer, now, minSilence time.Duration) bool {
 }
 
 // listCandidates returns the members of the agent's group, in the order of preference. It adds
-// the next group while all so far are silent, and also if those of the agent's own have no feed.
+// the next group while all so far are silent, and also if those of the agent's own have no feed or are stalled.
+// A group that is partitioned together with a resolver has a feed, and only another group shows that the history advances.
 func (w *watch) listCandidates(now, timeout time.Duration) (candidates []*peer) {
 	for members := range w.client.config.Views.Get().OrderIndexers(w.agent) {
 		isOwner, isUsable := len(candidates) == 0, false
 		for _, node := range members {
 			member := w.client.getPeer(node)
 			isSilent := member.disconnected || member.getSilence(now) >= timeout
-			candidates, isUsable = append(candidates, member), isUsable || !isSilent && (!isOwner || !member.isLagging)
+			candidates, isUsable = append(candidates, member), isUsable || !isSilent && (!isOwner || !member.isLagging && !member.isStalled)
 		}
 		if isUsable {
 			break

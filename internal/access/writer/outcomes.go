@@ -123,7 +123,7 @@ func (c *Client) handleOutcomeStatus(now time.Duration, source *peer, status *pr
 	if status.Position > source.position {
 		c.advancedAt = now
 	}
-	source.position, source.isLagging, source.hasNewStatus = status.Position, status.IsLagging, true
+	source.recordStatus(now, status)
 	w := c.watches[status.Log]
 	if w == nil || w.indexer != source {
 		return

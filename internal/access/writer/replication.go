@@ -23,6 +23,9 @@ type replica struct {
 	sent, connection uint64
 	acknowledged     uint64
 	acknowledgedAt   time.Duration
+	// firstAcknowledgedAt is the time of its first acknowledgement of a record that is not durable, since replicator.waitingSince.
+	// That measures its speed: the later ones depend on when the agent saves.
+	firstAcknowledgedAt time.Duration
 	// isRegistered means that the grant was sent under connection.
 	isRegistered bool
 	// resendWindow bounds the records in flight, unless it is 0.
@@ -158,6 +161,9 @@ func (l *Log) handleAcknowledgement(now time.Duration, node cluster.NodeID, sign
 	source.acknowledgedAt = now
 	agreeingCount, differingCount := 0, 0
 	if signed.Tail > l.records.durable {
+		if source.firstAcknowledgedAt <= l.replicator.waitingSince {
+			source.firstAcknowledgedAt = now
+		}
 		agreeingCount, differingCount = l.records.getEntry(signed.Tail).signatures.addSignature(l.segment.FindReplica(node), signed)
 	}
 	// Replicas differ only if the record changed on its way to one. A new segment gets it again.

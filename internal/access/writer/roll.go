@@ -49,7 +49,7 @@ func (r *replicator) computeFlushTimeout() time.Duration {
 	}
 	for index := range r.replicas {
 		if member := &r.replicas[index]; member.acknowledged > r.records.durable {
-			expected = max(expected, min(member.acknowledgedAt-r.waitingSince, slowReplicaTimeout))
+			expected = max(expected, min(member.firstAcknowledgedAt-r.waitingSince, slowReplicaTimeout))
 		}
 	}
 	return max(slowReplicaTimeout<<r.flushTimeoutShift, slownessFactor*expected)
@@ -113,7 +113,7 @@ func (r *replicator) isStalled(now time.Duration, member *replica) bool {
 	}
 	// A query waits in the same queues as the record. So while all three are silent, they are more often overloaded than gone.
 	return member.peer.getSilence(now) >= slownessFactor*timeout || slices.ContainsFunc(r.replicas[:], func(other replica) bool {
-		return other.acknowledged > r.records.durable && other.acknowledgedAt-r.waitingSince <= waited/slownessFactor
+		return other.acknowledged > r.records.durable && other.firstAcknowledgedAt-r.waitingSince <= waited/slownessFactor
 	})
 }
 

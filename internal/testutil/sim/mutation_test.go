@@ -70,6 +70,8 @@ func TestMutations(t *testing.T) {
 	runMutations(t, permits, formerVoterMutations, "-run", "^TestFormerVoters")
 	runMutations(t, permits, backlogMutations, "-run", "^TestNewLeaderListsABacklog$")
 	runMutations(t, permits, lostContentMutations, "-run", "^TestRestoreWaitsForLostContent$")
+	runMutations(t, permits, staleAnchorMutations, "-run", "^TestStaleAnchor")
+	runMutations(t, permits, partialOutageMutations, "-run", "^TestPartialOutage")
 	runMutations(t, permits, damageMutations, "-run", "^TestDamageAtTheCutLosesNoUncutRecord$")
 	for seed := uint64(1); seed <= 10; seed++ {
 		if selected := selectBottleneck(seed); !selected.isSingleNode {
