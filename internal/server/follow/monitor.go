@@ -38,17 +38,26 @@ func (s *server) startMonitors(source *stream) {
 
 // detectIsolation covers an idle stream, because a resolver that is cut off responds like one in an idle cluster.
 func (s *server) detectIsolation(source *stream) {
+	// The state of the previous stream has any age, so it is probed before the first request's wait ends.
+	if source.isolation.Load() != notIsolated && source.next.Wait(source.lifetime, 1) == nil {
+		s.updateIsolation(source, source.next.Get())
+	}
 	for next := source.next.Get(); retry.Sleep(source.lifetime, lagTimeout); next = source.next.Get() {
-		isIdle := func() bool {
-			return !source.isRelayed.Load() && source.next.Get() == next && source.lifetime.Err() == nil
-		}
-		if !isIdle() {
-			continue
-		}
-		if state := s.prober.probeIsolation(source.lifetime, next); isIdle() {
-			if source.isolation.Store(state); state != notIsolated {
-				s.degradation.extendPeriod()
-			}
+		s.updateIsolation(source, next)
+	}
+}
+
+// updateIsolation does nothing unless source still waits for a resolver's position next.
+func (s *server) updateIsolation(source *stream, next uint64) {
+	isIdle := func() bool {
+		return !source.isRelayed.Load() && source.next.Get() == next && source.lifetime.Err() == nil
+	}
+	if !isIdle() {
+		return
+	}
+	if state := s.prober.probeIsolation(source.lifetime, next); isIdle() {
+		if source.isolation.Store(state); state != notIsolated {
+			s.degradation.extendPeriod()
 		}
 	}
 }

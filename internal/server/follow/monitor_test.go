@@ -86,3 +86,37 @@ func TestIsolationOutlastsAPauseBetweenRequests(t *testing.T) {
 		}
 	})
 }
+
+// isolateIdleServer returns once the server has refused a follower, and has then had none for longer than avoidancePeriod.
+func (f *fixture) isolateIdleServer() (followHead func() error) {
+	f.resolver.position.Advance(f.getEnd())
+	f.resolver.isCutOff.Store(true)
+	followHead = func() error {
+		_, err := f.server.followHistory(f.Context(), &protocol.FollowHistory{From: f.getEnd() + 1})
+		return err
+	}
+	for followHead() == nil {
+		continue
+	}
+	time.Sleep(2 * avoidancePeriod)
+	return followHead
+}
+
+func TestIsolationOutlastsTheAvoidancePeriod(t *testing.T) {
+	runFixture(t, 5, func(f *fixture) {
+		followHead := f.isolateIdleServer()
+		for range 4 * lagTimeout / protocol.FollowWait {
+			require.ErrorContains(f, followHead(), "neither a sequencer leader nor every resolver")
+		}
+	})
+}
+
+func TestIsolationThatEndedWithoutFollowersRefusesNoRequest(t *testing.T) {
+	runFixture(t, 5, func(f *fixture) {
+		followHead := f.isolateIdleServer()
+		f.resolver.isCutOff.Store(false)
+		for range 4 * lagTimeout / protocol.FollowWait {
+			require.NoError(f, followHead())
+		}
+	})
+}

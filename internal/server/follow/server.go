@@ -128,7 +128,7 @@ func (s *server) renewStream() *stream {
 	if s.stream == nil || s.stream.lifetime.Err() != nil || !s.stream.idleTimer.Reset(idleTimeout) {
 		previous := s.stream
 		s.stream = startStream(s.relay, s.resolvers, s.windowBytes)
-		if previous != nil && s.degradation.isActive() { // refused followers may retry too rarely to keep a stream
+		if previous != nil { // refused followers may retry too rarely to keep a stream
 			s.stream.isolation.Store(previous.isolation.Load())
 		}
 		s.startMonitors(s.stream)
