@@ -219,7 +219,8 @@ class Client:
         query |= {"follow": "true" if follow else None, "progress": "true"}
         if end is not None and first > end:
             return
-        for line in self._transport.stream(Request("GET", "/v1/history", query), self._transport.read_json_lines):
+        request = Request("GET", "/v1/history", query, is_follow=follow)
+        for line in self._transport.stream(request, self._transport.read_json_lines):
             position = line["progress"] if "progress" in line else line["position"]
             # A retry resumes here. The progress of a gateway that lags is lower.
             query["from"] = first = max(first, position + 1)

@@ -47,6 +47,8 @@ class Request:
     body: bytes | None = None
     # Gets the deadline, and replaces query before each attempt. Such a request is also retried when it is fenced.
     fetch_condition: Callable[[float], Query] | None = None
+    # An idle follow has about one line per second, so a shorter silence is no fault, whatever the timeout.
+    is_follow: bool = False
     # Set once an attempt may have taken effect without a response.
     is_ambiguous: bool = False
     # is_sent: the last attempt wrote all of its bytes. may_have_arrived: so did an attempt that set is_ambiguous.
@@ -199,7 +201,8 @@ class Transport:
         remaining_seconds = request.progress_time + self.timeout - time.monotonic()
         header_seconds += max(size_seconds, min(size_seconds * factor, remaining_seconds - header_seconds))
         body_seconds = min(self.timeout / 2, (MAX_SERVER_WAIT_SECONDS + RESPONSE_GRACE_SECONDS) * factor)
-        return header_seconds, max(body_seconds, min(self.timeout, RESPONSE_GRACE_SECONDS))
+        min_body_seconds = RESPONSE_GRACE_SECONDS if request.is_follow else min(self.timeout, RESPONSE_GRACE_SECONDS)
+        return header_seconds, max(body_seconds, min_body_seconds)
 
     def _check_identity(self, response: http.client.HTTPResponse, request_id: str) -> None:
         if (echoed_id := response.getheader("Cutlog-Request-Id", request_id)) != request_id:

@@ -45,3 +45,17 @@ class ProgressTest(unittest.TestCase):
             sizes = iter([400, 400, 1000])
             with self.assertRaises(cutlog.CutlogError, msg="the same bytes again are no progress"):
                 client.read_file("file")
+
+    def test_follow_with_a_short_timeout_waits_for_the_next_progress_line(self) -> None:
+        lines = [b'{"progress":0}\n', b'{"progress":1}\n']
+        request_paths: list[str] = []
+
+        def respond(handler: BaseHTTPRequestHandler) -> None:
+            request_paths.append(handler.path)
+            send_response(handler, 200, lines[0].decode(), **{"Content-Length": str(sum(map(len, lines)))})
+            time.sleep(0.3)
+            handler.wfile.write(lines[1])
+
+        with cutlog.Client(start_gateway(self, respond), timeout=0.1) as client:
+            self.assertEqual(list(client.list_history(1, 1, follow=True)), [])
+        self.assertEqual(len(request_paths), 1)
