@@ -128,15 +128,24 @@ func classifyRequest(request *http.Request, view *cluster.View) requestKind {
 			return saveRequest
 		}
 	case "tunnel":
-		nodeText, _, _ := strings.Cut(remainder, "/")
-		id, _ := strconv.ParseUint(nodeText, 10, 32) // the tunnel refuses an unknown node
-		if target, _ := view.FindNode(cluster.NodeID(id)); target.Role == cluster.LogServer {
+		if target, _ := view.FindNode(parseTunnelTarget(request)); target.Role == cluster.LogServer {
 			return saveRequest
 		} else if target.Role == cluster.Sequencer {
 			return leaderRequest
 		}
 	}
 	return readRequest
+}
+
+// parseTunnelTarget returns 0 unless request is for the tunnel to a node. The tunnel refuses an unknown one.
+func parseTunnelTarget(request *http.Request) cluster.NodeID {
+	remainder, isTunnelled := strings.CutPrefix(request.URL.Path, "/v1/tunnel/")
+	if !isTunnelled {
+		return 0
+	}
+	nodeText, _, _ := strings.Cut(remainder, "/")
+	id, _ := strconv.ParseUint(nodeText, 10, 32)
+	return cluster.NodeID(id)
 }
 
 // isRelayable accepts the public API, except requests for this node itself and those whose only credential is a certificate.
@@ -156,7 +165,7 @@ func (m *Monitor) routeRequest(writer http.ResponseWriter, request *http.Request
 	ctx, cancel := context.WithCancelCause(request.Context())
 	defer cancel(nil)
 	defer context.AfterFunc(current.abandoned, func() { cancel(errRouteChanged) })()
-	target, isRelayed := m.environment.Views.Get().FindNode(current.gateway)
+	target, isRelayed := m.environment.Views.Get().FindNode(m.selectGateway(request, current.gateway))
 	if !isRelayed {
 		local.ServeHTTP(writer, request.WithContext(ctx))
 		return

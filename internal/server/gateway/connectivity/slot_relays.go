@@ -2,6 +2,8 @@ package connectivity
 
 import (
 	"context"
+	"net/http"
+	"slices"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 )
@@ -18,6 +20,23 @@ func (m *Monitor) FindSlotRelay(slot cluster.Slot) []cluster.NodeID {
 		return relays[slot]
 	}
 	return nil
+}
+
+// selectGateway returns routeGateway, unless request is a tunnel to a group that it misses and another gateway reaches.
+func (m *Monitor) selectGateway(request *http.Request, routeGateway cluster.NodeID) cluster.NodeID {
+	target := parseTunnelTarget(request)
+	if target == 0 {
+		return routeGateway
+	}
+	group, _ := m.environment.Views.Get().FindGroupOf(target)
+	if group.Slots.IsEmpty() {
+		return routeGateway
+	}
+	relays := m.FindSlotRelay(group.Slots.GetFirst())
+	if len(relays) == 0 || slices.Contains(relays, routeGateway) {
+		return routeGateway
+	}
+	return slices.Max(relays)
 }
 
 func (m *Monitor) getMissedSlots() cluster.SlotSet {
