@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -145,6 +146,38 @@ func (p *process) awaitRemovalConfirmation(ctx context.Context, view *cluster.Vi
 	return ctx.Err() == nil
 }
 
+// hasUnconfirmedSiblingRemoval reports whether this node is a copy, and view newly removes a log server of its host. A restore may
+// discard that removal, but the supervisor starts no node that a saved view of the host removes.
+func (p *process) hasUnconfirmedSiblingRemoval(view *cluster.View) bool {
+	if self, _ := view.FindNode(p.Self.ID); self.Removed && self.Role == cluster.LogServer {
+		return false // awaitRemovalConfirmation has confirmed view
+	}
+	if !p.Dialer.IsUnconfirmedCopy() || p.confirmed.Err() != nil {
+		return false
+	}
+	saved, _ := loadState(p.DataDirectory) // an unreadable state is replaced
+	if saved == nil || saved.View.HistoryID != view.HistoryID {
+		return false
+	}
+	return slices.ContainsFunc(saved.View.ListNodes(cluster.LogServer), func(id cluster.NodeID) bool {
+		server, _ := view.FindNode(id)
+		return server.Removed && cluster.IsSameHost(server.Host, p.Self.Host)
+	})
+}
+
+// awaitViewConfirmation returns false if view is replaced, or ctx ends, first.
+func (p *process) awaitViewConfirmation(ctx context.Context, view *cluster.View) bool {
+	if current, changed := p.Views.Watch(); current == view {
+		select {
+		case <-p.confirmed.Done():
+			return true
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return false
+}
+
 func (p *process) watchViews(ctx context.Context, stop context.CancelCauseFunc) {
 	historyID := p.savedHistoryID
 	p.Views.Follow(ctx, func(view *cluster.View) {
@@ -160,10 +193,14 @@ func (p *process) watchViews(ctx context.Context, stop context.CancelCauseFunc) 
 		if !p.awaitRemovalConfirmation(ctx, view) {
 			return
 		}
-		if view.Version > 0 {
+		saveView := func() {
 			if err = p.saveState(view); err != nil {
 				p.Logger.Warn("cannot save the cluster view", "error", err)
 			}
+		}
+		isSaveDeferred := p.hasUnconfirmedSiblingRemoval(view)
+		if view.Version > 0 && !isSaveDeferred {
+			saveView()
 		}
 		if credentials := p.options.Credentials; credentials != nil {
 			if err := auth.RecordRevocations(credentials.Directory, view.RevokedTokens); err != nil {
@@ -172,6 +209,9 @@ func (p *process) watchViews(ctx context.Context, stop context.CancelCauseFunc) 
 		}
 		if self, _ := view.FindNode(p.Self.ID); self.Removed {
 			stop(ErrRemoved)
+		}
+		if isSaveDeferred && p.awaitViewConfirmation(ctx, view) {
+			saveView()
 		}
 		for disk.IsFullError(err) && p.Views.Get() == view {
 			if time.Sleep(diskSampleInterval); ctx.Err() != nil {
