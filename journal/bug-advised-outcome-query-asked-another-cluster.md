@@ -6,8 +6,8 @@
 
 **Cause.** The advice dropped `--server`, `--ca-file` and `--token-file`. `revert` had got them in its own advice, by code of its own.
 
-**Fix.** `formatConnectionFlags` serves both commands, and the `show` that `revert` advises.
+**Fix.** `formatConnectionFlags` serves both commands, the `show` that `revert` advises, and the `export`, `diff`, `rm` and `revert` that a refused import or export advises.
 
-**Cost.** None. The `export` and `rm` that a refused import advises still lack these flags.
+**Cost.** None.
 
-**Test.** `TestTimedOutPutAdvisesAQueryWithItsEpoch`.
+**Tests.** `TestTimedOutPutAdvisesAQueryWithItsEpoch`, `TestRefusedImportAdvisesCommandsWithItsConnectionFlags`.

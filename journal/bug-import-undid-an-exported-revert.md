@@ -52,7 +52,7 @@ Advising the merged branch instead of a new one was considered and not tried. It
 - Git must run once for each commit or batch, not for each path.
 - Another clone cannot know an export that was squashed without its trailers, except by checking every stored version of a path.
 
-**Tests.** `test/campaign/dropped_reverts_test.go`. Expected failures: `TestKnownIssueImportUndoesARevertOfASquashWithoutTrailers`, `TestKnownIssueImportUndoesARevertOfAChangeThatUpstreamRewrote`. Ways around: `TestMergedBranchCarriesTheRevertOfItsExport`, `TestCherryPickCarriesTheRevertOfASquashedExport`.
+**Tests.** `test/campaign/dropped_reverts_test.go`. Expected failures: `TestKnownIssueImportUndoesARevertOfASquashWithoutTrailers`, `TestKnownIssueImportUndoesARevertOfAChangeThatUpstreamRewrote`, `TestKnownIssueImportUndoesARevertToTheMergedVersionOfASquashedBranch`. Ways around: `TestMergedBranchCarriesTheRevertOfItsExport`, `TestCherryPickCarriesTheRevertOfASquashedExport`.
 Against the failed attempt's regressions: `TestNewBranchDeliversTheWorkOfARevertedMerge`, `TestNewBranchDoesNotContinueACheckedOutExport`, `TestImportAcceptsAnUpstreamFileAtThePathOfARejectedOne`, `TestImportAcceptsThatUpstreamRevertedASquashedExport` and `TestImportAcceptsThatUpstreamRevertedARevert`.
 
 **Second reading of 4c2c1644.** The tests became weaker, as the removal requires, and the expected failures have fewer cases than the removed tests. The two for reverts check one path instead of five, and only `--replace`.

@@ -37,7 +37,7 @@ func newExportCommand() *cobra.Command {
 			return err
 		}
 		defer store.Close()
-		options.Repository, options.Position = arguments[0], positions[0]
+		options.Repository, options.Position, options.ConnectionFlags = arguments[0], positions[0], flags.formatConnectionFlags()
 		result, err := gitbridge.Export(command.Context(), store, options)
 		if err != nil {
 			return err

@@ -45,7 +45,7 @@ func newImportCommand() *cobra.Command {
 		if options.JobCount < 1 || options.JobCount > maxImportJobs {
 			return newUsageError("--jobs is %d, expected 1 to %d", options.JobCount, maxImportJobs)
 		}
-		options.Source, options.IncludeIgnored = arguments[0], !*honorsGitignore
+		options.Source, options.IncludeIgnored, options.ConnectionFlags = arguments[0], !*honorsGitignore, flags.formatConnectionFlags()
 		if options.Force && !options.Replace {
 			return newUsageError("--force needs --replace")
 		}

@@ -19,9 +19,9 @@ func init() { registerCommand(groupWrite, newRevertCommand) }
 
 type revertFlags struct {
 	*storeFlags
-	agent, since, author, message string
-	isDryRun, isForced            bool
-	ignoresDependencies           bool
+	agent, since, path, author, message string
+	isDryRun, isForced                  bool
+	ignoresDependencies                 bool
 }
 
 func newRevertCommand() *cobra.Command {
@@ -34,6 +34,7 @@ func newRevertCommand() *cobra.Command {
 	flags := &revertFlags{storeFlags: addStoreFlags(command)}
 	command.Flags().StringVar(&flags.agent, "agent", "", "revert the changes of this `agent`")
 	command.Flags().StringVar(&flags.since, "since", "", "revert the agent's changes after this `position` or tag")
+	command.Flags().StringVar(&flags.path, "path", "", "revert the agent's changes to only this `file`")
 	command.Flags().StringVar(&flags.author, "as", "", "the `agent` that saves the revert (default $CUTLOG_AGENT, or revert)")
 	command.Flags().StringVarP(&flags.message, "message", "m", "", "the message of the new changes")
 	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "list the files, and save nothing")
@@ -41,9 +42,17 @@ func newRevertCommand() *cobra.Command {
 	command.Flags().BoolVar(&flags.ignoresDependencies, "ignore-dependencies", false,
 		"leave only the edited files as they are, even if that splits a move")
 	command.MarkFlagsRequiredTogether("agent", "since")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if (len(arguments) == 1) == command.Flags().Changed("agent") {
 			return newUsageError("give either POSITION, or --agent and --since")
+		}
+		if command.Flags().Changed("path") {
+			if len(arguments) == 1 {
+				return newUsageError("--path needs --agent and --since")
+			}
+			if flags.path, err = resolveFilePath(flags.path); err != nil {
+				return err
+			}
 		}
 		store, positions, err := flags.openStore(cmp.Or(flags.since, getOptionalArgument(arguments, 0)))
 		if err != nil {
@@ -62,7 +71,7 @@ func (f *revertFlags) revertChanges(ctx context.Context, store *client.Client, p
 		plan, err = revert.PlanPosition(ctx, store, position)
 	} else {
 		message = fmt.Sprintf("Revert agent %s since position %d", f.agent, position)
-		plan, err = revert.PlanAgent(ctx, store, f.agent, position)
+		plan, err = revert.PlanAgentFile(ctx, store, f.agent, position, f.path)
 	}
 	if err != nil {
 		return err
@@ -120,7 +129,7 @@ func (f *revertFlags) printPlan(plan *revert.Plan, position uint64, positions []
 	}
 	if slices.ContainsFunc(plan.LaterEdits, func(edit revert.LaterEdit) bool { return edit.DependsOn != "" }) {
 		return fmt.Errorf("%w\nto restore the dependent files and keep the others' edits, run `%s --ignore-dependencies`; "+
-			"text that moved between the listed files may then be in both, or in neither", err, f.formatCommand(position))
+			"text that moved between the listed files may then be in both, or in neither", err, f.formatCommand(position, f.path))
 	}
 	return err
 }
@@ -129,16 +138,26 @@ func (f *revertFlags) describeUnchangedFile(edit revert.LaterEdit) string {
 	remedy := fmt.Sprintf("to see where agent %s may have moved it, run `cutlog show %d%s`",
 		edit.Agent, edit.Position, f.formatConnectionFlags())
 	if edit.IsOverwritten {
-		remedy = fmt.Sprintf("to restore the overwritten version of agent %s, run `%s`", edit.Agent, f.formatCommand(edit.Position))
+		// Without --path, the command would also restore the agent's own abandoned edits of that position.
+		format := "to restore the overwritten version of agent %s, run `%s`"
+		if f.isDryRun {
+			format = "to restore the overwritten version of agent %s, run `%s --dry-run`, and repeat that without --dry-run"
+		}
+		remedy = fmt.Sprintf(format, edit.Agent, f.formatCommand(edit.Position, edit.Current.Path))
 	}
 	return fmt.Sprintf("%s has its previous state, so --force does not change it; %s", quoteText(edit.Current.Path), remedy)
 }
 
-// formatCommand returns the command line that repeats the revert, without --dry-run.
-func (f *revertFlags) formatCommand(position uint64) string {
+// formatCommand returns the command line that repeats the revert, without --dry-run. An empty path selects every file.
+func (f *revertFlags) formatCommand(position uint64, path string) string {
 	command := fmt.Sprintf("cutlog revert %d", position)
 	if f.agent != "" {
 		command = fmt.Sprintf("cutlog revert --agent %s --since %d", gitformat.QuoteShellWord(f.agent), position)
+	}
+	if quoteText(path) != path { // a control character must not reach the terminal
+		command += " --path " + rootMarker + "PATH"
+	} else if path != "" {
+		command += " --path " + rootMarker + gitformat.QuoteShellWord(path)
 	}
 	command += f.formatConnectionFlags()
 	for _, name := range []string{"as", "message"} {

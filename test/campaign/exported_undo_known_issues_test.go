@@ -35,3 +35,19 @@ func TestKnownIssueImportUndoesARevertOfAChangeThatUpstreamRewrote(t *testing.T)
 	content := f.readStoreAfterReplace()["a"]
 	knownissue.ExpectFailure(t, content == "base\n", "a stays reverted", content)
 }
+
+func TestKnownIssueImportUndoesARevertToTheMergedVersionOfASquashedBranch(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "base\n"})
+	f.SaveFiles("agent", tree{"a": "merged\n"})
+	f.runCommand(0, "export . --branch night")
+	f.mergeBranch("night")
+	position := f.SaveFiles("agent", tree{"a": "bad\n"})
+	f.runCommand(0, "export . --branch night")
+	f.squashBranch("night")
+	f.Run("revert", position)
+	f.SaveFiles("other", tree{"b": "1"})
+	f.runCommand(0, "export . --branch night")
+	f.squashBranch("night")
+	content := f.readStoreAfterReplace()["a"]
+	knownissue.ExpectFailure(t, content == "merged\n", "a stays reverted", content)
+}

@@ -131,6 +131,11 @@ func PlanPosition(ctx context.Context, store *client.Client, position uint64) (*
 
 // PlanAgent plans the revert of every change of agent after position since.
 func PlanAgent(ctx context.Context, store *client.Client, agent string, since uint64) (*Plan, error) {
+	return PlanAgentFile(ctx, store, agent, since, "")
+}
+
+// PlanAgentFile is PlanAgent for only the file at path, unless path is empty.
+func PlanAgentFile(ctx context.Context, store *client.Client, agent string, since uint64, path string) (*Plan, error) {
 	if _, err := store.NewSnapshot(since).GetHead(ctx); err != nil {
 		return nil, err
 	}
@@ -144,6 +149,12 @@ func PlanAgent(ctx context.Context, store *client.Client, agent string, since ui
 			return nil, err
 		}
 		p.addChange(published)
+	}
+	if path != "" {
+		if p.files[path] == nil {
+			return nil, fmt.Errorf("agent %q has not changed the file %q after position %d", agent, path, since)
+		}
+		p.files = map[string]*fileHistory{path: p.files[path]}
 	}
 	if len(p.files) == 0 {
 		return nil, fmt.Errorf("agent %q has changed no file after position %d", agent, since)

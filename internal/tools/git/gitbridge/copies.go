@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/gitrules"
@@ -26,6 +27,8 @@ type treeCopy struct {
 	isImport bool
 	// isRewritten is set for a squashed, rebased or cherry-picked export.
 	isRewritten bool
+	// getForeignTips, set for an import, caches the result of listForeignTips.
+	getForeignTips func() ([]commitSource, error)
 }
 
 // selectPreservedPaths returns the paths of those of stored, the entries at c.position, whose state the commit holds.
@@ -33,6 +36,10 @@ type treeCopy struct {
 func (c treeCopy) selectPreservedPaths(
 	ctx context.Context, reader contentReader, stored []client.Entry,
 ) (paths []string, merged []sourceFile, _ error) {
+	stored, err := c.excludeForeignDeletions(ctx, stored)
+	if err != nil {
+		return nil, nil, err
+	}
 	files, err := c.findFiles(ctx, stored)
 	if err != nil {
 		return nil, nil, err
@@ -72,7 +79,8 @@ type quotedExport struct {
 func (r *repository) parseQuotedExports(commit string, text []byte, isRewritten bool) (quoted []quotedExport) {
 	for _, match := range copiedTrailersPattern.FindAllSubmatch(text, -1) {
 		exported := newExportedCommit(nil, match[1], match[2])
-		quoted = append(quoted, quotedExport{treeCopy{commitSource{r, commit}, exported.position, false, isRewritten}, exported.historyHash})
+		copied := treeCopy{commitSource: commitSource{r, commit}, position: exported.position, isRewritten: isRewritten}
+		quoted = append(quoted, quotedExport{copied, exported.historyHash})
 	}
 	return quoted
 }
@@ -122,7 +130,9 @@ func (p *importPlan) listTreeCopies(ctx context.Context, source commitSource) (_
 		if commit, err := source.resolveCommit(ctx, record.Commit); err != nil {
 			return nil, err
 		} else if commit != "" {
-			verified = append(verified, treeCopy{commitSource: commitSource{source.repository, commit}, position: record.Position, isImport: true})
+			imported := commitSource{source.repository, commit}
+			getForeignTips := sync.OnceValues(func() ([]commitSource, error) { return p.listForeignTips(ctx, source, commit) })
+			verified = append(verified, treeCopy{commitSource: imported, position: record.Position, isImport: true, getForeignTips: getForeignTips})
 		}
 	}
 	sortNewestFirst(verified)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"iter"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -28,6 +29,8 @@ type directorySource struct {
 	indexVersions map[string]map[string]sourceFile
 	// sparsePaths are the tracked files whose absence in the last listing is no deletion, because of a bit in git's index.
 	sparsePaths map[string]bool
+	// sparseDirectories are the ancestors of the files that have such a bit.
+	sparseDirectories map[string]bool
 }
 
 type directoryChild struct {
@@ -38,9 +41,14 @@ type directoryChild struct {
 
 func (s *directorySource) listFiles(ctx context.Context) iter.Seq2[sourceFile, error] {
 	return func(yield func(sourceFile, error) bool) {
-		s.ignoredPaths, s.indexPaths, s.sparsePaths = nil, nil, map[string]bool{}
+		s.ignoredPaths, s.indexPaths, s.sparsePaths, s.sparseDirectories = nil, nil, map[string]bool{}, map[string]bool{}
 		s.walkDirectory(ctx, s.root, "", ignoreFilter{}, yield)
 	}
+}
+
+func (s *directorySource) addSparsePath(path string) {
+	s.sparsePaths[path] = true
+	addAncestors(s.sparseDirectories, path)
 }
 
 // walkDirectory reports whether the iteration continues.
@@ -72,6 +80,9 @@ func (s *directorySource) walkDirectory(
 		}
 		delete(s.sparsePaths, childPath)
 		if indexCommit := filter.submodules[childPath]; !child.info.IsDir() || indexCommit != "" {
+			if s.sparseDirectories[childPath] { // no stored file can stay below a file
+				maps.DeleteFunc(s.sparsePaths, func(sparsePath string, _ bool) bool { return strings.HasPrefix(sparsePath, childPath+"/") })
+			}
 			file := sourceFile{path: childPath, mode: localfs.GetMode(child.info), size: uint64(child.info.Size())}
 			if child.info.IsDir() {
 				if file.objectID, err = getSubmoduleCommit(ctx, filepath.Join(s.root.Name(), childPath), indexCommit); err != nil {

@@ -28,6 +28,8 @@ type ExportOptions struct {
 	Parent string
 	// SkipUnfinishedImport exports a position that holds a part of an import, without that import's changes.
 	SkipUnfinishedImport bool
+	// ConnectionFlags, each after a space, end the cutlog commands that an error advises.
+	ConnectionFlags string
 }
 
 // ExportResult describes the branch after an export.

@@ -59,14 +59,16 @@ func (s *directorySource) extendFilter(
 			return filter, err
 		}
 		if listing != nil {
-			maps.Copy(s.sparsePaths, listing.sparsePaths)
+			for path := range listing.sparsePaths {
+				s.addSparsePath(path)
+			}
 			filter.submodules = mergeMaps(filter.submodules, listing.submodules)
 			if s.includesIgnored {
 				return filter, nil
 			}
 			filter.includedPaths, filter.rules = listing.includedPaths, nil
 			for _, file := range listing.flaggedFiles {
-				s.sparsePaths[file.path] = true
+				s.addSparsePath(file.path)
 			}
 			var isCached bool
 			if filter.indexVersions, isCached = s.indexVersions[directoryPath]; !isCached {

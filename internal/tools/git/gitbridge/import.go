@@ -45,6 +45,8 @@ type ImportOptions struct {
 	JobCount int
 	// Tag names the position at which the tree is complete.
 	Tag string
+	// ConnectionFlags, each after a space, end the cutlog commands that an error advises.
+	ConnectionFlags string
 	// ReportProgress, if set, is called after each change, by one goroutine at a time.
 	ReportProgress func(ImportProgress)
 	// MarkProgress is called, by any goroutine, whenever some files have been checked or saved.

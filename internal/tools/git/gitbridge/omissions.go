@@ -92,7 +92,8 @@ func (r *exportRun) checkUndecodableFiles(ctx context.Context, commit string) er
 	for index, entry := range stored {
 		if entry.Version == r.undecodable[index].Version && committed[entry.Path].mode == 0 {
 			return fmt.Errorf("the branch was not moved, because it would lack %q, whose version of position %d does not decode; "+
-				"run `cutlog revert %[2]d` or save the file again, and export a later position", entry.Path, entry.Version)
+				"run `cutlog revert %[2]d%[3]s` or save the file again, and export a later position",
+				entry.Path, entry.Version, r.options.ConnectionFlags)
 		}
 	}
 	return err

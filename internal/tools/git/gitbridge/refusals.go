@@ -19,9 +19,12 @@ var (
 	errLostConflict    = errors.New("the import is incomplete")
 	errUnknownDeletion = errors.New("imported from another commit or stored with one, and absent from the source, " +
 		"whose history lacks that commit (in a shallow clone, run `git fetch --unshallow`)")
-	errAmbiguousDeletion = errors.New("imported from another repository, and the source has added and deleted other content at this path " +
-		"(delete it with `cutlog rm --force` and repeat the import; to keep it, then revert that deletion)")
 )
+
+func (r *importRun) describeAmbiguousDeletion() error {
+	return fmt.Errorf("imported from another repository, and the source has added and deleted other content at this path "+
+		"(delete it with `cutlog rm --force%s` and repeat the import; to keep it, then revert that deletion)", r.options.ConnectionFlags)
+}
 
 // refusalList collects the files that keep an import from starting. It is safe for concurrent use.
 type refusalList struct {
@@ -75,8 +78,8 @@ func (p *importPlan) describeDroppedReverts() error {
 	if p.refusals.count > 0 {
 		keepRemedy, flags = keepRemedy+" with --replace", "--replace "+flags
 	}
-	return fmt.Errorf("%w\nto keep the reverts, %s; `cutlog diff POSITION` shows the edits since an export"+
-		"\nto discard them, repeat the import with %s", refusal, keepRemedy, flags)
+	return fmt.Errorf("%w\nto keep the reverts, %s; `cutlog diff POSITION%s` shows the edits since an export"+
+		"\nto discard them, repeat the import with %s", refusal, keepRemedy, p.options.ConnectionFlags, flags)
 }
 
 // canResumeWithoutReplace plans the import again. No job may be running.
@@ -110,6 +113,7 @@ func (r *importRun) appendRemedy(ctx context.Context, refusal error, exportFlags
 	if previous != r.lineage.newest.Commit {
 		exportFlags += " --root"
 	}
+	exportFlags += r.options.ConnectionFlags
 	refusal = fmt.Errorf("%w\nto keep the store's work on a branch, run `cutlog export %s --branch %s%s`",
 		refusal, gitformat.QuoteShellWord(source.directory), selectUnusedBranch(branches, r.existing.Position()), exportFlags)
 	if nextRefusal != nil {

@@ -146,7 +146,7 @@ func (p *importPlan) checkImportedFiles(ctx context.Context, source commitSource
 		if isImported {
 			p.refusals.add(current.Path, errUnknownDeletion)
 		} else if p.upstreamEdits[current.Path] != nil {
-			p.refusals.add(current.Path, errAmbiguousDeletion)
+			p.refusals.add(current.Path, p.describeAmbiguousDeletion())
 		}
 	}
 	return nil

@@ -1,0 +1,28 @@
+package campaign
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
+	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+)
+
+func TestDirectoryImportDeletesAFlaggedFileWhoseDirectoryBecameAFile(t *testing.T) {
+	for flag, replacement := range map[string]string{"--assume-unchanged": "symlink:deploy", "--skip-worktree": "file"} {
+		t.Run(flag, func(t *testing.T) {
+			f := startGitFixture(t, tree{"config/local/a": "1", "config/b": "1", "config2/absent": "1"})
+			f.runGit("update-index", flag, "config/local/a", "config2/absent")
+			require.NoError(t, os.RemoveAll(filepath.Join(f.repository, "config")))
+			campaigntest.EditFiles(t, f.repository, tree{"config": replacement, "config2/absent": absent})
+			head := f.GetHead()
+			require.Regexp(t, "config/local/a: .*collides", f.runCommand(1, "import . --directory"))
+			require.Equal(t, head, f.GetHead())
+			f.runCommand(0, "import . --directory --replace")
+			require.Equal(t, tree{"config": replacement, "config2/absent": "1"}, gittest.ReadTree(t, f.CreateCheckout()))
+		})
+	}
+}
