@@ -1,7 +1,7 @@
 # Recorded checks of the promises
 
 Independent testers (models) recorded every call of Go, HTTP and Python clients during random faults, and checked the records against the final history with a separate model.
-The clusters had TLS and five voters, and ran on loop devices, so that a power loss dropped unflushed pages. Paths and contents were ASCII. The last two rows come from another harness, with varying topologies, with and without TLS; its checker caught every planted violation.
+The clusters had TLS and five voters, and ran on loop devices, so that a power loss dropped unflushed pages. Paths and contents were ASCII. The rows from 5be35d0 on come from another harness, with varying topologies, with and without TLS; its checker caught every planted violation.
 
 | Commit | Runs | Calls | Positions | Faults | Lost saves |
 | --- | --- | --- | --- | --- | --- |
@@ -11,6 +11,7 @@ The clusters had TLS and five voters, and ran on loop devices, so that a power l
 | de5fa4e | 6 | 843,839 | 243,263 | 173 | 0 |
 | 5be35d0 | 25 | not counted | 1.4 million | 852 | 0 |
 | cc210f7 | 11 | 1,125,244 events | 230,553 | 655 | 0 |
+| b30dbdd | 31 | 3,474,647 events | 1,019,538 | 783 | 0 |
 
 The faults were pauses, kills, power loss of one or all hosts, empty, old, slow and hung disks, and partitions of nodes, roles and single links.
 At de5fa4e they also included full disks, write errors, flipped bits, deleted and truncated files, and drains. At 5be35d0 they included rival writers, and an operator who replaced nodes and moved slots.
@@ -26,22 +27,22 @@ Other testers (models) tried the promises that a recorded load cannot check, mos
 
 | Promises | Commit | Verdict |
 | --- | --- | --- |
-| One dense order, permanent positions, each agent's order, exact reads, conflicts and winners | cc210f7 | held in the recorded runs |
-| An acknowledged save is published exactly once | cc210f7 | held in the recorded runs; **broken** by a power loss just after a move of the data (5be35d0, d4571ed), and by a restore after lost content |
-| Retries, fencing and receipts; tags | cc210f7 | held in the recorded runs; **broken** by Python's wait for a dropped save (5be35d0) |
-| Followers get each change once | 5be35d0 | held in the recorded runs; their timeout was **broken** behind two partitions (88b6509) |
-| Availability with one node of each role paused, and in partitions | 5be35d0 | held, except two stalls of 9 s |
+| One dense order, permanent positions, each agent's order, exact reads, conflicts and winners | b30dbdd | held in the recorded runs |
+| An acknowledged save is published exactly once | b30dbdd | held in the recorded runs; **broken** by a power loss after stores had moved behind symlinks, and by a restore after lost content |
+| Retries, fencing and receipts; tags | b30dbdd | held in the recorded runs; **broken** by the query that a timed-out `put` advised, and by Python's `retry_save` |
+| Followers get each change once | b30dbdd | held in the recorded runs; a Python follower's timeout was **broken** with two gateways |
+| Availability with one node of each role paused, and in partitions | b30dbdd | **broken** by two hung disks, by a group or the resolvers in a partition, and by a tunnel through one gateway |
 | Broken and slow writers harm no other agent | c366985 | **broken** by stalled uploads on a small disk |
-| Outcomes of split records are permanent | cc210f7 | **broken** by a restore without one resolver's copy |
-| Limits of sizes, names and paths; bounded memory | c366985 | **broken** on a small gateway disk, and by memory for each agent name; at 5be35d0, 210 header lines passed a limit of 200 |
-| Adding and removing nodes | 5be35d0 | held in 198 interrupted procedures; the time bounds were not checked |
-| Restores | 5be35d0 | **broken** by a damaged record, and by a host that was gone |
-| Upgrades from all four releases, under load | 5be35d0 | held |
+| Outcomes of split records are permanent | cc210f7 | **broken** by a restore without one resolver's copy; held at 588682b |
+| Limits of sizes, names and paths; bounded memory | b30dbdd | the sizes held, and 300 header lines passed a limit of 200; memory was **broken** at c366985, and not checked again |
+| Adding and removing nodes | 5be35d0, b30dbdd | held in 198 interrupted procedures; **broken** by a spare that returned after a removal, and by a voter that differed after an override; the time bounds were not checked |
+| Restores | b30dbdd, 588682b | held for ordinary copies under load; **broken** by nodes that were added or removed during the backup |
+| Upgrades of clusters and checkouts from all four releases, under load | b30dbdd | held |
 | Tokens, roles and TLS | 5be35d0, d4571ed, 88b6509 | **broken** by revocations that missed a starting or moved node |
-| HTTP, Go, Python and MCP requests; status and metrics | 5be35d0 | held, several only in part; **broken** by Python's `retry_save` |
-| Checkouts | 5be35d0 | **broken** by edits that undo a change, halves of moves, and an excluded conflict; the others held, power loss was not checked |
-| Import, export and revert | 5be35d0 | **broken** in six of 15 promises, above all by an import that undoes a revert; the others held |
-| Ordering lag | 5be35d0 | held: a p99 of 183 ms at 1,000 saves/s, on a shared machine |
+| HTTP, Go, Python and MCP requests; status and metrics | b30dbdd | held in 11,700 calls that were cut, delayed or repeated; **broken** by MCP's pages, and by a type that was no longer comparable |
+| Checkouts | b30dbdd | **broken** by halves of moves; the others held, power loss was not checked |
+| Import, export and revert | b30dbdd | **broken** by imports that undo a revert or a deletion, by the import of a sparse checkout, and by the advice of `revert`; the tutorial held |
+| Ordering lag | b30dbdd | held: a p99 of 16 ms at 1,000 saves/s, on a shared machine |
 | Throughput, 300 log servers, overload, clock skew | | not checked |
 
 ## The main job
