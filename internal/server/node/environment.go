@@ -61,6 +61,8 @@ type Environment struct {
 	Origin protocol.DirectoryOrigin
 	// IsDirectoryUnconfirmed reports whether DataDirectory is a copy or began empty, and no leader has confirmed the node since.
 	IsDirectoryUnconfirmed func() bool
+	// RecordCommits is Witness.RecordCommits. No heartbeat is sent before the StartFunc returns.
+	RecordCommits func(historyID string, progress protocol.CommitProgress, includesPoint func(protocol.CommitPoint) bool)
 	// ReplaceAfter is how long a member may be dead before a spare replaces it.
 	ReplaceAfter time.Duration
 	// Intercept, if the role sets it, gets each authenticated request, and the handler of its route.

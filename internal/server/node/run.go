@@ -153,6 +153,7 @@ func newProcess(ctx context.Context, options Options, lock fs.FileInfo) (*proces
 	p.savedHistoryID, p.Origin, p.Views.AcceptRestoredView = historyID, witnessRecord.Origin, p.acceptRestoredView
 	p.restoredViews, p.witnessChanged, p.foreignNodeSeen = make(chan *cluster.View, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	p.heartbeats.Witness.SetRecord(witnessRecord)
+	p.RecordCommits = p.heartbeats.Witness.RecordCommits
 	p.relayLimiter = rate.NewLimiter(relayedRequestsPerSecond, relayedRequestBurst)
 	p.diskSpace.Store(new(diskSpace))
 	p.load.Store(new(cluster.Load))

@@ -42,6 +42,17 @@ func (w *Witness) GetRecord() WitnessRecord {
 	return w.record
 }
 
+// RecordCommits takes the commits that a starting sequencer has loaded, because its record follows only the leader's verdicts, and lags.
+// It must precede the first heartbeat, whose verdict may move the record to a log without those commits.
+// A record that includesPoint rejects has other evidence, and stays.
+func (w *Witness) RecordCommits(historyID string, progress protocol.CommitProgress, includesPoint func(protocol.CommitPoint) bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if historyID == w.record.HistoryID && includesPoint(w.record.Progress.Last) {
+		w.record.Progress = progress
+	}
+}
+
 // IsHistoryLost reports whether the sequencers are known to lack commits. The node must then serve no client.
 func (w *Witness) IsHistoryLost() bool { return w.isLost.Load() }
 

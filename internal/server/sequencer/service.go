@@ -59,6 +59,7 @@ func Start(environment *node.Environment) (node.Service, error) {
 			return nil, err
 		}
 	}
+	environment.RecordCommits(s.machine.GetCommits())
 	s.registerCalls()
 	return s, nil
 }

@@ -17,6 +17,7 @@ var historyMutations = []mutation{
 	{"voters on copies wait for no member", "server/sequencer/sequencing/takeover.go", "if !hasCopy ||", "if true || !hasCopy ||"},
 	{"the leader ignores what the other nodes have seen", "server/sequencer/sequencing/witnesses.go",
 		"var missing string\n", "var missing string; if id != 0 { return missing }\n"},
+	{"a starting sequencer reports only its witness file", "server/node/witness.go", "w.record.Progress = progress\n", "\n"},
 	{"copies of every directory continue the history", "server/sequencer/sequencing/takeover.go",
 		"return replacedCount >= inPlaceCount,", "return false,"},
 	{"a history does not record its voters' bootstrap IDs", "server/sequencer/sequencing/history.go",

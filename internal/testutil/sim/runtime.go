@@ -79,9 +79,22 @@ func (p *process) startRuntime() {
 	p.heartbeats, p.blockedSince = new(node.Heartbeats), map[protocol.Address]time.Duration{}
 	p.relay, p.hasFailedCall = new(node.Relay), map[cluster.NodeID]bool{}
 	p.heartbeats.Witness.SetRecord(p.witness)
+	if sequencer, isSequencer := p.machine.(*sequencerMachine); isSequencer {
+		p.recordCommits(sequencer)
+	}
 	p.pollViews()
 	if p.role != clientRole {
 		p.sendHeartbeat()
+	}
+}
+
+// recordCommits fails the run if the first heartbeat of sequencer would omit commits that its disk holds.
+func (p *process) recordCommits(sequencer *sequencerMachine) {
+	historyID, progress, includesPoint := sequencer.GetCommits()
+	p.heartbeats.Witness.RecordCommits(historyID, progress, includesPoint)
+	record := p.heartbeats.Witness.GetRecord()
+	if seen := record.Progress.Last; record.HistoryID == historyID && includesPoint(seen) && seen != progress.Last {
+		p.simulation.fail("%s has applied %+v, but reports %+v", p.name, progress.Last, seen)
 	}
 }
 

@@ -123,6 +123,9 @@ func (n *Node) describeWaiting() string {
 		return "at the start gate: it is asking the other voters"
 	case n.snapshotReceiver.incoming != nil:
 		return fmt.Sprintf("receiving a snapshot from the leader (%d chunks so far)", n.snapshotReceiver.incoming.nextNumber)
+	case n.isDiverged():
+		return fmt.Sprintf(`its committed entry %d of term %d is not in the leader's log, so it cannot catch up; `+
+			`see "A diverged voter" in docs/status.md`, n.divergedEntry.Index, n.divergedEntry.Term)
 	case !g.isCurrent:
 		return fmt.Sprintf("catching up: it has entry %d and needs entry %d of term %d", n.log.flushedLast.Index, g.floor.Index, g.floor.Term)
 	case n.leadership.Leader == 0:

@@ -76,6 +76,8 @@ type Node struct {
 	leadership Leadership
 	applied    raftstore.AppliedState
 	isRestored bool
+	// divergedEntry is an applied entry whose index has another term in a leader's log. Only lost commits cause one.
+	divergedEntry protocol.EntryID
 
 	log              logWriter
 	timers           electionTimers
@@ -172,6 +174,7 @@ func (n *Node) handleRaftMessage(peer cluster.NodeID, encoded *protocol.RaftMess
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		n.observeLeaderContact(peer, message.GetTerm())
+		n.checkDivergence(message)
 		if message.GetType() == raftpb.MsgApp && n.log.isBacklogged() {
 			return
 		}

@@ -14,6 +14,11 @@ func describeLoss(missingCommits string) string {
 	return "the sequencers have lost commits: " + missingCommits + `; see "Lost commits" in docs/backup.md`
 }
 
+// GetCommits returns the history and the progress of the applied state, and a test for its prefixes that is valid until the next Process.
+func (m *Machine) GetCommits() (historyID string, progress protocol.CommitProgress, includesPoint func(protocol.CommitPoint) bool) {
+	return m.state.view.HistoryID, m.state.terms.progress, m.state.terms.includesPoint
+}
+
 // evidence is what one heartbeat shows to have been committed.
 type evidence struct {
 	protocol.WitnessReport
