@@ -19,6 +19,7 @@ func (h *harness) startDivergedVoter() cluster.NodeID {
 	survivors := slices.DeleteFunc(h.views.Get().ListVoters(), func(id cluster.NodeID) bool { return id == lagging })
 	emptied, diverged := survivors[0], survivors[1]
 	h.stopNode(diverged)
+	h.storages[diverged] = h.storages[diverged].Clone() // without the unflushed store, it applies only up to the logged commit index
 	delete(h.storages, emptied)
 	h.startNode(emptied)
 	h.startNode(lagging)
@@ -42,5 +43,6 @@ func TestStatusNamesTheRemedyForADivergedVoter(t *testing.T) {
 func TestKnownIssueVoterWithAReplacedEmptyEntryDoesNotCatchUp(t *testing.T) {
 	h := newHarness(t, 1)
 	health := h.machines[h.startDivergedVoter()].GetHealth()
+	require.NotContains(t, health.Detail, "start gate")
 	knownissue.ExpectFailure(t, health.Ready, "the voter catches up, because it has applied no lost command", health.Detail)
 }
