@@ -13,6 +13,7 @@ import (
 
 // startDivergedVoter returns a voter whose last committed entry, the empty first one of a term, an override has replaced.
 func (h *harness) startDivergedVoter() cluster.NodeID {
+	h.openAgent("a") // causes a checkpoint, so that the election causes none
 	lagging := h.waitForLeader().config.Self
 	h.stopNode(lagging)
 	h.waitForLeader()
@@ -24,7 +25,7 @@ func (h *harness) startDivergedVoter() cluster.NodeID {
 	h.startNode(emptied)
 	h.startNode(lagging)
 	h.machines[lagging].OverrideGate()
-	h.openAgent("a")
+	h.openAgent("b")
 	h.startNode(diverged)
 	h.advanceTime(10 * time.Second)
 	return diverged
