@@ -27,7 +27,8 @@ func TestRaftStateOfAReturningVoterIsEvidenceOfLostCommits(t *testing.T) {
 	}
 	failovertest.StartNodes(slices.DeleteFunc(slices.Clone(c.Nodes), func(node *testcluster.Node) bool { return node == current }))
 	testcluster.WaitUntil(t, func() error {
-		if result := c.Invoke(testcluster.Invocation{Arguments: []string{"node", "override-gate", lagging.Name, "--force"}}); result.ExitCode != 0 {
+		result := c.Invoke(testcluster.Invocation{Arguments: []string{"node", "override-gate", lagging.Name, "--force"}})
+		if result.ExitCode != 0 {
 			return fmt.Errorf("override-gate: %s", result.Stderr)
 		}
 		return nil
