@@ -1,18 +1,18 @@
-# An unsaved move undid another agent's deletion (partly open)
+# An unsaved move undid another agent's deletion (open)
 
 **Found by** an independent tester (a model) of the write path.
 
 **Symptom.** After `mv auth login`, a revert deleted `auth/debug.go`. `sync` and `save` exited with 0, and published `login/debug.go`.
 
-**Cause.** A sync took the absent file for an equal deletion.
+**Cause.** A sync takes the absent file for an equal deletion.
 
-**Fix.** If both sides lack a file, the sync scans for a new file with its recorded inode or its content. Unless the store has that path too, it gets the conflict of an edited file that the store deleted.
-Content does not count if another local deletion has it as well.
+**Failed attempt.** If both sides lacked a file, the sync scanned for a new file with its recorded inode or its content, and gave it the conflict of an edited file that the store deleted.
+An independent tester (a model) of checkouts broke it, and it was undone:
+
+- A new copy of a `LICENSE` that was still tracked got a false conflict, and `restore .` deleted it.
+- Equal files with one name share a conflict label, whose updates are quadratic: a sync with 8,000 of them took 9.7 s instead of 1.05 s. Using only inodes would keep that cost.
+- It missed the move after a `sync --at` a position before the file existed.
 
 **Rejected.** Labeling every such deletion without a scan: the label would outlive the sync, and refuse a deliberate return of the file. Equal names, which are a guess.
 
-**Still open.** An empty file, and an edited or duplicate one without a recorded inode, equal a deletion beside an unrelated new file. If the scan fails, the sync goes on without this check.
-
-**Cost.** A sync that deletes a locally absent file scans the checkout and reads its new files.
-
-**Tests.** `TestSyncReportsAMoveOfADeletedFile`, `TestSyncAcceptsEqualMovesAndDeletions`, and the expected failure `TestKnownIssueSyncMissesAnEditedMoveOfADeletedFile`.
+**Tests.** The expected failure `TestKnownIssueSyncMissesAMoveOfADeletedFile`. `TestSyncAcceptsEqualMovesAndDeletions` and `TestSyncAcceptsANewCopyOfAFileThatBothSidesDeleted` have the cases that a fix must keep.

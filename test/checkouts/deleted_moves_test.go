@@ -9,29 +9,16 @@ import (
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
-func TestSyncReportsAMoveOfADeletedFile(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		resolution    []string
-		expectedPaths string
-	}{
-		"restored": {[]string{"restore", "login/debug"}, "login/main\n"},
-		"resolved": {[]string{"save", "--resolved", "login/debug"}, "login/debug\nlogin/main\n"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := startFixture(t)
-			f.SaveFiles("setup", tree{"auth/main": "main", "auth/debug": "debug"})
-			directory := f.CreateCheckout()
-			runShell(t, directory, "mv auth login")
-			f.SaveFiles("other", tree{"auth/debug": absent})
-			require.Contains(t, f.RunIn(directory, exitConflict, "sync").Stderr, "login/debug")
-			runShell(t, directory, "echo edit >>login/debug")
-			require.Contains(t, f.RunIn(directory, exitConflict, "save").Stderr, "login/debug")
-			f.RunIn(directory, 0, testCase.resolution...)
-			f.RunIn(directory, 0, "save")
-			f.RunIn(directory, 0, "sync")
-			require.Equal(t, testCase.expectedPaths, f.Run("ls"))
-		})
-	}
+func TestSyncAcceptsANewCopyOfAFileThatBothSidesDeleted(t *testing.T) {
+	f := startFixture(t)
+	f.SaveFiles("setup", tree{"core/LICENSE": "license", "legacy/LICENSE": "license"})
+	directory := f.CreateCheckout()
+	runShell(t, directory, "rm -r legacy; mkdir plugin; cp core/LICENSE plugin")
+	f.SaveFiles("other", tree{"legacy/LICENSE": absent})
+	f.RunIn(directory, 0, "sync")
+	f.RunIn(directory, 0, "restore", ".")
+	f.RunIn(directory, 0, "save")
+	require.Equal(t, "core/LICENSE\nplugin/LICENSE\n", f.Run("ls"))
 }
 
 func TestSyncAcceptsEqualMovesAndDeletions(t *testing.T) {
@@ -46,11 +33,11 @@ func TestSyncAcceptsEqualMovesAndDeletions(t *testing.T) {
 	require.Equal(t, ".gitignore\nadded\ndeleted\nnew\nthird\n", f.Run("ls"))
 }
 
-func TestKnownIssueSyncMissesAnEditedMoveOfADeletedFile(t *testing.T) {
+func TestKnownIssueSyncMissesAMoveOfADeletedFile(t *testing.T) {
 	f := startFixture(t)
 	f.SaveFiles("setup", tree{"old": "debug\n"})
 	directory := f.CreateCheckout()
-	runShell(t, directory, "cp old new; echo edit >>new; rm old")
+	runShell(t, directory, "mv old new")
 	f.SaveFiles("other", tree{"old": absent})
 	result := f.Invoke(testcluster.Invocation{Arguments: []string{"sync"}, Directory: directory})
 	require.Contains(t, []int{0, exitConflict}, result.ExitCode, result.Stderr)

@@ -7,22 +7,28 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// recordInodes makes a scan record the inode of each file in directory. The sleep lets the file system's clock pass the last write.
+func (f *fixture) recordInodes(t *testing.T, directory string) {
+	runShell(t, directory, "sleep 0.05")
+	f.RunIn(directory, 0, "changes")
+}
+
 func TestSaveRefusesToDropAnIgnoredFileOfARenamedDirectory(t *testing.T) {
+	skipWithoutRecordedInodes(t)
 	for name, testCase := range map[string]struct {
 		files  tree
 		script string
 	}{
-		"ignored name":        {tree{".gitignore": "*.log\n", "old/code": "code"}, "true"},
-		"ignored directory":   {tree{".gitignore": "data/\n", "old/code": "code"}, "true"},
-		"moved rule":          {tree{"old/.gitignore": "*.log\n"}, "true"},
-		"only ignored files":  {tree{".gitignore": "*.log\n"}, "true"},
-		"rewritten and empty": {tree{".gitignore": "*.log\n", "old/code": "code"}, "rm old/data/a.log; touch old/data/a.log"},
+		"ignored name":       {tree{".gitignore": "*.log\n", "old/code": "code"}, "true"},
+		"only ignored files": {tree{".gitignore": "*.log\n"}, "true"},
+		"edited":             {tree{".gitignore": "*.log\n", "old/code": "code"}, "echo edit >>old/data/a.log"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t)
 			f.SaveFiles("setup", testCase.files)
 			f.SaveFiles("setup", tree{"old/data/a.log": "expected"})
 			directory := f.CreateCheckout()
+			f.recordInodes(t, directory)
 			runShell(t, directory, testCase.script+"; echo private >old/data/untracked.log; mv old new")
 			require.Contains(t, f.RunIn(directory, 0, "changes").Stderr, "skipped new/data/a.log")
 			require.Contains(t, f.RunIn(directory, 1, "save").Stderr, "`cutlog save --include new/data/a.log`")
@@ -36,14 +42,50 @@ func TestSaveRefusesToDropAnIgnoredFileOfARenamedDirectory(t *testing.T) {
 }
 
 func TestSaveDeletesAMovedIgnoredFileIfItsPathIsGiven(t *testing.T) {
+	skipWithoutRecordedInodes(t)
 	f := startFixture(t)
 	f.SaveFiles("setup", tree{".gitignore": "*.log\n", "old/code": "code", "old/a.log": "expected"})
 	directory := f.CreateCheckout()
+	f.recordInodes(t, directory)
 	runShell(t, directory, "mv old new")
 	require.Contains(t, f.RunIn(directory, 1, "save").Stderr, "`cutlog save -- old/a.log`")
 	f.RunIn(directory, 0, "save", "--", "old/a.log")
 	f.RunIn(directory, 0, "save")
 	require.Equal(t, ".gitignore\nnew/code\n", f.Run("ls"))
+}
+
+func TestSaveOmitsAnUntrackedIgnoredFileWithTheNameOfADeletedOne(t *testing.T) {
+	f := startFixture(t)
+	f.SaveFiles("setup", tree{".gitignore": ".env\n", "api/main": "api", "api/.env": "PORT=80"})
+	directory := f.CreateCheckout()
+	f.recordInodes(t, directory)
+	runShell(t, directory, "rm -r api; mkdir billing; echo billing >billing/main; echo KEY=secret >billing/.env")
+	require.NotContains(t, f.RunIn(directory, 0, "save").Stderr, "billing/.env")
+	require.Equal(t, ".gitignore\nbilling/main\n", f.Run("ls"))
+}
+
+func TestIncludingARenamedDirectoryAddsOnlyItsTrackedIgnoredFiles(t *testing.T) {
+	skipWithoutRecordedInodes(t)
+	f := startFixture(t)
+	f.SaveFiles("setup", tree{".gitignore": ".env\n", "old/api/main": "api", "old/billing/main": "billing",
+		"old/api/.env": "PORT=80", "old/web/.env": "PORT=81"})
+	directory := f.CreateCheckout()
+	f.recordInodes(t, directory)
+	runShell(t, directory, "echo KEY=secret >old/billing/.env; mv old new")
+	refusal := f.RunIn(directory, 1, "save").Stderr
+	require.Contains(t, refusal, "`cutlog save --include new/api/.env --include new/web/.env`")
+	require.Contains(t, refusal, "`cutlog save -- old/api/.env old/web/.env`")
+	f.RunIn(directory, 0, "save", "--include", "new")
+	require.Equal(t, ".gitignore\nnew/api/.env\nnew/api/main\nnew/billing/main\nnew/web/.env\n", f.Run("ls"))
+}
+
+func TestSaveDeletesAFileThatHasACopyWithANewModeInARepository(t *testing.T) {
+	f := startFixture(t)
+	f.SaveFiles("setup", tree{"main": "main", "vendor/LICENSE": "license"})
+	directory := f.CreateCheckout()
+	runShell(t, directory, "git init --quiet clone; cp vendor/LICENSE clone; sleep 0.05; chmod g+w clone/LICENSE; rm -r vendor")
+	f.RunIn(directory, 0, "save")
+	require.Equal(t, "main\n", f.Run("ls"))
 }
 
 func TestSaveDeletesAFileThatHasAnOmittedCopy(t *testing.T) {
@@ -59,14 +101,14 @@ func TestSaveDeletesAFileThatHasAnOmittedCopy(t *testing.T) {
 }
 
 func TestSaveRefusesHalfOfAMoveIntoARepository(t *testing.T) {
-	skipWithoutBirthTimes(t)
+	skipWithoutRecordedInodes(t)
 	for _, repository := range []string{"nested", "vendor"} {
 		t.Run(repository, func(t *testing.T) {
 			f := startFixture(t)
 			f.SaveFiles("setup", tree{"src/parser": "parser", "vendor": submodule})
 			directory := f.CreateCheckout()
-			// The sleep separates the rename from the write by a tick of the file system's clock.
-			runShell(t, directory, "git init --quiet nested; sleep 0.05; mv src/parser "+repository+"/library")
+			f.recordInodes(t, directory)
+			runShell(t, directory, "git init --quiet nested; mv src/parser "+repository+"/library")
 			refusal := f.RunIn(directory, 1, "save").Stderr
 			require.Contains(t, refusal, "src/parser has moved to "+repository+"/library")
 			require.Contains(t, refusal, "`cutlog save -- src/parser`")

@@ -33,6 +33,11 @@ func requireMoveIsRefused(t *testing.T, editScript string) {
 }
 
 func TestSaveRefusesHalfOfAMoveThatWasRewrittenInPlace(t *testing.T) {
+	skipWithoutRecordedInodes(t)
+	requireMoveIsRefused(t, "echo PORT=81 >source")
+}
+
+func skipWithoutRecordedInodes(t *testing.T) {
 	root, err := os.OpenRoot(t.TempDir())
 	require.NoError(t, err)
 	defer root.Close()
@@ -41,7 +46,6 @@ func TestSaveRefusesHalfOfAMoveThatWasRewrittenInPlace(t *testing.T) {
 	if !isTracked || localfs.GetBirthTime(root, ".") == 0 {
 		t.Skip("the file system of TMPDIR has no signatures or no birth times")
 	}
-	requireMoveIsRefused(t, "echo PORT=81 >source")
 }
 
 func TestPlainDeletionsAreSavedBesideSimilarOmittedFiles(t *testing.T) {

@@ -55,8 +55,6 @@ type update struct {
 	localHash client.Hash
 	// isLocalEqual means that the local file equaled the target before the sync.
 	isLocalEqual bool
-	// isLocalAbsent means that the file had left its path before the sync, and its deletion is not deferred.
-	isLocalAbsent bool
 	// isMergeIrreversible means that a merge back to the base would not yield the local content. It is set only with isBeforeLatest.
 	isMergeIrreversible bool
 	// blockReason, if set, says why the base has to stay as it is.
@@ -102,10 +100,6 @@ func (r *syncRun) applyBatch(ctx context.Context, updates []update) (err error) 
 	if err := r.processUpdates(ctx, deletions, r.deleteFile); err != nil {
 		return err
 	}
-	movedFiles, err := r.findMovesOfDeletedFiles(ctx, deletions)
-	if err != nil {
-		return err
-	}
 	if err := r.installStagedFiles(ctx, deletions); err != nil {
 		return err
 	}
@@ -123,7 +117,7 @@ func (r *syncRun) applyBatch(ctx context.Context, updates []update) (err error) 
 	if err := r.flushUpdates(changed); err != nil {
 		return err
 	}
-	return r.commitBatch(updates, movedFiles)
+	return r.commitBatch(updates)
 }
 
 func (r *syncRun) pruneAfterUpdates(updates []*update) error {
@@ -276,19 +270,13 @@ func (r *syncRun) makeCacheKey(entry *client.Entry) contentcache.Key {
 	return contentcache.NewKey(fmt.Appendln(nil, r.store.GetHistoryID(), entry.Version, entry.Path), entry.SHA256)
 }
 
-// commitBatch records the results of updates, and the conflicts of movedFiles, which are untracked.
-func (r *syncRun) commitBatch(updates, movedFiles []update) error {
+func (r *syncRun) commitBatch(updates []update) error {
 	now, err := r.readFileSystemClock()
 	if err != nil {
 		return err
 	}
 	return r.updateState(func(state *transaction) error {
 		state.SyncTarget = new(r.target)
-		for index := range movedFiles {
-			if err := r.commitUpdate(state, &movedFiles[index]); err != nil {
-				return err
-			}
-		}
 		unaligned := state.Bucket(unalignedBucket)
 		for index := range updates {
 			current := &updates[index]

@@ -88,30 +88,6 @@ func (c *Checkout) scanPaths(ctx context.Context, selectedPaths, includedPaths [
 	if err != nil {
 		return nil, err
 	}
-	scan, err := c.newScanner(selectedPaths, includedPaths)
-	if err != nil {
-		return nil, err
-	}
-	scan.newlyIgnoredPaths = localfs.AddAncestors(slices.Values(newlyIgnoredFiles))
-	scan.changes.newlyIgnoredFiles = slices.DeleteFunc(newlyIgnoredFiles, func(path string) bool {
-		return !scan.isPathSelected(path) || isSelected(path, includedPaths)
-	})
-	if err := scan.scanCheckout(ctx); err != nil {
-		return nil, err
-	}
-	if err := scan.scanIgnoredMoves(); err != nil {
-		return nil, err
-	}
-	slices.SortFunc(scan.changes.Files, func(left, right LocalChange) int { return strings.Compare(left.Path, right.Path) })
-	slices.SortFunc(scan.changes.Skipped, func(left, right Omission) int { return strings.Compare(left.Path, right.Path) })
-	slices.Sort(scan.changes.possibleSubmodules)
-	if len(selectedPaths) == 0 {
-		err = c.acceptMatchingState(&scan.changes)
-	}
-	return &scan.changes, errors.Join(err, scan.storeFindings())
-}
-
-func (c *Checkout) newScanner(selectedPaths, includedPaths []string) (*scanner, error) {
 	startTime, err := c.readFileSystemClock()
 	if err != nil {
 		return nil, err
@@ -133,7 +109,23 @@ func (c *Checkout) newScanner(selectedPaths, includedPaths []string) (*scanner, 
 	}
 	scan.changes.withheld = scan.withheld
 	scan.conflictPaths = localfs.AddAncestors(maps.Keys(scan.conflicts))
-	return scan, nil
+	scan.newlyIgnoredPaths = localfs.AddAncestors(slices.Values(newlyIgnoredFiles))
+	scan.changes.newlyIgnoredFiles = slices.DeleteFunc(newlyIgnoredFiles, func(path string) bool {
+		return !scan.isPathSelected(path) || isSelected(path, includedPaths)
+	})
+	if err := scan.scanCheckout(ctx); err != nil {
+		return nil, err
+	}
+	if err := scan.scanIgnoredMoves(); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(scan.changes.Files, func(left, right LocalChange) int { return strings.Compare(left.Path, right.Path) })
+	slices.SortFunc(scan.changes.Skipped, func(left, right Omission) int { return strings.Compare(left.Path, right.Path) })
+	slices.Sort(scan.changes.possibleSubmodules)
+	if len(selectedPaths) == 0 {
+		err = c.acceptMatchingState(&scan.changes)
+	}
+	return &scan.changes, errors.Join(err, scan.storeFindings())
 }
 
 // storeFindings records the new signatures and the new paths of conflicts and withheld files.

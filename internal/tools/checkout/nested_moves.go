@@ -2,7 +2,6 @@ package checkout
 
 import (
 	"fmt"
-	"io/fs"
 	"slices"
 
 	"github.com/civet-labs/cutlog/client"
@@ -10,7 +9,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
-// checkMovesIntoRepositories refuses a deletion whose file is now in a nested repository or a submodule's directory, and in no added file.
+// checkMovesIntoRepositories refuses a deletion whose recorded inode is in a nested repository or a submodule,
+// unless an added file has its content.
 // A copy does not count: a clone often has the content of a deleted file, for example if it replaces vendored sources.
 func (c *Checkout) checkMovesIntoRepositories(deletions []client.Entry, options SaveOptions, changes *LocalChanges) error {
 	if len(changes.repositoryDirectories) == 0 {
@@ -20,17 +20,14 @@ func (c *Checkout) checkMovesIntoRepositories(deletions []client.Entry, options 
 	if err != nil {
 		return err
 	}
-	isUnexplained, sourcesWithoutInode := map[string]bool{}, map[client.Hash]string{}
+	isUnexplained := map[string]bool{}
 	err = c.viewState(func(state *transaction) error {
 		for _, deleted := range deletions {
 			base, err := state.getRecord(deleted.Path)
 			if err != nil {
 				return err
-			} else if !base.hasContent() || added.byHash[deleted.SHA256] != "" {
-				continue
-			}
-			if isUnexplained[deleted.Path] = true; base.signature.inode == 0 {
-				sourcesWithoutInode[deleted.SHA256] = deleted.Path
+			} else if base.hasContent() && base.signature.inode != 0 && added.byHash[deleted.SHA256] == "" {
+				isUnexplained[deleted.Path] = true
 			}
 		}
 		return nil
@@ -45,17 +42,10 @@ func (c *Checkout) checkMovesIntoRepositories(deletions []client.Entry, options 
 	cursor := localfs.NewCursor(c.root)
 	defer cursor.Close()
 	for _, repository := range slices.Sorted(slices.Values(changes.repositoryDirectories)) {
-		// A sync renames every file that it writes.
-		isCheckout := c.hasPath(repository + "/" + localfs.StateDirectory)
 		var moves []fileMove
 		paths, _ := c.listUnignoredPaths(repository, changes.withheld)
 		for _, target := range paths {
 			source := missing.findRenameSource(cursor, target)
-			if source == "" && len(sourcesWithoutInode) > 0 && !isCheckout && hasRenameTimestamps(cursor, target) {
-				if local, err := inspectPath(cursor, target, &record{}); err == nil {
-					source = sourcesWithoutInode[local.sha256]
-				}
-			}
 			if isUnexplained[source] && !isAtOrBelow(target, source) {
 				moves = append(moves, fileMove{source, target})
 			}
@@ -68,19 +58,4 @@ func (c *Checkout) checkMovesIntoRepositories(deletions []client.Entry, options 
 		}
 	}
 	return nil
-}
-
-// hasRenameTimestamps reports whether the inode at path changed after its last write, as in a rename.
-// A clone or a copy has equal ctime and mtime, or an mtime before its birth time.
-func hasRenameTimestamps(cursor *localfs.Cursor, path string) bool {
-	directory, name, err := cursor.OpenParent(path)
-	var info fs.FileInfo
-	if err == nil {
-		info, err = directory.Lstat(name)
-	}
-	if err != nil {
-		return false
-	}
-	current := computeSignature(info)
-	return current.modifiedNanoseconds < current.changedNanoseconds && localfs.GetBirthTime(directory, name) <= current.modifiedNanoseconds
 }

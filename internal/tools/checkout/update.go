@@ -39,8 +39,6 @@ func (r *syncRun) deleteFile(cursor *localfs.Cursor, u *update) error {
 	case local.isAbsent():
 		if u.isBeforeLatest {
 			u.action = actionDeferDeletion
-		} else {
-			u.isLocalAbsent = true
 		}
 	case local.fileState != u.base.fileState:
 		u.conflict, u.localHash = ConflictDeletedInStore, local.sha256
