@@ -54,7 +54,8 @@ func Start(environment *node.Environment) (node.Service, error) {
 	if err := removeObsoleteIndex(environment); err != nil {
 		return nil, err
 	}
-	embedded, err := resolver.Start(environment)
+	var s *service
+	embedded, err := resolver.StartEmbedded(environment, func() uint64 { return s.feedHost.status.Load().Position })
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +65,7 @@ func Start(environment *node.Environment) (node.Service, error) {
 		return nil, err
 	}
 	lifetime, stop := context.WithCancel(context.Background())
-	s := &service{environment: environment, stop: stop, resolver: embedded, store: store, heads: newHeadReader(environment)}
+	s = &service{environment: environment, stop: stop, resolver: embedded, store: store, heads: newHeadReader(environment)}
 	s.puller = puller.New(lifetime, environment.Views, logquery.NewClient(environment.Dialer), store)
 	s.feedHost = newFeedHost(environment, newSlotWriter(environment, store, s.puller))
 	positions := &positionWaiter{environment, s.feedHost, s.heads}

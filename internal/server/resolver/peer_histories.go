@@ -23,6 +23,13 @@ func (r *instance) mayBeRestored() bool {
 	return historyID != cluster.GetHistoryRoot(historyID) || r.environment.IsDirectoryUnconfirmed()
 }
 
+// isSubstituteAfterRestore reports whether this node substitutes for resolvers that had already fed its indexer beyond position.
+// Joining a restored history deletes the slots, so those resolvers failed after the restore, and are not merely late to it.
+func (r *instance) isSubstituteAfterRestore(view *cluster.View, position uint64) bool {
+	return slices.Contains(view.SubstituteResolvers, r.environment.Self.ID) &&
+		!r.environment.IsDirectoryUnconfirmed() && r.getIndexedPosition() > position
+}
+
 // copyAfterRestore reports whether it has copied a peer's history, or the instance has stopped.
 // Otherwise no peer can supply the next position, or the history is not a restored one.
 func (r *instance) copyAfterRestore() bool {
@@ -30,7 +37,7 @@ func (r *instance) copyAfterRestore() bool {
 		queried, view := r.listPossibleSources(), r.environment.Views.Get()
 		responsive := r.queryPeers(queried, math.MaxUint64)
 		for _, other := range queried { // the removal of a silent resolver ends only once the others have resolved the history
-			r.exhaustedPeers[other.ID] = view.IsDraining(other.ID)
+			r.exhaustedPeers[other.ID] = view.IsDraining(other.ID) || r.isSubstituteAfterRestore(view, position)
 		}
 		for _, other := range responsive {
 			isAhead := other.state.Position > position

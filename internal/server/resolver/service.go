@@ -25,13 +25,21 @@ type service struct {
 	options     store.Options
 	metrics     metrics
 	getTime     func() time.Duration
+	// getIndexedPosition returns the position of the indexer that embeds the resolver, or 0.
+	getIndexedPosition func() uint64
 	// instance is nil while the state is being loaded or discarded, and while the node is no resolver.
 	instance atomic.Pointer[instance]
 }
 
-// Start starts the role on a resolver node or inside an indexer. There it is idle while the view does not list that as a resolver.
+// Start starts the role on a resolver node.
 func Start(environment *node.Environment) (node.Service, error) {
-	s := &service{environment: environment, getTime: environment.Now}
+	return StartEmbedded(environment, func() uint64 { return 0 })
+}
+
+// StartEmbedded starts the role inside an indexer, where it is idle while the view does not list that as a resolver.
+// Only Run calls getIndexedPosition.
+func StartEmbedded(environment *node.Environment, getIndexedPosition func() uint64) (node.Service, error) {
+	s := &service{environment: environment, getTime: environment.Now, getIndexedPosition: getIndexedPosition}
 	s.options = store.Options{FS: environment.FS, Directory: filepath.Join(environment.DataDirectory, directoryName)}
 	s.registerMetrics()
 	s.registerCalls()

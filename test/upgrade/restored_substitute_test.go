@@ -1,0 +1,39 @@
+package upgrade
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+)
+
+// startRestoredCluster returns a cluster with unhashed changes whose restore is complete.
+func startRestoredCluster(t *testing.T) *testcluster.Cluster {
+	c := testcluster.StartFromArchive(t, formatArchivePath("85212ec"))
+	head := readHead(t, c)
+	c.Stop()
+	for _, member := range c.Nodes {
+		restoreCopy(t, member)
+	}
+	for _, member := range c.Nodes {
+		member.Start()
+	}
+	for _, member := range c.Nodes {
+		waitUntilRestored(t, member)
+		waitUntilReady(t, member)
+	}
+	require.Equal(t, head, readHead(t, c))
+	return c
+}
+
+func TestIndexerSubstitutesForDeadResolversOfARestoredCluster(t *testing.T) {
+	t.Parallel()
+	c := startRestoredCluster(t)
+	for _, resolver := range c.ListNodes(cluster.Resolver) {
+		resolver.Kill()
+	}
+	result := c.Invoke(testcluster.Invocation{Arguments: []string{"put", "later", "--agent", "later", "--timeout", "1m"}, Stdin: "x"})
+	require.Zero(t, result.ExitCode, result.Stderr)
+}
