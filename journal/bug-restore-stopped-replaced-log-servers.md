@@ -11,6 +11,6 @@ With two of them the shard took no saves. With three, the overrides that the sta
 
 **Failed attempt.** That alone stalled the restore if the sequencers started first. They took the same view, and the leader then sent no query to a removed node. An unconfirmed copy now dials those too.
 
-**Cost.** A removed log server that starts on a copy keeps running while the cluster has had no leader. Nodes of the other roles still obey such a view at once.
+**Cost.** A removed log server that starts on a copy keeps running while the cluster has had no leader. [The other roles](bug-restore-stopped-replaced-nodes-of-other-roles.md) followed.
 
 **Tests.** `TestLogServerOnACopyOutlastsARemovalThatTheRestoreDiscards`, `TestOnlyAnUnconfirmedCopyDialsARemovedNode`. The simulator has no node runtime that exits.

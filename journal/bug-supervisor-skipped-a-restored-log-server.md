@@ -6,7 +6,7 @@
 
 **Cause.** The gateway saved a later copy's view, with the removal. The supervisor begins with the newest view that any node of its host has saved.
 
-**Fix.** A node on an unconfirmed copy saves a view that newly removes a log server of its host only once its view is confirmed. It still obeys its own removal.
+**Fix.** A node on an unconfirmed copy saves a view that newly removes a log server of its host only once its view is confirmed. [The other roles](bug-restore-stopped-replaced-nodes-of-other-roles.md) followed.
 The supervisor starts the nodes of the saved view before its first poll.
 
 **Still open.** The removal may be in the host's copy itself, if the server was replaced before that host's turn. Deleting each `node.state` of the host then restores every position.

@@ -132,10 +132,17 @@ func (p *process) writeStateFile(view *cluster.View) error {
 	return disk.ReplaceFile(p.FS, filepath.Join(p.DataDirectory, stateFileName), encodeState(&savedState{p.Self.ID, *view}))
 }
 
-// awaitRemovalConfirmation returns false if ctx ends first. A log server on a copy may have view from a later copy of the same
+// hasDiscardableRemoval reports whether view removes the node id, and a restore from earlier copies of the sequencers would undo that.
+// A sequencer obeys its removal at once, because its successors' copies may be the ones that restore.
+func hasDiscardableRemoval(view *cluster.View, id cluster.NodeID) bool {
+	member, _ := view.FindNode(id)
+	return member.Removed && member.Role != cluster.Sequencer
+}
+
+// awaitRemovalConfirmation returns false if ctx ends first. A node on a copy may have view from a later copy of the same
 // backup, and be a member of the history that the restore begins.
 func (p *process) awaitRemovalConfirmation(ctx context.Context, view *cluster.View) bool {
-	if self, _ := view.FindNode(p.Self.ID); !self.Removed || self.Role != cluster.LogServer || !p.Dialer.IsUnconfirmedCopy() {
+	if !hasDiscardableRemoval(view, p.Self.ID) || !p.Dialer.IsUnconfirmedCopy() {
 		return true
 	}
 	for !p.Dialer.PollViews(ctx).IsConfirmed {
@@ -146,10 +153,10 @@ func (p *process) awaitRemovalConfirmation(ctx context.Context, view *cluster.Vi
 	return ctx.Err() == nil
 }
 
-// hasUnconfirmedSiblingRemoval reports whether this node is a copy, and view newly removes a log server of its host. A restore may
+// hasUnconfirmedSiblingRemoval reports whether this node is a copy, and view newly removes a node of its host. A restore may
 // discard that removal, but the supervisor starts no node that a saved view of the host removes.
 func (p *process) hasUnconfirmedSiblingRemoval(view *cluster.View) bool {
-	if self, _ := view.FindNode(p.Self.ID); self.Removed && self.Role == cluster.LogServer {
+	if hasDiscardableRemoval(view, p.Self.ID) {
 		return false // awaitRemovalConfirmation has confirmed view
 	}
 	if !p.Dialer.IsUnconfirmedCopy() || p.confirmed.Err() != nil {
@@ -159,9 +166,8 @@ func (p *process) hasUnconfirmedSiblingRemoval(view *cluster.View) bool {
 	if saved == nil || saved.View.HistoryID != view.HistoryID {
 		return false
 	}
-	return slices.ContainsFunc(saved.View.ListNodes(cluster.LogServer), func(id cluster.NodeID) bool {
-		server, _ := view.FindNode(id)
-		return server.Removed && cluster.IsSameHost(server.Host, p.Self.Host)
+	return slices.ContainsFunc(saved.View.Nodes, func(member cluster.Node) bool {
+		return !member.Removed && hasDiscardableRemoval(view, member.ID) && cluster.IsSameHost(member.Host, p.Self.Host)
 	})
 }
 

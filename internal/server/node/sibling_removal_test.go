@@ -22,11 +22,13 @@ func TestCopySavesTheRemovalOfItsHostsLogServerOnlyOnceConfirmed(t *testing.T) {
 		serverHost          string
 		isCopy, isConfirmed bool
 		expectedVersion     uint64
+		siblingRole         cluster.Role
 	}{
-		"unconfirmed": {"local", true, false, copiedVersion},
-		"confirmed":   {"local", true, true, laterVersion},
-		"in place":    {"local", false, false, laterVersion},
-		"other host":  {"remote", true, false, laterVersion},
+		"unconfirmed": {"local", true, false, copiedVersion, cluster.LogServer},
+		"confirmed":   {"local", true, true, laterVersion, cluster.LogServer},
+		"in place":    {"local", false, false, laterVersion, cluster.LogServer},
+		"gateway":     {"local", true, false, copiedVersion, cluster.Gateway},
+		"other host":  {"remote", true, false, laterVersion, cluster.LogServer},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -34,8 +36,8 @@ func TestCopySavesTheRemovalOfItsHostsLogServerOnlyOnceConfirmed(t *testing.T) {
 			defer peer.Close()
 			clusterFile := &cluster.View{ClusterID: "test", Nodes: []cluster.Node{
 				{ID: 1, Name: "sequencer-1", Role: cluster.Sequencer, Host: "remote", Address: peer.Listener.Addr().String()},
-				{ID: 2, Name: "aggregator-1", Role: cluster.Aggregator, Host: "local", Address: "127.0.0.1:0"},
-				{ID: 3, Name: "logserver-1", Role: cluster.LogServer, Host: test.serverHost, Address: "127.0.0.1:0", Spare: true},
+				{ID: 2, Name: "sequencer-2", Role: cluster.Sequencer, Host: "local", Address: "127.0.0.1:0", Spare: true},
+				{ID: 3, Name: "sibling", Role: test.siblingRole, Host: test.serverHost, Address: "127.0.0.1:0", Spare: true},
 			}}
 			copied := clusterFile.Clone()
 			copied.Version, copied.HistoryID, copied.ClusterVersion = copiedVersion, "0123456789abcdef0123456789abcdef", cluster.SupportedVersion
@@ -43,7 +45,7 @@ func TestCopySavesTheRemovalOfItsHostsLogServerOnlyOnceConfirmed(t *testing.T) {
 			if test.isCopy {
 				require.NoError(t, os.WriteFile(filepath.Join(directory, witnessFileName), []byte("\n"), 0o600))
 			}
-			// The aggregator's own removal ends Run, which shows that it has processed the view.
+			// The sequencer's own removal ends Run, which shows that it has processed the view.
 			later := copied.Clone()
 			later.Version, later.Nodes[1].Removed, later.Nodes[2].Removed = laterVersion, !test.isConfirmed, true
 			peer.Config.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -75,8 +77,8 @@ func TestCopySavesTheRemovalOfItsHostsLogServerOnlyOnceConfirmed(t *testing.T) {
 				})
 			}
 			require.ErrorIs(t, Run(ctx, Options{
-				ClusterFile: clusterFile, Name: "aggregator-1", DataDirectory: directory, Logger: slog.New(slog.DiscardHandler),
-				Roles: map[cluster.Role]StartFunc{cluster.Aggregator: func(*Environment) (Service, error) { return idleService{}, nil }},
+				ClusterFile: clusterFile, Name: "sequencer-2", DataDirectory: directory, Logger: slog.New(slog.DiscardHandler),
+				Roles: map[cluster.Role]StartFunc{cluster.Sequencer: func(*Environment) (Service, error) { return idleService{}, nil }},
 			}), expectedError)
 			require.Equal(t, test.expectedVersion, getSavedVersion())
 		})
