@@ -129,9 +129,10 @@ func (m *Machine) isUnreported(id cluster.NodeID) bool {
 }
 
 // findMissingCommits includes the nodes that the view lacks, because their addition may be among the lost commits.
+// includesCopies also covers the directories that began empty, because such a node may have its view or position from a copy.
 func (m *Machine) findMissingCommits(includesCopies bool) string {
 	for _, id := range slices.Sorted(maps.Keys(m.liveness.peers)) {
-		if seen := m.getEvidence(id); m.getPeer(id).isUp(m.now) && (includesCopies || seen.Origin != protocol.OriginCopy) {
+		if seen := m.getEvidence(id); m.getPeer(id).isUp(m.now) && (includesCopies || seen.Origin == protocol.OriginInPlace) {
 			if missing := m.describeMissingCommits(id, seen); missing != "" {
 				return missing
 			}
