@@ -19,4 +19,5 @@ Keeping the later positions needs the lost header from the resolvers' copies, wh
 **Still open.** Nothing dates a copy from before cluster version 4, and the bound misses a loss within the last k cuts. With one copy of a shard, a missing record may have been on the other two.
 
 **Tests.** `TestRestoreDropsARecordThatAQuorumOfCopiesCoversOnlyAfterAnOverride`, `TestRestoreDropsThePositionsAfterLostContentOnlyAfterAnOverride`, and in the simulator `TestRestoreWaitsForLostContent` and two mutants.
-`TestKnownIssueRestoreOfUndatedCopiesDropsThePositionsAfterLostContent` shows the limit.
+`TestKnownIssueRestoreOfUndatedCopiesDropsThePositionsAfterLostContent` shows the first limit, and `TestKnownIssueRestoreDropsThePositionAfterRecentlyLostContent` the second.
+That has one later save, and three commands that the log servers miss. With a plain stop instead of those, the restore waited in 19 of 20 runs.
