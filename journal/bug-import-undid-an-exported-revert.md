@@ -8,7 +8,7 @@
 
 **Fix.** The export is unchanged, and nothing new is recorded. The import has two more checks.
 
-1. It takes the exports whose trailers entered the source's history since the last import, and compares each with its own imported commit. The parts at which the store equals that base again are reverted. It refuses a file if the source, the export's commit and every descendant of that commit have such a part. A descendant without it has the revert as a difference, which a merge applies, so whatever follows is upstream's decision. The way forward is to commit the revert in git, or `--discard-reverts`. This also covers an old export that is merged after an import.
+1. It takes the exports whose trailers entered the source's history since the last import, and compares each with its own imported commit. The parts at which the store equals that base again are reverted. It refuses a file if the source, the export's commit and every merged or exported descendant of that commit have such a part. A descendant without it has the revert as a difference, which a merge applies, so whatever follows is upstream's decision. The way forward is to commit the revert in git, or `--discard-reverts`. This also covers an old export that is merged after an import.
 2. A rewritten export counts for a file only if it has all stored edits that do not conflict, since the import or since a state that an older commit holds. Otherwise the usual export is advised.
 
 A file that an import has changed since the export is exempt from the first check: `--replace` removes unmerged work, which must return after its merge.
@@ -16,6 +16,20 @@ A file that an import has changed since the export is exempt from the first chec
 **Still open.** A squash without trailers leaves no fact that upstream took the export; guessing it from content caused two of the false refusals below. A hunk that upstream has edited inside, or a created file that it has renamed, no longer counts as the exported change. Neither is a file checked that an import has changed since the export. After a real merge and a later squash of one branch, a revert to the merged version is not seen, because only the imported commit is taken as a base.
 
 **Cost.** An operator who wants upstream's version of a reverted change needs the flag. A hunk that a reviewer dropped from a squash needs an export if its branch is gone. With upstream edits to every file, the import took 1.9 s against 0.5 s after a squash of 4,000 files, and 0.45 s against 0.36 s after a merge of 2,000 (one run each).
+
+## Defects of that fix, 31395e28
+
+Another independent tester found these before a release had them.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Files that had only gained lines were refused (29 of 2,000), and so were some clean squashes. | Two diffs align repeated lines differently, so an edit that a text has seemed to be missing. | Edits count as missing only if applying them brings the text closer to the exported one. This is one verdict for each file, to keep it at one more diff. |
+| A stash or an unrelated branch turned the check off. | Any descendant counted as carrying the revert. | Only the source's history and exports count. |
+| So did an interrupted import. | The agents' edits after its start counted as its own. | The history says which paths it wrote. |
+| The import after 200 cherry-picked exports took 3.6 s against 0.6 s. | Git listed the base for each export and batch. | Once for each batch: 1.7 s (one run each). The rest grows with the number of exports. |
+
+An agent that moves merged lines is still refused: git's merge of a new branch keeps them at the old location too.
+The check is skipped if another repository was imported last (`TestKnownIssueImportUndoesARevertAfterAnotherRepositorysImport`). A fix was not tried; it needs each export's own base, which the newest import is not then.
 
 ## Failed attempt: 5b43df0f, removed before any release
 

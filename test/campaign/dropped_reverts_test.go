@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitbridge"
 )
 
 // revertedPaths are those of the change that startUndoFixture reverts.
@@ -162,4 +164,48 @@ func TestImportAcceptsThatUpstreamRevertedOneOfTwoCherryPicks(t *testing.T) {
 	f.pickBranch("night")
 	f.runGit("branch", "-D", "night")
 	f.requireTreeAfterReplace(tree{"a": text + "second\n"})
+}
+
+func TestImportAcceptsAnInsertionNextToAMergedLine(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "setup\n\nwork\n"})
+	f.SaveFiles("agent", tree{"a": "setup\nvalidate\n\nwork\n"})
+	f.runCommand(0, "export . --branch first")
+	f.mergeBranch("first")
+	f.SaveFiles("agent", tree{"a": "setup\n\nvalidate\n\nwork\n"})
+	f.runCommand(0, "export . --branch second")
+	f.requireTreeAfterReplace(tree{"a": "setup\nvalidate\n\nwork\n"})
+}
+
+func TestImportKeepsADroppedRevertDespiteAStashAndAnUnmergedBranch(t *testing.T) {
+	f, _ := startUndoFixture(t, (*gitFixture).mergeBranch)
+	f.runGit("checkout", "-b", "experiment")
+	f.commitEdits(tree{"created": absent})
+	f.runGit("checkout", "main")
+	campaigntest.EditFiles(t, f.repository, tree{"edited": "experiment"})
+	f.runGit("stash")
+	f.runCommand(0, "export . --branch second")
+	f.mergeBranch("second")
+	f.requireDroppedReverts("import . --replace", revertedPaths...)
+}
+
+func TestImportKeepsARevertThatFollowsAnInterruptedImport(t *testing.T) {
+	f, _ := startUndoFixture(t, func(f *gitFixture, branch string) {
+		f.mergeBranch(branch)
+		f.commitEdits(campaigntest.GenerateManyFiles(300, ""))
+		require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository, Replace: true}))
+	})
+	f.runCommand(0, "export . --branch second --skip-unfinished-import")
+	f.mergeBranch("second")
+	f.requireDroppedReverts("import . --replace", revertedPaths...)
+}
+
+func TestImportRestoresMergedWorkThatAnInterruptedImportRemoved(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "1"})
+	f.SaveFiles("agent", tree{"created": "1"})
+	f.runCommand(0, "export . --branch night")
+	f.commitEdits(tree{"upstream": "1"})
+	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository, Replace: true}))
+	require.NotContains(t, f.readStore(), "created")
+	f.mergeBranch("night")
+	f.requireTreeAfterReplace(tree{"a": "1", "created": "1", "upstream": "1"})
 }

@@ -3,6 +3,7 @@ package campaign
 import (
 	"testing"
 
+	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
@@ -50,4 +51,15 @@ func TestKnownIssueImportUndoesARevertToTheMergedVersionOfASquashedBranch(t *tes
 	f.squashBranch("night")
 	content := f.readStoreAfterReplace()["a"]
 	knownissue.ExpectFailure(t, content == "merged\n", "a stays reverted", content)
+}
+
+func TestKnownIssueImportUndoesARevertAfterAnotherRepositorysImport(t *testing.T) {
+	f, _ := startUndoFixture(t, (*gitFixture).mergeBranch)
+	f.runCommand(0, "export . --branch second")
+	f.mergeBranch("second")
+	library := &gitFixture{f.fixture, gittest.InitRepository(t)}
+	library.commitEdits(tree{"library": "1"})
+	library.runCommand(0, "import .")
+	content := f.readStoreAfterReplace()["created"]
+	knownissue.ExpectFailure(t, content == "", "created stays deleted", content)
 }

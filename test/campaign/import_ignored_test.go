@@ -51,6 +51,7 @@ func TestDirectoryImportLeavesOutWhatACheckoutExcludes(t *testing.T) {
 	f.SaveFiles("other", tree{"web/.gitignore": absent})
 	f.RunIn(checkout, 0, "sync")
 	for source, prefix := range map[string]string{".": "work/web/", "work": "web/", "work/web": ""} {
+		f.Run("import", t.TempDir(), "--replace", "--force") // the next import keeps the files outside the prefix
 		require.Contains(t, f.RunIn(parent, 0, "import", source, "--replace", "--force").Stderr, "\n  "+prefix+".env\n")
 		require.Equal(t, prefix+"a\n"+prefix+"new\n"+prefix+"tracked.key\n", f.Run("ls"))
 	}

@@ -88,6 +88,28 @@ func ListTrackedFiles(directory string) (map[string]client.Entry, error) {
 	})
 }
 
+// ListPrefixes returns the prefixes of directory's checkout that are below directory, relative to it.
+// There are none outside a checkout, and if the checkout has all of directory.
+func ListPrefixes(directory string) (prefixes []string, _ error) {
+	location, err := Locate(directory)
+	if errors.Is(err, ErrNoCheckout) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	c, err := Open(location.Root)
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	for _, prefix := range c.GetSettings().Prefixes {
+		if name, isBelow := strings.CutPrefix(filepath.Join(location.Root, prefix), location.directory+"/"); isBelow {
+			prefixes = append(prefixes, name)
+		}
+	}
+	return prefixes, nil
+}
+
 func trimDirectory(path, directory string) string {
 	return strings.TrimPrefix(path[len(directory):], "/")
 }

@@ -17,7 +17,35 @@ func FindMissingEdits(base, edited, other []byte) EditSet {
 	set.edits = slices.DeleteFunc(ComputeEdits(set.baseLines, set.editedLines), func(edit Edit) bool {
 		return touchesRange(fromBase, edit.OldStart, edit.OldEnd) || !touchesRange(fromEdited, edit.NewStart, edit.NewEnd)
 	})
+	if set.IsEmpty() {
+		return set
+	}
+	// If other has the edits at another alignment, applying them repeats them, which takes it no closer to edited.
+	if countEditedLines(ComputeEdits(set.editedLines, set.applyEdits(otherLines, fromBase))) >= countEditedLines(fromEdited) {
+		set.edits = nil
+	}
 	return set
+}
+
+// applyEdits returns lines with the edits of s. fromBase turns the base into lines, and touches none of those edits.
+func (s EditSet) applyEdits(lines []string, fromBase []Edit) (merged []string) {
+	copiedCount := 0
+	for _, edit := range s.edits {
+		offset := 0
+		if index := findFirstEdit(fromBase, edit.OldStart); index > 0 {
+			offset = fromBase[index-1].NewEnd - fromBase[index-1].OldEnd
+		}
+		merged = append(append(merged, lines[copiedCount:edit.OldStart+offset]...), s.editedLines[edit.NewStart:edit.NewEnd]...)
+		copiedCount = edit.OldEnd + offset
+	}
+	return append(merged, lines[copiedCount:]...)
+}
+
+func countEditedLines(edits []Edit) (lineCount int) {
+	for _, edit := range edits {
+		lineCount += edit.OldEnd - edit.OldStart + edit.NewEnd - edit.NewStart
+	}
+	return lineCount
 }
 
 // findFirstEdit returns the index of the first of edits whose old lines end at or after lineIndex.

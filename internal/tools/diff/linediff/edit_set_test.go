@@ -32,3 +32,44 @@ func TestSelectContained(t *testing.T) {
 		require.Equal(t, test.expected, !missing.SelectContained(expandLines(test.content)).IsEmpty(), test)
 	}
 }
+
+// listTexts returns every text of at most maxLength characters from letters.
+func listTexts(letters string, maxLength int) []string {
+	texts := []string{""}
+	for index := 0; len(texts[index]) < maxLength; index++ {
+		for _, letter := range letters {
+			texts = append(texts, texts[index]+string(letter))
+		}
+	}
+	return texts[1:]
+}
+
+func TestFindMissingEditsOfRepeatedLines(t *testing.T) {
+	for _, base := range listTexts("abc", 4) {
+		for index := range len(base) + 1 {
+			for _, inserted := range listTexts("abX", 2) {
+				edited := base[:index] + inserted + base[index:]
+				require.False(t, FindMissingEdits(expandLines(base), expandLines(edited), expandLines(base)).IsEmpty(), edited)
+				for laterIndex := range len(edited) + 1 {
+					other := edited[:laterIndex] + "a" + edited[laterIndex:]
+					require.Empty(t, FindMissingEdits(expandLines(base), expandLines(edited), expandLines(other)).edits, []string{base, edited, other})
+				}
+			}
+		}
+	}
+}
+
+func TestFindMissingEditsAfterOtherEditsShiftTheLines(t *testing.T) {
+	for other, expectedMerge := range map[string]string{"XYZabcdefgh": "XYZabcDefh", "bcdefgh": "bcDefh", "abcdefXh": "abcDefXh"} {
+		base, otherLines := expandLines("abcdefgh"), SplitLines(expandLines(other))
+		missing := FindMissingEdits(base, expandLines("abcDefh"), expandLines(other))
+		require.Equal(t, SplitLines(expandLines(expectedMerge)), missing.applyEdits(otherLines, ComputeEdits(SplitLines(base), otherLines)))
+	}
+}
+
+func TestFindMissingEditsOfACleanMergeByGit(t *testing.T) {
+	base := expandLines("abcdbebfghijkhijblmbnobpqrlmbstuhijbpvrlmbwxylmbzpArBlmbCDhijEFlmbGHhijIlmb")
+	edited := expandLines("abcdbebfghijkhijblmbnobpqrlmbstuhijblmbJblmbwpKrxylmbzLpArBlmbCDhijEMhijFlmbGHhijIlmb")
+	merged := expandLines("NabcdbebfghijkhijblmbnobpqrlmbstuhijblmbJblmbOPpQrlmbwpKrxylmbzLpArBlmbCDhijEMhijFlmbGHhijIlmb")
+	require.Empty(t, FindMissingEdits(base, edited, merged).edits)
+}

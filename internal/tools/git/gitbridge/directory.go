@@ -31,6 +31,7 @@ type directorySource struct {
 	sparsePaths map[string]bool
 	// sparseDirectories are the ancestors of the files that have such a bit.
 	sparseDirectories map[string]bool
+	sparseCheckouts   sparseCheckouts
 }
 
 type directoryChild struct {
@@ -42,6 +43,7 @@ type directoryChild struct {
 func (s *directorySource) listFiles(ctx context.Context) iter.Seq2[sourceFile, error] {
 	return func(yield func(sourceFile, error) bool) {
 		s.ignoredPaths, s.indexPaths, s.sparsePaths, s.sparseDirectories = nil, nil, map[string]bool{}, map[string]bool{}
+		s.sparseCheckouts = newSparseCheckouts()
 		s.walkDirectory(ctx, s.root, "", ignoreFilter{}, yield)
 	}
 }
@@ -92,6 +94,7 @@ func (s *directorySource) walkDirectory(
 			} else if indexVersion, isListed := filter.indexVersions[childPath]; isListed {
 				file, s.indexPaths = indexVersion, append(s.indexPaths, childPath)
 			}
+			s.sparseCheckouts.addListedFile(childPath)
 			if !yield(file, nil) {
 				return false
 			}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/civet-labs/cutlog/client"
 )
@@ -50,6 +51,7 @@ func (p *importPlan) checkDroppedReverts(ctx context.Context, reader contentRead
 		}
 	}
 	p.mutex.Unlock()
+	bases := &baseFileCache{stored, map[string]map[string]sourceFile{}}
 	for _, export := range p.mergedExports {
 		p.options.MarkProgress()
 		var files []sourceFile
@@ -67,7 +69,7 @@ func (p *importPlan) checkDroppedReverts(ctx context.Context, reader contentRead
 			lastChecked[entry.Path] = entry
 			return isChecked
 		})
-		reverted, err := p.findRevertedChanges(ctx, reader, export, exported, current)
+		reverted, err := p.findRevertedChanges(ctx, reader, bases, export, exported, current)
 		if err == nil {
 			err = p.retainDroppedReverts(ctx, reader, export, reverted)
 		}
@@ -101,20 +103,36 @@ func (p *importPlan) checkSurplusReverts(ctx context.Context, source commitSourc
 	return nil
 }
 
+// baseFileCache lets git run once for each imported commit, and not for each export that starts from it.
+type baseFileCache struct {
+	entries       []client.Entry
+	filesByCommit map[string]map[string]sourceFile
+}
+
+// loadFiles returns the files of base at the paths of c.entries, or nil if the repository lacks that commit.
+func (c *baseFileCache) loadFiles(ctx context.Context, base commitSource) (map[string]sourceFile, error) {
+	files, isCached := c.filesByCommit[base.commit]
+	if isCached {
+		return files, nil
+	}
+	commit, err := base.resolveCommit(ctx, base.commit)
+	if err == nil && commit != "" {
+		files, err = base.findFiles(ctx, c.entries)
+	}
+	c.filesByCommit[base.commit] = files
+	return files, err
+}
+
 // findRevertedChanges compares exported, the entries at export.position, with the export's own base and with current.
 func (p *importPlan) findRevertedChanges(
-	ctx context.Context, reader contentReader, export treeCopy, exported []client.Entry, current map[string]client.Entry,
+	ctx context.Context, reader contentReader, bases *baseFileCache, export treeCopy, exported []client.Entry, current map[string]client.Entry,
 ) (map[string]revertedChange, error) {
 	exported, err := p.excludeImportedPaths(ctx, exported, export.position)
 	if err != nil || len(exported) == 0 {
 		return nil, err
 	}
-	baseCommit, err := export.resolveCommit(ctx, p.lineage.findImportAt(export.position).Commit)
-	if err != nil || baseCommit == "" {
-		return nil, err
-	}
-	baseFiles, err := commitSource{export.repository, baseCommit}.findFiles(ctx, exported)
-	if err != nil {
+	baseFiles, err := bases.loadFiles(ctx, commitSource{export.repository, p.lineage.findImportAt(export.position).Commit})
+	if err != nil || baseFiles == nil {
 		return nil, err
 	}
 	changes := map[string]revertedChange{}
@@ -136,7 +154,7 @@ func (p *importPlan) findRevertedChanges(
 	return changes, nil
 }
 
-// excludeImportedPaths drops the entries whose path changed during an import that began at or after position.
+// excludeImportedPaths drops the entries whose path an import changed that began at or after position.
 // A --replace removes exported work from the store, which must return once upstream has merged it.
 func (p *importPlan) excludeImportedPaths(ctx context.Context, entries []client.Entry, position uint64) ([]client.Entry, error) {
 	for _, attempt := range p.lineage.attempts {
@@ -154,9 +172,14 @@ func (p *importPlan) excludeImportedPaths(ctx context.Context, entries []client.
 		}
 		var unchanged []client.Entry
 		for index, entry := range entries {
-			if isSameFile(before[index], after[index]) {
-				unchanged = append(unchanged, entry)
+			if !isSameFile(before[index], after[index]) {
+				if writtenPaths, err := p.loadAttemptPaths(ctx, attempt); err != nil {
+					return nil, err
+				} else if writtenPaths[entry.Path] {
+					continue
+				}
 			}
+			unchanged = append(unchanged, entry)
 		}
 		entries = unchanged
 	}
@@ -167,8 +190,29 @@ func (p *importPlan) excludeImportedPaths(ctx context.Context, entries []client.
 	return entries, nil
 }
 
-// retainDroppedReverts keeps of changes what the source, the export's commit and all descendants of that commit have.
-// A descendant without a change, on any branch, has the revert as a difference: git's merge applies it, unless upstream decides otherwise.
+// loadAttemptPaths returns the paths of attempt's own changes. Agents save between its positions too, above all if it was interrupted.
+func (p *importPlan) loadAttemptPaths(ctx context.Context, attempt importAttempt) (map[string]bool, error) {
+	load, _ := p.attemptPaths.LoadOrStore(attempt, sync.OnceValues(func() (map[string]bool, error) {
+		paths := map[string]bool{}
+		filter := client.HistoryFilter{From: attempt.Position + 1, To: min(attempt.endPosition, p.existing.Position())}
+		for published, err := range p.store.ListHistory(ctx, filter) {
+			if err != nil {
+				return nil, err
+			}
+			p.options.MarkProgress()
+			if published.Status == client.StatusApplied && attempt.isWriterOf(published) {
+				for _, operation := range published.Operations {
+					paths[operation.Path] = true
+				}
+			}
+		}
+		return paths, nil
+	}))
+	return load.(func() (map[string]bool, error))()
+}
+
+// retainDroppedReverts keeps of changes what the source, the export's commit and that commit's merged or exported descendants have.
+// A descendant without a change has the revert as a difference: git's merge applies it, unless upstream decides otherwise.
 func (p *importPlan) retainDroppedReverts(
 	ctx context.Context, reader contentReader, export treeCopy, changes map[string]revertedChange,
 ) error {
@@ -211,15 +255,18 @@ func (p *importPlan) retainDroppedReverts(
 			return err
 		}
 	}
-	if len(changes) == 0 {
-		return nil
-	}
-	for file, err := range source.listCommittedFiles(ctx, []string{"--ancestry-path", "--all", source.commit, "^" + export.commit}, "-m") {
-		if _, isRenamed := renames[file.path]; err == nil && (!isRenamed || file.mode != 0) {
-			err = retainContained(originalPaths[file.path], file)
+	// A stash or another unmerged commit that is no export does not deliver the agents' revert.
+	for _, revisions := range [][]string{{source.commit}, {"--all", "--encoding=UTF-8", "--grep=Cutlog-Position: "}} {
+		if len(changes) == 0 {
+			break
 		}
-		if err != nil || len(changes) == 0 {
-			return err
+		for file, err := range source.listCommittedFiles(ctx, append(revisions, "--ancestry-path", "^"+export.commit), "-m") {
+			if _, isRenamed := renames[file.path]; err == nil && (!isRenamed || file.mode != 0) {
+				err = retainContained(originalPaths[file.path], file)
+			}
+			if err != nil || len(changes) == 0 {
+				return err
+			}
 		}
 	}
 	return nil

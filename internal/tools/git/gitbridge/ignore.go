@@ -114,6 +114,11 @@ func (s *directorySource) addCheckout(ctx context.Context, filter ignoreFilter, 
 	if err != nil && !s.includesIgnored {
 		return filter, fmt.Errorf("find the checkout's tracked files: %w", err)
 	}
+	prefixes, err := checkout.ListPrefixes(directory)
+	if err != nil && !s.includesIgnored {
+		return filter, fmt.Errorf("find the checkout's prefixes: %w", err)
+	}
+	s.sparseCheckouts.addPrefixes(directoryPath, prefixes)
 	for name, entry := range entries {
 		path := localfs.JoinPath(directoryPath, name)
 		trackedPaths[path] = true

@@ -121,6 +121,8 @@ func Import(ctx context.Context, store *client.Client, sequencers *control.Clien
 			fmt.Sprintf("%d tracked files are outside the sparse working tree, or absent and marked assume-unchanged, "+
 				"and stay as the store has them", len(run.sparsePaths)))
 	}
+	run.sparseCheckouts = directory.sparseCheckouts
+	run.result.Warnings = append(run.result.Warnings, run.sparseCheckouts.listWarnings()...)
 	if isImported, err := run.findEarlierImport(ctx); err != nil {
 		return nil, err
 	} else if !isImported {
@@ -253,7 +255,8 @@ func (r *importRun) listSurplusFiles(ctx context.Context) iter.Seq2[sourceFile, 
 				yield(sourceFile{}, err)
 				return
 			}
-			if (!hasFile || file.path != entry.Path) && !r.sparsePaths[entry.Path] && !yield(sourceFile{path: entry.Path}, nil) {
+			isSparse := r.sparsePaths[entry.Path] || r.sparseCheckouts.keepsPath(entry.Path)
+			if (!hasFile || file.path != entry.Path) && !isSparse && !yield(sourceFile{path: entry.Path}, nil) {
 				return
 			}
 		}

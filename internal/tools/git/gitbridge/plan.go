@@ -46,6 +46,8 @@ type importPlan struct {
 	origins, knownDeletions sync.Map
 	knowsAllDeletions       bool
 	refusals                refusalList
+	// attemptPaths maps an importAttempt to the function that returns the cached result of loadAttemptPaths.
+	attemptPaths sync.Map
 	// droppedReverts are the refusals of checkDroppedReverts, which no export to a new branch lifts.
 	droppedReverts refusalList
 

@@ -41,7 +41,8 @@ type importRun struct {
 	// sourceID identifies the source's path on this host. directoryID is sourceID, or "" if the source is a commit.
 	sourceID, directoryID string
 	// sparsePaths are absent from a directory without being deleted.
-	sparsePaths map[string]bool
+	sparsePaths     map[string]bool
+	sparseCheckouts sparseCheckouts
 	// nonstandardModes is the result of listNonstandardModes.
 	nonstandardModes map[string]string
 	// adoptedFiles is the result of listAdoptedFiles.

@@ -1,0 +1,39 @@
+package campaign
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
+)
+
+func TestReplaceKeepsFilesOutsideASparseCheckout(t *testing.T) {
+	for _, flags := range []string{"", " --force", " --gitignore=false"} {
+		t.Run("--replace"+flags, func(t *testing.T) {
+			f := startGitFixture(t, tree{"app/edited": "1", "app/deleted": "1", "apple/a": "1", "README": "1", "directory/a": "1", "file": "1"})
+			directory := filepath.Join(t.TempDir(), "sparse")
+			f.Run("checkout", directory, "--prefix", "app")
+			campaigntest.EditFiles(t, directory, tree{"app/edited": "2", "app/deleted": absent, "directory": "2", "file/a": "2"})
+			require.Contains(t, f.runCommand(0, "import "+directory+" --replace"+flags), "one of its prefixes:\n  app\n")
+			require.Equal(t, tree{"app/edited": "2", "apple/a": "1", "README": "1", "directory": "2", "file/a": "2"}, f.readStore())
+		})
+	}
+}
+
+func TestReplaceDeletesFilesThatAWholeDirectoryOfACheckoutLacks(t *testing.T) {
+	f := startGitFixture(t, tree{"app/a": "1", "lib/b": "1"})
+	directory := filepath.Join(t.TempDir(), "sparse")
+	f.Run("checkout", directory, "--prefix", "app")
+	require.NotContains(t, f.runCommand(0, "import "+filepath.Join(directory, "app")+" --replace"), "prefixes")
+	require.Equal(t, tree{"a": "1"}, f.readStore())
+}
+
+func TestReplaceKeepsFilesOutsideANestedSparseCheckout(t *testing.T) {
+	f := startGitFixture(t, tree{"app/a": "1", "nested/app/deleted": "1", "nested/lib/kept": "1"})
+	directory := t.TempDir()
+	f.Run("checkout", filepath.Join(directory, "nested"), "--prefix", "app")
+	f.runCommand(0, "import "+directory+" --replace")
+	require.Equal(t, tree{"nested/app/a": "1", "nested/lib/kept": "1"}, f.readStore())
+}
