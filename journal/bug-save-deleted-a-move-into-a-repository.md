@@ -10,7 +10,7 @@
 
 **Failed attempt.** For a record without an inode, equal content counted if the file had the timestamps of a rename. An independent tester (a model) of checkouts showed that a clone has them after `chmod -R`.
 
-**Still open.** An empty file, and one without a recorded inode, as on tmpfs.
+**Still open.** An empty file, and one without a recorded inode, as on tmpfs or right after its save.
 
 **Rejected.** Equal content alone: a clone that replaces vendored sources has it, and so has a `LICENSE`.
 

@@ -11,7 +11,7 @@ An independent tester (a model) of checkouts broke it, and it was undone:
 
 - A new copy of a `LICENSE` that was still tracked got a false conflict, and `restore .` deleted it.
 - Equal files with one name share a conflict label, whose updates are quadratic: a sync with 8,000 of them took 9.7 s instead of 1.05 s. Using only inodes would keep that cost.
-- It missed the move after a `sync --at` a position before the file existed.
+- It missed the move after a `sync --at` a position before the file existed, and whenever a directory vanished during its scan.
 
 **Rejected.** Labeling every such deletion without a scan: the label would outlive the sync, and refuse a deliberate return of the file. Equal names, which are a guess.
 
