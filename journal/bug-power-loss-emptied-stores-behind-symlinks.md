@@ -7,6 +7,7 @@
 **Cause.** The [flush at a start](bug-power-loss-after-a-move-lost-the-history.md) followed no symlink below the node's directory.
 
 **Fix.** It follows each symlink that is a store or is in one, and flushes the directories on the way to its target. Other symlinks are the operator's, and may lead to a tree of any size.
+The first version took every subdirectory for a store. Another tester (a model) so delayed a start by over 40 s, with a link to 150,000 files.
 
 **Cost.** None without such symlinks.
 

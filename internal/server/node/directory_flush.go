@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -39,7 +40,9 @@ func flushDataDirectory(files vfs.FS, directory string) error {
 				group.Go(func() error { return flushPath(files, path) })
 			case entry.Type() == fs.ModeSymlink && parents[path] == "":
 				// Beside the stores, a symlink is the operator's, and may lead to a tree of any size.
-				isInStore := filepath.Dir(path) != root || slices.Contains(markedDirectories, entry.Name())
+				relativePath, isInRoot := strings.CutPrefix(path, root+"/")
+				topName, _, _ := strings.Cut(relativePath, "/")
+				isInStore := !isInRoot || slices.Contains(markedDirectories, topName)
 				if target, err := filepath.EvalSymlinks(path); err == nil && isInStore {
 					addParents(parents, path) // this also ends a cycle
 					roots = append(roots, target)

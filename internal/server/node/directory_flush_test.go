@@ -65,13 +65,13 @@ func TestStartFlushesStoresBehindSymlinks(t *testing.T) {
 	root, err := filepath.EvalSymlinks(t.TempDir())
 	require.NoError(t, err)
 	getPath := func(name string) string { return filepath.Join(root, name) }
-	for _, name := range []string{"data/node.lock", "first/raft/wal", "second/log/1", "third/2", "unrelated/file"} {
+	for _, name := range []string{"data/node.lock", "first/raft/wal", "second/log/1", "third/2", "unrelated/file", "data/other/file"} {
 		require.NoError(t, os.MkdirAll(filepath.Dir(getPath(name)), 0o700))
 		require.NoError(t, os.WriteFile(getPath(name), nil, 0o600))
 	}
 	for link, target := range map[string]string{
 		"data/raft": getPath("first/raft"), "data/log": "../second/log", "second/log/2": getPath("third/2"),
-		"data/index": "absent", "data/notes": getPath("unrelated"),
+		"data/index": "absent", "data/notes": getPath("unrelated"), "data/other/link": getPath("unrelated"),
 		"first/raft/cycle": getPath("data"), "first/raft/alias": getPath("data/node.lock"),
 	} {
 		require.NoError(t, os.Symlink(target, getPath(link)))
