@@ -12,5 +12,6 @@ Two simpler rules were rejected. Requiring an ancestor of the source misses a me
 
 **Cost.** Two git commands for each import that is examined for a deletion. After a rewrite of the root commit, such an upstream file needs the advised export.
 In a shallow clone every fetch adds a root, so the rule applies only to an import whose roots were recorded, as those of a new repository are.
+Another tester (a model) showed that the bug so remains with shallow clones of merged repositories. No fix was tried: `TestKnownIssueShallowImportOfMergedRepositoriesRestoresADeletedFile`.
 
 **Tests.** `TestImportKeepsADeletionThatPrecedesAnotherRepositorysImport`, `TestImportAcceptsAPathThatAnAgentDeletedBeforeTheRepositorysOwnImport`.

@@ -26,3 +26,19 @@ func TestDirectoryImportDeletesAFlaggedFileWhoseDirectoryBecameAFile(t *testing.
 		})
 	}
 }
+
+func TestDirectoryImportOmitsAnIgnoredFileAtThePathOfATrackedDirectory(t *testing.T) {
+	for flag, expected := range map[string]tree{
+		"--skip-worktree":    {"main": "1", "vendor/a": "1"},
+		"--assume-unchanged": {"main": "1", "vendor/a": "1"},
+		"--no-skip-worktree": {"main": "1"},
+	} {
+		t.Run(flag, func(t *testing.T) {
+			f := startGitFixture(t, tree{"main": "1", "vendor/a": "1"})
+			f.runGit("update-index", flag, "vendor/a")
+			campaigntest.EditFiles(t, f.repository, tree{"vendor": "secret", ".git/info/exclude": "/vendor\n"})
+			f.runCommand(0, "import . --directory --replace")
+			require.Equal(t, expected, f.readStore())
+		})
+	}
+}

@@ -16,7 +16,7 @@ import (
 
 // ignoreFilter decides which children of one directory are ignored. The zero value ignores nothing.
 type ignoreFilter struct {
-	// includedPaths, inside a git working tree, is what `git add .` would include, with its directories.
+	// includedPaths, inside a git working tree, is that of its workingTreeListing.
 	// Only git knows the tracked files, and the rules from outside the source.
 	includedPaths map[string]bool
 	// submodules maps a path to its commit in the index of a git working tree, or in a checkout.
@@ -39,7 +39,8 @@ func (f ignoreFilter) isIgnored(childPath string, isDirectory bool) bool {
 		return false
 	}
 	if f.includedPaths != nil {
-		return !f.includedPaths[childPath]
+		isListed, isIncluded := f.includedPaths[childPath]
+		return !isListed && (!isIncluded || !isDirectory)
 	}
 	return f.rules.IsIgnored(childPath, isDirectory)
 }

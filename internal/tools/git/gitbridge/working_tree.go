@@ -24,7 +24,7 @@ var unreadablePattern = regexp.MustCompile(`(?m)^warning: (could not open direct
 // workingTreeListing is what git knows of a directory in a working tree. Its paths are relative to the import's source.
 type workingTreeListing struct {
 	repository *repository
-	// includedPaths is what `git add .` would include, with its directories.
+	// includedPaths maps what `git add .` would include to true, and its other directories to false: a file there is ignored.
 	includedPaths map[string]bool
 	// submodules maps a path to its commit in the index.
 	submodules map[string]string
@@ -102,6 +102,7 @@ func listWorkingTree(ctx context.Context, root, directoryPath string) (*workingT
 			"make it readable, or run `git worktree repair` in a repository that has moved; --gitignore=false imports ignored files too", top, err)
 	}
 	listing := &workingTreeListing{&repository{top}, map[string]bool{}, map[string]string{}, map[string]bool{}, map[string]sourceFile{}}
+	directories := map[string]bool{}
 	// Each line is "? PATH", or "TAG MODE OBJECT STAGE\tPATH" for a tracked file.
 	for line := range strings.FieldsFuncSeq(output, func(character rune) bool { return character == 0 }) {
 		var attributes string
@@ -111,7 +112,7 @@ func listWorkingTree(ctx context.Context, root, directoryPath string) (*workingT
 		}
 		name := path.Join(directoryPath, strings.TrimPrefix(indexPath, prefix))
 		listing.includedPaths[name] = true
-		addAncestors(listing.includedPaths, name)
+		addAncestors(directories, name)
 		fields := strings.Fields(attributes)
 		if len(fields) != 4 {
 			continue
@@ -125,6 +126,11 @@ func listWorkingTree(ctx context.Context, root, directoryPath string) (*workingT
 			listing.submodules[name] = fields[2]
 		} else if (isSparse || fields[0] == "h") && err == nil {
 			listing.flaggedFiles[indexPath] = sourceFile{path: name, mode: mode, objectID: fields[2]}
+		}
+	}
+	for name := range directories {
+		if !listing.includedPaths[name] {
+			listing.includedPaths[name] = false
 		}
 	}
 	return listing, nil
