@@ -20,4 +20,4 @@ Keeping the later positions needs the lost header from the resolvers' copies, wh
 
 **Tests.** `TestRestoreDropsARecordThatAQuorumOfCopiesCoversOnlyAfterAnOverride`, `TestRestoreDropsThePositionsAfterLostContentOnlyAfterAnOverride`, and in the simulator `TestRestoreWaitsForLostContent` and two mutants.
 `TestKnownIssueRestoreOfUndatedCopiesDropsThePositionsAfterLostContent` shows the first limit, and `TestKnownIssueRestoreDropsThePositionAfterRecentlyLostContent` the second.
-That has one later save, and three commands that the log servers miss. With a plain stop instead of those, the restore waited in 19 of 20 runs.
+That has one later save, and three commands that the log servers miss. With a plain stop instead of those, the restore waited in 21 of 30 runs, and dropped the position in 9.

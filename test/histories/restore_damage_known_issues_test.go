@@ -36,7 +36,7 @@ func TestKnownIssueRestoreDropsThePositionAfterRecentlyLostContent(t *testing.T)
 	waitsForOverride := false
 	testcluster.WaitUntil(t, func() error {
 		status := c.Invoke(testcluster.Invocation{Arguments: []string{"status"}})
-		if waitsForOverride = strings.Contains(status.Stdout, "delete every position"); waitsForOverride {
+		if waitsForOverride = strings.Contains(status.Stdout, "lacks record 2 of segment"); waitsForOverride {
 			return nil
 		} else if status.ExitCode != 0 {
 			return fmt.Errorf("status: %s%s", status.Stdout, status.Stderr)
