@@ -9,6 +9,6 @@ until the flush timeout reached four times 3 s.
 
 **Fix.** `computeFlushTimeout` and `isStalled` use the replica's first acknowledgement of the current wait.
 
-**Cost.** A pipelining agent leaves two slow replicas as early as a serial one does.
+**Cost.** A pipelining agent leaves two slow replicas as early as a serial one does. That exposed [repeated rolls](bug-uneven-disks-caused-repeated-rolls.md).
 
 **Tests.** `TestPartialOutageOfTwoDisksMovesAPipeliningWriter`, with a mutant.

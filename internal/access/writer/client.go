@@ -56,7 +56,7 @@ type Client struct {
 	acknowledgementDelay, outcomeDelay recentDelay
 	// advancedAt is when an indexer last reported a higher position than its own previous one.
 	advancedAt time.Duration
-	// slowFlush is the last wait above slowReplicaTimeout that a roll did not avoid, or the lowest latency of a record since.
+	// slowFlush is the longest wait that a roll did not avoid, or the lowest latency of a record since.
 	// It counts until slowFlushExpiry.
 	slowFlush, slowFlushExpiry time.Duration
 	// registerAt is the time of the next registerIdleLogs, or Never.

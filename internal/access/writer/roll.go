@@ -40,13 +40,18 @@ func (r *replicator) computeTimeout() time.Duration {
 	return r.client.acknowledgementDelay.computeTimeout(r.waitingSince)
 }
 
+// getSlowFlush returns Client.slowFlush, or 0 if it expired before the current wait.
+func (r *replicator) getSlowFlush() time.Duration {
+	if r.waitingSince < r.client.slowFlushExpiry {
+		return r.client.slowFlush
+	}
+	return 0
+}
+
 // computeFlushTimeout returns how long that record may wait for a replica that responds. It is relative
 // to the fastest replica, and grows while no shard is faster.
 func (r *replicator) computeFlushTimeout() time.Duration {
-	expected := r.computeTimeout()
-	if r.waitingSince < r.client.slowFlushExpiry {
-		expected = max(expected, r.client.slowFlush)
-	}
+	expected := max(r.computeTimeout(), r.getSlowFlush())
 	for index := range r.replicas {
 		if member := &r.replicas[index]; member.acknowledged > r.records.durable {
 			expected = max(expected, min(member.firstAcknowledgedAt-r.waitingSince, slowReplicaTimeout))
@@ -58,8 +63,9 @@ func (r *replicator) computeFlushTimeout() time.Duration {
 // resetRollBackoff runs when a record becomes durable. latency is the time since its admission.
 func (l *Log) resetRollBackoff(now, latency time.Duration) {
 	waited := now - l.replicator.waitingSince
-	if waited >= slowReplicaTimeout && (l.replicator.flushTimeoutShift > 0 || now < l.client.slowFlushExpiry) {
-		l.client.slowFlush, l.client.slowFlushExpiry = waited, now+slowFlushRetention
+	// A shorter wait would extend no timeout.
+	if waited >= failoverTimeout/slownessFactor && (l.replicator.flushTimeoutShift > 0 || now < l.client.slowFlushExpiry) {
+		l.client.slowFlush, l.client.slowFlushExpiry = max(l.client.slowFlush, waited), now+slowFlushRetention
 	}
 	// waited is no measure of a fast flush: it is near 0 for each record of a slow batch but the first.
 	l.client.slowFlush = min(l.client.slowFlush, latency)
@@ -112,7 +118,12 @@ func (r *replicator) isStalled(now time.Duration, member *replica) bool {
 		return false
 	}
 	// A query waits in the same queues as the record. So while all three are silent, they are more often overloaded than gone.
-	return member.peer.getSilence(now) >= slownessFactor*timeout || slices.ContainsFunc(r.replicas[:], func(other replica) bool {
+	if member.peer.getSilence(now) >= slownessFactor*timeout {
+		return true
+	}
+	// One fast replica suggests that another shard is faster, unless a roll has already found one as slow.
+	mayRollHelp := r.flushTimeoutShift == 0 && waited >= slownessFactor*r.getSlowFlush()
+	return mayRollHelp && slices.ContainsFunc(r.replicas[:], func(other replica) bool {
 		return other.acknowledged > r.records.durable && other.firstAcknowledgedAt-r.waitingSince <= waited/slownessFactor
 	})
 }

@@ -65,14 +65,24 @@ func (m *MemoryStorage) HasPendingReads() bool { return len(m.jobs)+len(m.foundD
 
 // Flush makes every appended entry durable and tells listener.
 func (m *MemoryStorage) Flush(now time.Duration, listener Listener) {
-	batch := logstore.Batch{Entries: m.unflushed, DiskFull: m.DiskFull, IsOversized: m.IsOversized}
-	if m.unflushed = nil; len(batch.Entries) == 0 {
+	m.flushPrefix(now, listener, len(m.unflushed))
+}
+
+func (m *MemoryStorage) flushPrefix(now time.Duration, listener Listener, entryCount int) {
+	batch := logstore.Batch{Entries: m.unflushed[:entryCount:entryCount], DiskFull: m.DiskFull, IsOversized: m.IsOversized}
+	if m.unflushed = m.unflushed[entryCount:]; len(batch.Entries) == 0 {
 		return
 	}
 	if !m.DiskFull {
 		m.storeEntries(batch.Entries)
 	}
 	listener.HandleBatch(now, batch)
+}
+
+// StartFlush returns a function like Flush that omits the entries queued after this call.
+func (m *MemoryStorage) StartFlush() (complete func(time.Duration, Listener)) {
+	startCount := len(m.unflushed)
+	return func(now time.Duration, listener Listener) { m.flushPrefix(now, listener, min(startCount, len(m.unflushed))) }
 }
 
 func (m *MemoryStorage) storeEntries(entries []logstore.Entry) {

@@ -51,6 +51,8 @@ type process struct {
 	// An indexer's slots take no write, and a log server completes no flush, while hangCount is above 0.
 	hangCount              int
 	wasSilentWhileDraining bool
+	// extraDiskLatency is added to the drawn latency of each disk operation.
+	extraDiskLatency time.Duration
 	// These are the highest positions that any boot has reached, on any disk.
 	maxResolvedPosition uint64
 	maxSlotPositions    [cluster.SlotCount]uint64
@@ -138,7 +140,7 @@ func (p *process) scheduleDiskWork(isScheduled *bool, complete func()) {
 		latency = p.simulation.drawDuration(50*time.Millisecond, 500*time.Millisecond)
 	}
 	*isScheduled = true
-	p.scheduleLocal(latency, func() {
+	p.scheduleLocal(latency+p.extraDiskLatency, func() {
 		*isScheduled = false
 		complete()
 	})

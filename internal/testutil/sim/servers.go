@@ -74,7 +74,11 @@ func (m *logServerMachine) finishEvent(time.Duration) time.Duration {
 		m.SetMaxRecordBytes(math.MaxInt64)
 	}
 	if m.storage.HasUnflushed() && p.hangCount == 0 {
-		p.scheduleDiskWork(&m.isFlushScheduled, func() { m.storage.Flush(p.getClock(), m.Replica) })
+		flush := m.storage.Flush
+		if p.extraDiskLatency > 0 { // a record that arrives during a slow flush waits for the next
+			flush = m.storage.StartFlush()
+		}
+		p.scheduleDiskWork(&m.isFlushScheduled, func() { flush(p.getClock(), m.Replica) })
 	}
 	if m.storage.HasPendingReads() {
 		p.scheduleDiskWork(&m.isReadScheduled, func() { m.storage.CompleteReads(p.getClock(), m.Replica) })
