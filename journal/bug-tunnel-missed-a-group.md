@@ -9,5 +9,6 @@
 **Fix.** A tunnel to an indexer of a missed group is relayed to a gateway that reaches that group's slots. It is relayed at most once, with the client's own token, like any other request.
 
 **Cost.** In that partition, a client with several URLs also takes the second hop, where it used to change gateways. A tunnel that is opened just after its relay was paused waits 10 s before the retry.
+A relayed tunnel outlasts its partition, and is not ended when its relay falls silent, because it belongs to the local route. If that relay is paused later, the client's listings stop for 5 to 6 s, not 1 s.
 
 **Test.** `TestTunnelReachesAGroupThatItsGatewayMisses`.
