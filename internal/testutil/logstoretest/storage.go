@@ -82,7 +82,9 @@ func (m *MemoryStorage) flushPrefix(now time.Duration, listener Listener, entryC
 // StartFlush returns a function like Flush that omits the entries queued after this call.
 func (m *MemoryStorage) StartFlush() (complete func(time.Duration, Listener)) {
 	startCount := len(m.unflushed)
-	return func(now time.Duration, listener Listener) { m.flushPrefix(now, listener, min(startCount, len(m.unflushed))) }
+	return func(now time.Duration, listener Listener) {
+		m.flushPrefix(now, listener, min(startCount, len(m.unflushed)))
+	}
 }
 
 func (m *MemoryStorage) storeEntries(entries []logstore.Entry) {
