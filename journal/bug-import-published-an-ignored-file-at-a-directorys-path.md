@@ -6,8 +6,8 @@
 
 **Cause.** One set held the paths that git lists and their directories, so a file passed for being listed.
 
-**Fix.** The set records which paths git listed itself, and only those can be files.
+**Fix.** The set records which paths git listed itself, and only those can be files. The next tester (a model) found the same mistake in the import of a checkout, whose records now count for a file only at its own path.
 
 **Cost.** None.
 
-**Test.** `TestDirectoryImportOmitsAnIgnoredFileAtThePathOfATrackedDirectory`.
+**Test.** `TestDirectoryImportOmitsAnIgnoredFileAtThePathOfATrackedDirectory`, `TestImportOfACheckoutOmitsAnIgnoredFileAtThePathOfATrackedDirectory`.

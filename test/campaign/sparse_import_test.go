@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitbridge"
 )
 
 func TestReplaceKeepsFilesOutsideASparseCheckout(t *testing.T) {
@@ -36,4 +37,28 @@ func TestReplaceKeepsFilesOutsideANestedSparseCheckout(t *testing.T) {
 	f.Run("checkout", filepath.Join(directory, "nested"), "--prefix", "app")
 	f.runCommand(0, "import "+directory+" --replace")
 	require.Equal(t, tree{"nested/app/a": "1", "nested/lib/kept": "1"}, f.readStore())
+}
+
+func TestReplaceFromASparseCheckoutEndsNoInterruptedImport(t *testing.T) {
+	for name, asDirectory := range map[string]bool{"commit": false, "directory": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startGitFixture(t, tree{"app/a": "1"})
+			directory := f.CreateCheckout("--prefix", "app")
+			f.commitEdits(campaigntest.GenerateManyFiles(300, ""))
+			require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository, AsDirectory: asDirectory}))
+			campaigntest.EditFiles(t, directory, tree{"app/a": "2"})
+			f.runCommand(0, "import "+directory+" --replace")
+			f.requireRefusedPartialExport()
+			require.Equal(t, "app/a", f.runGit("diff", "--name-only", "main~", "night"))
+		})
+	}
+}
+
+func TestImportOfACheckoutOmitsAnIgnoredFileAtThePathOfATrackedDirectory(t *testing.T) {
+	f := startFixture(t)
+	f.SaveFiles("setup", tree{".gitignore": "/vendor\n", "vendor/a": "1"})
+	directory := f.CreateCheckout()
+	campaigntest.EditFiles(t, directory, tree{"vendor": "secret"})
+	f.Run("import", directory, "--replace", "--force")
+	require.Equal(t, tree{".gitignore": "/vendor\n"}, f.readStore())
 }

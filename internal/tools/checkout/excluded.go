@@ -38,7 +38,7 @@ func ListExcludedPaths(directory string) (excludedPaths []string, err error) {
 			}
 			if !isRepositoryName(entry.Name()) {
 				path := trimDirectory(localPath, location.Root)
-				if state.hasPathAtOrBelow(recordsBucket, path) {
+				if entry.IsDir() && state.hasPathAtOrBelow(recordsBucket, path) || state.records.Get([]byte(path)) != nil {
 					return nil
 				}
 				if isExcluded, err := rules.isIgnoredOrWithheld(path, entry.IsDir()); err != nil {

@@ -22,9 +22,26 @@ func FindMissingEdits(base, edited, other []byte) EditSet {
 	}
 	// If other has the edits at another alignment, applying them repeats them, which takes it no closer to edited.
 	if countEditedLines(ComputeEdits(set.editedLines, set.applyEdits(otherLines, fromBase))) >= countEditedLines(fromEdited) {
-		set.edits = nil
+		set.edits = set.selectUnalignableEdits(otherLines)
 	}
 	return set
+}
+
+// selectUnalignableEdits returns the edits that otherLines lacks at any alignment:
+// they add a line that it has nowhere, or delete one that the edited text has nowhere.
+func (s EditSet) selectUnalignableEdits(otherLines []string) []Edit {
+	isAbsentFrom := func(lines []string) func(string) bool {
+		isPresent := make(map[string]bool, len(lines))
+		for _, line := range lines {
+			isPresent[line] = true
+		}
+		return func(line string) bool { return !isPresent[line] }
+	}
+	isAbsentFromOther, isAbsentFromEdited := isAbsentFrom(otherLines), isAbsentFrom(s.editedLines)
+	return slices.DeleteFunc(s.edits, func(edit Edit) bool {
+		return !slices.ContainsFunc(s.editedLines[edit.NewStart:edit.NewEnd], isAbsentFromOther) &&
+			!slices.ContainsFunc(s.baseLines[edit.OldStart:edit.OldEnd], isAbsentFromEdited)
+	})
 }
 
 // applyEdits returns lines with the edits of s. fromBase turns the base into lines, and touches none of those edits.

@@ -73,3 +73,13 @@ func TestFindMissingEditsOfACleanMergeByGit(t *testing.T) {
 	merged := expandLines("NabcdbebfghijkhijblmbnobpqrlmbstuhijblmbJblmbOPpQrlmbwpKrxylmbzLpArBlmbCDhijEMhijFlmbGHhijIlmb")
 	require.Empty(t, FindMissingEdits(base, edited, merged).edits)
 }
+
+func TestMisalignedEditDoesNotHideAMissingOne(t *testing.T) {
+	for _, texts := range [][3]string{
+		{"s_w123x", "sVA_w123X", "s_VA_w123x"}, {"s_w1234", "sVA_w123X4", "s_VA_w1234"}, {"s_w123x4", "sVA_w1234", "s_VA_w123x4"},
+	} {
+		missing := FindMissingEdits(expandLines(texts[0]), expandLines(texts[1]), expandLines(texts[2]))
+		require.Len(t, missing.edits, 1, texts)
+		require.GreaterOrEqual(t, missing.edits[0].OldStart, 6, texts)
+	}
+}

@@ -176,6 +176,11 @@ func (r *importRun) addRecord(ctx context.Context, record protocol.ImportRecord)
 	return r.sequencers.PutImportTag(ctx, plainName, record.Position)
 }
 
+// replacesWholeTree is false for a sparse source, because the files that it keeps may be those of an interrupted import.
+func (r *importRun) replacesWholeTree() bool {
+	return r.options.Replace && len(r.sparsePaths) == 0 && len(r.sparseCheckouts.prefixes) == 0
+}
+
 // recordCompletion completes this import, and the interrupted imports of supersededDirectories.
 func (r *importRun) recordCompletion(ctx context.Context, supersededDirectories []string) error {
 	if err := r.recordObjectFormat(ctx); err != nil {
@@ -190,7 +195,7 @@ func (r *importRun) recordCompletion(ctx context.Context, supersededDirectories 
 			return err
 		}
 	}
-	if commit := r.lineage.findUnfinishedCommit(); commit != "" && r.directoryID != "" && r.options.Replace {
+	if commit := r.lineage.findUnfinishedCommit(); commit != "" && r.directoryID != "" && r.replacesWholeTree() {
 		return r.addRecord(ctx, protocol.ImportRecord{Commit: commit, Position: r.result.Position, State: protocol.ImportSuperseded})
 	}
 	if err := r.recordRootCommit(ctx); err != nil {

@@ -106,7 +106,7 @@ func (r *importRun) listDeletions(ctx context.Context) iter.Seq2[sourceFile, err
 // listSupersededDirectories returns the interrupted imports of directories of which this import leaves no part.
 func (r *importRun) listSupersededDirectories() (directories []string) {
 	for _, attempt := range r.lineage.listUnfinished() {
-		isSuperseded := r.options.Replace || attempt.Directory == r.directoryID || r.plan != nil && r.plan.isSuperseded[attempt.Directory]
+		isSuperseded := r.replacesWholeTree() || attempt.Directory == r.directoryID || r.plan != nil && r.plan.isSuperseded[attempt.Directory]
 		if attempt.Directory != "" && isSuperseded {
 			directories = append(directories, attempt.Directory)
 		}
