@@ -24,7 +24,7 @@ Another independent tester found these before a release had them.
 | Symptom | Cause | Fix |
 | --- | --- | --- |
 | Files that had only gained lines were refused (29 of 2,000), and so were some clean squashes. | Two diffs align repeated lines differently, so an edit that a text has seemed to be missing. | Edits count as missing only if applying them brings the text closer to the exported one. This is one verdict for each file, to keep it at one more diff. |
-| That verdict let a misaligned edit hide a real revert: 11 of 1,082 generated files got a reverted line back. | The two distances cancel. | An edit also counts if it adds a line that the text has nowhere, or deletes one that the export has nowhere (`TestMisalignedEditDoesNotHideAMissingOne`). A revert of only repeated lines can still be hidden so. |
+| That verdict let a misaligned edit hide a real revert: 11 of 1,082 generated files got a reverted line back. | The two distances cancel. | An edit also counts if it adds a line that the text has nowhere, or deletes one that the export has nowhere (`TestMisalignedEditDoesNotHideAMissingOne`). A revert of only repeated lines can still be hidden so, and one more of 689 generated squashes is refused. |
 | A stash or an unrelated branch turned the check off. | Any descendant counted as carrying the revert. | Only the source's history and exports count. |
 | So did an interrupted import. | The agents' edits after its start counted as its own. | The history says which paths it wrote. |
 | The import after 200 cherry-picked exports took 3.6 s against 0.6 s. | Git listed the base for each export and batch. | Once for each batch: 1.7 s (one run each). The rest grows with the number of exports. |

@@ -17,3 +17,6 @@ Exempting every resolver whose indexer is ahead: during a restore, the peer that
 **Cost.** If all resolvers fail for 10 s in the middle of the rebuild after a restore, the substitute takes the remaining unhashed changes from the logs.
 
 **Tests.** `TestIndexerSubstitutesForDeadResolversOfARestoredCluster`; `TestKnownIssueEmptySubstituteWaitsForDeadResolversOfARestoredCluster` shows the open case and the way around it.
+
+**The first fix was incomplete.** It read the live stream's position, which is 0 after a start until a resolver responds. Another tester (a model) restarted the indexer, and the wait returned.
+The stored slots now count too: `TestRestartedIndexerSubstitutesForDeadResolversOfARestoredCluster`.

@@ -19,3 +19,5 @@ two services that both had `main.py` made the advice publish a `.env` that was n
 
 **Tests.** `TestSaveRefusesToDropAnIgnoredFileOfARenamedDirectory`, `TestSaveDeletesAMovedIgnoredFileIfItsPathIsGiven`, `TestSaveDeletesAFileThatHasAnOmittedCopy`,
 `TestSaveOmitsAnUntrackedIgnoredFileWithTheNameOfADeletedOne`, `TestIncludingARenamedDirectoryAddsOnlyItsTrackedIgnoredFiles`, and the expected failure `TestKnownIssueSaveDeletesAFileThatMovedToAnOmittedPath`.
+
+Another tester (a model) found three more cases with a recorded inode: the file has a tracked hard link, the old directory was created again, or the rename is saved in parts. No fix was tried. The expected failure runs the second.

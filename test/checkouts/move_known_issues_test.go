@@ -17,6 +17,7 @@ func TestKnownIssueSaveDeletesAFileThatMovedToAnOmittedPath(t *testing.T) {
 	}{
 		"ignored directory":        {tree{".gitignore": "data/\n"}, "mv old new"},
 		"moved rule":               {tree{"old/.gitignore": "*.log\n"}, "mv old new"},
+		"recreated directory":      {tree{".gitignore": "*.log\n"}, "mv old new; mkdir -p old/data"},
 		"empty file":               {tree{".gitignore": "*.log\n"}, "mv old new"},
 		"ignored without inode":    {tree{".gitignore": "*.log\n"}, "cp -R old new; rm -r old"},
 		"repository without inode": {tree{"main": "main"}, "git init --quiet new; cp -R old new; rm -r old"},

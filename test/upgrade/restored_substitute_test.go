@@ -37,3 +37,17 @@ func TestIndexerSubstitutesForDeadResolversOfARestoredCluster(t *testing.T) {
 	result := c.Invoke(testcluster.Invocation{Arguments: []string{"put", "later", "--agent", "later", "--timeout", "1m"}, Stdin: "x"})
 	require.Zero(t, result.ExitCode, result.Stderr)
 }
+
+func TestRestartedIndexerSubstitutesForDeadResolversOfARestoredCluster(t *testing.T) {
+	t.Parallel()
+	c := startRestoredCluster(t)
+	for _, resolver := range c.ListNodes(cluster.Resolver) {
+		resolver.Kill()
+	}
+	for _, indexer := range c.ListNodes(cluster.Indexer) {
+		indexer.Stop()
+		indexer.Start()
+	}
+	result := c.Invoke(testcluster.Invocation{Arguments: []string{"put", "later", "--agent", "later", "--timeout", "1m"}, Stdin: "x"})
+	require.Zero(t, result.ExitCode, result.Stderr)
+}

@@ -46,6 +46,15 @@ type service struct {
 	verifier *contentVerifier
 }
 
+// getIndexedPosition includes the stored slots, because the live stream is at 0 after a start until a resolver responds.
+func (s *service) getIndexedPosition() uint64 {
+	position := s.feedHost.status.Load().Position
+	for slot := range cluster.Slot(cluster.SlotCount) {
+		position = max(position, s.store.GetHead(slot).Position)
+	}
+	return position
+}
+
 // Start starts an indexer node.
 func Start(environment *node.Environment) (node.Service, error) {
 	const maxSpilledBytes = 16 << 30
@@ -55,7 +64,7 @@ func Start(environment *node.Environment) (node.Service, error) {
 		return nil, err
 	}
 	var s *service
-	embedded, err := resolver.StartEmbedded(environment, func() uint64 { return s.feedHost.status.Load().Position })
+	embedded, err := resolver.StartEmbedded(environment, func() uint64 { return s.getIndexedPosition() })
 	if err != nil {
 		return nil, err
 	}
