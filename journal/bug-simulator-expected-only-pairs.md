@@ -12,3 +12,5 @@ The simulated operator limits the members of the view, not its pending additions
 **Cost.** None.
 
 **Tests.** `TestGroupsSettleBeyondSixteenPairs`.
+
+A second reader (a model) compared the new count with the rule in docs/operations.md. It is still an equality, and the same up to 33 indexers.

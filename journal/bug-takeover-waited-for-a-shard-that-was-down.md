@@ -21,4 +21,4 @@ So does a takeover that a partition between the two gateways caused, because the
 
 **Tests.** `TestWaitingTakeoverNotifiesTheOtherGateways`, `TestSupersededWriterReleasesItsOpenSegment`, `TestReplacedWriterReleasesItsSegmentWithoutAnyReplica`,
 and the simulator's mutant "a superseded writer releases before its end". A short search found no seed for a writer that acknowledges during its release, so only the second test covers that.
-`TestFencedWriterCannotRollOrRelease` asserted the former rule; it now covers an unproved end and other writers.
+`TestFencedWriterCannotRollOrReleaseAtAnUnprovedEnd` asserted the former rule; it now covers an unproved end and other writers.
