@@ -46,9 +46,14 @@ so we suspect that the test process ran out of descriptors. It peaked at 1,731, 
 ## Two packages near Go's timeout
 
 The tests of later fixes took `test/campaign` to 554 s on two idle cores, and `test/failover` to 469 s. Go ends a package at 600 s, which the first reached when other work shared the cores.
-Both are bound by CPU, since each test starts a cluster, so more parallelism would not help. `test/checkouts` and `test/histories` now have part of their tests, unchanged but for the names of the helpers, which `campaigntest` and `failovertest` export.
+Both are bound by CPU, since each test starts a cluster, so more parallelism would not help. `test/syncs` and `test/histories` now have part of their tests, unchanged but for the names of the helpers, which `campaigntest` and `failovertest` export.
 
 ## A kill that missed a restarting node
 
 The harness signalled a node only while it held its directory's lock, to avoid a reused process ID. A node that joins a restored history executes itself again, and has no lock in between, so a kill could miss it.
 The harness now keeps a process handle.
+
+## Adjacent packages share two cores
+
+After that split, `test/campaign` still reached 600 s on two cores of a loaded machine, beside its other half, which was then named `checkouts`. Go runs two packages at once there, in the order of their names.
+That half is now `test/syncs`, whose neighbours mostly wait. The two model tests run 3 seeds by default, and `.ci/run` runs all 8.

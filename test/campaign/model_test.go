@@ -20,7 +20,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/tools/git/gitbridge"
 )
 
-var modelSeedCount = flag.Uint64("model-seeds", 8, "the number of seeds of TestToolsDropNoWork")
+var modelSeedCount = flag.Uint64("model-seeds", 3, "the number of seeds of TestToolsDropNoWork")
 
 var advisedFlagsPattern = regexp.MustCompile(`repeat the \w+ with (--.*)`)
 

@@ -1,0 +1,28 @@
+// Package syncs tests the commands of checkouts, on real clusters.
+package syncs
+
+import (
+	"testing"
+
+	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
+)
+
+type tree = campaigntest.Tree
+
+const (
+	exitConflict = campaigntest.ExitConflict
+	absent       = campaigntest.Absent
+)
+
+var submodule = campaigntest.Submodule
+
+// fixture lets this package add methods.
+type fixture struct{ *campaigntest.Fixture }
+
+// startFixture also makes the test parallel.
+func startFixture(t *testing.T) *fixture {
+	t.Parallel()
+	return startCluster(t)
+}
+
+func startCluster(t *testing.T) *fixture { return &fixture{campaigntest.StartCluster(t)} }
