@@ -20,3 +20,4 @@ Exempting every resolver whose indexer is ahead: during a restore, the peer that
 
 **The first fix was incomplete.** It read the live stream's position, which is 0 after a start until a resolver responds. Another tester (a model) restarted the indexer, and the wait returned.
 The stored slots now count too: `TestRestartedIndexerSubstitutesForDeadResolversOfARestoredCluster`.
+A third tester (a model) showed that an indexer that is killed within 30 s of the restore still waits, probably because no slot has been flushed yet. It is then as good as empty.
