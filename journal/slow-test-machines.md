@@ -57,3 +57,8 @@ The harness now keeps a process handle.
 
 After that split, `test/campaign` still reached 600 s on two cores of a loaded machine, beside its other half, which was then named `checkouts`. Go runs two packages at once there, in the order of their names.
 That half is now `test/syncs`, whose neighbours mostly wait. The two model tests run 3 seeds by default, and `.ci/run` runs all 8.
+
+## One timeout for the whole Python suite
+
+`TestPythonClient` gave all Python tests together the three minutes that are meant for one wait. They take 55 s alone, and took 160 s and over 180 s beside other packages, the second time on a host that withheld a third of the CPU.
+That asserted speed. Each file now has the timeout, on the same cluster and in the same order, and must run at least one test.

@@ -26,10 +26,19 @@ func runPythonTests(t *testing.T, pattern string, clusterArguments ...string) {
 	t.Parallel()
 	python := testcluster.FindProgram(t, "python3")
 	c := testcluster.Start(t, clusterArguments...)
-	command := exec.CommandContext(testcluster.NewContext(t), python, "-B", "-m", "unittest", "discover", "-s", "tests", "-p", pattern)
-	command.Dir = filepath.Join(testcluster.GetModuleRoot(), "python")
-	command.Env = append(append(os.Environ(), c.GetEnvironment()...), "CUTLOG_TEST_NODES_FILE="+filepath.Join(c.Directory, launcher.NodesFile))
-	output, err := command.CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	require.NotContains(t, string(output), "Ran 0 tests")
+	directory := filepath.Join(testcluster.GetModuleRoot(), "python")
+	paths, err := filepath.Glob(filepath.Join(directory, "tests", pattern))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	environment := append(os.Environ(), c.GetEnvironment()...)
+	environment = append(environment, "CUTLOG_TEST_NODES_FILE="+filepath.Join(c.Directory, launcher.NodesFile))
+	// Each file has a timeout of its own, because one for all of them would assert the machine's speed.
+	for _, path := range paths {
+		name := filepath.Base(path)
+		command := exec.CommandContext(testcluster.NewContext(t), python, "-B", "-m", "unittest", "discover", "-s", "tests", "-p", name)
+		command.Dir, command.Env = directory, environment
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, "%s: %s", name, output)
+		require.NotContains(t, string(output), "Ran 0 tests", name)
+	}
 }
