@@ -22,7 +22,7 @@ const (
 	agentCount    = 3
 	editsPerAgent = 3
 	pollInterval  = 10 * time.Millisecond
-	sharedFile    = "internal/tools/diff/linediff/diff.go"
+	sharedFile    = "internal/model/linediff/diff.go"
 )
 
 // copyModule commits this module's internal packages to a new repository.
@@ -56,7 +56,7 @@ func rewriteFile(path string, edit func(string) string) error {
 func runAgent(ctx context.Context, environment []string, binary, directory string, agent int) error {
 	for edit := range editsPerAgent {
 		source := fmt.Sprintf("package linediff\n\nfunc getValue%dx%d() int { return getValue%[1]dx%d() }\n", agent, edit, max(edit-1, 0))
-		if err := os.WriteFile(filepath.Join(directory, fmt.Sprintf("internal/tools/diff/linediff/agent%dx%d.go", agent, edit)),
+		if err := os.WriteFile(filepath.Join(directory, fmt.Sprintf("internal/model/linediff/agent%dx%d.go", agent, edit)),
 			[]byte(source), 0o666); err != nil {
 			return err
 		}
@@ -101,7 +101,7 @@ func TestAgentsEditAGoModuleWhileABuildFollows(t *testing.T) {
 		position++
 		f.RunIn(build, 0, "sync", "--at", fmt.Sprint(position))
 		require.Equal(t, gittest.ReadTree(t, f.CreateCheckout("--at", fmt.Sprint(position))), gittest.ReadTree(t, build))
-		compile := exec.Command("go", "build", "-trimpath", "./internal/tools/diff/linediff")
+		compile := exec.Command("go", "build", "-trimpath", "./internal/model/linediff")
 		compile.Dir = build
 		output, err := compile.CombinedOutput()
 		require.NoError(t, err, "%s", output)

@@ -12,7 +12,7 @@ import (
 	"syscall"
 
 	"github.com/civet-labs/cutlog/client"
-	"github.com/civet-labs/cutlog/internal/tools/diff/linediff"
+	"github.com/civet-labs/cutlog/internal/model/linediff"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 

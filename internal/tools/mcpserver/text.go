@@ -7,7 +7,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/civet-labs/cutlog/internal/tools/diff/linediff"
+	"github.com/civet-labs/cutlog/internal/model/linediff"
 )
 
 // A model writes UTF-8 with LF, whatever the file has. These functions give its

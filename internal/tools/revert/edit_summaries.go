@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/civet-labs/cutlog/client"
-	"github.com/civet-labs/cutlog/internal/tools/diff/linediff"
+	"github.com/civet-labs/cutlog/internal/model/linediff"
 )
 
 // lineBytes is the shrinkage of a hunk that counts as a removed line, for files with few line breaks.

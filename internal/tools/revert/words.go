@@ -7,7 +7,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/civet-labs/cutlog/internal/tools/diff/linediff"
+	"github.com/civet-labs/cutlog/internal/model/linediff"
 )
 
 // wordCounts counts occurrences by a short hash, which bounds its size. A collision mostly leaves more files as they are.

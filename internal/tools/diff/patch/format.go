@@ -9,7 +9,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/gitrules"
-	"github.com/civet-labs/cutlog/internal/tools/diff/linediff"
+	"github.com/civet-labs/cutlog/internal/model/linediff"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 )
 

@@ -10,7 +10,7 @@ import (
 	"slices"
 
 	"github.com/civet-labs/cutlog/client"
-	"github.com/civet-labs/cutlog/internal/tools/diff/linediff"
+	"github.com/civet-labs/cutlog/internal/model/linediff"
 )
 
 // overwrite changes a path from its stored state to the source's. An absent state has mode 0.

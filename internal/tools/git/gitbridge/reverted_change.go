@@ -4,7 +4,7 @@ import (
 	"bytes"
 
 	"github.com/civet-labs/cutlog/client"
-	"github.com/civet-labs/cutlog/internal/tools/diff/linediff"
+	"github.com/civet-labs/cutlog/internal/model/linediff"
 )
 
 // fileState is a path's mode and content. An absent file has mode 0.
