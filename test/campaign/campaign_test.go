@@ -2,6 +2,8 @@
 package campaign
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
@@ -26,3 +28,11 @@ func startFixture(t *testing.T) *fixture {
 }
 
 func startCluster(t *testing.T) *fixture { return &fixture{campaigntest.StartCluster(t)} }
+
+func generateLines(prefix string, lineCount int) string {
+	var text strings.Builder
+	for index := range lineCount {
+		fmt.Fprintf(&text, "%s%d\n", prefix, index)
+	}
+	return text.String()
+}

@@ -1,7 +1,6 @@
 package campaign
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,33 +21,6 @@ func TestKnownIssueShallowImportKeepsAFileThatWasMergedAndDeleted(t *testing.T) 
 	f.Run("import", clone)
 	files := f.readStore()
 	knownissue.ExpectFailure(t, files["b"] == "", "b is deleted", files)
-}
-
-func TestKnownIssueRevertTakesARewrittenExchangeOfLinesForTwoEdits(t *testing.T) {
-	f := startFixture(t)
-	f.SaveFiles("setup", tree{"source": "old_limit=1\n", "target": "port=1\n"})
-	position := f.SaveFiles("reverted", tree{"source": "include target\n", "target": "port=1\nnew_limit=1\n"})
-	f.SaveFiles("other", tree{"source": "include target\nfix\n"})
-	f.RunIn("", exitConflict, "revert", position)
-	files := f.readStore()
-	knownissue.ExpectFailure(t, strings.Contains(files["source"]+files["target"], "_limit"), "a file holds the limit", files)
-}
-
-func TestKnownIssueRevertSplitsAMoveThatReplacesItsWords(t *testing.T) {
-	revertMovesOfTwoChanges(t, "rewritten", func(t *testing.T, remaining string) {
-		knownissue.ExpectFailure(t, remaining == "rewritten", "new stays", remaining)
-	})
-}
-
-func TestKnownIssueRevertSplitsASmallMoveOfTwoChanges(t *testing.T) {
-	f, source, target := startFixture(t), generateLines("source", 200), generateLines("target", 200)
-	f.SaveFiles("setup", tree{"a": source + movedFunction + generateLines("obsolete", 20), "b": target})
-	f.SaveFiles("reverted", tree{"a": source})
-	f.SaveFiles("reverted", tree{"b": target + movedFunction + strings.Join(strings.Split("ABCDEFGHIJKLMNOP", ""), "()\n")})
-	f.SaveFiles("other", tree{"a": source + "other\n"})
-	f.RunIn("", exitConflict, "revert", "--agent", "reverted", "--since", "1")
-	count := strings.Count(f.readStore()["b"], movedFunction)
-	knownissue.ExpectFailure(t, count == 1, "b has 1 copy of the moved function", count)
 }
 
 func TestKnownIssueExportDropsAnEmptyDirectory(t *testing.T) {

@@ -1,4 +1,4 @@
-package campaign
+package reverts
 
 import (
 	"fmt"
@@ -11,15 +11,8 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
-
-func generateLines(prefix string, lineCount int) string {
-	var text strings.Builder
-	for index := range lineCount {
-		fmt.Fprintf(&text, "%s%d\n", prefix, index)
-	}
-	return text.String()
-}
 
 func TestRevertNeverUndoesHalfOfAMove(t *testing.T) {
 	f, first, second := startFixture(t), generateLines("first", 11), generateLines("second", 9)
@@ -277,4 +270,31 @@ func TestAdvisedRevertRestoresDependentsAndKeepsTheLaterEdit(t *testing.T) {
 			require.NotRegexp(t, advisedCommandPattern, result.Stderr)
 		})
 	}
+}
+
+func TestKnownIssueRevertTakesARewrittenExchangeOfLinesForTwoEdits(t *testing.T) {
+	f := startFixture(t)
+	f.SaveFiles("setup", tree{"source": "old_limit=1\n", "target": "port=1\n"})
+	position := f.SaveFiles("reverted", tree{"source": "include target\n", "target": "port=1\nnew_limit=1\n"})
+	f.SaveFiles("other", tree{"source": "include target\nfix\n"})
+	f.RunIn("", exitConflict, "revert", position)
+	files := f.readStore()
+	knownissue.ExpectFailure(t, strings.Contains(files["source"]+files["target"], "_limit"), "a file holds the limit", files)
+}
+
+func TestKnownIssueRevertSplitsAMoveThatReplacesItsWords(t *testing.T) {
+	revertMovesOfTwoChanges(t, "rewritten", func(t *testing.T, remaining string) {
+		knownissue.ExpectFailure(t, remaining == "rewritten", "new stays", remaining)
+	})
+}
+
+func TestKnownIssueRevertSplitsASmallMoveOfTwoChanges(t *testing.T) {
+	f, source, target := startFixture(t), generateLines("source", 200), generateLines("target", 200)
+	f.SaveFiles("setup", tree{"a": source + movedFunction + generateLines("obsolete", 20), "b": target})
+	f.SaveFiles("reverted", tree{"a": source})
+	f.SaveFiles("reverted", tree{"b": target + movedFunction + strings.Join(strings.Split("ABCDEFGHIJKLMNOP", ""), "()\n")})
+	f.SaveFiles("other", tree{"a": source + "other\n"})
+	f.RunIn("", exitConflict, "revert", "--agent", "reverted", "--since", "1")
+	count := strings.Count(f.readStore()["b"], movedFunction)
+	knownissue.ExpectFailure(t, count == 1, "b has 1 copy of the moved function", count)
 }

@@ -1,4 +1,4 @@
-package campaign
+package reverts
 
 import (
 	"path/filepath"
@@ -65,4 +65,46 @@ func TestRevertKeepsAMoveWholeAfterLosingAConflict(t *testing.T) {
 	f.RunIn("", exitConflict, "revert", "2")
 	f.Run("revert", "2", "--force")
 	require.Equal(t, tree{"old": "moved", "independent": "before"}, gittest.ReadTree(t, f.CreateCheckout()))
+}
+
+func TestRevertDryRunReportsTheCollisionsOfTheRealRun(t *testing.T) {
+	f := startFixture(t)
+	f.SaveFiles("setup", tree{"now-directory": "1", "now-file/a/b": "1", "own-directory": "1", "own-file/a": "1", "twice": "1"})
+	f.SaveFiles("reverted", tree{
+		"now-directory": absent, "now-file/a/b": absent, "twice": absent,
+		"own-directory": absent, "own-directory/a": "2", "own-file/a": absent, "own-file": "2",
+	})
+	f.SaveFiles("other", tree{"now-directory/a": "3", "now-file": "3", "twice/a": "3"})
+	f.SaveFiles("reverted", tree{"twice/a": absent})
+
+	arguments := []string{"revert", "--agent", "reverted", "--since", "1", "--force"}
+	expected := "put    own-directory\ndelete own-directory/a\ndelete own-file\nput    own-file/a\nput    twice\n"
+	for _, path := range []string{"now-directory", "now-file/a/b", "twice/a"} {
+		expected += "keep   " + path + ": edited by agent other at position 3\n"
+	}
+	require.Equal(t, expected+"dry run: nothing was saved\n", f.RunIn("", exitConflict, append(arguments, "--dry-run")...).Stdout)
+	require.Equal(t, expected+"applied at position 5\n", f.RunIn("", exitConflict, arguments...).Stdout)
+}
+
+func TestRevert(t *testing.T) {
+	f := startFixture(t)
+	original := tree{"edited": "executable:1", "deleted": "1", "shared": "1", "interleaved": "1", "replaced": "1"}
+	f.SaveFiles("setup", original)
+	f.SaveFiles("reverted", tree{"edited": "2", "deleted": absent, "created": "2", "shared": "2", "interleaved": "2", "replaced": absent})
+	f.SaveFiles("other", tree{"shared": "3", "interleaved": "3", "replaced/below": "3"})
+	f.SaveFiles("reverted", tree{"edited": "4", "interleaved": "4"})
+
+	require.Contains(t, f.RunIn("", exitConflict, "revert", "--agent", "reverted", "--since", "1", "--dry-run").Stdout,
+		"shared: edited by agent other at position 3")
+	require.EqualValues(t, 4, f.GetHead())
+	require.Len(t, campaigntest.DecodeJSON(t, f.RunIn("", exitConflict, "revert", "--agent", "reverted",
+		"--since", "1", "--json").Stdout)["edited_since"], 3)
+	require.Equal(t, tree{"edited": "executable:1", "deleted": "1", "shared": "3", "interleaved": "4", "replaced/below": "3"},
+		gittest.ReadTree(t, f.CreateCheckout()))
+
+	f.Run("revert", "4", "--force")
+	f.Run("revert", "3")
+	f.Run("revert", "2")
+	require.Equal(t, original, gittest.ReadTree(t, f.CreateCheckout()))
+	require.Equal(t, "nothing was reverted\n", f.Run("revert", "2"))
 }
