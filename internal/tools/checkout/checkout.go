@@ -21,7 +21,7 @@ import (
 	"go.etcd.io/bbolt"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/tools/git/gitignore"
+	"github.com/civet-labs/cutlog/internal/model/gitignore"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 

@@ -8,8 +8,8 @@ import (
 	"sync"
 
 	"github.com/civet-labs/cutlog/client"
-	"github.com/civet-labs/cutlog/internal/tools/git/gitattributes"
-	"github.com/civet-labs/cutlog/internal/tools/git/gitignore"
+	"github.com/civet-labs/cutlog/internal/model/gitattributes"
+	"github.com/civet-labs/cutlog/internal/model/gitignore"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 

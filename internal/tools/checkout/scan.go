@@ -15,7 +15,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/tools/git/gitignore"
+	"github.com/civet-labs/cutlog/internal/model/gitignore"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 

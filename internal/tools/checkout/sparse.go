@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/civet-labs/cutlog/internal/tools/git/gitattributes"
+	"github.com/civet-labs/cutlog/internal/model/gitattributes"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 

@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/civet-labs/cutlog/client"
-	"github.com/civet-labs/cutlog/internal/tools/git/gitignore"
+	"github.com/civet-labs/cutlog/internal/model/gitignore"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 

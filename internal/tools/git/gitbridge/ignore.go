@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/gitignore"
 	"github.com/civet-labs/cutlog/internal/tools/checkout"
-	"github.com/civet-labs/cutlog/internal/tools/git/gitignore"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 

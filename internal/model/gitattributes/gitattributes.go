@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/civet-labs/cutlog/internal/tools/git/gitignore"
+	"github.com/civet-labs/cutlog/internal/model/gitignore"
 )
 
 // FileName is the name of the file that holds a directory's attributes.
